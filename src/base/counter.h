@@ -1,0 +1,89 @@
+// Building blocks for state that one process writes and others read without a lock. All of them
+// are valid when their memory is zero.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <string_view>
+
+namespace suvi {
+
+// A value with one writer at a time and any number of readers. A copy is a snapshot.
+template <typename T>
+class SharedValue {
+ public:
+  SharedValue() = default;
+  SharedValue(const SharedValue& other) : value_(other.Get()) {}
+  SharedValue& operator=(const SharedValue& other) {
+    if (this != &other) Set(other.Get());
+    return *this;
+  }
+  ~SharedValue() = default;
+
+  [[nodiscard]] T Get() const { return value_.load(std::memory_order_acquire); }
+  void Set(T value) { value_.store(value, std::memory_order_release); }
+  void Add(T amount = 1) { Set(Get() + amount); }
+
+ private:
+  static_assert(std::atomic<T>::is_always_lock_free);
+  std::atomic<T> value_{};
+};
+
+using Counter = SharedValue<uint64_t>;
+
+// Specialized for each enum as an array of the enumerators' names, in order.
+template <typename Enum>
+inline constexpr std::array<std::string_view, 0> kEnumNames{};
+
+template <typename Enum>
+constexpr std::string_view GetName(Enum value) {
+  return kEnumNames<Enum>[static_cast<size_t>(value)];
+}
+
+// One counter for each enumerator of Reason.
+template <typename Reason>
+struct ReasonCounters {
+  Counter& operator[](Reason reason) { return counters[static_cast<size_t>(reason)]; }
+  const Counter& operator[](Reason reason) const { return counters[static_cast<size_t>(reason)]; }
+
+  [[nodiscard]] uint64_t GetTotal() const {
+    uint64_t total = 0;
+    for (const Counter& counter : counters) total += counter.Get();
+    return total;
+  }
+
+  std::array<Counter, kEnumNames<Reason>.size()> counters;
+};
+
+// Keeps the newest kCapacity entries of an append-only log.
+template <typename Entry, size_t kCapacity>
+class SharedRing {
+ public:
+  void Append(const Entry& entry) {
+    entries_[count_.Get() % kCapacity] = entry;
+    count_.Add();
+  }
+
+  [[nodiscard]] uint64_t count() const { return count_.Get(); }
+
+  // Calls `visit` for each intact entry from index `cursor` on, and returns the next cursor.
+  template <typename Visitor>
+  uint64_t ReadFrom(uint64_t cursor, Visitor visit) const {
+    const uint64_t end = count();
+    if (end - cursor > kCapacity) cursor = end - kCapacity;
+    for (; cursor < end; ++cursor) {
+      const Entry entry = entries_[cursor % kCapacity];
+      std::atomic_thread_fence(std::memory_order_acquire);
+      if (count() - cursor < kCapacity) visit(entry);
+    }
+    return end;
+  }
+
+ private:
+  Counter count_;
+  std::array<Entry, kCapacity> entries_;
+};
+
+}  // namespace suvi

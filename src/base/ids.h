@@ -1,0 +1,30 @@
+// Identifiers, and the limits that their widths on the wire impose.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace suvi {
+
+// Index into the topology's switches. ToRs come first, so a ToR's SwitchId is also its RackId.
+using SwitchId = uint16_t;
+using RackId = uint16_t;
+// Index into one switch's switch-to-switch links.
+using PortIndex = uint8_t;
+// Index into one ToR's host ports.
+using HostPortIndex = uint8_t;
+// Fabric-wide host number: racks in order, then host ports in order.
+using HostIndex = uint32_t;
+// IPv4 address in host byte order.
+using Ipv4Address = uint32_t;
+// Random and nonzero for each start of a ToR; compared only for equality.
+using Incarnation = uint32_t;
+
+inline constexpr size_t kMaxSwitchCount = 8192;
+inline constexpr size_t kMaxRackCount = 4096;
+inline constexpr size_t kMaxLinksPerSwitch = 64;
+inline constexpr size_t kMaxHostsPerRack = 128;
+inline constexpr size_t kMaxHopCount = 15;
+inline constexpr size_t kMaxHostMtu = 9216;
+
+}  // namespace suvi

@@ -1,0 +1,38 @@
+#include "base/memory_map.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include "base/errors.h"
+#include "base/file_descriptor.h"
+
+namespace suvi {
+
+MemoryMap::MemoryMap(size_t size, int flags, int descriptor) : data_(nullptr, Unmapper{size}) {
+  void* data = mmap(nullptr, size, PROT_READ | PROT_WRITE, flags, descriptor, 0);
+  CheckSystemCall(data == MAP_FAILED ? -1 : 0, "mmap");
+  data_.reset(static_cast<uint8_t*>(data));
+}
+
+void MemoryMap::Unmapper::operator()(uint8_t* data) const { munmap(data, size); }
+
+MemoryMap MemoryMap::CreateAnonymous(size_t size) {
+  MemoryMap map(size, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1);
+  // A huge page would make the first touch of a mostly unused pool cost 2 MB.
+  madvise(map.data_.get(), size, MADV_NOHUGEPAGE);
+  return map;
+}
+
+MemoryMap MemoryMap::CreateFile(const std::filesystem::path& path, size_t size) {
+  const FileDescriptor file(CheckSystemCall(
+      open(path.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0600), path.c_str()));
+  CheckSystemCall(ftruncate(file.get(), static_cast<off_t>(size)), path.c_str());
+  return {size, MAP_SHARED, file.get()};
+}
+
+MemoryMap MemoryMap::OpenFile(const std::filesystem::path& path) {
+  const FileDescriptor file(CheckSystemCall(open(path.c_str(), O_RDWR | O_CLOEXEC), path.c_str()));
+  return {std::filesystem::file_size(path), MAP_SHARED, file.get()};
+}
+
+}  // namespace suvi

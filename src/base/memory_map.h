@@ -1,0 +1,32 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "base/units.h"
+
+namespace suvi {
+
+// Owns a memory mapping. New memory is zero, and occupies no RAM until it is touched.
+class MemoryMap {
+ public:
+  static MemoryMap CreateAnonymous(size_t size);
+  // Creates or truncates the file at `path`, and maps it shared.
+  static MemoryMap CreateFile(const std::filesystem::path& path, size_t size);
+  // Maps the whole existing file at `path`, shared and writable.
+  static MemoryMap OpenFile(const std::filesystem::path& path);
+
+  [[nodiscard]] MutableBytes bytes() const { return {data_.get(), data_.get_deleter().size}; }
+
+ private:
+  struct Unmapper {
+    size_t size;
+    void operator()(uint8_t* data) const;
+  };
+
+  MemoryMap(size_t size, int flags, int descriptor);
+
+  std::unique_ptr<uint8_t, Unmapper> data_;
+};
+
+}  // namespace suvi

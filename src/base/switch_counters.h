@@ -1,0 +1,147 @@
+// What a switch reports about itself. Counters are cumulative across restarts; fields commented as
+// gauges describe the running process.
+#pragma once
+
+#include "base/counter.h"
+#include "base/ids.h"
+#include "base/units.h"
+
+namespace suvi {
+
+// Why an accepted packet was given up: `dropped` if never transmitted, otherwise `unconfirmed`.
+enum class LossReason : uint8_t {
+  kNoSuchHost,
+  kTooBig,
+  kHostTtl,  // The host sent it with a TTL below 2, and the fabric counts as one IP hop.
+  kHostDisconnected,
+  kHoldTimeout,
+  kEgressRestart,
+  kIngressCrash,
+};
+template <>
+inline constexpr auto kEnumNames<LossReason> =
+    std::to_array<std::string_view>({"no_such_host", "too_big", "host_ttl", "host_disconnected",
+                                     "hold_timeout", "egress_restart", "ingress_crash"});
+
+// Why a host's frame was not accepted.
+enum class RefusalReason : uint8_t { kMalformed, kUnsupportedType, kTapOverflow, kTapKernelDrop };
+template <>
+inline constexpr auto kEnumNames<RefusalReason> = std::to_array<std::string_view>(
+    {"malformed", "unsupported_type", "tap_overflow", "tap_kernel_drop"});
+
+// Why a copy of a packet was discarded. The ingress ToR still holds the packet.
+enum class DiscardReason : uint8_t {
+  kNoNextHop,
+  kQueueFull,
+  kStall,
+  kEgressFull,
+  kHostDisconnected,
+  kDuplicate,
+  kWrongIncarnation,
+  kAbandoned,  // Its ingress ToR gave it up, restarted or fell silent.
+};
+template <>
+inline constexpr auto kEnumNames<DiscardReason> = std::to_array<std::string_view>(
+    {"no_next_hop", "queue_full", "stall", "egress_full", "host_disconnected", "duplicate",
+     "wrong_incarnation", "abandoned"});
+
+// Why a datagram, or the rest of one, was ignored.
+enum class IgnoreReason : uint8_t { kMalformed, kVersion, kSource, kAuthentication, kSession };
+template <>
+inline constexpr auto kEnumNames<IgnoreReason> = std::to_array<std::string_view>(
+    {"malformed", "wire_version", "source", "authentication", "session"});
+
+// Why a packet's next hop came from stable hashing rather than from the policy.
+enum class FallbackReason : uint8_t { kTableFull, kRestart };
+template <>
+inline constexpr auto kEnumNames<FallbackReason> = std::to_array<std::string_view>({"table_full",
+                                                                                    "restart"});
+
+enum class EventKind : uint8_t {
+  kStarted,
+  kLinkUp,            // subject: PortIndex
+  kLinkDown,          // subject: PortIndex
+  kLinkDegraded,      // subject: PortIndex
+  kLinkRecovered,     // subject: PortIndex
+  kStall,             // The event loop ran `duration` late, more than one probe period.
+  kFallbackEnded,     // The stable hashing that follows a start has ended.
+  kHostConnected,     // subject: HostPortIndex
+  kHostDisconnected,  // subject: HostPortIndex
+  kHoldTimeout,       // subject: the destination's HostIndex
+};
+template <>
+inline constexpr auto kEnumNames<EventKind> = std::to_array<std::string_view>(
+    {"started", "link_up", "link_down", "link_degraded", "link_recovered", "stall",
+     "fallback_ended", "host_connected", "host_disconnected", "hold_timeout"});
+
+struct Event {
+  TimePoint time;
+  Duration duration;
+  uint32_t subject;
+  EventKind kind;
+};
+
+// Counts durations in buckets whose upper bounds start at 1 us and grow by a factor of sqrt(2).
+struct DurationHistogram {
+  static constexpr size_t kBucketCount = 48;
+  static Duration GetUpperBound(size_t bucket);
+
+  void Record(Duration duration);
+  // Returns the upper bound of the bucket that holds the quantile `fraction`; zero if empty.
+  [[nodiscard]] Duration GetQuantile(double fraction) const;
+
+  std::array<Counter, kBucketCount> buckets;
+};
+
+// One direction of a link, kept by the switch that sends on it.
+struct LinkCounters {
+  Counter is_up;           // Gauge.
+  Counter is_degraded;     // Gauge: lossy or flapping, so avoided while other next hops exist.
+  Counter queue_bytes;     // Gauge.
+  Counter tx_probe_bytes;  // Probe records and handshakes.
+  Counter tx_retransmitted_packets;
+  Counter marked_packets;
+  Counter queue_full_packets;
+  Counter lost_datagrams;  // Sent on this link and reported missing by the neighbor.
+  Counter down_count;
+};
+
+struct SwitchCounters {
+  // Packets that were accepted and are neither confirmed nor given up. Derived, so that a crash
+  // between two updates cannot unbalance the account.
+  [[nodiscard]] uint64_t GetInCustody() const {
+    const uint64_t released = confirmed.Get() + dropped.GetTotal() + unconfirmed.GetTotal();
+    return accepted.Get() - released;
+  }
+
+  // As an ingress ToR.
+  Counter accepted;
+  Counter accepted_bytes;
+  Counter confirmed;
+  ReasonCounters<LossReason> dropped;
+  ReasonCounters<LossReason> unconfirmed;
+  ReasonCounters<RefusalReason> refused;
+  Counter retransmitted;
+  Counter retransmitted_bytes;
+  Counter split_flowlets;  // Flowlets that reached elephant_threshold.
+
+  // As an egress ToR.
+  Counter delivered;
+  Counter resequenced;
+  DurationHistogram resequencing_wait;
+
+  Counter flowlets;
+  ReasonCounters<FallbackReason> hashed_packets;
+  Counter peak_flowlet_entries;
+  ReasonCounters<DiscardReason> discarded;
+  ReasonCounters<IgnoreReason> ignored_datagrams;
+  DurationHistogram lateness;  // One sample for each wake-up.
+  Counter start_count;
+  Counter reachable_rack_count;    // Gauge; a ToR counts its own rack.
+  Counter is_in_restart_fallback;  // Gauge.
+
+  std::array<LinkCounters, kMaxLinksPerSwitch> links;
+  SharedRing<Event, 1024> events;
+};
+
+}  // namespace suvi

@@ -1,0 +1,53 @@
+// Types for time, rate and byte ranges.
+#pragma once
+
+#include <chrono>
+#include <compare>
+#include <cstdint>
+#include <span>
+
+namespace suvi {
+
+using Duration = std::chrono::nanoseconds;
+
+// CLOCK_MONOTONIC in real processes, so instants of one machine are comparable. Virtual time in the
+// simulator.
+using TimePoint = std::chrono::time_point<std::chrono::steady_clock, Duration>;
+
+inline constexpr TimePoint kNever = TimePoint::max();
+
+using Bytes = std::span<const uint8_t>;
+using MutableBytes = std::span<uint8_t>;
+
+constexpr double ToSeconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
+constexpr Duration FromSeconds(double seconds) {
+  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
+}
+
+class Rate {
+ public:
+  constexpr Rate() = default;
+  static constexpr Rate FromBitsPerSecond(double value) { return Rate(value); }
+
+  [[nodiscard]] constexpr double bits_per_second() const { return bits_per_second_; }
+  [[nodiscard]] constexpr double bytes_per_second() const { return bits_per_second_ / 8; }
+
+  [[nodiscard]] constexpr double GetBytesIn(Duration duration) const {
+    return bytes_per_second() * ToSeconds(duration);
+  }
+  [[nodiscard]] constexpr Duration GetTransferTime(double byte_count) const {
+    return Duration(static_cast<int64_t>(byte_count * 8e9 / bits_per_second_));
+  }
+
+  constexpr auto operator<=>(const Rate&) const = default;
+
+ private:
+  explicit constexpr Rate(double value) : bits_per_second_(value) {}
+
+  double bits_per_second_ = 0;
+};
+
+}  // namespace suvi

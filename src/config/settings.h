@@ -1,0 +1,61 @@
+// Fabric-wide settings, from the topology file and from --set.
+#pragma once
+
+#include <limits>
+#include <optional>
+
+#include "base/counter.h"
+#include "base/units.h"
+
+namespace suvi {
+
+enum class PolicyKind : uint8_t { kSuvi, kEcmp, kLetflow, kHula, kSpray };
+template <>
+inline constexpr auto kEnumNames<PolicyKind> =
+    std::to_array<std::string_view>({"suvi", "ecmp", "letflow", "hula", "spray"});
+
+// A neighbor that is silent for this many probe periods is down.
+inline constexpr int kDeadIntervalPeriods = 5;
+// The value of elephant_threshold that is written "inf".
+inline constexpr uint64_t kInfiniteBytes = std::numeric_limits<uint64_t>::max();
+
+// An empty optional is written "auto". The launcher resolves probe_period, batch_interval and
+// underlay_mtu before a switch starts; the switch resolves the others.
+struct Settings {
+  PolicyKind policy = PolicyKind::kSuvi;
+  std::optional<Duration> probe_period;
+  std::optional<Duration> batch_interval;
+  Duration hold_timeout = std::chrono::seconds(5);
+
+  std::optional<Duration> flowlet_gap;
+  uint32_t flowlet_table_size = 32768;
+  // Bytes; auto is 32 KB under `suvi`, and infinite under `hula` and `letflow`.
+  std::optional<uint64_t> elephant_threshold;
+  uint32_t elephant_flowlet_packets = 1;
+  // Step size of the per-period update of next hops' shares, in (0, 1].
+  double share_gain = 0.125;
+
+  uint32_t host_mtu = 1500;
+  // IP MTU between switches; the largest datagram is 28 bytes shorter.
+  std::optional<uint32_t> underlay_mtu;
+  // UDP GSO and GRO.
+  bool udp_offload = true;
+
+  // Buffer sizes, in packets.
+  std::optional<uint32_t> ingress_buffer;  // For each host port.
+  std::optional<uint32_t> egress_buffer;   // For each host port.
+  std::optional<uint32_t> hold_buffer;     // For each ToR.
+  std::optional<uint32_t> transit_buffer;  // For each link.
+
+  // Queue delay above which a switch marks a packet.
+  std::optional<Duration> mark_threshold;
+  // Least time that a packet may lag behind later ones before it is resent.
+  std::optional<Duration> reorder_window;
+
+  // The emulated wires record the headers of one data packet in this many; a power of two.
+  uint32_t wire_sample_interval = 64;
+  // Delivers packets in arrival order. It exists only to prove that the order check can fail.
+  bool unsafe_disable_ordering = false;
+};
+
+}  // namespace suvi

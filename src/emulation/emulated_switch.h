@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+
+#include "emulation/shared_state.h"
+#include "switch/inspection.h"
+#include "switch/switch_output.h"
+
+namespace suvi {
+
+// A switch core with its emulated wires and shaped host links: what the daemon and the simulator
+// drive. It does no I/O and reads no clock.
+//
+// A driver runs batches: BeginBatch, then all the input that is waiting, then FinishBatch. It runs
+// the next batch at the returned deadline, or earlier if a datagram arrives, a port for which
+// CanReadFrame is true becomes readable, or a port that refused a frame becomes writable; but never
+// sooner than batch_interval after the previous batch began. Time never goes back.
+class EmulatedSwitch {
+ public:
+  // `seed` must differ for each start. Packets that `state` shows in custody are counted as lost to
+  // a crash. `output` must outlive the switch.
+  EmulatedSwitch(const SwitchConfig& config, SharedState state, SwitchOutput& output, uint64_t seed,
+                 TimePoint now);
+  ~EmulatedSwitch();
+
+  void BeginBatch(TimePoint now);
+
+  // Takes one datagram that reached this machine at `arrival_time`, at most the batch's time. The
+  // driver has checked that it came from the neighbor on `port`. Bytes 2 and 3 of every datagram
+  // hold that port, big-endian.
+  void HandleDatagram(PortIndex port, Bytes datagram, TimePoint arrival_time);
+
+  // Host ports start disconnected.
+  void SetHostConnected(HostPortIndex port, bool is_connected);
+  // False while the host link's rate or a full ingress buffer holds the port back.
+  [[nodiscard]] bool CanReadFrame(HostPortIndex port) const;
+  // Takes one Ethernet frame, without its length. CanReadFrame must be true.
+  void HandleFrame(HostPortIndex port, Bytes frame);
+
+  // Runs timers, sends the output, and returns the next deadline.
+  TimePoint FinishBatch();
+
+  // True if no packet is in custody or queued for a link or a host.
+  [[nodiscard]] bool IsIdle() const;
+  [[nodiscard]] SwitchView Inspect() const;
+  // `flow_hash` comes from HashFlow in wire/flow_hash.h. Changes no forwarding state.
+  [[nodiscard]] HopExplanation ExplainHop(uint32_t flow_hash, RackId destination) const;
+};
+
+}  // namespace suvi

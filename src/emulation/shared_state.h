@@ -1,0 +1,106 @@
+// The memory that a switch shares with tools: its counters, the settings of its wires, and what
+// crossed those wires. Real switches map it from a file, so it outlasts the process.
+#pragma once
+
+#include <optional>
+
+#include "base/switch_counters.h"
+#include "config/fault.h"
+#include "config/switch_config.h"
+
+namespace suvi {
+
+// One end of a link. Tools write it; the switch reads it in every batch.
+struct WireControl {
+  SharedValue<double> rate_bps;       // Of the outgoing direction.
+  SharedValue<double> loss_fraction;  // Of outgoing datagrams.
+  SharedValue<int64_t> delay_ns;      // Of the incoming direction.
+  SharedValue<bool> is_outgoing_cut;
+  SharedValue<bool> is_incoming_cut;
+  SharedValue<bool> is_drained;  // The switch advertises no routes on this link.
+};
+
+// What the switch put on one wire, whether or not a cut or loss then destroyed it.
+struct WireCounters {
+  Counter tx_bytes;  // UDP payload: headers, probes and acknowledgments included.
+  Counter tx_datagrams;
+  Counter tx_data_packets;
+};
+
+// Data records on one wire toward one destination rack.
+struct RackTraffic {
+  Counter bytes;
+  SharedValue<int64_t> last_send_time_ns;
+};
+
+// The header of a data record as it entered a wire. Sampling depends only on flow_hash and
+// sequence, so a sampled copy is recorded on every wire that it crosses.
+struct HeaderSample {
+  TimePoint time;
+  // A copy is identified by visited[0], destination_rack, destination_port, ingress_incarnation,
+  // sequence and transmit_timestamp.
+  uint64_t sequence;
+  uint32_t transmit_timestamp;
+  Incarnation ingress_incarnation;
+  uint32_t flow_hash;
+  RackId destination_rack;
+  HostPortIndex destination_port;
+  PortIndex port;  // The wire.
+  // Set if the sending switch chose `port` by stable hashing.
+  std::optional<FallbackReason> fallback;
+  // Bit N is set if the sending switch considered port N usable for this copy.
+  uint64_t usable_ports;
+  // The switches that the header lists, from the ingress ToR to the sending switch.
+  uint8_t visited_count;
+  std::array<SwitchId, kMaxHopCount> visited;
+};
+
+// A view; the caller keeps the memory alive.
+class SharedState {
+ public:
+  using SampleRing = SharedRing<HeaderSample, 2048>;
+
+  static size_t GetSize(const SwitchConfig& config);
+  // Lays out GetSize(config) bytes of zeroed, 8-byte aligned `memory` with the configured wires.
+  static SharedState Initialize(MutableBytes memory, const SwitchConfig& config);
+  // Views initialized memory. Throws OperationError if it has another layout version or size.
+  explicit SharedState(MutableBytes memory);
+
+  [[nodiscard]] size_t port_count() const { return header_->port_count; }
+  [[nodiscard]] SwitchCounters& counters() const { return header_->counters; }
+  [[nodiscard]] SampleRing& samples() const { return header_->samples; }
+  // While set, the switch advertises no rack but its own, and forwards what still arrives.
+  [[nodiscard]] SharedValue<bool>& is_drained() const { return header_->is_drained; }
+  [[nodiscard]] WireControl& GetWireControl(PortIndex port) const {
+    return header_->wire_controls[port];
+  }
+  [[nodiscard]] WireCounters& GetWireCounters(PortIndex port) const {
+    return header_->wire_counters[port];
+  }
+  // Indexed by RackId.
+  [[nodiscard]] std::span<RackTraffic> GetRackTraffic(PortIndex port) const {
+    return {reinterpret_cast<RackTraffic*>(header_ + 1) + size_t{port} * header_->rack_count,
+            header_->rack_count};
+  }
+
+ private:
+  struct Header {
+    uint64_t layout_version;
+    uint32_t port_count;
+    uint32_t rack_count;
+    SharedValue<bool> is_drained;
+    std::array<WireControl, kMaxLinksPerSwitch> wire_controls;
+    std::array<WireCounters, kMaxLinksPerSwitch> wire_counters;
+    SwitchCounters counters;
+    SampleRing samples;
+  };
+
+  static size_t GetSize(size_t port_count, size_t rack_count);
+
+  Header* header_;
+};
+
+// Applies a link fault to one end of its link. `is_target_end` is true at end A of A:B.
+void ApplyLinkFault(const Fault& fault, bool is_target_end, WireControl& control);
+
+}  // namespace suvi
