@@ -1,0 +1,74 @@
+// The contract between the switch process and the tools that start it and talk to it.
+//
+// Command line: suvi-switch RUN_DIRECTORY SWITCH_NAME
+//
+// The launcher creates the switch's config file and initialized state file first. The process stays
+// in the foreground, creates its sockets, replacing stale ones, and only then increments
+// SwitchCounters::start_count, which therefore signals readiness. On an error it writes one line to
+// stderr and exits with status 3. SIGTERM and SIGINT end it at once. It removes no file.
+//
+// Control protocol: one request per connection to the control socket. A request and its response
+// are each one JSON object on one line. A request that fails gets {"error": "<message>"}.
+//
+//   {"command": "inspect"}
+//     The SwitchView of switch/inspection.h, with the same field names. A Rate field gains the
+//     suffix _bps, a Duration field gains _s, and an empty optional is null.
+//   {"command": "explain_hop", "flow_hash": N, "rack": N}
+//     The HopExplanation, in the same form.
+//   {"command": "stop", "timeout_s": X}
+//     A ToR reads what its hosts have already sent and accepts no more. When the switch holds no
+//     packet, or after timeout_s, it responds {"is_idle": <bool>} and exits with status 0.
+//   {"command": "capture", "host_port": N} or {"command": "capture", "link_port": N}
+//     Responds {}, and then streams the records of daemon/capture_tap.h.
+//   {"command": "reload_tap", "host_port": N}
+//     Opens or closes the port's TAP device, as its TAP file now says, and responds {}.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+
+#include "base/file_descriptor.h"
+#include "base/ids.h"
+#include "base/units.h"
+
+namespace suvi {
+
+inline constexpr const char* kSwitchProgramName = "suvi-switch";
+
+// File names within the run directory. Sockets are named by number, so that their names are short.
+inline std::string GetConfigFileName(const std::string& switch_name) {
+  return switch_name + ".json";
+}
+inline std::string GetStateFileName(const std::string& switch_name) {
+  return switch_name + ".state";
+}
+inline std::string GetControlSocketName(SwitchId id) { return "c" + std::to_string(id) + ".sock"; }
+inline std::string GetHostSocketName(HostIndex host) {
+  return "h" + std::to_string(host) + ".sock";
+}
+
+// One request to a running switch. `run_directory` may be longer than a socket address allows.
+class ControlClient {
+ public:
+  // `timeout` limits each wait for the switch. Throws OperationError if the switch is not running.
+  ControlClient(const std::filesystem::path& run_directory, SwitchId id,
+                Duration timeout = std::chrono::seconds(5));
+
+  // Returns the response. Throws OperationError on a timeout, as for a paused switch, or if the
+  // response is an error.
+  nlohmann::json SendRequest(const nlohmann::json& request);
+
+  // The connection, positioned after the response.
+  [[nodiscard]] int descriptor() const { return socket_.get(); }
+
+ private:
+  FileDescriptor socket_;
+};
+
+// Deletes the TAP devices and network namespaces that were created for the fabric in
+// `run_directory`. Call it after its switches have ended and before the directory is removed.
+void RemoveTapPorts(const std::filesystem::path& run_directory);
+
+}  // namespace suvi
