@@ -27,12 +27,52 @@ struct TopologyLink {
   Duration delay{};
 };
 
+struct TapPort {
+  HostIndex host = 0;
+  std::string device;
+};
+
 struct Topology {
   // Indexed by SwitchId: the switches with host ports come first, in the file's order.
   std::vector<TopologySwitch> switches;
   std::vector<TopologyLink> links;
   AddressPlan addresses;
   Settings settings;
+  // One for each host port with is_tap.
+  std::vector<TapPort> taps;
+  // The secret that authenticates link sessions; empty if there is none.
+  std::filesystem::path key_file;
 };
+
+inline constexpr uint16_t kDefaultBasePort = 11000;
+inline constexpr Ipv4Address kLoopbackAddress = 0x7f000001;
+inline constexpr Duration kDefaultLinkDelay = std::chrono::microseconds(100);
+inline constexpr Duration kMaxLinkDelay = std::chrono::seconds(10);
+
+constexpr bool IsLoopback(Ipv4Address address) { return address >> 24 == 127; }
+
+struct Ipv4Network {
+  Ipv4Address address = 0xc6120000;  // 198.18.0.0/15, which RFC 2544 reserves for benchmarks.
+  int prefix_length = 15;
+};
+
+// To build a topology, call AddSwitch (ToRs first), AddLink, AssignHostAddresses and, for real
+// processes, PlaceSwitches. Each throws InputError past a limit of base/ids.h.
+SwitchId AddSwitch(Topology& topology, std::string name, size_t host_count = 0, Rate host_rate = {},
+                   uint32_t placement_group = 0);
+void AddLink(Topology& topology, SwitchId first, SwitchId second, Rate rate, Duration delay);
+// Gives each rack a /24, or the largest smaller subnet with which all racks fit in `network`.
+void AssignHostAddresses(Topology& topology, Ipv4Network network = {});
+
+// Throws InputError unless each rack reaches each other rack within kMaxHopCount links.
+void ValidateConnectivity(const Topology& topology);
+
+// Returns an index into Topology::links.
+std::optional<uint32_t> FindLink(const Topology& topology, SwitchId first, SwitchId second);
+SwitchId GetNeighbor(const Topology& topology, SwitchId id, PortIndex port);
+// Throws InputError if the fabric has no such host.
+HostLocation GetHostLocation(const Topology& topology, HostIndex host);
+// Returns the distinct addresses of the switches, in ascending order.
+std::vector<Ipv4Address> ListMachines(const Topology& topology);
 
 }  // namespace suvi

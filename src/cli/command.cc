@@ -1,0 +1,76 @@
+#include "cli/command.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <iostream>
+#include <tuple>
+#include <vector>
+
+#include "base/errors.h"
+
+namespace suvi {
+namespace {
+
+constexpr auto kGroupTitles =
+    std::to_array({"Input files", "Fabric", "Experiments", "Inspection", "Real hosts"});
+
+std::vector<CommandDefinition>& GetDefinitions() {
+  static std::vector<CommandDefinition> definitions;
+  return definitions;
+}
+
+ExitStatus ParseAndRun(int argument_count, const char* const* arguments) {
+  CLI::App app("A software datacenter fabric with probe-driven flowlet load balancing.", "suvi");
+  app.set_version_flag("--version", "suvi " SUVI_VERSION);
+  app.require_subcommand(0, 1);
+  app.footer("Exit status: 0 success, 1 broken promise, 2 bad usage or input, 3 failed operation.");
+
+  std::vector<CommandDefinition>& definitions = GetDefinitions();
+  std::sort(definitions.begin(), definitions.end(), [](const auto& left, const auto& right) {
+    return std::tie(left.group, left.name) < std::tie(right.group, right.name);
+  });
+  std::vector<std::pair<const CLI::App*, std::unique_ptr<Command>>> commands;
+  for (const CommandDefinition& definition : definitions) {
+    CLI::App* subcommand =
+        app.add_subcommand(std::string(definition.name), std::string(definition.description));
+    subcommand->group(kGroupTitles.at(static_cast<size_t>(definition.group)));
+    commands.emplace_back(subcommand, definition.create(*subcommand));
+  }
+
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? ExitStatus::kSuccess : ExitStatus::kBadInput;
+  }
+  for (const auto& [subcommand, command] : commands) {
+    if (subcommand->parsed()) return command->Run();
+  }
+  std::cerr << app.help();
+  return ExitStatus::kBadInput;
+}
+
+}  // namespace
+
+void RegisterCommand(const CommandDefinition& definition) {
+  GetDefinitions().push_back(definition);
+}
+
+ExitStatus RunCommandLine(int argument_count, const char* const* arguments) {
+  try {
+    const ExitStatus status = ParseAndRun(argument_count, arguments);
+    if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
+      throw OperationError("cannot write to standard output");
+    }
+    return status;
+  } catch (const InputError& error) {
+    std::cerr << error.what() << '\n';
+    return ExitStatus::kBadInput;
+  } catch (const std::exception& error) {
+    std::cerr << "suvi: " << error.what() << '\n';
+    return ExitStatus::kOperationFailed;
+  }
+}
+
+}  // namespace suvi

@@ -1,0 +1,60 @@
+#include "cli/options.h"
+
+#include <unistd.h>
+
+#include <cstdlib>
+
+#include "config/settings_table.h"
+#include "config/topology_file.h"
+
+namespace suvi {
+namespace {
+
+std::filesystem::path GetEnvironmentPath(const char* name) {
+  const char* value = std::getenv(name);
+  return value != nullptr ? value : "";
+}
+
+std::filesystem::path GetDefaultRunDirectory() {
+  if (auto directory = GetEnvironmentPath("SUVI_RUN_DIR"); !directory.empty()) return directory;
+  // Not $XDG_RUNTIME_DIR: it differs between login, cron and sudo, and is removed at logout, while
+  // the switches keep running.
+  return fmt::format("/tmp/suvi-{}", geteuid());
+}
+
+}  // namespace
+
+void AddRunDirectoryOption(CLI::App& app, std::filesystem::path& directory) {
+  directory = GetDefaultRunDirectory();
+  app.add_option("--run-dir", directory,
+                 "State of the running fabric (default: $SUVI_RUN_DIR, else /tmp/suvi-<uid>)")
+      ->type_name("DIR");
+}
+
+void AddJsonFlag(CLI::App& app, bool& is_json) { app.add_flag("--json", is_json, "Print JSON"); }
+
+void AddMachineOption(CLI::App& app, std::optional<Ipv4Address>& machine) {
+  AddParsedOption(app, "--machine", machine, ParseIpv4Address,
+                  "This machine's address in the topology file")
+      ->type_name("ADDRESS");
+}
+
+void AddSetOption(CLI::App& app, std::vector<std::string>& assignments) {
+  app.add_option("--set", assignments, "Override a setting, such as policy=ecmp; repeatable")
+      ->type_name("KEY=VALUE")
+      ->allow_extra_args(false);
+}
+
+void ApplySetOption(Settings& settings, const std::vector<std::string>& assignments) {
+  for (const std::string& assignment : assignments) ApplySetting(settings, assignment);
+  ValidateSettings(settings);
+}
+
+Topology LoadTopologyWithSettings(const std::filesystem::path& path,
+                                  const std::vector<std::string>& assignments) {
+  Topology topology = LoadTopology(path);
+  ApplySetOption(topology.settings, assignments);
+  return topology;
+}
+
+}  // namespace suvi

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <chrono>
+#include <string>
+#include <string_view>
+
+namespace suvi {
+
+// Reports a long operation on stderr: one line that is rewritten on a terminal, otherwise a new
+// line every two seconds. An operation that ends sooner than the first interval prints nothing.
+class ProgressReporter {
+ public:
+  explicit ProgressReporter(std::string label);
+  ProgressReporter(const ProgressReporter&) = delete;
+  ProgressReporter& operator=(const ProgressReporter&) = delete;
+  ~ProgressReporter() { Clear(); }
+
+  // Both are cheap to call often.
+  void Update(std::string_view status);
+  void Update(size_t done_count, size_t total_count);
+  // Erases the terminal line, so that other output can follow.
+  void Clear();
+
+ private:
+  std::string label_;
+  bool is_terminal_;
+  bool is_line_visible_ = false;
+  std::chrono::steady_clock::time_point last_print_time_ = std::chrono::steady_clock::now();
+};
+
+}  // namespace suvi

@@ -1,0 +1,66 @@
+// The reader of every CSV input. It accepts what spreadsheets and editors write: commas, semicolons
+// or tabs, any line ending, quotes, padding, empty rows, comment rows that start with '#', title
+// rows above the header, and header names in any order and letter case.
+#pragma once
+
+#include <functional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/units.h"
+
+namespace suvi {
+
+struct CsvColumn {
+  std::string_view name;
+  // A required column must be in the header, and nonempty in every row.
+  bool is_required = false;
+};
+
+// One data row, valid during the visitor's call. `column` indexes the reader's `columns`. The
+// numeric accessors accept a decimal comma where it is unambiguous, and name the column in errors.
+class CsvRow {
+ public:
+  CsvRow(std::span<const CsvColumn> columns, std::span<const std::string_view> fields,
+         char delimiter, size_t line)
+      : columns_(columns), fields_(fields), delimiter_(delimiter), line_(line) {}
+
+  [[nodiscard]] size_t line() const { return line_; }
+  [[nodiscard]] bool HasValue(size_t column) const { return !fields_[column].empty(); }
+  // Trimmed; empty if the file lacks the column.
+  [[nodiscard]] std::string_view GetText(size_t column) const { return fields_[column]; }
+  // The same, with a decimal comma replaced by a point.
+  [[nodiscard]] std::string GetNumberText(size_t column) const;
+  [[nodiscard]] uint64_t GetInteger(size_t column, uint64_t minimum = 0,
+                                    uint64_t maximum = UINT64_MAX) const;
+  [[nodiscard]] double GetNumber(size_t column) const;
+  // Bytes, seconds and bit/s, unless the field has a unit.
+  [[nodiscard]] uint64_t GetSize(size_t column) const;
+  [[nodiscard]] Duration GetDuration(size_t column) const;
+  [[nodiscard]] Rate GetRate(size_t column) const;
+
+ private:
+  template <typename Parser>
+  auto ParseField(size_t column, Parser parse) const;
+
+  std::span<const CsvColumn> columns_;
+  std::span<const std::string_view> fields_;
+  char delimiter_;
+  size_t line_;
+};
+
+// Calls `visit` for each data row of `text`. Every InputError, including one that `visit` throws,
+// gets the prefix "<file_name>:<line>: ". A column that `columns` lacks is ignored, unless its name
+// looks like a misspelling of an absent column.
+void ParseCsv(std::string_view text, std::string_view file_name, std::span<const CsvColumn> columns,
+              const std::function<void(const CsvRow&)>& visit);
+
+// Whether one of the first rows of `text` is a header with the column `name`.
+bool HasCsvColumn(std::string_view text, std::string_view name);
+
+// Returns `text` as one field of a comma-separated row. Text that a spreadsheet would evaluate as a
+// formula gets a leading apostrophe, which ParseCsv removes again.
+std::string EscapeCsvField(std::string_view text);
+
+}  // namespace suvi

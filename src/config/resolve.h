@@ -1,0 +1,29 @@
+// From the whole topology to what one switch needs.
+#pragma once
+
+#include "config/topology.h"
+
+namespace suvi {
+
+// Returns the number of cores that this process may use: its affinity mask, capped by its cgroup's
+// CPU quota.
+double GetCoreCount();
+
+// Returns topology.settings with values for probe_period and batch_interval, which follow from the
+// links and host ports of the busiest machine per core, and for underlay_mtu if all switches are on
+// loopback. Throws InputError if the result breaks a rule of ValidateSettings.
+Settings ResolveSettings(const Topology& topology, double core_count);
+
+// Hashes the switches' names, the links, the host addresses and the content of the key file. Throws
+// InputError if the key file is missing or too short.
+FabricKey ComputeFabricKey(const Topology& topology);
+
+// Returns SwitchConfig::round_trip, in a few milliseconds for the reference preset. This function
+// and the next two require resolved topology.settings.
+Duration ComputeRoundTrip(const Topology& topology);
+
+SwitchConfig MakeSwitchConfig(const Topology& topology, SwitchId id, const FabricKey& key);
+// Returns every switch's configuration, computing the round trip only once.
+std::vector<SwitchConfig> MakeSwitchConfigs(const Topology& topology, const FabricKey& key);
+
+}  // namespace suvi

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+namespace suvi {
+
+// Returns the content of a file or pipe, without a UTF-8 byte order mark. Throws InputError if it
+// cannot be read, is UTF-16 or binary, or is longer than `max_size` bytes.
+std::string ReadTextFile(const std::filesystem::path& path, size_t max_size = size_t{4} << 30);
+
+// Creates or replaces the file at `path`. Throws OperationError if a write fails.
+void WriteTextFile(const std::filesystem::path& path, std::string_view text);
+
+// Throws an InputError with the text "<file_name>:<line>: <message>". Lines count from 1.
+[[noreturn]] void ThrowFileError(std::string_view file_name, size_t line, std::string_view message);
+
+}  // namespace suvi
