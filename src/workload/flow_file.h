@@ -1,0 +1,18 @@
+// The flow file: CSV with one row for each flow. docs/workloads.md describes the columns.
+#pragma once
+
+#include <filesystem>
+#include <ostream>
+
+#include "config/topology.h"
+#include "workload/flow_table.h"
+
+namespace suvi {
+
+// Throws InputError, with file and line, for a malformed row, a duplicate or unknown id, or a
+// dependency cycle. With a `topology`, also for a host that it lacks or a packet above its MTU.
+FlowTable ReadFlowFile(const std::filesystem::path& path, const Topology* topology = nullptr);
+
+void WriteFlowFile(const FlowTable& flows, std::ostream& output);
+
+}  // namespace suvi
