@@ -19,7 +19,7 @@
 //     A ToR reads what its hosts have already sent and accepts no more. When the switch holds no
 //     packet, or after timeout_s, it responds {"is_idle": <bool>} and exits with status 0.
 //   {"command": "capture", "host_port": N} or {"command": "capture", "link_port": N}
-//     Responds {}, and then streams the records of daemon/capture_tap.h.
+//     Responds {}, and then streams the records of daemon/capture_record.h.
 //   {"command": "reload_tap", "host_port": N}
 //     Opens or closes the port's TAP device, as its TAP file now says, and responds {}.
 #pragma once

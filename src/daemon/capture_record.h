@@ -1,0 +1,18 @@
+#pragma once
+
+#include <cstdint>
+
+namespace suvi {
+
+// Precedes each record of a capture stream, in the machine's byte order. The record is an Ethernet
+// frame on a host port, or a datagram on a link.
+struct CaptureRecordHeader {
+  int64_t unix_time_ns;
+  // Records left out since the previous one, because the client read too slowly.
+  uint64_t missed_count;
+  uint32_t size;
+  // Nonzero if the switch sent the record.
+  uint32_t is_outgoing;
+};
+
+}  // namespace suvi

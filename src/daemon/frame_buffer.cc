@@ -1,0 +1,59 @@
+#include "daemon/frame_buffer.h"
+
+#include <arpa/inet.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "daemon/host_port.h"
+
+namespace suvi {
+
+FrameBuffer::FrameBuffer(size_t read_size, Counter& malformed_count)
+    : read_size_(read_size),
+      malformed_count_(malformed_count),
+      memory_(MemoryMap::CreateAnonymous(kFrameLengthSize + kMaxFrameSize + read_size)) {}
+
+MutableBytes FrameBuffer::PrepareInput() {
+  std::memmove(memory_.bytes().data(), memory_.bytes().data() + begin_, end_ - begin_);
+  end_ -= std::exchange(begin_, 0);
+  return memory_.bytes().subspan(end_, read_size_);
+}
+
+void FrameBuffer::CommitInput(size_t size) {
+  end_ += size;
+  FindFrame();
+}
+
+void FrameBuffer::FinishStream() {
+  if (begin_ != end_) malformed_count_.Add();
+  begin_ = end_ = skip_size_ = 0;
+}
+
+Bytes FrameBuffer::TakeFrame() {
+  const Bytes frame = memory_.bytes().subspan(begin_ + kFrameLengthSize, frame_size_);
+  begin_ += kFrameLengthSize + std::exchange(frame_size_, 0);
+  FindFrame();
+  return frame;
+}
+
+void FrameBuffer::FindFrame() {
+  while (true) {
+    const size_t skipped_size = std::min(skip_size_, end_ - begin_);
+    begin_ += skipped_size;
+    skip_size_ -= skipped_size;
+    if (end_ - begin_ < kFrameLengthSize) return;
+
+    uint32_t length = 0;
+    std::memcpy(&length, &memory_.bytes()[begin_], kFrameLengthSize);
+    length = ntohl(length);
+    if (length > 0 && length <= kMaxFrameSize) {
+      if (end_ - begin_ >= kFrameLengthSize + length) frame_size_ = length;
+      return;
+    }
+    malformed_count_.Add();
+    skip_size_ = kFrameLengthSize + length;
+  }
+}
+
+}  // namespace suvi

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <sys/uio.h>
+
+#include <optional>
+#include <span>
+
+#include "daemon/poll_set.h"
+
+namespace suvi {
+
+inline constexpr size_t kFrameLengthSize = 4;
+// An Ethernet header with a VLAN tag, and the largest IPv4 packet. The core enforces the host MTU.
+inline constexpr size_t kMaxFrameSize = 18 + 65535;
+
+// The I/O of one host port. Each batch calls AddToPoll, polls, and calls BeginBatch before it reads
+// or writes. No call blocks.
+class HostPort {
+ public:
+  virtual ~HostPort() = default;
+
+  // Unless `can_read`, input does not wake the switch.
+  virtual void AddToPoll(PollSet& poll_set, bool can_read) = 0;
+  virtual void BeginBatch(TimePoint now) = 0;
+
+  [[nodiscard]] virtual bool is_tap() const = 0;
+  // True if a host takes frames. Input can remain after it has disconnected.
+  [[nodiscard]] virtual bool is_connected() const = 0;
+  // True if ReadFrame has a frame that polling would not report.
+  [[nodiscard]] virtual bool HasBufferedFrame() const = 0;
+  // Returns the next frame, valid until the next call. The work in one batch is bounded.
+  virtual std::optional<Bytes> ReadFrame() = 0;
+  // As SwitchOutput::WriteFrames.
+  virtual size_t WriteFrames(std::span<const iovec> frames) = 0;
+
+  // Takes no input beyond what the host has already sent. Output continues.
+  virtual void StopInput() = 0;
+  // True if ReadFrame has returned all the input that preceded StopInput.
+  [[nodiscard]] virtual bool IsInputFinished() const = 0;
+};
+
+}  // namespace suvi

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <memory>
+
+#include "base/switch_counters.h"
+#include "config/switch_config.h"
+#include "daemon/host_port.h"
+
+namespace suvi {
+
+// Opens a TAP port if the port's TAP record or its configuration asks for one, and a stream port
+// otherwise. The working directory must be the run directory.
+std::unique_ptr<HostPort> OpenHostPort(const SwitchConfig& config, HostPortIndex port,
+                                       SwitchCounters& counters);
+
+}  // namespace suvi

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <netinet/in.h>
+
+#include <array>
+#include <functional>
+#include <vector>
+
+#include "base/memory_map.h"
+#include "base/switch_counters.h"
+#include "config/switch_config.h"
+#include "daemon/poll_set.h"
+#include "switch/switch_output.h"
+
+namespace suvi {
+
+// The UDP sockets of a switch's links, all bound to its one endpoint.
+//
+// One socket suffices if net.core.rmem_max lets it hold what the links deliver in a dead interval.
+// Otherwise the links are spread over an SO_REUSEPORT group, whose BPF program selects the socket
+// by the port index in the datagram, so that each link keeps its order.
+class LinkSockets {
+ public:
+  using DatagramHandler = std::function<void(PortIndex, Bytes, TimePoint arrival_time)>;
+
+  // `config` and `ignored_datagrams` must outlive the object. `max_buffer_size` limits SO_RCVBUF
+  // as net.core.rmem_max does.
+  LinkSockets(const SwitchConfig& config, ReasonCounters<IgnoreReason>& ignored_datagrams,
+              int max_buffer_size = 64 << 20);
+  LinkSockets(const LinkSockets&) = delete;
+  LinkSockets& operator=(const LinkSockets&) = delete;
+
+  [[nodiscard]] size_t socket_count() const { return sockets_.size(); }
+
+  void AddToPoll(PollSet& poll_set);
+  // Passes every neighbor's datagram that arrived before `now` to `handler`. The poll set must have
+  // been polled at or after `now`.
+  void ReceiveDatagrams(TimePoint now, const DatagramHandler& handler);
+  // Datagrams that the kernel refuses are lost, as on a wire.
+  void SendDatagrams(PortIndex port, const DatagramBatch& batch);
+
+ private:
+  // Few enough that the buffers stay in the cache and small in resident memory.
+  static constexpr size_t kReceiveSlotCount = 16;
+  static constexpr size_t kReceiveSlotSize = 65536;
+
+  struct Socket {
+    FileDescriptor descriptor;
+    PollEvents events = 0;
+  };
+
+  struct ReceiveSlot {
+    iovec buffer;
+    sockaddr_in source;
+    alignas(cmsghdr)
+        std::array<uint8_t, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int))> control;
+  };
+
+  void OpenSockets(int max_buffer_size);
+  void ResetMessage(size_t index);
+  void DrainSocket(const Socket& socket, TimePoint now, Duration unix_now,
+                   const DatagramHandler& handler);
+  void DispatchDatagram(Bytes datagram, const sockaddr_in& source, TimePoint arrival_time,
+                        const DatagramHandler& handler);
+
+  const SwitchConfig& config_;
+  ReasonCounters<IgnoreReason>& ignored_datagrams_;
+  std::vector<sockaddr_in> neighbor_addresses_;
+  std::vector<Socket> sockets_;
+  // Bounds the work of one batch even if the wall clock steps forward under a flood.
+  size_t max_receive_call_count_ = 0;
+  TimePoint previous_receive_time_;
+
+  MemoryMap receive_memory_ = MemoryMap::CreateAnonymous(kReceiveSlotCount * kReceiveSlotSize);
+  std::array<ReceiveSlot, kReceiveSlotCount> slots_{};
+  std::array<mmsghdr, kReceiveSlotCount> messages_{};
+};
+
+// Calls `visit` with the pieces of each datagram in `batch`.
+template <typename Visitor>
+void ForEachDatagram(const DatagramBatch& batch, Visitor visit) {
+  size_t first_piece = 0;
+  size_t size = 0;
+  for (size_t index = 0; index < batch.pieces.size(); ++index) {
+    size += batch.pieces[index].iov_len;
+    if (size < batch.datagram_size && index + 1 < batch.pieces.size()) continue;
+    visit(batch.pieces.subspan(first_piece, index + 1 - first_piece));
+    first_piece = index + 1;
+    size = 0;
+  }
+}
+
+}  // namespace suvi

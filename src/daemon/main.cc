@@ -1,0 +1,43 @@
+// The switch process. daemon_interface.h describes its command line.
+#include <sys/prctl.h>
+
+#include <cstdio>
+
+#include "base/memory_map.h"
+#include "config/config_json.h"
+#include "config/text_file.h"
+#include "daemon/daemon_interface.h"
+#include "daemon/switch_process.h"
+
+namespace suvi {
+namespace {
+
+// The default of 50 us is half the default link delay.
+constexpr Duration kTimerSlack = std::chrono::microseconds(1);
+
+void RunSwitch(const std::filesystem::path& run_directory, const std::string& switch_name) {
+  // Relative names keep socket addresses short.
+  std::filesystem::current_path(run_directory);
+  prctl(PR_SET_TIMERSLACK, kTimerSlack.count());
+  const SwitchConfig config = ParseSwitchConfigJson(ReadTextFile(GetConfigFileName(switch_name)));
+  const MemoryMap state_map = MemoryMap::OpenFile(GetStateFileName(switch_name));
+  SwitchProcess(config, SharedState(state_map.bytes())).Run();
+}
+
+}  // namespace
+}  // namespace suvi
+
+int main(int argument_count, char** arguments) {
+  if (argument_count != 3) {
+    std::fputs("usage: suvi-switch RUN_DIRECTORY SWITCH_NAME\n`suvi up` starts this program.\n",
+               stderr);
+    return 2;
+  }
+  try {
+    suvi::RunSwitch(arguments[1], arguments[2]);
+    return 0;
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "%s\n", error.what());
+    return 3;
+  }
+}

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <string>
+
+#include "base/errors.h"
+#include "base/file_descriptor.h"
+
+namespace suvi {
+
+template <typename Value>
+void SetSocketOption(const FileDescriptor& socket, int level, int option, const Value& value) {
+  CheckSystemCall(setsockopt(socket.get(), level, option, &value, sizeof(value)), "setsockopt");
+}
+
+// Returns a nonblocking stream listener at `path`, replacing any file there.
+FileDescriptor ListenOnUnixSocket(const std::string& path);
+// Connects the stream socket `socket` to `path`. Returns the result of connect(2).
+int ConnectUnixSocket(const FileDescriptor& socket, const std::string& path);
+// Returns a nonblocking connection, which is not open if none was waiting.
+FileDescriptor AcceptConnection(const FileDescriptor& listener);
+
+}  // namespace suvi

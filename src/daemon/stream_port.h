@@ -1,0 +1,59 @@
+#pragma once
+
+#include <deque>
+#include <string>
+
+#include "daemon/frame_buffer.h"
+#include "daemon/host_port.h"
+
+namespace suvi {
+
+// A host port on a Unix stream socket, with the framing of QEMU's -netdev stream.
+//
+// Output goes to the newest connection. Input comes from the oldest one until its end, so frames
+// keep their order across a reconnection. A new connection ends the input of its predecessor.
+class StreamPort final : public HostPort {
+ public:
+  // `batch_size` is the number of bytes that the host link carries in one batch interval.
+  StreamPort(const std::string& path, double batch_size, Counter& malformed_count);
+
+  void AddToPoll(PollSet& poll_set, bool can_read) override;
+  void BeginBatch(TimePoint now) override;
+  [[nodiscard]] bool is_tap() const override { return false; }
+  [[nodiscard]] bool is_connected() const override { return is_connected_; }
+  [[nodiscard]] bool HasBufferedFrame() const override { return input_.HasFrame(); }
+  std::optional<Bytes> ReadFrame() override;
+  size_t WriteFrames(std::span<const iovec> frames) override;
+  void StopInput() override;
+  [[nodiscard]] bool IsInputFinished() const override { return !HasOpenInput(); }
+
+ private:
+  struct Connection {
+    FileDescriptor socket;
+    PollEvents events = 0;
+    bool is_input_finished = false;
+  };
+
+  [[nodiscard]] bool HasOpenInput() const;
+  void AcceptConnections(size_t max_connection_count);
+  void ReadInput();
+  void CloseFinishedConnections();
+  // Returns the number of bytes written.
+  size_t WriteBytes(std::span<const iovec> pieces);
+
+  int buffer_size_;
+  FileDescriptor listener_;
+  PollEvents listener_events_ = 0;
+  std::deque<Connection> connections_;
+
+  FrameBuffer input_;
+  bool is_input_polled_ = false;
+  int remaining_read_count_ = 0;
+
+  bool is_connected_ = false;
+  bool is_output_blocked_ = false;
+  // Bytes of the next frame that the newest connection has already taken.
+  size_t output_offset_ = 0;
+};
+
+}  // namespace suvi

@@ -1,0 +1,213 @@
+#include "daemon/switch_process.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <random>
+
+#include "base/errors.h"
+#include "daemon/daemon_interface.h"
+#include "daemon/host_port_factory.h"
+#include "daemon/inspection_json.h"
+#include "daemon/system_time.h"
+
+namespace suvi {
+namespace {
+
+constexpr double kMaxStopTimeoutSeconds = 1e6;
+
+uint64_t DrawSeed() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>()(device);
+}
+
+size_t GetIndexField(const nlohmann::json& request, const char* field, size_t count) {
+  const nlohmann::json& value = request.at(field);
+  if (!value.is_number_unsigned() || value.get<size_t>() >= count) {
+    throw InputError(fmt::format("{} is {}; expected an integer from 0 and below {}", field,
+                                 value.dump(), count));
+  }
+  return value.get<size_t>();
+}
+
+}  // namespace
+
+SwitchProcess::SwitchProcess(const SwitchConfig& config, SharedState state)
+    : config_(config),
+      state_(state),
+      links_(config, state.counters().ignored_datagrams),
+      hosts_(OpenHostPorts(config, state.counters())),
+      control_(GetControlSocketName(config.id)),
+      core_(config, state, *this, DrawSeed(), GetMonotonicTime()) {
+  for (size_t port = 0; port < hosts_.size(); ++port) {
+    // core_.SetHostIsTap(port, hosts_[port].port->is_tap());
+  }
+}
+
+std::vector<SwitchProcess::HostAttachment> SwitchProcess::OpenHostPorts(const SwitchConfig& config,
+                                                                        SwitchCounters& counters) {
+  std::vector<HostAttachment> hosts;
+  for (size_t port = 0; port < config.host_ports.size(); ++port) {
+    hosts.push_back({OpenHostPort(config, port, counters)});
+  }
+  return hosts;
+}
+
+void SwitchProcess::Run() {
+  TimePoint earliest_time = GetMonotonicTime();
+  TimePoint deadline = earliest_time;
+  while (true) {
+    const TimePoint now = WaitForBatch(earliest_time, std::min(deadline, stop_deadline_));
+    deadline = RunBatch(now);
+    earliest_time = now + config_.batch_interval();
+    if (HasPendingHostWork()) deadline = now;
+    if (stop_deadline_ != kNever && (IsDrained() || now >= stop_deadline_)) break;
+  }
+  control_.RespondToWaitingClients({{"is_idle", IsDrained()}});
+  control_.WriteOutput();
+}
+
+TimePoint SwitchProcess::WaitForBatch(TimePoint earliest_time, TimePoint deadline) {
+  poll_set_.Clear();
+  links_.AddToPoll(poll_set_);
+  control_.AddToPoll(poll_set_);
+  for (size_t port = 0; port < hosts_.size(); ++port) {
+    hosts_[port].port->AddToPoll(poll_set_, core_.CanReadFrame(port));
+  }
+
+  // Either order of the two waits is correct. The right guess saves a wake-up: a busy switch finds
+  // input when its sleep ends, and an idle one gets its input after the sleep would have ended.
+  bool should_wait_for_input = !is_busy_ && deadline > earliest_time;
+  while (true) {
+    TimePoint now = GetMonotonicTime();
+    if (should_wait_for_input) {
+      poll_set_.Wait(deadline - now);
+      now = GetMonotonicTime();
+      is_busy_ = now < earliest_time;
+    }
+    if (now < earliest_time) {
+      SleepUntil(earliest_time);
+      now = GetMonotonicTime();
+    }
+    // The poll follows the reading of the clock, so that a stall between the two cannot hide
+    // datagrams from a batch that then judges its neighbors by the later time.
+    if (poll_set_.Wait(Duration::zero()) || now >= deadline) return now;
+    should_wait_for_input = true;
+  }
+}
+
+TimePoint SwitchProcess::RunBatch(TimePoint now) {
+  core_.BeginBatch(now);
+  for (size_t port = 0; port < hosts_.size(); ++port) {
+    HostAttachment& host = hosts_[port];
+    host.port->BeginBatch(now);
+    if (host.is_connected != host.port->is_connected()) {
+      host.is_connected = host.port->is_connected();
+      core_.SetHostConnected(port, host.is_connected);
+    }
+  }
+  // Datagrams come first, because their acknowledgments free ingress buffer space.
+  links_.ReceiveDatagrams(now, [this](PortIndex port, Bytes datagram, TimePoint arrival_time) {
+    CaptureBytes({.is_host_port = false, .port = port}, false, datagram);
+    core_.HandleDatagram(port, datagram, arrival_time);
+  });
+  for (size_t port = 0; port < hosts_.size(); ++port) ReadFrames(port);
+  const TimePoint deadline = core_.FinishBatch();
+
+  control_.HandleRequests([this](const nlohmann::json& request, ControlConnection& connection) {
+    HandleRequest(request, connection);
+  });
+  control_.WriteOutput();
+  return deadline;
+}
+
+void SwitchProcess::ReadFrames(HostPortIndex port) {
+  HostPort& host_port = *hosts_[port].port;
+  while (core_.CanReadFrame(port)) {
+    const std::optional<Bytes> frame = host_port.ReadFrame();
+    if (!frame) return;
+    CaptureBytes({.is_host_port = true, .port = port}, false, *frame);
+    core_.HandleFrame(port, *frame);
+  }
+}
+
+bool SwitchProcess::HasPendingHostWork() const {
+  for (size_t port = 0; port < hosts_.size(); ++port) {
+    const HostAttachment& host = hosts_[port];
+    if (host.is_connected != host.port->is_connected()) return true;
+    if (host.port->HasBufferedFrame() && core_.CanReadFrame(port)) return true;
+  }
+  return false;
+}
+
+bool SwitchProcess::IsDrained() const {
+  return core_.IsIdle() && std::all_of(hosts_.begin(), hosts_.end(), [](const auto& host) {
+           return host.port->IsInputFinished();
+         });
+}
+
+void SwitchProcess::HandleRequest(const nlohmann::json& request, ControlConnection& connection) {
+  const auto command = request.at("command").get<std::string>();
+  if (command == "inspect") {
+    connection.Respond(ConvertToJson(core_.Inspect()));
+  } else if (command == "explain_hop") {
+    const size_t flow_hash = GetIndexField(request, "flow_hash", size_t{1} << 32);
+    const size_t rack = GetIndexField(request, "rack", config_.addresses.rack_count());
+    connection.Respond(ConvertToJson(core_.ExplainHop(flow_hash, rack)));
+  } else if (command == "stop") {
+    const double timeout_seconds =
+        std::clamp(request.at("timeout_s").get<double>(), 0.0, kMaxStopTimeoutSeconds);
+    stop_deadline_ = std::min(stop_deadline_, GetMonotonicTime() + FromSeconds(timeout_seconds));
+    for (const HostAttachment& host : hosts_) host.port->StopInput();
+  } else if (command == "capture") {
+    const bool is_host_port = request.contains("host_port");
+    connection.StartCapture(
+        {is_host_port, is_host_port ? GetIndexField(request, "host_port", hosts_.size())
+                                    : GetIndexField(request, "link_port", config_.ports.size())});
+    connection.Respond(nlohmann::json::object());
+  } else if (command == "reload_tap") {
+    ReloadHostPort(GetIndexField(request, "host_port", hosts_.size()));
+    connection.Respond(nlohmann::json::object());
+  } else {
+    throw InputError(fmt::format("unknown command \"{}\"", command));
+  }
+}
+
+void SwitchProcess::ReloadHostPort(HostPortIndex port) {
+  HostAttachment& host = hosts_[port];
+  if (stop_deadline_ != kNever) throw OperationError("the switch is stopping");
+  if (!host.port->is_tap() && (host.port->is_connected() || !host.port->IsInputFinished())) {
+    throw OperationError(
+        fmt::format("a stream client is attached to host port {} of {}", port, config_.name));
+  }
+  host.port = OpenHostPort(config_, port, state_.counters());
+  if (std::exchange(host.is_connected, false)) core_.SetHostConnected(port, false);
+  // core_.SetHostIsTap(port, host.port->is_tap());
+}
+
+void SwitchProcess::SendDatagrams(PortIndex port, const DatagramBatch& batch) {
+  links_.SendDatagrams(port, batch);
+  if (!control_.is_capturing()) return;
+  ForEachDatagram(batch, [&](std::span<const iovec> pieces) {
+    control_.CaptureRecord({.is_host_port = false, .port = port}, true, pieces);
+  });
+}
+
+size_t SwitchProcess::WriteFrames(HostPortIndex port, std::span<const iovec> frames) {
+  const size_t frame_count = hosts_[port].port->WriteFrames(frames);
+  if (!control_.is_capturing()) return frame_count;
+  for (const iovec& frame : frames.first(frame_count)) {
+    const Bytes bytes(static_cast<const uint8_t*>(frame.iov_base), frame.iov_len);
+    CaptureBytes({.is_host_port = true, .port = port}, true, bytes.subspan(kFrameLengthSize));
+  }
+  return frame_count;
+}
+
+void SwitchProcess::CaptureBytes(CapturePoint point, bool is_outgoing, Bytes bytes) {
+  if (!control_.is_capturing()) return;
+  const iovec piece{const_cast<uint8_t*>(bytes.data()), bytes.size()};
+  control_.CaptureRecord(point, is_outgoing, {&piece, 1});
+}
+
+}  // namespace suvi

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "daemon/control_server.h"
+#include "daemon/host_port.h"
+#include "daemon/link_sockets.h"
+#include "emulation/emulated_switch.h"
+
+namespace suvi {
+
+// Drives an EmulatedSwitch from sockets and the monotonic clock, in one thread. The working
+// directory must be the run directory.
+class SwitchProcess final : private SwitchOutput {
+ public:
+  // `config` must outlive the object.
+  SwitchProcess(const SwitchConfig& config, SharedState state);
+
+  // Runs batches until a stop request has been carried out.
+  void Run();
+
+ private:
+  struct HostAttachment {
+    std::unique_ptr<HostPort> port;
+    // What the core was last told.
+    bool is_connected = false;
+  };
+
+  static std::vector<HostAttachment> OpenHostPorts(const SwitchConfig& config,
+                                                   SwitchCounters& counters);
+
+  // Returns the start time of the next batch, with the poll results for that time.
+  TimePoint WaitForBatch(TimePoint earliest_time, TimePoint deadline);
+  // Returns the next deadline.
+  TimePoint RunBatch(TimePoint now);
+  void ReadFrames(HostPortIndex port);
+  [[nodiscard]] bool HasPendingHostWork() const;
+  [[nodiscard]] bool IsDrained() const;
+
+  void HandleRequest(const nlohmann::json& request, ControlConnection& connection);
+  void ReloadHostPort(HostPortIndex port);
+
+  void SendDatagrams(PortIndex port, const DatagramBatch& batch) override;
+  size_t WriteFrames(HostPortIndex port, std::span<const iovec> frames) override;
+  void CaptureBytes(CapturePoint point, bool is_outgoing, Bytes bytes);
+
+  const SwitchConfig& config_;
+  SharedState state_;
+  // The UDP endpoint is bound first: if another process has it, its Unix sockets stay intact.
+  LinkSockets links_;
+  std::vector<HostAttachment> hosts_;
+  ControlServer control_;
+  // Last, because its constructor increments start_count, which signals readiness.
+  EmulatedSwitch core_;
+
+  PollSet poll_set_;
+  // True if input was waiting within one batch interval of the previous batch.
+  bool is_busy_ = false;
+  TimePoint stop_deadline_ = kNever;
+};
+
+}  // namespace suvi

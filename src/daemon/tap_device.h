@@ -1,0 +1,50 @@
+// Persistent TAP devices, and the files in the run directory that record them.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "base/file_descriptor.h"
+#include "base/ids.h"
+
+namespace suvi {
+
+// Where the TAP device of a host port is. It is written before the device or its namespace is
+// created, so that RemoveTapPorts finds whatever an interrupted command left.
+struct TapRecord {
+  std::string device_name;
+  // A name under /run/netns; empty for the switch's own network namespace.
+  std::string namespace_name;
+};
+
+std::optional<TapRecord> ReadTapRecord(const std::filesystem::path& run_directory, HostIndex host);
+void WriteTapRecord(const std::filesystem::path& run_directory, HostIndex host,
+                    const TapRecord& record);
+void RemoveTapRecord(const std::filesystem::path& run_directory, HostIndex host);
+
+// The file that iproute2 keeps for a named network namespace.
+std::filesystem::path GetNamespacePath(const std::string& namespace_name);
+
+// Keeps the calling thread in a named network namespace while it exists. An empty name changes
+// nothing.
+class NamespaceScope {
+ public:
+  explicit NamespaceScope(const std::string& namespace_name);
+  NamespaceScope(const NamespaceScope&) = delete;
+  NamespaceScope& operator=(const NamespaceScope&) = delete;
+  ~NamespaceScope();
+
+ private:
+  FileDescriptor original_namespace_;
+};
+
+// Attaches to a TAP device in the thread's namespace, nonblocking and without offloads, so that the
+// kernel completes checksums and segments TCP. A missing device is created: persistent, up, and
+// with `mtu`.
+FileDescriptor OpenTapDevice(const std::string& device_name, uint32_t mtu);
+
+// Deletes the device, which no switch may have open, and its namespace, if they exist.
+void RemoveTapDevice(const TapRecord& record);
+
+}  // namespace suvi

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <fstream>
+
+#include "base/counter.h"
+#include "base/memory_map.h"
+#include "daemon/host_port.h"
+#include "daemon/tap_device.h"
+
+namespace suvi {
+
+// A host port on a persistent TAP device. It is connected until the device is deleted.
+class TapPort final : public HostPort {
+ public:
+  // Frames that the kernel drops from the device's queue are added to `kernel_drop_count`.
+  TapPort(const TapRecord& record, uint32_t mtu, Counter& kernel_drop_count);
+
+  void AddToPoll(PollSet& poll_set, bool can_read) override;
+  void BeginBatch(TimePoint now) override;
+  [[nodiscard]] bool is_tap() const override { return true; }
+  [[nodiscard]] bool is_connected() const override { return device_.is_open(); }
+  [[nodiscard]] bool HasBufferedFrame() const override { return false; }
+  std::optional<Bytes> ReadFrame() override;
+  size_t WriteFrames(std::span<const iovec> frames) override;
+  void StopInput() override { is_stopping_ = true; }
+  [[nodiscard]] bool IsInputFinished() const override {
+    return is_input_finished_ || !device_.is_open();
+  }
+
+ private:
+  std::optional<uint64_t> ReadKernelDropTotal();
+  void CountKernelDrops();
+
+  std::string device_name_;
+  FileDescriptor device_;
+  PollEvents events_ = 0;
+  MemoryMap frame_memory_ = MemoryMap::CreateAnonymous(kMaxFrameSize);
+  bool is_input_polled_ = false;
+  int remaining_read_count_ = 0;
+  bool is_output_blocked_ = false;
+  bool is_stopping_ = false;
+  bool is_input_finished_ = false;
+
+  // /proc/net/dev of the device's namespace.
+  std::ifstream device_statistics_;
+  Counter& kernel_drop_count_;
+  uint64_t kernel_drop_total_ = 0;
+  bool has_read_since_drop_check_ = false;
+  TimePoint next_drop_check_time_;
+};
+
+}  // namespace suvi

@@ -1,0 +1,53 @@
+#include "daemon/frame_buffer.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "base/random.h"
+#include "daemon/host_port.h"
+#include "daemon/socket_test_support.h"
+
+namespace suvi {
+namespace {
+
+TEST(FrameBufferTest, SkipsInvalidLengthsWhereverTheStreamIsSplit) {
+  constexpr auto kSizes = std::to_array<size_t>(
+      {0, 1, 3, 4, 60, 1514, 9230, kMaxFrameSize, kMaxFrameSize + 1, 3 * kMaxFrameSize});
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    Random random(seed);
+    std::string stream;
+    std::vector<std::string> expected_frames;
+    size_t expected_malformed_count = 0;
+    for (char index = 0; index < 30; ++index) {
+      const std::string frame(kSizes[random.DrawBelow(kSizes.size())], index);
+      stream += EncodeFrame(frame);
+      if (frame.empty() || frame.size() > kMaxFrameSize) {
+        ++expected_malformed_count;
+      } else {
+        expected_frames.push_back(frame);
+      }
+    }
+
+    Counter malformed_count;
+    FrameBuffer buffer(4096, malformed_count);
+    std::vector<std::string> frames;
+    for (size_t offset = 0; offset < stream.size();) {
+      const MutableBytes space = buffer.PrepareInput();
+      const size_t limit = random.DrawBelow(2) == 0 ? 1 + random.DrawBelow(5) : space.size();
+      const size_t size = stream.copy(reinterpret_cast<char*>(space.data()), limit, offset);
+      offset += size;
+      buffer.CommitInput(size);
+      while (buffer.HasFrame()) {
+        const Bytes frame = buffer.TakeFrame();
+        frames.emplace_back(frame.begin(), frame.end());
+      }
+    }
+    buffer.FinishStream();
+    ASSERT_TRUE(frames == expected_frames) << "seed " << seed;
+    ASSERT_EQ(malformed_count.Get(), expected_malformed_count) << "seed " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace suvi

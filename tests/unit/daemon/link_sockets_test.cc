@@ -1,0 +1,147 @@
+#include "daemon/link_sockets.h"
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <map>
+#include <system_error>
+
+#include "base/random.h"
+#include "daemon/system_time.h"
+
+namespace suvi {
+namespace {
+
+using std::chrono::milliseconds;
+using DatagramsByPort = std::map<PortIndex, std::vector<std::string>>;
+
+constexpr int kStockBufferLimit = 212992;
+constexpr PortIndex kPortCount = 6;
+
+// Each test process has a loopback address of its own, so that tests can run in parallel.
+Endpoint MakeEndpoint(uint16_t index) {
+  return {0x7f400000 | static_cast<Ipv4Address>(getpid()), static_cast<uint16_t>(10000 + index)};
+}
+
+// A switch whose links all lead to one neighbor.
+struct TestSwitch {
+  TestSwitch(uint16_t index, uint16_t neighbor_index, bool use_offload)
+      : config(MakeConfig(index, neighbor_index, use_offload)),
+        links(config, ignored, kStockBufferLimit) {}
+
+  static SwitchConfig MakeConfig(uint16_t index, uint16_t neighbor_index, bool use_offload) {
+    SwitchConfig config{.endpoint = MakeEndpoint(index)};
+    config.settings.probe_period = milliseconds(10);
+    config.settings.udp_offload = use_offload;
+    config.ports.assign(kPortCount, {.neighbor_endpoint = MakeEndpoint(neighbor_index),
+                                     .rate = Rate::FromBitsPerSecond(100e6)});
+    return config;
+  }
+
+  void Send(PortIndex port, std::vector<std::string> datagrams) {
+    std::vector<iovec> pieces;
+    size_t size = 0;
+    for (std::string& datagram : datagrams) {
+      const size_t half_size = datagram.size() / 2;
+      pieces.push_back({datagram.data(), half_size});
+      pieces.push_back({datagram.data() + half_size, datagram.size() - half_size});
+      size += datagram.size();
+    }
+    links.SendDatagrams(port, {pieces, size, datagrams[0].size()});
+  }
+
+  // Returns once nothing has arrived for 50 ms.
+  DatagramsByPort Receive() {
+    DatagramsByPort datagrams;
+    PollSet poll_set;
+    links.AddToPoll(poll_set);
+    while (poll_set.Wait(milliseconds(50))) {
+      links.ReceiveDatagrams(GetMonotonicTime(), [&](PortIndex port, Bytes bytes, TimePoint time) {
+        datagrams[port].emplace_back(bytes.begin(), bytes.end());
+        last_arrival_time = time;
+      });
+    }
+    return datagrams;
+  }
+
+  SwitchConfig config;
+  ReasonCounters<IgnoreReason> ignored;
+  LinkSockets links;
+  TimePoint last_arrival_time;
+};
+
+std::string MakeDatagram(PortIndex port, size_t size, size_t number) {
+  std::string datagram(size, static_cast<char>(number));
+  datagram[2] = 0;
+  datagram[3] = static_cast<char>(port);
+  return datagram;
+}
+
+TEST(LinkSocketsTest, KeepsOrderOfMixedSizesWithOffloadOnAndOff) {
+  for (int variant = 0; variant < 4; ++variant) {
+    TestSwitch sender(0, 1, (variant & 1) != 0);
+    TestSwitch receiver(1, 0, (variant & 2) != 0);
+    Random random(variant);
+    DatagramsByPort expected;
+    for (int round = 0; round < 60; ++round) {
+      const auto port = static_cast<PortIndex>(round % kPortCount);
+      const size_t size = 8 + random.DrawBelow(1400);
+      std::vector<std::string> datagrams;
+      for (size_t count = random.DrawBelow(8); count > 0; --count) {
+        datagrams.push_back(MakeDatagram(port, size, random()));
+      }
+      datagrams.push_back(MakeDatagram(port, 5 + random.DrawBelow(size - 4), random()));
+      sender.Send(port, datagrams);
+      expected[port].insert(expected[port].end(), datagrams.begin(), datagrams.end());
+    }
+    EXPECT_TRUE(receiver.Receive() == expected) << "variant " << variant;
+  }
+}
+
+TEST(LinkSocketsTest, HoldsMoreThanOneStockReceiveBuffer) {
+  TestSwitch sender(0, 1, true);
+  TestSwitch receiver(1, 0, true);
+  ASSERT_EQ(receiver.links.socket_count(), kPortCount);
+  DatagramsByPort expected;
+  for (size_t number = 0; number < 5 * kPortCount; ++number) {
+    const auto port = static_cast<PortIndex>(number % kPortCount);
+    expected[port].push_back(MakeDatagram(port, 60000, number));
+    sender.Send(port, {expected[port].back()});
+  }
+  EXPECT_TRUE(receiver.Receive() == expected);
+}
+
+TEST(LinkSocketsTest, RefusesAnEndpointInUse) {
+  const TestSwitch first_switch(0, 1, true);
+  EXPECT_THROW(TestSwitch(0, 1, true), std::system_error);
+}
+
+TEST(LinkSocketsTest, CountsWrongSourcesAndPortIndexes) {
+  TestSwitch neighbor(0, 1, true);
+  TestSwitch receiver(1, 0, true);
+  TestSwitch other_switch(2, 1, true);
+  other_switch.Send(0, {MakeDatagram(0, 100, 0)});
+  neighbor.Send(0, {MakeDatagram(kPortCount, 100, 0)});
+  neighbor.Send(0, {"abc"});
+  neighbor.Send(0, {""});
+  EXPECT_TRUE(receiver.Receive().empty());
+  EXPECT_EQ(receiver.ignored[IgnoreReason::kSource].Get(), 1);
+  EXPECT_EQ(receiver.ignored[IgnoreReason::kMalformed].Get(), 3);
+}
+
+TEST(LinkSocketsTest, ReportsTheTimeOfArrivalRatherThanOfReading) {
+  TestSwitch sender(0, 1, true);
+  TestSwitch receiver(1, 0, true);
+  // The kernel enables timestamps asynchronously.
+  SleepUntil(GetMonotonicTime() + milliseconds(100));
+  const TimePoint send_time = GetMonotonicTime();
+  sender.Send(0, {MakeDatagram(0, 100, 0)});
+  SleepUntil(GetMonotonicTime() + milliseconds(200));
+  const TimePoint read_time = GetMonotonicTime();
+  receiver.Receive();
+  EXPECT_GT(receiver.last_arrival_time, send_time - milliseconds(50));
+  EXPECT_LT(receiver.last_arrival_time, read_time - milliseconds(50));
+}
+
+}  // namespace
+}  // namespace suvi

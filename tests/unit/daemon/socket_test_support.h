@@ -1,0 +1,48 @@
+#pragma once
+
+#include <arpa/inet.h>
+
+#include <cstdlib>
+#include <filesystem>
+#include <string>
+
+#include "daemon/socket_calls.h"
+
+namespace suvi {
+
+// A directory with a path short enough for socket addresses.
+class SocketDirectory {
+ public:
+  SocketDirectory() { CheckSystemCall(mkdtemp(path_.data()) == nullptr ? -1 : 0, "mkdtemp"); }
+  SocketDirectory(const SocketDirectory&) = delete;
+  SocketDirectory& operator=(const SocketDirectory&) = delete;
+  ~SocketDirectory() { std::filesystem::remove_all(path_); }
+
+  [[nodiscard]] std::filesystem::path path() const { return path_; }
+
+ private:
+  std::string path_ = "/tmp/suvi-test-XXXXXX";
+};
+
+inline FileDescriptor ConnectClient(const std::string& path) {
+  FileDescriptor client(CheckSystemCall(socket(AF_UNIX, SOCK_STREAM, 0), "socket"));
+  CheckSystemCall(ConnectUnixSocket(client, path), "connect");
+  return client;
+}
+
+inline bool SendText(const FileDescriptor& client, const std::string& text) {
+  return send(client.get(), text.data(), text.size(), MSG_NOSIGNAL) == std::ssize(text);
+}
+
+inline std::string ReceiveWaitingText(const FileDescriptor& client) {
+  std::string text(1 << 20, '\0');
+  text.resize(std::max<ssize_t>(recv(client.get(), text.data(), text.size(), MSG_DONTWAIT), 0));
+  return text;
+}
+
+inline std::string EncodeFrame(const std::string& frame) {
+  const uint32_t length = htonl(frame.size());
+  return std::string(reinterpret_cast<const char*>(&length), sizeof(length)) + frame;
+}
+
+}  // namespace suvi

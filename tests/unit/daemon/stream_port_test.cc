@@ -1,0 +1,163 @@
+#include "daemon/stream_port.h"
+
+#include <gmock/gmock.h>
+
+#include "daemon/socket_test_support.h"
+
+namespace suvi {
+namespace {
+
+using testing::ElementsAre;
+
+class StreamPortTest : public testing::Test {
+ protected:
+  // Returns whether the port would have woken the switch.
+  bool BeginBatch(bool can_read) {
+    PollSet poll_set;
+    port.AddToPoll(poll_set, can_read);
+    const bool has_event = poll_set.Wait(Duration::zero());
+    port.BeginBatch({});
+    return has_event;
+  }
+
+  std::vector<std::string> ReadUntilIdle() {
+    std::vector<std::string> frames;
+    while (BeginBatch(true)) {
+      while (const auto frame = port.ReadFrame()) frames.emplace_back(frame->begin(), frame->end());
+    }
+    return frames;
+  }
+
+  size_t WriteFrames(std::span<std::string> encoded_frames) {
+    std::vector<iovec> pieces;
+    for (std::string& frame : encoded_frames) pieces.push_back({frame.data(), frame.size()});
+    return port.WriteFrames(pieces);
+  }
+
+  size_t WriteFrame(const std::string& frame) {
+    std::string encoded_frame = EncodeFrame(frame);
+    return WriteFrames({&encoded_frame, 1});
+  }
+
+  static std::vector<std::string> MakeEncodedFrames() {
+    std::vector<std::string> frames;
+    for (size_t index = 0; index < 1000; ++index) {
+      frames.push_back(EncodeFrame(std::string(60 + index * 37 % 1400, static_cast<char>(index))));
+    }
+    return frames;
+  }
+
+  SocketDirectory directory;
+  std::string path = directory.path() / "host.sock";
+  Counter malformed_count;
+  StreamPort port{path, 0, malformed_count};
+};
+
+TEST_F(StreamPortTest, ReadsOldConnectionsFirstAndWritesToTheNewest) {
+  SendText(ConnectClient(path), EncodeFrame("first") + EncodeFrame("truncated").substr(0, 7));
+  const FileDescriptor superseded_client = ConnectClient(path);
+  SendText(superseded_client, EncodeFrame("second"));
+  const FileDescriptor client = ConnectClient(path);
+  SendText(client, EncodeFrame("third"));
+
+  BeginBatch(false);
+  EXPECT_EQ(WriteFrame("reply"), 1);
+  EXPECT_EQ(ReceiveWaitingText(client), EncodeFrame("reply"));
+  EXPECT_FALSE(SendText(superseded_client, EncodeFrame("late")));
+  EXPECT_THAT(ReadUntilIdle(), ElementsAre("first", "second", "third"));
+  EXPECT_EQ(malformed_count.Get(), 1);
+}
+
+TEST_F(StreamPortTest, KeepsOrderAcrossMoreReconnectionsThanItAcceptsAtOnce) {
+  std::vector<std::string> expected_frames;
+  for (int index = 0; index < 50; ++index) {
+    expected_frames.push_back(std::to_string(index));
+    SendText(ConnectClient(path), EncodeFrame(expected_frames.back()));
+  }
+  EXPECT_EQ(ReadUntilIdle(), expected_frames);
+  EXPECT_FALSE(port.is_connected());
+}
+
+TEST_F(StreamPortTest, KeepsWritingAfterAHalfClose) {
+  FileDescriptor client = ConnectClient(path);
+  SendText(client, EncodeFrame("request"));
+  shutdown(client.get(), SHUT_WR);
+  EXPECT_THAT(ReadUntilIdle(), ElementsAre("request"));
+  EXPECT_EQ(WriteFrame("reply"), 1);
+  EXPECT_EQ(ReceiveWaitingText(client), EncodeFrame("reply"));
+  client = {};
+  EXPECT_TRUE(BeginBatch(true));
+  EXPECT_FALSE(port.is_connected());
+}
+
+TEST_F(StreamPortTest, ReadsInputThatPrecededABrokenPipe) {
+  FileDescriptor client = ConnectClient(path);
+  BeginBatch(false);
+  EXPECT_EQ(WriteFrame("unread"), 1);
+  SendText(client, EncodeFrame("last"));
+  client = {};
+  EXPECT_EQ(WriteFrame("refused"), 0);
+  EXPECT_FALSE(port.is_connected());
+  EXPECT_THAT(ReadUntilIdle(), ElementsAre("last"));
+}
+
+TEST_F(StreamPortTest, PausedInputCausesNoWakeUps) {
+  FileDescriptor client = ConnectClient(path);
+  SendText(client, EncodeFrame("waiting"));
+  BeginBatch(false);
+  EXPECT_FALSE(BeginBatch(false));
+  client = {};
+  EXPECT_TRUE(BeginBatch(false));
+  EXPECT_FALSE(BeginBatch(false));
+  EXPECT_THAT(ReadUntilIdle(), ElementsAre("waiting"));
+}
+
+TEST_F(StreamPortTest, KeepsFramingAcrossPartialWrites) {
+  const FileDescriptor client = ConnectClient(path);
+  BeginBatch(true);
+  std::vector<std::string> frames = MakeEncodedFrames();
+  std::string received;
+  size_t written_count = 0;
+  while ((written_count += WriteFrames(std::span(frames).subspan(written_count))) < frames.size()) {
+    ASSERT_FALSE(BeginBatch(true));
+    received += ReceiveWaitingText(client);
+    ASSERT_TRUE(BeginBatch(true));
+  }
+  received += ReceiveWaitingText(client);
+  std::string expected;
+  for (const std::string& frame : frames) expected += frame;
+  EXPECT_TRUE(received == expected);
+}
+
+TEST_F(StreamPortTest, RestartsAPartlyWrittenFrameOnANewConnection) {
+  const FileDescriptor stuck_client = ConnectClient(path);
+  BeginBatch(true);
+  std::vector<std::string> frames = MakeEncodedFrames();
+  const size_t written_count = WriteFrames(frames);
+  ASSERT_LT(written_count, frames.size());
+  const FileDescriptor client = ConnectClient(path);
+  BeginBatch(true);
+  EXPECT_EQ(WriteFrames(std::span(frames).subspan(written_count, 1)), 1);
+  EXPECT_EQ(ReceiveWaitingText(client), frames[written_count]);
+}
+
+TEST_F(StreamPortTest, StopReadsWhatWasSentAndKeepsWriting) {
+  const FileDescriptor client = ConnectClient(path);
+  SendText(client, EncodeFrame("before"));
+  port.StopInput();
+  EXPECT_FALSE(SendText(client, EncodeFrame("after")));
+  EXPECT_THROW(ConnectClient(path), std::system_error);
+  EXPECT_FALSE(port.IsInputFinished());
+  EXPECT_THAT(ReadUntilIdle(), ElementsAre("before"));
+  EXPECT_TRUE(port.IsInputFinished());
+  EXPECT_EQ(WriteFrame("reply"), 1);
+}
+
+TEST_F(StreamPortTest, ReplacesAStaleSocketFile) {
+  port.StopInput();
+  const StreamPort restarted_port(path, 0, malformed_count);
+  EXPECT_TRUE(ConnectClient(path).is_open());
+}
+
+}  // namespace
+}  // namespace suvi
