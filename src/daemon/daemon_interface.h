@@ -67,6 +67,11 @@ class ControlClient {
   FileDescriptor socket_;
 };
 
+// Makes `host` a TAP port. Call it before the host's ToR first starts. The ToR creates the device
+// unless it exists.
+void RecordTapPort(const std::filesystem::path& run_directory, HostIndex host,
+                   const std::string& device_name);
+
 // Deletes the TAP devices and network namespaces that were created for the fabric in
 // `run_directory`. Call it after its switches have ended and before the directory is removed.
 void RemoveTapPorts(const std::filesystem::path& run_directory);

@@ -1,10 +1,8 @@
 #include "daemon/host_port_factory.h"
 
-#include <fmt/core.h>
-
 #include "daemon/daemon_interface.h"
-#include "daemon/stream_port.h"
-#include "daemon/tap_port.h"
+#include "daemon/stream_host_port.h"
+#include "daemon/tap_host_port.h"
 
 namespace suvi {
 
@@ -13,23 +11,18 @@ std::unique_ptr<HostPort> OpenHostPort(const SwitchConfig& config, HostPortIndex
   const HostIndex host = config.addresses.GetHostIndex({config.id, port});
   std::optional<TapRecord> record = ReadTapRecord(".", host);
   // A namespace that the user has deleted must not keep the rack's other hosts down.
-  if (record && !std::filesystem::exists(GetNamespacePath(record->namespace_name)) &&
-      !record->namespace_name.empty()) {
+  if (record && !record->namespace_name.empty() &&
+      !std::filesystem::exists(GetNamespacePath(record->namespace_name))) {
     RemoveTapRecord(".", host);
     record.reset();
   }
-  if (!record && config.host_ports[port].is_tap) {
-    // The UDP port keeps the names of two fabrics on one machine apart.
-    record = {.device_name = fmt::format("suvi{}p{}", config.endpoint.port, port)};
-    WriteTapRecord(".", host, *record);
-  }
   if (!record) {
-    return std::make_unique<StreamPort>(
+    return std::make_unique<StreamHostPort>(
         GetHostSocketName(host), config.host_ports[port].rate.GetBytesIn(config.batch_interval()),
         counters.refused[RefusalReason::kMalformed]);
   }
-  return std::make_unique<TapPort>(*record, config.settings.host_mtu,
-                                   counters.refused[RefusalReason::kTapKernelDrop]);
+  return std::make_unique<TapHostPort>(*record, config.settings.host_mtu,
+                                       counters.refused[RefusalReason::kTapKernelDrop]);
 }
 
 }  // namespace suvi

@@ -8,7 +8,7 @@
 
 namespace suvi {
 
-// Opens a TAP port if the port's TAP record or its configuration asks for one, and a stream port
+// Opens a TAP port if the port has a TAP record, and a stream port
 // otherwise. The working directory must be the run directory.
 std::unique_ptr<HostPort> OpenHostPort(const SwitchConfig& config, HostPortIndex port,
                                        SwitchCounters& counters);

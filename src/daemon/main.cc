@@ -7,7 +7,7 @@
 #include "config/config_json.h"
 #include "config/text_file.h"
 #include "daemon/daemon_interface.h"
-#include "daemon/switch_process.h"
+#include "daemon/switch_driver.h"
 
 namespace suvi {
 namespace {
@@ -21,7 +21,7 @@ void RunSwitch(const std::filesystem::path& run_directory, const std::string& sw
   prctl(PR_SET_TIMERSLACK, kTimerSlack.count());
   const SwitchConfig config = ParseSwitchConfigJson(ReadTextFile(GetConfigFileName(switch_name)));
   const MemoryMap state_map = MemoryMap::OpenFile(GetStateFileName(switch_name));
-  SwitchProcess(config, SharedState(state_map.bytes())).Run();
+  SwitchDriver(config, SharedState(state_map.bytes())).Run();
 }
 
 }  // namespace

@@ -33,7 +33,7 @@ std::optional<TapRecord> ReadRecordFile(const std::filesystem::path& path) {
   std::ifstream file(path);
   TapRecord record;
   if (!std::getline(file, record.device_name)) return std::nullopt;
-  std::getline(file, record.namespace_name);
+  std::getline(file, record.namespace_name) >> record.is_owned;
   return record;
 }
 
@@ -82,7 +82,9 @@ void WriteTapRecord(const std::filesystem::path& run_directory, HostIndex host,
                     const TapRecord& record) {
   const std::filesystem::path path = GetRecordPath(run_directory, host);
   std::ofstream file(path);
-  file << record.device_name << '\n' << record.namespace_name << '\n' << std::flush;
+  file << record.device_name << '\n'
+       << record.namespace_name << '\n'
+       << record.is_owned << std::endl;
   CheckSystemCall(file ? 0 : -1, path.c_str());
 }
 
@@ -133,6 +135,13 @@ void RemoveTapDevice(const TapRecord& record) {
   }
 }
 
+void RecordTapPort(const std::filesystem::path& run_directory, HostIndex host,
+                   const std::string& device_name) {
+  WriteTapRecord(
+      run_directory, host,
+      {.device_name = device_name, .is_owned = if_nametoindex(device_name.c_str()) == 0});
+}
+
 void RemoveTapPorts(const std::filesystem::path& run_directory) {
   // Deleting a device waits for RCU grace periods, which concurrent deletions share.
   constexpr size_t kMaxThreadCount = 64;
@@ -145,7 +154,7 @@ void RemoveTapPorts(const std::filesystem::path& run_directory) {
       const std::optional<TapRecord> record = ReadRecordFile(path);
       // Without the record, a second attempt succeeds even if this one throws.
       std::filesystem::remove(path);
-      if (record) RemoveTapDevice(*record);
+      if (record && record->is_owned) RemoveTapDevice(*record);
     }));
   }
   for (std::future<void>& removal : removals) removal.get();

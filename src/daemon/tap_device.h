@@ -16,6 +16,8 @@ struct TapRecord {
   std::string device_name;
   // A name under /run/netns; empty for the switch's own network namespace.
   std::string namespace_name;
+  // False for a device that the user created, which outlasts the fabric.
+  bool is_owned = true;
 };
 
 std::optional<TapRecord> ReadTapRecord(const std::filesystem::path& run_directory, HostIndex host);

@@ -1,4 +1,4 @@
-#include "daemon/tap_port.h"
+#include "daemon/tap_host_port.h"
 
 #include <cerrno>
 #include <sstream>
@@ -14,7 +14,7 @@ constexpr int kTransmitDropField = 12;
 
 }  // namespace
 
-TapPort::TapPort(const TapRecord& record, uint32_t mtu, Counter& kernel_drop_count)
+TapHostPort::TapHostPort(const TapRecord& record, uint32_t mtu, Counter& kernel_drop_count)
     : device_name_(record.device_name), kernel_drop_count_(kernel_drop_count) {
   const NamespaceScope scope(record.namespace_name);
   device_ = OpenTapDevice(device_name_, mtu);
@@ -23,7 +23,7 @@ TapPort::TapPort(const TapRecord& record, uint32_t mtu, Counter& kernel_drop_cou
   kernel_drop_total_ = ReadKernelDropTotal().value_or(0);
 }
 
-std::optional<uint64_t> TapPort::ReadKernelDropTotal() {
+std::optional<uint64_t> TapHostPort::ReadKernelDropTotal() {
   device_statistics_.clear();
   device_statistics_.seekg(0);
   for (std::string line; std::getline(device_statistics_, line);) {
@@ -37,13 +37,13 @@ std::optional<uint64_t> TapPort::ReadKernelDropTotal() {
   return std::nullopt;
 }
 
-void TapPort::CountKernelDrops() {
+void TapHostPort::CountKernelDrops() {
   const uint64_t total = ReadKernelDropTotal().value_or(kernel_drop_total_);
   kernel_drop_count_.Add(total - std::exchange(kernel_drop_total_, total));
   has_read_since_drop_check_ = false;
 }
 
-void TapPort::AddToPoll(PollSet& poll_set, bool can_read) {
+void TapHostPort::AddToPoll(PollSet& poll_set, bool can_read) {
   events_ = 0;
   // While stopping, only a read that finds the queue empty ends the input.
   is_input_polled_ = can_read && !is_stopping_;
@@ -52,7 +52,7 @@ void TapPort::AddToPoll(PollSet& poll_set, bool can_read) {
   poll_set.Add(device_, static_cast<PollEvents>(events), events_);
 }
 
-void TapPort::BeginBatch(TimePoint now) {
+void TapHostPort::BeginBatch(TimePoint now) {
   if ((events_ & POLLERR) != 0) device_ = {};
   if ((events_ & POLLOUT) != 0) is_output_blocked_ = false;
   const bool is_input_empty = is_input_polled_ && (events_ & POLLIN) == 0;
@@ -63,7 +63,7 @@ void TapPort::BeginBatch(TimePoint now) {
   }
 }
 
-std::optional<Bytes> TapPort::ReadFrame() {
+std::optional<Bytes> TapHostPort::ReadFrame() {
   if (remaining_read_count_ == 0) return std::nullopt;
   --remaining_read_count_;
   const MutableBytes buffer = frame_memory_.bytes();
@@ -80,7 +80,7 @@ std::optional<Bytes> TapPort::ReadFrame() {
   return std::nullopt;
 }
 
-size_t TapPort::WriteFrames(std::span<const iovec> frames) {
+size_t TapHostPort::WriteFrames(std::span<const iovec> frames) {
   size_t frame_count = 0;
   for (const iovec& frame : frames) {
     // EIO means that the host has set its interface down. POLLOUT reports that it is up again.

@@ -12,10 +12,10 @@ namespace suvi {
 //
 // Output goes to the newest connection. Input comes from the oldest one until its end, so frames
 // keep their order across a reconnection. A new connection ends the input of its predecessor.
-class StreamPort final : public HostPort {
+class StreamHostPort final : public HostPort {
  public:
   // `batch_size` is the number of bytes that the host link carries in one batch interval.
-  StreamPort(const std::string& path, double batch_size, Counter& malformed_count);
+  StreamHostPort(const std::string& path, double batch_size, Counter& malformed_count);
 
   void AddToPoll(PollSet& poll_set, bool can_read) override;
   void BeginBatch(TimePoint now) override;

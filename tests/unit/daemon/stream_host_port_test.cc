@@ -1,4 +1,4 @@
-#include "daemon/stream_port.h"
+#include "daemon/stream_host_port.h"
 
 #include <gmock/gmock.h>
 
@@ -9,7 +9,7 @@ namespace {
 
 using testing::ElementsAre;
 
-class StreamPortTest : public testing::Test {
+class StreamHostPortTest : public testing::Test {
  protected:
   // Returns whether the port would have woken the switch.
   bool BeginBatch(bool can_read) {
@@ -50,10 +50,10 @@ class StreamPortTest : public testing::Test {
   SocketDirectory directory;
   std::string path = directory.path() / "host.sock";
   Counter malformed_count;
-  StreamPort port{path, 0, malformed_count};
+  StreamHostPort port{path, 0, malformed_count};
 };
 
-TEST_F(StreamPortTest, ReadsOldConnectionsFirstAndWritesToTheNewest) {
+TEST_F(StreamHostPortTest, ReadsOldConnectionsFirstAndWritesToTheNewest) {
   SendText(ConnectClient(path), EncodeFrame("first") + EncodeFrame("truncated").substr(0, 7));
   const FileDescriptor superseded_client = ConnectClient(path);
   SendText(superseded_client, EncodeFrame("second"));
@@ -68,7 +68,7 @@ TEST_F(StreamPortTest, ReadsOldConnectionsFirstAndWritesToTheNewest) {
   EXPECT_EQ(malformed_count.Get(), 1);
 }
 
-TEST_F(StreamPortTest, KeepsOrderAcrossMoreReconnectionsThanItAcceptsAtOnce) {
+TEST_F(StreamHostPortTest, KeepsOrderAcrossMoreReconnectionsThanItAcceptsAtOnce) {
   std::vector<std::string> expected_frames;
   for (int index = 0; index < 50; ++index) {
     expected_frames.push_back(std::to_string(index));
@@ -78,7 +78,7 @@ TEST_F(StreamPortTest, KeepsOrderAcrossMoreReconnectionsThanItAcceptsAtOnce) {
   EXPECT_FALSE(port.is_connected());
 }
 
-TEST_F(StreamPortTest, KeepsWritingAfterAHalfClose) {
+TEST_F(StreamHostPortTest, KeepsWritingAfterAHalfClose) {
   FileDescriptor client = ConnectClient(path);
   SendText(client, EncodeFrame("request"));
   shutdown(client.get(), SHUT_WR);
@@ -90,7 +90,7 @@ TEST_F(StreamPortTest, KeepsWritingAfterAHalfClose) {
   EXPECT_FALSE(port.is_connected());
 }
 
-TEST_F(StreamPortTest, ReadsInputThatPrecededABrokenPipe) {
+TEST_F(StreamHostPortTest, ReadsInputThatPrecededABrokenPipe) {
   FileDescriptor client = ConnectClient(path);
   BeginBatch(false);
   EXPECT_EQ(WriteFrame("unread"), 1);
@@ -101,7 +101,7 @@ TEST_F(StreamPortTest, ReadsInputThatPrecededABrokenPipe) {
   EXPECT_THAT(ReadUntilIdle(), ElementsAre("last"));
 }
 
-TEST_F(StreamPortTest, PausedInputCausesNoWakeUps) {
+TEST_F(StreamHostPortTest, PausedInputCausesNoWakeUps) {
   FileDescriptor client = ConnectClient(path);
   SendText(client, EncodeFrame("waiting"));
   BeginBatch(false);
@@ -112,7 +112,7 @@ TEST_F(StreamPortTest, PausedInputCausesNoWakeUps) {
   EXPECT_THAT(ReadUntilIdle(), ElementsAre("waiting"));
 }
 
-TEST_F(StreamPortTest, KeepsFramingAcrossPartialWrites) {
+TEST_F(StreamHostPortTest, KeepsFramingAcrossPartialWrites) {
   const FileDescriptor client = ConnectClient(path);
   BeginBatch(true);
   std::vector<std::string> frames = MakeEncodedFrames();
@@ -129,7 +129,7 @@ TEST_F(StreamPortTest, KeepsFramingAcrossPartialWrites) {
   EXPECT_TRUE(received == expected);
 }
 
-TEST_F(StreamPortTest, RestartsAPartlyWrittenFrameOnANewConnection) {
+TEST_F(StreamHostPortTest, RestartsAPartlyWrittenFrameOnANewConnection) {
   const FileDescriptor stuck_client = ConnectClient(path);
   BeginBatch(true);
   std::vector<std::string> frames = MakeEncodedFrames();
@@ -141,7 +141,7 @@ TEST_F(StreamPortTest, RestartsAPartlyWrittenFrameOnANewConnection) {
   EXPECT_EQ(ReceiveWaitingText(client), frames[written_count]);
 }
 
-TEST_F(StreamPortTest, StopReadsWhatWasSentAndKeepsWriting) {
+TEST_F(StreamHostPortTest, StopReadsWhatWasSentAndKeepsWriting) {
   const FileDescriptor client = ConnectClient(path);
   SendText(client, EncodeFrame("before"));
   port.StopInput();
@@ -153,9 +153,9 @@ TEST_F(StreamPortTest, StopReadsWhatWasSentAndKeepsWriting) {
   EXPECT_EQ(WriteFrame("reply"), 1);
 }
 
-TEST_F(StreamPortTest, ReplacesAStaleSocketFile) {
+TEST_F(StreamHostPortTest, ReplacesAStaleSocketFile) {
   port.StopInput();
-  const StreamPort restarted_port(path, 0, malformed_count);
+  const StreamHostPort restarted_port(path, 0, malformed_count);
   EXPECT_TRUE(ConnectClient(path).is_open());
 }
 

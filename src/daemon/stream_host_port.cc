@@ -1,4 +1,4 @@
-#include "daemon/stream_port.h"
+#include "daemon/stream_host_port.h"
 
 #include <algorithm>
 #include <cerrno>
@@ -22,16 +22,16 @@ int GetBufferSize(double batch_size) {
 
 }  // namespace
 
-StreamPort::StreamPort(const std::string& path, double batch_size, Counter& malformed_count)
+StreamHostPort::StreamHostPort(const std::string& path, double batch_size, Counter& malformed_count)
     : buffer_size_(GetBufferSize(batch_size)),
       listener_(ListenOnUnixSocket(path)),
       input_(buffer_size_, malformed_count) {}
 
-bool StreamPort::HasOpenInput() const {
+bool StreamHostPort::HasOpenInput() const {
   return !connections_.empty() && !connections_.front().is_input_finished;
 }
 
-void StreamPort::AddToPoll(PollSet& poll_set, bool can_read) {
+void StreamHostPort::AddToPoll(PollSet& poll_set, bool can_read) {
   listener_events_ = 0;
   if (listener_.is_open() && connections_.size() < kMaxConnectionCount) {
     poll_set.Add(listener_, POLLIN, listener_events_);
@@ -48,7 +48,7 @@ void StreamPort::AddToPoll(PollSet& poll_set, bool can_read) {
   }
 }
 
-void StreamPort::BeginBatch(TimePoint /*now*/) {
+void StreamHostPort::BeginBatch(TimePoint /*now*/) {
   const bool is_input_empty = is_input_polled_ && (connections_.front().events & ~POLLOUT) == 0;
   remaining_read_count_ = is_input_empty ? 0 : kMaxReadsPerBatch;
   if (is_connected_) {
@@ -60,7 +60,7 @@ void StreamPort::BeginBatch(TimePoint /*now*/) {
   CloseFinishedConnections();
 }
 
-void StreamPort::AcceptConnections(size_t max_connection_count) {
+void StreamHostPort::AcceptConnections(size_t max_connection_count) {
   while (connections_.size() < max_connection_count) {
     FileDescriptor socket = AcceptConnection(listener_);
     if (!socket.is_open()) return;
@@ -75,7 +75,7 @@ void StreamPort::AcceptConnections(size_t max_connection_count) {
   }
 }
 
-void StreamPort::CloseFinishedConnections() {
+void StreamHostPort::CloseFinishedConnections() {
   // A client that has closed only its sending side still receives.
   const size_t kept_count = is_connected_ ? 1 : 0;
   while (connections_.size() > kept_count && connections_.front().is_input_finished) {
@@ -83,7 +83,7 @@ void StreamPort::CloseFinishedConnections() {
   }
 }
 
-std::optional<Bytes> StreamPort::ReadFrame() {
+std::optional<Bytes> StreamHostPort::ReadFrame() {
   while (!input_.HasFrame()) {
     if (remaining_read_count_ == 0 || !HasOpenInput()) return std::nullopt;
     ReadInput();
@@ -91,7 +91,7 @@ std::optional<Bytes> StreamPort::ReadFrame() {
   return input_.TakeFrame();
 }
 
-void StreamPort::ReadInput() {
+void StreamHostPort::ReadInput() {
   --remaining_read_count_;
   const MutableBytes space = input_.PrepareInput();
   const ssize_t size = recv(connections_.front().socket.get(), space.data(), space.size(), 0);
@@ -108,7 +108,7 @@ void StreamPort::ReadInput() {
   }
 }
 
-size_t StreamPort::WriteFrames(std::span<const iovec> frames) {
+size_t StreamHostPort::WriteFrames(std::span<const iovec> frames) {
   size_t frame_count = 0;
   if (output_offset_ > 0 && !frames.empty()) {
     const iovec rest{static_cast<uint8_t*>(frames[0].iov_base) + output_offset_,
@@ -129,7 +129,7 @@ size_t StreamPort::WriteFrames(std::span<const iovec> frames) {
   return frame_count;
 }
 
-size_t StreamPort::WriteBytes(std::span<const iovec> pieces) {
+size_t StreamHostPort::WriteBytes(std::span<const iovec> pieces) {
   if (!is_connected_) return 0;
   const msghdr message{.msg_iov = const_cast<iovec*>(pieces.data()), .msg_iovlen = pieces.size()};
   const ssize_t size = sendmsg(connections_.back().socket.get(), &message, MSG_NOSIGNAL);
@@ -138,7 +138,7 @@ size_t StreamPort::WriteBytes(std::span<const iovec> pieces) {
   return 0;
 }
 
-void StreamPort::StopInput() {
+void StreamHostPort::StopInput() {
   if (!listener_.is_open()) return;
   // Clients in the backlog may have sent frames too.
   shutdown(listener_.get(), SHUT_RD);

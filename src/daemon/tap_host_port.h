@@ -10,10 +10,10 @@
 namespace suvi {
 
 // A host port on a persistent TAP device. It is connected until the device is deleted.
-class TapPort final : public HostPort {
+class TapHostPort final : public HostPort {
  public:
   // Frames that the kernel drops from the device's queue are added to `kernel_drop_count`.
-  TapPort(const TapRecord& record, uint32_t mtu, Counter& kernel_drop_count);
+  TapHostPort(const TapRecord& record, uint32_t mtu, Counter& kernel_drop_count);
 
   void AddToPoll(PollSet& poll_set, bool can_read) override;
   void BeginBatch(TimePoint now) override;

@@ -1,4 +1,4 @@
-#include "daemon/switch_process.h"
+#include "daemon/switch_driver.h"
 
 #include <fmt/core.h>
 
@@ -33,7 +33,7 @@ size_t GetIndexField(const nlohmann::json& request, const char* field, size_t co
 
 }  // namespace
 
-SwitchProcess::SwitchProcess(const SwitchConfig& config, SharedState state)
+SwitchDriver::SwitchDriver(const SwitchConfig& config, SharedState state)
     : config_(config),
       state_(state),
       links_(config, state.counters().ignored_datagrams),
@@ -45,8 +45,8 @@ SwitchProcess::SwitchProcess(const SwitchConfig& config, SharedState state)
   }
 }
 
-std::vector<SwitchProcess::HostAttachment> SwitchProcess::OpenHostPorts(const SwitchConfig& config,
-                                                                        SwitchCounters& counters) {
+std::vector<SwitchDriver::HostAttachment> SwitchDriver::OpenHostPorts(const SwitchConfig& config,
+                                                                      SwitchCounters& counters) {
   std::vector<HostAttachment> hosts;
   for (size_t port = 0; port < config.host_ports.size(); ++port) {
     hosts.push_back({OpenHostPort(config, port, counters)});
@@ -54,7 +54,7 @@ std::vector<SwitchProcess::HostAttachment> SwitchProcess::OpenHostPorts(const Sw
   return hosts;
 }
 
-void SwitchProcess::Run() {
+void SwitchDriver::Run() {
   TimePoint earliest_time = GetMonotonicTime();
   TimePoint deadline = earliest_time;
   while (true) {
@@ -68,7 +68,7 @@ void SwitchProcess::Run() {
   control_.WriteOutput();
 }
 
-TimePoint SwitchProcess::WaitForBatch(TimePoint earliest_time, TimePoint deadline) {
+TimePoint SwitchDriver::WaitForBatch(TimePoint earliest_time, TimePoint deadline) {
   poll_set_.Clear();
   links_.AddToPoll(poll_set_);
   control_.AddToPoll(poll_set_);
@@ -97,7 +97,7 @@ TimePoint SwitchProcess::WaitForBatch(TimePoint earliest_time, TimePoint deadlin
   }
 }
 
-TimePoint SwitchProcess::RunBatch(TimePoint now) {
+TimePoint SwitchDriver::RunBatch(TimePoint now) {
   core_.BeginBatch(now);
   for (size_t port = 0; port < hosts_.size(); ++port) {
     HostAttachment& host = hosts_[port];
@@ -122,7 +122,7 @@ TimePoint SwitchProcess::RunBatch(TimePoint now) {
   return deadline;
 }
 
-void SwitchProcess::ReadFrames(HostPortIndex port) {
+void SwitchDriver::ReadFrames(HostPortIndex port) {
   HostPort& host_port = *hosts_[port].port;
   while (core_.CanReadFrame(port)) {
     const std::optional<Bytes> frame = host_port.ReadFrame();
@@ -132,7 +132,7 @@ void SwitchProcess::ReadFrames(HostPortIndex port) {
   }
 }
 
-bool SwitchProcess::HasPendingHostWork() const {
+bool SwitchDriver::HasPendingHostWork() const {
   for (size_t port = 0; port < hosts_.size(); ++port) {
     const HostAttachment& host = hosts_[port];
     if (host.is_connected != host.port->is_connected()) return true;
@@ -141,13 +141,13 @@ bool SwitchProcess::HasPendingHostWork() const {
   return false;
 }
 
-bool SwitchProcess::IsDrained() const {
+bool SwitchDriver::IsDrained() const {
   return core_.IsIdle() && std::all_of(hosts_.begin(), hosts_.end(), [](const auto& host) {
            return host.port->IsInputFinished();
          });
 }
 
-void SwitchProcess::HandleRequest(const nlohmann::json& request, ControlConnection& connection) {
+void SwitchDriver::HandleRequest(const nlohmann::json& request, ControlConnection& connection) {
   const auto command = request.at("command").get<std::string>();
   if (command == "inspect") {
     connection.Respond(ConvertToJson(core_.Inspect()));
@@ -174,7 +174,7 @@ void SwitchProcess::HandleRequest(const nlohmann::json& request, ControlConnecti
   }
 }
 
-void SwitchProcess::ReloadHostPort(HostPortIndex port) {
+void SwitchDriver::ReloadHostPort(HostPortIndex port) {
   HostAttachment& host = hosts_[port];
   if (stop_deadline_ != kNever) throw OperationError("the switch is stopping");
   if (!host.port->is_tap() && (host.port->is_connected() || !host.port->IsInputFinished())) {
@@ -186,7 +186,7 @@ void SwitchProcess::ReloadHostPort(HostPortIndex port) {
   // core_.SetHostIsTap(port, host.port->is_tap());
 }
 
-void SwitchProcess::SendDatagrams(PortIndex port, const DatagramBatch& batch) {
+void SwitchDriver::SendDatagrams(PortIndex port, const DatagramBatch& batch) {
   links_.SendDatagrams(port, batch);
   if (!control_.is_capturing()) return;
   ForEachDatagram(batch, [&](std::span<const iovec> pieces) {
@@ -194,7 +194,7 @@ void SwitchProcess::SendDatagrams(PortIndex port, const DatagramBatch& batch) {
   });
 }
 
-size_t SwitchProcess::WriteFrames(HostPortIndex port, std::span<const iovec> frames) {
+size_t SwitchDriver::WriteFrames(HostPortIndex port, std::span<const iovec> frames) {
   const size_t frame_count = hosts_[port].port->WriteFrames(frames);
   if (!control_.is_capturing()) return frame_count;
   for (const iovec& frame : frames.first(frame_count)) {
@@ -204,7 +204,7 @@ size_t SwitchProcess::WriteFrames(HostPortIndex port, std::span<const iovec> fra
   return frame_count;
 }
 
-void SwitchProcess::CaptureBytes(CapturePoint point, bool is_outgoing, Bytes bytes) {
+void SwitchDriver::CaptureBytes(CapturePoint point, bool is_outgoing, Bytes bytes) {
   if (!control_.is_capturing()) return;
   const iovec piece{const_cast<uint8_t*>(bytes.data()), bytes.size()};
   control_.CaptureRecord(point, is_outgoing, {&piece, 1});

@@ -13,10 +13,10 @@ namespace suvi {
 
 // Drives an EmulatedSwitch from sockets and the monotonic clock, in one thread. The working
 // directory must be the run directory.
-class SwitchProcess final : private SwitchOutput {
+class SwitchDriver final : private SwitchOutput {
  public:
   // `config` must outlive the object.
-  SwitchProcess(const SwitchConfig& config, SharedState state);
+  SwitchDriver(const SwitchConfig& config, SharedState state);
 
   // Runs batches until a stop request has been carried out.
   void Run();
