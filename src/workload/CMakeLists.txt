@@ -1,1 +1,2 @@
-suvi_add_module(workload suvi_base)
+find_package(absl REQUIRED)
+suvi_add_module(workload suvi_config absl::flat_hash_map absl::flat_hash_set absl::strings)

@@ -2,8 +2,7 @@
 
 #include <memory>
 
-#include "base/ids.h"
-#include "base/units.h"
+#include "workload/host_records.h"
 
 namespace suvi {
 
@@ -38,6 +37,8 @@ class TrafficHost {
   // Returns when the host next has work, which may be in the past, or kNever. With
   // `is_port_writable` false, frames that wait only for the port are left out.
   [[nodiscard]] TimePoint GetDeadline(bool is_port_writable) const;
+
+  [[nodiscard]] const HostTotals& totals() const;
 
  private:
   class Implementation;

@@ -43,6 +43,8 @@ class TrafficSession {
 
   // Returns null for a host on another machine.
   [[nodiscard]] TrafficHost* FindHost(HostIndex host) const;
+  // The local hosts that send or receive a flow, in increasing order. The others need no driver.
+  [[nodiscard]] const std::vector<HostIndex>& GetActiveHosts() const;
   // Thread-safe.
   [[nodiscard]] TrafficProgress GetProgress() const;
   // True once every local flow is completed or incomplete, and every other machine has reported the
@@ -55,6 +57,7 @@ class TrafficSession {
  private:
   std::unique_ptr<TrafficContext> context_;
   std::vector<std::unique_ptr<TrafficHost>> hosts_;
+  uint64_t local_flow_count_ = 0;
 };
 
 }  // namespace suvi
