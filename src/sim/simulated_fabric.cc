@@ -1,0 +1,179 @@
+#include "sim/simulated_fabric.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "config/resolve.h"
+
+namespace suvi {
+namespace {
+
+// Not zero, which a switch may use for "never happened".
+constexpr TimePoint kStartTime{std::chrono::seconds(1000)};
+constexpr uint32_t kLoopbackMtu = 65535;
+// Handshakes, 15 hops of probes and the restart fallback together take under 100 periods.
+constexpr int kConvergenceTimeoutPeriods = 500;
+
+bool IsConverged(const SimulatedSwitch& process) {
+  const SwitchCounters& counters = process.shared_state().counters();
+  const auto links = std::span(counters.links).first(process.config().ports.size());
+  return process.state() == ProcessState::kRunning &&
+         counters.reachable_rack_count.Get() == process.config().addresses.rack_count() &&
+         counters.is_in_restart_fallback.Get() == 0 &&
+         std::all_of(links.begin(), links.end(),
+                     [](const LinkCounters& link) { return link.is_up.Get() != 0; });
+}
+
+}  // namespace
+
+SimulatedFabric::SimulatedFabric(Topology topology, const MachineModel& model, uint64_t seed)
+    : topology_(std::move(topology)),
+      model_(model),
+      wake_queue_(topology_.switches.size() + topology_.addresses.host_count()),
+      now_(kStartTime) {
+  topology_.settings.underlay_mtu = topology_.settings.underlay_mtu.value_or(kLoopbackMtu);
+  Random random(seed);
+  for (SwitchConfig& config : MakeSwitchConfigs(topology_, FabricKey{})) {
+    for (size_t port = 0; port < config.host_ports.size(); ++port) {
+      config.host_ports[port].is_tap = false;
+      host_locations_.push_back({config.id, static_cast<HostPortIndex>(port)});
+    }
+    switches_.emplace_back(std::move(config), model_, random());
+  }
+  // Processes start over one period, so that their probe timers have different phases.
+  std::vector<std::pair<TimePoint, SwitchId>> starts;
+  for (const SimulatedSwitch& process : switches_) {
+    starts.emplace_back(now_ + Duration(random() % probe_period().count()), process.config().id);
+  }
+  std::sort(starts.begin(), starts.end());
+  for (const auto& [time, id] : starts) {
+    RunUntil(time);
+    ApplyFault({.action = FaultAction::kRestart, .target = id});
+  }
+}
+
+void SimulatedFabric::AttachHosts(HostDriver& hosts) {
+  hosts_ = &hosts;
+  for (HostIndex host = 0; host < host_locations_.size(); ++host) WakeHost(host);
+}
+
+void SimulatedFabric::WakeHost(HostIndex host) {
+  if (hosts_ != nullptr) wake_queue_.Schedule(switches_.size() + host, now_);
+}
+
+std::shared_ptr<HostConnection> SimulatedFabric::ConnectHost(HostIndex host) {
+  const HostLocation location = host_locations_[host];
+  return switches_[location.rack].AcceptConnection(location.port);
+}
+
+void SimulatedFabric::SetBatchObserver(std::function<void(const SimulatedSwitch&)> observer) {
+  batch_observer_ = std::move(observer);
+}
+
+void SimulatedFabric::ApplyFault(const Fault& fault) {
+  if (!fault.is_link_fault()) {
+    ApplySwitchFault(fault);
+    return;
+  }
+  const std::vector<PortConfig>& ports = switches_[fault.target].config().ports;
+  for (size_t port = 0; port < ports.size(); ++port) {
+    if (ports[port].neighbor != fault.peer) continue;
+    ApplyLinkFault(fault, true, switches_[fault.target].shared_state().GetWireControl(port));
+    ApplyLinkFault(fault, false,
+                   switches_[fault.peer].shared_state().GetWireControl(ports[port].neighbor_port));
+  }
+}
+
+void SimulatedFabric::ApplySwitchFault(const Fault& fault) {
+  SimulatedSwitch& process = switches_[fault.target];
+  if (fault.action == FaultAction::kPause || fault.action == FaultAction::kResume) {
+    process.SetPaused(fault.action == FaultAction::kPause);
+  } else {
+    // A switch saves no state, so a wipe is a restart.
+    process.Kill();
+    if (fault.action != FaultAction::kKill) process.Start(now_);
+    for (size_t port = 0; port < process.config().host_ports.size(); ++port) {
+      WakeHost(topology_.addresses.GetHostIndex({fault.target, static_cast<HostPortIndex>(port)}));
+    }
+  }
+  wake_queue_.Cancel(fault.target);
+  ScheduleSwitch(fault.target);
+}
+
+void SimulatedFabric::RunUntil(TimePoint end_time) {
+  for (TimePoint time = wake_queue_.GetNextTime(); time < end_time;
+       time = wake_queue_.GetNextTime()) {
+    now_ = time;
+    const uint32_t actor = wake_queue_.PopActor();
+    if (actor < switches_.size()) {
+      RunSwitch(switches_[actor]);
+    } else {
+      RunHost(actor - switches_.size());
+    }
+  }
+  now_ = std::max(now_, end_time);
+}
+
+bool SimulatedFabric::WaitUntil(const std::function<bool()>& condition, Duration timeout) {
+  const TimePoint deadline = now_ + timeout;
+  while (!condition()) {
+    if (now_ >= deadline) return false;
+    RunFor(probe_period());
+  }
+  return true;
+}
+
+void SimulatedFabric::WaitUntilConverged() {
+  Duration longest_delay{};
+  for (const TopologyLink& link : topology_.links) {
+    longest_delay = std::max(longest_delay, link.delay);
+  }
+  if (!WaitUntil([this] { return FindUnconvergedSwitch() == nullptr; },
+                 (probe_period() + longest_delay) * kConvergenceTimeoutPeriods)) {
+    throw OperationError(fmt::format(
+        "the simulated fabric did not converge in {} probe periods: {} lacks a link or a route",
+        kConvergenceTimeoutPeriods, FindUnconvergedSwitch()->config().name));
+  }
+}
+
+const SimulatedSwitch* SimulatedFabric::FindUnconvergedSwitch() const {
+  const auto found = std::find_if_not(switches_.begin(), switches_.end(), IsConverged);
+  return found == switches_.end() ? nullptr : &*found;
+}
+
+bool SimulatedFabric::IsIdle() const {
+  return std::all_of(switches_.begin(), switches_.end(), [](const SimulatedSwitch& process) {
+    return process.state() != ProcessState::kRunning || process.core().IsIdle();
+  });
+}
+
+void SimulatedFabric::RunSwitch(SimulatedSwitch& process) {
+  process.RunBatch(now_, effects_);
+  for (DatagramTrain& train : effects_.trains) {
+    const SwitchId destination = train.destination;
+    switches_[destination].Receive(std::move(train));
+    ScheduleSwitch(destination);
+  }
+  for (const HostIndex host : effects_.woken_hosts) WakeHost(host);
+  effects_.trains.clear();
+  effects_.woken_hosts.clear();
+  ScheduleSwitch(process.config().id);
+  if (batch_observer_) batch_observer_(process);
+}
+
+void SimulatedFabric::RunHost(HostIndex host) {
+  const TimePoint deadline = hosts_->RunHost(host, now_);
+  // Virtual time must advance even if a host keeps returning a past deadline.
+  wake_queue_.Schedule(switches_.size() + host, std::max(deadline, now_ + Duration(1)));
+  const HostLocation location = host_locations_[host];
+  switches_[location.rack].NoticeHostActivity(location.port, now_);
+  ScheduleSwitch(location.rack);
+}
+
+void SimulatedFabric::ScheduleSwitch(SwitchId id) {
+  wake_queue_.Schedule(id, switches_[id].GetWakeTime(now_));
+}
+
+}  // namespace suvi

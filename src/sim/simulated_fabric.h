@@ -1,0 +1,79 @@
+// A whole fabric in virtual time. The same topology, machine model, seed and sequence of calls
+// always give the same result.
+#pragma once
+
+#include <functional>
+
+#include "config/fault.h"
+#include "config/topology.h"
+#include "sim/simulated_switch.h"
+#include "sim/wake_queue.h"
+
+namespace suvi {
+
+// Whatever is attached to the host ports.
+class HostDriver {
+ public:
+  virtual ~HostDriver() = default;
+  // Called at the time that the previous call returned, and whenever the host's connection becomes
+  // readable or writable or its ToR starts or dies.
+  virtual TimePoint RunHost(HostIndex host, TimePoint now) = 0;
+};
+
+class SimulatedFabric {
+ public:
+  // Starts every switch. `topology` must have probe_period and batch_interval resolved.
+  SimulatedFabric(Topology topology, const MachineModel& model, uint64_t seed);
+  SimulatedFabric(const SimulatedFabric&) = delete;
+  SimulatedFabric& operator=(const SimulatedFabric&) = delete;
+
+  [[nodiscard]] const Topology& topology() const { return topology_; }
+  [[nodiscard]] Duration probe_period() const { return topology_.settings.probe_period.value(); }
+  [[nodiscard]] TimePoint now() const { return now_; }
+  [[nodiscard]] const std::deque<SimulatedSwitch>& switches() const { return switches_; }
+  // Changes take effect at once.
+  MachineModel& model() { return model_; }
+
+  // `hosts` must outlive the last call that advances time.
+  void AttachHosts(HostDriver& hosts);
+  void WakeHost(HostIndex host);
+  // Returns null while the host's ToR is dead.
+  std::shared_ptr<HostConnection> ConnectHost(HostIndex host);
+  // `observer` is called after each batch of each switch.
+  void SetBatchObserver(std::function<void(const SimulatedSwitch&)> observer);
+
+  // Applies `fault` now, whatever its time.
+  void ApplyFault(const Fault& fault);
+
+  void RunUntil(TimePoint end_time);
+  void RunFor(Duration duration) { RunUntil(now_ + duration); }
+  // Runs until `condition`, which is tested once per probe period, is true. Returns false if
+  // `timeout` expires first.
+  bool WaitUntil(const std::function<bool()>& condition, Duration timeout);
+  // Throws OperationError, naming a switch, if the fabric does not converge.
+  void WaitUntilConverged();
+
+  // Returns a switch that lacks a link or a route or still hashes after its start; null if none.
+  [[nodiscard]] const SimulatedSwitch* FindUnconvergedSwitch() const;
+  // True if no running switch holds a packet.
+  [[nodiscard]] bool IsIdle() const;
+
+ private:
+  void RunSwitch(SimulatedSwitch& process);
+  void RunHost(HostIndex host);
+  void ScheduleSwitch(SwitchId id);
+  void ApplySwitchFault(const Fault& fault);
+
+  Topology topology_;
+  MachineModel model_;
+  std::deque<SimulatedSwitch> switches_;
+  std::vector<HostLocation> host_locations_;
+  // Actors are the switches, by SwitchId, followed by the hosts.
+  WakeQueue wake_queue_;
+  TimePoint now_;
+  HostDriver* hosts_ = nullptr;
+  std::function<void(const SimulatedSwitch&)> batch_observer_;
+  BatchEffects effects_;
+};
+
+}  // namespace suvi

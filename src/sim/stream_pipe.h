@@ -1,0 +1,48 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/units.h"
+
+namespace suvi {
+
+// One direction of a stream socket that carries frames, each behind a 4-byte big-endian length.
+class StreamPipe {
+ public:
+  static constexpr size_t kLengthSize = 4;
+
+  // `capacity` must hold the largest frame and its length.
+  explicit StreamPipe(size_t capacity) : capacity_(capacity) {}
+
+  [[nodiscard]] size_t GetFreeSpace() const { return capacity_ - GetContents().size(); }
+  // Valid until the next Write.
+  [[nodiscard]] Bytes GetContents() const { return Bytes(buffer_).subspan(read_offset_); }
+  // Returns the first frame, without its length, if all of it has been written.
+  [[nodiscard]] std::optional<Bytes> PeekFrame() const;
+
+  // Appends as much of `data` as fits, and returns that size.
+  size_t Write(Bytes data);
+  // Appends `frame` behind its length. Both must fit.
+  void WriteFrame(Bytes frame);
+  // Consumes and returns the frame that PeekFrame returns.
+  std::optional<Bytes> ReadFrame();
+
+ private:
+  size_t capacity_;
+  std::vector<uint8_t> buffer_;
+  size_t read_offset_ = 0;
+};
+
+// A host's connection to its ToR. Either end can still read after the other has closed it.
+struct HostConnection {
+  explicit HostConnection(size_t capacity) : to_switch(capacity), to_host(capacity) {}
+
+  StreamPipe to_switch;
+  StreamPipe to_host;
+  bool is_closed = false;
+  // Set, with is_closed, when the ToR died: it never reads the rest of to_switch.
+  bool is_reset = false;
+};
+
+}  // namespace suvi
