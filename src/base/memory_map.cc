@@ -23,6 +23,8 @@ MemoryMap MemoryMap::CreateAnonymous(size_t size) {
   return map;
 }
 
+MemoryMap MemoryMap::CreateShared(size_t size) { return {size, MAP_SHARED | MAP_ANONYMOUS, -1}; }
+
 MemoryMap MemoryMap::CreateFile(const std::filesystem::path& path, size_t size) {
   const FileDescriptor file(CheckSystemCall(
       open(path.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0600), path.c_str()));

@@ -11,6 +11,8 @@ namespace suvi {
 class MemoryMap {
  public:
   static MemoryMap CreateAnonymous(size_t size);
+  // Anonymous memory that child processes share.
+  static MemoryMap CreateShared(size_t size);
   // Creates or truncates the file at `path`, and maps it shared.
   static MemoryMap CreateFile(const std::filesystem::path& path, size_t size);
   // Maps the whole existing file at `path`, shared and writable.
