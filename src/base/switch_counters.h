@@ -63,7 +63,7 @@ enum class EventKind : uint8_t {
   kLinkDown,          // subject: PortIndex
   kLinkDegraded,      // subject: PortIndex
   kLinkRecovered,     // subject: PortIndex
-  kStall,             // The event loop ran `duration` late, more than one probe period.
+  kStall,             // No batch ran for `duration`, and one was over a probe period late.
   kFallbackEnded,     // The stable hashing that follows a start has ended.
   kHostConnected,     // subject: HostPortIndex
   kHostDisconnected,  // subject: HostPortIndex

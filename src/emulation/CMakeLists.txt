@@ -1,1 +1,1 @@
-suvi_add_module(emulation suvi_base)
+suvi_add_module(emulation suvi_switch)

@@ -30,6 +30,8 @@ class EmulatedSwitch {
   // hold that port, big-endian.
   void HandleDatagram(PortIndex port, Bytes datagram, TimePoint arrival_time);
 
+  // Overrides the configured kind of the port.
+  void SetHostIsTap(HostPortIndex port, bool is_tap);
   // Host ports start disconnected.
   void SetHostConnected(HostPortIndex port, bool is_connected);
   // False while the host link's rate or a full ingress buffer holds the port back.
@@ -45,6 +47,10 @@ class EmulatedSwitch {
   [[nodiscard]] SwitchView Inspect() const;
   // `flow_hash` comes from HashFlow in wire/flow_hash.h. Changes no forwarding state.
   [[nodiscard]] HopExplanation ExplainHop(uint32_t flow_hash, RackId destination) const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
 };
 
 }  // namespace suvi

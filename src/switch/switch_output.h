@@ -5,17 +5,9 @@
 #include <span>
 
 #include "base/ids.h"
+#include "wire/datagram.h"
 
 namespace suvi {
-
-// Consecutive datagrams for one link, as a gather list: at most 64 datagrams, 1,024 pieces and
-// 65,507 bytes. Every datagram but the last has `datagram_size` bytes, as UDP GSO requires, and
-// every datagram starts a new piece.
-struct DatagramBatch {
-  std::span<const iovec> pieces;
-  size_t size = 0;
-  size_t datagram_size = 0;
-};
 
 // Where a switch's output goes. The memory behind the arguments is valid only during the call.
 class SwitchOutput {

@@ -1,0 +1,118 @@
+#include "balance/suvi_policy.h"
+
+#include <limits>
+
+namespace suvi {
+namespace {
+
+// Paths below this load count as equally good.
+constexpr float kLoadFloor = 0.5F;
+// A long queue lowers a share at once, but moves the multiplier no faster than this load does.
+constexpr float kLoadCeiling = 1.25F;
+constexpr float kMaxLoadDifference = 0.5F;
+// Keeps some traffic on every hop, so that a multiplier can recover.
+constexpr float kMinMultiplier = 1.0F / 64;
+// The part of its distance from 1 that a multiplier loses each period.
+constexpr float kMultiplierRecovery = 0.004F;
+// Bounds how long a hop is favored or avoided for past traffic, in packets.
+constexpr float kMaxCredit = 64;
+// A local queue of this many packets outweighs one packet of credit; a longer one counts no more.
+constexpr float kMaxQueuePackets = 4;
+
+}  // namespace
+
+SuviPolicy::SuviPolicy(SwitchContext& context, const RouteTable& routes,
+                       const std::vector<Link>& links)
+    : context_(context),
+      routes_(routes),
+      links_(links),
+      packets_per_byte_(1.0F / static_cast<float>(context.limits.host_mtu)),
+      racks_(context.config.addresses.rack_count()),
+      hop_memory_(
+          MemoryMap::CreateAnonymous((racks_.size() * links.size() + 1) * sizeof(HopState))) {}
+
+SuviPolicy::HopState* SuviPolicy::RefreshHops(RackId rack) {
+  RackState& state = racks_[rack];
+  HopState* hops = GetHops(rack);
+  const PortSet next_hops = routes_.GetRoute(rack).next_hops;
+  if (state.period_index == routes_.period_index() && state.next_hops == next_hops) return hops;
+  for (const PortIndex port : next_hops - state.next_hops) hops[port] = {1, 0, 0};
+  state = {next_hops, routes_.period_index()};
+  UpdateShares(rack, hops);
+  return hops;
+}
+
+void SuviPolicy::UpdateShares(RackId rack, HopState* hops) {
+  const PortSet next_hops = racks_[rack].next_hops;
+  std::array<float, kMaxLinksPerSwitch> loads;
+  float weighted_load = 0;
+  float old_total = 0;
+  for (const PortIndex port : next_hops) {
+    loads[port] = std::max(routes_.GetPathLoad(rack, port), kLoadFloor);
+    weighted_load += hops[port].share * std::min(loads[port], kLoadCeiling);
+    old_total += hops[port].share;
+  }
+
+  const auto gain = static_cast<float>(context_.config.settings.share_gain);
+  float highest = 0;
+  for (const PortIndex port : next_hops) {
+    if (hops[port].share > 0) {
+      const float difference = weighted_load / old_total - std::min(loads[port], kLoadCeiling);
+      hops[port].multiplier *=
+          1 + gain * std::clamp(difference, -kMaxLoadDifference, kMaxLoadDifference);
+    }
+    highest = std::max(highest, hops[port].multiplier);
+  }
+
+  float total = 0;
+  for (const PortIndex port : next_hops) {
+    HopState& hop = hops[port];
+    hop.multiplier /= highest;
+    hop.multiplier =
+        std::max(kMinMultiplier, hop.multiplier + kMultiplierRecovery * (1 - hop.multiplier));
+    hop.share = routes_.GetPathCapacity(rack, port) * hop.multiplier / loads[port];
+    total += hop.share;
+  }
+  for (const PortIndex port : next_hops) hops[port].share /= total;
+}
+
+PortIndex SuviPolicy::ChooseHop(RackId rack, uint32_t /*flow_hash*/, PortSet candidates) {
+  const HopState* hops = RefreshHops(rack);
+  double least_backlog = std::numeric_limits<double>::max();
+  for (const PortIndex port : candidates) {
+    least_backlog = std::min(least_backlog, links_[port].GetBacklog());
+  }
+  // Ten random bits for each hop break ties, so that switches do not rotate in step.
+  uint64_t noise = context_.random();
+  PortIndex best = 0;
+  float best_score = std::numeric_limits<float>::lowest();
+  for (const PortIndex port : candidates) {
+    const float queue_packets =
+        static_cast<float>(links_[port].GetBacklog() - least_backlog) * packets_per_byte_;
+    noise = std::rotr(noise, 7);
+    const float score = hops[port].credit + hops[port].share -
+                        std::min(queue_packets, kMaxQueuePackets) / kMaxQueuePackets +
+                        static_cast<float>(noise & 0x3ff) * 1e-5F;
+    if (score <= best_score) continue;
+    best_score = score;
+    best = port;
+  }
+  return best;
+}
+
+void SuviPolicy::RecordPacket(RackId rack, PortIndex port, size_t size) {
+  HopState* hops = RefreshHops(rack);
+  const float weight = static_cast<float>(size) * packets_per_byte_;
+  hops[port].credit -= weight;
+  for (const PortIndex hop : racks_[rack].next_hops) {
+    hops[hop].credit =
+        std::clamp(hops[hop].credit + hops[hop].share * weight, -kMaxCredit, kMaxCredit);
+  }
+}
+
+double SuviPolicy::GetShare(RackId rack, PortIndex port, PortSet next_hops) const {
+  if (racks_[rack].next_hops != next_hops) return Policy::GetShare(rack, port, next_hops);
+  return GetHops(rack)[port].share;
+}
+
+}  // namespace suvi

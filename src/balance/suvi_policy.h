@@ -1,0 +1,51 @@
+#pragma once
+
+#include "balance/policy.h"
+
+namespace suvi {
+
+// The best hop for a rack is the one furthest below its share of that rack's traffic.
+//
+// A hop's share is its path capacity, times a multiplier, divided by its path load. The multiplier
+// moves away from hops that are more loaded than the mean by a bounded step each probe period.
+// Always taking the least loaded hop oscillates at any probe rate (Fischer and Vöcking, PODC 2005);
+// bounded steps converge.
+class SuviPolicy : public Policy {
+ public:
+  SuviPolicy(SwitchContext& context, const RouteTable& routes, const std::vector<Link>& links);
+
+  [[nodiscard]] FlowletBoundary boundary() const override { return FlowletBoundary::kPathDelayGap; }
+  [[nodiscard]] uint64_t default_elephant_threshold() const override { return 32'000; }
+  PortIndex ChooseHop(RackId rack, uint32_t flow_hash, PortSet candidates) override;
+  void RecordPacket(RackId rack, PortIndex port, size_t size) override;
+  [[nodiscard]] double GetShare(RackId rack, PortIndex port, PortSet next_hops) const override;
+
+ private:
+  struct HopState {
+    float multiplier;
+    float share;
+    // How far the hop is below its share, in full-size packets.
+    float credit;
+  };
+
+  struct RackState {
+    PortSet next_hops;
+    uint32_t period_index = 0;
+  };
+
+  [[nodiscard]] HopState* GetHops(RackId rack) const {
+    return reinterpret_cast<HopState*>(hop_memory_.bytes().data()) + rack * links_.size();
+  }
+  // Returns the rack's hops with shares that are current. Racks without traffic cost nothing.
+  HopState* RefreshHops(RackId rack);
+  void UpdateShares(RackId rack, HopState* hops);
+
+  SwitchContext& context_;
+  const RouteTable& routes_;
+  const std::vector<Link>& links_;
+  float packets_per_byte_;
+  std::vector<RackState> racks_;
+  MemoryMap hop_memory_;
+};
+
+}  // namespace suvi

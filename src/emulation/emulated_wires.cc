@@ -1,0 +1,106 @@
+#include "emulation/emulated_wires.h"
+
+#include "wire/ipv4.h"
+
+namespace suvi {
+
+EmulatedWires::EmulatedWires(const SwitchConfig& config, SharedState state, SwitchOutput& output,
+                             uint64_t seed)
+    : config_(config),
+      state_(state),
+      output_(output),
+      random_(seed),
+      link_shapers_(config.ports.size()),
+      host_shapers_(config.host_ports.size()) {}
+
+void EmulatedWires::BeginBatch(TimePoint now, Duration elapsed) {
+  now_ = now;
+  for (size_t port = 0; port < link_shapers_.size(); ++port) {
+    link_shapers_[port].Refill(GetRate(port), elapsed, config_);
+  }
+  for (size_t port = 0; port < host_shapers_.size(); ++port) {
+    host_shapers_[port].Refill(config_.host_ports[port].rate, elapsed, config_);
+  }
+}
+
+PortStatus EmulatedWires::GetPortStatus(PortIndex port) const {
+  return {GetRate(port), link_shapers_[port].budget(), state_.GetWireControl(port).is_drained.Get(),
+          state_.is_drained().Get()};
+}
+
+void EmulatedWires::ObserveDataRecord(Packet& packet) {
+  const PortIndex port = packet.hop.port;
+  const RoutedRecord record(packet.output());
+  RackTraffic& traffic = state_.GetRackTraffic(port)[record.destination_rack()];
+  traffic.bytes.Add(packet.output_size);
+  traffic.last_send_time_ns.Set(now_.time_since_epoch().count());
+  state_.GetWireCounters(port).tx_data_packets.Add();
+  link_shapers_[port].MarkInUse();
+  if ((GetSamplingKey(record) & (config_.settings.wire_sample_interval - 1)) == 0) {
+    SampleHeader(packet, record);
+  }
+}
+
+void EmulatedWires::SampleHeader(const Packet& packet, RoutedRecord record) {
+  const std::optional<DataRecord> data = ParseDataRecord(record);
+  if (!data) return;
+  HeaderSample sample{.time = now_,
+                      .sequence = data->header.sequence,
+                      .transmit_timestamp = data->header.timestamp,
+                      .ingress_incarnation = data->header.ingress_incarnation,
+                      .flow_hash = data->header.flow_hash,
+                      .destination_rack = record.destination_rack(),
+                      .destination_port = data->header.host_port,
+                      .port = packet.hop.port,
+                      .fallback = packet.hop.fallback,
+                      .usable_ports = packet.usable_ports.bits(),
+                      .visited_count = static_cast<uint8_t>(record.visited_count())};
+  for (size_t index = 0; index < sample.visited_count; ++index) {
+    sample.visited[index] = record.GetVisited(index);
+  }
+  state_.samples().Append(sample);
+}
+
+void EmulatedWires::SendDatagrams(PortIndex port, const DatagramBatch& batch) {
+  link_shapers_[port].Consume(batch.size);
+  WireCounters& counters = state_.GetWireCounters(port);
+  counters.tx_bytes.Add(batch.size);
+  counters.tx_datagrams.Add((batch.size + batch.datagram_size - 1) / batch.datagram_size);
+
+  const WireControl& control = state_.GetWireControl(port);
+  if (control.is_outgoing_cut.Get()) return;
+  if (const double loss_fraction = control.loss_fraction.Get(); loss_fraction > 0) {
+    SendWithLoss(port, batch, loss_fraction);
+  } else {
+    output_.SendDatagrams(port, batch);
+  }
+}
+
+void EmulatedWires::SendWithLoss(PortIndex port, const DatagramBatch& batch, double loss_fraction) {
+  for (std::span<const iovec> rest = batch.pieces; !rest.empty();) {
+    size_t size = 0;
+    size_t piece_count = 0;
+    while (piece_count < rest.size() && size < batch.datagram_size) {
+      size += rest[piece_count++].iov_len;
+    }
+    if (random_.DrawFraction() >= loss_fraction) {
+      output_.SendDatagrams(port, {rest.first(piece_count), size, batch.datagram_size});
+    }
+    rest = rest.subspan(piece_count);
+  }
+}
+
+PortStatus EmulatedWires::GetHostPortStatus(HostPortIndex port) const {
+  return {config_.host_ports[port].rate, host_shapers_[port].budget()};
+}
+
+size_t EmulatedWires::WriteFrames(HostPortIndex port, std::span<const iovec> frames) {
+  const size_t written_count = output_.WriteFrames(port, frames);
+  for (const iovec& frame : frames.first(written_count)) {
+    host_shapers_[port].Consume(frame.iov_len - kLengthPrefixSize);
+    host_shapers_[port].MarkInUse();
+  }
+  return written_count;
+}
+
+}  // namespace suvi

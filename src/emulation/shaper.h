@@ -1,0 +1,39 @@
+#pragma once
+
+#include <algorithm>
+
+#include "config/switch_config.h"
+
+namespace suvi {
+
+// A token bucket for one direction of a link that is served in batches.
+//
+// It holds two batch intervals of bytes. A link that was in use also gets back what a late batch
+// kept it from sending, up to one probe period, since a real wire does not wait for the scheduler.
+class Shaper {
+ public:
+  [[nodiscard]] double budget() const { return budget_; }
+
+  void Refill(Rate rate, Duration elapsed, const SwitchConfig& config) {
+    const Duration batch_interval = std::max(config.batch_interval(), kMinBatchInterval);
+    const Duration longest = std::max(config.probe_period(), batch_interval);
+    const Duration depth =
+        batch_interval +
+        (is_in_use_ ? std::clamp(elapsed, batch_interval, longest) : batch_interval);
+    // Probes are sent even without budget, so the debt needs a bound.
+    budget_ = std::clamp(budget_ + rate.GetBytesIn(elapsed), -kMaxDebt, rate.GetBytesIn(depth));
+    is_in_use_ = false;
+  }
+
+  void Consume(size_t byte_count) { budget_ -= static_cast<double>(byte_count); }
+  void MarkInUse() { is_in_use_ = true; }
+
+ private:
+  static constexpr Duration kMinBatchInterval = std::chrono::microseconds(10);
+  static constexpr double kMaxDebt = 65536;
+
+  double budget_ = 0;
+  bool is_in_use_ = false;
+};
+
+}  // namespace suvi

@@ -1,0 +1,127 @@
+#include "link/link.h"
+
+namespace suvi {
+
+Link::Link(SwitchContext& context, PortIndex port, PhysicalLayer& physical_layer,
+           LinkListener& listener)
+    : context_(context),
+      physical_layer_(physical_layer),
+      listener_(listener),
+      counters_(context.counters.links[port]),
+      port_(port),
+      status_(physical_layer.GetPortStatus(port)),
+      session_(context, context.config.ports[port].neighbor),
+      queue_(context, port) {
+  counters_.is_up.Set(0);
+  counters_.is_degraded.Set(0);
+}
+
+void Link::HandleDatagram(Bytes datagram) {
+  auto& ignored = context_.counters.ignored_datagrams;
+  const auto parsed = ParseDatagram(datagram);
+  if (const auto* header = std::get_if<RecordsHeader>(&parsed)) {
+    if (!session_.HandleToken(header->token)) return ignored[IgnoreReason::kSession].Add();
+    UpdateSessionState();
+    bool are_records_valid = true;
+    const bool is_framing_valid =
+        reader_.Read(*header, datagram.subspan(kDatagramHeaderSize), [&](Bytes record) {
+          if (!listener_.HandleRecord(port_, record)) are_records_valid = false;
+        });
+    if (!is_framing_valid || !are_records_valid) ignored[IgnoreReason::kMalformed].Add();
+  } else if (const auto* hello = std::get_if<Hello>(&parsed)) {
+    if (!session_.HandleHello(*hello)) ignored[IgnoreReason::kAuthentication].Add();
+    if (is_up_ && !session_.is_up()) quality_.RecordDown();
+    UpdateSessionState();
+  } else {
+    ignored[std::get<IgnoreReason>(parsed)].Add();
+  }
+}
+
+void Link::CheckLiveness() {
+  if (context_.now < session_.expiry_time()) return;
+  quality_.RecordDown();
+  RenewSession();
+}
+
+void Link::RenewSession() {
+  session_.Renew();
+  UpdateSessionState();
+}
+
+void Link::UpdateSessionState() {
+  if (is_up_ == session_.is_up()) return;
+  is_up_ = session_.is_up();
+  reader_.Reset();
+  next_sequence_ = 0;
+  suspected_lost_count_ = 0;
+  reported_lost_count_ = 0;
+  outgoing_lost_count_ = 0;
+  counters_.is_up.Set(is_up_ ? 1 : 0);
+  if (!is_up_) counters_.down_count.Add();
+  context_.RecordEvent(is_up_ ? EventKind::kLinkUp : EventKind::kLinkDown, port_);
+  listener_.HandleSessionChange(port_);
+}
+
+void Link::EndPeriod(Duration duration) {
+  // A queue weighs as much as a full link when it takes this long to drain. A shorter horizon than
+  // the probes' own delay would make them overreact.
+  const Duration horizon = std::max(context_.limits.round_trip, 2 * context_.limits.probe_period);
+  load_ = static_cast<float>(static_cast<double>(period_byte_count_) /
+                                 status_.rate.GetBytesIn(duration) +
+                             std::max(GetBacklog(), 0.0) / status_.rate.GetBytesIn(horizon));
+  period_byte_count_ = 0;
+
+  // A datagram that is missing for less than a period may only have been overtaken.
+  const uint16_t lost_count = reader_.lost_count();
+  const bool has_decreased = static_cast<int16_t>(lost_count - suspected_lost_count_) < 0;
+  reported_lost_count_ = has_decreased ? lost_count : suspected_lost_count_;
+  suspected_lost_count_ = lost_count;
+
+  quality_.EndPeriod(is_up_);
+  if (is_degraded() != (counters_.is_degraded.Get() != 0)) {
+    counters_.is_degraded.Set(is_degraded() ? 1 : 0);
+    context_.RecordEvent(is_degraded() ? EventKind::kLinkDegraded : EventKind::kLinkRecovered,
+                         port_);
+  }
+}
+
+void Link::HandleLossReport(uint16_t lost_datagram_count) {
+  const auto increase = static_cast<int16_t>(lost_datagram_count - outgoing_lost_count_);
+  outgoing_lost_count_ = lost_datagram_count;
+  if (increase <= 0) return;
+  counters_.lost_datagrams.Add(increase);
+  quality_.RecordLost(increase);
+}
+
+void Link::Transmit(bool is_period_start, Bytes probe, DatagramWriter& writer) {
+  if (const std::optional<Hello> hello = session_.PollHello(is_period_start)) SendHello(*hello);
+  if (is_up_ && (!probe.empty() || queue_.byte_count() > 0)) {
+    writer.Begin(port_, {session_.send_token(), next_sequence_});
+    // Probes do not wait for budget: on a slow link one data packet can outlast the dead interval.
+    if (!probe.empty()) writer.AddRecord(probe);
+    queue_.Write(status_.send_budget, writer, physical_layer_);
+    writer.Finish();
+    next_sequence_ += writer.datagram_count();
+    quality_.RecordSent(writer.datagram_count());
+    period_byte_count_ += writer.byte_count();
+    status_.send_budget -= static_cast<double>(writer.byte_count());
+    counters_.tx_probe_bytes.Add(probe.size());
+  }
+  counters_.queue_bytes.Set(queue_.byte_count());
+}
+
+void Link::SendHello(const Hello& hello) {
+  std::array<uint8_t, kHelloSize> datagram{};
+  WriteHello(context_.config.ports[port_].neighbor_port, hello, datagram.data());
+  const iovec piece{datagram.data(), datagram.size()};
+  physical_layer_.SendDatagrams(port_, {{&piece, 1}, kHelloSize, kHelloSize});
+  counters_.tx_probe_bytes.Add(kHelloSize);
+}
+
+TimePoint Link::GetDeadline(bool has_demand) const {
+  if (!is_up_ || (!has_demand && queue_.byte_count() == 0)) return session_.expiry_time();
+  return std::min(session_.expiry_time(),
+                  GetNextSendTime(context_.now, status_.rate, status_.send_budget));
+}
+
+}  // namespace suvi

@@ -1,0 +1,70 @@
+#pragma once
+
+#include "link/datagram_writer.h"
+
+namespace suvi {
+
+// The records that wait for one link. Acknowledgments go before data.
+class LinkQueue {
+ public:
+  LinkQueue(SwitchContext& context, PortIndex port)
+      : context_(context), counters_(context.counters.links[port]) {}
+
+  [[nodiscard]] size_t byte_count() const { return byte_count_; }
+  [[nodiscard]] size_t packet_count() const { return data_.size() + acks_.size(); }
+
+  // Takes the packet, and discards it if its queue is full.
+  void Push(Packet* packet) {
+    const bool is_data = GetRecordType(packet->output()) == RecordType::kData;
+    PacketQueue& queue = is_data ? data_ : acks_;
+    if (queue.size() >= (is_data ? context_.limits.transit_buffer : context_.limits.ack_buffer)) {
+      counters_.queue_full_packets.Add();
+      context_.Discard(packet, DiscardReason::kQueueFull);
+      return;
+    }
+    packet->queue_time = context_.now;
+    byte_count_ += packet->output_size;
+    queue.PushBack(packet);
+  }
+
+  // Moves the packets for which `predicate` holds to `extracted`.
+  template <typename Predicate>
+  void ExtractIf(Predicate predicate, PacketQueue& extracted) {
+    for (PacketQueue* queue : {&acks_, &data_}) {
+      queue->ExtractIf(predicate).Drain([&](Packet* packet) {
+        byte_count_ -= packet->output_size;
+        extracted.PushBack(packet);
+      });
+    }
+  }
+
+  // Writes records until `writer` has used `budget` bytes.
+  void Write(double budget, DatagramWriter& writer, PhysicalLayer& physical_layer) {
+    const auto has_budget = [&] { return static_cast<double>(writer.byte_count()) < budget; };
+    while (!acks_.empty() && has_budget()) writer.AddPacket(Pop(acks_));
+    const TimePoint mark_time = context_.now - context_.limits.mark_threshold;
+    while (!data_.empty() && has_budget()) {
+      Packet* packet = Pop(data_);
+      if (packet->queue_time < mark_time) {
+        packet->output()[0] |= kCongestionMark;
+        counters_.marked_packets.Add();
+      }
+      physical_layer.ObserveDataRecord(*packet);
+      writer.AddPacket(packet);
+    }
+  }
+
+ private:
+  Packet* Pop(PacketQueue& queue) {
+    byte_count_ -= queue.front()->output_size;
+    return queue.PopFront();
+  }
+
+  SwitchContext& context_;
+  LinkCounters& counters_;
+  PacketQueue acks_;
+  PacketQueue data_;
+  size_t byte_count_ = 0;
+};
+
+}  // namespace suvi

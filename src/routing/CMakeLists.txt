@@ -1,0 +1,1 @@
+suvi_add_module(routing suvi_link)

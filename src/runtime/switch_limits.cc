@@ -1,0 +1,65 @@
+#include "runtime/switch_limits.h"
+
+#include <algorithm>
+
+#include "wire/ack_record.h"
+#include "wire/data_record.h"
+
+namespace suvi {
+namespace {
+
+template <typename Port>
+Rate GetHighestRate(const std::vector<Port>& ports) {
+  Rate highest;
+  for (const Port& port : ports) highest = std::max(highest, port.rate);
+  return highest;
+}
+
+// Returns how many standard Ethernet packets `rate` carries in `duration`, within the bounds.
+uint32_t CountPackets(Rate rate, Duration duration, double lowest, double highest) {
+  return static_cast<uint32_t>(std::clamp(rate.GetBytesIn(duration) / 1500, lowest, highest));
+}
+
+}  // namespace
+
+SwitchLimits::SwitchLimits(const SwitchConfig& config)
+    : probe_period(config.probe_period()),
+      batch_interval(config.batch_interval()),
+      dead_interval(kDeadIntervalPeriods * probe_period),
+      round_trip(std::max(config.round_trip, 2 * batch_interval + Duration(10'000))),
+      mark_threshold(config.settings.mark_threshold.value_or(round_trip)),
+      // Loss is rare and scheduling delays are not, so a late packet gets much of the time that
+      // failure detection takes anyway.
+      min_reorder_window(config.settings.reorder_window.value_or(2 * probe_period)),
+      ack_delay(round_trip / 4),
+      stall_timeout(std::min(dead_interval + 4 * round_trip, config.settings.hold_timeout)),
+      // The margin lets routes return after a pause that was just shorter than hold_timeout.
+      give_up_timeout(config.settings.hold_timeout + dead_interval + 2 * round_trip),
+      host_mtu(config.settings.host_mtu),
+      max_record_size(std::max(kMaxDataHeaderSize + host_mtu, kMaxAckSize) + kMaxVisitedSize),
+      transit_buffer(config.settings.transit_buffer.value_or(CountPackets(
+          GetHighestRate(config.ports), 16 * round_trip + dead_interval, 2048, 16384))),
+      ack_buffer(std::max<size_t>(transit_buffer, 256)) {
+  if (config.is_tor()) {
+    const Settings& settings = config.settings;
+    const Rate rate = GetHighestRate(config.host_ports);
+    // Enough to keep sending while a failure is detected and its losses are repaired.
+    const Duration repair_time = 4 * round_trip + dead_interval + 3 * probe_period;
+    initial_window = std::max(static_cast<size_t>(rate.GetBytesIn(2 * round_trip)), 4 * host_mtu);
+    ingress_buffer =
+        settings.ingress_buffer.value_or(CountPackets(rate, 2 * repair_time, 512, 16384));
+    hold_buffer =
+        settings.hold_buffer.value_or(CountPackets(rate, settings.hold_timeout, 1024, 32768));
+    egress_buffer =
+        settings.egress_buffer.value_or(CountPackets(rate, 4 * repair_time, 4096, 32768));
+    egress_grant = std::min<size_t>(egress_buffer, CountPackets(rate, repair_time, 256, 8192));
+  }
+  // Each channel into a full host port may have one more packet there. The last term is for
+  // records that are being built or forwarded.
+  const size_t packets_per_host =
+      ingress_buffer + egress_buffer + config.addresses.rack_count() + kGatewayBuffer;
+  packet_pool_capacity = config.ports.size() * (transit_buffer + ack_buffer) +
+                         config.host_ports.size() * packets_per_host + hold_buffer + 8;
+}
+
+}  // namespace suvi

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "config/switch_config.h"
+
+namespace suvi {
+
+// The timeouts and bounds of one switch, with every "auto" setting resolved.
+struct SwitchLimits {
+  explicit SwitchLimits(const SwitchConfig& config);
+
+  Duration probe_period;
+  Duration batch_interval;
+  Duration dead_interval;
+  Duration round_trip;
+  Duration mark_threshold;
+  Duration min_reorder_window;
+  // The longest that an egress ToR delays an acknowledgment to combine it with later ones.
+  Duration ack_delay;
+  // A channel without progress for this long moves its packets to the hold buffer.
+  Duration stall_timeout;
+  // A channel without progress for this long gives its packets up.
+  Duration give_up_timeout;
+
+  // Bytes.
+  size_t host_mtu;
+  size_t max_record_size;
+  size_t initial_window = 0;
+
+  // Packets.
+  size_t ingress_buffer = 0;
+  size_t hold_buffer = 0;
+  size_t egress_buffer = 0;
+  // What the channels into one host port may have unresolved together.
+  size_t egress_grant = 0;
+  size_t transit_buffer;
+  size_t ack_buffer;
+  // Replies of the gateway that can wait for one host.
+  static constexpr size_t kGatewayBuffer = 64;
+  // The sum of all buffers.
+  size_t packet_pool_capacity;
+};
+
+}  // namespace suvi

@@ -1,0 +1,1 @@
+suvi_add_module(switch suvi_transport suvi_gateway)

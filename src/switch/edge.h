@@ -1,0 +1,46 @@
+#pragma once
+
+#include "switch/forwarder.h"
+#include "switch/host_port.h"
+#include "switch/inspection.h"
+
+namespace suvi {
+
+// What a ToR has beyond any other switch: host ports, and both ends of the channels. Traffic within
+// the rack uses channels too, without crossing a link.
+class Edge : private RecordRouter {
+ public:
+  Edge(SwitchContext& context, Forwarder& forwarder, PhysicalLayer& physical_layer);
+
+  [[nodiscard]] HostPort& GetHostPort(HostPortIndex port) { return host_ports_[port]; }
+  [[nodiscard]] Ingress& ingress() { return ingress_; }
+
+  // Takes a record for this rack. Returns false if it is malformed.
+  bool HandleRecord(RoutedRecord record);
+  void EndPeriod() { egress_.EndPeriod(); }
+  // Sends packets, frames and acknowledgments, and returns the next deadline.
+  TimePoint Poll();
+
+  [[nodiscard]] bool IsIdle() const;
+  void Inspect(SwitchView& view) const;
+
+ private:
+  [[nodiscard]] Incarnation GetIncarnation(RackId rack) const override {
+    return forwarder_.routes().GetRoute(rack).incarnation;
+  }
+  [[nodiscard]] bool CanSend(RackId rack) const override {
+    return rack == context_.config.id || forwarder_.HasRoom(rack);
+  }
+  void SendData(Packet* packet, PathTiming timing, bool is_retransmission) override;
+  void SendControl(Packet* packet) override;
+  // Lists this switch in the record. Returns false if it was for this rack, and is handled.
+  bool PrepareRecord(Packet* packet);
+
+  SwitchContext& context_;
+  Forwarder& forwarder_;
+  Ingress ingress_;
+  Egress egress_;
+  std::vector<HostPort> host_ports_;
+};
+
+}  // namespace suvi

@@ -1,0 +1,83 @@
+#include "switch/forwarder.h"
+
+namespace suvi {
+
+Forwarder::Forwarder(SwitchContext& context, const RouteTable& routes, std::vector<Link>& links)
+    : context_(context),
+      routes_(routes),
+      links_(links),
+      selector_(context, routes, links),
+      port_numbers_(context.config.switch_count) {
+  for (size_t port = 0; port < links.size(); ++port) {
+    port_numbers_[context.config.ports[port].neighbor] = port + 1;
+  }
+}
+
+bool Forwarder::HasRoom(RackId rack) const {
+  for (const PortIndex port : routes_.GetRoute(rack).next_hops) {
+    if (links_[port].GetBacklog() < 0 || links_[port].queue().byte_count() == 0) return true;
+  }
+  return false;
+}
+
+PortSet Forwarder::GetCandidates(RoutedRecord record) const {
+  const auto& route = routes_.GetRoute(record.destination_rack());
+  if (record.visited_count() - 1 + route.distance > kMaxHopCount) return {};
+  PortSet candidates = route.next_hops;
+  for (size_t index = 0; index + 1 < record.visited_count(); ++index) {
+    const SwitchId visited = record.GetVisited(index);
+    if (visited < port_numbers_.size() && port_numbers_[visited] != 0) {
+      candidates.Erase(port_numbers_[visited] - 1);
+    }
+  }
+  return candidates;
+}
+
+void Forwarder::Forward(RoutedRecord record) {
+  const Bytes bytes = record.bytes();
+  Packet* packet = context_.pool.Allocate();
+  std::copy(bytes.begin(), bytes.end(), packet->buffer());
+  packet->output_size = AppendVisited(packet->buffer(), bytes.size(), context_.config.id);
+  Route(packet);
+}
+
+void Forwarder::OriginateData(Packet* packet, PathTiming timing, bool is_retransmission) {
+  packet->usable_ports = GetCandidates(RoutedRecord(packet->output()));
+  if (packet->usable_ports.empty()) return context_.Discard(packet, DiscardReason::kNoNextHop);
+  packet->hop =
+      selector_.SelectFirstHop(packet->output(), packet->usable_ports, timing, is_retransmission);
+  links_[packet->hop.port].queue().Push(packet);
+}
+
+void Forwarder::Route(Packet* packet) {
+  const RoutedRecord record(packet->output());
+  packet->usable_ports = GetCandidates(record);
+  if (packet->usable_ports.empty()) {
+    if (record.is_data()) context_.counters.discarded[DiscardReason::kNoNextHop].Add();
+    return context_.pool.Release(packet);
+  }
+  // Acknowledgments vary their path, so that one undetected failure cannot stop them all.
+  packet->hop = record.is_data() ? selector_.SelectNextHop(record, packet->usable_ports)
+                                 : HopChoice{DrawHop(context_.random, packet->usable_ports)};
+  links_[packet->hop.port].queue().Push(packet);
+}
+
+void Forwarder::RerouteQueuedRecords() {
+  PacketQueue misrouted;
+  for (Link& link : links_) {
+    link.queue().ExtractIf(
+        [&](Packet& packet) {
+          return !GetCandidates(RoutedRecord(packet.output())).contains(packet.hop.port);
+        },
+        misrouted);
+  }
+  misrouted.Drain([&](Packet* packet) { Route(packet); });
+}
+
+void Forwarder::DiscardQueuedRecords() {
+  PacketQueue queued;
+  for (Link& link : links_) link.queue().ExtractIf([](const Packet&) { return true; }, queued);
+  queued.Drain([&](Packet* packet) { context_.Discard(packet, DiscardReason::kStall); });
+}
+
+}  // namespace suvi

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "balance/hop_selector.h"
+
+namespace suvi {
+
+// Puts routed records on link queues. It never picks a switch that the record has visited, nor one
+// from which the record could not arrive within the hop limit.
+class Forwarder {
+ public:
+  Forwarder(SwitchContext& context, const RouteTable& routes, std::vector<Link>& links);
+
+  [[nodiscard]] const RouteTable& routes() const { return routes_; }
+  [[nodiscard]] HopSelector& selector() { return selector_; }
+  [[nodiscard]] const HopSelector& selector() const { return selector_; }
+
+  // Whether some next hop for `rack` could send another record in this batch, or has none queued.
+  [[nodiscard]] bool HasRoom(RackId rack) const;
+
+  // Copies a record from a neighbor and sends it on.
+  void Forward(RoutedRecord record);
+  // These take a record that lists only this switch.
+  void OriginateData(Packet* packet, PathTiming timing, bool is_retransmission);
+  void OriginateControl(Packet* packet) { Route(packet); }
+
+  // Moves the queued records whose hop is no longer usable.
+  void RerouteQueuedRecords();
+  void DiscardQueuedRecords();
+
+ private:
+  [[nodiscard]] PortSet GetCandidates(RoutedRecord record) const;
+  void Route(Packet* packet);
+
+  SwitchContext& context_;
+  const RouteTable& routes_;
+  std::vector<Link>& links_;
+  HopSelector selector_;
+  // Indexed by SwitchId: the port that leads to the switch, plus one, or zero.
+  std::vector<uint8_t> port_numbers_;
+};
+
+}  // namespace suvi

@@ -1,0 +1,169 @@
+#include "switch/switch_core.h"
+
+namespace suvi {
+
+SwitchCore::SwitchCore(const SwitchConfig& config, SwitchCounters& counters,
+                       PhysicalLayer& physical_layer, uint64_t seed, TimePoint now)
+    : context_(config, counters, seed),
+      links_(CreateLinks(physical_layer)),
+      routes_(context_, links_),
+      forwarder_(context_, routes_, links_),
+      writer_(context_, physical_layer),
+      edge_(config.is_tor() ? std::make_unique<Edge>(context_, forwarder_, physical_layer)
+                            : nullptr),
+      clock_origin_(now),
+      driver_deadline_(now),
+      period_end_(context_.limits.probe_period) {
+  context_.driver_time = now;
+  counters.unconfirmed[LossReason::kIngressCrash].Add(counters.GetInCustody());
+  counters.start_count.Add();
+  context_.RecordEvent(EventKind::kStarted);
+}
+
+std::vector<Link> SwitchCore::CreateLinks(PhysicalLayer& physical_layer) {
+  LinkListener& listener = *this;
+  std::vector<Link> links;
+  links.reserve(context_.config.ports.size());
+  for (size_t port = 0; port < context_.config.ports.size(); ++port) {
+    links.emplace_back(context_, port, physical_layer, listener);
+  }
+  return links;
+}
+
+void SwitchCore::BeginBatch(TimePoint now) {
+  const SwitchLimits& limits = context_.limits;
+  const Duration gap = now - context_.driver_time;
+  const Duration lateness =
+      now - std::max(driver_deadline_, context_.driver_time + limits.batch_interval);
+  context_.driver_time = now;
+  context_.counters.lateness.Record(lateness);
+  if (lateness > limits.probe_period) {
+    clock_origin_ += lateness - limits.probe_period;
+    context_.RecordEvent(EventKind::kStall, 0, gap);
+  }
+  context_.now = TimePoint(std::chrono::floor<std::chrono::microseconds>(now - clock_origin_));
+  for (Link& link : links_) link.BeginBatch();
+
+  // The neighbors have given this switch up, and whatever it knows or holds is out of date.
+  if (gap > limits.dead_interval) {
+    forwarder_.DiscardQueuedRecords();
+    for (Link& link : links_) link.RenewSession();
+    UpdateRoutes();
+  }
+}
+
+void SwitchCore::HandleSessionChange(PortIndex port) {
+  routes_.HandleSessionChange(port);
+  if (edge_ && !links_[port].is_up()) edge_->ingress().HandlePortFailure(port);
+}
+
+bool SwitchCore::HandleRecord(PortIndex port, Bytes record) {
+  if (GetRecordType(record) == RecordType::kProbe) {
+    const std::optional<Probe> probe = ParseProbe(record);
+    if (probe && routes_.HandleProbe(port, *probe)) {
+      links_[port].HandleLossReport(probe->lost_datagram_count);
+    }
+    return probe.has_value();
+  }
+  const std::optional<RoutedRecord> routed = RoutedRecord::Parse(record);
+  if (!routed || !IsPlausible(*routed)) return false;
+  if (routed->destination_rack() == context_.config.id) return edge_->HandleRecord(*routed);
+  // The probe that made this switch a next hop for the rack may be in the same batch.
+  if (routes_.GetRoute(routed->destination_rack()).next_hops.empty()) UpdateRoutes();
+  forwarder_.Forward(*routed);
+  return true;
+}
+
+bool SwitchCore::IsPlausible(RoutedRecord record) const {
+  const size_t rack_count = context_.config.addresses.rack_count();
+  return record.bytes().size() <= context_.limits.max_record_size &&
+         record.destination_rack() < rack_count && record.source_rack() < rack_count &&
+         record.source_rack() != context_.config.id;
+}
+
+void SwitchCore::UpdateRoutes() {
+  if (!routes_.UpdateRoutes()) return;
+  forwarder_.RerouteQueuedRecords();
+  if (edge_) edge_->ingress().HandleRouteChange();
+}
+
+void SwitchCore::EndPeriod() {
+  for (Link& link : links_) link.EndPeriod(context_.now - period_start_);
+  routes_.EndPeriod();
+  forwarder_.selector().EndPeriod();
+  if (edge_) edge_->EndPeriod();
+  period_start_ = context_.now;
+  // The period keeps its phase, unless a stall has taken most of the next one.
+  const Duration period = context_.limits.probe_period;
+  period_end_ = std::max(period_end_ + period, context_.now + period / 2);
+}
+
+TimePoint SwitchCore::FinishBatch() {
+  // The input is drained by now, so a late batch does not mistake its own delay for silence.
+  for (Link& link : links_) link.CheckLiveness();
+  routes_.CheckLinks();
+  UpdateRoutes();
+
+  TimePoint deadline = edge_ ? edge_->Poll() : kNever;
+  const bool is_period_start = context_.now >= period_end_;
+  if (is_period_start) EndPeriod();
+  const bool has_demand = edge_ && edge_->ingress().ready_count() > 0;
+  for (size_t port = 0; port < links_.size(); ++port) {
+    Link& link = links_[port];
+    link.Transmit(is_period_start, routes_.PollProbe(port, is_period_start), writer_);
+    deadline = std::min(deadline, link.GetDeadline(has_demand));
+  }
+  deadline = std::min(deadline, period_end_);
+  driver_deadline_ =
+      clock_origin_ + std::chrono::ceil<std::chrono::microseconds>(deadline.time_since_epoch());
+  return driver_deadline_;
+}
+
+bool SwitchCore::IsIdle() const {
+  return std::all_of(links_.begin(), links_.end(),
+                     [](const Link& link) { return link.queue().packet_count() == 0; }) &&
+         (!edge_ || edge_->IsIdle());
+}
+
+RouteView SwitchCore::InspectRoute(RackId rack) const {
+  const Route& route = routes_.GetRoute(rack);
+  RouteView view{rack};
+  if (route.distance != kUnreachable) view.distance = route.distance;
+  for (const PortIndex port : route.next_hops) {
+    view.next_hops.push_back(
+        {port, routes_.GetPathLoad(rack, port),
+         Rate::FromBitsPerSecond(routes_.GetPathCapacity(rack, port)),
+         forwarder_.selector().policy().GetShare(rack, port, route.next_hops)});
+  }
+  return view;
+}
+
+SwitchView SwitchCore::Inspect() const {
+  SwitchView view;
+  for (size_t port = 0; port < links_.size(); ++port) {
+    const Link& link = links_[port];
+    view.neighbors.push_back(
+        {static_cast<PortIndex>(port), context_.config.ports[port].neighbor, link.is_up(),
+         link.is_degraded(), link.status().is_drained || link.status().is_transit_drained,
+         link.status().rate, link.load(), link.queue().packet_count(), link.queue().byte_count()});
+  }
+  for (size_t rack = 0; rack < context_.config.addresses.rack_count(); ++rack) {
+    view.routes.push_back(InspectRoute(rack));
+  }
+  if (edge_) edge_->Inspect(view);
+  return view;
+}
+
+HopExplanation SwitchCore::ExplainHop(uint32_t flow_hash, RackId destination) const {
+  HopExplanation explanation{.route = InspectRoute(destination)};
+  const PortSet next_hops = routes_.GetRoute(destination).next_hops;
+  if (next_hops.empty()) {
+    explanation.reason = destination == context_.config.id ? "local rack" : "no route";
+  } else {
+    std::tie(explanation.port, explanation.reason) =
+        forwarder_.selector().ExplainHop(flow_hash, destination, next_hops);
+  }
+  return explanation;
+}
+
+}  // namespace suvi

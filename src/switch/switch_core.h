@@ -1,0 +1,50 @@
+#pragma once
+
+#include "switch/edge.h"
+
+namespace suvi {
+
+// One switch, without I/O or a clock. Its caller runs batches: BeginBatch, the input that is
+// waiting, FinishBatch. Output goes to the physical layer during FinishBatch.
+class SwitchCore : private LinkListener {
+ public:
+  SwitchCore(const SwitchConfig& config, SwitchCounters& counters, PhysicalLayer& physical_layer,
+             uint64_t seed, TimePoint now);
+
+  void BeginBatch(TimePoint now);
+  void HandleDatagram(PortIndex port, Bytes datagram) { links_[port].HandleDatagram(datagram); }
+  // Returns the next deadline.
+  TimePoint FinishBatch();
+
+  // Only for a ToR.
+  [[nodiscard]] HostPort& GetHostPort(HostPortIndex port) { return edge_->GetHostPort(port); }
+
+  [[nodiscard]] bool IsIdle() const;
+  [[nodiscard]] SwitchView Inspect() const;
+  [[nodiscard]] HopExplanation ExplainHop(uint32_t flow_hash, RackId destination) const;
+
+ private:
+  std::vector<Link> CreateLinks(PhysicalLayer& physical_layer);
+  void HandleSessionChange(PortIndex port) override;
+  bool HandleRecord(PortIndex port, Bytes record) override;
+  [[nodiscard]] bool IsPlausible(RoutedRecord record) const;
+  void UpdateRoutes();
+  void EndPeriod();
+  [[nodiscard]] RouteView InspectRoute(RackId rack) const;
+
+  SwitchContext context_;
+  std::vector<Link> links_;
+  RouteTable routes_;
+  Forwarder forwarder_;
+  DatagramWriter writer_;
+  std::unique_ptr<Edge> edge_;
+
+  // On the driver's clock: the instant that is zero on the switch's, and the last deadline.
+  TimePoint clock_origin_;
+  TimePoint driver_deadline_;
+  // On the switch's clock.
+  TimePoint period_start_;
+  TimePoint period_end_;
+};
+
+}  // namespace suvi

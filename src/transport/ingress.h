@@ -1,0 +1,62 @@
+#pragma once
+
+#include <vector>
+
+#include "transport/ingress_channel.h"
+#include "wire/ipv4.h"
+
+namespace suvi {
+
+// The ingress half of a ToR: one channel for each destination host, served round-robin for as long
+// as the uplinks have room, so that queues stay here rather than in the fabric.
+class Ingress {
+ public:
+  Ingress(SwitchContext& context, RecordRouter& router);
+
+  [[nodiscard]] const IngressBuffers& buffers() const { return buffers_; }
+  // Channels that could send if their next hops had room.
+  [[nodiscard]] size_t ready_count() const { return ready_.size(); }
+  [[nodiscard]] TimePoint deadline() const { return deadline_; }
+
+  // Copies the packet into custody. The source port's buffer must have room.
+  void Accept(HostPortIndex source_port, Ipv4Packet ip_packet, uint32_t flow_hash,
+              HostLocation destination);
+  void HandleAck(RackId source_rack, const Ack& ack);
+  void HandleRouteChange();
+  void HandlePortFailure(PortIndex port);
+
+  // Runs the timers and sends what windows and uplinks allow.
+  void Poll();
+
+  [[nodiscard]] Duration GetRoundTrip(RackId rack) const { return delays_[rack].round_trip(); }
+  template <typename Visitor>
+  void ForEachChannel(Visitor visit) const {
+    active_.ForEach(visit);
+  }
+
+ private:
+  struct Destination {
+    ChannelIdentity identity;
+    IngressChannel* channel = nullptr;
+  };
+
+  Destination& GetDestination(HostLocation host) {
+    return destinations_[context_.config.addresses.GetHostIndex(host)];
+  }
+  // Call after anything that changes a channel.
+  void Schedule(IngressChannel& channel);
+  void RunTimers();
+
+  SwitchContext& context_;
+  RecordRouter& router_;
+  IngressBuffers buffers_;
+  std::vector<Destination> destinations_;
+  std::vector<PathDelay> delays_;
+  ObjectPool<IngressChannel> channel_pool_;
+  IntrusiveQueue<IngressChannel, &IngressChannel::next_active> active_;
+  IntrusiveQueue<IngressChannel, &IngressChannel::next_ready> ready_;
+  // No channel's deadline is earlier.
+  TimePoint deadline_ = kNever;
+};
+
+}  // namespace suvi

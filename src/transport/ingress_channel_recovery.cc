@@ -1,0 +1,253 @@
+// How an IngressChannel reacts to acknowledgments, and to their absence.
+#include "transport/ingress_channel.h"
+
+namespace suvi {
+namespace {
+
+// Retries stay evenly spaced for as long as failover takes, and then back off up to this factor.
+constexpr int kEvenRetryCount = 3;
+constexpr int kMaxBackoffShift = 3;
+
+// Reads the states that an acknowledgment reports, for ascending sequences.
+class ReportCursor {
+ public:
+  explicit ReportCursor(const Ack& ack) : ack_(ack), run_end_(ack.cumulative) {}
+
+  // Returns nothing for a sequence beyond the runs.
+  std::optional<CopyState> GetState(uint64_t sequence) {
+    while (sequence >= run_end_) {
+      if (run_index_ == ack_.run_count) return std::nullopt;
+      const AckRun& run = ack_.runs[run_index_++];
+      run_end_ += run.length;
+      state_ = run.state;
+    }
+    return state_;
+  }
+
+ private:
+  const Ack& ack_;
+  size_t run_index_ = 0;
+  uint64_t run_end_;
+  CopyState state_ = CopyState::kResolved;
+};
+
+}  // namespace
+
+void IngressChannel::HandleAck(const Ack& ack) {
+  if (ack.egress_incarnation != identity_.target) return;
+  if (ack.kind != AckKind::kReport) return HandleRefusal(ack);
+  identity_.replaced_owner = 0;
+  is_host_disconnected_ = !ack.is_host_connected;
+  grant_ = std::max(ack.grant, 1U);
+
+  bool answers_request = false;
+  if (ack.arrival_count > 0) {
+    const Duration round_trip =
+        std::chrono::microseconds(static_cast<uint32_t>(context_.now_us() - ack.echoed_timestamp));
+    const TimePoint send_time = context_.now - round_trip;
+    // A copy that outlived a failure says nothing about the paths that are left.
+    if (round_trip < context_.limits.dead_interval + 4 * delay_.round_trip()) {
+      delay_.RecordSample(round_trip);
+    }
+    if (send_time >= arrived_send_time_ && ack.run_count < Ack::kMaxRunCount) {
+      arrived_send_time_ = send_time;
+      arrived_round_trip_ = round_trip;
+    }
+    answers_request = send_time >= request_time_;
+    if (answers_request) request_time_ = kNever;
+    window_.RecordArrivals(ack.arrival_count, ack.marked_count, context_.now, delay_.round_trip());
+  }
+
+  const size_t sent_count = sent_.size();
+  const bool has_news = ApplyReport(ack, answers_request);
+  const bool is_host_ready = ack.is_host_connected && !ack.is_host_blocked;
+  if (sent_.size() < sent_count || ack.has_host_progressed ||
+      (state_ == State::kUnresponsive && is_host_ready)) {
+    RecordProgress();
+  }
+  if (has_news) timeout_count_ = 0;
+  if (sent_.empty() && state_ != State::kUnresponsive) {
+    retry_time_ = kNever;
+  } else if (has_news) {
+    ArmRetryTimer();
+  }
+  DetectLosses();
+}
+
+void IngressChannel::HandleRefusal(const Ack& ack) {
+  if (ack.kind == AckKind::kWrongEgress) {
+    GiveUpSentPackets(LossReason::kEgressRestart);
+    identity_.target = ack.correct_incarnation;
+    identity_.advertised = router_.GetIncarnation(destination_.rack);
+    identity_.replaced_owner = 0;
+    grant_ = kSequenceWindow;
+    if (state_ == State::kUnresponsive) {
+      retry_time_ = context_.now;
+    } else {
+      retry_time_ = kNever;
+      RecordProgress();
+    }
+  } else if (identity_.replaced_owner != ack.correct_incarnation) {
+    identity_.replaced_owner = ack.correct_incarnation;
+    sent_.ForEach([&](Packet& packet) {
+      if (packet.send_state == SendState::kInFlight) SetSendState(packet, SendState::kLost);
+    });
+  }
+}
+
+// Returns whether the report told anything new.
+bool IngressChannel::ApplyReport(const Ack& ack, bool answers_request) {
+  ReportCursor cursor(ack);
+  bool has_news = false;
+  TimePoint oldest_send_time = kNever;
+  Packet* previous = nullptr;
+  for (Packet* packet = sent_.front(); packet != nullptr;) {
+    const std::optional<CopyState> reported = cursor.GetState(packet->sequence);
+    if (!reported && !(answers_request && ack.run_count < Ack::kMaxRunCount)) break;
+    const CopyState state = reported.value_or(CopyState::kMissing);
+    if (state == CopyState::kMissing) {
+      // Reports overtake each other, so only a fresh one proves that a held copy was discarded.
+      if (answers_request && packet->send_state == SendState::kReceived) {
+        SetSendState(*packet, SendState::kLost);
+      }
+    } else if (packet->send_state != SendState::kReceived) {
+      if (!packet->is_retransmitted)
+        oldest_send_time = std::min(oldest_send_time, packet->send_time);
+      SetSendState(*packet, SendState::kReceived);
+      has_news = true;
+    }
+    Packet* next = packet->next_sent;
+    if (state == CopyState::kResolved) {
+      buffers_.Release(sent_.RemoveAfter(previous), context_.counters.confirmed);
+      has_news = true;
+    } else {
+      previous = packet;
+    }
+    packet = next;
+  }
+  // The echoed timestamp samples the fastest path, and this the slowest.
+  if (oldest_send_time != kNever &&
+      context_.now - oldest_send_time < context_.limits.stall_timeout) {
+    delay_.RecordSample(context_.now - oldest_send_time);
+  }
+  return has_news;
+}
+
+void IngressChannel::SetSendState(Packet& packet, SendState state) {
+  if (packet.send_state == SendState::kInFlight) window_.RecordLeftFabric(packet.ip_size);
+  packet.send_state = state;
+  if (state == SendState::kLost) has_packets_to_resend_ = true;
+}
+
+Duration IngressChannel::GetLossDelay() const {
+  const PathTiming timing = delay_.GetTiming();
+  return std::max(timing.round_trip, std::min(arrived_round_trip_, context_.limits.stall_timeout)) +
+         std::max(context_.limits.min_reorder_window, 2 * timing.delay_difference);
+}
+
+void IngressChannel::DetectLosses() {
+  const Duration loss_delay = GetLossDelay();
+  loss_time_ = kNever;
+  bool has_lost_packets = false;
+  size_t index = 0;
+  for (Packet* packet = sent_.front(); packet != nullptr; packet = packet->next_sent, ++index) {
+    if (packet->send_state == SendState::kInFlight) {
+      if (packet->send_time > arrived_send_time_) {
+        // All later packets were first sent later still.
+        if (!packet->is_retransmitted && !has_packets_to_resend_) break;
+      } else if (packet->send_time + loss_delay <= context_.now) {
+        SetSendState(*packet, SendState::kLost);
+      } else {
+        loss_time_ = std::min(loss_time_, packet->send_time + loss_delay);
+      }
+    }
+    if (packet->send_state == SendState::kLost && index < grant_) has_lost_packets = true;
+  }
+  has_packets_to_resend_ = has_lost_packets;
+}
+
+void IngressChannel::HandlePortFailure(PortIndex port) {
+  if (destination_.rack == context_.config.id) return;
+  sent_.ForEach([&](Packet& packet) {
+    if (packet.send_state == SendState::kInFlight && packet.hop.port == port &&
+        packet.reference_count == 1) {
+      SetSendState(packet, SendState::kLost);
+    }
+  });
+}
+
+void IngressChannel::RecordProgress() {
+  progress_time_ = context_.now;
+  state_ = State::kFlowing;
+}
+
+void IngressChannel::ArmRetryTimer() {
+  const int shift = std::clamp(timeout_count_ - kEvenRetryCount, 0, kMaxBackoffShift);
+  const Duration timeout = GetLossDelay() + context_.limits.ack_delay;
+  // Backoff never takes up so much of hold_timeout that a few lost retries would exhaust it.
+  const Duration longest = std::max(timeout, context_.config.settings.hold_timeout / 16);
+  retry_time_ = context_.now + std::min(timeout * (1 << shift), longest);
+}
+
+TimePoint IngressChannel::GetProgressDeadline() const {
+  if (queue_.empty() && sent_.empty()) return kNever;
+  return progress_time_ + (state_ == State::kStalled ? context_.limits.give_up_timeout
+                                                     : context_.limits.stall_timeout);
+}
+
+void IngressChannel::HandleTimers() {
+  if (context_.now >= GetProgressDeadline()) HandleProgressTimeout();
+  if (context_.now >= loss_time_) DetectLosses();
+  if (context_.now >= retry_time_) HandleRetryTimeout();
+}
+
+// The oldest packet blocks all others, so it is resent whatever the window says. If it was reported
+// as received, a request finds out whether that still holds, at a fraction of the cost.
+void IngressChannel::HandleRetryTimeout() {
+  if (router_.GetIncarnation(destination_.rack) == 0) {
+    timeout_count_ = 0;
+    retry_time_ = context_.now + context_.limits.probe_period;
+    return;
+  }
+  if (timeout_count_ < UINT8_MAX) ++timeout_count_;
+  ArmRetryTimer();
+  Packet* oldest = sent_.front();
+  if (oldest == nullptr || oldest->send_state == SendState::kReceived) return RequestAck();
+  if (oldest->send_state == SendState::kInFlight) window_.RecordLeftFabric(oldest->ip_size);
+  oldest->is_retransmitted = true;
+  Transmit(*oldest);
+}
+
+void IngressChannel::HandleProgressTimeout() {
+  if (state_ == State::kFlowing) {
+    state_ = State::kStalled;
+    const auto move = [&](Packet& packet) { buffers_.MoveToHoldBuffer(packet); };
+    sent_.ForEach(move);
+    queue_.ForEach(move);
+    return;
+  }
+  if (state_ == State::kStalled) {
+    state_ = State::kUnresponsive;
+    context_.RecordEvent(EventKind::kHoldTimeout,
+                         context_.config.addresses.GetHostIndex(destination_));
+    GiveUpSentPackets(GetTimeoutReason());
+    retry_time_ = context_.now;
+  }
+  DropQueuedPackets();
+}
+
+void IngressChannel::GiveUpSentPackets(LossReason reason) {
+  sent_.Drain([&](Packet* packet) {
+    SetSendState(*packet, SendState::kLost);
+    buffers_.Release(packet, context_.counters.unconfirmed[reason]);
+  });
+  has_packets_to_resend_ = false;
+  loss_time_ = kNever;
+}
+
+void IngressChannel::DropQueuedPackets() {
+  Counter& dropped = context_.counters.dropped[GetTimeoutReason()];
+  while (!queue_.empty()) buffers_.Release(queue_.Pop(), dropped);
+}
+
+}  // namespace suvi

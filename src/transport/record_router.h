@@ -1,0 +1,22 @@
+#pragma once
+
+#include "balance/hop_selector.h"
+
+namespace suvi {
+
+// The fabric as the edge transport sees it: it may lose, delay, duplicate and reorder records.
+class RecordRouter {
+ public:
+  virtual ~RecordRouter() = default;
+
+  // The incarnation that probes report for the rack's ToR; zero while it is unreachable.
+  [[nodiscard]] virtual Incarnation GetIncarnation(RackId rack) const = 0;
+  // False while every next hop for the rack has more queued than it can send in this batch.
+  [[nodiscard]] virtual bool CanSend(RackId rack) const = 0;
+
+  // Each takes one reference to a packet whose output is a record with an empty visited list.
+  virtual void SendData(Packet* packet, PathTiming timing, bool is_retransmission) = 0;
+  virtual void SendControl(Packet* packet) = 0;
+};
+
+}  // namespace suvi

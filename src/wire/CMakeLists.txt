@@ -1,0 +1,1 @@
+suvi_add_module(wire suvi_base PkgConfig::xxhash)
