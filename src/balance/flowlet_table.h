@@ -35,10 +35,7 @@ class FlowletTable {
         set_count_(entry_count / way_count_),
         memory_(MemoryMap::CreateAnonymous(set_count_ * way_count_ * sizeof(Flowlet))) {}
 
-  static uint64_t ToMicroseconds(TimePoint time) { return time.time_since_epoch().count() / 1000; }
-
-  Lookup Find(uint32_t flow_hash, TimePoint now) const {
-    const uint64_t now_us = ToMicroseconds(now);
+  [[nodiscard]] Lookup Find(uint32_t flow_hash, uint64_t now_us) const {
     Flowlet* free_entry = nullptr;
     for (Flowlet& entry :
          entries().subspan((flow_hash * set_count_ >> 32) * way_count_, way_count_)) {
@@ -49,8 +46,7 @@ class FlowletTable {
     return {free_entry, false};
   }
 
-  [[nodiscard]] size_t CountLiveEntries(TimePoint now) const {
-    const uint64_t now_us = ToMicroseconds(now);
+  [[nodiscard]] size_t CountLiveEntries(uint64_t now_us) const {
     return std::count_if(entries().begin(), entries().end(),
                          [&](const Flowlet& entry) { return entry.expiry_us > now_us; });
   }

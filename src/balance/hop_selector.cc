@@ -31,7 +31,7 @@ HopChoice HopSelector::SelectFirstHop(MutableBytes record, PortSet candidates, P
                                       bool is_retransmission) {
   const RoutedRecord view(record);
   if (!UsesTable()) return SelectWithoutTable(view, candidates);
-  const auto [flowlet, is_live] = table_.Find(view.flow_hash(), context_.now);
+  const auto [flowlet, is_live] = table_.Find(view.flow_hash(), context_.now_us());
   if (flowlet == nullptr) return HashInFallback(view, candidates, FallbackReason::kTableFull);
 
   const Settings& settings = context_.config.settings;
@@ -59,7 +59,7 @@ HopChoice HopSelector::SelectFirstHop(MutableBytes record, PortSet candidates, P
 HopChoice HopSelector::SelectNextHop(RoutedRecord record, PortSet candidates) {
   if (!candidates.has_several()) return {candidates.front()};
   if (!UsesTable()) return SelectWithoutTable(record, candidates);
-  const auto [flowlet, is_live] = table_.Find(record.flow_hash(), context_.now);
+  const auto [flowlet, is_live] = table_.Find(record.flow_hash(), context_.now_us());
   if (flowlet == nullptr) return HashInFallback(record, candidates, FallbackReason::kTableFull);
 
   const bool is_new = !is_live || flowlet->id != record.flowlet_id();
@@ -78,7 +78,7 @@ HopChoice HopSelector::FollowFlowlet(Flowlet& flowlet, bool is_new, RoutedRecord
                                      PortSet candidates, Duration idle_timeout) {
   has_used_table_ = true;
   flowlet.flow_hash = record.flow_hash();
-  flowlet.expiry_us = FlowletTable::ToMicroseconds(context_.now + idle_timeout) + 1;
+  flowlet.expiry_us = context_.now_us() + idle_timeout / std::chrono::microseconds(1) + 1;
   if (!candidates.has_several()) {
     flowlet.port = candidates.front();
     return {candidates.front()};
@@ -115,7 +115,7 @@ void HopSelector::EndPeriod() {
   if (routes_.period_index() % kOccupancySamplePeriods == 0 &&
       std::exchange(has_used_table_, false)) {
     Counter& peak = context_.counters.peak_flowlet_entries;
-    peak.Set(std::max<uint64_t>(peak.Get(), table_.CountLiveEntries(context_.now)));
+    peak.Set(std::max<uint64_t>(peak.Get(), table_.CountLiveEntries(context_.now_us())));
   }
 }
 
@@ -126,7 +126,7 @@ std::pair<PortIndex, std::string_view> HopSelector::ExplainHop(uint32_t flow_has
   if (boundary_ == FlowletBoundary::kNone) return {hashed, "flow hash"};
   if (is_restarting_) return {hashed, "flow hash, after a restart"};
   if (boundary_ == FlowletBoundary::kEveryPacket) return {hashed, "random for each packet"};
-  const auto [flowlet, is_live] = table_.Find(flow_hash, context_.now);
+  const auto [flowlet, is_live] = table_.Find(flow_hash, context_.now_us());
   if (flowlet == nullptr) return {hashed, "flow hash, because the flowlet table is full"};
   if (is_live && candidates.contains(flowlet->port)) {
     return {static_cast<PortIndex>(flowlet->port),
