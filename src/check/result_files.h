@@ -7,6 +7,8 @@
 
 namespace suvi {
 
+inline constexpr std::string_view kEvidenceFileName = "evidence.json";
+
 // Writes flows.csv, summary.json and evidence.json, and creates `output_directory` if needed.
 // Throws OperationError if a write fails.
 void WriteRunResult(const RunResult& result, const FlowTable& flows, const HostRecords& records,

@@ -26,17 +26,22 @@ struct FlowResult {
 struct JobResult {
   // Empty unless every flow of the job completed.
   [[nodiscard]] std::optional<Duration> GetDuration() const;
+  // Adds the outcome of other flows of the same job.
+  void Merge(const JobResult& other);
 
   std::string name;
   uint64_t flow_count = 0;
   uint64_t completed_count = 0;
   Duration start = kNoTime;
   Duration finish = kNoTime;
+  // kNoTime if the faults left no capacity for it.
   Duration lower_bound{};
 };
 
 struct RunResult {
   [[nodiscard]] bool HasBrokenPromise() const { return verdicts.HasBrokenPromise(); }
+  // Adds another machine's result of the same run, and leaves `verdicts` to be judged again.
+  void Merge(const RunResult& other);
 
   Evidence evidence;
   Verdicts verdicts;

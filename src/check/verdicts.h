@@ -16,10 +16,13 @@ inline constexpr std::array kPromises = {Promise::kOrder, Promise::kAccounting, 
 
 enum class Outcome : uint8_t { kNotExercised, kPass, kFail };
 template <>
-inline constexpr auto kEnumNames<Outcome> =
-    std::to_array<std::string_view>({"not_exercised", "pass", "fail"});
+inline constexpr auto kEnumNames<Outcome> = std::to_array<std::string_view>({"not_exercised",
+                                                                             "pass", "fail"});
 
 struct Verdict {
+  // Sets `outcome`: a violation fails a verdict whether or not it was exercised otherwise.
+  void Decide(bool is_exercised);
+
   Outcome outcome = Outcome::kNotExercised;
   // One line: what was checked, or why nothing was.
   std::string detail;
@@ -55,5 +58,9 @@ struct Verdicts {
 // With evidence of only some machines, checks that need the others' are left out, and a verdict
 // that rests on such a check is kNotExercised unless another check fails.
 Verdicts JudgePromises(const Evidence& evidence);
+
+// Two parts of JudgePromises.
+Verdict JudgeAccounting(const Evidence& evidence);
+Verdict JudgeBalance(const Evidence& evidence, BalanceFigures& figures);
 
 }  // namespace suvi

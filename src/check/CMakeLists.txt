@@ -1,0 +1,1 @@
+suvi_add_module(check suvi_config suvi_emulation suvi_workload nlohmann_json::nlohmann_json)

@@ -1,0 +1,211 @@
+// Looks, in each steady window, for a cold path that the traffic on a hot wire could have taken.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "check/fabric_state.h"
+#include "check/verdicts.h"
+
+namespace suvi {
+namespace {
+
+// A change of a rack's offered load by this share of its link rate is a step.
+constexpr double kStepShare = 0.1;
+// A wire with this share of hashed traffic is loaded by flows in fallback.
+constexpr double kFallbackShare = 0.5;
+
+// Which windows, indexed by their first bins, are judged and which can show a violation.
+class WindowSchedule {
+ public:
+  explicit WindowSchedule(const Evidence& evidence)
+      : period_(evidence.probe_period()), bin_width_(kBinPeriods * period_) {
+    const int64_t window_count = evidence.fabric.duration / bin_width_ - kWindowBinCount + 1;
+    is_steady_.assign(std::max<int64_t>(window_count, 0), true);
+    is_loaded_.assign(is_steady_.size(), false);
+    if (is_steady_.empty()) return;
+
+    Exclude(Duration::zero(), Duration::zero());
+    for (const FaultRecord& record : evidence.fabric.faults) Exclude(record.begin, record.end);
+    for (const UnplannedPause& pause : evidence.fabric.unplanned_pauses) {
+      Exclude(pause.begin, pause.end);
+    }
+    for (const DrainChange& drain : evidence.fabric.drains) {
+      Exclude(drain.time - bin_width_, drain.time);
+    }
+    const Topology& topology = evidence.topology;
+    for (size_t rack = 0; rack < evidence.hosts.offered_bytes.size(); ++rack) {
+      const std::vector<uint32_t>& links = topology.switches[rack].links;
+      if (links.empty()) continue;
+      const auto get_rate = [&](uint32_t link) { return topology.links[link].rate; };
+      const Rate rate = get_rate(std::ranges::min(links, {}, get_rate));
+      AddRack(evidence.hosts.offered_bytes[rack], rate.GetBytesIn(kWindowPeriods * period_));
+    }
+  }
+
+  [[nodiscard]] bool IsSteady(size_t window) const {
+    return window < is_steady_.size() && is_steady_[window];
+  }
+  [[nodiscard]] uint64_t CountLoadedSteadyWindows() const {
+    uint64_t count = 0;
+    for (size_t window = 0; window < is_steady_.size(); ++window) {
+      if (is_steady_[window] && is_loaded_[window]) ++count;
+    }
+    return count;
+  }
+
+ private:
+  // Excludes the windows that overlap the time from `begin` to kSettlingPeriods after `end`.
+  void Exclude(Duration begin, Duration end) {
+    const auto count = static_cast<int64_t>(is_steady_.size());
+    int64_t window = std::max<int64_t>(begin / bin_width_ - kWindowBinCount + 1, 0);
+    for (; window < count && window * bin_width_ < end + kSettlingPeriods * period_; ++window) {
+      is_steady_[window] = false;
+    }
+  }
+
+  // `capacity` is what one link of the rack carries in a window.
+  void AddRack(const std::vector<uint64_t>& offered_bytes, double capacity) {
+    std::vector<uint64_t> sums = {0};
+    for (const uint64_t bytes : offered_bytes) sums.push_back(sums.back() + bytes);
+    const auto get_load = [&](int64_t window) {
+      const auto get_sum = [&](int64_t bin) {
+        return sums[std::clamp<int64_t>(bin, 0, std::ssize(offered_bytes))];
+      };
+      return static_cast<double>(get_sum(window + kWindowBinCount) - get_sum(window)) / capacity;
+    };
+    const auto get_change = [&](int64_t bin) {
+      return std::abs(get_load(bin) - get_load(bin - kWindowBinCount));
+    };
+    for (int64_t bin = 0; bin <= std::ssize(offered_bytes); ++bin) {
+      if (bin < std::ssize(is_loaded_) && get_load(bin) > kHotUtilization) is_loaded_[bin] = true;
+      // One step shows in the comparisons of up to 19 bins; it lies where the change is largest.
+      const double change = get_change(bin);
+      if (bin > 0 && change > kStepShare && change >= get_change(bin - 1) &&
+          change >= get_change(bin + 1)) {
+        Exclude(bin * bin_width_ - bin_width_ / 2, bin * bin_width_ + bin_width_ / 2);
+      }
+    }
+  }
+
+  Duration period_;
+  Duration bin_width_;
+  std::vector<bool> is_steady_;
+  // Some rack offered enough to make one link hot.
+  std::vector<bool> is_loaded_;
+};
+
+// Finds cold paths in one steady window.
+class ColdPathFinder {
+ public:
+  ColdPathFinder(const Evidence& evidence, uint32_t first_bin) : state_(evidence.topology) {
+    const FabricEvidence& fabric = evidence.fabric;
+    const Duration begin = first_bin * kBinPeriods * evidence.probe_period();
+    for (const FaultRecord& record : fabric.faults) {
+      if (record.end <= begin) state_.Apply(record.fault);
+    }
+    is_drained_.resize(fabric.link_load.bytes.size());
+    for (const DrainChange& drain : fabric.drains) {
+      if (drain.time <= begin) is_drained_[drain.wire] = drain.is_drained;
+    }
+    for (WireIndex wire = 0; wire < fabric.link_load.bytes.size(); ++wire) {
+      const auto bytes = fabric.link_load.SumBytes(wire, first_bin * kBinPeriods, kWindowPeriods);
+      const Rate rate = Rate::FromBitsPerSecond(state_.GetLink(wire).rate_bps);
+      utilizations_.push_back(static_cast<double>(bytes) /
+                              rate.GetBytesIn(kWindowPeriods * evidence.probe_period()));
+    }
+  }
+
+  [[nodiscard]] double GetUtilization(WireIndex wire) const { return utilizations_[wire]; }
+
+  // Whether a shortest path between the racks has only cold wires. A lossy or drained link is no
+  // alternative.
+  bool HasColdPath(const SampledTraffic& traffic) {
+    const auto [entry, is_new] = has_cold_path_.try_emplace(traffic.source);
+    if (is_new) {
+      const auto shortest = state_.ComputeDistances(traffic.source);
+      const auto cold = state_.ComputeDistances(traffic.source, [&](WireIndex wire) {
+        return utilizations_[wire] < kColdUtilization && state_.GetLink(wire).loss_fraction == 0 &&
+               !is_drained_[wire] && !is_drained_[wire ^ 1];
+      });
+      for (size_t rack = 0; rack < state_.topology().addresses.rack_count(); ++rack) {
+        entry->second.push_back(cold[rack] != FabricState::kUnreachable &&
+                                cold[rack] == shortest[rack]);
+      }
+    }
+    return entry->second[traffic.destination];
+  }
+
+ private:
+  FabricState state_;
+  // Indexed by WireIndex.
+  std::vector<double> utilizations_;
+  std::vector<bool> is_drained_;
+  // By source, then indexed by destination.
+  std::map<RackId, std::vector<bool>> has_cold_path_;
+};
+
+void CheckHotWindow(const Evidence& evidence, const HotWindow& window, ColdPathFinder& finder,
+                    Violations& violations, BalanceFigures& figures) {
+  bool is_loaded_by_fallback = false;
+  for (const SampledTraffic& traffic : window.traffic) {
+    if (!finder.HasColdPath(traffic)) continue;
+    if (traffic.is_hashed || window.fallback_share >= kFallbackShare) {
+      is_loaded_by_fallback = true;
+      continue;
+    }
+    violations.Add([&] {
+      const Topology& topology = evidence.topology;
+      return fmt::format(
+          "{} averaged {:.0f}% in the {} periods from {:.3f} s, while its traffic from {} to {} "
+          "had an equally short path with every link under {:.0f}%",
+          FormatWire(topology, window.wire), 100 * finder.GetUtilization(window.wire),
+          kWindowPeriods, ToSeconds(window.first_bin * kBinPeriods * evidence.probe_period()),
+          topology.switches[traffic.source].name, topology.switches[traffic.destination].name,
+          100 * kColdUtilization);
+    });
+    return;
+  }
+  if (is_loaded_by_fallback) ++figures.fallback_window_count;
+}
+
+}  // namespace
+
+Verdict JudgeBalance(const Evidence& evidence, BalanceFigures& figures) {
+  Verdict verdict;
+  if (!evidence.is_complete()) {
+    verdict.detail = "paths need every machine's result; merge them with suvi report";
+    return verdict;
+  }
+  const WindowSchedule schedule(evidence);
+  std::optional<ColdPathFinder> finder;
+  uint32_t finder_bin = 0;
+  for (const HotWindow& window : evidence.fabric.hot_windows) {
+    if (!schedule.IsSteady(window.first_bin)) continue;
+    if (!finder || finder_bin != window.first_bin) finder.emplace(evidence, window.first_bin);
+    finder_bin = window.first_bin;
+    CheckHotWindow(evidence, window, *finder, verdict.violations, figures);
+  }
+
+  figures.steady_window_count = schedule.CountLoadedSteadyWindows();
+  // A tree has no alternative paths, and a run without samples no traffic between racks.
+  const bool has_choice = evidence.topology.links.size() >= evidence.topology.switches.size() &&
+                          evidence.fabric.sample_count > 0;
+  verdict.Decide(has_choice && figures.steady_window_count > 0);
+  if (verdict.outcome == Outcome::kNotExercised) {
+    verdict.detail = has_choice ? fmt::format("no {} periods of steady load that could fill a link",
+                                              kSettlingPeriods + kWindowPeriods)
+                                : "no traffic had a choice of paths";
+    return verdict;
+  }
+  verdict.detail = fmt::format("{} steady windows; {} times a link was hot beside a cold path",
+                               figures.steady_window_count, verdict.violations.count);
+  if (figures.fallback_window_count > 0) {
+    verdict.detail +=
+        fmt::format(", and {} times through flows in fallback", figures.fallback_window_count);
+  }
+  return verdict;
+}
+
+}  // namespace suvi

@@ -1,0 +1,126 @@
+#include "check/counter_monitor.h"
+
+#include <algorithm>
+
+namespace suvi {
+namespace {
+
+// Returns the part of `stall` that follows the planned pauses within it.
+UnplannedPause RemovePlannedPauses(UnplannedPause stall, const std::vector<FaultRecord>& faults) {
+  for (const FaultRecord& record : faults) {
+    if (record.fault.action == FaultAction::kResume && record.fault.target == stall.switch_id &&
+        record.begin <= stall.end) {
+      stall.begin = std::clamp(record.end, stall.begin, stall.end);
+    }
+  }
+  return stall;
+}
+
+}  // namespace
+
+CounterMonitor::CounterMonitor(const WatchedFabric& fabric, const FabricState& state)
+    : fabric_(fabric) {
+  for (const SwitchId id : fabric.switches) initial_totals_.push_back(ReadTotals(id, state));
+  for (const WireIndex wire : fabric.wires) initial_probe_bytes_.push_back(ReadProbeBytes(wire));
+}
+
+void CounterMonitor::HandleEvent(SwitchId id, const Event& event) {
+  const Duration end = event.time - fabric_.start_time;
+  if (event.kind != EventKind::kStall || end <= Duration::zero()) return;
+  stalls_.push_back({id, end - event.duration, end});
+}
+
+void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) const {
+  const Duration period = fabric_.probe_period();
+  const Duration threshold = GetLatenessThreshold(fabric_.topology.settings);
+  const Duration duration = std::max(evidence.duration, period);
+
+  std::vector<Duration> stall_times(fabric_.states.size());
+  for (const UnplannedPause& reported : stalls_) {
+    const UnplannedPause stall = RemovePlannedPauses(reported, evidence.faults);
+    const Duration length = stall.end - stall.begin;
+    if (length > threshold) stall_times[stall.switch_id] += std::min(length, stall.end);
+    if (length > kDeadIntervalPeriods * period) evidence.unplanned_pauses.push_back(stall);
+  }
+  std::ranges::sort(evidence.unplanned_pauses, {}, &UnplannedPause::begin);
+
+  for (size_t index = 0; index < fabric_.switches.size(); ++index) {
+    const SwitchId id = fabric_.switches[index];
+    const SwitchTotals& initial = initial_totals_[index];
+    SwitchTotals totals = ReadTotals(id, state);
+    totals.Subtract(initial);
+    totals.initial_in_custody = initial.final_in_custody + initial.paused_in_custody;
+    totals.final_in_custody += initial.final_in_custody;
+    totals.paused_in_custody += initial.paused_in_custody;
+    // Delays of more than one period are stalls.
+    const Duration late_time = stall_times[id] + SumDurations(totals.lateness, threshold, period);
+    totals.late_time_ns = late_time.count();
+    totals.max_late_share = ToSeconds(late_time) / ToSeconds(duration);
+    evidence.totals.Merge(totals);
+
+    for (size_t number = 0; number < kEnumNames<LossReason>.size(); ++number) {
+      const auto reason = static_cast<LossReason>(number);
+      const uint64_t count = totals.dropped[reason].Get() + totals.unconfirmed[reason].Get();
+      if (count != 0) evidence.losses.push_back({id, reason, count});
+    }
+  }
+
+  for (size_t index = 0; index < fabric_.wires.size(); ++index) {
+    const WireIndex wire = fabric_.wires[index];
+    const uint64_t bytes = ReadProbeBytes(wire) - initial_probe_bytes_[index];
+    const double capacity = fabric_.topology.links[wire / 2].rate.GetBytesIn(duration);
+    evidence.totals.probe_bytes += bytes;
+    evidence.totals.max_probe_share =
+        std::max(evidence.totals.max_probe_share, static_cast<double>(bytes) / capacity);
+  }
+}
+
+SwitchTotals CounterMonitor::ReadTotals(SwitchId id, const FabricState& state) const {
+  const SwitchCounters& counters = fabric_.states[id]->counters();
+  const bool is_tor = id < fabric_.topology.addresses.rack_count();
+  SwitchTotals totals{
+      .confirmed = counters.confirmed.Get(),
+      .delivered = counters.delivered.Get(),
+      .dropped = counters.dropped,
+      .unconfirmed = counters.unconfirmed,
+      .refused = counters.refused,
+      .discarded = counters.discarded,
+      .hashed_packets = counters.hashed_packets,
+      .retransmitted = counters.retransmitted.Get(),
+      .retransmitted_bytes = counters.retransmitted_bytes.Get(),
+      .ingress_flowlets = is_tor ? counters.flowlets.Get() : 0,
+      .split_flowlets = counters.split_flowlets.Get(),
+      .resequenced = counters.resequenced.Get(),
+      .resequencing_wait = counters.resequencing_wait,
+      .lateness = counters.lateness,
+      .peak_flowlet_entries = counters.peak_flowlet_entries.Get(),
+  };
+  // Read last, so that a running switch cannot make the custody negative.
+  totals.accepted = counters.accepted.Get();
+  totals.accepted_bytes = counters.accepted_bytes.Get();
+  for (size_t port = 0; port < fabric_.states[id]->port_count(); ++port) {
+    totals.link_down_count += counters.links[port].down_count.Get();
+  }
+
+  const uint64_t in_custody = totals.accepted - totals.confirmed - totals.dropped.GetTotal() -
+                              totals.unconfirmed.GetTotal();
+  switch (state.GetStatus(id)) {
+    case SwitchStatus::kRunning:
+      totals.final_in_custody = in_custody;
+      break;
+    case SwitchStatus::kPaused:
+      totals.paused_in_custody = in_custody;
+      break;
+    case SwitchStatus::kDead:
+      totals.unconfirmed[LossReason::kIngressCrash].Add(in_custody);
+      break;
+  }
+  return totals;
+}
+
+uint64_t CounterMonitor::ReadProbeBytes(WireIndex wire) const {
+  const PortIndex port = GetSenderPort(fabric_.topology, wire);
+  return fabric_.GetSenderState(wire).counters().links[port].tx_probe_bytes.Get();
+}
+
+}  // namespace suvi
