@@ -1,1 +1,3 @@
-suvi_add_module(check suvi_config suvi_emulation suvi_workload nlohmann_json::nlohmann_json)
+find_package(absl REQUIRED)
+suvi_add_module(check suvi_config suvi_emulation suvi_workload absl::flat_hash_map
+  nlohmann_json::nlohmann_json)

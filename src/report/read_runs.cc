@@ -1,0 +1,79 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/errors.h"
+#include "check/result_files.h"
+#include "report/report.h"
+
+namespace suvi {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::vector<fs::path> FindResultDirectories(const fs::path& directory) {
+  if (!fs::is_directory(directory)) {
+    throw InputError(fmt::format("{} is not a directory", directory.string()));
+  }
+  if (fs::exists(directory / kEvidenceFileName)) return {directory};
+  std::vector<fs::path> found;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+    if (entry.is_directory() && fs::exists(entry.path() / kEvidenceFileName)) {
+      found.push_back(entry.path());
+    }
+  }
+  if (found.empty()) {
+    throw InputError(fmt::format("neither {} nor a subdirectory of it holds a result ({})",
+                                 directory.string(), kEvidenceFileName));
+  }
+  std::ranges::sort(found);
+  return found;
+}
+
+bool AreOfOneRun(const Evidence& first, const Evidence& second) {
+  return !first.is_complete() && !second.is_complete() && first.info.run_id == second.info.run_id;
+}
+
+// Relabels the runs if `get_label` tells them all apart.
+template <typename Getter>
+bool TryRelabel(std::vector<LabeledRun>& runs, Getter get_label) {
+  std::set<std::string> labels;
+  for (const LabeledRun& run : runs) labels.insert(get_label(run));
+  if (labels.size() < runs.size()) return false;
+  for (LabeledRun& run : runs) run.label = get_label(run);
+  return true;
+}
+
+}  // namespace
+
+std::vector<LabeledRun> ReadRuns(std::span<const fs::path> directories) {
+  std::vector<LabeledRun> runs;
+  std::set<fs::path> visited;
+  for (const fs::path& argument : directories) {
+    for (const fs::path& directory : FindResultDirectories(argument)) {
+      if (!visited.insert(fs::canonical(directory)).second) continue;
+      RunResult result = ReadRunResult(directory);
+      const auto run = std::ranges::find_if(runs, [&](const LabeledRun& candidate) {
+        return AreOfOneRun(candidate.result.evidence, result.evidence);
+      });
+      if (run == runs.end()) {
+        runs.push_back({directory.string(), std::move(result)});
+      } else {
+        run->result.Merge(result);
+      }
+    }
+  }
+  for (LabeledRun& run : runs) run.result.verdicts = JudgePromises(run.result.evidence);
+
+  const auto get_policy = [](const LabeledRun& run) {
+    return std::string(GetName(run.result.evidence.topology.settings.policy));
+  };
+  if (!TryRelabel(runs, get_policy)) {
+    TryRelabel(runs,
+               [](const LabeledRun& run) { return fs::canonical(run.label).filename().string(); });
+  }
+  return runs;
+}
+
+}  // namespace suvi
