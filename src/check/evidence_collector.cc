@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <mutex>
+#include <utility>
 
 #include "check/counter_monitor.h"
 #include "check/failover_monitor.h"

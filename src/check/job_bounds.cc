@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "check/fabric_state.h"
 #include "check/host_evidence.h"

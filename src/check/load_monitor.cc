@@ -1,6 +1,7 @@
 #include "check/load_monitor.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace suvi {
 namespace {
