@@ -73,7 +73,7 @@ Settings GenerateSettings(Choices& choices) {
     settings.policy = static_cast<PolicyKind>(choices.DrawBelow(kEnumNames<PolicyKind>.size()));
   }
   settings.probe_period = kPeriod;
-  settings.batch_interval = choices.Pick<Duration>({20us, 100us, 250us, 500us});
+  settings.batch_interval = choices.Pick<Duration>({0us, 100us, 250us, 500us});
   // No scenario lasts long enough for the default to expire.
   settings.hold_timeout = choices.Pick<Duration>({15ms, 40ms, 60s, 60s});
   if (choices.DrawChance(0.2)) settings.flowlet_gap = choices.DrawLogUniform(1us, 10ms);
@@ -83,7 +83,7 @@ Settings GenerateSettings(Choices& choices) {
   }
   settings.elephant_flowlet_packets = choices.DrawBetween(1, 4);
   settings.host_mtu = choices.Pick({576, 1500, 1500, 1500, 9000});
-  settings.underlay_mtu = choices.Pick({1280, 1500, 1500, 9000, 65535});
+  settings.underlay_mtu = choices.Pick({576, 1500, 1500, 9000, 65535});
   settings.udp_offload = choices.DrawChance(0.5);
   for (auto* buffer : {&settings.ingress_buffer, &settings.egress_buffer, &settings.hold_buffer,
                        &settings.transit_buffer}) {

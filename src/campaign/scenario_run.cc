@@ -91,13 +91,25 @@ class ScenarioRun {
     }
   }
 
-  // No exception applies to a packet that is sent now, even on a channel that has been idle since
-  // its destination restarted, reconnected or timed out.
+  [[nodiscard]] size_t CountHoldTimeouts() const {
+    size_t count = 0;
+    for (const SimulatedSwitch& process : fabric_.switches()) {
+      process.shared_state().counters().events.ReadFrom(
+          0, [&](const Event& event) { count += event.kind == EventKind::kHoldTimeout ? 1 : 0; });
+    }
+    return count;
+  }
+
+  // Packets that are sent now must arrive, even on a channel that has been idle since its
+  // destination restarted, reconnected or timed out. Only a new timeout excuses a loss: the short
+  // hold_timeout of some scenarios is the transfer time of a few packets.
   void CheckProgress() {
     fabric_.RunFor(10 * fabric_.probe_period());
     const size_t first_id = ledger_.entries().size();
+    const size_t timeout_count = CountHoldTimeouts();
     hosts_.SendOnEveryFlow(scenario_.traffic.flows_per_host > 3 ? 1 : 3);
     WaitUntilDrained();
+    if (CountHoldTimeouts() > timeout_count) return;
     for (size_t id = first_id; id < ledger_.entries().size(); ++id) {
       if (ledger_.entries()[id].state == PacketState::kReceived) continue;
       throw Violation("lost on a healed fabric: " + ledger_.DescribePacket(id));
@@ -135,7 +147,8 @@ std::string ScenarioRun::FormatSwitches() const {
                         FormatReasons("ignored", counters.ignored_datagrams));
     counters.events.ReadFrom(0, [&](const Event& event) {
       const Duration time = event.time - process.clock_offset() - start_time_;
-      if (time < Duration::zero()) return;
+      // Earlier processes had other clock offsets.
+      if (time < Duration::zero() || time > fabric_.now() - start_time_) return;
       text +=
           fmt::format("  {:.6f} s: {} {}\n", ToSeconds(time), GetName(event.kind), event.subject);
     });

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <utility>
 
 namespace suvi {
 namespace {
@@ -102,7 +101,10 @@ void SimulatedSwitch::RunBatch(TimePoint now, BatchEffects& effects) {
   effects_ = &effects;
   core_->BeginBatch(now + clock_offset_);
   ReadDatagrams();
-  for (size_t port = 0; port < host_ports_.size(); ++port) ReadHostPort(port);
+  for (size_t port = 0; port < host_ports_.size(); ++port) {
+    UpdateOutputConnection(port);
+    ReadHostPort(port);
+  }
   const TimePoint local_deadline = core_->FinishBatch();
   effects_ = nullptr;
 
@@ -154,8 +156,7 @@ void SimulatedSwitch::SendUnreliably(const DatagramTrain& train) {
 
 size_t SimulatedSwitch::WriteFrames(HostPortIndex port, std::span<const iovec> frames) {
   HostPort& host_port = host_ports_[port];
-  if (!host_port.is_connected || host_port.connections.front()->is_closed) return 0;
-  StreamPipe& pipe = host_port.connections.front()->to_host;
+  StreamPipe& pipe = host_port.output->to_host;
   if (pipe.GetFreeSpace() > 0) WakeHost(port);
   size_t written_count = 0;
   for (const iovec& frame : frames) {
@@ -178,13 +179,22 @@ void SimulatedSwitch::ReadDatagrams() {
   }
 }
 
-void SimulatedSwitch::ReadHostPort(HostPortIndex port) {
+void SimulatedSwitch::UpdateOutputConnection(HostPortIndex port) {
   HostPort& host_port = host_ports_[port];
   // The core retries a blocked write in this batch, if it still has the frame.
   host_port.is_write_blocked = false;
-  while (!host_port.connections.empty()) {
-    if (!std::exchange(host_port.is_connected, true)) core_->SetHostConnected(port, true);
-    HostConnection& connection = *host_port.connections.front();
+  std::shared_ptr<HostConnection> connection = host_port.FindOpenConnection();
+  if (connection == host_port.output) return;
+  if (host_port.output) core_->SetHostConnected(port, false);
+  if (connection) core_->SetHostConnected(port, true);
+  host_port.output = std::move(connection);
+  host_port.partial_write_size = 0;
+}
+
+void SimulatedSwitch::ReadHostPort(HostPortIndex port) {
+  auto& connections = host_ports_[port].connections;
+  for (; !connections.empty(); connections.pop_front()) {
+    HostConnection& connection = *connections.front();
     const size_t free_space = connection.to_switch.GetFreeSpace();
     while (core_->CanReadFrame(port)) {
       const std::optional<Bytes> frame = connection.to_switch.ReadFrame();
@@ -193,20 +203,15 @@ void SimulatedSwitch::ReadHostPort(HostPortIndex port) {
     }
     if (connection.to_switch.GetFreeSpace() > free_space) WakeHost(port);
     if (!connection.is_closed || connection.to_switch.PeekFrame()) return;
-
-    core_->SetHostConnected(port, false);
-    host_port.connections.pop_front();
-    host_port.is_connected = false;
-    host_port.partial_write_size = 0;
   }
 }
 
 bool SimulatedSwitch::IsHostPortReady(HostPortIndex port) const {
   const HostPort& host_port = host_ports_[port];
+  if (host_port.FindOpenConnection() != host_port.output) return true;
+  if (host_port.is_write_blocked && host_port.output->to_host.GetFreeSpace() > 0) return true;
   if (host_port.connections.empty()) return false;
-  if (!host_port.is_connected) return true;
   const HostConnection& connection = *host_port.connections.front();
-  if (host_port.is_write_blocked && connection.to_host.GetFreeSpace() > 0) return true;
   return connection.to_switch.PeekFrame() ? core_->CanReadFrame(port) : connection.is_closed;
 }
 

@@ -62,11 +62,16 @@ class SimulatedSwitch : private SwitchOutput {
 
  private:
   struct HostPort {
-    // The first is being served. A later one waits until the first is read to its end.
+    // The oldest is read to its end first, while output goes to the newest.
     std::deque<std::shared_ptr<HostConnection>> connections;
-    bool is_connected = false;  // As the core knows it.
+    // The connection that the core knows of; null while it considers the host disconnected.
+    std::shared_ptr<HostConnection> output;
     bool is_write_blocked = false;
     size_t partial_write_size = 0;
+
+    [[nodiscard]] std::shared_ptr<HostConnection> FindOpenConnection() const {
+      return connections.empty() || connections.back()->is_closed ? nullptr : connections.back();
+    }
   };
 
   void SendDatagrams(PortIndex port, const DatagramBatch& batch) override;
@@ -74,6 +79,7 @@ class SimulatedSwitch : private SwitchOutput {
 
   void SendUnreliably(const DatagramTrain& train);
   void ReadDatagrams();
+  void UpdateOutputConnection(HostPortIndex port);
   void ReadHostPort(HostPortIndex port);
   [[nodiscard]] bool IsHostPortReady(HostPortIndex port) const;
   void WakeHost(HostPortIndex port);
