@@ -21,6 +21,9 @@ struct TopologySwitch {
 
 // At most one link joins two switches.
 struct TopologyLink {
+  // Returns the link's port at `end`, which is one of `switches`.
+  [[nodiscard]] PortIndex GetPort(SwitchId end) const { return ports[end == switches[0] ? 0 : 1]; }
+
   std::array<SwitchId, 2> switches{};
   std::array<PortIndex, 2> ports{};
   Rate rate;

@@ -1,9 +1,8 @@
 // The part of a running fabric that is on this machine.
 #pragma once
 
-#include <sys/types.h>
-
 #include <filesystem>
+#include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <vector>
 
@@ -11,17 +10,18 @@
 #include "config/fault.h"
 #include "config/topology.h"
 #include "emulation/shared_state.h"
+#include "launch/switch_process.h"
 
 namespace suvi {
 
-enum class SwitchState : uint8_t { kRunning, kPaused, kDead };
-template <>
-inline constexpr auto kEnumNames<SwitchState> =
-    std::to_array<std::string_view>({"running", "paused", "dead"});
-
-struct ProcessStatus {
-  SwitchState state = SwitchState::kDead;
-  pid_t pid = 0;  // 0 if dead.
+// A fault or a maintenance step that was applied on this machine.
+struct LoggedAction {
+  TimePoint time;
+  // The name of a FaultAction, "drain" or "undrain".
+  std::string action;
+  SwitchId target = 0;
+  std::optional<SwitchId> peer;  // Set for a link.
+  double value = 0;
 };
 
 // A handle: it holds no descriptor, and destroying it stops nothing. Any number of processes and
@@ -30,6 +30,12 @@ class Fabric {
  public:
   // Throws OperationError if no fabric is up in `run_directory`.
   static Fabric Open(const std::filesystem::path& run_directory);
+
+  // Writes the files of a new fabric into the empty `directory`, and starts no process. `cpus`
+  // lists the processors of each local switch.
+  static Fabric Create(const std::filesystem::path& directory, Topology topology,
+                       std::span<const SwitchConfig> local_configs,
+                       const std::vector<std::vector<int>>& cpus);
 
   // The whole fabric, with probe_period, batch_interval and underlay_mtu resolved.
   [[nodiscard]] const Topology& topology() const { return topology_; }
@@ -42,10 +48,15 @@ class Fabric {
   [[nodiscard]] bool IsLocal(SwitchId id) const { return state_maps_[id].has_value(); }
   // Valid as long as this object, whatever happens to the process.
   [[nodiscard]] SharedState GetSharedState(SwitchId id) const;
-  // A snapshot of the counters, in which a dead ToR's packets in custody appear as unconfirmed with
-  // the reason ingress_crash.
+  // A snapshot of the counters. A dead switch's gauges are zero, and its packets in custody appear
+  // as unconfirmed with the reason ingress_crash.
   [[nodiscard]] SwitchCounters ReadCounters(SwitchId id) const;
-  [[nodiscard]] ProcessStatus GetProcessStatus(SwitchId id) const;
+  [[nodiscard]] SwitchProcess GetProcess(SwitchId id) const;
+  [[nodiscard]] ProcessStatus GetProcessStatus(SwitchId id) const {
+    return GetProcess(id).GetStatus();
+  }
+  // In increasing order.
+  [[nodiscard]] std::vector<HostIndex> ListLocalHosts() const;
   // At most 107 bytes long, and the same across restarts.
   [[nodiscard]] std::filesystem::path GetHostSocketPath(HostIndex host) const;
 
@@ -60,13 +71,37 @@ class Fabric {
   // that ApplyFault returned, as TimePoint::time_since_epoch.
   [[nodiscard]] std::vector<Fault> ReadFaultLog() const;
 
+  void LogAction(const LoggedAction& action) const;
+  [[nodiscard]] std::vector<LoggedAction> ReadActionLog() const;
+
+  // Returns the switch's response to a request of daemon/daemon_interface.h. Throws at once if the
+  // switch is remote, dead or paused.
+  nlohmann::json SendRequest(SwitchId id, const nlohmann::json& request,
+                             Duration timeout = std::chrono::seconds(5)) const;
+
+  // Throws InputError unless the switch, which may be any of the topology, is local.
+  void RequireLocal(SwitchId id) const;
+  // Throws OperationError, with the switch's own message, if its process has ended.
+  void RequireAlive(SwitchId id) const;
+  // The switch must be dead, and the caller must hold the DirectoryLock.
+  void SpawnSwitch(SwitchId id, bool creates_session) const;
+
  private:
-  Fabric() = default;
+  Fabric(std::filesystem::path directory, Topology topology, std::vector<SwitchId> local_switches,
+         const std::vector<std::vector<int>>& cpus);
+
+  void ApplyLinkEndFault(const Fault& fault, bool is_target_end) const;
+  TimePoint LogFault(const Fault& fault) const;
+  TimePoint KillSwitch(const Fault& fault) const;
+  TimePoint RestartSwitch(const Fault& fault) const;
+  TimePoint PauseSwitch(const Fault& fault) const;
 
   std::filesystem::path directory_;
   Topology topology_;
   std::vector<SwitchId> local_switches_;
-  std::vector<std::optional<MemoryMap>> state_maps_;  // Indexed by SwitchId.
+  // Both are indexed by SwitchId.
+  std::vector<std::optional<MemoryMap>> state_maps_;
+  std::vector<std::vector<int>> cpus_;
 };
 
 }  // namespace suvi

@@ -12,16 +12,12 @@ struct StartOptions {
   std::filesystem::path run_directory;
   // Selects the switches with this address. Optional if all switches have the same address.
   std::optional<Ipv4Address> machine;
-  // The shared secret of link sessions. Required unless all addresses are loopback addresses.
-  std::optional<std::filesystem::path> key_file;
-  // How long the switches may take to become ready; if empty, readiness is not awaited.
+  // How long the switches may take to become ready; if empty, only their sockets are awaited.
   std::optional<Duration> ready_timeout = std::chrono::seconds(60);
-  // Called at least every 100 ms, with a phase such as "starting". It may throw to cancel the start.
+  // Called at least every 100 ms, with a phase such as "starting". It may throw to cancel the
+  // start.
   std::function<void(std::string_view phase, size_t done_count, size_t total_count)> on_progress;
 };
-
-// Returns $SUVI_RUN_DIR, or else a private directory of this user.
-std::filesystem::path GetDefaultRunDirectory();
 
 // Resolves the automatic settings of `topology`, starts its local switches in the background, and
 // waits until each has all its links up, has routes to every rack, and has left restart fallback.
@@ -31,5 +27,9 @@ Fabric StartFabric(Topology topology, const StartOptions& options);
 // Kills the switches, paused ones too, and removes their files, including those of an interrupted
 // start. Returns the number of processes killed; 0 if no fabric is up.
 size_t StopFabric(const std::filesystem::path& run_directory);
+
+// Returns when another process has stopped the fabric, or stops it when `should_stop` returns true.
+void SuperviseFabric(const Fabric& fabric, const std::filesystem::path& run_directory,
+                     const std::function<bool()>& should_stop);
 
 }  // namespace suvi

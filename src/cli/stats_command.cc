@@ -1,0 +1,41 @@
+#include "cli/fabric_command.h"
+#include "cli/json_table.h"
+#include "launch/metrics.h"
+
+namespace suvi {
+namespace {
+
+class StatsCommand : public FabricCommand {
+ public:
+  explicit StatsCommand(CLI::App& app) : FabricCommand(app) {
+    AddJsonFlag(app, is_json_);
+    app.add_flag("--links", shows_links_, "Print a table of links instead of switches");
+  }
+
+ private:
+  void RunOnFabric(const Fabric& fabric) override {
+    const OrderedJson stats = CollectStats(fabric);
+    if (is_json_) return PrintJson(stats);
+    if (shows_links_) {
+      PrintTable(stats["links"],
+                 {"from", "to", "up", "rate_bps", "tx_bytes", "tx_data_packets",
+                  "tx_retransmitted_packets", "lost_datagrams", "queue_full_packets"});
+    } else {
+      PrintTable(stats["switches"], {"name", "accepted", "delivered", "retransmitted", "flowlets",
+                                     "lateness_p99_s", "discarded"});
+    }
+    fmt::print("\n");
+    for (const auto& total : stats["totals"].items()) {
+      fmt::print("{:20} {}\n", total.key(), FormatField(total.key(), total.value()));
+    }
+  }
+
+  bool is_json_ = false;
+  bool shows_links_ = false;
+};
+
+const CommandRegistration<StatsCommand> kRegistration(CommandGroup::kFabric, "stats",
+                                                      "Print the counters since `suvi up`");
+
+}  // namespace
+}  // namespace suvi

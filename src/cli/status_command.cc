@@ -1,0 +1,91 @@
+#include "cli/fabric_command.h"
+#include "cli/json_table.h"
+
+namespace suvi {
+namespace {
+
+OrderedJson DescribeSwitch(const Fabric& fabric, SwitchId id) {
+  const TopologySwitch& node = fabric.topology().switches[id];
+  const ProcessStatus process = fabric.GetProcessStatus(id);
+  const SwitchCounters counters = fabric.ReadCounters(id);
+  size_t up_link_count = 0;
+  for (const LinkCounters& link : counters.links) up_link_count += link.is_up.Get();
+  return {{"name", node.name},
+          {"pid", process.pid != 0 ? OrderedJson(process.pid) : OrderedJson()},
+          {"state", GetName(process.state)},
+          {"address", FormatEndpoint(node.endpoint)},
+          {"link_count", node.links.size()},
+          {"up_link_count", up_link_count},
+          {"reachable_rack_count", counters.reachable_rack_count.Get()},
+          {"is_isolated",
+           process.state == SwitchState::kRunning && !node.links.empty() && up_link_count == 0},
+          {"is_drained", fabric.GetSharedState(id).is_drained().Get()}};
+}
+
+OrderedJson DescribeHost(const Fabric& fabric, HostIndex host) {
+  const Topology& topology = fabric.topology();
+  const HostLocation location = GetHostLocation(topology, host);
+  return {{"index", host},
+          {"switch", topology.switches[location.rack].name},
+          {"socket", fabric.GetHostSocketPath(host).string()},
+          {"ip", FormatIpv4Address(topology.addresses.GetHostAddress(location))},
+          {"prefix_length", topology.addresses.rack_prefix_length},
+          {"gateway_ip", FormatIpv4Address(topology.addresses.GetGatewayAddress(location.rack))},
+          {"gateway_mac", FormatMacAddress(AddressPlan::GetGatewayMac(location.rack))},
+          {"mtu", topology.settings.host_mtu}};
+}
+
+OrderedJson DescribeFabric(const Fabric& fabric) {
+  const Settings& settings = fabric.topology().settings;
+  OrderedJson status = {
+      {"policy", GetName(settings.policy)},
+      {"probe_period_s", ToSeconds(settings.probe_period.value())},
+      {"batch_interval_s", ToSeconds(settings.batch_interval.value())},
+      {"dead_interval_s", ToSeconds(kDeadIntervalPeriods * settings.probe_period.value())},
+      {"underlay_mtu", settings.underlay_mtu.value()},
+      {"rack_count", fabric.topology().addresses.rack_count()},
+      {"directory", fabric.directory().string()},
+      {"switches", OrderedJson::array()},
+      {"hosts", OrderedJson::array()}};
+  for (const SwitchId id : fabric.local_switches()) {
+    status["switches"].push_back(DescribeSwitch(fabric, id));
+  }
+  for (const HostIndex host : fabric.ListLocalHosts()) {
+    status["hosts"].push_back(DescribeHost(fabric, host));
+  }
+  return status;
+}
+
+void PrintStatus(OrderedJson status) {
+  for (OrderedJson& row : status["switches"]) {
+    row["state"] =
+        fmt::format("{}{}{}", row["state"].get<std::string>(),
+                    row["is_isolated"] ? ", isolated" : "", row["is_drained"] ? ", drained" : "");
+    row["links_up"] = row["up_link_count"].dump() + '/' + row["link_count"].dump();
+    row["racks"] = row["reachable_rack_count"].dump() + '/' + status["rack_count"].dump();
+  }
+  PrintTable(status["switches"], {"name", "state", "pid", "address", "links_up", "racks"});
+  fmt::print("\n");
+  PrintTable(status["hosts"], {"index", "switch", "ip", "gateway_ip", "socket"});
+  fmt::print("\npolicy {}, probe_period {}, batch_interval {}\n",
+             status["policy"].get<std::string>(), FormatField("_s", status["probe_period_s"]),
+             FormatField("_s", status["batch_interval_s"]));
+}
+
+class StatusCommand : public FabricCommand {
+ public:
+  explicit StatusCommand(CLI::App& app) : FabricCommand(app) { AddJsonFlag(app, is_json_); }
+
+ private:
+  void RunOnFabric(const Fabric& fabric) override {
+    is_json_ ? PrintJson(DescribeFabric(fabric)) : PrintStatus(DescribeFabric(fabric));
+  }
+
+  bool is_json_ = false;
+};
+
+const CommandRegistration<StatusCommand> kRegistration(CommandGroup::kFabric, "status",
+                                                       "List the switches and the host ports");
+
+}  // namespace
+}  // namespace suvi

@@ -1,0 +1,31 @@
+#include "cli/stop_signals.h"
+
+#include <initializer_list>
+
+#include "base/errors.h"
+
+namespace suvi {
+
+StopSignals::StopSignals() {
+  sigemptyset(&signals_);
+  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
+    struct sigaction action = {};
+    sigaction(signal_number, nullptr, &action);
+    if (action.sa_handler != SIG_IGN) sigaddset(&signals_, signal_number);
+  }
+  pthread_sigmask(SIG_BLOCK, &signals_, &previous_mask_);
+}
+
+StopSignals::~StopSignals() { pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr); }
+
+bool StopSignals::IsStopRequested() {
+  const timespec no_wait = {};
+  if (sigtimedwait(&signals_, nullptr, &no_wait) > 0) is_stop_requested_ = true;
+  return is_stop_requested_;
+}
+
+void StopSignals::ThrowIfStopRequested() {
+  if (IsStopRequested()) throw OperationError("interrupted");
+}
+
+}  // namespace suvi

@@ -1,0 +1,69 @@
+#include "cli/command.h"
+#include "cli/options.h"
+#include "cli/progress.h"
+#include "cli/stop_signals.h"
+#include "launch/lifecycle.h"
+
+namespace suvi {
+namespace {
+
+class UpCommand : public Command {
+ public:
+  explicit UpCommand(CLI::App& app) {
+    app.add_option("FILE", topology_path_, "Topology file")->required();
+    AddRunDirectoryOption(app, options_.run_directory);
+    AddMachineOption(app, options_.machine);
+    AddSetOption(app, assignments_);
+    AddDurationOption(app, "--timeout", options_.ready_timeout,
+                      "Longest wait for routes to every rack (default: 60s)");
+    app.add_flag("--no-wait", skips_wait_, "Return once the switches have opened their sockets");
+    app.add_flag("--foreground", is_foreground_,
+                 "Like --no-wait, but stay until SIGTERM or SIGINT, and then stop the switches");
+  }
+
+  ExitStatus Run() override {
+    const TimePoint start_time = TimePoint::clock::now();
+    Topology topology = LoadTopologyWithSettings(topology_path_, assignments_);
+    if (skips_wait_ || is_foreground_) options_.ready_timeout.reset();
+    // The kernel then reaps switches that die while this process is their parent.
+    static_cast<void>(signal(SIGCHLD, SIG_IGN));
+
+    StopSignals signals;
+    ProgressReporter progress("up");
+    options_.on_progress = [&](std::string_view phase, size_t done_count, size_t total_count) {
+      signals.ThrowIfStopRequested();
+      progress.Update(fmt::format("{} {}/{}", phase, done_count, total_count));
+    };
+    const Fabric fabric = StartFabric(std::move(topology), options_);
+    progress.Clear();
+    PrintSummary(fabric, TimePoint::clock::now() - start_time);
+    if (is_foreground_) {
+      SuperviseFabric(fabric, options_.run_directory, [&] { return signals.IsStopRequested(); });
+    }
+    return ExitStatus::kSuccess;
+  }
+
+ private:
+  void PrintSummary(const Fabric& fabric, Duration elapsed) const {
+    const Settings& settings = fabric.topology().settings;
+    fmt::print("{} switches with {} host ports {} in {:.2f} s\n", fabric.local_switches().size(),
+               fabric.ListLocalHosts().size(), options_.ready_timeout ? "ready" : "started",
+               ToSeconds(elapsed));
+    fmt::print("policy {}, probe_period {}, batch_interval {}, underlay_mtu {}\n",
+               GetName(settings.policy), FormatDuration(settings.probe_period.value()),
+               FormatDuration(settings.batch_interval.value()), settings.underlay_mtu.value());
+    static_cast<void>(std::fflush(stdout));
+  }
+
+  std::filesystem::path topology_path_;
+  std::vector<std::string> assignments_;
+  StartOptions options_;
+  bool skips_wait_ = false;
+  bool is_foreground_ = false;
+};
+
+const CommandRegistration<UpCommand> kRegistration(CommandGroup::kFabric, "up",
+                                                   "Start this machine's switches");
+
+}  // namespace
+}  // namespace suvi

@@ -1,0 +1,43 @@
+// The directory that holds a running fabric's files.
+//
+// It is not inside the run directory, whose path may be too long for a socket address and whose
+// file system may stall a switch while it writes mapped pages back. Its name derives from the user
+// and the run directory's path, and the run directory holds only a symbolic link to it.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "base/file_descriptor.h"
+
+namespace suvi {
+
+// Throws OperationError if the directory exists but is not private to this user.
+std::optional<std::filesystem::path> FindFabricDirectory(
+    const std::filesystem::path& run_directory);
+// Creates both directories if they are missing: the fabric's on tmpfs if that has `size` bytes
+// free.
+std::filesystem::path CreateFabricDirectory(const std::filesystem::path& run_directory,
+                                            size_t size);
+void CreateFabricLink(const std::filesystem::path& run_directory,
+                      const std::filesystem::path& directory);
+void RemoveFabricLink(const std::filesystem::path& run_directory);
+
+// Serializes the operations that start processes, stop them or drain them. A child inherits the
+// lock until it holds its own, so whoever takes it next finds every switch, even if the parent is
+// killed.
+class DirectoryLock {
+ public:
+  // Blocks until the lock is held or the directory is known to be removed.
+  explicit DirectoryLock(const std::filesystem::path& directory);
+
+  void Acquire() const;
+  void Release() const;
+  // True even if a later fabric has a directory of the same name.
+  [[nodiscard]] bool IsDirectoryRemoved() const;
+
+ private:
+  FileDescriptor descriptor_;
+};
+
+}  // namespace suvi

@@ -1,0 +1,139 @@
+// The methods of Fabric that inject faults and log them.
+#include <fcntl.h>
+
+#include <csignal>
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "base/errors.h"
+#include "launch/fabric.h"
+#include "launch/fabric_directory.h"
+#include "launch/wait_until.h"
+
+namespace suvi {
+namespace {
+
+constexpr const char* kActionLogFileName = "actions.jsonl";
+// Far above the scheduling delays of an overloaded machine.
+constexpr std::chrono::seconds kProcessTimeout{30};
+
+}  // namespace
+
+std::optional<TimePoint> Fabric::ApplyFault(const Fault& fault) const {
+  if (fault.is_link_fault()) {
+    if (!IsLocal(fault.target) && !IsLocal(fault.peer)) return std::nullopt;
+    if (IsLocal(fault.target)) ApplyLinkEndFault(fault, true);
+    if (IsLocal(fault.peer)) ApplyLinkEndFault(fault, false);
+    return LogFault(fault);
+  }
+  if (!IsLocal(fault.target)) return std::nullopt;
+  switch (fault.action) {
+    case FaultAction::kKill:
+      return KillSwitch(fault);
+    case FaultAction::kPause:
+      return PauseSwitch(fault);
+    case FaultAction::kResume:
+      GetProcess(fault.target).SendSignal(SIGCONT);
+      return LogFault(fault);
+    default:
+      // A switch keeps no saved state, so a wipe is a restart.
+      return RestartSwitch(fault);
+  }
+}
+
+void Fabric::ApplyLinkEndFault(const Fault& fault, bool is_target_end) const {
+  const TopologyLink& link = topology_.links[FindLink(topology_, fault.target, fault.peer).value()];
+  const SwitchId id = is_target_end ? fault.target : fault.peer;
+  ApplyLinkFault(fault, is_target_end, GetSharedState(id).GetWireControl(link.GetPort(id)));
+}
+
+TimePoint Fabric::KillSwitch(const Fault& fault) const {
+  const FileDescriptor pidfd = GetProcess(fault.target).SendSignal(SIGKILL);
+  const TimePoint time = LogFault(fault);
+  WaitForExit(pidfd);
+  return time;
+}
+
+TimePoint Fabric::RestartSwitch(const Fault& fault) const {
+  const DirectoryLock lock(directory_);
+  if (lock.IsDirectoryRemoved()) throw OperationError("the fabric was stopped");
+  const TimePoint time = KillSwitch(fault);
+  const Counter& start_count = GetSharedState(fault.target).counters().start_count;
+  const uint64_t previous_start_count = start_count.Get();
+  SpawnSwitch(fault.target, /*creates_session=*/true);
+  lock.Release();
+  const bool has_started = WaitUntil(kProcessTimeout, [&] {
+    if (start_count.Get() != previous_start_count) return true;
+    RequireAlive(fault.target);
+    return false;
+  });
+  if (!has_started) throw OperationError(topology_.switches[fault.target].name + " did not start");
+  return time;
+}
+
+TimePoint Fabric::PauseSwitch(const Fault& fault) const {
+  const SwitchProcess process = GetProcess(fault.target);
+  process.SendSignal(SIGSTOP);
+  const TimePoint time = LogFault(fault);
+  const auto has_stopped = [&] { return process.GetStatus().state != SwitchState::kRunning; };
+  if (!WaitUntil(kProcessTimeout, has_stopped)) {
+    throw OperationError(topology_.switches[fault.target].name + " did not stop");
+  }
+  return time;
+}
+
+TimePoint Fabric::LogFault(const Fault& fault) const {
+  const TimePoint time = TimePoint::clock::now();
+  LogAction({.time = time,
+             .action = std::string(GetName(fault.action)),
+             .target = fault.target,
+             .peer = fault.is_link_fault() ? std::optional(fault.peer) : std::nullopt,
+             .value = fault.value});
+  return time;
+}
+
+void Fabric::LogAction(const LoggedAction& action) const {
+  nlohmann::json entry = {{"time_ns", action.time.time_since_epoch().count()},
+                          {"action", action.action},
+                          {"target", action.target},
+                          {"value", action.value}};
+  if (action.peer) entry["peer"] = *action.peer;
+  const std::string line = entry.dump() + '\n';
+  const auto path = directory_ / kActionLogFileName;
+  // One write with O_APPEND, so that concurrent writers do not interleave.
+  const FileDescriptor file(CheckSystemCall(
+      open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600), path.c_str()));
+  CheckSystemCall(static_cast<int>(write(file.get(), line.data(), line.size())), path.c_str());
+}
+
+std::vector<LoggedAction> Fabric::ReadActionLog() const {
+  std::vector<LoggedAction> actions;
+  std::ifstream file(directory_ / kActionLogFileName);
+  // A line without its newline is still being written.
+  for (std::string line; std::getline(file, line) && !file.eof();) {
+    const auto entry = nlohmann::json::parse(line);
+    actions.push_back({.time = TimePoint(Duration(entry.at("time_ns").get<int64_t>())),
+                       .action = entry.at("action"),
+                       .target = entry.at("target"),
+                       .value = entry.at("value")});
+    if (entry.contains("peer")) actions.back().peer = entry.at("peer").get<SwitchId>();
+  }
+  return actions;
+}
+
+std::vector<Fault> Fabric::ReadFaultLog() const {
+  constexpr auto& kNames = kEnumNames<FaultAction>;
+  std::vector<Fault> faults;
+  for (const LoggedAction& action : ReadActionLog()) {
+    const size_t index = std::find(kNames.begin(), kNames.end(), action.action) - kNames.begin();
+    if (index == kNames.size()) continue;
+    faults.push_back({.time = action.time.time_since_epoch(),
+                      .action = static_cast<FaultAction>(index),
+                      .target = action.target,
+                      .peer = action.peer.value_or(0),
+                      .value = action.value});
+  }
+  return faults;
+}
+
+}  // namespace suvi

@@ -1,0 +1,68 @@
+// Switch processes, identified by a lock rather than by a stored pid.
+//
+// A switch holds a POSIX lock on its lock file from before exec until it exits, and the kernel
+// reports the holder's pid. So a zombie or a reused pid is never taken for a switch, and no switch
+// exists that cannot be found.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/counter.h"
+#include "base/file_descriptor.h"
+
+namespace suvi {
+
+enum class SwitchState : uint8_t { kRunning, kPaused, kDead };
+template <>
+inline constexpr auto kEnumNames<SwitchState> = std::to_array<std::string_view>({"running",
+                                                                                 "paused", "dead"});
+
+struct ProcessStatus {
+  SwitchState state = SwitchState::kDead;
+  pid_t pid = 0;  // 0 if dead.
+};
+
+struct SpawnOptions {
+  // The processors that the switch may use.
+  std::vector<int> cpus;
+  // A switch always leads a process group. Without a session of its own, it shares the caller's
+  // scheduler autogroup, but the kernel resumes it if it is paused when the caller exits.
+  bool creates_session = false;
+};
+
+class SwitchProcess {
+ public:
+  // Returns the names of the switches that were ever spawned in `directory`.
+  static std::vector<std::string> ListNames(const std::filesystem::path& directory);
+
+  SwitchProcess(std::filesystem::path directory, std::string name)
+      : directory_(std::move(directory)), name_(std::move(name)) {}
+
+  // Starts the switch program that is installed beside this one; returns after its exec.
+  void Spawn(const SpawnOptions& options) const;
+  [[nodiscard]] bool IsAlive() const { return GetPid() != 0; }
+  [[nodiscard]] ProcessStatus GetStatus() const;
+  // Returns the last line that the switch wrote, which names the cause if it failed.
+  [[nodiscard]] std::string ReadLastLogLine() const;
+
+  // Returns a pidfd of the process that got `signal_number`, which is not open if there is none.
+  FileDescriptor SendSignal(int signal_number) const;
+
+ private:
+  [[nodiscard]] pid_t GetPid() const;
+  [[nodiscard]] std::filesystem::path GetPath(const char* extension) const;
+
+  std::filesystem::path directory_;
+  std::string name_;
+};
+
+// Blocks until the process of `pidfd`, if it is open, has exited and so closed its sockets. Reaps
+// the process if it is a child of this one.
+void WaitForExit(const FileDescriptor& pidfd);
+
+}  // namespace suvi
