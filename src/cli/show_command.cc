@@ -1,0 +1,109 @@
+#include <map>
+
+#include "cli/fabric_command.h"
+#include "cli/route_rows.h"
+#include "config/name_index.h"
+
+namespace suvi {
+namespace {
+
+// Each of the following converts a part of `view`, the SwitchView of switch `id`, to rows.
+
+OrderedJson ListNeighbors(const Topology& topology, SwitchId id, const nlohmann::json& view) {
+  OrderedJson rows = OrderedJson::array();
+  for (const nlohmann::json& neighbor : view.at("neighbors")) {
+    const TopologySwitch& node = topology.switches[GetNeighbor(topology, id, neighbor.at("port"))];
+    rows.push_back({{"port", neighbor.at("port")},
+                    {"neighbor", node.name},
+                    {"address", FormatEndpoint(node.endpoint)},
+                    {"is_up", neighbor.at("is_up")},
+                    {"is_degraded", neighbor.at("is_degraded")},
+                    {"is_drained", neighbor.at("is_drained")},
+                    {"rate_bps", neighbor.at("rate_bps")},
+                    {"load_fraction", neighbor.at("load")}});
+  }
+  return rows;
+}
+
+OrderedJson ListRoutes(const Topology& topology, SwitchId id, const nlohmann::json& view) {
+  OrderedJson rows = OrderedJson::array();
+  for (const nlohmann::json& route : view.at("routes")) {
+    const OrderedJson destination = {{"rack", topology.switches.at(route.at("rack")).name},
+                                     {"distance", route.at("distance")}};
+    OrderedJson hops = ListNextHops(topology, id, route);
+    if (hops.empty()) {
+      hops.push_back({{"next_hop", nullptr},
+                      {"load_fraction", nullptr},
+                      {"capacity_bps", nullptr},
+                      {"share_fraction", nullptr}});
+    }
+    for (const OrderedJson& hop : hops) {
+      rows.push_back(destination);
+      rows.back().update(hop);
+    }
+  }
+  return rows;
+}
+
+OrderedJson ListQueues(const Topology& topology, SwitchId id, const nlohmann::json& view) {
+  OrderedJson rows = OrderedJson::array();
+  const auto add_row = [&rows](const char* queue, const std::string& peer,
+                               const nlohmann::json& packets, const nlohmann::json& bytes) {
+    rows.push_back({{"queue", queue}, {"peer", peer}, {"packets", packets}, {"size_bytes", bytes}});
+  };
+  for (const nlohmann::json& neighbor : view.at("neighbors")) {
+    add_row("link", topology.switches[GetNeighbor(topology, id, neighbor.at("port"))].name,
+            neighbor.at("queue_packets"), neighbor.at("queue_bytes"));
+  }
+  for (const nlohmann::json& host : view.at("host_ports")) {
+    const std::string ip =
+        FormatIpv4Address(topology.addresses.GetHostAddress({id, host.at("port")}));
+    add_row("ingress", ip, host.at("ingress_packets"), nullptr);
+    add_row("egress", ip, host.at("egress_packets"), nullptr);
+  }
+  return rows;
+}
+
+OrderedJson ListChannels(const Topology& topology, SwitchId /*id*/, const nlohmann::json& view) {
+  OrderedJson rows = OrderedJson::array();
+  for (const nlohmann::json& channel : view.at("channels")) {
+    const HostLocation host = GetHostLocation(topology, channel.at("destination"));
+    rows.push_back({{"destination", channel.at("destination")},
+                    {"ip", FormatIpv4Address(topology.addresses.GetHostAddress(host))}});
+    rows.back().update(channel);
+  }
+  return rows;
+}
+
+const std::map<std::string, decltype(&ListNeighbors)> kTables = {{"neighbors", ListNeighbors},
+                                                                 {"routes", ListRoutes},
+                                                                 {"queues", ListQueues},
+                                                                 {"channels", ListChannels}};
+
+class ShowCommand : public FabricCommand {
+ public:
+  explicit ShowCommand(CLI::App& app) : FabricCommand(app) {
+    app.add_option("TABLE", table_name_)
+        ->required()
+        ->transform(CLI::IsMember(kTables, CLI::ignore_case));
+    app.add_option("SWITCH", switch_name_)->required();
+    AddJsonFlag(app, is_json_);
+  }
+
+ private:
+  void RunOnFabric(const Fabric& fabric) override {
+    const SwitchId id = NameIndex(fabric.topology()).GetSwitch(switch_name_);
+    const nlohmann::json view = fabric.SendRequest(id, {{"command", "inspect"}});
+    PrintRows(table_name_, kTables.at(table_name_)(fabric.topology(), id, view), is_json_);
+  }
+
+  std::string table_name_;
+  std::string switch_name_;
+  bool is_json_ = false;
+};
+
+const CommandRegistration<ShowCommand> kRegistration(
+    CommandGroup::kInspection, "show", "Print a switch's neighbors, routes, queues or channels");
+
+}  // namespace
+}  // namespace suvi

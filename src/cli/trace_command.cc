@@ -1,0 +1,103 @@
+#include <netinet/in.h>
+
+#include <map>
+
+#include "cli/fabric_command.h"
+#include "cli/route_rows.h"
+#include "config/name_index.h"
+#include "wire/flow_hash.h"
+
+namespace suvi {
+namespace {
+
+const std::map<std::string, uint8_t> kProtocols = {
+    {"icmp", IPPROTO_ICMP}, {"tcp", IPPROTO_TCP}, {"udp", IPPROTO_UDP}};
+
+// Asks each switch on the way, from `id` on, where it would send the flow's next packet.
+OrderedJson TraceFlow(const Fabric& fabric, SwitchId id, RackId rack, uint32_t flow_hash) {
+  const Topology& topology = fabric.topology();
+  OrderedJson hops = OrderedJson::array();
+  const auto finish = [&](std::string_view result) -> OrderedJson {
+    return {{"hops", hops}, {"last_switch", topology.switches[id].name}, {"result", result}};
+  };
+  for (;;) {
+    if (!fabric.IsLocal(id)) return finish("remote");
+    const SwitchState state = fabric.GetProcessStatus(id).state;
+    if (state != SwitchState::kRunning) return finish(GetName(state));
+    if (id == rack) return finish("reached");
+    if (hops.size() == kMaxHopCount) return finish("too_many_hops");
+    const nlohmann::json answer = fabric.SendRequest(
+        id, {{"command", "explain_hop"}, {"flow_hash", flow_hash}, {"rack", rack}});
+    if (answer.at("port").is_null()) return finish("no_route");
+    const SwitchId next_id = GetNeighbor(topology, id, answer.at("port"));
+    hops.push_back({{"switch", topology.switches[id].name},
+                    {"next_hop", topology.switches[next_id].name},
+                    {"reason", answer.at("reason")},
+                    {"distance", answer.at("route").at("distance")},
+                    {"candidates", ListNextHops(topology, id, answer.at("route"))}});
+    id = next_id;
+  }
+}
+
+void PrintTrace(const OrderedJson& trace) {
+  OrderedJson rows = OrderedJson::array();
+  for (const OrderedJson& hop : trace["hops"]) {
+    std::string switch_name = hop["switch"];
+    for (const OrderedJson& candidate : hop["candidates"]) {
+      rows.push_back({{"switch", std::exchange(switch_name, "")}});
+      rows.back().update(candidate);
+      rows.back()["chosen"] = candidate["next_hop"] == hop["next_hop"] ? hop["reason"] : nullptr;
+    }
+  }
+  if (!rows.empty()) PrintTable(rows);
+  fmt::print("{}: {}\n", trace["last_switch"].get<std::string>(),
+             trace["result"].get<std::string>());
+}
+
+class TraceCommand : public FabricCommand {
+ public:
+  explicit TraceCommand(CLI::App& app) : FabricCommand(app) {
+    app.add_option("SRC", source_, "Host index or address")->required();
+    app.add_option("DST", destination_, "Host index or address")->required();
+    app.add_option("--protocol", protocol_, "Default: udp")
+        ->transform(CLI::IsMember(kProtocols, CLI::ignore_case));
+    AddIntegerOption(app, "--src-port", key_.source_port, 0, UINT16_MAX, "Default: 0");
+    AddIntegerOption(app, "--dst-port", key_.destination_port, 0, UINT16_MAX, "Default: 0");
+    app.add_option("--from", first_switch_, "Start at this switch instead of the source's ToR")
+        ->type_name("SWITCH");
+    AddJsonFlag(app, is_json_);
+  }
+
+ private:
+  void RunOnFabric(const Fabric& fabric) override {
+    const Topology& topology = fabric.topology();
+    const NameIndex names(topology);
+    const HostLocation source = GetHostLocation(topology, names.GetHost(source_));
+    const HostLocation destination = GetHostLocation(topology, names.GetHost(destination_));
+    key_.source = topology.addresses.GetHostAddress(source);
+    key_.destination = topology.addresses.GetHostAddress(destination);
+    key_.protocol = kProtocols.at(protocol_);
+    if (key_.protocol == IPPROTO_ICMP) key_.source_port = key_.destination_port = 0;
+    const SwitchId first_id = first_switch_.empty() ? source.rack : names.GetSwitch(first_switch_);
+    fabric.RequireLocal(first_id);
+
+    const OrderedJson trace = TraceFlow(fabric, first_id, destination.rack, HashFlow(key_));
+    is_json_ ? PrintJson(trace) : PrintTrace(trace);
+    if (trace["result"] != "reached" && trace["result"] != "remote") {
+      throw OperationError("the path does not reach " + topology.switches[destination.rack].name);
+    }
+  }
+
+  std::string source_;
+  std::string destination_;
+  std::string protocol_ = "udp";
+  std::string first_switch_;
+  FlowKey key_;
+  bool is_json_ = false;
+};
+
+const CommandRegistration<TraceCommand> kRegistration(
+    CommandGroup::kInspection, "trace", "Show each switch's choice of next hop for a flow");
+
+}  // namespace
+}  // namespace suvi
