@@ -1,8 +1,16 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 
 namespace suvi {
+
+struct CapturePoint {
+  bool operator==(const CapturePoint&) const = default;
+
+  bool is_host_port = false;
+  size_t port = 0;
+};
 
 // Precedes each record of a capture stream, in the machine's byte order. The record is an Ethernet
 // frame on a host port, or a datagram on a link.

@@ -9,16 +9,10 @@
 #include <span>
 #include <string>
 
+#include "daemon/capture_record.h"
 #include "daemon/poll_set.h"
 
 namespace suvi {
-
-struct CapturePoint {
-  bool operator==(const CapturePoint&) const = default;
-
-  bool is_host_port = false;
-  size_t port = 0;
-};
 
 // One client of the control socket.
 class ControlConnection {

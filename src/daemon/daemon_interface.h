@@ -61,7 +61,7 @@ class ControlClient {
   nlohmann::json SendRequest(const nlohmann::json& request);
 
   // The connection, positioned after the response.
-  [[nodiscard]] int descriptor() const { return socket_.get(); }
+  [[nodiscard]] const FileDescriptor& connection() const { return socket_; }
 
  private:
   FileDescriptor socket_;

@@ -24,8 +24,10 @@ class HostPort {
   virtual void BeginBatch(TimePoint now) = 0;
 
   [[nodiscard]] virtual bool is_tap() const = 0;
-  // True if a host takes frames. Input can remain after it has disconnected.
-  [[nodiscard]] virtual bool is_connected() const = 0;
+  // Differs for each host that connects, and is zero while none takes frames. Input can remain
+  // after a host has disconnected.
+  [[nodiscard]] virtual uint64_t connection_id() const = 0;
+  [[nodiscard]] bool is_connected() const { return connection_id() != 0; }
   // True if ReadFrame has a frame that polling would not report.
   [[nodiscard]] virtual bool HasBufferedFrame() const = 0;
   // Returns the next frame, valid until the next call. The work in one batch is bounded.

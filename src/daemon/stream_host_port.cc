@@ -68,6 +68,7 @@ void StreamHostPort::AcceptConnections(size_t max_connection_count) {
     // What the old connection has queued stays readable.
     if (!connections_.empty()) shutdown(connections_.back().socket.get(), SHUT_RDWR);
     connections_.push_back({std::move(socket)});
+    ++accept_count_;
     is_connected_ = true;
     is_output_blocked_ = false;
     output_offset_ = 0;

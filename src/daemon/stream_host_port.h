@@ -20,7 +20,9 @@ class StreamHostPort final : public HostPort {
   void AddToPoll(PollSet& poll_set, bool can_read) override;
   void BeginBatch(TimePoint now) override;
   [[nodiscard]] bool is_tap() const override { return false; }
-  [[nodiscard]] bool is_connected() const override { return is_connected_; }
+  [[nodiscard]] uint64_t connection_id() const override {
+    return is_connected_ ? accept_count_ : 0;
+  }
   [[nodiscard]] bool HasBufferedFrame() const override { return input_.HasFrame(); }
   std::optional<Bytes> ReadFrame() override;
   size_t WriteFrames(std::span<const iovec> frames) override;
@@ -45,6 +47,7 @@ class StreamHostPort final : public HostPort {
   FileDescriptor listener_;
   PollEvents listener_events_ = 0;
   std::deque<Connection> connections_;
+  uint64_t accept_count_ = 0;
 
   FrameBuffer input_;
   bool is_input_polled_ = false;

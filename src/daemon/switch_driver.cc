@@ -41,7 +41,7 @@ SwitchDriver::SwitchDriver(const SwitchConfig& config, SharedState state)
       control_(GetControlSocketName(config.id)),
       core_(config, state, *this, DrawSeed(), GetMonotonicTime()) {
   for (size_t port = 0; port < hosts_.size(); ++port) {
-    // core_.SetHostIsTap(port, hosts_[port].port->is_tap());
+    core_.SetHostIsTap(port, hosts_[port].port->is_tap());
   }
 }
 
@@ -100,12 +100,8 @@ TimePoint SwitchDriver::WaitForBatch(TimePoint earliest_time, TimePoint deadline
 TimePoint SwitchDriver::RunBatch(TimePoint now) {
   core_.BeginBatch(now);
   for (size_t port = 0; port < hosts_.size(); ++port) {
-    HostAttachment& host = hosts_[port];
-    host.port->BeginBatch(now);
-    if (host.is_connected != host.port->is_connected()) {
-      host.is_connected = host.port->is_connected();
-      core_.SetHostConnected(port, host.is_connected);
-    }
+    hosts_[port].port->BeginBatch(now);
+    ReportConnection(port, hosts_[port].port->connection_id());
   }
   // Datagrams come first, because their acknowledgments free ingress buffer space.
   links_.ReceiveDatagrams(now, [this](PortIndex port, Bytes datagram, TimePoint arrival_time) {
@@ -122,6 +118,14 @@ TimePoint SwitchDriver::RunBatch(TimePoint now) {
   return deadline;
 }
 
+void SwitchDriver::ReportConnection(HostPortIndex port, uint64_t connection_id) {
+  if (hosts_[port].connection_id == connection_id) return;
+  // A client that replaces another may have another MAC address.
+  if (hosts_[port].connection_id != 0) core_.SetHostConnected(port, false);
+  if (connection_id != 0) core_.SetHostConnected(port, true);
+  hosts_[port].connection_id = connection_id;
+}
+
 void SwitchDriver::ReadFrames(HostPortIndex port) {
   HostPort& host_port = *hosts_[port].port;
   while (core_.CanReadFrame(port)) {
@@ -135,7 +139,7 @@ void SwitchDriver::ReadFrames(HostPortIndex port) {
 bool SwitchDriver::HasPendingHostWork() const {
   for (size_t port = 0; port < hosts_.size(); ++port) {
     const HostAttachment& host = hosts_[port];
-    if (host.is_connected != host.port->is_connected()) return true;
+    if (host.connection_id != host.port->connection_id()) return true;
     if (host.port->HasBufferedFrame() && core_.CanReadFrame(port)) return true;
   }
   return false;
@@ -182,8 +186,8 @@ void SwitchDriver::ReloadHostPort(HostPortIndex port) {
         fmt::format("a stream client is attached to host port {} of {}", port, config_.name));
   }
   host.port = OpenHostPort(config_, port, state_.counters());
-  if (std::exchange(host.is_connected, false)) core_.SetHostConnected(port, false);
-  // core_.SetHostIsTap(port, host.port->is_tap());
+  ReportConnection(port, 0);
+  core_.SetHostIsTap(port, host.port->is_tap());
 }
 
 void SwitchDriver::SendDatagrams(PortIndex port, const DatagramBatch& batch) {

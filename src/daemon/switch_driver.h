@@ -25,7 +25,7 @@ class SwitchDriver final : private SwitchOutput {
   struct HostAttachment {
     std::unique_ptr<HostPort> port;
     // What the core was last told.
-    bool is_connected = false;
+    uint64_t connection_id = 0;
   };
 
   static std::vector<HostAttachment> OpenHostPorts(const SwitchConfig& config,
@@ -35,6 +35,7 @@ class SwitchDriver final : private SwitchOutput {
   TimePoint WaitForBatch(TimePoint earliest_time, TimePoint deadline);
   // Returns the next deadline.
   TimePoint RunBatch(TimePoint now);
+  void ReportConnection(HostPortIndex port, uint64_t connection_id);
   void ReadFrames(HostPortIndex port);
   [[nodiscard]] bool HasPendingHostWork() const;
   [[nodiscard]] bool IsDrained() const;

@@ -18,7 +18,7 @@ class TapHostPort final : public HostPort {
   void AddToPoll(PollSet& poll_set, bool can_read) override;
   void BeginBatch(TimePoint now) override;
   [[nodiscard]] bool is_tap() const override { return true; }
-  [[nodiscard]] bool is_connected() const override { return device_.is_open(); }
+  [[nodiscard]] uint64_t connection_id() const override { return device_.is_open() ? 1 : 0; }
   [[nodiscard]] bool HasBufferedFrame() const override { return false; }
   std::optional<Bytes> ReadFrame() override;
   size_t WriteFrames(std::span<const iovec> frames) override;
