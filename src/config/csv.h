@@ -42,7 +42,7 @@ class CsvRow {
 
  private:
   template <typename Parser>
-  auto ParseField(size_t column, Parser parse) const;
+  auto ParseField(size_t column, bool is_integral, Parser parse) const;
 
   std::span<const CsvColumn> columns_;
   std::span<const std::string_view> fields_;

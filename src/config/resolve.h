@@ -9,10 +9,16 @@ namespace suvi {
 // CPU quota.
 double GetCoreCount();
 
+// The core count that `auto` assumes for each of several machines, which must all agree.
+inline constexpr double kAssumedCoresPerMachine = 2;
+
 // Returns topology.settings with values for probe_period and batch_interval, which follow from the
 // links and host ports of the busiest machine per core, and for underlay_mtu if all switches are on
 // loopback. Throws InputError if the result breaks a rule of ValidateSettings.
+// A fabric on several machines ignores `core_count` and uses kAssumedCoresPerMachine.
 Settings ResolveSettings(const Topology& topology, double core_count);
+// Resolves only probe_period and batch_interval, always with `cores_per_machine`.
+Settings ResolveIntervals(const Topology& topology, double cores_per_machine);
 
 // Hashes the switches' names, the links, the host addresses and the content of the key file. Throws
 // InputError if the key file is missing or too short.

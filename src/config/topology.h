@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -10,6 +11,8 @@
 namespace suvi {
 
 struct TopologySwitch {
+  [[nodiscard]] size_t port_count() const { return links.size() + host_ports.size(); }
+
   std::string name;
   Endpoint endpoint;
   std::vector<HostPortConfig> host_ports;
@@ -50,14 +53,17 @@ struct Topology {
 inline constexpr uint16_t kDefaultBasePort = 11000;
 inline constexpr Ipv4Address kLoopbackAddress = 0x7f000001;
 inline constexpr Duration kDefaultLinkDelay = std::chrono::microseconds(100);
-inline constexpr Duration kMaxLinkDelay = std::chrono::seconds(10);
 
 constexpr bool IsLoopback(Ipv4Address address) { return address >> 24 == 127; }
+constexpr bool IsUnicast(Ipv4Address address) { return address >> 24 != 0 && address >> 24 < 224; }
 
 struct Ipv4Network {
   Ipv4Address address = 0xc6120000;  // 198.18.0.0/15, which RFC 2544 reserves for benchmarks.
   int prefix_length = 15;
 };
+
+Ipv4Network ParseIpv4Network(std::string_view text);
+std::string FormatIpv4Network(Ipv4Network network);
 
 // To build a topology, call AddSwitch (ToRs first), AddLink, AssignHostAddresses and, for real
 // processes, PlaceSwitches. Each throws InputError past a limit of base/ids.h.
@@ -67,7 +73,11 @@ void AddLink(Topology& topology, SwitchId first, SwitchId second, Rate rate, Dur
 // Gives each rack a /24, or the largest smaller subnet with which all racks fit in `network`.
 void AssignHostAddresses(Topology& topology, Ipv4Network network = {});
 
-// Throws InputError unless each rack reaches each other rack within kMaxHopCount links.
+// Returns the largest sum of `link_costs`, indexed like Topology::links, along any minimum-hop path
+// between two racks. Throws InputError unless each rack reaches each switch within kMaxHopCount
+// links.
+Duration ComputeWorstPathCost(const Topology& topology, std::span<const Duration> link_costs);
+// Makes only the checks of ComputeWorstPathCost.
 void ValidateConnectivity(const Topology& topology);
 
 // Returns an index into Topology::links.
@@ -77,5 +87,6 @@ SwitchId GetNeighbor(const Topology& topology, SwitchId id, PortIndex port);
 HostLocation GetHostLocation(const Topology& topology, HostIndex host);
 // Returns the distinct addresses of the switches, in ascending order.
 std::vector<Ipv4Address> ListMachines(const Topology& topology);
+bool IsOnLoopback(const Topology& topology);
 
 }  // namespace suvi

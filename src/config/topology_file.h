@@ -11,7 +11,9 @@
 namespace suvi {
 
 inline constexpr int kTopologyFormatVersion = 1;
-inline constexpr size_t kMaxTopologyFileSize = size_t{32} << 20;
+inline constexpr size_t kMaxTopologyFileSize = size_t{8} << 20;
+// The key_file of a fabric off loopback that names none.
+inline constexpr std::string_view kDefaultKeyFile = "suvi.key";
 
 // Both throw InputError with file and line. A relative key_file is relative to the directory of
 // `path`; the key itself is not read.

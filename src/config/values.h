@@ -31,9 +31,11 @@ bool ParseBoolean(std::string_view text);
 Rate ParseRate(std::string_view text, UnitRule rule = UnitRule::kRequired);
 std::string FormatRate(Rate rate);
 
-// Accepts the units ns, us, ms, s, min and h, up to 1,000 days.
+// Accepts the units ns, us, ms, s, min and h, up to 10 days.
 Duration ParseDuration(std::string_view text, UnitRule rule = UnitRule::kRequired);
 std::string FormatDuration(Duration duration);
+// ParseDuration, up to 10 seconds.
+Duration ParseLinkDelay(std::string_view text, UnitRule rule = UnitRule::kRequired);
 
 // Accepts a byte count, or the units B, KB, MB, GB, TB (powers of 1,000) and KiB to TiB.
 uint64_t ParseSize(std::string_view text);
@@ -44,6 +46,9 @@ std::string FormatIpv4Address(Ipv4Address address);
 std::string FormatEndpoint(Endpoint endpoint);
 std::string FormatMacAddress(const MacAddress& address);
 
+std::string_view Trim(std::string_view text);
+// Changes only ASCII letters.
+std::string ToLower(std::string_view text);
 // Returns `text` trimmed, in lower case, and with '_' for each '-' and space.
 std::string NormalizeName(std::string_view text);
 // Returns `text` in quotes, shortened and with control characters escaped, for an error message.

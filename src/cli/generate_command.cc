@@ -1,0 +1,133 @@
+#include <algorithm>
+
+#include "cli/command.h"
+#include "cli/options.h"
+#include "config/placement.h"
+#include "config/resolve.h"
+#include "config/topology_file.h"
+
+namespace suvi {
+namespace {
+
+struct CountOption {
+  const char* name;
+  uint32_t ClosShape::*member;
+  size_t minimum;
+  size_t maximum;
+  const char* description;
+};
+
+constexpr auto kCountOptions = std::to_array<CountOption>({
+    {"--pods", &ClosShape::pods, 1, kMaxLinksPerSwitch, "Pods"},
+    {"--tors-per-pod", &ClosShape::tors_per_pod, 1, kMaxLinksPerSwitch, "Racks in each pod"},
+    {"--aggs-per-pod", &ClosShape::aggs_per_pod, 1, kMaxLinksPerSwitch,
+     "Aggregation switches in each pod, and so planes"},
+    {"--spines-per-plane", &ClosShape::spines_per_plane, 0, kMaxLinksPerSwitch,
+     "Spines in each plane"},
+    {"--hosts-per-rack", &ClosShape::hosts_per_rack, 1, kMaxHostsPerRack, "Hosts in each rack"},
+});
+
+class GenerateCommand : public Command {
+ public:
+  explicit GenerateCommand(CLI::App& app) {
+    AddParsedOption(app, "--preset", preset_, GetPreset, "A shape, which other options modify")
+        ->type_name("small|medium|reference");
+    for (size_t index = 0; index < kCountOptions.size(); ++index) {
+      const CountOption& option = kCountOptions[index];
+      AddIntegerOption(app, option.name, counts_[index], option.minimum, option.maximum,
+                       option.description);
+    }
+    AddRateOption(app, "--link-rate", link_rate_, "Between ToRs and aggregation switches");
+    AddRateOption(app, "--spine-link-rate", spine_link_rate_, "Default: non-blocking");
+    AddRateOption(app, "--host-link-rate", host_link_rate_, "Default: the link rate");
+    AddParsedOption(
+        app, "--link-delay", link_delay_,
+        [](std::string_view text) { return ParseLinkDelay(text); }, "Default: 100us")
+        ->type_name("TIME");
+    AddIntegerOption(app, "--base-port", file_.base_port, 1, UINT16_MAX,
+                     "First UDP port on each machine (default: 11000)");
+    AddParsedOption(app, "--network", file_.network, ParseIpv4Network,
+                    "Addresses of the hosts (default: 198.18.0.0/15)")
+        ->type_name("ADDRESS/LENGTH");
+    app.add_option("--machines", machines_, "Place the switches on these machines")
+        ->delimiter(',')
+        ->type_name("ADDRESS,...");
+    AddIntegerOption(app, "--cores-per-machine", cores_per_machine_, 1, 4096,
+                     "Write probe_period and batch_interval for this many cores (default with "
+                     "several machines: 2)");
+    app.add_option("--key-file", file_.key_file,
+                   "Secret that authenticates links, relative to the topology file, or none "
+                   "(default off loopback: suvi.key)")
+        ->type_name("PATH");
+    AddSetOption(app, assignments_);
+    app.add_flag("--explicit", is_explicit_, "List every switch and link, for editing");
+  }
+
+  ExitStatus Run() override {
+    file_.shape = GetShape();
+    for (const std::string& machine : machines_) {
+      file_.machines.push_back(ParseMachineAddress(machine));
+    }
+    ApplySetOption(file_.settings, assignments_);
+    Topology topology = BuildTopology();
+    if (!IsOnLoopback(topology) && file_.key_file.empty()) file_.key_file = kDefaultKeyFile;
+    if (cores_per_machine_ || (ListMachines(topology).size() > 1 && !IsOnLoopback(topology))) {
+      file_.settings = topology.settings =
+          ResolveIntervals(topology, cores_per_machine_.value_or(kAssumedCoresPerMachine));
+    }
+    topology.key_file = file_.key_file;
+    fmt::print("{}", is_explicit_ ? FormatTopology(topology) : FormatClosFile(file_));
+    return ExitStatus::kSuccess;
+  }
+
+ private:
+  [[nodiscard]] ClosShape GetShape() const {
+    ClosShape shape = preset_.value_or(ClosShape());
+    std::vector<std::string_view> missing_options;
+    for (size_t index = 0; index < kCountOptions.size(); ++index) {
+      uint32_t& count = shape.*kCountOptions[index].member;
+      count = counts_[index].value_or(count);
+      if (!counts_[index]) missing_options.emplace_back(kCountOptions[index].name);
+    }
+    if (!link_rate_) missing_options.emplace_back("--link-rate");
+    if (!preset_ && !missing_options.empty()) {
+      throw InputError(fmt::format("generate needs --preset small|medium|reference, or {}",
+                                   fmt::join(missing_options, ", ")));
+    }
+    shape.link_rate = link_rate_.value_or(shape.link_rate);
+    shape.spine_link_rate = spine_link_rate_;
+    shape.host_link_rate = host_link_rate_;
+    shape.link_delay = link_delay_;
+    return shape;
+  }
+
+  // Reads the file back, so that nothing is printed that `suvi up` would refuse.
+  [[nodiscard]] Topology BuildTopology() const {
+    constexpr std::string_view kFileName = "generated";
+    try {
+      return ParseTopology(FormatClosFile(file_), kFileName);
+    } catch (const InputError& error) {
+      // The "<file>:<line>: " prefix refers to text that the user never sees.
+      const std::string message = error.what();
+      throw InputError(message.substr(message.find(": ") + 2));
+    }
+  }
+
+  ClosFile file_;
+  std::optional<ClosShape> preset_;
+  std::array<std::optional<uint32_t>, kCountOptions.size()> counts_;
+  std::optional<Rate> link_rate_;
+  std::optional<Rate> spine_link_rate_;
+  std::optional<Rate> host_link_rate_;
+  Duration link_delay_ = kDefaultLinkDelay;
+  std::vector<std::string> machines_;
+  std::optional<double> cores_per_machine_;
+  std::vector<std::string> assignments_;
+  bool is_explicit_ = false;
+};
+
+const CommandRegistration<GenerateCommand> kRegistration(
+    CommandGroup::kFiles, "generate", "Print the topology file of a Clos fabric");
+
+}  // namespace
+}  // namespace suvi

@@ -1,0 +1,230 @@
+#include "config/resolve.h"
+
+#include <sched.h>
+#include <sodium.h>
+
+#include <algorithm>
+#include <cmath>
+#include <cstring>
+#include <fstream>
+#include <map>
+
+#include "config/settings_table.h"
+#include "config/values.h"
+
+namespace suvi {
+namespace {
+
+// A busy port (one end of a link, or a host port) costs 10 to 20 us of CPU in each batch, so the
+// batch interval grows with the ports that share a core. The probe period follows it, and keeps the
+// dead interval above the scheduling stalls at that density. `auto` interpolates between these
+// points and scales the last one proportionally; journal/auto-intervals.md has the reasons.
+struct IntervalPoint {
+  double ports_per_core;
+  double batch_seconds;
+  double probe_seconds;
+};
+constexpr auto kIntervalPoints = std::to_array<IntervalPoint>({
+    {0, 50e-6, 5e-3},
+    {2, 50e-6, 5e-3},
+    {8, 250e-6, 5e-3},    // The small preset on 32 cores.
+    {32, 2e-3, 10e-3},    // medium
+    {512, 20e-3, 50e-3},  // reference
+});
+// Tunnels between virtual machines stall for up to about 20 ms.
+constexpr double kMinRemoteProbeSeconds = 10e-3;
+// A datagram of kProbeDatagramSize bytes each period takes at most this share of the slowest link.
+constexpr double kMaxProbeLinkShare = 0.02;
+constexpr double kProbeDatagramSize = 60;
+constexpr double kMaxAutoProbeSeconds = 30;
+constexpr uint32_t kLoopbackMtu = 65535;
+
+constexpr size_t kMinKeySize = 16;
+constexpr size_t kMaxKeySize = 4096;
+
+IntervalPoint InterpolateIntervals(double ports_per_core) {
+  for (size_t index = 1; index < kIntervalPoints.size(); ++index) {
+    const IntervalPoint& low = kIntervalPoints[index - 1];
+    const IntervalPoint& high = kIntervalPoints[index];
+    if (ports_per_core > high.ports_per_core) continue;
+    const double weight =
+        (ports_per_core - low.ports_per_core) / (high.ports_per_core - low.ports_per_core);
+    return {ports_per_core, std::lerp(low.batch_seconds, high.batch_seconds, weight),
+            std::lerp(low.probe_seconds, high.probe_seconds, weight)};
+  }
+  const IntervalPoint& last = kIntervalPoints.back();
+  const double scale = ports_per_core / last.ports_per_core;
+  return {ports_per_core, last.batch_seconds * scale, last.probe_seconds * scale};
+}
+
+Duration RoundToTwoDigits(double seconds) {
+  const double step = std::pow(10, std::floor(std::log10(seconds)) - 1);
+  return FromSeconds(std::round(seconds / step) * step);
+}
+
+// Returns each machine's port count. All loopback addresses belong to one machine.
+std::map<Ipv4Address, size_t> CountPortsByMachine(const Topology& topology) {
+  std::map<Ipv4Address, size_t> port_counts;
+  for (const TopologySwitch& entry : topology.switches) {
+    const Ipv4Address address = entry.endpoint.address;
+    port_counts[IsLoopback(address) ? kLoopbackAddress : address] += entry.port_count();
+  }
+  return port_counts;
+}
+
+// Returns the smallest CPU quota, in cores, of this process's cgroup (version 2) and its ancestors.
+double GetCpuQuota() {
+  double core_count = INFINITY;
+  std::ifstream memberships("/proc/self/cgroup");
+  for (std::string line; std::getline(memberships, line);) {
+    if (!line.starts_with("0::/")) continue;
+    for (std::filesystem::path group = line.substr(4);; group = group.parent_path()) {
+      // The quota "max" means none, and fails to parse.
+      std::ifstream limit("/sys/fs/cgroup" / group / "cpu.max");
+      if (double quota = 0, period = 0; limit >> quota >> period) {
+        core_count = std::min(core_count, quota / period);
+      }
+      if (group.empty()) break;
+    }
+  }
+  return core_count;
+}
+
+std::string ReadKeyFile(const std::filesystem::path& path) {
+  const std::string advice = fmt::format(
+      "create it once with `(umask 077; head -c 32 /dev/urandom | base64 > {})` and copy it to "
+      "every machine",
+      path.string());
+  std::ifstream file(path, std::ios::binary);
+  if (!file) {
+    throw InputError(fmt::format("cannot read key_file {}: {}; {}", path.string(),
+                                 std::strerror(errno), advice));
+  }
+  std::string content(kMaxKeySize + 1, '\0');
+  content.resize(file.read(content.data(), kMaxKeySize + 1).gcount());
+  // An editor may add or change the final line ending.
+  const std::string_view key = Trim(content);
+  if (key.size() < kMinKeySize || content.size() > kMaxKeySize) {
+    throw InputError(fmt::format("key_file {} must hold {} to {} bytes; {}", path.string(),
+                                 kMinKeySize, kMaxKeySize, advice));
+  }
+  return std::string(key);
+}
+
+SwitchConfig BuildSwitchConfig(const Topology& topology, SwitchId id, const FabricKey& key,
+                               Duration round_trip) {
+  const TopologySwitch& entry = topology.switches.at(id);
+  SwitchConfig config;
+  config.id = id;
+  config.name = entry.name;
+  config.endpoint = entry.endpoint;
+  config.switch_count = topology.switches.size();
+  config.host_ports = entry.host_ports;
+  config.addresses = topology.addresses;
+  config.settings = topology.settings;
+  config.round_trip = round_trip;
+  config.key = key;
+  for (const uint32_t index : entry.links) {
+    const TopologyLink& link = topology.links[index];
+    const size_t far_end = link.switches[0] == id ? 1 : 0;
+    const SwitchId neighbor = link.switches[far_end];
+    config.ports.push_back({.neighbor = neighbor,
+                            .neighbor_port = link.ports[far_end],
+                            .neighbor_endpoint = topology.switches[neighbor].endpoint,
+                            .rate = link.rate,
+                            .delay = link.delay});
+  }
+  return config;
+}
+
+}  // namespace
+
+double GetCoreCount() {
+  cpu_set_t cores;
+  CheckSystemCall(sched_getaffinity(0, sizeof(cores), &cores), "sched_getaffinity");
+  return std::min<double>(CPU_COUNT(&cores), GetCpuQuota());
+}
+
+Settings ResolveIntervals(const Topology& topology, double cores_per_machine) {
+  const std::map<Ipv4Address, size_t> port_counts = CountPortsByMachine(topology);
+  size_t largest_port_count = 0;
+  for (const auto& [machine, count] : port_counts) {
+    largest_port_count = std::max(largest_port_count, count);
+  }
+  const IntervalPoint point = InterpolateIntervals(largest_port_count / cores_per_machine);
+  double probe_seconds = point.probe_seconds;
+  if (port_counts.size() > 1) probe_seconds = std::max(probe_seconds, kMinRemoteProbeSeconds);
+  for (const TopologyLink& link : topology.links) {
+    probe_seconds = std::max(
+        probe_seconds, kProbeDatagramSize / (kMaxProbeLinkShare * link.rate.bytes_per_second()));
+  }
+
+  Settings settings = topology.settings;
+  if (!settings.probe_period) {
+    settings.probe_period =
+        std::max(RoundToTwoDigits(std::min(probe_seconds, kMaxAutoProbeSeconds)),
+                 2 * settings.batch_interval.value_or(Duration::zero()));
+  }
+  if (!settings.batch_interval) {
+    settings.batch_interval =
+        std::min(RoundToTwoDigits(point.batch_seconds), *settings.probe_period / 2);
+  }
+  ValidateSettings(settings);
+  return settings;
+}
+
+Settings ResolveSettings(const Topology& topology, double core_count) {
+  const bool is_distributed = CountPortsByMachine(topology).size() > 1;
+  Settings settings =
+      ResolveIntervals(topology, is_distributed ? kAssumedCoresPerMachine : core_count);
+  if (!settings.underlay_mtu && IsOnLoopback(topology)) settings.underlay_mtu = kLoopbackMtu;
+  return settings;
+}
+
+FabricKey ComputeFabricKey(const Topology& topology) {
+  std::string text = fmt::format("suvi fabric {}/{}\n", topology.addresses.network,
+                                 topology.addresses.rack_prefix_length);
+  const auto output = std::back_inserter(text);
+  for (const TopologySwitch& entry : topology.switches) {
+    fmt::format_to(output, "switch {} {}\n", entry.name, entry.host_ports.size());
+  }
+  for (const TopologyLink& link : topology.links) {
+    fmt::format_to(output, "link {} {}\n", link.switches[0], link.switches[1]);
+  }
+  if (!topology.key_file.empty()) text += "key " + ReadKeyFile(topology.key_file);
+
+  if (sodium_init() < 0) throw OperationError("sodium_init failed");
+  FabricKey key;
+  crypto_generichash(key.data(), key.size(), reinterpret_cast<const uint8_t*>(text.data()),
+                     text.size(), nullptr, 0);
+  return key;
+}
+
+Duration ComputeRoundTrip(const Topology& topology) {
+  const Duration batch_interval = topology.settings.batch_interval.value();
+  std::vector<Duration> link_costs;
+  link_costs.reserve(topology.links.size());
+  for (const TopologyLink& link : topology.links) {
+    link_costs.push_back(link.delay + batch_interval / 2 +
+                         link.rate.GetTransferTime(topology.settings.host_mtu));
+  }
+  // A fabric of one rack has no path, but its timers still need a positive scale.
+  return std::max<Duration>({2 * ComputeWorstPathCost(topology, link_costs), batch_interval,
+                             std::chrono::microseconds(1)});
+}
+
+SwitchConfig MakeSwitchConfig(const Topology& topology, SwitchId id, const FabricKey& key) {
+  return BuildSwitchConfig(topology, id, key, ComputeRoundTrip(topology));
+}
+
+std::vector<SwitchConfig> MakeSwitchConfigs(const Topology& topology, const FabricKey& key) {
+  const Duration round_trip = ComputeRoundTrip(topology);
+  std::vector<SwitchConfig> configs;
+  configs.reserve(topology.switches.size());
+  for (size_t id = 0; id < topology.switches.size(); ++id) {
+    configs.push_back(BuildSwitchConfig(topology, id, key, round_trip));
+  }
+  return configs;
+}
+
+}  // namespace suvi
