@@ -23,7 +23,7 @@ include(cmake/targets.cmake)
 # A directory depends only on directories listed before it.
 foreach(directory
     src/base src/config src/wire src/runtime src/link src/routing src/balance src/transport src/gateway
-    src/switch src/emulation src/daemon src/workload src/check src/sim src/launch src/run
+    src/switch src/emulation src/daemon src/workload src/check src/sim src/campaign src/launch src/run
     src/report src/cli bench fuzz)
   if(EXISTS ${CMAKE_SOURCE_DIR}/${directory}/CMakeLists.txt)
     add_subdirectory(${directory})

@@ -60,7 +60,7 @@ void SimulatedFabric::AttachHosts(HostDriver& hosts) {
 }
 
 void SimulatedFabric::WakeHost(HostIndex host) {
-  if (hosts_ != nullptr) wake_queue_.Schedule(switches_.size() + host, now_);
+  wake_queue_.Schedule(switches_.size() + host, now_);
 }
 
 std::shared_ptr<HostConnection> SimulatedFabric::ConnectHost(HostIndex host) {
@@ -70,6 +70,10 @@ std::shared_ptr<HostConnection> SimulatedFabric::ConnectHost(HostIndex host) {
 
 void SimulatedFabric::SetBatchObserver(std::function<void(const SimulatedSwitch&)> observer) {
   batch_observer_ = std::move(observer);
+}
+
+void SimulatedFabric::SetDatagramFilter(std::function<void(DatagramTrain&)> filter) {
+  datagram_filter_ = std::move(filter);
 }
 
 void SimulatedFabric::ApplyFault(const Fault& fault) {
@@ -109,7 +113,7 @@ void SimulatedFabric::RunUntil(TimePoint end_time) {
     const uint32_t actor = wake_queue_.PopActor();
     if (actor < switches_.size()) {
       RunSwitch(switches_[actor]);
-    } else {
+    } else if (hosts_ != nullptr) {
       RunHost(actor - switches_.size());
     }
   }
@@ -152,6 +156,7 @@ bool SimulatedFabric::IsIdle() const {
 void SimulatedFabric::RunSwitch(SimulatedSwitch& process) {
   process.RunBatch(now_, effects_);
   for (DatagramTrain& train : effects_.trains) {
+    if (datagram_filter_) datagram_filter_(train);
     const SwitchId destination = train.destination;
     switches_[destination].Receive(std::move(train));
     ScheduleSwitch(destination);

@@ -34,13 +34,16 @@ class SimulatedFabric {
   // Changes take effect at once.
   MachineModel& model() { return model_; }
 
-  // `hosts` must outlive the last call that advances time.
+  // `hosts` must live until DetachHosts, or until the last call that advances time.
   void AttachHosts(HostDriver& hosts);
+  void DetachHosts() { hosts_ = nullptr; }
   void WakeHost(HostIndex host);
   // Returns null while the host's ToR is dead.
   std::shared_ptr<HostConnection> ConnectHost(HostIndex host);
   // `observer` is called after each batch of each switch.
   void SetBatchObserver(std::function<void(const SimulatedSwitch&)> observer);
+  // `filter` may change the bytes of each train before it is delivered.
+  void SetDatagramFilter(std::function<void(DatagramTrain&)> filter);
 
   // Applies `fault` now, whatever its time.
   void ApplyFault(const Fault& fault);
@@ -73,6 +76,7 @@ class SimulatedFabric {
   TimePoint now_;
   HostDriver* hosts_ = nullptr;
   std::function<void(const SimulatedSwitch&)> batch_observer_;
+  std::function<void(DatagramTrain&)> datagram_filter_;
   BatchEffects effects_;
 };
 

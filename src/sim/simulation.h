@@ -20,8 +20,7 @@ struct SimulationResult {
 using SimulationProgressCallback = std::function<void(Duration, size_t finished_flow_count)>;
 
 // Waits until `fabric` has converged, which is time zero; sends `flows` while applying `faults`,
-// which must be in order of time; and waits until the fabric is empty. `fabric` must not be run
-// afterwards.
+// which must be in order of time; and waits until the fabric is empty.
 SimulationResult SimulateRun(SimulatedFabric& fabric, const FlowTable& flows,
                              std::span<const Fault> faults, uint64_t run_id,
                              const SimulationProgressCallback& report_progress = {});

@@ -11,6 +11,7 @@ class TrafficDriver : public HostDriver {
  public:
   // `fabric` and `flows` must outlive the driver.
   TrafficDriver(SimulatedFabric& fabric, const FlowTable& flows, uint64_t run_id);
+  ~TrafficDriver() override { fabric_.DetachHosts(); }
 
   TrafficSession& session() { return session_; }
 

@@ -1,0 +1,1 @@
+suvi_add_module(campaign suvi_sim)

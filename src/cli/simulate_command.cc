@@ -1,0 +1,60 @@
+#include "check/result_files.h"
+#include "cli/command.h"
+#include "cli/options.h"
+#include "cli/progress.h"
+#include "config/fault_file.h"
+#include "sim/simulation.h"
+#include "workload/flow_file.h"
+
+namespace suvi {
+namespace {
+
+class SimulateCommand : public Command {
+ public:
+  explicit SimulateCommand(CLI::App& app) {
+    app.add_option("FILE", topology_path_, "Topology file")->required();
+    app.add_option("--flows", flow_path_, "Flow file")->required();
+    app.add_option("--faults", fault_path_, "Fault file");
+    AddSetOption(app, assignments_);
+    AddIntegerOption(app, "--seed", seed_, 0, UINT64_MAX,
+                     "One seed gives one byte-identical result (default 1)");
+    app.add_option("--output-dir", output_directory_, "Directory for the result files")->required();
+  }
+
+  ExitStatus Run() override {
+    Topology topology =
+        ResolveSimulatedTopology(LoadTopologyWithSettings(topology_path_, assignments_));
+    const FlowTable flows = ReadFlowFile(flow_path_, &topology);
+    const std::vector<Fault> faults =
+        fault_path_.empty() ? std::vector<Fault>() : LoadFaults(fault_path_, topology);
+    // An unusable directory must fail before the run, not after it.
+    std::filesystem::create_directories(output_directory_);
+
+    ProgressReporter progress("simulating");
+    SimulatedFabric fabric(std::move(topology), MachineModel{}, seed_);
+    const SimulationResult result =
+        SimulateRun(fabric, flows, faults, seed_, [&](Duration time, size_t finished_count) {
+          progress.Update(fmt::format("{:.3f} s of virtual time, {} of {} flows finished",
+                                      ToSeconds(time), finished_count, flows.size()));
+        });
+    progress.Clear();
+
+    WriteRunResult(result.run, flows, result.records, output_directory_);
+    fmt::print("{}", FormatRunResult(result.run));
+    return result.run.HasBrokenPromise() ? ExitStatus::kPromiseBroken : ExitStatus::kSuccess;
+  }
+
+ private:
+  std::filesystem::path topology_path_;
+  std::filesystem::path flow_path_;
+  std::filesystem::path fault_path_;
+  std::vector<std::string> assignments_;
+  uint64_t seed_ = 1;
+  std::filesystem::path output_directory_;
+};
+
+const CommandRegistration<SimulateCommand> kRegistration(CommandGroup::kExperiments, "simulate",
+                                                         "Run flows and faults in virtual time");
+
+}  // namespace
+}  // namespace suvi
