@@ -1,0 +1,35 @@
+#include <unistd.h>
+
+#include "check/result_files.h"
+#include "config/text_file.h"
+#include "sim/test_fabric.h"
+
+namespace suvi {
+namespace {
+
+// Returns the content of all result files.
+std::string SimulateToText(uint64_t seed) {
+  const MachineModel model{.duplication_probability = 0.01, .max_delay = 1ms};
+  TestFabric fabric(BuildTestClos(), model, seed);
+  const FlowTable flows = MakeRackMesh(fabric.topology(), 15e6, 30ms);
+  const SimulationResult result =
+      fabric.Simulate(flows, "0.01,restart,agg-0-0,\n0.01,set-loss,agg-1-1:spine-1-0,0.1");
+  const std::filesystem::path directory =
+      testing::TempDir() + "suvi-determinism-" + std::to_string(getpid());
+  WriteRunResult(result.run, flows, result.records, directory);
+  std::string text;
+  for (const char* name : {"flows.csv", "summary.json", "evidence.json"}) {
+    text += ReadTextFile(directory / name);
+  }
+  std::filesystem::remove_all(directory);
+  return text;
+}
+
+TEST(DeterminismTest, ResultFilesDependOnlyOnTheSeed) {
+  const std::string first = SimulateToText(7);
+  EXPECT_EQ(SimulateToText(7), first);
+  EXPECT_NE(SimulateToText(8), first);
+}
+
+}  // namespace
+}  // namespace suvi
