@@ -9,3 +9,6 @@ target_link_libraries(suvi PRIVATE CLI11::CLI11 nlohmann_json::nlohmann_json)
 foreach(module config daemon workload check sim campaign launch run report)
   target_link_libraries(suvi PRIVATE $<TARGET_NAME_IF_EXISTS:suvi_${module}>)
 endforeach()
+
+pkg_check_modules(pcap REQUIRED IMPORTED_TARGET libpcap)
+target_link_libraries(suvi PRIVATE PkgConfig::pcap)

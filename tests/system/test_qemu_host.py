@@ -1,0 +1,55 @@
+"""A QEMU guest on a stream port. The guest is the network card's own iPXE boot ROM."""
+
+import os
+import select
+import struct
+import subprocess
+import time
+
+from harness import TIMEOUT_S
+
+CONTROL_B = b"\x02"
+TFTP_PORT = 69
+
+
+def wait_for_prompt(qemu, key=b""):
+    """Reads the console up to iPXE's prompt, and presses `key` after each piece of output."""
+    output = b""
+    deadline = time.monotonic() + TIMEOUT_S
+    while b"iPXE> " not in output:
+        assert select.select([qemu.stdout], [], [], max(deadline - time.monotonic(), 0))[0], output
+        data = os.read(qemu.stdout.fileno(), 4096)
+        assert data, output
+        output += data
+        if key and b"Press Ctrl-B for the iPXE command line" in output:
+            qemu.stdin.write(key)
+            output = b""
+
+
+def test_guest_fetches_a_file_from_another_pod(fabric):
+    guest = fabric.query("status")["hosts"][0]
+    server = fabric.connect_host(7)
+    with subprocess.Popen(
+            ["qemu-system-x86_64", "-nographic", "-monitor", "none", "-boot", "n",
+             "-netdev", f"stream,id=port,server=off,addr.type=unix,addr.path={guest['socket']}",
+             "-device", "virtio-net-pci,netdev=port"],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as qemu:
+        try:
+            wait_for_prompt(qemu, CONTROL_B)
+            for command in (f"set net0/ip {guest['ip']}", "set net0/netmask 255.255.255.0",
+                            f"set net0/gateway {guest['gateway_ip']}", "ifopen"):
+                qemu.stdin.write(command.encode() + b"\r")
+                wait_for_prompt(qemu)
+            qemu.stdin.write(f"imgfetch tftp://{server.ip}/hello\r".encode())
+
+            while (request := server.receive_frame())[12:14] != b"\x08\x00":
+                pass
+            assert request[42:44] == b"\x00\x01" and b"hello\0" in request
+            server.send_udp(guest["ip"], struct.pack("!HH", 3, 1) + b"from another pod",
+                            source_port=TFTP_PORT,
+                            destination_port=int.from_bytes(request[34:36], "big"))
+            while (reply := server.receive_udp()) == request[42:]:
+                pass
+            assert reply == struct.pack("!HH", 4, 1)
+        finally:
+            qemu.kill()

@@ -1,0 +1,155 @@
+"""Linux hosts in network namespaces, on TAP ports."""
+
+import contextlib
+import json
+import os
+import pathlib
+import subprocess
+import sys
+
+import pytest
+
+from harness import TIMEOUT_S, assert_delivery, wait_until
+
+
+def can_create_namespaces():
+    return os.access("/dev/net/tun", os.W_OK) and os.geteuid() == 0 and subprocess.run(
+        ["unshare", "--net", "--mount", "true"], capture_output=True).returncode == 0
+
+
+pytestmark = pytest.mark.skipif(not can_create_namespaces(), reason="TAP ports need root")
+
+# Echoes TCP connections and UDP datagrams.
+ECHO_SERVER = """
+import socket, threading
+def echo_datagrams():
+    while True:
+        udp.sendto(*udp.recvfrom(65535))
+udp = socket.socket(type=socket.SOCK_DGRAM)
+udp.bind(("", 7))
+threading.Thread(target=echo_datagrams).start()
+listener = socket.create_server(("", 7))
+print(flush=True)
+while True:
+    with listener.accept()[0] as connection:
+        connection.sendall(connection.makefile("rb").read())
+"""
+ECHO_CLIENT = """
+import random, socket, sys
+data = random.randbytes(500_000)
+tcp = socket.create_connection((sys.argv[1], 7), 60)
+tcp.sendall(data)
+tcp.shutdown(socket.SHUT_WR)
+assert tcp.makefile("rb").read() == data
+udp = socket.socket(type=socket.SOCK_DGRAM)
+udp.settimeout(60)
+for size in (1, 1472, 30_000):
+    udp.sendto(data[:size], (sys.argv[1], 7))
+    assert udp.recv(65535) == data[:size]
+"""
+
+
+def add_namespaces(fabric, *hosts):
+    """Returns the hosts' addresses."""
+    return [row["ip"] for row in fabric.query("netns", "add", *hosts)["namespaces"]]
+
+
+def run_in_host(fabric, host, *arguments, **keywords):
+    return fabric.run("netns", "exec", host, *arguments, **keywords)
+
+
+@contextlib.contextmanager
+def start_in_host(fabric, host, *arguments):
+    with fabric.spawn("netns", "exec", host, *arguments, stdout=subprocess.PIPE) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def ping(fabric, host, address, *options, **keywords):
+    return run_in_host(fabric, host, "ping", "-c1", "-W30", *options, address, **keywords)
+
+
+def test_tcp_and_udp_work_at_once_and_after_tor_restarts(fabric):
+    _, server_address = add_namespaces(fabric, 0, 7)
+    with start_in_host(fabric, 7, sys.executable, "-c", ECHO_SERVER) as server:
+        server.stdout.readline()
+        run_in_host(fabric, 0, sys.executable, "-c", ECHO_CLIENT, server_address)
+        fabric.run("fault", "restart", "tor-1-1")
+        run_in_host(fabric, 0, sys.executable, "-c", ECHO_CLIENT, server_address)
+
+
+def test_jumbo_frames_fragments_and_path_mtu(start_fabric):
+    fabric = start_fabric(settings={"host_mtu": 9000, "underlay_mtu": 1500})
+    _, address = add_namespaces(fabric, 0, 7)
+    ping(fabric, 0, "198.18.0.1")
+    ping(fabric, 0, address, "-Mdo", "-s8972")
+    ping(fabric, 0, address, "-s60000")
+    run_in_host(fabric, 0, "ip", "link", "set", "eth0", "mtu", 9200)
+    assert "mtu = 9000" in ping(fabric, 0, address, "-Mdo", "-s9100", expected_status=1).stdout
+    ping(fabric, 0, address, "-s9100")
+
+
+def test_iperf3_survives_a_killed_and_a_paused_spine(fabric):
+    _, address, _, udp_address = add_namespaces(fabric, 0, 7, 2, 5)
+    with contextlib.ExitStack() as stack:
+        for host in (7, 5):
+            server = stack.enter_context(start_in_host(fabric, host, "iperf3", "-s", "--forceflush"))
+            server.stdout.readline()
+        client_options = ("iperf3", "--json", "--time=3", "--client")
+        tcp_client = stack.enter_context(start_in_host(fabric, 0, *client_options, address))
+        udp_client = stack.enter_context(start_in_host(
+            fabric, 2, *client_options, udp_address, "--udp", "--bitrate=3M", "--window=200K"))
+        wait_until(lambda: fabric.get_totals()["delivered"] > 500)
+        fabric.run("fault", "kill", "spine-0-0")
+        fabric.run("fault", "pause", "spine-1-0")
+        tcp_result, udp_result = (json.loads(client.communicate(timeout=TIMEOUT_S)[0])
+                                  for client in (tcp_client, udp_client))
+    assert "error" not in tcp_result and tcp_result["end"]["sum_received"]["bytes"] > 0
+    udp_stream = udp_result["end"]["streams"][0]["udp"]
+    assert udp_stream["packets"] > 500
+    assert (udp_stream["lost_packets"], udp_stream["out_of_order"]) == (0, 0)
+
+
+def test_every_datagram_of_a_flood_is_accepted_or_counted(fabric):
+    add_namespaces(fabric, 0)
+    receiver = fabric.connect_host(1)
+    # The ping fills the ARP cache, and the pause makes the kernel's queue overflow.
+    ping(fabric, 0, "198.18.0.1")
+    run_in_host(fabric, 0, "ip", "neighbor", "replace", receiver.ip, "dev", "eth0", "lladdr",
+                receiver.host["gateway_mac"])
+    fabric.run("fault", "pause", "tor-0-0")
+    run_in_host(fabric, 0, sys.executable, "-c", "import socket\n"
+                "udp = socket.socket(type=socket.SOCK_DGRAM)\n"
+                f"for _ in range(10_000): udp.sendto(b'x', ('{receiver.ip}', 7))")
+    fabric.run("fault", "resume", "tor-0-0")
+
+    def count_datagrams():
+        stats = fabric.query("stats")
+        refused = stats["switches"][0]["refused"]
+        return stats["totals"]["accepted"] + refused["tap_kernel_drop"] + refused["tap_overflow"]
+
+    wait_until(lambda: count_datagrams() == 10_000)
+
+
+def test_namespaces_are_removed_by_delete_and_by_down(fabric):
+    rows = fabric.query("netns", "add", 0, 1)["namespaces"]
+    assert fabric.query("netns", "list")["namespaces"] == rows
+    paths = [pathlib.Path("/run/netns", row["namespace"]) for row in rows]
+    fabric.run("netns", "delete", 0)
+    assert [path.exists() for path in paths] == [False, True]
+    assert_delivery(fabric.connect_host(0), fabric.connect_host(7))
+
+    assert "stream client" in fabric.run("netns", "add", 0, expected_status=3).stderr
+    fabric.run("netns", "add", 2, "--name", rows[1]["namespace"], expected_status=3)
+    fabric.run("netns", "add", 2, "--name", "../x", expected_status=2)
+    run_in_host(fabric, 0, "true", expected_status=3)
+    assert [path.exists() for path in paths] == [False, True]
+
+    with start_in_host(fabric, 1, "sh", "-c", "echo; exec sleep 100") as process:
+        process.stdout.readline()
+        fabric.run("fault", "kill", "tor-0-0")
+        fabric.stop()
+        assert not paths[1].exists()
+        assert "eth0" not in pathlib.Path(f"/proc/{process.pid}/net/dev").read_text()
