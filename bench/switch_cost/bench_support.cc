@@ -1,0 +1,68 @@
+#include "bench_support.h"
+
+#include <fmt/core.h>
+#include <sched.h>
+
+#include <csignal>
+
+#include "daemon/socket_calls.h"
+#include "daemon/system_time.h"
+#include "launch/lifecycle.h"
+
+namespace suvi {
+namespace {
+
+volatile std::sig_atomic_t is_interrupted = 0;
+
+void CheckInterrupt() {
+  if (is_interrupted != 0) throw OperationError("interrupted");
+}
+
+}  // namespace
+
+Duration GetCpuTime(pid_t pid) {
+  clockid_t clock = CLOCK_THREAD_CPUTIME_ID;
+  if (pid != 0 && clock_getcpuclockid(pid, &clock) != 0) {
+    throw OperationError(fmt::format("process {} has ended", pid));
+  }
+  timespec time{};
+  CheckSystemCall(clock_gettime(clock, &time), "clock_gettime");
+  return ToDuration(time);
+}
+
+void SetAffinity(pid_t pid, std::span<const int> cpus) {
+  cpu_set_t set{};
+  for (const int cpu : cpus) CPU_SET(cpu, &set);
+  CheckSystemCall(sched_setaffinity(pid, sizeof(set), &set), "sched_setaffinity");
+}
+
+ScopedFabric::ScopedFabric(const Topology& topology)
+    : run_directory_(std::filesystem::temp_directory_path() /
+                     fmt::format("switch-bench-{}", getpid())),
+      fabric_(StartFabric(topology, {.run_directory = run_directory_,
+                                     .on_progress = [](auto...) { CheckInterrupt(); }})) {}
+
+ScopedFabric::~ScopedFabric() {
+  StopFabric(run_directory_);
+  std::filesystem::remove_all(run_directory_);
+}
+
+FileDescriptor ScopedFabric::ConnectHost(HostIndex host) const {
+  FileDescriptor connection(CheckSystemCall(socket(AF_UNIX, SOCK_STREAM, 0), "socket"));
+  CheckSystemCall(ConnectUnixSocket(connection, fabric_.GetHostSocketPath(host)), "connect");
+  return connection;
+}
+
+void SleepInterruptibly(Duration duration) {
+  const TimePoint end_time = GetMonotonicTime() + duration;
+  do {
+    SleepUntil(std::min(end_time, GetMonotonicTime() + std::chrono::milliseconds(100)));
+    CheckInterrupt();
+  } while (GetMonotonicTime() < end_time);
+}
+
+void InstallInterruptHandlers() {
+  for (const int number : {SIGINT, SIGTERM}) std::signal(number, [](int) { is_interrupted = 1; });
+}
+
+}  // namespace suvi
