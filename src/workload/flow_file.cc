@@ -190,7 +190,9 @@ void AppendRow(const FlowTable& flows, FlowIndex index, bool has_burst_column, s
     after += dependency.is_job ? std::string_view(flows.job_names()[dependency.index])
                                : flows.GetId(dependency.index);
   }
-  if (!after.empty()) text += EscapeCsvField(after);
+  // A leading '@' is this format's own syntax, so other readers must find it unescaped.
+  const bool is_plain = after.starts_with('@') && after.find_first_of(",\"(") == std::string::npos;
+  if (!after.empty()) text += is_plain ? after : EscapeCsvField(after);
   if (has_burst_column) {
     text += ',';
     if (flow.burst_packets != 1) append_integer(flow.burst_packets);

@@ -53,10 +53,14 @@ void HostRecords::Merge(const HostRecords& other) {
   }
   port_failures.insert(port_failures.end(), other.port_failures.begin(), other.port_failures.end());
   std::ranges::stable_sort(port_failures, {}, &PortFailure::time);
-  for (size_t bucket = 0; bucket < DurationHistogram::kBucketCount; ++bucket) {
-    lateness.buckets[bucket].Add(other.lateness.buckets[bucket].Get());
-  }
+  AddLateness(other.lateness);
   duration = std::max(duration, other.duration);
+}
+
+void HostRecords::AddLateness(const DurationHistogram& histogram) {
+  for (size_t bucket = 0; bucket < DurationHistogram::kBucketCount; ++bucket) {
+    lateness.buckets[bucket].Add(histogram.buckets[bucket].Get());
+  }
 }
 
 PacketTotals HostRecords::GetPacketTotals() const {

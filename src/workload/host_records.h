@@ -88,6 +88,7 @@ struct HostRecords {
   // Adds the records of other machines' hosts in the same run. Throws InputError if their sizes or
   // bin widths differ.
   void Merge(const HostRecords& other);
+  void AddLateness(const DurationHistogram& histogram);
   [[nodiscard]] PacketTotals GetPacketTotals() const;
   [[nodiscard]] Duration GetLongestDeliveryGap() const;
 

@@ -40,7 +40,7 @@ struct TrafficContext {
 
   const Topology& topology;
   const FlowTable& flows;
-  const TrafficOptions options;
+  TrafficOptions options;
   const HostPlacement placement;
   const FrameCodec codec;
   // How long a host waits for a notice before it asks, and the period of later attempts.

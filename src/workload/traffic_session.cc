@@ -87,6 +87,10 @@ TrafficSession::TrafficSession(const Topology& topology, const FlowTable& flows,
 
 TrafficSession::~TrafficSession() = default;
 
+void TrafficSession::SetStartTime(TimePoint start_time) {
+  context_->options.start_time = start_time;
+}
+
 TrafficHost* TrafficSession::FindHost(HostIndex host) const { return hosts_[host].get(); }
 
 const std::vector<HostIndex>& TrafficSession::GetActiveHosts() const {

@@ -41,6 +41,10 @@ class TrafficSession {
   TrafficSession(const Topology& topology, const FlowTable& flows, TrafficOptions options);
   ~TrafficSession();
 
+  // Replaces options.start_time, for a driver that must connect first. No host may have been
+  // called.
+  void SetStartTime(TimePoint start_time);
+
   // Returns null for a host on another machine.
   [[nodiscard]] TrafficHost* FindHost(HostIndex host) const;
   // The local hosts that send or receive a flow, in increasing order. The others need no driver.

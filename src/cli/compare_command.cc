@@ -1,0 +1,83 @@
+#include "cli/command.h"
+#include "cli/experiment.h"
+#include "cli/options.h"
+#include "config/fault_file.h"
+#include "report/report.h"
+#include "workload/flow_file.h"
+
+namespace suvi {
+namespace {
+
+class CompareCommand : public Command {
+ public:
+  explicit CompareCommand(CLI::App& app) {
+    app.add_option("FILE", topology_path_, "Topology file")->required();
+    app.add_option("--flows", flow_path_, "Flow file")->required();
+    app.add_option("--faults", fault_path_, "Fault file");
+    app.add_option("--policies", policy_names_,
+                   fmt::format("Some of {}", fmt::join(kEnumNames<PolicyKind>, ",")))
+        ->required()
+        ->delimiter(',')
+        ->allow_extra_args(false)
+        ->type_name("NAME,...");
+    app.add_option("--output-dir", output_directory_,
+                   "Directory for report.html and each policy's result files")
+        ->required();
+    AddSetOption(app, assignments_);
+    AddRunDirectoryOption(app, run_directory_);
+  }
+
+  ExitStatus Run() override {
+    const std::vector<PolicyKind> policies = ParsePolicies();
+    Topology topology = LoadTopologyWithSettings(topology_path_, assignments_);
+    if (ListMachines(topology).size() > 1) {
+      throw InputError(
+          "compare needs a topology for one machine; on several, use up, run and report");
+    }
+    const FlowTable flows = ReadFlowFile(flow_path_, &topology);
+    RunOptions options;
+    if (!fault_path_.empty()) options.faults = LoadFaults(fault_path_, topology);
+
+    StopSignals signals;
+    std::vector<LabeledRun> runs;
+    bool has_broken_promise = false;
+    for (const PolicyKind policy : policies) {
+      const std::string label(GetName(policy));
+      topology.settings.policy = policy;
+      options.output_directory = output_directory_ / label;
+      const ScopedFabric fabric(topology, run_directory_, signals);
+      runs.push_back({label, RunWithProgress(label, fabric.get(), flows, options, signals)});
+      has_broken_promise |= runs.back().result.HasBrokenPromise();
+    }
+    WriteHtmlReport(runs, output_directory_ / "report.html");
+    fmt::print("{}", FormatComparison(runs));
+    return has_broken_promise ? ExitStatus::kPromiseBroken : ExitStatus::kSuccess;
+  }
+
+ private:
+  [[nodiscard]] std::vector<PolicyKind> ParsePolicies() const {
+    std::vector<PolicyKind> policies;
+    for (const std::string& name : policy_names_) {
+      const auto policy = ParseEnum<PolicyKind>(name, "policy");
+      if (std::ranges::count(policies, policy) > 0) {
+        throw InputError(fmt::format("--policies names {} twice", GetName(policy)));
+      }
+      policies.push_back(policy);
+    }
+    return policies;
+  }
+
+  std::filesystem::path topology_path_;
+  std::filesystem::path flow_path_;
+  std::filesystem::path fault_path_;
+  std::filesystem::path output_directory_;
+  std::filesystem::path run_directory_;
+  std::vector<std::string> policy_names_;
+  std::vector<std::string> assignments_;
+};
+
+const CommandRegistration<CompareCommand> kRegistration(
+    CommandGroup::kExperiments, "compare", "Run the same flows under several policies");
+
+}  // namespace
+}  // namespace suvi

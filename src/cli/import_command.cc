@@ -1,0 +1,55 @@
+#include <iostream>
+
+#include "cli/command.h"
+#include "cli/options.h"
+#include "config/text_file.h"
+#include "config/topology_file.h"
+#include "workload/flow_file.h"
+#include "workload/import.h"
+
+namespace suvi {
+namespace {
+
+class ImportCommand : public Command {
+ public:
+  explicit ImportCommand(CLI::App& app) {
+    app.add_option("FILE", path_, "Traffic file of another tool")->required();
+    const auto parse = [](std::string_view text) {
+      return ParseEnum<ImportFormat>(text, "format");
+    };
+    AddParsedOption(app, "--format", format_, parse, "htsim, hpcc or conweave")->required();
+    CLI::Option* topology =
+        app.add_option("--topology", topology_path_, "Topology file to check the hosts against");
+    CLI::Option* size = AddSizeOption(app, "--unlimited-size", options_.unlimited_size_bytes,
+                                      "Size of each htsim flow with size 0");
+    AddDurationOption(app, "--unlimited-duration", options_.unlimited_duration,
+                      "Instead, the time for which such a flow fills its host link")
+        ->needs(topology)
+        ->excludes(size);
+  }
+
+  ExitStatus Run() override {
+    if (!topology_path_.empty())
+      options_.topology = &topology_.emplace(LoadTopology(topology_path_));
+    const std::string text = ReadTextFile(path_);
+    const ImportResult result = format_ == ImportFormat::kHtsim
+                                    ? ImportHtsim(text, path_.string(), options_)
+                                    : ImportNs3(text, path_.string(), format_, options_);
+    for (const std::string& warning : result.warnings) fmt::print(stderr, "warning: {}\n", warning);
+    WriteFlowFile(result.flows, std::cout);
+    return ExitStatus::kSuccess;
+  }
+
+ private:
+  std::filesystem::path path_;
+  std::filesystem::path topology_path_;
+  std::optional<Topology> topology_;
+  ImportFormat format_ = ImportFormat::kHtsim;
+  ImportOptions options_;
+};
+
+const CommandRegistration<ImportCommand> kRegistration(
+    CommandGroup::kFiles, "import", "Print another tool's traffic file as a flow file");
+
+}  // namespace
+}  // namespace suvi

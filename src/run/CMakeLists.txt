@@ -1,0 +1,1 @@
+suvi_add_module(run suvi_check suvi_launch suvi_workload Threads::Threads)

@@ -1,0 +1,112 @@
+#include "run/host_runner.h"
+
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include <cmath>
+
+#include "base/errors.h"
+#include "config/resolve.h"
+#include "daemon/system_time.h"
+#include "workload/load_meter.h"
+
+namespace suvi {
+namespace {
+
+void ReserveDescriptors(size_t socket_count) {
+  // Each thread has two, and the rest of the program a few.
+  constexpr size_t kSpareCount = 16;
+  rlimit limit{};
+  CheckSystemCall(getrlimit(RLIMIT_NOFILE, &limit), "getrlimit");
+  if (limit.rlim_max < socket_count + kSpareCount) {
+    throw OperationError(fmt::format("the run needs `ulimit -n` of at least {}, but it is {}",
+                                     socket_count + kSpareCount, limit.rlim_max));
+  }
+  limit.rlim_cur = limit.rlim_max;
+  CheckSystemCall(setrlimit(RLIMIT_NOFILE, &limit), "setrlimit");
+}
+
+// Enough threads that each is about half busy at line rate, but at most one for every two cores:
+// the switches need more than the hosts do.
+size_t ChooseThreadCount(const Topology& topology, const std::vector<HostIndex>& hosts) {
+  constexpr double kSecondsPerBatch = 8e-6;  // One read and one write.
+  constexpr double kSecondsPerByte = 1e-9;
+  double busy_cores = 0;
+  for (const HostIndex host : hosts) {
+    busy_cores += kSecondsPerBatch / ToSeconds(topology.settings.batch_interval.value()) +
+                  kSecondsPerByte * GetHostLinkRate(topology, host).bytes_per_second();
+  }
+  return static_cast<size_t>(std::ceil(std::min(2 * busy_cores, GetCoreCount() / 2)));
+}
+
+}  // namespace
+
+HostRunner::HostRunner(const Fabric& fabric, const FlowTable& flows, uint64_t run_id)
+    : session_(fabric.topology(), flows, MakeTrafficOptions(fabric, run_id)),
+      host_loops_(fabric.topology().addresses.host_count()) {
+  const Topology& topology = fabric.topology();
+  const Duration batch_interval = topology.settings.batch_interval.value();
+  const std::vector<HostIndex>& hosts = session_.GetActiveHosts();
+  const size_t thread_count = ChooseThreadCount(topology, hosts);
+  ReserveDescriptors(hosts.size() + 2 * thread_count);
+
+  std::optional<RackId> previous_rack;
+  for (size_t index = 0; index < hosts.size(); ++index) {
+    const HostIndex host = hosts[index];
+    const HostLocation location = GetHostLocation(topology, host);
+    const HostPortConfig& port = topology.switches[location.rack].host_ports[location.port];
+    if (port.is_tap) throw InputError(fmt::format("a flow uses host {}, a TAP port", host));
+    // The hosts of a rack share a thread.
+    if (location.rack != previous_rack && index * thread_count >= loops_.size() * hosts.size()) {
+      loops_.push_back(std::make_unique<HostLoop>(batch_interval));
+    }
+    previous_rack = location.rack;
+    host_loops_[host] = loops_.back().get();
+    loops_.back()->AddConnection(
+        {*session_.FindHost(host), fabric.GetHostSocketPath(host), port.rate, batch_interval});
+  }
+}
+
+TrafficOptions HostRunner::MakeTrafficOptions(const Fabric& fabric, uint64_t run_id) {
+  const Topology& topology = fabric.topology();
+  const std::vector<Ipv4Address> machines = ListMachines(topology);
+  const auto get_machine = [&](SwitchId id) -> uint32_t {
+    return std::ranges::lower_bound(machines, topology.switches[id].endpoint.address) -
+           machines.begin();
+  };
+  TrafficOptions options{.run_id = run_id,
+                         .local_machine = get_machine(fabric.local_switches().front()),
+                         .wake_host = [this](HostIndex host) { host_loops_[host]->Wake(); }};
+  for (size_t rack = 0; rack < topology.addresses.rack_count(); ++rack) {
+    options.rack_machines.push_back(get_machine(rack));
+  }
+  return options;
+}
+
+void HostRunner::Start(TimePoint start_time) {
+  session_.SetStartTime(start_time);
+  for (const std::unique_ptr<HostLoop>& loop : loops_) {
+    threads_.Start([&loop](const std::stop_token& stop_token) { loop->Run(stop_token); });
+  }
+}
+
+HostRecords HostRunner::Stop() {
+  threads_.Stop();
+  HostRecords records = session_.TakeRecords(GetMonotonicTime());
+  for (const std::unique_ptr<HostLoop>& loop : loops_) records.AddLateness(loop->lateness());
+  return records;
+}
+
+uint64_t HostRunner::GetSentCount() const {
+  uint64_t count = 0;
+  for (const std::unique_ptr<HostLoop>& loop : loops_) count += loop->sent_count();
+  return count;
+}
+
+uint64_t HostRunner::GetReceivedCount() const {
+  uint64_t count = 0;
+  for (const std::unique_ptr<HostLoop>& loop : loops_) count += loop->received_count();
+  return count;
+}
+
+}  // namespace suvi
