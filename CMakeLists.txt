@@ -29,3 +29,5 @@ foreach(directory
     add_subdirectory(${directory})
   endif()
 endforeach()
+
+include(cmake/install.cmake)

@@ -116,16 +116,22 @@ size_t MatchColumns(Header& header, std::span<const CsvColumn> columns) {
   return match_count;
 }
 
+// NumPy writes the header as a comment, so one there counts if the file has no other.
 std::optional<Header> FindHeader(std::string_view text, std::span<const CsvColumn> columns) {
+  std::optional<Header> commented_header;
   for (size_t line = 1; line <= kMaxTitleLineCount && !text.empty(); ++line) {
-    const std::string_view line_text = TakeLine(text);
-    if (line_text.size() > kMaxHeaderSize || line_text.starts_with('#')) continue;
+    std::string_view line_text = TakeLine(text);
+    if (line_text.size() > kMaxHeaderSize) continue;
+    const bool is_comment = line_text.starts_with('#');
+    if (is_comment) line_text.remove_prefix(1);
     for (const char delimiter : {',', ';', '\t'}) {
       Header header{.delimiter = delimiter, .line = line, .text = line_text, .body = text};
-      if (MatchColumns(header, columns) >= std::min<size_t>(columns.size(), 2)) return header;
+      if (MatchColumns(header, columns) < std::min<size_t>(columns.size(), 2)) continue;
+      if (!is_comment) return header;
+      if (!commented_header) commented_header = std::move(header);
     }
   }
-  return std::nullopt;
+  return commented_header;
 }
 
 void CheckHeader(const Header& header, std::span<const CsvColumn> columns) {

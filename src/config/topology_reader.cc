@@ -276,6 +276,10 @@ Topology LoadTopology(const std::filesystem::path& path) {
 }
 
 Topology ParseTopology(std::string_view text, const std::filesystem::path& path) {
+  if (text.size() > kMaxTopologyFileSize) {
+    ThrowFileError(path.native(), 1,
+                   fmt::format("a topology file may have at most {} bytes", kMaxTopologyFileSize));
+  }
   const YamlValue document = YamlValue::ParseDocument(text, path.native());
   CheckVersion(document);
   const YamlMap root(document, {"version", "clos", "defaults", "switches", "links", "taps",

@@ -1,0 +1,46 @@
+# Each target first installs the Debian packages that it needs and that are missing.
+JOBS ?= $(shell nproc)
+PREFIX ?= /usr/local
+
+.PHONY: build demo test test-sanitize lint install package clean configure
+.NOTPARALLEL:
+
+# The release programs, in build/bin.
+build: configure
+	cmake --build build -j $(JOBS) --target suvi suvi-switch
+
+demo: build
+	build/bin/suvi demo
+
+test: configure
+	@scripts/install-packages test
+	cmake --build build -j $(JOBS)
+	ctest --test-dir build -j $(JOBS) --output-on-failure --no-tests=error --progress
+	/usr/bin/python3 -m pytest
+
+# The same tests under AddressSanitizer and UndefinedBehaviorSanitizer.
+test-sanitize:
+	@scripts/install-packages build test
+	cmake --preset sanitize --log-level=WARNING
+	cmake --build build-sanitize -j $(JOBS)
+	ctest --test-dir build-sanitize -j $(JOBS) --output-on-failure --no-tests=error --progress
+	SUVI=$(CURDIR)/build-sanitize/bin/suvi /usr/bin/python3 -m pytest
+
+lint:
+	@scripts/install-packages build lint
+	JOBS=$(JOBS) scripts/lint
+
+install: build
+	cmake --install build --prefix "$(PREFIX)"
+
+# Writes build/suvi_VERSION_ARCHITECTURE.deb.
+package: build
+	@scripts/install-packages package
+	cd build && cpack
+
+clean:
+	rm -rf build build-fuzz build-lint build-sanitize
+
+configure:
+	@scripts/install-packages build
+	@test -f build/build.ninja || cmake --preset release --log-level=WARNING

@@ -1,0 +1,30 @@
+include(GNUInstallDirs)
+
+# suvi finds suvi-switch in its own directory.
+install(TARGETS suvi suvi-switch)
+install(FILES README.md CHANGELOG.md TYPE DOC OPTIONAL)
+install(DIRECTORY docs examples TYPE DOC PATTERN __pycache__ EXCLUDE)
+
+# The unit names the program by its path, and the prefix is known only at installation.
+install(CODE "
+  get_filename_component(SUVI_PROGRAM
+    \"\${CMAKE_INSTALL_PREFIX}/${CMAKE_INSTALL_BINDIR}/suvi\" ABSOLUTE)
+  configure_file(\"${PROJECT_SOURCE_DIR}/packaging/suvi@.service.in\"
+    \"${PROJECT_BINARY_DIR}/suvi@.service\" @ONLY)")
+install(FILES ${PROJECT_BINARY_DIR}/suvi@.service DESTINATION lib/systemd/system)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_INSTALL_DEFAULT_DIRECTORY_PERMISSIONS
+  OWNER_READ OWNER_WRITE OWNER_EXECUTE GROUP_READ GROUP_EXECUTE WORLD_READ WORLD_EXECUTE)
+set(CPACK_PACKAGE_CONTACT "Suvi maintainers")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "software datacenter fabric")
+set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
+  "A Clos fabric of switch processes, with probe-driven flowlet load balancing
+and in-order, lossless delivery.")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION net)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+# Network namespaces for real hosts are made with ip(8).
+set(CPACK_DEBIAN_PACKAGE_DEPENDS iproute2)
+include(CPack)

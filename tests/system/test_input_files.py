@@ -1,0 +1,63 @@
+"""suvi generate and suvi validate."""
+
+import re
+
+import pytest
+
+from harness import REPOSITORY, run_suvi
+
+FLOWS = "flow_id,start_s,src_host,dst_host,size_bytes\n1,0.5,0,63,1400\n2,0,1,2,600\n"
+FAULTS = "at_s,action,target,value\n0.5,kill,spine-0-0,\n1,set-loss,tor-0-0:agg-0-0,0.25\n"
+
+
+def validate_text(text, *options, **keywords):
+    return run_suvi("validate", "/dev/stdin", *options, input=text, **keywords)
+
+
+@pytest.mark.parametrize("options", [[], ["--explicit"], ["--machines=127.0.0.1,127.0.0.2"]])
+def test_generated_topology_is_valid(options):
+    topology = run_suvi("generate", "--preset=medium", *options).stdout
+    assert "switches 112, racks 64, links 384, hosts 256" in validate_text(topology).stdout
+
+
+def test_topology_for_several_machines_has_a_key_file_and_explicit_intervals():
+    topology = run_suvi("generate", "--preset=small", "--machines=192.0.2.1,192.0.2.2").stdout
+    for key in ("key_file", "probe_period", "batch_interval"):
+        assert f"{key}: " in topology
+
+
+@pytest.mark.parametrize("options, message", [
+    (["--pods=2"], "--tors-per-pod"),
+    (["--preset=large"], "unknown preset"),
+    (["--preset=small", "--pods=1000000"], "from 1 to 64"),
+    (["--preset=small", "--link-rate=100"], "such as 100Mbit"),
+    (["--preset=small", "--base-port=65530"], "leaves no UDP port"),
+    (["--preset=small", "--machines=127.0.0.1,127.0.0.1"], "listed twice"),
+])
+def test_generate_refuses_bad_options(options, message):
+    result = run_suvi("generate", *options, expected_status=2)
+    assert message in result.stderr and not result.stdout
+
+
+@pytest.mark.parametrize("text, expected", [(FLOWS, "flows 2, jobs 0, bytes 2000"),
+                                            (FAULTS, "fault file: faults 2")])
+def test_csv_files_pass_as_spreadsheets_save_them(text, expected):
+    saved = "\ufeffTitle\n\n" + text.upper().replace(",", ";").replace(".", ",") + ";;\n"
+    assert expected in validate_text(text).stdout
+    assert expected in validate_text(saved.replace("\n", "\r\n")).stdout
+
+
+@pytest.mark.parametrize("text", [FLOWS, FAULTS])
+def test_topology_option_checks_hosts_and_names(tmp_path, text):
+    topology = tmp_path / "topology.yaml"
+    topology.write_text(run_suvi("generate", "--preset=small", "--pods=1",
+                                 "--spines-per-plane=0").stdout)
+    result = validate_text(text, "--topology", topology, expected_status=2)
+    assert result.stderr.startswith("/dev/stdin:2: ")
+
+
+def test_documented_topologies_are_valid():
+    examples = re.findall(r"```yaml\n(.*?)```", (REPOSITORY / "docs/topology.md").read_text(), re.S)
+    assert examples
+    for example in examples:
+        validate_text(example)
