@@ -119,7 +119,8 @@ def test_paused_switch_reports_its_stall_and_releases_no_burst(start_fabric):
             assert link["tx_bytes"] - start_byte_count <= allowed_s * link["rate_bps"] / 8
         transfer.result()
     assert any(event["switch"] == "tor-0-0" and event["event"] == "stall"
-               and event["duration_s"] >= 1 for event in fabric.query("events")["events"])
+               and event["details"]["duration_s"] >= 1
+               for event in fabric.query("events")["events"])
 
 
 def test_control_clients_cannot_stall_a_switch(start_fabric):
