@@ -1,13 +1,19 @@
+#include <cmath>
+
 #include "check/result_files.h"
 #include "cli/command.h"
 #include "cli/options.h"
 #include "cli/progress.h"
 #include "config/fault_file.h"
+#include "config/resolve.h"
 #include "sim/simulation.h"
 #include "workload/flow_file.h"
 
 namespace suvi {
 namespace {
+
+// Delivering the datagrams between rounds is serial, so more threads gain little.
+constexpr size_t kMaxDefaultJobCount = 16;
 
 class SimulateCommand : public Command {
  public:
@@ -18,6 +24,8 @@ class SimulateCommand : public Command {
     AddSetOption(app, assignments_);
     AddIntegerOption(app, "--seed", seed_, 0, UINT64_MAX,
                      "One seed gives one byte-identical result (default 1)");
+    AddIntegerOption(app, "--jobs", job_count_, 1, 1024,
+                     "Threads; they do not change the result (default: the cores, up to 16)");
     app.add_option("--output-dir", output_directory_, "Directory for the result files")->required();
   }
 
@@ -31,7 +39,7 @@ class SimulateCommand : public Command {
     std::filesystem::create_directories(output_directory_);
 
     ProgressReporter progress("simulating");
-    SimulatedFabric fabric(std::move(topology), MachineModel{}, seed_);
+    SimulatedFabric fabric(std::move(topology), MachineModel{}, seed_, job_count_);
     const SimulationResult result =
         SimulateRun(fabric, flows, faults, seed_, [&](Duration time, size_t finished_count) {
           progress.Update(fmt::format("{:.3f} s of virtual time, {} of {} flows finished",
@@ -50,6 +58,7 @@ class SimulateCommand : public Command {
   std::filesystem::path fault_path_;
   std::vector<std::string> assignments_;
   uint64_t seed_ = 1;
+  size_t job_count_ = std::min<size_t>(std::lround(std::ceil(GetCoreCount())), kMaxDefaultJobCount);
   std::filesystem::path output_directory_;
 };
 

@@ -28,11 +28,14 @@ bool IsConverged(const SimulatedSwitch& process) {
 
 }  // namespace
 
-SimulatedFabric::SimulatedFabric(Topology topology, const MachineModel& model, uint64_t seed)
+SimulatedFabric::SimulatedFabric(Topology topology, const MachineModel& model, uint64_t seed,
+                                 size_t thread_count)
     : topology_(std::move(topology)),
       model_(model),
-      wake_queue_(topology_.switches.size() + topology_.addresses.host_count()),
-      now_(kStartTime) {
+      switch_queue_(topology_.switches.size()),
+      host_queue_(topology_.addresses.host_count()),
+      now_(kStartTime),
+      thread_pool_(thread_count) {
   topology_.settings.underlay_mtu = topology_.settings.underlay_mtu.value_or(kLoopbackMtu);
   Random random(seed);
   for (SwitchConfig& config : MakeSwitchConfigs(topology_, FabricKey{})) {
@@ -59,9 +62,7 @@ void SimulatedFabric::AttachHosts(HostDriver& hosts) {
   for (HostIndex host = 0; host < host_locations_.size(); ++host) WakeHost(host);
 }
 
-void SimulatedFabric::WakeHost(HostIndex host) {
-  wake_queue_.Schedule(switches_.size() + host, now_);
-}
+void SimulatedFabric::WakeHost(HostIndex host) { host_queue_.Schedule(host, now_); }
 
 std::shared_ptr<HostConnection> SimulatedFabric::ConnectHost(HostIndex host) {
   const HostLocation location = host_locations_[host];
@@ -102,20 +103,17 @@ void SimulatedFabric::ApplySwitchFault(const Fault& fault) {
       WakeHost(topology_.addresses.GetHostIndex({fault.target, static_cast<HostPortIndex>(port)}));
     }
   }
-  wake_queue_.Cancel(fault.target);
+  switch_queue_.Cancel(fault.target);
   ScheduleSwitch(fault.target);
 }
 
 void SimulatedFabric::RunUntil(TimePoint end_time) {
-  for (TimePoint time = wake_queue_.GetNextTime(); time < end_time;
-       time = wake_queue_.GetNextTime()) {
+  while (true) {
+    const TimePoint time = std::min(switch_queue_.GetNextTime(), host_queue_.GetNextTime());
+    if (time >= end_time) break;
     now_ = time;
-    const uint32_t actor = wake_queue_.PopActor();
-    if (actor < switches_.size()) {
-      RunSwitch(switches_[actor]);
-    } else if (hosts_ != nullptr) {
-      RunHost(actor - switches_.size());
-    }
+    RunSwitches(std::min(time + model_.datagram_latency, end_time));
+    RunHosts();
   }
   now_ = std::max(now_, end_time);
 }
@@ -153,32 +151,72 @@ bool SimulatedFabric::IsIdle() const {
   });
 }
 
-void SimulatedFabric::RunSwitch(SimulatedSwitch& process) {
-  process.RunBatch(now_, effects_);
-  for (DatagramTrain& train : effects_.trains) {
+void SimulatedFabric::RunSwitches(TimePoint round_end) {
+  due_switches_.clear();
+  while (switch_queue_.GetNextTime() < round_end) {
+    now_ = switch_queue_.GetNextTime();
+    due_switches_.push_back({static_cast<SwitchId>(switch_queue_.PopActor()), now_});
+  }
+  thread_pool_.ForEachIndex(due_switches_.size(), [this](size_t index) {
+    switches_[due_switches_[index].id].RunBatch(due_switches_[index].time);
+  });
+  for (const DueSwitch& due : due_switches_) DeliverEffects(switches_[due.id]);
+}
+
+void SimulatedFabric::DeliverEffects(SimulatedSwitch& process) {
+  BatchEffects& effects = process.effects();
+  for (DatagramTrain& train : effects.trains) {
     if (datagram_filter_) datagram_filter_(train);
     const SwitchId destination = train.destination;
     switches_[destination].Receive(std::move(train));
     ScheduleSwitch(destination);
   }
-  for (const HostIndex host : effects_.woken_hosts) WakeHost(host);
-  effects_.trains.clear();
-  effects_.woken_hosts.clear();
+  for (const HostIndex host : effects.woken_hosts) WakeHost(host);
+  effects.trains.clear();
+  effects.woken_hosts.clear();
   ScheduleSwitch(process.config().id);
   if (batch_observer_) batch_observer_(process);
 }
 
-void SimulatedFabric::RunHost(HostIndex host) {
-  const TimePoint deadline = hosts_->RunHost(host, now_);
+void SimulatedFabric::RunHosts() {
+  due_hosts_.clear();
+  while (host_queue_.GetNextTime() <= now_) due_hosts_.push_back({host_queue_.PopActor()});
+  if (hosts_ == nullptr || due_hosts_.empty()) return;
+  std::sort(due_hosts_.begin(), due_hosts_.end(),
+            [](const DueHost& left, const DueHost& right) { return left.index < right.index; });
+  const auto get_rack = [this](size_t index) {
+    return host_locations_[due_hosts_[index].index].rack;
+  };
+  rack_starts_.clear();
+  for (size_t index = 0; index < due_hosts_.size(); ++index) {
+    if (index == 0 || get_rack(index) != get_rack(index - 1)) rack_starts_.push_back(index);
+  }
+
+  if (hosts_->AreRacksIndependent()) {
+    thread_pool_.ForEachIndex(rack_starts_.size(),
+                              [this](size_t index) { RunRackHosts(rack_starts_[index]); });
+  } else {
+    for (const size_t first : rack_starts_) RunRackHosts(first);
+  }
   // Virtual time must advance even if a host keeps returning a past deadline.
-  wake_queue_.Schedule(switches_.size() + host, std::max(deadline, now_ + Duration(1)));
-  const HostLocation location = host_locations_[host];
-  switches_[location.rack].NoticeHostActivity(location.port, now_);
-  ScheduleSwitch(location.rack);
+  for (const DueHost& due : due_hosts_) {
+    host_queue_.Schedule(due.index, std::max(due.deadline, now_ + Duration(1)));
+  }
+  for (const size_t first : rack_starts_) ScheduleSwitch(get_rack(first));
+}
+
+void SimulatedFabric::RunRackHosts(size_t first) {
+  const RackId rack = host_locations_[due_hosts_[first].index].rack;
+  for (DueHost& due : std::span(due_hosts_).subspan(first)) {
+    const HostLocation location = host_locations_[due.index];
+    if (location.rack != rack) break;
+    due.deadline = hosts_->RunHost(due.index, now_);
+    switches_[rack].NoticeHostActivity(location.port, now_);
+  }
 }
 
 void SimulatedFabric::ScheduleSwitch(SwitchId id) {
-  wake_queue_.Schedule(id, switches_[id].GetWakeTime(now_));
+  switch_queue_.Schedule(id, switches_[id].GetWakeTime(now_));
 }
 
 }  // namespace suvi

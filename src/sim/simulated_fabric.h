@@ -1,5 +1,9 @@
 // A whole fabric in virtual time. The same topology, machine model, seed and sequence of calls
-// always give the same result.
+// always give the same result, on any number of threads.
+//
+// Time advances in rounds no longer than MachineModel::datagram_latency, so nothing that a switch
+// sends arrives in the same round. The switches that are due run independently; their output is
+// delivered in a fixed order; and then the hosts that are due run, at the round's last instant.
 #pragma once
 
 #include <functional>
@@ -7,6 +11,7 @@
 #include "config/fault.h"
 #include "config/topology.h"
 #include "sim/simulated_switch.h"
+#include "sim/thread_pool.h"
 #include "sim/wake_queue.h"
 
 namespace suvi {
@@ -18,12 +23,15 @@ class HostDriver {
   // Called at the time that the previous call returned, and whenever the host's connection becomes
   // readable or writable or its ToR starts or dies.
   virtual TimePoint RunHost(HostIndex host, TimePoint now) = 0;
+  // True if hosts of different racks do not affect each other, and RunHost never calls WakeHost.
+  [[nodiscard]] virtual bool AreRacksIndependent() const { return false; }
 };
 
 class SimulatedFabric {
  public:
   // Starts every switch. `topology` must have probe_period and batch_interval resolved.
-  SimulatedFabric(Topology topology, const MachineModel& model, uint64_t seed);
+  SimulatedFabric(Topology topology, const MachineModel& model, uint64_t seed,
+                  size_t thread_count = 1);
   SimulatedFabric(const SimulatedFabric&) = delete;
   SimulatedFabric& operator=(const SimulatedFabric&) = delete;
 
@@ -62,8 +70,20 @@ class SimulatedFabric {
   [[nodiscard]] bool IsIdle() const;
 
  private:
-  void RunSwitch(SimulatedSwitch& process);
-  void RunHost(HostIndex host);
+  struct DueSwitch {
+    SwitchId id;
+    TimePoint time;
+  };
+  struct DueHost {
+    HostIndex index;
+    TimePoint deadline;
+  };
+
+  void RunSwitches(TimePoint round_end);
+  void DeliverEffects(SimulatedSwitch& process);
+  void RunHosts();
+  // Runs the hosts of one rack, from due_hosts_[first] on.
+  void RunRackHosts(size_t first);
   void ScheduleSwitch(SwitchId id);
   void ApplySwitchFault(const Fault& fault);
 
@@ -71,13 +91,18 @@ class SimulatedFabric {
   MachineModel model_;
   std::deque<SimulatedSwitch> switches_;
   std::vector<HostLocation> host_locations_;
-  // Actors are the switches, by SwitchId, followed by the hosts.
-  WakeQueue wake_queue_;
+  WakeQueue switch_queue_;
+  WakeQueue host_queue_;
   TimePoint now_;
   HostDriver* hosts_ = nullptr;
   std::function<void(const SimulatedSwitch&)> batch_observer_;
   std::function<void(DatagramTrain&)> datagram_filter_;
-  BatchEffects effects_;
+  ThreadPool thread_pool_;
+
+  // The current round. Hosts ascend, and rack_starts_ indexes the first of each rack.
+  std::vector<DueSwitch> due_switches_;
+  std::vector<DueHost> due_hosts_;
+  std::vector<size_t> rack_starts_;
 };
 
 }  // namespace suvi

@@ -96,9 +96,8 @@ TimePoint SimulatedSwitch::GetWakeTime(TimePoint now) const {
   return std::max(now, std::max(ready_time, earliest_batch_time_) + wake_jitter_);
 }
 
-void SimulatedSwitch::RunBatch(TimePoint now, BatchEffects& effects) {
+void SimulatedSwitch::RunBatch(TimePoint now) {
   now_ = now;
-  effects_ = &effects;
   core_->BeginBatch(now + clock_offset_);
   ReadDatagrams();
   for (size_t port = 0; port < host_ports_.size(); ++port) {
@@ -106,7 +105,6 @@ void SimulatedSwitch::RunBatch(TimePoint now, BatchEffects& effects) {
     ReadHostPort(port);
   }
   const TimePoint local_deadline = core_->FinishBatch();
-  effects_ = nullptr;
 
   deadline_ = local_deadline == kNever
                   ? kNever
@@ -134,7 +132,7 @@ void SimulatedSwitch::SendDatagrams(PortIndex port, const DatagramBatch& batch) 
   if (model_.loss_probability + model_.duplication_probability + model_.delay_probability > 0) {
     SendUnreliably(train);
   } else {
-    effects_->trains.push_back(std::move(train));
+    effects_.trains.push_back(std::move(train));
   }
 }
 
@@ -142,11 +140,11 @@ void SimulatedSwitch::SendUnreliably(const DatagramTrain& train) {
   ForEachDatagram(train, [&](Bytes datagram) {
     const auto send_copy = [&](bool is_delayed) {
       const Duration delay = is_delayed ? DrawLogUniform(model_.max_delay) : Duration::zero();
-      effects_->trains.push_back({train.arrival_time + delay,
-                                  train.destination,
-                                  train.port,
-                                  datagram.size(),
-                                  {datagram.begin(), datagram.end()}});
+      effects_.trains.push_back({train.arrival_time + delay,
+                                 train.destination,
+                                 train.port,
+                                 datagram.size(),
+                                 {datagram.begin(), datagram.end()}});
     };
     if (random_.DrawFraction() < model_.loss_probability) return;
     send_copy(random_.DrawFraction() < model_.delay_probability);
@@ -216,7 +214,7 @@ bool SimulatedSwitch::IsHostPortReady(HostPortIndex port) const {
 }
 
 void SimulatedSwitch::WakeHost(HostPortIndex port) {
-  effects_->woken_hosts.push_back(config_.addresses.GetHostIndex({config_.id, port}));
+  effects_.woken_hosts.push_back(config_.addresses.GetHostIndex({config_.id, port}));
 }
 
 DatagramTrain SimulatedSwitch::PopTrain() {

@@ -58,7 +58,9 @@ class SimulatedSwitch : private SwitchOutput {
 
   // Returns when the next batch is due, no earlier than `now`; kNever unless the process runs.
   [[nodiscard]] TimePoint GetWakeTime(TimePoint now) const;
-  void RunBatch(TimePoint now, BatchEffects& effects);
+  void RunBatch(TimePoint now);
+  // The caller takes these after each batch.
+  BatchEffects& effects() { return effects_; }
 
  private:
   struct HostPort {
@@ -103,7 +105,7 @@ class SimulatedSwitch : private SwitchOutput {
   TimePoint deadline_;
   TimePoint earliest_batch_time_;
   Duration wake_jitter_{};
-  BatchEffects* effects_ = nullptr;  // Set during a batch.
+  BatchEffects effects_;
 };
 
 }  // namespace suvi

@@ -21,6 +21,9 @@ TrafficDriver::TrafficDriver(SimulatedFabric& fabric, const FlowTable& flows, ui
       connections_(fabric.topology().addresses.host_count()),
       max_write_size_(StreamPipe::kLengthSize + kEthernetHeaderSize +
                       fabric.topology().settings.host_mtu) {
+  for (FlowIndex flow = 0; flow < flows.size(); ++flow) {
+    has_dependencies_ |= !flows.GetDependencies(flow).empty();
+  }
   fabric.AttachHosts(*this);
 }
 

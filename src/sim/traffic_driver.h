@@ -16,12 +16,14 @@ class TrafficDriver : public HostDriver {
   TrafficSession& session() { return session_; }
 
   TimePoint RunHost(HostIndex index, TimePoint now) override;
+  [[nodiscard]] bool AreRacksIndependent() const override { return !has_dependencies_; }
 
  private:
   SimulatedFabric& fabric_;
   TrafficSession session_;
   std::vector<std::shared_ptr<HostConnection>> connections_;  // By HostIndex.
   size_t max_write_size_;
+  bool has_dependencies_ = false;
 };
 
 }  // namespace suvi

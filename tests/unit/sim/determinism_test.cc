@@ -1,6 +1,7 @@
 #include <unistd.h>
 
 #include "check/result_files.h"
+#include "config/clos.h"
 #include "config/text_file.h"
 #include "sim/test_fabric.h"
 
@@ -8,10 +9,14 @@ namespace suvi {
 namespace {
 
 // Returns the content of all result files.
-std::string SimulateToText(uint64_t seed) {
-  const MachineModel model{.duplication_probability = 0.01, .max_delay = 1ms};
-  TestFabric fabric(BuildTestClos(), model, seed);
-  const FlowTable flows = MakeRackMesh(fabric.topology(), 15e6, 30ms);
+std::string SimulateToText(uint64_t seed, size_t thread_count) {
+  // With this many racks and this latency, a round has enough work to be run in parallel.
+  Topology topology = BuildClos({4, 6, 2, 2, 2, Rate::FromBitsPerSecond(kLinkBps)});
+  ApplyTestSettings(topology, {});
+  const MachineModel model{
+      .datagram_latency = 100us, .duplication_probability = 0.01, .max_delay = 1ms};
+  TestFabric fabric(topology, model, seed, thread_count);
+  const FlowTable flows = MakeRackMesh(topology, 3e6, 20ms);
   const SimulationResult result =
       fabric.Simulate(flows, "0.01,restart,agg-0-0,\n0.01,set-loss,agg-1-1:spine-1-0,0.1");
   const std::filesystem::path directory =
@@ -26,9 +31,9 @@ std::string SimulateToText(uint64_t seed) {
 }
 
 TEST(DeterminismTest, ResultFilesDependOnlyOnTheSeed) {
-  const std::string first = SimulateToText(7);
-  EXPECT_EQ(SimulateToText(7), first);
-  EXPECT_NE(SimulateToText(8), first);
+  const std::string first = SimulateToText(7, 1);
+  EXPECT_EQ(SimulateToText(7, 3), first);
+  EXPECT_NE(SimulateToText(8, 1), first);
 }
 
 }  // namespace

@@ -51,8 +51,9 @@ FlowTable MakeRackMesh(const Topology& topology, double rate_bps, Duration durat
   return flows;
 }
 
-TestFabric::TestFabric(Topology topology, const MachineModel& model, uint64_t seed)
-    : SimulatedFabric(std::move(topology), model, seed) {
+TestFabric::TestFabric(Topology topology, const MachineModel& model, uint64_t seed,
+                       size_t thread_count)
+    : SimulatedFabric(std::move(topology), model, seed, thread_count) {
   WaitUntilConverged();
 }
 

@@ -32,7 +32,8 @@ FlowTable MakeRackMesh(const Topology& topology, double rate_bps, Duration durat
 
 class TestFabric : public SimulatedFabric {
  public:
-  explicit TestFabric(Topology topology, const MachineModel& model = {}, uint64_t seed = 1);
+  explicit TestFabric(Topology topology, const MachineModel& model = {}, uint64_t seed = 1,
+                      size_t thread_count = 1);
 
   // `fault_rows` are rows of a fault file.
   SimulationResult Simulate(const FlowTable& flows, std::string_view fault_rows = "");
