@@ -140,6 +140,7 @@ struct SwitchCounters {
   Counter reachable_rack_count;    // Gauge; a ToR counts its own rack.
   Counter is_in_restart_fallback;  // Gauge.
 
+  std::array<SharedValue<bool>, kMaxHostsPerRack> is_host_connected;  // Gauges.
   std::array<LinkCounters, kMaxLinksPerSwitch> links;
   SharedRing<Event, 1024> events;
 };

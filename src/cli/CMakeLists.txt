@@ -1,11 +1,12 @@
 find_package(CLI11 REQUIRED)
+pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
 
 # Not a static library: the linker would drop the subcommands, which only register themselves.
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(suvi ${sources})
 target_compile_definitions(suvi PRIVATE SUVI_VERSION="${PROJECT_VERSION}")
 target_precompile_headers(suvi PRIVATE <CLI/CLI.hpp> <fmt/format.h> <nlohmann/json.hpp>)
-target_link_libraries(suvi PRIVATE CLI11::CLI11 nlohmann_json::nlohmann_json)
+target_link_libraries(suvi PRIVATE CLI11::CLI11 PkgConfig::httplib nlohmann_json::nlohmann_json)
 foreach(module config daemon workload check sim campaign launch run report)
   target_link_libraries(suvi PRIVATE $<TARGET_NAME_IF_EXISTS:suvi_${module}>)
 endforeach()

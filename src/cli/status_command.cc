@@ -32,7 +32,8 @@ OrderedJson DescribeHost(const Fabric& fabric, HostIndex host) {
           {"prefix_length", topology.addresses.rack_prefix_length},
           {"gateway_ip", FormatIpv4Address(topology.addresses.GetGatewayAddress(location.rack))},
           {"gateway_mac", FormatMacAddress(AddressPlan::GetGatewayMac(location.rack))},
-          {"mtu", topology.settings.host_mtu}};
+          {"mtu", topology.settings.host_mtu},
+          {"is_connected", fabric.IsHostConnected(host)}};
 }
 
 OrderedJson DescribeFabric(const Fabric& fabric) {
@@ -66,7 +67,7 @@ void PrintStatus(OrderedJson status) {
   }
   PrintTable(status["switches"], {"name", "state", "pid", "address", "links_up", "racks"});
   fmt::print("\n");
-  PrintTable(status["hosts"], {"index", "switch", "ip", "gateway_ip", "socket"});
+  PrintTable(status["hosts"], {"index", "switch", "ip", "gateway_ip", "is_connected", "socket"});
   fmt::print("\npolicy {}, probe_period {}, batch_interval {}\n",
              status["policy"].get<std::string>(), FormatField("_s", status["probe_period_s"]),
              FormatField("_s", status["batch_interval_s"]));

@@ -17,6 +17,7 @@ class UpCommand : public Command {
     AddDurationOption(app, "--timeout", options_.ready_timeout,
                       "Longest wait for routes to every rack (default: 60s)");
     app.add_flag("--no-wait", skips_wait_, "Return once the switches have opened their sockets");
+    app.add_flag("!--no-pin", options_.allows_pinning, "Never pin a switch to one core");
     app.add_flag("--foreground", is_foreground_,
                  "Like --no-wait, but stay until SIGTERM or SIGINT, and then stop the switches");
   }

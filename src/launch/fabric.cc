@@ -23,6 +23,7 @@ constexpr const char* kManifestFileName = "fabric.manifest";
 void ClearGauges(SwitchCounters& counters) {
   counters.reachable_rack_count.Set(0);
   counters.is_in_restart_fallback.Set(0);
+  counters.is_host_connected = {};
   for (LinkCounters& link : counters.links) {
     link.is_up.Set(0);
     link.is_degraded.Set(0);
@@ -107,6 +108,12 @@ std::vector<HostIndex> Fabric::ListLocalHosts() const {
     }
   }
   return hosts;
+}
+
+bool Fabric::IsHostConnected(HostIndex host) const {
+  const HostLocation location = GetHostLocation(topology_, host);
+  return GetSharedState(location.rack).counters().is_host_connected[location.port].Get() &&
+         GetProcess(location.rack).IsAlive();
 }
 
 fs::path Fabric::GetHostSocketPath(HostIndex host) const {

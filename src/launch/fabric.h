@@ -57,6 +57,7 @@ class Fabric {
   }
   // In increasing order.
   [[nodiscard]] std::vector<HostIndex> ListLocalHosts() const;
+  [[nodiscard]] bool IsHostConnected(HostIndex host) const;
   // At most 107 bytes long, and the same across restarts.
   [[nodiscard]] std::filesystem::path GetHostSocketPath(HostIndex host) const;
 

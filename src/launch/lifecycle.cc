@@ -42,7 +42,11 @@ std::string FindRoutingProblem(const Fabric& fabric, SwitchId id) {
     const TopologySwitch& neighbor = topology.switches[GetNeighbor(topology, id, port)];
     neighbors.push_back(fmt::format("{} ({})", neighbor.name, FormatEndpoint(neighbor.endpoint)));
   }
-  if (!neighbors.empty()) return fmt::format("has no link to {}", fmt::join(neighbors, ", "));
+  if (!neighbors.empty()) {
+    const bool has_other_key = counters.ignored_datagrams[IgnoreReason::kAuthentication].Get() > 0;
+    return fmt::format("has no link to {}{}", fmt::join(neighbors, ", "),
+                       has_other_key ? "; a neighbor has another key file or topology" : "");
+  }
   const uint64_t rack_count = counters.reachable_rack_count.Get();
   if (rack_count < topology.addresses.rack_count()) {
     return fmt::format("has routes to {} of {} racks", rack_count, topology.addresses.rack_count());
@@ -144,7 +148,8 @@ Fabric StartFabric(Topology topology, const StartOptions& options) {
   const std::vector<SwitchId> switches = SelectLocalSwitches(topology, options.machine);
   RaiseDescriptorLimit(CountRequiredDescriptors(topology, switches));
   const std::vector<SwitchConfig> configs = ConfigureSwitches(topology, switches);
-  const auto cpus = AssignCpus(topology, switches, ListAllowedCpus());
+  const auto cpus = options.allows_pinning ? AssignCpus(topology, switches, ListAllowedCpus())
+                                           : std::vector(switches.size(), ListAllowedCpus());
   size_t size = 0;
   for (const SwitchConfig& config : configs) {
     size += SharedState::GetSize(config) + kTextFileAllowance;

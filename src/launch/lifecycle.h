@@ -14,6 +14,8 @@ struct StartOptions {
   std::optional<Ipv4Address> machine;
   // How long the switches may take to become ready; if empty, only their sockets are awaited.
   std::optional<Duration> ready_timeout = std::chrono::seconds(60);
+  // Whether to pin switches where they far outnumber the processors; see journal/cpu-pinning.md.
+  bool allows_pinning = true;
   // Called at least every 100 ms, with a phase such as "starting". It may throw to cancel the
   // start.
   std::function<void(std::string_view phase, size_t done_count, size_t total_count)> on_progress;

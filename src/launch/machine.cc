@@ -25,11 +25,6 @@ constexpr size_t kBaseDescriptorCount = 20;
 constexpr size_t kDescriptorsPerHostPort = 3;
 constexpr uint32_t kMaxIpv4PacketSize = 65535;
 
-// A switch's work is roughly proportional to its sockets' peers.
-size_t GetPortCount(const TopologySwitch& node) {
-  return node.links.size() + node.host_ports.size();
-}
-
 uint32_t GetRouteMtu(Ipv4Address source, Endpoint destination) {
   const FileDescriptor udp_socket(
       CheckSystemCall(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
@@ -89,8 +84,9 @@ std::vector<std::vector<int>> AssignCpus(const Topology& topology,
     size_t load = 0;
     std::vector<size_t> indexes;  // Into `switches`.
   };
+  // A switch's work is roughly proportional to its ports.
   const auto get_load = [&](size_t index) {
-    return GetPortCount(topology.switches[switches[index]]);
+    return topology.switches[switches[index]].port_count();
   };
   std::map<uint32_t, Group> groups;
   double max_cpu_load = 0;

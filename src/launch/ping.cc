@@ -1,7 +1,6 @@
 #include "launch/ping.h"
 
 #include <deque>
-#include <nlohmann/json.hpp>
 #include <random>
 
 #include "launch/echo_host.h"
@@ -106,19 +105,14 @@ class PingSession {
 }  // namespace
 
 std::vector<HostIndex> ListFreeHosts(const Fabric& fabric) {
-  const Topology& topology = fabric.topology();
-  std::vector<HostIndex> hosts;
-  for (const SwitchId id : fabric.local_switches()) {
-    if (topology.switches[id].host_ports.empty()) continue;
-    if (fabric.GetProcessStatus(id).state != SwitchState::kRunning) continue;
-    const nlohmann::json view = fabric.SendRequest(id, {{"command", "inspect"}});
-    for (const nlohmann::json& port : view.at("host_ports")) {
-      const HostIndex host = topology.addresses.GetHostIndex({id, port.at("port")});
-      if (!port.at("is_connected") && std::filesystem::is_socket(fabric.GetHostSocketPath(host))) {
-        hosts.push_back(host);
-      }
-    }
-  }
+  std::vector<HostIndex> hosts = fabric.ListLocalHosts();
+  std::erase_if(hosts, [&](HostIndex host) {
+    const RackId rack = GetHostLocation(fabric.topology(), host).rack;
+    // A TAP port has no socket.
+    return fabric.IsHostConnected(host) ||
+           fabric.GetProcessStatus(rack).state != SwitchState::kRunning ||
+           !std::filesystem::is_socket(fabric.GetHostSocketPath(host));
+  });
   return hosts;
 }
 

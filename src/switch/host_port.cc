@@ -37,6 +37,7 @@ void HostPort::SetConnected(bool is_connected) {
   staged_gateway_count_ = 0;
   egress_.SetHostConnected(index_, is_connected);
   egress_.SetHostBlocked(index_, false);
+  context_.counters.is_host_connected[index_].Set(is_connected);
   context_.RecordEvent(is_connected ? EventKind::kHostConnected : EventKind::kHostDisconnected,
                        index_);
 }

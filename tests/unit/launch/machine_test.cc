@@ -31,7 +31,7 @@ TEST(AssignCpusTest, BalancesPortsOverAllowedCpusAndKeepsPodsWhereTheyFit) {
     for (size_t id = 0; id < topology.switches.size(); ++id) {
       const TopologySwitch& node = topology.switches[id];
       ASSERT_EQ(assignment[id].size(), 1);
-      const double load = node.links.size() + node.host_ports.size();
+      const double load = node.port_count();
       loads[assignment[id][0]] += load;
       mean_load += load / cpu_count;
       if (!node.name.starts_with("spine")) pod_cpus[node.placement_group].insert(assignment[id][0]);
