@@ -17,7 +17,7 @@ struct WireControl {
   SharedValue<int64_t> delay_ns;      // Of the incoming direction.
   SharedValue<bool> is_outgoing_cut;
   SharedValue<bool> is_incoming_cut;
-  SharedValue<bool> is_drained;  // The switch advertises no routes on this link.
+  SharedValue<bool> is_drained;  // The switch neither advertises nor uses routes on this link.
 };
 
 // What the switch put on one wire, whether or not a cut or loss then destroyed it.

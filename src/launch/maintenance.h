@@ -1,4 +1,5 @@
-// Planned work on a running fabric: it moves traffic away first, so no copy is discarded.
+// Planned work on a running fabric. It moves traffic away first, so no flow waits for a dead
+// interval.
 #pragma once
 
 #include <string_view>

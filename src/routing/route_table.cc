@@ -100,6 +100,7 @@ bool RouteTable::UpdateRoute(RackId rack) {
     const Advertisement heard = layout_.Read(exchanges_[port].received(), rack);
     const uint8_t distance = heard.distance + 1;
     if (distance > own.distance || distance >= kUnreachable) continue;
+    if (link_inputs_[port].is_drained) continue;
     if (distance < own.distance) shortest = {};
     own.distance = distance;
     shortest.Insert(port);
