@@ -1,0 +1,113 @@
+#include "base/errors.h"
+#include "check/scripted_run.h"
+#include "check/verdict_matchers.h"
+
+namespace suvi {
+namespace {
+
+// Sends from tor-0-0 to tor-1-0 over the two planes, at the given shares of the link rate.
+void LoadPlanes(ScriptedRun& run, int period_count, double first_share, double second_share,
+                std::optional<FallbackReason> fallback = std::nullopt) {
+  const auto get_bytes = [](double share) {
+    return static_cast<uint64_t>(share * kLinkRate.GetBytesIn(kPeriod));
+  };
+  run.Advance(period_count, [&] {
+    run.Offer(0, get_bytes(first_share + second_share));
+    run.Send({"tor-0-0"}, "agg-0-0", "tor-1-0", get_bytes(first_share),
+             [&](HeaderSample& sample) { sample.fallback = fallback; });
+    run.Send({"tor-0-0", "agg-0-0", "spine-0-0"}, "agg-1-0", "tor-1-0", get_bytes(first_share));
+    run.Send({"tor-0-0", "agg-0-1"}, "spine-1-0", "tor-1-0", get_bytes(second_share));
+  });
+}
+
+class BalanceTest : public testing::Test {
+ protected:
+  BalanceTest() { run.Start(); }
+
+  Verdict Judge() { return run.Finish().verdicts[Promise::kBalance]; }
+
+  ScriptedRun run;
+};
+
+TEST_F(BalanceTest, FailsOnHotLinkBesideColdPath) {
+  LoadPlanes(run, 150, 0.91, 0.49);
+  const Verdict verdict = Judge();
+  EXPECT_THAT(verdict, FailsWith("tor-0-0:agg-0-0 averaged 91%"));
+  // The spine has no choice itself, but its traffic had one.
+  EXPECT_THAT(verdict, FailsWith("spine-0-0:agg-1-0"));
+}
+
+TEST_F(BalanceTest, PassesBelowNinetyPercent) {
+  LoadPlanes(run, 150, 0.89, 0.1);
+  EXPECT_THAT(Judge(), Passes());
+}
+
+TEST_F(BalanceTest, PassesIfOneLinkOfTheOtherPathIsWarm) {
+  LoadPlanes(run, 150, 1, 0.51);
+  EXPECT_THAT(Judge(), Passes());
+}
+
+TEST_F(BalanceTest, ShortRunIsNotExercised) {
+  LoadPlanes(run, 149, 1, 0);
+  EXPECT_THAT(Judge(), IsNotExercised());
+}
+
+TEST_F(BalanceTest, LightLoadIsNotExercised) {
+  LoadPlanes(run, 300, 0.4, 0.4);
+  EXPECT_THAT(Judge(), IsNotExercised());
+}
+
+TEST_F(BalanceTest, DeadAndLossyPathsAreNoAlternative) {
+  run.Inject("set-loss", "agg-1-1:tor-1-0", "0.1");
+  LoadPlanes(run, 200, 1, 0);
+  run.Inject("set-loss", "agg-1-1:tor-1-0", "0");
+  run.Inject("kill", "agg-1-1");
+  LoadPlanes(run, 200, 1, 0);
+  EXPECT_THAT(Judge(), Passes());
+}
+
+TEST_F(BalanceTest, UtilizationFollowsRateChange) {
+  run.Inject("set-rate", "tor-0-0:agg-0-0", "4Mbit");
+  LoadPlanes(run, 150, 0.48, 0.45);
+  EXPECT_THAT(Judge(), FailsWith("averaged 96%"));
+}
+
+TEST_F(BalanceTest, FaultSuspendsCheckForFiftyPeriods) {
+  LoadPlanes(run, 100, 1, 0);
+  run.Inject("restart", "tor-1-1");
+  LoadPlanes(run, 150, 1, 0);
+  EXPECT_THAT(Judge().violations.examples, testing::SizeIs(2));
+}
+
+TEST_F(BalanceTest, LoadStepSuspendsCheckForFiftyPeriods) {
+  LoadPlanes(run, 100, 0.2, 0);
+  LoadPlanes(run, 160, 1, 0);
+  EXPECT_THAT(
+      Judge().violations.examples,
+      testing::AllOf(testing::SizeIs(2), testing::Each(testing::HasSubstr("from 1.600 s"))));
+}
+
+TEST_F(BalanceTest, LinksLoadedByFallbackAreReportedApart) {
+  LoadPlanes(run, 150, 1, 0, FallbackReason::kTableFull);
+  const Verdicts verdicts = run.Finish().verdicts;
+  EXPECT_THAT(verdicts[Promise::kBalance], Passes());
+  EXPECT_EQ(verdicts.balance.fallback_window_count, 2);
+}
+
+TEST(BalanceMergeTest, NeedsAllMachines) {
+  std::vector<RunResult> parts;
+  for (const int machine : {0, 1}) {
+    ScriptedRun run;
+    run.Start({}, [&](SwitchId id) { return id % 2 == machine; });
+    LoadPlanes(run, 150, 1, 0);
+    if (machine == 1) run.records.rack_load.clear();
+    parts.push_back(run.Finish());
+    EXPECT_THAT(parts.back().verdicts[Promise::kBalance], IsNotExercised());
+  }
+  parts[0].Merge(parts[1]);
+  EXPECT_THAT(JudgePromises(parts[0].evidence)[Promise::kBalance], FailsWith("tor-0-0:agg-0-0"));
+  EXPECT_THROW(parts[0].Merge(parts[1]), InputError);
+}
+
+}  // namespace
+}  // namespace suvi

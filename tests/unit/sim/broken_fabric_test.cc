@@ -1,0 +1,105 @@
+// Each verdict passes on the real switch core, and fails on a fabric that is broken on purpose.
+#include "check/evidence_collector.h"
+#include "check/scripted_run.h"
+#include "check/verdict_matchers.h"
+#include "sim/simulation.h"
+#include "sim/traffic_driver.h"
+
+namespace suvi {
+namespace {
+
+class BrokenFabricTest : public testing::Test {
+ protected:
+  BrokenFabricTest() {
+    promised.settings.wire_sample_interval = 1;
+    actual = promised;
+    // At line rate for about 300 periods.
+    flows.AddFlow({.size_bytes = 3'000'000, .source = 0, .destination = 4});
+  }
+
+  // Runs switches with the settings of `actual`, and judges them by those of `promised`.
+  RunResult Run(const std::string& fault_rows = "") {
+    const std::vector<Fault> faults =
+        ParseFaults("at_s,action,target\n" + fault_rows, "faults", promised);
+    SimulatedFabric fabric(actual, {}, 1);
+    fabric.WaitUntilConverged();
+    std::vector<std::optional<SharedState>> states;
+    for (const SimulatedSwitch& process : fabric.switches()) {
+      states.emplace_back(process.shared_state());
+    }
+    const TimePoint start_time = fabric.now();
+    EvidenceCollector collector(promised, states, {start_time});
+    TrafficDriver traffic(fabric, flows, 1);
+    auto fault = faults.begin();
+    while (!traffic.session().IsFinished() || !fabric.IsIdle()) {
+      for (; fault != faults.end() && start_time + fault->time <= fabric.now(); ++fault) {
+        collector.BeginFault(*fault, fabric.now());
+        fabric.ApplyFault(*fault);
+        collector.EndFault(*fault, fabric.now());
+      }
+      fabric.RunUntil(collector.Poll(fabric.now()));
+    }
+    const HostRecords records = traffic.session().TakeRecords(fabric.now());
+    return EvaluateRun(promised, flows, records, collector.Finish(fabric.now()), {});
+  }
+
+  Topology promised = MakeTestTopology();
+  Topology actual;
+  FlowTable flows;
+};
+
+TEST_F(BrokenFabricTest, OrderFailsOnPlainFlowletsUnderPause) {
+  const std::string faults =
+      "0.5,pause,spine-0-0\n0.7,resume,spine-0-0\n1.5,pause,spine-1-0\n1.7,resume,spine-1-0\n";
+  actual.settings.policy = PolicyKind::kHula;
+  EXPECT_THAT(Run(faults).verdicts[Promise::kOrder], Passes());
+  actual.settings.unsafe_disable_ordering = true;
+  EXPECT_THAT(Run(faults).verdicts[Promise::kOrder], FailsWith("reordered"));
+}
+
+TEST_F(BrokenFabricTest, AccountingFailsOnSwitchesThatGiveUpEarly) {
+  const std::string faults = "0.5,pause,tor-1-0\n2,resume,tor-1-0\n";
+  EXPECT_THAT(Run(faults).verdicts[Promise::kAccounting], Passes());
+  actual.settings.hold_timeout /= 10;
+  EXPECT_THAT(Run(faults).verdicts[Promise::kAccounting], FailsWith("hold_timeout"));
+}
+
+TEST_F(BrokenFabricTest, FailoverFailsOnSwitchesThatDetectSlowly) {
+  const std::string faults = "0.5,kill,spine-0-0\n";
+  EXPECT_THAT(Run(faults).verdicts[Promise::kFailover], Passes());
+  *actual.settings.probe_period *= 8;
+  EXPECT_THAT(Run(faults).verdicts[Promise::kFailover], FailsWith("agg-0-0:spine-0-0"));
+}
+
+TEST_F(BrokenFabricTest, FallbackFailsOnSwitchThatResumesBalancingLate) {
+  flows.AddFlow({.start = 51 * kPeriod, .size_bytes = 2'000'000, .source = 1, .destination = 5});
+  const std::string faults = "0.5,wipe,tor-0-0\n";
+  EXPECT_THAT(Run(faults).verdicts[Promise::kFallback], Passes());
+  *actual.settings.probe_period *= 8;
+  EXPECT_THAT(Run(faults).verdicts[Promise::kFallback], FailsWith("tor-0-0 still hashed"));
+}
+
+TEST_F(BrokenFabricTest, BalanceFailsOnStaticHashing) {
+  EXPECT_THAT(Run().verdicts[Promise::kBalance], Passes());
+  actual.settings.policy = PolicyKind::kEcmp;
+  EXPECT_THAT(Run().verdicts[Promise::kBalance], FailsWith("equally short path"));
+}
+
+TEST_F(BrokenFabricTest, LoneFlowsHaveSlowdownNearOne) {
+  flows = {};
+  Duration start = kPeriod;
+  for (const HostIndex destination : {1, 2, 4}) {
+    for (const uint64_t size_bytes : {100, 1400, 10'000, 300'000}) {
+      flows.AddFlow({.start = start, .size_bytes = size_bytes, .destination = destination});
+      start += 50 * kPeriod + kPeriod / 7;
+    }
+  }
+  // A flow of one packet waits between none and a whole batch interval at each switch.
+  for (const FlowResult& flow : Run().flows) {
+    const double slowdown = ToSeconds(flow.GetCompletionTime()) / ToSeconds(flow.ideal_time);
+    EXPECT_NEAR(slowdown, 1, flow.size_bytes > 10'000 ? 0.03 : 0.3) << "flow " << flow.index;
+  }
+}
+
+}  // namespace
+}  // namespace suvi
