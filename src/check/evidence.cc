@@ -164,7 +164,7 @@ void SwitchTotals::Subtract(const SwitchTotals& earlier) {
 
 Duration GetLatenessThreshold(const Settings& settings) {
   constexpr Duration kSchedulerNoise = std::chrono::milliseconds(1);
-  return std::max(settings.batch_interval.value(), kSchedulerNoise);
+  return std::max(settings.probe_period.value() / 2, kSchedulerNoise);
 }
 
 Duration SumDurations(const DurationHistogram& histogram, Duration minimum, Duration maximum) {

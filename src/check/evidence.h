@@ -195,7 +195,7 @@ struct HostEvidence {
   std::vector<uint64_t> received_bytes;
 };
 
-// Returns the wake-up delay above which links sit idle: a shaper makes up for shorter ones.
+// Returns the delay above which a wake-up counts as late. Shapers and windows absorb shorter ones.
 Duration GetLatenessThreshold(const Settings& settings);
 // Estimates the sum of the durations in `histogram` that lie between `minimum` and `maximum`.
 Duration SumDurations(const DurationHistogram& histogram, Duration minimum, Duration maximum);
