@@ -194,9 +194,10 @@ Verdict JudgeBalance(const Evidence& evidence, BalanceFigures& figures) {
                           evidence.fabric.sample_count > 0;
   verdict.Decide(has_choice && figures.steady_window_count > 0);
   if (verdict.outcome == Outcome::kNotExercised) {
-    verdict.detail = has_choice ? fmt::format("no {} periods of steady load that could fill a link",
-                                              kSettlingPeriods + kWindowPeriods)
-                                : "no traffic had a choice of paths";
+    verdict.detail =
+        has_choice ? fmt::format("no load that could fill a link was steady for over {} periods",
+                                 kSettlingPeriods + kWindowPeriods)
+                   : "no traffic had a choice of paths";
     return verdict;
   }
   verdict.detail = fmt::format("{} steady windows; {} times a link was hot beside a cold path",

@@ -85,7 +85,9 @@ class EvidenceCollector::Implementation {
     if (pending_faults_.empty()) {
       const size_t fault_count = evidence_.faults.size();
       ReadWireControls(now);
-      if (evidence_.faults.size() > fault_count) failover_.Update(state_, control_time_, now);
+      if (evidence_.faults.size() > fault_count) {
+        failover_.Update(state_, control_time_ - Duration(1), now);
+      }
       control_time_ = now;
     }
     ReadRings(now);

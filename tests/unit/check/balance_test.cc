@@ -30,7 +30,7 @@ class BalanceTest : public testing::Test {
 };
 
 TEST_F(BalanceTest, FailsOnHotLinkBesideColdPath) {
-  LoadPlanes(run, 150, 0.91, 0.49);
+  LoadPlanes(run, 160, 0.91, 0.49);
   const Verdict verdict = Judge();
   EXPECT_THAT(verdict, FailsWith("tor-0-0:agg-0-0 averaged 91%"));
   // The spine has no choice itself, but its traffic had one.
@@ -38,12 +38,12 @@ TEST_F(BalanceTest, FailsOnHotLinkBesideColdPath) {
 }
 
 TEST_F(BalanceTest, PassesBelowNinetyPercent) {
-  LoadPlanes(run, 150, 0.89, 0.1);
+  LoadPlanes(run, 160, 0.89, 0.1);
   EXPECT_THAT(Judge(), Passes());
 }
 
 TEST_F(BalanceTest, PassesIfOneLinkOfTheOtherPathIsWarm) {
-  LoadPlanes(run, 150, 1, 0.51);
+  LoadPlanes(run, 160, 1, 0.51);
   EXPECT_THAT(Judge(), Passes());
 }
 
@@ -68,27 +68,27 @@ TEST_F(BalanceTest, DeadAndLossyPathsAreNoAlternative) {
 
 TEST_F(BalanceTest, UtilizationFollowsRateChange) {
   run.Inject("set-rate", "tor-0-0:agg-0-0", "4Mbit");
-  LoadPlanes(run, 150, 0.48, 0.45);
+  LoadPlanes(run, 160, 0.48, 0.45);
   EXPECT_THAT(Judge(), FailsWith("averaged 96%"));
 }
 
 TEST_F(BalanceTest, FaultSuspendsCheckForFiftyPeriods) {
   LoadPlanes(run, 100, 1, 0);
   run.Inject("restart", "tor-1-1");
-  LoadPlanes(run, 150, 1, 0);
+  LoadPlanes(run, 160, 1, 0);
   EXPECT_THAT(Judge().violations.examples, testing::SizeIs(2));
 }
 
 TEST_F(BalanceTest, LoadStepSuspendsCheckForFiftyPeriods) {
   LoadPlanes(run, 100, 0.2, 0);
-  LoadPlanes(run, 160, 1, 0);
+  LoadPlanes(run, 170, 1, 0);
   EXPECT_THAT(
       Judge().violations.examples,
       testing::AllOf(testing::SizeIs(2), testing::Each(testing::HasSubstr("from 1.600 s"))));
 }
 
 TEST_F(BalanceTest, LinksLoadedByFallbackAreReportedApart) {
-  LoadPlanes(run, 150, 1, 0, FallbackReason::kTableFull);
+  LoadPlanes(run, 160, 1, 0, FallbackReason::kTableFull);
   const Verdicts verdicts = run.Finish().verdicts;
   EXPECT_THAT(verdicts[Promise::kBalance], Passes());
   EXPECT_EQ(verdicts.balance.fallback_window_count, 2);
@@ -99,7 +99,7 @@ TEST(BalanceMergeTest, NeedsAllMachines) {
   for (const int machine : {0, 1}) {
     ScriptedRun run;
     run.Start({}, [&](SwitchId id) { return id % 2 == machine; });
-    LoadPlanes(run, 150, 1, 0);
+    LoadPlanes(run, 160, 1, 0);
     if (machine == 1) run.records.rack_load.clear();
     parts.push_back(run.Finish());
     EXPECT_THAT(parts.back().verdicts[Promise::kBalance], IsNotExercised());

@@ -100,6 +100,7 @@ TEST(VerdictsTest, TorPauseExcusesLossOnlyFromHoldTimeoutOn) {
 
 TEST_F(DeliveryTest, AccountingFailsOnUncountedLoss) {
   --run.records.hosts[kInterPodFlow.destination].received_packets;
+  --run.records.receivers[0].received_packets;
   EXPECT_THAT(Judge(Promise::kAccounting), FailsWith("hosts received only 9"));
 }
 

@@ -112,7 +112,7 @@ TEST_F(SummaryTest, DamagedOrNewerEvidenceIsRefused) {
            {"/format_version", kResultFormatVersion + 1},
            {"/fabric/switches/0", 999},
            {"/fabric/link_load/bin_periods", 0},
-           {"/fabric/faults/0", {{"action", "cut"}}},
+           {"/fabric/faults/0/fault/action", "cut"},
            {"/hosts/packets/sent", "many"}}) {
     nlohmann::json damaged = evidence;
     damaged[nlohmann::json::json_pointer(pointer)] = value;
