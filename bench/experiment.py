@@ -10,7 +10,8 @@ import signal
 import statistics
 import subprocess
 import sys
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
@@ -81,7 +82,7 @@ def create_parser(description: str | None, preset: str) -> argparse.ArgumentPars
                         help="an option of `suvi generate`, such as link-rate=1Gbit")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", dest="settings")
     parser.add_argument("--seeds", type=lambda text: [int(seed) for seed in text.split(",")],
-                        default=[1, 2, 3], help="default: 1,2,3")
+                        default=[1, 2, 3], help="such as 1,2,3")
     parser.add_argument("--simulate", action="store_true", help="run in virtual time")
     parser.add_argument("--output-dir", type=Path, help="keep every run's files here")
     parser.add_argument("--base-port", type=int, default=11000, help="first UDP port")
@@ -162,7 +163,9 @@ class Lab:
 
     def run(self, name: str, flows: Sequence[FlowRow], faults: Sequence[Fault] = (),
             settings: Mapping[str, str] | None = None, topology_path: Path | None = None,
-            seed: int = 1) -> Result:
+            seed: int = 1,
+            during_run: Callable[[str], AbstractContextManager[object]] = nullcontext) -> Result:
+        """`during_run` takes the --run-dir option of a real fabric, and surrounds its run."""
         directory = self.directory / name
         (directory / "input").mkdir(parents=True, exist_ok=True)
         flow_path, fault_path = directory / "input/flows.csv", directory / "input/faults.csv"
@@ -183,7 +186,8 @@ class Lab:
         run_directory = f"--run-dir={self.directory / 'run'}"
         try:
             self.call("up", *fabric, run_directory)
-            self.call("run", *files, run_directory)
+            with during_run(run_directory):
+                self.call("run", *files, run_directory)
         finally:
             self.call("down", run_directory)
         return Result(directory)
