@@ -173,7 +173,8 @@ def measure_failures(trial: Trial) -> Iterator[Figure]:
         for action in actions:
             case = f"{action} {tier}"
             faults = [Fault(fault_s, action, trial.random.choice(trial.lab.list_switches(tier)))]
-            rise_s = get_p99(trial.run(case, storage, faults), is_active) - get_p99(healthy, is_active)
+            faulty = trial.run(case, storage, faults)
+            rise_s = get_p99(faulty, is_active) - get_p99(healthy, is_active)
             yield Figure(f"{case} at {load}%: rise of active flows' p99 (periods)",
                          rise_s / period_s, 10 + 2 * round_trip_s / period_s)
             yield Figure(f"{case} at {load}%: step / surviving bound",
@@ -203,7 +204,7 @@ def list_spine_shares(result: Result, begin_s: float, end_s: float) -> list[list
 
 def judge_herding(case: str, result: Result, event_s: float, end_s: float) -> Iterator[Figure]:
     settled_s = event_s + HERDING_SETTLING_PERIODS * result.summary["probe_period_s"]
-    overshoot = max(map(max, list_spine_shares(result, event_s, end_s))) - 1
+    overshoot = max(itertools.chain(*list_spine_shares(result, event_s, end_s))) - 1
     deviation = max(abs(share - 1) for window in list_spine_shares(result, settled_s, end_s)
                     for share in window)
     scale = 100 if result.has_valid_times() else math.nan
@@ -252,7 +253,8 @@ def measure_steady_load(trial: Trial) -> Iterator[Figure]:
 
 def measure_stale_probes(trial: Trial) -> Iterator[Figure]:
     stale = {"probe_period": f"{10 * trial.lab.period_s:.9f}s"}
-    for case, faults in (("healthy", []), ("asymmetric", draw_asymmetry(trial))):
+    cases: dict[str, list[Fault]] = {"healthy": [], "asymmetric": draw_asymmetry(trial)}
+    for case, faults in cases.items():
         delay_s = 5 * SETTLING_PERIODS * trial.lab.period_s if faults else 0
         flows = trial.generate("permutation", STEP_PERIODS, delay_s=delay_s)
         ratio = (get_step_time(trial.run(f"{case} stale", flows, faults, settings=stale))
@@ -316,8 +318,8 @@ def main() -> int:
         print(f"{lab.describe()}, seeds {options.seeds}\n{FigureTable.format_header()}")
         trials = [[Trial(lab, row, seed) for seed in options.seeds] for row in rows]
         # Real fabrics run in this thread, so that an interrupt stops them.
-        map_trials = executor.map if options.simulate else map
-        figures = map_trials(measure_row, itertools.chain(*trials))
+        figures = (executor.map(measure_row, itertools.chain(*trials)) if options.simulate
+                   else map(measure_row, itertools.chain(*trials)))
         for row, row_trials in zip(rows, trials):
             table = FigureTable()
             table.add(itertools.chain(*itertools.islice(figures, len(row_trials))))
