@@ -67,10 +67,14 @@ class Result:
         return problems
 
 
-def compute_p99(flows: Iterable[FlowRow]) -> float:
-    """Return the p99 completion time by nearest rank; an incomplete flow takes for ever."""
-    times = sorted(float(flow["fct_s"] or math.inf) for flow in flows)
-    return times[math.ceil(0.99 * len(times)) - 1] if times else math.nan
+def get_completion_time(flow: FlowRow) -> float:
+    """Return seconds; infinity for a flow that did not complete."""
+    return float(flow["fct_s"] or math.inf)
+
+
+def compute_p99(values: Iterable[float]) -> float:
+    ordered = sorted(values)
+    return ordered[math.ceil(0.99 * len(ordered)) - 1] if ordered else math.nan
 
 
 def create_parser(description: str | None, preset: str) -> argparse.ArgumentParser:

@@ -21,7 +21,8 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
-from experiment import Fault, Figure, FigureTable, FlowRow, Lab, Result, compute_p99, create_parser
+from experiment import (Fault, Figure, FigureTable, FlowRow, Lab, Result, compute_p99,
+                        create_parser, get_completion_time)
 
 HOLD_TIMEOUT_S = 5
 
@@ -200,8 +201,9 @@ def list_senders(lab: Lab) -> list[int]:
 
 
 def compare_bystanders(case: str, healthy: Result, result: Result) -> Figure:
-    before_s, after_s = (compute_p99(flow for flow in run.flows if flow["job"] == "storage")
-                         for run in (healthy, result))
+    before_s, after_s = (
+        compute_p99(get_completion_time(flow) for flow in run.flows if flow["job"] == "storage")
+        for run in (healthy, result))
     return Figure(f"{case}: rise of other hosts' p99 (%)", 100 * (after_s / before_s - 1), 10)
 
 

@@ -20,7 +20,8 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from experiment import Fault, Figure, FigureTable, FlowRow, Lab, Result, compute_p99, create_parser
+from experiment import (Fault, Figure, FigureTable, FlowRow, Lab, Result, compute_p99,
+                        create_parser, get_completion_time)
 
 POLICY_SETTINGS = {"hula-split": {"policy": "hula", "elephant_threshold": "32KB"}}
 # Lengths in probe periods. A period is at least one round trip on every preset.
@@ -80,7 +81,8 @@ def get_step_ratio(result: Result) -> float:
 
 
 def get_p99(result: Result, is_selected: Callable[[FlowRow], bool] = bool) -> float:
-    return compute_p99(filter(is_selected, result.flows)) if result.has_valid_times() else math.nan
+    times = map(get_completion_time, filter(is_selected, result.flows))
+    return compute_p99(times) if result.has_valid_times() else math.nan
 
 
 def measure_collectives(trial: Trial) -> Iterator[Figure]:
@@ -177,6 +179,10 @@ def measure_failures(trial: Trial) -> Iterator[Figure]:
             rise_s = get_p99(faulty, is_active) - get_p99(healthy, is_active)
             yield Figure(f"{case} at {load}%: rise of active flows' p99 (periods)",
                          rise_s / period_s, 10 + 2 * round_trip_s / period_s)
+            rises_s = [get_completion_time(after) - get_completion_time(before)
+                       for before, after in zip(healthy.flows, faulty.flows) if is_active(before)]
+            yield Figure(f"{case} at {load}%: p99 of each one's own rise (periods)",
+                         compute_p99(rises_s) / period_s)
             yield Figure(f"{case} at {load}%: step / surviving bound",
                          get_step_ratio(trial.run(f"{case} step", step, faults)), 1.20)
 
@@ -194,8 +200,9 @@ def list_spine_shares(result: Result, begin_s: float, end_s: float) -> list[list
             for all_series in series_by_spine.values()]
     bin_s = load["bin_periods"] * result.summary["probe_period_s"]
     width = HERDING_WINDOW_PERIODS // load["bin_periods"]
+    end_bin = min(int(end_s / bin_s), len(sums[0]) - 1)
     windows = [[spine[first + width] - spine[first] for spine in sums]
-               for first in range(math.ceil(begin_s / bin_s), int(end_s / bin_s) - width + 1)]
+               for first in range(math.ceil(begin_s / bin_s), end_bin - width + 1)]
     # An idle window, such as one between two bursts, has only probes and no fair share.
     least_bytes = max(map(sum, windows)) / 10
     return [[len(window) * byte_count / sum(window) for byte_count in window]

@@ -19,13 +19,8 @@ class IdealTimeModel {
   Duration GetCompletionTime(const Flow& flow);
 
  private:
-  // Sums over the links of a shortest path.
-  struct PathCost {
-    float latency_s = 0;
-    float seconds_per_byte = 0;
-  };
-
-  const PathCost& GetPathCost(RackId source, RackId destination);
+  [[nodiscard]] Rate GetRate(const Flow& flow) const;
+  Duration GetLatency(RackId source, RackId destination);
 
   const Topology& topology_;
   // Indexed by HostIndex.
@@ -34,7 +29,7 @@ class IdealTimeModel {
   // Indexed by RackId: the sum of its links' rates.
   std::vector<Rate> rack_rates_;
   // Indexed by source, then by destination; computed on first use.
-  std::vector<std::vector<PathCost>> path_costs_;
+  std::vector<std::vector<Duration>> latencies_;
 };
 
 }  // namespace suvi
