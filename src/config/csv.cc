@@ -179,6 +179,14 @@ bool ArrangeFields(const RowSplitter& splitter, const Header& header,
   return has_value;
 }
 
+// A spreadsheet's error values, such as #N/A and #DIV/0!, also start with '#'.
+bool IsComment(std::string_view line, char delimiter) {
+  if (!line.starts_with('#')) return false;
+  const std::string_view field = line.substr(0, line.find(delimiter));
+  const bool is_one_word = field.find(' ') == std::string_view::npos;
+  return !(field == "#N/A" || (is_one_word && (field.ends_with('!') || field.ends_with('?'))));
+}
+
 // Whether `text` is like 1,400 or 12.345.678, with `separator` between groups of three digits.
 bool HasDigitGroups(std::string_view text, char separator) {
   if (text.size() < 5 || text.size() % 4 == 0 || text.front() == '0') return false;
@@ -192,11 +200,11 @@ bool HasDigitGroups(std::string_view text, char separator) {
 // Rewrites digit groups and a decimal comma. A file's delimiter tells its locale's decimal mark:
 // where the number's own form does not settle the question, that and the column's type must agree.
 std::string NormalizeNumber(std::string_view text, char delimiter, bool is_integral) {
-  std::string number(text);
-  for (const char separator : {',', '.'}) {
-    if (!HasDigitGroups(text, separator)) continue;
+  std::string number = ReplaceAll(ReplaceAll(text, "\u00a0", " "), "\u202f", " ");
+  for (const char separator : {' ', ',', '.'}) {
+    if (!HasDigitGroups(number, separator)) continue;
     const bool is_decimal_mark = separator == (delimiter == ';' ? ',' : '.');
-    if (std::count(text.begin(), text.end(), separator) > 1 ||
+    if (separator == ' ' || std::count(text.begin(), text.end(), separator) > 1 ||
         (is_integral && separator == ',' && delimiter == ',')) {
       std::erase(number, separator);
       return number;
@@ -209,7 +217,7 @@ std::string NormalizeNumber(std::string_view text, char delimiter, bool is_integ
     }
   }
   if (std::count(text.begin(), text.end(), ',') == 1 && text.find('.') == std::string_view::npos) {
-    number[text.find(',')] = '.';
+    number[number.find(',')] = '.';
   }
   return number;
 }
@@ -220,7 +228,7 @@ template <typename Parser>
 auto CsvRow::ParseField(size_t column, bool is_integral, Parser parse) const {
   const std::string_view text = fields_[column];
   const auto needs_normalization = [&](char byte) {
-    return byte == ',' || (is_integral && byte == '.');
+    return byte == '.' ? is_integral : byte < '0' || byte > '9';
   };
   try {
     if (std::none_of(text.begin(), text.end(), needs_normalization)) return parse(text);
@@ -230,8 +238,8 @@ auto CsvRow::ParseField(size_t column, bool is_integral, Parser parse) const {
   }
 }
 
-std::string CsvRow::GetNumberText(size_t column) const {
-  return ParseField(column, false, [](std::string_view text) { return std::string(text); });
+std::string CsvRow::GetNumberText(size_t column, bool is_integral) const {
+  return ParseField(column, is_integral, [](std::string_view text) { return std::string(text); });
 }
 
 uint64_t CsvRow::GetInteger(size_t column, uint64_t minimum, uint64_t maximum) const {
@@ -275,7 +283,8 @@ void ParseCsv(std::string_view text, std::string_view file_name, std::span<const
     for (size_t line = header->line + 1; !body.empty(); ++line) {
       const std::string_view line_text = TakeLine(body);
       if (result == RowSplitter::Result::kRow) {
-        if (line_text == header->text || (has_comments && line_text.starts_with('#'))) continue;
+        if (line_text == header->text || (has_comments && IsComment(line_text, header->delimiter)))
+          continue;
         row_line = line;
       }
       result = splitter.AddLine(line_text);

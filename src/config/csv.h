@@ -30,8 +30,9 @@ class CsvRow {
   [[nodiscard]] bool HasValue(size_t column) const { return !fields_[column].empty(); }
   // Trimmed; empty if the file lacks the column.
   [[nodiscard]] std::string_view GetText(size_t column) const { return fields_[column]; }
-  // The same, with a decimal comma replaced by a point.
-  [[nodiscard]] std::string GetNumberText(size_t column) const;
+  // The same, without digit groups and with a decimal point. In an integral column, "1.400" is
+  // ambiguous.
+  [[nodiscard]] std::string GetNumberText(size_t column, bool is_integral = false) const;
   [[nodiscard]] uint64_t GetInteger(size_t column, uint64_t minimum = 0,
                                     uint64_t maximum = UINT64_MAX) const;
   [[nodiscard]] double GetNumber(size_t column) const;

@@ -29,9 +29,9 @@ double ParseFaultValue(FaultAction action, std::string_view text) {
 }
 
 // Without `names`, only the form of the target is checked.
-Fault ParseFaultFields(std::string_view action, std::string_view target, std::string_view value,
+Fault ParseFaultFields(FaultAction action, std::string_view target, std::string_view value,
                        const NameIndex* names) {
-  Fault fault{.action = ParseEnum<FaultAction>(action, "action")};
+  Fault fault{.action = action};
   try {
     if (fault.is_link_fault()) {
       SplitLinkName(target);
@@ -56,8 +56,10 @@ std::vector<Fault> ParseFaultRows(std::string_view text, std::string_view file_n
                                   const NameIndex* names) {
   std::vector<Fault> faults;
   ParseCsv(text, file_name, kColumns, [&](const CsvRow& row) {
-    faults.push_back(ParseFaultFields(row.GetText(kAction), row.GetText(kTarget),
-                                      row.GetNumberText(kValue), names));
+    const auto action = ParseEnum<FaultAction>(row.GetText(kAction), "action");
+    faults.push_back(ParseFaultFields(action, row.GetText(kTarget),
+                                      row.GetNumberText(kValue, action == FaultAction::kSetRate),
+                                      names));
     faults.back().time = row.GetDuration(kTime);
   });
   std::stable_sort(faults.begin(), faults.end(),
@@ -70,7 +72,7 @@ std::vector<Fault> ParseFaultRows(std::string_view text, std::string_view file_n
 Fault ParseFault(std::string_view action, std::string_view target, std::string_view value,
                  const Topology& topology) {
   const NameIndex names(topology);
-  return ParseFaultFields(action, target, value, &names);
+  return ParseFaultFields(ParseEnum<FaultAction>(action, "action"), target, value, &names);
 }
 
 std::vector<Fault> LoadFaults(const std::filesystem::path& path, const Topology& topology) {

@@ -41,7 +41,7 @@ std::string ReadTextFile(const std::filesystem::path& path, size_t max_size) {
     text.append(buffer.data(), size);
     check_size(text.size());
     if (const size_t offset = text.find('\0', text.size() - size); offset != std::string::npos) {
-      ThrowFileError(path.string(), 1 + std::count(text.data(), text.data() + offset, '\n'),
+      ThrowFileError(path.string(), GetLineAt(text, offset),
                      "found a zero byte, as in UTF-16 or binary files; save the file as UTF-8");
     }
   }
@@ -56,6 +56,10 @@ void WriteTextFile(const std::filesystem::path& path, std::string_view text) {
   if (!file) {
     throw OperationError(fmt::format("cannot write {}: {}", path.string(), std::strerror(errno)));
   }
+}
+
+size_t GetLineAt(std::string_view text, size_t offset) {
+  return 1 + std::count(text.data(), text.data() + offset, '\n');
 }
 
 void ThrowFileError(std::string_view file_name, size_t line, std::string_view message) {

@@ -13,6 +13,9 @@ std::string ReadTextFile(const std::filesystem::path& path, size_t max_size = si
 // Creates or replaces the file at `path`. Throws OperationError if a write fails.
 void WriteTextFile(const std::filesystem::path& path, std::string_view text);
 
+// Returns the line that holds text[offset].
+size_t GetLineAt(std::string_view text, size_t offset);
+
 // Throws an InputError with the text "<file_name>:<line>: <message>". Lines count from 1.
 [[noreturn]] void ThrowFileError(std::string_view file_name, size_t line, std::string_view message);
 

@@ -146,11 +146,13 @@ std::string FormatRate(Rate rate) {
 }
 
 Duration ParseDuration(std::string_view text, UnitRule rule) {
-  constexpr std::string_view kExpected = "a time with a unit, such as 500us, 10ms or 2s";
-  const auto [number, unit] = SplitQuantity(text, kExpected);
+  const std::string_view expected = rule == UnitRule::kRequired
+                                        ? "a time with a unit, such as 500us, 10ms or 2s"
+                                        : "a time, such as 0.5 (seconds) or 500ms";
+  const auto [number, unit] = SplitQuantity(text, expected);
   const bool is_in_seconds = unit.empty() && (rule == UnitRule::kOptional || number == 0);
   const std::optional<double> scale = is_in_seconds ? 1e9 : FindScale(kTimeUnits, unit);
-  if (!scale) ThrowBadValue(text, kExpected);
+  if (!scale) ThrowBadValue(text, expected);
   if (number * *scale > kMaxNanoseconds) ThrowBadValue(text, "a time of at most 10 days");
   return Duration(std::llround(number * *scale));
 }
@@ -222,6 +224,16 @@ std::string_view Trim(std::string_view text) {
     }
   }
   return text;
+}
+
+std::string ReplaceAll(std::string_view text, std::string_view pattern,
+                       std::string_view replacement) {
+  std::string result;
+  for (size_t offset = 0; (offset = text.find(pattern)) != std::string_view::npos;) {
+    result.append(text.substr(0, offset)).append(replacement);
+    text.remove_prefix(offset + pattern.size());
+  }
+  return result.append(text);
 }
 
 std::string ToLower(std::string_view text) {

@@ -47,6 +47,8 @@ std::string FormatEndpoint(Endpoint endpoint);
 std::string FormatMacAddress(const MacAddress& address);
 
 std::string_view Trim(std::string_view text);
+std::string ReplaceAll(std::string_view text, std::string_view pattern,
+                       std::string_view replacement);
 // Changes only ASCII letters.
 std::string ToLower(std::string_view text);
 // Returns `text` trimmed, in lower case, and with '_' for each '-' and space.

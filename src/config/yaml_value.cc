@@ -11,18 +11,37 @@ namespace {
 
 size_t GetLine(const YAML::Mark& mark) { return std::max(mark.line, 0) + 1; }
 
+// Returns the offset of the first tab in the indentation of a line that has content.
+size_t FindTabIndentation(std::string_view text) {
+  for (size_t start = 0; start < text.size();) {
+    const size_t end = std::min(text.find('\n', start), text.size());
+    const std::string_view line = text.substr(start, end - start);
+    const size_t content = line.find_first_not_of(" \t");
+    if (content != std::string_view::npos && line[content] != '#' && line.find('\t') < content)
+      return start;
+    start = end + 1;
+  }
+  return std::string::npos;
+}
+
 }  // namespace
 
-YamlValue YamlValue::ParseDocument(std::string_view text, std::string_view file_name) {
+YamlValue YamlValue::ParseDocument(std::string_view original_text, std::string_view file_name) {
+  // yaml-cpp knows no CR line ending, and text pasted from a web page has no-break spaces.
+  const std::string text =
+      ReplaceAll(ReplaceAll(ReplaceAll(original_text, "\r\n", "\n"), "\r", "\n"), "\u00a0", " ");
+  if (const size_t offset = FindTabIndentation(text); offset != std::string::npos) {
+    ThrowFileError(file_name, GetLineAt(text, offset), "YAML is indented with spaces, not tabs");
+  }
   try {
-    const YAML::Node root = YAML::Load(std::string(text));
+    const YAML::Node root = YAML::Load(text);
     // YAML::Load would silently ignore a second document.
     for (const std::string_view marker : {"\n---", "\n..."}) {
       const size_t offset = text.find(marker, std::max(root.Mark().pos, 0));
       if (offset == std::string_view::npos || Trim(text.substr(offset + marker.size())).empty()) {
         continue;
       }
-      ThrowFileError(file_name, 2 + std::count(text.data(), text.data() + offset, '\n'),
+      ThrowFileError(file_name, GetLineAt(text, offset + 1),
                      "expected one YAML document, but more follows this marker");
     }
     return {root, file_name, GetLine(root.Mark()), ""};

@@ -17,7 +17,7 @@ namespace suvi {
 class YamlValue {
  public:
   // `file_name` must outlive the document's values.
-  static YamlValue ParseDocument(std::string_view text, std::string_view file_name);
+  static YamlValue ParseDocument(std::string_view original_text, std::string_view file_name);
 
   [[nodiscard]] const std::string& key() const { return key_; }
   [[nodiscard]] bool is_map() const { return node_.IsMap(); }

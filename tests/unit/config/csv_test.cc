@@ -32,6 +32,7 @@ TEST(CsvTest, ReadsFilesAsPeopleSaveThem) {
            "start_s\tsize_bytes\tlabel\n0.5\t1400\ta\n2\t1\t\n",
            "My \"test\n\nLabel, Size Bytes, Start (s), notes,\na, 1.4KB, 500ms, x,\n\n, 1, 2\n",
            "\"start_s\",\"size_bytes\",\"label\"\n\"0,5\",\"1,400\",\"a\"\n# note\n2.0,1.0,\"\"\n",
+           "start_s;size_bytes;label\n0,5;1\u00a0400;a\n#1;5;b\n2;1;\n",
            "# start_s,size_bytes,label\n5e-1,1.4e+03,a\n2,1\n",
            "start_s,size_bytes,label\n0.5,1400,a\nstart_s,size_bytes,label\n2,1,\n",
        }) {
@@ -46,6 +47,7 @@ TEST(CsvTest, ErrorsNameFileLineAndCause) {
       {"start_s,size_bytes,labels\n", "f.csv:1: unknown column \"labels\"; did you mean label?"},
       {"start_s,size_bytes,START_S\n", "f.csv:1: the header has 2 start_s columns"},
       {"start_s,size_bytes\r\n\r\n0,5,1\r\n", "f.csv:3: the row has 3 fields"},
+      {"start_s,size_bytes\n#DIV/0!,1\n", "f.csv:2: start_s: expected a time"},
       {"start_s,size_bytes\n1,\n", "f.csv:2: size_bytes is empty"},
       {"start_s,size_bytes,label\n1,1,\"a\nb\"\nx,1\n", "f.csv:4: start_s: expected a time"},
       {"start_s,size_bytes,label\n1,1,\"a\n2,2,b\n", "f.csv:2: unbalanced quote"},

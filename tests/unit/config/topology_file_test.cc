@@ -88,6 +88,7 @@ TEST(TopologyFileTest, ErrorsNameFileLineAndCause) {
       {"taps:\n- {host: 8, device: t}", "t.yaml:3: host: there is no host 8"},
       {"network: 10.0.0.1/8", "t.yaml:2: network: \"10.0.0.1/8\" has bits set"},
       {"---\nsettings: {}", "t.yaml:2: expected one YAML document"},
+      {"settings:\r\tpolicy: ecmp", "t.yaml:3: YAML is indented with spaces, not tabs"},
       {"links: [", "t.yaml:2: invalid YAML"},
   };
   for (const auto& entry : cases) {
