@@ -216,7 +216,7 @@ def judge_herding(case: str, result: Result, event_s: float, end_s: float) -> It
                     for share in window)
     scale = 100 if result.has_valid_times() else math.nan
     yield Figure(f"{case}: peak excess of a spine (%)", scale * overshoot, 20)
-    yield Figure(f"{case}: largest deviation after 30 periods (%)", scale * deviation, 10)
+    yield Figure(f"{case}: deviation after 30 periods (%)", scale * deviation, 10)
 
 
 def measure_herding(trial: Trial) -> Iterator[Figure]:

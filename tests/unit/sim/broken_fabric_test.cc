@@ -94,10 +94,11 @@ TEST_F(BrokenFabricTest, LoneFlowsHaveSlowdownNearOne) {
       start += 50 * kPeriod + kPeriod / 7;
     }
   }
-  // A flow of one packet waits between none and a whole batch interval at each switch.
+  // A flow can start just after a batch, and each of up to nine wake-ups is up to 10% late.
+  const double tolerance_s = 2 * ToSeconds(promised.settings.batch_interval.value());
   for (const FlowResult& flow : Run().flows) {
-    const double slowdown = ToSeconds(flow.GetCompletionTime()) / ToSeconds(flow.ideal_time);
-    EXPECT_NEAR(slowdown, 1, flow.size_bytes > 10'000 ? 0.03 : 0.3) << "flow " << flow.index;
+    EXPECT_NEAR(ToSeconds(flow.GetCompletionTime()), ToSeconds(flow.ideal_time), tolerance_s)
+        << "flow " << flow.index;
   }
 }
 
