@@ -220,8 +220,13 @@ void Egress::SendAck(RackId destination, const Ack& ack) {
 
 void Egress::EndPeriod() {
   active_.ForEach([&](ActiveChannel& active) {
-    if (active.window.has_held_packets() &&
-        context_.now - active.arrival_time > context_.limits.give_up_timeout) {
+    if (!active.window.has_held_packets()) return;
+    // What a crashed owner left behind can never become ready. Probes can be stale, but discarding
+    // a copy is always safe.
+    const Incarnation advertised = router_.GetIncarnation(active.source_rack);
+    const bool has_restarted = advertised != 0 && advertised != active.channel->owner;
+    if (context_.now - active.arrival_time >
+        (has_restarted ? context_.limits.dead_interval : context_.limits.give_up_timeout)) {
       DiscardHeld(active.port, active.window.TakeHeldPackets());
     }
   });
