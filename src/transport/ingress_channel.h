@@ -14,7 +14,7 @@ struct ChannelIdentity {
   uint64_t next_sequence = 1;
   // The egress incarnation to which packets are sent.
   Incarnation target = 0;
-  // The egress incarnation that probes reported when `target` was last chosen.
+  // The egress incarnation that probes reported when `target` last followed them.
   Incarnation advertised = 0;
   // The owner that the egress ToR named in a refusal, until it accepts this ToR.
   Incarnation replaced_owner = 0;

@@ -77,8 +77,9 @@ void IngressChannel::HandleAck(const Ack& ack) {
 void IngressChannel::HandleRefusal(const Ack& ack) {
   if (ack.kind == AckKind::kWrongEgress) {
     GiveUpSentPackets(LossReason::kEgressRestart);
+    // A delayed refusal can name an incarnation that has died since, so `advertised` stays as it
+    // is, and UpdateTarget still follows probes that report a later one.
     identity_.target = ack.correct_incarnation;
-    identity_.advertised = router_.GetIncarnation(destination_.rack);
     identity_.replaced_owner = 0;
     grant_ = kSequenceWindow;
     if (state_ == State::kUnresponsive) {
