@@ -121,6 +121,12 @@ TrafficMix GenerateTraffic(Choices& choices) {
   traffic.fragment_fraction = choices.Pick({0.0, 0.05, 0.4});
   traffic.odd_frame_fraction = choices.Pick({0.0, 0.1});
   traffic.read_limit = choices.Pick({0, 0, 0, 3});
+  // Rarely, because it is slow: enough packets on one channel to fill its window of sequences.
+  if (choices.DrawChance(0.02)) {
+    traffic.packet_count = traffic.max_burst_packets = 12'000;
+    traffic.has_only_small_packets = true;
+    traffic.read_limit = 0;
+  }
   return traffic;
 }
 

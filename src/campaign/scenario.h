@@ -23,6 +23,7 @@ struct TrafficMix {
   uint32_t packet_count = 0;
   uint32_t max_burst_packets = 1;
   uint32_t flows_per_host = 1;
+  bool has_only_small_packets = false;
   // The probability that a flow goes to host 0.
   double incast_fraction = 0;
   // The probabilities that a packet is a sequence of IP fragments, or a frame that the ToR must

@@ -47,6 +47,7 @@ TestPacket TestHosts::DrawPacket() {
   TestPacket packet;
   packet.size = choices_.Pick<uint32_t>(
       {TestPacket::kMinSize, choices_.DrawBetween(TestPacket::kMinSize, mtu), mtu});
+  if (scenario_.traffic.has_only_small_packets) packet.size = TestPacket::kMinSize;
   packet.type_of_service = choices_.DrawBelow(256);
   packet.option_word_count = choices_.Pick({0, 0, 0, 1, 2});
   if (packet.size == TestPacket::kMinSize) packet.padding_size = choices_.Pick({0, 9});
