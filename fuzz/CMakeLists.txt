@@ -1,0 +1,18 @@
+option(SUVI_FUZZ "Link the libFuzzer targets; needs Clang. fuzz/run sets it." OFF)
+
+add_custom_target(fuzzers)
+file(GLOB sources CONFIGURE_DEPENDS *_fuzzer.cc)
+foreach(source ${sources})
+  cmake_path(GET source STEM name)
+  if(SUVI_FUZZ)
+    add_executable(${name} ${source})
+    target_link_options(${name} PRIVATE -fsanitize=fuzzer)
+  elseif(BUILD_TESTING)
+    # Compiled in ordinary builds too, so that an interface change cannot break them unnoticed.
+    add_library(${name} OBJECT ${source})
+  else()
+    continue()
+  endif()
+  target_link_libraries(${name} PRIVATE suvi_campaign suvi_daemon)
+  add_dependencies(fuzzers ${name})
+endforeach()
