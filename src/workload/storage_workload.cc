@@ -46,51 +46,54 @@ class SkewedHosts {
   std::vector<double> cumulative_weights_;
 };
 
-// Refuses a workload that is far too large before it is generated.
-void CheckExpectedFlowCount(WorkloadBuilder& builder, SkewedHosts& skewed_hosts, double mean_size,
-                            double limit_seconds) {
-  constexpr size_t kSampleWritesPerHost = 20;
+// Returns the number of writes of `mean_size` that keep the busiest resource busy for
+// `limit_seconds`, from a sample.
+double EstimateWriteCount(WorkloadBuilder& builder, SkewedHosts& skewed_hosts, double mean_size,
+                          double limit_seconds) {
+  const size_t sample_count = 20 * builder.host_count();
   LoadMeter meter = builder.idle_meter;
   WriteHosts hosts;
-  double flow_count = 0;
-  for (size_t write = 0; write < kSampleWritesPerHost * builder.host_count(); ++write) {
+  for (size_t write = 0; write < sample_count; ++write) {
     skewed_hosts.DrawWrite(hosts);
     for (const HostIndex replica : std::span(hosts).subspan(1)) {
       Flow flow = builder.MakeFlow(hosts[0], replica);
       flow.size_bytes = static_cast<uint64_t>(mean_size);
       meter.AddFlow(flow);
-      ++flow_count;
     }
   }
-  WorkloadBuilder::CheckFlowCount(flow_count * limit_seconds / meter.busy_seconds());
+  return static_cast<double>(sample_count) * limit_seconds / meter.busy_seconds();
 }
 
 }  // namespace
 
-// Adds writes until the busiest resource has the requested load, so that the load is exact even
-// with heavy tails. Uniform start times are a Poisson process, given the number of writes.
+// Adds writes until the busiest resource has the requested load, and cuts a flow that would exceed
+// it. With a heavy tail the first few writes can get there, so there are also at least as many
+// writes as the mean size implies. Uniform start times are a Poisson process, given their number.
 void AddStorage(WorkloadBuilder& builder) {
   const SizeDistribution sizes =
       builder.options.distribution.value_or(SizeDistribution::GetBuiltIn("storage"));
   const double duration_s = ToSeconds(builder.GetDuration());
   const double limit_seconds = builder.options.load.value_or(0.5) * duration_s;
   SkewedHosts skewed_hosts(builder);
-  CheckExpectedFlowCount(builder, skewed_hosts, sizes.GetMean(), limit_seconds);
+  const double min_write_count =
+      EstimateWriteCount(builder, skewed_hosts, sizes.GetMean(), limit_seconds);
+  WorkloadBuilder::CheckFlowCount(min_write_count * kReplicaCount);
 
   const JobIndex job = builder.flows.AddJob("storage");
   LoadMeter meter = builder.idle_meter;
   WriteHosts hosts;
-  for (bool is_full = false; !is_full;) {
+  bool is_full = false;
+  for (size_t write = 0; !is_full || static_cast<double>(write) < min_write_count; ++write) {
     skewed_hosts.DrawWrite(hosts);
     const Duration start = FromSeconds(builder.random.DrawFraction() * duration_s);
     const auto drawn_size = static_cast<double>(sizes.DrawSize(builder.random));
-    for (size_t replica = 1; replica < hosts.size() && !is_full; ++replica) {
-      Flow flow = builder.MakeFlow(hosts[0], hosts[replica]);
+    for (const HostIndex replica : std::span(hosts).subspan(1)) {
+      Flow flow = builder.MakeFlow(hosts[0], replica);
       flow.start = start;
       flow.job = job;
-      // The last flow is cut to what still fits.
       const double headroom = meter.GetPayloadHeadroom(flow, limit_seconds);
-      is_full = headroom <= drawn_size;
+      is_full |= headroom <= drawn_size;
+      if (headroom < 1) continue;
       builder.AddFlow(flow, std::min(drawn_size, headroom));
       meter.AddFlow(builder.flows.flows().back());
     }

@@ -109,7 +109,8 @@ TEST_F(Generators, CollectivesHaveTheirStepsAndFlows) {
 TEST_F(Generators, StorageWritesGoToThreeOtherRacksWithSkew) {
   const FlowTable flows = GenerateWorkload(WorkloadKind::kStorage, topology_, {.skew = 1});
   std::array<size_t, 16> rack_counts{};
-  for (FlowIndex first = 0; first + 3 < flows.size(); first += 3) {
+  // Only the last writes can be cut.
+  for (FlowIndex first = 0; first < flows.size() / 2; first += 3) {
     std::set<HostIndex> racks = {flows[first].source / 4};
     for (const Flow& flow : flows.flows().subspan(first, 3)) {
       EXPECT_EQ(flow.size_bytes, flows[first].size_bytes);
@@ -119,6 +120,16 @@ TEST_F(Generators, StorageWritesGoToThreeOtherRacksWithSkew) {
     ++rack_counts[flows[first].source / 4];
   }
   EXPECT_GT(std::ranges::max(rack_counts), 8 * std::ranges::min(rack_counts));
+}
+
+TEST_F(Generators, AHeavyTailStillLoadsManyHosts) {
+  const FlowTable flows =
+      GenerateWorkload(WorkloadKind::kStorage, topology_,
+                       {.load = 0.5, .distribution = SizeDistribution::GetBuiltIn("web-search")});
+  EXPECT_NEAR(MeasureFlows(topology_, flows) / 5, 0.5, 0.005);
+  std::set<HostIndex> sources;
+  for (const Flow& flow : flows.flows()) sources.insert(flow.source);
+  EXPECT_GT(sources.size(), 32);
 }
 
 TEST_F(Generators, ASwingsOpenFlowsSpanTheMiddleAndCountTowardItsLoad) {

@@ -1,0 +1,181 @@
+#!/usr/bin/env python3
+"""Measures the reference preset (832 switches, 4,096 hosts) on this machine.
+
+startup      time of `up` and `down`, and the switches' memory
+swing        4 million open flows and elephants, 20% to 95% load, faults, and a fault-free plateau
+bursty       the same with flows that send in bursts, and flowlet tables small enough to fill
+permutation  an inter-pod permutation under suvi and ecmp, and the probes' share under full load
+
+Prints one JSON object for each measurement. The exit status is 1 if suvi broke a promise.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+from typing import Any, Callable, Iterator
+
+Figures = dict[str, Any]
+
+# Fractions of the swinging part. With the default length the faults fall into 95% phases.
+FAULTS = [
+    (0.08, "kill", "spine-0-0"), (0.20, "restart", "spine-0-0"),
+    (0.21, "cut", "tor-3-5:agg-3-2"), (0.32, "pause", "spine-4-1"), (0.36, "resume", "spine-4-1"),
+    (0.44, "kill", "agg-7-3"), (0.45, "cut-one-way", "agg-9-1:spine-1-6"),
+    (0.56, "wipe", "agg-7-3"), (0.57, "heal", "tor-3-5:agg-3-2"),
+    (0.68, "heal", "agg-9-1:spine-1-6"), (0.69, "pause", "agg-20-0"), (0.73, "resume", "agg-20-0"),
+]
+PLATEAU_S = 10
+
+
+class ReferenceFabric:
+    """The topology, run directory and results of one benchmark, all in `directory`."""
+
+    def __init__(self, options: argparse.Namespace, directory: Path) -> None:
+        self.options = options
+        self.directory = directory
+        self.environment = os.environ | {"SUVI_RUN_DIR": str(directory / "run")}
+        self.topology = directory / "topology.yaml"
+        self.run_command("generate", "--preset=reference", f"--link-rate={options.link_rate}",
+                         f"--base-port={options.base_port}", output_name=self.topology.name)
+
+    def run_command(self, *arguments: object, output_name: str = "command.out") -> Figures:
+        """Runs suvi with its output in the file `output_name`, and returns what that cost."""
+        start_time = time.monotonic()
+        with open(self.directory / output_name, "w") as output:
+            process = subprocess.Popen([self.options.suvi, *map(str, arguments)], stdout=output,
+                                       env=self.environment)
+            _, status, usage = os.wait4(process.pid, 0)
+        # Status 1 is a broken promise, which the summary reports.
+        if os.waitstatus_to_exitcode(status) not in (0, 1):
+            sys.exit(f"suvi {arguments[0]} failed")
+        return {"wall_s": round(time.monotonic() - start_time, 2),
+                "cpu_s": round(usage.ru_utime + usage.ru_stime, 2),
+                "peak_mb": usage.ru_maxrss * 1024 // 10**6}
+
+    @contextlib.contextmanager
+    def start(self, *settings: str) -> Iterator[Figures]:
+        """Runs the fabric. The yielded figures are complete after the block."""
+        assignments = [f"--set={setting}" for setting in [*settings, *self.options.set]]
+        try:
+            figures = {"up_s": self.run_command("up", self.topology, *assignments)["wall_s"]}
+            yield figures
+            figures |= self.measure_switches()
+        finally:
+            down_s = self.run_command("down")["wall_s"]
+        figures["down_s"] = down_s
+
+    def measure_switches(self) -> Figures:
+        """Sums the CPU time and the proportional set sizes of the running switches."""
+        self.run_command("status", "--json", output_name="status.json")
+        status = json.loads((self.directory / "status.json").read_text())
+        kibibytes = ticks = 0
+        for switch in status["switches"]:
+            if switch["state"] == "dead":
+                continue
+            process = Path("/proc") / str(switch["pid"])
+            kibibytes += int((process / "smaps_rollup").read_text().split("Pss:")[1].split()[0])
+            ticks += sum(map(int, (process / "stat").read_text().split()[13:15]))
+        return {"probe_period_s": status["probe_period_s"],
+                "batch_interval_s": status["batch_interval_s"],
+                "switch_memory_mb": kibibytes * 1024 // 10**6,
+                "switch_cpu_s": ticks / os.sysconf("SC_CLK_TCK")}
+
+    def generate_flows(self, *arguments: str) -> Figures:
+        return self.run_command("workload", *arguments, "--topology", self.topology,
+                                f"--seed={self.options.seed}", output_name="flows.csv")
+
+    def run_flows(self, name: str, *options: object) -> Figures:
+        """Runs the generated flows, and returns the main figures of the summary."""
+        cost = self.run_command("run", "--flows", self.directory / "flows.csv", "--output-dir",
+                                self.directory / name, *options, output_name=f"{name}.txt")
+        summary = json.loads((self.directory / name / "summary.json").read_text())
+        switch_keys = ("peak_table_occupancy", "hashed_packets", "retransmitted_byte_share",
+                       "max_probe_share", "probe_bytes_per_period")
+        return {
+            "runner": cost, "max_fct_s": summary["fct_s"]["max"],
+            "job_bound_s": summary["jobs"][0]["lower_bound_s"],
+            **{key: summary[key] for key in ("duration_s", "flows", "packets", "promises",
+                                             "cpu_limited", "load", "lateness", "failover")},
+            **{key: summary["switches"][key] for key in switch_keys},
+            "violations": [text for details in summary["promise_details"].values()
+                           for text in details["violations"][:3]]}
+
+
+def measure_startup(fabric: ReferenceFabric) -> Figures:
+    with fabric.start() as figures:
+        return figures
+
+
+def measure_swing(fabric: ReferenceFabric, is_bursty: bool = False) -> Figures:
+    duration_s = fabric.options.duration_s
+    generation = fabric.generate_flows(
+        "swing", f"--duration={duration_s}s", f"--plateau={PLATEAU_S}s",
+        f"--open-flows={fabric.options.open_flows}", f"--burst-packets={4 if is_bursty else 1}")
+    fault_path = fabric.directory / "faults.csv"
+    fault_path.write_text("at_s,action,target\n" + "".join(
+        f"{fraction * (duration_s - PLATEAU_S):.3f},{action},{target}\n"
+        for fraction, action, target in FAULTS))
+    with fabric.start(*(["flowlet_table_size=64"] if is_bursty else [])) as figures:
+        figures["generation"] = generation
+        figures |= fabric.run_flows("bursty" if is_bursty else "swing", "--faults", fault_path)
+    return figures
+
+
+def measure_permutation(fabric: ReferenceFabric) -> Figures:
+    fabric.generate_flows("permutation", "--inter-pod", f"--duration={fabric.options.step_s}s")
+    with fabric.start("policy=ecmp") as ecmp:
+        ecmp |= fabric.run_flows("permutation-ecmp")
+    with fabric.start("policy=suvi") as figures:
+        figures |= fabric.run_flows("permutation-suvi")
+    figures["ecmp"] = {key: ecmp[key] for key in ("max_fct_s", "flows", "promises", "cpu_limited")}
+    if all(run["flows"]["completed"] == run["flows"]["total"] for run in (ecmp, figures)):
+        figures["speedup_over_ecmp"] = round(ecmp["max_fct_s"] / figures["max_fct_s"], 2)
+    return figures
+
+
+MEASUREMENTS: dict[str, Callable[[ReferenceFabric], Figures]] = {
+    "startup": measure_startup,
+    "swing": measure_swing,
+    "bursty": lambda fabric: measure_swing(fabric, is_bursty=True),
+    "permutation": measure_permutation,
+}
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--measure", nargs="+", choices=MEASUREMENTS, default=list(MEASUREMENTS))
+    parser.add_argument("--suvi", default=Path(__file__).resolve().parents[1] / "build/bin/suvi")
+    parser.add_argument("--link-rate", default="5Mbit")
+    parser.add_argument("--open-flows", type=int, default=4_000_000)
+    parser.add_argument("--duration-s", type=int, default=60, help="of the swing")
+    parser.add_argument("--step-s", type=int, default=8, help="ideal time of the permutation")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--base-port", type=int, default=11000)
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    parser.add_argument("--output-dir", type=Path, help="keeps the result files")
+    return parser.parse_args()
+
+
+def main() -> int:
+    options = parse_options()
+    has_broken_promise = False
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        directory = options.output_dir or Path(temporary_directory)
+        directory.mkdir(parents=True, exist_ok=True)
+        fabric = ReferenceFabric(options, directory)
+        for name in options.measure:
+            figures = MEASUREMENTS[name](fabric)
+            print(json.dumps({"measurement": name} | figures), flush=True)
+            has_broken_promise |= "fail" in figures.get("promises", {}).values()
+    return int(has_broken_promise)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

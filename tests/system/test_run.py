@@ -1,0 +1,190 @@
+"""`suvi run` and `suvi compare` with generated and imported workloads."""
+
+import csv
+import json
+import os
+import signal
+import subprocess
+import time
+
+import pytest
+
+from harness import LOOPBACK_ADDRESSES, assert_delivery, format_settings, run_suvi, wait_until
+
+HEADER = "flow_id,start_s,src_host,dst_host,size_bytes,rate_bps,packet_bytes,job,after\n"
+
+
+def write_file(fabric, name, text):
+    path = fabric.directory / name
+    path.write_text(text)
+    return path
+
+
+def generate_flows(fabric, *arguments):
+    output = run_suvi("workload", *arguments, "--topology", fabric.topology).stdout
+    return write_file(fabric, "flows.csv", output)
+
+
+def read_summary(output_directory):
+    return json.loads((output_directory / "summary.json").read_text())
+
+
+def read_flows(output_directory):
+    with open(output_directory / "flows.csv", newline="") as file:
+        return {row["flow_id"]: row for row in csv.DictReader(file)}
+
+
+def run_flows(fabric, flow_path, *options, **keywords):
+    """Returns the summary. The result files are in the fabric's directory."""
+    fabric.run("run", "--flows", flow_path, "--output-dir", fabric.directory, *options, **keywords)
+    return read_summary(fabric.directory)
+
+
+def assert_clean_delivery(summary):
+    assert summary["flows"]["completed"] == summary["flows"]["total"] > 0
+    packets = summary["packets"]
+    assert packets["sent"] == packets["received"]
+    assert [packets[key] for key in ("reordered", "duplicated", "corrupted", "missing")] == [0] * 4
+    assert summary["promises"]["order"] == summary["promises"]["accounting"] == "pass"
+
+
+@pytest.mark.parametrize("policy", ["ecmp", "hula", "suvi"])
+def test_hosts_totals_equal_the_switches_counters(start_fabric, policy):
+    fabric = start_fabric(settings={"policy": policy})
+    sent_count = 0
+    for workload in (["permutation", "--inter-pod"], ["storage", "--load=0.6"]):
+        summary = run_flows(fabric, generate_flows(fabric, *workload, "--duration=500ms"))
+        assert_clean_delivery(summary)
+        sent_count += summary["packets"]["sent"]
+        totals = fabric.get_totals()
+        assert totals["accepted"] == totals["confirmed"] == totals["delivered"] == sent_count
+    if policy == "suvi":
+        assert all(link["tx_data_packets"] > 0 for link in fabric.query("stats")["links"]
+                   if link["from"].startswith("spine"))
+
+
+def test_incast_loses_nothing(start_fabric):
+    fabric = start_fabric(hosts_per_rack=16, settings={"ingress_buffer": 8, "egress_buffer": 32})
+    summary = run_flows(fabric, generate_flows(fabric, "incast", "--size=40KB"))
+    assert summary["flows"]["total"] == 63
+    assert_clean_delivery(summary)
+
+
+def test_imported_triggers_order_the_flows(fabric):
+    matrix = write_file(fabric, "chain.cm", (
+        "Nodes 8\nConnections 2\nTriggers 1\n0->4 id 1 start 0 size 100000 send_done_trigger 1\n"
+        "5->1 id 2 trigger 1 size 1\ntrigger id 1 oneshot\n"))
+    flow_path = write_file(fabric, "flows.csv", run_suvi("import", matrix, "--format=htsim").stdout)
+    assert_clean_delivery(run_flows(fabric, flow_path))
+    flows = read_flows(fabric.directory)
+    assert float(flows["2"]["start_s"]) == float(flows["1"]["finish_s"]) > 0
+
+
+def test_a_run_leaves_unused_ports_to_other_clients(fabric):
+    clients = fabric.connect_host(1), fabric.connect_host(5)
+    assert_clean_delivery(run_flows(fabric, write_file(fabric, "f.csv", HEADER + "a,0,0,4,9,,1,,")))
+    assert_delivery(*clients)
+
+
+def test_hosts_reconnect_after_a_tor_restart(fabric):
+    flow_path = write_file(fabric, "flows.csv", HEADER + (
+        "interrupted,0,0,4,1000000,,,,\nlater,0.5,0,4,10000,,,,interrupted\n"))
+    fault_path = write_file(fabric, "faults.csv", "at_s,action,target\n0.3,restart,tor-0-0\n")
+    summary = run_flows(fabric, flow_path, "--faults", fault_path)
+    assert summary["promises"]["order"] == summary["promises"]["accounting"] == "pass"
+    assert read_flows(fabric.directory)["later"]["fct_s"] != ""
+
+
+def test_a_dead_rack_leaves_its_flows_incomplete_and_the_run_ends(start_fabric):
+    fabric = start_fabric(settings={"hold_timeout": "1s"})
+    fabric.run("fault", "kill", "tor-1-0")
+    summary = run_flows(fabric, write_file(fabric, "flows.csv", HEADER + (
+        "into,0,0,4,10000,,,dead,\nout,0,5,1,10000,,,dead,\nlater,0,2,6,10000,,,,@dead\n")))
+    assert summary["promises"]["accounting"] == "pass"
+    flows = read_flows(fabric.directory)
+    assert [name for name, row in flows.items() if row["fct_s"]] == ["later"]
+
+
+def test_an_interrupted_run_does_not_disturb_the_next(fabric):
+    options = ["--flows", generate_flows(fabric, "incast", "--duration=10min"),
+               "--output-dir", fabric.directory]
+    with fabric.spawn("run", *options, stderr=subprocess.DEVNULL) as process:
+        try:
+            wait_until(lambda: fabric.get_totals()["delivered"] > 0)
+            assert "another `suvi run`" in fabric.run("run", *options, expected_status=3).stderr
+        finally:
+            process.send_signal(signal.SIGINT)
+    assert process.returncode == 3
+    assert not (fabric.directory / "summary.json").exists()
+    # The same hosts, so the earlier run's queued packets reach them.
+    assert_clean_delivery(run_flows(fabric, generate_flows(fabric, "incast", "--size=10KB")))
+
+
+def test_dependent_steps_run_across_machines(make_fabric, tmp_path):
+    addresses = LOOPBACK_ADDRESSES[:2]
+    machines = [make_fabric() for _ in addresses]
+    machines[0].generate(machines=",".join(addresses))
+    for machine, address in zip(machines, addresses):
+        machine.topology = machines[0].topology
+        machine.start("--machine", address, *(["--no-wait"] if machine is machines[0] else []))
+    flow_path = generate_flows(machines[0], "all-reduce", "--steps=3", "--size=20KB")
+    start_time = time.time() + 3
+    processes = [machine.spawn("run", "--flows", flow_path, "--output-dir", machine.directory,
+                               "--machine", address, "--start-at", start_time)
+                 for machine, address in zip(machines, addresses)]
+    assert [process.wait(timeout=120) for process in processes] == [0, 0]
+
+    summaries = [read_summary(machine.directory) for machine in machines]
+    assert sum(summary["flows"]["completed"] for summary in summaries) == 24
+    for host_key, switch_key in (("sent", "accepted"), ("received", "delivered")):
+        assert ([summary["packets"][host_key] for summary in summaries]
+                == [machine.get_totals()[switch_key] for machine in machines])
+    assert "passed" in machines[0].run("run", "--flows", flow_path, "--output-dir", tmp_path,
+                                       "--start-at", start_time, expected_status=3).stderr
+
+
+def test_compare_runs_each_policy_and_stops_the_fabric(make_fabric):
+    fabric = make_fabric()
+    fabric.generate()
+    flow_path = generate_flows(fabric, "all-to-all", "--size=5KB")
+    output = fabric.run("compare", fabric.topology, "--flows", flow_path, *format_settings(),
+                        "--policies", "ecmp,suvi", "--output-dir", fabric.directory).stdout
+    assert output.split()[:2] == ["ecmp", "suvi"]
+    for policy in ("ecmp", "suvi"):
+        assert_clean_delivery(read_summary(fabric.directory / policy))
+    fabric.run("status", expected_status=3)
+
+
+def test_an_overloaded_core_is_flagged_and_breaks_no_promise(make_fabric):
+    fabric = make_fabric()
+    fabric.generate(preset="small", link_rate="1Gbit")
+    one_core = ["taskset", "--cpu-list", str(min(os.sched_getaffinity(0)))]
+    fabric.start(settings={"probe_period": "200ms"}, prefix=one_core)
+    summary = run_flows(fabric, generate_flows(fabric, "permutation", "--size=2MB"),
+                        prefix=one_core)
+    assert_clean_delivery(summary)
+    assert summary["cpu_limited"]
+    assert summary["lateness"]["switches_s"]["p99"] > 0.002
+
+
+def test_a_light_run_is_not_flagged(start_fabric):
+    fabric = start_fabric(link_rate="1Mbit",
+                          settings={"probe_period": "100ms", "batch_interval": "50ms"})
+    summary = run_flows(fabric, generate_flows(fabric, "uniform", "--load=0.2", "--duration=2s"))
+    assert_clean_delivery(summary)
+    assert not summary["cpu_limited"]
+
+
+def test_a_run_names_the_descriptor_limit_that_it_needs(start_fabric):
+    fabric = start_fabric(hosts_per_rack=16)
+    result = fabric.run("run", "--flows", generate_flows(fabric, "incast"), "--output-dir",
+                        fabric.directory, prefix=["prlimit", "--nofile=64"], expected_status=3)
+    assert "`ulimit -n` of at least" in result.stderr
+
+
+def test_an_option_of_another_workload_is_refused(make_fabric):
+    fabric = make_fabric()
+    fabric.generate()
+    result = run_suvi("workload", "storage", "--steps=2", "--topology", fabric.topology,
+                      expected_status=2)
+    assert "--steps does not apply" in result.stderr
