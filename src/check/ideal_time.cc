@@ -32,13 +32,18 @@ Duration IdealTimeModel::GetSendTime(const Flow& flow) const {
 }
 
 Duration IdealTimeModel::GetCompletionTime(const Flow& flow) {
-  // An emulated link passes a frame at once and charges for it afterwards, so no link adds the last
-  // frame's serialization. The notice waits one batch at the destination's ToR.
-  const size_t last_frame_bytes =
-      flow.GetPayloadBytes(flow.GetPacketCount() - 1) + kFrameHeaderBytes;
-  return GetSendTime(flow) - GetRate(flow).GetTransferTime(static_cast<double>(last_frame_bytes)) +
-         2 * GetLatency(host_racks_[flow.source], host_racks_[flow.destination]) +
-         topology_.settings.batch_interval.value();
+  // An idle emulated link passes two batch intervals of bytes at once, and charges for a frame only
+  // after it has passed, so no link adds the last frame's serialization.
+  const Duration batch_interval = topology_.settings.batch_interval.value();
+  const uint64_t last_packet = flow.GetPacketCount() - 1;
+  const size_t last_frame_bytes = flow.GetPayloadBytes(last_packet) + kFrameHeaderBytes;
+  const Duration last_send =
+      std::max(GetSendTime(flow) - 2 * batch_interval -
+                   GetRate(flow).GetTransferTime(static_cast<double>(last_frame_bytes)),
+               flow.GetSendOffset(last_packet));
+  // The notice waits one batch at the destination's ToR.
+  return last_send + batch_interval +
+         2 * GetLatency(host_racks_[flow.source], host_racks_[flow.destination]);
 }
 
 Rate IdealTimeModel::GetRate(const Flow& flow) const {
