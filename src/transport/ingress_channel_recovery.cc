@@ -90,6 +90,7 @@ void IngressChannel::HandleRefusal(const Ack& ack) {
     }
   } else if (identity_.replaced_owner != ack.correct_incarnation) {
     identity_.replaced_owner = ack.correct_incarnation;
+    if (state_ == State::kUnresponsive) retry_time_ = context_.now;
     sent_.ForEach([&](Packet& packet) {
       if (packet.send_state == SendState::kInFlight) SetSendState(packet, SendState::kLost);
     });
