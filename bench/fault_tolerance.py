@@ -34,7 +34,7 @@ def judge_promises(case: str, result: Result, *exercised: str) -> Iterator[Figur
     for problem in (result.describe_problems() if result.list_broken_promises() else []) + [
             f"{name} was not exercised" for name in unexercised]:
         print(f"{result.directory.name}: {problem}", file=sys.stderr)
-    yield Figure(f"{case}: promises broken or not exercised",
+    yield Figure(f"{case}: broken or unexercised promises",
                  len(result.list_broken_promises()) + len(unexercised), 0)
     if summary["cpu_limited"]:
         yield Figure(f"{case}: CPU-limited", 1)
@@ -130,12 +130,12 @@ def measure_failover(lab: Lab, seed: int) -> Iterator[Figure]:
     other_planes = range(1, plane_count)
     cases = {
         "killed spine": ("kill", ["spine-0-0"]),
-        "paused aggregation switch": ("pause", ["agg-0-0"]),
+        "paused agg": ("pause", ["agg-0-0"]),
         "one-way cuts": ("cut-one-way", ["tor-0-0:agg-0-0", "agg-0-1:tor-0-0"]),
         "one uplink left": ("cut", list_uplinks(0, other_planes)),
         "no common plane": ("cut", list_uplinks(0, range(plane_count // 2))
                             + list_uplinks(1, range(plane_count // 2, plane_count))),
-        "a common plane, no common spine": (
+        "no common spine": (
             "cut", list_uplinks(0, other_planes) + list_uplinks(1, other_planes)
             + [f"agg-{index % 2}-0:{spine}" for index, spine in enumerate(spines)])}
 

@@ -78,10 +78,10 @@ void CheckTotals(const Evidence& evidence, bool has_tor_crashed, Violations& vio
           arrived);
 
   const uint64_t discarded = totals.discarded[DiscardReason::kNoNextHop].Get();
-  Require(discarded == 0 || !fabric.faults.empty() || !fabric.unplanned_pauses.empty() ||
-              !fabric.drains.empty(),
-          violations, "{} copies were discarded for lack of a next hop, without any fault",
-          discarded);
+  const bool has_fault = !fabric.faults.empty() || !fabric.drains.empty() ||
+                         fabric.longest_silence > kDeadIntervalPeriods * evidence.probe_period();
+  Require(discarded == 0 || has_fault, violations,
+          "{} copies were discarded for lack of a next hop, without any fault", discarded);
 }
 
 }  // namespace

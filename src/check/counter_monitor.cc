@@ -1,6 +1,7 @@
 #include "check/counter_monitor.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace suvi {
 namespace {
@@ -36,11 +37,18 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
   const Duration duration = std::max(evidence.duration, period);
 
   std::vector<Duration> stall_times(fabric_.states.size());
+  std::vector<UnplannedPause> previous_stalls(fabric_.states.size());
   for (const UnplannedPause& reported : stalls_) {
     const UnplannedPause stall = RemovePlannedPauses(reported, evidence.faults);
     const Duration length = stall.end - stall.begin;
     if (length > threshold) stall_times[stall.switch_id] += std::min(length, stall.end);
     if (length > kDeadIntervalPeriods * period) evidence.unplanned_pauses.push_back(stall);
+    // The last probe precedes a stall by up to a period. A batch that begins late can also be
+    // descheduled before it sends, which joins two stalls.
+    const UnplannedPause previous = std::exchange(previous_stalls[stall.switch_id], stall);
+    const Duration silence_begin = previous.end == stall.begin ? previous.begin : stall.begin;
+    evidence.longest_silence =
+        std::max(evidence.longest_silence, stall.end - silence_begin + period);
   }
   std::ranges::sort(evidence.unplanned_pauses, {}, &UnplannedPause::begin);
 

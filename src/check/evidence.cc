@@ -88,6 +88,7 @@ void MergeFabric(FabricEvidence& fabric, const FabricEvidence& other) {
   std::ranges::sort(fabric.unplanned_pauses, {}, &UnplannedPause::begin);
   Append(fabric.drains, other.drains);
   std::ranges::stable_sort(fabric.drains, {}, &DrainChange::time);
+  fabric.longest_silence = std::max(fabric.longest_silence, other.longest_silence);
   fabric.sample_count += other.sample_count;
   fabric.missed_sample_count += other.missed_sample_count;
   fabric.max_hop_count = std::max(fabric.max_hop_count, other.max_hop_count);

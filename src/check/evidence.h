@@ -157,6 +157,8 @@ struct FabricEvidence {
   std::vector<FaultRecord> faults;
   std::vector<UnplannedPause> unplanned_pauses;
   std::vector<DrainChange> drains;
+  // The longest time for which stalls can have kept a switch from sending.
+  Duration longest_silence{};
 
   uint64_t sample_count = 0;
   // Overwritten before the collector read them.

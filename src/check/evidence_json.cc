@@ -37,9 +37,10 @@ SUVI_FIELDS(SwitchTotals, accepted, accepted_bytes, confirmed, delivered, initia
             resequenced, probe_bytes, link_down_count, resequencing_wait, lateness, late_time_ns,
             peak_flowlet_entries, max_probe_share, max_late_share)
 SUVI_FIELDS(LossRecord, rack, reason, packet_count)
-SUVI_FIELDS(FabricEvidence, duration, switches, faults, unplanned_pauses, drains, sample_count,
-            missed_sample_count, max_hop_count, loops, failovers, fallback_comparison_count,
-            longest_restart_fallback, fallback_violations, link_load, hot_windows, totals, losses)
+SUVI_FIELDS(FabricEvidence, duration, switches, faults, unplanned_pauses, drains, longest_silence,
+            sample_count, missed_sample_count, max_hop_count, loops, failovers,
+            fallback_comparison_count, longest_restart_fallback, fallback_violations, link_load,
+            hot_windows, totals, losses)
 SUVI_FIELDS(PacketTotals, sent, received, reordered, duplicated, corrupted, foreign)
 SUVI_FIELDS(PortFailure, time, host)
 SUVI_FIELDS(HostEvidence, packets, port_failures, order_violations, excused_flow_count,

@@ -138,6 +138,19 @@ TEST_F(DeliveryTest, UnplannedPauseExcusesDiscardedCopies) {
   EXPECT_EQ(result.evidence.fabric.unplanned_pauses.size(), 1);
 }
 
+TEST(VerdictsTest, StallExcusesDiscardedCopiesOnlyIfItCanOutlastDeadInterval) {
+  for (const auto& [stall, expected] :
+       {std::pair(4 * kPeriod, Outcome::kFail), std::pair(9 * kPeriod / 2, Outcome::kPass)}) {
+    ScriptedRun run;
+    run.Start();
+    run.AddCompletedFlow(kInterPodFlow);
+    run.Advance(20);
+    run.GetCounters("agg-0-0").discarded[DiscardReason::kNoNextHop].Add();
+    run.GetCounters("tor-0-0").events.Append({run.now(), stall, 0, EventKind::kStall});
+    EXPECT_EQ(run.Finish().verdicts[Promise::kAccounting].outcome, expected);
+  }
+}
+
 TEST_F(DeliveryTest, PlannedPauseIsNoUnplannedOne) {
   run.Inject("pause", "spine-0-0");
   run.Advance(20);
