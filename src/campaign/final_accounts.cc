@@ -111,7 +111,7 @@ void CheckLossReasons(const SimulatedSwitch& process, const Scenario& scenario) 
 void CheckLosses(const SimulatedFabric& fabric, const Scenario& scenario, TimePoint start_time,
                  const PacketLedger& ledger) {
   // The ingress ToR learns of a reconnection only through the fabric, which may be broken until the
-  // scenario ends, so a packet sent later can still be lost. CheckProgress bounds that.
+  // scenario ends, so a packet sent later can still be lost. CheckDelivery bounds that.
   std::vector<uint64_t> unexcused_counts(scenario.topology.addresses.rack_count());
   for (const LedgerEntry& entry : ledger.entries()) {
     if (entry.state != PacketState::kWritten || entry.packet.defect != FrameDefect::kNone) continue;

@@ -7,6 +7,9 @@
 namespace suvi {
 namespace {
 
+// Inspecting a switch costs as much as several batches.
+constexpr uint64_t kBatchesPerInspection = 17;
+
 uint64_t HashCopyIdentity(const HeaderSample& sample) {
   uint64_t hash = 0;
   for (const uint64_t field : std::initializer_list<uint64_t>{
@@ -34,6 +37,21 @@ void CheckBounds(const SimulatedSwitch& process) {
   }
 }
 
+void CheckHostPortBounds(const SimulatedSwitch& process) {
+  const SwitchConfig& config = process.config();
+  const Settings& settings = config.settings;
+  if (!config.is_tor() || !(settings.ingress_buffer || settings.egress_buffer)) return;
+  // Each channel may add one packet that is ready to a full egress buffer.
+  const size_t egress_bound =
+      settings.egress_buffer.value_or(UINT32_MAX) + config.addresses.rack_count();
+  for (const HostPortView& port : process.core().Inspect().host_ports) {
+    Require(port.ingress_packets <= settings.ingress_buffer.value_or(UINT32_MAX) &&
+                port.egress_packets <= egress_bound,
+            "{} has {} packets from and {} for host port {}, more than its buffers hold",
+            config.name, port.ingress_packets, port.egress_packets, port.port);
+  }
+}
+
 }  // namespace
 
 InvariantMonitor::InvariantMonitor(SimulatedFabric& fabric)
@@ -43,6 +61,7 @@ InvariantMonitor::InvariantMonitor(SimulatedFabric& fabric)
     cursor = process.shared_state().samples().ReadFrom(
         cursor, [&](const HeaderSample& sample) { CheckPath(process.config(), sample); });
     CheckBounds(process);
+    if (++batch_count_ % kBatchesPerInspection == 0) CheckHostPortBounds(process);
   });
 }
 

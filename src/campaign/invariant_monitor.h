@@ -17,6 +17,7 @@ class InvariantMonitor {
  private:
   void CheckPath(const SwitchConfig& config, const HeaderSample& sample);
 
+  uint64_t batch_count_ = 0;
   std::vector<uint64_t> sample_cursors_;  // By SwitchId.
   // Hashes of each copy's identity with the switches that the wires have really taken it to.
   std::unordered_set<uint64_t> paths_;

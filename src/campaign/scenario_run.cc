@@ -5,6 +5,7 @@
 
 #include "campaign/final_accounts.h"
 #include "campaign/invariant_monitor.h"
+#include "campaign/lasting_faults.h"
 #include "campaign/test_hosts.h"
 #include "campaign/violation.h"
 
@@ -15,6 +16,8 @@ namespace {
 // the backoff of a retransmission timer after the longest scenario.
 constexpr int kProgressTimeoutPeriods = 400;
 constexpr int kConvergenceTimeoutPeriods = 200;
+// The dead interval, and then a count to 16 at up to two periods for each hop.
+constexpr int kRoutingTimeoutPeriods = 40;
 
 class ScenarioRun {
  public:
@@ -31,9 +34,12 @@ class ScenarioRun {
       WaitUntilConverged();
     }
     RunFaults();
-    WaitUntilDrained();
+    WaitUntilDrained("after healing");
     WaitUntilConverged();
-    CheckProgress();
+    // Routes can be complete before the last restart has been advertised everywhere.
+    fabric_.RunFor(10 * fabric_.probe_period());
+    CheckDelivery("on a healed fabric", [](const TestFlow&) { return true; });
+    CheckDetours();
     CheckLosses(fabric_, scenario_, start_time_, ledger_);
     CheckCounters(fabric_, scenario_, ledger_);
   }
@@ -81,13 +87,13 @@ class ScenarioRun {
     return count;
   }
 
-  void WaitUntilDrained() {
+  void WaitUntilDrained(std::string_view phase) {
     const auto is_drained = [this] { return hosts_.IsIdle() && fabric_.IsIdle(); };
     for (uint64_t count = CountReleasedPackets();
          !fabric_.WaitUntil(is_drained, kProgressTimeoutPeriods * fabric_.probe_period());) {
       const uint64_t previous_count = std::exchange(count, CountReleasedPackets());
-      Require(count != previous_count, "no progress in {} probe periods after healing",
-              kProgressTimeoutPeriods);
+      Require(count != previous_count, "no progress in {} probe periods {}",
+              kProgressTimeoutPeriods, phase);
     }
   }
 
@@ -100,20 +106,33 @@ class ScenarioRun {
     return count;
   }
 
-  // Packets that are sent now must arrive, even on a channel that has been idle since its
-  // destination restarted, reconnected or timed out. Only a new timeout excuses a loss: the short
-  // hold_timeout of some scenarios is the transfer time of a few packets.
-  void CheckProgress() {
-    fabric_.RunFor(10 * fabric_.probe_period());
+  // Packets that are sent now must arrive if a path exists, even on a channel that has been idle
+  // since its destination restarted, reconnected or timed out. Only a new timeout excuses a loss:
+  // the short hold_timeout of some scenarios is the transfer time of a few packets.
+  void CheckDelivery(std::string_view phase, const TestHosts::FlowFilter& has_path) {
     const size_t first_id = ledger_.entries().size();
     const size_t timeout_count = CountHoldTimeouts();
-    hosts_.SendOnEveryFlow(scenario_.traffic.flows_per_host > 3 ? 1 : 3);
-    WaitUntilDrained();
+    hosts_.SendOnFlows(has_path, scenario_.traffic.flows_per_host > 3 ? 1 : 3);
+    WaitUntilDrained(phase);
     if (CountHoldTimeouts() > timeout_count) return;
     for (size_t id = first_id; id < ledger_.entries().size(); ++id) {
       if (ledger_.entries()[id].state == PacketState::kReceived) continue;
-      throw Violation("lost on a healed fabric: " + ledger_.DescribePacket(id));
+      throw Violation(fmt::format("lost {}: {}", phase, ledger_.DescribePacket(id)));
     }
+  }
+
+  void CheckDetours() {
+    Choices choices(MixBits(scenario_.seed));
+    if (!choices.DrawChance(0.4)) return;
+    LastingFaults faults(fabric_, choices);
+    fabric_.RunFor(kRoutingTimeoutPeriods * fabric_.probe_period());
+    faults.CheckRoutes();
+    CheckDelivery("with lasting faults", [&](const TestFlow& flow) {
+      return faults.HasPath(GetHostLocation(scenario_.topology, flow.source).rack,
+                            GetHostLocation(scenario_.topology, flow.destination).rack);
+    });
+    faults.Heal();
+    WaitUntilConverged();
   }
 
   const Scenario& scenario_;

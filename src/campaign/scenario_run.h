@@ -17,7 +17,8 @@ struct ScenarioResult {
 };
 
 // Runs `scenario` with the invariants checked throughout, heals the fabric, and requires that it
-// drains, converges and then delivers every new packet.
+// drains, converges and then delivers every new packet, in some scenarios also over the detours
+// that further faults leave.
 ScenarioResult RunScenario(const Scenario& scenario, bool with_details = false);
 
 }  // namespace suvi

@@ -88,8 +88,9 @@ void TestHosts::StartTraffic() {
   }
 }
 
-void TestHosts::SendOnEveryFlow(size_t packet_count) {
+void TestHosts::SendOnFlows(const FlowFilter& filter, size_t packet_count) {
   for (uint32_t flow = 0; flow < ledger_.flows().size(); ++flow) {
+    if (!filter(ledger_.flows()[flow])) continue;
     const HostIndex source = ledger_.flows()[flow].source;
     for (size_t count = 0; count < packet_count; ++count) {
       hosts_[source].backlog.push_back({fabric_.now(), flow, DrawPacket()});

@@ -13,13 +13,15 @@ namespace suvi {
 // ports and defective frames. They stop reading and disconnect as the scenario says.
 class TestHosts : public HostDriver {
  public:
+  using FlowFilter = std::function<bool(const TestFlow&)>;
+
   // Connects the hosts. `fabric`, `scenario` and `ledger` must outlive them.
   TestHosts(SimulatedFabric& fabric, const Scenario& scenario, PacketLedger& ledger);
 
   // Schedules the scenario's traffic and outages, with the current time as time zero.
   void StartTraffic();
-  // Sends `packet_count` intact packets of every flow now.
-  void SendOnEveryFlow(size_t packet_count);
+  // Sends `packet_count` intact packets now on each flow that passes `filter`.
+  void SendOnFlows(const FlowFilter& filter, size_t packet_count);
   // True if every scheduled frame is written and every connection is empty in both directions.
   [[nodiscard]] bool IsIdle() const;
 
