@@ -46,28 +46,42 @@ class RowSplitter {
   RowSplitter& operator=(const RowSplitter&) = delete;
   ~RowSplitter() { csv_free(&parser_); }
 
+  // The fields of a row stay valid until the next call, and while `line` does.
   Result AddLine(std::string_view line) {
     if (is_row_complete_) {
-      characters_.clear();
-      field_ends_.clear();
+      fields_.clear();
+      // Most rows have no quote, and need neither libcsv's state machine nor its copy.
+      if (line.find('"') == std::string_view::npos) {
+        SplitUnquotedLine(line);
+        return Result::kRow;
+      }
+      parsed_fields_.clear();
       is_row_complete_ = false;
     }
     if (!Parse(line) || !Parse("\n")) return Result::kMisplacedQuote;
-    return is_row_complete_ ? Result::kRow : Result::kInsideQuotes;
+    if (!is_row_complete_) return Result::kInsideQuotes;
+    fields_.assign(parsed_fields_.begin(), parsed_fields_.end());
+    return Result::kRow;
   }
 
-  [[nodiscard]] size_t field_count() const { return field_ends_.size(); }
-  [[nodiscard]] std::string_view GetField(size_t index) const {
-    const size_t start = index == 0 ? 0 : field_ends_[index - 1];
-    return Trim({characters_.data() + start, field_ends_[index] - start});
-  }
+  [[nodiscard]] size_t field_count() const { return fields_.size(); }
+  [[nodiscard]] std::string_view GetField(size_t index) const { return Trim(fields_[index]); }
 
  private:
+  void SplitUnquotedLine(std::string_view line) {
+    const auto delimiter = static_cast<char>(csv_get_delim(&parser_));
+    for (const char* start = line.begin();;) {
+      const char* end = std::find(start, line.end(), delimiter);
+      fields_.emplace_back(start, end);
+      if (end == line.end()) return;
+      start = end + 1;
+    }
+  }
+
   bool Parse(std::string_view text) {
     const auto on_field = [](void* data, size_t size, void* context) {
-      auto* self = static_cast<RowSplitter*>(context);
-      self->characters_.append(static_cast<const char*>(data), size);
-      self->field_ends_.push_back(self->characters_.size());
+      static_cast<RowSplitter*>(context)->parsed_fields_.emplace_back(
+          static_cast<const char*>(data), size);
     };
     const auto on_row = [](int /*terminator*/, void* context) {
       static_cast<RowSplitter*>(context)->is_row_complete_ = true;
@@ -76,9 +90,9 @@ class RowSplitter {
   }
 
   csv_parser parser_{};
-  std::string characters_;
-  std::vector<size_t> field_ends_;
-  bool is_row_complete_ = false;
+  std::vector<std::string> parsed_fields_;
+  std::vector<std::string_view> fields_;
+  bool is_row_complete_ = true;
 };
 
 // "Flow ID", "flow-id" and "flowId" all have the key of flow_id.

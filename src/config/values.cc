@@ -63,9 +63,9 @@ Quantity SplitQuantity(std::string_view text, std::string_view expected) {
 }
 
 std::optional<double> FindScale(std::span<const Unit> units, std::string_view name) {
-  const std::string lower_name = ToLower(name);
   for (const Unit& unit : units) {
-    if (unit.name.size() == name.size() && ToLower(unit.name) == lower_name) return unit.scale;
+    if (unit.name.size() != name.size()) continue;
+    if (unit.name == name || ToLower(unit.name) == ToLower(name)) return unit.scale;
   }
   return std::nullopt;
 }
