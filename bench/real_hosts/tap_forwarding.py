@@ -45,9 +45,9 @@ def measure_vde_switch(options: argparse.Namespace) -> None:
         time.sleep(0.5)
         hosts = [Host(namespaces["a"], "198.18.0.2"), Host(namespaces["b"], "198.18.0.3")]
         for device, host in zip("ab", hosts):
-            run_batch("ip", namespaces["switch"], [f"link set {device} netns {host.namespace}"])
+            run_batch("ip", namespaces["switch"], [f"link set dev {device} netns {host.namespace}"])
             run_batch("ip", host.namespace, [f"address add {host.address}/24 dev {device}",
-                                             f"link set {device} up"])
+                                             f"link set dev {device} up"])
         run_trial("vde_switch", switch.pid, hosts, options)
 
 

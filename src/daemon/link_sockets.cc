@@ -180,6 +180,11 @@ void LinkSockets::AddToPoll(PollSet& poll_set) {
   for (Socket& socket : sockets_) poll_set.Add(socket.descriptor, POLLIN, socket.events);
 }
 
+bool LinkSockets::HasInput() const {
+  return std::any_of(sockets_.begin(), sockets_.end(),
+                     [](const Socket& socket) { return socket.events != 0; });
+}
+
 void LinkSockets::ReceiveDatagrams(TimePoint now, const DatagramHandler& handler) {
   const Duration unix_time = GetUnixTime();
   const Duration unix_now = unix_time - (GetMonotonicTime() - now);

@@ -33,6 +33,8 @@ class LinkSockets {
   [[nodiscard]] size_t socket_count() const { return sockets_.size(); }
 
   void AddToPoll(PollSet& poll_set);
+  // True if the last poll found a datagram.
+  [[nodiscard]] bool HasInput() const;
   // Passes every neighbor's datagram that arrived before `now` to `handler`. The poll set must have
   // been polled at or after `now`.
   void ReceiveDatagrams(TimePoint now, const DatagramHandler& handler);

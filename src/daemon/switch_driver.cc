@@ -85,6 +85,11 @@ TimePoint SwitchDriver::WaitForBatch(TimePoint earliest_time, TimePoint deadline
       poll_set_.Wait(deadline - now);
       now = GetMonotonicTime();
       is_busy_ = now < earliest_time;
+      // A batch that ran now could only put the datagram into its delay line, and would postpone
+      // the batch that forwards it by a whole interval.
+      if (links_.HasInput()) {
+        earliest_time = std::max(earliest_time, std::min(now + GetShortestLinkDelay(), deadline));
+      }
     }
     if (now < earliest_time) {
       SleepUntil(earliest_time);
@@ -95,6 +100,14 @@ TimePoint SwitchDriver::WaitForBatch(TimePoint earliest_time, TimePoint deadline
     if (poll_set_.Wait(Duration::zero()) || now >= deadline) return now;
     should_wait_for_input = true;
   }
+}
+
+Duration SwitchDriver::GetShortestLinkDelay() const {
+  Duration shortest = config_.batch_interval();
+  for (size_t port = 0; port < config_.ports.size(); ++port) {
+    shortest = std::min(shortest, Duration(state_.GetWireControl(port).delay_ns.Get()));
+  }
+  return shortest;
 }
 
 TimePoint SwitchDriver::RunBatch(TimePoint now) {

@@ -33,6 +33,8 @@ class SwitchDriver final : private SwitchOutput {
 
   // Returns the start time of the next batch, with the poll results for that time.
   TimePoint WaitForBatch(TimePoint earliest_time, TimePoint deadline);
+  // At most batch_interval.
+  [[nodiscard]] Duration GetShortestLinkDelay() const;
   // Returns the next deadline.
   TimePoint RunBatch(TimePoint now);
   void ReportConnection(HostPortIndex port, uint64_t connection_id);
