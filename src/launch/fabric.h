@@ -68,11 +68,9 @@ class Fabric {
   // the instant of its SIGKILL), or nothing if no target is local. A fault that is already in
   // effect, and a pause or resume of a dead switch, change nothing.
   std::optional<TimePoint> ApplyFault(const Fault& fault) const;
-  // Every fault applied on this machine since the start, by any process. Fault::time is the instant
-  // that ApplyFault returned, as TimePoint::time_since_epoch.
-  [[nodiscard]] std::vector<Fault> ReadFaultLog() const;
 
   void LogAction(const LoggedAction& action) const;
+  // Returns what any process has logged since the fabric started.
   [[nodiscard]] std::vector<LoggedAction> ReadActionLog() const;
 
   // Returns the switch's response to a request of daemon/daemon_interface.h. Throws at once if the

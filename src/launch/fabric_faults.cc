@@ -121,19 +121,4 @@ std::vector<LoggedAction> Fabric::ReadActionLog() const {
   return actions;
 }
 
-std::vector<Fault> Fabric::ReadFaultLog() const {
-  constexpr auto& kNames = kEnumNames<FaultAction>;
-  std::vector<Fault> faults;
-  for (const LoggedAction& action : ReadActionLog()) {
-    const size_t index = std::find(kNames.begin(), kNames.end(), action.action) - kNames.begin();
-    if (index == kNames.size()) continue;
-    faults.push_back({.time = action.time.time_since_epoch(),
-                      .action = static_cast<FaultAction>(index),
-                      .target = action.target,
-                      .peer = action.peer.value_or(0),
-                      .value = action.value});
-  }
-  return faults;
-}
-
 }  // namespace suvi

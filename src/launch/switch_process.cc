@@ -50,8 +50,10 @@ const char* ExecuteSwitch(const ChildContext& context) {
   // EINVAL means that the caller's cpuset has none of these processors; the switch then inherits.
   sched_setaffinity(0, sizeof(context.cpus), &context.cpus);
   // The caller's directory lock must stay open until the switch's own lock is held.
-  const int lock_descriptor = open(context.lock_path, O_RDWR | O_CREAT, 0600);
-  if (lock_descriptor < 0) return context.lock_path;
+  const int opened = open(context.lock_path, O_RDWR | O_CREAT, 0600);
+  // Closing any descriptor of the file releases the lock, so it must not be a standard stream's.
+  const int lock_descriptor = opened < 0 ? -1 : fcntl(opened, F_DUPFD, STDERR_FILENO + 1);
+  if (lock_descriptor < 0 || close(opened) < 0) return context.lock_path;
   struct flock lock = {.l_type = F_WRLCK};
   if (fcntl(lock_descriptor, F_SETLK, &lock) < 0) return context.lock_path;
   if (!OpenAs(STDIN_FILENO, "/dev/null", O_RDONLY)) return "/dev/null";

@@ -19,6 +19,11 @@ def test_process_faults_are_in_effect_on_return(fabric):
     assert {row["name"]: row["starts"] for row in fabric.query("stats")["switches"]}["agg-0-0"] == 3
 
 
+def test_restart_works_with_closed_standard_streams(fabric):
+    fabric.run("fault", "restart", "agg-0-0", prefix=("sh", "-c", '"$@" <&- >&- 2>&-', "sh"))
+    assert fabric.get_switch("agg-0-0")["state"] == "running"
+
+
 def test_signals_from_outside_are_seen(fabric):
     pid = fabric.get_switch("spine-1-0")["pid"]
     os.kill(pid, signal.SIGSTOP)
