@@ -20,13 +20,14 @@ TEST_P(FailoverTest, AvoidsTheFailedHopWithinTenPeriodsAndLosesNothing) {
   const Verdicts& verdicts = result.run.verdicts;
   ASSERT_TRUE(IsLossless(result));
   EXPECT_EQ(verdicts[Promise::kFailover].outcome, Outcome::kPass);
-  EXPECT_LE(verdicts.failover.longest, 10 * kPeriod);
+  EXPECT_LE(verdicts.failover.longest, 10 * kProbePeriod);
   EXPECT_GE(result.run.evidence.fabric.max_hop_count, GetParam().hop_count);
   // Detection takes 5 periods, and repair one reordering window and two round trips.
-  EXPECT_LE(result.records.GetLongestDeliveryGap(), 20 * kPeriod);
-  RecordProperty("failover_periods", std::to_string(verdicts.failover.longest / (1.0 * kPeriod)));
+  EXPECT_LE(result.records.GetLongestDeliveryGap(), 20 * kProbePeriod);
+  RecordProperty("failover_periods",
+                 std::to_string(verdicts.failover.longest / (1.0 * kProbePeriod)));
   RecordProperty("gap_periods",
-                 std::to_string(result.records.GetLongestDeliveryGap() / (1.0 * kPeriod)));
+                 std::to_string(result.records.GetLongestDeliveryGap() / (1.0 * kProbePeriod)));
 }
 
 constexpr auto kFailoverCases = std::to_array<FailoverCase>({
@@ -55,14 +56,14 @@ TEST(RoutingTest, WithdrawsADeadRackWithoutCountingToInfinity) {
   Topology topology;
   const Rate rate = Rate::FromBitsPerSecond(kLinkBps);
   for (const char* name : {"a", "b", "c"}) AddSwitch(topology, name, 1, rate);
-  AddLink(topology, 0, 1, rate, kPeriod);
-  AddLink(topology, 1, 2, rate, kPeriod);
+  AddLink(topology, 0, 1, rate, kProbePeriod);
+  AddLink(topology, 1, 2, rate, kProbePeriod);
   AssignHostAddresses(topology);
   ApplyTestSettings(topology, {});
   TestFabric fabric(topology);
   fabric.Inject("kill", "a");
   // The last probe's delay, the dead interval, and the withdrawal's delay.
-  fabric.RunFor((1 + kDeadIntervalPeriods + 1) * kPeriod + 5 * kBatchInterval);
+  fabric.RunFor((1 + kDeadIntervalPeriods + 1) * kProbePeriod + 5 * kBatchInterval);
   EXPECT_EQ(fabric.GetCounters("b").reachable_rack_count.Get(), 2);
   EXPECT_EQ(fabric.GetCounters("c").reachable_rack_count.Get(), 2);
 }

@@ -13,7 +13,7 @@ TEST_P(RestartTest, HashesStablyAndThenBalancesAgain) {
   ASSERT_TRUE(IsLossless(result));
   EXPECT_GT(hashed.Get(), 0);
   EXPECT_EQ(result.run.verdicts[Promise::kFallback].outcome, Outcome::kPass);
-  EXPECT_LE(result.run.evidence.fabric.longest_restart_fallback, 50 * kPeriod);
+  EXPECT_LE(result.run.evidence.fabric.longest_restart_fallback, 50 * kProbePeriod);
   EXPECT_EQ(fabric.GetCounters("agg-0-0").is_in_restart_fallback.Get(), 0);
 }
 

@@ -66,7 +66,7 @@ TEST(LinkRateTest, ResumedSwitchReportsTheStallAndSendsNoBurst) {
   fabric.Inject("resume", "m");
   fabric.RunFor(10ms);
   // The shaper makes up for at most one period, and overdraws by one packet.
-  const double allowance = kLinkBps / 8 * ToSeconds(10ms + kPeriod + kBatchInterval) + 1600;
+  const double allowance = kLinkBps / 8 * ToSeconds(10ms + kProbePeriod + kBatchInterval) + 1600;
   EXPECT_LE(fabric.GetWire("m:b").tx_bytes.Get() - before, allowance);
   Duration longest_stall{};
   fabric.GetCounters("m").events.ReadFrom(0, [&](const Event& event) {

@@ -22,7 +22,7 @@ Topology BuildTestClos(const std::vector<std::string>& settings) {
 }
 
 void ApplyTestSettings(Topology& topology, const std::vector<std::string>& settings) {
-  topology.settings.probe_period = kPeriod;
+  topology.settings.probe_period = kProbePeriod;
   topology.settings.batch_interval = kBatchInterval;
   topology.settings.wire_sample_interval = 1;
   for (const std::string& setting : settings) ApplySetting(topology.settings, setting);

@@ -14,14 +14,14 @@ using std::chrono_literals::operator""us;
 using std::chrono_literals::operator""ms;
 using std::chrono_literals::operator""s;
 
-inline constexpr Duration kPeriod = 1ms;
+inline constexpr Duration kProbePeriod = 1ms;
 inline constexpr Duration kBatchInterval = 100us;
 inline constexpr double kLinkBps = 100e6;
 
 // Three pods of two racks, two planes of two spines, and kLinkBps on every link. Each rack has two
 // hosts, so host 4 is the first of tor-1-0. `settings` are as for --set.
 Topology BuildTestClos(const std::vector<std::string>& settings = {});
-// Sets kPeriod and kBatchInterval, and then `settings`.
+// Sets kProbePeriod and kBatchInterval, and then `settings`.
 void ApplyTestSettings(Topology& topology, const std::vector<std::string>& settings);
 
 // A flow of `rate_bps` payload that lasts `duration`; a `rate_bps` above the link's is gapless.
