@@ -132,7 +132,7 @@ Duration ComputeWorstPathCost(const Topology& topology, std::span<const Duration
   // Racks with the same neighbors and costs have the same paths, so a Clos needs one search a pod.
   std::set<std::vector<std::pair<SwitchId, Duration>>> searched_uplinks;
   Duration worst_cost{};
-  for (SwitchId rack = 0; rack < topology.addresses.rack_count(); ++rack) {
+  for (size_t rack = 0; rack < topology.addresses.rack_count(); ++rack) {
     const std::vector<uint32_t>& links = topology.switches[rack].links;
     std::vector<std::pair<SwitchId, Duration>> uplinks(links.size());
     for (size_t port = 0; port < links.size(); ++port) {
