@@ -61,7 +61,7 @@ function drawTables() {
   });
   for (const run of runs) {
     const details = addElement(document.getElementById("details"), "details");
-    details.open = runs.length === 1 || run === runs.find((other) => other.notes.length > 0);
+    details.open = runs.length <= 3 || run === runs.find((other) => other.notes.length > 0);
     addElement(details, "summary", `Details of ${run.label}`);
     const list = addElement(details, "ul");
     for (const [name, {detail}] of Object.entries(run.promises)) {
@@ -87,7 +87,9 @@ function drawDistribution(name) {
     const data = toPoints(run.distributions[name].points);
     if (data.length > 0) data.unshift({x: data[0].x, y: 0});
     const color = getRunColor(run);
-    return {label: run.label, data, borderColor: color, backgroundColor: color};
+    // Curves often coincide, so each is thinner than the one beneath it.
+    const borderWidth = 1.5 + Math.min(0.8 * runs.indexOf(run), 2.5);
+    return {label: run.label, data, borderColor: color, backgroundColor: color, borderWidth};
   });
   const times = datasets.flatMap((dataset) => dataset.data.map((point) => point.x));
   const isWide = Math.max(...times) > 20 * Math.min(...times);
@@ -100,7 +102,7 @@ function drawDistribution(name) {
     plugins: {tooltip: {callbacks: {label: formatPoint}}},
     scales: {
       x: {type: isWide ? "logarithmic" : "linear", beginAtZero: !isWide,
-          ticks: {callback: formatTick, maxRotation: 0}},
+          ticks: {callback: formatTick, maxRotation: 0, maxTicksLimit: isWide ? 100 : 6}},
       y: {min: 0, max: 100, ticks: {callback: (value) => `${value}%`}},
     },
   });
