@@ -84,7 +84,7 @@ def run_random_faults(lab: Lab, seed: int, name: str, switches: Sequence[str]) -
     flows = lab.generate_flows("uniform", duration_s, seed, "--load=70%", "--flows-per-host=2",
                                f"--period={100 * lab.period_s:.9f}s")
     faults = draw_faults(lab, seed, fault_count, duration_s, switches)
-    return lab.run(f"{name}-seed{seed}", flows, faults, seed=seed)
+    return lab.run(f"{name}-seed{seed}", flows, faults, {"wire_sample_interval": "16"}, seed=seed)
 
 
 def measure_core_faults(lab: Lab, seed: int) -> Iterator[Figure]:

@@ -1,0 +1,116 @@
+"""The promises on real processes under faults: small versions of bench/fault_tolerance.py."""
+
+import shutil
+import subprocess
+import sys
+import time
+
+import pytest
+
+from harness import LOOPBACK_ADDRESSES, REPOSITORY, SUVI, TIMEOUT_S, run_suvi
+from test_run import (HEADER, assert_clean_delivery, generate_flows, read_summary, run_flows,
+                      write_file)
+
+PAUSED_SPINES = [f"{time_s},{action},spine-{name}" for name in ("0-0", "0-1", "1-0")
+                 for time_s, action in ((1, "pause"), (2, "resume"))]
+
+
+def run_with_faults(fabric, flow_path, fault_rows, **keywords):
+    text = "\n".join(["at_s,action,target,value", *fault_rows])
+    fault_path = write_file(fabric, "faults.csv", text)
+    return run_flows(fabric, flow_path, "--faults", fault_path, **keywords)
+
+
+def test_overlapping_faults_lose_nothing(start_fabric):
+    fabric = start_fabric(settings={"wire_sample_interval": 1})
+    flow_path = generate_flows(fabric, "uniform", "--load=0.7", "--duration=4s")
+    summary = run_with_faults(fabric, flow_path, [
+        "0.5,kill,spine-0-0", "0.6,cut-one-way,tor-0-1:agg-0-1", "0.9,pause,agg-1-0",
+        "1.0,set-loss,agg-0-1:spine-1-1,0.2", "1.7,resume,agg-1-0", "1.8,wipe,agg-0-0",
+        "2.0,restart,spine-0-0", "2.2,heal,tor-0-1:agg-0-1", "2.3,cut,agg-1-1:spine-1-0",
+        "2.5,pause,tor-1-1", "3.2,resume,tor-1-1"])
+    assert_clean_delivery(summary)
+    assert summary["promises"]["failover"] == "pass"
+
+
+def test_paused_spines_reorder_nothing(fabric):
+    flow_path = generate_flows(fabric, "permutation", "--inter-pod", "--duration=1.5s")
+    assert_clean_delivery(run_with_faults(fabric, flow_path, PAUSED_SPINES))
+
+
+def test_paused_spines_reorder_plain_flowlets(start_fabric):
+    fabric = start_fabric(settings={"policy": "hula", "unsafe_disable_ordering": "true"})
+    flow_path = generate_flows(fabric, "permutation", "--inter-pod", "--duration=1.5s")
+    summary = run_with_faults(fabric, flow_path, PAUSED_SPINES, expected_status=1)
+    assert summary["promises"]["order"] == "fail"
+    assert summary["packets"]["reordered"] > 0
+
+
+def test_racks_without_a_common_plane_take_a_detour(fabric):
+    flow_path = write_file(fabric, "flows.csv", HEADER + "a,0,0,4,1500000,5e6,,,")
+    summary = run_with_faults(fabric, flow_path, ["1,cut,tor-0-0:agg-0-0", "1,cut,tor-1-0:agg-1-1"])
+    assert_clean_delivery(summary)
+    assert summary["promises"]["failover"] == "pass"
+    assert summary["switches"]["max_hop_count"] == 6
+
+
+def test_full_tables_and_a_wiped_switch_hash_stably(start_fabric):
+    fabric = start_fabric(settings={"flowlet_table_size": 2, "wire_sample_interval": 1})
+    flow_path = generate_flows(fabric, "uniform", "--flows-per-host=20", "--duration=3s")
+    summary = run_with_faults(fabric, flow_path, ["1,wipe,agg-0-0"])
+    assert_clean_delivery(summary)
+    assert summary["promises"]["fallback"] == "pass"
+    assert all(summary["switches"]["hashed_packets"].values())
+
+
+def test_report_decides_accounting_from_all_machines(make_fabric, tmp_path):
+    addresses = LOOPBACK_ADDRESSES[:2]
+    machines = [make_fabric() for _ in addresses]
+    machines[0].generate(machines=",".join(addresses))
+    machines[1].topology = machines[0].topology
+    machines[0].start("--machine", addresses[0], "--no-wait")
+    machines[1].start("--machine", addresses[1])
+    options = ["--flows", generate_flows(machines[0], "uniform", "--inter-pod", "--duration=2s"),
+               "--faults", write_file(machines[0], "faults.csv",
+                                      "at_s,action,target\n0.5,kill,spine-0-0\n1.5,wipe,spine-0-0"),
+               "--start-at", time.time() + 3]
+    processes = [machine.spawn("run", *options, "--output-dir", machine.directory)
+                 for machine in machines]
+    assert [process.wait(timeout=TIMEOUT_S) for process in processes] == [0, 0]
+
+    assert addresses[1] in run_suvi("report", machines[0].directory).stdout
+    run_suvi("report", *(machine.directory for machine in machines),
+             "--summary", tmp_path / "summary.json")
+    summary = read_summary(tmp_path)
+    assert_clean_delivery(summary)
+    assert summary["promises"]["failover"] == "pass"
+    assert len(summary["faults"]) == 2
+
+
+@pytest.mark.skipif(not shutil.which("chromium"), reason="needs chromium")
+def test_report_page_draws_in_a_browser_and_shows_names_as_text(make_fabric, tmp_path):
+    fabric = make_fabric()
+    fabric.generate()
+    flow_path = generate_flows(fabric, "storage", "--duration=1s")
+    directories = [tmp_path / "<img src=x>", tmp_path / "second"]
+    for directory in directories:
+        run_suvi("simulate", fabric.topology, "--flows", flow_path, "--output-dir", directory)
+    run_suvi("report", *directories, "--output", tmp_path / "page.html")
+    page = subprocess.run(
+        ["chromium", "--headless", "--no-sandbox", "--disable-background-networking", "--dump-dom",
+         f"--user-data-dir={tmp_path / 'profile'}", (tmp_path / "page.html").as_uri()],
+        capture_output=True, text=True, timeout=TIMEOUT_S, check=True).stdout
+    assert page.count('<div class="heat-map"><canvas') == 2
+    assert "&lt;img src=x&gt;" in page and "<img src" not in page
+
+
+@pytest.mark.parametrize("script, options", [
+    ("tail_latency.py", ["--seeds=1", "--policies=suvi,ecmp"]),
+    ("fault_tolerance.py", ["--faults=20", "--scenarios=tor-faults,failover,dead-rack"])])
+def test_benchmark_runs_to_its_end_in_virtual_time(script, options):
+    shape = ["pods=2", "tors-per-pod=2", "aggs-per-pod=2", "hosts-per-rack=2", "link-rate=10Mbit"]
+    process = subprocess.run(
+        [sys.executable, "-B", REPOSITORY / "bench" / script, "--simulate", "--preset=small",
+         f"--suvi={SUVI}", *(f"--shape={value}" for value in shape), *options],
+        capture_output=True, text=True, timeout=TIMEOUT_S)
+    assert process.stdout.endswith("targets missed\n"), process.stderr
