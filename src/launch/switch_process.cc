@@ -23,7 +23,6 @@ struct ChildContext {
   std::array<const char*, 4> arguments;
   const char* lock_path;
   const char* log_path;
-  cpu_set_t cpus;
   bool creates_session;
   const char* failed_operation;
   int error_number;
@@ -47,8 +46,6 @@ void ResetSignals() {
 // Returns only on failure, with the name of the operation that failed.
 const char* ExecuteSwitch(const ChildContext& context) {
   if ((context.creates_session ? setsid() : setpgid(0, 0)) < 0) return "create a process group";
-  // EINVAL means that the caller's cpuset has none of these processors; the switch then inherits.
-  sched_setaffinity(0, sizeof(context.cpus), &context.cpus);
   // The caller's directory lock must stay open until the switch's own lock is held.
   const int opened = open(context.lock_path, O_RDWR | O_CREAT, 0600);
   // Closing any descriptor of the file releases the lock, so it must not be a standard stream's.
@@ -99,7 +96,6 @@ void SwitchProcess::Spawn(const SpawnOptions& options) const {
                           .lock_path = lock_path.c_str(),
                           .log_path = log_path.c_str(),
                           .creates_session = options.creates_session};
-  for (const int cpu : options.cpus) CPU_SET(cpu, &context.cpus);
 
   // No handler of this process may run in the child.
   sigset_t all_signals;
@@ -118,6 +114,11 @@ void SwitchProcess::Spawn(const SpawnOptions& options) const {
     throw std::system_error(context.error_number, std::generic_category(),
                             operation + ": " + context.failed_operation);
   }
+  // Only now, or each exec would wait for the switches that already start on the same processor.
+  // This fails if the caller's cpuset has none of the processors; the inherited mask then stays.
+  cpu_set_t mask = {};
+  for (const int cpu : options.cpus) CPU_SET(cpu, &mask);
+  sched_setaffinity(pid, sizeof(mask), &mask);
 }
 
 ProcessStatus SwitchProcess::GetStatus() const {

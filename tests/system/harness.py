@@ -61,7 +61,7 @@ class Fabric:
         self._clients = []
 
     def generate(self, *options, **shape):
-        """Writes the topology. A keyword is an option of `suvi generate`: pods=4, preset="small"."""
+        """Writes the topology. Each keyword is an option of `suvi generate`, such as pods=4."""
         values = {"machines": self.address, "base_port": self.base_port}
         values |= shape if "preset" in shape else DEFAULT_SHAPE | shape
         words = [f"--{key.replace('_', '-')}={value}" for key, value in values.items()]

@@ -47,7 +47,8 @@ def test_trace_and_ping_report_dead_rack(fabric):
 
 def test_ping_leaves_attached_hosts_alone(fabric):
     sender, receiver = fabric.connect_host(0), fabric.connect_host(7)
-    assert [row["index"] for row in fabric.query("status")["hosts"] if row["is_connected"]] == [0, 7]
+    hosts = fabric.query("status")["hosts"]
+    assert [row["index"] for row in hosts if row["is_connected"]] == [0, 7]
     assert fabric.query("ping")["answered"] == 4 * 3
     assert fabric.query("ping", "--all-hosts")["answered"] == 6 * 5
     assert "2 of 2" in fabric.run("ping", 1, 6).stdout

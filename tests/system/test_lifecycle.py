@@ -91,7 +91,8 @@ def test_interrupted_up_is_cleaned_and_second_fabric_is_untouched(
     interrupted.generate(preset="small")
     directory = find_fabric_directory(make_fabric, interrupted)
     # Probes this slow keep `up` waiting, should it finish spawning before the signal.
-    process = interrupted.spawn("up", interrupted.topology, *format_settings({"probe_period": "1s"}))
+    settings = format_settings({"probe_period": "1s"})
+    process = interrupted.spawn("up", interrupted.topology, *settings)
     while len(list(directory.glob("*.lock"))) < 10:
         assert process.poll() is None
     process.send_signal(signal_number)

@@ -73,7 +73,8 @@ def test_commands_act_on_local_switches(machines):
 
 def test_link_between_machines_is_cut_and_drained_from_one_end(machines):
     first, second = machines
-    spine = next(row["name"] for row in second.query("status")["switches"] if "spine" in row["name"])
+    switches = second.query("status")["switches"]
+    spine = next(row["name"] for row in switches if "spine" in row["name"])
     agg = "agg-0-" + spine.split("-")[1]
     sender, receiver = first.connect_host(0), second.connect_host(7)
     first.run("fault", "cut-one-way", f"{spine}:{agg}")
