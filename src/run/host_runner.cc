@@ -26,17 +26,23 @@ void ReserveDescriptors(size_t socket_count) {
   CheckSystemCall(setrlimit(RLIMIT_NOFILE, &limit), "setrlimit");
 }
 
-// Enough threads that each is about half busy at line rate, but at most one for every two cores:
-// the switches need more than the hosts do.
+// At line rate a thread is at most half busy, as far as half the cores allow. Its pass is also
+// about as short as a switch's batch: the scheduler shares a saturated core equally among threads,
+// so a thread with more work would be the first to fall behind.
 size_t ChooseThreadCount(const Topology& topology, const std::vector<HostIndex>& hosts) {
-  constexpr double kSecondsPerBatch = 8e-6;  // One read and one write.
+  constexpr double kSecondsPerHost = 8e-6;  // One read and one write.
   constexpr double kSecondsPerByte = 1e-9;
-  double busy_cores = 0;
+  constexpr double kMaxPassSeconds = 500e-6;
+  const Duration batch_interval = topology.settings.batch_interval.value();
+  double batch_seconds = 0;
   for (const HostIndex host : hosts) {
-    busy_cores += kSecondsPerBatch / ToSeconds(topology.settings.batch_interval.value()) +
-                  kSecondsPerByte * GetHostLinkRate(topology, host).bytes_per_second();
+    batch_seconds += kSecondsPerHost +
+                     kSecondsPerByte * GetHostLinkRate(topology, host).GetBytesIn(batch_interval);
   }
-  return static_cast<size_t>(std::ceil(std::min(2 * busy_cores, GetCoreCount() / 2)));
+  const double busy_cores = batch_seconds / ToSeconds(batch_interval);
+  const double thread_count =
+      std::max(std::min(2 * busy_cores, GetCoreCount() / 2), batch_seconds / kMaxPassSeconds);
+  return std::min(static_cast<size_t>(std::ceil(thread_count)), topology.addresses.rack_count());
 }
 
 }  // namespace

@@ -91,8 +91,9 @@ Duration GetLastStart(const FlowTable& flows) {
 
 std::string FormatStatus(Duration elapsed, const TrafficProgress& progress,
                          std::string_view activity) {
-  std::string status = fmt::format("{:.0f} s, {} of {} flows completed", ToSeconds(elapsed),
-                                   progress.completed_count, progress.flow_count);
+  std::string status =
+      fmt::format("{:.0f} s, {} of {} flows completed", std::max(ToSeconds(elapsed), 0.0),
+                  progress.completed_count, progress.flow_count);
   if (progress.incomplete_count > 0) {
     status += fmt::format(", {} incomplete", progress.incomplete_count);
   }

@@ -135,7 +135,12 @@ class FlowFileParser {
       if (job != jobs_.end()) return {job->second, true};
       ThrowRowError(flow, fmt::format("`after` names the unknown job {}", Quote(name.substr(1))));
     }
-    if (const auto prerequisite = ids.FindFlow(name)) return {*prerequisite, false};
+    std::optional<FlowIndex> prerequisite = ids.FindFlow(name);
+    // pandas writes the integers of a column that has empty cells as "1.0".
+    if (!prerequisite && name.ends_with(".0")) {
+      prerequisite = ids.FindFlow(name.substr(0, name.size() - 2));
+    }
+    if (prerequisite) return {*prerequisite, false};
     ThrowRowError(flow, fmt::format("`after` names the unknown flow_id {}; separate ids by spaces, "
                                     "and write a job as @name",
                                     Quote(name)));

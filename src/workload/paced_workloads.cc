@@ -33,9 +33,9 @@ void AppendPhases(const WorkloadBuilder& builder, Duration start, Duration end, 
 
 // Adds open_flow_count slow flows that carry at most `load`, and returns their meter. Each sends at
 // least three evenly spaced bursts, so it has one before and one after the middle of the run.
+// Their packets are made smaller if that many do not fit.
 LoadMeter AddOpenFlows(WorkloadBuilder& builder, Duration duration, double load) {
   constexpr double kMinBurstCount = 3;
-  constexpr uint16_t kOpenFlowPacketBytes = 256;
   const WorkloadOptions& options = builder.options;
   LoadMeter meter = builder.idle_meter;
   if (options.open_flow_count == 0) return meter;
@@ -43,10 +43,9 @@ LoadMeter AddOpenFlows(WorkloadBuilder& builder, Duration duration, double load)
   std::vector<Flow> pattern = builder.DrawPermutation(builder.ListHosts());
   const double flows_per_host =
       std::ceil(options.open_flow_count / static_cast<double>(pattern.size()));
-  uint16_t packet_bytes =
-      options.packet_bytes.value_or(std::min(kOpenFlowPacketBytes, pattern[0].packet_bytes));
+  uint16_t packet_bytes = pattern[0].packet_bytes;
   double burst_count = 0;
-  for (;; packet_bytes /= 2) {
+  for (;; packet_bytes = packet_bytes * 15 / 16) {
     if (packet_bytes == 0) {
       throw InputError(fmt::format("--open-flows {} do not fit in a load of {} for --duration {}",
                                    options.open_flow_count, load, FormatDuration(duration)));

@@ -39,6 +39,10 @@ TEST(FlowFile, IdsAreTextEvenIfTheyLookLikeNumbers) {
   EXPECT_EQ(flows.GetDependencies(2)[0].index, 1);
 }
 
+TEST(FlowFile, ADependencyMayBeAnIntegerIdWrittenAsAFloat) {
+  EXPECT_EQ(ParseRows("5,0,0,1,1,,,,7.0,\n7,0,0,1,1,,,,,\n").GetDependencies(0)[0].index, 1);
+}
+
 TEST(FlowFile, ErrorsNameTheLineAndTheCause) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"a,0,0,1,1,,,,,\n\na,0,0,1,1,,,,,\n", "flows.csv:4: flow_id"},
