@@ -26,7 +26,7 @@ struct TrafficMix {
   bool has_only_small_packets = false;
   // The probability that a flow goes to host 0.
   double incast_fraction = 0;
-  // The probabilities that a packet is a sequence of IP fragments, or a frame that the ToR must
+  // The probabilities that a packet is an IP fragment, or a frame that the ToR must
   // refuse, drop or answer itself.
   double fragment_fraction = 0;
   double odd_frame_fraction = 0;

@@ -107,18 +107,31 @@ class ScenarioRun {
   }
 
   // Packets that are sent now must arrive if a path exists, even on a channel that has been idle
-  // since its destination restarted, reconnected or timed out. Only a new timeout excuses a loss:
-  // the short hold_timeout of some scenarios is the transfer time of a few packets.
-  void CheckDelivery(std::string_view phase, const TestHosts::FlowFilter& has_path) {
+  // since its destination restarted, reconnected or timed out.
+  void CheckDelivery(std::string_view phase, const std::function<bool(const TestFlow&)>& has_path) {
     const size_t first_id = ledger_.entries().size();
     const size_t timeout_count = CountHoldTimeouts();
-    hosts_.SendOnFlows(has_path, scenario_.traffic.flows_per_host > 3 ? 1 : 3);
+    for (size_t flow = 0; flow < ledger_.flows().size(); ++flow) {
+      if (!has_path(ledger_.flows()[flow])) continue;
+      hosts_.SendPackets(flow, scenario_.traffic.flows_per_host > 3 ? 1 : 3);
+    }
     WaitUntilDrained(phase);
-    if (CountHoldTimeouts() > timeout_count) return;
-    for (size_t id = first_id; id < ledger_.entries().size(); ++id) {
+
+    const size_t end_id = ledger_.entries().size();
+    for (size_t id = first_id; id < end_id; ++id) {
       if (ledger_.entries()[id].state == PacketState::kReceived) continue;
+      // The short hold_timeout of some scenarios is the transfer time of a few packets, and can
+      // expire from load alone. A single packet must then still arrive.
+      if (CountHoldTimeouts() > timeout_count && ResendAlone(id, phase)) continue;
       throw Violation(fmt::format("lost {}: {}", phase, ledger_.DescribePacket(id)));
     }
+  }
+
+  // Sends another packet like packet `id` through the idle fabric, and returns whether it arrived.
+  bool ResendAlone(size_t id, std::string_view phase) {
+    hosts_.SendPacket(ledger_.entries()[id].flow, ledger_.entries()[id].packet);
+    WaitUntilDrained(phase);
+    return ledger_.entries().back().state == PacketState::kReceived;
   }
 
   void CheckDetours() {

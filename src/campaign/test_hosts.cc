@@ -51,6 +51,9 @@ TestPacket TestHosts::DrawPacket() {
   packet.type_of_service = choices_.DrawBelow(256);
   packet.option_word_count = choices_.Pick({0, 0, 0, 1, 2});
   if (packet.size == TestPacket::kMinSize) packet.padding_size = choices_.Pick({0, 9});
+  if (choices_.DrawChance(scenario_.traffic.fragment_fraction)) {
+    packet.fragment = static_cast<FragmentKind>(choices_.DrawBetween(1, 3));
+  }
   return packet;
 }
 
@@ -62,9 +65,6 @@ void TestHosts::ScheduleBurst(uint32_t& remaining_count) {
   uint32_t count = std::min(choices_.DrawBetween(1, traffic.max_burst_packets), remaining_count);
   for (remaining_count -= count; count > 0; --count) {
     TestPacket packet = DrawPacket();
-    if (choices_.DrawChance(traffic.fragment_fraction)) {
-      packet.fragment = static_cast<FragmentKind>(choices_.DrawBetween(1, 3));
-    }
     if (choices_.DrawChance(traffic.odd_frame_fraction)) {
       packet.defect = static_cast<FrameDefect>(
           choices_.DrawBetween(1, static_cast<uint32_t>(FrameDefect::kArpRequest)));
@@ -88,15 +88,14 @@ void TestHosts::StartTraffic() {
   }
 }
 
-void TestHosts::SendOnFlows(const FlowFilter& filter, size_t packet_count) {
-  for (uint32_t flow = 0; flow < ledger_.flows().size(); ++flow) {
-    if (!filter(ledger_.flows()[flow])) continue;
-    const HostIndex source = ledger_.flows()[flow].source;
-    for (size_t count = 0; count < packet_count; ++count) {
-      hosts_[source].backlog.push_back({fabric_.now(), flow, DrawPacket()});
-    }
-    fabric_.WakeHost(source);
-  }
+void TestHosts::SendPackets(uint32_t flow, size_t packet_count) {
+  for (; packet_count > 0; --packet_count) SendPacket(flow, DrawPacket());
+}
+
+void TestHosts::SendPacket(uint32_t flow, const TestPacket& packet) {
+  const HostIndex source = ledger_.flows()[flow].source;
+  hosts_[source].backlog.push_back({fabric_.now(), flow, packet});
+  fabric_.WakeHost(source);
 }
 
 bool TestHosts::IsIdle() const {

@@ -13,15 +13,14 @@ namespace suvi {
 // ports and defective frames. They stop reading and disconnect as the scenario says.
 class TestHosts : public HostDriver {
  public:
-  using FlowFilter = std::function<bool(const TestFlow&)>;
-
   // Connects the hosts. `fabric`, `scenario` and `ledger` must outlive them.
   TestHosts(SimulatedFabric& fabric, const Scenario& scenario, PacketLedger& ledger);
 
   // Schedules the scenario's traffic and outages, with the current time as time zero.
   void StartTraffic();
-  // Sends `packet_count` intact packets now on each flow that passes `filter`.
-  void SendOnFlows(const FlowFilter& filter, size_t packet_count);
+  // Both send now; the first draws packets without defects.
+  void SendPackets(uint32_t flow, size_t packet_count);
+  void SendPacket(uint32_t flow, const TestPacket& packet);
   // True if every scheduled frame is written and every connection is empty in both directions.
   [[nodiscard]] bool IsIdle() const;
 
