@@ -1,0 +1,160 @@
+"""Each mutant removes one rule of the protocol by replacing text that occurs once in a file."""
+
+from typing import NamedTuple
+
+
+class Edit(NamedTuple):
+    path: str  # Relative to src/.
+    original: str
+    replacement: str
+
+
+CHANNEL = "transport/ingress_channel.cc"
+RECOVERY = "transport/ingress_channel_recovery.cc"
+EGRESS = "transport/egress.cc"
+ROUTES = "routing/route_table.cc"
+
+# Keyed by the rule that the edits remove.
+MUTANTS: dict[str, list[Edit]] = {
+    "probe_period_is_twice_batch_interval": [
+        Edit("config/settings_table.cc", "< 2 * *settings.batch_interval", "< Duration()"),
+    ],
+    "probe_change_is_repeated_until_acknowledged": [
+        Edit("routing/probe_exchange.cc", "  return WriteProbeHeader(",
+             "  HandleAcknowledgment(probe.sequence);\n  return WriteProbeHeader("),
+    ],
+    "next_hops_get_an_explicit_infinity": [
+        Edit(ROUTES, "    layout_.Write(rack, advertisement,",
+             "    if (own.distance != kUnreachable && !advertised_ports.contains(port)) continue;\n"
+             "    layout_.Write(rack, advertisement,"),
+    ],
+    "next_hops_get_no_route": [
+        Edit(ROUTES, "up_ports_ - shortest", "up_ports_"),
+    ],
+    "no_feasibility_condition": [
+        Edit("routing/route_table.h", "  PortSet up_ports_;",
+             "  PortSet up_ports_;\n"
+             "  std::vector<uint8_t> feasible_ = std::vector<uint8_t>(kMaxRackCount, 16);"),
+        Edit(ROUTES, "    if (distance > own.distance",
+             "    if (heard.distance >= feasible_[rack]) continue;\n"
+             "    if (distance > own.distance"),
+        Edit(ROUTES, "  Advertise(rack, own);",
+             "  feasible_[rack] = std::min(feasible_[rack], own.distance);\n"
+             "  Advertise(rack, own);"),
+    ],
+    "sequence_is_given_at_first_transmission": [
+        Edit(CHANNEL, "  packet->sequence = identity_.next_sequence++;", ""),
+        Edit(CHANNEL, "  queue_.Push(packet);",
+             "  packet->sequence = identity_.next_sequence++;\n  queue_.Push(packet);"),
+    ],
+    "predecessor_array_is_per_channel": [
+        Edit("transport/ingress_channel.h", "  std::array<uint64_t, kFlowBucketCount> tails_",
+             "  static inline std::array<uint64_t, kFlowBucketCount> tails_"),
+    ],
+    "packet_waits_for_its_predecessor": [
+        Edit(CHANNEL, "std::max(tail, last_fragment_)", "last_fragment_"),
+    ],
+    "every_packet_carries_base": [
+        Edit(EGRESS, "if (header.base > active.window.cumulative())", "if (false)"),
+    ],
+    "timer_resends_the_oldest_packet": [
+        Edit(RECOVERY, "  oldest->is_retransmitted = true;\n  Transmit(*oldest);",
+             "  oldest->send_state = SendState::kLost;"),
+    ],
+    "timer_covers_a_packet_reported_as_received": [
+        Edit(RECOVERY, "  if (oldest == nullptr ||",
+             "  if (oldest != nullptr && oldest->send_state == SendState::kReceived) return;\n"
+             "  if (oldest == nullptr ||"),
+    ],
+    "duplicates_are_acknowledged": [
+        Edit(EGRESS, "  if (active.arrival_count++ == 0",
+             "  if (!header.is_ack_request && active.window.IsDuplicate(header.sequence) &&\n"
+             "      header.base <= active.window.cumulative()) return true;\n"
+             "  if (active.arrival_count++ == 0"),
+    ],
+    "egress_never_drops": [
+        Edit(EGRESS, "    return discarded[DiscardReason::kEgressFull].Add();",
+             "    active.window.MarkReleased(header.sequence);\n"
+             "    return active.window.MarkResolved(header.sequence);"),
+    ],
+    "sent_packets_are_given_up_oldest_first": [
+        Edit(RECOVERY, "    GiveUpSentPackets(GetTimeoutReason());",
+             "    Packet* oldest = sent_.empty() ? nullptr : sent_.PopFront();\n"
+             "    GiveUpSentPackets(GetTimeoutReason());\n"
+             "    if (oldest != nullptr) sent_.PushBack(oldest);\n"
+             "    progress_time_ = context_.now;"),
+        # `base` is the only way to tell the egress ToR, and it passes the older packet too.
+        Edit(CHANNEL, "  header.is_ack_request = true;",
+             "  header.is_ack_request = true;\n"
+             "  if (state_ == State::kUnresponsive) {\n"
+             "    header.sequence = header.base = identity_.next_sequence;\n"
+             "  }"),
+    ],
+    "ready_packet_bypasses_a_full_resequencer": [
+        Edit(EGRESS, "!(is_ready && active.channel->queued_count == 0)", "true"),
+    ],
+    "fragment_waits_for_earlier_packets": [
+        Edit(CHANNEL, "header.is_fragment = packet.is_fragment;", ""),
+    ],
+    "later_packets_wait_for_a_fragment": [
+        Edit(CHANNEL, "std::max(tail, last_fragment_)", "tail"),
+    ],
+    "nothing_passes_a_queued_fragment": [
+        Edit("transport/fair_queue.h", "packet->is_fragment || !behind_fragment_.empty()",
+             "packet->is_fragment"),
+    ],
+    "queued_fragment_passes_nothing": [
+        Edit("transport/fair_queue.h", "if (active_count_ == 0) return PopFragment();",
+             "if (active_count_ == 0 || !behind_fragment_.empty()) return PopFragment();"),
+    ],
+    "incarnations_are_compared_only_for_equality": [
+        Edit(EGRESS, "channel.owner == header.replaced_owner",
+             "channel.owner < header.ingress_incarnation"),
+    ],
+    "acknowledgment_names_the_ingress_incarnation": [
+        Edit("transport/ingress.cc", "ack.ingress_incarnation != context_.incarnation", "false"),
+    ],
+    "acknowledgment_names_the_egress_incarnation": [
+        Edit(RECOVERY, "if (ack.egress_incarnation != identity_.target) return;",
+             "if (ack.egress_incarnation != identity_.target && ack.kind != AckKind::kReport) "
+             "return;"),
+    ],
+    "egress_channel_refuses_other_incarnations": [
+        Edit(EGRESS, "channel.owner == header.replaced_owner", "true"),
+    ],
+    "refusal_must_echo_the_current_target": [
+        Edit(RECOVERY, "if (ack.egress_incarnation != identity_.target) return;",
+             "if (ack.egress_incarnation != identity_.target && ack.kind == AckKind::kReport) "
+             "return;"),
+    ],
+    "packet_is_never_resent_to_another_incarnation": [
+        Edit(RECOVERY, "    GiveUpSentPackets(LossReason::kEgressRestart);",
+             "    sent_.ForEach([&](Packet& packet) { SetSendState(packet, SendState::kLost); });"),
+    ],
+    "idle_channel_keeps_its_owner": [
+        Edit(EGRESS, "        active->channel->active = nullptr;",
+             "        active->channel->active = nullptr;\n        active->channel->owner = 0;"),
+    ],
+    "idle_channel_keeps_its_base": [
+        Edit(EGRESS, "active->channel->cumulative = active->window.cumulative();",
+             "active->channel->cumulative = 0;"),
+    ],
+    "window_is_at_least_one_packet": [
+        Edit("transport/congestion_window.h", "in_flight_ < size_",
+             "in_flight_ + packet_size_ <= size_"),
+    ],
+    "grant_is_at_least_one_packet": [
+        Edit(RECOVERY, "std::max(ack.grant, 1U)", "ack.grant"),
+        Edit(CHANNEL, "if (sent_.empty()) return true;", "if (sent_.empty()) return grant_ > 0;"),
+    ],
+    "in_custody_is_derived": [
+        # A stored gauge would start from zero, and the crash's losses would not be counted.
+        Edit("switch/switch_core.cc", ".Add(counters.GetInCustody())", ".Add(0)"),
+    ],
+    "unconfirmed_packets_are_not_counted_as_dropped": [
+        Edit(RECOVERY, "context_.counters.unconfirmed[reason]", "context_.counters.dropped[reason]"),
+    ],
+    "copy_never_returns_to_a_visited_switch": [
+        Edit("switch/forwarder.cc", "candidates.Erase(port_numbers_[visited] - 1);", ""),
+    ],
+}
