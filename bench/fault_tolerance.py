@@ -25,6 +25,8 @@ from experiment import (Fault, Figure, FigureTable, FlowRow, Lab, Result, comput
                         create_parser, get_completion_time)
 
 HOLD_TIMEOUT_S = 5
+# Hosts send to a dead destination at line rate for this long, which fills their hold buffers.
+FLOOD_TIME_S = HOLD_TIMEOUT_S + 1
 
 
 def judge_promises(case: str, result: Result, *exercised: str) -> Iterator[Figure]:
@@ -210,15 +212,14 @@ def compare_bystanders(case: str, healthy: Result, result: Result) -> Figure:
 def measure_dead_rack(lab: Lab, seed: int) -> Iterator[Figure]:
     senders = list_senders(lab)
     bystanders = generate_bystanders(lab, seed, {*lab.get_rack_hosts("tor-0-0"), *senders})
-    send_time_s = 1.0
     doomed = [dict(flow_id=f"doomed-{host}", start_s=0.5, src_host=host, dst_host=0,
-                   size_bytes=int(lab.host_rate_bps * send_time_s / 8)) for host in senders]
+                   size_bytes=int(lab.host_rate_bps * FLOOD_TIME_S / 8)) for host in senders]
     healthy = lab.run(f"live-rack-seed{seed}", bystanders, seed=seed)
     result = lab.run(f"dead-rack-seed{seed}", bystanders + doomed, [Fault(0.1, "kill", "tor-0-0")],
                      seed=seed)
     yield from judge_promises("dead rack", result)
     yield compare_bystanders("dead rack", healthy, result)
-    stall_s = max(float(flow["last_send_s"]) - float(flow["start_s"]) - send_time_s
+    stall_s = max(float(flow["last_send_s"]) - float(flow["start_s"]) - FLOOD_TIME_S
                   for flow in result.flows if not flow["job"])
     yield Figure("dead rack: stall of its senders (s)", stall_s, HOLD_TIMEOUT_S)
 
@@ -238,8 +239,8 @@ def measure_stuck_host(lab: Lab, seed: int) -> Iterator[Figure]:
     senders = list_senders(lab)
     stalls_s: list[float] = []
 
-    def send_for_one_second(connection: socket.socket, frame: bytes) -> None:
-        for _ in range(int(lab.host_rate_bps / 8 / len(frame) / 20)):
+    def send_flood(connection: socket.socket, frame: bytes) -> None:
+        for _ in range(int(FLOOD_TIME_S * lab.host_rate_bps / 8 / len(frame) / 20)):
             start_time = time.monotonic()
             connection.sendall(20 * frame)
             stalls_s.append(time.monotonic() - start_time)
@@ -253,7 +254,7 @@ def measure_stuck_host(lab: Lab, seed: int) -> Iterator[Figure]:
                 connection.settimeout(4 * HOLD_TIMEOUT_S)
                 connection.connect(hosts[host]["socket"])
                 if host != 0:
-                    thread = threading.Timer(0.5, send_for_one_second,
+                    thread = threading.Timer(0.5, send_flood,
                                              [connection, build_udp_frame(hosts[host], hosts[0])])
                     thread.start()
                     stack.callback(thread.join)

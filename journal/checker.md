@@ -1,0 +1,78 @@
+# Judging the promises from outside
+
+## Problem
+
+A switch that reports on itself cannot show that it is wrong. The verdicts must come from hosts, wires
+and the fault log, on 832 switches with hundreds of faults, across machines, and in simulations of a
+few milliseconds each.
+
+## One path for one machine and for many
+
+Each machine reduces what it sees to an `Evidence` value. Values merge, and one function judges any of
+them. `suvi run` judges its own value and `suvi report` the merged one, so no second implementation
+exists for several machines.
+
+The other option was to store the hosts' raw records and merge those. They are dense arrays of 56
+bytes for each flow, so 4 million flows on 100 machines would be 22 GB. The reduced evidence of the
+reference fabric is 4.5 MB for 1,800 idle periods. The price is that a loss in a flow between two
+machines is known only from its sender's state.
+
+## Failover
+
+The wires keep one last send time for each link and rack: 6.3 million on the reference fabric.
+
+| Option | Why not, or cost |
+|---|---|
+| Read all of them at each fault | 100 MB for each fault; not built |
+| Ask whether the hop reaches the rack in the surviving graph | Vacuous: a live hop always does, back through the sender |
+| For each sender, search the graph without it | 10 million steps for each fault; not built |
+| One search for articulation points, then read only the invalid wires that sent something | 2.0 ms for each fault with 20 switches dead. Chosen |
+
+A repair lets valid sends overwrite the times, so the collector reads them just before it. A repair on
+another machine comes by another clock, so the collector also keeps one reading for each 10 periods
+and ignores those of the last 250 ms.
+
+The first run under overload failed this verdict with 17.5 periods. The wrong guess was a false verdict
+through stalls. None of the first eight violations overlapped an unplanned pause of its sender: the
+core stopped its own clock during stalls of 2 to 5 periods, which stretched its dead interval. The
+check stayed as it was.
+
+## Balance
+
+A hot link from a spine has no alternative at that spine, but its traffic had one at its source. So the
+check takes sources and destinations from the sampled headers, and searches for a cold shortest path
+from the ingress ToR. Bytes for each destination alone cannot name the source.
+
+A step in offered load shows in 19 comparisons of adjacent windows. Excluding them all would start the
+first judged window 140 periods after a step, not 50. The step is placed where the change is largest.
+
+## Discarded copies after a stall
+
+A fault-free run on a busy machine failed `accounting` with 138 copies discarded for lack of a next hop,
+and no stall exceeded the dead interval. A switch's last probe leaves up to one period before a stall,
+so its neighbors hear nothing for longer than the stall lasts. That one check now uses this silence.
+`failover` and `balance` still count only stalls above the dead interval.
+
+## The ideal completion time
+
+The first model charged each hop its delay, half a batch interval and one serialization. Simulated lone
+flows, with 8 Mbit/s links and 1 ms batches, then had slowdowns from 0.43 to 1.46.
+
+| Change | Effect by itself |
+|---|---|
+| No serialization for each hop, since a shaper passes a frame and charges for it afterwards; and at least one whole batch interval for each hop, since the datagram's arrival uses up a wake-up | 11 of 12 lone flows within 30%; the twelfth took 1.7 ms against 1.0 ms |
+| Subtract the burst of two batch intervals that an idle link passes | Removes the 2.1 ms by which a 300 KB flow beat its ideal. All 12 are within two batch intervals |
+
+## Cost
+
+CPU time on the reference shape, with scripted records and idle wires:
+
+| Step | 400,000 flows | 4 million flows |
+|---|---|---|
+| 1,200 polls of 12,288 wires | 0.43 s | 0.40 s |
+| 580 faults | 1.2 s | 1.2 s |
+| Verdicts, ideal times and bounds | 0.17 s | 0.54 s |
+| Writing the three files | 0.50 s | 4.3 s |
+| `suvi report` | 1.2 s, 109 MB | 6.6 s, 778 MB |
+
+Of the 4.3 s, 1.9 s is the summary, which sorts the flows' times for the two concurrency peaks.
