@@ -56,6 +56,15 @@ LastingFaults::Distances LastingFaults::ComputeDistances(RackId rack) const {
   return distances;
 }
 
+Duration LastingFaults::GetConvergenceBound() const {
+  const Topology& topology = fabric_.topology();
+  // With wake-up jitter, two batches are less than two batch intervals apart.
+  const Duration hop_time = GetLongestLinkDelay(topology) + 2 * fabric_.model().datagram_latency +
+                            2 * topology.settings.batch_interval.value();
+  // One more hop for the last probe, and one for the notice of a one-way cut.
+  return kDeadIntervalPeriods * fabric_.probe_period() + (kMaxHopCount + 3) * hop_time;
+}
+
 void LastingFaults::CheckRoutes() const {
   for (const SimulatedSwitch& process : fabric_.switches()) {
     if (process.state() != ProcessState::kRunning) continue;

@@ -15,6 +15,8 @@ class LastingFaults {
   [[nodiscard]] bool HasPath(SwitchId from, RackId rack) const {
     return distances_[rack][from].has_value();
   }
+  // The dead interval, and then the time for a distance to be counted up to unreachable.
+  [[nodiscard]] Duration GetConvergenceBound() const;
   // Throws a Violation unless each running switch has the true distance to each rack, and next hops
   // that lie on shortest paths.
   void CheckRoutes() const;

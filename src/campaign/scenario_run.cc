@@ -16,8 +16,6 @@ namespace {
 // the backoff of a retransmission timer after the longest scenario.
 constexpr int kProgressTimeoutPeriods = 400;
 constexpr int kConvergenceTimeoutPeriods = 200;
-// The dead interval, and then a count to 16 at up to two periods for each hop.
-constexpr int kRoutingTimeoutPeriods = 40;
 
 class ScenarioRun {
  public:
@@ -137,8 +135,14 @@ class ScenarioRun {
   void CheckDetours() {
     Choices choices(MixBits(scenario_.seed));
     if (!choices.DrawChance(0.4)) return;
+    // A datagram that the underlay still holds can extend a dead session, or restart a live one.
+    const MachineModel& model = scenario_.model;
+    if (model.delay_probability + model.duplication_probability > 0) {
+      fabric_.RunUntil(start_time_ + scenario_.duration + model.max_delay);
+      WaitUntilConverged();
+    }
     LastingFaults faults(fabric_, choices);
-    fabric_.RunFor(kRoutingTimeoutPeriods * fabric_.probe_period());
+    fabric_.RunFor(faults.GetConvergenceBound());
     faults.CheckRoutes();
     CheckDelivery("with lasting faults", [&](const TestFlow& flow) {
       return faults.HasPath(GetHostLocation(scenario_.topology, flow.source).rack,

@@ -28,6 +28,12 @@ bool IsConverged(const SimulatedSwitch& process) {
 
 }  // namespace
 
+Duration GetLongestLinkDelay(const Topology& topology) {
+  Duration longest{};
+  for (const TopologyLink& link : topology.links) longest = std::max(longest, link.delay);
+  return longest;
+}
+
 SimulatedFabric::SimulatedFabric(Topology topology, const MachineModel& model, uint64_t seed,
                                  size_t thread_count)
     : topology_(std::move(topology)),
@@ -128,12 +134,8 @@ bool SimulatedFabric::WaitUntil(const std::function<bool()>& condition, Duration
 }
 
 void SimulatedFabric::WaitUntilConverged() {
-  Duration longest_delay{};
-  for (const TopologyLink& link : topology_.links) {
-    longest_delay = std::max(longest_delay, link.delay);
-  }
   if (!WaitUntil([this] { return FindUnconvergedSwitch() == nullptr; },
-                 (probe_period() + longest_delay) * kConvergenceTimeoutPeriods)) {
+                 (probe_period() + GetLongestLinkDelay(topology_)) * kConvergenceTimeoutPeriods)) {
     throw OperationError(fmt::format(
         "the simulated fabric did not converge in {} probe periods: {} lacks a link or a route",
         kConvergenceTimeoutPeriods, FindUnconvergedSwitch()->config().name));

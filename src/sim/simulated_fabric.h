@@ -16,6 +16,8 @@
 
 namespace suvi {
 
+Duration GetLongestLinkDelay(const Topology& topology);
+
 // Whatever is attached to the host ports.
 class HostDriver {
  public:

@@ -152,7 +152,7 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit("switch/switch_core.cc", ".Add(counters.GetInCustody())", ".Add(0)"),
     ],
     "unconfirmed_packets_are_not_counted_as_dropped": [
-        Edit(RECOVERY, "context_.counters.unconfirmed[reason]", "context_.counters.dropped[reason]"),
+        Edit(RECOVERY, "counters.unconfirmed[reason]", "counters.dropped[reason]"),
     ],
     "copy_never_returns_to_a_visited_switch": [
         Edit("switch/forwarder.cc", "candidates.Erase(port_numbers_[visited] - 1);", ""),

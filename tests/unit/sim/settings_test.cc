@@ -18,7 +18,7 @@ constexpr auto kAssignments = std::to_array<std::string_view>({
     "ingress_buffer=1",       "egress_buffer=1",
     "hold_buffer=1",          "transit_buffer=1",
     "mark_threshold=0",       "reorder_window=0",
-    "reorder_window=50ms",     "wire_sample_interval=1024",
+    "reorder_window=50ms",    "wire_sample_interval=1024",
 });
 
 TEST(SettingsTest, EverySettingIsCovered) {
