@@ -20,18 +20,43 @@ UnplannedPause RemovePlannedPauses(UnplannedPause stall, const std::vector<Fault
 }  // namespace
 
 CounterMonitor::CounterMonitor(const WatchedFabric& fabric, const FabricState& state)
-    : fabric_(fabric) {
+    : fabric_(fabric), silences_(fabric.states.size()) {
   for (const SwitchId id : fabric.switches) initial_totals_.push_back(ReadTotals(id, state));
   for (const WireIndex wire : fabric.wires) initial_probe_bytes_.push_back(ReadProbeBytes(wire));
 }
 
 void CounterMonitor::HandleEvent(SwitchId id, const Event& event) {
   const Duration end = event.time - fabric_.start_time;
-  if (event.kind != EventKind::kStall || end <= Duration::zero()) return;
+  if (end <= Duration::zero()) return;
+  if (event.kind == EventKind::kStarted) EndSilence(id, end);
+  if (event.kind != EventKind::kStall) return;
   stalls_.push_back({id, end - event.duration, end});
+  silences_[id].begin = silences_[id].end;
 }
 
-void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) const {
+void CounterMonitor::Poll(const FabricState& state, Duration now) {
+  for (const SwitchId id : fabric_.switches) {
+    if (fabric_.states[id]->port_count() == 0) continue;
+    const uint64_t count = fabric_.states[id]->GetWireCounters(0).tx_datagrams.Get();
+    Silence& silence = silences_[id];
+    if (count != silence.datagram_count || count == 0 || !state.IsRunning(id)) silence.begin = now;
+    silence.datagram_count = count;
+    silence.end = now;
+  }
+}
+
+void CounterMonitor::EndSilence(SwitchId id, Duration end) {
+  const Duration period = fabric_.probe_period();
+  Silence& silence = silences_[id];
+  if (silence.end - silence.begin > kDeadIntervalPeriods * period) {
+    // The last datagram left between the poll at `begin` and the one before it.
+    stalls_.push_back({id, silence.begin - kBinPeriods * period, end});
+  }
+  silence.begin = silence.end;
+}
+
+void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) {
+  for (const SwitchId id : fabric_.switches) EndSilence(id, evidence.duration);
   const Duration period = fabric_.probe_period();
   const Duration threshold = GetLatenessThreshold(fabric_.topology.settings);
   const Duration duration = std::max(evidence.duration, period);

@@ -11,10 +11,22 @@ class CounterMonitor {
   CounterMonitor(const WatchedFabric& fabric, const FabricState& state);
 
   void HandleEvent(SwitchId id, const Event& event);
+  // Looks for switches that `state` takes for running and that send nothing.
+  void Poll(const FabricState& state, Duration now);
   // Needs the faults and the duration of `evidence`.
-  void Finish(const FabricState& state, FabricEvidence& evidence) const;
+  void Finish(const FabricState& state, FabricEvidence& evidence);
 
  private:
+  // A switch's first wire sent no datagram between two polls at these times.
+  struct Silence {
+    uint64_t datagram_count = 0;
+    Duration begin{};
+    Duration end{};
+  };
+
+  // Counts a long silence as a stall until `end`. A switch reports its own stalls when it wakes, so
+  // this is for one that was killed, or is still stopped.
+  void EndSilence(SwitchId id, Duration end);
   [[nodiscard]] SwitchTotals ReadTotals(SwitchId id, const FabricState& state) const;
   [[nodiscard]] uint64_t ReadProbeBytes(WireIndex wire) const;
 
@@ -22,7 +34,8 @@ class CounterMonitor {
   // In the order of WatchedFabric::switches and WatchedFabric::wires.
   std::vector<SwitchTotals> initial_totals_;
   std::vector<uint64_t> initial_probe_bytes_;
-  // Every stall that a switch reported, planned pauses included.
+  std::vector<Silence> silences_;  // Indexed by SwitchId.
+  // Every stall, planned pauses included.
   std::vector<UnplannedPause> stalls_;
 };
 

@@ -49,7 +49,7 @@ struct FaultRecord {
   bool preceded_run = false;
 };
 
-// A switch that was not paused on purpose and ran later than the dead interval.
+// A switch did not run for longer than the dead interval, and the fault log does not say why.
 struct UnplannedPause {
   SwitchId switch_id = 0;
   Duration begin{};

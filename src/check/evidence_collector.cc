@@ -93,6 +93,7 @@ class EvidenceCollector::Implementation {
     ReadRings(now);
     if (const int64_t bin = now / (kBinPeriods * fabric_.probe_period()); bin > polled_bin_) {
       polled_bin_ = bin;
+      counters_.Poll(state_, now);
       failover_.Poll();
       fallback_.Poll(now);
     }

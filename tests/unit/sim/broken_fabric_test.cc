@@ -85,6 +85,18 @@ TEST_F(BrokenFabricTest, BalanceFailsOnStaticHashing) {
   EXPECT_THAT(Run().verdicts[Promise::kBalance], FailsWith("equally short path"));
 }
 
+TEST_F(BrokenFabricTest, UnannouncedKillIsUnplannedPauseAndExcusesNoLoss) {
+  for (const std::string_view target : {"spine-0-0", "tor-1-0"}) {
+    SimulatedFabric fabric(promised, {}, 1);
+    const RunResult result = SimulateRun(fabric, flows, {}, 1, [&](Duration time, size_t) {
+                               if (time != 50 * kPeriod) return;
+                               fabric.ApplyFault(ParseFault("kill", target, "", promised));
+                             }).run;
+    EXPECT_EQ(result.evidence.fabric.unplanned_pauses.size(), 1);
+    EXPECT_EQ(result.HasBrokenPromise(), target == "tor-1-0") << FormatRunResult(result);
+  }
+}
+
 TEST_F(BrokenFabricTest, LoneFlowsHaveSlowdownNearOne) {
   flows = {};
   Duration start = kPeriod;
