@@ -56,6 +56,28 @@ class ArrivalCurve {
   double bin_seconds_;
 };
 
+// A flow whose bursts are more than a bin apart is added burst by burst, and any other as a fluid.
+void AddFlow(const Flow& flow, Duration start, Rate link_rate, const HostRecords& records,
+             ArrivalCurve& curve) {
+  const uint64_t packet_count = flow.GetPacketCount();
+  const auto frame_bytes = static_cast<double>(flow.GetFrameBytes());
+  if (flow.GetSendOffset(flow.burst_packets) <= records.bin_width) {
+    const double rate_seconds =
+        flow.rate_bps == 0 ? 0 : 8 * static_cast<double>(flow.size_bytes) / flow.rate_bps;
+    curve.AddBytes(start, std::max(frame_bytes / link_rate.bytes_per_second(), rate_seconds),
+                   frame_bytes);
+    return;
+  }
+  const double burst_bytes = flow.burst_packets * (flow.packet_bytes + double{kFrameHeaderBytes});
+  double remaining_bytes = frame_bytes;
+  for (uint64_t sequence = 0; sequence < packet_count; sequence += flow.burst_packets) {
+    const Duration time = start + flow.GetSendOffset(sequence);
+    if (time > records.duration) return;
+    curve.AddBytes(time, 0, std::min(burst_bytes, remaining_bytes));
+    remaining_bytes -= burst_bytes;
+  }
+}
+
 }  // namespace
 
 void ComputeOfferedLoad(const Topology& topology, const FlowTable& flows, HostRecords& records) {
@@ -71,11 +93,7 @@ void ComputeOfferedLoad(const Topology& topology, const FlowTable& flows, HostRe
     const Rate link_rate = GetHostLinkRate(topology, host);
     ArrivalCurve curve(bins.size(), records.bin_width);
     for (const FlowIndex flow : host_flows[host]) {
-      const Flow& row = flows[flow];
-      const auto frame_bytes = static_cast<double>(row.GetFrameBytes());
-      const double duration_s = std::max(frame_bytes / link_rate.bytes_per_second(),
-                                         ToSeconds(row.GetSendOffset(row.GetPacketCount() - 1)));
-      curve.AddBytes(records.senders[flow].scheduled_start, duration_s, frame_bytes);
+      AddFlow(flows[flow], records.senders[flow].scheduled_start, link_rate, records, curve);
     }
     curve.AddDepartures(link_rate, bins);
   }

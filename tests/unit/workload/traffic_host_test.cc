@@ -43,7 +43,17 @@ TEST(TrafficHost, FollowsTheFlowsRateAndRecordsTheLoad) {
   EXPECT_EQ(records.senders[0].last_send, milliseconds(990));
   EXPECT_EQ(records.rack_load[0][7].sent_bytes, 5 * 1042);
   EXPECT_EQ(records.rack_load[10][7].received_bytes, 5 * 1042);
-  EXPECT_NEAR(records.rack_load[0][7].offered_bytes, 5 * 1042 / 0.99, 1);
+  EXPECT_NEAR(records.rack_load[0][7].offered_bytes, 5 * 1042, 1);
+}
+
+TEST(TrafficHost, SendsAndOffersBursts) {
+  // Bursts of 4, 4 and 2 packets, 400 ms apart.
+  const HostRecords records = IdealNetwork(ParseRows("a,0.01,0,40,10000,80000,1000,,,4\n")).Run();
+  for (size_t bin = 0; bin <= 16; ++bin) {
+    const size_t packet_count = bin % 8 != 0 ? 0 : (bin == 16 ? 2 : 4);
+    EXPECT_EQ(records.rack_load[0][bin].sent_bytes, packet_count * 1042) << bin;
+    EXPECT_EQ(records.rack_load[0][bin].offered_bytes, packet_count * 1042) << bin;
+  }
 }
 
 TEST(TrafficHost, CountsReorderedDuplicatedAndCorruptedPackets) {
