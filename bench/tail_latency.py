@@ -291,7 +291,8 @@ def format_remarks(trials: Sequence[Trial]) -> Iterator[str]:
     switches = [result.summary["switches"] for trial in trials for result in trial.subject_results]
 
     def get_share(part: str, whole: str) -> float:
-        return float(sum(row[part] for row in switches) / sum(row[whole] for row in switches))
+        total = sum(row[whole] for row in switches)
+        return float(sum(row[part] for row in switches) / total) if total else math.nan
 
     wait_s = max(row["resequencing_wait_s"]["p99"] for row in switches)
     results = [result for trial in trials for result in trial.results]

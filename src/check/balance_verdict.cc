@@ -34,6 +34,9 @@ class WindowSchedule {
     for (const DrainChange& drain : evidence.fabric.drains) {
       Exclude(drain.time - bin_width_, drain.time);
     }
+    for (const HotWindow& window : evidence.fabric.hot_windows) {
+      if (window.first_bin < is_loaded_.size()) is_loaded_[window.first_bin] = true;
+    }
     const Topology& topology = evidence.topology;
     for (size_t rack = 0; rack < evidence.hosts.offered_bytes.size(); ++rack) {
       const std::vector<uint32_t>& links = topology.switches[rack].links;
@@ -92,7 +95,7 @@ class WindowSchedule {
   Duration period_;
   Duration bin_width_;
   std::vector<bool> is_steady_;
-  // Some rack offered enough to make one link hot.
+  // A link was hot, or some rack offered enough to make one hot.
   std::vector<bool> is_loaded_;
 };
 

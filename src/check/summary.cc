@@ -201,7 +201,10 @@ Json SummarizeSwitches(const Evidence& evidence) {
           {"resequencing_wait_s", ToJson(totals.resequencing_wait)},
           {"flowlets", totals.ingress_flowlets},
           {"split_flowlets", totals.split_flowlets},
-          {"whole_flowlet_share", 1 - Divide(totals.split_flowlets, totals.ingress_flowlets)},
+          {"whole_flowlet_share",
+           totals.ingress_flowlets == 0
+               ? Json()
+               : Json(1 - Divide(totals.split_flowlets, totals.ingress_flowlets))},
           {"peak_flowlet_entries", totals.peak_flowlet_entries},
           {"peak_table_occupancy",
            Divide(totals.peak_flowlet_entries, evidence.topology.settings.flowlet_table_size)},
