@@ -10,20 +10,20 @@ namespace {
 
 // Further clients wait in the listener's backlog until old connections have been read.
 constexpr size_t kMaxConnectionCount = 8;
-// Skipped bytes do not count against the host link's rate, so this is their only bound.
-constexpr int kMaxReadsPerBatch = 16;
+constexpr double kMaxBufferSize = 256 << 10;
 
 // Two batches: one read then empties the socket even after a late wake-up, and a host that reads
 // once per batch interval never blocks the output. A deeper buffer would only queue frames where
 // small flows cannot pass elephants.
 int GetBufferSize(double batch_size) {
-  return static_cast<int>(std::clamp<double>(2 * batch_size, 32 << 10, 256 << 10));
+  return static_cast<int>(std::clamp<double>(2 * batch_size, 32 << 10, kMaxBufferSize));
 }
 
 }  // namespace
 
 StreamHostPort::StreamHostPort(const std::string& path, double batch_size, Counter& malformed_count)
     : buffer_size_(GetBufferSize(batch_size)),
+      max_read_size_(static_cast<size_t>(std::max(2 * batch_size, kMaxBufferSize))),
       listener_(ListenOnUnixSocket(path)),
       input_(buffer_size_, malformed_count) {}
 
@@ -50,7 +50,7 @@ void StreamHostPort::AddToPoll(PollSet& poll_set, bool can_read) {
 
 void StreamHostPort::BeginBatch(TimePoint /*now*/) {
   const bool is_input_empty = is_input_polled_ && (connections_.front().events & ~POLLOUT) == 0;
-  remaining_read_count_ = is_input_empty ? 0 : kMaxReadsPerBatch;
+  remaining_read_size_ = is_input_empty ? 0 : max_read_size_;
   if (is_connected_) {
     const PollEvents events = connections_.back().events;
     if ((events & POLLOUT) != 0) is_output_blocked_ = false;
@@ -72,7 +72,7 @@ void StreamHostPort::AcceptConnections(size_t max_connection_count) {
     is_connected_ = true;
     is_output_blocked_ = false;
     output_offset_ = 0;
-    remaining_read_count_ = kMaxReadsPerBatch;
+    remaining_read_size_ = max_read_size_;
   }
 }
 
@@ -86,21 +86,22 @@ void StreamHostPort::CloseFinishedConnections() {
 
 std::optional<Bytes> StreamHostPort::ReadFrame() {
   while (!input_.HasFrame()) {
-    if (remaining_read_count_ == 0 || !HasOpenInput()) return std::nullopt;
+    if (remaining_read_size_ == 0 || !HasOpenInput()) return std::nullopt;
     ReadInput();
   }
   return input_.TakeFrame();
 }
 
 void StreamHostPort::ReadInput() {
-  --remaining_read_count_;
   const MutableBytes space = input_.PrepareInput();
   const ssize_t size = recv(connections_.front().socket.get(), space.data(), space.size(), 0);
   if (size > 0) {
     input_.CommitInput(size);
-    if (static_cast<size_t>(size) < space.size()) remaining_read_count_ = 0;
+    const bool is_socket_empty = static_cast<size_t>(size) < space.size();
+    remaining_read_size_ -=
+        is_socket_empty ? remaining_read_size_ : std::min(space.size(), remaining_read_size_);
   } else if (size < 0 && errno == EAGAIN) {
-    remaining_read_count_ = 0;
+    remaining_read_size_ = 0;
   } else {
     // A Unix socket reports ECONNRESET only after the data that preceded it.
     input_.FinishStream();

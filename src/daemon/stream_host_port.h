@@ -44,6 +44,9 @@ class StreamHostPort final : public HostPort {
   size_t WriteBytes(std::span<const iovec> pieces);
 
   int buffer_size_;
+  // For each batch. The host link's rate is no bound: it ignores skipped bytes, and a long batch
+  // would earn the next one more input, until a batch outlasted the dead interval.
+  size_t max_read_size_;
   FileDescriptor listener_;
   PollEvents listener_events_ = 0;
   std::deque<Connection> connections_;
@@ -51,7 +54,7 @@ class StreamHostPort final : public HostPort {
 
   FrameBuffer input_;
   bool is_input_polled_ = false;
-  int remaining_read_count_ = 0;
+  size_t remaining_read_size_ = 0;
 
   bool is_connected_ = false;
   bool is_output_blocked_ = false;
