@@ -55,7 +55,12 @@ void CaptureClient::DecodeDatagram(const CaptureRecordHeader& header, Bytes data
   const auto parsed = ParseDatagram(datagram);
   const auto* records_header = std::get_if<RecordsHeader>(&parsed);
   if (records_header == nullptr) return;
-  record_readers_[header.is_outgoing != 0 ? 1 : 0].Read(
+  const size_t direction = header.is_outgoing != 0 ? 1 : 0;
+  // A new session repeats the sequences of the last one.
+  if (std::exchange(tokens_[direction], records_header->token) != records_header->token) {
+    record_readers_[direction].Reset();
+  }
+  record_readers_[direction].Read(
       *records_header, datagram.subspan(kDatagramHeaderSize), [&](Bytes record) {
         const std::optional<RoutedRecord> routed = RoutedRecord::Parse(record);
         if (!routed || !routed->is_data()) return;

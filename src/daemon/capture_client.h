@@ -36,6 +36,7 @@ class CaptureClient {
   uint64_t missed_count_ = 0;
   // Incoming, then outgoing.
   std::array<RecordReader, 2> record_readers_;
+  std::array<uint64_t, 2> tokens_{};
 };
 
 }  // namespace suvi

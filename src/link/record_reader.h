@@ -1,6 +1,8 @@
 #pragma once
 
 #include <algorithm>
+#include <bitset>
+#include <optional>
 #include <vector>
 
 #include "wire/datagram.h"
@@ -8,41 +10,40 @@
 
 namespace suvi {
 
-// Finds the records in one session's datagrams, and joins those that were split. A split record
-// whose datagrams are not consecutive is lost.
+// Finds the records in one session's datagrams, and joins those that were split. The underlay may
+// reorder and duplicate datagrams within kWindowSize sequences.
 class RecordReader {
  public:
+  static constexpr uint16_t kWindowSize = 1024;
+  // Beyond this number of incomplete pieces, the oldest is discarded.
+  static constexpr size_t kMaxPieceCount = 64;
+
   // Datagrams that the neighbor has sent and that have not arrived, modulo 2^16.
   [[nodiscard]] uint16_t lost_count() const { return end_sequence_ - received_count_; }
 
-  void Reset() {
-    partial_.clear();
-    end_sequence_ = 0;
-    received_count_ = 0;
-  }
+  void Reset() { *this = {}; }
 
-  // Passes each complete record to `handle`. Returns false if the bytes are malformed.
+  // Passes each complete record to `handle`, and none of a duplicated datagram. Returns false if
+  // the bytes are malformed.
   template <typename Handler>
   bool Read(const RecordsHeader& header, Bytes bytes, Handler handle) {
-    const uint16_t next_sequence = header.sequence + 1;
-    if (static_cast<int16_t>(next_sequence - end_sequence_) > 0) end_sequence_ = next_sequence;
-    ++received_count_;
+    if (!RegisterSequence(header.sequence)) return true;
+    const auto add_piece = [&](const Extent& extent, Bytes piece) {
+      const std::optional<Bytes> record = JoinPiece(extent, piece);
+      if (!record) return true;
+      const bool is_valid =
+          record->size() >= kRecordPrefixSize && GetRecordSize(*record) == record->size();
+      if (is_valid) handle(*record);
+      return is_valid;
+    };
 
-    const Bytes continuation =
-        bytes.first(std::min<size_t>(header.continuation_size, bytes.size()));
-    if (!partial_.empty() && header.sequence == partial_sequence_) {
-      partial_.insert(partial_.end(), continuation.begin(), continuation.end());
-      partial_sequence_ = next_sequence;
-      if (partial_.size() > UINT16_MAX || continuation.size() == header.continuation_size) {
-        const bool is_valid =
-            partial_.size() >= kRecordPrefixSize && GetRecordSize(partial_) == partial_.size();
-        if (is_valid) handle(Bytes(partial_));
-        partial_.clear();
-        if (!is_valid) return false;
-      }
+    Extent extent{.first_sequence = header.sequence, .last_sequence = header.sequence};
+    if (header.continuation_size > 0) {
+      const size_t size = std::min<size_t>(header.continuation_size, bytes.size());
+      extent.has_end = size == header.continuation_size;
+      if (!add_piece(extent, bytes.first(size))) return false;
+      bytes = bytes.subspan(size);
     }
-
-    bytes = bytes.subspan(continuation.size());
     while (bytes.size() >= kRecordPrefixSize) {
       const size_t size = GetRecordSize(bytes);
       if (size < kRecordPrefixSize) return false;
@@ -50,17 +51,47 @@ class RecordReader {
       handle(bytes.first(size));
       bytes = bytes.subspan(size);
     }
-    if (!bytes.empty()) {
-      partial_.assign(bytes.begin(), bytes.end());
-      partial_sequence_ = next_sequence;
-    }
-    return true;
+    extent.has_start = true;
+    extent.has_end = false;
+    return bytes.empty() || add_piece(extent, bytes);
   }
 
  private:
-  // The start of a split record, and the sequence of the datagram that continues it.
-  std::vector<uint8_t> partial_;
-  uint16_t partial_sequence_ = 0;
+  // The consecutive datagrams that a piece of a split record came from.
+  struct Extent {
+    [[nodiscard]] bool Precedes(const Extent& next) const {
+      return !has_end && !next.has_start &&
+             static_cast<uint16_t>(last_sequence + 1) == next.first_sequence;
+    }
+
+    uint16_t first_sequence = 0;
+    uint16_t last_sequence = 0;
+    // Whether the piece holds the record's first byte, and its last.
+    bool has_start = false;
+    bool has_end = false;
+  };
+
+  struct Piece {
+    void Append(const Extent& next, Bytes next_bytes);
+
+    Extent extent;
+    std::vector<uint8_t> bytes;
+  };
+
+  // Returns false for a duplicate.
+  bool RegisterSequence(uint16_t sequence);
+  // Returns the record if this piece completes it. The view is valid until the next call.
+  std::optional<Bytes> JoinPiece(const Extent& extent, Bytes bytes);
+  // Returns the index of a new, empty piece.
+  size_t CreatePiece(const Extent& extent);
+  void RemovePiece(size_t index);
+
+  // The first piece_count_ are in use, oldest first. The others keep their buffers for reuse.
+  std::vector<Piece> pieces_;
+  size_t piece_count_ = 0;
+  // Indexed by sequence modulo kWindowSize, for the sequences up to newest_sequence_.
+  std::bitset<kWindowSize> is_received_;
+  uint16_t newest_sequence_ = UINT16_MAX;
   uint16_t end_sequence_ = 0;
   uint16_t received_count_ = 0;
 };

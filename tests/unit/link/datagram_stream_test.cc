@@ -84,6 +84,34 @@ TEST_P(DatagramStreamTest, LossNeverCorruptsRecords) {
   }
 }
 
+TEST_P(DatagramStreamTest, CarriesEveryRecordOnceDespiteReorderingAndDuplication) {
+  constexpr size_t kShuffledCount = 40;
+  std::vector<Buffer> datagrams;
+  for (const Buffer& datagram : recorder_.datagrams) {
+    datagrams.insert(datagrams.end(), 1 + random_.DrawBelow(2), datagram);
+  }
+  for (size_t index = 0; index < datagrams.size(); ++index) {
+    std::swap(datagrams[index], datagrams[index - random_.DrawBelow(index % kShuffledCount + 1)]);
+  }
+  recorder_.datagrams = datagrams;
+  std::vector<Buffer> received = ReadRecords(0);
+  std::ranges::sort(received);
+  std::ranges::sort(records_);
+  EXPECT_EQ(received, records_);
+}
+
+TEST(RecordReaderTest, JoinsNoPiecesAcrossSequenceWrap) {
+  RecordReader reader;
+  size_t record_count = 0;
+  const auto count_record = [&](Bytes /*record*/) { ++record_count; };
+  reader.Read({.sequence = 0}, Buffer{0, 0, 5}, count_record);
+  for (const uint16_t sequence : {20000, 40000, 60000}) {
+    reader.Read({.sequence = sequence}, Buffer{0, 0, 3}, count_record);
+  }
+  reader.Read({.sequence = 1, .continuation_size = 2}, Buffer{7, 7}, count_record);
+  EXPECT_EQ(record_count, 3);
+}
+
 INSTANTIATE_TEST_SUITE_P(UnderlayMtuAndRecordSize, DatagramStreamTest,
                          testing::Combine(testing::Values(576, 1500, 9000, 65535),
                                           testing::Values(40, 1500, 9000)));
