@@ -19,11 +19,11 @@ namespace {
 using std::chrono::milliseconds;
 
 // Each neighbor of the switch under test carries this fraction of its load.
-constexpr uint32_t kPairCount = 4;
+constexpr uint32_t kPairCount = 8;
 // High enough that no shaper limits the rate.
-constexpr Rate kLinkRate = Rate::FromBitsPerSecond(100e9);
+constexpr Rate kLinkRate = Rate::FromBitsPerSecond(10e9);
 constexpr Duration kWarmUpTime = milliseconds(500);
-constexpr Duration kBatchInterval = std::chrono::microseconds(200);
+constexpr Duration kBatchInterval = std::chrono::microseconds(100);
 constexpr Duration kHelperTick = std::chrono::microseconds(50);
 
 struct Throughput {

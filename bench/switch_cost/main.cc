@@ -31,7 +31,7 @@ int RunBench(int argument_count, char** arguments) {
   forwarding_command->add_option("--payload", forwarding.payload_sizes)->check(CLI::Range(4, 1472));
   forwarding_command->add_option("--underlay-mtu", forwarding.underlay_mtus)
       ->check(CLI::Range(576, 65535));
-  forwarding_command->add_option("--flows", forwarding.flow_count)->check(CLI::Range(4, 1 << 24));
+  forwarding_command->add_option("--flows", forwarding.flow_count)->check(CLI::Range(8, 1 << 24));
 
   FabricCpuOptions fabric;
   std::string preset = "small";

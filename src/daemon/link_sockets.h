@@ -43,7 +43,7 @@ class LinkSockets {
 
  private:
   // Few enough that the buffers stay in the cache and small in resident memory.
-  static constexpr size_t kReceiveSlotCount = 16;
+  static constexpr size_t kReceiveSlotCount = 8;
   static constexpr size_t kReceiveSlotSize = 65536;
 
   struct Socket {

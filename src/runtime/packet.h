@@ -42,6 +42,8 @@ struct Packet {
   uint16_t output_size = 0;
   // An ingress channel and a link queue can hold the same packet.
   uint8_t reference_count = 1;
+  // Selects the pool that the packet returns to.
+  bool is_small = false;
   HopChoice hop;
   PortSet usable_ports;
 
@@ -69,23 +71,36 @@ using PacketQueue = IntrusiveQueue<Packet, &Packet::next>;
 
 class PacketPool {
  public:
-  PacketPool(size_t capacity, size_t buffer_size) : slots_(capacity, buffer_size) {}
+  PacketPool(size_t capacity, size_t buffer_size)
+      : slots_(capacity, buffer_size), small_slots_(capacity, kSmallBufferSize) {}
 
   Packet* Allocate() { return slots_.Create(); }
 
+  // Returns a packet whose buffer may be as short as `buffer_size`.
+  Packet* Allocate(size_t buffer_size) {
+    if (buffer_size > kSmallBufferSize) return Allocate();
+    Packet* packet = small_slots_.Create();
+    packet->is_small = true;
+    return packet;
+  }
+
   Packet* CopyIpPacket(Bytes ip_packet) {
-    Packet* packet = Allocate();
+    Packet* packet = Allocate(Packet::kHeadroom + ip_packet.size() + kMaxVisitedSize);
     std::copy(ip_packet.begin(), ip_packet.end(), packet->ip_packet());
     packet->ip_size = ip_packet.size();
     return packet;
   }
 
   void Release(Packet* packet) {
-    if (--packet->reference_count == 0) slots_.Destroy(packet);
+    if (--packet->reference_count == 0) (packet->is_small ? small_slots_ : slots_).Destroy(packet);
   }
 
  private:
+  // Small packets in slots of their own occupy a fifth of the pages; see journal/switch-cost.md.
+  static constexpr size_t kSmallBufferSize = 320 - sizeof(Packet);
+
   ObjectPool<Packet> slots_;
+  ObjectPool<Packet> small_slots_;
 };
 
 }  // namespace suvi

@@ -35,7 +35,7 @@ PortSet Forwarder::GetCandidates(RoutedRecord record) const {
 
 void Forwarder::Forward(RoutedRecord record) {
   const Bytes bytes = record.bytes();
-  Packet* packet = context_.pool.Allocate();
+  Packet* packet = context_.pool.Allocate(bytes.size() + sizeof(SwitchId));
   std::copy(bytes.begin(), bytes.end(), packet->buffer());
   packet->output_size = AppendVisited(packet->buffer(), bytes.size(), context_.config.id);
   Route(packet);

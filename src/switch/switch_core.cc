@@ -1,6 +1,14 @@
 #include "switch/switch_core.h"
 
 namespace suvi {
+namespace {
+
+// A queue that is checked this often, in forwarded bytes, still fits one send when it is found
+// full.
+constexpr size_t kFullQueueCheckSize = 7000;
+constexpr size_t kFullQueueSize = 55000;
+
+}  // namespace
 
 SwitchCore::SwitchCore(const SwitchConfig& config, SwitchCounters& counters,
                        PhysicalLayer& physical_layer, uint64_t seed, TimePoint now)
@@ -71,7 +79,20 @@ bool SwitchCore::HandleRecord(PortIndex port, Bytes record) {
   // The probe that made this switch a next hop for the rack may be in the same batch.
   if (routes_.GetRoute(routed->destination_rack()).next_hops.empty()) UpdateRoutes();
   forwarder_.Forward(*routed);
+  unchecked_byte_count_ += record.size();
+  if (unchecked_byte_count_ >= kFullQueueCheckSize) TransmitFullQueues();
   return true;
+}
+
+// Waiting for the end of a large batch would save no datagram, and the packets would have left the
+// cache by then.
+void SwitchCore::TransmitFullQueues() {
+  unchecked_byte_count_ = 0;
+  for (Link& link : links_) {
+    if (link.queue().byte_count() >= kFullQueueSize && link.GetBacklog() <= 0) {
+      link.Transmit(false, {}, writer_);
+    }
+  }
 }
 
 bool SwitchCore::IsPlausible(RoutedRecord record) const {

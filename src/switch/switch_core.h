@@ -28,6 +28,7 @@ class SwitchCore : private LinkListener {
   void HandleSessionChange(PortIndex port) override;
   bool HandleRecord(PortIndex port, Bytes record) override;
   [[nodiscard]] bool IsPlausible(RoutedRecord record) const;
+  void TransmitFullQueues();
   void UpdateRoutes();
   void EndPeriod();
   [[nodiscard]] RouteView InspectRoute(RackId rack) const;
@@ -38,6 +39,8 @@ class SwitchCore : private LinkListener {
   Forwarder forwarder_;
   DatagramWriter writer_;
   std::unique_ptr<Edge> edge_;
+  // Forwarded since the last TransmitFullQueues.
+  size_t unchecked_byte_count_ = 0;
 
   // On the driver's clock: the instant that is zero on the switch's, and the last deadline.
   TimePoint clock_origin_;
