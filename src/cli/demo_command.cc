@@ -85,8 +85,8 @@ class DemoCommand : public Command {
       const ScopedFabric fabric(topology, output_directory_ / "run", signals);
       const std::string label(GetName(policy));
       const auto run_workload = [&](const std::string& name, const FlowTable& flows) {
-        LabeledRun run{label, RunWithProgress(label + " " + name, fabric.get(), flows,
-                                              {output_directory_ / name / label}, signals)};
+        LabeledRun run{label, RunWithProgress(fmt::format("{} {}", label, name), fabric.get(),
+                                              flows, {output_directory_ / name / label}, signals)};
         has_kept_promises &= CheckPromises(run, policy);
         return run;
       };

@@ -9,18 +9,19 @@ constexpr FlowIndex kNoFlow = std::numeric_limits<FlowIndex>::max();
 
 }  // namespace
 
-FlowIdIndex::FlowIdIndex(const FlowTable& flows) : numbered_flows_(flows.size() + 1, kNoFlow) {
+FlowIdIndex::FlowIdIndex(const FlowTable& flows)
+    : numbered_flows_(flows.size() + 1, kNoFlow), named_flows_(0, {&flows}, {&flows}) {
+  constexpr FlowIndex kPrefetchDistance = 16;
   for (FlowIndex flow = 0; flow < flows.size() && !first_duplicate_; ++flow) {
-    const std::string_view id = flows.GetId(flow);
-    const std::optional<size_t> number = ParseSmallNumber(id);
-    if (!number && named_flows_.empty()) named_flows_.reserve(flows.size() - flow);
-    FlowIndex& entry =
-        number ? numbered_flows_[*number] : named_flows_.try_emplace(id, kNoFlow).first->second;
-    if (entry == kNoFlow) {
-      entry = flow;
-    } else {
-      first_duplicate_ = flow;
+    if (const std::optional<size_t> number = ParseSmallNumber(flows.GetId(flow))) {
+      FlowIndex& entry = numbered_flows_[*number];
+      entry = std::min(entry, flow);
+      if (entry != flow) first_duplicate_ = flow;
+      continue;
     }
+    if (named_flows_.empty()) named_flows_.reserve(flows.size() - flow);
+    if (flow + kPrefetchDistance < flows.size()) named_flows_.prefetch(flow + kPrefetchDistance);
+    if (!named_flows_.insert(flow).second) first_duplicate_ = flow;
   }
 }
 
@@ -29,7 +30,7 @@ std::optional<FlowIndex> FlowIdIndex::FindFlow(std::string_view id) const {
   if (const std::optional<size_t> number = ParseSmallNumber(id)) {
     flow = numbered_flows_[*number];
   } else if (const auto entry = named_flows_.find(id); entry != named_flows_.end()) {
-    flow = entry->second;
+    flow = *entry;
   }
   return flow == kNoFlow ? std::nullopt : std::optional(flow);
 }
