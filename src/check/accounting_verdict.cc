@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "check/host_evidence.h"
 #include "check/outage_log.h"
 #include "check/verdicts.h"
 #include "config/topology.h"
@@ -51,7 +52,20 @@ void CheckReasons(const Evidence& evidence, OutageLog& outages, Violations& viol
           "{} packets are still in custody after draining", fabric.totals.final_in_custody);
 }
 
-// Needs the evidence of all machines.
+// A destroyed machine leaves no evidence. If it had no ToR, it had no part of the totals either.
+bool HasAllTotals(const Evidence& evidence) {
+  const Topology& topology = evidence.topology;
+  std::vector<bool> is_accounted = ListCoveredSwitches(topology, evidence.fabric);
+  for (const FaultRecord& record : evidence.fabric.faults) {
+    const Fault& fault = record.fault;
+    if (fault.action == FaultAction::kKill && fault.target >= topology.addresses.rack_count()) {
+      is_accounted[fault.target] = true;
+    }
+  }
+  return std::ranges::count(is_accounted, false) == 0;
+}
+
+// Requires HasAllTotals.
 void CheckTotals(const Evidence& evidence, bool has_tor_crashed, Violations& violations) {
   const FabricEvidence& fabric = evidence.fabric;
   const SwitchTotals& totals = fabric.totals;
@@ -92,7 +106,7 @@ Verdict JudgeAccounting(const Evidence& evidence) {
   OutageLog outages(evidence.topology, evidence.fabric);
   Verdict verdict{.violations = evidence.fabric.loops};
   CheckReasons(evidence, outages, verdict.violations);
-  if (!evidence.is_complete()) {
+  if (!HasAllTotals(evidence)) {
     verdict.Decide(false);
     verdict.detail = "the totals need every machine's result; merge them with suvi report";
     return verdict;

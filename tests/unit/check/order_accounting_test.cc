@@ -36,6 +36,20 @@ TEST(VerdictsTest, CountersOfEarlierRunsAreIgnored) {
   EXPECT_THAT(verdicts[Promise::kAccounting], Passes());
 }
 
+Verdict JudgeAccountingWithoutMachine(std::string_view missing_switch, std::string_view action) {
+  ScriptedRun run;
+  run.Start({}, [&](SwitchId id) { return id != run.GetId(missing_switch); });
+  run.AddCompletedFlow(kInterPodFlow);
+  run.Inject(action, missing_switch);
+  return run.Finish().verdicts[Promise::kAccounting];
+}
+
+TEST(VerdictsTest, AccountingNeedsEveryMachineExceptKilledTransitSwitches) {
+  EXPECT_THAT(JudgeAccountingWithoutMachine("spine-0-0", "kill"), Passes());
+  EXPECT_THAT(JudgeAccountingWithoutMachine("spine-0-0", "pause"), IsNotExercised());
+  EXPECT_THAT(JudgeAccountingWithoutMachine("tor-1-1", "kill"), IsNotExercised());
+}
+
 TEST_F(DeliveryTest, OrderFailsOnReorderedPacket) {
   run.records.receivers[0].reordered_packets = 1;
   EXPECT_THAT(Judge(Promise::kOrder), FailsWith("1 reordered"));
