@@ -1,7 +1,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <future>
 #include <set>
+#include <thread>
 
 #include "base/errors.h"
 #include "check/result_files.h"
@@ -31,6 +33,17 @@ std::vector<fs::path> FindResultDirectories(const fs::path& directory) {
   return found;
 }
 
+std::vector<fs::path> ListDistinctResultDirectories(std::span<const fs::path> arguments) {
+  std::vector<fs::path> directories;
+  std::set<fs::path> visited;
+  for (const fs::path& argument : arguments) {
+    for (const fs::path& directory : FindResultDirectories(argument)) {
+      if (visited.insert(fs::canonical(directory)).second) directories.push_back(directory);
+    }
+  }
+  return directories;
+}
+
 bool AreOfOneRun(const Evidence& first, const Evidence& second) {
   return !first.is_complete() && !second.is_complete() && first.info.run_id == second.info.run_id;
 }
@@ -48,20 +61,23 @@ bool TryRelabel(std::vector<LabeledRun>& runs, Getter get_label) {
 }  // namespace
 
 std::vector<LabeledRun> ReadRuns(std::span<const fs::path> directories) {
+  const std::vector<fs::path> paths = ListDistinctResultDirectories(directories);
+  // Parsing dominates, so it runs ahead of the merge on every core.
+  const size_t thread_count = std::max(std::thread::hardware_concurrency(), 1U);
+  std::vector<std::future<RunResult>> results;
   std::vector<LabeledRun> runs;
-  std::set<fs::path> visited;
-  for (const fs::path& argument : directories) {
-    for (const fs::path& directory : FindResultDirectories(argument)) {
-      if (!visited.insert(fs::canonical(directory)).second) continue;
-      RunResult result = ReadRunResult(directory);
-      const auto run = std::ranges::find_if(runs, [&](const LabeledRun& candidate) {
-        return AreOfOneRun(candidate.result.evidence, result.evidence);
-      });
-      if (run == runs.end()) {
-        runs.push_back({directory.string(), std::move(result)});
-      } else {
-        run->result.Merge(result);
-      }
+  for (size_t index = 0; index < paths.size(); ++index) {
+    while (results.size() < std::min(index + thread_count, paths.size())) {
+      results.push_back(std::async(std::launch::async, ReadRunResult, paths[results.size()]));
+    }
+    RunResult result = results[index].get();
+    const auto run = std::ranges::find_if(runs, [&](const LabeledRun& candidate) {
+      return AreOfOneRun(candidate.result.evidence, result.evidence);
+    });
+    if (run == runs.end()) {
+      runs.push_back({paths[index].string(), std::move(result)});
+    } else {
+      run->result.Merge(result);
     }
   }
   for (LabeledRun& run : runs) run.result.verdicts = JudgePromises(run.result.evidence);
