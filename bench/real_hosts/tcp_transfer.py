@@ -9,6 +9,8 @@ import time
 from bench_lab import Host, open_tcp_socket
 
 TIMEOUT_S = 120
+# From <netinet/tcp.h>; the type stubs of the socket module lack it.
+TCP_CONGESTION = 13
 CHUNK = memoryview(bytes(4 << 20))
 
 
@@ -47,7 +49,7 @@ def time_transfers(pairs: list[tuple[Host, Host]], byte_count: int) -> list[floa
             listener = stack.enter_context(open_tcp_socket(destination.namespace))
             listener.listen()
             sender = stack.enter_context(open_tcp_socket(source.namespace))
-            sender.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
+            sender.setsockopt(socket.IPPROTO_TCP, TCP_CONGESTION, b"cubic")
             sender.connect((destination.address, listener.getsockname()[1]))
             receiver = stack.enter_context(listener.accept()[0])
             # After an error, this wakes the threads that are blocked on the connection.
@@ -57,4 +59,5 @@ def time_transfers(pairs: list[tuple[Host, Host]], byte_count: int) -> list[floa
             finish_times.append(executor.submit(receive_bytes, receiver, byte_count, buffer))
         start_time = time.monotonic()
         start_event.set()
-        return [future.result(TIMEOUT_S) - start_time for future in finish_times]
+        durations = [future.result(TIMEOUT_S) - start_time for future in finish_times]
+    return durations

@@ -16,7 +16,6 @@ namespace suvi {
 namespace {
 
 constexpr uint32_t kPortIndexOffset = 2;
-constexpr size_t kMaxDatagramsPerBatch = 64;
 // The least that the kernel charges to a receive buffer for one datagram.
 constexpr size_t kMinDatagramCharge = 512;
 
@@ -111,10 +110,10 @@ bool SendSegmented(int udp_socket, sockaddr_in& destination, const DatagramBatch
 }
 
 void SendSeparately(int udp_socket, sockaddr_in& destination, const DatagramBatch& batch) {
-  std::array<mmsghdr, kMaxDatagramsPerBatch> messages;
+  std::array<mmsghdr, DatagramBatch::kMaxDatagramCount> messages;
   unsigned message_count = 0;
-  ForEachDatagram(batch, [&](std::span<const iovec> pieces) {
-    messages.at(message_count++).msg_hdr = MakeMessage(destination, pieces);
+  ForEachDatagram(batch, [&](const DatagramBatch& datagram) {
+    messages.at(message_count++).msg_hdr = MakeMessage(destination, datagram.pieces);
   });
   // sendmmsg stops at the first error. A retry would meet the same full buffer or missing route.
   sendmmsg(udp_socket, messages.data(), message_count, 0);

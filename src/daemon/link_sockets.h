@@ -78,18 +78,4 @@ class LinkSockets {
   std::array<mmsghdr, kReceiveSlotCount> messages_{};
 };
 
-// Calls `visit` with the pieces of each datagram in `batch`.
-template <typename Visitor>
-void ForEachDatagram(const DatagramBatch& batch, Visitor visit) {
-  size_t first_piece = 0;
-  size_t size = 0;
-  for (size_t index = 0; index < batch.pieces.size(); ++index) {
-    size += batch.pieces[index].iov_len;
-    if (size < batch.datagram_size && index + 1 < batch.pieces.size()) continue;
-    visit(batch.pieces.subspan(first_piece, index + 1 - first_piece));
-    first_piece = index + 1;
-    size = 0;
-  }
-}
-
 }  // namespace suvi

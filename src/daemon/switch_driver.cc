@@ -206,8 +206,8 @@ void SwitchDriver::ReloadHostPort(HostPortIndex port) {
 void SwitchDriver::SendDatagrams(PortIndex port, const DatagramBatch& batch) {
   links_.SendDatagrams(port, batch);
   if (!control_.is_capturing()) return;
-  ForEachDatagram(batch, [&](std::span<const iovec> pieces) {
-    control_.CaptureRecord({.is_host_port = false, .port = port}, true, pieces);
+  ForEachDatagram(batch, [&](const DatagramBatch& datagram) {
+    control_.CaptureRecord({.is_host_port = false, .port = port}, true, datagram.pieces);
   });
 }
 

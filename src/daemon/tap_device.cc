@@ -72,6 +72,11 @@ void ConfigureNewDevice(const std::string& device_name, uint32_t mtu) {
   CheckSystemCall(ioctl(control.get(), SIOCSIFFLAGS, &request), "SIOCSIFFLAGS");
 }
 
+void DeleteDevice(const std::string& device_name) {
+  if (if_nametoindex(device_name.c_str()) == 0) return;
+  CheckSystemCall(ioctl(AttachTapDevice(device_name).get(), TUNSETPERSIST, 0), "TUNSETPERSIST");
+}
+
 }  // namespace
 
 std::optional<TapRecord> ReadTapRecord(const std::filesystem::path& run_directory, HostIndex host) {
@@ -118,21 +123,18 @@ FileDescriptor OpenTapDevice(const std::string& device_name, uint32_t mtu) {
 }
 
 void RemoveTapDevice(const TapRecord& record) {
-  const bool has_namespace = !record.namespace_name.empty();
-  const std::filesystem::path namespace_path = GetNamespacePath(record.namespace_name);
-  if (has_namespace && !std::filesystem::exists(namespace_path)) return;
-  {
+  if (record.namespace_name.empty()) return DeleteDevice(record.device_name);
+  try {
     // A program that still runs in the namespace would keep it, and the device, alive.
     const NamespaceScope scope(record.namespace_name);
-    if (if_nametoindex(record.device_name.c_str()) != 0) {
-      CheckSystemCall(ioctl(AttachTapDevice(record.device_name).get(), TUNSETPERSIST, 0),
-                      "TUNSETPERSIST");
-    }
+    DeleteDevice(record.device_name);
+  } catch (const std::system_error& error) {
+    // The namespace is gone, or an interrupted `ip netns add` left only its mount point.
+    if (error.code().value() != ENOENT && error.code().value() != EINVAL) throw;
   }
-  if (has_namespace) {
-    umount2(namespace_path.c_str(), MNT_DETACH);
-    std::filesystem::remove(namespace_path);
-  }
+  const std::filesystem::path namespace_path = GetNamespacePath(record.namespace_name);
+  umount2(namespace_path.c_str(), MNT_DETACH);
+  std::filesystem::remove(namespace_path);
 }
 
 void RecordTapPort(const std::filesystem::path& run_directory, HostIndex host,
@@ -143,8 +145,9 @@ void RecordTapPort(const std::filesystem::path& run_directory, HostIndex host,
 }
 
 void RemoveTapPorts(const std::filesystem::path& run_directory) {
-  // Deleting a device waits for RCU grace periods, which concurrent deletions share.
-  constexpr size_t kMaxThreadCount = 64;
+  // Deleting a device waits for RCU grace periods, which concurrent deletions share. Each
+  // thread holds two descriptors, and `down` must work under a low limit.
+  constexpr size_t kMaxThreadCount = 16;
   std::vector<std::future<void>> removals;
   std::error_code missing_directory;
   for (const auto& entry : std::filesystem::directory_iterator(run_directory, missing_directory)) {
@@ -152,8 +155,6 @@ void RemoveTapPorts(const std::filesystem::path& run_directory) {
     if (removals.size() >= kMaxThreadCount) removals[removals.size() - kMaxThreadCount].wait();
     removals.push_back(std::async(std::launch::async, [path = entry.path()] {
       const std::optional<TapRecord> record = ReadRecordFile(path);
-      // Without the record, a second attempt succeeds even if this one throws.
-      std::filesystem::remove(path);
       if (record && record->is_owned) RemoveTapDevice(*record);
     }));
   }

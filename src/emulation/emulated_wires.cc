@@ -77,17 +77,9 @@ void EmulatedWires::SendDatagrams(PortIndex port, const DatagramBatch& batch) {
 }
 
 void EmulatedWires::SendWithLoss(PortIndex port, const DatagramBatch& batch, double loss_fraction) {
-  for (std::span<const iovec> rest = batch.pieces; !rest.empty();) {
-    size_t size = 0;
-    size_t piece_count = 0;
-    while (piece_count < rest.size() && size < batch.datagram_size) {
-      size += rest[piece_count++].iov_len;
-    }
-    if (random_.DrawFraction() >= loss_fraction) {
-      output_.SendDatagrams(port, {rest.first(piece_count), size, batch.datagram_size});
-    }
-    rest = rest.subspan(piece_count);
-  }
+  ForEachDatagram(batch, [&](const DatagramBatch& datagram) {
+    if (random_.DrawFraction() >= loss_fraction) output_.SendDatagrams(port, datagram);
+  });
 }
 
 PortStatus EmulatedWires::GetHostPortStatus(HostPortIndex port) const {

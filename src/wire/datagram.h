@@ -46,6 +46,21 @@ struct DatagramBatch {
   size_t datagram_size = 0;
 };
 
+// Calls `visit` with each datagram of `batch`, as a batch of one.
+template <typename Visitor>
+void ForEachDatagram(const DatagramBatch& batch, Visitor visit) {
+  size_t first_piece = 0;
+  size_t size = 0;
+  for (size_t index = 0; index < batch.pieces.size(); ++index) {
+    size += batch.pieces[index].iov_len;
+    if (size < batch.datagram_size && index + 1 < batch.pieces.size()) continue;
+    visit(DatagramBatch{batch.pieces.subspan(first_piece, index + 1 - first_piece), size,
+                        batch.datagram_size});
+    first_piece = index + 1;
+    size = 0;
+  }
+}
+
 void WriteHello(PortIndex receiver_port, const Hello& hello, uint8_t* destination);
 void WriteRecordsHeader(PortIndex receiver_port, const RecordsHeader& header, uint8_t* destination);
 

@@ -1,5 +1,6 @@
 """`suvi capture`, read back by tshark."""
 
+import shutil
 import subprocess
 
 import pytest
@@ -7,6 +8,7 @@ import pytest
 from harness import TIMEOUT_S
 
 
+@pytest.mark.skipif(not shutil.which("tshark"), reason="needs tshark")
 @pytest.mark.parametrize("target", ["0", "198.18.1.2", "agg-0-0:tor-0-0"])
 def test_tshark_reads_both_directions(start_fabric, tmp_path, target):
     # A small underlay splits the records that a link's capture must join.

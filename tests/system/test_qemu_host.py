@@ -2,9 +2,12 @@
 
 import os
 import select
+import shutil
 import struct
 import subprocess
 import time
+
+import pytest
 
 from harness import TIMEOUT_S
 
@@ -26,6 +29,7 @@ def wait_for_prompt(qemu, key=b""):
             output = b""
 
 
+@pytest.mark.skipif(not shutil.which("qemu-system-x86_64"), reason="needs QEMU")
 def test_guest_fetches_a_file_from_another_pod(fabric):
     guest = fabric.query("status")["hosts"][0]
     server = fabric.connect_host(7)

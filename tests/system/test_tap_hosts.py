@@ -4,6 +4,8 @@ import contextlib
 import json
 import os
 import pathlib
+import shutil
+import socket
 import subprocess
 import sys
 
@@ -91,12 +93,13 @@ def test_jumbo_frames_fragments_and_path_mtu(start_fabric):
     ping(fabric, 0, address, "-s9100")
 
 
+@pytest.mark.skipif(not shutil.which("iperf3"), reason="needs iperf3")
 def test_iperf3_survives_a_killed_and_a_paused_spine(fabric):
     _, address, _, udp_address = add_namespaces(fabric, 0, 7, 2, 5)
     with contextlib.ExitStack() as stack:
         for host in (7, 5):
-            server = stack.enter_context(start_in_host(fabric, host, "iperf3", "-s", "--forceflush"))
-            server.stdout.readline()
+            server = start_in_host(fabric, host, "iperf3", "--server", "--forceflush")
+            stack.enter_context(server).stdout.readline()
         client_options = ("iperf3", "--json", "--time=3", "--client")
         tcp_client = stack.enter_context(start_in_host(fabric, 0, *client_options, address))
         udp_client = stack.enter_context(start_in_host(
@@ -153,3 +156,24 @@ def test_namespaces_are_removed_by_delete_and_by_down(fabric):
         fabric.stop()
         assert not paths[1].exists()
         assert "eth0" not in pathlib.Path(f"/proc/{process.pid}/net/dev").read_text()
+
+
+def test_down_deletes_only_the_configured_devices_that_it_created(make_fabric):
+    new_device, existing_device = (f"suvi{os.getpid()}{suffix}" for suffix in "ab")
+    fabric = make_fabric()
+    fabric.generate()
+    with fabric.topology.open("a") as topology:
+        topology.write(f"taps: [{{host: 0, device: {new_device}}}, "
+                       f"{{host: 1, device: {existing_device}}}]\n")
+    subprocess.run(["ip", "tuntap", "add", "dev", existing_device, "mode", "tap"], check=True)
+    try:
+        fabric.start()
+        interface_index = socket.if_nametoindex(new_device)
+        fabric.run("fault", "restart", "tor-0-0")
+        assert socket.if_nametoindex(new_device) == interface_index
+        assert new_device in fabric.run("netns", "add", 0, expected_status=3).stderr
+        fabric.stop()
+        devices = {name for _, name in socket.if_nameindex()}
+        assert devices & {new_device, existing_device} == {existing_device}
+    finally:
+        subprocess.run(["ip", "link", "delete", "dev", existing_device], check=True)
