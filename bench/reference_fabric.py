@@ -20,6 +20,8 @@ import time
 from pathlib import Path
 from typing import Any, Callable, Iterator
 
+from experiment import DEFAULT_PROGRAM
+
 Figures = dict[str, Any]
 
 # Fractions of the swinging part. With the default length the faults fall into 95% phases.
@@ -151,7 +153,7 @@ def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--measure", nargs="+", choices=MEASUREMENTS, default=list(MEASUREMENTS))
-    parser.add_argument("--suvi", default=Path(__file__).resolve().parents[1] / "build/bin/suvi")
+    parser.add_argument("--suvi", default=DEFAULT_PROGRAM)
     parser.add_argument("--link-rate", default="5Mbit")
     parser.add_argument("--open-flows", type=int, default=4_000_000)
     parser.add_argument("--duration-s", type=int, default=60, help="of the swing")

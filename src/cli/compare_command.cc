@@ -37,6 +37,9 @@ class CompareCommand : public Command {
     const FlowTable flows = ReadFlowFile(flow_path_, &topology);
     RunOptions options;
     if (!fault_path_.empty()) options.faults = LoadFaults(fault_path_, topology);
+    for (const PolicyKind policy : policies) {
+      PrepareOutputDirectory(output_directory_ / GetName(policy), flow_path_);
+    }
 
     StopSignals signals;
     std::vector<LabeledRun> runs;

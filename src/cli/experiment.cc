@@ -1,7 +1,9 @@
 #include "cli/experiment.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
+#include "base/errors.h"
 #include "cli/progress.h"
 
 namespace suvi {
@@ -21,6 +23,19 @@ Fabric StartWithProgress(Topology topology, const std::filesystem::path& run_dir
 }
 
 }  // namespace
+
+void PrepareOutputDirectory(const std::filesystem::path& output_directory,
+                            const std::filesystem::path& flow_path) {
+  std::filesystem::create_directories(output_directory);
+  CheckSystemCall(access(output_directory.c_str(), W_OK), output_directory.c_str());
+  std::error_code missing_file;
+  if (std::filesystem::equivalent(flow_path, output_directory / "flows.csv", missing_file)) {
+    throw InputError(
+        fmt::format("the result file flows.csv would replace the flow file {}; choose another "
+                    "--output-dir",
+                    flow_path.string()));
+  }
+}
 
 RunResult RunWithProgress(const std::string& label, const Fabric& fabric, const FlowTable& flows,
                           RunOptions options, StopSignals& signals) {

@@ -1,4 +1,4 @@
-// What `run`, `compare` and `demo` share.
+// What the commands that run flows share.
 #pragma once
 
 #include "cli/stop_signals.h"
@@ -6,6 +6,11 @@
 #include "run/run.h"
 
 namespace suvi {
+
+// Creates `output_directory`, so that an unusable one fails before a run rather than after it.
+// Throws InputError if a result file would replace the flow file at `flow_path`.
+void PrepareOutputDirectory(const std::filesystem::path& output_directory,
+                            const std::filesystem::path& flow_path);
 
 // RunFlows, with progress under `label`. A stop signal cancels it with an OperationError.
 RunResult RunWithProgress(const std::string& label, const Fabric& fabric, const FlowTable& flows,

@@ -41,6 +41,7 @@ class RunCommand : public Command {
     }
     const FlowTable flows = ReadFlowFile(flow_path_, &topology);
     if (!fault_path_.empty()) options_.faults = LoadFaults(fault_path_, topology);
+    PrepareOutputDirectory(options_.output_directory, flow_path_);
 
     StopSignals signals;
     const RunResult result = RunWithProgress("run", fabric, flows, options_, signals);

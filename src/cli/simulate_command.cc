@@ -2,6 +2,7 @@
 
 #include "check/result_files.h"
 #include "cli/command.h"
+#include "cli/experiment.h"
 #include "cli/options.h"
 #include "cli/progress.h"
 #include "config/fault_file.h"
@@ -35,8 +36,7 @@ class SimulateCommand : public Command {
     const FlowTable flows = ReadFlowFile(flow_path_, &topology);
     const std::vector<Fault> faults =
         fault_path_.empty() ? std::vector<Fault>() : LoadFaults(fault_path_, topology);
-    // An unusable directory must fail before the run, not after it.
-    std::filesystem::create_directories(output_directory_);
+    PrepareOutputDirectory(output_directory_, flow_path_);
 
     ProgressReporter progress("simulating");
     SimulatedFabric fabric(std::move(topology), MachineModel{}, seed_, job_count_);

@@ -1,30 +1,20 @@
 #include "run/host_runner.h"
 
 #include <fmt/format.h>
-#include <sys/resource.h>
 
 #include <cmath>
 
 #include "base/errors.h"
 #include "config/resolve.h"
 #include "daemon/system_time.h"
+#include "launch/machine.h"
 #include "workload/load_meter.h"
 
 namespace suvi {
 namespace {
 
-void ReserveDescriptors(size_t socket_count) {
-  // Each thread has two, and the rest of the program a few.
-  constexpr size_t kSpareCount = 16;
-  rlimit limit{};
-  CheckSystemCall(getrlimit(RLIMIT_NOFILE, &limit), "getrlimit");
-  if (limit.rlim_max < socket_count + kSpareCount) {
-    throw OperationError(fmt::format("the run needs `ulimit -n` of at least {}, but it is {}",
-                                     socket_count + kSpareCount, limit.rlim_max));
-  }
-  limit.rlim_cur = limit.rlim_max;
-  CheckSystemCall(setrlimit(RLIMIT_NOFILE, &limit), "setrlimit");
-}
+// Besides one for each host and two for each thread.
+constexpr size_t kSpareDescriptorCount = 16;
 
 // At line rate a thread is at most half busy, as far as half the cores allow. Its pass is also
 // about as short as a switch's batch: the scheduler shares a saturated core equally among threads,
@@ -54,7 +44,7 @@ HostRunner::HostRunner(const Fabric& fabric, const FlowTable& flows, uint64_t ru
   const Duration batch_interval = topology.settings.batch_interval.value();
   const std::vector<HostIndex>& hosts = session_.GetActiveHosts();
   const size_t thread_count = ChooseThreadCount(topology, hosts);
-  ReserveDescriptors(hosts.size() + 2 * thread_count);
+  RaiseDescriptorLimit(hosts.size() + 2 * thread_count + kSpareDescriptorCount);
 
   std::optional<RackId> previous_rack;
   for (size_t index = 0; index < hosts.size(); ++index) {

@@ -106,9 +106,6 @@ RunResult RunFlows(const Fabric& fabric, const FlowTable& flows, const RunOption
   constexpr Duration kCheckInterval = std::chrono::milliseconds(20);
   const uint64_t run_id = ChooseRunId(fabric, options);
   const FileDescriptor lock = LockHostPorts(fabric);
-  // An unusable directory must fail before the run rather than after it.
-  std::filesystem::create_directories(options.output_directory);
-  CheckSystemCall(access(options.output_directory.c_str(), W_OK), options.output_directory.c_str());
 
   HostRunner hosts(fabric, flows, run_id);
   DrainMonitor drain_monitor(fabric, hosts);

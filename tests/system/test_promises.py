@@ -47,7 +47,7 @@ def test_paused_spines_reorder_plain_flowlets(start_fabric):
 
 
 def test_racks_without_a_common_plane_take_a_detour(fabric):
-    flow_path = write_file(fabric, "flows.csv", HEADER + "a,0,0,4,1500000,5e6,,,")
+    flow_path = write_file(fabric, "input.csv", HEADER + "a,0,0,4,1500000,5e6,,,")
     summary = run_with_faults(fabric, flow_path, ["1,cut,tor-0-0:agg-0-0", "1,cut,tor-1-0:agg-1-1"])
     assert_clean_delivery(summary)
     assert summary["promises"]["failover"] == "pass"

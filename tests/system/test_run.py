@@ -22,7 +22,7 @@ def write_file(fabric, name, text):
 
 def generate_flows(fabric, *arguments):
     output = run_suvi("workload", *arguments, "--topology", fabric.topology).stdout
-    return write_file(fabric, "flows.csv", output)
+    return write_file(fabric, "input.csv", output)
 
 
 def read_summary(output_directory):
@@ -74,7 +74,7 @@ def test_imported_triggers_order_the_flows(fabric):
     matrix = write_file(fabric, "chain.cm", (
         "Nodes 8\nConnections 2\nTriggers 1\n0->4 id 1 start 0 size 100000 send_done_trigger 1\n"
         "5->1 id 2 trigger 1 size 1\ntrigger id 1 oneshot\n"))
-    flow_path = write_file(fabric, "flows.csv", run_suvi("import", matrix, "--format=htsim").stdout)
+    flow_path = write_file(fabric, "input.csv", run_suvi("import", matrix, "--format=htsim").stdout)
     assert_clean_delivery(run_flows(fabric, flow_path))
     flows = read_flows(fabric.directory)
     assert float(flows["2"]["start_s"]) == float(flows["1"]["finish_s"]) > 0
@@ -87,7 +87,7 @@ def test_a_run_leaves_unused_ports_to_other_clients(fabric):
 
 
 def test_hosts_reconnect_after_a_tor_restart(fabric):
-    flow_path = write_file(fabric, "flows.csv", HEADER + (
+    flow_path = write_file(fabric, "input.csv", HEADER + (
         "interrupted,0,0,4,1000000,,,,\nlater,0.5,0,4,10000,,,,interrupted\n"))
     fault_path = write_file(fabric, "faults.csv", "at_s,action,target\n0.3,restart,tor-0-0\n")
     summary = run_flows(fabric, flow_path, "--faults", fault_path)
@@ -98,7 +98,7 @@ def test_hosts_reconnect_after_a_tor_restart(fabric):
 def test_a_dead_rack_leaves_its_flows_incomplete_and_the_run_ends(start_fabric):
     fabric = start_fabric(settings={"hold_timeout": "1s"})
     fabric.run("fault", "kill", "tor-1-0")
-    summary = run_flows(fabric, write_file(fabric, "flows.csv", HEADER + (
+    summary = run_flows(fabric, write_file(fabric, "input.csv", HEADER + (
         "into,0,0,4,10000,,,dead,\nout,0,5,1,10000,,,dead,\nlater,0,2,6,10000,,,,@dead\n")))
     assert summary["promises"]["accounting"] == "pass"
     flows = read_flows(fabric.directory)
@@ -179,7 +179,16 @@ def test_a_run_names_the_descriptor_limit_that_it_needs(start_fabric):
     fabric = start_fabric(hosts_per_rack=16)
     result = fabric.run("run", "--flows", generate_flows(fabric, "incast"), "--output-dir",
                         fabric.directory, prefix=["prlimit", "--nofile=64"], expected_status=3)
-    assert "`ulimit -n` of at least" in result.stderr
+    assert "ulimit -n" in result.stderr
+
+
+def test_the_results_never_replace_the_flow_file(fabric):
+    text = HEADER + "a,0,0,4,1,,,,"
+    flow_path = write_file(fabric, "flows.csv", text)
+    for command in (["run"], ["simulate", fabric.topology]):
+        fabric.run(*command, "--flows", flow_path, "--output-dir", fabric.directory,
+                   expected_status=2)
+        assert flow_path.read_text() == text
 
 
 def test_an_option_of_another_workload_is_refused(make_fabric):
