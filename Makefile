@@ -1,6 +1,9 @@
 # Each target first installs the Debian packages that it needs and that are missing.
 JOBS ?= $(shell nproc)
 PREFIX ?= /usr/local
+# Each test of real processes runs a whole fabric. With 0 workers, the tests run one at a time.
+PYTEST_WORKERS ?= $(shell expr $(JOBS) / 8)
+PYTEST = /usr/bin/python3 -m pytest -n $(PYTEST_WORKERS)
 
 .PHONY: build demo test test-sanitize lint install package clean configure
 .NOTPARALLEL:
@@ -15,16 +18,16 @@ demo: build
 test: configure
 	@scripts/install-packages test
 	cmake --build build -j $(JOBS)
-	ctest --test-dir build -j $(JOBS) --output-on-failure --no-tests=error --progress
-	/usr/bin/python3 -m pytest
+	ctest --test-dir build -j $(JOBS) --output-on-failure --no-tests=error
+	$(PYTEST)
 
 # The same tests under AddressSanitizer and UndefinedBehaviorSanitizer.
 test-sanitize:
 	@scripts/install-packages build test
 	cmake --preset sanitize --log-level=WARNING
 	cmake --build build-sanitize -j $(JOBS)
-	ctest --test-dir build-sanitize -j $(JOBS) --output-on-failure --no-tests=error --progress
-	SUVI=$(CURDIR)/build-sanitize/bin/suvi /usr/bin/python3 -m pytest
+	ctest --test-dir build-sanitize -j $(JOBS) --output-on-failure --no-tests=error
+	SUVI=$(CURDIR)/build-sanitize/bin/suvi $(PYTEST)
 
 lint:
 	@scripts/install-packages build lint
