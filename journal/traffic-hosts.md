@@ -1,0 +1,87 @@
+# Traffic hosts: identity, completion and cost
+
+## Problem
+
+The hosts are the evidence for order, loss and completion time, so they must be exact for 1-byte
+payloads and 4 million flows, must end whatever the fabric does, and must leave the cores to the 832
+switches that share them. All figures are from one shared 32-vCPU machine, so they are noisy.
+
+## Where a packet's identity lives
+
+| Option | Why not, or why |
+|---|---|
+| A header in the payload | A flow's last packet can have 1 byte, and padding would change `size_bytes` |
+| The UDP checksum field | Captures would show every packet as damaged |
+| **Ports and IP identification** | Chosen. The port pair is the flow's index plus an offset from the run id, which also rejects earlier runs' packets. The identification and the first two payload bytes hold the sequence number |
+
+Payloads are slices of one 17 KB random table, so writing is a `memcpy` and checking a `memcmp`. The
+comparison was 0.08% of the machine's samples at the reference load. The price of the run offset is
+that `ecmp` hashes differently in each run, as it would with ephemeral ports.
+
+## When a flow is incomplete
+
+- A fixed timeout after the last send was rejected by arithmetic. In a 63-to-1 incast at 5 Mbit/s a
+  sender gets 7 packets a second, so a few hundred buffered packets outlast any useful timeout.
+- Reporting a gap when the last packet arrives is quick, but is wrong on a fabric that reorders, and
+  says nothing if the last packet is the lost one.
+- Chosen: a query on the flow's own 5-tuple, whose answer is final because the fabric keeps order, and
+  pings on another 5-tuple to tell a slow destination from a dead one.
+
+Across machines, one notice for each flow and waiting machine would be 16,256 times 99 packets for a
+128-host all-to-all on 100 machines. Each machine instead reports its part of a job once, from a log
+that the others can poll.
+
+## Threads
+
+The first runner had enough threads to be half busy: 12 on the reference preset. On saturated cores
+the scheduler gives each runnable thread an equal share, so a thread with 340 hosts got the share of
+one switch. A 16 s swing with 1 million open flows, one run each:
+
+| Threads | Hosts' lateness, p99 | Switches' lateness, p99 |
+|---|---|---|
+| 12 | 371 ms | 23 ms |
+| 168, each pass at most 0.5 ms | 46 ms | 46 ms |
+
+Late hosts had been throttling the fabric. With punctual ones the same run overloaded the switches and
+exposed a loss to `hold_timeout` in them, which is what an open-loop generator is for. In the 60 s
+reference run the hosts used 3.4 cores against the switches' 26. Their profile is flat: context
+switches, socket copies, and one cache miss for each table that a packet touches.
+
+## Socket depth and pacing
+
+The guess was that a shallow send buffer costs throughput after a ToR stalls, because the ToR's shaper
+can catch up for a probe period while the socket holds two batches. It does not. `small` preset, four
+alternating runs, in batch intervals:
+
+| Send buffer | Catch-up | Lookahead | Permutation step / bound | Storage p50, ms |
+|---|---|---|---|---|
+| **2** | **1** | **1** | 1.090, 1.085, 1.083, 1.155 | 5.5, 6.0, 5.7, 5.4 |
+| 22 | 1 | 1 | 1.130, 1.095, 1.142, 1.177 | 5.4, 5.9, 6.2, 5.5 |
+| 22 | 20 | 1 | 1.105, 1.107, 1.167, 1.279 | 5.6, 6.0, 8.7, 6.2 |
+| 22 | 20 | 4 | 1.118, 1.102, 1.169, 1.194 | 6.1, 6.2, 6.2, 5.9 |
+
+Nothing was gained, so there is no setting.
+
+## Generators
+
+- `storage` first stopped when the busiest link reached the load. With the web-search distribution one
+  write did that, and the workload had 20 flows. It now also has at least the expected number of writes.
+- Open flows first had 256-byte packets: 11 each, and 0.75 million packets a second at 10% load. They
+  now keep the default size where three packets fit. `--packet-bytes 256` gives the harder case.
+- Offered load first spread a flow between its first and last packet. For flows of three packets that
+  turned a flat 10% into a ramp, so slow flows are now counted burst by burst.
+
+## Loading 4 million rows
+
+| Change | Numeric ids | Textual ids |
+|---|---|---|
+| An array for numbers, a hash map from text otherwise | 1.85, 1.88 s | 3.7, 4.9 s |
+| A prefetched set of 4-byte indexes for text, and reserving the table | 1.80, 2.33 s | 2.6, 3.7 s |
+
+The numeric column shows that reserving gained nothing by itself, so it was removed.
+
+| Flows | `workload` CPU, memory | `validate` CPU, memory |
+|---|---|---|
+| 0.4 million | 0.36 s, 40 MB | 0.27 s, 58 MB |
+| 4 million | 3.1 s, 265 MB | 2.2 s, 477 MB |
+| 40 million | 37 s, 3.1 GB | 22 s, 5.3 GB |
