@@ -167,7 +167,11 @@ bool IsReady(const Fabric& fabric, SwitchId id) {
 // Returns false if the switch still held packets when it exited.
 bool StopWhenIdle(const Fabric& fabric, SwitchId id, Duration timeout) {
   const nlohmann::json request = {{"command", "stop"}, {"timeout_s", ToSeconds(timeout)}};
-  return fabric.SendRequest(id, request, timeout + kResponseMargin).at("is_idle");
+  // An exiting process releases its lock before its sockets, so only a pidfd shows the end.
+  const FileDescriptor pidfd = fabric.GetProcess(id).SendSignal(0);
+  const bool is_idle = fabric.SendRequest(id, request, timeout + kResponseMargin).at("is_idle");
+  WaitForExit(pidfd);
+  return is_idle;
 }
 
 }  // namespace
