@@ -47,7 +47,7 @@ OrderedJson ListRoutes(const Topology& topology, SwitchId id, const nlohmann::js
 
 OrderedJson ListQueues(const Topology& topology, SwitchId id, const nlohmann::json& view) {
   OrderedJson rows = OrderedJson::array();
-  const auto add_row = [&rows](const char* queue, const std::string& peer,
+  const auto add_row = [&rows](const char* queue, const nlohmann::json& peer,
                                const nlohmann::json& packets, const nlohmann::json& bytes) {
     rows.push_back({{"queue", queue}, {"peer", peer}, {"packets", packets}, {"size_bytes", bytes}});
   };
@@ -55,12 +55,20 @@ OrderedJson ListQueues(const Topology& topology, SwitchId id, const nlohmann::js
     add_row("link", topology.switches[GetNeighbor(topology, id, neighbor.at("port"))].name,
             neighbor.at("queue_packets"), neighbor.at("queue_bytes"));
   }
+  // A packet in custody is charged either to its host port or to the hold buffer.
+  int64_t held_count = 0;
+  for (const nlohmann::json& channel : view.at("channels")) {
+    held_count += channel.at("queued_packets").get<int64_t>() +
+                  channel.at("unresolved_packets").get<int64_t>();
+  }
   for (const nlohmann::json& host : view.at("host_ports")) {
+    held_count -= host.at("ingress_packets").get<int64_t>();
     const std::string ip =
         FormatIpv4Address(topology.addresses.GetHostAddress({id, host.at("port")}));
     add_row("ingress", ip, host.at("ingress_packets"), nullptr);
     add_row("egress", ip, host.at("egress_packets"), nullptr);
   }
+  if (!view.at("host_ports").empty()) add_row("hold", nullptr, held_count, nullptr);
   return rows;
 }
 

@@ -54,7 +54,8 @@ def test_link_settings_reach_both_ends(fabric):
         assert (link["rate_bps"], link["delay_s"], link["loss_fraction"]) == (2e6, 0.003, 0.01)
 
 
-def test_dead_tor_reports_custody_as_unconfirmed(fabric):
+def test_dead_tor_reports_custody_as_unconfirmed(start_fabric):
+    fabric = start_fabric(settings={"hold_timeout": "60s"})
     sender, receiver = fabric.connect_host(0), fabric.connect_host(7)
     fabric.run("fault", "pause", "tor-1-1")
     for _ in range(10):

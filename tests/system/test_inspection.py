@@ -55,7 +55,8 @@ def test_ping_leaves_attached_hosts_alone(fabric):
     assert_delivery(sender, receiver)
 
 
-def test_show_prints_tables_of_one_switch(fabric):
+def test_show_prints_tables_of_one_switch(start_fabric):
+    fabric = start_fabric(settings={"hold_timeout": "60s"})
     sender, receiver = fabric.connect_host(0), fabric.connect_host(7)
     neighbors = fabric.query("show", "neighbors", "tor-0-0")["neighbors"]
     assert [row["neighbor"] for row in neighbors] == ["agg-0-0", "agg-0-1"]
@@ -68,9 +69,14 @@ def test_show_prints_tables_of_one_switch(fabric):
     sender.send_udp(receiver.ip, b"held")
     channels = wait_until(lambda: fabric.query("show", "channels", "tor-0-0")["channels"])
     assert [row["ip"] for row in channels] == [receiver.ip]
-    queues = fabric.query("show", "queues", "tor-0-0")["queues"]
-    assert [(row["queue"], row["peer"]) for row in queues if row["packets"]] == [
-        ("ingress", sender.ip)]
+
+    def list_occupied_queues():
+        queues = fabric.query("show", "queues", "tor-0-0")["queues"]
+        return [(row["queue"], row["peer"], row["packets"]) for row in queues
+                if row["packets"] and row["queue"] != "link"]
+
+    assert list_occupied_queues() in ([("ingress", sender.ip, 1)], [("hold", None, 1)])
+    wait_until(lambda: list_occupied_queues() == [("hold", None, 1)])
     for table in ("neighbors", "routes", "queues", "channels"):
         assert len(fabric.run("show", table, "tor-0-0").stdout.splitlines()) > 1
 

@@ -1,5 +1,6 @@
 """`suvi up` and `suvi down`: whatever fails, nothing is left behind."""
 
+import contextlib
 import os
 import signal
 import socket
@@ -9,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import LOOPBACK_ADDRESSES, assert_delivery, format_settings, wait_until
+from harness import LOOPBACK_ADDRESSES, StreamClient, assert_delivery, format_settings, wait_until
 
 
 def list_switch_pids(directory):
@@ -143,8 +144,10 @@ def test_descriptor_limit_that_error_names_is_sufficient(make_fabric):
     assert_nothing_left(fabric, directory)
     limit = int(error.split("ulimit -n ")[1].split("`")[0])
     fabric.start(prefix=("prlimit", f"--nofile=64:{limit}"))
-    clients = [fabric.connect_host(index) for index in range(65)]
-    assert_delivery(clients[63], clients[64])
+    with contextlib.ExitStack() as stack:
+        clients = [stack.enter_context(contextlib.closing(StreamClient(host)))
+                   for host in fabric.query("status")["hosts"][:65]]
+        assert_delivery(clients[63], clients[64])
 
 
 def test_socket_paths_fit_from_long_directory(make_fabric, tmp_path):
