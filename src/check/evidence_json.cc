@@ -27,7 +27,6 @@ SUVI_FIELDS(FaultRecord, fault, begin, end, preceded_run)
 SUVI_FIELDS(UnplannedPause, switch_id, begin, end)
 SUVI_FIELDS(DrainChange, time, wire, is_drained)
 SUVI_FIELDS(FailoverRecord, wire, rack, is_hop_dead, since, until, last_send)
-SUVI_FIELDS(SampledTraffic, source, destination, is_hashed)
 SUVI_FIELDS(HotWindow, wire, first_bin, fallback_share, traffic)
 SUVI_FIELDS(LinkLoad, bin_periods, bytes)
 SUVI_FIELDS(DurationHistogram, buckets)
@@ -72,6 +71,9 @@ Json Encode(const Value& value) {
     return value.count();
   } else if constexpr (std::is_same_v<Value, Counter>) {
     return value.Get();
+  } else if constexpr (std::is_same_v<Value, SampledTraffic>) {
+    // A loaded fabric has millions of these, so they carry no field names.
+    return std::tie(value.source, value.destination, value.is_hashed);
   } else if constexpr (std::is_enum_v<Value>) {
     return GetName(value);
   } else if constexpr (std::ranges::range<Value>) {
@@ -94,6 +96,8 @@ void Decode(const Json& json, Value& value) {
     value = Duration(json.get<int64_t>());
   } else if constexpr (std::is_same_v<Value, Counter>) {
     value.Set(json.get<uint64_t>());
+  } else if constexpr (std::is_same_v<Value, SampledTraffic>) {
+    value = {json.at(0), json.at(1), json.at(2)};
   } else if constexpr (std::is_enum_v<Value>) {
     value = ParseEnum<Value>(json.get<std::string>(), "name");
   } else if constexpr (std::ranges::range<Value>) {
