@@ -58,7 +58,10 @@ BenchHost::BenchHost(FileDescriptor connection, const Topology& topology, HostIn
   SetSocketOption(connection_, SOL_SOCKET, SO_SNDBUF, 512 << 10);
   const std::vector<uint8_t> frame = EncodeFrame(topology, host, *load);
   encoded_frame_size_ = frame.size();
-  while (output_.size() + frame.size() <= kBufferSize) {
+  const double batch_size =
+      load->rate ? load->rate->GetBytesIn(topology.settings.batch_interval.value()) : kBufferSize;
+  while (output_.size() <=
+         std::min(4 * static_cast<size_t>(batch_size), kBufferSize - frame.size())) {
     output_.insert(output_.end(), frame.begin(), frame.end());
   }
   next_sequences_.resize(load->flow_count);

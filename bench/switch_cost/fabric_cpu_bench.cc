@@ -15,7 +15,7 @@
 namespace suvi {
 namespace {
 
-constexpr Duration kWarmUpTime = std::chrono::seconds(1);
+constexpr Duration kWarmUpTime = std::chrono::seconds(4);
 constexpr size_t kPayloadSize = 1400;
 constexpr size_t kFrameSize = kPayloadSize + 42;
 
