@@ -8,12 +8,12 @@ namespace {
 // Paths below this load count as equally good.
 constexpr float kLoadFloor = 0.5F;
 // A long queue lowers a share at once, but moves the multiplier no faster than this load does.
-constexpr float kLoadCeiling = 1.25F;
+constexpr float kLoadCeiling = 1.75F;
 constexpr float kMaxLoadDifference = 0.5F;
 // Keeps some traffic on every hop, so that a multiplier can recover.
 constexpr float kMinMultiplier = 1.0F / 64;
 // The part of its distance from 1 that a multiplier loses each period.
-constexpr float kMultiplierRecovery = 0.004F;
+constexpr float kMultiplierRecovery = 0.001F;
 // Bounds how long a hop is favored or avoided for past traffic, in packets.
 constexpr float kMaxCredit = 64;
 // A local queue of this many packets outweighs one packet of credit; a longer one counts no more.
@@ -90,7 +90,7 @@ PortIndex SuviPolicy::ChooseHop(RackId rack, uint32_t /*flow_hash*/, PortSet can
     const float queue_packets =
         static_cast<float>(links_[port].GetBacklog() - least_backlog) * packets_per_byte_;
     noise = std::rotr(noise, 7);
-    const float score = hops[port].credit + hops[port].share -
+    const float score = hops[port].credit + port_credits_[port] + hops[port].share -
                         std::min(queue_packets, kMaxQueuePackets) / kMaxQueuePackets +
                         static_cast<float>(noise & 0x3ff) * 1e-5F;
     if (score <= best_score) continue;
@@ -104,9 +104,11 @@ void SuviPolicy::RecordPacket(RackId rack, PortIndex port, size_t size) {
   HopState* hops = RefreshHops(rack);
   const float weight = static_cast<float>(size) * packets_per_byte_;
   hops[port].credit -= weight;
+  port_credits_[port] -= weight;
   for (const PortIndex hop : racks_[rack].next_hops) {
-    hops[hop].credit =
-        std::clamp(hops[hop].credit + hops[hop].share * weight, -kMaxCredit, kMaxCredit);
+    const float entitlement = hops[hop].share * weight;
+    hops[hop].credit = std::clamp(hops[hop].credit + entitlement, -kMaxCredit, kMaxCredit);
+    port_credits_[hop] = std::clamp(port_credits_[hop] + entitlement, -kMaxCredit, kMaxCredit);
   }
 }
 

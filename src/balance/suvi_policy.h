@@ -44,6 +44,8 @@ class SuviPolicy : public Policy {
   const RouteTable& routes_;
   const std::vector<Link>& links_;
   float packets_per_byte_;
+  // Like HopState::credit, over all racks. Without it, whole flowlets for different racks collide.
+  std::array<float, kMaxLinksPerSwitch> port_credits_{};
   std::vector<RackState> racks_;
   MemoryMap hop_memory_;
 };

@@ -100,7 +100,7 @@ struct LinkCounters {
   Counter queue_bytes;     // Gauge.
   Counter tx_probe_bytes;  // Probe records and handshakes.
   Counter tx_retransmitted_packets;
-  Counter marked_packets;
+  Counter marked_packets;  // Waited longer than queue_target.
   Counter queue_full_packets;
   Counter lost_datagrams;  // Sent on this link and reported missing by the neighbor.
   Counter down_count;

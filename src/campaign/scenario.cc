@@ -89,7 +89,7 @@ Settings GenerateSettings(Choices& choices) {
                        &settings.transit_buffer}) {
     if (choices.DrawChance(0.5)) *buffer = choices.Pick({1, 2, 3, 8, 32});
   }
-  if (choices.DrawChance(0.2)) settings.mark_threshold = choices.DrawLogUniform(10us, 10ms);
+  if (choices.DrawChance(0.2)) settings.queue_target = choices.DrawLogUniform(10us, 10ms);
   if (choices.DrawChance(0.2)) settings.reorder_window = choices.DrawLogUniform(10us, 10ms);
   settings.wire_sample_interval = 1;
   return settings;

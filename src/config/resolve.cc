@@ -27,7 +27,7 @@ struct IntervalPoint {
 constexpr auto kIntervalPoints = std::to_array<IntervalPoint>({
     {0, 50e-6, 5e-3},
     {2, 50e-6, 5e-3},
-    {8, 250e-6, 5e-3},    // The small preset on 32 cores.
+    {8, 500e-6, 5e-3},    // The small preset on 32 cores.
     {32, 2e-3, 10e-3},    // medium
     {512, 20e-3, 50e-3},  // reference
 });

@@ -14,6 +14,11 @@ template <>
 inline constexpr auto kEnumNames<PolicyKind> =
     std::to_array<std::string_view>({"suvi", "ecmp", "letflow", "hula", "spray"});
 
+enum class CongestionControl : uint8_t { kDelay, kDctcp };
+template <>
+inline constexpr auto kEnumNames<CongestionControl> = std::to_array<std::string_view>({"delay",
+                                                                                       "dctcp"});
+
 // A neighbor that is silent for this many probe periods is down.
 inline constexpr int kDeadIntervalPeriods = 5;
 // The value of elephant_threshold that is written "inf".
@@ -33,7 +38,7 @@ struct Settings {
   std::optional<uint64_t> elephant_threshold;
   uint32_t elephant_flowlet_packets = 1;
   // Step size of the per-period update of next hops' shares, in (0, 1].
-  double share_gain = 0.125;
+  double share_gain = 0.25;
 
   uint32_t host_mtu = 1500;
   // IP MTU between switches; the largest datagram is 28 bytes shorter.
@@ -47,8 +52,12 @@ struct Settings {
   std::optional<uint32_t> hold_buffer;     // For each ToR.
   std::optional<uint32_t> transit_buffer;  // For each link.
 
-  // Queue delay above which a switch marks a packet.
-  std::optional<Duration> mark_threshold;
+  // `dctcp` keeps queues shorter when many channels share a link, but shares bottlenecks less
+  // fairly, which lengthens training steps. Choose it where queue delay matters more than the
+  // slowest flow; see journal/window-control.md.
+  CongestionControl congestion_control = CongestionControl::kDelay;
+  // Queue delay at which a channel sends at exactly its line rate.
+  std::optional<Duration> queue_target;
   // Least time that a packet may lag behind later ones before it is resent.
   std::optional<Duration> reorder_window;
 

@@ -1,6 +1,13 @@
 #include "link/link.h"
 
 namespace suvi {
+namespace {
+
+// One period's utilization is mostly noise from whole flowlets, and chasing it unbalances the
+// fabric. The queue, which shows overload at once, is not smoothed.
+constexpr double kUtilizationGain = 1.0 / 8;
+
+}  // namespace
 
 Link::Link(SwitchContext& context, PortIndex port, PhysicalLayer& physical_layer,
            LinkListener& listener)
@@ -38,7 +45,8 @@ void Link::HandleDatagram(Bytes datagram) {
 }
 
 void Link::CheckLiveness() {
-  if (context_.now < session_.expiry_time()) return;
+  is_overdue_ = context_.now - session_.proof_time() > context_.limits.overdue_interval;
+  if (context_.driver_time < session_.expiry_time()) return;
   quality_.RecordDown();
   RenewSession();
 }
@@ -63,11 +71,14 @@ void Link::UpdateSessionState() {
 }
 
 void Link::EndPeriod(Duration duration) {
-  // A queue weighs as much as a full link when it takes this long to drain. A shorter horizon than
-  // the probes' own delay would make them overreact.
-  const Duration horizon = std::max(context_.limits.round_trip, 2 * context_.limits.probe_period);
-  load_ = static_cast<float>(static_cast<double>(period_byte_count_) /
-                                 status_.rate.GetBytesIn(duration) +
+  // A queue weighs as much as a full link when it takes this long to drain. A horizon near the
+  // probes' own delay would make them overreact.
+  const Duration horizon =
+      2 * std::max(context_.limits.round_trip, 2 * context_.limits.probe_period);
+  const double utilization =
+      static_cast<double>(period_byte_count_) / status_.rate.GetBytesIn(duration);
+  utilization_ += kUtilizationGain * (utilization - utilization_);
+  load_ = static_cast<float>(utilization_ +
                              std::max(GetBacklog(), 0.0) / status_.rate.GetBytesIn(horizon));
   period_byte_count_ = 0;
 
@@ -119,9 +130,10 @@ void Link::SendHello(const Hello& hello) {
 }
 
 TimePoint Link::GetDeadline(bool has_demand) const {
-  if (!is_up_ || (!has_demand && queue_.byte_count() == 0)) return session_.expiry_time();
-  return std::min(session_.expiry_time(),
-                  GetNextSendTime(context_.now, status_.rate, status_.send_budget));
+  if (!is_up_) return kNever;
+  const TimePoint expiry_time = context_.now + (session_.expiry_time() - context_.driver_time);
+  if (!has_demand && queue_.byte_count() == 0) return expiry_time;
+  return std::min(expiry_time, GetNextSendTime(context_.now, status_.rate, status_.send_budget));
 }
 
 }  // namespace suvi

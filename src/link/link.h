@@ -25,8 +25,11 @@ class Link {
 
   [[nodiscard]] bool is_up() const { return is_up_; }
   [[nodiscard]] bool is_degraded() const { return quality_.is_degraded(); }
+  // The neighbor has missed a probe. Avoiding it from then on limits the damage of a failure long
+  // before the dead interval ends, and costs little if it was only late.
+  [[nodiscard]] bool is_overdue() const { return is_up_ && is_overdue_; }
   [[nodiscard]] const PortStatus& status() const { return status_; }
-  // Transmit rate in the last probe period plus queue, relative to the link rate.
+  // Smoothed transmit rate plus queue, relative to the link rate.
   [[nodiscard]] float load() const { return load_; }
   [[nodiscard]] LinkQueue& queue() { return queue_; }
   [[nodiscard]] const LinkQueue& queue() const { return queue_; }
@@ -62,6 +65,7 @@ class Link {
   LinkCounters& counters_;
   PortIndex port_;
   bool is_up_ = false;
+  bool is_overdue_ = false;
   PortStatus status_;
   Session session_;
   LinkQueue queue_;
@@ -69,6 +73,7 @@ class Link {
   LinkQuality quality_;
   uint16_t next_sequence_ = 0;
   size_t period_byte_count_ = 0;
+  double utilization_ = 0;
   float load_ = 0;
   // Incoming losses at the end of the last period, and those of them that have not arrived since.
   uint16_t suspected_lost_count_ = 0;

@@ -2,6 +2,7 @@
 
 #include <sodium.h>
 
+#include <algorithm>
 #include <utility>
 
 namespace suvi {
@@ -23,7 +24,11 @@ bool Session::HandleHello(const Hello& hello) {
   const Mac expected = ComputeMac(Purpose::kHello, false, hello.nonce, hello.echoed_nonce);
   if (hello.nonce == 0 || crypto_verify_16(expected.data(), hello.mac.data()) != 0) return false;
   if (hello.nonce != neighbor_nonce_) {
+    const bool is_delayed = std::count(seen_nonces_.begin(), seen_nonces_.end(), hello.nonce) > 0;
+    if (is_up_ && is_delayed) return true;
     if (is_up_) Renew();
+    std::shift_right(seen_nonces_.begin(), seen_nonces_.end(), 1);
+    seen_nonces_.front() = hello.nonce;
     neighbor_nonce_ = hello.nonce;
     send_token_ =
         LoadInteger<uint64_t>(ComputeMac(Purpose::kToken, true, nonce_, neighbor_nonce_).data());
@@ -44,7 +49,8 @@ bool Session::HandleToken(uint64_t token) {
 
 void Session::HandleProof() {
   is_up_ = true;
-  expiry_time_ = context_.now + context_.limits.dead_interval;
+  proof_time_ = context_.now;
+  expiry_time_ = context_.driver_time + context_.limits.dead_interval;
 }
 
 std::optional<Hello> Session::PollHello(bool is_period_start) {

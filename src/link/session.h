@@ -17,8 +17,12 @@ class Session {
 
   [[nodiscard]] bool is_up() const { return is_up_; }
   [[nodiscard]] uint64_t send_token() const { return send_token_; }
-  // When the session expires unless the neighbor is heard.
+  // When the session expires unless the neighbor is heard, on the driver's clock: repeated short
+  // stalls of this switch must not delay failover.
   [[nodiscard]] TimePoint expiry_time() const { return is_up_ ? expiry_time_ : kNever; }
+
+  // When the neighbor was last heard, on the switch's clock.
+  [[nodiscard]] TimePoint proof_time() const { return proof_time_; }
 
   // Returns false if the hello is not authentic.
   bool HandleHello(const Hello& hello);
@@ -41,8 +45,11 @@ class Session {
   SwitchId neighbor_;
   uint64_t nonce_ = 0;
   uint64_t neighbor_nonce_ = 0;
+  // The neighbor's latest nonces, so that a delayed hello does not end a later session.
+  std::array<uint64_t, 8> seen_nonces_{};
   uint64_t send_token_ = 0;
   uint64_t receive_token_ = 0;
+  TimePoint proof_time_;
   TimePoint expiry_time_;
   bool is_up_ = false;
   bool is_neighbor_up_ = false;

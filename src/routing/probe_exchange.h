@@ -19,12 +19,11 @@ class ProbeExchange {
 
   void Reset();
 
-  // Changes bytes within one block of the advertised vector. Returns whether they differed.
-  bool Advertise(size_t offset, Bytes bytes) {
-    if (std::memcmp(&advertised_[offset], bytes.data(), bytes.size()) == 0) return false;
+  // Changes bytes within one block of the advertised vector.
+  void Advertise(size_t offset, Bytes bytes) {
+    if (std::memcmp(&advertised_[offset], bytes.data(), bytes.size()) == 0) return;
     std::memcpy(&advertised_[offset], bytes.data(), bytes.size());
     MarkChanged(offset / kProbeBlockSize);
-    return true;
   }
 
   // Builds the next probe in `buffer`, which has GetMaxProbeSize bytes.

@@ -34,6 +34,8 @@ inline uint8_t QuantizeLoad(float load) {
 
 // What a switch tells a neighbor about one rack, apart from the load.
 struct Advertisement {
+  bool operator==(const Advertisement&) const = default;
+
   uint8_t distance = kUnreachable;
   bool is_degraded = false;
   float capacity_bps = 0;
@@ -67,14 +69,16 @@ class ProbeLayout {
     return (vector[rack / 2] >> (rack % 2 * 4)) & 0x0f;
   }
 
+  [[nodiscard]] uint8_t ReadDistance(Bytes vector, RackId rack) const {
+    return kUnreachable -
+           std::min<uint8_t>(vector[GetDistanceOffset(rack)] & ~kDegradedFlag, kUnreachable);
+  }
+
   [[nodiscard]] Advertisement Read(Bytes vector, RackId rack) const {
-    const uint8_t code = vector[GetDistanceOffset(rack)];
     const uint32_t capacity = LoadInteger<uint16_t>(&vector[GetCapacityOffset(rack)]);
-    return {
-        static_cast<uint8_t>(kUnreachable - std::min<uint8_t>(code & ~kDegradedFlag, kUnreachable)),
-        (code & kDegradedFlag) != 0,
-        std::bit_cast<float>(std::clamp(capacity, kMinCapacityCode, kMaxCapacityCode) << 15),
-        LoadInteger<uint32_t>(&vector[GetIncarnationOffset(rack)])};
+    return {ReadDistance(vector, rack), (vector[GetDistanceOffset(rack)] & kDegradedFlag) != 0,
+            std::bit_cast<float>(std::clamp(capacity, kMinCapacityCode, kMaxCapacityCode) << 15),
+            LoadInteger<uint32_t>(&vector[GetIncarnationOffset(rack)])};
   }
 
   // Calls `write(offset, bytes)` for each field. An unreachable rack changes only its distance.

@@ -5,6 +5,8 @@ namespace {
 
 // A ToR's capacity to its own rack limits no path.
 constexpr float kUnlimitedCapacity = 1e15F;
+// A lossy or flapping link counts with this part of its capacity.
+constexpr float kDegradedCapacityFactor = 1.0F / 64;
 
 }  // namespace
 
@@ -44,10 +46,12 @@ void RouteTable::HandleSessionChange(PortIndex port) {
   if (links_[port].is_up()) {
     up_ports_.Insert(port);
     urgent_ports_.Insert(port);
+    MarkStale(0, routes_.size());
   } else {
     up_ports_.Erase(port);
+    for (Route& route : routes_) route.advertised_ports.Erase(port);
+    MarkRoutesStale(port);
   }
-  MarkStale(0, routes_.size());
 }
 
 bool RouteTable::HandleProbe(PortIndex port, const Probe& probe) {
@@ -62,13 +66,24 @@ bool RouteTable::HandleProbe(PortIndex port, const Probe& probe) {
 }
 
 void RouteTable::CheckLinks() {
+  PortSet drained_ports;
+  bool is_transit_drained = false;
   for (size_t port = 0; port < links_.size(); ++port) {
     const Link& link = links_[port];
-    const LinkInputs inputs{link.status().rate, link.is_degraded(), link.status().is_drained,
-                            link.status().is_transit_drained};
-    if (inputs == link_inputs_[port]) continue;
-    link_inputs_[port] = inputs;
-    MarkStale(0, routes_.size());
+    if (link.status().is_drained) drained_ports.Insert(port);
+    is_transit_drained = link.status().is_transit_drained;
+    const LinkInputs inputs{link.status().rate, link.is_degraded(), link.is_overdue()};
+    if (inputs != std::exchange(link_inputs_[port], inputs)) MarkRoutesStale(port);
+  }
+  if (drained_ports == drained_ports_ && is_transit_drained == is_transit_drained_) return;
+  drained_ports_ = drained_ports;
+  is_transit_drained_ = is_transit_drained;
+  MarkStale(0, routes_.size());
+}
+
+void RouteTable::MarkRoutesStale(PortIndex port) {
+  for (size_t rack = 0; rack < routes_.size(); ++rack) {
+    if (routes_[rack].shortest_hops.contains(port)) MarkStale(rack, 1);
   }
 }
 
@@ -80,65 +95,77 @@ void RouteTable::MarkStale(size_t first_rack, size_t rack_count) {
   }
 }
 
-bool RouteTable::UpdateRoutes() {
-  bool has_changed = false;
+RouteChanges RouteTable::UpdateRoutes() {
+  RouteChanges changes;
   for (const RackId rack : stale_racks_) {
     is_stale_[rack] = false;
-    has_changed |= UpdateRoute(rack);
+    const Route previous = std::exchange(routes_[rack], ComputeRoute(rack));
+    const Route& route = routes_[rack];
+    changes.has_removed_hop |= !(previous.next_hops - route.next_hops).empty();
+    changes.has_new_incarnation |= previous.summary.incarnation != route.summary.incarnation;
+    const bool is_reachable = route.summary.distance != kUnreachable;
+    if (is_reachable != (previous.summary.distance != kUnreachable)) {
+      context_.counters.reachable_rack_count.Add(is_reachable ? 1 : -1);
+    }
+    Advertise(rack, previous);
     are_loads_stale_ = true;
   }
   stale_racks_.clear();
-  return has_changed;
+  return changes;
 }
 
-bool RouteTable::UpdateRoute(RackId rack) {
-  Advertisement own;
-  PortSet shortest;
-  PortSet degraded;
-  if (rack == context_.config.id) own = {0, false, kUnlimitedCapacity, context_.incarnation};
-  for (const PortIndex port : up_ports_) {
+Route RouteTable::ComputeRoute(RackId rack) const {
+  const PortSet usable_ports = up_ports_ - drained_ports_;
+  if (rack == context_.config.id) {
+    return {.summary = {0, false, kUnlimitedCapacity, context_.incarnation},
+            .advertised_ports = usable_ports};
+  }
+  Route route;
+  Advertisement& summary = route.summary;
+  for (const PortIndex port : usable_ports) {
+    const uint8_t distance = layout_.ReadDistance(exchanges_[port].received(), rack) + 1;
+    if (distance > summary.distance || distance >= kUnreachable) continue;
+    if (distance < summary.distance) route.shortest_hops = {};
+    summary.distance = distance;
+    route.shortest_hops.Insert(port);
+  }
+  if (route.shortest_hops.empty()) return route;
+
+  // An overdue neighbor still counts toward the capacity, so that a short stall stays local news.
+  for (const PortIndex port : route.shortest_hops) {
     const Advertisement heard = layout_.Read(exchanges_[port].received(), rack);
-    const uint8_t distance = heard.distance + 1;
-    if (distance > own.distance || distance >= kUnreachable) continue;
-    if (link_inputs_[port].is_drained) continue;
-    if (distance < own.distance) shortest = {};
-    own.distance = distance;
-    shortest.Insert(port);
-    if (heard.is_degraded || link_inputs_[port].is_degraded) degraded.Insert(port);
+    const LinkInputs& link = link_inputs_[port];
+    summary.capacity_bps +=
+        GetPathCapacity(rack, port) * (link.is_degraded ? kDegradedCapacityFactor : 1);
+    if (!heard.is_degraded && !link.is_degraded && !link.is_overdue) route.next_hops.Insert(port);
   }
-  own.is_degraded = !shortest.empty() && (shortest - degraded).empty();
-  const PortSet next_hops = own.is_degraded ? shortest : shortest - degraded;
-  for (const PortIndex port : next_hops) own.capacity_bps += GetPathCapacity(rack, port);
-  if (!next_hops.empty()) {
-    own.incarnation = layout_.Read(exchanges_[next_hops.front()].received(), rack).incarnation;
-  }
-
-  Route& route = routes_[rack];
-  const bool has_changed = route.next_hops != next_hops || route.incarnation != own.incarnation;
-  const bool is_reachable = own.distance != kUnreachable;
-  if (is_reachable != (route.distance != kUnreachable)) {
-    context_.counters.reachable_rack_count.Add(is_reachable ? 1 : -1);
-  }
-  route = {next_hops, is_reachable ? up_ports_ - shortest : PortSet(), own.incarnation,
-           own.distance};
-  Advertise(rack, own);
-  return has_changed;
+  summary.is_degraded = route.next_hops.empty();
+  if (summary.is_degraded) route.next_hops = route.shortest_hops;
+  summary.incarnation =
+      layout_.Read(exchanges_[route.next_hops.front()].received(), rack).incarnation;
+  if (!is_transit_drained_) route.advertised_ports = usable_ports - route.shortest_hops;
+  return route;
 }
 
-void RouteTable::Advertise(RackId rack, const Advertisement& own) {
-  PortSet& advertised_ports = routes_[rack].advertised_ports;
-  for (const PortIndex port : up_ports_) {
-    const PortStatus& status = links_[port].status();
-    const bool is_withheld = status.is_drained || (status.is_transit_drained && own.distance > 0);
-    if (is_withheld) advertised_ports.Erase(port);
+void RouteTable::Advertise(RackId rack, const Route& previous) {
+  const Route& route = routes_[rack];
+  const PortSet kept_ports = route.advertised_ports & previous.advertised_ports;
+  const PortSet all_ports = route.advertised_ports | previous.advertised_ports;
+  // A capacity can wait for the period, as a load does.
+  Advertisement urgent_fields = route.summary;
+  urgent_fields.capacity_bps = previous.summary.capacity_bps;
+  urgent_ports_ =
+      urgent_ports_ | (urgent_fields == previous.summary ? all_ports - kept_ports : all_ports);
+
+  for (const PortIndex port :
+       route.summary == previous.summary ? all_ports - kept_ports : all_ports) {
     Advertisement advertisement;
-    if (advertised_ports.contains(port)) {
-      advertisement = own;
-      advertisement.capacity_bps = ScaleCapacity(own, port);
+    if (route.advertised_ports.contains(port)) {
+      advertisement = route.summary;
+      advertisement.capacity_bps = ScaleCapacity(route.summary, port);
     }
-    layout_.Write(rack, advertisement, [&](size_t offset, Bytes bytes) {
-      if (exchanges_[port].Advertise(offset, bytes)) urgent_ports_.Insert(port);
-    });
+    layout_.Write(rack, advertisement,
+                  [&](size_t offset, Bytes bytes) { exchanges_[port].Advertise(offset, bytes); });
   }
 }
 

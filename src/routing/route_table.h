@@ -9,12 +9,19 @@
 namespace suvi {
 
 struct Route {
-  // The neighbors on shortest paths, without those on degraded paths while there are others.
+  // The neighbors on shortest paths, and those of them that are used: all but the ones on degraded
+  // paths, while there are others.
+  PortSet shortest_hops;
   PortSet next_hops;
-  // The neighbors to which the route is advertised.
+  // What this switch says about the rack, and to which neighbors.
+  Advertisement summary;
   PortSet advertised_ports;
-  Incarnation incarnation = 0;
-  uint8_t distance = kUnreachable;
+};
+
+struct RouteChanges {
+  bool has_removed_hop = false;
+  // A rack became reachable or unreachable, or its ToR restarted.
+  bool has_new_incarnation = false;
 };
 
 // Distance-vector routing over probes that also carry HULA's path load and a path capacity.
@@ -43,8 +50,8 @@ class RouteTable {
 
   // Notices changes in the links' rates, quality and drain flags.
   void CheckLinks();
-  // Recomputes the routes whose inputs changed. Returns whether any next hop or incarnation did.
-  bool UpdateRoutes();
+  // Recomputes the routes whose inputs changed.
+  RouteChanges UpdateRoutes();
   // Advertises the current loads. Call it after the links' EndPeriod.
   void EndPeriod();
 
@@ -58,13 +65,13 @@ class RouteTable {
 
     Rate rate;
     bool is_degraded = false;
-    bool is_drained = false;
-    bool is_transit_drained = false;
+    bool is_overdue = false;
   };
 
   void MarkStale(size_t first_rack, size_t rack_count);
-  bool UpdateRoute(RackId rack);
-  void Advertise(RackId rack, const Advertisement& own);
+  void MarkRoutesStale(PortIndex port);
+  [[nodiscard]] Route ComputeRoute(RackId rack) const;
+  void Advertise(RackId rack, const Route& previous);
   [[nodiscard]] float ScaleCapacity(const Advertisement& own, PortIndex port) const;
   void AdvertiseLoadBlock(size_t block);
 
@@ -80,6 +87,8 @@ class RouteTable {
   std::vector<uint8_t> probe_buffer_;
   PortSet up_ports_;
   PortSet tor_ports_;
+  PortSet drained_ports_;
+  bool is_transit_drained_ = false;
   PortSet urgent_ports_;
   bool are_loads_stale_ = false;
   uint32_t period_index_ = 0;

@@ -26,8 +26,9 @@ SwitchLimits::SwitchLimits(const SwitchConfig& config)
     : probe_period(config.probe_period()),
       batch_interval(config.batch_interval()),
       dead_interval(kDeadIntervalPeriods * probe_period),
+      overdue_interval(3 * probe_period / 2 + 2 * batch_interval),
       round_trip(std::max(config.round_trip, 2 * batch_interval + Duration(10'000))),
-      mark_threshold(config.settings.mark_threshold.value_or(round_trip)),
+      queue_target(std::max(config.settings.queue_target.value_or(round_trip / 2), Duration(1000))),
       // Loss is rare and scheduling delays are not, so a late packet gets much of the time that
       // failure detection takes anyway.
       min_reorder_window(config.settings.reorder_window.value_or(2 * probe_period)),
@@ -43,6 +44,7 @@ SwitchLimits::SwitchLimits(const SwitchConfig& config)
   if (config.is_tor()) {
     const Settings& settings = config.settings;
     const Rate rate = GetHighestRate(config.host_ports);
+    host_rate = rate;
     // Enough to keep sending while a failure is detected and its losses are repaired.
     const Duration repair_time = 4 * round_trip + dead_interval + 3 * probe_period;
     initial_window = std::max(static_cast<size_t>(rate.GetBytesIn(2 * round_trip)), 4 * host_mtu);

@@ -11,15 +11,20 @@ struct SwitchLimits {
   Duration probe_period;
   Duration batch_interval;
   Duration dead_interval;
+  // A neighbor that is silent for this long has missed a probe.
+  Duration overdue_interval;
   Duration round_trip;
-  Duration mark_threshold;
+  Duration queue_target;
   Duration min_reorder_window;
   // The longest that an egress ToR delays an acknowledgment to combine it with later ones.
   Duration ack_delay;
   // A channel without progress for this long moves its packets to the hold buffer.
   Duration stall_timeout;
-  // A channel without progress for this long gives its packets up.
+  // A channel whose destination is unreachable or takes nothing for this long gives its packets up.
   Duration give_up_timeout;
+
+  // Of the fastest host link.
+  Rate host_rate;
 
   // Bytes.
   size_t host_mtu;

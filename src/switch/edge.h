@@ -17,7 +17,10 @@ class Edge : private RecordRouter {
 
   // Takes a record for this rack. Returns false if it is malformed.
   bool HandleRecord(RoutedRecord record);
-  void EndPeriod() { egress_.EndPeriod(); }
+  void EndPeriod() {
+    ingress_.EndPeriod();
+    egress_.EndPeriod();
+  }
   // Sends packets, frames and acknowledgments, and returns the next deadline.
   TimePoint Poll();
 
@@ -26,7 +29,7 @@ class Edge : private RecordRouter {
 
  private:
   [[nodiscard]] Incarnation GetIncarnation(RackId rack) const override {
-    return forwarder_.routes().GetRoute(rack).incarnation;
+    return forwarder_.routes().GetRoute(rack).summary.incarnation;
   }
   [[nodiscard]] bool CanSend(RackId rack) const override {
     return rack == context_.config.id || forwarder_.HasRoom(rack);

@@ -22,7 +22,7 @@ bool Forwarder::HasRoom(RackId rack) const {
 
 PortSet Forwarder::GetCandidates(RoutedRecord record) const {
   const auto& route = routes_.GetRoute(record.destination_rack());
-  if (record.visited_count() - 1 + route.distance > kMaxHopCount) return {};
+  if (record.visited_count() - 1 + route.summary.distance > kMaxHopCount) return {};
   PortSet candidates = route.next_hops;
   for (size_t index = 0; index + 1 < record.visited_count(); ++index) {
     const SwitchId visited = record.GetVisited(index);

@@ -60,10 +60,7 @@ void SwitchCore::BeginBatch(TimePoint now) {
   }
 }
 
-void SwitchCore::HandleSessionChange(PortIndex port) {
-  routes_.HandleSessionChange(port);
-  if (edge_ && !links_[port].is_up()) edge_->ingress().HandlePortFailure(port);
-}
+void SwitchCore::HandleSessionChange(PortIndex port) { routes_.HandleSessionChange(port); }
 
 bool SwitchCore::HandleRecord(PortIndex port, Bytes record) {
   if (GetRecordType(record) == RecordType::kProbe) {
@@ -103,9 +100,9 @@ bool SwitchCore::IsPlausible(RoutedRecord record) const {
 }
 
 void SwitchCore::UpdateRoutes() {
-  if (!routes_.UpdateRoutes()) return;
-  forwarder_.RerouteQueuedRecords();
-  if (edge_) edge_->ingress().HandleRouteChange();
+  const RouteChanges changes = routes_.UpdateRoutes();
+  if (changes.has_removed_hop) forwarder_.RerouteQueuedRecords();
+  if (changes.has_new_incarnation && edge_) edge_->ingress().HandleRouteChange();
 }
 
 void SwitchCore::EndPeriod() {
@@ -149,7 +146,7 @@ bool SwitchCore::IsIdle() const {
 RouteView SwitchCore::InspectRoute(RackId rack) const {
   const Route& route = routes_.GetRoute(rack);
   RouteView view{rack};
-  if (route.distance != kUnreachable) view.distance = route.distance;
+  if (route.summary.distance != kUnreachable) view.distance = route.summary.distance;
   for (const PortIndex port : route.next_hops) {
     view.next_hops.push_back(
         {port, routes_.GetPathLoad(rack, port),

@@ -1,19 +1,20 @@
 #pragma once
 
-#include <algorithm>
-
 #include "runtime/switch_limits.h"
 
 namespace suvi {
 
-// Limits a channel's bytes in the fabric with DCTCP's law (RFC 8257): once a round trip, the window
-// shrinks by half the smoothed fraction of marked packets, or grows if it was the limit. Below one
-// packet it becomes a pacing rate. Loss does not shrink it, since loss here means a failure.
+// Limits a channel's bytes in the fabric. Below one packet the window becomes a pacing rate. Loss
+// does not shrink it, since loss here means a failure.
+//
+// By default the channel's rate is a falling function of the longest queue delay on its packets'
+// paths, and equals the line rate at queue_target. Channels with one bottleneck see one delay and
+// get one rate, however many other busy links they cross. That is max-min fairness (MaxNet;
+// Poseidon, NSDI 2023), which is what the slowest flow of a training step needs.
 class CongestionWindow {
  public:
-  explicit CongestionWindow(const SwitchLimits& limits)
-      : packet_size_(static_cast<double>(limits.host_mtu)),
-        size_(static_cast<double>(limits.initial_window)) {}
+  CongestionWindow(const SwitchLimits& limits, CongestionControl law)
+      : limits_(limits), law_(law), size_(static_cast<double>(limits.initial_window)) {}
 
   [[nodiscard]] double size() const { return size_; }
 
@@ -23,49 +24,37 @@ class CongestionWindow {
   void RecordSent(size_t byte_count, TimePoint now, Duration round_trip) {
     const auto bytes = static_cast<double>(byte_count);
     in_flight_ += bytes;
-    peak_in_flight_ = std::max(peak_in_flight_, in_flight_);
+    dctcp_.peak_in_flight = std::max(dctcp_.peak_in_flight, in_flight_);
     if (size_ < bytes) pacing_time_ = now + FromSeconds(ToSeconds(round_trip) * bytes / size_);
   }
 
   void RecordLeftFabric(size_t byte_count) { in_flight_ -= static_cast<double>(byte_count); }
 
-  void RecordArrivals(uint32_t count, uint32_t marked_count, TimePoint now, Duration round_trip) {
-    arrival_count_ += count;
-    marked_count_ += marked_count;
-    const bool is_first_mark = marked_count > 0 && !has_just_shrunk_;
-    if (now < round_end_ && !is_first_mark) return;
-
-    marked_fraction_ += kGain * (marked_count_ / arrival_count_ - marked_fraction_);
-    has_just_shrunk_ = marked_count_ > 0;
-    if (has_just_shrunk_) {
-      // A window that was not used up says nothing about the path.
-      const double used = std::min(size_, std::max(peak_in_flight_, packet_size_));
-      size_ = std::max(used * (1 - marked_fraction_ / 2), packet_size_ * kMinWindowPackets);
-      is_in_slow_start_ = false;
-    } else if (peak_in_flight_ >= size_) {
-      size_ += is_in_slow_start_ ? size_ : std::min(packet_size_, size_ / 2);
-    }
-    round_end_ = now + round_trip;
-    arrival_count_ = 0;
-    marked_count_ = 0;
-    peak_in_flight_ = in_flight_;
-  }
+  // `queue_delay` is the arrivals' mean, as records carry it.
+  void RecordArrivals(uint32_t count, uint8_t queue_delay, TimePoint now, Duration round_trip);
 
  private:
-  static constexpr double kGain = 1.0 / 8;
-  static constexpr double kMinWindowPackets = 1.0 / 8;
+  // One round trip of DCTCP's law (RFC 8257), and what it remembers of earlier ones.
+  struct DctcpState {
+    double peak_in_flight = 0;
+    double arrival_count = 0;
+    double marked_count = 0;
+    TimePoint round_end;
+    double marked_fraction = 0.25;
+    bool has_just_shrunk = false;
+    bool is_in_slow_start = true;
+  };
 
-  double packet_size_;
+  void ApplyDelayLaw(uint32_t count, double relative_delay, Duration round_trip);
+  void ApplyDctcpLaw(uint32_t count, bool is_marked, TimePoint now, Duration round_trip);
+  [[nodiscard]] double packet_size() const { return static_cast<double>(limits_.host_mtu); }
+
+  const SwitchLimits& limits_;
+  CongestionControl law_;
   double size_;
   double in_flight_ = 0;
-  double peak_in_flight_ = 0;
-  double marked_fraction_ = 0.25;
-  double arrival_count_ = 0;
-  double marked_count_ = 0;
-  TimePoint round_end_;
   TimePoint pacing_time_;
-  bool has_just_shrunk_ = false;
-  bool is_in_slow_start_ = true;
+  DctcpState dctcp_;
 };
 
 }  // namespace suvi

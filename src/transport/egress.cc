@@ -33,7 +33,7 @@ bool Egress::HandleRecord(RoutedRecord record) {
       static_cast<int32_t>(header.timestamp - active.newest_timestamp) > 0) {
     active.newest_timestamp = header.timestamp;
   }
-  if ((record.flags() & kCongestionMark) != 0) ++active.marked_count;
+  active.queue_delay_sum += header.queue_delay;
   active.arrival_time = context_.now;
   active.has_new_arrivals = true;
   RecordChange(active);
@@ -58,7 +58,7 @@ bool Egress::CheckIncarnations(RackId source_rack, const DataHeader& header) {
     if (ActiveChannel* active = channel.active) {
       DiscardHeld(header.host_port, active->window.AdvanceBase(UINT64_MAX));
       active->window.Restart(header.base);
-      active->arrival_count = active->marked_count = 0;
+      active->arrival_count = active->queue_delay_sum = 0;
     }
     channel.owner = header.ingress_incarnation;
     channel.cumulative = header.base;
@@ -93,7 +93,10 @@ void Egress::HandleCopy(ActiveChannel& active, const DataRecord& data) {
   const DataHeader& header = data.header;
   auto& discarded = context_.counters.discarded;
   Port& port = ports_[header.host_port];
-  if (active.window.IsDuplicate(header.sequence)) return discarded[DiscardReason::kDuplicate].Add();
+  if (active.window.IsDuplicate(header.sequence)) {
+    active.has_duplicates = true;
+    return discarded[DiscardReason::kDuplicate].Add();
+  }
   if (!port.is_connected) return discarded[DiscardReason::kHostDisconnected].Add();
   const bool is_ready =
       active.window.IsReady(header.sequence, header.predecessor, header.is_fragment) ||
@@ -204,7 +207,11 @@ void Egress::SendReport(ActiveChannel& active) {
                                           port.written_count) != port.written_count;
   ack.grant = port.is_connected ? context_.limits.egress_grant / port.active_channel_count : 0;
   ack.arrival_count = std::exchange(active.arrival_count, 0);
-  ack.marked_count = std::exchange(active.marked_count, 0);
+  if (ack.arrival_count > 0) {
+    ack.mean_queue_delay =
+        (std::exchange(active.queue_delay_sum, 0) + ack.arrival_count / 2) / ack.arrival_count;
+  }
+  ack.has_duplicates = std::exchange(active.has_duplicates, false);
   ack.echoed_timestamp = active.newest_timestamp;
   active.window.FillReport(ack);
   active.change_count = 0;

@@ -48,9 +48,10 @@ class Egress {
     HostPortIndex port = 0;
     bool has_new_arrivals = false;
     // Since the last acknowledgment.
+    bool has_duplicates = false;
     uint32_t change_count = 0;
     uint32_t arrival_count = 0;
-    uint32_t marked_count = 0;
+    uint32_t queue_delay_sum = 0;
     uint32_t newest_timestamp = 0;
     TimePoint ack_time = kNever;
     TimePoint arrival_time;

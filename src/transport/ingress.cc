@@ -6,6 +6,7 @@ Ingress::Ingress(SwitchContext& context, RecordRouter& router)
     : context_(context),
       router_(router),
       buffers_(context),
+      reorder_window_(context.limits),
       destinations_(context.config.addresses.host_count()),
       delays_(context.config.addresses.rack_count(), PathDelay(context.limits)),
       channel_pool_(destinations_.size()) {}
@@ -20,8 +21,9 @@ void Ingress::Accept(HostPortIndex source_port, Ipv4Packet ip_packet, uint32_t f
 
   auto& [identity, channel] = GetDestination(destination);
   if (channel == nullptr) {
-    channel = channel_pool_.Create(IngressChannel::Environment{context_, router_, buffers_},
-                                   destination, identity, delays_[destination.rack]);
+    channel = channel_pool_.Create(
+        IngressChannel::Environment{context_, router_, buffers_, reorder_window_}, destination,
+        identity, delays_[destination.rack]);
     active_.PushBack(channel);
   }
   channel->Enqueue(packet);
@@ -41,13 +43,6 @@ void Ingress::HandleAck(RackId source_rack, const Ack& ack) {
 
 void Ingress::HandleRouteChange() {
   active_.ForEach([&](IngressChannel& channel) { Schedule(channel); });
-}
-
-void Ingress::HandlePortFailure(PortIndex port) {
-  active_.ForEach([&](IngressChannel& channel) {
-    channel.HandlePortFailure(port);
-    Schedule(channel);
-  });
 }
 
 void Ingress::Schedule(IngressChannel& channel) {

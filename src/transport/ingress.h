@@ -22,8 +22,8 @@ class Ingress {
   void Accept(HostPortIndex source_port, Ipv4Packet ip_packet, uint32_t flow_hash,
               HostLocation destination);
   void HandleAck(RackId source_rack, const Ack& ack);
+  void EndPeriod() { reorder_window_.EndPeriod(); }
   void HandleRouteChange();
-  void HandlePortFailure(PortIndex port);
 
   // Runs the timers and sends what windows and uplinks allow.
   void Poll();
@@ -50,6 +50,7 @@ class Ingress {
   SwitchContext& context_;
   RecordRouter& router_;
   IngressBuffers buffers_;
+  ReorderWindow reorder_window_;
   std::vector<Destination> destinations_;
   std::vector<PathDelay> delays_;
   ObjectPool<IngressChannel> channel_pool_;

@@ -17,15 +17,17 @@ IngressChannel::IngressChannel(const Environment& environment, HostLocation dest
     : context_(environment.context),
       router_(environment.router),
       buffers_(environment.buffers),
+      reorder_window_(environment.reorder_window),
       identity_(identity),
       delay_(delay),
       destination_(destination),
-      window_(context_.limits),
-      progress_time_(context_.now) {}
+      window_(context_.limits, context_.config.settings.congestion_control),
+      progress_time_(context_.now),
+      healthy_time_(context_.now) {}
 
 void IngressChannel::Enqueue(Packet* packet) {
   if (queue_.empty() && sent_.empty()) {
-    progress_time_ = context_.now;
+    progress_time_ = healthy_time_ = context_.now;
     // The destination gets one chance to answer before the packet is dropped.
     if (state_ == State::kUnresponsive) retry_time_ = context_.now;
   }

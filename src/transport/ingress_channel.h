@@ -5,6 +5,7 @@
 #include "transport/ingress_buffers.h"
 #include "transport/path_delay.h"
 #include "transport/record_router.h"
+#include "transport/reorder_window.h"
 #include "wire/ack_record.h"
 
 namespace suvi {
@@ -31,6 +32,7 @@ class IngressChannel {
     SwitchContext& context;
     RecordRouter& router;
     IngressBuffers& buffers;
+    ReorderWindow& reorder_window;
   };
 
   IngressChannel(const Environment& environment, HostLocation destination,
@@ -55,7 +57,6 @@ class IngressChannel {
   void Send();
   void HandleAck(const Ack& ack);
   void HandleTimers();
-  void HandlePortFailure(PortIndex port);
 
   // For the scheduler.
   IngressChannel* next_active = nullptr;
@@ -67,7 +68,8 @@ class IngressChannel {
     kFlowing,
     // No progress for stall_timeout: packets go to the hold buffer.
     kStalled,
-    // No progress for give_up_timeout: new packets are dropped unless the destination answers.
+    // Unreachable or failing for give_up_timeout: new packets are dropped unless the destination
+    // answers.
     kUnresponsive,
   };
 
@@ -107,11 +109,14 @@ class IngressChannel {
   SwitchContext& context_;
   RecordRouter& router_;
   IngressBuffers& buffers_;
+  ReorderWindow& reorder_window_;
   ChannelIdentity& identity_;
   PathDelay& delay_;
   HostLocation destination_;
   State state_ = State::kFlowing;
   bool is_host_disconnected_ = false;
+  // The host is disconnected or takes nothing.
+  bool is_host_failing_ = false;
   // Some lost packet lies within the grant.
   bool has_packets_to_resend_ = false;
   uint8_t timeout_count_ = 0;
@@ -122,6 +127,8 @@ class IngressChannel {
   TimePoint arrived_send_time_ = TimePoint::min();
   Duration arrived_round_trip_{};
   TimePoint progress_time_;
+  // When the destination was last reachable, with a host that was not known to be failing.
+  TimePoint healthy_time_;
   TimePoint loss_time_ = kNever;
   TimePoint retry_time_ = kNever;
   // When the request for an acknowledgment that is still unanswered was sent.

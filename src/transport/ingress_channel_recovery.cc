@@ -39,28 +39,28 @@ void IngressChannel::HandleAck(const Ack& ack) {
   identity_.replaced_owner = 0;
   is_host_disconnected_ = !ack.is_host_connected;
   grant_ = std::max(ack.grant, 1U);
+  if (ack.has_duplicates) reorder_window_.RecordDuplicate();
 
   bool answers_request = false;
   if (ack.arrival_count > 0) {
     const Duration round_trip =
         std::chrono::microseconds(static_cast<uint32_t>(context_.now_us() - ack.echoed_timestamp));
     const TimePoint send_time = context_.now - round_trip;
-    // A copy that outlived a failure says nothing about the paths that are left.
-    if (round_trip < context_.limits.dead_interval + 4 * delay_.round_trip()) {
-      delay_.RecordSample(round_trip);
-    }
+    delay_.RecordSample(round_trip);
     if (send_time >= arrived_send_time_ && ack.run_count < Ack::kMaxRunCount) {
       arrived_send_time_ = send_time;
       arrived_round_trip_ = round_trip;
     }
     answers_request = send_time >= request_time_;
     if (answers_request) request_time_ = kNever;
-    window_.RecordArrivals(ack.arrival_count, ack.marked_count, context_.now, delay_.round_trip());
+    window_.RecordArrivals(ack.arrival_count, ack.mean_queue_delay, context_.now,
+                           delay_.round_trip());
   }
 
   const size_t sent_count = sent_.size();
   const bool has_news = ApplyReport(ack, answers_request);
   const bool is_host_ready = ack.is_host_connected && !ack.is_host_blocked;
+  is_host_failing_ = !is_host_ready && !ack.has_host_progressed;
   if (sent_.size() < sent_count || ack.has_host_progressed ||
       (state_ == State::kUnresponsive && is_host_ready)) {
     RecordProgress();
@@ -128,10 +128,7 @@ bool IngressChannel::ApplyReport(const Ack& ack, bool answers_request) {
     packet = next;
   }
   // The echoed timestamp samples the fastest path, and this the slowest.
-  if (oldest_send_time != kNever &&
-      context_.now - oldest_send_time < context_.limits.stall_timeout) {
-    delay_.RecordSample(context_.now - oldest_send_time);
-  }
+  if (oldest_send_time != kNever) delay_.RecordSample(context_.now - oldest_send_time);
   return has_news;
 }
 
@@ -144,7 +141,7 @@ void IngressChannel::SetSendState(Packet& packet, SendState state) {
 Duration IngressChannel::GetLossDelay() const {
   const PathTiming timing = delay_.GetTiming();
   return std::max(timing.round_trip, std::min(arrived_round_trip_, context_.limits.stall_timeout)) +
-         std::max(context_.limits.min_reorder_window, 2 * timing.delay_difference);
+         std::max(reorder_window_.size(), 2 * timing.delay_difference);
 }
 
 void IngressChannel::DetectLosses() {
@@ -168,18 +165,8 @@ void IngressChannel::DetectLosses() {
   has_packets_to_resend_ = has_lost_packets;
 }
 
-void IngressChannel::HandlePortFailure(PortIndex port) {
-  if (destination_.rack == context_.config.id) return;
-  sent_.ForEach([&](Packet& packet) {
-    if (packet.send_state == SendState::kInFlight && packet.hop.port == port &&
-        packet.reference_count == 1) {
-      SetSendState(packet, SendState::kLost);
-    }
-  });
-}
-
 void IngressChannel::RecordProgress() {
-  progress_time_ = context_.now;
+  progress_time_ = healthy_time_ = context_.now;
   state_ = State::kFlowing;
 }
 
@@ -193,11 +180,16 @@ void IngressChannel::ArmRetryTimer() {
 
 TimePoint IngressChannel::GetProgressDeadline() const {
   if (queue_.empty() && sent_.empty()) return kNever;
-  return progress_time_ + (state_ == State::kStalled ? context_.limits.give_up_timeout
-                                                     : context_.limits.stall_timeout);
+  return state_ == State::kStalled ? healthy_time_ + context_.limits.give_up_timeout
+                                   : progress_time_ + context_.limits.stall_timeout;
 }
 
 void IngressChannel::HandleTimers() {
+  // However slow or lossy the fabric is, that alone never makes a channel give packets up.
+  if (state_ == State::kStalled && !is_host_failing_ &&
+      router_.GetIncarnation(destination_.rack) != 0) {
+    healthy_time_ = context_.now;
+  }
   if (context_.now >= GetProgressDeadline()) HandleProgressTimeout();
   if (context_.now >= loss_time_) DetectLosses();
   if (context_.now >= retry_time_) HandleRetryTimeout();

@@ -18,6 +18,8 @@ class PathDelay {
   }
 
   void RecordSample(Duration round_trip) {
+    // One copy that sat out a pause must not distort the estimate for long.
+    round_trip = std::min(round_trip, 4 * smoothed_ + min_difference_);
     deviation_ += (std::chrono::abs(round_trip - smoothed_) - deviation_) / 16;
     smoothed_ += (round_trip - smoothed_) / 16;
   }

@@ -9,6 +9,7 @@ constexpr uint8_t kKindMask = 0x03;
 constexpr uint8_t kConnectedFlag = 0x04;
 constexpr uint8_t kBlockedFlag = 0x08;
 constexpr uint8_t kProgressFlag = 0x10;
+constexpr uint8_t kDuplicateFlag = 0x20;
 
 }  // namespace
 
@@ -20,7 +21,8 @@ size_t WriteAckRecord(RackId destination, const Ack& ack, uint8_t* record) {
   writer.Write<uint32_t>(ack.egress_incarnation);
   writer.Write<uint8_t>(
       static_cast<uint8_t>(ack.kind) | (ack.is_host_connected ? kConnectedFlag : 0) |
-      (ack.is_host_blocked ? kBlockedFlag : 0) | (ack.has_host_progressed ? kProgressFlag : 0));
+      (ack.is_host_blocked ? kBlockedFlag : 0) | (ack.has_host_progressed ? kProgressFlag : 0) |
+      (ack.has_duplicates ? kDuplicateFlag : 0));
   if (ack.kind != AckKind::kReport) {
     writer.Write<uint32_t>(ack.correct_incarnation);
     return writer.size();
@@ -29,7 +31,7 @@ size_t WriteAckRecord(RackId destination, const Ack& ack, uint8_t* record) {
   writer.WriteVarint(ack.grant);
   writer.WriteVarint(ack.arrival_count);
   if (ack.arrival_count != 0) {
-    writer.WriteVarint(ack.marked_count);
+    writer.Write<uint8_t>(ack.mean_queue_delay);
     writer.Write<uint32_t>(ack.echoed_timestamp);
   }
   for (const AckRun& run : std::span(ack.runs).first(ack.run_count)) {
@@ -52,11 +54,12 @@ bool ParseAckRecord(RoutedRecord record, Ack& ack) {
   ack.is_host_connected = (status & kConnectedFlag) != 0;
   ack.is_host_blocked = (status & kBlockedFlag) != 0;
   ack.has_host_progressed = (status & kProgressFlag) != 0;
+  ack.has_duplicates = (status & kDuplicateFlag) != 0;
   ack.cumulative = reader.ReadVarint();
   ack.grant = reader.ReadVarint();
   ack.arrival_count = reader.ReadVarint();
   if (ack.arrival_count != 0) {
-    ack.marked_count = reader.ReadVarint();
+    ack.mean_queue_delay = reader.Read<uint8_t>();
     ack.echoed_timestamp = reader.Read<uint32_t>();
   }
   for (ack.run_count = 0; !reader.rest().empty() && !reader.failed(); ++ack.run_count) {
@@ -68,7 +71,7 @@ bool ParseAckRecord(RoutedRecord record, Ack& ack) {
     }
     ack.runs[ack.run_count] = {static_cast<uint16_t>(run / 4), state};
   }
-  return !reader.failed() && ack.marked_count <= ack.arrival_count;
+  return !reader.failed();
 }
 
 }  // namespace suvi

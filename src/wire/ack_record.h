@@ -2,7 +2,7 @@
 //
 //   host_port:1 ingress_incarnation:4 egress_incarnation:4 status:1, then
 //   refusal  correct_incarnation:4
-//   report   cumulative:v grant:v arrival_count:v [marked_count:v echoed_timestamp:4] run:v...
+//   report   cumulative:v grant:v arrival_count:v [mean_queue_delay:1 echoed_timestamp:4] run:v...
 //
 // The bracketed fields are present if arrival_count is not zero. The runs describe the sequences
 // from `cumulative` on; each is length * 4 + CopyState.
@@ -42,14 +42,16 @@ struct Ack {
   bool is_host_blocked = false;
   // The host took a frame of any channel since this channel's previous report.
   bool has_host_progressed = false;
+  // A copy that had arrived before arrived again since the previous report.
+  bool has_duplicates = false;
   // Every lower sequence is resolved.
   uint64_t cumulative = 0;
   // How many unresolved packets the channel may have.
   uint32_t grant = 0;
-  // Copies that arrived since the previous report, those with a congestion mark, and the newest
+  // Copies that arrived since the previous report, their mean queue_delay, and the newest
   // timestamp among them.
   uint32_t arrival_count = 0;
-  uint32_t marked_count = 0;
+  uint8_t mean_queue_delay = 0;
   uint32_t echoed_timestamp = 0;
   // Sequences after the runs are missing, unless there are kMaxRunCount runs.
   size_t run_count = 0;

@@ -6,9 +6,9 @@
 namespace suvi {
 namespace {
 
-constexpr uint8_t kFragmentFlag = 0x08;
-constexpr uint8_t kTakeoverFlag = 0x10;
-constexpr size_t kFixedHeaderSize = 24;
+constexpr uint8_t kFragmentFlag = 0x04;
+constexpr uint8_t kTakeoverFlag = 0x08;
+constexpr size_t kFixedHeaderSize = 25;
 
 size_t GetVarintSize(uint64_t value) { return (std::bit_width(value | 1) + 6) / 7; }
 
@@ -29,7 +29,7 @@ size_t PrependDataHeader(RackId destination, const DataHeader& header, uint8_t* 
           (header.is_fragment ? kFragmentFlag : 0) | (is_takeover ? kTakeoverFlag : 0),
       destination);
   writer.Write<uint32_t>(header.flow_hash);
-  writer.Write<uint8_t>(0);
+  writer.Write<uint16_t>(0);
   writer.Write<uint8_t>(header.host_port);
   writer.Write<uint32_t>(header.ingress_incarnation);
   writer.Write<uint32_t>(header.egress_incarnation);
@@ -51,6 +51,7 @@ std::optional<DataRecord> ParseDataRecord(RoutedRecord record) {
   DataHeader header;
   header.flow_hash = reader.Read<uint32_t>();
   reader.Read<uint8_t>();
+  header.queue_delay = reader.Read<uint8_t>();
   header.host_port = reader.Read<uint8_t>();
   header.ingress_incarnation = reader.Read<uint32_t>();
   header.egress_incarnation = reader.Read<uint32_t>();

@@ -1,7 +1,7 @@
 // The body of a data record. Fields marked "v" are varints.
 //
-//   flow_hash:4 flowlet_id:1 host_port:1 ingress_incarnation:4 egress_incarnation:4 timestamp:4
-//   sequence:v sequence-base:v sequence-predecessor:v [replaced_owner:4] ip_packet...
+//   flow_hash:4 flowlet_id:1 queue_delay:1 host_port:1 ingress_incarnation:4 egress_incarnation:4
+//   timestamp:4 sequence:v sequence-base:v sequence-predecessor:v [replaced_owner:4] ip_packet...
 //
 // A request for an acknowledgment has the same body, without an IP packet.
 #pragma once
@@ -10,13 +10,15 @@
 
 namespace suvi {
 
-inline constexpr size_t kMaxDataHeaderSize = 24 + 3 * 9 + 4;
+inline constexpr size_t kMaxDataHeaderSize = 25 + 3 * 9 + 4;
 
 // A channel's unresolved sequences span at most this many values.
 inline constexpr uint64_t kSequenceWindow = 4096;
 
 struct DataHeader {
   uint32_t flow_hash = 0;
+  // Set on the way; the writer leaves it zero.
+  uint8_t queue_delay = 0;
   HostPortIndex host_port = 0;
   Incarnation ingress_incarnation = 0;
   Incarnation egress_incarnation = 0;

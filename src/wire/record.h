@@ -2,7 +2,7 @@
 //
 //   any      flags_and_type:1 size:2 ...
 //   routed   flags_and_type:1 size:2 visited_count:1 destination_rack:2 ... visited:2*visited_count
-//   data     ... destination_rack:2 flow_hash:4 flowlet_id:1 ...
+//   data     ... destination_rack:2 flow_hash:4 flowlet_id:1 queue_delay:1 ...
 //
 // All but probes are routed. The visited list comes last, so a switch adds itself without
 // moving the payload; its first entry is the source rack.
@@ -18,12 +18,13 @@ namespace suvi {
 enum class RecordType : uint8_t { kProbe, kData, kAck, kAckRequest };
 
 inline constexpr uint8_t kRecordTypeMask = 0x03;
-// Set by a switch in whose queue the record waited longer than mark_threshold.
-inline constexpr uint8_t kCongestionMark = 0x04;
+// A data record carries its longest wait in any one link queue, in these parts of queue_target.
+inline constexpr uint8_t kDelayUnitsPerTarget = 8;
 
 inline constexpr size_t kRecordPrefixSize = 3;
 inline constexpr size_t kRoutedHeaderSize = 6;
 inline constexpr size_t kFlowletIdOffset = 10;
+inline constexpr size_t kQueueDelayOffset = 11;
 inline constexpr size_t kMaxVisitedSize = kMaxHopCount * sizeof(SwitchId);
 
 // These read a record of at least kRecordPrefixSize bytes.
@@ -54,7 +55,7 @@ class RoutedRecord {
   static std::optional<RoutedRecord> Parse(Bytes bytes) {
     if (bytes.size() < kRoutedHeaderSize) return std::nullopt;
     const RoutedRecord record(bytes);
-    const size_t header_size = record.is_data() ? kFlowletIdOffset + 1 : kRoutedHeaderSize;
+    const size_t header_size = record.is_data() ? kQueueDelayOffset + 1 : kRoutedHeaderSize;
     const size_t count = record.visited_count();
     if (GetRecordType(bytes) == RecordType::kProbe || count == 0 || count > kMaxHopCount ||
         bytes.size() < header_size + count * sizeof(SwitchId)) {
@@ -82,6 +83,7 @@ class RoutedRecord {
     return LoadInteger<uint32_t>(&bytes_[kRoutedHeaderSize]);
   }
   [[nodiscard]] uint8_t flowlet_id() const { return bytes_[kFlowletIdOffset]; }
+  [[nodiscard]] uint8_t queue_delay() const { return bytes_[kQueueDelayOffset]; }
 
  private:
   [[nodiscard]] size_t visited_offset() const {

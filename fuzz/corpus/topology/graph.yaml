@@ -13,7 +13,7 @@ settings:
   ingress_buffer: 1
   hold_buffer: 2
   transit_buffer: 32
-  mark_threshold: 7.217379ms
+  queue_target: 7.217379ms
   wire_sample_interval: 1
 switches:
   - {name: s0, hosts: 1, host_link_rate: 400Mbit, group: 0, machine: 0.0.0.0, port: 0}

@@ -9,39 +9,48 @@ namespace {
 
 constexpr Duration kRoundTrip = std::chrono::milliseconds(2);
 
-class CongestionWindowTest : public testing::Test {
- protected:
-  // Fills the window, or sends one packet, and acknowledges it. Returns the packet count.
-  uint32_t RunRound(bool fills_window, bool is_marked) {
-    now_ = std::max(now_, window_.GetSendTime());
-    uint32_t count = 0;
-    for (; window_.GetSendTime() <= now_ && (fills_window || count == 0); ++count) {
-      window_.RecordSent(1500, now_, kRoundTrip);
+// Keeps a window full for 100 round trips in which its packets wait for `queue_delay`.
+class Sender {
+ public:
+  explicit Sender(CongestionControl law) : window(limits, law) {}
+
+  // Returns the time that the last round took.
+  Duration Run(uint8_t queue_delay) {
+    TimePoint start;
+    for (int round = 0; round < 100; ++round) {
+      start = std::exchange(now_, std::max(now_, window.GetSendTime()));
+      uint32_t count = 0;
+      for (; window.GetSendTime() <= now_; ++count) window.RecordSent(1500, now_, kRoundTrip);
+      EXPECT_GE(count, 1);
+      now_ += kRoundTrip;
+      window.RecordLeftFabric(size_t{count} * 1500);
+      window.RecordArrivals(count, queue_delay, now_, kRoundTrip);
     }
-    now_ += kRoundTrip;
-    window_.RecordLeftFabric(size_t{count} * 1500);
-    window_.RecordArrivals(count, is_marked ? count : 0, now_, kRoundTrip);
-    return count;
+    return now_ - start;
   }
 
-  SwitchLimits limits_{MakeTestConfig()};
-  CongestionWindow window_{limits_};
+  const SwitchLimits limits{MakeTestConfig()};
+  CongestionWindow window;
+
+ private:
   TimePoint now_;
 };
 
-TEST_F(CongestionWindowTest, PersistentMarksPaceBelowOnePacketPerRoundTrip) {
-  for (int round = 0; round < 100; ++round) ASSERT_GE(RunRound(true, true), 1);
-  const TimePoint start = now_;
-  RunRound(true, true);
-  EXPECT_GT(now_ - start, 2 * kRoundTrip);
+TEST(CongestionWindowTest, LongQueuesPaceBelowOnePacketPerRoundTrip) {
+  for (const CongestionControl law : {CongestionControl::kDelay, CongestionControl::kDctcp}) {
+    EXPECT_GT(Sender(law).Run(UINT8_MAX), 2 * kRoundTrip);
+  }
 }
 
-TEST_F(CongestionWindowTest, GrowsOnlyWhileItIsTheLimit) {
-  const double initial_size = window_.size();
-  for (int round = 0; round < 10; ++round) RunRound(false, false);
-  EXPECT_EQ(window_.size(), initial_size);
-  RunRound(true, false);
-  EXPECT_GT(window_.size(), initial_size);
+TEST(CongestionWindowTest, QueueTargetGivesLineRateWhateverCameBefore) {
+  Sender sender(CongestionControl::kDelay);
+  const double expected =
+      sender.limits.host_rate.GetBytesIn(kRoundTrip + sender.limits.batch_interval);
+  for (const uint8_t earlier_delay : {0, UINT8_MAX}) {
+    sender.Run(earlier_delay);
+    sender.Run(kDelayUnitsPerTarget);
+    EXPECT_NEAR(sender.window.size(), expected, 1);
+  }
 }
 
 }  // namespace

@@ -48,7 +48,6 @@ TEST(DataRecordTest, RejectsSequenceBeyondWindow) {
 
 TEST(AckRecordTest, LargestReportFitsAndRoundTrips) {
   Ack ack{.cumulative = uint64_t{1} << 62, .grant = UINT32_MAX, .arrival_count = UINT32_MAX};
-  ack.marked_count = UINT32_MAX;
   ack.run_count = Ack::kMaxRunCount;
   ack.runs.fill({kSequenceWindow, CopyState::kResolved});
   std::vector<uint8_t> buffer(kMaxAckSize + kMaxVisitedSize);
