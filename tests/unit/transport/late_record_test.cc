@@ -158,11 +158,16 @@ TEST(BaseTest, CopyThatTheIngressGaveUpIsNotDeliveredAfterALaterPacket) {
   IngressTor ingress(2, egress);
   egress.Receive(ingress.SendPacket());
   const Record late_copy = ingress.SendPacket();
-  Record request;
-  while (ingress.counters->GetInCustody() > 0 || request.empty()) {
-    ingress.context.now += ingress.context.limits.probe_period;
-    request = ingress.Poll();
+  // The rack is unreachable until the ingress has given both packets up.
+  ingress.router.advertised = 0;
+  for (int timeout = 0; timeout < 2; ++timeout) {
+    ingress.context.now += ingress.context.limits.give_up_timeout;
+    ingress.Poll();
   }
+  ASSERT_EQ(ingress.counters->GetInCustody(), 0);
+  ingress.router.advertised = egress.context.incarnation;
+  ingress.context.now += ingress.context.limits.probe_period;
+  const Record request = ingress.Poll();
   ingress.Receive(egress.Receive(request));
   egress.Receive(ingress.SendPacket());
   EXPECT_EQ(egress.counters->delivered.Get(), 2);
