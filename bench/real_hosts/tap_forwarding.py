@@ -40,7 +40,8 @@ def measure_vde_switch(options: argparse.Namespace) -> None:
             tempfile.TemporaryDirectory() as directory, \
             subprocess.Popen(["ip", "netns", "exec", namespaces["switch"], "vde_switch", "--sock",
                               f"{directory}/control", "--tap", "a", "--tap", "b"],
-                             stdin=subprocess.PIPE, stdout=subprocess.DEVNULL) as switch:
+                             stdin=subprocess.PIPE, stdout=subprocess.DEVNULL,
+                             stderr=subprocess.DEVNULL) as switch:
         # vde_switch ends when its standard input closes, and has no signal of readiness.
         time.sleep(0.5)
         hosts = [Host(namespaces["a"], "198.18.0.2"), Host(namespaces["b"], "198.18.0.3")]

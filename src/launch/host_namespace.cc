@@ -9,29 +9,37 @@
 
 #include "config/values.h"
 #include "daemon/tap_device.h"
+#include "wire/ipv4.h"
 
 namespace suvi {
 namespace {
 
 constexpr const char* kDeviceName = "eth0";
 constexpr size_t kMaxNameSize = 64;
+// The host's shaper is slightly slower than its link, so that a backlog in the device drains.
+constexpr double kShaperRateFraction = 0.99;
+constexpr Duration kShaperBurstTime = std::chrono::milliseconds(10);
+constexpr size_t kShaperQueuePackets = 4096;
 
-std::vector<char*> MakeIpArguments(const std::vector<std::string>& arguments) {
-  std::vector<char*> pointers = {const_cast<char*>("ip")};
-  for (const std::string& argument : arguments) {
-    pointers.push_back(const_cast<char*>(argument.c_str()));
-  }
-  pointers.push_back(nullptr);
+std::vector<char*> MakeArgumentVector(const std::vector<std::string>& command) {
+  std::vector<char*> pointers(command.size() + 1);
+  std::transform(command.begin(), command.end(), pointers.begin(),
+                 [](const std::string& word) { return const_cast<char*>(word.c_str()); });
   return pointers;
 }
 
-void RunIpCommand(const std::vector<std::string>& arguments) {
+void CheckProgramStart(int result, const std::string& program) {
+  CheckSystemCall(result, fmt::format("run `{}` (package iproute2)", program).c_str());
+}
+
+void RunCommand(const std::vector<std::string>& command) {
   pid_t pid = 0;
-  errno = posix_spawnp(&pid, "ip", nullptr, nullptr, MakeIpArguments(arguments).data(), environ);
-  CheckSystemCall(-errno, "run `ip` (package iproute2)");
+  errno = posix_spawnp(&pid, command[0].c_str(), nullptr, nullptr,
+                       MakeArgumentVector(command).data(), environ);
+  CheckProgramStart(-errno, command[0]);
   int status = 0;
   CheckSystemCall(TEMP_FAILURE_RETRY(waitpid(pid, &status, 0)), "waitpid");
-  if (status != 0) throw OperationError(fmt::format("`ip {}` failed", fmt::join(arguments, " ")));
+  if (status != 0) throw OperationError(fmt::format("`{}` failed", fmt::join(command, " ")));
 }
 
 void ValidateNamespaceName(const std::string& name) {
@@ -74,9 +82,22 @@ void ConfigureAddresses(const AddressPlan& addresses, HostLocation location,
   const std::string address = fmt::format(
       "{}/{}", FormatIpv4Address(addresses.GetHostAddress(location)), addresses.rack_prefix_length);
   const std::string gateway = FormatIpv4Address(addresses.GetGatewayAddress(location.rack));
-  RunIpCommand({"-netns", name, "link", "set", "lo", "up"});
-  RunIpCommand({"-netns", name, "address", "add", address, "dev", kDeviceName});
-  RunIpCommand({"-netns", name, "route", "add", "default", "via", gateway});
+  RunCommand({"ip", "-netns", name, "link", "set", "lo", "up"});
+  RunCommand({"ip", "-netns", name, "address", "add", address, "dev", kDeviceName});
+  RunCommand({"ip", "-netns", name, "route", "add", "default", "via", gateway});
+}
+
+// A TAP device takes frames at any rate, so TCP would fill its FIFO, and the acknowledgments of the
+// host's incoming flows would wait behind that. A shaper holds sockets back, as a real NIC does.
+void AddHostShaper(const Topology& topology, HostLocation location, const std::string& name) {
+  const Rate rate = topology.switches[location.rack].host_ports[location.port].rate;
+  const size_t frame_size = kEthernetHeaderSize + topology.settings.host_mtu;
+  const size_t burst_size = std::clamp<size_t>(rate.GetBytesIn(kShaperBurstTime),
+                                               2 * (kEthernetHeaderSize + kMaxHostMtu), INT32_MAX);
+  RunCommand({"tc", "-netns", name, "qdisc", "add", "dev", kDeviceName, "root", "tbf", "rate",
+              fmt::format("{:.0f}bit", kShaperRateFraction * rate.bits_per_second()), "burst",
+              std::to_string(burst_size), "limit",
+              std::to_string(kShaperQueuePackets * frame_size)});
 }
 
 }  // namespace
@@ -111,12 +132,13 @@ void AddHostNamespace(const Fabric& fabric, HostIndex host,
 
   WriteTapRecord(fabric.directory(), host, record);
   try {
-    RunIpCommand({"netns", "add", record.namespace_name});
+    RunCommand({"ip", "netns", "add", record.namespace_name});
     {
       const NamespaceScope scope(record.namespace_name);
       OpenTapDevice(kDeviceName, fabric.topology().settings.host_mtu);
     }
     ConfigureAddresses(fabric.topology().addresses, location, record.namespace_name);
+    AddHostShaper(fabric.topology(), location, record.namespace_name);
     ReloadHostPort(fabric, location);
   } catch (...) {
     RemoveTapRecord(fabric.directory(), host);
@@ -144,9 +166,9 @@ void ExecuteInHostNamespace(const Fabric& fabric, HostIndex host,
                             const std::vector<std::string>& program_arguments) {
   GetLocalHost(fabric, host);
   // `ip netns exec` also gives the program the namespace's own view of /sys.
-  std::vector<std::string> arguments = {"netns", "exec", GetHostNamespace(fabric, host)};
-  arguments.insert(arguments.end(), program_arguments.begin(), program_arguments.end());
-  CheckSystemCall(execvp("ip", MakeIpArguments(arguments).data()), "run `ip` (package iproute2)");
+  std::vector<std::string> command = {"ip", "netns", "exec", GetHostNamespace(fabric, host)};
+  command.insert(command.end(), program_arguments.begin(), program_arguments.end());
+  CheckProgramStart(execvp("ip", MakeArgumentVector(command).data()), "ip");
 }
 
 }  // namespace suvi

@@ -1,4 +1,4 @@
-// Network namespaces attached to host ports by TAP devices. They need root, and iproute2's `ip`.
+// Network namespaces attached to host ports by TAP devices. They need root, and iproute2.
 #pragma once
 
 #include <optional>
