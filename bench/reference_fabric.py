@@ -118,7 +118,8 @@ def measure_swing(fabric: ReferenceFabric, is_bursty: bool = False) -> Figures:
     duration_s = fabric.options.duration_s
     generation = fabric.generate_flows(
         "swing", f"--duration={duration_s}s", f"--plateau={PLATEAU_S}s",
-        f"--open-flows={fabric.options.open_flows}", f"--burst-packets={4 if is_bursty else 1}")
+        f"--open-flows={fabric.options.open_flows}",
+        f"--burst-packets={fabric.options.burst_packets if is_bursty else 1}")
     fault_path = fabric.directory / "faults.csv"
     fault_path.write_text("at_s,action,target\n" + "".join(
         f"{fraction * (duration_s - PLATEAU_S):.3f},{action},{target}\n"
@@ -156,6 +157,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--suvi", default=DEFAULT_PROGRAM)
     parser.add_argument("--link-rate", default="5Mbit")
     parser.add_argument("--open-flows", type=int, default=4_000_000)
+    parser.add_argument("--burst-packets", type=int, default=4, help="of the bursty flows")
     parser.add_argument("--duration-s", type=int, default=60, help="of the swing")
     parser.add_argument("--step-s", type=int, default=8, help="ideal time of the permutation")
     parser.add_argument("--seed", type=int, default=1)

@@ -158,7 +158,9 @@ def test_compare_runs_each_policy_and_stops_the_fabric(make_fabric):
 def test_an_overloaded_core_is_flagged_and_breaks_no_promise(make_fabric):
     fabric = make_fabric()
     fabric.generate(preset="small", link_rate="1Gbit")
-    one_core = ["taskset", "--cpu-list", str(min(os.sched_getaffinity(0)))]
+    # Concurrent test runs choose different cores.
+    cpus = sorted(os.sched_getaffinity(0))
+    one_core = ["taskset", "--cpu-list", str(cpus[os.getpid() % len(cpus)])]
     fabric.start(settings={"probe_period": "200ms"}, prefix=one_core)
     summary = run_flows(fabric, generate_flows(fabric, "permutation", "--size=2MB"),
                         prefix=one_core)
