@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <vector>
@@ -68,6 +69,10 @@ class Fabric {
   // the instant of its SIGKILL), or nothing if no target is local. A fault that is already in
   // effect, and a pause or resume of a dead switch, change nothing.
   std::optional<TimePoint> ApplyFault(const Fault& fault) const;
+  // Applies kills and pauses together, as when a machine fails: every process gets its signal
+  // before any is waited for. `on_signaled` is called for each fault, local or not.
+  void StopSwitches(std::span<const Fault> faults,
+                    const std::function<void(const Fault&)>& on_signaled) const;
 
   void LogAction(const LoggedAction& action) const;
   // Returns what any process has logged since the fabric started.
@@ -91,9 +96,10 @@ class Fabric {
 
   void ApplyLinkEndFault(const Fault& fault, bool is_target_end) const;
   TimePoint LogFault(const Fault& fault) const;
-  TimePoint KillSwitch(const Fault& fault) const;
+  TimePoint StopSwitch(const Fault& fault) const;
+  FileDescriptor SendStopSignal(const Fault& fault) const;
+  void WaitForStop(const Fault& fault, const FileDescriptor& pidfd) const;
   TimePoint RestartSwitch(const Fault& fault) const;
-  TimePoint PauseSwitch(const Fault& fault) const;
 
   std::filesystem::path directory_;
   Topology topology_;

@@ -29,9 +29,8 @@ std::optional<TimePoint> Fabric::ApplyFault(const Fault& fault) const {
   if (!IsLocal(fault.target)) return std::nullopt;
   switch (fault.action) {
     case FaultAction::kKill:
-      return KillSwitch(fault);
     case FaultAction::kPause:
-      return PauseSwitch(fault);
+      return StopSwitch(fault);
     case FaultAction::kResume:
       GetProcess(fault.target).SendSignal(SIGCONT);
       return LogFault(fault);
@@ -47,17 +46,44 @@ void Fabric::ApplyLinkEndFault(const Fault& fault, bool is_target_end) const {
   ApplyLinkFault(fault, is_target_end, GetSharedState(id).GetWireControl(link.GetPort(id)));
 }
 
-TimePoint Fabric::KillSwitch(const Fault& fault) const {
-  const FileDescriptor pidfd = GetProcess(fault.target).SendSignal(SIGKILL);
+void Fabric::StopSwitches(std::span<const Fault> faults,
+                          const std::function<void(const Fault&)>& on_signaled) const {
+  std::vector<std::pair<Fault, FileDescriptor>> signaled;
+  for (const Fault& fault : faults) {
+    if (IsLocal(fault.target)) {
+      signaled.emplace_back(fault, SendStopSignal(fault));
+      LogFault(fault);
+    }
+    on_signaled(fault);
+  }
+  for (const auto& [fault, pidfd] : signaled) WaitForStop(fault, pidfd);
+}
+
+TimePoint Fabric::StopSwitch(const Fault& fault) const {
+  const FileDescriptor pidfd = SendStopSignal(fault);
   const TimePoint time = LogFault(fault);
-  WaitForExit(pidfd);
+  WaitForStop(fault, pidfd);
   return time;
+}
+
+FileDescriptor Fabric::SendStopSignal(const Fault& fault) const {
+  const bool is_pause = fault.action == FaultAction::kPause;
+  return GetProcess(fault.target).SendSignal(is_pause ? SIGSTOP : SIGKILL);
+}
+
+void Fabric::WaitForStop(const Fault& fault, const FileDescriptor& pidfd) const {
+  if (fault.action != FaultAction::kPause) return WaitForExit(pidfd);
+  const SwitchProcess process = GetProcess(fault.target);
+  const auto has_stopped = [&] { return process.GetStatus().state != SwitchState::kRunning; };
+  if (!WaitUntil(kProcessTimeout, has_stopped)) {
+    throw OperationError(topology_.switches[fault.target].name + " did not stop");
+  }
 }
 
 TimePoint Fabric::RestartSwitch(const Fault& fault) const {
   const DirectoryLock lock(directory_);
   if (lock.IsDirectoryRemoved()) throw OperationError("the fabric was stopped");
-  const TimePoint time = KillSwitch(fault);
+  const TimePoint time = StopSwitch(fault);
   const Counter& start_count = GetSharedState(fault.target).counters().start_count;
   const uint64_t previous_start_count = start_count.Get();
   SpawnSwitch(fault.target, /*creates_session=*/true);
@@ -68,17 +94,6 @@ TimePoint Fabric::RestartSwitch(const Fault& fault) const {
     return false;
   });
   if (!has_started) throw OperationError(topology_.switches[fault.target].name + " did not start");
-  return time;
-}
-
-TimePoint Fabric::PauseSwitch(const Fault& fault) const {
-  const SwitchProcess process = GetProcess(fault.target);
-  process.SendSignal(SIGSTOP);
-  const TimePoint time = LogFault(fault);
-  const auto has_stopped = [&] { return process.GetStatus().state != SwitchState::kRunning; };
-  if (!WaitUntil(kProcessTimeout, has_stopped)) {
-    throw OperationError(topology_.switches[fault.target].name + " did not stop");
-  }
   return time;
 }
 

@@ -72,13 +72,33 @@ bool SleepUntil(TimePoint time, const std::stop_token& stop_token) {
   return !stop_token.stop_requested();
 }
 
+// Returns the leading kills and pauses that have the time of the first fault.
+std::span<const Fault> GetSimultaneousStops(std::span<const Fault> faults) {
+  const auto end = std::ranges::find_if_not(faults, [&](const Fault& fault) {
+    return fault.time == faults.front().time &&
+           (fault.action == FaultAction::kKill || fault.action == FaultAction::kPause);
+  });
+  return {faults.begin(), end};
+}
+
 void ApplyFaults(const Fabric& fabric, std::span<const Fault> faults, TimePoint start_time,
                  EvidenceCollector& collector, const std::stop_token& stop_token) {
-  for (const Fault& fault : faults) {
-    if (!SleepUntil(start_time + fault.time, stop_token)) return;
+  const auto begin_fault = [&](const Fault& fault) {
     collector.BeginFault(fault, GetMonotonicTime());
-    fabric.ApplyFault(fault);
-    collector.EndFault(fault, GetMonotonicTime());
+  };
+  const auto end_fault = [&](const Fault& fault) { collector.EndFault(fault, GetMonotonicTime()); };
+  while (!faults.empty() && SleepUntil(start_time + faults.front().time, stop_token)) {
+    // Other machines date a fault by its row, so it must not wait for the exits of earlier rows.
+    const std::span<const Fault> stops = GetSimultaneousStops(faults);
+    if (stops.empty()) {
+      begin_fault(faults.front());
+      fabric.ApplyFault(faults.front());
+      end_fault(faults.front());
+    } else {
+      std::ranges::for_each(stops, begin_fault);
+      fabric.StopSwitches(stops, end_fault);
+    }
+    faults = faults.subspan(std::max<size_t>(stops.size(), 1));
   }
 }
 

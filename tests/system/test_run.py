@@ -95,6 +95,16 @@ def test_hosts_reconnect_after_a_tor_restart(fabric):
     assert read_flows(fabric.directory)["later"]["fct_s"] != ""
 
 
+def test_simultaneous_kills_and_pauses_all_take_effect(fabric):
+    flow_path = generate_flows(fabric, "uniform", "--load=0.2", "--duration=500ms")
+    fault_path = write_file(fabric, "faults.csv", "at_s,action,target\n0.1,kill,spine-0-0\n"
+                            "0.1,pause,agg-0-0\n0.1,kill,agg-1-0\n0.1,restart,agg-1-0\n")
+    assert_clean_delivery(run_flows(fabric, flow_path, "--faults", fault_path))
+    status = json.loads(fabric.run("status", "--json").stdout)
+    assert {row["name"]: row["state"] for row in status["switches"]
+            if row["state"] != "running"} == {"spine-0-0": "dead", "agg-0-0": "paused"}
+
+
 def test_a_dead_rack_leaves_its_flows_incomplete_and_the_run_ends(start_fabric):
     fabric = start_fabric(settings={"hold_timeout": "1s"})
     fabric.run("fault", "kill", "tor-1-0")
