@@ -21,7 +21,8 @@ DEFAULT_SETTINGS = {"probe_period": "50ms", "batch_interval": "2ms"}
 # Each test process has its own three loopback addresses, so parallel runs share no UDP endpoint.
 LOOPBACK_ADDRESSES = [socket.inet_ntoa(struct.pack("!I", 127 << 24 | index << 22 | os.getpid()))
                       for index in (1, 2, 3)]
-BASE_PORTS = itertools.cycle(range(20000, 32000, 1000))
+# It also has its own ports, from which `suvi netns` derives the names of namespaces.
+BASE_PORTS = itertools.cycle(range(20000 + os.getpid() % 500, 32000, 1000))
 
 
 def run_suvi(*arguments, expected_status=0, prefix=(), **keywords):
