@@ -53,8 +53,11 @@ void IngressChannel::HandleAck(const Ack& ack) {
     }
     answers_request = send_time >= request_time_;
     if (answers_request) request_time_ = kNever;
-    window_.RecordArrivals(ack.arrival_count, ack.mean_queue_delay, context_.now,
-                           delay_.round_trip());
+    // Within the rack there is no link queue to protect.
+    if (destination_.rack != context_.config.id) {
+      window_.RecordArrivals(ack.arrival_count, ack.mean_queue_delay, context_.now,
+                             delay_.round_trip());
+    }
   }
 
   const size_t sent_count = sent_.size();
