@@ -15,7 +15,9 @@ Forwarder::Forwarder(SwitchContext& context, const RouteTable& routes, std::vect
 
 bool Forwarder::HasRoom(RackId rack) const {
   for (const PortIndex port : routes_.GetRoute(rack).next_hops) {
-    if (links_[port].GetBacklog() < 0 || links_[port].queue().byte_count() == 0) return true;
+    const LinkQueue& queue = links_[port].queue();
+    if (queue.packet_count() >= context_.limits.transit_buffer) continue;
+    if (links_[port].GetBacklog() < 0 || queue.byte_count() == 0) return true;
   }
   return false;
 }

@@ -53,7 +53,10 @@ bool IngressChannel::CanSendNewPacket(Incarnation advertised) const {
 
 TimePoint IngressChannel::GetDeadline() const {
   const TimePoint send_time = GetSendTime();
-  return std::min({loss_time_, retry_time_, GetProgressDeadline(),
+  // A route that comes and goes between two retries must still be noticed.
+  const TimePoint route_check_time =
+      state_ == State::kStalled ? context_.now + context_.limits.probe_period : kNever;
+  return std::min({loss_time_, retry_time_, GetProgressDeadline(), route_check_time,
                    send_time > context_.now ? send_time : kNever});
 }
 
@@ -94,7 +97,7 @@ void IngressChannel::ResendLostPackets() {
   Packet* packet = sent_.front();
   for (size_t index = 0; packet != nullptr && index < grant_; ++index, packet = packet->next_sent) {
     if (packet->send_state != SendState::kLost) continue;
-    if (window_.GetSendTime() > context_.now) return;
+    if (window_.GetSendTime() > context_.now || !router_.CanSend(destination_.rack)) return;
     packet->is_retransmitted = true;
     Transmit(*packet);
   }
