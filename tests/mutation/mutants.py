@@ -24,23 +24,23 @@ MUTANTS: dict[str, list[Edit]] = {
              "  HandleAcknowledgment(probe.sequence);\n  return WriteProbeHeader("),
     ],
     "next_hops_get_an_explicit_infinity": [
-        Edit(ROUTES, "    layout_.Write(rack, advertisement,",
-             "    if (own.distance != kUnreachable && !advertised_ports.contains(port)) continue;\n"
-             "    layout_.Write(rack, advertisement,"),
+        Edit(ROUTES, "    Advertisement advertisement;",
+             "    if (route.shortest_hops.contains(port)) continue;\n"
+             "    Advertisement advertisement;"),
     ],
     "next_hops_get_no_route": [
-        Edit(ROUTES, "up_ports_ - shortest", "up_ports_"),
+        Edit(ROUTES, "usable_ports - route.shortest_hops", "usable_ports"),
     ],
     "no_feasibility_condition": [
         Edit("routing/route_table.h", "  PortSet up_ports_;",
              "  PortSet up_ports_;\n"
-             "  std::vector<uint8_t> feasible_ = std::vector<uint8_t>(kMaxRackCount, 16);"),
-        Edit(ROUTES, "    if (distance > own.distance",
-             "    if (heard.distance >= feasible_[rack]) continue;\n"
-             "    if (distance > own.distance"),
-        Edit(ROUTES, "  Advertise(rack, own);",
-             "  feasible_[rack] = std::min(feasible_[rack], own.distance);\n"
-             "  Advertise(rack, own);"),
+             "  mutable std::vector<uint8_t> feasible_ = std::vector<uint8_t>(kMaxRackCount, 16);"),
+        Edit(ROUTES, "    if (distance > summary.distance",
+             "    if (distance > feasible_[rack]) continue;\n"
+             "    if (distance > summary.distance"),
+        Edit(ROUTES, "  summary.is_degraded = route.next_hops.empty();",
+             "  feasible_[rack] = summary.distance;\n"
+             "  summary.is_degraded = route.next_hops.empty();"),
     ],
     "sequence_is_given_at_first_transmission": [
         Edit(CHANNEL, "  packet->sequence = identity_.next_sequence++;", ""),

@@ -17,7 +17,7 @@ BUILD_DIRECTORY = WORK_DIRECTORY / "build"
 # Quickest first.
 TEST_PROGRAMS = ["config_test", "routing_test", "transport_test", "campaign_test", "sim_test"]
 # Each takes under 10 s.
-TEST_TIMEOUT_S = 120
+TEST_TIMEOUT_S = 90
 
 
 def run_quietly(*command: str | Path) -> None:
