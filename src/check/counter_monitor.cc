@@ -34,8 +34,7 @@ void CounterMonitor::HandleEvent(SwitchId id, const Event& event) {
   silences_[id].begin = silences_[id].end;
 }
 
-std::vector<SwitchId> CounterMonitor::PollSilentSwitches(const FabricState& state, Duration now) {
-  std::vector<SwitchId> silent_switches;
+void CounterMonitor::Poll(const FabricState& state, Duration now) {
   for (const SwitchId id : fabric_.switches) {
     if (fabric_.states[id]->port_count() == 0) continue;
     const uint64_t count = fabric_.states[id]->GetWireCounters(0).tx_datagrams.Get();
@@ -43,11 +42,7 @@ std::vector<SwitchId> CounterMonitor::PollSilentSwitches(const FabricState& stat
     if (count != silence.datagram_count || count == 0 || !state.IsRunning(id)) silence.begin = now;
     silence.datagram_count = count;
     silence.end = now;
-    if (now - silence.begin > kDeadIntervalPeriods * fabric_.probe_period()) {
-      silent_switches.push_back(id);
-    }
   }
-  return silent_switches;
 }
 
 void CounterMonitor::EndSilence(SwitchId id, Duration end) {

@@ -11,9 +11,8 @@ class CounterMonitor {
   CounterMonitor(const WatchedFabric& fabric, const FabricState& state);
 
   void HandleEvent(SwitchId id, const Event& event);
-  // Returns the switches that `state` takes for running, and that have sent nothing since the
-  // previous call and for longer than the dead interval.
-  std::vector<SwitchId> PollSilentSwitches(const FabricState& state, Duration now);
+  // Looks for switches that `state` takes for running and that send nothing.
+  void Poll(const FabricState& state, Duration now);
   // Needs the faults and the duration of `evidence`.
   void Finish(const FabricState& state, FabricEvidence& evidence);
 

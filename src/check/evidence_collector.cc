@@ -76,7 +76,7 @@ class EvidenceCollector::Implementation {
     for (const Fault& fault : options.initial_faults) evidence_.faults.push_back({fault});
     ReadWireControls(Duration::zero());
     for (FaultRecord& record : evidence_.faults) record.preceded_run = true;
-    if (!evidence_.faults.empty()) UpdateFailover(Duration::zero(), Duration::zero());
+    if (!evidence_.faults.empty()) failover_.Update(state_, Duration::zero(), Duration::zero());
   }
 
   TimePoint Poll(TimePoint time) {
@@ -86,17 +86,16 @@ class EvidenceCollector::Implementation {
       const size_t fault_count = evidence_.faults.size();
       ReadWireControls(now);
       if (evidence_.faults.size() > fault_count) {
-        UpdateFailover(control_time_ - Duration(1), now);
+        failover_.Update(state_, control_time_ - Duration(1), now);
       }
       control_time_ = now;
     }
     ReadRings(now);
-    const Duration bin_width = kBinPeriods * fabric_.probe_period();
-    if (now / bin_width > bin_poll_time_ / bin_width) {
-      PollSilentSwitches(now);
+    if (const int64_t bin = now / (kBinPeriods * fabric_.probe_period()); bin > polled_bin_) {
+      polled_bin_ = bin;
+      counters_.Poll(state_, now);
       failover_.Poll();
       fallback_.Poll(now);
-      bin_poll_time_ = now;
     }
     return fabric_.start_time + load_.Poll(now);
   }
@@ -129,7 +128,6 @@ class EvidenceCollector::Implementation {
     Poll(time);
     const std::scoped_lock lock(mutex_);
     evidence_.duration = GetRunTime(time);
-    if (!silent_switches_.empty()) PollSilentSwitches(evidence_.duration);
     counters_.Finish(state_, evidence_);
     evidence_.failovers = failover_.Finish(evidence_.duration);
     fallback_.Finish(evidence_);
@@ -150,30 +148,11 @@ class EvidenceCollector::Implementation {
     return std::max(time - fabric_.start_time, Duration::zero());
   }
 
-  // A switch in an unplanned pause is a failed hop too.
-  void UpdateFailover(Duration earliest_time, Duration now) {
-    FabricState state = state_;
-    for (const SwitchId id : silent_switches_) {
-      state.Apply({.action = FaultAction::kPause, .target = id});
-      // It may have woken since.
-      earliest_time = std::min(earliest_time, bin_poll_time_);
-    }
-    failover_.Update(state, earliest_time, now);
-  }
-
-  void PollSilentSwitches(Duration now) {
-    std::vector<SwitchId> switches = counters_.PollSilentSwitches(state_, now);
-    if (switches == silent_switches_) return;
-    silent_switches_ = std::move(switches);
-    // Each of them fell silent before the previous poll, or woke after it.
-    UpdateFailover(bin_poll_time_, bin_poll_time_);
-  }
-
   void ApplyFault(const Fault& fault, Duration now) {
     const bool is_local =
         fabric_.states[fault.target] && (!fault.is_link_fault() || fabric_.states[fault.peer]);
     state_.Apply(fault);
-    UpdateFailover(is_local ? now : now - kClockSkewBound, now);
+    failover_.Update(state_, is_local ? now : now - kClockSkewBound, now);
   }
 
   // Logs a fault that the driver did not announce, which happened between `begin` and `end`.
@@ -239,7 +218,7 @@ class EvidenceCollector::Implementation {
     }
     const Duration time = event.time - fabric_.start_time;
     RecordNoticedFault({.action = FaultAction::kRestart, .target = id}, time, time);
-    UpdateFailover(time, now);
+    failover_.Update(state_, time, now);
   }
 
   void HandleSample(SwitchId sender, const HeaderSample& sample) {
@@ -266,9 +245,7 @@ class EvidenceCollector::Implementation {
   std::vector<FaultRecord> pending_faults_;
   // When the wires' controls were last read.
   Duration control_time_{};
-  // The last of the polls that come once in each bin, and the switches that it found silent.
-  Duration bin_poll_time_{};
-  std::vector<SwitchId> silent_switches_;
+  int64_t polled_bin_ = 0;
   std::vector<HeaderSample> samples_;
   FabricEvidence evidence_;
 

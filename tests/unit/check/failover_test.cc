@@ -119,24 +119,6 @@ TEST_F(FailoverTest, OnlyTheSendersUnplannedPauseDelaysDeadline) {
   }
 }
 
-TEST_F(FailoverTest, HopThatFallsSilentIsFailedUntilItWakes) {
-  for (const auto& [send_periods, expected] :
-       {std::pair(5, Outcome::kPass), std::pair(30, Outcome::kFail)}) {
-    ScriptedRun attempt;
-    const auto send = [&] { attempt.Send({"tor-0-0"}, "agg-0-0", "tor-1-0"); };
-    const auto probe_and_send = [&] {
-      attempt.SendProbe("agg-0-0");
-      send();
-    };
-    attempt.Start();
-    attempt.Advance(20, probe_and_send);
-    attempt.Advance(send_periods, send);
-    attempt.Advance(52 - send_periods);
-    attempt.Advance(3, probe_and_send);
-    EXPECT_EQ(attempt.Finish().verdicts[Promise::kFailover].outcome, expected);
-  }
-}
-
 TEST_F(FailoverTest, RemoteRestartMayComeEarlyByThisMachinesClock) {
   run.Start({}, [&](SwitchId id) { return id != run.GetId("agg-0-0"); });
   run.Inject("kill", "agg-0-0");

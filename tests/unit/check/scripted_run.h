@@ -142,10 +142,6 @@ class ScriptedRun {
     GetTorCounters(flow.destination).delivered.Add(-1);
   }
 
-  void SendProbe(std::string_view name) {
-    states_[GetId(name)]->GetWireCounters(0).tx_datagrams.Add();
-  }
-
   // Records that `rack` offers `byte_count` bytes in this period.
   void Offer(RackId rack, uint64_t byte_count) {
     const size_t bin = period_count_ / kBinPeriods;
