@@ -37,6 +37,18 @@ through stalls. None of the first eight violations overlapped an unplanned pause
 core stopped its own clock during stalls of 2 to 5 periods, which stretched its dead interval. The
 check stayed as it was.
 
+Treating a switch whose wire counter stood still between two polls as a failed hop was tried and
+removed. A switch can wake and fail again between polls, so separate outages were joined, and the valid
+sends between them failed overloaded runs with 12 to 22 periods. Doing it right needs exact times of
+silence from the wires.
+
+## Losses at a crash
+
+A crash first excused only flows that had sent within the last 10 s. On a starved machine, packets sent
+by 2.6 s were missing after their ToR was killed at 18.2 s, in a run with no `hold_timeout` loss and
+delivery gaps of 10 s and more. The time limit now applies only to ToRs that also gave up packets by
+timeout.
+
 ## Balance
 
 A hot link from a spine has no alternative at that spine, but its traffic had one at its source. So the

@@ -31,7 +31,13 @@ bool IsAnyNonempty(const std::vector<std::vector<Interval>>& lists) {
 }  // namespace
 
 OutageLog::OutageLog(const Topology& topology, const FabricEvidence& evidence)
-    : topology_(topology), evidence_(evidence), crashes_(topology.addresses.rack_count()) {
+    : topology_(topology),
+      evidence_(evidence),
+      crashes_(topology.addresses.rack_count()),
+      has_timed_out_(crashes_.size()) {
+  for (const LossRecord& loss : evidence.losses) {
+    if (loss.reason == LossReason::kHoldTimeout) has_timed_out_[loss.rack] = true;
+  }
   for (const FaultRecord& record : evidence.faults) {
     const Fault& fault = record.fault;
     if (fault.target >= crashes_.size()) continue;
@@ -54,8 +60,12 @@ bool OutageLog::IsLossAllowed(RackId source, RackId destination, Interval sends)
     return interval.begin <= sends.end + settings.hold_timeout + kMaxQueueTime &&
            sends.begin <= interval.end + recovery_time;
   };
-  return std::ranges::any_of(crashes_[source], overlaps) ||
-         std::ranges::any_of(crashes_[destination], overlaps) ||
+  // A ToR that never gave up a packet by timeout can have held one until any later crash.
+  const auto is_exposed = [&](const Interval& crash) {
+    return has_timed_out_[source] ? overlaps(crash) : sends.begin <= crash.end + recovery_time;
+  };
+  return std::ranges::any_of(crashes_[source], is_exposed) ||
+         std::ranges::any_of(crashes_[destination], is_exposed) ||
          std::ranges::any_of(GetLongOutages(source)[destination], overlaps);
 }
 

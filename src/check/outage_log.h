@@ -36,6 +36,8 @@ class OutageLog {
   const FabricEvidence& evidence_;
   // Indexed by RackId: from each crash of its ToR to the next start.
   Outages crashes_;
+  // Indexed by RackId: its ToR gave up packets after hold_timeout.
+  std::vector<bool> has_timed_out_;
   std::map<RackId, Outages> long_outages_;
 };
 

@@ -97,6 +97,18 @@ TEST_F(DeliveryTest, CrashExcusesNoLossOfMuchLaterFlow) {
   EXPECT_THAT(Judge(Promise::kOrder), FailsWith("lost 1"));
 }
 
+TEST(VerdictsTest, MuchLaterCrashExcusesOnlyPacketsThatWereStillHeld) {
+  for (const auto& [reason, expected] : {std::pair(LossReason::kIngressCrash, Outcome::kPass),
+                                         std::pair(LossReason::kHoldTimeout, Outcome::kFail)}) {
+    ScriptedRun run;
+    run.Start();
+    run.LosePacket(run.AddCompletedFlow(kInterPodFlow), reason);
+    run.Advance(1500);
+    run.Inject("restart", "tor-0-0");
+    EXPECT_EQ(run.Finish().verdicts[Promise::kOrder].outcome, expected);
+  }
+}
+
 TEST(VerdictsTest, TorPauseExcusesLossOnlyFromHoldTimeoutOn) {
   for (const auto& [pause_periods, expected] :
        {std::pair(480, Outcome::kFail), std::pair(500, Outcome::kPass)}) {
