@@ -1,0 +1,54 @@
+# What limits one switch on one core
+
+## Problem
+
+The first run of `switch-bench forwarding` gave 2.2 million 64-byte packets per CPU-second in transit against a target of 5, and
+0.57 million 1,400-byte packets against a socket-only bound of 1.9. A saturated ingress ToR moved 0.06 to 0.3 million.
+
+`perf` showed no expensive logic. Its samples fell on the first instruction that touches a packet in each function, and
+one lookup in the 512 KB flowlet table cost 330 ns: on this virtual machine a cache and TLB miss costs as much as a whole
+small packet should. A batch read all its input before it wrote any output, so packets left the cache in between, and
+each occupied a slot of 1.7 KB whatever its size.
+
+## Options
+
+Each change alone, in million packets per CPU-second: the median and range of three alternating runs of 0.3 s, with
+`ingress_buffer=1024`. Compilers and simulations shared the machine and its cache, so only large differences mean anything. The
+bound was 1.9 to 3.2 for 1,400 bytes.
+
+| Change | Transit, 64 B | Ingress, 64 B | Egress, 64 B | Transit, 1,400 B | Kept |
+|---|---|---|---|---|---|
+| None | 3.7 (3.5-4.8) | 0.52 (0.48-0.63) | 1.4 (0.9-1.5) | 0.79 (0.67-1.23) | |
+| Send a link's queue as soon as it fills a datagram | 5.8 (4.3-6.2) | 0.63 (0.53-0.84) | 1.2 (0.6-1.4) | 1.25 (1.25-1.42) | Yes |
+| 320-byte slots for small packets | 5.1 (5.1-5.5) | 0.75 (0.61-2.37) | 3.0 (2.6-3.5) | 0.92 (0.74-0.95) | Yes |
+| Copy small records into one buffer before `sendmsg` | 5.0 (4.4-5.0) | 0.62 (0.51-0.96) | 0.8 (0.5-2.2) | 0.72 (0.65-0.79) | No: a second copy, for a gain in one column |
+| Prefetch the next free slot and queue entry | 4.2 (3.9-4.8) | 0.74 (0.56-0.78) | 1.2 (1.1-2.3) | 0.70 (0.63-0.98) | No: within the noise |
+| Huge pages for the pools | 5.1 (4.6-5.1) | 0.62 (0.60-0.69) | 1.4 (0.01-3.9) | 0.77 (0.70-0.86) | No: 2 MB steps in each of 832 processes |
+| All five | 4.6 (4.6-6.1) | 1.6 (1.4-2.8) | 3.1 (3.0-5.8) | 1.36 (1.16-1.36) | |
+
+None of them moved a ToR's rate with 1,400 bytes beyond the noise. The run at 0.01 was not profiled; the suspect is the
+resequencer's insertion, which is linear in the number of held packets.
+
+Writing to hosts in mid-batch, every 400 KB, gained nothing at the egress: 0.75, 0.76 and 1.00 against 0.76, 0.79 and 1.04.
+
+## What is left
+
+A saturated ToR keeps its whole ingress buffer full, and cycles through it in FIFO order, so every packet is cold at each of
+the four times that it is touched. That buffer is sized to ride out a failure at the link rate, which for the benchmark's links means
+28 MB per port. A smaller `ingress_buffer` trades that slack for speed. The structural fix is to keep packet metadata in dense
+arrays by sequence, apart from the payloads, so that acknowledgments and resequencing never touch a packet's own page.
+
+## Kernel TCP on TAP ports
+
+The slowest flow of a 64-flow permutation first took 1.5 to 1.6 times the ideal, while the mean took 1.2. `ss` showed a round trip of
+46 ms over a fabric whose own was 7 ms. A TAP device takes frames at any rate and releases the socket's memory at once, so
+TCP filled the device's FIFO, and the acknowledgments of the host's incoming flow waited behind that.
+
+| Option | Slowest flow / ideal, four runs |
+|---|---|
+| No shaper on the host | 1.47 to 1.58 |
+| The same with `ingress_buffer=4096`, which ended all refusals | 1.50 to 1.57 |
+| `tbf` at 99% of the link rate on the host | 1.31 to 1.40 |
+| Both | 1.29 to 1.35 |
+
+Loss at the ingress buffer was the first guess, and was wrong. `suvi netns add` installs the shaper, as the kernel baseline's hosts have one.
