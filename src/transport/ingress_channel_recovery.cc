@@ -143,8 +143,11 @@ void IngressChannel::SetSendState(Packet& packet, SendState state) {
 
 Duration IngressChannel::GetLossDelay() const {
   const PathTiming timing = delay_.GetTiming();
+  // A queue that drains makes the samples vary more than the paths do, so the round trip bounds
+  // their spread, as it bounds RACK's reordering window (RFC 8985, section 6.2).
+  const Duration spread = std::min(2 * timing.delay_difference, timing.round_trip);
   return std::max(timing.round_trip, std::min(arrived_round_trip_, context_.limits.stall_timeout)) +
-         std::max(reorder_window_.size(), 2 * timing.delay_difference);
+         std::max(reorder_window_.size(), spread);
 }
 
 void IngressChannel::DetectLosses() {

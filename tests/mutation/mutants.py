@@ -141,7 +141,7 @@ MUTANTS: dict[str, list[Edit]] = {
     ],
     "window_is_at_least_one_packet": [
         Edit("transport/congestion_window.h", "in_flight_ < size_",
-             "in_flight_ + packet_size_ <= size_"),
+             "in_flight_ + packet_size() <= size_"),
     ],
     "grant_is_at_least_one_packet": [
         Edit(RECOVERY, "std::max(ack.grant, 1U)", "ack.grant"),

@@ -10,6 +10,11 @@ namespace {
 
 using Record = std::vector<uint8_t>;
 
+RoutedRecord ParseRecord(const Record& record) {
+  // Throws, and so fails the test, if a ToR did not send the record that was expected of it.
+  return RoutedRecord::Parse(record).value();
+}
+
 // Keeps what a ToR sends, for the test to deliver at any later time.
 class RecordingRouter : public RecordRouter {
  public:
@@ -42,7 +47,7 @@ struct EgressTor : TestContext {
 
   // Returns the acknowledgment.
   Record Receive(const Record& record) {
-    egress.HandleRecord(RoutedRecord(record));
+    egress.HandleRecord(ParseRecord(record));
     egress.ReleasePackets();
     while (Packet* packet = egress.PopPacket(0)) egress.HandleWritten(0, packet);
     context.now += context.limits.ack_delay;
@@ -71,7 +76,7 @@ struct IngressTor : TestContext {
   }
   Record Receive(const Record& record) {
     Ack ack;
-    EXPECT_TRUE(ParseAckRecord(RoutedRecord(record), ack));
+    EXPECT_TRUE(ParseAckRecord(ParseRecord(record), ack));
     ingress.HandleAck(1, ack);
     return Poll();
   }
