@@ -10,6 +10,7 @@
 #include "config/values.h"
 #include "daemon/daemon_interface.h"
 #include "launch/fabric_directory.h"
+#include "launch/machine.h"
 
 namespace suvi {
 namespace {
@@ -147,7 +148,10 @@ void Fabric::RequireAlive(SwitchId id) const {
 void Fabric::SpawnSwitch(SwitchId id, bool creates_session) const {
   // The previous process's gauges would show the new one as ready.
   ClearGauges(GetSharedState(id).counters());
-  GetProcess(id).Spawn({.cpus = cpus_[id], .creates_session = creates_session});
+  GetProcess(id).Spawn(
+      {.cpus = cpus_[id],
+       .nice_increment = GetNiceIncrement(topology_, local_switches_, id, ListAllowedCpus().size()),
+       .creates_session = creates_session});
 }
 
 }  // namespace suvi

@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <set>
 
@@ -116,6 +117,26 @@ std::vector<std::vector<int>> AssignCpus(const Topology& topology,
   }
   for (const size_t index : remaining_indexes) assign(index, find_least_loaded());
   return assignment;
+}
+
+int GetNiceIncrement(const Topology& topology, std::span<const SwitchId> switches, SwitchId id,
+                     size_t cpu_count) {
+  constexpr double kWeightRatioPerNiceLevel = 1.25;  // sched(7)
+  // Even a slow switch needs time for its probes.
+  constexpr double kMaxWeightRatio = 4;
+  if (switches.size() < kMinSwitchesPerPinnedCpu * cpu_count) return 0;
+  const auto get_total_rate = [&](SwitchId other) {
+    const TopologySwitch& node = topology.switches[other];
+    double total = 0;
+    for (const uint32_t link : node.links) total += topology.links[link].rate.bits_per_second();
+    for (const HostPortConfig& port : node.host_ports) total += port.rate.bits_per_second();
+    return std::max(total, 1.0);
+  };
+  double ratio = 1;
+  const double own_rate = get_total_rate(id);
+  for (const SwitchId other : switches) ratio = std::max(ratio, get_total_rate(other) / own_rate);
+  return static_cast<int>(
+      std::lround(std::log(std::min(ratio, kMaxWeightRatio)) / std::log(kWeightRatioPerNiceLevel)));
 }
 
 size_t CountRequiredDescriptors(const Topology& topology, std::span<const SwitchId> switches) {

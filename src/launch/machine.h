@@ -23,6 +23,12 @@ std::vector<std::vector<int>> AssignCpus(const Topology& topology,
                                          std::span<const SwitchId> switches,
                                          const std::vector<int>& cpus);
 
+// Returns how much to raise the nice value of switch `id`. Where `switches` far outnumber the
+// processors, that makes each one's scheduler weight proportional to its ports' total rate. With
+// equal weights a spine starves first, and stalls many paths (journal/scheduler-weights.md).
+int GetNiceIncrement(const Topology& topology, std::span<const SwitchId> switches, SwitchId id,
+                     size_t cpu_count);
+
 // Returns the most descriptors that one of `switches` keeps open.
 size_t CountRequiredDescriptors(const Topology& topology, std::span<const SwitchId> switches);
 // Raises this process's descriptor limit, which switches inherit, to the hard limit. Throws

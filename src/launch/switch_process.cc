@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sched.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
@@ -119,6 +120,7 @@ void SwitchProcess::Spawn(const SpawnOptions& options) const {
   cpu_set_t mask = {};
   for (const int cpu : options.cpus) CPU_SET(cpu, &mask);
   sched_setaffinity(pid, sizeof(mask), &mask);
+  setpriority(PRIO_PROCESS, pid, getpriority(PRIO_PROCESS, 0) + options.nice_increment);
 }
 
 ProcessStatus SwitchProcess::GetStatus() const {

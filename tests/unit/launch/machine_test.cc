@@ -19,6 +19,18 @@ TEST(AssignCpusTest, LeavesFewSwitchesToTheScheduler) {
   EXPECT_THAT(AssignCpus(topology, SelectLocalSwitches(topology, {}), cpus), Each(cpus));
 }
 
+TEST(NiceIncrementTest, WeightsPackedSwitchesByTheirTotalRate) {
+  const Topology topology = BuildClos(GetPreset("reference"));
+  const std::vector<SwitchId> switches = SelectLocalSwitches(topology, {});
+  for (const SwitchId id : switches) {
+    // 80, 160 and 320 Mbit/s; three nice levels halve the weight.
+    const std::string& name = topology.switches[id].name;
+    const int expected = name.starts_with("tor") ? 6 : (name.starts_with("agg") ? 3 : 0);
+    ASSERT_EQ(GetNiceIncrement(topology, switches, id, 32), expected) << name;
+    ASSERT_EQ(GetNiceIncrement(topology, switches, id, 128), 0) << name;
+  }
+}
+
 TEST(AssignCpusTest, BalancesPortsOverAllowedCpusAndKeepsPodsWhereTheyFit) {
   const Topology topology = BuildClos(GetPreset("reference"));
   for (const int cpu_count : {2, 7, 24, 31, 32, 48}) {
