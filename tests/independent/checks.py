@@ -1,0 +1,126 @@
+"""Compares the hosts' record and the public counters with docs/guarantees.md."""
+
+import time
+
+from .fabric import compute_distances, list_shortest_path_links
+from .packets import IPV4_TYPE
+
+
+class Violation(AssertionError):
+    """The fabric broke the promise that the message starts with."""
+
+
+def require(condition, message):
+    if not condition:
+        raise Violation(message)
+
+
+def wait_until(predicate, description, timeout_s=60):
+    deadline = time.monotonic() + timeout_s
+    while not predicate():
+        require(time.monotonic() < deadline, f"progress: {description} took over {timeout_s} s")
+        time.sleep(0.05)
+
+
+def drain_traffic(fabric, traffic):
+    """Stops the load, and waits until no packet is queued, in custody or unread."""
+    traffic.set_rate(0)
+    samples = []
+
+    def is_drained():
+        totals = fabric.get_stats()["totals"]
+        samples.append((totals["accepted"], totals["delivered"],
+                        sum(len(flow.received_sequences) for flow in traffic.flows)))
+        fabric.sleep_periods(1)
+        return (totals["in_custody"] == 0 and samples[-3:] == [samples[-1]] * 3
+                and not any(host.send_queue for host in traffic.hosts))
+
+    wait_until(is_drained, "draining")
+
+
+def check_order(traffic):
+    for flow in traffic.flows:
+        sequences = flow.received_sequences
+        for previous, current in zip(sequences, sequences[1:]):
+            require(previous < current, f"order: {flow} delivered {current} after {previous}")
+    for host in traffic.hosts:
+        count = sum(frame[12:14] == IPV4_TYPE for frame in host.other_frames)
+        require(count == 0, f"order: {host} received {count} packets that nobody sent to it")
+
+
+def check_accounting(fabric, traffic, allowed_reasons=()):
+    """Checks each ingress ToR's counters against the packets of its hosts' flows."""
+    stats = fabric.get_stats()
+    tors = {host.tor for host in traffic.hosts}
+    for switch in stats["switches"]:
+        name = switch["name"]
+        flows = [flow for flow in traffic.flows if flow.source.tor == name]
+        sent = sum(flow.sent_count for flow in flows)
+        received = sum(len(flow.received_sequences) for flow in flows)
+        accepted, confirmed = switch["accepted"], switch["confirmed"]
+        dropped, unconfirmed = sum(switch["dropped"].values()), sum(switch["unconfirmed"].values())
+        message = (f"accounting: {name} has {sent=} {received=} {accepted=} {confirmed=} "
+                   f"{dropped=} {unconfirmed=}")
+        require(accepted == confirmed + dropped + unconfirmed, message)
+        require(accepted <= sent if name in fabric.crashed_switches else accepted == sent, message)
+        require(confirmed <= received <= confirmed + unconfirmed, message)
+        if name in tors and name not in fabric.crashed_switches:
+            arrived = sum(len(flow.received_sequences) for flow in traffic.flows
+                          if flow.destination.tor == name)
+            require(switch["delivered"] == arrived,
+                    f"accounting: {name} has delivered={switch['delivered']}, but {arrived=}")
+    for counter in ("dropped", "unconfirmed"):
+        for reason, count in stats["totals"][counter].items():
+            require(count == 0 or reason in allowed_reasons,
+                    f"accounting: {count} packets are {counter} as {reason}, which no fault causes")
+
+
+def check_record(fabric, traffic, may_lose=lambda flow: False, allowed_reasons=()):
+    """Drains the fabric, and checks order, loss and accounting."""
+    drain_traffic(fabric, traffic)
+    check_order(traffic)
+    for flow in traffic.flows:
+        require(flow.sent_count > 0, f"progress: {flow} sent nothing")
+        require(flow.count_missing() == 0 or may_lose(flow),
+                f"order: {flow} lost {flow.count_missing()} of {flow.sent_count} packets")
+    check_accounting(fabric, traffic, allowed_reasons)
+
+
+def check_recovery(fabric, traffic, rate_bps):
+    """Checks that a repaired and drained fabric loses nothing more, on any flow."""
+    before = [(flow.sent_count, flow.count_missing()) for flow in traffic.flows]
+    traffic.set_rate(rate_bps)
+    wait_until(lambda: all(flow.sent_count > sent_count for flow, (sent_count, _)
+                           in zip(traffic.flows, before)), "sending on every flow")
+    drain_traffic(fabric, traffic)
+    check_order(traffic)
+    for flow, (_, missing_count) in zip(traffic.flows, before):
+        require(flow.count_missing() == missing_count,
+                f"order: {flow} lost {flow.count_missing() - missing_count} packets after repair")
+
+
+def check_failover(fabric, flow):
+    """Call right after a fault. From 10 periods on, data may use only the shortest live paths."""
+    fabric.sleep_periods(10)
+    received_count = len(flow.received_sequences)
+    packet_rates = fabric.measure_links("tx_data_packets", 5)
+    allowed_links = list_shortest_path_links(fabric.list_live_links(), flow.source.tor,
+                                             flow.destination.tor)
+    wrong_links = [link for link, rate in packet_rates.items()
+                   if rate > 0 and link not in allowed_links]
+    require(not wrong_links, f"failover: data on {wrong_links} after {fabric.fault_log[-1][1:]}")
+    wait_until(lambda: len(flow.received_sequences) > received_count, "delivery after a fault")
+
+
+def check_balance(fabric, traffic):
+    """Checks one window of 100 periods, and returns the highest link utilization."""
+    utilizations = {link: 8 * byte_rate / fabric.link_rates[link]
+                    for link, byte_rate in fabric.measure_links("tx_bytes", 100).items()}
+    for source, destination in {(flow.source.tor, flow.destination.tor) for flow in traffic.flows}:
+        links = list_shortest_path_links(fabric.list_live_links(), source, destination)
+        hot_links = [link for link in links if utilizations[link] > 0.9]
+        idle_links = [link for link in links if utilizations[link] < 0.5]
+        require(not hot_links or destination not in compute_distances(idle_links, source),
+                f"balance: {hot_links} are over 90% while a path from {source} to {destination} "
+                "is under 50%")
+    return max(utilizations.values())

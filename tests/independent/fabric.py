@@ -1,0 +1,107 @@
+"""A running fabric, driven only through the `suvi` command, and a graph model of its paths."""
+
+import collections
+import contextlib
+import json
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+
+class Fabric:
+    def __init__(self, suvi, directory):
+        self.suvi = suvi
+        self.directory = directory
+        self.status = json.loads(self.run_command("status", "--json"))
+        self.probe_period_s = self.status["probe_period_s"]
+        self.link_rates = {(link["from"], link["to"]): link["rate_bps"]
+                           for link in self.get_stats()["links"]}
+        self.fault_log = []
+        self.crashed_switches = set()
+        self.failed_switches = set()
+        self.failed_links = set()
+
+    def format_command(self, *arguments):
+        return [str(part) for part in (self.suvi, *arguments, "--run-dir", self.directory)]
+
+    def run_command(self, *arguments):
+        return subprocess.run(self.format_command(*arguments), check=True, text=True,
+                              stdout=subprocess.PIPE, timeout=120).stdout
+
+    def get_stats(self):
+        return json.loads(self.run_command("stats", "--json"))
+
+    def get_switch_stats(self, name):
+        return next(switch for switch in self.get_stats()["switches"] if switch["name"] == name)
+
+    def sleep_periods(self, period_count):
+        time.sleep(period_count * self.probe_period_s)
+
+    def inject_fault(self, action, target, *value):
+        self.run_command("fault", action, target, *value)
+        self.fault_log.append((time.monotonic(), action, target, *value))
+        if action in ("kill", "restart", "wipe"):
+            self.crashed_switches.add(target)
+        if action in ("kill", "pause"):
+            self.failed_switches.add(target)
+        elif action in ("restart", "wipe", "resume"):
+            self.failed_switches.discard(target)
+        elif action in ("cut", "cut-one-way"):
+            self.failed_links.add(frozenset(target.split(":")))
+        elif action == "heal":
+            self.failed_links.discard(frozenset(target.split(":")))
+
+    def list_live_links(self):
+        return {link for link in self.link_rates
+                if frozenset(link) not in self.failed_links
+                and self.failed_switches.isdisjoint(link)}
+
+    def measure_links(self, counter, period_count):
+        """Returns each link's increase of `counter` per second, over `period_count` periods."""
+        def read_counters():
+            return time.monotonic(), {(link["from"], link["to"]): link[counter]
+                                      for link in self.get_stats()["links"]}
+
+        start_time, before = read_counters()
+        self.sleep_periods(period_count)
+        end_time, after = read_counters()
+        return {link: (after[link] - before[link]) / (end_time - start_time) for link in after}
+
+
+def compute_distances(links, source):
+    neighbors = collections.defaultdict(list)
+    for sender, receiver in links:
+        neighbors[sender].append(receiver)
+    distances = {source: 0}
+    queue = [source]
+    for switch in queue:
+        for neighbor in neighbors[switch]:
+            if neighbor not in distances:
+                distances[neighbor] = distances[switch] + 1
+                queue.append(neighbor)
+    return distances
+
+
+def list_shortest_path_links(links, source, destination):
+    """Returns the directed links on any shortest path; `links` must be symmetric."""
+    forward, backward = compute_distances(links, source), compute_distances(links, destination)
+    return {(sender, receiver) for sender, receiver in links
+            if sender in forward and receiver in backward
+            and forward[sender] + 1 + backward[receiver] == forward[destination]}
+
+
+@contextlib.contextmanager
+def start_fabric(suvi, generate_arguments, settings):
+    with tempfile.TemporaryDirectory(prefix="suvi-independent-") as directory:
+        topology = Path(directory) / "fabric.yaml"
+        overrides = [f"--set={key}={value}" for key, value in settings.items()]
+        topology.write_bytes(
+            subprocess.check_output([suvi, "generate", *generate_arguments], timeout=60))
+        try:
+            subprocess.run([suvi, "up", topology, "--run-dir", directory, *overrides], check=True,
+                           stdout=subprocess.DEVNULL, timeout=120)
+            yield Fabric(suvi, Path(directory))
+        finally:
+            subprocess.run([suvi, "down", "--run-dir", directory], check=True,
+                           stdout=subprocess.DEVNULL, timeout=120)

@@ -1,0 +1,175 @@
+"""Stream port clients, written from docs/hosts.md, that record what they send and receive."""
+
+import collections
+import socket
+import struct
+import threading
+import time
+
+from .packets import ETHERNET_HEADER_BYTES, IPV4_TYPE, SENT_TTL, TAG, Flow
+
+LENGTH = struct.Struct("!I")
+MAX_BURST_S = 0.05
+POLL_INTERVAL_S = 0.002
+
+
+class Connection:
+    def __init__(self, path):
+        self.socket = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM)
+        self.socket.setblocking(False)
+        self.is_writable = self.socket.connect_ex(path) == 0
+        self.buffer = b""
+
+    def read_frames(self):
+        """Returns the complete frames that have arrived, or None at the end of the stream."""
+        try:
+            data = self.socket.recv(1 << 20)
+        except BlockingIOError:
+            return []
+        except ConnectionResetError:
+            return None
+        if not data:
+            return None
+        data, offset, frames = self.buffer + data, 0, []
+        while offset + LENGTH.size <= len(data):
+            end = offset + LENGTH.size + LENGTH.unpack_from(data, offset)[0]
+            if end > len(data):
+                break
+            frames.append(data[offset + LENGTH.size:end])
+            offset = end
+        self.buffer = data[offset:]
+        return frames
+
+
+class Host:
+    """Other threads control a host by assigning to its `is_*` and `rate_bps` attributes."""
+
+    def __init__(self, description):
+        self.index, self.ip = description["index"], description["ip"]
+        self.tor, self.gateway_ip = description["switch"], description["gateway_ip"]
+        self.socket_path = description["socket"]
+        self.mac = b"\x02\xaa" + socket.inet_aton(self.ip)
+        self.mac_addresses = bytes.fromhex(description["gateway_mac"].replace(":", "")) + self.mac
+        self.is_enabled = True
+        self.is_reading = True
+        self.is_takeover_requested = False
+        self.rate_bps = 0
+        self.flows = []
+        self.other_frames = []
+        self.truncated_frame_count = 0
+        # Oldest first. The host reads each to its end, and writes to the newest.
+        self.connections = []
+        # Pairs of a length-prefixed frame and its flow, if it has one.
+        self.send_queue = collections.deque()
+        self.send_offset = 0
+        self.next_send_time = 0.0
+        self.flow_cursor = 0
+
+    def __str__(self):
+        return f"host {self.index} ({self.tor})"
+
+    def enqueue_frame(self, frame, flow=None):
+        self.send_queue.append((LENGTH.pack(len(frame)) + frame, flow))
+
+    def enqueue_packet(self, packet, flow=None):
+        self.enqueue_frame(self.mac_addresses + IPV4_TYPE + packet, flow)
+
+    def update_connections(self):
+        if not self.is_enabled:
+            while self.connections:
+                self.connections.pop().socket.close()
+        elif not self.connections or self.is_takeover_requested:
+            connection = Connection(self.socket_path)
+            if not connection.is_writable:
+                connection.socket.close()
+                return
+            self.connections.append(connection)
+            self.truncated_frame_count += self.send_offset > 0
+            self.send_offset = 0
+            self.is_takeover_requested = False
+
+    def generate_packets(self, now):
+        self.next_send_time = max(self.next_send_time, now - MAX_BURST_S)
+        rate_bps = self.rate_bps
+        while rate_bps and self.flows and self.next_send_time < now and len(self.send_queue) < 256:
+            # Consecutive packets of one flow are the most likely to be reordered.
+            flow = self.flows[self.flow_cursor // 5 % len(self.flows)]
+            self.flow_cursor += 1
+            packet = flow.build_packet(flow.next_sequence)
+            flow.next_sequence += 1
+            self.enqueue_packet(packet, flow)
+            self.next_send_time += 8 * (ETHERNET_HEADER_BYTES + len(packet)) / rate_bps
+
+    def write_frames(self):
+        connection = self.connections[-1]
+        if not self.send_queue or not connection.is_writable:
+            return
+        data = b"".join(frame for frame, _ in self.send_queue.copy())
+        try:
+            self.send_offset += connection.socket.send(data[self.send_offset:])
+        except BlockingIOError:
+            return
+        except (BrokenPipeError, ConnectionResetError):
+            connection.is_writable = False
+        while self.send_queue and self.send_offset >= len(self.send_queue[0][0]):
+            frame, flow = self.send_queue.popleft()
+            self.send_offset -= len(frame)
+            if flow:
+                flow.sent_count += 1
+
+
+class Traffic:
+    """Runs hosts on a background thread while the caller injects faults."""
+
+    def __init__(self, descriptions):
+        self.hosts = [Host(description) for description in descriptions]
+        self.flows = []
+        self.is_running = True
+        self.thread = threading.Thread(target=self.poll_hosts)
+
+    def __enter__(self):
+        self.thread.start()
+        return self
+
+    def __exit__(self, *exception):
+        self.is_running = False
+        self.thread.join()
+        for host in self.hosts:
+            host.is_enabled = False
+            host.update_connections()
+
+    def add_flow(self, source, destination, kind, packet_bytes=None):
+        flow = Flow(len(self.flows), source, destination, kind, packet_bytes)
+        self.flows.append(flow)
+        source.flows.append(flow)
+        return flow
+
+    def set_rate(self, rate_bps):
+        for host in self.hosts:
+            host.rate_bps = rate_bps
+
+    def poll_hosts(self):
+        while self.is_running:
+            for host in self.hosts:
+                host.update_connections()
+                if host.connections:
+                    host.generate_packets(time.monotonic())
+                    host.write_frames()
+                    if host.is_reading:
+                        self.receive_frames(host)
+            time.sleep(POLL_INTERVAL_S)
+
+    def receive_frames(self, host):
+        frames = host.connections[0].read_frames()
+        if frames is None:
+            host.connections.pop(0).socket.close()
+            return
+        now = time.monotonic()
+        for frame in frames:
+            index, sequence = TAG.unpack(frame[-TAG.size:])
+            flow = self.flows[index] if index < len(self.flows) else None
+            if (flow and flow.destination is host and sequence < flow.next_sequence
+                    and frame[12:] == IPV4_TYPE + flow.build_packet(sequence, SENT_TTL - 1)):
+                flow.record_arrival(sequence, now)
+            else:
+                host.other_frames.append(frame)

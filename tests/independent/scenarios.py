@@ -1,0 +1,289 @@
+"""Workloads with faults. Each scenario takes a Trial, and raises Violation or returns."""
+
+import collections
+import dataclasses
+import random
+import struct
+import subprocess
+import time
+
+from . import checks
+from .checks import require, wait_until
+from .fabric import Fabric, compute_distances, list_shortest_path_links, start_fabric
+from .hosts import Traffic
+from .packets import PROTOCOLS, TAG
+from .port_scenarios import PORT_SCENARIOS
+
+# Two racks of one pod, and racks of two other pods. Two hosts of each attach.
+TORS = ("tor-0-0", "tor-1-0", "tor-0-1", "tor-2-1")
+REPAIRS = {"kill": "restart", "pause": "resume", "cut": "heal", "cut-one-way": "heal"}
+CRASH_REASONS = ("ingress_crash", "egress_restart")
+
+
+@dataclasses.dataclass
+class Trial:
+    fabric: Fabric
+    traffic: Traffic
+    generator: random.Random
+    duration_s: float
+    link_rate_bps: float
+    hold_timeout_s: float
+
+    def list_hosts(self, tor):
+        return [host for host in self.traffic.hosts if host.tor == tor]
+
+    def start_all_to_all(self, load=0.5):
+        """Starts one flow of each kind between every two hosts."""
+        for source in self.traffic.hosts:
+            for kind in PROTOCOLS:
+                for destination in self.traffic.hosts:
+                    if destination is not source:
+                        self.traffic.add_flow(source, destination, kind)
+        self.traffic.set_rate(load * self.link_rate_bps)
+
+    def start_lone_flow(self, load):
+        source, destination = self.list_hosts(TORS[0])[0], self.list_hosts(TORS[1])[0]
+        source.rate_bps = load * self.link_rate_bps
+        return self.traffic.add_flow(source, destination, "udp", 1500)
+
+    def check_record(self, **exceptions):
+        wait_until(lambda: all(flow.sent_count for flow in self.traffic.flows), "the first packets")
+        checks.check_record(self.fabric, self.traffic, **exceptions)
+
+    def check_recovery(self):
+        self.fabric.sleep_periods(20)
+        checks.check_recovery(self.fabric, self.traffic, self.link_rate_bps / 2)
+
+
+def draw_fault(trial, links):
+    """Returns a fault on one of `links` or on a transit switch, and its repair."""
+    generator = trial.generator
+    link = generator.choice(links)
+    action = generator.choice([*REPAIRS, "wipe", "set-rate", "set-delay", "set-loss"])
+    if action in ("kill", "pause", "wipe"):
+        switch = generator.choice([name for name in link if not name.startswith("tor")])
+        return (action, switch), (REPAIRS.get(action, "wipe"), switch)
+    target = ":".join(link)
+    if action in REPAIRS:
+        return (action, target), (REPAIRS[action], target)
+    rate_bps = trial.fabric.link_rates[link]
+    values, original_value = {"set-rate": ((rate_bps // 20, rate_bps // 4), rate_bps),
+                              "set-delay": (("5ms", "40ms"), "100us"),
+                              "set-loss": (("1%", "10%", "40%"), "0")}[action]
+    return (action, target, generator.choice(values)), (action, target, original_value)
+
+
+def inject_random_faults(trial, crash_tors=()):
+    """Keeps up to 3 faults active, and repairs at once any that partition the racks."""
+    fabric, generator = trial.fabric, trial.generator
+    links = sorted(set().union(*(list_shortest_path_links(fabric.link_rates, *pair)
+                                 for pair in zip(TORS, TORS[1:] + TORS[:1]))))
+    repairs = collections.deque()
+    end_time = time.monotonic() + trial.duration_s
+    while time.monotonic() < end_time:
+        fault, repair = draw_fault(trial, links)
+        fabric.inject_fault(*fault)
+        repairs.append(repair)
+        while (len(repairs) > 3
+               or not compute_distances(fabric.list_live_links(), TORS[0]).keys() >= set(TORS)):
+            fabric.inject_fault(*repairs.popleft())
+        if crash_tors and generator.random() < 0.5:
+            tor = generator.choice(crash_tors)
+            fabric.inject_fault(generator.choice(("kill", "pause", "restart")), tor)
+            time.sleep(generator.uniform(0, 0.4))
+            fabric.inject_fault(generator.choice(("restart", "wipe")), tor)
+        elif generator.random() < 0.2:
+            tor = generator.choice(TORS)
+            fabric.inject_fault("pause", tor)
+            time.sleep(generator.uniform(0, 0.6))
+            fabric.inject_fault("resume", tor)
+        time.sleep(generator.uniform(0, 0.4))
+    for repair in repairs:
+        fabric.inject_fault(*repair)
+
+
+def run_transit_faults(trial):
+    trial.start_all_to_all()
+    inject_random_faults(trial)
+    trial.check_record()
+
+
+def run_elephant_faults(trial):
+    """Line-rate flows, which the fabric splits over paths, of every kind."""
+    hosts = trial.traffic.hosts
+    for index, kind in enumerate(PROTOCOLS):
+        trial.traffic.add_flow(hosts[index], hosts[(index + 3) % len(hosts)], kind)
+    trial.traffic.set_rate(trial.link_rate_bps)
+    inject_random_faults(trial)
+    trial.check_record()
+
+
+def run_tor_crashes(trial):
+    crash_tors = TORS[:2]
+    trial.start_all_to_all()
+    inject_random_faults(trial, crash_tors)
+    trial.fabric.inject_fault("restart", crash_tors[0])
+    trial.check_record(
+        may_lose=lambda flow: flow.source.tor in crash_tors or flow.destination.tor in crash_tors,
+        allowed_reasons=(*CRASH_REASONS, "hold_timeout"))
+    trial.check_recovery()
+
+
+def run_graceful_restart(trial):
+    """A ToR that `suvi restart` replaces first delivers all that its hosts have written."""
+    trial.start_all_to_all()
+    trial.fabric.sleep_periods(10)
+    trial.fabric.run_command("restart", "agg-0-0", TORS[0])
+    trial.check_record(may_lose=lambda flow: flow.destination.tor == TORS[0] != flow.source.tor,
+                       allowed_reasons=("egress_restart",))
+    trial.check_recovery()
+
+
+def pause_tor(trial, duration_s):
+    """Returns an upper bound on the pause's actual duration."""
+    trial.fabric.sleep_periods(5)
+    start_time = time.monotonic()
+    trial.fabric.inject_fault("pause", TORS[0])
+    time.sleep(max(0, start_time + duration_s - time.monotonic()))
+    trial.fabric.inject_fault("resume", TORS[0])
+    return time.monotonic() - start_time
+
+
+def run_short_pause(trial):
+    trial.start_all_to_all()
+    duration_s = pause_tor(trial, trial.hold_timeout_s - 0.1)
+    # A machine stall can extend the pause past hold_timeout, which permits counted losses.
+    has_expired = duration_s >= trial.hold_timeout_s
+    trial.check_record(may_lose=lambda flow: has_expired,
+                       allowed_reasons=("hold_timeout",) if has_expired else ())
+    return f"paused for at most {duration_s:.3f} of hold_timeout={trial.hold_timeout_s} s"
+
+
+def run_long_pause(trial):
+    trial.start_all_to_all()
+    pause_tor(trial, 2 * trial.hold_timeout_s)
+    trial.fabric.sleep_periods(20)
+    trial.check_record(may_lose=lambda flow: flow.destination.tor == TORS[0],
+                       allowed_reasons=("hold_timeout",))
+    trial.check_recovery()
+
+
+def run_failover(trial):
+    fabric = trial.fabric
+    flow = trial.start_lone_flow(0.5)
+    uplinks = sorted(":".join(link) for link in fabric.link_rates if link[0] == "tor-0-0")
+    # Only plane 0 leaves the source rack, and it does not enter the destination rack.
+    detour = [("cut", link) for link in uplinks[1:]] + [("cut", "agg-1-0:tor-1-0")]
+    cases = [[("kill", "agg-1-1")], [("cut-one-way", "tor-0-0:agg-0-0")], detour,
+             [("pause", "spine-0-0")], [("cut-one-way", "tor-1-0:agg-1-0")],
+             [("cut-one-way", "agg-1-1:tor-1-0")], [("pause", "agg-0-1"), ("kill", "spine-0-1")]]
+    for faults in cases[:max(3, int(trial.duration_s))]:
+        fabric.sleep_periods(5)
+        for fault in faults:
+            fabric.inject_fault(*fault)
+        checks.check_failover(fabric, flow)
+        for action, target in faults:
+            fabric.inject_fault(REPAIRS[action], target)
+        if trial.duration_s > 3:
+            fabric.sleep_periods(50)
+    trial.check_record()
+
+
+def run_restart_fallback(trial):
+    trial.start_all_to_all()
+    trial.fabric.inject_fault("wipe", "agg-0-0")
+    trial.fabric.sleep_periods(50)
+    before = trial.fabric.get_switch_stats("agg-0-0")
+    trial.fabric.sleep_periods(20)
+    after = trial.fabric.get_switch_stats("agg-0-0")
+    require(not before["in_restart_fallback"] and after["flowlets"] > before["flowlets"]
+            and after["hashed_packets"] == before["hashed_packets"],
+            f"fallback: agg-0-0 does not balance 50 periods after its start: {after}")
+    trial.check_record()
+
+
+def capture_flow_indexes(fabric, links):
+    """Returns, for each link, the indexes of the flows that it carries during one second."""
+    paths = [fabric.directory / f"capture-{index}.pcap" for index in range(len(links))]
+    processes = [subprocess.Popen(fabric.format_command(
+        "capture", ":".join(link), "--duration", "1s", "--output", path), stderr=subprocess.DEVNULL)
+        for link, path in zip(links, paths)]
+    assert [process.wait(60) for process in processes] == [0] * len(links)
+    flow_indexes = []
+    for path in paths:
+        data, offset = path.read_bytes(), 24
+        flow_indexes.append(set())
+        while offset < len(data):
+            offset += 16 + struct.unpack_from("=I", data, offset + 8)[0]
+            flow_indexes[-1].add(TAG.unpack_from(data, offset - TAG.size)[0])
+    return flow_indexes
+
+
+def run_full_table(trial):
+    """One flow occupies the only flowlet entry, so each later flow must keep to one uplink."""
+    fabric = trial.fabric
+    first_flow = trial.start_lone_flow(0.6)
+    wait_until(lambda: first_flow.received_sequences, "the first packet")
+    source = trial.list_hosts(TORS[0])[1]
+    flows = [trial.traffic.add_flow(source, first_flow.destination, "udp") for _ in range(16)]
+    source.rate_bps = 0.3 * trial.link_rate_bps
+    uplinks = [link for link in fabric.link_rates if link[0] == source.tor]
+    flow_indexes = capture_flow_indexes(fabric, uplinks)
+    split_count = sum(sum(flow.index in indexes for indexes in flow_indexes) > 1 for flow in flows)
+    switch = fabric.get_switch_stats(source.tor)
+    require(switch["hashed_packets"]["table_full"] > 0 and switch["peak_flowlet_entries"] <= 1,
+            f"fallback: the flowlet table exceeds flowlet_table_size=1: {switch}")
+    # A machine stall can take a link down, which changes the set of usable hops.
+    has_link_failed = any(link["down_transitions"] for link in fabric.get_stats()["links"])
+    require(split_count == 0 or has_link_failed,
+            f"fallback: {split_count} hashed flows left {source.tor} by several uplinks")
+    inject_random_faults(trial)
+    trial.check_record()
+    return f"{split_count} of {len(flows)} flows used several uplinks, {has_link_failed=}"
+
+
+def check_steady_load(trial):
+    trial.fabric.sleep_periods(50)
+    utilization = checks.check_balance(trial.fabric, trial.traffic)
+    trial.check_record()
+    return f"highest link utilization {utilization:.0%}"
+
+
+def run_lone_flow(trial):
+    trial.start_lone_flow(1.1)
+    return check_steady_load(trial)
+
+
+def run_slow_link(trial):
+    """Two flows at 40% of line rate, after one of their links drops to a quarter of its rate."""
+    for source, destination in zip(trial.list_hosts(TORS[0]), trial.list_hosts(TORS[1])):
+        trial.traffic.add_flow(source, destination, "udp", 1500)
+    link = ("agg-1-0", TORS[1])
+    trial.fabric.link_rates[link] /= 4
+    trial.fabric.inject_fault("set-rate", ":".join(link), trial.fabric.link_rates[link])
+    trial.traffic.set_rate(0.4 * trial.link_rate_bps)
+    return check_steady_load(trial)
+
+
+SCENARIOS = {function.__name__.removeprefix("run_"): function for function in (
+    run_transit_faults, run_elephant_faults, run_tor_crashes, run_graceful_restart,
+    run_short_pause, run_long_pause, run_failover, run_restart_fallback, run_full_table,
+    run_lone_flow, run_slow_link, *PORT_SCENARIOS)}
+
+
+def run_scenario(name, suvi, generate_arguments, settings, *, duration_s, seed, hold_timeout_s):
+    """Runs one scenario on a new fabric, and returns a line of figures."""
+    settings = {**settings, "hold_timeout": f"{hold_timeout_s}s"}
+    if name == "full_table":
+        settings |= {"flowlet_table_size": 1, "flowlet_gap": "60s"}
+    with start_fabric(suvi, generate_arguments, settings) as fabric:
+        descriptions = [host for tor in TORS for host in
+                        [host for host in fabric.status["hosts"] if host["switch"] == tor][:2]]
+        with Traffic(descriptions) as traffic:
+            note = SCENARIOS[name](Trial(fabric, traffic, random.Random(seed), duration_s,
+                                         fabric.link_rates["tor-0-0", "agg-0-0"], hold_timeout_s))
+        flows = traffic.flows
+        return (f"{sum(flow.sent_count for flow in flows)} packets, "
+                f"{sum(flow.count_missing() for flow in flows)} missing, "
+                f"{len(fabric.fault_log)} faults and repairs, longest delivery gap "
+                f"{max(flow.longest_gap_s for flow in flows):.2f} s{'; ' + note if note else ''}")

@@ -1,0 +1,41 @@
+"""The quick form of the black-box check, and proof that its verdicts can fail."""
+
+import ipaddress
+import os
+from pathlib import Path
+
+import pytest
+
+from .checks import Violation
+from .scenarios import run_scenario
+
+SUVI = Path(os.environ.get("SUVI", Path(__file__).parents[2] / "build/bin/suvi")).resolve()
+SHAPE = ("--pods 3 --tors-per-pod 2 --aggs-per-pod 2 --spines-per-plane 2 --hosts-per-rack 2 "
+         "--link-rate 2Mbit --base-port 19000").split()
+# Only `failover` asserts that something happens in time, so it gets the longest probe period.
+PROBE_PERIODS = {"failover": "70ms"}
+QUICK_SCENARIOS = ("transit_faults", "tor_crashes", "short_pause", "failover", "full_table",
+                   "lone_flow", "takeovers", "absent_hosts", "bad_frames")
+
+
+def run_quick_scenario(name, **settings):
+    # Each test process has its own loopback address, so parallel runs share no UDP endpoint.
+    address = str(ipaddress.IPv4Address("127.64.0.0") + os.getpid())
+    settings = {"probe_period": PROBE_PERIODS.get(name, "20ms"), **settings}
+    return run_scenario(name, SUVI, [*SHAPE, "--machines", address], settings,
+                        duration_s=1, seed=1, hold_timeout_s=1.5)
+
+
+@pytest.mark.parametrize("name", QUICK_SCENARIOS)
+def test_scenario_keeps_the_promises(name):
+    run_quick_scenario(name)
+
+
+def test_order_fails_without_resequencing():
+    with pytest.raises(Violation, match="^order"):
+        run_quick_scenario("elephant_faults", unsafe_disable_ordering="true")
+
+
+def test_balance_fails_under_static_hashing():
+    with pytest.raises(Violation, match="^balance"):
+        run_quick_scenario("lone_flow", policy="ecmp")
