@@ -49,7 +49,7 @@ SwitchLimits::SwitchLimits(const SwitchConfig& config)
     const Duration repair_time = 4 * round_trip + dead_interval + 3 * probe_period;
     initial_window = std::max(static_cast<size_t>(rate.GetBytesIn(2 * round_trip)), 4 * host_mtu);
     ingress_buffer =
-        settings.ingress_buffer.value_or(CountPackets(rate, 2 * repair_time, 512, 16384));
+        settings.ingress_buffer.value_or(CountPackets(rate, 5 * repair_time / 4, 384, 16384));
     hold_buffer =
         settings.hold_buffer.value_or(CountPackets(rate, settings.hold_timeout, 1024, 32768));
     egress_buffer =

@@ -4,9 +4,10 @@
 namespace suvi {
 namespace {
 
-// Retries stay evenly spaced for as long as failover takes, and then back off up to this factor.
-constexpr int kEvenRetryCount = 3;
-constexpr int kMaxBackoffShift = 3;
+// Retries bypass the window, and a ToR has thousands of channels, so only the second follows the
+// first without backoff. By then a failed hop is avoided.
+constexpr int kEvenRetryCount = 1;
+constexpr int kMaxBackoffShift = 4;
 
 // Reads the states that an acknowledgment reports, for ascending sequences.
 class ReportCursor {
@@ -179,8 +180,10 @@ void IngressChannel::RecordProgress() {
 void IngressChannel::ArmRetryTimer() {
   const int shift = std::clamp(timeout_count_ - kEvenRetryCount, 0, kMaxBackoffShift);
   const Duration timeout = GetLossDelay() + context_.limits.ack_delay;
-  // Backoff never takes up so much of hold_timeout that a few lost retries would exhaust it.
-  const Duration longest = std::max(timeout, context_.config.settings.hold_timeout / 16);
+  // A request is cheap, and must notice a host that returns well within hold_timeout.
+  const bool is_request = sent_.empty() || sent_.front()->send_state == SendState::kReceived;
+  const Duration longest = std::max(
+      timeout, context_.config.settings.hold_timeout / (is_request || is_host_failing_ ? 16 : 2));
   retry_time_ = context_.now + std::min(timeout * (1 << shift), longest);
 }
 
