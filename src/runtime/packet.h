@@ -57,6 +57,7 @@ struct Packet {
   // At the ingress ToR.
   HostPortIndex source_port = 0;
   Packet* next_sent = nullptr;
+  Packet* next_unreceived = nullptr;
   TimePoint send_time;
   SendState send_state = SendState::kInFlight;
   bool is_retransmitted = false;

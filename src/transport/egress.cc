@@ -15,7 +15,8 @@ Egress::Egress(SwitchContext& context, RecordRouter& router)
       router_(router),
       ports_(context.config.host_ports.size()),
       channels_(context.config.addresses.rack_count() * ports_.size()),
-      active_pool_(channels_.size()) {}
+      active_pool_(channels_.size()),
+      held_pool_(channels_.size()) {}
 
 bool Egress::HandleRecord(RoutedRecord record) {
   const std::optional<DataRecord> data = ParseDataRecord(record);
@@ -78,7 +79,7 @@ bool Egress::CheckIncarnations(RackId source_rack, const DataHeader& header) {
 Egress::ActiveChannel& Egress::Activate(RackId source_rack, HostPortIndex port) {
   Channel& channel = GetChannel(source_rack, port);
   if (channel.active != nullptr) return *channel.active;
-  ActiveChannel* active = spare_.empty() ? active_pool_.Create() : spare_.PopFront();
+  ActiveChannel* active = spare_.empty() ? active_pool_.Create(held_pool_) : spare_.PopFront();
   active->channel = &channel;
   active->source_rack = source_rack;
   active->port = port;
@@ -195,6 +196,14 @@ TimePoint Egress::SendAcks() {
   return ack_deadline_;
 }
 
+// An equal share, plus whatever the port's channels leave unused: most send a packet or two, and
+// must not hold an elephant down to their size.
+uint32_t Egress::GetGrant(const Port& port) const {
+  if (!port.is_connected) return 0;
+  const size_t total = context_.limits.egress_grant;
+  return std::max(total / port.active_channel_count, total - std::min(total, port.packet_count));
+}
+
 void Egress::SendReport(ActiveChannel& active) {
   const Port& port = ports_[active.port];
   Ack ack;
@@ -205,7 +214,7 @@ void Egress::SendReport(ActiveChannel& active) {
   ack.is_host_blocked = port.is_blocked;
   ack.has_host_progressed = std::exchange(active.channel->acknowledged_written_count,
                                           port.written_count) != port.written_count;
-  ack.grant = port.is_connected ? context_.limits.egress_grant / port.active_channel_count : 0;
+  ack.grant = GetGrant(port);
   ack.arrival_count = std::exchange(active.arrival_count, 0);
   if (ack.arrival_count > 0) {
     ack.mean_queue_delay =

@@ -42,6 +42,8 @@ class Egress {
 
   // The state of a channel that has unresolved packets or owes an acknowledgment.
   struct ActiveChannel {
+    explicit ActiveChannel(ObjectPool<Resequencer::HeldPackets>& held_pool) : window(held_pool) {}
+
     Channel* channel = nullptr;
     ActiveChannel* next = nullptr;
     RackId source_rack = 0;
@@ -90,6 +92,7 @@ class Egress {
   void Enqueue(ActiveChannel& active, Packet* packet);
   void DiscardHeld(HostPortIndex port, PacketQueue packets);
   void RecordChange(ActiveChannel& active);
+  [[nodiscard]] uint32_t GetGrant(const Port& port) const;
   void SendReport(ActiveChannel& active);
   void SendAck(RackId destination, const Ack& ack);
 
@@ -98,6 +101,7 @@ class Egress {
   std::vector<Port> ports_;
   std::vector<Channel> channels_;
   ObjectPool<ActiveChannel> active_pool_;
+  ObjectPool<Resequencer::HeldPackets> held_pool_;
   ActiveQueue active_;
   // Their windows are empty, so reusing one does not have to clear it.
   ActiveQueue spare_;

@@ -89,13 +89,14 @@ void IngressChannel::SendNewPacket() {
   tail = packet->sequence;
   if (packet->is_fragment) last_fragment_ = packet->sequence;
   sent_.PushBack(packet);
+  unreceived_.PushBack(packet);
   if (retry_time_ == kNever) ArmRetryTimer();
   Transmit(*packet);
 }
 
 void IngressChannel::ResendLostPackets() {
-  Packet* packet = sent_.front();
-  for (size_t index = 0; packet != nullptr && index < grant_; ++index, packet = packet->next_sent) {
+  for (Packet* packet = unreceived_.front(); packet != nullptr && IsWithinGrant(*packet);
+       packet = packet->next_unreceived) {
     if (packet->send_state != SendState::kLost) continue;
     if (window_.GetSendTime() > context_.now || !router_.CanSend(destination_.rack)) return;
     packet->is_retransmitted = true;

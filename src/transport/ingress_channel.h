@@ -79,6 +79,9 @@ class IngressChannel {
   [[nodiscard]] uint64_t GetBase() const {
     return sent_.empty() ? identity_.next_sequence : sent_.front()->sequence;
   }
+  [[nodiscard]] bool IsWithinGrant(const Packet& packet) const {
+    return packet.sequence - GetBase() < grant_;
+  }
   [[nodiscard]] TimePoint GetSendTime() const;
   [[nodiscard]] bool CanSendNewPacket(Incarnation advertised) const;
   [[nodiscard]] Duration GetLossDelay() const;
@@ -93,7 +96,9 @@ class IngressChannel {
   void ArmRetryTimer();
 
   void HandleRefusal(const Ack& ack);
-  bool ApplyReport(const Ack& ack, bool answers_request);
+  bool MarkReceivedPackets(const Ack& ack);
+  bool ReleaseResolvedPackets(const Ack& ack);
+  void MarkDiscardedPackets(const Ack& ack);
   void SetSendState(Packet& packet, SendState state);
   void DetectLosses();
   void RecordProgress();
@@ -134,8 +139,10 @@ class IngressChannel {
   // When the request for an acknowledgment that is still unanswered was sent.
   TimePoint request_time_ = kNever;
 
-  // In sequence order.
+  // Both in sequence order. The second leaves out what the egress ToR has received, so that a long
+  // wait there does not make every acknowledgment walk the whole window.
   IntrusiveQueue<Packet, &Packet::next_sent> sent_;
+  IntrusiveQueue<Packet, &Packet::next_unreceived> unreceived_;
   uint64_t last_fragment_ = 0;
   FairQueue<kFlowBucketCount> queue_;
   std::array<uint64_t, kFlowBucketCount> tails_{};

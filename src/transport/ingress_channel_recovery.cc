@@ -32,6 +32,17 @@ class ReportCursor {
   CopyState state_ = CopyState::kResolved;
 };
 
+// Returns the sequence after the last one that `ack` reports as resolved.
+uint64_t GetResolvedEnd(const Ack& ack) {
+  uint64_t run_end = ack.cumulative;
+  uint64_t resolved_end = run_end;
+  for (const AckRun& run : std::span(ack.runs).first(ack.run_count)) {
+    run_end += run.length;
+    if (run.state == CopyState::kResolved) resolved_end = run_end;
+  }
+  return resolved_end;
+}
+
 }  // namespace
 
 void IngressChannel::HandleAck(const Ack& ack) {
@@ -61,11 +72,13 @@ void IngressChannel::HandleAck(const Ack& ack) {
     }
   }
 
-  const size_t sent_count = sent_.size();
-  const bool has_news = ApplyReport(ack, answers_request);
+  if (answers_request) MarkDiscardedPackets(ack);
+  const bool has_received = MarkReceivedPackets(ack);
+  const bool has_resolved = ReleaseResolvedPackets(ack);
+  const bool has_news = has_received || has_resolved;
   const bool is_host_ready = ack.is_host_connected && !ack.is_host_blocked;
   is_host_failing_ = !is_host_ready && !ack.has_host_progressed;
-  if (sent_.size() < sent_count || ack.has_host_progressed ||
+  if (has_resolved || ack.has_host_progressed ||
       (state_ == State::kUnresponsive && is_host_ready)) {
     RecordProgress();
   }
@@ -95,45 +108,63 @@ void IngressChannel::HandleRefusal(const Ack& ack) {
   } else if (identity_.replaced_owner != ack.correct_incarnation) {
     identity_.replaced_owner = ack.correct_incarnation;
     if (state_ == State::kUnresponsive) retry_time_ = context_.now;
-    sent_.ForEach([&](Packet& packet) {
-      if (packet.send_state == SendState::kInFlight) SetSendState(packet, SendState::kLost);
-    });
+    unreceived_.ForEach([&](Packet& packet) { SetSendState(packet, SendState::kLost); });
   }
 }
 
-// Returns whether the report told anything new.
-bool IngressChannel::ApplyReport(const Ack& ack, bool answers_request) {
+// Returns whether there were any.
+bool IngressChannel::MarkReceivedPackets(const Ack& ack) {
+  const size_t old_count = unreceived_.size();
   ReportCursor cursor(ack);
-  bool has_news = false;
   TimePoint oldest_send_time = kNever;
   Packet* previous = nullptr;
-  for (Packet* packet = sent_.front(); packet != nullptr;) {
-    const std::optional<CopyState> reported = cursor.GetState(packet->sequence);
-    if (!reported && !(answers_request && ack.run_count < Ack::kMaxRunCount)) break;
-    const CopyState state = reported.value_or(CopyState::kMissing);
+  for (Packet* packet = unreceived_.front(); packet != nullptr; packet = packet->next_unreceived) {
+    const std::optional<CopyState> state = cursor.GetState(packet->sequence);
+    if (!state) break;
     if (state == CopyState::kMissing) {
-      // Reports overtake each other, so only a fresh one proves that a held copy was discarded.
-      if (answers_request && packet->send_state == SendState::kReceived) {
-        SetSendState(*packet, SendState::kLost);
-      }
-    } else if (packet->send_state != SendState::kReceived) {
-      if (!packet->is_retransmitted)
-        oldest_send_time = std::min(oldest_send_time, packet->send_time);
-      SetSendState(*packet, SendState::kReceived);
-      has_news = true;
+      previous = packet;
+      continue;
     }
+    if (!packet->is_retransmitted) oldest_send_time = std::min(oldest_send_time, packet->send_time);
+    SetSendState(*unreceived_.RemoveAfter(previous), SendState::kReceived);
+  }
+  // The echoed timestamp samples the fastest path, and this the slowest.
+  if (oldest_send_time != kNever) delay_.RecordSample(context_.now - oldest_send_time);
+  return unreceived_.size() < old_count;
+}
+
+// Returns whether there were any.
+bool IngressChannel::ReleaseResolvedPackets(const Ack& ack) {
+  const size_t old_count = sent_.size();
+  const uint64_t end = GetResolvedEnd(ack);
+  ReportCursor cursor(ack);
+  Packet* previous = nullptr;
+  for (Packet* packet = sent_.front(); packet != nullptr && packet->sequence < end;) {
     Packet* next = packet->next_sent;
-    if (state == CopyState::kResolved) {
+    if (cursor.GetState(packet->sequence) == CopyState::kResolved) {
       buffers_.Release(sent_.RemoveAfter(previous), context_.counters.confirmed);
-      has_news = true;
     } else {
       previous = packet;
     }
     packet = next;
   }
-  // The echoed timestamp samples the fastest path, and this the slowest.
-  if (oldest_send_time != kNever) delay_.RecordSample(context_.now - oldest_send_time);
-  return has_news;
+  return sent_.size() < old_count;
+}
+
+// Reports overtake each other, so only the answer to a request proves that a copy which was
+// reported as received has been discarded since.
+void IngressChannel::MarkDiscardedPackets(const Ack& ack) {
+  const CopyState unlisted_state =
+      ack.run_count < Ack::kMaxRunCount ? CopyState::kMissing : CopyState::kReceived;
+  ReportCursor cursor(ack);
+  unreceived_ = {};
+  sent_.ForEach([&](Packet& packet) {
+    const CopyState state = cursor.GetState(packet.sequence).value_or(unlisted_state);
+    if (state == CopyState::kMissing && packet.send_state == SendState::kReceived) {
+      SetSendState(packet, SendState::kLost);
+    }
+    if (packet.send_state != SendState::kReceived) unreceived_.PushBack(&packet);
+  });
 }
 
 void IngressChannel::SetSendState(Packet& packet, SendState state) {
@@ -155,8 +186,7 @@ void IngressChannel::DetectLosses() {
   const Duration loss_delay = GetLossDelay();
   loss_time_ = kNever;
   bool has_lost_packets = false;
-  size_t index = 0;
-  for (Packet* packet = sent_.front(); packet != nullptr; packet = packet->next_sent, ++index) {
+  for (Packet* packet = unreceived_.front(); packet != nullptr; packet = packet->next_unreceived) {
     if (packet->send_state == SendState::kInFlight) {
       if (packet->send_time > arrived_send_time_) {
         // All later packets were first sent later still.
@@ -167,7 +197,7 @@ void IngressChannel::DetectLosses() {
         loss_time_ = std::min(loss_time_, packet->send_time + loss_delay);
       }
     }
-    if (packet->send_state == SendState::kLost && index < grant_) has_lost_packets = true;
+    if (packet->send_state == SendState::kLost && IsWithinGrant(*packet)) has_lost_packets = true;
   }
   has_packets_to_resend_ = has_lost_packets;
 }
@@ -240,6 +270,7 @@ void IngressChannel::HandleProgressTimeout() {
 }
 
 void IngressChannel::GiveUpSentPackets(LossReason reason) {
+  unreceived_ = {};
   sent_.Drain([&](Packet* packet) {
     SetSendState(*packet, SendState::kLost);
     buffers_.Release(packet, context_.counters.unconfirmed[reason]);

@@ -7,17 +7,23 @@ void Resequencer::Hold(Packet* packet) {
   SetState(sequence, State::kHeld);
   end_ = std::max(end_, sequence + 1);
 
-  Packet* previous = held_.back();
-  if (previous != nullptr && previous->sequence > sequence) {
-    const bool is_hint_usable = insertion_hint_ != nullptr && insertion_hint_->sequence < sequence;
-    previous = is_hint_usable ? insertion_hint_ : nullptr;
-    for (Packet* next = previous != nullptr ? previous->next : held_.front();
-         next->sequence < sequence; next = next->next) {
-      previous = next;
-    }
+  if (held_ == nullptr) held_ = held_pool_.Create(released_end_);
+  const size_t index = held_->GetIndex(sequence);
+  held_->packets[index] = packet;
+  held_->predecessor_distances[index] =
+      packet->is_fragment ? HeldPackets::kFragment : sequence - packet->predecessor;
+  ++held_->count;
+}
+
+template <typename Predicate>
+PacketQueue Resequencer::TakeHeldIf(uint64_t end, Predicate predicate) {
+  PacketQueue taken;
+  for (uint64_t sequence = released_end_; held_ != nullptr && sequence < end; ++sequence) {
+    if (GetState(sequence) != State::kHeld || !predicate(sequence)) continue;
+    taken.PushBack(held_->packets[held_->GetIndex(sequence)]);
+    if (--held_->count == 0) held_pool_.Destroy(std::exchange(held_, nullptr));
   }
-  held_.InsertAfter(previous, packet);
-  insertion_hint_ = packet;
+  return taken;
 }
 
 void Resequencer::MarkReleased(uint64_t sequence) {
@@ -40,31 +46,34 @@ void Resequencer::AdvanceFrontiers() {
 }
 
 PacketQueue Resequencer::TakeReadyPackets() {
-  insertion_hint_ = nullptr;
   // A predecessor has a lower sequence, so one pass releases whole chains.
-  return held_.ExtractIf([&](const Packet& packet) {
-    if (!IsReady(packet.sequence, packet.predecessor, packet.is_fragment)) return false;
-    MarkReleased(packet.sequence);
+  return TakeHeldIf(end_, [&](uint64_t sequence) {
+    const uint16_t distance = held_->predecessor_distances[held_->GetIndex(sequence)];
+    if (!IsReady(sequence, sequence - distance, distance == HeldPackets::kFragment)) return false;
+    MarkReleased(sequence);
     return true;
   });
 }
 
 PacketQueue Resequencer::AdvanceBase(uint64_t base) {
   if (base <= cumulative_) return {};
+  const PacketQueue abandoned =
+      TakeHeldIf(std::min(base, end_), [](uint64_t /*sequence*/) { return true; });
   for (; cumulative_ < std::min(base, end_); ++cumulative_) SetState(cumulative_, State::kMissing);
   cumulative_ = base;
   released_end_ = std::max(released_end_, base);
   end_ = std::max(end_, base);
   AdvanceFrontiers();
-  insertion_hint_ = nullptr;
-  return held_.ExtractIf([&](const Packet& packet) { return packet.sequence < base; });
+  return abandoned;
 }
 
 PacketQueue Resequencer::TakeHeldPackets() {
-  held_.ForEach([&](const Packet& packet) { SetState(packet.sequence, State::kMissing); });
+  const PacketQueue held = TakeHeldIf(end_, [&](uint64_t sequence) {
+    SetState(sequence, State::kMissing);
+    return true;
+  });
   while (end_ > cumulative_ && GetState(end_ - 1) == State::kMissing) --end_;
-  insertion_hint_ = nullptr;
-  return std::exchange(held_, {});
+  return held;
 }
 
 void Resequencer::FillReport(Ack& ack) const {

@@ -10,13 +10,32 @@ namespace suvi {
 // each flow in that order.
 class Resequencer {
  public:
+  // The packets that wait, by sequence. Few channels have any at one time, so they share a pool.
+  // The distances are apart from the packets, so that finding the ready ones reads no cold memory.
+  struct HeldPackets {
+    static constexpr uint16_t kFragment = UINT16_MAX;
+
+    // Leaves the arrays untouched.
+    explicit HeldPackets(uint64_t first_sequence) : origin(first_sequence) {}
+    [[nodiscard]] size_t GetIndex(uint64_t sequence) const {
+      return (sequence - origin) % kSequenceWindow;
+    }
+
+    uint64_t origin;
+    size_t count = 0;
+    std::array<uint16_t, kSequenceWindow> predecessor_distances;
+    std::array<Packet*, kSequenceWindow> packets;
+  };
+
+  explicit Resequencer(ObjectPool<HeldPackets>& held_pool) : held_pool_(held_pool) {}
+
   // Starts over with everything below `cumulative` resolved. The window must be empty.
   void Restart(uint64_t cumulative) { origin_ = cumulative_ = released_end_ = end_ = cumulative; }
 
   // Every lower sequence is resolved.
   [[nodiscard]] uint64_t cumulative() const { return cumulative_; }
   [[nodiscard]] bool empty() const { return cumulative_ == end_; }
-  [[nodiscard]] bool has_held_packets() const { return !held_.empty(); }
+  [[nodiscard]] bool has_held_packets() const { return held_ != nullptr; }
 
   // `sequence` must be below cumulative() + kSequenceWindow.
   [[nodiscard]] bool IsDuplicate(uint64_t sequence) const {
@@ -28,6 +47,7 @@ class Resequencer {
     return predecessor < cumulative_ || GetState(predecessor) >= State::kReleased;
   }
 
+  // The packet must not be ready.
   void Hold(Packet* packet);
   void MarkReleased(uint64_t sequence);
   // Ignores a sequence that `base` has passed.
@@ -52,7 +72,11 @@ class Resequencer {
     states_[(sequence - origin_) % kSequenceWindow] = state;
   }
   void AdvanceFrontiers();
+  // Removes the held packets below `end` for whose sequence `predicate` holds.
+  template <typename Predicate>
+  PacketQueue TakeHeldIf(uint64_t end, Predicate predicate);
 
+  ObjectPool<HeldPackets>& held_pool_;
   // The sequence of states_[0], chosen so that a short-lived channel touches one cache line.
   uint64_t origin_ = 0;
   uint64_t cumulative_ = 0;
@@ -60,10 +84,8 @@ class Resequencer {
   uint64_t released_end_ = 0;
   // No packet from here on has arrived.
   uint64_t end_ = 0;
-  // In sequence order.
-  PacketQueue held_;
-  // Where the last packet was inserted; a datagram's packets ascend.
-  Packet* insertion_hint_ = nullptr;
+  // Null while no packet is held.
+  HeldPackets* held_ = nullptr;
   // kMissing outside [cumulative_, end_).
   std::array<State, kSequenceWindow> states_{};
 };

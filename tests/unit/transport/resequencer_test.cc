@@ -10,7 +10,8 @@ namespace {
 
 TEST(ResequencerTest, ReleasesEachFlowInOrderForAnyArrivalOrder) {
   Random random(1);
-  Resequencer window;
+  ObjectPool<Resequencer::HeldPackets> held_pool(1);
+  Resequencer window(held_pool);
   window.Restart(1);
   std::map<uint32_t, uint64_t> tails;
   std::map<uint32_t, uint64_t> released_tails;
@@ -30,7 +31,12 @@ TEST(ResequencerTest, ReleasesEachFlowInOrderForAnyArrivalOrder) {
     std::shuffle(packets.begin(), packets.end(), random);
     for (Packet& packet : packets) {
       ASSERT_FALSE(window.IsDuplicate(packet.sequence));
-      window.Hold(&packet);
+      if (window.IsReady(packet.sequence, packet.predecessor, false)) {
+        window.MarkReleased(packet.sequence);
+        deliver(&packet);
+      } else {
+        window.Hold(&packet);
+      }
       ASSERT_TRUE(window.IsDuplicate(packet.sequence));
       if (random.DrawBelow(50) == 0) window.TakeReadyPackets().Drain(deliver);
     }
@@ -41,7 +47,8 @@ TEST(ResequencerTest, ReleasesEachFlowInOrderForAnyArrivalOrder) {
 }
 
 TEST(ResequencerTest, BaseResolvesWhatIngressGaveUp) {
-  Resequencer window;
+  ObjectPool<Resequencer::HeldPackets> held_pool(1);
+  Resequencer window(held_pool);
   window.Restart(1);
   Packet abandoned{.sequence = 2, .predecessor = 1};
   Packet waiting{.sequence = 4, .predecessor = 3};
