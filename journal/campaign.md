@@ -1,0 +1,54 @@
+# What the randomized campaign found
+
+## Design
+Each kind of trouble is switched on in only some seeds. With everything on at once, a ToR crash or a
+short `hold_timeout` would excuse every loss. Half of the seeds therefore have a `hold_timeout` that
+cannot expire, and 40% crash no ToR.
+
+The strictest check proved to be the last one: after healing, one more packet on every flow must
+arrive, with no exception. It finds state that a fault left wrong and that nothing has used since.
+
+## Bugs in the core
+No seed reordered, duplicated or looped a packet, or broke the account. The first three bugs concern ToR
+restarts. The last three appeared once channels no longer gave up on a slow but reachable destination.
+
+| Bug | Frequency | Cause | Fix |
+|---|---|---|---|
+| An egress ToR kept held copies, and was not idle, for `hold_timeout` after their ingress ToR restarted | 98 of 20,000 seeds | Only new traffic from that rack, or the timeout, discarded them | Discard them after one dead interval if probes report another incarnation |
+| A packet was lost on a healthy fabric, long after its egress ToR had restarted twice | 1 of 30,000 | A delayed refusal from the middle incarnation set the target, and marked the probes' newer value as seen | A refusal leaves the probes' value unseen |
+| Packets to a live host were dropped after a timeout and an ingress restart | 1 of 30,000 | The channel learned the owner from a refusal, but waited out its backoff before it asked again | Ask again at once |
+| A channel starved with `transit_buffer=2` | 1 of 10,000 | Resent bursts ignored the uplinks' room, and overflowed the ToR's own queue | A full queue has no room, and resending stops there |
+| Packets were given up although their route kept returning | 8,721 packets in a scenario with switches stalled 40% of the time | A stalled channel looked at its route only when a timer fired | Look every period; no packet is given up |
+| A channel sat idle for over 400 periods | 2 of 100,000 | After a deep queue drained, eight deviations made the retry timer 470 to 500 periods, at a round trip of 130 to 160 | Cap that term at one round trip, as RFC 8985 does. Simulated p99 on `small` is unchanged; with slow links, retransmissions rise from 0.028% to 0.040% |
+
+## Seen and left
+- A hello that the underlay delays past the end of its session restarts a healthy session (1 of
+  10,000 seeds, with delays of up to 100 periods). It costs one handshake and loses nothing. Telling it
+  from a neighbor's restart needs another round trip, which a one-way cut does not allow.
+- A full transit queue discards without shrinking any window, so a `transit_buffer` of a few packets
+  costs many retransmissions.
+- Stalls cost far more than their share of the time. With every switch stalled for 15% of it,
+  throughput halves and delivery gaps reach 7 s, or 140 periods (simulated, before the last fix above).
+
+## Wrong checks
+- "Every packet arrives after healing" failed in 26 of 10,000 seeds. In those that were examined,
+  `hold_timeout` was the transfer time of some tens of packets, and the check's own burst made it expire.
+  Excusing any new timeout then hid a mutant whose channel stayed blocked for good. The check now
+  repeats each such packet alone, and that one must arrive.
+- The route check began with a deadline of 40 periods. One derived from delay and batch interval
+  (5.4 to 36 periods) failed 3 of 10,000 seeds; in the two that were examined, datagrams delayed by the
+  earlier faults were still arriving. The check now starts after the last of them.
+
+## Mutation tests
+The first run left four mutants alive, and two more died only at seeds 394 and 574 of 600. All six
+concern records that outlive a restart or a timeout. Pinning such seeds would not last, since any
+change to the core changes what a seed does, so `late_record_test.cc` delivers those records by hand.
+
+Two rules are nearly redundant in this core. Sequences never reset, so a report from an earlier egress
+incarnation can only carry a stale grant. And a channel gives up all its sent packets at once, so
+"oldest first" holds by construction; its mutant has to keep one packet and move `base` past it.
+
+## Fuzzing
+The targets found nothing in 2.2 million inputs. Random datagrams never carry a session's token or a
+ToR's incarnation, so the `session` target edits real datagrams in flight instead. It runs 250 inputs
+a second, against 40,000 for the parsers alone, so both are kept.
