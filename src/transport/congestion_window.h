@@ -25,7 +25,9 @@ class CongestionWindow {
     const auto bytes = static_cast<double>(byte_count);
     in_flight_ += bytes;
     dctcp_.peak_in_flight = std::max(dctcp_.peak_in_flight, in_flight_);
-    if (size_ < bytes) pacing_time_ = now + FromSeconds(ToSeconds(round_trip) * bytes / size_);
+    if (size_ >= bytes) return;
+    pacing_time_ = now + std::min(FromSeconds(ToSeconds(round_trip) * bytes / size_),
+                                  round_trip + kMaxPausePeriods * limits_.probe_period);
   }
 
   void RecordLeftFabric(size_t byte_count) { in_flight_ -= static_cast<double>(byte_count); }
@@ -34,6 +36,9 @@ class CongestionWindow {
   void RecordArrivals(uint32_t count, uint8_t queue_delay, TimePoint now, Duration round_trip);
 
  private:
+  // Only a packet can show that a long round trip is over, so pacing pauses for at most this long.
+  static constexpr int kMaxPausePeriods = 100;
+
   // One round trip of DCTCP's law (RFC 8257), and what it remembers of earlier ones.
   struct DctcpState {
     double peak_in_flight = 0;

@@ -18,6 +18,8 @@ class Sender {
   Duration Run(uint8_t queue_delay) {
     TimePoint start;
     for (int round = 0; round < 100; ++round) {
+      if (window.GetSendTime() == kNever)
+        throw std::logic_error("an empty window allows no packet");
       start = std::exchange(now_, std::max(now_, window.GetSendTime()));
       uint32_t count = 0;
       for (; window.GetSendTime() <= now_; ++count) window.RecordSent(1500, now_, kRoundTrip);
