@@ -12,14 +12,15 @@ import pytest
 from harness import TIMEOUT_S
 
 CONTROL_B = b"\x02"
+PROMPT = b"iPXE> "
 TFTP_PORT = 69
 
 
-def wait_for_prompt(qemu, key=b""):
-    """Reads the console up to iPXE's prompt, and presses `key` after each piece of output."""
+def wait_for_output(qemu, expected, key=b""):
+    """Reads the console up to `expected`, and presses `key` after each piece of output."""
     output = b""
     deadline = time.monotonic() + TIMEOUT_S
-    while b"iPXE> " not in output:
+    while expected not in output:
         assert select.select([qemu.stdout], [], [], max(deadline - time.monotonic(), 0))[0], output
         data = os.read(qemu.stdout.fileno(), 4096)
         assert data, output
@@ -27,6 +28,14 @@ def wait_for_prompt(qemu, key=b""):
         if key and b"Press Ctrl-B for the iPXE command line" in output:
             qemu.stdin.write(key)
             output = b""
+
+
+def type_command(qemu, command):
+    """Waits for each character's echo: a busy guest stops reading a line that is typed at once."""
+    for character in command:
+        qemu.stdin.write(character.encode())
+        wait_for_output(qemu, character.encode())
+    qemu.stdin.write(b"\r")
 
 
 @pytest.mark.skipif(not shutil.which("qemu-system-x86_64"), reason="needs QEMU")
@@ -39,12 +48,12 @@ def test_guest_fetches_a_file_from_another_pod(fabric):
              "-device", "virtio-net-pci,netdev=port"],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as qemu:
         try:
-            wait_for_prompt(qemu, CONTROL_B)
+            wait_for_output(qemu, PROMPT, CONTROL_B)
             for command in (f"set net0/ip {guest['ip']}", "set net0/netmask 255.255.255.0",
                             f"set net0/gateway {guest['gateway_ip']}", "ifopen"):
-                qemu.stdin.write(command.encode() + b"\r")
-                wait_for_prompt(qemu)
-            qemu.stdin.write(f"imgfetch tftp://{server.ip}/hello\r".encode())
+                type_command(qemu, command)
+                wait_for_output(qemu, PROMPT)
+            type_command(qemu, f"imgfetch tftp://{server.ip}/hello")
 
             while (request := server.receive_frame())[12:14] != b"\x08\x00":
                 pass
