@@ -30,3 +30,7 @@ With 16 or more switches for each core, the launcher makes each switch's weight 
 ports' total rate, which is 6, 3 and 0 on the reference preset. Raising a nice value needs no privilege.
 Overload then slows the ToRs, where it becomes backpressure. With fewer switches nothing changes,
 because a lower weight would only lose time to other programs.
+
+With those weights, one run of `bench/reference_fabric.py --measure permutation --step-s 6` took 11.3 s
+against 16.0 s before, and 35.7 s under `ecmp`. It still had 45 unplanned pauses and was CPU-limited:
+the weights choose who waits, and add no capacity.
