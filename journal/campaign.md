@@ -10,7 +10,7 @@ arrive, with no exception. It finds state that a fault left wrong and that nothi
 
 ## Bugs in the core
 No seed reordered, duplicated or looped a packet, or broke the account. The first three bugs concern ToR
-restarts. The last three appeared once channels no longer gave up on a slow but reachable destination.
+restarts. The last four appeared once channels no longer gave up on a slow but reachable destination.
 
 | Bug | Frequency | Cause | Fix |
 |---|---|---|---|
@@ -20,6 +20,7 @@ restarts. The last three appeared once channels no longer gave up on a slow but 
 | A channel starved with `transit_buffer=2` | 1 of 10,000 | Resent bursts ignored the uplinks' room, and overflowed the ToR's own queue | A full queue has no room, and resending stops there |
 | Packets were given up although their route kept returning | 8,721 packets in a scenario with switches stalled 40% of the time | A stalled channel looked at its route only when a timer fired | Look every period; no packet is given up |
 | A channel sat idle for over 400 periods | 2 of 100,000 | After a deep queue drained, eight deviations made the retry timer 470 to 500 periods, at a round trip of 130 to 160 | Cap that term at one round trip, as RFC 8985 does. Simulated p99 on `small` is unchanged; with slow links, retransmissions rise from 0.028% to 0.040% |
+| A channel with queued packets sent nothing for 570 periods | 1 of 100,000 | Its window was an eighth of a packet, and one deep queue raised its round trip to 72 periods; only a packet could have corrected either | Pace no slower than one round trip plus 100 periods |
 
 ## Seen and left
 - A hello that the underlay delays past the end of its session restarts a healthy session (1 of
@@ -28,7 +29,7 @@ restarts. The last three appeared once channels no longer gave up on a slow but 
 - A full transit queue discards without shrinking any window, so a `transit_buffer` of a few packets
   costs many retransmissions.
 - Stalls cost far more than their share of the time. With every switch stalled for 15% of it,
-  throughput halves and delivery gaps reach 7 s, or 140 periods (simulated, before the last fix above).
+  throughput halves and delivery gaps reach 7 s, or 140 periods (simulated, before the last two fixes above).
 
 ## Wrong checks
 - "Every packet arrives after healing" failed in 26 of 10,000 seeds. In those that were examined,
