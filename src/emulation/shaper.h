@@ -9,14 +9,16 @@ namespace suvi {
 // A token bucket for one direction of a link that is served in batches.
 //
 // It holds two batch intervals of bytes. A link that was in use also gets back what a late batch
-// kept it from sending, up to one probe period, since a real wire does not wait for the scheduler.
+// kept it from sending, since a real wire does not wait for the scheduler; after a pause of
+// more than the dead interval it gets back one probe period.
 class Shaper {
  public:
   [[nodiscard]] double budget() const { return budget_; }
 
   void Refill(Rate rate, Duration elapsed, const SwitchConfig& config) {
     const Duration batch_interval = std::max(config.batch_interval(), kMinBatchInterval);
-    const Duration longest = std::max(config.probe_period(), batch_interval);
+    const bool is_pause = elapsed > kDeadIntervalPeriods * config.probe_period();
+    const Duration longest = std::max(is_pause ? config.probe_period() : elapsed, batch_interval);
     const Duration depth =
         batch_interval +
         (is_in_use_ ? std::clamp(elapsed, batch_interval, longest) : batch_interval);

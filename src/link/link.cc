@@ -6,6 +6,8 @@ namespace {
 // One period's utilization is mostly noise from whole flowlets, and chasing it unbalances the
 // fabric. The queue, which shows overload at once, is not smoothed.
 constexpr double kUtilizationGain = 1.0 / 8;
+// The time constant with which a late neighbor's margin decays.
+constexpr int kOverdueMarginPeriods = 256;
 
 }  // namespace
 
@@ -45,7 +47,12 @@ void Link::HandleDatagram(Bytes datagram) {
 }
 
 void Link::CheckLiveness() {
-  is_overdue_ = context_.now - session_.proof_time() > context_.limits.overdue_interval;
+  const SwitchLimits& limits = context_.limits;
+  const bool is_silent =
+      context_.now - session_.proof_time() > limits.overdue_interval + overdue_margin_;
+  // The neighbor was only late. On an overloaded machine it will be again.
+  if (is_overdue_ && !is_silent && is_up_) overdue_margin_ += limits.probe_period;
+  is_overdue_ = is_up_ && is_silent;
   if (context_.driver_time < session_.expiry_time()) return;
   quality_.RecordDown();
   RenewSession();
@@ -88,6 +95,7 @@ void Link::EndPeriod(Duration duration) {
   reported_lost_count_ = has_decreased ? lost_count : suspected_lost_count_;
   suspected_lost_count_ = lost_count;
 
+  overdue_margin_ -= overdue_margin_ / kOverdueMarginPeriods;
   quality_.EndPeriod(is_up_);
   if (is_degraded() != (counters_.is_degraded.Get() != 0)) {
     counters_.is_degraded.Set(is_degraded() ? 1 : 0);

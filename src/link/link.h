@@ -66,6 +66,7 @@ class Link {
   PortIndex port_;
   bool is_up_ = false;
   bool is_overdue_ = false;
+  Duration overdue_margin_{};
   PortStatus status_;
   Session session_;
   LinkQueue queue_;
