@@ -76,8 +76,9 @@ class Host:
 
     def update_connections(self):
         if not self.is_enabled:
-            while self.connections:
-                self.connections.pop().socket.close()
+            # Unlike close(), this leaves no frame unread: reads continue to the end of the stream.
+            for connection in self.connections:
+                connection.socket.shutdown(socket.SHUT_RDWR)
         elif not self.connections or self.is_takeover_requested:
             connection = Connection(self.socket_path)
             if not connection.is_writable:
@@ -135,8 +136,8 @@ class Traffic:
         self.is_running = False
         self.thread.join()
         for host in self.hosts:
-            host.is_enabled = False
-            host.update_connections()
+            for connection in host.connections:
+                connection.socket.close()
 
     def add_flow(self, source, destination, kind, packet_bytes=None):
         flow = Flow(len(self.flows), source, destination, kind, packet_bytes)

@@ -11,14 +11,18 @@ ARP_TYPE = b"\x08\x06"
 ARP_REQUEST_PREFIX = bytes.fromhex("0001080006040001")
 
 
-def run_takeovers(trial):
-    """New connections replace those in use, at any byte of a frame, and nothing is lost."""
+def run_reconnections(trial):
+    """Clients disconnect briefly or are taken over, at any byte of a frame, and lose nothing."""
     trial.start_all_to_all(load=1.1)
     end_time = time.monotonic() + trial.duration_s
     while time.monotonic() < end_time:
         host = trial.generator.choice(trial.traffic.hosts)
-        host.is_takeover_requested = len(host.connections) == 1
+        if trial.generator.random() < 0.5:
+            host.is_takeover_requested = len(host.connections) == 1
+        else:
+            host.is_enabled = False
         time.sleep(trial.generator.uniform(0, 0.1))
+        host.is_enabled = True
     trial.check_record()
     expected = sum(host.truncated_frame_count for host in trial.traffic.hosts)
     malformed = trial.fabric.get_stats()["totals"]["refused"]["malformed"]
@@ -26,7 +30,7 @@ def run_takeovers(trial):
 
 
 def run_absent_hosts(trial):
-    """One host never reads and one never connects; the other flows must not notice."""
+    """One host never reads and one is disconnected; the other flows must not notice."""
     stuck_host, absent_host = trial.traffic.hosts[0], trial.traffic.hosts[2]
     stuck_host.is_reading = absent_host.is_enabled = False
     wait_until(lambda: not absent_host.connections, "disconnecting")
@@ -115,4 +119,4 @@ def run_bad_frames(trial):
     require(arp_senders == [host.mac_addresses[:6]], f"gateway: ARP replies name {arp_senders}")
 
 
-PORT_SCENARIOS = (run_takeovers, run_absent_hosts, run_slow_reader, run_bad_frames)
+PORT_SCENARIOS = (run_reconnections, run_absent_hosts, run_slow_reader, run_bad_frames)
