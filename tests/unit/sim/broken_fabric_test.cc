@@ -66,9 +66,9 @@ TEST_F(BrokenFabricTest, AccountingFailsOnSwitchesThatGiveUpEarly) {
 
 TEST_F(BrokenFabricTest, FailoverFailsOnSwitchesThatDetectSlowly) {
   const std::string faults = "0.5,kill,spine-0-0\n";
-  EXPECT_THAT(Run(faults).verdicts[Promise::kFailover], Passes());
   // Retransmissions keep their pace, so that the dead hop goes on getting traffic.
   actual.settings.reorder_window = 2 * kPeriod;
+  EXPECT_THAT(Run(faults).verdicts[Promise::kFailover], Passes());
   *actual.settings.probe_period *= 8;
   EXPECT_THAT(Run(faults).verdicts[Promise::kFailover], FailsWith("agg-0-0:spine-0-0"));
 }
