@@ -1,0 +1,22 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, the failures, the choice.
+Figures here are from the code of that moment; `docs/` has the current ones.
+
+| File | Decision |
+|---|---|
+| [baseline.md](baseline.md) | The commit that later versions are measured against |
+| [edge-ordering.md](edge-ordering.md) | Order, retransmission and giving up at the edge |
+| [flowlet-assignment.md](flowlet-assignment.md) | Shares, herding, elephant threshold, flowlet size, damping |
+| [window-control.md](window-control.md) | A delay law instead of DCTCP |
+| [failure-detection.md](failure-detection.md) | Probes, overdue neighbors, false suspicions |
+| [switch-process.md](switch-process.md) | The event loop and sockets |
+| [switch-cost.md](switch-cost.md) | What limits one switch on one core |
+| [auto-intervals.md](auto-intervals.md) | `batch_interval` and `probe_period` |
+| [cpu-pinning.md](cpu-pinning.md), [scheduler-weights.md](scheduler-weights.md) | Packing 832 switches on 32 cores |
+| [several-machines.md](several-machines.md) | Running across machines |
+| [process-identity.md](process-identity.md) | Finding switch processes and their files |
+| [traffic-hosts.md](traffic-hosts.md) | Traffic hosts |
+| [checker.md](checker.md) | Judging the promises from outside |
+| [simulator.md](simulator.md), [campaign.md](campaign.md) | The simulator, and the bugs that it found |
+| [input-files.md](input-files.md) | Reading files as people save them |

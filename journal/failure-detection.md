@@ -1,0 +1,47 @@
+# Probes, failure detection and false suspicions
+
+## Probe format
+One probe for each rack and link is 201 MB per period on the reference preset. Each link instead
+replicates one byte vector in 16-byte blocks, and repeats a changed block until a later probe is
+acknowledged. Loads take 4 bits on a nonlinear scale, finest between 50% and 100%. The reference
+preset under a 20% to 95% swing sent 1.96 MB per period with the first version. Run-length coding was
+considered and dropped: incarnations differ for every rack, and loads are too noisy for it.
+
+Capacity needed a unit. Taking the minimum along a path compares a rack's 100 Mbit/s link with a spine
+link that four racks share, and shows a quarter-rate spine link as half as good. Aggregation switches
+now scale in both directions.
+
+## Avoiding an overdue neighbor
+Failover within 10 periods is the promise, but every split elephant loses packets for the whole dead
+interval. A neighbor that has missed one probe is now treated like a lossy link. By itself (simulated,
+`small`, two seeds; p99 of each active flow's rise in completion time, in periods):
+
+| Fault | Without | With |
+|---|---|---|
+| Spine killed at 80% load | 5.6, 6.7 | 3.1, 3.5 |
+| Spine paused | 5.2, 6.1 | 3.5, 3.5 |
+| Aggregation switch killed at 60% | 4.6, 5.8 | 3.4, 3.6 |
+| Aggregation switch paused | 4.0, 7.1 | 3.5, 4.3 |
+
+It has a cost. On a saturated machine neighbors are overdue all the time: probes rose from 1.8 to
+5.3 MB per period on the reference preset. Each false alarm now widens that link's margin by a period.
+
+## Wrong guess: one clock for everything
+The core's clock stops during its own stalls, and at first the dead interval ran on it too. Repeated
+stalls of 2 to 5 periods then stretched failover to 17.5 periods. Sessions now expire on the machine's
+clock, after the socket is drained; the same scenario gave 8.8.
+
+## Collapse under overload
+A stall beyond the dead interval renews sessions, which recomputed every route, which changed every
+capacity, which was sent at once and repeated in every batch, which took more CPU. On a machine that
+others had two thirds of, the reference preset sent 13 GB of probes in 20 s. On 96 machines at a 5 ms
+period, the collapse outlasted the load by 45 s. Changes, made together: a link event recomputes only
+the routes through it, an unchanged route writes nothing, a capacity waits for the period, and an
+overdue neighbor does not change the advertised capacity.
+
+Not tried: keeping the session and both vectors through a short suspicion. It would make a false
+suspicion nearly free, and is the next step if stalls still cost too much.
+
+## Delayed hellos
+The campaign found that a hello delayed by 30 periods ended a healthy later session. A session that is
+up now ignores the neighbor's last eight nonces.
