@@ -118,6 +118,21 @@ def run_elephant_faults(trial):
     trial.check_record()
 
 
+def run_impaired_uplinks(trial):
+    """All of a ToR's uplinks become nearly useless for longer than hold_timeout."""
+    fabric = trial.fabric
+    uplinks = [":".join(link) for link in fabric.link_rates if link[0] == TORS[0]]
+    trial.start_all_to_all(load=0.3)
+    for action, value, original_value in (("set-loss", "50%", "0"), ("set-delay", "300ms", "100us"),
+                                          ("set-rate", "200kbit", trial.link_rate_bps)):
+        for link in uplinks:
+            fabric.inject_fault(action, link, value)
+        time.sleep(1.5 * trial.hold_timeout_s)
+        for link in uplinks:
+            fabric.inject_fault(action, link, original_value)
+    trial.check_record()
+
+
 def run_tor_crashes(trial):
     crash_tors = TORS[:2]
     trial.start_all_to_all()
@@ -151,7 +166,8 @@ def pause_tor(trial, duration_s):
 
 def run_short_pause(trial):
     trial.start_all_to_all()
-    duration_s = pause_tor(trial, trial.hold_timeout_s - 0.1)
+    pause_count = 1 + int(trial.duration_s / (2 * trial.hold_timeout_s))
+    duration_s = max(pause_tor(trial, trial.hold_timeout_s - 0.1) for _ in range(pause_count))
     # A machine stall can extend the pause past hold_timeout, which permits counted losses.
     has_expired = duration_s >= trial.hold_timeout_s
     trial.check_record(may_lose=lambda flow: has_expired,
@@ -266,9 +282,9 @@ def run_slow_link(trial):
 
 
 SCENARIOS = {function.__name__.removeprefix("run_"): function for function in (
-    run_transit_faults, run_elephant_faults, run_tor_crashes, run_graceful_restart,
-    run_short_pause, run_long_pause, run_failover, run_restart_fallback, run_full_table,
-    run_lone_flow, run_slow_link, *PORT_SCENARIOS)}
+    run_transit_faults, run_elephant_faults, run_impaired_uplinks, run_tor_crashes,
+    run_graceful_restart, run_short_pause, run_long_pause, run_failover, run_restart_fallback,
+    run_full_table, run_lone_flow, run_slow_link, *PORT_SCENARIOS)}
 
 
 def run_scenario(name, suvi, generate_arguments, settings, *, duration_s, seed, hold_timeout_s):
