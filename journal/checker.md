@@ -49,6 +49,11 @@ by 2.6 s were missing after their ToR was killed at 18.2 s, in a run with no `ho
 delivery gaps of 10 s and more. The time limit now applies only to ToRs that also gave up packets by
 timeout.
 
+That rule was too wide. Two scripted records passed `order` although they broke it: an uncounted loss,
+and a `host_disconnected` loss, each followed by a crash 15 s later. A late crash now also needs a loss
+that is counted with a crash as its reason, and `host_disconnected` counts as a timeout. The counters
+name no flow, so an uncounted loss can still hide among the counted ones of the same ToR.
+
 ## Balance
 
 A hot link from a spine has no alternative at that spine, but its traffic had one at its source. So the
@@ -64,6 +69,9 @@ A fault-free run on a busy machine failed `accounting` with 138 copies discarded
 and no stall exceeded the dead interval. A switch's last probe leaves up to one period before a stall,
 so its neighbors hear nothing for longer than the stall lasts. That one check now uses this silence.
 `failover` and `balance` still count only stalls above the dead interval.
+
+The silence is an upper bound, so alone it excused every discarded copy of a run in which no session
+ended. A stall below the dead interval now counts only if a link also went down.
 
 ## The ideal completion time
 

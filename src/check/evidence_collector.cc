@@ -173,7 +173,7 @@ class EvidenceCollector::Implementation {
         evidence_.drains.push_back({now, wire, is_drained});
       }
 
-      // One end speaks for a link, since the two are not written at the same instant.
+      // Only one end of a link is read, since the two are not written at the same instant.
       const SwitchId receiver = GetReceiver(topology, wire);
       if (wire % 2 == 1 && fabric_.states[receiver]) continue;
       const auto record = [&](FaultAction action, double value) {

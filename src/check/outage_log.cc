@@ -34,9 +34,15 @@ OutageLog::OutageLog(const Topology& topology, const FabricEvidence& evidence)
     : topology_(topology),
       evidence_(evidence),
       crashes_(topology.addresses.rack_count()),
-      has_timed_out_(crashes_.size()) {
+      has_timeout_loss_(crashes_.size()),
+      has_crash_loss_(crashes_.size()) {
   for (const LossRecord& loss : evidence.losses) {
-    if (loss.reason == LossReason::kHoldTimeout) has_timed_out_[loss.rack] = true;
+    if (loss.reason == LossReason::kHoldTimeout || loss.reason == LossReason::kHostDisconnected) {
+      has_timeout_loss_[loss.rack] = true;
+    }
+    if (loss.reason == LossReason::kIngressCrash || loss.reason == LossReason::kEgressRestart) {
+      has_crash_loss_[loss.rack] = true;
+    }
   }
   for (const FaultRecord& record : evidence.faults) {
     const Fault& fault = record.fault;
@@ -60,9 +66,12 @@ bool OutageLog::IsLossAllowed(RackId source, RackId destination, Interval sends)
     return interval.begin <= sends.end + settings.hold_timeout + kMaxQueueTime &&
            sends.begin <= interval.end + recovery_time;
   };
-  // A ToR that never gave up a packet by timeout can have held one until any later crash.
+  // A packet can have been held until a much later crash only if that crash is the counted reason.
+  // The destination's ToR holds the flow's completion notice.
+  const bool may_have_been_held =
+      !has_timeout_loss_[source] && (has_crash_loss_[source] || has_crash_loss_[destination]);
   const auto is_exposed = [&](const Interval& crash) {
-    return has_timed_out_[source] ? overlaps(crash) : sends.begin <= crash.end + recovery_time;
+    return may_have_been_held ? sends.begin <= crash.end + recovery_time : overlaps(crash);
   };
   return std::ranges::any_of(crashes_[source], is_exposed) ||
          std::ranges::any_of(crashes_[destination], is_exposed) ||

@@ -36,8 +36,9 @@ class OutageLog {
   const FabricEvidence& evidence_;
   // Indexed by RackId: from each crash of its ToR to the next start.
   Outages crashes_;
-  // Indexed by RackId: its ToR gave up packets after hold_timeout.
-  std::vector<bool> has_timed_out_;
+  // Indexed by RackId: whether its ToR counted losses after hold_timeout, and losses to a crash.
+  std::vector<bool> has_timeout_loss_;
+  std::vector<bool> has_crash_loss_;
   std::map<RackId, Outages> long_outages_;
 };
 

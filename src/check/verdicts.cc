@@ -24,7 +24,7 @@ Verdict JudgeOrder(const Evidence& evidence) {
 }
 
 // Returns the time of the last fault that the sender had to react to. An unplanned pause counts as
-// one if it begins before the deadline: of the sender, or of any switch if the news must travel.
+// one if it begins before the deadline: of the sender, or of any switch if the hop is alive.
 Duration FindFailureTime(const Evidence& evidence, const FailoverRecord& record) {
   const SwitchId sender = GetSender(evidence.topology, record.wire);
   Duration time = record.since;

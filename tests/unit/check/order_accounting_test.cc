@@ -98,8 +98,10 @@ TEST_F(DeliveryTest, CrashExcusesNoLossOfMuchLaterFlow) {
 }
 
 TEST(VerdictsTest, MuchLaterCrashExcusesOnlyPacketsThatWereStillHeld) {
-  for (const auto& [reason, expected] : {std::pair(LossReason::kIngressCrash, Outcome::kPass),
-                                         std::pair(LossReason::kHoldTimeout, Outcome::kFail)}) {
+  for (const auto& [reason, expected] :
+       {std::pair(LossReason::kIngressCrash, Outcome::kPass),
+        std::pair(LossReason::kHoldTimeout, Outcome::kFail),
+        std::pair(LossReason::kHostDisconnected, Outcome::kFail)}) {
     ScriptedRun run;
     run.Start();
     run.LosePacket(run.AddCompletedFlow(kInterPodFlow), reason);
@@ -107,6 +109,13 @@ TEST(VerdictsTest, MuchLaterCrashExcusesOnlyPacketsThatWereStillHeld) {
     run.Inject("restart", "tor-0-0");
     EXPECT_EQ(run.Finish().verdicts[Promise::kOrder].outcome, expected);
   }
+}
+
+TEST_F(DeliveryTest, MuchLaterCrashExcusesNoUncountedLoss) {
+  --run.records.receivers[0].received_packets;
+  run.Advance(1500);
+  run.Inject("restart", "tor-0-0");
+  EXPECT_THAT(Judge(Promise::kOrder), FailsWith("lost 1"));
 }
 
 TEST(VerdictsTest, TorPauseExcusesLossOnlyFromHoldTimeoutOn) {
@@ -164,14 +173,16 @@ TEST_F(DeliveryTest, UnplannedPauseExcusesDiscardedCopies) {
   EXPECT_EQ(result.evidence.fabric.unplanned_pauses.size(), 1);
 }
 
-TEST(VerdictsTest, StallExcusesDiscardedCopiesOnlyIfItCanOutlastDeadInterval) {
-  for (const auto& [stall, expected] :
-       {std::pair(4 * kPeriod, Outcome::kFail), std::pair(9 * kPeriod / 2, Outcome::kPass)}) {
+TEST(VerdictsTest, ShortStallExcusesDiscardedCopiesOnlyIfItEndedASession) {
+  for (const auto& [stall, down_count, expected] :
+       {std::tuple(4 * kPeriod, 1, Outcome::kFail), std::tuple(9 * kPeriod / 2, 0, Outcome::kFail),
+        std::tuple(9 * kPeriod / 2, 1, Outcome::kPass)}) {
     ScriptedRun run;
     run.Start();
     run.AddCompletedFlow(kInterPodFlow);
     run.Advance(20);
     run.GetCounters("agg-0-0").discarded[DiscardReason::kNoNextHop].Add();
+    run.GetCounters("agg-0-0").links[0].down_count.Add(down_count);
     run.GetCounters("tor-0-0").events.Append({run.now(), stall, 0, EventKind::kStall});
     EXPECT_EQ(run.Finish().verdicts[Promise::kAccounting].outcome, expected);
   }
@@ -192,7 +203,7 @@ TEST_F(DeliveryTest, AccountingFailsOnCopySentToVisitedSwitch) {
   EXPECT_THAT(Judge(Promise::kAccounting), FailsWith("a switch that it has visited"));
 }
 
-TEST_F(DeliveryTest, AccountingFailsOnCopyThatLeavesSwitchTwiceWithInnocentHeader) {
+TEST_F(DeliveryTest, AccountingFailsOnCopyThatLeavesSwitchTwiceWithValidHeader) {
   for (int pass = 0; pass < 2; ++pass) {
     run.Send({"tor-0-0", "agg-0-0"}, "spine-0-0", "tor-1-0", 100,
              [](HeaderSample& sample) { sample.sequence = 5; });
