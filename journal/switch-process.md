@@ -25,3 +25,12 @@ host or control client delay a probe.
 
 A shorter scheduler slice (`sched_setattr`, 100 and 500 µs) should let a switch preempt batch jobs. Three idle fabrics side by
 side had the same p99 lateness, 0.18 ms, but the machine had idle cores at the time, so the question is open.
+
+## Two wrong assumptions about socket buffers
+
+Both show only under the stock 208 KB limits, and each has a unit test that failed before its fix.
+
+| Assumption | What Linux does | Fix |
+|---|---|---|
+| A socket holds as many bytes as `SO_RCVBUF` reports | The reported size is doubled for overhead. One socket that reported 426 KB lost part of 371 KB of 1,472-byte datagrams | Count sockets by half the reported size |
+| A datagram leaves the send buffer at once | It stays charged while it waits for ARP. With five unanswered addresses, the next datagram to a live neighbor was refused | One sending socket for each link, if any neighbor is on another machine. The steering program never selects the extra ones, so they are not polled |

@@ -65,6 +65,12 @@ void SteerByPortIndex(const FileDescriptor& udp_socket, uint32_t socket_count) {
                   sock_fprog{.len = instructions.size(), .filter = instructions.data()});
 }
 
+bool HasRemoteNeighbor(const SwitchConfig& config) {
+  return std::any_of(config.ports.begin(), config.ports.end(), [&](const PortConfig& port) {
+    return port.neighbor_endpoint.address != config.endpoint.address;
+  });
+}
+
 struct ReceiveMetadata {
   Duration unix_time{};
   // Zero unless GRO joined several datagrams.
@@ -152,17 +158,20 @@ void LinkSockets::OpenSockets(int max_buffer_size) {
   const size_t granted_size = GetReceiveBufferSize(sockets_[0].descriptor);
   max_receive_call_count_ = granted_size / (kMinDatagramCharge * kReceiveSlotCount) + 1;
 
-  const auto count =
-      static_cast<uint32_t>(std::min(std::ceil(required_size / static_cast<double>(granted_size)),
-                                     static_cast<double>(config_.ports.size())));
-  if (count <= 1) return;
+  // Half of granted_size is for the kernel's overhead (socket(7)).
+  const double payload_size = static_cast<double>(granted_size) / 2;
+  const size_t port_count = std::max<size_t>(config_.ports.size(), 1);
+  receive_socket_count_ = static_cast<size_t>(
+      std::clamp(std::ceil(required_size / payload_size), 1.0, static_cast<double>(port_count)));
+  const size_t count = HasRemoteNeighbor(config_) ? port_count : receive_socket_count_;
+  if (count == 1) return;
   SetSocketOption(sockets_[0].descriptor, SOL_SOCKET, SO_REUSEPORT, 1);
   while (sockets_.size() < count) {
     sockets_.push_back({OpenUdpSocket(buffer_size, config_.settings.udp_offload)});
     SetSocketOption(sockets_.back().descriptor, SOL_SOCKET, SO_REUSEPORT, 1);
     BindUdpSocket(sockets_.back().descriptor, config_.endpoint);
   }
-  SteerByPortIndex(sockets_[0].descriptor, count);
+  SteerByPortIndex(sockets_[0].descriptor, receive_socket_count_);
 }
 
 void LinkSockets::ResetMessage(size_t index) {
@@ -176,7 +185,9 @@ void LinkSockets::ResetMessage(size_t index) {
 }
 
 void LinkSockets::AddToPoll(PollSet& poll_set) {
-  for (Socket& socket : sockets_) poll_set.Add(socket.descriptor, POLLIN, socket.events);
+  for (Socket& socket : std::span(sockets_).first(receive_socket_count_)) {
+    poll_set.Add(socket.descriptor, POLLIN, socket.events);
+  }
 }
 
 bool LinkSockets::HasInput() const {

@@ -19,6 +19,9 @@ namespace suvi {
 // One socket suffices if net.core.rmem_max lets it hold what the links deliver in a dead interval.
 // Otherwise the links are spread over an SO_REUSEPORT group, whose BPF program selects the socket
 // by the port index in the datagram, so that each link keeps its order.
+//
+// Datagrams that wait for ARP count against their socket's send buffer, and two dead machines fill
+// a stock one. So with a neighbor on another machine, each link sends on a socket of its own.
 class LinkSockets {
  public:
   using DatagramHandler = std::function<void(PortIndex, Bytes, TimePoint arrival_time)>;
@@ -68,7 +71,9 @@ class LinkSockets {
   const SwitchConfig& config_;
   ReasonCounters<IgnoreReason>& ignored_datagrams_;
   std::vector<sockaddr_in> neighbor_addresses_;
+  // The first receive_socket_count_ also receive.
   std::vector<Socket> sockets_;
+  size_t receive_socket_count_ = 1;
   // Bounds the work of one batch even if the wall clock steps forward under a flood.
   size_t max_receive_call_count_ = 0;
   TimePoint previous_receive_time_;

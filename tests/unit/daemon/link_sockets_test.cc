@@ -1,13 +1,16 @@
 #include "daemon/link_sockets.h"
 
 #include <gtest/gtest.h>
+#include <sched.h>
 #include <unistd.h>
 
+#include <future>
 #include <map>
 #include <system_error>
 
 #include "base/random.h"
 #include "daemon/system_time.h"
+#include "daemon/tap_device.h"
 
 namespace suvi {
 namespace {
@@ -26,8 +29,9 @@ Endpoint MakeEndpoint(uint16_t index) {
 // A switch whose links all lead to one neighbor.
 struct TestSwitch {
   TestSwitch(uint16_t index, uint16_t neighbor_index, bool use_offload)
-      : config(MakeConfig(index, neighbor_index, use_offload)),
-        links(config, ignored, kStockBufferLimit) {}
+      : TestSwitch(MakeConfig(index, neighbor_index, use_offload)) {}
+  explicit TestSwitch(SwitchConfig switch_config)
+      : config(std::move(switch_config)), links(config, ignored, kStockBufferLimit) {}
 
   static SwitchConfig MakeConfig(uint16_t index, uint16_t neighbor_index, bool use_offload) {
     SwitchConfig config{.endpoint = MakeEndpoint(index)};
@@ -109,6 +113,59 @@ TEST(LinkSocketsTest, HoldsMoreThanOneStockReceiveBuffer) {
     sender.Send(port, {expected[port].back()});
   }
   EXPECT_TRUE(receiver.Receive() == expected);
+}
+
+TEST(LinkSocketsTest, HoldsOneDeadIntervalOfSmallMtuDatagrams) {
+  constexpr size_t kDatagramSize = 1472;
+  TestSwitch sender(0, 1, false);
+  SwitchConfig config = TestSwitch::MakeConfig(1, 0, false);
+  for (PortConfig& port : config.ports) port.rate = Rate::FromBitsPerSecond(10e6);
+  TestSwitch receiver(config);
+  const auto count = static_cast<size_t>(
+      config.ports[0].rate.GetBytesIn(kDeadIntervalPeriods * config.probe_period()) /
+      kDatagramSize);
+  DatagramsByPort expected;
+  for (size_t number = 0; number < count * kPortCount; ++number) {
+    const auto port = static_cast<PortIndex>(number % kPortCount);
+    expected[port].push_back(MakeDatagram(port, kDatagramSize, number));
+    sender.Send(port, {expected[port].back()});
+  }
+  EXPECT_TRUE(receiver.Receive() == expected);
+}
+
+// Port 0 leads to a live switch, and the others to addresses that do not answer ARP.
+void SendBesideUnresolvedNeighbors() {
+  constexpr Ipv4Address kLocalAddress = 0x0a000001;
+  const FileDescriptor device = OpenTapDevice("underlay", 1500);
+  // NOLINTNEXTLINE(cert-env33-c,concurrency-mt-unsafe)
+  ASSERT_EQ(std::system("ip link set lo up && ip address add 10.0.0.1/24 dev underlay"), 0);
+  const auto make_config = [&](uint16_t udp_port, uint16_t neighbor_udp_port) {
+    SwitchConfig config = TestSwitch::MakeConfig(0, 1, true);
+    config.endpoint = {kLocalAddress, udp_port};
+    for (PortIndex port = 0; port < kPortCount; ++port) {
+      config.ports[port].neighbor_endpoint = {kLocalAddress + port, neighbor_udp_port};
+      config.ports[port].rate = Rate::FromBitsPerSecond(1e6);
+    }
+    return config;
+  };
+  TestSwitch sender(make_config(10000, 10001));
+  TestSwitch receiver(make_config(10001, 10000));
+  for (size_t number = 0; number < 2000; ++number) {
+    const auto port = static_cast<PortIndex>(1 + number % (kPortCount - 1));
+    sender.Send(port, {MakeDatagram(port, 1000, number)});
+  }
+  sender.Send(0, {MakeDatagram(0, 100, 0)});
+  EXPECT_EQ(receiver.Receive()[0].size(), 1);
+}
+
+TEST(LinkSocketsTest, UnresolvedNeighborsDoNotBlockOtherLinks) {
+  // The network namespace belongs to this thread, and ends with it.
+  std::async(std::launch::async, [] {
+    if (unshare(CLONE_NEWNET) < 0 || access("/dev/net/tun", R_OK | W_OK) < 0) {
+      GTEST_SKIP() << "needs root and /dev/net/tun";
+    }
+    SendBesideUnresolvedNeighbors();
+  }).get();
 }
 
 TEST(LinkSocketsTest, RefusesAnEndpointInUse) {
