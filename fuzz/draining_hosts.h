@@ -26,7 +26,7 @@ class DrainingHosts : public HostDriver {
 
  private:
   SimulatedFabric& fabric_;
-  std::vector<std::shared_ptr<HostConnection>> connections_;
+  std::vector<std::shared_ptr<SimulatedConnection>> connections_;
 };
 
 }  // namespace suvi

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "daemon/host_port.h"
+#include "daemon/host_port_io.h"
 #include "daemon/socket_calls.h"
 #include "daemon/system_time.h"
 #include "wire/ipv4.h"

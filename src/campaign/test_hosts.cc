@@ -160,7 +160,7 @@ TimePoint TestHosts::Write(Host& host, TimePoint now) {
 
 // The host reads what its ToR wrote before it closes, so that every delivered packet is checked.
 void TestHosts::Disconnect(HostIndex index) {
-  const std::shared_ptr<HostConnection> connection = std::move(hosts_[index].connection);
+  const std::shared_ptr<SimulatedConnection> connection = std::move(hosts_[index].connection);
   while (const auto frame = connection->to_host.ReadFrame()) ledger_.RecordReceipt(index, *frame);
   connection->is_closed = true;
 }

@@ -34,9 +34,9 @@ class TestHosts : public HostDriver {
   };
 
   struct Host {
-    std::shared_ptr<HostConnection> connection;
+    std::shared_ptr<SimulatedConnection> connection;
     // Every connection whose frames the ToR may still read, each with the ids written to it.
-    std::vector<std::pair<std::shared_ptr<HostConnection>, std::vector<uint32_t>>> written;
+    std::vector<std::pair<std::shared_ptr<SimulatedConnection>, std::vector<uint32_t>>> written;
     std::deque<ScheduledPacket> backlog;  // In order of time.
     TimePoint next_read_time;
   };

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "daemon/host_port.h"
+#include "daemon/host_port_io.h"
 
 namespace suvi {
 

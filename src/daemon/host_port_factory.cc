@@ -6,8 +6,8 @@
 
 namespace suvi {
 
-std::unique_ptr<HostPort> OpenHostPort(const SwitchConfig& config, HostPortIndex port,
-                                       SwitchCounters& counters) {
+std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, HostPortIndex port,
+                                         SwitchCounters& counters) {
   const HostIndex host = config.addresses.GetHostIndex({config.id, port});
   std::optional<TapRecord> record = ReadTapRecord(".", host);
   // A namespace that the user has deleted must not keep the rack's other hosts down.

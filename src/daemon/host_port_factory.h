@@ -4,13 +4,13 @@
 
 #include "base/switch_counters.h"
 #include "config/switch_config.h"
-#include "daemon/host_port.h"
+#include "daemon/host_port_io.h"
 
 namespace suvi {
 
 // Opens a TAP port if the port has a TAP record, and a stream port
 // otherwise. The working directory must be the run directory.
-std::unique_ptr<HostPort> OpenHostPort(const SwitchConfig& config, HostPortIndex port,
-                                       SwitchCounters& counters);
+std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, HostPortIndex port,
+                                         SwitchCounters& counters);
 
 }  // namespace suvi

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "daemon/frame_buffer.h"
-#include "daemon/host_port.h"
+#include "daemon/host_port_io.h"
 
 namespace suvi {
 
@@ -12,7 +12,7 @@ namespace suvi {
 //
 // Output goes to the newest connection. Input comes from the oldest one until its end, so frames
 // keep their order across a reconnection. A new connection ends the input of its predecessor.
-class StreamHostPort final : public HostPort {
+class StreamHostPort final : public HostPortIo {
  public:
   // `batch_size` is the number of bytes that the host link carries in one batch interval.
   StreamHostPort(const std::string& path, double batch_size, Counter& malformed_count);

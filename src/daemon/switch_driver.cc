@@ -140,7 +140,7 @@ void SwitchDriver::ReportConnection(HostPortIndex port, uint64_t connection_id) 
 }
 
 void SwitchDriver::ReadFrames(HostPortIndex port) {
-  HostPort& host_port = *hosts_[port].port;
+  HostPortIo& host_port = *hosts_[port].port;
   while (core_.CanReadFrame(port)) {
     const std::optional<Bytes> frame = host_port.ReadFrame();
     if (!frame) return;

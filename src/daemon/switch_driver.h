@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "daemon/control_server.h"
-#include "daemon/host_port.h"
+#include "daemon/host_port_io.h"
 #include "daemon/link_sockets.h"
 #include "emulation/emulated_switch.h"
 
@@ -23,7 +23,7 @@ class SwitchDriver final : private SwitchOutput {
 
  private:
   struct HostAttachment {
-    std::unique_ptr<HostPort> port;
+    std::unique_ptr<HostPortIo> port;
     // What the core was last told.
     uint64_t connection_id = 0;
   };

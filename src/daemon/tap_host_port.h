@@ -4,13 +4,13 @@
 
 #include "base/counter.h"
 #include "base/memory_map.h"
-#include "daemon/host_port.h"
+#include "daemon/host_port_io.h"
 #include "daemon/tap_device.h"
 
 namespace suvi {
 
 // A host port on a persistent TAP device. It is connected until the device is deleted.
-class TapHostPort final : public HostPort {
+class TapHostPort final : public HostPortIo {
  public:
   // Frames that the kernel drops from the device's queue are added to `kernel_drop_count`.
   TapHostPort(const TapRecord& record, uint32_t mtu, Counter& kernel_drop_count);

@@ -70,7 +70,7 @@ void SimulatedFabric::AttachHosts(HostDriver& hosts) {
 
 void SimulatedFabric::WakeHost(HostIndex host) { host_queue_.Schedule(host, now_); }
 
-std::shared_ptr<HostConnection> SimulatedFabric::ConnectHost(HostIndex host) {
+std::shared_ptr<SimulatedConnection> SimulatedFabric::ConnectHost(HostIndex host) {
   const HostLocation location = host_locations_[host];
   return switches_[location.rack].AcceptConnection(location.port);
 }

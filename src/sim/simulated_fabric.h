@@ -49,7 +49,7 @@ class SimulatedFabric {
   void DetachHosts() { hosts_ = nullptr; }
   void WakeHost(HostIndex host);
   // Returns null while the host's ToR is dead.
-  std::shared_ptr<HostConnection> ConnectHost(HostIndex host);
+  std::shared_ptr<SimulatedConnection> ConnectHost(HostIndex host);
   // `observer` is called after each batch of each switch.
   void SetBatchObserver(std::function<void(const SimulatedSwitch&)> observer);
   // `filter` may change the bytes of each train before it is delivered.

@@ -79,10 +79,10 @@ void SimulatedSwitch::Receive(DatagramTrain train) {
   inbox_.insert(position, std::move(train));
 }
 
-std::shared_ptr<HostConnection> SimulatedSwitch::AcceptConnection(HostPortIndex port) {
+std::shared_ptr<SimulatedConnection> SimulatedSwitch::AcceptConnection(HostPortIndex port) {
   if (state_ == ProcessState::kDead) return nullptr;
   return host_ports_[port].connections.emplace_back(
-      std::make_shared<HostConnection>(model_.stream_buffer_bytes));
+      std::make_shared<SimulatedConnection>(model_.stream_buffer_bytes));
 }
 
 void SimulatedSwitch::NoticeHostActivity(HostPortIndex port, TimePoint now) {
@@ -181,7 +181,7 @@ void SimulatedSwitch::UpdateOutputConnection(HostPortIndex port) {
   HostPort& host_port = host_ports_[port];
   // The core retries a blocked write in this batch, if it still has the frame.
   host_port.is_write_blocked = false;
-  std::shared_ptr<HostConnection> connection = host_port.FindOpenConnection();
+  std::shared_ptr<SimulatedConnection> connection = host_port.FindOpenConnection();
   if (connection == host_port.output) return;
   if (host_port.output) core_->SetHostConnected(port, false);
   if (connection) core_->SetHostConnected(port, true);
@@ -192,7 +192,7 @@ void SimulatedSwitch::UpdateOutputConnection(HostPortIndex port) {
 void SimulatedSwitch::ReadHostPort(HostPortIndex port) {
   auto& connections = host_ports_[port].connections;
   for (; !connections.empty(); connections.pop_front()) {
-    HostConnection& connection = *connections.front();
+    SimulatedConnection& connection = *connections.front();
     const size_t free_space = connection.to_switch.GetFreeSpace();
     while (core_->CanReadFrame(port)) {
       const std::optional<Bytes> frame = connection.to_switch.ReadFrame();
@@ -209,7 +209,7 @@ bool SimulatedSwitch::IsHostPortReady(HostPortIndex port) const {
   if (host_port.FindOpenConnection() != host_port.output) return true;
   if (host_port.is_write_blocked && host_port.output->to_host.GetFreeSpace() > 0) return true;
   if (host_port.connections.empty()) return false;
-  const HostConnection& connection = *host_port.connections.front();
+  const SimulatedConnection& connection = *host_port.connections.front();
   return connection.to_switch.PeekFrame() ? core_->CanReadFrame(port) : connection.is_closed;
 }
 

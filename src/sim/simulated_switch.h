@@ -52,7 +52,7 @@ class SimulatedSwitch : private SwitchOutput {
   // Queues the datagrams of `train` that fit the socket buffer.
   void Receive(DatagramTrain train);
   // Returns null if the process is dead.
-  std::shared_ptr<HostConnection> AcceptConnection(HostPortIndex port);
+  std::shared_ptr<SimulatedConnection> AcceptConnection(HostPortIndex port);
   // Notes that a host wrote to, read from or closed its connection to `port`.
   void NoticeHostActivity(HostPortIndex port, TimePoint now);
 
@@ -65,13 +65,13 @@ class SimulatedSwitch : private SwitchOutput {
  private:
   struct HostPort {
     // The oldest is read to its end first, while output goes to the newest.
-    std::deque<std::shared_ptr<HostConnection>> connections;
+    std::deque<std::shared_ptr<SimulatedConnection>> connections;
     // The connection that the core knows of; null while it considers the host disconnected.
-    std::shared_ptr<HostConnection> output;
+    std::shared_ptr<SimulatedConnection> output;
     bool is_write_blocked = false;
     size_t partial_write_size = 0;
 
-    [[nodiscard]] std::shared_ptr<HostConnection> FindOpenConnection() const {
+    [[nodiscard]] std::shared_ptr<SimulatedConnection> FindOpenConnection() const {
       return connections.empty() || connections.back()->is_closed ? nullptr : connections.back();
     }
   };

@@ -35,8 +35,8 @@ class StreamPipe {
 };
 
 // A host's connection to its ToR. Either end can still read after the other has closed it.
-struct HostConnection {
-  explicit HostConnection(size_t capacity) : to_switch(capacity), to_host(capacity) {}
+struct SimulatedConnection {
+  explicit SimulatedConnection(size_t capacity) : to_switch(capacity), to_host(capacity) {}
 
   StreamPipe to_switch;
   StreamPipe to_host;

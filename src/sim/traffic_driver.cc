@@ -29,7 +29,7 @@ TrafficDriver::TrafficDriver(SimulatedFabric& fabric, const FlowTable& flows, ui
 
 TimePoint TrafficDriver::RunHost(HostIndex index, TimePoint now) {
   TrafficHost& host = *session_.FindHost(index);
-  std::shared_ptr<HostConnection>& connection = connections_[index];
+  std::shared_ptr<SimulatedConnection>& connection = connections_[index];
   if (connection) {
     while (const auto frame = connection->to_host.ReadFrame()) host.HandleFrame(now, *frame);
     if (connection->is_closed) {

@@ -21,7 +21,7 @@ class TrafficDriver : public HostDriver {
  private:
   SimulatedFabric& fabric_;
   TrafficSession session_;
-  std::vector<std::shared_ptr<HostConnection>> connections_;  // By HostIndex.
+  std::vector<std::shared_ptr<SimulatedConnection>> connections_;  // By HostIndex.
   size_t max_write_size_;
   bool has_dependencies_ = false;
 };

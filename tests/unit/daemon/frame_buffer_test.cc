@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/random.h"
-#include "daemon/host_port.h"
+#include "daemon/host_port_io.h"
 #include "daemon/socket_test_support.h"
 
 namespace suvi {

@@ -105,7 +105,7 @@ class GatewayTest : public testing::Test, private HostDriver {
  private:
   TimePoint RunHost(HostIndex /*host*/, TimePoint /*now*/) override { return kNever; }
 
-  std::array<std::shared_ptr<HostConnection>, kFar + 1> connections_;
+  std::array<std::shared_ptr<SimulatedConnection>, kFar + 1> connections_;
 };
 
 TEST_F(GatewayTest, AnswersArpForItselfButNotForTheHostsOwnAddress) {

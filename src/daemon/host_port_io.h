@@ -15,9 +15,9 @@ inline constexpr size_t kMaxFrameSize = 18 + 65535;
 
 // The I/O of one host port. Each batch calls AddToPoll, polls, and calls BeginBatch before it reads
 // or writes. No call blocks.
-class HostPort {
+class HostPortIo {
  public:
-  virtual ~HostPort() = default;
+  virtual ~HostPortIo() = default;
 
   // Unless `can_read`, input does not wake the switch.
   virtual void AddToPoll(PollSet& poll_set, bool can_read) = 0;
