@@ -62,6 +62,8 @@ template <typename Entry, size_t kCapacity>
 class SharedRing {
  public:
   void Append(const Entry& entry) {
+    // A reader that sees any of the new entry must also see the count that invalidates the old one.
+    std::atomic_thread_fence(std::memory_order_release);
     entries_[count_.Get() % kCapacity] = entry;
     count_.Add();
   }

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
+#include <cerrno>
+
 #include "base/errors.h"
 #include "base/file_descriptor.h"
 
@@ -28,7 +30,9 @@ MemoryMap MemoryMap::CreateShared(size_t size) { return {size, MAP_SHARED | MAP_
 MemoryMap MemoryMap::CreateFile(const std::filesystem::path& path, size_t size) {
   const FileDescriptor file(CheckSystemCall(
       open(path.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0600), path.c_str()));
-  CheckSystemCall(ftruncate(file.get(), static_cast<off_t>(size)), path.c_str());
+  // In a sparse file, the first write to a page raises SIGBUS if the file system is full.
+  errno = posix_fallocate(file.get(), 0, static_cast<off_t>(size));
+  CheckSystemCall(-errno, path.c_str());
   return {size, MAP_SHARED, file.get()};
 }
 

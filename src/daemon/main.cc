@@ -1,8 +1,10 @@
 // The switch process. daemon_interface.h describes its command line.
+#include <sodium.h>
 #include <sys/prctl.h>
 
 #include <cstdio>
 
+#include "base/errors.h"
 #include "base/memory_map.h"
 #include "config/config_json.h"
 #include "config/text_file.h"
@@ -19,6 +21,7 @@ void RunSwitch(const std::filesystem::path& run_directory, const std::string& sw
   // Relative names keep socket addresses short.
   std::filesystem::current_path(run_directory);
   prctl(PR_SET_TIMERSLACK, kTimerSlack.count());
+  if (sodium_init() < 0) throw OperationError("sodium_init failed");
   const SwitchConfig config = ParseSwitchConfigJson(ReadTextFile(GetConfigFileName(switch_name)));
   const MemoryMap state_map = MemoryMap::OpenFile(GetStateFileName(switch_name));
   SwitchDriver(config, SharedState(state_map.bytes())).Run();

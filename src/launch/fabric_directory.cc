@@ -16,7 +16,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kTmpfsDirectory = "/dev/shm";
-// Containers often limit /dev/shm to 64 MB, and touching a page beyond the limit raises SIGBUS.
+// Containers often limit /dev/shm to 64 MB.
 constexpr const char* kOverflowDirectory = "/tmp";
 constexpr const char* kLinkName = "fabric";
 
