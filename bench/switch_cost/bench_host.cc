@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
+#include "base/system_time.h"
 #include "daemon/host_port_io.h"
 #include "daemon/socket_calls.h"
-#include "daemon/system_time.h"
 #include "wire/ipv4.h"
 
 namespace suvi {
@@ -24,7 +24,7 @@ constexpr uint32_t kMaxFlowCount = 1 << 24;
 std::vector<uint8_t> EncodeFrame(const Topology& topology, HostIndex host, const HostLoad& load) {
   const AddressPlan& addresses = topology.addresses;
   const HostLocation source = GetHostLocation(topology, host);
-  std::vector<uint8_t> frame(kFrameLengthSize + kPayloadOffset + load.payload_size);
+  std::vector<uint8_t> frame(kLengthPrefixSize + kPayloadOffset + load.payload_size);
   ByteWriter writer(frame.data());
   writer.Write<uint32_t>(kPayloadOffset + load.payload_size);
   writer.WriteBytes(AddressPlan::GetGatewayMac(source.rack));
@@ -69,7 +69,7 @@ BenchHost::BenchHost(FileDescriptor connection, const Topology& topology, HostIn
 
 void BenchHost::NumberFrames(size_t frame_count) {
   for (size_t index = 0; index < frame_count; ++index) {
-    uint8_t* frame = &output_[index * encoded_frame_size_ + kFrameLengthSize];
+    uint8_t* frame = &output_[index * encoded_frame_size_ + kLengthPrefixSize];
     const uint32_t flow = random_.DrawBelow(load_->flow_count);
     StoreInteger<uint32_t>(frame + kUdpOffset, kFirstFlowPorts + flow);
     StoreInteger<uint32_t>(frame + kPayloadOffset, next_sequences_[flow]++);
@@ -84,8 +84,8 @@ bool BenchHost::SendFrames(Duration elapsed) {
     size_t frame_count = output_.size() / encoded_frame_size_;
     if (load_->rate) {
       const auto due_size = static_cast<uint64_t>(load_->rate->GetBytesIn(elapsed));
-      frame_count = std::min(frame_count,
-                             due_size / (encoded_frame_size_ - kFrameLengthSize) - numbered_count_);
+      frame_count = std::min(
+          frame_count, due_size / (encoded_frame_size_ - kLengthPrefixSize) - numbered_count_);
     }
     if (frame_count == 0) return false;
     NumberFrames(frame_count);

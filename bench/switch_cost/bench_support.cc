@@ -5,8 +5,8 @@
 
 #include <csignal>
 
+#include "base/system_time.h"
 #include "daemon/socket_calls.h"
-#include "daemon/system_time.h"
 #include "launch/lifecycle.h"
 
 namespace suvi {

@@ -8,9 +8,9 @@
 #include <csignal>
 
 #include "base/random.h"
+#include "base/system_time.h"
 #include "bound_socket.h"
 #include "daemon/socket_calls.h"
-#include "daemon/system_time.h"
 
 namespace suvi {
 namespace {

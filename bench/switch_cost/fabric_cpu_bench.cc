@@ -6,10 +6,10 @@
 #include <deque>
 #include <functional>
 
+#include "base/system_time.h"
 #include "bench_host.h"
 #include "bench_support.h"
 #include "bound_fabric.h"
-#include "daemon/system_time.h"
 #include "launch/machine.h"
 
 namespace suvi {

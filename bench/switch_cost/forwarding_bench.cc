@@ -5,11 +5,11 @@
 #include <atomic>
 #include <deque>
 
+#include "base/system_time.h"
 #include "bench_host.h"
 #include "bench_support.h"
 #include "bound_socket.h"
 #include "config/placement.h"
-#include "daemon/system_time.h"
 #include "launch/machine.h"
 #include "wire/datagram.h"
 

@@ -4,11 +4,11 @@
 
 #include <algorithm>
 
+#include "base/system_time.h"
 #include "bench_host.h"
 #include "bench_support.h"
 #include "config/placement.h"
 #include "config/values.h"
-#include "daemon/system_time.h"
 
 namespace suvi {
 namespace {

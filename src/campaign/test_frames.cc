@@ -9,7 +9,6 @@
 namespace suvi {
 namespace {
 
-constexpr size_t kEthernetSize = 14;
 constexpr size_t kIpSize = 20;
 constexpr uint32_t kTypeIpv4 = 0x0800;
 constexpr uint32_t kTypeArp = 0x0806;

@@ -9,6 +9,8 @@
 
 namespace suvi {
 
+inline constexpr size_t kEthernetSize = 14;
+
 struct TestFlow {
   HostIndex source = 0;
   HostIndex destination = 0;

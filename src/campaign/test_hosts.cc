@@ -9,7 +9,6 @@ constexpr uint8_t kTcp = 6;
 constexpr uint8_t kUdp = 17;
 // Protocols from here on are unassigned, so they have no ports.
 constexpr uint8_t kFirstUnassignedProtocol = 200;
-constexpr size_t kEthernetSize = 14;
 
 }  // namespace
 

@@ -3,11 +3,11 @@
 #include <pcap/pcap.h>
 #include <unistd.h>
 
+#include "base/system_time.h"
 #include "cli/fabric_command.h"
 #include "cli/stop_signals.h"
 #include "config/name_index.h"
 #include "daemon/capture_client.h"
-#include "daemon/system_time.h"
 
 namespace suvi {
 namespace {

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/system_time.h"
 #include "cli/fabric_command.h"
 #include "cli/json_table.h"
 #include "config/name_index.h"
@@ -83,8 +84,8 @@ class EventsCommand : public FabricCommand {
       id = NameIndex(fabric.topology()).GetSwitch(switch_name_);
       fabric.RequireLocal(*id);
     }
-    const TimePoint now = TimePoint::clock::now();
-    const Duration unix_now = std::chrono::system_clock::now().time_since_epoch();
+    const TimePoint now = GetMonotonicTime();
+    const Duration unix_now = GetUnixTime();
     OrderedJson rows = OrderedJson::array();
     for (auto& [time, row] : ReadTimeline(fabric, id)) {
       if (max_age_ && now - time > *max_age_) continue;

@@ -18,7 +18,7 @@ ProgressReporter::ProgressReporter(std::string label)
     : label_(std::move(label)), is_terminal_(isatty(STDERR_FILENO) != 0) {}
 
 void ProgressReporter::Update(std::string_view status) {
-  const auto now = std::chrono::steady_clock::now();
+  const auto now = GetMonotonicTime();
   if (now - last_print_time_ < (is_terminal_ ? kTerminalInterval : kLogInterval)) return;
   last_print_time_ = now;
   is_line_visible_ = is_terminal_;

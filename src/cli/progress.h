@@ -4,6 +4,8 @@
 #include <string>
 #include <string_view>
 
+#include "base/system_time.h"
+
 namespace suvi {
 
 // Reports a long operation on stderr: one line that is rewritten on a terminal, otherwise a new
@@ -25,7 +27,7 @@ class ProgressReporter {
   std::string label_;
   bool is_terminal_;
   bool is_line_visible_ = false;
-  std::chrono::steady_clock::time_point last_print_time_ = std::chrono::steady_clock::now();
+  TimePoint last_print_time_ = GetMonotonicTime();
 };
 
 }  // namespace suvi

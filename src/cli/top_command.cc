@@ -1,5 +1,6 @@
 #include <thread>
 
+#include "base/system_time.h"
 #include "cli/fabric_command.h"
 #include "cli/json_table.h"
 #include "launch/fabric_directory.h"
@@ -23,7 +24,7 @@ std::vector<LinkSample> SampleLinks(const Fabric& fabric) {
     const SharedState state = fabric.GetSharedState(id);
     const SwitchCounters counters = fabric.ReadCounters(id);
     for (size_t port = 0; port < state.port_count(); ++port) {
-      samples.push_back({id, static_cast<PortIndex>(port), TimePoint::clock::now(),
+      samples.push_back({id, static_cast<PortIndex>(port), GetMonotonicTime(),
                          state.GetWireCounters(port), counters.links[port]});
     }
   }

@@ -1,3 +1,4 @@
+#include "base/system_time.h"
 #include "cli/command.h"
 #include "cli/options.h"
 #include "cli/progress.h"
@@ -23,7 +24,7 @@ class UpCommand : public Command {
   }
 
   ExitStatus Run() override {
-    const TimePoint start_time = TimePoint::clock::now();
+    const TimePoint start_time = GetMonotonicTime();
     Topology topology = LoadTopologyWithSettings(topology_path_, assignments_);
     if (skips_wait_ || is_foreground_) options_.ready_timeout.reset();
     // The kernel then reaps switches that die while this process is their parent.
@@ -37,7 +38,7 @@ class UpCommand : public Command {
     };
     const Fabric fabric = StartFabric(std::move(topology), options_);
     progress.Clear();
-    PrintSummary(fabric, TimePoint::clock::now() - start_time);
+    PrintSummary(fabric, GetMonotonicTime() - start_time);
     if (is_foreground_) {
       SuperviseFabric(fabric, options_.run_directory, [&] { return signals.IsStopRequested(); });
     }

@@ -261,8 +261,6 @@ uint64_t CsvRow::GetInteger(size_t column, uint64_t minimum, uint64_t maximum) c
                     [=](std::string_view text) { return ParseInteger(text, minimum, maximum); });
 }
 
-double CsvRow::GetNumber(size_t column) const { return ParseField(column, false, ParseNumber); }
-
 uint64_t CsvRow::GetSize(size_t column) const { return ParseField(column, true, ParseSize); }
 
 Duration CsvRow::GetDuration(size_t column) const {

@@ -35,7 +35,6 @@ class CsvRow {
   [[nodiscard]] std::string GetNumberText(size_t column, bool is_integral = false) const;
   [[nodiscard]] uint64_t GetInteger(size_t column, uint64_t minimum = 0,
                                     uint64_t maximum = UINT64_MAX) const;
-  [[nodiscard]] double GetNumber(size_t column) const;
   // Bytes, seconds and bit/s, unless the field has a unit.
   [[nodiscard]] uint64_t GetSize(size_t column) const;
   [[nodiscard]] Duration GetDuration(size_t column) const;

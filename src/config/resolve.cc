@@ -37,7 +37,6 @@ constexpr double kMinRemoteProbeSeconds = 10e-3;
 constexpr double kMaxProbeLinkShare = 0.02;
 constexpr double kProbeDatagramSize = 60;
 constexpr double kMaxAutoProbeSeconds = 30;
-constexpr uint32_t kLoopbackMtu = 65535;
 
 constexpr size_t kMinKeySize = 16;
 constexpr size_t kMaxKeySize = 4096;
@@ -211,10 +210,6 @@ Duration ComputeRoundTrip(const Topology& topology) {
   // A fabric of one rack has no path, but its timers still need a positive scale.
   return std::max<Duration>({2 * ComputeWorstPathCost(topology, link_costs), batch_interval,
                              std::chrono::microseconds(1)});
-}
-
-SwitchConfig MakeSwitchConfig(const Topology& topology, SwitchId id, const FabricKey& key) {
-  return BuildSwitchConfig(topology, id, key, ComputeRoundTrip(topology));
 }
 
 std::vector<SwitchConfig> MakeSwitchConfigs(const Topology& topology, const FabricKey& key) {

@@ -5,6 +5,9 @@
 
 namespace suvi {
 
+// The largest IPv4 packet, which the loopback device carries whole.
+inline constexpr uint32_t kLoopbackMtu = 65535;
+
 // Returns the number of cores that this process may use: its affinity mask, capped by its cgroup's
 // CPU quota.
 double GetCoreCount();
@@ -28,8 +31,7 @@ FabricKey ComputeFabricKey(const Topology& topology);
 // and the next two require resolved topology.settings.
 Duration ComputeRoundTrip(const Topology& topology);
 
-SwitchConfig MakeSwitchConfig(const Topology& topology, SwitchId id, const FabricKey& key);
-// Returns every switch's configuration, computing the round trip only once.
+// Returns every switch's configuration, indexed by SwitchId.
 std::vector<SwitchConfig> MakeSwitchConfigs(const Topology& topology, const FabricKey& key);
 
 }  // namespace suvi

@@ -6,9 +6,9 @@
 #include <nlohmann/json.hpp>
 #include <system_error>
 
+#include "base/system_time.h"
 #include "daemon/daemon_interface.h"
 #include "daemon/socket_calls.h"
-#include "daemon/system_time.h"
 
 namespace suvi {
 namespace {

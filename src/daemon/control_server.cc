@@ -5,9 +5,9 @@
 #include <cerrno>
 #include <nlohmann/json.hpp>
 
+#include "base/system_time.h"
 #include "daemon/capture_record.h"
 #include "daemon/socket_calls.h"
-#include "daemon/system_time.h"
 
 namespace suvi {
 namespace {

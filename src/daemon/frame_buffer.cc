@@ -12,7 +12,7 @@ namespace suvi {
 FrameBuffer::FrameBuffer(size_t read_size, Counter& malformed_count)
     : read_size_(read_size),
       malformed_count_(malformed_count),
-      memory_(MemoryMap::CreateAnonymous(kFrameLengthSize + kMaxFrameSize + read_size)) {}
+      memory_(MemoryMap::CreateAnonymous(kLengthPrefixSize + kMaxFrameSize + read_size)) {}
 
 MutableBytes FrameBuffer::PrepareInput() {
   std::memmove(memory_.bytes().data(), memory_.bytes().data() + begin_, end_ - begin_);
@@ -31,8 +31,8 @@ void FrameBuffer::FinishStream() {
 }
 
 Bytes FrameBuffer::TakeFrame() {
-  const Bytes frame = memory_.bytes().subspan(begin_ + kFrameLengthSize, frame_size_);
-  begin_ += kFrameLengthSize + std::exchange(frame_size_, 0);
+  const Bytes frame = memory_.bytes().subspan(begin_ + kLengthPrefixSize, frame_size_);
+  begin_ += kLengthPrefixSize + std::exchange(frame_size_, 0);
   FindFrame();
   return frame;
 }
@@ -42,17 +42,17 @@ void FrameBuffer::FindFrame() {
     const size_t skipped_size = std::min(skip_size_, end_ - begin_);
     begin_ += skipped_size;
     skip_size_ -= skipped_size;
-    if (end_ - begin_ < kFrameLengthSize) return;
+    if (end_ - begin_ < kLengthPrefixSize) return;
 
     uint32_t length = 0;
-    std::memcpy(&length, &memory_.bytes()[begin_], kFrameLengthSize);
+    std::memcpy(&length, &memory_.bytes()[begin_], kLengthPrefixSize);
     length = ntohl(length);
     if (length > 0 && length <= kMaxFrameSize) {
-      if (end_ - begin_ >= kFrameLengthSize + length) frame_size_ = length;
+      if (end_ - begin_ >= kLengthPrefixSize + length) frame_size_ = length;
       return;
     }
     malformed_count_.Add();
-    skip_size_ = kFrameLengthSize + length;
+    skip_size_ = kLengthPrefixSize + length;
   }
 }
 

@@ -6,10 +6,10 @@
 #include <span>
 
 #include "daemon/poll_set.h"
+#include "wire/ipv4.h"
 
 namespace suvi {
 
-inline constexpr size_t kFrameLengthSize = 4;
 // An Ethernet header with a VLAN tag, and the largest IPv4 packet. The core enforces the host MTU.
 inline constexpr size_t kMaxFrameSize = 18 + 65535;
 

@@ -9,8 +9,8 @@
 #include <cmath>
 #include <cstring>
 
+#include "base/system_time.h"
 #include "daemon/socket_calls.h"
-#include "daemon/system_time.h"
 
 namespace suvi {
 namespace {
@@ -18,12 +18,6 @@ namespace {
 constexpr uint32_t kPortIndexOffset = 2;
 // The least that the kernel charges to a receive buffer for one datagram.
 constexpr size_t kMinDatagramCharge = 512;
-
-sockaddr_in ToSocketAddress(Endpoint endpoint) {
-  return {.sin_family = AF_INET,
-          .sin_port = htons(endpoint.port),
-          .sin_addr = {htonl(endpoint.address)}};
-}
 
 FileDescriptor OpenUdpSocket(int buffer_size, bool use_offload) {
   FileDescriptor udp_socket(

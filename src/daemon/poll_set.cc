@@ -4,7 +4,7 @@
 #include <cerrno>
 
 #include "base/errors.h"
-#include "daemon/system_time.h"
+#include "base/system_time.h"
 
 namespace suvi {
 

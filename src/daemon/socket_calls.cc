@@ -18,6 +18,12 @@ sockaddr_un MakeUnixAddress(const std::string& path) {
 
 }  // namespace
 
+sockaddr_in ToSocketAddress(Endpoint endpoint) {
+  return {.sin_family = AF_INET,
+          .sin_port = htons(endpoint.port),
+          .sin_addr = {htonl(endpoint.address)}};
+}
+
 FileDescriptor ListenOnUnixSocket(const std::string& path) {
   FileDescriptor listener(
       CheckSystemCall(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <netinet/in.h>
 #include <sys/socket.h>
 
 #include <string>
 
 #include "base/errors.h"
 #include "base/file_descriptor.h"
+#include "config/switch_config.h"
 
 namespace suvi {
 
@@ -13,6 +15,8 @@ template <typename Value>
 void SetSocketOption(const FileDescriptor& socket, int level, int option, const Value& value) {
   CheckSystemCall(setsockopt(socket.get(), level, option, &value, sizeof(value)), "setsockopt");
 }
+
+sockaddr_in ToSocketAddress(Endpoint endpoint);
 
 // Returns a nonblocking stream listener at `path`, replacing any file there.
 FileDescriptor ListenOnUnixSocket(const std::string& path);

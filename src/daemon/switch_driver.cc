@@ -7,10 +7,10 @@
 #include <random>
 
 #include "base/errors.h"
+#include "base/system_time.h"
 #include "daemon/daemon_interface.h"
 #include "daemon/host_port_factory.h"
 #include "daemon/inspection_json.h"
-#include "daemon/system_time.h"
 
 namespace suvi {
 namespace {
@@ -216,7 +216,7 @@ size_t SwitchDriver::WriteFrames(HostPortIndex port, std::span<const iovec> fram
   if (!control_.is_capturing()) return frame_count;
   for (const iovec& frame : frames.first(frame_count)) {
     const Bytes bytes(static_cast<const uint8_t*>(frame.iov_base), frame.iov_len);
-    CaptureBytes({.is_host_port = true, .port = port}, true, bytes.subspan(kFrameLengthSize));
+    CaptureBytes({.is_host_port = true, .port = port}, true, bytes.subspan(kLengthPrefixSize));
   }
   return frame_count;
 }

@@ -84,8 +84,8 @@ size_t TapHostPort::WriteFrames(std::span<const iovec> frames) {
   size_t frame_count = 0;
   for (const iovec& frame : frames) {
     // EIO means that the host has set its interface down. POLLOUT reports that it is up again.
-    if (write(device_.get(), static_cast<const uint8_t*>(frame.iov_base) + kFrameLengthSize,
-              frame.iov_len - kFrameLengthSize) < 0) {
+    if (write(device_.get(), static_cast<const uint8_t*>(frame.iov_base) + kLengthPrefixSize,
+              frame.iov_len - kLengthPrefixSize) < 0) {
       break;
     }
     ++frame_count;

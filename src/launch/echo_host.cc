@@ -2,6 +2,7 @@
 
 #include <netinet/ip_icmp.h>
 
+#include "base/system_time.h"
 #include "daemon/socket_calls.h"
 #include "wire/ipv4.h"
 
@@ -34,7 +35,7 @@ void EchoHost::QueueRequest(Ipv4Address destination, uint32_t index) {
   ByteWriter writer(body.data());
   writer.Write<uint32_t>(run_id_);
   writer.Write<uint32_t>(index);
-  writer.Write<uint64_t>(TimePoint::clock::now().time_since_epoch().count());
+  writer.Write<uint64_t>(GetMonotonicTime().time_since_epoch().count());
   QueueMessage(destination, ICMP_ECHO, body);
 }
 
@@ -100,7 +101,7 @@ void EchoHost::HandleFrame(Bytes frame, const ReplyHandler& handle_reply) {
   if (type != ICMP_ECHOREPLY || reader.Read<uint32_t>() != run_id_) return;
   const auto index = reader.Read<uint32_t>();
   const auto send_time = TimePoint(Duration(reader.Read<uint64_t>()));
-  if (!reader.failed()) handle_reply(index, TimePoint::clock::now() - send_time);
+  if (!reader.failed()) handle_reply(index, GetMonotonicTime() - send_time);
 }
 
 }  // namespace suvi

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/errors.h"
+#include "base/system_time.h"
 #include "launch/fabric.h"
 #include "launch/fabric_directory.h"
 #include "launch/wait_until.h"
@@ -98,7 +99,7 @@ TimePoint Fabric::RestartSwitch(const Fault& fault) const {
 }
 
 TimePoint Fabric::LogFault(const Fault& fault) const {
-  const TimePoint time = TimePoint::clock::now();
+  const TimePoint time = GetMonotonicTime();
   LogAction({.time = time,
              .action = std::string(GetName(fault.action)),
              .target = fault.target,

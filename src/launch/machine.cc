@@ -10,7 +10,9 @@
 #include <set>
 
 #include "base/file_descriptor.h"
+#include "config/resolve.h"
 #include "config/values.h"
+#include "daemon/socket_calls.h"
 
 namespace suvi {
 namespace {
@@ -24,17 +26,15 @@ constexpr double kMaxCpuImbalance = 1.1;
 constexpr size_t kBaseDescriptorCount = 20;
 // A listener, its connection and a TAP device.
 constexpr size_t kDescriptorsPerHostPort = 3;
-constexpr uint32_t kMaxIpv4PacketSize = 65535;
 
 uint32_t GetRouteMtu(Ipv4Address source, Endpoint destination) {
   const FileDescriptor udp_socket(
       CheckSystemCall(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
-  sockaddr_in address = {.sin_family = AF_INET, .sin_addr = {htonl(source)}};
+  sockaddr_in address = ToSocketAddress({source, 0});
   const auto* generic_address = reinterpret_cast<const sockaddr*>(&address);
   const std::string bind_operation = FormatIpv4Address(source) + " is not this machine's address";
   CheckSystemCall(bind(udp_socket.get(), generic_address, sizeof(address)), bind_operation.c_str());
-  address.sin_addr = {htonl(destination.address)};
-  address.sin_port = htons(destination.port);
+  address = ToSocketAddress(destination);
   const std::string connect_operation = "no route to " + FormatIpv4Address(destination.address);
   CheckSystemCall(connect(udp_socket.get(), generic_address, sizeof(address)),
                   connect_operation.c_str());
@@ -163,7 +163,7 @@ void RaiseDescriptorLimit(size_t required_count) {
 }
 
 uint32_t GetRouteMtu(const Topology& topology, std::span<const SwitchId> switches) {
-  uint32_t mtu = kMaxIpv4PacketSize;
+  uint32_t mtu = kLoopbackMtu;
   std::set<Ipv4Address> visited_addresses;
   for (const SwitchId id : switches) {
     const TopologySwitch& node = topology.switches[id];

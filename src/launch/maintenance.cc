@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/system_time.h"
 #include "config/name_index.h"
 #include "config/values.h"
 #include "launch/fabric_directory.h"
@@ -107,7 +108,7 @@ bool SetDrained(const Fabric& fabric, const DrainTarget& target, bool is_drained
     exchange(fabric.GetSharedState(target.id).is_drained());
   }
   if (was_drained != is_drained) {
-    fabric.LogAction({.time = TimePoint::clock::now(),
+    fabric.LogAction({.time = GetMonotonicTime(),
                       .action = is_drained ? "drain" : "undrain",
                       .target = target.id,
                       .peer = target.peer});
@@ -132,9 +133,9 @@ bool WaitForTrafficToLeave(const Fabric& fabric, const DrainTarget& target, Dura
   const Duration settle_time = GetSettleTime(fabric, ends);
   if (!target.peer && target.id < fabric.topology().addresses.rack_count()) ends.clear();
   uint64_t previous_packet_count = 0;
-  TimePoint last_activity_time = TimePoint::clock::now();
+  TimePoint last_activity_time = GetMonotonicTime();
   return WaitUntil(timeout + settle_time, [&] {
-    const TimePoint now = TimePoint::clock::now();
+    const TimePoint now = GetMonotonicTime();
     uint64_t packet_count = 0;
     for (const LinkEnd end : ends) {
       const SharedState state = fabric.GetSharedState(end.id);

@@ -3,6 +3,7 @@
 #include <deque>
 #include <random>
 
+#include "base/system_time.h"
 #include "launch/echo_host.h"
 
 namespace suvi {
@@ -60,11 +61,11 @@ class PingSession {
 
   // Returns when every request has its reply, or none has arrived for `timeout`.
   void WaitForReplies(Duration timeout) {
-    TimePoint progress_time = TimePoint::clock::now();
-    while (pending_count_ > 0 && TimePoint::clock::now() - progress_time < timeout) {
+    TimePoint progress_time = GetMonotonicTime();
+    while (pending_count_ > 0 && GetMonotonicTime() - progress_time < timeout) {
       const size_t previous_count = pending_count_;
       ExchangeFrames(kMinRoundInterval);
-      if (pending_count_ < previous_count) progress_time = TimePoint::clock::now();
+      if (pending_count_ < previous_count) progress_time = GetMonotonicTime();
     }
   }
 
@@ -126,10 +127,10 @@ PingResult PingHosts(const Fabric& fabric, std::span<const HostIndex> sources,
       std::max(kMinRoundInterval, kMinRequestInterval * static_cast<int64_t>(sources.size()));
   for (size_t round = 0; round < destinations.size(); ++round) {
     session.QueueRound(round);
-    const TimePoint end_time = TimePoint::clock::now() + round_interval;
+    const TimePoint end_time = GetMonotonicTime() + round_interval;
     do {
-      session.ExchangeFrames(end_time - TimePoint::clock::now());
-    } while (TimePoint::clock::now() < end_time);
+      session.ExchangeFrames(end_time - GetMonotonicTime());
+    } while (GetMonotonicTime() < end_time);
     on_progress(session.reply_count());
   }
   session.WaitForReplies(timeout);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/system_time.h"
 #include "base/units.h"
 
 namespace suvi {
@@ -12,9 +13,9 @@ namespace suvi {
 // little.
 template <typename Condition>
 bool WaitUntil(Duration timeout, Condition condition) {
-  const TimePoint start_time = TimePoint::clock::now();
+  const TimePoint start_time = GetMonotonicTime();
   while (!condition()) {
-    const Duration elapsed = TimePoint::clock::now() - start_time;
+    const Duration elapsed = GetMonotonicTime() - start_time;
     if (elapsed >= timeout) return false;
     std::this_thread::sleep_for(std::clamp<Duration>(elapsed / 8, std::chrono::microseconds(100),
                                                      std::chrono::milliseconds(50)));

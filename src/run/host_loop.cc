@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "base/errors.h"
-#include "daemon/system_time.h"
+#include "base/system_time.h"
 
 namespace suvi {
 namespace {

@@ -5,8 +5,8 @@
 #include <cmath>
 
 #include "base/errors.h"
+#include "base/system_time.h"
 #include "config/resolve.h"
-#include "daemon/system_time.h"
 #include "launch/machine.h"
 #include "workload/load_meter.h"
 

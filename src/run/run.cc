@@ -9,9 +9,9 @@
 
 #include "base/errors.h"
 #include "base/random.h"
+#include "base/system_time.h"
 #include "check/evidence_collector.h"
 #include "check/result_files.h"
-#include "daemon/system_time.h"
 #include "run/drain_monitor.h"
 
 namespace suvi {
@@ -41,8 +41,7 @@ TimePoint ChooseStartTime(const Fabric& fabric, const RunOptions& options) {
   const TimePoint now = GetMonotonicTime();
   // The hosts connect and announce themselves in this time.
   if (!options.start_unix_time) return now + 20 * fabric.topology().settings.probe_period.value();
-  const Duration delay =
-      *options.start_unix_time - std::chrono::system_clock::now().time_since_epoch();
+  const Duration delay = *options.start_unix_time - GetUnixTime();
   if (delay < Duration::zero()) {
     throw OperationError(
         fmt::format("--start-at passed {:.3f} s before the run was ready", -ToSeconds(delay)));

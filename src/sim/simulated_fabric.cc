@@ -12,7 +12,7 @@ namespace {
 
 // Not zero, which a switch may use for "never happened".
 constexpr TimePoint kStartTime{std::chrono::seconds(1000)};
-constexpr uint32_t kLoopbackMtu = 65535;
+
 // Handshakes, 15 hops of probes and the restart fallback together take under 100 periods.
 constexpr int kConvergenceTimeoutPeriods = 500;
 

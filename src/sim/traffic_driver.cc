@@ -1,9 +1,9 @@
 #include "sim/traffic_driver.h"
 
+#include "wire/ipv4.h"
+
 namespace suvi {
 namespace {
-
-constexpr size_t kEthernetHeaderSize = 14;
 
 TrafficOptions MakeOptions(SimulatedFabric& fabric, uint64_t run_id) {
   TrafficOptions options;

@@ -9,7 +9,7 @@
 #include <system_error>
 
 #include "base/random.h"
-#include "daemon/system_time.h"
+#include "base/system_time.h"
 #include "daemon/tap_device.h"
 
 namespace suvi {

@@ -1,3 +1,4 @@
+// The system's clocks. The switch core is told the time, and must not include this.
 #pragma once
 
 #include <ctime>
