@@ -10,7 +10,7 @@
 #include "bench_support.h"
 #include "bound_socket.h"
 #include "config/placement.h"
-#include "launch/machine.h"
+#include "launch/cpu_assignment.h"
 #include "wire/datagram.h"
 
 namespace suvi {

@@ -9,8 +9,8 @@
 #include "config/text_file.h"
 #include "config/values.h"
 #include "daemon/daemon_interface.h"
+#include "launch/cpu_assignment.h"
 #include "launch/fabric_directory.h"
-#include "launch/machine.h"
 
 namespace suvi {
 namespace {

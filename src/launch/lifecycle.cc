@@ -9,6 +9,7 @@
 #include "config/settings_table.h"
 #include "config/values.h"
 #include "daemon/daemon_interface.h"
+#include "launch/cpu_assignment.h"
 #include "launch/fabric_directory.h"
 #include "launch/machine.h"
 #include "launch/wait_until.h"

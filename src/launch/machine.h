@@ -1,4 +1,4 @@
-// What this machine gives its switches: processors, descriptors and routes.
+// This machine's switches, their descriptor limit and their routes' MTU.
 #pragma once
 
 #include <optional>
@@ -13,21 +13,6 @@ namespace suvi {
 // `machine` is empty and the topology has several addresses.
 std::vector<SwitchId> SelectLocalSwitches(const Topology& topology,
                                           std::optional<Ipv4Address> machine);
-
-// Returns the processors in this thread's affinity mask.
-std::vector<int> ListAllowedCpus();
-
-// Returns the processors that each of `switches` may use. Where switches far outnumber `cpus`, each
-// gets one, and a placement group shares one as far as that keeps the processors' loads even.
-std::vector<std::vector<int>> AssignCpus(const Topology& topology,
-                                         std::span<const SwitchId> switches,
-                                         const std::vector<int>& cpus);
-
-// Returns how much to raise the nice value of switch `id`. Where `switches` far outnumber the
-// processors, that makes each one's scheduler weight proportional to its ports' total rate. With
-// equal weights a spine starves first, and stalls many paths (journal/scheduler-weights.md).
-int GetNiceIncrement(const Topology& topology, std::span<const SwitchId> switches, SwitchId id,
-                     size_t cpu_count);
 
 // Returns the most descriptors that one of `switches` keeps open.
 size_t CountRequiredDescriptors(const Topology& topology, std::span<const SwitchId> switches);

@@ -12,7 +12,6 @@ namespace {
 
 // Not zero, which a switch may use for "never happened".
 constexpr TimePoint kStartTime{std::chrono::seconds(1000)};
-
 // Handshakes, 15 hops of probes and the restart fallback together take under 100 periods.
 constexpr int kConvergenceTimeoutPeriods = 500;
 

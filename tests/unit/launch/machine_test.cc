@@ -7,6 +7,7 @@
 #include <set>
 
 #include "config/clos.h"
+#include "launch/cpu_assignment.h"
 
 namespace suvi {
 namespace {
