@@ -1,4 +1,4 @@
-"""Runs single experiments through the suvi command, and tabulates figures against targets."""
+"""Runs single experiments through the suvi command."""
 
 import argparse
 import csv
@@ -7,12 +7,11 @@ import itertools
 import json
 import math
 import signal
-import statistics
 import subprocess
 import sys
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -125,7 +124,7 @@ class Lab:
         self.host_count: int = self.topology["addresses"]["first_hosts"][-1]
         self.hosts_per_rack: int = self.topology["addresses"]["first_hosts"][1]
 
-    def describe(self) -> str:
+    def describe_fabric(self) -> str:
         return (f"{self.options.preset} {' '.join(self.options.shape + self.options.settings)}"
                 .strip() + f": {len(self.switch_names)} switches, "
                 f"{self.host_rate_bps / 1e6:g} Mbit/s hosts, probe period "
@@ -139,7 +138,7 @@ class Lab:
         first_host = self.switch_names.index(tor) * self.hosts_per_rack
         return range(first_host, first_host + self.hosts_per_rack)
 
-    def call(self, *arguments: object) -> str:
+    def run_suvi(self, *arguments: object) -> str:
         """Run suvi and return its output. A broken promise is a result, not an error."""
         command = [str(word) for word in (self.options.suvi, *arguments)]
         process = subprocess.run(command, capture_output=True, text=True)
@@ -150,15 +149,15 @@ class Lab:
     def generate_topology(self, shape: Mapping[str, str]) -> Path:
         values = parse_assignments(self.options.shape) | dict(shape)
         path = self.directory / f"topology-{next(self._file_numbers)}.yaml"
-        path.write_text(self.call("generate", f"--preset={self.options.preset}",
-                                  f"--base-port={self.options.base_port}",
-                                  *(f"--{key}={value}" for key, value in values.items())))
+        path.write_text(self.run_suvi("generate", f"--preset={self.options.preset}",
+                                      f"--base-port={self.options.base_port}",
+                                      *(f"--{key}={value}" for key, value in values.items())))
         return path
 
     def generate_flows(self, workload: str, duration_s: float, seed: int, *options: str,
                        delay_s: float = 0) -> list[FlowRow]:
-        text = self.call("workload", workload, f"--topology={self.topology_path}",
-                         f"--duration={duration_s:.9f}s", f"--seed={seed}", *options)
+        text = self.run_suvi("workload", workload, f"--topology={self.topology_path}",
+                             f"--duration={duration_s:.9f}s", f"--seed={seed}", *options)
         flows: list[FlowRow] = list(csv.DictReader(io.StringIO(text)))
         for flow in flows:
             if not flow.get("after"):
@@ -185,60 +184,13 @@ class Lab:
                     for key, value in (self.settings | dict(settings or {})).items())]
         files = [f"--flows={flow_path}", f"--faults={fault_path}", f"--output-dir={directory}"]
         if self.options.simulate:
-            self.call("simulate", *fabric, *files, f"--seed={seed}")
+            self.run_suvi("simulate", *fabric, *files, f"--seed={seed}")
             return Result(directory)
         run_directory = f"--run-dir={self.directory / 'run'}"
         try:
-            self.call("up", *fabric, run_directory)
+            self.run_suvi("up", *fabric, run_directory)
             with during_run(run_directory):
-                self.call("run", *files, run_directory)
+                self.run_suvi("run", *files, run_directory)
         finally:
-            self.call("down", run_directory)
+            self.run_suvi("down", run_directory)
         return Result(directory)
-
-
-class Figure(NamedTuple):
-    """One measurement. It has a target if `at_most` or `at_least` is set; NaN misses it."""
-
-    label: str
-    value: float
-    at_most: float | None = None
-    at_least: float | None = None
-
-    def is_on_target(self) -> bool:
-        return ((self.at_most is None or self.value <= self.at_most)
-                and (self.at_least is None or self.value >= self.at_least))
-
-    def format_target(self) -> str:
-        if self.at_most is not None:
-            return f"<= {self.at_most:.4g}"
-        return "" if self.at_least is None else f">= {self.at_least:.4g}"
-
-
-@dataclass
-class FigureTable:
-    """Figures with the same label, from different seeds, share a line."""
-
-    lines: dict[str, list[Figure]] = field(default_factory=dict)
-
-    def add(self, figures: Iterable[Figure]) -> None:
-        for figure in figures:
-            self.lines.setdefault(figure.label, []).append(figure)
-
-    def count_misses(self) -> int:
-        return sum(not all(map(Figure.is_on_target, line)) for line in self.lines.values())
-
-    @staticmethod
-    def format_header() -> str:
-        return f"{'':<62}{'min':>9}{'median':>9}{'max':>9}  target"
-
-    def format_lines(self) -> Iterable[str]:
-        for label, line in self.lines.items():
-            values = [figure.value for figure in line]
-            spread = ([math.nan] * 3 if any(map(math.isnan, values))
-                      else [min(values), statistics.median(values), max(values)])
-            cells = "".join(f"{value:>9.{0 if value % 1 == 0 else 3 if abs(value) < 10 else 1}f}"
-                            for value in spread)
-            miss_count = sum(not figure.is_on_target() for figure in line)
-            verdict = f"MISSED in {miss_count} of {len(line)}" if miss_count else ""
-            yield f"  {label:<60}{cells}  {line[0].format_target():<9}{verdict}".rstrip()

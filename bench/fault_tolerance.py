@@ -21,8 +21,8 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
-from experiment import (Fault, Figure, FigureTable, FlowRow, Lab, Result, compute_p99,
-                        create_parser, get_completion_time)
+from experiment import Fault, FlowRow, Lab, Result, compute_p99, create_parser, get_completion_time
+from figures import Figure, FigureTable
 
 HOLD_TIMEOUT_S = 5
 # Hosts send to a dead destination at line rate for this long, which fills their hold buffers.
@@ -247,7 +247,7 @@ def measure_stuck_host(lab: Lab, seed: int) -> Iterator[Figure]:
 
     @contextlib.contextmanager
     def flood_stuck_host(run_directory: str) -> Iterator[None]:
-        hosts = json.loads(lab.call("status", "--json", run_directory))["hosts"]
+        hosts = json.loads(lab.run_suvi("status", "--json", run_directory))["hosts"]
         with contextlib.ExitStack() as stack:
             for host in [0, *senders]:
                 connection = stack.enter_context(socket.socket(socket.AF_UNIX))
@@ -290,14 +290,14 @@ def main() -> int:
     miss_count = 0
     with tempfile.TemporaryDirectory() as directory:
         lab = Lab(options, options.output_dir or Path(directory))
-        print(f"{lab.describe()}, seeds {options.seeds}\n{FigureTable.format_header()}")
+        print(f"{lab.describe_fabric()}, seeds {options.seeds}\n{FigureTable.format_header()}")
         for name in names:
             if name == "stuck-host" and options.simulate:
                 print(f"{name} needs real processes")
                 continue
             table = FigureTable()
             for seed in options.seeds:
-                table.add(SCENARIOS[name](lab, seed))
+                table.add_figures(SCENARIOS[name](lab, seed))
             print(name, *table.format_lines(), sep="\n", flush=True)
             miss_count += table.count_misses()
     print(f"{miss_count} targets missed")

@@ -20,8 +20,8 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from experiment import (Fault, Figure, FigureTable, FlowRow, Lab, Result, compute_p99,
-                        create_parser, get_completion_time)
+from experiment import Fault, FlowRow, Lab, Result, compute_p99, create_parser, get_completion_time
+from figures import Figure, FigureTable
 
 POLICY_SETTINGS = {"hula-split": {"policy": "hula", "elephant_threshold": "32KB"}}
 # Lengths in probe periods. A period is at least one round trip on every preset.
@@ -323,14 +323,14 @@ def main() -> int:
     miss_count = 0
     with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(options.jobs) as executor:
         lab = Lab(options, options.output_dir or Path(directory))
-        print(f"{lab.describe()}, seeds {options.seeds}\n{FigureTable.format_header()}")
+        print(f"{lab.describe_fabric()}, seeds {options.seeds}\n{FigureTable.format_header()}")
         trials = [[Trial(lab, row, seed) for seed in options.seeds] for row in rows]
         # Real fabrics run in this thread, so that an interrupt stops them.
         figures = (executor.map(measure_row, itertools.chain(*trials)) if options.simulate
                    else map(measure_row, itertools.chain(*trials)))
         for row, row_trials in zip(rows, trials):
             table = FigureTable()
-            table.add(itertools.chain(*itertools.islice(figures, len(row_trials))))
+            table.add_figures(itertools.chain(*itertools.islice(figures, len(row_trials))))
             remarks = (f"  ({remark})" for remark in format_remarks(row_trials))
             print(row, *table.format_lines(), *remarks, sep="\n", flush=True)
             miss_count += table.count_misses()
