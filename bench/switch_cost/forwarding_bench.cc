@@ -24,7 +24,7 @@ constexpr uint32_t kPairCount = 8;
 constexpr Rate kLinkRate = Rate::FromBitsPerSecond(10e9);
 constexpr Duration kWarmUpTime = milliseconds(500);
 constexpr Duration kBatchInterval = std::chrono::microseconds(100);
-constexpr Duration kHelperTick = std::chrono::microseconds(50);
+constexpr Duration kHostThreadInterval = std::chrono::microseconds(50);
 
 struct Throughput {
   double per_second = 0;
@@ -86,7 +86,7 @@ Throughput MeasureSwitch(const std::string& role, size_t payload_size,
   }
   SleepInterruptibly(milliseconds(100));
   std::vector<std::jthread> threads;
-  for (BenchHost& host : hosts) threads.push_back(StartHostThread({&host}, kHelperTick));
+  for (BenchHost& host : hosts) threads.push_back(StartHostThread({&host}, kHostThreadInterval));
   const auto count_received_packets = [&hosts] {
     uint64_t count = 0;
     for (const BenchHost& host : hosts) {
@@ -123,7 +123,7 @@ double MeasureRelay(const ForwardingOptions& options, const CpuPartition& cpus) 
               --credit;
               socket.Send(options.base_port, message);
             } else if (socket.Receive().empty()) {
-              SleepUntil(GetMonotonicTime() + kHelperTick);
+              SleepUntil(GetMonotonicTime() + kHostThreadInterval);
             }
           }
         });
@@ -142,7 +142,7 @@ double MeasureRelay(const ForwardingOptions& options, const CpuPartition& cpus) 
         relay.Send(options.base_port + 1 + message_count++ % kPairCount, message);
         byte_count += message.size();
       }
-      if (messages.empty()) SleepUntil(GetMonotonicTime() + kHelperTick);
+      if (messages.empty()) SleepUntil(GetMonotonicTime() + kHostThreadInterval);
     }
     bytes_per_cpu_second = static_cast<double>(byte_count) / ToSeconds(GetCpuTime(0));
   }).join();

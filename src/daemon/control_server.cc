@@ -63,7 +63,7 @@ void ControlServer::AcceptConnections() {
     if (!socket.is_open()) return;
     SetSocketOption(socket, SOL_SOCKET, SO_SNDBUF, kMaxCaptureBacklogSize);
     if (connections_.size() == kMaxConnectionCount) {
-      // Stuck clients must not lock others out, so the oldest one goes, a capture last.
+      // Unresponsive clients must not block new ones: close the oldest, and captures last.
       connections_.erase(std::min_element(
           connections_.begin(), connections_.end(), [](const auto& left, const auto& right) {
             return left.capture_point_.has_value() < right.capture_point_.has_value();

@@ -206,7 +206,7 @@ bool DrainTraffic(const Fabric& fabric, const DrainTarget& target, Duration time
 void UndrainTraffic(const Fabric& fabric, const DrainTarget& target) {
   SetDrained(fabric, target, false);
   const auto ends = ListLocalEnds(fabric, ListLinks(fabric.topology(), target));
-  // A script's next drain must find the routes back in place.
+  // The routes must converge before a script's next drain.
   std::this_thread::sleep_for(GetSettleTime(fabric, ends));
 }
 

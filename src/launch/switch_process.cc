@@ -146,7 +146,7 @@ FileDescriptor SwitchProcess::SendSignal(int signal_number) const {
   if (pid == 0) return {};
   FileDescriptor pidfd(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
   if (!pidfd.is_open() && errno != ESRCH) CheckSystemCall(-1, "pidfd_open");
-  // The second look proves that the pid was not reused before pidfd_open.
+  // The second GetPid proves that the pid was not reused before pidfd_open.
   if (!pidfd.is_open() || GetPid() != pid) return {};
   if (syscall(SYS_pidfd_send_signal, pidfd.get(), signal_number, nullptr, 0) < 0 &&
       errno != ESRCH) {

@@ -38,15 +38,15 @@ bool DrainMonitor::IsDrained(TimePoint now) {
     last_activity_time_ = now;
   }
 
-  Duration quiet_time = 2 * round_trip_ + 2 * settings.probe_period.value();
+  Duration idle_timeout = 2 * round_trip_ + 2 * settings.probe_period.value();
   // Frames may be unread by a stalled ToR, or in the custody of another machine.
   if (totals.accepted - initial_accepted_count_ < sent_count ||
       fabric_.local_switches().size() < fabric_.topology().switches.size()) {
-    quiet_time += std::chrono::seconds(1);
+    idle_timeout += std::chrono::seconds(1);
   }
-  if (!has_hosts) return now - last_activity_time_ >= quiet_time + settings.hold_timeout;
-  if (deadline_ == kNever) deadline_ = now + 2 * settings.hold_timeout + 2 * quiet_time;
-  return now - last_activity_time_ >= quiet_time || now >= deadline_;
+  if (!has_hosts) return now - last_activity_time_ >= idle_timeout + settings.hold_timeout;
+  if (deadline_ == kNever) deadline_ = now + 2 * settings.hold_timeout + 2 * idle_timeout;
+  return now - last_activity_time_ >= idle_timeout || now >= deadline_;
 }
 
 }  // namespace suvi

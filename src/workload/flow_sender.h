@@ -46,7 +46,8 @@ class FlowSender {
   };
 
   void TakeReleasedFlows();
-  // Returns false if the destination counts as dead. Pings it if it has been quiet.
+  // Returns false if the destination counts as dead. Pings it if nothing has arrived from it
+  // recently.
   bool CheckLiveness(FlowIndex flow, Duration now);
   void EndFlow(FlowIndex flow, FlowState state, Duration now);
   void DiscardEndedOutcomes();
