@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/errors.h"
-#include "config/text_file.h"
 #include "config/values.h"
 
 namespace suvi {
