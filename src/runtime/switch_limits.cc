@@ -48,13 +48,14 @@ SwitchLimits::SwitchLimits(const SwitchConfig& config)
     // Enough to keep sending while a failure is detected and its losses are repaired.
     const Duration repair_time = 4 * round_trip + dead_interval + 3 * probe_period;
     initial_window = std::max(static_cast<size_t>(rate.GetBytesIn(2 * round_trip)), 4 * host_mtu);
+    // The upper bounds keep a saturated ToR near its cache, and its batches short.
     ingress_buffer =
-        settings.ingress_buffer.value_or(CountPackets(rate, 5 * repair_time / 4, 384, 16384));
+        settings.ingress_buffer.value_or(CountPackets(rate, 5 * repair_time / 4, 384, 4096));
     hold_buffer =
         settings.hold_buffer.value_or(CountPackets(rate, settings.hold_timeout, 1024, 32768));
     egress_buffer =
-        settings.egress_buffer.value_or(CountPackets(rate, 4 * repair_time, 4096, 32768));
-    egress_grant = std::min<size_t>(egress_buffer, CountPackets(rate, repair_time, 256, 8192));
+        settings.egress_buffer.value_or(CountPackets(rate, 4 * repair_time, 4096, 8192));
+    egress_grant = std::min<size_t>(egress_buffer, CountPackets(rate, repair_time, 256, 3072));
   }
   // Each channel into a full host port may have one more packet there. The last term is for
   // records that are being built or forwarded.

@@ -66,7 +66,7 @@ class IngressChannel {
  private:
   enum class State : uint8_t {
     kFlowing,
-    // No progress for stall_timeout: packets go to the hold buffer.
+    // No progress for stall_timeout, and unreachable or failing: packets go to the hold buffer.
     kStalled,
     // Unreachable or failing for give_up_timeout: new packets are dropped unless the destination
     // answers.
@@ -103,6 +103,7 @@ class IngressChannel {
   void DetectLosses();
   void RecordProgress();
 
+  void PostponeProgressDeadline();
   void HandleRetryTimeout();
   void HandleProgressTimeout();
   void GiveUpSentPackets(LossReason reason);
@@ -134,6 +135,7 @@ class IngressChannel {
   TimePoint progress_time_;
   // When the destination was last reachable, with a host that was not known to be failing.
   TimePoint healthy_time_;
+  TimePoint report_time_;
   TimePoint loss_time_ = kNever;
   TimePoint retry_time_ = kNever;
   // When the request for an acknowledgment that is still unanswered was sent.

@@ -78,6 +78,7 @@ void IngressChannel::HandleAck(const Ack& ack) {
   const bool has_news = has_received || has_resolved;
   const bool is_host_ready = ack.is_host_connected && !ack.is_host_blocked;
   is_host_failing_ = !is_host_ready && !ack.has_host_progressed;
+  report_time_ = context_.now;
   if (has_resolved || ack.has_host_progressed ||
       (state_ == State::kUnresponsive && is_host_ready)) {
     RecordProgress();
@@ -223,12 +224,24 @@ TimePoint IngressChannel::GetProgressDeadline() const {
                                    : progress_time_ + context_.limits.stall_timeout;
 }
 
-void IngressChannel::HandleTimers() {
-  // However slow or lossy the fabric is, that alone never makes a channel give packets up.
-  if (state_ == State::kStalled && !is_host_failing_ &&
-      router_.GetIncarnation(destination_.rack) != 0) {
+// However slow or lossy the fabric is, that alone never sends a channel's packets to the hold
+// buffer or makes it give them up. Both take evidence against the destination.
+void IngressChannel::PostponeProgressDeadline() {
+  if (state_ == State::kUnresponsive || router_.GetIncarnation(destination_.rack) == 0) return;
+  const SwitchLimits& limits = context_.limits;
+  const TimePoint next_check_time = context_.now + limits.probe_period;
+  if (!is_host_failing_) {
     healthy_time_ = context_.now;
+    progress_time_ = std::max(progress_time_, next_check_time - limits.stall_timeout);
+  } else if (context_.now - report_time_ > limits.give_up_timeout / 4) {
+    // The host may have recovered long ago.
+    healthy_time_ = std::max(healthy_time_, next_check_time - limits.give_up_timeout);
   }
+}
+
+void IngressChannel::HandleTimers() {
+  if (state_ == State::kStalled || context_.now >= GetProgressDeadline())
+    PostponeProgressDeadline();
   if (context_.now >= GetProgressDeadline()) HandleProgressTimeout();
   if (context_.now >= loss_time_) DetectLosses();
   if (context_.now >= retry_time_) HandleRetryTimeout();

@@ -180,5 +180,26 @@ TEST(BaseTest, CopyThatTheIngressGaveUpIsNotDeliveredAfterALaterPacket) {
   EXPECT_EQ(egress.counters->delivered.Get(), 2);
 }
 
+TEST(HoldTimeoutTest, OldReportOfABlockedHostGivesNothingUp) {
+  EgressTor egress(1);
+  IngressTor ingress(2, egress);
+  const Record first = ingress.SendPacket();
+  ingress.SendPacket();
+  egress.egress.SetHostBlocked(0, true);
+  ingress.Receive(egress.Receive(first));
+  ingress.Receive(egress.Receive(first));
+
+  const TimePoint end = ingress.context.now + 3 * ingress.context.limits.give_up_timeout;
+  for (; ingress.context.now < end; ingress.context.now += ingress.context.limits.probe_period) {
+    ingress.Poll();
+  }
+  EXPECT_EQ(ingress.counters->GetInCustody(), 1);
+
+  ingress.Receive(egress.Receive(first));
+  ingress.context.now += ingress.context.limits.probe_period;
+  ingress.Poll();
+  EXPECT_EQ(ingress.counters->unconfirmed[LossReason::kHoldTimeout].Get(), 1);
+}
+
 }  // namespace
 }  // namespace suvi
