@@ -54,6 +54,17 @@ and a `host_disconnected` loss, each followed by a crash 15 s later. A late cras
 that is counted with a crash as its reason, and `host_disconnected` counts as a timeout. The counters
 name no flow, so an uncounted loss can still hide among the counted ones of the same ToR.
 
+## Hashed packets in a slow queue
+
+`bench/fault_tolerance.py --simulate --preset small --shape link-rate=5Mbit --scenarios tor-faults`
+failed `fallback` on seeds 2, 3 and 6 of 1 to 7, with 59 to 65 periods (simulated). Each had a ToR that
+restarted while one uplink ran at a quarter of its rate. Samples carry the time at which a packet enters
+the wire, and these had been hashed before the fallback ended and had then waited in that link's queue.
+
+Trusting the switch's own `fallback_ended` event would pass a switch that reports it and keeps hashing.
+The check instead dates such a packet at the switch's first balanced sample, unless a balanced packet
+has already left the same FIFO queue. The three runs then show 19 to 20 periods.
+
 ## Balance
 
 A hot link from a spine has no alternative at that spine, but its traffic had one at its source. So the

@@ -42,6 +42,8 @@ void FallbackMonitor::HandleEvent(SwitchId id, const Event& event) {
   if (event.kind == EventKind::kStarted) {
     progress.restart_begin = event.time;
     progress.restart_end = kNever;
+    progress.first_balanced_time = kNever;
+    progress.balanced_ports.reset();
   } else if (event.kind == EventKind::kFallbackEnded) {
     progress.restart_end = event.time;
   }
@@ -61,6 +63,10 @@ bool FallbackMonitor::HandleSample(SwitchId sender, const HeaderSample& sample) 
                            fabric_.topology.switches[sender].name, ToSeconds(time));
       });
     }
+    if (sample.time >= progress.restart_end && std::popcount(sample.usable_ports) > 1) {
+      progress.first_balanced_time = std::min(progress.first_balanced_time, sample.time);
+      progress.balanced_ports.set(sample.port);
+    }
     const TimePoint* hash_time = hash_times_.Find(sample.flow_hash);
     return hash_time != nullptr && *hash_time + bin_width > sample.time;
   }
@@ -68,9 +74,17 @@ bool FallbackMonitor::HandleSample(SwitchId sender, const HeaderSample& sample) 
   CheckStableHash(sender, sample);
   hash_times_.Store(sample.flow_hash, sample.time);
   if (sample.fallback == FallbackReason::kRestart) {
+    // A link's data queue is FIFO. Until a balanced packet leaves it, a hashed one can have waited
+    // there since before the first balanced packet on another link.
+    const Duration choice_time =
+        progress.balanced_ports[sample.port]
+            ? time
+            : std::min(sample.time, progress.first_balanced_time) - fabric_.start_time;
     std::vector<Duration>& times = progress.restart_hash_times;
-    if (!times.empty() && times.back() / bin_width == time / bin_width) times.pop_back();
-    times.push_back(time);
+    if (!times.empty() && times.back() / bin_width == choice_time / bin_width &&
+        times.back() <= choice_time)
+      times.pop_back();
+    times.push_back(choice_time);
   }
   return true;
 }

@@ -24,6 +24,9 @@ class FallbackMonitor {
     // The switch reported that it started, and not yet that its fallback ended, in this interval.
     TimePoint restart_begin = kNever;
     TimePoint restart_end = kNever;
+    // Since restart_end: the first balanced sample, and the ports that have sent one.
+    TimePoint first_balanced_time = kNever;
+    std::bitset<kMaxLinksPerSwitch> balanced_ports;
     // The time of the last packet in each bin that was hashed because of a restart.
     std::vector<Duration> restart_hash_times;
 

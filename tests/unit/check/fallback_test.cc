@@ -20,6 +20,14 @@ class FallbackTest : public testing::Test {
     run.Inject("restart", "tor-0-0");
     run.GetCounters("tor-0-0").events.Append({run.now(), {}, 0, EventKind::kStarted});
   }
+  // Ends the fallback after 11 periods, and then hashes to agg-0-0 for 50 more.
+  void HashAfterFallbackEnds(std::optional<std::string_view> balanced_hop) {
+    Restart();
+    run.Advance(11, [&] { SendHashed(FallbackReason::kRestart); });
+    run.GetCounters("tor-0-0").events.Append({run.now(), {}, 0, EventKind::kFallbackEnded});
+    if (balanced_hop) run.Send({"tor-0-0"}, *balanced_hop, "tor-1-0");
+    run.Advance(50, [&] { SendHashed(FallbackReason::kRestart); });
+  }
   Verdict Judge() { return run.Finish().verdicts[Promise::kFallback]; }
 
   ScriptedRun run;
@@ -37,6 +45,21 @@ TEST_F(FallbackTest, FailsOnHashingAfterFiftyPeriods) {
   Restart();
   run.Advance(52, [&] { SendHashed(FallbackReason::kRestart); });
   EXPECT_THAT(Judge(), FailsWith("tor-0-0 still hashed 51.0 periods"));
+}
+
+TEST_F(FallbackTest, PassesOnHashedPacketsThatWaitedInALinkQueue) {
+  HashAfterFallbackEnds("agg-0-1");
+  EXPECT_THAT(Judge(), Passes());
+}
+
+TEST_F(FallbackTest, FailsOnLateHashedPacketBehindABalancedOne) {
+  HashAfterFallbackEnds("agg-0-0");
+  EXPECT_THAT(Judge(), FailsWith("still hashed 60.0 periods"));
+}
+
+TEST_F(FallbackTest, FailsOnReportedEndWithoutABalancedPacket) {
+  HashAfterFallbackEnds(std::nullopt);
+  EXPECT_THAT(Judge(), FailsWith("still hashed 60.0 periods"));
 }
 
 TEST_F(FallbackTest, FailsOnBalancingBeforeFallbackEnds) {
