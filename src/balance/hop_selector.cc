@@ -3,7 +3,7 @@
 namespace suvi {
 namespace {
 
-// Long enough for the flowlets that the previous process forgot to end, and for loads to arrive.
+// Long enough for the flowlets of the previous process to end, and for loads to arrive.
 constexpr uint32_t kRestartFallbackPeriods = 10;
 // Counting the live entries reads the whole table.
 constexpr uint32_t kOccupancySamplePeriods = 32;

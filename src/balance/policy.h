@@ -9,7 +9,7 @@ namespace suvi {
 // Where a policy ends flowlets.
 enum class FlowletBoundary : uint8_t {
   kNone,         // A flow stays on its hashed path.
-  kEveryPacket,  // There are no flowlets to remember.
+  kEveryPacket,  // No flowlet state is kept.
   kRoundTripGap,
   kPathDelayGap,
 };

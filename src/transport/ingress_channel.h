@@ -132,6 +132,8 @@ class IngressChannel {
   // The send time and round trip of the most recently sent copy that is known to have arrived.
   TimePoint arrived_send_time_ = TimePoint::min();
   Duration arrived_round_trip_{};
+  // The latest report does not say whether sequences from here on have arrived.
+  uint64_t described_end_ = UINT64_MAX;
   TimePoint progress_time_;
   // When the destination was last reachable, with a host that was not known to be failing.
   TimePoint healthy_time_;

@@ -32,6 +32,14 @@ class ReportCursor {
   CopyState state_ = CopyState::kResolved;
 };
 
+// Returns the first sequence that `ack` says nothing about, because it had no room for more runs.
+uint64_t GetDescribedEnd(const Ack& ack) {
+  if (ack.run_count < Ack::kMaxRunCount) return UINT64_MAX;
+  uint64_t end = ack.cumulative;
+  for (const AckRun& run : ack.runs) end += run.length;
+  return end;
+}
+
 // Returns the sequence after the last one that `ack` reports as resolved.
 uint64_t GetResolvedEnd(const Ack& ack) {
   uint64_t run_end = ack.cumulative;
@@ -59,7 +67,7 @@ void IngressChannel::HandleAck(const Ack& ack) {
         std::chrono::microseconds(static_cast<uint32_t>(context_.now_us() - ack.echoed_timestamp));
     const TimePoint send_time = context_.now - round_trip;
     delay_.RecordSample(round_trip);
-    if (send_time >= arrived_send_time_ && ack.run_count < Ack::kMaxRunCount) {
+    if (send_time >= arrived_send_time_) {
       arrived_send_time_ = send_time;
       arrived_round_trip_ = round_trip;
     }
@@ -79,6 +87,7 @@ void IngressChannel::HandleAck(const Ack& ack) {
   const bool is_host_ready = ack.is_host_connected && !ack.is_host_blocked;
   is_host_failing_ = !is_host_ready && !ack.has_host_progressed;
   report_time_ = context_.now;
+  described_end_ = GetDescribedEnd(ack);
   if (has_resolved || ack.has_host_progressed ||
       (state_ == State::kUnresponsive && is_host_ready)) {
     RecordProgress();
@@ -188,7 +197,7 @@ void IngressChannel::DetectLosses() {
   loss_time_ = kNever;
   bool has_lost_packets = false;
   for (Packet* packet = unreceived_.front(); packet != nullptr; packet = packet->next_unreceived) {
-    if (packet->send_state == SendState::kInFlight) {
+    if (packet->send_state == SendState::kInFlight && packet->sequence < described_end_) {
       if (packet->send_time > arrived_send_time_) {
         // All later packets were first sent later still.
         if (!packet->is_retransmitted && !has_packets_to_resend_) break;

@@ -180,6 +180,21 @@ TEST(BaseTest, CopyThatTheIngressGaveUpIsNotDeliveredAfterALaterPacket) {
   EXPECT_EQ(egress.counters->delivered.Get(), 2);
 }
 
+TEST(LossDetectionTest, ReportWithoutRoomForAllRunsStillShowsLosses) {
+  EgressTor egress(1);
+  IngressTor ingress(2, egress);
+  Record report;
+  for (size_t index = 0; index < Ack::kMaxRunCount; ++index) {
+    ingress.SendPacket();
+    report = egress.Receive(ingress.SendPacket());
+  }
+  ingress.Receive(report);
+  ingress.context.now += ingress.context.limits.dead_interval;
+  ingress.Poll();
+  // The runs alternate between one missing and one received packet.
+  EXPECT_EQ(ingress.counters->retransmitted.Get(), Ack::kMaxRunCount / 2);
+}
+
 TEST(HoldTimeoutTest, OldReportOfABlockedHostGivesNothingUp) {
   EgressTor egress(1);
   IngressTor ingress(2, egress);
