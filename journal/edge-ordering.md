@@ -29,6 +29,16 @@ never learned; they are now clamped to four times the estimate. And 4,096 channe
 even pace, outside their windows, offering 147 Mbit/s to a rack that takes 40; retries now back off
 from the third on.
 
+A third loss, 206 packets on a saturated machine, fitted one old report of a briefly blocked host followed by
+silence; a test reproduces that, and giving up now takes a recent report. Merely slow channels also stopped
+using the hold buffer, which had grown overloaded ToRs by megabytes each. The cost: a sender's other flows now
+wait behind a reachable but very slow rack (19,000 packets against 49,000, with one rack at 50 kbit/s).
+
+## Failure: truncated reports
+A report holds 256 runs, and a full one was not used for loss detection at all. A saturated channel with
+thousands of flows fills every report, so it repaired one packet for each retry timeout, and throughput
+fell to nothing. Full reports now count up to their last run.
+
 ## Failure: linked lists
 Sent packets and held packets were each one intrusive list, walked for every acknowledgment or arrival.
 That is free with 30 packets in the cache, and ruinous with 400 on a core that 26 switches share: in a

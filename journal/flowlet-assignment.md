@@ -29,6 +29,11 @@ made things worse. Smoothing the queue term slowed the asymmetric step from 1.16
 so it stays raw. What remains with bursts every period is the size of a whole flowlet: 25 packets, and
 80 of them for each spine in a window.
 
+Smoothing had a cost that showed only later: a returning spine looked idle for eight periods, and
+overshot its share by 30% (4% before). Making the policy distrust a new hop changed nothing, because with
+two spines in a plane the policy is not consulted while one is down. A link's smoothed utilization now
+starts at 100% when its session comes up, which gives 5 to 7%, and 13 to 15% with whole flowlets.
+
 A random search over 11 constants (22 points, six asymmetric seeds) found a flat optimum at 1.13 to 1.16.
 It favored a longer queue horizon and a weak local-queue term. A strong local-queue term, which is
 join-the-shortest-queue, gave 1.26: a weak plane's first link is the emptiest.

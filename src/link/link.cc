@@ -66,6 +66,8 @@ void Link::RenewSession() {
 void Link::UpdateSessionState() {
   if (is_up_ == session_.is_up()) return;
   is_up_ = session_.is_up();
+  // A returning link that looked idle for as long as the smoothing lasts would attract a herd.
+  if (is_up_) utilization_ = 1;
   reader_.Reset();
   next_sequence_ = 0;
   suspected_lost_count_ = 0;
