@@ -35,7 +35,7 @@ Writing to hosts in mid-batch, every 400 KB, gained nothing at the egress: 0.75,
 
 A saturated ToR keeps its whole ingress buffer full, and cycles through it in FIFO order, so every packet is cold at each of
 the four times that it is touched. That buffer is sized to ride out a failure at the link rate, which for the benchmark's links means
-28 MB per port. A smaller `ingress_buffer` trades that slack for speed. The structural fix is to keep packet metadata in dense
+28 MB per port; it is now capped at 4,096 packets. A smaller `ingress_buffer` trades that slack for speed. The structural fix is to keep packet metadata in dense
 arrays by sequence, apart from the payloads, so that acknowledgments and resequencing never touch a packet's own page.
 
 ## Kernel TCP on TAP ports
