@@ -30,7 +30,8 @@ even pace, outside their windows, offering 147 Mbit/s to a rack that takes 40; r
 from the third on.
 
 A third loss, 206 packets on a saturated machine, fitted one old report of a briefly blocked host followed by
-silence; a test reproduces that, and giving up now takes a recent report. Merely slow channels also stopped
+silence; a test reproduces that, and giving up now takes a recent report. An equally overloaded run
+(3,551 unplanned pauses against 3,036) then lost none of 75.6 million packets. Merely slow channels also stopped
 using the hold buffer, which had grown overloaded ToRs by megabytes each. The cost: a sender's other flows now
 wait behind a reachable but very slow rack (19,000 packets against 49,000, with one rack at 50 kbit/s).
 
