@@ -6,6 +6,8 @@ swing        4 million open flows and elephants, 20% to 95% load, faults, and a 
 bursty       the same with flows that send in bursts, and flowlet tables small enough to fill
 permutation  an inter-pod permutation under suvi and ecmp, and the probes' share under full load
 
+With --pods it runs a slice of that shape; one pod for each core gives the same load per core.
+
 Prints one JSON object for each measurement. The exit status is 1 if suvi broke a promise.
 """
 
@@ -13,6 +15,7 @@ import argparse
 import contextlib
 import json
 import os
+import re
 import subprocess
 import sys
 import tempfile
@@ -33,6 +36,7 @@ FAULTS = [
     (0.68, "heal", "agg-9-1:spine-1-6"), (0.69, "pause", "agg-20-0"), (0.73, "resume", "agg-20-0"),
 ]
 PLATEAU_S = 10
+POD_COUNT = 32
 
 
 class ReferenceFabric:
@@ -44,7 +48,8 @@ class ReferenceFabric:
         self.environment = os.environ | {"SUVI_RUN_DIR": str(directory / "run")}
         self.topology = directory / "topology.yaml"
         self.run_command("generate", "--preset=reference", f"--link-rate={options.link_rate}",
-                         f"--base-port={options.base_port}", output_name=self.topology.name)
+                         f"--pods={options.pods}", f"--base-port={options.base_port}",
+                         output_name=self.topology.name)
 
     def run_command(self, *arguments: object, output_name: str = "command.out") -> Figures:
         """Runs suvi with its output in the file `output_name`, and returns what that cost."""
@@ -109,6 +114,11 @@ class ReferenceFabric:
                            for text in details["violations"][:3]]}
 
 
+def wrap_pod_indexes(target: str, pod_count: int) -> str:
+    """Maps a fault target of the whole fabric to one in its first `pod_count` pods."""
+    return re.sub(r"(?<=tor-|agg-)\d+", lambda match: str(int(match[0]) % pod_count), target)
+
+
 def measure_startup(fabric: ReferenceFabric) -> Figures:
     with fabric.start() as figures:
         return figures
@@ -118,11 +128,12 @@ def measure_swing(fabric: ReferenceFabric, is_bursty: bool = False) -> Figures:
     duration_s = fabric.options.duration_s
     generation = fabric.generate_flows(
         "swing", f"--duration={duration_s}s", f"--plateau={PLATEAU_S}s",
-        f"--open-flows={fabric.options.open_flows}",
+        f"--open-flows={fabric.options.open_flows * fabric.options.pods // POD_COUNT}",
         f"--burst-packets={fabric.options.burst_packets if is_bursty else 1}")
     fault_path = fabric.directory / "faults.csv"
     fault_path.write_text("at_s,action,target\n" + "".join(
-        f"{fraction * (duration_s - PLATEAU_S):.3f},{action},{target}\n"
+        f"{fraction * (duration_s - PLATEAU_S):.3f},{action},"
+        f"{wrap_pod_indexes(target, fabric.options.pods)}\n"
         for fraction, action, target in FAULTS))
     with fabric.start(*(["flowlet_table_size=64"] if is_bursty else [])) as figures:
         figures["generation"] = generation
@@ -156,7 +167,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--measure", nargs="+", choices=MEASUREMENTS, default=list(MEASUREMENTS))
     parser.add_argument("--suvi", default=DEFAULT_PROGRAM)
     parser.add_argument("--link-rate", default="5Mbit")
-    parser.add_argument("--open-flows", type=int, default=4_000_000)
+    parser.add_argument("--open-flows", type=int, default=4_000_000, help="in all 32 pods")
+    parser.add_argument("--pods", type=int, default=POD_COUNT)
     parser.add_argument("--burst-packets", type=int, default=4, help="of the bursty flows")
     parser.add_argument("--duration-s", type=int, default=60, help="of the swing")
     parser.add_argument("--step-s", type=int, default=8, help="ideal time of the permutation")
