@@ -47,6 +47,29 @@ exposed a loss to `hold_timeout` in them, which is what an open-loop generator i
 reference run the hosts used 3.4 cores against the switches' 26. Their profile is flat: context
 switches, socket copies, and one cache miss for each table that a packet touches.
 
+## Cache misses and polling
+
+Six pods of the reference shape on six cores, a 30 s swing at 4 Mbit/s with 375,000 open flows
+(`bench/reference_fabric.py --measure swing --pods 6`). The hosts took 22 us for each host and batch
+interval: 59% in the kernel, and the rest nearly all in cache misses. The switches evict the hosts'
+state between two passes, and a dependent load from memory took 760 ns on the loaded virtual machine.
+Writing and comparing payloads was under 2%. The last column is the hosts' part of all CPU time.
+
+| Variant | Runner CPU, s | Share |
+|---|---|---|
+| Before | 25.9, 26.7, 26.9, 26.2 | 15.5 to 15.8% |
+| A: `ppoll` instead of epoll, a separate heap for short timers, prefetching the flows of received frames | 25.3, 24.6 | 14.7, 15.0% |
+| A, with transparent huge pages for the flow tables | 24.3, 24.7 | 14.5, 14.5% |
+| The same, and prefetching each host's state before its read | 22.5, 23.7 | 13.4, 14.0% |
+| The same, with each thread pinned to its ToRs' core | 25.0 | 14.6% |
+| **A, and prefetching for all hosts of a pass together** | 24.2, 23.2 | 14.2, 14.0% |
+
+The three parts of A were not measured separately. Huge pages were dropped: they saved 2% of the
+hosts' time, but faulting them in was six times slower there, and loading 4 million rows went from 2.2
+to 3.8 s. Pinning was expected to keep the ToR's frames in the cache, but a core moves several times
+its L2 cache in one interval. Two thirds of what remains is one `recv` and one `send` for each host and
+interval, which only a longer interval would reduce.
+
 ## Socket depth and pacing
 
 The guess was that a shallow send buffer costs throughput after a ToR stalls, because the ToR's shaper

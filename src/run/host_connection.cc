@@ -23,6 +23,16 @@ size_t GetRecordSize(Bytes stream) {
   return size <= stream.size() ? size : 0;
 }
 
+// Calls `visit` for each complete frame of `stream`, and returns the bytes that follow them.
+template <typename Visitor>
+Bytes VisitFrames(Bytes stream, Visitor visit) {
+  while (const size_t record_size = GetRecordSize(stream)) {
+    visit(stream.first(record_size).subspan(kLengthBytes));
+    stream = stream.subspan(record_size);
+  }
+  return stream;
+}
+
 // Two batches, which the kernel doubles to cover its own overhead. Frames in the socket cannot be
 // passed, so a deeper buffer would hold small flows behind elephants.
 int GetSendBufferSize(Rate link_rate, Duration batch_interval) {
@@ -39,8 +49,8 @@ HostConnection::HostConnection(TrafficHost& host, std::string socket_path, Rate 
       send_buffer_size_(GetSendBufferSize(link_rate, batch_interval)),
       batch_interval_(batch_interval) {}
 
-bool HostConnection::ConnectIfDue(TimePoint now) {
-  if (socket_.is_open() || now < retry_time_) return false;
+void HostConnection::ConnectIfDue(TimePoint now) {
+  if (socket_.is_open() || now < retry_time_) return;
   FileDescriptor socket(
       CheckSystemCall(::socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
   SetSocketOption(socket, SOL_SOCKET, SO_SNDBUF, send_buffer_size_);
@@ -50,11 +60,10 @@ bool HostConnection::ConnectIfDue(TimePoint now) {
       CheckSystemCall(-1, socket_path_.c_str());
     }
     retry_time_ = now + kReconnectInterval;
-    return false;
+    return;
   }
   socket_ = std::move(socket);
   host_.SetConnected(now, true);
-  return true;
 }
 
 void HostConnection::Disconnect(TimePoint now) {
@@ -74,11 +83,9 @@ void HostConnection::ReadFrames(TimePoint now, MutableBytes buffer) {
     // A Unix socket reports its end or ECONNRESET only after the data before it.
     if (size <= 0) return Disconnect(now);
 
-    Bytes stream = buffer.first(partial_input_.size() + size);
-    while (const size_t record_size = GetRecordSize(stream)) {
-      host_.HandleFrame(now, stream.first(record_size).subspan(kLengthBytes));
-      stream = stream.subspan(record_size);
-    }
+    const Bytes input = buffer.first(partial_input_.size() + size);
+    VisitFrames(input, [&](Bytes frame) { host_.PrefetchReceivedFlow(frame); });
+    const Bytes stream = VisitFrames(input, [&](Bytes frame) { host_.HandleFrame(now, frame); });
     if (stream.size() > kLengthBytes + kMaxHostFrameBytes) {
       throw OperationError(socket_path_ + " sent a frame above the largest host MTU");
     }

@@ -19,8 +19,8 @@ class HostConnection {
   HostConnection(TrafficHost& host, std::string socket_path, Rate link_rate,
                  Duration batch_interval);
 
-  // Returns true if it made a new connection, whose socket the caller must then watch for input.
-  bool ConnectIfDue(TimePoint now);
+  // A new connection has another socket, which the caller must then watch for input.
+  void ConnectIfDue(TimePoint now);
   // Passes all waiting frames to the host.
   void ReadFrames(TimePoint now, MutableBytes buffer);
   // Runs the host's timers, and writes what is due and fits.
@@ -30,7 +30,7 @@ class HostConnection {
 
   [[nodiscard]] TimePoint GetDeadline() const;
   [[nodiscard]] const FileDescriptor& socket() const { return socket_; }
-  [[nodiscard]] const HostTotals& totals() const { return host_.totals(); }
+  [[nodiscard]] const TrafficHost& host() const { return host_; }
 
  private:
   // Writes `frames` from written_size_ on. Returns the size of the frames that are now completely

@@ -1,7 +1,5 @@
 #include "run/host_loop.h"
 
-#include <poll.h>
-#include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
 
@@ -11,28 +9,16 @@
 #include "base/system_time.h"
 
 namespace suvi {
-namespace {
-
-constexpr uint32_t kWakeKey = UINT32_MAX;
-
-}  // namespace
 
 HostLoop::HostLoop(Duration batch_interval)
     : batch_interval_(batch_interval),
-      epoll_(CheckSystemCall(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
       wake_event_(CheckSystemCall(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")),
-      buffer_(HostConnection::kBufferSize) {
-  Watch(wake_event_, kWakeKey);
-}
-
-void HostLoop::Watch(const FileDescriptor& descriptor, uint32_t key) {
-  epoll_event event{.events = EPOLLIN, .data = {.u32 = key}};
-  CheckSystemCall(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor.get(), &event), "epoll_ctl");
-}
+      descriptors_{{wake_event_.get(), POLLIN}},
+      buffer_(HostConnection::kBufferSize) {}
 
 void HostLoop::AddConnection(HostConnection connection) {
   deadlines_.push_back(connection.GetDeadline());
-  is_readable_.push_back(0);
+  descriptors_.insert(descriptors_.end() - 1, {connection.socket().get(), POLLIN});
   connections_.push_back(std::move(connection));
 }
 
@@ -53,11 +39,7 @@ void HostLoop::Run(const std::stop_token& stop_token) {
     const TimePoint pass_time = GetMonotonicTime();
     lateness_.Record(pass_time - std::min(deadline, pass_time));
     earliest_time = pass_time + batch_interval_;
-    for (size_t index = 0; index < connections_.size(); ++index) {
-      if (is_readable_[index] != 0 || deadlines_[index] <= pass_time) {
-        ServeConnection(index, GetMonotonicTime());
-      }
-    }
+    ServeDueConnections(pass_time);
   }
   for (HostConnection& connection : connections_) {
     connection.ReadFrames(GetMonotonicTime(), buffer_);
@@ -66,37 +48,41 @@ void HostLoop::Run(const std::stop_token& stop_token) {
 }
 
 void HostLoop::WaitForEvents(TimePoint deadline) {
-  const Duration timeout = deadline - std::min(deadline, GetMonotonicTime());
-  if (timeout > Duration::zero()) {
-    // epoll_wait counts milliseconds, and epoll_pwait2 needs Linux 5.11.
-    pollfd descriptor{epoll_.get(), POLLIN};
-    const timespec timeout_spec{timeout.count() / std::nano::den, timeout.count() % std::nano::den};
-    ppoll(&descriptor, 1, &timeout_spec, nullptr);
-  }
-  auto* events = reinterpret_cast<epoll_event*>(buffer_.data());
-  const int event_count = CheckSystemCall(
-      epoll_wait(epoll_.get(), events, buffer_.size() / sizeof(epoll_event), 0), "epoll_wait");
-  for (const epoll_event& event : std::span(events, event_count)) {
-    if (event.data.u32 != kWakeKey) {
-      is_readable_[event.data.u32] = 1;
-      continue;
+  const timespec timeout = ToTimespec(deadline - std::min(deadline, GetMonotonicTime()));
+  CheckSystemCall(
+      TEMP_FAILURE_RETRY(ppoll(descriptors_.data(), descriptors_.size(), &timeout, nullptr)),
+      "ppoll");
+  if (descriptors_.back().revents == 0) return;
+  eventfd_t count = 0;
+  eventfd_read(wake_event_.get(), &count);
+  is_wake_pending_ = false;
+  std::ranges::transform(connections_, deadlines_.begin(), &HostConnection::GetDeadline);
+}
+
+void HostLoop::ServeDueConnections(TimePoint pass_time) {
+  due_indexes_.clear();
+  for (size_t index = 0; index < connections_.size(); ++index) {
+    if (descriptors_[index].revents != 0 || deadlines_[index] <= pass_time) {
+      due_indexes_.push_back(index);
     }
-    eventfd_t count = 0;
-    eventfd_read(wake_event_.get(), &count);
-    is_wake_pending_ = false;
-    std::ranges::transform(connections_, deadlines_.begin(), &HostConnection::GetDeadline);
   }
+  // The switches evict the hosts' state between passes. In short loops its cache misses overlap.
+  for (const size_t index : due_indexes_) connections_[index].host().PrefetchState();
+  for (const size_t index : due_indexes_) connections_[index].host().PrefetchDueFlows(pass_time);
+  for (const size_t index : due_indexes_) ServeConnection(index, GetMonotonicTime());
 }
 
 void HostLoop::ServeConnection(size_t index, TimePoint now) {
   HostConnection& connection = connections_[index];
-  const HostTotals previous_totals = connection.totals();
-  if (std::exchange(is_readable_[index], 0) != 0) connection.ReadFrames(now, buffer_);
-  if (connection.ConnectIfDue(now)) Watch(connection.socket(), index);
+  const HostTotals& totals = connection.host().totals();
+  const HostTotals previous_totals = totals;
+  if (descriptors_[index].revents != 0) connection.ReadFrames(now, buffer_);
+  connection.ConnectIfDue(now);
   connection.WriteFrames(now, buffer_);
+  descriptors_[index].fd = connection.socket().get();
   deadlines_[index] = connection.GetDeadline();
-  sent_count_.Add(connection.totals().sent_packets - previous_totals.sent_packets);
-  received_count_.Add(connection.totals().received_packets - previous_totals.received_packets);
+  sent_count_.Add(totals.sent_packets - previous_totals.sent_packets);
+  received_count_.Add(totals.received_packets - previous_totals.received_packets);
 }
 
 }  // namespace suvi

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <poll.h>
+
 #include <stop_token>
 
 #include "base/switch_counters.h"
@@ -26,19 +28,21 @@ class HostLoop {
   [[nodiscard]] const DurationHistogram& lateness() const { return lateness_; }
 
  private:
-  void Watch(const FileDescriptor& descriptor, uint32_t key);
-  // Waits until `deadline` at most, and sets is_readable_ and deadlines_ from the events.
+  // Waits until `deadline` at most, and sets descriptors_ and deadlines_ from the events.
   void WaitForEvents(TimePoint deadline);
+  void ServeDueConnections(TimePoint pass_time);
   void ServeConnection(size_t index, TimePoint now);
 
   Duration batch_interval_;
-  FileDescriptor epoll_;
   FileDescriptor wake_event_;
   std::atomic<bool> is_wake_pending_ = false;
   std::vector<HostConnection> connections_;
   // Parallel to connections_, and compact because each pass scans them.
   std::vector<TimePoint> deadlines_;
-  std::vector<uint8_t> is_readable_;
+  // Parallel to connections_, and then wake_event_. With epoll, every read and write of a ToR would
+  // pay for a callback, also while this thread sleeps.
+  std::vector<pollfd> descriptors_;
+  std::vector<size_t> due_indexes_;
   std::vector<uint8_t> buffer_;
   Counter sent_count_;
   Counter received_count_;

@@ -13,7 +13,7 @@
 namespace suvi {
 namespace {
 
-// Besides one for each host and two for each thread.
+// Besides one for each host and each thread.
 constexpr size_t kSpareDescriptorCount = 16;
 
 // At line rate a thread is at most half busy, as far as half the cores allow. Its pass is also
@@ -44,7 +44,7 @@ HostRunner::HostRunner(const Fabric& fabric, const FlowTable& flows, uint64_t ru
   const Duration batch_interval = topology.settings.batch_interval.value();
   const std::vector<HostIndex>& hosts = session_.GetActiveHosts();
   const size_t thread_count = ChooseThreadCount(topology, hosts);
-  RaiseDescriptorLimit(hosts.size() + 2 * thread_count + kSpareDescriptorCount);
+  RaiseDescriptorLimit(hosts.size() + thread_count + kSpareDescriptorCount);
 
   std::optional<RackId> previous_rack;
   for (size_t index = 0; index < hosts.size(); ++index) {

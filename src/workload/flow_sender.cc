@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "workload/prefetch.h"
+
 namespace suvi {
 namespace {
 
@@ -24,10 +26,16 @@ FlowSender::FlowSender(TrafficContext& context, HostIndex host, NoticeQueue& not
 void FlowSender::TakeReleasedFlows() {
   const std::scoped_lock lock(shared_state_.mutex);
   for (const FlowIndex flow : shared_state_.released_flows) {
-    timers_.emplace(GetRecord(flow).scheduled_start, flow);
+    long_timers_.emplace(GetRecord(flow).scheduled_start, flow);
   }
   shared_state_.released_flows.clear();
   shared_state_.has_released_flows = false;
+}
+
+FlowSender::TimerQueue& FlowSender::GetEarlierQueue() {
+  if (short_timers_.empty()) return long_timers_;
+  return long_timers_.empty() || short_timers_.top() < long_timers_.top() ? short_timers_
+                                                                          : long_timers_;
 }
 
 Duration FlowSender::ActivateFlows(Duration now) {
@@ -35,6 +43,7 @@ Duration FlowSender::ActivateFlows(Duration now) {
   Duration earliest = Duration::max();
   const auto activate_flow = [&](const Timer& timer) {
     earliest = std::min(earliest, timer.first);
+    PrefetchObject(context_.flows[timer.second]);
     GetRecord(timer.second).state = FlowState::kStarted;
     ready_flows_.push_back(timer.second);
   };
@@ -42,9 +51,12 @@ Duration FlowSender::ActivateFlows(Duration now) {
     GetRecord(start_times_.back().second).scheduled_start = start_times_.back().first;
     activate_flow(start_times_.back());
   }
-  for (; !timers_.empty() && timers_.top().first <= now; timers_.pop())
-    activate_flow(timers_.top());
-  return earliest;
+  while (true) {
+    TimerQueue& timers = GetEarlierQueue();
+    if (timers.empty() || timers.top().first > now) return earliest;
+    activate_flow(timers.top());
+    timers.pop();
+  }
 }
 
 size_t FlowSender::WriteFrame(Duration now, MutableBytes buffer) {
@@ -62,7 +74,7 @@ size_t FlowSender::WriteFrame(Duration now, MutableBytes buffer) {
     awaited_outcomes_.push_back({now + context_.query_interval, flow, 0});
   } else if (const Duration due = record.scheduled_start + row.GetSendOffset(record.sent_packets);
              due > now) {
-    timers_.emplace(due, flow);
+    (due - now < context_.query_interval ? short_timers_ : long_timers_).emplace(due, flow);
   } else {
     ready_flows_.push_back(flow);
   }
@@ -151,9 +163,31 @@ Duration FlowSender::GetDeadline() const {
   if (shared_state_.has_released_flows) return Duration::zero();
   Duration deadline = Duration::max();
   if (!start_times_.empty()) deadline = start_times_.back().first;
-  if (!timers_.empty()) deadline = std::min(deadline, timers_.top().first);
+  for (const TimerQueue* timers : {&short_timers_, &long_timers_}) {
+    if (!timers->empty()) deadline = std::min(deadline, timers->top().first);
+  }
   if (!awaited_outcomes_.empty()) deadline = std::min(deadline, awaited_outcomes_.front().deadline);
   return deadline;
+}
+
+void FlowSender::PrefetchQueues() const {
+  PrefetchObject(shared_state_);
+  if (!start_times_.empty()) PrefetchObject(start_times_.back());
+  if (!short_timers_.empty()) PrefetchObject(short_timers_.top());
+  if (!long_timers_.empty()) PrefetchObject(long_timers_.top());
+  if (!awaited_outcomes_.empty()) PrefetchObject(awaited_outcomes_.front());
+  __builtin_prefetch(std::to_address(ready_flows_.begin()));
+}
+
+void FlowSender::PrefetchDueFlows(Duration now) const {
+  const auto prefetch_flow = [&](const Timer& timer) __attribute__((always_inline)) {
+    if (timer.first > now) return;
+    PrefetchObject(context_.flows[timer.second]);
+    PrefetchObject(GetRecord(timer.second));
+  };
+  if (!start_times_.empty()) prefetch_flow(start_times_.back());
+  for (const Timer& timer : short_timers_.GetTopTimers()) prefetch_flow(timer);
+  if (!long_timers_.empty()) prefetch_flow(long_timers_.top());
 }
 
 }  // namespace suvi

@@ -33,8 +33,18 @@ class FlowSender {
   // Returns when ActivateFlows or HandleOverdueFlows next has work, or Duration::max().
   [[nodiscard]] Duration GetDeadline() const;
 
+  // Cache hints. The second reads what the first loads.
+  void PrefetchQueues() const;
+  void PrefetchDueFlows(Duration now) const;
+
  private:
   using Timer = std::pair<Duration, FlowIndex>;
+  struct TimerQueue : std::priority_queue<Timer, std::vector<Timer>, std::greater<>> {
+    // Returns the top levels of the heap, which hold most of the timers that expire next.
+    [[nodiscard]] std::span<const Timer> GetTopTimers() const {
+      return std::span(c).first(std::min<size_t>(c.size(), 7));
+    }
+  };
   struct AwaitedOutcome {
     Duration deadline;
     FlowIndex flow;
@@ -46,6 +56,8 @@ class FlowSender {
   };
 
   void TakeReleasedFlows();
+  // Returns the queue whose first timer is earlier. It is empty only if both are.
+  TimerQueue& GetEarlierQueue();
   // Returns false if the destination counts as dead. Pings it if nothing has arrived from it
   // recently.
   bool CheckLiveness(FlowIndex flow, Duration now);
@@ -61,8 +73,10 @@ class FlowSender {
   NoticeQueue& notices_;
   // Flows without dependencies that have not started, latest first.
   std::vector<Timer> start_times_;
-  // Released flows that have not started, and flows that wait for their rate.
-  std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
+  // Released flows that have not started, and flows that wait for their rate. Most packets belong
+  // to a few fast flows, whose timers have a heap of their own that fits in a few cache lines.
+  TimerQueue short_timers_;
+  TimerQueue long_timers_;
   std::deque<FlowIndex> ready_flows_;
   // In order of deadline, because all use the same interval.
   std::deque<AwaitedOutcome> awaited_outcomes_;

@@ -108,6 +108,21 @@ uint32_t FrameCodec::GetPorts(FlowIndex flow) const {
   return (kFirstFlowPort + pair % kFlowPortCount) << 16 | (kFirstFlowPort + pair / kFlowPortCount);
 }
 
+std::optional<FlowIndex> FrameCodec::FindFlow(uint32_t ports) const {
+  const uint32_t source_port = ports >> 16;
+  const uint32_t destination_port = ports & 0xffff;
+  if (std::min(source_port, destination_port) < kFirstFlowPort) return std::nullopt;
+  const uint64_t pair =
+      (destination_port - kFirstFlowPort) * kFlowPortCount + source_port - kFirstFlowPort;
+  const FlowIndex flow = (pair + kPortPairCount - port_offset_) % kPortPairCount;
+  return flow < flows_.size() ? std::optional(flow) : std::nullopt;
+}
+
+std::optional<FlowIndex> FrameCodec::PeekFlow(Bytes frame) const {
+  if (frame.size() < kFrameHeaderBytes) return std::nullopt;
+  return FindFlow(Load32(&frame[kEthernetBytes + kPortsOffset]));
+}
+
 // The mask makes even a 1-byte payload depend on its flow.
 uint16_t FrameCodec::GetSequenceMask(FlowIndex flow) const { return MixBits(run_key_ + flow); }
 
@@ -233,13 +248,9 @@ ReceivedFrame FrameCodec::ParseNotice(HostIndex receiver, Bytes packet) const {
 }
 
 ReceivedFrame FrameCodec::ParseFlowPacket(HostIndex receiver, Bytes packet) const {
-  const uint32_t source_port = Load16(&packet[kPortsOffset]);
-  const uint32_t destination_port = Load16(&packet[kPortsOffset + 2]);
-  if (std::min(source_port, destination_port) < kFirstFlowPort) return UnusableFrame::kForeign;
-  const uint64_t pair =
-      (destination_port - kFirstFlowPort) * kFlowPortCount + source_port - kFirstFlowPort;
-  const FlowIndex flow = (pair + kPortPairCount - port_offset_) % kPortPairCount;
-  if (flow >= flows_.size()) return UnusableFrame::kForeign;
+  const std::optional<FlowIndex> found_flow = FindFlow(Load32(&packet[kPortsOffset]));
+  if (!found_flow) return UnusableFrame::kForeign;
+  const FlowIndex flow = *found_flow;
   const Flow& row = flows_[flow];
   if (Load32(&packet[kSourceOffset]) != hosts_[row.source].address ||
       Load32(&packet[kDestinationOffset]) != hosts_[row.destination].address) {

@@ -81,6 +81,9 @@ class FrameCodec {
                                 MutableBytes buffer) const;
   [[nodiscard]] ReceivedFrame Parse(HostIndex receiver, Bytes frame) const;
 
+  // Returns the flow that the bytes at the UDP ports of `frame` encode, and checks nothing else.
+  [[nodiscard]] std::optional<FlowIndex> PeekFlow(Bytes frame) const;
+
   [[nodiscard]] RackId GetRack(HostIndex host) const { return hosts_[host].rack; }
 
  private:
@@ -92,6 +95,7 @@ class FrameCodec {
   size_t WriteHeaders(HostIndex source, HostIndex destination, uint32_t ports,
                       uint16_t identification, size_t payload_size, uint8_t* frame) const;
   [[nodiscard]] uint32_t GetPorts(FlowIndex flow) const;
+  [[nodiscard]] std::optional<FlowIndex> FindFlow(uint32_t ports) const;
   [[nodiscard]] uint16_t GetSequenceMask(FlowIndex flow) const;
   [[nodiscard]] const uint8_t* GetPattern(const DataPacket& packet) const;
   [[nodiscard]] ReceivedFrame ParseArp(HostIndex receiver, Bytes packet) const;

@@ -3,6 +3,7 @@
 #include "workload/flow_receiver.h"
 #include "workload/flow_sender.h"
 #include "workload/load_meter.h"
+#include "workload/prefetch.h"
 
 namespace suvi {
 
@@ -36,6 +37,20 @@ class TrafficHost::Implementation {
     } else {
       const std::scoped_lock lock(context_.port_failure_mutex);
       context_.records.port_failures.push_back({now, index_});
+    }
+  }
+
+  void PrefetchState() const {
+    PrefetchObject(*this);
+    sender_.PrefetchQueues();
+  }
+
+  void PrefetchDueFlows(Duration now) const { sender_.PrefetchDueFlows(now); }
+
+  void PrefetchReceivedFlow(Bytes frame) const {
+    if (const std::optional<FlowIndex> flow = context_.codec.PeekFlow(frame)) {
+      PrefetchObject(context_.flows[*flow]);
+      PrefetchObject(context_.receive_states[*flow]);
     }
   }
 
@@ -180,6 +195,16 @@ TrafficHost::~TrafficHost() = default;
 
 void TrafficHost::SetConnected(TimePoint now, bool is_connected) {
   implementation_->SetConnected(now - implementation_->start_time(), is_connected);
+}
+
+void TrafficHost::PrefetchState() const { implementation_->PrefetchState(); }
+
+void TrafficHost::PrefetchDueFlows(TimePoint now) const {
+  implementation_->PrefetchDueFlows(now - implementation_->start_time());
+}
+
+void TrafficHost::PrefetchReceivedFlow(Bytes frame) const {
+  implementation_->PrefetchReceivedFlow(frame);
 }
 
 void TrafficHost::HandleFrame(TimePoint now, Bytes frame) {

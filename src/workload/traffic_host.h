@@ -38,6 +38,12 @@ class TrafficHost {
   // `is_port_writable` false, frames that wait only for the port are left out.
   [[nodiscard]] TimePoint GetDeadline(bool is_port_writable) const;
 
+  // Optional hints, which load into the cache the host's own state, that of the flows it will send
+  // at `now`, and that of the flow of a frame for HandleFrame.
+  void PrefetchState() const;
+  void PrefetchDueFlows(TimePoint now) const;
+  void PrefetchReceivedFlow(Bytes frame) const;
+
   [[nodiscard]] const HostTotals& totals() const;
 
  private:
