@@ -16,8 +16,17 @@ namespace suvi {
 namespace {
 
 constexpr Duration kWarmUpTime = std::chrono::seconds(4);
+// The bound has no windows to open and no tables to fill.
+constexpr Duration kBoundWarmUpTime = std::chrono::seconds(1);
 constexpr size_t kPayloadSize = 1400;
 constexpr size_t kFrameSize = kPayloadSize + 42;
+
+// Prints `phase` to standard error, with the time since the first call.
+void ReportPhase(double load, std::string_view phase) {
+  static const TimePoint kStartTime = GetMonotonicTime();
+  fmt::print(stderr, "{:6.1f} s, load {:.2f}: {}\n", ToSeconds(GetMonotonicTime() - kStartTime),
+             load, phase);
+}
 
 struct Usage {
   double core_count = 0;
@@ -91,10 +100,12 @@ struct FabricMeasurement {
 };
 
 FabricMeasurement MeasureFabric(const FabricCpuOptions& options, double load) {
+  ReportPhase(load, "starting the switches");
   const ScopedFabric fabric(options.topology);
   FabricMeasurement result{.topology = fabric->topology()};
   const PermutationHosts hosts(result.topology, load, options.flows_per_host,
                                [&](HostIndex host) { return fabric.ConnectHost(host); });
+  ReportPhase(load, "measuring the switches");
   SleepInterruptibly(kWarmUpTime);
 
   std::vector<pid_t> pids;
@@ -118,16 +129,21 @@ FabricMeasurement MeasureFabric(const FabricCpuOptions& options, double load) {
       value = (static_cast<double>(state.GetWireCounters(port).tx_bytes.Get()) - value) / seconds;
     }
   }
+  ReportPhase(load, "stopping the switches");
   return result;
 }
 
 Usage MeasureBound(const FabricCpuOptions& options, double load, const FabricMeasurement& fabric,
                    Duration tick) {
+  ReportPhase(load, "starting the bound");
   BoundFabric bound(fabric.topology, fabric.plans, tick);
   const PermutationHosts hosts(fabric.topology, load, options.flows_per_host,
                                [&](HostIndex host) { return bound.TakeHostConnection(host); });
-  SleepInterruptibly(kWarmUpTime);
-  return hosts.MeasureUsage(bound.pids(), options.duration);
+  ReportPhase(load, "measuring the bound");
+  SleepInterruptibly(kBoundWarmUpTime);
+  const Usage usage = hosts.MeasureUsage(bound.pids(), options.duration);
+  ReportPhase(load, "stopping the bound");
+  return usage;
 }
 
 }  // namespace

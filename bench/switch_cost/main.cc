@@ -35,8 +35,11 @@ int RunBench(int argument_count, char** arguments) {
 
   FabricCpuOptions fabric;
   std::string preset = "small";
+  std::optional<uint32_t> pod_count;
   CLI::App* fabric_command = app.add_subcommand("fabric", "The CPU of all switches of a preset");
   fabric_command->add_option("--preset", preset);
+  fabric_command->add_option("--pods", pod_count, "Run a slice with this many pods")
+      ->check(CLI::Range(2, 64));
   fabric_command->add_option("--load", fabric.loads)->check(CLI::Range(0.0, 1.0));
   fabric_command->add_option("--flows-per-host", fabric.flows_per_host)
       ->check(CLI::Range(1, 1 << 24));
@@ -54,7 +57,9 @@ int RunBench(int argument_count, char** arguments) {
     RunForwardingBench(forwarding);
   } else if (fabric_command->parsed()) {
     fabric.duration = duration;
-    fabric.topology = BuildClos(GetPreset(preset));
+    ClosShape shape = GetPreset(preset);
+    shape.pods = pod_count.value_or(shape.pods);
+    fabric.topology = BuildClos(shape);
     fabric.topology.settings = settings;
     PlaceSwitches(fabric.topology, {&kLoopbackAddress, 1}, base_port);
     RunFabricCpuBench(fabric);
