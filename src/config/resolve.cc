@@ -29,7 +29,7 @@ constexpr auto kIntervalPoints = std::to_array<IntervalPoint>({
     {2, 50e-6, 5e-3},
     {8, 500e-6, 5e-3},    // The small preset on 32 cores.
     {32, 2e-3, 10e-3},    // medium
-    {512, 20e-3, 50e-3},  // reference
+    {512, 25e-3, 50e-3},  // reference
 });
 // Tunnels between virtual machines stall for up to about 20 ms.
 constexpr double kMinRemoteProbeSeconds = 10e-3;

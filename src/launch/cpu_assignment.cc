@@ -77,7 +77,7 @@ int GetNiceIncrement(const Topology& topology, std::span<const SwitchId> switche
                      size_t cpu_count) {
   constexpr double kWeightRatioPerNiceLevel = 1.25;  // sched(7)
   // Even a slow switch needs time for its probes.
-  constexpr double kMaxWeightRatio = 4;
+  constexpr double kMaxRateRatio = 4;
   if (switches.size() < kMinSwitchesPerPinnedCpu * cpu_count) return 0;
   const auto get_total_rate = [&](SwitchId other) {
     const TopologySwitch& node = topology.switches[other];
@@ -89,8 +89,8 @@ int GetNiceIncrement(const Topology& topology, std::span<const SwitchId> switche
   double ratio = 1;
   const double own_rate = get_total_rate(id);
   for (const SwitchId other : switches) ratio = std::max(ratio, get_total_rate(other) / own_rate);
-  return static_cast<int>(
-      std::lround(std::log(std::min(ratio, kMaxWeightRatio)) / std::log(kWeightRatioPerNiceLevel)));
+  const double weight_ratio = std::sqrt(std::min(ratio, kMaxRateRatio));
+  return static_cast<int>(std::lround(std::log(weight_ratio) / std::log(kWeightRatioPerNiceLevel)));
 }
 
 }  // namespace suvi
