@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/memory_map.h"
+#include "base/prefetch.h"
 
 namespace suvi {
 
@@ -37,13 +38,16 @@ class FlowletTable {
 
   [[nodiscard]] Lookup Find(uint32_t flow_hash, uint64_t now_us) const {
     Flowlet* free_entry = nullptr;
-    for (Flowlet& entry :
-         entries().subspan((flow_hash * set_count_ >> 32) * way_count_, way_count_)) {
+    for (Flowlet& entry : GetSet(flow_hash)) {
       const bool is_live = entry.expiry_us > now_us;
       if (is_live && entry.flow_hash == flow_hash) return {&entry, true};
       if (!is_live && free_entry == nullptr) free_entry = &entry;
     }
     return {free_entry, false};
+  }
+
+  void PrefetchSet(uint32_t flow_hash) const {
+    PrefetchBytes(GetSet(flow_hash).data(), way_count_ * sizeof(Flowlet));
   }
 
   [[nodiscard]] size_t CountLiveEntries(uint64_t now_us) const {
@@ -57,6 +61,10 @@ class FlowletTable {
 
   [[nodiscard]] std::span<Flowlet> entries() const {
     return {reinterpret_cast<Flowlet*>(memory_.bytes().data()), set_count_ * way_count_};
+  }
+
+  [[nodiscard]] std::span<Flowlet> GetSet(uint32_t flow_hash) const {
+    return entries().subspan((flow_hash * set_count_ >> 32) * way_count_, way_count_);
   }
 
   size_t way_count_;

@@ -74,6 +74,12 @@ HopChoice HopSelector::SelectNextHop(RoutedRecord record, PortSet candidates) {
   return FollowFlowlet(*flowlet, is_new, record, candidates, idle_timeout);
 }
 
+void HopSelector::PrefetchState(RackId rack, uint32_t flow_hash) const {
+  if (!routes_.GetRoute(rack).next_hops.has_several()) return;
+  if (UsesTable()) table_.PrefetchSet(flow_hash);
+  policy_->PrefetchState(rack);
+}
+
 HopChoice HopSelector::FollowFlowlet(Flowlet& flowlet, bool is_new, RoutedRecord record,
                                      PortSet candidates, Duration idle_timeout) {
   has_used_table_ = true;

@@ -27,6 +27,8 @@ class HopSelector {
                            bool is_retransmission);
   // For a record that is stamped already.
   HopChoice SelectNextHop(RoutedRecord record, PortSet candidates);
+  // Prepares for one of the two calls above.
+  void PrefetchState(RackId rack, uint32_t flow_hash) const;
 
   void EndPeriod();
 

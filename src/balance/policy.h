@@ -26,6 +26,8 @@ class Policy {
   virtual PortIndex ChooseHop(RackId rack, uint32_t flow_hash, PortSet candidates) = 0;
   // Tells the policy of each packet that is sent to one of several next hops.
   virtual void RecordPacket(RackId /*rack*/, PortIndex /*port*/, size_t /*size*/) {}
+  // Prepares for the two calls above.
+  virtual void PrefetchState(RackId /*rack*/) const {}
 
   // The fraction of new flowlets for `rack` that `port` gets.
   [[nodiscard]] virtual double GetShare(RackId /*rack*/, PortIndex /*port*/,

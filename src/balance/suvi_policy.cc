@@ -112,6 +112,15 @@ void SuviPolicy::RecordPacket(RackId rack, PortIndex port, size_t size) {
   }
 }
 
+void SuviPolicy::PrefetchState(RackId rack) const {
+  if (!context_.is_cache_cold) return;
+  PrefetchObject(racks_[rack]);
+  for (const PortIndex port : routes_.GetRoute(rack).next_hops) {
+    PrefetchLine(&GetHops(rack)[port]);
+    routes_.PrefetchPath(rack, port);
+  }
+}
+
 double SuviPolicy::GetShare(RackId rack, PortIndex port, PortSet next_hops) const {
   if (racks_[rack].next_hops != next_hops) return Policy::GetShare(rack, port, next_hops);
   return GetHops(rack)[port].share;

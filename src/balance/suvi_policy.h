@@ -18,6 +18,7 @@ class SuviPolicy : public Policy {
   [[nodiscard]] uint64_t default_elephant_threshold() const override { return 32'000; }
   PortIndex ChooseHop(RackId rack, uint32_t flow_hash, PortSet candidates) override;
   void RecordPacket(RackId rack, PortIndex port, size_t size) override;
+  void PrefetchState(RackId rack) const override;
   [[nodiscard]] double GetShare(RackId rack, PortIndex port, PortSet next_hops) const override;
 
  private:

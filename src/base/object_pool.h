@@ -3,55 +3,63 @@
 #include <algorithm>
 #include <new>
 #include <stdexcept>
-#include <type_traits>
 #include <utility>
 
+#include "base/index_allocator.h"
 #include "base/memory_map.h"
+#include "base/prefetch.h"
 
 namespace suvi {
 
-// A bounded pool of equal slots. It reuses the most recently freed slot first, so RAM and cache
-// use follow the peak number of live objects rather than the capacity.
+// A bounded array of objects. It fills the lowest free slot first, so RAM and cache use follow the
+// number of live objects rather than the capacity.
 template <typename T>
 class ObjectPool {
  public:
-  // Each object is followed by at least `trailing_size` bytes for its own use.
-  explicit ObjectPool(size_t capacity, size_t trailing_size = 0)
-      : slot_size_((sizeof(T) + trailing_size + kCacheLineSize - 1) / kCacheLineSize *
-                   kCacheLineSize),
-        memory_(MemoryMap::CreateAnonymous(std::max<size_t>(capacity, 1) * slot_size_)),
-        unused_(memory_.bytes()) {}
+  explicit ObjectPool(size_t capacity)
+      : capacity_(capacity),
+        memory_(MemoryMap::CreateAnonymous(std::max<size_t>(capacity, 1) * sizeof(T))) {}
+  ~ObjectPool() {
+    ForEach([](T& object) { std::destroy_at(&object); });
+  }
 
   // Callers bound their own use; exceeding the capacity is a bug.
   template <typename... Arguments>
   T* Create(Arguments&&... arguments) {
-    void* slot = free_slots_;
-    if (free_slots_ != nullptr) {
-      free_slots_ = free_slots_->next;
-    } else {
-      if (unused_.empty()) throw std::logic_error("object pool capacity exceeded");
-      slot = unused_.data();
-      unused_ = unused_.subspan(slot_size_);
-    }
-    return new (slot) T(std::forward<Arguments>(arguments)...);
+    const size_t index = indexes_.Allocate();
+    if (index >= capacity_) throw std::logic_error("object pool capacity exceeded");
+    return new (slots() + index) T(std::forward<Arguments>(arguments)...);
   }
 
   void Destroy(T* object) {
-    static_assert(std::is_trivially_destructible_v<T>);
-    free_slots_ = new (object) FreeSlot{free_slots_};
+    std::destroy_at(object);
+    indexes_.Free(GetIndex(object));
+  }
+
+  // `visit` may destroy the object that it is given.
+  template <typename Visitor>
+  void ForEach(Visitor visit) const {
+    indexes_.ForEachBelow(capacity_, [&](size_t index) { visit(slots()[index]); });
+  }
+
+  [[nodiscard]] size_t GetIndex(const T* object) const { return object - slots(); }
+  [[nodiscard]] size_t GetNextIndex() const { return indexes_.GetLowestFreeIndex(); }
+
+  // Prefetches the first `size` bytes of the live objects in the lowest slots.
+  void PrefetchLiveObjects(size_t size = sizeof(T)) const {
+    indexes_.ForEachBelow(kMaxPrefetchSize / size,
+                          [&](size_t index) { PrefetchBytes(slots() + index, size); });
   }
 
  private:
-  static constexpr size_t kCacheLineSize = 64;
+  // A small part of a core's second-level cache.
+  static constexpr size_t kMaxPrefetchSize = 96 << 10;
 
-  struct FreeSlot {
-    FreeSlot* next;
-  };
+  [[nodiscard]] T* slots() const { return reinterpret_cast<T*>(memory_.bytes().data()); }
 
-  size_t slot_size_;
+  size_t capacity_;
   MemoryMap memory_;
-  MutableBytes unused_;
-  FreeSlot* free_slots_ = nullptr;
+  IndexAllocator indexes_;
 };
 
 }  // namespace suvi

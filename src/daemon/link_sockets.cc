@@ -152,8 +152,8 @@ void LinkSockets::OpenSockets(int max_buffer_size) {
   const size_t granted_size = GetReceiveBufferSize(sockets_[0].descriptor);
   max_receive_call_count_ = granted_size / (kMinDatagramCharge * kReceiveSlotCount) + 1;
 
-  // Half of granted_size is for the kernel's overhead (socket(7)).
-  const double payload_size = static_cast<double>(granted_size) / 2;
+  // The rest of granted_size is for the kernel's overhead, which is largest for small datagrams.
+  const double payload_size = static_cast<double>(granted_size) * 2 / 3;
   const size_t port_count = std::max<size_t>(config_.ports.size(), 1);
   receive_socket_count_ = static_cast<size_t>(
       std::clamp(std::ceil(required_size / payload_size), 1.0, static_cast<double>(port_count)));
@@ -192,36 +192,37 @@ bool LinkSockets::HasInput() const {
 void LinkSockets::ReceiveDatagrams(TimePoint now, const DatagramHandler& handler) {
   const Duration unix_time = GetUnixTime();
   const Duration unix_now = unix_time - (GetMonotonicTime() - now);
-  for (const Socket& socket : sockets_) {
-    if (socket.events != 0) DrainSocket(socket, now, unix_now, handler);
+  // The sockets take turns, so that records of one age arrive together.
+  for (size_t call = 0; call < max_receive_call_count_ && HasInput(); ++call) {
+    for (Socket& socket : std::span(sockets_).first(receive_socket_count_)) {
+      if (socket.events != 0 && !ReadSocket(socket, now, unix_now, handler)) socket.events = 0;
+    }
   }
   previous_receive_time_ = now;
 }
 
-void LinkSockets::DrainSocket(const Socket& socket, TimePoint now, Duration unix_now,
-                              const DatagramHandler& handler) {
-  for (size_t call = 0; call < max_receive_call_count_; ++call) {
-    const int count =
-        recvmmsg(socket.descriptor.get(), messages_.data(), kReceiveSlotCount, 0, nullptr);
-    Duration age{};
-    for (int index = 0; index < count; ++index) {
-      const ReceiveMetadata metadata = ParseControlMessages(messages_[index].msg_hdr);
-      // Kernel timestamps follow the wall clock. The previous batch drained the socket, which
-      // bounds the error after a step of that clock.
-      age = unix_now - metadata.unix_time;
-      const TimePoint arrival_time = std::clamp(now - age, previous_receive_time_, now);
-      Bytes rest(static_cast<uint8_t*>(slots_[index].buffer.iov_base), messages_[index].msg_len);
-      const size_t segment_size = metadata.segment_size > 0 ? metadata.segment_size : rest.size();
-      do {
-        const Bytes datagram = rest.first(std::min(segment_size, rest.size()));
-        DispatchDatagram(datagram, slots_[index].source, arrival_time, handler);
-        rest = rest.subspan(datagram.size());
-      } while (!rest.empty());
-      ResetMessage(index);
-    }
-    // Datagrams that arrive during the batch can wait for the next one.
-    if (count < static_cast<int>(kReceiveSlotCount) || age < Duration::zero()) return;
+bool LinkSockets::ReadSocket(const Socket& socket, TimePoint now, Duration unix_now,
+                             const DatagramHandler& handler) {
+  const int count =
+      recvmmsg(socket.descriptor.get(), messages_.data(), kReceiveSlotCount, 0, nullptr);
+  Duration age{};
+  for (int index = 0; index < count; ++index) {
+    const ReceiveMetadata metadata = ParseControlMessages(messages_[index].msg_hdr);
+    // Kernel timestamps follow the wall clock. The previous batch drained the socket, which
+    // bounds the error after a step of that clock.
+    age = unix_now - metadata.unix_time;
+    const TimePoint arrival_time = std::clamp(now - age, previous_receive_time_, now);
+    Bytes rest(static_cast<uint8_t*>(slots_[index].buffer.iov_base), messages_[index].msg_len);
+    const size_t segment_size = metadata.segment_size > 0 ? metadata.segment_size : rest.size();
+    do {
+      const Bytes datagram = rest.first(std::min(segment_size, rest.size()));
+      DispatchDatagram(datagram, slots_[index].source, arrival_time, handler);
+      rest = rest.subspan(datagram.size());
+    } while (!rest.empty());
+    ResetMessage(index);
   }
+  // Datagrams that arrive during the batch can wait for the next one.
+  return count == static_cast<int>(kReceiveSlotCount) && age >= Duration::zero();
 }
 
 void LinkSockets::DispatchDatagram(Bytes datagram, const sockaddr_in& source,

@@ -46,7 +46,7 @@ class LinkSockets {
 
  private:
   // Few enough that the buffers stay in the cache and small in resident memory.
-  static constexpr size_t kReceiveSlotCount = 8;
+  static constexpr size_t kReceiveSlotCount = 2;
   static constexpr size_t kReceiveSlotSize = 65536;
 
   struct Socket {
@@ -63,8 +63,9 @@ class LinkSockets {
 
   void OpenSockets(int max_buffer_size);
   void ResetMessage(size_t index);
-  void DrainSocket(const Socket& socket, TimePoint now, Duration unix_now,
-                   const DatagramHandler& handler);
+  // Makes one receive call. Returns true if more datagrams from before `now` may be waiting.
+  bool ReadSocket(const Socket& socket, TimePoint now, Duration unix_now,
+                  const DatagramHandler& handler);
   void DispatchDatagram(Bytes datagram, const sockaddr_in& source, TimePoint arrival_time,
                         const DatagramHandler& handler);
 

@@ -11,6 +11,8 @@ namespace {
 // Further clients wait in the listener's backlog until old connections have been read.
 constexpr size_t kMaxConnectionCount = 8;
 constexpr double kMaxBufferSize = 256 << 10;
+// Small enough that the frames are still in the cache when they are taken.
+constexpr size_t kReadSize = 44 << 10;
 
 // Two batches: one read then empties the socket even after a late wake-up, and a host that reads
 // once per batch interval never blocks the output. A deeper buffer would only queue frames where
@@ -25,7 +27,7 @@ StreamHostPort::StreamHostPort(const std::string& path, double batch_size, Count
     : buffer_size_(GetBufferSize(batch_size)),
       max_read_size_(static_cast<size_t>(std::max(2 * batch_size, kMaxBufferSize))),
       listener_(ListenOnUnixSocket(path)),
-      input_(buffer_size_, malformed_count) {}
+      input_(kReadSize, malformed_count) {}
 
 bool StreamHostPort::HasOpenInput() const {
   return !connections_.empty() && !connections_.front().is_input_finished;

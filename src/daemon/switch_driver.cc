@@ -11,11 +11,16 @@
 #include "daemon/daemon_interface.h"
 #include "daemon/host_port_factory.h"
 #include "daemon/inspection_json.h"
+#include "runtime/packet.h"
 
 namespace suvi {
 namespace {
 
 constexpr double kMaxStopTimeoutSeconds = 1e6;
+// A batch stops reading from the hosts at this cache footprint, and the next follows at once. Each
+// port gets one quantum at a time.
+constexpr size_t kMaxBatchFootprint = 384 << 10;
+constexpr size_t kPortQuantum = 48 << 10;
 
 uint64_t DrawSeed() {
   std::random_device device;
@@ -60,7 +65,7 @@ void SwitchDriver::Run() {
   while (true) {
     const TimePoint now = WaitForBatch(earliest_time, std::min(deadline, stop_deadline_));
     deadline = RunBatch(now);
-    earliest_time = now + config_.batch_interval();
+    earliest_time = has_unread_frames_ ? now : now + config_.batch_interval();
     if (HasPendingHostWork()) deadline = now;
     if (stop_deadline_ != kNever && (IsDrained() || now >= stop_deadline_)) break;
   }
@@ -121,7 +126,8 @@ TimePoint SwitchDriver::RunBatch(TimePoint now) {
     CaptureBytes({.is_host_port = false, .port = port}, false, datagram);
     core_.HandleDatagram(port, datagram, arrival_time);
   });
-  for (size_t port = 0; port < hosts_.size(); ++port) ReadFrames(port);
+  core_.DeliverFrames();
+  has_unread_frames_ = ReadHostPorts();
   const TimePoint deadline = core_.FinishBatch();
 
   control_.HandleRequests([this](const nlohmann::json& request, ControlConnection& connection) {
@@ -139,14 +145,30 @@ void SwitchDriver::ReportConnection(HostPortIndex port, uint64_t connection_id) 
   hosts_[port].connection_id = connection_id;
 }
 
-void SwitchDriver::ReadFrames(HostPortIndex port) {
+bool SwitchDriver::ReadHostPorts() {
+  for (size_t total_footprint = 0; total_footprint < kMaxBatchFootprint;) {
+    bool has_more = false;
+    for (size_t port = 0; port < hosts_.size(); ++port) {
+      const size_t footprint = ReadFrames(port);
+      total_footprint += footprint;
+      has_more |= footprint >= kPortQuantum;
+    }
+    if (!has_more) return false;
+  }
+  return true;
+}
+
+size_t SwitchDriver::ReadFrames(HostPortIndex port) {
   HostPortIo& host_port = *hosts_[port].port;
-  while (core_.CanReadFrame(port)) {
+  size_t footprint = 0;
+  while (footprint < kPortQuantum && core_.CanReadFrame(port)) {
     const std::optional<Bytes> frame = host_port.ReadFrame();
-    if (!frame) return;
+    if (!frame) break;
     CaptureBytes({.is_host_port = true, .port = port}, false, *frame);
     core_.HandleFrame(port, *frame);
+    footprint += GetCacheFootprint(frame->size());
   }
+  return footprint;
 }
 
 bool SwitchDriver::HasPendingHostWork() const {

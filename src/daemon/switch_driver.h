@@ -38,7 +38,10 @@ class SwitchDriver final : private SwitchOutput {
   // Returns the next deadline.
   TimePoint RunBatch(TimePoint now);
   void ReportConnection(HostPortIndex port, uint64_t connection_id);
-  void ReadFrames(HostPortIndex port);
+  // Returns true if it stopped early to keep the batch in the cache.
+  bool ReadHostPorts();
+  // Reads one quantum, and returns its cache footprint.
+  size_t ReadFrames(HostPortIndex port);
   [[nodiscard]] bool HasPendingHostWork() const;
   [[nodiscard]] bool IsDrained() const;
 
@@ -61,6 +64,7 @@ class SwitchDriver final : private SwitchOutput {
   PollSet poll_set_;
   // True if input was waiting within one batch interval of the previous batch.
   bool is_busy_ = false;
+  bool has_unread_frames_ = false;
   TimePoint stop_deadline_ = kNever;
 };
 

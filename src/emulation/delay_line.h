@@ -26,12 +26,13 @@ class DelayLine {
     byte_count_ += bytes.size() + kDatagramOverhead;
   }
 
+  // Passes each due datagram to `handle`, with the time for which it has been due.
   template <typename Handler>
   void PopDue(TimePoint now, Handler handle) {
     while (deadline() <= now) {
       const Bytes bytes = datagrams_.front().bytes;
       byte_count_ -= bytes.size() + kDatagramOverhead;
-      handle(bytes);
+      handle(bytes, now - deadline());
       spare_.splice(spare_.begin(), datagrams_, datagrams_.begin());
     }
   }

@@ -42,8 +42,9 @@ void EmulatedSwitch::BeginBatch(TimePoint now) {
   }
   parts.core.BeginBatch(now);
   for (size_t port = 0; port < parts.delay_lines.size(); ++port) {
-    parts.delay_lines[port].PopDue(
-        now, [&](Bytes datagram) { parts.core.HandleDatagram(port, datagram); });
+    parts.delay_lines[port].PopDue(now, [&](Bytes datagram, Duration wait) {
+      parts.core.HandleDatagram(port, datagram, wait);
+    });
   }
 }
 
@@ -53,11 +54,13 @@ void EmulatedSwitch::HandleDatagram(PortIndex port, Bytes datagram, TimePoint ar
   const TimePoint due_time = arrival_time + Duration(control.delay_ns.Get());
   DelayLine& line = parts_->delay_lines[port];
   if (due_time <= parts_->now && line.empty()) {
-    parts_->core.HandleDatagram(port, datagram);
+    parts_->core.HandleDatagram(port, datagram, parts_->now - due_time);
   } else {
     line.Push(datagram, due_time);
   }
 }
+
+void EmulatedSwitch::DeliverFrames() { parts_->core.DeliverFrames(); }
 
 void EmulatedSwitch::SetHostIsTap(HostPortIndex port, bool is_tap) {
   parts_->core.GetHostPort(port).SetIsTap(is_tap);

@@ -13,8 +13,9 @@ namespace suvi {
 //
 // A driver runs batches: BeginBatch, then all the input that is waiting, then FinishBatch. It runs
 // the next batch at the returned deadline, or earlier if a datagram arrives, a port for which
-// CanReadFrame is true becomes readable, or a port that refused a frame becomes writable; but never
-// sooner than batch_interval after the previous batch began. Time never goes back.
+// CanReadFrame is true becomes readable, or a port that refused a frame becomes writable; but not
+// sooner than batch_interval after the previous batch began, unless that left input unread. Time
+// never goes back.
 class EmulatedSwitch {
  public:
   // `seed` must differ for each start. Packets that `state` shows in custody are counted as lost to
@@ -29,6 +30,10 @@ class EmulatedSwitch {
   // driver has checked that it came from the neighbor on `port`. Bytes 2 and 3 of every datagram
   // hold that port, big-endian.
   void HandleDatagram(PortIndex port, Bytes datagram, TimePoint arrival_time);
+
+  // Optional, after the datagrams: writes to the hosts what has arrived for them, so that the
+  // hosts' own frames can reuse buffers that are still in the cache.
+  void DeliverFrames();
 
   // Overrides the configured kind of the port.
   void SetHostIsTap(HostPortIndex port, bool is_tap);

@@ -32,8 +32,8 @@ void EmulatedWires::ObserveDataRecord(Packet& packet) {
   const PortIndex port = packet.hop.port;
   const RoutedRecord record(packet.output());
   RackTraffic& traffic = state_.GetRackTraffic(port)[record.destination_rack()];
-  traffic.bytes.Add(packet.output_size);
-  traffic.last_send_time_ns.Set(now_.time_since_epoch().count());
+  PrefetchObject(traffic);
+  observed_records_.push_back({&traffic, packet.output_size});
   state_.GetWireCounters(port).tx_data_packets.Add();
   link_shapers_[port].MarkInUse();
   if ((GetSamplingKey(record) & (config_.settings.wire_sample_interval - 1)) == 0) {
@@ -62,6 +62,11 @@ void EmulatedWires::SampleHeader(const Packet& packet, RoutedRecord record) {
 }
 
 void EmulatedWires::SendDatagrams(PortIndex port, const DatagramBatch& batch) {
+  for (const auto& [traffic, size] : observed_records_) {
+    traffic->bytes.Add(size);
+    traffic->last_send_time_ns.Set(now_.time_since_epoch().count());
+  }
+  observed_records_.clear();
   link_shapers_[port].Consume(batch.size);
   WireCounters& counters = state_.GetWireCounters(port);
   counters.tx_bytes.Add(batch.size);

@@ -36,6 +36,8 @@ class EmulatedWires : public PhysicalLayer {
   TimePoint now_;
   std::vector<Shaper> link_shapers_;
   std::vector<Shaper> host_shapers_;
+  // Sizes that SendDatagrams will add to counters which are being prefetched.
+  std::vector<std::pair<RackTraffic*, size_t>> observed_records_;
 };
 
 }  // namespace suvi

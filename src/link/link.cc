@@ -32,9 +32,13 @@ void Link::HandleDatagram(Bytes datagram) {
     if (!session_.HandleToken(header->token)) return ignored[IgnoreReason::kSession].Add();
     UpdateSessionState();
     bool are_records_valid = true;
-    const bool is_framing_valid =
-        reader_.Read(*header, datagram.subspan(kDatagramHeaderSize), [&](Bytes record) {
+    const bool is_framing_valid = reader_.Read(
+        *header, datagram.subspan(kDatagramHeaderSize),
+        [&](Bytes record) {
           if (!listener_.HandleRecord(port_, record)) are_records_valid = false;
+        },
+        [&](Bytes record) {
+          if (context_.is_cache_cold) listener_.PrefetchRecordState(record);
         });
     if (!is_framing_valid || !are_records_valid) ignored[IgnoreReason::kMalformed].Add();
   } else if (const auto* hello = std::get_if<Hello>(&parsed)) {

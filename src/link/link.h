@@ -13,6 +13,8 @@ class LinkListener {
 
   // A session began or ended. Nothing of an earlier session is valid any more.
   virtual void HandleSessionChange(PortIndex port) = 0;
+  // HandleRecord will take this record soon.
+  virtual void PrefetchRecordState(Bytes /*record*/) {}
   // Returns false if the record is malformed.
   virtual bool HandleRecord(PortIndex port, Bytes record) = 0;
 };

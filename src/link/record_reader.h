@@ -23,10 +23,12 @@ class RecordReader {
 
   void Reset() { *this = {}; }
 
-  // Passes each complete record to `handle`, and none of a duplicated datagram. Returns false if
-  // the bytes are malformed.
-  template <typename Handler>
-  bool Read(const RecordsHeader& header, Bytes bytes, Handler handle) {
+  // Passes each complete record to `handle`, and none of a duplicated datagram. Shows those that
+  // are not split to `prefetch` first. Returns false if the bytes are malformed.
+  template <typename Handler, typename Prefetcher = void (*)(Bytes)>
+  bool Read(
+      const RecordsHeader& header, Bytes bytes, Handler handle,
+      Prefetcher prefetch = [](Bytes) {}) {
     if (!RegisterSequence(header.sequence)) return true;
     const auto add_piece = [&](const Extent& extent, Bytes piece) {
       const std::optional<Bytes> record = JoinPiece(extent, piece);
@@ -44,13 +46,9 @@ class RecordReader {
       if (!add_piece(extent, bytes.first(size))) return false;
       bytes = bytes.subspan(size);
     }
-    while (bytes.size() >= kRecordPrefixSize) {
-      const size_t size = GetRecordSize(bytes);
-      if (size < kRecordPrefixSize) return false;
-      if (size > bytes.size()) break;
-      handle(bytes.first(size));
-      bytes = bytes.subspan(size);
-    }
+    ForEachWholeRecord(bytes, prefetch);
+    bytes = ForEachWholeRecord(bytes, handle);
+    if (bytes.size() >= kRecordPrefixSize && GetRecordSize(bytes) < kRecordPrefixSize) return false;
     extent.has_start = true;
     extent.has_end = false;
     return bytes.empty() || add_piece(extent, bytes);
@@ -77,6 +75,18 @@ class RecordReader {
     Extent extent;
     std::vector<uint8_t> bytes;
   };
+
+  // Returns the bytes from the first record that is incomplete or malformed.
+  template <typename Visitor>
+  static Bytes ForEachWholeRecord(Bytes bytes, Visitor visit) {
+    while (bytes.size() >= kRecordPrefixSize) {
+      const size_t size = GetRecordSize(bytes);
+      if (size < kRecordPrefixSize || size > bytes.size()) break;
+      visit(bytes.first(size));
+      bytes = bytes.subspan(size);
+    }
+    return bytes;
+  }
 
   // Returns false for a duplicate.
   bool RegisterSequence(uint16_t sequence);

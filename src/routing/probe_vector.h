@@ -11,6 +11,7 @@
 #include <array>
 #include <bit>
 
+#include "base/prefetch.h"
 #include "wire/probe_record.h"
 
 namespace suvi {
@@ -67,6 +68,11 @@ class ProbeLayout {
 
   static uint8_t ReadLoadLevel(Bytes vector, RackId rack) {
     return (vector[rack / 2] >> (rack % 2 * 4)) & 0x0f;
+  }
+
+  void PrefetchLoadAndCapacity(Bytes vector, RackId rack) const {
+    PrefetchLine(&vector[rack / 2]);
+    PrefetchLine(&vector[GetCapacityOffset(rack)]);
   }
 
   [[nodiscard]] uint8_t ReadDistance(Bytes vector, RackId rack) const {

@@ -40,6 +40,11 @@ class RouteTable {
     return std::max(links_[port].load(), kLoadLevels[level]);
   }
   [[nodiscard]] float GetPathCapacity(RackId rack, PortIndex port) const;
+  // Prepare for the two calls above, and for GetRoute.
+  void PrefetchPath(RackId rack, PortIndex port) const {
+    layout_.PrefetchLoadAndCapacity(exchanges_[port].received(), rack);
+  }
+  void PrefetchRoutes() const { PrefetchBytes(routes_.data(), routes_.size() * sizeof(Route)); }
   [[nodiscard]] bool HasProbesFromLiveNeighbors() const;
   // Increases by one each probe period.
   [[nodiscard]] uint32_t period_index() const { return period_index_; }

@@ -6,6 +6,7 @@
 #include "base/object_pool.h"
 #include "base/port_set.h"
 #include "base/switch_counters.h"
+#include "config/address_plan.h"
 #include "wire/data_record.h"
 
 namespace suvi {
@@ -24,17 +25,17 @@ enum class SendState : uint8_t { kInFlight, kReceived, kLost };
 struct Packet {
   static constexpr size_t kHeadroom = kMaxDataHeaderSize;
 
-  uint8_t* buffer() { return reinterpret_cast<uint8_t*>(this + 1); }
-  uint8_t* ip_packet() { return buffer() + kHeadroom; }
+  [[nodiscard]] uint8_t* ip_packet() const { return buffer + kHeadroom; }
 
   // The bytes to send: a record in a link queue, or a frame for a host.
-  MutableBytes output() { return {buffer() + output_offset, output_size}; }
+  [[nodiscard]] MutableBytes output() const { return {buffer + output_offset, output_size}; }
   // Sets the output to the IP packet and the `header_size` bytes in front of it.
   void SetOutputWithHeader(size_t header_size) {
     output_offset = kHeadroom - header_size;
     output_size = header_size + ip_size;
   }
 
+  uint8_t* buffer = nullptr;
   // The link of whichever queue holds the packet, and when the packet entered that queue.
   Packet* next = nullptr;
   TimePoint queue_time;
@@ -56,6 +57,7 @@ struct Packet {
 
   // At the ingress ToR.
   HostPortIndex source_port = 0;
+  HostLocation destination;
   Packet* next_sent = nullptr;
   Packet* next_unreceived = nullptr;
   TimePoint send_time;
@@ -68,19 +70,22 @@ struct Packet {
   Incarnation owner = 0;
 };
 
+// Roughly the bytes of cache that a packet of `size` bytes occupies.
+inline size_t GetCacheFootprint(size_t size) { return sizeof(Packet) + Packet::kHeadroom + size; }
+
 using PacketQueue = IntrusiveQueue<Packet, &Packet::next>;
 
 class PacketPool {
  public:
   PacketPool(size_t capacity, size_t buffer_size)
-      : slots_(capacity, buffer_size), small_slots_(capacity, kSmallBufferSize) {}
+      : large_(capacity, buffer_size), small_(capacity, kSmallBufferSize) {}
 
-  Packet* Allocate() { return slots_.Create(); }
+  Packet* Allocate() { return large_.Allocate(); }
 
   // Returns a packet whose buffer may be as short as `buffer_size`.
   Packet* Allocate(size_t buffer_size) {
     if (buffer_size > kSmallBufferSize) return Allocate();
-    Packet* packet = small_slots_.Create();
+    Packet* packet = small_.Allocate();
     packet->is_small = true;
     return packet;
   }
@@ -92,16 +97,50 @@ class PacketPool {
     return packet;
   }
 
+  // The packet's output is the copy, with room for one more visited switch.
+  Packet* CopyRecord(Bytes record) {
+    Packet* packet = Allocate(record.size() + sizeof(SwitchId));
+    std::copy(record.begin(), record.end(), packet->buffer);
+    packet->output_size = record.size();
+    return packet;
+  }
+
   void Release(Packet* packet) {
-    if (--packet->reference_count == 0) (packet->is_small ? small_slots_ : slots_).Destroy(packet);
+    if (--packet->reference_count == 0)
+      (packet->is_small ? small_ : large_).packets.Destroy(packet);
+  }
+
+  // Leaves out the buffers.
+  void PrefetchLivePackets() const {
+    large_.packets.PrefetchLiveObjects();
+    small_.packets.PrefetchLiveObjects();
   }
 
  private:
-  // Small packets in slots of their own occupy a fifth of the pages; see journal/switch-cost.md.
-  static constexpr size_t kSmallBufferSize = 320 - sizeof(Packet);
+  // Holds acknowledgments, and IP packets of up to 106 bytes.
+  static constexpr size_t kSmallBufferSize = 3 * kCacheLineSize;
 
-  ObjectPool<Packet> slots_;
-  ObjectPool<Packet> small_slots_;
+  // Packets are apart from their buffers, so that walking a queue touches few pages.
+  struct SizeClass {
+    SizeClass(size_t capacity, size_t size)
+        : buffer_size((size + kCacheLineSize - 1) / kCacheLineSize * kCacheLineSize),
+          packets(capacity),
+          buffers(MemoryMap::CreateAnonymous(capacity * buffer_size)) {}
+
+    Packet* Allocate() {
+      Packet* packet = packets.Create();
+      packet->buffer = &buffers.bytes()[packets.GetIndex(packet) * buffer_size];
+      PrefetchBytes(buffers.bytes().data() + packets.GetNextIndex() * buffer_size, buffer_size);
+      return packet;
+    }
+
+    size_t buffer_size;
+    ObjectPool<Packet> packets;
+    MemoryMap buffers;
+  };
+
+  SizeClass large_;
+  SizeClass small_;
 };
 
 }  // namespace suvi

@@ -39,6 +39,11 @@ struct SwitchContext {
   TimePoint now;
   // The same instant on the driver's clock.
   TimePoint driver_time;
+  // How much longer than a batch interval the datagram that is being read has waited for this
+  // switch, as a record's queue_delay. A switch without CPU time is as congested as a full link.
+  uint8_t input_delay = 0;
+  // The previous batch was so long ago that other processes have probably evicted its state.
+  bool is_cache_cold = false;
 };
 
 }  // namespace suvi

@@ -100,10 +100,9 @@ void SimulatedSwitch::RunBatch(TimePoint now) {
   now_ = now;
   core_->BeginBatch(now + clock_offset_);
   ReadDatagrams();
-  for (size_t port = 0; port < host_ports_.size(); ++port) {
-    UpdateOutputConnection(port);
-    ReadHostPort(port);
-  }
+  for (size_t port = 0; port < host_ports_.size(); ++port) UpdateOutputConnection(port);
+  core_->DeliverFrames();
+  for (size_t port = 0; port < host_ports_.size(); ++port) ReadHostPort(port);
   const TimePoint local_deadline = core_->FinishBatch();
 
   deadline_ = local_deadline == kNever

@@ -1,6 +1,12 @@
 #include "switch/edge.h"
 
 namespace suvi {
+namespace {
+
+// Arrivals of this cache footprint are written to the hosts without waiting for the batch's end.
+constexpr size_t kMaxUndeliveredFootprint = 384 << 10;
+
+}  // namespace
 
 Edge::Edge(SwitchContext& context, Forwarder& forwarder, PhysicalLayer& physical_layer)
     : context_(context), forwarder_(forwarder), ingress_(context, *this), egress_(context, *this) {
@@ -9,12 +15,26 @@ Edge::Edge(SwitchContext& context, Forwarder& forwarder, PhysicalLayer& physical
   }
 }
 
+bool Edge::ReceiveRecord(RoutedRecord record) {
+  if (undelivered_footprint_ > kMaxUndeliveredFootprint) DeliverFrames();
+  if (record.is_data()) undelivered_footprint_ += GetCacheFootprint(record.bytes().size());
+  return HandleRecord(record);
+}
+
 bool Edge::HandleRecord(RoutedRecord record) {
   if (GetRecordType(record.bytes()) != RecordType::kAck) return egress_.HandleRecord(record);
   Ack ack;
   if (!ParseAckRecord(record, ack)) return false;
   ingress_.HandleAck(record.source_rack(), ack);
   return true;
+}
+
+void Edge::PrefetchRecordState(RoutedRecord record) {
+  if (GetRecordType(record.bytes()) == RecordType::kAck) {
+    ingress_.PrefetchChannel({record.source_rack(), PeekAckHostPort(record)});
+  } else {
+    egress_.PrefetchChannel(record.source_rack(), PeekDataHostPort(record));
+  }
 }
 
 bool Edge::PrepareRecord(Packet* packet) {
@@ -35,11 +55,17 @@ void Edge::SendControl(Packet* packet) {
   if (PrepareRecord(packet)) forwarder_.OriginateControl(packet);
 }
 
-TimePoint Edge::Poll() {
-  ingress_.Poll();
+TimePoint Edge::DeliverFrames() {
+  undelivered_footprint_ = 0;
   egress_.ReleasePackets();
   TimePoint deadline = kNever;
   for (HostPort& port : host_ports_) deadline = std::min(deadline, port.Transmit());
+  return deadline;
+}
+
+TimePoint Edge::Poll() {
+  ingress_.Poll();
+  TimePoint deadline = DeliverFrames();
   const size_t ready_count = ingress_.ready_count();
   deadline = std::min(deadline, egress_.SendAcks());
   // An acknowledgment within the rack has opened a window.

@@ -15,8 +15,16 @@ class Edge : private RecordRouter {
   [[nodiscard]] HostPort& GetHostPort(HostPortIndex port) { return host_ports_[port]; }
   [[nodiscard]] Ingress& ingress() { return ingress_; }
 
-  // Takes a record for this rack. Returns false if it is malformed.
-  bool HandleRecord(RoutedRecord record);
+  // Takes a neighbor's record for this rack. Returns false if it is malformed.
+  bool ReceiveRecord(RoutedRecord record);
+  // For a record that ReceiveRecord will take soon, and for what most batches touch.
+  void PrefetchRecordState(RoutedRecord record);
+  void PrefetchActiveChannels() const {
+    ingress_.PrefetchActiveChannels();
+    egress_.PrefetchActiveChannels();
+  }
+  // Writes to the hosts what their links allow, and returns when there is more to write.
+  TimePoint DeliverFrames();
   void EndPeriod() {
     ingress_.EndPeriod();
     egress_.EndPeriod();
@@ -34,8 +42,12 @@ class Edge : private RecordRouter {
   [[nodiscard]] bool CanSend(RackId rack) const override {
     return rack == context_.config.id || forwarder_.HasRoom(rack);
   }
+  void PrefetchRoute(RackId rack, uint32_t flow_hash) const override {
+    forwarder_.selector().PrefetchState(rack, flow_hash);
+  }
   void SendData(Packet* packet, PathTiming timing, bool is_retransmission) override;
   void SendControl(Packet* packet) override;
+  bool HandleRecord(RoutedRecord record);
   // Lists this switch in the record. Returns false if it was for this rack, and is handled.
   bool PrepareRecord(Packet* packet);
 
@@ -44,6 +56,7 @@ class Edge : private RecordRouter {
   Ingress ingress_;
   Egress egress_;
   std::vector<HostPort> host_ports_;
+  size_t undelivered_footprint_ = 0;
 };
 
 }  // namespace suvi

@@ -22,11 +22,11 @@ bool Forwarder::HasRoom(RackId rack) const {
   return false;
 }
 
-PortSet Forwarder::GetCandidates(RoutedRecord record) const {
+PortSet Forwarder::GetCandidates(RoutedRecord record, size_t hop_count) const {
   const auto& route = routes_.GetRoute(record.destination_rack());
-  if (record.visited_count() - 1 + route.summary.distance > kMaxHopCount) return {};
+  if (hop_count + route.summary.distance > kMaxHopCount) return {};
   PortSet candidates = route.next_hops;
-  for (size_t index = 0; index + 1 < record.visited_count(); ++index) {
+  for (size_t index = 0; index < hop_count; ++index) {
     const SwitchId visited = record.GetVisited(index);
     if (visited < port_numbers_.size() && port_numbers_[visited] != 0) {
       candidates.Erase(port_numbers_[visited] - 1);
@@ -35,16 +35,24 @@ PortSet Forwarder::GetCandidates(RoutedRecord record) const {
   return candidates;
 }
 
+PortSet Forwarder::GetCandidates(const Packet& packet) const {
+  const RoutedRecord record(packet.output());
+  return GetCandidates(record, record.visited_count() - 1);
+}
+
+// Reads the original rather than the copy, whose stores may still wait for their cache lines.
 void Forwarder::Forward(RoutedRecord record) {
-  const Bytes bytes = record.bytes();
-  Packet* packet = context_.pool.Allocate(bytes.size() + sizeof(SwitchId));
-  std::copy(bytes.begin(), bytes.end(), packet->buffer());
-  packet->output_size = AppendVisited(packet->buffer(), bytes.size(), context_.config.id);
-  Route(packet);
+  Packet* packet = context_.pool.CopyRecord(record.bytes());
+  packet->output_size = AppendVisited(packet->buffer, packet->output_size, context_.config.id);
+  if (record.is_data()) {
+    packet->buffer[kQueueDelayOffset] = std::max(record.queue_delay(), context_.input_delay);
+  }
+  packet->usable_ports = GetCandidates(record, record.visited_count());
+  Enqueue(packet, record);
 }
 
 void Forwarder::OriginateData(Packet* packet, PathTiming timing, bool is_retransmission) {
-  packet->usable_ports = GetCandidates(RoutedRecord(packet->output()));
+  packet->usable_ports = GetCandidates(*packet);
   if (packet->usable_ports.empty()) return context_.Discard(packet, DiscardReason::kNoNextHop);
   packet->hop =
       selector_.SelectFirstHop(packet->output(), packet->usable_ports, timing, is_retransmission);
@@ -52,8 +60,11 @@ void Forwarder::OriginateData(Packet* packet, PathTiming timing, bool is_retrans
 }
 
 void Forwarder::Route(Packet* packet) {
-  const RoutedRecord record(packet->output());
-  packet->usable_ports = GetCandidates(record);
+  packet->usable_ports = GetCandidates(*packet);
+  Enqueue(packet, RoutedRecord(packet->output()));
+}
+
+void Forwarder::Enqueue(Packet* packet, RoutedRecord record) {
   if (packet->usable_ports.empty()) {
     if (record.is_data()) context_.counters.discarded[DiscardReason::kNoNextHop].Add();
     return context_.pool.Release(packet);
@@ -68,9 +79,7 @@ void Forwarder::RerouteQueuedRecords() {
   PacketQueue misrouted;
   for (Link& link : links_) {
     link.queue().ExtractIf(
-        [&](Packet& packet) {
-          return !GetCandidates(RoutedRecord(packet.output())).contains(packet.hop.port);
-        },
+        [&](Packet& packet) { return !GetCandidates(packet).contains(packet.hop.port); },
         misrouted);
   }
   misrouted.Drain([&](Packet* packet) { Route(packet); });

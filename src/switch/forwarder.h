@@ -28,8 +28,12 @@ class Forwarder {
   void DiscardQueuedRecords();
 
  private:
-  [[nodiscard]] PortSet GetCandidates(RoutedRecord record) const;
+  // `hop_count` is the number of links that the record has crossed.
+  [[nodiscard]] PortSet GetCandidates(RoutedRecord record, size_t hop_count) const;
+  [[nodiscard]] PortSet GetCandidates(const Packet& packet) const;
   void Route(Packet* packet);
+  // Chooses among the packet's usable ports by the header of `record`.
+  void Enqueue(Packet* packet, RoutedRecord record);
 
   SwitchContext& context_;
   const RouteTable& routes_;

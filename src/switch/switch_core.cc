@@ -7,6 +7,10 @@ namespace {
 // full.
 constexpr size_t kFullQueueCheckSize = 7000;
 constexpr size_t kFullQueueSize = 55000;
+// Batch intervals this long are chosen only when many switches share a core.
+constexpr Duration kColdCacheGap = std::chrono::milliseconds(3);
+// Prefetching a route costs about as much as one in this many would cost as a cache miss.
+constexpr size_t kRoutesPerCacheMiss = 32;
 
 }  // namespace
 
@@ -44,6 +48,8 @@ void SwitchCore::BeginBatch(TimePoint now) {
   const Duration lateness =
       now - std::max(driver_deadline_, context_.driver_time + limits.batch_interval);
   context_.driver_time = now;
+  context_.is_cache_cold = gap > kColdCacheGap;
+  PrefetchBatchState();
   context_.counters.lateness.Record(lateness);
   if (lateness > limits.probe_period) {
     clock_origin_ += lateness - limits.probe_period;
@@ -60,6 +66,33 @@ void SwitchCore::BeginBatch(TimePoint now) {
   }
 }
 
+void SwitchCore::HandleDatagram(PortIndex port, Bytes datagram, Duration wait) {
+  context_.input_delay = context_.limits.EncodeQueueDelay(wait - context_.limits.batch_interval);
+  links_[port].HandleDatagram(datagram);
+  context_.input_delay = 0;
+}
+
+void SwitchCore::PrefetchBatchState() {
+  const size_t previous_record_count = std::exchange(record_count_, 0);
+  if (!context_.is_cache_cold) return;
+  PrefetchBytes(links_.data(), links_.size() * sizeof(Link));
+  if (previous_record_count * kRoutesPerCacheMiss > context_.config.addresses.rack_count()) {
+    routes_.PrefetchRoutes();
+  }
+  context_.pool.PrefetchLivePackets();
+  if (edge_) edge_->PrefetchActiveChannels();
+}
+
+void SwitchCore::PrefetchRecordState(Bytes record) {
+  const std::optional<RoutedRecord> routed = RoutedRecord::Parse(record);
+  if (!routed || !IsPlausible(*routed)) return;
+  if (routed->destination_rack() == context_.config.id) {
+    edge_->PrefetchRecordState(*routed);
+  } else if (routed->is_data()) {
+    forwarder_.selector().PrefetchState(routed->destination_rack(), routed->flow_hash());
+  }
+}
+
 void SwitchCore::HandleSessionChange(PortIndex port) { routes_.HandleSessionChange(port); }
 
 bool SwitchCore::HandleRecord(PortIndex port, Bytes record) {
@@ -72,7 +105,8 @@ bool SwitchCore::HandleRecord(PortIndex port, Bytes record) {
   }
   const std::optional<RoutedRecord> routed = RoutedRecord::Parse(record);
   if (!routed || !IsPlausible(*routed)) return false;
-  if (routed->destination_rack() == context_.config.id) return edge_->HandleRecord(*routed);
+  ++record_count_;
+  if (routed->destination_rack() == context_.config.id) return edge_->ReceiveRecord(*routed);
   // The probe that made this switch a next hop for the rack may be in the same batch.
   if (routes_.GetRoute(routed->destination_rack()).next_hops.empty()) UpdateRoutes();
   forwarder_.Forward(*routed);

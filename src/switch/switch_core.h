@@ -5,14 +5,19 @@
 namespace suvi {
 
 // One switch, without I/O or a clock. Its caller runs batches: BeginBatch, the input that is
-// waiting, FinishBatch. Output goes to the physical layer during FinishBatch.
+// waiting, FinishBatch. Output can go to the physical layer during any of these calls.
 class SwitchCore : private LinkListener {
  public:
   SwitchCore(const SwitchConfig& config, SwitchCounters& counters, PhysicalLayer& physical_layer,
              uint64_t seed, TimePoint now);
 
   void BeginBatch(TimePoint now);
-  void HandleDatagram(PortIndex port, Bytes datagram) { links_[port].HandleDatagram(datagram); }
+  // The wire delivered the datagram `wait` before the batch began.
+  void HandleDatagram(PortIndex port, Bytes datagram, Duration wait);
+  // Optional: frees the buffers of what has arrived for the hosts, while they are in the cache.
+  void DeliverFrames() {
+    if (edge_) edge_->DeliverFrames();
+  }
   // Returns the next deadline.
   TimePoint FinishBatch();
 
@@ -26,8 +31,10 @@ class SwitchCore : private LinkListener {
  private:
   std::vector<Link> CreateLinks(PhysicalLayer& physical_layer);
   void HandleSessionChange(PortIndex port) override;
+  void PrefetchRecordState(Bytes record) override;
   bool HandleRecord(PortIndex port, Bytes record) override;
   [[nodiscard]] bool IsPlausible(RoutedRecord record) const;
+  void PrefetchBatchState();
   void TransmitFullQueues();
   void UpdateRoutes();
   void EndPeriod();
@@ -41,6 +48,8 @@ class SwitchCore : private LinkListener {
   std::unique_ptr<Edge> edge_;
   // Forwarded since the last TransmitFullQueues.
   size_t unchecked_byte_count_ = 0;
+  // Routed records that this batch has received.
+  size_t record_count_ = 0;
 
   // On the driver's clock: the instant that is zero on the switch's, and the last deadline.
   TimePoint clock_origin_;

@@ -15,8 +15,12 @@ Egress::Egress(SwitchContext& context, RecordRouter& router)
       router_(router),
       ports_(context.config.host_ports.size()),
       channels_(context.config.addresses.rack_count() * ports_.size()),
-      active_pool_(channels_.size()),
-      held_pool_(channels_.size()) {}
+      window_memory_({.max_blocks_per_chunk = 16, .largest_required_pool_block = 1 << 16}),
+      active_(channels_.size()) {}
+
+void Egress::PrefetchChannel(RackId source_rack, HostPortIndex port) {
+  if (port < ports_.size()) PrefetchObject(GetChannel(source_rack, port));
+}
 
 bool Egress::HandleRecord(RoutedRecord record) {
   const std::optional<DataRecord> data = ParseDataRecord(record);
@@ -34,7 +38,7 @@ bool Egress::HandleRecord(RoutedRecord record) {
       static_cast<int32_t>(header.timestamp - active.newest_timestamp) > 0) {
     active.newest_timestamp = header.timestamp;
   }
-  active.queue_delay_sum += header.queue_delay;
+  active.queue_delay_sum += std::max(header.queue_delay, context_.input_delay);
   active.arrival_time = context_.now;
   active.has_new_arrivals = true;
   RecordChange(active);
@@ -78,16 +82,11 @@ bool Egress::CheckIncarnations(RackId source_rack, const DataHeader& header) {
 
 Egress::ActiveChannel& Egress::Activate(RackId source_rack, HostPortIndex port) {
   Channel& channel = GetChannel(source_rack, port);
-  if (channel.active != nullptr) return *channel.active;
-  ActiveChannel* active = spare_.empty() ? active_pool_.Create(held_pool_) : spare_.PopFront();
-  active->channel = &channel;
-  active->source_rack = source_rack;
-  active->port = port;
-  active->window.Restart(channel.cumulative);
-  active_.PushBack(active);
-  ++ports_[port].active_channel_count;
-  channel.active = active;
-  return *active;
+  if (channel.active == nullptr) {
+    channel.active = active_.Create(channel, source_rack, port, &window_memory_);
+    ++ports_[port].active_channel_count;
+  }
+  return *channel.active;
 }
 
 void Egress::HandleCopy(ActiveChannel& active, const DataRecord& data) {
@@ -181,18 +180,15 @@ void Egress::RecordChange(ActiveChannel& active) {
 
 TimePoint Egress::SendAcks() {
   ack_deadline_ = kNever;
-  active_
-      .ExtractIf([&](ActiveChannel& active) {
-        if (active.ack_time <= context_.now) SendReport(active);
-        ack_deadline_ = std::min(ack_deadline_, active.ack_time);
-        return active.ack_time == kNever && active.window.empty();
-      })
-      .Drain([&](ActiveChannel* active) {
-        active->channel->cumulative = active->window.cumulative();
-        active->channel->active = nullptr;
-        --ports_[active->port].active_channel_count;
-        spare_.InsertAfter(nullptr, active);
-      });
+  active_.ForEach([&](ActiveChannel& active) {
+    if (active.ack_time <= context_.now) SendReport(active);
+    ack_deadline_ = std::min(ack_deadline_, active.ack_time);
+    if (active.ack_time != kNever || !active.window.empty()) return;
+    active.channel->cumulative = active.window.cumulative();
+    active.channel->active = nullptr;
+    --ports_[active.port].active_channel_count;
+    active_.Destroy(&active);
+  });
   return ack_deadline_;
 }
 
@@ -229,9 +225,9 @@ void Egress::SendReport(ActiveChannel& active) {
 }
 
 void Egress::SendAck(RackId destination, const Ack& ack) {
-  Packet* packet = context_.pool.Allocate();
-  packet->output_size = WriteAckRecord(destination, ack, packet->buffer());
-  router_.SendControl(packet);
+  std::array<uint8_t, kMaxAckSize> record;
+  const size_t size = WriteAckRecord(destination, ack, record.data());
+  router_.SendControl(context_.pool.CopyRecord(Bytes(record).first(size)));
 }
 
 void Egress::EndPeriod() {

@@ -16,6 +16,9 @@ class Egress {
 
   // Takes a data record or a request for an acknowledgment. Returns false if it is malformed.
   bool HandleRecord(RoutedRecord record);
+  // For a record that HandleRecord will take soon, and for what most batches touch.
+  void PrefetchChannel(RackId source_rack, HostPortIndex port);
+  void PrefetchActiveChannels() const { active_.PrefetchLiveObjects(3 * kCacheLineSize); }
   // Moves held packets whose predecessors have arrived to the host ports' queues.
   void ReleasePackets();
   // Sends the acknowledgments that are due, and returns when the next one is.
@@ -38,27 +41,7 @@ class Egress {
   void HandleWritten(HostPortIndex port, Packet* packet);
 
  private:
-  struct Channel;
-
-  // The state of a channel that has unresolved packets or owes an acknowledgment.
-  struct ActiveChannel {
-    explicit ActiveChannel(ObjectPool<Resequencer::HeldPackets>& held_pool) : window(held_pool) {}
-
-    Channel* channel = nullptr;
-    ActiveChannel* next = nullptr;
-    RackId source_rack = 0;
-    HostPortIndex port = 0;
-    bool has_new_arrivals = false;
-    // Since the last acknowledgment.
-    bool has_duplicates = false;
-    uint32_t change_count = 0;
-    uint32_t arrival_count = 0;
-    uint32_t queue_delay_sum = 0;
-    uint32_t newest_timestamp = 0;
-    TimePoint ack_time = kNever;
-    TimePoint arrival_time;
-    Resequencer window;
-  };
+  struct ActiveChannel;
 
   // Never evicted: without its owner and `cumulative`, a delayed copy would be delivered again.
   struct Channel {
@@ -71,6 +54,30 @@ class Egress {
     uint32_t acknowledged_written_count = 0;
   };
 
+  // The state of a channel that has unresolved packets or owes an acknowledgment.
+  struct ActiveChannel {
+    ActiveChannel(Channel& idle_channel, RackId rack, HostPortIndex host_port,
+                  std::pmr::memory_resource* window_memory)
+        : channel(&idle_channel),
+          source_rack(rack),
+          port(host_port),
+          window(idle_channel.cumulative, window_memory) {}
+
+    Channel* channel;
+    RackId source_rack;
+    HostPortIndex port;
+    bool has_new_arrivals = false;
+    // Since the last acknowledgment.
+    bool has_duplicates = false;
+    uint32_t change_count = 0;
+    uint32_t arrival_count = 0;
+    uint32_t queue_delay_sum = 0;
+    uint32_t newest_timestamp = 0;
+    TimePoint ack_time = kNever;
+    TimePoint arrival_time;
+    Resequencer window;
+  };
+
   struct Port {
     bool is_connected = false;
     bool is_blocked = false;
@@ -80,8 +87,6 @@ class Egress {
     uint32_t written_count = 0;
     FairQueue<1024> queue;
   };
-
-  using ActiveQueue = IntrusiveQueue<ActiveChannel, &ActiveChannel::next>;
 
   Channel& GetChannel(RackId source_rack, HostPortIndex port) {
     return channels_[source_rack * ports_.size() + port];
@@ -100,11 +105,8 @@ class Egress {
   RecordRouter& router_;
   std::vector<Port> ports_;
   std::vector<Channel> channels_;
-  ObjectPool<ActiveChannel> active_pool_;
-  ObjectPool<Resequencer::HeldPackets> held_pool_;
-  ActiveQueue active_;
-  // Their windows are empty, so reusing one does not have to clear it.
-  ActiveQueue spare_;
+  std::pmr::unsynchronized_pool_resource window_memory_;
+  ObjectPool<ActiveChannel> active_;
   TimePoint ack_deadline_ = kNever;
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 
 #include "runtime/packet.h"
 
@@ -13,6 +14,9 @@ namespace suvi {
 template <size_t kBucketCount>
 class FairQueue {
  public:
+  // Leaves the arrays untouched: most queues are short-lived, and use one bucket.
+  FairQueue() {}  // NOLINT(modernize-use-equals-default)
+
   [[nodiscard]] bool empty() const { return size_ == 0; }
   [[nodiscard]] size_t size() const { return size_; }
 
@@ -30,12 +34,11 @@ class FairQueue {
     --size_;
     if (active_count_ == 0) return PopFragment();
     const uint16_t bucket = active_buckets_[active_start_];
-    active_start_ = (active_start_ + 1) % kBucketCount;
-    --active_count_;
-    Packet*& back = backs_[bucket];
+    active_start_ = --active_count_ == 0 ? 0 : (active_start_ + 1) % kBucketCount;
+    Packet* back = backs_[bucket];
     Packet* front = back->next;
     if (front == back) {
-      back = nullptr;
+      is_active_[bucket] = false;
     } else {
       back->next = front->next;
       Activate(bucket);
@@ -45,8 +48,8 @@ class FairQueue {
 
   template <typename Visitor>
   void ForEach(Visitor visit) const {
-    for (Packet* back : backs_) {
-      if (back == nullptr) continue;
+    for (size_t index = 0; index < active_count_; ++index) {
+      Packet* back = backs_[active_buckets_[(active_start_ + index) % kBucketCount]];
       for (Packet* packet = back->next; packet != back; packet = packet->next) visit(*packet);
       visit(*back);
     }
@@ -57,7 +60,8 @@ class FairQueue {
   void PushToBucket(Packet* packet) {
     const size_t bucket = packet->flow_hash % kBucketCount;
     Packet*& back = backs_[bucket];
-    if (back == nullptr) {
+    if (!is_active_[bucket]) {
+      is_active_[bucket] = true;
       packet->next = packet;
       Activate(bucket);
     } else {
@@ -84,10 +88,11 @@ class FairQueue {
   size_t active_count_ = 0;
   // The oldest fragment and everything that came after it.
   PacketQueue behind_fragment_;
-  // Each bucket is a circular list, in which the back links to the front.
-  std::array<Packet*, kBucketCount> backs_{};
-  // A ring of the buckets that hold packets, in service order.
-  std::array<uint16_t, kBucketCount> active_buckets_{};
+  // The buckets that hold packets, and a ring of them in service order.
+  std::bitset<kBucketCount> is_active_;
+  std::array<uint16_t, kBucketCount> active_buckets_;
+  // Each active bucket is a circular list, in which the back links to the front.
+  std::array<Packet*, kBucketCount> backs_;
 };
 
 }  // namespace suvi

@@ -9,7 +9,7 @@ Ingress::Ingress(SwitchContext& context, RecordRouter& router)
       reorder_window_(context.limits),
       destinations_(context.config.addresses.host_count()),
       delays_(context.config.addresses.rack_count(), PathDelay(context.limits)),
-      channel_pool_(destinations_.size()) {}
+      channels_(destinations_.size()) {}
 
 void Ingress::Accept(HostPortIndex source_port, Ipv4Packet ip_packet, uint32_t flow_hash,
                      HostLocation destination) {
@@ -18,16 +18,31 @@ void Ingress::Accept(HostPortIndex source_port, Ipv4Packet ip_packet, uint32_t f
   packet->flow_hash = flow_hash;
   packet->is_fragment = ip_packet.is_fragment();
   packet->source_port = source_port;
+  packet->destination = destination;
+  buffers_.Charge(*packet);
+  accepted_.PushBack(packet);
+  PrefetchChannel(destination);
+  router_.PrefetchRoute(destination.rack, flow_hash);
+}
 
-  auto& [identity, channel] = GetDestination(destination);
-  if (channel == nullptr) {
-    channel = channel_pool_.Create(
-        IngressChannel::Environment{context_, router_, buffers_, reorder_window_}, destination,
-        identity, delays_[destination.rack]);
-    active_.PushBack(channel);
-  }
-  channel->Enqueue(packet);
-  if (!channel->is_scheduled) Schedule(*channel);
+void Ingress::EnqueueAcceptedPackets() {
+  accepted_.Drain([&](Packet* packet) {
+    auto& [identity, channel] = GetDestination(packet->destination);
+    if (channel == nullptr) {
+      channel = channels_.Create(
+          IngressChannel::Environment{context_, router_, buffers_, reorder_window_},
+          packet->destination, identity, delays_[packet->destination.rack]);
+      timer_deadlines_.resize(std::max(timer_deadlines_.size(), channels_.GetIndex(channel) + 1));
+    }
+    channel->Enqueue(packet);
+    if (!channel->is_scheduled) Schedule(*channel);
+  });
+}
+
+void Ingress::PrefetchChannel(HostLocation destination) {
+  if (destination.port >= context_.config.addresses.GetHostCount(destination.rack)) return;
+  PrefetchObject(GetDestination(destination));
+  PrefetchObject(delays_[destination.rack]);
 }
 
 void Ingress::HandleAck(RackId source_rack, const Ack& ack) {
@@ -42,11 +57,17 @@ void Ingress::HandleAck(RackId source_rack, const Ack& ack) {
 }
 
 void Ingress::HandleRouteChange() {
-  active_.ForEach([&](IngressChannel& channel) { Schedule(channel); });
+  channels_.ForEach([&](IngressChannel& channel) { Schedule(channel); });
+}
+
+void Ingress::UpdateDeadline(IngressChannel& channel) {
+  const TimePoint deadline = channel.GetDeadline();
+  deadline_ = std::min(deadline_, deadline);
+  timer_deadlines_[channels_.GetIndex(&channel)] = channel.IsIdle() ? context_.now : deadline;
 }
 
 void Ingress::Schedule(IngressChannel& channel) {
-  deadline_ = std::min(deadline_, channel.GetDeadline());
+  UpdateDeadline(channel);
   if (channel.is_scheduled || !channel.IsReadyToSend()) return;
   channel.is_scheduled = true;
   ready_.PushBack(&channel);
@@ -54,19 +75,22 @@ void Ingress::Schedule(IngressChannel& channel) {
 
 void Ingress::RunTimers() {
   deadline_ = kNever;
-  active_
-      .ExtractIf([&](IngressChannel& channel) {
-        channel.HandleTimers();
-        Schedule(channel);
-        return channel.IsIdle() && !channel.is_scheduled;
-      })
-      .Drain([&](IngressChannel* channel) {
-        GetDestination(channel->destination()).channel = nullptr;
-        channel_pool_.Destroy(channel);
-      });
+  channels_.ForEach([&](IngressChannel& channel) {
+    const TimePoint deadline = timer_deadlines_[channels_.GetIndex(&channel)];
+    if (deadline > context_.now) {
+      deadline_ = std::min(deadline_, deadline);
+      return;
+    }
+    channel.HandleTimers();
+    Schedule(channel);
+    if (!channel.IsIdle() || channel.is_scheduled) return;
+    GetDestination(channel.destination()).channel = nullptr;
+    channels_.Destroy(&channel);
+  });
 }
 
 void Ingress::Poll() {
+  EnqueueAcceptedPackets();
   if (context_.now >= deadline_) RunTimers();
   decltype(ready_) blocked;
   while (!ready_.empty()) {
@@ -78,7 +102,7 @@ void Ingress::Poll() {
       channel->Send();
       ready_.PushBack(channel);
     } else {
-      deadline_ = std::min(deadline_, channel->GetDeadline());
+      UpdateDeadline(*channel);
       blocked.PushBack(channel);
     }
   }

@@ -22,6 +22,9 @@ class Ingress {
   void Accept(HostPortIndex source_port, Ipv4Packet ip_packet, uint32_t flow_hash,
               HostLocation destination);
   void HandleAck(RackId source_rack, const Ack& ack);
+  // For an acknowledgment that HandleAck will take soon, and for what most batches touch.
+  void PrefetchChannel(HostLocation destination);
+  void PrefetchActiveChannels() const { channels_.PrefetchLiveObjects(6 * kCacheLineSize); }
   void EndPeriod() { reorder_window_.EndPeriod(); }
   void HandleRouteChange();
 
@@ -31,7 +34,7 @@ class Ingress {
   [[nodiscard]] Duration GetRoundTrip(RackId rack) const { return delays_[rack].round_trip(); }
   template <typename Visitor>
   void ForEachChannel(Visitor visit) const {
-    active_.ForEach(visit);
+    channels_.ForEach(visit);
   }
 
  private:
@@ -45,6 +48,8 @@ class Ingress {
   }
   // Call after anything that changes a channel.
   void Schedule(IngressChannel& channel);
+  void UpdateDeadline(IngressChannel& channel);
+  void EnqueueAcceptedPackets();
   void RunTimers();
 
   SwitchContext& context_;
@@ -53,8 +58,11 @@ class Ingress {
   ReorderWindow reorder_window_;
   std::vector<Destination> destinations_;
   std::vector<PathDelay> delays_;
-  ObjectPool<IngressChannel> channel_pool_;
-  IntrusiveQueue<IngressChannel, &IngressChannel::next_active> active_;
+  ObjectPool<IngressChannel> channels_;
+  // By index in channels_: when each needs RunTimers. An idle one is destroyed by the next call.
+  std::vector<TimePoint> timer_deadlines_;
+  // Accepted packets that have yet to join their channels, whose state is being prefetched.
+  PacketQueue accepted_;
   IntrusiveQueue<IngressChannel, &IngressChannel::next_ready> ready_;
   // No channel's deadline is earlier.
   TimePoint deadline_ = kNever;

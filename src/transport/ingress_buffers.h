@@ -30,7 +30,7 @@ class IngressBuffers {
   void Charge(const Packet& packet) {
     Port& port = ports_[packet.source_port];
     ++port.count;
-    if (port.flow_counts[packet.flow_hash % kFlowBucketCount]++ == 0) ++port.flow_count;
+    port.flow_count += port.flow_counts[packet.flow_hash % kFlowBucketCount]++ == 0 ? 1 : 0;
   }
 
   // Does nothing if the packet is there already or the hold buffer is full.
@@ -64,7 +64,7 @@ class IngressBuffers {
     }
     Port& port = ports_[packet.source_port];
     --port.count;
-    if (--port.flow_counts[packet.flow_hash % kFlowBucketCount] == 0) --port.flow_count;
+    port.flow_count -= --port.flow_counts[packet.flow_hash % kFlowBucketCount] == 0 ? 1 : 0;
   }
 
   SwitchContext& context_;

@@ -32,7 +32,6 @@ void IngressChannel::Enqueue(Packet* packet) {
     if (state_ == State::kUnresponsive) retry_time_ = context_.now;
   }
   packet->queue_time = context_.now;
-  buffers_.Charge(*packet);
   if (is_stalled()) buffers_.MoveToHoldBuffer(*packet);
   queue_.Push(packet);
 }
@@ -83,10 +82,11 @@ void IngressChannel::SendNewPacket() {
   if (context_.now - packet->queue_time > kEcnRoundTrips * context_.limits.round_trip) {
     MarkCongestion(packet->ip_packet());
   }
-  uint64_t& tail = tails_[packet->flow_hash % kFlowBucketCount];
+  const size_t bucket = packet->flow_hash % kFlowBucketCount;
   packet->sequence = identity_.next_sequence++;
-  packet->predecessor = std::max(tail, last_fragment_);
-  tail = packet->sequence;
+  packet->predecessor = std::max(has_tail_[bucket] ? tails_[bucket] : 0, last_fragment_);
+  tails_[bucket] = packet->sequence;
+  has_tail_[bucket] = true;
   if (packet->is_fragment) last_fragment_ = packet->sequence;
   sent_.PushBack(packet);
   unreceived_.PushBack(packet);

@@ -51,7 +51,7 @@ class IngressChannel {
   // When HandleTimers has work, or pacing makes the channel ready to send.
   [[nodiscard]] TimePoint GetDeadline() const;
 
-  // Takes custody of the packet.
+  // Takes custody of a packet that is charged to its host port.
   void Enqueue(Packet* packet);
   // Resends what is lost, or else sends one new packet. IsReadyToSend must be true.
   void Send();
@@ -59,7 +59,6 @@ class IngressChannel {
   void HandleTimers();
 
   // For the scheduler.
-  IngressChannel* next_active = nullptr;
   IngressChannel* next_ready = nullptr;
   bool is_scheduled = false;
 
@@ -148,8 +147,10 @@ class IngressChannel {
   IntrusiveQueue<Packet, &Packet::next_sent> sent_;
   IntrusiveQueue<Packet, &Packet::next_unreceived> unreceived_;
   uint64_t last_fragment_ = 0;
+  std::bitset<kFlowBucketCount> has_tail_;
   FairQueue<kFlowBucketCount> queue_;
-  std::array<uint64_t, kFlowBucketCount> tails_{};
+  // The latest sequence of each bucket whose bit is set. A new channel touches no other entry.
+  std::array<uint64_t, kFlowBucketCount> tails_;
 };
 
 }  // namespace suvi

@@ -13,6 +13,8 @@ class RecordRouter {
   [[nodiscard]] virtual Incarnation GetIncarnation(RackId rack) const = 0;
   // False while every next hop for the rack has more queued than it can send in this batch.
   [[nodiscard]] virtual bool CanSend(RackId rack) const = 0;
+  // Prepares for SendData of a packet of this flow.
+  virtual void PrefetchRoute(RackId /*rack*/, uint32_t /*flow_hash*/) const {}
 
   // Each takes one reference to a packet whose output is a record with an empty visited list.
   virtual void SendData(Packet* packet, PathTiming timing, bool is_retransmission) = 0;

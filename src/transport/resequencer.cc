@@ -2,54 +2,58 @@
 
 namespace suvi {
 
-void Resequencer::Hold(Packet* packet) {
-  const uint64_t sequence = packet->sequence;
-  SetState(sequence, State::kHeld);
-  end_ = std::max(end_, sequence + 1);
+Resequencer::Entry& Resequencer::AddEntry(uint64_t sequence) {
+  if (sequence - cumulative_ >= ring_.size()) {
+    std::pmr::vector<Entry> ring(std::bit_ceil(sequence - cumulative_ + 1),
+                                 large_ring_.get_allocator());
+    for (uint64_t old = cumulative_; old < end_; ++old) ring[old - cumulative_] = GetEntry(old);
+    origin_ = cumulative_;
+    ring_ = large_ring_ = std::move(ring);
+  }
+  for (; end_ <= sequence; ++end_) GetEntry(end_) = {};
+  return GetEntry(sequence);
+}
 
-  if (held_ == nullptr) held_ = held_pool_.Create(released_end_);
-  const size_t index = held_->GetIndex(sequence);
-  held_->packets[index] = packet;
-  held_->predecessor_distances[index] =
-      packet->is_fragment ? HeldPackets::kFragment : sequence - packet->predecessor;
-  ++held_->count;
+void Resequencer::Hold(Packet* packet) {
+  AddEntry(packet->sequence) = {packet,
+                                static_cast<uint16_t>(packet->sequence - packet->predecessor),
+                                packet->is_fragment, State::kHeld};
+  ++held_count_;
 }
 
 template <typename Predicate>
 PacketQueue Resequencer::TakeHeldIf(uint64_t end, Predicate predicate) {
   PacketQueue taken;
-  for (uint64_t sequence = released_end_; held_ != nullptr && sequence < end; ++sequence) {
-    if (GetState(sequence) != State::kHeld || !predicate(sequence)) continue;
-    taken.PushBack(held_->packets[held_->GetIndex(sequence)]);
-    if (--held_->count == 0) held_pool_.Destroy(std::exchange(held_, nullptr));
+  for (uint64_t sequence = released_end_; held_count_ > 0 && sequence < end; ++sequence) {
+    const Entry& entry = GetEntry(sequence);
+    if (entry.state != State::kHeld || !predicate(sequence)) continue;
+    taken.PushBack(entry.packet);
+    --held_count_;
   }
   return taken;
 }
 
 void Resequencer::MarkReleased(uint64_t sequence) {
-  SetState(sequence, State::kReleased);
-  end_ = std::max(end_, sequence + 1);
+  AddEntry(sequence).state = State::kReleased;
   AdvanceFrontiers();
 }
 
 void Resequencer::MarkResolved(uint64_t sequence) {
   if (sequence < cumulative_) return;
-  SetState(sequence, State::kResolved);
+  AddEntry(sequence).state = State::kResolved;
   AdvanceFrontiers();
 }
 
 void Resequencer::AdvanceFrontiers() {
-  while (released_end_ < end_ && GetState(released_end_) >= State::kReleased) ++released_end_;
-  while (cumulative_ < end_ && GetState(cumulative_) == State::kResolved) {
-    SetState(cumulative_++, State::kMissing);
-  }
+  while (GetState(released_end_) >= State::kReleased) ++released_end_;
+  while (GetState(cumulative_) == State::kResolved) ++cumulative_;
 }
 
 PacketQueue Resequencer::TakeReadyPackets() {
   // A predecessor has a lower sequence, so one pass releases whole chains.
   return TakeHeldIf(end_, [&](uint64_t sequence) {
-    const uint16_t distance = held_->predecessor_distances[held_->GetIndex(sequence)];
-    if (!IsReady(sequence, sequence - distance, distance == HeldPackets::kFragment)) return false;
+    const Entry& entry = GetEntry(sequence);
+    if (!IsReady(sequence, sequence - entry.predecessor_distance, entry.is_fragment)) return false;
     MarkReleased(sequence);
     return true;
   });
@@ -59,7 +63,6 @@ PacketQueue Resequencer::AdvanceBase(uint64_t base) {
   if (base <= cumulative_) return {};
   const PacketQueue abandoned =
       TakeHeldIf(std::min(base, end_), [](uint64_t /*sequence*/) { return true; });
-  for (; cumulative_ < std::min(base, end_); ++cumulative_) SetState(cumulative_, State::kMissing);
   cumulative_ = base;
   released_end_ = std::max(released_end_, base);
   end_ = std::max(end_, base);
@@ -69,7 +72,7 @@ PacketQueue Resequencer::AdvanceBase(uint64_t base) {
 
 PacketQueue Resequencer::TakeHeldPackets() {
   const PacketQueue held = TakeHeldIf(end_, [&](uint64_t sequence) {
-    SetState(sequence, State::kMissing);
+    GetEntry(sequence).state = State::kMissing;
     return true;
   });
   while (end_ > cumulative_ && GetState(end_ - 1) == State::kMissing) --end_;
@@ -82,7 +85,7 @@ void Resequencer::FillReport(Ack& ack) const {
   ack.cumulative = cumulative_;
   ack.run_count = 0;
   for (uint64_t sequence = cumulative_; sequence < end_; ++sequence) {
-    const CopyState state = kReportedStates[static_cast<size_t>(GetState(sequence))];
+    const CopyState state = kReportedStates[static_cast<size_t>(GetEntry(sequence).state)];
     if (ack.run_count == 0 || ack.runs[ack.run_count - 1].state != state) {
       if (ack.run_count == Ack::kMaxRunCount) return;
       ack.runs[ack.run_count++] = {0, state};

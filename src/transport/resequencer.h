@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory_resource>
+
 #include "runtime/switch_context.h"
 #include "wire/ack_record.h"
 
@@ -10,44 +12,32 @@ namespace suvi {
 // each flow in that order.
 class Resequencer {
  public:
-  // The packets that wait, by sequence. Few channels have any at one time, so they share a pool.
-  // The distances are apart from the packets, so that finding the ready ones reads no cold memory.
-  struct HeldPackets {
-    static constexpr uint16_t kFragment = UINT16_MAX;
+  // Everything below `cumulative` is resolved. `memory` serves a window that outgrows the object.
+  Resequencer(uint64_t cumulative, std::pmr::memory_resource* memory) : large_ring_(memory) {
+    Restart(cumulative);
+  }
+  Resequencer(const Resequencer&) = delete;
+  Resequencer& operator=(const Resequencer&) = delete;
 
-    // Leaves the arrays untouched.
-    explicit HeldPackets(uint64_t first_sequence) : origin(first_sequence) {}
-    [[nodiscard]] size_t GetIndex(uint64_t sequence) const {
-      return (sequence - origin) % kSequenceWindow;
-    }
-
-    uint64_t origin;
-    size_t count = 0;
-    std::array<uint16_t, kSequenceWindow> predecessor_distances;
-    std::array<Packet*, kSequenceWindow> packets;
-  };
-
-  explicit Resequencer(ObjectPool<HeldPackets>& held_pool) : held_pool_(held_pool) {}
-
-  // Starts over with everything below `cumulative` resolved. The window must be empty.
+  // Starts over with everything below `cumulative` resolved. No packet may be held.
   void Restart(uint64_t cumulative) { origin_ = cumulative_ = released_end_ = end_ = cumulative; }
 
   // Every lower sequence is resolved.
   [[nodiscard]] uint64_t cumulative() const { return cumulative_; }
   [[nodiscard]] bool empty() const { return cumulative_ == end_; }
-  [[nodiscard]] bool has_held_packets() const { return held_ != nullptr; }
+  [[nodiscard]] bool has_held_packets() const { return held_count_ > 0; }
 
-  // `sequence` must be below cumulative() + kSequenceWindow.
   [[nodiscard]] bool IsDuplicate(uint64_t sequence) const {
-    return sequence < cumulative_ || GetState(sequence) != State::kMissing;
+    return GetState(sequence) != State::kMissing;
   }
   // A fragment may belong to any flow, so it waits for all earlier packets.
   [[nodiscard]] bool IsReady(uint64_t sequence, uint64_t predecessor, bool is_fragment) const {
     if (is_fragment) return released_end_ >= sequence;
-    return predecessor < cumulative_ || GetState(predecessor) >= State::kReleased;
+    return GetState(predecessor) >= State::kReleased;
   }
 
-  // The packet must not be ready.
+  // For both, the sequence must be below cumulative() + kSequenceWindow, and no duplicate. A held
+  // packet must not be ready.
   void Hold(Packet* packet);
   void MarkReleased(uint64_t sequence);
   // Ignores a sequence that `base` has passed.
@@ -65,29 +55,40 @@ class Resequencer {
  private:
   enum class State : uint8_t { kMissing, kHeld, kReleased, kResolved };
 
+  // All but `state` describe a held packet, so that finding the ready ones reads no packet.
+  struct Entry {
+    Packet* packet;
+    uint16_t predecessor_distance;
+    bool is_fragment;
+    State state;
+  };
+
+  [[nodiscard]] Entry& GetEntry(uint64_t sequence) const {
+    return ring_[(sequence - origin_) & (ring_.size() - 1)];
+  }
   [[nodiscard]] State GetState(uint64_t sequence) const {
-    return states_[(sequence - origin_) % kSequenceWindow];
+    if (sequence < cumulative_) return State::kResolved;
+    return sequence < end_ ? GetEntry(sequence).state : State::kMissing;
   }
-  void SetState(uint64_t sequence, State state) {
-    states_[(sequence - origin_) % kSequenceWindow] = state;
-  }
+  // Extends the window to `sequence`, and returns its entry.
+  Entry& AddEntry(uint64_t sequence);
   void AdvanceFrontiers();
   // Removes the held packets below `end` for whose sequence `predicate` holds.
   template <typename Predicate>
   PacketQueue TakeHeldIf(uint64_t end, Predicate predicate);
 
-  ObjectPool<HeldPackets>& held_pool_;
-  // The sequence of states_[0], chosen so that a short-lived channel touches one cache line.
+  // The sequence of ring_[0], chosen so that a short-lived channel touches one cache line.
   uint64_t origin_ = 0;
   uint64_t cumulative_ = 0;
   // Every lower sequence is released or resolved.
   uint64_t released_end_ = 0;
   // No packet from here on has arrived.
   uint64_t end_ = 0;
-  // Null while no packet is held.
-  HeldPackets* held_ = nullptr;
-  // kMissing outside [cumulative_, end_).
-  std::array<State, kSequenceWindow> states_{};
+  size_t held_count_ = 0;
+  // One of the two below; its size is a power of two. Valid from cumulative_ to end_.
+  std::span<Entry> ring_{small_ring_};
+  std::pmr::vector<Entry> large_ring_;
+  std::array<Entry, 16> small_ring_;
 };
 
 }  // namespace suvi

@@ -64,6 +64,11 @@ inline constexpr size_t kMaxAckSize =
 // Returns the record's size.
 size_t WriteAckRecord(RackId destination, const Ack& ack, uint8_t* record);
 
+// Reads one field without validation; zero if the record is too short.
+inline HostPortIndex PeekAckHostPort(RoutedRecord record) {
+  return ByteReader(record.body()).Read<uint8_t>();
+}
+
 // Returns false if the record is malformed.
 bool ParseAckRecord(RoutedRecord record, Ack& ack);
 

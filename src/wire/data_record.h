@@ -46,6 +46,11 @@ size_t PrependDataHeader(RackId destination, const DataHeader& header, uint8_t* 
 // Depends only on the flow hash and the sequence, and costs less than parsing the record.
 uint32_t GetSamplingKey(RoutedRecord record);
 
+// Reads one field without validation; zero if the record is too short.
+inline HostPortIndex PeekDataHostPort(RoutedRecord record) {
+  return record.bytes().size() > kQueueDelayOffset + 1 ? record.bytes()[kQueueDelayOffset + 1] : 0;
+}
+
 std::optional<DataRecord> ParseDataRecord(RoutedRecord record);
 
 }  // namespace suvi

@@ -18,7 +18,8 @@ namespace suvi {
 enum class RecordType : uint8_t { kProbe, kData, kAck, kAckRequest };
 
 inline constexpr uint8_t kRecordTypeMask = 0x03;
-// A data record carries its longest wait in any one link queue, in these parts of queue_target.
+// A data record carries its longest wait in any one link queue or socket, in these parts of
+// queue_target.
 inline constexpr uint8_t kDelayUnitsPerTarget = 8;
 
 inline constexpr size_t kRecordPrefixSize = 3;

@@ -10,8 +10,7 @@ namespace {
 
 TEST(ResequencerTest, ReleasesEachFlowInOrderForAnyArrivalOrder) {
   Random random(1);
-  ObjectPool<Resequencer::HeldPackets> held_pool(1);
-  Resequencer window(held_pool);
+  Resequencer window(1, std::pmr::new_delete_resource());
   window.Restart(1);
   std::map<uint32_t, uint64_t> tails;
   std::map<uint32_t, uint64_t> released_tails;
@@ -47,8 +46,7 @@ TEST(ResequencerTest, ReleasesEachFlowInOrderForAnyArrivalOrder) {
 }
 
 TEST(ResequencerTest, BaseResolvesWhatIngressGaveUp) {
-  ObjectPool<Resequencer::HeldPackets> held_pool(1);
-  Resequencer window(held_pool);
+  Resequencer window(1, std::pmr::new_delete_resource());
   window.Restart(1);
   Packet abandoned{.sequence = 2, .predecessor = 1};
   Packet waiting{.sequence = 4, .predecessor = 3};

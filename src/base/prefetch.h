@@ -1,0 +1,30 @@
+// A switch that shares its core finds none of its state in the cache when it wakes. A miss then
+// costs 30 times as much as a line that is fetched together with others; see
+// journal/cache-misses.md.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace suvi {
+
+inline constexpr size_t kCacheLineSize = 64;
+
+inline void PrefetchLine(const void* address) {
+  __builtin_prefetch(address);
+  // GCC deletes a loop or a call whose only effect is a prefetch.
+  asm volatile("");
+}
+
+inline void PrefetchBytes(const void* data, size_t size) {
+  const auto* bytes = static_cast<const uint8_t*>(data);
+  for (size_t offset = 0; offset < size; offset += kCacheLineSize) PrefetchLine(bytes + offset);
+  PrefetchLine(bytes + size - 1);
+}
+
+template <typename T>
+void PrefetchObject(const T& object) {
+  PrefetchBytes(&object, sizeof object);
+}
+
+}  // namespace suvi
