@@ -19,6 +19,7 @@ class HopSelector {
  public:
   HopSelector(SwitchContext& context, const RouteTable& routes, const std::vector<Link>& links);
 
+  [[nodiscard]] Policy& policy() { return *policy_; }
   [[nodiscard]] const Policy& policy() const { return *policy_; }
 
   // For the ingress ToR, which decides where flowlets end, and stamps `record` with the flowlet's

@@ -22,6 +22,9 @@ class Policy {
   [[nodiscard]] virtual FlowletBoundary boundary() const = 0;
   [[nodiscard]] virtual uint64_t default_elephant_threshold() const { return kInfiniteBytes; }
 
+  // At an ingress ToR: a packet that left by `port` was reported as received after `round_trip`.
+  virtual void RecordRoundTrip(RackId /*rack*/, PortIndex /*port*/, Duration /*round_trip*/) {}
+
   // Chooses the hop of a new flowlet among several usable next hops for `rack`.
   virtual PortIndex ChooseHop(RackId rack, uint32_t flow_hash, PortSet candidates) = 0;
   // Tells the policy of each packet that is sent to one of several next hops.

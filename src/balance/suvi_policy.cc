@@ -5,18 +5,25 @@
 namespace suvi {
 namespace {
 
-// Paths below this load count as equally good.
-constexpr float kLoadFloor = 0.5F;
-// A long queue lowers a share at once, but moves the multiplier no faster than this load does.
-constexpr float kLoadCeiling = 1.75F;
+// Paths below this utilization count as equally good.
+constexpr float kUtilizationFloor = 0.5F;
+// Utilization is largely the noise of whole flowlets, and a queue is real overload, so it weighs
+// more: both in the cost that divides a share at once, and in the load that moves the multiplier.
+constexpr float kUtilizationWeight = 0.5F;
+constexpr float kQueueCostWeight = 2;
+constexpr float kQueueLoadWeight = 1.25F;
+constexpr float kMinCost = 0.25F;
+// A long queue lowers a share at once, but moves the multiplier no faster than this one does.
+constexpr float kQueueCeiling = 0.75F;
 constexpr float kMaxLoadDifference = 0.5F;
 // Keeps some traffic on every hop, so that a multiplier can recover.
 constexpr float kMinMultiplier = 1.0F / 64;
-// The part of its distance from 1 that a multiplier loses each period.
+// The part of its distance from 1 that a multiplier loses each load interval.
 constexpr float kMultiplierRecovery = 0.001F;
 // Bounds how long a hop is favored or avoided for past traffic, in packets.
 constexpr float kMaxCredit = 64;
-// A local queue of this many packets outweighs one packet of credit; a longer one counts no more.
+// Each packet in a local queue counts against its hop like spent credit, up to this many. Credit
+// makes up for it later, so it spreads simultaneous flowlets without changing the shares.
 constexpr float kMaxQueuePackets = 4;
 
 }  // namespace
@@ -26,6 +33,7 @@ SuviPolicy::SuviPolicy(SwitchContext& context, const RouteTable& routes,
     : context_(context),
       routes_(routes),
       links_(links),
+      estimator_(context, routes, links),
       packets_per_byte_(1.0F / static_cast<float>(context.limits.host_mtu)),
       racks_(context.config.addresses.rack_count()),
       hop_memory_(
@@ -35,21 +43,29 @@ SuviPolicy::HopState* SuviPolicy::RefreshHops(RackId rack) {
   RackState& state = racks_[rack];
   HopState* hops = GetHops(rack);
   const PortSet next_hops = routes_.GetRoute(rack).next_hops;
-  if (state.period_index == routes_.period_index() && state.next_hops == next_hops) return hops;
+  const uint32_t interval_index = context_.load_interval_index;
+  if (state.load_interval_index == interval_index && state.next_hops == next_hops) return hops;
   for (const PortIndex port : next_hops - state.next_hops) hops[port] = {1, 0, 0};
-  state = {next_hops, routes_.period_index()};
+  state = {next_hops, interval_index};
   UpdateShares(rack, hops);
   return hops;
 }
 
 void SuviPolicy::UpdateShares(RackId rack, HopState* hops) {
   const PortSet next_hops = racks_[rack].next_hops;
+  const Congestion congestion = estimator_.Estimate(rack, next_hops);
+  std::array<float, kMaxLinksPerSwitch> costs;
   std::array<float, kMaxLinksPerSwitch> loads;
   float weighted_load = 0;
   float old_total = 0;
   for (const PortIndex port : next_hops) {
-    loads[port] = std::max(routes_.GetPathLoad(rack, port), kLoadFloor);
-    weighted_load += hops[port].share * std::min(loads[port], kLoadCeiling);
+    const float utilization = std::max(congestion.utilizations[port], kUtilizationFloor);
+    const float base = 1 - kUtilizationWeight * (1 - utilization);
+    const float queue = congestion.queues[port] * congestion.gain_factor;
+    costs[port] = std::max(base + kQueueCostWeight * queue, kMinCost);
+    // The multiplier integrates a queue that is itself an integral, so its gain falls twice.
+    loads[port] = base + kQueueLoadWeight * std::min(queue * congestion.gain_factor, kQueueCeiling);
+    weighted_load += hops[port].share * loads[port];
     old_total += hops[port].share;
   }
 
@@ -57,7 +73,7 @@ void SuviPolicy::UpdateShares(RackId rack, HopState* hops) {
   float highest = 0;
   for (const PortIndex port : next_hops) {
     if (hops[port].share > 0) {
-      const float difference = weighted_load / old_total - std::min(loads[port], kLoadCeiling);
+      const float difference = weighted_load / old_total - loads[port];
       hops[port].multiplier *=
           1 + gain * std::clamp(difference, -kMaxLoadDifference, kMaxLoadDifference);
     }
@@ -70,7 +86,7 @@ void SuviPolicy::UpdateShares(RackId rack, HopState* hops) {
     hop.multiplier /= highest;
     hop.multiplier =
         std::max(kMinMultiplier, hop.multiplier + kMultiplierRecovery * (1 - hop.multiplier));
-    hop.share = routes_.GetPathCapacity(rack, port) * hop.multiplier / loads[port];
+    hop.share = routes_.GetPathCapacity(rack, port) * hop.multiplier / costs[port];
     total += hop.share;
   }
   for (const PortIndex port : next_hops) hops[port].share /= total;
@@ -91,7 +107,7 @@ PortIndex SuviPolicy::ChooseHop(RackId rack, uint32_t /*flow_hash*/, PortSet can
         static_cast<float>(links_[port].GetBacklog() - least_backlog) * packets_per_byte_;
     noise = std::rotr(noise, 7);
     const float score = hops[port].credit + port_credits_[port] + hops[port].share -
-                        std::min(queue_packets, kMaxQueuePackets) / kMaxQueuePackets +
+                        std::min(queue_packets, kMaxQueuePackets) +
                         static_cast<float>(noise & 0x3ff) * 1e-5F;
     if (score <= best_score) continue;
     best_score = score;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "balance/congestion_estimator.h"
 #include "balance/policy.h"
 
 namespace suvi {
@@ -7,7 +8,7 @@ namespace suvi {
 // The best hop for a rack is the one furthest below its share of that rack's traffic.
 //
 // A hop's share is its path capacity, times a multiplier, divided by its path load. The multiplier
-// moves away from hops that are more loaded than the mean by a bounded step each probe period.
+// moves away from hops that are more loaded than the mean by a bounded step each load interval.
 // Always taking the least loaded hop oscillates at any probe rate (Fischer and Vöcking, PODC 2005);
 // bounded steps converge.
 class SuviPolicy : public Policy {
@@ -16,6 +17,9 @@ class SuviPolicy : public Policy {
 
   [[nodiscard]] FlowletBoundary boundary() const override { return FlowletBoundary::kPathDelayGap; }
   [[nodiscard]] uint64_t default_elephant_threshold() const override { return 32'000; }
+  void RecordRoundTrip(RackId rack, PortIndex port, Duration round_trip) override {
+    estimator_.RecordRoundTrip(rack, port, round_trip);
+  }
   PortIndex ChooseHop(RackId rack, uint32_t flow_hash, PortSet candidates) override;
   void RecordPacket(RackId rack, PortIndex port, size_t size) override;
   void PrefetchState(RackId rack) const override;
@@ -31,7 +35,7 @@ class SuviPolicy : public Policy {
 
   struct RackState {
     PortSet next_hops;
-    uint32_t period_index = 0;
+    uint32_t load_interval_index = 0;
   };
 
   [[nodiscard]] HopState* GetHops(RackId rack) const {
@@ -44,6 +48,7 @@ class SuviPolicy : public Policy {
   SwitchContext& context_;
   const RouteTable& routes_;
   const std::vector<Link>& links_;
+  CongestionEstimator estimator_;
   float packets_per_byte_;
   // Like HopState::credit, over all racks. Without it, whole flowlets for different racks collide.
   std::array<float, kMaxLinksPerSwitch> port_credits_{};

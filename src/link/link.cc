@@ -3,7 +3,7 @@
 namespace suvi {
 namespace {
 
-// One period's utilization is mostly noise from whole flowlets, and chasing it unbalances the
+// One interval's utilization is mostly noise from whole flowlets, and chasing it unbalances the
 // fabric. The queue, which shows overload at once, is not smoothed.
 constexpr double kUtilizationGain = 1.0 / 8;
 // The time constant with which a late neighbor's margin decays.
@@ -83,18 +83,17 @@ void Link::UpdateSessionState() {
   listener_.HandleSessionChange(port_);
 }
 
-void Link::EndPeriod(Duration duration) {
-  // A queue weighs as much as a full link when it takes this long to drain. A horizon near the
-  // probes' own delay would make them overreact.
-  const Duration horizon =
-      2 * std::max(context_.limits.round_trip, 2 * context_.limits.probe_period);
+void Link::MeasureLoad(Duration duration) {
   const double utilization =
-      static_cast<double>(period_byte_count_) / status_.rate.GetBytesIn(duration);
+      static_cast<double>(interval_byte_count_) / status_.rate.GetBytesIn(duration);
   utilization_ += kUtilizationGain * (utilization - utilization_);
-  load_ = static_cast<float>(utilization_ +
-                             std::max(GetBacklog(), 0.0) / status_.rate.GetBytesIn(horizon));
-  period_byte_count_ = 0;
+  const double queue =
+      std::max(GetBacklog(), 0.0) / status_.rate.GetBytesIn(context_.limits.load_horizon);
+  load_ = static_cast<float>(utilization_ + queue);
+  interval_byte_count_ = 0;
+}
 
+void Link::EndPeriod() {
   // A datagram that is missing for less than a period may only have been overtaken.
   const uint16_t lost_count = reader_.lost_count();
   const bool has_decreased = static_cast<int16_t>(lost_count - suspected_lost_count_) < 0;
@@ -128,7 +127,7 @@ void Link::Transmit(bool is_period_start, Bytes probe, DatagramWriter& writer) {
     writer.Finish();
     next_sequence_ += writer.datagram_count();
     quality_.RecordSent(writer.datagram_count());
-    period_byte_count_ += writer.byte_count();
+    interval_byte_count_ += writer.byte_count();
     status_.send_budget -= static_cast<double>(writer.byte_count());
     counters_.tx_probe_bytes.Add(probe.size());
   }

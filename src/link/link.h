@@ -45,8 +45,10 @@ class Link {
   // Ends the session if the neighbor has been silent for the dead interval.
   void CheckLiveness();
   void RenewSession();
-  // Updates the measurements at the end of a probe period that lasted `duration`.
-  void EndPeriod(Duration duration);
+  // Updates the load at the end of a load interval that lasted `duration`.
+  void MeasureLoad(Duration duration);
+  // Updates the other measurements at the end of a probe period.
+  void EndPeriod();
 
   // The loss report that the next probe carries, and the one in a probe from the neighbor.
   [[nodiscard]] uint16_t lost_datagram_count() const { return reported_lost_count_; }
@@ -75,7 +77,7 @@ class Link {
   RecordReader reader_;
   LinkQuality quality_;
   uint16_t next_sequence_ = 0;
-  size_t period_byte_count_ = 0;
+  size_t interval_byte_count_ = 0;
   double utilization_ = 0;
   float load_ = 0;
   // Incoming losses at the end of the last period, and those of them that have not arrived since.

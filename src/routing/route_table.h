@@ -34,10 +34,13 @@ class RouteTable {
   RouteTable(SwitchContext& context, const std::vector<Link>& links);
 
   [[nodiscard]] const Route& GetRoute(RackId rack) const { return routes_[rack]; }
+  // The load that the neighbor at `port` reports for `rack`.
+  [[nodiscard]] float GetAdvertisedLoad(RackId rack, PortIndex port) const {
+    return kLoadLevels[ProbeLayout::ReadLoadLevel(exchanges_[port].received(), rack)];
+  }
   // The worst link load on the best path to `rack` through `port`.
   [[nodiscard]] float GetPathLoad(RackId rack, PortIndex port) const {
-    const uint8_t level = ProbeLayout::ReadLoadLevel(exchanges_[port].received(), rack);
-    return std::max(links_[port].load(), kLoadLevels[level]);
+    return std::max(links_[port].load(), GetAdvertisedLoad(rack, port));
   }
   [[nodiscard]] float GetPathCapacity(RackId rack, PortIndex port) const;
   // Prepare for the two calls above, and for GetRoute.
@@ -57,7 +60,7 @@ class RouteTable {
   void CheckLinks();
   // Recomputes the routes whose inputs changed.
   RouteChanges UpdateRoutes();
-  // Advertises the current loads. Call it after the links' EndPeriod.
+  // Advertises the current loads. Call it after the links' MeasureLoad.
   void EndPeriod();
 
   // Returns the probe to send on `port` now, valid until the next call, or nothing. Distance

@@ -33,6 +33,8 @@ struct SwitchContext {
   PacketPool pool;
   Random random;
   const Incarnation incarnation;
+  // Increases by one whenever the links have measured their loads.
+  uint32_t load_interval_index = 0;
 
   // The time for which this switch has been running, without its own stalls, so that a stall
   // expires no timeout. It is a whole number of microseconds, and constant during a batch.

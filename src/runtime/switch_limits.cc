@@ -37,6 +37,9 @@ SwitchLimits::SwitchLimits(const SwitchConfig& config)
       stall_timeout(std::min(dead_interval + 4 * round_trip, config.settings.hold_timeout)),
       // The margin lets routes return after a pause that was just shorter than hold_timeout.
       give_up_timeout(config.settings.hold_timeout + dead_interval + 2 * round_trip),
+      load_interval(std::min(probe_period, 3 * round_trip / 2)),
+      // A horizon near the feedback's own delay would make the shares overreact.
+      load_horizon(2 * std::max(round_trip, 2 * load_interval)),
       host_mtu(config.settings.host_mtu),
       max_record_size(std::max(kMaxDataHeaderSize + host_mtu, kMaxAckSize) + kMaxVisitedSize),
       transit_buffer(config.settings.transit_buffer.value_or(CountPackets(

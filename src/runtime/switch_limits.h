@@ -32,6 +32,12 @@ struct SwitchLimits {
   // A channel whose destination is unreachable or takes nothing for this long gives its packets up.
   Duration give_up_timeout;
 
+  // A switch measures its links' loads and updates its shares this often: with each probe, and in
+  // between where probes are much slower than the round trip.
+  Duration load_interval;
+  // A queue weighs as much as a full link when it takes this long to drain.
+  Duration load_horizon;
+
   // Of the fastest host link.
   Rate host_rate;
 

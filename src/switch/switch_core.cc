@@ -139,12 +139,18 @@ void SwitchCore::UpdateRoutes() {
   if (changes.has_new_incarnation && edge_) edge_->ingress().HandleRouteChange();
 }
 
+void SwitchCore::MeasureLoads() {
+  for (Link& link : links_) link.MeasureLoad(context_.now - load_interval_start_);
+  load_interval_start_ = context_.now;
+  ++context_.load_interval_index;
+}
+
 void SwitchCore::EndPeriod() {
-  for (Link& link : links_) link.EndPeriod(context_.now - period_start_);
+  MeasureLoads();
+  for (Link& link : links_) link.EndPeriod();
   routes_.EndPeriod();
   forwarder_.selector().EndPeriod();
   if (edge_) edge_->EndPeriod();
-  period_start_ = context_.now;
   // The period keeps its phase, unless a stall has taken most of the next one.
   const Duration period = context_.limits.probe_period;
   period_end_ = std::max(period_end_ + period, context_.now + period / 2);
@@ -158,7 +164,13 @@ TimePoint SwitchCore::FinishBatch() {
 
   TimePoint deadline = edge_ ? edge_->Poll() : kNever;
   const bool is_period_start = context_.now >= period_end_;
-  if (is_period_start) EndPeriod();
+  const Duration load_interval = context_.limits.load_interval;
+  if (is_period_start) {
+    EndPeriod();
+  } else if (context_.now >= load_interval_start_ + load_interval &&
+             context_.now + load_interval / 2 < period_end_) {
+    MeasureLoads();
+  }
   const bool has_demand = edge_ && edge_->ingress().ready_count() > 0;
   for (size_t port = 0; port < links_.size(); ++port) {
     Link& link = links_[port];

@@ -37,6 +37,7 @@ class SwitchCore : private LinkListener {
   void PrefetchBatchState();
   void TransmitFullQueues();
   void UpdateRoutes();
+  void MeasureLoads();
   void EndPeriod();
   [[nodiscard]] RouteView InspectRoute(RackId rack) const;
 
@@ -55,7 +56,7 @@ class SwitchCore : private LinkListener {
   TimePoint clock_origin_;
   TimePoint driver_deadline_;
   // On the switch's clock.
-  TimePoint period_start_;
+  TimePoint load_interval_start_;
   TimePoint period_end_;
 };
 

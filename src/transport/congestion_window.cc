@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numbers>
 
 #include "wire/record.h"
 
@@ -10,12 +11,18 @@ namespace {
 
 constexpr double kMinWindowPackets = 1.0 / 8;
 
-// The rate falls by a fifth for each queue_target of excess delay at first, and faster later, so
-// that dozens of channels can share a link without a long queue.
-constexpr double kLinearSlope = 0.2;
-constexpr double kQuadraticSlope = 0.04;
-// The part of its distance from the law's value that the window moves in one round trip.
-constexpr double kDelayGain = 0.25;
+// The logarithm of the rate as a function of the queue delay, in multiples of queue_target. The
+// rate is the line rate at kLineRateDelay, and twice that without a queue, so that delayed
+// acknowledgments do not hold a channel back. Above, it falls slowly at first: noise in the delay
+// then costs little fairness, and the queues differ enough to steer the shares. From kSteepDelay on
+// it falls fast, so that dozens of channels fit into a short queue.
+constexpr double kLineRateDelay = 0.25;
+constexpr double kIdleSlope = std::numbers::ln2 / kLineRateDelay;
+constexpr double kLinearSlope = 0.08;
+constexpr double kSteepDelay = 4.25;
+constexpr double kQuadraticSlope = 0.1;
+// A window that is not in use keeps at most this multiple of the law's value.
+constexpr double kMaxUnusedFactor = 1.5;
 
 constexpr double kDctcpGain = 1.0 / 8;
 // In multiples of queue_target.
@@ -35,13 +42,18 @@ void CongestionWindow::RecordArrivals(uint32_t count, uint8_t queue_delay, TimeP
 }
 
 void CongestionWindow::ApplyDelayLaw(uint32_t count, double relative_delay, Duration round_trip) {
-  const double excess = relative_delay - 1;
-  const double rate_factor =
-      std::exp(-excess * (kLinearSlope + kQuadraticSlope * std::max(excess, 0.0)));
-  // An acknowledgment frees the window only for the next batch.
-  const double target =
-      rate_factor * limits_.host_rate.GetBytesIn(round_trip + limits_.batch_interval);
-  size_ += kDelayGain * std::min(count * packet_size() / size_, 1.0) * (target - size_);
+  const double excess = relative_delay - kLineRateDelay;
+  const double steep_excess = std::max(relative_delay - kSteepDelay, 0.0);
+  const double rate_factor = std::exp(-excess * (excess < 0 ? kIdleSlope : kLinearSlope) -
+                                      kQuadraticSlope * steep_excess * steep_excess);
+  const double target = rate_factor * limits_.host_rate.GetBytesIn(round_trip);
+  size_ = std::min(size_, std::max(kMaxUnusedFactor * target, in_flight_));
+
+  // If all windows grow by 1%, the queue grows by 1% of the round trip, and `target` falls by
+  // loop_gain percent. Dividing by it makes each round trip one step of Newton's method.
+  const double loop_gain = (kLinearSlope + 2 * kQuadraticSlope * steep_excess) *
+                           ToSeconds(round_trip) / ToSeconds(limits_.queue_target);
+  size_ += std::min(count * packet_size() / size_, 1.0) * (target - size_) / (1 + loop_gain);
 }
 
 void CongestionWindow::ApplyDctcpLaw(uint32_t count, bool is_marked, TimePoint now,

@@ -8,9 +8,9 @@ namespace suvi {
 // does not shrink it, since loss here means a failure.
 //
 // By default the channel's rate is a falling function of the longest queue delay on its packets'
-// paths, and equals the line rate at queue_target. Channels with one bottleneck see one delay and
-// get one rate, however many other busy links they cross. That is max-min fairness (MaxNet;
-// Poseidon, NSDI 2023), which is what the slowest flow of a training step needs.
+// paths, and equals the line rate at a quarter of queue_target. Channels with one bottleneck see
+// one delay and get one rate, however many other busy links they cross. That is max-min fairness
+// (MaxNet; Poseidon, NSDI 2023), which is what the slowest flow of a training step needs.
 class CongestionWindow {
  public:
   CongestionWindow(const SwitchLimits& limits, CongestionControl law)
@@ -32,7 +32,8 @@ class CongestionWindow {
 
   void RecordLeftFabric(size_t byte_count) { in_flight_ -= static_cast<double>(byte_count); }
 
-  // `queue_delay` is the arrivals' mean, as records carry it.
+  // `queue_delay` is the arrivals' mean, as records carry it. `round_trip` is the mean time that a
+  // packet occupies the window.
   void RecordArrivals(uint32_t count, uint8_t queue_delay, TimePoint now, Duration round_trip);
 
  private:

@@ -96,6 +96,7 @@ class IngressChannel {
 
   void HandleRefusal(const Ack& ack);
   bool MarkReceivedPackets(const Ack& ack);
+  Duration MeasureRoundTrip(const Packet& packet, const Ack& ack);
   bool ReleaseResolvedPackets(const Ack& ack);
   void MarkDiscardedPackets(const Ack& ack);
   void SetSendState(Packet& packet, SendState state);

@@ -76,7 +76,7 @@ void IngressChannel::HandleAck(const Ack& ack) {
     // Within the rack there is no link queue to protect.
     if (destination_.rack != context_.config.id) {
       window_.RecordArrivals(ack.arrival_count, ack.mean_queue_delay, context_.now,
-                             delay_.round_trip());
+                             delay_.mean_round_trip());
     }
   }
 
@@ -126,7 +126,7 @@ void IngressChannel::HandleRefusal(const Ack& ack) {
 bool IngressChannel::MarkReceivedPackets(const Ack& ack) {
   const size_t old_count = unreceived_.size();
   ReportCursor cursor(ack);
-  TimePoint oldest_send_time = kNever;
+  RoundTrips round_trips;
   Packet* previous = nullptr;
   for (Packet* packet = unreceived_.front(); packet != nullptr; packet = packet->next_unreceived) {
     const std::optional<CopyState> state = cursor.GetState(packet->sequence);
@@ -135,12 +135,19 @@ bool IngressChannel::MarkReceivedPackets(const Ack& ack) {
       previous = packet;
       continue;
     }
-    if (!packet->is_retransmitted) oldest_send_time = std::min(oldest_send_time, packet->send_time);
+    if (!packet->is_retransmitted) round_trips.Add(MeasureRoundTrip(*packet, ack));
     SetSendState(*unreceived_.RemoveAfter(previous), SendState::kReceived);
   }
-  // The echoed timestamp samples the fastest path, and this the slowest.
-  if (oldest_send_time != kNever) delay_.RecordSample(context_.now - oldest_send_time);
+  delay_.RecordRoundTrips(round_trips);
   return unreceived_.size() < old_count;
+}
+
+Duration IngressChannel::MeasureRoundTrip(const Packet& packet, const Ack& ack) {
+  const Duration round_trip = context_.now - packet.send_time;
+  // Sparse traffic has too few packets to compare hops by, and would pay a cache miss for each.
+  if (ack.arrival_count > 1)
+    router_.RecordRoundTrip(destination_.rack, packet.hop.port, round_trip);
+  return round_trip;
 }
 
 // Returns whether there were any.

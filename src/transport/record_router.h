@@ -19,6 +19,9 @@ class RecordRouter {
   // Each takes one reference to a packet whose output is a record with an empty visited list.
   virtual void SendData(Packet* packet, PathTiming timing, bool is_retransmission) = 0;
   virtual void SendControl(Packet* packet) = 0;
+
+  // See Policy::RecordRoundTrip.
+  virtual void RecordRoundTrip(RackId /*rack*/, PortIndex /*port*/, Duration /*round_trip*/) {}
 };
 
 }  // namespace suvi

@@ -44,13 +44,12 @@ TEST(CongestionWindowTest, LongQueuesPaceBelowOnePacketPerRoundTrip) {
   }
 }
 
-TEST(CongestionWindowTest, QueueTargetGivesLineRateWhateverCameBefore) {
+TEST(CongestionWindowTest, QuarterOfQueueTargetGivesLineRateWhateverCameBefore) {
   Sender sender(CongestionControl::kDelay);
-  const double expected =
-      sender.limits.host_rate.GetBytesIn(kRoundTrip + sender.limits.batch_interval);
+  const double expected = sender.limits.host_rate.GetBytesIn(kRoundTrip);
   for (const uint8_t earlier_delay : {0, UINT8_MAX}) {
     sender.Run(earlier_delay);
-    sender.Run(kDelayUnitsPerTarget);
+    sender.Run(kDelayUnitsPerTarget / 4);
     EXPECT_NEAR(sender.window.size(), expected, 1);
   }
 }
