@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstdint>
 #include <vector>
@@ -11,12 +12,10 @@ namespace suvi {
 class IndexAllocator {
  public:
   size_t Allocate() {
-    const size_t index = GetLowestFreeIndex();
+    const size_t index = lowest_free_index_;
     const size_t word = index / kWordSize;
-    if (word == used_.size()) used_.push_back(0);
-    if (word / kWordSize == full_words_.size()) full_words_.push_back(0);
     used_[word] |= GetBit(index);
-    if (used_[word] == UINT64_MAX) full_words_[word / kWordSize] |= GetBit(word);
+    lowest_free_index_ = GetLowestFreeIndex(used_[word] == UINT64_MAX ? SkipFullWord(word) : word);
     return index;
   }
 
@@ -24,14 +23,10 @@ class IndexAllocator {
     const size_t word = index / kWordSize;
     used_[word] &= ~GetBit(index);
     full_words_[word / kWordSize] &= ~GetBit(word);
+    lowest_free_index_ = std::min(lowest_free_index_, index);
   }
 
-  [[nodiscard]] size_t GetLowestFreeIndex() const {
-    size_t group = 0;
-    while (group < full_words_.size() && full_words_[group] == UINT64_MAX) ++group;
-    const size_t word = group * kWordSize + CountUsed(full_words_, group);
-    return word * kWordSize + CountUsed(used_, word);
-  }
+  [[nodiscard]] size_t lowest_free_index() const { return lowest_free_index_; }
 
   // Calls `visit` for each index in use that is below `end`, in ascending order.
   template <typename Visitor>
@@ -48,14 +43,25 @@ class IndexAllocator {
   static constexpr size_t kWordSize = 64;
 
   static uint64_t GetBit(size_t index) { return uint64_t{1} << index % kWordSize; }
-  // Returns the number of set bits below the lowest clear one.
-  static size_t CountUsed(const std::vector<uint64_t>& words, size_t word) {
-    return word < words.size() ? std::countr_one(words[word]) : 0;
+  [[nodiscard]] size_t GetLowestFreeIndex(size_t word) const {
+    return word * kWordSize + std::countr_one(used_[word]);
   }
 
-  std::vector<uint64_t> used_;
+  // Marks `word` as full, and returns the first word that is not, which it adds if necessary.
+  size_t SkipFullWord(size_t word) {
+    size_t group = word / kWordSize;
+    full_words_[group] |= GetBit(word);
+    while (group < full_words_.size() && full_words_[group] == UINT64_MAX) ++group;
+    if (group == full_words_.size()) full_words_.push_back(0);
+    word = group * kWordSize + std::countr_one(full_words_[group]);
+    if (word == used_.size()) used_.push_back(0);
+    return word;
+  }
+
+  size_t lowest_free_index_ = 0;
+  std::vector<uint64_t> used_{0};
   // One bit for each word of used_.
-  std::vector<uint64_t> full_words_;
+  std::vector<uint64_t> full_words_{0};
 };
 
 }  // namespace suvi

@@ -43,7 +43,7 @@ class ObjectPool {
   }
 
   [[nodiscard]] size_t GetIndex(const T* object) const { return object - slots(); }
-  [[nodiscard]] size_t GetNextIndex() const { return indexes_.GetLowestFreeIndex(); }
+  [[nodiscard]] size_t GetNextIndex() const { return indexes_.lowest_free_index(); }
 
   // Prefetches the first `size` bytes of the live objects in the lowest slots.
   void PrefetchLiveObjects(size_t size = sizeof(T)) const {

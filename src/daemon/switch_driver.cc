@@ -21,6 +21,10 @@ constexpr double kMaxStopTimeoutSeconds = 1e6;
 // port gets one quantum at a time.
 constexpr size_t kMaxBatchFootprint = 384 << 10;
 constexpr size_t kPortQuantum = 48 << 10;
+// Waking a blocked receiver costs the sender as much as 20 KB of data. After a datagram this large
+// the sender is probably short of CPU time, so the switch polls for some intervals instead.
+constexpr size_t kBulkDatagramSize = 48 << 10;
+constexpr int kBulkPollIntervals = 8;
 
 uint64_t DrawSeed() {
   std::random_device device;
@@ -83,7 +87,8 @@ TimePoint SwitchDriver::WaitForBatch(TimePoint earliest_time, TimePoint deadline
 
   // Either order of the two waits is correct. The right guess saves a wake-up: a busy switch finds
   // input when its sleep ends, and an idle one gets its input after the sleep would have ended.
-  bool should_wait_for_input = !is_busy_ && deadline > earliest_time;
+  bool should_wait_for_input =
+      !is_busy_ && deadline > earliest_time && earliest_time >= bulk_input_end_;
   while (true) {
     TimePoint now = GetMonotonicTime();
     if (should_wait_for_input) {
@@ -103,7 +108,8 @@ TimePoint SwitchDriver::WaitForBatch(TimePoint earliest_time, TimePoint deadline
     // The poll follows the reading of the clock, so that a stall between the two cannot hide
     // datagrams from a batch that then judges its neighbors by the later time.
     if (poll_set_.Wait(Duration::zero()) || now >= deadline) return now;
-    should_wait_for_input = true;
+    should_wait_for_input = now >= bulk_input_end_;
+    if (!should_wait_for_input) earliest_time = std::min(now + config_.batch_interval(), deadline);
   }
 }
 
@@ -122,7 +128,10 @@ TimePoint SwitchDriver::RunBatch(TimePoint now) {
     ReportConnection(port, hosts_[port].port->connection_id());
   }
   // Datagrams come first, because their acknowledgments free ingress buffer space.
-  links_.ReceiveDatagrams(now, [this](PortIndex port, Bytes datagram, TimePoint arrival_time) {
+  links_.ReceiveDatagrams(now, [this, now](PortIndex port, Bytes datagram, TimePoint arrival_time) {
+    if (datagram.size() >= kBulkDatagramSize) {
+      bulk_input_end_ = now + kBulkPollIntervals * config_.batch_interval();
+    }
     CaptureBytes({.is_host_port = false, .port = port}, false, datagram);
     core_.HandleDatagram(port, datagram, arrival_time);
   });

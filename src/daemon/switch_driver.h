@@ -65,6 +65,8 @@ class SwitchDriver final : private SwitchOutput {
   // True if input was waiting within one batch interval of the previous batch.
   bool is_busy_ = false;
   bool has_unread_frames_ = false;
+  // Until then the switch polls once for each batch interval, and never blocks.
+  TimePoint bulk_input_end_;
   TimePoint stop_deadline_ = kNever;
 };
 

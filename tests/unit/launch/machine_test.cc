@@ -24,9 +24,9 @@ TEST(NiceIncrementTest, WeightsPackedSwitchesByTheirTotalRate) {
   const Topology topology = BuildClos(GetPreset("reference"));
   const std::vector<SwitchId> switches = SelectLocalSwitches(topology, {});
   for (const SwitchId id : switches) {
-    // 80, 160 and 320 Mbit/s; three nice levels halve the weight.
+    // 80, 160 and 320 Mbit/s; three nice levels halve the weight, for a quarter of the rate.
     const std::string& name = topology.switches[id].name;
-    const int expected = name.starts_with("tor") ? 6 : (name.starts_with("agg") ? 3 : 0);
+    const int expected = name.starts_with("tor") ? 3 : (name.starts_with("agg") ? 2 : 0);
     ASSERT_EQ(GetNiceIncrement(topology, switches, id, 32), expected) << name;
     ASSERT_EQ(GetNiceIncrement(topology, switches, id, 128), 0) << name;
   }
