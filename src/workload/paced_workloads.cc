@@ -62,7 +62,11 @@ LoadMeter AddOpenFlows(WorkloadBuilder& builder, Duration duration, double load)
   for (size_t index = 0; index < options.open_flow_count; ++index) {
     if (index % pattern.size() == 0) pattern = builder.DrawPermutation(builder.ListHosts());
     Flow flow = pattern[index % pattern.size()];
-    flow.start = FromSeconds(builder.random.DrawFraction() * ToSeconds(duration) / burst_count);
+    // A host's flows start in equal slices of the burst interval. Independent starts would vary
+    // some rack's load enough to count as a step, and no window would be judged for balance.
+    const size_t slice = index / pattern.size();
+    const double phase = (slice + builder.random.DrawFraction()) / flows_per_host;
+    flow.start = FromSeconds(phase * ToSeconds(duration) / burst_count);
     flow.rate_bps = 8 * size_bytes / ToSeconds(duration);
     flow.packet_bytes = packet_bytes;
     flow.burst_packets = options.burst_packets;
