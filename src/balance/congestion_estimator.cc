@@ -5,8 +5,10 @@
 namespace suvi {
 namespace {
 
-// Below this load on every path, round trips differ by the links' own delays rather than by queues.
-constexpr float kMinCongestedLoad = 0.9F;
+// A path can have a long round trip because its links are long. While one is under half load, round
+// trips therefore change a queue by too little to keep traffic off it when another fills up.
+constexpr float kLightUtilization = 0.55F;
+constexpr float kMaxLightCorrection = 0.04F;
 // Shares oscillate if the horizon is shorter than this many round trips, queues included.
 constexpr float kMinHorizonRoundTrips = 2.5F;
 constexpr uint32_t kMaxRoundTripAgeIntervals = 2;
@@ -43,25 +45,20 @@ void CongestionEstimator::RecordRoundTrip(RackId rack, PortIndex port, Duration 
 
 Congestion CongestionEstimator::Estimate(RackId rack, PortSet next_hops) {
   Congestion congestion;
-  float highest_load = 0;
   float shortest_queue = std::numeric_limits<float>::max();
   for (const PortIndex port : next_hops) {
     const float local = links_[port].load();
     const float remote = routes_.GetAdvertisedLoad(rack, port);
-    const float load = std::max(local, remote);
-    congestion.utilizations[port] = std::min(load, 1.0F);
+    congestion.utilizations[port] = std::min(std::max(local, remote), 1.0F);
     // A probe's queue is read once in each load interval, but must count only once.
     congestion.queues[port] = std::max({local - 1, probe_weight_ * (remote - 1), 0.0F});
-    highest_load = std::max(highest_load, load);
     shortest_queue = std::min(shortest_queue, congestion.queues[port]);
   }
 
   float round_trip =
       static_cast<float>(context_.limits.round_trip.count()) * horizons_per_ns_ + shortest_queue;
-  if (highest_load >= kMinCongestedLoad) {
-    if (HasRecentRoundTrips(rack)) {
-      round_trip = RefineQueues(rack, next_hops, congestion).value_or(round_trip);
-    }
+  if (HasRecentRoundTrips(rack)) {
+    round_trip = RefineQueues(rack, next_hops, congestion).value_or(round_trip);
     first_intervals_[rack].reset();
   }
   congestion.gain_factor = 1 / std::max(kMinHorizonRoundTrips * round_trip, 1.0F);
@@ -75,16 +72,20 @@ std::optional<float> CongestionEstimator::RefineQueues(RackId rack, PortSet next
   const std::span<const RoundTripSum> sums = GetSums(rack);
   RoundTripSum all{};
   float queue_total = 0;
+  float max_correction = std::numeric_limits<float>::max();
   for (const PortIndex port : next_hops) {
     all.total += sums[port].total;
     all.count += sums[port].count;
     queue_total += sums[port].count * congestion.queues[port];
+    if (congestion.utilizations[port] < kLightUtilization) max_correction = kMaxLightCorrection;
   }
   if (all.count == 0) return std::nullopt;
   const float shared_time = (all.total - queue_total) / all.count;
   for (const PortIndex port : next_hops) {
     if (sums[port].count == 0) continue;
-    congestion.queues[port] = sums[port].total / sums[port].count - shared_time;
+    float& queue = congestion.queues[port];
+    const float measured = sums[port].total / sums[port].count - shared_time;
+    queue += std::clamp(measured - queue, -max_correction, max_correction);
   }
   return all.total / all.count;
 }

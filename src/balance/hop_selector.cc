@@ -53,7 +53,8 @@ HopChoice HopSelector::SelectFirstHop(MutableBytes record, PortSet candidates, P
 
   const Duration gap =
       boundary_ == FlowletBoundary::kRoundTripGap ? timing.round_trip : timing.delay_difference;
-  return FollowFlowlet(*flowlet, is_new, view, candidates, settings.flowlet_gap.value_or(gap));
+  return FollowFlowlet(*flowlet, GetFlowletStart(is_live, is_new), view, candidates,
+                       settings.flowlet_gap.value_or(gap));
 }
 
 HopChoice HopSelector::SelectNextHop(RoutedRecord record, PortSet candidates) {
@@ -62,7 +63,7 @@ HopChoice HopSelector::SelectNextHop(RoutedRecord record, PortSet candidates) {
   const auto [flowlet, is_live] = table_.Find(record.flow_hash(), context_.now_us());
   if (flowlet == nullptr) return HashInFallback(record, candidates, FallbackReason::kTableFull);
 
-  const bool is_new = !is_live || flowlet->id != record.flowlet_id();
+  const bool is_new = flowlet->id != record.flowlet_id();
   if (!is_live) {
     *flowlet = {};
     context_.counters.flowlets.Add();
@@ -71,7 +72,8 @@ HopChoice HopSelector::SelectNextHop(RoutedRecord record, PortSet candidates) {
   // The id marks the end of a flowlet; the timeout only frees the entry.
   const Duration idle_timeout = std::max(2 * context_.limits.round_trip,
                                          context_.config.settings.flowlet_gap.value_or(Duration()));
-  return FollowFlowlet(*flowlet, is_new, record, candidates, idle_timeout);
+  return FollowFlowlet(*flowlet, GetFlowletStart(is_live, is_new), record, candidates,
+                       idle_timeout);
 }
 
 void HopSelector::PrefetchState(RackId rack, uint32_t flow_hash) const {
@@ -80,7 +82,7 @@ void HopSelector::PrefetchState(RackId rack, uint32_t flow_hash) const {
   policy_->PrefetchState(rack);
 }
 
-HopChoice HopSelector::FollowFlowlet(Flowlet& flowlet, bool is_new, RoutedRecord record,
+HopChoice HopSelector::FollowFlowlet(Flowlet& flowlet, FlowletStart start, RoutedRecord record,
                                      PortSet candidates, Duration idle_timeout) {
   has_used_table_ = true;
   flowlet.flow_hash = record.flow_hash();
@@ -90,8 +92,9 @@ HopChoice HopSelector::FollowFlowlet(Flowlet& flowlet, bool is_new, RoutedRecord
     return {candidates.front()};
   }
   const RackId rack = record.destination_rack();
-  if (is_new || !candidates.contains(flowlet.port)) {
-    flowlet.port = policy_->ChooseHop(rack, record.flow_hash(), candidates);
+  if (start != FlowletStart::kNone || !candidates.contains(flowlet.port)) {
+    flowlet.port = policy_->ChooseHop(rack, record.flow_hash(), candidates,
+                                      start == FlowletStart::kAfterIdleGap);
   }
   const auto port = static_cast<PortIndex>(flowlet.port);
   policy_->RecordPacket(rack, port, record.bytes().size());
@@ -102,7 +105,7 @@ HopChoice HopSelector::SelectWithoutTable(RoutedRecord record, PortSet candidate
   if (is_restarting_ && boundary_ != FlowletBoundary::kNone) {
     return HashInFallback(record, candidates, FallbackReason::kRestart);
   }
-  return {policy_->ChooseHop(record.destination_rack(), record.flow_hash(), candidates)};
+  return {policy_->ChooseHop(record.destination_rack(), record.flow_hash(), candidates, false)};
 }
 
 HopChoice HopSelector::HashInFallback(RoutedRecord record, PortSet candidates,

@@ -38,11 +38,17 @@ class HopSelector {
                                                                   PortSet candidates) const;
 
  private:
+  enum class FlowletStart : uint8_t { kNone, kAfterIdleGap, kWithoutGap };
+
+  static FlowletStart GetFlowletStart(bool is_live, bool is_new) {
+    if (!is_live) return FlowletStart::kAfterIdleGap;
+    return is_new ? FlowletStart::kWithoutGap : FlowletStart::kNone;
+  }
   [[nodiscard]] bool UsesTable() const;
   HopChoice SelectWithoutTable(RoutedRecord record, PortSet candidates);
   HopChoice HashInFallback(RoutedRecord record, PortSet candidates, FallbackReason reason);
-  HopChoice FollowFlowlet(Flowlet& flowlet, bool is_new, RoutedRecord record, PortSet candidates,
-                          Duration idle_timeout);
+  HopChoice FollowFlowlet(Flowlet& flowlet, FlowletStart start, RoutedRecord record,
+                          PortSet candidates, Duration idle_timeout);
 
   SwitchContext& context_;
   const RouteTable& routes_;

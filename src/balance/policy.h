@@ -25,8 +25,11 @@ class Policy {
   // At an ingress ToR: a packet that left by `port` was reported as received after `round_trip`.
   virtual void RecordRoundTrip(RackId /*rack*/, PortIndex /*port*/, Duration /*round_trip*/) {}
 
-  // Chooses the hop of a new flowlet among several usable next hops for `rack`.
-  virtual PortIndex ChooseHop(RackId rack, uint32_t flow_hash, PortSet candidates) = 0;
+  // Chooses the hop of a new flowlet among several usable next hops for `rack`. One that
+  // `follows_idle_gap` stays whole for a while, and any other is a small part of an elephant or a
+  // retransmission.
+  virtual PortIndex ChooseHop(RackId rack, uint32_t flow_hash, PortSet candidates,
+                              bool follows_idle_gap) = 0;
   // Tells the policy of each packet that is sent to one of several next hops.
   virtual void RecordPacket(RackId /*rack*/, PortIndex /*port*/, size_t /*size*/) {}
   // Prepares for the two calls above.

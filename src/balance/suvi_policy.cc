@@ -20,11 +20,18 @@ constexpr float kMaxLoadDifference = 0.5F;
 constexpr float kMinMultiplier = 1.0F / 64;
 // The part of its distance from 1 that a multiplier loses each load interval.
 constexpr float kMultiplierRecovery = 0.001F;
+// Multipliers that were learned for other capacities mislead, and would herd onto a returning
+// spine. A change of the capacity to a rack by one part in this many resets them.
+constexpr float kRecoveryPerCapacityChange = 8;
 // Bounds how long a hop is favored or avoided for past traffic, in packets.
 constexpr float kMaxCredit = 64;
 // Each packet in a local queue counts against its hop like spent credit, up to this many. Credit
 // makes up for it later, so it spreads simultaneous flowlets without changing the shares.
 constexpr float kMaxQueuePackets = 4;
+// A whole flowlet reserves this many packets of its port. The limit keeps flowlets that turn out to
+// be shorter from adding up to more than credit can make up for.
+constexpr float kReservedPackets = 6;
+constexpr float kMaxReservedPackets = 32;
 
 }  // namespace
 
@@ -46,7 +53,8 @@ SuviPolicy::HopState* SuviPolicy::RefreshHops(RackId rack) {
   const uint32_t interval_index = context_.load_interval_index;
   if (state.load_interval_index == interval_index && state.next_hops == next_hops) return hops;
   for (const PortIndex port : next_hops - state.next_hops) hops[port] = {1, 0, 0};
-  state = {next_hops, interval_index};
+  state.next_hops = next_hops;
+  state.load_interval_index = interval_index;
   UpdateShares(rack, hops);
   return hops;
 }
@@ -80,19 +88,24 @@ void SuviPolicy::UpdateShares(RackId rack, HopState* hops) {
     highest = std::max(highest, hops[port].multiplier);
   }
 
+  const float capacity = routes_.GetRoute(rack).summary.capacity_bps;
+  const float capacity_change =
+      std::abs(1 - std::exchange(racks_[rack].capacity_bps, capacity) / capacity);
+  const float recovery =
+      std::min(kMultiplierRecovery + kRecoveryPerCapacityChange * capacity_change, 1.0F);
   float total = 0;
   for (const PortIndex port : next_hops) {
     HopState& hop = hops[port];
     hop.multiplier /= highest;
-    hop.multiplier =
-        std::max(kMinMultiplier, hop.multiplier + kMultiplierRecovery * (1 - hop.multiplier));
+    hop.multiplier = std::max(kMinMultiplier, hop.multiplier + recovery * (1 - hop.multiplier));
     hop.share = routes_.GetPathCapacity(rack, port) * hop.multiplier / costs[port];
     total += hop.share;
   }
   for (const PortIndex port : next_hops) hops[port].share /= total;
 }
 
-PortIndex SuviPolicy::ChooseHop(RackId rack, uint32_t /*flow_hash*/, PortSet candidates) {
+PortIndex SuviPolicy::ChooseHop(RackId rack, uint32_t /*flow_hash*/, PortSet candidates,
+                                bool follows_idle_gap) {
   const HopState* hops = RefreshHops(rack);
   double least_backlog = std::numeric_limits<double>::max();
   for (const PortIndex port : candidates) {
@@ -106,12 +119,17 @@ PortIndex SuviPolicy::ChooseHop(RackId rack, uint32_t /*flow_hash*/, PortSet can
     const float queue_packets =
         static_cast<float>(links_[port].GetBacklog() - least_backlog) * packets_per_byte_;
     noise = std::rotr(noise, 7);
-    const float score = hops[port].credit + port_credits_[port] + hops[port].share -
+    const float reserved = follows_idle_gap ? port_reservations_[port] : 0;
+    const float score = hops[port].credit + port_credits_[port] - reserved + hops[port].share -
                         std::min(queue_packets, kMaxQueuePackets) +
                         static_cast<float>(noise & 0x3ff) * 1e-5F;
     if (score <= best_score) continue;
     best_score = score;
     best = port;
+  }
+  if (follows_idle_gap) {
+    port_reservations_[best] =
+        std::min(port_reservations_[best] + kReservedPackets, kMaxReservedPackets);
   }
   return best;
 }
@@ -121,6 +139,7 @@ void SuviPolicy::RecordPacket(RackId rack, PortIndex port, size_t size) {
   const float weight = static_cast<float>(size) * packets_per_byte_;
   hops[port].credit -= weight;
   port_credits_[port] -= weight;
+  port_reservations_[port] = std::max(port_reservations_[port] - weight, 0.0F);
   for (const PortIndex hop : racks_[rack].next_hops) {
     const float entitlement = hops[hop].share * weight;
     hops[hop].credit = std::clamp(hops[hop].credit + entitlement, -kMaxCredit, kMaxCredit);

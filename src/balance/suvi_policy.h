@@ -20,7 +20,8 @@ class SuviPolicy : public Policy {
   void RecordRoundTrip(RackId rack, PortIndex port, Duration round_trip) override {
     estimator_.RecordRoundTrip(rack, port, round_trip);
   }
-  PortIndex ChooseHop(RackId rack, uint32_t flow_hash, PortSet candidates) override;
+  PortIndex ChooseHop(RackId rack, uint32_t flow_hash, PortSet candidates,
+                      bool follows_idle_gap) override;
   void RecordPacket(RackId rack, PortIndex port, size_t size) override;
   void PrefetchState(RackId rack) const override;
   [[nodiscard]] double GetShare(RackId rack, PortIndex port, PortSet next_hops) const override;
@@ -36,6 +37,8 @@ class SuviPolicy : public Policy {
   struct RackState {
     PortSet next_hops;
     uint32_t load_interval_index = 0;
+    // The route's capacity when the shares were last updated.
+    float capacity_bps = 0;
   };
 
   [[nodiscard]] HopState* GetHops(RackId rack) const {
@@ -52,6 +55,9 @@ class SuviPolicy : public Policy {
   float packets_per_byte_;
   // Like HopState::credit, over all racks. Without it, whole flowlets for different racks collide.
   std::array<float, kMaxLinksPerSwitch> port_credits_{};
+  // Packets that new whole flowlets are expected to send. Without them, flowlets that start
+  // together all take the port that has the most credit.
+  std::array<float, kMaxLinksPerSwitch> port_reservations_{};
   std::vector<RackState> racks_;
   MemoryMap hop_memory_;
 };
