@@ -74,6 +74,11 @@ from the ingress ToR. Bytes for each destination alone cannot name the source.
 A step in offered load shows in 19 comparisons of adjacent windows. Excluding them all would start the
 first judged window 140 periods after a step, not 50. The step is placed where the change is largest.
 
+That misplaces steps that are less than a window apart: after phases of 95% and 20%, the largest change
+lay 60 periods into a 60% plateau, and the reference swing had no judged window. Cutting the earlier window
+at the previous step does not help, because the true step is no local maximum. A window is now also judged
+if all its bins, and the five before it, are within 10% of each other.
+
 ## Discarded copies after a stall
 
 A fault-free run on a busy machine failed `accounting` with 138 copies discarded for lack of a next hop,

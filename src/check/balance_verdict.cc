@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <map>
 
 #include "check/fabric_state.h"
@@ -59,12 +60,13 @@ class WindowSchedule {
   }
 
  private:
-  // Excludes the windows that overlap the time from `begin` to kSettlingPeriods after `end`.
-  void Exclude(Duration begin, Duration end) {
+  // Excludes the windows that overlap the time from `begin` to kSettlingPeriods after `end`,
+  // except those for which `is_exempt` holds.
+  void Exclude(Duration begin, Duration end, const std::function<bool(int64_t)>& is_exempt = {}) {
     const auto count = static_cast<int64_t>(is_steady_.size());
     int64_t window = std::max<int64_t>(begin / bin_width_ - kWindowBinCount + 1, 0);
     for (; window < count && window * bin_width_ < end + kSettlingPeriods * period_; ++window) {
-      is_steady_[window] = false;
+      if (!is_exempt || !is_exempt(window)) is_steady_[window] = false;
     }
   }
 
@@ -81,13 +83,22 @@ class WindowSchedule {
     const auto get_change = [&](int64_t bin) {
       return std::abs(get_load(bin) - get_load(bin - kWindowBinCount));
     };
+    // After several steps in one window, the change is largest where there is no step. A window
+    // whose bins, and those of the settling time before it, all have the same load is steady.
+    const auto is_flat = [&](int64_t window) {
+      const int64_t first_bin = window - kSettlingPeriods / kBinPeriods;
+      if (first_bin < 0 || window + kWindowBinCount > std::ssize(offered_bytes)) return false;
+      const auto [lowest, highest] = std::minmax_element(
+          offered_bytes.begin() + first_bin, offered_bytes.begin() + window + kWindowBinCount);
+      return static_cast<double>(*highest - *lowest) * kWindowBinCount <= kStepShare * capacity;
+    };
     for (int64_t bin = 0; bin <= std::ssize(offered_bytes); ++bin) {
       if (bin < std::ssize(is_loaded_) && get_load(bin) > kHotUtilization) is_loaded_[bin] = true;
       // One step shows in the comparisons of up to 19 bins; it lies where the change is largest.
       const double change = get_change(bin);
       if (bin > 0 && change > kStepShare && change >= get_change(bin - 1) &&
           change >= get_change(bin + 1)) {
-        Exclude(bin * bin_width_ - bin_width_ / 2, bin * bin_width_ + bin_width_ / 2);
+        Exclude(bin * bin_width_ - bin_width_ / 2, bin * bin_width_ + bin_width_ / 2, is_flat);
       }
     }
   }

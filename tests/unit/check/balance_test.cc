@@ -87,6 +87,13 @@ TEST_F(BalanceTest, LoadStepSuspendsCheckForFiftyPeriods) {
       testing::AllOf(testing::SizeIs(2), testing::Each(testing::HasSubstr("from 1.600 s"))));
 }
 
+TEST_F(BalanceTest, JudgesAPlateauThatFollowsSeveralSteps) {
+  LoadPlanes(run, 200, 0.9, 0.9);
+  LoadPlanes(run, 40, 0.1, 0.1);
+  LoadPlanes(run, 170, 1, 0.2);
+  EXPECT_THAT(Judge(), FailsWith("from 2.900 s"));
+}
+
 TEST_F(BalanceTest, LinksLoadedByFallbackAreReportedApart) {
   LoadPlanes(run, 160, 1, 0, FallbackReason::kTableFull);
   const Verdicts verdicts = run.Finish().verdicts;
