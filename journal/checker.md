@@ -77,7 +77,7 @@ first judged window 140 periods after a step, not 50. The step is placed where t
 That misplaces steps that are less than a window apart: after phases of 95% and 20%, the largest change
 lay 60 periods into a 60% plateau, and the reference swing had no judged window. Cutting the earlier window
 at the previous step does not help, because the true step is no local maximum. A window is now also judged
-if all its bins, and the five before it, are within 10% of each other.
+if all its bins, the six before it and the one after it are within 10% of each other.
 
 ## Discarded copies after a stall
 

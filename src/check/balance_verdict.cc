@@ -85,11 +85,13 @@ class WindowSchedule {
     };
     // After several steps in one window, the change is largest where there is no step. A window
     // whose bins, and those of the settling time before it, all have the same load is steady.
+    // One more bin at each end covers a step within a bin.
     const auto is_flat = [&](int64_t window) {
-      const int64_t first_bin = window - kSettlingPeriods / kBinPeriods;
-      if (first_bin < 0 || window + kWindowBinCount > std::ssize(offered_bytes)) return false;
-      const auto [lowest, highest] = std::minmax_element(
-          offered_bytes.begin() + first_bin, offered_bytes.begin() + window + kWindowBinCount);
+      const int64_t first_bin = window - kSettlingPeriods / kBinPeriods - 1;
+      const int64_t end_bin = window + kWindowBinCount + 1;
+      if (first_bin < 0 || end_bin > std::ssize(offered_bytes)) return false;
+      const auto [lowest, highest] =
+          std::minmax_element(offered_bytes.begin() + first_bin, offered_bytes.begin() + end_bin);
       return static_cast<double>(*highest - *lowest) * kWindowBinCount <= kStepShare * capacity;
     };
     for (int64_t bin = 0; bin <= std::ssize(offered_bytes); ++bin) {

@@ -91,7 +91,7 @@ TEST_F(BalanceTest, JudgesAPlateauThatFollowsSeveralSteps) {
   LoadPlanes(run, 200, 0.9, 0.9);
   LoadPlanes(run, 40, 0.1, 0.1);
   LoadPlanes(run, 170, 1, 0.2);
-  EXPECT_THAT(Judge(), FailsWith("from 2.900 s"));
+  EXPECT_THAT(Judge(), FailsWith("from 3.000 s"));
 }
 
 TEST_F(BalanceTest, LinksLoadedByFallbackAreReportedApart) {
