@@ -15,6 +15,14 @@ instructions for 100,000 rows, from callgrind.
 | libcsv for every row | 644 million | 648 million |
 | Rows without a quote split in place, libcsv for the rest (chosen) | 401 million | 650 million |
 
+With every field quoted and textual ids, 4 million rows still took 4.2 to 5.8 s: libcsv was a quarter of
+the profile, and the set of ids a fifth, since each insertion hashed twice and missed the cache twice.
+Now only rows with a doubled quote, padding around a quote or a quoted line break reach libcsv, and the
+ids go into a linear-probing table whose slots are prefetched. Together with `memchr` for line ends and
+reserved tables, that gave 2.4 to 2.8 s; the four changes were not timed separately. In the profile the
+split fell from 25% to 8% of a total half as large, and the ids from 21% to 5%. Transparent huge pages
+made loading 1.4 s slower on this virtual machine.
+
 fast-cpp-csv-parser was not tried: it fixes the delimiter and column count at compile time.
 
 A topology has two forms because yaml-cpp is slow. The reference fabric validates in 0.02 s in the Clos

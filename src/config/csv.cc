@@ -26,8 +26,15 @@ bool StartsLikeFormula(std::string_view text) {
 
 // Removes the first line from `text`, and returns it without its terminator.
 std::string_view TakeLine(std::string_view& text) {
-  const auto is_terminator = [](char byte) { return byte == '\n' || byte == '\r'; };
-  const std::string_view line(text.begin(), std::find_if(text.begin(), text.end(), is_terminator));
+  // Chunks keep the search linear in a file that has only carriage returns.
+  constexpr size_t kChunkSize = 256;
+  size_t size = 0;
+  for (size_t added_size = kChunkSize; added_size == kChunkSize; size += added_size) {
+    const std::string_view chunk = text.substr(size, kChunkSize);
+    const std::string_view start = chunk.substr(0, chunk.find('\n'));
+    added_size = std::min(start.find('\r'), start.size());
+  }
+  const std::string_view line = text.substr(0, size);
   text.remove_prefix(line.size());
   text.remove_prefix(text.starts_with("\r\n") ? 2 : std::min<size_t>(text.size(), 1));
   return line;
@@ -51,11 +58,8 @@ class RowSplitter {
   Result AddLine(std::string_view line) {
     if (is_row_complete_) {
       fields_.clear();
-      // Most rows have no quote, and need neither libcsv's state machine nor its copy.
-      if (line.find('"') == std::string_view::npos) {
-        SplitUnquotedLine(line);
-        return Result::kRow;
-      }
+      // Most rows need neither libcsv's state machine nor its copy.
+      if (SplitSimpleLine(line)) return Result::kRow;
       parsed_fields_.clear();
       is_row_complete_ = false;
     }
@@ -69,12 +73,21 @@ class RowSplitter {
   [[nodiscard]] std::string_view GetField(size_t index) const { return Trim(fields_[index]); }
 
  private:
-  void SplitUnquotedLine(std::string_view line) {
+  // Returns false unless each field has either no quote, or only the two that enclose it.
+  bool SplitSimpleLine(std::string_view line) {
     const auto delimiter = static_cast<char>(csv_get_delim(&parser_));
+    const auto ends_field = [delimiter](char byte) { return byte == delimiter || byte == '"'; };
     for (const char* start = line.begin();;) {
-      const char* end = std::find(start, line.end(), delimiter);
-      fields_.emplace_back(start, end);
-      if (end == line.end()) return;
+      const char* end = std::find_if(start, line.end(), ends_field);
+      if (end == start && end != line.end() && *end == '"') {
+        end = std::find(++start, line.end(), '"');
+        if (end == line.end()) return false;
+        fields_.emplace_back(start, end++);
+      } else {
+        fields_.emplace_back(start, end);
+      }
+      if (end == line.end()) return true;
+      if (*end != delimiter) return false;
       start = end + 1;
     }
   }

@@ -209,6 +209,8 @@ std::string FormatMacAddress(const MacAddress& address) {
 
 std::string_view Trim(std::string_view text) {
   constexpr std::string_view kNoBreakSpace = "\u00a0";
+  const auto is_graphic = [](char byte) { return byte > ' ' && byte <= '~'; };
+  if (!text.empty() && is_graphic(text.front()) && is_graphic(text.back())) return text;
   const auto is_space = [](char byte) { return byte == ' ' || (byte >= '\t' && byte <= '\r'); };
   while (!text.empty()) {
     if (is_space(text.front())) {

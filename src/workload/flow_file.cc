@@ -38,6 +38,7 @@ constexpr auto kColumns = std::to_array<CsvColumn>({{"flow_id", true},
                                                     {"burst_packets"}});
 
 constexpr double kMaxFlowSeconds = 1000 * 86400.0;
+constexpr size_t kMinRowSize = sizeof("0,0,0,1,1");
 constexpr size_t kWriteBufferSize = 1 << 16;
 
 void CheckAgainstTopology(const Flow& flow, const Topology& topology) {
@@ -71,8 +72,11 @@ Flow ParseFlow(const CsvRow& row) {
 
 class FlowFileParser {
  public:
-  FlowFileParser(std::string file_name, const Topology* topology)
-      : file_name_(std::move(file_name)), topology_(topology) {}
+  FlowFileParser(std::string file_name, const Topology* topology, size_t expected_row_count)
+      : file_name_(std::move(file_name)), topology_(topology) {
+    flows_.Reserve(expected_row_count);
+    lines_.reserve(expected_row_count);
+  }
 
   void AddRow(const CsvRow& row) {
     Flow flow = ParseFlow(row);
@@ -123,6 +127,8 @@ class FlowFileParser {
 
  private:
   JobIndex GetJob(std::string_view name) {
+    // The rows of a job are usually adjacent.
+    if (!jobs_.empty() && flows_.job_names().back() == name) return jobs_.size() - 1;
     const auto [entry, is_new] = jobs_.try_emplace(absl::string_view(name.data(), name.size()));
     if (is_new) entry->second = flows_.AddJob(std::string(name));
     return entry->second;
@@ -159,6 +165,14 @@ class FlowFileParser {
   std::string dependency_names_;
   std::vector<Dependency> after_;
 };
+
+// Extrapolates from the start of `text`, with a margin: reserved memory is free until it is used.
+size_t EstimateRowCount(std::string_view text) {
+  constexpr size_t kSampleSize = 1 << 20;
+  const size_t sample_size = std::min(text.size(), kSampleSize);
+  const size_t row_size = std::max(sample_size / GetLineAt(text, sample_size), kMinRowSize);
+  return std::min(text.size() / row_size * 5 / 4, kMaxFlowCount);
+}
 
 void AppendRow(const FlowTable& flows, FlowIndex index, bool has_burst_column, std::string& text) {
   constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
@@ -226,7 +240,13 @@ void ValidateFlow(const Flow& flow, const Topology* topology) {
 
 FlowTable ParseFlowFile(std::string_view text, std::string_view file_name,
                         const Topology* topology) {
-  FlowFileParser parser(std::string(file_name), topology);
+  // Parsing that many rows would take most of a minute.
+  if (text.size() > kMaxFlowCount * kMinRowSize &&
+      GetLineAt(text, text.size() - 1) > kMaxFlowCount + 1) {
+    ThrowFileError(file_name, kMaxFlowCount + 2,
+                   fmt::format("the row count exceeds the limit of {}", kMaxFlowCount));
+  }
+  FlowFileParser parser(std::string(file_name), topology, EstimateRowCount(text));
   ParseCsv(text, file_name, kColumns, [&](const CsvRow& row) { parser.AddRow(row); });
   return parser.Finish();
 }

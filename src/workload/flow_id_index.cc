@@ -1,37 +1,68 @@
 #include "workload/flow_id_index.h"
 
+#include <absl/hash/hash.h>
+
+#include <bit>
 #include <charconv>
 
 namespace suvi {
 namespace {
 
-constexpr FlowIndex kNoFlow = std::numeric_limits<FlowIndex>::max();
+uint32_t HashId(std::string_view id) {
+  return absl::Hash<absl::string_view>()({id.data(), id.size()});
+}
 
 }  // namespace
 
 FlowIdIndex::FlowIdIndex(const FlowTable& flows)
-    : numbered_flows_(flows.size() + 1, kNoFlow), named_flows_(0, {&flows}, {&flows}) {
-  constexpr FlowIndex kPrefetchDistance = 16;
-  for (FlowIndex flow = 0; flow < flows.size() && !first_duplicate_; ++flow) {
-    if (const std::optional<size_t> number = ParseSmallNumber(flows.GetId(flow))) {
+    : flows_(flows), numbered_flows_(flows.size() + 1, kNoFlow) {
+  std::vector<Slot> named_flows;
+  named_flows.reserve(flows.size());
+  for (FlowIndex flow = 0; flow < flows.size(); ++flow) {
+    const std::string_view id = flows.GetId(flow);
+    if (const std::optional<size_t> number = ParseSmallNumber(id)) {
       FlowIndex& entry = numbered_flows_[*number];
       entry = std::min(entry, flow);
-      if (entry != flow) first_duplicate_ = flow;
-      continue;
+      if (entry != flow) RecordDuplicate(flow);
+    } else {
+      named_flows.push_back({flow, HashId(id)});
     }
-    if (named_flows_.empty()) named_flows_.reserve(flows.size() - flow);
-    if (flow + kPrefetchDistance < flows.size()) named_flows_.prefetch(flow + kPrefetchDistance);
-    if (!named_flows_.insert(flow).second) first_duplicate_ = flow;
+  }
+  AddNamedFlows(named_flows);
+}
+
+void FlowIdIndex::AddNamedFlows(std::span<const Slot> entries) {
+  constexpr size_t kPrefetchDistance = 32;
+  slots_.resize(std::bit_ceil(entries.size() * 4 / 3 + 1));
+  for (size_t index = 0; index < entries.size(); ++index) {
+    if (index + kPrefetchDistance < entries.size()) {
+      __builtin_prefetch(&slots_[entries[index + kPrefetchDistance].hash & (slots_.size() - 1)]);
+    }
+    const Slot& entry = entries[index];
+    Slot& slot = slots_[FindSlot(flows_.GetId(entry.flow), entry.hash)];
+    if (slot.flow == kNoFlow) {
+      slot = entry;
+    } else {
+      RecordDuplicate(entry.flow);
+    }
+  }
+}
+
+void FlowIdIndex::RecordDuplicate(FlowIndex flow) {
+  first_duplicate_ = std::min(first_duplicate_.value_or(flow), flow);
+}
+
+size_t FlowIdIndex::FindSlot(std::string_view id, uint32_t hash) const {
+  for (size_t index = hash;; ++index) {
+    index &= slots_.size() - 1;
+    const Slot& slot = slots_[index];
+    if (slot.flow == kNoFlow || (slot.hash == hash && flows_.GetId(slot.flow) == id)) return index;
   }
 }
 
 std::optional<FlowIndex> FlowIdIndex::FindFlow(std::string_view id) const {
-  FlowIndex flow = kNoFlow;
-  if (const std::optional<size_t> number = ParseSmallNumber(id)) {
-    flow = numbered_flows_[*number];
-  } else if (const auto entry = named_flows_.find(id); entry != named_flows_.end()) {
-    flow = *entry;
-  }
+  const std::optional<size_t> number = ParseSmallNumber(id);
+  const FlowIndex flow = number ? numbered_flows_[*number] : slots_[FindSlot(id, HashId(id))].flow;
   return flow == kNoFlow ? std::nullopt : std::optional(flow);
 }
 

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <optional>
 
 #include "workload/flow_table.h"
@@ -19,24 +17,26 @@ class FlowIdIndex {
   [[nodiscard]] std::optional<FlowIndex> first_duplicate() const { return first_duplicate_; }
 
  private:
-  // Hashes and compares flows by id, so that the table stores 4 bytes for each.
-  struct IdTraits {
-    using is_transparent = void;
+  static constexpr FlowIndex kNoFlow = std::numeric_limits<FlowIndex>::max();
 
-    [[nodiscard]] std::string_view GetId(FlowIndex flow) const { return flows->GetId(flow); }
-    static std::string_view GetId(std::string_view id) { return id; }
-    size_t operator()(auto key) const { return absl::Hash<std::string_view>()(GetId(key)); }
-    bool operator()(auto left, auto right) const { return GetId(left) == GetId(right); }
-
-    const FlowTable* flows;
+  struct Slot {
+    FlowIndex flow = kNoFlow;
+    uint32_t hash = 0;
   };
 
   // Returns the value of an id that is a number below numbered_flows_.size() without leading zeros.
   [[nodiscard]] std::optional<size_t> ParseSmallNumber(std::string_view id) const;
+  // Returns the index of the slot that holds `id`, or else of the free slot where it belongs.
+  [[nodiscard]] size_t FindSlot(std::string_view id, uint32_t hash) const;
+  void AddNamedFlows(std::span<const Slot> entries);
+  void RecordDuplicate(FlowIndex flow);
 
+  const FlowTable& flows_;
   // Most files number their rows, and an array is several times faster than a hash table.
   std::vector<FlowIndex> numbered_flows_;
-  absl::flat_hash_set<FlowIndex, IdTraits, IdTraits> named_flows_;
+  // The other ids, with linear probing. An insertion touches one cache line, which is known far
+  // enough ahead to prefetch it. The size is a power of two.
+  std::vector<Slot> slots_;
   std::optional<FlowIndex> first_duplicate_;
 };
 

@@ -6,6 +6,14 @@
 
 namespace suvi {
 
+void FlowTable::Reserve(size_t flow_count) {
+  constexpr size_t kTypicalIdSize = 16;
+  flows_.reserve(flow_count);
+  ids_.reserve(flow_count * kTypicalIdSize);
+  id_offsets_.reserve(flow_count + 1);
+  dependency_offsets_.reserve(flow_count + 1);
+}
+
 JobIndex FlowTable::AddJob(std::string name) {
   job_names_.push_back(std::move(name));
   return job_names_.size() - 1;

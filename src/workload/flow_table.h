@@ -71,6 +71,7 @@ struct Dependency {
 
 class FlowTable {
  public:
+  void Reserve(size_t flow_count);
   JobIndex AddJob(std::string name);
   // An empty `id` stands for the flow's index in decimal. `after` may name later flows.
   FlowIndex AddFlow(const Flow& flow, std::span<const Dependency> after = {},

@@ -7,6 +7,7 @@
 // A flow that waits for a trigger gets the flows that signal it as its dependencies.
 #include <cmath>
 #include <map>
+#include <utility>
 
 #include "config/text_file.h"
 #include "config/values.h"

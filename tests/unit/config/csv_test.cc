@@ -59,6 +59,34 @@ TEST(CsvTest, ErrorsNameFileLineAndCause) {
   }
 }
 
+TEST(CsvTest, ReadsEveryFormOfQuotedField) {
+  EXPECT_THAT(ReadRows("start_s,size_bytes,label\n"
+                       R"("1","2","a,b")"
+                       "\n"
+                       R"("1",2,"")"
+                       "\n"
+                       R"(1, "2" ,"a""b")"
+                       "\n"
+                       R"("1","2","a)"
+                       "\nb\"\n"),
+              ElementsAre("1|2|a,b", "1|2|", "1|2|a\"b", "1|2|a\nb"));
+  for (const std::string row : {R"(1,2,"a"b)", R"(1,2,a"b")", R"(1,2,")"}) {
+    EXPECT_THAT([&] { ReadRows("start_s,size_bytes,label\n" + row); },
+                ThrowsInputError("f.csv:2: unbalanced quote"));
+  }
+}
+
+TEST(CsvTest, FindsTheEndOfLinesOfAnyLength) {
+  for (const char* terminator : {"\n", "\r", "\r\n"}) {
+    for (size_t size = 1; size < 600; ++size) {
+      const std::string label(size, 'a');
+      ASSERT_THAT(
+          ReadRows(fmt::format("start_s,size_bytes,label{0}1,2,{1}{0}3,4,{1}", terminator, label)),
+          ElementsAre("1|2|" + label, "3|4|" + label));
+    }
+  }
+}
+
 TEST(CsvTest, LeadingHashIsDataInAFreeTextColumn) {
   EXPECT_THAT(ReadRows("label,start_s,size_bytes\n#1,0,5\n"), ElementsAre("0|5|#1"));
 }

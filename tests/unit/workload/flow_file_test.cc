@@ -47,6 +47,7 @@ TEST(FlowFile, ErrorsNameTheLineAndTheCause) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"a,0,0,1,1,,,,,\n\na,0,0,1,1,,,,,\n", "flows.csv:4: flow_id"},
       {"0,0,0,1,1,,,,,\n0,0,0,1,1,,,,,\n", "already used in line 2"},
+      {"a,0,0,1,1\n1,0,0,1,1\na,0,0,1,1\n1,0,0,1,1\n", "flows.csv:4: flow_id \"a\" is already"},
       {"a,0,0,1,1,,,,b,\n", "flows.csv:2: `after` names the unknown flow_id"},
       {"a,0,0,1,1,,,,@b,\n", "flows.csv:2: `after` names the unknown job"},
       {"a,0,0,1,1,,,j,@j,\n", "dependency cycle"},
