@@ -112,3 +112,19 @@ CPU time on the reference shape, with scripted records and idle wires:
 | `suvi report` | 1.2 s, 109 MB | 6.6 s, 778 MB |
 
 Of the 4.3 s, 1.9 s is the summary, which sorts the flows' times for the two concurrency peaks.
+
+## Merging many machines
+
+One merge of 96 machines took 71 s. The flows were not the cause: that run was above 90% load throughout, so
+nearly every wire had an entry in every window. Synthetic results of that kind (2.8 million entries, 4 million
+flows, 1 GB) took 63 s and 4.3 GB on 8 cores.
+
+| Cause | Share of 125 CPU-seconds | Change |
+|---|---|---|
+| All entries were sorted again after each machine, on one thread | 30% | Group them once, in the verdict |
+| 32 parser threads on 8 allowed cores, contending for the address space | 9% in kernel locks | One thread for each allowed core |
+| Shortest distances for every source and window | 4% | Only when a cold path reaches another rack |
+| The summary, with its four sorts of all flows, was built three times | 3% | `RunResult` keeps the flow statistics |
+
+Together: 15 and 19 s, 1.7 GB, and an identical summary. Most of the rest is the JSON tree of those entries. A
+streaming parser would remove it, and was not written, since only such an extreme run pays for the tree.

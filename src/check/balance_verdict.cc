@@ -115,7 +115,8 @@ class WindowSchedule {
 // Finds cold paths in one steady window.
 class ColdPathFinder {
  public:
-  ColdPathFinder(const Evidence& evidence, uint32_t first_bin) : state_(evidence.topology) {
+  ColdPathFinder(const Evidence& evidence, uint32_t first_bin)
+      : state_(evidence.topology), has_cold_path_(evidence.topology.addresses.rack_count()) {
     const FabricEvidence& fabric = evidence.fabric;
     const Duration begin = first_bin * kBinPeriods * evidence.probe_period();
     for (const FaultRecord& record : fabric.faults) {
@@ -138,28 +139,35 @@ class ColdPathFinder {
   // Whether a shortest path between the racks has only cold wires. A lossy or drained link is no
   // alternative.
   bool HasColdPath(const SampledTraffic& traffic) {
-    const auto [entry, is_new] = has_cold_path_.try_emplace(traffic.source);
-    if (is_new) {
-      const auto shortest = state_.ComputeDistances(traffic.source);
-      const auto cold = state_.ComputeDistances(traffic.source, [&](WireIndex wire) {
-        return utilizations_[wire] < kColdUtilization && state_.GetLink(wire).loss_fraction == 0 &&
-               !is_drained_[wire] && !is_drained_[wire ^ 1];
-      });
-      for (size_t rack = 0; rack < state_.topology().addresses.rack_count(); ++rack) {
-        entry->second.push_back(cold[rack] != FabricState::kUnreachable &&
-                                cold[rack] == shortest[rack]);
-      }
-    }
-    return entry->second[traffic.destination];
+    std::vector<bool>& has_cold_path = has_cold_path_[traffic.source];
+    if (has_cold_path.empty()) has_cold_path = FindColdPaths(traffic.source);
+    return has_cold_path[traffic.destination];
   }
 
  private:
+  // Indexed by destination.
+  [[nodiscard]] std::vector<bool> FindColdPaths(RackId source) const {
+    const auto cold = state_.ComputeDistances(source, [&](WireIndex wire) {
+      return utilizations_[wire] < kColdUtilization && state_.GetLink(wire).loss_fraction == 0 &&
+             !is_drained_[wire] && !is_drained_[wire ^ 1];
+    });
+    // In a busy fabric the search above ends at once, and this one is not needed.
+    std::vector<uint8_t> shortest;
+    std::vector<bool> has_cold_path(has_cold_path_.size());
+    for (size_t rack = 0; rack < has_cold_path.size(); ++rack) {
+      if (cold[rack] == FabricState::kUnreachable) continue;
+      if (rack != source && shortest.empty()) shortest = state_.ComputeDistances(source);
+      has_cold_path[rack] = rack == source || cold[rack] == shortest[rack];
+    }
+    return has_cold_path;
+  }
+
   FabricState state_;
   // Indexed by WireIndex.
   std::vector<double> utilizations_;
   std::vector<bool> is_drained_;
-  // By source, then indexed by destination.
-  std::map<RackId, std::vector<bool>> has_cold_path_;
+  // Indexed by source, then by destination; empty until needed.
+  std::vector<std::vector<bool>> has_cold_path_;
 };
 
 void CheckHotWindow(const Evidence& evidence, const HotWindow& window, ColdPathFinder& finder,
@@ -195,13 +203,15 @@ Verdict JudgeBalance(const Evidence& evidence, BalanceFigures& figures) {
     return verdict;
   }
   const WindowSchedule schedule(evidence);
-  std::optional<ColdPathFinder> finder;
-  uint32_t finder_bin = 0;
+  std::map<uint32_t, std::vector<const HotWindow*>> windows_by_bin;
   for (const HotWindow& window : evidence.fabric.hot_windows) {
-    if (!schedule.IsSteady(window.first_bin)) continue;
-    if (!finder || finder_bin != window.first_bin) finder.emplace(evidence, window.first_bin);
-    finder_bin = window.first_bin;
-    CheckHotWindow(evidence, window, *finder, verdict.violations, figures);
+    if (schedule.IsSteady(window.first_bin)) windows_by_bin[window.first_bin].push_back(&window);
+  }
+  for (const auto& [first_bin, windows] : windows_by_bin) {
+    ColdPathFinder finder(evidence, first_bin);
+    for (const HotWindow* window : windows) {
+      CheckHotWindow(evidence, *window, finder, verdict.violations, figures);
+    }
   }
 
   figures.steady_window_count = schedule.CountLoadedSteadyWindows();

@@ -81,7 +81,7 @@ void MergeLinkLoad(LinkLoad& load, LinkLoad other) {
   }
 }
 
-void MergeFabric(FabricEvidence& fabric, const FabricEvidence& other) {
+void MergeFabric(FabricEvidence& fabric, FabricEvidence other) {
   fabric.duration = std::max(fabric.duration, other.duration);
   MergeFaults(fabric.faults, other.faults);
   Append(fabric.unplanned_pauses, other.unplanned_pauses);
@@ -98,9 +98,8 @@ void MergeFabric(FabricEvidence& fabric, const FabricEvidence& other) {
   fabric.longest_restart_fallback =
       std::max(fabric.longest_restart_fallback, other.longest_restart_fallback);
   fabric.fallback_violations.Merge(other.fallback_violations);
-  MergeLinkLoad(fabric.link_load, other.link_load);
-  Append(fabric.hot_windows, other.hot_windows);
-  std::ranges::stable_sort(fabric.hot_windows, {}, &HotWindow::first_bin);
+  MergeLinkLoad(fabric.link_load, std::move(other.link_load));
+  std::ranges::move(other.hot_windows, std::back_inserter(fabric.hot_windows));
   fabric.totals.Merge(other.totals);
   Append(fabric.losses, other.losses);
 }
@@ -181,7 +180,7 @@ Duration SumDurations(const DurationHistogram& histogram, Duration minimum, Dura
   return sum;
 }
 
-void Evidence::Merge(const Evidence& other) {
+void Evidence::Merge(Evidence other) {
   if (info.run_id != other.info.run_id ||
       topology.switches.size() != other.topology.switches.size() ||
       topology.links.size() != other.topology.links.size() ||
@@ -194,7 +193,7 @@ void Evidence::Merge(const Evidence& other) {
       repeated != fabric.switches.end()) {
     throw InputError(fmt::format("two results cover switch {}", topology.switches[*repeated].name));
   }
-  MergeFabric(fabric, other.fabric);
+  MergeFabric(fabric, std::move(other.fabric));
   MergeHosts(hosts, other.hosts);
 }
 

@@ -175,6 +175,7 @@ struct FabricEvidence {
   Violations fallback_violations;
 
   LinkLoad link_load;
+  // In any order.
   std::vector<HotWindow> hot_windows;
 
   SwitchTotals totals;
@@ -211,7 +212,7 @@ struct RunInfo {
 struct Evidence {
   // Adds another machine's evidence of the same run. Throws InputError if it belongs to another run
   // or covers a switch twice.
-  void Merge(const Evidence& other);
+  void Merge(Evidence other);
   [[nodiscard]] bool is_complete() const {
     return fabric.switches.size() == topology.switches.size();
   }

@@ -121,7 +121,7 @@ RunResult ReadRunResult(const std::filesystem::path& directory) {
     throw InputError(fmt::format("{}: {}", path.string(), error.what()));
   }
   result.flows = ReadFlows(directory / "flows.csv");
-  result.verdicts = JudgePromises(result.evidence);
+  result.Evaluate();
   return result;
 }
 

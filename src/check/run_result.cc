@@ -24,11 +24,16 @@ void JobResult::Merge(const JobResult& other) {
   }
 }
 
-void RunResult::Merge(const RunResult& other) {
+void RunResult::Merge(RunResult other) {
   if (jobs.size() != other.jobs.size()) throw InputError("the results have different flow files");
-  evidence.Merge(other.evidence);
+  evidence.Merge(std::move(other.evidence));
   flows.insert(flows.end(), other.flows.begin(), other.flows.end());
   for (size_t job = 0; job < jobs.size(); ++job) jobs[job].Merge(other.jobs[job]);
+}
+
+void RunResult::Evaluate() {
+  verdicts = JudgePromises(evidence);
+  flow_figures = ComputeFlowFigures(flows);
 }
 
 RunResult EvaluateRun(const Topology& topology, const FlowTable& flows, const HostRecords& records,
@@ -36,7 +41,6 @@ RunResult EvaluateRun(const Topology& topology, const FlowTable& flows, const Ho
   RunResult result{.evidence = {info, topology, std::move(fabric)}};
   Evidence& evidence = result.evidence;
   evidence.hosts = CollectHostEvidence(topology, flows, records, evidence.fabric);
-  result.verdicts = JudgePromises(evidence);
 
   for (const std::string& name : flows.job_names()) result.jobs.push_back({.name = name});
   const std::vector<RackId> racks = ListHostRacks(topology);
@@ -57,6 +61,7 @@ RunResult EvaluateRun(const Topology& topology, const FlowTable& flows, const Ho
                             model.GetCompletionTime(flow), sender.first_send, sender.last_send});
   }
   ComputeJobBounds(topology, flows, evidence.fabric.faults, result.jobs);
+  result.Evaluate();
   return result;
 }
 

@@ -1,27 +1,10 @@
 // Turns the records of a run into verdicts and completion times.
 #pragma once
 
+#include "check/flow_figures.h"
 #include "check/verdicts.h"
 
 namespace suvi {
-
-// One flow, as its source saw it.
-struct FlowResult {
-  [[nodiscard]] bool is_completed() const { return finish != kNoTime; }
-  [[nodiscard]] Duration GetCompletionTime() const { return finish - start; }
-
-  FlowIndex index = 0;
-  uint64_t size_bytes = 0;
-  // The scheduled start; kNoTime if the flow never started.
-  Duration start = kNoTime;
-  // kNoTime unless it completed.
-  Duration finish = kNoTime;
-  // Its time alone on an idle fabric.
-  Duration ideal_time{};
-  // From its first send to its last: it had packets both before and after every instant between.
-  Duration first_send = kNoTime;
-  Duration last_send = kNoTime;
-};
 
 struct JobResult {
   // Empty unless every flow of the job completed.
@@ -40,13 +23,16 @@ struct JobResult {
 
 struct RunResult {
   [[nodiscard]] bool HasBrokenPromise() const { return verdicts.HasBrokenPromise(); }
-  // Adds another machine's result of the same run, and leaves `verdicts` to be judged again.
-  void Merge(const RunResult& other);
+  // Adds another machine's result of the same run. Call Evaluate after the last one.
+  void Merge(RunResult other);
+  // Derives `verdicts` and `flow_figures`.
+  void Evaluate();
 
   Evidence evidence;
   Verdicts verdicts;
   // The flows whose source the evidence covers.
   std::vector<FlowResult> flows;
+  FlowFigures flow_figures;
   std::vector<JobResult> jobs;
 };
 

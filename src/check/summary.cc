@@ -43,59 +43,22 @@ Json ToJson(const DurationHistogram& histogram) {
           {"max", ToSeconds(histogram.GetQuantile(1))}};
 }
 
-// Summarizes `get_value` of the completed flows.
-template <typename Getter>
-Json SummarizeFlows(const std::vector<FlowResult>& flows, Getter get_value) {
-  std::vector<double> values;
-  for (const FlowResult& flow : flows) {
-    if (flow.is_completed()) values.push_back(get_value(flow));
-  }
-  return {{"mean", Divide(std::accumulate(values.begin(), values.end(), 0.0), values.size())},
-          {"p50", ComputeQuantile(values, 0.5)},
-          {"p99", ComputeQuantile(values, 0.99)},
-          {"p999", ComputeQuantile(values, 0.999)},
-          {"max", ComputeQuantile(values, 1)}};
-}
-
-// Returns the most flows whose intervals, from `get_interval`, share an instant.
-template <typename Getter>
-size_t CountPeakOverlap(const std::vector<FlowResult>& flows, Getter get_interval) {
-  std::vector<Duration> begins;
-  std::vector<Duration> ends;
-  for (const FlowResult& flow : flows) {
-    const auto [begin, end] = get_interval(flow);
-    if (begin == kNoTime || end <= begin) continue;
-    begins.push_back(begin);
-    ends.push_back(end);
-  }
-  std::ranges::sort(begins);
-  std::ranges::sort(ends);
-  size_t peak = 0;
-  for (size_t begun = 0, ended = 0; begun < begins.size(); ++begun) {
-    while (ends[ended] <= begins[begun]) ++ended;
-    peak = std::max(peak, begun + 1 - ended);
-  }
-  return peak;
+Json ToJson(const DistributionFigures& figures) {
+  return {{"mean", figures.mean},
+          {"p50", figures.p50},
+          {"p99", figures.p99},
+          {"p999", figures.p999},
+          {"max", figures.max}};
 }
 
 void AddFlows(const RunResult& result, Json& summary) {
-  const std::vector<FlowResult>& flows = result.flows;
-  summary["flows"] = {
-      {"total", flows.size()},
-      {"completed", std::ranges::count_if(flows, &FlowResult::is_completed)},
-      {"peak_concurrent", CountPeakOverlap(flows,
-                                           [](const FlowResult& flow) {
-                                             return std::pair(
-                                                 flow.start, std::max(flow.finish, flow.last_send));
-                                           })},
-      {"peak_sending", CountPeakOverlap(flows, [](const FlowResult& flow) {
-         return std::pair(flow.first_send, flow.last_send);
-       })}};
-  summary["fct_s"] = SummarizeFlows(
-      flows, [](const FlowResult& flow) { return ToSeconds(flow.GetCompletionTime()); });
-  summary["slowdown"] = SummarizeFlows(flows, [](const FlowResult& flow) {
-    return Divide(ToSeconds(flow.GetCompletionTime()), ToSeconds(flow.ideal_time));
-  });
+  const FlowFigures& figures = result.flow_figures;
+  summary["flows"] = {{"total", result.flows.size()},
+                      {"completed", figures.completed_count},
+                      {"peak_concurrent", figures.peak_concurrent_count},
+                      {"peak_sending", figures.peak_sending_count}};
+  summary["fct_s"] = ToJson(figures.completion_seconds);
+  summary["slowdown"] = ToJson(figures.slowdown);
   summary["jobs"] = Json::array();
   for (const JobResult& job : result.jobs) {
     summary["jobs"].push_back({{"name", job.name},
@@ -237,15 +200,6 @@ void AddRunDescription(const Evidence& evidence, Json& summary) {
 }
 
 }  // namespace
-
-double ComputeQuantile(std::vector<double>& values, double fraction) {
-  if (values.empty()) return 0;
-  // The subtraction keeps a product such as 0.99 * 100 from rounding up to the next rank.
-  const double rank = std::ceil(fraction * static_cast<double>(values.size()) - 1e-9);
-  const auto element = values.begin() + std::max<ptrdiff_t>(static_cast<ptrdiff_t>(rank) - 1, 0);
-  std::nth_element(values.begin(), element, values.end());
-  return *element;
-}
 
 Json BuildSummary(const RunResult& result) {
   const Evidence& evidence = result.evidence;

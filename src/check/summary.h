@@ -12,9 +12,6 @@ inline constexpr int kResultFormatVersion = 1;
 
 nlohmann::ordered_json BuildSummary(const RunResult& result);
 
-// Returns the quantile `fraction` by nearest rank; zero for no values. Reorders `values`.
-double ComputeQuantile(std::vector<double>& values, double fraction);
-
 struct SummaryRow {
   std::string label;
   std::string value;

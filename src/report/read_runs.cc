@@ -1,12 +1,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <future>
 #include <set>
-#include <thread>
 
 #include "base/errors.h"
 #include "check/result_files.h"
+#include "config/resolve.h"
 #include "report/report.h"
 
 namespace suvi {
@@ -63,9 +64,10 @@ bool TryRelabel(std::vector<LabeledRun>& runs, Getter get_label) {
 std::vector<LabeledRun> ReadRuns(std::span<const fs::path> directories) {
   const std::vector<fs::path> paths = ListDistinctResultDirectories(directories);
   // Parsing dominates, so it runs ahead of the merge on every core.
-  const size_t thread_count = std::max(std::thread::hardware_concurrency(), 1U);
+  const size_t thread_count = std::ceil(GetCoreCount());
   std::vector<std::future<RunResult>> results;
   std::vector<LabeledRun> runs;
+  std::set<size_t> merged_indexes;
   for (size_t index = 0; index < paths.size(); ++index) {
     while (results.size() < std::min(index + thread_count, paths.size())) {
       results.push_back(std::async(std::launch::async, ReadRunResult, paths[results.size()]));
@@ -77,10 +79,11 @@ std::vector<LabeledRun> ReadRuns(std::span<const fs::path> directories) {
     if (run == runs.end()) {
       runs.push_back({paths[index].string(), std::move(result)});
     } else {
-      run->result.Merge(result);
+      run->result.Merge(std::move(result));
+      merged_indexes.insert(run - runs.begin());
     }
   }
-  for (LabeledRun& run : runs) run.result.verdicts = JudgePromises(run.result.evidence);
+  for (const size_t index : merged_indexes) runs[index].result.Evaluate();
 
   const auto get_policy = [](const LabeledRun& run) {
     return std::string(GetName(run.result.evidence.topology.settings.policy));
