@@ -34,11 +34,16 @@ restarts. The last four appeared once channels no longer gave up on a slow but r
 ## Wrong checks
 - "Every packet arrives after healing" failed in 26 of 10,000 seeds. In those that were examined,
   `hold_timeout` was the transfer time of some tens of packets, and the check's own burst made it expire.
-  Excusing any new timeout then hid a mutant whose channel stayed blocked for good. The check now
-  repeats each such packet alone, and that one must arrive.
+  Excusing any new timeout then hid a mutant whose channel stayed blocked for good. The check then
+  repeated each such packet alone, and that one had to arrive. A second reading found this weaker
+  than the original: a timeout on any channel excused a loss on any other, if only the first packet was
+  lost. Since load alone no longer makes a channel give up, the original check is back, with no excuse.
 - The route check began with a deadline of 40 periods. One derived from delay and batch interval
   (5.4 to 36 periods) failed 3 of 10,000 seeds; in the two that were examined, datagrams delayed by the
-  earlier faults were still arriving. The check now starts after the last of them.
+  earlier faults were still arriving. The deadline now counts from the last of them. At first the faults
+  also waited for it, so no seed had a lasting fault and stale datagrams together; now half of them do.
+
+With both checks in this form, 100,000 simulated seeds pass.
 
 ## Mutation tests
 The first run left four mutants alive, and two more died only at seeds 394 and 574 of 600. All six

@@ -95,53 +95,36 @@ class ScenarioRun {
     }
   }
 
-  [[nodiscard]] size_t CountHoldTimeouts() const {
-    size_t count = 0;
-    for (const SimulatedSwitch& process : fabric_.switches()) {
-      process.shared_state().counters().events.ReadFrom(
-          0, [&](const Event& event) { count += event.kind == EventKind::kHoldTimeout ? 1 : 0; });
-    }
-    return count;
-  }
-
   // Packets that are sent now must arrive if a path exists, even on a channel that has been idle
   // since its destination restarted, reconnected or timed out.
   void CheckDelivery(std::string_view phase, const std::function<bool(const TestFlow&)>& has_path) {
     const size_t first_id = ledger_.entries().size();
-    const size_t timeout_count = CountHoldTimeouts();
     for (size_t flow = 0; flow < ledger_.flows().size(); ++flow) {
       if (!has_path(ledger_.flows()[flow])) continue;
       hosts_.SendPackets(flow, scenario_.traffic.flows_per_host > 3 ? 1 : 3);
     }
     WaitUntilDrained(phase);
 
-    const size_t end_id = ledger_.entries().size();
-    for (size_t id = first_id; id < end_id; ++id) {
+    for (size_t id = first_id; id < ledger_.entries().size(); ++id) {
       if (ledger_.entries()[id].state == PacketState::kReceived) continue;
-      // The short hold_timeout of some scenarios is the transfer time of a few packets, and can
-      // expire from load alone. A single packet must then still arrive.
-      if (CountHoldTimeouts() > timeout_count && ResendAlone(id, phase)) continue;
       throw Violation(fmt::format("lost {}: {}", phase, ledger_.DescribePacket(id)));
     }
-  }
-
-  // Sends another packet like packet `id` through the idle fabric, and returns whether it arrived.
-  bool ResendAlone(size_t id, std::string_view phase) {
-    hosts_.SendPacket(ledger_.entries()[id].flow, ledger_.entries()[id].packet);
-    WaitUntilDrained(phase);
-    return ledger_.entries().back().state == PacketState::kReceived;
   }
 
   void CheckDetours() {
     Choices choices(MixBits(scenario_.seed));
     if (!choices.DrawChance(0.4)) return;
-    // A datagram that the underlay still holds can extend a dead session, or restart a live one.
+    // A datagram that the underlay still holds can extend a dead session, or restart a live one, so
+    // the deadline counts from the last of them. In half the seeds the faults begin before it.
     const MachineModel& model = scenario_.model;
-    if (model.delay_probability + model.duplication_probability > 0) {
-      fabric_.RunUntil(start_time_ + scenario_.duration + model.max_delay);
+    const bool has_late_datagrams = model.delay_probability + model.duplication_probability > 0;
+    const TimePoint last_arrival_time = start_time_ + scenario_.duration + model.max_delay;
+    if (has_late_datagrams && choices.DrawChance(0.5)) {
+      fabric_.RunUntil(last_arrival_time);
       WaitUntilConverged();
     }
     LastingFaults faults(fabric_, choices);
+    if (has_late_datagrams) fabric_.RunUntil(last_arrival_time);
     fabric_.RunFor(faults.GetConvergenceBound());
     faults.CheckRoutes();
     CheckDelivery("with lasting faults", [&](const TestFlow& flow) {

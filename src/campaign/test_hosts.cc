@@ -88,12 +88,10 @@ void TestHosts::StartTraffic() {
 }
 
 void TestHosts::SendPackets(uint32_t flow, size_t packet_count) {
-  for (; packet_count > 0; --packet_count) SendPacket(flow, DrawPacket());
-}
-
-void TestHosts::SendPacket(uint32_t flow, const TestPacket& packet) {
   const HostIndex source = ledger_.flows()[flow].source;
-  hosts_[source].backlog.push_back({fabric_.now(), flow, packet});
+  for (; packet_count > 0; --packet_count) {
+    hosts_[source].backlog.push_back({fabric_.now(), flow, DrawPacket()});
+  }
   fabric_.WakeHost(source);
 }
 

@@ -18,9 +18,8 @@ class TestHosts : public HostDriver {
 
   // Schedules the scenario's traffic and outages, with the current time as time zero.
   void StartTraffic();
-  // Both send now; the first draws packets without defects.
+  // Sends packets without defects now.
   void SendPackets(uint32_t flow, size_t packet_count);
-  void SendPacket(uint32_t flow, const TestPacket& packet);
   // True if every scheduled frame is written and every connection is empty in both directions.
   [[nodiscard]] bool IsIdle() const;
 
