@@ -29,8 +29,8 @@ MAX_REFUSAL_S = 5
 BAD_INPUT_STATUS = 2
 FLOW_HEADER = "flow_id,start_s,src_host,dst_host,size_bytes\n"
 # The reference fabric, and one with ten times its links and about ten times its hosts.
-SHAPES = {1: [], 10: ["--pods=64", "--tors-per-pod=48", "--aggs-per-pod=15",
-                      "--spines-per-plane=16", "--hosts-per-rack=13"]}
+SHAPES = {1: "", 10: "--pods=64 --tors-per-pod=48 --aggs-per-pod=15 --spines-per-plane=16 "
+                     "--hosts-per-rack=13"}
 
 
 class Cost(NamedTuple):
@@ -52,8 +52,8 @@ class Bench:
         start_time = time.monotonic()
         error_path = self.directory / "command.err"
         with (self.directory / output_name).open("w") as output, error_path.open("w") as errors:
-            process = subprocess.Popen([self.options.suvi, *arguments], cwd=self.directory,
-                                       stdout=output, stderr=errors)
+            process = subprocess.Popen([self.options.suvi.absolute(), *arguments],
+                                       cwd=self.directory, stdout=output, stderr=errors)
             _, status, usage = os.wait4(process.pid, 0)
         if (exit_status := os.waitstatus_to_exitcode(status)) != expected_status:
             sys.exit(f"suvi {' '.join(arguments)} exited with {exit_status}, expected "
@@ -91,7 +91,7 @@ def measure_files(bench: Bench) -> None:
     def measure(scale: int) -> dict[str, Cost]:
         return {
             "`generate --explicit`, 6,144 links": bench.run_suvi(
-                "generate", "--preset=reference", "--explicit", *SHAPES[scale],
+                "generate", "--preset=reference", "--explicit", *SHAPES[scale].split(),
                 output_name="fabric.yaml"),
             "`validate`, 6,144 links": bench.run_suvi("validate", "fabric.yaml"),
             "`workload swing`, 4,096 hosts and 4 million flows":
@@ -164,8 +164,9 @@ def create_excessive_inputs(directory: Path) -> Iterator[tuple[str, list[str]]]:
             file.writelines(parts)
         return ["validate", name]
 
-    for label, switch_count, rack_count in [
-            ("8,192 switches", 8193, 1), ("4,096 racks", 4097, 4097), ("15 links of a path", 17, 1)]:
+    for label, switch_count, rack_count in [("8,192 switches", 8193, 1),
+                                            ("4,096 racks", 4097, 4097),
+                                            ("15 links of a path", 17, 1)]:
         yield label, validate_text("large.yaml", format_chain(switch_count, rack_count))
     yield "8 MiB of topology", validate_text("large.yaml", "# comment\n" * (1 << 20))
     yield "10 days", validate_text("large.csv", FLOW_HEADER, "0,864001,0,1,1\n")
@@ -193,7 +194,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--measure", nargs="+", choices=MEASUREMENTS, default=list(MEASUREMENTS))
-    parser.add_argument("--suvi", type=os.path.abspath, default=DEFAULT_PROGRAM)
+    parser.add_argument("--suvi", type=Path, default=DEFAULT_PROGRAM)
     parser.add_argument("--base-port", type=int, default=11000)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
