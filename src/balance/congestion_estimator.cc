@@ -65,6 +65,11 @@ Congestion CongestionEstimator::Estimate(RackId rack, PortSet next_hops) {
   return congestion;
 }
 
+void CongestionEstimator::PrefetchState(RackId rack, PortSet next_hops) const {
+  PrefetchObject(first_intervals_[rack]);
+  for (const PortIndex port : next_hops) routes_.PrefetchLoad(rack, port);
+}
+
 // The hops that have round trips keep their mean queue, and take their differences from the round
 // trips. That removes the time that all paths share, and keeps the other hops comparable.
 std::optional<float> CongestionEstimator::RefineQueues(RackId rack, PortSet next_hops,

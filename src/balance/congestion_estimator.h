@@ -28,6 +28,7 @@ class CongestionEstimator {
   void RecordRoundTrip(RackId rack, PortIndex port, Duration round_trip);
   // Uses up the round trips of `rack`.
   Congestion Estimate(RackId rack, PortSet next_hops);
+  void PrefetchState(RackId rack, PortSet next_hops) const;
 
  private:
   struct RoundTripSum {

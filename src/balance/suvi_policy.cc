@@ -49,14 +49,30 @@ SuviPolicy::SuviPolicy(SwitchContext& context, const RouteTable& routes,
 SuviPolicy::HopState* SuviPolicy::RefreshHops(RackId rack) {
   RackState& state = racks_[rack];
   HopState* hops = GetHops(rack);
-  const PortSet next_hops = routes_.GetRoute(rack).next_hops;
-  const uint32_t interval_index = context_.load_interval_index;
-  if (state.load_interval_index == interval_index && state.next_hops == next_hops) return hops;
-  for (const PortIndex port : next_hops - state.next_hops) hops[port] = {1, 0, 0};
-  state.next_hops = next_hops;
-  state.load_interval_index = interval_index;
+  if (state.route_version != routes_.GetRoute(rack).version) {
+    FollowRoute(rack, hops);
+  } else if (state.load_interval_index == context_.load_interval_index) {
+    return hops;
+  }
+  state.load_interval_index = context_.load_interval_index;
   UpdateShares(rack, hops);
   return hops;
+}
+
+void SuviPolicy::FollowRoute(RackId rack, HopState* hops) {
+  RackState& state = racks_[rack];
+  const Route& route = routes_.GetRoute(rack);
+  const float capacity_change = std::abs(1 - state.capacity_bps / route.summary.capacity_bps);
+  const float recovery = std::min(kRecoveryPerCapacityChange * capacity_change, 1.0F);
+  for (const PortIndex port : route.next_hops) {
+    HopState& hop = hops[port];
+    if (!state.next_hops.contains(port)) hop = {.multiplier = 1};
+    hop.multiplier += recovery * (1 - hop.multiplier);
+    hop.capacity_bps = routes_.GetPathCapacity(rack, port);
+  }
+  state.next_hops = route.next_hops;
+  state.capacity_bps = route.summary.capacity_bps;
+  state.route_version = route.version;
 }
 
 void SuviPolicy::UpdateShares(RackId rack, HopState* hops) {
@@ -88,17 +104,13 @@ void SuviPolicy::UpdateShares(RackId rack, HopState* hops) {
     highest = std::max(highest, hops[port].multiplier);
   }
 
-  const float capacity = routes_.GetRoute(rack).summary.capacity_bps;
-  const float capacity_change =
-      std::abs(1 - std::exchange(racks_[rack].capacity_bps, capacity) / capacity);
-  const float recovery =
-      std::min(kMultiplierRecovery + kRecoveryPerCapacityChange * capacity_change, 1.0F);
   float total = 0;
   for (const PortIndex port : next_hops) {
     HopState& hop = hops[port];
     hop.multiplier /= highest;
-    hop.multiplier = std::max(kMinMultiplier, hop.multiplier + recovery * (1 - hop.multiplier));
-    hop.share = routes_.GetPathCapacity(rack, port) * hop.multiplier / costs[port];
+    hop.multiplier =
+        std::max(kMinMultiplier, hop.multiplier + kMultiplierRecovery * (1 - hop.multiplier));
+    hop.share = hop.capacity_bps * hop.multiplier / costs[port];
     total += hop.share;
   }
   for (const PortIndex port : next_hops) hops[port].share /= total;
@@ -150,10 +162,9 @@ void SuviPolicy::RecordPacket(RackId rack, PortIndex port, size_t size) {
 void SuviPolicy::PrefetchState(RackId rack) const {
   if (!context_.is_cache_cold) return;
   PrefetchObject(racks_[rack]);
-  for (const PortIndex port : routes_.GetRoute(rack).next_hops) {
-    PrefetchLine(&GetHops(rack)[port]);
-    routes_.PrefetchPath(rack, port);
-  }
+  const PortSet next_hops = routes_.GetRoute(rack).next_hops;
+  for (const PortIndex port : next_hops) PrefetchLine(&GetHops(rack)[port]);
+  estimator_.PrefetchState(rack, next_hops);
 }
 
 double SuviPolicy::GetShare(RackId rack, PortIndex port, PortSet next_hops) const {

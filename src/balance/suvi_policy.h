@@ -32,13 +32,17 @@ class SuviPolicy : public Policy {
     float share;
     // How far the hop is below its share, in full-size packets.
     float credit;
+    // A copy, which saves a cache miss in the probe vector for each hop of each update.
+    float capacity_bps;
   };
 
   struct RackState {
+    // Of the route that the hops were last adjusted to.
     PortSet next_hops;
-    uint32_t load_interval_index = 0;
-    // The route's capacity when the shares were last updated.
     float capacity_bps = 0;
+    uint32_t route_version = 0;
+    // Of the last update of the shares.
+    uint32_t load_interval_index = 0;
   };
 
   [[nodiscard]] HopState* GetHops(RackId rack) const {
@@ -46,6 +50,7 @@ class SuviPolicy : public Policy {
   }
   // Returns the rack's hops with shares that are current. Racks without traffic cost nothing.
   HopState* RefreshHops(RackId rack);
+  void FollowRoute(RackId rack, HopState* hops);
   void UpdateShares(RackId rack, HopState* hops);
 
   SwitchContext& context_;

@@ -70,10 +70,7 @@ class ProbeLayout {
     return (vector[rack / 2] >> (rack % 2 * 4)) & 0x0f;
   }
 
-  void PrefetchLoadAndCapacity(Bytes vector, RackId rack) const {
-    PrefetchLine(&vector[rack / 2]);
-    PrefetchLine(&vector[GetCapacityOffset(rack)]);
-  }
+  static void PrefetchLoadLevel(Bytes vector, RackId rack) { PrefetchLine(&vector[rack / 2]); }
 
   [[nodiscard]] uint8_t ReadDistance(Bytes vector, RackId rack) const {
     return kUnreachable -

@@ -100,7 +100,8 @@ RouteChanges RouteTable::UpdateRoutes() {
   for (const RackId rack : stale_racks_) {
     is_stale_[rack] = false;
     const Route previous = std::exchange(routes_[rack], ComputeRoute(rack));
-    const Route& route = routes_[rack];
+    Route& route = routes_[rack];
+    route.version = previous.version + 1;
     changes.has_removed_hop |= !(previous.next_hops - route.next_hops).empty();
     changes.has_new_incarnation |= previous.summary.incarnation != route.summary.incarnation;
     const bool is_reachable = route.summary.distance != kUnreachable;

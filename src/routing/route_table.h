@@ -13,6 +13,8 @@ struct Route {
   // paths, while there are others.
   PortSet shortest_hops;
   PortSet next_hops;
+  // Changes whenever the next hops or their capacities may have.
+  uint32_t version = 0;
   // What this switch says about the rack, and to which neighbors.
   Advertisement summary;
   PortSet advertised_ports;
@@ -43,9 +45,9 @@ class RouteTable {
     return std::max(links_[port].load(), GetAdvertisedLoad(rack, port));
   }
   [[nodiscard]] float GetPathCapacity(RackId rack, PortIndex port) const;
-  // Prepare for the two calls above, and for GetRoute.
-  void PrefetchPath(RackId rack, PortIndex port) const {
-    layout_.PrefetchLoadAndCapacity(exchanges_[port].received(), rack);
+  // Prepare for GetAdvertisedLoad, and for GetRoute.
+  void PrefetchLoad(RackId rack, PortIndex port) const {
+    ProbeLayout::PrefetchLoadLevel(exchanges_[port].received(), rack);
   }
   void PrefetchRoutes() const { PrefetchBytes(routes_.data(), routes_.size() * sizeof(Route)); }
   [[nodiscard]] bool HasProbesFromLiveNeighbors() const;

@@ -59,7 +59,7 @@ TEST_P(ProbePeriodTest, RackWithoutAlternativesWinsTheSlowLink) {
 
 INSTANTIATE_TEST_SUITE_P(Periods, ProbePeriodTest, testing::Values("2ms", "20ms"));
 
-TEST(BalanceTest, OversubscribedAllToAllStaysNearItsBound) {
+TEST(TailLatencyTest, OversubscribedAllToAllStaysNearItsBound) {
   const Topology topology = BuildPlanes(kLinkBps / 2);
   const FlowTable flows =
       GenerateWorkload(WorkloadKind::kAllToAll, topology, {.duration = 600ms, .step_count = 1});
@@ -76,7 +76,7 @@ TEST(BalanceTest, OversubscribedAllToAllStaysNearItsBound) {
   EXPECT_LT(retransmitted_count, accepted_count / 1000);
 }
 
-TEST(BalanceTest, LongLinkGetsTrafficBeforeAShortOneFills) {
+TEST(TailLatencyTest, LongLinkGetsTrafficBeforeAShortOneFills) {
   Topology topology = BuildTestClos();
   FindLink(topology, "tor-0-0", "agg-0-1").delay = 10ms;
   FlowTable flows;
