@@ -26,6 +26,37 @@ interval. A neighbor that has missed one probe is now treated like a lossy link.
 It has a cost. On a saturated machine neighbors are overdue all the time: probes rose from 1.8 to
 5.3 MB per period on the reference preset. Each false alarm now widens that link's margin by a period.
 
+## Loss on every link
+A run over an underlay with 1% loss failed the balance verdict. The first guess was that the checker
+could not see which links were lossy. But with the same loss on all links none should be avoided, and
+many were. A link counted as lossy above a fixed 1%, so chance put each on either side. It could not stay
+there either: an avoided link carries 30 probes in its hold time, and at 1% all of them usually arrive.
+`set-loss` on every link hides this from the verdict, for which a lossy link is no alternative.
+
+Hysteresis was rejected by arithmetic: a healed link must be back within 50 periods, and 50 probes cannot tell
+1% from 0. The threshold is now relative to the median of the switch's other links in the same tier.
+
+Simulated: `small` with 10 Mbit/s links, 10 ms probes and a 1,500-byte underlay, `uniform` at 70% for 6 s,
+two seeds. Utilization is the range over all links and 1 s windows from the second on. Violations are the verdict's
+with the faults removed from the evidence, as if the underlay had lost the datagrams.
+
+| Loss on every link | Threshold | Utilization | Slowest flow, s | Retransmitted | Violations |
+|---|---|---|---|---|---|
+| 0.3% | Fixed | 0.33 to 0.94 | 6.08, 6.08 | 2% | 7, 2 |
+| | Relative | 0.35 to 0.84 | 6.08, 6.06 | 2% | 0, 0 |
+| 1% | Fixed | 0.09 to 1.00 | 8.33, 9.76 | 12 to 15% | 137, 146 |
+| | Relative | 0.39 to 0.90 | 6.09, 6.13 | 7% | 0, 0 |
+| 3% | Fixed | 0.52 to 0.99 | 6.24, 6.28 | 25% | 0, 0 |
+| | Relative | 0.14 to 1.00 | 6.77, 6.21 | 25% | 0, 0 |
+| 6% | Fixed | 0.49 to 0.99 | 8.09, 9.07 | 57% | 0, 0 |
+| | Relative | 0.44 to 1.00 | 8.55, 8.36 | 57% | 6, 0 |
+| 1%, and one link 10% | Fixed | That link 0.68 | 9.00, 9.41 | 14% | 125, 130 |
+| | Relative | That link 0.01 | 6.33, 6.09 | 7% | 0, 0 |
+
+One link with 2% or 10% among clean ones is avoided exactly as before. The costs: when 3% or more sets in
+everywhere at once, the peers' estimates lag, and links leave the degraded state unevenly for about 200 periods,
+where the fixed threshold kept all of them in it. And a switch whose uplinks all lose under 10% is no longer avoided.
+
 ## Wrong guess: one clock for everything
 The core's clock stops during its own stalls, and at first the dead interval ran on it too. Repeated
 stalls of 2 to 5 periods then stretched failover to 17.5 periods. Sessions now expire on the machine's

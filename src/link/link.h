@@ -33,6 +33,7 @@ class Link {
   [[nodiscard]] const PortStatus& status() const { return status_; }
   // Smoothed transmit rate plus queue, relative to the link rate.
   [[nodiscard]] float load() const { return load_; }
+  [[nodiscard]] LinkQuality& quality() { return quality_; }
   [[nodiscard]] LinkQueue& queue() { return queue_; }
   [[nodiscard]] const LinkQueue& queue() const { return queue_; }
   // Bytes that would still wait if the batch ended now; negative if the link could take more.

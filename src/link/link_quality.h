@@ -2,21 +2,42 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <span>
 
 namespace suvi {
 
 // Decides whether the outgoing direction of a link is lossy or flapping. It counts in probe
 // periods.
+//
+// Lossy means lossier than the switch's other links. Where all lose about kMaxLossFraction, a fixed
+// threshold would avoid a random and changing part of them (journal/failure-detection.md).
 class LinkQuality {
  public:
   [[nodiscard]] bool is_degraded() const { return hold_periods_ > 0; }
 
-  void RecordSent(size_t datagram_count) { sent_ += static_cast<double>(datagram_count); }
+  // Over about 128 periods.
+  [[nodiscard]] double GetLossFraction() const { return long_term_.lost / (long_term_.sent + 1); }
+
+  // `fraction` is the typical GetLossFraction of the links that could replace this one.
+  void SetPeerLossFraction(double fraction) {
+    tolerated_loss_fraction_ = std::min(kPeerLossFactor * fraction, kMaxToleratedLossFraction);
+  }
+
+  void RecordSent(size_t datagram_count) {
+    recent_.sent += static_cast<double>(datagram_count);
+    long_term_.sent += static_cast<double>(datagram_count);
+  }
 
   void RecordLost(size_t datagram_count) {
-    lost_ += static_cast<double>(datagram_count);
-    // An avoided link carries little but probes, so any loss among those extends the avoidance.
-    if (is_degraded() || lost_ >= std::max(kMinLostCount, kMaxLossFraction * sent_)) Degrade();
+    recent_.lost += static_cast<double>(datagram_count);
+    long_term_.lost += static_cast<double>(datagram_count);
+    const double excess_count = recent_.lost - tolerated_loss_fraction_ * recent_.sent;
+    // An avoided link carries little but probes, so any excess among those extends the avoidance.
+    if (is_degraded()
+            ? excess_count > 0
+            : excess_count >= kMinExcessCount && recent_.lost >= kMaxLossFraction * recent_.sent) {
+      Degrade();
+    }
   }
 
   void RecordDown() {
@@ -25,17 +46,33 @@ class LinkQuality {
   }
 
   void EndPeriod(bool is_up) {
-    sent_ *= kLossDecay;
-    lost_ *= kLossDecay;
+    recent_.Decay(kRecentDecay);
+    long_term_.Decay(kLongTermDecay);
     flap_score_ *= kFlapDecay;
     if (is_up && hold_periods_ > 0) --hold_periods_;
   }
 
  private:
+  struct DatagramCounts {
+    void Decay(double factor) {
+      sent *= factor;
+      lost *= factor;
+    }
+
+    double sent = 0;
+    double lost = 0;
+  };
+
   // Retransmission repairs loss below this fraction at less cost than the link's capacity.
   static constexpr double kMaxLossFraction = 0.01;
-  static constexpr double kMinLostCount = 3;
-  static constexpr double kLossDecay = 1 - 1.0 / 32;
+  // Together these put the threshold about five standard deviations above the peers' loss.
+  static constexpr double kPeerLossFactor = 2;
+  static constexpr double kMinExcessCount = 3;
+  // A link that loses more is degraded whatever its peers do, so that paths through other switches
+  // are preferred. Its probes alone then keep it degraded, so it does not flap.
+  static constexpr double kMaxToleratedLossFraction = 0.1;
+  static constexpr double kRecentDecay = 1 - 1.0 / 32;
+  static constexpr double kLongTermDecay = 1 - 1.0 / 128;
   // Reached by the third failure within about 40 periods.
   static constexpr double kMaxFlapScore = 2.2;
   static constexpr double kFlapDecay = 1 - 1.0 / 64;
@@ -44,10 +81,15 @@ class LinkQuality {
 
   void Degrade() { hold_periods_ = kHoldPeriods; }
 
-  double sent_ = 0;
-  double lost_ = 0;
+  DatagramCounts recent_;
+  DatagramCounts long_term_;
+  double tolerated_loss_fraction_ = 0;
   double flap_score_ = 0;
   int hold_periods_ = 0;
 };
+
+// Gives each of `peers`, of which there are at most kMaxLinksPerSwitch, the lower median of the
+// others' loss fractions.
+void ComparePeerLosses(std::span<LinkQuality* const> peers);
 
 }  // namespace suvi

@@ -145,9 +145,26 @@ void SwitchCore::MeasureLoads() {
   ++context_.load_interval_index;
 }
 
+// Links to ToRs and links to other switches lead to different destinations, so they are no peers.
+void SwitchCore::CompareLinkLosses() {
+  const SwitchConfig& config = context_.config;
+  for (const bool is_to_tor : {false, true}) {
+    std::array<LinkQuality*, kMaxLinksPerSwitch> peers;
+    size_t peer_count = 0;
+    for (size_t port = 0; port < links_.size(); ++port) {
+      if (links_[port].is_up() &&
+          (config.ports[port].neighbor < config.addresses.rack_count()) == is_to_tor) {
+        peers[peer_count++] = &links_[port].quality();
+      }
+    }
+    ComparePeerLosses(std::span(peers).first(peer_count));
+  }
+}
+
 void SwitchCore::EndPeriod() {
   MeasureLoads();
   for (Link& link : links_) link.EndPeriod();
+  CompareLinkLosses();
   routes_.EndPeriod();
   forwarder_.selector().EndPeriod();
   if (edge_) edge_->EndPeriod();

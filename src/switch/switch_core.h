@@ -38,6 +38,7 @@ class SwitchCore : private LinkListener {
   void TransmitFullQueues();
   void UpdateRoutes();
   void MeasureLoads();
+  void CompareLinkLosses();
   void EndPeriod();
   [[nodiscard]] RouteView InspectRoute(RackId rack) const;
 

@@ -111,6 +111,30 @@ TEST_F(DegradedLinkTest, LossyLinkIsAvoidedUntilItRecovers) {
   EXPECT_GT(CountPackets(100ms), healthy_count * 2 / 3);
 }
 
+TEST_F(DegradedLinkTest, OnlyALinkThatIsLossierThanItsPeersIsAvoided) {
+  const Topology& topology = fabric_.topology();
+  for (const TopologyLink& link : topology.links) {
+    fabric_.ApplyFault({{}, FaultAction::kSetLoss, link.switches[0], link.switches[1], 0.01});
+  }
+  fabric_.RunFor(200ms);
+  constexpr size_t kSampleCount = 40;
+  size_t degraded_count = 0;
+  for (size_t sample = 0; sample < kSampleCount; ++sample) {
+    fabric_.RunFor(10ms);
+    for (const SimulatedSwitch& process : fabric_.switches()) {
+      for (size_t port = 0; port < process.config().ports.size(); ++port) {
+        degraded_count += process.shared_state().counters().links[port].is_degraded.Get();
+      }
+    }
+  }
+  EXPECT_LT(degraded_count, 2 * topology.links.size() * kSampleCount / 50);
+
+  const uint64_t usual_count = CountPackets(100ms);
+  fabric_.Inject("set-loss", kLink, "0.1");
+  fabric_.RunFor(30ms);
+  EXPECT_LT(CountPackets(100ms), usual_count / 5);
+}
+
 TEST_F(DegradedLinkTest, FlappingLinkIsAvoidedWhileItIsUp) {
   uint64_t count = 0;
   for (int flap = 0; flap < 5; ++flap) {
