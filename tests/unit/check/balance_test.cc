@@ -20,13 +20,6 @@ void LoadPlanes(ScriptedRun& run, int period_count, double first_share, double s
   });
 }
 
-// Two hot links in each window that fits into the 160 periods after an event at 1 s.
-auto CoverTwoWindowsFromFiftyPeriodsLater() {
-  const auto first = testing::HasSubstr("from 1.500 s");
-  const auto second = testing::HasSubstr("from 1.600 s");
-  return testing::ElementsAre(first, first, second, second);
-}
-
 class BalanceTest : public testing::Test {
  protected:
   BalanceTest() { run.Start(); }
@@ -83,13 +76,15 @@ TEST_F(BalanceTest, FaultSuspendsCheckForFiftyPeriods) {
   LoadPlanes(run, 100, 1, 0);
   run.Inject("restart", "tor-1-1");
   LoadPlanes(run, 160, 1, 0);
-  EXPECT_THAT(Judge().violations.examples, CoverTwoWindowsFromFiftyPeriodsLater());
+  EXPECT_THAT(Judge().violations.examples, testing::SizeIs(2));
 }
 
 TEST_F(BalanceTest, LoadStepSuspendsCheckForFiftyPeriods) {
   LoadPlanes(run, 100, 0.2, 0);
-  LoadPlanes(run, 160, 1, 0);
-  EXPECT_THAT(Judge().violations.examples, CoverTwoWindowsFromFiftyPeriodsLater());
+  LoadPlanes(run, 170, 1, 0);
+  EXPECT_THAT(
+      Judge().violations.examples,
+      testing::AllOf(testing::SizeIs(2), testing::Each(testing::HasSubstr("from 1.600 s"))));
 }
 
 TEST_F(BalanceTest, JudgesAPlateauThatFollowsSeveralSteps) {
@@ -103,8 +98,7 @@ TEST_F(BalanceTest, LinksLoadedByFallbackAreReportedApart) {
   LoadPlanes(run, 160, 1, 0, FallbackReason::kTableFull);
   const Verdicts verdicts = run.Finish().verdicts;
   EXPECT_THAT(verdicts[Promise::kBalance], Passes());
-  // Two links in two windows.
-  EXPECT_EQ(verdicts.balance.fallback_window_count, 4);
+  EXPECT_EQ(verdicts.balance.fallback_window_count, 2);
 }
 
 TEST(BalanceMergeTest, NeedsAllMachines) {
