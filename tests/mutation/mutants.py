@@ -42,6 +42,9 @@ MUTANTS: dict[str, list[Edit]] = {
              "  feasible_[rack] = summary.distance;\n"
              "  summary.is_degraded = route.next_hops.empty();"),
     ],
+    "loss_is_relative_to_peer_links": [
+        Edit("switch/switch_core.cc", "  CompareLinkLosses();", ""),
+    ],
     "sequence_is_given_at_first_transmission": [
         Edit(CHANNEL, "  packet->sequence = identity_.next_sequence++;", ""),
         Edit(CHANNEL, "  queue_.Push(packet);",
@@ -52,7 +55,7 @@ MUTANTS: dict[str, list[Edit]] = {
              "  static inline std::array<uint64_t, kFlowBucketCount> tails_"),
     ],
     "packet_waits_for_its_predecessor": [
-        Edit(CHANNEL, "std::max(tail, last_fragment_)", "last_fragment_"),
+        Edit(CHANNEL, "has_tail_[bucket] = true;", ""),
     ],
     "every_packet_carries_base": [
         Edit(EGRESS, "if (header.base > active.window.cumulative())", "if (false)"),
@@ -97,7 +100,7 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit(CHANNEL, "header.is_fragment = packet.is_fragment;", ""),
     ],
     "later_packets_wait_for_a_fragment": [
-        Edit(CHANNEL, "std::max(tail, last_fragment_)", "tail"),
+        Edit(CHANNEL, "if (packet->is_fragment) last_fragment_ = packet->sequence;", ""),
     ],
     "nothing_passes_a_queued_fragment": [
         Edit("transport/fair_queue.h", "packet->is_fragment || !behind_fragment_.empty()",
@@ -132,12 +135,12 @@ MUTANTS: dict[str, list[Edit]] = {
              "    sent_.ForEach([&](Packet& packet) { SetSendState(packet, SendState::kLost); });"),
     ],
     "idle_channel_keeps_its_owner": [
-        Edit(EGRESS, "        active->channel->active = nullptr;",
-             "        active->channel->active = nullptr;\n        active->channel->owner = 0;"),
+        Edit(EGRESS, "active.channel->active = nullptr;",
+             "active.channel->active = nullptr;\n    active.channel->owner = 0;"),
     ],
     "idle_channel_keeps_its_base": [
-        Edit(EGRESS, "active->channel->cumulative = active->window.cumulative();",
-             "active->channel->cumulative = 0;"),
+        Edit(EGRESS, "active.channel->cumulative = active.window.cumulative();",
+             "active.channel->cumulative = 0;"),
     ],
     "window_is_at_least_one_packet": [
         Edit("transport/congestion_window.h", "in_flight_ < size_",
