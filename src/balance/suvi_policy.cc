@@ -12,6 +12,10 @@ constexpr float kUtilizationFloor = 0.5F;
 constexpr float kUtilizationWeight = 0.5F;
 constexpr float kQueueCostWeight = 2;
 constexpr float kQueueLoadWeight = 1.25F;
+// Traffic follows the shares only as fast as new flowlets start. With fewer than this many in a
+// load interval, a queue moves the multiplier proportionally less, or the lag would make it
+// oscillate.
+constexpr float kFullGainChoiceCount = 16;
 constexpr float kMinCost = 0.25F;
 // A long queue lowers a share at once, but moves the multiplier no faster than this one does.
 constexpr float kQueueCeiling = 0.75F;
@@ -82,13 +86,15 @@ void SuviPolicy::UpdateShares(RackId rack, HopState* hops) {
   std::array<float, kMaxLinksPerSwitch> loads;
   float weighted_load = 0;
   float old_total = 0;
+  const auto choice_count = static_cast<float>(std::exchange(racks_[rack].choice_count, 0));
+  const float queue_weight = kQueueLoadWeight * std::min(choice_count / kFullGainChoiceCount, 1.0F);
   for (const PortIndex port : next_hops) {
     const float utilization = std::max(congestion.utilizations[port], kUtilizationFloor);
     const float base = 1 - kUtilizationWeight * (1 - utilization);
     const float queue = congestion.queues[port] * congestion.gain_factor;
     costs[port] = std::max(base + kQueueCostWeight * queue, kMinCost);
     // The multiplier integrates a queue that is itself an integral, so its gain falls twice.
-    loads[port] = base + kQueueLoadWeight * std::min(queue * congestion.gain_factor, kQueueCeiling);
+    loads[port] = base + queue_weight * std::min(queue * congestion.gain_factor, kQueueCeiling);
     weighted_load += hops[port].share * loads[port];
     old_total += hops[port].share;
   }
@@ -119,6 +125,7 @@ void SuviPolicy::UpdateShares(RackId rack, HopState* hops) {
 PortIndex SuviPolicy::ChooseHop(RackId rack, uint32_t /*flow_hash*/, PortSet candidates,
                                 bool follows_idle_gap) {
   const HopState* hops = RefreshHops(rack);
+  ++racks_[rack].choice_count;
   double least_backlog = std::numeric_limits<double>::max();
   for (const PortIndex port : candidates) {
     least_backlog = std::min(least_backlog, links_[port].GetBacklog());

@@ -43,6 +43,8 @@ class SuviPolicy : public Policy {
     uint32_t route_version = 0;
     // Of the last update of the shares.
     uint32_t load_interval_index = 0;
+    // New flowlets since then.
+    uint32_t choice_count = 0;
   };
 
   [[nodiscard]] HopState* GetHops(RackId rack) const {

@@ -84,6 +84,9 @@ class IngressChannel {
   [[nodiscard]] TimePoint GetSendTime() const;
   [[nodiscard]] bool CanSendNewPacket(Incarnation advertised) const;
   [[nodiscard]] Duration GetLossDelay() const;
+  [[nodiscard]] Duration GetRetryTimeout() const {
+    return GetLossDelay() + context_.limits.ack_delay;
+  }
   [[nodiscard]] TimePoint GetProgressDeadline() const;
   [[nodiscard]] DataHeader MakeHeader() const;
 

@@ -226,7 +226,7 @@ void IngressChannel::RecordProgress() {
 
 void IngressChannel::ArmRetryTimer() {
   const int shift = std::clamp(timeout_count_ - kEvenRetryCount, 0, kMaxBackoffShift);
-  const Duration timeout = GetLossDelay() + context_.limits.ack_delay;
+  const Duration timeout = GetRetryTimeout();
   // A request is cheap, and must notice a host that returns well within hold_timeout.
   const bool is_request = sent_.empty() || sent_.front()->send_state == SendState::kReceived;
   const Duration longest = std::max(
@@ -271,9 +271,14 @@ void IngressChannel::HandleRetryTimeout() {
     retry_time_ = context_.now + context_.limits.probe_period;
     return;
   }
+  Packet* oldest = sent_.front();
+  if (oldest != nullptr && oldest->send_state == SendState::kInFlight) {
+    // The rack's other channels may have measured a longer round trip since the timer was armed.
+    retry_time_ = oldest->send_time + GetRetryTimeout();
+    if (retry_time_ > context_.now) return;
+  }
   if (timeout_count_ < UINT8_MAX) ++timeout_count_;
   ArmRetryTimer();
-  Packet* oldest = sent_.front();
   if (oldest == nullptr || oldest->send_state == SendState::kReceived) return RequestAck();
   if (oldest->send_state == SendState::kInFlight) window_.RecordLeftFabric(oldest->ip_size);
   oldest->is_retransmitted = true;

@@ -66,8 +66,12 @@ TEST_F(BrokenFabricTest, AccountingFailsOnSwitchesThatGiveUpEarly) {
 
 TEST_F(BrokenFabricTest, FailoverFailsOnSwitchesThatDetectSlowly) {
   const std::string faults = "0.5,kill,spine-0-0\n";
-  // Retransmissions keep their pace, so that the dead hop goes on getting traffic.
-  actual.settings.reorder_window = 2 * kPeriod;
+  // The first flow's window fills with lost packets, and its retries take a hop by chance. These
+  // start with empty windows just after the failover is due.
+  for (const HostIndex destination : {5, 6, 7}) {
+    flows.AddFlow(
+        {.start = 60 * kPeriod, .size_bytes = 5000, .source = 1, .destination = destination});
+  }
   EXPECT_THAT(Run(faults).verdicts[Promise::kFailover], Passes());
   *actual.settings.probe_period *= 8;
   EXPECT_THAT(Run(faults).verdicts[Promise::kFailover], FailsWith("agg-0-0:spine-0-0"));
