@@ -31,7 +31,8 @@ A run over an underlay with 1% loss failed the balance verdict. The first guess 
 could not see which links were lossy. But with the same loss on all links none should be avoided, and
 many were. A link counted as lossy above a fixed 1%, so chance put each on either side. It could not stay
 there either: an avoided link carries 30 probes in its hold time, and at 1% all of them usually arrive.
-`set-loss` on every link hides this from the verdict, for which a lossy link is no alternative.
+`set-loss` on every link hid this from the verdict, for which no lossy link was an alternative. It now
+excuses only a link that loses more than the least lossy one.
 
 Hysteresis was rejected by arithmetic: a healed link must be back within 50 periods, and 50 probes cannot tell
 1% from 0. The threshold is now relative to the median of the switch's other links in the same tier.
@@ -52,6 +53,9 @@ with the faults removed from the evidence, as if the underlay had lost the datag
 | | Relative | 0.44 to 1.00 | 8.55, 8.36 | 57% | 6, 0 |
 | 1%, and one link 10% | Fixed | That link 0.68 | 9.00, 9.41 | 14% | 125, 130 |
 | | Relative | That link 0.01 | 6.33, 6.09 | 7% | 0, 0 |
+
+Real processes with 1% on every link and three fresh seeds agree: the slowest flow took 8.88, 8.80 and 8.80 s
+with 115, 114 and 216 violations, and now takes 6.21, 6.11 and 6.12 s with none.
 
 One link with 2% or 10% among clean ones is avoided exactly as before. The costs: when 3% or more sets in
 everywhere at once, the peers' estimates lag, and links leave the degraded state unevenly for about 200 periods,

@@ -23,8 +23,8 @@ constexpr size_t kFrameSize = kPayloadSize + 42;
 
 // Prints `phase` to standard error, with the time since the first call.
 void ReportPhase(double load, std::string_view phase) {
-  static const TimePoint kStartTime = GetMonotonicTime();
-  fmt::print(stderr, "{:6.1f} s, load {:.2f}: {}\n", ToSeconds(GetMonotonicTime() - kStartTime),
+  static const TimePoint start_time = GetMonotonicTime();
+  fmt::print(stderr, "{:6.1f} s, load {:.2f}: {}\n", ToSeconds(GetMonotonicTime() - start_time),
              load, phase);
 }
 

@@ -129,6 +129,7 @@ class ColdPathFinder {
     for (WireIndex wire = 0; wire < fabric.link_load.bytes.size(); ++wire) {
       const auto bytes = fabric.link_load.SumBytes(wire, first_bin * kBinPeriods, kWindowPeriods);
       const Rate rate = Rate::FromBitsPerSecond(state_.GetLink(wire).rate_bps);
+      common_loss_fraction_ = std::min(common_loss_fraction_, state_.GetLink(wire).loss_fraction);
       utilizations_.push_back(static_cast<double>(bytes) /
                               rate.GetBytesIn(kWindowPeriods * evidence.probe_period()));
     }
@@ -148,8 +149,9 @@ class ColdPathFinder {
   // Indexed by destination.
   [[nodiscard]] std::vector<bool> FindColdPaths(RackId source) const {
     const auto cold = state_.ComputeDistances(source, [&](WireIndex wire) {
-      return utilizations_[wire] < kColdUtilization && state_.GetLink(wire).loss_fraction == 0 &&
-             !is_drained_[wire] && !is_drained_[wire ^ 1];
+      return utilizations_[wire] < kColdUtilization &&
+             state_.GetLink(wire).loss_fraction <= common_loss_fraction_ && !is_drained_[wire] &&
+             !is_drained_[wire ^ 1];
     });
     // In a busy fabric the search above ends at once, and this one is not needed.
     std::vector<uint8_t> shortest;
@@ -163,6 +165,8 @@ class ColdPathFinder {
   }
 
   FabricState state_;
+  // Loss that every link has is no reason to avoid one.
+  double common_loss_fraction_ = 1;
   // Indexed by WireIndex.
   std::vector<double> utilizations_;
   std::vector<bool> is_drained_;

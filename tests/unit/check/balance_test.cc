@@ -1,4 +1,5 @@
 #include "base/errors.h"
+#include "check/fabric_state.h"
 #include "check/scripted_run.h"
 #include "check/verdict_matchers.h"
 
@@ -64,6 +65,15 @@ TEST_F(BalanceTest, DeadAndLossyPathsAreNoAlternative) {
   run.Inject("kill", "agg-1-1");
   LoadPlanes(run, 200, 1, 0);
   EXPECT_THAT(Judge(), Passes());
+}
+
+TEST_F(BalanceTest, LossOnEveryLinkExcusesNothing) {
+  const Topology topology = MakeTestTopology();
+  for (size_t link = 0; link < topology.links.size(); ++link) {
+    run.Inject("set-loss", FormatWire(topology, 2 * link), "0.01");
+  }
+  LoadPlanes(run, 200, 1, 0);
+  EXPECT_THAT(Judge(), FailsWith("tor-0-0:agg-0-0 averaged 100%"));
 }
 
 TEST_F(BalanceTest, UtilizationFollowsRateChange) {
