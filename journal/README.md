@@ -9,6 +9,7 @@ Figures here are from the code of that moment; `docs/` has the current ones.
 | [edge-ordering.md](edge-ordering.md) | Order, retransmission and giving up at the edge |
 | [flowlet-assignment.md](flowlet-assignment.md) | Shares, herding, elephant threshold, flowlet size, damping |
 | [window-control.md](window-control.md) | A delay law instead of DCTCP |
+| [round-trip-balancing.md](round-trip-balancing.md) | Round trips as a balancing signal, a flatter window law, reservations |
 | [failure-detection.md](failure-detection.md) | Probes, overdue neighbors, false suspicions |
 | [switch-process.md](switch-process.md) | The event loop and sockets |
 | [switch-cost.md](switch-cost.md) | What limits one switch on one core |

@@ -51,4 +51,5 @@ does not grow with the number of channels. `flowlet-assignment.md` compares the 
 
 Still missed: in the worst seed, a rack whose four flows all leave the pod needs the whole of a slow
 link that racks with alternatives also use. Every link involved is full, so their loads barely differ,
-and the shares take longer than the step to move.
+and the shares take longer than the step to move. `round-trip-balancing.md` solves that, and changes
+the shape of this law.

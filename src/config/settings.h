@@ -37,7 +37,7 @@ struct Settings {
   // Bytes; auto is 32 KB under `suvi`, and infinite under `hula` and `letflow`.
   std::optional<uint64_t> elephant_threshold;
   uint32_t elephant_flowlet_packets = 1;
-  // Step size of the per-period update of next hops' shares, in (0, 1].
+  // Step size of each update of next hops' shares, in (0, 1].
   double share_gain = 0.25;
 
   uint32_t host_mtu = 1500;
@@ -56,7 +56,7 @@ struct Settings {
   // fairly, which lengthens training steps. Choose it where queue delay matters more than the
   // slowest flow; see journal/window-control.md.
   CongestionControl congestion_control = CongestionControl::kDelay;
-  // Queue delay at which a channel sends at exactly its line rate.
+  // Scale of the window law's queue delays. At a quarter of it, a channel sends at its line rate.
   std::optional<Duration> queue_target;
   // Least time that a packet may lag behind later ones before it is resent.
   std::optional<Duration> reorder_window;
