@@ -13,6 +13,8 @@ Figures here are from the code of that moment; `docs/` has the current ones.
 | [failure-detection.md](failure-detection.md) | Probes, overdue neighbors, false suspicions |
 | [switch-process.md](switch-process.md) | The event loop and sockets |
 | [switch-cost.md](switch-cost.md) | What limits one switch on one core |
+| [cache-misses.md](cache-misses.md) | Memory layout and prefetching for a packed machine |
+| [overload.md](overload.md) | Backpressure when CPU time runs out |
 | [auto-intervals.md](auto-intervals.md) | `batch_interval` and `probe_period` |
 | [cpu-pinning.md](cpu-pinning.md), [scheduler-weights.md](scheduler-weights.md) | Packing 832 switches on 32 cores |
 | [several-machines.md](several-machines.md) | Running across machines |

@@ -16,8 +16,9 @@ The measure is ports per core: link ends plus host ports, on the busiest machine
 | Proportional, 62 µs | 500 µs | 2 ms | 32 ms | Doubles the latency of `small`, and a 50 ms period would break the rule of two batch intervals |
 | Interpolation between the three targets | 250 µs | 2 ms | 20 ms | Chosen |
 
-No constant fits all three. The point for `small` has since moved to 500 µs (`window-control.md`). With the interpolation,
-`small` on 2 cores (128 ports per core) gets 5.6 ms and 18 ms.
+No constant fits all three. The point for `small` has since moved to 500 µs (`window-control.md`), and that
+for `reference` to 25 ms (`cache-misses.md`). With the interpolation,
+`small` on 2 cores (128 ports per core) gets 6.6 ms and 18 ms.
 
 ## Further rules
 - The core count is the affinity mask capped by the cgroup quota. A container with a quota of 2 cores

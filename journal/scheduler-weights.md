@@ -34,3 +34,17 @@ because a lower weight would only lose time to other programs.
 With those weights, one run of `bench/reference_fabric.py --measure permutation --step-s 6` took 11.3 s
 against 16.0 s before, and 35.7 s under `ecmp`. It still had 45 unplanned pauses and was CPU-limited:
 the weights choose who waits, and add no capacity.
+
+## The square root
+
+Once sockets signalled their queue, proportional weights starved the ToRs instead. A switch's CPU time
+grows more slowly than its port rate: 1, 1.5 and 2.5 for the three tiers. 24 pods on 24 cores, a
+permutation with a bound of 5.8 s, two alternating runs:
+
+| Nice: ToR, aggregation, spine | Slowest flow, s | Links down | Bytes resent |
+|---|---|---|---|
+| 6, 3, 0 | 8.8, 10.3 | 327, 642 | 0.18%, 0.47% |
+| **3, 2, 0** | 7.1, 8.1 | 0, 56 | 0.06%, 0.17% |
+| 0, 0, 0 | 8.7, 9.5 | 914, 1,440 | 1.7%, 2.6% |
+
+The weight now follows the square root of the rate.

@@ -42,9 +42,13 @@ class LinkQueue {
   void Write(double budget, DatagramWriter& writer, PhysicalLayer& physical_layer) {
     const auto has_budget = [&] { return static_cast<double>(writer.byte_count()) < budget; };
     while (!acks_.empty() && has_budget()) writer.AddPacket(Pop(acks_));
+    const double units_per_ns =
+        kDelayUnitsPerTarget / static_cast<double>(context_.limits.queue_target.count());
     while (!data_.empty() && has_budget()) {
       Packet* packet = Pop(data_);
-      const uint8_t delay = context_.limits.EncodeQueueDelay(context_.now - packet->queue_time);
+      const auto wait_ns = static_cast<double>((context_.now - packet->queue_time).count());
+      const auto delay =
+          static_cast<uint8_t>(std::min<double>(wait_ns * units_per_ns + 0.5, UINT8_MAX));
       uint8_t& longest_delay = packet->output()[kQueueDelayOffset];
       longest_delay = std::max(longest_delay, delay);
       if (delay > kDelayUnitsPerTarget) counters_.marked_packets.Add();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/random.h"
+#include "runtime/overload_control.h"
 #include "runtime/packet.h"
 #include "runtime/switch_limits.h"
 
@@ -31,6 +32,7 @@ struct SwitchContext {
   const SwitchLimits limits;
   SwitchCounters& counters;
   PacketPool pool;
+  OverloadControl overload{limits};
   Random random;
   const Incarnation incarnation;
   // Increases by one whenever the links have measured their loads.
@@ -41,9 +43,6 @@ struct SwitchContext {
   TimePoint now;
   // The same instant on the driver's clock.
   TimePoint driver_time;
-  // How much longer than a batch interval the datagram that is being read has waited for this
-  // switch, as a record's queue_delay. A switch without CPU time is as congested as a full link.
-  uint8_t input_delay = 0;
   // The previous batch was so long ago that other processes have probably evicted its state.
   bool is_cache_cold = false;
 };

@@ -29,7 +29,6 @@ SwitchLimits::SwitchLimits(const SwitchConfig& config)
       overdue_interval(3 * probe_period / 2 + 2 * batch_interval),
       round_trip(std::max(config.round_trip, 2 * batch_interval + Duration(10'000))),
       queue_target(std::max(config.settings.queue_target.value_or(round_trip / 2), Duration(1000))),
-      delay_units_per_ns(kDelayUnitsPerTarget / static_cast<double>(queue_target.count())),
       // Loss is rare and scheduling delays are not, so a late packet gets much of the time that
       // failure detection takes anyway.
       min_reorder_window(config.settings.reorder_window.value_or(2 * probe_period)),

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <algorithm>
-
 #include "config/switch_config.h"
 
 namespace suvi {
@@ -10,12 +8,6 @@ namespace suvi {
 struct SwitchLimits {
   explicit SwitchLimits(const SwitchConfig& config);
 
-  // Converts to a data record's queue_delay.
-  [[nodiscard]] uint8_t EncodeQueueDelay(Duration delay) const {
-    const double units = static_cast<double>(delay.count()) * delay_units_per_ns;
-    return static_cast<uint8_t>(std::clamp<double>(units + 0.5, 0, UINT8_MAX));
-  }
-
   Duration probe_period;
   Duration batch_interval;
   Duration dead_interval;
@@ -23,7 +15,6 @@ struct SwitchLimits {
   Duration overdue_interval;
   Duration round_trip;
   Duration queue_target;
-  double delay_units_per_ns;
   Duration min_reorder_window;
   // The longest that an egress ToR delays an acknowledgment to combine it with later ones.
   Duration ack_delay;

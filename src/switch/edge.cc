@@ -64,6 +64,7 @@ TimePoint Edge::DeliverFrames() {
 }
 
 TimePoint Edge::Poll() {
+  for (HostPort& port : host_ports_) port.RenewInputBudget();
   ingress_.Poll();
   TimePoint deadline = DeliverFrames();
   const size_t ready_count = ingress_.ready_count();

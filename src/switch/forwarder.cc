@@ -45,7 +45,8 @@ void Forwarder::Forward(RoutedRecord record) {
   Packet* packet = context_.pool.CopyRecord(record.bytes());
   packet->output_size = AppendVisited(packet->buffer, packet->output_size, context_.config.id);
   if (record.is_data()) {
-    packet->buffer[kQueueDelayOffset] = std::max(record.queue_delay(), context_.input_delay);
+    packet->buffer[kQueueDelayOffset] =
+        std::max(record.queue_delay(), context_.overload.input_delay());
   }
   packet->usable_ports = GetCandidates(record, record.visited_count());
   Enqueue(packet, record);

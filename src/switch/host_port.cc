@@ -43,6 +43,7 @@ void HostPort::SetConnected(bool is_connected) {
 }
 
 void HostPort::HandleFrame(Bytes frame) {
+  input_budget_ -= static_cast<double>(frame.size());
   auto& refused = context_.counters.refused;
   if (frame.size() < kEthernetHeaderSize) return refused[RefusalReason::kMalformed].Add();
   const Bytes source_mac = frame.subspan(host_mac_.size(), host_mac_.size());

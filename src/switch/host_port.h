@@ -1,5 +1,7 @@
 #pragma once
 
+#include <limits>
+
 #include "gateway/gateway.h"
 #include "transport/egress.h"
 #include "transport/ingress.h"
@@ -17,8 +19,12 @@ class HostPort {
   void SetConnected(bool is_connected);
   void SetIsTap(bool is_tap) { is_tap_ = is_tap; }
 
+  // Call at the end of a batch. An overloaded ToR limits what a stream port delivers in the next.
+  void RenewInputBudget() {
+    input_budget_ = context_.overload.GetInputBudget(context_.config.host_ports[index_].rate);
+  }
   [[nodiscard]] bool CanAcceptFrame() const {
-    return is_tap_ || ingress_.buffers().HasRoom(index_);
+    return is_tap_ || (input_budget_ > 0 && ingress_.buffers().HasRoom(index_));
   }
   void HandleFrame(Bytes frame);
 
@@ -44,6 +50,7 @@ class HostPort {
   Gateway gateway_;
   bool is_connected_ = false;
   bool is_tap_;
+  double input_budget_ = std::numeric_limits<double>::infinity();
   // Broadcast until the host has sent a frame.
   MacAddress host_mac_ = kBroadcastMac;
   // When the first and the next ARP request of this connection are sent.

@@ -51,6 +51,7 @@ void SwitchCore::BeginBatch(TimePoint now) {
   context_.is_cache_cold = gap > kColdCacheGap;
   PrefetchBatchState();
   context_.counters.lateness.Record(lateness);
+  context_.overload.BeginBatch(lateness);
   if (lateness > limits.probe_period) {
     clock_origin_ += lateness - limits.probe_period;
     context_.RecordEvent(EventKind::kStall, 0, gap);
@@ -67,9 +68,9 @@ void SwitchCore::BeginBatch(TimePoint now) {
 }
 
 void SwitchCore::HandleDatagram(PortIndex port, Bytes datagram, Duration wait) {
-  context_.input_delay = context_.limits.EncodeQueueDelay(wait - context_.limits.batch_interval);
+  context_.overload.BeginDatagram(wait);
   links_[port].HandleDatagram(datagram);
-  context_.input_delay = 0;
+  context_.overload.FinishDatagram();
 }
 
 void SwitchCore::PrefetchBatchState() {

@@ -38,7 +38,7 @@ bool Egress::HandleRecord(RoutedRecord record) {
       static_cast<int32_t>(header.timestamp - active.newest_timestamp) > 0) {
     active.newest_timestamp = header.timestamp;
   }
-  active.queue_delay_sum += std::max(header.queue_delay, context_.input_delay);
+  active.queue_delay_sum += std::max(header.queue_delay, context_.overload.input_delay());
   active.arrival_time = context_.now;
   active.has_new_arrivals = true;
   RecordChange(active);

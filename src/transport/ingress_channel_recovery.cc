@@ -80,6 +80,7 @@ void IngressChannel::HandleAck(const Ack& ack) {
     }
   }
 
+  described_end_ = GetDescribedEnd(ack);
   if (answers_request) MarkDiscardedPackets(ack);
   const bool has_received = MarkReceivedPackets(ack);
   const bool has_resolved = ReleaseResolvedPackets(ack);
@@ -87,7 +88,6 @@ void IngressChannel::HandleAck(const Ack& ack) {
   const bool is_host_ready = ack.is_host_connected && !ack.is_host_blocked;
   is_host_failing_ = !is_host_ready && !ack.has_host_progressed;
   report_time_ = context_.now;
-  described_end_ = GetDescribedEnd(ack);
   if (has_resolved || ack.has_host_progressed ||
       (state_ == State::kUnresponsive && is_host_ready)) {
     RecordProgress();
@@ -171,13 +171,12 @@ bool IngressChannel::ReleaseResolvedPackets(const Ack& ack) {
 // Reports overtake each other, so only the answer to a request proves that a copy which was
 // reported as received has been discarded since.
 void IngressChannel::MarkDiscardedPackets(const Ack& ack) {
-  const CopyState unlisted_state =
-      ack.run_count < Ack::kMaxRunCount ? CopyState::kMissing : CopyState::kReceived;
   ReportCursor cursor(ack);
   unreceived_ = {};
   sent_.ForEach([&](Packet& packet) {
-    const CopyState state = cursor.GetState(packet.sequence).value_or(unlisted_state);
-    if (state == CopyState::kMissing && packet.send_state == SendState::kReceived) {
+    const CopyState state = cursor.GetState(packet.sequence).value_or(CopyState::kMissing);
+    if (state == CopyState::kMissing && packet.sequence < described_end_ &&
+        packet.send_state == SendState::kReceived) {
       SetSendState(packet, SendState::kLost);
     }
     if (packet.send_state != SendState::kReceived) unreceived_.PushBack(&packet);

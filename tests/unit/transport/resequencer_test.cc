@@ -11,7 +11,6 @@ namespace {
 TEST(ResequencerTest, ReleasesEachFlowInOrderForAnyArrivalOrder) {
   Random random(1);
   Resequencer window(1, std::pmr::new_delete_resource());
-  window.Restart(1);
   std::map<uint32_t, uint64_t> tails;
   std::map<uint32_t, uint64_t> released_tails;
   uint64_t next_sequence = 1;
@@ -47,7 +46,6 @@ TEST(ResequencerTest, ReleasesEachFlowInOrderForAnyArrivalOrder) {
 
 TEST(ResequencerTest, BaseResolvesWhatIngressGaveUp) {
   Resequencer window(1, std::pmr::new_delete_resource());
-  window.Restart(1);
   Packet abandoned{.sequence = 2, .predecessor = 1};
   Packet waiting{.sequence = 4, .predecessor = 3};
   window.Hold(&waiting);

@@ -1,0 +1,69 @@
+# Backpressure when the machine runs out of CPU time
+
+## Problem
+
+A swing at twice the reference link rate offers 1.5 to 1.7 times what the cores can carry. The fabric
+kept order and lost nothing, but collapsed: 32,954 links went down, 12% of the bytes were resent, and
+the ToRs' buffers filled to 9.3 GB.
+
+Two loops feed it. A late switch catches up, so its next batch is longer and makes its neighbors on the
+core later still, until a round outlasts the dead interval. And the window law holds a channel's *rate*,
+so a round trip that grows from lateness grows the window. Nothing signalled congestion, because the
+queue was in the sockets, which no record saw.
+
+## Options
+
+Real processes. The host's other tenants moved single runs by 30%, so pairs ran at the same time, on
+12 cores and 12 pods each, or directly after each other.
+
+**Report the wait in the socket as queue delay.** The gain is in queue targets for each probe period of
+wait. 24 pods on 24 cores, 10 Mbit/s, 24 s swing:
+
+| Gain | Run, s | Links down | Resent | Longest delivery gap, s |
+|---|---|---|---|---|
+| 0.9 (the wait itself) | 53.3 | 32,954 | 12.5% | 31 |
+| 4 | 50.0 | 13,288 | 5.2% | 17 |
+| 8 | 30.0, 48.2 | 134, 23,697 | 0.1%, 5.5% | 3, 21 |
+| 12 | 46.3 | 9,389 | 2.1% | 20 |
+| 16 | 38.8 | 1,307 | 0.6% | 18 |
+
+The first run at 8 looked like the cure, and was a quiet minute on the host. The signal cannot reach
+flows of one packet for each channel, and without a cap it starves an elephant, whose packets then
+fill its host's buffer and block the host's other flows.
+
+**Admit less at a ToR that keeps running late.** 18 s swing; the rows of a block ran together:
+
+| Admission limit | Gain | Run, s | Links down | Resent | Gap, s | ToRs' memory, GB |
+|---|---|---|---|---|---|---|
+| No | 12 | 32.7 | 4,749 | 2.4% | 15.6 | 3.2 |
+| Yes | 4 | 25.6 | 236 | 0.15% | 2.8 | 1.4 |
+| | | | | | | |
+| Yes | 0 | 24.7 | 148 | 0.12% | 1.6 | 1.3 |
+| Yes | 8 | 25.6 | 230 | 0.13% | 4.4 | 1.6 |
+| | | | | | | |
+| Yes | 0 | 25.1 | 474 | 0.39% | 4.0 | 1.5 |
+| Yes | 12, capped and gated | 24.7 | 486 | 0.26% | 3.1 | 1.7 |
+
+A limit twice as fast and twice as steep gained nothing (25.5 and 26.6 s against 25.1 and 25.2).
+
+The limit alone suffices when ToRs share the overloaded cores. It does nothing when only transit
+switches are short of time. The `small` shape at 500 Mbit/s with all 8 spines on one core, two to four
+runs each:
+
+| Gain | Links down | Resent |
+|---|---|---|
+| 0 | 288 to 456 | 14 to 20% |
+| 4 | 88 to 392 | 3 to 12% |
+| 8 | 8 to 24 | 0.5 to 0.9% |
+| 16 | 0 | 0.08 to 0.16% |
+| 12, capped and gated | 32 to 88 | 0.7 to 2.3% |
+
+Stretching the batch interval under load would save datagrams, and was rejected by arithmetic: with
+50 ms for each hop, news of a failure would need more than the 10 periods that are promised.
+
+## Choice
+
+Both, and only while a switch's mean lateness exceeds a quarter of the probe period. That gate costs
+some of the gain in the last table, because the first round trips run unchecked. It ensures that one
+stall, which every virtual machine has, slows no training step. The signal is capped where the window
+law leaves a twentieth of the line rate.
