@@ -126,3 +126,29 @@ oversubscribed all-to-all takes 1.07 instead of 1.05.
 
 Still missed: a 383-to-1 incast on *slow* resends 6% of its bytes, as it did before, and an oversubscribed
 all-to-all there takes 1.10 and resends 0.13% (1.17 and 2.5% before).
+
+### Larger shapes
+Commit c44f874, three seeds each, with `bench/tail_latency.py`.
+
+| Shape | Permutation | Over `ecmp`, `hula` | Asymmetric | Herding: peak, settled |
+|---|---|---|---|---|
+| `reference` at 1 Gbit/s with 1 ms probes, simulated | 1.037 to 1.038 | 4.9 to 5.9 each | 1.080 to 1.085 | 5.6%, 4.3% |
+| `medium`, real processes at an eighth of the speed | 1.036 to 1.039 | 3.9 to 4.4 | | 6.0%, 5.6% |
+
+The earlier 1.103 on `reference` came from a step of 20 round trips; these have 130.
+
+### Real processes at full speed
+`small` on 24 cores, commit 722fc76. The asymmetric step took 1.113, 1.141 and 1.186 times its bound, and
+at most 1.017 times longer with stale probes. Collectives alternated with commit 950a1bf, six or seven runs
+each, while the host withheld 0.4 to 4.4 s of CPU time in each run:
+
+| | 950a1bf | 722fc76 |
+|---|---|---|
+| Permutation | 1.043 to 1.066 | 1.046 to 1.065, and **1.104** in the run that lost the most CPU time |
+| All-reduce | 1.046 to 1.085 | 1.043 to 1.081 |
+| All-to-all | 1.067 to **1.165** | 1.029 to 1.079 |
+| Oversubscribed all-to-all | 1.068 to **1.218**, 0.05 to **3.2%** resent | 1.044 to 1.048, under 0.001% |
+
+A set of three seeds just before these was worse, with no record of the host's load: permutation up to
+**1.142**, all-to-all **1.173** with **0.7%** resent, oversubscribed all-to-all **1.390** with **2.6%**, and one
+spine **11.6%** off its share under bursts every 30 periods. Stalls of the machine are the likely cause.
