@@ -23,8 +23,8 @@ constexpr size_t kMaxBatchFootprint = 384 << 10;
 constexpr size_t kPortQuantum = 48 << 10;
 // Waking a blocked receiver costs the sender as much as 20 KB of data. After a datagram this large
 // the sender is probably short of CPU time, so the switch polls for some intervals instead.
-constexpr size_t kBulkDatagramSize = 48 << 10;
-constexpr int kBulkPollIntervals = 8;
+constexpr size_t kBulkDatagramSize = 16 << 10;
+constexpr int kBulkPollIntervals = 16;
 
 uint64_t DrawSeed() {
   std::random_device device;
