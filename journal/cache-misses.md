@@ -22,7 +22,7 @@ swapped cores. Each row is one change against the row before it. Identical progr
 | Write to the hosts before reading them, so that the ingress reuses hot buffers | -2%, and 15% less memory | | | Yes |
 | Prefetch all live packets, channels and routes at a wake-up; choose the hop from the received bytes | -6% | -4% | -2% | Yes |
 | Batches of 25 ms rather than 20 | -7% | -8% | -6% | Yes |
-| Link-time optimization without a PLT | -2% | -2% | -1% | No: within the noise |
+| Link-time optimization without a PLT | -2% | -2% | -1% | Only for a saturated switch (`switch-cost.md`) |
 | Huge pages for all pools and the heap | -4% | -4% | -3% | No: 6.4 GB against 0.4 |
 
 The batch interval was measured in separate runs. Together the changes take 25% off, and the swing

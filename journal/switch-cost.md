@@ -31,7 +31,7 @@ resequencer's insertion, which is linear in the number of held packets.
 
 Writing to hosts in mid-batch, every 400 KB, gained nothing at the egress: 0.75, 0.76 and 1.00 against 0.76, 0.79 and 1.04.
 
-## What is left
+## What was left then
 
 A saturated ToR keeps its whole ingress buffer full, and cycles through it in FIFO order, so every packet is cold at each of
 the four times that it is touched. That buffer is sized to ride out a failure at the link rate, which for the benchmark's links means
@@ -52,3 +52,25 @@ TCP filled the device's FIFO, and the acknowledgments of the host's incoming flo
 | Both | 1.29 to 1.35 |
 
 Loss at the ingress buffer was the first guess, and was wrong. `suvi netns add` installs the shaper, as the kernel baseline's hosts have one.
+
+## Batches that fit the cache
+
+The layout changes in `cache-misses.md` did nothing for a saturated ingress ToR, whose batch still read
+every port's whole buffer before it sent anything. Million packets/s; single runs on a busy machine,
+except the last row, which has medians of five alternating runs on a quiet one:
+
+| Change | Ingress, 64 B | Ingress, 1,400 B | Egress, 64 B | Egress, 1,400 B | Transit, 64 B | Transit, 1,400 B |
+|---|---|---|---|---|---|---|
+| Before | 0.22 | 0.23 | 1.43 | 0.44 | 4.7 | 0.96 |
+| At most 384 KB from the hosts in a batch, and delivery after as much; sockets take turns | 0.99 | 0.48 | 2.22 | 0.65 | 4.0 | 0.79 |
+| Poll for some intervals after a large datagram | 1.29 | 0.44 | 2.23 | 0.75 | 4.7 | 0.81 |
+| `-O3` with link-time optimization, against `-O2` | 1.62 to 1.67 | 0.67 to 0.66 | 2.82 to 3.36 | 1.09 to 1.09 | 4.70 to 4.61 | 1.12 to 1.22 |
+
+Delivery in mid-batch had gained nothing earlier, because one socket was drained before the next, and so
+nearly every packet waited for a predecessor. Polling targets the cost of waking a blocked receiver,
+which fell from 15-20% of a transit switch's time to 9%. It first applied from 48 KB, which an ingress
+ToR's datagrams just missed; 16 KB raised its 1,400-byte rate from 0.47 to 0.67.
+
+The ingress profile is now flat: 12% choosing among eight hops, 7% the flowlet table, 8% acknowledgments.
+A transit switch could append records straight to a datagram for each link, with no packet object. That
+was not built: it is a second forwarding path, which must be undone when a hop fails before the batch ends.

@@ -2,3 +2,13 @@ suvi_add_module(daemon suvi_emulation nlohmann_json::nlohmann_json Threads::Thre
 
 add_executable(suvi-switch main.cc)
 target_link_libraries(suvi-switch PRIVATE suvi_daemon suvi_config)
+
+# The packet path crosses these libraries, so the switch is optimized as a whole; see
+# journal/switch-cost.md. Other programs link the ordinary code in the same objects.
+if(CMAKE_BUILD_TYPE STREQUAL "Release" AND CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
+  foreach(module base wire link routing balance transport switch emulation)
+    target_compile_options(suvi_${module} PRIVATE -O3 -flto -ffat-lto-objects)
+  endforeach()
+  target_compile_options(suvi_daemon PRIVATE -flto -ffat-lto-objects)
+  target_link_options(suvi-switch PRIVATE -flto=auto)
+endif()
