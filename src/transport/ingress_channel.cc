@@ -54,7 +54,7 @@ TimePoint IngressChannel::GetDeadline() const {
   const TimePoint send_time = GetSendTime();
   // A route that comes and goes between two retries must still be noticed.
   const TimePoint route_check_time =
-      state_ == State::kStalled ? context_.now + context_.limits.probe_period : kNever;
+      state_ == State::kStalled ? timer_run_time_ + context_.limits.probe_period : kNever;
   return std::min({loss_time_, retry_time_, GetProgressDeadline(), route_check_time,
                    send_time > context_.now ? send_time : kNever});
 }

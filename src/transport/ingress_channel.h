@@ -141,6 +141,8 @@ class IngressChannel {
   // When the destination was last reachable, with a host that was not known to be failing.
   TimePoint healthy_time_;
   TimePoint report_time_;
+  // Of the latest HandleTimers.
+  TimePoint timer_run_time_;
   TimePoint loss_time_ = kNever;
   TimePoint retry_time_ = kNever;
   // When the request for an acknowledgment that is still unanswered was sent.

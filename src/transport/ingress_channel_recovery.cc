@@ -255,6 +255,7 @@ void IngressChannel::PostponeProgressDeadline() {
 }
 
 void IngressChannel::HandleTimers() {
+  timer_run_time_ = context_.now;
   if (state_ == State::kStalled || context_.now >= GetProgressDeadline())
     PostponeProgressDeadline();
   if (context_.now >= GetProgressDeadline()) HandleProgressTimeout();

@@ -39,8 +39,8 @@ void Resequencer::MarkReleased(uint64_t sequence) {
 }
 
 void Resequencer::MarkResolved(uint64_t sequence) {
-  if (sequence < cumulative_) return;
-  AddEntry(sequence).state = State::kResolved;
+  if (GetState(sequence) != State::kReleased) return;
+  GetEntry(sequence).state = State::kResolved;
   AdvanceFrontiers();
 }
 

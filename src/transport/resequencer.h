@@ -40,7 +40,7 @@ class Resequencer {
   // packet must not be ready.
   void Hold(Packet* packet);
   void MarkReleased(uint64_t sequence);
-  // Ignores a sequence that `base` has passed.
+  // Ignores a sequence that is not released, because `base` has passed it or the window restarted.
   void MarkResolved(uint64_t sequence);
 
   // Each returns held packets in sequence order: those that have become ready, which are now marked

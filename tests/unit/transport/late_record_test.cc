@@ -216,5 +216,28 @@ TEST(HoldTimeoutTest, OldReportOfABlockedHostGivesNothingUp) {
   EXPECT_EQ(ingress.counters->unconfirmed[LossReason::kHoldTimeout].Get(), 1);
 }
 
+TEST(HoldTimeoutTest, BusyStalledChannelNoticesARouteBetweenTwoRetries) {
+  const EgressTor egress(1);
+  IngressTor ingress(2, egress);
+  const SwitchLimits& limits = ingress.context.limits;
+  // Every step reschedules the channel, as the host's next packet would.
+  const auto run_for = [&](Duration duration, Incarnation advertised) {
+    ingress.router.advertised = advertised;
+    const TimePoint end = ingress.context.now + duration;
+    for (; ingress.context.now < end; ingress.context.now += limits.probe_period / 2) {
+      ingress.ingress.HandleRouteChange();
+      ingress.Poll();
+    }
+  };
+  ingress.router.advertised = 0;
+  ingress.SendPacket();
+  run_for(3 * limits.give_up_timeout / 4, 0);
+  run_for(3 * limits.probe_period / 2, egress.context.incarnation);
+  run_for(3 * limits.give_up_timeout / 4, 0);
+  EXPECT_EQ(ingress.counters->GetInCustody(), 1);
+  run_for(limits.give_up_timeout / 2, 0);
+  EXPECT_EQ(ingress.counters->unconfirmed[LossReason::kHoldTimeout].Get(), 1);
+}
+
 }  // namespace
 }  // namespace suvi

@@ -56,5 +56,16 @@ TEST(ResequencerTest, BaseResolvesWhatIngressGaveUp) {
   EXPECT_EQ(window.TakeReadyPackets().front(), &waiting);
 }
 
+// A faulty neighbor can take a channel back with a lower base while its packets await the host.
+TEST(ResequencerTest, PacketFromBeforeARestartResolvesNothing) {
+  constexpr uint64_t kFarSequence = uint64_t{1} << 62;
+  Resequencer window(kFarSequence, std::pmr::new_delete_resource());
+  window.MarkReleased(kFarSequence);
+  window.Restart(1);
+  window.MarkResolved(kFarSequence);
+  EXPECT_TRUE(window.empty());
+  EXPECT_EQ(window.cumulative(), 1);
+}
+
 }  // namespace
 }  // namespace suvi
