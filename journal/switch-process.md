@@ -34,3 +34,17 @@ Both show only under the stock 208 KB limits, and each has a unit test that fail
 |---|---|---|
 | A socket holds as many bytes as `SO_RCVBUF` reports | The reported size is doubled for overhead. One socket that reported 426 KB lost part of 371 KB of 1,472-byte datagrams | Count sockets by half the reported size |
 | A datagram leaves the send buffer at once | It stays charged while it waits for ARP. With five unanswered addresses, the next datagram to a live neighbor was refused | One sending socket for each link, if any neighbor is on another machine. The steering program never selects the extra ones, so they are not polled |
+
+## What a receive buffer holds
+
+The number of sockets depends on how much payload fits the size that the kernel grants. Filling a stock
+buffer (425,984 bytes granted) on loopback, under Linux 7.3:
+
+| Datagram, bytes | 200 | 1,472 | 1,472 with GRO, 4 to 40 joined | 2,000 | 4,000 | 8,972 | 15,000 | 60,000 |
+|---|---|---|---|---|---|---|---|---|
+| Payload share | 16% | 64% | 87-97% | 46% | 47% | 53% | 88% | 99% |
+
+Two thirds for every link was too optimistic between 2 and 12 KB, which is one batch of a fast link or a
+jumbo frame. A link now counts with two thirds only if its datagrams reach 12 KB, and otherwise with the
+half that socket(7) suggests. A network card that takes a page for each frame charges more still; that was
+not measured. An overflow costs a retransmission and nothing else.

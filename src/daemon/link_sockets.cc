@@ -65,6 +65,15 @@ bool HasRemoteNeighbor(const SwitchConfig& config) {
   });
 }
 
+// The part of a receive buffer that holds payload while `port` is saturated. The kernel rounds a
+// datagram of up to 16 KB up to a power of two; see journal/switch-process.md.
+double GetPayloadFraction(const SwitchConfig& config, const PortConfig& port) {
+  constexpr double kMinLargeDatagramSize = 12000;
+  const double datagram_size = std::min<double>(config.settings.underlay_mtu.value(),
+                                                port.rate.GetBytesIn(config.batch_interval()));
+  return datagram_size >= kMinLargeDatagramSize ? 2.0 / 3 : 0.5;
+}
+
 struct ReceiveMetadata {
   Duration unix_time{};
   // Zero unless GRO joined several datagrams.
@@ -139,8 +148,11 @@ LinkSockets::LinkSockets(const SwitchConfig& config,
 void LinkSockets::OpenSockets(int max_buffer_size) {
   // A switch that is later than the dead interval discards what it received anyway.
   double required_size = 0;
+  double charged_size = 0;
   for (const PortConfig& port : config_.ports) {
-    required_size += port.rate.GetBytesIn(kDeadIntervalPeriods * config_.probe_period());
+    const double size = port.rate.GetBytesIn(kDeadIntervalPeriods * config_.probe_period());
+    required_size += size;
+    charged_size += size / GetPayloadFraction(config_, port);
   }
   // The floor covers links whose rate is raised later, and the charge for small datagrams.
   const int buffer_size =
@@ -152,11 +164,10 @@ void LinkSockets::OpenSockets(int max_buffer_size) {
   const size_t granted_size = GetReceiveBufferSize(sockets_[0].descriptor);
   max_receive_call_count_ = granted_size / (kMinDatagramCharge * kReceiveSlotCount) + 1;
 
-  // The rest of granted_size is for the kernel's overhead, which is largest for small datagrams.
-  const double payload_size = static_cast<double>(granted_size) * 2 / 3;
   const size_t port_count = std::max<size_t>(config_.ports.size(), 1);
-  receive_socket_count_ = static_cast<size_t>(
-      std::clamp(std::ceil(required_size / payload_size), 1.0, static_cast<double>(port_count)));
+  receive_socket_count_ =
+      static_cast<size_t>(std::clamp(std::ceil(charged_size / static_cast<double>(granted_size)),
+                                     1.0, static_cast<double>(port_count)));
   const size_t count = HasRemoteNeighbor(config_) ? port_count : receive_socket_count_;
   if (count == 1) return;
   SetSocketOption(sockets_[0].descriptor, SOL_SOCKET, SO_REUSEPORT, 1);

@@ -36,6 +36,8 @@ struct TestSwitch {
   static SwitchConfig MakeConfig(uint16_t index, uint16_t neighbor_index, bool use_offload) {
     SwitchConfig config{.endpoint = MakeEndpoint(index)};
     config.settings.probe_period = milliseconds(10);
+    config.settings.batch_interval = milliseconds(5);
+    config.settings.underlay_mtu = 9000;
     config.settings.udp_offload = use_offload;
     config.ports.assign(kPortCount, {.neighbor_endpoint = MakeEndpoint(neighbor_index),
                                      .rate = Rate::FromBitsPerSecond(100e6)});
@@ -115,22 +117,30 @@ TEST(LinkSocketsTest, HoldsMoreThanOneStockReceiveBuffer) {
   EXPECT_TRUE(receiver.Receive() == expected);
 }
 
-TEST(LinkSocketsTest, HoldsOneDeadIntervalOfSmallMtuDatagrams) {
-  constexpr size_t kDatagramSize = 1472;
+void ExpectOneDeadIntervalFits(size_t datagram_size, double link_bps) {
   TestSwitch sender(0, 1, false);
   SwitchConfig config = TestSwitch::MakeConfig(1, 0, false);
-  for (PortConfig& port : config.ports) port.rate = Rate::FromBitsPerSecond(10e6);
+  for (PortConfig& port : config.ports) port.rate = Rate::FromBitsPerSecond(link_bps);
   TestSwitch receiver(config);
   const auto count = static_cast<size_t>(
       config.ports[0].rate.GetBytesIn(kDeadIntervalPeriods * config.probe_period()) /
-      kDatagramSize);
+      datagram_size);
   DatagramsByPort expected;
   for (size_t number = 0; number < count * kPortCount; ++number) {
     const auto port = static_cast<PortIndex>(number % kPortCount);
-    expected[port].push_back(MakeDatagram(port, kDatagramSize, number));
+    expected[port].push_back(MakeDatagram(port, datagram_size, number));
     sender.Send(port, {expected[port].back()});
   }
   EXPECT_TRUE(receiver.Receive() == expected);
+}
+
+TEST(LinkSocketsTest, HoldsOneDeadIntervalOfSmallMtuDatagrams) {
+  ExpectOneDeadIntervalFits(1472, 10e6);
+}
+
+// The kernel charges 8 KB for each. Together they are under two thirds of one buffer.
+TEST(LinkSocketsTest, HoldsOneDeadIntervalOfMediumDatagrams) {
+  ExpectOneDeadIntervalFits(4200, 7e6);
 }
 
 // Port 0 leads to a live switch, and the others to addresses that do not answer ARP.
