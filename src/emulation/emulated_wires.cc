@@ -24,8 +24,8 @@ void EmulatedWires::BeginBatch(TimePoint now, Duration elapsed) {
 }
 
 PortStatus EmulatedWires::GetPortStatus(PortIndex port) const {
-  return {GetRate(port), link_shapers_[port].budget(), state_.GetWireControl(port).is_drained.Get(),
-          state_.is_drained().Get()};
+  return {GetRate(port), link_shapers_[port].budget(),
+          state_.GetWireControl(port).is_drained.Get()};
 }
 
 void EmulatedWires::ObserveDataRecord(Packet& packet) {

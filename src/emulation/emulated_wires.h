@@ -17,6 +17,7 @@ class EmulatedWires : public PhysicalLayer {
   void BeginBatch(TimePoint now, Duration elapsed);
 
   [[nodiscard]] PortStatus GetPortStatus(PortIndex port) const override;
+  [[nodiscard]] bool IsTransitDrained() const override { return state_.is_drained().Get(); }
   void ObserveDataRecord(Packet& packet) override;
   void SendDatagrams(PortIndex port, const DatagramBatch& batch) override;
   [[nodiscard]] PortStatus GetHostPortStatus(HostPortIndex port) const override;

@@ -10,9 +10,8 @@ struct PortStatus {
   Rate rate;
   // Bytes that the link accepts in this batch. Sending may overdraw it by one record.
   double send_budget = 0;
-  // The operator wants no traffic on this link, or none through this switch.
+  // The operator wants no traffic on this link.
   bool is_drained = false;
-  bool is_transit_drained = false;
 };
 
 // The wires and host links below a switch core.
@@ -21,6 +20,8 @@ class PhysicalLayer {
   virtual ~PhysicalLayer() = default;
 
   [[nodiscard]] virtual PortStatus GetPortStatus(PortIndex port) const = 0;
+  // The operator wants no traffic through this switch.
+  [[nodiscard]] virtual bool IsTransitDrained() const = 0;
   // Shows each data record to the wire before SendDatagrams carries it.
   virtual void ObserveDataRecord(Packet& packet) = 0;
   virtual void SendDatagrams(PortIndex port, const DatagramBatch& batch) = 0;

@@ -8,6 +8,10 @@ constexpr float kUnlimitedCapacity = 1e15F;
 // A lossy or flapping link counts with this part of its capacity.
 constexpr float kDegradedCapacityFactor = 1.0F / 64;
 
+float LimitCapacity(const Link& link, const Advertisement& heard) {
+  return std::min(static_cast<float>(link.status().rate.bits_per_second()), heard.capacity_bps);
+}
+
 }  // namespace
 
 RouteTable::RouteTable(SwitchContext& context, const std::vector<Link>& links)
@@ -30,8 +34,7 @@ RouteTable::RouteTable(SwitchContext& context, const std::vector<Link>& links)
 }
 
 float RouteTable::GetPathCapacity(RackId rack, PortIndex port) const {
-  return std::min(static_cast<float>(links_[port].status().rate.bits_per_second()),
-                  layout_.Read(exchanges_[port].received(), rack).capacity_bps);
+  return LimitCapacity(links_[port], layout_.Read(exchanges_[port].received(), rack));
 }
 
 bool RouteTable::HasProbesFromLiveNeighbors() const {
@@ -65,13 +68,11 @@ bool RouteTable::HandleProbe(PortIndex port, const Probe& probe) {
   });
 }
 
-void RouteTable::CheckLinks() {
+void RouteTable::CheckLinks(bool is_transit_drained) {
   PortSet drained_ports;
-  bool is_transit_drained = false;
   for (size_t port = 0; port < links_.size(); ++port) {
     const Link& link = links_[port];
     if (link.status().is_drained) drained_ports.Insert(port);
-    is_transit_drained = link.status().is_transit_drained;
     const LinkInputs inputs{link.status().rate, link.is_degraded(), link.is_overdue()};
     if (inputs != std::exchange(link_inputs_[port], inputs)) MarkRoutesStale(port);
   }
@@ -137,7 +138,7 @@ Route RouteTable::ComputeRoute(RackId rack) const {
     const Advertisement heard = layout_.Read(exchanges_[port].received(), rack);
     const LinkInputs& link = link_inputs_[port];
     summary.capacity_bps +=
-        GetPathCapacity(rack, port) * (link.is_degraded ? kDegradedCapacityFactor : 1);
+        LimitCapacity(links_[port], heard) * (link.is_degraded ? kDegradedCapacityFactor : 1);
     if (!heard.is_degraded && !link.is_degraded && !link.is_overdue) route.next_hops.Insert(port);
   }
   summary.is_degraded = route.next_hops.empty();

@@ -59,7 +59,7 @@ class RouteTable {
   bool HandleProbe(PortIndex port, const Probe& probe);
 
   // Notices changes in the links' rates, quality and drain flags.
-  void CheckLinks();
+  void CheckLinks(bool is_transit_drained);
   // Recomputes the routes whose inputs changed.
   RouteChanges UpdateRoutes();
   // Advertises the current loads. Call it after the links' MeasureLoad.

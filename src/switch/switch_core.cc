@@ -17,7 +17,8 @@ constexpr size_t kRoutesPerCacheMiss = 32;
 SwitchCore::SwitchCore(const SwitchConfig& config, SwitchCounters& counters,
                        PhysicalLayer& physical_layer, uint64_t seed, TimePoint now)
     : context_(config, counters, seed),
-      links_(CreateLinks(physical_layer)),
+      physical_layer_(physical_layer),
+      links_(CreateLinks()),
       routes_(context_, links_),
       forwarder_(context_, routes_, links_),
       writer_(context_, physical_layer),
@@ -32,12 +33,12 @@ SwitchCore::SwitchCore(const SwitchConfig& config, SwitchCounters& counters,
   context_.RecordEvent(EventKind::kStarted);
 }
 
-std::vector<Link> SwitchCore::CreateLinks(PhysicalLayer& physical_layer) {
+std::vector<Link> SwitchCore::CreateLinks() {
   LinkListener& listener = *this;
   std::vector<Link> links;
   links.reserve(context_.config.ports.size());
   for (size_t port = 0; port < context_.config.ports.size(); ++port) {
-    links.emplace_back(context_, port, physical_layer, listener);
+    links.emplace_back(context_, port, physical_layer_, listener);
   }
   return links;
 }
@@ -177,7 +178,7 @@ void SwitchCore::EndPeriod() {
 TimePoint SwitchCore::FinishBatch() {
   // The input is drained by now, so a late batch does not mistake its own delay for silence.
   for (Link& link : links_) link.CheckLiveness();
-  routes_.CheckLinks();
+  routes_.CheckLinks(physical_layer_.IsTransitDrained());
   UpdateRoutes();
 
   TimePoint deadline = edge_ ? edge_->Poll() : kNever;
@@ -226,7 +227,7 @@ SwitchView SwitchCore::Inspect() const {
     const Link& link = links_[port];
     view.neighbors.push_back(
         {static_cast<PortIndex>(port), context_.config.ports[port].neighbor, link.is_up(),
-         link.is_degraded(), link.status().is_drained || link.status().is_transit_drained,
+         link.is_degraded(), link.status().is_drained || physical_layer_.IsTransitDrained(),
          link.status().rate, link.load(), link.queue().packet_count(), link.queue().byte_count()});
   }
   for (size_t rack = 0; rack < context_.config.addresses.rack_count(); ++rack) {

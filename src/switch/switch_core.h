@@ -29,7 +29,7 @@ class SwitchCore : private LinkListener {
   [[nodiscard]] HopExplanation ExplainHop(uint32_t flow_hash, RackId destination) const;
 
  private:
-  std::vector<Link> CreateLinks(PhysicalLayer& physical_layer);
+  std::vector<Link> CreateLinks();
   void HandleSessionChange(PortIndex port) override;
   void PrefetchRecordState(Bytes record) override;
   bool HandleRecord(PortIndex port, Bytes record) override;
@@ -43,6 +43,7 @@ class SwitchCore : private LinkListener {
   [[nodiscard]] RouteView InspectRoute(RackId rack) const;
 
   SwitchContext context_;
+  PhysicalLayer& physical_layer_;
   std::vector<Link> links_;
   RouteTable routes_;
   Forwarder forwarder_;

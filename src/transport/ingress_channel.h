@@ -100,7 +100,7 @@ class IngressChannel {
   void HandleRefusal(const Ack& ack);
   bool MarkReceivedPackets(const Ack& ack);
   Duration MeasureRoundTrip(const Packet& packet, const Ack& ack);
-  bool ReleaseResolvedPackets(const Ack& ack);
+  bool ReleaseResolvedPackets(const Ack& ack, uint64_t end);
   void MarkDiscardedPackets(const Ack& ack);
   void SetSendState(Packet& packet, SendState state);
   void DetectLosses();

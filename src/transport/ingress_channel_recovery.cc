@@ -32,23 +32,21 @@ class ReportCursor {
   CopyState state_ = CopyState::kResolved;
 };
 
-// Returns the first sequence that `ack` says nothing about, because it had no room for more runs.
-uint64_t GetDescribedEnd(const Ack& ack) {
-  if (ack.run_count < Ack::kMaxRunCount) return UINT64_MAX;
-  uint64_t end = ack.cumulative;
-  for (const AckRun& run : ack.runs) end += run.length;
-  return end;
-}
+struct ReportEnds {
+  // The sequence after the last one that is reported as resolved.
+  uint64_t resolved;
+  // The first sequence that the report says nothing about, because it had no room for more runs.
+  uint64_t described;
+};
 
-// Returns the sequence after the last one that `ack` reports as resolved.
-uint64_t GetResolvedEnd(const Ack& ack) {
+ReportEnds GetReportEnds(const Ack& ack) {
   uint64_t run_end = ack.cumulative;
   uint64_t resolved_end = run_end;
   for (const AckRun& run : std::span(ack.runs).first(ack.run_count)) {
     run_end += run.length;
     if (run.state == CopyState::kResolved) resolved_end = run_end;
   }
-  return resolved_end;
+  return {resolved_end, ack.run_count < Ack::kMaxRunCount ? UINT64_MAX : run_end};
 }
 
 }  // namespace
@@ -80,10 +78,11 @@ void IngressChannel::HandleAck(const Ack& ack) {
     }
   }
 
-  described_end_ = GetDescribedEnd(ack);
+  const ReportEnds ends = GetReportEnds(ack);
+  described_end_ = ends.described;
   if (answers_request) MarkDiscardedPackets(ack);
   const bool has_received = MarkReceivedPackets(ack);
-  const bool has_resolved = ReleaseResolvedPackets(ack);
+  const bool has_resolved = ReleaseResolvedPackets(ack, ends.resolved);
   const bool has_news = has_received || has_resolved;
   const bool is_host_ready = ack.is_host_connected && !ack.is_host_blocked;
   is_host_failing_ = !is_host_ready && !ack.has_host_progressed;
@@ -150,10 +149,9 @@ Duration IngressChannel::MeasureRoundTrip(const Packet& packet, const Ack& ack) 
   return round_trip;
 }
 
-// Returns whether there were any.
-bool IngressChannel::ReleaseResolvedPackets(const Ack& ack) {
+// Returns whether there were any. None is at or above `end`.
+bool IngressChannel::ReleaseResolvedPackets(const Ack& ack, uint64_t end) {
   const size_t old_count = sent_.size();
-  const uint64_t end = GetResolvedEnd(ack);
   ReportCursor cursor(ack);
   Packet* previous = nullptr;
   for (Packet* packet = sent_.front(); packet != nullptr && packet->sequence < end;) {

@@ -14,6 +14,7 @@ using Buffer = std::vector<uint8_t>;
 class DatagramRecorder : public PhysicalLayer {
  public:
   [[nodiscard]] PortStatus GetPortStatus(PortIndex /*port*/) const override { return {}; }
+  [[nodiscard]] bool IsTransitDrained() const override { return false; }
   [[nodiscard]] PortStatus GetHostPortStatus(HostPortIndex /*port*/) const override { return {}; }
   void ObserveDataRecord(Packet& /*packet*/) override {}
   size_t WriteFrames(HostPortIndex /*port*/, std::span<const iovec> /*frames*/) override {
