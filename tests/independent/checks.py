@@ -3,7 +3,8 @@
 import time
 
 from .fabric import compute_distances, list_shortest_path_links
-from .packets import IPV4_TYPE
+
+CRASH_REASONS = ("ingress_crash", "egress_restart")
 
 
 class Violation(AssertionError):
@@ -38,52 +39,70 @@ def drain_traffic(fabric, traffic):
     wait_until(is_drained, "draining")
 
 
+def check_flow_order(flow):
+    sequences = flow.received_sequences
+    for previous, current in zip(sequences, sequences[1:]):
+        require(previous < current, f"order: {flow} delivered {current} after {previous}")
+    require(not sequences or sequences[-1] < flow.sent_count,
+            f"order: {flow} delivered {sequences[-1:]}, but sent only {flow.sent_count} packets")
+
+
+def check_foreign_packets(host, packet_count):
+    require(packet_count == 0,
+            f"order: {host} received {packet_count} packets that nobody sent to it")
+
+
 def check_order(traffic):
     for flow in traffic.flows:
-        sequences = flow.received_sequences
-        for previous, current in zip(sequences, sequences[1:]):
-            require(previous < current, f"order: {flow} delivered {current} after {previous}")
+        check_flow_order(flow)
     for host in traffic.hosts:
-        count = sum(frame[12:14] == IPV4_TYPE for frame in host.other_frames)
-        require(count == 0, f"order: {host} received {count} packets that nobody sent to it")
+        check_foreign_packets(host, host.count_foreign_packets())
 
 
-def check_accounting(fabric, traffic, allowed_reasons=()):
-    """Checks each ingress ToR's counters against the packets of its hosts' flows."""
-    stats = fabric.get_stats()
-    tors = {host.tor for host in traffic.hosts}
-    for switch in stats["switches"]:
+def check_loss(flows, may_lose):
+    for flow in flows:
+        require(flow.sent_count > 0 or flow.source.tor is None, f"progress: {flow} sent nothing")
+        require(flow.count_missing() == 0 or may_lose(flow),
+                f"order: {flow} lost {flow.count_missing()} of {flow.sent_count} packets")
+
+
+def check_accounting(switches, all_flows, crashed_switches, allowed_reasons):
+    """Checks the counters in `switches` against the packets of their hosts' flows.
+
+    A host whose `tor` is None left no record, so each packet for it may have arrived.
+    """
+    for switch in switches:
         name = switch["name"]
-        flows = [flow for flow in traffic.flows if flow.source.tor == name]
+        flows = [flow for flow in all_flows if flow.source.tor == name]
         sent = sum(flow.sent_count for flow in flows)
         received = sum(len(flow.received_sequences) for flow in flows)
+        unrecorded = sum(flow.sent_count for flow in flows if flow.destination.tor is None)
         accepted, confirmed = switch["accepted"], switch["confirmed"]
         dropped, unconfirmed = sum(switch["dropped"].values()), sum(switch["unconfirmed"].values())
         message = (f"accounting: {name} has {sent=} {received=} {accepted=} {confirmed=} "
                    f"{dropped=} {unconfirmed=}")
         require(accepted == confirmed + dropped + unconfirmed, message)
-        require(accepted <= sent if name in fabric.crashed_switches else accepted == sent, message)
-        require(confirmed <= received <= confirmed + unconfirmed, message)
-        if name in tors and name not in fabric.crashed_switches:
-            arrived = sum(len(flow.received_sequences) for flow in traffic.flows
+        require(accepted <= sent if name in crashed_switches else accepted == sent, message)
+        require(confirmed - unrecorded <= received <= confirmed + unconfirmed, message)
+        if name not in crashed_switches:
+            arrived = sum(len(flow.received_sequences) for flow in all_flows
                           if flow.destination.tor == name)
             require(switch["delivered"] == arrived,
                     f"accounting: {name} has delivered={switch['delivered']}, but {arrived=}")
-    for counter in ("dropped", "unconfirmed"):
-        for reason, count in stats["totals"][counter].items():
-            require(count == 0 or reason in allowed_reasons,
-                    f"accounting: {count} packets are {counter} as {reason}, which no fault causes")
+        for counter in ("dropped", "unconfirmed"):
+            for reason, count in switch[counter].items():
+                require(count == 0 or reason in allowed_reasons,
+                        f"accounting: {name} has {count} packets {counter} as {reason}, "
+                        "which no fault causes")
 
 
 def check_record(fabric, traffic, may_lose=lambda flow: False, allowed_reasons=()):
     """Drains the fabric, and checks order, loss and accounting."""
     drain_traffic(fabric, traffic)
     check_order(traffic)
-    for flow in traffic.flows:
-        require(flow.sent_count > 0, f"progress: {flow} sent nothing")
-        require(flow.count_missing() == 0 or may_lose(flow),
-                f"order: {flow} lost {flow.count_missing()} of {flow.sent_count} packets")
-    check_accounting(fabric, traffic, allowed_reasons)
+    check_loss(traffic.flows, may_lose)
+    check_accounting(fabric.get_stats()["switches"], traffic.flows, fabric.crashed_switches,
+                     allowed_reasons)
 
 
 def check_recovery(fabric, traffic, rate_bps):

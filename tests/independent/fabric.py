@@ -8,6 +8,8 @@ import tempfile
 import time
 from pathlib import Path
 
+CRASH_ACTIONS = ("kill", "restart", "wipe")
+
 
 class Fabric:
     def __init__(self, suvi, directory):
@@ -23,7 +25,8 @@ class Fabric:
         self.failed_links = set()
 
     def format_command(self, *arguments):
-        return [str(part) for part in (self.suvi, *arguments, "--run-dir", self.directory)]
+        options = ("--run-dir", self.directory) if self.directory else ()
+        return [str(part) for part in (self.suvi, *arguments, *options)]
 
     def run_command(self, *arguments):
         return subprocess.run(self.format_command(*arguments), check=True, text=True,
@@ -41,7 +44,7 @@ class Fabric:
     def inject_fault(self, action, target, *value):
         self.run_command("fault", action, target, *value)
         self.fault_log.append((time.monotonic(), action, target, *value))
-        if action in ("kill", "restart", "wipe"):
+        if action in CRASH_ACTIONS:
             self.crashed_switches.add(target)
         if action in ("kill", "pause"):
             self.failed_switches.add(target)

@@ -68,6 +68,9 @@ class Host:
     def __str__(self):
         return f"host {self.index} ({self.tor})"
 
+    def count_foreign_packets(self):
+        return sum(frame[12:14] == IPV4_TYPE for frame in self.other_frames)
+
     def enqueue_frame(self, frame, flow=None):
         self.send_queue.append((LENGTH.pack(len(frame)) + frame, flow))
 
@@ -169,7 +172,7 @@ class Traffic:
         for frame in frames:
             index, sequence = TAG.unpack(frame[-TAG.size:])
             flow = self.flows[index] if index < len(self.flows) else None
-            if (flow and flow.destination is host and sequence < flow.next_sequence
+            if (flow and flow.destination is host
                     and frame[12:] == IPV4_TYPE + flow.build_packet(sequence, SENT_TTL - 1)):
                 flow.record_arrival(sequence, now)
             else:

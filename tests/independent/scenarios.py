@@ -2,13 +2,15 @@
 
 import collections
 import dataclasses
+import os
 import random
+import signal
 import struct
 import subprocess
 import time
 
 from . import checks
-from .checks import require, wait_until
+from .checks import CRASH_REASONS, require, wait_until
 from .fabric import Fabric, compute_distances, list_shortest_path_links, start_fabric
 from .hosts import Traffic
 from .packets import PROTOCOLS, TAG
@@ -17,7 +19,6 @@ from .port_scenarios import PORT_SCENARIOS
 # Two racks of one pod, and racks of two other pods. Two hosts of each attach.
 TORS = ("tor-0-0", "tor-1-0", "tor-0-1", "tor-2-1")
 REPAIRS = {"kill": "restart", "pause": "resume", "cut": "heal", "cut-one-way": "heal"}
-CRASH_REASONS = ("ingress_crash", "egress_restart")
 
 
 @dataclasses.dataclass
@@ -281,10 +282,79 @@ def run_slow_link(trial):
     return check_steady_load(trial)
 
 
+def run_lossy_links(trial):
+    """Links that all lose 1% stay in use, and one that loses far more than its peers is avoided."""
+    fabric = trial.fabric
+    source, destination = trial.list_hosts(TORS[0])[0], trial.list_hosts(TORS[2])[0]
+    for link in fabric.link_rates:
+        if link[0].startswith("tor-0-"):
+            fabric.inject_fault("set-loss", ":".join(link), "1%")
+    trial.traffic.add_flow(source, destination, "udp", 1500)
+    source.rate_bps = 1.1 * trial.link_rate_bps
+    fabric.sleep_periods(50)
+    utilization = checks.check_balance(fabric, trial.traffic)
+    lossy_link, *peers = [link for link in fabric.link_rates if link[0] == source.tor]
+    fabric.inject_fault("set-loss", ":".join(lossy_link), "30%")
+    fabric.sleep_periods(50)
+    packet_rates = fabric.measure_links("tx_data_packets", 100)
+    ratio = packet_rates[lossy_link] * len(peers) / sum(packet_rates[link] for link in peers)
+    require(ratio < 0.25, f"balance: {lossy_link} loses 30%, and carries {ratio:.0%} of the mean "
+                          "of its peers, which lose 1%")
+    trial.check_record()
+    return f"highest link utilization {utilization:.0%}; lossy link at {ratio:.1%} of its peers"
+
+
+def run_incast(trial):
+    """All hosts send to one at line rate, during random faults."""
+    destination, *sources = trial.traffic.hosts
+    for source in sources:
+        trial.traffic.add_flow(source, destination, "udp", 1500)
+    trial.traffic.set_rate(trial.link_rate_bps)
+    inject_random_faults(trial)
+    trial.check_record()
+
+
+def run_drains(trial):
+    """A drained switch and a drained link carry no data, also after a restart."""
+    fabric = trial.fabric
+    switch, link = "agg-0-0", ("agg-1-1", "spine-1-0")
+    trial.start_all_to_all()
+    fabric.sleep_periods(10)
+    for target in (switch, ":".join(link)):
+        fabric.run_command("drain", target)
+    fabric.inject_fault("restart", switch)
+    wrong_links = [ends for ends, rate in fabric.measure_links("tx_data_packets", 60).items()
+                   if rate > 0 and (switch in ends or set(ends) == set(link))]
+    require(not wrong_links, f"drain: data on {wrong_links}")
+    trial.check_record()
+
+
+def run_overload(trial):
+    """Every switch runs for a quarter of a period in each three, as under a CPU quota."""
+    fabric, flows = trial.fabric, trial.traffic.flows
+    process_ids = [switch["pid"] for switch in fabric.status["switches"]]
+    trial.start_all_to_all(load=1.1)
+    start_time = time.monotonic()
+    while time.monotonic() < start_time + trial.duration_s:
+        for signal_number, period_count in ((signal.SIGSTOP, 2.75), (signal.SIGCONT, 0.25)):
+            for process_id in process_ids:
+                os.kill(process_id, signal_number)
+            fabric.sleep_periods(period_count)
+    packet_rate = sum(len(flow.received_sequences) for flow in flows) / trial.duration_s
+    require(packet_rate > 0, "progress: nothing arrived during the overload")
+    trial.check_record()
+    stats = fabric.get_stats()
+    totals = stats["totals"]
+    return (f"{packet_rate:.0f} packets/s, "
+            f"{totals['retransmitted_bytes'] / totals['accepted_bytes']:.2%} of bytes resent, "
+            f"{sum(link['down_transitions'] for link in stats['links'])} link failures")
+
+
 SCENARIOS = {function.__name__.removeprefix("run_"): function for function in (
     run_transit_faults, run_elephant_faults, run_impaired_uplinks, run_tor_crashes,
     run_graceful_restart, run_short_pause, run_long_pause, run_failover, run_restart_fallback,
-    run_full_table, run_lone_flow, run_slow_link, *PORT_SCENARIOS)}
+    run_full_table, run_lone_flow, run_slow_link, run_lossy_links, run_incast, run_drains,
+    run_overload, *PORT_SCENARIOS)}
 
 
 def run_scenario(name, suvi, generate_arguments, settings, *, duration_s, seed, hold_timeout_s):

@@ -15,7 +15,7 @@ SHAPE = ("--pods 3 --tors-per-pod 2 --aggs-per-pod 2 --spines-per-plane 2 --host
 # Only `failover` asserts that something happens in time, so it gets the longest probe period.
 PROBE_PERIODS = {"failover": "70ms"}
 QUICK_SCENARIOS = ("transit_faults", "tor_crashes", "short_pause", "failover", "full_table",
-                   "lone_flow", "reconnections", "absent_hosts", "bad_frames")
+                   "lone_flow", "reconnections", "absent_hosts", "bad_frames", "overload")
 
 
 def run_quick_scenario(name, **settings):
