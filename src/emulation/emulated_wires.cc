@@ -33,7 +33,7 @@ void EmulatedWires::ObserveDataRecord(Packet& packet) {
   const RoutedRecord record(packet.output());
   RackTraffic& traffic = state_.GetRackTraffic(port)[record.destination_rack()];
   PrefetchObject(traffic);
-  observed_records_.push_back({&traffic, packet.output_size});
+  observed_records_.emplace_back(&traffic, packet.output_size);
   state_.GetWireCounters(port).tx_data_packets.Add();
   link_shapers_[port].MarkInUse();
   if ((GetSamplingKey(record) & (config_.settings.wire_sample_interval - 1)) == 0) {

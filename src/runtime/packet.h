@@ -106,8 +106,8 @@ class PacketPool {
   }
 
   void Release(Packet* packet) {
-    if (--packet->reference_count == 0)
-      (packet->is_small ? small_ : large_).packets.Destroy(packet);
+    if (--packet->reference_count > 0) return;
+    (packet->is_small ? small_ : large_).packets.Destroy(packet);
   }
 
   // Leaves out the buffers.

@@ -5,6 +5,8 @@
 #include <bit>
 #include <charconv>
 
+#include "base/prefetch.h"
+
 namespace suvi {
 namespace {
 
@@ -36,7 +38,7 @@ void FlowIdIndex::AddNamedFlows(std::span<const Slot> entries) {
   slots_.resize(std::bit_ceil(entries.size() * 4 / 3 + 1));
   for (size_t index = 0; index < entries.size(); ++index) {
     if (index + kPrefetchDistance < entries.size()) {
-      __builtin_prefetch(&slots_[entries[index + kPrefetchDistance].hash & (slots_.size() - 1)]);
+      PrefetchLine(&slots_[entries[index + kPrefetchDistance].hash & (slots_.size() - 1)]);
     }
     const Slot& entry = entries[index];
     Slot& slot = slots_[FindSlot(flows_.GetId(entry.flow), entry.hash)];

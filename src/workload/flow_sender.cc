@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "workload/prefetch.h"
+#include "base/prefetch.h"
 
 namespace suvi {
 namespace {
@@ -176,11 +176,11 @@ void FlowSender::PrefetchQueues() const {
   if (!short_timers_.empty()) PrefetchObject(short_timers_.top());
   if (!long_timers_.empty()) PrefetchObject(long_timers_.top());
   if (!awaited_outcomes_.empty()) PrefetchObject(awaited_outcomes_.front());
-  __builtin_prefetch(std::to_address(ready_flows_.begin()));
+  PrefetchLine(std::to_address(ready_flows_.begin()));
 }
 
 void FlowSender::PrefetchDueFlows(Duration now) const {
-  const auto prefetch_flow = [&](const Timer& timer) __attribute__((always_inline)) {
+  const auto prefetch_flow = [&](const Timer& timer) {
     if (timer.first > now) return;
     PrefetchObject(context_.flows[timer.second]);
     PrefetchObject(GetRecord(timer.second));

@@ -1,9 +1,9 @@
 #include "workload/traffic_host.h"
 
+#include "base/prefetch.h"
 #include "workload/flow_receiver.h"
 #include "workload/flow_sender.h"
 #include "workload/load_meter.h"
-#include "workload/prefetch.h"
 
 namespace suvi {
 
