@@ -61,6 +61,26 @@ One link with 2% or 10% among clean ones is avoided exactly as before. The costs
 everywhere at once, the peers' estimates lag, and links leave the degraded state unevenly for about 200 periods,
 where the fixed threshold kept all of them in it. And a switch whose uplinks all lose under 10% is no longer avoided.
 
+## Slightly lossy links
+On 8 machines with 1% underlay loss the balance verdict still failed 167 times. Links within a machine
+lose nothing, so beside them a link to another machine is an outlier, and avoiding it fills the rest. The
+conflict is general: with one of four uplinks avoided, 70% load puts 93% on the others.
+
+Simulated as above, with 1% on the 83 links that cross machines, or loss on two links only. The
+figures are windows in which some link averaged over 90%, and for the first column the slowest flow.
+
+| Rule | 1% between machines | Two links 1% | 2% | 3% |
+|---|---|---|---|---|
+| Avoid a lossy link entirely | 222; 7.54 s | 1 | 36 | 110 |
+| Links to ToRs may lose as much as the uplinks | 72; 6.10 s | 1 | 36 | 110 |
+| A lossy link counts as 80% loaded; avoid it from 4%, and while any probe is lost | | 0 | 0 | 91 |
+| **The same from 5%, and while it still loses 5%** | 0; 6.12 s | 0 | 0 | 0 |
+
+The load floor needs no new mechanism: probes carry it upstream, and the shares move away from the link
+until the others reach 80%. It costs resends, 0.21% of the bytes against 0.08% with two links at 3%, and
+the shares take tens of periods to move. With 25 ms batches, whose few datagrams make the estimate noisy,
+nine runs had up to 18 hot windows and no violation. The verdict now excuses a link only above 3%.
+
 ## Wrong guess: one clock for everything
 The core's clock stops during its own stalls, and at first the dead interval ran on it too. Repeated
 stalls of 2 to 5 periods then stretched failover to 17.5 periods. Sessions now expire on the machine's

@@ -17,6 +17,9 @@ constexpr double kStepShare = 0.1;
 // A wire with this share of hashed traffic is loaded by flows in fallback.
 constexpr double kFallbackShare = 0.5;
 
+// A link that loses more counts as failing.
+constexpr double kMaxHealthyLossFraction = 0.03;
+
 // Which windows, indexed by their first bins, are judged and which can show a violation.
 class WindowSchedule {
  public:
@@ -137,7 +140,7 @@ class ColdPathFinder {
 
   [[nodiscard]] double GetUtilization(WireIndex wire) const { return utilizations_[wire]; }
 
-  // Whether a shortest path between the racks has only cold wires. A lossy or drained link is no
+  // Whether a shortest path between the racks has only cold wires. A failing or drained link is no
   // alternative.
   bool HasColdPath(const SampledTraffic& traffic) {
     std::vector<bool>& has_cold_path = has_cold_path_[traffic.source];
@@ -150,8 +153,9 @@ class ColdPathFinder {
   [[nodiscard]] std::vector<bool> FindColdPaths(RackId source) const {
     const auto cold = state_.ComputeDistances(source, [&](WireIndex wire) {
       return utilizations_[wire] < kColdUtilization &&
-             state_.GetLink(wire).loss_fraction <= common_loss_fraction_ && !is_drained_[wire] &&
-             !is_drained_[wire ^ 1];
+             state_.GetLink(wire).loss_fraction <=
+                 std::max(common_loss_fraction_, kMaxHealthyLossFraction) &&
+             !is_drained_[wire] && !is_drained_[wire ^ 1];
     });
     // In a busy fabric the search above ends at once, and this one is not needed.
     std::vector<uint8_t> shortest;

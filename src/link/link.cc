@@ -6,6 +6,9 @@ namespace {
 // One interval's utilization is mostly noise from whole flowlets, and chasing it unbalances the
 // fabric. The queue, which shows overload at once, is not smoothed.
 constexpr double kUtilizationGain = 1.0 / 8;
+// A degraded link counts as this busy, so it gets only what would load the others more. That is
+// below the 90% which the balance promise allows them.
+constexpr double kDegradedUtilization = 0.8;
 // The time constant with which a late neighbor's margin decays.
 constexpr int kOverdueMarginPeriods = 256;
 
@@ -89,7 +92,8 @@ void Link::MeasureLoad(Duration duration) {
   utilization_ += kUtilizationGain * (utilization - utilization_);
   const double queue =
       std::max(GetBacklog(), 0.0) / status_.rate.GetBytesIn(context_.limits.load_horizon);
-  load_ = static_cast<float>(utilization_ + queue);
+  load_ =
+      static_cast<float>(std::max(utilization_, is_degraded() ? kDegradedUtilization : 0) + queue);
   interval_byte_count_ = 0;
 }
 

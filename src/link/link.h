@@ -27,6 +27,7 @@ class Link {
 
   [[nodiscard]] bool is_up() const { return is_up_; }
   [[nodiscard]] bool is_degraded() const { return quality_.is_degraded(); }
+  [[nodiscard]] bool is_failing() const { return quality_.is_failing(); }
   // The neighbor has missed a probe. Avoiding it from then on limits the damage of a failure long
   // before the dead interval ends, and costs little if it was only late.
   [[nodiscard]] bool is_overdue() const { return is_up_ && is_overdue_; }

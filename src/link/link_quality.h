@@ -13,7 +13,9 @@ namespace suvi {
 // threshold would avoid a random and changing part of them (journal/failure-detection.md).
 class LinkQuality {
  public:
-  [[nodiscard]] bool is_degraded() const { return hold_periods_ > 0; }
+  [[nodiscard]] bool is_degraded() const { return lossy_periods_ > 0 || is_failing(); }
+  // Degraded so badly that it carries traffic only where no other link can.
+  [[nodiscard]] bool is_failing() const { return failing_periods_ > 0; }
 
   // Over about 128 periods.
   [[nodiscard]] double GetLossFraction() const { return long_term_.lost / (long_term_.sent + 1); }
@@ -32,24 +34,29 @@ class LinkQuality {
     recent_.lost += static_cast<double>(datagram_count);
     long_term_.lost += static_cast<double>(datagram_count);
     const double excess_count = recent_.lost - tolerated_loss_fraction_ * recent_.sent;
-    // An avoided link carries little but probes, so any excess among those extends the avoidance.
-    if (is_degraded()
-            ? excess_count > 0
-            : excess_count >= kMinExcessCount && recent_.lost >= kMaxLossFraction * recent_.sent) {
-      Degrade();
+    if (excess_count <= 0) return;
+    // An avoided link may carry little but probes, so a small excess extends the avoidance.
+    const bool is_significant = excess_count >= kMinExcessCount;
+    const double fraction = recent_.lost / recent_.sent;
+    if (is_degraded() || (is_significant && fraction >= kMaxLossFraction)) {
+      lossy_periods_ = kHoldPeriods;
+    }
+    if ((is_failing() || is_significant) && fraction >= kFailingLossFraction) {
+      failing_periods_ = kHoldPeriods;
     }
   }
 
   void RecordDown() {
     flap_score_ += 1;
-    if (flap_score_ > kMaxFlapScore) Degrade();
+    if (flap_score_ > kMaxFlapScore) failing_periods_ = kHoldPeriods;
   }
 
   void EndPeriod(bool is_up) {
     recent_.Decay(kRecentDecay);
     long_term_.Decay(kLongTermDecay);
     flap_score_ *= kFlapDecay;
-    if (is_up && hold_periods_ > 0) --hold_periods_;
+    if (is_up && lossy_periods_ > 0) --lossy_periods_;
+    if (is_up && failing_periods_ > 0) --failing_periods_;
   }
 
  private:
@@ -63,8 +70,10 @@ class LinkQuality {
     double lost = 0;
   };
 
-  // Retransmission repairs loss below this fraction at less cost than the link's capacity.
+  // Loss below the first fraction is ignored. Below the second, retransmission repairs it at less
+  // cost than the link's capacity.
   static constexpr double kMaxLossFraction = 0.01;
+  static constexpr double kFailingLossFraction = 0.05;
   // Together these put the threshold about five standard deviations above the peers' loss.
   static constexpr double kPeerLossFactor = 2;
   static constexpr double kMinExcessCount = 3;
@@ -79,13 +88,12 @@ class LinkQuality {
   // Less than the 50 periods after which a healed fabric must be balanced.
   static constexpr int kHoldPeriods = 30;
 
-  void Degrade() { hold_periods_ = kHoldPeriods; }
-
   DatagramCounts recent_;
   DatagramCounts long_term_;
   double tolerated_loss_fraction_ = 0;
   double flap_score_ = 0;
-  int hold_periods_ = 0;
+  int lossy_periods_ = 0;
+  int failing_periods_ = 0;
 };
 
 // Gives each of `peers`, of which there are at most kMaxLinksPerSwitch, the lower median of the

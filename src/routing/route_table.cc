@@ -5,7 +5,7 @@ namespace {
 
 // A ToR's capacity to its own rack limits no path.
 constexpr float kUnlimitedCapacity = 1e15F;
-// A lossy or flapping link counts with this part of its capacity.
+// A failing link counts with this part of its capacity.
 constexpr float kDegradedCapacityFactor = 1.0F / 64;
 
 float LimitCapacity(const Link& link, const Advertisement& heard) {
@@ -73,7 +73,7 @@ void RouteTable::CheckLinks(bool is_transit_drained) {
   for (size_t port = 0; port < links_.size(); ++port) {
     const Link& link = links_[port];
     if (link.status().is_drained) drained_ports.Insert(port);
-    const LinkInputs inputs{link.status().rate, link.is_degraded(), link.is_overdue()};
+    const LinkInputs inputs{link.status().rate, link.is_failing(), link.is_overdue()};
     if (inputs != std::exchange(link_inputs_[port], inputs)) MarkRoutesStale(port);
   }
   if (drained_ports == drained_ports_ && is_transit_drained == is_transit_drained_) return;

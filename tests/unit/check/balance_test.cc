@@ -67,10 +67,16 @@ TEST_F(BalanceTest, DeadAndLossyPathsAreNoAlternative) {
   EXPECT_THAT(Judge(), Passes());
 }
 
+TEST_F(BalanceTest, SlightlyLossyPathIsAnAlternative) {
+  run.Inject("set-loss", "agg-1-1:tor-1-0", "0.03");
+  LoadPlanes(run, 200, 1, 0);
+  EXPECT_THAT(Judge(), FailsWith("tor-0-0:agg-0-0 averaged 100%"));
+}
+
 TEST_F(BalanceTest, LossOnEveryLinkExcusesNothing) {
   const Topology topology = MakeTestTopology();
   for (size_t link = 0; link < topology.links.size(); ++link) {
-    run.Inject("set-loss", FormatWire(topology, 2 * link), "0.01");
+    run.Inject("set-loss", FormatWire(topology, 2 * link), "0.05");
   }
   LoadPlanes(run, 200, 1, 0);
   EXPECT_THAT(Judge(), FailsWith("tor-0-0:agg-0-0 averaged 100%"));
