@@ -128,3 +128,10 @@ flows, 1 GB) took 63 s and 4.3 GB on 8 cores.
 
 Together: 15 and 19 s, 1.7 GB, and an identical summary. Most of the rest is the JSON tree of those entries. A
 streaming parser would remove it, and was not written, since only such an extreme run pays for the tree.
+
+## Lateness under slow probes
+
+A wake-up counted as late from half a probe period on. With 200 ms probes, 40 switches at 1 Gbit/s on one
+core took 90 times the bound, yet one run was not `cpu_limited`: 5.6% of its time was in waits of over
+100 ms, against a limit of 10%. The threshold is now at most 10 ms or four batch intervals, which
+changes it only for probe periods of over 20 ms and over eight batch intervals.

@@ -164,7 +164,10 @@ void SwitchTotals::Subtract(const SwitchTotals& earlier) {
 
 Duration GetLatenessThreshold(const Settings& settings) {
   constexpr Duration kSchedulerNoise = std::chrono::milliseconds(1);
-  return std::max(settings.probe_period.value() / 2, kSchedulerNoise);
+  // Slow probes do not make a long wait for a core harmless to the traffic.
+  constexpr Duration kLongWait = std::chrono::milliseconds(10);
+  const Duration limit = std::max(kLongWait, 4 * settings.batch_interval.value());
+  return std::clamp(settings.probe_period.value() / 2, kSchedulerNoise, limit);
 }
 
 Duration SumDurations(const DurationHistogram& histogram, Duration minimum, Duration maximum) {
