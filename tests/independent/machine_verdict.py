@@ -57,6 +57,9 @@ def check_packets(records, flows):
         require(switch["in_custody"] == 0, f"progress: not drained at the end: {switch}")
     checks.check_loss(flows, may_lose)
     allowed_reasons = (*CRASH_REASONS, "hold_timeout") if any(map(may_lose, flows)) else ()
+    if any(flow.destination.tor is None for flow in flows):
+        # If the lost machine's ToRs start again, their ports have no clients.
+        allowed_reasons += ("host_disconnected",)
     checks.check_accounting(switches, flows, crashed_switches, allowed_reasons)
 
 
