@@ -82,3 +82,55 @@ is unknown.
 
 The machines' clocks started up to 95 ms apart, which is 19 periods at 5 ms. `failover` compares a
 sender's clock with a fault's scheduled time, so the clocks were set to within about 2 ms before each run.
+
+## Figures before round-trip balancing and overload control
+
+96 machines, by the same method. `order` and `accounting` passed, and no run was `cpu_limited`, under a laxer threshold
+and on other machines. (a) had 90 to 95% load, and (b) a killed pod, which lost 58,788 packets.
+
+| Link rate | Probe period, batch interval | Packets | Peak load | `failover`, slowest link | Retransmitted bytes | Longest delivery gap |
+|---|---|---|---|---|---|---|
+| 5 Mbit/s | 5 ms, 2.5 ms | 35.5 million | 18.0 Gbit/s | Pass, 6.1 periods | 3.3% | 5.7 s |
+| 5 Mbit/s (a) | 10 ms, 4 ms | 42.4 million | 18.3 Gbit/s | Pass, 4.3 periods | 8.7% | 20.2 s |
+| 10 Mbit/s (b) | 10 ms, 4 ms | 55.4 million | 36.8 Gbit/s | Pass, 3.4 periods | 2.9% | 9.5 s |
+| 15 Mbit/s | 20 ms, 6 ms | 74.8 million | 58.0 Gbit/s | **Fail**, 12.3 periods | 2.2% | 2.3 s |
+| 20 Mbit/s | 20 ms, 6 ms | 99.0 million | 72.5 Gbit/s | **Fail**, 16.5 periods | 4.0% | 5.7 s |
+
+Real faults lost none of 50.6 million packets. On 832 machines, 9,623,850 packets arrived, failover took at most 8.4
+periods, and 0.9% of the bytes were resent. The 1,500-byte underlay resent 0.5% under faults (failover 5.1 periods), and 6.9% when impaired, where it
+achieved 94% and failed `balance`.
+
+## Loss on only the links between machines
+
+Judging a link's loss against its peers was expected to fix that `balance` failure, and did in the simulator with 1% on
+every link. On 8 machines it did not. The default placement splits pods, so an aggregation switch has lossless links to the ToRs on its
+own machine and lossy ones to the others. Three such switches avoided their links to one ToR. The fourth lost 1% on all its links,
+avoided none, and carried 15,231 packets to that ToR where the others carried under 5,000.
+
+| `uniform` at 70%, impaired network | `balance` violations | Achieved load |
+|---|---|---|
+| Lossy links avoided, default placement | 167 | 94% |
+| Lossy links avoided, one pod on each machine | 0 | 100% |
+| Slightly lossy links count as 80% loaded, default placement, another seed | 0 | 99% |
+
+Skewing the clocks before the start still fails 3 windows, because `--start-at` then shifts each machine's load and evidence. Giving each machine
+a corrected `--start-at` does not work: `suvi report` takes the results for 8 runs. Skewing them just after the start tests the switches alone, and passes.
+
+## The repeat on 96 machines
+
+One pod machine was late for 27 to 29% of two runs, and the others for at most 5%. It was kept, since real fleets have such machines.
+
+- `balance` failed on its spine links in two runs, 2 to 3 s after the swing had ended. Not diagnosed.
+- `accounting` failed by one packet. A machine's `suvi run` ended after 1 s without local traffic, while the slow machine still had a notice for one of its hosts.
+- The tunnel queue, a guess above, is now partly measured. At 12 Mbit/s a separate process sent timestamps from one spine machine to each pod: the largest
+  one-way delays were 41 to 167 ms, and 340 ms to the slow pod, including the wait for a core. The dead interval was 100 ms.
+- The long delivery gaps after a pod's outage remain: 8 to 34 s.
+
+## The independent client on several machines
+
+Flows are a function of the list of host addresses, and packets of their sequence, so a receiver verifies every byte without
+hearing from the sender, and no channel between the clients is needed. A machine that loses power loses its record too. Writing the record
+with `fsync` as it grows would still miss its last interval, so its flows are checked only where they arrived, and a second run checks the rejoined machine.
+
+The first such run failed on `host_disconnected`. The check was wrong: the machine's ToRs had come back without their client, which is a
+documented exception. That reason is now accepted only if a machine with hosts left no record.
