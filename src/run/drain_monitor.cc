@@ -39,12 +39,15 @@ bool DrainMonitor::IsDrained(TimePoint now) {
   }
 
   Duration idle_timeout = 2 * round_trip_ + 2 * settings.probe_period.value();
-  // Frames may be unread by a stalled ToR, or in the custody of another machine.
-  if (totals.accepted - initial_accepted_count_ < sent_count ||
-      fabric_.local_switches().size() < fabric_.topology().switches.size()) {
+  const bool has_other_machines =
+      fabric_.local_switches().size() < fabric_.topology().switches.size();
+  // Frames may be unread by a stalled ToR.
+  if (totals.accepted - initial_accepted_count_ < sent_count || has_other_machines) {
     idle_timeout += std::chrono::seconds(1);
   }
-  if (!has_hosts) return now - last_activity_time_ >= idle_timeout + settings.hold_timeout;
+  // A slower machine may still hold packets for these hosts, which would be lost if they left.
+  if (has_other_machines || !has_hosts) idle_timeout += settings.hold_timeout;
+  if (!has_hosts) return now - last_activity_time_ >= idle_timeout;
   if (deadline_ == kNever) deadline_ = now + 2 * settings.hold_timeout + 2 * idle_timeout;
   return now - last_activity_time_ >= idle_timeout || now >= deadline_;
 }
