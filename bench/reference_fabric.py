@@ -78,7 +78,7 @@ class ReferenceFabric:
         figures["down_s"] = down_s
 
     def measure_switches(self) -> Figures:
-        """Sums the CPU time and the proportional set sizes of the running switches."""
+        """Sums the CPU time and the peak proportional set sizes of the running switches."""
         self.run_command("status", "--json", output_name="status.json")
         status = json.loads((self.directory / "status.json").read_text())
         kibibytes = ticks = 0
@@ -87,6 +87,9 @@ class ReferenceFabric:
                 continue
             process = Path("/proc") / str(switch["pid"])
             kibibytes += int((process / "smaps_rollup").read_text().split("Pss:")[1].split()[0])
+            status_lines = (process / "status").read_text().splitlines()
+            sizes = dict(line.split(":", 1) for line in status_lines)
+            kibibytes += int(sizes["VmHWM"].split()[0]) - int(sizes["VmRSS"].split()[0])
             ticks += sum(map(int, (process / "stat").read_text().split()[13:15]))
         return {"probe_period_s": status["probe_period_s"],
                 "batch_interval_s": status["batch_interval_s"],

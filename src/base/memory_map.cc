@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <cerrno>
 
@@ -23,6 +24,12 @@ MemoryMap MemoryMap::CreateAnonymous(size_t size) {
   // A huge page would make the first touch of a mostly unused pool cost 2 MB.
   madvise(map.data_.get(), size, MADV_NOHUGEPAGE);
   return map;
+}
+
+void MemoryMap::ReleasePagesFrom(size_t offset) {
+  const size_t page_size = getpagesize();
+  const size_t begin = (offset + page_size - 1) / page_size * page_size;
+  if (begin < bytes().size()) madvise(&bytes()[begin], bytes().size() - begin, MADV_DONTNEED);
 }
 
 MemoryMap MemoryMap::CreateShared(size_t size) { return {size, MAP_SHARED | MAP_ANONYMOUS, -1}; }

@@ -19,6 +19,8 @@ class MemoryMap {
   static MemoryMap OpenFile(const std::filesystem::path& path);
 
   [[nodiscard]] MutableBytes bytes() const { return {data_.get(), data_.get_deleter().size}; }
+  // Returns the RAM of the whole pages from `offset` on to the system. Anonymous ones become zero.
+  void ReleasePagesFrom(size_t offset);
 
  private:
   struct Unmapper {

@@ -110,6 +110,12 @@ class PacketPool {
     (packet->is_small ? small_ : large_).packets.Destroy(packet);
   }
 
+  // Returns the RAM of the buffers that no packet has used since the previous call.
+  void ReleaseUnusedMemory() {
+    large_.ReleaseUnusedMemory();
+    small_.ReleaseUnusedMemory();
+  }
+
   // Leaves out the buffers.
   void PrefetchLivePackets() const {
     large_.packets.PrefetchLiveObjects();
@@ -129,12 +135,21 @@ class PacketPool {
 
     Packet* Allocate() {
       Packet* packet = packets.Create();
-      packet->buffer = &buffers.bytes()[packets.GetIndex(packet) * buffer_size];
+      const size_t index = packets.GetIndex(packet);
+      used_end = std::max(used_end, index + 1);
+      packet->buffer = &buffers.bytes()[index * buffer_size];
       PrefetchBytes(buffers.bytes().data() + packets.GetNextIndex() * buffer_size, buffer_size);
       return packet;
     }
 
+    void ReleaseUnusedMemory() {
+      buffers.ReleasePagesFrom(std::exchange(used_end, 0) * buffer_size);
+      packets.ForEach([&](const Packet& packet) { used_end = packets.GetIndex(&packet) + 1; });
+    }
+
     size_t buffer_size;
+    // No packet has had this index or a higher one since ReleaseUnusedMemory.
+    size_t used_end = 0;
     ObjectPool<Packet> packets;
     MemoryMap buffers;
   };

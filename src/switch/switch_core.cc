@@ -7,6 +7,8 @@ namespace {
 // full.
 constexpr size_t kFullQueueCheckSize = 7000;
 constexpr size_t kFullQueueSize = 55000;
+// Longer than the swings of a load, so that only what a fault or a rare peak needed is released.
+constexpr Duration kMemoryReleaseInterval = std::chrono::seconds(10);
 // Batch intervals this long are chosen only when many switches share a core.
 constexpr Duration kColdCacheGap = std::chrono::milliseconds(3);
 // Prefetching a route costs about as much as one in this many would cost as a cache miss.
@@ -170,6 +172,10 @@ void SwitchCore::EndPeriod() {
   routes_.EndPeriod();
   forwarder_.selector().EndPeriod();
   if (edge_) edge_->EndPeriod();
+  if (context_.now >= memory_release_time_) {
+    context_.pool.ReleaseUnusedMemory();
+    memory_release_time_ = context_.now + kMemoryReleaseInterval;
+  }
   // The period keeps its phase, unless a stall has taken most of the next one.
   const Duration period = context_.limits.probe_period;
   period_end_ = std::max(period_end_ + period, context_.now + period / 2);

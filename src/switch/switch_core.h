@@ -60,6 +60,7 @@ class SwitchCore : private LinkListener {
   // On the switch's clock.
   TimePoint load_interval_start_;
   TimePoint period_end_;
+  TimePoint memory_release_time_;
 };
 
 }  // namespace suvi
