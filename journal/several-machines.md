@@ -120,11 +120,19 @@ a corrected `--start-at` does not work: `suvi report` takes the results for 8 ru
 
 One pod machine was late for 27 to 29% of two runs, and the others for at most 5%. It was kept, since real fleets have such machines.
 
-- `balance` failed on its spine links in two runs, 2 to 3 s after the swing had ended. Not diagnosed.
-- `accounting` failed by one packet. A machine's `suvi run` ended after 1 s without local traffic, while the slow machine still had a notice for one of its hosts.
+- `balance` failed on its spine links in two runs, 2 to 3 s after the swing had ended: once at 10 Mbit/s, and 19 times at 12 Mbit/s, which was
+  not `cpu_limited` (failover 6.0 periods, 2.1% resent, gap 8.4 s). Not diagnosed.
+- At 5 ms probes (failover 6.2 periods, 4.7% resent, gap 8.5 s), `accounting` failed by one packet, counted as `host_disconnected`. Every flow completed, so it was a notice.
+  The other pods' `suvi run` had ended after 1 s without local traffic, 6.5 s before the slow one's. Hosts now stay connected for longer. The rerun passed
+  `accounting`, but on fresh machines that all ended together, so it does not prove the fix. It failed `balance` at the pod that had been paused, 2.5 s after the pause.
 - The tunnel queue, a guess above, is now partly measured. At 12 Mbit/s a separate process sent timestamps from one spine machine to each pod: the largest
   one-way delays were 41 to 167 ms, and 340 ms to the slow pod, including the wait for a core. The dead interval was 100 ms.
 - The long delivery gaps after a pod's outage remain: 8 to 34 s.
+
+## The second attempt on 832 machines
+
+No machine wrote a result. The script waited at most 45 s for the slowest `up`, less than `up`'s own timeout of 60 s, and one failed `up` would have
+had the same effect. The machines were released before their logs were read, so the cause is unknown. Read the logs first. With a 70 s wait, 232 machines passed.
 
 ## The independent client on several machines
 
