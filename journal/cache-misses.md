@@ -43,3 +43,16 @@ bound's 300 and 20. No user function has more than 16 µs. About 80 µs of the d
 the bound resends one hot buffer, and a switch must gather a batch of different packets. The rest is one
 or two misses each in the flowlet table, the shares, the wire's counters and the channels. A flowlet
 table that grows with its load would save about 2%, and polling the listeners through one descriptor 1%.
+
+## The reference swing before these changes
+
+Version 0.1.0 was CPU-limited at 5 Mbit/s in all three runs: 7.6 to 13.6 GB of memory, probes at up to 4% of
+a link, 0.85 to 6.8% of the bytes resent, and delivery gaps of 6 to 35 s. Its permutation was 2.63 times
+faster than under `ecmp`. Timed alternately at 60% load, three runs each, its switches took 23.5 to 24.0
+cores, and commit 722fc76 took 16.4 to 18.3.
+
+## Returning memory
+
+In a 30-minute soak the ToRs' mean memory rose in steps from 7.4 to 12.4 MiB, because each pool kept the pages
+of its worst peak. Filling the lowest slot first leaves the unused pages at the end, so one `madvise` every 10 s
+returns them. The same soak then stays near 8.5 MiB, with peaks of up to 10.9 after faults.
