@@ -6,12 +6,14 @@ The reference swing at 5 Mbit/s saturated 32 cores, and the switches cost twice 
 The profile was flat, and every sample sat on the first load of some object. With 26 switches on a core,
 each wakes with nothing in the cache or the TLB. On this virtual machine, under load, a dependent load
 over 1 GB costs 730 ns, a cold copy of 1,450 bytes 330 ns in address order and 760 ns at random, and a
-hot copy 25 ns. One small flow's packet touched about 45 cold lines at its two ToRs.
+hot copy 25 ns. By a count from the code, one small flow's packet touched about 45 cold lines at its
+two ToRs.
 
 ## Method
 
 Two fabrics of 8 pods ran at once on 12 cores each, at 70% load with 133,000 open flows, and then
-swapped cores. Each row is one change against the row before it. Identical programs differ by 2%.
+swapped cores. Each row is measured against the row before it; where it names several changes, only
+their sum was measured. Identical programs differ by 2%.
 
 | Change | ToR | Aggregation | Spine | Kept |
 |---|---|---|---|---|
@@ -20,12 +22,12 @@ swapped cores. Each row is one change against the row before it. Identical progr
 | Prefetch the next free buffer | -4% | -7% | -7% | Yes |
 | Compact channels: a 16-entry resequencer window that grows, no arrays to clear, deadlines in one array; prefetch of each record's channel | -9% | -3% | 0% | Yes |
 | Write to the hosts before reading them, so that the ingress reuses hot buffers | -2%, and 15% less memory | | | Yes |
-| Prefetch all live packets, channels and routes at a wake-up; choose the hop from the received bytes | -6% | -4% | -2% | Yes |
+| Prefetch all live packets, channels and routes at a wake-up; choose the hop from the received bytes | -3% | -2% | +1% | Yes |
 | Batches of 25 ms rather than 20 | -7% | -8% | -6% | Yes |
 | Link-time optimization without a PLT | -2% | -2% | -1% | Only for a saturated switch (`switch-cost.md`) |
 | Huge pages for all pools and the heap | -4% | -4% | -3% | No: 6.4 GB against 0.4 |
 
-The batch interval was measured in separate runs. Together the changes take 25% off, and the swing
+The batch interval was measured in one separate pair of runs, before the other changes. Together the changes take 25% off, and the swing
 is no longer CPU-limited.
 
 ## Wrong guesses

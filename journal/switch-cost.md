@@ -69,7 +69,8 @@ except the last row, which has medians of five alternating runs on a quiet one:
 Delivery in mid-batch had gained nothing earlier, because one socket was drained before the next, and so
 nearly every packet waited for a predecessor. Polling targets the cost of waking a blocked receiver,
 which fell from 15-20% of a transit switch's time to 9%. It first applied from 48 KB, which an ingress
-ToR's datagrams just missed; 16 KB raised its 1,400-byte rate from 0.47 to 0.67.
+ToR's datagrams just missed; with 16 KB, and twice as many intervals, its 1,400-byte rate was 0.67 against
+0.47, in benchmarks on two different machines.
 
 The ingress profile is now flat: 12% choosing among eight hops, 7% the flowlet table, 8% acknowledgments.
 A transit switch could append records straight to a datagram for each link, with no packet object. That
