@@ -31,6 +31,26 @@ Across machines, one notice for each flow and waiting machine would be 16,256 ti
 128-host all-to-all on 100 machines. Each machine instead reports its part of a job once, from a log
 that the others can poll.
 
+## When a machine may leave
+
+A machine that has heard every other machine's finish can still be sent polls, queries and their
+replies. If its hosts have left, those count as `host_disconnected`, and `accounting` fails by a packet
+or two. That happened once on 96 machines, 6.5 s after the last local packet. Two loopback machines,
+default `hold_timeout`, one run of each pause and three of the test. The pause is `suvi fault pause` of a
+ToR whose host still polls, and ends as a failed port rather than as `host_disconnected`:
+
+| Idle time before leaving | Pause of 4.5 s | Pause of 11 s | The stalled `suvi run` of the system test |
+|---|---|---|---|
+| 1 s | fail | fail | fail |
+| 1 s + `hold_timeout` | pass | fail | fail |
+| **The silence timeout, 14 s** | pass | pass | pass |
+
+The second row assumed that no packet waits longer than `hold_timeout`. That timeout bounds only the
+time without progress, and a stalled host process is outside it. The silence timeout is the bound that the
+hosts already use for a live machine. It lengthens each run on several machines by 8 s. A closing
+handshake would save that time, at the cost of two more rounds between all pairs of machines, and would
+need the same timeout for a dead machine; it was not built.
+
 ## Threads
 
 The first runner had enough threads to be half busy: 12 on the reference preset. On saturated cores

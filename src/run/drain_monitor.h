@@ -18,15 +18,18 @@ class DrainMonitor {
  private:
   struct Totals {
     uint64_t accepted = 0;
+    uint64_t delivered = 0;
     uint64_t in_custody = 0;
     uint64_t forwarded = 0;
   };
 
   [[nodiscard]] Totals ReadTotals() const;
+  // Returns how long the hosts and ToRs must be idle before the fabric counts as empty.
+  [[nodiscard]] Duration GetIdleTimeout(const Totals& totals) const;
 
   const Fabric& fabric_;
   const HostRunner& hosts_;
-  const uint64_t initial_accepted_count_;
+  const Totals initial_totals_;
   const Duration round_trip_;
   TimePoint deadline_ = kNever;
   TimePoint last_activity_time_;

@@ -97,6 +97,8 @@ const std::vector<HostIndex>& TrafficSession::GetActiveHosts() const {
   return context_->placement.active_hosts[context_->placement.local_machine];
 }
 
+Duration TrafficSession::GetSilenceTimeout() const { return context_->silence_timeout; }
+
 TrafficProgress TrafficSession::GetProgress() const {
   TrafficProgress progress{.flow_count = local_flow_count_};
   for (const HostSharedState& host : context_->shared_states) {

@@ -49,6 +49,8 @@ class TrafficSession {
   [[nodiscard]] TrafficHost* FindHost(HostIndex host) const;
   // The local hosts that send or receive a flow, in increasing order. The others need no driver.
   [[nodiscard]] const std::vector<HostIndex>& GetActiveHosts() const;
+  // Returns how long a destination or another machine may be silent before it counts as dead.
+  [[nodiscard]] Duration GetSilenceTimeout() const;
   // Thread-safe.
   [[nodiscard]] TrafficProgress GetProgress() const;
   // True once every local flow is completed or incomplete, and every other machine has reported the

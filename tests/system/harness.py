@@ -108,6 +108,23 @@ class Fabric:
         return self._clients[-1]
 
 
+def create_machines(make_fabric, addresses, **options):
+    """Returns a Fabric for each address. All have the same topology, and pod N is on machine N."""
+    machines = [make_fabric() for _ in addresses]
+    for machine, address in zip(machines, addresses):
+        machine.generate(machines=",".join(addresses), base_port=machines[0].base_port, **options)
+        machine.address = address
+    return machines
+
+
+def start_two_machines(make_fabric, settings=None):
+    """Returns two running Fabrics: one with hosts 0 to 3, and one with hosts 4 to 7."""
+    machines = create_machines(make_fabric, LOOPBACK_ADDRESSES[:2])
+    for machine, options in zip(machines, (["--no-wait"], [])):
+        machine.start("--machine", machine.address, *options, settings=settings)
+    return machines
+
+
 def compute_checksum(data):
     total = sum(struct.unpack(f"!{len(data) // 2}H", data))
     return 0xFFFF - (total % 0xFFFF or 0xFFFF)

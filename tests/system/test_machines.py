@@ -5,18 +5,10 @@ import subprocess
 
 import pytest
 
-from harness import LOOPBACK_ADDRESSES, assert_delivery, wait_until
+from harness import (LOOPBACK_ADDRESSES, assert_delivery, create_machines, start_two_machines,
+                     wait_until)
 
 NAMESPACE_ADDRESSES = ["192.0.2.1", "192.0.2.2"]
-
-
-def create_machines(make_fabric, addresses, **options):
-    """Returns a Fabric for each address. All have the same topology, and pod N is on machine N."""
-    machines = [make_fabric() for _ in addresses]
-    for machine, address in zip(machines, addresses):
-        machine.generate(machines=",".join(addresses), base_port=machines[0].base_port, **options)
-        machine.address = address
-    return machines
 
 
 def write_key(machine, key):
@@ -25,10 +17,7 @@ def write_key(machine, key):
 
 @pytest.fixture
 def machines(make_fabric):
-    first, second = create_machines(make_fabric, LOOPBACK_ADDRESSES[:2])
-    first.start("--machine", first.address, "--no-wait")
-    second.start("--machine", second.address)
-    return first, second
+    return start_two_machines(make_fabric)
 
 
 @pytest.fixture

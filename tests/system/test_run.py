@@ -9,7 +9,7 @@ import time
 
 import pytest
 
-from harness import LOOPBACK_ADDRESSES, assert_delivery, format_settings, run_suvi, wait_until
+from harness import assert_delivery, format_settings, run_suvi, start_two_machines, wait_until
 
 HEADER = "flow_id,start_s,src_host,dst_host,size_bytes,rate_bps,packet_bytes,job,after\n"
 
@@ -130,18 +130,17 @@ def test_an_interrupted_run_does_not_disturb_the_next(fabric):
     assert_clean_delivery(run_flows(fabric, generate_flows(fabric, "incast", "--size=10KB")))
 
 
+def spawn_runs(machines, flow_path, start_time):
+    return [machine.spawn("run", "--flows", flow_path, "--output-dir", machine.directory,
+                          "--machine", machine.address, "--start-at", start_time)
+            for machine in machines]
+
+
 def test_dependent_steps_run_across_machines(make_fabric, tmp_path):
-    addresses = LOOPBACK_ADDRESSES[:2]
-    machines = [make_fabric() for _ in addresses]
-    machines[0].generate(machines=",".join(addresses))
-    for machine, address in zip(machines, addresses):
-        machine.topology = machines[0].topology
-        machine.start("--machine", address, *(["--no-wait"] if machine is machines[0] else []))
+    machines = start_two_machines(make_fabric)
     flow_path = generate_flows(machines[0], "all-reduce", "--steps=3", "--size=20KB")
     start_time = time.time() + 3
-    processes = [machine.spawn("run", "--flows", flow_path, "--output-dir", machine.directory,
-                               "--machine", address, "--start-at", start_time)
-                 for machine, address in zip(machines, addresses)]
+    processes = spawn_runs(machines, flow_path, start_time)
     assert [process.wait(timeout=120) for process in processes] == [0, 0]
 
     summaries = [read_summary(machine.directory) for machine in machines]
@@ -151,6 +150,28 @@ def test_dependent_steps_run_across_machines(make_fabric, tmp_path):
                 == [machine.get_totals()[switch_key] for machine in machines])
     assert "passed" in machines[0].run("run", "--flows", flow_path, "--output-dir", tmp_path,
                                        "--start-at", start_time, expected_status=3).stderr
+
+
+def test_hosts_stay_connected_for_a_stalled_machine(make_fabric, tmp_path):
+    # The query interval is 2 s and the silence timeout 10 s.
+    machines = start_two_machines(make_fabric, {"probe_period": "100ms", "hold_timeout": "1s"})
+    flow_path = write_file(machines[0], "input.csv", HEADER + "a,0,0,2,1,,,,\nb,3,4,6,1,,,,\n")
+    start_time = time.time() + 3
+    processes = spawn_runs(machines, flow_path, start_time)
+    try:
+        wait_until(lambda: any(row["is_connected"] for row in machines[1].query("status")["hosts"]))
+        processes[1].send_signal(signal.SIGSTOP)
+        # The first machine polls from 2 s on, drains from 12 or 14 s, and must stay until 22 s.
+        # The replies come later than hold_timeout into the drain, with 4.5 s of slack for stalls.
+        time.sleep(max(start_time + 17.5 - time.time(), 0))
+    finally:
+        processes[1].send_signal(signal.SIGCONT)
+        for process in processes:
+            process.wait(timeout=120)
+
+    run_suvi("report", *(machine.directory for machine in machines), "--summary",
+             tmp_path / "summary.json")
+    assert_clean_delivery(read_summary(tmp_path))
 
 
 def test_compare_runs_each_policy_and_stops_the_fabric(make_fabric):
