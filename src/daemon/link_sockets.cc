@@ -9,7 +9,6 @@
 #include <cmath>
 #include <cstring>
 
-#include "base/system_time.h"
 #include "daemon/socket_calls.h"
 
 namespace suvi {
@@ -131,9 +130,11 @@ void SendSeparately(int udp_socket, sockaddr_in& destination, const DatagramBatc
 }  // namespace
 
 LinkSockets::LinkSockets(const SwitchConfig& config,
-                         ReasonCounters<IgnoreReason>& ignored_datagrams, int max_buffer_size)
+                         ReasonCounters<IgnoreReason>& ignored_datagrams, int max_buffer_size,
+                         UnixClock get_unix_time)
     : config_(config),
       ignored_datagrams_(ignored_datagrams),
+      get_unix_time_(get_unix_time),
       previous_receive_time_(GetMonotonicTime()) {
   for (const PortConfig& port : config.ports) {
     neighbor_addresses_.push_back(ToSocketAddress(port.neighbor_endpoint));
@@ -201,8 +202,9 @@ bool LinkSockets::HasInput() const {
 }
 
 void LinkSockets::ReceiveDatagrams(TimePoint now, const DatagramHandler& handler) {
-  const Duration unix_time = GetUnixTime();
-  const Duration unix_now = unix_time - (GetMonotonicTime() - now);
+  // In this order, a stall between the two readings makes datagrams seem older, so none is skipped.
+  const Duration elapsed = GetMonotonicTime() - now;
+  const Duration unix_now = get_unix_time_() - elapsed;
   // The sockets take turns, so that records of one age arrive together.
   for (size_t call = 0; call < max_receive_call_count_ && HasInput(); ++call) {
     for (Socket& socket : std::span(sockets_).first(receive_socket_count_)) {
@@ -232,8 +234,10 @@ bool LinkSockets::ReadSocket(const Socket& socket, TimePoint now, Duration unix_
     } while (!rest.empty());
     ResetMessage(index);
   }
-  // Datagrams that arrive during the batch can wait for the next one.
-  return count == static_cast<int>(kReceiveSlotCount) && age >= Duration::zero();
+  if (count < static_cast<int>(kReceiveSlotCount)) return false;
+  // Datagrams that arrive during the batch can wait for the next one. A timestamp in the future
+  // precedes a backward step of the wall clock, so that datagram may be of any age.
+  return age >= Duration::zero() || unix_now - age > get_unix_time_();
 }
 
 void LinkSockets::DispatchDatagram(Bytes datagram, const sockaddr_in& source,

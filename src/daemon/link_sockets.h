@@ -8,6 +8,7 @@
 
 #include "base/memory_map.h"
 #include "base/switch_counters.h"
+#include "base/system_time.h"
 #include "config/switch_config.h"
 #include "daemon/poll_set.h"
 #include "switch/switch_output.h"
@@ -25,11 +26,12 @@ namespace suvi {
 class LinkSockets {
  public:
   using DatagramHandler = std::function<void(PortIndex, Bytes, TimePoint arrival_time)>;
+  using UnixClock = Duration (*)();
 
   // `config` and `ignored_datagrams` must outlive the object. `max_buffer_size` limits SO_RCVBUF
-  // as net.core.rmem_max does.
+  // as net.core.rmem_max does. `get_unix_time` reads the clock of the kernel's timestamps.
   LinkSockets(const SwitchConfig& config, ReasonCounters<IgnoreReason>& ignored_datagrams,
-              int max_buffer_size = 64 << 20);
+              int max_buffer_size = 64 << 20, UnixClock get_unix_time = GetUnixTime);
   LinkSockets(const LinkSockets&) = delete;
   LinkSockets& operator=(const LinkSockets&) = delete;
 
@@ -71,6 +73,7 @@ class LinkSockets {
 
   const SwitchConfig& config_;
   ReasonCounters<IgnoreReason>& ignored_datagrams_;
+  UnixClock get_unix_time_;
   std::vector<sockaddr_in> neighbor_addresses_;
   // The first receive_socket_count_ also receive.
   std::vector<Socket> sockets_;

@@ -30,8 +30,8 @@ Endpoint MakeEndpoint(uint16_t index) {
 struct TestSwitch {
   TestSwitch(uint16_t index, uint16_t neighbor_index, bool use_offload)
       : TestSwitch(MakeConfig(index, neighbor_index, use_offload)) {}
-  explicit TestSwitch(SwitchConfig switch_config)
-      : config(std::move(switch_config)), links(config, ignored, kStockBufferLimit) {}
+  explicit TestSwitch(SwitchConfig switch_config, LinkSockets::UnixClock clock = GetUnixTime)
+      : config(std::move(switch_config)), links(config, ignored, kStockBufferLimit, clock) {}
 
   static SwitchConfig MakeConfig(uint16_t index, uint16_t neighbor_index, bool use_offload) {
     SwitchConfig config{.endpoint = MakeEndpoint(index)};
@@ -178,6 +178,42 @@ TEST(LinkSocketsTest, UnresolvedNeighborsDoNotBlockOtherLinks) {
   }).get();
 }
 
+void SendAboveTheRouteMtu() {
+  // NOLINTNEXTLINE(cert-env33-c,concurrency-mt-unsafe)
+  ASSERT_EQ(std::system("ip link set lo mtu 1280 up"), 0);
+  TestSwitch sender(0, 1, true);
+  TestSwitch receiver(1, 0, true);
+  const std::vector datagrams = {MakeDatagram(0, 1472, 1), MakeDatagram(0, 1472, 2)};
+  sender.Send(0, datagrams);
+  EXPECT_TRUE(receiver.Receive()[0] == datagrams);
+}
+
+TEST(LinkSocketsTest, DeliversSegmentsThatExceedTheRouteMtu) {
+  std::async(std::launch::async, [] {
+    if (unshare(CLONE_NEWNET) < 0) GTEST_SKIP() << "needs root";
+    SendAboveTheRouteMtu();
+  }).get();
+}
+
+TEST(LinkSocketsTest, PortUnreachableErrorsDoNotAffectLaterCalls) {
+  TestSwitch sender(0, 1, true);
+  sender.Send(0, {MakeDatagram(0, 100, 0)});
+  TestSwitch receiver(1, 0, true);
+  const std::vector datagrams = {MakeDatagram(0, 100, 1)};
+  sender.Send(0, datagrams);
+  EXPECT_TRUE(receiver.Receive()[0] == datagrams);
+}
+
+TEST(LinkSocketsTest, DeliversTheLargestBatches) {
+  TestSwitch sender(0, 1, true);
+  TestSwitch receiver(1, 0, true);
+  for (const size_t count : {size_t{1}, DatagramBatch::kMaxDatagramCount}) {
+    const std::vector datagrams(count, MakeDatagram(0, DatagramBatch::kMaxSize / count, count));
+    sender.Send(0, datagrams);
+    EXPECT_TRUE(receiver.Receive()[0] == datagrams) << count;
+  }
+}
+
 TEST(LinkSocketsTest, RefusesAnEndpointInUse) {
   const TestSwitch first_switch(0, 1, true);
   EXPECT_THROW(TestSwitch(0, 1, true), std::system_error);
@@ -208,6 +244,38 @@ TEST(LinkSocketsTest, ReportsTheTimeOfArrivalRatherThanOfReading) {
   receiver.Receive();
   EXPECT_GT(receiver.last_arrival_time, send_time - milliseconds(50));
   EXPECT_LT(receiver.last_arrival_time, read_time - milliseconds(50));
+}
+
+void ExpectOneBatchReadsAllEarlierDatagrams(LinkSockets::UnixClock clock) {
+  constexpr size_t kDatagramCount = 20;
+  TestSwitch sender(0, 1, true);
+  TestSwitch receiver(TestSwitch::MakeConfig(1, 0, true), clock);
+  // The kernel enables timestamps asynchronously.
+  SleepUntil(GetMonotonicTime() + milliseconds(100));
+  for (size_t number = 0; number < kDatagramCount; ++number) {
+    sender.Send(0, {MakeDatagram(0, 100, number)});
+  }
+  SleepUntil(GetMonotonicTime() + milliseconds(50));
+  const TimePoint now = GetMonotonicTime();
+  PollSet poll_set;
+  receiver.links.AddToPoll(poll_set);
+  ASSERT_TRUE(poll_set.Wait(Duration::zero()));
+  size_t received_count = 0;
+  receiver.links.ReceiveDatagrams(now, [&](PortIndex, Bytes, TimePoint) { ++received_count; });
+  EXPECT_EQ(received_count, kDatagramCount);
+}
+
+TEST(LinkSocketsTest, ReadsAllDatagramsAfterAStepOfTheWallClock) {
+  ExpectOneBatchReadsAllEarlierDatagrams([] { return GetUnixTime() - std::chrono::minutes(1); });
+  ExpectOneBatchReadsAllEarlierDatagrams([] { return GetUnixTime() + std::chrono::minutes(1); });
+}
+
+TEST(LinkSocketsTest, ReadsAllDatagramsAfterAStallBetweenTheClockReadings) {
+  ExpectOneBatchReadsAllEarlierDatagrams([] {
+    const Duration unix_time = GetUnixTime();
+    SleepUntil(GetMonotonicTime() + milliseconds(200));
+    return unix_time;
+  });
 }
 
 }  // namespace
