@@ -118,6 +118,8 @@ FileDescriptor OpenTapDevice(const std::string& device_name, uint32_t mtu) {
   const bool is_new = if_nametoindex(device_name.c_str()) == 0;
   FileDescriptor device = AttachTapDevice(device_name);
   if (is_new) ConfigureNewDevice(device_name, mtu);
+  // A persistent device keeps the offloads of its previous user, even without IFF_VNET_HDR.
+  CheckSystemCall(ioctl(device.get(), TUNSETOFFLOAD, 0UL), "TUNSETOFFLOAD");
   CheckSystemCall(ioctl(device.get(), TUNSETPERSIST, 1), "TUNSETPERSIST");
   return device;
 }
