@@ -38,7 +38,10 @@ MemoryMap MemoryMap::CreateFile(const std::filesystem::path& path, size_t size) 
   const FileDescriptor file(CheckSystemCall(
       open(path.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0600), path.c_str()));
   // In a sparse file, the first write to a page raises SIGBUS if the file system is full.
-  errno = posix_fallocate(file.get(), 0, static_cast<off_t>(size));
+  // On tmpfs, Linux 6.1 fails the call with EINTR even for a stop signal.
+  do {
+    errno = posix_fallocate(file.get(), 0, static_cast<off_t>(size));
+  } while (errno == EINTR);
   CheckSystemCall(-errno, path.c_str());
   return {size, MAP_SHARED, file.get()};
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <csignal>
 #include <cstdio>
 #include <iostream>
 #include <tuple>
@@ -58,6 +59,8 @@ void RegisterCommand(const CommandDefinition& definition) {
 }
 
 ExitStatus RunCommandLine(int argument_count, const char* const* arguments) {
+  // SIG_IGN is inherited across exec, and would make waitpid fail with ECHILD.
+  static_cast<void>(signal(SIGCHLD, SIG_DFL));
   try {
     const ExitStatus status = ParseAndRun(argument_count, arguments);
     if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {

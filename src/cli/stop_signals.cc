@@ -8,7 +8,7 @@ namespace suvi {
 
 StopSignals::StopSignals() {
   sigemptyset(&signals_);
-  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
+  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP, SIGPIPE}) {
     struct sigaction action = {};
     sigaction(signal_number, nullptr, &action);
     if (action.sa_handler != SIG_IGN) sigaddset(&signals_, signal_number);

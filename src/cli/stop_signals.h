@@ -4,8 +4,8 @@
 
 namespace suvi {
 
-// Defers SIGINT, SIGTERM and SIGHUP, so that a command can clean up before it ends. Create it
-// before any thread. A signal that the caller ignores, as nohup does, stays ignored.
+// Defers SIGINT, SIGTERM, SIGHUP and SIGPIPE, so that a command can clean up before it ends. Create
+// it before any thread. A signal that the caller ignores, as nohup does, stays ignored.
 class StopSignals {
  public:
   StopSignals();

@@ -12,7 +12,6 @@
 namespace suvi {
 namespace {
 
-constexpr size_t kMaxConnectionCount = 16;
 constexpr size_t kMaxRequestSize = 4096;
 constexpr int kMaxCaptureBacklogSize = 4 << 20;
 

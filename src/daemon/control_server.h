@@ -48,6 +48,9 @@ class ControlServer {
   // for RespondToWaitingClients.
   using RequestHandler = std::function<void(const nlohmann::json& request, ControlConnection&)>;
 
+  // One more descriptor is open briefly, while a new client replaces the oldest.
+  static constexpr size_t kMaxConnectionCount = 16;
+
   explicit ControlServer(const std::string& path);
 
   void AddToPoll(PollSet& poll_set);

@@ -1,5 +1,6 @@
 // The methods of Fabric that inject faults and log them.
 #include <fcntl.h>
+#include <fmt/core.h>
 
 #include <csignal>
 #include <fstream>
@@ -9,6 +10,7 @@
 #include "base/system_time.h"
 #include "launch/fabric.h"
 #include "launch/fabric_directory.h"
+#include "launch/machine.h"
 #include "launch/wait_until.h"
 
 namespace suvi {
@@ -82,6 +84,7 @@ void Fabric::WaitForStop(const Fault& fault, const FileDescriptor& pidfd) const 
 }
 
 TimePoint Fabric::RestartSwitch(const Fault& fault) const {
+  RaiseDescriptorLimit(CountRequiredDescriptors(topology_, {&fault.target, 1}));
   const DirectoryLock lock(directory_);
   if (lock.IsDirectoryRemoved()) throw OperationError("the fabric was stopped");
   const TimePoint time = StopSwitch(fault);
@@ -119,7 +122,13 @@ void Fabric::LogAction(const LoggedAction& action) const {
   // One write with O_APPEND, so that concurrent writers do not interleave.
   const FileDescriptor file(CheckSystemCall(
       open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600), path.c_str()));
-  CheckSystemCall(static_cast<int>(write(file.get(), line.data(), line.size())), path.c_str());
+  const int written_size =
+      CheckSystemCall(static_cast<int>(write(file.get(), line.data(), line.size())), path.c_str());
+  if (written_size < std::ssize(line)) {
+    throw OperationError(
+        fmt::format("{}: only {} of {} bytes were written; is the file system full?", path.string(),
+                    written_size, line.size()));
+  }
 }
 
 std::vector<LoggedAction> Fabric::ReadActionLog() const {
@@ -127,7 +136,8 @@ std::vector<LoggedAction> Fabric::ReadActionLog() const {
   std::ifstream file(directory_ / kActionLogFileName);
   // A line without its newline is still being written.
   for (std::string line; std::getline(file, line) && !file.eof();) {
-    const auto entry = nlohmann::json::parse(line);
+    // Entries do not nest, so anything before the last brace is the remainder of a short write.
+    const auto entry = nlohmann::json::parse(line.substr(line.rfind('{')));
     actions.push_back({.time = TimePoint(Duration(entry.at("time_ns").get<int64_t>())),
                        .action = entry.at("action"),
                        .target = entry.at("target"),

@@ -9,14 +9,16 @@
 #include "base/file_descriptor.h"
 #include "config/resolve.h"
 #include "config/values.h"
+#include "daemon/control_server.h"
 #include "daemon/socket_calls.h"
 
 namespace suvi {
 namespace {
 
-// Standard streams, the lock, the control socket and its clients; `down` needs no more.
-constexpr size_t kBaseDescriptorCount = 20;
-// A listener, its connection and a TAP device.
+// Three standard streams, the lock, the control socket, its clients and one that replaces another.
+// `down` needs no more.
+constexpr size_t kBaseDescriptorCount = 5 + ControlServer::kMaxConnectionCount + 1;
+// A listener, its connection, and a TAP device or the next connection.
 constexpr size_t kDescriptorsPerHostPort = 3;
 
 uint32_t GetRouteMtu(Ipv4Address source, Endpoint destination) {

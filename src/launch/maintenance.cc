@@ -6,6 +6,7 @@
 #include "config/name_index.h"
 #include "config/values.h"
 #include "launch/fabric_directory.h"
+#include "launch/machine.h"
 #include "launch/reachability.h"
 #include "launch/wait_until.h"
 
@@ -215,6 +216,8 @@ void RestartGracefully(const Fabric& fabric, SwitchId id, Duration timeout) {
   if (fabric.GetProcessStatus(id).state == SwitchState::kPaused) {
     throw OperationError(fmt::format("{0} is paused; run `suvi fault resume {0}` first", name));
   }
+  // A limit that is too low must be reported while the switch still runs.
+  RaiseDescriptorLimit(CountRequiredDescriptors(fabric.topology(), {&id, 1}));
   const bool was_drained = DrainTraffic(fabric, {id}, timeout);
   const bool was_idle = !IsRunning(fabric, id) || StopWhenIdle(fabric, id, timeout);
   fabric.ApplyFault({.action = FaultAction::kRestart, .target = id});

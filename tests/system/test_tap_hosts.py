@@ -5,6 +5,7 @@ import json
 import os
 import pathlib
 import shutil
+import signal
 import socket
 import subprocess
 import sys
@@ -48,6 +49,17 @@ udp.settimeout(60)
 for size in (1, 1472, 30_000):
     udp.sendto(data[:size], (sys.argv[1], 7))
     assert udp.recv(65535) == data[:size]
+"""
+# Attaches to eth0 as a hypervisor does, with checksum offload and TSO. The values are those of
+# linux/if_tun.h.
+OFFLOAD_ENABLER = """
+import fcntl, struct
+TUNSETIFF, IFF_TAP, IFF_NO_PI, IFF_VNET_HDR = 0x400454ca, 0x2, 0x1000, 0x4000
+TUNSETOFFLOAD, TUN_F_CSUM, TUN_F_TSO4 = 0x400454d0, 0x1, 0x2
+with open("/dev/net/tun", "r+b", buffering=0) as device:
+    request = struct.pack("16sH22x", b"eth0", IFF_TAP | IFF_NO_PI | IFF_VNET_HDR)
+    fcntl.ioctl(device, TUNSETIFF, request)
+    fcntl.ioctl(device, TUNSETOFFLOAD, TUN_F_CSUM | TUN_F_TSO4)
 """
 
 
@@ -156,6 +168,21 @@ def test_namespaces_are_removed_by_delete_and_by_down(fabric):
         fabric.stop()
         assert not paths[1].exists()
         assert "eth0" not in pathlib.Path(f"/proc/{process.pid}/net/dev").read_text()
+
+
+def test_netns_add_works_if_the_caller_ignores_sigchld(fabric):
+    fabric.run("netns", "add", 0, preexec_fn=lambda: signal.signal(signal.SIGCHLD, signal.SIG_IGN))
+    ping(fabric, 0, "198.18.0.1")
+
+
+def test_offloads_that_an_earlier_user_left_on_the_device_are_disabled(fabric):
+    _, server_address = add_namespaces(fabric, 0, 7)
+    fabric.run("fault", "kill", "tor-0-0")
+    run_in_host(fabric, 0, sys.executable, "-c", OFFLOAD_ENABLER)
+    fabric.run("fault", "restart", "tor-0-0")
+    with start_in_host(fabric, 7, sys.executable, "-c", ECHO_SERVER) as server:
+        server.stdout.readline()
+        run_in_host(fabric, 0, sys.executable, "-c", ECHO_CLIENT, server_address)
 
 
 def test_down_deletes_only_the_configured_devices_that_it_created(make_fabric):
