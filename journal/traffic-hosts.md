@@ -51,6 +51,10 @@ hosts already use for a live machine. It lengthens each run on several machines 
 handshake would save that time, at the cost of two more rounds between all pairs of machines, and would
 need the same timeout for a dead machine; it was not built.
 
+The idle wait had a side effect. `cpu_limited` divides the switches' late time by the run's duration, so
+a 5 s run on several machines would have needed almost four times the lateness to be flagged. Late time is
+now measured only until 1 s after the last packet.
+
 ## Threads
 
 The first runner had enough threads to be half busy: 12 on the reference preset. On saturated cores

@@ -55,7 +55,24 @@ void CounterMonitor::EndSilence(SwitchId id, Duration end) {
   silence.begin = silence.end;
 }
 
+void CounterMonitor::RecordActivity(Duration now) {
+  // Delays of more than one period are stalls.
+  const auto sum_delays = [&](const DurationHistogram& lateness) {
+    return SumDurations(lateness, GetLatenessThreshold(fabric_.topology.settings),
+                        fabric_.probe_period());
+  };
+  activity_time_ = now;
+  wake_up_delays_.clear();
+  for (size_t index = 0; index < fabric_.switches.size(); ++index) {
+    const SwitchCounters& counters = fabric_.states[fabric_.switches[index]]->counters();
+    wake_up_delays_.push_back(sum_delays(counters.lateness) -
+                              sum_delays(initial_totals_[index].lateness));
+  }
+}
+
 void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) {
+  if (!activity_time_) RecordActivity(evidence.duration);
+  evidence.active_duration = activity_time_.value();
   for (const SwitchId id : fabric_.switches) EndSilence(id, evidence.duration);
   const Duration period = fabric_.probe_period();
   const Duration threshold = GetLatenessThreshold(fabric_.topology.settings);
@@ -66,7 +83,11 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
   for (const UnplannedPause& reported : stalls_) {
     const UnplannedPause stall = RemovePlannedPauses(reported, evidence.faults);
     const Duration length = stall.end - stall.begin;
-    if (length > threshold) stall_times[stall.switch_id] += std::min(length, stall.end);
+    if (length > threshold) {
+      stall_times[stall.switch_id] +=
+          std::clamp(stall.end, Duration::zero(), evidence.active_duration) -
+          std::clamp(stall.begin, Duration::zero(), evidence.active_duration);
+    }
     if (length > kDeadIntervalPeriods * period) evidence.unplanned_pauses.push_back(stall);
     // The last probe precedes a stall by up to a period. A batch that begins late can also be
     // descheduled before it sends, which joins two stalls.
@@ -85,10 +106,10 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
     totals.initial_in_custody = initial.final_in_custody + initial.paused_in_custody;
     totals.final_in_custody += initial.final_in_custody;
     totals.paused_in_custody += initial.paused_in_custody;
-    // Delays of more than one period are stalls.
-    const Duration late_time = stall_times[id] + SumDurations(totals.lateness, threshold, period);
+    const Duration late_time = stall_times[id] + wake_up_delays_[index];
     totals.late_time_ns = late_time.count();
-    totals.max_late_share = ToSeconds(late_time) / ToSeconds(duration);
+    totals.max_late_share =
+        ToSeconds(late_time) / ToSeconds(std::max(evidence.active_duration, period));
     evidence.totals.Merge(totals);
 
     for (size_t number = 0; number < kEnumNames<LossReason>.size(); ++number) {

@@ -13,6 +13,8 @@ class CounterMonitor {
   void HandleEvent(SwitchId id, const Event& event);
   // Looks for switches that `state` takes for running and that send nothing.
   void Poll(const FabricState& state, Duration now);
+  // See EvidenceCollector::RecordActivity.
+  void RecordActivity(Duration now);
   // Needs the faults and the duration of `evidence`.
   void Finish(const FabricState& state, FabricEvidence& evidence);
 
@@ -34,6 +36,9 @@ class CounterMonitor {
   // In the order of WatchedFabric::switches and WatchedFabric::wires.
   std::vector<SwitchTotals> initial_totals_;
   std::vector<uint64_t> initial_probe_bytes_;
+  std::optional<Duration> activity_time_;
+  // Each switch's wake-up delays of up to a period, from the start until activity_time_.
+  std::vector<Duration> wake_up_delays_;
   std::vector<Silence> silences_;  // Indexed by SwitchId.
   // Every stall, planned pauses included.
   std::vector<UnplannedPause> stalls_;

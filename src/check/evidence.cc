@@ -83,6 +83,7 @@ void MergeLinkLoad(LinkLoad& load, LinkLoad other) {
 
 void MergeFabric(FabricEvidence& fabric, FabricEvidence other) {
   fabric.duration = std::max(fabric.duration, other.duration);
+  fabric.active_duration = std::max(fabric.active_duration, other.active_duration);
   MergeFaults(fabric.faults, other.faults);
   Append(fabric.unplanned_pauses, other.unplanned_pauses);
   std::ranges::sort(fabric.unplanned_pauses, {}, &UnplannedPause::begin);

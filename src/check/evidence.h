@@ -137,7 +137,7 @@ struct SwitchTotals {
   // Maxima over the switches or the wires.
   uint64_t peak_flowlet_entries = 0;  // Since the fabric started.
   double max_probe_share = 0;         // Of a wire's configured rate.
-  double max_late_share = 0;          // Of the run's duration.
+  double max_late_share = 0;          // Of FabricEvidence::active_duration.
 };
 
 // Packets that one ingress ToR gave up for one reason.
@@ -150,6 +150,8 @@ struct LossRecord {
 // From the wires, the fault log and the switches' counters.
 struct FabricEvidence {
   Duration duration{};
+  // The leading part of `duration` over which the switches' late time is measured.
+  Duration active_duration{};
   // The switches that the evidence covers, in ascending order.
   std::vector<SwitchId> switches;
 

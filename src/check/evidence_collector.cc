@@ -124,6 +124,11 @@ class EvidenceCollector::Implementation {
     if (!IsRepair(fault)) ApplyFault(fault, now);
   }
 
+  void RecordActivity(TimePoint time) {
+    const std::scoped_lock lock(mutex_);
+    counters_.RecordActivity(GetRunTime(time));
+  }
+
   FabricEvidence Finish(TimePoint time) {
     Poll(time);
     const std::scoped_lock lock(mutex_);
@@ -272,6 +277,8 @@ void EvidenceCollector::BeginFault(const Fault& fault, TimePoint now) {
 void EvidenceCollector::EndFault(const Fault& fault, TimePoint now) {
   implementation_->EndFault(fault, now);
 }
+
+void EvidenceCollector::RecordActivity(TimePoint now) { implementation_->RecordActivity(now); }
 
 FabricEvidence EvidenceCollector::Finish(TimePoint now) { return implementation_->Finish(now); }
 

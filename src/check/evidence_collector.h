@@ -43,6 +43,10 @@ class EvidenceCollector {
   void BeginFault(const Fault& fault, TimePoint now);
   void EndFault(const Fault& fault, TimePoint now);
 
+  // The switches' late time is measured until the last call, so that an idle end of the run does
+  // not dilute it. Without a call it is measured until Finish.
+  void RecordActivity(TimePoint now);
+
   // Ends the collection.
   FabricEvidence Finish(TimePoint now);
 

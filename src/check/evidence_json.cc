@@ -36,8 +36,8 @@ SUVI_FIELDS(SwitchTotals, accepted, accepted_bytes, confirmed, delivered, initia
             resequenced, probe_bytes, link_down_count, resequencing_wait, lateness, late_time_ns,
             peak_flowlet_entries, max_probe_share, max_late_share)
 SUVI_FIELDS(LossRecord, rack, reason, packet_count)
-SUVI_FIELDS(FabricEvidence, duration, switches, faults, unplanned_pauses, drains, longest_silence,
-            sample_count, missed_sample_count, max_hop_count, loops, failovers,
+SUVI_FIELDS(FabricEvidence, duration, active_duration, switches, faults, unplanned_pauses, drains,
+            longest_silence, sample_count, missed_sample_count, max_hop_count, loops, failovers,
             fallback_comparison_count, longest_restart_fallback, fallback_violations, link_load,
             hot_windows, totals, losses)
 SUVI_FIELDS(PacketTotals, sent, received, reordered, duplicated, corrupted, foreign)
@@ -166,6 +166,8 @@ RunResult ParseEvidenceJson(std::string_view text) {
     }
     result.evidence.topology = ParseTopologyJson(json.at("topology").dump());
     Decode(json, result.evidence);
+    FabricEvidence& fabric = result.evidence.fabric;
+    if (!json.at("fabric").contains("active_duration")) fabric.active_duration = fabric.duration;
     Decode(json.at("jobs"), result.jobs);
   } catch (const Json::exception& error) {
     throw InputError(error.what());

@@ -125,7 +125,7 @@ Json SummarizeLoad(const Evidence& evidence) {
 void AddMachineLoad(const Evidence& evidence, Json& summary) {
   const FabricEvidence& fabric = evidence.fabric;
   const double mean_late_share =
-      Divide(fabric.totals.late_time_ns, static_cast<double>(fabric.duration.count()) *
+      Divide(fabric.totals.late_time_ns, static_cast<double>(fabric.active_duration.count()) *
                                              static_cast<double>(fabric.switches.size()));
   const bool are_hosts_late = evidence.hosts.lateness.GetQuantile(1 - kLateHostWakeUpLimit) >
                               2 * GetLatenessThreshold(evidence.topology.settings);

@@ -14,6 +14,8 @@ class DrainMonitor {
   // Call repeatedly once the flows have ended. Also returns true when the fabric has had time to
   // give up every packet, because a paused ToR or another client can keep it from emptying.
   bool IsDrained(TimePoint now);
+  // When IsDrained last saw traffic or packets in custody.
+  [[nodiscard]] TimePoint last_activity_time() const { return last_activity_time_; }
 
  private:
   struct Totals {

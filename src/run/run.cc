@@ -123,6 +123,8 @@ std::string FormatStatus(Duration elapsed, const TrafficProgress& progress,
 
 RunResult RunFlows(const Fabric& fabric, const FlowTable& flows, const RunOptions& options) {
   constexpr Duration kCheckInterval = std::chrono::milliseconds(20);
+  // Keeps one short stall from deciding cpu_limited in a very short run.
+  constexpr Duration kActivityMargin = std::chrono::seconds(1);
   const uint64_t run_id = ChooseRunId(fabric, options);
   const FileDescriptor lock = LockHostPorts(fabric);
 
@@ -151,6 +153,7 @@ RunResult RunFlows(const Fabric& fabric, const FlowTable& flows, const RunOption
     if (hosts.session().IsFinished() && now >= earliest_end_time) {
       activity = has_pending_faults ? ", waiting for the last fault" : ", draining";
       is_drained = !has_pending_faults && drain_monitor.IsDrained(now);
+      if (now - drain_monitor.last_activity_time() < kActivityMargin) collector.RecordActivity(now);
     }
     options.on_progress(FormatStatus(now - start_time, hosts.session().GetProgress(), activity));
   }

@@ -77,6 +77,8 @@ class ScriptedRun {
     }
   }
 
+  void RecordActivity() { collector_->RecordActivity(now()); }
+
   // Changes the wires without telling the collector.
   Fault ApplySilently(std::string_view action, std::string_view target,
                       std::string_view value = "") {

@@ -87,6 +87,21 @@ TEST_F(SummaryTest, OneSwitchThatIsAlwaysLateIsCpuLimited) {
   EXPECT_EQ(BuildSummary(run.Finish())["cpu_limited"], true);
 }
 
+TEST_F(SummaryTest, IdleEndDoesNotDiluteLateness) {
+  run.Advance(100, [&] { run.GetCounters("tor-0-0").lateness.Record(kPeriod * 3 / 4); });
+  run.RecordActivity();
+  run.Advance(1000);
+  EXPECT_EQ(BuildSummary(run.Finish())["cpu_limited"], true);
+}
+
+TEST_F(SummaryTest, LatenessInIdleEndIsNotCpuLimited) {
+  run.Advance(100);
+  run.RecordActivity();
+  run.Advance(1000, [&] { run.GetCounters("tor-0-0").lateness.Record(kPeriod * 3 / 4); });
+  run.GetCounters("tor-0-0").events.Append({run.now(), 500 * kPeriod, 0, EventKind::kStall});
+  EXPECT_EQ(BuildSummary(run.Finish())["cpu_limited"], false);
+}
+
 TEST_F(SummaryTest, LateHostsAreCpuLimited) {
   run.Advance(100, [&] { run.records.lateness.Record(2 * kPeriod); });
   EXPECT_EQ(BuildSummary(run.Finish())["cpu_limited"], true);
