@@ -97,7 +97,7 @@ def parse_assignments(assignments: Iterable[str]) -> dict[str, str]:
     return {key: value for key, _, value in (text.partition("=") for text in assignments)}
 
 
-class Lab:
+class Testbed:
     """One fabric shape with its settings. Each run gets a fresh fabric and its own directory."""
 
     def __init__(self, options: argparse.Namespace, directory: Path) -> None:

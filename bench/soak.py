@@ -16,6 +16,8 @@ import sys
 import time
 from pathlib import Path
 
+from experiment import DEFAULT_PROGRAM
+
 SHAPE = ["--pods", "3", "--tors-per-pod", "2", "--aggs-per-pod", "2", "--spines-per-plane", "2",
          "--hosts-per-rack", "2", "--link-rate", "50Mbit", "--set", "probe_period=20ms"]
 ROUND_S = 30
@@ -97,7 +99,7 @@ def run_soak(suvi: Path, directory: Path, duration_s: float) -> bool:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--suvi", type=Path, default=Path("build/bin/suvi"))
+    parser.add_argument("--suvi", type=Path, default=DEFAULT_PROGRAM)
     parser.add_argument("--output-dir", type=Path, default=Path("results/soak"))
     parser.add_argument("--minutes", type=float, default=30)
     parser.add_argument("--base-port", type=int, default=19500)

@@ -20,7 +20,8 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from experiment import Fault, FlowRow, Lab, Result, compute_p99, create_parser, get_completion_time
+from experiment import (Fault, FlowRow, Result, Testbed, compute_p99, create_parser,
+                        get_completion_time)
 from figures import Figure, FigureTable
 
 POLICY_SETTINGS = {"hula-split": {"policy": "hula", "elephant_threshold": "32KB"}}
@@ -36,31 +37,31 @@ HERDING_SETTLING_PERIODS = 30
 class Trial:
     """The runs of one row with one seed."""
 
-    def __init__(self, lab: Lab, row: str, seed: int) -> None:
-        self.lab = lab
+    def __init__(self, testbed: Testbed, row: str, seed: int) -> None:
+        self.testbed = testbed
         self.row = row
         self.seed = seed
-        self.subject, *self.baselines = lab.options.policies.split(",")
+        self.subject, *self.baselines = testbed.options.policies.split(",")
         self.random = random.Random(seed)
         self.results: list[Result] = []
         self.subject_results: list[Result] = []
 
     def get_seconds(self, period_count: float) -> float:
         """Return the length of a workload, which --scale stretches."""
-        return float(period_count * self.lab.period_s * self.lab.options.scale)
+        return float(period_count * self.testbed.period_s * self.testbed.options.scale)
 
     def generate(self, workload: str, period_count: float, *options: str,
                  delay_s: float = 0) -> list[FlowRow]:
-        return self.lab.generate_flows(workload, self.get_seconds(period_count), self.seed,
-                                       *options, delay_s=delay_s)
+        return self.testbed.generate_flows(workload, self.get_seconds(period_count), self.seed,
+                                           *options, delay_s=delay_s)
 
     def run(self, case: str, flows: Sequence[FlowRow], faults: Sequence[Fault] = (),
             policy: str | None = None, settings: Mapping[str, str] | None = None,
             topology_path: Path | None = None) -> Result:
         policy = policy or self.subject
         all_settings = POLICY_SETTINGS.get(policy, {"policy": policy}) | dict(settings or {})
-        result = self.lab.run(f"{self.row}-{case.replace(' ', '-')}-seed{self.seed}/{policy}",
-                              flows, faults, all_settings, topology_path, self.seed)
+        result = self.testbed.run(f"{self.row}-{case.replace(' ', '-')}-seed{self.seed}/{policy}",
+                                  flows, faults, all_settings, topology_path, self.seed)
         self.results.append(result)
         if policy == self.subject:
             self.subject_results.append(result)
@@ -102,36 +103,36 @@ def compare_steps(trial: Trial, flows: list[FlowRow], faults: list[Fault], bound
 
 
 def measure_speedup(trial: Trial) -> Iterator[Figure]:
-    target = 4 if trial.lab.options.preset == "reference" else 2.5
+    target = 4 if trial.testbed.options.preset == "reference" else 2.5
     yield from compare_steps(trial, trial.generate("permutation", STEP_PERIODS), [], 1.10,
                              {"ecmp": target, "hula": target})
 
 
 def draw_asymmetry(trial: Trial) -> list[Fault]:
     """Remove half the spines of plane 0, and slow a tenth of all spine links to a quarter."""
-    plane = trial.lab.list_switches("spine-0-")
+    plane = trial.testbed.list_switches("spine-0-")
     removed = plane[:len(plane) // 2]
-    links = [link for link in trial.lab.link_rates if "spine-" in link]
+    links = [link for link in trial.testbed.link_rates if "spine-" in link]
     surviving = [link for link in links if set(link.split(":")).isdisjoint(removed)]
     return ([Fault(0, "kill", spine) for spine in removed]
-            + [Fault(0, "set-rate", link, trial.lab.link_rates[link] / 4)
+            + [Fault(0, "set-rate", link, trial.testbed.link_rates[link] / 4)
                for link in trial.random.sample(surviving, round(len(links) / 10))])
 
 
 def measure_asymmetry(trial: Trial) -> Iterator[Figure]:
     # The weakest pod stretches the step by half or more, so a shorter one is long enough.
     flows = trial.generate("permutation", STEP_PERIODS * 2 / 3,
-                           delay_s=SETTLING_PERIODS * trial.lab.period_s)
+                           delay_s=SETTLING_PERIODS * trial.testbed.period_s)
     yield from compare_steps(trial, flows, draw_asymmetry(trial), 1.20,
                              dict.fromkeys(["ecmp", "letflow", "hula", "spray"], 2))
 
 
 def measure_storage(trial: Trial) -> Iterator[Figure]:
-    lab = trial.lab
-    rates = {"spine-" in link: rate for link, rate in lab.link_rates.items()}
-    fast_topology = lab.generate_topology({"link-rate": f"{10 * rates[False]:.0f}bit",
-                                           "spine-link-rate": f"{10 * rates[True]:.0f}bit",
-                                           "host-link-rate": f"{lab.host_rate_bps:.0f}bit"})
+    testbed = trial.testbed
+    rates = {"spine-" in link: rate for link, rate in testbed.link_rates.items()}
+    fast_topology = testbed.generate_topology({"link-rate": f"{10 * rates[False]:.0f}bit",
+                                               "spine-link-rate": f"{10 * rates[True]:.0f}bit",
+                                               "host-link-rate": f"{testbed.host_rate_bps:.0f}bit"})
     for load in (50, 80, 90):
         flows = trial.generate("storage", STORAGE_PERIODS, f"--load={load}%")
         p99_s = get_p99(trial.run(f"{load}", flows))
@@ -155,11 +156,11 @@ def measure_small_flows(trial: Trial) -> Iterator[Figure]:
 
 
 def measure_failures(trial: Trial) -> Iterator[Figure]:
-    period_s = trial.lab.period_s
+    period_s = trial.testbed.period_s
     fault_s = trial.get_seconds(STEP_PERIODS / 2)
     # Eight links, each with its delay, half a batch interval and one packet's serialization.
-    round_trip_s = 8 * (trial.lab.topology["links"][0]["delay"] / 1e9
-                        + trial.lab.batch_interval_s / 2 + 12000 / trial.lab.host_rate_bps)
+    round_trip_s = 8 * (trial.testbed.topology["links"][0]["delay"] / 1e9
+                        + trial.testbed.batch_interval_s / 2 + 12000 / trial.testbed.host_rate_bps)
     for tier, load, actions in (("spine", 80, ["kill", "pause"]), ("agg", 60, ["kill", "pause"])):
         step = trial.generate("permutation", STEP_PERIODS, f"--load={load}%")
         storage = trial.generate("storage", STEP_PERIODS, f"--load={load}%", "--skew=0")
@@ -174,7 +175,8 @@ def measure_failures(trial: Trial) -> Iterator[Figure]:
 
         for action in actions:
             case = f"{action} {tier}"
-            faults = [Fault(fault_s, action, trial.random.choice(trial.lab.list_switches(tier)))]
+            target = trial.random.choice(trial.testbed.list_switches(tier))
+            faults = [Fault(fault_s, action, target)]
             faulty = trial.run(case, storage, faults)
             rise_s = get_p99(faulty, is_active) - get_p99(healthy, is_active)
             yield Figure(f"{case} at {load}%: rise of active flows' p99 (periods)",
@@ -220,20 +222,20 @@ def judge_herding(case: str, result: Result, event_s: float, end_s: float) -> It
 
 
 def measure_herding(trial: Trial) -> Iterator[Figure]:
-    period_s = trial.lab.period_s
+    period_s = trial.testbed.period_s
     event_s, end_s = trial.get_seconds(100), trial.get_seconds(200)
     step = trial.run("step", trial.generate("step", 200, "--inter-pod"))
     yield from judge_herding("20% to 95%", step, event_s, end_s)
 
     elephants = trial.generate("uniform", 200, "--load=80%", "--inter-pod")
     # Flows of about eight packets, which stay whole.
-    flow_s = 8 * 1500 * 8 / (0.8 * trial.lab.host_rate_bps)
+    flow_s = 8 * 1500 * 8 / (0.8 * trial.testbed.host_rate_bps)
     small_flows = trial.generate("uniform", 200, "--load=80%", "--inter-pod",
                                  f"--period={flow_s:.9f}s")
     for case, prefix, flows in (("spine returns", "spine-0-0", elephants),
                                 ("plane returns", "spine-0-", elephants),
                                 ("spine returns, small flows", "spine-0-0", small_flows)):
-        faults = [Fault(time_s, action, spine) for spine in trial.lab.list_switches(prefix)
+        faults = [Fault(time_s, action, spine) for spine in trial.testbed.list_switches(prefix)
                   for time_s, action in ((0, "pause"), (event_s, "resume"))]
         yield from judge_herding(case, trial.run(case.replace(",", ""), flows, faults), event_s,
                                  end_s)
@@ -247,7 +249,7 @@ def measure_herding(trial: Trial) -> Iterator[Figure]:
 
 def measure_steady_load(trial: Trial) -> Iterator[Figure]:
     # The promise's windows are in periods, so --scale does not shorten these runs.
-    period_count = 250 / trial.lab.options.scale
+    period_count = 250 / trial.testbed.options.scale
     cases = {f"{load}%": trial.generate("uniform", period_count, f"--load={load}%")
              for load in (50, 75)}
     cases["lone flow"] = trial.generate("permutation", period_count, "--inter-pod")[:1]
@@ -259,10 +261,10 @@ def measure_steady_load(trial: Trial) -> Iterator[Figure]:
 
 
 def measure_stale_probes(trial: Trial) -> Iterator[Figure]:
-    stale = {"probe_period": f"{10 * trial.lab.period_s:.9f}s"}
+    stale = {"probe_period": f"{10 * trial.testbed.period_s:.9f}s"}
     cases: dict[str, list[Fault]] = {"healthy": [], "asymmetric": draw_asymmetry(trial)}
     for case, faults in cases.items():
-        delay_s = 5 * SETTLING_PERIODS * trial.lab.period_s if faults else 0
+        delay_s = 5 * SETTLING_PERIODS * trial.testbed.period_s if faults else 0
         flows = trial.generate("permutation", STEP_PERIODS, delay_s=delay_s)
         ratio = (get_step_time(trial.run(f"{case} stale", flows, faults, settings=stale))
                  / get_step_time(trial.run(case, flows, faults)))
@@ -287,7 +289,7 @@ def measure_row(trial: Trial) -> list[Figure]:
     return figures
 
 
-def format_remarks(trials: Sequence[Trial]) -> Iterator[str]:
+def format_notes(trials: Sequence[Trial]) -> Iterator[str]:
     switches = [result.summary["switches"] for trial in trials for result in trial.subject_results]
 
     def get_share(part: str, whole: str) -> float:
@@ -302,7 +304,7 @@ def format_remarks(trials: Sequence[Trial]) -> Iterator[str]:
            f"{len(results)} runs CPU-limited")
     for result in results:
         if not result.has_valid_times():
-            name = result.directory.relative_to(trials[0].lab.directory)
+            name = result.directory.relative_to(trials[0].testbed.directory)
             yield f"{name}: {'; '.join(result.describe_problems())}"
 
 
@@ -322,17 +324,17 @@ def main() -> int:
 
     miss_count = 0
     with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(options.jobs) as executor:
-        lab = Lab(options, options.output_dir or Path(directory))
-        print(f"{lab.describe_fabric()}, seeds {options.seeds}\n{FigureTable.format_header()}")
-        trials = [[Trial(lab, row, seed) for seed in options.seeds] for row in rows]
+        testbed = Testbed(options, options.output_dir or Path(directory))
+        print(f"{testbed.describe_fabric()}, seeds {options.seeds}\n{FigureTable.format_header()}")
+        trials = [[Trial(testbed, row, seed) for seed in options.seeds] for row in rows]
         # Real fabrics run in this thread, so that an interrupt stops them.
         figures = (executor.map(measure_row, itertools.chain(*trials)) if options.simulate
                    else map(measure_row, itertools.chain(*trials)))
         for row, row_trials in zip(rows, trials):
             table = FigureTable()
             table.add_figures(itertools.chain(*itertools.islice(figures, len(row_trials))))
-            remarks = (f"  ({remark})" for remark in format_remarks(row_trials))
-            print(row, *table.format_lines(), *remarks, sep="\n", flush=True)
+            notes = (f"  ({note})" for note in format_notes(row_trials))
+            print(row, *table.format_lines(), *notes, sep="\n", flush=True)
             miss_count += table.count_misses()
     print(f"{miss_count} targets missed")
     return 1 if miss_count else 0

@@ -7,7 +7,7 @@ import random
 from collections.abc import Iterator
 from typing import Any
 
-from bench_lab import Host, create_namespaces, run_batch, run_program
+from host_testbed import Host, create_namespaces, run_batch, run_program
 
 ROUTER_NETWORK = ipaddress.ip_network("198.19.0.0/16")
 # A bucket below 64 KiB makes tbf segment GSO packets, which exhausts the CPU.

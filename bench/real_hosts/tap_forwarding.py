@@ -9,7 +9,7 @@ import subprocess
 import tempfile
 import time
 
-from bench_lab import Host, create_namespaces, create_parser, run_batch, start_lab
+from host_testbed import Host, create_namespaces, create_parser, run_batch, start_testbed
 from tcp_transfer import time_transfers
 
 # The rate is high enough that no shaper limits the flow.
@@ -30,9 +30,9 @@ def run_trial(name: str, pid: int, hosts: list[Host], options: argparse.Namespac
 
 
 def measure_suvi(options: argparse.Namespace) -> None:
-    with start_lab(options, ONE_RACK) as lab:
-        hosts = lab.add_namespaces([0, 1])
-        run_trial("suvi", lab.read_json("status")["switches"][0]["pid"], hosts, options)
+    with start_testbed(options, ONE_RACK) as testbed:
+        hosts = testbed.add_namespaces([0, 1])
+        run_trial("suvi", testbed.read_json("status")["switches"][0]["pid"], hosts, options)
 
 
 def measure_vde_switch(options: argparse.Namespace) -> None:

@@ -5,7 +5,7 @@ and through Linux's own ECMP. Needs root, and Linux 6.11 for per-router hash see
 import random
 import statistics
 
-from bench_lab import Host, create_parser, start_lab
+from host_testbed import Host, create_parser, start_testbed
 from kernel_fabric import start_kernel_fabric
 from tcp_transfer import time_transfers
 
@@ -43,10 +43,10 @@ def main() -> None:
     parser.add_argument("--flow-bytes", type=int, default=25_000_000)
     options = parser.parse_args()
     for trial in range(options.trials):
-        with start_lab(options, "--preset small") as lab:
-            hosts = lab.add_namespaces(range(HOST_COUNT))
+        with start_testbed(options, "--preset small") as testbed:
+            hosts = testbed.add_namespaces(range(HOST_COUNT))
             suvi_s = run_trial("suvi", hosts, trial, options.flow_bytes)
-            status, stats = lab.read_json("status"), lab.read_json("stats")
+            status, stats = testbed.read_json("status"), testbed.read_json("stats")
         with start_kernel_fabric(status, stats, LINK_RATE_BPS) as hosts:
             kernel_s = run_trial("kernel ECMP", hosts, trial, options.flow_bytes)
         print(f"trial {trial} speedup {kernel_s / suvi_s:.2f}", flush=True)

@@ -6,7 +6,7 @@ import socket
 import threading
 import time
 
-from bench_lab import Host, open_tcp_socket
+from host_testbed import Host, open_tcp_socket
 
 TIMEOUT_S = 120
 # From <netinet/tcp.h>; the type stubs of the socket module lack it.

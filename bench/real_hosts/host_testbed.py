@@ -40,7 +40,7 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
     return parser
 
 
-class Lab:
+class Testbed:
     """A running fabric."""
 
     def __init__(self, program: str, run_directory: str) -> None:
@@ -59,20 +59,20 @@ class Lab:
 
 
 @contextlib.contextmanager
-def start_lab(options: argparse.Namespace, shape: str,
-              settings: Iterable[str] = ()) -> Iterator[Lab]:
+def start_testbed(options: argparse.Namespace, shape: str,
+                  settings: Iterable[str] = ()) -> Iterator[Testbed]:
     """Run the fabric that `suvi generate SHAPE` describes. --set overrides `settings`."""
     with tempfile.TemporaryDirectory(prefix="suvi-bench-") as directory:
         topology_path = pathlib.Path(directory, "topology.yaml")
         topology_path.write_text(
             run_program(options.suvi, "generate", *shape.split(), "--base-port", options.base_port))
-        lab = Lab(options.suvi, f"{directory}/run")
+        testbed = Testbed(options.suvi, f"{directory}/run")
         try:
-            lab.run_command("up", topology_path,
-                            *(f"--set={setting}" for setting in (*settings, *options.settings)))
-            yield lab
+            testbed.run_command("up", topology_path,
+                                *(f"--set={setting}" for setting in (*settings, *options.settings)))
+            yield testbed
         finally:
-            lab.run_command("down")
+            testbed.run_command("down")
 
 
 @contextlib.contextmanager
