@@ -77,6 +77,9 @@ using PacketQueue = IntrusiveQueue<Packet, &Packet::next>;
 
 class PacketPool {
  public:
+  // The kernel takes 0.2 ms to free this much, during which the switch sends no probe.
+  static constexpr size_t kMaxReleaseSize = 1 << 20;
+
   PacketPool(size_t capacity, size_t buffer_size)
       : large_(capacity, buffer_size), small_(capacity, kSmallBufferSize) {}
 
@@ -110,7 +113,13 @@ class PacketPool {
     (packet->is_small ? small_ : large_).packets.Destroy(packet);
   }
 
-  // Returns the RAM of the buffers that no packet has used since the previous call.
+  void EndUsageInterval() {
+    large_.EndUsageInterval();
+    small_.EndUsageInterval();
+  }
+
+  // Returns RAM of the buffers that no packet has used in this usage interval or the previous one:
+  // up to kMaxReleaseSize for each size class. Call it at least once in each interval.
   void ReleaseUnusedMemory() {
     large_.ReleaseUnusedMemory();
     small_.ReleaseUnusedMemory();
@@ -142,14 +151,27 @@ class PacketPool {
       return packet;
     }
 
-    void ReleaseUnusedMemory() {
-      buffers.ReleasePagesFrom(std::exchange(used_end, 0) * buffer_size);
+    void EndUsageInterval() {
+      previous_used_end = std::exchange(used_end, 0);
       packets.ForEach([&](const Packet& packet) { used_end = packets.GetIndex(&packet) + 1; });
     }
 
+    void ReleaseUnusedMemory() {
+      const size_t kept_size = std::max(used_end, previous_used_end) * buffer_size;
+      if (resident_size > kept_size) {
+        resident_size -= std::min(resident_size - kept_size, kMaxReleaseSize);
+        buffers.ReleasePagesFrom(resident_size);
+      } else {
+        resident_size = kept_size;
+      }
+    }
+
     size_t buffer_size;
-    // No packet has had this index or a higher one since ReleaseUnusedMemory.
+    // No packet has had this index or a higher one in the current usage interval.
     size_t used_end = 0;
+    size_t previous_used_end = 0;
+    // The bytes of `buffers` that may occupy RAM, as of the last ReleaseUnusedMemory.
+    size_t resident_size = 0;
     ObjectPool<Packet> packets;
     MemoryMap buffers;
   };

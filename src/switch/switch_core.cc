@@ -173,9 +173,10 @@ void SwitchCore::EndPeriod() {
   forwarder_.selector().EndPeriod();
   if (edge_) edge_->EndPeriod();
   if (context_.now >= memory_release_time_) {
-    context_.pool.ReleaseUnusedMemory();
+    context_.pool.EndUsageInterval();
     memory_release_time_ = context_.now + kMemoryReleaseInterval;
   }
+  context_.pool.ReleaseUnusedMemory();
   // The period keeps its phase, unless a stall has taken most of the next one.
   const Duration period = context_.limits.probe_period;
   period_end_ = std::max(period_end_ + period, context_.now + period / 2);
