@@ -34,8 +34,11 @@ bool IsIcmp(Ipv4Packet packet, uint8_t type) {
 }
 
 // RFC 1812, section 4.3.2.7.
-bool MayCauseIcmpError(Ipv4Packet packet) {
-  const bool is_unicast = packet.destination() < INADDR_UNSPEC_GROUP && packet.source() != 0;
+bool MayCauseIcmpError(Ipv4Packet packet, Ipv4Address subnet_broadcast) {
+  const auto is_single_host = [&](Ipv4Address address) {
+    return address != INADDR_ANY && address != subnet_broadcast && address < INADDR_UNSPEC_GROUP;
+  };
+  const bool is_unicast = is_single_host(packet.destination()) && is_single_host(packet.source());
   const bool may_be_error = packet.protocol() == IPPROTO_ICMP && !IsIcmp(packet, ICMP_ECHO) &&
                             !IsIcmp(packet, ICMP_ECHOREPLY);
   return is_unicast && !packet.is_later_fragment() && !may_be_error;
@@ -81,7 +84,8 @@ size_t Gateway::WriteEchoReply(Ipv4Packet request, uint8_t* output) const {
 }
 
 size_t Gateway::WriteIcmpError(IcmpError error, Ipv4Packet cause, uint8_t* output) const {
-  if (!MayCauseIcmpError(cause)) return 0;
+  const Ipv4Address subnet_broadcast = address_ | UINT32_MAX >> addresses_.rack_prefix_length;
+  if (!MayCauseIcmpError(cause, subnet_broadcast)) return 0;
   constexpr std::array<uint16_t, 3> kTypesAndCodes = {ICMP_DEST_UNREACH << 8 | ICMP_HOST_UNREACH,
                                                       ICMP_DEST_UNREACH << 8 | ICMP_FRAG_NEEDED,
                                                       ICMP_TIME_EXCEEDED << 8 | ICMP_EXC_TTL};
