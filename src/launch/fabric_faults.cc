@@ -87,7 +87,9 @@ TimePoint Fabric::RestartSwitch(const Fault& fault) const {
   RaiseDescriptorLimit(CountRequiredDescriptors(topology_, {&fault.target, 1}));
   const DirectoryLock lock(directory_);
   if (lock.IsDirectoryRemoved()) throw OperationError("the fabric was stopped");
-  const TimePoint time = StopSwitch(fault);
+  // The log comes first, so that a full file system does not leave the switch dead.
+  const TimePoint time = LogFault(fault);
+  WaitForExit(SendStopSignal(fault));
   const Counter& start_count = GetSharedState(fault.target).counters().start_count;
   const uint64_t previous_start_count = start_count.Get();
   SpawnSwitch(fault.target, /*creates_session=*/true);

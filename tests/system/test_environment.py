@@ -76,16 +76,24 @@ def test_up_retries_an_interrupted_fallocate(make_fabric):
     assert "INJECTED" in result.stderr
 
 
+def limit_file_size(size):
+    """Makes writes fail, or end early, as on a full file system."""
+    signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (size, size))
+
+
+def test_restart_keeps_the_switch_if_the_action_log_cannot_grow(fabric):
+    switch = fabric.get_switch("tor-0-0")
+    fabric.run("fault", "restart", "tor-0-0", preexec_fn=lambda: limit_file_size(0),
+               expected_status=3)
+    assert fabric.get_switch("tor-0-0") == switch
+
+
 def test_partly_written_action_does_not_hide_later_ones(fabric):
-    """RLIMIT_FSIZE shortens a write as a full file system does."""
     fabric.run("fault", "cut", "tor-0-0:agg-0-0")
-    limit = Path(fabric.query("status")["directory"], "actions.jsonl").stat().st_size + 10
-
-    def limit_file_size():
-        signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
-        resource.setrlimit(resource.RLIMIT_FSIZE, (limit, limit))
-
-    result = fabric.run("fault", "heal", "tor-0-0:agg-0-0", preexec_fn=limit_file_size,
+    size = Path(fabric.query("status")["directory"], "actions.jsonl").stat().st_size + 10
+    result = fabric.run("fault", "heal", "tor-0-0:agg-0-0",
+                        preexec_fn=lambda: limit_file_size(size),
                         expected_status=None)
     fabric.run("fault", "pause", "spine-0-0")
     events = fabric.run("events").stdout
