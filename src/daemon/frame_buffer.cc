@@ -1,7 +1,5 @@
 #include "daemon/frame_buffer.h"
 
-#include <arpa/inet.h>
-
 #include <algorithm>
 #include <cstring>
 
@@ -44,9 +42,7 @@ void FrameBuffer::FindFrame() {
     skip_size_ -= skipped_size;
     if (end_ - begin_ < kLengthPrefixSize) return;
 
-    uint32_t length = 0;
-    std::memcpy(&length, &memory_.bytes()[begin_], kLengthPrefixSize);
-    length = ntohl(length);
+    const auto length = LoadInteger<uint32_t>(&memory_.bytes()[begin_]);
     if (length > 0 && length <= kMaxFrameSize) {
       if (end_ - begin_ >= kLengthPrefixSize + length) frame_size_ = length;
       return;

@@ -131,7 +131,7 @@ void RemoveTapDevice(const TapRecord& record) {
     const NamespaceScope scope(record.namespace_name);
     DeleteDevice(record.device_name);
   } catch (const std::system_error& error) {
-    // The namespace is gone, or an interrupted `ip netns add` left only its mount point.
+    // The namespace was deleted, or an interrupted `ip netns add` left only its mount point.
     if (error.code().value() != ENOENT && error.code().value() != EINVAL) throw;
   }
   const std::filesystem::path namespace_path = GetNamespacePath(record.namespace_name);

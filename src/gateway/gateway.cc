@@ -80,7 +80,7 @@ size_t Gateway::WriteEchoReply(Ipv4Packet request, uint8_t* output) const {
   }
   std::copy(message.begin(), message.end(), output + kMinIpv4HeaderSize);
   output[kMinIpv4HeaderSize] = ICMP_ECHOREPLY;
-  return FinishIcmpPacket(request.source(), message.size(), output);
+  return FinishIcmpPacket(address_, request.source(), message.size(), output);
 }
 
 size_t Gateway::WriteIcmpError(IcmpError error, Ipv4Packet cause, uint8_t* output) const {
@@ -95,25 +95,7 @@ size_t Gateway::WriteIcmpError(IcmpError error, Ipv4Packet cause, uint8_t* outpu
   writer.Write<uint16_t>(0);
   writer.Write<uint32_t>(error == IcmpError::kFragmentationNeeded ? host_mtu_ : 0);
   writer.WriteBytes(cause.bytes().first(std::min(cause.bytes().size(), room)));
-  return FinishIcmpPacket(cause.source(), writer.size(), output);
-}
-
-size_t Gateway::FinishIcmpPacket(Ipv4Address destination, size_t icmp_size, uint8_t* output) const {
-  uint8_t* message = output + kMinIpv4HeaderSize;
-  StoreInteger<uint16_t>(message + 2, 0);
-  StoreInteger<uint16_t>(message + 2, ComputeChecksum({message, icmp_size}));
-
-  ByteWriter writer(output);
-  writer.Write<uint16_t>(0x4500);  // Version 4, no options.
-  writer.Write<uint16_t>(kMinIpv4HeaderSize + icmp_size);
-  writer.Write<uint32_t>(IP_DF);
-  writer.Write<uint8_t>(IPDEFTTL);
-  writer.Write<uint8_t>(IPPROTO_ICMP);
-  writer.Write<uint16_t>(0);
-  writer.Write<uint32_t>(address_);
-  writer.Write<uint32_t>(destination);
-  StoreInteger<uint16_t>(output + 10, ComputeChecksum({output, kMinIpv4HeaderSize}));
-  return kMinIpv4HeaderSize + icmp_size;
+  return FinishIcmpPacket(address_, cause.source(), writer.size(), output);
 }
 
 }  // namespace suvi

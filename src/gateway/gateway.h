@@ -29,9 +29,6 @@ class Gateway {
   size_t WriteIcmpError(IcmpError error, Ipv4Packet cause, uint8_t* output) const;
 
  private:
-  // Completes the IP packet around the ICMP message that is already in place.
-  size_t FinishIcmpPacket(Ipv4Address destination, size_t icmp_size, uint8_t* output) const;
-
   const AddressPlan& addresses_;
   Ipv4Address address_;
   Ipv4Address host_address_;

@@ -2,6 +2,8 @@
 
 #include <netinet/ip_icmp.h>
 
+#include <algorithm>
+
 #include "base/system_time.h"
 #include "daemon/socket_calls.h"
 #include "wire/ipv4.h"
@@ -13,8 +15,6 @@ constexpr size_t kReadSize = 4096;
 // Type, code and checksum. The body follows: run_id, index and the time of sending.
 constexpr size_t kIcmpPrefixSize = 4;
 constexpr size_t kRequestBodySize = 16;
-constexpr size_t kIpv4ChecksumOffset = 10;
-constexpr size_t kIcmpChecksumOffset = 2;
 
 }  // namespace
 
@@ -46,26 +46,15 @@ void EchoHost::QueueMessage(Ipv4Address destination, uint8_t type, Bytes body) {
   ByteWriter writer(&output_[offset]);
   writer.Write<uint32_t>(kEthernetHeaderSize + packet_size);
   writer.WriteBytes(gateway_mac_);
-  writer.Write<uint16_t>(
-      0x0200);  // A locally administered MAC address that ends in the IP address.
+  // A locally administered MAC address that ends in the IP address.
+  writer.Write<uint16_t>(0x0200);
   writer.Write<uint32_t>(address_);
   writer.Write<uint16_t>(kIpv4EtherType);
-  writer.Write<uint16_t>(0x4500);  // Version, header length and type of service.
-  writer.Write<uint16_t>(packet_size);
-  writer.Write<uint32_t>(0);  // Not a fragment.
-  writer.Write<uint8_t>(IPDEFTTL);
-  writer.Write<uint8_t>(IPPROTO_ICMP);
-  writer.Write<uint16_t>(0);
-  writer.Write<uint32_t>(address_);
-  writer.Write<uint32_t>(destination);
-  writer.Write<uint32_t>(uint32_t{type} << 24);
-  writer.WriteBytes(body);
 
-  const MutableBytes packet = MutableBytes(output_).last(packet_size);
-  const MutableBytes message = packet.subspan(kMinIpv4HeaderSize);
-  StoreInteger<uint16_t>(&packet[kIpv4ChecksumOffset],
-                         ComputeChecksum(packet.first(kMinIpv4HeaderSize)));
-  StoreInteger<uint16_t>(&message[kIcmpChecksumOffset], ComputeChecksum(message));
+  uint8_t* packet = &output_[output_.size() - packet_size];
+  packet[kMinIpv4HeaderSize] = type;
+  std::ranges::copy(body, packet + kMinIpv4HeaderSize + kIcmpPrefixSize);
+  FinishIcmpPacket(address_, destination, kIcmpPrefixSize + body.size(), packet);
 }
 
 void EchoHost::Flush() {

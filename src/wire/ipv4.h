@@ -41,6 +41,11 @@ class Ipv4Packet {
   Bytes bytes_;
 };
 
+// Adds the checksum and the IPv4 header to the ICMP message at `output + kMinIpv4HeaderSize`.
+// Returns the size of the packet.
+size_t FinishIcmpPacket(Ipv4Address source, Ipv4Address destination, size_t icmp_size,
+                        uint8_t* output);
+
 // These change a valid IPv4 header and keep its checksum correct.
 void DecrementTtl(uint8_t* header);
 // Sets Congestion Experienced if the packet is ECN-capable (RFC 3168).

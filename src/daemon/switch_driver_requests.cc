@@ -1,0 +1,68 @@
+// The methods of SwitchDriver that serve the control requests of daemon_interface.h.
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/errors.h"
+#include "base/system_time.h"
+#include "daemon/host_port_factory.h"
+#include "daemon/inspection_json.h"
+#include "daemon/switch_driver.h"
+
+namespace suvi {
+namespace {
+
+constexpr double kMaxStopTimeoutSeconds = 1e6;
+
+size_t GetIndexField(const nlohmann::json& request, const char* field, size_t count) {
+  const nlohmann::json& value = request.at(field);
+  if (!value.is_number_unsigned() || value.get<size_t>() >= count) {
+    throw InputError(fmt::format("{} is {}; expected an integer from 0 and below {}", field,
+                                 value.dump(), count));
+  }
+  return value.get<size_t>();
+}
+
+}  // namespace
+
+void SwitchDriver::HandleRequest(const nlohmann::json& request, ControlConnection& connection) {
+  const auto command = request.at("command").get<std::string>();
+  if (command == "inspect") {
+    connection.Respond(ConvertToJson(core_.Inspect()));
+  } else if (command == "explain_hop") {
+    const size_t flow_hash = GetIndexField(request, "flow_hash", size_t{1} << 32);
+    const size_t rack = GetIndexField(request, "rack", config_.addresses.rack_count());
+    connection.Respond(ConvertToJson(core_.ExplainHop(flow_hash, rack)));
+  } else if (command == "stop") {
+    const double timeout_seconds =
+        std::clamp(request.at("timeout_s").get<double>(), 0.0, kMaxStopTimeoutSeconds);
+    stop_deadline_ = std::min(stop_deadline_, GetMonotonicTime() + FromSeconds(timeout_seconds));
+    for (const HostAttachment& host : hosts_) host.port->StopInput();
+  } else if (command == "capture") {
+    const bool is_host_port = request.contains("host_port");
+    connection.StartCapture(
+        {is_host_port, is_host_port ? GetIndexField(request, "host_port", hosts_.size())
+                                    : GetIndexField(request, "link_port", config_.ports.size())});
+    connection.Respond(nlohmann::json::object());
+  } else if (command == "reload_tap") {
+    ReloadHostPort(GetIndexField(request, "host_port", hosts_.size()));
+    connection.Respond(nlohmann::json::object());
+  } else {
+    throw InputError(fmt::format("unknown command \"{}\"", command));
+  }
+}
+
+void SwitchDriver::ReloadHostPort(HostPortIndex port) {
+  HostAttachment& host = hosts_[port];
+  if (stop_deadline_ != kNever) throw OperationError("the switch is stopping");
+  if (!host.port->is_tap() && (host.port->is_connected() || !host.port->IsInputFinished())) {
+    throw OperationError(
+        fmt::format("a stream client is attached to host port {} of {}", port, config_.name));
+  }
+  host.port = OpenHostPort(config_, port, state_.counters());
+  ReportConnection(port, 0);
+  core_.SetHostIsTap(port, host.port->is_tap());
+}
+
+}  // namespace suvi
