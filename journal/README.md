@@ -12,6 +12,7 @@ Figures here are from the code of that moment; `docs/` has the current ones.
 | [round-trip-balancing.md](round-trip-balancing.md) | Round trips as a balancing signal, a flatter window law, reservations |
 | [failure-detection.md](failure-detection.md) | Probes, overdue neighbors, false suspicions |
 | [switch-process.md](switch-process.md) | The event loop and sockets |
+| [system-assumptions.md](system-assumptions.md) | What the code assumes of Linux, QEMU and systemd |
 | [switch-cost.md](switch-cost.md) | What limits one switch on one core |
 | [cache-misses.md](cache-misses.md) | Memory layout and prefetching for a packed machine |
 | [overload.md](overload.md) | Backpressure when CPU time runs out |

@@ -1,0 +1,71 @@
+# What the code assumes of Linux, QEMU and systemd
+
+## Problem
+
+The tests run on one kernel, as root, with generous limits and a steady clock. So every call to the operating
+system, and each foreign protocol, was read against its documentation or source. File names are those of
+Linux 6.1.197, which Debian 12 has; manual pages are from man-pages 6.03 and systemd 252; QEMU's source is a
+recent revision that has `net/stream_data.c`. Experiments ran on Linux 7.3 and QEMU 7.2.
+
+Each row marked **Wrong** has a fix, and a test that failed before it. "Read" means that no experiment was made.
+[switch-process.md](switch-process.md) has two earlier findings about socket buffers.
+
+| Assumption | Source | Result |
+|---|---|---|
+| **UDP** | | |
+| A dead neighbor's ICMP errors do not fail a later call | `__udp4_lib_err` | Holds: an unconnected socket without `IP_RECVERR` gets none. Unit test |
+| A short `sendmmsg`, `ENOBUFS` or `EAGAIN` is only a loss | `__sys_sendmmsg`, `udp_send_skb` | Holds: it stops at the first error, so it never reorders, and the ingress ToR resends. Read |
+| GSO takes 64 segments and 65,507 bytes | `udp_send_skb`, `UDP_MAX_SEGMENTS` | Holds. Unit test |
+| A route that cannot segment gives `EIO`, `EINVAL` or `EMSGSIZE` | `udp_send_skb` | Holds. Unit test with an MTU below the segment size |
+| No receive is truncated in 64 KB | `skb_gro_receive` | Holds: only TCP is joined beyond that. Read |
+| `SO_RCVBUF` is capped silently | `sk_setsockopt` | Holds: the granted size is read back. Unit tests with the stock limit |
+| The reuseport program sees the payload, and indexes sockets in order of `bind` | socket(7), `sock_reuseport.c` | Holds, also for a first socket that gets the option later. Unit tests |
+| A timestamp after the batch's start means that the datagram arrived during the batch | clock_gettime(2) | **Wrong** after a backward step of the wall clock, or a stall between reading the two clocks: a batch read 2 of 20 waiting datagrams. A timestamp in the future no longer ends the reading, and the clocks are read in the other order. The tests use a substitute clock |
+| **Unix sockets** | | |
+| Paths fit, whatever the run directory | unix(7) | Holds. System test |
+| Data precedes end of file and `ECONNRESET`; a half close gives no `POLLHUP` | `unix_stream_read_generic`, `unix_poll` | Holds. Unit tests, also of partial writes. Each send has `MSG_NOSIGNAL` |
+| `EMFILE` in `accept` loses no client | `__sys_accept4_file` | Holds: it stays in the backlog. Read |
+| 20 descriptors cover the control socket | The count of its clients | **Wrong**: at the lowest limit, idle clients blocked all others, because replacing one takes a 17th descriptor. Now 22 |
+| Any client can connect | The fabric directory's mode, 0700 | Only its owner and root. Now documented |
+| **TAP** | | |
+| Without `IFF_VNET_HDR` the device has no offloads | `tun_set_iff`, `set_offload` | **Wrong**: a persistent device keeps its previous user's, and TCP could not connect. The ToR now clears them |
+| A write to a device that is down gives `EIO`, and `POLLOUT` follows when it is up | `tun_chr_poll`, `tun_device_event` | Holds: 3 packets waited and then arrived |
+| A deleted device gives `POLLERR` | `tun_chr_poll` | Holds: the ToR kept running |
+| The queue length applies after attaching, and overflows are field 12 of `/proc/net/dev` | `tun_device_event`, `net-procfs.c` | Holds. System test |
+| **Memory and files** | | |
+| A full tmpfs raises no `SIGBUS` | posix_fallocate(3) | Holds: a run passed on one. State files are created once and never truncated |
+| `posix_fallocate` is not interrupted without a signal handler | `shmem_fallocate` | **Wrong**: any pending signal, such as Ctrl-Z, fails it. Now retried. The test injects `EINTR` |
+| An append to the action log is whole | write(2) | **Wrong** on a full file system: a partial line broke `suvi events` for good, and `fault restart` left its switch dead. The writer reports it, the reader skips it, and a restart logs first |
+| `MADV_DONTNEED` never reaches a live packet | madvise(2), the pool's code | Holds for any page size: the range starts above the highest index in use, rounded up to a page. With a release in every probe period, 3,000 simulated seeds passed; without the scan of live packets, 15 of 15 failed |
+| `MADV_DONTNEED` is quick | Measured, below | **Wrong**. Now 1 MB in each probe period |
+| `MAP_NORESERVE` memory is free until touched | `mm/mmap.c` | Not with `vm.overcommit_memory=2`, or under `ulimit -v`, where `up` fails and names `mmap`. Now documented. The pools opt out of huge pages |
+| **Signals, timers and processes** | | |
+| Waits survive `SIGSTOP` and `SIGCONT` | signal(7), `poll_select_finish`, `hrtimer_nanosleep` | Holds: `ppoll` and absolute sleeps restart, and the control client retries its transfers. A run passed with 30 stops. Nothing uses epoll |
+| `ppoll` wakes within the timer slack | `select_estimate_accuracy` | Or within 0.1% of the timeout, and 0.5% at a positive nice value. Harmless. Read |
+| Only `SIGINT`, `SIGTERM` and `SIGHUP` end a command early | pipe(7) | **Wrong**: `suvi compare 2>&1 \| head` left its switches running. `SIGPIPE` is now deferred too |
+| `waitpid` finds its child | wait(2) | **Wrong** if the caller ignores `SIGCHLD`: `netns add` and `campaign` failed. The disposition is now reset |
+| A switch inherits the descriptor limit that `up` raised | getrlimit(2) | **Wrong** for a restart, which has another parent. It now raises the limit, before it stops the switch |
+| A reused pid is never signaled, and a readable pidfd means closed sockets | fcntl(2), `do_exit` | Holds. Read |
+| Nice values need no root | setpriority(2) | Holds: they only rise. A run passed as an ordinary user at nice 19 |
+| The system calls exist | close_range(2), wait(2), sched_setaffinity(2) | From Linux 5.9, and up to 1,024 CPUs. Now documented |
+| **Protocols** | | |
+| QEMU frames with a 4-byte big-endian length, without a virtio header | `net/stream_data.c`, `net_fill_rstate` | Holds. System test with a guest |
+| A reconnecting QEMU starts at a frame boundary | `net/stream_data.c`, `unix_stream_sendmsg` | QEMU keeps its offset into a partly written frame, but Linux writes a frame of this size whole or not at all. Read |
+| QEMU resumes sending after it reconnects | `net/stream_data.c` | Open. At end of file it removes its write watch and flushes no queue, so a guest under backpressure at that moment may stay blocked. QEMU 7.2 cannot reconnect, so this was not tried |
+| ICMP errors follow RFC 1812 | Its section 4.3.2.7 | **Wrong** for the subnet's broadcast address, and for a multicast source. Errors for a broadcast MAC address remain, because the ToR ignores destination MAC addresses |
+| **systemd** | | |
+| The unit is valid | `systemd-analyze verify` | Holds. System test. The unit has not run under systemd: `systemd --user` exited with status 1 on the test machine, which systemd did not boot |
+| One switch's death leaves the others running | systemd.service(5) | **Wrong** for the OOM killer, since `OOMPolicy` defaults to `stop`. Now `continue`. The test only reads the setting |
+| `ExecStopPost` cleans up after any failure | systemd.service(5), systemd.kill(5) | Holds. It also stops a fabric that was started by hand in the unit's run directory. Read |
+
+## Releasing packet memory
+
+A ToR with 1 Gbit/s ports held 32,000 packets for a disconnected host, dropped them, and released their memory
+10 to 20 s later. `strace -T` timed its `madvise` calls, and adds to each time. Four runs before, and three after:
+
+| Host MTU | Peak and final RSS | One call for everything | 1 MB in each probe period |
+|---|---|---|---|
+| 1,500 | 59 MB, 9 MB | 14 to 18 ms | Longest call 1.4 to 4.1 ms |
+| 9,000 | 293 MB, 9 MB | 78 to 90 ms, and links went down in every run | Longest call 3.1 to 3.6 ms, and no link went down |
+
+Without `strace`, freeing 50 MB took 7 to 10 ms, and a call on a range without resident pages 0.02 ms.
