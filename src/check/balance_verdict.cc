@@ -234,8 +234,10 @@ Verdict JudgeBalance(const Evidence& evidence, BalanceFigures& figures) {
                    : "no traffic had a choice of paths";
     return verdict;
   }
-  verdict.detail = fmt::format("{} steady windows; {} times a link was hot beside a cold path",
-                               figures.steady_window_count, verdict.violations.count);
+  verdict.detail = fmt::format(
+      "{} steady windows; {} times a link was over {:.0f}% with an alternative path under {:.0f}%",
+      figures.steady_window_count, verdict.violations.count, 100 * kHotUtilization,
+      100 * kColdUtilization);
   if (figures.fallback_window_count > 0) {
     verdict.detail +=
         fmt::format(", and {} times through flows in fallback", figures.fallback_window_count);

@@ -189,6 +189,8 @@ struct HostEvidence {
   PacketTotals packets;
   std::vector<PortFailure> port_failures;
   Violations order_violations;
+  // Flows whose source is covered: the rows of flows.csv. It is 0 in a file that lacks the field.
+  uint64_t flow_count = 0;
   // Flows that lost packets under a stated exception.
   uint64_t excused_flow_count = 0;
   Duration longest_delivery_gap{};

@@ -42,7 +42,7 @@ SUVI_FIELDS(FabricEvidence, duration, active_duration, switches, faults, unplann
             hot_windows, totals, losses)
 SUVI_FIELDS(PacketTotals, sent, received, reordered, duplicated, corrupted, foreign)
 SUVI_FIELDS(PortFailure, time, host)
-SUVI_FIELDS(HostEvidence, packets, port_failures, order_violations, excused_flow_count,
+SUVI_FIELDS(HostEvidence, packets, port_failures, order_violations, flow_count, excused_flow_count,
             longest_delivery_gap, lateness, offered_bytes, received_bytes)
 SUVI_FIELDS(RunInfo, is_simulated, run_id)
 SUVI_FIELDS(Evidence, info, fabric, hosts)

@@ -120,7 +120,15 @@ RunResult ReadRunResult(const std::filesystem::path& directory) {
   } catch (const InputError& error) {
     throw InputError(fmt::format("{}: {}", path.string(), error.what()));
   }
-  result.flows = ReadFlows(directory / "flows.csv");
+  const std::filesystem::path flow_path = directory / "flows.csv";
+  result.flows = ReadFlows(flow_path);
+  if (const uint64_t count = result.evidence.hosts.flow_count;
+      count != 0 && count != result.flows.size()) {
+    throw InputError(
+        fmt::format("{} has {} rows, but the run had {} flows; the file is truncated "
+                    "or belongs to another run",
+                    flow_path.string(), result.flows.size(), count));
+  }
   result.Evaluate();
   return result;
 }

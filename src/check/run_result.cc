@@ -60,6 +60,7 @@ RunResult EvaluateRun(const Topology& topology, const FlowTable& flows, const Ho
     result.flows.push_back({index, flow.size_bytes, sender.scheduled_start, sender.finish,
                             model.GetCompletionTime(flow), sender.first_send, sender.last_send});
   }
+  evidence.hosts.flow_count = result.flows.size();
   ComputeJobBounds(topology, flows, evidence.fabric.faults, result.jobs);
   result.Evaluate();
   return result;

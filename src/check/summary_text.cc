@@ -53,6 +53,8 @@ void AddCompletionRows(const Json& summary, std::vector<SummaryRow>& rows) {
   rows.push_back({"Longest job", "-"});
   rows.push_back({"Job time / lower bound", "-"});
   if (incomplete_count > 0) {
+    // A job's other flows may have completed on the machines that are missing.
+    if (!summary["missing_machines"].empty()) return;
     rows.end()[-2].value = fmt::format("{} incomplete", incomplete_count);
   } else if (bound_sum_s > 0) {
     rows.end()[-2].value = FormatSeconds(longest_s);
@@ -114,8 +116,8 @@ std::vector<std::string> FormatSummaryNotes(const Json& summary) {
   }
   if (const std::vector<std::string> machines = summary["missing_machines"]; !machines.empty()) {
     notes.push_back(
-        fmt::format("no result from {} machines, whose hosts and counters are left out: {}",
-                    machines.size(), fmt::join(machines, ", ")));
+        fmt::format("no result from {} machine{}, whose hosts and counters are left out: {}",
+                    machines.size(), machines.size() == 1 ? "" : "s", fmt::join(machines, ", ")));
   }
   const Json& lateness = summary["lateness"];
   if (summary["cpu_limited"]) {

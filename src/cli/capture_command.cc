@@ -77,6 +77,11 @@ class CaptureCommand : public FabricCommand {
       throw InputError("standard output is a terminal; give --output FILE, or pipe to tshark -r -");
     }
     const auto [id, point] = FindCapturePoint(fabric, target_);
+    if (const SwitchState state = fabric.GetProcessStatus(id).state;
+        state != SwitchState::kRunning) {
+      throw OperationError(
+          fmt::format("{} is {}", fabric.topology().switches[id].name, GetName(state)));
+    }
     CaptureClient client(fabric.directory(), id, point);
     PcapWriter writer(output_path_, point.is_host_port ? DLT_EN10MB : DLT_RAW);
     writer.Flush();

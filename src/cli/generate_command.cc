@@ -66,7 +66,11 @@ class GenerateCommand : public Command {
   ExitStatus Run() override {
     file_.shape = GetShape();
     for (const std::string& machine : machines_) {
-      file_.machines.push_back(ParseMachineAddress(machine));
+      try {
+        file_.machines.push_back(ParseMachineAddress(machine));
+      } catch (const InputError& error) {
+        throw InputError(fmt::format("--machines: {}", error.what()));
+      }
     }
     ApplySetOption(file_.settings, assignments_);
     Topology topology = BuildTopology();

@@ -88,6 +88,7 @@ class PingCommand : public FabricCommand {
     const NameIndex names(topology);
     std::set<HostIndex> hosts;
     for (const std::string& name : host_names_) hosts.insert(names.GetHost(name));
+    if (hosts.size() < 2) throw InputError("ping needs at least two different hosts, or none");
     return {hosts.begin(), hosts.end()};
   }
 

@@ -16,6 +16,7 @@ FlowTable GenerateWorkload(WorkloadKind kind, const Topology& topology,
     throw InputError("--load must be above 0");
   }
   if (options.duration == Duration::zero()) throw InputError("--duration must be above 0");
+  if (options.size_bytes == 0U) throw InputError("--size must be above 0");
   if (options.period == Duration::zero()) throw InputError("--period must be above 0");
   WorkloadBuilder builder(topology, options);
   kGenerators[static_cast<size_t>(kind)](builder);

@@ -29,9 +29,12 @@ constexpr auto kBuiltInDistributions = std::to_array<BuiltInDistribution>({
 
 constexpr double kMaxSizeBytes = 1e12;
 
-// Besides whitespace, a spreadsheet's semicolon or comma may separate the two numbers.
+// Besides whitespace, a spreadsheet's semicolon or comma may separate the two numbers. They may be
+// quoted, and followed by empty fields.
 SizeDistribution::Point ParsePoint(Tokens tokens) {
   std::string line = fmt::format("{}", fmt::join(tokens, " "));
+  std::erase(line, '"');
+  line.erase(line.find_last_not_of(" ,;") + 1);
   const bool has_semicolon = line.find(';') != std::string::npos;
   if (has_semicolon) std::ranges::replace(line, ',', '.');
   const size_t separator = line.find_first_of(has_semicolon ? ";" : ", ");
@@ -69,8 +72,9 @@ SizeDistribution SizeDistribution::Parse(std::string_view text, std::string_view
   std::vector<Point> points;
   size_t last_line = 1;
   ParseTokenLines(text, file_name, [&](Tokens tokens, size_t line) {
-    const bool is_title = points.empty() && !IsNumeric(tokens[0]);
-    const bool is_empty_row = tokens[0].find_first_not_of(",;") == std::string_view::npos;
+    const bool is_title =
+        points.empty() && !IsNumeric(tokens[0].substr(tokens[0].starts_with('"') ? 1 : 0));
+    const bool is_empty_row = tokens[0].find_first_not_of(",;\"") == std::string_view::npos;
     if (is_title || (is_empty_row && tokens.size() == 1)) return;
     const Point point = ParsePoint(tokens);
     if (point.size_bytes > kMaxSizeBytes) {

@@ -33,6 +33,7 @@ def test_topology_for_several_machines_has_a_key_file_and_explicit_intervals():
     (["--preset=small", "--link-rate=100"], "such as 100Mbit"),
     (["--preset=small", "--base-port=65530"], "leaves no UDP port"),
     (["--preset=small", "--machines=127.0.0.1,127.0.0.1"], "listed twice"),
+    (["--preset=small", "--machines=first"], "--machines: expected an IPv4 address"),
 ])
 def test_generate_refuses_bad_options(options, message):
     result = run_suvi("generate", *options, expected_status=2)

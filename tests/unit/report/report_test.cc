@@ -94,6 +94,17 @@ TEST_F(ReportTest, PageSizeDoesNotGrowWithRun) {
   EXPECT_LT(fs::file_size(directory / "report.html"), 300'000);
 }
 
+TEST_F(ReportTest, TruncatedFlowFileIsBadInput) {
+  ScriptedRun run;
+  run.Start();
+  run.Advance(3, [&] { run.AddCompletedFlow(kInterPodFlow); });
+  WriteResult(run, "run");
+  const std::string text = ReadTextFile(directory / "run/flows.csv");
+  WriteTextFile(directory / "run/flows.csv", text.substr(0, text.rfind('\n', text.size() - 2)));
+  EXPECT_THAT([&] { ReadAll(); },
+              testing::ThrowsMessage<InputError>(HasSubstr("has 2 rows, but the run had 3 flows")));
+}
+
 TEST_F(ReportTest, DirectoryWithoutResultIsBadInput) {
   EXPECT_THROW(ReadAll(), InputError);
   fs::create_directories(directory);

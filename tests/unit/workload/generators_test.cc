@@ -168,7 +168,8 @@ TEST_F(Generators, AnOversizedWorkloadIsRefusedBeforeItIsBuilt) {
 
 TEST(SizeDistribution, BothDialectsGiveTheSameSizes) {
   for (const char* text : {"100 0\n100 50\n300 100", "size cdf\r\n100   0.5 \r\n\r\n3e2\t1\r\n",
-                           "100;0,5\n;\n300;1,0\n", "100,50%\r300,100%\r"}) {
+                           "100;0,5\n;\n300;1,0\n", "100,50%\r300,100%\r", "100,0.5,\n300,1,\n",
+                           "\"size\",\"p\"\n\"100\",\"0.5\"\n\"300\",\"1\"\n"}) {
     const SizeDistribution sizes = SizeDistribution::Parse(text, "cdf.txt");
     EXPECT_DOUBLE_EQ(sizes.GetMean(), 150) << text;
     Random random(1);
@@ -179,8 +180,8 @@ TEST(SizeDistribution, BothDialectsGiveTheSameSizes) {
 }
 
 TEST(SizeDistribution, ErrorsNameTheLine) {
-  for (const char* text :
-       {"1 0\n5 0.7\n", "5 0\n1 1\n", "1 0\n5\n", "1 0\n5 1 1\n", "1 0\nx 1\n"}) {
+  for (const char* text : {"1 0\n5 0.7\n", "5 0\n1 1\n", "1 0\n5\n", "1 0\n5 1 1\n", "1 0\nx 1\n",
+                           "1,0\n\"1,000\",1\n"}) {
     EXPECT_THAT([&] { SizeDistribution::Parse(text, "cdf.txt"); }, ThrowsInputError("cdf.txt:2: "));
   }
 }
