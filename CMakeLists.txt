@@ -25,9 +25,7 @@ foreach(directory
     src/base src/config src/wire src/runtime src/link src/routing src/balance src/transport src/gateway
     src/switch src/emulation src/daemon src/workload src/check src/sim src/campaign src/launch src/run
     src/report src/cli bench fuzz)
-  if(EXISTS ${CMAKE_SOURCE_DIR}/${directory}/CMakeLists.txt)
-    add_subdirectory(${directory})
-  endif()
+  add_subdirectory(${directory})
 endforeach()
 
 include(cmake/install.cmake)

@@ -78,14 +78,6 @@ void SumLoad(const Topology& topology, const HostRecords& records, HostEvidence&
 
 }  // namespace
 
-std::vector<RackId> ListHostRacks(const Topology& topology) {
-  std::vector<RackId> racks;
-  for (size_t rack = 0; rack < topology.addresses.rack_count(); ++rack) {
-    racks.insert(racks.end(), topology.addresses.GetHostCount(rack), rack);
-  }
-  return racks;
-}
-
 std::vector<bool> ListCoveredSwitches(const Topology& topology, const FabricEvidence& fabric) {
   std::vector<bool> is_covered(topology.switches.size());
   for (const SwitchId id : fabric.switches) is_covered[id] = true;

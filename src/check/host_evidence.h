@@ -4,8 +4,6 @@
 
 namespace suvi {
 
-// Returns each host's rack, indexed by HostIndex.
-std::vector<RackId> ListHostRacks(const Topology& topology);
 // Returns whether `fabric` covers each switch, indexed by SwitchId.
 std::vector<bool> ListCoveredSwitches(const Topology& topology, const FabricEvidence& fabric);
 

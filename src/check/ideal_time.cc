@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "check/fabric_state.h"
-#include "check/host_evidence.h"
 
 namespace suvi {
 

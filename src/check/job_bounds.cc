@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "check/fabric_state.h"
-#include "check/host_evidence.h"
 #include "check/ideal_time.h"
 
 namespace suvi {

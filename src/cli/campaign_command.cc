@@ -1,11 +1,9 @@
-#include <cmath>
-
 #include "campaign/campaign.h"
 #include "campaign/scenario_run.h"
 #include "cli/command.h"
 #include "cli/options.h"
 #include "cli/progress.h"
-#include "config/resolve.h"
+#include "config/core_count.h"
 
 namespace suvi {
 namespace {
@@ -14,7 +12,7 @@ class CampaignCommand : public Command {
  public:
   explicit CampaignCommand(CLI::App& app) {
     constexpr uint64_t kMaxSeed = INT64_MAX;
-    options_.job_count = std::lround(std::ceil(GetCoreCount()));
+    options_.job_count = GetWorkerCount();
     AddIntegerOption(app, "--seeds", options_.seed_count, 1, kMaxSeed,
                      "Number of scenarios (default 1000)");
     AddIntegerOption(app, "--first-seed", options_.first_seed, 0, kMaxSeed, "Default 1");

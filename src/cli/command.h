@@ -8,8 +8,7 @@
 //    private:
 //     std::filesystem::path run_directory_;
 //   };
-//   const CommandRegistration<DownCommand> kRegistration(CommandGroup::kFabric, "down", "Stop
-//   ...");
+//   const CommandRegistration<DownCommand> kRegistration(CommandGroup::kFabric, "down", "...");
 #pragma once
 
 #include <CLI/CLI.hpp>

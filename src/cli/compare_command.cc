@@ -1,19 +1,15 @@
 #include "cli/command.h"
 #include "cli/experiment.h"
 #include "cli/options.h"
-#include "config/fault_file.h"
 #include "report/report.h"
-#include "workload/flow_file.h"
 
 namespace suvi {
 namespace {
 
 class CompareCommand : public Command {
  public:
-  explicit CompareCommand(CLI::App& app) {
+  explicit CompareCommand(CLI::App& app) : inputs_(app) {
     app.add_option("FILE", topology_path_, "Topology file")->required();
-    app.add_option("--flows", flow_path_, "Flow file")->required();
-    app.add_option("--faults", fault_path_, "Fault file");
     app.add_option("--policies", policy_names_,
                    fmt::format("Some of {}", fmt::join(kEnumNames<PolicyKind>, ",")))
         ->required()
@@ -34,11 +30,11 @@ class CompareCommand : public Command {
       throw InputError(
           "compare needs a topology for one machine; on several, use up, run and report");
     }
-    const FlowTable flows = ReadFlowFile(flow_path_, &topology);
+    const FlowTable flows = inputs_.ReadFlows(topology);
     RunOptions options;
-    if (!fault_path_.empty()) options.faults = LoadFaults(fault_path_, topology);
+    options.faults = inputs_.ReadFaults(topology);
     for (const PolicyKind policy : policies) {
-      PrepareOutputDirectory(output_directory_ / GetName(policy), flow_path_);
+      inputs_.PrepareOutputDirectory(output_directory_ / GetName(policy));
     }
 
     StopSignals signals;
@@ -71,8 +67,7 @@ class CompareCommand : public Command {
   }
 
   std::filesystem::path topology_path_;
-  std::filesystem::path flow_path_;
-  std::filesystem::path fault_path_;
+  ExperimentInputs inputs_;
   std::filesystem::path output_directory_;
   std::filesystem::path run_directory_;
   std::vector<std::string> policy_names_;

@@ -4,8 +4,8 @@
 #include "cli/json_table.h"
 #include "cli/options.h"
 #include "config/clos.h"
+#include "config/core_count.h"
 #include "config/placement.h"
-#include "config/resolve.h"
 #include "report/report.h"
 #include "workload/generators.h"
 

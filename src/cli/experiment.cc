@@ -5,36 +5,51 @@
 
 #include "base/errors.h"
 #include "cli/progress.h"
+#include "config/fault_file.h"
+#include "workload/flow_file.h"
 
 namespace suvi {
-namespace {
 
-Fabric StartWithProgress(Topology topology, const std::filesystem::path& run_directory,
-                         StopSignals& signals) {
-  // The kernel then reaps switches that die while this process is their parent.
-  static_cast<void>(signal(SIGCHLD, SIG_IGN));
-  ProgressReporter progress(std::string(GetName(topology.settings.policy)));
-  const auto on_progress = [&](std::string_view phase, size_t done_count, size_t total_count) {
-    signals.ThrowIfStopRequested();
-    progress.Update(fmt::format("{} {}/{}", phase, done_count, total_count));
+ExperimentInputs::ExperimentInputs(CLI::App& app) {
+  const auto check_path = [](const std::string& path) {
+    return path.empty() ? "the path is empty" : "";
   };
-  return StartFabric(std::move(topology),
-                     {.run_directory = run_directory, .on_progress = on_progress});
+  app.add_option("--flows", flow_path_, "Flow file")->required()->check(check_path);
+  app.add_option("--faults", fault_path_, "Fault file")->check(check_path);
 }
 
-}  // namespace
+FlowTable ExperimentInputs::ReadFlows(const Topology& topology) const {
+  return ReadFlowFile(flow_path_, &topology);
+}
 
-void PrepareOutputDirectory(const std::filesystem::path& output_directory,
-                            const std::filesystem::path& flow_path) {
-  std::filesystem::create_directories(output_directory);
-  CheckSystemCall(access(output_directory.c_str(), W_OK), output_directory.c_str());
-  std::error_code missing_file;
-  if (std::filesystem::equivalent(flow_path, output_directory / "flows.csv", missing_file)) {
+std::vector<Fault> ExperimentInputs::ReadFaults(const Topology& topology) const {
+  return fault_path_.empty() ? std::vector<Fault>() : LoadFaults(fault_path_, topology);
+}
+
+void ExperimentInputs::PrepareOutputDirectory(const std::filesystem::path& output_directory) const {
+  const std::string operation = "cannot write to --output-dir " + output_directory.string();
+  std::error_code error;
+  std::filesystem::create_directories(output_directory, error);
+  if (error) throw OperationError(fmt::format("{}: {}", operation, error.message()));
+  CheckSystemCall(access(output_directory.c_str(), W_OK), operation.c_str());
+  if (std::filesystem::equivalent(flow_path_, output_directory / "flows.csv", error)) {
     throw InputError(
         fmt::format("the result file flows.csv would replace the flow file {}; choose another "
                     "--output-dir",
-                    flow_path.string()));
+                    flow_path_.string()));
   }
+}
+
+Fabric StartWithProgress(const std::string& label, Topology topology, StartOptions options,
+                         StopSignals& signals) {
+  // The kernel then reaps switches that die while this process is their parent.
+  static_cast<void>(signal(SIGCHLD, SIG_IGN));
+  ProgressReporter progress(label);
+  options.on_progress = [&](std::string_view phase, size_t done_count, size_t total_count) {
+    signals.ThrowIfStopRequested();
+    progress.Update(fmt::format("{} {}/{}", phase, done_count, total_count));
+  };
+  return StartFabric(std::move(topology), options);
 }
 
 RunResult RunWithProgress(const std::string& label, const Fabric& fabric, const FlowTable& flows,
@@ -47,10 +62,11 @@ RunResult RunWithProgress(const std::string& label, const Fabric& fabric, const 
   return RunFlows(fabric, flows, options);
 }
 
-ScopedFabric::ScopedFabric(Topology topology, std::filesystem::path run_directory,
+ScopedFabric::ScopedFabric(const Topology& topology, std::filesystem::path run_directory,
                            StopSignals& signals)
     : run_directory_(std::move(run_directory)),
-      fabric_(StartWithProgress(std::move(topology), run_directory_, signals)) {}
+      fabric_(StartWithProgress(std::string(GetName(topology.settings.policy)), topology,
+                                {.run_directory = run_directory_}, signals)) {}
 
 ScopedFabric::~ScopedFabric() {
   try {

@@ -1,5 +1,7 @@
-// What the commands that run flows share.
+// What the commands that start fabrics and run flows share.
 #pragma once
+
+#include <CLI/CLI.hpp>
 
 #include "cli/stop_signals.h"
 #include "launch/lifecycle.h"
@@ -7,10 +9,26 @@
 
 namespace suvi {
 
-// Creates `output_directory`, so that an unusable one fails before a run rather than after it.
-// Throws InputError if a result file would replace the flow file at `flow_path`.
-void PrepareOutputDirectory(const std::filesystem::path& output_directory,
-                            const std::filesystem::path& flow_path);
+// The options --flows and --faults.
+class ExperimentInputs {
+ public:
+  explicit ExperimentInputs(CLI::App& app);
+
+  [[nodiscard]] FlowTable ReadFlows(const Topology& topology) const;
+  // Returns no faults without --faults.
+  [[nodiscard]] std::vector<Fault> ReadFaults(const Topology& topology) const;
+  // Creates `output_directory`, so that an unusable one fails before a run rather than after it.
+  // Throws InputError if a result file would replace the flow file.
+  void PrepareOutputDirectory(const std::filesystem::path& output_directory) const;
+
+ private:
+  std::filesystem::path flow_path_;
+  std::filesystem::path fault_path_;
+};
+
+// StartFabric, with progress under `label`. A stop signal cancels it with an OperationError.
+Fabric StartWithProgress(const std::string& label, Topology topology, StartOptions options,
+                         StopSignals& signals);
 
 // RunFlows, with progress under `label`. A stop signal cancels it with an OperationError.
 RunResult RunWithProgress(const std::string& label, const Fabric& fabric, const FlowTable& flows,
@@ -19,7 +37,7 @@ RunResult RunWithProgress(const std::string& label, const Fabric& fabric, const 
 // A fabric on this machine that runs as long as this object exists.
 class ScopedFabric {
  public:
-  ScopedFabric(Topology topology, std::filesystem::path run_directory, StopSignals& signals);
+  ScopedFabric(const Topology& topology, std::filesystem::path run_directory, StopSignals& signals);
   ScopedFabric(const ScopedFabric&) = delete;
   ScopedFabric& operator=(const ScopedFabric&) = delete;
   ~ScopedFabric();

@@ -10,7 +10,7 @@ namespace suvi {
 
 using OrderedJson = nlohmann::ordered_json;
 
-// Returns `value` for people. The suffix of `key` gives its unit: _s, _bps, _bytes or _fraction.
+// Formats `value` for a table. The suffix of `key` gives its unit: _s, _bps, _bytes or _fraction.
 std::string FormatField(std::string_view key, const OrderedJson& value);
 
 // Prints the objects of the array `rows`, with a column for each of `keys`; by default, for each

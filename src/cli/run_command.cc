@@ -1,8 +1,6 @@
 #include "cli/command.h"
 #include "cli/experiment.h"
 #include "cli/options.h"
-#include "config/fault_file.h"
-#include "workload/flow_file.h"
 
 namespace suvi {
 namespace {
@@ -18,9 +16,7 @@ Duration ParseUnixTime(std::string_view text) {
 
 class RunCommand : public Command {
  public:
-  explicit RunCommand(CLI::App& app) {
-    app.add_option("--flows", flow_path_, "Flow file")->required();
-    app.add_option("--faults", fault_path_, "Fault file");
+  explicit RunCommand(CLI::App& app) : inputs_(app) {
     app.add_option("--output-dir", options_.output_directory, "Directory for the result files")
         ->required();
     AddRunDirectoryOption(app, run_directory_);
@@ -39,9 +35,9 @@ class RunCommand : public Command {
                                    FormatIpv4Address(*machine_), run_directory_.string(),
                                    FormatIpv4Address(address)));
     }
-    const FlowTable flows = ReadFlowFile(flow_path_, &topology);
-    if (!fault_path_.empty()) options_.faults = LoadFaults(fault_path_, topology);
-    PrepareOutputDirectory(options_.output_directory, flow_path_);
+    const FlowTable flows = inputs_.ReadFlows(topology);
+    options_.faults = inputs_.ReadFaults(topology);
+    inputs_.PrepareOutputDirectory(options_.output_directory);
 
     StopSignals signals;
     const RunResult result = RunWithProgress("run", fabric, flows, options_, signals);
@@ -50,8 +46,7 @@ class RunCommand : public Command {
   }
 
  private:
-  std::filesystem::path flow_path_;
-  std::filesystem::path fault_path_;
+  ExperimentInputs inputs_;
   std::filesystem::path run_directory_;
   std::optional<Ipv4Address> machine_;
   RunOptions options_;

@@ -1,14 +1,10 @@
-#include <cmath>
-
 #include "check/result_files.h"
 #include "cli/command.h"
 #include "cli/experiment.h"
 #include "cli/options.h"
 #include "cli/progress.h"
-#include "config/fault_file.h"
-#include "config/resolve.h"
+#include "config/core_count.h"
 #include "sim/simulation.h"
-#include "workload/flow_file.h"
 
 namespace suvi {
 namespace {
@@ -18,10 +14,8 @@ constexpr size_t kMaxDefaultJobCount = 16;
 
 class SimulateCommand : public Command {
  public:
-  explicit SimulateCommand(CLI::App& app) {
+  explicit SimulateCommand(CLI::App& app) : inputs_(app) {
     app.add_option("FILE", topology_path_, "Topology file")->required();
-    app.add_option("--flows", flow_path_, "Flow file")->required();
-    app.add_option("--faults", fault_path_, "Fault file");
     AddSetOption(app, assignments_);
     AddIntegerOption(app, "--seed", seed_, 0, UINT64_MAX,
                      "One seed gives one byte-identical result (default 1)");
@@ -33,10 +27,9 @@ class SimulateCommand : public Command {
   ExitStatus Run() override {
     Topology topology =
         ResolveSimulatedTopology(LoadTopologyWithSettings(topology_path_, assignments_));
-    const FlowTable flows = ReadFlowFile(flow_path_, &topology);
-    const std::vector<Fault> faults =
-        fault_path_.empty() ? std::vector<Fault>() : LoadFaults(fault_path_, topology);
-    PrepareOutputDirectory(output_directory_, flow_path_);
+    const FlowTable flows = inputs_.ReadFlows(topology);
+    const std::vector<Fault> faults = inputs_.ReadFaults(topology);
+    inputs_.PrepareOutputDirectory(output_directory_);
 
     ProgressReporter progress("simulating");
     SimulatedFabric fabric(std::move(topology), MachineModel{}, seed_, job_count_);
@@ -54,11 +47,10 @@ class SimulateCommand : public Command {
 
  private:
   std::filesystem::path topology_path_;
-  std::filesystem::path flow_path_;
-  std::filesystem::path fault_path_;
+  ExperimentInputs inputs_;
   std::vector<std::string> assignments_;
   uint64_t seed_ = 1;
-  size_t job_count_ = std::min<size_t>(std::lround(std::ceil(GetCoreCount())), kMaxDefaultJobCount);
+  size_t job_count_ = std::min(GetWorkerCount(), kMaxDefaultJobCount);
   std::filesystem::path output_directory_;
 };
 

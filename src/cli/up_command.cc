@@ -1,9 +1,7 @@
 #include "base/system_time.h"
 #include "cli/command.h"
+#include "cli/experiment.h"
 #include "cli/options.h"
-#include "cli/progress.h"
-#include "cli/stop_signals.h"
-#include "launch/lifecycle.h"
 
 namespace suvi {
 namespace {
@@ -27,17 +25,9 @@ class UpCommand : public Command {
     const TimePoint start_time = GetMonotonicTime();
     Topology topology = LoadTopologyWithSettings(topology_path_, assignments_);
     if (skips_wait_ || is_foreground_) options_.ready_timeout.reset();
-    // The kernel then reaps switches that die while this process is their parent.
-    static_cast<void>(signal(SIGCHLD, SIG_IGN));
 
     StopSignals signals;
-    ProgressReporter progress("up");
-    options_.on_progress = [&](std::string_view phase, size_t done_count, size_t total_count) {
-      signals.ThrowIfStopRequested();
-      progress.Update(fmt::format("{} {}/{}", phase, done_count, total_count));
-    };
-    const Fabric fabric = StartFabric(std::move(topology), options_);
-    progress.Clear();
+    const Fabric fabric = StartWithProgress("up", std::move(topology), options_, signals);
     PrintSummary(fabric, GetMonotonicTime() - start_time);
     if (is_foreground_) {
       SuperviseFabric(fabric, options_.run_directory, [&] { return signals.IsStopRequested(); });

@@ -1,16 +1,10 @@
 #include "config/resolve.h"
 
-#include <sched.h>
-#include <sodium.h>
-
 #include <algorithm>
 #include <cmath>
-#include <cstring>
-#include <fstream>
 #include <map>
 
 #include "config/settings_table.h"
-#include "config/values.h"
 
 namespace suvi {
 namespace {
@@ -37,9 +31,6 @@ constexpr double kMinRemoteProbeSeconds = 10e-3;
 constexpr double kMaxProbeLinkShare = 0.02;
 constexpr double kProbeDatagramSize = 60;
 constexpr double kMaxAutoProbeSeconds = 30;
-
-constexpr size_t kMinKeySize = 16;
-constexpr size_t kMaxKeySize = 4096;
 
 IntervalPoint InterpolateIntervals(double ports_per_core) {
   for (size_t index = 1; index < kIntervalPoints.size(); ++index) {
@@ -71,45 +62,6 @@ std::map<Ipv4Address, size_t> CountPortsByMachine(const Topology& topology) {
   return port_counts;
 }
 
-// Returns the smallest CPU quota, in cores, of this process's cgroup (version 2) and its ancestors.
-double GetCpuQuota() {
-  double core_count = INFINITY;
-  std::ifstream memberships("/proc/self/cgroup");
-  for (std::string line; std::getline(memberships, line);) {
-    if (!line.starts_with("0::/")) continue;
-    for (std::filesystem::path group = line.substr(4);; group = group.parent_path()) {
-      // The quota "max" means none, and fails to parse.
-      std::ifstream limit("/sys/fs/cgroup" / group / "cpu.max");
-      if (double quota = 0, period = 0; limit >> quota >> period) {
-        core_count = std::min(core_count, quota / period);
-      }
-      if (group.empty()) break;
-    }
-  }
-  return core_count;
-}
-
-std::string ReadKeyFile(const std::filesystem::path& path) {
-  const std::string advice = fmt::format(
-      "create it once with `(umask 077; head -c 32 /dev/urandom | base64 > {})` and copy it to "
-      "every machine",
-      path.string());
-  std::ifstream file(path, std::ios::binary);
-  if (!file) {
-    throw InputError(fmt::format("cannot read key_file {}: {}; {}", path.string(),
-                                 std::strerror(errno), advice));
-  }
-  std::string content(kMaxKeySize + 1, '\0');
-  content.resize(file.read(content.data(), kMaxKeySize + 1).gcount());
-  // An editor may add or change the final line ending.
-  const std::string_view key = Trim(content);
-  if (key.size() < kMinKeySize || content.size() > kMaxKeySize) {
-    throw InputError(fmt::format("key_file {} must hold {} to {} bytes; {}", path.string(),
-                                 kMinKeySize, kMaxKeySize, advice));
-  }
-  return std::string(key);
-}
-
 SwitchConfig BuildSwitchConfig(const Topology& topology, SwitchId id, const FabricKey& key,
                                Duration round_trip) {
   const TopologySwitch& entry = topology.switches.at(id);
@@ -137,12 +89,6 @@ SwitchConfig BuildSwitchConfig(const Topology& topology, SwitchId id, const Fabr
 }
 
 }  // namespace
-
-double GetCoreCount() {
-  cpu_set_t cores;
-  CheckSystemCall(sched_getaffinity(0, sizeof(cores), &cores), "sched_getaffinity");
-  return std::min<double>(CPU_COUNT(&cores), GetCpuQuota());
-}
 
 Settings ResolveIntervals(const Topology& topology, double cores_per_machine) {
   const std::map<Ipv4Address, size_t> port_counts = CountPortsByMachine(topology);
@@ -178,25 +124,6 @@ Settings ResolveSettings(const Topology& topology, double core_count) {
       ResolveIntervals(topology, is_distributed ? kAssumedCoresPerMachine : core_count);
   if (!settings.underlay_mtu && IsOnLoopback(topology)) settings.underlay_mtu = kLoopbackMtu;
   return settings;
-}
-
-FabricKey ComputeFabricKey(const Topology& topology) {
-  std::string text = fmt::format("suvi fabric {}/{}\n", topology.addresses.network,
-                                 topology.addresses.rack_prefix_length);
-  const auto output = std::back_inserter(text);
-  for (const TopologySwitch& entry : topology.switches) {
-    fmt::format_to(output, "switch {} {}\n", entry.name, entry.host_ports.size());
-  }
-  for (const TopologyLink& link : topology.links) {
-    fmt::format_to(output, "link {} {}\n", link.switches[0], link.switches[1]);
-  }
-  if (!topology.key_file.empty()) text += "key " + ReadKeyFile(topology.key_file);
-
-  if (sodium_init() < 0) throw OperationError("sodium_init failed");
-  FabricKey key;
-  crypto_generichash(key.data(), key.size(), reinterpret_cast<const uint8_t*>(text.data()),
-                     text.size(), nullptr, 0);
-  return key;
 }
 
 Duration ComputeRoundTrip(const Topology& topology) {

@@ -8,10 +8,6 @@ namespace suvi {
 // The largest IPv4 packet, which the loopback device carries whole.
 inline constexpr uint32_t kLoopbackMtu = 65535;
 
-// Returns the number of cores that this process may use: its affinity mask, capped by its cgroup's
-// CPU quota.
-double GetCoreCount();
-
 // The core count that `auto` assumes for each of several machines, which must all agree.
 inline constexpr double kAssumedCoresPerMachine = 2;
 
@@ -23,12 +19,8 @@ Settings ResolveSettings(const Topology& topology, double core_count);
 // Resolves only probe_period and batch_interval, always with `cores_per_machine`.
 Settings ResolveIntervals(const Topology& topology, double cores_per_machine);
 
-// Hashes the switches' names, the links, the host addresses and the content of the key file. Throws
-// InputError if the key file is missing or too short.
-FabricKey ComputeFabricKey(const Topology& topology);
-
 // Returns SwitchConfig::round_trip, in a few milliseconds for the reference preset. This function
-// and the next two require resolved topology.settings.
+// and the next require resolved topology.settings.
 Duration ComputeRoundTrip(const Topology& topology);
 
 // Returns every switch's configuration, indexed by SwitchId.

@@ -173,6 +173,14 @@ HostLocation GetHostLocation(const Topology& topology, HostIndex host) {
           static_cast<HostPortIndex>(host - *first_host)};
 }
 
+std::vector<RackId> ListHostRacks(const Topology& topology) {
+  std::vector<RackId> racks;
+  for (size_t rack = 0; rack < topology.addresses.rack_count(); ++rack) {
+    racks.insert(racks.end(), topology.addresses.GetHostCount(rack), rack);
+  }
+  return racks;
+}
+
 std::vector<Ipv4Address> ListMachines(const Topology& topology) {
   std::set<Ipv4Address> machines;
   for (const TopologySwitch& entry : topology.switches) machines.insert(entry.endpoint.address);

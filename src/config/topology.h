@@ -85,6 +85,8 @@ std::optional<uint32_t> FindLink(const Topology& topology, SwitchId first, Switc
 SwitchId GetNeighbor(const Topology& topology, SwitchId id, PortIndex port);
 // Throws InputError if the fabric has no such host.
 HostLocation GetHostLocation(const Topology& topology, HostIndex host);
+// Returns each host's rack, indexed by HostIndex.
+std::vector<RackId> ListHostRacks(const Topology& topology);
 // Returns the distinct addresses of the switches, in ascending order.
 std::vector<Ipv4Address> ListMachines(const Topology& topology);
 bool IsOnLoopback(const Topology& topology);

@@ -14,6 +14,7 @@
 #include "base/counter.h"
 #include "base/errors.h"
 #include "config/switch_config.h"
+#include "config/text.h"
 
 namespace suvi {
 
@@ -45,16 +46,6 @@ Ipv4Address ParseIpv4Address(std::string_view text);
 std::string FormatIpv4Address(Ipv4Address address);
 std::string FormatEndpoint(Endpoint endpoint);
 std::string FormatMacAddress(const MacAddress& address);
-
-std::string_view Trim(std::string_view text);
-std::string ReplaceAll(std::string_view text, std::string_view pattern,
-                       std::string_view replacement);
-// Changes only ASCII letters.
-std::string ToLower(std::string_view text);
-// Returns `text` trimmed, in lower case, and with '_' for each '-' and space.
-std::string NormalizeName(std::string_view text);
-// Returns `text` in quotes, shortened and with control characters escaped, for an error message.
-std::string Quote(std::string_view text);
 
 // Returns the enumerator whose name equals `text` after NormalizeName. `kind` names the enum in the
 // error message.

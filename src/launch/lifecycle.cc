@@ -5,6 +5,8 @@
 #include <csignal>
 
 #include "base/errors.h"
+#include "config/core_count.h"
+#include "config/fabric_key.h"
 #include "config/resolve.h"
 #include "config/settings_table.h"
 #include "daemon/daemon_interface.h"

@@ -1,13 +1,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
 #include <future>
 #include <set>
 
 #include "base/errors.h"
 #include "check/result_files.h"
-#include "config/resolve.h"
+#include "config/core_count.h"
 #include "report/report.h"
 
 namespace suvi {
@@ -64,7 +63,7 @@ bool TryRelabel(std::vector<LabeledRun>& runs, Getter get_label) {
 std::vector<LabeledRun> ReadRuns(std::span<const fs::path> directories) {
   const std::vector<fs::path> paths = ListDistinctResultDirectories(directories);
   // Parsing dominates, so it runs ahead of the merge on every core.
-  const size_t thread_count = std::ceil(GetCoreCount());
+  const size_t thread_count = GetWorkerCount();
   std::vector<std::future<RunResult>> results;
   std::vector<LabeledRun> runs;
   std::set<size_t> merged_indexes;

@@ -1,25 +1,21 @@
 #include "run/host_connection.h"
 
-#include <arpa/inet.h>
 #include <linux/sockios.h>
 #include <sys/ioctl.h>
 
-#include <cstring>
-
 #include "daemon/socket_calls.h"
+#include "wire/byte_io.h"
+#include "wire/ipv4.h"
 
 namespace suvi {
 namespace {
 
-constexpr size_t kLengthBytes = 4;
 constexpr Duration kReconnectInterval = std::chrono::milliseconds(5);
 
 // Returns the size of the first frame of `stream` with its length field, or 0 if it is incomplete.
 size_t GetRecordSize(Bytes stream) {
-  if (stream.size() < kLengthBytes) return 0;
-  uint32_t length = 0;
-  std::memcpy(&length, stream.data(), kLengthBytes);
-  const size_t size = kLengthBytes + ntohl(length);
+  if (stream.size() < kLengthPrefixSize) return 0;
+  const size_t size = kLengthPrefixSize + LoadInteger<uint32_t>(stream.data());
   return size <= stream.size() ? size : 0;
 }
 
@@ -27,7 +23,7 @@ size_t GetRecordSize(Bytes stream) {
 template <typename Visitor>
 Bytes VisitFrames(Bytes stream, Visitor visit) {
   while (const size_t record_size = GetRecordSize(stream)) {
-    visit(stream.first(record_size).subspan(kLengthBytes));
+    visit(stream.first(record_size).subspan(kLengthPrefixSize));
     stream = stream.subspan(record_size);
   }
   return stream;
@@ -86,7 +82,7 @@ void HostConnection::ReadFrames(TimePoint now, MutableBytes buffer) {
     const Bytes input = buffer.first(partial_input_.size() + size);
     VisitFrames(input, [&](Bytes frame) { host_.PrefetchReceivedFlow(frame); });
     const Bytes stream = VisitFrames(input, [&](Bytes frame) { host_.HandleFrame(now, frame); });
-    if (stream.size() > kLengthBytes + kMaxHostFrameBytes) {
+    if (stream.size() > kLengthPrefixSize + kMaxHostFrameBytes) {
       throw OperationError(socket_path_ + " sent a frame above the largest host MTU");
     }
     partial_input_.assign(stream.begin(), stream.end());
@@ -117,12 +113,11 @@ void HostConnection::WriteFrames(TimePoint now, MutableBytes buffer) {
   }
   for (bool is_buffer_full = true; is_buffer_full && unsent_frames_.empty();) {
     size_t size = 0;
-    while (!(is_buffer_full = size + kLengthBytes + kMaxHostFrameBytes > buffer.size())) {
-      const uint32_t frame_size = host_.PollFrame(now, buffer.subspan(size + kLengthBytes));
+    while (!(is_buffer_full = size + kLengthPrefixSize + kMaxHostFrameBytes > buffer.size())) {
+      const uint32_t frame_size = host_.PollFrame(now, buffer.subspan(size + kLengthPrefixSize));
       if (frame_size == 0) break;
-      const uint32_t length = htonl(frame_size);
-      std::memcpy(&buffer[size], &length, kLengthBytes);
-      size += kLengthBytes + frame_size;
+      StoreInteger<uint32_t>(&buffer[size], frame_size);
+      size += kLengthPrefixSize + frame_size;
     }
     if (size == 0) break;
     const Bytes rest = buffer.first(size).subspan(Send(buffer.first(size)));

@@ -6,7 +6,7 @@
 
 #include "base/errors.h"
 #include "base/system_time.h"
-#include "config/resolve.h"
+#include "config/core_count.h"
 #include "launch/machine.h"
 #include "workload/load_meter.h"
 

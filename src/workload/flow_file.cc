@@ -2,44 +2,21 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/str_split.h>
-#include <fmt/compile.h>
 
-#include "config/csv.h"
 #include "config/text_file.h"
 #include "config/values.h"
 #include "workload/dependency_graph.h"
+#include "workload/flow_columns.h"
 #include "workload/flow_id_index.h"
 #include "workload/host_frames.h"
 
 namespace suvi {
 namespace {
 
-enum Column : uint8_t {
-  kFlowId,
-  kStart,
-  kSource,
-  kDestination,
-  kSize,
-  kRate,
-  kPacketBytes,
-  kJob,
-  kAfter,
-  kBurstPackets,
-};
-constexpr auto kColumns = std::to_array<CsvColumn>({{"flow_id", true},
-                                                    {"start_s", true},
-                                                    {"src_host", true},
-                                                    {"dst_host", true},
-                                                    {"size_bytes", true},
-                                                    {"rate_bps"},
-                                                    {"packet_bytes"},
-                                                    {"job"},
-                                                    {"after"},
-                                                    {"burst_packets"}});
+using enum flow_file::Column;
 
 constexpr double kMaxFlowSeconds = 1000 * 86400.0;
 constexpr size_t kMinRowSize = sizeof("0,0,0,1,1");
-constexpr size_t kWriteBufferSize = 1 << 16;
 
 void CheckAgainstTopology(const Flow& flow, const Topology& topology) {
   const size_t host_count = topology.addresses.host_count();
@@ -174,51 +151,6 @@ size_t EstimateRowCount(std::string_view text) {
   return std::min(text.size() / row_size * 5 / 4, kMaxFlowCount);
 }
 
-void AppendRow(const FlowTable& flows, FlowIndex index, bool has_burst_column, std::string& text) {
-  constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
-  const Flow& flow = flows[index];
-  const auto append_integer = [&text](uint64_t value) {
-    const fmt::format_int digits(value);
-    text.append(digits.data(), digits.size());
-  };
-  text += EscapeCsvField(flows.GetId(index));
-  text += ',';
-  append_integer(flow.start.count() / kNanosecondsPerSecond);
-  if (const int64_t nanoseconds = flow.start.count() % kNanosecondsPerSecond; nanoseconds != 0) {
-    // The added leading digit keeps the fraction's leading zeros, and becomes the point.
-    append_integer(kNanosecondsPerSecond + nanoseconds);
-    text[text.size() - 10] = '.';
-    text.resize(text.find_last_not_of('0') + 1);
-  }
-  for (const uint64_t value :
-       {uint64_t{flow.source}, uint64_t{flow.destination}, flow.size_bytes}) {
-    text += ',';
-    append_integer(value);
-  }
-  text += ',';
-  if (flow.rate_bps != 0) text += fmt::format(FMT_COMPILE("{}"), flow.rate_bps);
-  text += ',';
-  if (flow.packet_bytes != kDefaultPacketBytes) append_integer(flow.packet_bytes);
-  text += ',';
-  if (flow.job != kNoJob) text += EscapeCsvField(flows.job_names()[flow.job]);
-  text += ',';
-  std::string after;
-  for (const Dependency dependency : flows.GetDependencies(index)) {
-    if (!after.empty()) after += ' ';
-    if (dependency.is_job) after += '@';
-    after += dependency.is_job ? std::string_view(flows.job_names()[dependency.index])
-                               : flows.GetId(dependency.index);
-  }
-  // A leading '@' is this format's own syntax, so other readers must find it unescaped.
-  const bool is_plain = after.starts_with('@') && after.find_first_of(",\"(") == std::string::npos;
-  if (!after.empty()) text += is_plain ? after : EscapeCsvField(after);
-  if (has_burst_column) {
-    text += ',';
-    if (flow.burst_packets != 1) append_integer(flow.burst_packets);
-  }
-  text += '\n';
-}
-
 }  // namespace
 
 void ValidateFlow(const Flow& flow, const Topology* topology) {
@@ -247,30 +179,12 @@ FlowTable ParseFlowFile(std::string_view text, std::string_view file_name,
                    fmt::format("the row count exceeds the limit of {}", kMaxFlowCount));
   }
   FlowFileParser parser(std::string(file_name), topology, EstimateRowCount(text));
-  ParseCsv(text, file_name, kColumns, [&](const CsvRow& row) { parser.AddRow(row); });
+  ParseCsv(text, file_name, flow_file::kColumns, [&](const CsvRow& row) { parser.AddRow(row); });
   return parser.Finish();
 }
 
 FlowTable ReadFlowFile(const std::filesystem::path& path, const Topology* topology) {
   return ParseFlowFile(ReadTextFile(path), path.string(), topology);
-}
-
-void WriteFlowFile(const FlowTable& flows, std::ostream& output) {
-  const bool has_burst_column =
-      std::ranges::any_of(flows.flows(), [](const Flow& flow) { return flow.burst_packets != 1; });
-  std::string text;
-  for (const CsvColumn& column : std::span(kColumns).first(kBurstPackets + has_burst_column)) {
-    text.append(column.name).push_back(',');
-  }
-  text.back() = '\n';
-  for (FlowIndex flow = 0; flow < flows.size() && output; ++flow) {
-    AppendRow(flows, flow, has_burst_column, text);
-    if (text.size() >= kWriteBufferSize) {
-      output << text;
-      text.clear();
-    }
-  }
-  if (!(output << text << std::flush)) throw OperationError("cannot write the flow file");
 }
 
 }  // namespace suvi

@@ -28,11 +28,9 @@ WorkloadBuilder::WorkloadBuilder(const Topology& fabric_topology,
       options(workload_options),
       idle_meter(topology),
       random(options.seed),
+      host_racks_(ListHostRacks(topology)),
       packet_bytes_(options.packet_bytes.value_or(
           std::min<size_t>(kDefaultPacketBytes, topology.settings.host_mtu - kPacketHeaderBytes))) {
-  for (size_t rack = 0; rack < topology.addresses.rack_count(); ++rack) {
-    host_racks_.resize(topology.addresses.first_hosts[rack + 1], rack);
-  }
   if (host_count() < 2) throw InputError("a workload needs a topology with at least 2 hosts");
 }
 

@@ -224,6 +224,17 @@ def test_the_results_never_replace_the_flow_file(fabric):
         assert flow_path.read_text() == text
 
 
+def test_an_unusable_path_is_named_before_the_run(make_fabric):
+    fabric = make_fabric()
+    fabric.generate()
+    flow_path = write_file(fabric, "input.csv", HEADER + "a,0,0,4,1,,,,")
+    command = ["simulate", fabric.topology, "--flows", flow_path, "--output-dir"]
+    assert f"--output-dir {flow_path}" in run_suvi(*command, flow_path, expected_status=3).stderr
+    # As from an unset shell variable, which must not give a run without faults.
+    assert "--faults" in run_suvi(*command, fabric.directory, "--faults", "",
+                                  expected_status=2).stderr
+
+
 def test_an_option_of_another_workload_is_refused(make_fabric):
     fabric = make_fabric()
     fabric.generate()

@@ -4,6 +4,7 @@
 
 #include "config/clos.h"
 #include "config/config_json.h"
+#include "config/fabric_key.h"
 #include "config/input_error_matcher.h"
 #include "config/name_index.h"
 #include "config/placement.h"
