@@ -28,7 +28,7 @@ Each row marked **Wrong** has a fix, and a test that failed before it. "Read" me
 | 20 descriptors cover the control socket | The count of its clients | **Wrong**: at the lowest limit, idle clients blocked all others, because replacing one takes a 17th descriptor. Now 22 |
 | Any client can connect | The fabric directory's mode, 0700 | Only its owner and root. Now documented |
 | **TAP** | | |
-| Without `IFF_VNET_HDR` the device has no offloads | `tun_set_iff`, `set_offload` | **Wrong**: a persistent device keeps its previous user's, and TCP could not connect. The ToR now clears them |
+| Without `IFF_VNET_HDR` the device has no offloads | `tun_set_iff`, `set_offload` | **Wrong**: a persistent device keeps its previous user's, and a TCP transfer timed out. The ToR now clears them |
 | A write to a device that is down gives `EIO`, and `POLLOUT` follows when it is up | `tun_chr_poll`, `tun_device_event` | Holds: 3 packets waited and then arrived |
 | A deleted device gives `POLLERR` | `tun_chr_poll` | Holds: the ToR kept running |
 | The queue length applies after attaching, and overflows are field 12 of `/proc/net/dev` | `tun_device_event`, `net-procfs.c` | Holds. System test |
