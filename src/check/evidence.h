@@ -150,7 +150,7 @@ struct LossRecord {
 // From the wires, the fault log and the switches' counters.
 struct FabricEvidence {
   Duration duration{};
-  // The leading part of `duration` over which the switches' late time is measured.
+  // `duration` without its idle end. The switches' late time is measured over it.
   Duration active_duration{};
   // The switches that the evidence covers, in ascending order.
   std::vector<SwitchId> switches;

@@ -132,7 +132,7 @@ bool IsConsistent(const Evidence& evidence) {
         elements, [&](size_t index) { return index < limit; }, projection);
   };
   return topology.settings.probe_period && topology.settings.batch_interval &&
-         fabric.duration >= Duration::zero() &&
+         fabric.active_duration >= Duration::zero() && fabric.active_duration <= fabric.duration &&
          fabric.duration / evidence.probe_period() < UINT32_MAX &&
          (fabric.link_load.bin_periods == 1 || fabric.link_load.bin_periods == kBinPeriods) &&
          fabric.link_load.bytes.size() == wire_count &&

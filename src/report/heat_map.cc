@@ -58,7 +58,8 @@ std::map<int, Tier> GroupWires(const Evidence& evidence) {
 HeatMap BuildHeatMap(const Evidence& evidence) {
   const Topology& topology = evidence.topology;
   const LinkLoad& load = evidence.fabric.link_load;
-  const size_t bin_count = evidence.fabric.duration / (load.bin_periods * evidence.probe_period());
+  const size_t bin_count =
+      evidence.fabric.active_duration / (load.bin_periods * evidence.probe_period());
   const size_t column_bins = bin_count / kMaxColumnCount + 1;
   const size_t column_periods = column_bins * load.bin_periods;
   HeatMap map{.column_width = column_periods * evidence.probe_period()};

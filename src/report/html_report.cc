@@ -62,7 +62,7 @@ Json BuildDistributions(const std::vector<FlowResult>& flows) {
 // Returns [seconds, Mbit/s] points for the sum of `series`, whose bins are kBinPeriods wide.
 Json BuildLoadCurve(const Evidence& evidence, std::span<const std::vector<uint64_t>> series) {
   const Duration bin_width = kBinPeriods * evidence.probe_period();
-  const size_t bin_count = evidence.fabric.duration / bin_width;
+  const size_t bin_count = evidence.fabric.active_duration / bin_width;
   const size_t step = bin_count / kMaxLoadPointCount + 1;
   const double step_s = ToSeconds(step * bin_width);
   std::vector<double> bytes(bin_count / step);
@@ -102,9 +102,10 @@ Json BuildRunData(const LabeledRun& run) {
   Json& faults = summary["faults"];
   data["fault_count"] = faults.size();
   if (faults.size() > kMaxFaultCount) faults.erase(faults.begin() + kMaxFaultCount, faults.end());
-  for (const char* key : {"simulated", "duration_s", "probe_period_s", "faults"}) {
+  for (const char* key : {"simulated", "probe_period_s", "faults"}) {
     data[key] = summary[key];
   }
+  data["duration_s"] = ToSeconds(evidence.fabric.active_duration);
   data["switch_count"] = evidence.topology.switches.size();
   data["host_count"] = evidence.topology.addresses.host_count();
   data["distributions"] = BuildDistributions(run.result.flows);

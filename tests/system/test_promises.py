@@ -7,9 +7,9 @@ import time
 
 import pytest
 
-from harness import LOOPBACK_ADDRESSES, REPOSITORY, SUVI, TIMEOUT_S, run_suvi
-from test_run import (HEADER, assert_clean_delivery, generate_flows, read_summary, run_flows,
-                      write_file)
+from flow_runs import (HEADER, assert_clean_delivery, generate_flows, read_summary, run_flows,
+                       spawn_runs, write_file)
+from harness import REPOSITORY, SUVI, TIMEOUT_S, run_suvi, start_two_machines
 
 PAUSED_SPINES = [f"{time_s},{action},spine-{name}" for name in ("0-0", "0-1", "1-0")
                  for time_s, action in ((1, "pause"), (2, "resume"))]
@@ -64,21 +64,15 @@ def test_full_tables_and_a_wiped_switch_hash_stably(start_fabric):
 
 
 def test_report_decides_accounting_from_all_machines(make_fabric, tmp_path):
-    addresses = LOOPBACK_ADDRESSES[:2]
-    machines = [make_fabric() for _ in addresses]
-    machines[0].generate(machines=",".join(addresses))
-    machines[1].topology = machines[0].topology
-    machines[0].start("--machine", addresses[0], "--no-wait")
-    machines[1].start("--machine", addresses[1])
-    options = ["--flows", generate_flows(machines[0], "uniform", "--inter-pod", "--duration=2s"),
-               "--faults", write_file(machines[0], "faults.csv",
-                                      "at_s,action,target\n0.5,kill,spine-0-0\n1.5,wipe,spine-0-0"),
-               "--start-at", time.time() + 3]
-    processes = [machine.spawn("run", *options, "--output-dir", machine.directory)
-                 for machine in machines]
+    machines = start_two_machines(make_fabric)
+    flow_path = generate_flows(machines[0], "uniform", "--inter-pod", "--duration=2s")
+    fault_path = write_file(machines[0], "faults.csv",
+                            "at_s,action,target\n0.5,kill,spine-0-0\n1.5,wipe,spine-0-0")
+    processes = spawn_runs(machines, flow_path, time.time() + 3, "--faults", fault_path)
     assert [process.wait(timeout=TIMEOUT_S) for process in processes] == [0, 0]
 
-    assert addresses[1] in run_suvi("report", machines[0].directory).stdout
+    partial_table = run_suvi("report", machines[0].directory).stdout
+    assert machines[1].address in partial_table and "incomplete" not in partial_table
     run_suvi("report", *(machine.directory for machine in machines),
              "--summary", tmp_path / "summary.json")
     summary = read_summary(tmp_path)

@@ -1,6 +1,5 @@
 """`suvi run` and `suvi compare` with generated and imported workloads."""
 
-import csv
 import json
 import os
 import signal
@@ -9,43 +8,9 @@ import time
 
 import pytest
 
+from flow_runs import (HEADER, assert_clean_delivery, generate_flows, read_flows, read_summary,
+                       run_flows, spawn_runs, write_file)
 from harness import assert_delivery, format_settings, run_suvi, start_two_machines, wait_until
-
-HEADER = "flow_id,start_s,src_host,dst_host,size_bytes,rate_bps,packet_bytes,job,after\n"
-
-
-def write_file(fabric, name, text):
-    path = fabric.directory / name
-    path.write_text(text)
-    return path
-
-
-def generate_flows(fabric, *arguments):
-    output = run_suvi("workload", *arguments, "--topology", fabric.topology).stdout
-    return write_file(fabric, "input.csv", output)
-
-
-def read_summary(output_directory):
-    return json.loads((output_directory / "summary.json").read_text())
-
-
-def read_flows(output_directory):
-    with open(output_directory / "flows.csv", newline="") as file:
-        return {row["flow_id"]: row for row in csv.DictReader(file)}
-
-
-def run_flows(fabric, flow_path, *options, **keywords):
-    """Returns the summary. The result files are in the fabric's directory."""
-    fabric.run("run", "--flows", flow_path, "--output-dir", fabric.directory, *options, **keywords)
-    return read_summary(fabric.directory)
-
-
-def assert_clean_delivery(summary):
-    assert summary["flows"]["completed"] == summary["flows"]["total"] > 0
-    packets = summary["packets"]
-    assert packets["sent"] == packets["received"]
-    assert [packets[key] for key in ("reordered", "duplicated", "corrupted", "missing")] == [0] * 4
-    assert summary["promises"]["order"] == summary["promises"]["accounting"] == "pass"
 
 
 @pytest.mark.parametrize("policy", ["ecmp", "hula", "suvi"])
@@ -128,12 +93,6 @@ def test_an_interrupted_run_does_not_disturb_the_next(fabric):
     assert not (fabric.directory / "summary.json").exists()
     # The same hosts, so the earlier run's queued packets reach them.
     assert_clean_delivery(run_flows(fabric, generate_flows(fabric, "incast", "--size=10KB")))
-
-
-def spawn_runs(machines, flow_path, start_time):
-    return [machine.spawn("run", "--flows", flow_path, "--output-dir", machine.directory,
-                          "--machine", machine.address, "--start-at", start_time)
-            for machine in machines]
 
 
 def test_dependent_steps_run_across_machines(make_fabric, tmp_path):
