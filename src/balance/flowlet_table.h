@@ -9,7 +9,9 @@ namespace suvi {
 
 struct Flowlet {
   // The entry is live until then, in microseconds of the switch's time.
-  uint64_t expiry_us : 49;
+  uint64_t expiry_us : 48;
+  // The parity of the epoch of its latest packet at the ingress ToR.
+  uint64_t epoch : 1;
   uint64_t id : 8;
   uint64_t port : 6;
   // The flow has passed elephant_threshold without an idle gap.

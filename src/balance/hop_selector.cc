@@ -5,6 +5,9 @@ namespace {
 
 // Long enough for the flowlets of the previous process to end, and for loads to arrive.
 constexpr uint32_t kRestartFallbackPeriods = 10;
+// A flowlet ends with its epoch. A slow flow without idle gaps would otherwise keep its path for
+// hundreds of periods; see journal/balance-after-faults.md.
+constexpr uint32_t kEpochPeriods = 16;
 // Counting the live entries reads the whole table.
 constexpr uint32_t kOccupancySamplePeriods = 32;
 
@@ -46,6 +49,12 @@ HopChoice HopSelector::SelectFirstHop(MutableBytes record, PortSet candidates, P
     flowlet->is_split = 1;
     flowlet->size = 0;
     is_new = true;
+  }
+  if (elephant_threshold_ != kInfiniteBytes) {
+    // The hash spreads the ends of the flows' epochs over time.
+    const uint32_t epoch = (routes_.period_index() + view.flow_hash()) / kEpochPeriods % 2;
+    if (flowlet->epoch != epoch) is_new = true;
+    flowlet->epoch = epoch;
   }
   if (is_new) ++flowlet->id;
   flowlet->size += flowlet->is_split != 0 ? 1 : record.size();

@@ -20,13 +20,22 @@ constexpr float kMinCost = 0.25F;
 // A long queue lowers a share at once, but moves the multiplier no faster than this one does.
 constexpr float kQueueCeiling = 0.75F;
 constexpr float kMaxLoadDifference = 0.5F;
-// Keeps some traffic on every hop, so that a multiplier can recover.
+// Bounds the time that a multiplier needs to recover.
 constexpr float kMinMultiplier = 1.0F / 64;
 // The part of its distance from 1 that a multiplier loses each load interval.
 constexpr float kMultiplierRecovery = 0.001F;
 // Multipliers that were learned for other capacities mislead, and would herd onto a returning
 // spine. A change of the capacity to a rack by one part in this many resets them.
 constexpr float kRecoveryPerCapacityChange = 8;
+// The balance promise allows no traffic at all on a full path beside a half-empty one. So a hop is
+// excluded while its path is that much busier than the best, once its multiplier has fallen without
+// effect. Excluding it sooner would make the shares oscillate.
+constexpr float kMaxExcludedMultiplier = 0.5F;
+constexpr float kExclusionUtilization = 0.8F;
+constexpr float kExclusionMargin = 0.3F;
+constexpr float kReadmissionMargin = 0.1F;
+// Small enough to earn no credit. A share of zero would mark the hop as new.
+constexpr float kExcludedShareFactor = 0.001F;
 // Bounds how long a hop is favored or avoided for past traffic, in packets.
 constexpr float kMaxCredit = 64;
 // Each packet in a local queue counts against its hop like spent credit, up to this many. Credit
@@ -79,9 +88,27 @@ void SuviPolicy::FollowRoute(RackId rack, HopState* hops) {
   state.route_version = route.version;
 }
 
+void SuviPolicy::UpdateExcludedHops(RackState& state, const HopState* hops,
+                                    const Congestion& congestion) {
+  float lowest = 1;
+  for (const PortIndex port : state.next_hops) {
+    lowest = std::min(lowest, congestion.utilizations[port]);
+  }
+  const PortSet previous = std::exchange(state.excluded_hops, {});
+  for (const PortIndex port : state.next_hops) {
+    const float limit = previous.contains(port)
+                            ? std::max(lowest + kReadmissionMargin, kUtilizationFloor)
+                            : std::max(lowest + kExclusionMargin, kExclusionUtilization);
+    if (hops[port].multiplier <= kMaxExcludedMultiplier && congestion.utilizations[port] >= limit) {
+      state.excluded_hops.Insert(port);
+    }
+  }
+}
+
 void SuviPolicy::UpdateShares(RackId rack, HopState* hops) {
   const PortSet next_hops = racks_[rack].next_hops;
   const Congestion congestion = estimator_.Estimate(rack, next_hops);
+  UpdateExcludedHops(racks_[rack], hops, congestion);
   std::array<float, kMaxLinksPerSwitch> costs;
   std::array<float, kMaxLinksPerSwitch> loads;
   float weighted_load = 0;
@@ -117,6 +144,7 @@ void SuviPolicy::UpdateShares(RackId rack, HopState* hops) {
     hop.multiplier =
         std::max(kMinMultiplier, hop.multiplier + kMultiplierRecovery * (1 - hop.multiplier));
     hop.share = hop.capacity_bps * hop.multiplier / costs[port];
+    if (racks_[rack].excluded_hops.contains(port)) hop.share *= kExcludedShareFactor;
     total += hop.share;
   }
   for (const PortIndex port : next_hops) hops[port].share /= total;
@@ -126,6 +154,8 @@ PortIndex SuviPolicy::ChooseHop(RackId rack, uint32_t /*flow_hash*/, PortSet can
                                 bool follows_idle_gap) {
   const HopState* hops = RefreshHops(rack);
   ++racks_[rack].choice_count;
+  const PortSet preferred = candidates - racks_[rack].excluded_hops;
+  if (!preferred.empty()) candidates = preferred;
   double least_backlog = std::numeric_limits<double>::max();
   for (const PortIndex port : candidates) {
     least_backlog = std::min(least_backlog, links_[port].GetBacklog());

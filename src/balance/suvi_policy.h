@@ -37,6 +37,8 @@ class SuviPolicy : public Policy {
   };
 
   struct RackState {
+    // Hops that get no new flowlet while another can.
+    PortSet excluded_hops;
     // Of the route that the hops were last adjusted to.
     PortSet next_hops;
     float capacity_bps = 0;
@@ -53,6 +55,8 @@ class SuviPolicy : public Policy {
   // Returns the rack's hops with shares that are current. Racks without traffic cost nothing.
   HopState* RefreshHops(RackId rack);
   void FollowRoute(RackId rack, HopState* hops);
+  static void UpdateExcludedHops(RackState& state, const HopState* hops,
+                                 const Congestion& congestion);
   void UpdateShares(RackId rack, HopState* hops);
 
   SwitchContext& context_;

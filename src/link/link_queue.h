@@ -18,9 +18,7 @@ class LinkQueue {
     const bool is_data = GetRecordType(packet->output()) == RecordType::kData;
     PacketQueue& queue = is_data ? data_ : acks_;
     if (queue.size() >= (is_data ? context_.limits.transit_buffer : context_.limits.ack_buffer)) {
-      counters_.queue_full_packets.Add();
-      context_.Discard(packet, DiscardReason::kQueueFull);
-      return;
+      return Discard(packet);
     }
     packet->queue_time = context_.now;
     byte_count_ += packet->output_size;
@@ -38,7 +36,7 @@ class LinkQueue {
     }
   }
 
-  // Writes records until `writer` has used `budget` bytes.
+  // Writes records until `writer` has used `budget` bytes, and discards expired ones.
   void Write(double budget, DatagramWriter& writer, PhysicalLayer& physical_layer) {
     const auto has_budget = [&] { return static_cast<double>(writer.byte_count()) < budget; };
     while (!acks_.empty() && has_budget()) writer.AddPacket(Pop(acks_));
@@ -46,7 +44,13 @@ class LinkQueue {
         kDelayUnitsPerTarget / static_cast<double>(context_.limits.queue_target.count());
     while (!data_.empty() && has_budget()) {
       Packet* packet = Pop(data_);
-      const auto wait_ns = static_cast<double>((context_.now - packet->queue_time).count());
+      const Duration wait = context_.now - packet->queue_time;
+      // The last copy is sent however old it is, since the link would otherwise stay idle.
+      if (CheckExpiry(*packet, wait) && !data_.empty()) {
+        Discard(packet);
+        continue;
+      }
+      const auto wait_ns = static_cast<double>(wait.count());
       const auto delay =
           static_cast<uint8_t>(std::min<double>(wait_ns * units_per_ns + 0.5, UINT8_MAX));
       uint8_t& longest_delay = packet->output()[kQueueDelayOffset];
@@ -58,6 +62,21 @@ class LinkQueue {
   }
 
  private:
+  // The queue of a sudden load drains within this many times queue_timeout.
+  static constexpr int kMaxTransientTimeouts = 5;
+
+  bool CheckExpiry(Packet& packet, Duration wait) {
+    const Duration timeout = context_.limits.queue_timeout;
+    if (wait <= timeout) short_wait_time_ = context_.now;
+    return wait > timeout && (RoutedRecord(packet.output()).can_expire() ||
+                              context_.now - short_wait_time_ > kMaxTransientTimeouts * timeout);
+  }
+
+  void Discard(Packet* packet) {
+    counters_.queue_full_packets.Add();
+    context_.Discard(packet, DiscardReason::kQueueFull);
+  }
+
   Packet* Pop(PacketQueue& queue) {
     byte_count_ -= queue.front()->output_size;
     return queue.PopFront();
@@ -68,6 +87,8 @@ class LinkQueue {
   PacketQueue acks_;
   PacketQueue data_;
   size_t byte_count_ = 0;
+  // When a copy last left within queue_timeout.
+  TimePoint short_wait_time_;
 };
 
 }  // namespace suvi

@@ -7,9 +7,15 @@ namespace {
 constexpr float kUnlimitedCapacity = 1e15F;
 // A failing link counts with this part of its capacity.
 constexpr float kDegradedCapacityFactor = 1.0F / 64;
+constexpr float kLongQueueLoad = 1.2F;
 
 float LimitCapacity(const Link& link, const Advertisement& heard) {
   return std::min(static_cast<float>(link.status().rate.bits_per_second()), heard.capacity_bps);
+}
+
+bool IsWorse(const Advertisement& first, const Advertisement& second) {
+  if (first.distance != second.distance) return first.distance > second.distance;
+  return first.capacity_bps < second.capacity_bps;
 }
 
 }  // namespace
@@ -19,6 +25,7 @@ RouteTable::RouteTable(SwitchContext& context, const std::vector<Link>& links)
       links_(links),
       layout_(context.config.addresses.rack_count()),
       routes_(context.config.addresses.rack_count()),
+      best_summaries_(routes_.size()),
       exchanges_(links.size(), ProbeExchange(layout_.size())),
       link_inputs_(links.size()),
       link_load_levels_(links.size()),
@@ -35,6 +42,10 @@ RouteTable::RouteTable(SwitchContext& context, const std::vector<Link>& links)
 
 float RouteTable::GetPathCapacity(RackId rack, PortIndex port) const {
   return LimitCapacity(links_[port], layout_.Read(exchanges_[port].received(), rack));
+}
+
+bool RouteTable::HasLongQueue(RackId rack, PortIndex port) const {
+  return routes_[rack].next_hops.contains(port) && GetPathLoad(rack, port) >= kLongQueueLoad;
 }
 
 bool RouteTable::HasProbesFromLiveNeighbors() const {
@@ -103,6 +114,9 @@ RouteChanges RouteTable::UpdateRoutes() {
     const Route previous = std::exchange(routes_[rack], ComputeRoute(rack));
     Route& route = routes_[rack];
     route.version = previous.version + 1;
+    Advertisement& best = best_summaries_[rack];
+    route.is_below_best = IsWorse(route.summary, best);
+    if (!route.is_below_best) best = route.summary;
     changes.has_removed_hop |= !(previous.next_hops - route.next_hops).empty();
     changes.has_new_incarnation |= previous.summary.incarnation != route.summary.incarnation;
     const bool is_reachable = route.summary.distance != kUnreachable;

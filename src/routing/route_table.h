@@ -14,7 +14,9 @@ struct Route {
   PortSet shortest_hops;
   PortSet next_hops;
   // Changes whenever the next hops or their capacities may have.
-  uint32_t version = 0;
+  uint32_t version : 31 = 0;
+  // The route has been shorter, or has had more capacity.
+  bool is_below_best : 1 = false;
   // What this switch says about the rack, and to which neighbors.
   Advertisement summary;
   PortSet advertised_ports;
@@ -44,6 +46,12 @@ class RouteTable {
   [[nodiscard]] float GetPathLoad(RackId rack, PortIndex port) const {
     return std::max(links_[port].load(), GetAdvertisedLoad(rack, port));
   }
+  [[nodiscard]] bool HasMissingPaths(RackId rack) const {
+    const Route& route = routes_[rack];
+    return route.is_below_best || route.next_hops != route.shortest_hops;
+  }
+  // Whether `port` is a next hop whose best path has a queue of about half a round trip or more.
+  [[nodiscard]] bool HasLongQueue(RackId rack, PortIndex port) const;
   [[nodiscard]] float GetPathCapacity(RackId rack, PortIndex port) const;
   // Prepare for GetAdvertisedLoad, and for GetRoute.
   void PrefetchLoad(RackId rack, PortIndex port) const {
@@ -89,6 +97,8 @@ class RouteTable {
   const std::vector<Link>& links_;
   ProbeLayout layout_;
   std::vector<Route> routes_;
+  // For each rack, the shortest distance so far and the highest capacity at that distance.
+  std::vector<Advertisement> best_summaries_;
   std::vector<ProbeExchange> exchanges_;
   std::vector<LinkInputs> link_inputs_;
   std::vector<uint8_t> link_load_levels_;

@@ -8,6 +8,12 @@
 namespace suvi {
 namespace {
 
+// A longer queue could keep its link full for most of a window of the balance promise, after its
+// senders have moved to other paths; see journal/balance-after-faults.md.
+constexpr int kQueueTimeoutPeriods = 32;
+// The window law uses queue delays up to this many times queue_target.
+constexpr int kQueueTimeoutTargets = 12;
+
 template <typename Port>
 Rate GetHighestRate(const std::vector<Port>& ports) {
   Rate highest;
@@ -29,6 +35,8 @@ SwitchLimits::SwitchLimits(const SwitchConfig& config)
       overdue_interval(3 * probe_period / 2 + 2 * batch_interval),
       round_trip(std::max(config.round_trip, 2 * batch_interval + Duration(10'000))),
       queue_target(std::max(config.settings.queue_target.value_or(round_trip / 2), Duration(1000))),
+      queue_timeout(
+          std::max(kQueueTimeoutPeriods * probe_period, kQueueTimeoutTargets * queue_target)),
       // Loss is rare and scheduling delays are not, so a late packet gets much of the time that
       // failure detection takes anyway.
       min_reorder_window(config.settings.reorder_window.value_or(2 * probe_period)),

@@ -15,6 +15,9 @@ struct SwitchLimits {
   Duration overdue_interval;
   Duration round_trip;
   Duration queue_target;
+  // A copy that has waited this long for one link is discarded, if it has kCanExpireFlag or the
+  // queue stays that long.
+  Duration queue_timeout;
   Duration min_reorder_window;
   // The longest that an egress ToR delays an acknowledgment to combine it with later ones.
   Duration ack_delay;

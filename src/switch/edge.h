@@ -42,6 +42,9 @@ class Edge : private RecordRouter {
   [[nodiscard]] bool CanSend(RackId rack) const override {
     return rack == context_.config.id || forwarder_.HasRoom(rack);
   }
+  [[nodiscard]] bool HasLongQueue(RackId rack, PortIndex port) const override {
+    return forwarder_.routes().HasLongQueue(rack, port);
+  }
   void PrefetchRoute(RackId rack, uint32_t flow_hash) const override {
     forwarder_.selector().PrefetchState(rack, flow_hash);
   }

@@ -53,7 +53,10 @@ void CongestionWindow::ApplyDelayLaw(uint32_t count, double relative_delay, Dura
   // loop_gain percent. Dividing by it makes each round trip one step of Newton's method.
   const double loop_gain = (kLinearSlope + 2 * kQuadraticSlope * steep_excess) *
                            ToSeconds(round_trip) / ToSeconds(limits_.queue_target);
-  size_ += std::min(count * packet_size() / size_, 1.0) * (target - size_) / (1 + loop_gain);
+  const double step = std::min(count * packet_size() / size_, 1.0) / (1 + loop_gain);
+  // Far above `target`, loop_gain is in the hundreds, and only a step in the logarithm shrinks the
+  // window by more than a percent.
+  size_ = target < size_ ? size_ * std::pow(target / size_, step) : size_ + step * (target - size_);
 }
 
 void CongestionWindow::ApplyDctcpLaw(uint32_t count, bool is_marked, TimePoint now,

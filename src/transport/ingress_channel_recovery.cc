@@ -274,6 +274,12 @@ void IngressChannel::HandleRetryTimeout() {
     // The rack's other channels may have measured a longer round trip since the timer was armed.
     retry_time_ = oldest->send_time + GetRetryTimeout();
     if (retry_time_ > context_.now) return;
+    // The copy probably waits in that queue, and another one would only lengthen it.
+    if (context_.now < retry_time_ + context_.limits.queue_timeout &&
+        router_.HasLongQueue(destination_.rack, oldest->hop.port)) {
+      retry_time_ = context_.now + GetRetryTimeout();
+      return;
+    }
   }
   if (timeout_count_ < UINT8_MAX) ++timeout_count_;
   ArmRetryTimer();

@@ -13,6 +13,10 @@ class RecordRouter {
   [[nodiscard]] virtual Incarnation GetIncarnation(RackId rack) const = 0;
   // False while every next hop for the rack has more queued than it can send in this batch.
   [[nodiscard]] virtual bool CanSend(RackId rack) const = 0;
+  // Whether even the best path to the rack through `port` has a long queue.
+  [[nodiscard]] virtual bool HasLongQueue(RackId /*rack*/, PortIndex /*port*/) const {
+    return false;
+  }
   // Prepares for SendData of a packet of this flow.
   virtual void PrefetchRoute(RackId /*rack*/, uint32_t /*flow_hash*/) const {}
 

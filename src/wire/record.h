@@ -18,6 +18,8 @@ namespace suvi {
 enum class RecordType : uint8_t { kProbe, kData, kAck, kAckRequest };
 
 inline constexpr uint8_t kRecordTypeMask = 0x03;
+// Of a data record that was sent while some paths to its rack were missing.
+inline constexpr uint8_t kCanExpireFlag = 0x10;
 // A data record carries its longest wait in any one link queue or socket, in these parts of
 // queue_target.
 inline constexpr uint8_t kDelayUnitsPerTarget = 8;
@@ -84,6 +86,7 @@ class RoutedRecord {
     return LoadInteger<uint32_t>(&bytes_[kRoutedHeaderSize]);
   }
   [[nodiscard]] uint8_t flowlet_id() const { return bytes_[kFlowletIdOffset]; }
+  [[nodiscard]] bool can_expire() const { return (flags() & kCanExpireFlag) != 0; }
   [[nodiscard]] uint8_t queue_delay() const { return bytes_[kQueueDelayOffset]; }
 
  private:

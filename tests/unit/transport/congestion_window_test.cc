@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
+
 #include "test_context.h"
 
 namespace suvi {
@@ -42,6 +44,20 @@ TEST(CongestionWindowTest, LongQueuesPaceBelowOnePacketPerRoundTrip) {
   for (const CongestionControl law : {CongestionControl::kDelay, CongestionControl::kDctcp}) {
     EXPECT_GT(Sender(law).Run(UINT8_MAX), 2 * kRoundTrip);
   }
+}
+
+TEST(CongestionWindowTest, FullWindowShrinksQuicklyBehindAVeryLongQueue) {
+  const SwitchLimits limits{MakeTestConfig()};
+  CongestionWindow window(limits, CongestionControl::kDelay);
+  const Duration round_trip = 35 * limits.queue_target;
+  const double initial_size = window.size();
+  for (int round = 0; round < 4; ++round) {
+    const auto count = static_cast<uint32_t>(std::ceil(window.size() / 1500));
+    window.RecordSent(size_t{count} * 1500, {}, round_trip);
+    window.RecordArrivals(count, UINT8_MAX, {}, round_trip);
+    window.RecordLeftFabric(size_t{count} * 1500);
+  }
+  EXPECT_LT(window.size(), initial_size / 4);
 }
 
 TEST(CongestionWindowTest, QuarterOfQueueTargetGivesLineRateWhateverCameBefore) {
