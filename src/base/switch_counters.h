@@ -68,11 +68,12 @@ enum class EventKind : uint8_t {
   kHostConnected,     // subject: HostPortIndex
   kHostDisconnected,  // subject: HostPortIndex
   kHoldTimeout,       // subject: the destination's HostIndex
+  kOverload,          // Traffic was throttled for `duration`, for lack of CPU time.
 };
 template <>
 inline constexpr auto kEnumNames<EventKind> = std::to_array<std::string_view>(
     {"started", "link_up", "link_down", "link_degraded", "link_recovered", "stall",
-     "fallback_ended", "host_connected", "host_disconnected", "hold_timeout"});
+     "fallback_ended", "host_connected", "host_disconnected", "hold_timeout", "overload"});
 
 struct Event {
   TimePoint time;

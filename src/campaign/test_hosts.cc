@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wire/ipv4.h"
+
 namespace suvi {
 namespace {
 
@@ -148,7 +150,7 @@ TimePoint TestHosts::Write(Host& host, TimePoint now) {
     const ScheduledPacket& next = host.backlog.front();
     if (now < next.time) return next.time;
     const size_t size = kEthernetSize + next.packet.size + next.packet.padding_size;
-    if (pipe.GetFreeSpace() < StreamPipe::kLengthSize + size) break;
+    if (pipe.GetFreeSpace() < kLengthPrefixSize + size) break;
     host.written.back().second.push_back(ledger_.entries().size());
     pipe.WriteFrame(ledger_.RecordSend(next.flow, next.packet, now));
   }

@@ -20,7 +20,7 @@ UnplannedPause RemovePlannedPauses(UnplannedPause stall, const std::vector<Fault
 }  // namespace
 
 CounterMonitor::CounterMonitor(const WatchedFabric& fabric, const FabricState& state)
-    : fabric_(fabric), silences_(fabric.states.size()) {
+    : fabric_(fabric), overload_times_(fabric.states.size()), silences_(fabric.states.size()) {
   for (const SwitchId id : fabric.switches) initial_totals_.push_back(ReadTotals(id, state));
   for (const WireIndex wire : fabric.wires) initial_probe_bytes_.push_back(ReadProbeBytes(wire));
 }
@@ -29,6 +29,7 @@ void CounterMonitor::HandleEvent(SwitchId id, const Event& event) {
   const Duration end = event.time - fabric_.start_time;
   if (end <= Duration::zero()) return;
   if (event.kind == EventKind::kStarted) EndSilence(id, end);
+  if (event.kind == EventKind::kOverload) overload_times_[id] += std::min(event.duration, end);
   if (event.kind != EventKind::kStall) return;
   stalls_.push_back({id, end - event.duration, end});
   silences_[id].begin = silences_[id].end;
@@ -62,6 +63,7 @@ void CounterMonitor::RecordActivity(Duration now) {
                         fabric_.probe_period());
   };
   activity_time_ = now;
+  active_overload_times_ = overload_times_;
   wake_up_delays_.clear();
   for (size_t index = 0; index < fabric_.switches.size(); ++index) {
     const SwitchCounters& counters = fabric_.states[fabric_.switches[index]]->counters();
@@ -106,7 +108,8 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
     totals.initial_in_custody = initial.final_in_custody + initial.paused_in_custody;
     totals.final_in_custody += initial.final_in_custody;
     totals.paused_in_custody += initial.paused_in_custody;
-    const Duration late_time = stall_times[id] + wake_up_delays_[index];
+    const Duration late_time =
+        std::max(stall_times[id] + wake_up_delays_[index], active_overload_times_[id]);
     totals.late_time_ns = late_time.count();
     totals.max_late_share =
         ToSeconds(late_time) / ToSeconds(std::max(evidence.active_duration, period));

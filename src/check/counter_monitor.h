@@ -39,6 +39,9 @@ class CounterMonitor {
   std::optional<Duration> activity_time_;
   // Each switch's wake-up delays of up to a period, from the start until activity_time_.
   std::vector<Duration> wake_up_delays_;
+  // How long each switch has throttled its traffic, by SwitchId: so far, and until activity_time_.
+  std::vector<Duration> overload_times_;
+  std::vector<Duration> active_overload_times_;
   std::vector<Silence> silences_;  // Indexed by SwitchId.
   // Every stall, planned pauses included.
   std::vector<UnplannedPause> stalls_;

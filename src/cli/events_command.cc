@@ -31,6 +31,7 @@ OrderedJson DescribeEvent(const Topology& topology, SwitchId id, const Event& ev
           topology.addresses.GetHostAddress(GetHostLocation(topology, event.subject)));
       break;
     case EventKind::kStall:
+    case EventKind::kOverload:
       details["duration_s"] = ToSeconds(event.duration);
       break;
     default:

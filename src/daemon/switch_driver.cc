@@ -12,9 +12,8 @@
 namespace suvi {
 namespace {
 
-// A batch stops reading from the hosts at this cache footprint, and the next follows at once. Each
+// A batch stops reading from the hosts at kMaxBatchFootprint, and the next follows at once. Each
 // port gets one quantum at a time.
-constexpr size_t kMaxBatchFootprint = 384 << 10;
 constexpr size_t kPortQuantum = 48 << 10;
 // Waking a blocked receiver costs the sender as much as 20 KB of data. After a datagram this large
 // the sender is probably short of CPU time, so the switch polls for some intervals instead.

@@ -73,7 +73,7 @@ void Link::RenewSession() {
 void Link::UpdateSessionState() {
   if (is_up_ == session_.is_up()) return;
   is_up_ = session_.is_up();
-  // A returning link that looked idle for as long as the smoothing lasts would attract a herd.
+  // A returning link that looked idle for as long as the smoothing lasts would attract all flows.
   if (is_up_) utilization_ = 1;
   reader_.Reset();
   next_sequence_ = 0;

@@ -62,14 +62,11 @@ class LinkQueue {
   }
 
  private:
-  // The queue of a sudden load drains within this many times queue_timeout.
-  static constexpr int kMaxTransientTimeouts = 5;
-
   bool CheckExpiry(Packet& packet, Duration wait) {
     const Duration timeout = context_.limits.queue_timeout;
     if (wait <= timeout) short_wait_time_ = context_.now;
     return wait > timeout && (RoutedRecord(packet.output()).can_expire() ||
-                              context_.now - short_wait_time_ > kMaxTransientTimeouts * timeout);
+                              context_.now - short_wait_time_ > context_.limits.transient_duration);
   }
 
   void Discard(Packet* packet) {

@@ -9,8 +9,8 @@ constexpr float kUnlimitedCapacity = 1e15F;
 constexpr float kDegradedCapacityFactor = 1.0F / 64;
 constexpr float kLongQueueLoad = 1.2F;
 
-float LimitCapacity(const Link& link, const Advertisement& heard) {
-  return std::min(static_cast<float>(link.status().rate.bits_per_second()), heard.capacity_bps);
+float LimitCapacity(const Link& link, const Advertisement& received) {
+  return std::min(static_cast<float>(link.status().rate.bits_per_second()), received.capacity_bps);
 }
 
 bool IsWorse(const Advertisement& first, const Advertisement& second) {
@@ -117,6 +117,8 @@ RouteChanges RouteTable::UpdateRoutes() {
     Advertisement& best = best_summaries_[rack];
     route.is_below_best = IsWorse(route.summary, best);
     if (!route.is_below_best) best = route.summary;
+    if (previous.is_below_best)
+      recovery_end_time_ = context_.now + context_.limits.transient_duration;
     changes.has_removed_hop |= !(previous.next_hops - route.next_hops).empty();
     changes.has_new_incarnation |= previous.summary.incarnation != route.summary.incarnation;
     const bool is_reachable = route.summary.distance != kUnreachable;
@@ -147,13 +149,14 @@ Route RouteTable::ComputeRoute(RackId rack) const {
   }
   if (route.shortest_hops.empty()) return route;
 
-  // An overdue neighbor still counts toward the capacity, so that a short stall stays local news.
+  // An overdue neighbor still counts toward the capacity, so that a short stall is not advertised.
   for (const PortIndex port : route.shortest_hops) {
-    const Advertisement heard = layout_.Read(exchanges_[port].received(), rack);
+    const Advertisement received = layout_.Read(exchanges_[port].received(), rack);
     const LinkInputs& link = link_inputs_[port];
     summary.capacity_bps +=
-        LimitCapacity(links_[port], heard) * (link.is_degraded ? kDegradedCapacityFactor : 1);
-    if (!heard.is_degraded && !link.is_degraded && !link.is_overdue) route.next_hops.Insert(port);
+        LimitCapacity(links_[port], received) * (link.is_degraded ? kDegradedCapacityFactor : 1);
+    if (!received.is_degraded && !link.is_degraded && !link.is_overdue)
+      route.next_hops.Insert(port);
   }
   summary.is_degraded = route.next_hops.empty();
   if (summary.is_degraded) route.next_hops = route.shortest_hops;
@@ -220,8 +223,8 @@ void RouteTable::AdvertiseLoadBlock(size_t block) {
     if (route.advertised_ports.empty() || route.next_hops.empty()) continue;
     uint8_t best = kLoadLevels.size() - 1;
     for (const PortIndex port : route.next_hops) {
-      const uint8_t heard = ProbeLayout::ReadLoadLevel(exchanges_[port].received(), rack);
-      best = std::min(best, std::max(link_load_levels_[port], heard));
+      const uint8_t received_level = ProbeLayout::ReadLoadLevel(exchanges_[port].received(), rack);
+      best = std::min(best, std::max(link_load_levels_[port], received_level));
     }
     levels[(rack - first_rack) / 2] |= best << (rack % 2 * 4);
   }

@@ -46,9 +46,11 @@ class RouteTable {
   [[nodiscard]] float GetPathLoad(RackId rack, PortIndex port) const {
     return std::max(links_[port].load(), GetAdvertisedLoad(rack, port));
   }
-  [[nodiscard]] bool HasMissingPaths(RackId rack) const {
+  // Whether some paths to the rack are missing, or a backlog may remain from a time when any were.
+  [[nodiscard]] bool IsAffectedByFailure(RackId rack) const {
     const Route& route = routes_[rack];
-    return route.is_below_best || route.next_hops != route.shortest_hops;
+    return route.is_below_best || route.next_hops != route.shortest_hops ||
+           context_.now < recovery_end_time_;
   }
   // Whether `port` is a next hop whose best path has a queue of about half a round trip or more.
   [[nodiscard]] bool HasLongQueue(RackId rack, PortIndex port) const;
@@ -112,6 +114,7 @@ class RouteTable {
   PortSet urgent_ports_;
   bool are_loads_stale_ = false;
   uint32_t period_index_ = 0;
+  TimePoint recovery_end_time_;
 };
 
 }  // namespace suvi

@@ -36,6 +36,8 @@ class OverloadControl {
   }
   void FinishDatagram() { input_delay_ = 0; }
 
+  [[nodiscard]] bool is_overloaded() const { return mean_lateness_periods_ > kToleratedPeriods; }
+
   // The queue_delay that the records of the current datagram have at least.
   [[nodiscard]] uint8_t input_delay() const { return input_delay_; }
 
@@ -57,7 +59,6 @@ class OverloadControl {
   static constexpr double kQueueTargetsPerPeriod = 12;
   static constexpr double kMaxQueueTargets = 9;
 
-  [[nodiscard]] bool is_overloaded() const { return mean_lateness_periods_ > kToleratedPeriods; }
   [[nodiscard]] double ToPeriods(Duration duration) const {
     return ToSeconds(duration) / ToSeconds(limits_.probe_period);
   }

@@ -72,6 +72,8 @@ struct Packet {
 
 // Roughly the bytes of cache that a packet of `size` bytes occupies.
 inline size_t GetCacheFootprint(size_t size) { return sizeof(Packet) + Packet::kHeadroom + size; }
+// A switch sends or delivers what it has read once that has this footprint.
+inline constexpr size_t kMaxBatchFootprint = 384 << 10;
 
 using PacketQueue = IntrusiveQueue<Packet, &Packet::next>;
 

@@ -37,6 +37,7 @@ SwitchLimits::SwitchLimits(const SwitchConfig& config)
       queue_target(std::max(config.settings.queue_target.value_or(round_trip / 2), Duration(1000))),
       queue_timeout(
           std::max(kQueueTimeoutPeriods * probe_period, kQueueTimeoutTargets * queue_target)),
+      transient_duration(5 * queue_timeout),
       // Loss is rare and scheduling delays are not, so a late packet gets much of the time that
       // failure detection takes anyway.
       min_reorder_window(config.settings.reorder_window.value_or(2 * probe_period)),

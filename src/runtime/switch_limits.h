@@ -16,8 +16,10 @@ struct SwitchLimits {
   Duration round_trip;
   Duration queue_target;
   // A copy that has waited this long for one link is discarded, if it has kCanExpireFlag or the
-  // queue stays that long.
+  // queue stays that long for transient_duration.
   Duration queue_timeout;
+  // The window law removes the queues of a sudden load within this time.
+  Duration transient_duration;
   Duration min_reorder_window;
   // The longest that an egress ToR delays an acknowledgment to combine it with later ones.
   Duration ack_delay;

@@ -4,15 +4,17 @@
 
 #include <algorithm>
 
+#include "wire/byte_io.h"
+#include "wire/ipv4.h"
+
 namespace suvi {
 
 std::optional<Bytes> StreamPipe::PeekFrame() const {
   const Bytes contents = GetContents();
-  if (contents.size() < kLengthSize) return std::nullopt;
-  size_t frame_size = 0;
-  for (const uint8_t byte : contents.first(kLengthSize)) frame_size = frame_size << 8 | byte;
-  if (contents.size() - kLengthSize < frame_size) return std::nullopt;
-  return contents.subspan(kLengthSize, frame_size);
+  if (contents.size() < kLengthPrefixSize) return std::nullopt;
+  const size_t frame_size = LoadInteger<uint32_t>(contents.data());
+  if (contents.size() - kLengthPrefixSize < frame_size) return std::nullopt;
+  return contents.subspan(kLengthPrefixSize, frame_size);
 }
 
 size_t StreamPipe::Write(Bytes data) {
@@ -28,13 +30,13 @@ size_t StreamPipe::Write(Bytes data) {
 
 void StreamPipe::WriteFrame(Bytes frame) {
   const uint32_t length = htonl(frame.size());
-  Write({reinterpret_cast<const uint8_t*>(&length), kLengthSize});
+  Write({reinterpret_cast<const uint8_t*>(&length), kLengthPrefixSize});
   Write(frame);
 }
 
 std::optional<Bytes> StreamPipe::ReadFrame() {
   const std::optional<Bytes> frame = PeekFrame();
-  if (frame) read_offset_ += kLengthSize + frame->size();
+  if (frame) read_offset_ += kLengthPrefixSize + frame->size();
   return frame;
 }
 

@@ -10,8 +10,6 @@ namespace suvi {
 // One direction of a stream socket that carries frames, each behind a 4-byte big-endian length.
 class StreamPipe {
  public:
-  static constexpr size_t kLengthSize = 4;
-
   // `capacity` must hold the largest frame and its length.
   explicit StreamPipe(size_t capacity) : capacity_(capacity) {}
 

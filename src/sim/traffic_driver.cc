@@ -19,7 +19,7 @@ TrafficDriver::TrafficDriver(SimulatedFabric& fabric, const FlowTable& flows, ui
     : fabric_(fabric),
       session_(fabric.topology(), flows, MakeOptions(fabric, run_id)),
       connections_(fabric.topology().addresses.host_count()),
-      max_write_size_(StreamPipe::kLengthSize + kEthernetHeaderSize +
+      max_write_size_(kLengthPrefixSize + kEthernetHeaderSize +
                       fabric.topology().settings.host_mtu) {
   for (FlowIndex flow = 0; flow < flows.size(); ++flow) {
     has_dependencies_ |= !flows.GetDependencies(flow).empty();

@@ -1,12 +1,6 @@
 #include "switch/edge.h"
 
 namespace suvi {
-namespace {
-
-// Arrivals of this cache footprint are written to the hosts without waiting for the batch's end.
-constexpr size_t kMaxUndeliveredFootprint = 384 << 10;
-
-}  // namespace
 
 Edge::Edge(SwitchContext& context, Forwarder& forwarder, PhysicalLayer& physical_layer)
     : context_(context), forwarder_(forwarder), ingress_(context, *this), egress_(context, *this) {
@@ -16,7 +10,7 @@ Edge::Edge(SwitchContext& context, Forwarder& forwarder, PhysicalLayer& physical
 }
 
 bool Edge::ReceiveRecord(RoutedRecord record) {
-  if (undelivered_footprint_ > kMaxUndeliveredFootprint) DeliverFrames();
+  if (undelivered_footprint_ > kMaxBatchFootprint) DeliverFrames();
   if (record.is_data()) undelivered_footprint_ += GetCacheFootprint(record.bytes().size());
   return HandleRecord(record);
 }

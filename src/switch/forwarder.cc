@@ -57,7 +57,7 @@ void Forwarder::OriginateData(Packet* packet, PathTiming timing, bool is_retrans
   if (packet->usable_ports.empty()) return context_.Discard(packet, DiscardReason::kNoNextHop);
   // A queue that forms on the paths that are left must not outlast the return of the others.
   // Without a failure, all paths' queues grow and drain together, and a discard would only cost.
-  if (routes_.HasMissingPaths(RoutedRecord(packet->output()).destination_rack())) {
+  if (routes_.IsAffectedByFailure(RoutedRecord(packet->output()).destination_rack())) {
     packet->output()[0] |= kCanExpireFlag;
   }
   packet->hop =

@@ -9,6 +9,8 @@ constexpr size_t kFullQueueCheckSize = 7000;
 constexpr size_t kFullQueueSize = 55000;
 // Longer than the swings of a load, so that only what a fault or a rare peak needed is released.
 constexpr Duration kMemoryReleaseInterval = std::chrono::seconds(10);
+// Overload is logged as a sum, so that it does not displace the other events.
+constexpr uint32_t kOverloadEventPeriods = 32;
 // Batch intervals this long are chosen only when many switches share a core.
 constexpr Duration kColdCacheGap = std::chrono::milliseconds(3);
 // Prefetching a route costs about as much as one in this many would cost as a cache miss.
@@ -55,6 +57,7 @@ void SwitchCore::BeginBatch(TimePoint now) {
   PrefetchBatchState();
   context_.counters.lateness.Record(lateness);
   context_.overload.BeginBatch(lateness);
+  if (context_.overload.is_overloaded()) overload_time_ += std::min(gap, limits.dead_interval);
   if (lateness > limits.probe_period) {
     clock_origin_ += lateness - limits.probe_period;
     context_.RecordEvent(EventKind::kStall, 0, gap);
@@ -62,7 +65,7 @@ void SwitchCore::BeginBatch(TimePoint now) {
   context_.now = TimePoint(std::chrono::floor<std::chrono::microseconds>(now - clock_origin_));
   for (Link& link : links_) link.BeginBatch();
 
-  // The neighbors have given this switch up, and whatever it knows or holds is out of date.
+  // The neighbors have ended their sessions, so the routes and queued records are out of date.
   if (gap > limits.dead_interval) {
     forwarder_.DiscardQueuedRecords();
     for (Link& link : links_) link.RenewSession();
@@ -89,7 +92,7 @@ void SwitchCore::PrefetchBatchState() {
 
 void SwitchCore::PrefetchRecordState(Bytes record) {
   const std::optional<RoutedRecord> routed = RoutedRecord::Parse(record);
-  if (!routed || !IsPlausible(*routed)) return;
+  if (!routed || !IsValidRecord(*routed)) return;
   if (routed->destination_rack() == context_.config.id) {
     edge_->PrefetchRecordState(*routed);
   } else if (routed->is_data()) {
@@ -108,7 +111,7 @@ bool SwitchCore::HandleRecord(PortIndex port, Bytes record) {
     return probe.has_value();
   }
   const std::optional<RoutedRecord> routed = RoutedRecord::Parse(record);
-  if (!routed || !IsPlausible(*routed)) return false;
+  if (!routed || !IsValidRecord(*routed)) return false;
   ++record_count_;
   if (routed->destination_rack() == context_.config.id) return edge_->ReceiveRecord(*routed);
   // The probe that made this switch a next hop for the rack may be in the same batch.
@@ -130,7 +133,7 @@ void SwitchCore::TransmitFullQueues() {
   }
 }
 
-bool SwitchCore::IsPlausible(RoutedRecord record) const {
+bool SwitchCore::IsValidRecord(RoutedRecord record) const {
   const size_t rack_count = context_.config.addresses.rack_count();
   return record.bytes().size() <= context_.limits.max_record_size &&
          record.destination_rack() < rack_count && record.source_rack() < rack_count &&
@@ -172,6 +175,9 @@ void SwitchCore::EndPeriod() {
   routes_.EndPeriod();
   forwarder_.selector().EndPeriod();
   if (edge_) edge_->EndPeriod();
+  if (routes_.period_index() % kOverloadEventPeriods == 0 && overload_time_ > Duration::zero()) {
+    context_.RecordEvent(EventKind::kOverload, 0, std::exchange(overload_time_, {}));
+  }
   if (context_.now >= memory_release_time_) {
     context_.pool.EndUsageInterval();
     memory_release_time_ = context_.now + kMemoryReleaseInterval;
@@ -213,47 +219,6 @@ bool SwitchCore::IsIdle() const {
   return std::all_of(links_.begin(), links_.end(),
                      [](const Link& link) { return link.queue().packet_count() == 0; }) &&
          (!edge_ || edge_->IsIdle());
-}
-
-RouteView SwitchCore::InspectRoute(RackId rack) const {
-  const Route& route = routes_.GetRoute(rack);
-  RouteView view{rack};
-  if (route.summary.distance != kUnreachable) view.distance = route.summary.distance;
-  for (const PortIndex port : route.next_hops) {
-    view.next_hops.push_back(
-        {port, routes_.GetPathLoad(rack, port),
-         Rate::FromBitsPerSecond(routes_.GetPathCapacity(rack, port)),
-         forwarder_.selector().policy().GetShare(rack, port, route.next_hops)});
-  }
-  return view;
-}
-
-SwitchView SwitchCore::Inspect() const {
-  SwitchView view;
-  for (size_t port = 0; port < links_.size(); ++port) {
-    const Link& link = links_[port];
-    view.neighbors.push_back(
-        {static_cast<PortIndex>(port), context_.config.ports[port].neighbor, link.is_up(),
-         link.is_degraded(), link.status().is_drained || physical_layer_.IsTransitDrained(),
-         link.status().rate, link.load(), link.queue().packet_count(), link.queue().byte_count()});
-  }
-  for (size_t rack = 0; rack < context_.config.addresses.rack_count(); ++rack) {
-    view.routes.push_back(InspectRoute(rack));
-  }
-  if (edge_) edge_->Inspect(view);
-  return view;
-}
-
-HopExplanation SwitchCore::ExplainHop(uint32_t flow_hash, RackId destination) const {
-  HopExplanation explanation{.route = InspectRoute(destination)};
-  const PortSet next_hops = routes_.GetRoute(destination).next_hops;
-  if (next_hops.empty()) {
-    explanation.reason = destination == context_.config.id ? "local rack" : "no route";
-  } else {
-    std::tie(explanation.port, explanation.reason) =
-        forwarder_.selector().ExplainHop(flow_hash, destination, next_hops);
-  }
-  return explanation;
 }
 
 }  // namespace suvi

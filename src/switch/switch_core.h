@@ -33,7 +33,7 @@ class SwitchCore : private LinkListener {
   void HandleSessionChange(PortIndex port) override;
   void PrefetchRecordState(Bytes record) override;
   bool HandleRecord(PortIndex port, Bytes record) override;
-  [[nodiscard]] bool IsPlausible(RoutedRecord record) const;
+  [[nodiscard]] bool IsValidRecord(RoutedRecord record) const;
   void PrefetchBatchState();
   void TransmitFullQueues();
   void UpdateRoutes();
@@ -53,6 +53,8 @@ class SwitchCore : private LinkListener {
   size_t unchecked_byte_count_ = 0;
   // Routed records that this batch has received.
   size_t record_count_ = 0;
+  // Since the last kOverload event.
+  Duration overload_time_{};
 
   // On the driver's clock: the instant that is zero on the switch's, and the last deadline.
   TimePoint clock_origin_;

@@ -53,7 +53,7 @@ bool Egress::HandleRecord(RoutedRecord record) {
   return true;
 }
 
-// A channel belongs to one ingress incarnation. Incarnations have no order, so a newcomer proves
+// A channel belongs to one ingress incarnation. Incarnations have no order, so a new one proves
 // that it is newer by naming the owner, which it can only have learned from a refusal.
 bool Egress::CheckIncarnations(RackId source_rack, const DataHeader& header) {
   Channel& channel = GetChannel(source_rack, header.host_port);

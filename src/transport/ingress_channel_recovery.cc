@@ -83,7 +83,7 @@ void IngressChannel::HandleAck(const Ack& ack) {
   if (answers_request) MarkDiscardedPackets(ack);
   const bool has_received = MarkReceivedPackets(ack);
   const bool has_resolved = ReleaseResolvedPackets(ack, ends.resolved);
-  const bool has_news = has_received || has_resolved;
+  const bool has_new_state = has_received || has_resolved;
   const bool is_host_ready = ack.is_host_connected && !ack.is_host_blocked;
   is_host_failing_ = !is_host_ready && !ack.has_host_progressed;
   report_time_ = context_.now;
@@ -91,10 +91,10 @@ void IngressChannel::HandleAck(const Ack& ack) {
       (state_ == State::kUnresponsive && is_host_ready)) {
     RecordProgress();
   }
-  if (has_news) timeout_count_ = 0;
+  if (has_new_state) timeout_count_ = 0;
   if (sent_.empty() && state_ != State::kUnresponsive) {
     retry_time_ = kNever;
-  } else if (has_news) {
+  } else if (has_new_state) {
     ArmRetryTimer();
   }
   DetectLosses();

@@ -18,7 +18,7 @@ namespace suvi {
 enum class RecordType : uint8_t { kProbe, kData, kAck, kAckRequest };
 
 inline constexpr uint8_t kRecordTypeMask = 0x03;
-// Of a data record that was sent while some paths to its rack were missing.
+// Of a data record that was sent during a failure or soon after one.
 inline constexpr uint8_t kCanExpireFlag = 0x10;
 // A data record carries its longest wait in any one link queue or socket, in these parts of
 // queue_target.

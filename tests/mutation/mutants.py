@@ -19,6 +19,15 @@ MUTANTS: dict[str, list[Edit]] = {
     "probe_period_is_twice_batch_interval": [
         Edit("config/settings_table.cc", "< 2 * *settings.batch_interval", "< Duration()"),
     ],
+    "flowlet_ends_with_its_epoch": [
+        Edit("balance/hop_selector.cc", "flowlet->epoch != epoch", "false"),
+    ],
+    "full_hop_is_excluded": [
+        Edit("balance/suvi_policy.cc", "kExclusionUtilization = 0.8F", "kExclusionUtilization = 2"),
+    ],
+    "copy_expires_after_a_failure": [
+        Edit("wire/record.h", "kCanExpireFlag = 0x10", "kCanExpireFlag = 0"),
+    ],
     "probe_change_is_repeated_until_acknowledged": [
         Edit("routing/probe_exchange.cc", "  return WriteProbeHeader(",
              "  HandleAcknowledgment(probe.sequence);\n  return WriteProbeHeader("),

@@ -87,6 +87,12 @@ TEST_F(SummaryTest, OneSwitchThatIsAlwaysLateIsCpuLimited) {
   EXPECT_EQ(BuildSummary(run.Finish())["cpu_limited"], true);
 }
 
+TEST_F(SummaryTest, SwitchThatThrottlesIsCpuLimited) {
+  run.Advance(100, [&] { run.GetCounters("tor-0-0").lateness.Record(kPeriod / 3); });
+  run.GetCounters("tor-0-0").events.Append({run.now(), 90 * kPeriod, 0, EventKind::kOverload});
+  EXPECT_EQ(BuildSummary(run.Finish())["cpu_limited"], true);
+}
+
 TEST_F(SummaryTest, IdleEndDoesNotDiluteLateness) {
   run.Advance(100, [&] { run.GetCounters("tor-0-0").lateness.Record(kPeriod * 3 / 4); });
   run.RecordActivity();
