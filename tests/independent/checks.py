@@ -131,10 +131,17 @@ def check_failover(fabric, flow):
     wait_until(lambda: len(flow.received_sequences) > received_count, "delivery after a fault")
 
 
-def check_balance(fabric, traffic):
-    """Checks one window of 100 periods, and returns the highest link utilization."""
-    utilizations = {link: 8 * byte_rate / fabric.link_rates[link]
-                    for link, byte_rate in fabric.measure_links("tx_bytes", 100).items()}
+def measure_utilizations(fabric):
+    """Returns each link's mean utilization in the next 100 periods."""
+    return {link: 8 * byte_rate / fabric.link_rates[link]
+            for link, byte_rate in fabric.measure_links("tx_bytes", 100).items()}
+
+
+def check_utilizations(fabric, traffic, utilizations):
+    """Checks one window from measure_utilizations, and returns the highest link utilization."""
+    highest_utilization = max(utilizations.values())
+    if highest_utilization <= 0.9:
+        return highest_utilization
     for source, destination in {(flow.source.tor, flow.destination.tor) for flow in traffic.flows}:
         links = list_shortest_path_links(fabric.list_live_links(), source, destination)
         hot_links = [link for link in links if utilizations[link] > 0.9]
@@ -142,4 +149,9 @@ def check_balance(fabric, traffic):
         require(not hot_links or destination not in compute_distances(idle_links, source),
                 f"balance: {hot_links} are over 90% while a path from {source} to {destination} "
                 "is under 50%")
-    return max(utilizations.values())
+    return highest_utilization
+
+
+def check_balance(fabric, traffic):
+    """Checks the next 100 periods, and returns the highest link utilization."""
+    return check_utilizations(fabric, traffic, measure_utilizations(fabric))

@@ -1,6 +1,7 @@
 """Workloads with faults. Each scenario takes a Trial, and raises Violation or returns."""
 
 import collections
+import concurrent.futures
 import dataclasses
 import os
 import random
@@ -46,6 +47,17 @@ class Trial:
         source, destination = self.list_hosts(TORS[0])[0], self.list_hosts(TORS[1])[0]
         source.rate_bps = load * self.link_rate_bps
         return self.traffic.add_flow(source, destination, "udp", 1500)
+
+    def start_pod_fan_in(self):
+        """Each host of pod 0 receives 90% of line rate, from many racks of the other pods."""
+        destinations = [host for host in self.traffic.hosts if host.tor.startswith("tor-0-")]
+        sources = [host for host in self.traffic.hosts if host not in destinations]
+        for index, source in enumerate(sources):
+            for offset in range(min(8, len(destinations))):
+                destination = destinations[(index + offset) % len(destinations)]
+                self.traffic.add_flow(source, destination, "udp", 1500)
+        self.traffic.set_rate(0.9 * self.link_rate_bps * len(destinations) / len(sources))
+        self.fabric.sleep_periods(50)
 
     def check_record(self, **exceptions):
         wait_until(lambda: all(flow.sent_count for flow in self.traffic.flows), "the first packets")
@@ -314,6 +326,70 @@ def run_incast(trial):
     trial.check_record()
 
 
+def inject_concurrent_faults(fabric, action, targets):
+    with concurrent.futures.ThreadPoolExecutor(len(targets)) as executor:
+        list(executor.map(lambda target: fabric.inject_fault(action, target), targets))
+
+
+def pause_pod(trial):
+    """Pauses pod 0, and resumes one plane after another, the first one with the ToRs.
+
+    Returns the highest link utilization while only the first plane runs.
+    """
+    fabric = trial.fabric
+    names = [switch["name"] for switch in fabric.status["switches"]]
+    tors = [name for name in names if name.startswith("tor-0-")]
+    aggs = [name for name in names if name.startswith("agg-0-")]
+    trial.generator.shuffle(aggs)
+    inject_concurrent_faults(fabric, "pause", tors + aggs)
+    time.sleep(trial.generator.uniform(0.1, 0.5) * trial.hold_timeout_s)
+    inject_concurrent_faults(fabric, "resume", tors + aggs[:1])
+    utilization = max(checks.measure_utilizations(fabric).values())
+    for agg in aggs[1:]:
+        fabric.inject_fault("resume", agg)
+        if agg != aggs[-1]:
+            fabric.sleep_periods(trial.generator.uniform(0, 20))
+    return utilization
+
+
+def run_pod_pause(trial):
+    """Balance returns with the last plane of a paused pod, while the pod's backlog drains."""
+    fabric, traffic = trial.fabric, trial.traffic
+    trial.start_pod_fan_in()
+    one_plane_utilizations, balanced_utilizations = [], []
+    end_time = time.monotonic() + trial.duration_s
+    while time.monotonic() < end_time:
+        one_plane_utilizations.append(pause_pod(trial))
+        fabric.sleep_periods(50)
+        windows = [checks.measure_utilizations(fabric) for _ in range(3)]
+        balanced_utilizations += [checks.check_utilizations(fabric, traffic, window)
+                                  for window in windows]
+    trial.check_record()
+    return (f"highest link utilization {max(one_plane_utilizations):.0%} with one plane, and "
+            f"{max(balanced_utilizations):.0%} in {len(balanced_utilizations)} windows with all")
+
+
+def run_pod_bottleneck(trial):
+    """A pod's fan-in has only one slow link for longer than hold_timeout, so queues grow long."""
+    fabric = trial.fabric
+    links = [link for link in fabric.link_rates
+             if link[0].startswith("spine-") and link[1].startswith("agg-0-")]
+    trial.generator.shuffle(links)
+    slow_target, *cut_targets = [":".join(link) for link in links]
+    trial.start_pod_fan_in()
+    fabric.inject_fault("set-rate", slow_target, fabric.link_rates[links[0]] // 20)
+    inject_concurrent_faults(fabric, "cut", cut_targets)
+    time.sleep(2 * trial.hold_timeout_s)
+    fabric.inject_fault("set-rate", slow_target, fabric.link_rates[links[0]])
+    inject_concurrent_faults(fabric, "heal", cut_targets)
+    fabric.sleep_periods(50)
+    utilization = checks.check_balance(fabric, trial.traffic)
+    trial.check_record()
+    totals = fabric.get_stats()["totals"]
+    return (f"{totals['retransmitted']} retransmissions, highest link utilization "
+            f"{utilization:.0%} after the repair")
+
+
 def run_drains(trial):
     """A drained switch and a drained link carry no data, also after a restart."""
     fabric = trial.fabric
@@ -353,8 +429,18 @@ def run_overload(trial):
 SCENARIOS = {function.__name__.removeprefix("run_"): function for function in (
     run_transit_faults, run_elephant_faults, run_impaired_uplinks, run_tor_crashes,
     run_graceful_restart, run_short_pause, run_long_pause, run_failover, run_restart_fallback,
-    run_full_table, run_lone_flow, run_slow_link, run_lossy_links, run_incast, run_drains,
-    run_overload, *PORT_SCENARIOS)}
+    run_full_table, run_lone_flow, run_slow_link, run_lossy_links, run_incast, run_pod_pause,
+    run_pod_bottleneck, run_drains, run_overload, *PORT_SCENARIOS)}
+
+
+def list_attached_tors(scenario_name, fabric):
+    """A `pod_*` scenario uses every rack of pod 0, and twice as many from all the other pods."""
+    if not scenario_name.startswith("pod_"):
+        return TORS
+    tors = sorted({host["switch"] for host in fabric.status["hosts"]},
+                  key=lambda tor: [int(index) for index in tor.split("-")[:0:-1]])
+    pod_tors = [tor for tor in tors if tor.startswith("tor-0-")]
+    return pod_tors + [tor for tor in tors if tor not in pod_tors][:2 * len(pod_tors)]
 
 
 def run_scenario(name, suvi, generate_arguments, settings, *, duration_s, seed, hold_timeout_s):
@@ -363,7 +449,7 @@ def run_scenario(name, suvi, generate_arguments, settings, *, duration_s, seed, 
     if name == "full_table":
         settings |= {"flowlet_table_size": 1, "flowlet_gap": "60s"}
     with start_fabric(suvi, generate_arguments, settings) as fabric:
-        descriptions = [host for tor in TORS for host in
+        descriptions = [host for tor in list_attached_tors(name, fabric) for host in
                         [host for host in fabric.status["hosts"] if host["switch"] == tor][:2]]
         with Traffic(descriptions) as traffic:
             note = SCENARIOS[name](Trial(fabric, traffic, random.Random(seed), duration_s,
