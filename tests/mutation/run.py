@@ -40,7 +40,7 @@ def apply_edits(edits: list[Edit]) -> dict[str, str]:
 
 def configure_copy() -> None:
     shutil.rmtree(SOURCE_DIRECTORY, ignore_errors=True)
-    for name in ["cmake", "packaging", "src", "tests"]:
+    for name in ["bench", "cmake", "fuzz", "packaging", "src", "tests"]:
         # New modification times make Ninja rebuild what an interrupted run left mutated.
         shutil.copytree(PROJECT_DIRECTORY / name, SOURCE_DIRECTORY / name,
                         copy_function=shutil.copy)
