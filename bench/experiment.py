@@ -76,6 +76,19 @@ def compute_p99(values: Iterable[float]) -> float:
     return ordered[math.ceil(0.99 * len(ordered)) - 1] if ordered else math.nan
 
 
+def write_inputs(directory: Path, flows: Sequence[FlowRow], faults: Sequence[Fault]) -> list[str]:
+    """Write to `directory`/input. Return the options of a run whose results go to `directory`."""
+    (directory / "input").mkdir(parents=True, exist_ok=True)
+    flow_path, fault_path = directory / "input/flows.csv", directory / "input/faults.csv"
+    with flow_path.open("w", newline="") as file:
+        writer = csv.DictWriter(file, FLOW_COLUMNS)
+        writer.writeheader()
+        writer.writerows(flows)
+    with fault_path.open("w", newline="") as file:
+        csv.writer(file).writerows([Fault._fields, *faults])
+    return [f"--flows={flow_path}", f"--faults={fault_path}", f"--output-dir={directory}"]
+
+
 def create_parser(description: str | None, preset: str) -> argparse.ArgumentParser:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     parser = argparse.ArgumentParser(description=description,
@@ -170,19 +183,10 @@ class Testbed:
             during_run: Callable[[str], AbstractContextManager[object]] = nullcontext) -> Result:
         """`during_run` takes the --run-dir option of a real fabric, and surrounds its run."""
         directory = self.directory / name
-        (directory / "input").mkdir(parents=True, exist_ok=True)
-        flow_path, fault_path = directory / "input/flows.csv", directory / "input/faults.csv"
-        with flow_path.open("w", newline="") as file:
-            writer = csv.DictWriter(file, FLOW_COLUMNS)
-            writer.writeheader()
-            writer.writerows(flows)
-        with fault_path.open("w", newline="") as file:
-            csv.writer(file).writerows([Fault._fields, *faults])
-
         fabric = [topology_path or self.topology_path,
                   *(f"--set={key}={value}"
                     for key, value in (self.settings | dict(settings or {})).items())]
-        files = [f"--flows={flow_path}", f"--faults={fault_path}", f"--output-dir={directory}"]
+        files = write_inputs(directory, flows, faults)
         if self.options.simulate:
             self.run_suvi("simulate", *fabric, *files, f"--seed={seed}")
             return Result(directory)

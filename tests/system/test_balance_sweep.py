@@ -1,0 +1,48 @@
+"""bench/balance_sweep.py, on the real program and on one that breaks the balance promise."""
+
+import shlex
+import subprocess
+import sys
+
+from harness import REPOSITORY, SUVI, TIMEOUT_S
+
+
+def run_sweep(program, output_directory, *options):
+    return subprocess.run(
+        [sys.executable, "-B", REPOSITORY / "bench/balance_sweep.py", f"--suvi={program}",
+         f"--output-dir={output_directory}", "--jobs=2", *options],
+        capture_output=True, text=True, timeout=TIMEOUT_S)
+
+
+def write_program(path, command):
+    path.write_text(f"#!/bin/sh\n{command}\n")
+    path.chmod(0o755)
+    return path
+
+
+def test_passing_seeds_exercise_the_promise_and_leave_no_files(tmp_path):
+    process = run_sweep(SUVI, tmp_path, "--seeds=8")
+    assert process.returncode == 0, process.stdout + process.stderr
+    assert " pass" in process.stdout and process.stdout.endswith("0 of 8 seeds failed\n")
+    assert not list(tmp_path.iterdir())
+
+
+def test_static_hashing_fails_and_the_printed_command_replays_it(tmp_path):
+    program = write_program(tmp_path / "suvi",
+                            f'exec {shlex.quote(str(SUVI))} "$@" --set=policy=ecmp')
+    # Seed 2 draws a lone flow at line rate, which fills any single path.
+    process = run_sweep(program, tmp_path, "--seeds=1", "--first-seed=2")
+    assert process.returncode == 1 and "balance failed" in process.stdout
+    summary_path = tmp_path / "seed-2/summary.json"
+    expected_summary = summary_path.read_text()
+    summary_path.unlink()
+
+    command = shlex.split(process.stdout.split("replay: ")[1].splitlines()[0])
+    assert subprocess.run(command, capture_output=True, timeout=TIMEOUT_S).returncode == 1
+    assert summary_path.read_text() == expected_summary
+
+
+def test_simulation_without_a_result_is_a_failure(tmp_path):
+    process = run_sweep(write_program(tmp_path / "suvi", "exit 3"), tmp_path, "--seeds=2")
+    assert process.returncode == 1 and "exit status 3" in process.stdout
+    assert process.stdout.endswith("2 of 2 seeds failed\n")
