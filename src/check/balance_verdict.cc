@@ -17,8 +17,8 @@ constexpr double kStepShare = 0.1;
 // A wire with this share of hashed traffic is loaded by flows in fallback.
 constexpr double kFallbackShare = 0.5;
 
-// A link that loses more counts as failing.
-constexpr double kMaxHealthyLossFraction = 0.03;
+// A link that loses more does not stay up, and counts as failed.
+constexpr double kMaxHealthyLossFraction = 0.25;
 
 // Which windows, indexed by their first bins, are judged and which can show a violation.
 class WindowSchedule {

@@ -37,9 +37,11 @@ OrderedJson DescribeEvent(const Topology& topology, SwitchId id, const Event& ev
     default:
       break;
   }
+  // During an upgrade, the switch can be of a later release than this program.
+  const bool is_known = static_cast<size_t>(event.kind) < kEnumNames<EventKind>.size();
   return {{"source", "switch"},
           {"switch", topology.switches[id].name},
-          {"event", GetName(event.kind)},
+          {"event", is_known ? GetName(event.kind) : "unknown"},
           {"details", details}};
 }
 

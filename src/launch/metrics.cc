@@ -104,7 +104,7 @@ void VisitLinkMetrics(SharedState state, const SwitchCounters& counters, PortInd
         "Retransmitted copies sent");
   visit("marked_packets", kCounter, link.marked_packets.Get(), "Copies marked for queue delay");
   visit("queue_full_packets", kCounter, link.queue_full_packets.Get(),
-        "Copies discarded at the full queue");
+        "Copies discarded because the queue was too long");
   visit("lost_datagrams", kCounter, link.lost_datagrams.Get(),
         "Datagrams that the neighbor reported missing");
   visit("down_transitions", kCounter, link.down_count.Get(), "Times that the link went down");

@@ -8,7 +8,7 @@ namespace {
 constexpr double kUtilizationGain = 1.0 / 8;
 // A degraded link counts as this busy, so it gets only what would load the others more. That is
 // below the 90% which the balance promise allows them.
-constexpr double kDegradedUtilization = 0.8;
+constexpr double kDegradedUtilization = 0.7;
 // The time constant with which a late neighbor's margin decays.
 constexpr int kOverdueMarginPeriods = 256;
 

@@ -14,7 +14,7 @@ namespace suvi {
 class LinkQuality {
  public:
   [[nodiscard]] bool is_degraded() const { return lossy_periods_ > 0 || is_failing(); }
-  // Degraded so badly that it carries traffic only where no other link can.
+  // Degraded so badly that it carries traffic only where no other link has room.
   [[nodiscard]] bool is_failing() const { return failing_periods_ > 0; }
 
   // Over about 128 periods.

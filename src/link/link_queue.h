@@ -62,6 +62,7 @@ class LinkQueue {
   }
 
  private:
+  // Also notes a short wait.
   bool CheckExpiry(Packet& packet, Duration wait) {
     const Duration timeout = context_.limits.queue_timeout;
     if (wait <= timeout) short_wait_time_ = context_.now;

@@ -5,13 +5,13 @@ namespace {
 
 // A ToR's capacity to its own rack limits no path.
 constexpr float kUnlimitedCapacity = 1e15F;
-// A failing link counts with this part of its capacity.
-constexpr float kDegradedCapacityFactor = 1.0F / 64;
+// A queue of a fifth of load_horizon, which the probes' levels can still tell from none.
 constexpr float kLongQueueLoad = 1.2F;
-
-float LimitCapacity(const Link& link, const Advertisement& received) {
-  return std::min(static_cast<float>(link.status().rate.bits_per_second()), received.capacity_bps);
-}
+// Degraded hops take traffic once the best healthy path has the first load, which is below what the
+// balance promise allows, and until it has been under the second for kOverflowPeriods.
+constexpr float kOverflowStartLoad = 0.84F;
+constexpr float kOverflowEndLoad = 0.6F;
+constexpr uint32_t kOverflowPeriods = 64;
 
 bool IsWorse(const Advertisement& first, const Advertisement& second) {
   if (first.distance != second.distance) return first.distance > second.distance;
@@ -25,7 +25,7 @@ RouteTable::RouteTable(SwitchContext& context, const std::vector<Link>& links)
       links_(links),
       layout_(context.config.addresses.rack_count()),
       routes_(context.config.addresses.rack_count()),
-      best_summaries_(routes_.size()),
+      histories_(routes_.size()),
       exchanges_(links.size(), ProbeExchange(layout_.size())),
       link_inputs_(links.size()),
       link_load_levels_(links.size()),
@@ -41,7 +41,8 @@ RouteTable::RouteTable(SwitchContext& context, const std::vector<Link>& links)
 }
 
 float RouteTable::GetPathCapacity(RackId rack, PortIndex port) const {
-  return LimitCapacity(links_[port], layout_.Read(exchanges_[port].received(), rack));
+  return std::min(static_cast<float>(links_[port].status().rate.bits_per_second()),
+                  layout_.Read(exchanges_[port].received(), rack).capacity_bps);
 }
 
 bool RouteTable::HasLongQueue(RackId rack, PortIndex port) const {
@@ -81,9 +82,11 @@ bool RouteTable::HandleProbe(PortIndex port, const Probe& probe) {
 
 void RouteTable::CheckLinks(bool is_transit_drained) {
   PortSet drained_ports;
+  overdue_ports_ = {};
   for (size_t port = 0; port < links_.size(); ++port) {
     const Link& link = links_[port];
     if (link.status().is_drained) drained_ports.Insert(port);
+    if (link.is_overdue()) overdue_ports_.Insert(port);
     const LinkInputs inputs{link.status().rate, link.is_failing(), link.is_overdue()};
     if (inputs != std::exchange(link_inputs_[port], inputs)) MarkRoutesStale(port);
   }
@@ -114,11 +117,12 @@ RouteChanges RouteTable::UpdateRoutes() {
     const Route previous = std::exchange(routes_[rack], ComputeRoute(rack));
     Route& route = routes_[rack];
     route.version = previous.version + 1;
-    Advertisement& best = best_summaries_[rack];
+    Advertisement& best = histories_[rack].best_summary;
     route.is_below_best = IsWorse(route.summary, best);
     if (!route.is_below_best) best = route.summary;
     if (previous.is_below_best)
       recovery_end_time_ = context_.now + context_.limits.transient_duration;
+    has_avoided_hops_ |= route.next_hops != route.shortest_hops;
     changes.has_removed_hop |= !(previous.next_hops - route.next_hops).empty();
     changes.has_new_incarnation |= previous.summary.incarnation != route.summary.incarnation;
     const bool is_reachable = route.summary.distance != kUnreachable;
@@ -130,6 +134,17 @@ RouteChanges RouteTable::UpdateRoutes() {
   }
   stale_racks_.clear();
   return changes;
+}
+
+PortSet RouteTable::FindHealthyHops(RackId rack, PortSet hops) const {
+  PortSet healthy_hops;
+  for (const PortIndex port : hops) {
+    if (!link_inputs_[port].is_failing &&
+        !layout_.Read(exchanges_[port].received(), rack).is_degraded) {
+      healthy_hops.Insert(port);
+    }
+  }
+  return healthy_hops;
 }
 
 Route RouteTable::ComputeRoute(RackId rack) const {
@@ -149,17 +164,13 @@ Route RouteTable::ComputeRoute(RackId rack) const {
   }
   if (route.shortest_hops.empty()) return route;
 
+  const PortSet healthy_hops = FindHealthyHops(rack, route.shortest_hops);
+  summary.is_degraded = (healthy_hops - overdue_ports_).empty();
+  const bool uses_all = healthy_hops.empty() || histories_[rack].overflow_periods > 0;
+  const PortSet used_hops = uses_all ? route.shortest_hops : healthy_hops;
   // An overdue neighbor still counts toward the capacity, so that a short stall is not advertised.
-  for (const PortIndex port : route.shortest_hops) {
-    const Advertisement received = layout_.Read(exchanges_[port].received(), rack);
-    const LinkInputs& link = link_inputs_[port];
-    summary.capacity_bps +=
-        LimitCapacity(links_[port], received) * (link.is_degraded ? kDegradedCapacityFactor : 1);
-    if (!received.is_degraded && !link.is_degraded && !link.is_overdue)
-      route.next_hops.Insert(port);
-  }
-  summary.is_degraded = route.next_hops.empty();
-  if (summary.is_degraded) route.next_hops = route.shortest_hops;
+  for (const PortIndex port : used_hops) summary.capacity_bps += GetPathCapacity(rack, port);
+  route.next_hops = summary.is_degraded ? route.shortest_hops : used_hops - overdue_ports_;
   summary.incarnation =
       layout_.Read(exchanges_[route.next_hops.front()].received(), rack).incarnation;
   if (!is_transit_drained_) route.advertised_ports = usable_ports - route.shortest_hops;
@@ -201,8 +212,29 @@ float RouteTable::ScaleCapacity(const Advertisement& own, PortIndex port) const 
   return own.distance == 1 ? own.capacity_bps * tor_count / uplink_count : own.capacity_bps;
 }
 
+void RouteTable::UpdateOverflow(RackId rack) {
+  const Route& route = routes_[rack];
+  uint32_t& periods = histories_[rack].overflow_periods;
+  if (periods == 0 && route.next_hops == route.shortest_hops) return;
+  has_avoided_hops_ = true;
+  const bool was_overflowing = periods > 0;
+  const PortSet healthy_hops = FindHealthyHops(rack, route.shortest_hops);
+  const float limit = was_overflowing ? kOverflowEndLoad : kOverflowStartLoad;
+  bool is_full = !healthy_hops.empty() && healthy_hops != route.shortest_hops;
+  for (const PortIndex port : healthy_hops) is_full &= GetPathLoad(rack, port) >= limit;
+  if (is_full) {
+    periods = kOverflowPeriods;
+  } else if (was_overflowing) {
+    --periods;
+  }
+  if (was_overflowing != (periods > 0)) MarkStale(rack, 1);
+}
+
 void RouteTable::EndPeriod() {
   ++period_index_;
+  if (std::exchange(has_avoided_hops_, false)) {
+    for (size_t rack = 0; rack < routes_.size(); ++rack) UpdateOverflow(rack);
+  }
   for (size_t port = 0; port < links_.size(); ++port) {
     const uint8_t level = QuantizeLoad(links_[port].load());
     if (level != link_load_levels_[port]) are_loads_stale_ = true;

@@ -10,12 +10,12 @@ namespace suvi {
 
 struct Route {
   // The neighbors on shortest paths, and those of them that are used: all but the ones on degraded
-  // paths, while there are others.
+  // paths, while others have room.
   PortSet shortest_hops;
   PortSet next_hops;
   // Changes whenever the next hops or their capacities may have.
   uint32_t version : 31 = 0;
-  // The route has been shorter, or has had more capacity.
+  // The route was once shorter than now, or had more capacity.
   bool is_below_best : 1 = false;
   // What this switch says about the rack, and to which neighbors.
   Advertisement summary;
@@ -84,13 +84,23 @@ class RouteTable {
     bool operator==(const LinkInputs&) const = default;
 
     Rate rate;
-    bool is_degraded = false;
+    bool is_failing = false;
     bool is_overdue = false;
+  };
+
+  struct RouteHistory {
+    // The shortest distance so far, and the highest capacity at that distance.
+    Advertisement best_summary;
+    // Degraded hops are used beside the healthy ones for this many more periods.
+    uint32_t overflow_periods = 0;
   };
 
   void MarkStale(size_t first_rack, size_t rack_count);
   void MarkRoutesStale(PortIndex port);
+  // Returns those of `hops` whose links are not failing, and whose paths are not degraded.
+  [[nodiscard]] PortSet FindHealthyHops(RackId rack, PortSet hops) const;
   [[nodiscard]] Route ComputeRoute(RackId rack) const;
+  void UpdateOverflow(RackId rack);
   void Advertise(RackId rack, const Route& previous);
   [[nodiscard]] float ScaleCapacity(const Advertisement& own, PortIndex port) const;
   void AdvertiseLoadBlock(size_t block);
@@ -99,8 +109,7 @@ class RouteTable {
   const std::vector<Link>& links_;
   ProbeLayout layout_;
   std::vector<Route> routes_;
-  // For each rack, the shortest distance so far and the highest capacity at that distance.
-  std::vector<Advertisement> best_summaries_;
+  std::vector<RouteHistory> histories_;
   std::vector<ProbeExchange> exchanges_;
   std::vector<LinkInputs> link_inputs_;
   std::vector<uint8_t> link_load_levels_;
@@ -110,6 +119,9 @@ class RouteTable {
   PortSet up_ports_;
   PortSet tor_ports_;
   PortSet drained_ports_;
+  PortSet overdue_ports_;
+  // Some rack may need UpdateOverflow.
+  bool has_avoided_hops_ = false;
   bool is_transit_drained_ = false;
   PortSet urgent_ports_;
   bool are_loads_stale_ = false;

@@ -9,7 +9,7 @@ constexpr size_t kFullQueueCheckSize = 7000;
 constexpr size_t kFullQueueSize = 55000;
 // Longer than the swings of a load, so that only what a fault or a rare peak needed is released.
 constexpr Duration kMemoryReleaseInterval = std::chrono::seconds(10);
-// Overload is logged as a sum, so that it does not displace the other events.
+// Overload is logged as a sum, so that the other events stay in the ring for longer.
 constexpr uint32_t kOverloadEventPeriods = 32;
 // Batch intervals this long are chosen only when many switches share a core.
 constexpr Duration kColdCacheGap = std::chrono::milliseconds(3);

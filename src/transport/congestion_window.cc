@@ -41,6 +41,11 @@ void CongestionWindow::RecordArrivals(uint32_t count, uint8_t queue_delay, TimeP
   size_ = std::max(size_, packet_size() * kMinWindowPackets);
 }
 
+void CongestionWindow::RecordCongestionLoss(size_t byte_count) {
+  size_ = std::max(
+      {size_ - static_cast<double>(byte_count) / 2, size_ / 2, packet_size() * kMinWindowPackets});
+}
+
 void CongestionWindow::ApplyDelayLaw(uint32_t count, double relative_delay, Duration round_trip) {
   const double excess = relative_delay - kLineRateDelay;
   const double steep_excess = std::max(relative_delay - kSteepDelay, 0.0);

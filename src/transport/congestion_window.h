@@ -5,7 +5,7 @@
 namespace suvi {
 
 // Limits a channel's bytes in the fabric. Below one packet the window becomes a pacing rate. Loss
-// does not shrink it, since loss here means a failure.
+// shrinks it only behind a long queue, since it otherwise means a failure.
 //
 // By default the channel's rate is a falling function of the longest queue delay on its packets'
 // paths, and equals the line rate at a quarter of queue_target. Channels with one bottleneck see
@@ -31,6 +31,9 @@ class CongestionWindow {
   }
 
   void RecordLeftFabric(size_t byte_count) { in_flight_ -= static_cast<double>(byte_count); }
+
+  // Halves the window for each window of bytes that a long queue has discarded.
+  void RecordCongestionLoss(size_t byte_count);
 
   // `queue_delay` is the arrivals' mean, as records carry it. `round_trip` is the mean time that a
   // packet occupies the window.

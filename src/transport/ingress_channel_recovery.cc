@@ -207,6 +207,9 @@ void IngressChannel::DetectLosses() {
         if (!packet->is_retransmitted && !has_packets_to_resend_) break;
       } else if (packet->send_time + loss_delay <= context_.now) {
         SetSendState(*packet, SendState::kLost);
+        if (router_.HasLongQueue(destination_.rack, packet->hop.port)) {
+          window_.RecordCongestionLoss(packet->ip_size);
+        }
       } else {
         loss_time_ = std::min(loss_time_, packet->send_time + loss_delay);
       }

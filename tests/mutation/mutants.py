@@ -25,6 +25,9 @@ MUTANTS: dict[str, list[Edit]] = {
     "full_hop_is_excluded": [
         Edit("balance/suvi_policy.cc", "kExclusionUtilization = 0.8F", "kExclusionUtilization = 2"),
     ],
+    "degraded_hop_takes_the_overflow": [
+        Edit(ROUTES, "kOverflowStartLoad = 0.84F", "kOverflowStartLoad = 9"),
+    ],
     "copy_expires_after_a_failure": [
         Edit("wire/record.h", "kCanExpireFlag = 0x10", "kCanExpireFlag = 0"),
     ],

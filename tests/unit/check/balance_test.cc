@@ -59,7 +59,7 @@ TEST_F(BalanceTest, LightLoadIsNotExercised) {
 }
 
 TEST_F(BalanceTest, DeadAndLossyPathsAreNoAlternative) {
-  run.Inject("set-loss", "agg-1-1:tor-1-0", "0.1");
+  run.Inject("set-loss", "agg-1-1:tor-1-0", "0.3");
   LoadPlanes(run, 200, 1, 0);
   run.Inject("set-loss", "agg-1-1:tor-1-0", "0");
   run.Inject("kill", "agg-1-1");
@@ -67,8 +67,8 @@ TEST_F(BalanceTest, DeadAndLossyPathsAreNoAlternative) {
   EXPECT_THAT(Judge(), Passes());
 }
 
-TEST_F(BalanceTest, SlightlyLossyPathIsAnAlternative) {
-  run.Inject("set-loss", "agg-1-1:tor-1-0", "0.03");
+TEST_F(BalanceTest, LossyPathThatStaysUpIsAnAlternative) {
+  run.Inject("set-loss", "agg-1-1:tor-1-0", "0.25");
   LoadPlanes(run, 200, 1, 0);
   EXPECT_THAT(Judge(), FailsWith("tor-0-0:agg-0-0 averaged 100%"));
 }
@@ -76,7 +76,7 @@ TEST_F(BalanceTest, SlightlyLossyPathIsAnAlternative) {
 TEST_F(BalanceTest, LossOnEveryLinkExcusesNothing) {
   const Topology topology = MakeTestTopology();
   for (size_t link = 0; link < topology.links.size(); ++link) {
-    run.Inject("set-loss", FormatWire(topology, 2 * link), "0.05");
+    run.Inject("set-loss", FormatWire(topology, 2 * link), "0.3");
   }
   LoadPlanes(run, 200, 1, 0);
   EXPECT_THAT(Judge(), FailsWith("tor-0-0:agg-0-0 averaged 100%"));

@@ -32,6 +32,14 @@ TEST(BalanceAfterFaultsTest, FlowWithAnAlternativeLeavesALinkThatAnotherFlowFill
   ExpectBalance(topology, flows, "0.02,kill,spine-0-0\n0.02,kill,spine-0-1\n");
 }
 
+TEST(BalanceAfterFaultsTest, LossyLinkTakesWhatWouldFillTheHealthyOne) {
+  FlowTable flows;
+  flows.AddFlow(MakeFlow(0, 4, 0.95 * kLinkBps, 400ms));
+  for (const std::string_view link : {"tor-0-0:agg-0-1", "agg-1-1:tor-1-0"}) {
+    ExpectBalance(BuildTestClos(), flows, fmt::format("0.02,set-loss,{},0.1\n", link));
+  }
+}
+
 TEST(BalanceAfterFaultsTest, QueueOnThePlaneThatReturnsFirstDoesNotOutlastTheBacklog) {
   Topology topology = BuildClos({.pods = 6,
                                  .tors_per_pod = 4,
