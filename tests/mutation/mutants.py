@@ -50,9 +50,9 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit(ROUTES, "    if (distance > summary.distance",
              "    if (distance > feasible_[rack]) continue;\n"
              "    if (distance > summary.distance"),
-        Edit(ROUTES, "  summary.is_degraded = route.next_hops.empty();",
+        Edit(ROUTES, "  const PortSet used_hops =",
              "  feasible_[rack] = summary.distance;\n"
-             "  summary.is_degraded = route.next_hops.empty();"),
+             "  const PortSet used_hops ="),
     ],
     "loss_is_relative_to_peer_links": [
         Edit("switch/switch_core.cc", "  CompareLinkLosses();", ""),
