@@ -316,6 +316,17 @@ def run_lossy_links(trial):
     return f"highest link utilization {utilization:.0%}; lossy link at {ratio:.1%} of its peers"
 
 
+def run_lossy_overflow(trial):
+    """A ToR's only lossless uplink cannot carry its load, so those that lose 15% must share it."""
+    uplinks = [link for link in trial.fabric.link_rates if link[0] == TORS[0]]
+    for link in trial.generator.sample(uplinks, len(uplinks) - 1):
+        trial.fabric.inject_fault("set-loss", ":".join(link), "15%")
+    for source, destination in zip(trial.list_hosts(TORS[0]), trial.list_hosts(TORS[1])):
+        trial.traffic.add_flow(source, destination, "udp", 1500)
+    trial.traffic.set_rate(0.6 * trial.link_rate_bps)
+    return check_steady_load(trial)
+
+
 def run_incast(trial):
     """All hosts send to one at line rate, during random faults."""
     destination, *sources = trial.traffic.hosts
@@ -429,8 +440,8 @@ def run_overload(trial):
 SCENARIOS = {function.__name__.removeprefix("run_"): function for function in (
     run_transit_faults, run_elephant_faults, run_impaired_uplinks, run_tor_crashes,
     run_graceful_restart, run_short_pause, run_long_pause, run_failover, run_restart_fallback,
-    run_full_table, run_lone_flow, run_slow_link, run_lossy_links, run_incast, run_pod_pause,
-    run_pod_bottleneck, run_drains, run_overload, *PORT_SCENARIOS)}
+    run_full_table, run_lone_flow, run_slow_link, run_lossy_links, run_lossy_overflow, run_incast,
+    run_pod_pause, run_pod_bottleneck, run_drains, run_overload, *PORT_SCENARIOS)}
 
 
 def list_attached_tors(scenario_name, fabric):
