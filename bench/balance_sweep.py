@@ -33,7 +33,7 @@ SIMULATION_TIMEOUT_S = 100
 # A repeated name is drawn more often.
 WORKLOADS = ["permutation", "permutation", "elephants", "incast", "lone-flow", "uniform"]
 FAULT_KINDS = ["none", "pod-pause", "pod-pause", "agg-pause", "tor-pause", "spine-kill", "set-rate",
-               "set-delay", "cut"]
+               "set-delay", "cut", "set-loss"]
 
 
 @dataclass(frozen=True)
@@ -158,6 +158,15 @@ def draw_cuts(generator: random.Random, fabric: Fabric, end_s: float) -> list[Fa
     return faults
 
 
+def draw_losses(generator: random.Random, fabric: Fabric) -> list[Fault]:
+    links = fabric.list_links()
+    lossy_links = generator.choice([
+        generator.sample(links, generator.choice([1, 3, 6])),
+        [link for link in links if link.startswith("agg-0-") and generator.random() < 0.8]])
+    loss_fraction = generator.choice([0.05, 0.1, 0.15, 0.25])
+    return [Fault(FAULT_TIME_S, "set-loss", link, loss_fraction) for link in lossy_links]
+
+
 def draw_faults(generator: random.Random, fabric: Fabric, kind: str) -> list[Fault]:
     end_s = FAULT_TIME_S + generator.uniform(0.2, 1.2)
     if kind == "none":
@@ -166,6 +175,8 @@ def draw_faults(generator: random.Random, fabric: Fabric, kind: str) -> list[Fau
         return draw_pauses(generator, fabric, kind, end_s)
     if kind == "cut":
         return draw_cuts(generator, fabric, end_s)
+    if kind == "set-loss":
+        return draw_losses(generator, fabric)
     if kind == "spine-kill":
         faults = [Fault(FAULT_TIME_S, "kill", "spine-0-0"), Fault(end_s, "restart", "spine-0-0")]
         return faults[:generator.choice([1, 2])]
