@@ -55,11 +55,15 @@ void CheckHostPortBounds(const SimulatedSwitch& process) {
 }  // namespace
 
 InvariantMonitor::InvariantMonitor(SimulatedFabric& fabric)
-    : sample_cursors_(fabric.switches().size()) {
+    : sample_cursors_(fabric.switches().size()), has_missed_samples_(fabric.switches().size()) {
   fabric.SetBatchObserver([this](const SimulatedSwitch& process) {
     uint64_t& cursor = sample_cursors_[process.config().id];
-    cursor = process.shared_state().samples().ReadFrom(
-        cursor, [&](const HeaderSample& sample) { CheckPath(process.config(), sample); });
+    uint64_t read_end = cursor;
+    cursor = process.shared_state().samples().ReadFrom(cursor, [&](const HeaderSample& sample) {
+      CheckPath(process.config(), sample);
+      ++read_end;
+    });
+    if (read_end != cursor) has_missed_samples_[process.config().id] = true;
     CheckBounds(process);
     if (++batch_count_ % kBatchesPerInspection == 0) CheckHostPortBounds(process);
   });
@@ -75,7 +79,8 @@ void InvariantMonitor::CheckPath(const SwitchConfig& config, const HeaderSample&
   uint64_t path = HashCopyIdentity(sample);
   for (const SwitchId id : visited) path = MixBits(path + id + 1);
   Require(!visited.empty() && visited.back() == config.id &&
-              (visited.size() == 1 || paths_.contains(path)),
+              (visited.size() == 1 || paths_.contains(path) ||
+               has_missed_samples_.at(visited[visited.size() - 2])),
           "{} sent a copy whose header lists switches that it did not visit", config.name);
   paths_.insert(MixBits(path + neighbor + 1));
 }

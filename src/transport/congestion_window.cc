@@ -23,6 +23,9 @@ constexpr double kSteepDelay = 4.25;
 constexpr double kQuadraticSlope = 0.1;
 // A window that is not in use keeps at most this multiple of the law's value.
 constexpr double kMaxUnusedFactor = 1.5;
+// For each arrival. After a long queue the round trip's estimate, and so the law's value, is far
+// too high.
+constexpr double kMaxGrowthPackets = 2;
 
 constexpr double kDctcpGain = 1.0 / 8;
 // In multiples of queue_target.
@@ -39,11 +42,14 @@ void CongestionWindow::RecordArrivals(uint32_t count, uint8_t queue_delay, TimeP
     ApplyDctcpLaw(count, relative_delay > kDctcpMarkDelay, now, round_trip);
   }
   size_ = std::max(size_, packet_size() * kMinWindowPackets);
+  // A pause was computed for a queue that has drained since.
+  if (size_ >= packet_size()) pacing_time_ = {};
 }
 
 void CongestionWindow::RecordCongestionLoss(size_t byte_count) {
-  size_ = std::max(
-      {size_ - static_cast<double>(byte_count) / 2, size_ / 2, packet_size() * kMinWindowPackets});
+  const auto bytes = static_cast<double>(byte_count);
+  const double lost_fraction = bytes / std::max(size_, in_flight_ + bytes);
+  size_ = std::max(size_ * (1 - lost_fraction / 2), packet_size() * kMinWindowPackets);
 }
 
 void CongestionWindow::ApplyDelayLaw(uint32_t count, double relative_delay, Duration round_trip) {
@@ -58,10 +64,17 @@ void CongestionWindow::ApplyDelayLaw(uint32_t count, double relative_delay, Dura
   // loop_gain percent. Dividing by it makes each round trip one step of Newton's method.
   const double loop_gain = (kLinearSlope + 2 * kQuadraticSlope * steep_excess) *
                            ToSeconds(round_trip) / ToSeconds(limits_.queue_target);
-  const double step = std::min(count * packet_size() / size_, 1.0) / (1 + loop_gain);
-  // Far above `target`, loop_gain is in the hundreds, and only a step in the logarithm shrinks the
-  // window by more than a percent.
-  size_ = target < size_ ? size_ * std::pow(target / size_, step) : size_ + step * (target - size_);
+  const auto get_step = [&](double round_size) {
+    return std::min(count * packet_size() / round_size, 1.0) / (1 + loop_gain);
+  };
+  if (target >= size_) {
+    size_ +=
+        std::min(get_step(size_) * (target - size_), kMaxGrowthPackets * count * packet_size());
+  } else {
+    // Far above `target`, loop_gain is in the hundreds, and only a step in the logarithm shrinks
+    // the window by more than a percent. What a larger window sent is still one round trip.
+    size_ *= std::pow(target / size_, get_step(std::max(size_, in_flight_)));
+  }
 }
 
 void CongestionWindow::ApplyDctcpLaw(uint32_t count, bool is_marked, TimePoint now,

@@ -32,7 +32,7 @@ class CongestionWindow {
 
   void RecordLeftFabric(size_t byte_count) { in_flight_ -= static_cast<double>(byte_count); }
 
-  // Halves the window for each window of bytes that a long queue has discarded.
+  // Shrinks the window by half the fraction of its flight that a long queue has discarded.
   void RecordCongestionLoss(size_t byte_count);
 
   // `queue_delay` is the arrivals' mean, as records carry it. `round_trip` is the mean time that a

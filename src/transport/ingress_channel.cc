@@ -2,6 +2,8 @@
 // to.
 #include "transport/ingress_channel.h"
 
+#include <utility>
+
 #include "wire/ipv4.h"
 
 namespace suvi {
@@ -117,7 +119,7 @@ DataHeader IngressChannel::MakeHeader() const {
 
 void IngressChannel::Transmit(Packet& packet) {
   packet.send_state = SendState::kInFlight;
-  packet.send_time = context_.now;
+  const TimePoint previous_send_time = std::exchange(packet.send_time, context_.now);
   window_.RecordSent(packet.ip_size, context_.now, delay_.round_trip());
   // The previous copy has not left this switch yet, and stands in for a new one.
   if (packet.reference_count > 1) return;
@@ -137,6 +139,12 @@ void IngressChannel::Transmit(Packet& packet) {
   }
   ++packet.reference_count;
   router_.SendData(&packet, delay_.GetTiming(), packet.is_retransmitted);
+  // A copy that this switch discarded must not postpone the retry timer: the next round of
+  // retransmissions could find the queue full at the same point, for ever.
+  if (destination_.rack != context_.config.id && packet.is_retransmitted &&
+      packet.reference_count == 1) {
+    packet.send_time = previous_send_time;
+  }
 }
 
 void IngressChannel::RequestAck() {

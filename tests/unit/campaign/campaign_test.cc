@@ -22,6 +22,14 @@ TEST_P(CampaignTest, FindsNoViolation) {
 INSTANTIATE_TEST_SUITE_P(Seeds, CampaignTest,
                          testing::Range<uint64_t>(1, 6 * kSeedsPerTest, kSeedsPerTest));
 
+// A full queue that discards every retransmission of the oldest packet; a pacing pause that
+// outlasts its queue; a batch that overruns the ring of header samples.
+TEST(ScenarioTest, RareScenariosHaveNoViolation) {
+  for (const uint64_t seed : {9'077'018, 9'075'180, 9'043'392}) {
+    EXPECT_EQ(RunScenario(GenerateScenario(seed)).violation, std::nullopt) << "seed " << seed;
+  }
+}
+
 TEST(ScenarioTest, ReplayGivesTheSameEvents) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     EXPECT_EQ(RunScenario(GenerateScenario(seed), /*with_details=*/true).details,
