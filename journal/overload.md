@@ -67,3 +67,10 @@ Both, and only while a switch's mean lateness exceeds a quarter of the probe per
 some of the gain in the last table, because the first round trips run unchecked. It ensures that one
 stall, which every virtual machine has, slows no training step. The signal is capped where the window
 law leaves a twentieth of the line rate.
+
+`cpu_limited` counted lateness from half a period, so a run that was throttled from a quarter could say no. A
+switch now logs the time for which it throttles as an event, and the report counts it. A counter would have changed the layout of the
+state file, and so prevented a rolling upgrade.
+
+`medium` with 10 ms probes on one core did not drain an incast in 60 s. Its probes alone use the whole core. Watched for longer, every flow kept
+advancing at a tenth of the line rate, and all packets arrived in order after 81 to 122 s.

@@ -121,7 +121,7 @@ a corrected `--start-at` does not work: `suvi report` takes the results for 8 ru
 One pod machine was late for 27 to 29% of two runs, and the others for at most 5%. It was kept, since real fleets have such machines.
 
 - `balance` failed on its spine links in two runs, 2 to 3 s after the swing had ended: once at 10 Mbit/s, and 19 times at 12 Mbit/s, which was
-  not `cpu_limited` (failover 6.0 periods, 2.1% resent, gap 8.4 s). Not diagnosed.
+  not `cpu_limited` (failover 6.0 periods, 2.1% resent, gap 8.4 s). [balance-after-faults.md](balance-after-faults.md) has the causes.
 - At 5 ms probes (failover 6.2 periods, 4.7% resent, gap 8.5 s), `accounting` failed by one packet, counted as `host_disconnected`. Every flow completed, so it was a notice.
   The other pods' `suvi run` had ended after 1 s without local traffic, 6.5 s before the slow one's. Hosts now stay connected for longer. The rerun passed
   `accounting`, but on fresh machines that all ended together, so it does not prove the fix. It failed `balance` at the pod that had been paused, 2.5 s after the pause.

@@ -1,0 +1,115 @@
+# Balance after faults
+
+## Problem
+
+On 96 machines, three runs broke the balance promise at one pod, seconds after its outage. The campaign
+does not judge balance, and the benchmarks' faults are single links and switches, so nothing smaller had shown it.
+
+The first guesses were wrong: round-trip balancing, and multipliers stuck at their floor. A simulated
+pause of a whole pod passed. The full links were in plane 0, whose switch the fault injector resumes first.
+Resuming it 80 ms before the others reproduced the fault: every ToR sent its backlog and its retries
+into that plane, whose queues held 2,048 packets, or 460 periods. They were still draining 80 periods
+after the other planes had fallen to 35%.
+
+A sweep over random fabrics, loads and faults ([`bench/balance_sweep.py`](../docs/testing.md#the-balance-sweep))
+then failed 14 of 1,000 seeds, for four separate causes. It should have existed from the start.
+Figures are **simulated** unless stated, and from a draft of the sweep whose flows started in step.
+
+## Queues that outlast their cause
+
+20 pods, 5 Mbit/s, 5 ms probes; one pod is paused for 1 s under 95% load.
+
+| Change | Slowest elephant / bound | Resent | Duplicates |
+|---|---|---|---|
+| None | 2.22 | 17.6% | 75,064 |
+| Discard a copy that has waited 32 periods | 1.74 | 14.6% | 28,915 |
+| And defer a retry while probes show a queue on its path, from load 1.7 | 1.83 | 9.6% | 7,590 |
+| **The same from load 1.2** | 1.74 | 9.3% | 6,013 |
+
+The last two rules took the sweep from 14 failures to 6. With 16 periods, a 255-to-1 incast resent 15% instead of 5%.
+
+Unconditional expiry resent 12% of a fault-free, oversubscribed all-to-all. So the ingress ToR flags the
+copies that may expire:
+
+| Copies that expire | That all-to-all | Incast after an outage, two seeds |
+|---|---|---|
+| Sent while the route has less than its best capacity | Passes | Both fail: the queues form after the last plane is back |
+| Or while the round trip exceeds the timeout | Resends | Both pass |
+| Or exceeds twice the timeout | Passes | One fails |
+| **Or within 160 periods of a failure; and any copy in a queue that stays long for as long** | Passes, with the window fix below | Both pass |
+
+Arming the timeout by a switch's own link events was rejected without a run: a spine does not learn that other planes are down.
+
+## A window that did not shrink
+
+The all-to-all's queue was not a transient. It stood at 35 times `queue_target` for the whole run. The Newton step of the
+[window law](window-control.md) was linear in the window and divided by a loop gain of 195, so it took off 0.5%
+each round trip. A step in the logarithm is the same near the target, and takes off a third.
+
+That and expiry overshot behind a lasting bottleneck. With 24 flows into two links slowed from 16 to 1 Mbit/s (ideal 20 s):
+
+| Change | Last flow, s | Resent / sent |
+|---|---|---|
+| Before this work; breaks `balance` | 23.4 | 0.06 |
+| Expiry and the logarithmic step | 23.4 | 2.24 |
+| A loss behind a long queue shrinks the window | 23.6 | 1.06 |
+| Then, alone: a pacing pause ends when the window reaches one packet | 23.9 | 0.63 |
+| Or, alone: a step counts against the bytes in flight, not the window | 24.6 | 0.80 |
+| **Both, with a loss counted the same way, and growth limited to 2 packets for each arrival** | 22.1 | 0.29 |
+
+The pause rule was first dropped as no gain. A campaign seed then showed a channel waiting 300 periods on an empty path,
+after which its window jumped from 1 KB to 5 MB. A cost remains at extreme rates: with 288 flows into two links of 0.1 Mbit/s the
+last takes 52 s, against 32 s in a run that ended with packets in custody.
+
+## Flowlets that never ended
+
+A flow of 150 kbit/s needs 1.7 s to reach `elephant_threshold`, and long queues stretch the idle gap beyond its packet
+interval. Such flows stayed on the first plane, the multipliers wound up, and all flows later swung to another.
+
+| Change, on top of expiry | Failures in 2,000 seeds |
+|---|---|
+| None | 17 |
+| A half-empty hop's multiplier recovers by 1/8 each interval | 13 |
+| **A flowlet ends every 16 periods** | 0 |
+| Both | 2 |
+
+## The last packets on a full link
+
+A multiplier's floor leaves 1/64 of a rack's traffic on a link that others fill, and the promise allows none. One spine for each plane:
+
+| A hop gets nothing while its load is | Failures | Asymmetric step / bound, worst of 4 | The same with 10x staler probes, relative |
+|---|---|---|---|
+| Never excluded | 9 of 3,000 | 1.12 | 1.01 |
+| Over 0.8, and 0.3 above the best | 2 of 3,000 | | |
+| The same, until it is within 0.1 | 2 of 4,000 | 1.12 | 1.02, but p99 resequencing wait 131 ms instead of 12 |
+| With a margin of 0.2 | 1 of 4,000 | 1.27 | 1.28 |
+| **Margin 0.3, once its multiplier is under 0.5** | 1 of 4,000 | 1.12 | 1.01 |
+
+Dropping the multiplier condition for racks with sparse traffic fixed none of four remaining seeds.
+
+## Lossy links
+
+The other runs on 96 machines had one slow pod. Capping one pod's network at 55% of its need reproduced them with real processes, on 4 pods and 8 spine machines.
+All the pod's links lost datagrams and were avoided as failing, and whichever recovered first took everything. Excusing them in the verdict would have needed
+evidence of the underlay's loss. Using all hops when fewer than half are healthy would not help with three of eight failing.
+Instead, failing links take traffic once the healthy paths are at 84%.
+
+| Real processes, one run each | `balance` violations | Longest delivery gap, s | Resent |
+|---|---|---|---|
+| Swing with faults, before this work | 98 | 8.5 | 4.8% |
+| With the changes above | 3 | 13.7 | 4.1% |
+| **And overflow onto failing links** | 0, 0 | 5.0, 3.0 | 7.1%, 7.2% |
+| Steady 70%, before | 15, 0 | | 2.0%, 1.2% |
+| Steady 70%, now | 0, 0 | | 1.8%, 5.4% |
+
+The swing has only 4 steady windows when the backlog is short, and the steady load 45. A degraded link now counts as 70% loaded: at 80%,
+2 of 1,000 lossy seeds reached 90% on the healthy link, and at 70% none of 2,000. The verdict excuses a lossy link only above 25%, where it no longer stays up.
+
+## Result
+
+On 96 machines with 5 ms probes, alternately, the earlier code failed `balance` in 2 of 2 runs and resent 2.6 to 2.7%. This code passed 3 of 3, and resent 0.5 to 1.2%.
+
+## A livelock
+
+100,000 fresh campaign seeds also found an old fault, with `transit_buffer: 1` under `ecmp`. Every round of retransmissions filled the ToR's own queue before the oldest packet's
+copy, and each discarded copy postponed the retry timer. Such a copy now leaves the timer alone.
