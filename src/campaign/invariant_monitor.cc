@@ -55,7 +55,7 @@ void CheckHostPortBounds(const SimulatedSwitch& process) {
 }  // namespace
 
 InvariantMonitor::InvariantMonitor(SimulatedFabric& fabric)
-    : sample_cursors_(fabric.switches().size()), has_missed_samples_(fabric.switches().size()) {
+    : sample_cursors_(fabric.switches().size()), missed_sample_counts_(fabric.switches().size()) {
   fabric.SetBatchObserver([this](const SimulatedSwitch& process) {
     uint64_t& cursor = sample_cursors_[process.config().id];
     uint64_t read_end = cursor;
@@ -63,7 +63,7 @@ InvariantMonitor::InvariantMonitor(SimulatedFabric& fabric)
       CheckPath(process.config(), sample);
       ++read_end;
     });
-    if (read_end != cursor) has_missed_samples_[process.config().id] = true;
+    missed_sample_counts_[process.config().id] += cursor - read_end;
     CheckBounds(process);
     if (++batch_count_ % kBatchesPerInspection == 0) CheckHostPortBounds(process);
   });
@@ -80,7 +80,7 @@ void InvariantMonitor::CheckPath(const SwitchConfig& config, const HeaderSample&
   for (const SwitchId id : visited) path = MixBits(path + id + 1);
   Require(!visited.empty() && visited.back() == config.id &&
               (visited.size() == 1 || paths_.contains(path) ||
-               has_missed_samples_.at(visited[visited.size() - 2])),
+               missed_sample_counts_.at(visited[visited.size() - 2])-- > 0),
           "{} sent a copy whose header lists switches that it did not visit", config.name);
   paths_.insert(MixBits(path + neighbor + 1));
 }

@@ -19,8 +19,8 @@ class InvariantMonitor {
 
   uint64_t batch_count_ = 0;
   std::vector<uint64_t> sample_cursors_;  // By SwitchId.
-  // By SwitchId: a batch has sent more copies than the ring of samples holds.
-  std::vector<bool> has_missed_samples_;
+  // By SwitchId: samples that a batch overwrote in the ring. Each excuses one unconfirmed step.
+  std::vector<uint64_t> missed_sample_counts_;
   // Hashes of each copy's identity with the switches that the wires have really taken it to.
   std::unordered_set<uint64_t> paths_;
 };
