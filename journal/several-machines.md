@@ -142,3 +142,13 @@ with `fsync` as it grows would still miss its last interval, so its flows are ch
 
 The first such run failed on `host_disconnected`. The check was wrong: the machine's ToRs had come back without their client, which is a
 documented exception. That reason is now accepted only if a machine with hosts left no record.
+
+## The third attempt on 832 machines
+
+With 130 s between the command and `--start-at`, all 832 machines passed, which supports the suspicion of the script's wait.
+
+## Failover behind the tunnels
+
+It still fails at 15 Mbit/s, and failed one of two runs at 12. The events show one pod ending the session 150 ms after the others, without a stall of its own.
+Not tried: judging a neighbor by the age of the probe that it acknowledges, which would not mistake delayed datagrams for life. It needs a
+baseline for each link, since a link with a long, constant delay must stay up.
