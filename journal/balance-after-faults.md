@@ -108,8 +108,8 @@ The swing has only 4 steady windows when the backlog is short, and the steady lo
 ## Result
 
 The final sweep fails 4 of 6,000 seeds, against 110 before. One is a real miss under steady load: a link at a tenth of its rate
-recovers its share too slowly after a queue. Faster recovery of a half-empty hop beside full ones is the next thing to try; it fixed
-none of the four seeds on which it was tried.
+recovers its share too slowly after a queue. Among 3,000 more seeds that all lower a rate, 8 fail, each after the load has ended.
+Recovering a half-empty hop's multiplier by 6% or 25% each interval, while the others are full, gave 9 and 10.
 
 On 96 machines with 5 ms probes, alternately, the earlier code failed `balance` in 2 of 2 runs and resent 2.6 to 2.7%. This code passed 3 of 3, and resent 0.5 to 1.2%.
 
