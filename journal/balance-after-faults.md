@@ -113,6 +113,9 @@ Recovering a half-empty hop's multiplier by 6% or 25% each interval, while the o
 
 On 96 machines with 5 ms probes, alternately, the earlier code failed `balance` in 2 of 2 runs and resent 2.6 to 2.7%. This code passed 3 of 3, and resent 0.5 to 1.2%.
 
+Together the changes cost a saturated transit switch 8% with 64-byte packets: 4.41 to 4.61 million packets/s against 4.84 to 5.02,
+alternately, with real processes. The expiry test for each packet is the suspect; it was not profiled. ToRs are within the noise.
+
 ## A livelock
 
 100,000 fresh campaign seeds also found an old fault, with `transit_buffer: 1` under `ecmp`. Every round of retransmissions filled the ToR's own queue before the oldest packet's
