@@ -26,7 +26,7 @@ Figures are **simulated** unless stated, and from a draft of the sweep whose flo
 | And defer a retry while probes show a queue on its path, from load 1.7 | 1.83 | 9.6% | 7,590 |
 | **The same from load 1.2** | 1.74 | 9.3% | 6,013 |
 
-The last two rules took the sweep from 14 failures to 6. With 16 periods, a 255-to-1 incast resent 15% instead of 5%.
+Expiry and deferred retries together took the sweep from 14 failures to 6. With 16 periods, a 255-to-1 incast resent 15% instead of 5%.
 
 Unconditional expiry resent 12% of a fault-free, oversubscribed all-to-all. So the ingress ToR flags the
 copies that may expire:
@@ -85,7 +85,7 @@ A multiplier's floor leaves 1/64 of a rack's traffic on a link that others fill,
 | With a margin of 0.2 | 1 of 4,000 | 1.27 | 1.28 |
 | **Margin 0.3, once its multiplier is under 0.5** | 1 of 4,000 | 1.12 | 1.01 |
 
-Dropping the multiplier condition for racks with sparse traffic fixed none of four remaining seeds.
+Dropping the multiplier condition for racks with sparse traffic fixed one of four remaining seeds, which expiry then fixed too.
 
 ## Lossy links
 
