@@ -5,9 +5,10 @@
 The tests run on one kernel, as root, with generous limits and a steady clock. So every call to the operating
 system, and each foreign protocol, was read against its documentation or source. File names are those of
 Linux 6.1.197, which Debian 12 has; manual pages are from man-pages 6.03 and systemd 252; QEMU's source is a
-recent revision that has `net/stream_data.c`. Experiments ran on Linux 7.3 and QEMU 7.2.
+recent revision that has `net/stream_data.c`. Experiments ran on Linux 7.3 and QEMU 7.2; those of systemd and of
+QEMU's reconnect used a Debian 12 guest (Linux 6.1, systemd 252) under QEMU 10.0.13 with software emulation.
 
-Each row marked **Wrong** has a fix, and a test that failed before it. "Read" means that no experiment was made.
+Each row marked **Wrong** has a fix and a test that failed before it, unless it says otherwise. "Read" means that no experiment was made.
 [switch-process.md](switch-process.md) has two earlier findings about socket buffers.
 
 | Assumption | Source | Result |
@@ -51,12 +52,15 @@ Each row marked **Wrong** has a fix, and a test that failed before it. "Read" me
 | **Protocols** | | |
 | QEMU frames with a 4-byte big-endian length, without a virtio header | `net/stream_data.c`, `net_fill_rstate` | Holds. System test with a guest |
 | A reconnecting QEMU starts at a frame boundary | `net/stream_data.c`, `unix_stream_sendmsg` | QEMU keeps its offset into a partly written frame, but Linux writes a frame of this size whole or not at all. Read |
-| QEMU resumes sending after it reconnects | `net/stream_data.c` | Open. At end of file it removes its write watch and flushes no queue, so a guest under backpressure at that moment may stay blocked. QEMU 7.2 cannot reconnect, so this was not tried |
+| QEMU resumes sending after it reconnects | `net/stream_data.c` | Holds for an idle guest, and for `suvi restart` under backpressure (3 of 3). **Wrong** after `SIGKILL` under backpressure (4 of 4): at end of file QEMU removes its write watch and flushes no queue. A dead ToR cannot prevent that, so it is only documented. The monitor's `stop` and `cont` resume the queue (3 of 3), as does rebinding the guest's driver; `ip link set down` and `up` do not |
+| The guest loses its carrier with its ToR | `/sys/class/net/eth0/carrier` | It stays 1. Now documented |
 | ICMP errors follow RFC 1812 | Its section 4.3.2.7 | **Wrong** for the subnet's broadcast address, and for a multicast source. Errors for a broadcast MAC address remain, because the ToR ignores destination MAC addresses |
 | **systemd** | | |
-| The unit is valid | `systemd-analyze verify` | Holds. System test. The unit has not run under systemd: `systemd --user` exited with status 1 on the test machine, which systemd did not boot |
-| One switch's death leaves the others running | systemd.service(5) | **Wrong** for the OOM killer, since `OOMPolicy` defaults to `stop`. Now `continue`. The test only reads the setting |
-| `ExecStopPost` cleans up after any failure | systemd.service(5), systemd.kill(5) | Holds. It also stops a fabric that was started by hand in the unit's run directory. Read |
+| The unit is valid | `systemd-analyze verify` | Holds. System test. In the guest it started, carried a `suvi run`, returned after a reboot, and retried until its address existed |
+| The fabric is up when `systemctl start` returns | systemd.service(5) | **Wrong** with `Type=exec`: the next command failed in 4 of 4 starts, and a missing topology file gave exit status 0. With `Type=notify`, 0 of 4 failed, and the status is 1. The message is one datagram, so libsystemd is not linked. `Type=oneshot` needs no code, but would stay active after `suvi down` |
+| Removing the package stops its units | deb-prerm(5) | **Wrong**: the switches kept running, with no `suvi` left to manage them. `prerm` now stops the units, and `postinst` reloads the unit file. Checked in the guest only |
+| One switch's death leaves the others running | systemd.service(5) | **Wrong** for the OOM killer, since `OOMPolicy` defaults to `stop`. Now `continue`. The test only reads the setting; in the guest, an OOM kill left 7 of 8 switches running |
+| `ExecStopPost` cleans up after any failure | systemd.service(5), systemd.kill(5) | Holds after `SIGKILL` of `suvi up`, also for a switch that `suvi restart` started outside the unit's control group. It also stops a fabric that was started by hand in the unit's run directory (read) |
 
 ## Releasing packet memory
 

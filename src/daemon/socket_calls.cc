@@ -38,7 +38,9 @@ FileDescriptor ListenOnUnixSocket(const std::string& path) {
 
 int ConnectUnixSocket(const FileDescriptor& socket, const std::string& path) {
   const sockaddr_un address = MakeUnixAddress(path);
-  return connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address));
+  // The length delimits an abstract name.
+  return connect(socket.get(), reinterpret_cast<const sockaddr*>(&address),
+                 offsetof(sockaddr_un, sun_path) + path.size());
 }
 
 FileDescriptor AcceptConnection(const FileDescriptor& listener) {

@@ -20,7 +20,8 @@ sockaddr_in ToSocketAddress(Endpoint endpoint);
 
 // Returns a nonblocking stream listener at `path`, replacing any file there.
 FileDescriptor ListenOnUnixSocket(const std::string& path);
-// Connects the stream socket `socket` to `path`. Returns the result of connect(2).
+// Connects `socket` to `path`, which is an abstract name if it starts with '\0'. Returns the result
+// of connect(2).
 int ConnectUnixSocket(const FileDescriptor& socket, const std::string& path);
 // Returns a nonblocking connection, which is not open if none was waiting.
 FileDescriptor AcceptConnection(const FileDescriptor& listener);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <csignal>
+#include <cstdlib>
 
 #include "base/errors.h"
 #include "config/core_count.h"
@@ -10,6 +11,7 @@
 #include "config/resolve.h"
 #include "config/settings_table.h"
 #include "daemon/daemon_interface.h"
+#include "daemon/socket_calls.h"
 #include "launch/cpu_assignment.h"
 #include "launch/fabric_directory.h"
 #include "launch/machine.h"
@@ -85,6 +87,18 @@ std::vector<SwitchConfig> ConfigureSwitches(Topology& topology,
   return configs;
 }
 
+// Sends READY=1 to $NOTIFY_SOCKET, as sd_notify(3) specifies. A failure is ignored: a service
+// manager that waits for the message has its own timeout.
+void NotifyServiceManager() {
+  constexpr std::string_view kMessage = "READY=1";
+  const char* const variable = std::getenv("NOTIFY_SOCKET");
+  if (variable == nullptr) return;
+  std::string path = variable;
+  if (path.starts_with('@')) path.front() = '\0';
+  const FileDescriptor sender(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (ConnectUnixSocket(sender, path) == 0) send(sender.get(), kMessage.data(), kMessage.size(), 0);
+}
+
 }  // namespace
 
 Fabric StartFabric(Topology topology, const StartOptions& options) {
@@ -135,6 +149,7 @@ void SuperviseFabric(const Fabric& fabric, const fs::path& run_directory,
                      const std::function<bool()>& should_stop) {
   const DirectoryLock lock(fabric.directory());
   lock.Release();
+  NotifyServiceManager();
   WaitUntil(Duration::max(), [&] { return lock.IsDirectoryRemoved() || should_stop(); });
   lock.Acquire();
   if (!lock.IsDirectoryRemoved()) RemoveFabric(run_directory, fabric.directory());

@@ -101,6 +101,24 @@ def test_partly_written_action_does_not_hide_later_ones(fabric):
     assert result.returncode == 3 and "actions.jsonl" in result.stderr
 
 
+@pytest.mark.parametrize("is_abstract", [False, True])
+def test_foreground_notifies_systemd_once_ports_accept_clients(make_fabric, tmp_path, is_abstract):
+    fabric = make_fabric()
+    fabric.generate()
+    name = f"@suvi-test-{os.getpid()}" if is_abstract else str(tmp_path / "notify")
+    fabric.environment["NOTIFY_SOCKET"] = name
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager:
+        manager.bind("\0" + name[1:] if is_abstract else name)
+        manager.settimeout(30)
+        with fabric.spawn("up", fabric.topology, "--foreground", *format_settings()) as process:
+            try:
+                assert manager.recv(64) == b"READY=1"
+                fabric.connect_host(7)
+            finally:
+                process.terminate()
+    assert process.returncode == 0
+
+
 @pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="needs systemd")
 def test_systemd_unit_is_valid_and_outlasts_an_oom_killed_switch(tmp_path):
     text = (REPOSITORY / "packaging/suvi@.service.in").read_text()
