@@ -23,6 +23,7 @@ Link::Link(SwitchContext& context, PortIndex port, PhysicalLayer& physical_layer
       port_(port),
       status_(physical_layer.GetPortStatus(port)),
       session_(context, context.config.ports[port].neighbor),
+      lease_(context.limits, context.driver_time),
       queue_(context, port) {
   counters_.is_up.Set(0);
   counters_.is_degraded.Set(0);
@@ -58,8 +59,9 @@ void Link::CheckLiveness() {
   const bool is_silent =
       context_.now - session_.proof_time() > limits.overdue_interval + overdue_margin_;
   // The neighbor was only late. On an overloaded machine it will be again.
-  if (is_overdue_ && !is_silent && is_up_) overdue_margin_ += limits.probe_period;
-  is_overdue_ = is_up_ && is_silent;
+  if (is_silent_ && !is_silent && is_up_) overdue_margin_ += limits.probe_period;
+  is_silent_ = is_up_ && is_silent;
+  lease_.CheckExpiry(context_.driver_time);
   if (context_.driver_time < session_.expiry_time()) return;
   quality_.RecordDown();
   RenewSession();
@@ -75,6 +77,7 @@ void Link::UpdateSessionState() {
   is_up_ = session_.is_up();
   // A returning link that looked idle for as long as the smoothing lasts would attract all flows.
   if (is_up_) utilization_ = 1;
+  lease_ = SendLease(context_.limits, context_.driver_time);
   reader_.Reset();
   next_sequence_ = 0;
   suspected_lost_count_ = 0;
@@ -113,9 +116,12 @@ void Link::EndPeriod() {
   }
 }
 
-void Link::HandleLossReport(uint16_t lost_datagram_count) {
-  const auto increase = static_cast<int16_t>(lost_datagram_count - outgoing_lost_count_);
-  outgoing_lost_count_ = lost_datagram_count;
+void Link::HandleProbe(const Probe& probe) {
+  if (probe.acknowledged_sequence != 0) {
+    lease_.HandleEcho(probe.acknowledged_sequence, context_.driver_time);
+  }
+  const auto increase = static_cast<int16_t>(probe.lost_datagram_count - outgoing_lost_count_);
+  outgoing_lost_count_ = probe.lost_datagram_count;
   if (increase <= 0) return;
   counters_.lost_datagrams.Add(increase);
   quality_.RecordLost(increase);
@@ -127,7 +133,8 @@ void Link::Transmit(bool is_period_start, Bytes probe, DatagramWriter& writer) {
     writer.Begin(port_, {session_.send_token(), next_sequence_});
     // Probes do not wait for budget: on a slow link one data packet can outlast the dead interval.
     if (!probe.empty()) writer.AddRecord(probe);
-    queue_.Write(status_.send_budget, writer, physical_layer_);
+    queue_.WriteAcks(status_.send_budget, writer);
+    if (CanSendData()) queue_.WriteData(status_.send_budget, writer, physical_layer_);
     writer.Finish();
     next_sequence_ += writer.datagram_count();
     quality_.RecordSent(writer.datagram_count());
@@ -149,7 +156,8 @@ void Link::SendHello(const Hello& hello) {
 TimePoint Link::GetDeadline(bool has_demand) const {
   if (!is_up_) return kNever;
   const TimePoint expiry_time = context_.now + (session_.expiry_time() - context_.driver_time);
-  if (!has_demand && queue_.byte_count() == 0) return expiry_time;
+  const bool has_data = CanSendData() && (has_demand || queue_.byte_count() > 0);
+  if (!has_data && !queue_.has_acks()) return expiry_time;
   return std::min(expiry_time, GetNextSendTime(context_.now, status_.rate, status_.send_budget));
 }
 

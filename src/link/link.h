@@ -3,7 +3,9 @@
 #include "link/link_quality.h"
 #include "link/link_queue.h"
 #include "link/record_reader.h"
+#include "link/send_lease.h"
 #include "link/session.h"
+#include "wire/probe_record.h"
 
 namespace suvi {
 
@@ -28,9 +30,9 @@ class Link {
   [[nodiscard]] bool is_up() const { return is_up_; }
   [[nodiscard]] bool is_degraded() const { return quality_.is_degraded(); }
   [[nodiscard]] bool is_failing() const { return quality_.is_failing(); }
-  // The neighbor has missed a probe. Avoiding it from then on limits the damage of a failure long
-  // before the dead interval ends, and costs little if it was only late.
-  [[nodiscard]] bool is_overdue() const { return is_up_ && is_overdue_; }
+  // The neighbor has missed a probe, or the lease has expired. Avoiding it from then on limits the
+  // damage of a failure long before the dead interval ends, and costs little if it was only late.
+  [[nodiscard]] bool is_overdue() const { return is_up_ && (is_silent_ || !CanSendData()); }
   [[nodiscard]] const PortStatus& status() const { return status_; }
   // Smoothed transmit rate plus queue, relative to the link rate.
   [[nodiscard]] float load() const { return load_; }
@@ -52,9 +54,11 @@ class Link {
   // Updates the other measurements at the end of a probe period.
   void EndPeriod();
 
-  // The loss report that the next probe carries, and the one in a probe from the neighbor.
+  // What the next probe carries.
   [[nodiscard]] uint16_t lost_datagram_count() const { return reported_lost_count_; }
-  void HandleLossReport(uint16_t lost_datagram_count);
+  [[nodiscard]] uint32_t GetTimestamp() const { return lease_.GetTimestamp(context_.driver_time); }
+  // Takes the echo and the loss report from the neighbor's newest probe.
+  void HandleProbe(const Probe& probe);
 
   // Sends the hello if one is due, `probe` unless it is empty, and what the budget allows.
   void Transmit(bool is_period_start, Bytes probe, DatagramWriter& writer);
@@ -62,6 +66,7 @@ class Link {
   [[nodiscard]] TimePoint GetDeadline(bool has_demand) const;
 
  private:
+  [[nodiscard]] bool CanSendData() const { return lease_.AllowsData(context_.driver_time); }
   void UpdateSessionState();
   void SendHello(const Hello& hello);
 
@@ -71,10 +76,11 @@ class Link {
   LinkCounters& counters_;
   PortIndex port_;
   bool is_up_ = false;
-  bool is_overdue_ = false;
+  bool is_silent_ = false;
   Duration overdue_margin_{};
   PortStatus status_;
   Session session_;
+  SendLease lease_;
   LinkQueue queue_;
   RecordReader reader_;
   LinkQuality quality_;

@@ -12,6 +12,7 @@ class LinkQueue {
 
   [[nodiscard]] size_t byte_count() const { return byte_count_; }
   [[nodiscard]] size_t packet_count() const { return data_.size() + acks_.size(); }
+  [[nodiscard]] bool has_acks() const { return !acks_.empty(); }
 
   // Takes the packet, and discards it if its queue is full.
   void Push(Packet* packet) {
@@ -36,13 +37,14 @@ class LinkQueue {
     }
   }
 
-  // Writes records until `writer` has used `budget` bytes, and discards expired ones.
-  void Write(double budget, DatagramWriter& writer, PhysicalLayer& physical_layer) {
-    const auto has_budget = [&] { return static_cast<double>(writer.byte_count()) < budget; };
-    while (!acks_.empty() && has_budget()) writer.AddPacket(Pop(acks_));
+  // Both write records until `writer` has used `budget` bytes. Expired copies are discarded.
+  void WriteAcks(double budget, DatagramWriter& writer) {
+    while (!acks_.empty() && HasBudget(budget, writer)) writer.AddPacket(Pop(acks_));
+  }
+  void WriteData(double budget, DatagramWriter& writer, PhysicalLayer& physical_layer) {
     const double units_per_ns =
         kDelayUnitsPerTarget / static_cast<double>(context_.limits.queue_target.count());
-    while (!data_.empty() && has_budget()) {
+    while (!data_.empty() && HasBudget(budget, writer)) {
       Packet* packet = Pop(data_);
       const Duration wait = context_.now - packet->queue_time;
       // The last copy is sent however old it is, since the link would otherwise stay idle.
@@ -62,6 +64,10 @@ class LinkQueue {
   }
 
  private:
+  static bool HasBudget(double budget, const DatagramWriter& writer) {
+    return static_cast<double>(writer.byte_count()) < budget;
+  }
+
   // Also notes a short wait.
   bool CheckExpiry(Packet& packet, Duration wait) {
     const Duration timeout = context_.limits.queue_timeout;

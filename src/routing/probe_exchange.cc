@@ -33,13 +33,14 @@ void ProbeExchange::HandleAcknowledgment(uint32_t sequence) {
   });
 }
 
-Bytes ProbeExchange::BuildProbe(uint16_t lost_datagram_count, uint8_t* buffer) {
+Bytes ProbeExchange::BuildProbe(uint32_t timestamp, uint16_t lost_datagram_count, uint8_t* buffer) {
   uint8_t* entries = buffer + kProbeHeaderSize;
   ByteWriter writer(entries);
   for (const uint16_t block : unacknowledged_blocks_) {
     writer.Write<uint16_t>(block);
     writer.WriteBytes(Bytes(advertised_).subspan(block * kProbeBlockSize, kProbeBlockSize));
   }
+  if (timestamp != 0 && IsAfter(timestamp, next_sequence_)) next_sequence_ = timestamp;
   const Probe probe{next_sequence_, received_sequence_, lost_datagram_count,
                     Bytes(entries, writer.size())};
   next_sequence_ = std::max(next_sequence_ + 1, 1U);

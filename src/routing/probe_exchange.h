@@ -26,8 +26,9 @@ class ProbeExchange {
     MarkChanged(offset / kProbeBlockSize);
   }
 
-  // Builds the next probe in `buffer`, which has GetMaxProbeSize bytes.
-  Bytes BuildProbe(uint16_t lost_datagram_count, uint8_t* buffer);
+  // Builds the next probe in `buffer`, which has GetMaxProbeSize bytes. Its sequence is
+  // `timestamp`, unless an earlier probe has used that, so its acknowledgment is also an echo.
+  Bytes BuildProbe(uint32_t timestamp, uint16_t lost_datagram_count, uint8_t* buffer);
   static size_t GetMaxProbeSize(size_t vector_size) {
     return kProbeHeaderSize + vector_size / kProbeBlockSize * kProbeEntrySize;
   }
@@ -60,7 +61,7 @@ class ProbeExchange {
 
   std::vector<uint8_t> advertised_;
   std::vector<uint8_t> received_;
-  // For each block, the first probe that carries its latest change; zero once acknowledged.
+  // For each block, the lowest sequence that carries its latest change; zero once acknowledged.
   std::vector<uint32_t> change_sequences_;
   std::vector<uint16_t> unacknowledged_blocks_;
   // Never zero.

@@ -266,7 +266,9 @@ void RouteTable::AdvertiseLoadBlock(size_t block) {
 Bytes RouteTable::PollProbe(PortIndex port, bool is_period_start) {
   if (!up_ports_.contains(port) || !(is_period_start || urgent_ports_.contains(port))) return {};
   urgent_ports_.Erase(port);
-  return exchanges_[port].BuildProbe(links_[port].lost_datagram_count(), probe_buffer_.data());
+  const Link& link = links_[port];
+  return exchanges_[port].BuildProbe(link.GetTimestamp(), link.lost_datagram_count(),
+                                     probe_buffer_.data());
 }
 
 }  // namespace suvi

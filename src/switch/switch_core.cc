@@ -105,9 +105,7 @@ void SwitchCore::HandleSessionChange(PortIndex port) { routes_.HandleSessionChan
 bool SwitchCore::HandleRecord(PortIndex port, Bytes record) {
   if (GetRecordType(record) == RecordType::kProbe) {
     const std::optional<Probe> probe = ParseProbe(record);
-    if (probe && routes_.HandleProbe(port, *probe)) {
-      links_[port].HandleLossReport(probe->lost_datagram_count);
-    }
+    if (probe && routes_.HandleProbe(port, *probe)) links_[port].HandleProbe(*probe);
     return probe.has_value();
   }
   const std::optional<RoutedRecord> routed = RoutedRecord::Parse(record);

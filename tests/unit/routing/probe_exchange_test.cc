@@ -13,7 +13,7 @@ constexpr size_t kVectorSize = 480;
 // Returns the size of the probe.
 size_t SendProbe(ProbeExchange& sender, ProbeExchange& receiver, bool is_lost) {
   std::vector<uint8_t> buffer(ProbeExchange::GetMaxProbeSize(kVectorSize));
-  const Bytes record = sender.BuildProbe(0, buffer.data());
+  const Bytes record = sender.BuildProbe(0, 0, buffer.data());
   if (!is_lost) receiver.HandleProbe(ParseProbe(record).value(), [](size_t /*block*/) {});
   return record.size();
 }
