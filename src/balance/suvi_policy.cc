@@ -27,13 +27,18 @@ constexpr float kMultiplierRecovery = 0.001F;
 // Multipliers that were learned for other capacities mislead, and would herd onto a returning
 // spine. A change of the capacity to a rack by one part in this many resets them.
 constexpr float kRecoveryPerCapacityChange = 8;
-// The balance promise allows no traffic at all on a full path beside a half-empty one. So a hop is
-// excluded while its path is that much busier than the best, once its multiplier has fallen without
-// effect. Excluding it sooner would make the shares oscillate.
+// Under the first utilization, while the rack's traffic sees the second on average, a multiplier
+// grows by this factor each step up to kMaxBoostedMultiplier. The usual steps would leave the hop
+// nearly idle for half a window of the balance promise.
+constexpr float kColdUtilization = 0.55F;
+constexpr float kHotUtilization = 0.8F;
+constexpr float kColdBoostFactor = 1.5F;
+constexpr float kMaxBoostedMultiplier = 0.5F;
+// A hop can be excluded once its multiplier has fallen to this without effect; any sooner, the
+// shares would oscillate. A rack whose packets are this many load intervals apart cannot cause
+// that.
 constexpr float kMaxExcludedMultiplier = 0.5F;
-constexpr float kExclusionUtilization = 0.8F;
-constexpr float kExclusionMargin = 0.3F;
-constexpr float kReadmissionMargin = 0.1F;
+constexpr uint32_t kSparseIntervalCount = 4;
 // Small enough to earn no credit. A share of zero would mark the hop as new.
 constexpr float kExcludedShareFactor = 0.001F;
 // Bounds how long a hop is favored or avoided for past traffic, in packets.
@@ -45,6 +50,11 @@ constexpr float kMaxQueuePackets = 4;
 // be shorter from adding up to more than credit can make up for.
 constexpr float kReservedPackets = 6;
 constexpr float kMaxReservedPackets = 32;
+
+// The part of a path's cost and load that does not depend on its queue.
+float GetBaseLoad(float utilization) {
+  return 1 - kUtilizationWeight * (1 - std::max(utilization, kUtilizationFloor));
+}
 
 }  // namespace
 
@@ -67,8 +77,9 @@ SuviPolicy::HopState* SuviPolicy::RefreshHops(RackId rack) {
   } else if (state.load_interval_index == context_.load_interval_index) {
     return hops;
   }
+  const uint32_t interval_count = context_.load_interval_index - state.load_interval_index;
   state.load_interval_index = context_.load_interval_index;
-  UpdateShares(rack, hops);
+  UpdateShares(rack, hops, interval_count >= kSparseIntervalCount);
   return hops;
 }
 
@@ -88,73 +99,75 @@ void SuviPolicy::FollowRoute(RackId rack, HopState* hops) {
   state.route_version = route.version;
 }
 
-void SuviPolicy::UpdateExcludedHops(RackState& state, const HopState* hops,
-                                    const Congestion& congestion) {
-  float lowest = 1;
+void SuviPolicy::UpdateShares(RackId rack, HopState* hops, bool is_sparse) {
+  RackState& state = racks_[rack];
+  const Congestion congestion = estimator_.Estimate(rack, state.next_hops);
+  PortSet excludable_hops;
   for (const PortIndex port : state.next_hops) {
-    lowest = std::min(lowest, congestion.utilizations[port]);
-  }
-  const PortSet previous = std::exchange(state.excluded_hops, {});
-  for (const PortIndex port : state.next_hops) {
-    const float limit = previous.contains(port)
-                            ? std::max(lowest + kReadmissionMargin, kUtilizationFloor)
-                            : std::max(lowest + kExclusionMargin, kExclusionUtilization);
-    if (hops[port].multiplier <= kMaxExcludedMultiplier && congestion.utilizations[port] >= limit) {
-      state.excluded_hops.Insert(port);
+    if (is_sparse || hops[port].multiplier <= kMaxExcludedMultiplier) {
+      excludable_hops.Insert(port);
     }
   }
+  state.exclusion.Update(state.next_hops, excludable_hops, congestion, routes_.period_index());
+  UpdateMultipliers(rack, hops, congestion);
+
+  float total = 0;
+  for (const PortIndex port : state.next_hops) {
+    HopState& hop = hops[port];
+    const float queue = congestion.queues[port] * congestion.gain_factor;
+    const float cost = GetBaseLoad(congestion.utilizations[port]) + kQueueCostWeight * queue;
+    hop.share = hop.capacity_bps * hop.multiplier / std::max(cost, kMinCost);
+    if (state.exclusion.hops().contains(port)) hop.share *= kExcludedShareFactor;
+    total += hop.share;
+  }
+  for (const PortIndex port : state.next_hops) hops[port].share /= total;
 }
 
-void SuviPolicy::UpdateShares(RackId rack, HopState* hops) {
+void SuviPolicy::UpdateMultipliers(RackId rack, HopState* hops, const Congestion& congestion) {
   const PortSet next_hops = racks_[rack].next_hops;
-  const Congestion congestion = estimator_.Estimate(rack, next_hops);
-  UpdateExcludedHops(racks_[rack], hops, congestion);
-  std::array<float, kMaxLinksPerSwitch> costs;
   std::array<float, kMaxLinksPerSwitch> loads;
   float weighted_load = 0;
-  float old_total = 0;
+  float weighted_utilization = 0;
+  float total_share = 0;
   const auto choice_count = static_cast<float>(std::exchange(racks_[rack].choice_count, 0));
   const float queue_weight = kQueueLoadWeight * std::min(choice_count / kFullGainChoiceCount, 1.0F);
   for (const PortIndex port : next_hops) {
-    const float utilization = std::max(congestion.utilizations[port], kUtilizationFloor);
-    const float base = 1 - kUtilizationWeight * (1 - utilization);
-    const float queue = congestion.queues[port] * congestion.gain_factor;
-    costs[port] = std::max(base + kQueueCostWeight * queue, kMinCost);
     // The multiplier integrates a queue that is itself an integral, so its gain falls twice.
-    loads[port] = base + queue_weight * std::min(queue * congestion.gain_factor, kQueueCeiling);
+    const float queue = congestion.queues[port] * congestion.gain_factor * congestion.gain_factor;
+    loads[port] =
+        GetBaseLoad(congestion.utilizations[port]) + queue_weight * std::min(queue, kQueueCeiling);
     weighted_load += hops[port].share * loads[port];
-    old_total += hops[port].share;
+    weighted_utilization += hops[port].share * congestion.utilizations[port];
+    total_share += hops[port].share;
   }
 
   const auto gain = static_cast<float>(context_.config.settings.share_gain);
+  const bool is_hot = weighted_utilization >= kHotUtilization * total_share;
   float highest = 0;
   for (const PortIndex port : next_hops) {
-    if (hops[port].share > 0) {
-      const float difference = weighted_load / old_total - loads[port];
-      hops[port].multiplier *=
-          1 + gain * std::clamp(difference, -kMaxLoadDifference, kMaxLoadDifference);
-    }
-    highest = std::max(highest, hops[port].multiplier);
-  }
-
-  float total = 0;
-  for (const PortIndex port : next_hops) {
     HopState& hop = hops[port];
-    hop.multiplier /= highest;
-    hop.multiplier =
-        std::max(kMinMultiplier, hop.multiplier + kMultiplierRecovery * (1 - hop.multiplier));
-    hop.share = hop.capacity_bps * hop.multiplier / costs[port];
-    if (racks_[rack].excluded_hops.contains(port)) hop.share *= kExcludedShareFactor;
-    total += hop.share;
+    if (hop.share > 0) {
+      const float difference = weighted_load / total_share - loads[port];
+      hop.multiplier *= 1 + gain * std::clamp(difference, -kMaxLoadDifference, kMaxLoadDifference);
+    }
+    if (is_hot && congestion.utilizations[port] < kColdUtilization &&
+        hop.multiplier < kMaxBoostedMultiplier) {
+      hop.multiplier *= kColdBoostFactor;
+    }
+    highest = std::max(highest, hop.multiplier);
   }
-  for (const PortIndex port : next_hops) hops[port].share /= total;
+  for (const PortIndex port : next_hops) {
+    const float multiplier = hops[port].multiplier / highest;
+    hops[port].multiplier =
+        std::max(kMinMultiplier, multiplier + kMultiplierRecovery * (1 - multiplier));
+  }
 }
 
 PortIndex SuviPolicy::ChooseHop(RackId rack, uint32_t /*flow_hash*/, PortSet candidates,
                                 bool follows_idle_gap) {
   const HopState* hops = RefreshHops(rack);
   ++racks_[rack].choice_count;
-  const PortSet preferred = candidates - racks_[rack].excluded_hops;
+  const PortSet preferred = candidates - racks_[rack].exclusion.hops();
   if (!preferred.empty()) candidates = preferred;
   double least_backlog = std::numeric_limits<double>::max();
   for (const PortIndex port : candidates) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "balance/congestion_estimator.h"
+#include "balance/hop_exclusion.h"
 #include "balance/policy.h"
 
 namespace suvi {
@@ -37,8 +38,7 @@ class SuviPolicy : public Policy {
   };
 
   struct RackState {
-    // Hops that get no new flowlet while another can.
-    PortSet excluded_hops;
+    HopExclusion exclusion;
     // Of the route that the hops were last adjusted to.
     PortSet next_hops;
     float capacity_bps = 0;
@@ -55,9 +55,9 @@ class SuviPolicy : public Policy {
   // Returns the rack's hops with shares that are current. Racks without traffic cost nothing.
   HopState* RefreshHops(RackId rack);
   void FollowRoute(RackId rack, HopState* hops);
-  static void UpdateExcludedHops(RackState& state, const HopState* hops,
-                                 const Congestion& congestion);
-  void UpdateShares(RackId rack, HopState* hops);
+  // `is_sparse` says that the rack's last packet was several load intervals ago.
+  void UpdateShares(RackId rack, HopState* hops, bool is_sparse);
+  void UpdateMultipliers(RackId rack, HopState* hops, const Congestion& congestion);
 
   SwitchContext& context_;
   const RouteTable& routes_;

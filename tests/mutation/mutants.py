@@ -23,7 +23,7 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit("balance/hop_selector.cc", "flowlet->epoch != epoch", "false"),
     ],
     "full_hop_is_excluded": [
-        Edit("balance/suvi_policy.cc", "kExclusionUtilization = 0.8F", "kExclusionUtilization = 2"),
+        Edit("balance/hop_exclusion.cc", "kExclusionUtilization = 0.8F", "kExclusionUtilization = 2"),
     ],
     "degraded_hop_takes_the_overflow": [
         Edit(ROUTES, "kOverflowStartLoad = 0.84F", "kOverflowStartLoad = 9"),
