@@ -115,10 +115,10 @@ class WindowSchedule {
   std::vector<bool> is_loaded_;
 };
 
-// Finds cold paths in one steady window.
+// Finds the paths that were cold during `period_count` periods without a fault.
 class ColdPathFinder {
  public:
-  ColdPathFinder(const Evidence& evidence, uint32_t first_bin)
+  ColdPathFinder(const Evidence& evidence, uint32_t first_bin, int period_count)
       : state_(evidence.topology), has_cold_path_(evidence.topology.addresses.rack_count()) {
     const FabricEvidence& fabric = evidence.fabric;
     const Duration begin = first_bin * kBinPeriods * evidence.probe_period();
@@ -130,11 +130,11 @@ class ColdPathFinder {
       if (drain.time <= begin) is_drained_[drain.wire] = drain.is_drained;
     }
     for (WireIndex wire = 0; wire < fabric.link_load.bytes.size(); ++wire) {
-      const auto bytes = fabric.link_load.SumBytes(wire, first_bin * kBinPeriods, kWindowPeriods);
+      const auto bytes = fabric.link_load.SumBytes(wire, first_bin * kBinPeriods, period_count);
       const Rate rate = Rate::FromBitsPerSecond(state_.GetLink(wire).rate_bps);
       common_loss_fraction_ = std::min(common_loss_fraction_, state_.GetLink(wire).loss_fraction);
       utilizations_.push_back(static_cast<double>(bytes) /
-                              rate.GetBytesIn(kWindowPeriods * evidence.probe_period()));
+                              rate.GetBytesIn(period_count * evidence.probe_period()));
     }
   }
 
@@ -178,11 +178,32 @@ class ColdPathFinder {
   std::vector<std::vector<bool>> has_cold_path_;
 };
 
+// A rack that offers nothing sends only its backlog. That load steps whenever a backlogged flow
+// ends, which the schedule does not show. Such traffic therefore counts only if it was on the hot
+// wire after its alternative had been cold for the settling time.
+bool IsUnsettledBacklog(const Evidence& evidence, uint32_t first_bin,
+                        const SampledTraffic& traffic) {
+  const std::vector<uint64_t>& offered_bytes = evidence.hosts.offered_bytes[traffic.source];
+  constexpr uint32_t kSettlingBinCount = kSettlingPeriods / kBinPeriods;
+  for (uint32_t bin = first_bin; bin < first_bin + kWindowBinCount; ++bin) {
+    if (bin < offered_bytes.size() && offered_bytes[bin] > 0) return false;
+  }
+  for (uint32_t index = 0; index < kWindowBinCount; ++index) {
+    if ((traffic.bin_mask >> index & 1) != 0 &&
+        ColdPathFinder(evidence, first_bin + index - kSettlingBinCount, kSettlingPeriods)
+            .HasColdPath(traffic)) {
+      return false;
+    }
+  }
+  return traffic.bin_mask != 0;
+}
+
 void CheckHotWindow(const Evidence& evidence, const HotWindow& window, ColdPathFinder& finder,
                     Violations& violations, BalanceFigures& figures) {
   bool is_loaded_by_fallback = false;
   for (const SampledTraffic& traffic : window.traffic) {
-    if (!finder.HasColdPath(traffic)) continue;
+    if (!finder.HasColdPath(traffic) || IsUnsettledBacklog(evidence, window.first_bin, traffic))
+      continue;
     if (traffic.is_hashed || window.fallback_share >= kFallbackShare) {
       is_loaded_by_fallback = true;
       continue;
@@ -216,7 +237,7 @@ Verdict JudgeBalance(const Evidence& evidence, BalanceFigures& figures) {
     if (schedule.IsSteady(window.first_bin)) windows_by_bin[window.first_bin].push_back(&window);
   }
   for (const auto& [first_bin, windows] : windows_by_bin) {
-    ColdPathFinder finder(evidence, first_bin);
+    ColdPathFinder finder(evidence, first_bin, kWindowPeriods);
     for (const HotWindow* window : windows) {
       CheckHotWindow(evidence, *window, finder, verdict.violations, figures);
     }

@@ -74,12 +74,12 @@ struct FailoverRecord {
 };
 
 struct SampledTraffic {
-  bool operator==(const SampledTraffic&) const = default;
-
   RackId source = 0;
   RackId destination = 0;
   // A switch in fallback placed its flow, on this wire or upstream.
   bool is_hashed = false;
+  // Bit N is set if it was sampled in bin N of the window; zero if that is unknown.
+  uint16_t bin_mask = 0;
 };
 
 // A wire that averaged over 90% in the balance window that starts at bin `first_bin`.

@@ -73,7 +73,7 @@ Json Encode(const Value& value) {
     return value.Get();
   } else if constexpr (std::is_same_v<Value, SampledTraffic>) {
     // A loaded fabric has millions of these, so they carry no field names.
-    return std::tie(value.source, value.destination, value.is_hashed);
+    return std::tie(value.source, value.destination, value.is_hashed, value.bin_mask);
   } else if constexpr (std::is_enum_v<Value>) {
     return GetName(value);
   } else if constexpr (std::ranges::range<Value>) {
@@ -98,6 +98,7 @@ void Decode(const Json& json, Value& value) {
     value.Set(json.get<uint64_t>());
   } else if constexpr (std::is_same_v<Value, SampledTraffic>) {
     value = {json.at(0), json.at(1), json.at(2)};
+    if (json.size() > 3) json[3].get_to(value.bin_mask);
   } else if constexpr (std::is_enum_v<Value>) {
     value = ParseEnum<Value>(json.get<std::string>(), "name");
   } else if constexpr (std::ranges::range<Value>) {
