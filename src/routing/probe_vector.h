@@ -77,9 +77,13 @@ class ProbeLayout {
            std::min<uint8_t>(vector[GetDistanceOffset(rack)] & ~kDegradedFlag, kUnreachable);
   }
 
+  [[nodiscard]] bool IsDegraded(Bytes vector, RackId rack) const {
+    return (vector[GetDistanceOffset(rack)] & kDegradedFlag) != 0;
+  }
+
   [[nodiscard]] Advertisement Read(Bytes vector, RackId rack) const {
     const uint32_t capacity = LoadInteger<uint16_t>(&vector[GetCapacityOffset(rack)]);
-    return {ReadDistance(vector, rack), (vector[GetDistanceOffset(rack)] & kDegradedFlag) != 0,
+    return {ReadDistance(vector, rack), IsDegraded(vector, rack),
             std::bit_cast<float>(std::clamp(capacity, kMinCapacityCode, kMaxCapacityCode) << 15),
             LoadInteger<uint32_t>(&vector[GetIncarnationOffset(rack)])};
   }

@@ -7,6 +7,8 @@ namespace {
 constexpr float kUnlimitedCapacity = 1e15F;
 // A queue of a fifth of load_horizon, which the probes' levels can still tell from none.
 constexpr float kLongQueueLoad = 1.2F;
+// Above the load that an idle but degraded link reports.
+constexpr float kMaxSpareLoad = 0.75F;
 // Degraded hops take traffic once the best healthy path has the first load, which is below what the
 // balance promise allows, and until it has been under the second for kOverflowPeriods.
 constexpr float kOverflowStartLoad = 0.84F;
@@ -27,7 +29,7 @@ RouteTable::RouteTable(SwitchContext& context, const std::vector<Link>& links)
       routes_(context.config.addresses.rack_count()),
       histories_(routes_.size()),
       exchanges_(links.size(), ProbeExchange(layout_.size())),
-      link_inputs_(links.size()),
+      link_rates_(links.size()),
       link_load_levels_(links.size()),
       is_stale_(routes_.size()),
       probe_buffer_(ProbeExchange::GetMaxProbeSize(layout_.size())) {
@@ -47,6 +49,10 @@ float RouteTable::GetPathCapacity(RackId rack, PortIndex port) const {
 
 bool RouteTable::HasLongQueue(RackId rack, PortIndex port) const {
   return routes_[rack].next_hops.contains(port) && GetPathLoad(rack, port) >= kLongQueueLoad;
+}
+
+bool RouteTable::HasSpareCapacity(RackId rack, PortIndex port) const {
+  return routes_[rack].next_hops.contains(port) && GetPathLoad(rack, port) <= kMaxSpareLoad;
 }
 
 bool RouteTable::HasProbesFromLiveNeighbors() const {
@@ -82,13 +88,18 @@ bool RouteTable::HandleProbe(PortIndex port, const Probe& probe) {
 
 void RouteTable::CheckLinks(bool is_transit_drained) {
   PortSet drained_ports;
-  overdue_ports_ = {};
+  const PortSet were_failing = std::exchange(failing_ports_, {});
+  const PortSet were_overdue = std::exchange(overdue_ports_, {});
   for (size_t port = 0; port < links_.size(); ++port) {
     const Link& link = links_[port];
     if (link.status().is_drained) drained_ports.Insert(port);
+    if (link.is_failing()) failing_ports_.Insert(port);
     if (link.is_overdue()) overdue_ports_.Insert(port);
-    const LinkInputs inputs{link.status().rate, link.is_failing(), link.is_overdue()};
-    if (inputs != std::exchange(link_inputs_[port], inputs)) MarkRoutesStale(port);
+    if (std::exchange(link_rates_[port], link.status().rate) != link.status().rate ||
+        link.is_failing() != were_failing.contains(port) ||
+        link.is_overdue() != were_overdue.contains(port)) {
+      MarkRoutesStale(port);
+    }
   }
   if (drained_ports == drained_ports_ && is_transit_drained == is_transit_drained_) return;
   drained_ports_ = drained_ports;
@@ -138,11 +149,8 @@ RouteChanges RouteTable::UpdateRoutes() {
 
 PortSet RouteTable::FindHealthyHops(RackId rack, PortSet hops) const {
   PortSet healthy_hops;
-  for (const PortIndex port : hops) {
-    if (!link_inputs_[port].is_failing &&
-        !layout_.Read(exchanges_[port].received(), rack).is_degraded) {
-      healthy_hops.Insert(port);
-    }
+  for (const PortIndex port : hops - failing_ports_) {
+    if (!layout_.IsDegraded(exchanges_[port].received(), rack)) healthy_hops.Insert(port);
   }
   return healthy_hops;
 }

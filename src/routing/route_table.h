@@ -54,6 +54,8 @@ class RouteTable {
   }
   // Whether `port` is a next hop whose best path has a queue of about half a round trip or more.
   [[nodiscard]] bool HasLongQueue(RackId rack, PortIndex port) const;
+  // Whether `port` is a next hop whose best path is far from full.
+  [[nodiscard]] bool HasSpareCapacity(RackId rack, PortIndex port) const;
   [[nodiscard]] float GetPathCapacity(RackId rack, PortIndex port) const;
   // Prepare for GetAdvertisedLoad, and for GetRoute.
   void PrefetchLoad(RackId rack, PortIndex port) const {
@@ -80,14 +82,6 @@ class RouteTable {
   Bytes PollProbe(PortIndex port, bool is_period_start);
 
  private:
-  struct LinkInputs {
-    bool operator==(const LinkInputs&) const = default;
-
-    Rate rate;
-    bool is_failing = false;
-    bool is_overdue = false;
-  };
-
   struct RouteHistory {
     // The shortest distance so far, and the highest capacity at that distance.
     Advertisement best_summary;
@@ -111,7 +105,7 @@ class RouteTable {
   std::vector<Route> routes_;
   std::vector<RouteHistory> histories_;
   std::vector<ProbeExchange> exchanges_;
-  std::vector<LinkInputs> link_inputs_;
+  std::vector<Rate> link_rates_;
   std::vector<uint8_t> link_load_levels_;
   std::vector<RackId> stale_racks_;
   std::vector<bool> is_stale_;
@@ -119,6 +113,7 @@ class RouteTable {
   PortSet up_ports_;
   PortSet tor_ports_;
   PortSet drained_ports_;
+  PortSet failing_ports_;
   PortSet overdue_ports_;
   // Some rack may need UpdateOverflow.
   bool has_avoided_hops_ = false;

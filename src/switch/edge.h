@@ -45,6 +45,9 @@ class Edge : private RecordRouter {
   [[nodiscard]] bool HasLongQueue(RackId rack, PortIndex port) const override {
     return forwarder_.routes().HasLongQueue(rack, port);
   }
+  [[nodiscard]] bool HasSpareCapacity(RackId rack, PortIndex port) const override {
+    return forwarder_.routes().HasSpareCapacity(rack, port);
+  }
   void PrefetchRoute(RackId rack, uint32_t flow_hash) const override {
     forwarder_.selector().PrefetchState(rack, flow_hash);
   }

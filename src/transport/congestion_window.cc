@@ -41,7 +41,7 @@ void CongestionWindow::RecordArrivals(uint32_t count, uint8_t queue_delay, TimeP
   } else {
     ApplyDctcpLaw(count, relative_delay > kDctcpMarkDelay, now, round_trip);
   }
-  size_ = std::max(size_, packet_size() * kMinWindowPackets);
+  ApplyFloor();
   // A pause was computed for a queue that has drained since.
   if (size_ >= packet_size()) pacing_time_ = {};
 }
@@ -49,8 +49,11 @@ void CongestionWindow::RecordArrivals(uint32_t count, uint8_t queue_delay, TimeP
 void CongestionWindow::RecordCongestionLoss(size_t byte_count) {
   const auto bytes = static_cast<double>(byte_count);
   const double lost_fraction = bytes / std::max(size_, in_flight_ + bytes);
-  size_ = std::max(size_ * (1 - lost_fraction / 2), packet_size() * kMinWindowPackets);
+  size_ *= 1 - lost_fraction / 2;
+  ApplyFloor();
 }
+
+void CongestionWindow::ApplyFloor() { size_ = std::max(size_, packet_size() * kMinWindowPackets); }
 
 void CongestionWindow::ApplyDelayLaw(uint32_t count, double relative_delay, Duration round_trip) {
   const double excess = relative_delay - kLineRateDelay;

@@ -54,6 +54,7 @@ class CongestionWindow {
     bool is_in_slow_start = true;
   };
 
+  void ApplyFloor();
   void ApplyDelayLaw(uint32_t count, double relative_delay, Duration round_trip);
   void ApplyDctcpLaw(uint32_t count, bool is_marked, TimePoint now, Duration round_trip);
   [[nodiscard]] double packet_size() const { return static_cast<double>(limits_.host_mtu); }

@@ -8,6 +8,8 @@ namespace {
 // first without backoff. By then a failed hop is avoided.
 constexpr int kEvenRetryCount = 1;
 constexpr int kMaxBackoffShift = 4;
+// Where probes show room, the path is lossy rather than congested, and waiting gains nothing.
+constexpr int kMaxUncongestedBackoffShift = 2;
 
 // Reads the states that an acknowledgment reports, for ascending sequences.
 class ReportCursor {
@@ -225,7 +227,11 @@ void IngressChannel::RecordProgress() {
 }
 
 void IngressChannel::ArmRetryTimer() {
-  const int shift = std::clamp(timeout_count_ - kEvenRetryCount, 0, kMaxBackoffShift);
+  int shift = std::clamp(timeout_count_ - kEvenRetryCount, 0, kMaxBackoffShift);
+  if (shift > kMaxUncongestedBackoffShift && !sent_.empty() && !is_host_failing_ &&
+      router_.HasSpareCapacity(destination_.rack, sent_.front()->hop.port)) {
+    shift = kMaxUncongestedBackoffShift;
+  }
   const Duration timeout = GetRetryTimeout();
   // A request is cheap, and must notice a host that returns well within hold_timeout.
   const bool is_request = sent_.empty() || sent_.front()->send_state == SendState::kReceived;

@@ -17,6 +17,10 @@ class RecordRouter {
   [[nodiscard]] virtual bool HasLongQueue(RackId /*rack*/, PortIndex /*port*/) const {
     return false;
   }
+  // Whether it is far from full.
+  [[nodiscard]] virtual bool HasSpareCapacity(RackId /*rack*/, PortIndex /*port*/) const {
+    return false;
+  }
   // Prepares for SendData of a packet of this flow.
   virtual void PrefetchRoute(RackId /*rack*/, uint32_t /*flow_hash*/) const {}
 
