@@ -181,29 +181,49 @@ class ColdPathFinder {
 // A rack that offers nothing sends only its backlog. That load steps whenever a backlogged flow
 // ends, which the schedule does not show. Such traffic therefore counts only if it was on the hot
 // wire after its alternative had been cold for the settling time.
-bool IsUnsettledBacklog(const Evidence& evidence, uint32_t first_bin,
-                        const SampledTraffic& traffic) {
-  const std::vector<uint64_t>& offered_bytes = evidence.hosts.offered_bytes[traffic.source];
-  constexpr uint32_t kSettlingBinCount = kSettlingPeriods / kBinPeriods;
-  for (uint32_t bin = first_bin; bin < first_bin + kWindowBinCount; ++bin) {
-    if (bin < offered_bytes.size() && offered_bytes[bin] > 0) return false;
-  }
-  for (uint32_t index = 0; index < kWindowBinCount; ++index) {
-    if ((traffic.bin_mask >> index & 1) != 0 &&
-        ColdPathFinder(evidence, first_bin + index - kSettlingBinCount, kSettlingPeriods)
-            .HasColdPath(traffic)) {
-      return false;
+class BacklogFilter {
+ public:
+  explicit BacklogFilter(const Evidence& evidence) : evidence_(evidence) {}
+
+  // `first_bin` starts a steady window, so the settling time before it exists and has no fault.
+  // It must not decrease from call to call.
+  bool IsUnsettled(uint32_t first_bin, const SampledTraffic& traffic) {
+    if (traffic.bin_mask == 0 || HasOfferedLoad(first_bin, traffic.source)) return false;
+    finders_.erase(finders_.begin(), finders_.lower_bound(first_bin));
+    for (uint32_t index = 0; index < kWindowBinCount; ++index) {
+      if ((traffic.bin_mask >> index & 1) != 0 &&
+          GetFinder(first_bin + index).HasColdPath(traffic)) {
+        return false;
+      }
     }
+    return true;
   }
-  return traffic.bin_mask != 0;
-}
+
+ private:
+  [[nodiscard]] bool HasOfferedLoad(size_t first_bin, RackId rack) const {
+    const std::vector<uint64_t>& offered_bytes = evidence_.hosts.offered_bytes[rack];
+    const size_t end_bin = std::min(first_bin + kWindowBinCount, offered_bytes.size());
+    for (size_t bin = first_bin; bin < end_bin; ++bin) {
+      if (offered_bytes[bin] > 0) return true;
+    }
+    return false;
+  }
+
+  ColdPathFinder& GetFinder(uint32_t end_bin) {
+    const uint32_t first_bin = end_bin - kSettlingPeriods / kBinPeriods;
+    return finders_.try_emplace(end_bin, evidence_, first_bin, kSettlingPeriods).first->second;
+  }
+
+  const Evidence& evidence_;
+  // Each covers the settling time that ends at its key. Building one visits every wire.
+  std::map<uint32_t, ColdPathFinder> finders_;
+};
 
 void CheckHotWindow(const Evidence& evidence, const HotWindow& window, ColdPathFinder& finder,
-                    Violations& violations, BalanceFigures& figures) {
+                    BacklogFilter& backlog, Violations& violations, BalanceFigures& figures) {
   bool is_loaded_by_fallback = false;
   for (const SampledTraffic& traffic : window.traffic) {
-    if (!finder.HasColdPath(traffic) || IsUnsettledBacklog(evidence, window.first_bin, traffic))
-      continue;
+    if (!finder.HasColdPath(traffic) || backlog.IsUnsettled(window.first_bin, traffic)) continue;
     if (traffic.is_hashed || window.fallback_share >= kFallbackShare) {
       is_loaded_by_fallback = true;
       continue;
@@ -236,10 +256,11 @@ Verdict JudgeBalance(const Evidence& evidence, BalanceFigures& figures) {
   for (const HotWindow& window : evidence.fabric.hot_windows) {
     if (schedule.IsSteady(window.first_bin)) windows_by_bin[window.first_bin].push_back(&window);
   }
+  BacklogFilter backlog(evidence);
   for (const auto& [first_bin, windows] : windows_by_bin) {
     ColdPathFinder finder(evidence, first_bin, kWindowPeriods);
     for (const HotWindow* window : windows) {
-      CheckHotWindow(evidence, *window, finder, verdict.violations, figures);
+      CheckHotWindow(evidence, *window, finder, backlog, verdict.violations, figures);
     }
   }
 

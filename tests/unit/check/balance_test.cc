@@ -1,4 +1,7 @@
+#include <nlohmann/json.hpp>
+
 #include "base/errors.h"
+#include "check/evidence_json.h"
 #include "check/fabric_state.h"
 #include "check/scripted_run.h"
 #include "check/verdict_matchers.h"
@@ -6,18 +9,20 @@
 namespace suvi {
 namespace {
 
+uint64_t GetPeriodBytes(double link_share) {
+  return static_cast<uint64_t>(link_share * kLinkRate.GetBytesIn(kPeriod));
+}
+
 // Sends from tor-0-0 to tor-1-0 over the two planes, at the given shares of the link rate.
 void LoadPlanes(ScriptedRun& run, int period_count, double first_share, double second_share,
                 std::optional<FallbackReason> fallback = std::nullopt) {
-  const auto get_bytes = [](double share) {
-    return static_cast<uint64_t>(share * kLinkRate.GetBytesIn(kPeriod));
-  };
   run.Advance(period_count, [&] {
-    run.Offer(0, get_bytes(first_share + second_share));
-    run.Send({"tor-0-0"}, "agg-0-0", "tor-1-0", get_bytes(first_share),
+    run.Offer(0, GetPeriodBytes(first_share + second_share));
+    run.Send({"tor-0-0"}, "agg-0-0", "tor-1-0", GetPeriodBytes(first_share),
              [&](HeaderSample& sample) { sample.fallback = fallback; });
-    run.Send({"tor-0-0", "agg-0-0", "spine-0-0"}, "agg-1-0", "tor-1-0", get_bytes(first_share));
-    run.Send({"tor-0-0", "agg-0-1"}, "spine-1-0", "tor-1-0", get_bytes(second_share));
+    run.Send({"tor-0-0", "agg-0-0", "spine-0-0"}, "agg-1-0", "tor-1-0",
+             GetPeriodBytes(first_share));
+    run.Send({"tor-0-0", "agg-0-1"}, "spine-1-0", "tor-1-0", GetPeriodBytes(second_share));
   });
 }
 
@@ -115,6 +120,72 @@ TEST_F(BalanceTest, LinksLoadedByFallbackAreReportedApart) {
   const Verdicts verdicts = run.Finish().verdicts;
   EXPECT_THAT(verdicts[Promise::kBalance], Passes());
   EXPECT_EQ(verdicts.balance.fallback_window_count, 2);
+}
+
+// tor-0-1 fills agg-0-0:tor-0-0 alone if need be, since its other uplink is cut. tor-1-0 has a
+// choice.
+class BacklogTest : public BalanceTest {
+ protected:
+  BacklogTest() { run.Inject("cut", "tor-0-1:agg-0-1"); }
+
+  // The shares are of the link rate, and of tor-1-0's traffic to tor-0-0.
+  void LoadDownlinks(int period_count, double hot_plane_share, double other_plane_share) {
+    run.Advance(period_count, [&] {
+      run.Offer(run.GetId("tor-1-0"), offered_bytes);
+      run.Send({"tor-0-1", "agg-0-0"}, "tor-0-0", "tor-0-0", GetPeriodBytes(1 - hot_plane_share));
+      if (hot_plane_share > 0) {
+        run.Send({"tor-1-0", "agg-1-0", "spine-0-0", "agg-0-0"}, "tor-0-0", "tor-0-0",
+                 GetPeriodBytes(hot_plane_share));
+      }
+      run.Send({"tor-1-0", "agg-1-1", "spine-1-0", "agg-0-1"}, "tor-0-0", "tor-0-0",
+               GetPeriodBytes(other_plane_share));
+    });
+  }
+
+  // The other plane becomes idle, and tor-1-0 stays on the full one for `period_count` periods.
+  void LeaveFullPlaneAfter(int period_count) {
+    LoadDownlinks(200, 0.1, 1);
+    LoadDownlinks(period_count, 0.1, 0);
+    LoadDownlinks(150, 0, 0.1);
+  }
+
+  // By tor-1-0 in each period. Without any, its traffic is a backlog.
+  uint64_t offered_bytes = 0;
+};
+
+// The other plane averages under 50% over 50 periods from its 26th idle period on.
+TEST_F(BacklogTest, PassesIfItLeavesTheHotLinkBeforeItsAlternativeHasSettled) {
+  LeaveFullPlaneAfter(30);
+  EXPECT_THAT(Judge(), Passes());
+}
+
+TEST_F(BacklogTest, FailsIfItStaysOnTheHotLinkAfterItsAlternativeHasSettled) {
+  LeaveFullPlaneAfter(31);
+  EXPECT_THAT(Judge(), FailsWith("agg-0-0:tor-0-0 averaged 100%"));
+}
+
+TEST_F(BacklogTest, FailsInEveryWindowBesideAPathThatIsAlwaysCold) {
+  LoadDownlinks(200, 0.1, 0.49);
+  EXPECT_EQ(Judge().violations.count, 6);
+}
+
+TEST_F(BacklogTest, RackThatOffersAnyLoadGetsNoSettlingTime) {
+  offered_bytes = 1;
+  LeaveFullPlaneAfter(1);
+  EXPECT_THAT(Judge(), FailsWith("agg-0-0:tor-0-0 averaged 100%"));
+}
+
+TEST_F(BacklogTest, EvidenceWithoutBinMasksGetsNoSettlingTime) {
+  LeaveFullPlaneAfter(1);
+  auto json = nlohmann::json::parse(FormatEvidenceJson(run.Finish()));
+  const auto judge_json = [&] {
+    return JudgePromises(ParseEvidenceJson(json.dump()).evidence)[Promise::kBalance];
+  };
+  EXPECT_THAT(judge_json(), Passes());
+  for (nlohmann::json& window : json["fabric"]["hot_windows"]) {
+    for (nlohmann::json& traffic : window["traffic"]) traffic.erase(3);
+  }
+  EXPECT_THAT(judge_json(), FailsWith("agg-0-0:tor-0-0 averaged 100%"));
 }
 
 TEST(BalanceMergeTest, NeedsAllMachines) {
