@@ -13,6 +13,10 @@ CHANNEL = "transport/ingress_channel.cc"
 RECOVERY = "transport/ingress_channel_recovery.cc"
 EGRESS = "transport/egress.cc"
 ROUTES = "routing/route_table.cc"
+LEASE = "link/send_lease.cc"
+EXCLUSION = "balance/hop_exclusion.cc"
+POLICY = "balance/suvi_policy.cc"
+BALANCE_VERDICT = "check/balance_verdict.cc"
 
 # Keyed by the rule that the edits remove.
 MUTANTS: dict[str, list[Edit]] = {
@@ -23,7 +27,46 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit("balance/hop_selector.cc", "flowlet->epoch != epoch", "false"),
     ],
     "full_hop_is_excluded": [
-        Edit("balance/hop_exclusion.cc", "kExclusionUtilization = 0.8F", "kExclusionUtilization = 2"),
+        Edit(EXCLUSION, "kExclusionUtilization = 0.8F", "kExclusionUtilization = 2"),
+    ],
+    "sparse_traffic_is_excluded_at_any_multiplier": [
+        Edit(POLICY, "interval_count >= kSparseIntervalCount", "false"),
+    ],
+    "readmission_is_delayed": [
+        Edit(EXCLUSION, "kReadmissionPeriods = 32", "kReadmissionPeriods = 0"),
+    ],
+    "full_admitted_hop_ends_the_readmission_delay": [
+        Edit(EXCLUSION, "has_room = false;", "continue;"),
+    ],
+    "cold_hop_multiplier_is_boosted": [
+        Edit(POLICY, "hop.multiplier *= kColdBoostFactor;", ""),
+    ],
+    "backlog_gets_the_settling_time": [
+        Edit(BALANCE_VERDICT, " || backlog.IsUnsettled(window.first_bin, traffic)", ""),
+    ],
+    "settled_backlog_is_judged": [
+        Edit(BALANCE_VERDICT, "GetFinder(first_bin + index).HasColdPath(traffic)", "false"),
+    ],
+    "offered_load_is_no_backlog": [
+        Edit(BALANCE_VERDICT, " || HasOfferedLoad(first_bin, traffic.source)", ""),
+    ],
+    "data_needs_a_lease": [
+        Edit("link/link.h", "lease_.AllowsData(context_.driver_time)", "true"),
+    ],
+    "probe_sequence_is_a_timestamp": [
+        Edit("routing/probe_exchange.cc", "next_sequence_ = timestamp;", "{}"),
+    ],
+    "lease_resumes_with_a_margin": [
+        Edit(LEASE, "kResumePeriods = 3", "kResumePeriods = 0"),
+    ],
+    "lease_adopts_a_lasting_round_trip": [
+        Edit(LEASE, "is_lasting || ", ""),
+    ],
+    "backoff_is_shorter_with_spare_capacity": [
+        Edit(RECOVERY, "shift = kMaxUncongestedBackoffShift;", ""),
+    ],
+    "idle_path_has_spare_capacity": [
+        Edit(ROUTES, "kMaxSpareLoad = 0.75F", "kMaxSpareLoad = -1"),
     ],
     "degraded_hop_takes_the_overflow": [
         Edit(ROUTES, "kOverflowStartLoad = 0.84F", "kOverflowStartLoad = 9"),

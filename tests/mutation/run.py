@@ -15,7 +15,8 @@ WORK_DIRECTORY = PROJECT_DIRECTORY / "build-mutation"
 SOURCE_DIRECTORY = WORK_DIRECTORY / "source"
 BUILD_DIRECTORY = WORK_DIRECTORY / "build"
 # Quickest first.
-TEST_PROGRAMS = ["config_test", "routing_test", "transport_test", "campaign_test", "sim_test"]
+TEST_PROGRAMS = ["config_test", "routing_test", "balance_test", "transport_test", "check_test",
+                 "link_test", "campaign_test", "sim_test"]
 # Each takes under 10 s.
 TEST_TIMEOUT_S = 90
 

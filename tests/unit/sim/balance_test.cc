@@ -3,6 +3,7 @@
 
 #include "check/verdict_matchers.h"
 #include "config/clos.h"
+#include "config/name_index.h"
 #include "sim/test_fabric.h"
 
 namespace suvi {
@@ -30,6 +31,33 @@ TEST(BalanceAfterFaultsTest, FlowWithAnAlternativeLeavesALinkThatAnotherFlowFill
   flows.AddFlow(MakeFlow(4, 0, 0.9 * kLinkBps, 400ms));
   flows.AddFlow(MakeFlow(2, 1, 0.2 * kLinkBps, 400ms));
   ExpectBalance(topology, flows, "0.02,kill,spine-0-0\n0.02,kill,spine-0-1\n");
+}
+
+TEST(BalanceAfterFaultsTest, SparseFlowLeavesALinkThatAnotherFlowFills) {
+  FlowTable flows;
+  flows.AddFlow(MakeFlow(4, 0, 0.93 * kLinkBps, 300ms));
+  flows.AddFlow(MakeFlow(2, 1, 0.006 * kLinkBps, 300ms));
+  ExpectBalance(BuildTestClos(), flows, "0.02,kill,spine-0-0\n0.02,kill,spine-0-1\n");
+}
+
+TEST(BalanceAfterFaultsTest, AvoidedPathRefillsSoonAfterTheFlowThatFilledItEnds) {
+  FlowTable flows;
+  flows.AddFlow(MakeFlow(0, 2, 0.9 * kLinkBps, 150ms));
+  flows.AddFlow(MakeFlow(4, 3, 0.9 * kLinkBps, 100ms));
+  TestFabric fabric(BuildTestClos());
+  const SimulationResult result = fabric.Simulate(flows, "0,kill,spine-0-0\n0,kill,spine-0-1\n");
+  EXPECT_TRUE(IsLossless(result));
+
+  // The ToR is the link's first switch.
+  const WireIndex wire = 2 * NameIndex(fabric.topology()).GetLink("tor-0-0:agg-0-1").index;
+  const auto get_utilization = [&](size_t first_period) {
+    constexpr int kPeriodCount = 30;
+    const LinkLoad& load = result.run.evidence.fabric.link_load;
+    return static_cast<double>(load.SumBytes(wire, first_period, kPeriodCount)) /
+           Rate::FromBitsPerSecond(kLinkBps).GetBytesIn(kPeriodCount * kProbePeriod);
+  };
+  ASSERT_LT(get_utilization(70), 0.1);
+  EXPECT_GT(get_utilization(115), 0.22);
 }
 
 TEST(BalanceAfterFaultsTest, LossyLinkTakesWhatWouldFillTheHealthyOne) {

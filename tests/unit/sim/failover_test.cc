@@ -157,5 +157,30 @@ TEST(LossyLinkTest, CarriesTrafficWhenItIsTheOnlyPath) {
                                  "0,cut,tor-0-0:agg-0-0,\n0,set-loss,tor-0-0:agg-0-1,0.2")));
 }
 
+// No later packet reveals such a loss, so only the retry timer repairs it.
+TEST(LossyFabricTest, LonePacketsOnIdlePathsAreRetriedWithLittleBackoff) {
+  FlowTable flows;
+  for (HostIndex source = 0; source < 12; ++source) {
+    for (HostIndex offset = 4; offset < 8; ++offset) {
+      flows.AddFlow(MakeFlow(source, (source + offset) % 12, 1e6, 1ms, 10ms));
+    }
+  }
+  Duration total_completion_time{};
+  int flow_count = 0;
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    TestFabric fabric(BuildTestClos(), {}, seed);
+    for (const TopologyLink& link : fabric.topology().links) {
+      fabric.ApplyFault({{}, FaultAction::kSetLoss, link.switches[0], link.switches[1], 0.2});
+    }
+    const SimulationResult result = fabric.Simulate(flows);
+    ASSERT_TRUE(IsLossless(result));
+    for (const SenderRecord& sender : result.records.senders) {
+      total_completion_time += sender.finish - sender.scheduled_start;
+      ++flow_count;
+    }
+  }
+  EXPECT_LT(ToSeconds(total_completion_time / flow_count), 0.15);
+}
+
 }  // namespace
 }  // namespace suvi

@@ -22,6 +22,9 @@ class RecordingRouter : public RecordRouter {
 
   [[nodiscard]] Incarnation GetIncarnation(RackId /*rack*/) const override { return advertised; }
   [[nodiscard]] bool CanSend(RackId /*rack*/) const override { return true; }
+  [[nodiscard]] bool HasSpareCapacity(RackId /*rack*/, PortIndex /*port*/) const override {
+    return has_spare_capacity;
+  }
   void SendData(Packet* packet, PathTiming /*timing*/, bool /*is_retransmission*/) override {
     SendControl(packet);
   }
@@ -33,6 +36,7 @@ class RecordingRouter : public RecordRouter {
   }
 
   Incarnation advertised = 0;
+  bool has_spare_capacity = false;
   Record last_record;
 
  private:
@@ -193,6 +197,25 @@ TEST(LossDetectionTest, ReportWithoutRoomForAllRunsStillShowsLosses) {
   ingress.Poll();
   // The runs alternate between one missing and one received packet.
   EXPECT_EQ(ingress.counters->retransmitted.Get(), Ack::kMaxRunCount / 2);
+}
+
+// Returns the interval before the tenth retransmission of a packet whose copies are all lost.
+Duration MeasureRetryInterval(bool has_spare_capacity) {
+  IngressTor ingress(2, EgressTor(1));
+  ingress.router.has_spare_capacity = has_spare_capacity;
+  ingress.SendPacket();
+  std::vector<TimePoint> retry_times;
+  const TimePoint end = ingress.context.now + ingress.context.limits.give_up_timeout;
+  while (retry_times.size() < 10 && ingress.context.now < end) {
+    ingress.context.now += std::chrono::microseconds(100);
+    if (!ingress.Poll().empty()) retry_times.push_back(ingress.context.now);
+  }
+  return retry_times.at(9) - retry_times.at(8);
+}
+
+TEST(RetryBackoffTest, IsAQuarterAsLongOnAPathWithSpareCapacity) {
+  EXPECT_NEAR(ToSeconds(MeasureRetryInterval(false)) / ToSeconds(MeasureRetryInterval(true)), 4,
+              0.1);
 }
 
 TEST(HoldTimeoutTest, OldReportOfABlockedHostGivesNothingUp) {
