@@ -11,7 +11,7 @@ constexpr float kLongQueueLoad = 1.2F;
 constexpr float kMaxSpareLoad = 0.75F;
 // Degraded hops take traffic once the best healthy path has the first load, which is below what the
 // balance promise allows, and until it has been under the second for kOverflowPeriods.
-constexpr float kOverflowStartLoad = 0.84F;
+constexpr float kOverflowStartLoad = 0.78F;
 constexpr float kOverflowEndLoad = 0.6F;
 constexpr uint32_t kOverflowPeriods = 64;
 
