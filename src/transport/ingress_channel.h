@@ -98,7 +98,7 @@ class IngressChannel {
   void ArmRetryTimer();
 
   void HandleRefusal(const Ack& ack);
-  bool MarkReceivedPackets(const Ack& ack);
+  bool MarkReceivedPackets(const Ack& ack, uint64_t timed_end);
   Duration MeasureRoundTrip(const Packet& packet, const Ack& ack);
   bool ReleaseResolvedPackets(const Ack& ack, uint64_t end);
   void MarkDiscardedPackets(const Ack& ack);

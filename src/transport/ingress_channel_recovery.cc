@@ -81,9 +81,9 @@ void IngressChannel::HandleAck(const Ack& ack) {
   }
 
   const ReportEnds ends = GetReportEnds(ack);
-  described_end_ = ends.described;
+  const uint64_t timed_end = std::exchange(described_end_, ends.described);
   if (answers_request) MarkDiscardedPackets(ack);
-  const bool has_received = MarkReceivedPackets(ack);
+  const bool has_received = MarkReceivedPackets(ack, timed_end);
   const bool has_resolved = ReleaseResolvedPackets(ack, ends.resolved);
   const bool has_new_state = has_received || has_resolved;
   const bool is_host_ready = ack.is_host_connected && !ack.is_host_blocked;
@@ -123,8 +123,9 @@ void IngressChannel::HandleRefusal(const Ack& ack) {
   }
 }
 
-// Returns whether there were any.
-bool IngressChannel::MarkReceivedPackets(const Ack& ack) {
+// Returns whether there were any. A packet from `timed_end` on gives no round trip: it may have
+// arrived long ago, when reports had no room for it.
+bool IngressChannel::MarkReceivedPackets(const Ack& ack, uint64_t timed_end) {
   const size_t old_count = unreceived_.size();
   ReportCursor cursor(ack);
   RoundTrips round_trips;
@@ -136,7 +137,8 @@ bool IngressChannel::MarkReceivedPackets(const Ack& ack) {
       previous = packet;
       continue;
     }
-    if (!packet->is_retransmitted) round_trips.Add(MeasureRoundTrip(*packet, ack));
+    if (!packet->is_retransmitted && packet->sequence < timed_end)
+      round_trips.Add(MeasureRoundTrip(*packet, ack));
     SetSendState(*unreceived_.RemoveAfter(previous), SendState::kReceived);
   }
   delay_.RecordRoundTrips(round_trips);

@@ -23,9 +23,10 @@ INSTANTIATE_TEST_SUITE_P(Seeds, CampaignTest,
                          testing::Range<uint64_t>(1, 6 * kSeedsPerTest, kSeedsPerTest));
 
 // A full queue that discards every retransmission of the oldest packet; a pacing pause that
-// outlasts its queue; a batch that overruns the ring of header samples.
+// outlasts its queue; a batch that overruns the ring of header samples; more gaps than a report has
+// runs.
 TEST(ScenarioTest, RareScenariosHaveNoViolation) {
-  for (const uint64_t seed : {9'077'018, 9'075'180, 9'043'392}) {
+  for (const uint64_t seed : {9'077'018, 9'075'180, 9'043'392, 12'011'998}) {
     EXPECT_EQ(RunScenario(GenerateScenario(seed)).violation, std::nullopt) << "seed " << seed;
   }
 }
