@@ -179,8 +179,8 @@ class ColdPathFinder {
 };
 
 // A rack that offers nothing sends only its backlog. That load steps whenever a backlogged flow
-// ends, which the schedule does not show. Such traffic therefore counts only if it was on the hot
-// wire after its alternative had been cold for the settling time.
+// ends, which the schedule does not show. Around such an end, the traffic therefore counts only if
+// it was on the hot wire after its alternative had been cold for the settling time.
 class BacklogFilter {
  public:
   explicit BacklogFilter(const Evidence& evidence) : evidence_(evidence) {}
@@ -188,7 +188,7 @@ class BacklogFilter {
   // `first_bin` starts a steady window, so the settling time before it exists and has no fault.
   // It must not decrease from call to call.
   bool IsUnsettled(uint32_t first_bin, const SampledTraffic& traffic) {
-    if (traffic.bin_mask == 0 || HasOfferedLoad(first_bin, traffic.source)) return false;
+    if (!HasCompletedFlow(first_bin) || HasOfferedLoad(first_bin, traffic.source)) return false;
     finders_.erase(finders_.begin(), finders_.lower_bound(first_bin));
     for (uint32_t index = 0; index < kWindowBinCount; ++index) {
       if ((traffic.bin_mask >> index & 1) != 0 &&
@@ -200,17 +200,25 @@ class BacklogFilter {
   }
 
  private:
-  [[nodiscard]] bool HasOfferedLoad(size_t first_bin, RackId rack) const {
-    const std::vector<uint64_t>& offered_bytes = evidence_.hosts.offered_bytes[rack];
-    const size_t end_bin = std::min(first_bin + kWindowBinCount, offered_bytes.size());
-    for (size_t bin = first_bin; bin < end_bin; ++bin) {
-      if (offered_bytes[bin] > 0) return true;
+  static constexpr uint32_t kSettlingBinCount = kSettlingPeriods / kBinPeriods;
+
+  static bool HasNonzeroBin(const std::vector<uint64_t>& series, size_t first_bin, size_t end_bin) {
+    for (size_t bin = first_bin; bin < std::min(end_bin, series.size()); ++bin) {
+      if (series[bin] > 0) return true;
     }
     return false;
   }
+  [[nodiscard]] bool HasOfferedLoad(size_t first_bin, RackId rack) const {
+    return HasNonzeroBin(evidence_.hosts.offered_bytes[rack], first_bin,
+                         first_bin + kWindowBinCount);
+  }
+  [[nodiscard]] bool HasCompletedFlow(size_t first_bin) const {
+    return HasNonzeroBin(evidence_.hosts.completed_flows, first_bin - kSettlingBinCount,
+                         first_bin + kWindowBinCount);
+  }
 
   ColdPathFinder& GetFinder(uint32_t end_bin) {
-    const uint32_t first_bin = end_bin - kSettlingPeriods / kBinPeriods;
+    const uint32_t first_bin = end_bin - kSettlingBinCount;
     return finders_.try_emplace(end_bin, evidence_, first_bin, kSettlingPeriods).first->second;
   }
 

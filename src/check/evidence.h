@@ -78,7 +78,7 @@ struct SampledTraffic {
   RackId destination = 0;
   // A switch in fallback placed its flow, on this wire or upstream.
   bool is_hashed = false;
-  // Bit N is set if it was sampled in bin N of the window; zero if that is unknown.
+  // Bit N is set if it was sampled in bin N of the window.
   uint16_t bin_mask = 0;
 };
 
@@ -200,6 +200,8 @@ struct HostEvidence {
   std::vector<std::vector<uint64_t>> offered_bytes;
   // The same for all racks together.
   std::vector<uint64_t> received_bytes;
+  // The flows that completed in each bin.
+  std::vector<uint64_t> completed_flows;
 };
 
 // Returns the delay above which a wake-up counts as late. Shapers and windows absorb shorter ones.

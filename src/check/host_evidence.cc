@@ -76,6 +76,17 @@ void SumLoad(const Topology& topology, const HostRecords& records, HostEvidence&
   }
 }
 
+std::vector<uint64_t> CountCompletedFlows(const Topology& topology, const HostRecords& records) {
+  std::vector<uint64_t> counts;
+  for (const SenderRecord& sender : records.senders) {
+    if (sender.state != FlowState::kCompleted) continue;
+    const size_t bin = sender.finish / (kBinPeriods * topology.settings.probe_period.value());
+    counts.resize(std::max(counts.size(), bin + 1));
+    ++counts[bin];
+  }
+  return counts;
+}
+
 }  // namespace
 
 std::vector<bool> ListCoveredSwitches(const Topology& topology, const FabricEvidence& fabric) {
@@ -99,6 +110,7 @@ HostEvidence CollectHostEvidence(const Topology& topology, const FlowTable& flow
     });
   }
   SumLoad(topology, records, evidence);
+  evidence.completed_flows = CountCompletedFlows(topology, records);
   return evidence;
 }
 

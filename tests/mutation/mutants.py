@@ -26,6 +26,9 @@ MUTANTS: dict[str, list[Edit]] = {
     "flowlet_ends_with_its_epoch": [
         Edit("balance/hop_selector.cc", "flowlet->epoch != epoch", "false"),
     ],
+    "late_report_gives_no_round_trip": [
+        Edit(RECOVERY, "packet->sequence < timed_end", "timed_end > 0"),
+    ],
     "full_hop_is_excluded": [
         Edit(EXCLUSION, "kExclusionUtilization = 0.8F", "kExclusionUtilization = 2"),
     ],
@@ -40,6 +43,9 @@ MUTANTS: dict[str, list[Edit]] = {
     ],
     "cold_hop_multiplier_is_boosted": [
         Edit(POLICY, "hop.multiplier *= kColdBoostFactor;", ""),
+    ],
+    "backlog_settles_only_around_a_completion": [
+        Edit(BALANCE_VERDICT, "!HasCompletedFlow(first_bin)", "false"),
     ],
     "backlog_gets_the_settling_time": [
         Edit(BALANCE_VERDICT, " || backlog.IsUnsettled(window.first_bin, traffic)", ""),

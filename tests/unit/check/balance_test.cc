@@ -145,12 +145,15 @@ class BacklogTest : public BalanceTest {
   // The other plane becomes idle, and tor-1-0 stays on the full one for `period_count` periods.
   void LeaveFullPlaneAfter(int period_count) {
     LoadDownlinks(200, 0.1, 1);
+    if (completes_flow) run.AddCompletedFlow({.size_bytes = 1, .source = 4, .destination = 0});
     LoadDownlinks(period_count, 0.1, 0);
     LoadDownlinks(150, 0, 0.1);
   }
 
   // By tor-1-0 in each period. Without any, its traffic is a backlog.
   uint64_t offered_bytes = 0;
+  // A flow's end is why the other plane becomes idle.
+  bool completes_flow = true;
 };
 
 // The other plane averages under 50% over 50 periods from its 26th idle period on.
@@ -175,13 +178,20 @@ TEST_F(BacklogTest, RackThatOffersAnyLoadGetsNoSettlingTime) {
   EXPECT_THAT(Judge(), FailsWith("agg-0-0:tor-0-0 averaged 100%"));
 }
 
-TEST_F(BacklogTest, EvidenceWithoutBinMasksGetsNoSettlingTime) {
+TEST_F(BacklogTest, GetsNoSettlingTimeUnlessAFlowEnds) {
+  completes_flow = false;
+  LeaveFullPlaneAfter(1);
+  EXPECT_THAT(Judge(), FailsWith("agg-0-0:tor-0-0 averaged 100%"));
+}
+
+TEST_F(BacklogTest, EvidenceOfAnEarlierReleaseGetsNoSettlingTime) {
   LeaveFullPlaneAfter(1);
   auto json = nlohmann::json::parse(FormatEvidenceJson(run.Finish()));
   const auto judge_json = [&] {
     return JudgePromises(ParseEvidenceJson(json.dump()).evidence)[Promise::kBalance];
   };
   EXPECT_THAT(judge_json(), Passes());
+  json["hosts"].erase("completed_flows");
   for (nlohmann::json& window : json["fabric"]["hot_windows"]) {
     for (nlohmann::json& traffic : window["traffic"]) traffic.erase(3);
   }
