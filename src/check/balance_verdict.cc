@@ -188,7 +188,7 @@ class BacklogFilter {
   // `first_bin` starts a steady window, so the settling time before it exists and has no fault.
   // It must not decrease from call to call.
   bool IsUnsettled(uint32_t first_bin, const SampledTraffic& traffic) {
-    if (!HasCompletedFlow(first_bin) || HasOfferedLoad(first_bin, traffic.source)) return false;
+    if (!HasEndingFlow(first_bin) || HasOfferedLoad(first_bin, traffic.source)) return false;
     finders_.erase(finders_.begin(), finders_.lower_bound(first_bin));
     for (uint32_t index = 0; index < kWindowBinCount; ++index) {
       if ((traffic.bin_mask >> index & 1) != 0 &&
@@ -212,8 +212,8 @@ class BacklogFilter {
     return HasNonzeroBin(evidence_.hosts.offered_bytes[rack], first_bin,
                          first_bin + kWindowBinCount);
   }
-  [[nodiscard]] bool HasCompletedFlow(size_t first_bin) const {
-    return HasNonzeroBin(evidence_.hosts.completed_flows, first_bin - kSettlingBinCount,
+  [[nodiscard]] bool HasEndingFlow(size_t first_bin) const {
+    return HasNonzeroBin(evidence_.hosts.ending_flows, first_bin - kSettlingBinCount,
                          first_bin + kWindowBinCount);
   }
 

@@ -123,7 +123,7 @@ void MergeHosts(HostEvidence& hosts, const HostEvidence& other) {
     AddSeries(hosts.offered_bytes[rack], other.offered_bytes[rack]);
   }
   AddSeries(hosts.received_bytes, other.received_bytes);
-  AddSeries(hosts.completed_flows, other.completed_flows);
+  AddSeries(hosts.ending_flows, other.ending_flows);
 }
 
 }  // namespace

@@ -200,8 +200,9 @@ struct HostEvidence {
   std::vector<std::vector<uint64_t>> offered_bytes;
   // The same for all racks together.
   std::vector<uint64_t> received_bytes;
-  // The flows that completed in each bin.
-  std::vector<uint64_t> completed_flows;
+  // For each bin, the completed flows that are between their last send and their completion. The
+  // fabric's buffers hide when in that time a flow's load ends.
+  std::vector<uint64_t> ending_flows;
 };
 
 // Returns the delay above which a wake-up counts as late. Shapers and windows absorb shorter ones.

@@ -43,7 +43,7 @@ SUVI_FIELDS(FabricEvidence, duration, active_duration, switches, faults, unplann
 SUVI_FIELDS(PacketTotals, sent, received, reordered, duplicated, corrupted, foreign)
 SUVI_FIELDS(PortFailure, time, host)
 SUVI_FIELDS(HostEvidence, packets, port_failures, order_violations, flow_count, excused_flow_count,
-            longest_delivery_gap, lateness, offered_bytes, received_bytes, completed_flows)
+            longest_delivery_gap, lateness, offered_bytes, received_bytes, ending_flows)
 SUVI_FIELDS(RunInfo, is_simulated, run_id)
 SUVI_FIELDS(Evidence, info, fabric, hosts)
 SUVI_FIELDS(JobResult, name, flow_count, completed_count, start, finish, lower_bound)

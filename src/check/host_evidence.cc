@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <numeric>
+
 #include "check/outage_log.h"
 #include "config/values.h"
 
@@ -76,14 +79,18 @@ void SumLoad(const Topology& topology, const HostRecords& records, HostEvidence&
   }
 }
 
-std::vector<uint64_t> CountCompletedFlows(const Topology& topology, const HostRecords& records) {
-  std::vector<uint64_t> counts;
+std::vector<uint64_t> CountEndingFlows(const Topology& topology, const HostRecords& records) {
+  const Duration width = kBinPeriods * topology.settings.probe_period.value();
+  std::vector<int64_t> changes;
   for (const SenderRecord& sender : records.senders) {
     if (sender.state != FlowState::kCompleted) continue;
-    const size_t bin = sender.finish / (kBinPeriods * topology.settings.probe_period.value());
-    counts.resize(std::max(counts.size(), bin + 1));
-    ++counts[bin];
+    const size_t end_bin = sender.finish / width + 1;
+    changes.resize(std::max(changes.size(), end_bin + 1));
+    ++changes[std::clamp(sender.last_send, Duration::zero(), sender.finish) / width];
+    --changes[end_bin];
   }
+  std::vector<uint64_t> counts(changes.size());
+  std::partial_sum(changes.begin(), changes.end(), counts.begin());
   return counts;
 }
 
@@ -110,7 +117,7 @@ HostEvidence CollectHostEvidence(const Topology& topology, const FlowTable& flow
     });
   }
   SumLoad(topology, records, evidence);
-  evidence.completed_flows = CountCompletedFlows(topology, records);
+  evidence.ending_flows = CountEndingFlows(topology, records);
   return evidence;
 }
 

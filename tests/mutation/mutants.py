@@ -45,7 +45,7 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit(POLICY, "hop.multiplier *= kColdBoostFactor;", ""),
     ],
     "backlog_settles_only_around_a_completion": [
-        Edit(BALANCE_VERDICT, "!HasCompletedFlow(first_bin)", "false"),
+        Edit(BALANCE_VERDICT, "!HasEndingFlow(first_bin)", "false"),
     ],
     "backlog_gets_the_settling_time": [
         Edit(BALANCE_VERDICT, " || backlog.IsUnsettled(window.first_bin, traffic)", ""),

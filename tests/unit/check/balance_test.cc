@@ -191,7 +191,7 @@ TEST_F(BacklogTest, EvidenceOfAnEarlierReleaseGetsNoSettlingTime) {
     return JudgePromises(ParseEvidenceJson(json.dump()).evidence)[Promise::kBalance];
   };
   EXPECT_THAT(judge_json(), Passes());
-  json["hosts"].erase("completed_flows");
+  json["hosts"].erase("ending_flows");
   for (nlohmann::json& window : json["fabric"]["hot_windows"]) {
     for (nlohmann::json& traffic : window["traffic"]) traffic.erase(3);
   }
