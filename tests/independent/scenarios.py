@@ -218,6 +218,39 @@ def run_failover(trial):
     trial.check_record()
 
 
+def ramp_delay(fabric, target, delay_periods, ramp_periods):
+    """Raises the one-way delay of link `target` to `delay_periods`, in steps of about a period."""
+    start_time = time.monotonic()
+    fraction = 0
+    while fraction < 1:
+        fabric.sleep_periods(1)
+        fraction = min(1, (time.monotonic() - start_time) / (ramp_periods * fabric.probe_period_s))
+        delay_s = fraction * delay_periods * fabric.probe_period_s
+        fabric.inject_fault("set-delay", target, f"{round(delay_s * 1e6)}us")
+
+
+def run_delayed_failover(trial):
+    """A neighbor fails behind a growing delay, so its datagrams arrive for 9 more periods."""
+    fabric = trial.fabric
+    flow = trial.start_lone_flow(0.9)
+    # Without these, the only shortest paths are in plane 0, and the other planes are detours.
+    downlinks = sorted(":".join(link) for link in fabric.link_rates if link[1] == TORS[1])[1:]
+    cases = [("pause", ("tor-0-0", "agg-0-0"), downlinks), ("kill", ("tor-0-0", "agg-0-1"), []),
+             ("pause", ("agg-0-0", "spine-0-0"), []), ("kill", ("spine-0-0", "agg-1-0"), [])]
+    for action, link, cut_targets in cases:
+        for target in cut_targets:
+            fabric.inject_fault("cut", target)
+        wait_until(lambda: fabric.measure_links("tx_data_packets", 5)[link] > 0, f"data on {link}")
+        ramp_delay(fabric, ":".join(link), delay_periods=9, ramp_periods=18)
+        fabric.inject_fault(action, link[1])
+        checks.check_failover(fabric, flow)
+        fabric.inject_fault("set-delay", ":".join(link), "100us")
+        fabric.inject_fault(REPAIRS[action], link[1])
+        for target in cut_targets:
+            fabric.inject_fault("heal", target)
+    trial.check_record()
+
+
 def run_restart_fallback(trial):
     trial.start_all_to_all()
     trial.fabric.inject_fault("wipe", "agg-0-0")
@@ -439,9 +472,10 @@ def run_overload(trial):
 
 SCENARIOS = {function.__name__.removeprefix("run_"): function for function in (
     run_transit_faults, run_elephant_faults, run_impaired_uplinks, run_tor_crashes,
-    run_graceful_restart, run_short_pause, run_long_pause, run_failover, run_restart_fallback,
-    run_full_table, run_lone_flow, run_slow_link, run_lossy_links, run_lossy_overflow, run_incast,
-    run_pod_pause, run_pod_bottleneck, run_drains, run_overload, *PORT_SCENARIOS)}
+    run_graceful_restart, run_short_pause, run_long_pause, run_failover, run_delayed_failover,
+    run_restart_fallback, run_full_table, run_lone_flow, run_slow_link, run_lossy_links,
+    run_lossy_overflow, run_incast, run_pod_pause, run_pod_bottleneck, run_drains, run_overload,
+    *PORT_SCENARIOS)}
 
 
 def list_attached_tors(scenario_name, fabric):
@@ -459,6 +493,9 @@ def run_scenario(name, suvi, generate_arguments, settings, *, duration_s, seed, 
     settings = {**settings, "hold_timeout": f"{hold_timeout_s}s"}
     if name == "full_table":
         settings |= {"flowlet_table_size": 1, "flowlet_gap": "60s"}
+    if name == "delayed_failover":
+        # Each step of the delay is a command, which must take less than a period.
+        settings.setdefault("probe_period", "50ms")
     with start_fabric(suvi, generate_arguments, settings) as fabric:
         descriptions = [host for tor in list_attached_tors(name, fabric) for host in
                         [host for host in fabric.status["hosts"] if host["switch"] == tor][:2]]
