@@ -75,7 +75,7 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit(ROUTES, "kMaxSpareLoad = 0.75F", "kMaxSpareLoad = -1"),
     ],
     "degraded_hop_takes_the_overflow": [
-        Edit(ROUTES, "kOverflowStartLoad = 0.84F", "kOverflowStartLoad = 9"),
+        Edit(ROUTES, "kOverflowStartLoad = 0.78F", "kOverflowStartLoad = 9"),
     ],
     "copy_expires_after_a_failure": [
         Edit("wire/record.h", "kCanExpireFlag = 0x10", "kCanExpireFlag = 0"),
