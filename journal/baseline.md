@@ -17,3 +17,12 @@ Real processes, `small`, three seeds, on an otherwise idle 32-vCPU AMD EPYC virt
 | Small flows beside elephants, p99 in ms | 15.0 | 16.9 | 20.3 |
 
 It can lose packets when the machine is overloaded; see `edge-ordering.md`.
+
+## On a contended host
+
+During `bench/tail_latency.py` on commit 37fb525 the vCPUs waited for the host 1,434 s, 24 runs were `cpu_limited`, and 18
+targets were missed in at least one seed. The worst seeds: permutation **2.06**, all-reduce **1.31**,
+asymmetric **1.57**, speedup **2.0** over `ecmp` and **1.19** over `hula`, storage **2.1** times a
+baseline, and **1.4%** of the bytes retransmitted. One burst case on `small` and one on `medium` settled at **11.5%** and **11.4%**.
+The first alternating pair took **2.1 to 2.5** times the bound, against **2.6 to 7.4** for `baseline`. In the two later
+pairs, on a quieter host, that commit met the targets for step / bound.
