@@ -102,6 +102,9 @@ Settings ResolveIntervals(const Topology& topology, double cores_per_machine) {
   for (const TopologyLink& link : topology.links) {
     probe_seconds = std::max(
         probe_seconds, kProbeDatagramSize / (kMaxProbeLinkShare * link.rate.bytes_per_second()));
+    // A dead switch's last probe and the withdrawal that follows cross three links in all, within
+    // the five periods that the dead interval leaves of the failover promise.
+    probe_seconds = std::max(probe_seconds, ToSeconds(link.delay));
   }
 
   Settings settings = topology.settings;

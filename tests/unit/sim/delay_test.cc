@@ -30,6 +30,17 @@ TEST(DelayedLinkTest, FailoverDoesNotWaitForADeadNeighborsQueuedDatagrams) {
   }
 }
 
+TEST(DelayedLinkTest, AutoProbePeriodKeepsFailoverOverLongLinks) {
+  Topology topology = BuildTestClos();
+  for (TopologyLink& link : topology.links) link.delay = 100ms;
+  topology.settings.probe_period.reset();
+  TestFabric fabric(ResolveSimulatedTopology(topology));
+  const SimulationResult result =
+      fabric.Simulate(MakeRackMesh(fabric.topology(), 1e6, 3s), "1.5,kill,agg-1-0,");
+  EXPECT_TRUE(IsLossless(result));
+  EXPECT_THAT(result.run.verdicts[Promise::kFailover], Passes());
+}
+
 Topology BuildTwoRacks(Duration link_delay) {
   Topology topology;
   const Rate rate = Rate::FromBitsPerSecond(kLinkBps);
