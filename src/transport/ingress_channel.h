@@ -140,6 +140,8 @@ class IngressChannel {
   TimePoint progress_time_;
   // When the destination was last reachable, with a host that was not known to be failing.
   TimePoint healthy_time_;
+  // When a channel without progress last saw a route.
+  TimePoint reachable_time_;
   TimePoint report_time_;
   // Of the latest HandleTimers.
   TimePoint timer_run_time_;

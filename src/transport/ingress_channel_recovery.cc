@@ -251,9 +251,16 @@ TimePoint IngressChannel::GetProgressDeadline() const {
 // However slow or lossy the fabric is, that alone never sends a channel's packets to the hold
 // buffer or makes it give them up. Both take evidence against the destination.
 void IngressChannel::PostponeProgressDeadline() {
-  if (state_ == State::kUnresponsive || router_.GetIncarnation(destination_.rack) == 0) return;
+  if (state_ == State::kUnresponsive) return;
   const SwitchLimits& limits = context_.limits;
   const TimePoint next_check_time = context_.now + limits.probe_period;
+  if (router_.GetIncarnation(destination_.rack) == 0) {
+    // A short outage must not finish a timeout that an earlier report began.
+    healthy_time_ = std::max(healthy_time_,
+                             std::min(reachable_time_, next_check_time - limits.give_up_timeout));
+    return;
+  }
+  reachable_time_ = context_.now;
   if (!is_host_failing_) {
     healthy_time_ = context_.now;
     progress_time_ = std::max(progress_time_, next_check_time - limits.stall_timeout);

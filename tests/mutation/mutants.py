@@ -29,6 +29,9 @@ MUTANTS: dict[str, list[Edit]] = {
     "late_report_gives_no_round_trip": [
         Edit(RECOVERY, "packet->sequence < timed_end", "timed_end > 0"),
     ],
+    "outage_gets_the_whole_hold_timeout": [
+        Edit(RECOVERY, "reachable_time_ = context_.now;", ""),
+    ],
     "full_hop_is_excluded": [
         Edit(EXCLUSION, "kExclusionUtilization = 0.8F", "kExclusionUtilization = 2"),
     ],

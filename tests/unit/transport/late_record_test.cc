@@ -239,6 +239,28 @@ TEST(HoldTimeoutTest, OldReportOfABlockedHostGivesNothingUp) {
   EXPECT_EQ(ingress.counters->unconfirmed[LossReason::kHoldTimeout].Get(), 1);
 }
 
+TEST(HoldTimeoutTest, OutageAfterAnOldReportOfABlockedHostGetsTheWholeTimeout) {
+  EgressTor egress(1);
+  IngressTor ingress(2, egress);
+  const Record first = ingress.SendPacket();
+  ingress.SendPacket();
+  egress.egress.SetHostBlocked(0, true);
+  ingress.Receive(egress.Receive(first));
+  ingress.Receive(egress.Receive(first));
+  const SwitchLimits& limits = ingress.context.limits;
+  const auto run_for = [&](Duration duration) {
+    const TimePoint end = ingress.context.now + duration;
+    for (; ingress.context.now < end; ingress.context.now += limits.probe_period) ingress.Poll();
+  };
+
+  run_for(2 * limits.give_up_timeout);
+  ingress.router.advertised = 0;
+  run_for(limits.give_up_timeout - 2 * limits.probe_period);
+  EXPECT_EQ(ingress.counters->GetInCustody(), 1);
+  run_for(4 * limits.probe_period);
+  EXPECT_EQ(ingress.counters->unconfirmed[LossReason::kHoldTimeout].Get(), 1);
+}
+
 TEST(HoldTimeoutTest, BusyStalledChannelNoticesARouteBetweenTwoRetries) {
   const EgressTor egress(1);
   IngressTor ingress(2, egress);
