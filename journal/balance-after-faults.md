@@ -120,3 +120,37 @@ alternately, with real processes. The expiry test for each packet is the suspect
 
 100,000 fresh campaign seeds also found an old fault, with `transit_buffer: 1` under `ecmp`. Every round of retransmissions filled the ToR's own queue before the oldest packet's
 copy, and each discarded copy postponed the retry timer. Such a copy now leaves the timer alone.
+
+## The last failures of the sweep
+
+30,000 more seeds gave 17 failures: 15 while a backlog drained, one under steady load, and one of `accounting` ([edge-ordering.md](edge-ordering.md#late-findings)).
+
+**The 15 were fixed in the verdict, not in the switch.** A flow filled both its paths and then ended in mid-window, so one path averaged under 50%. No
+switch can foresee that, and the load is not steady, but the schedule showed no step. [The verdict](../docs/results.md#balance) now gives such a backlog the
+settling time. That reads "offered load" to include a backlog, which is an interpretation. With the switch changes below, 8 of the 15 still fail the earlier verdict.
+
+| Rule for a backlog | Outcome |
+|---|---|
+| Do not judge it | Rejected: the real faults above showed there |
+| Take steps from the delivered load | Rejected: it would excuse a collapse |
+| A packet counts once its alternative has been cold for 50 periods | A second reader compared both verdicts on broken switches: 15 of 16, 1 of 2, 22 of 23, 366 of 366 and 316 of 316 failing runs still fail. Under offered load nothing changes |
+| And only if a flow completes nearby | One false alarm: the notice came 130 periods after the flow's load ended |
+| **And only if a flow is between its last send and its completion** | Narrows the rule in small runs; in a busy one some flow always is |
+
+One failure in 30,000 is too rare to tune on, which is why faster recovery had seemed useless. So a verdict with limits of 84% and 54%, which samples every packet,
+counted near misses under load in 4,000 seeds with slow links, cuts and crashes:
+
+| Change, alone unless stated | Near misses | Peak herding when a spine returns, worst of 5 |
+|---|---|---|
+| None | 19 | 4.8% |
+| A rack with a packet every 4 intervals or fewer excludes a hop at any multiplier | 11 | 4.3% |
+| Such a rack makes up for the multiplier steps that it missed | 12 | 15.2% |
+| A cold hop's multiplier grows by half each step while the others are over 80% | 14 | 4.8% |
+| An excluded hop returns only after 32 quiet periods, or when the others fill | 14 | 4.8% |
+| All four | 3 | 14.2% |
+| **All but the second** | 5 | |
+
+The asymmetric step time did not move (1.184 at worst in 32 seeds). Fresh seeds then failed 1 in 30,000: links at the 5% loss threshold kept changing a route's capacity, which
+probably reset the multipliers. Overflow from 78% instead of 84% fixed it, and took near misses on lossy links from 2 in 2,500 to 0. The next 30,000 all passed.
+
+Seen and left: excluding the large hops can briefly send a rack's traffic into a small cold one, and a whole flowlet of 32 KB can still land on a link that needs 30 periods for it.

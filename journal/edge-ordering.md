@@ -52,3 +52,11 @@ array indexed by sequence; no function of the edge is above 2%. Together with th
 ## Failure: equal grants
 The egress port divided its buffer equally among active channels. With dozens of one-packet channels
 active, an elephant got a few packets for each round trip. A grant now includes what others leave unused.
+
+## Late findings
+
+| Found by | Fault | Change |
+|---|---|---|
+| 1 of 30,000 sweep seeds | With 25% loss on every path, a delivered packet was still unconfirmed after 11 s. It looked stuck, but the number of retries was geometric with the expected ratio of 0.44: only 14 fitted | Backoff stops at 4 timeouts instead of 16 while probes show room. Short intervals everywhere had caused the collapses above |
+| 1 of 100,000 campaign seeds | With more gaps than a report has runs, packets were reported late, and that time counted as their round trip. The retry timeout then grew as fast as time passed, and the oldest packet was never resent | Such packets give no sample. 300,000 seeds then passed |
+| The independent client, with 112 switches on one core | Packets were dropped for `hold_timeout` without a fault. In 14 instrumented runs it happened once: a report said that the host was blocked, no other arrived for 5 s, and one check then found no route | An outage gets the whole timeout from when the route was last seen |

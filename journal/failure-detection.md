@@ -100,3 +100,46 @@ suspicion nearly free, and is the next step if stalls still cost too much.
 ## Delayed hellos
 The campaign found that a hello delayed by 30 periods ended a healthy later session. A session that is
 up now ignores the neighbor's last eight nonces.
+
+## A lease for sending
+On 96 machines near the tunnels' capacity, failover took 11.5 to 16.5 periods. A queue delayed a paused spine's last
+datagrams, and each counted as a sign of life when it arrived. No timeout on silence can fix that.
+
+| Option | Outcome |
+|---|---|
+| A shorter dead interval | Not run: the delay has no bound, and false suspicions already cost too much |
+| Only avoid a neighbor with an old acknowledgment | Not run: if a pod's whole tunnel is late, every neighbor is, and all stay in use |
+| A ring of probe send times | Not built: a link with a 60-period round trip needs an unbounded one |
+| **The probe's sequence is a timestamp, and data waits while its echo is over 8 periods old** | No wire change, and the hold drains the queue that caused it |
+
+A link with a long delay of its own must still work. A baseline that follows the round trip slowly would also follow a
+queue that builds over seconds. So it rises only after 24 periods without any data, and data resumes only with 3 periods in hand.
+Without that hysteresis a link could be held for part of every period for good.
+
+Real processes, 96 machines, 15 Mbit/s, 20 ms probes, alternately:
+
+| | Slowest failover, periods | Resent | Longest gap, s | `balance` |
+|---|---|---|---|---|
+| Without | **11.9, 14.0, 11.5** | 1.9%, 4.1%, 1.9% | 3.0, 15.9, 2.6 | Passes |
+| With the lease and the [later balance changes](balance-after-faults.md#the-last-failures-of-the-sweep) | 6.6, 6.7, 6.7 | 3.6%, 2.5%, 1.1% | 16.4, 9.1, 2.5 | **Fails** in the first run |
+
+In the three runs with long gaps, one pod machine's links went down 2,300 to 3,200 times. The three violations that the report lists, of five, were on detours to that pod.
+
+The lease costs where the probe period is too short for the machines. With 5 ms probes at 5 Mbit/s, on one set of machines whose speed varied from run to run:
+
+| Code | Slowest failover | Copies expired or overflowed, thousands | Resent |
+|---|---|---|---|
+| Before | 7.2, 7.6 | 24, 25 | 1.3%, 1.3% |
+| All changes | 6.2, 6.4, 6.4 | 232, 108, 74 | 7.5%, 2.4%, 1.8% |
+| Without the lease | 7.4 | 22 | 1.6% |
+| Without the lease and the exclusion of sparse traffic | 7.0 | 24 | 1.3% |
+| Without that exclusion and the shorter backoff | 5.7 | 52 | 1.3% |
+| A lease of 9 periods that resumes with 1 in hand | 9.5 | 50 | 2.2% |
+
+The last row leaves no margin for the promise. One of the three runs with all changes failed `balance` at the pod whose links went down most;
+whether held links contributed is unknown. The first was `cpu_limited`.
+
+The lease covers only a delay that it can remove, or that is new. With `set-delay` raised to 9 periods over 18, 50 and 150 periods, the last data
+left 0, 9.4 and 10.2 periods after a pause, against 11.8, 12.2 and 11.6 without it. A lasting delay needs a longer probe period, which `auto` had ignored: with
+100 ms links, failover took 22 periods (simulated). If the only path's delay steps up by 3 periods, delivery now pauses for 23 to 26 periods instead of 3 to 4,
+and the ToR wakes in every batch meanwhile.

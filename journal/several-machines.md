@@ -150,5 +150,7 @@ With 130 s between the command and `--start-at`, all 832 machines passed, which 
 ## Failover behind the tunnels
 
 It still fails at 15 Mbit/s, and failed one of two runs at 12. The events show one pod ending the session 150 ms after the others, without a stall of its own.
-Not tried: judging a neighbor by the age of the probe that it acknowledges, which would not mistake delayed datagrams for life. It needs a
-baseline for each link, since a link with a long, constant delay must stay up.
+[A lease](failure-detection.md#a-lease-for-sending) fixed it.
+
+Two limits were measured only on earlier commits. With 1 ms probes, links did not stay up. With one of 4 pods' network capped at 55% of its
+need, no packet was lost and `balance` passed, but links went down without a fault.
