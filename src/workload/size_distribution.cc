@@ -34,8 +34,10 @@ constexpr double kMaxSizeBytes = 1e12;
 SizeDistribution::Point ParsePoint(Tokens tokens) {
   std::string line = fmt::format("{}", fmt::join(tokens, " "));
   std::erase(line, '"');
+  // "1,5;" may be a size with a decimal comma, whose probability is missing.
+  const bool is_ambiguous = line.ends_with(';') && line.find_first_of(". ") == std::string::npos;
   line.erase(line.find_last_not_of(" ,;") + 1);
-  const bool has_semicolon = line.find(';') != std::string::npos;
+  const bool has_semicolon = is_ambiguous || line.find(';') != std::string::npos;
   if (has_semicolon) std::ranges::replace(line, ',', '.');
   const size_t separator = line.find_first_of(has_semicolon ? ";" : ", ");
   const size_t second = line.find_first_not_of(" ,;", separator);

@@ -218,46 +218,42 @@ TEST(RetryBackoffTest, IsAQuarterAsLongOnAPathWithSpareCapacity) {
               0.1);
 }
 
-TEST(HoldTimeoutTest, OldReportOfABlockedHostGivesNothingUp) {
-  EgressTor egress(1);
-  IngressTor ingress(2, egress);
-  const Record first = ingress.SendPacket();
-  ingress.SendPacket();
-  egress.egress.SetHostBlocked(0, true);
-  ingress.Receive(egress.Receive(first));
-  ingress.Receive(egress.Receive(first));
-
-  const TimePoint end = ingress.context.now + 3 * ingress.context.limits.give_up_timeout;
-  for (; ingress.context.now < end; ingress.context.now += ingress.context.limits.probe_period) {
-    ingress.Poll();
+// The last report said that the host is blocked, and none has arrived for three timeouts since.
+class OldReportTest : public testing::Test {
+ protected:
+  OldReportTest() {
+    ingress.SendPacket();
+    egress.egress.SetHostBlocked(0, true);
+    ingress.Receive(egress.Receive(first));
+    ingress.Receive(egress.Receive(first));
+    RunFor(3 * limits.give_up_timeout);
   }
+
+  void RunFor(Duration duration) {
+    const TimePoint end = ingress.context.now + duration;
+    for (; ingress.context.now < end; ingress.context.now += limits.probe_period) ingress.Poll();
+  }
+
+  EgressTor egress{1};
+  IngressTor ingress{2, egress};
+  const SwitchLimits& limits = ingress.context.limits;
+  const Record first = ingress.SendPacket();
+};
+
+TEST_F(OldReportTest, GivesNothingUpUntilItIsRepeated) {
   EXPECT_EQ(ingress.counters->GetInCustody(), 1);
 
   ingress.Receive(egress.Receive(first));
-  ingress.context.now += ingress.context.limits.probe_period;
+  ingress.context.now += limits.probe_period;
   ingress.Poll();
   EXPECT_EQ(ingress.counters->unconfirmed[LossReason::kHoldTimeout].Get(), 1);
 }
 
-TEST(HoldTimeoutTest, OutageAfterAnOldReportOfABlockedHostGetsTheWholeTimeout) {
-  EgressTor egress(1);
-  IngressTor ingress(2, egress);
-  const Record first = ingress.SendPacket();
-  ingress.SendPacket();
-  egress.egress.SetHostBlocked(0, true);
-  ingress.Receive(egress.Receive(first));
-  ingress.Receive(egress.Receive(first));
-  const SwitchLimits& limits = ingress.context.limits;
-  const auto run_for = [&](Duration duration) {
-    const TimePoint end = ingress.context.now + duration;
-    for (; ingress.context.now < end; ingress.context.now += limits.probe_period) ingress.Poll();
-  };
-
-  run_for(2 * limits.give_up_timeout);
+TEST_F(OldReportTest, OutageGetsTheWholeTimeout) {
   ingress.router.advertised = 0;
-  run_for(limits.give_up_timeout - 2 * limits.probe_period);
+  RunFor(limits.give_up_timeout - 2 * limits.probe_period);
   EXPECT_EQ(ingress.counters->GetInCustody(), 1);
-  run_for(4 * limits.probe_period);
+  RunFor(4 * limits.probe_period);
   EXPECT_EQ(ingress.counters->unconfirmed[LossReason::kHoldTimeout].Get(), 1);
 }
 

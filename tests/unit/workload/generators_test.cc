@@ -181,7 +181,7 @@ TEST(SizeDistribution, BothDialectsGiveTheSameSizes) {
 
 TEST(SizeDistribution, ErrorsNameTheLine) {
   for (const char* text : {"1 0\n5 0.7\n", "5 0\n1 1\n", "1 0\n5\n", "1 0\n5 1 1\n", "1 0\nx 1\n",
-                           "1,0\n\"1,000\",1\n"}) {
+                           "1,0\n\"1,000\",1\n", "1;0\n1,5;\n9;100\n"}) {
     EXPECT_THAT([&] { SizeDistribution::Parse(text, "cdf.txt"); }, ThrowsInputError("cdf.txt:2: "));
   }
 }
