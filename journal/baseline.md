@@ -26,3 +26,22 @@ asymmetric **1.57**, speedup **2.0** over `ecmp` and **1.19** over `hula`, stora
 baseline, and **1.4%** of the bytes retransmitted. One burst case on `small` and one on `medium` settled at **11.5%** and **11.4%**.
 The first alternating pair took **2.1 to 2.5** times the bound, against **2.6 to 7.4** for `baseline`. In the two later
 pairs, on a quieter host, that commit met the targets for step / bound.
+
+On 24 cores of a busy host, the slowest kernel TCP flow of an earlier commit took 1.4 to 1.5 times the ideal. On the reference
+fabric at 5 Mbit/s, two of six runs on commits 702cbde and 58d9e10 were `cpu_limited`, with waits of only 5 and 31 s.
+
+## Forwarding against the previous release
+
+`switch-bench --duration 1s forwarding`, alternately, three runs each, in million packets/s.
+
+| Role | Underlay MTU | 64 bytes: 2e779f6 | 91cac50 | 1,400 bytes: 2e779f6 | 91cac50 |
+|---|---|---|---|---|---|
+| Transit | 65,535 | 5.04, 5.69, 5.41 | 4.68, 4.66, 5.02 | 1.10, 1.25, 1.25 | 1.26, 1.14, 1.31 |
+| Ingress | 65,535 | 1.81, 1.73, 1.99 | 1.92, 1.65, 1.78 | 0.70, 0.66, 0.70 | 0.65, 0.59, 0.75 |
+| Egress | 65,535 | 3.31, 2.80, 2.89 | 3.56, 3.47, 3.58 | 1.12, 1.14, 1.14 | 1.27, 1.14, 1.10 |
+| Transit | 1,500 | 5.13, 4.24, 4.44 | 4.18, 4.14, 3.80 | 0.98, 0.88, 0.97 | 1.04, 0.91, 0.89 |
+| Ingress | 1,500 | 1.57, 1.42, 1.44 | 1.44, 1.37, 1.42 | 0.52, 0.56, 0.54 | 0.51, 0.56, 0.52 |
+| Egress | 1,500 | 3.27, 2.62, 2.85 | 2.94, 2.97, 3.05 | 1.05, 1.00, 1.04 | 1.23, 1.02, 1.04 |
+
+With 64 bytes, the median in transit is 13% and 7% lower, and that of the egress on the large underlay 23% higher. The cause
+was not profiled. In all other cases the two commits' ranges overlap.
