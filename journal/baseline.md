@@ -45,3 +45,13 @@ fabric at 5 Mbit/s, two of six runs on commits 702cbde and 58d9e10 were `cpu_lim
 
 With 64 bytes, the median in transit is 13% and 7% lower, and that of the egress on the large underlay 23% higher. The cause
 was not profiled. In all other cases the two commits' ranges overlap.
+
+## The reference permutation against the previous release
+
+The `suvi` half of `bench/reference_fabric.py --measure permutation --step-s 6`, alternately, with seeds 1 to 6. The vCPUs waited at most
+2.2 s in a run. The medians are equal. The two commits were not compared on a contended host.
+
+| Commit | Step / bound | Median | `cpu_limited` | Switches' CPU (s) |
+|---|---|---|---|---|
+| 2e779f6 | 1.231, 1.095, 1.115, 1.098, 1.109, 1.097 | 1.103 | 6 of 6 | 173 to 179 |
+| 91cac50 | 1.085, 1.113, 1.133, 1.108, 1.097, 1.077 | 1.103 | 4 of 6 | 169 to 180 |
