@@ -188,6 +188,7 @@ class BacklogFilter {
   // `first_bin` starts a steady window, so the settling time before it exists and has no fault.
   // It must not decrease from call to call.
   bool IsUnsettled(uint32_t first_bin, const SampledTraffic& traffic) {
+    if (traffic.bin_mask == 0) return false;
     if (!HasEndingFlow(first_bin) || HasOfferedLoad(first_bin, traffic.source)) return false;
     finders_.erase(finders_.begin(), finders_.lower_bound(first_bin));
     for (uint32_t index = 0; index < kWindowBinCount; ++index) {

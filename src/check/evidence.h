@@ -78,7 +78,7 @@ struct SampledTraffic {
   RackId destination = 0;
   // A switch in fallback placed its flow, on this wire or upstream.
   bool is_hashed = false;
-  // Bit N is set if it was sampled in bin N of the window.
+  // Bit N is set if it was sampled in bin N of the window; zero if that is unknown.
   uint16_t bin_mask = 0;
 };
 

@@ -184,14 +184,13 @@ TEST_F(BacklogTest, GetsNoSettlingTimeUnlessAFlowEnds) {
   EXPECT_THAT(Judge(), FailsWith("agg-0-0:tor-0-0 averaged 100%"));
 }
 
-TEST_F(BacklogTest, EvidenceOfAnEarlierReleaseGetsNoSettlingTime) {
+TEST_F(BacklogTest, EvidenceWithoutBinMasksGetsNoSettlingTime) {
   LeaveFullPlaneAfter(1);
   auto json = nlohmann::json::parse(FormatEvidenceJson(run.Finish()));
   const auto judge_json = [&] {
     return JudgePromises(ParseEvidenceJson(json.dump()).evidence)[Promise::kBalance];
   };
   EXPECT_THAT(judge_json(), Passes());
-  json["hosts"].erase("ending_flows");
   for (nlohmann::json& window : json["fabric"]["hot_windows"]) {
     for (nlohmann::json& traffic : window["traffic"]) traffic.erase(3);
   }
