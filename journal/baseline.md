@@ -44,7 +44,10 @@ fabric at 5 Mbit/s, two of six runs on commits 702cbde and 58d9e10 were `cpu_lim
 | Egress | 1,500 | 3.27, 2.62, 2.85 | 2.94, 2.97, 3.05 | 1.05, 1.00, 1.04 | 1.23, 1.02, 1.04 |
 
 With 64 bytes, the median in transit is 13% and 7% lower, and that of the egress on the large underlay 23% higher. The cause
-was not profiled. In all other cases the two commits' ranges overlap.
+is unknown. In all other cases the two commits' ranges overlap.
+
+Ten more alternating pairs of the transit row with 64 bytes, on a contended host, did not show the slowdown: medians of 3.11 million packets/s
+for 2e779f6 and 3.09 after it, with ranges of 2.1 to 3.9. A profile of the new code is flat: no function of the switch takes much over 6%.
 
 ## The reference permutation against the previous release
 
@@ -55,3 +58,7 @@ The `suvi` half of `bench/reference_fabric.py --measure permutation --step-s 6`,
 |---|---|---|---|---|
 | 2e779f6 | 1.231, 1.095, 1.115, 1.098, 1.109, 1.097 | 1.103 | 6 of 6 | 173 to 179 |
 | 91cac50 | 1.085, 1.113, 1.133, 1.108, 1.097, 1.077 | 1.103 | 4 of 6 | 169 to 180 |
+
+## Asymmetric seeds
+
+On an earlier commit, 6 of 100 simulated asymmetric seeds exceeded 1.20, and the best possible routing already took 1.14 to 1.23 on those.
