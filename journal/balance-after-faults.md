@@ -123,6 +123,8 @@ copy, and each discarded copy postponed the retry timer. Such a copy now leaves 
 
 ## The last failures of the sweep
 
+All figures here are **simulated**, with the final form of the sweep.
+
 30,000 more seeds gave 17 failures: 15 while a backlog drained, one under steady load, and one of `accounting` ([edge-ordering.md](edge-ordering.md#late-findings)).
 
 **The 15 were fixed in the verdict, not in the switch.** A flow filled both its paths and then ended in mid-window, so one path averaged under 50%. No

@@ -55,6 +55,8 @@ active, an elephant got a few packets for each round trip. A grant now includes 
 
 ## Late findings
 
+The first two rows are **simulated**.
+
 | Found by | Fault | Change |
 |---|---|---|
 | 1 of 30,000 sweep seeds | With 25% loss on every path, a delivered packet was still unconfirmed after 11 s. It looked stuck, but the number of retries was geometric with the expected ratio of 0.44: only 14 fitted | Backoff stops at 4 timeouts instead of 16 while probes show room. Short intervals everywhere had caused the collapses above |

@@ -141,5 +141,5 @@ whether held links contributed is unknown. The first was `cpu_limited`.
 
 The lease covers only a delay that it can remove, or that is new. With `set-delay` raised to 9 periods over 18, 50 and 150 periods, the last data
 left 0, 9.4 and 10.2 periods after a pause, against 11.8, 12.2 and 11.6 without it. A lasting delay needs a longer probe period, which `auto` had ignored: with
-100 ms links, failover took 22 periods (simulated). If the only path's delay steps up by 3 periods, delivery now pauses for 23 to 26 periods instead of 3 to 4,
+100 ms links, failover took 22 periods (simulated). If the only path's delay steps up by 3 periods, delivery now pauses for 23 to 26 periods instead of 3 to 4 (simulated),
 and the ToR wakes in every batch meanwhile.
