@@ -20,12 +20,19 @@ pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 
 include(cmake/targets.cmake)
 
-# A directory depends only on directories listed before it.
-foreach(directory
-    src/base src/config src/wire src/runtime src/link src/routing src/balance src/transport src/gateway
-    src/switch src/emulation src/daemon src/workload src/check src/sim src/campaign src/launch src/run
-    src/report src/cli bench fuzz)
-  add_subdirectory(${directory})
+# A module depends only on modules listed before it.
+foreach(module
+    base
+    core/config core/wire core/runtime core/link core/routing core/balance core/transport
+    core/gateway core/switch
+    emulation
+    daemon
+    management/csv management/topology management/client management/launch
+    lab/workload lab/check lab/sim lab/campaign lab/run lab/report
+    cli)
+  add_subdirectory(src/${module})
 endforeach()
+add_subdirectory(bench)
+add_subdirectory(fuzz)
 
 include(cmake/install.cmake)

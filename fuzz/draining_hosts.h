@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sim/simulated_fabric.h"
+#include "lab/sim/simulated_fabric.h"
 
 namespace suvi {
 

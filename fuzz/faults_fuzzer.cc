@@ -1,6 +1,6 @@
 // The fault file. Whatever is accepted must survive being written and read again.
-#include "config/fault_file.h"
 #include "fuzz_support.h"
+#include "management/topology/fault_file.h"
 
 namespace suvi {
 

@@ -2,7 +2,7 @@
 #include <sstream>
 
 #include "fuzz_support.h"
-#include "workload/flow_file.h"
+#include "lab/workload/flow_file.h"
 
 namespace suvi {
 

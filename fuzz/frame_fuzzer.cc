@@ -1,7 +1,7 @@
 // A ToR's handling of arbitrary frames from a host.
+#include "core/wire/ipv4.h"
 #include "draining_hosts.h"
 #include "fuzz_support.h"
-#include "wire/ipv4.h"
 
 namespace suvi {
 namespace {

@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "base/errors.h"
-#include "config/clos.h"
+#include "management/topology/clos.h"
 
 namespace suvi {
 

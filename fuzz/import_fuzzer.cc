@@ -1,6 +1,6 @@
 // The importers of other tools' traffic files.
 #include "fuzz_support.h"
-#include "workload/import.h"
+#include "lab/workload/import.h"
 
 namespace suvi {
 

@@ -1,9 +1,9 @@
 // The datagram and record parsers, on a sequence of arbitrary datagrams.
+#include "core/link/record_reader.h"
+#include "core/wire/ack_record.h"
+#include "core/wire/data_record.h"
+#include "core/wire/probe_record.h"
 #include "fuzz_support.h"
-#include "link/record_reader.h"
-#include "wire/ack_record.h"
-#include "wire/data_record.h"
-#include "wire/probe_record.h"
 
 namespace suvi {
 namespace {

@@ -2,10 +2,10 @@
 // so it starts from valid tokens, incarnations and sequences.
 #include <netinet/in.h>
 
-#include "campaign/test_frames.h"
+#include "core/wire/byte_io.h"
 #include "draining_hosts.h"
 #include "fuzz_support.h"
-#include "wire/byte_io.h"
+#include "lab/campaign/test_frames.h"
 
 namespace suvi {
 namespace {

@@ -2,7 +2,7 @@
 #include <cmath>
 
 #include "fuzz_support.h"
-#include "workload/size_distribution.h"
+#include "lab/workload/size_distribution.h"
 
 namespace suvi {
 

@@ -2,7 +2,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "daemon/frame_buffer.h"
+#include "daemon/io/frame_buffer.h"
 #include "fuzz_support.h"
 
 namespace suvi {

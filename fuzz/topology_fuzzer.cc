@@ -1,6 +1,6 @@
 // The topology file. Whatever is accepted must survive being written and read again.
-#include "config/topology_file.h"
 #include "fuzz_support.h"
+#include "management/topology/topology_file.h"
 
 namespace suvi {
 

@@ -5,9 +5,9 @@
 #include <algorithm>
 
 #include "base/system_time.h"
-#include "daemon/host_port_io.h"
-#include "daemon/socket_calls.h"
-#include "wire/ipv4.h"
+#include "core/wire/ipv4.h"
+#include "daemon/io/host_port_io.h"
+#include "daemon/io/socket_calls.h"
 
 namespace suvi {
 namespace {

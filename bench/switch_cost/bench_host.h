@@ -7,8 +7,8 @@
 #include "base/counter.h"
 #include "base/file_descriptor.h"
 #include "base/random.h"
-#include "config/topology.h"
-#include "daemon/frame_buffer.h"
+#include "daemon/io/frame_buffer.h"
+#include "management/topology/topology.h"
 
 namespace suvi {
 

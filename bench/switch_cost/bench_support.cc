@@ -6,8 +6,8 @@
 #include <csignal>
 
 #include "base/system_time.h"
-#include "daemon/socket_calls.h"
-#include "launch/lifecycle.h"
+#include "daemon/io/socket_calls.h"
+#include "management/launch/lifecycle.h"
 
 namespace suvi {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "base/errors.h"
 #include "base/file_descriptor.h"
-#include "launch/fabric.h"
+#include "management/launch/fabric.h"
 
 namespace suvi {
 

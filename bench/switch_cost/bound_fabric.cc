@@ -10,7 +10,7 @@
 #include "base/random.h"
 #include "base/system_time.h"
 #include "bound_socket.h"
-#include "daemon/socket_calls.h"
+#include "daemon/io/socket_calls.h"
 
 namespace suvi {
 namespace {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/file_descriptor.h"
-#include "config/topology.h"
+#include "management/topology/topology.h"
 
 namespace suvi {
 

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "daemon/socket_calls.h"
-#include "wire/datagram.h"
+#include "core/wire/datagram.h"
+#include "daemon/io/socket_calls.h"
 
 namespace suvi {
 namespace {

@@ -10,7 +10,7 @@
 #include "bench_host.h"
 #include "bench_support.h"
 #include "bound_fabric.h"
-#include "launch/cpu_assignment.h"
+#include "management/launch/cpu_assignment.h"
 
 namespace suvi {
 namespace {

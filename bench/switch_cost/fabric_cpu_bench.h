@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "config/topology.h"
+#include "management/topology/topology.h"
 
 namespace suvi {
 

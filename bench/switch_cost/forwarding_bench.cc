@@ -9,9 +9,9 @@
 #include "bench_host.h"
 #include "bench_support.h"
 #include "bound_socket.h"
-#include "config/placement.h"
-#include "launch/cpu_assignment.h"
-#include "wire/datagram.h"
+#include "core/wire/datagram.h"
+#include "management/launch/cpu_assignment.h"
+#include "management/topology/placement.h"
 
 namespace suvi {
 namespace {

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "config/settings.h"
+#include "core/config/settings.h"
 
 namespace suvi {
 

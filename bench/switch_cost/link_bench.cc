@@ -7,8 +7,8 @@
 #include "base/system_time.h"
 #include "bench_host.h"
 #include "bench_support.h"
-#include "config/placement.h"
-#include "config/values.h"
+#include "core/config/values.h"
+#include "management/topology/placement.h"
 
 namespace suvi {
 namespace {

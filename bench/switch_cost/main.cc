@@ -3,13 +3,13 @@
 #include <cstdio>
 
 #include "bench_support.h"
-#include "config/clos.h"
-#include "config/placement.h"
-#include "config/settings_table.h"
-#include "config/values.h"
+#include "core/config/settings_table.h"
+#include "core/config/values.h"
 #include "fabric_cpu_bench.h"
 #include "forwarding_bench.h"
 #include "link_bench.h"
+#include "management/topology/clos.h"
+#include "management/topology/placement.h"
 
 namespace suvi {
 namespace {

@@ -1,9 +1,9 @@
-#include "campaign/campaign.h"
-#include "campaign/scenario_run.h"
 #include "cli/command.h"
 #include "cli/options.h"
 #include "cli/progress.h"
-#include "config/core_count.h"
+#include "lab/campaign/campaign.h"
+#include "lab/campaign/scenario_run.h"
+#include "management/topology/core_count.h"
 
 namespace suvi {
 namespace {

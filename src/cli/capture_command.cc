@@ -6,8 +6,8 @@
 #include "base/system_time.h"
 #include "cli/fabric_command.h"
 #include "cli/stop_signals.h"
-#include "config/name_index.h"
-#include "daemon/capture_client.h"
+#include "management/client/capture_client.h"
+#include "management/topology/name_index.h"
 
 namespace suvi {
 namespace {

@@ -1,7 +1,7 @@
 #include "cli/command.h"
 #include "cli/experiment.h"
 #include "cli/options.h"
-#include "report/report.h"
+#include "lab/report/report.h"
 
 namespace suvi {
 namespace {

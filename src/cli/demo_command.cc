@@ -1,13 +1,13 @@
-#include "check/summary.h"
 #include "cli/command.h"
 #include "cli/experiment.h"
 #include "cli/json_table.h"
 #include "cli/options.h"
-#include "config/clos.h"
-#include "config/core_count.h"
-#include "config/placement.h"
-#include "report/report.h"
-#include "workload/generators.h"
+#include "lab/check/summary.h"
+#include "lab/report/report.h"
+#include "lab/workload/generators.h"
+#include "management/topology/clos.h"
+#include "management/topology/core_count.h"
+#include "management/topology/placement.h"
 
 namespace suvi {
 namespace {

@@ -1,6 +1,6 @@
 #include "cli/command.h"
 #include "cli/options.h"
-#include "launch/lifecycle.h"
+#include "management/launch/lifecycle.h"
 
 namespace suvi {
 namespace {

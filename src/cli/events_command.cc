@@ -5,7 +5,7 @@
 #include "base/system_time.h"
 #include "cli/fabric_command.h"
 #include "cli/json_table.h"
-#include "config/name_index.h"
+#include "management/topology/name_index.h"
 
 namespace suvi {
 namespace {

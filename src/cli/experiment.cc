@@ -5,8 +5,8 @@
 
 #include "base/errors.h"
 #include "cli/progress.h"
-#include "config/fault_file.h"
-#include "workload/flow_file.h"
+#include "lab/workload/flow_file.h"
+#include "management/topology/fault_file.h"
 
 namespace suvi {
 

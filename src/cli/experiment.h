@@ -4,8 +4,8 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/stop_signals.h"
-#include "launch/lifecycle.h"
-#include "run/run.h"
+#include "lab/run/run.h"
+#include "management/launch/lifecycle.h"
 
 namespace suvi {
 

@@ -2,7 +2,7 @@
 
 #include "cli/command.h"
 #include "cli/options.h"
-#include "launch/metrics.h"
+#include "management/launch/metrics.h"
 
 namespace suvi {
 namespace {

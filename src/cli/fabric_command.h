@@ -2,7 +2,7 @@
 
 #include "cli/command.h"
 #include "cli/options.h"
-#include "launch/fabric.h"
+#include "management/launch/fabric.h"
 
 namespace suvi {
 

@@ -1,5 +1,5 @@
 #include "cli/fabric_command.h"
-#include "config/fault_file.h"
+#include "management/topology/fault_file.h"
 
 namespace suvi {
 namespace {

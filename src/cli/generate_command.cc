@@ -2,9 +2,9 @@
 
 #include "cli/command.h"
 #include "cli/options.h"
-#include "config/placement.h"
-#include "config/resolve.h"
-#include "config/topology_file.h"
+#include "management/topology/placement.h"
+#include "management/topology/resolve.h"
+#include "management/topology/topology_file.h"
 
 namespace suvi {
 namespace {

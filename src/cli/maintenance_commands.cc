@@ -1,8 +1,8 @@
 // The subcommands drain, undrain and restart.
 #include "cli/fabric_command.h"
 #include "cli/stop_signals.h"
-#include "config/name_index.h"
-#include "launch/maintenance.h"
+#include "management/launch/maintenance.h"
+#include "management/topology/name_index.h"
 
 namespace suvi {
 namespace {

@@ -2,8 +2,8 @@
 #include "cli/command.h"
 #include "cli/json_table.h"
 #include "cli/options.h"
-#include "config/name_index.h"
-#include "launch/host_namespace.h"
+#include "management/launch/host_namespace.h"
+#include "management/topology/name_index.h"
 
 namespace suvi {
 namespace {

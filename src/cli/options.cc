@@ -4,8 +4,8 @@
 
 #include <cstdlib>
 
-#include "config/settings_table.h"
-#include "config/topology_file.h"
+#include "core/config/settings_table.h"
+#include "management/topology/topology_file.h"
 
 namespace suvi {
 namespace {

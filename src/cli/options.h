@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
-#include "config/topology.h"
-#include "config/values.h"
+#include "core/config/values.h"
+#include "management/topology/topology.h"
 
 namespace suvi {
 

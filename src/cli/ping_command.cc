@@ -3,9 +3,9 @@
 #include "cli/fabric_command.h"
 #include "cli/json_table.h"
 #include "cli/progress.h"
-#include "config/name_index.h"
-#include "launch/machine.h"
-#include "launch/ping.h"
+#include "management/launch/machine.h"
+#include "management/launch/ping.h"
+#include "management/topology/name_index.h"
 
 namespace suvi {
 namespace {

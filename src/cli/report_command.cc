@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "base/errors.h"
-#include "check/result_files.h"
 #include "cli/command.h"
-#include "report/report.h"
+#include "lab/check/result_files.h"
+#include "lab/report/report.h"
 
 namespace suvi {
 namespace {

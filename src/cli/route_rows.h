@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/json_table.h"
-#include "config/topology.h"
+#include "management/topology/topology.h"
 
 namespace suvi {
 

@@ -2,7 +2,7 @@
 
 #include "cli/fabric_command.h"
 #include "cli/route_rows.h"
-#include "config/name_index.h"
+#include "management/topology/name_index.h"
 
 namespace suvi {
 namespace {

@@ -1,10 +1,10 @@
-#include "check/result_files.h"
 #include "cli/command.h"
 #include "cli/experiment.h"
 #include "cli/options.h"
 #include "cli/progress.h"
-#include "config/core_count.h"
-#include "sim/simulation.h"
+#include "lab/check/result_files.h"
+#include "lab/sim/simulation.h"
+#include "management/topology/core_count.h"
 
 namespace suvi {
 namespace {

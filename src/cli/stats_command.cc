@@ -1,6 +1,6 @@
 #include "cli/fabric_command.h"
 #include "cli/json_table.h"
-#include "launch/metrics.h"
+#include "management/launch/metrics.h"
 
 namespace suvi {
 namespace {

@@ -3,7 +3,7 @@
 #include "base/system_time.h"
 #include "cli/fabric_command.h"
 #include "cli/json_table.h"
-#include "launch/fabric_directory.h"
+#include "management/launch/fabric_directory.h"
 
 namespace suvi {
 namespace {

@@ -4,8 +4,8 @@
 
 #include "cli/fabric_command.h"
 #include "cli/route_rows.h"
-#include "config/name_index.h"
-#include "wire/flow_hash.h"
+#include "core/wire/flow_hash.h"
+#include "management/topology/name_index.h"
 
 namespace suvi {
 namespace {

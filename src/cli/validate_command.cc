@@ -1,12 +1,12 @@
 #include <algorithm>
 
+#include "base/text_file.h"
 #include "cli/command.h"
 #include "cli/options.h"
-#include "config/csv.h"
-#include "config/fault_file.h"
-#include "config/text_file.h"
-#include "config/topology_file.h"
-#include "workload/flow_file.h"
+#include "lab/workload/flow_file.h"
+#include "management/csv/csv.h"
+#include "management/topology/fault_file.h"
+#include "management/topology/topology_file.h"
 
 namespace suvi {
 namespace {

@@ -1,11 +1,11 @@
 #include <iostream>
 
+#include "base/text_file.h"
 #include "cli/command.h"
 #include "cli/options.h"
-#include "config/text_file.h"
-#include "config/topology_file.h"
-#include "workload/flow_file.h"
-#include "workload/generators.h"
+#include "lab/workload/flow_file.h"
+#include "lab/workload/generators.h"
+#include "management/topology/topology_file.h"
 
 namespace suvi {
 namespace {

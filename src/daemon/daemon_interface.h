@@ -11,7 +11,7 @@
 // are each one JSON object on one line. A request that fails gets {"error": "<message>"}.
 //
 //   {"command": "inspect"}
-//     The SwitchView of switch/inspection.h, with the same field names. A Rate field gains the
+//     The SwitchView of core/switch/inspection.h, with the same field names. A Rate field gains the
 //     suffix _bps, a Duration field gains _s, and an empty optional is null.
 //   {"command": "explain_hop", "flow_hash": N, "rack": N}
 //     The HopExplanation, in the same form.
@@ -19,7 +19,7 @@
 //     A ToR reads what its hosts have already sent and accepts no more. When the switch holds no
 //     packet, or after timeout_s, it responds {"is_idle": <bool>} and exits with status 0.
 //   {"command": "capture", "host_port": N} or {"command": "capture", "link_port": N}
-//     Responds {}, and then streams the records of daemon/capture_record.h.
+//     Responds {}, and then streams the records of daemon/control/capture_record.h.
 //   {"command": "reload_tap", "host_port": N}
 //     Opens or closes the port's TAP device, as its TAP file now says, and responds {}.
 #pragma once

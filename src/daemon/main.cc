@@ -6,10 +6,10 @@
 
 #include "base/errors.h"
 #include "base/memory_map.h"
-#include "config/config_json.h"
-#include "config/text_file.h"
+#include "base/text_file.h"
 #include "daemon/daemon_interface.h"
 #include "daemon/switch_driver.h"
+#include "management/topology/config_json.h"
 
 namespace suvi {
 namespace {

@@ -5,9 +5,9 @@
 #include <random>
 
 #include "base/system_time.h"
+#include "core/runtime/packet.h"
 #include "daemon/daemon_interface.h"
-#include "daemon/host_port_factory.h"
-#include "runtime/packet.h"
+#include "daemon/io/host_port_factory.h"
 
 namespace suvi {
 namespace {

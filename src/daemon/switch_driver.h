@@ -4,9 +4,9 @@
 #include <optional>
 #include <vector>
 
-#include "daemon/control_server.h"
-#include "daemon/host_port_io.h"
-#include "daemon/link_sockets.h"
+#include "daemon/control/control_server.h"
+#include "daemon/io/host_port_io.h"
+#include "daemon/io/link_sockets.h"
 #include "emulation/emulated_switch.h"
 
 namespace suvi {

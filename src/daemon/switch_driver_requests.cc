@@ -6,8 +6,8 @@
 
 #include "base/errors.h"
 #include "base/system_time.h"
-#include "daemon/host_port_factory.h"
-#include "daemon/inspection_json.h"
+#include "daemon/control/inspection_json.h"
+#include "daemon/io/host_port_factory.h"
 #include "daemon/switch_driver.h"
 
 namespace suvi {

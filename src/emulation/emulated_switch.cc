@@ -1,8 +1,8 @@
 #include "emulation/emulated_switch.h"
 
+#include "core/switch/switch_core.h"
 #include "emulation/delay_line.h"
 #include "emulation/emulated_wires.h"
-#include "switch/switch_core.h"
 
 namespace suvi {
 

@@ -2,9 +2,9 @@
 
 #include <memory>
 
+#include "core/switch/inspection.h"
+#include "core/switch/switch_output.h"
 #include "emulation/shared_state.h"
-#include "switch/inspection.h"
-#include "switch/switch_output.h"
 
 namespace suvi {
 
@@ -50,7 +50,7 @@ class EmulatedSwitch {
   // True if no packet is in custody or queued for a link or a host.
   [[nodiscard]] bool IsIdle() const;
   [[nodiscard]] SwitchView Inspect() const;
-  // `flow_hash` comes from HashFlow in wire/flow_hash.h. Changes no forwarding state.
+  // `flow_hash` comes from HashFlow in core/wire/flow_hash.h. Changes no forwarding state.
   [[nodiscard]] HopExplanation ExplainHop(uint32_t flow_hash, RackId destination) const;
 
  private:

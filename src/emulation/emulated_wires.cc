@@ -1,6 +1,6 @@
 #include "emulation/emulated_wires.h"
 
-#include "wire/ipv4.h"
+#include "core/wire/ipv4.h"
 
 namespace suvi {
 

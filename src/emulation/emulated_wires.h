@@ -1,10 +1,10 @@
 #pragma once
 
 #include "base/random.h"
+#include "core/link/physical_layer.h"
+#include "core/switch/switch_output.h"
 #include "emulation/shaper.h"
 #include "emulation/shared_state.h"
-#include "link/physical_layer.h"
-#include "switch/switch_output.h"
 
 namespace suvi {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "config/switch_config.h"
+#include "core/config/switch_config.h"
 
 namespace suvi {
 

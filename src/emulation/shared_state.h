@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "base/switch_counters.h"
-#include "config/fault.h"
-#include "config/switch_config.h"
+#include "core/config/switch_config.h"
+#include "emulation/fault.h"
 
 namespace suvi {
 

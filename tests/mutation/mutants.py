@@ -9,22 +9,22 @@ class Edit(NamedTuple):
     replacement: str
 
 
-CHANNEL = "transport/ingress_channel.cc"
-RECOVERY = "transport/ingress_channel_recovery.cc"
-EGRESS = "transport/egress.cc"
-ROUTES = "routing/route_table.cc"
-LEASE = "link/send_lease.cc"
-EXCLUSION = "balance/hop_exclusion.cc"
-POLICY = "balance/suvi_policy.cc"
-BALANCE_VERDICT = "check/balance_verdict.cc"
+CHANNEL = "core/transport/ingress_channel.cc"
+RECOVERY = "core/transport/ingress_channel_recovery.cc"
+EGRESS = "core/transport/egress.cc"
+ROUTES = "core/routing/route_table.cc"
+LEASE = "core/link/send_lease.cc"
+EXCLUSION = "core/balance/hop_exclusion.cc"
+POLICY = "core/balance/suvi_policy.cc"
+BALANCE_VERDICT = "lab/check/balance_verdict.cc"
 
 # Keyed by the rule that the edits remove.
 MUTANTS: dict[str, list[Edit]] = {
     "probe_period_is_twice_batch_interval": [
-        Edit("config/settings_table.cc", "< 2 * *settings.batch_interval", "< Duration()"),
+        Edit("core/config/settings_table.cc", "< 2 * *settings.batch_interval", "< Duration()"),
     ],
     "flowlet_ends_with_its_epoch": [
-        Edit("balance/hop_selector.cc", "flowlet->epoch != epoch", "false"),
+        Edit("core/balance/hop_selector.cc", "flowlet->epoch != epoch", "false"),
     ],
     "late_report_gives_no_round_trip": [
         Edit(RECOVERY, "packet->sequence < timed_end", "timed_end > 0"),
@@ -60,10 +60,10 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit(BALANCE_VERDICT, " || HasOfferedLoad(first_bin, traffic.source)", ""),
     ],
     "data_needs_a_lease": [
-        Edit("link/link.h", "lease_.AllowsData(context_.driver_time)", "true"),
+        Edit("core/link/link.h", "lease_.AllowsData(context_.driver_time)", "true"),
     ],
     "probe_sequence_is_a_timestamp": [
-        Edit("routing/probe_exchange.cc", "next_sequence_ = timestamp;", "{}"),
+        Edit("core/routing/probe_exchange.cc", "next_sequence_ = timestamp;", "{}"),
     ],
     "lease_resumes_with_a_margin": [
         Edit(LEASE, "kResumePeriods = 3", "kResumePeriods = 0"),
@@ -81,10 +81,10 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit(ROUTES, "kOverflowStartLoad = 0.78F", "kOverflowStartLoad = 9"),
     ],
     "copy_expires_after_a_failure": [
-        Edit("wire/record.h", "kCanExpireFlag = 0x10", "kCanExpireFlag = 0"),
+        Edit("core/wire/record.h", "kCanExpireFlag = 0x10", "kCanExpireFlag = 0"),
     ],
     "probe_change_is_repeated_until_acknowledged": [
-        Edit("routing/probe_exchange.cc", "  return WriteProbeHeader(",
+        Edit("core/routing/probe_exchange.cc", "  return WriteProbeHeader(",
              "  HandleAcknowledgment(probe.sequence);\n  return WriteProbeHeader("),
     ],
     "next_hops_get_an_explicit_infinity": [
@@ -96,7 +96,7 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit(ROUTES, "usable_ports - route.shortest_hops", "usable_ports"),
     ],
     "no_feasibility_condition": [
-        Edit("routing/route_table.h", "  PortSet up_ports_;",
+        Edit("core/routing/route_table.h", "  PortSet up_ports_;",
              "  PortSet up_ports_;\n"
              "  mutable std::vector<uint8_t> feasible_ = std::vector<uint8_t>(kMaxRackCount, 16);"),
         Edit(ROUTES, "    if (distance > summary.distance",
@@ -107,7 +107,7 @@ MUTANTS: dict[str, list[Edit]] = {
              "  const PortSet used_hops ="),
     ],
     "loss_is_relative_to_peer_links": [
-        Edit("switch/switch_core.cc", "  CompareLinkLosses();", ""),
+        Edit("core/switch/switch_core.cc", "  CompareLinkLosses();", ""),
     ],
     "sequence_is_given_at_first_transmission": [
         Edit(CHANNEL, "  packet->sequence = identity_.next_sequence++;", ""),
@@ -115,7 +115,7 @@ MUTANTS: dict[str, list[Edit]] = {
              "  packet->sequence = identity_.next_sequence++;\n  queue_.Push(packet);"),
     ],
     "predecessor_array_is_per_channel": [
-        Edit("transport/ingress_channel.h", "  std::array<uint64_t, kFlowBucketCount> tails_",
+        Edit("core/transport/ingress_channel.h", "  std::array<uint64_t, kFlowBucketCount> tails_",
              "  static inline std::array<uint64_t, kFlowBucketCount> tails_"),
     ],
     "packet_waits_for_its_predecessor": [
@@ -167,11 +167,11 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit(CHANNEL, "if (packet->is_fragment) last_fragment_ = packet->sequence;", ""),
     ],
     "nothing_passes_a_queued_fragment": [
-        Edit("transport/fair_queue.h", "packet->is_fragment || !behind_fragment_.empty()",
+        Edit("core/transport/fair_queue.h", "packet->is_fragment || !behind_fragment_.empty()",
              "packet->is_fragment"),
     ],
     "queued_fragment_passes_nothing": [
-        Edit("transport/fair_queue.h", "if (active_count_ == 0) return PopFragment();",
+        Edit("core/transport/fair_queue.h", "if (active_count_ == 0) return PopFragment();",
              "if (active_count_ == 0 || !behind_fragment_.empty()) return PopFragment();"),
     ],
     "incarnations_are_compared_only_for_equality": [
@@ -179,7 +179,7 @@ MUTANTS: dict[str, list[Edit]] = {
              "channel.owner < header.ingress_incarnation"),
     ],
     "acknowledgment_names_the_ingress_incarnation": [
-        Edit("transport/ingress.cc", "ack.ingress_incarnation != context_.incarnation", "false"),
+        Edit("core/transport/ingress.cc", "ack.ingress_incarnation != context_.incarnation", "false"),
     ],
     "acknowledgment_names_the_egress_incarnation": [
         Edit(RECOVERY, "if (ack.egress_incarnation != identity_.target) return;",
@@ -207,7 +207,7 @@ MUTANTS: dict[str, list[Edit]] = {
              "active.channel->cumulative = 0;"),
     ],
     "window_is_at_least_one_packet": [
-        Edit("transport/congestion_window.h", "in_flight_ < size_",
+        Edit("core/transport/congestion_window.h", "in_flight_ < size_",
              "in_flight_ + packet_size() <= size_"),
     ],
     "grant_is_at_least_one_packet": [
@@ -216,12 +216,12 @@ MUTANTS: dict[str, list[Edit]] = {
     ],
     "in_custody_is_derived": [
         # A stored gauge would start from zero, and the crash's losses would not be counted.
-        Edit("switch/switch_core.cc", ".Add(counters.GetInCustody())", ".Add(0)"),
+        Edit("core/switch/switch_core.cc", ".Add(counters.GetInCustody())", ".Add(0)"),
     ],
     "unconfirmed_packets_are_not_counted_as_dropped": [
         Edit(RECOVERY, "counters.unconfirmed[reason]", "counters.dropped[reason]"),
     ],
     "copy_never_returns_to_a_visited_switch": [
-        Edit("switch/forwarder.cc", "candidates.Erase(port_numbers_[visited] - 1);", ""),
+        Edit("core/switch/forwarder.cc", "candidates.Erase(port_numbers_[visited] - 1);", ""),
     ],
 }

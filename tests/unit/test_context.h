@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "runtime/switch_context.h"
+#include "core/runtime/switch_context.h"
 
 namespace suvi {
 

@@ -1,11 +1,11 @@
-#include "daemon/frame_buffer.h"
+#include "daemon/io/frame_buffer.h"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 
 #include "base/random.h"
-#include "daemon/host_port_io.h"
+#include "daemon/io/host_port_io.h"
 #include "daemon/socket_test_support.h"
 
 namespace suvi {

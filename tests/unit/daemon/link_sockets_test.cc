@@ -1,4 +1,4 @@
-#include "daemon/link_sockets.h"
+#include "daemon/io/link_sockets.h"
 
 #include <gtest/gtest.h>
 #include <sched.h>
@@ -10,7 +10,7 @@
 
 #include "base/random.h"
 #include "base/system_time.h"
-#include "daemon/tap_device.h"
+#include "daemon/io/tap_device.h"
 
 namespace suvi {
 namespace {

@@ -6,7 +6,7 @@
 #include <filesystem>
 #include <string>
 
-#include "daemon/socket_calls.h"
+#include "daemon/io/socket_calls.h"
 
 namespace suvi {
 

@@ -1,4 +1,4 @@
-#include "daemon/stream_host_port.h"
+#include "daemon/io/stream_host_port.h"
 
 #include <gmock/gmock.h>
 

@@ -1,0 +1,60 @@
+#include "base/text.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace suvi {
+
+std::string_view Trim(std::string_view text) {
+  constexpr std::string_view kNoBreakSpace = "\u00a0";
+  const auto is_graphic = [](char byte) { return byte > ' ' && byte <= '~'; };
+  if (!text.empty() && is_graphic(text.front()) && is_graphic(text.back())) return text;
+  const auto is_space = [](char byte) { return byte == ' ' || (byte >= '\t' && byte <= '\r'); };
+  while (!text.empty()) {
+    if (is_space(text.front())) {
+      text.remove_prefix(1);
+    } else if (is_space(text.back())) {
+      text.remove_suffix(1);
+    } else if (text.starts_with(kNoBreakSpace)) {
+      text.remove_prefix(kNoBreakSpace.size());
+    } else if (text.ends_with(kNoBreakSpace)) {
+      text.remove_suffix(kNoBreakSpace.size());
+    } else {
+      break;
+    }
+  }
+  return text;
+}
+
+std::string ReplaceAll(std::string_view text, std::string_view pattern,
+                       std::string_view replacement) {
+  std::string result;
+  for (size_t offset = 0; (offset = text.find(pattern)) != std::string_view::npos;) {
+    result.append(text.substr(0, offset)).append(replacement);
+    text.remove_prefix(offset + pattern.size());
+  }
+  return result.append(text);
+}
+
+std::string ToLower(std::string_view text) {
+  std::string result(text);
+  for (char& byte : result) {
+    if (byte >= 'A' && byte <= 'Z') byte += 'a' - 'A';
+  }
+  return result;
+}
+
+std::string NormalizeName(std::string_view text) {
+  std::string name = ToLower(Trim(text));
+  std::replace_if(
+      name.begin(), name.end(), [](char byte) { return byte == '-' || byte == ' '; }, '_');
+  return name;
+}
+
+std::string Quote(std::string_view text) {
+  constexpr size_t kMaxLength = 80;
+  return fmt::format("{:?}{}", text.substr(0, kMaxLength), text.size() > kMaxLength ? "..." : "");
+}
+
+}  // namespace suvi

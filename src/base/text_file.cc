@@ -1,0 +1,69 @@
+#include "base/text_file.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <fstream>
+
+#include "base/errors.h"
+#include "base/file_descriptor.h"
+
+namespace suvi {
+namespace {
+
+constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+
+[[noreturn]] void ThrowReadError(const std::filesystem::path& path, std::string_view cause) {
+  throw InputError(fmt::format("{}: {}", path.string(), cause));
+}
+
+}  // namespace
+
+std::string ReadTextFile(const std::filesystem::path& path, size_t max_size) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_open()) ThrowReadError(path, std::strerror(errno));
+  const auto check_size = [&](size_t size) {
+    if (size <= max_size) return;
+    ThrowReadError(path, fmt::format("the file is larger than the limit of {} bytes", max_size));
+  };
+
+  std::string text;
+  if (std::filesystem::is_regular_file(path)) {
+    check_size(std::filesystem::file_size(path));
+    text.reserve(std::filesystem::file_size(path));
+  }
+  std::array<char, 1 << 16> buffer;
+  while (const ssize_t size = read(file.get(), buffer.data(), buffer.size())) {
+    if (size < 0) ThrowReadError(path, std::strerror(errno));
+    text.append(buffer.data(), size);
+    check_size(text.size());
+    if (const size_t offset = text.find('\0', text.size() - size); offset != std::string::npos) {
+      ThrowFileError(path.string(), GetLineAt(text, offset),
+                     "found a zero byte, as in UTF-16 or binary files; save the file as UTF-8");
+    }
+  }
+  if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
+  return text;
+}
+
+void WriteTextFile(const std::filesystem::path& path, std::string_view text) {
+  std::ofstream file(path, std::ios::binary);
+  file << text;
+  file.close();
+  if (!file) {
+    throw OperationError(fmt::format("cannot write {}: {}", path.string(), std::strerror(errno)));
+  }
+}
+
+size_t GetLineAt(std::string_view text, size_t offset) {
+  return 1 + std::count(text.data(), text.data() + offset, '\n');
+}
+
+void ThrowFileError(std::string_view file_name, size_t line, std::string_view message) {
+  throw InputError(fmt::format("{}:{}: {}", file_name, line, message));
+}
+
+}  // namespace suvi

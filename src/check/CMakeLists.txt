@@ -1,3 +1,0 @@
-find_package(absl REQUIRED)
-suvi_add_module(check suvi_config suvi_emulation suvi_workload absl::flat_hash_map
-  nlohmann_json::nlohmann_json)

@@ -1,0 +1,98 @@
+#include "core/balance/congestion_estimator.h"
+
+#include <limits>
+
+namespace suvi {
+namespace {
+
+// A path can have a long round trip because its links are long. While one is under half load, round
+// trips therefore change a queue by too little to keep traffic off it when another fills up.
+constexpr float kLightUtilization = 0.55F;
+constexpr float kMaxLightCorrection = 0.04F;
+// Shares oscillate if the horizon is shorter than this many round trips, queues included.
+constexpr float kMinHorizonRoundTrips = 2.5F;
+constexpr uint32_t kMaxRoundTripAgeIntervals = 2;
+
+}  // namespace
+
+CongestionEstimator::CongestionEstimator(const SwitchContext& context, const RouteTable& routes,
+                                         const std::vector<Link>& links)
+    : context_(context),
+      routes_(routes),
+      links_(links),
+      horizons_per_ns_(1 / static_cast<float>(context.limits.load_horizon.count())),
+      probe_weight_(static_cast<float>(ToSeconds(context.limits.load_interval) /
+                                       ToSeconds(context.limits.probe_period))),
+      first_intervals_(context.config.addresses.rack_count()),
+      sum_memory_(MemoryMap::CreateAnonymous((first_intervals_.size() * links.size() + 1) *
+                                             sizeof(RoundTripSum))) {}
+
+bool CongestionEstimator::HasRecentRoundTrips(RackId rack) const {
+  const std::optional<uint32_t>& first_interval = first_intervals_[rack];
+  return first_interval &&
+         context_.load_interval_index - *first_interval <= kMaxRoundTripAgeIntervals;
+}
+
+void CongestionEstimator::RecordRoundTrip(RackId rack, PortIndex port, Duration round_trip) {
+  const std::span<RoundTripSum> sums = GetSums(rack);
+  if (!HasRecentRoundTrips(rack)) {
+    std::fill(sums.begin(), sums.end(), RoundTripSum{});
+    first_intervals_[rack] = context_.load_interval_index;
+  }
+  sums[port].total += static_cast<float>(round_trip.count()) * horizons_per_ns_;
+  ++sums[port].count;
+}
+
+Congestion CongestionEstimator::Estimate(RackId rack, PortSet next_hops) {
+  Congestion congestion;
+  float shortest_queue = std::numeric_limits<float>::max();
+  for (const PortIndex port : next_hops) {
+    const float local = links_[port].load();
+    const float remote = routes_.GetAdvertisedLoad(rack, port);
+    congestion.utilizations[port] = std::min(std::max(local, remote), 1.0F);
+    // A probe's queue is read once in each load interval, but must count only once.
+    congestion.queues[port] = std::max({local - 1, probe_weight_ * (remote - 1), 0.0F});
+    shortest_queue = std::min(shortest_queue, congestion.queues[port]);
+  }
+
+  float round_trip =
+      static_cast<float>(context_.limits.round_trip.count()) * horizons_per_ns_ + shortest_queue;
+  if (HasRecentRoundTrips(rack)) {
+    round_trip = RefineQueues(rack, next_hops, congestion).value_or(round_trip);
+    first_intervals_[rack].reset();
+  }
+  congestion.gain_factor = 1 / std::max(kMinHorizonRoundTrips * round_trip, 1.0F);
+  return congestion;
+}
+
+void CongestionEstimator::PrefetchState(RackId rack, PortSet next_hops) const {
+  PrefetchObject(first_intervals_[rack]);
+  for (const PortIndex port : next_hops) routes_.PrefetchLoad(rack, port);
+}
+
+// The hops that have round trips keep their mean queue, and take their differences from the round
+// trips. That removes the time that all paths share, and keeps the other hops comparable.
+std::optional<float> CongestionEstimator::RefineQueues(RackId rack, PortSet next_hops,
+                                                       Congestion& congestion) const {
+  const std::span<const RoundTripSum> sums = GetSums(rack);
+  RoundTripSum all{};
+  float queue_total = 0;
+  float max_correction = std::numeric_limits<float>::max();
+  for (const PortIndex port : next_hops) {
+    all.total += sums[port].total;
+    all.count += sums[port].count;
+    queue_total += sums[port].count * congestion.queues[port];
+    if (congestion.utilizations[port] < kLightUtilization) max_correction = kMaxLightCorrection;
+  }
+  if (all.count == 0) return std::nullopt;
+  const float shared_time = (all.total - queue_total) / all.count;
+  for (const PortIndex port : next_hops) {
+    if (sums[port].count == 0) continue;
+    float& queue = congestion.queues[port];
+    const float measured = sums[port].total / sums[port].count - shared_time;
+    queue += std::clamp(measured - queue, -max_correction, max_correction);
+  }
+  return all.total / all.count;
+}
+
+}  // namespace suvi

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "base/memory_map.h"
+#include "core/routing/route_table.h"
+
+namespace suvi {
+
+// The congestion of the paths to one rack, by next hop. A path's load is its two parts' sum.
+struct Congestion {
+  // Up to 1.
+  std::array<float, kMaxLinksPerSwitch> utilizations;
+  // Queue delay in units of load_horizon. Only the differences between hops have a meaning.
+  std::array<float, kMaxLinksPerSwitch> queues;
+  // In (0, 1]. Below 1 where queues delay the feedback itself, so that gains must be lower.
+  float gain_factor;
+};
+
+// Combines the probes' loads with the round trips that an ingress ToR measures through each hop.
+//
+// A probe gives the worst link of a neighbor's best path, in 16 levels, some periods ago. The round
+// trips give the sum of the queues on the paths that packets really took, exactly, one round trip
+// ago. They exist only for racks with traffic, so they refine the probes rather than replace them.
+class CongestionEstimator {
+ public:
+  CongestionEstimator(const SwitchContext& context, const RouteTable& routes,
+                      const std::vector<Link>& links);
+
+  void RecordRoundTrip(RackId rack, PortIndex port, Duration round_trip);
+  // Uses up the round trips of `rack`.
+  Congestion Estimate(RackId rack, PortSet next_hops);
+  void PrefetchState(RackId rack, PortSet next_hops) const;
+
+ private:
+  struct RoundTripSum {
+    // In units of load_horizon.
+    float total;
+    float count;
+  };
+
+  [[nodiscard]] std::span<RoundTripSum> GetSums(RackId rack) const {
+    return {reinterpret_cast<RoundTripSum*>(sum_memory_.bytes().data()) + rack * links_.size(),
+            links_.size()};
+  }
+  [[nodiscard]] bool HasRecentRoundTrips(RackId rack) const;
+  // Returns the mean round trip, or nothing if no hop of `next_hops` has one.
+  std::optional<float> RefineQueues(RackId rack, PortSet next_hops, Congestion& congestion) const;
+
+  const SwitchContext& context_;
+  const RouteTable& routes_;
+  const std::vector<Link>& links_;
+  float horizons_per_ns_;
+  // The part of a probe period that one load interval is.
+  float probe_weight_;
+  // For each rack, the load interval of the first round trip in its sums; empty if they are unused.
+  std::vector<std::optional<uint32_t>> first_intervals_;
+  MemoryMap sum_memory_;
+};
+
+}  // namespace suvi

@@ -1,0 +1,162 @@
+#include "core/balance/hop_selector.h"
+
+namespace suvi {
+namespace {
+
+// Long enough for the flowlets of the previous process to end, and for loads to arrive.
+constexpr uint32_t kRestartFallbackPeriods = 10;
+// A flowlet ends with its epoch. A slow flow without idle gaps would otherwise keep its path for
+// hundreds of periods; see journal/balance-after-faults.md.
+constexpr uint32_t kEpochPeriods = 16;
+// Counting the live entries reads the whole table.
+constexpr uint32_t kOccupancySamplePeriods = 32;
+
+}  // namespace
+
+HopSelector::HopSelector(SwitchContext& context, const RouteTable& routes,
+                         const std::vector<Link>& links)
+    : context_(context),
+      routes_(routes),
+      policy_(CreatePolicy(context, routes, links)),
+      boundary_(policy_->boundary()),
+      elephant_threshold_(context.config.settings.elephant_threshold.value_or(
+          policy_->default_elephant_threshold())),
+      table_(context.config.settings.flowlet_table_size) {
+  context.counters.is_in_restart_fallback.Set(1);
+}
+
+bool HopSelector::UsesTable() const {
+  return !is_restarting_ && boundary_ != FlowletBoundary::kNone &&
+         boundary_ != FlowletBoundary::kEveryPacket;
+}
+
+HopChoice HopSelector::SelectFirstHop(MutableBytes record, PortSet candidates, PathTiming timing,
+                                      bool is_retransmission) {
+  const RoutedRecord view(record);
+  if (!UsesTable()) return SelectWithoutTable(view, candidates);
+  const auto [flowlet, is_live] = table_.Find(view.flow_hash(), context_.now_us());
+  if (flowlet == nullptr) return HashInFallback(view, candidates, FallbackReason::kTableFull);
+
+  const Settings& settings = context_.config.settings;
+  bool is_new = !is_live || is_retransmission;
+  if (!is_live) {
+    *flowlet = {.id = context_.random() & 0xff, .is_split = elephant_threshold_ == 0 ? 1U : 0U};
+    context_.counters.flowlets.Add();
+    context_.counters.split_flowlets.Add(flowlet->is_split);
+  } else if (flowlet->is_split != 0 ? flowlet->size >= settings.elephant_flowlet_packets
+                                    : flowlet->size >= elephant_threshold_) {
+    if (flowlet->is_split == 0) context_.counters.split_flowlets.Add();
+    flowlet->is_split = 1;
+    flowlet->size = 0;
+    is_new = true;
+  }
+  if (elephant_threshold_ != kInfiniteBytes) {
+    // The hash spreads the ends of the flows' epochs over time.
+    const uint32_t epoch = (routes_.period_index() + view.flow_hash()) / kEpochPeriods % 2;
+    if (flowlet->epoch != epoch) is_new = true;
+    flowlet->epoch = epoch;
+  }
+  if (is_new) ++flowlet->id;
+  flowlet->size += flowlet->is_split != 0 ? 1 : record.size();
+  record[kFlowletIdOffset] = flowlet->id;
+
+  const Duration gap =
+      boundary_ == FlowletBoundary::kRoundTripGap ? timing.round_trip : timing.delay_difference;
+  return FollowFlowlet(*flowlet, GetFlowletStart(is_live, is_new), view, candidates,
+                       settings.flowlet_gap.value_or(gap));
+}
+
+HopChoice HopSelector::SelectNextHop(RoutedRecord record, PortSet candidates) {
+  if (!candidates.has_several()) return {candidates.front()};
+  if (!UsesTable()) return SelectWithoutTable(record, candidates);
+  const auto [flowlet, is_live] = table_.Find(record.flow_hash(), context_.now_us());
+  if (flowlet == nullptr) return HashInFallback(record, candidates, FallbackReason::kTableFull);
+
+  const bool is_new = flowlet->id != record.flowlet_id();
+  if (!is_live) {
+    *flowlet = {};
+    context_.counters.flowlets.Add();
+  }
+  flowlet->id = record.flowlet_id();
+  // The id marks the end of a flowlet; the timeout only frees the entry.
+  const Duration idle_timeout = std::max(2 * context_.limits.round_trip,
+                                         context_.config.settings.flowlet_gap.value_or(Duration()));
+  return FollowFlowlet(*flowlet, GetFlowletStart(is_live, is_new), record, candidates,
+                       idle_timeout);
+}
+
+void HopSelector::PrefetchState(RackId rack, uint32_t flow_hash) const {
+  if (!routes_.GetRoute(rack).next_hops.has_several()) return;
+  if (UsesTable()) table_.PrefetchSet(flow_hash);
+  policy_->PrefetchState(rack);
+}
+
+HopChoice HopSelector::FollowFlowlet(Flowlet& flowlet, FlowletStart start, RoutedRecord record,
+                                     PortSet candidates, Duration idle_timeout) {
+  has_used_table_ = true;
+  flowlet.flow_hash = record.flow_hash();
+  flowlet.expiry_us = context_.now_us() + idle_timeout / std::chrono::microseconds(1) + 1;
+  if (!candidates.has_several()) {
+    flowlet.port = candidates.front();
+    return {candidates.front()};
+  }
+  const RackId rack = record.destination_rack();
+  if (start != FlowletStart::kNone || !candidates.contains(flowlet.port)) {
+    flowlet.port = policy_->ChooseHop(rack, record.flow_hash(), candidates,
+                                      start == FlowletStart::kAfterIdleGap);
+  }
+  const auto port = static_cast<PortIndex>(flowlet.port);
+  policy_->RecordPacket(rack, port, record.bytes().size());
+  return {port};
+}
+
+HopChoice HopSelector::SelectWithoutTable(RoutedRecord record, PortSet candidates) {
+  if (is_restarting_ && boundary_ != FlowletBoundary::kNone) {
+    return HashInFallback(record, candidates, FallbackReason::kRestart);
+  }
+  return {policy_->ChooseHop(record.destination_rack(), record.flow_hash(), candidates, false)};
+}
+
+HopChoice HopSelector::HashInFallback(RoutedRecord record, PortSet candidates,
+                                      FallbackReason reason) {
+  context_.counters.hashed_packets[reason].Add();
+  return {HashToHop(context_.config.id, record.flow_hash(), candidates), reason};
+}
+
+void HopSelector::EndPeriod() {
+  if (is_restarting_ && routes_.period_index() > kRestartFallbackPeriods &&
+      routes_.HasProbesFromLiveNeighbors()) {
+    is_restarting_ = false;
+    context_.counters.is_in_restart_fallback.Set(0);
+    context_.RecordEvent(EventKind::kFallbackEnded);
+  }
+  if (routes_.period_index() % kOccupancySamplePeriods == 0 &&
+      std::exchange(has_used_table_, false)) {
+    Counter& peak = context_.counters.peak_flowlet_entries;
+    peak.Set(std::max<uint64_t>(peak.Get(), table_.CountLiveEntries(context_.now_us())));
+  }
+}
+
+std::pair<PortIndex, std::string_view> HopSelector::ExplainHop(uint32_t flow_hash, RackId rack,
+                                                               PortSet candidates) const {
+  if (!candidates.has_several()) return {candidates.front(), "only usable next hop"};
+  const PortIndex hashed = HashToHop(context_.config.id, flow_hash, candidates);
+  if (boundary_ == FlowletBoundary::kNone) return {hashed, "flow hash"};
+  if (is_restarting_) return {hashed, "flow hash, after a restart"};
+  if (boundary_ == FlowletBoundary::kEveryPacket) return {hashed, "random for each packet"};
+  const auto [flowlet, is_live] = table_.Find(flow_hash, context_.now_us());
+  if (flowlet == nullptr) return {hashed, "flow hash, because the flowlet table is full"};
+  if (is_live && candidates.contains(flowlet->port)) {
+    return {static_cast<PortIndex>(flowlet->port),
+            flowlet->is_split != 0 ? "latest flowlet of a split elephant" : "current flowlet"};
+  }
+  PortIndex best = hashed;
+  for (const PortIndex port : candidates) {
+    if (policy_->GetShare(rack, port, candidates) > policy_->GetShare(rack, best, candidates)) {
+      best = port;
+    }
+  }
+  return {best, "largest share of new flowlets"};
+}
+
+}  // namespace suvi

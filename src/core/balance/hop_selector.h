@@ -1,0 +1,63 @@
+#pragma once
+
+#include <string_view>
+
+#include "core/balance/flowlet_table.h"
+#include "core/balance/policy.h"
+
+namespace suvi {
+
+// What the ingress ToR has measured about the paths to a rack.
+struct PathTiming {
+  Duration round_trip{};
+  Duration delay_difference{};
+};
+
+// Gives each data record its next hop: that of its flowlet, the policy's choice for a new flowlet,
+// or stable hashing while the table is full or the switch has just started.
+class HopSelector {
+ public:
+  HopSelector(SwitchContext& context, const RouteTable& routes, const std::vector<Link>& links);
+
+  [[nodiscard]] Policy& policy() { return *policy_; }
+  [[nodiscard]] const Policy& policy() const { return *policy_; }
+
+  // For the ingress ToR, which decides where flowlets end, and stamps `record` with the flowlet's
+  // id. `candidates` must not be empty.
+  HopChoice SelectFirstHop(MutableBytes record, PortSet candidates, PathTiming timing,
+                           bool is_retransmission);
+  // For a record that is stamped already.
+  HopChoice SelectNextHop(RoutedRecord record, PortSet candidates);
+  // Prepares for one of the two calls above.
+  void PrefetchState(RackId rack, uint32_t flow_hash) const;
+
+  void EndPeriod();
+
+  // The hop that the flow's next packet would most likely take, and why.
+  [[nodiscard]] std::pair<PortIndex, std::string_view> ExplainHop(uint32_t flow_hash, RackId rack,
+                                                                  PortSet candidates) const;
+
+ private:
+  enum class FlowletStart : uint8_t { kNone, kAfterIdleGap, kWithoutGap };
+
+  static FlowletStart GetFlowletStart(bool is_live, bool is_new) {
+    if (!is_live) return FlowletStart::kAfterIdleGap;
+    return is_new ? FlowletStart::kWithoutGap : FlowletStart::kNone;
+  }
+  [[nodiscard]] bool UsesTable() const;
+  HopChoice SelectWithoutTable(RoutedRecord record, PortSet candidates);
+  HopChoice HashInFallback(RoutedRecord record, PortSet candidates, FallbackReason reason);
+  HopChoice FollowFlowlet(Flowlet& flowlet, FlowletStart start, RoutedRecord record,
+                          PortSet candidates, Duration idle_timeout);
+
+  SwitchContext& context_;
+  const RouteTable& routes_;
+  std::unique_ptr<Policy> policy_;
+  FlowletBoundary boundary_;
+  uint64_t elephant_threshold_;
+  FlowletTable table_;
+  bool is_restarting_ = true;
+  bool has_used_table_ = false;
+};
+
+}  // namespace suvi

@@ -1,0 +1,58 @@
+// Everything that one switch knows when it starts. It holds no map of the fabric.
+#pragma once
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/units.h"
+#include "core/config/address_plan.h"
+#include "core/config/settings.h"
+
+namespace suvi {
+
+struct Endpoint {
+  Ipv4Address address = 0;
+  uint16_t port = 0;
+};
+
+struct PortConfig {
+  SwitchId neighbor = 0;
+  // The index of this link among the neighbor's ports.
+  PortIndex neighbor_port = 0;
+  Endpoint neighbor_endpoint;
+  Rate rate;
+  Duration delay{};
+};
+
+struct HostPortConfig {
+  Rate rate;
+  // A TAP host cannot be paused, so its excess frames are refused.
+  bool is_tap = false;
+};
+
+using FabricKey = std::array<uint8_t, 32>;
+
+struct SwitchConfig {
+  [[nodiscard]] bool is_tor() const { return id < addresses.rack_count(); }
+  [[nodiscard]] Duration probe_period() const { return settings.probe_period.value(); }
+  [[nodiscard]] Duration batch_interval() const { return settings.batch_interval.value(); }
+
+  SwitchId id = 0;
+  std::string name;
+  Endpoint endpoint;
+  size_t switch_count = 0;
+  std::vector<PortConfig> ports;
+  std::vector<HostPortConfig> host_ports;
+  AddressPlan addresses;
+  Settings settings;
+  // Expected round trip between the two most distant racks: twice the sum, over the links between
+  // them, of delay + batch_interval / 2 + the transfer time of one host_mtu packet.
+  Duration round_trip{};
+  // Authenticates link sessions. A hash of the fabric's switches and links and of the key file, if
+  // there is one.
+  FabricKey key{};
+};
+
+}  // namespace suvi

@@ -1,0 +1,39 @@
+// What a ToR says as its hosts' IP gateway: ARP (RFC 826) and ICMP (RFC 792).
+#pragma once
+
+#include "core/config/address_plan.h"
+#include "core/wire/ipv4.h"
+
+namespace suvi {
+
+inline constexpr MacAddress kBroadcastMac = {0xff, 0xff, 0xff, 0xff, 0xff, 0xff};
+inline constexpr size_t kArpSize = 28;
+
+enum class IcmpError : uint8_t { kHostUnreachable, kFragmentationNeeded, kTimeExceeded };
+
+// Each Write function fills `output`, which has room for host_mtu bytes, with the payload of an
+// Ethernet frame, and returns its size, or zero if there is nothing to say.
+class Gateway {
+ public:
+  Gateway(const AddressPlan& addresses, HostLocation host, size_t host_mtu);
+
+  [[nodiscard]] Ipv4Address address() const { return address_; }
+  [[nodiscard]] const MacAddress& mac() const { return mac_; }
+
+  static bool IsValidArp(Bytes arp);
+  // Answers for the gateway and, as a proxy, for all other hosts. `arp` must be valid.
+  size_t WriteArpReply(Bytes arp, uint8_t* output) const;
+  size_t WriteArpRequest(uint8_t* output) const;
+
+  size_t WriteEchoReply(Ipv4Packet request, uint8_t* output) const;
+  size_t WriteIcmpError(IcmpError error, Ipv4Packet cause, uint8_t* output) const;
+
+ private:
+  const AddressPlan& addresses_;
+  Ipv4Address address_;
+  Ipv4Address host_address_;
+  MacAddress mac_;
+  size_t host_mtu_;
+};
+
+}  // namespace suvi

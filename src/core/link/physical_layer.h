@@ -1,0 +1,39 @@
+#pragma once
+
+#include "core/runtime/packet.h"
+#include "core/wire/datagram.h"
+
+namespace suvi {
+
+// What a switch can see of its own end of a link. Cuts, loss and delay are not among it.
+struct PortStatus {
+  Rate rate;
+  // Bytes that the link accepts in this batch. Sending may overdraw it by one record.
+  double send_budget = 0;
+  // The operator wants no traffic on this link.
+  bool is_drained = false;
+};
+
+// The wires and host links below a switch core.
+class PhysicalLayer {
+ public:
+  virtual ~PhysicalLayer() = default;
+
+  [[nodiscard]] virtual PortStatus GetPortStatus(PortIndex port) const = 0;
+  // The operator wants no traffic through this switch.
+  [[nodiscard]] virtual bool IsTransitDrained() const = 0;
+  // Shows each data record to the wire before SendDatagrams carries it.
+  virtual void ObserveDataRecord(Packet& packet) = 0;
+  virtual void SendDatagrams(PortIndex port, const DatagramBatch& batch) = 0;
+
+  [[nodiscard]] virtual PortStatus GetHostPortStatus(HostPortIndex port) const = 0;
+  // As SwitchOutput::WriteFrames.
+  virtual size_t WriteFrames(HostPortIndex port, std::span<const iovec> frames) = 0;
+};
+
+// Returns when a port that has `budget` left at `now` accepts more.
+inline TimePoint GetNextSendTime(TimePoint now, Rate rate, double budget) {
+  return budget > 0 ? now : now + rate.GetTransferTime(1 - budget);
+}
+
+}  // namespace suvi

@@ -1,0 +1,122 @@
+// The layout of the vector that a switch advertises on a link. With R racks, rounded up to a
+// multiple of 32, it has four sections:
+//
+//   loads         R / 2 bytes   4-bit index into kLoadLevels; even racks in the low bits
+//   distances     R bytes       16 - distance, so 0 is unreachable; bit 7 marks a degraded path
+//   capacities    2 R bytes     bit/s, as bits 15 to 30 of an IEEE 754 binary32
+//   incarnations  4 R bytes     of the rack's ToR
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <bit>
+
+#include "base/prefetch.h"
+#include "core/wire/probe_record.h"
+
+namespace suvi {
+
+inline constexpr uint8_t kUnreachable = kMaxHopCount + 1;
+
+// Finest between half load and full load, where the choice of a hop depends on it most.
+inline constexpr std::array<float, 16> kLoadLevels = {
+    0,     0.125F,  0.25F,  0.375F,  0.5F, 0.5625F, 0.625F, 0.6875F,
+    0.75F, 0.8125F, 0.875F, 0.9375F, 1,    1.125F,  1.25F,  1.75F};
+
+// Returns the index of the level nearest to `load`.
+inline uint8_t QuantizeLoad(float load) {
+  uint8_t level = 0;
+  while (level + 1U < kLoadLevels.size() &&
+         2 * load > kLoadLevels[level] + kLoadLevels[level + 1]) {
+    ++level;
+  }
+  return level;
+}
+
+// What a switch tells a neighbor about one rack, apart from the load.
+struct Advertisement {
+  bool operator==(const Advertisement&) const = default;
+
+  uint8_t distance = kUnreachable;
+  bool is_degraded = false;
+  float capacity_bps = 0;
+  Incarnation incarnation = 0;
+};
+
+class ProbeLayout {
+ public:
+  static constexpr size_t kRacksPerLoadBlock = 2 * kProbeBlockSize;
+
+  explicit ProbeLayout(size_t rack_count)
+      : slot_count_((rack_count + kRacksPerLoadBlock - 1) / kRacksPerLoadBlock *
+                    kRacksPerLoadBlock) {}
+
+  [[nodiscard]] size_t size() const { return GetIncarnationOffset(slot_count_); }
+  [[nodiscard]] size_t load_block_count() const { return slot_count_ / kRacksPerLoadBlock; }
+
+  // Returns the first rack and the number of racks that a block after the loads describes.
+  [[nodiscard]] std::pair<size_t, size_t> GetRacksOfBlock(size_t block) const {
+    const size_t offset = block * kProbeBlockSize;
+    if (offset >= GetIncarnationOffset(0)) {
+      return {(offset - GetIncarnationOffset(0)) / 4, kProbeBlockSize / 4};
+    }
+    if (offset >= GetCapacityOffset(0)) {
+      return {(offset - GetCapacityOffset(0)) / 2, kProbeBlockSize / 2};
+    }
+    return {offset - GetDistanceOffset(0), kProbeBlockSize};
+  }
+
+  static uint8_t ReadLoadLevel(Bytes vector, RackId rack) {
+    return (vector[rack / 2] >> (rack % 2 * 4)) & 0x0f;
+  }
+
+  static void PrefetchLoadLevel(Bytes vector, RackId rack) { PrefetchLine(&vector[rack / 2]); }
+
+  [[nodiscard]] uint8_t ReadDistance(Bytes vector, RackId rack) const {
+    return kUnreachable -
+           std::min<uint8_t>(vector[GetDistanceOffset(rack)] & ~kDegradedFlag, kUnreachable);
+  }
+
+  [[nodiscard]] bool IsDegraded(Bytes vector, RackId rack) const {
+    return (vector[GetDistanceOffset(rack)] & kDegradedFlag) != 0;
+  }
+
+  [[nodiscard]] Advertisement Read(Bytes vector, RackId rack) const {
+    const uint32_t capacity = LoadInteger<uint16_t>(&vector[GetCapacityOffset(rack)]);
+    return {ReadDistance(vector, rack), IsDegraded(vector, rack),
+            std::bit_cast<float>(std::clamp(capacity, kMinCapacityCode, kMaxCapacityCode) << 15),
+            LoadInteger<uint32_t>(&vector[GetIncarnationOffset(rack)])};
+  }
+
+  // Calls `write(offset, bytes)` for each field. An unreachable rack changes only its distance.
+  template <typename Writer>
+  void Write(RackId rack, const Advertisement& advertisement, Writer write) const {
+    std::array<uint8_t, 4> field{};
+    field[0] =
+        (kUnreachable - advertisement.distance) | (advertisement.is_degraded ? kDegradedFlag : 0);
+    write(GetDistanceOffset(rack), Bytes(field).first(1));
+    if (advertisement.distance == kUnreachable) return;
+    StoreInteger<uint16_t>(field.data(), std::bit_cast<uint32_t>(advertisement.capacity_bps) >> 15);
+    write(GetCapacityOffset(rack), Bytes(field).first(2));
+    StoreInteger<uint32_t>(field.data(), advertisement.incarnation);
+    write(GetIncarnationOffset(rack), Bytes(field));
+  }
+
+ private:
+  static constexpr uint8_t kDegradedFlag = 0x80;
+  // Whatever a neighbor sends, capacities stay positive and their sums finite.
+  static constexpr uint32_t kMinCapacityCode = std::bit_cast<uint32_t>(1.0F) >> 15;
+  static constexpr uint32_t kMaxCapacityCode = std::bit_cast<uint32_t>(1e18F) >> 15;
+
+  [[nodiscard]] size_t GetDistanceOffset(size_t rack) const { return slot_count_ / 2 + rack; }
+  [[nodiscard]] size_t GetCapacityOffset(size_t rack) const {
+    return GetDistanceOffset(slot_count_) + 2 * rack;
+  }
+  [[nodiscard]] size_t GetIncarnationOffset(size_t rack) const {
+    return GetCapacityOffset(slot_count_) + 4 * rack;
+  }
+
+  size_t slot_count_;
+};
+
+}  // namespace suvi

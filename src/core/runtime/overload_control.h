@@ -1,0 +1,74 @@
+#pragma once
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "core/runtime/switch_limits.h"
+#include "core/wire/record.h"
+
+namespace suvi {
+
+// Turns a lasting shortage of CPU time into backpressure; see journal/overload.md.
+//
+// A late switch catches up, which makes its next batch longer. If all switches of a machine do
+// that, the batches grow until they outlast the dead interval. So a switch that keeps running late
+// reports the wait in its socket as queue delay, and a ToR also takes less from its hosts. A single
+// stall does neither.
+class OverloadControl {
+ public:
+  explicit OverloadControl(const SwitchLimits& limits) : limits_(limits) {}
+
+  void BeginBatch(Duration lateness) {
+    const double sample =
+        std::exchange(batch_lateness_periods_, std::max(ToPeriods(lateness), 0.0));
+    mean_lateness_periods_ +=
+        kGain * (std::min(sample, kMaxSamplePeriods) - mean_lateness_periods_);
+  }
+
+  // The datagram that is read next arrived `wait` before the batch began.
+  void BeginDatagram(Duration wait) {
+    const double periods = ToPeriods(wait - limits_.batch_interval);
+    batch_lateness_periods_ = std::max(batch_lateness_periods_, periods);
+    if (!is_overloaded()) return;
+    const double targets = std::clamp(kQueueTargetsPerPeriod * periods, 0.0, kMaxQueueTargets);
+    input_delay_ = static_cast<uint8_t>(targets * kDelayUnitsPerTarget);
+  }
+  void FinishDatagram() { input_delay_ = 0; }
+
+  [[nodiscard]] bool is_overloaded() const { return mean_lateness_periods_ > kToleratedPeriods; }
+
+  // The queue_delay that the records of the current datagram have at least.
+  [[nodiscard]] uint8_t input_delay() const { return input_delay_; }
+
+  // What a host link of `rate` may deliver in one batch.
+  [[nodiscard]] double GetInputBudget(Rate rate) const {
+    if (!is_overloaded()) return std::numeric_limits<double>::infinity();
+    const double periods =
+        std::max(1 + kToleratedPeriods - mean_lateness_periods_, kMinBudgetPeriods);
+    return periods * rate.GetBytesIn(limits_.probe_period);
+  }
+
+ private:
+  static constexpr double kToleratedPeriods = 0.25;
+  // Together they keep one stall, however long, within kToleratedPeriods.
+  static constexpr double kGain = 1.0 / 8;
+  static constexpr double kMaxSamplePeriods = 1.9;
+  static constexpr double kMinBudgetPeriods = 0.125;
+  // The window law halves a rate after a wait of half a period, and leaves a twentieth at the most.
+  static constexpr double kQueueTargetsPerPeriod = 12;
+  static constexpr double kMaxQueueTargets = 9;
+
+  [[nodiscard]] double ToPeriods(Duration duration) const {
+    return ToSeconds(duration) / ToSeconds(limits_.probe_period);
+  }
+
+  const SwitchLimits& limits_;
+  double mean_lateness_periods_ = 0;
+  // The current batch's own, or its oldest datagram's wait beyond the batch interval. It joins the
+  // mean when the next batch begins.
+  double batch_lateness_periods_ = 0;
+  uint8_t input_delay_ = 0;
+};
+
+}  // namespace suvi

@@ -1,0 +1,185 @@
+#pragma once
+
+#include <optional>
+
+#include "base/intrusive_queue.h"
+#include "base/object_pool.h"
+#include "base/port_set.h"
+#include "base/switch_counters.h"
+#include "core/config/address_plan.h"
+#include "core/wire/data_record.h"
+
+namespace suvi {
+
+// A switch's decision for one copy.
+struct HopChoice {
+  PortIndex port = 0;
+  std::optional<FallbackReason> fallback;
+};
+
+// What the ingress ToR knows about the latest copy of a packet that it has sent.
+enum class SendState : uint8_t { kInFlight, kReceived, kLost };
+
+// A buffer with its metadata. A packet is copied into it once, and written to a socket from it.
+// The buffer holds a record in transit, or an IP packet with room for headers and trailers.
+struct Packet {
+  static constexpr size_t kHeadroom = kMaxDataHeaderSize;
+
+  [[nodiscard]] uint8_t* ip_packet() const { return buffer + kHeadroom; }
+
+  // The bytes to send: a record in a link queue, or a frame for a host.
+  [[nodiscard]] MutableBytes output() const { return {buffer + output_offset, output_size}; }
+  // Sets the output to the IP packet and the `header_size` bytes in front of it.
+  void SetOutputWithHeader(size_t header_size) {
+    output_offset = kHeadroom - header_size;
+    output_size = header_size + ip_size;
+  }
+
+  uint8_t* buffer = nullptr;
+  // The link of whichever queue holds the packet, and when the packet entered that queue.
+  Packet* next = nullptr;
+  TimePoint queue_time;
+  uint16_t output_offset = 0;
+  uint16_t output_size = 0;
+  // An ingress channel and a link queue can hold the same packet.
+  uint8_t reference_count = 1;
+  // Selects the pool that the packet returns to.
+  bool is_small = false;
+  HopChoice hop;
+  PortSet usable_ports;
+
+  // At the edge.
+  uint64_t sequence = 0;
+  uint64_t predecessor = 0;
+  uint32_t flow_hash = 0;
+  uint16_t ip_size = 0;
+  bool is_fragment = false;
+
+  // At the ingress ToR.
+  HostPortIndex source_port = 0;
+  HostLocation destination;
+  Packet* next_sent = nullptr;
+  Packet* next_unreceived = nullptr;
+  TimePoint send_time;
+  SendState send_state = SendState::kInFlight;
+  bool is_retransmitted = false;
+  bool is_in_hold_buffer = false;
+
+  // At the egress ToR. A frame that the gateway made has no owner.
+  RackId source_rack = 0;
+  Incarnation owner = 0;
+};
+
+// Roughly the bytes of cache that a packet of `size` bytes occupies.
+inline size_t GetCacheFootprint(size_t size) { return sizeof(Packet) + Packet::kHeadroom + size; }
+// A switch sends or delivers what it has read once that has this footprint.
+inline constexpr size_t kMaxBatchFootprint = 384 << 10;
+
+using PacketQueue = IntrusiveQueue<Packet, &Packet::next>;
+
+class PacketPool {
+ public:
+  // The kernel takes 0.2 ms to free this much, during which the switch sends no probe.
+  static constexpr size_t kMaxReleaseSize = 1 << 20;
+
+  PacketPool(size_t capacity, size_t buffer_size)
+      : large_(capacity, buffer_size), small_(capacity, kSmallBufferSize) {}
+
+  Packet* Allocate() { return large_.Allocate(); }
+
+  // Returns a packet whose buffer may be as short as `buffer_size`.
+  Packet* Allocate(size_t buffer_size) {
+    if (buffer_size > kSmallBufferSize) return Allocate();
+    Packet* packet = small_.Allocate();
+    packet->is_small = true;
+    return packet;
+  }
+
+  Packet* CopyIpPacket(Bytes ip_packet) {
+    Packet* packet = Allocate(Packet::kHeadroom + ip_packet.size() + kMaxVisitedSize);
+    std::copy(ip_packet.begin(), ip_packet.end(), packet->ip_packet());
+    packet->ip_size = ip_packet.size();
+    return packet;
+  }
+
+  // The packet's output is the copy, with room for one more visited switch.
+  Packet* CopyRecord(Bytes record) {
+    Packet* packet = Allocate(record.size() + sizeof(SwitchId));
+    std::copy(record.begin(), record.end(), packet->buffer);
+    packet->output_size = record.size();
+    return packet;
+  }
+
+  void Release(Packet* packet) {
+    if (--packet->reference_count > 0) return;
+    (packet->is_small ? small_ : large_).packets.Destroy(packet);
+  }
+
+  void EndUsageInterval() {
+    large_.EndUsageInterval();
+    small_.EndUsageInterval();
+  }
+
+  // Returns RAM of the buffers that no packet has used in this usage interval or the previous one:
+  // up to kMaxReleaseSize for each size class. Call it at least once in each interval.
+  void ReleaseUnusedMemory() {
+    large_.ReleaseUnusedMemory();
+    small_.ReleaseUnusedMemory();
+  }
+
+  // Leaves out the buffers.
+  void PrefetchLivePackets() const {
+    large_.packets.PrefetchLiveObjects();
+    small_.packets.PrefetchLiveObjects();
+  }
+
+ private:
+  // Holds acknowledgments, and IP packets of up to 106 bytes.
+  static constexpr size_t kSmallBufferSize = 3 * kCacheLineSize;
+
+  // Packets are apart from their buffers, so that walking a queue touches few pages.
+  struct SizeClass {
+    SizeClass(size_t capacity, size_t size)
+        : buffer_size((size + kCacheLineSize - 1) / kCacheLineSize * kCacheLineSize),
+          packets(capacity),
+          buffers(MemoryMap::CreateAnonymous(capacity * buffer_size)) {}
+
+    Packet* Allocate() {
+      Packet* packet = packets.Create();
+      const size_t index = packets.GetIndex(packet);
+      used_end = std::max(used_end, index + 1);
+      packet->buffer = &buffers.bytes()[index * buffer_size];
+      PrefetchBytes(buffers.bytes().data() + packets.GetNextIndex() * buffer_size, buffer_size);
+      return packet;
+    }
+
+    void EndUsageInterval() {
+      previous_used_end = std::exchange(used_end, 0);
+      packets.ForEach([&](const Packet& packet) { used_end = packets.GetIndex(&packet) + 1; });
+    }
+
+    void ReleaseUnusedMemory() {
+      const size_t kept_size = std::max(used_end, previous_used_end) * buffer_size;
+      if (resident_size > kept_size) {
+        resident_size -= std::min(resident_size - kept_size, kMaxReleaseSize);
+        buffers.ReleasePagesFrom(resident_size);
+      } else {
+        resident_size = kept_size;
+      }
+    }
+
+    size_t buffer_size;
+    // No packet has had this index or a higher one in the current usage interval.
+    size_t used_end = 0;
+    size_t previous_used_end = 0;
+    // The bytes of `buffers` that may occupy RAM, as of the last ReleaseUnusedMemory.
+    size_t resident_size = 0;
+    ObjectPool<Packet> packets;
+    MemoryMap buffers;
+  };
+
+  SizeClass large_;
+  SizeClass small_;
+};
+
+}  // namespace suvi

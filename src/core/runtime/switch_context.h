@@ -1,0 +1,50 @@
+#pragma once
+
+#include "base/random.h"
+#include "core/runtime/overload_control.h"
+#include "core/runtime/packet.h"
+#include "core/runtime/switch_limits.h"
+
+namespace suvi {
+
+// What all parts of one switch share.
+struct SwitchContext {
+  SwitchContext(SwitchConfig switch_config, SwitchCounters& switch_counters, uint64_t seed)
+      : config(std::move(switch_config)),
+        limits(config),
+        counters(switch_counters),
+        pool(limits.packet_pool_capacity, limits.max_record_size + sizeof(SwitchId)),
+        random(seed),
+        incarnation(1 + random.DrawBelow(UINT32_MAX)) {}
+
+  void RecordEvent(EventKind kind, uint32_t subject = 0, Duration duration = {}) {
+    counters.events.Append({driver_time, duration, subject, kind});
+  }
+
+  [[nodiscard]] uint64_t now_us() const { return now.time_since_epoch().count() / 1000; }
+
+  void Discard(Packet* packet, DiscardReason reason) {
+    counters.discarded[reason].Add();
+    pool.Release(packet);
+  }
+
+  const SwitchConfig config;
+  const SwitchLimits limits;
+  SwitchCounters& counters;
+  PacketPool pool;
+  OverloadControl overload{limits};
+  Random random;
+  const Incarnation incarnation;
+  // Increases by one whenever the links have measured their loads.
+  uint32_t load_interval_index = 0;
+
+  // The time for which this switch has been running, without its own stalls, so that a stall
+  // expires no timeout. It is a whole number of microseconds, and constant during a batch.
+  TimePoint now;
+  // The same instant on the driver's clock.
+  TimePoint driver_time;
+  // The previous batch was so long ago that other processes have probably evicted its state.
+  bool is_cache_cold = false;
+};
+
+}  // namespace suvi

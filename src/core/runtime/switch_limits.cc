@@ -1,0 +1,80 @@
+#include "core/runtime/switch_limits.h"
+
+#include <algorithm>
+
+#include "core/wire/ack_record.h"
+#include "core/wire/data_record.h"
+
+namespace suvi {
+namespace {
+
+// A longer queue could keep its link full for most of a window of the balance promise, after its
+// senders have moved to other paths; see journal/balance-after-faults.md.
+constexpr int kQueueTimeoutPeriods = 32;
+// The window law uses queue delays up to this many times queue_target.
+constexpr int kQueueTimeoutTargets = 12;
+
+template <typename Port>
+Rate GetHighestRate(const std::vector<Port>& ports) {
+  Rate highest;
+  for (const Port& port : ports) highest = std::max(highest, port.rate);
+  return highest;
+}
+
+// Returns how many standard Ethernet packets `rate` carries in `duration`, within the bounds.
+uint32_t CountPackets(Rate rate, Duration duration, double lowest, double highest) {
+  return static_cast<uint32_t>(std::clamp(rate.GetBytesIn(duration) / 1500, lowest, highest));
+}
+
+}  // namespace
+
+SwitchLimits::SwitchLimits(const SwitchConfig& config)
+    : probe_period(config.probe_period()),
+      batch_interval(config.batch_interval()),
+      dead_interval(kDeadIntervalPeriods * probe_period),
+      overdue_interval(3 * probe_period / 2 + 2 * batch_interval),
+      round_trip(std::max(config.round_trip, 2 * batch_interval + Duration(10'000))),
+      queue_target(std::max(config.settings.queue_target.value_or(round_trip / 2), Duration(1000))),
+      queue_timeout(
+          std::max(kQueueTimeoutPeriods * probe_period, kQueueTimeoutTargets * queue_target)),
+      transient_duration(5 * queue_timeout),
+      // Loss is rare and scheduling delays are not, so a late packet gets much of the time that
+      // failure detection takes anyway.
+      min_reorder_window(config.settings.reorder_window.value_or(2 * probe_period)),
+      ack_delay(round_trip / 4),
+      stall_timeout(std::min(dead_interval + 4 * round_trip, config.settings.hold_timeout)),
+      // The margin lets routes return after a pause that was just shorter than hold_timeout.
+      give_up_timeout(config.settings.hold_timeout + dead_interval + 2 * round_trip),
+      load_interval(std::min(probe_period, 3 * round_trip / 2)),
+      // A horizon near the feedback's own delay would make the shares overreact.
+      load_horizon(2 * std::max(round_trip, 2 * load_interval)),
+      host_mtu(config.settings.host_mtu),
+      max_record_size(std::max(kMaxDataHeaderSize + host_mtu, kMaxAckSize) + kMaxVisitedSize),
+      transit_buffer(config.settings.transit_buffer.value_or(CountPackets(
+          GetHighestRate(config.ports), 16 * round_trip + dead_interval, 2048, 16384))),
+      ack_buffer(std::max<size_t>(transit_buffer, 256)) {
+  if (config.is_tor()) {
+    const Settings& settings = config.settings;
+    const Rate rate = GetHighestRate(config.host_ports);
+    host_rate = rate;
+    // Enough to keep sending while a failure is detected and its losses are repaired.
+    const Duration repair_time = 4 * round_trip + dead_interval + 3 * probe_period;
+    initial_window = std::max(static_cast<size_t>(rate.GetBytesIn(2 * round_trip)), 4 * host_mtu);
+    // The upper bounds keep a saturated ToR near its cache, and its batches short.
+    ingress_buffer =
+        settings.ingress_buffer.value_or(CountPackets(rate, 5 * repair_time / 4, 384, 4096));
+    hold_buffer =
+        settings.hold_buffer.value_or(CountPackets(rate, settings.hold_timeout, 1024, 32768));
+    egress_buffer =
+        settings.egress_buffer.value_or(CountPackets(rate, 4 * repair_time, 4096, 8192));
+    egress_grant = std::min<size_t>(egress_buffer, CountPackets(rate, repair_time, 256, 3072));
+  }
+  // Each channel into a full host port may have one more packet there. The last term is for
+  // records that are being built or forwarded.
+  const size_t packets_per_host =
+      ingress_buffer + egress_buffer + config.addresses.rack_count() + kGatewayBuffer;
+  packet_pool_capacity = config.ports.size() * (transit_buffer + ack_buffer) +
+                         config.host_ports.size() * packets_per_host + hold_buffer + 8;
+}
+
+}  // namespace suvi

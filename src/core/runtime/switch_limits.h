@@ -1,0 +1,59 @@
+#pragma once
+
+#include "core/config/switch_config.h"
+
+namespace suvi {
+
+// The timeouts and bounds of one switch, with every "auto" setting resolved.
+struct SwitchLimits {
+  explicit SwitchLimits(const SwitchConfig& config);
+
+  Duration probe_period;
+  Duration batch_interval;
+  Duration dead_interval;
+  // A neighbor that is silent for this long has missed a probe.
+  Duration overdue_interval;
+  Duration round_trip;
+  Duration queue_target;
+  // A copy that has waited this long for one link is discarded, if it has kCanExpireFlag or the
+  // queue stays that long for transient_duration.
+  Duration queue_timeout;
+  // The window law removes the queues of a sudden load within this time.
+  Duration transient_duration;
+  Duration min_reorder_window;
+  // The longest that an egress ToR delays an acknowledgment to combine it with later ones.
+  Duration ack_delay;
+  // A channel without progress for this long moves its packets to the hold buffer.
+  Duration stall_timeout;
+  // A channel whose destination is unreachable or takes nothing for this long gives its packets up.
+  Duration give_up_timeout;
+
+  // A switch measures its links' loads and updates its shares this often: with each probe, and in
+  // between where probes are much slower than the round trip.
+  Duration load_interval;
+  // A queue weighs as much as a full link when it takes this long to drain.
+  Duration load_horizon;
+
+  // Of the fastest host link.
+  Rate host_rate;
+
+  // Bytes.
+  size_t host_mtu;
+  size_t max_record_size;
+  size_t initial_window = 0;
+
+  // Packets.
+  size_t ingress_buffer = 0;
+  size_t hold_buffer = 0;
+  size_t egress_buffer = 0;
+  // What the channels into one host port may have unresolved together.
+  size_t egress_grant = 0;
+  size_t transit_buffer;
+  size_t ack_buffer;
+  // Replies of the gateway that can wait for one host.
+  static constexpr size_t kGatewayBuffer = 64;
+  // The sum of all buffers.
+  size_t packet_pool_capacity;
+};
+
+}  // namespace suvi

@@ -1,0 +1,94 @@
+#include "core/switch/edge.h"
+
+namespace suvi {
+
+Edge::Edge(SwitchContext& context, Forwarder& forwarder, PhysicalLayer& physical_layer)
+    : context_(context), forwarder_(forwarder), ingress_(context, *this), egress_(context, *this) {
+  for (size_t port = 0; port < context.config.host_ports.size(); ++port) {
+    host_ports_.emplace_back(context, port, physical_layer, ingress_, egress_);
+  }
+}
+
+bool Edge::ReceiveRecord(RoutedRecord record) {
+  if (undelivered_footprint_ > kMaxBatchFootprint) DeliverFrames();
+  if (record.is_data()) undelivered_footprint_ += GetCacheFootprint(record.bytes().size());
+  return HandleRecord(record);
+}
+
+bool Edge::HandleRecord(RoutedRecord record) {
+  if (GetRecordType(record.bytes()) != RecordType::kAck) return egress_.HandleRecord(record);
+  Ack ack;
+  if (!ParseAckRecord(record, ack)) return false;
+  ingress_.HandleAck(record.source_rack(), ack);
+  return true;
+}
+
+void Edge::PrefetchRecordState(RoutedRecord record) {
+  if (GetRecordType(record.bytes()) == RecordType::kAck) {
+    ingress_.PrefetchChannel({record.source_rack(), PeekAckHostPort(record)});
+  } else {
+    egress_.PrefetchChannel(record.source_rack(), PeekDataHostPort(record));
+  }
+}
+
+bool Edge::PrepareRecord(Packet* packet) {
+  packet->output_size =
+      AppendVisited(packet->output().data(), packet->output_size, context_.config.id);
+  const RoutedRecord record(packet->output());
+  if (record.destination_rack() != context_.config.id) return true;
+  HandleRecord(record);
+  context_.pool.Release(packet);
+  return false;
+}
+
+void Edge::SendData(Packet* packet, PathTiming timing, bool is_retransmission) {
+  if (PrepareRecord(packet)) forwarder_.OriginateData(packet, timing, is_retransmission);
+}
+
+void Edge::SendControl(Packet* packet) {
+  if (PrepareRecord(packet)) forwarder_.OriginateControl(packet);
+}
+
+TimePoint Edge::DeliverFrames() {
+  undelivered_footprint_ = 0;
+  egress_.ReleasePackets();
+  TimePoint deadline = kNever;
+  for (HostPort& port : host_ports_) deadline = std::min(deadline, port.Transmit());
+  return deadline;
+}
+
+TimePoint Edge::Poll() {
+  for (HostPort& port : host_ports_) port.RenewInputBudget();
+  ingress_.Poll();
+  TimePoint deadline = DeliverFrames();
+  const size_t ready_count = ingress_.ready_count();
+  deadline = std::min(deadline, egress_.SendAcks());
+  // An acknowledgment within the rack has opened a window.
+  if (ingress_.ready_count() > ready_count) return context_.now;
+  return std::min(deadline, ingress_.deadline());
+}
+
+bool Edge::IsIdle() const {
+  for (size_t port = 0; port < host_ports_.size(); ++port) {
+    if (host_ports_[port].is_connected() && egress_.GetPacketCount(port) > 0) return false;
+  }
+  return context_.counters.GetInCustody() == 0 && !egress_.owes_acks();
+}
+
+void Edge::Inspect(SwitchView& view) const {
+  for (size_t index = 0; index < host_ports_.size(); ++index) {
+    const auto port = static_cast<HostPortIndex>(index);
+    view.host_ports.push_back({port, host_ports_[port].is_connected(),
+                               ingress_.buffers().GetPacketCount(port),
+                               egress_.GetPacketCount(port)});
+  }
+  ingress_.ForEachChannel([&](const IngressChannel& channel) {
+    if (channel.IsIdle()) return;
+    view.channels.push_back({context_.config.addresses.GetHostIndex(channel.destination()),
+                             channel.queued_count(), channel.sent_count(), channel.window_size(),
+                             ingress_.GetRoundTrip(channel.destination().rack),
+                             channel.is_stalled()});
+  });
+}
+
+}  // namespace suvi

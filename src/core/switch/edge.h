@@ -1,0 +1,72 @@
+#pragma once
+
+#include "core/switch/forwarder.h"
+#include "core/switch/host_port.h"
+#include "core/switch/inspection.h"
+
+namespace suvi {
+
+// What a ToR has beyond any other switch: host ports, and both ends of the channels. Traffic within
+// the rack uses channels too, without crossing a link.
+class Edge : private RecordRouter {
+ public:
+  Edge(SwitchContext& context, Forwarder& forwarder, PhysicalLayer& physical_layer);
+
+  [[nodiscard]] HostPort& GetHostPort(HostPortIndex port) { return host_ports_[port]; }
+  [[nodiscard]] Ingress& ingress() { return ingress_; }
+
+  // Takes a neighbor's record for this rack. Returns false if it is malformed.
+  bool ReceiveRecord(RoutedRecord record);
+  // For a record that ReceiveRecord will take soon, and for what most batches touch.
+  void PrefetchRecordState(RoutedRecord record);
+  void PrefetchActiveChannels() const {
+    ingress_.PrefetchActiveChannels();
+    egress_.PrefetchActiveChannels();
+  }
+  // Writes to the hosts what their links allow, and returns when there is more to write.
+  TimePoint DeliverFrames();
+  void EndPeriod() {
+    ingress_.EndPeriod();
+    egress_.EndPeriod();
+  }
+  // Sends packets, frames and acknowledgments, and returns the next deadline.
+  TimePoint Poll();
+
+  [[nodiscard]] bool IsIdle() const;
+  void Inspect(SwitchView& view) const;
+
+ private:
+  [[nodiscard]] Incarnation GetIncarnation(RackId rack) const override {
+    return forwarder_.routes().GetRoute(rack).summary.incarnation;
+  }
+  [[nodiscard]] bool CanSend(RackId rack) const override {
+    return rack == context_.config.id || forwarder_.HasRoom(rack);
+  }
+  [[nodiscard]] bool HasLongQueue(RackId rack, PortIndex port) const override {
+    return forwarder_.routes().HasLongQueue(rack, port);
+  }
+  [[nodiscard]] bool HasSpareCapacity(RackId rack, PortIndex port) const override {
+    return forwarder_.routes().HasSpareCapacity(rack, port);
+  }
+  void PrefetchRoute(RackId rack, uint32_t flow_hash) const override {
+    forwarder_.selector().PrefetchState(rack, flow_hash);
+  }
+  void RecordRoundTrip(RackId rack, PortIndex port, Duration round_trip) override {
+    if (rack == context_.config.id) return;
+    forwarder_.selector().policy().RecordRoundTrip(rack, port, round_trip);
+  }
+  void SendData(Packet* packet, PathTiming timing, bool is_retransmission) override;
+  void SendControl(Packet* packet) override;
+  bool HandleRecord(RoutedRecord record);
+  // Lists this switch in the record. Returns false if it was for this rack, and is handled.
+  bool PrepareRecord(Packet* packet);
+
+  SwitchContext& context_;
+  Forwarder& forwarder_;
+  Ingress ingress_;
+  Egress egress_;
+  std::vector<HostPort> host_ports_;
+  size_t undelivered_footprint_ = 0;
+};
+
+}  // namespace suvi

@@ -1,0 +1,49 @@
+// What SwitchCore reports about itself to `suvi show` and `suvi trace`.
+#include "core/switch/inspection.h"
+
+#include "core/switch/switch_core.h"
+
+namespace suvi {
+
+RouteView SwitchCore::InspectRoute(RackId rack) const {
+  const Route& route = routes_.GetRoute(rack);
+  RouteView view{rack};
+  if (route.summary.distance != kUnreachable) view.distance = route.summary.distance;
+  for (const PortIndex port : route.next_hops) {
+    view.next_hops.push_back(
+        {port, routes_.GetPathLoad(rack, port),
+         Rate::FromBitsPerSecond(routes_.GetPathCapacity(rack, port)),
+         forwarder_.selector().policy().GetShare(rack, port, route.next_hops)});
+  }
+  return view;
+}
+
+SwitchView SwitchCore::Inspect() const {
+  SwitchView view;
+  for (size_t port = 0; port < links_.size(); ++port) {
+    const Link& link = links_[port];
+    view.neighbors.push_back(
+        {static_cast<PortIndex>(port), context_.config.ports[port].neighbor, link.is_up(),
+         link.is_degraded(), link.status().is_drained || physical_layer_.IsTransitDrained(),
+         link.status().rate, link.load(), link.queue().packet_count(), link.queue().byte_count()});
+  }
+  for (size_t rack = 0; rack < context_.config.addresses.rack_count(); ++rack) {
+    view.routes.push_back(InspectRoute(rack));
+  }
+  if (edge_) edge_->Inspect(view);
+  return view;
+}
+
+HopExplanation SwitchCore::ExplainHop(uint32_t flow_hash, RackId destination) const {
+  HopExplanation explanation{.route = InspectRoute(destination)};
+  const PortSet next_hops = routes_.GetRoute(destination).next_hops;
+  if (next_hops.empty()) {
+    explanation.reason = destination == context_.config.id ? "local rack" : "no route";
+  } else {
+    std::tie(explanation.port, explanation.reason) =
+        forwarder_.selector().ExplainHop(flow_hash, destination, next_hops);
+  }
+  return explanation;
+}
+
+}  // namespace suvi

@@ -1,0 +1,222 @@
+#include "core/switch/switch_core.h"
+
+namespace suvi {
+namespace {
+
+// A queue that is checked this often, in forwarded bytes, still fits one send when it is found
+// full.
+constexpr size_t kFullQueueCheckSize = 7000;
+constexpr size_t kFullQueueSize = 55000;
+// Longer than the swings of a load, so that only what a fault or a rare peak needed is released.
+constexpr Duration kMemoryReleaseInterval = std::chrono::seconds(10);
+// Overload is logged as a sum, so that the other events stay in the ring for longer.
+constexpr uint32_t kOverloadEventPeriods = 32;
+// Batch intervals this long are chosen only when many switches share a core.
+constexpr Duration kColdCacheGap = std::chrono::milliseconds(3);
+// Prefetching a route costs about as much as one in this many would cost as a cache miss.
+constexpr size_t kRoutesPerCacheMiss = 32;
+
+}  // namespace
+
+SwitchCore::SwitchCore(const SwitchConfig& config, SwitchCounters& counters,
+                       PhysicalLayer& physical_layer, uint64_t seed, TimePoint now)
+    : context_(config, counters, seed),
+      physical_layer_(physical_layer),
+      links_(CreateLinks()),
+      routes_(context_, links_),
+      forwarder_(context_, routes_, links_),
+      writer_(context_, physical_layer),
+      edge_(config.is_tor() ? std::make_unique<Edge>(context_, forwarder_, physical_layer)
+                            : nullptr),
+      clock_origin_(now),
+      driver_deadline_(now),
+      period_end_(context_.limits.probe_period) {
+  context_.driver_time = now;
+  counters.unconfirmed[LossReason::kIngressCrash].Add(counters.GetInCustody());
+  counters.start_count.Add();
+  context_.RecordEvent(EventKind::kStarted);
+}
+
+std::vector<Link> SwitchCore::CreateLinks() {
+  LinkListener& listener = *this;
+  std::vector<Link> links;
+  links.reserve(context_.config.ports.size());
+  for (size_t port = 0; port < context_.config.ports.size(); ++port) {
+    links.emplace_back(context_, port, physical_layer_, listener);
+  }
+  return links;
+}
+
+void SwitchCore::BeginBatch(TimePoint now) {
+  const SwitchLimits& limits = context_.limits;
+  const Duration gap = now - context_.driver_time;
+  const Duration lateness =
+      now - std::max(driver_deadline_, context_.driver_time + limits.batch_interval);
+  context_.driver_time = now;
+  context_.is_cache_cold = gap > kColdCacheGap;
+  PrefetchBatchState();
+  context_.counters.lateness.Record(lateness);
+  context_.overload.BeginBatch(lateness);
+  if (context_.overload.is_overloaded()) overload_time_ += std::min(gap, limits.dead_interval);
+  if (lateness > limits.probe_period) {
+    clock_origin_ += lateness - limits.probe_period;
+    context_.RecordEvent(EventKind::kStall, 0, gap);
+  }
+  context_.now = TimePoint(std::chrono::floor<std::chrono::microseconds>(now - clock_origin_));
+  for (Link& link : links_) link.BeginBatch();
+
+  // The neighbors have ended their sessions, so the routes and queued records are out of date.
+  if (gap > limits.dead_interval) {
+    forwarder_.DiscardQueuedRecords();
+    for (Link& link : links_) link.RenewSession();
+    UpdateRoutes();
+  }
+}
+
+void SwitchCore::HandleDatagram(PortIndex port, Bytes datagram, Duration wait) {
+  context_.overload.BeginDatagram(wait);
+  links_[port].HandleDatagram(datagram);
+  context_.overload.FinishDatagram();
+}
+
+void SwitchCore::PrefetchBatchState() {
+  const size_t previous_record_count = std::exchange(record_count_, 0);
+  if (!context_.is_cache_cold) return;
+  PrefetchBytes(links_.data(), links_.size() * sizeof(Link));
+  if (previous_record_count * kRoutesPerCacheMiss > context_.config.addresses.rack_count()) {
+    routes_.PrefetchRoutes();
+  }
+  context_.pool.PrefetchLivePackets();
+  if (edge_) edge_->PrefetchActiveChannels();
+}
+
+void SwitchCore::PrefetchRecordState(Bytes record) {
+  const std::optional<RoutedRecord> routed = RoutedRecord::Parse(record);
+  if (!routed || !IsValidRecord(*routed)) return;
+  if (routed->destination_rack() == context_.config.id) {
+    edge_->PrefetchRecordState(*routed);
+  } else if (routed->is_data()) {
+    forwarder_.selector().PrefetchState(routed->destination_rack(), routed->flow_hash());
+  }
+}
+
+void SwitchCore::HandleSessionChange(PortIndex port) { routes_.HandleSessionChange(port); }
+
+bool SwitchCore::HandleRecord(PortIndex port, Bytes record) {
+  if (GetRecordType(record) == RecordType::kProbe) {
+    const std::optional<Probe> probe = ParseProbe(record);
+    if (probe && routes_.HandleProbe(port, *probe)) links_[port].HandleProbe(*probe);
+    return probe.has_value();
+  }
+  const std::optional<RoutedRecord> routed = RoutedRecord::Parse(record);
+  if (!routed || !IsValidRecord(*routed)) return false;
+  ++record_count_;
+  if (routed->destination_rack() == context_.config.id) return edge_->ReceiveRecord(*routed);
+  // The probe that made this switch a next hop for the rack may be in the same batch.
+  if (routes_.GetRoute(routed->destination_rack()).next_hops.empty()) UpdateRoutes();
+  forwarder_.Forward(*routed);
+  unchecked_byte_count_ += record.size();
+  if (unchecked_byte_count_ >= kFullQueueCheckSize) TransmitFullQueues();
+  return true;
+}
+
+// Waiting for the end of a large batch would save no datagram, and the packets would have left the
+// cache by then.
+void SwitchCore::TransmitFullQueues() {
+  unchecked_byte_count_ = 0;
+  for (Link& link : links_) {
+    if (link.queue().byte_count() >= kFullQueueSize && link.GetBacklog() <= 0) {
+      link.Transmit(false, {}, writer_);
+    }
+  }
+}
+
+bool SwitchCore::IsValidRecord(RoutedRecord record) const {
+  const size_t rack_count = context_.config.addresses.rack_count();
+  return record.bytes().size() <= context_.limits.max_record_size &&
+         record.destination_rack() < rack_count && record.source_rack() < rack_count &&
+         record.source_rack() != context_.config.id;
+}
+
+void SwitchCore::UpdateRoutes() {
+  const RouteChanges changes = routes_.UpdateRoutes();
+  if (changes.has_removed_hop) forwarder_.RerouteQueuedRecords();
+  if (changes.has_new_incarnation && edge_) edge_->ingress().HandleRouteChange();
+}
+
+void SwitchCore::MeasureLoads() {
+  for (Link& link : links_) link.MeasureLoad(context_.now - load_interval_start_);
+  load_interval_start_ = context_.now;
+  ++context_.load_interval_index;
+}
+
+// Links to ToRs and links to other switches lead to different destinations, so they are no peers.
+void SwitchCore::CompareLinkLosses() {
+  const SwitchConfig& config = context_.config;
+  for (const bool is_to_tor : {false, true}) {
+    std::array<LinkQuality*, kMaxLinksPerSwitch> peers;
+    size_t peer_count = 0;
+    for (size_t port = 0; port < links_.size(); ++port) {
+      if (links_[port].is_up() &&
+          (config.ports[port].neighbor < config.addresses.rack_count()) == is_to_tor) {
+        peers[peer_count++] = &links_[port].quality();
+      }
+    }
+    ComparePeerLosses(std::span(peers).first(peer_count));
+  }
+}
+
+void SwitchCore::EndPeriod() {
+  MeasureLoads();
+  for (Link& link : links_) link.EndPeriod();
+  CompareLinkLosses();
+  routes_.EndPeriod();
+  forwarder_.selector().EndPeriod();
+  if (edge_) edge_->EndPeriod();
+  if (routes_.period_index() % kOverloadEventPeriods == 0 && overload_time_ > Duration::zero()) {
+    context_.RecordEvent(EventKind::kOverload, 0, std::exchange(overload_time_, {}));
+  }
+  if (context_.now >= memory_release_time_) {
+    context_.pool.EndUsageInterval();
+    memory_release_time_ = context_.now + kMemoryReleaseInterval;
+  }
+  context_.pool.ReleaseUnusedMemory();
+  // The period keeps its phase, unless a stall has taken most of the next one.
+  const Duration period = context_.limits.probe_period;
+  period_end_ = std::max(period_end_ + period, context_.now + period / 2);
+}
+
+TimePoint SwitchCore::FinishBatch() {
+  // The input is drained by now, so a late batch does not mistake its own delay for silence.
+  for (Link& link : links_) link.CheckLiveness();
+  routes_.CheckLinks(physical_layer_.IsTransitDrained());
+  UpdateRoutes();
+
+  TimePoint deadline = edge_ ? edge_->Poll() : kNever;
+  const bool is_period_start = context_.now >= period_end_;
+  const Duration load_interval = context_.limits.load_interval;
+  if (is_period_start) {
+    EndPeriod();
+  } else if (context_.now >= load_interval_start_ + load_interval &&
+             context_.now + load_interval / 2 < period_end_) {
+    MeasureLoads();
+  }
+  const bool has_demand = edge_ && edge_->ingress().ready_count() > 0;
+  for (size_t port = 0; port < links_.size(); ++port) {
+    Link& link = links_[port];
+    link.Transmit(is_period_start, routes_.PollProbe(port, is_period_start), writer_);
+    deadline = std::min(deadline, link.GetDeadline(has_demand));
+  }
+  deadline = std::min(deadline, period_end_);
+  driver_deadline_ =
+      clock_origin_ + std::chrono::ceil<std::chrono::microseconds>(deadline.time_since_epoch());
+  return driver_deadline_;
+}
+
+bool SwitchCore::IsIdle() const {
+  return std::all_of(links_.begin(), links_.end(),
+                     [](const Link& link) { return link.queue().packet_count() == 0; }) &&
+         (!edge_ || edge_->IsIdle());
+}
+
+}  // namespace suvi

@@ -1,0 +1,68 @@
+#pragma once
+
+#include "core/switch/edge.h"
+
+namespace suvi {
+
+// One switch, without I/O or a clock. Its caller runs batches: BeginBatch, the input that is
+// waiting, FinishBatch. Output can go to the physical layer during any of these calls.
+class SwitchCore : private LinkListener {
+ public:
+  SwitchCore(const SwitchConfig& config, SwitchCounters& counters, PhysicalLayer& physical_layer,
+             uint64_t seed, TimePoint now);
+
+  void BeginBatch(TimePoint now);
+  // The wire delivered the datagram `wait` before the batch began.
+  void HandleDatagram(PortIndex port, Bytes datagram, Duration wait);
+  // Optional: frees the buffers of what has arrived for the hosts, while they are in the cache.
+  void DeliverFrames() {
+    if (edge_) edge_->DeliverFrames();
+  }
+  // Returns the next deadline.
+  TimePoint FinishBatch();
+
+  // Only for a ToR.
+  [[nodiscard]] HostPort& GetHostPort(HostPortIndex port) { return edge_->GetHostPort(port); }
+
+  [[nodiscard]] bool IsIdle() const;
+  [[nodiscard]] SwitchView Inspect() const;
+  [[nodiscard]] HopExplanation ExplainHop(uint32_t flow_hash, RackId destination) const;
+
+ private:
+  std::vector<Link> CreateLinks();
+  void HandleSessionChange(PortIndex port) override;
+  void PrefetchRecordState(Bytes record) override;
+  bool HandleRecord(PortIndex port, Bytes record) override;
+  [[nodiscard]] bool IsValidRecord(RoutedRecord record) const;
+  void PrefetchBatchState();
+  void TransmitFullQueues();
+  void UpdateRoutes();
+  void MeasureLoads();
+  void CompareLinkLosses();
+  void EndPeriod();
+  [[nodiscard]] RouteView InspectRoute(RackId rack) const;
+
+  SwitchContext context_;
+  PhysicalLayer& physical_layer_;
+  std::vector<Link> links_;
+  RouteTable routes_;
+  Forwarder forwarder_;
+  DatagramWriter writer_;
+  std::unique_ptr<Edge> edge_;
+  // Forwarded since the last TransmitFullQueues.
+  size_t unchecked_byte_count_ = 0;
+  // Routed records that this batch has received.
+  size_t record_count_ = 0;
+  // Since the last kOverload event.
+  Duration overload_time_{};
+
+  // On the driver's clock: the instant that is zero on the switch's, and the last deadline.
+  TimePoint clock_origin_;
+  TimePoint driver_deadline_;
+  // On the switch's clock.
+  TimePoint load_interval_start_;
+  TimePoint period_end_;
+  TimePoint memory_release_time_;
+};
+
+}  // namespace suvi

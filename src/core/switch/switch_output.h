@@ -1,0 +1,27 @@
+#pragma once
+
+#include <sys/uio.h>
+
+#include <span>
+
+#include "base/ids.h"
+#include "core/wire/datagram.h"
+
+namespace suvi {
+
+// Where a switch's output goes. The memory behind the arguments is valid only during the call.
+class SwitchOutput {
+ public:
+  virtual ~SwitchOutput() = default;
+
+  // Sends the datagrams to the neighbor on `port`. Like any wire, it may lose them.
+  virtual void SendDatagrams(PortIndex port, const DatagramBatch& batch) = 0;
+
+  // Writes up to 1,024 frames, each with its 4-byte big-endian length in front, to a connected
+  // host. Returns how many are now completely written. The next call starts with the first frame
+  // that was not, so a driver that wrote part of it only has to remember the offset. The driver
+  // must not call into the switch from here.
+  virtual size_t WriteFrames(HostPortIndex port, std::span<const iovec> frames) = 0;
+};
+
+}  // namespace suvi

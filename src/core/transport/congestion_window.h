@@ -1,0 +1,70 @@
+#pragma once
+
+#include "core/runtime/switch_limits.h"
+
+namespace suvi {
+
+// Limits a channel's bytes in the fabric. Below one packet the window becomes a pacing rate. Loss
+// shrinks it only behind a long queue, since it otherwise means a failure.
+//
+// By default the channel's rate is a falling function of the longest queue delay on its packets'
+// paths, and equals the line rate at a quarter of queue_target. Channels with one bottleneck see
+// one delay and get one rate, however many other busy links they cross. That is max-min fairness
+// (MaxNet; Poseidon, NSDI 2023), which is what the slowest flow of a training step needs.
+class CongestionWindow {
+ public:
+  CongestionWindow(const SwitchLimits& limits, CongestionControl law)
+      : limits_(limits), law_(law), size_(static_cast<double>(limits.initial_window)) {}
+
+  [[nodiscard]] double size() const { return size_; }
+
+  // Returns when the window allows another packet; kNever if an acknowledgment must come first.
+  [[nodiscard]] TimePoint GetSendTime() const { return in_flight_ < size_ ? pacing_time_ : kNever; }
+
+  void RecordSent(size_t byte_count, TimePoint now, Duration round_trip) {
+    const auto bytes = static_cast<double>(byte_count);
+    in_flight_ += bytes;
+    dctcp_.peak_in_flight = std::max(dctcp_.peak_in_flight, in_flight_);
+    if (size_ >= bytes) return;
+    pacing_time_ = now + std::min(FromSeconds(ToSeconds(round_trip) * bytes / size_),
+                                  round_trip + kMaxPausePeriods * limits_.probe_period);
+  }
+
+  void RecordLeftFabric(size_t byte_count) { in_flight_ -= static_cast<double>(byte_count); }
+
+  // Shrinks the window by half the fraction of its flight that a long queue has discarded.
+  void RecordCongestionLoss(size_t byte_count);
+
+  // `queue_delay` is the arrivals' mean, as records carry it. `round_trip` is the mean time that a
+  // packet occupies the window.
+  void RecordArrivals(uint32_t count, uint8_t queue_delay, TimePoint now, Duration round_trip);
+
+ private:
+  // Only a packet can show that a long round trip is over, so pacing pauses for at most this long.
+  static constexpr int kMaxPausePeriods = 100;
+
+  // One round trip of DCTCP's law (RFC 8257), and what it remembers of earlier ones.
+  struct DctcpState {
+    double peak_in_flight = 0;
+    double arrival_count = 0;
+    double marked_count = 0;
+    TimePoint round_end;
+    double marked_fraction = 0.25;
+    bool has_just_shrunk = false;
+    bool is_in_slow_start = true;
+  };
+
+  void ApplyFloor();
+  void ApplyDelayLaw(uint32_t count, double relative_delay, Duration round_trip);
+  void ApplyDctcpLaw(uint32_t count, bool is_marked, TimePoint now, Duration round_trip);
+  [[nodiscard]] double packet_size() const { return static_cast<double>(limits_.host_mtu); }
+
+  const SwitchLimits& limits_;
+  CongestionControl law_;
+  double size_;
+  double in_flight_ = 0;
+  TimePoint pacing_time_;
+  DctcpState dctcp_;
+};
+
+}  // namespace suvi

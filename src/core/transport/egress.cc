@@ -1,0 +1,247 @@
+#include "core/transport/egress.h"
+
+#include "core/wire/ipv4.h"
+
+namespace suvi {
+namespace {
+
+// An acknowledgment goes out early once it has this many arrivals and deliveries to report.
+constexpr uint32_t kChangesPerAck = 8;
+
+}  // namespace
+
+Egress::Egress(SwitchContext& context, RecordRouter& router)
+    : context_(context),
+      router_(router),
+      ports_(context.config.host_ports.size()),
+      channels_(context.config.addresses.rack_count() * ports_.size()),
+      window_memory_({.max_blocks_per_chunk = 16, .largest_required_pool_block = 1 << 16}),
+      active_(channels_.size()) {}
+
+void Egress::PrefetchChannel(RackId source_rack, HostPortIndex port) {
+  if (port < ports_.size()) PrefetchObject(GetChannel(source_rack, port));
+}
+
+bool Egress::HandleRecord(RoutedRecord record) {
+  const std::optional<DataRecord> data = ParseDataRecord(record);
+  if (!data || data->header.host_port >= ports_.size()) return false;
+  const DataHeader& header = data->header;
+  const size_t ip_size = data->ip_packet.size();
+  if (!header.is_ack_request &&
+      (ip_size < kMinIpv4HeaderSize || ip_size > context_.limits.host_mtu)) {
+    return false;
+  }
+  if (!CheckIncarnations(record.source_rack(), header)) return true;
+
+  ActiveChannel& active = Activate(record.source_rack(), header.host_port);
+  if (active.arrival_count++ == 0 ||
+      static_cast<int32_t>(header.timestamp - active.newest_timestamp) > 0) {
+    active.newest_timestamp = header.timestamp;
+  }
+  active.queue_delay_sum += std::max(header.queue_delay, context_.overload.input_delay());
+  active.arrival_time = context_.now;
+  active.has_new_arrivals = true;
+  RecordChange(active);
+  if (header.base > active.window.cumulative()) {
+    DiscardHeld(header.host_port, active.window.AdvanceBase(header.base));
+  }
+  if (header.is_ack_request) {
+    active.ack_time = context_.now;
+  } else {
+    HandleCopy(active, *data);
+  }
+  return true;
+}
+
+// A channel belongs to one ingress incarnation. Incarnations have no order, so a new one proves
+// that it is newer by naming the owner, which it can only have learned from a refusal.
+bool Egress::CheckIncarnations(RackId source_rack, const DataHeader& header) {
+  Channel& channel = GetChannel(source_rack, header.host_port);
+  const bool is_for_this_tor = header.egress_incarnation == context_.incarnation;
+  if (is_for_this_tor && channel.owner == header.ingress_incarnation) return true;
+  if (is_for_this_tor && (channel.owner == 0 || channel.owner == header.replaced_owner)) {
+    if (ActiveChannel* active = channel.active) {
+      DiscardHeld(header.host_port, active->window.AdvanceBase(UINT64_MAX));
+      active->window.Restart(header.base);
+      active->arrival_count = active->queue_delay_sum = 0;
+    }
+    channel.owner = header.ingress_incarnation;
+    channel.cumulative = header.base;
+    return true;
+  }
+  if (!header.is_ack_request) context_.counters.discarded[DiscardReason::kWrongIncarnation].Add();
+  Ack refusal;
+  refusal.host_port = header.host_port;
+  refusal.ingress_incarnation = header.ingress_incarnation;
+  refusal.egress_incarnation = header.egress_incarnation;
+  refusal.kind = is_for_this_tor ? AckKind::kWrongOwner : AckKind::kWrongEgress;
+  refusal.correct_incarnation = is_for_this_tor ? channel.owner : context_.incarnation;
+  SendAck(source_rack, refusal);
+  return false;
+}
+
+Egress::ActiveChannel& Egress::Activate(RackId source_rack, HostPortIndex port) {
+  Channel& channel = GetChannel(source_rack, port);
+  if (channel.active == nullptr) {
+    channel.active = active_.Create(channel, source_rack, port, &window_memory_);
+    ++ports_[port].active_channel_count;
+  }
+  return *channel.active;
+}
+
+void Egress::HandleCopy(ActiveChannel& active, const DataRecord& data) {
+  const DataHeader& header = data.header;
+  auto& discarded = context_.counters.discarded;
+  Port& port = ports_[header.host_port];
+  if (active.window.IsDuplicate(header.sequence)) {
+    active.has_duplicates = true;
+    return discarded[DiscardReason::kDuplicate].Add();
+  }
+  if (!port.is_connected) return discarded[DiscardReason::kHostDisconnected].Add();
+  const bool is_ready =
+      active.window.IsReady(header.sequence, header.predecessor, header.is_fragment) ||
+      context_.config.settings.unsafe_disable_ordering;
+  // Held copies may fill the buffer, so it always admits one packet of each channel that is ready.
+  if (port.packet_count >= context_.limits.egress_buffer &&
+      !(is_ready && active.channel->queued_count == 0)) {
+    return discarded[DiscardReason::kEgressFull].Add();
+  }
+
+  Packet* packet = context_.pool.CopyIpPacket(data.ip_packet);
+  packet->sequence = header.sequence;
+  packet->predecessor = header.predecessor;
+  packet->flow_hash = header.flow_hash;
+  packet->is_fragment = header.is_fragment;
+  packet->source_rack = active.source_rack;
+  packet->owner = header.ingress_incarnation;
+  packet->queue_time = context_.now;
+  ++port.packet_count;
+  if (is_ready) {
+    active.window.MarkReleased(header.sequence);
+    Enqueue(active, packet);
+  } else {
+    active.window.Hold(packet);
+  }
+}
+
+void Egress::Enqueue(ActiveChannel& active, Packet* packet) {
+  ++active.channel->queued_count;
+  ports_[active.port].queue.Push(packet);
+}
+
+void Egress::DiscardHeld(HostPortIndex port, PacketQueue packets) {
+  ports_[port].packet_count -= packets.size();
+  packets.Drain([&](Packet* packet) { context_.Discard(packet, DiscardReason::kAbandoned); });
+}
+
+void Egress::ReleasePackets() {
+  active_.ForEach([&](ActiveChannel& active) {
+    if (!std::exchange(active.has_new_arrivals, false)) return;
+    active.window.TakeReadyPackets().Drain([&](Packet* packet) {
+      context_.counters.resequenced.Add();
+      context_.counters.resequencing_wait.Record(context_.now - packet->queue_time);
+      Enqueue(active, packet);
+    });
+  });
+}
+
+Packet* Egress::PopPacket(HostPortIndex port) {
+  while (HasPackets(port)) {
+    Packet* packet = ports_[port].queue.Pop();
+    Channel& channel = GetChannel(packet->source_rack, port);
+    const uint64_t cumulative =
+        channel.active != nullptr ? channel.active->window.cumulative() : channel.cumulative;
+    if (packet->owner != channel.owner || packet->sequence >= cumulative) return packet;
+    --channel.queued_count;
+    --ports_[port].packet_count;
+    context_.Discard(packet, DiscardReason::kAbandoned);
+  }
+  return nullptr;
+}
+
+void Egress::HandleWritten(HostPortIndex port, Packet* packet) {
+  Channel& channel = GetChannel(packet->source_rack, port);
+  if (channel.active != nullptr && packet->owner == channel.owner) {
+    channel.active->window.MarkResolved(packet->sequence);
+    RecordChange(*channel.active);
+  }
+  --channel.queued_count;
+  --ports_[port].packet_count;
+  ++ports_[port].written_count;
+  context_.counters.delivered.Add();
+  context_.pool.Release(packet);
+}
+
+void Egress::RecordChange(ActiveChannel& active) {
+  const bool is_due = ++active.change_count >= kChangesPerAck;
+  active.ack_time =
+      std::min(active.ack_time, context_.now + (is_due ? Duration() : context_.limits.ack_delay));
+}
+
+TimePoint Egress::SendAcks() {
+  ack_deadline_ = kNever;
+  active_.ForEach([&](ActiveChannel& active) {
+    if (active.ack_time <= context_.now) SendReport(active);
+    ack_deadline_ = std::min(ack_deadline_, active.ack_time);
+    if (active.ack_time != kNever || !active.window.empty()) return;
+    active.channel->cumulative = active.window.cumulative();
+    active.channel->active = nullptr;
+    --ports_[active.port].active_channel_count;
+    active_.Destroy(&active);
+  });
+  return ack_deadline_;
+}
+
+// An equal share, plus whatever the port's channels leave unused: most send a packet or two, and
+// must not hold an elephant down to their size.
+uint32_t Egress::GetGrant(const Port& port) const {
+  if (!port.is_connected) return 0;
+  const size_t total = context_.limits.egress_grant;
+  return std::max(total / port.active_channel_count, total - std::min(total, port.packet_count));
+}
+
+void Egress::SendReport(ActiveChannel& active) {
+  const Port& port = ports_[active.port];
+  Ack ack;
+  ack.host_port = active.port;
+  ack.ingress_incarnation = active.channel->owner;
+  ack.egress_incarnation = context_.incarnation;
+  ack.is_host_connected = port.is_connected;
+  ack.is_host_blocked = port.is_blocked;
+  ack.has_host_progressed = std::exchange(active.channel->acknowledged_written_count,
+                                          port.written_count) != port.written_count;
+  ack.grant = GetGrant(port);
+  ack.arrival_count = std::exchange(active.arrival_count, 0);
+  if (ack.arrival_count > 0) {
+    ack.mean_queue_delay =
+        (std::exchange(active.queue_delay_sum, 0) + ack.arrival_count / 2) / ack.arrival_count;
+  }
+  ack.has_duplicates = std::exchange(active.has_duplicates, false);
+  ack.echoed_timestamp = active.newest_timestamp;
+  active.window.FillReport(ack);
+  active.change_count = 0;
+  active.ack_time = kNever;
+  SendAck(active.source_rack, ack);
+}
+
+void Egress::SendAck(RackId destination, const Ack& ack) {
+  std::array<uint8_t, kMaxAckSize> record;
+  const size_t size = WriteAckRecord(destination, ack, record.data());
+  router_.SendControl(context_.pool.CopyRecord(Bytes(record).first(size)));
+}
+
+void Egress::EndPeriod() {
+  active_.ForEach([&](ActiveChannel& active) {
+    if (!active.window.has_held_packets()) return;
+    // What a crashed owner left behind can never become ready. Probes can be stale, but discarding
+    // a copy is always safe.
+    const Incarnation advertised = router_.GetIncarnation(active.source_rack);
+    const bool has_restarted = advertised != 0 && advertised != active.channel->owner;
+    if (context_.now - active.arrival_time >
+        (has_restarted ? context_.limits.dead_interval : context_.limits.give_up_timeout)) {
+      DiscardHeld(active.port, active.window.TakeHeldPackets());
+    }
+  });
+}
+
+}  // namespace suvi

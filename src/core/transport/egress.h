@@ -1,0 +1,113 @@
+#pragma once
+
+#include <vector>
+
+#include "core/transport/fair_queue.h"
+#include "core/transport/record_router.h"
+#include "core/transport/resequencer.h"
+
+namespace suvi {
+
+// The egress half of a ToR: it restores each flow's order, queues packets for the host ports, and
+// reports what has arrived. It never gives a packet up: a copy that it discards stays unresolved.
+class Egress {
+ public:
+  Egress(SwitchContext& context, RecordRouter& router);
+
+  // Takes a data record or a request for an acknowledgment. Returns false if it is malformed.
+  bool HandleRecord(RoutedRecord record);
+  // For a record that HandleRecord will take soon, and for what most batches touch.
+  void PrefetchChannel(RackId source_rack, HostPortIndex port);
+  void PrefetchActiveChannels() const { active_.PrefetchLiveObjects(3 * kCacheLineSize); }
+  // Moves held packets whose predecessors have arrived to the host ports' queues.
+  void ReleasePackets();
+  // Sends the acknowledgments that are due, and returns when the next one is.
+  TimePoint SendAcks();
+  [[nodiscard]] bool owes_acks() const { return ack_deadline_ != kNever; }
+  // Discards the held copies of channels whose ingress ToR has fallen silent.
+  void EndPeriod();
+
+  void SetHostConnected(HostPortIndex port, bool is_connected) {
+    ports_[port].is_connected = is_connected;
+  }
+  void SetHostBlocked(HostPortIndex port, bool is_blocked) { ports_[port].is_blocked = is_blocked; }
+  [[nodiscard]] bool HasPackets(HostPortIndex port) const { return !ports_[port].queue.empty(); }
+  [[nodiscard]] size_t GetPacketCount(HostPortIndex port) const {
+    return ports_[port].packet_count;
+  }
+  // Returns the next packet for the host, or null. Packets must be written in this order.
+  Packet* PopPacket(HostPortIndex port);
+  // Resolves and frees a packet from PopPacket that is completely written.
+  void HandleWritten(HostPortIndex port, Packet* packet);
+
+ private:
+  struct ActiveChannel;
+
+  // Never evicted: without its owner and `cumulative`, a delayed copy would be delivered again.
+  struct Channel {
+    uint64_t cumulative = 0;
+    ActiveChannel* active = nullptr;
+    Incarnation owner = 0;
+    // Packets that are released and not yet written, of this owner or earlier ones.
+    uint32_t queued_count = 0;
+    // The port's written_count at the last acknowledgment.
+    uint32_t acknowledged_written_count = 0;
+  };
+
+  // The state of a channel that has unresolved packets or owes an acknowledgment.
+  struct ActiveChannel {
+    ActiveChannel(Channel& idle_channel, RackId rack, HostPortIndex host_port,
+                  std::pmr::memory_resource* window_memory)
+        : channel(&idle_channel),
+          source_rack(rack),
+          port(host_port),
+          window(idle_channel.cumulative, window_memory) {}
+
+    Channel* channel;
+    RackId source_rack;
+    HostPortIndex port;
+    bool has_new_arrivals = false;
+    // Since the last acknowledgment.
+    bool has_duplicates = false;
+    uint32_t change_count = 0;
+    uint32_t arrival_count = 0;
+    uint32_t queue_delay_sum = 0;
+    uint32_t newest_timestamp = 0;
+    TimePoint ack_time = kNever;
+    TimePoint arrival_time;
+    Resequencer window;
+  };
+
+  struct Port {
+    bool is_connected = false;
+    bool is_blocked = false;
+    // Held, queued and being written.
+    size_t packet_count = 0;
+    size_t active_channel_count = 0;
+    uint32_t written_count = 0;
+    FairQueue<1024> queue;
+  };
+
+  Channel& GetChannel(RackId source_rack, HostPortIndex port) {
+    return channels_[source_rack * ports_.size() + port];
+  }
+  bool CheckIncarnations(RackId source_rack, const DataHeader& header);
+  ActiveChannel& Activate(RackId source_rack, HostPortIndex port);
+  void HandleCopy(ActiveChannel& active, const DataRecord& data);
+  void Enqueue(ActiveChannel& active, Packet* packet);
+  void DiscardHeld(HostPortIndex port, PacketQueue packets);
+  void RecordChange(ActiveChannel& active);
+  [[nodiscard]] uint32_t GetGrant(const Port& port) const;
+  void SendReport(ActiveChannel& active);
+  void SendAck(RackId destination, const Ack& ack);
+
+  SwitchContext& context_;
+  RecordRouter& router_;
+  std::vector<Port> ports_;
+  std::vector<Channel> channels_;
+  std::pmr::unsynchronized_pool_resource window_memory_;
+  ObjectPool<ActiveChannel> active_;
+  TimePoint ack_deadline_ = kNever;
+};
+
+}  // namespace suvi

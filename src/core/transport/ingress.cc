@@ -1,0 +1,112 @@
+#include "core/transport/ingress.h"
+
+namespace suvi {
+
+Ingress::Ingress(SwitchContext& context, RecordRouter& router)
+    : context_(context),
+      router_(router),
+      buffers_(context),
+      reorder_window_(context.limits),
+      destinations_(context.config.addresses.host_count()),
+      delays_(context.config.addresses.rack_count(), PathDelay(context.limits)),
+      channels_(destinations_.size()) {}
+
+void Ingress::Accept(HostPortIndex source_port, Ipv4Packet ip_packet, uint32_t flow_hash,
+                     HostLocation destination) {
+  Packet* packet = context_.pool.CopyIpPacket(ip_packet.bytes());
+  DecrementTtl(packet->ip_packet());
+  packet->flow_hash = flow_hash;
+  packet->is_fragment = ip_packet.is_fragment();
+  packet->source_port = source_port;
+  packet->destination = destination;
+  buffers_.Charge(*packet);
+  accepted_.PushBack(packet);
+  PrefetchChannel(destination);
+  router_.PrefetchRoute(destination.rack, flow_hash);
+}
+
+void Ingress::EnqueueAcceptedPackets() {
+  accepted_.Drain([&](Packet* packet) {
+    auto& [identity, channel] = GetDestination(packet->destination);
+    if (channel == nullptr) {
+      channel = channels_.Create(
+          IngressChannel::Environment{context_, router_, buffers_, reorder_window_},
+          packet->destination, identity, delays_[packet->destination.rack]);
+      timer_deadlines_.resize(std::max(timer_deadlines_.size(), channels_.GetIndex(channel) + 1));
+    }
+    channel->Enqueue(packet);
+    if (!channel->is_scheduled) Schedule(*channel);
+  });
+}
+
+void Ingress::PrefetchChannel(HostLocation destination) {
+  if (destination.port >= context_.config.addresses.GetHostCount(destination.rack)) return;
+  PrefetchObject(GetDestination(destination));
+  PrefetchObject(delays_[destination.rack]);
+}
+
+void Ingress::HandleAck(RackId source_rack, const Ack& ack) {
+  if (ack.ingress_incarnation != context_.incarnation ||
+      ack.host_port >= context_.config.addresses.GetHostCount(source_rack)) {
+    return;
+  }
+  if (IngressChannel* channel = GetDestination({source_rack, ack.host_port}).channel) {
+    channel->HandleAck(ack);
+    Schedule(*channel);
+  }
+}
+
+void Ingress::HandleRouteChange() {
+  channels_.ForEach([&](IngressChannel& channel) { Schedule(channel); });
+}
+
+void Ingress::UpdateDeadline(IngressChannel& channel) {
+  const TimePoint deadline = channel.GetDeadline();
+  deadline_ = std::min(deadline_, deadline);
+  timer_deadlines_[channels_.GetIndex(&channel)] = channel.IsIdle() ? context_.now : deadline;
+}
+
+void Ingress::Schedule(IngressChannel& channel) {
+  UpdateDeadline(channel);
+  if (channel.is_scheduled || !channel.IsReadyToSend()) return;
+  channel.is_scheduled = true;
+  ready_.PushBack(&channel);
+}
+
+void Ingress::RunTimers() {
+  deadline_ = kNever;
+  channels_.ForEach([&](IngressChannel& channel) {
+    const TimePoint deadline = timer_deadlines_[channels_.GetIndex(&channel)];
+    if (deadline > context_.now) {
+      deadline_ = std::min(deadline_, deadline);
+      return;
+    }
+    channel.HandleTimers();
+    Schedule(channel);
+    if (!channel.IsIdle() || channel.is_scheduled) return;
+    GetDestination(channel.destination()).channel = nullptr;
+    channels_.Destroy(&channel);
+  });
+}
+
+void Ingress::Poll() {
+  EnqueueAcceptedPackets();
+  if (context_.now >= deadline_) RunTimers();
+  decltype(ready_) blocked;
+  while (!ready_.empty()) {
+    IngressChannel* channel = ready_.PopFront();
+    if (!channel->IsReadyToSend()) {
+      channel->is_scheduled = false;
+      Schedule(*channel);
+    } else if (router_.CanSend(channel->destination().rack)) {
+      channel->Send();
+      ready_.PushBack(channel);
+    } else {
+      UpdateDeadline(*channel);
+      blocked.PushBack(channel);
+    }
+  }
+  ready_ = blocked;
+}
+
+}  // namespace suvi

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <vector>
+
+#include "core/transport/ingress_channel.h"
+#include "core/wire/ipv4.h"
+
+namespace suvi {
+
+// The ingress half of a ToR: one channel for each destination host, served round-robin for as long
+// as the uplinks have room, so that queues stay here rather than in the fabric.
+class Ingress {
+ public:
+  Ingress(SwitchContext& context, RecordRouter& router);
+
+  [[nodiscard]] const IngressBuffers& buffers() const { return buffers_; }
+  // Channels that could send if their next hops had room.
+  [[nodiscard]] size_t ready_count() const { return ready_.size(); }
+  [[nodiscard]] TimePoint deadline() const { return deadline_; }
+
+  // Copies the packet into custody. The source port's buffer must have room.
+  void Accept(HostPortIndex source_port, Ipv4Packet ip_packet, uint32_t flow_hash,
+              HostLocation destination);
+  void HandleAck(RackId source_rack, const Ack& ack);
+  // For an acknowledgment that HandleAck will take soon, and for what most batches touch.
+  void PrefetchChannel(HostLocation destination);
+  void PrefetchActiveChannels() const { channels_.PrefetchLiveObjects(6 * kCacheLineSize); }
+  void EndPeriod() { reorder_window_.EndPeriod(); }
+  void HandleRouteChange();
+
+  // Runs the timers and sends what windows and uplinks allow.
+  void Poll();
+
+  [[nodiscard]] Duration GetRoundTrip(RackId rack) const { return delays_[rack].round_trip(); }
+  template <typename Visitor>
+  void ForEachChannel(Visitor visit) const {
+    channels_.ForEach(visit);
+  }
+
+ private:
+  struct Destination {
+    ChannelIdentity identity;
+    IngressChannel* channel = nullptr;
+  };
+
+  Destination& GetDestination(HostLocation host) {
+    return destinations_[context_.config.addresses.GetHostIndex(host)];
+  }
+  // Call after anything that changes a channel.
+  void Schedule(IngressChannel& channel);
+  void UpdateDeadline(IngressChannel& channel);
+  void EnqueueAcceptedPackets();
+  void RunTimers();
+
+  SwitchContext& context_;
+  RecordRouter& router_;
+  IngressBuffers buffers_;
+  ReorderWindow reorder_window_;
+  std::vector<Destination> destinations_;
+  std::vector<PathDelay> delays_;
+  ObjectPool<IngressChannel> channels_;
+  // By index in channels_: when each needs RunTimers. An idle one is destroyed by the next call.
+  std::vector<TimePoint> timer_deadlines_;
+  // Accepted packets that have yet to join their channels, whose state is being prefetched.
+  PacketQueue accepted_;
+  IntrusiveQueue<IngressChannel, &IngressChannel::next_ready> ready_;
+  // No channel's deadline is earlier.
+  TimePoint deadline_ = kNever;
+};
+
+}  // namespace suvi

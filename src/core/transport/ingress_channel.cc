@@ -1,0 +1,160 @@
+// The sending side of IngressChannel. ingress_channel_recovery.cc handles what comes back, or fails
+// to.
+#include "core/transport/ingress_channel.h"
+
+#include <utility>
+
+#include "core/wire/ipv4.h"
+
+namespace suvi {
+namespace {
+
+// An ECN-capable packet is marked after it has waited for this many round trips.
+constexpr int kEcnRoundTrips = 4;
+
+}  // namespace
+
+IngressChannel::IngressChannel(const Environment& environment, HostLocation destination,
+                               ChannelIdentity& identity, PathDelay& delay)
+    : context_(environment.context),
+      router_(environment.router),
+      buffers_(environment.buffers),
+      reorder_window_(environment.reorder_window),
+      identity_(identity),
+      delay_(delay),
+      destination_(destination),
+      window_(context_.limits, context_.config.settings.congestion_control),
+      progress_time_(context_.now),
+      healthy_time_(context_.now) {}
+
+void IngressChannel::Enqueue(Packet* packet) {
+  if (queue_.empty() && sent_.empty()) {
+    progress_time_ = healthy_time_ = context_.now;
+    // The destination gets one chance to answer before the packet is dropped.
+    if (state_ == State::kUnresponsive) retry_time_ = context_.now;
+  }
+  packet->queue_time = context_.now;
+  if (is_stalled()) buffers_.MoveToHoldBuffer(*packet);
+  queue_.Push(packet);
+}
+
+TimePoint IngressChannel::GetSendTime() const {
+  if ((queue_.empty() && !has_packets_to_resend_) || state_ == State::kUnresponsive) return kNever;
+  const Incarnation advertised = router_.GetIncarnation(destination_.rack);
+  if (advertised == 0 || !(has_packets_to_resend_ || CanSendNewPacket(advertised))) return kNever;
+  return window_.GetSendTime();
+}
+
+bool IngressChannel::CanSendNewPacket(Incarnation advertised) const {
+  if (sent_.empty()) return true;
+  // If the egress ToR seems to have restarted, more packets for the old target would be lost too.
+  return (advertised == identity_.advertised || advertised == identity_.target) &&
+         sent_.size() < grant_ && identity_.next_sequence - GetBase() < kSequenceWindow;
+}
+
+TimePoint IngressChannel::GetDeadline() const {
+  const TimePoint send_time = GetSendTime();
+  // A route that comes and goes between two retries must still be noticed.
+  const TimePoint route_check_time =
+      state_ == State::kStalled ? timer_run_time_ + context_.limits.probe_period : kNever;
+  return std::min({loss_time_, retry_time_, GetProgressDeadline(), route_check_time,
+                   send_time > context_.now ? send_time : kNever});
+}
+
+void IngressChannel::Send() {
+  if (has_packets_to_resend_) {
+    ResendLostPackets();
+  } else {
+    SendNewPacket();
+  }
+}
+
+// A packet that was sent to one egress incarnation may have been delivered, so it must never reach
+// another. Probes, which can be stale, therefore change the target only while none is outstanding.
+void IngressChannel::UpdateTarget() {
+  const Incarnation advertised = router_.GetIncarnation(destination_.rack);
+  if (!sent_.empty() || advertised == identity_.advertised) return;
+  identity_.advertised = advertised;
+  identity_.target = advertised;
+}
+
+void IngressChannel::SendNewPacket() {
+  UpdateTarget();
+  Packet* packet = queue_.Pop();
+  if (context_.now - packet->queue_time > kEcnRoundTrips * context_.limits.round_trip) {
+    MarkCongestion(packet->ip_packet());
+  }
+  const size_t bucket = packet->flow_hash % kFlowBucketCount;
+  packet->sequence = identity_.next_sequence++;
+  packet->predecessor = std::max(has_tail_[bucket] ? tails_[bucket] : 0, last_fragment_);
+  tails_[bucket] = packet->sequence;
+  has_tail_[bucket] = true;
+  if (packet->is_fragment) last_fragment_ = packet->sequence;
+  sent_.PushBack(packet);
+  unreceived_.PushBack(packet);
+  if (retry_time_ == kNever) ArmRetryTimer();
+  Transmit(*packet);
+}
+
+void IngressChannel::ResendLostPackets() {
+  for (Packet* packet = unreceived_.front(); packet != nullptr && IsWithinGrant(*packet);
+       packet = packet->next_unreceived) {
+    if (packet->send_state != SendState::kLost) continue;
+    if (window_.GetSendTime() > context_.now || !router_.CanSend(destination_.rack)) return;
+    packet->is_retransmitted = true;
+    Transmit(*packet);
+  }
+  has_packets_to_resend_ = false;
+}
+
+DataHeader IngressChannel::MakeHeader() const {
+  return {.host_port = destination_.port,
+          .ingress_incarnation = context_.incarnation,
+          .egress_incarnation = identity_.target,
+          .timestamp = static_cast<uint32_t>(context_.now_us()),
+          .sequence = GetBase(),
+          .base = GetBase(),
+          .replaced_owner = identity_.replaced_owner};
+}
+
+void IngressChannel::Transmit(Packet& packet) {
+  packet.send_state = SendState::kInFlight;
+  const TimePoint previous_send_time = std::exchange(packet.send_time, context_.now);
+  window_.RecordSent(packet.ip_size, context_.now, delay_.round_trip());
+  // The previous copy has not left this switch yet, and stands in for a new one.
+  if (packet.reference_count > 1) return;
+
+  DataHeader header = MakeHeader();
+  header.flow_hash = packet.flow_hash;
+  header.sequence = packet.sequence;
+  header.predecessor = packet.predecessor;
+  header.is_fragment = packet.is_fragment;
+  packet.SetOutputWithHeader(PrependDataHeader(destination_.rack, header, packet.ip_packet()));
+  if (packet.is_retransmitted) {
+    context_.counters.retransmitted.Add();
+    context_.counters.retransmitted_bytes.Add(packet.ip_size);
+    if (destination_.rack != context_.config.id) {
+      context_.counters.links[packet.hop.port].tx_retransmitted_packets.Add();
+    }
+  }
+  ++packet.reference_count;
+  router_.SendData(&packet, delay_.GetTiming(), packet.is_retransmitted);
+  // A copy that this switch discarded must not postpone the retry timer: the next round of
+  // retransmissions could find the queue full at the same point, for ever.
+  if (destination_.rack != context_.config.id && packet.is_retransmitted &&
+      packet.reference_count == 1) {
+    packet.send_time = previous_send_time;
+  }
+}
+
+void IngressChannel::RequestAck() {
+  UpdateTarget();
+  Packet* request = context_.pool.Allocate();
+  DataHeader header = MakeHeader();
+  header.is_ack_request = true;
+  request->SetOutputWithHeader(PrependDataHeader(destination_.rack, header, request->ip_packet()));
+  request_time_ = std::min(request_time_, context_.now);
+  router_.SendControl(request);
+}
+
+}  // namespace suvi

@@ -1,0 +1,68 @@
+#pragma once
+
+#include "core/balance/hop_selector.h"
+
+namespace suvi {
+
+// The round trips of the packets that one acknowledgment reports as received.
+struct RoundTrips {
+  void Add(Duration round_trip) {
+    total += round_trip;
+    longest = std::max(longest, round_trip);
+    ++count;
+  }
+
+  Duration total{};
+  Duration longest{};
+  int count = 0;
+};
+
+// The round trip to one rack and its spread over the paths, estimated as in RFC 6298.
+class PathDelay {
+ public:
+  explicit PathDelay(const SwitchLimits& limits)
+      : smoothed_(limits.round_trip),
+        deviation_(limits.round_trip / 8),
+        mean_(limits.round_trip + limits.batch_interval),
+        min_difference_(2 * limits.batch_interval) {}
+
+  // Midway between the fastest path and the slowest.
+  [[nodiscard]] Duration round_trip() const { return smoothed_; }
+  // How long the average packet occupies a window, which therefore gives a rate of exactly its size
+  // over this time (Little's law).
+  [[nodiscard]] Duration mean_round_trip() const { return mean_; }
+  [[nodiscard]] PathTiming GetTiming() const {
+    return {smoothed_, std::max(4 * deviation_, min_difference_)};
+  }
+
+  // An acknowledgment's echoed timestamp samples the fastest path.
+  void RecordSample(Duration round_trip) {
+    round_trip = LimitSample(round_trip);
+    deviation_ += (std::chrono::abs(round_trip - smoothed_) - deviation_) / 16;
+    smoothed_ += (round_trip - smoothed_) / 16;
+  }
+
+  void RecordRoundTrips(const RoundTrips& round_trips) {
+    const int count = round_trips.count;
+    if (count == 0) return;
+    mean_ += (LimitSample(round_trips.total / count) - mean_) * count / (count + kMeanPacketCount);
+    RecordSample(round_trips.longest);
+  }
+
+ private:
+  // The weight of the mean's history.
+  static constexpr int kMeanPacketCount = 16;
+
+  // One copy that sat out a pause must not distort the estimates for long.
+  [[nodiscard]] Duration LimitSample(Duration round_trip) const {
+    return std::min(round_trip, 4 * smoothed_ + min_difference_);
+  }
+
+  Duration smoothed_;
+  Duration deviation_;
+  Duration mean_;
+  // Batching alone can shift two packets against each other by this much.
+  Duration min_difference_;
+};
+
+}  // namespace suvi

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "core/balance/hop_selector.h"
+
+namespace suvi {
+
+// The fabric as the edge transport sees it: it may lose, delay, duplicate and reorder records.
+class RecordRouter {
+ public:
+  virtual ~RecordRouter() = default;
+
+  // The incarnation that probes report for the rack's ToR; zero while it is unreachable.
+  [[nodiscard]] virtual Incarnation GetIncarnation(RackId rack) const = 0;
+  // False while every next hop for the rack has more queued than it can send in this batch.
+  [[nodiscard]] virtual bool CanSend(RackId rack) const = 0;
+  // Whether even the best path to the rack through `port` has a long queue.
+  [[nodiscard]] virtual bool HasLongQueue(RackId /*rack*/, PortIndex /*port*/) const {
+    return false;
+  }
+  // Whether it is far from full.
+  [[nodiscard]] virtual bool HasSpareCapacity(RackId /*rack*/, PortIndex /*port*/) const {
+    return false;
+  }
+  // Prepares for SendData of a packet of this flow.
+  virtual void PrefetchRoute(RackId /*rack*/, uint32_t /*flow_hash*/) const {}
+
+  // Each takes one reference to a packet whose output is a record with an empty visited list.
+  virtual void SendData(Packet* packet, PathTiming timing, bool is_retransmission) = 0;
+  virtual void SendControl(Packet* packet) = 0;
+
+  // See Policy::RecordRoundTrip.
+  virtual void RecordRoundTrip(RackId /*rack*/, PortIndex /*port*/, Duration /*round_trip*/) {}
+};
+
+}  // namespace suvi

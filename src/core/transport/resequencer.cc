@@ -1,0 +1,97 @@
+#include "core/transport/resequencer.h"
+
+namespace suvi {
+
+Resequencer::Entry& Resequencer::AddEntry(uint64_t sequence) {
+  if (sequence - cumulative_ >= ring_.size()) {
+    std::pmr::vector<Entry> ring(std::bit_ceil(sequence - cumulative_ + 1),
+                                 large_ring_.get_allocator());
+    for (uint64_t old = cumulative_; old < end_; ++old) ring[old - cumulative_] = GetEntry(old);
+    origin_ = cumulative_;
+    ring_ = large_ring_ = std::move(ring);
+  }
+  for (; end_ <= sequence; ++end_) GetEntry(end_) = {};
+  return GetEntry(sequence);
+}
+
+void Resequencer::Hold(Packet* packet) {
+  AddEntry(packet->sequence) = {packet,
+                                static_cast<uint16_t>(packet->sequence - packet->predecessor),
+                                packet->is_fragment, State::kHeld};
+  ++held_count_;
+}
+
+template <typename Predicate>
+PacketQueue Resequencer::TakeHeldIf(uint64_t end, Predicate predicate) {
+  PacketQueue taken;
+  for (uint64_t sequence = released_end_; held_count_ > 0 && sequence < end; ++sequence) {
+    const Entry& entry = GetEntry(sequence);
+    if (entry.state != State::kHeld || !predicate(sequence)) continue;
+    taken.PushBack(entry.packet);
+    --held_count_;
+  }
+  return taken;
+}
+
+void Resequencer::MarkReleased(uint64_t sequence) {
+  AddEntry(sequence).state = State::kReleased;
+  AdvanceFrontiers();
+}
+
+void Resequencer::MarkResolved(uint64_t sequence) {
+  if (GetState(sequence) != State::kReleased) return;
+  GetEntry(sequence).state = State::kResolved;
+  AdvanceFrontiers();
+}
+
+void Resequencer::AdvanceFrontiers() {
+  while (GetState(released_end_) >= State::kReleased) ++released_end_;
+  while (GetState(cumulative_) == State::kResolved) ++cumulative_;
+}
+
+PacketQueue Resequencer::TakeReadyPackets() {
+  // A predecessor has a lower sequence, so one pass releases whole chains.
+  return TakeHeldIf(end_, [&](uint64_t sequence) {
+    const Entry& entry = GetEntry(sequence);
+    if (!IsReady(sequence, sequence - entry.predecessor_distance, entry.is_fragment)) return false;
+    MarkReleased(sequence);
+    return true;
+  });
+}
+
+PacketQueue Resequencer::AdvanceBase(uint64_t base) {
+  if (base <= cumulative_) return {};
+  const PacketQueue abandoned =
+      TakeHeldIf(std::min(base, end_), [](uint64_t /*sequence*/) { return true; });
+  cumulative_ = base;
+  released_end_ = std::max(released_end_, base);
+  end_ = std::max(end_, base);
+  AdvanceFrontiers();
+  return abandoned;
+}
+
+PacketQueue Resequencer::TakeHeldPackets() {
+  const PacketQueue held = TakeHeldIf(end_, [&](uint64_t sequence) {
+    GetEntry(sequence).state = State::kMissing;
+    return true;
+  });
+  while (end_ > cumulative_ && GetState(end_ - 1) == State::kMissing) --end_;
+  return held;
+}
+
+void Resequencer::FillReport(Ack& ack) const {
+  constexpr std::array kReportedStates = {CopyState::kMissing, CopyState::kReceived,
+                                          CopyState::kReceived, CopyState::kResolved};
+  ack.cumulative = cumulative_;
+  ack.run_count = 0;
+  for (uint64_t sequence = cumulative_; sequence < end_; ++sequence) {
+    const CopyState state = kReportedStates[static_cast<size_t>(GetEntry(sequence).state)];
+    if (ack.run_count == 0 || ack.runs[ack.run_count - 1].state != state) {
+      if (ack.run_count == Ack::kMaxRunCount) return;
+      ack.runs[ack.run_count++] = {0, state};
+    }
+    ++ack.runs[ack.run_count - 1].length;
+  }
+}
+
+}  // namespace suvi

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <memory_resource>
+
+#include "core/runtime/switch_context.h"
+#include "core/wire/ack_record.h"
+
+namespace suvi {
+
+// The egress ToR's window over one channel's sequences. It keeps nothing for each flow: a packet
+// is released once the predecessor that it names was released, and the host port's queue then keeps
+// each flow in that order.
+class Resequencer {
+ public:
+  // Everything below `cumulative` is resolved. `memory` serves a window that outgrows the object.
+  Resequencer(uint64_t cumulative, std::pmr::memory_resource* memory) : large_ring_(memory) {
+    Restart(cumulative);
+  }
+  Resequencer(const Resequencer&) = delete;
+  Resequencer& operator=(const Resequencer&) = delete;
+
+  // Starts over with everything below `cumulative` resolved. No packet may be held.
+  void Restart(uint64_t cumulative) { origin_ = cumulative_ = released_end_ = end_ = cumulative; }
+
+  // Every lower sequence is resolved.
+  [[nodiscard]] uint64_t cumulative() const { return cumulative_; }
+  [[nodiscard]] bool empty() const { return cumulative_ == end_; }
+  [[nodiscard]] bool has_held_packets() const { return held_count_ > 0; }
+
+  [[nodiscard]] bool IsDuplicate(uint64_t sequence) const {
+    return GetState(sequence) != State::kMissing;
+  }
+  // A fragment may belong to any flow, so it waits for all earlier packets.
+  [[nodiscard]] bool IsReady(uint64_t sequence, uint64_t predecessor, bool is_fragment) const {
+    if (is_fragment) return released_end_ >= sequence;
+    return GetState(predecessor) >= State::kReleased;
+  }
+
+  // For both, the sequence must be below cumulative() + kSequenceWindow, and no duplicate. A held
+  // packet must not be ready.
+  void Hold(Packet* packet);
+  void MarkReleased(uint64_t sequence);
+  // Ignores a sequence that is not released, because `base` has passed it or the window restarted.
+  void MarkResolved(uint64_t sequence);
+
+  // Each returns held packets in sequence order: those that have become ready, which are now marked
+  // as released; those below `base`, which resolves all lower sequences; all of them.
+  PacketQueue TakeReadyPackets();
+  PacketQueue AdvanceBase(uint64_t base);
+  PacketQueue TakeHeldPackets();
+
+  // Sets `cumulative` and the runs.
+  void FillReport(Ack& ack) const;
+
+ private:
+  enum class State : uint8_t { kMissing, kHeld, kReleased, kResolved };
+
+  // All but `state` describe a held packet, so that finding the ready ones reads no packet.
+  struct Entry {
+    Packet* packet;
+    uint16_t predecessor_distance;
+    bool is_fragment;
+    State state;
+  };
+
+  [[nodiscard]] Entry& GetEntry(uint64_t sequence) const {
+    return ring_[(sequence - origin_) & (ring_.size() - 1)];
+  }
+  [[nodiscard]] State GetState(uint64_t sequence) const {
+    if (sequence < cumulative_) return State::kResolved;
+    return sequence < end_ ? GetEntry(sequence).state : State::kMissing;
+  }
+  // Extends the window to `sequence`, and returns its entry.
+  Entry& AddEntry(uint64_t sequence);
+  void AdvanceFrontiers();
+  // Removes the held packets below `end` for whose sequence `predicate` holds.
+  template <typename Predicate>
+  PacketQueue TakeHeldIf(uint64_t end, Predicate predicate);
+
+  // The sequence of ring_[0], chosen so that a short-lived channel touches one cache line.
+  uint64_t origin_ = 0;
+  uint64_t cumulative_ = 0;
+  // Every lower sequence is released or resolved.
+  uint64_t released_end_ = 0;
+  // No packet from here on has arrived.
+  uint64_t end_ = 0;
+  size_t held_count_ = 0;
+  // One of the two below; its size is a power of two. Valid from cumulative_ to end_.
+  std::span<Entry> ring_{small_ring_};
+  std::pmr::vector<Entry> large_ring_;
+  std::array<Entry, 16> small_ring_;
+};
+
+}  // namespace suvi

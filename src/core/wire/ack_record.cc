@@ -1,0 +1,77 @@
+#include "core/wire/ack_record.h"
+
+#include "core/wire/data_record.h"
+
+namespace suvi {
+namespace {
+
+constexpr uint8_t kKindMask = 0x03;
+constexpr uint8_t kConnectedFlag = 0x04;
+constexpr uint8_t kBlockedFlag = 0x08;
+constexpr uint8_t kProgressFlag = 0x10;
+constexpr uint8_t kDuplicateFlag = 0x20;
+
+}  // namespace
+
+size_t WriteAckRecord(RackId destination, const Ack& ack, uint8_t* record) {
+  ByteWriter writer(record);
+  WriteRoutedHeader(writer, static_cast<uint8_t>(RecordType::kAck), destination);
+  writer.Write<uint8_t>(ack.host_port);
+  writer.Write<uint32_t>(ack.ingress_incarnation);
+  writer.Write<uint32_t>(ack.egress_incarnation);
+  writer.Write<uint8_t>(
+      static_cast<uint8_t>(ack.kind) | (ack.is_host_connected ? kConnectedFlag : 0) |
+      (ack.is_host_blocked ? kBlockedFlag : 0) | (ack.has_host_progressed ? kProgressFlag : 0) |
+      (ack.has_duplicates ? kDuplicateFlag : 0));
+  if (ack.kind != AckKind::kReport) {
+    writer.Write<uint32_t>(ack.correct_incarnation);
+    return writer.size();
+  }
+  writer.WriteVarint(ack.cumulative);
+  writer.WriteVarint(ack.grant);
+  writer.WriteVarint(ack.arrival_count);
+  if (ack.arrival_count != 0) {
+    writer.Write<uint8_t>(ack.mean_queue_delay);
+    writer.Write<uint32_t>(ack.echoed_timestamp);
+  }
+  for (const AckRun& run : std::span(ack.runs).first(ack.run_count)) {
+    writer.WriteVarint(run.length * 4U + static_cast<uint8_t>(run.state));
+  }
+  return writer.size();
+}
+
+bool ParseAckRecord(RoutedRecord record, Ack& ack) {
+  ByteReader reader(record.body());
+  ack.host_port = reader.Read<uint8_t>();
+  ack.ingress_incarnation = reader.Read<uint32_t>();
+  ack.egress_incarnation = reader.Read<uint32_t>();
+  const auto status = reader.Read<uint8_t>();
+  ack.kind = AckKind(status & kKindMask);
+  if (ack.kind != AckKind::kReport) {
+    ack.correct_incarnation = reader.Read<uint32_t>();
+    return !reader.failed() && ack.kind <= AckKind::kWrongOwner;
+  }
+  ack.is_host_connected = (status & kConnectedFlag) != 0;
+  ack.is_host_blocked = (status & kBlockedFlag) != 0;
+  ack.has_host_progressed = (status & kProgressFlag) != 0;
+  ack.has_duplicates = (status & kDuplicateFlag) != 0;
+  ack.cumulative = reader.ReadVarint();
+  ack.grant = reader.ReadVarint();
+  ack.arrival_count = reader.ReadVarint();
+  if (ack.arrival_count != 0) {
+    ack.mean_queue_delay = reader.Read<uint8_t>();
+    ack.echoed_timestamp = reader.Read<uint32_t>();
+  }
+  for (ack.run_count = 0; !reader.rest().empty() && !reader.failed(); ++ack.run_count) {
+    const uint64_t run = reader.ReadVarint();
+    const auto state = CopyState(run % 4);
+    if (ack.run_count == Ack::kMaxRunCount || run / 4 > kSequenceWindow ||
+        state > CopyState::kResolved) {
+      return false;
+    }
+    ack.runs[ack.run_count] = {static_cast<uint16_t>(run / 4), state};
+  }
+  return !reader.failed();
+}
+
+}  // namespace suvi

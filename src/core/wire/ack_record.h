@@ -1,0 +1,75 @@
+// The body of an acknowledgment record. Fields marked "v" are varints.
+//
+//   host_port:1 ingress_incarnation:4 egress_incarnation:4 status:1, then
+//   refusal  correct_incarnation:4
+//   report   cumulative:v grant:v arrival_count:v [mean_queue_delay:1 echoed_timestamp:4] run:v...
+//
+// The bracketed fields are present if arrival_count is not zero. The runs describe the sequences
+// from `cumulative` on; each is length * 4 + CopyState.
+#pragma once
+
+#include <array>
+
+#include "core/wire/record.h"
+
+namespace suvi {
+
+enum class AckKind : uint8_t {
+  kReport,
+  kWrongEgress,  // correct_incarnation is the egress ToR's own.
+  kWrongOwner,   // correct_incarnation is the channel's owner.
+};
+
+enum class CopyState : uint8_t { kMissing, kReceived, kResolved };
+
+struct AckRun {
+  uint16_t length;
+  CopyState state;
+};
+
+struct Ack {
+  static constexpr size_t kMaxRunCount = 256;
+
+  HostPortIndex host_port = 0;
+  // Both as in the packets that the acknowledgment answers.
+  Incarnation ingress_incarnation = 0;
+  Incarnation egress_incarnation = 0;
+  AckKind kind = AckKind::kReport;
+  Incarnation correct_incarnation = 0;
+
+  bool is_host_connected = false;
+  // Frames wait for a host that does not read.
+  bool is_host_blocked = false;
+  // The host took a frame of any channel since this channel's previous report.
+  bool has_host_progressed = false;
+  // A copy that had arrived before arrived again since the previous report.
+  bool has_duplicates = false;
+  // Every lower sequence is resolved.
+  uint64_t cumulative = 0;
+  // How many unresolved packets the channel may have.
+  uint32_t grant = 0;
+  // Copies that arrived since the previous report, their mean queue_delay, and the newest
+  // timestamp among them.
+  uint32_t arrival_count = 0;
+  uint8_t mean_queue_delay = 0;
+  uint32_t echoed_timestamp = 0;
+  // Sequences after the runs are missing, unless there are kMaxRunCount runs.
+  size_t run_count = 0;
+  std::array<AckRun, kMaxRunCount> runs;
+};
+
+inline constexpr size_t kMaxAckSize =
+    kRoutedHeaderSize + 10 + 9 + 3 * 5 + 4 + 3 * Ack::kMaxRunCount;
+
+// Returns the record's size.
+size_t WriteAckRecord(RackId destination, const Ack& ack, uint8_t* record);
+
+// Reads one field without validation; zero if the record is too short.
+inline HostPortIndex PeekAckHostPort(RoutedRecord record) {
+  return ByteReader(record.body()).Read<uint8_t>();
+}
+
+// Returns false if the record is malformed.
+bool ParseAckRecord(RoutedRecord record, Ack& ack);
+
+}  // namespace suvi

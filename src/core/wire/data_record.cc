@@ -1,0 +1,74 @@
+#include "core/wire/data_record.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace suvi {
+namespace {
+
+constexpr uint8_t kFragmentFlag = 0x04;
+constexpr uint8_t kTakeoverFlag = 0x08;
+constexpr size_t kFixedHeaderSize = 25;
+
+size_t GetVarintSize(uint64_t value) { return (std::bit_width(value | 1) + 6) / 7; }
+
+}  // namespace
+
+size_t PrependDataHeader(RackId destination, const DataHeader& header, uint8_t* ip_packet) {
+  const bool is_takeover = header.replaced_owner != 0;
+  const uint64_t base_distance = header.sequence - header.base;
+  const uint64_t predecessor_distance =
+      header.predecessor < header.base ? 0 : header.sequence - header.predecessor;
+  const size_t size = kFixedHeaderSize + GetVarintSize(header.sequence) +
+                      GetVarintSize(base_distance) + GetVarintSize(predecessor_distance) +
+                      (is_takeover ? sizeof(Incarnation) : 0);
+  ByteWriter writer(ip_packet - size);
+  WriteRoutedHeader(
+      writer,
+      static_cast<uint8_t>(header.is_ack_request ? RecordType::kAckRequest : RecordType::kData) |
+          (header.is_fragment ? kFragmentFlag : 0) | (is_takeover ? kTakeoverFlag : 0),
+      destination);
+  writer.Write<uint32_t>(header.flow_hash);
+  writer.Write<uint16_t>(0);
+  writer.Write<uint8_t>(header.host_port);
+  writer.Write<uint32_t>(header.ingress_incarnation);
+  writer.Write<uint32_t>(header.egress_incarnation);
+  writer.Write<uint32_t>(header.timestamp);
+  writer.WriteVarint(header.sequence);
+  writer.WriteVarint(base_distance);
+  writer.WriteVarint(predecessor_distance);
+  if (is_takeover) writer.Write<uint32_t>(header.replaced_owner);
+  return size;
+}
+
+uint32_t GetSamplingKey(RoutedRecord record) {
+  ByteReader reader(record.bytes().subspan(std::min(kFixedHeaderSize, record.bytes().size())));
+  return record.flow_hash() + reader.ReadVarint();
+}
+
+std::optional<DataRecord> ParseDataRecord(RoutedRecord record) {
+  ByteReader reader(record.body());
+  DataHeader header;
+  header.flow_hash = reader.Read<uint32_t>();
+  reader.Read<uint8_t>();
+  header.queue_delay = reader.Read<uint8_t>();
+  header.host_port = reader.Read<uint8_t>();
+  header.ingress_incarnation = reader.Read<uint32_t>();
+  header.egress_incarnation = reader.Read<uint32_t>();
+  header.timestamp = reader.Read<uint32_t>();
+  header.sequence = reader.ReadVarint();
+  const uint64_t base_distance = reader.ReadVarint();
+  const uint64_t predecessor_distance = reader.ReadVarint();
+  if ((record.flags() & kTakeoverFlag) != 0) header.replaced_owner = reader.Read<uint32_t>();
+  if (reader.failed() || base_distance >= std::min(header.sequence, kSequenceWindow) ||
+      predecessor_distance > base_distance || header.ingress_incarnation == 0) {
+    return std::nullopt;
+  }
+  header.base = header.sequence - base_distance;
+  header.predecessor = predecessor_distance == 0 ? 0 : header.sequence - predecessor_distance;
+  header.is_fragment = (record.flags() & kFragmentFlag) != 0;
+  header.is_ack_request = !record.is_data();
+  return DataRecord{header, reader.rest()};
+}
+
+}  // namespace suvi

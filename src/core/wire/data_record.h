@@ -1,0 +1,56 @@
+// The body of a data record. Fields marked "v" are varints.
+//
+//   flow_hash:4 flowlet_id:1 queue_delay:1 host_port:1 ingress_incarnation:4 egress_incarnation:4
+//   timestamp:4 sequence:v sequence-base:v sequence-predecessor:v [replaced_owner:4] ip_packet...
+//
+// A request for an acknowledgment has the same body, without an IP packet.
+#pragma once
+
+#include "core/wire/record.h"
+
+namespace suvi {
+
+inline constexpr size_t kMaxDataHeaderSize = 25 + 3 * 9 + 4;
+
+// A channel's unresolved sequences span at most this many values.
+inline constexpr uint64_t kSequenceWindow = 4096;
+
+struct DataHeader {
+  uint32_t flow_hash = 0;
+  // Set on the way; the writer leaves it zero.
+  uint8_t queue_delay = 0;
+  HostPortIndex host_port = 0;
+  Incarnation ingress_incarnation = 0;
+  Incarnation egress_incarnation = 0;
+  // Microseconds on the ingress ToR's clock when it sent this copy.
+  uint32_t timestamp = 0;
+  uint64_t sequence = 0;
+  // The lowest sequence that the ingress ToR still holds. The first is 1.
+  uint64_t base = 0;
+  // Zero if it lies below `base`.
+  uint64_t predecessor = 0;
+  // The ingress incarnation from which this one takes the channel over, or zero.
+  Incarnation replaced_owner = 0;
+  bool is_fragment = false;
+  bool is_ack_request = false;
+};
+
+struct DataRecord {
+  DataHeader header;
+  Bytes ip_packet;
+};
+
+// Writes the record's headers so that they end at `ip_packet`, and returns their size.
+size_t PrependDataHeader(RackId destination, const DataHeader& header, uint8_t* ip_packet);
+
+// Depends only on the flow hash and the sequence, and costs less than parsing the record.
+uint32_t GetSamplingKey(RoutedRecord record);
+
+// Reads one field without validation; zero if the record is too short.
+inline HostPortIndex PeekDataHostPort(RoutedRecord record) {
+  return record.bytes().size() > kQueueDelayOffset + 1 ? record.bytes()[kQueueDelayOffset + 1] : 0;
+}
+
+std::optional<DataRecord> ParseDataRecord(RoutedRecord record);
+
+}  // namespace suvi

@@ -1,0 +1,100 @@
+// What all records share, and the part of routed records that transit switches use.
+//
+//   any      flags_and_type:1 size:2 ...
+//   routed   flags_and_type:1 size:2 visited_count:1 destination_rack:2 ... visited:2*visited_count
+//   data     ... destination_rack:2 flow_hash:4 flowlet_id:1 queue_delay:1 ...
+//
+// All but probes are routed. The visited list comes last, so a switch adds itself without
+// moving the payload; its first entry is the source rack.
+#pragma once
+
+#include <optional>
+
+#include "base/ids.h"
+#include "core/wire/byte_io.h"
+
+namespace suvi {
+
+enum class RecordType : uint8_t { kProbe, kData, kAck, kAckRequest };
+
+inline constexpr uint8_t kRecordTypeMask = 0x03;
+// Of a data record that was sent during a failure or soon after one.
+inline constexpr uint8_t kCanExpireFlag = 0x10;
+// A data record carries its longest wait in any one link queue or socket, in these parts of
+// queue_target.
+inline constexpr uint8_t kDelayUnitsPerTarget = 8;
+
+inline constexpr size_t kRecordPrefixSize = 3;
+inline constexpr size_t kRoutedHeaderSize = 6;
+inline constexpr size_t kFlowletIdOffset = 10;
+inline constexpr size_t kQueueDelayOffset = 11;
+inline constexpr size_t kMaxVisitedSize = kMaxHopCount * sizeof(SwitchId);
+
+// These read a record of at least kRecordPrefixSize bytes.
+inline RecordType GetRecordType(Bytes record) { return RecordType(record[0] & kRecordTypeMask); }
+inline size_t GetRecordSize(Bytes record) { return LoadInteger<uint16_t>(&record[1]); }
+
+// Writes the header of a routed record whose visited list is still empty.
+inline void WriteRoutedHeader(ByteWriter& writer, uint8_t flags_and_type, RackId destination) {
+  writer.Write<uint8_t>(flags_and_type);
+  writer.Write<uint16_t>(0);
+  writer.Write<uint8_t>(0);
+  writer.Write<uint16_t>(destination);
+}
+
+// Adds `id` to the visited list of the routed record of `size` bytes, and returns the new size.
+inline size_t AppendVisited(uint8_t* record, size_t size, SwitchId id) {
+  StoreInteger<uint16_t>(record + size, id);
+  StoreInteger<uint16_t>(record + 1, size + sizeof id);
+  ++record[3];
+  return size + sizeof id;
+}
+
+// A view of a routed record that has a valid layout.
+class RoutedRecord {
+ public:
+  explicit RoutedRecord(Bytes bytes) : bytes_(bytes) {}
+
+  static std::optional<RoutedRecord> Parse(Bytes bytes) {
+    if (bytes.size() < kRoutedHeaderSize) return std::nullopt;
+    const RoutedRecord record(bytes);
+    const size_t header_size = record.is_data() ? kQueueDelayOffset + 1 : kRoutedHeaderSize;
+    const size_t count = record.visited_count();
+    if (GetRecordType(bytes) == RecordType::kProbe || count == 0 || count > kMaxHopCount ||
+        bytes.size() < header_size + count * sizeof(SwitchId)) {
+      return std::nullopt;
+    }
+    return record;
+  }
+
+  [[nodiscard]] Bytes bytes() const { return bytes_; }
+  [[nodiscard]] uint8_t flags() const { return bytes_[0]; }
+  [[nodiscard]] bool is_data() const { return GetRecordType(bytes_) == RecordType::kData; }
+  [[nodiscard]] size_t visited_count() const { return bytes_[3]; }
+  [[nodiscard]] RackId destination_rack() const { return LoadInteger<uint16_t>(&bytes_[4]); }
+  [[nodiscard]] RackId source_rack() const { return GetVisited(0); }
+  [[nodiscard]] SwitchId GetVisited(size_t index) const {
+    return LoadInteger<uint16_t>(&bytes_[visited_offset() + index * sizeof(SwitchId)]);
+  }
+  // What lies between the routed header and the visited list.
+  [[nodiscard]] Bytes body() const {
+    return bytes_.first(visited_offset()).subspan(kRoutedHeaderSize);
+  }
+
+  // Only for data records.
+  [[nodiscard]] uint32_t flow_hash() const {
+    return LoadInteger<uint32_t>(&bytes_[kRoutedHeaderSize]);
+  }
+  [[nodiscard]] uint8_t flowlet_id() const { return bytes_[kFlowletIdOffset]; }
+  [[nodiscard]] bool can_expire() const { return (flags() & kCanExpireFlag) != 0; }
+  [[nodiscard]] uint8_t queue_delay() const { return bytes_[kQueueDelayOffset]; }
+
+ private:
+  [[nodiscard]] size_t visited_offset() const {
+    return bytes_.size() - visited_count() * sizeof(SwitchId);
+  }
+
+  Bytes bytes_;
+};
+
+}  // namespace suvi

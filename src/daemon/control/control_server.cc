@@ -1,0 +1,131 @@
+#include "daemon/control/control_server.h"
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <nlohmann/json.hpp>
+
+#include "base/system_time.h"
+#include "daemon/control/capture_record.h"
+#include "daemon/io/socket_calls.h"
+
+namespace suvi {
+namespace {
+
+constexpr size_t kMaxRequestSize = 4096;
+constexpr int kMaxCaptureBacklogSize = 4 << 20;
+
+}  // namespace
+
+void ControlConnection::Respond(const nlohmann::json& response) {
+  // An error message can quote bytes of the request that are not UTF-8.
+  output_ = response.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + '\n';
+  state_ = State::kResponding;
+}
+
+std::optional<std::string> ControlConnection::ReadRequest() {
+  std::array<char, kMaxRequestSize> buffer;
+  const ssize_t size = recv(socket_.get(), buffer.data(), buffer.size() - input_.size(), 0);
+  if (size < 0 && errno == EAGAIN) return std::nullopt;
+  if (size > 0) input_.append(buffer.data(), size);
+  const size_t line_end = input_.find('\n');
+  if (line_end == std::string::npos && size > 0 && input_.size() < kMaxRequestSize) {
+    return std::nullopt;
+  }
+  state_ = State::kAwaitingResponse;
+  return input_.substr(0, line_end);
+}
+
+void ControlConnection::WriteOutput() {
+  if (state_ != State::kResponding || output_.empty()) return;
+  const ssize_t size = send(socket_.get(), output_.data(), output_.size(), MSG_NOSIGNAL);
+  if (size >= 0) output_.erase(0, size);
+  if ((size < 0 && errno != EAGAIN) || (output_.empty() && !capture_point_)) {
+    state_ = State::kClosed;
+  }
+}
+
+ControlServer::ControlServer(const std::string& path) : listener_(ListenOnUnixSocket(path)) {}
+
+void ControlServer::AddToPoll(PollSet& poll_set) {
+  poll_set.Add(listener_, POLLIN, listener_events_);
+  for (ControlConnection& connection : connections_) {
+    const int events = (connection.state_ == ControlConnection::State::kReading ? POLLIN : 0) |
+                       (connection.output_.empty() ? 0 : POLLOUT);
+    poll_set.Add(connection.socket_, static_cast<PollEvents>(events), connection.events_);
+  }
+}
+
+void ControlServer::AcceptConnections() {
+  for (size_t count = 0; count < kMaxConnectionCount / 2; ++count) {
+    FileDescriptor socket = AcceptConnection(listener_);
+    if (!socket.is_open()) return;
+    SetSocketOption(socket, SOL_SOCKET, SO_SNDBUF, kMaxCaptureBacklogSize);
+    if (connections_.size() == kMaxConnectionCount) {
+      // Unresponsive clients must not block new ones: close the oldest, and captures last.
+      connections_.erase(std::min_element(
+          connections_.begin(), connections_.end(), [](const auto& left, const auto& right) {
+            return left.capture_point_.has_value() < right.capture_point_.has_value();
+          }));
+    }
+    connections_.emplace_back(std::move(socket)).events_ = POLLIN;
+  }
+}
+
+void ControlServer::HandleRequests(const RequestHandler& handler) {
+  if (listener_events_ != 0) AcceptConnections();
+  for (ControlConnection& connection : connections_) {
+    if (connection.state_ != ControlConnection::State::kReading) {
+      if ((connection.events_ & (POLLHUP | POLLERR)) != 0) {
+        connection.state_ = ControlConnection::State::kClosed;
+      }
+      continue;
+    }
+    const auto request = connection.events_ != 0 ? connection.ReadRequest() : std::nullopt;
+    if (!request) continue;
+    try {
+      handler(nlohmann::json::parse(*request), connection);
+    } catch (const std::exception& error) {
+      connection.Respond({{"error", error.what()}});
+    }
+  }
+}
+
+void ControlServer::RespondToWaitingClients(const nlohmann::json& response) {
+  for (ControlConnection& connection : connections_) {
+    if (connection.state_ == ControlConnection::State::kAwaitingResponse) {
+      connection.Respond(response);
+    }
+  }
+}
+
+void ControlServer::WriteOutput() {
+  for (ControlConnection& connection : connections_) connection.WriteOutput();
+  connections_.remove_if([](const ControlConnection& connection) {
+    return connection.state_ == ControlConnection::State::kClosed;
+  });
+  is_capturing_ = std::any_of(connections_.begin(), connections_.end(), [](const auto& connection) {
+    return connection.capture_point_.has_value();
+  });
+}
+
+void ControlServer::CaptureRecord(CapturePoint point, bool is_outgoing,
+                                  std::span<const iovec> pieces) {
+  for (ControlConnection& connection : connections_) {
+    if (connection.capture_point_ != point) continue;
+    if (connection.output_.size() >= kMaxCaptureBacklogSize) {
+      ++connection.missed_record_count_;
+      continue;
+    }
+    CaptureRecordHeader header{.unix_time_ns = GetUnixTime().count(),
+                               .missed_count = std::exchange(connection.missed_record_count_, 0),
+                               .is_outgoing = is_outgoing ? 1U : 0U};
+    for (const iovec& piece : pieces) header.size += piece.iov_len;
+    connection.output_.append(reinterpret_cast<const char*>(&header), sizeof(header));
+    for (const iovec& piece : pieces) {
+      connection.output_.append(static_cast<const char*>(piece.iov_base), piece.iov_len);
+    }
+  }
+}
+
+}  // namespace suvi

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <sys/uio.h>
+
+#include <functional>
+#include <list>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "daemon/control/capture_record.h"
+#include "daemon/io/poll_set.h"
+
+namespace suvi {
+
+// One client of the control socket.
+class ControlConnection {
+ public:
+  explicit ControlConnection(FileDescriptor socket) : socket_(std::move(socket)) {}
+
+  // Queues the response. The connection closes once it is written, unless it captures.
+  void Respond(const nlohmann::json& response);
+  void StartCapture(CapturePoint point) { capture_point_ = point; }
+
+ private:
+  friend class ControlServer;
+  enum class State : uint8_t { kReading, kAwaitingResponse, kResponding, kClosed };
+
+  // Returns the request once its line is complete.
+  std::optional<std::string> ReadRequest();
+  void WriteOutput();
+
+  FileDescriptor socket_;
+  PollEvents events_ = 0;
+  State state_ = State::kReading;
+  std::string input_;
+  std::string output_;
+  std::optional<CapturePoint> capture_point_;
+  uint64_t missed_record_count_ = 0;
+};
+
+// Serves the control protocol of daemon_interface.h. It never blocks, and it bounds the number of
+// clients and the memory of each.
+class ControlServer {
+ public:
+  // If it throws, the message becomes an error response. If it does not respond, the client waits
+  // for RespondToWaitingClients.
+  using RequestHandler = std::function<void(const nlohmann::json& request, ControlConnection&)>;
+
+  // One more descriptor is open briefly, while a new client replaces the oldest.
+  static constexpr size_t kMaxConnectionCount = 16;
+
+  explicit ControlServer(const std::string& path);
+
+  void AddToPoll(PollSet& poll_set);
+  void HandleRequests(const RequestHandler& handler);
+  void RespondToWaitingClients(const nlohmann::json& response);
+  // Writes what the clients' sockets take, and closes finished connections.
+  void WriteOutput();
+
+  [[nodiscard]] bool is_capturing() const { return is_capturing_; }
+  // Queues one record for each client that captures at `point`.
+  void CaptureRecord(CapturePoint point, bool is_outgoing, std::span<const iovec> pieces);
+
+ private:
+  void AcceptConnections();
+
+  FileDescriptor listener_;
+  PollEvents listener_events_ = 0;
+  std::list<ControlConnection> connections_;
+  bool is_capturing_ = false;
+};
+
+}  // namespace suvi

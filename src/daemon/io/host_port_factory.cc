@@ -1,0 +1,28 @@
+#include "daemon/io/host_port_factory.h"
+
+#include "daemon/daemon_interface.h"
+#include "daemon/io/stream_host_port.h"
+#include "daemon/io/tap_host_port.h"
+
+namespace suvi {
+
+std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, HostPortIndex port,
+                                         SwitchCounters& counters) {
+  const HostIndex host = config.addresses.GetHostIndex({config.id, port});
+  std::optional<TapRecord> record = ReadTapRecord(".", host);
+  // A namespace that the user has deleted must not keep the rack's other hosts down.
+  if (record && !record->namespace_name.empty() &&
+      !std::filesystem::exists(GetNamespacePath(record->namespace_name))) {
+    RemoveTapRecord(".", host);
+    record.reset();
+  }
+  if (!record) {
+    return std::make_unique<StreamHostPort>(
+        GetHostSocketName(host), config.host_ports[port].rate.GetBytesIn(config.batch_interval()),
+        counters.refused[RefusalReason::kMalformed]);
+  }
+  return std::make_unique<TapHostPort>(*record, config.settings.host_mtu,
+                                       counters.refused[RefusalReason::kTapKernelDrop]);
+}
+
+}  // namespace suvi

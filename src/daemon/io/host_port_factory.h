@@ -1,0 +1,16 @@
+#pragma once
+
+#include <memory>
+
+#include "base/switch_counters.h"
+#include "core/config/switch_config.h"
+#include "daemon/io/host_port_io.h"
+
+namespace suvi {
+
+// Opens a TAP port if the port has a TAP record, and a stream port
+// otherwise. The working directory must be the run directory.
+std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, HostPortIndex port,
+                                         SwitchCounters& counters);
+
+}  // namespace suvi

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <sys/uio.h>
+
+#include <optional>
+#include <span>
+
+#include "core/wire/ipv4.h"
+#include "daemon/io/poll_set.h"
+
+namespace suvi {
+
+// An Ethernet header with a VLAN tag, and the largest IPv4 packet. The core enforces the host MTU.
+inline constexpr size_t kMaxFrameSize = 18 + 65535;
+
+// The I/O of one host port. Each batch calls AddToPoll, polls, and calls BeginBatch before it reads
+// or writes. No call blocks.
+class HostPortIo {
+ public:
+  virtual ~HostPortIo() = default;
+
+  // Unless `can_read`, input does not wake the switch.
+  virtual void AddToPoll(PollSet& poll_set, bool can_read) = 0;
+  virtual void BeginBatch(TimePoint now) = 0;
+
+  [[nodiscard]] virtual bool is_tap() const = 0;
+  // Differs for each host that connects, and is zero while none takes frames. Input can remain
+  // after a host has disconnected.
+  [[nodiscard]] virtual uint64_t connection_id() const = 0;
+  [[nodiscard]] bool is_connected() const { return connection_id() != 0; }
+  // True if ReadFrame has a frame that polling would not report.
+  [[nodiscard]] virtual bool HasBufferedFrame() const = 0;
+  // Returns the next frame, valid until the next call. The work in one batch is bounded.
+  virtual std::optional<Bytes> ReadFrame() = 0;
+  // As SwitchOutput::WriteFrames.
+  virtual size_t WriteFrames(std::span<const iovec> frames) = 0;
+
+  // Takes no input beyond what the host has already sent. Output continues.
+  virtual void StopInput() = 0;
+  // True if ReadFrame has returned all the input that preceded StopInput.
+  [[nodiscard]] virtual bool IsInputFinished() const = 0;
+};
+
+}  // namespace suvi

@@ -1,0 +1,271 @@
+#include "daemon/io/link_sockets.h"
+
+#include <arpa/inet.h>
+#include <fmt/core.h>
+#include <linux/filter.h>
+#include <netinet/udp.h>
+
+#include <algorithm>
+#include <cmath>
+#include <cstring>
+
+#include "daemon/io/socket_calls.h"
+
+namespace suvi {
+namespace {
+
+constexpr uint32_t kPortIndexOffset = 2;
+// The least that the kernel charges to a receive buffer for one datagram.
+constexpr size_t kMinDatagramCharge = 512;
+
+FileDescriptor OpenUdpSocket(int buffer_size, bool use_offload) {
+  FileDescriptor udp_socket(
+      CheckSystemCall(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
+  SetSocketOption(udp_socket, SOL_SOCKET, SO_RCVBUF, buffer_size);
+  SetSocketOption(udp_socket, SOL_SOCKET, SO_SNDBUF, buffer_size);
+  SetSocketOption(udp_socket, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  if (use_offload) SetSocketOption(udp_socket, SOL_UDP, UDP_GRO, 1);
+  return udp_socket;
+}
+
+void BindUdpSocket(const FileDescriptor& udp_socket, Endpoint endpoint) {
+  const sockaddr_in address = ToSocketAddress(endpoint);
+  std::array<char, INET_ADDRSTRLEN> text{};
+  inet_ntop(AF_INET, &address.sin_addr, text.data(), text.size());
+  const std::string operation = fmt::format("bind UDP {}:{}", text.data(), endpoint.port);
+  CheckSystemCall(
+      bind(udp_socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)),
+      operation.c_str());
+}
+
+// Includes the kernel's allowance for its own overhead, which doubles the requested size.
+size_t GetReceiveBufferSize(const FileDescriptor& udp_socket) {
+  int size = 0;
+  socklen_t option_size = sizeof(size);
+  CheckSystemCall(getsockopt(udp_socket.get(), SOL_SOCKET, SO_RCVBUF, &size, &option_size),
+                  "getsockopt");
+  return size;
+}
+
+// Makes the SO_REUSEPORT group of `udp_socket` select socket `port index % socket_count`.
+void SteerByPortIndex(const FileDescriptor& udp_socket, uint32_t socket_count) {
+  auto instructions = std::to_array<sock_filter>({
+      BPF_STMT(BPF_LD | BPF_H | BPF_ABS, kPortIndexOffset),
+      BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, socket_count),
+      BPF_STMT(BPF_RET | BPF_A, 0),
+  });
+  SetSocketOption(udp_socket, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF,
+                  sock_fprog{.len = instructions.size(), .filter = instructions.data()});
+}
+
+bool HasRemoteNeighbor(const SwitchConfig& config) {
+  return std::any_of(config.ports.begin(), config.ports.end(), [&](const PortConfig& port) {
+    return port.neighbor_endpoint.address != config.endpoint.address;
+  });
+}
+
+// The part of a receive buffer that holds payload while `port` is saturated. The kernel rounds a
+// datagram of up to 16 KB up to a power of two; see journal/switch-process.md.
+double GetPayloadFraction(const SwitchConfig& config, const PortConfig& port) {
+  constexpr double kMinLargeDatagramSize = 12000;
+  const double datagram_size = std::min<double>(config.settings.underlay_mtu.value(),
+                                                port.rate.GetBytesIn(config.batch_interval()));
+  return datagram_size >= kMinLargeDatagramSize ? 2.0 / 3 : 0.5;
+}
+
+struct ReceiveMetadata {
+  Duration unix_time{};
+  // Zero unless GRO joined several datagrams.
+  int segment_size = 0;
+};
+
+ReceiveMetadata ParseControlMessages(msghdr& message) {
+  ReceiveMetadata metadata;
+  for (cmsghdr* control = CMSG_FIRSTHDR(&message); control != nullptr;
+       control = CMSG_NXTHDR(&message, control)) {
+    if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_TIMESTAMPNS) {
+      timespec time{};
+      std::memcpy(&time, CMSG_DATA(control), sizeof(time));
+      metadata.unix_time = ToDuration(time);
+    } else if (control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO) {
+      std::memcpy(&metadata.segment_size, CMSG_DATA(control), sizeof(int));
+    }
+  }
+  return metadata;
+}
+
+msghdr MakeMessage(sockaddr_in& destination, std::span<const iovec> pieces) {
+  return {.msg_name = &destination,
+          .msg_namelen = sizeof(destination),
+          .msg_iov = const_cast<iovec*>(pieces.data()),
+          .msg_iovlen = pieces.size()};
+}
+
+// Returns false if the route cannot segment: its MTU is smaller, or it has no checksum offload.
+bool SendSegmented(int udp_socket, sockaddr_in& destination, const DatagramBatch& batch) {
+  const auto segment_size = static_cast<uint16_t>(batch.datagram_size);
+  alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(segment_size))> storage{};
+  msghdr message = MakeMessage(destination, batch.pieces);
+  message.msg_control = storage.data();
+  message.msg_controllen = storage.size();
+  cmsghdr* control = CMSG_FIRSTHDR(&message);
+  control->cmsg_len = CMSG_LEN(sizeof(segment_size));
+  control->cmsg_level = SOL_UDP;
+  control->cmsg_type = UDP_SEGMENT;
+  std::memcpy(CMSG_DATA(control), &segment_size, sizeof(segment_size));
+  return sendmsg(udp_socket, &message, 0) >= 0 ||
+         (errno != EIO && errno != EINVAL && errno != EMSGSIZE);
+}
+
+void SendSeparately(int udp_socket, sockaddr_in& destination, const DatagramBatch& batch) {
+  std::array<mmsghdr, DatagramBatch::kMaxDatagramCount> messages;
+  unsigned message_count = 0;
+  ForEachDatagram(batch, [&](const DatagramBatch& datagram) {
+    messages.at(message_count++).msg_hdr = MakeMessage(destination, datagram.pieces);
+  });
+  // sendmmsg stops at the first error. A retry would meet the same full buffer or missing route.
+  sendmmsg(udp_socket, messages.data(), message_count, 0);
+}
+
+}  // namespace
+
+LinkSockets::LinkSockets(const SwitchConfig& config,
+                         ReasonCounters<IgnoreReason>& ignored_datagrams, int max_buffer_size,
+                         UnixClock get_unix_time)
+    : config_(config),
+      ignored_datagrams_(ignored_datagrams),
+      get_unix_time_(get_unix_time),
+      previous_receive_time_(GetMonotonicTime()) {
+  for (const PortConfig& port : config.ports) {
+    neighbor_addresses_.push_back(ToSocketAddress(port.neighbor_endpoint));
+  }
+  for (size_t index = 0; index < kReceiveSlotCount; ++index) {
+    slots_[index].buffer = {&receive_memory_.bytes()[index * kReceiveSlotSize], kReceiveSlotSize};
+    ResetMessage(index);
+  }
+  OpenSockets(max_buffer_size);
+}
+
+void LinkSockets::OpenSockets(int max_buffer_size) {
+  // A switch that is later than the dead interval discards what it received anyway.
+  double required_size = 0;
+  double charged_size = 0;
+  for (const PortConfig& port : config_.ports) {
+    const double size = port.rate.GetBytesIn(kDeadIntervalPeriods * config_.probe_period());
+    required_size += size;
+    charged_size += size / GetPayloadFraction(config_, port);
+  }
+  // The floor covers links whose rate is raised later, and the charge for small datagrams.
+  const int buffer_size =
+      static_cast<int>(std::min<double>(std::max(required_size, 4e6), max_buffer_size));
+
+  // The first socket is bound without SO_REUSEPORT, so that an endpoint in use is an error.
+  sockets_.push_back({OpenUdpSocket(buffer_size, config_.settings.udp_offload)});
+  BindUdpSocket(sockets_[0].descriptor, config_.endpoint);
+  const size_t granted_size = GetReceiveBufferSize(sockets_[0].descriptor);
+  max_receive_call_count_ = granted_size / (kMinDatagramCharge * kReceiveSlotCount) + 1;
+
+  const size_t port_count = std::max<size_t>(config_.ports.size(), 1);
+  receive_socket_count_ =
+      static_cast<size_t>(std::clamp(std::ceil(charged_size / static_cast<double>(granted_size)),
+                                     1.0, static_cast<double>(port_count)));
+  const size_t count = HasRemoteNeighbor(config_) ? port_count : receive_socket_count_;
+  if (count == 1) return;
+  SetSocketOption(sockets_[0].descriptor, SOL_SOCKET, SO_REUSEPORT, 1);
+  while (sockets_.size() < count) {
+    sockets_.push_back({OpenUdpSocket(buffer_size, config_.settings.udp_offload)});
+    SetSocketOption(sockets_.back().descriptor, SOL_SOCKET, SO_REUSEPORT, 1);
+    BindUdpSocket(sockets_.back().descriptor, config_.endpoint);
+  }
+  SteerByPortIndex(sockets_[0].descriptor, receive_socket_count_);
+}
+
+void LinkSockets::ResetMessage(size_t index) {
+  ReceiveSlot& slot = slots_[index];
+  messages_[index].msg_hdr = {.msg_name = &slot.source,
+                              .msg_namelen = sizeof(slot.source),
+                              .msg_iov = &slot.buffer,
+                              .msg_iovlen = 1,
+                              .msg_control = slot.control.data(),
+                              .msg_controllen = slot.control.size()};
+}
+
+void LinkSockets::AddToPoll(PollSet& poll_set) {
+  for (Socket& socket : std::span(sockets_).first(receive_socket_count_)) {
+    poll_set.Add(socket.descriptor, POLLIN, socket.events);
+  }
+}
+
+bool LinkSockets::HasInput() const {
+  return std::any_of(sockets_.begin(), sockets_.end(),
+                     [](const Socket& socket) { return socket.events != 0; });
+}
+
+void LinkSockets::ReceiveDatagrams(TimePoint now, const DatagramHandler& handler) {
+  // In this order, a stall between the two readings makes datagrams seem older, so none is skipped.
+  const Duration elapsed = GetMonotonicTime() - now;
+  const Duration unix_now = get_unix_time_() - elapsed;
+  // The sockets take turns, so that records of one age arrive together.
+  for (size_t call = 0; call < max_receive_call_count_ && HasInput(); ++call) {
+    for (Socket& socket : std::span(sockets_).first(receive_socket_count_)) {
+      if (socket.events != 0 && !ReadSocket(socket, now, unix_now, handler)) socket.events = 0;
+    }
+  }
+  previous_receive_time_ = now;
+}
+
+bool LinkSockets::ReadSocket(const Socket& socket, TimePoint now, Duration unix_now,
+                             const DatagramHandler& handler) {
+  const int count =
+      recvmmsg(socket.descriptor.get(), messages_.data(), kReceiveSlotCount, 0, nullptr);
+  Duration age{};
+  for (int index = 0; index < count; ++index) {
+    const ReceiveMetadata metadata = ParseControlMessages(messages_[index].msg_hdr);
+    // Kernel timestamps follow the wall clock. The previous batch drained the socket, which
+    // bounds the error after a step of that clock.
+    age = unix_now - metadata.unix_time;
+    const TimePoint arrival_time = std::clamp(now - age, previous_receive_time_, now);
+    Bytes rest(static_cast<uint8_t*>(slots_[index].buffer.iov_base), messages_[index].msg_len);
+    const size_t segment_size = metadata.segment_size > 0 ? metadata.segment_size : rest.size();
+    do {
+      const Bytes datagram = rest.first(std::min(segment_size, rest.size()));
+      DispatchDatagram(datagram, slots_[index].source, arrival_time, handler);
+      rest = rest.subspan(datagram.size());
+    } while (!rest.empty());
+    ResetMessage(index);
+  }
+  if (count < static_cast<int>(kReceiveSlotCount)) return false;
+  // Datagrams that arrive during the batch can wait for the next one. A timestamp in the future
+  // precedes a backward step of the wall clock, so that datagram may be of any age.
+  return age >= Duration::zero() || unix_now - age > get_unix_time_();
+}
+
+void LinkSockets::DispatchDatagram(Bytes datagram, const sockaddr_in& source,
+                                   TimePoint arrival_time, const DatagramHandler& handler) {
+  const auto is_source = [&source](const sockaddr_in& address) {
+    return address.sin_port == source.sin_port && address.sin_addr.s_addr == source.sin_addr.s_addr;
+  };
+  if (datagram.size() >= kPortIndexOffset + 2) {
+    const size_t port = datagram[kPortIndexOffset] << 8 | datagram[kPortIndexOffset + 1];
+    if (port < neighbor_addresses_.size() && is_source(neighbor_addresses_[port])) {
+      handler(static_cast<PortIndex>(port), datagram, arrival_time);
+      return;
+    }
+  }
+  const bool is_from_neighbor =
+      std::any_of(neighbor_addresses_.begin(), neighbor_addresses_.end(), is_source);
+  ignored_datagrams_[is_from_neighbor ? IgnoreReason::kMalformed : IgnoreReason::kSource].Add();
+}
+
+void LinkSockets::SendDatagrams(PortIndex port, const DatagramBatch& batch) {
+  const int udp_socket = sockets_[port % sockets_.size()].descriptor.get();
+  sockaddr_in& destination = neighbor_addresses_[port];
+  if (batch.size <= batch.datagram_size) {
+    const msghdr message = MakeMessage(destination, batch.pieces);
+    sendmsg(udp_socket, &message, 0);
+  } else if (!config_.settings.udp_offload || !SendSegmented(udp_socket, destination, batch)) {
+    SendSeparately(udp_socket, destination, batch);
+  }
+}
+
+}  // namespace suvi

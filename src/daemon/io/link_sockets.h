@@ -1,0 +1,90 @@
+#pragma once
+
+#include <netinet/in.h>
+
+#include <array>
+#include <functional>
+#include <vector>
+
+#include "base/memory_map.h"
+#include "base/switch_counters.h"
+#include "base/system_time.h"
+#include "core/config/switch_config.h"
+#include "core/switch/switch_output.h"
+#include "daemon/io/poll_set.h"
+
+namespace suvi {
+
+// The UDP sockets of a switch's links, all bound to its one endpoint.
+//
+// One socket suffices if net.core.rmem_max lets it hold what the links deliver in a dead interval.
+// Otherwise the links are spread over an SO_REUSEPORT group, whose BPF program selects the socket
+// by the port index in the datagram, so that each link keeps its order.
+//
+// Datagrams that wait for ARP count against their socket's send buffer, and two dead machines fill
+// a stock one. So with a neighbor on another machine, each link sends on a socket of its own.
+class LinkSockets {
+ public:
+  using DatagramHandler = std::function<void(PortIndex, Bytes, TimePoint arrival_time)>;
+  using UnixClock = Duration (*)();
+
+  // `config` and `ignored_datagrams` must outlive the object. `max_buffer_size` limits SO_RCVBUF
+  // as net.core.rmem_max does. `get_unix_time` reads the clock of the kernel's timestamps.
+  LinkSockets(const SwitchConfig& config, ReasonCounters<IgnoreReason>& ignored_datagrams,
+              int max_buffer_size = 64 << 20, UnixClock get_unix_time = GetUnixTime);
+  LinkSockets(const LinkSockets&) = delete;
+  LinkSockets& operator=(const LinkSockets&) = delete;
+
+  [[nodiscard]] size_t socket_count() const { return sockets_.size(); }
+
+  void AddToPoll(PollSet& poll_set);
+  // True if the last poll found a datagram.
+  [[nodiscard]] bool HasInput() const;
+  // Passes every neighbor's datagram that arrived before `now` to `handler`. The poll set must have
+  // been polled at or after `now`.
+  void ReceiveDatagrams(TimePoint now, const DatagramHandler& handler);
+  // Datagrams that the kernel refuses are lost, as on a wire.
+  void SendDatagrams(PortIndex port, const DatagramBatch& batch);
+
+ private:
+  // Few enough that the buffers stay in the cache and small in resident memory.
+  static constexpr size_t kReceiveSlotCount = 2;
+  static constexpr size_t kReceiveSlotSize = 65536;
+
+  struct Socket {
+    FileDescriptor descriptor;
+    PollEvents events = 0;
+  };
+
+  struct ReceiveSlot {
+    iovec buffer;
+    sockaddr_in source;
+    alignas(cmsghdr)
+        std::array<uint8_t, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int))> control;
+  };
+
+  void OpenSockets(int max_buffer_size);
+  void ResetMessage(size_t index);
+  // Makes one receive call. Returns true if more datagrams from before `now` may be waiting.
+  bool ReadSocket(const Socket& socket, TimePoint now, Duration unix_now,
+                  const DatagramHandler& handler);
+  void DispatchDatagram(Bytes datagram, const sockaddr_in& source, TimePoint arrival_time,
+                        const DatagramHandler& handler);
+
+  const SwitchConfig& config_;
+  ReasonCounters<IgnoreReason>& ignored_datagrams_;
+  UnixClock get_unix_time_;
+  std::vector<sockaddr_in> neighbor_addresses_;
+  // The first receive_socket_count_ also receive.
+  std::vector<Socket> sockets_;
+  size_t receive_socket_count_ = 1;
+  // Bounds the work of one batch even if the wall clock steps forward under a flood.
+  size_t max_receive_call_count_ = 0;
+  TimePoint previous_receive_time_;
+
+  MemoryMap receive_memory_ = MemoryMap::CreateAnonymous(kReceiveSlotCount * kReceiveSlotSize);
+  std::array<ReceiveSlot, kReceiveSlotCount> slots_{};
+  std::array<mmsghdr, kReceiveSlotCount> messages_{};
+};
+
+}  // namespace suvi

@@ -1,0 +1,50 @@
+#include "daemon/io/socket_calls.h"
+
+#include <fmt/core.h>
+#include <sys/un.h>
+
+namespace suvi {
+namespace {
+
+sockaddr_un MakeUnixAddress(const std::string& path) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  if (path.size() >= sizeof(address.sun_path)) {
+    throw OperationError(
+        fmt::format("socket path {} is longer than {} bytes", path, sizeof(address.sun_path) - 1));
+  }
+  path.copy(address.sun_path, path.size());
+  return address;
+}
+
+}  // namespace
+
+sockaddr_in ToSocketAddress(Endpoint endpoint) {
+  return {.sin_family = AF_INET,
+          .sin_port = htons(endpoint.port),
+          .sin_addr = {htonl(endpoint.address)}};
+}
+
+FileDescriptor ListenOnUnixSocket(const std::string& path) {
+  FileDescriptor listener(
+      CheckSystemCall(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
+  const sockaddr_un address = MakeUnixAddress(path);
+  unlink(path.c_str());
+  CheckSystemCall(
+      bind(listener.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)),
+      ("bind " + path).c_str());
+  CheckSystemCall(listen(listener.get(), SOMAXCONN), "listen");
+  return listener;
+}
+
+int ConnectUnixSocket(const FileDescriptor& socket, const std::string& path) {
+  const sockaddr_un address = MakeUnixAddress(path);
+  // The length delimits an abstract name.
+  return connect(socket.get(), reinterpret_cast<const sockaddr*>(&address),
+                 offsetof(sockaddr_un, sun_path) + path.size());
+}
+
+FileDescriptor AcceptConnection(const FileDescriptor& listener) {
+  return FileDescriptor(accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+}
+
+}  // namespace suvi

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <string>
+
+#include "base/errors.h"
+#include "base/file_descriptor.h"
+#include "core/config/switch_config.h"
+
+namespace suvi {
+
+template <typename Value>
+void SetSocketOption(const FileDescriptor& socket, int level, int option, const Value& value) {
+  CheckSystemCall(setsockopt(socket.get(), level, option, &value, sizeof(value)), "setsockopt");
+}
+
+sockaddr_in ToSocketAddress(Endpoint endpoint);
+
+// Returns a nonblocking stream listener at `path`, replacing any file there.
+FileDescriptor ListenOnUnixSocket(const std::string& path);
+// Connects `socket` to `path`, which is an abstract name if it starts with '\0'. Returns the result
+// of connect(2).
+int ConnectUnixSocket(const FileDescriptor& socket, const std::string& path);
+// Returns a nonblocking connection, which is not open if none was waiting.
+FileDescriptor AcceptConnection(const FileDescriptor& listener);
+
+}  // namespace suvi

@@ -1,0 +1,155 @@
+#include "daemon/io/stream_host_port.h"
+
+#include <algorithm>
+#include <cerrno>
+
+#include "daemon/io/socket_calls.h"
+
+namespace suvi {
+namespace {
+
+// Further clients wait in the listener's backlog until old connections have been read.
+constexpr size_t kMaxConnectionCount = 8;
+constexpr double kMaxBufferSize = 256 << 10;
+// Small enough that the frames are still in the cache when they are taken.
+constexpr size_t kReadSize = 44 << 10;
+
+// Two batches: one read then empties the socket even after a late wake-up, and a host that reads
+// once per batch interval never blocks the output. A deeper buffer would only queue frames where
+// small flows cannot pass elephants.
+int GetBufferSize(double batch_size) {
+  return static_cast<int>(std::clamp<double>(2 * batch_size, 32 << 10, kMaxBufferSize));
+}
+
+}  // namespace
+
+StreamHostPort::StreamHostPort(const std::string& path, double batch_size, Counter& malformed_count)
+    : buffer_size_(GetBufferSize(batch_size)),
+      max_read_size_(static_cast<size_t>(std::max(2 * batch_size, kMaxBufferSize))),
+      listener_(ListenOnUnixSocket(path)),
+      input_(kReadSize, malformed_count) {}
+
+bool StreamHostPort::HasOpenInput() const {
+  return !connections_.empty() && !connections_.front().is_input_finished;
+}
+
+void StreamHostPort::AddToPoll(PollSet& poll_set, bool can_read) {
+  listener_events_ = 0;
+  if (listener_.is_open() && connections_.size() < kMaxConnectionCount) {
+    poll_set.Add(listener_, POLLIN, listener_events_);
+  }
+  is_input_polled_ = can_read && HasOpenInput();
+  for (Connection& connection : connections_) {
+    const bool is_input = is_input_polled_ && &connection == &connections_.front();
+    const bool is_output = is_connected_ && &connection == &connections_.back();
+    connection.events = 0;
+    // A closed connection reports POLLHUP continuously, so it is polled only to be read.
+    if (!is_input && !is_output) continue;
+    const int events = (is_input ? POLLIN : 0) | (is_output && is_output_blocked_ ? POLLOUT : 0);
+    poll_set.Add(connection.socket, static_cast<PollEvents>(events), connection.events);
+  }
+}
+
+void StreamHostPort::BeginBatch(TimePoint /*now*/) {
+  const bool is_input_empty = is_input_polled_ && (connections_.front().events & ~POLLOUT) == 0;
+  remaining_read_size_ = is_input_empty ? 0 : max_read_size_;
+  if (is_connected_) {
+    const PollEvents events = connections_.back().events;
+    if ((events & POLLOUT) != 0) is_output_blocked_ = false;
+    if ((events & (POLLHUP | POLLERR)) != 0) is_connected_ = false;
+  }
+  if (listener_events_ != 0) AcceptConnections(kMaxConnectionCount);
+  CloseFinishedConnections();
+}
+
+void StreamHostPort::AcceptConnections(size_t max_connection_count) {
+  while (connections_.size() < max_connection_count) {
+    FileDescriptor socket = AcceptConnection(listener_);
+    if (!socket.is_open()) return;
+    SetSocketOption(socket, SOL_SOCKET, SO_SNDBUF, buffer_size_);
+    // What the old connection has queued stays readable.
+    if (!connections_.empty()) shutdown(connections_.back().socket.get(), SHUT_RDWR);
+    connections_.push_back({std::move(socket)});
+    ++accept_count_;
+    is_connected_ = true;
+    is_output_blocked_ = false;
+    output_offset_ = 0;
+    remaining_read_size_ = max_read_size_;
+  }
+}
+
+void StreamHostPort::CloseFinishedConnections() {
+  // A client that has closed only its sending side still receives.
+  const size_t kept_count = is_connected_ ? 1 : 0;
+  while (connections_.size() > kept_count && connections_.front().is_input_finished) {
+    connections_.pop_front();
+  }
+}
+
+std::optional<Bytes> StreamHostPort::ReadFrame() {
+  while (!input_.HasFrame()) {
+    if (remaining_read_size_ == 0 || !HasOpenInput()) return std::nullopt;
+    ReadInput();
+  }
+  return input_.TakeFrame();
+}
+
+void StreamHostPort::ReadInput() {
+  const MutableBytes space = input_.PrepareInput();
+  const ssize_t size = recv(connections_.front().socket.get(), space.data(), space.size(), 0);
+  if (size > 0) {
+    input_.CommitInput(size);
+    const bool is_socket_empty = static_cast<size_t>(size) < space.size();
+    remaining_read_size_ -=
+        is_socket_empty ? remaining_read_size_ : std::min(space.size(), remaining_read_size_);
+  } else if (size < 0 && errno == EAGAIN) {
+    remaining_read_size_ = 0;
+  } else {
+    // A Unix socket reports ECONNRESET only after the data that preceded it.
+    input_.FinishStream();
+    connections_.front().is_input_finished = true;
+    CloseFinishedConnections();
+  }
+}
+
+size_t StreamHostPort::WriteFrames(std::span<const iovec> frames) {
+  size_t frame_count = 0;
+  if (output_offset_ > 0 && !frames.empty()) {
+    const iovec rest{static_cast<uint8_t*>(frames[0].iov_base) + output_offset_,
+                     frames[0].iov_len - output_offset_};
+    output_offset_ += WriteBytes({&rest, 1});
+    if (output_offset_ == frames[0].iov_len) {
+      output_offset_ = 0;
+      frame_count = 1;
+    }
+  }
+  if (output_offset_ == 0 && frame_count < frames.size()) {
+    output_offset_ = WriteBytes(frames.subspan(frame_count));
+    while (frame_count < frames.size() && output_offset_ >= frames[frame_count].iov_len) {
+      output_offset_ -= frames[frame_count++].iov_len;
+    }
+  }
+  is_output_blocked_ = frame_count < frames.size();
+  return frame_count;
+}
+
+size_t StreamHostPort::WriteBytes(std::span<const iovec> pieces) {
+  if (!is_connected_) return 0;
+  const msghdr message{.msg_iov = const_cast<iovec*>(pieces.data()), .msg_iovlen = pieces.size()};
+  const ssize_t size = sendmsg(connections_.back().socket.get(), &message, MSG_NOSIGNAL);
+  if (size >= 0) return size;
+  if (errno == EPIPE || errno == ECONNRESET) is_connected_ = false;
+  return 0;
+}
+
+void StreamHostPort::StopInput() {
+  if (!listener_.is_open()) return;
+  // Clients in the backlog may have sent frames too.
+  shutdown(listener_.get(), SHUT_RD);
+  AcceptConnections(SIZE_MAX);
+  listener_ = {};
+  if (!connections_.empty()) shutdown(connections_.back().socket.get(), SHUT_RD);
+  CloseFinishedConnections();
+}
+
+}  // namespace suvi

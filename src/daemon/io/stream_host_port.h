@@ -1,0 +1,65 @@
+#pragma once
+
+#include <deque>
+#include <string>
+
+#include "daemon/io/frame_buffer.h"
+#include "daemon/io/host_port_io.h"
+
+namespace suvi {
+
+// A host port on a Unix stream socket, with the framing of QEMU's -netdev stream.
+//
+// Output goes to the newest connection. Input comes from the oldest one until its end, so frames
+// keep their order across a reconnection. A new connection ends the input of its predecessor.
+class StreamHostPort final : public HostPortIo {
+ public:
+  // `batch_size` is the number of bytes that the host link carries in one batch interval.
+  StreamHostPort(const std::string& path, double batch_size, Counter& malformed_count);
+
+  void AddToPoll(PollSet& poll_set, bool can_read) override;
+  void BeginBatch(TimePoint now) override;
+  [[nodiscard]] bool is_tap() const override { return false; }
+  [[nodiscard]] uint64_t connection_id() const override {
+    return is_connected_ ? accept_count_ : 0;
+  }
+  [[nodiscard]] bool HasBufferedFrame() const override { return input_.HasFrame(); }
+  std::optional<Bytes> ReadFrame() override;
+  size_t WriteFrames(std::span<const iovec> frames) override;
+  void StopInput() override;
+  [[nodiscard]] bool IsInputFinished() const override { return !HasOpenInput(); }
+
+ private:
+  struct Connection {
+    FileDescriptor socket;
+    PollEvents events = 0;
+    bool is_input_finished = false;
+  };
+
+  [[nodiscard]] bool HasOpenInput() const;
+  void AcceptConnections(size_t max_connection_count);
+  void ReadInput();
+  void CloseFinishedConnections();
+  // Returns the number of bytes written.
+  size_t WriteBytes(std::span<const iovec> pieces);
+
+  int buffer_size_;
+  // For each batch. The host link's rate is no bound: it ignores skipped bytes, and a long batch
+  // would earn the next one more input, until a batch outlasted the dead interval.
+  size_t max_read_size_;
+  FileDescriptor listener_;
+  PollEvents listener_events_ = 0;
+  std::deque<Connection> connections_;
+  uint64_t accept_count_ = 0;
+
+  FrameBuffer input_;
+  bool is_input_polled_ = false;
+  size_t remaining_read_size_ = 0;
+
+  bool is_connected_ = false;
+  bool is_output_blocked_ = false;
+  // Bytes of the next frame that the newest connection has already taken.
+  size_t output_offset_ = 0;
+};
+
+}  // namespace suvi

@@ -1,0 +1,166 @@
+#include "daemon/io/tap_device.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <net/if.h>
+#include <sched.h>
+#include <sys/ioctl.h>
+#include <sys/mount.h>
+#include <sys/socket.h>
+
+// After <net/if.h>, whose definitions it would otherwise repeat.
+#include <linux/if_tun.h>
+
+#include <fstream>
+#include <future>
+#include <vector>
+
+#include "base/errors.h"
+#include "daemon/daemon_interface.h"
+
+namespace suvi {
+namespace {
+
+constexpr const char* kRecordExtension = ".tap";
+// A TAP host cannot be paused. This is 50 ms of full-size frames at 1 Gbit/s.
+constexpr int kTransmitQueueLength = 4096;
+
+std::filesystem::path GetRecordPath(const std::filesystem::path& run_directory, HostIndex host) {
+  return run_directory / fmt::format("h{}{}", host, kRecordExtension);
+}
+
+std::optional<TapRecord> ReadRecordFile(const std::filesystem::path& path) {
+  std::ifstream file(path);
+  TapRecord record;
+  if (!std::getline(file, record.device_name)) return std::nullopt;
+  std::getline(file, record.namespace_name) >> record.is_owned;
+  return record;
+}
+
+FileDescriptor OpenFile(const std::filesystem::path& path, int flags) {
+  return FileDescriptor(CheckSystemCall(open(path.c_str(), flags | O_CLOEXEC), path.c_str()));
+}
+
+ifreq MakeDeviceRequest(const std::string& device_name) {
+  ifreq request{};
+  device_name.copy(request.ifr_name, IFNAMSIZ - 1);
+  return request;
+}
+
+FileDescriptor AttachTapDevice(const std::string& device_name) {
+  FileDescriptor device = OpenFile("/dev/net/tun", O_RDWR | O_NONBLOCK);
+  ifreq request = MakeDeviceRequest(device_name);
+  request.ifr_flags = IFF_TAP | IFF_NO_PI;
+  const std::string operation = fmt::format("open TAP device {} (needs root)", device_name);
+  CheckSystemCall(ioctl(device.get(), TUNSETIFF, &request), operation.c_str());
+  return device;
+}
+
+void ConfigureNewDevice(const std::string& device_name, uint32_t mtu) {
+  // The fabric carries IPv4 only, and would count the host's neighbor discovery as refused.
+  std::ofstream(fmt::format("/proc/sys/net/ipv6/conf/{}/disable_ipv6", device_name)) << 1;
+
+  const FileDescriptor control(
+      CheckSystemCall(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
+  ifreq request = MakeDeviceRequest(device_name);
+  request.ifr_mtu = static_cast<int>(mtu);
+  CheckSystemCall(ioctl(control.get(), SIOCSIFMTU, &request), "SIOCSIFMTU");
+  request.ifr_qlen = kTransmitQueueLength;
+  CheckSystemCall(ioctl(control.get(), SIOCSIFTXQLEN, &request), "SIOCSIFTXQLEN");
+  CheckSystemCall(ioctl(control.get(), SIOCGIFFLAGS, &request), "SIOCGIFFLAGS");
+  request.ifr_flags |= IFF_UP;
+  CheckSystemCall(ioctl(control.get(), SIOCSIFFLAGS, &request), "SIOCSIFFLAGS");
+}
+
+void DeleteDevice(const std::string& device_name) {
+  if (if_nametoindex(device_name.c_str()) == 0) return;
+  CheckSystemCall(ioctl(AttachTapDevice(device_name).get(), TUNSETPERSIST, 0), "TUNSETPERSIST");
+}
+
+}  // namespace
+
+std::optional<TapRecord> ReadTapRecord(const std::filesystem::path& run_directory, HostIndex host) {
+  return ReadRecordFile(GetRecordPath(run_directory, host));
+}
+
+void WriteTapRecord(const std::filesystem::path& run_directory, HostIndex host,
+                    const TapRecord& record) {
+  const std::filesystem::path path = GetRecordPath(run_directory, host);
+  std::ofstream file(path);
+  file << record.device_name << '\n'
+       << record.namespace_name << '\n'
+       << record.is_owned << std::endl;
+  CheckSystemCall(file ? 0 : -1, path.c_str());
+}
+
+void RemoveTapRecord(const std::filesystem::path& run_directory, HostIndex host) {
+  std::filesystem::remove(GetRecordPath(run_directory, host));
+}
+
+std::filesystem::path GetNamespacePath(const std::string& namespace_name) {
+  return "/run/netns/" + namespace_name;
+}
+
+NamespaceScope::NamespaceScope(const std::string& namespace_name) {
+  if (namespace_name.empty()) return;
+  original_namespace_ = OpenFile("/proc/thread-self/ns/net", O_RDONLY);
+  const FileDescriptor target = OpenFile(GetNamespacePath(namespace_name), O_RDONLY);
+  const std::string operation =
+      fmt::format("enter network namespace {} (needs root)", namespace_name);
+  CheckSystemCall(setns(target.get(), CLONE_NEWNET), operation.c_str());
+}
+
+NamespaceScope::~NamespaceScope() {
+  if (original_namespace_.is_open()) setns(original_namespace_.get(), CLONE_NEWNET);
+}
+
+FileDescriptor OpenTapDevice(const std::string& device_name, uint32_t mtu) {
+  const bool is_new = if_nametoindex(device_name.c_str()) == 0;
+  FileDescriptor device = AttachTapDevice(device_name);
+  if (is_new) ConfigureNewDevice(device_name, mtu);
+  // A persistent device keeps the offloads of its previous user, even without IFF_VNET_HDR.
+  CheckSystemCall(ioctl(device.get(), TUNSETOFFLOAD, 0UL), "TUNSETOFFLOAD");
+  CheckSystemCall(ioctl(device.get(), TUNSETPERSIST, 1), "TUNSETPERSIST");
+  return device;
+}
+
+void RemoveTapDevice(const TapRecord& record) {
+  if (record.namespace_name.empty()) return DeleteDevice(record.device_name);
+  try {
+    // A program that still runs in the namespace would keep it, and the device, alive.
+    const NamespaceScope scope(record.namespace_name);
+    DeleteDevice(record.device_name);
+  } catch (const std::system_error& error) {
+    // The namespace was deleted, or an interrupted `ip netns add` left only its mount point.
+    if (error.code().value() != ENOENT && error.code().value() != EINVAL) throw;
+  }
+  const std::filesystem::path namespace_path = GetNamespacePath(record.namespace_name);
+  umount2(namespace_path.c_str(), MNT_DETACH);
+  std::filesystem::remove(namespace_path);
+}
+
+void RecordTapPort(const std::filesystem::path& run_directory, HostIndex host,
+                   const std::string& device_name) {
+  WriteTapRecord(
+      run_directory, host,
+      {.device_name = device_name, .is_owned = if_nametoindex(device_name.c_str()) == 0});
+}
+
+void RemoveTapPorts(const std::filesystem::path& run_directory) {
+  // Deleting a device waits for RCU grace periods, which concurrent deletions share. Each
+  // thread holds two descriptors, and `down` must work under a low limit.
+  constexpr size_t kMaxThreadCount = 16;
+  std::vector<std::future<void>> removals;
+  std::error_code missing_directory;
+  for (const auto& entry : std::filesystem::directory_iterator(run_directory, missing_directory)) {
+    if (entry.path().extension() != kRecordExtension) continue;
+    if (removals.size() >= kMaxThreadCount) removals[removals.size() - kMaxThreadCount].wait();
+    removals.push_back(std::async(std::launch::async, [path = entry.path()] {
+      const std::optional<TapRecord> record = ReadRecordFile(path);
+      if (record && record->is_owned) RemoveTapDevice(*record);
+    }));
+  }
+  for (std::future<void>& removal : removals) removal.get();
+}
+
+}  // namespace suvi

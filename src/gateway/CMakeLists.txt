@@ -1,1 +1,0 @@
-suvi_add_module(gateway suvi_wire)

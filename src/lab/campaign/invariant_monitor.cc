@@ -1,0 +1,88 @@
+#include "lab/campaign/invariant_monitor.h"
+
+#include <algorithm>
+
+#include "lab/campaign/violation.h"
+
+namespace suvi {
+namespace {
+
+// Inspecting a switch costs as much as several batches.
+constexpr uint64_t kBatchesPerInspection = 17;
+
+uint64_t HashCopyIdentity(const HeaderSample& sample) {
+  uint64_t hash = 0;
+  for (const uint64_t field : std::initializer_list<uint64_t>{
+           sample.sequence, sample.transmit_timestamp, sample.ingress_incarnation,
+           sample.destination_rack, sample.destination_port}) {
+    hash = MixBits(hash + field + 1);
+  }
+  return hash;
+}
+
+void CheckBounds(const SimulatedSwitch& process) {
+  const SwitchConfig& config = process.config();
+  const Settings& settings = config.settings;
+  const SwitchCounters& counters = process.shared_state().counters();
+  Require(counters.peak_flowlet_entries.Get() <= settings.flowlet_table_size,
+          "{} has {} flowlet entries, more than flowlet_table_size", config.name,
+          counters.peak_flowlet_entries.Get());
+  const auto in_custody = static_cast<int64_t>(counters.GetInCustody());
+  Require(in_custody >= 0, "{} has {} packets in custody", config.name, in_custody);
+  if (settings.ingress_buffer && settings.hold_buffer) {
+    const size_t bound =
+        config.host_ports.size() * *settings.ingress_buffer + *settings.hold_buffer;
+    Require(counters.GetInCustody() <= bound, "{} has {} packets in custody; its buffers hold {}",
+            config.name, in_custody, bound);
+  }
+}
+
+void CheckHostPortBounds(const SimulatedSwitch& process) {
+  const SwitchConfig& config = process.config();
+  const Settings& settings = config.settings;
+  if (!config.is_tor() || !(settings.ingress_buffer || settings.egress_buffer)) return;
+  // Each channel may add one packet that is ready to a full egress buffer.
+  const size_t egress_bound =
+      settings.egress_buffer.value_or(UINT32_MAX) + config.addresses.rack_count();
+  for (const HostPortView& port : process.core().Inspect().host_ports) {
+    Require(port.ingress_packets <= settings.ingress_buffer.value_or(UINT32_MAX) &&
+                port.egress_packets <= egress_bound,
+            "{} has {} packets from and {} for host port {}, more than its buffers hold",
+            config.name, port.ingress_packets, port.egress_packets, port.port);
+  }
+}
+
+}  // namespace
+
+InvariantMonitor::InvariantMonitor(SimulatedFabric& fabric)
+    : sample_cursors_(fabric.switches().size()), missed_sample_counts_(fabric.switches().size()) {
+  fabric.SetBatchObserver([this](const SimulatedSwitch& process) {
+    uint64_t& cursor = sample_cursors_[process.config().id];
+    uint64_t read_end = cursor;
+    cursor = process.shared_state().samples().ReadFrom(cursor, [&](const HeaderSample& sample) {
+      CheckPath(process.config(), sample);
+      ++read_end;
+    });
+    missed_sample_counts_[process.config().id] += cursor - read_end;
+    CheckBounds(process);
+    if (++batch_count_ % kBatchesPerInspection == 0) CheckHostPortBounds(process);
+  });
+}
+
+// The header's list of switches counts as evidence only because the wires confirm each step of it.
+void InvariantMonitor::CheckPath(const SwitchConfig& config, const HeaderSample& sample) {
+  const auto visited = std::span(sample.visited).first(sample.visited_count);
+  const SwitchId neighbor = config.ports[sample.port].neighbor;
+  Require(std::find(visited.begin(), visited.end(), neighbor) == visited.end(),
+          "loop: {} sent a copy back to switch {}", config.name, neighbor);
+
+  uint64_t path = HashCopyIdentity(sample);
+  for (const SwitchId id : visited) path = MixBits(path + id + 1);
+  Require(!visited.empty() && visited.back() == config.id &&
+              (visited.size() == 1 || paths_.contains(path) ||
+               missed_sample_counts_.at(visited[visited.size() - 2])-- > 0),
+          "{} sent a copy whose header lists switches that it did not visit", config.name);
+  paths_.insert(MixBits(path + neighbor + 1));
+}
+
+}  // namespace suvi

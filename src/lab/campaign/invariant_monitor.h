@@ -1,0 +1,28 @@
+#pragma once
+
+#include <unordered_set>
+
+#include "lab/sim/simulated_fabric.h"
+
+namespace suvi {
+
+// Checks, after every batch of every switch, that no copy loops and that no bound is exceeded.
+// Throws a Violation otherwise. The fabric must sample every packet on its wires.
+class InvariantMonitor {
+ public:
+  explicit InvariantMonitor(SimulatedFabric& fabric);
+  InvariantMonitor(const InvariantMonitor&) = delete;
+  InvariantMonitor& operator=(const InvariantMonitor&) = delete;
+
+ private:
+  void CheckPath(const SwitchConfig& config, const HeaderSample& sample);
+
+  uint64_t batch_count_ = 0;
+  std::vector<uint64_t> sample_cursors_;  // By SwitchId.
+  // By SwitchId: samples that a batch overwrote in the ring. Each excuses one unconfirmed step.
+  std::vector<uint64_t> missed_sample_counts_;
+  // Hashes of each copy's identity with the switches that the wires have really taken it to.
+  std::unordered_set<uint64_t> paths_;
+};
+
+}  // namespace suvi

@@ -1,0 +1,48 @@
+#include "lab/campaign/packet_ledger.h"
+
+#include "lab/campaign/violation.h"
+
+namespace suvi {
+
+uint32_t PacketLedger::AddFlow(const TestFlow& flow) {
+  flows_.push_back(flow);
+  next_ids_.push_back(0);
+  return flows_.size() - 1;
+}
+
+Bytes PacketLedger::RecordSend(uint32_t flow, TestPacket packet, TimePoint now) {
+  packet.id = entries_.size();
+  entries_.push_back({packet, flow, PacketState::kWritten, now});
+  BuildTestFrame(flows_[flow], packet, frame_);
+  return frame_;
+}
+
+void PacketLedger::RecordReceipt(HostIndex host, Bytes frame) {
+  const std::optional<uint32_t> id = ParseTestPacketId(frame);
+  if (!id) return;
+  Require(*id < entries_.size(), "host {} received packet {}, which was never sent", host, *id);
+  LedgerEntry& entry = entries_[*id];
+  const TestFlow& flow = flows_[entry.flow];
+  const auto require = [&](bool condition, std::string_view problem) {
+    if (condition) return;
+    throw Violation(fmt::format("{}: host {} received {}", problem, host, DescribePacket(*id)));
+  };
+  require(entry.state != PacketState::kReceived, "duplicate");
+  require(*id >= next_ids_[entry.flow], "reordered");
+  require(host == flow.destination, "misdelivered");
+  require(entry.packet.defect == FrameDefect::kNone, "defective packet forwarded");
+  BuildTestFrame(flow, entry.packet, frame_);
+  require(IsForwardedIntact(frame_, frame), "corrupted");
+  entry.state = PacketState::kReceived;
+  next_ids_[entry.flow] = *id + 1;
+}
+
+std::string PacketLedger::DescribePacket(uint32_t id) const {
+  const LedgerEntry& entry = entries_[id];
+  const TestFlow& flow = flows_[entry.flow];
+  return fmt::format("{} {} of flow {} from host {} to host {}",
+                     entry.packet.fragment == FragmentKind::kWhole ? "packet" : "fragment", id,
+                     entry.flow, flow.source, flow.destination);
+}
+
+}  // namespace suvi

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <string>
+
+#include "lab/campaign/test_frames.h"
+
+namespace suvi {
+
+enum class PacketState : uint8_t {
+  kWritten,  // It is in the host's connection, or its ToR has read it.
+  kUnread,   // Its ToR crashed before reading it.
+  kReceived,
+};
+
+struct LedgerEntry {
+  TestPacket packet;
+  uint32_t flow = 0;
+  PacketState state = PacketState::kWritten;
+  TimePoint send_time;
+};
+
+// Every frame that the campaign's hosts sent, and its fate. It throws a Violation as soon as a host
+// receives a packet out of order, twice, damaged or meant for another.
+class PacketLedger {
+ public:
+  // Returns the flow's index. No two flows may have the same 5-tuple.
+  uint32_t AddFlow(const TestFlow& flow);
+  // Gives `packet` the next id, and returns its frame, which is valid until the next call.
+  Bytes RecordSend(uint32_t flow, TestPacket packet, TimePoint now);
+  void RecordUnread(uint32_t id) { entries_[id].state = PacketState::kUnread; }
+  void RecordReceipt(HostIndex host, Bytes frame);
+
+  [[nodiscard]] const std::vector<TestFlow>& flows() const { return flows_; }
+  // Indexed by TestPacket::id.
+  [[nodiscard]] const std::vector<LedgerEntry>& entries() const { return entries_; }
+  // Names the packet for a Violation's message.
+  [[nodiscard]] std::string DescribePacket(uint32_t id) const;
+
+ private:
+  std::vector<TestFlow> flows_;
+  // For each flow, one more than the id of the last packet received.
+  std::vector<uint32_t> next_ids_;
+  std::vector<LedgerEntry> entries_;
+  std::vector<uint8_t> frame_;
+};
+
+}  // namespace suvi

@@ -1,0 +1,174 @@
+#include "lab/campaign/test_hosts.h"
+
+#include <algorithm>
+
+#include "core/wire/ipv4.h"
+
+namespace suvi {
+namespace {
+
+constexpr uint8_t kTcp = 6;
+constexpr uint8_t kUdp = 17;
+// Protocols from here on are unassigned, so they have no ports.
+constexpr uint8_t kFirstUnassignedProtocol = 200;
+
+}  // namespace
+
+TestHosts::TestHosts(SimulatedFabric& fabric, const Scenario& scenario, PacketLedger& ledger)
+    : fabric_(fabric),
+      scenario_(scenario),
+      ledger_(ledger),
+      choices_(~scenario.seed),
+      hosts_(fabric.topology().addresses.host_count()) {
+  for (HostIndex source = 0; source < hosts_.size(); ++source) AddFlows(source);
+  fabric.AttachHosts(*this);
+}
+
+void TestHosts::AddFlows(HostIndex source) {
+  const Topology& topology = fabric_.topology();
+  const HostLocation location = GetHostLocation(topology, source);
+  for (uint32_t index = 0; index < scenario_.traffic.flows_per_host; ++index) {
+    TestFlow flow;
+    flow.source = source;
+    const bool is_incast = choices_.DrawChance(scenario_.traffic.incast_fraction);
+    flow.destination = is_incast ? 0 : choices_.DrawBelow(hosts_.size());
+    flow.source_address = topology.addresses.GetHostAddress(location);
+    flow.destination_address =
+        topology.addresses.GetHostAddress(GetHostLocation(topology, flow.destination));
+    flow.protocol = choices_.Pick<uint8_t>(
+        {kTcp, kUdp, kUdp, static_cast<uint8_t>(kFirstUnassignedProtocol + index)});
+    if (flow.protocol < kFirstUnassignedProtocol) flow.ports = choices_.DrawBits() << 8 | index;
+    flow.gateway_mac = AddressPlan::GetGatewayMac(location.rack);
+    ledger_.AddFlow(flow);
+  }
+}
+
+TestPacket TestHosts::DrawPacket() {
+  const uint32_t mtu = fabric_.topology().settings.host_mtu;
+  TestPacket packet;
+  packet.size = choices_.Pick<uint32_t>(
+      {TestPacket::kMinSize, choices_.DrawBetween(TestPacket::kMinSize, mtu), mtu});
+  if (scenario_.traffic.has_only_small_packets) packet.size = TestPacket::kMinSize;
+  packet.type_of_service = choices_.DrawBelow(256);
+  packet.option_word_count = choices_.Pick({0, 0, 0, 1, 2});
+  if (packet.size == TestPacket::kMinSize) packet.padding_size = choices_.Pick({0, 9});
+  if (choices_.DrawChance(scenario_.traffic.fragment_fraction)) {
+    packet.fragment = static_cast<FragmentKind>(choices_.DrawBetween(1, 3));
+  }
+  return packet;
+}
+
+void TestHosts::ScheduleBurst(uint32_t& remaining_count) {
+  const TrafficMix& traffic = scenario_.traffic;
+  const uint32_t flow = choices_.DrawBelow(ledger_.flows().size());
+  const TimePoint time = *start_time_ + choices_.DrawUniform(scenario_.duration);
+  auto& backlog = hosts_[ledger_.flows()[flow].source].backlog;
+  uint32_t count = std::min(choices_.DrawBetween(1, traffic.max_burst_packets), remaining_count);
+  for (remaining_count -= count; count > 0; --count) {
+    TestPacket packet = DrawPacket();
+    if (choices_.DrawChance(traffic.odd_frame_fraction)) {
+      packet.defect = static_cast<FrameDefect>(
+          choices_.DrawBetween(1, static_cast<uint32_t>(FrameDefect::kArpRequest)));
+    }
+    if (packet.defect == FrameDefect::kTooBig) {
+      packet.size = fabric_.topology().settings.host_mtu + 1;
+      packet.padding_size = 0;
+    }
+    backlog.push_back({time, flow, packet});
+  }
+}
+
+void TestHosts::StartTraffic() {
+  start_time_ = fabric_.now();
+  for (uint32_t count = scenario_.traffic.packet_count; count > 0;) ScheduleBurst(count);
+  for (HostIndex index = 0; index < hosts_.size(); ++index) {
+    auto& backlog = hosts_[index].backlog;
+    std::stable_sort(backlog.begin(), backlog.end(),
+                     [](const auto& left, const auto& right) { return left.time < right.time; });
+    fabric_.WakeHost(index);
+  }
+}
+
+void TestHosts::SendPackets(uint32_t flow, size_t packet_count) {
+  const HostIndex source = ledger_.flows()[flow].source;
+  for (; packet_count > 0; --packet_count) {
+    hosts_[source].backlog.push_back({fabric_.now(), flow, DrawPacket()});
+  }
+  fabric_.WakeHost(source);
+}
+
+bool TestHosts::IsIdle() const {
+  return std::all_of(hosts_.begin(), hosts_.end(), [](const Host& host) {
+    return host.backlog.empty() && host.connection &&
+           host.connection->to_host.GetContents().empty() &&
+           std::all_of(host.written.begin(), host.written.end(), [](const auto& entry) {
+             return entry.first->to_switch.GetContents().empty();
+           });
+  });
+}
+
+TimePoint TestHosts::RunHost(HostIndex index, TimePoint now) {
+  bool is_reading = true;
+  bool is_present = true;
+  TimePoint deadline = kNever;
+  for (const HostOutage& outage : scenario_.outages) {
+    if (outage.host != index || !start_time_) continue;
+    const TimePoint begin = *start_time_ + outage.begin;
+    const TimePoint end = *start_time_ + outage.end;
+    if (now >= end) continue;
+    deadline = std::min(deadline, now < begin ? begin : end);
+    if (now >= begin) (outage.is_disconnected ? is_present : is_reading) = false;
+  }
+
+  Host& host = hosts_[index];
+  if (host.connection && (host.connection->is_closed || !is_present)) Disconnect(index);
+  RecordUnreadFrames(host);
+  if (!host.connection && is_present) {
+    host.connection = fabric_.ConnectHost(index);
+    if (host.connection) host.written.push_back({host.connection, {}});
+  }
+  if (!host.connection) return deadline;
+  if (is_reading) deadline = std::min(deadline, Read(index, now));
+  return std::min(deadline, Write(host, now));
+}
+
+TimePoint TestHosts::Read(HostIndex index, TimePoint now) {
+  Host& host = hosts_[index];
+  StreamPipe& pipe = host.connection->to_host;
+  while (pipe.PeekFrame()) {
+    if (now < host.next_read_time) return host.next_read_time;
+    ledger_.RecordReceipt(index, *pipe.ReadFrame());
+    const uint32_t limit = scenario_.traffic.read_limit;
+    if (limit > 0) host.next_read_time = now + fabric_.probe_period() / limit;
+  }
+  return kNever;
+}
+
+TimePoint TestHosts::Write(Host& host, TimePoint now) {
+  StreamPipe& pipe = host.connection->to_switch;
+  for (; !host.backlog.empty(); host.backlog.pop_front()) {
+    const ScheduledPacket& next = host.backlog.front();
+    if (now < next.time) return next.time;
+    const size_t size = kEthernetSize + next.packet.size + next.packet.padding_size;
+    if (pipe.GetFreeSpace() < kLengthPrefixSize + size) break;
+    host.written.back().second.push_back(ledger_.entries().size());
+    pipe.WriteFrame(ledger_.RecordSend(next.flow, next.packet, now));
+  }
+  return kNever;
+}
+
+// The host reads what its ToR wrote before it closes, so that every delivered packet is checked.
+void TestHosts::Disconnect(HostIndex index) {
+  const std::shared_ptr<SimulatedConnection> connection = std::move(hosts_[index].connection);
+  while (const auto frame = connection->to_host.ReadFrame()) ledger_.RecordReceipt(index, *frame);
+  connection->is_closed = true;
+}
+
+void TestHosts::RecordUnreadFrames(Host& host) {
+  for (auto& [connection, ids] : host.written) {
+    if (!connection->is_reset) continue;
+    for (; connection->to_switch.ReadFrame(); ids.pop_back()) ledger_.RecordUnread(ids.back());
+  }
+}
+
+}  // namespace suvi

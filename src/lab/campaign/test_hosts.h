@@ -1,0 +1,59 @@
+#pragma once
+
+#include <deque>
+
+#include "lab/campaign/choices.h"
+#include "lab/campaign/packet_ledger.h"
+#include "lab/campaign/scenario.h"
+#include "lab/sim/simulated_fabric.h"
+
+namespace suvi {
+
+// Hosts that send what a traffic host never does: IP fragments and options, protocols without
+// ports and defective frames. They stop reading and disconnect as the scenario says.
+class TestHosts : public HostDriver {
+ public:
+  // Connects the hosts. `fabric`, `scenario` and `ledger` must outlive them.
+  TestHosts(SimulatedFabric& fabric, const Scenario& scenario, PacketLedger& ledger);
+
+  // Schedules the scenario's traffic and outages, with the current time as time zero.
+  void StartTraffic();
+  // Sends packets without defects now.
+  void SendPackets(uint32_t flow, size_t packet_count);
+  // True if every scheduled frame is written and every connection is empty in both directions.
+  [[nodiscard]] bool IsIdle() const;
+
+  TimePoint RunHost(HostIndex index, TimePoint now) override;
+
+ private:
+  struct ScheduledPacket {
+    TimePoint time;
+    uint32_t flow;
+    TestPacket packet;
+  };
+
+  struct Host {
+    std::shared_ptr<SimulatedConnection> connection;
+    // Every connection whose frames the ToR may still read, each with the ids written to it.
+    std::vector<std::pair<std::shared_ptr<SimulatedConnection>, std::vector<uint32_t>>> written;
+    std::deque<ScheduledPacket> backlog;  // In order of time.
+    TimePoint next_read_time;
+  };
+
+  void AddFlows(HostIndex source);
+  TestPacket DrawPacket();
+  void ScheduleBurst(uint32_t& remaining_count);
+  TimePoint Read(HostIndex index, TimePoint now);
+  TimePoint Write(Host& host, TimePoint now);
+  void Disconnect(HostIndex index);
+  void RecordUnreadFrames(Host& host);
+
+  SimulatedFabric& fabric_;
+  const Scenario& scenario_;
+  PacketLedger& ledger_;
+  Choices choices_;
+  std::vector<Host> hosts_;
+  std::optional<TimePoint> start_time_;
+};
+
+}  // namespace suvi

@@ -1,0 +1,183 @@
+#include "lab/check/counter_monitor.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace suvi {
+namespace {
+
+// Returns the part of `stall` that follows the planned pauses within it.
+UnplannedPause RemovePlannedPauses(UnplannedPause stall, const std::vector<FaultRecord>& faults) {
+  for (const FaultRecord& record : faults) {
+    if (record.fault.action == FaultAction::kResume && record.fault.target == stall.switch_id &&
+        record.begin <= stall.end) {
+      stall.begin = std::clamp(record.end, stall.begin, stall.end);
+    }
+  }
+  return stall;
+}
+
+}  // namespace
+
+CounterMonitor::CounterMonitor(const WatchedFabric& fabric, const FabricState& state)
+    : fabric_(fabric), overload_times_(fabric.states.size()), silences_(fabric.states.size()) {
+  for (const SwitchId id : fabric.switches) initial_totals_.push_back(ReadTotals(id, state));
+  for (const WireIndex wire : fabric.wires) initial_probe_bytes_.push_back(ReadProbeBytes(wire));
+}
+
+void CounterMonitor::HandleEvent(SwitchId id, const Event& event) {
+  const Duration end = event.time - fabric_.start_time;
+  if (end <= Duration::zero()) return;
+  if (event.kind == EventKind::kStarted) EndSilence(id, end);
+  if (event.kind == EventKind::kOverload) overload_times_[id] += std::min(event.duration, end);
+  if (event.kind != EventKind::kStall) return;
+  stalls_.push_back({id, end - event.duration, end});
+  silences_[id].begin = silences_[id].end;
+}
+
+void CounterMonitor::Poll(const FabricState& state, Duration now) {
+  for (const SwitchId id : fabric_.switches) {
+    if (fabric_.states[id]->port_count() == 0) continue;
+    const uint64_t count = fabric_.states[id]->GetWireCounters(0).tx_datagrams.Get();
+    Silence& silence = silences_[id];
+    if (count != silence.datagram_count || count == 0 || !state.IsRunning(id)) silence.begin = now;
+    silence.datagram_count = count;
+    silence.end = now;
+  }
+}
+
+void CounterMonitor::EndSilence(SwitchId id, Duration end) {
+  const Duration period = fabric_.probe_period();
+  Silence& silence = silences_[id];
+  if (silence.end - silence.begin > kDeadIntervalPeriods * period) {
+    // The last datagram left between the poll at `begin` and the one before it.
+    stalls_.push_back({id, silence.begin - kBinPeriods * period, end});
+  }
+  silence.begin = silence.end;
+}
+
+void CounterMonitor::RecordActivity(Duration now) {
+  // Delays of more than one period are stalls.
+  const auto sum_delays = [&](const DurationHistogram& lateness) {
+    return SumDurations(lateness, GetLatenessThreshold(fabric_.topology.settings),
+                        fabric_.probe_period());
+  };
+  activity_time_ = now;
+  active_overload_times_ = overload_times_;
+  wake_up_delays_.clear();
+  for (size_t index = 0; index < fabric_.switches.size(); ++index) {
+    const SwitchCounters& counters = fabric_.states[fabric_.switches[index]]->counters();
+    wake_up_delays_.push_back(sum_delays(counters.lateness) -
+                              sum_delays(initial_totals_[index].lateness));
+  }
+}
+
+void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) {
+  if (!activity_time_) RecordActivity(evidence.duration);
+  evidence.active_duration = activity_time_.value();
+  for (const SwitchId id : fabric_.switches) EndSilence(id, evidence.duration);
+  const Duration period = fabric_.probe_period();
+  const Duration threshold = GetLatenessThreshold(fabric_.topology.settings);
+  const Duration duration = std::max(evidence.duration, period);
+
+  std::vector<Duration> stall_times(fabric_.states.size());
+  std::vector<UnplannedPause> previous_stalls(fabric_.states.size());
+  for (const UnplannedPause& reported : stalls_) {
+    const UnplannedPause stall = RemovePlannedPauses(reported, evidence.faults);
+    const Duration length = stall.end - stall.begin;
+    if (length > threshold) {
+      stall_times[stall.switch_id] +=
+          std::clamp(stall.end, Duration::zero(), evidence.active_duration) -
+          std::clamp(stall.begin, Duration::zero(), evidence.active_duration);
+    }
+    if (length > kDeadIntervalPeriods * period) evidence.unplanned_pauses.push_back(stall);
+    // The last probe precedes a stall by up to a period. A batch that begins late can also be
+    // descheduled before it sends, which joins two stalls.
+    const UnplannedPause previous = std::exchange(previous_stalls[stall.switch_id], stall);
+    const Duration silence_begin = previous.end == stall.begin ? previous.begin : stall.begin;
+    evidence.longest_silence =
+        std::max(evidence.longest_silence, stall.end - silence_begin + period);
+  }
+  std::ranges::sort(evidence.unplanned_pauses, {}, &UnplannedPause::begin);
+
+  for (size_t index = 0; index < fabric_.switches.size(); ++index) {
+    const SwitchId id = fabric_.switches[index];
+    const SwitchTotals& initial = initial_totals_[index];
+    SwitchTotals totals = ReadTotals(id, state);
+    totals.Subtract(initial);
+    totals.initial_in_custody = initial.final_in_custody + initial.paused_in_custody;
+    totals.final_in_custody += initial.final_in_custody;
+    totals.paused_in_custody += initial.paused_in_custody;
+    const Duration late_time =
+        std::max(stall_times[id] + wake_up_delays_[index], active_overload_times_[id]);
+    totals.late_time_ns = late_time.count();
+    totals.max_late_share =
+        ToSeconds(late_time) / ToSeconds(std::max(evidence.active_duration, period));
+    evidence.totals.Merge(totals);
+
+    for (size_t number = 0; number < kEnumNames<LossReason>.size(); ++number) {
+      const auto reason = static_cast<LossReason>(number);
+      const uint64_t count = totals.dropped[reason].Get() + totals.unconfirmed[reason].Get();
+      if (count != 0) evidence.losses.push_back({id, reason, count});
+    }
+  }
+
+  for (size_t index = 0; index < fabric_.wires.size(); ++index) {
+    const WireIndex wire = fabric_.wires[index];
+    const uint64_t bytes = ReadProbeBytes(wire) - initial_probe_bytes_[index];
+    const double capacity = fabric_.topology.links[wire / 2].rate.GetBytesIn(duration);
+    evidence.totals.probe_bytes += bytes;
+    evidence.totals.max_probe_share =
+        std::max(evidence.totals.max_probe_share, static_cast<double>(bytes) / capacity);
+  }
+}
+
+SwitchTotals CounterMonitor::ReadTotals(SwitchId id, const FabricState& state) const {
+  const SwitchCounters& counters = fabric_.states[id]->counters();
+  const bool is_tor = id < fabric_.topology.addresses.rack_count();
+  SwitchTotals totals{
+      .confirmed = counters.confirmed.Get(),
+      .delivered = counters.delivered.Get(),
+      .dropped = counters.dropped,
+      .unconfirmed = counters.unconfirmed,
+      .refused = counters.refused,
+      .discarded = counters.discarded,
+      .hashed_packets = counters.hashed_packets,
+      .retransmitted = counters.retransmitted.Get(),
+      .retransmitted_bytes = counters.retransmitted_bytes.Get(),
+      .ingress_flowlets = is_tor ? counters.flowlets.Get() : 0,
+      .split_flowlets = counters.split_flowlets.Get(),
+      .resequenced = counters.resequenced.Get(),
+      .resequencing_wait = counters.resequencing_wait,
+      .lateness = counters.lateness,
+      .peak_flowlet_entries = counters.peak_flowlet_entries.Get(),
+  };
+  // Read last, so that a running switch cannot make the custody negative.
+  totals.accepted = counters.accepted.Get();
+  totals.accepted_bytes = counters.accepted_bytes.Get();
+  for (size_t port = 0; port < fabric_.states[id]->port_count(); ++port) {
+    totals.link_down_count += counters.links[port].down_count.Get();
+  }
+
+  const uint64_t in_custody = totals.accepted - totals.confirmed - totals.dropped.GetTotal() -
+                              totals.unconfirmed.GetTotal();
+  switch (state.GetStatus(id)) {
+    case SwitchStatus::kRunning:
+      totals.final_in_custody = in_custody;
+      break;
+    case SwitchStatus::kPaused:
+      totals.paused_in_custody = in_custody;
+      break;
+    case SwitchStatus::kDead:
+      totals.unconfirmed[LossReason::kIngressCrash].Add(in_custody);
+      break;
+  }
+  return totals;
+}
+
+uint64_t CounterMonitor::ReadProbeBytes(WireIndex wire) const {
+  const PortIndex port = GetSenderPort(fabric_.topology, wire);
+  return fabric_.GetSenderState(wire).counters().links[port].tx_probe_bytes.Get();
+}
+
+}  // namespace suvi

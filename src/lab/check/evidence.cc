@@ -1,0 +1,206 @@
+#include "lab/check/evidence.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <functional>
+#include <numeric>
+#include <tuple>
+
+#include "base/errors.h"
+
+namespace suvi {
+namespace {
+
+template <typename Operation>
+void CombineSums(SwitchTotals& totals, const SwitchTotals& other, Operation operation) {
+  for (uint64_t SwitchTotals::*field :
+       {&SwitchTotals::accepted, &SwitchTotals::accepted_bytes, &SwitchTotals::confirmed,
+        &SwitchTotals::delivered, &SwitchTotals::initial_in_custody,
+        &SwitchTotals::final_in_custody, &SwitchTotals::paused_in_custody,
+        &SwitchTotals::retransmitted, &SwitchTotals::retransmitted_bytes,
+        &SwitchTotals::ingress_flowlets, &SwitchTotals::split_flowlets, &SwitchTotals::resequenced,
+        &SwitchTotals::probe_bytes, &SwitchTotals::link_down_count, &SwitchTotals::late_time_ns}) {
+    totals.*field = operation(totals.*field, other.*field);
+  }
+  const auto combine = [&](std::span<Counter> counters, std::span<const Counter> operands) {
+    for (size_t index = 0; index < counters.size(); ++index) {
+      counters[index].Set(operation(counters[index].Get(), operands[index].Get()));
+    }
+  };
+  combine(totals.dropped.counters, other.dropped.counters);
+  combine(totals.unconfirmed.counters, other.unconfirmed.counters);
+  combine(totals.refused.counters, other.refused.counters);
+  combine(totals.discarded.counters, other.discarded.counters);
+  combine(totals.hashed_packets.counters, other.hashed_packets.counters);
+  combine(totals.resequencing_wait.buckets, other.resequencing_wait.buckets);
+  combine(totals.lateness.buckets, other.lateness.buckets);
+}
+
+template <typename Element>
+void Append(std::vector<Element>& elements, const std::vector<Element>& others) {
+  elements.insert(elements.end(), others.begin(), others.end());
+}
+
+void AddSeries(std::vector<uint64_t>& series, const std::vector<uint64_t>& other) {
+  series.resize(std::max(series.size(), other.size()));
+  std::transform(other.begin(), other.end(), series.begin(), series.begin(), std::plus());
+}
+
+// Every machine logs every scheduled fault; the merged record spans all their times.
+void MergeFaults(std::vector<FaultRecord>& records, const std::vector<FaultRecord>& others) {
+  const auto get_key = [](const FaultRecord& record) {
+    const Fault& fault = record.fault;
+    return std::tie(fault.time, fault.action, fault.target, fault.peer, fault.value);
+  };
+  const auto own_count = static_cast<ptrdiff_t>(records.size());
+  for (const FaultRecord& other : others) {
+    const auto own_end = records.begin() + own_count;
+    const auto match = std::find_if(records.begin(), own_end, [&](const FaultRecord& record) {
+      return get_key(record) == get_key(other);
+    });
+    if (match == own_end) {
+      records.push_back(other);
+    } else {
+      match->begin = std::min(match->begin, other.begin);
+      match->end = std::max(match->end, other.end);
+    }
+  }
+  std::ranges::stable_sort(records, {}, [](const FaultRecord& record) {
+    return std::pair(!record.preceded_run, record.fault.time);
+  });
+}
+
+void MergeLinkLoad(LinkLoad& load, LinkLoad other) {
+  if (load.bin_periods != other.bin_periods) {
+    load.Coarsen();
+    other.Coarsen();
+  }
+  for (size_t wire = 0; wire < load.bytes.size(); ++wire) {
+    if (load.bytes[wire].empty()) load.bytes[wire] = std::move(other.bytes[wire]);
+  }
+}
+
+void MergeFabric(FabricEvidence& fabric, FabricEvidence other) {
+  fabric.duration = std::max(fabric.duration, other.duration);
+  fabric.active_duration = std::max(fabric.active_duration, other.active_duration);
+  MergeFaults(fabric.faults, other.faults);
+  Append(fabric.unplanned_pauses, other.unplanned_pauses);
+  std::ranges::sort(fabric.unplanned_pauses, {}, &UnplannedPause::begin);
+  Append(fabric.drains, other.drains);
+  std::ranges::stable_sort(fabric.drains, {}, &DrainChange::time);
+  fabric.longest_silence = std::max(fabric.longest_silence, other.longest_silence);
+  fabric.sample_count += other.sample_count;
+  fabric.missed_sample_count += other.missed_sample_count;
+  fabric.max_hop_count = std::max(fabric.max_hop_count, other.max_hop_count);
+  fabric.loops.Merge(other.loops);
+  Append(fabric.failovers, other.failovers);
+  fabric.fallback_comparison_count += other.fallback_comparison_count;
+  fabric.longest_restart_fallback =
+      std::max(fabric.longest_restart_fallback, other.longest_restart_fallback);
+  fabric.fallback_violations.Merge(other.fallback_violations);
+  MergeLinkLoad(fabric.link_load, std::move(other.link_load));
+  std::ranges::move(other.hot_windows, std::back_inserter(fabric.hot_windows));
+  fabric.totals.Merge(other.totals);
+  Append(fabric.losses, other.losses);
+}
+
+void MergeHosts(HostEvidence& hosts, const HostEvidence& other) {
+  for (uint64_t PacketTotals::*field :
+       {&PacketTotals::sent, &PacketTotals::received, &PacketTotals::reordered,
+        &PacketTotals::duplicated, &PacketTotals::corrupted, &PacketTotals::foreign}) {
+    hosts.packets.*field += other.packets.*field;
+  }
+  Append(hosts.port_failures, other.port_failures);
+  hosts.order_violations.Merge(other.order_violations);
+  hosts.flow_count += other.flow_count;
+  hosts.excused_flow_count += other.excused_flow_count;
+  hosts.longest_delivery_gap = std::max(hosts.longest_delivery_gap, other.longest_delivery_gap);
+  for (size_t bucket = 0; bucket < DurationHistogram::kBucketCount; ++bucket) {
+    hosts.lateness.buckets[bucket].Add(other.lateness.buckets[bucket].Get());
+  }
+  for (size_t rack = 0; rack < hosts.offered_bytes.size(); ++rack) {
+    AddSeries(hosts.offered_bytes[rack], other.offered_bytes[rack]);
+  }
+  AddSeries(hosts.received_bytes, other.received_bytes);
+  AddSeries(hosts.ending_flows, other.ending_flows);
+}
+
+}  // namespace
+
+void Violations::Merge(const Violations& other) {
+  count += other.count;
+  Append(examples, other.examples);
+  examples.resize(std::min(examples.size(), kMaxExampleCount));
+}
+
+uint64_t LinkLoad::SumBytes(WireIndex wire, size_t first_period, size_t period_count) const {
+  const std::vector<uint32_t>& series = bytes[wire];
+  const auto find_bin = [&](size_t period) {
+    return series.begin() + static_cast<ptrdiff_t>(std::min(period / bin_periods, series.size()));
+  };
+  return std::accumulate(find_bin(first_period), find_bin(first_period + period_count),
+                         uint64_t{0});
+}
+
+void LinkLoad::Coarsen() {
+  for (WireIndex wire = 0; wire < bytes.size(); ++wire) {
+    std::vector<uint32_t> series;
+    for (size_t period = 0; period < bytes[wire].size() * bin_periods; period += kBinPeriods) {
+      series.push_back(std::min<uint64_t>(SumBytes(wire, period, kBinPeriods), UINT32_MAX));
+    }
+    bytes[wire] = std::move(series);
+  }
+  bin_periods = kBinPeriods;
+}
+
+void SwitchTotals::Merge(const SwitchTotals& other) {
+  CombineSums(*this, other, std::plus());
+  peak_flowlet_entries = std::max(peak_flowlet_entries, other.peak_flowlet_entries);
+  max_probe_share = std::max(max_probe_share, other.max_probe_share);
+  max_late_share = std::max(max_late_share, other.max_late_share);
+}
+
+void SwitchTotals::Subtract(const SwitchTotals& earlier) {
+  CombineSums(*this, earlier, std::minus());
+}
+
+Duration GetLatenessThreshold(const Settings& settings) {
+  constexpr Duration kSchedulerNoise = std::chrono::milliseconds(1);
+  // Slow probes do not make a long wait for a core harmless to the traffic.
+  constexpr Duration kLongWait = std::chrono::milliseconds(10);
+  const Duration limit = std::max(kLongWait, 4 * settings.batch_interval.value());
+  return std::clamp(settings.probe_period.value() / 2, kSchedulerNoise, limit);
+}
+
+Duration SumDurations(const DurationHistogram& histogram, Duration minimum, Duration maximum) {
+  Duration sum{};
+  for (size_t bucket = 1; bucket < DurationHistogram::kBucketCount; ++bucket) {
+    const uint64_t count = histogram.buckets[bucket].Get();
+    if (count == 0) continue;
+    const Duration middle =
+        (DurationHistogram::GetUpperBound(bucket - 1) + DurationHistogram::GetUpperBound(bucket)) /
+        2;
+    if (middle > minimum && middle <= maximum) sum += middle * count;
+  }
+  return sum;
+}
+
+void Evidence::Merge(Evidence other) {
+  if (info.run_id != other.info.run_id ||
+      topology.switches.size() != other.topology.switches.size() ||
+      topology.links.size() != other.topology.links.size() ||
+      topology.addresses.rack_count() != other.topology.addresses.rack_count()) {
+    throw InputError("the results belong to different runs or topologies");
+  }
+  Append(fabric.switches, other.fabric.switches);
+  std::ranges::sort(fabric.switches);
+  if (const auto repeated = std::ranges::adjacent_find(fabric.switches);
+      repeated != fabric.switches.end()) {
+    throw InputError(fmt::format("two results cover switch {}", topology.switches[*repeated].name));
+  }
+  MergeFabric(fabric, std::move(other.fabric));
+  MergeHosts(hosts, other.hosts);
+}
+
+}  // namespace suvi

@@ -1,0 +1,234 @@
+// What the verdicts of one run rest on. Each machine collects its own part, and the parts merge.
+// Times count from the start of the run. docs/results.md describes the stored form.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "emulation/fault.h"
+#include "lab/workload/host_records.h"
+#include "management/topology/topology.h"
+
+namespace suvi {
+
+// Twice the index into Topology::links, plus the end that sends.
+using WireIndex = uint32_t;
+
+// The width of a bin of the balance check, and the least resolution of LinkLoad.
+inline constexpr int kBinPeriods = 10;
+// The limits of the promises, in probe periods and as shares of a link's rate.
+inline constexpr int kFailoverPeriods = 10;
+inline constexpr int kSettlingPeriods = 50;
+inline constexpr int kWindowPeriods = 100;
+inline constexpr int kWindowBinCount = kWindowPeriods / kBinPeriods;
+inline constexpr double kHotUtilization = 0.9;
+inline constexpr double kColdUtilization = 0.5;
+
+// A number of violations, and descriptions of the first few.
+struct Violations {
+  static constexpr size_t kMaxExampleCount = 10;
+
+  // Calls `describe` only if another example fits.
+  template <typename Describe>
+  void Add(Describe describe) {
+    if (++count <= kMaxExampleCount) examples.push_back(describe());
+  }
+  void Merge(const Violations& other);
+
+  uint64_t count = 0;
+  std::vector<std::string> examples;
+};
+
+struct FaultRecord {
+  // With its scheduled time.
+  Fault fault;
+  // It took effect between these instants.
+  Duration begin{};
+  Duration end{};
+  bool preceded_run = false;
+};
+
+// A switch did not run for longer than the dead interval, and the fault log does not say why.
+struct UnplannedPause {
+  SwitchId switch_id = 0;
+  Duration begin{};
+  Duration end{};
+};
+
+struct DrainChange {
+  Duration time{};
+  WireIndex wire = 0;
+  bool is_drained = false;
+};
+
+// A wire that led to a dead hop, or to one that could not reach `rack`, while its sender could.
+struct FailoverRecord {
+  WireIndex wire = 0;
+  // The rack with the latest send.
+  RackId rack = 0;
+  bool is_hop_dead = false;
+  Duration since{};
+  Duration until{};
+  Duration last_send{};
+};
+
+struct SampledTraffic {
+  RackId source = 0;
+  RackId destination = 0;
+  // A switch in fallback placed its flow, on this wire or upstream.
+  bool is_hashed = false;
+  // Bit N is set if it was sampled in bin N of the window; zero if that is unknown.
+  uint16_t bin_mask = 0;
+};
+
+// A wire that averaged over 90% in the balance window that starts at bin `first_bin`.
+struct HotWindow {
+  WireIndex wire = 0;
+  uint32_t first_bin = 0;
+  // The share of the window's samples with `is_hashed`.
+  double fallback_share = 0;
+  std::vector<SampledTraffic> traffic;
+};
+
+struct LinkLoad {
+  // Returns the bytes that `wire` sent in whole bins, given in probe periods.
+  [[nodiscard]] uint64_t SumBytes(WireIndex wire, size_t first_period, size_t period_count) const;
+  // Sums the bins into bins of kBinPeriods.
+  void Coarsen();
+
+  // In probe periods; divides kBinPeriods.
+  uint32_t bin_periods = kBinPeriods;
+  // Bytes sent, by WireIndex and then by bin. Empty for the wires of other machines.
+  std::vector<std::vector<uint32_t>> bytes;
+};
+
+// What the switches' counters gained during the run.
+struct SwitchTotals {
+  void Merge(const SwitchTotals& other);
+  // Leaves the maxima as they are.
+  void Subtract(const SwitchTotals& earlier);
+
+  uint64_t accepted = 0;
+  uint64_t accepted_bytes = 0;
+  uint64_t confirmed = 0;
+  uint64_t delivered = 0;
+  uint64_t initial_in_custody = 0;
+  // At running ToRs. What a dead ToR held counts as unconfirmed, as it will once the ToR restarts.
+  uint64_t final_in_custody = 0;
+  uint64_t paused_in_custody = 0;
+  ReasonCounters<LossReason> dropped;
+  ReasonCounters<LossReason> unconfirmed;
+  ReasonCounters<RefusalReason> refused;
+  ReasonCounters<DiscardReason> discarded;
+  ReasonCounters<FallbackReason> hashed_packets;
+  uint64_t retransmitted = 0;
+  uint64_t retransmitted_bytes = 0;
+  uint64_t ingress_flowlets = 0;
+  uint64_t split_flowlets = 0;
+  uint64_t resequenced = 0;
+  uint64_t probe_bytes = 0;
+  uint64_t link_down_count = 0;
+  DurationHistogram resequencing_wait;
+  DurationHistogram lateness;
+  // The sum of the wake-up delays above GetLatenessThreshold, without planned pauses.
+  uint64_t late_time_ns = 0;
+
+  // Maxima over the switches or the wires.
+  uint64_t peak_flowlet_entries = 0;  // Since the fabric started.
+  double max_probe_share = 0;         // Of a wire's configured rate.
+  double max_late_share = 0;          // Of FabricEvidence::active_duration.
+};
+
+// Packets that one ingress ToR gave up for one reason.
+struct LossRecord {
+  RackId rack = 0;
+  LossReason reason = LossReason::kNoSuchHost;
+  uint64_t packet_count = 0;
+};
+
+// From the wires, the fault log and the switches' counters.
+struct FabricEvidence {
+  Duration duration{};
+  // `duration` without its idle end. The switches' late time is measured over it.
+  Duration active_duration{};
+  // The switches that the evidence covers, in ascending order.
+  std::vector<SwitchId> switches;
+
+  // In order of time, as are `drains`.
+  std::vector<FaultRecord> faults;
+  std::vector<UnplannedPause> unplanned_pauses;
+  std::vector<DrainChange> drains;
+  // The longest time for which stalls can have kept a switch from sending.
+  Duration longest_silence{};
+
+  uint64_t sample_count = 0;
+  // Overwritten before the collector read them.
+  uint64_t missed_sample_count = 0;
+  uint32_t max_hop_count = 0;
+  Violations loops;
+
+  std::vector<FailoverRecord> failovers;
+
+  // Hashed samples that were compared with an earlier one of the same flow and usable hops.
+  uint64_t fallback_comparison_count = 0;
+  // The longest time from a start of a switch to a packet that it hashed for that reason.
+  Duration longest_restart_fallback{};
+  Violations fallback_violations;
+
+  LinkLoad link_load;
+  // In any order.
+  std::vector<HotWindow> hot_windows;
+
+  SwitchTotals totals;
+  std::vector<LossRecord> losses;
+};
+
+// From the hosts' records.
+struct HostEvidence {
+  PacketTotals packets;
+  std::vector<PortFailure> port_failures;
+  Violations order_violations;
+  // Flows whose source is covered: the rows of flows.csv. It is 0 in a file that lacks the field.
+  uint64_t flow_count = 0;
+  // Flows that lost packets under a stated exception.
+  uint64_t excused_flow_count = 0;
+  Duration longest_delivery_gap{};
+  DurationHistogram lateness;
+
+  // Ethernet frame bytes, by RackId and then by bin of kBinPeriods.
+  std::vector<std::vector<uint64_t>> offered_bytes;
+  // The same for all racks together.
+  std::vector<uint64_t> received_bytes;
+  // For each bin, the completed flows that are between their last send and their completion. The
+  // fabric's buffers hide when in that time a flow's load ends.
+  std::vector<uint64_t> ending_flows;
+};
+
+// Returns the delay above which a wake-up counts as late. Shapers and windows absorb shorter ones.
+Duration GetLatenessThreshold(const Settings& settings);
+// Estimates the sum of the durations in `histogram` that lie between `minimum` and `maximum`.
+Duration SumDurations(const DurationHistogram& histogram, Duration minimum, Duration maximum);
+
+struct RunInfo {
+  bool is_simulated = false;
+  // Equal on all machines of one run, and different between runs.
+  uint64_t run_id = 0;
+};
+
+struct Evidence {
+  // Adds another machine's evidence of the same run. Throws InputError if it belongs to another run
+  // or covers a switch twice.
+  void Merge(Evidence other);
+  [[nodiscard]] bool is_complete() const {
+    return fabric.switches.size() == topology.switches.size();
+  }
+  [[nodiscard]] Duration probe_period() const { return topology.settings.probe_period.value(); }
+
+  RunInfo info;
+  Topology topology;
+  FabricEvidence fabric;
+  HostEvidence hosts;
+};
+
+}  // namespace suvi

@@ -1,0 +1,285 @@
+#include "lab/check/evidence_collector.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <mutex>
+#include <utility>
+
+#include "lab/check/counter_monitor.h"
+#include "lab/check/failover_monitor.h"
+#include "lab/check/fallback_monitor.h"
+#include "lab/check/load_monitor.h"
+#include "lab/check/loop_monitor.h"
+
+namespace suvi {
+namespace {
+
+// Machines apply a fault by their own clocks, which may differ by this much.
+constexpr Duration kClockSkewBound = std::chrono::milliseconds(250);
+
+WatchedFabric MakeWatchedFabric(const Topology& topology,
+                                std::vector<std::optional<SharedState>> states, TimePoint start) {
+  WatchedFabric fabric{topology, std::move(states), start};
+  for (size_t id = 0; id < fabric.states.size(); ++id) {
+    if (!fabric.states[id]) continue;
+    fabric.switches.push_back(id);
+    for (size_t port = 0; port < topology.switches[id].links.size(); ++port) {
+      fabric.wires.push_back(GetWire(topology, id, port));
+    }
+  }
+  return fabric;
+}
+
+FabricState MakeInitialState(const Topology& topology, const std::vector<Fault>& faults) {
+  FabricState state(topology);
+  for (const Fault& fault : faults) state.Apply(fault);
+  return state;
+}
+
+// A repair is assumed from just before it is applied, and a failure from when it is in effect.
+bool IsRepair(const Fault& fault) {
+  return IsStart(fault.action) || fault.action == FaultAction::kResume ||
+         fault.action == FaultAction::kHeal ||
+         (fault.action == FaultAction::kSetLoss && fault.value < 1);
+}
+
+bool IsWellFormed(const Topology& topology, SwitchId sender, const HeaderSample& sample) {
+  const size_t rack_count = topology.addresses.rack_count();
+  return sample.port < topology.switches[sender].links.size() &&
+         sample.destination_rack < rack_count && sample.visited_count >= 1 &&
+         sample.visited_count <= kMaxHopCount && sample.visited[0] < rack_count &&
+         std::ranges::max(std::span(sample.visited).first(sample.visited_count)) <
+             topology.switches.size();
+}
+
+}  // namespace
+
+class EvidenceCollector::Implementation {
+ public:
+  Implementation(const Topology& topology, std::vector<std::optional<SharedState>> states,
+                 const CollectorOptions& options)
+      : fabric_(MakeWatchedFabric(topology, std::move(states), options.start_time)),
+        state_(MakeInitialState(topology, options.initial_faults)),
+        cursors_(topology.switches.size()),
+        is_drained_(2 * topology.links.size()),
+        counters_(fabric_, state_),
+        failover_(fabric_),
+        fallback_(fabric_),
+        load_(fabric_),
+        loops_(fabric_, options.can_duplicate_datagrams) {
+    evidence_.switches = fabric_.switches;
+    for (const SwitchId id : fabric_.switches) {
+      cursors_[id].sample = fabric_.states[id]->samples().count();
+      cursors_[id].event = fabric_.states[id]->counters().events.count();
+    }
+    for (const Fault& fault : options.initial_faults) evidence_.faults.push_back({fault});
+    ReadWireControls(Duration::zero());
+    for (FaultRecord& record : evidence_.faults) record.preceded_run = true;
+    if (!evidence_.faults.empty()) failover_.Update(state_, Duration::zero(), Duration::zero());
+  }
+
+  TimePoint Poll(TimePoint time) {
+    const std::scoped_lock lock(mutex_);
+    const Duration now = GetRunTime(time);
+    if (pending_faults_.empty()) {
+      const size_t fault_count = evidence_.faults.size();
+      ReadWireControls(now);
+      if (evidence_.faults.size() > fault_count) {
+        failover_.Update(state_, control_time_ - Duration(1), now);
+      }
+      control_time_ = now;
+    }
+    ReadRings(now);
+    if (const int64_t bin = now / (kBinPeriods * fabric_.probe_period()); bin > polled_bin_) {
+      polled_bin_ = bin;
+      counters_.Poll(state_, now);
+      failover_.Poll();
+      fallback_.Poll(now);
+    }
+    return fabric_.start_time + load_.Poll(now);
+  }
+
+  void BeginFault(const Fault& fault, TimePoint time) {
+    const std::scoped_lock lock(mutex_);
+    const Duration now = GetRunTime(time);
+    pending_faults_.push_back({.fault = fault, .begin = now});
+    if (IsStart(fault.action)) ++cursors_[fault.target].expected_start_count;
+    if (IsRepair(fault)) ApplyFault(fault, now);
+  }
+
+  void EndFault(const Fault& fault, TimePoint time) {
+    const std::scoped_lock lock(mutex_);
+    const Duration now = GetRunTime(time);
+    FaultRecord record{.fault = fault, .begin = now, .end = now};
+    const auto pending = std::ranges::find_if(pending_faults_, [&](const FaultRecord& candidate) {
+      return candidate.fault.action == fault.action && candidate.fault.target == fault.target &&
+             candidate.fault.peer == fault.peer;
+    });
+    if (pending != pending_faults_.end()) {
+      record.begin = pending->begin;
+      pending_faults_.erase(pending);
+    }
+    evidence_.faults.push_back(record);
+    if (!IsRepair(fault)) ApplyFault(fault, now);
+  }
+
+  void RecordActivity(TimePoint time) {
+    const std::scoped_lock lock(mutex_);
+    counters_.RecordActivity(GetRunTime(time));
+  }
+
+  FabricEvidence Finish(TimePoint time) {
+    Poll(time);
+    const std::scoped_lock lock(mutex_);
+    evidence_.duration = GetRunTime(time);
+    counters_.Finish(state_, evidence_);
+    evidence_.failovers = failover_.Finish(evidence_.duration);
+    fallback_.Finish(evidence_);
+    load_.Finish(evidence_);
+    loops_.Finish(evidence_);
+    return std::move(evidence_);
+  }
+
+ private:
+  struct Cursors {
+    uint64_t sample = 0;
+    uint64_t event = 0;
+    // Announced restarts whose kStarted events are still to come.
+    int expected_start_count = 0;
+  };
+
+  [[nodiscard]] Duration GetRunTime(TimePoint time) const {
+    return std::max(time - fabric_.start_time, Duration::zero());
+  }
+
+  void ApplyFault(const Fault& fault, Duration now) {
+    const bool is_local =
+        fabric_.states[fault.target] && (!fault.is_link_fault() || fabric_.states[fault.peer]);
+    state_.Apply(fault);
+    failover_.Update(state_, is_local ? now : now - kClockSkewBound, now);
+  }
+
+  // Logs a fault that the driver did not announce, which happened between `begin` and `end`.
+  void RecordNoticedFault(Fault fault, Duration begin, Duration end) {
+    fault.time = end;
+    state_.Apply(fault);
+    evidence_.faults.push_back({fault, begin, end});
+  }
+
+  void ReadWireControls(Duration now) {
+    const Topology& topology = fabric_.topology;
+    for (const WireIndex wire : fabric_.wires) {
+      const WireControl& control = fabric_.GetControl(wire);
+      const bool is_drained =
+          control.is_drained.Get() || fabric_.GetSenderState(wire).is_drained().Get();
+      if (is_drained != is_drained_[wire]) {
+        is_drained_[wire] = is_drained;
+        evidence_.drains.push_back({now, wire, is_drained});
+      }
+
+      // Only one end of a link is read, since the two are not written at the same instant.
+      const SwitchId receiver = GetReceiver(topology, wire);
+      if (wire % 2 == 1 && fabric_.states[receiver]) continue;
+      const auto record = [&](FaultAction action, double value) {
+        RecordNoticedFault({{}, action, GetSender(topology, wire), receiver, value}, control_time_,
+                           now);
+      };
+      const LinkStatus& link = state_.GetLink(wire);
+      const bool is_cut = control.is_outgoing_cut.Get() || control.is_incoming_cut.Get();
+      const double rate_bps = control.rate_bps.Get();
+      const double loss_fraction = control.loss_fraction.Get();
+      const Duration delay(control.delay_ns.Get());
+      if (is_cut != link.is_cut) record(is_cut ? FaultAction::kCut : FaultAction::kHeal, 0);
+      if (rate_bps != link.rate_bps) record(FaultAction::kSetRate, rate_bps);
+      if (loss_fraction != link.loss_fraction) record(FaultAction::kSetLoss, loss_fraction);
+      if (delay != link.delay) record(FaultAction::kSetDelay, ToSeconds(delay));
+    }
+  }
+
+  void ReadRings(Duration now) {
+    for (const SwitchId id : fabric_.switches) {
+      const SharedState& state = *fabric_.states[id];
+      Cursors& cursors = cursors_[id];
+      // The samples are copied first, so that every event that preceded one is handled before it.
+      samples_.clear();
+      const uint64_t end = state.samples().ReadFrom(
+          cursors.sample, [&](const HeaderSample& sample) { samples_.push_back(sample); });
+      evidence_.sample_count += samples_.size();
+      evidence_.missed_sample_count += end - std::exchange(cursors.sample, end) - samples_.size();
+      cursors.event = state.counters().events.ReadFrom(
+          cursors.event, [&](const Event& event) { HandleEvent(id, event, now); });
+      for (const HeaderSample& sample : samples_) HandleSample(id, sample);
+    }
+  }
+
+  void HandleEvent(SwitchId id, const Event& event, Duration now) {
+    counters_.HandleEvent(id, event);
+    fallback_.HandleEvent(id, event);
+    if (event.kind != EventKind::kStarted || event.time <= fabric_.start_time) return;
+    if (cursors_[id].expected_start_count > 0) {
+      --cursors_[id].expected_start_count;
+      return;
+    }
+    const Duration time = event.time - fabric_.start_time;
+    RecordNoticedFault({.action = FaultAction::kRestart, .target = id}, time, time);
+    failover_.Update(state_, time, now);
+  }
+
+  void HandleSample(SwitchId sender, const HeaderSample& sample) {
+    if (!IsWellFormed(fabric_.topology, sender, sample)) {
+      evidence_.loops.Add([&] {
+        return fmt::format("{} sent a header with {} visited switches or an unknown switch",
+                           fabric_.topology.switches[sender].name, sample.visited_count);
+      });
+      return;
+    }
+    loops_.HandleSample(sender, sample);
+    const bool is_hashed = fallback_.HandleSample(sender, sample);
+    load_.HandleSample(GetWire(fabric_.topology, sender, sample.port),
+                       sample.time - fabric_.start_time,
+                       {sample.visited[0], sample.destination_rack, is_hashed});
+  }
+
+  std::mutex mutex_;
+  WatchedFabric fabric_;
+  FabricState state_;
+  std::vector<Cursors> cursors_;  // Indexed by SwitchId.
+  std::vector<bool> is_drained_;  // Indexed by WireIndex.
+  // Begun and not yet ended.
+  std::vector<FaultRecord> pending_faults_;
+  // When the wires' controls were last read.
+  Duration control_time_{};
+  int64_t polled_bin_ = 0;
+  std::vector<HeaderSample> samples_;
+  FabricEvidence evidence_;
+
+  CounterMonitor counters_;
+  FailoverMonitor failover_;
+  FallbackMonitor fallback_;
+  LoadMonitor load_;
+  LoopMonitor loops_;
+};
+
+EvidenceCollector::EvidenceCollector(const Topology& topology,
+                                     std::vector<std::optional<SharedState>> states,
+                                     const CollectorOptions& options)
+    : implementation_(std::make_unique<Implementation>(topology, std::move(states), options)) {}
+
+EvidenceCollector::~EvidenceCollector() = default;
+
+TimePoint EvidenceCollector::Poll(TimePoint now) { return implementation_->Poll(now); }
+
+void EvidenceCollector::BeginFault(const Fault& fault, TimePoint now) {
+  implementation_->BeginFault(fault, now);
+}
+
+void EvidenceCollector::EndFault(const Fault& fault, TimePoint now) {
+  implementation_->EndFault(fault, now);
+}
+
+void EvidenceCollector::RecordActivity(TimePoint now) { implementation_->RecordActivity(now); }
+
+FabricEvidence EvidenceCollector::Finish(TimePoint now) { return implementation_->Finish(now); }
+
+}  // namespace suvi

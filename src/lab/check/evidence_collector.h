@@ -1,0 +1,58 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "emulation/shared_state.h"
+#include "lab/check/evidence.h"
+
+namespace suvi {
+
+struct CollectorOptions {
+  // Time zero of the run, on the switches' clock.
+  TimePoint start_time;
+  // A kKill or kPause for each switch that is dead or paused at the start. The state of the links
+  // is read from the wires.
+  std::vector<Fault> initial_faults;
+  // Set if the underlay can duplicate datagrams. A copy may then leave a switch twice without a
+  // loop, so only the sampled headers are checked for loops.
+  bool can_duplicate_datagrams = false;
+};
+
+// Watches the wires and counters of this machine's switches during a run. It does no I/O, reads no
+// clock and writes nothing to the switches' memory. Its methods are thread-safe.
+//
+// A driver creates it at about `start_time`, before the first packet; calls Poll whenever the
+// returned time has come; brackets each fault with BeginFault and EndFault; and calls Finish once
+// the fabric has drained. Link faults, restarts and pauses that others inject are noticed too.
+class EvidenceCollector {
+ public:
+  // `topology.settings` must have probe_period and batch_interval resolved. `states` is indexed by
+  // SwitchId, and is empty for switches on other machines. Counters need not be zero. `topology`
+  // and the memory of `states` must outlive the collector.
+  EvidenceCollector(const Topology& topology, std::vector<std::optional<SharedState>> states,
+                    const CollectorOptions& options);
+  ~EvidenceCollector();
+
+  // Returns the time of the next call: 1 to 10 probe periods ahead. A late call costs resolution.
+  TimePoint Poll(TimePoint now);
+
+  // Call these just before a fault is applied and as soon as it is in effect. For a fault whose
+  // target is on another machine, call both at its scheduled time.
+  void BeginFault(const Fault& fault, TimePoint now);
+  void EndFault(const Fault& fault, TimePoint now);
+
+  // The switches' late time is measured until the last call, so that an idle end of the run does
+  // not dilute it. Without a call it is measured until Finish.
+  void RecordActivity(TimePoint now);
+
+  // Ends the collection.
+  FabricEvidence Finish(TimePoint now);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace suvi

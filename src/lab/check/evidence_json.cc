@@ -1,0 +1,180 @@
+#include "lab/check/evidence_json.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "core/config/values.h"
+#include "lab/check/summary.h"
+#include "management/topology/config_json.h"
+
+namespace suvi {
+namespace {
+
+using Json = nlohmann::json;
+
+// One list of fields for each structure serves both directions.
+#define SUVI_FIELD(name) visit(#name, value.name);
+#define SUVI_FIELDS(Type, ...)                                         \
+  template <typename Value, typename Visitor>                          \
+  requires std::same_as<std::remove_const_t<Value>, Type>              \
+  void VisitFields(Value& value, Visitor visit) {                      \
+    NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(SUVI_FIELD, __VA_ARGS__)) \
+  }
+
+SUVI_FIELDS(Violations, count, examples)
+SUVI_FIELDS(Fault, time, action, target, peer, value)
+SUVI_FIELDS(FaultRecord, fault, begin, end, preceded_run)
+SUVI_FIELDS(UnplannedPause, switch_id, begin, end)
+SUVI_FIELDS(DrainChange, time, wire, is_drained)
+SUVI_FIELDS(FailoverRecord, wire, rack, is_hop_dead, since, until, last_send)
+SUVI_FIELDS(HotWindow, wire, first_bin, fallback_share, traffic)
+SUVI_FIELDS(LinkLoad, bin_periods, bytes)
+SUVI_FIELDS(DurationHistogram, buckets)
+SUVI_FIELDS(SwitchTotals, accepted, accepted_bytes, confirmed, delivered, initial_in_custody,
+            final_in_custody, paused_in_custody, dropped, unconfirmed, refused, discarded,
+            hashed_packets, retransmitted, retransmitted_bytes, ingress_flowlets, split_flowlets,
+            resequenced, probe_bytes, link_down_count, resequencing_wait, lateness, late_time_ns,
+            peak_flowlet_entries, max_probe_share, max_late_share)
+SUVI_FIELDS(LossRecord, rack, reason, packet_count)
+SUVI_FIELDS(FabricEvidence, duration, active_duration, switches, faults, unplanned_pauses, drains,
+            longest_silence, sample_count, missed_sample_count, max_hop_count, loops, failovers,
+            fallback_comparison_count, longest_restart_fallback, fallback_violations, link_load,
+            hot_windows, totals, losses)
+SUVI_FIELDS(PacketTotals, sent, received, reordered, duplicated, corrupted, foreign)
+SUVI_FIELDS(PortFailure, time, host)
+SUVI_FIELDS(HostEvidence, packets, port_failures, order_violations, flow_count, excused_flow_count,
+            longest_delivery_gap, lateness, offered_bytes, received_bytes, ending_flows)
+SUVI_FIELDS(RunInfo, is_simulated, run_id)
+SUVI_FIELDS(Evidence, info, fabric, hosts)
+SUVI_FIELDS(JobResult, name, flow_count, completed_count, start, finish, lower_bound)
+
+template <typename Reason, typename Visitor>
+void VisitFields(ReasonCounters<Reason>& value, Visitor visit) {
+  for (size_t index = 0; index < value.counters.size(); ++index) {
+    visit(std::string(kEnumNames<Reason>[index]), value.counters[index]);
+  }
+}
+template <typename Reason, typename Visitor>
+void VisitFields(const ReasonCounters<Reason>& value, Visitor visit) {
+  ReasonCounters<Reason> copy = value;
+  VisitFields(copy, visit);
+}
+
+template <typename Value>
+constexpr bool kIsPlain = std::is_arithmetic_v<Value> || std::is_same_v<Value, std::string>;
+
+template <typename Value>
+Json Encode(const Value& value) {
+  if constexpr (kIsPlain<Value>) {
+    return value;
+  } else if constexpr (std::is_same_v<Value, Duration>) {
+    return value.count();
+  } else if constexpr (std::is_same_v<Value, Counter>) {
+    return value.Get();
+  } else if constexpr (std::is_same_v<Value, SampledTraffic>) {
+    // A loaded fabric has millions of these, so they carry no field names.
+    return std::tie(value.source, value.destination, value.is_hashed, value.bin_mask);
+  } else if constexpr (std::is_enum_v<Value>) {
+    return GetName(value);
+  } else if constexpr (std::ranges::range<Value>) {
+    Json json = Json::array();
+    for (const auto& element : value) json.push_back(Encode(element));
+    return json;
+  } else {
+    Json json;
+    VisitFields(value, [&](const auto& name, const auto& field) { json[name] = Encode(field); });
+    return json;
+  }
+}
+
+// A missing field keeps its default, so that later releases can add fields.
+template <typename Value>
+void Decode(const Json& json, Value& value) {
+  if constexpr (kIsPlain<Value>) {
+    json.get_to(value);
+  } else if constexpr (std::is_same_v<Value, Duration>) {
+    value = Duration(json.get<int64_t>());
+  } else if constexpr (std::is_same_v<Value, Counter>) {
+    value.Set(json.get<uint64_t>());
+  } else if constexpr (std::is_same_v<Value, SampledTraffic>) {
+    value = {json.at(0), json.at(1), json.at(2)};
+    if (json.size() > 3) json[3].get_to(value.bin_mask);
+  } else if constexpr (std::is_enum_v<Value>) {
+    value = ParseEnum<Value>(json.get<std::string>(), "name");
+  } else if constexpr (std::ranges::range<Value>) {
+    if constexpr (requires { value.resize(0); }) value.resize(json.size());
+    for (size_t index = 0; index < value.size(); ++index) Decode(json.at(index), value[index]);
+  } else {
+    VisitFields(value, [&](const auto& name, auto& field) {
+      if (const auto entry = json.find(name); entry != json.end()) Decode(*entry, field);
+    });
+  }
+}
+
+// Whether every index lies within the topology, and every size is plausible.
+bool IsConsistent(const Evidence& evidence) {
+  const Topology& topology = evidence.topology;
+  const FabricEvidence& fabric = evidence.fabric;
+  const size_t rack_count = topology.addresses.rack_count();
+  const size_t switch_count = topology.switches.size();
+  const size_t wire_count = 2 * topology.links.size();
+  const auto is_valid_fault = [&](const FaultRecord& record) {
+    const Fault& fault = record.fault;
+    return fault.target < switch_count && fault.peer < switch_count &&
+           (!fault.is_link_fault() || FindLink(topology, fault.target, fault.peer));
+  };
+  const auto is_valid_window = [&](const HotWindow& window) {
+    return window.wire < wire_count && std::ranges::all_of(window.traffic, [&](const auto& entry) {
+             return entry.source < rack_count && entry.destination < rack_count;
+           });
+  };
+  const auto are_below = [](const auto& elements, auto projection, size_t limit) {
+    return std::ranges::all_of(
+        elements, [&](size_t index) { return index < limit; }, projection);
+  };
+  return topology.settings.probe_period && topology.settings.batch_interval &&
+         fabric.active_duration >= Duration::zero() && fabric.active_duration <= fabric.duration &&
+         fabric.duration / evidence.probe_period() < UINT32_MAX &&
+         (fabric.link_load.bin_periods == 1 || fabric.link_load.bin_periods == kBinPeriods) &&
+         fabric.link_load.bytes.size() == wire_count &&
+         evidence.hosts.offered_bytes.size() == rack_count &&
+         are_below(fabric.switches, std::identity(), switch_count) &&
+         are_below(fabric.drains, &DrainChange::wire, wire_count) &&
+         are_below(fabric.failovers, &FailoverRecord::wire, wire_count) &&
+         are_below(fabric.failovers, &FailoverRecord::rack, rack_count) &&
+         are_below(fabric.losses, &LossRecord::rack, rack_count) &&
+         std::ranges::all_of(fabric.faults, is_valid_fault) &&
+         std::ranges::all_of(fabric.hot_windows, is_valid_window);
+}
+
+}  // namespace
+
+std::string FormatEvidenceJson(const RunResult& result) {
+  Json json = Encode(result.evidence);
+  json["format_version"] = kResultFormatVersion;
+  json["topology"] = Json::parse(FormatTopologyJson(result.evidence.topology));
+  json["jobs"] = Encode(result.jobs);
+  return json.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
+}
+
+RunResult ParseEvidenceJson(std::string_view text) {
+  RunResult result;
+  try {
+    const Json json = Json::parse(text);
+    if (const int version = json.at("format_version"); version > kResultFormatVersion) {
+      throw InputError(fmt::format("format_version is {}; this release reads up to {}", version,
+                                   kResultFormatVersion));
+    }
+    result.evidence.topology = ParseTopologyJson(json.at("topology").dump());
+    Decode(json, result.evidence);
+    FabricEvidence& fabric = result.evidence.fabric;
+    if (!json.at("fabric").contains("active_duration")) fabric.active_duration = fabric.duration;
+    Decode(json.at("jobs"), result.jobs);
+  } catch (const Json::exception& error) {
+    throw InputError(error.what());
+  }
+  if (!IsConsistent(result.evidence)) throw InputError("the evidence does not fit its topology");
+  return result;
+}
+
+}  // namespace suvi

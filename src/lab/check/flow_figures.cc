@@ -1,0 +1,78 @@
+#include "lab/check/flow_figures.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+namespace suvi {
+namespace {
+
+// Summarizes `get_value` of the completed flows.
+template <typename Getter>
+DistributionFigures SummarizeFlows(std::span<const FlowResult> flows, Getter get_value) {
+  std::vector<double> values;
+  values.reserve(flows.size());
+  for (const FlowResult& flow : flows) {
+    if (flow.is_completed()) values.push_back(get_value(flow));
+  }
+  if (values.empty()) return {};
+  return {.mean = std::accumulate(values.begin(), values.end(), 0.0) /
+                  static_cast<double>(values.size()),
+          .p50 = ComputeQuantile(values, 0.5),
+          .p99 = ComputeQuantile(values, 0.99),
+          .p999 = ComputeQuantile(values, 0.999),
+          .max = ComputeQuantile(values, 1)};
+}
+
+// Returns the most flows whose intervals, from `get_interval`, share an instant.
+template <typename Getter>
+size_t CountPeakOverlap(std::span<const FlowResult> flows, Getter get_interval) {
+  std::vector<Duration> begins;
+  std::vector<Duration> ends;
+  begins.reserve(flows.size());
+  ends.reserve(flows.size());
+  for (const FlowResult& flow : flows) {
+    const auto [begin, end] = get_interval(flow);
+    if (begin == kNoTime || end <= begin) continue;
+    begins.push_back(begin);
+    ends.push_back(end);
+  }
+  std::ranges::sort(begins);
+  std::ranges::sort(ends);
+  size_t peak = 0;
+  for (size_t begun = 0, ended = 0; begun < begins.size(); ++begun) {
+    while (ends[ended] <= begins[begun]) ++ended;
+    peak = std::max(peak, begun + 1 - ended);
+  }
+  return peak;
+}
+
+}  // namespace
+
+FlowFigures ComputeFlowFigures(std::span<const FlowResult> flows) {
+  FlowFigures figures;
+  figures.completed_count = std::ranges::count_if(flows, &FlowResult::is_completed);
+  figures.peak_concurrent_count = CountPeakOverlap(flows, [](const FlowResult& flow) {
+    return std::pair(flow.start, std::max(flow.finish, flow.last_send));
+  });
+  figures.peak_sending_count = CountPeakOverlap(
+      flows, [](const FlowResult& flow) { return std::pair(flow.first_send, flow.last_send); });
+  figures.completion_seconds = SummarizeFlows(
+      flows, [](const FlowResult& flow) { return ToSeconds(flow.GetCompletionTime()); });
+  figures.slowdown = SummarizeFlows(flows, [](const FlowResult& flow) {
+    if (flow.ideal_time == Duration::zero()) return 0.0;
+    return ToSeconds(flow.GetCompletionTime()) / ToSeconds(flow.ideal_time);
+  });
+  return figures;
+}
+
+double ComputeQuantile(std::vector<double>& values, double fraction) {
+  if (values.empty()) return 0;
+  // The subtraction keeps a product such as 0.99 * 100 from rounding up to the next rank.
+  const double rank = std::ceil(fraction * static_cast<double>(values.size()) - 1e-9);
+  const auto element = values.begin() + std::max<ptrdiff_t>(static_cast<ptrdiff_t>(rank) - 1, 0);
+  std::nth_element(values.begin(), element, values.end());
+  return *element;
+}
+
+}  // namespace suvi

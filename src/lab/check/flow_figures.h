@@ -1,0 +1,52 @@
+// Statistics over all flows of a run.
+#pragma once
+
+#include <span>
+
+#include "lab/workload/host_records.h"
+
+namespace suvi {
+
+// One flow, as its source saw it.
+struct FlowResult {
+  [[nodiscard]] bool is_completed() const { return finish != kNoTime; }
+  [[nodiscard]] Duration GetCompletionTime() const { return finish - start; }
+
+  FlowIndex index = 0;
+  uint64_t size_bytes = 0;
+  // The scheduled start; kNoTime if the flow never started.
+  Duration start = kNoTime;
+  // kNoTime unless it completed.
+  Duration finish = kNoTime;
+  // Its time alone on an idle fabric.
+  Duration ideal_time{};
+  // From its first send to its last: it had packets both before and after every instant between.
+  Duration first_send = kNoTime;
+  Duration last_send = kNoTime;
+};
+
+// Of the completed flows.
+struct DistributionFigures {
+  double mean = 0;
+  double p50 = 0;
+  double p99 = 0;
+  double p999 = 0;
+  double max = 0;
+};
+
+struct FlowFigures {
+  size_t completed_count = 0;
+  // The most flows, at one instant, between start and finish; and between first and last send.
+  size_t peak_concurrent_count = 0;
+  size_t peak_sending_count = 0;
+  DistributionFigures completion_seconds;
+  DistributionFigures slowdown;
+};
+
+// Sorts the flows' times, which takes seconds for millions of them.
+FlowFigures ComputeFlowFigures(std::span<const FlowResult> flows);
+
+// Returns the quantile `fraction` by nearest rank; zero for no values. Reorders `values`.
+double ComputeQuantile(std::vector<double>& values, double fraction);
+
+}  // namespace suvi

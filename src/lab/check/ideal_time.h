@@ -1,0 +1,35 @@
+#pragma once
+
+#include <vector>
+
+#include "lab/workload/flow_table.h"
+#include "management/topology/topology.h"
+
+namespace suvi {
+
+// Computes a flow's completion time alone on the idle fabric without faults.
+class IdealTimeModel {
+ public:
+  // `topology` must have batch_interval resolved, and outlive the model.
+  explicit IdealTimeModel(const Topology& topology);
+
+  // From the flow's start until its last frame has left the source host.
+  [[nodiscard]] Duration GetSendTime(const Flow& flow) const;
+  // Adds the last frame's way to the destination and the completion notice's way back.
+  Duration GetCompletionTime(const Flow& flow);
+
+ private:
+  [[nodiscard]] Rate GetRate(const Flow& flow) const;
+  Duration GetLatency(RackId source, RackId destination);
+
+  const Topology& topology_;
+  // Indexed by HostIndex.
+  std::vector<RackId> host_racks_;
+  std::vector<Rate> host_rates_;
+  // Indexed by RackId: the sum of its links' rates.
+  std::vector<Rate> rack_rates_;
+  // Indexed by source, then by destination; computed on first use.
+  std::vector<std::vector<Duration>> latencies_;
+};
+
+}  // namespace suvi

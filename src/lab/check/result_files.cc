@@ -1,0 +1,136 @@
+#include "lab/check/result_files.h"
+
+#include <fmt/compile.h>
+
+#include <cmath>
+#include <cstring>
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "base/errors.h"
+#include "base/text_file.h"
+#include "lab/check/evidence_json.h"
+#include "lab/check/summary.h"
+#include "management/csv/csv.h"
+
+namespace suvi {
+namespace {
+
+constexpr std::string_view kFlowsHeader =
+    "flow_id,start_s,finish_s,fct_s,ideal_fct_s,slowdown,src_host,dst_host,size_bytes,job,status,"
+    "first_send_s,last_send_s,sent_packets\n";
+constexpr auto kFlowStateNames =
+    std::to_array<std::string_view>({"not_started", "interrupted", "completed", "incomplete"});
+
+// Appends seconds with nanosecond precision, or nothing for kNoTime, and then a comma.
+void AppendTime(Duration time, fmt::memory_buffer& row) {
+  constexpr int64_t kBillion = 1'000'000'000;
+  if (time >= Duration::zero()) {
+    fmt::format_to(fmt::appender(row), FMT_COMPILE("{}.{:09}"), time.count() / kBillion,
+                   time.count() % kBillion);
+  }
+  row.push_back(',');
+}
+
+void AppendRow(const FlowResult& result, const FlowTable& flows, const SenderRecord& sender,
+               fmt::memory_buffer& row) {
+  const Flow& flow = flows[result.index];
+  const Duration time = result.is_completed() ? result.GetCompletionTime() : kNoTime;
+  row.append(EscapeCsvField(flows.GetId(result.index)));
+  row.push_back(',');
+  for (const Duration value : {result.start, result.finish, time, result.ideal_time}) {
+    AppendTime(value, row);
+  }
+  if (result.is_completed()) {
+    const int64_t thousandths = std::llround(1e3 * ToSeconds(time) / ToSeconds(result.ideal_time));
+    fmt::format_to(fmt::appender(row), FMT_COMPILE("{}.{:03}"), thousandths / 1000,
+                   thousandths % 1000);
+  }
+  fmt::format_to(fmt::appender(row), FMT_COMPILE(",{},{},{},{},{},"), flow.source, flow.destination,
+                 flow.size_bytes,
+                 flow.job == kNoJob ? "" : EscapeCsvField(flows.job_names()[flow.job]),
+                 kFlowStateNames[static_cast<size_t>(sender.state)]);
+  AppendTime(result.first_send, row);
+  AppendTime(result.last_send, row);
+  fmt::format_to(fmt::appender(row), FMT_COMPILE("{}\n"), sender.sent_packets);
+}
+
+void WriteFlows(const RunResult& result, const FlowTable& flows, const HostRecords& records,
+                const std::filesystem::path& path) {
+  constexpr size_t kChunkBytes = 1 << 20;
+  std::ofstream file(path, std::ios::binary);
+  fmt::memory_buffer chunk;
+  const auto flush = [&] {
+    file.write(chunk.data(), static_cast<std::streamsize>(chunk.size()));
+    chunk.clear();
+  };
+  chunk.append(kFlowsHeader);
+  for (const FlowResult& flow : result.flows) {
+    AppendRow(flow, flows, records.senders[flow.index], chunk);
+    if (chunk.size() >= kChunkBytes) flush();
+  }
+  flush();
+  file.close();
+  if (!file)
+    throw OperationError(fmt::format("cannot write {}: {}", path.string(), strerror(errno)));
+}
+
+std::vector<FlowResult> ReadFlows(const std::filesystem::path& path) {
+  enum Column : uint8_t { kSize, kIdeal, kStart, kFinish, kFirstSend, kLastSend };
+  constexpr auto kColumns = std::to_array<CsvColumn>({{"size_bytes", true},
+                                                      {"ideal_fct_s", true},
+                                                      {"start_s"},
+                                                      {"finish_s"},
+                                                      {"first_send_s"},
+                                                      {"last_send_s"}});
+  std::vector<FlowResult> flows;
+  ParseCsv(ReadTextFile(path, SIZE_MAX), path.string(), kColumns, [&](const CsvRow& row) {
+    const auto get_time = [&](Column column) {
+      return row.HasValue(column) ? row.GetDuration(column) : kNoTime;
+    };
+    flows.push_back({static_cast<FlowIndex>(flows.size()), row.GetInteger(kSize), get_time(kStart),
+                     get_time(kFinish), get_time(kIdeal), get_time(kFirstSend),
+                     get_time(kLastSend)});
+  });
+  return flows;
+}
+
+}  // namespace
+
+void WriteRunResult(const RunResult& result, const FlowTable& flows, const HostRecords& records,
+                    const std::filesystem::path& output_directory) {
+  std::filesystem::create_directories(output_directory);
+  WriteFlows(result, flows, records, output_directory / "flows.csv");
+  WriteTextFile(output_directory / kEvidenceFileName, FormatEvidenceJson(result));
+  WriteSummary(result, output_directory / "summary.json");
+}
+
+void WriteSummary(const RunResult& result, const std::filesystem::path& path) {
+  WriteTextFile(
+      path,
+      BuildSummary(result).dump(2, ' ', false, nlohmann::json::error_handler_t::replace) + '\n');
+}
+
+RunResult ReadRunResult(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / kEvidenceFileName;
+  const std::string text = ReadTextFile(path);
+  RunResult result;
+  try {
+    result = ParseEvidenceJson(text);
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("{}: {}", path.string(), error.what()));
+  }
+  const std::filesystem::path flow_path = directory / "flows.csv";
+  result.flows = ReadFlows(flow_path);
+  if (const uint64_t count = result.evidence.hosts.flow_count;
+      count != 0 && count != result.flows.size()) {
+    throw InputError(
+        fmt::format("{} has {} rows, but the run had {} flows; the file is truncated "
+                    "or belongs to another run",
+                    flow_path.string(), result.flows.size(), count));
+  }
+  result.Evaluate();
+  return result;
+}
+
+}  // namespace suvi

@@ -1,0 +1,69 @@
+#include "lab/check/run_result.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "lab/check/host_evidence.h"
+#include "lab/check/ideal_time.h"
+#include "lab/check/job_bounds.h"
+
+namespace suvi {
+
+std::optional<Duration> JobResult::GetDuration() const {
+  if (completed_count == 0 || completed_count < flow_count) return std::nullopt;
+  return finish - start;
+}
+
+void JobResult::Merge(const JobResult& other) {
+  completed_count += other.completed_count;
+  finish = std::max(finish, other.finish);
+  // The bound counts from the start, so it comes from the part that saw the first start.
+  if (other.start != kNoTime && (start == kNoTime || other.start < start)) {
+    start = other.start;
+    lower_bound = other.lower_bound;
+  }
+}
+
+void RunResult::Merge(RunResult other) {
+  if (jobs.size() != other.jobs.size()) throw InputError("the results have different flow files");
+  evidence.Merge(std::move(other.evidence));
+  flows.insert(flows.end(), other.flows.begin(), other.flows.end());
+  for (size_t job = 0; job < jobs.size(); ++job) jobs[job].Merge(other.jobs[job]);
+}
+
+void RunResult::Evaluate() {
+  verdicts = JudgePromises(evidence);
+  flow_figures = ComputeFlowFigures(flows);
+}
+
+RunResult EvaluateRun(const Topology& topology, const FlowTable& flows, const HostRecords& records,
+                      FabricEvidence fabric, const RunInfo& info) {
+  RunResult result{.evidence = {info, topology, std::move(fabric)}};
+  Evidence& evidence = result.evidence;
+  evidence.hosts = CollectHostEvidence(topology, flows, records, evidence.fabric);
+
+  for (const std::string& name : flows.job_names()) result.jobs.push_back({.name = name});
+  const std::vector<RackId> racks = ListHostRacks(topology);
+  const std::vector<bool> is_local = ListCoveredSwitches(topology, evidence.fabric);
+  IdealTimeModel model(topology);
+  if (evidence.is_complete()) result.flows.reserve(flows.size());
+  for (FlowIndex index = 0; index < flows.size(); ++index) {
+    const Flow& flow = flows[index];
+    const SenderRecord& sender = records.senders[index];
+    if (flow.job != kNoJob) {
+      ++result.jobs[flow.job].flow_count;
+      result.jobs[flow.job].Merge({.completed_count = sender.finish == kNoTime ? 0U : 1U,
+                                   .start = sender.scheduled_start,
+                                   .finish = sender.finish});
+    }
+    if (!is_local[racks[flow.source]]) continue;
+    result.flows.push_back({index, flow.size_bytes, sender.scheduled_start, sender.finish,
+                            model.GetCompletionTime(flow), sender.first_send, sender.last_send});
+  }
+  evidence.hosts.flow_count = result.flows.size();
+  ComputeJobBounds(topology, flows, evidence.fabric.faults, result.jobs);
+  result.Evaluate();
+  return result;
+}
+
+}  // namespace suvi

@@ -1,0 +1,46 @@
+// Turns the records of a run into verdicts and completion times.
+#pragma once
+
+#include "lab/check/flow_figures.h"
+#include "lab/check/verdicts.h"
+
+namespace suvi {
+
+struct JobResult {
+  // Empty unless every flow of the job completed.
+  [[nodiscard]] std::optional<Duration> GetDuration() const;
+  // Adds the outcome of other flows of the same job.
+  void Merge(const JobResult& other);
+
+  std::string name;
+  uint64_t flow_count = 0;
+  uint64_t completed_count = 0;
+  Duration start = kNoTime;
+  Duration finish = kNoTime;
+  // kNoTime if the faults left no capacity for it.
+  Duration lower_bound{};
+};
+
+struct RunResult {
+  [[nodiscard]] bool HasBrokenPromise() const { return verdicts.HasBrokenPromise(); }
+  // Adds another machine's result of the same run. Call Evaluate after the last one.
+  void Merge(RunResult other);
+  // Derives `verdicts` and `flow_figures`.
+  void Evaluate();
+
+  Evidence evidence;
+  Verdicts verdicts;
+  // The flows whose source the evidence covers.
+  std::vector<FlowResult> flows;
+  FlowFigures flow_figures;
+  std::vector<JobResult> jobs;
+};
+
+// `topology` is the one that the collector had. Does no I/O.
+RunResult EvaluateRun(const Topology& topology, const FlowTable& flows, const HostRecords& records,
+                      FabricEvidence fabric, const RunInfo& info);
+
+// Returns the verdicts with their violations, and the main figures, as lines for a terminal.
+std::string FormatRunResult(const RunResult& result);
+
+}  // namespace suvi

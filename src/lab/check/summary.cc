@@ -1,0 +1,226 @@
+#include "lab/check/summary.h"
+
+#include <algorithm>
+#include <cmath>
+#include <nlohmann/json.hpp>
+#include <numeric>
+#include <set>
+
+#include "core/config/settings_table.h"
+#include "core/config/values.h"
+#include "lab/check/host_evidence.h"
+#include "management/topology/fault_file.h"
+
+namespace suvi {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+// The machine set the pace if the switches spent these shares of the run waiting for a core, on
+// average or in the worst case, or if this share of the hosts' wake-ups was late.
+constexpr double kMeanLateShareLimit = 0.1;
+constexpr double kMaxLateShareLimit = 0.25;
+constexpr double kLateHostWakeUpLimit = 0.1;
+
+double Divide(double numerator, double denominator) {
+  return denominator == 0 ? 0 : numerator / denominator;
+}
+
+Json ToJson(Duration time) { return time == kNoTime ? Json() : Json(ToSeconds(time)); }
+
+template <typename Reason>
+Json ToJson(const ReasonCounters<Reason>& counters) {
+  Json json = Json::object();
+  for (size_t index = 0; index < counters.counters.size(); ++index) {
+    json[std::string(kEnumNames<Reason>[index])] = counters.counters[index].Get();
+  }
+  return json;
+}
+
+Json ToJson(const DurationHistogram& histogram) {
+  return {{"p50", ToSeconds(histogram.GetQuantile(0.5))},
+          {"p99", ToSeconds(histogram.GetQuantile(0.99))},
+          {"max", ToSeconds(histogram.GetQuantile(1))}};
+}
+
+Json ToJson(const DistributionFigures& figures) {
+  return {{"mean", figures.mean},
+          {"p50", figures.p50},
+          {"p99", figures.p99},
+          {"p999", figures.p999},
+          {"max", figures.max}};
+}
+
+void AddFlows(const RunResult& result, Json& summary) {
+  const FlowFigures& figures = result.flow_figures;
+  summary["flows"] = {{"total", result.flows.size()},
+                      {"completed", figures.completed_count},
+                      {"peak_concurrent", figures.peak_concurrent_count},
+                      {"peak_sending", figures.peak_sending_count}};
+  summary["fct_s"] = ToJson(figures.completion_seconds);
+  summary["slowdown"] = ToJson(figures.slowdown);
+  summary["jobs"] = Json::array();
+  for (const JobResult& job : result.jobs) {
+    summary["jobs"].push_back({{"name", job.name},
+                               {"duration_s", ToJson(job.GetDuration().value_or(kNoTime))},
+                               {"lower_bound_s", ToJson(job.lower_bound)},
+                               {"start_s", ToJson(job.start)},
+                               {"flows", job.flow_count},
+                               {"completed", job.completed_count}});
+  }
+}
+
+void AddPromises(const RunResult& result, Json& summary) {
+  const Evidence& evidence = result.evidence;
+  const PacketTotals& packets = evidence.hosts.packets;
+  // One machine's hosts do not receive what they send.
+  const Json missing = evidence.is_complete()
+                           ? Json(packets.sent - std::min(packets.sent, packets.received))
+                           : Json();
+  summary["packets"] = {{"sent", packets.sent},           {"received", packets.received},
+                        {"reordered", packets.reordered}, {"duplicated", packets.duplicated},
+                        {"corrupted", packets.corrupted}, {"missing", missing},
+                        {"foreign", packets.foreign}};
+  for (const Promise promise : kPromises) {
+    const Verdict& verdict = result.verdicts[promise];
+    const std::string name(GetName(promise));
+    summary["promises"][name] = GetName(verdict.outcome);
+    summary["promise_details"][name] = {{"detail", verdict.detail},
+                                        {"violation_count", verdict.violations.count},
+                                        {"violations", verdict.violations.examples}};
+  }
+  const FailoverFigures& failover = result.verdicts.failover;
+  const double period_s = ToSeconds(evidence.probe_period());
+  summary["failover"] = {
+      {"links", failover.wire_count},
+      {"median_s", ToSeconds(failover.median)},
+      {"max_s", ToSeconds(failover.longest)},
+      {"median_periods", ToSeconds(failover.median) / period_s},
+      {"max_periods", ToSeconds(failover.longest) / period_s},
+      {"longest_delivery_gap_s", ToSeconds(evidence.hosts.longest_delivery_gap)}};
+  summary["balance"] = {{"steady_windows", result.verdicts.balance.steady_window_count},
+                        {"fallback_link_windows", result.verdicts.balance.fallback_window_count}};
+}
+
+// Compares the bytes that hosts received with those they offered, until the last offer.
+Json SummarizeLoad(const Evidence& evidence) {
+  std::vector<double> offered;
+  for (const std::vector<uint64_t>& series : evidence.hosts.offered_bytes) {
+    offered.resize(std::max(offered.size(), series.size()));
+    std::transform(series.begin(), series.end(), offered.begin(), offered.begin(), std::plus());
+  }
+  const std::vector<uint64_t>& received = evidence.hosts.received_bytes;
+  const auto received_end = received.begin() + std::min(std::ssize(received), std::ssize(offered));
+  const double offered_bytes = std::accumulate(offered.begin(), offered.end(), 0.0);
+  const double received_bytes = std::accumulate(received.begin(), received_end, 0.0);
+  const double bin_s = ToSeconds(kBinPeriods * evidence.probe_period());
+  const double duration_s = bin_s * static_cast<double>(offered.size());
+  return {{"offered_bps", Divide(8 * offered_bytes, duration_s)},
+          {"achieved_bps", Divide(8 * received_bytes, duration_s)},
+          {"achieved_share", Divide(received_bytes, offered_bytes)},
+          {"peak_offered_bps", offered.empty() ? 0 : 8 * std::ranges::max(offered) / bin_s},
+          {"peak_achieved_bps", received.empty() ? 0 : 8.0 * std::ranges::max(received) / bin_s}};
+}
+
+void AddMachineLoad(const Evidence& evidence, Json& summary) {
+  const FabricEvidence& fabric = evidence.fabric;
+  const double mean_late_share =
+      Divide(fabric.totals.late_time_ns, static_cast<double>(fabric.active_duration.count()) *
+                                             static_cast<double>(fabric.switches.size()));
+  const bool are_hosts_late = evidence.hosts.lateness.GetQuantile(1 - kLateHostWakeUpLimit) >
+                              2 * GetLatenessThreshold(evidence.topology.settings);
+  summary["cpu_limited"] = !evidence.info.is_simulated &&
+                           (mean_late_share > kMeanLateShareLimit ||
+                            fabric.totals.max_late_share > kMaxLateShareLimit || are_hosts_late);
+  summary["load"] = SummarizeLoad(evidence);
+  Duration longest_pause{};
+  for (const UnplannedPause& pause : fabric.unplanned_pauses) {
+    longest_pause = std::max(longest_pause, pause.end - pause.begin);
+  }
+  summary["lateness"] = {{"switches_s", ToJson(fabric.totals.lateness)},
+                         {"hosts_s", ToJson(evidence.hosts.lateness)},
+                         {"mean_late_share", mean_late_share},
+                         {"max_late_share", fabric.totals.max_late_share},
+                         {"unplanned_pauses", fabric.unplanned_pauses.size()},
+                         {"longest_unplanned_pause_s", ToSeconds(longest_pause)}};
+}
+
+Json SummarizeSwitches(const Evidence& evidence) {
+  const FabricEvidence& fabric = evidence.fabric;
+  const SwitchTotals& totals = fabric.totals;
+  const double period_count = ToSeconds(fabric.duration) / ToSeconds(evidence.probe_period());
+  return {{"accepted", totals.accepted},
+          {"confirmed", totals.confirmed},
+          {"delivered", totals.delivered},
+          {"in_custody", totals.final_in_custody + totals.paused_in_custody},
+          {"dropped", ToJson(totals.dropped)},
+          {"unconfirmed", ToJson(totals.unconfirmed)},
+          {"discarded_copies", ToJson(totals.discarded)},
+          {"hashed_packets", ToJson(totals.hashed_packets)},
+          {"retransmitted", totals.retransmitted},
+          {"retransmitted_byte_share", Divide(totals.retransmitted_bytes, totals.accepted_bytes)},
+          {"resequenced", totals.resequenced},
+          {"resequenced_share", Divide(totals.resequenced, totals.delivered)},
+          {"resequencing_wait_s", ToJson(totals.resequencing_wait)},
+          {"flowlets", totals.ingress_flowlets},
+          {"split_flowlets", totals.split_flowlets},
+          {"whole_flowlet_share",
+           totals.ingress_flowlets == 0
+               ? Json()
+               : Json(1 - Divide(totals.split_flowlets, totals.ingress_flowlets))},
+          {"peak_flowlet_entries", totals.peak_flowlet_entries},
+          {"peak_table_occupancy",
+           Divide(totals.peak_flowlet_entries, evidence.topology.settings.flowlet_table_size)},
+          {"max_probe_share", totals.max_probe_share},
+          {"probe_bytes_per_period", Divide(totals.probe_bytes, period_count)},
+          {"link_down_count", totals.link_down_count},
+          {"sampled_headers", fabric.sample_count},
+          {"missed_samples", fabric.missed_sample_count},
+          {"max_hop_count", fabric.max_hop_count}};
+}
+
+void AddRunDescription(const Evidence& evidence, Json& summary) {
+  const Topology& topology = evidence.topology;
+  summary["format_version"] = kResultFormatVersion;
+  summary["simulated"] = evidence.info.is_simulated;
+  summary["policy"] = GetName(topology.settings.policy);
+  summary["duration_s"] = ToSeconds(evidence.fabric.duration);
+  summary["probe_period_s"] = ToSeconds(evidence.probe_period());
+  summary["batch_interval_s"] = ToSeconds(topology.settings.batch_interval.value());
+
+  const std::vector<bool> is_covered = ListCoveredSwitches(topology, evidence.fabric);
+  std::set<Ipv4Address> missing_machines;
+  for (size_t id = 0; id < is_covered.size(); ++id) {
+    if (!is_covered[id]) missing_machines.insert(topology.switches[id].endpoint.address);
+  }
+  summary["missing_machines"] = Json::array();
+  for (const Ipv4Address machine : missing_machines) {
+    summary["missing_machines"].push_back(FormatIpv4Address(machine));
+  }
+}
+
+}  // namespace
+
+Json BuildSummary(const RunResult& result) {
+  const Evidence& evidence = result.evidence;
+  Json summary;
+  AddRunDescription(evidence, summary);
+  AddFlows(result, summary);
+  AddPromises(result, summary);
+  AddMachineLoad(evidence, summary);
+  summary["switches"] = SummarizeSwitches(evidence);
+  summary["faults"] = Json::array();
+  for (const FaultRecord& record : evidence.fabric.faults) {
+    summary["faults"].push_back({{"at_s", ToSeconds(record.end)},
+                                 {"action", GetName(record.fault.action)},
+                                 {"target", FormatFaultTarget(record.fault, evidence.topology)},
+                                 {"value", FormatFaultValue(record.fault)},
+                                 {"preceded_run", record.preceded_run}});
+  }
+  for (const auto& [key, value] : FormatSettings(evidence.topology.settings)) {
+    summary["settings"][key] = value;
+  }
+  return summary;
+}
+
+}  // namespace suvi

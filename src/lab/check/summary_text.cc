@@ -1,0 +1,156 @@
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "lab/check/summary.h"
+
+namespace suvi {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+std::string FormatSeconds(double seconds) {
+  if (seconds >= 1) return fmt::format("{:.2f} s", seconds);
+  return fmt::format("{:.{}f} ms", seconds * 1e3, seconds >= 0.01 ? 1 : 2);
+}
+
+std::string FormatShare(double share) {
+  return fmt::format("{:.{}f}%", 100 * share, share > 0 && share < 0.01 ? 3 : 1);
+}
+
+std::string FormatBitRate(double bits_per_second) {
+  return bits_per_second >= 1e9 ? fmt::format("{:.2f} Gbit/s", bits_per_second / 1e9)
+                                : fmt::format("{:.1f} Mbit/s", bits_per_second / 1e6);
+}
+
+void AddCompletionRows(const Json& summary, std::vector<SummaryRow>& rows) {
+  const Json& flows = summary["flows"];
+  const bool has_times = flows["completed"] != 0;
+  rows.push_back({"Flows completed", flows["completed"].dump() + " of " + flows["total"].dump()});
+  for (const char* key : {"p50", "p99", "max"}) {
+    rows.push_back({fmt::format("Completion time, {}", key),
+                    has_times ? FormatSeconds(summary["fct_s"][key]) : "-"});
+  }
+  for (const char* key : {"p50", "p99"}) {
+    rows.push_back(
+        {fmt::format("Slowdown, {}", key),
+         has_times ? fmt::format("{:.2f}", summary["slowdown"][key].get<double>()) : "-"});
+  }
+
+  double longest_s = 0;
+  double duration_sum_s = 0;
+  double bound_sum_s = 0;
+  size_t incomplete_count = 0;
+  for (const Json& job : summary["jobs"]) {
+    if (job["duration_s"].is_null() || job["lower_bound_s"].is_null()) {
+      ++incomplete_count;
+      continue;
+    }
+    longest_s = std::max<double>(longest_s, job["duration_s"]);
+    duration_sum_s += job["duration_s"].get<double>();
+    bound_sum_s += job["lower_bound_s"].get<double>();
+  }
+  rows.push_back({"Longest job", "-"});
+  rows.push_back({"Job time / lower bound", "-"});
+  if (incomplete_count > 0) {
+    // A job's other flows may have completed on the machines that are missing.
+    if (!summary["missing_machines"].empty()) return;
+    rows.end()[-2].value = fmt::format("{} incomplete", incomplete_count);
+  } else if (bound_sum_s > 0) {
+    rows.end()[-2].value = FormatSeconds(longest_s);
+    rows.back().value = fmt::format("{:.2f}", duration_sum_s / bound_sum_s);
+  }
+}
+
+void AddFabricRows(const Json& summary, std::vector<SummaryRow>& rows) {
+  const Json& packets = summary["packets"];
+  const Json& switches = summary["switches"];
+  const Json& failover = summary["failover"];
+  const bool has_failover = failover["links"] != 0;
+  rows.insert(
+      rows.end(),
+      {{"Packets sent", packets["sent"].dump()},
+       {"Packets reordered", packets["reordered"].dump()},
+       {"Packets missing", packets["missing"].is_null() ? "-" : packets["missing"].dump()},
+       {"Bytes retransmitted", FormatShare(switches["retransmitted_byte_share"])},
+       {"Flowlets left whole",
+        switches["flowlets"] == 0 ? "-" : FormatShare(switches["whole_flowlet_share"])},
+       {"Packets resequenced", FormatShare(switches["resequenced_share"])},
+       {"Resequencing wait, p99",
+        switches["resequenced"] == 0 ? "-" : FormatSeconds(switches["resequencing_wait_s"]["p99"])},
+       {"Slowest failover",
+        has_failover ? fmt::format("{:.1f} periods, {}", failover["max_periods"].get<double>(),
+                                   FormatSeconds(failover["max_s"]))
+                     : "-"},
+       {"Longest delivery gap",
+        has_failover ? FormatSeconds(failover["longest_delivery_gap_s"]) : "-"},
+       {"Offered load", FormatBitRate(summary["load"]["offered_bps"])},
+       {"Achieved load", FormatBitRate(summary["load"]["achieved_bps"])},
+       {"Switch lateness, p99",
+        summary["simulated"] ? "-" : FormatSeconds(summary["lateness"]["switches_s"]["p99"])},
+       {"CPU-limited", summary["cpu_limited"] ? "yes" : "no"},
+       {"Time base", summary["simulated"] ? "simulated" : "real"}});
+}
+
+}  // namespace
+
+std::vector<SummaryRow> FormatSummaryRows(const Json& summary) {
+  std::vector<SummaryRow> rows;
+  AddCompletionRows(summary, rows);
+  AddFabricRows(summary, rows);
+  return rows;
+}
+
+std::vector<std::string> FormatSummaryNotes(const Json& summary) {
+  constexpr size_t kPrintedViolationCount = 3;
+  std::vector<std::string> notes;
+  for (const auto& [name, details] : summary["promise_details"].items()) {
+    const size_t count = details["violation_count"];
+    const size_t printed_count = std::min(details["violations"].size(), kPrintedViolationCount);
+    for (size_t index = 0; index < printed_count; ++index) {
+      notes.push_back(fmt::format("{}: {}", name, details["violations"][index].get<std::string>()));
+    }
+    if (count > printed_count) {
+      notes.push_back(fmt::format("{}: {} more violations", name, count - printed_count));
+    }
+  }
+  if (const std::vector<std::string> machines = summary["missing_machines"]; !machines.empty()) {
+    notes.push_back(
+        fmt::format("no result from {} machine{}, whose hosts and counters are left out: {}",
+                    machines.size(), machines.size() == 1 ? "" : "s", fmt::join(machines, ", ")));
+  }
+  const Json& lateness = summary["lateness"];
+  if (summary["cpu_limited"]) {
+    notes.push_back(fmt::format(
+        "CPU-limited: the machine set the pace, not the link rates. Switches ran late for {} of "
+        "the time (the worst one for {}), and hosts by {} at p99. Use lower rates or a longer "
+        "batch_interval",
+        FormatShare(lateness["mean_late_share"]), FormatShare(lateness["max_late_share"]),
+        FormatSeconds(lateness["hosts_s"]["p99"])));
+  }
+  if (lateness["unplanned_pauses"] != 0) {
+    notes.push_back(fmt::format("{} unplanned pauses of switches, the longest of {}",
+                                lateness["unplanned_pauses"].dump(),
+                                FormatSeconds(lateness["longest_unplanned_pause_s"])));
+  }
+  return notes;
+}
+
+std::string FormatRunResult(const RunResult& result) {
+  const Json summary = BuildSummary(result);
+  std::string text;
+  for (const SummaryRow& row : FormatSummaryRows(summary)) {
+    if (row.value != "-") text += fmt::format("{:<24}{}\n", row.label, row.value);
+  }
+  text += '\n';
+  for (const Promise promise : kPromises) {
+    const Verdict& verdict = result.verdicts[promise];
+    text +=
+        fmt::format("{:<12}{:<15}{}\n", GetName(promise), GetName(verdict.outcome), verdict.detail);
+  }
+  const std::vector<std::string> notes = FormatSummaryNotes(summary);
+  if (!notes.empty()) text += fmt::format("\n{}\n", fmt::join(notes, "\n"));
+  return text;
+}
+
+}  // namespace suvi

@@ -1,0 +1,66 @@
+// The five promises. docs/results.md states how each is judged.
+#pragma once
+
+#include <array>
+
+#include "lab/check/evidence.h"
+
+namespace suvi {
+
+enum class Promise : uint8_t { kOrder, kAccounting, kFailover, kFallback, kBalance };
+template <>
+inline constexpr auto kEnumNames<Promise> =
+    std::to_array<std::string_view>({"order", "accounting", "failover", "fallback", "balance"});
+inline constexpr std::array kPromises = {Promise::kOrder, Promise::kAccounting, Promise::kFailover,
+                                         Promise::kFallback, Promise::kBalance};
+
+enum class Outcome : uint8_t { kNotExercised, kPass, kFail };
+template <>
+inline constexpr auto kEnumNames<Outcome> = std::to_array<std::string_view>({"not_exercised",
+                                                                             "pass", "fail"});
+
+struct Verdict {
+  // Sets `outcome`: a violation fails a verdict whether or not it was exercised otherwise.
+  void Decide(bool is_exercised);
+
+  Outcome outcome = Outcome::kNotExercised;
+  // One line: what was checked, or why nothing was.
+  std::string detail;
+  Violations violations;
+};
+
+struct FailoverFigures {
+  // Wires that carried traffic when their next hop failed.
+  uint64_t wire_count = 0;
+  // From the failure to the last data packet sent to the failed hop.
+  Duration median{};
+  Duration longest{};
+};
+
+struct BalanceFigures {
+  uint64_t steady_window_count = 0;
+  // Windows of single wires that break the rule through flows in fallback.
+  uint64_t fallback_window_count = 0;
+};
+
+struct Verdicts {
+  Verdict& operator[](Promise promise) { return verdicts[static_cast<size_t>(promise)]; }
+  const Verdict& operator[](Promise promise) const {
+    return verdicts[static_cast<size_t>(promise)];
+  }
+  [[nodiscard]] bool HasBrokenPromise() const;
+
+  std::array<Verdict, kPromises.size()> verdicts;
+  FailoverFigures failover;
+  BalanceFigures balance;
+};
+
+// With evidence of only some machines, checks that need the others' are left out, and a verdict
+// that rests on such a check is kNotExercised unless another check fails.
+Verdicts JudgePromises(const Evidence& evidence);
+
+// Two parts of JudgePromises.
+Verdict JudgeAccounting(const Evidence& evidence);
+Verdict JudgeBalance(const Evidence& evidence, BalanceFigures& figures);
+
+}  // namespace suvi

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "emulation/shared_state.h"
+#include "lab/check/fabric_state.h"
+
+namespace suvi {
+
+// The part of a fabric that one collector reads, shared by its monitors.
+struct WatchedFabric {
+  [[nodiscard]] Duration probe_period() const { return topology.settings.probe_period.value(); }
+  // The sender of `wire` must be local.
+  [[nodiscard]] const SharedState& GetSenderState(WireIndex wire) const {
+    return *states[GetSender(topology, wire)];
+  }
+  [[nodiscard]] const WireCounters& GetCounters(WireIndex wire) const {
+    return GetSenderState(wire).GetWireCounters(GetSenderPort(topology, wire));
+  }
+  [[nodiscard]] const WireControl& GetControl(WireIndex wire) const {
+    return GetSenderState(wire).GetWireControl(GetSenderPort(topology, wire));
+  }
+
+  const Topology& topology;
+  // Indexed by SwitchId; empty for switches on other machines.
+  std::vector<std::optional<SharedState>> states;
+  TimePoint start_time;
+  // The local switches, and the wires on which they send.
+  std::vector<SwitchId> switches;
+  std::vector<WireIndex> wires;
+};
+
+}  // namespace suvi

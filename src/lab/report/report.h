@@ -1,0 +1,27 @@
+// Merges the results of machines and compares runs.
+#pragma once
+
+#include <filesystem>
+#include <span>
+
+#include "lab/check/run_result.h"
+
+namespace suvi {
+
+struct LabeledRun {
+  std::string label;
+  RunResult result;
+};
+
+// Reads output directories, and merges those that hold machines' parts of one run. A directory
+// without a result stands for its subdirectories, so the output of `suvi compare` can be named.
+// Runs are labeled by their policies if those differ, and otherwise by their directories.
+std::vector<LabeledRun> ReadRuns(std::span<const std::filesystem::path> directories);
+
+// Returns a table with one column for each run, followed by the runs' violations and warnings.
+std::string FormatComparison(std::span<const LabeledRun> runs);
+
+// Writes one self-contained page. Throws OperationError if the write fails.
+void WriteHtmlReport(std::span<const LabeledRun> runs, const std::filesystem::path& path);
+
+}  // namespace suvi

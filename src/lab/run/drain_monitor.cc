@@ -1,0 +1,61 @@
+#include "lab/run/drain_monitor.h"
+
+#include "management/topology/resolve.h"
+
+namespace suvi {
+
+DrainMonitor::DrainMonitor(const Fabric& fabric, const HostRunner& hosts)
+    : fabric_(fabric),
+      hosts_(hosts),
+      initial_totals_(ReadTotals()),
+      round_trip_(ComputeRoundTrip(fabric.topology())) {}
+
+DrainMonitor::Totals DrainMonitor::ReadTotals() const {
+  Totals totals;
+  for (const SwitchId id : fabric_.local_switches()) {
+    const SharedState state = fabric_.GetSharedState(id);
+    totals.accepted += state.counters().accepted.Get();
+    totals.delivered += state.counters().delivered.Get();
+    // Only ReadCounters knows that a dead ToR holds nothing.
+    if (state.counters().GetInCustody() != 0) {
+      totals.in_custody += fabric_.ReadCounters(id).GetInCustody();
+    }
+    for (size_t port = 0; port < state.port_count(); ++port) {
+      totals.forwarded += state.GetWireCounters(port).tx_data_packets.Get();
+    }
+  }
+  return totals;
+}
+
+Duration DrainMonitor::GetIdleTimeout(const Totals& totals) const {
+  // A stalled or backlogged machine can still send notices, which are lost if these hosts have
+  // left. It counts as alive for the silence timeout, as it does while flows run.
+  if (fabric_.local_switches().size() < fabric_.topology().switches.size()) {
+    return hosts_.session().GetSilenceTimeout();
+  }
+  const Duration timeout = 2 * round_trip_ + 2 * fabric_.topology().settings.probe_period.value();
+  // A stalled ToR or host thread has not read its frames yet.
+  const bool has_unread_frames =
+      totals.accepted - initial_totals_.accepted < hosts_.GetSentCount() ||
+      totals.delivered - initial_totals_.delivered > hosts_.GetReceivedCount();
+  return has_unread_frames ? timeout + std::chrono::seconds(1) : timeout;
+}
+
+bool DrainMonitor::IsDrained(TimePoint now) {
+  const Totals totals = ReadTotals();
+  // Without hosts, only the wires show that other machines are still sending.
+  const bool has_hosts = !hosts_.session().GetActiveHosts().empty();
+  const uint64_t activity_count =
+      has_hosts ? hosts_.GetSentCount() + hosts_.GetReceivedCount() : totals.forwarded;
+  if (std::exchange(activity_count_, activity_count) != activity_count || totals.in_custody != 0) {
+    last_activity_time_ = now;
+  }
+
+  const Duration idle_timeout = GetIdleTimeout(totals);
+  if (has_hosts && deadline_ == kNever) {
+    deadline_ = now + 2 * fabric_.topology().settings.hold_timeout + 2 * idle_timeout;
+  }
+  return now - last_activity_time_ >= idle_timeout || now >= deadline_;
+}
+
+}  // namespace suvi

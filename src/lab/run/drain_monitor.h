@@ -1,0 +1,41 @@
+#pragma once
+
+#include "lab/run/host_runner.h"
+
+namespace suvi {
+
+// Decides when the fabric has emptied after the last flow, so that the hosts' totals can be
+// compared with the switches' counters.
+class DrainMonitor {
+ public:
+  // Create it before the first packet. `fabric` and `hosts` must outlive it.
+  DrainMonitor(const Fabric& fabric, const HostRunner& hosts);
+
+  // Call repeatedly once the flows have ended. Also returns true when the fabric has had time to
+  // give up every packet, because a paused ToR or another client can keep it from emptying.
+  bool IsDrained(TimePoint now);
+  // When IsDrained last saw traffic or packets in custody.
+  [[nodiscard]] TimePoint last_activity_time() const { return last_activity_time_; }
+
+ private:
+  struct Totals {
+    uint64_t accepted = 0;
+    uint64_t delivered = 0;
+    uint64_t in_custody = 0;
+    uint64_t forwarded = 0;
+  };
+
+  [[nodiscard]] Totals ReadTotals() const;
+  // Returns how long the hosts and ToRs must be idle before the fabric counts as empty.
+  [[nodiscard]] Duration GetIdleTimeout(const Totals& totals) const;
+
+  const Fabric& fabric_;
+  const HostRunner& hosts_;
+  const Totals initial_totals_;
+  const Duration round_trip_;
+  TimePoint deadline_ = kNever;
+  TimePoint last_activity_time_;
+  uint64_t activity_count_ = UINT64_MAX;
+};
+
+}  // namespace suvi

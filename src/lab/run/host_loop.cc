@@ -1,0 +1,88 @@
+#include "lab/run/host_loop.h"
+
+#include <sys/eventfd.h>
+#include <sys/prctl.h>
+
+#include <thread>
+
+#include "base/errors.h"
+#include "base/system_time.h"
+
+namespace suvi {
+
+HostLoop::HostLoop(Duration batch_interval)
+    : batch_interval_(batch_interval),
+      wake_event_(CheckSystemCall(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")),
+      descriptors_{{wake_event_.get(), POLLIN}},
+      buffer_(HostConnection::kBufferSize) {}
+
+void HostLoop::AddConnection(HostConnection connection) {
+  deadlines_.push_back(connection.GetDeadline());
+  descriptors_.insert(descriptors_.end() - 1, {connection.socket().get(), POLLIN});
+  connections_.push_back(std::move(connection));
+}
+
+void HostLoop::Wake() {
+  if (!is_wake_pending_.exchange(true)) eventfd_write(wake_event_.get(), 1);
+}
+
+void HostLoop::Run(const std::stop_token& stop_token) {
+  // The default slack of 50 us is as long as the shortest batch interval.
+  prctl(PR_SET_TIMERSLACK, std::max<int64_t>(batch_interval_.count() / 16, 1));
+  const std::stop_callback wake_on_stop(stop_token, [this] { Wake(); });
+  TimePoint earliest_time = GetMonotonicTime();
+  while (!stop_token.stop_requested()) {
+    const TimePoint deadline = std::max(std::ranges::min(deadlines_), earliest_time);
+    std::this_thread::sleep_until(earliest_time);
+    WaitForEvents(deadline);
+
+    const TimePoint pass_time = GetMonotonicTime();
+    lateness_.Record(pass_time - std::min(deadline, pass_time));
+    earliest_time = pass_time + batch_interval_;
+    ServeDueConnections(pass_time);
+  }
+  for (HostConnection& connection : connections_) {
+    connection.ReadFrames(GetMonotonicTime(), buffer_);
+    connection.Close(GetMonotonicTime());
+  }
+}
+
+void HostLoop::WaitForEvents(TimePoint deadline) {
+  const timespec timeout = ToTimespec(deadline - std::min(deadline, GetMonotonicTime()));
+  CheckSystemCall(
+      TEMP_FAILURE_RETRY(ppoll(descriptors_.data(), descriptors_.size(), &timeout, nullptr)),
+      "ppoll");
+  if (descriptors_.back().revents == 0) return;
+  eventfd_t count = 0;
+  eventfd_read(wake_event_.get(), &count);
+  is_wake_pending_ = false;
+  std::ranges::transform(connections_, deadlines_.begin(), &HostConnection::GetDeadline);
+}
+
+void HostLoop::ServeDueConnections(TimePoint pass_time) {
+  due_indexes_.clear();
+  for (size_t index = 0; index < connections_.size(); ++index) {
+    if (descriptors_[index].revents != 0 || deadlines_[index] <= pass_time) {
+      due_indexes_.push_back(index);
+    }
+  }
+  // The switches evict the hosts' state between passes. In short loops its cache misses overlap.
+  for (const size_t index : due_indexes_) connections_[index].host().PrefetchState();
+  for (const size_t index : due_indexes_) connections_[index].host().PrefetchDueFlows(pass_time);
+  for (const size_t index : due_indexes_) ServeConnection(index, GetMonotonicTime());
+}
+
+void HostLoop::ServeConnection(size_t index, TimePoint now) {
+  HostConnection& connection = connections_[index];
+  const HostTotals& totals = connection.host().totals();
+  const HostTotals previous_totals = totals;
+  if (descriptors_[index].revents != 0) connection.ReadFrames(now, buffer_);
+  connection.ConnectIfDue(now);
+  connection.WriteFrames(now, buffer_);
+  descriptors_[index].fd = connection.socket().get();
+  deadlines_[index] = connection.GetDeadline();
+  sent_count_.Add(totals.sent_packets - previous_totals.sent_packets);
+  received_count_.Add(totals.received_packets - previous_totals.received_packets);
+}
+
+}  // namespace suvi

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <poll.h>
+
+#include <stop_token>
+
+#include "base/switch_counters.h"
+#include "lab/run/host_connection.h"
+
+namespace suvi {
+
+// The event loop of one thread's hosts. It wakes for input, for a host's deadline or for Wake, but
+// at most once in each batch interval: system calls and wake-ups, not packets, are its cost.
+class HostLoop {
+ public:
+  explicit HostLoop(Duration batch_interval);
+
+  // Call before Run.
+  void AddConnection(HostConnection connection);
+  // Returns after a stop request, with the connections closed.
+  void Run(const std::stop_token& stop_token);
+
+  // These are thread-safe.
+  // Makes the loop read its hosts' deadlines again.
+  void Wake();
+  [[nodiscard]] uint64_t sent_count() const { return sent_count_.Get(); }
+  [[nodiscard]] uint64_t received_count() const { return received_count_.Get(); }
+  [[nodiscard]] const DurationHistogram& lateness() const { return lateness_; }
+
+ private:
+  // Waits until `deadline` at most, and sets descriptors_ and deadlines_ from the events.
+  void WaitForEvents(TimePoint deadline);
+  void ServeDueConnections(TimePoint pass_time);
+  void ServeConnection(size_t index, TimePoint now);
+
+  Duration batch_interval_;
+  FileDescriptor wake_event_;
+  std::atomic<bool> is_wake_pending_ = false;
+  std::vector<HostConnection> connections_;
+  // Parallel to connections_, and compact because each pass scans them.
+  std::vector<TimePoint> deadlines_;
+  // Parallel to connections_, and then wake_event_. With epoll, every read and write of a ToR would
+  // pay for a callback, also while this thread sleeps.
+  std::vector<pollfd> descriptors_;
+  std::vector<size_t> due_indexes_;
+  std::vector<uint8_t> buffer_;
+  Counter sent_count_;
+  Counter received_count_;
+  DurationHistogram lateness_;
+};
+
+}  // namespace suvi

@@ -1,0 +1,108 @@
+#include "lab/run/host_runner.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "base/errors.h"
+#include "base/system_time.h"
+#include "lab/workload/load_meter.h"
+#include "management/launch/machine.h"
+#include "management/topology/core_count.h"
+
+namespace suvi {
+namespace {
+
+// Besides one for each host and each thread.
+constexpr size_t kSpareDescriptorCount = 16;
+
+// At line rate a thread is at most half busy, as far as half the cores allow. Its pass is also
+// about as short as a switch's batch: the scheduler shares a saturated core equally among threads,
+// so a thread with more work would be the first to fall behind.
+size_t ChooseThreadCount(const Topology& topology, const std::vector<HostIndex>& hosts) {
+  constexpr double kSecondsPerHost = 8e-6;  // One read and one write.
+  constexpr double kSecondsPerByte = 1e-9;
+  constexpr double kMaxPassSeconds = 500e-6;
+  const Duration batch_interval = topology.settings.batch_interval.value();
+  double batch_seconds = 0;
+  for (const HostIndex host : hosts) {
+    batch_seconds += kSecondsPerHost +
+                     kSecondsPerByte * GetHostLinkRate(topology, host).GetBytesIn(batch_interval);
+  }
+  const double busy_cores = batch_seconds / ToSeconds(batch_interval);
+  const double thread_count =
+      std::max(std::min(2 * busy_cores, GetCoreCount() / 2), batch_seconds / kMaxPassSeconds);
+  return std::min(static_cast<size_t>(std::ceil(thread_count)), topology.addresses.rack_count());
+}
+
+}  // namespace
+
+HostRunner::HostRunner(const Fabric& fabric, const FlowTable& flows, uint64_t run_id)
+    : session_(fabric.topology(), flows, MakeTrafficOptions(fabric, run_id)),
+      host_loops_(fabric.topology().addresses.host_count()) {
+  const Topology& topology = fabric.topology();
+  const Duration batch_interval = topology.settings.batch_interval.value();
+  const std::vector<HostIndex>& hosts = session_.GetActiveHosts();
+  const size_t thread_count = ChooseThreadCount(topology, hosts);
+  RaiseDescriptorLimit(hosts.size() + thread_count + kSpareDescriptorCount);
+
+  std::optional<RackId> previous_rack;
+  for (size_t index = 0; index < hosts.size(); ++index) {
+    const HostIndex host = hosts[index];
+    const HostLocation location = GetHostLocation(topology, host);
+    const HostPortConfig& port = topology.switches[location.rack].host_ports[location.port];
+    if (port.is_tap) throw InputError(fmt::format("a flow uses host {}, a TAP port", host));
+    // The hosts of a rack share a thread.
+    if (location.rack != previous_rack && index * thread_count >= loops_.size() * hosts.size()) {
+      loops_.push_back(std::make_unique<HostLoop>(batch_interval));
+    }
+    previous_rack = location.rack;
+    host_loops_[host] = loops_.back().get();
+    loops_.back()->AddConnection(
+        {*session_.FindHost(host), fabric.GetHostSocketPath(host), port.rate, batch_interval});
+  }
+}
+
+TrafficOptions HostRunner::MakeTrafficOptions(const Fabric& fabric, uint64_t run_id) {
+  const Topology& topology = fabric.topology();
+  const std::vector<Ipv4Address> machines = ListMachines(topology);
+  const auto get_machine = [&](SwitchId id) -> uint32_t {
+    return std::ranges::lower_bound(machines, topology.switches[id].endpoint.address) -
+           machines.begin();
+  };
+  TrafficOptions options{.run_id = run_id,
+                         .local_machine = get_machine(fabric.local_switches().front()),
+                         .wake_host = [this](HostIndex host) { host_loops_[host]->Wake(); }};
+  for (size_t rack = 0; rack < topology.addresses.rack_count(); ++rack) {
+    options.rack_machines.push_back(get_machine(rack));
+  }
+  return options;
+}
+
+void HostRunner::Start(TimePoint start_time) {
+  session_.SetStartTime(start_time);
+  for (const std::unique_ptr<HostLoop>& loop : loops_) {
+    threads_.Start([&loop](const std::stop_token& stop_token) { loop->Run(stop_token); });
+  }
+}
+
+HostRecords HostRunner::Stop() {
+  threads_.Stop();
+  HostRecords records = session_.TakeRecords(GetMonotonicTime());
+  for (const std::unique_ptr<HostLoop>& loop : loops_) records.AddLateness(loop->lateness());
+  return records;
+}
+
+uint64_t HostRunner::GetSentCount() const {
+  uint64_t count = 0;
+  for (const std::unique_ptr<HostLoop>& loop : loops_) count += loop->sent_count();
+  return count;
+}
+
+uint64_t HostRunner::GetReceivedCount() const {
+  uint64_t count = 0;
+  for (const std::unique_ptr<HostLoop>& loop : loops_) count += loop->received_count();
+  return count;
+}
+
+}  // namespace suvi

@@ -1,0 +1,172 @@
+#include "lab/run/run.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+
+#include <condition_variable>
+#include <random>
+
+#include "base/errors.h"
+#include "base/random.h"
+#include "base/system_time.h"
+#include "lab/check/evidence_collector.h"
+#include "lab/check/result_files.h"
+#include "lab/run/drain_monitor.h"
+
+namespace suvi {
+namespace {
+
+// Two runs would take the host ports from each other. The lock lasts as long as the descriptor.
+FileDescriptor LockHostPorts(const Fabric& fabric) {
+  const std::filesystem::path path = fabric.directory() / "run.lock";
+  FileDescriptor file(
+      CheckSystemCall(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), path.c_str()));
+  if (flock(file.get(), LOCK_EX | LOCK_NB) < 0) {
+    throw OperationError("another `suvi run` is using this fabric");
+  }
+  return file;
+}
+
+uint64_t ChooseRunId(const Fabric& fabric, const RunOptions& options) {
+  if (options.start_unix_time) return MixBits(options.start_unix_time->count());
+  if (fabric.local_switches().size() < fabric.topology().switches.size()) {
+    throw InputError("the fabric spans several machines, so the run needs --start-at");
+  }
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>()(device);
+}
+
+TimePoint ChooseStartTime(const Fabric& fabric, const RunOptions& options) {
+  const TimePoint now = GetMonotonicTime();
+  // The hosts connect and announce themselves in this time.
+  if (!options.start_unix_time) return now + 20 * fabric.topology().settings.probe_period.value();
+  const Duration delay = *options.start_unix_time - GetUnixTime();
+  if (delay < Duration::zero()) {
+    throw OperationError(
+        fmt::format("--start-at passed {:.3f} s before the run was ready", -ToSeconds(delay)));
+  }
+  return now + delay;
+}
+
+EvidenceCollector CreateCollector(const Fabric& fabric, TimePoint start_time) {
+  std::vector<std::optional<SharedState>> states(fabric.topology().switches.size());
+  CollectorOptions options{.start_time = start_time};
+  for (const SwitchId id : fabric.local_switches()) {
+    states[id] = fabric.GetSharedState(id);
+    const SwitchState state = fabric.GetProcessStatus(id).state;
+    if (state == SwitchState::kRunning) continue;
+    options.initial_faults.push_back(
+        {.action = state == SwitchState::kDead ? FaultAction::kKill : FaultAction::kPause,
+         .target = id});
+  }
+  return {fabric.topology(), std::move(states), options};
+}
+
+// Returns false at once if a stop is requested.
+bool SleepUntil(TimePoint time, const std::stop_token& stop_token) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_until(lock, stop_token, time, [] { return false; });
+  return !stop_token.stop_requested();
+}
+
+// Returns the leading kills and pauses that have the time of the first fault.
+std::span<const Fault> GetSimultaneousStops(std::span<const Fault> faults) {
+  const auto end = std::ranges::find_if_not(faults, [&](const Fault& fault) {
+    return fault.time == faults.front().time &&
+           (fault.action == FaultAction::kKill || fault.action == FaultAction::kPause);
+  });
+  return {faults.begin(), end};
+}
+
+void ApplyFaults(const Fabric& fabric, std::span<const Fault> faults, TimePoint start_time,
+                 EvidenceCollector& collector, const std::stop_token& stop_token) {
+  const auto begin_fault = [&](const Fault& fault) {
+    collector.BeginFault(fault, GetMonotonicTime());
+  };
+  const auto end_fault = [&](const Fault& fault) { collector.EndFault(fault, GetMonotonicTime()); };
+  while (!faults.empty() && SleepUntil(start_time + faults.front().time, stop_token)) {
+    // Other machines date a fault by its row, so it must not wait for the exits of earlier rows.
+    const std::span<const Fault> stops = GetSimultaneousStops(faults);
+    if (stops.empty()) {
+      begin_fault(faults.front());
+      fabric.ApplyFault(faults.front());
+      end_fault(faults.front());
+    } else {
+      std::ranges::for_each(stops, begin_fault);
+      fabric.StopSwitches(stops, end_fault);
+    }
+    faults = faults.subspan(std::max<size_t>(stops.size(), 1));
+  }
+}
+
+// A machine without hosts must not mistake an idle period before this time for the end.
+Duration GetLastStart(const FlowTable& flows) {
+  Duration last_start{};
+  for (const Flow& flow : flows.flows()) last_start = std::max(last_start, flow.start);
+  return last_start;
+}
+
+std::string FormatStatus(Duration elapsed, const TrafficProgress& progress,
+                         std::string_view activity) {
+  std::string status =
+      fmt::format("{:.0f} s, {} of {} flows completed", std::max(ToSeconds(elapsed), 0.0),
+                  progress.completed_count, progress.flow_count);
+  if (progress.incomplete_count > 0) {
+    status += fmt::format(", {} incomplete", progress.incomplete_count);
+  }
+  return status.append(activity);
+}
+
+}  // namespace
+
+RunResult RunFlows(const Fabric& fabric, const FlowTable& flows, const RunOptions& options) {
+  constexpr Duration kCheckInterval = std::chrono::milliseconds(20);
+  // Keeps one short stall from deciding cpu_limited in a very short run.
+  constexpr Duration kActivityMargin = std::chrono::seconds(1);
+  const uint64_t run_id = ChooseRunId(fabric, options);
+  const FileDescriptor lock = LockHostPorts(fabric);
+
+  HostRunner hosts(fabric, flows, run_id);
+  DrainMonitor drain_monitor(fabric, hosts);
+  const TimePoint start_time = ChooseStartTime(fabric, options);
+  const TimePoint earliest_end_time = start_time + GetLastStart(flows);
+  EvidenceCollector collector = CreateCollector(fabric, start_time);
+  hosts.Start(start_time);
+
+  WorkerThreads threads;
+  threads.Start([&](const std::stop_token& stop_token) {
+    ApplyFaults(fabric, options.faults, start_time, collector, stop_token);
+  });
+  threads.Start([&](const std::stop_token& stop_token) {
+    TimePoint poll_time = start_time;
+    while (SleepUntil(poll_time, stop_token)) poll_time = collector.Poll(GetMonotonicTime());
+  });
+
+  for (bool is_drained = false; !is_drained;) {
+    std::this_thread::sleep_for(kCheckInterval);
+    const TimePoint now = GetMonotonicTime();
+    hosts.CheckThreads();
+    const bool has_pending_faults = threads.CountRunning() > 1;
+    std::string_view activity;
+    if (hosts.session().IsFinished() && now >= earliest_end_time) {
+      activity = has_pending_faults ? ", waiting for the last fault" : ", draining";
+      is_drained = !has_pending_faults && drain_monitor.IsDrained(now);
+      if (now - drain_monitor.last_activity_time() < kActivityMargin) collector.RecordActivity(now);
+    }
+    options.on_progress(FormatStatus(now - start_time, hosts.session().GetProgress(), activity));
+  }
+
+  threads.Stop();
+  // Before the hosts leave, because a disconnection can make a ToR give up packets.
+  FabricEvidence evidence = collector.Finish(GetMonotonicTime());
+  const HostRecords records = hosts.Stop();
+  options.on_progress("writing the results");
+  RunResult result =
+      EvaluateRun(fabric.topology(), flows, records, std::move(evidence), {.run_id = run_id});
+  WriteRunResult(result, flows, records, options.output_directory);
+  return result;
+}
+
+}  // namespace suvi

@@ -1,0 +1,1 @@
+suvi_add_module(sim suvi_topology suvi_emulation suvi_workload suvi_check Threads::Threads)

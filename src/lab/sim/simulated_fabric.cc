@@ -1,0 +1,223 @@
+#include "lab/sim/simulated_fabric.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "management/topology/resolve.h"
+
+namespace suvi {
+namespace {
+
+// Not zero, which a switch may use for "never happened".
+constexpr TimePoint kStartTime{std::chrono::seconds(1000)};
+// Handshakes, 15 hops of probes and the restart fallback together take under 100 periods.
+constexpr int kConvergenceTimeoutPeriods = 500;
+
+bool IsConverged(const SimulatedSwitch& process) {
+  const SwitchCounters& counters = process.shared_state().counters();
+  const auto links = std::span(counters.links).first(process.config().ports.size());
+  return process.state() == ProcessState::kRunning &&
+         counters.reachable_rack_count.Get() == process.config().addresses.rack_count() &&
+         counters.is_in_restart_fallback.Get() == 0 &&
+         std::all_of(links.begin(), links.end(),
+                     [](const LinkCounters& link) { return link.is_up.Get() != 0; });
+}
+
+}  // namespace
+
+Duration GetLongestLinkDelay(const Topology& topology) {
+  Duration longest{};
+  for (const TopologyLink& link : topology.links) longest = std::max(longest, link.delay);
+  return longest;
+}
+
+SimulatedFabric::SimulatedFabric(Topology topology, const MachineModel& model, uint64_t seed,
+                                 size_t thread_count)
+    : topology_(std::move(topology)),
+      model_(model),
+      switch_queue_(topology_.switches.size()),
+      host_queue_(topology_.addresses.host_count()),
+      now_(kStartTime),
+      thread_pool_(thread_count) {
+  topology_.settings.underlay_mtu = topology_.settings.underlay_mtu.value_or(kLoopbackMtu);
+  Random random(seed);
+  for (SwitchConfig& config : MakeSwitchConfigs(topology_, FabricKey{})) {
+    for (size_t port = 0; port < config.host_ports.size(); ++port) {
+      config.host_ports[port].is_tap = false;
+      host_locations_.push_back({config.id, static_cast<HostPortIndex>(port)});
+    }
+    switches_.emplace_back(std::move(config), model_, random());
+  }
+  // Processes start over one period, so that their probe timers have different phases.
+  std::vector<std::pair<TimePoint, SwitchId>> starts;
+  for (const SimulatedSwitch& process : switches_) {
+    starts.emplace_back(now_ + Duration(random() % probe_period().count()), process.config().id);
+  }
+  std::sort(starts.begin(), starts.end());
+  for (const auto& [time, id] : starts) {
+    RunUntil(time);
+    ApplyFault({.action = FaultAction::kRestart, .target = id});
+  }
+}
+
+void SimulatedFabric::AttachHosts(HostDriver& hosts) {
+  hosts_ = &hosts;
+  for (HostIndex host = 0; host < host_locations_.size(); ++host) WakeHost(host);
+}
+
+void SimulatedFabric::WakeHost(HostIndex host) { host_queue_.Schedule(host, now_); }
+
+std::shared_ptr<SimulatedConnection> SimulatedFabric::ConnectHost(HostIndex host) {
+  const HostLocation location = host_locations_[host];
+  return switches_[location.rack].AcceptConnection(location.port);
+}
+
+void SimulatedFabric::SetBatchObserver(std::function<void(const SimulatedSwitch&)> observer) {
+  batch_observer_ = std::move(observer);
+}
+
+void SimulatedFabric::SetDatagramFilter(std::function<void(DatagramTrain&)> filter) {
+  datagram_filter_ = std::move(filter);
+}
+
+void SimulatedFabric::ApplyFault(const Fault& fault) {
+  if (!fault.is_link_fault()) {
+    ApplySwitchFault(fault);
+    return;
+  }
+  const std::vector<PortConfig>& ports = switches_[fault.target].config().ports;
+  for (size_t port = 0; port < ports.size(); ++port) {
+    if (ports[port].neighbor != fault.peer) continue;
+    ApplyLinkFault(fault, true, switches_[fault.target].shared_state().GetWireControl(port));
+    ApplyLinkFault(fault, false,
+                   switches_[fault.peer].shared_state().GetWireControl(ports[port].neighbor_port));
+  }
+}
+
+void SimulatedFabric::ApplySwitchFault(const Fault& fault) {
+  SimulatedSwitch& process = switches_[fault.target];
+  if (fault.action == FaultAction::kPause || fault.action == FaultAction::kResume) {
+    process.SetPaused(fault.action == FaultAction::kPause);
+  } else {
+    // A switch saves no state, so a wipe is a restart.
+    process.Kill();
+    if (fault.action != FaultAction::kKill) process.Start(now_);
+    for (size_t port = 0; port < process.config().host_ports.size(); ++port) {
+      WakeHost(topology_.addresses.GetHostIndex({fault.target, static_cast<HostPortIndex>(port)}));
+    }
+  }
+  switch_queue_.Cancel(fault.target);
+  ScheduleSwitch(fault.target);
+}
+
+void SimulatedFabric::RunUntil(TimePoint end_time) {
+  while (true) {
+    const TimePoint time = std::min(switch_queue_.GetNextTime(), host_queue_.GetNextTime());
+    if (time >= end_time) break;
+    now_ = time;
+    RunSwitches(std::min(time + model_.datagram_latency, end_time));
+    RunHosts();
+  }
+  now_ = std::max(now_, end_time);
+}
+
+bool SimulatedFabric::WaitUntil(const std::function<bool()>& condition, Duration timeout) {
+  const TimePoint deadline = now_ + timeout;
+  while (!condition()) {
+    if (now_ >= deadline) return false;
+    RunFor(probe_period());
+  }
+  return true;
+}
+
+void SimulatedFabric::WaitUntilConverged() {
+  if (!WaitUntil([this] { return FindUnconvergedSwitch() == nullptr; },
+                 (probe_period() + GetLongestLinkDelay(topology_)) * kConvergenceTimeoutPeriods)) {
+    throw OperationError(fmt::format(
+        "the simulated fabric did not converge in {} probe periods: {} lacks a link or a route",
+        kConvergenceTimeoutPeriods, FindUnconvergedSwitch()->config().name));
+  }
+}
+
+const SimulatedSwitch* SimulatedFabric::FindUnconvergedSwitch() const {
+  const auto found = std::find_if_not(switches_.begin(), switches_.end(), IsConverged);
+  return found == switches_.end() ? nullptr : &*found;
+}
+
+bool SimulatedFabric::IsIdle() const {
+  return std::all_of(switches_.begin(), switches_.end(), [](const SimulatedSwitch& process) {
+    return process.state() != ProcessState::kRunning || process.core().IsIdle();
+  });
+}
+
+void SimulatedFabric::RunSwitches(TimePoint round_end) {
+  due_switches_.clear();
+  while (switch_queue_.GetNextTime() < round_end) {
+    now_ = switch_queue_.GetNextTime();
+    due_switches_.push_back({static_cast<SwitchId>(switch_queue_.PopActor()), now_});
+  }
+  thread_pool_.ForEachIndex(due_switches_.size(), [this](size_t index) {
+    switches_[due_switches_[index].id].RunBatch(due_switches_[index].time);
+  });
+  for (const DueSwitch& due : due_switches_) DeliverEffects(switches_[due.id]);
+}
+
+void SimulatedFabric::DeliverEffects(SimulatedSwitch& process) {
+  BatchEffects& effects = process.effects();
+  for (DatagramTrain& train : effects.trains) {
+    if (datagram_filter_) datagram_filter_(train);
+    const SwitchId destination = train.destination;
+    switches_[destination].Receive(std::move(train));
+    ScheduleSwitch(destination);
+  }
+  for (const HostIndex host : effects.woken_hosts) WakeHost(host);
+  effects.trains.clear();
+  effects.woken_hosts.clear();
+  ScheduleSwitch(process.config().id);
+  if (batch_observer_) batch_observer_(process);
+}
+
+void SimulatedFabric::RunHosts() {
+  due_hosts_.clear();
+  while (host_queue_.GetNextTime() <= now_) due_hosts_.push_back({host_queue_.PopActor()});
+  if (hosts_ == nullptr || due_hosts_.empty()) return;
+  std::sort(due_hosts_.begin(), due_hosts_.end(),
+            [](const DueHost& left, const DueHost& right) { return left.index < right.index; });
+  const auto get_rack = [this](size_t index) {
+    return host_locations_[due_hosts_[index].index].rack;
+  };
+  rack_starts_.clear();
+  for (size_t index = 0; index < due_hosts_.size(); ++index) {
+    if (index == 0 || get_rack(index) != get_rack(index - 1)) rack_starts_.push_back(index);
+  }
+
+  if (hosts_->AreRacksIndependent()) {
+    thread_pool_.ForEachIndex(rack_starts_.size(),
+                              [this](size_t index) { RunRackHosts(rack_starts_[index]); });
+  } else {
+    for (const size_t first : rack_starts_) RunRackHosts(first);
+  }
+  // Virtual time must advance even if a host keeps returning a past deadline.
+  for (const DueHost& due : due_hosts_) {
+    host_queue_.Schedule(due.index, std::max(due.deadline, now_ + Duration(1)));
+  }
+  for (const size_t first : rack_starts_) ScheduleSwitch(get_rack(first));
+}
+
+void SimulatedFabric::RunRackHosts(size_t first) {
+  const RackId rack = host_locations_[due_hosts_[first].index].rack;
+  for (DueHost& due : std::span(due_hosts_).subspan(first)) {
+    const HostLocation location = host_locations_[due.index];
+    if (location.rack != rack) break;
+    due.deadline = hosts_->RunHost(due.index, now_);
+    switches_[rack].NoticeHostActivity(location.port, now_);
+  }
+}
+
+void SimulatedFabric::ScheduleSwitch(SwitchId id) {
+  switch_queue_.Schedule(id, switches_[id].GetWakeTime(now_));
+}
+
+}  // namespace suvi

@@ -1,0 +1,110 @@
+// A whole fabric in virtual time. The same topology, machine model, seed and sequence of calls
+// always give the same result, on any number of threads.
+//
+// Time advances in rounds no longer than MachineModel::datagram_latency, so nothing that a switch
+// sends arrives in the same round. The switches that are due run independently; their output is
+// delivered in a fixed order; and then the hosts that are due run, at the round's last instant.
+#pragma once
+
+#include <functional>
+
+#include "emulation/fault.h"
+#include "lab/sim/simulated_switch.h"
+#include "lab/sim/thread_pool.h"
+#include "lab/sim/wake_queue.h"
+#include "management/topology/topology.h"
+
+namespace suvi {
+
+Duration GetLongestLinkDelay(const Topology& topology);
+
+// Whatever is attached to the host ports.
+class HostDriver {
+ public:
+  virtual ~HostDriver() = default;
+  // Called at the time that the previous call returned, and whenever the host's connection becomes
+  // readable or writable or its ToR starts or dies.
+  virtual TimePoint RunHost(HostIndex host, TimePoint now) = 0;
+  // True if hosts of different racks do not affect each other, and RunHost never calls WakeHost.
+  [[nodiscard]] virtual bool AreRacksIndependent() const { return false; }
+};
+
+class SimulatedFabric {
+ public:
+  // Starts every switch. `topology` must have probe_period and batch_interval resolved.
+  SimulatedFabric(Topology topology, const MachineModel& model, uint64_t seed,
+                  size_t thread_count = 1);
+  SimulatedFabric(const SimulatedFabric&) = delete;
+  SimulatedFabric& operator=(const SimulatedFabric&) = delete;
+
+  [[nodiscard]] const Topology& topology() const { return topology_; }
+  [[nodiscard]] Duration probe_period() const { return topology_.settings.probe_period.value(); }
+  [[nodiscard]] TimePoint now() const { return now_; }
+  [[nodiscard]] const std::deque<SimulatedSwitch>& switches() const { return switches_; }
+  // Changes take effect at once.
+  MachineModel& model() { return model_; }
+
+  // `hosts` must live until DetachHosts, or until the last call that advances time.
+  void AttachHosts(HostDriver& hosts);
+  void DetachHosts() { hosts_ = nullptr; }
+  void WakeHost(HostIndex host);
+  // Returns null while the host's ToR is dead.
+  std::shared_ptr<SimulatedConnection> ConnectHost(HostIndex host);
+  // `observer` is called after each batch of each switch.
+  void SetBatchObserver(std::function<void(const SimulatedSwitch&)> observer);
+  // `filter` may change the bytes of each train before it is delivered.
+  void SetDatagramFilter(std::function<void(DatagramTrain&)> filter);
+
+  // Applies `fault` now, whatever its time.
+  void ApplyFault(const Fault& fault);
+
+  void RunUntil(TimePoint end_time);
+  void RunFor(Duration duration) { RunUntil(now_ + duration); }
+  // Runs until `condition`, which is tested once per probe period, is true. Returns false if
+  // `timeout` expires first.
+  bool WaitUntil(const std::function<bool()>& condition, Duration timeout);
+  // Throws OperationError, naming a switch, if the fabric does not converge.
+  void WaitUntilConverged();
+
+  // Returns a switch that lacks a link or a route or still hashes after its start; null if none.
+  [[nodiscard]] const SimulatedSwitch* FindUnconvergedSwitch() const;
+  // True if no running switch holds a packet.
+  [[nodiscard]] bool IsIdle() const;
+
+ private:
+  struct DueSwitch {
+    SwitchId id;
+    TimePoint time;
+  };
+  struct DueHost {
+    HostIndex index;
+    TimePoint deadline;
+  };
+
+  void RunSwitches(TimePoint round_end);
+  void DeliverEffects(SimulatedSwitch& process);
+  void RunHosts();
+  // Runs the hosts of one rack, from due_hosts_[first] on.
+  void RunRackHosts(size_t first);
+  void ScheduleSwitch(SwitchId id);
+  void ApplySwitchFault(const Fault& fault);
+
+  Topology topology_;
+  MachineModel model_;
+  std::deque<SimulatedSwitch> switches_;
+  std::vector<HostLocation> host_locations_;
+  WakeQueue switch_queue_;
+  WakeQueue host_queue_;
+  TimePoint now_;
+  HostDriver* hosts_ = nullptr;
+  std::function<void(const SimulatedSwitch&)> batch_observer_;
+  std::function<void(DatagramTrain&)> datagram_filter_;
+  ThreadPool thread_pool_;
+
+  // The current round. Hosts ascend, and rack_starts_ indexes the first of each rack.
+  std::vector<DueSwitch> due_switches_;
+  std::vector<DueHost> due_hosts_;
+  std::vector<size_t> rack_starts_;
+};
+
+}  // namespace suvi

@@ -1,0 +1,230 @@
+#include "lab/sim/simulated_switch.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace suvi {
+namespace {
+
+// net.core.rmem_max on stock Debian.
+constexpr size_t kStockSocketBufferBytes = 212'992;
+
+Bytes GetBytes(const iovec& piece) {
+  return {static_cast<const uint8_t*>(piece.iov_base), piece.iov_len};
+}
+
+Duration Scale(Duration duration, double factor) {
+  return std::chrono::duration_cast<Duration>(duration * factor);
+}
+
+template <typename Visitor>
+void ForEachDatagram(const DatagramTrain& train, Visitor visit) {
+  for (Bytes rest = train.bytes; !rest.empty();) {
+    const size_t size = std::min(train.datagram_size, rest.size());
+    visit(rest.first(size));
+    rest = rest.subspan(size);
+  }
+}
+
+}  // namespace
+
+SimulatedSwitch::SimulatedSwitch(SwitchConfig config, const MachineModel& model, uint64_t seed)
+    : config_(std::move(config)),
+      model_(model),
+      random_(seed),
+      memory_(MemoryMap::CreateAnonymous(SharedState::GetSize(config_))),
+      shared_state_(SharedState::Initialize(memory_.bytes(), config_)),
+      unread_bytes_(config_.ports.size()),
+      host_ports_(config_.host_ports.size()) {}
+
+void SimulatedSwitch::Start(TimePoint now) {
+  while (!inbox_.empty() && inbox_.front().arrival_time <= now) PopTrain();
+  clock_offset_ = Scale(model_.max_clock_offset, random_.DrawFraction());
+  SwitchOutput& output = *this;
+  core_ = std::make_unique<EmulatedSwitch>(config_, shared_state_, output, random_(),
+                                           now + clock_offset_);
+  state_ = ProcessState::kRunning;
+  deadline_ = earliest_batch_time_ = now;
+}
+
+void SimulatedSwitch::Kill() {
+  state_ = ProcessState::kDead;
+  core_.reset();
+  for (HostPort& port : host_ports_) {
+    for (const auto& connection : port.connections) {
+      connection->is_closed = connection->is_reset = true;
+    }
+    port = {};
+  }
+}
+
+void SimulatedSwitch::SetPaused(bool is_paused) {
+  if (state_ == ProcessState::kDead) return;
+  state_ = is_paused ? ProcessState::kPaused : ProcessState::kRunning;
+}
+
+void SimulatedSwitch::Receive(DatagramTrain train) {
+  const size_t capacity = model_.socket_buffer_bytes.value_or(std::max<size_t>(
+      kStockSocketBufferBytes,
+      std::lround(config_.ports[train.port].rate.GetBytesIn(config_.probe_period()))));
+  size_t& unread_bytes = unread_bytes_[train.port];
+  // Like Linux, admit whatever arrives while the buffer is not yet over its limit.
+  if (unread_bytes > capacity) return;
+  unread_bytes += train.bytes.size();
+
+  auto position = inbox_.end();
+  while (position != inbox_.begin() && std::prev(position)->arrival_time > train.arrival_time) {
+    --position;
+  }
+  inbox_.insert(position, std::move(train));
+}
+
+std::shared_ptr<SimulatedConnection> SimulatedSwitch::AcceptConnection(HostPortIndex port) {
+  if (state_ == ProcessState::kDead) return nullptr;
+  return host_ports_[port].connections.emplace_back(
+      std::make_shared<SimulatedConnection>(model_.stream_buffer_bytes));
+}
+
+void SimulatedSwitch::NoticeHostActivity(HostPortIndex port, TimePoint now) {
+  if (now < deadline_ && IsHostPortReady(port)) deadline_ = now;
+}
+
+TimePoint SimulatedSwitch::GetWakeTime(TimePoint now) const {
+  const TimePoint ready_time =
+      inbox_.empty() ? deadline_ : std::min(deadline_, inbox_.front().arrival_time);
+  if (state_ != ProcessState::kRunning || ready_time == kNever) return kNever;
+  return std::max(now, std::max(ready_time, earliest_batch_time_) + wake_jitter_);
+}
+
+void SimulatedSwitch::RunBatch(TimePoint now) {
+  now_ = now;
+  core_->BeginBatch(now + clock_offset_);
+  ReadDatagrams();
+  for (size_t port = 0; port < host_ports_.size(); ++port) UpdateOutputConnection(port);
+  core_->DeliverFrames();
+  for (size_t port = 0; port < host_ports_.size(); ++port) ReadHostPort(port);
+  const TimePoint local_deadline = core_->FinishBatch();
+
+  deadline_ = local_deadline == kNever
+                  ? kNever
+                  : std::max(local_deadline, now + clock_offset_) - clock_offset_;
+  for (size_t port = 0; port < host_ports_.size(); ++port) NoticeHostActivity(port, now);
+  // Virtual time must advance even if batch_interval is zero.
+  earliest_batch_time_ =
+      now + std::max<Duration>(config_.batch_interval(), std::chrono::microseconds(1));
+  wake_jitter_ =
+      Scale(config_.batch_interval(), model_.wake_jitter_fraction * random_.DrawFraction());
+  if (random_.DrawFraction() < model_.stall_probability) {
+    wake_jitter_ += DrawLogUniform(model_.max_stall);
+  }
+}
+
+void SimulatedSwitch::SendDatagrams(PortIndex port, const DatagramBatch& batch) {
+  const PortConfig& link = config_.ports[port];
+  DatagramTrain train{now_ + model_.datagram_latency, link.neighbor, link.neighbor_port,
+                      batch.datagram_size};
+  train.bytes.reserve(batch.size);
+  for (const iovec& piece : batch.pieces) {
+    const Bytes bytes = GetBytes(piece);
+    train.bytes.insert(train.bytes.end(), bytes.begin(), bytes.end());
+  }
+  if (model_.loss_probability + model_.duplication_probability + model_.delay_probability > 0) {
+    SendUnreliably(train);
+  } else {
+    effects_.trains.push_back(std::move(train));
+  }
+}
+
+void SimulatedSwitch::SendUnreliably(const DatagramTrain& train) {
+  ForEachDatagram(train, [&](Bytes datagram) {
+    const auto send_copy = [&](bool is_delayed) {
+      const Duration delay = is_delayed ? DrawLogUniform(model_.max_delay) : Duration::zero();
+      effects_.trains.push_back({train.arrival_time + delay,
+                                 train.destination,
+                                 train.port,
+                                 datagram.size(),
+                                 {datagram.begin(), datagram.end()}});
+    };
+    if (random_.DrawFraction() < model_.loss_probability) return;
+    send_copy(random_.DrawFraction() < model_.delay_probability);
+    if (random_.DrawFraction() < model_.duplication_probability) send_copy(true);
+  });
+}
+
+size_t SimulatedSwitch::WriteFrames(HostPortIndex port, std::span<const iovec> frames) {
+  HostPort& host_port = host_ports_[port];
+  StreamPipe& pipe = host_port.output->to_host;
+  if (pipe.GetFreeSpace() > 0) WakeHost(port);
+  size_t written_count = 0;
+  for (const iovec& frame : frames) {
+    size_t& offset = host_port.partial_write_size;
+    offset += pipe.Write(GetBytes(frame).subspan(offset));
+    if (offset < frame.iov_len) break;
+    offset = 0;
+    ++written_count;
+  }
+  host_port.is_write_blocked = written_count < frames.size();
+  return written_count;
+}
+
+void SimulatedSwitch::ReadDatagrams() {
+  while (!inbox_.empty() && inbox_.front().arrival_time <= now_) {
+    const DatagramTrain train = PopTrain();
+    ForEachDatagram(train, [&](Bytes datagram) {
+      core_->HandleDatagram(train.port, datagram, train.arrival_time + clock_offset_);
+    });
+  }
+}
+
+void SimulatedSwitch::UpdateOutputConnection(HostPortIndex port) {
+  HostPort& host_port = host_ports_[port];
+  // The core retries a blocked write in this batch, if it still has the frame.
+  host_port.is_write_blocked = false;
+  std::shared_ptr<SimulatedConnection> connection = host_port.FindOpenConnection();
+  if (connection == host_port.output) return;
+  if (host_port.output) core_->SetHostConnected(port, false);
+  if (connection) core_->SetHostConnected(port, true);
+  host_port.output = std::move(connection);
+  host_port.partial_write_size = 0;
+}
+
+void SimulatedSwitch::ReadHostPort(HostPortIndex port) {
+  auto& connections = host_ports_[port].connections;
+  for (; !connections.empty(); connections.pop_front()) {
+    SimulatedConnection& connection = *connections.front();
+    const size_t free_space = connection.to_switch.GetFreeSpace();
+    while (core_->CanReadFrame(port)) {
+      const std::optional<Bytes> frame = connection.to_switch.ReadFrame();
+      if (!frame) break;
+      core_->HandleFrame(port, *frame);
+    }
+    if (connection.to_switch.GetFreeSpace() > free_space) WakeHost(port);
+    if (!connection.is_closed || connection.to_switch.PeekFrame()) return;
+  }
+}
+
+bool SimulatedSwitch::IsHostPortReady(HostPortIndex port) const {
+  const HostPort& host_port = host_ports_[port];
+  if (host_port.FindOpenConnection() != host_port.output) return true;
+  if (host_port.is_write_blocked && host_port.output->to_host.GetFreeSpace() > 0) return true;
+  if (host_port.connections.empty()) return false;
+  const SimulatedConnection& connection = *host_port.connections.front();
+  return connection.to_switch.PeekFrame() ? core_->CanReadFrame(port) : connection.is_closed;
+}
+
+void SimulatedSwitch::WakeHost(HostPortIndex port) {
+  effects_.woken_hosts.push_back(config_.addresses.GetHostIndex({config_.id, port}));
+}
+
+DatagramTrain SimulatedSwitch::PopTrain() {
+  DatagramTrain train = std::move(inbox_.front());
+  inbox_.pop_front();
+  unread_bytes_[train.port] -= train.bytes.size();
+  return train;
+}
+
+Duration SimulatedSwitch::DrawLogUniform(Duration maximum) {
+  return Scale(maximum, std::pow(1e-3, random_.DrawFraction()));
+}
+
+}  // namespace suvi

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "base/memory_map.h"
+#include "base/random.h"
+#include "emulation/emulated_switch.h"
+#include "lab/sim/machine_model.h"
+#include "lab/sim/stream_pipe.h"
+
+namespace suvi {
+
+// Consecutive datagrams on their way to `port` of `destination`, laid out as in DatagramBatch.
+struct DatagramTrain {
+  TimePoint arrival_time;
+  SwitchId destination = 0;
+  PortIndex port = 0;
+  size_t datagram_size = 0;
+  std::vector<uint8_t> bytes;
+};
+
+// What one batch leaves for other actors.
+struct BatchEffects {
+  std::vector<DatagramTrain> trains;
+  // Hosts whose connection became readable or writable.
+  std::vector<HostIndex> woken_hosts;
+};
+
+enum class ProcessState : uint8_t { kDead, kRunning, kPaused };
+
+// One switch process in virtual time: an EmulatedSwitch, its socket buffers and its host
+// connections. It touches no other switch's memory. All times are the fabric's, not the switch's.
+class SimulatedSwitch : private SwitchOutput {
+ public:
+  // The process starts dead. `model` must outlive it, and may change.
+  SimulatedSwitch(SwitchConfig config, const MachineModel& model, uint64_t seed);
+
+  [[nodiscard]] const SwitchConfig& config() const { return config_; }
+  [[nodiscard]] SharedState shared_state() const { return shared_state_; }
+  [[nodiscard]] ProcessState state() const { return state_; }
+  [[nodiscard]] Duration clock_offset() const { return clock_offset_; }
+  // The process must not be dead.
+  [[nodiscard]] const EmulatedSwitch& core() const { return *core_; }
+
+  // The process must be dead.
+  void Start(TimePoint now);
+  void Kill();
+  // Has no effect on a dead process.
+  void SetPaused(bool is_paused);
+
+  // Queues the datagrams of `train` that fit the socket buffer.
+  void Receive(DatagramTrain train);
+  // Returns null if the process is dead.
+  std::shared_ptr<SimulatedConnection> AcceptConnection(HostPortIndex port);
+  // Notes that a host wrote to, read from or closed its connection to `port`.
+  void NoticeHostActivity(HostPortIndex port, TimePoint now);
+
+  // Returns when the next batch is due, no earlier than `now`; kNever unless the process runs.
+  [[nodiscard]] TimePoint GetWakeTime(TimePoint now) const;
+  void RunBatch(TimePoint now);
+  // The caller takes these after each batch.
+  BatchEffects& effects() { return effects_; }
+
+ private:
+  struct HostPort {
+    // The oldest is read to its end first, while output goes to the newest.
+    std::deque<std::shared_ptr<SimulatedConnection>> connections;
+    // The connection that the core knows of; null while it considers the host disconnected.
+    std::shared_ptr<SimulatedConnection> output;
+    bool is_write_blocked = false;
+    size_t partial_write_size = 0;
+
+    [[nodiscard]] std::shared_ptr<SimulatedConnection> FindOpenConnection() const {
+      return connections.empty() || connections.back()->is_closed ? nullptr : connections.back();
+    }
+  };
+
+  void SendDatagrams(PortIndex port, const DatagramBatch& batch) override;
+  size_t WriteFrames(HostPortIndex port, std::span<const iovec> frames) override;
+
+  void SendUnreliably(const DatagramTrain& train);
+  void ReadDatagrams();
+  void UpdateOutputConnection(HostPortIndex port);
+  void ReadHostPort(HostPortIndex port);
+  [[nodiscard]] bool IsHostPortReady(HostPortIndex port) const;
+  void WakeHost(HostPortIndex port);
+  DatagramTrain PopTrain();
+  Duration DrawLogUniform(Duration maximum);
+
+  SwitchConfig config_;
+  const MachineModel& model_;
+  Random random_;
+  MemoryMap memory_;
+  SharedState shared_state_;
+  std::unique_ptr<EmulatedSwitch> core_;
+  ProcessState state_ = ProcessState::kDead;
+  Duration clock_offset_{};
+
+  std::deque<DatagramTrain> inbox_;   // By arrival time.
+  std::vector<size_t> unread_bytes_;  // By PortIndex.
+  std::vector<HostPort> host_ports_;
+
+  TimePoint now_;
+  TimePoint deadline_;
+  TimePoint earliest_batch_time_;
+  Duration wake_jitter_{};
+  BatchEffects effects_;
+};
+
+}  // namespace suvi

@@ -1,0 +1,103 @@
+#include "lab/sim/simulation.h"
+
+#include <algorithm>
+
+#include "lab/check/evidence_collector.h"
+#include "lab/sim/traffic_driver.h"
+#include "management/topology/resolve.h"
+
+namespace suvi {
+namespace {
+
+constexpr double kNominalCoreCount = 32;
+
+EvidenceCollector CreateCollector(SimulatedFabric& fabric) {
+  std::vector<std::optional<SharedState>> states;
+  for (const SimulatedSwitch& process : fabric.switches()) {
+    states.emplace_back(process.shared_state());
+  }
+  CollectorOptions options;
+  options.start_time = fabric.now();
+  options.can_duplicate_datagrams = fabric.model().duplication_probability > 0;
+  return {fabric.topology(), std::move(states), options};
+}
+
+bool IsDrained(const SimulatedFabric& fabric) {
+  return fabric.IsIdle() &&
+         std::none_of(fabric.switches().begin(), fabric.switches().end(),
+                      [](const SimulatedSwitch& process) {
+                        return process.state() == ProcessState::kPaused &&
+                               process.shared_state().counters().GetInCustody() > 0;
+                      });
+}
+
+// Advances a fabric, and stops at each time at which a fault or a poll of the collector is due.
+class RunClock {
+ public:
+  RunClock(SimulatedFabric& fabric, EvidenceCollector& collector, std::span<const Fault> faults)
+      : fabric_(fabric),
+        collector_(collector),
+        faults_(faults),
+        start_time_(fabric.now()),
+        poll_time_(fabric.now()) {}
+
+  [[nodiscard]] Duration GetElapsedTime() const { return fabric_.now() - start_time_; }
+
+  void Advance() {
+    const TimePoint now = fabric_.now();
+    if (now >= poll_time_) poll_time_ = collector_.Poll(now);
+    for (; GetNextFaultTime() <= now; faults_ = faults_.subspan(1)) {
+      collector_.BeginFault(faults_.front(), now);
+      fabric_.ApplyFault(faults_.front());
+      collector_.EndFault(faults_.front(), now);
+    }
+    fabric_.RunUntil(std::min({poll_time_, GetNextFaultTime(), now + fabric_.probe_period()}));
+  }
+
+ private:
+  [[nodiscard]] TimePoint GetNextFaultTime() const {
+    return faults_.empty() ? kNever : start_time_ + faults_.front().time;
+  }
+
+  SimulatedFabric& fabric_;
+  EvidenceCollector& collector_;
+  std::span<const Fault> faults_;  // Not yet applied.
+  TimePoint start_time_;
+  TimePoint poll_time_;
+};
+
+}  // namespace
+
+Topology ResolveSimulatedTopology(Topology topology) {
+  topology.settings = ResolveSettings(topology, kNominalCoreCount);
+  return topology;
+}
+
+SimulationResult SimulateRun(SimulatedFabric& fabric, const FlowTable& flows,
+                             std::span<const Fault> faults, uint64_t run_id,
+                             const SimulationProgressCallback& report_progress) {
+  fabric.WaitUntilConverged();
+  EvidenceCollector collector = CreateCollector(fabric);
+  TrafficDriver traffic(fabric, flows, run_id);
+  RunClock clock(fabric, collector, faults);
+  const auto advance = [&] {
+    clock.Advance();
+    if (!report_progress) return;
+    const TrafficProgress progress = traffic.session().GetProgress();
+    report_progress(clock.GetElapsedTime(), progress.completed_count + progress.incomplete_count);
+  };
+
+  while (!traffic.session().IsFinished()) advance();
+  // A ToR that runs gives up its packets after hold_timeout without progress.
+  const Duration drain_deadline = clock.GetElapsedTime() +
+                                  2 * fabric.topology().settings.hold_timeout +
+                                  100 * fabric.probe_period();
+  while (!IsDrained(fabric) && clock.GetElapsedTime() < drain_deadline) advance();
+
+  HostRecords records = traffic.session().TakeRecords(fabric.now());
+  RunResult run = EvaluateRun(fabric.topology(), flows, records, collector.Finish(fabric.now()),
+                              {.is_simulated = true, .run_id = run_id});
+  return {std::move(run), std::move(records)};
+}
+
+}  // namespace suvi

@@ -1,0 +1,43 @@
+#include "lab/sim/stream_pipe.h"
+
+#include <arpa/inet.h>
+
+#include <algorithm>
+
+#include "core/wire/byte_io.h"
+#include "core/wire/ipv4.h"
+
+namespace suvi {
+
+std::optional<Bytes> StreamPipe::PeekFrame() const {
+  const Bytes contents = GetContents();
+  if (contents.size() < kLengthPrefixSize) return std::nullopt;
+  const size_t frame_size = LoadInteger<uint32_t>(contents.data());
+  if (contents.size() - kLengthPrefixSize < frame_size) return std::nullopt;
+  return contents.subspan(kLengthPrefixSize, frame_size);
+}
+
+size_t StreamPipe::Write(Bytes data) {
+  // Compacting only when half is consumed moves each byte at most once on average.
+  if (read_offset_ >= GetContents().size()) {
+    buffer_.erase(buffer_.begin(), buffer_.begin() + static_cast<ptrdiff_t>(read_offset_));
+    read_offset_ = 0;
+  }
+  const Bytes accepted = data.first(std::min(data.size(), GetFreeSpace()));
+  buffer_.insert(buffer_.end(), accepted.begin(), accepted.end());
+  return accepted.size();
+}
+
+void StreamPipe::WriteFrame(Bytes frame) {
+  const uint32_t length = htonl(frame.size());
+  Write({reinterpret_cast<const uint8_t*>(&length), kLengthPrefixSize});
+  Write(frame);
+}
+
+std::optional<Bytes> StreamPipe::ReadFrame() {
+  const std::optional<Bytes> frame = PeekFrame();
+  if (frame) read_offset_ += kLengthPrefixSize + frame->size();
+  return frame;
+}
+
+}  // namespace suvi

@@ -1,0 +1,166 @@
+#include "lab/workload/dependency_tracker.h"
+
+namespace suvi {
+namespace {
+
+// Bounds the burst of notices that one poll causes.
+constexpr size_t kMaxEntriesPerPoll = 1024;
+
+}  // namespace
+
+DependencyTracker::DependencyTracker(const FlowTable& flows, const HostPlacement& placement,
+                                     Duration silence_timeout, ReleaseFunction release)
+    : flows_(flows),
+      placement_(placement),
+      graph_(flows),
+      silence_timeout_(silence_timeout),
+      release_(std::move(release)),
+      open_dependency_counts_(flows.size()),
+      open_member_counts_(flows.job_names().size()),
+      open_part_counts_(flows.job_names().size()),
+      peers_(placement.active_hosts.size()) {
+  if (placement.active_hosts[placement.local_machine].empty()) return;
+  for (uint32_t machine = 0; machine < peers_.size(); ++machine) {
+    if (machine == placement.local_machine || placement.active_hosts[machine].empty()) continue;
+    peers_[machine].awaited_events.insert(finish_event());
+    has_peers_ = true;
+  }
+  uint64_t local_flow_count = 0;
+  std::vector<bool> is_job_awaited(flows.job_names().size());
+  for (FlowIndex flow = 0; flow < flows.size(); ++flow) {
+    if (GetMachine(flow) != placement.local_machine) continue;
+    ++local_flow_count;
+    open_dependency_counts_[flow] = flows.GetDependencies(flow).size();
+    AwaitRemoteEvents(flow);
+    for (const Dependency dependency : flows.GetDependencies(flow)) {
+      if (dependency.is_job) is_job_awaited[dependency.index] = true;
+    }
+    const JobIndex job = flows[flow].job;
+    if (job != kNoJob && open_member_counts_[job]++ == 0) ++open_part_counts_[job];
+  }
+  open_flow_count_ = local_flow_count;
+  for (FlowIndex flow = 0; flow < flows.size(); ++flow) {
+    const JobIndex job = flows[flow].job;
+    if (job != kNoJob && is_job_awaited[job] && GetMachine(flow) != placement.local_machine &&
+        peers_[GetMachine(flow)].awaited_events.insert(graph_.GetJobEvent(job)).second) {
+      ++open_part_counts_[job];
+    }
+  }
+}
+
+void DependencyTracker::AwaitRemoteEvents(FlowIndex flow) {
+  for (const Dependency dependency : flows_.GetDependencies(flow)) {
+    if (!dependency.is_job && GetMachine(dependency.index) != placement_.local_machine) {
+      peers_[GetMachine(dependency.index)].awaited_events.insert(dependency.index);
+    }
+  }
+}
+
+void DependencyTracker::EndFlow(FlowIndex flow, Duration now, NoticeQueue& output) {
+  const JobIndex job = flows_[flow].job;
+  const bool is_job_awaited =
+      job != kNoJob && !graph_.GetDependents(graph_.GetJobEvent(job)).empty();
+  if (is_job_awaited || !graph_.GetDependents(flow).empty()) {
+    const std::scoped_lock lock(mutex_);
+    EndLocalEvent(flow, now, output);
+    if (is_job_awaited && --open_member_counts_[job] == 0) {
+      EndLocalEvent(graph_.GetJobEvent(job), now, output);
+    }
+  }
+  if (--open_flow_count_ == 0) {
+    const std::scoped_lock lock(mutex_);
+    PublishFinish(output);
+  }
+}
+
+void DependencyTracker::EndLocalEvent(EventIndex event, Duration now, NoticeQueue& output) {
+  ApplyEvent(event, now);
+  if (!has_peers_) return;
+  for (const FlowIndex dependent : graph_.GetDependents(event)) {
+    if (GetMachine(dependent) != placement_.local_machine) {
+      Publish(GetMachine(dependent), event, output);
+    }
+  }
+}
+
+void DependencyTracker::ApplyEvent(EventIndex event, Duration now) {
+  if (event == finish_event()) return;
+  if (event >= flows_.size() && --open_part_counts_[event - flows_.size()] != 0) return;
+  for (const FlowIndex dependent : graph_.GetDependents(event)) {
+    if (GetMachine(dependent) == placement_.local_machine &&
+        --open_dependency_counts_[dependent] == 0) {
+      release_(dependent, now);
+    }
+  }
+}
+
+void DependencyTracker::Publish(uint32_t machine, EventIndex event, NoticeQueue& output) {
+  std::vector<EventIndex>& log = peers_[machine].log;
+  if (!log.empty() && log.back() == event) return;
+  output.push_back(
+      {NoticeKind::kEvent, DrawHost(machine), event, static_cast<uint32_t>(log.size())});
+  log.push_back(event);
+}
+
+void DependencyTracker::PublishFinish(NoticeQueue& output) {
+  if (std::exchange(is_finish_published_, true)) return;
+  for (uint32_t machine = 0; machine < peers_.size(); ++machine) {
+    if (machine != placement_.local_machine && !placement_.active_hosts[machine].empty()) {
+      Publish(machine, finish_event(), output);
+    }
+  }
+}
+
+HostIndex DependencyTracker::DrawHost(uint32_t machine) {
+  const std::vector<HostIndex>& hosts = placement_.active_hosts[machine];
+  return hosts[random_.DrawBelow(hosts.size())];
+}
+
+void DependencyTracker::HandleNotice(const Notice& notice, Duration now, NoticeQueue& output) {
+  const std::scoped_lock lock(mutex_);
+  Peer& peer = peers_[placement_.host_machines[notice.peer]];
+  peer.first_unanswered_poll.reset();
+  if (notice.kind == NoticeKind::kEvent) {
+    if (notice.value >= peer.contiguous_count) peer.later_entries.insert(notice.value);
+    while (peer.later_entries.erase(peer.contiguous_count) != 0) ++peer.contiguous_count;
+    if (peer.awaited_events.erase(notice.subject) != 0) ApplyEvent(notice.subject, now);
+  } else if (notice.kind == NoticeKind::kPoll) {
+    const size_t end = std::min(peer.log.size(), notice.value + kMaxEntriesPerPoll);
+    for (uint32_t entry = notice.value; entry < end; ++entry) {
+      output.push_back({NoticeKind::kEvent, notice.peer, peer.log[entry], entry});
+    }
+    output.push_back({NoticeKind::kPollReply, notice.peer});
+  }
+}
+
+void DependencyTracker::PollMachines(HostIndex host, uint64_t round_index, Duration now,
+                                     NoticeQueue& output) {
+  const std::scoped_lock lock(mutex_);
+  const std::vector<HostIndex>& local_hosts = placement_.active_hosts[placement_.local_machine];
+  if (open_flow_count_ == 0) PublishFinish(output);
+  for (uint32_t machine = 0; machine < peers_.size(); ++machine) {
+    Peer& peer = peers_[machine];
+    // The peer's finish matters only after this machine's own.
+    if (peer.awaited_events.empty() || (open_flow_count_ != 0 && peer.awaited_events.size() == 1 &&
+                                        peer.awaited_events.contains(finish_event()))) {
+      continue;
+    }
+    if (local_hosts[MixBits(round_index << 32 | machine) % local_hosts.size()] != host) continue;
+    if (!peer.first_unanswered_poll) peer.first_unanswered_poll = now;
+    if (now - *peer.first_unanswered_poll < silence_timeout_) {
+      output.push_back({NoticeKind::kPoll, DrawHost(machine), 0, peer.contiguous_count});
+      continue;
+    }
+    for (const EventIndex event : std::exchange(peer.awaited_events, {})) ApplyEvent(event, now);
+  }
+}
+
+bool DependencyTracker::IsFinished() const {
+  if (open_flow_count_ != 0) return false;
+  const std::scoped_lock lock(mutex_);
+  return !has_peers_ || (is_finish_published_ && std::ranges::all_of(peers_, [](const Peer& peer) {
+                           return peer.awaited_events.empty();
+                         }));
+}
+
+}  // namespace suvi

@@ -1,0 +1,193 @@
+#include "lab/workload/flow_sender.h"
+
+#include <bit>
+
+#include "base/prefetch.h"
+
+namespace suvi {
+namespace {
+
+// Queries back off exponentially, up to this many query intervals.
+constexpr uint32_t kMaxQueryBackoff = 8;
+
+}  // namespace
+
+FlowSender::FlowSender(TrafficContext& context, HostIndex host, NoticeQueue& notices)
+    : context_(context),
+      host_(host),
+      shared_state_(context.shared_states[host]),
+      notices_(notices) {
+  const std::vector<FlowIndex> flows = std::move(context.independent_flows[host]);
+  start_times_.reserve(flows.size());
+  for (const FlowIndex flow : flows) start_times_.emplace_back(context.flows[flow].start, flow);
+  std::ranges::sort(start_times_, std::greater<>());
+}
+
+void FlowSender::TakeReleasedFlows() {
+  const std::scoped_lock lock(shared_state_.mutex);
+  for (const FlowIndex flow : shared_state_.released_flows) {
+    long_timers_.emplace(GetRecord(flow).scheduled_start, flow);
+  }
+  shared_state_.released_flows.clear();
+  shared_state_.has_released_flows = false;
+}
+
+FlowSender::TimerQueue& FlowSender::GetEarlierQueue() {
+  if (short_timers_.empty()) return long_timers_;
+  return long_timers_.empty() || short_timers_.top() < long_timers_.top() ? short_timers_
+                                                                          : long_timers_;
+}
+
+Duration FlowSender::ActivateFlows(Duration now) {
+  if (shared_state_.has_released_flows) TakeReleasedFlows();
+  Duration earliest = Duration::max();
+  const auto activate_flow = [&](const Timer& timer) {
+    earliest = std::min(earliest, timer.first);
+    PrefetchObject(context_.flows[timer.second]);
+    GetRecord(timer.second).state = FlowState::kStarted;
+    ready_flows_.push_back(timer.second);
+  };
+  for (; !start_times_.empty() && start_times_.back().first <= now; start_times_.pop_back()) {
+    GetRecord(start_times_.back().second).scheduled_start = start_times_.back().first;
+    activate_flow(start_times_.back());
+  }
+  while (true) {
+    TimerQueue& timers = GetEarlierQueue();
+    if (timers.empty() || timers.top().first > now) return earliest;
+    activate_flow(timers.top());
+    timers.pop();
+  }
+}
+
+size_t FlowSender::WriteFrame(Duration now, MutableBytes buffer) {
+  const FlowIndex flow = ready_flows_.front();
+  ready_flows_.pop_front();
+  const Flow& row = context_.flows[flow];
+  SenderRecord& record = GetRecord(flow);
+  const size_t frame_size = context_.codec.WriteData(flow, record.sent_packets,
+                                                     now / std::chrono::microseconds(1), buffer);
+  context_.GetLoadBin(context_.codec.GetRack(host_), now).sent_bytes += frame_size;
+  if (record.sent_packets++ == 0) record.first_send = now;
+  record.last_send = now;
+
+  if (uint64_t{record.sent_packets} * row.packet_bytes >= row.size_bytes) {
+    awaited_outcomes_.push_back({now + context_.query_interval, flow, 0});
+  } else if (const Duration due = record.scheduled_start + row.GetSendOffset(record.sent_packets);
+             due > now) {
+    (due - now < context_.query_interval ? short_timers_ : long_timers_).emplace(due, flow);
+  } else {
+    ready_flows_.push_back(flow);
+  }
+  return frame_size;
+}
+
+void FlowSender::HandleOverdueFlows(Duration now) {
+  while (!awaited_outcomes_.empty() && awaited_outcomes_.front().deadline <= now) {
+    const auto [deadline, flow, timeout_count] = awaited_outcomes_.front();
+    awaited_outcomes_.pop_front();
+    if (CheckLiveness(flow, now)) {
+      const uint32_t attempt = timeout_count + 1;
+      if (std::has_single_bit(attempt) || attempt % kMaxQueryBackoff == 0) {
+        notices_.push_back({NoticeKind::kQuery, context_.flows[flow].destination, flow});
+      }
+      awaited_outcomes_.push_back({now + context_.query_interval, flow, attempt});
+    } else {
+      EndFlow(flow, FlowState::kIncomplete, now);
+    }
+    DiscardEndedOutcomes();
+  }
+}
+
+bool FlowSender::CheckLiveness(FlowIndex flow, Duration now) {
+  const HostIndex destination = context_.flows[flow].destination;
+  Liveness& liveness = destinations_[destination];
+  // In a large incast even a ping takes long, so deliveries at a local destination count too.
+  const Duration silence =
+      now - std::max({GetRecord(flow).last_send, liveness.last_notice_time,
+                      context_.shared_states[destination].last_delivery_time.Get()});
+  if (silence >= context_.silence_timeout) return false;
+  if (silence >= context_.query_interval && now >= liveness.next_ping_time) {
+    notices_.push_back({NoticeKind::kPing, destination});
+    liveness.next_ping_time = now + context_.query_interval;
+  }
+  return true;
+}
+
+void FlowSender::HandleNotice(const Notice& notice, Duration now) {
+  if (const auto entry = destinations_.find(notice.peer); entry != destinations_.end()) {
+    entry->second.last_notice_time = now;
+  }
+  const FlowIndex flow = notice.subject;
+  if (notice.kind == NoticeKind::kPong || flow >= context_.flows.size() ||
+      context_.flows[flow].source != host_ ||
+      GetRecord(flow).sent_packets != context_.flows[flow].GetPacketCount()) {
+    return;
+  }
+  EndFlow(flow,
+          notice.kind == NoticeKind::kCompleted ? FlowState::kCompleted : FlowState::kIncomplete,
+          now);
+  DiscardEndedOutcomes();
+}
+
+void FlowSender::EndFlow(FlowIndex flow, FlowState state, Duration now) {
+  SenderRecord& record = GetRecord(flow);
+  if (record.state == FlowState::kCompleted || record.state == state) return;
+  const FlowState previous_state = std::exchange(record.state, state);
+  if (state == FlowState::kCompleted) {
+    record.finish = now;
+    shared_state_.completed_count.Add();
+  } else {
+    shared_state_.incomplete_count.Add();
+  }
+  if (previous_state == FlowState::kIncomplete) {
+    // The notice came after the timeout.
+    shared_state_.incomplete_count.Set(shared_state_.incomplete_count.Get() - 1);
+  } else {
+    context_.tracker.EndFlow(flow, now, notices_);
+  }
+}
+
+void FlowSender::DiscardEndedOutcomes() {
+  while (!awaited_outcomes_.empty() &&
+         GetRecord(awaited_outcomes_.front().flow).state != FlowState::kStarted) {
+    awaited_outcomes_.pop_front();
+  }
+}
+
+void FlowSender::AbandonReadyFlows(Duration now) {
+  for (const FlowIndex flow : ready_flows_) EndFlow(flow, FlowState::kIncomplete, now);
+  ready_flows_.clear();
+}
+
+Duration FlowSender::GetDeadline() const {
+  if (shared_state_.has_released_flows) return Duration::zero();
+  Duration deadline = Duration::max();
+  if (!start_times_.empty()) deadline = start_times_.back().first;
+  for (const TimerQueue* timers : {&short_timers_, &long_timers_}) {
+    if (!timers->empty()) deadline = std::min(deadline, timers->top().first);
+  }
+  if (!awaited_outcomes_.empty()) deadline = std::min(deadline, awaited_outcomes_.front().deadline);
+  return deadline;
+}
+
+void FlowSender::PrefetchQueues() const {
+  PrefetchObject(shared_state_);
+  if (!start_times_.empty()) PrefetchObject(start_times_.back());
+  if (!short_timers_.empty()) PrefetchObject(short_timers_.top());
+  if (!long_timers_.empty()) PrefetchObject(long_timers_.top());
+  if (!awaited_outcomes_.empty()) PrefetchObject(awaited_outcomes_.front());
+  PrefetchLine(std::to_address(ready_flows_.begin()));
+}
+
+void FlowSender::PrefetchDueFlows(Duration now) const {
+  const auto prefetch_flow = [&](const Timer& timer) {
+    if (timer.first > now) return;
+    PrefetchObject(context_.flows[timer.second]);
+    PrefetchObject(GetRecord(timer.second));
+  };
+  if (!start_times_.empty()) prefetch_flow(start_times_.back());
+  for (const Timer& timer : short_timers_.GetTopTimers()) prefetch_flow(timer);
+  if (!long_timers_.empty()) prefetch_flow(long_timers_.top());
+}
+
+}  // namespace suvi

@@ -1,0 +1,87 @@
+// Sends one host's flows, round-robin by packet, and learns their outcomes.
+//
+// The destination reports a complete flow. If that notice is overdue, the sender sends a query on
+// the flow's own 5-tuple: the fabric delivers it after all of the data that it delivers at all, so
+// the answer is final. A query can wait behind much data, so liveness is judged apart, by pings on
+// another 5-tuple. A flow whose destination is silent for silence_timeout is incomplete.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <queue>
+
+#include "lab/workload/traffic_context.h"
+
+namespace suvi {
+
+class FlowSender {
+ public:
+  // Notices are appended to `notices`.
+  FlowSender(TrafficContext& context, HostIndex host, NoticeQueue& notices);
+
+  // Makes due flows ready, and returns the earliest due time among them, or Duration::max().
+  Duration ActivateFlows(Duration now);
+  void HandleOverdueFlows(Duration now);
+  // Takes a notice of kind kCompleted, kIncomplete or kPong.
+  void HandleNotice(const Notice& notice, Duration now);
+
+  [[nodiscard]] bool has_ready_flow() const { return !ready_flows_.empty(); }
+  // Requires has_ready_flow. Returns the frame's size.
+  size_t WriteFrame(Duration now, MutableBytes buffer);
+  // Ends the ready flows as incomplete.
+  void AbandonReadyFlows(Duration now);
+  // Returns when ActivateFlows or HandleOverdueFlows next has work, or Duration::max().
+  [[nodiscard]] Duration GetDeadline() const;
+
+  // Cache hints. The second reads what the first loads.
+  void PrefetchQueues() const;
+  void PrefetchDueFlows(Duration now) const;
+
+ private:
+  using Timer = std::pair<Duration, FlowIndex>;
+  struct TimerQueue : std::priority_queue<Timer, std::vector<Timer>, std::greater<>> {
+    // Returns the top levels of the heap, which hold most of the timers that expire next.
+    [[nodiscard]] std::span<const Timer> GetTopTimers() const {
+      return std::span(c).first(std::min<size_t>(c.size(), 7));
+    }
+  };
+  struct AwaitedOutcome {
+    Duration deadline;
+    FlowIndex flow;
+    uint32_t timeout_count;
+  };
+  struct Liveness {
+    Duration last_notice_time{};
+    Duration next_ping_time{};
+  };
+
+  void TakeReleasedFlows();
+  // Returns the queue whose first timer is earlier. It is empty only if both are.
+  TimerQueue& GetEarlierQueue();
+  // Returns false if the destination counts as dead. Pings it if nothing has arrived from it
+  // recently.
+  bool CheckLiveness(FlowIndex flow, Duration now);
+  void EndFlow(FlowIndex flow, FlowState state, Duration now);
+  void DiscardEndedOutcomes();
+  [[nodiscard]] SenderRecord& GetRecord(FlowIndex flow) const {
+    return context_.records.senders[flow];
+  }
+
+  TrafficContext& context_;
+  HostIndex host_;
+  HostSharedState& shared_state_;
+  NoticeQueue& notices_;
+  // Flows without dependencies that have not started, latest first.
+  std::vector<Timer> start_times_;
+  // Released flows that have not started, and flows that wait for their rate. Most packets belong
+  // to a few fast flows, whose timers have a heap of their own that fits in a few cache lines.
+  TimerQueue short_timers_;
+  TimerQueue long_timers_;
+  std::deque<FlowIndex> ready_flows_;
+  // In order of deadline, because all use the same interval.
+  std::deque<AwaitedOutcome> awaited_outcomes_;
+  // Only destinations to which a flow has been overdue.
+  absl::flat_hash_map<HostIndex, Liveness> destinations_;
+};
+
+}  // namespace suvi

@@ -1,0 +1,26 @@
+#include "lab/workload/generators.h"
+
+#include "base/errors.h"
+#include "lab/workload/workload_builder.h"
+
+namespace suvi {
+
+FlowTable GenerateWorkload(WorkloadKind kind, const Topology& topology,
+                           const WorkloadOptions& options) {
+  // In the order of WorkloadKind.
+  constexpr std::array kGenerators = {AddPermutation, AddAllReduce, AddAllToAll, AddIncast,
+                                      AddStorage,     AddUniform,   AddStep,     AddSwing,
+                                      AddBursts,      AddMixed};
+  static_assert(kGenerators.size() == kEnumNames<WorkloadKind>.size());
+  if (options.load == 0.0 && kind != WorkloadKind::kMixed) {
+    throw InputError("--load must be above 0");
+  }
+  if (options.duration == Duration::zero()) throw InputError("--duration must be above 0");
+  if (options.size_bytes == 0U) throw InputError("--size must be above 0");
+  if (options.period == Duration::zero()) throw InputError("--period must be above 0");
+  WorkloadBuilder builder(topology, options);
+  kGenerators[static_cast<size_t>(kind)](builder);
+  return std::move(builder.flows);
+}
+
+}  // namespace suvi

@@ -1,0 +1,114 @@
+// The frames of traffic hosts. All are Ethernet, IPv4 without options and UDP without a checksum.
+//
+// Data: the two UDP ports encode the flow's index plus an offset that the run id selects, so every
+// flow has its own 5-tuple and a packet of another run decodes to no flow. The IP identification
+// holds bits 0 to 15 of the sequence number. The payload holds as much of the following as fits:
+//
+//   | sequence bits 16-23 | bits 24-31 | send time in us (4 bytes, if 8 fit) | pattern ... |
+//
+// The pattern depends on run, flow, sequence and send time. An empty payload is a query.
+//
+// Notice: both ports are kNoticePort.
+//
+//   | run tag (4) | subject (4) | value (4) | kind (2) | check (2) |
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "core/config/address_plan.h"
+#include "lab/workload/flow_table.h"
+
+namespace suvi {
+
+enum class NoticeKind : uint8_t {
+  kQuery,       // Asks for the outcome of flow `subject`, in order behind that flow's data.
+  kCompleted,   // All packets of flow `subject` arrived.
+  kIncomplete,  // A query arrived, and packets of flow `subject` did not.
+  kPing,
+  kPong,
+  kEvent,  // Event `subject` occurred; it is entry `value` of the sending machine's log.
+  kPoll,   // Asks for the log from entry `value` on.
+  kPollReply,
+};
+
+struct Notice {
+  NoticeKind kind = NoticeKind::kPing;
+  // The destination of a notice to send, or the source of a received one.
+  HostIndex peer = 0;
+  uint32_t subject = 0;
+  uint32_t value = 0;
+};
+
+struct DataPacket {
+  FlowIndex flow = 0;
+  uint32_t sequence = 0;
+  // From the start of the run, modulo 2^32. Empty if the payload is too short for it.
+  std::optional<uint32_t> send_time_us;
+  bool is_intact = false;
+};
+
+struct ArpRequest {
+  MacAddress sender_mac{};
+  Ipv4Address sender_address = 0;
+};
+
+enum class UnusableFrame : uint8_t {
+  kNotIp,
+  kForeign,    // An IP packet of another run or program.
+  kCorrupted,  // A bad IP header, a bad notice, or a packet for another host.
+};
+
+using ReceivedFrame = std::variant<DataPacket, Notice, ArpRequest, UnusableFrame>;
+
+// Returns the largest number of packets whose sequence numbers a flow can encode.
+constexpr uint64_t GetMaxPacketCount(uint16_t packet_bytes) {
+  return packet_bytes == 1 ? uint64_t{1} << 24 : UINT32_MAX;
+}
+
+// Each Write function fills `buffer` from its start and returns the frame's size.
+class FrameCodec {
+ public:
+  // `addresses` and `flows` must outlive the codec.
+  FrameCodec(const AddressPlan& addresses, const FlowTable& flows, uint64_t run_id);
+
+  [[nodiscard]] size_t WriteData(FlowIndex flow, uint32_t sequence, uint32_t send_time_us,
+                                 MutableBytes buffer) const;
+  [[nodiscard]] size_t WriteNotice(HostIndex source, const Notice& notice,
+                                   MutableBytes buffer) const;
+  // Writes the reply to `request` or, without one, a request for the gateway's address.
+  [[nodiscard]] size_t WriteArp(HostIndex source, const std::optional<ArpRequest>& request,
+                                MutableBytes buffer) const;
+  [[nodiscard]] ReceivedFrame Parse(HostIndex receiver, Bytes frame) const;
+
+  // Returns the flow that the bytes at the UDP ports of `frame` encode, and checks nothing else.
+  [[nodiscard]] std::optional<FlowIndex> PeekFlow(Bytes frame) const;
+
+  [[nodiscard]] RackId GetRack(HostIndex host) const { return hosts_[host].rack; }
+
+ private:
+  struct Host {
+    Ipv4Address address;
+    RackId rack;
+  };
+
+  size_t WriteHeaders(HostIndex source, HostIndex destination, uint32_t ports,
+                      uint16_t identification, size_t payload_size, uint8_t* frame) const;
+  [[nodiscard]] uint32_t GetPorts(FlowIndex flow) const;
+  [[nodiscard]] std::optional<FlowIndex> FindFlow(uint32_t ports) const;
+  [[nodiscard]] uint16_t GetSequenceMask(FlowIndex flow) const;
+  [[nodiscard]] const uint8_t* GetPattern(const DataPacket& packet) const;
+  [[nodiscard]] ReceivedFrame ParseArp(HostIndex receiver, Bytes packet) const;
+  [[nodiscard]] ReceivedFrame ParseNotice(HostIndex receiver, Bytes packet) const;
+  [[nodiscard]] ReceivedFrame ParseFlowPacket(HostIndex receiver, Bytes packet) const;
+  [[nodiscard]] DataPacket ParseData(FlowIndex flow, Bytes packet) const;
+
+  const AddressPlan& addresses_;
+  const FlowTable& flows_;
+  uint64_t run_key_;
+  uint64_t port_offset_;
+  std::vector<Host> hosts_;
+  std::vector<uint8_t> patterns_;
+};
+
+}  // namespace suvi

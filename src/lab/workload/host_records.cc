@@ -1,0 +1,91 @@
+#include "lab/workload/host_records.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+
+namespace suvi {
+namespace {
+
+void AddRecord(const ReceiverRecord& other, ReceiverRecord& sum) {
+  sum.received_packets += other.received_packets;
+  sum.reordered_packets += other.reordered_packets;
+  sum.duplicated_packets += other.duplicated_packets;
+  sum.corrupted_packets += other.corrupted_packets;
+}
+
+void AddRecord(const HostTotals& other, HostTotals& sum) {
+  sum.sent_packets += other.sent_packets;
+  sum.received_packets += other.received_packets;
+  sum.sent_notices += other.sent_notices;
+  sum.received_notices += other.received_notices;
+  sum.corrupted_packets += other.corrupted_packets;
+  sum.foreign_packets += other.foreign_packets;
+}
+
+void AddRecord(const LoadBin& other, LoadBin& sum) {
+  sum.offered_bytes += other.offered_bytes;
+  sum.sent_bytes += other.sent_bytes;
+  sum.received_bytes += other.received_bytes;
+  sum.longest_delivery_gap = std::max(sum.longest_delivery_gap, other.longest_delivery_gap);
+}
+
+template <typename Record>
+void AddRecords(const std::vector<Record>& others, std::vector<Record>& sums) {
+  sums.resize(std::max(sums.size(), others.size()));
+  for (size_t index = 0; index < others.size(); ++index) AddRecord(others[index], sums[index]);
+}
+
+}  // namespace
+
+void HostRecords::Merge(const HostRecords& other) {
+  if (senders.size() != other.senders.size() || hosts.size() != other.hosts.size() ||
+      rack_load.size() != other.rack_load.size() || bin_width != other.bin_width) {
+    throw InputError("the records differ in flow count, host count, rack count or bin width");
+  }
+  for (size_t flow = 0; flow < senders.size(); ++flow) {
+    if (senders[flow].scheduled_start == kNoTime) senders[flow] = other.senders[flow];
+  }
+  AddRecords(other.receivers, receivers);
+  AddRecords(other.hosts, hosts);
+  for (size_t rack = 0; rack < rack_load.size(); ++rack) {
+    AddRecords(other.rack_load[rack], rack_load[rack]);
+  }
+  port_failures.insert(port_failures.end(), other.port_failures.begin(), other.port_failures.end());
+  std::ranges::stable_sort(port_failures, {}, &PortFailure::time);
+  AddLateness(other.lateness);
+  duration = std::max(duration, other.duration);
+}
+
+void HostRecords::AddLateness(const DurationHistogram& histogram) {
+  for (size_t bucket = 0; bucket < DurationHistogram::kBucketCount; ++bucket) {
+    lateness.buckets[bucket].Add(histogram.buckets[bucket].Get());
+  }
+}
+
+PacketTotals HostRecords::GetPacketTotals() const {
+  PacketTotals totals;
+  for (const HostTotals& host : hosts) {
+    totals.sent += host.sent_packets;
+    totals.received += host.received_notices;
+    totals.corrupted += host.corrupted_packets;
+    totals.foreign += host.foreign_packets;
+  }
+  for (const ReceiverRecord& flow : receivers) {
+    totals.received += flow.received_packets;
+    totals.reordered += flow.reordered_packets;
+    totals.duplicated += flow.duplicated_packets;
+    totals.corrupted += flow.corrupted_packets;
+  }
+  return totals;
+}
+
+Duration HostRecords::GetLongestDeliveryGap() const {
+  Duration longest{};
+  for (const std::vector<LoadBin>& bins : rack_load) {
+    for (const LoadBin& bin : bins) longest = std::max(longest, bin.longest_delivery_gap);
+  }
+  return longest;
+}
+
+}  // namespace suvi

@@ -1,0 +1,113 @@
+// What the traffic hosts observed in one run. Times count from the start of the run, on the clock
+// of the host that recorded them.
+#pragma once
+
+#include <vector>
+
+#include "base/switch_counters.h"
+#include "lab/workload/flow_table.h"
+
+namespace suvi {
+
+// The value of a time at which nothing happened.
+inline constexpr Duration kNoTime{-1};
+
+enum class FlowState : uint8_t {
+  kNotStarted,  // Also the state of a flow whose source is on another machine.
+  kStarted,     // The run ended, or was interrupted, before the outcome was known.
+  kCompleted,   // The sender learned that every packet arrived intact.
+  kIncomplete,  // Packets were lost, or the destination or the sender's own port stayed silent.
+};
+
+// Kept by a flow's source host. Trivially copyable.
+struct SenderRecord {
+  // Flow::start, plus the end of the last dependency if there is one.
+  Duration scheduled_start = kNoTime;
+  Duration first_send = kNoTime;
+  Duration last_send = kNoTime;
+  // When the completion notice arrived; kNoTime unless `state` is kCompleted.
+  Duration finish = kNoTime;
+  uint32_t sent_packets = 0;
+  FlowState state = FlowState::kNotStarted;
+};
+
+// Kept by a flow's destination host. Trivially copyable.
+struct ReceiverRecord {
+  // Distinct and intact packets, reordered ones included.
+  uint32_t received_packets = 0;
+  // First copies that arrived after a later packet.
+  uint32_t reordered_packets = 0;
+  uint32_t duplicated_packets = 0;
+  uint32_t corrupted_packets = 0;
+};
+
+// IP packets of one host: data and notices, but not ARP. Trivially copyable.
+struct HostTotals {
+  uint64_t sent_packets = 0;
+  // Every packet of this run that the port delivered, duplicated and corrupted ones included.
+  uint64_t received_packets = 0;
+  // The parts of the two counts above that were notices.
+  uint64_t sent_notices = 0;
+  uint64_t received_notices = 0;
+  // Corrupted packets that no ReceiverRecord counts: notices, and packets with a bad IP header.
+  uint64_t corrupted_packets = 0;
+  // Packets of an earlier run or of another program. They are not in received_packets.
+  uint64_t foreign_packets = 0;
+};
+
+// A host port's connection broke, or ended with unwritten frames. Frames that the host counted as
+// sent and its ToR had not yet read were on the failing link. Trivially copyable.
+struct PortFailure {
+  Duration time{};
+  HostIndex host = 0;
+};
+
+// One rack in one interval. Bytes are those of data packets' Ethernet frames. Trivially copyable.
+struct LoadBin {
+  // What the rack's hosts would have sent, from the scheduled starts, with no backpressure.
+  uint64_t offered_bytes = 0;
+  uint64_t sent_bytes = 0;
+  uint64_t received_bytes = 0;
+  // The longest delivery gap that ended in this interval: the time between the arrivals of two
+  // consecutive packets of a flow, less the time between their sends.
+  Duration longest_delivery_gap{};
+};
+
+// Sums over all hosts and flows.
+struct PacketTotals {
+  // `sent` and `received` include notices, so that they compare with the switches' counters.
+  uint64_t sent = 0;
+  uint64_t received = 0;  // Duplicates and corrupted packets are not included.
+  uint64_t reordered = 0;
+  uint64_t duplicated = 0;
+  uint64_t corrupted = 0;
+  uint64_t foreign = 0;
+};
+
+struct HostRecords {
+  // Adds the records of other machines' hosts in the same run. Throws InputError if their sizes or
+  // bin widths differ.
+  void Merge(const HostRecords& other);
+  void AddLateness(const DurationHistogram& histogram);
+  [[nodiscard]] PacketTotals GetPacketTotals() const;
+  [[nodiscard]] Duration GetLongestDeliveryGap() const;
+
+  // Indexed by FlowIndex. Entries of other machines' hosts have their default values.
+  std::vector<SenderRecord> senders;
+  std::vector<ReceiverRecord> receivers;
+  // Indexed by HostIndex.
+  std::vector<HostTotals> hosts;
+  // In order of time.
+  std::vector<PortFailure> port_failures;
+
+  Duration bin_width{};
+  // Indexed by RackId, then by time / bin_width. All racks have the same number of bins.
+  std::vector<std::vector<LoadBin>> rack_load;
+
+  // How late the hosts' threads woke up. Empty in the simulator.
+  DurationHistogram lateness;
+  // From the start of the run until the hosts stopped.
+  Duration duration{};
+};
+
+}  // namespace suvi

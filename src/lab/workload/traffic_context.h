@@ -1,0 +1,63 @@
+// The state that the hosts of one TrafficSession share. Times count from the start of the run.
+#pragma once
+
+#include "lab/workload/dependency_tracker.h"
+#include "lab/workload/traffic_session.h"
+
+namespace suvi {
+
+// A flow's state at its destination.
+struct ReceiveState {
+  ReceiverRecord record;
+  // The highest sequence number seen, plus 1.
+  uint32_t next_sequence = 0;
+  // Arrival time minus send time of that packet. It includes the offset between the two clocks.
+  uint32_t last_delay_us = 0;
+};
+
+// The part of one host's state that other threads access.
+struct alignas(64) HostSharedState {
+  std::mutex mutex;
+  // Flows whose dependencies have ended. Guarded by `mutex`.
+  std::vector<FlowIndex> released_flows;
+  std::atomic<bool> has_released_flows = false;
+  SharedValue<Duration> last_delivery_time;
+  Counter completed_count;
+  Counter incomplete_count;
+};
+
+struct TrafficContext {
+  TrafficContext(const Topology& fabric_topology, const FlowTable& flow_table,
+                 TrafficOptions traffic_options);
+
+  // Only the thread of `rack` may call this.
+  LoadBin& GetLoadBin(RackId rack, Duration now) {
+    std::vector<LoadBin>& bins = records.rack_load[rack];
+    const size_t index = std::max(now, Duration::zero()) / records.bin_width;
+    if (index >= bins.size()) bins.resize(index + 1);
+    return bins[index];
+  }
+
+  const Topology& topology;
+  const FlowTable& flows;
+  TrafficOptions options;
+  const HostPlacement placement;
+  const FrameCodec codec;
+  // How long a host waits for a notice before it asks, and the period of later attempts.
+  const Duration query_interval;
+  // How long a destination, a machine or a host's own port may be silent before it counts as dead.
+  const Duration silence_timeout;
+
+  DependencyTracker tracker;
+  HostRecords records;
+  // By FlowIndex.
+  std::vector<ReceiveState> receive_states;
+  // By HostIndex: its flows without dependencies, until the host takes them.
+  std::vector<std::vector<FlowIndex>> independent_flows;
+  std::vector<HostSharedState> shared_states;
+  // When any local host last received data, to within query_interval.
+  SharedValue<Duration> last_delivery_time;
+  std::mutex port_failure_mutex;
+};
+
+}  // namespace suvi

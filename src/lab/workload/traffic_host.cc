@@ -1,0 +1,229 @@
+#include "lab/workload/traffic_host.h"
+
+#include "base/prefetch.h"
+#include "lab/workload/flow_receiver.h"
+#include "lab/workload/flow_sender.h"
+#include "lab/workload/load_meter.h"
+
+namespace suvi {
+
+// Owns the host link: ARP goes first, then notices, then data, all paced at the link's rate. Times
+// count from the start of the run.
+class TrafficHost::Implementation {
+ public:
+  Implementation(TrafficContext& context, HostIndex index)
+      : context_(context),
+        index_(index),
+        link_rate_(GetHostLinkRate(context.topology, index)),
+        batch_interval_(context.topology.settings.batch_interval.value()),
+        sender_(context, index, notices_),
+        receiver_(context, index, notices_) {
+    const HostPlacement& placement = context.placement;
+    if (context.tracker.has_peers() &&
+        std::ranges::binary_search(placement.active_hosts[placement.local_machine], index)) {
+      next_poll_time_ = context.query_interval;
+    }
+  }
+
+  [[nodiscard]] TimePoint start_time() const { return context_.options.start_time; }
+  [[nodiscard]] const HostTotals& totals() const { return totals_; }
+
+  void SetConnected(Duration now, bool is_connected) {
+    if (is_connected == std::exchange(is_connected_, is_connected)) return;
+    must_announce_ = is_connected;
+    if (is_connected) {
+      blocked_since_ = Duration::max();
+      is_port_dead_ = false;
+    } else {
+      const std::scoped_lock lock(context_.port_failure_mutex);
+      context_.records.port_failures.push_back({now, index_});
+    }
+  }
+
+  void PrefetchState() const {
+    PrefetchObject(*this);
+    sender_.PrefetchQueues();
+  }
+
+  void PrefetchDueFlows(Duration now) const { sender_.PrefetchDueFlows(now); }
+
+  void PrefetchReceivedFlow(Bytes frame) const {
+    if (const std::optional<FlowIndex> flow = context_.codec.PeekFlow(frame)) {
+      PrefetchObject(context_.flows[*flow]);
+      PrefetchObject(context_.receive_states[*flow]);
+    }
+  }
+
+  void HandleFrame(Duration now, Bytes frame) {
+    const ReceivedFrame parsed = context_.codec.Parse(index_, frame);
+    if (const auto* packet = std::get_if<DataPacket>(&parsed)) {
+      ++totals_.received_packets;
+      receiver_.HandleData(*packet, now);
+    } else if (const auto* notice = std::get_if<Notice>(&parsed)) {
+      ++totals_.received_packets;
+      ++totals_.received_notices;
+      HandleNotice(*notice, now);
+    } else if (const auto* request = std::get_if<ArpRequest>(&parsed)) {
+      arp_request_ = *request;
+    } else if (std::get<UnusableFrame>(parsed) == UnusableFrame::kForeign) {
+      ++totals_.foreign_packets;
+    } else if (std::get<UnusableFrame>(parsed) == UnusableFrame::kCorrupted) {
+      ++totals_.received_packets;
+      ++totals_.corrupted_packets;
+    }
+  }
+
+  void HandleTimers(Duration now) {
+    const bool was_idle = !sender_.has_ready_flow();
+    const Duration earliest_due_time = sender_.ActivateFlows(now);
+    if (sender_.has_ready_flow()) {
+      // An idle link earns no credit.
+      if (was_idle) link_free_time_ = std::max(link_free_time_, earliest_due_time);
+      blocked_since_ = std::min(blocked_since_, now);
+    }
+    sender_.HandleOverdueFlows(now);
+    if (now >= next_poll_time_) {
+      const int64_t round_index = now / context_.query_interval;
+      context_.tracker.PollMachines(index_, round_index, now, notices_);
+      next_poll_time_ = (round_index + 1) * context_.query_interval;
+    }
+    if (now >= GetAbandonTime()) {
+      is_port_dead_ = true;
+      sender_.AbandonReadyFlows(now);
+    }
+  }
+
+  size_t PollFrame(Duration now, MutableBytes buffer) {
+    if (!is_connected_) return 0;
+    blocked_since_ = Duration::max();
+    is_port_dead_ = false;
+    if (!HasFrame() || now < GetSendTime()) return 0;
+    const size_t frame_size = WriteFrame(now, buffer);
+    link_free_time_ = std::max(link_free_time_, now - batch_interval_) +
+                      link_rate_.GetTransferTime(static_cast<double>(frame_size));
+    return frame_size;
+  }
+
+  [[nodiscard]] Duration GetDeadline(bool is_port_writable) const {
+    const Duration deadline = std::min({sender_.GetDeadline(), next_poll_time_, GetAbandonTime()});
+    if (is_port_writable && is_connected_) {
+      return HasFrame() ? std::min(deadline, GetSendTime()) : deadline;
+    }
+    // HandleTimers has yet to note that the port is blocked.
+    if (sender_.has_ready_flow() && blocked_since_ == Duration::max()) {
+      return std::min(deadline, link_free_time_ + context_.query_interval);
+    }
+    return deadline;
+  }
+
+ private:
+  [[nodiscard]] bool HasFrame() const {
+    return must_announce_ || arp_request_ || !notices_.empty() || sender_.has_ready_flow();
+  }
+
+  // The ToR reads once per batch interval, so the host runs that far ahead of its link.
+  [[nodiscard]] Duration GetSendTime() const { return link_free_time_ - batch_interval_; }
+
+  // A connected port that takes nothing may be backpressure, as long as any data still arrives.
+  [[nodiscard]] Duration GetAbandonTime() const {
+    if (!sender_.has_ready_flow() || blocked_since_ == Duration::max()) return Duration::max();
+    const Duration last_progress_time =
+        is_connected_ && !is_port_dead_
+            ? std::max(blocked_since_, context_.last_delivery_time.Get())
+            : blocked_since_;
+    return last_progress_time + context_.silence_timeout;
+  }
+
+  size_t WriteFrame(Duration now, MutableBytes buffer) {
+    if (std::exchange(must_announce_, false) || arp_request_) {
+      return context_.codec.WriteArp(index_, std::exchange(arp_request_, std::nullopt), buffer);
+    }
+    ++totals_.sent_packets;
+    if (notices_.empty()) return sender_.WriteFrame(now, buffer);
+    ++totals_.sent_notices;
+    const size_t frame_size = context_.codec.WriteNotice(index_, notices_.front(), buffer);
+    notices_.pop_front();
+    return frame_size;
+  }
+
+  void HandleNotice(const Notice& notice, Duration now) {
+    switch (notice.kind) {
+      case NoticeKind::kQuery:
+        receiver_.AnswerQuery(notice.subject);
+        break;
+      case NoticeKind::kPing:
+        notices_.push_back({NoticeKind::kPong, notice.peer});
+        break;
+      case NoticeKind::kCompleted:
+      case NoticeKind::kIncomplete:
+      case NoticeKind::kPong:
+        sender_.HandleNotice(notice, now);
+        break;
+      case NoticeKind::kEvent:
+      case NoticeKind::kPoll:
+      case NoticeKind::kPollReply:
+        context_.tracker.HandleNotice(notice, now, notices_);
+        break;
+    }
+  }
+
+  TrafficContext& context_;
+  const HostIndex index_;
+  const Rate link_rate_;
+  const Duration batch_interval_;
+  NoticeQueue notices_;
+  FlowSender sender_;
+  FlowReceiver receiver_;
+  HostTotals totals_;
+
+  bool is_connected_ = false;
+  bool must_announce_ = false;
+  // Set from the time that flows are abandoned until the port takes a frame.
+  bool is_port_dead_ = false;
+  std::optional<ArpRequest> arp_request_;
+  // When the frames written so far will have crossed the link. Hosts connect before time zero.
+  Duration link_free_time_ = Duration::min() / 2;
+  // Since when a flow has been ready with no call of PollFrame.
+  Duration blocked_since_ = Duration::max();
+  Duration next_poll_time_ = Duration::max();
+};
+
+TrafficHost::TrafficHost(TrafficContext& context, HostIndex index)
+    : implementation_(std::make_unique<Implementation>(context, index)) {}
+
+TrafficHost::~TrafficHost() = default;
+
+void TrafficHost::SetConnected(TimePoint now, bool is_connected) {
+  implementation_->SetConnected(now - implementation_->start_time(), is_connected);
+}
+
+void TrafficHost::PrefetchState() const { implementation_->PrefetchState(); }
+
+void TrafficHost::PrefetchDueFlows(TimePoint now) const {
+  implementation_->PrefetchDueFlows(now - implementation_->start_time());
+}
+
+void TrafficHost::PrefetchReceivedFlow(Bytes frame) const {
+  implementation_->PrefetchReceivedFlow(frame);
+}
+
+void TrafficHost::HandleFrame(TimePoint now, Bytes frame) {
+  implementation_->HandleFrame(now - implementation_->start_time(), frame);
+}
+
+void TrafficHost::HandleTimers(TimePoint now) {
+  implementation_->HandleTimers(now - implementation_->start_time());
+}
+
+size_t TrafficHost::PollFrame(TimePoint now, MutableBytes buffer) {
+  return implementation_->PollFrame(now - implementation_->start_time(), buffer);
+}
+
+TimePoint TrafficHost::GetDeadline(bool is_port_writable) const {
+  const Duration deadline = implementation_->GetDeadline(is_port_writable);
+  return deadline == Duration::max() ? kNever : implementation_->start_time() + deadline;
+}
+
+const HostTotals& TrafficHost::totals() const { return implementation_->totals(); }
+
+}  // namespace suvi

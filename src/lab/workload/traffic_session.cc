@@ -1,0 +1,133 @@
+#include "lab/workload/traffic_session.h"
+
+#include "lab/workload/offered_load.h"
+#include "lab/workload/traffic_context.h"
+
+namespace suvi {
+namespace {
+
+constexpr int kProbePeriodsPerBin = 10;
+
+HostPlacement PlaceHosts(const AddressPlan& addresses, const FlowTable& flows,
+                         const TrafficOptions& options) {
+  HostPlacement placement{.local_machine = options.local_machine};
+  uint32_t last_machine = options.local_machine;
+  for (size_t rack = 0; rack < addresses.rack_count(); ++rack) {
+    const uint32_t machine =
+        options.rack_machines.empty() ? options.local_machine : options.rack_machines[rack];
+    placement.host_machines.resize(addresses.first_hosts[rack + 1], machine);
+    last_machine = std::max(last_machine, machine);
+  }
+  std::vector<bool> is_active(addresses.host_count());
+  for (const Flow& flow : flows.flows())
+    is_active[flow.source] = is_active[flow.destination] = true;
+  placement.active_hosts.resize(last_machine + 1);
+  for (HostIndex host = 0; host < is_active.size(); ++host) {
+    if (is_active[host]) placement.active_hosts[placement.host_machines[host]].push_back(host);
+  }
+  return placement;
+}
+
+// Longer than a failover, so that a query is rare while the fabric keeps its promises.
+Duration GetQueryInterval(const Settings& settings) {
+  return std::max(20 * settings.probe_period.value(),
+                  std::min<Duration>(settings.hold_timeout / 5, std::chrono::seconds(1)));
+}
+
+void ReleaseFlow(TrafficContext& context, FlowIndex flow, Duration now) {
+  const Flow& row = context.flows[flow];
+  HostSharedState& host = context.shared_states[row.source];
+  {
+    const std::scoped_lock lock(host.mutex);
+    context.records.senders[flow].scheduled_start = now + row.start;
+    host.released_flows.push_back(flow);
+    if (host.has_released_flows.exchange(true)) return;
+  }
+  context.options.wake_host(row.source);
+}
+
+}  // namespace
+
+TrafficContext::TrafficContext(const Topology& fabric_topology, const FlowTable& flow_table,
+                               TrafficOptions traffic_options)
+    : topology(fabric_topology),
+      flows(flow_table),
+      options(std::move(traffic_options)),
+      placement(PlaceHosts(topology.addresses, flows, options)),
+      codec(topology.addresses, flows, options.run_id),
+      query_interval(GetQueryInterval(topology.settings)),
+      // A packet and its answer can each be held for hold_timeout and still arrive.
+      silence_timeout(2 * topology.settings.hold_timeout + 4 * query_interval),
+      tracker(flows, placement, silence_timeout,
+              [this](FlowIndex flow, Duration now) { ReleaseFlow(*this, flow, now); }),
+      receive_states(flows.size()),
+      independent_flows(topology.addresses.host_count()),
+      shared_states(topology.addresses.host_count()) {
+  records.senders.resize(flows.size());
+  records.hosts.resize(topology.addresses.host_count());
+  records.rack_load.resize(topology.addresses.rack_count());
+  records.bin_width = kProbePeriodsPerBin * topology.settings.probe_period.value();
+}
+
+TrafficSession::TrafficSession(const Topology& topology, const FlowTable& flows,
+                               TrafficOptions options)
+    : context_(std::make_unique<TrafficContext>(topology, flows, std::move(options))),
+      hosts_(topology.addresses.host_count()) {
+  const HostPlacement& placement = context_->placement;
+  for (FlowIndex flow = 0; flow < flows.size(); ++flow) {
+    const HostIndex source = flows[flow].source;
+    if (!placement.IsLocal(source)) continue;
+    ++local_flow_count_;
+    if (flows.GetDependencies(flow).empty()) context_->independent_flows[source].push_back(flow);
+  }
+  for (HostIndex host = 0; host < hosts_.size(); ++host) {
+    if (placement.IsLocal(host)) hosts_[host] = std::make_unique<TrafficHost>(*context_, host);
+  }
+}
+
+TrafficSession::~TrafficSession() = default;
+
+void TrafficSession::SetStartTime(TimePoint start_time) {
+  context_->options.start_time = start_time;
+}
+
+TrafficHost* TrafficSession::FindHost(HostIndex host) const { return hosts_[host].get(); }
+
+const std::vector<HostIndex>& TrafficSession::GetActiveHosts() const {
+  return context_->placement.active_hosts[context_->placement.local_machine];
+}
+
+Duration TrafficSession::GetSilenceTimeout() const { return context_->silence_timeout; }
+
+TrafficProgress TrafficSession::GetProgress() const {
+  TrafficProgress progress{.flow_count = local_flow_count_};
+  for (const HostSharedState& host : context_->shared_states) {
+    progress.completed_count += host.completed_count.Get();
+    progress.incomplete_count += host.incomplete_count.Get();
+  }
+  return progress;
+}
+
+bool TrafficSession::IsFinished() const { return context_->tracker.IsFinished(); }
+
+HostRecords TrafficSession::TakeRecords(TimePoint now) {
+  HostRecords records = std::move(context_->records);
+  records.duration = std::max(now - context_->options.start_time, Duration::zero());
+  for (HostIndex host = 0; host < hosts_.size(); ++host) {
+    if (hosts_[host]) records.hosts[host] = hosts_[host]->totals();
+  }
+  records.receivers.reserve(records.senders.size());
+  for (const ReceiveState& state : std::exchange(context_->receive_states, {})) {
+    records.receivers.push_back(state.record);
+  }
+  std::ranges::sort(records.port_failures, {}, [](const PortFailure& failure) {
+    return std::pair(failure.time, failure.host);
+  });
+  for (std::vector<LoadBin>& bins : records.rack_load) {
+    bins.resize(records.duration / records.bin_width + 1);
+  }
+  ComputeOfferedLoad(context_->topology, context_->flows, records);
+  return records;
+}
+
+}  // namespace suvi

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "lab/workload/host_records.h"
+#include "lab/workload/traffic_host.h"
+#include "management/topology/topology.h"
+
+namespace suvi {
+
+struct TrafficOptions {
+  // Time zero of the flow table and of the records.
+  TimePoint start_time;
+  // Tells this run's packets from those of earlier runs, and selects the flows' UDP ports. The same
+  // on all machines.
+  uint64_t run_id = 0;
+  // The machine of each rack, numbered from 0 in the same way on all machines. Empty if all racks
+  // are local.
+  std::vector<uint32_t> rack_machines;
+  uint32_t local_machine = 0;
+  // Called when a dependency ends, with a host whose deadline may have moved earlier. It runs
+  // inside a call to any host, on that host's thread, and must not call a host itself.
+  std::function<void(HostIndex)> wake_host = [](HostIndex) {};
+};
+
+struct TrafficProgress {
+  // Flows whose source is local.
+  uint64_t flow_count = 0;
+  uint64_t completed_count = 0;
+  uint64_t incomplete_count = 0;
+};
+
+// The traffic hosts of one machine in one run, and the state that they share. Hosts of different
+// racks may be driven from different threads.
+class TrafficSession {
+ public:
+  // `topology.settings` must have probe_period and batch_interval resolved. `topology` and `flows`
+  // must outlive the session.
+  TrafficSession(const Topology& topology, const FlowTable& flows, TrafficOptions options);
+  ~TrafficSession();
+
+  // Replaces options.start_time, for a driver that must connect first. No host may have been
+  // called.
+  void SetStartTime(TimePoint start_time);
+
+  // Returns null for a host on another machine.
+  [[nodiscard]] TrafficHost* FindHost(HostIndex host) const;
+  // The local hosts that send or receive a flow, in increasing order. The others need no driver.
+  [[nodiscard]] const std::vector<HostIndex>& GetActiveHosts() const;
+  // Returns how long a destination or another machine may be silent before it counts as dead.
+  [[nodiscard]] Duration GetSilenceTimeout() const;
+  // Thread-safe.
+  [[nodiscard]] TrafficProgress GetProgress() const;
+  // True once every local flow is completed or incomplete, and every other machine has reported the
+  // same or is silent. That happens in bounded time whatever the fabric does. The driver then
+  // drains: it runs the hosts until the fabric is empty. Thread-safe.
+  [[nodiscard]] bool IsFinished() const;
+  // Ends the session. No host may be running or be called afterwards.
+  HostRecords TakeRecords(TimePoint now);
+
+ private:
+  std::unique_ptr<TrafficContext> context_;
+  std::vector<std::unique_ptr<TrafficHost>> hosts_;
+  uint64_t local_flow_count_ = 0;
+};
+
+}  // namespace suvi

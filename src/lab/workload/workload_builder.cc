@@ -1,0 +1,99 @@
+#include "lab/workload/workload_builder.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <map>
+#include <numeric>
+
+#include "base/errors.h"
+#include "lab/workload/flow_file.h"
+
+namespace suvi {
+namespace {
+
+template <typename KeyFunction>
+size_t GetLargestGroupSize(std::span<const HostIndex> hosts, KeyFunction get_key) {
+  std::map<uint32_t, size_t> group_sizes;
+  size_t largest = 0;
+  for (const HostIndex host : hosts) largest = std::max(largest, ++group_sizes[get_key(host)]);
+  return largest;
+}
+
+}  // namespace
+
+WorkloadBuilder::WorkloadBuilder(const Topology& fabric_topology,
+                                 const WorkloadOptions& workload_options)
+    : topology(fabric_topology),
+      options(workload_options),
+      idle_meter(topology),
+      random(options.seed),
+      host_racks_(ListHostRacks(topology)),
+      packet_bytes_(options.packet_bytes.value_or(
+          std::min<size_t>(kDefaultPacketBytes, topology.settings.host_mtu - kPacketHeaderBytes))) {
+  if (host_count() < 2) throw InputError("a workload needs a topology with at least 2 hosts");
+}
+
+std::vector<HostIndex> WorkloadBuilder::ListHosts() const {
+  std::vector<HostIndex> hosts(host_count());
+  std::iota(hosts.begin(), hosts.end(), 0);
+  return hosts;
+}
+
+Flow WorkloadBuilder::MakeFlow(HostIndex source, HostIndex destination) const {
+  return {.source = source, .destination = destination, .packet_bytes = packet_bytes_};
+}
+
+std::vector<Flow> WorkloadBuilder::DrawPermutation(std::vector<HostIndex> hosts) {
+  // No flow may stay in its group, which is possible if no group has over half of the hosts.
+  const bool can_leave_rack =
+      2 * GetLargestGroupSize(hosts, [&](HostIndex host) { return GetRack(host); }) <= hosts.size();
+  const auto get_group = [&](HostIndex host) -> uint32_t {
+    if (options.is_inter_pod) return GetPod(host);
+    return can_leave_rack ? GetRack(host) : host;
+  };
+  const size_t largest_size = GetLargestGroupSize(hosts, get_group);
+  if (2 * largest_size > hosts.size()) {
+    throw InputError(fmt::format("--inter-pod is impossible: one pod has {} of the {} hosts",
+                                 largest_size, hosts.size()));
+  }
+
+  // A rotation by the largest group is one such permutation; random swaps then mix it.
+  std::ranges::stable_sort(hosts, {}, get_group);
+  std::vector<Flow> pattern;
+  for (size_t index = 0; index < hosts.size(); ++index) {
+    pattern.push_back(MakeFlow(hosts[index], hosts[(index + largest_size) % hosts.size()]));
+  }
+  constexpr size_t kSwapsPerHost = 8;
+  for (size_t swap_index = 0; swap_index < kSwapsPerHost * pattern.size(); ++swap_index) {
+    Flow& first = pattern[swap_index % pattern.size()];
+    Flow& second = pattern[random.DrawBelow(pattern.size())];
+    if (get_group(first.source) != get_group(second.destination) &&
+        get_group(second.source) != get_group(first.destination)) {
+      std::swap(first.destination, second.destination);
+    }
+  }
+  return pattern;
+}
+
+LoadMeter WorkloadBuilder::MeasurePattern(std::span<const Flow> pattern) const {
+  LoadMeter meter = idle_meter;
+  for (const Flow& flow : pattern) meter.AddPayload(flow, 1);
+  return meter;
+}
+
+void WorkloadBuilder::AddFlow(Flow flow, double size_bytes, std::span<const Dependency> after) {
+  flow.size_bytes = static_cast<uint64_t>(std::clamp(size_bytes, 1.0, 1e18));
+  if (flow.rate_bps != 0) flow.rate_bps = std::max(std::round(flow.rate_bps), 1.0);
+  ValidateFlow(flow, &topology);
+  flows.AddFlow(flow, after);
+}
+
+void WorkloadBuilder::CheckFlowCount(double flow_count) {
+  if (flow_count > kMaxFlowCount) {
+    throw InputError(fmt::format("the workload would have about {:.3g} flows; the limit is {}",
+                                 flow_count, kMaxFlowCount));
+  }
+}
+
+}  // namespace suvi

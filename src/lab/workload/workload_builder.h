@@ -1,0 +1,66 @@
+// What the workload generators share.
+#pragma once
+
+#include "lab/workload/generators.h"
+#include "lab/workload/load_meter.h"
+
+namespace suvi {
+
+class WorkloadBuilder {
+ public:
+  WorkloadBuilder(const Topology& fabric_topology, const WorkloadOptions& workload_options);
+
+  [[nodiscard]] size_t host_count() const { return host_racks_.size(); }
+  [[nodiscard]] RackId GetRack(HostIndex host) const { return host_racks_[host]; }
+  [[nodiscard]] uint32_t GetPod(HostIndex host) const {
+    return topology.switches[GetRack(host)].placement_group;
+  }
+  [[nodiscard]] Duration GetDuration(Duration default_duration = std::chrono::seconds(5)) const {
+    return options.duration.value_or(default_duration);
+  }
+  [[nodiscard]] std::vector<HostIndex> ListHosts() const;
+
+  // Unlike std::shuffle, this gives the same order with every standard library.
+  template <typename Value>
+  void Shuffle(std::vector<Value>& values) {
+    for (size_t count = values.size(); count > 1; --count) {
+      std::swap(values[count - 1], values[random.DrawBelow(count)]);
+    }
+  }
+  [[nodiscard]] Flow MakeFlow(HostIndex source, HostIndex destination) const;
+  // Returns one flow from each of `hosts` to another of them, in another rack if that is possible.
+  std::vector<Flow> DrawPermutation(std::vector<HostIndex> hosts);
+  // Returns the load of one payload byte in each of `pattern`'s flows.
+  [[nodiscard]] LoadMeter MeasurePattern(std::span<const Flow> pattern) const;
+
+  // Rounds `size_bytes` down, but not to zero.
+  void AddFlow(Flow flow, double size_bytes, std::span<const Dependency> after = {});
+  // Throws InputError if `flow_count` exceeds kMaxFlowCount.
+  static void CheckFlowCount(double flow_count);
+
+  const Topology& topology;
+  const WorkloadOptions& options;
+  const LoadMeter idle_meter;
+  Random random;
+  FlowTable flows;
+
+ private:
+  std::vector<RackId> host_racks_;
+  uint16_t packet_bytes_;
+};
+
+// In collective_workloads.cc.
+void AddPermutation(WorkloadBuilder& builder);
+void AddAllReduce(WorkloadBuilder& builder);
+void AddAllToAll(WorkloadBuilder& builder);
+void AddIncast(WorkloadBuilder& builder);
+// In storage_workload.cc.
+void AddStorage(WorkloadBuilder& builder);
+// In paced_workloads.cc.
+void AddUniform(WorkloadBuilder& builder);
+void AddStep(WorkloadBuilder& builder);
+void AddSwing(WorkloadBuilder& builder);
+void AddBursts(WorkloadBuilder& builder);
+void AddMixed(WorkloadBuilder& builder);
+
+}  // namespace suvi

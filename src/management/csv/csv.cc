@@ -1,0 +1,238 @@
+#include "management/csv/csv.h"
+
+#include <csv.h>
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include "base/text_file.h"
+#include "core/config/values.h"
+#include "management/csv/csv_number.h"
+#include "management/csv/csv_row_splitter.h"
+
+namespace suvi {
+namespace {
+
+constexpr size_t kMaxTitleLineCount = 100;
+constexpr size_t kMaxHeaderSize = 1 << 16;
+// A spreadsheet evaluates a field that starts with one of these, or hides the apostrophe.
+constexpr std::string_view kFormulaCharacters = "=+-@'";
+
+bool StartsLikeFormula(std::string_view text) {
+  return !text.empty() && kFormulaCharacters.find(text.front()) != std::string_view::npos;
+}
+
+// Removes the first line from `text`, and returns it without its terminator.
+std::string_view TakeLine(std::string_view& text) {
+  // Chunks keep the search linear in a file that has only carriage returns.
+  constexpr size_t kChunkSize = 256;
+  size_t size = 0;
+  for (size_t added_size = kChunkSize; added_size == kChunkSize; size += added_size) {
+    const std::string_view chunk = text.substr(size, kChunkSize);
+    const std::string_view start = chunk.substr(0, chunk.find('\n'));
+    added_size = std::min(start.find('\r'), start.size());
+  }
+  const std::string_view line = text.substr(0, size);
+  text.remove_prefix(line.size());
+  text.remove_prefix(text.starts_with("\r\n") ? 2 : std::min<size_t>(text.size(), 1));
+  return line;
+}
+
+// "Flow ID", "flow-id" and "flowId" all have the key of flow_id.
+std::string GetColumnKey(std::string_view name) {
+  std::string key = NormalizeName(name);
+  std::erase_if(key, [](char byte) { return byte == '_' || byte == '(' || byte == ')'; });
+  return key;
+}
+
+struct Header {
+  char delimiter = ',';
+  size_t line = 0;
+  std::string_view text;
+  std::string_view body;
+  std::vector<std::string> names;
+  // For each field, its index in the reader's columns.
+  std::vector<std::optional<size_t>> columns;
+};
+
+// Fills header.names and header.columns, and returns the number of recognized names.
+size_t MatchColumns(Header& header, std::span<const CsvColumn> columns) {
+  RowSplitter splitter(header.delimiter);
+  if (splitter.AddLine(header.text) != RowSplitter::Result::kRow) return 0;
+  size_t match_count = 0;
+  for (size_t field = 0; field < splitter.field_count(); ++field) {
+    const std::string key = GetColumnKey(header.names.emplace_back(splitter.GetField(field)));
+    const auto column = std::find_if(columns.begin(), columns.end(), [&](const CsvColumn& entry) {
+      return GetColumnKey(entry.name) == key;
+    });
+    header.columns.emplace_back();
+    if (column == columns.end()) continue;
+    header.columns.back() = column - columns.begin();
+    ++match_count;
+  }
+  return match_count;
+}
+
+// NumPy writes the header as a comment, so one there counts if the file has no other.
+std::optional<Header> FindHeader(std::string_view text, std::span<const CsvColumn> columns) {
+  std::optional<Header> commented_header;
+  for (size_t line = 1; line <= kMaxTitleLineCount && !text.empty(); ++line) {
+    std::string_view line_text = TakeLine(text);
+    if (line_text.size() > kMaxHeaderSize) continue;
+    const bool is_comment = line_text.starts_with('#');
+    if (is_comment) line_text.remove_prefix(1);
+    for (const char delimiter : {',', ';', '\t'}) {
+      Header header{.delimiter = delimiter, .line = line, .text = line_text, .body = text};
+      if (MatchColumns(header, columns) < std::min<size_t>(columns.size(), 2)) continue;
+      if (!is_comment) return header;
+      if (!commented_header) commented_header = std::move(header);
+    }
+  }
+  return commented_header;
+}
+
+void CheckHeader(const Header& header, std::span<const CsvColumn> columns) {
+  constexpr size_t kSimilarPrefixLength = 3;
+  for (size_t column = 0; column < columns.size(); ++column) {
+    const std::string_view name = columns[column].name;
+    const auto count = std::count(header.columns.begin(), header.columns.end(), column);
+    if (count > 1) throw InputError(fmt::format("the header has {} {} columns", count, name));
+    if (count == 1) continue;
+    for (size_t field = 0; field < header.names.size(); ++field) {
+      if (!header.columns[field] &&
+          GetColumnKey(header.names[field])
+              .starts_with(GetColumnKey(name).substr(0, kSimilarPrefixLength))) {
+        throw InputError(
+            fmt::format("unknown column {}; did you mean {}?", Quote(header.names[field]), name));
+      }
+    }
+    if (columns[column].is_required) {
+      throw InputError(fmt::format("the header lacks the required column {}", name));
+    }
+  }
+}
+
+// Arranges the splitter's row in `fields`, by column. Returns false if the row is empty.
+bool ArrangeFields(const RowSplitter& splitter, const Header& header,
+                   std::span<const CsvColumn> columns, std::span<std::string_view> fields) {
+  std::fill(fields.begin(), fields.end(), std::string_view());
+  bool has_value = false;
+  for (size_t index = 0; index < splitter.field_count(); ++index) {
+    std::string_view field = splitter.GetField(index);
+    if (field.empty()) continue;
+    has_value = true;
+    if (index >= header.columns.size()) {
+      throw InputError(fmt::format("the row has {} fields, but the header has {}",
+                                   splitter.field_count(), header.columns.size()));
+    }
+    if (field.front() == '\'' && StartsLikeFormula(field.substr(1))) field.remove_prefix(1);
+    if (const std::optional<size_t> column = header.columns[index]) fields[*column] = field;
+  }
+  for (size_t column = 0; has_value && column < columns.size(); ++column) {
+    if (columns[column].is_required && fields[column].empty()) {
+      throw InputError(fmt::format("{} is empty", columns[column].name));
+    }
+  }
+  return has_value;
+}
+
+// A spreadsheet's error values, such as #N/A and #DIV/0!, also start with '#'.
+bool IsComment(std::string_view line, char delimiter) {
+  if (!line.starts_with('#')) return false;
+  const std::string_view field = line.substr(0, line.find(delimiter));
+  const bool is_one_word = field.find(' ') == std::string_view::npos;
+  return !(field == "#N/A" || (is_one_word && (field.ends_with('!') || field.ends_with('?'))));
+}
+
+}  // namespace
+
+template <typename Parser>
+auto CsvRow::ParseField(size_t column, bool is_integral, Parser parse) const {
+  const std::string_view text = fields_[column];
+  const auto needs_normalization = [&](char byte) {
+    return byte == '.' ? is_integral : byte < '0' || byte > '9';
+  };
+  try {
+    if (std::none_of(text.begin(), text.end(), needs_normalization)) return parse(text);
+    return parse(NormalizeNumber(text, delimiter_, is_integral));
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("{}: {}", columns_[column].name, error.what()));
+  }
+}
+
+std::string CsvRow::GetNumberText(size_t column, bool is_integral) const {
+  return ParseField(column, is_integral, [](std::string_view text) { return std::string(text); });
+}
+
+uint64_t CsvRow::GetInteger(size_t column, uint64_t minimum, uint64_t maximum) const {
+  return ParseField(column, true,
+                    [=](std::string_view text) { return ParseInteger(text, minimum, maximum); });
+}
+
+uint64_t CsvRow::GetSize(size_t column) const { return ParseField(column, true, ParseSize); }
+
+Duration CsvRow::GetDuration(size_t column) const {
+  return ParseField(column, false,
+                    [](std::string_view text) { return ParseDuration(text, UnitRule::kOptional); });
+}
+
+Rate CsvRow::GetRate(size_t column) const {
+  return ParseField(column, true,
+                    [](std::string_view text) { return ParseRate(text, UnitRule::kOptional); });
+}
+
+void ParseCsv(std::string_view text, std::string_view file_name, std::span<const CsvColumn> columns,
+              const std::function<void(const CsvRow&)>& visit) {
+  const std::optional<Header> header = FindHeader(text, columns);
+  if (!header) {
+    std::vector<std::string_view> names;
+    names.reserve(columns.size());
+    for (const CsvColumn& column : columns) names.push_back(column.name);
+    ThrowFileError(file_name, 1, fmt::format("expected the header row {}", fmt::join(names, ",")));
+  }
+  // If the first column holds free text, a leading '#' is data.
+  const bool has_comments = header->columns[0] && columns[*header->columns[0]].is_required;
+
+  size_t row_line = header->line;
+  try {
+    CheckHeader(*header, columns);
+    RowSplitter splitter(header->delimiter);
+    std::vector<std::string_view> fields(columns.size());
+    RowSplitter::Result result = RowSplitter::Result::kRow;
+    std::string_view body = header->body;
+    for (size_t line = header->line + 1; !body.empty(); ++line) {
+      const std::string_view line_text = TakeLine(body);
+      if (result == RowSplitter::Result::kRow) {
+        if (line_text == header->text || (has_comments && IsComment(line_text, header->delimiter)))
+          continue;
+        row_line = line;
+      }
+      result = splitter.AddLine(line_text);
+      if (result == RowSplitter::Result::kMisplacedQuote) break;
+      if (result == RowSplitter::Result::kRow &&
+          ArrangeFields(splitter, *header, columns, fields)) {
+        visit(CsvRow(columns, fields, header->delimiter, row_line));
+      }
+    }
+    if (result != RowSplitter::Result::kRow) {
+      throw InputError("unbalanced quote; enclose the field in quotes and double those inside it");
+    }
+  } catch (const InputError& error) {
+    ThrowFileError(file_name, row_line, error.what());
+  }
+}
+
+bool HasCsvColumn(std::string_view text, std::string_view name) {
+  return FindHeader(text, std::array{CsvColumn{name}}).has_value();
+}
+
+std::string EscapeCsvField(std::string_view text) {
+  std::string field = fmt::format("{}{}", StartsLikeFormula(Trim(text)) ? "'" : "", text);
+  if (field.find_first_of(",;\t\"\r\n#") == std::string::npos) return field;
+  std::string quoted(csv_write(nullptr, 0, field.data(), field.size()), '\0');
+  csv_write(quoted.data(), quoted.size(), field.data(), field.size());
+  return quoted;
+}
+
+}  // namespace suvi

@@ -1,0 +1,27 @@
+// How the switches of one machine share its processors.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "management/topology/topology.h"
+
+namespace suvi {
+
+// Returns the processors in this thread's affinity mask.
+std::vector<int> ListAllowedCpus();
+
+// Returns the processors that each of `switches` may use. Where switches far outnumber `cpus`, each
+// gets one, and a placement group shares one as far as that keeps the processors' loads even.
+std::vector<std::vector<int>> AssignCpus(const Topology& topology,
+                                         std::span<const SwitchId> switches,
+                                         const std::vector<int>& cpus);
+
+// Returns how much to raise the nice value of switch `id`. Where `switches` far outnumber the
+// processors, that makes each one's scheduler weight grow with the square root of its ports' total
+// rate, as its CPU time roughly does. With equal weights a spine starves first, and with
+// proportional ones a ToR (journal/scheduler-weights.md).
+int GetNiceIncrement(const Topology& topology, std::span<const SwitchId> switches, SwitchId id,
+                     size_t cpu_count);
+
+}  // namespace suvi

@@ -1,0 +1,157 @@
+#include "management/launch/fabric.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/errors.h"
+#include "base/text_file.h"
+#include "core/config/values.h"
+#include "daemon/daemon_interface.h"
+#include "management/launch/cpu_assignment.h"
+#include "management/launch/fabric_directory.h"
+#include "management/topology/config_json.h"
+
+namespace suvi {
+namespace {
+
+namespace fs = std::filesystem;
+
+// No switch's file has one of these extensions.
+constexpr const char* kTopologyFileName = "fabric.topology";
+constexpr const char* kManifestFileName = "fabric.manifest";
+
+void ClearGauges(SwitchCounters& counters) {
+  counters.reachable_rack_count.Set(0);
+  counters.is_in_restart_fallback.Set(0);
+  counters.is_host_connected = {};
+  for (LinkCounters& link : counters.links) {
+    link.is_up.Set(0);
+    link.is_degraded.Set(0);
+    link.queue_bytes.Set(0);
+  }
+}
+
+}  // namespace
+
+Fabric::Fabric(fs::path directory, Topology topology, std::vector<SwitchId> local_switches,
+               const std::vector<std::vector<int>>& cpus)
+    : directory_(std::move(directory)),
+      topology_(std::move(topology)),
+      local_switches_(std::move(local_switches)),
+      state_maps_(topology_.switches.size()),
+      cpus_(topology_.switches.size()) {
+  for (size_t index = 0; index < local_switches_.size(); ++index) {
+    const SwitchId id = local_switches_[index];
+    const std::string& name = topology_.switches.at(id).name;
+    state_maps_[id] = MemoryMap::OpenFile(directory_ / GetStateFileName(name));
+    cpus_[id] = cpus.at(index);
+  }
+}
+
+Fabric Fabric::Open(const fs::path& run_directory) {
+  const auto directory = FindFabricDirectory(run_directory);
+  if (!directory || !fs::exists(*directory / kManifestFileName)) {
+    throw OperationError(
+        fmt::format("no fabric is up in {}; start one with `suvi up`", run_directory.string()));
+  }
+  const auto manifest = nlohmann::json::parse(ReadTextFile(*directory / kManifestFileName));
+  return {*directory, ParseTopologyJson(ReadTextFile(*directory / kTopologyFileName)),
+          manifest.at("switches"), manifest.at("cpus")};
+}
+
+Fabric Fabric::Create(const fs::path& directory, Topology topology,
+                      std::span<const SwitchConfig> local_configs,
+                      const std::vector<std::vector<int>>& cpus) {
+  std::vector<SwitchId> ids;
+  for (const SwitchConfig& config : local_configs) {
+    ids.push_back(config.id);
+    WriteTextFile(directory / GetConfigFileName(config.name), FormatSwitchConfigJson(config));
+    const auto map = MemoryMap::CreateFile(directory / GetStateFileName(config.name),
+                                           SharedState::GetSize(config));
+    SharedState::Initialize(map.bytes(), config);
+  }
+  WriteTextFile(directory / kTopologyFileName, FormatTopologyJson(topology));
+  // The manifest appears last and whole, so Open never sees a partial fabric.
+  const fs::path temporary_path = directory / "fabric.partial";
+  WriteTextFile(temporary_path, nlohmann::json{{"switches", ids}, {"cpus", cpus}}.dump());
+  fs::rename(temporary_path, directory / kManifestFileName);
+  return {directory, std::move(topology), std::move(ids), cpus};
+}
+
+SharedState Fabric::GetSharedState(SwitchId id) const {
+  return SharedState(state_maps_[id].value().bytes());
+}
+
+SwitchCounters Fabric::ReadCounters(SwitchId id) const {
+  const SwitchCounters& live_counters = GetSharedState(id).counters();
+  const SwitchProcess process = GetProcess(id);
+  const bool was_alive = process.IsAlive();
+  SwitchCounters counters = live_counters;
+  // Read after the counters that release packets, so that in_custody is never negative.
+  counters.accepted = live_counters.accepted;
+  if (!was_alive && !process.IsAlive()) {
+    counters.unconfirmed[LossReason::kIngressCrash].Add(counters.GetInCustody());
+    ClearGauges(counters);
+  }
+  return counters;
+}
+
+SwitchProcess Fabric::GetProcess(SwitchId id) const {
+  return {directory_, topology_.switches[id].name};
+}
+
+std::vector<HostIndex> Fabric::ListLocalHosts() const {
+  std::vector<HostIndex> hosts;
+  for (const SwitchId id : local_switches_) {
+    for (size_t port = 0; port < topology_.switches[id].host_ports.size(); ++port) {
+      hosts.push_back(topology_.addresses.GetHostIndex({id, static_cast<HostPortIndex>(port)}));
+    }
+  }
+  return hosts;
+}
+
+bool Fabric::IsHostConnected(HostIndex host) const {
+  const HostLocation location = GetHostLocation(topology_, host);
+  return GetSharedState(location.rack).counters().is_host_connected[location.port].Get() &&
+         GetProcess(location.rack).IsAlive();
+}
+
+fs::path Fabric::GetHostSocketPath(HostIndex host) const {
+  return directory_ / GetHostSocketName(host);
+}
+
+nlohmann::json Fabric::SendRequest(SwitchId id, const nlohmann::json& request,
+                                   Duration timeout) const {
+  RequireLocal(id);
+  if (const SwitchState state = GetProcessStatus(id).state; state != SwitchState::kRunning) {
+    throw OperationError(fmt::format("{} is {}", topology_.switches[id].name, GetName(state)));
+  }
+  return ControlClient(directory_, id, timeout).SendRequest(request);
+}
+
+void Fabric::RequireLocal(SwitchId id) const {
+  if (IsLocal(id)) return;
+  const TopologySwitch& remote = topology_.switches[id];
+  throw InputError(fmt::format("{} runs on machine {}; run this command there", remote.name,
+                               FormatIpv4Address(remote.endpoint.address)));
+}
+
+void Fabric::RequireAlive(SwitchId id) const {
+  const SwitchProcess process = GetProcess(id);
+  if (process.IsAlive()) return;
+  const std::string cause = process.ReadLastLogLine();
+  throw OperationError(fmt::format("{} is not running{}{}", topology_.switches[id].name,
+                                   cause.empty() ? "" : ": ", cause));
+}
+
+void Fabric::SpawnSwitch(SwitchId id, bool creates_session) const {
+  // The previous process's gauges would show the new one as ready.
+  ClearGauges(GetSharedState(id).counters());
+  GetProcess(id).Spawn(
+      {.cpus = cpus_[id],
+       .nice_increment = GetNiceIncrement(topology_, local_switches_, id, ListAllowedCpus().size()),
+       .creates_session = creates_session});
+}
+
+}  // namespace suvi

@@ -1,0 +1,112 @@
+// The part of a running fabric that is on this machine.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <vector>
+
+#include "base/memory_map.h"
+#include "emulation/fault.h"
+#include "emulation/shared_state.h"
+#include "management/launch/switch_process.h"
+#include "management/topology/topology.h"
+
+namespace suvi {
+
+// A fault or a maintenance step that was applied on this machine.
+struct LoggedAction {
+  TimePoint time;
+  // The name of a FaultAction, "drain" or "undrain".
+  std::string action;
+  SwitchId target = 0;
+  std::optional<SwitchId> peer;  // Set for a link.
+  double value = 0;
+};
+
+// A handle: it holds no descriptor, and destroying it stops nothing. Any number of processes and
+// threads may use one fabric at once. A SwitchId or HostIndex parameter must be local.
+class Fabric {
+ public:
+  // Throws OperationError if no fabric is up in `run_directory`.
+  static Fabric Open(const std::filesystem::path& run_directory);
+
+  // Writes the files of a new fabric into the empty `directory`, and starts no process. `cpus`
+  // lists the processors of each local switch.
+  static Fabric Create(const std::filesystem::path& directory, Topology topology,
+                       std::span<const SwitchConfig> local_configs,
+                       const std::vector<std::vector<int>>& cpus);
+
+  // The whole fabric, with probe_period, batch_interval and underlay_mtu resolved.
+  [[nodiscard]] const Topology& topology() const { return topology_; }
+  // In increasing order.
+  [[nodiscard]] const std::vector<SwitchId>& local_switches() const { return local_switches_; }
+  // Holds the switches' files; see daemon/daemon_interface.h.
+  [[nodiscard]] const std::filesystem::path& directory() const { return directory_; }
+
+  // Takes any switch of the topology.
+  [[nodiscard]] bool IsLocal(SwitchId id) const { return state_maps_[id].has_value(); }
+  // Valid as long as this object, whatever happens to the process.
+  [[nodiscard]] SharedState GetSharedState(SwitchId id) const;
+  // A snapshot of the counters. A dead switch's gauges are zero, and its packets in custody appear
+  // as unconfirmed with the reason ingress_crash.
+  [[nodiscard]] SwitchCounters ReadCounters(SwitchId id) const;
+  [[nodiscard]] SwitchProcess GetProcess(SwitchId id) const;
+  [[nodiscard]] ProcessStatus GetProcessStatus(SwitchId id) const {
+    return GetProcess(id).GetStatus();
+  }
+  // In increasing order.
+  [[nodiscard]] std::vector<HostIndex> ListLocalHosts() const;
+  [[nodiscard]] bool IsHostConnected(HostIndex host) const;
+  // At most 107 bytes long, and the same across restarts.
+  [[nodiscard]] std::filesystem::path GetHostSocketPath(HostIndex host) const;
+
+  // Applies the local part of `fault` at once, whatever fault.time is, logs it, and returns when it
+  // is in effect: a killed process has exited, a paused one has stopped, a restarted one accepts
+  // connections. Link faults take microseconds, process faults some milliseconds, so a caller with
+  // deadlines uses a thread. Returns the instant at which the fault began to act (for a restart,
+  // the instant of its SIGKILL), or nothing if no target is local. A fault that is already in
+  // effect, and a pause or resume of a dead switch, change nothing.
+  std::optional<TimePoint> ApplyFault(const Fault& fault) const;
+  // Applies kills and pauses together, as when a machine fails: every process gets its signal
+  // before any is waited for. `on_signaled` is called for each fault, local or not.
+  void StopSwitches(std::span<const Fault> faults,
+                    const std::function<void(const Fault&)>& on_signaled) const;
+
+  void LogAction(const LoggedAction& action) const;
+  // Returns what any process has logged since the fabric started.
+  [[nodiscard]] std::vector<LoggedAction> ReadActionLog() const;
+
+  // Returns the switch's response to a request of daemon/daemon_interface.h. Throws at once if the
+  // switch is remote, dead or paused.
+  nlohmann::json SendRequest(SwitchId id, const nlohmann::json& request,
+                             Duration timeout = std::chrono::seconds(5)) const;
+
+  // Throws InputError unless the switch, which may be any of the topology, is local.
+  void RequireLocal(SwitchId id) const;
+  // Throws OperationError, with the switch's own message, if its process has ended.
+  void RequireAlive(SwitchId id) const;
+  // The switch must be dead, and the caller must hold the DirectoryLock.
+  void SpawnSwitch(SwitchId id, bool creates_session) const;
+
+ private:
+  Fabric(std::filesystem::path directory, Topology topology, std::vector<SwitchId> local_switches,
+         const std::vector<std::vector<int>>& cpus);
+
+  void ApplyLinkEndFault(const Fault& fault, bool is_target_end) const;
+  TimePoint LogFault(const Fault& fault) const;
+  TimePoint StopSwitch(const Fault& fault) const;
+  FileDescriptor SendStopSignal(const Fault& fault) const;
+  void WaitForStop(const Fault& fault, const FileDescriptor& pidfd) const;
+  TimePoint RestartSwitch(const Fault& fault) const;
+
+  std::filesystem::path directory_;
+  Topology topology_;
+  std::vector<SwitchId> local_switches_;
+  // Both are indexed by SwitchId.
+  std::vector<std::optional<MemoryMap>> state_maps_;
+  std::vector<std::vector<int>> cpus_;
+};
+
+}  // namespace suvi

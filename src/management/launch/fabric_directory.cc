@@ -1,0 +1,86 @@
+#include "management/launch/fabric_directory.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <xxhash.h>
+
+#include <array>
+
+#include "base/errors.h"
+
+namespace suvi {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kTmpfsDirectory = "/dev/shm";
+// Containers often limit /dev/shm to 64 MB.
+constexpr const char* kOverflowDirectory = "/tmp";
+constexpr const char* kLinkName = "fabric";
+
+std::string GetDirectoryName(const fs::path& run_directory) {
+  const std::string path = fs::weakly_canonical(fs::absolute(run_directory)) / "";
+  return fmt::format("suvi-{}-{:016x}", geteuid(), XXH3_64bits(path.data(), path.size()));
+}
+
+}  // namespace
+
+std::optional<fs::path> FindFabricDirectory(const fs::path& run_directory) {
+  for (const char* parent : {kTmpfsDirectory, kOverflowDirectory}) {
+    fs::path directory = fs::path(parent) / GetDirectoryName(run_directory);
+    struct stat status = {};
+    if (lstat(directory.c_str(), &status) < 0) continue;
+    if (!S_ISDIR(status.st_mode) || status.st_uid != geteuid() || (status.st_mode & 077) != 0) {
+      throw OperationError(directory.string() + " is not a private directory of this user");
+    }
+    return directory;
+  }
+  return std::nullopt;
+}
+
+fs::path CreateFabricDirectory(const fs::path& run_directory, size_t size) {
+  if (fs::create_directories(run_directory)) fs::permissions(run_directory, fs::perms::owner_all);
+  for (;;) {
+    if (auto directory = FindFabricDirectory(run_directory)) return *directory;
+    const bool fits_tmpfs = fs::space(kTmpfsDirectory).available >= size;
+    const auto directory = fs::path(fits_tmpfs ? kTmpfsDirectory : kOverflowDirectory) /
+                           GetDirectoryName(run_directory);
+    if (mkdir(directory.c_str(), 0700) < 0 && errno != EEXIST) {
+      CheckSystemCall(-1, directory.c_str());
+    }
+  }
+}
+
+void CreateFabricLink(const fs::path& run_directory, const fs::path& directory) {
+  RemoveFabricLink(run_directory);
+  fs::create_directory_symlink(directory, run_directory / kLinkName);
+}
+
+void RemoveFabricLink(const fs::path& run_directory) {
+  std::error_code error;
+  const auto target = fs::read_symlink(run_directory / kLinkName, error);
+  if (target.filename() == GetDirectoryName(run_directory)) fs::remove(run_directory / kLinkName);
+}
+
+DirectoryLock::DirectoryLock(const fs::path& directory)
+    : descriptor_(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)) {
+  if (!descriptor_.is_open() && errno != ENOENT) CheckSystemCall(-1, directory.c_str());
+  Acquire();
+}
+
+void DirectoryLock::Acquire() const {
+  while (descriptor_.is_open() && flock(descriptor_.get(), LOCK_EX) < 0) {
+    if (errno != EINTR) CheckSystemCall(-1, "flock");
+  }
+}
+
+void DirectoryLock::Release() const { flock(descriptor_.get(), LOCK_UN); }
+
+bool DirectoryLock::IsDirectoryRemoved() const {
+  struct stat status = {};
+  return fstat(descriptor_.get(), &status) < 0 || status.st_nlink == 0;
+}
+
+}  // namespace suvi

@@ -1,0 +1,152 @@
+// The methods of Fabric that inject faults and log them.
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include <csignal>
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "base/errors.h"
+#include "base/system_time.h"
+#include "management/launch/fabric.h"
+#include "management/launch/fabric_directory.h"
+#include "management/launch/machine.h"
+#include "management/launch/wait_until.h"
+
+namespace suvi {
+namespace {
+
+constexpr const char* kActionLogFileName = "actions.jsonl";
+// Far above the scheduling delays of an overloaded machine.
+constexpr std::chrono::seconds kProcessTimeout{30};
+
+}  // namespace
+
+std::optional<TimePoint> Fabric::ApplyFault(const Fault& fault) const {
+  if (fault.is_link_fault()) {
+    if (!IsLocal(fault.target) && !IsLocal(fault.peer)) return std::nullopt;
+    if (IsLocal(fault.target)) ApplyLinkEndFault(fault, true);
+    if (IsLocal(fault.peer)) ApplyLinkEndFault(fault, false);
+    return LogFault(fault);
+  }
+  if (!IsLocal(fault.target)) return std::nullopt;
+  switch (fault.action) {
+    case FaultAction::kKill:
+    case FaultAction::kPause:
+      return StopSwitch(fault);
+    case FaultAction::kResume:
+      GetProcess(fault.target).SendSignal(SIGCONT);
+      return LogFault(fault);
+    default:
+      // A switch keeps no saved state, so a wipe is a restart.
+      return RestartSwitch(fault);
+  }
+}
+
+void Fabric::ApplyLinkEndFault(const Fault& fault, bool is_target_end) const {
+  const TopologyLink& link = topology_.links[FindLink(topology_, fault.target, fault.peer).value()];
+  const SwitchId id = is_target_end ? fault.target : fault.peer;
+  ApplyLinkFault(fault, is_target_end, GetSharedState(id).GetWireControl(link.GetPort(id)));
+}
+
+void Fabric::StopSwitches(std::span<const Fault> faults,
+                          const std::function<void(const Fault&)>& on_signaled) const {
+  std::vector<std::pair<Fault, FileDescriptor>> signaled;
+  for (const Fault& fault : faults) {
+    if (IsLocal(fault.target)) {
+      signaled.emplace_back(fault, SendStopSignal(fault));
+      LogFault(fault);
+    }
+    on_signaled(fault);
+  }
+  for (const auto& [fault, pidfd] : signaled) WaitForStop(fault, pidfd);
+}
+
+TimePoint Fabric::StopSwitch(const Fault& fault) const {
+  const FileDescriptor pidfd = SendStopSignal(fault);
+  const TimePoint time = LogFault(fault);
+  WaitForStop(fault, pidfd);
+  return time;
+}
+
+FileDescriptor Fabric::SendStopSignal(const Fault& fault) const {
+  const bool is_pause = fault.action == FaultAction::kPause;
+  return GetProcess(fault.target).SendSignal(is_pause ? SIGSTOP : SIGKILL);
+}
+
+void Fabric::WaitForStop(const Fault& fault, const FileDescriptor& pidfd) const {
+  if (fault.action != FaultAction::kPause) return WaitForExit(pidfd);
+  const SwitchProcess process = GetProcess(fault.target);
+  const auto has_stopped = [&] { return process.GetStatus().state != SwitchState::kRunning; };
+  if (!WaitUntil(kProcessTimeout, has_stopped)) {
+    throw OperationError(topology_.switches[fault.target].name + " did not stop");
+  }
+}
+
+TimePoint Fabric::RestartSwitch(const Fault& fault) const {
+  RaiseDescriptorLimit(CountRequiredDescriptors(topology_, {&fault.target, 1}));
+  const DirectoryLock lock(directory_);
+  if (lock.IsDirectoryRemoved()) throw OperationError("the fabric was stopped");
+  // The log comes first, so that a full file system does not leave the switch dead.
+  const TimePoint time = LogFault(fault);
+  WaitForExit(SendStopSignal(fault));
+  const Counter& start_count = GetSharedState(fault.target).counters().start_count;
+  const uint64_t previous_start_count = start_count.Get();
+  SpawnSwitch(fault.target, /*creates_session=*/true);
+  lock.Release();
+  const bool has_started = WaitUntil(kProcessTimeout, [&] {
+    if (start_count.Get() != previous_start_count) return true;
+    RequireAlive(fault.target);
+    return false;
+  });
+  if (!has_started) throw OperationError(topology_.switches[fault.target].name + " did not start");
+  return time;
+}
+
+TimePoint Fabric::LogFault(const Fault& fault) const {
+  const TimePoint time = GetMonotonicTime();
+  LogAction({.time = time,
+             .action = std::string(GetName(fault.action)),
+             .target = fault.target,
+             .peer = fault.is_link_fault() ? std::optional(fault.peer) : std::nullopt,
+             .value = fault.value});
+  return time;
+}
+
+void Fabric::LogAction(const LoggedAction& action) const {
+  nlohmann::json entry = {{"time_ns", action.time.time_since_epoch().count()},
+                          {"action", action.action},
+                          {"target", action.target},
+                          {"value", action.value}};
+  if (action.peer) entry["peer"] = *action.peer;
+  const std::string line = entry.dump() + '\n';
+  const auto path = directory_ / kActionLogFileName;
+  // One write with O_APPEND, so that concurrent writers do not interleave.
+  const FileDescriptor file(CheckSystemCall(
+      open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600), path.c_str()));
+  const int written_size =
+      CheckSystemCall(static_cast<int>(write(file.get(), line.data(), line.size())), path.c_str());
+  if (written_size < std::ssize(line)) {
+    throw OperationError(
+        fmt::format("{}: only {} of {} bytes were written; is the file system full?", path.string(),
+                    written_size, line.size()));
+  }
+}
+
+std::vector<LoggedAction> Fabric::ReadActionLog() const {
+  std::vector<LoggedAction> actions;
+  std::ifstream file(directory_ / kActionLogFileName);
+  // A line without its newline is still being written.
+  for (std::string line; std::getline(file, line) && !file.eof();) {
+    // Entries do not nest, so anything before the last brace is the remainder of a short write.
+    const auto entry = nlohmann::json::parse(line.substr(line.rfind('{')));
+    actions.push_back({.time = TimePoint(Duration(entry.at("time_ns").get<int64_t>())),
+                       .action = entry.at("action"),
+                       .target = entry.at("target"),
+                       .value = entry.at("value")});
+    if (entry.contains("peer")) actions.back().peer = entry.at("peer").get<SwitchId>();
+  }
+  return actions;
+}
+
+}  // namespace suvi

@@ -1,0 +1,158 @@
+#include "management/launch/lifecycle.h"
+
+#include <fmt/format.h>
+
+#include <csignal>
+#include <cstdlib>
+
+#include "base/errors.h"
+#include "core/config/settings_table.h"
+#include "daemon/daemon_interface.h"
+#include "daemon/io/socket_calls.h"
+#include "management/launch/cpu_assignment.h"
+#include "management/launch/fabric_directory.h"
+#include "management/launch/machine.h"
+#include "management/launch/readiness.h"
+#include "management/launch/wait_until.h"
+#include "management/topology/core_count.h"
+#include "management/topology/fabric_key.h"
+#include "management/topology/resolve.h"
+
+namespace suvi {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Switches that exit in parallel. Each takes a descriptor, and the limit may be as low as 23.
+constexpr size_t kKillBatchSize = 12;
+// Bounds the space for a switch's configuration file and log.
+constexpr size_t kTextFileAllowance = size_t{64} * 1024;
+
+size_t KillSwitches(const fs::path& directory) {
+  const std::vector<std::string> names = SwitchProcess::ListNames(directory);
+  // Stopping all first frees the processors, which would otherwise reroute around each death.
+  size_t process_count = 0;
+  for (const std::string& name : names) {
+    if (SwitchProcess(directory, name).SendSignal(SIGSTOP).is_open()) ++process_count;
+  }
+  std::array<FileDescriptor, kKillBatchSize> pidfds;
+  for (size_t index = 0; index < names.size(); ++index) {
+    FileDescriptor& pidfd = pidfds[index % pidfds.size()];
+    WaitForExit(pidfd);
+    pidfd = SwitchProcess(directory, names[index]).SendSignal(SIGKILL);
+  }
+  for (const FileDescriptor& pidfd : pidfds) WaitForExit(pidfd);
+  return process_count;
+}
+
+// The caller holds the directory's lock.
+size_t RemoveFabric(const fs::path& run_directory, const fs::path& directory) {
+  const size_t process_count = KillSwitches(directory);
+  RemoveTapPorts(directory);
+  RemoveFabricLink(run_directory);
+  fs::remove_all(directory);
+  return process_count;
+}
+
+// Returns an empty, locked fabric directory. A fabric without a live switch is replaced.
+std::pair<fs::path, DirectoryLock> ClaimDirectory(const fs::path& run_directory, size_t size) {
+  for (;;) {
+    fs::path directory = CreateFabricDirectory(run_directory, size);
+    DirectoryLock lock(directory);
+    if (lock.IsDirectoryRemoved()) continue;
+    if (fs::is_empty(directory)) return {std::move(directory), std::move(lock)};
+    for (const std::string& name : SwitchProcess::ListNames(directory)) {
+      if (!SwitchProcess(directory, name).IsAlive()) continue;
+      throw OperationError(fmt::format(
+          "a fabric is already up in {}; stop it with `suvi down`, or use another --run-dir",
+          run_directory.string()));
+    }
+    RemoveFabric(run_directory, directory);
+  }
+}
+
+// Resolves topology.settings, and returns the configurations of `switches`.
+std::vector<SwitchConfig> ConfigureSwitches(Topology& topology,
+                                            std::span<const SwitchId> switches) {
+  const FabricKey key = ComputeFabricKey(topology);
+  topology.settings = ResolveSettings(topology, GetCoreCount());
+  if (!topology.settings.underlay_mtu) {
+    topology.settings.underlay_mtu = GetRouteMtu(topology, switches);
+    ValidateSettings(topology.settings);
+  }
+  std::vector<SwitchConfig> configs = MakeSwitchConfigs(topology, key);
+  std::erase_if(configs, [&](const SwitchConfig& config) {
+    return !std::binary_search(switches.begin(), switches.end(), config.id);
+  });
+  return configs;
+}
+
+// Sends READY=1 to $NOTIFY_SOCKET, as sd_notify(3) specifies. A failure is ignored: a service
+// manager that waits for the message has its own timeout.
+void NotifyServiceManager() {
+  constexpr std::string_view kMessage = "READY=1";
+  const char* const variable = std::getenv("NOTIFY_SOCKET");
+  if (variable == nullptr) return;
+  std::string path = variable;
+  if (path.starts_with('@')) path.front() = '\0';
+  const FileDescriptor sender(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (ConnectUnixSocket(sender, path) == 0) send(sender.get(), kMessage.data(), kMessage.size(), 0);
+}
+
+}  // namespace
+
+Fabric StartFabric(Topology topology, const StartOptions& options) {
+  const std::vector<SwitchId> switches = SelectLocalSwitches(topology, options.machine);
+  RaiseDescriptorLimit(CountRequiredDescriptors(topology, switches));
+  const std::vector<SwitchConfig> configs = ConfigureSwitches(topology, switches);
+  const auto cpus = options.allows_pinning ? AssignCpus(topology, switches, ListAllowedCpus())
+                                           : std::vector(switches.size(), ListAllowedCpus());
+  size_t size = 0;
+  for (const SwitchConfig& config : configs) {
+    size += SharedState::GetSize(config) + kTextFileAllowance;
+  }
+
+  const auto [directory, lock] = ClaimDirectory(options.run_directory, size);
+  try {
+    CreateFabricLink(options.run_directory, directory);
+    Fabric fabric = Fabric::Create(directory, std::move(topology), configs, cpus);
+    for (const TapPort& tap : fabric.topology().taps) {
+      const bool is_local = fabric.IsLocal(GetHostLocation(fabric.topology(), tap.host).rack);
+      if (is_local) RecordTapPort(directory, tap.host, tap.device);
+    }
+    for (size_t index = 0; index < switches.size(); ++index) {
+      if (options.on_progress) options.on_progress("spawning switches", index, switches.size());
+      fabric.SpawnSwitch(switches[index], /*creates_session=*/false);
+    }
+    lock.Release();
+    WaitUntilReady(fabric, options);
+    return fabric;
+  } catch (...) {
+    lock.Acquire();
+    if (lock.IsDirectoryRemoved()) throw OperationError("the fabric was stopped while it started");
+    RemoveFabric(options.run_directory, directory);
+    throw;
+  }
+}
+
+size_t StopFabric(const fs::path& run_directory) {
+  if (const auto directory = FindFabricDirectory(run_directory)) {
+    const DirectoryLock lock(*directory);
+    return lock.IsDirectoryRemoved() ? 0 : RemoveFabric(run_directory, *directory);
+  }
+  // A reboot empties tmpfs, but not the run directory.
+  RemoveFabricLink(run_directory);
+  return 0;
+}
+
+void SuperviseFabric(const Fabric& fabric, const fs::path& run_directory,
+                     const std::function<bool()>& should_stop) {
+  const DirectoryLock lock(fabric.directory());
+  lock.Release();
+  NotifyServiceManager();
+  WaitUntil(Duration::max(), [&] { return lock.IsDirectoryRemoved() || should_stop(); });
+  lock.Acquire();
+  if (!lock.IsDirectoryRemoved()) RemoveFabric(run_directory, fabric.directory());
+}
+
+}  // namespace suvi

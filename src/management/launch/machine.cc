@@ -1,0 +1,100 @@
+#include "management/launch/machine.h"
+
+#include <netinet/in.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/file_descriptor.h"
+#include "core/config/values.h"
+#include "daemon/control/control_server.h"
+#include "daemon/io/socket_calls.h"
+#include "management/topology/resolve.h"
+
+namespace suvi {
+namespace {
+
+// Three standard streams, the lock, the control socket, its clients and one that replaces another.
+// `down` needs no more.
+constexpr size_t kBaseDescriptorCount = 5 + ControlServer::kMaxConnectionCount + 1;
+// A listener, its connection, and a TAP device or the next connection.
+constexpr size_t kDescriptorsPerHostPort = 3;
+
+uint32_t GetRouteMtu(Ipv4Address source, Endpoint destination) {
+  const FileDescriptor udp_socket(
+      CheckSystemCall(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
+  sockaddr_in address = ToSocketAddress({source, 0});
+  const auto* generic_address = reinterpret_cast<const sockaddr*>(&address);
+  const std::string bind_operation = FormatIpv4Address(source) + " is not this machine's address";
+  CheckSystemCall(bind(udp_socket.get(), generic_address, sizeof(address)), bind_operation.c_str());
+  address = ToSocketAddress(destination);
+  const std::string connect_operation = "no route to " + FormatIpv4Address(destination.address);
+  CheckSystemCall(connect(udp_socket.get(), generic_address, sizeof(address)),
+                  connect_operation.c_str());
+  int mtu = 0;
+  socklen_t option_size = sizeof(mtu);
+  CheckSystemCall(getsockopt(udp_socket.get(), IPPROTO_IP, IP_MTU, &mtu, &option_size), "IP_MTU");
+  return mtu;
+}
+
+}  // namespace
+
+std::vector<SwitchId> SelectLocalSwitches(const Topology& topology,
+                                          std::optional<Ipv4Address> machine) {
+  const std::vector<Ipv4Address> machines = ListMachines(topology);
+  if (!machine && machines.size() > 1) {
+    throw InputError(
+        fmt::format("the topology spans {} machines; name this one, as in --machine {}",
+                    machines.size(), FormatIpv4Address(machines.front())));
+  }
+  const Ipv4Address address = machine.value_or(machines.front());
+  std::vector<SwitchId> switches;
+  for (size_t id = 0; id < topology.switches.size(); ++id) {
+    if (topology.switches[id].endpoint.address == address) switches.push_back(id);
+  }
+  if (switches.empty()) {
+    throw InputError("the topology places no switch on machine " + FormatIpv4Address(address));
+  }
+  return switches;
+}
+
+size_t CountRequiredDescriptors(const Topology& topology, std::span<const SwitchId> switches) {
+  size_t required_count = 0;
+  for (const SwitchId id : switches) {
+    const TopologySwitch& node = topology.switches[id];
+    required_count = std::max(required_count, kBaseDescriptorCount + node.links.size() +
+                                                  kDescriptorsPerHostPort * node.host_ports.size());
+  }
+  return required_count;
+}
+
+void RaiseDescriptorLimit(size_t required_count) {
+  rlimit limit = {};
+  CheckSystemCall(getrlimit(RLIMIT_NOFILE, &limit), "getrlimit");
+  if (limit.rlim_max < required_count) {
+    throw OperationError(
+        fmt::format("{0} open files are needed, but the limit is {1}; raise it with "
+                    "`ulimit -n {0}`",
+                    required_count, limit.rlim_max));
+  }
+  limit.rlim_cur = limit.rlim_max;
+  CheckSystemCall(setrlimit(RLIMIT_NOFILE, &limit), "setrlimit");
+}
+
+uint32_t GetRouteMtu(const Topology& topology, std::span<const SwitchId> switches) {
+  uint32_t mtu = kLoopbackMtu;
+  std::set<Ipv4Address> visited_addresses;
+  for (const SwitchId id : switches) {
+    const TopologySwitch& node = topology.switches[id];
+    for (size_t port = 0; port < node.links.size(); ++port) {
+      const Endpoint neighbor = topology.switches[GetNeighbor(topology, id, port)].endpoint;
+      if (visited_addresses.insert(neighbor.address).second) {
+        mtu = std::min(mtu, GetRouteMtu(node.endpoint.address, neighbor));
+      }
+    }
+  }
+  return mtu;
+}
+
+}  // namespace suvi

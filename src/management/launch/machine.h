@@ -1,0 +1,26 @@
+// This machine's switches, their descriptor limit and their routes' MTU.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "management/topology/topology.h"
+
+namespace suvi {
+
+// Returns the switches with the address `machine`. Throws InputError if there is none, or if
+// `machine` is empty and the topology has several addresses.
+std::vector<SwitchId> SelectLocalSwitches(const Topology& topology,
+                                          std::optional<Ipv4Address> machine);
+
+// Returns the most descriptors that one of `switches` keeps open.
+size_t CountRequiredDescriptors(const Topology& topology, std::span<const SwitchId> switches);
+// Raises this process's descriptor limit, which switches inherit, to the hard limit. Throws
+// OperationError if that is below `required_count`.
+void RaiseDescriptorLimit(size_t required_count);
+
+// Returns the smallest MTU of the routes from `switches` to their neighbors. Sends nothing.
+uint32_t GetRouteMtu(const Topology& topology, std::span<const SwitchId> switches);
+
+}  // namespace suvi

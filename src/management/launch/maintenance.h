@@ -1,0 +1,30 @@
+// Planned work on a running fabric. It moves traffic away first, so no flow waits for a dead
+// interval.
+#pragma once
+
+#include <string_view>
+
+#include "management/launch/fabric.h"
+
+namespace suvi {
+
+// The switch `id`, or its link to `peer`.
+struct DrainTarget {
+  SwitchId id = 0;
+  std::optional<SwitchId> peer;
+};
+
+// Accepts a switch's name or "A:B". Throws InputError if it is unknown or no part of it is local.
+DrainTarget ParseDrainTarget(const Fabric& fabric, std::string_view name);
+
+// Withdraws the routes through `target`, and returns when transit traffic has left it. Throws
+// OperationError, and changes nothing, if that would disconnect two racks or takes over `timeout`.
+// Returns whether `target` was drained already.
+bool DrainTraffic(const Fabric& fabric, const DrainTarget& target, Duration timeout);
+void UndrainTraffic(const Fabric& fabric, const DrainTarget& target);
+
+// Drains the switch, lets it deliver what it holds, restarts it, waits until it is ready, and
+// restores its previous drain state. `timeout` limits each wait.
+void RestartGracefully(const Fabric& fabric, SwitchId id, Duration timeout);
+
+}  // namespace suvi

@@ -1,0 +1,44 @@
+#include "management/launch/reachability.h"
+
+namespace suvi {
+namespace {
+
+// The result is indexed by SwitchId.
+std::vector<bool> FindReachableSwitches(const Topology& topology, const UsableGraph& graph,
+                                        RackId source) {
+  std::vector<bool> is_reachable(topology.switches.size());
+  is_reachable[source] = true;
+  std::vector<SwitchId> frontier = {source};
+  for (size_t hop_count = 0; hop_count < kMaxHopCount && !frontier.empty(); ++hop_count) {
+    std::vector<SwitchId> next_frontier;
+    for (const SwitchId id : frontier) {
+      const std::vector<uint32_t>& links = topology.switches[id].links;
+      for (size_t port = 0; port < links.size(); ++port) {
+        const SwitchId neighbor = GetNeighbor(topology, id, port);
+        if (is_reachable[neighbor] || !graph.is_link_usable[links[port]]) continue;
+        is_reachable[neighbor] = true;
+        if (graph.can_forward[neighbor]) next_frontier.push_back(neighbor);
+      }
+    }
+    frontier = std::move(next_frontier);
+  }
+  return is_reachable;
+}
+
+}  // namespace
+
+std::optional<std::array<RackId, 2>> FindDisconnectedRacks(const Topology& topology,
+                                                           const UsableGraph& before,
+                                                           const UsableGraph& after) {
+  const auto rack_count = static_cast<RackId>(topology.addresses.rack_count());
+  for (RackId source = 0; source < rack_count; ++source) {
+    const std::vector<bool> was_reachable = FindReachableSwitches(topology, before, source);
+    const std::vector<bool> is_reachable = FindReachableSwitches(topology, after, source);
+    for (RackId destination = source + 1; destination < rack_count; ++destination) {
+      if (was_reachable[destination] && !is_reachable[destination]) return {{source, destination}};
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace suvi

@@ -1,0 +1,23 @@
+// Which racks can reach each other, for the decision whether a drain is safe.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "management/topology/topology.h"
+
+namespace suvi {
+
+struct UsableGraph {
+  // Indexed by SwitchId. A ToR that cannot forward can still be a path's first or last switch.
+  std::vector<bool> can_forward;
+  // Indexed like Topology::links.
+  std::vector<bool> is_link_usable;
+};
+
+// Returns two racks that a path of at most kMaxHopCount links joins in `before` but not in `after`.
+std::optional<std::array<RackId, 2>> FindDisconnectedRacks(const Topology& topology,
+                                                           const UsableGraph& before,
+                                                           const UsableGraph& after);
+
+}  // namespace suvi

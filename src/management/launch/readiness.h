@@ -1,0 +1,11 @@
+#pragma once
+
+#include "management/launch/lifecycle.h"
+
+namespace suvi {
+
+// Waits until the local switches have opened their sockets and, if `options` has a ready_timeout,
+// have learned all routes. Throws OperationError, naming what is missing, on a timeout or an exit.
+void WaitUntilReady(const Fabric& fabric, const StartOptions& options);
+
+}  // namespace suvi

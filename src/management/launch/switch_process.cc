@@ -1,0 +1,183 @@
+#include "management/launch/switch_process.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sched.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "base/errors.h"
+#include "daemon/daemon_interface.h"
+
+namespace suvi {
+namespace {
+
+constexpr const char* kLockExtension = ".lock";
+constexpr const char* kLogExtension = ".log";
+
+// Shared with the child, which runs in the parent's memory until exec.
+struct ChildContext {
+  std::array<const char*, 4> arguments;
+  const char* lock_path;
+  const char* log_path;
+  bool creates_session;
+  const char* failed_operation;
+  int error_number;
+};
+
+bool OpenAs(int descriptor, const char* path, int flags) {
+  const int opened = open(path, flags, 0600);
+  return opened == descriptor ||
+         (opened >= 0 && dup2(opened, descriptor) >= 0 && close(opened) == 0);
+}
+
+void ResetSignals() {
+  for (int signal_number = 1; signal_number < NSIG; ++signal_number) {
+    static_cast<void>(signal(signal_number, signal_number == SIGHUP ? SIG_IGN : SIG_DFL));
+  }
+  sigset_t no_signals;
+  sigemptyset(&no_signals);
+  pthread_sigmask(SIG_SETMASK, &no_signals, nullptr);
+}
+
+// Returns only on failure, with the name of the operation that failed.
+const char* ExecuteSwitch(const ChildContext& context) {
+  if ((context.creates_session ? setsid() : setpgid(0, 0)) < 0) return "create a process group";
+  // The caller's directory lock must stay open until the switch's own lock is held.
+  const int opened = open(context.lock_path, O_RDWR | O_CREAT, 0600);
+  // Closing any descriptor of the file releases the lock, so it must not be a standard stream's.
+  const int lock_descriptor = opened < 0 ? -1 : fcntl(opened, F_DUPFD, STDERR_FILENO + 1);
+  if (lock_descriptor < 0 || close(opened) < 0) return context.lock_path;
+  struct flock lock = {.l_type = F_WRLCK};
+  if (fcntl(lock_descriptor, F_SETLK, &lock) < 0) return context.lock_path;
+  if (!OpenAs(STDIN_FILENO, "/dev/null", O_RDONLY)) return "/dev/null";
+  if (!OpenAs(STDOUT_FILENO, context.log_path, O_WRONLY | O_CREAT | O_APPEND) ||
+      dup2(STDOUT_FILENO, STDERR_FILENO) < 0) {
+    return context.log_path;
+  }
+  // An inherited pipe would keep a script that reads this program's output waiting.
+  for (int descriptor = STDERR_FILENO + 1; descriptor < lock_descriptor; ++descriptor) {
+    close(descriptor);
+  }
+  close_range(lock_descriptor + 1, ~0U, 0);
+  ResetSignals();
+  execv(context.arguments[0], const_cast<char* const*>(context.arguments.data()));
+  return context.arguments[0];
+}
+
+int RunChild(void* argument) {
+  auto& context = *static_cast<ChildContext*>(argument);
+  context.failed_operation = ExecuteSwitch(context);
+  context.error_number = errno;
+  return 1;
+}
+
+}  // namespace
+
+std::vector<std::string> SwitchProcess::ListNames(const std::filesystem::path& directory) {
+  std::vector<std::string> names;
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    if (entry.path().extension() == kLockExtension) names.push_back(entry.path().stem());
+  }
+  return names;
+}
+
+// posix_spawn cannot take a lock, and fork would copy the page tables of a caller that holds
+// millions of flows, so this is the clone that posix_spawn itself makes.
+void SwitchProcess::Spawn(const SpawnOptions& options) const {
+  const auto program =
+      std::filesystem::read_symlink("/proc/self/exe").replace_filename(kSwitchProgramName);
+  const auto lock_path = GetPath(kLockExtension);
+  const auto log_path = GetPath(kLogExtension);
+  ChildContext context = {.arguments = {program.c_str(), directory_.c_str(), name_.c_str()},
+                          .lock_path = lock_path.c_str(),
+                          .log_path = log_path.c_str(),
+                          .creates_session = options.creates_session};
+
+  // No handler of this process may run in the child.
+  sigset_t all_signals;
+  sigset_t previous_mask;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
+  std::vector<uint8_t> stack(size_t{64} * 1024);
+  const pid_t pid =
+      clone(RunChild, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK | SIGCHLD, &context);
+  pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
+
+  const std::string operation = "cannot start " + name_;
+  CheckSystemCall(pid, operation.c_str());
+  if (context.failed_operation != nullptr) {
+    waitpid(pid, nullptr, 0);
+    throw std::system_error(context.error_number, std::generic_category(),
+                            operation + ": " + context.failed_operation);
+  }
+  // Only now, or each exec would wait for the switches that already start on the same processor.
+  // This fails if the caller's cpuset has none of the processors; the inherited mask then stays.
+  cpu_set_t mask = {};
+  for (const int cpu : options.cpus) CPU_SET(cpu, &mask);
+  sched_setaffinity(pid, sizeof(mask), &mask);
+  setpriority(PRIO_PROCESS, pid, getpriority(PRIO_PROCESS, 0) + options.nice_increment);
+}
+
+ProcessStatus SwitchProcess::GetStatus() const {
+  const pid_t pid = GetPid();
+  std::string line;
+  std::getline(std::ifstream("/proc/" + std::to_string(pid) + "/stat"), line);
+  // The state follows the command name, which is in parentheses.
+  const size_t name_end = line.rfind(") ");
+  if (name_end == std::string::npos) return {};
+  const char state = line[name_end + 2];
+  return {state == 'T' || state == 't' ? SwitchState::kPaused : SwitchState::kRunning, pid};
+}
+
+std::string SwitchProcess::ReadLastLogLine() const {
+  std::ifstream log(GetPath(kLogExtension));
+  std::string last_line;
+  for (std::string line; std::getline(log, line);) last_line = line;
+  return last_line;
+}
+
+FileDescriptor SwitchProcess::SendSignal(int signal_number) const {
+  const pid_t pid = GetPid();
+  if (pid == 0) return {};
+  FileDescriptor pidfd(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
+  if (!pidfd.is_open() && errno != ESRCH) CheckSystemCall(-1, "pidfd_open");
+  // The second GetPid proves that the pid was not reused before pidfd_open.
+  if (!pidfd.is_open() || GetPid() != pid) return {};
+  if (syscall(SYS_pidfd_send_signal, pidfd.get(), signal_number, nullptr, 0) < 0 &&
+      errno != ESRCH) {
+    CheckSystemCall(-1, "pidfd_send_signal");
+  }
+  return pidfd;
+}
+
+pid_t SwitchProcess::GetPid() const {
+  const auto path = GetPath(kLockExtension);
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_open() && errno == ENOENT) return 0;
+  CheckSystemCall(file.get(), path.c_str());
+  struct flock lock = {.l_type = F_WRLCK};
+  CheckSystemCall(fcntl(file.get(), F_GETLK, &lock), path.c_str());
+  if (lock.l_type == F_UNLCK) return 0;
+  if (lock.l_pid <= 0) throw OperationError(name_ + " runs in another pid namespace");
+  return lock.l_pid;
+}
+
+std::filesystem::path SwitchProcess::GetPath(const char* extension) const {
+  return directory_ / (name_ + extension);
+}
+
+void WaitForExit(const FileDescriptor& pidfd) {
+  if (!pidfd.is_open()) return;
+  pollfd request = {.fd = pidfd.get(), .events = POLLIN};
+  while (poll(&request, 1, -1) < 0 && errno == EINTR) {
+  }
+  siginfo_t information;
+  waitid(P_PIDFD, pidfd.get(), &information, WEXITED | WNOHANG);
+}
+
+}  // namespace suvi

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "management/topology/topology.h"
+
+namespace suvi {
+
+// Sets every switch's endpoint. With at least as many machines as switches, each switch gets its
+// own. Otherwise placement groups stay whole where that leaves the machines' port counts balanced.
+// The switches of one machine take consecutive UDP ports from `base_port`.
+void PlaceSwitches(Topology& topology, std::span<const Ipv4Address> machines,
+                   uint16_t base_port = kDefaultBasePort);
+
+// Sets only the ports, as PlaceSwitches does. Throws InputError if one would exceed 65535.
+void AssignUdpPorts(Topology& topology, uint16_t base_port);
+
+// Parses one address of a machine. Throws InputError unless it is a unicast IPv4 address.
+Ipv4Address ParseMachineAddress(std::string_view text);
+
+}  // namespace suvi

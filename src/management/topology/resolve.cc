@@ -1,0 +1,155 @@
+#include "management/topology/resolve.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "core/config/settings_table.h"
+
+namespace suvi {
+namespace {
+
+// A busy port (one end of a link, or a host port) costs 10 to 20 us of CPU in each batch, so the
+// batch interval grows with the ports that share a core. The probe period follows it, and keeps the
+// dead interval above the scheduling stalls at that density. `auto` interpolates between these
+// points and scales the last one proportionally; journal/auto-intervals.md has the reasons.
+struct IntervalPoint {
+  double ports_per_core;
+  double batch_seconds;
+  double probe_seconds;
+};
+constexpr auto kIntervalPoints = std::to_array<IntervalPoint>({
+    {0, 50e-6, 5e-3},
+    {2, 50e-6, 5e-3},
+    {8, 500e-6, 5e-3},    // The small preset on 32 cores.
+    {32, 2e-3, 10e-3},    // medium
+    {512, 25e-3, 50e-3},  // reference
+});
+// Tunnels between virtual machines stall for up to about 20 ms.
+constexpr double kMinRemoteProbeSeconds = 10e-3;
+// A datagram of kProbeDatagramSize bytes each period takes at most this share of the slowest link.
+constexpr double kMaxProbeLinkShare = 0.02;
+constexpr double kProbeDatagramSize = 60;
+constexpr double kMaxAutoProbeSeconds = 30;
+
+IntervalPoint InterpolateIntervals(double ports_per_core) {
+  for (size_t index = 1; index < kIntervalPoints.size(); ++index) {
+    const IntervalPoint& low = kIntervalPoints[index - 1];
+    const IntervalPoint& high = kIntervalPoints[index];
+    if (ports_per_core > high.ports_per_core) continue;
+    const double weight =
+        (ports_per_core - low.ports_per_core) / (high.ports_per_core - low.ports_per_core);
+    return {ports_per_core, std::lerp(low.batch_seconds, high.batch_seconds, weight),
+            std::lerp(low.probe_seconds, high.probe_seconds, weight)};
+  }
+  const IntervalPoint& last = kIntervalPoints.back();
+  const double scale = ports_per_core / last.ports_per_core;
+  return {ports_per_core, last.batch_seconds * scale, last.probe_seconds * scale};
+}
+
+Duration RoundToTwoDigits(double seconds) {
+  const double step = std::pow(10, std::floor(std::log10(seconds)) - 1);
+  return FromSeconds(std::round(seconds / step) * step);
+}
+
+// Returns each machine's port count. All loopback addresses belong to one machine.
+std::map<Ipv4Address, size_t> CountPortsByMachine(const Topology& topology) {
+  std::map<Ipv4Address, size_t> port_counts;
+  for (const TopologySwitch& entry : topology.switches) {
+    const Ipv4Address address = entry.endpoint.address;
+    port_counts[IsLoopback(address) ? kLoopbackAddress : address] += entry.port_count();
+  }
+  return port_counts;
+}
+
+SwitchConfig BuildSwitchConfig(const Topology& topology, SwitchId id, const FabricKey& key,
+                               Duration round_trip) {
+  const TopologySwitch& entry = topology.switches.at(id);
+  SwitchConfig config;
+  config.id = id;
+  config.name = entry.name;
+  config.endpoint = entry.endpoint;
+  config.switch_count = topology.switches.size();
+  config.host_ports = entry.host_ports;
+  config.addresses = topology.addresses;
+  config.settings = topology.settings;
+  config.round_trip = round_trip;
+  config.key = key;
+  for (const uint32_t index : entry.links) {
+    const TopologyLink& link = topology.links[index];
+    const size_t far_end = link.switches[0] == id ? 1 : 0;
+    const SwitchId neighbor = link.switches[far_end];
+    config.ports.push_back({.neighbor = neighbor,
+                            .neighbor_port = link.ports[far_end],
+                            .neighbor_endpoint = topology.switches[neighbor].endpoint,
+                            .rate = link.rate,
+                            .delay = link.delay});
+  }
+  return config;
+}
+
+}  // namespace
+
+Settings ResolveIntervals(const Topology& topology, double cores_per_machine) {
+  const std::map<Ipv4Address, size_t> port_counts = CountPortsByMachine(topology);
+  size_t largest_port_count = 0;
+  for (const auto& [machine, count] : port_counts) {
+    largest_port_count = std::max(largest_port_count, count);
+  }
+  const IntervalPoint point = InterpolateIntervals(largest_port_count / cores_per_machine);
+  double probe_seconds = point.probe_seconds;
+  if (port_counts.size() > 1) probe_seconds = std::max(probe_seconds, kMinRemoteProbeSeconds);
+  for (const TopologyLink& link : topology.links) {
+    probe_seconds = std::max(
+        probe_seconds, kProbeDatagramSize / (kMaxProbeLinkShare * link.rate.bytes_per_second()));
+    // A dead switch's last probe and the withdrawal that follows cross three links in all, within
+    // the five periods that the dead interval leaves of the failover promise.
+    probe_seconds = std::max(probe_seconds, ToSeconds(link.delay));
+  }
+
+  Settings settings = topology.settings;
+  if (!settings.probe_period) {
+    settings.probe_period =
+        std::max(RoundToTwoDigits(std::min(probe_seconds, kMaxAutoProbeSeconds)),
+                 2 * settings.batch_interval.value_or(Duration::zero()));
+  }
+  if (!settings.batch_interval) {
+    settings.batch_interval =
+        std::min(RoundToTwoDigits(point.batch_seconds), *settings.probe_period / 2);
+  }
+  ValidateSettings(settings);
+  return settings;
+}
+
+Settings ResolveSettings(const Topology& topology, double core_count) {
+  const bool is_distributed = CountPortsByMachine(topology).size() > 1;
+  Settings settings =
+      ResolveIntervals(topology, is_distributed ? kAssumedCoresPerMachine : core_count);
+  if (!settings.underlay_mtu && IsOnLoopback(topology)) settings.underlay_mtu = kLoopbackMtu;
+  return settings;
+}
+
+Duration ComputeRoundTrip(const Topology& topology) {
+  const Duration batch_interval = topology.settings.batch_interval.value();
+  std::vector<Duration> link_costs;
+  link_costs.reserve(topology.links.size());
+  for (const TopologyLink& link : topology.links) {
+    link_costs.push_back(link.delay + batch_interval / 2 +
+                         link.rate.GetTransferTime(topology.settings.host_mtu));
+  }
+  // A fabric of one rack has no path, but its timers still need a positive scale.
+  return std::max<Duration>({2 * ComputeWorstPathCost(topology, link_costs), batch_interval,
+                             std::chrono::microseconds(1)});
+}
+
+std::vector<SwitchConfig> MakeSwitchConfigs(const Topology& topology, const FabricKey& key) {
+  const Duration round_trip = ComputeRoundTrip(topology);
+  std::vector<SwitchConfig> configs;
+  configs.reserve(topology.switches.size());
+  for (size_t id = 0; id < topology.switches.size(); ++id) {
+    configs.push_back(BuildSwitchConfig(topology, id, key, round_trip));
+  }
+  return configs;
+}
+
+}  // namespace suvi

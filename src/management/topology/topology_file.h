@@ -1,0 +1,39 @@
+// The YAML topology file, which docs/topology.md describes.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "management/topology/clos.h"
+#include "management/topology/topology.h"
+
+namespace suvi {
+
+inline constexpr int kTopologyFormatVersion = 1;
+inline constexpr size_t kMaxTopologyFileSize = size_t{8} << 20;
+// The key_file of a fabric off loopback that names none.
+inline constexpr std::string_view kDefaultKeyFile = "suvi.key";
+
+// Both throw InputError with file and line. A relative key_file is relative to the directory of
+// `path`; the key itself is not read.
+Topology LoadTopology(const std::filesystem::path& path);
+Topology ParseTopology(std::string_view text, const std::filesystem::path& path);
+
+// The content of a topology file in the Clos form.
+struct ClosFile {
+  ClosShape shape;
+  Settings settings;
+  // Empty for loopback.
+  std::vector<Ipv4Address> machines;
+  uint16_t base_port = kDefaultBasePort;
+  Ipv4Network network;
+  // A path, "none", or empty to omit the key.
+  std::string key_file;
+};
+
+std::string FormatClosFile(const ClosFile& file);
+// Returns a topology file that lists every switch and link.
+std::string FormatTopology(const Topology& topology);
+
+}  // namespace suvi

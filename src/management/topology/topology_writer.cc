@@ -1,0 +1,106 @@
+#include <yaml-cpp/yaml.h>
+
+#include <bit>
+
+#include "core/config/settings_table.h"
+#include "core/config/values.h"
+#include "management/topology/name_index.h"
+#include "management/topology/topology_file.h"
+
+namespace suvi {
+namespace {
+
+// Returns `text` as a YAML scalar, in quotes if it needs them.
+std::string FormatScalar(const std::string& text) {
+  YAML::Emitter emitter;
+  emitter << text;
+  return emitter.c_str();
+}
+
+std::string FormatSettingsSection(const Settings& settings) {
+  std::string text;
+  for (const auto& [key, value] : FormatChangedSettings(settings)) {
+    text += fmt::format("  {}: {}\n", key, value);
+  }
+  return text.empty() ? text : "settings:\n" + text;
+}
+
+std::string FormatSwitchesSection(const Topology& topology) {
+  std::string text = "switches:\n";
+  for (const TopologySwitch& entry : topology.switches) {
+    text += "  - {name: " + FormatScalar(entry.name);
+    if (!entry.host_ports.empty()) {
+      text += fmt::format(", hosts: {}, host_link_rate: {}", entry.host_ports.size(),
+                          FormatRate(entry.host_ports.front().rate));
+    }
+    text += fmt::format(", group: {}, machine: {}, port: {}}}\n", entry.placement_group,
+                        FormatIpv4Address(entry.endpoint.address), entry.endpoint.port);
+  }
+  return text;
+}
+
+// The first link supplies the defaults, and links that match it are written as names alone.
+std::string FormatLinksSections(const Topology& topology) {
+  if (topology.links.empty()) return "";
+  const TopologyLink& first = topology.links.front();
+  std::string text = fmt::format("defaults:\n  link_rate: {}\n  link_delay: {}\nlinks:\n",
+                                 FormatRate(first.rate), FormatDuration(first.delay));
+  for (const TopologyLink& link : topology.links) {
+    const std::string name = FormatLinkName(topology, link.switches[0], link.switches[1]);
+    std::string fields;
+    if (link.rate != first.rate) fields += ", rate: " + FormatRate(link.rate);
+    if (link.delay != first.delay) fields += ", delay: " + FormatDuration(link.delay);
+    text += fields.empty() ? fmt::format("  - {}\n", name)
+                           : fmt::format("  - {{link: \"{}\"{}}}\n", name, fields);
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string FormatClosFile(const ClosFile& file) {
+  const ClosShape& shape = file.shape;
+  std::string text = fmt::format(
+      "version: {}\n"
+      "clos:\n"
+      "  pods: {}\n"
+      "  tors_per_pod: {}\n"
+      "  aggs_per_pod: {}\n"
+      "  spines_per_plane: {}\n"
+      "  hosts_per_rack: {}\n"
+      "  link_rate: {}\n"
+      "  spine_link_rate: {}\n"
+      "  host_link_rate: {}\n"
+      "  link_delay: {}\n"
+      "network: {}\n"
+      "base_port: {}\n",
+      kTopologyFormatVersion, shape.pods, shape.tors_per_pod, shape.aggs_per_pod,
+      shape.spines_per_plane, shape.hosts_per_rack, FormatRate(shape.link_rate),
+      FormatRate(GetSpineLinkRate(shape)),
+      FormatRate(shape.host_link_rate.value_or(shape.link_rate)), FormatDuration(shape.link_delay),
+      FormatIpv4Network(file.network), file.base_port);
+  if (!file.machines.empty()) text += "machines:\n";
+  for (const Ipv4Address machine : file.machines) {
+    text += fmt::format("  - {}\n", FormatIpv4Address(machine));
+  }
+  if (!file.key_file.empty()) text += fmt::format("key_file: {}\n", FormatScalar(file.key_file));
+  return text + FormatSettingsSection(file.settings);
+}
+
+std::string FormatTopology(const Topology& topology) {
+  const AddressPlan& plan = topology.addresses;
+  const int rack_bit_count = std::bit_width(plan.rack_count() - 1);
+  std::string text =
+      fmt::format("version: {}\nnetwork: {}\nkey_file: {}\n", kTopologyFormatVersion,
+                  FormatIpv4Network({plan.network, plan.rack_prefix_length - rack_bit_count}),
+                  topology.key_file.empty() ? "none" : FormatScalar(topology.key_file));
+  text += FormatSettingsSection(topology.settings) + FormatSwitchesSection(topology) +
+          FormatLinksSections(topology);
+  if (!topology.taps.empty()) text += "taps:\n";
+  for (const TapPort& tap : topology.taps) {
+    text += fmt::format("  - {{host: {}, device: {}}}\n", tap.host, FormatScalar(tap.device));
+  }
+  return text;
+}
+
+}  // namespace suvi

@@ -1,1 +1,0 @@
-suvi_add_module(runtime suvi_wire)

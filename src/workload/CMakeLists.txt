@@ -1,2 +1,0 @@
-find_package(absl REQUIRED)
-suvi_add_module(workload suvi_config absl::flat_hash_map absl::flat_hash_set absl::strings)

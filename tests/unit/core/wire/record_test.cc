@@ -1,0 +1,66 @@
+#include <gtest/gtest.h>
+
+#include <vector>
+
+#include "base/random.h"
+#include "core/wire/ack_record.h"
+#include "core/wire/data_record.h"
+
+namespace suvi {
+namespace {
+
+Bytes BuildDataRecord(const DataHeader& header, size_t ip_size, std::vector<uint8_t>& buffer) {
+  buffer.assign(kMaxDataHeaderSize + ip_size + kMaxVisitedSize, 0xab);
+  const size_t header_size = PrependDataHeader(7, header, &buffer[kMaxDataHeaderSize]);
+  uint8_t* record = &buffer[kMaxDataHeaderSize - header_size];
+  return {record, AppendVisited(record, AppendVisited(record, header_size + ip_size, 3), 600)};
+}
+
+TEST(DataRecordTest, RoundTripsSequencesOfEveryWidth) {
+  Random random(1);
+  std::vector<uint8_t> buffer;
+  for (int width = 13; width < 63; ++width) {
+    DataHeader header{.flow_hash = 0xdeadbeef, .ingress_incarnation = 5, .egress_incarnation = 6};
+    header.sequence = (uint64_t{1} << width) + random.DrawBelow(2);
+    header.base = header.sequence - 1 - random.DrawBelow(kSequenceWindow - 1);
+    header.predecessor = header.sequence - 1;
+    header.replaced_owner = width % 2;
+    const Bytes bytes = BuildDataRecord(header, 40, buffer);
+
+    const RoutedRecord record = RoutedRecord::Parse(bytes).value();
+    EXPECT_EQ(GetRecordSize(bytes), bytes.size());
+    EXPECT_EQ(record.source_rack(), 3);
+    EXPECT_EQ(record.GetVisited(1), 600);
+    const DataRecord parsed = ParseDataRecord(record).value();
+    EXPECT_EQ(parsed.header.sequence, header.sequence);
+    EXPECT_EQ(parsed.header.base, header.base);
+    EXPECT_EQ(parsed.header.predecessor, header.predecessor);
+    EXPECT_EQ(parsed.header.replaced_owner, header.replaced_owner);
+    EXPECT_EQ(parsed.ip_packet.size(), 40);
+  }
+}
+
+TEST(DataRecordTest, RejectsSequenceBeyondWindow) {
+  std::vector<uint8_t> buffer;
+  const DataHeader header{.ingress_incarnation = 5, .sequence = 1 + kSequenceWindow, .base = 1};
+  EXPECT_FALSE(ParseDataRecord(RoutedRecord(BuildDataRecord(header, 40, buffer))));
+}
+
+TEST(AckRecordTest, LargestReportFitsAndRoundTrips) {
+  Ack ack{.cumulative = uint64_t{1} << 62, .grant = UINT32_MAX, .arrival_count = UINT32_MAX};
+  ack.run_count = Ack::kMaxRunCount;
+  ack.runs.fill({kSequenceWindow, CopyState::kResolved});
+  std::vector<uint8_t> buffer(kMaxAckSize + kMaxVisitedSize);
+  const size_t size = WriteAckRecord(1, ack, buffer.data());
+  ASSERT_LE(size, kMaxAckSize);
+
+  Ack parsed;
+  ASSERT_TRUE(
+      ParseAckRecord(RoutedRecord({buffer.data(), AppendVisited(buffer.data(), size, 0)}), parsed));
+  EXPECT_EQ(parsed.cumulative, ack.cumulative);
+  EXPECT_EQ(parsed.run_count, ack.run_count);
+  EXPECT_EQ(parsed.runs.back().length, kSequenceWindow);
+}
+
+}  // namespace
+}  // namespace suvi

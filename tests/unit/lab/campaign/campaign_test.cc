@@ -1,0 +1,59 @@
+#include "lab/campaign/campaign.h"
+
+#include <gmock/gmock.h>
+
+#include "lab/campaign/scenario_run.h"
+
+namespace suvi {
+namespace {
+
+constexpr uint64_t kSeedsPerTest = 100;
+
+class CampaignTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(CampaignTest, FindsNoViolation) {
+  const CampaignTotals totals =
+      RunCampaign({.first_seed = GetParam(), .seed_count = kSeedsPerTest, .max_failure_count = 1});
+  EXPECT_EQ(totals.failure_count, 0);
+  EXPECT_EQ(totals.seed_count, kSeedsPerTest);
+  EXPECT_GT(totals.received_count, totals.sent_count / 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CampaignTest,
+                         testing::Range<uint64_t>(1, 6 * kSeedsPerTest, kSeedsPerTest));
+
+// A full queue that discards every retransmission of the oldest packet; a pacing pause that
+// outlasts its queue; a batch that overruns the ring of header samples; more gaps than a report has
+// runs.
+TEST(ScenarioTest, RareScenariosHaveNoViolation) {
+  for (const uint64_t seed : {9'077'018, 9'075'180, 9'043'392, 12'011'998}) {
+    EXPECT_EQ(RunScenario(GenerateScenario(seed)).violation, std::nullopt) << "seed " << seed;
+  }
+}
+
+TEST(ScenarioTest, ReplayGivesTheSameEvents) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    EXPECT_EQ(RunScenario(GenerateScenario(seed), /*with_details=*/true).details,
+              RunScenario(GenerateScenario(seed), /*with_details=*/true).details);
+  }
+}
+
+TEST(ScenarioTest, DetectsAFabricWithoutOrdering) {
+  std::vector<std::string> violations;
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    Scenario scenario = GenerateScenario(seed);
+    scenario.topology.settings.unsafe_disable_ordering = true;
+    violations.push_back(RunScenario(scenario).violation.value_or(""));
+  }
+  EXPECT_THAT(violations, testing::Contains(testing::StartsWith("reordered")));
+}
+
+TEST(ScenarioTest, DetectsAFabricThatIsNeverHealed) {
+  Scenario scenario = GenerateScenario(1);
+  scenario.faults = {{.action = FaultAction::kPause, .target = 0}};
+  EXPECT_THAT(RunScenario(scenario).violation,
+              testing::Optional(testing::StartsWith("no progress")));
+}
+
+}  // namespace
+}  // namespace suvi

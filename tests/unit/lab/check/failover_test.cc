@@ -1,0 +1,157 @@
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include "lab/check/scripted_run.h"
+#include "lab/check/separation.h"
+#include "lab/check/verdict_matchers.h"
+
+namespace suvi {
+namespace {
+
+class FailoverTest : public testing::Test {
+ protected:
+  // Sends from tor-0-0 to agg-0-0 in this period and the next `period_count`, then waits.
+  void SendUplink(int period_count, std::string_view rack = "tor-1-0") {
+    run.Advance(period_count + 1, [&] { run.Send({"tor-0-0"}, "agg-0-0", rack); });
+  }
+  Verdict Judge() {
+    run.Advance(20);
+    return run.Finish().verdicts[Promise::kFailover];
+  }
+
+  ScriptedRun run;
+};
+
+TEST_F(FailoverTest, LimitIsTenPeriodsForEveryKindOfFailure) {
+  for (const auto& [action, target, value] :
+       std::vector<std::array<std::string_view, 3>>{{"kill", "agg-0-0", ""},
+                                                    {"pause", "agg-0-0", ""},
+                                                    {"cut", "tor-0-0:agg-0-0", ""},
+                                                    {"cut-one-way", "tor-0-0:agg-0-0", ""},
+                                                    {"set-loss", "tor-0-0:agg-0-0", "1"}}) {
+    for (const int period_count : {10, 11}) {
+      ScriptedRun attempt;
+      attempt.Start();
+      attempt.Inject(action, target, value);
+      attempt.Advance(period_count + 1, [&] { attempt.Send({"tor-0-0"}, "agg-0-0", "tor-1-0"); });
+      const Verdicts verdicts = attempt.Finish().verdicts;
+      EXPECT_EQ(verdicts[Promise::kFailover].outcome,
+                period_count == 10 ? Outcome::kPass : Outcome::kFail)
+          << action;
+      EXPECT_EQ(verdicts.failover.longest, period_count * kPeriod) << action;
+    }
+  }
+}
+
+TEST_F(FailoverTest, FailsOnLiveHopThatReachesRackOnlyThroughSender) {
+  run.Start();
+  run.Inject("kill", "spine-0-0");
+  run.Inject("cut", "tor-0-1:agg-0-0");
+  SendUplink(15);
+  EXPECT_THAT(Judge(), FailsWith("tor-0-0:agg-0-0 carried data for tor-1-0 15.0 periods"));
+}
+
+TEST_F(FailoverTest, DetourThroughAnotherTorIsValid) {
+  run.Start();
+  run.Inject("kill", "spine-0-0");
+  SendUplink(15);
+  EXPECT_THAT(Judge(), IsNotExercised());
+}
+
+TEST_F(FailoverTest, SenderWithoutPathIsNotJudged) {
+  run.Start();
+  run.Inject("kill", "agg-0-0");
+  run.Inject("kill", "agg-0-1");
+  SendUplink(15);
+  EXPECT_THAT(Judge(), IsNotExercised());
+}
+
+TEST_F(FailoverTest, SendsAfterHealAreValid) {
+  run.Start();
+  run.Inject("cut", "tor-0-0:agg-0-0");
+  SendUplink(5);
+  run.Advance(30);
+  run.Inject("heal", "tor-0-0:agg-0-0");
+  SendUplink(15);
+  EXPECT_THAT(Judge(), Passes());
+}
+
+TEST_F(FailoverTest, HealAndUnrelatedFaultsHideNoViolation) {
+  run.Start();
+  run.Inject("cut", "tor-0-0:agg-0-0");
+  SendUplink(6);
+  run.Inject("kill", "agg-1-0");
+  SendUplink(6);
+  run.Inject("heal", "tor-0-0:agg-0-0");
+  SendUplink(5);
+  EXPECT_THAT(Judge(), FailsWith("13.0 periods"));
+}
+
+TEST_F(FailoverTest, FaultsInForceAtStartCount) {
+  run.ApplySilently("cut", "tor-0-0:agg-0-0");
+  run.Start();
+  SendUplink(12);
+  EXPECT_THAT(Judge(), FailsWith("12.0 periods"));
+}
+
+TEST_F(FailoverTest, FaultsOfOtherProgramsAreNoticed) {
+  run.Start();
+  run.ApplySilently("cut", "tor-0-0:agg-0-0");
+  SendUplink(5);
+  run.Advance(30);
+  run.ApplySilently("heal", "tor-0-0:agg-0-0");
+  SendUplink(15);
+  const RunResult result = run.Finish();
+  EXPECT_THAT(result.verdicts[Promise::kFailover], Passes());
+  EXPECT_EQ(result.evidence.fabric.faults.size(), 2);
+}
+
+TEST_F(FailoverTest, OnlyTheSendersUnplannedPauseDelaysDeadline) {
+  for (const std::string_view stalled : {"tor-0-0", "tor-1-1"}) {
+    ScriptedRun attempt;
+    attempt.Start();
+    attempt.Inject("kill", "agg-0-0");
+    attempt.Advance(12);
+    attempt.GetCounters(stalled).events.Append({attempt.now(), 9 * kPeriod, 0, EventKind::kStall});
+    attempt.Send({"tor-0-0"}, "agg-0-0", "tor-1-0");
+    EXPECT_EQ(attempt.Finish().verdicts[Promise::kFailover].outcome,
+              stalled == "tor-0-0" ? Outcome::kPass : Outcome::kFail);
+  }
+}
+
+TEST_F(FailoverTest, RemoteRestartMayComeEarlyByThisMachinesClock) {
+  run.Start({}, [&](SwitchId id) { return id != run.GetId("agg-0-0"); });
+  run.Inject("kill", "agg-0-0");
+  SendUplink(5);
+  run.Advance(100);
+  SendUplink(12);
+  run.Inject("restart", "agg-0-0");
+  EXPECT_THAT(Judge(), Passes());
+}
+
+RC_GTEST_PROP(SeparationTest, AgreesWithSearchThatAvoidsSender, (uint16_t cut_mask)) {
+  const Topology topology = MakeTestTopology();
+  FabricState state(topology);
+  for (size_t index = 0; index < topology.links.size(); ++index) {
+    const auto [first, second] = topology.links[index].switches;
+    if ((cut_mask >> index & 1) != 0) state.Apply({{}, FaultAction::kCut, first, second});
+  }
+  const Separation separation(state);
+  for (WireIndex wire = 0; wire < 2 * topology.links.size(); ++wire) {
+    if (!state.IsAlive(wire)) continue;
+    const SwitchId sender = GetSender(topology, wire);
+    const SwitchId hop = GetReceiver(topology, wire);
+    const auto distances = state.ComputeDistances(
+        hop, [&](WireIndex other) { return GetReceiver(topology, other) != sender; });
+    for (size_t id = 0; id < distances.size(); ++id) {
+      if (id == sender || !separation.AreConnected(sender, id)) continue;
+      const bool is_reachable = distances[id] != FabricState::kUnreachable;
+      RC_ASSERT(is_reachable ==
+                (separation.GetSide(sender, id) == separation.GetSide(sender, hop)));
+      RC_ASSERT(is_reachable || separation.IsArticulationPoint(sender));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace suvi

@@ -1,0 +1,226 @@
+#include "lab/check/scripted_run.h"
+#include "lab/check/verdict_matchers.h"
+
+namespace suvi {
+namespace {
+
+class DeliveryTest : public testing::Test {
+ protected:
+  DeliveryTest() {
+    run.Start();
+    run.AddCompletedFlow(kInterPodFlow);
+  }
+
+  Verdict Judge(Promise promise) { return run.Finish().verdicts[promise]; }
+
+  ScriptedRun run;
+};
+
+TEST(VerdictsTest, EmptyRunExercisesNothing) {
+  ScriptedRun run;
+  run.Start();
+  run.Advance(300);
+  EXPECT_THAT(run.Finish().verdicts.verdicts, testing::Each(IsNotExercised()));
+}
+
+TEST(VerdictsTest, CountersOfEarlierRunsAreIgnored) {
+  ScriptedRun run;
+  run.GetCounters("tor-0-0").accepted.Add(7);
+  run.GetCounters("tor-0-0").dropped[LossReason::kNoSuchHost].Add(7);
+  run.GetCounters("agg-0-0").discarded[DiscardReason::kNoNextHop].Add(3);
+  run.Send({"tor-0-0", "agg-0-0"}, "tor-0-0", "tor-1-0");
+  run.Start();
+  run.AddCompletedFlow(kInterPodFlow);
+  const Verdicts verdicts = run.Finish().verdicts;
+  EXPECT_THAT(verdicts[Promise::kOrder], Passes());
+  EXPECT_THAT(verdicts[Promise::kAccounting], Passes());
+}
+
+Verdict JudgeAccountingWithoutMachine(std::string_view missing_switch, std::string_view action) {
+  ScriptedRun run;
+  run.Start({}, [&](SwitchId id) { return id != run.GetId(missing_switch); });
+  run.AddCompletedFlow(kInterPodFlow);
+  run.Inject(action, missing_switch);
+  return run.Finish().verdicts[Promise::kAccounting];
+}
+
+TEST(VerdictsTest, AccountingNeedsEveryMachineExceptKilledTransitSwitches) {
+  EXPECT_THAT(JudgeAccountingWithoutMachine("spine-0-0", "kill"), Passes());
+  EXPECT_THAT(JudgeAccountingWithoutMachine("spine-0-0", "pause"), IsNotExercised());
+  EXPECT_THAT(JudgeAccountingWithoutMachine("tor-1-1", "kill"), IsNotExercised());
+}
+
+TEST_F(DeliveryTest, OrderFailsOnReorderedPacket) {
+  run.records.receivers[0].reordered_packets = 1;
+  EXPECT_THAT(Judge(Promise::kOrder), FailsWith("1 reordered"));
+}
+
+TEST_F(DeliveryTest, OrderFailsOnDuplicatedPacket) {
+  run.records.receivers[0].duplicated_packets = 1;
+  EXPECT_THAT(Judge(Promise::kOrder), FailsWith("1 duplicated"));
+}
+
+TEST_F(DeliveryTest, OrderFailsOnCorruptedPacket) {
+  run.records.receivers[0].corrupted_packets = 1;
+  EXPECT_THAT(Judge(Promise::kOrder), FailsWith("1 corrupted"));
+}
+
+TEST_F(DeliveryTest, SpineCrashExcusesNoLoss) {
+  run.Inject("kill", "spine-0-0");
+  run.Advance(600);
+  run.LosePacket(0, LossReason::kHoldTimeout);
+  const Verdicts verdicts = run.Finish().verdicts;
+  EXPECT_THAT(verdicts[Promise::kOrder], FailsWith("lost 1 of 10 packets"));
+  EXPECT_THAT(verdicts[Promise::kAccounting], FailsWith("hold_timeout"));
+}
+
+TEST_F(DeliveryTest, CrashOfOwnTorExcusesCountedLoss) {
+  run.Inject("restart", "tor-1-0");
+  run.LosePacket(0, LossReason::kEgressRestart);
+  const Verdicts verdicts = run.Finish().verdicts;
+  EXPECT_THAT(verdicts[Promise::kOrder], Passes());
+  EXPECT_THAT(verdicts[Promise::kAccounting], Passes());
+}
+
+TEST_F(DeliveryTest, CrashOfAnotherTorExcusesNoLoss) {
+  run.Inject("kill", "tor-1-1");
+  run.LosePacket(0, LossReason::kIngressCrash);
+  const Verdicts verdicts = run.Finish().verdicts;
+  EXPECT_THAT(verdicts[Promise::kOrder], FailsWith("lost 1"));
+  EXPECT_THAT(verdicts[Promise::kAccounting], FailsWith("ingress_crash"));
+}
+
+TEST_F(DeliveryTest, CrashExcusesNoLossOfMuchLaterFlow) {
+  run.Inject("restart", "tor-1-0");
+  run.Advance(200);
+  run.LosePacket(run.AddCompletedFlow(kInterPodFlow), LossReason::kEgressRestart);
+  EXPECT_THAT(Judge(Promise::kOrder), FailsWith("lost 1"));
+}
+
+TEST(VerdictsTest, MuchLaterCrashExcusesOnlyPacketsThatWereStillHeld) {
+  for (const auto& [reason, expected] :
+       {std::pair(LossReason::kIngressCrash, Outcome::kPass),
+        std::pair(LossReason::kHoldTimeout, Outcome::kFail),
+        std::pair(LossReason::kHostDisconnected, Outcome::kFail)}) {
+    ScriptedRun run;
+    run.Start();
+    run.LosePacket(run.AddCompletedFlow(kInterPodFlow), reason);
+    run.Advance(1500);
+    run.Inject("restart", "tor-0-0");
+    EXPECT_EQ(run.Finish().verdicts[Promise::kOrder].outcome, expected);
+  }
+}
+
+TEST_F(DeliveryTest, MuchLaterCrashExcusesNoUncountedLoss) {
+  --run.records.receivers[0].received_packets;
+  run.Advance(1500);
+  run.Inject("restart", "tor-0-0");
+  EXPECT_THAT(Judge(Promise::kOrder), FailsWith("lost 1"));
+}
+
+TEST(VerdictsTest, TorPauseExcusesLossOnlyFromHoldTimeoutOn) {
+  for (const auto& [pause_periods, expected] :
+       {std::pair(480, Outcome::kFail), std::pair(500, Outcome::kPass)}) {
+    ScriptedRun run;
+    run.Start();
+    run.LosePacket(run.AddCompletedFlow(kInterPodFlow), LossReason::kHoldTimeout);
+    run.Inject("pause", "tor-1-0");
+    run.Advance(pause_periods);
+    run.Inject("resume", "tor-1-0");
+    const Verdicts verdicts = run.Finish().verdicts;
+    EXPECT_EQ(verdicts[Promise::kOrder].outcome, expected);
+    EXPECT_EQ(verdicts[Promise::kAccounting].outcome, expected);
+  }
+}
+
+TEST_F(DeliveryTest, AccountingFailsOnUncountedLoss) {
+  --run.records.hosts[kInterPodFlow.destination].received_packets;
+  --run.records.receivers[0].received_packets;
+  EXPECT_THAT(Judge(Promise::kAccounting), FailsWith("hosts received only 9"));
+}
+
+TEST_F(DeliveryTest, AccountingFailsOnFrameThatWasNeverAccepted) {
+  ++run.records.hosts[0].sent_packets;
+  EXPECT_THAT(Judge(Promise::kAccounting), FailsWith("hosts sent 11"));
+}
+
+TEST_F(DeliveryTest, AccountingFailsOnPacketLeftInCustody) {
+  ++run.records.hosts[0].sent_packets;
+  run.GetCounters("tor-0-0").accepted.Add();
+  EXPECT_THAT(Judge(Promise::kAccounting), FailsWith("1 packets are still in custody"));
+}
+
+TEST_F(DeliveryTest, CustodyOfDeadTorCountsAsUnconfirmed) {
+  ++run.records.hosts[0].sent_packets;
+  run.GetCounters("tor-0-0").accepted.Add();
+  run.Inject("kill", "tor-0-0");
+  const RunResult result = run.Finish();
+  EXPECT_THAT(result.verdicts[Promise::kAccounting], Passes());
+  EXPECT_EQ(result.evidence.fabric.totals.unconfirmed[LossReason::kIngressCrash].Get(), 1);
+}
+
+TEST_F(DeliveryTest, AccountingFailsOnMissingNextHopWithoutFault) {
+  run.GetCounters("agg-0-0").discarded[DiscardReason::kNoNextHop].Add();
+  EXPECT_THAT(Judge(Promise::kAccounting), FailsWith("for lack of a next hop"));
+}
+
+TEST_F(DeliveryTest, UnplannedPauseExcusesDiscardedCopies) {
+  run.Advance(20);
+  run.GetCounters("agg-0-0").discarded[DiscardReason::kNoNextHop].Add();
+  run.GetCounters("spine-0-0").events.Append({run.now(), 6 * kPeriod, 0, EventKind::kStall});
+  const RunResult result = run.Finish();
+  EXPECT_THAT(result.verdicts[Promise::kAccounting], Passes());
+  EXPECT_EQ(result.evidence.fabric.unplanned_pauses.size(), 1);
+}
+
+TEST(VerdictsTest, ShortStallExcusesDiscardedCopiesOnlyIfItEndedASession) {
+  for (const auto& [stall, down_count, expected] :
+       {std::tuple(4 * kPeriod, 1, Outcome::kFail), std::tuple(9 * kPeriod / 2, 0, Outcome::kFail),
+        std::tuple(9 * kPeriod / 2, 1, Outcome::kPass)}) {
+    ScriptedRun run;
+    run.Start();
+    run.AddCompletedFlow(kInterPodFlow);
+    run.Advance(20);
+    run.GetCounters("agg-0-0").discarded[DiscardReason::kNoNextHop].Add();
+    run.GetCounters("agg-0-0").links[0].down_count.Add(down_count);
+    run.GetCounters("tor-0-0").events.Append({run.now(), stall, 0, EventKind::kStall});
+    EXPECT_EQ(run.Finish().verdicts[Promise::kAccounting].outcome, expected);
+  }
+}
+
+TEST_F(DeliveryTest, PlannedPauseIsNoUnplannedOne) {
+  run.Inject("pause", "spine-0-0");
+  run.Advance(20);
+  run.Inject("resume", "spine-0-0");
+  run.GetCounters("spine-0-0").events.Append({run.now(), 20 * kPeriod, 0, EventKind::kStall});
+  const FabricEvidence fabric = run.Finish().evidence.fabric;
+  EXPECT_TRUE(fabric.unplanned_pauses.empty());
+  EXPECT_EQ(fabric.totals.late_time_ns, 0);
+}
+
+TEST_F(DeliveryTest, AccountingFailsOnCopySentToVisitedSwitch) {
+  run.Send({"tor-0-0", "agg-0-0", "tor-0-1"}, "agg-0-0", "tor-1-0");
+  EXPECT_THAT(Judge(Promise::kAccounting), FailsWith("a switch that it has visited"));
+}
+
+TEST_F(DeliveryTest, AccountingFailsOnCopyThatLeavesSwitchTwiceWithValidHeader) {
+  for (int pass = 0; pass < 2; ++pass) {
+    run.Send({"tor-0-0", "agg-0-0"}, "spine-0-0", "tor-1-0", 100,
+             [](HeaderSample& sample) { sample.sequence = 5; });
+    run.Advance(1);
+  }
+  EXPECT_THAT(Judge(Promise::kAccounting), FailsWith("leaves this switch a second time"));
+}
+
+TEST_F(DeliveryTest, RetransmissionIsNoLoop) {
+  for (uint32_t timestamp : {1, 2}) {
+    run.Send({"tor-0-0"}, "agg-0-0", "tor-1-0", 100, [&](HeaderSample& sample) {
+      sample.sequence = 5;
+      sample.transmit_timestamp = timestamp;
+    });
+  }
+  EXPECT_THAT(Judge(Promise::kAccounting), Passes());
+}
+
+}  // namespace
+}  // namespace suvi

@@ -1,0 +1,190 @@
+// A run without switches: the test writes what the wires, counters and hosts would have recorded.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "lab/check/evidence_collector.h"
+#include "lab/check/run_result.h"
+#include "management/topology/clos.h"
+#include "management/topology/fault_file.h"
+#include "management/topology/name_index.h"
+#include "management/topology/resolve.h"
+
+namespace suvi {
+
+inline constexpr Duration kPeriod = std::chrono::milliseconds(10);
+inline constexpr Rate kLinkRate = Rate::FromBitsPerSecond(8e6);
+
+// Two pods of two ToRs and two planes, with one spine for each plane and two hosts for each rack.
+inline Topology MakeTestTopology() {
+  Topology topology = BuildClos({.pods = 2,
+                                 .tors_per_pod = 2,
+                                 .aggs_per_pod = 2,
+                                 .spines_per_plane = 1,
+                                 .hosts_per_rack = 2,
+                                 .link_rate = kLinkRate,
+                                 .spine_link_rate = kLinkRate});
+  topology.settings.probe_period = kPeriod;
+  topology.settings.batch_interval = kPeriod / 10;
+  return topology;
+}
+
+class ScriptedRun {
+ public:
+  static constexpr TimePoint kStartTime{std::chrono::hours(1)};
+
+  explicit ScriptedRun(Topology fabric = MakeTestTopology()) : topology(std::move(fabric)) {
+    for (const SwitchConfig& config : MakeSwitchConfigs(topology, {})) {
+      std::vector<uint8_t>& memory = memories_.emplace_back(SharedState::GetSize(config));
+      states_.emplace_back(SharedState::Initialize(memory, config));
+    }
+    records.hosts.resize(topology.addresses.host_count());
+    records.rack_load.resize(topology.addresses.rack_count());
+    records.bin_width = kBinPeriods * kPeriod;
+  }
+
+  [[nodiscard]] SwitchId GetId(std::string_view name) const {
+    return NameIndex(topology).GetSwitch(name);
+  }
+  [[nodiscard]] SwitchCounters& GetCounters(std::string_view name) const {
+    return states_[GetId(name)]->counters();
+  }
+  [[nodiscard]] TimePoint now() const { return kStartTime + period_count_ * kPeriod; }
+
+  // Starts to collect, on the machine that has the switches for which `is_local` holds.
+  void Start(
+      CollectorOptions options = {},
+      const std::function<bool(SwitchId)>& is_local = [](SwitchId) { return true; }) {
+    std::vector<std::optional<SharedState>> states = states_;
+    for (size_t id = 0; id < states.size(); ++id) {
+      if (!is_local(id)) states[id].reset();
+    }
+    options.start_time = kStartTime;
+    collector_ = std::make_unique<EvidenceCollector>(topology, states, options);
+  }
+
+  // Calls `in_each_period` in each of `period_count` probe periods.
+  void Advance(
+      int period_count, const std::function<void()>& in_each_period = [] {}) {
+    for (int period = 0; period < period_count; ++period) {
+      in_each_period();
+      ++period_count_;
+      collector_->Poll(now());
+    }
+  }
+
+  void RecordActivity() { collector_->RecordActivity(now()); }
+
+  // Changes the wires without telling the collector.
+  Fault ApplySilently(std::string_view action, std::string_view target,
+                      std::string_view value = "") {
+    const Fault fault = MakeFault(action, target, value);
+    if (fault.is_link_fault()) {
+      ApplyLinkFault(fault, true, GetControl(fault.target, fault.peer));
+      ApplyLinkFault(fault, false, GetControl(fault.peer, fault.target));
+    }
+    return fault;
+  }
+
+  void Inject(std::string_view action, std::string_view target, std::string_view value = "") {
+    collector_->BeginFault(MakeFault(action, target, value), now());
+    collector_->EndFault(ApplySilently(action, target, value), now());
+  }
+
+  // Records a sampled packet on the wire from the last switch of `path` to `next_hop`. `edit` may
+  // change the sample first.
+  void Send(
+      const std::vector<std::string_view>& path, std::string_view next_hop, std::string_view rack,
+      uint64_t byte_count = 100,
+      const std::function<void(HeaderSample&)>& edit = [](HeaderSample&) {}) {
+    const SharedState& state = *states_[GetId(path.back())];
+    HeaderSample sample{.time = now(),
+                        .sequence = ++sequence_,
+                        .destination_rack = GetId(rack),
+                        .port = GetPort(GetId(path.back()), GetId(next_hop)),
+                        .usable_ports = 0b11};
+    for (const std::string_view name : path) sample.visited[sample.visited_count++] = GetId(name);
+    state.GetWireCounters(sample.port).tx_bytes.Add(byte_count);
+    state.GetWireCounters(sample.port).tx_data_packets.Add();
+    RackTraffic& traffic = state.GetRackTraffic(sample.port)[sample.destination_rack];
+    traffic.bytes.Add(byte_count);
+    traffic.last_send_time_ns.Set(now().time_since_epoch().count());
+    edit(sample);
+    state.samples().Append(sample);
+  }
+
+  // Adds a flow that starts now and completes one period later, with matching totals everywhere.
+  FlowIndex AddCompletedFlow(Flow flow, std::span<const Dependency> after = {},
+                             std::string_view id = {}) {
+    const auto count = static_cast<uint32_t>(flow.GetPacketCount());
+    const Duration start = now() - kStartTime;
+    records.senders.push_back({start, start, start, start + kPeriod, count, FlowState::kCompleted});
+    records.receivers.push_back({.received_packets = count});
+    records.hosts[flow.source].sent_packets += count;
+    records.hosts[flow.destination].received_packets += count;
+    GetTorCounters(flow.source).accepted.Add(count);
+    GetTorCounters(flow.source).confirmed.Add(count);
+    GetTorCounters(flow.destination).delivered.Add(count);
+    return flows.AddFlow(flow, after, id);
+  }
+
+  // Turns the last packet of a completed flow into one that its ToR gave up for `reason`.
+  void LosePacket(FlowIndex index, LossReason reason) {
+    const Flow& flow = flows[index];
+    records.senders[index].state = FlowState::kIncomplete;
+    records.senders[index].finish = kNoTime;
+    --records.receivers[index].received_packets;
+    --records.hosts[flow.destination].received_packets;
+    GetTorCounters(flow.source).confirmed.Add(-1);
+    GetTorCounters(flow.source).unconfirmed[reason].Add();
+    GetTorCounters(flow.destination).delivered.Add(-1);
+  }
+
+  // Records that `rack` offers `byte_count` bytes in this period.
+  void Offer(RackId rack, uint64_t byte_count) {
+    const size_t bin = period_count_ / kBinPeriods;
+    for (std::vector<LoadBin>& bins : records.rack_load) bins.resize(bin + 1);
+    records.rack_load[rack][bin].offered_bytes += byte_count;
+  }
+
+  RunResult Finish() {
+    return EvaluateRun(topology, flows, records, collector_->Finish(now()), {});
+  }
+
+  Topology topology;
+  FlowTable flows;
+  HostRecords records;
+
+ private:
+  [[nodiscard]] Fault MakeFault(std::string_view action, std::string_view target,
+                                std::string_view value) const {
+    Fault fault = ParseFault(action, target, value, topology);
+    fault.time = now() - kStartTime;
+    return fault;
+  }
+  [[nodiscard]] PortIndex GetPort(SwitchId from, SwitchId to) const {
+    const TopologyLink& link = topology.links[FindLink(topology, from, to).value()];
+    return link.ports[link.switches[0] == from ? 0 : 1];
+  }
+  [[nodiscard]] WireControl& GetControl(SwitchId from, SwitchId to) const {
+    return states_[from]->GetWireControl(GetPort(from, to));
+  }
+  [[nodiscard]] SwitchCounters& GetTorCounters(HostIndex host) const {
+    return states_[GetHostLocation(topology, host).rack]->counters();
+  }
+
+  std::deque<std::vector<uint8_t>> memories_;
+  std::vector<std::optional<SharedState>> states_;
+  std::unique_ptr<EvidenceCollector> collector_;
+  int period_count_ = 0;
+  uint64_t sequence_ = 0;
+};
+
+// From rack tor-0-0 to rack tor-1-0.
+inline constexpr Flow kInterPodFlow{.size_bytes = 14'000, .source = 0, .destination = 4};
+
+}  // namespace suvi

@@ -1,0 +1,171 @@
+// A ToR as its hosts' IP gateway, seen through the host ports.
+#include <gmock/gmock.h>
+#include <netinet/ip_icmp.h>
+
+#include "core/wire/ipv4.h"
+#include "lab/sim/test_fabric.h"
+
+namespace suvi {
+namespace {
+
+using Frame = std::vector<uint8_t>;
+
+constexpr MacAddress kHostMac = {2, 0, 0, 0, 0, 7};
+constexpr MacAddress kEveryHostMac = {0xff, 0xff, 0xff, 0xff, 0xff, 0xff};
+constexpr HostIndex kNear = 0;
+constexpr HostIndex kFar = 4;
+// Offsets in a frame.
+constexpr size_t kTypeOffset = 12;
+constexpr size_t kArpOperationOffset = 20;
+constexpr size_t kArpSenderMacOffset = 22;
+constexpr size_t kArpTargetOffset = 38;
+constexpr size_t kIcmpOffset = 34;
+
+MacAddress GetMac(const Frame& frame, size_t offset) {
+  MacAddress mac;
+  std::copy_n(frame.begin() + offset, mac.size(), mac.begin());
+  return mac;
+}
+
+Frame BuildFrame(uint16_t type, size_t payload_size) {
+  Frame frame(kEthernetHeaderSize + payload_size);
+  ByteWriter writer(frame.data());
+  writer.WriteBytes(kEveryHostMac);
+  writer.WriteBytes(kHostMac);
+  writer.Write<uint16_t>(type);
+  return frame;
+}
+
+Frame BuildArp(uint16_t operation, Ipv4Address sender, Ipv4Address target) {
+  Frame frame = BuildFrame(kArpEtherType, 28);
+  ByteWriter writer(&frame[kEthernetHeaderSize]);
+  writer.Write<uint64_t>(0x0001'0800'06'04'0000 + operation);
+  writer.WriteBytes(kHostMac);
+  writer.Write<uint32_t>(sender);
+  StoreInteger<uint32_t>(&frame[kArpTargetOffset], target);
+  return frame;
+}
+
+Frame BuildPing(Ipv4Address source, Ipv4Address destination, size_t size = 84, uint8_t ttl = 64) {
+  Frame frame = BuildFrame(kIpv4EtherType, size);
+  uint8_t* packet = &frame[kEthernetHeaderSize];
+  ByteWriter writer(packet);
+  writer.Write<uint32_t>(0x4500'0000 + size);
+  writer.Write<uint32_t>(IP_DF);
+  writer.Write<uint32_t>(ttl << 24 | IPPROTO_ICMP << 16);
+  writer.Write<uint32_t>(source);
+  writer.Write<uint32_t>(destination);
+  writer.Write<uint8_t>(ICMP_ECHO);
+  frame.back() = 0x5a;
+  StoreInteger<uint16_t>(packet + 10, ComputeChecksum({packet, kMinIpv4HeaderSize}));
+  StoreInteger<uint16_t>(&frame[kIcmpOffset + 2],
+                         ComputeChecksum(Bytes(frame).subspan(kIcmpOffset)));
+  return frame;
+}
+
+class GatewayTest : public testing::Test, private HostDriver {
+ protected:
+  GatewayTest() {
+    fabric_.AttachHosts(*this);
+    for (const HostIndex host : {kNear, kFar}) connections_[host] = fabric_.ConnectHost(host);
+  }
+
+  void Send(HostIndex host, const Frame& frame) {
+    connections_[host]->to_switch.WriteFrame(frame);
+    fabric_.WakeHost(host);
+  }
+
+  std::vector<Frame> Receive(HostIndex host, Duration duration = 10ms) {
+    fabric_.RunFor(duration);
+    std::vector<Frame> frames;
+    while (const auto frame = connections_[host]->to_host.ReadFrame()) {
+      frames.emplace_back(frame->begin(), frame->end());
+    }
+    return frames;
+  }
+
+  // Returns the type and code of the gateway's only answer to `frame`.
+  uint16_t GetIcmpAnswer(const Frame& frame) {
+    Send(kNear, frame);
+    const std::vector<Frame> frames = Receive(kNear);
+    EXPECT_EQ(frames.size(), 1);
+    const auto packet = Ipv4Packet::Parse(Bytes(frames.at(0)).subspan(kEthernetHeaderSize)).value();
+    EXPECT_EQ(packet.source(), gateway_);
+    EXPECT_EQ(packet.destination(), near_);
+    EXPECT_EQ(ComputeChecksum(packet.payload()), 0);
+    return LoadInteger<uint16_t>(packet.payload().data());
+  }
+
+  TestFabric fabric_{BuildTestClos()};
+  const Ipv4Address gateway_ = fabric_.topology().addresses.GetGatewayAddress(0);
+  const Ipv4Address near_ = fabric_.topology().addresses.GetHostAddress({0, 0});
+  const Ipv4Address far_ = fabric_.topology().addresses.GetHostAddress({2, 0});
+  const SwitchCounters& counters_ = fabric_.GetCounters("tor-0-0");
+
+ private:
+  TimePoint RunHost(HostIndex /*host*/, TimePoint /*now*/) override { return kNever; }
+
+  std::array<std::shared_ptr<SimulatedConnection>, kFar + 1> connections_;
+};
+
+TEST_F(GatewayTest, AnswersArpForItselfButNotForTheHostsOwnAddress) {
+  Send(kNear, BuildArp(1, 0, near_));
+  Send(kNear, BuildArp(1, near_, gateway_));
+  const std::vector<Frame> frames = Receive(kNear);
+  ASSERT_EQ(frames.size(), 1);
+  EXPECT_EQ(GetMac(frames[0], 0), kHostMac);
+  EXPECT_EQ(LoadInteger<uint16_t>(&frames[0][kArpOperationOffset]), 2);
+  EXPECT_EQ(GetMac(frames[0], kArpSenderMacOffset), AddressPlan::GetGatewayMac(0));
+}
+
+TEST_F(GatewayTest, AnswersPing) {
+  EXPECT_EQ(GetIcmpAnswer(BuildPing(near_, gateway_)), ICMP_ECHOREPLY << 8);
+  EXPECT_EQ(counters_.accepted.Get(), 0);
+}
+
+TEST_F(GatewayTest, ReportsAndCountsUndeliverablePackets) {
+  EXPECT_EQ(GetIcmpAnswer(BuildPing(near_, far_, 1501)), ICMP_DEST_UNREACH << 8 | ICMP_FRAG_NEEDED);
+  EXPECT_EQ(GetIcmpAnswer(BuildPing(near_, far_, 84, 1)), ICMP_TIME_EXCEEDED << 8 | ICMP_EXC_TTL);
+  EXPECT_EQ(GetIcmpAnswer(BuildPing(near_, far_ + 2)), ICMP_DEST_UNREACH << 8 | ICMP_HOST_UNREACH);
+  for (const auto reason : {LossReason::kTooBig, LossReason::kHostTtl, LossReason::kNoSuchHost}) {
+    EXPECT_EQ(counters_.dropped[reason].Get(), 1) << GetName(reason);
+  }
+}
+
+TEST_F(GatewayTest, AsksForAnUnknownMacAddressBeforeItDelivers) {
+  Send(kNear, BuildPing(near_, far_, 1500));
+  std::vector<Frame> frames = Receive(kFar);
+  ASSERT_EQ(frames.size(), 1);
+  EXPECT_EQ(LoadInteger<uint16_t>(&frames[0][kTypeOffset]), kArpEtherType);
+  EXPECT_EQ(LoadInteger<uint32_t>(&frames[0][kArpTargetOffset]), far_);
+
+  Send(kFar, BuildArp(2, far_, far_ - 1));
+  frames = Receive(kFar);
+  ASSERT_EQ(frames.size(), 1);
+  EXPECT_EQ(GetMac(frames[0], 0), kHostMac);
+  const Frame expected = BuildPing(near_, far_, 1500, 63);
+  ASSERT_EQ(frames[0].size(), expected.size());
+  EXPECT_TRUE(std::equal(expected.begin() + kTypeOffset, expected.end(), &frames[0][kTypeOffset]));
+}
+
+TEST_F(GatewayTest, BroadcastsToAHostThatDoesNotAnswerArp) {
+  Send(kNear, BuildPing(near_, far_));
+  const std::vector<Frame> frames = Receive(kFar, 500ms);
+  ASSERT_FALSE(frames.empty());
+  EXPECT_EQ(LoadInteger<uint16_t>(&frames.back()[kTypeOffset]), kIpv4EtherType);
+  EXPECT_EQ(GetMac(frames.back(), 0), kEveryHostMac);
+}
+
+TEST_F(GatewayTest, RefusesAndCountsOtherFrames) {
+  Frame bad_checksum = BuildPing(near_, far_);
+  ++bad_checksum[kEthernetHeaderSize + 10];
+  Send(kNear, bad_checksum);
+  Send(kNear, BuildFrame(0x86dd, 40));
+  EXPECT_THAT(Receive(kNear), testing::IsEmpty());
+  EXPECT_EQ(counters_.refused[RefusalReason::kMalformed].Get(), 1);
+  EXPECT_EQ(counters_.refused[RefusalReason::kUnsupportedType].Get(), 1);
+  EXPECT_EQ(counters_.accepted.Get(), 0);
+}
+
+}  // namespace
+}  // namespace suvi

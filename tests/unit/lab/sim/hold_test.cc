@@ -1,0 +1,94 @@
+// A destination that takes nothing must cost only its own traffic.
+#include "lab/sim/test_fabric.h"
+#include "lab/sim/traffic_driver.h"
+
+namespace suvi {
+namespace {
+
+constexpr Duration kHoldTimeout = 100ms;
+constexpr HostIndex kStuckHost = 4;
+
+// Traffic hosts, one of which stops running on request.
+class StuckHostDriver : public TrafficDriver {
+ public:
+  using TrafficDriver::TrafficDriver;
+
+  TimePoint RunHost(HostIndex index, TimePoint now) override {
+    return is_stuck && index == kStuckHost ? kNever : TrafficDriver::RunHost(index, now);
+  }
+
+  bool is_stuck = false;
+};
+
+class HoldTest : public testing::Test {
+ protected:
+  static FlowTable MakeFlows() {
+    FlowTable flows;
+    flows.AddFlow(MakeFlow(0, kStuckHost, 40e6, 400ms));
+    flows.AddFlow(MakeFlow(0, 8, 40e6, 400ms));
+    return flows;
+  }
+
+  HoldTest() { fabric_.RunFor(20ms); }
+
+  [[nodiscard]] uint64_t CountTimedOutPackets() const {
+    return ingress_.dropped[LossReason::kHoldTimeout].Get() +
+           ingress_.unconfirmed[LossReason::kHoldTimeout].Get();
+  }
+
+  void ExpectTimeoutWithoutSlowingTheOtherFlow() {
+    const Counter& other_count = fabric_.GetCounters("tor-2-0").delivered;
+    const uint64_t count_before = other_count.Get();
+    fabric_.RunFor(kHoldTimeout);
+    EXPECT_EQ(CountTimedOutPackets(), 0);
+    fabric_.RunFor(kHoldTimeout);
+    EXPECT_GT(CountTimedOutPackets(), 0);
+    const double expected_count = 40e6 / 8 * ToSeconds(2 * kHoldTimeout) / kDefaultPacketBytes;
+    EXPECT_NEAR(other_count.Get() - count_before, expected_count, 0.02 * expected_count);
+  }
+
+  void ExpectRecovery() {
+    fabric_.RunFor(30ms);
+    const Counter& delivered = fabric_.GetCounters("tor-1-0").delivered;
+    const uint64_t delivered_count = delivered.Get();
+    const uint64_t timed_out_count = CountTimedOutPackets();
+    fabric_.RunFor(50ms);
+    EXPECT_GT(delivered.Get(), delivered_count + 150);
+    EXPECT_EQ(CountTimedOutPackets(), timed_out_count);
+    const PacketTotals packets = hosts_.session().TakeRecords(fabric_.now()).GetPacketTotals();
+    EXPECT_EQ(packets.reordered + packets.duplicated + packets.corrupted, 0);
+  }
+
+  TestFabric fabric_{BuildTestClos({"hold_timeout=100ms"})};
+  const FlowTable flows_ = MakeFlows();
+  StuckHostDriver hosts_{fabric_, flows_, 1};
+  const SwitchCounters& ingress_ = fabric_.GetCounters("tor-0-0");
+};
+
+TEST_F(HoldTest, HostThatStopsReading) {
+  hosts_.is_stuck = true;
+  ExpectTimeoutWithoutSlowingTheOtherFlow();
+  hosts_.is_stuck = false;
+  fabric_.WakeHost(kStuckHost);
+  ExpectRecovery();
+}
+
+TEST_F(HoldTest, DeadRack) {
+  fabric_.Inject("kill", "tor-1-0");
+  ExpectTimeoutWithoutSlowingTheOtherFlow();
+  fabric_.Inject("restart", "tor-1-0");
+  ExpectRecovery();
+}
+
+TEST(IncastTest, LosesNothingAndFillsTheHostLink) {
+  TestFabric fabric(BuildTestClos());
+  FlowTable flows;
+  for (HostIndex source = 1; source < 12; ++source) flows.AddFlow(MakeFlow(source, 0, 1e9, 20ms));
+  const SimulationResult result = fabric.Simulate(flows);
+  ASSERT_TRUE(IsLossless(result));
+  // Frame headers add 3%.
+  for (const FlowResult& flow : result.run.flows) EXPECT_LT(flow.finish, 11 * 20ms * 1.1);
+}
+
+}  // namespace
+}  // namespace suvi
