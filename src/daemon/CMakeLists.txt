@@ -1,7 +1,7 @@
 suvi_add_module(daemon suvi_emulation nlohmann_json::nlohmann_json Threads::Threads)
 
 add_executable(suvi-switch main.cc)
-target_link_libraries(suvi-switch PRIVATE suvi_daemon suvi_topology)
+target_link_libraries(suvi-switch PRIVATE suvi_daemon)
 
 # The packet path crosses these libraries, so the switch is optimized as a whole; see
 # journal/switch-cost.md. Other programs link the ordinary code in the same objects.

@@ -7,9 +7,9 @@
 #include "base/errors.h"
 #include "base/memory_map.h"
 #include "base/text_file.h"
+#include "daemon/control/switch_config_json.h"
 #include "daemon/daemon_interface.h"
 #include "daemon/switch_driver.h"
-#include "management/topology/config_json.h"
 
 namespace suvi {
 namespace {

@@ -4,14 +4,9 @@
 
 #include "core/balance/flowlet_table.h"
 #include "core/balance/policy.h"
+#include "core/runtime/path_timing.h"
 
 namespace suvi {
-
-// What the ingress ToR has measured about the paths to a rack.
-struct PathTiming {
-  Duration round_trip{};
-  Duration delay_difference{};
-};
 
 // Gives each data record its next hop: that of its flowlet, the policy's choice for a new flowlet,
 // or stable hashing while the table is full or the switch has just started.

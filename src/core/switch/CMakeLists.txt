@@ -1,1 +1,1 @@
-suvi_add_module(switch suvi_transport suvi_gateway)
+suvi_add_module(switch suvi_balance suvi_transport suvi_gateway)

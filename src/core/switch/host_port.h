@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "core/gateway/gateway.h"
+#include "core/link/physical_layer.h"
 #include "core/transport/egress.h"
 #include "core/transport/ingress.h"
 

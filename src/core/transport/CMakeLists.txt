@@ -1,1 +1,1 @@
-suvi_add_module(transport suvi_balance)
+suvi_add_module(transport suvi_runtime)

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "core/balance/hop_selector.h"
+#include "core/runtime/path_timing.h"
+#include "core/runtime/switch_context.h"
 
 namespace suvi {
 

@@ -6,7 +6,7 @@
 
 #include "core/link/record_reader.h"
 #include "daemon/control/capture_record.h"
-#include "daemon/daemon_interface.h"
+#include "management/client/control_client.h"
 
 namespace suvi {
 

@@ -1,3 +1,5 @@
+#include "management/client/control_client.h"
+
 #include <fcntl.h>
 #include <fmt/core.h>
 
@@ -7,7 +9,6 @@
 #include <system_error>
 
 #include "base/system_time.h"
-#include "daemon/daemon_interface.h"
 #include "daemon/io/socket_calls.h"
 
 namespace suvi {

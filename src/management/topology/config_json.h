@@ -1,5 +1,5 @@
-// Exact copies of configuration as JSON, for the files of a run directory. They load much faster
-// than YAML, and a program that uses only these does not depend on yaml-cpp.
+// An exact copy of a topology as JSON, for run and result directories. It loads much faster than
+// YAML. ParseTopologyJson throws InputError.
 #pragma once
 
 #include <string>
@@ -8,10 +8,6 @@
 #include "management/topology/topology.h"
 
 namespace suvi {
-
-// The text contains the fabric key. The Parse functions throw InputError.
-std::string FormatSwitchConfigJson(const SwitchConfig& config);
-SwitchConfig ParseSwitchConfigJson(std::string_view text);
 
 std::string FormatTopologyJson(const Topology& topology);
 Topology ParseTopologyJson(std::string_view text);

@@ -7,8 +7,8 @@
 #include <nlohmann/json.hpp>
 
 #include "daemon/control/capture_record.h"
-#include "daemon/daemon_interface.h"
 #include "daemon/socket_test_support.h"
+#include "management/client/control_client.h"
 
 namespace suvi {
 namespace {

@@ -3,9 +3,9 @@
 #include <set>
 
 #include "base/text_file.h"
+#include "daemon/control/switch_config_json.h"
 #include "input_error_matcher.h"
 #include "management/topology/clos.h"
-#include "management/topology/config_json.h"
 #include "management/topology/fabric_key.h"
 #include "management/topology/name_index.h"
 #include "management/topology/placement.h"

@@ -1,0 +1,13 @@
+#include "daemon/control/switch_config_json.h"
+
+#include "daemon/control/switch_config_serializers.h"
+
+namespace suvi {
+
+std::string FormatSwitchConfigJson(const SwitchConfig& config) { return Json(config).dump(); }
+
+SwitchConfig ParseSwitchConfigJson(std::string_view text) {
+  return ParseJson<SwitchConfig>(text, "switch configuration");
+}
+
+}  // namespace suvi

@@ -1,0 +1,15 @@
+// The file from which a switch process reads its configuration.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "core/config/switch_config.h"
+
+namespace suvi {
+
+// The text contains the fabric key. ParseSwitchConfigJson throws InputError.
+std::string FormatSwitchConfigJson(const SwitchConfig& config);
+SwitchConfig ParseSwitchConfigJson(std::string_view text);
+
+}  // namespace suvi

@@ -1,0 +1,59 @@
+// Conversions between the types of a switch's configuration and JSON.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/errors.h"
+#include "core/config/settings_table.h"
+#include "core/config/switch_config.h"
+
+// A duration is stored in nanoseconds.
+template <>
+struct nlohmann::adl_serializer<suvi::Duration> {
+  static void to_json(json& node, suvi::Duration duration) { node = duration.count(); }
+  static void from_json(const json& node, suvi::Duration& duration) {
+    duration = suvi::Duration(node.get<int64_t>());
+  }
+};
+
+namespace suvi {
+
+using Json = nlohmann::json;
+
+inline void to_json(Json& node, Rate rate) { node = rate.bits_per_second(); }
+inline void from_json(const Json& node, Rate& rate) {
+  rate = Rate::FromBitsPerSecond(node.get<double>());
+}
+
+// Every value is stored, so that a switch restarted from a release with other defaults agrees with
+// its neighbors.
+inline void to_json(Json& node, const Settings& settings) {
+  for (const auto& [key, value] : FormatSettings(settings)) node[key] = value;
+}
+inline void from_json(const Json& node, Settings& settings) {
+  for (const auto& [key, value] : node.items()) {
+    ApplySetting(settings, key, value.get<std::string>());
+  }
+}
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Endpoint, address, port)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PortConfig, neighbor, neighbor_port, neighbor_endpoint, rate,
+                                   delay)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostPortConfig, rate, is_tap)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AddressPlan, network, rack_prefix_length, first_hosts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SwitchConfig, id, name, endpoint, switch_count, ports,
+                                   host_ports, addresses, settings, round_trip, key)
+
+// `kind` names the text in the InputError.
+template <typename Value>
+Value ParseJson(std::string_view text, std::string_view kind) {
+  try {
+    return Json::parse(text).get<Value>();
+  } catch (const Json::exception& error) {
+    throw InputError(fmt::format("malformed {}: {}", kind, error.what()));
+  }
+}
+
+}  // namespace suvi
