@@ -46,10 +46,17 @@ inline constexpr auto kEnumNames<DiscardReason> = std::to_array<std::string_view
      "wrong_incarnation", "abandoned"});
 
 // Why a datagram, or the rest of one, was ignored.
-enum class IgnoreReason : uint8_t { kMalformed, kVersion, kSource, kAuthentication, kSession };
+enum class IgnoreReason : uint8_t {
+  kMalformed,
+  kVersion,
+  kSource,
+  kAuthentication,
+  kSession,
+  kWireOverflow,  // The emulated wire held too many bytes in flight.
+};
 template <>
 inline constexpr auto kEnumNames<IgnoreReason> = std::to_array<std::string_view>(
-    {"malformed", "wire_version", "source", "authentication", "session"});
+    {"malformed", "wire_version", "source", "authentication", "session", "wire_overflow"});
 
 // Why a packet's next hop came from stable hashing rather than from the policy.
 enum class FallbackReason : uint8_t { kTableFull, kRestart };

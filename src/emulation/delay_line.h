@@ -16,14 +16,15 @@ class DelayLine {
     return empty() ? kNever : datagrams_.front().due_time;
   }
 
-  // The wire loses what exceeds its bound.
-  void Push(Bytes bytes, TimePoint due_time) {
-    if (byte_count_ + bytes.size() > kMaxByteCount) return;
+  // Returns false, and discards the datagram, if the wire would exceed kMaxByteCount.
+  [[nodiscard]] bool Push(Bytes bytes, TimePoint due_time) {
+    if (byte_count_ + bytes.size() > kMaxByteCount) return false;
     if (spare_.empty()) spare_.emplace_front();
     datagrams_.splice(datagrams_.end(), spare_, spare_.begin());
     datagrams_.back().bytes.assign(bytes.begin(), bytes.end());
     datagrams_.back().due_time = due_time;
     byte_count_ += bytes.size() + kDatagramOverhead;
+    return true;
   }
 
   // Passes each due datagram to `handle`, with the time for which it has been due.

@@ -55,8 +55,8 @@ void EmulatedSwitch::HandleDatagram(PortIndex port, Bytes datagram, TimePoint ar
   DelayLine& line = parts_->delay_lines[port];
   if (due_time <= parts_->now && line.empty()) {
     parts_->core.HandleDatagram(port, datagram, parts_->now - due_time);
-  } else {
-    line.Push(datagram, due_time);
+  } else if (!line.Push(datagram, due_time)) {
+    parts_->state.counters().ignored_datagrams[IgnoreReason::kWireOverflow].Add();
   }
 }
 

@@ -22,7 +22,7 @@ Link::Link(SwitchContext& context, PortIndex port, PhysicalLayer& physical_layer
       counters_(context.counters.links[port]),
       port_(port),
       status_(physical_layer.GetPortStatus(port)),
-      session_(context, context.config.ports[port].neighbor),
+      connection_(context, port, physical_layer),
       lease_(context.limits, context.driver_time),
       queue_(context, port) {
   counters_.is_up.Set(0);
@@ -30,59 +30,44 @@ Link::Link(SwitchContext& context, PortIndex port, PhysicalLayer& physical_layer
 }
 
 void Link::HandleDatagram(Bytes datagram) {
-  auto& ignored = context_.counters.ignored_datagrams;
-  const auto parsed = ParseDatagram(datagram);
-  if (const auto* header = std::get_if<RecordsHeader>(&parsed)) {
-    if (!session_.HandleToken(header->token)) return ignored[IgnoreReason::kSession].Add();
-    UpdateSessionState();
-    bool are_records_valid = true;
-    const bool is_framing_valid = reader_.Read(
-        *header, datagram.subspan(kDatagramHeaderSize),
-        [&](Bytes record) {
-          if (!listener_.HandleRecord(port_, record)) are_records_valid = false;
-        },
-        [&](Bytes record) {
-          if (context_.is_cache_cold) listener_.PrefetchRecordState(record);
-        });
-    if (!is_framing_valid || !are_records_valid) ignored[IgnoreReason::kMalformed].Add();
-  } else if (const auto* hello = std::get_if<Hello>(&parsed)) {
-    if (!session_.HandleHello(*hello)) ignored[IgnoreReason::kAuthentication].Add();
-    if (is_up_ && !session_.is_up()) quality_.RecordDown();
-    UpdateSessionState();
-  } else {
-    ignored[std::get<IgnoreReason>(parsed)].Add();
-  }
+  const bool is_from_session = connection_.OpenDatagram(datagram);
+  if (is_up_ && session_id_ != connection_.session_id()) quality_.RecordDown();
+  UpdateSessionState();
+  if (!is_from_session) return;
+  proof_time_ = context_.now;
+  expiry_time_ = context_.driver_time + context_.limits.dead_interval;
+  connection_.ReadRecords(listener_);
 }
 
 void Link::CheckLiveness() {
   const SwitchLimits& limits = context_.limits;
-  const bool is_silent =
-      context_.now - session_.proof_time() > limits.overdue_interval + overdue_margin_;
+  const bool is_silent = context_.now - proof_time_ > limits.overdue_interval + overdue_margin_;
   // The neighbor was only late. On an overloaded machine it will be again.
   if (is_silent_ && !is_silent && is_up_) overdue_margin_ += limits.probe_period;
   is_silent_ = is_up_ && is_silent;
   lease_.CheckExpiry(context_.driver_time);
-  if (context_.driver_time < session_.expiry_time()) return;
+  if (!is_up_ || context_.driver_time < expiry_time_) return;
   quality_.RecordDown();
   RenewSession();
 }
 
 void Link::RenewSession() {
-  session_.Renew();
+  connection_.EndSession();
   UpdateSessionState();
 }
 
 void Link::UpdateSessionState() {
-  if (is_up_ == session_.is_up()) return;
-  is_up_ = session_.is_up();
+  if (session_id_ == connection_.session_id()) return;
+  session_id_ = connection_.session_id();
+  if (is_up_) SetUp(false);
+  if (session_id_ != 0) SetUp(true);
+}
+
+void Link::SetUp(bool is_up) {
+  is_up_ = is_up;
   // A returning link that looked idle for as long as the smoothing lasts would attract all flows.
   if (is_up_) utilization_ = 1;
   lease_ = SendLease(context_.limits, context_.driver_time);
-  reader_.Reset();
-  next_sequence_ = 0;
-  suspected_lost_count_ = 0;
-  reported_lost_count_ = 0;
-  outgoing_lost_count_ = 0;
   counters_.is_up.Set(is_up_ ? 1 : 0);
   if (!is_up_) counters_.down_count.Add();
   context_.RecordEvent(is_up_ ? EventKind::kLinkUp : EventKind::kLinkDown, port_);
@@ -101,12 +86,7 @@ void Link::MeasureLoad(Duration duration) {
 }
 
 void Link::EndPeriod() {
-  // A datagram that is missing for less than a period may only have been overtaken.
-  const uint16_t lost_count = reader_.lost_count();
-  const bool has_decreased = static_cast<int16_t>(lost_count - suspected_lost_count_) < 0;
-  reported_lost_count_ = has_decreased ? lost_count : suspected_lost_count_;
-  suspected_lost_count_ = lost_count;
-
+  connection_.EndPeriod();
   overdue_margin_ -= overdue_margin_ / kOverdueMarginPeriods;
   quality_.EndPeriod(is_up_);
   if (is_degraded() != (counters_.is_degraded.Get() != 0)) {
@@ -120,23 +100,19 @@ void Link::HandleProbe(const Probe& probe) {
   if (probe.acknowledged_sequence != 0) {
     lease_.HandleEcho(probe.acknowledged_sequence, context_.driver_time);
   }
-  const auto increase = static_cast<int16_t>(probe.lost_datagram_count - outgoing_lost_count_);
-  outgoing_lost_count_ = probe.lost_datagram_count;
-  if (increase <= 0) return;
-  counters_.lost_datagrams.Add(increase);
-  quality_.RecordLost(increase);
+  const size_t lost_count = connection_.HandleLossReport(probe.lost_datagram_count);
+  if (lost_count > 0) quality_.RecordLost(lost_count);
 }
 
 void Link::Transmit(bool is_period_start, Bytes probe, DatagramWriter& writer) {
-  if (const std::optional<Hello> hello = session_.PollHello(is_period_start)) SendHello(*hello);
+  counters_.tx_probe_bytes.Add(connection_.SendControlDatagrams(is_period_start));
   if (is_up_ && (!probe.empty() || queue_.byte_count() > 0)) {
-    writer.Begin(port_, {session_.send_token(), next_sequence_});
+    connection_.BeginRecords(writer);
     // Probes do not wait for budget: on a slow link one data packet can outlast the dead interval.
     if (!probe.empty()) writer.AddRecord(probe);
     queue_.WriteAcks(status_.send_budget, writer);
     if (CanSendData()) queue_.WriteData(status_.send_budget, writer, physical_layer_);
-    writer.Finish();
-    next_sequence_ += writer.datagram_count();
+    connection_.FinishRecords(writer);
     quality_.RecordSent(writer.datagram_count());
     interval_byte_count_ += writer.byte_count();
     status_.send_budget -= static_cast<double>(writer.byte_count());
@@ -145,17 +121,9 @@ void Link::Transmit(bool is_period_start, Bytes probe, DatagramWriter& writer) {
   counters_.queue_bytes.Set(queue_.byte_count());
 }
 
-void Link::SendHello(const Hello& hello) {
-  std::array<uint8_t, kHelloSize> datagram{};
-  WriteHello(context_.config.ports[port_].neighbor_port, hello, datagram.data());
-  const iovec piece{datagram.data(), datagram.size()};
-  physical_layer_.SendDatagrams(port_, {{&piece, 1}, kHelloSize, kHelloSize});
-  counters_.tx_probe_bytes.Add(kHelloSize);
-}
-
 TimePoint Link::GetDeadline(bool has_demand) const {
   if (!is_up_) return kNever;
-  const TimePoint expiry_time = context_.now + (session_.expiry_time() - context_.driver_time);
+  const TimePoint expiry_time = context_.now + (expiry_time_ - context_.driver_time);
   const bool has_data = CanSendData() && (has_demand || queue_.byte_count() > 0);
   if (!has_data && !queue_.has_acks()) return expiry_time;
   return std::min(expiry_time, GetNextSendTime(context_.now, status_.rate, status_.send_budget));

@@ -1,24 +1,17 @@
 #pragma once
 
+#include "core/link/link_connection.h"
 #include "core/link/link_quality.h"
 #include "core/link/link_queue.h"
-#include "core/link/record_reader.h"
 #include "core/link/send_lease.h"
-#include "core/link/session.h"
 #include "core/wire/probe_record.h"
 
 namespace suvi {
 
-class LinkListener {
+class LinkListener : public RecordListener {
  public:
-  virtual ~LinkListener() = default;
-
   // A session began or ended. Nothing of an earlier session is valid any more.
   virtual void HandleSessionChange(PortIndex port) = 0;
-  // HandleRecord will take this record soon.
-  virtual void PrefetchRecordState(Bytes /*record*/) {}
-  // Returns false if the record is malformed.
-  virtual bool HandleRecord(PortIndex port, Bytes record) = 0;
 };
 
 // One end of a switch-to-switch link: its session, its queue and its measurements.
@@ -55,7 +48,7 @@ class Link {
   void EndPeriod();
 
   // What the next probe carries.
-  [[nodiscard]] uint16_t lost_datagram_count() const { return reported_lost_count_; }
+  [[nodiscard]] uint16_t lost_datagram_count() const { return connection_.lost_datagram_count(); }
   [[nodiscard]] uint32_t GetTimestamp() const { return lease_.GetTimestamp(context_.driver_time); }
   // Takes the echo and the loss report from the neighbor's newest probe.
   void HandleProbe(const Probe& probe);
@@ -68,7 +61,7 @@ class Link {
  private:
   [[nodiscard]] bool CanSendData() const { return lease_.AllowsData(context_.driver_time); }
   void UpdateSessionState();
-  void SendHello(const Hello& hello);
+  void SetUp(bool is_up);
 
   SwitchContext& context_;
   PhysicalLayer& physical_layer_;
@@ -79,20 +72,19 @@ class Link {
   bool is_silent_ = false;
   Duration overdue_margin_{};
   PortStatus status_;
-  Session session_;
+  LinkConnection connection_;
+  uint32_t session_id_ = 0;
+  // When the neighbor was last heard, on the switch's clock.
+  TimePoint proof_time_;
+  // When the session expires unless the neighbor is heard, on the driver's clock: repeated short
+  // stalls of this switch must not delay failover.
+  TimePoint expiry_time_;
   SendLease lease_;
   LinkQueue queue_;
-  RecordReader reader_;
   LinkQuality quality_;
-  uint16_t next_sequence_ = 0;
   size_t interval_byte_count_ = 0;
   double utilization_ = 0;
   float load_ = 0;
-  // Incoming losses at the end of the last period, and those of them that have not arrived since.
-  uint16_t suspected_lost_count_ = 0;
-  uint16_t reported_lost_count_ = 0;
-  // Outgoing losses that the neighbor has reported.
-  uint16_t outgoing_lost_count_ = 0;
 };
 
 }  // namespace suvi

@@ -36,21 +36,15 @@ bool Session::HandleHello(const Hello& hello) {
         LoadInteger<uint64_t>(ComputeMac(Purpose::kToken, false, neighbor_nonce_, nonce_).data());
     is_hello_due_ = true;
   }
-  if (hello.echoed_nonce == nonce_) HandleProof();
+  if (hello.echoed_nonce == nonce_) is_up_ = true;
   return true;
 }
 
 bool Session::HandleToken(uint64_t token) {
   if (neighbor_nonce_ == 0 || token != receive_token_) return false;
   is_neighbor_up_ = true;
-  HandleProof();
-  return true;
-}
-
-void Session::HandleProof() {
   is_up_ = true;
-  proof_time_ = context_.now;
-  expiry_time_ = context_.driver_time + context_.limits.dead_interval;
+  return true;
 }
 
 std::optional<Hello> Session::PollHello(bool is_period_start) {

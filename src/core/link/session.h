@@ -17,12 +17,10 @@ class Session {
 
   [[nodiscard]] bool is_up() const { return is_up_; }
   [[nodiscard]] uint64_t send_token() const { return send_token_; }
-  // When the session expires unless the neighbor is heard, on the driver's clock: repeated short
-  // stalls of this switch must not delay failover.
-  [[nodiscard]] TimePoint expiry_time() const { return is_up_ ? expiry_time_ : kNever; }
-
-  // When the neighbor was last heard, on the switch's clock.
-  [[nodiscard]] TimePoint proof_time() const { return proof_time_; }
+  // Whether an authentic `hello` belongs to the current session.
+  [[nodiscard]] bool IsProof(const Hello& hello) const {
+    return hello.nonce == neighbor_nonce_ && hello.echoed_nonce == nonce_;
+  }
 
   // Returns false if the hello is not authentic.
   bool HandleHello(const Hello& hello);
@@ -39,7 +37,6 @@ class Session {
 
   [[nodiscard]] Mac ComputeMac(Purpose purpose, bool is_outgoing, uint64_t sender_nonce,
                                uint64_t receiver_nonce) const;
-  void HandleProof();
 
   SwitchContext& context_;
   SwitchId neighbor_;
@@ -49,8 +46,6 @@ class Session {
   std::array<uint64_t, 8> seen_nonces_{};
   uint64_t send_token_ = 0;
   uint64_t receive_token_ = 0;
-  TimePoint proof_time_;
-  TimePoint expiry_time_;
   bool is_up_ = false;
   bool is_neighbor_up_ = false;
   bool is_hello_due_ = false;
