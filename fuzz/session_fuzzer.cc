@@ -42,7 +42,6 @@ void EditDatagram(ByteReader& input, DatagramTrain& train) {
     const std::vector<uint8_t> records(bytes.begin() + kDatagramHeaderSize, bytes.end());
     bytes.insert(bytes.end(), records.begin(), records.end());
   }
-  train.datagram_size = bytes.size();
 }
 
 void SendPackets(const AddressPlan& addresses, DrainingHosts& hosts, uint32_t round) {

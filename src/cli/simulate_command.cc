@@ -1,3 +1,5 @@
+#include <absl/strings/str_split.h>
+
 #include "cli/command.h"
 #include "cli/experiment.h"
 #include "cli/options.h"
@@ -12,9 +14,65 @@ namespace {
 // Delivering the datagrams between rounds is serial, so more threads gain little.
 constexpr size_t kMaxDefaultJobCount = 16;
 
+// Applies one PATTERN=RUN/PERIOD of --slow or --slow-together.
+void ApplySlowOption(MachineModel& model, const Topology& topology, const std::string& text,
+                     SlicePhases phases) {
+  const std::vector<std::string> fields = absl::StrSplit(text, absl::ByAnyChar("=/"));
+  if (fields.size() != 3) {
+    throw InputError(
+        fmt::format("expected PATTERN=RUN/PERIOD, such as 'agg-*=3ms/60ms', got {}", Quote(text)));
+  }
+  SetDutyCycle(model, topology, fields[0],
+               {.period = ParseDuration(fields[2]), .run_time = ParseDuration(fields[1])}, phases);
+}
+
+class MachineOptions {
+ public:
+  explicit MachineOptions(CLI::App& app) {
+    app.add_option("--slow", slow_switches_,
+                   "Run the switches that match PATTERN only for RUN in every PERIOD; repeatable")
+        ->type_name("PATTERN=RUN/PERIOD")
+        ->allow_extra_args(false);
+    app.add_option("--slow-together", slow_groups_, "As --slow, but the switches stall together")
+        ->type_name("PATTERN=RUN/PERIOD")
+        ->allow_extra_args(false);
+    CLI::Option* delay_option =
+        AddParsedOption(app, "--underlay-delay", median_delay_, ParseDelayQuantiles,
+                        "One-way delay into the median machine, from switches of other addresses")
+            ->type_name("P50,P99,LONGEST");
+    AddParsedOption(app, "--worst-underlay-delay", worst_delay_, ParseDelayQuantiles,
+                    "The same for the worst machine (default: as the median machine)")
+        ->type_name("P50,P99,LONGEST")
+        ->needs(delay_option);
+  }
+
+  [[nodiscard]] MachineModel BuildModel(const Topology& topology) const {
+    MachineModel model;
+    for (const std::string& text : slow_switches_) {
+      ApplySlowOption(model, topology, text, SlicePhases::kUnrelated);
+    }
+    for (const std::string& text : slow_groups_) {
+      ApplySlowOption(model, topology, text, SlicePhases::kEqual);
+    }
+    if (!median_delay_) return model;
+    if (ListMachines(topology).size() < 2) {
+      throw InputError(
+          "--underlay-delay needs switches on several addresses; see `suvi generate --machines`");
+    }
+    model.underlay_delay = {*median_delay_, worst_delay_.value_or(*median_delay_)};
+    return model;
+  }
+
+ private:
+  std::vector<std::string> slow_switches_;
+  std::vector<std::string> slow_groups_;
+  std::optional<DelayQuantiles> median_delay_;
+  std::optional<DelayQuantiles> worst_delay_;
+};
+
 class SimulateCommand : public Command {
  public:
-  explicit SimulateCommand(CLI::App& app) : inputs_(app) {
+  explicit SimulateCommand(CLI::App& app) : inputs_(app), machines_(app) {
     app.add_option("FILE", topology_path_, "Topology file")->required();
     AddSetOption(app, assignments_);
     AddIntegerOption(app, "--seed", seed_, 0, UINT64_MAX,
@@ -29,10 +87,14 @@ class SimulateCommand : public Command {
         ResolveSimulatedTopology(LoadTopologyWithSettings(topology_path_, assignments_));
     const FlowTable flows = inputs_.ReadFlows(topology);
     const std::vector<Fault> faults = inputs_.ReadFaults(topology);
+    const MachineModel model = machines_.BuildModel(topology);
     inputs_.PrepareOutputDirectory(output_directory_);
 
     ProgressReporter progress("simulating");
     SimulatedFabric fabric(std::move(topology), MachineModel{}, seed_, job_count_);
+    // The fabric starts on idle machines, which become slow at time zero.
+    fabric.WaitUntilConverged();
+    fabric.model() = model;
     const SimulationResult result =
         SimulateRun(fabric, flows, faults, seed_, [&](Duration time, size_t finished_count) {
           progress.Update(fmt::format("{:.3f} s of virtual time, {} of {} flows finished",
@@ -48,6 +110,7 @@ class SimulateCommand : public Command {
  private:
   std::filesystem::path topology_path_;
   ExperimentInputs inputs_;
+  MachineOptions machines_;
   std::vector<std::string> assignments_;
   uint64_t seed_ = 1;
   size_t job_count_ = std::min(GetWorkerCount(), kMaxDefaultJobCount);

@@ -1,1 +1,3 @@
-suvi_add_module(sim suvi_topology suvi_emulation suvi_workload suvi_check Threads::Threads)
+find_package(absl REQUIRED)
+suvi_add_module(sim suvi_topology suvi_emulation suvi_workload suvi_check absl::strings
+  Threads::Threads)

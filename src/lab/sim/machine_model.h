@@ -1,10 +1,38 @@
 #pragma once
 
 #include <optional>
+#include <string_view>
+#include <vector>
 
 #include "base/units.h"
+#include "management/topology/topology.h"
 
 namespace suvi {
+
+// A process that gets a fraction of a core in long slices: it runs for `run_time` at the start of
+// each `period`, and for one batch if run_time is zero. Equal duty cycles stall together.
+struct DutyCycle {
+  // Returns the first instant, from `time` on, at which the process can run.
+  [[nodiscard]] TimePoint GetNextRunTime(TimePoint time) const;
+
+  // Zero for a process that always runs.
+  Duration period{};
+  Duration run_time{};
+  // Periods begin this long after the multiples of `period`.
+  Duration phase{};
+};
+
+// The one-way delay of the datagrams that reach one machine, above its minimum.
+struct DelayQuantiles {
+  Duration p50{};
+  Duration p99{};
+  Duration longest{};
+};
+
+struct DelayProfile {
+  DelayQuantiles median_machine;
+  DelayQuantiles worst_machine;
+};
 
 // How the machines and the network under a simulated fabric behave. The defaults describe an idle
 // machine's loopback interface. Link rate, delay, loss and cuts are not here: the switches' own
@@ -33,6 +61,21 @@ struct MachineModel {
   // The probability that a switch stalls after a batch, for a time drawn like a delay.
   double stall_probability = 0;
   Duration max_stall{};
+  // By SwitchId. A switch without an entry always runs.
+  std::vector<DutyCycle> duty_cycles;
+
+  // Added, in order, to the datagrams between switches of different addresses.
+  std::optional<DelayProfile> underlay_delay;
 };
+
+enum class SlicePhases : uint8_t { kUnrelated, kEqual };
+
+// Gives `duty_cycle` to each switch whose name matches the shell pattern `name_pattern`, such as
+// "agg-*". Throws InputError if none matches, or unless run_time is less than period.
+void SetDutyCycle(MachineModel& model, const Topology& topology, std::string_view name_pattern,
+                  DutyCycle duty_cycle, SlicePhases phases = SlicePhases::kUnrelated);
+
+// Parses "P50,P99,LONGEST". Throws InputError unless each is at least 1.05 times the one before.
+DelayQuantiles ParseDelayQuantiles(std::string_view text);
 
 }  // namespace suvi

@@ -37,6 +37,7 @@ SimulatedFabric::SimulatedFabric(Topology topology, const MachineModel& model, u
                                  size_t thread_count)
     : topology_(std::move(topology)),
       model_(model),
+      underlay_(topology_, model_, ~seed),
       switch_queue_(topology_.switches.size()),
       host_queue_(topology_.addresses.host_count()),
       now_(kStartTime),
@@ -76,10 +77,6 @@ std::shared_ptr<SimulatedConnection> SimulatedFabric::ConnectHost(HostIndex host
 
 void SimulatedFabric::SetBatchObserver(std::function<void(const SimulatedSwitch&)> observer) {
   batch_observer_ = std::move(observer);
-}
-
-void SimulatedFabric::SetDatagramFilter(std::function<void(DatagramTrain&)> filter) {
-  datagram_filter_ = std::move(filter);
 }
 
 void SimulatedFabric::ApplyFault(const Fault& fault) {
@@ -167,12 +164,15 @@ void SimulatedFabric::RunSwitches(TimePoint round_end) {
 void SimulatedFabric::DeliverEffects(SimulatedSwitch& process) {
   BatchEffects& effects = process.effects();
   for (DatagramTrain& train : effects.trains) {
-    if (datagram_filter_) datagram_filter_(train);
+    underlay_.Carry(process.config().id, std::move(train), arrivals_);
+  }
+  for (DatagramTrain& train : arrivals_) {
     const SwitchId destination = train.destination;
     switches_[destination].Receive(std::move(train));
     ScheduleSwitch(destination);
   }
   for (const HostIndex host : effects.woken_hosts) WakeHost(host);
+  arrivals_.clear();
   effects.trains.clear();
   effects.woken_hosts.clear();
   ScheduleSwitch(process.config().id);

@@ -41,7 +41,7 @@ class SimulatedFabric {
   [[nodiscard]] Duration probe_period() const { return topology_.settings.probe_period.value(); }
   [[nodiscard]] TimePoint now() const { return now_; }
   [[nodiscard]] const std::deque<SimulatedSwitch>& switches() const { return switches_; }
-  // Changes take effect at once.
+  // Changes take effect from each switch's next batch.
   MachineModel& model() { return model_; }
 
   // `hosts` must live until DetachHosts, or until the last call that advances time.
@@ -52,8 +52,8 @@ class SimulatedFabric {
   std::shared_ptr<SimulatedConnection> ConnectHost(HostIndex host);
   // `observer` is called after each batch of each switch.
   void SetBatchObserver(std::function<void(const SimulatedSwitch&)> observer);
-  // `filter` may change the bytes of each train before it is delivered.
-  void SetDatagramFilter(std::function<void(DatagramTrain&)> filter);
+  // `filter` sees each datagram on its way; an empty one removes the filter.
+  void SetDatagramFilter(DatagramFilter filter) { underlay_.SetFilter(std::move(filter)); }
 
   // Applies `fault` now, whatever its time.
   void ApplyFault(const Fault& fault);
@@ -91,6 +91,7 @@ class SimulatedFabric {
 
   Topology topology_;
   MachineModel model_;
+  Underlay underlay_;
   std::deque<SimulatedSwitch> switches_;
   std::vector<HostLocation> host_locations_;
   WakeQueue switch_queue_;
@@ -98,11 +99,11 @@ class SimulatedFabric {
   TimePoint now_;
   HostDriver* hosts_ = nullptr;
   std::function<void(const SimulatedSwitch&)> batch_observer_;
-  std::function<void(DatagramTrain&)> datagram_filter_;
   ThreadPool thread_pool_;
 
   // The current round. Hosts ascend, and rack_starts_ indexes the first of each rack.
   std::vector<DueSwitch> due_switches_;
+  std::vector<DatagramTrain> arrivals_;
   std::vector<DueHost> due_hosts_;
   std::vector<size_t> rack_starts_;
 };

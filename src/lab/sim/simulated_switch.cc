@@ -17,15 +17,6 @@ Duration Scale(Duration duration, double factor) {
   return std::chrono::duration_cast<Duration>(duration * factor);
 }
 
-template <typename Visitor>
-void ForEachDatagram(const DatagramTrain& train, Visitor visit) {
-  for (Bytes rest = train.bytes; !rest.empty();) {
-    const size_t size = std::min(train.datagram_size, rest.size());
-    visit(rest.first(size));
-    rest = rest.subspan(size);
-  }
-}
-
 }  // namespace
 
 SimulatedSwitch::SimulatedSwitch(SwitchConfig config, const MachineModel& model, uint64_t seed)
@@ -64,9 +55,13 @@ void SimulatedSwitch::SetPaused(bool is_paused) {
 }
 
 void SimulatedSwitch::Receive(DatagramTrain train) {
-  const size_t capacity = model_.socket_buffer_bytes.value_or(std::max<size_t>(
-      kStockSocketBufferBytes,
-      std::lround(config_.ports[train.port].rate.GetBytesIn(config_.probe_period()))));
+  const Rate rate = config_.ports[train.port].rate;
+  double capacity = model_.socket_buffer_bytes.value_or(std::max<size_t>(
+      kStockSocketBufferBytes, std::lround(rate.GetBytesIn(config_.probe_period()))));
+  // The inbox also holds what the underlay still delays, which is not in the socket buffer.
+  if (model_.underlay_delay) {
+    capacity += rate.GetBytesIn(model_.underlay_delay->worst_machine.longest);
+  }
   size_t& unread_bytes = unread_bytes_[train.port];
   // Like Linux, admit whatever arrives while the buffer is not yet over its limit.
   if (unread_bytes > capacity) return;
@@ -93,7 +88,10 @@ TimePoint SimulatedSwitch::GetWakeTime(TimePoint now) const {
   const TimePoint ready_time =
       inbox_.empty() ? deadline_ : std::min(deadline_, inbox_.front().arrival_time);
   if (state_ != ProcessState::kRunning || ready_time == kNever) return kNever;
-  return std::max(now, std::max(ready_time, earliest_batch_time_) + wake_jitter_);
+  const TimePoint time = std::max(now, std::max(ready_time, earliest_batch_time_) + wake_jitter_);
+  return config_.id < model_.duty_cycles.size()
+             ? model_.duty_cycles[config_.id].GetNextRunTime(time)
+             : time;
 }
 
 void SimulatedSwitch::RunBatch(TimePoint now) {
@@ -115,7 +113,7 @@ void SimulatedSwitch::RunBatch(TimePoint now) {
   wake_jitter_ =
       Scale(config_.batch_interval(), model_.wake_jitter_fraction * random_.DrawFraction());
   if (random_.DrawFraction() < model_.stall_probability) {
-    wake_jitter_ += DrawLogUniform(model_.max_stall);
+    wake_jitter_ += DrawLogUniform(random_, model_.max_stall);
   }
 }
 
@@ -128,27 +126,7 @@ void SimulatedSwitch::SendDatagrams(PortIndex port, const DatagramBatch& batch) 
     const Bytes bytes = GetBytes(piece);
     train.bytes.insert(train.bytes.end(), bytes.begin(), bytes.end());
   }
-  if (model_.loss_probability + model_.duplication_probability + model_.delay_probability > 0) {
-    SendUnreliably(train);
-  } else {
-    effects_.trains.push_back(std::move(train));
-  }
-}
-
-void SimulatedSwitch::SendUnreliably(const DatagramTrain& train) {
-  ForEachDatagram(train, [&](Bytes datagram) {
-    const auto send_copy = [&](bool is_delayed) {
-      const Duration delay = is_delayed ? DrawLogUniform(model_.max_delay) : Duration::zero();
-      effects_.trains.push_back({train.arrival_time + delay,
-                                 train.destination,
-                                 train.port,
-                                 datagram.size(),
-                                 {datagram.begin(), datagram.end()}});
-    };
-    if (random_.DrawFraction() < model_.loss_probability) return;
-    send_copy(random_.DrawFraction() < model_.delay_probability);
-    if (random_.DrawFraction() < model_.duplication_probability) send_copy(true);
-  });
+  effects_.trains.push_back(std::move(train));
 }
 
 size_t SimulatedSwitch::WriteFrames(HostPortIndex port, std::span<const iovec> frames) {
@@ -170,7 +148,7 @@ size_t SimulatedSwitch::WriteFrames(HostPortIndex port, std::span<const iovec> f
 void SimulatedSwitch::ReadDatagrams() {
   while (!inbox_.empty() && inbox_.front().arrival_time <= now_) {
     const DatagramTrain train = PopTrain();
-    ForEachDatagram(train, [&](Bytes datagram) {
+    train.ForEachDatagram([&](Bytes datagram) {
       core_->HandleDatagram(train.port, datagram, train.arrival_time + clock_offset_);
     });
   }
@@ -221,10 +199,6 @@ DatagramTrain SimulatedSwitch::PopTrain() {
   inbox_.pop_front();
   unread_bytes_[train.port] -= train.bytes.size();
   return train;
-}
-
-Duration SimulatedSwitch::DrawLogUniform(Duration maximum) {
-  return Scale(maximum, std::pow(1e-3, random_.DrawFraction()));
 }
 
 }  // namespace suvi

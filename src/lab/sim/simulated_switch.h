@@ -6,19 +6,10 @@
 #include "base/memory_map.h"
 #include "base/random.h"
 #include "emulation/emulated_switch.h"
-#include "lab/sim/machine_model.h"
 #include "lab/sim/stream_pipe.h"
+#include "lab/sim/underlay.h"
 
 namespace suvi {
-
-// Consecutive datagrams on their way to `port` of `destination`, laid out as in DatagramBatch.
-struct DatagramTrain {
-  TimePoint arrival_time;
-  SwitchId destination = 0;
-  PortIndex port = 0;
-  size_t datagram_size = 0;
-  std::vector<uint8_t> bytes;
-};
 
 // What one batch leaves for other actors.
 struct BatchEffects {
@@ -79,14 +70,12 @@ class SimulatedSwitch : private SwitchOutput {
   void SendDatagrams(PortIndex port, const DatagramBatch& batch) override;
   size_t WriteFrames(HostPortIndex port, std::span<const iovec> frames) override;
 
-  void SendUnreliably(const DatagramTrain& train);
   void ReadDatagrams();
   void UpdateOutputConnection(HostPortIndex port);
   void ReadHostPort(HostPortIndex port);
   [[nodiscard]] bool IsHostPortReady(HostPortIndex port) const;
   void WakeHost(HostPortIndex port);
   DatagramTrain PopTrain();
-  Duration DrawLogUniform(Duration maximum);
 
   SwitchConfig config_;
   const MachineModel& model_;

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "core/config/settings_table.h"
 #include "management/topology/clos.h"
 #include "management/topology/fault_file.h"
 #include "management/topology/name_index.h"
+#include "management/topology/placement.h"
 
 namespace suvi {
 
@@ -26,6 +28,12 @@ void ApplyTestSettings(Topology& topology, const std::vector<std::string>& setti
   topology.settings.batch_interval = kBatchInterval;
   topology.settings.wire_sample_interval = 1;
   for (const std::string& setting : settings) ApplySetting(topology.settings, setting);
+}
+
+void PlaceOnMachines(Topology& topology, size_t machine_count) {
+  std::vector<Ipv4Address> machines(machine_count);
+  std::iota(machines.begin(), machines.end(), ParseMachineAddress("192.0.2.1"));
+  PlaceSwitches(topology, machines);
 }
 
 Flow MakeFlow(HostIndex source, HostIndex destination, double rate_bps, Duration duration,

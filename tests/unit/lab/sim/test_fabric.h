@@ -18,11 +18,18 @@ inline constexpr Duration kProbePeriod = 1ms;
 inline constexpr Duration kBatchInterval = 100us;
 inline constexpr double kLinkBps = 100e6;
 
+// Measured between 96 virtual machines, each of which sent 100 datagrams of 8 KB every 11.2 ms.
+inline constexpr DelayProfile kHeavyTailedDelays = {.median_machine = {3300us, 33ms, 126ms},
+                                                    .worst_machine = {27ms, 258ms, 587ms}};
+
 // Three pods of two racks, two planes of two spines, and kLinkBps on every link. Each rack has two
 // hosts, so host 4 is the first of tor-1-0. `settings` are as for --set.
 Topology BuildTestClos(const std::vector<std::string>& settings = {});
 // Sets kProbePeriod and kBatchInterval, and then `settings`.
 void ApplyTestSettings(Topology& topology, const std::vector<std::string>& settings);
+
+// Spreads the switches over `machine_count` addresses.
+void PlaceOnMachines(Topology& topology, size_t machine_count);
 
 // A flow of `rate_bps` payload that lasts `duration`; a `rate_bps` above the link's is gapless.
 Flow MakeFlow(HostIndex source, HostIndex destination, double rate_bps, Duration duration,
@@ -38,6 +45,12 @@ class TestFabric : public SimulatedFabric {
   // `fault_rows` are rows of a fault file.
   SimulationResult Simulate(const FlowTable& flows, std::string_view fault_rows = "");
   void Inject(std::string_view action, std::string_view target, std::string_view value = "");
+
+  // From now on, the switches that match `name_pattern` run only for `run_time` in every `period`.
+  void SetSlow(std::string_view name_pattern, Duration period, Duration run_time = {},
+               SlicePhases phases = SlicePhases::kUnrelated) {
+    SetDutyCycle(model(), topology(), name_pattern, {period, run_time}, phases);
+  }
 
   [[nodiscard]] const SimulatedSwitch& GetSwitch(std::string_view name) const;
   [[nodiscard]] const SwitchCounters& GetCounters(std::string_view name) const {
