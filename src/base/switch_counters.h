@@ -114,6 +114,15 @@ struct LinkCounters {
   Counter down_count;
 };
 
+// One host port of a ToR. Bytes are those of Ethernet frames.
+struct HostPortCounters {
+  Counter rx_frames;  // From the host, refused ones included.
+  Counter rx_bytes;
+  Counter tx_frames;
+  Counter tx_bytes;
+  Counter blocked_writes;  // Writes that the host did not take whole, because it reads too slowly.
+};
+
 struct SwitchCounters {
   // Packets that were accepted and are neither confirmed nor given up. Derived, so that a crash
   // between two updates cannot unbalance the account.
@@ -150,6 +159,7 @@ struct SwitchCounters {
 
   std::array<SharedValue<bool>, kMaxHostsPerRack> is_host_connected;  // Gauges.
   std::array<LinkCounters, kMaxLinksPerSwitch> links;
+  std::array<HostPortCounters, kMaxHostsPerRack> host_ports;
   SharedRing<Event, 1024> events;
 };
 

@@ -44,6 +44,8 @@ void HostPort::SetConnected(bool is_connected) {
 
 void HostPort::HandleFrame(Bytes frame) {
   input_budget_ -= static_cast<double>(frame.size());
+  context_.counters.host_ports[index_].rx_frames.Add();
+  context_.counters.host_ports[index_].rx_bytes.Add(frame.size());
   auto& refused = context_.counters.refused;
   if (frame.size() < kEthernetHeaderSize) return refused[RefusalReason::kMalformed].Add();
   const Bytes source_mac = frame.subspan(host_mac_.size(), host_mac_.size());
@@ -168,6 +170,9 @@ size_t HostPort::WriteStagedFrames() {
   }
   const size_t old_byte_count = staged_byte_count_;
   size_t written_count = physical_layer_.WriteFrames(index_, std::span(frames).first(frame_count));
+  HostPortCounters& counters = context_.counters.host_ports[index_];
+  counters.tx_frames.Add(written_count);
+  if (written_count < frame_count) counters.blocked_writes.Add();
   for (; written_count > 0; --written_count) {
     Packet* packet = staged_.PopFront();
     staged_byte_count_ -= packet->output_size - kLengthPrefixSize;
@@ -178,6 +183,7 @@ size_t HostPort::WriteStagedFrames() {
       context_.pool.Release(packet);
     }
   }
+  counters.tx_bytes.Add(old_byte_count - staged_byte_count_);
   return old_byte_count - staged_byte_count_;
 }
 
