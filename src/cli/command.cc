@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "cli/arguments.h"
 
 namespace suvi {
 namespace {
@@ -41,7 +42,7 @@ ExitStatus ParseAndRun(int argument_count, const char* const* arguments) {
   }
 
   try {
-    app.parse(argument_count, arguments);
+    ParseArguments(app, {arguments + 1, arguments + std::max(argument_count, 1)});
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? ExitStatus::kSuccess : ExitStatus::kBadInput;
   }

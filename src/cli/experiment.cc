@@ -11,11 +11,8 @@
 namespace suvi {
 
 ExperimentInputs::ExperimentInputs(CLI::App& app) {
-  const auto check_path = [](const std::string& path) {
-    return path.empty() ? "the path is empty" : "";
-  };
-  app.add_option("--flows", flow_path_, "Flow file")->required()->check(check_path);
-  app.add_option("--faults", fault_path_, "Fault file")->check(check_path);
+  app.add_option("--flows", flow_path_, "Flow file")->required();
+  app.add_option("--faults", fault_path_, "Fault file");
 }
 
 FlowTable ExperimentInputs::ReadFlows(const Topology& topology) const {
