@@ -112,6 +112,8 @@ struct LinkCounters {
   Counter queue_full_packets;
   Counter lost_datagrams;  // Sent on this link and reported missing by the neighbor.
   Counter down_count;
+  Counter suspicion_count;      // Times that an echo was overdue.
+  Counter session_reset_count;  // Sessions that ended.
 };
 
 // One host port of a ToR. Bytes are those of Ethernet frames.

@@ -44,6 +44,7 @@ void Link::CheckLiveness() {
   const bool is_silent = context_.now - proof_time_ > limits.overdue_interval + overdue_margin_;
   // The neighbor was only late. On an overloaded machine it will be again.
   if (is_silent_ && !is_silent && is_up_) overdue_margin_ += limits.probe_period;
+  if (is_up_ && is_silent && !is_silent_) counters_.suspicion_count.Add();
   is_silent_ = is_up_ && is_silent;
   lease_.CheckExpiry(context_.driver_time);
   if (!is_up_ || context_.driver_time < expiry_time_) return;
@@ -59,6 +60,7 @@ void Link::RenewSession() {
 void Link::UpdateSessionState() {
   if (session_id_ == connection_.session_id()) return;
   session_id_ = connection_.session_id();
+  if (is_up_) counters_.session_reset_count.Add();
   if (is_up_) SetUp(false);
   if (session_id_ != 0) SetUp(true);
 }

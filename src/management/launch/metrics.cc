@@ -108,6 +108,8 @@ void VisitLinkMetrics(SharedState state, const SwitchCounters& counters, PortInd
   visit("lost_datagrams", kCounter, link.lost_datagrams.Get(),
         "Datagrams that the neighbor reported missing");
   visit("down_transitions", kCounter, link.down_count.Get(), "Times that the link went down");
+  visit("suspicions", kCounter, link.suspicion_count.Get(), "Times that an echo was overdue");
+  visit("session_resets", kCounter, link.session_reset_count.Get(), "Sessions that ended");
 }
 
 auto MakeFieldWriter(Json& object) {
