@@ -156,10 +156,12 @@ size_t SwitchDriver::ReadFrames(HostPortIndex port) {
   HostPortIo& host_port = *hosts_[port].port;
   size_t footprint = 0;
   while (footprint < kPortQuantum && core_.CanReadFrame(port)) {
+    const bool was_buffered = host_port.HasBufferedFrame();
     const std::optional<Bytes> frame = host_port.ReadFrame();
     if (!frame) break;
+    if (!was_buffered) hosts_[port].read_time = GetMonotonicTime();
     CaptureBytes({.is_host_port = true, .port = port}, false, *frame);
-    core_.HandleFrame(port, *frame);
+    core_.HandleFrame(port, *frame, hosts_[port].read_time);
     footprint += GetCacheFootprint(frame->size());
   }
   return footprint;

@@ -26,6 +26,8 @@ class SwitchDriver final : private SwitchOutput {
     std::unique_ptr<HostPortIo> port;
     // What the core was last told.
     uint64_t connection_id = 0;
+    // When the port's latest read system call had returned.
+    TimePoint read_time;
   };
 
   static std::vector<HostAttachment> OpenHostPorts(const SwitchConfig& config,

@@ -1,1 +1,2 @@
-suvi_add_module(emulation suvi_switch)
+find_package(absl REQUIRED)
+suvi_add_module(emulation suvi_switch absl::flat_hash_map)

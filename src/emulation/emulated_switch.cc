@@ -13,17 +13,17 @@ struct EmulatedSwitch::Parts {
         state(shared_state),
         wires(config, state, output, ~seed),
         core(config, state.counters(), wires, seed, start_time),
-        delay_lines(config.ports.size()),
-        host_shapers(config.host_ports.size()),
+        last_due_times(config.ports.size()),
         now(start_time) {}
 
   const SwitchConfig config;
   SharedState state;
   EmulatedWires wires;
   SwitchCore core;
-  // The incoming direction of the wires and of the host links.
-  std::vector<DelayLine> delay_lines;
-  std::vector<Shaper> host_shapers;
+  // The incoming direction of the wires.
+  DelayLine datagrams;
+  // By port. A wire keeps its order when its delay shrinks.
+  std::vector<TimePoint> last_due_times;
   TimePoint now;
 };
 
@@ -37,26 +37,25 @@ void EmulatedSwitch::BeginBatch(TimePoint now) {
   Parts& parts = *parts_;
   const Duration elapsed = now - std::exchange(parts.now, now);
   parts.wires.BeginBatch(now, elapsed);
-  for (size_t port = 0; port < parts.host_shapers.size(); ++port) {
-    parts.host_shapers[port].Refill(parts.config.host_ports[port].rate, elapsed, parts.config);
-  }
   parts.core.BeginBatch(now);
-  for (size_t port = 0; port < parts.delay_lines.size(); ++port) {
-    parts.delay_lines[port].PopDue(now, [&](Bytes datagram, Duration wait) {
-      parts.core.HandleDatagram(port, datagram, wait);
-    });
-  }
+  parts.wires.deferred_records().PopDue(now, [&](RoutedRecord record, TimePoint ready_time) {
+    parts.core.HandleDeferredRecord(record, ready_time);
+  });
+  parts.datagrams.PopDue(now, [&](PortIndex port, Bytes datagram, TimePoint due_time) {
+    parts.core.HandleDatagram(port, datagram, now - due_time);
+  });
 }
 
 void EmulatedSwitch::HandleDatagram(PortIndex port, Bytes datagram, TimePoint arrival_time) {
-  const WireControl& control = parts_->state.GetWireControl(port);
+  Parts& parts = *parts_;
+  const WireControl& control = parts.state.GetWireControl(port);
   if (control.is_incoming_cut.Get()) return;
-  const TimePoint due_time = arrival_time + Duration(control.delay_ns.Get());
-  DelayLine& line = parts_->delay_lines[port];
-  if (due_time <= parts_->now && line.empty()) {
-    parts_->core.HandleDatagram(port, datagram, parts_->now - due_time);
-  } else if (!line.Push(datagram, due_time)) {
-    parts_->state.counters().ignored_datagrams[IgnoreReason::kWireOverflow].Add();
+  TimePoint& due_time = parts.last_due_times[port];
+  due_time = std::max(due_time, arrival_time + Duration(control.delay_ns.Get()));
+  if (due_time <= parts.now) {
+    parts.core.HandleDatagram(port, datagram, parts.now - due_time);
+  } else if (!parts.datagrams.Push(port, datagram, due_time)) {
+    parts.state.counters().ignored_datagrams[IgnoreReason::kWireOverflow].Add();
   }
 }
 
@@ -71,30 +70,31 @@ void EmulatedSwitch::SetHostConnected(HostPortIndex port, bool is_connected) {
 }
 
 bool EmulatedSwitch::CanReadFrame(HostPortIndex port) const {
-  return parts_->host_shapers[port].budget() > 0 && parts_->core.GetHostPort(port).CanAcceptFrame();
+  return parts_->wires.timing().GetHostInputTime(port) <= parts_->now &&
+         parts_->core.GetHostPort(port).CanAcceptFrame();
 }
 
-void EmulatedSwitch::HandleFrame(HostPortIndex port, Bytes frame) {
-  Shaper& shaper = parts_->host_shapers[port];
-  shaper.Consume(std::max(frame.size(), kEthernetHeaderSize));
-  shaper.MarkInUse();
-  parts_->core.GetHostPort(port).HandleFrame(frame);
+void EmulatedSwitch::HandleFrame(HostPortIndex port, Bytes frame, TimePoint read_time) {
+  const size_t size = std::max(frame.size(), kEthernetHeaderSize);
+  parts_->core.HandleFrame(port, frame,
+                           parts_->wires.timing().ScheduleHostInput(port, size, read_time));
 }
 
 TimePoint EmulatedSwitch::FinishBatch() {
   Parts& parts = *parts_;
   TimePoint deadline = parts.core.FinishBatch();
-  for (const DelayLine& line : parts.delay_lines) deadline = std::min(deadline, line.deadline());
-  for (size_t port = 0; port < parts.host_shapers.size(); ++port) {
-    const double budget = parts.host_shapers[port].budget();
-    if (budget > 0) continue;
-    deadline =
-        std::min(deadline, GetNextSendTime(parts.now, parts.config.host_ports[port].rate, budget));
+  deadline =
+      std::min({deadline, parts.datagrams.deadline(), parts.wires.deferred_records().deadline()});
+  for (size_t port = 0; port < parts.config.host_ports.size(); ++port) {
+    const TimePoint input_time = parts.wires.timing().GetHostInputTime(port);
+    if (input_time > parts.now) deadline = std::min(deadline, input_time);
   }
   return deadline;
 }
 
-bool EmulatedSwitch::IsIdle() const { return parts_->core.IsIdle(); }
+bool EmulatedSwitch::IsIdle() const {
+  return parts_->core.IsIdle() && parts_->wires.deferred_records().empty();
+}
 
 SwitchView EmulatedSwitch::Inspect() const { return parts_->core.Inspect(); }
 

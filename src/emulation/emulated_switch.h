@@ -26,9 +26,9 @@ class EmulatedSwitch {
 
   void BeginBatch(TimePoint now);
 
-  // Takes one datagram that reached this machine at `arrival_time`, at most the batch's time. The
-  // driver has checked that it came from the neighbor on `port`. Bytes 2 and 3 of every datagram
-  // hold that port, big-endian.
+  // Takes one datagram that reached this machine at `arrival_time`, which must not precede its
+  // sending. The driver has checked that it came from the neighbor on `port`. Bytes 2 and 3 of
+  // every datagram hold that port, big-endian.
   void HandleDatagram(PortIndex port, Bytes datagram, TimePoint arrival_time);
 
   // Optional, after the datagrams: writes to the hosts what has arrived for them, so that the
@@ -41,8 +41,9 @@ class EmulatedSwitch {
   void SetHostConnected(HostPortIndex port, bool is_connected);
   // False while the host link's rate or a full ingress buffer holds the port back.
   [[nodiscard]] bool CanReadFrame(HostPortIndex port) const;
-  // Takes one Ethernet frame, without its length. CanReadFrame must be true.
-  void HandleFrame(HostPortIndex port, Bytes frame);
+  // Takes one Ethernet frame, without its length. CanReadFrame must be true. `read_time` must not
+  // precede the host's write.
+  void HandleFrame(HostPortIndex port, Bytes frame, TimePoint read_time);
 
   // Runs timers, sends the output, and returns the next deadline.
   TimePoint FinishBatch();

@@ -6,25 +6,24 @@ namespace suvi {
 
 EmulatedWires::EmulatedWires(const SwitchConfig& config, SharedState state, SwitchOutput& output,
                              uint64_t seed)
-    : config_(config),
-      state_(state),
-      output_(output),
-      random_(seed),
-      link_shapers_(config.ports.size()),
-      host_shapers_(config.host_ports.size()) {}
+    : config_(config), state_(state), output_(output), random_(seed), timing_(config, state) {}
 
 void EmulatedWires::BeginBatch(TimePoint now, Duration elapsed) {
   now_ = now;
-  for (size_t port = 0; port < link_shapers_.size(); ++port) {
-    link_shapers_[port].Refill(GetRate(port), elapsed, config_);
+  timing_.BeginBatch(now, elapsed);
+}
+
+bool EmulatedWires::DeferRecord(RoutedRecord record, TimePoint ready_time) {
+  const TimePoint due_time = deferred_records_.GetDueTime(record, ready_time);
+  if (due_time <= now_) return false;
+  if (!deferred_records_.Push(record, due_time)) {
+    state_.counters().ignored_datagrams[IgnoreReason::kWireOverflow].Add();
   }
-  for (size_t port = 0; port < host_shapers_.size(); ++port) {
-    host_shapers_[port].Refill(config_.host_ports[port].rate, elapsed, config_);
-  }
+  return true;
 }
 
 PortStatus EmulatedWires::GetPortStatus(PortIndex port) const {
-  return {GetRate(port), link_shapers_[port].budget(),
+  return {timing_.GetLinkRate(port), timing_.GetLinkBudget(port),
           state_.GetWireControl(port).is_drained.Get()};
 }
 
@@ -35,7 +34,6 @@ void EmulatedWires::ObserveDataRecord(Packet& packet) {
   PrefetchObject(traffic);
   observed_records_.emplace_back(&traffic, packet.output_size);
   state_.GetWireCounters(port).tx_data_packets.Add();
-  link_shapers_[port].MarkInUse();
   if ((GetSamplingKey(record) & (config_.settings.wire_sample_interval - 1)) == 0) {
     SampleHeader(packet, record);
   }
@@ -67,7 +65,7 @@ void EmulatedWires::SendDatagrams(PortIndex port, const DatagramBatch& batch) {
     traffic->last_send_time_ns.Set(now_.time_since_epoch().count());
   }
   observed_records_.clear();
-  link_shapers_[port].Consume(batch.size);
+  timing_.RecordLinkOutput(port, batch.size);
   WireCounters& counters = state_.GetWireCounters(port);
   counters.tx_bytes.Add(batch.size);
   counters.tx_datagrams.Add((batch.size + batch.datagram_size - 1) / batch.datagram_size);
@@ -88,14 +86,13 @@ void EmulatedWires::SendWithLoss(PortIndex port, const DatagramBatch& batch, dou
 }
 
 PortStatus EmulatedWires::GetHostPortStatus(HostPortIndex port) const {
-  return {config_.host_ports[port].rate, host_shapers_[port].budget()};
+  return {config_.host_ports[port].rate, timing_.GetHostBudget(port)};
 }
 
 size_t EmulatedWires::WriteFrames(HostPortIndex port, std::span<const iovec> frames) {
   const size_t written_count = output_.WriteFrames(port, frames);
   for (const iovec& frame : frames.first(written_count)) {
-    host_shapers_[port].Consume(frame.iov_len - kLengthPrefixSize);
-    host_shapers_[port].MarkInUse();
+    timing_.RecordHostOutput(port, frame.iov_len - kLengthPrefixSize);
   }
   return written_count;
 }

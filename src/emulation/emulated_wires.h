@@ -3,8 +3,9 @@
 #include "base/random.h"
 #include "core/link/physical_layer.h"
 #include "core/switch/switch_output.h"
-#include "emulation/shaper.h"
+#include "emulation/deferred_records.h"
 #include "emulation/shared_state.h"
+#include "emulation/wire_timing.h"
 
 namespace suvi {
 
@@ -15,18 +16,25 @@ class EmulatedWires : public PhysicalLayer {
   EmulatedWires(const SwitchConfig& config, SharedState state, SwitchOutput& output, uint64_t seed);
 
   void BeginBatch(TimePoint now, Duration elapsed);
+  [[nodiscard]] WireTiming& timing() { return timing_; }
+  // What DeferRecord holds.
+  [[nodiscard]] DeferredRecords& deferred_records() { return deferred_records_; }
 
   [[nodiscard]] PortStatus GetPortStatus(PortIndex port) const override;
   [[nodiscard]] bool IsTransitDrained() const override { return state_.is_drained().Get(); }
   void ObserveDataRecord(Packet& packet) override;
+  void ScheduleRecord(PortIndex port, Packet& packet) override {
+    timing_.ScheduleRecord(port, packet);
+  }
   void SendDatagrams(PortIndex port, const DatagramBatch& batch) override;
+  bool DeferRecord(RoutedRecord record, TimePoint ready_time) override;
+  TimePoint ScheduleFrame(HostPortIndex port, size_t frame_size, TimePoint ready_time) override {
+    return timing_.ScheduleHostOutput(port, frame_size, ready_time);
+  }
   [[nodiscard]] PortStatus GetHostPortStatus(HostPortIndex port) const override;
   size_t WriteFrames(HostPortIndex port, std::span<const iovec> frames) override;
 
  private:
-  [[nodiscard]] Rate GetRate(PortIndex port) const {
-    return Rate::FromBitsPerSecond(state_.GetWireControl(port).rate_bps.Get());
-  }
   void SampleHeader(const Packet& packet, RoutedRecord record);
   void SendWithLoss(PortIndex port, const DatagramBatch& batch, double loss_fraction);
 
@@ -35,8 +43,8 @@ class EmulatedWires : public PhysicalLayer {
   SwitchOutput& output_;
   Random random_;
   TimePoint now_;
-  std::vector<Shaper> link_shapers_;
-  std::vector<Shaper> host_shapers_;
+  WireTiming timing_;
+  DeferredRecords deferred_records_;
   // Sizes that SendDatagrams will add to counters which are being prefetched.
   std::vector<std::pair<RackTraffic*, size_t>> observed_records_;
 };

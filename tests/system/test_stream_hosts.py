@@ -101,6 +101,23 @@ def test_burst_into_a_slower_link_loses_nothing(start_fabric):
     assert sum_counters(fabric, "discarded", "queue_full") == 0
 
 
+@pytest.mark.parametrize(("receiver_index", "link_count"), [(1, 2), (2, 4)])
+def test_no_packet_arrives_sooner_than_rate_and_delay_allow(start_fabric, receiver_index,
+                                                            link_count):
+    fabric = start_fabric(link_rate="2Mbit", link_delay="1ms", **ONE_PATH,
+                          settings={"batch_interval": "25ms"})
+    sender, receiver = fabric.connect_host(0), fabric.connect_host(receiver_index)
+    for size, packet_count in ((4, 1), (300, 1), (MAX_PAYLOAD_SIZE, 1), (MAX_PAYLOAD_SIZE, 20)):
+        # An idle link must earn no credit.
+        time.sleep(0.06)
+        start_time = time.monotonic()
+        send_payloads(sender, receiver, make_payloads([size] * packet_count))
+        for index in range(packet_count):
+            receiver.receive_udp()
+            wire_s = (link_count + index) * (28 + size) * 8 / 2e6 + (link_count - 2) * 1e-3
+            assert time.monotonic() - start_time >= wire_s, f"packet {index} of {size} bytes"
+
+
 def test_paused_switch_reports_its_stall_and_releases_no_burst(start_fabric):
     fabric = start_fabric(host_link_rate="100Mbit", **ONE_PATH)
     sender, receiver = fabric.connect_host(0), fabric.connect_host(2)

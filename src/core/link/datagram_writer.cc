@@ -32,6 +32,7 @@ void DatagramWriter::AddRecord(Bytes record) {
 }
 
 void DatagramWriter::AddPacket(Packet* packet) {
+  physical_layer_.ScheduleRecord(port_, *packet);
   AddRecord(packet->output());
   gathered_packets_.PushBack(packet);
 }

@@ -24,9 +24,19 @@ class PhysicalLayer {
   [[nodiscard]] virtual bool IsTransitDrained() const = 0;
   // Shows each data record to the wire before SendDatagrams carries it.
   virtual void ObserveDataRecord(Packet& packet) = 0;
+  // Writes the wire stamp of each routed record, before SendDatagrams carries it.
+  virtual void ScheduleRecord(PortIndex /*port*/, Packet& /*packet*/) {}
   virtual void SendDatagrams(PortIndex port, const DatagramBatch& batch) = 0;
+  // Returns false if a record for this rack is due. Otherwise the wire copies it, and later passes
+  // it to SwitchCore::HandleDeferredRecord.
+  virtual bool DeferRecord(RoutedRecord /*record*/, TimePoint /*ready_time*/) { return false; }
 
   [[nodiscard]] virtual PortStatus GetHostPortStatus(HostPortIndex port) const = 0;
+  // Returns the time, on the driver's clock, before which the frame must not be written.
+  virtual TimePoint ScheduleFrame(HostPortIndex /*port*/, size_t /*frame_size*/,
+                                  TimePoint ready_time) {
+    return ready_time;
+  }
   // As SwitchOutput::WriteFrames.
   virtual size_t WriteFrames(HostPortIndex port, std::span<const iovec> frames) = 0;
 };

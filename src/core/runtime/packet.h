@@ -39,6 +39,9 @@ struct Packet {
   // The link of whichever queue holds the packet, and when the packet entered that queue.
   Packet* next = nullptr;
   TimePoint queue_time;
+  // When the packet has crossed the link by which it came, on the driver's clock. It can lie in the
+  // future; see emulation/wire_timing.h.
+  TimePoint ready_time;
   uint16_t output_offset = 0;
   uint16_t output_size = 0;
   // An ingress channel and a link queue can hold the same packet.
@@ -85,12 +88,15 @@ class PacketPool {
   PacketPool(size_t capacity, size_t buffer_size)
       : large_(capacity, buffer_size), small_(capacity, kSmallBufferSize) {}
 
-  Packet* Allocate() { return large_.Allocate(); }
+  // Sets the ready_time of the packets that are allocated from now on.
+  void SetReadyTime(TimePoint ready_time) { ready_time_ = ready_time; }
+
+  Packet* Allocate() { return large_.Allocate(ready_time_); }
 
   // Returns a packet whose buffer may be as short as `buffer_size`.
   Packet* Allocate(size_t buffer_size) {
     if (buffer_size > kSmallBufferSize) return Allocate();
-    Packet* packet = small_.Allocate();
+    Packet* packet = small_.Allocate(ready_time_);
     packet->is_small = true;
     return packet;
   }
@@ -144,8 +150,9 @@ class PacketPool {
           packets(capacity),
           buffers(MemoryMap::CreateAnonymous(capacity * buffer_size)) {}
 
-    Packet* Allocate() {
+    Packet* Allocate(TimePoint ready_time) {
       Packet* packet = packets.Create();
+      packet->ready_time = ready_time;
       const size_t index = packets.GetIndex(packet);
       used_end = std::max(used_end, index + 1);
       packet->buffer = &buffers.bytes()[index * buffer_size];
@@ -178,6 +185,7 @@ class PacketPool {
     MemoryMap buffers;
   };
 
+  TimePoint ready_time_;
   SizeClass large_;
   SizeClass small_;
 };

@@ -43,6 +43,7 @@ struct SwitchContext {
   TimePoint now;
   // The same instant on the driver's clock.
   TimePoint driver_time;
+  TimePoint previous_driver_time;
   // The previous batch was so long ago that other processes have probably evicted its state.
   bool is_cache_cold = false;
 };

@@ -3,16 +3,27 @@
 namespace suvi {
 
 Edge::Edge(SwitchContext& context, Forwarder& forwarder, PhysicalLayer& physical_layer)
-    : context_(context), forwarder_(forwarder), ingress_(context, *this), egress_(context, *this) {
+    : context_(context),
+      forwarder_(forwarder),
+      physical_layer_(physical_layer),
+      ingress_(context, *this),
+      egress_(context, *this) {
   for (size_t port = 0; port < context.config.host_ports.size(); ++port) {
     host_ports_.emplace_back(context, port, physical_layer, ingress_, egress_);
   }
 }
 
-bool Edge::ReceiveRecord(RoutedRecord record) {
+bool Edge::ReceiveRecord(RoutedRecord record, TimePoint ready_time) {
   if (undelivered_footprint_ > kMaxBatchFootprint) DeliverFrames();
   if (record.is_data()) undelivered_footprint_ += GetCacheFootprint(record.bytes().size());
-  return HandleRecord(record);
+  return HandleRecordAt(record, ready_time);
+}
+
+bool Edge::HandleRecordAt(RoutedRecord record, TimePoint ready_time) {
+  context_.pool.SetReadyTime(ready_time);
+  const bool is_valid = HandleRecord(record);
+  context_.pool.SetReadyTime(context_.driver_time);
+  return is_valid;
 }
 
 bool Edge::HandleRecord(RoutedRecord record) {
@@ -36,12 +47,17 @@ bool Edge::PrepareRecord(Packet* packet) {
       AppendVisited(packet->output().data(), packet->output_size, context_.config.id);
   const RoutedRecord record(packet->output());
   if (record.destination_rack() != context_.config.id) return true;
-  HandleRecord(record);
+  if (!physical_layer_.DeferRecord(record, packet->ready_time)) {
+    HandleRecordAt(record, packet->ready_time);
+  }
   context_.pool.Release(packet);
   return false;
 }
 
 void Edge::SendData(Packet* packet, PathTiming timing, bool is_retransmission) {
+  // The window or timer that held the packet back still did so in the previous batch.
+  packet->ready_time = std::max(
+      packet->ready_time, is_retransmission ? context_.driver_time : context_.previous_driver_time);
   if (PrepareRecord(packet)) forwarder_.OriginateData(packet, timing, is_retransmission);
 }
 

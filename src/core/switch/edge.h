@@ -15,8 +15,9 @@ class Edge : private RecordRouter {
   [[nodiscard]] HostPort& GetHostPort(HostPortIndex port) { return host_ports_[port]; }
   [[nodiscard]] Ingress& ingress() { return ingress_; }
 
-  // Takes a neighbor's record for this rack. Returns false if it is malformed.
-  bool ReceiveRecord(RoutedRecord record);
+  // Takes a neighbor's record for this rack, which has been due since `ready_time` on the driver's
+  // clock. Returns false if it is malformed.
+  bool ReceiveRecord(RoutedRecord record, TimePoint ready_time);
   // For a record that ReceiveRecord will take soon, and for what most batches touch.
   void PrefetchRecordState(RoutedRecord record);
   void PrefetchActiveChannels() const {
@@ -57,12 +58,14 @@ class Edge : private RecordRouter {
   }
   void SendData(Packet* packet, PathTiming timing, bool is_retransmission) override;
   void SendControl(Packet* packet) override;
+  bool HandleRecordAt(RoutedRecord record, TimePoint ready_time);
   bool HandleRecord(RoutedRecord record);
   // Lists this switch in the record. Returns false if it was for this rack, and is handled.
   bool PrepareRecord(Packet* packet);
 
   SwitchContext& context_;
   Forwarder& forwarder_;
+  PhysicalLayer& physical_layer_;
   Ingress ingress_;
   Egress egress_;
   std::vector<HostPort> host_ports_;

@@ -41,8 +41,9 @@ PortSet Forwarder::GetCandidates(const Packet& packet) const {
 }
 
 // Reads the original rather than the copy, whose stores may still wait for their cache lines.
-void Forwarder::Forward(RoutedRecord record) {
+void Forwarder::Forward(RoutedRecord record, TimePoint ready_time) {
   Packet* packet = context_.pool.CopyRecord(record.bytes());
+  packet->ready_time = ready_time;
   packet->output_size = AppendVisited(packet->buffer, packet->output_size, context_.config.id);
   if (record.is_data()) {
     packet->buffer[kQueueDelayOffset] =

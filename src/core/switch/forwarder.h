@@ -18,7 +18,7 @@ class Forwarder {
   [[nodiscard]] bool HasRoom(RackId rack) const;
 
   // Copies a record from a neighbor and sends it on.
-  void Forward(RoutedRecord record);
+  void Forward(RoutedRecord record, TimePoint ready_time);
   // These take a record that lists only this switch.
   void OriginateData(Packet* packet, PathTiming timing, bool is_retransmission);
   void OriginateControl(Packet* packet) { Route(packet); }

@@ -121,6 +121,7 @@ void HostPort::Stage(Packet* packet, uint16_t ether_type) {
   writer.WriteBytes(host_mac_);
   writer.WriteBytes(gateway_.mac());
   writer.Write<uint16_t>(ether_type);
+  packet->ready_time = physical_layer_.ScheduleFrame(index_, frame_size, packet->ready_time);
   staged_.PushBack(packet);
   staged_byte_count_ += frame_size;
 }
@@ -144,7 +145,8 @@ TimePoint HostPort::Transmit() {
   double budget = status.send_budget;
   while (budget > 0) {
     while (is_mac_resolved && static_cast<double>(staged_byte_count_) < budget &&
-           staged_.size() < DatagramBatch::kMaxPieceCount) {
+           staged_.size() < DatagramBatch::kMaxPieceCount &&
+           (staged_.empty() || HasCrossedLink(*staged_.back()))) {
       Packet* packet = egress_.PopPacket(index_);
       if (packet == nullptr) break;
       Stage(packet, kIpv4EtherType);
@@ -152,9 +154,12 @@ TimePoint HostPort::Transmit() {
     if (staged_.empty())
       return is_mac_resolved ? kNever : context_.now + context_.limits.probe_period;
     budget -= static_cast<double>(WriteStagedFrames());
-    egress_.SetHostBlocked(index_, !staged_.empty());
+    const bool is_blocked = !staged_.empty() && HasCrossedLink(*staged_.front());
+    egress_.SetHostBlocked(index_, is_blocked);
     // The driver runs a batch when the host reads again.
-    if (!staged_.empty()) return kNever;
+    if (is_blocked) return kNever;
+    if (!staged_.empty())
+      return context_.now + (staged_.front()->ready_time - context_.driver_time);
   }
   const bool has_more = !staged_.empty() || egress_.HasPackets(index_);
   return has_more ? GetNextSendTime(context_.now, status.rate, budget) : kNever;
@@ -164,10 +169,12 @@ TimePoint HostPort::Transmit() {
 size_t HostPort::WriteStagedFrames() {
   std::array<iovec, DatagramBatch::kMaxPieceCount> frames;
   size_t frame_count = 0;
-  for (Packet* packet = staged_.front(); packet != nullptr && frame_count < frames.size();
+  for (Packet* packet = staged_.front();
+       packet != nullptr && frame_count < frames.size() && HasCrossedLink(*packet);
        packet = packet->next) {
     frames[frame_count++] = {packet->output().data(), packet->output_size};
   }
+  if (frame_count == 0) return 0;
   const size_t old_byte_count = staged_byte_count_;
   size_t written_count = physical_layer_.WriteFrames(index_, std::span(frames).first(frame_count));
   HostPortCounters& counters = context_.counters.host_ports[index_];

@@ -41,6 +41,10 @@ class HostPort {
   void Stage(Packet* packet, uint16_t ether_type);
   // Returns false while packets should wait for the answer to an ARP request.
   bool ResolveMac();
+  // Whether the host link has finished serializing the staged `packet`.
+  [[nodiscard]] bool HasCrossedLink(const Packet& packet) const {
+    return packet.ready_time <= context_.driver_time;
+  }
   size_t WriteStagedFrames();
 
   SwitchContext& context_;

@@ -52,7 +52,8 @@ void SwitchCore::BeginBatch(TimePoint now) {
   const Duration gap = now - context_.driver_time;
   const Duration lateness =
       now - std::max(driver_deadline_, context_.driver_time + limits.batch_interval);
-  context_.driver_time = now;
+  context_.previous_driver_time = std::exchange(context_.driver_time, now);
+  context_.pool.SetReadyTime(now);
   context_.is_cache_cold = gap > kColdCacheGap;
   PrefetchBatchState();
   context_.counters.lateness.Record(lateness);
@@ -74,9 +75,22 @@ void SwitchCore::BeginBatch(TimePoint now) {
 }
 
 void SwitchCore::HandleDatagram(PortIndex port, Bytes datagram, Duration wait) {
+  datagram_time_ = context_.driver_time - wait;
   context_.overload.BeginDatagram(wait);
   links_[port].HandleDatagram(datagram);
   context_.overload.FinishDatagram();
+}
+
+void SwitchCore::HandleDeferredRecord(RoutedRecord record, TimePoint ready_time) {
+  if (!edge_->ReceiveRecord(record, ready_time)) {
+    context_.counters.ignored_datagrams[IgnoreReason::kMalformed].Add();
+  }
+}
+
+void SwitchCore::HandleFrame(HostPortIndex port, Bytes frame, TimePoint ready_time) {
+  context_.pool.SetReadyTime(ready_time);
+  GetHostPort(port).HandleFrame(frame);
+  context_.pool.SetReadyTime(context_.driver_time);
 }
 
 void SwitchCore::PrefetchBatchState() {
@@ -111,10 +125,14 @@ bool SwitchCore::HandleRecord(PortIndex port, Bytes record) {
   const std::optional<RoutedRecord> routed = RoutedRecord::Parse(record);
   if (!routed || !IsValidRecord(*routed)) return false;
   ++record_count_;
-  if (routed->destination_rack() == context_.config.id) return edge_->ReceiveRecord(*routed);
+  const TimePoint ready_time = datagram_time_ + routed->wire_stamp();
+  if (routed->destination_rack() == context_.config.id) {
+    return physical_layer_.DeferRecord(*routed, ready_time) ||
+           edge_->ReceiveRecord(*routed, ready_time);
+  }
   // The probe that made this switch a next hop for the rack may be in the same batch.
   if (routes_.GetRoute(routed->destination_rack()).next_hops.empty()) UpdateRoutes();
-  forwarder_.Forward(*routed);
+  forwarder_.Forward(*routed, ready_time);
   unchecked_byte_count_ += record.size();
   if (unchecked_byte_count_ >= kFullQueueCheckSize) TransmitFullQueues();
   return true;

@@ -14,6 +14,11 @@ class SwitchCore : private LinkListener {
   void BeginBatch(TimePoint now);
   // The wire delivered the datagram `wait` before the batch began.
   void HandleDatagram(PortIndex port, Bytes datagram, Duration wait);
+  // Takes back a record that PhysicalLayer::DeferRecord has held until `ready_time`.
+  void HandleDeferredRecord(RoutedRecord record, TimePoint ready_time);
+  // Only for a ToR. The frame has crossed its host link at `ready_time`, which may be in the
+  // future.
+  void HandleFrame(HostPortIndex port, Bytes frame, TimePoint ready_time);
   // Optional: frees the buffers of what has arrived for the hosts, while they are in the cache.
   void DeliverFrames() {
     if (edge_) edge_->DeliverFrames();
@@ -59,6 +64,8 @@ class SwitchCore : private LinkListener {
   // On the driver's clock: the instant that is zero on the switch's, and the last deadline.
   TimePoint clock_origin_;
   TimePoint driver_deadline_;
+  // When the wire delivered the current datagram, on the driver's clock.
+  TimePoint datagram_time_;
   // On the switch's clock.
   TimePoint load_interval_start_;
   TimePoint period_end_;

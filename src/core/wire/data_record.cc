@@ -8,7 +8,7 @@ namespace {
 
 constexpr uint8_t kFragmentFlag = 0x04;
 constexpr uint8_t kTakeoverFlag = 0x08;
-constexpr size_t kFixedHeaderSize = 25;
+constexpr size_t kFixedHeaderSize = kRoutedHeaderSize + 19;
 
 size_t GetVarintSize(uint64_t value) { return (std::bit_width(value | 1) + 6) / 7; }
 

@@ -10,7 +10,7 @@
 
 namespace suvi {
 
-inline constexpr size_t kMaxDataHeaderSize = 25 + 3 * 9 + 4;
+inline constexpr size_t kMaxDataHeaderSize = kRoutedHeaderSize + 19 + 3 * 9 + 4;
 
 // A channel's unresolved sequences span at most this many values.
 inline constexpr uint64_t kSequenceWindow = 4096;

@@ -1,13 +1,15 @@
 // What all records share, and the part of routed records that transit switches use.
 //
 //   any      flags_and_type:1 size:2 ...
-//   routed   flags_and_type:1 size:2 visited_count:1 destination_rack:2 ... visited:2*visited_count
-//   data     ... destination_rack:2 flow_hash:4 flowlet_id:1 queue_delay:1 ...
+//   routed   flags_and_type:1 size:2 visited_count:1 destination_rack:2 wire_stamp:2 ...
+//            visited:2*visited_count
+//   data     ... wire_stamp:2 flow_hash:4 flowlet_id:1 queue_delay:1 ...
 //
 // All but probes are routed. The visited list comes last, so a switch adds itself without
 // moving the payload; its first entry is the source rack.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "base/ids.h"
@@ -25,9 +27,10 @@ inline constexpr uint8_t kCanExpireFlag = 0x10;
 inline constexpr uint8_t kDelayUnitsPerTarget = 8;
 
 inline constexpr size_t kRecordPrefixSize = 3;
-inline constexpr size_t kRoutedHeaderSize = 6;
-inline constexpr size_t kFlowletIdOffset = 10;
-inline constexpr size_t kQueueDelayOffset = 11;
+inline constexpr size_t kWireStampOffset = 6;
+inline constexpr size_t kRoutedHeaderSize = 8;
+inline constexpr size_t kFlowletIdOffset = kRoutedHeaderSize + 4;
+inline constexpr size_t kQueueDelayOffset = kRoutedHeaderSize + 5;
 inline constexpr size_t kMaxVisitedSize = kMaxHopCount * sizeof(SwitchId);
 
 // These read a record of at least kRecordPrefixSize bytes.
@@ -40,6 +43,20 @@ inline void WriteRoutedHeader(ByteWriter& writer, uint8_t flags_and_type, RackId
   writer.Write<uint16_t>(0);
   writer.Write<uint8_t>(0);
   writer.Write<uint16_t>(destination);
+  writer.Write<uint16_t>(0);
+}
+
+// The wire stamp is the time from the sending of a routed record to the end of its serialization,
+// which is negative if the sender's batch ran after that. Being relative, it needs no common clock.
+// It is a signed 12-bit mantissa and a 4-bit binary exponent of microseconds, rounded up.
+inline void WriteWireStamp(MutableBytes record, Duration stamp) {
+  constexpr int64_t kMaxMantissa = 2047;
+  constexpr int64_t kMaxMicroseconds = kMaxMantissa << 15;
+  int64_t mantissa = std::clamp(std::chrono::ceil<std::chrono::microseconds>(stamp).count(),
+                                -kMaxMicroseconds, kMaxMicroseconds);
+  int exponent = 0;
+  for (; std::abs(mantissa) > kMaxMantissa; ++exponent) mantissa = (mantissa + 1) >> 1;
+  StoreInteger<uint16_t>(&record[kWireStampOffset], mantissa * 16 + exponent);
 }
 
 // Adds `id` to the visited list of the routed record of `size` bytes, and returns the new size.
@@ -72,6 +89,10 @@ class RoutedRecord {
   [[nodiscard]] bool is_data() const { return GetRecordType(bytes_) == RecordType::kData; }
   [[nodiscard]] size_t visited_count() const { return bytes_[3]; }
   [[nodiscard]] RackId destination_rack() const { return LoadInteger<uint16_t>(&bytes_[4]); }
+  [[nodiscard]] Duration wire_stamp() const {
+    const auto code = static_cast<int16_t>(LoadInteger<uint16_t>(&bytes_[kWireStampOffset]));
+    return std::chrono::microseconds(int64_t{code >> 4} << (code & 15));
+  }
   [[nodiscard]] RackId source_rack() const { return GetVisited(0); }
   [[nodiscard]] SwitchId GetVisited(size_t index) const {
     return LoadInteger<uint16_t>(&bytes_[visited_offset() + index * sizeof(SwitchId)]);

@@ -218,13 +218,14 @@ bool LinkSockets::ReadSocket(const Socket& socket, TimePoint now, Duration unix_
                              const DatagramHandler& handler) {
   const int count =
       recvmmsg(socket.descriptor.get(), messages_.data(), kReceiveSlotCount, 0, nullptr);
+  const TimePoint read_time = std::max(now, GetMonotonicTime());
   Duration age{};
   for (int index = 0; index < count; ++index) {
     const ReceiveMetadata metadata = ParseControlMessages(messages_[index].msg_hdr);
     // Kernel timestamps follow the wall clock. The previous batch drained the socket, which
     // bounds the error after a step of that clock.
     age = unix_now - metadata.unix_time;
-    const TimePoint arrival_time = std::clamp(now - age, previous_receive_time_, now);
+    const TimePoint arrival_time = std::clamp(now - age, previous_receive_time_, read_time);
     Bytes rest(static_cast<uint8_t*>(slots_[index].buffer.iov_base), messages_[index].msg_len);
     const size_t segment_size = metadata.segment_size > 0 ? metadata.segment_size : rest.size();
     do {

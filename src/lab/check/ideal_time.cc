@@ -9,7 +9,7 @@ namespace suvi {
 IdealTimeModel::IdealTimeModel(const Topology& topology)
     : topology_(topology),
       host_racks_(ListHostRacks(topology)),
-      latencies_(topology.addresses.rack_count()) {
+      paths_(topology.addresses.rack_count()) {
   for (size_t rack = 0; rack < topology.addresses.rack_count(); ++rack) {
     const TopologySwitch& tor = topology.switches[rack];
     for (const HostPortConfig& port : tor.host_ports) host_rates_.push_back(port.rate);
@@ -31,18 +31,13 @@ Duration IdealTimeModel::GetSendTime(const Flow& flow) const {
 }
 
 Duration IdealTimeModel::GetCompletionTime(const Flow& flow) {
-  // An idle emulated link passes two batch intervals of bytes at once, and charges for a frame only
-  // after it has passed, so no link adds the last frame's serialization.
-  const Duration batch_interval = topology_.settings.batch_interval.value();
-  const uint64_t last_packet = flow.GetPacketCount() - 1;
-  const size_t last_frame_bytes = flow.GetPayloadBytes(last_packet) + kFrameHeaderBytes;
-  const Duration last_send =
-      std::max(GetSendTime(flow) - 2 * batch_interval -
-                   GetRate(flow).GetTransferTime(static_cast<double>(last_frame_bytes)),
-               flow.GetSendOffset(last_packet));
-  // The notice waits one batch at the destination's ToR.
-  return last_send + batch_interval +
-         2 * GetLatency(host_racks_[flow.source], host_racks_[flow.destination]);
+  const Path& path = GetPath(host_racks_[flow.source], host_racks_[flow.destination]);
+  // After the source's host link, the last packet is stored and forwarded on each further link.
+  const double last_payload_bytes = flow.GetPayloadBytes(flow.GetPacketCount() - 1);
+  const double seconds_per_byte =
+      path.seconds_per_byte + 1 / host_rates_[flow.source].bytes_per_second() +
+      1 / host_rates_[flow.destination].bytes_per_second() - 1 / GetRate(flow).bytes_per_second();
+  return GetSendTime(flow) + FromSeconds(last_payload_bytes * seconds_per_byte) + 2 * path.delay;
 }
 
 Rate IdealTimeModel::GetRate(const Flow& flow) const {
@@ -53,23 +48,22 @@ Rate IdealTimeModel::GetRate(const Flow& flow) const {
   return std::min({rate, rack_rates_[source], rack_rates_[destination]});
 }
 
-Duration IdealTimeModel::GetLatency(RackId source, RackId destination) {
-  std::vector<Duration>& latencies = latencies_[source];
-  if (latencies.empty()) {
-    const Duration batch_interval = topology_.settings.batch_interval.value();
-    latencies.resize(topology_.switches.size());
-    // The search offers each switch once, by the wire of a shortest path. A datagram wakes an idle
-    // switch, which forwards it in the first batch after the link's delay.
+const IdealTimeModel::Path& IdealTimeModel::GetPath(RackId source, RackId destination) {
+  std::vector<Path>& paths = paths_[source];
+  if (paths.empty()) {
+    paths.resize(topology_.switches.size());
+    // The search offers each switch once, by the wire of a shortest path.
     std::ignore = FabricState(topology_).ComputeDistances(source, [&](WireIndex wire) {
-      latencies[GetReceiver(topology_, wire)] =
-          latencies[GetSender(topology_, wire)] +
-          std::max(topology_.links[wire / 2].delay + batch_interval / 2, batch_interval);
+      const Path& prefix = paths[GetSender(topology_, wire)];
+      const TopologyLink& link = topology_.links[wire / 2];
+      paths[GetReceiver(topology_, wire)] = {
+          prefix.delay + link.delay, prefix.seconds_per_byte + 1 / link.rate.bytes_per_second()};
       return true;
     });
-    latencies.resize(latencies_.size());
-    latencies.shrink_to_fit();
+    paths.resize(paths_.size());
+    paths.shrink_to_fit();
   }
-  return latencies[destination];
+  return paths[destination];
 }
 
 }  // namespace suvi

@@ -10,7 +10,7 @@ namespace suvi {
 // Computes a flow's completion time alone on the idle fabric without faults.
 class IdealTimeModel {
  public:
-  // `topology` must have batch_interval resolved, and outlive the model.
+  // `topology` must outlive the model.
   explicit IdealTimeModel(const Topology& topology);
 
   // From the flow's start until its last frame has left the source host.
@@ -19,8 +19,14 @@ class IdealTimeModel {
   Duration GetCompletionTime(const Flow& flow);
 
  private:
+  // Sums over the links between two racks.
+  struct Path {
+    Duration delay{};
+    double seconds_per_byte = 0;
+  };
+
   [[nodiscard]] Rate GetRate(const Flow& flow) const;
-  Duration GetLatency(RackId source, RackId destination);
+  const Path& GetPath(RackId source, RackId destination);
 
   const Topology& topology_;
   // Indexed by HostIndex.
@@ -29,7 +35,7 @@ class IdealTimeModel {
   // Indexed by RackId: the sum of its links' rates.
   std::vector<Rate> rack_rates_;
   // Indexed by source, then by destination; computed on first use.
-  std::vector<std::vector<Duration>> latencies_;
+  std::vector<std::vector<Path>> paths_;
 };
 
 }  // namespace suvi

@@ -174,7 +174,7 @@ void SimulatedSwitch::ReadHostPort(HostPortIndex port) {
     while (core_->CanReadFrame(port)) {
       const std::optional<Bytes> frame = connection.to_switch.ReadFrame();
       if (!frame) break;
-      core_->HandleFrame(port, *frame);
+      core_->HandleFrame(port, *frame, now_ + clock_offset_);
     }
     if (connection.to_switch.GetFreeSpace() > free_space) WakeHost(port);
     if (!connection.is_closed || connection.to_switch.PeekFrame()) return;

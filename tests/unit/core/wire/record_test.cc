@@ -46,6 +46,18 @@ TEST(DataRecordTest, RejectsSequenceBeyondWindow) {
   EXPECT_FALSE(ParseDataRecord(RoutedRecord(BuildDataRecord(header, 40, buffer))));
 }
 
+TEST(WireStampTest, RoundsUpByAtMostAMicrosecondAndAThousandth) {
+  std::array<uint8_t, kRoutedHeaderSize> record{};
+  for (int64_t magnitude_ns = 1; magnitude_ns < 60e9; magnitude_ns += 1 + magnitude_ns / 97) {
+    for (const Duration stamp : {Duration(magnitude_ns), Duration(-magnitude_ns)}) {
+      WriteWireStamp(record, stamp);
+      const Duration error = RoutedRecord(record).wire_stamp() - stamp;
+      ASSERT_GE(error.count(), 0) << stamp.count();
+      ASSERT_LE(error.count(), 1000 + magnitude_ns / 1000) << stamp.count();
+    }
+  }
+}
+
 TEST(AckRecordTest, LargestReportFitsAndRoundTrips) {
   Ack ack{.cumulative = uint64_t{1} << 62, .grant = UINT32_MAX, .arrival_count = UINT32_MAX};
   ack.run_count = Ack::kMaxRunCount;

@@ -112,11 +112,11 @@ TEST_F(BrokenFabricTest, LoneFlowsHaveSlowdownNearOne) {
       start += 50 * kPeriod + kPeriod / 7;
     }
   }
-  // A flow can start just after a batch, and each of up to nine wake-ups is up to 10% late.
-  const double tolerance_s = 2 * ToSeconds(promised.settings.batch_interval.value());
+  // The ideal has no batching, and leaves out record headers, which are 3% of a long flow.
+  const Duration max_wait = 12 * promised.settings.batch_interval.value();
   for (const FlowResult& flow : Run().flows) {
-    EXPECT_NEAR(ToSeconds(flow.GetCompletionTime()), ToSeconds(flow.ideal_time), tolerance_s)
-        << "flow " << flow.index;
+    EXPECT_GE(flow.GetCompletionTime(), flow.ideal_time) << "flow " << flow.index;
+    EXPECT_LE(flow.GetCompletionTime(), 1.03 * flow.ideal_time + max_wait) << "flow " << flow.index;
   }
 }
 

@@ -1,0 +1,34 @@
+#include "emulation/wire_schedule.h"
+
+#include <algorithm>
+
+namespace suvi {
+
+TimePoint WireSchedule::Reserve(TimePoint ready_time, Duration duration) {
+  if (gaps_.size() >= kMaxGapCount) gaps_.erase(gaps_.begin(), gaps_.begin() + kMaxGapCount / 2);
+  if (ready_time >= end_time_) {
+    if (ready_time > end_time_) gaps_.push_back({end_time_, ready_time});
+    return end_time_ = ready_time + duration;
+  }
+
+  auto first = gaps_.end();
+  while (first != gaps_.begin() && std::prev(first)->end > ready_time) --first;
+  if (first != gaps_.end() && first->start < ready_time) {
+    const Gap rest{ready_time, first->end};
+    first->end = ready_time;
+    first = gaps_.insert(std::next(first), rest);
+  }
+  auto last = first;
+  for (; last != gaps_.end() && last->end - last->start < duration; ++last) {
+    duration -= last->end - last->start;
+  }
+  if (last == gaps_.end()) {
+    gaps_.erase(first, last);
+    return end_time_ += duration;
+  }
+  const TimePoint finish_time = last->start += duration;
+  gaps_.erase(first, finish_time == last->end ? std::next(last) : last);
+  return finish_time;
+}
+
+}  // namespace suvi

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <vector>
+
+#include "base/units.h"
+
+namespace suvi {
+
+// The intervals in which one direction of a link is serializing.
+//
+// A batch presents its packets by input port, not by ready time, so a packet may use idle time that
+// precedes earlier reservations. It may span several idle intervals, so none is too short to use.
+// Invariant: reservations never overlap, and none starts before its ready time.
+class WireSchedule {
+ public:
+  // Reserves the earliest `duration` of idle time from `ready_time` on, and returns its end.
+  TimePoint Reserve(TimePoint ready_time, Duration duration);
+
+ private:
+  // Beyond this count the older half counts as busy, which can only delay a packet.
+  static constexpr size_t kMaxGapCount = 64;
+
+  struct Gap {
+    TimePoint start;
+    TimePoint end;
+  };
+
+  // The idle intervals before end_time_, in order.
+  std::vector<Gap> gaps_;
+  // The end of the latest reservation.
+  TimePoint end_time_;
+};
+
+}  // namespace suvi

@@ -1,0 +1,66 @@
+#include "emulation/wire_timing.h"
+
+namespace suvi {
+
+WireTiming::WireTiming(const SwitchConfig& config, SharedState state)
+    : config_(config),
+      state_(state),
+      links_(config.ports.size()),
+      hosts_(config.host_ports.size()) {}
+
+void WireTiming::BeginBatch(TimePoint now, Duration elapsed) {
+  now_ = now;
+  for (size_t port = 0; port < links_.size(); ++port) {
+    links_[port].shaper.Refill(GetLinkRate(port), elapsed, config_);
+  }
+  for (size_t port = 0; port < hosts_.size(); ++port) {
+    hosts_[port].shaper.Refill(config_.host_ports[port].rate, elapsed, config_);
+  }
+  // The floor covers the usual lateness of a wake-up.
+  input_lookahead_ = std::max(2 * config_.batch_interval(), config_.probe_period() / 5);
+}
+
+void WireTiming::ScheduleRecord(PortIndex port, Packet& packet) {
+  LinkOutput& link = links_[port];
+  const Duration duration = GetLinkRate(port).GetTransferTime(packet.output_size);
+  TimePoint finish_time = link.schedule.Reserve(packet.ready_time, duration);
+  link.scheduled_size += packet.output_size;
+  if (GetRecordType(packet.output()) == RecordType::kData) {
+    link.shaper.MarkInUse();
+  } else {
+    // Control records have priority: their reservation only delays later data.
+    finish_time = packet.ready_time + duration;
+  }
+  WriteWireStamp(packet.output(), finish_time - now_);
+}
+
+void WireTiming::RecordLinkOutput(PortIndex port, size_t byte_count) {
+  LinkOutput& link = links_[port];
+  link.shaper.Consume(byte_count);
+  const size_t record_size = std::min(byte_count, link.scheduled_size);
+  link.scheduled_size -= record_size;
+  link.schedule.Reserve(
+      now_, GetLinkRate(port).GetTransferTime(static_cast<double>(byte_count - record_size)));
+}
+
+TimePoint WireTiming::ScheduleHostOutput(HostPortIndex port, size_t frame_size,
+                                         TimePoint ready_time) {
+  const Rate rate = config_.host_ports[port].rate;
+  return hosts_[port].schedule.Reserve(ready_time,
+                                       rate.GetTransferTime(static_cast<double>(frame_size)));
+}
+
+void WireTiming::RecordHostOutput(HostPortIndex port, size_t frame_size) {
+  hosts_[port].shaper.Consume(frame_size);
+  hosts_[port].shaper.MarkInUse();
+}
+
+TimePoint WireTiming::ScheduleHostInput(HostPortIndex port, size_t frame_size,
+                                        TimePoint read_time) {
+  TimePoint& end_time = hosts_[port].input_end_time;
+  end_time = std::max(end_time, read_time) +
+             config_.host_ports[port].rate.GetTransferTime(static_cast<double>(frame_size));
+  return end_time;
+}
+
+}  // namespace suvi
