@@ -47,17 +47,14 @@ MUTANTS: dict[str, list[Edit]] = {
     "cold_hop_multiplier_is_boosted": [
         Edit(POLICY, "hop.multiplier *= kColdBoostFactor;", ""),
     ],
-    "backlog_settles_only_around_a_completion": [
-        Edit(BALANCE_VERDICT, "!HasEndingFlow(first_bin)", "false"),
+    "step_excuses_only_its_own_paths": [
+        Edit(BALANCE_VERDICT, "return has_step_[wire];", "return true;"),
     ],
-    "backlog_gets_the_settling_time": [
-        Edit(BALANCE_VERDICT, " || backlog.IsUnsettled(window.first_bin, traffic)", ""),
+    "step_excuses_no_lasting_imbalance": [
+        Edit(BALANCE_VERDICT, "streak.window_count >= kLastingWindowCount", "false"),
     ],
-    "settled_backlog_is_judged": [
-        Edit(BALANCE_VERDICT, "GetFinder(first_bin + index).HasColdPath(traffic)", "false"),
-    ],
-    "offered_load_is_no_backlog": [
-        Edit(BALANCE_VERDICT, " || HasOfferedLoad(first_bin, traffic.source)", ""),
+    "balance_passes_only_if_half_is_judged": [
+        Edit(BALANCE_VERDICT, "kMinJudgedShare = 0.5", "kMinJudgedShare = 0.01"),
     ],
     "data_needs_a_lease": [
         Edit("core/link/link.h", "lease_.AllowsData(context_.driver_time)", "true"),

@@ -1,255 +1,292 @@
-// Looks, in each steady window, for a cold path that the traffic on a hot wire could have taken.
+// Looks, in each window, for a cold path that the traffic on a hot wire could have taken. Such a
+// comparison is excused by a fault on that traffic's paths, and by a step in the load that can
+// cross the hot wire or every cold path. Both must fall in the window or its settling time.
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
-#include <functional>
 #include <map>
 
-#include "lab/check/fabric_state.h"
+#include "lab/check/load_steps.h"
+#include "lab/check/usable_paths.h"
 #include "lab/check/verdicts.h"
 
 namespace suvi {
 namespace {
 
-// A change of a rack's offered load by this share of its link rate is a step.
-constexpr double kStepShare = 0.1;
 // A wire with this share of hashed traffic is loaded by flows in fallback.
 constexpr double kFallbackShare = 0.5;
+// No step excuses a wire that breaks the rule in consecutive windows that span this long.
+constexpr int kLastingPeriods = 200;
+constexpr size_t kLastingWindowCount = (kLastingPeriods - kWindowPeriods) / kBinPeriods + 1;
+constexpr double kMinJudgedShare = 0.5;
 
-// A link that loses more does not stay up, and counts as failed.
-constexpr double kMaxHealthyLossFraction = 0.25;
+// A fault, an unplanned pause or a drain.
+struct Disturbance {
+  Interval interval;
+  // The ends of the link, or the switch twice.
+  std::array<SwitchId, 2> switches{};
+};
 
-// Which windows, indexed by their first bins, are judged and which can show a violation.
-class WindowSchedule {
+std::vector<Disturbance> ListDisturbances(const Evidence& evidence) {
+  std::vector<Disturbance> disturbances;
+  for (const FaultRecord& record : evidence.fabric.faults) {
+    const Fault& fault = record.fault;
+    disturbances.push_back({{record.begin, record.end},
+                            {fault.target, fault.is_link_fault() ? fault.peer : fault.target}});
+  }
+  for (const UnplannedPause& pause : evidence.fabric.unplanned_pauses) {
+    disturbances.push_back({{pause.begin, pause.end}, {pause.switch_id, pause.switch_id}});
+  }
+  for (const DrainChange& drain : evidence.fabric.drains) {
+    // A drain is noticed up to one bin after it begins.
+    disturbances.push_back({{drain.time - evidence.bin_width(), drain.time},
+                            evidence.topology.links[drain.wire / 2].switches});
+  }
+  return disturbances;
+}
+
+// What all windows share.
+struct BalanceContext {
+  const Evidence& evidence;
+  LoadSteps steps;
+  std::vector<Disturbance> disturbances;
+  // The topology without faults.
+  UsablePaths intact_paths;
+};
+
+// In ascending order of severity.
+enum class Finding : uint8_t {
+  kNotJudged,
+  kBalanced,
+  kExcusedByFault,
+  kExcusedByStep,
+  kViolation,
+};
+
+struct LinkWindowResult {
+  Finding finding = Finding::kNotJudged;
+  bool is_loaded_by_fallback = false;
+  uint32_t window = 0;
+  double utilization = 0;
+  // The traffic behind `finding`.
+  SampledTraffic traffic;
+};
+
+class WindowJudge {
  public:
-  explicit WindowSchedule(const Evidence& evidence)
-      : period_(evidence.probe_period()), bin_width_(kBinPeriods * period_) {
-    const int64_t window_count = evidence.fabric.duration / bin_width_ - kWindowBinCount + 1;
-    is_steady_.assign(std::max<int64_t>(window_count, 0), true);
-    is_loaded_.assign(is_steady_.size(), false);
-    if (is_steady_.empty()) return;
-
-    Exclude(Duration::zero(), Duration::zero());
-    for (const FaultRecord& record : evidence.fabric.faults) Exclude(record.begin, record.end);
-    for (const UnplannedPause& pause : evidence.fabric.unplanned_pauses) {
-      Exclude(pause.begin, pause.end);
-    }
-    for (const DrainChange& drain : evidence.fabric.drains) {
-      Exclude(drain.time - bin_width_, drain.time);
-    }
-    for (const HotWindow& window : evidence.fabric.hot_windows) {
-      if (window.first_bin < is_loaded_.size()) is_loaded_[window.first_bin] = true;
-    }
-    const Topology& topology = evidence.topology;
-    for (size_t rack = 0; rack < evidence.hosts.offered_bytes.size(); ++rack) {
-      const std::vector<uint32_t>& links = topology.switches[rack].links;
-      if (links.empty()) continue;
-      const auto get_rate = [&](uint32_t link) { return topology.links[link].rate; };
-      const Rate rate = get_rate(std::ranges::min(links, {}, get_rate));
-      AddRack(evidence.hosts.offered_bytes[rack], rate.GetBytesIn(kWindowPeriods * period_));
-    }
-  }
-
-  [[nodiscard]] bool IsSteady(size_t window) const {
-    return window < is_steady_.size() && is_steady_[window];
-  }
-  [[nodiscard]] uint64_t CountLoadedSteadyWindows() const {
-    uint64_t count = 0;
-    for (size_t window = 0; window < is_steady_.size(); ++window) {
-      if (is_steady_[window] && is_loaded_[window]) ++count;
-    }
-    return count;
-  }
-
- private:
-  // Excludes the windows that overlap the time from `begin` to kSettlingPeriods after `end`,
-  // except those for which `is_exempt` holds.
-  void Exclude(Duration begin, Duration end, const std::function<bool(int64_t)>& is_exempt = {}) {
-    const auto count = static_cast<int64_t>(is_steady_.size());
-    int64_t window = std::max<int64_t>(begin / bin_width_ - kWindowBinCount + 1, 0);
-    for (; window < count && window * bin_width_ < end + kSettlingPeriods * period_; ++window) {
-      if (!is_exempt || !is_exempt(window)) is_steady_[window] = false;
-    }
-  }
-
-  // `capacity` is what one link of the rack carries in a window.
-  void AddRack(const std::vector<uint64_t>& offered_bytes, double capacity) {
-    std::vector<uint64_t> sums = {0};
-    for (const uint64_t bytes : offered_bytes) sums.push_back(sums.back() + bytes);
-    const auto get_load = [&](int64_t window) {
-      const auto get_sum = [&](int64_t bin) {
-        return sums[std::clamp<int64_t>(bin, 0, std::ssize(offered_bytes))];
-      };
-      return static_cast<double>(get_sum(window + kWindowBinCount) - get_sum(window)) / capacity;
-    };
-    const auto get_change = [&](int64_t bin) {
-      return std::abs(get_load(bin) - get_load(bin - kWindowBinCount));
-    };
-    // After several steps in one window, the change is largest where there is no step. A window
-    // whose bins, and those of the settling time before it, all have the same load is steady.
-    // One more bin at each end covers a step within a bin.
-    const auto is_flat = [&](int64_t window) {
-      const int64_t first_bin = window - kSettlingPeriods / kBinPeriods - 1;
-      const int64_t end_bin = window + kWindowBinCount + 1;
-      if (first_bin < 0 || end_bin > std::ssize(offered_bytes)) return false;
-      const auto [lowest, highest] =
-          std::minmax_element(offered_bytes.begin() + first_bin, offered_bytes.begin() + end_bin);
-      return static_cast<double>(*highest - *lowest) * kWindowBinCount <= kStepShare * capacity;
-    };
-    for (int64_t bin = 0; bin <= std::ssize(offered_bytes); ++bin) {
-      if (bin < std::ssize(is_loaded_) && get_load(bin) > kHotUtilization) is_loaded_[bin] = true;
-      // One step shows in the comparisons of up to 19 bins; it lies where the change is largest.
-      const double change = get_change(bin);
-      if (bin > 0 && change > kStepShare && change >= get_change(bin - 1) &&
-          change >= get_change(bin + 1)) {
-        Exclude(bin * bin_width_ - bin_width_ / 2, bin * bin_width_ + bin_width_ / 2, is_flat);
+  WindowJudge(BalanceContext& context, uint32_t window)
+      : context_(context),
+        window_(window),
+        interval_{window * context.evidence.bin_width(),
+                  (window + kWindowBinCount) * context.evidence.bin_width()},
+        paths_(context.evidence, interval_) {
+    const Duration settling_time = kSettlingPeriods * context.evidence.probe_period();
+    for (const Disturbance& disturbance : context.disturbances) {
+      if (disturbance.interval.begin < interval_.end &&
+          disturbance.interval.end + settling_time > interval_.begin) {
+        disturbances_.push_back(disturbance);
       }
     }
   }
 
-  Duration period_;
-  Duration bin_width_;
-  std::vector<bool> is_steady_;
-  // A link was hot, or some rack offered enough to make one hot.
-  std::vector<bool> is_loaded_;
-};
-
-// Finds the paths that were cold during `period_count` periods without a fault.
-class ColdPathFinder {
- public:
-  ColdPathFinder(const Evidence& evidence, uint32_t first_bin, int period_count)
-      : state_(evidence.topology), has_cold_path_(evidence.topology.addresses.rack_count()) {
-    const FabricEvidence& fabric = evidence.fabric;
-    const Duration begin = first_bin * kBinPeriods * evidence.probe_period();
-    for (const FaultRecord& record : fabric.faults) {
-      if (record.end <= begin) state_.Apply(record.fault);
-    }
-    is_drained_.resize(fabric.link_load.bytes.size());
-    for (const DrainChange& drain : fabric.drains) {
-      if (drain.time <= begin) is_drained_[drain.wire] = drain.is_drained;
-    }
-    for (WireIndex wire = 0; wire < fabric.link_load.bytes.size(); ++wire) {
-      const auto bytes = fabric.link_load.SumBytes(wire, first_bin * kBinPeriods, period_count);
-      const Rate rate = Rate::FromBitsPerSecond(state_.GetLink(wire).rate_bps);
-      common_loss_fraction_ = std::min(common_loss_fraction_, state_.GetLink(wire).loss_fraction);
-      utilizations_.push_back(static_cast<double>(bytes) /
-                              rate.GetBytesIn(period_count * evidence.probe_period()));
-    }
+  [[nodiscard]] double GetUtilization(WireIndex wire) const {
+    const uint64_t bytes = context_.evidence.fabric.link_load.SumBytes(
+        wire, size_t{window_} * kBinPeriods, kWindowPeriods);
+    return static_cast<double>(bytes) / paths_.GetCapacity(wire);
   }
 
-  [[nodiscard]] double GetUtilization(WireIndex wire) const { return utilizations_[wire]; }
+  LinkWindowResult JudgeHotWire(const HotWindow& hot) {
+    LinkWindowResult result{.window = window_, .utilization = GetUtilization(hot.wire)};
+    for (const SampledTraffic& traffic : hot.traffic) {
+      const bool has_cold_path = HasColdPath(traffic, /*avoids_steps=*/false);
+      const bool is_hashed = traffic.is_hashed || hot.fallback_share >= kFallbackShare;
+      result.is_loaded_by_fallback |= has_cold_path && is_hashed;
+      const Finding finding = JudgeTraffic(hot.wire, traffic, has_cold_path && !is_hashed);
+      if (finding <= result.finding) continue;
+      result.finding = finding;
+      result.traffic = traffic;
+    }
+    return result;
+  }
 
-  // Whether a shortest path between the racks has only cold wires. A failing or drained link is no
-  // alternative.
-  bool HasColdPath(const SampledTraffic& traffic) {
-    std::vector<bool>& has_cold_path = has_cold_path_[traffic.source];
-    if (has_cold_path.empty()) has_cold_path = FindColdPaths(traffic.source);
-    return has_cold_path[traffic.destination];
+  // Counts the uplinks of `rack` that are not hot, although the rack offers enough to fill them.
+  void CountOtherUplinks(RackId rack, const std::vector<bool>& is_hot, BalanceFigures& figures) {
+    const Topology& topology = context_.evidence.topology;
+    const double offered_bytes = context_.steps.GetOfferedBytes(rack, window_);
+    const auto has_undisturbed_load = [&] {
+      return !std::ranges::all_of(context_.steps.ListLoadedDestinations(rack, window_),
+                                  [&](RackId destination) { return HasFault(rack, destination); });
+    };
+    for (size_t port = 0; port < topology.switches[rack].links.size(); ++port) {
+      const WireIndex wire = GetWire(topology, rack, port);
+      if (is_hot[wire] || offered_bytes <= kHotUtilization * paths_.GetCapacity(wire)) continue;
+      ++figures.loaded_count;
+      if (!HasStep(wire) && has_undisturbed_load()) ++figures.judged_count;
+    }
   }
 
  private:
-  // Indexed by destination.
-  [[nodiscard]] std::vector<bool> FindColdPaths(RackId source) const {
-    const auto cold = state_.ComputeDistances(source, [&](WireIndex wire) {
-      return utilizations_[wire] < kColdUtilization &&
-             state_.GetLink(wire).loss_fraction <=
-                 std::max(common_loss_fraction_, kMaxHealthyLossFraction) &&
-             !is_drained_[wire] && !is_drained_[wire ^ 1];
+  Finding JudgeTraffic(WireIndex wire, const SampledTraffic& traffic, bool breaks_rule) {
+    const bool has_fault = HasFault(traffic.source, traffic.destination);
+    if (!breaks_rule) return has_fault || HasStep(wire) ? Finding::kNotJudged : Finding::kBalanced;
+    if (has_fault) return Finding::kExcusedByFault;
+    return HasStep(wire) || !HasColdPath(traffic, /*avoids_steps=*/true) ? Finding::kExcusedByStep
+                                                                         : Finding::kViolation;
+  }
+
+  // Whether a shortest path has only cold wires and, if `avoids_steps`, none that HasStep.
+  bool HasColdPath(const SampledTraffic& traffic, bool avoids_steps) {
+    std::vector<uint8_t>& distances = cold_distances_[{traffic.source, avoids_steps}];
+    if (distances.empty()) {
+      distances = paths_.ComputeDistances(traffic.source, [&](WireIndex wire) {
+        return GetUtilization(wire) < kColdUtilization && !(avoids_steps && HasStep(wire));
+      });
+    }
+    const uint8_t distance = distances[traffic.destination];
+    return distance != FabricState::kUnreachable &&
+           distance == paths_.GetDistances(traffic.source)[traffic.destination];
+  }
+
+  // Whether `wire` is on a shortest path of a rack pair whose load stepped. A fault moves the load
+  // of the pairs that it touches from some of their paths to others, which is a step for both.
+  bool HasStep(WireIndex wire) {
+    if (has_step_.empty()) {
+      has_step_.resize(2 * context_.evidence.topology.links.size());
+      const auto destinations =
+          context_.steps.ListChangedPairs(window_, std::bind_front(&WindowJudge::HasFault, this));
+      for (size_t source = 0; source < destinations.size(); ++source) {
+        paths_.MarkShortestPaths(source, destinations[source], has_step_);
+        if (disturbances_.empty()) continue;
+        context_.intact_paths.MarkShortestPaths(source, destinations[source], has_step_);
+      }
+    }
+    return has_step_[wire];
+  }
+
+  // Whether a disturbance lies on a path between the racks that is no longer than the shortest
+  // usable one.
+  bool HasFault(RackId source, RackId destination) {
+    if (disturbances_.empty()) return false;
+    const int length = paths_.GetDistances(source)[destination];
+    // Without a usable path, any repair can have joined the racks.
+    if (length == FabricState::kUnreachable) return true;
+    const std::vector<uint8_t>& from_source = context_.intact_paths.GetDistances(source);
+    const std::vector<uint8_t>& to_destination = context_.intact_paths.GetDistances(destination);
+    return std::ranges::any_of(disturbances_, [&](const Disturbance& disturbance) {
+      const auto [first, second] = disturbance.switches;
+      return std::min(from_source[first] + to_destination[second],
+                      from_source[second] + to_destination[first]) +
+                 (first == second ? 0 : 1) <=
+             length;
     });
-    // In a busy fabric the search above ends at once, and this one is not needed.
-    std::vector<uint8_t> shortest;
-    std::vector<bool> has_cold_path(has_cold_path_.size());
-    for (size_t rack = 0; rack < has_cold_path.size(); ++rack) {
-      if (cold[rack] == FabricState::kUnreachable) continue;
-      if (rack != source && shortest.empty()) shortest = state_.ComputeDistances(source);
-      has_cold_path[rack] = rack == source || cold[rack] == shortest[rack];
-    }
-    return has_cold_path;
   }
 
-  FabricState state_;
-  // Loss that every link has is no reason to avoid one.
-  double common_loss_fraction_ = 1;
-  // Indexed by WireIndex.
-  std::vector<double> utilizations_;
-  std::vector<bool> is_drained_;
-  // Indexed by source, then by destination; empty until needed.
-  std::vector<std::vector<bool>> has_cold_path_;
+  BalanceContext& context_;
+  uint32_t window_;
+  Interval interval_;
+  UsablePaths paths_;
+  std::vector<Disturbance> disturbances_;
+  // Indexed by WireIndex; empty until needed.
+  std::vector<bool> has_step_;
+  // Keyed by the arguments of HasColdPath.
+  std::map<std::pair<RackId, bool>, std::vector<uint8_t>> cold_distances_;
 };
 
-// A rack that offers nothing sends only its backlog. That load steps whenever a backlogged flow
-// ends, which the schedule does not show. Around such an end, the traffic therefore counts only if
-// it was on the hot wire after its alternative had been cold for the settling time.
-class BacklogFilter {
+// Counts the link-windows, and applies the rule of kLastingPeriods to each wire's sequence of them.
+class BalanceTally {
  public:
-  explicit BacklogFilter(const Evidence& evidence) : evidence_(evidence) {}
+  BalanceTally(const Evidence& evidence, size_t window_count, Verdict& verdict,
+               BalanceFigures& figures)
+      : evidence_(evidence), is_judged_(window_count), verdict_(verdict), figures_(figures) {}
 
-  // `first_bin` starts a steady window, so the settling time before it exists and has no fault.
-  // It must not decrease from call to call.
-  bool IsUnsettled(uint32_t first_bin, const SampledTraffic& traffic) {
-    if (traffic.bin_mask == 0) return false;
-    if (!HasEndingFlow(first_bin) || HasOfferedLoad(first_bin, traffic.source)) return false;
-    finders_.erase(finders_.begin(), finders_.lower_bound(first_bin));
-    for (uint32_t index = 0; index < kWindowBinCount; ++index) {
-      if ((traffic.bin_mask >> index & 1) != 0 &&
-          GetFinder(first_bin + index).HasColdPath(traffic)) {
-        return false;
-      }
+  // Each wire's results must come in ascending order of window.
+  void AddHotWire(WireIndex wire, const LinkWindowResult& result) {
+    ++figures_.loaded_count;
+    if (result.finding < Finding::kExcusedByFault) {
+      if (result.is_loaded_by_fallback) ++figures_.fallback_window_count;
+      if (result.finding == Finding::kBalanced) CountJudged(result.window);
+      return;
     }
-    return true;
+    ++figures_.violation_count_without_excuses;
+    Streak& streak = streaks_[wire];
+    if (streak.end_window != result.window) streak = {};
+    streak.end_window = result.window + 1;
+    ++streak.window_count;
+    if (result.finding == Finding::kExcusedByStep) streak.excused.push_back(result);
+    if (streak.window_count >= kLastingWindowCount) {
+      for (const LinkWindowResult& excused : streak.excused) AddViolation(wire, excused);
+      streak.excused.clear();
+    }
+    if (result.finding == Finding::kViolation) AddViolation(wire, result);
+  }
+
+  void MarkJudged(uint32_t window) {
+    if (!is_judged_[window]) ++figures_.steady_window_count;
+    is_judged_[window] = true;
   }
 
  private:
-  static constexpr uint32_t kSettlingBinCount = kSettlingPeriods / kBinPeriods;
+  // Consecutive windows in which a wire breaks the rule.
+  struct Streak {
+    uint32_t end_window = 0;
+    size_t window_count = 0;
+    // Those that a step excuses so far.
+    std::vector<LinkWindowResult> excused;
+  };
 
-  static bool HasNonzeroBin(const std::vector<uint64_t>& series, size_t first_bin, size_t end_bin) {
-    for (size_t bin = first_bin; bin < std::min(end_bin, series.size()); ++bin) {
-      if (series[bin] > 0) return true;
-    }
-    return false;
-  }
-  [[nodiscard]] bool HasOfferedLoad(size_t first_bin, RackId rack) const {
-    return HasNonzeroBin(evidence_.hosts.offered_bytes[rack], first_bin,
-                         first_bin + kWindowBinCount);
-  }
-  [[nodiscard]] bool HasEndingFlow(size_t first_bin) const {
-    return HasNonzeroBin(evidence_.hosts.ending_flows, first_bin - kSettlingBinCount,
-                         first_bin + kWindowBinCount);
+  void CountJudged(uint32_t window) {
+    ++figures_.judged_count;
+    MarkJudged(window);
   }
 
-  ColdPathFinder& GetFinder(uint32_t end_bin) {
-    const uint32_t first_bin = end_bin - kSettlingBinCount;
-    return finders_.try_emplace(end_bin, evidence_, first_bin, kSettlingPeriods).first->second;
+  void AddViolation(WireIndex wire, const LinkWindowResult& result) {
+    CountJudged(result.window);
+    verdict_.violations.Add([&] {
+      const Topology& topology = evidence_.topology;
+      return fmt::format(
+          "{} averaged {:.0f}% in the {} periods from {:.3f} s, while its traffic from {} to {} "
+          "had an equally short path with every link under {:.0f}%{}",
+          FormatWire(topology, wire), 100 * result.utilization, kWindowPeriods,
+          ToSeconds(result.window * evidence_.bin_width()),
+          topology.switches[result.traffic.source].name,
+          topology.switches[result.traffic.destination].name, 100 * kColdUtilization,
+          result.finding == Finding::kExcusedByStep
+              ? fmt::format("; it broke the rule for {} periods in a row", kLastingPeriods)
+              : "");
+    });
   }
 
   const Evidence& evidence_;
-  // Each covers the settling time that ends at its key. Building one visits every wire.
-  std::map<uint32_t, ColdPathFinder> finders_;
+  std::vector<bool> is_judged_;  // Indexed by window.
+  std::map<WireIndex, Streak> streaks_;
+  Verdict& verdict_;
+  BalanceFigures& figures_;
 };
 
-void CheckHotWindow(const Evidence& evidence, const HotWindow& window, ColdPathFinder& finder,
-                    BacklogFilter& backlog, Violations& violations, BalanceFigures& figures) {
-  bool is_loaded_by_fallback = false;
-  for (const SampledTraffic& traffic : window.traffic) {
-    if (!finder.HasColdPath(traffic) || backlog.IsUnsettled(window.first_bin, traffic)) continue;
-    if (traffic.is_hashed || window.fallback_share >= kFallbackShare) {
-      is_loaded_by_fallback = true;
-      continue;
-    }
-    violations.Add([&] {
-      const Topology& topology = evidence.topology;
-      return fmt::format(
-          "{} averaged {:.0f}% in the {} periods from {:.3f} s, while its traffic from {} to {} "
-          "had an equally short path with every link under {:.0f}%",
-          FormatWire(topology, window.wire), 100 * finder.GetUtilization(window.wire),
-          kWindowPeriods, ToSeconds(window.first_bin * kBinPeriods * evidence.probe_period()),
-          topology.switches[traffic.source].name, topology.switches[traffic.destination].name,
-          100 * kColdUtilization);
-    });
-    return;
+void JudgeWindows(const Evidence& evidence, Verdict& verdict, BalanceFigures& figures) {
+  const size_t window_count =
+      std::max<int64_t>(evidence.fabric.duration / evidence.bin_width() - kWindowBinCount + 1, 0);
+  std::vector<std::vector<const HotWindow*>> hot_windows(window_count);
+  for (const HotWindow& hot : evidence.fabric.hot_windows) {
+    if (hot.first_bin < window_count) hot_windows[hot.first_bin].push_back(&hot);
   }
-  if (is_loaded_by_fallback) ++figures.fallback_window_count;
+  BalanceContext context{evidence, LoadSteps(evidence, window_count), ListDisturbances(evidence),
+                         UsablePaths(evidence, {})};
+  BalanceTally tally(evidence, window_count, verdict, figures);
+  for (uint32_t window = 0; window < window_count; ++window) {
+    WindowJudge judge(context, window);
+    std::vector<bool> is_hot(2 * evidence.topology.links.size());
+    for (const HotWindow* hot : hot_windows[window]) {
+      // The collector compared the bytes with the rate at the window's end.
+      is_hot[hot->wire] = judge.GetUtilization(hot->wire) > kHotUtilization;
+      if (is_hot[hot->wire]) tally.AddHotWire(hot->wire, judge.JudgeHotWire(*hot));
+    }
+    const uint64_t judged_count = figures.judged_count;
+    for (size_t rack = 0; rack < evidence.topology.addresses.rack_count(); ++rack) {
+      judge.CountOtherUplinks(rack, is_hot, figures);
+    }
+    if (figures.judged_count > judged_count) tally.MarkJudged(window);
+  }
 }
 
 }  // namespace
@@ -260,35 +297,23 @@ Verdict JudgeBalance(const Evidence& evidence, BalanceFigures& figures) {
     verdict.detail = "paths need every machine's result; merge them with suvi report";
     return verdict;
   }
-  const WindowSchedule schedule(evidence);
-  std::map<uint32_t, std::vector<const HotWindow*>> windows_by_bin;
-  for (const HotWindow& window : evidence.fabric.hot_windows) {
-    if (schedule.IsSteady(window.first_bin)) windows_by_bin[window.first_bin].push_back(&window);
-  }
-  BacklogFilter backlog(evidence);
-  for (const auto& [first_bin, windows] : windows_by_bin) {
-    ColdPathFinder finder(evidence, first_bin, kWindowPeriods);
-    for (const HotWindow* window : windows) {
-      CheckHotWindow(evidence, *window, finder, backlog, verdict.violations, figures);
-    }
-  }
-
-  figures.steady_window_count = schedule.CountLoadedSteadyWindows();
   // A tree has no alternative paths, and a run without samples no traffic between racks.
-  const bool has_choice = evidence.topology.links.size() >= evidence.topology.switches.size() &&
-                          evidence.fabric.sample_count > 0;
-  verdict.Decide(has_choice && figures.steady_window_count > 0);
-  if (verdict.outcome == Outcome::kNotExercised) {
-    verdict.detail =
-        has_choice ? fmt::format("no load that could fill a link was steady for over {} periods",
-                                 kSettlingPeriods + kWindowPeriods)
-                   : "no traffic had a choice of paths";
+  if (evidence.topology.links.size() < evidence.topology.switches.size() ||
+      evidence.fabric.sample_count == 0) {
+    verdict.detail = "no traffic had a choice of paths";
+    return verdict;
+  }
+  JudgeWindows(evidence, verdict, figures);
+  verdict.Decide(figures.GetJudgedShare() >= kMinJudgedShare);
+  if (figures.loaded_count == 0) {
+    verdict.detail = fmt::format("no load could fill a link for {} periods", kWindowPeriods);
     return verdict;
   }
   verdict.detail = fmt::format(
-      "{} steady windows; {} times a link was over {:.0f}% with an alternative path under {:.0f}%",
-      figures.steady_window_count, verdict.violations.count, 100 * kHotUtilization,
-      100 * kColdUtilization);
+      "{} of {} loaded link-windows judged; {} times a link was over {:.0f}% with an alternative "
+      "path under {:.0f}% ({} with no excuse applied)",
+      figures.judged_count, figures.loaded_count, verdict.violations.count, 100 * kHotUtilization,
+      100 * kColdUtilization, figures.violation_count_without_excuses);
   if (figures.fallback_window_count > 0) {
     verdict.detail +=
         fmt::format(", and {} times through flows in fallback", figures.fallback_window_count);

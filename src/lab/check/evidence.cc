@@ -123,7 +123,7 @@ void MergeHosts(HostEvidence& hosts, const HostEvidence& other) {
     AddSeries(hosts.offered_bytes[rack], other.offered_bytes[rack]);
   }
   AddSeries(hosts.received_bytes, other.received_bytes);
-  AddSeries(hosts.ending_flows, other.ending_flows);
+  Append(hosts.pair_loads, other.pair_loads);
 }
 
 }  // namespace

@@ -25,6 +25,11 @@ inline constexpr int kWindowBinCount = kWindowPeriods / kBinPeriods;
 inline constexpr double kHotUtilization = 0.9;
 inline constexpr double kColdUtilization = 0.5;
 
+struct Interval {
+  Duration begin{};
+  Duration end{};
+};
+
 // A number of violations, and descriptions of the first few.
 struct Violations {
   static constexpr size_t kMaxExampleCount = 10;
@@ -74,12 +79,12 @@ struct FailoverRecord {
 };
 
 struct SampledTraffic {
+  bool operator==(const SampledTraffic&) const = default;
+
   RackId source = 0;
   RackId destination = 0;
   // A switch in fallback placed its flow, on this wire or upstream.
   bool is_hashed = false;
-  // Bit N is set if it was sampled in bin N of the window; zero if that is unknown.
-  uint16_t bin_mask = 0;
 };
 
 // A wire that averaged over 90% in the balance window that starts at bin `first_bin`.
@@ -200,9 +205,8 @@ struct HostEvidence {
   std::vector<std::vector<uint64_t>> offered_bytes;
   // The same for all racks together.
   std::vector<uint64_t> received_bytes;
-  // For each bin, the completed flows that are between their last send and their completion. The
-  // fabric's buffers hide when in that time a flow's load ends.
-  std::vector<uint64_t> ending_flows;
+  // The offered bytes that leave their rack, in the same bins.
+  std::vector<PairLoad> pair_loads;
 };
 
 // Returns the delay above which a wake-up counts as late. Shapers and windows absorb shorter ones.
@@ -224,6 +228,7 @@ struct Evidence {
     return fabric.switches.size() == topology.switches.size();
   }
   [[nodiscard]] Duration probe_period() const { return topology.settings.probe_period.value(); }
+  [[nodiscard]] Duration bin_width() const { return kBinPeriods * probe_period(); }
 
   RunInfo info;
   Topology topology;

@@ -41,9 +41,10 @@ SUVI_FIELDS(FabricEvidence, duration, active_duration, switches, faults, unplann
             fallback_comparison_count, longest_restart_fallback, fallback_violations, link_load,
             hot_windows, totals, losses)
 SUVI_FIELDS(PacketTotals, sent, received, reordered, duplicated, corrupted, foreign)
+SUVI_FIELDS(PairLoad, source, destination, first_bin, offered_bytes)
 SUVI_FIELDS(PortFailure, time, host)
 SUVI_FIELDS(HostEvidence, packets, port_failures, order_violations, flow_count, excused_flow_count,
-            longest_delivery_gap, lateness, offered_bytes, received_bytes, ending_flows)
+            longest_delivery_gap, lateness, offered_bytes, received_bytes, pair_loads)
 SUVI_FIELDS(RunInfo, is_simulated, run_id)
 SUVI_FIELDS(Evidence, info, fabric, hosts)
 SUVI_FIELDS(JobResult, name, flow_count, completed_count, start, finish, lower_bound)
@@ -73,7 +74,7 @@ Json Encode(const Value& value) {
     return value.Get();
   } else if constexpr (std::is_same_v<Value, SampledTraffic>) {
     // A loaded fabric has millions of these, so they carry no field names.
-    return std::tie(value.source, value.destination, value.is_hashed, value.bin_mask);
+    return std::tie(value.source, value.destination, value.is_hashed);
   } else if constexpr (std::is_enum_v<Value>) {
     return GetName(value);
   } else if constexpr (std::ranges::range<Value>) {
@@ -98,7 +99,6 @@ void Decode(const Json& json, Value& value) {
     value.Set(json.get<uint64_t>());
   } else if constexpr (std::is_same_v<Value, SampledTraffic>) {
     value = {json.at(0), json.at(1), json.at(2)};
-    if (json.size() > 3) json[3].get_to(value.bin_mask);
   } else if constexpr (std::is_enum_v<Value>) {
     value = ParseEnum<Value>(json.get<std::string>(), "name");
   } else if constexpr (std::ranges::range<Value>) {
@@ -138,6 +138,8 @@ bool IsConsistent(const Evidence& evidence) {
          (fabric.link_load.bin_periods == 1 || fabric.link_load.bin_periods == kBinPeriods) &&
          fabric.link_load.bytes.size() == wire_count &&
          evidence.hosts.offered_bytes.size() == rack_count &&
+         are_below(evidence.hosts.pair_loads, &PairLoad::source, rack_count) &&
+         are_below(evidence.hosts.pair_loads, &PairLoad::destination, rack_count) &&
          are_below(fabric.switches, std::identity(), switch_count) &&
          are_below(fabric.drains, &DrainChange::wire, wire_count) &&
          are_below(fabric.failovers, &FailoverRecord::wire, wire_count) &&
@@ -145,6 +147,21 @@ bool IsConsistent(const Evidence& evidence) {
          are_below(fabric.losses, &LossRecord::rack, rack_count) &&
          std::ranges::all_of(fabric.faults, is_valid_fault) &&
          std::ranges::all_of(fabric.hot_windows, is_valid_window);
+}
+
+// Evidence without `pair_loads` does not say where a rack's load went, so each other rack gets an
+// equal part.
+void EstimatePairLoads(HostEvidence& hosts) {
+  const size_t rack_count = hosts.offered_bytes.size();
+  for (size_t source = 0; rack_count > 1 && source < rack_count; ++source) {
+    PairLoad load{.source = static_cast<RackId>(source),
+                  .offered_bytes = hosts.offered_bytes[source]};
+    if (load.offered_bytes.empty()) continue;
+    for (uint64_t& bytes : load.offered_bytes) bytes /= rack_count - 1;
+    for (load.destination = 0; load.destination < rack_count; ++load.destination) {
+      if (load.destination != source) hosts.pair_loads.push_back(load);
+    }
+  }
 }
 
 }  // namespace
@@ -169,6 +186,7 @@ RunResult ParseEvidenceJson(std::string_view text) {
     Decode(json, result.evidence);
     FabricEvidence& fabric = result.evidence.fabric;
     if (!json.at("fabric").contains("active_duration")) fabric.active_duration = fabric.duration;
+    if (!json.at("hosts").contains("pair_loads")) EstimatePairLoads(result.evidence.hosts);
     Decode(json.at("jobs"), result.jobs);
   } catch (const Json::exception& error) {
     throw InputError(error.what());

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <numeric>
 
 #include "core/config/values.h"
 #include "lab/check/outage_log.h"
@@ -79,21 +78,6 @@ void SumLoad(const Topology& topology, const HostRecords& records, HostEvidence&
   }
 }
 
-std::vector<uint64_t> CountEndingFlows(const Topology& topology, const HostRecords& records) {
-  const Duration width = kBinPeriods * topology.settings.probe_period.value();
-  std::vector<int64_t> changes;
-  for (const SenderRecord& sender : records.senders) {
-    if (sender.state != FlowState::kCompleted) continue;
-    const size_t end_bin = sender.finish / width + 1;
-    changes.resize(std::max(changes.size(), end_bin + 1));
-    ++changes[std::clamp(sender.last_send, Duration::zero(), sender.finish) / width];
-    --changes[end_bin];
-  }
-  std::vector<uint64_t> counts(changes.size());
-  std::partial_sum(changes.begin(), changes.end(), counts.begin());
-  return counts;
-}
-
 }  // namespace
 
 std::vector<bool> ListCoveredSwitches(const Topology& topology, const FabricEvidence& fabric) {
@@ -117,7 +101,7 @@ HostEvidence CollectHostEvidence(const Topology& topology, const FlowTable& flow
     });
   }
   SumLoad(topology, records, evidence);
-  evidence.ending_flows = CountEndingFlows(topology, records);
+  evidence.pair_loads = records.pair_loads;
   return evidence;
 }
 

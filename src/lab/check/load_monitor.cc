@@ -12,16 +12,10 @@ constexpr size_t kMaxFineCellCount = 2'000'000;
 // One source and destination with a cold path makes a violation, so a few of them are enough.
 constexpr size_t kMaxHotTrafficCount = 24;
 
-void AddTraffic(const SampledTraffic& traffic, uint32_t bin, std::vector<SampledTraffic>& list) {
-  auto entry = std::ranges::find_if(list, [&](const SampledTraffic& other) {
-    return other.source == traffic.source && other.destination == traffic.destination &&
-           other.is_hashed == traffic.is_hashed;
-  });
-  if (entry == list.end()) {
-    if (list.size() == kMaxHotTrafficCount) return;
-    entry = list.insert(list.end(), traffic);
+void AddTraffic(const SampledTraffic& traffic, std::vector<SampledTraffic>& list) {
+  if (list.size() < kMaxHotTrafficCount && std::ranges::find(list, traffic) == list.end()) {
+    list.push_back(traffic);
   }
-  entry->bin_mask |= 1U << bin;
 }
 
 }  // namespace
@@ -95,7 +89,7 @@ void LoadMonitor::CloseWindow(uint32_t first_bin) {
       if (sample.bin >= first_bin + kWindowBinCount) continue;
       ++sample_count;
       if (sample.traffic.is_hashed) ++window.fallback_share;
-      AddTraffic(sample.traffic, sample.bin - first_bin, window.traffic);
+      AddTraffic(sample.traffic, window.traffic);
     }
     if (sample_count == 0) continue;
     window.fallback_share /= sample_count;

@@ -8,11 +8,6 @@
 
 namespace suvi {
 
-struct Interval {
-  Duration begin{};
-  Duration end{};
-};
-
 class OutageLog {
  public:
   // Both arguments must outlive the log.

@@ -98,8 +98,13 @@ void AddPromises(const RunResult& result, Json& summary) {
       {"median_periods", ToSeconds(failover.median) / period_s},
       {"max_periods", ToSeconds(failover.longest) / period_s},
       {"longest_delivery_gap_s", ToSeconds(evidence.hosts.longest_delivery_gap)}};
-  summary["balance"] = {{"steady_windows", result.verdicts.balance.steady_window_count},
-                        {"fallback_link_windows", result.verdicts.balance.fallback_window_count}};
+  const BalanceFigures& balance = result.verdicts.balance;
+  summary["balance"] = {{"steady_windows", balance.steady_window_count},
+                        {"fallback_link_windows", balance.fallback_window_count},
+                        {"loaded_link_windows", balance.loaded_count},
+                        {"judged_link_windows", balance.judged_count},
+                        {"judged_share", balance.GetJudgedShare()},
+                        {"violations_without_excuses", balance.violation_count_without_excuses}};
 }
 
 // Compares the bytes that hosts received with those they offered, until the last offer.

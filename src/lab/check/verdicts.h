@@ -1,6 +1,7 @@
 // The five promises. docs/results.md states how each is judged.
 #pragma once
 
+#include <algorithm>
 #include <array>
 
 #include "lab/check/evidence.h"
@@ -37,9 +38,20 @@ struct FailoverFigures {
   Duration longest{};
 };
 
+// A link-window is one wire in one window. It is loaded if the wire is over 90%, or leaves a ToR
+// whose rack offers other racks that much.
 struct BalanceFigures {
+  [[nodiscard]] double GetJudgedShare() const {
+    return static_cast<double>(judged_count) / static_cast<double>(std::max(loaded_count, 1UL));
+  }
+
+  uint64_t loaded_count = 0;
+  // The loaded link-windows that no excuse covers, and the windows that have one.
+  uint64_t judged_count = 0;
   uint64_t steady_window_count = 0;
-  // Windows of single wires that break the rule through flows in fallback.
+  // Link-windows that break the rule, whether or not a step or a fault excuses them.
+  uint64_t violation_count_without_excuses = 0;
+  // Link-windows that break the rule through flows in fallback.
   uint64_t fallback_window_count = 0;
 };
 

@@ -73,6 +73,15 @@ struct LoadBin {
   Duration longest_delivery_gap{};
 };
 
+// The part of LoadBin::offered_bytes that one rack addresses to one other rack.
+struct PairLoad {
+  RackId source = 0;
+  RackId destination = 0;
+  // `offered_bytes` starts at this bin. The bins outside it are zero.
+  uint32_t first_bin = 0;
+  std::vector<uint64_t> offered_bytes;
+};
+
 // Sums over all hosts and flows.
 struct PacketTotals {
   // `sent` and `received` include notices, so that they compare with the switches' counters.
@@ -103,6 +112,8 @@ struct HostRecords {
   Duration bin_width{};
   // Indexed by RackId, then by time / bin_width. All racks have the same number of bins.
   std::vector<std::vector<LoadBin>> rack_load;
+  // One entry for each pair of racks with any load.
+  std::vector<PairLoad> pair_loads;
 
   // How late the hosts' threads woke up. Empty in the simulator.
   DurationHistogram lateness;

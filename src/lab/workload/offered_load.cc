@@ -1,13 +1,17 @@
 #include "lab/workload/offered_load.h"
 
+#include <algorithm>
 #include <cmath>
+#include <map>
+#include <numeric>
+#include <utility>
 
 #include "lab/workload/load_meter.h"
 
 namespace suvi {
 namespace {
 
-// The bytes that one host's flows make available in each bin.
+// The bytes that one host's flows to one rack make available in each bin.
 class ArrivalCurve {
  public:
   ArrivalCurve(size_t bin_count, Duration bin_width)
@@ -21,18 +25,10 @@ class ArrivalCurve {
     AddRateStep(first + length, -byte_count / length);
   }
 
-  // Adds what a link of `link_rate` carries in each bin to `output`.
-  void AddDepartures(Rate link_rate, std::vector<LoadBin>& output) const {
-    const double capacity = link_rate.bytes_per_second() * bin_seconds_;
-    double rate = 0;
-    double backlog = 0;
-    for (size_t index = 0; index < output.size(); ++index) {
-      rate += bins_[index].rate_step;
-      backlog += rate + bins_[index].correction;
-      const double departed = std::clamp(std::round(backlog), 0.0, capacity);
-      output[index].offered_bytes += static_cast<uint64_t>(departed);
-      backlog -= departed;
-    }
+  // Must be called for each `index` in ascending order.
+  double TakeArrivals(size_t index) {
+    rate_ += bins_[index].rate_step;
+    return rate_ + bins_[index].correction;
   }
 
  private:
@@ -54,6 +50,7 @@ class ArrivalCurve {
 
   std::vector<Bin> bins_;
   double bin_seconds_;
+  double rate_ = 0;
 };
 
 // A flow whose bursts are more than a bin apart is added burst by burst, and any other as a fluid.
@@ -78,24 +75,86 @@ void AddFlow(const Flow& flow, Duration start, Rate link_rate, const HostRecords
   }
 }
 
+// Returns the most bytes that one backlog sends when all share `capacity` round-robin.
+double ComputeFairShare(std::vector<double> backlogs, double capacity) {
+  if (std::reduce(backlogs.begin(), backlogs.end()) <= capacity) return capacity;
+  std::ranges::sort(backlogs);
+  for (size_t index = 0; index < backlogs.size(); ++index) {
+    const double share = capacity / static_cast<double>(backlogs.size() - index);
+    if (backlogs[index] >= share) return share;
+    capacity -= backlogs[index];
+  }
+  return backlogs.back();
+}
+
+// Keyed by the destination rack, and indexed by bin.
+using DestinationLoads = std::map<RackId, std::vector<uint64_t>>;
+
+// Adds what a host link that carries `capacity` bytes in each bin sends of `curves`.
+void AddDepartures(std::map<RackId, ArrivalCurve>& curves, double capacity, size_t bin_count,
+                   DestinationLoads& loads) {
+  struct Queue {
+    ArrivalCurve& curve;
+    std::vector<uint64_t>& departures;
+  };
+  std::vector<Queue> queues;
+  for (auto& [destination, curve] : curves) {
+    queues.push_back({curve, loads.try_emplace(destination, bin_count).first->second});
+  }
+  std::vector<double> backlogs(queues.size());
+  for (size_t bin = 0; bin < bin_count; ++bin) {
+    for (size_t index = 0; index < queues.size(); ++index) {
+      backlogs[index] += queues[index].curve.TakeArrivals(bin);
+    }
+    const double share = ComputeFairShare(backlogs, capacity);
+    for (size_t index = 0; index < queues.size(); ++index) {
+      const double departed = std::clamp(std::round(backlogs[index]), 0.0, share);
+      queues[index].departures[bin] += static_cast<uint64_t>(departed);
+      backlogs[index] -= departed;
+    }
+  }
+}
+
+void RecordLoads(RackId source, const DestinationLoads& loads, HostRecords& records) {
+  for (const auto& [destination, bytes] : loads) {
+    for (size_t bin = 0; bin < bytes.size(); ++bin) {
+      records.rack_load[source][bin].offered_bytes += bytes[bin];
+    }
+    const auto first = std::ranges::find_if(bytes, std::identity());
+    if (destination == source || first == bytes.end()) continue;
+    const auto end = std::find_if(bytes.rbegin(), bytes.rend(), std::identity()).base();
+    records.pair_loads.push_back(
+        {source, destination, static_cast<uint32_t>(first - bytes.begin()), {first, end}});
+  }
+}
+
 }  // namespace
 
 void ComputeOfferedLoad(const Topology& topology, const FlowTable& flows, HostRecords& records) {
-  std::vector<std::vector<FlowIndex>> host_flows(topology.addresses.host_count());
+  const std::vector<RackId> racks = ListHostRacks(topology);
+  std::vector<std::vector<FlowIndex>> host_flows(racks.size());
   for (FlowIndex flow = 0; flow < flows.size(); ++flow) {
     if (records.senders[flow].scheduled_start != kNoTime) {
       host_flows[flows[flow].source].push_back(flow);
     }
   }
-  for (HostIndex host = 0; host < host_flows.size(); ++host) {
-    if (host_flows[host].empty()) continue;
-    std::vector<LoadBin>& bins = records.rack_load[GetHostLocation(topology, host).rack];
+  DestinationLoads loads;
+  for (HostIndex host = 0; host < racks.size(); ++host) {
+    const size_t bin_count = records.rack_load[racks[host]].size();
     const Rate link_rate = GetHostLinkRate(topology, host);
-    ArrivalCurve curve(bins.size(), records.bin_width);
+    std::map<RackId, ArrivalCurve> curves;
     for (const FlowIndex flow : host_flows[host]) {
-      AddFlow(flows[flow], records.senders[flow].scheduled_start, link_rate, records, curve);
+      const auto curve =
+          curves.try_emplace(racks[flows[flow].destination], bin_count, records.bin_width).first;
+      AddFlow(flows[flow], records.senders[flow].scheduled_start, link_rate, records,
+              curve->second);
     }
-    curve.AddDepartures(link_rate, bins);
+    if (!curves.empty()) {
+      AddDepartures(curves, link_rate.GetBytesIn(records.bin_width), bin_count, loads);
+    }
+    if (host + 1 == racks.size() || racks[host + 1] != racks[host]) {
+      RecordLoads(racks[host], std::exchange(loads, {}), records);
+    }
   }
 }
 

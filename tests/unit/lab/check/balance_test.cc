@@ -17,7 +17,7 @@ uint64_t GetPeriodBytes(double link_share) {
 void LoadPlanes(ScriptedRun& run, int period_count, double first_share, double second_share,
                 std::optional<FallbackReason> fallback = std::nullopt) {
   run.Advance(period_count, [&] {
-    run.Offer(0, GetPeriodBytes(first_share + second_share));
+    run.Offer("tor-0-0", "tor-1-0", GetPeriodBytes(first_share + second_share));
     run.Send({"tor-0-0"}, "agg-0-0", "tor-1-0", GetPeriodBytes(first_share),
              [&](HeaderSample& sample) { sample.fallback = fallback; });
     run.Send({"tor-0-0", "agg-0-0", "spine-0-0"}, "agg-1-0", "tor-1-0",
@@ -44,12 +44,12 @@ TEST_F(BalanceTest, FailsOnHotLinkBesideColdPath) {
 }
 
 TEST_F(BalanceTest, PassesBelowNinetyPercent) {
-  LoadPlanes(run, 160, 0.89, 0.1);
+  LoadPlanes(run, 300, 0.89, 0.1);
   EXPECT_THAT(Judge(), Passes());
 }
 
 TEST_F(BalanceTest, PassesIfOneLinkOfTheOtherPathIsWarm) {
-  LoadPlanes(run, 160, 1, 0.51);
+  LoadPlanes(run, 300, 1, 0.51);
   EXPECT_THAT(Judge(), Passes());
 }
 
@@ -65,24 +65,30 @@ TEST_F(BalanceTest, LightLoadIsNotExercised) {
 
 TEST_F(BalanceTest, DeadAndLossyPathsAreNoAlternative) {
   run.Inject("set-loss", "agg-1-1:tor-1-0", "0.3");
-  LoadPlanes(run, 200, 1, 0);
+  LoadPlanes(run, 300, 1, 0);
   run.Inject("set-loss", "agg-1-1:tor-1-0", "0");
   run.Inject("kill", "agg-1-1");
-  LoadPlanes(run, 200, 1, 0);
+  LoadPlanes(run, 300, 1, 0);
+  const Verdicts verdicts = run.Finish().verdicts;
+  EXPECT_THAT(verdicts[Promise::kBalance], Passes());
+  EXPECT_EQ(verdicts.balance.violation_count_without_excuses, 0);
+}
+
+TEST_F(BalanceTest, DrainedLinkIsNoAlternative) {
+  run.GetControl("agg-1-1", "tor-1-0").is_drained.Set(true);
+  LoadPlanes(run, 300, 1, 0);
   EXPECT_THAT(Judge(), Passes());
+}
+
+TEST_F(BalanceTest, DrainedOrLossyLinkOfAnotherRackExcusesNothing) {
+  run.GetControl("agg-1-1", "tor-1-1").is_drained.Set(true);
+  run.Inject("set-loss", "agg-0-1:tor-0-1", "0.3");
+  LoadPlanes(run, 160, 1, 0);
+  EXPECT_THAT(Judge(), FailsWith("tor-0-0:agg-0-0 averaged 100%"));
 }
 
 TEST_F(BalanceTest, LossyPathThatStaysUpIsAnAlternative) {
   run.Inject("set-loss", "agg-1-1:tor-1-0", "0.25");
-  LoadPlanes(run, 200, 1, 0);
-  EXPECT_THAT(Judge(), FailsWith("tor-0-0:agg-0-0 averaged 100%"));
-}
-
-TEST_F(BalanceTest, LossOnEveryLinkExcusesNothing) {
-  const Topology topology = MakeTestTopology();
-  for (size_t link = 0; link < topology.links.size(); ++link) {
-    run.Inject("set-loss", FormatWire(topology, 2 * link), "0.3");
-  }
   LoadPlanes(run, 200, 1, 0);
   EXPECT_THAT(Judge(), FailsWith("tor-0-0:agg-0-0 averaged 100%"));
 }
@@ -93,11 +99,31 @@ TEST_F(BalanceTest, UtilizationFollowsRateChange) {
   EXPECT_THAT(Judge(), FailsWith("averaged 96%"));
 }
 
-TEST_F(BalanceTest, FaultSuspendsCheckForFiftyPeriods) {
+TEST_F(BalanceTest, FaultOnThePathsSuspendsCheckForFiftyPeriods) {
+  LoadPlanes(run, 100, 1, 0);
+  run.Inject("restart", "spine-1-0");
+  LoadPlanes(run, 160, 1, 0);
+  const Verdicts verdicts = run.Finish().verdicts;
+  // Two wires, in the windows from 0, 150 and 160 periods, of 17.
+  EXPECT_EQ(verdicts[Promise::kBalance].violations.count, 2 * 3);
+  EXPECT_EQ(verdicts.balance.violation_count_without_excuses, 2 * 17);
+}
+
+TEST_F(BalanceTest, FaultsOffThePathsExcuseNothing) {
   LoadPlanes(run, 100, 1, 0);
   run.Inject("restart", "tor-1-1");
+  run.Inject("cut", "tor-0-1:agg-0-0");
+  LoadPlanes(run, 60, 1, 0);
+  EXPECT_THAT(Judge(), FailsWith("from 0.500 s"));
+}
+
+TEST_F(BalanceTest, UnplannedPauseExcusesOnlyThePathsThroughItsSwitch) {
   LoadPlanes(run, 160, 1, 0);
-  EXPECT_THAT(Judge().violations.examples, testing::SizeIs(2));
+  Evidence evidence = run.Finish().evidence;
+  evidence.fabric.unplanned_pauses = {{run.GetId("tor-0-1"), 100 * kPeriod, 110 * kPeriod}};
+  EXPECT_THAT(JudgePromises(evidence)[Promise::kBalance], FailsWith("from 0.500 s"));
+  evidence.fabric.unplanned_pauses[0].switch_id = run.GetId("agg-0-1");
+  EXPECT_THAT(JudgePromises(evidence)[Promise::kBalance], IsNotExercised());
 }
 
 TEST_F(BalanceTest, LoadStepSuspendsCheckForFiftyPeriods) {
@@ -108,6 +134,87 @@ TEST_F(BalanceTest, LoadStepSuspendsCheckForFiftyPeriods) {
       testing::AllOf(testing::SizeIs(2), testing::Each(testing::HasSubstr("from 1.600 s"))));
 }
 
+TEST_F(BalanceTest, PassNeedsHalfOfTheLoadedLinkWindowsJudged) {
+  // The start excuses the first 5 windows. The load outlasts the run, so its end is no step.
+  LoadPlanes(run, 200, 0.6, 0.6);
+  Evidence evidence = run.Finish().evidence;
+  evidence.hosts.pair_loads[0].offered_bytes.resize(100, GetPeriodBytes(1.2) * kBinPeriods);
+  evidence.fabric.duration = 190 * kPeriod;
+  Verdicts verdicts = JudgePromises(evidence);
+  EXPECT_THAT(verdicts[Promise::kBalance], Passes());
+  EXPECT_EQ(verdicts.balance.GetJudgedShare(), 0.5);
+  evidence.fabric.duration = 180 * kPeriod;
+  EXPECT_THAT(JudgePromises(evidence)[Promise::kBalance], IsNotExercised());
+}
+
+// tor-0-0 fills one plane toward tor-0-1, in its own pod, while the load of other pairs rises.
+class LoadStepTest : public BalanceTest {
+ protected:
+  Verdicts RunStep(int period_count, const std::vector<std::string_view>& sources,
+                   std::string_view destination, double link_share) {
+    run.Advance(period_count, [&, period = 0]() mutable {
+      run.Offer("tor-0-0", "tor-0-1", GetPeriodBytes(1));
+      run.Send({"tor-0-0"}, "agg-0-0", "tor-0-1", GetPeriodBytes(1));
+      const double share = period++ >= 110 ? link_share : 0;
+      for (const std::string_view source : sources) {
+        run.Offer(source, destination, GetPeriodBytes(share));
+      }
+    });
+    // The load of tor-0-0 outlasts the run, so its end is no step.
+    run.records.pair_loads[0].offered_bytes.resize(100, GetPeriodBytes(1) * kBinPeriods);
+    return run.Finish().verdicts;
+  }
+};
+
+TEST_F(LoadStepTest, StepOnTheAlternativeExcuses) {
+  const Verdicts verdicts = RunStep(190, {"tor-1-0"}, "tor-0-1", 0.2);
+  EXPECT_THAT(verdicts[Promise::kBalance], IsNotExercised());
+  EXPECT_EQ(verdicts.balance.violation_count_without_excuses, 10);
+}
+
+TEST_F(LoadStepTest, SmallChangesThatAddUpAtOneRackAreAStep) {
+  EXPECT_THAT(RunStep(190, {"tor-1-0", "tor-1-1"}, "tor-0-1", 0.07)[Promise::kBalance],
+              IsNotExercised());
+}
+
+TEST_F(LoadStepTest, ChangeOfUnderTenPercentExcusesNothing) {
+  EXPECT_THAT(RunStep(190, {"tor-1-0"}, "tor-0-1", 0.09)[Promise::kBalance],
+              FailsWith("from 0.500 s"));
+}
+
+TEST_F(LoadStepTest, StepInAnotherPodExcusesNothing) {
+  EXPECT_THAT(RunStep(190, {"tor-1-0"}, "tor-1-1", 1)[Promise::kBalance],
+              FailsWith("from 0.500 s"));
+}
+
+TEST_F(LoadStepTest, StepInTheOppositeDirectionExcusesNothing) {
+  EXPECT_THAT(RunStep(190, {"tor-0-1"}, "tor-0-0", 0.5)[Promise::kBalance],
+              FailsWith("from 0.500 s"));
+}
+
+TEST_F(BalanceTest, FaultOffThePathsExcusesOnlyIfItMovesLoadOntoThem) {
+  for (const double link_share : {0.09, 0.2}) {
+    ScriptedRun other;
+    other.Start();
+    const auto load_fabric = [&] {
+      other.Offer("tor-0-0", "tor-0-1", GetPeriodBytes(1));
+      other.Send({"tor-0-0"}, "agg-0-0", "tor-0-1", GetPeriodBytes(1));
+      other.Offer("tor-1-0", "tor-0-1", GetPeriodBytes(link_share));
+    };
+    other.Advance(100, load_fabric);
+    other.Inject("kill", "spine-1-0");
+    other.Advance(90, load_fabric);
+    EXPECT_EQ(other.Finish().verdicts[Promise::kBalance].outcome,
+              link_share < 0.1 ? Outcome::kFail : Outcome::kNotExercised);
+  }
+}
+
+TEST_F(LoadStepTest, NoStepExcusesTwoHundredPeriodsInARow) {
+  const Verdict verdict = RunStep(200, {"tor-1-0"}, "tor-0-1", 0.2)[Promise::kBalance];
+  EXPECT_THAT(verdict, FailsWith("200 periods in a row"));
+  EXPECT_EQ(verdict.violations.count, 11);
+}
+
 TEST_F(BalanceTest, JudgesAPlateauThatFollowsSeveralSteps) {
   LoadPlanes(run, 200, 0.9, 0.9);
   LoadPlanes(run, 40, 0.1, 0.1);
@@ -116,85 +223,20 @@ TEST_F(BalanceTest, JudgesAPlateauThatFollowsSeveralSteps) {
 }
 
 TEST_F(BalanceTest, LinksLoadedByFallbackAreReportedApart) {
-  LoadPlanes(run, 160, 1, 0, FallbackReason::kTableFull);
+  LoadPlanes(run, 300, 1, 0, FallbackReason::kTableFull);
   const Verdicts verdicts = run.Finish().verdicts;
   EXPECT_THAT(verdicts[Promise::kBalance], Passes());
-  EXPECT_EQ(verdicts.balance.fallback_window_count, 2);
+  EXPECT_EQ(verdicts.balance.fallback_window_count, 2 * 21);
 }
 
-// tor-0-1 fills agg-0-0:tor-0-0 alone if need be, since its other uplink is cut. tor-1-0 has a
-// choice.
-class BacklogTest : public BalanceTest {
- protected:
-  BacklogTest() { run.Inject("cut", "tor-0-1:agg-0-1"); }
-
-  // The shares are of the link rate, and of tor-1-0's traffic to tor-0-0.
-  void LoadDownlinks(int period_count, double hot_plane_share, double other_plane_share) {
-    run.Advance(period_count, [&] {
-      run.Offer(run.GetId("tor-1-0"), offered_bytes);
-      run.Send({"tor-0-1", "agg-0-0"}, "tor-0-0", "tor-0-0", GetPeriodBytes(1 - hot_plane_share));
-      if (hot_plane_share > 0) {
-        run.Send({"tor-1-0", "agg-1-0", "spine-0-0", "agg-0-0"}, "tor-0-0", "tor-0-0",
-                 GetPeriodBytes(hot_plane_share));
-      }
-      run.Send({"tor-1-0", "agg-1-1", "spine-1-0", "agg-0-1"}, "tor-0-0", "tor-0-0",
-               GetPeriodBytes(other_plane_share));
-    });
-  }
-
-  // The other plane becomes idle, and tor-1-0 stays on the full one for `period_count` periods.
-  void LeaveFullPlaneAfter(int period_count) {
-    LoadDownlinks(200, 0.1, 1);
-    if (completes_flow) run.AddCompletedFlow({.size_bytes = 1, .source = 4, .destination = 0});
-    LoadDownlinks(period_count, 0.1, 0);
-    LoadDownlinks(150, 0, 0.1);
-  }
-
-  // By tor-1-0 in each period. Without any, its traffic is a backlog.
-  uint64_t offered_bytes = 0;
-  // A flow's end is why the other plane becomes idle.
-  bool completes_flow = true;
-};
-
-// The other plane averages under 50% over 50 periods from its 26th idle period on.
-TEST_F(BacklogTest, PassesIfItLeavesTheHotLinkBeforeItsAlternativeHasSettled) {
-  LeaveFullPlaneAfter(30);
-  EXPECT_THAT(Judge(), Passes());
-}
-
-TEST_F(BacklogTest, FailsIfItStaysOnTheHotLinkAfterItsAlternativeHasSettled) {
-  LeaveFullPlaneAfter(31);
-  EXPECT_THAT(Judge(), FailsWith("agg-0-0:tor-0-0 averaged 100%"));
-}
-
-TEST_F(BacklogTest, FailsInEveryWindowBesideAPathThatIsAlwaysCold) {
-  LoadDownlinks(200, 0.1, 0.49);
-  EXPECT_EQ(Judge().violations.count, 6);
-}
-
-TEST_F(BacklogTest, RackThatOffersAnyLoadGetsNoSettlingTime) {
-  offered_bytes = 1;
-  LeaveFullPlaneAfter(1);
-  EXPECT_THAT(Judge(), FailsWith("agg-0-0:tor-0-0 averaged 100%"));
-}
-
-TEST_F(BacklogTest, GetsNoSettlingTimeUnlessAFlowEnds) {
-  completes_flow = false;
-  LeaveFullPlaneAfter(1);
-  EXPECT_THAT(Judge(), FailsWith("agg-0-0:tor-0-0 averaged 100%"));
-}
-
-TEST_F(BacklogTest, EvidenceWithoutBinMasksGetsNoSettlingTime) {
-  LeaveFullPlaneAfter(1);
+TEST_F(BalanceTest, EvidenceWithoutPairLoadsTakesItsStepsFromTheRacks) {
+  LoadPlanes(run, 100, 0.2, 0);
+  LoadPlanes(run, 170, 1, 0);
   auto json = nlohmann::json::parse(FormatEvidenceJson(run.Finish()));
-  const auto judge_json = [&] {
-    return JudgePromises(ParseEvidenceJson(json.dump()).evidence)[Promise::kBalance];
-  };
-  EXPECT_THAT(judge_json(), Passes());
-  for (nlohmann::json& window : json["fabric"]["hot_windows"]) {
-    for (nlohmann::json& traffic : window["traffic"]) traffic.erase(3);
-  }
-  EXPECT_THAT(judge_json(), FailsWith("agg-0-0:tor-0-0 averaged 100%"));
+  json["hosts"].erase("pair_loads");
+  EXPECT_THAT(
+      JudgePromises(ParseEvidenceJson(json.dump()).evidence)[Promise::kBalance].violations.examples,
+      testing::AllOf(testing::SizeIs(2), testing::Each(testing::HasSubstr("from 1.600 s"))));
 }
 
 TEST(BalanceMergeTest, NeedsAllMachines) {
@@ -203,7 +245,10 @@ TEST(BalanceMergeTest, NeedsAllMachines) {
     ScriptedRun run;
     run.Start({}, [&](SwitchId id) { return id % 2 == machine; });
     LoadPlanes(run, 160, 1, 0);
-    if (machine == 1) run.records.rack_load.clear();
+    if (machine == 1) {
+      run.records.rack_load.clear();
+      run.records.pair_loads.clear();
+    }
     parts.push_back(run.Finish());
     EXPECT_THAT(parts.back().verdicts[Promise::kBalance], IsNotExercised());
   }

@@ -53,6 +53,9 @@ class ScriptedRun {
   [[nodiscard]] SwitchCounters& GetCounters(std::string_view name) const {
     return states_[GetId(name)]->counters();
   }
+  [[nodiscard]] WireControl& GetControl(std::string_view from, std::string_view to) const {
+    return GetControl(GetId(from), GetId(to));
+  }
   [[nodiscard]] TimePoint now() const { return kStartTime + period_count_ * kPeriod; }
 
   // Starts to collect, on the machine that has the switches for which `is_local` holds.
@@ -144,11 +147,19 @@ class ScriptedRun {
     GetTorCounters(flow.destination).delivered.Add(-1);
   }
 
-  // Records that `rack` offers `byte_count` bytes in this period.
-  void Offer(RackId rack, uint64_t byte_count) {
+  // Records that rack `source` offers rack `destination` `byte_count` bytes in this period.
+  void Offer(std::string_view source, std::string_view destination, uint64_t byte_count) {
     const size_t bin = period_count_ / kBinPeriods;
     for (std::vector<LoadBin>& bins : records.rack_load) bins.resize(bin + 1);
-    records.rack_load[rack][bin].offered_bytes += byte_count;
+    records.rack_load[GetId(source)][bin].offered_bytes += byte_count;
+    auto load = std::ranges::find_if(records.pair_loads, [&](const PairLoad& other) {
+      return other.source == GetId(source) && other.destination == GetId(destination);
+    });
+    if (load == records.pair_loads.end()) {
+      load = records.pair_loads.insert(load, {GetId(source), GetId(destination)});
+    }
+    load->offered_bytes.resize(bin + 1);
+    load->offered_bytes[bin] += byte_count;
   }
 
   RunResult Finish() {

@@ -117,7 +117,7 @@ TEST_F(SummaryTest, EvidenceSurvivesItsFile) {
   run.LosePacket(run.AddCompletedFlow(MakeOneSecondFlow(0, 4)), LossReason::kHoldTimeout);
   run.Inject("cut", "tor-0-0:agg-0-0");
   run.Advance(120, [&] {
-    run.Offer(0, 10'000);
+    run.Offer("tor-0-0", "tor-1-0", 10'000);
     run.Send({"tor-0-0"}, "agg-0-0", "tor-1-0", 10'000);
   });
   const RunResult written = run.Finish();

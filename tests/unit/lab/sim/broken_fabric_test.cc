@@ -91,6 +91,18 @@ TEST_F(BrokenFabricTest, BalanceFailsOnStaticHashing) {
   EXPECT_THAT(Run().verdicts[Promise::kBalance], FailsWith("equally short path"));
 }
 
+TEST_F(BrokenFabricTest, BurstsWithinAnotherRackDoNotExcuseStaticHashing) {
+  flows = {};
+  // The flow ends before 200 periods, so only the scope of the steps decides.
+  flows.AddFlow({.size_bytes = 1'700'000, .source = 0, .destination = 2});
+  for (const int period : {30, 90, 150}) {
+    flows.AddFlow(
+        {.start = period * kPeriod, .size_bytes = 200'000, .source = 4, .destination = 5});
+  }
+  actual.settings.policy = PolicyKind::kEcmp;
+  EXPECT_THAT(Run().verdicts[Promise::kBalance], FailsWith("equally short path"));
+}
+
 TEST_F(BrokenFabricTest, UnannouncedKillIsUnplannedPauseAndExcusesNoLoss) {
   for (const std::string_view target : {"spine-0-0", "tor-1-0"}) {
     SimulatedFabric fabric(promised, {}, 1);

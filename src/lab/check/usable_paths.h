@@ -1,0 +1,43 @@
+// The paths that traffic could use throughout an interval, by the fault log.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "lab/check/fabric_state.h"
+
+namespace suvi {
+
+// A wire is usable unless, at some time in the interval, its link is dead or drained or loses over
+// 25% of its datagrams.
+class UsablePaths {
+ public:
+  // `evidence` must outlive the object. An empty `interval` has no faults.
+  UsablePaths(const Evidence& evidence, Interval interval);
+
+  // Returns the bytes that `wire` could carry in the interval, at the rates that it had.
+  [[nodiscard]] double GetCapacity(WireIndex wire) const { return capacities_[wire / 2]; }
+  // Returns each switch's hop count from `source` over usable wires.
+  const std::vector<uint8_t>& GetDistances(RackId source);
+  // The same over the usable wires that `is_allowed` accepts.
+  template <typename Predicate>
+  [[nodiscard]] std::vector<uint8_t> ComputeDistances(RackId source, Predicate is_allowed) const {
+    return intact_.ComputeDistances(
+        source, [&](WireIndex wire) { return is_usable_[wire / 2] && is_allowed(wire); });
+  }
+  // Sets `is_marked` for each wire on a shortest path from `source` to one of `destinations`.
+  void MarkShortestPaths(RackId source, std::span<const RackId> destinations,
+                         std::vector<bool>& is_marked);
+
+ private:
+  void RemoveFailedLinks(const FabricState& state);
+
+  FabricState intact_;
+  // Indexed like Topology::links.
+  std::vector<bool> is_usable_;
+  std::vector<double> capacities_;
+  // Indexed by the source; empty until needed.
+  std::vector<std::vector<uint8_t>> distances_;
+};
+
+}  // namespace suvi
