@@ -1,6 +1,7 @@
 #pragma once
 
 #include <stdexcept>
+#include <string>
 
 namespace suvi {
 
@@ -15,6 +16,9 @@ class OperationError : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
 };
+
+// Writes "warning: <message>" to standard error.
+void PrintWarning(const std::string& message);
 
 // Throws std::system_error for errno, with `operation` as its context, if `result` is negative.
 // Returns `result` otherwise.

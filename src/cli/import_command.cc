@@ -26,16 +26,23 @@ class ImportCommand : public Command {
                       "Instead, the time for which such a flow fills its host link")
         ->needs(topology)
         ->excludes(size);
+    const auto parse_unit = [](std::string_view text) { return ParseEnum<TimeUnit>(text, "unit"); };
+    AddParsedOption(app, "--time-unit", options_.time_unit, parse_unit,
+                    "Of htsim's start times (default: ps; its Ultra Ethernet fork reads us)")
+        ->type_name("ps|ns|us|ms|s");
   }
 
   ExitStatus Run() override {
+    if (options_.time_unit && format_ != ImportFormat::kHtsim) {
+      throw InputError("--time-unit applies only to --format htsim; other formats use seconds");
+    }
     if (!topology_path_.empty())
       options_.topology = &topology_.emplace(LoadTopology(topology_path_));
     const std::string text = ReadTextFile(path_);
     const ImportResult result = format_ == ImportFormat::kHtsim
                                     ? ImportHtsim(text, path_.string(), options_)
                                     : ImportNs3(text, path_.string(), format_, options_);
-    for (const std::string& warning : result.warnings) fmt::print(stderr, "warning: {}\n", warning);
+    for (const std::string& warning : result.warnings) PrintWarning(warning);
     WriteFlowFile(result.flows, std::cout);
     return ExitStatus::kSuccess;
   }

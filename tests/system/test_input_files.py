@@ -62,3 +62,22 @@ def test_documented_topologies_are_valid():
     assert examples
     for example in examples:
         validate_text(example)
+
+
+@pytest.mark.parametrize("text, names", [
+    ("flow_id,start_s,src_host,dst_host,size_bytes,bandwidth_bps,depends_on\n1,0,0,1,9,8,7\n",
+     '"bandwidth_bps", "depends_on"'),
+    ("at_s,action,target,duration_s\n1,pause,spine-0-0,2\n", '"duration_s"'),
+    ("at_s,action,target,,\n1,pause,spine-0-0,,2\n", '"(unnamed column 5)"'),
+])
+def test_one_warning_names_the_ignored_columns(text, names):
+    [warning] = validate_text(text).stderr.splitlines()
+    assert warning.startswith("warning: /dev/stdin:1: ") and f" {names}; " in warning
+
+
+def test_import_needs_the_unit_of_start_times_that_would_merge():
+    matrix = "Nodes 2\nConnections 2\n0->1 start 25 size 9\n1->0 start 70 size 9\n"
+    arguments = ["import", "/dev/stdin", "--format=htsim"]
+    assert "--time-unit us" in run_suvi(*arguments, input=matrix, expected_status=2).stderr
+    rows = run_suvi(*arguments, "--time-unit=us", input=matrix).stdout.splitlines()[1:]
+    assert [float(row.split(",")[1]) for row in rows] == [25e-6, 70e-6]

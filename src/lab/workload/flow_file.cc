@@ -179,7 +179,9 @@ FlowTable ParseFlowFile(std::string_view text, std::string_view file_name,
                    fmt::format("the row count exceeds the limit of {}", kMaxFlowCount));
   }
   FlowFileParser parser(std::string(file_name), topology, EstimateRowCount(text));
-  ParseCsv(text, file_name, flow_file::kColumns, [&](const CsvRow& row) { parser.AddRow(row); });
+  const auto warning = ParseCsv(text, file_name, flow_file::kColumns,
+                                [&](const CsvRow& row) { parser.AddRow(row); });
+  if (warning) PrintWarning(*warning);
   return parser.Finish();
 }
 

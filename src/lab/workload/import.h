@@ -13,6 +13,11 @@ template <>
 inline constexpr auto kEnumNames<ImportFormat> = std::to_array<std::string_view>({"htsim", "hpcc",
                                                                                   "conweave"});
 
+enum class TimeUnit : uint8_t { kPicosecond, kNanosecond, kMicrosecond, kMillisecond, kSecond };
+template <>
+inline constexpr auto kEnumNames<TimeUnit> = std::to_array<std::string_view>({"ps", "ns", "us",
+                                                                              "ms", "s"});
+
 struct ImportOptions {
   // If set, hosts are checked against it.
   const Topology* topology = nullptr;
@@ -20,6 +25,8 @@ struct ImportOptions {
   // needs `topology`.
   std::optional<uint64_t> unlimited_size_bytes;
   std::optional<Duration> unlimited_duration;
+  // Of htsim's `start`. If empty, it is picoseconds, unless that makes the times implausible.
+  std::optional<TimeUnit> time_unit;
 };
 
 struct ImportResult {

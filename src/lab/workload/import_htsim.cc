@@ -1,10 +1,11 @@
 // htsim's connection matrices:
 //
 //   Nodes N / Connections N / Triggers N / Failures N
-//   SRC->DST [id N] (start PICOSECONDS | trigger ID) size BYTES [send_done_trigger ID] ...
+//   SRC->DST [id N] (start TIME | trigger ID) size BYTES [send_done_trigger ID] ...
 //   trigger id ID (oneshot | multishot | barrier count N)
 //
-// A flow that waits for a trigger gets the flows that signal it as its dependencies.
+// A flow that waits for a trigger gets the flows that signal it as its dependencies. TIME is in
+// picoseconds for htsim and in microseconds for its Ultra Ethernet fork, and no file says which.
 #include <cmath>
 #include <map>
 #include <utility>
@@ -30,6 +31,11 @@ inline constexpr auto kEnumNames<TriggerKind> =
     std::to_array<std::string_view>({"oneshot", "multishot", "barrier"});
 
 namespace {
+
+// The limit of a flow file.
+constexpr Duration kMaxStart = std::chrono::days(10);
+// About one packet's time at the rates that htsim simulates.
+constexpr Duration kMinPlausibleLastStart = std::chrono::microseconds(1);
 
 struct Trigger {
   // 0 until it is declared.
@@ -90,6 +96,7 @@ class HtsimParser {
                      fmt::format("the header declares {} {}, but the file has {}", count.declared,
                                  name, count.found));
     }
+    CheckTimeUnit();
     for (const auto& [id, trigger] : triggers_) {
       if (!trigger.waiters.empty()) ResolveTrigger(id, trigger);
     }
@@ -129,7 +136,7 @@ class HtsimParser {
     connection.flow.destination = ParseInteger(tokens[0].substr(arrow + 2), 0, UINT32_MAX);
     std::optional<uint64_t> size_bytes;
     std::optional<uint64_t> trigger;
-    std::optional<Duration> start;
+    std::optional<double> start;
     for (size_t position = 1; position < tokens.size(); ++position) {
       const std::string key = NormalizeName(tokens[position]);
       if (key == "addon") continue;
@@ -138,7 +145,7 @@ class HtsimParser {
       if (key == "id") {
         connection.id = ParseId(value);
       } else if (key == "start" && !trigger) {
-        start = Duration(std::llround(std::min(ParseNumber(value), 8e19) / 1000));
+        start = ParseNumber(value);
       } else if (key == "trigger" && !trigger) {
         trigger = ParseId(value);
       } else if (key == "size") {
@@ -154,10 +161,46 @@ class HtsimParser {
       throw InputError("a connection needs `size`, and `start` or `trigger`");
     }
     if (trigger) triggers_[*trigger].waiters.push_back(index);
-    connection.flow.start = trigger ? Duration::zero() : *start;
+    if (!trigger) {
+      connection.flow.start = ConvertTime(*start);
+      start_lines_.emplace(*start, line);
+    }
     connection.flow.size_bytes = *size_bytes != 0 ? *size_bytes : GetUnlimitedSize(connection.flow);
     ValidateFlow(connection.flow, options_.topology);
     connections_.push_back(std::move(connection));
+  }
+
+  [[nodiscard]] Duration ConvertTime(double time) const {
+    const TimeUnit unit = options_.time_unit.value_or(TimeUnit::kPicosecond);
+    const double nanoseconds = time * std::pow(1000.0, static_cast<int>(unit)) / 1000;
+    if (nanoseconds > ToSeconds(kMaxStart) * 1e9) {
+      throw InputError(
+          fmt::format("start {} is over 10 days in --time-unit {}", time, GetName(unit)));
+    }
+    return Duration(std::llround(nanoseconds));
+  }
+
+  void CheckTimeUnit() {
+    constexpr std::string_view kRemedy =
+        "give --time-unit us if the file is for the Ultra Ethernet fork of htsim, or else "
+        "--time-unit ps";
+    const auto merged = std::ranges::adjacent_find(
+        start_lines_, {}, [&](const auto& entry) { return ConvertTime(entry.first); });
+    const auto [last_start, last_line] = *start_lines_.rbegin();
+    const bool is_unit_doubtful =
+        !options_.time_unit && last_start > 0 && ConvertTime(last_start) < kMinPlausibleLastStart;
+    if (merged != start_lines_.end()) {
+      const auto [start, line] = *std::next(merged);
+      const std::string cause = fmt::format(
+          "start {} and start {} are the same nanosecond in --time-unit {}", merged->first, start,
+          GetName(options_.time_unit.value_or(TimeUnit::kPicosecond)));
+      if (is_unit_doubtful) ThrowFileError(file_name_, line, fmt::format("{}; {}", cause, kRemedy));
+      result_.warnings.push_back(fmt::format("{}:{}: {}", file_name_, line, cause));
+    } else if (is_unit_doubtful) {
+      result_.warnings.push_back(
+          fmt::format("{}:{}: read as picoseconds, every start is within 1 us; {}", file_name_,
+                      last_line, kRemedy));
+    }
   }
 
   [[nodiscard]] uint64_t GetUnlimitedSize(const Flow& flow) const {
@@ -255,6 +298,8 @@ class HtsimParser {
       {"connections", {}}, {"triggers", {}}, {"failures", {}}};
   std::vector<Connection> connections_;
   std::map<uint64_t, Trigger> triggers_;
+  // The first line of each distinct value of `start`. The start of the run is one of them.
+  std::map<double, size_t> start_lines_ = {{0, 1}};
   bool is_in_body_ = false;
   bool has_multishot_warning_ = false;
 };

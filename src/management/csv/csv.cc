@@ -46,6 +46,13 @@ std::string GetColumnKey(std::string_view name) {
   return key;
 }
 
+std::string JoinColumnNames(std::span<const CsvColumn> columns) {
+  std::vector<std::string_view> names;
+  names.reserve(columns.size());
+  for (const CsvColumn& column : columns) names.push_back(column.name);
+  return fmt::to_string(fmt::join(names, ","));
+}
+
 struct Header {
   char delimiter = ',';
   size_t line = 0;
@@ -113,9 +120,10 @@ void CheckHeader(const Header& header, std::span<const CsvColumn> columns) {
   }
 }
 
-// Arranges the splitter's row in `fields`, by column. Returns false if the row is empty.
-bool ArrangeFields(const RowSplitter& splitter, const Header& header,
-                   std::span<const CsvColumn> columns, std::span<std::string_view> fields) {
+// Arranges the splitter's row in `fields`, by column. Returns false if the row is empty. Gives an
+// unnamed column a name once it has a value, so that it is reported as ignored.
+bool ArrangeFields(const RowSplitter& splitter, Header& header, std::span<const CsvColumn> columns,
+                   std::span<std::string_view> fields) {
   std::fill(fields.begin(), fields.end(), std::string_view());
   bool has_value = false;
   for (size_t index = 0; index < splitter.field_count(); ++index) {
@@ -127,7 +135,11 @@ bool ArrangeFields(const RowSplitter& splitter, const Header& header,
                                    splitter.field_count(), header.columns.size()));
     }
     if (field.front() == '\'' && StartsLikeFormula(field.substr(1))) field.remove_prefix(1);
-    if (const std::optional<size_t> column = header.columns[index]) fields[*column] = field;
+    if (const std::optional<size_t> column = header.columns[index]) {
+      fields[*column] = field;
+    } else if (header.names[index].empty()) {
+      header.names[index] = fmt::format("(unnamed column {})", index + 1);
+    }
   }
   for (size_t column = 0; has_value && column < columns.size(); ++column) {
     if (columns[column].is_required && fields[column].empty()) {
@@ -135,6 +147,21 @@ bool ArrangeFields(const RowSplitter& splitter, const Header& header,
     }
   }
   return has_value;
+}
+
+std::optional<std::string> DescribeIgnoredColumns(const Header& header,
+                                                  std::span<const CsvColumn> columns,
+                                                  std::string_view file_name) {
+  std::vector<std::string> ignored;
+  for (size_t field = 0; field < header.names.size(); ++field) {
+    if (!header.columns[field] && !header.names[field].empty()) {
+      ignored.push_back(Quote(header.names[field]));
+    }
+  }
+  if (ignored.empty()) return std::nullopt;
+  return fmt::format("{}:{}: ignored the unknown column{} {}; the known columns are {}", file_name,
+                     header.line, ignored.size() == 1 ? "" : "s", fmt::join(ignored, ", "),
+                     JoinColumnNames(columns));
 }
 
 // A spreadsheet's error values, such as #N/A and #DIV/0!, also start with '#'.
@@ -182,14 +209,12 @@ Rate CsvRow::GetRate(size_t column) const {
                     [](std::string_view text) { return ParseRate(text, UnitRule::kOptional); });
 }
 
-void ParseCsv(std::string_view text, std::string_view file_name, std::span<const CsvColumn> columns,
-              const std::function<void(const CsvRow&)>& visit) {
-  const std::optional<Header> header = FindHeader(text, columns);
+std::optional<std::string> ParseCsv(std::string_view text, std::string_view file_name,
+                                    std::span<const CsvColumn> columns,
+                                    const std::function<void(const CsvRow&)>& visit) {
+  std::optional<Header> header = FindHeader(text, columns);
   if (!header) {
-    std::vector<std::string_view> names;
-    names.reserve(columns.size());
-    for (const CsvColumn& column : columns) names.push_back(column.name);
-    ThrowFileError(file_name, 1, fmt::format("expected the header row {}", fmt::join(names, ",")));
+    ThrowFileError(file_name, 1, "expected the header row " + JoinColumnNames(columns));
   }
   // If the first column holds free text, a leading '#' is data.
   const bool has_comments = header->columns[0] && columns[*header->columns[0]].is_required;
@@ -221,6 +246,7 @@ void ParseCsv(std::string_view text, std::string_view file_name, std::span<const
   } catch (const InputError& error) {
     ThrowFileError(file_name, row_line, error.what());
   }
+  return DescribeIgnoredColumns(*header, columns, file_name);
 }
 
 bool HasCsvColumn(std::string_view text, std::string_view name) {

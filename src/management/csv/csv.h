@@ -4,6 +4,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -52,9 +53,11 @@ class CsvRow {
 
 // Calls `visit` for each data row of `text`. Every InputError, including one that `visit` throws,
 // gets the prefix "<file_name>:<line>: ". A column that `columns` lacks is ignored, unless its name
-// looks like a misspelling of an absent column.
-void ParseCsv(std::string_view text, std::string_view file_name, std::span<const CsvColumn> columns,
-              const std::function<void(const CsvRow&)>& visit);
+// looks like a misspelling of an absent column. Returns a warning that names the ignored columns,
+// if there are any.
+std::optional<std::string> ParseCsv(std::string_view text, std::string_view file_name,
+                                    std::span<const CsvColumn> columns,
+                                    const std::function<void(const CsvRow&)>& visit);
 
 // Whether one of the first rows of `text` is a header with the column `name`.
 bool HasCsvColumn(std::string_view text, std::string_view name);

@@ -55,13 +55,14 @@ Fault ParseFaultFields(FaultAction action, std::string_view target, std::string_
 std::vector<Fault> ParseFaultRows(std::string_view text, std::string_view file_name,
                                   const NameIndex* names) {
   std::vector<Fault> faults;
-  ParseCsv(text, file_name, kColumns, [&](const CsvRow& row) {
+  const auto warning = ParseCsv(text, file_name, kColumns, [&](const CsvRow& row) {
     const auto action = ParseEnum<FaultAction>(row.GetText(kAction), "action");
     faults.push_back(ParseFaultFields(action, row.GetText(kTarget),
                                       row.GetNumberText(kValue, action == FaultAction::kSetRate),
                                       names));
     faults.back().time = row.GetDuration(kTime);
   });
+  if (warning) PrintWarning(*warning);
   std::stable_sort(faults.begin(), faults.end(),
                    [](const Fault& left, const Fault& right) { return left.time < right.time; });
   return faults;

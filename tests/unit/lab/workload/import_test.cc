@@ -45,6 +45,25 @@ TEST(ImportHtsim, AnUnlimitedFlowNeedsASizeOrADuration) {
   EXPECT_NEAR(ImportHtsim(text, "a.cm", options).flows[0].GetFrameBytes(), 100e6 / 8, 42);
 }
 
+TEST(ImportHtsim, StartTimesNeverMergeSilently) {
+  const auto import = [](const std::string& first, const std::string& second,
+                         std::optional<TimeUnit> unit = {}) {
+    return ImportHtsim(
+        "Connections 2\n0->1 start " + first + " size 1\n0->1 start " + second + " size 1\n",
+        "a.cm", {.time_unit = unit});
+  };
+  EXPECT_THAT([&] { import("25", "70"); }, ThrowsInputError("--time-unit us"));
+  const ImportResult result = import("25", "70.5", TimeUnit::kMicrosecond);
+  EXPECT_EQ(FormatRows(result), "0,0.000025,0,1,1,,,,\n1,0.0000705,0,1,1,,,,\n");
+  EXPECT_THAT(result.warnings, ElementsAre());
+  EXPECT_THAT(import("25", "70", TimeUnit::kPicosecond).warnings,
+              ElementsAre(HasSubstr("a.cm:2: start 0 and start 25 are the same nanosecond")));
+  EXPECT_THAT(import("5000001", "5000002").warnings, ElementsAre(HasSubstr("--time-unit ps")));
+  EXPECT_THAT(import("1000", "2000").warnings, ElementsAre(HasSubstr("within 1 us")));
+  EXPECT_THAT(import("0", "0").warnings, ElementsAre());
+  EXPECT_THAT([&] { import("0", "1e6", TimeUnit::kSecond); }, ThrowsInputError("over 10 days"));
+}
+
 TEST(ImportHtsim, ErrorsNameTheLineAndTheCause) {
   const std::string row = "0->1 start 0 size 1\n";
   const std::vector<std::pair<std::string, std::string>> cases = {
