@@ -5,6 +5,7 @@
 
 #include "base/system_time.h"
 #include "cli/fabric_command.h"
+#include "cli/output_guard.h"
 #include "cli/stop_signals.h"
 #include "management/client/capture_client.h"
 #include "management/topology/name_index.h"
@@ -76,6 +77,7 @@ class CaptureCommand : public FabricCommand {
     if (output_path_ == "-" && isatty(STDOUT_FILENO) != 0) {
       throw InputError("standard output is a terminal; give --output FILE, or pipe to tshark -r -");
     }
+    RefuseToReplaceResult("--output", output_path_);
     const auto [id, point] = FindCapturePoint(fabric, target_);
     if (const SwitchState state = fabric.GetProcessStatus(id).state;
         state != SwitchState::kRunning) {

@@ -1,6 +1,7 @@
 #include "cli/command.h"
 #include "cli/experiment.h"
 #include "cli/options.h"
+#include "cli/output_guard.h"
 #include "lab/report/report.h"
 
 namespace suvi {
@@ -34,8 +35,10 @@ class CompareCommand : public Command {
     RunOptions options;
     options.faults = inputs_.ReadFaults(topology);
     for (const PolicyKind policy : policies) {
-      inputs_.PrepareOutputDirectory(output_directory_ / GetName(policy));
+      inputs_.PrepareOutputDirectory(output_directory_ / GetName(policy), topology_path_);
     }
+    const std::filesystem::path page_path = output_directory_ / "report.html";
+    RefuseToReplace("--output-dir", page_path, inputs_.ListPaths(topology_path_));
 
     StopSignals signals;
     std::vector<LabeledRun> runs;
@@ -48,7 +51,7 @@ class CompareCommand : public Command {
       runs.push_back({label, RunWithProgress(label, fabric.get(), flows, options, signals)});
       has_broken_promise |= runs.back().result.HasBrokenPromise();
     }
-    WriteHtmlReport(runs, output_directory_ / "report.html");
+    WriteHtmlReport(runs, page_path);
     fmt::print("{}", FormatComparison(runs));
     return has_broken_promise ? ExitStatus::kPromiseBroken : ExitStatus::kSuccess;
   }

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/errors.h"
+#include "cli/output_guard.h"
 #include "cli/progress.h"
 #include "lab/workload/flow_file.h"
 #include "management/topology/fault_file.h"
@@ -23,18 +24,14 @@ std::vector<Fault> ExperimentInputs::ReadFaults(const Topology& topology) const 
   return fault_path_.empty() ? std::vector<Fault>() : LoadFaults(fault_path_, topology);
 }
 
-void ExperimentInputs::PrepareOutputDirectory(const std::filesystem::path& output_directory) const {
+void ExperimentInputs::PrepareOutputDirectory(const std::filesystem::path& output_directory,
+                                              const std::filesystem::path& topology_path) const {
   const std::string operation = "cannot write to --output-dir " + output_directory.string();
   std::error_code error;
   std::filesystem::create_directories(output_directory, error);
   if (error) throw OperationError(fmt::format("{}: {}", operation, error.message()));
   CheckSystemCall(access(output_directory.c_str(), W_OK), operation.c_str());
-  if (std::filesystem::equivalent(flow_path_, output_directory / "flows.csv", error)) {
-    throw InputError(
-        fmt::format("the result file flows.csv would replace the flow file {}; choose another "
-                    "--output-dir",
-                    flow_path_.string()));
-  }
+  CheckResultDirectory(output_directory, ListPaths(topology_path));
 }
 
 Fabric StartWithProgress(const std::string& label, Topology topology, StartOptions options,

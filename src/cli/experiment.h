@@ -18,8 +18,13 @@ class ExperimentInputs {
   // Returns no faults without --faults.
   [[nodiscard]] std::vector<Fault> ReadFaults(const Topology& topology) const;
   // Creates `output_directory`, so that an unusable one fails before a run rather than after it.
-  // Throws InputError if a result file would replace the flow file.
-  void PrepareOutputDirectory(const std::filesystem::path& output_directory) const;
+  // Throws InputError if a result file would replace an input.
+  void PrepareOutputDirectory(const std::filesystem::path& output_directory,
+                              const std::filesystem::path& topology_path = {}) const;
+  [[nodiscard]] std::array<std::filesystem::path, 3> ListPaths(
+      const std::filesystem::path& topology_path) const {
+    return {flow_path_, fault_path_, topology_path};
+  }
 
  private:
   std::filesystem::path flow_path_;

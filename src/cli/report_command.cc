@@ -4,11 +4,20 @@
 
 #include "base/errors.h"
 #include "cli/command.h"
+#include "cli/output_guard.h"
 #include "lab/check/result_files.h"
 #include "lab/report/report.h"
 
 namespace suvi {
 namespace {
+
+void CheckOutput(std::string_view option, const std::filesystem::path& output,
+                 std::span<const std::filesystem::path> result_directories) {
+  RefuseToReplaceResult(option, output);
+  for (const std::filesystem::path& directory : result_directories) {
+    RefuseToReplace(option, output, ListResultFiles(directory));
+  }
+}
 
 class ReportCommand : public Command {
  public:
@@ -23,7 +32,15 @@ class ReportCommand : public Command {
   }
 
   ExitStatus Run() override {
-    const std::vector<LabeledRun> runs = ReadRuns(directories_);
+    const std::vector<std::filesystem::path> results = ListResultDirectories(directories_);
+    if (page_path_.empty()) page_path_ = directories_.front() / "report.html";
+    CheckOutput("--output", page_path_, results);
+    if (!summary_path_.empty()) {
+      CheckOutput("--summary", summary_path_, results);
+      RefuseToReplace("--summary", summary_path_, {&page_path_, 1});
+    }
+
+    const std::vector<LabeledRun> runs = ReadRuns(results);
     if (!summary_path_.empty()) {
       if (runs.size() > 1) {
         throw InputError(
@@ -33,7 +50,6 @@ class ReportCommand : public Command {
     }
     fmt::print("{}",
                runs.size() == 1 ? FormatRunResult(runs.front().result) : FormatComparison(runs));
-    if (page_path_.empty()) page_path_ = directories_.front() / "report.html";
     WriteHtmlReport(runs, page_path_);
     fmt::print("\nWrote {}\n", page_path_.string());
 

@@ -88,7 +88,7 @@ class SimulateCommand : public Command {
     const FlowTable flows = inputs_.ReadFlows(topology);
     const std::vector<Fault> faults = inputs_.ReadFaults(topology);
     const MachineModel model = machines_.BuildModel(topology);
-    inputs_.PrepareOutputDirectory(output_directory_);
+    inputs_.PrepareOutputDirectory(output_directory_, topology_path_);
 
     ProgressReporter progress("simulating");
     SimulatedFabric fabric(std::move(topology), MachineModel{}, seed_, job_count_);

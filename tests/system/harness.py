@@ -11,6 +11,7 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 SUVI = Path(os.environ.get("SUVI", REPOSITORY / "build/bin/suvi")).resolve()
+FIXTURES = REPOSITORY / "tests/fixtures/0.1.0"
 TIMEOUT_S = 120
 
 DEFAULT_SHAPE = {"pods": 2, "tors_per_pod": 2, "aggs_per_pod": 2, "spines_per_plane": 2,

@@ -4,10 +4,8 @@ import shutil
 
 import pytest
 
-from harness import REPOSITORY, run_suvi
+from harness import FIXTURES, run_suvi
 from test_tap_hosts import can_create_namespaces
-
-FIXTURES = REPOSITORY / "tests/fixtures/0.1.0"
 
 
 @pytest.mark.skipif(not can_create_namespaces(), reason="TAP ports need root")

@@ -4,9 +4,8 @@ import json
 
 import pytest
 
-from harness import REPOSITORY, run_suvi
+from harness import FIXTURES, run_suvi
 
-FIXTURES = REPOSITORY / "tests/fixtures/0.1.0"
 # `suvi report` derives these by the rules of the running release, so their values may change.
 REJUDGED_FIELDS = ("promises.", "promise_details.", "failover.", "balance.", "load.", "slowdown.",
                    "cpu_limited", "switches.whole_flowlet_share")

@@ -196,6 +196,11 @@ struct HostEvidence {
   Violations order_violations;
   // Flows whose source is covered: the rows of flows.csv. It is 0 in a file that lacks the field.
   uint64_t flow_count = 0;
+  // ComputeFlowResultDigest of those rows, and ComputeOfferEnd; 0 in a file that lacks the field.
+  uint64_t flow_digest = 0;
+  Duration offer_end{};
+  // One entry for each host that carried data.
+  std::vector<HostLoad> host_loads;
   // Flows that lost packets under a stated exception.
   uint64_t excused_flow_count = 0;
   Duration longest_delivery_gap{};
@@ -218,6 +223,8 @@ struct RunInfo {
   bool is_simulated = false;
   // Equal on all machines of one run, and different between runs.
   uint64_t run_id = 0;
+  // ComputeWorkloadDigest of the flow file; 0 in a file that lacks the field.
+  uint64_t workload_digest = 0;
 };
 
 struct Evidence {

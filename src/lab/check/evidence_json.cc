@@ -43,9 +43,12 @@ SUVI_FIELDS(FabricEvidence, duration, active_duration, switches, faults, unplann
 SUVI_FIELDS(PacketTotals, sent, received, reordered, duplicated, corrupted, foreign)
 SUVI_FIELDS(PairLoad, source, destination, first_bin, offered_bytes)
 SUVI_FIELDS(PortFailure, time, host)
-SUVI_FIELDS(HostEvidence, packets, port_failures, order_violations, flow_count, excused_flow_count,
-            longest_delivery_gap, lateness, offered_bytes, received_bytes, pair_loads)
-SUVI_FIELDS(RunInfo, is_simulated, run_id)
+SUVI_FIELDS(ByteSeries, bin_width, bytes)
+SUVI_FIELDS(HostLoad, host, sent, received)
+SUVI_FIELDS(HostEvidence, flow_digest, offer_end, host_loads, packets, port_failures,
+            order_violations, flow_count, excused_flow_count, longest_delivery_gap, lateness,
+            offered_bytes, received_bytes, pair_loads)
+SUVI_FIELDS(RunInfo, is_simulated, run_id, workload_digest)
 SUVI_FIELDS(Evidence, info, fabric, hosts)
 SUVI_FIELDS(JobResult, name, flow_count, completed_count, start, finish, lower_bound)
 
@@ -128,6 +131,14 @@ bool IsConsistent(const Evidence& evidence) {
              return entry.source < rack_count && entry.destination < rack_count;
            });
   };
+  const auto is_valid_load = [&](const HostLoad& load) {
+    const auto is_valid = [](const ByteSeries& series) {
+      return series.bin_width > Duration::zero() && series.bin_width < std::chrono::days(1) &&
+             series.bytes.size() <= ByteSeries::kMaxBinCount;
+    };
+    return load.host < topology.addresses.host_count() && is_valid(load.sent) &&
+           is_valid(load.received);
+  };
   const auto are_below = [](const auto& elements, auto projection, size_t limit) {
     return std::ranges::all_of(
         elements, [&](size_t index) { return index < limit; }, projection);
@@ -145,6 +156,7 @@ bool IsConsistent(const Evidence& evidence) {
          are_below(fabric.failovers, &FailoverRecord::wire, wire_count) &&
          are_below(fabric.failovers, &FailoverRecord::rack, rack_count) &&
          are_below(fabric.losses, &LossRecord::rack, rack_count) &&
+         std::ranges::all_of(evidence.hosts.host_loads, is_valid_load) &&
          std::ranges::all_of(fabric.faults, is_valid_fault) &&
          std::ranges::all_of(fabric.hot_windows, is_valid_window);
 }

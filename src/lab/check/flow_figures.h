@@ -23,6 +23,8 @@ struct FlowResult {
   // From its first send to its last: it had packets both before and after every instant between.
   Duration first_send = kNoTime;
   Duration last_send = kNoTime;
+  HostIndex source = 0;
+  HostIndex destination = 0;
 };
 
 // Of the completed flows.

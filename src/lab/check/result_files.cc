@@ -9,6 +9,7 @@
 
 #include "base/errors.h"
 #include "base/text_file.h"
+#include "lab/check/digests.h"
 #include "lab/check/evidence_json.h"
 #include "lab/check/summary.h"
 #include "management/csv/csv.h"
@@ -75,24 +76,54 @@ void WriteFlows(const RunResult& result, const FlowTable& flows, const HostRecor
     throw OperationError(fmt::format("cannot write {}: {}", path.string(), strerror(errno)));
 }
 
-std::vector<FlowResult> ReadFlows(const std::filesystem::path& path) {
-  enum Column : uint8_t { kSize, kIdeal, kStart, kFinish, kFirstSend, kLastSend };
-  constexpr auto kColumns = std::to_array<CsvColumn>({{"size_bytes", true},
+void ReadFlows(const std::filesystem::path& path, RunResult& result) {
+  enum Column : uint8_t {
+    kId,
+    kSource,
+    kDestination,
+    kSize,
+    kIdeal,
+    kStart,
+    kFinish,
+    kFirstSend,
+    kLastSend
+  };
+  constexpr auto kColumns = std::to_array<CsvColumn>({{"flow_id", true},
+                                                      {"src_host", true},
+                                                      {"dst_host", true},
+                                                      {"size_bytes", true},
                                                       {"ideal_fct_s", true},
                                                       {"start_s"},
                                                       {"finish_s"},
                                                       {"first_send_s"},
                                                       {"last_send_s"}});
-  std::vector<FlowResult> flows;
+  const size_t last_host = result.evidence.topology.addresses.host_count() - 1;
   ParseCsv(ReadTextFile(path, SIZE_MAX), path.string(), kColumns, [&](const CsvRow& row) {
     const auto get_time = [&](Column column) {
       return row.HasValue(column) ? row.GetDuration(column) : kNoTime;
     };
-    flows.push_back({static_cast<FlowIndex>(flows.size()), row.GetInteger(kSize), get_time(kStart),
-                     get_time(kFinish), get_time(kIdeal), get_time(kFirstSend),
-                     get_time(kLastSend)});
+    const auto get_host = [&](Column column) -> HostIndex {
+      return row.GetInteger(column, 0, last_host);
+    };
+    result.flows.push_back({static_cast<FlowIndex>(result.flows.size()), row.GetInteger(kSize),
+                            get_time(kStart), get_time(kFinish), get_time(kIdeal),
+                            get_time(kFirstSend), get_time(kLastSend), get_host(kSource),
+                            get_host(kDestination)});
+    result.flow_ids.append(row.GetText(kId)).push_back('\0');
   });
-  return flows;
+}
+
+// Evidence without a digest leaves the mean completion time in summary.json to compare with.
+bool AreFlowsOfRun(const RunResult& result, const std::filesystem::path& directory) {
+  if (const uint64_t digest = result.evidence.hosts.flow_digest; digest != 0) {
+    return digest == ComputeFlowResultDigest(result.flows);
+  }
+  const auto summary = nlohmann::json::parse(std::ifstream(directory / kSummaryFileName), nullptr,
+                                             /*allow_exceptions=*/false);
+  const nlohmann::json::json_pointer pointer("/fct_s/mean");
+  if (!summary.contains(pointer) || !summary[pointer].is_number()) return true;
+  const double mean_s = result.flow_figures.completion_seconds.mean;
+  return std::abs(summary[pointer].get<double>() - mean_s) <= 1e-9 * mean_s;
 }
 
 }  // namespace
@@ -100,9 +131,9 @@ std::vector<FlowResult> ReadFlows(const std::filesystem::path& path) {
 void WriteRunResult(const RunResult& result, const FlowTable& flows, const HostRecords& records,
                     const std::filesystem::path& output_directory) {
   std::filesystem::create_directories(output_directory);
-  WriteFlows(result, flows, records, output_directory / "flows.csv");
+  WriteFlows(result, flows, records, output_directory / kFlowsFileName);
   WriteTextFile(output_directory / kEvidenceFileName, FormatEvidenceJson(result));
-  WriteSummary(result, output_directory / "summary.json");
+  WriteSummary(result, output_directory / kSummaryFileName);
 }
 
 void WriteSummary(const RunResult& result, const std::filesystem::path& path) {
@@ -120,8 +151,8 @@ RunResult ReadRunResult(const std::filesystem::path& directory) {
   } catch (const InputError& error) {
     throw InputError(fmt::format("{}: {}", path.string(), error.what()));
   }
-  const std::filesystem::path flow_path = directory / "flows.csv";
-  result.flows = ReadFlows(flow_path);
+  const std::filesystem::path flow_path = directory / kFlowsFileName;
+  ReadFlows(flow_path, result);
   if (const uint64_t count = result.evidence.hosts.flow_count;
       count != 0 && count != result.flows.size()) {
     throw InputError(
@@ -130,6 +161,11 @@ RunResult ReadRunResult(const std::filesystem::path& directory) {
                     flow_path.string(), result.flows.size(), count));
   }
   result.Evaluate();
+  if (!AreFlowsOfRun(result, directory)) {
+    throw InputError(fmt::format(
+        "{} does not match the other files of {}; it was edited or belongs to another run",
+        flow_path.string(), directory.string()));
+  }
   return result;
 }
 

@@ -3,9 +3,11 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "lab/check/digests.h"
 #include "lab/check/host_evidence.h"
 #include "lab/check/ideal_time.h"
 #include "lab/check/job_bounds.h"
+#include "lab/check/load_figures.h"
 
 namespace suvi {
 
@@ -25,7 +27,11 @@ void JobResult::Merge(const JobResult& other) {
 }
 
 void RunResult::Merge(RunResult other) {
-  if (jobs.size() != other.jobs.size()) throw InputError("the results have different flow files");
+  if (jobs.size() != other.jobs.size() ||
+      evidence.info.workload_digest != other.evidence.info.workload_digest) {
+    throw InputError("the results have different flow files");
+  }
+  flow_ids += other.flow_ids;
   evidence.Merge(std::move(other.evidence));
   flows.insert(flows.end(), other.flows.begin(), other.flows.end());
   for (size_t job = 0; job < jobs.size(); ++job) jobs[job].Merge(other.jobs[job]);
@@ -58,9 +64,15 @@ RunResult EvaluateRun(const Topology& topology, const FlowTable& flows, const Ho
     }
     if (!is_local[racks[flow.source]]) continue;
     result.flows.push_back({index, flow.size_bytes, sender.scheduled_start, sender.finish,
-                            model.GetCompletionTime(flow), sender.first_send, sender.last_send});
+                            model.GetCompletionTime(flow), sender.first_send, sender.last_send,
+                            flow.source, flow.destination});
+    result.flow_ids.append(flows.GetId(index)).push_back('\0');
   }
+  evidence.info.workload_digest = ComputeWorkloadDigest(flows);
   evidence.hosts.flow_count = result.flows.size();
+  evidence.hosts.flow_digest = ComputeFlowResultDigest(result.flows);
+  evidence.hosts.offer_end = ComputeOfferEnd(topology, flows, records);
+  evidence.hosts.host_loads = records.host_loads;
   ComputeJobBounds(topology, flows, evidence.fabric.faults, result.jobs);
   result.Evaluate();
   return result;

@@ -32,6 +32,8 @@ struct RunResult {
   Verdicts verdicts;
   // The flows whose source the evidence covers.
   std::vector<FlowResult> flows;
+  // Their ids in the same order, each ended by a null character.
+  std::string flow_ids;
   FlowFigures flow_figures;
   std::vector<JobResult> jobs;
 };

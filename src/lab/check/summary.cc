@@ -9,6 +9,7 @@
 #include "core/config/settings_table.h"
 #include "core/config/values.h"
 #include "lab/check/host_evidence.h"
+#include "lab/check/load_figures.h"
 #include "management/topology/fault_file.h"
 
 namespace suvi {
@@ -107,24 +108,13 @@ void AddPromises(const RunResult& result, Json& summary) {
                         {"violations_without_excuses", balance.violation_count_without_excuses}};
 }
 
-// Compares the bytes that hosts received with those they offered, until the last offer.
 Json SummarizeLoad(const Evidence& evidence) {
-  std::vector<double> offered;
-  for (const std::vector<uint64_t>& series : evidence.hosts.offered_bytes) {
-    offered.resize(std::max(offered.size(), series.size()));
-    std::transform(series.begin(), series.end(), offered.begin(), offered.begin(), std::plus());
-  }
-  const std::vector<uint64_t>& received = evidence.hosts.received_bytes;
-  const auto received_end = received.begin() + std::min(std::ssize(received), std::ssize(offered));
-  const double offered_bytes = std::accumulate(offered.begin(), offered.end(), 0.0);
-  const double received_bytes = std::accumulate(received.begin(), received_end, 0.0);
-  const double bin_s = ToSeconds(kBinPeriods * evidence.probe_period());
-  const double duration_s = bin_s * static_cast<double>(offered.size());
-  return {{"offered_bps", Divide(8 * offered_bytes, duration_s)},
-          {"achieved_bps", Divide(8 * received_bytes, duration_s)},
-          {"achieved_share", Divide(received_bytes, offered_bytes)},
-          {"peak_offered_bps", offered.empty() ? 0 : 8 * std::ranges::max(offered) / bin_s},
-          {"peak_achieved_bps", received.empty() ? 0 : 8.0 * std::ranges::max(received) / bin_s}};
+  const LoadFigures load = ComputeLoadFigures(evidence);
+  return {{"offered_bps", load.offered_bps},
+          {"achieved_bps", load.achieved_bps},
+          {"achieved_share", Divide(load.achieved_bps, load.offered_bps)},
+          {"peak_offered_bps", load.peak_offered_bps},
+          {"peak_achieved_bps", load.peak_achieved_bps}};
 }
 
 void AddMachineLoad(const Evidence& evidence, Json& summary) {

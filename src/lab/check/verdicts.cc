@@ -109,7 +109,7 @@ Verdict JudgeFallback(const Evidence& evidence) {
                 table_full_count, restart_count,
                 ToSeconds(fabric.longest_restart_fallback) / ToSeconds(evidence.probe_period()),
                 fabric.fallback_comparison_count)
-          : "no packet met a restarted switch or a full flowlet table";
+          : "no packet was hashed for a restart or a full flowlet table";
   return verdict;
 }
 

@@ -33,17 +33,6 @@ std::vector<fs::path> FindResultDirectories(const fs::path& directory) {
   return found;
 }
 
-std::vector<fs::path> ListDistinctResultDirectories(std::span<const fs::path> arguments) {
-  std::vector<fs::path> directories;
-  std::set<fs::path> visited;
-  for (const fs::path& argument : arguments) {
-    for (const fs::path& directory : FindResultDirectories(argument)) {
-      if (visited.insert(fs::canonical(directory)).second) directories.push_back(directory);
-    }
-  }
-  return directories;
-}
-
 bool AreOfOneRun(const Evidence& first, const Evidence& second) {
   return !first.is_complete() && !second.is_complete() && first.info.run_id == second.info.run_id;
 }
@@ -60,8 +49,19 @@ bool TryRelabel(std::vector<LabeledRun>& runs, Getter get_label) {
 
 }  // namespace
 
+std::vector<fs::path> ListResultDirectories(std::span<const fs::path> arguments) {
+  std::vector<fs::path> directories;
+  std::set<fs::path> visited;
+  for (const fs::path& argument : arguments) {
+    for (const fs::path& directory : FindResultDirectories(argument)) {
+      if (visited.insert(fs::canonical(directory)).second) directories.push_back(directory);
+    }
+  }
+  return directories;
+}
+
 std::vector<LabeledRun> ReadRuns(std::span<const fs::path> directories) {
-  const std::vector<fs::path> paths = ListDistinctResultDirectories(directories);
+  const std::vector<fs::path> paths = ListResultDirectories(directories);
   // Parsing dominates, so it runs ahead of the merge on every core.
   const size_t thread_count = GetWorkerCount();
   std::vector<std::future<RunResult>> results;

@@ -13,8 +13,12 @@ struct LabeledRun {
   RunResult result;
 };
 
-// Reads output directories, and merges those that hold machines' parts of one run. A directory
-// without a result stands for its subdirectories, so the output of `suvi compare` can be named.
+// Returns each result directory once. A directory without a result stands for its subdirectories,
+// so the output of `suvi compare` can be named.
+std::vector<std::filesystem::path> ListResultDirectories(
+    std::span<const std::filesystem::path> arguments);
+
+// Reads what ListResultDirectories finds, and merges the machines' parts of one run.
 // Runs are labeled by their policies if those differ, and otherwise by their directories.
 std::vector<LabeledRun> ReadRuns(std::span<const std::filesystem::path> directories);
 

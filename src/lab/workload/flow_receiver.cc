@@ -22,7 +22,9 @@ void FlowReceiver::HandleData(const DataPacket& packet, Duration now) {
 
   const Flow& flow = context_.flows[packet.flow];
   LoadBin& bin = context_.GetLoadBin(context_.codec.GetRack(host_), now);
-  bin.received_bytes += kFrameHeaderBytes + flow.GetPayloadBytes(packet.sequence);
+  const size_t frame_size = kFrameHeaderBytes + flow.GetPayloadBytes(packet.sequence);
+  bin.received_bytes += frame_size;
+  context_.records.host_loads[host_].received.AddBytes(now, frame_size);
   if (packet.send_time_us) {
     const uint32_t delay_us = now / std::chrono::microseconds(1) - *packet.send_time_us;
     const std::chrono::microseconds gap(static_cast<int32_t>(delay_us - state.last_delay_us));

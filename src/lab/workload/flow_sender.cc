@@ -67,6 +67,7 @@ size_t FlowSender::WriteFrame(Duration now, MutableBytes buffer) {
   const size_t frame_size = context_.codec.WriteData(flow, record.sent_packets,
                                                      now / std::chrono::microseconds(1), buffer);
   context_.GetLoadBin(context_.codec.GetRack(host_), now).sent_bytes += frame_size;
+  context_.records.host_loads[host_].sent.AddBytes(now, frame_size);
   if (record.sent_packets++ == 0) record.first_send = now;
   record.last_send = now;
 

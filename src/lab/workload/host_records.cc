@@ -48,6 +48,7 @@ void HostRecords::Merge(const HostRecords& other) {
   }
   AddRecords(other.receivers, receivers);
   AddRecords(other.hosts, hosts);
+  host_loads.insert(host_loads.end(), other.host_loads.begin(), other.host_loads.end());
   for (size_t rack = 0; rack < rack_load.size(); ++rack) {
     AddRecords(other.rack_load[rack], rack_load[rack]);
   }

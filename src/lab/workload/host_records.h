@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/switch_counters.h"
+#include "lab/workload/byte_series.h"
 #include "lab/workload/flow_table.h"
 
 namespace suvi {
@@ -53,6 +54,13 @@ struct HostTotals {
   uint64_t corrupted_packets = 0;
   // Packets of an earlier run or of another program. They are not in received_packets.
   uint64_t foreign_packets = 0;
+};
+
+// The Ethernet frames of one host's data packets.
+struct HostLoad {
+  HostIndex host = 0;
+  ByteSeries sent;
+  ByteSeries received;
 };
 
 // A host port's connection broke, or ended with unwritten frames. Frames that the host counted as
@@ -106,6 +114,8 @@ struct HostRecords {
   std::vector<ReceiverRecord> receivers;
   // Indexed by HostIndex.
   std::vector<HostTotals> hosts;
+  // Indexed by HostIndex during the run; afterwards only the hosts that carried data remain.
+  std::vector<HostLoad> host_loads;
   // In order of time.
   std::vector<PortFailure> port_failures;
 

@@ -65,6 +65,9 @@ TrafficContext::TrafficContext(const Topology& fabric_topology, const FlowTable&
       shared_states(topology.addresses.host_count()) {
   records.senders.resize(flows.size());
   records.hosts.resize(topology.addresses.host_count());
+  for (HostIndex host = 0; host < records.hosts.size(); ++host) {
+    records.host_loads.push_back({.host = host});
+  }
   records.rack_load.resize(topology.addresses.rack_count());
   records.bin_width = kProbePeriodsPerBin * topology.settings.probe_period.value();
 }
@@ -116,6 +119,9 @@ HostRecords TrafficSession::TakeRecords(TimePoint now) {
   for (HostIndex host = 0; host < hosts_.size(); ++host) {
     if (hosts_[host]) records.hosts[host] = hosts_[host]->totals();
   }
+  std::erase_if(records.host_loads, [](const HostLoad& load) {
+    return load.sent.bytes.empty() && load.received.bytes.empty();
+  });
   records.receivers.reserve(records.senders.size());
   for (const ReceiveState& state : std::exchange(context_->receive_states, {})) {
     records.receivers.push_back(state.record);

@@ -25,15 +25,33 @@ std::string GetDirectoryName(const fs::path& run_directory) {
   return fmt::format("suvi-{}-{:016x}", geteuid(), XXH3_64bits(path.data(), path.size()));
 }
 
+// Its owner could redirect the link through which clients find the host ports, and this user's
+// commands would not see a fabric that the owner runs there.
+void RequireOwnRunDirectory(const fs::path& run_directory) {
+  struct stat entry = {};
+  struct stat target = {};
+  if (lstat(run_directory.c_str(), &entry) < 0 || stat(run_directory.c_str(), &target) < 0) return;
+  const bool is_foreign_link = entry.st_uid != geteuid() && entry.st_uid != 0;
+  const uid_t owner = is_foreign_link ? entry.st_uid : target.st_uid;
+  if (owner == geteuid()) return;
+  throw OperationError(fmt::format(
+      "the run directory {0} belongs to uid {1}, not to this user (uid {2}); run the command as "
+      "that user, with `sudo -u '#{1}'`, or choose another --run-dir",
+      run_directory.string(), owner, geteuid()));
+}
+
 }  // namespace
 
 std::optional<fs::path> FindFabricDirectory(const fs::path& run_directory) {
+  RequireOwnRunDirectory(run_directory);
   for (const char* parent : {kTmpfsDirectory, kOverflowDirectory}) {
     fs::path directory = fs::path(parent) / GetDirectoryName(run_directory);
     struct stat status = {};
     if (lstat(directory.c_str(), &status) < 0) continue;
     if (!S_ISDIR(status.st_mode) || status.st_uid != geteuid() || (status.st_mode & 077) != 0) {
-      throw OperationError(directory.string() + " is not a private directory of this user");
+      throw OperationError(
+          directory.string() +
+          " is not a private directory of this user; remove it, or choose another --run-dir");
     }
     return directory;
   }

@@ -12,7 +12,8 @@
 
 namespace suvi {
 
-// Throws OperationError if the directory exists but is not private to this user.
+// Throws OperationError if `run_directory` belongs to another user, or if the fabric's directory
+// exists but is not private to this user.
 std::optional<std::filesystem::path> FindFabricDirectory(
     const std::filesystem::path& run_directory);
 // Creates both directories if they are missing: the fabric's on tmpfs if that has `size` bytes

@@ -1,0 +1,14 @@
+// Hashes that tie the files of a result together. They are stored, so their values are part of the
+// result format. Neither depends on the order of the rows, and neither is 0.
+#pragma once
+
+#include "lab/check/flow_figures.h"
+
+namespace suvi {
+
+// Covers the traffic that the flow file describes, but not its ids and job names.
+uint64_t ComputeWorkloadDigest(const FlowTable& flows);
+// Covers the hosts, the size and the outcome of each row of a result's flows.csv.
+uint64_t ComputeFlowResultDigest(std::span<const FlowResult> flows);
+
+}  // namespace suvi
