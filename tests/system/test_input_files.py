@@ -81,3 +81,8 @@ def test_import_needs_the_unit_of_start_times_that_would_merge():
     assert "--time-unit us" in run_suvi(*arguments, input=matrix, expected_status=2).stderr
     rows = run_suvi(*arguments, "--time-unit=us", input=matrix).stdout.splitlines()[1:]
     assert [float(row.split(",")[1]) for row in rows] == [25e-6, 70e-6]
+
+
+def test_total_row_of_a_spreadsheet_is_not_a_flow():
+    error = validate_text(FLOWS + "Total,0.5,1,65,2000\n", expected_status=2).stderr
+    assert error.startswith("/dev/stdin:4: ") and "sum of the rows above" in error

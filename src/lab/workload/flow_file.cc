@@ -47,6 +47,11 @@ Flow ParseFlow(const CsvRow& row) {
   return flow;
 }
 
+bool IsTotalLabel(std::string_view id) {
+  const std::string name = ToLower(id);
+  return name.starts_with("sum") || name.find("total") != std::string::npos;
+}
+
 class FlowFileParser {
  public:
   FlowFileParser(std::string file_name, const Topology* topology, size_t expected_row_count)
@@ -57,8 +62,13 @@ class FlowFileParser {
 
   void AddRow(const CsvRow& row) {
     Flow flow = ParseFlow(row);
-    ValidateFlow(flow, topology_);
     const std::string_view id = row.GetText(kFlowId);
+    if (flows_.size() > 1 && flow.size_bytes == byte_count_ && IsTotalLabel(id)) {
+      throw InputError(fmt::format(
+          "the row {} is the sum of the rows above it, not a flow; delete it", Quote(id)));
+    }
+    byte_count_ += flow.size_bytes;
+    ValidateFlow(flow, topology_);
     if (id.front() == '@') {
       throw InputError(fmt::format("flow_id {} starts with '@', which marks a job", Quote(id)));
     }
@@ -136,6 +146,7 @@ class FlowFileParser {
   std::string file_name_;
   const Topology* topology_;
   FlowTable flows_;
+  uint64_t byte_count_ = 0;
   std::vector<uint32_t> lines_;
   absl::flat_hash_map<std::string, JobIndex> jobs_;
   // The entries of the `after` column, each ended by a null character.
