@@ -14,6 +14,7 @@ void RepairIpHeader(std::vector<uint8_t>& frame, const AddressPlan& addresses) {
   const size_t packet_size = frame.size() - kEthernetHeaderSize;
   header[0] = 0x40 | (header[0] & 0x0f);
   StoreInteger<uint16_t>(header + 2, packet_size);
+  StoreInteger<uint32_t>(header + 12, addresses.network + 2 + header[15] % 2);
   StoreInteger<uint32_t>(header + 16, addresses.network + header[19] % 5);
   StoreInteger<uint16_t>(header + 10, 0);
   const size_t header_size = std::min<size_t>((header[0] & 0x0f) * 4, packet_size);

@@ -24,10 +24,16 @@ inline constexpr auto kEnumNames<LossReason> =
                                      "hold_timeout", "egress_restart", "ingress_crash"});
 
 // Why a host's frame was not accepted.
-enum class RefusalReason : uint8_t { kMalformed, kUnsupportedType, kTapOverflow, kTapKernelDrop };
+enum class RefusalReason : uint8_t {
+  kMalformed,
+  kUnsupportedType,
+  kTapOverflow,
+  kTapKernelDrop,
+  kInvalidSource,  // The port does not own the source address.
+};
 template <>
 inline constexpr auto kEnumNames<RefusalReason> = std::to_array<std::string_view>(
-    {"malformed", "unsupported_type", "tap_overflow", "tap_kernel_drop"});
+    {"malformed", "unsupported_type", "tap_overflow", "tap_kernel_drop", "invalid_source"});
 
 // Why a copy of a packet was discarded. The ingress ToR still holds the packet.
 enum class DiscardReason : uint8_t {
@@ -38,12 +44,13 @@ enum class DiscardReason : uint8_t {
   kHostDisconnected,
   kDuplicate,
   kWrongIncarnation,
-  kAbandoned,  // Its ingress ToR gave it up, restarted or fell silent.
+  kAbandoned,     // Its ingress ToR gave it up, restarted or fell silent.
+  kGatewayFrame,  // No copy, but an ARP or ICMP frame whose host reads too slowly or has left.
 };
 template <>
 inline constexpr auto kEnumNames<DiscardReason> = std::to_array<std::string_view>(
     {"no_next_hop", "queue_full", "stall", "egress_full", "host_disconnected", "duplicate",
-     "wrong_incarnation", "abandoned"});
+     "wrong_incarnation", "abandoned", "gateway_frame"});
 
 // Why a datagram, or the rest of one, was ignored.
 enum class IgnoreReason : uint8_t {

@@ -20,13 +20,15 @@ class NetnsCommand : public Command {
       AddRunDirectoryOption(*action, run_directory_);
     }
     for (CLI::App* action : {add_, delete_}) {
-      action->add_option("HOST", host_names_, "Host index or IPv4 address")->required();
+      action->add_option("HOST", host_names_, "Host index, IPv4 address or name")->required();
     }
-    add_->add_option("--name", namespace_name_, "Name of the namespace, for one host");
+    add_->add_option("--name", options_.name, "Name of the namespace, for one host");
+    add_->add_option("--attach", options_.attached_namespace,
+                     "Use an existing namespace, for one host: its name, process ID or file");
     AddJsonFlag(*add_, is_json_);
     AddJsonFlag(*list_, is_json_);
     exec_->positionals_at_end();
-    exec_->add_option("HOST", exec_host_name_, "Host index or IPv4 address")->required();
+    exec_->add_option("HOST", exec_host_name_, "Host index, IPv4 address or name")->required();
     exec_->add_option("PROGRAM", program_arguments_, "The program and its arguments")->required();
   }
 
@@ -37,8 +39,10 @@ class NetnsCommand : public Command {
     for (const std::string& name : host_names_) hosts.push_back(names.GetHost(name));
 
     if (add_->parsed()) {
-      if (namespace_name_ && hosts.size() > 1) throw InputError("--name takes exactly one HOST");
-      for (const HostIndex host : hosts) AddHostNamespace(fabric, host, namespace_name_);
+      if ((options_.name || options_.attached_namespace) && hosts.size() > 1) {
+        throw InputError("--name and --attach take exactly one HOST");
+      }
+      for (const HostIndex host : hosts) AddHostNamespace(fabric, host, options_);
       PrintNamespaces(fabric, hosts);
     } else if (delete_->parsed()) {
       for (const HostIndex host : hosts) DeleteHostNamespace(fabric, host);
@@ -64,6 +68,7 @@ class NetnsCommand : public Command {
       const Ipv4Address address =
           topology.addresses.GetHostAddress(GetHostLocation(topology, host));
       rows.push_back({{"host", host},
+                      {"name", GetHostName(topology, host)},
                       {"ip", FormatIpv4Address(address)},
                       {"namespace", FindHostNamespace(fabric, host).value()}});
     }
@@ -76,7 +81,7 @@ class NetnsCommand : public Command {
   CLI::App* list_;
   std::filesystem::path run_directory_;
   std::vector<std::string> host_names_;
-  std::optional<std::string> namespace_name_;
+  NamespaceOptions options_;
   std::string exec_host_name_;
   std::vector<std::string> program_arguments_;
   bool is_json_ = false;

@@ -26,6 +26,7 @@ OrderedJson DescribeHost(const Fabric& fabric, HostIndex host) {
   const Topology& topology = fabric.topology();
   const HostLocation location = GetHostLocation(topology, host);
   return {{"index", host},
+          {"name", GetHostName(topology, host)},
           {"switch", topology.switches[location.rack].name},
           {"socket", fabric.GetHostSocketPath(host).string()},
           {"ip", FormatIpv4Address(topology.addresses.GetHostAddress(location))},

@@ -13,43 +13,11 @@ import sys
 import pytest
 
 from harness import TIMEOUT_S, assert_delivery, wait_until
+from namespace_hosts import (ECHO_CLIENT, ECHO_SERVER, REQUIRES_ROOT, add_namespaces, ping,
+                             run_in_host, start_in_host)
 
+pytestmark = REQUIRES_ROOT
 
-def can_create_namespaces():
-    return os.access("/dev/net/tun", os.W_OK) and os.geteuid() == 0 and subprocess.run(
-        ["unshare", "--net", "--mount", "true"], capture_output=True).returncode == 0
-
-
-pytestmark = pytest.mark.skipif(not can_create_namespaces(), reason="TAP ports need root")
-
-# Echoes TCP connections and UDP datagrams.
-ECHO_SERVER = """
-import socket, threading
-def echo_datagrams():
-    while True:
-        udp.sendto(*udp.recvfrom(65535))
-udp = socket.socket(type=socket.SOCK_DGRAM)
-udp.bind(("", 7))
-threading.Thread(target=echo_datagrams).start()
-listener = socket.create_server(("", 7))
-print(flush=True)
-while True:
-    with listener.accept()[0] as connection:
-        connection.sendall(connection.makefile("rb").read())
-"""
-ECHO_CLIENT = """
-import random, socket, sys
-data = random.randbytes(500_000)
-tcp = socket.create_connection((sys.argv[1], 7), 60)
-tcp.sendall(data)
-tcp.shutdown(socket.SHUT_WR)
-assert tcp.makefile("rb").read() == data
-udp = socket.socket(type=socket.SOCK_DGRAM)
-udp.settimeout(60)
-for size in (1, 1472, 30_000):
-    udp.sendto(data[:size], (sys.argv[1], 7))
-    assert udp.recv(65535) == data[:size]
-"""
 # Attaches to eth0 as a hypervisor does, with checksum offload and TSO. The values are those of
 # linux/if_tun.h.
 OFFLOAD_ENABLER = """
@@ -61,28 +29,6 @@ with open("/dev/net/tun", "r+b", buffering=0) as device:
     fcntl.ioctl(device, TUNSETIFF, request)
     fcntl.ioctl(device, TUNSETOFFLOAD, TUN_F_CSUM | TUN_F_TSO4)
 """
-
-
-def add_namespaces(fabric, *hosts):
-    """Returns the hosts' addresses."""
-    return [row["ip"] for row in fabric.query("netns", "add", *hosts)["namespaces"]]
-
-
-def run_in_host(fabric, host, *arguments, **keywords):
-    return fabric.run("netns", "exec", host, *arguments, **keywords)
-
-
-@contextlib.contextmanager
-def start_in_host(fabric, host, *arguments):
-    with fabric.spawn("netns", "exec", host, *arguments, stdout=subprocess.PIPE) as process:
-        try:
-            yield process
-        finally:
-            process.kill()
-
-
-def ping(fabric, host, address, *options, **keywords):
-    return run_in_host(fabric, host, "ping", "-c1", "-W30", *options, address, **keywords)
 
 
 def test_tcp_and_udp_work_at_once_and_after_tor_restarts(fabric):

@@ -10,13 +10,28 @@ namespace suvi {
 
 using MacAddress = std::array<uint8_t, 6>;
 
+constexpr bool IsLoopback(Ipv4Address address) { return address >> 24 == 127; }
+constexpr bool IsUnicast(Ipv4Address address) { return address >> 24 != 0 && address >> 24 < 224; }
+constexpr Ipv4Address GetNetmask(int prefix_length) {
+  return static_cast<Ipv4Address>(uint64_t{UINT32_MAX} << (32 - prefix_length));
+}
+
 struct HostLocation {
+  bool operator==(const HostLocation&) const = default;
+
   RackId rack = 0;
   HostPortIndex port = 0;
 };
 
+// Addresses that lie behind a host.
+struct HostPrefix {
+  Ipv4Address address = 0;
+  int length = 0;
+  HostLocation host;
+};
+
 // Racks own consecutive subnets from `network` on. In each, address 1 is the gateway and host port
-// N has address N + 2.
+// N has address N + 2. Any other address belongs to the host with the longest prefix that holds it.
 struct AddressPlan {
   [[nodiscard]] size_t rack_count() const { return first_hosts.size() - 1; }
   [[nodiscard]] size_t host_count() const { return first_hosts.back(); }
@@ -42,11 +57,24 @@ struct AddressPlan {
     if (port >= GetHostCount(rack)) return std::nullopt;
     return HostLocation{static_cast<RackId>(rack), static_cast<HostPortIndex>(port)};
   }
+  [[nodiscard]] bool IsInRackSubnet(Ipv4Address address) const {
+    return (address - network) >> (32 - rack_prefix_length) < rack_count();
+  }
+  // Returns the host to which `address` is routed, and from which it is accepted as a source.
+  [[nodiscard]] std::optional<HostLocation> FindOwner(Ipv4Address address) const {
+    return IsInRackSubnet(address) ? FindHost(address) : FindPrefixOwner(address);
+  }
+  // No prefix holds an address of 0.0.0.0/8, 127.0.0.0/8 or 224.0.0.0/3 (RFC 1812, section 5.3.7).
+  [[nodiscard]] std::optional<HostLocation> FindPrefixOwner(Ipv4Address address) const;
+  // Returns false, and changes nothing, if a host has that prefix already.
+  bool AddPrefix(HostPrefix prefix);
 
   Ipv4Address network = 0;
   int rack_prefix_length = 24;
   // Index of each rack's first host, followed by the number of hosts.
   std::vector<HostIndex> first_hosts = {0};
+  // By descending length, then by address.
+  std::vector<HostPrefix> prefixes;
 };
 
 }  // namespace suvi

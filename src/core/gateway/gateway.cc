@@ -13,6 +13,7 @@ constexpr std::array<uint8_t, 6> kArpPrefix = {0x00, 0x01, 0x08, 0x00, 6, 4};
 constexpr uint16_t kArpRequest = 1;
 constexpr uint16_t kArpReply = 2;
 constexpr size_t kIcmpHeaderSize = 8;
+constexpr size_t kUdpHeaderSize = 8;
 // RFC 1812, section 4.3.2.3.
 constexpr size_t kMaxIcmpErrorSize = 576;
 
@@ -58,14 +59,14 @@ bool Gateway::IsValidArp(Bytes arp) {
 }
 
 size_t Gateway::WriteArpReply(Bytes arp, uint8_t* output) const {
-  const auto requester = LoadInteger<uint32_t>(&arp[14]);
+  const auto requester = GetArpSender(arp);
   const auto requested = LoadInteger<uint32_t>(&arp[24]);
   const bool is_other_host =
       requested != host_address_ && requested != requester && addresses_.FindHost(requested);
   if (LoadInteger<uint16_t>(&arp[6]) != kArpRequest || !(requested == address_ || is_other_host)) {
     return 0;
   }
-  return WriteArp(kArpReply, mac_, requested, arp.subspan(8, mac_.size()), requester, output);
+  return WriteArp(kArpReply, mac_, requested, GetArpSenderMac(arp), requester, output);
 }
 
 size_t Gateway::WriteArpRequest(uint8_t* output) const {
@@ -83,12 +84,20 @@ size_t Gateway::WriteEchoReply(Ipv4Packet request, uint8_t* output) const {
   return FinishIcmpPacket(address_, request.source(), message.size(), output);
 }
 
+size_t Gateway::WritePortUnreachable(Ipv4Packet datagram, uint8_t* output) const {
+  const Bytes udp = datagram.payload();
+  if (datagram.protocol() != IPPROTO_UDP || udp.size() < kUdpHeaderSize) return 0;
+  const size_t udp_size = LoadInteger<uint16_t>(&udp[4]);
+  if (udp_size < kUdpHeaderSize || udp_size > udp.size()) return 0;
+  return WriteIcmpError(IcmpError::kPortUnreachable, datagram, output);
+}
+
 size_t Gateway::WriteIcmpError(IcmpError error, Ipv4Packet cause, uint8_t* output) const {
   const Ipv4Address subnet_broadcast = address_ | UINT32_MAX >> addresses_.rack_prefix_length;
   if (!MayCauseIcmpError(cause, subnet_broadcast)) return 0;
-  constexpr std::array<uint16_t, 3> kTypesAndCodes = {ICMP_DEST_UNREACH << 8 | ICMP_HOST_UNREACH,
-                                                      ICMP_DEST_UNREACH << 8 | ICMP_FRAG_NEEDED,
-                                                      ICMP_TIME_EXCEEDED << 8 | ICMP_EXC_TTL};
+  constexpr std::array<uint16_t, 4> kTypesAndCodes = {
+      ICMP_DEST_UNREACH << 8 | ICMP_HOST_UNREACH, ICMP_DEST_UNREACH << 8 | ICMP_FRAG_NEEDED,
+      ICMP_TIME_EXCEEDED << 8 | ICMP_EXC_TTL, ICMP_DEST_UNREACH << 8 | ICMP_PORT_UNREACH};
   const size_t room = std::min(kMaxIcmpErrorSize, host_mtu_) - kMinIpv4HeaderSize - kIcmpHeaderSize;
   ByteWriter writer(output + kMinIpv4HeaderSize);
   writer.Write<uint16_t>(kTypesAndCodes[static_cast<size_t>(error)]);

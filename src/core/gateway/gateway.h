@@ -9,7 +9,12 @@ namespace suvi {
 inline constexpr MacAddress kBroadcastMac = {0xff, 0xff, 0xff, 0xff, 0xff, 0xff};
 inline constexpr size_t kArpSize = 28;
 
-enum class IcmpError : uint8_t { kHostUnreachable, kFragmentationNeeded, kTimeExceeded };
+enum class IcmpError : uint8_t {
+  kHostUnreachable,
+  kFragmentationNeeded,
+  kTimeExceeded,
+  kPortUnreachable
+};
 
 // Each Write function fills `output`, which has room for host_mtu bytes, with the payload of an
 // Ethernet frame, and returns its size, or zero if there is nothing to say.
@@ -19,13 +24,19 @@ class Gateway {
 
   [[nodiscard]] Ipv4Address address() const { return address_; }
   [[nodiscard]] const MacAddress& mac() const { return mac_; }
+  [[nodiscard]] Ipv4Address host_address() const { return host_address_; }
 
   static bool IsValidArp(Bytes arp);
+  // `arp` must be valid.
+  static Ipv4Address GetArpSender(Bytes arp) { return LoadInteger<uint32_t>(&arp[14]); }
+  static Bytes GetArpSenderMac(Bytes arp) { return arp.subspan(8, MacAddress().size()); }
   // Answers for the gateway and, as a proxy, for all other hosts. `arp` must be valid.
   size_t WriteArpReply(Bytes arp, uint8_t* output) const;
   size_t WriteArpRequest(uint8_t* output) const;
 
   size_t WriteEchoReply(Ipv4Packet request, uint8_t* output) const;
+  // Answers a UDP datagram, such as the last probe of traceroute: the gateway has no open port.
+  size_t WritePortUnreachable(Ipv4Packet datagram, uint8_t* output) const;
   size_t WriteIcmpError(IcmpError error, Ipv4Packet cause, uint8_t* output) const;
 
  private:

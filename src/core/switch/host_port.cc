@@ -3,14 +3,6 @@
 #include "core/wire/flow_hash.h"
 
 namespace suvi {
-namespace {
-
-// Linux ignores TCP that is sent to the broadcast address, so packets wait this long for the host
-// to answer ARP. A host that never answers pays the delay once.
-constexpr Duration kArpTimeout = std::chrono::milliseconds(200);
-constexpr Duration kArpInterval = std::chrono::seconds(1);
-
-}  // namespace
 
 HostPort::HostPort(SwitchContext& context, HostPortIndex index, PhysicalLayer& physical_layer,
                    Ingress& ingress, Egress& egress)
@@ -20,21 +12,19 @@ HostPort::HostPort(SwitchContext& context, HostPortIndex index, PhysicalLayer& p
       egress_(egress),
       index_(index),
       gateway_(context.config.addresses, {context.config.id, index}, context.limits.host_mtu),
-      is_tap_(context.config.host_ports[index].is_tap) {}
+      is_tap_(context.config.host_ports[index].is_tap),
+      neighbor_(context.config.settings.hold_timeout) {}
 
 void HostPort::SetConnected(bool is_connected) {
   if (is_connected == is_connected_) return;
   is_connected_ = is_connected;
-  host_mac_ = kBroadcastMac;
-  first_arp_time_.reset();
-  next_arp_time_ = context_.now;
-  // Packets stay queued for the next client, but replies were meant for this one.
+  neighbor_ = Neighbor(context_.config.settings.hold_timeout);
+  // Packets wait for the next client's MAC address, but replies were meant for this client.
   staged_.ExtractIf([](const Packet& packet) { return packet.owner == 0; })
-      .Drain([&](Packet* reply) {
-        staged_byte_count_ -= reply->output_size - kLengthPrefixSize;
-        context_.pool.Release(reply);
-      });
-  staged_gateway_count_ = 0;
+      .Drain([&](Packet* reply) { context_.Discard(reply, DiscardReason::kGatewayFrame); });
+  unstaged_.Drain([&](Packet* packet) { staged_.PushBack(packet); });
+  unstaged_ = std::exchange(staged_, {});
+  staged_byte_count_ = staged_gateway_count_ = 0;
   egress_.SetHostConnected(index_, is_connected);
   egress_.SetHostBlocked(index_, false);
   context_.counters.is_host_connected[index_].Set(is_connected);
@@ -48,40 +38,75 @@ void HostPort::HandleFrame(Bytes frame) {
   context_.counters.host_ports[index_].rx_bytes.Add(frame.size());
   auto& refused = context_.counters.refused;
   if (frame.size() < kEthernetHeaderSize) return refused[RefusalReason::kMalformed].Add();
-  const Bytes source_mac = frame.subspan(host_mac_.size(), host_mac_.size());
-  const bool is_multicast = (source_mac[0] & 1) != 0;
-  if (!is_multicast) std::copy(source_mac.begin(), source_mac.end(), host_mac_.begin());
-
   const auto ether_type = LoadInteger<uint16_t>(&frame[12]);
   const Bytes payload = frame.subspan(kEthernetHeaderSize);
   if (ether_type == kIpv4EtherType) {
     const std::optional<Ipv4Packet> packet = Ipv4Packet::Parse(payload);
     if (!packet) return refused[RefusalReason::kMalformed].Add();
-    HandleIpPacket(*packet);
+    HandleIpPacket(*packet, frame.subspan(sizeof(MacAddress), sizeof(MacAddress)));
   } else if (ether_type == kArpEtherType) {
     if (!Gateway::IsValidArp(payload)) return refused[RefusalReason::kMalformed].Add();
-    SendGatewayFrame(kArpEtherType,
-                     [&](uint8_t* output) { return gateway_.WriteArpReply(payload, output); });
+    HandleArp(payload);
   } else {
     refused[RefusalReason::kUnsupportedType].Add();
   }
 }
 
-void HostPort::HandleIpPacket(Ipv4Packet packet) {
-  SwitchCounters& counters = context_.counters;
-  if (packet.destination() == gateway_.address()) {
-    const bool is_answered = SendGatewayFrame(
-        kIpv4EtherType, [&](uint8_t* output) { return gateway_.WriteEchoReply(packet, output); });
-    if (!is_answered) counters.refused[RefusalReason::kUnsupportedType].Add();
+void HostPort::HandleArp(Bytes arp) {
+  const Bytes sender_mac = Gateway::GetArpSenderMac(arp);
+  if (Gateway::GetArpSender(arp) == gateway_.host_address()) ConfirmNeighbor(sender_mac);
+  SendGatewayFrame(sender_mac, kArpEtherType,
+                   [&](uint8_t* output) { return gateway_.WriteArpReply(arp, output); });
+}
+
+void HostPort::ConfirmNeighbor(Bytes mac) {
+  const bool is_multicast = (mac[0] & 1) != 0;
+  if (is_multicast) return;
+  MacAddress address;
+  std::copy_n(mac.begin(), address.size(), address.begin());
+  if (address != neighbor_.mac()) {
+    staged_.ForEach([&](Packet& packet) {
+      // The first frame may be partly written.
+      if (packet.owner == 0 || &packet == staged_.front()) return;
+      std::copy(address.begin(), address.end(), &packet.output()[kLengthPrefixSize]);
+    });
+  }
+  neighbor_.Confirm(address, context_.now);
+}
+
+void HostPort::HandleGatewayPacket(Ipv4Packet packet, Bytes source_mac) {
+  if (SendGatewayFrame(source_mac, kIpv4EtherType,
+                       [&](uint8_t* output) { return gateway_.WriteEchoReply(packet, output); })) {
     return;
   }
-  const std::optional<HostLocation> destination =
-      context_.config.addresses.FindHost(packet.destination());
-  if (!destination) return DropPacket(packet, LossReason::kNoSuchHost, IcmpError::kHostUnreachable);
-  if (packet.bytes().size() > context_.limits.host_mtu) {
-    return DropPacket(packet, LossReason::kTooBig, IcmpError::kFragmentationNeeded);
+  context_.counters.refused[RefusalReason::kUnsupportedType].Add();
+  SendGatewayFrame(source_mac, kIpv4EtherType,
+                   [&](uint8_t* output) { return gateway_.WritePortUnreachable(packet, output); });
+}
+
+void HostPort::HandleIpPacket(Ipv4Packet packet, Bytes source_mac) {
+  SwitchCounters& counters = context_.counters;
+  const AddressPlan& addresses = context_.config.addresses;
+  if (packet.source() == gateway_.host_address()) {
+    ConfirmNeighbor(source_mac);
+  } else if (addresses.FindOwner(packet.source()) != HostLocation{context_.config.id, index_}) {
+    return counters.refused[RefusalReason::kInvalidSource].Add();
   }
-  if (packet.ttl() < 2) return DropPacket(packet, LossReason::kHostTtl, IcmpError::kTimeExceeded);
+  if (packet.destination() == gateway_.address()) return HandleGatewayPacket(packet, source_mac);
+
+  const auto drop_packet = [&](LossReason reason, IcmpError error) {
+    counters.accepted.Add();
+    counters.dropped[reason].Add();
+    SendGatewayFrame(source_mac, kIpv4EtherType, [&](uint8_t* output) {
+      return gateway_.WriteIcmpError(error, packet, output);
+    });
+  };
+  const std::optional<HostLocation> destination = addresses.FindOwner(packet.destination());
+  if (!destination) return drop_packet(LossReason::kNoSuchHost, IcmpError::kHostUnreachable);
+  if (packet.bytes().size() > context_.limits.host_mtu) {
+    return drop_packet(LossReason::kTooBig, IcmpError::kFragmentationNeeded);
+  }
+  if (packet.ttl() < 2) return drop_packet(LossReason::kHostTtl, IcmpError::kTimeExceeded);
 
   const uint32_t flow_hash = HashFlow(GetFlowKey(packet));
   if (is_tap_ && !ingress_.buffers().HasRoomForFlow(index_, flow_hash)) {
@@ -92,33 +117,29 @@ void HostPort::HandleIpPacket(Ipv4Packet packet) {
   ingress_.Accept(index_, packet, flow_hash, *destination);
 }
 
-void HostPort::DropPacket(Ipv4Packet packet, LossReason reason, IcmpError error) {
-  context_.counters.accepted.Add();
-  context_.counters.dropped[reason].Add();
-  SendGatewayFrame(kIpv4EtherType,
-                   [&](uint8_t* output) { return gateway_.WriteIcmpError(error, packet, output); });
-}
-
 template <typename Writer>
-bool HostPort::SendGatewayFrame(uint16_t ether_type, Writer write) {
-  if (staged_gateway_count_ == SwitchLimits::kGatewayBuffer) return false;
+bool HostPort::SendGatewayFrame(Bytes destination_mac, uint16_t ether_type, Writer write) {
   Packet* packet = context_.pool.Allocate();
   packet->ip_size = write(packet->ip_packet());
   if (packet->ip_size == 0) {
     context_.pool.Release(packet);
     return false;
   }
-  ++staged_gateway_count_;
-  Stage(packet, ether_type);
+  if (staged_gateway_count_ == SwitchLimits::kGatewayBuffer) {
+    context_.Discard(packet, DiscardReason::kGatewayFrame);
+  } else {
+    ++staged_gateway_count_;
+    Stage(packet, destination_mac, ether_type);
+  }
   return true;
 }
 
-void HostPort::Stage(Packet* packet, uint16_t ether_type) {
+void HostPort::Stage(Packet* packet, Bytes destination_mac, uint16_t ether_type) {
   const size_t frame_size = kEthernetHeaderSize + packet->ip_size;
   packet->SetOutputWithHeader(kLengthPrefixSize + kEthernetHeaderSize);
   ByteWriter writer(packet->output().data());
   writer.Write<uint32_t>(frame_size);
-  writer.WriteBytes(host_mac_);
+  writer.WriteBytes(destination_mac);
   writer.WriteBytes(gateway_.mac());
   writer.Write<uint16_t>(ether_type);
   packet->ready_time = physical_layer_.ScheduleFrame(index_, frame_size, packet->ready_time);
@@ -126,33 +147,29 @@ void HostPort::Stage(Packet* packet, uint16_t ether_type) {
   staged_byte_count_ += frame_size;
 }
 
-bool HostPort::ResolveMac() {
-  if (host_mac_ != kBroadcastMac || !egress_.HasPackets(index_)) return true;
-  if (context_.now >= next_arp_time_) {
-    SendGatewayFrame(kArpEtherType,
+TimePoint HostPort::ResolveNeighbor() {
+  if (!HasPackets()) return kNever;
+  if (neighbor_.PollRequest(context_.now)) {
+    SendGatewayFrame(kBroadcastMac, kArpEtherType,
                      [&](uint8_t* output) { return gateway_.WriteArpRequest(output); });
-    next_arp_time_ = context_.now + kArpInterval;
   }
-  if (!first_arp_time_) first_arp_time_ = context_.now;
-  return context_.now >=
-         *first_arp_time_ + std::min(kArpTimeout, context_.config.settings.hold_timeout / 2);
+  return neighbor_.GetSendTime();
 }
 
 TimePoint HostPort::Transmit() {
-  if (!is_connected_ || (staged_.empty() && !egress_.HasPackets(index_))) return kNever;
-  const bool is_mac_resolved = ResolveMac();
+  if (!is_connected_ || (staged_.empty() && !HasPackets())) return kNever;
+  const TimePoint send_time = ResolveNeighbor();
   const PortStatus status = physical_layer_.GetHostPortStatus(index_);
   double budget = status.send_budget;
   while (budget > 0) {
-    while (is_mac_resolved && static_cast<double>(staged_byte_count_) < budget &&
+    while (send_time <= context_.now && static_cast<double>(staged_byte_count_) < budget &&
            staged_.size() < DatagramBatch::kMaxPieceCount &&
            (staged_.empty() || HasCrossedLink(*staged_.back()))) {
-      Packet* packet = egress_.PopPacket(index_);
+      Packet* packet = unstaged_.empty() ? egress_.PopPacket(index_) : unstaged_.PopFront();
       if (packet == nullptr) break;
-      Stage(packet, kIpv4EtherType);
+      Stage(packet, neighbor_.mac(), kIpv4EtherType);
     }
-    if (staged_.empty())
-      return is_mac_resolved ? kNever : context_.now + context_.limits.probe_period;
+    if (staged_.empty()) return send_time <= context_.now ? kNever : send_time;
     budget -= static_cast<double>(WriteStagedFrames());
     const bool is_blocked = !staged_.empty() && HasCrossedLink(*staged_.front());
     egress_.SetHostBlocked(index_, is_blocked);
@@ -161,7 +178,7 @@ TimePoint HostPort::Transmit() {
     if (!staged_.empty())
       return context_.now + (staged_.front()->ready_time - context_.driver_time);
   }
-  const bool has_more = !staged_.empty() || egress_.HasPackets(index_);
+  const bool has_more = !staged_.empty() || HasPackets();
   return has_more ? GetNextSendTime(context_.now, status.rate, budget) : kNever;
 }
 

@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "core/gateway/gateway.h"
+#include "core/gateway/neighbor.h"
 #include "core/link/physical_layer.h"
 #include "core/transport/egress.h"
 #include "core/transport/ingress.h"
@@ -33,14 +34,17 @@ class HostPort {
   TimePoint Transmit();
 
  private:
-  void HandleIpPacket(Ipv4Packet packet);
-  void DropPacket(Ipv4Packet packet, LossReason reason, IcmpError error);
+  void HandleArp(Bytes arp);
+  void HandleIpPacket(Ipv4Packet packet, Bytes source_mac);
+  void HandleGatewayPacket(Ipv4Packet packet, Bytes source_mac);
+  void ConfirmNeighbor(Bytes mac);
   // Queues what `write` puts into a buffer, if anything. Returns whether it wrote anything.
   template <typename Writer>
-  bool SendGatewayFrame(uint16_t ether_type, Writer write);
-  void Stage(Packet* packet, uint16_t ether_type);
-  // Returns false while packets should wait for the answer to an ARP request.
-  bool ResolveMac();
+  bool SendGatewayFrame(Bytes destination_mac, uint16_t ether_type, Writer write);
+  void Stage(Packet* packet, Bytes destination_mac, uint16_t ether_type);
+  [[nodiscard]] bool HasPackets() const { return !unstaged_.empty() || egress_.HasPackets(index_); }
+  // Sends an ARP request if one is due. Returns the time from which packets may be staged.
+  TimePoint ResolveNeighbor();
   // Whether the host link has finished serializing the staged `packet`.
   [[nodiscard]] bool HasCrossedLink(const Packet& packet) const {
     return packet.ready_time <= context_.driver_time;
@@ -56,11 +60,9 @@ class HostPort {
   bool is_connected_ = false;
   bool is_tap_;
   double input_budget_ = std::numeric_limits<double>::infinity();
-  // Broadcast until the host has sent a frame.
-  MacAddress host_mac_ = kBroadcastMac;
-  // When the first and the next ARP request of this connection are sent.
-  std::optional<TimePoint> first_arp_time_;
-  TimePoint next_arp_time_;
+  Neighbor neighbor_;
+  // Packets that were staged for an earlier connection, and precede those of `egress_`.
+  PacketQueue unstaged_;
   // Frames in the order in which they are written. The first may be partly written.
   PacketQueue staged_;
   size_t staged_byte_count_ = 0;

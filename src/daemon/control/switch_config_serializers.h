@@ -18,6 +18,18 @@ struct nlohmann::adl_serializer<suvi::Duration> {
   }
 };
 
+// As NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE, but stored text may lack the member `optional`.
+#define SUVI_DEFINE_JSON_WITH_OPTIONAL(Type, optional, ...)                            \
+  inline void to_json(Json& nlohmann_json_j, const Type& nlohmann_json_t) {            \
+    NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, optional, __VA_ARGS__)) \
+  }                                                                                    \
+  inline void from_json(const Json& nlohmann_json_j, Type& nlohmann_json_t) {          \
+    NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM, __VA_ARGS__))         \
+    if (nlohmann_json_j.contains(#optional)) {                                         \
+      NLOHMANN_JSON_FROM(optional)                                                     \
+    }                                                                                  \
+  }
+
 namespace suvi {
 
 using Json = nlohmann::json;
@@ -42,7 +54,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Endpoint, address, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PortConfig, neighbor, neighbor_port, neighbor_endpoint, rate,
                                    delay)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostPortConfig, rate, is_tap)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AddressPlan, network, rack_prefix_length, first_hosts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostLocation, rack, port)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostPrefix, address, length, host)
+SUVI_DEFINE_JSON_WITH_OPTIONAL(AddressPlan, prefixes, network, rack_prefix_length, first_hosts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SwitchConfig, id, name, endpoint, switch_count, ports,
                                    host_ports, addresses, settings, round_trip, key)
 

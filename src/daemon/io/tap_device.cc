@@ -33,7 +33,7 @@ std::optional<TapRecord> ReadRecordFile(const std::filesystem::path& path) {
   std::ifstream file(path);
   TapRecord record;
   if (!std::getline(file, record.device_name)) return std::nullopt;
-  std::getline(file, record.namespace_name) >> record.is_owned;
+  std::getline(file, record.namespace_name) >> record.is_owned >> record.is_attached;
   return record;
 }
 
@@ -89,7 +89,8 @@ void WriteTapRecord(const std::filesystem::path& run_directory, HostIndex host,
   std::ofstream file(path);
   file << record.device_name << '\n'
        << record.namespace_name << '\n'
-       << record.is_owned << std::endl;
+       << record.is_owned << '\n'
+       << record.is_attached << std::endl;
   CheckSystemCall(file ? 0 : -1, path.c_str());
 }
 
@@ -98,7 +99,7 @@ void RemoveTapRecord(const std::filesystem::path& run_directory, HostIndex host)
 }
 
 std::filesystem::path GetNamespacePath(const std::string& namespace_name) {
-  return "/run/netns/" + namespace_name;
+  return std::filesystem::path("/run/netns") / namespace_name;
 }
 
 NamespaceScope::NamespaceScope(const std::string& namespace_name) {

@@ -18,6 +18,8 @@ struct TapRecord {
   std::string namespace_name;
   // False for a device that the user created, which outlasts the fabric.
   bool is_owned = true;
+  // The namespace is the user's, and namespace_name is a second name for it.
+  bool is_attached = false;
 };
 
 std::optional<TapRecord> ReadTapRecord(const std::filesystem::path& run_directory, HostIndex host);
@@ -28,8 +30,8 @@ void RemoveTapRecord(const std::filesystem::path& run_directory, HostIndex host)
 // The file that iproute2 keeps for a named network namespace.
 std::filesystem::path GetNamespacePath(const std::string& namespace_name);
 
-// Keeps the calling thread in a named network namespace while it exists. An empty name changes
-// nothing.
+// Keeps the calling thread in a network namespace while it exists. `namespace_name` is a name under
+// /run/netns or an absolute path. An empty one changes nothing.
 class NamespaceScope {
  public:
   explicit NamespaceScope(const std::string& namespace_name);

@@ -1,46 +1,23 @@
 #include "management/launch/host_namespace.h"
 
 #include <fmt/format.h>
-#include <spawn.h>
-#include <sys/wait.h>
+#include <net/if.h>
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
 
+#include "base/text_file.h"
 #include "core/config/values.h"
-#include "core/wire/ipv4.h"
 #include "daemon/io/tap_device.h"
+#include "management/launch/host_identity.h"
+#include "management/launch/host_interface.h"
+#include "management/launch/iproute.h"
 
 namespace suvi {
 namespace {
 
 constexpr const char* kDeviceName = "eth0";
 constexpr size_t kMaxNameSize = 64;
-// The host's shaper is slightly slower than its link, so that a backlog in the device drains.
-constexpr double kShaperRateFraction = 0.99;
-constexpr Duration kShaperBurstTime = std::chrono::milliseconds(10);
-constexpr size_t kShaperQueuePackets = 4096;
-
-std::vector<char*> MakeArgumentVector(const std::vector<std::string>& command) {
-  std::vector<char*> pointers(command.size() + 1);
-  std::transform(command.begin(), command.end(), pointers.begin(),
-                 [](const std::string& word) { return const_cast<char*>(word.c_str()); });
-  return pointers;
-}
-
-void CheckProgramStart(int result, const std::string& program) {
-  CheckSystemCall(result, fmt::format("run `{}` (package iproute2)", program).c_str());
-}
-
-void RunCommand(const std::vector<std::string>& command) {
-  pid_t pid = 0;
-  errno = posix_spawnp(&pid, command[0].c_str(), nullptr, nullptr,
-                       MakeArgumentVector(command).data(), environ);
-  CheckProgramStart(-errno, command[0]);
-  int status = 0;
-  CheckSystemCall(TEMP_FAILURE_RETRY(waitpid(pid, &status, 0)), "waitpid");
-  if (status != 0) throw OperationError(fmt::format("`{}` failed", fmt::join(command, " ")));
-}
 
 void ValidateNamespaceName(const std::string& name) {
   const auto is_allowed = [](unsigned char character) {
@@ -64,40 +41,67 @@ HostLocation GetLocalHost(const Fabric& fabric, HostIndex host) {
   return location;
 }
 
-std::string GetHostNamespace(const Fabric& fabric, HostIndex host) {
-  const std::optional<std::string> name = FindHostNamespace(fabric, host);
-  if (!name) {
+TapRecord GetNamespaceRecord(const Fabric& fabric, HostIndex host) {
+  const std::optional<TapRecord> record = ReadTapRecord(fabric.directory(), host);
+  if (!record || record->namespace_name.empty()) {
     throw OperationError(
         fmt::format("host {0} has no namespace; `suvi netns add {0}` creates one", host));
   }
-  return *name;
+  return *record;
 }
 
 void ReloadHostPort(const Fabric& fabric, HostLocation location) {
   fabric.SendRequest(location.rack, {{"command", "reload_tap"}, {"host_port", location.port}});
 }
 
-void ConfigureAddresses(const AddressPlan& addresses, HostLocation location,
-                        const std::string& name) {
-  const std::string address = fmt::format(
-      "{}/{}", FormatIpv4Address(addresses.GetHostAddress(location)), addresses.rack_prefix_length);
-  const std::string gateway = FormatIpv4Address(addresses.GetGatewayAddress(location.rack));
-  RunCommand({"ip", "-netns", name, "link", "set", "lo", "up"});
-  RunCommand({"ip", "-netns", name, "address", "add", address, "dev", kDeviceName});
-  RunCommand({"ip", "-netns", name, "route", "add", "default", "via", gateway});
+std::filesystem::path FindNamespaceFile(const std::string& reference) {
+  const bool is_pid = reference.find_first_not_of("0123456789") == std::string::npos;
+  std::filesystem::path path = reference.find('/') != std::string::npos
+                                   ? std::filesystem::absolute(reference)
+                                   : GetNamespacePath(reference);
+  if (is_pid && !std::filesystem::exists(path)) path = fmt::format("/proc/{}/ns/net", reference);
+  if (reference.empty() || !std::filesystem::is_regular_file(path)) {
+    throw InputError(
+        fmt::format("--attach {} is not the name, process ID or file of a network namespace",
+                    Quote(reference)));
+  }
+  return path;
 }
 
-// A TAP device takes frames at any rate, so TCP would fill its FIFO, and the acknowledgments of the
-// host's incoming flows would wait behind that. A shaper holds sockets back, as a real NIC does.
-void AddHostShaper(const Topology& topology, HostLocation location, const std::string& name) {
-  const Rate rate = topology.switches[location.rack].host_ports[location.port].rate;
-  const size_t frame_size = kEthernetHeaderSize + topology.settings.host_mtu;
-  const size_t burst_size = std::clamp<size_t>(rate.GetBytesIn(kShaperBurstTime),
-                                               2 * (kEthernetHeaderSize + kMaxHostMtu), INT32_MAX);
-  RunCommand({"tc", "-netns", name, "qdisc", "add", "dev", kDeviceName, "root", "tbf", "rate",
-              fmt::format("{:.0f}bit", kShaperRateFraction * rate.bits_per_second()), "burst",
-              std::to_string(burst_size), "limit",
-              std::to_string(kShaperQueuePackets * frame_size)});
+// Returns the first of eth0, eth1, ... that the namespace does not have.
+std::string ChooseDeviceName(const std::filesystem::path& namespace_file) {
+  const NamespaceScope scope(namespace_file);
+  for (int index = 0;; ++index) {
+    std::string name = fmt::format("eth{}", index);
+    if (if_nametoindex(name.c_str()) == 0) return name;
+  }
+}
+
+void CreateNamespace(const std::string& name, const std::filesystem::path& attached_file) {
+  if (!attached_file.empty()) {
+    const NamespaceScope scope(attached_file);
+    return RunIprouteCommand({"ip", "netns", "attach", name, std::to_string(getpid())});
+  }
+  RunIprouteCommand({"ip", "netns", "add", name});
+  // Without ECN, only a lost packet can tell CUBIC that the fabric is slower than its host's link.
+  const NamespaceScope scope(name);
+  WriteTextFile("/proc/sys/net/ipv4/tcp_ecn", "1");
+}
+
+// Creates and configures whatever the namespace of `record` lacks.
+void ConfigureDevice(const Fabric& fabric, HostLocation location, const TapRecord& record) {
+  const Topology& topology = fabric.topology();
+  bool is_new_device = false;
+  {
+    const NamespaceScope scope(record.namespace_name);
+    is_new_device = if_nametoindex(record.device_name.c_str()) == 0;
+    if (is_new_device) OpenTapDevice(record.device_name, topology.settings.host_mtu);
+    if (!HasHostAddress(topology, location, record.device_name)) {
+      AddHostShaper(topology, location, record.device_name);
+    }
+    ConfigureHostAddress(topology, location, record.device_name, !record.is_attached);
+  }
+  if (is_new_device) ReloadHostPort(fabric, location);
 }
 
 }  // namespace
@@ -108,38 +112,44 @@ std::optional<std::string> FindHostNamespace(const Fabric& fabric, HostIndex hos
   return record->namespace_name;
 }
 
-void AddHostNamespace(const Fabric& fabric, HostIndex host,
-                      const std::optional<std::string>& name) {
+void AddHostNamespace(const Fabric& fabric, HostIndex host, const NamespaceOptions& options) {
   // The first UDP port keeps the default names of two fabrics on one machine apart.
-  const TapRecord record{
-      kDeviceName,
-      name.value_or(fmt::format("suvi{}-h{}", fabric.topology().switches[0].endpoint.port, host))};
-  ValidateNamespaceName(record.namespace_name);
+  const std::string name = options.name.value_or(
+      FindHostNamespace(fabric, host)
+          .value_or(fmt::format("suvi{}-h{}", fabric.topology().switches[0].endpoint.port, host)));
+  ValidateNamespaceName(name);
+  const std::filesystem::path attached_file =
+      options.attached_namespace ? FindNamespaceFile(*options.attached_namespace) : "";
   const HostLocation location = GetLocalHost(fabric, host);
-  const bool namespace_exists = std::filesystem::exists(GetNamespacePath(record.namespace_name));
-  if (const std::optional<TapRecord> old_record = ReadTapRecord(fabric.directory(), host)) {
-    if (old_record->namespace_name == record.namespace_name && namespace_exists) return;
-    throw OperationError(fmt::format(
-        "host {} already has {}", host,
-        old_record->namespace_name.empty()
-            ? "TAP device " + old_record->device_name
-            : "namespace " + old_record->namespace_name + "; `suvi netns delete` removes it"));
+  const bool namespace_exists = std::filesystem::exists(GetNamespacePath(name));
+  const std::optional<TapRecord> old_record = ReadTapRecord(fabric.directory(), host);
+  if (old_record && old_record->namespace_name.empty()) {
+    throw OperationError(
+        fmt::format("host {} already has TAP device {}", host, old_record->device_name));
+  }
+  if (old_record && std::filesystem::exists(GetNamespacePath(old_record->namespace_name))) {
+    if (old_record->namespace_name == name &&
+        (attached_file.empty() ||
+         std::filesystem::equivalent(attached_file, GetNamespacePath(name)))) {
+      return ConfigureDevice(fabric, location, *old_record);
+    }
+    throw OperationError(
+        fmt::format("host {} already has namespace {}; `suvi netns delete` removes it", host,
+                    old_record->namespace_name));
   }
   if (namespace_exists) {
-    throw OperationError(fmt::format("network namespace {} exists; choose another with --name",
-                                     record.namespace_name));
+    throw OperationError(fmt::format(
+        "network namespace {} exists; choose another with --name, or use it with --attach", name));
   }
 
+  const TapRecord record{
+      .device_name = attached_file.empty() ? kDeviceName : ChooseDeviceName(attached_file),
+      .namespace_name = name,
+      .is_attached = !attached_file.empty()};
   WriteTapRecord(fabric.directory(), host, record);
   try {
-    RunCommand({"ip", "netns", "add", record.namespace_name});
-    {
-      const NamespaceScope scope(record.namespace_name);
-      OpenTapDevice(kDeviceName, fabric.topology().settings.host_mtu);
-    }
-    ConfigureAddresses(fabric.topology().addresses, location, record.namespace_name);
-    AddHostShaper(fabric.topology(), location, record.namespace_name);
-    ReloadHostPort(fabric, location);
+    CreateNamespace(name, attached_file);
+    ConfigureDevice(fabric, location, record);
   } catch (...) {
     RemoveTapRecord(fabric.directory(), host);
     RemoveTapDevice(record);
@@ -149,7 +159,7 @@ void AddHostNamespace(const Fabric& fabric, HostIndex host,
 
 void DeleteHostNamespace(const Fabric& fabric, HostIndex host) {
   const HostLocation location = GetLocalHost(fabric, host);
-  const TapRecord record{kDeviceName, GetHostNamespace(fabric, host)};
+  const TapRecord record = GetNamespaceRecord(fabric, host);
   RemoveTapRecord(fabric.directory(), host);
   try {
     if (fabric.GetProcessStatus(location.rack).state != SwitchState::kDead) {
@@ -166,9 +176,11 @@ void ExecuteInHostNamespace(const Fabric& fabric, HostIndex host,
                             const std::vector<std::string>& program_arguments) {
   GetLocalHost(fabric, host);
   // `ip netns exec` also gives the program the namespace's own view of /sys.
-  std::vector<std::string> command = {"ip", "netns", "exec", GetHostNamespace(fabric, host)};
+  std::vector<std::string> command = {"ip", "netns", "exec",
+                                      GetNamespaceRecord(fabric, host).namespace_name};
   command.insert(command.end(), program_arguments.begin(), program_arguments.end());
-  CheckProgramStart(execvp("ip", MakeArgumentVector(command).data()), "ip");
+  AssumeHostIdentity(fabric, host);
+  ExecuteIprouteCommand(command);
 }
 
 }  // namespace suvi

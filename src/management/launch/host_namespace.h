@@ -9,17 +9,25 @@
 
 namespace suvi {
 
-// Creates a namespace whose interface eth0 is the port of `host`, with the host's address and a
-// default route. Does nothing if the host has that namespace already, and leaves nothing behind if
-// it throws.
-void AddHostNamespace(const Fabric& fabric, HostIndex host, const std::optional<std::string>& name);
+struct NamespaceOptions {
+  // Under /run/netns.
+  std::optional<std::string> name;
+  // A namespace to use in place of a new one: its name, the ID of a process in it, or its file.
+  std::optional<std::string> attached_namespace;
+};
 
-// Deletes the namespace of `host`, whose port becomes a stream port again.
+// Gives a namespace a device that is the port of `host`, with the host's address and routes. If the
+// host has that namespace already, restores what is missing of these. A first call leaves nothing
+// behind if it throws.
+void AddHostNamespace(const Fabric& fabric, HostIndex host, const NamespaceOptions& options);
+
+// Deletes the namespace of `host`, whose port becomes a stream port again. An attached namespace
+// loses only the device and the name that AddHostNamespace gave it.
 void DeleteHostNamespace(const Fabric& fabric, HostIndex host);
 
 std::optional<std::string> FindHostNamespace(const Fabric& fabric, HostIndex host);
 
-// Replaces this process with a program in the namespace of `host`.
+// Replaces this process with a program in the namespace of `host`, under its host name.
 void ExecuteInHostNamespace(const Fabric& fabric, HostIndex host,
                             const std::vector<std::string>& program_arguments);
 

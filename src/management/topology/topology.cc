@@ -51,15 +51,23 @@ Duration ComputeWorstPathCostFrom(const Topology& topology, std::span<const Dura
 
 }  // namespace
 
-Ipv4Network ParseIpv4Network(std::string_view text) {
+Ipv4Network ParseIpv4Prefix(std::string_view text) {
   const size_t slash = text.find('/');
   if (slash == std::string_view::npos) {
     throw InputError(fmt::format("expected a network such as 10.0.0.0/8, got {}", Quote(text)));
   }
   const Ipv4Network network{ParseIpv4Address(text.substr(0, slash)),
-                            static_cast<int>(ParseInteger(text.substr(slash + 1), 8, 30))};
-  if (network.address << network.prefix_length != 0) {
+                            static_cast<int>(ParseInteger(text.substr(slash + 1), 0, 32))};
+  if ((network.address & ~GetNetmask(network.prefix_length)) != 0) {
     throw InputError(fmt::format("{} has bits set beyond its prefix", Quote(text)));
+  }
+  return network;
+}
+
+Ipv4Network ParseIpv4Network(std::string_view text) {
+  const Ipv4Network network = ParseIpv4Prefix(text);
+  if (network.prefix_length < 8 || network.prefix_length > 30) {
+    throw InputError(fmt::format("expected a prefix length from 8 to 30, got {}", Quote(text)));
   }
   if (!IsUnicast(network.address) || IsLoopback(network.address)) {
     throw InputError(fmt::format("{} is not a network that hosts can route to", Quote(text)));
@@ -69,6 +77,11 @@ Ipv4Network ParseIpv4Network(std::string_view text) {
 
 std::string FormatIpv4Network(Ipv4Network network) {
   return fmt::format("{}/{}", FormatIpv4Address(network.address), network.prefix_length);
+}
+
+Ipv4Network GetFabricNetwork(const AddressPlan& addresses) {
+  const int rack_bit_count = std::bit_width(addresses.rack_count() - 1);
+  return {addresses.network, addresses.rack_prefix_length - rack_bit_count};
 }
 
 SwitchId AddSwitch(Topology& topology, std::string name, size_t host_count, Rate host_rate,
@@ -171,6 +184,11 @@ HostLocation GetHostLocation(const Topology& topology, HostIndex host) {
   const auto first_host = std::upper_bound(first_hosts.begin(), first_hosts.end(), host) - 1;
   return {static_cast<RackId>(first_host - first_hosts.begin()),
           static_cast<HostPortIndex>(host - *first_host)};
+}
+
+std::string GetHostName(const Topology& topology, HostIndex host) {
+  const auto entry = topology.host_names.find(host);
+  return entry != topology.host_names.end() ? entry->second : fmt::format("host-{}", host);
 }
 
 std::vector<RackId> ListHostRacks(const Topology& topology) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -46,6 +47,8 @@ struct Topology {
   Settings settings;
   // One for each host port with is_tap.
   std::vector<TapPort> taps;
+  // Of the hosts that do not have their default name.
+  std::map<HostIndex, std::string> host_names;
   // The secret that authenticates link sessions; empty if there is none.
   std::filesystem::path key_file;
 };
@@ -54,16 +57,18 @@ inline constexpr uint16_t kDefaultBasePort = 11000;
 inline constexpr Ipv4Address kLoopbackAddress = 0x7f000001;
 inline constexpr Duration kDefaultLinkDelay = std::chrono::microseconds(100);
 
-constexpr bool IsLoopback(Ipv4Address address) { return address >> 24 == 127; }
-constexpr bool IsUnicast(Ipv4Address address) { return address >> 24 != 0 && address >> 24 < 224; }
-
 struct Ipv4Network {
   Ipv4Address address = 0xc6120000;  // 198.18.0.0/15, which RFC 2544 reserves for benchmarks.
   int prefix_length = 15;
 };
 
+// Accepts any prefix length.
+Ipv4Network ParseIpv4Prefix(std::string_view text);
+// Accepts only a network that can hold the hosts' addresses.
 Ipv4Network ParseIpv4Network(std::string_view text);
 std::string FormatIpv4Network(Ipv4Network network);
+// Returns the smallest network that holds every rack's subnet.
+Ipv4Network GetFabricNetwork(const AddressPlan& addresses);
 
 // To build a topology, call AddSwitch (ToRs first), AddLink, AssignHostAddresses and, for real
 // processes, PlaceSwitches. Each throws InputError past a limit of base/ids.h.
@@ -85,6 +90,8 @@ std::optional<uint32_t> FindLink(const Topology& topology, SwitchId first, Switc
 SwitchId GetNeighbor(const Topology& topology, SwitchId id, PortIndex port);
 // Throws InputError if the fabric has no such host.
 HostLocation GetHostLocation(const Topology& topology, HostIndex host);
+// The default is "host-<index>".
+std::string GetHostName(const Topology& topology, HostIndex host);
 // Returns each host's rack, indexed by HostIndex.
 std::vector<RackId> ListHostRacks(const Topology& topology);
 // Returns the distinct addresses of the switches, in ascending order.

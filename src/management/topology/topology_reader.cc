@@ -5,6 +5,7 @@
 #include "base/text_file.h"
 #include "core/config/settings_table.h"
 #include "core/config/values.h"
+#include "management/topology/hosts_reader.h"
 #include "management/topology/name_index.h"
 #include "management/topology/placement.h"
 #include "management/topology/topology_file.h"
@@ -282,11 +283,12 @@ Topology ParseTopology(std::string_view text, const std::filesystem::path& path)
   }
   const YamlValue document = YamlValue::ParseDocument(text, path.native());
   CheckVersion(document);
-  const YamlMap root(document, {"version", "clos", "defaults", "switches", "links", "taps",
+  const YamlMap root(document, {"version", "clos", "defaults", "switches", "links", "hosts", "taps",
                                 "network", "machines", "base_port", "key_file", "settings"});
   const std::vector<YamlMap> switch_entries = ReadSwitchEntries(root);
   Topology topology = ReadGraph(root, switch_entries);
   ReadPlacement(topology, root, switch_entries);
+  ReadHosts(topology, root);
   ReadTaps(topology, root);
   topology.key_file = ReadKeyPath(topology, root, path);
   topology.settings = ReadSettings(root.Find("settings"));

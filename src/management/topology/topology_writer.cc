@@ -1,7 +1,5 @@
 #include <yaml-cpp/yaml.h>
 
-#include <bit>
-
 #include "core/config/settings_table.h"
 #include "core/config/values.h"
 #include "management/topology/name_index.h"
@@ -56,6 +54,21 @@ std::string FormatLinksSections(const Topology& topology) {
   return text;
 }
 
+std::string FormatHostsSection(const Topology& topology) {
+  std::map<HostIndex, std::vector<std::string>> prefixes;
+  for (const auto& [host, name] : topology.host_names) prefixes[host];
+  for (const HostPrefix& prefix : topology.addresses.prefixes) {
+    prefixes[topology.addresses.GetHostIndex(prefix.host)].push_back(
+        FormatIpv4Network({prefix.address, prefix.length}));
+  }
+  std::string text = prefixes.empty() ? "" : "hosts:\n";
+  for (const auto& [host, list] : prefixes) {
+    text += fmt::format("  - {{host: {}, name: {}, prefixes: [{}]}}\n", host,
+                        FormatScalar(GetHostName(topology, host)), fmt::join(list, ", "));
+  }
+  return text;
+}
+
 }  // namespace
 
 std::string FormatClosFile(const ClosFile& file) {
@@ -88,14 +101,12 @@ std::string FormatClosFile(const ClosFile& file) {
 }
 
 std::string FormatTopology(const Topology& topology) {
-  const AddressPlan& plan = topology.addresses;
-  const int rack_bit_count = std::bit_width(plan.rack_count() - 1);
   std::string text =
       fmt::format("version: {}\nnetwork: {}\nkey_file: {}\n", kTopologyFormatVersion,
-                  FormatIpv4Network({plan.network, plan.rack_prefix_length - rack_bit_count}),
+                  FormatIpv4Network(GetFabricNetwork(topology.addresses)),
                   topology.key_file.empty() ? "none" : FormatScalar(topology.key_file));
   text += FormatSettingsSection(topology.settings) + FormatSwitchesSection(topology) +
-          FormatLinksSections(topology);
+          FormatLinksSections(topology) + FormatHostsSection(topology);
   if (!topology.taps.empty()) text += "taps:\n";
   for (const TapPort& tap : topology.taps) {
     text += fmt::format("  - {{host: {}, device: {}}}\n", tap.host, FormatScalar(tap.device));

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <netinet/ip_icmp.h>
 
+#include "core/runtime/switch_limits.h"
 #include "core/wire/ipv4.h"
 #include "lab/sim/test_fabric.h"
 
@@ -11,9 +12,12 @@ namespace {
 using Frame = std::vector<uint8_t>;
 
 constexpr MacAddress kHostMac = {2, 0, 0, 0, 0, 7};
+constexpr MacAddress kOtherMac = {2, 0, 0, 0, 0, 8};
 constexpr MacAddress kEveryHostMac = {0xff, 0xff, 0xff, 0xff, 0xff, 0xff};
 constexpr HostIndex kNear = 0;
 constexpr HostIndex kFar = 4;
+// In 10.1.0.0/16, which lies behind kFar.
+constexpr Ipv4Address kRoutedAddress = 0x0a010203;
 // Offsets in a frame.
 constexpr size_t kTypeOffset = 12;
 constexpr size_t kArpOperationOffset = 20;
@@ -63,11 +67,35 @@ Frame BuildPing(Ipv4Address source, Ipv4Address destination, size_t size = 84, u
   return frame;
 }
 
+// Returns `frame` as the device with kOtherMac sends it.
+Frame SetOtherMac(Frame frame) {
+  std::copy(kOtherMac.begin(), kOtherMac.end(), &frame[kOtherMac.size()]);
+  if (LoadInteger<uint16_t>(&frame[kTypeOffset]) == kArpEtherType) {
+    std::copy(kOtherMac.begin(), kOtherMac.end(), &frame[kArpSenderMacOffset]);
+  }
+  return frame;
+}
+
+bool IsArp(const Frame& frame) {
+  return LoadInteger<uint16_t>(&frame[kTypeOffset]) == kArpEtherType;
+}
+
+Topology BuildClosWithPrefix() {
+  Topology topology = BuildTestClos();
+  topology.addresses.AddPrefix({kRoutedAddress & GetNetmask(16), 16, {2, 0}});
+  return topology;
+}
+
 class GatewayTest : public testing::Test, private HostDriver {
  protected:
   GatewayTest() {
     fabric_.AttachHosts(*this);
     for (const HostIndex host : {kNear, kFar}) connections_[host] = fabric_.ConnectHost(host);
+  }
+
+  void ReplaceClient(HostIndex host) {
+    connections_[host]->is_closed = true;
+    connections_[host] = fabric_.ConnectHost(host);
   }
 
   void Send(HostIndex host, const Frame& frame) {
@@ -96,7 +124,7 @@ class GatewayTest : public testing::Test, private HostDriver {
     return LoadInteger<uint16_t>(packet.payload().data());
   }
 
-  TestFabric fabric_{BuildTestClos()};
+  TestFabric fabric_{BuildClosWithPrefix()};
   const Ipv4Address gateway_ = fabric_.topology().addresses.GetGatewayAddress(0);
   const Ipv4Address near_ = fabric_.topology().addresses.GetHostAddress({0, 0});
   const Ipv4Address far_ = fabric_.topology().addresses.GetHostAddress({2, 0});
@@ -154,6 +182,96 @@ TEST_F(GatewayTest, BroadcastsToAHostThatDoesNotAnswerArp) {
   ASSERT_FALSE(frames.empty());
   EXPECT_EQ(LoadInteger<uint16_t>(&frames.back()[kTypeOffset]), kIpv4EtherType);
   EXPECT_EQ(GetMac(frames.back(), 0), kEveryHostMac);
+}
+
+TEST_F(GatewayTest, IgnoresTheMacAddressesOfOtherDevicesOnThePort) {
+  Send(kFar, BuildArp(2, far_, far_ - 1));
+  Send(kFar, SetOtherMac(BuildFrame(0x86dd, 40)));
+  Send(kFar, SetOtherMac(BuildPing(0, INADDR_ALLHOSTS_GROUP)));
+  Send(kFar, SetOtherMac(BuildArp(1, far_ + 100, far_ - 1)));
+  std::vector<Frame> frames = Receive(kFar);
+  ASSERT_EQ(frames.size(), 1);
+  EXPECT_EQ(GetMac(frames[0], 0), kOtherMac);
+
+  Send(kNear, BuildPing(near_, far_));
+  frames = Receive(kFar);
+  ASSERT_EQ(frames.size(), 1);
+  EXPECT_EQ(GetMac(frames[0], 0), kHostMac);
+}
+
+TEST_F(GatewayTest, FindsTheChangedMacAddressOfASilentHost) {
+  Send(kFar, BuildArp(2, far_, far_ - 1));
+  MacAddress destination = kHostMac;
+  for (int second = 0; second < 13; ++second) {
+    Send(kNear, BuildPing(near_, far_));
+    for (const Frame& frame : Receive(kFar, 1s)) {
+      if (!IsArp(frame)) {
+        destination = GetMac(frame, 0);
+      } else if (GetMac(frame, 0) == kEveryHostMac) {
+        Send(kFar, SetOtherMac(BuildArp(2, far_, far_ - 1)));
+      }
+    }
+  }
+  EXPECT_EQ(destination, kOtherMac);
+}
+
+TEST_F(GatewayTest, AddressesWaitingFramesToTheClientThatReplacesAnother) {
+  Send(kFar, BuildArp(2, far_, far_ - 1));
+  // More than the connection's buffer holds.
+  for (int index = 0; index < 200; ++index) {
+    Send(kNear, BuildPing(near_, far_, 1500));
+    fabric_.RunFor(200us);
+  }
+  ReplaceClient(kFar);
+  EXPECT_THAT(Receive(kFar), testing::ElementsAre(testing::Truly(IsArp)));
+  Send(kFar, SetOtherMac(BuildArp(2, far_, far_ - 1)));
+  const std::vector<Frame> frames = Receive(kFar, 100ms);
+  EXPECT_GT(frames.size(), 0);
+  for (const Frame& frame : frames) EXPECT_EQ(GetMac(frame, 0), kOtherMac);
+  EXPECT_EQ(counters_.confirmed.Get(), 200);
+}
+
+TEST_F(GatewayTest, CountsRepliesThatAHostDoesNotTake) {
+  constexpr size_t kPingCount = 300;
+  for (size_t index = 0; index < kPingCount; ++index) {
+    Send(kNear, BuildPing(near_, gateway_, 1500));
+    fabric_.RunFor(200us);
+  }
+  const uint64_t written_count = counters_.host_ports[0].tx_frames.Get();
+  ASSERT_LT(written_count + SwitchLimits::kGatewayBuffer, kPingCount);
+  ReplaceClient(kNear);
+  fabric_.RunFor(1ms);
+  EXPECT_EQ(counters_.discarded[DiscardReason::kGatewayFrame].Get(), kPingCount - written_count);
+  EXPECT_EQ(counters_.refused.GetTotal(), 0);
+}
+
+TEST_F(GatewayTest, RefusesSourcesThatThePortDoesNotOwn) {
+  const std::vector<Ipv4Address> sources = {
+      INADDR_LOOPBACK, INADDR_ALLHOSTS_GROUP, INADDR_ANY, gateway_, near_ + 1, far_,
+      kRoutedAddress};
+  for (const Ipv4Address source : sources) Send(kNear, BuildPing(source, far_));
+  EXPECT_THAT(Receive(kFar), testing::IsEmpty());
+  EXPECT_EQ(counters_.refused[RefusalReason::kInvalidSource].Get(), sources.size());
+}
+
+TEST_F(GatewayTest, RoutesAPrefixToItsHostAndAcceptsItAsASource) {
+  Send(kNear, BuildArp(2, near_, gateway_));
+  Send(kFar, BuildArp(2, far_, far_ - 1));
+  Send(kNear, BuildPing(near_, kRoutedAddress));
+  Send(kFar, BuildPing(kRoutedAddress, near_));
+  EXPECT_EQ(Receive(kFar).size(), 1);
+  EXPECT_EQ(Receive(kNear).size(), 1);
+  EXPECT_EQ(counters_.confirmed.Get() + counters_.delivered.Get(), 2);
+}
+
+TEST_F(GatewayTest, AnswersUdpWithPortUnreachable) {
+  Frame frame = BuildPing(near_, gateway_, 28, 1);
+  uint8_t* header = &frame[kEthernetHeaderSize];
+  header[9] = IPPROTO_UDP;
+  StoreInteger<uint16_t>(header + 10, 0);
+  StoreInteger<uint16_t>(header + 10, ComputeChecksum({header, kMinIpv4HeaderSize}));
+  StoreInteger<uint16_t>(header + kMinIpv4HeaderSize + 4, 8);
+  EXPECT_EQ(GetIcmpAnswer(frame), ICMP_DEST_UNREACH << 8 | ICMP_PORT_UNREACH);
 }
 
 TEST_F(GatewayTest, RefusesAndCountsOtherFrames) {

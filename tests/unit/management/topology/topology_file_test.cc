@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "core/config/values.h"
 #include "input_error_matcher.h"
 #include "management/topology/config_json.h"
 #include "management/topology/name_index.h"
@@ -60,6 +61,34 @@ TEST(TopologyFileTest, WrittenFilesReadBack) {
   }
 }
 
+TEST(TopologyFileTest, ReadsHostNamesAndRoutesByLongestPrefix) {
+  const Topology original = ParseAfterClos(
+      "hosts:\n"
+      "- {host: 5, name: Store-A, prefixes: [10.1.0.0/16, 0.0.0.0/0]}\n"
+      "- {host: 198.18.0.3, prefixes: [10.1.2.0/24, 10.0.0.0/16, 192.0.2.9/32]}\n"
+      "- {host: 2, name: 'null'}\n"
+      "taps: [{host: store-a, device: tap0}]");
+  for (const Topology& topology : {original, ParseTopology(FormatTopology(original), "t.yaml"),
+                                   ParseTopologyJson(FormatTopologyJson(original))}) {
+    const auto find_owner = [&](std::string_view address) {
+      const auto host = topology.addresses.FindOwner(ParseIpv4Address(address));
+      return host ? GetHostName(topology, topology.addresses.GetHostIndex(*host)) : "";
+    };
+    for (const char* address : {"10.1.3.0", "192.0.2.8", "198.18.2.3", "198.18.4.2"}) {
+      EXPECT_EQ(find_owner(address), "store-a") << address;
+    }
+    for (const char* address : {"10.1.2.255", "10.0.0.0", "192.0.2.9"}) {
+      EXPECT_EQ(find_owner(address), "host-1") << address;
+    }
+    for (const char* address : {"198.18.0.1", "198.18.0.9", "127.0.0.1", "224.0.0.1", "0.0.0.0"}) {
+      EXPECT_EQ(find_owner(address), "") << address;
+    }
+    EXPECT_EQ(NameIndex(topology).GetHost("STORE-A"), 5);
+    EXPECT_EQ(NameIndex(topology).GetHost("null"), 2);
+    EXPECT_EQ(topology.taps.at(0).host, 5);
+  }
+}
+
 TEST(TopologyFileTest, OverridesOneLinkOfAClos) {
   const Topology topology = ParseAfterClos("Links:\r\n- {link: 'spine-1-0:agg-0-1', Rate: 1kbit}");
   const NameIndex names(topology);
@@ -86,6 +115,13 @@ TEST(TopologyFileTest, ErrorsNameFileLineAndCause) {
       {"switches:\n- {name: tor-0-1, port: 11000}", "are both at 127.0.0.1:11000"},
       {"switches:\n- {name: ../x}", "t.yaml:3: name: expected 1 to 32 letters"},
       {"taps:\n- {host: 8, device: t}", "t.yaml:3: host: there is no host 8"},
+      {"hosts:\n- {host: 1}\n- {host: 1}", "t.yaml:4: hosts: host 1 is listed twice"},
+      {"hosts:\n- {host: 1, name: a_b}", "t.yaml:3: name: expected a letter"},
+      {"hosts:\n- {host: 1, name: host-2}", "t.yaml:3: name: host 2 has the name host-2"},
+      {"hosts:\n- {host: 1, name: localhost}", "t.yaml:3: name: localhost is reserved"},
+      {"hosts:\n- {host: 1, prefixes: 198.18.1.0/25}", "t.yaml:3: prefixes: 198.18.1.0/25 lies"},
+      {"hosts:\n- {host: 1, prefixes: 127.0.0.0/8}", "t.yaml:3: prefixes: 127.0.0.0/8 holds no"},
+      {"hosts:\n- {host: 1, prefixes: [0.0.0.0/0, 0.0.0.0/0]}", "0.0.0.0/0 is listed twice"},
       {"network: 10.0.0.1/8", "t.yaml:2: network: \"10.0.0.1/8\" has bits set"},
       {"---\nsettings: {}", "t.yaml:2: expected one YAML document"},
       {"settings:\r\tpolicy: ecmp", "t.yaml:3: YAML is indented with spaces, not tabs"},

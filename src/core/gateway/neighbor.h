@@ -1,0 +1,60 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "base/units.h"
+#include "core/gateway/gateway.h"
+
+namespace suvi {
+
+// The MAC address of one port's host, validated as RFC 1122, section 2.3.2.1 requires.
+//
+//   State       Packets go to                      ARP request, while there are packets
+//   unresolved  nobody for resolution_timeout,     each kRequestInterval
+//               then the broadcast address
+//   reachable   mac()                              none, for kReachableTime after Confirm
+//   stale       mac()                              each kRequestInterval
+//
+// Requests are broadcast, so the first one finds a changed address. Unlike Linux, unanswered
+// requests never delete the address: a stream client may ignore ARP, and the answer of a host that
+// backpressure has paused is not read.
+class Neighbor {
+ public:
+  static constexpr Duration kReachableTime = std::chrono::seconds(10);
+  static constexpr Duration kRequestInterval = std::chrono::seconds(1);
+  // Linux ignores TCP that is sent to the broadcast address, so packets wait for an answer first.
+  static constexpr Duration kResolutionTimeout = std::chrono::milliseconds(200);
+
+  explicit Neighbor(Duration hold_timeout)
+      : resolution_timeout_(std::min(kResolutionTimeout, hold_timeout / 2)) {}
+
+  [[nodiscard]] const MacAddress& mac() const { return mac_; }
+
+  // The host's own IP address was the sender of a frame from the unicast address `mac`.
+  void Confirm(const MacAddress& mac, TimePoint now) {
+    mac_ = mac;
+    next_request_time_ = now + kReachableTime;
+  }
+
+  // Call while there are packets for the host. Returns true if a request must be sent now.
+  bool PollRequest(TimePoint now) {
+    if (now < next_request_time_) return false;
+    if (!resolution_deadline_) resolution_deadline_ = now + resolution_timeout_;
+    next_request_time_ = now + kRequestInterval;
+    return true;
+  }
+
+  // Call after PollRequest. Returns the time from which packets may be sent to mac().
+  [[nodiscard]] TimePoint GetSendTime() const {
+    return mac_ != kBroadcastMac ? TimePoint::min() : resolution_deadline_.value_or(kNever);
+  }
+
+ private:
+  Duration resolution_timeout_;
+  MacAddress mac_ = kBroadcastMac;
+  TimePoint next_request_time_ = TimePoint::min();
+  std::optional<TimePoint> resolution_deadline_;
+};
+
+}  // namespace suvi

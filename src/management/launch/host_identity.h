@@ -1,0 +1,12 @@
+#pragma once
+
+#include "management/launch/fabric.h"
+
+namespace suvi {
+
+// Moves this process to new UTS and mount namespaces, in which it has the host name of `host`, and
+// in which /etc/hosts lists every host of the fabric before the machine's own entries. No file of
+// the machine changes.
+void AssumeHostIdentity(const Fabric& fabric, HostIndex host);
+
+}  // namespace suvi

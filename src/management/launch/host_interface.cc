@@ -1,0 +1,137 @@
+#include "management/launch/host_interface.h"
+
+#include <ifaddrs.h>
+#include <linux/filter.h>
+#include <netinet/in.h>
+
+#include <algorithm>
+
+#include "core/config/values.h"
+#include "core/wire/ipv4.h"
+#include "management/launch/iproute.h"
+
+namespace suvi {
+namespace {
+
+// The shaper is slightly slower than the link, so that a backlog in the ToR drains.
+constexpr double kShaperRateFraction = 0.99;
+// Makes up for a shaper timer that fires late.
+constexpr Duration kShaperBurstTime = std::chrono::milliseconds(2);
+// TCP keeps two or three large segments of each flow in the shaper, so a flow's own delay there is
+// a multiple of this.
+constexpr Duration kLargeSegmentTime = std::chrono::milliseconds(1);
+constexpr uint32_t kTcpHashBits = 8;
+constexpr uint32_t kOtherHashBits = 4;
+constexpr uint32_t kClassCount = (1 << kTcpHashBits) + (1 << kOtherHashBits);
+// 1:100, the first of kClassCount leaves under the root class 1:1.
+constexpr uint32_t kFirstClass = 0x10100;
+// Above the metrics that DHCP clients and container runtimes use.
+constexpr int kRouteMetric = 4096;
+
+// Returns a classic BPF program, in the syntax of tc-bpf(8), that maps a frame to a leaf class. TCP
+// is hashed by ports and destination. Other protocols have classes of their own, and are hashed
+// without ports, which the fragments of a datagram lack.
+std::string FormatClassifier() {
+  constexpr uint32_t kProtocolOffset = kEthernetHeaderSize + 9;
+  constexpr uint32_t kDestinationOffset = kEthernetHeaderSize + 16;
+  const auto build_hash = [](uint32_t bit_count, uint32_t first_class) {
+    return std::vector<sock_filter>{
+        BPF_STMT(BPF_MISC | BPF_TAX, 0),
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kDestinationOffset),
+        BPF_STMT(BPF_ALU | BPF_MUL | BPF_K, 0x10001),
+        BPF_STMT(BPF_ALU | BPF_ADD | BPF_X, 0),
+        BPF_STMT(BPF_ALU | BPF_MUL | BPF_K, 0x9e3779b1),  // Fibonacci hashing.
+        BPF_STMT(BPF_ALU | BPF_RSH | BPF_K, 32 - bit_count),
+        BPF_STMT(BPF_ALU | BPF_ADD | BPF_K, first_class),
+        BPF_STMT(BPF_RET | BPF_A, 0)};
+  };
+  const std::vector<sock_filter> other_hash = build_hash(kOtherHashBits, kFirstClass);
+  const std::vector<std::vector<sock_filter>> parts = {
+      {BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kProtocolOffset),
+       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, IPPROTO_TCP, static_cast<uint8_t>(other_hash.size()),
+                0)},
+      other_hash,
+      {BPF_STMT(BPF_LDX | BPF_B | BPF_MSH, kEthernetHeaderSize),
+       BPF_STMT(BPF_LD | BPF_W | BPF_IND, kEthernetHeaderSize)},
+      build_hash(kTcpHashBits, kFirstClass + (1 << kOtherHashBits))};
+  std::vector<std::string> instructions;
+  for (const std::vector<sock_filter>& part : parts) {
+    for (const sock_filter& step : part) {
+      instructions.push_back(fmt::format("{} {} {} {}", step.code, step.jt, step.jf, step.k));
+    }
+  }
+  return fmt::format("{},{}", instructions.size(), fmt::join(instructions, ","));
+}
+
+}  // namespace
+
+// A TAP device takes frames at any rate and releases the socket's memory at once, so only a qdisc
+// can hold a socket back. HTB stands in for fq_codel, which small kernels lack and which would drop
+// packets; see journal/host-queues.md. A flow below its class's guaranteed rate is sent at once,
+// and the others take turns.
+void AddHostShaper(const Topology& topology, HostLocation host, const std::string& device_name) {
+  const Rate rate = topology.switches[host.rack].host_ports[host.port].rate;
+  const size_t frame_size = kEthernetHeaderSize + topology.settings.host_mtu;
+  const auto segment_count = static_cast<size_t>(
+      std::clamp(rate.GetBytesIn(kLargeSegmentTime) / frame_size, 1.0, double{UINT16_MAX}));
+  RunIprouteCommand(
+      {"ip", "link", "set", "dev", device_name, "gso_max_segs", std::to_string(segment_count)});
+
+  // HTB takes whole bytes per second.
+  const double shaper_bps = std::max(kShaperRateFraction * rate.bits_per_second(), 8.0);
+  const double class_bps = std::max(shaper_bps / kClassCount, 8.0);
+  const auto burst_size = std::clamp<size_t>(rate.GetBytesIn(kShaperBurstTime), 1, INT32_MAX);
+  const std::string limits =
+      fmt::format("ceil {:.0f}bit cburst {} quantum {}", shaper_bps, burst_size,
+                  std::min<size_t>(segment_count * frame_size, UINT16_MAX));
+  std::string commands = fmt::format(
+      "qdisc replace dev {0} root handle 2: pfifo\n"
+      "qdisc replace dev {0} root handle 1: htb default {1:x}\n"
+      "class add dev {0} parent 1: classid 1:1 htb rate {2:.0f}bit burst {3} {4}\n"
+      "filter add dev {0} parent 1: protocol ip bpf bytecode \"{5}\"\n",
+      device_name, kFirstClass & 0xffff, shaper_bps, burst_size, limits, FormatClassifier());
+  for (uint32_t index = 0; index < kClassCount; ++index) {
+    commands +=
+        fmt::format("class add dev {} parent 1:1 classid 1:{:x} htb rate {:.0f}bit burst {} {}\n",
+                    device_name, (kFirstClass + index) & 0xffff, class_bps,
+                    std::min(burst_size / 4 + 1, frame_size), limits);
+  }
+  RunIprouteCommand({"tc", "-batch", "-"}, commands);
+}
+
+bool HasHostAddress(const Topology& topology, HostLocation host, const std::string& device_name) {
+  ifaddrs* entries = nullptr;
+  CheckSystemCall(getifaddrs(&entries), "getifaddrs");
+  bool has_address = false;
+  for (const ifaddrs* entry = entries; entry != nullptr; entry = entry->ifa_next) {
+    const auto* address = reinterpret_cast<const sockaddr_in*>(entry->ifa_addr);
+    has_address |= entry->ifa_name == device_name && address != nullptr &&
+                   address->sin_family == AF_INET &&
+                   ntohl(address->sin_addr.s_addr) == topology.addresses.GetHostAddress(host);
+  }
+  freeifaddrs(entries);
+  return has_address;
+}
+
+void ConfigureHostAddress(const Topology& topology, HostLocation host,
+                          const std::string& device_name, bool needs_default_route) {
+  const AddressPlan& addresses = topology.addresses;
+  std::vector<Ipv4Network> networks = {GetFabricNetwork(addresses)};
+  for (const HostPrefix& prefix : addresses.prefixes) {
+    if (prefix.host != host) networks.push_back({prefix.address, prefix.length});
+    // The host that owns 0.0.0.0/0 is the fabric's way out.
+    if (prefix.length == 0) needs_default_route = false;
+  }
+  if (needs_default_route) networks.push_back({0, 0});
+  std::string commands = fmt::format(
+      "link set dev lo up\nlink set dev {0} up\naddress replace {1}/{2} dev {0}\n", device_name,
+      FormatIpv4Address(addresses.GetHostAddress(host)), addresses.rack_prefix_length);
+  for (const Ipv4Network network : networks) {
+    commands += fmt::format(
+        "route replace {} via {} dev {} metric {}\n", FormatIpv4Network(network),
+        FormatIpv4Address(addresses.GetGatewayAddress(host.rack)), device_name, kRouteMetric);
+  }
+  RunIprouteCommand({"ip", "-batch", "-"}, commands);
+}
+
+}  // namespace suvi

@@ -1,0 +1,71 @@
+#include "management/topology/hosts_reader.h"
+
+#include <set>
+
+#include "core/config/values.h"
+#include "management/topology/name_index.h"
+
+namespace suvi {
+namespace {
+
+// One label of a domain name (RFC 1035, section 2.3.1), in lower case.
+std::string ParseHostName(std::string_view text) {
+  constexpr size_t kMaxLabelLength = 63;
+  std::string name = ToLower(Trim(text));
+  if (name.empty() || name.size() > kMaxLabelLength || name.front() < 'a' || name.back() == '-' ||
+      name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-") != std::string::npos) {
+    throw InputError(fmt::format(
+        "expected a letter and up to {} letters, digits and '-', not ending in '-', got {}",
+        kMaxLabelLength - 1, Quote(text)));
+  }
+  if (name == "localhost") throw InputError("localhost is reserved for the loopback address");
+  return name;
+}
+
+void AddPrefix(std::string_view text, AddressPlan& addresses, HostLocation host) {
+  const Ipv4Network prefix = ParseIpv4Prefix(text);
+  const Ipv4Address last_address = prefix.address | ~GetNetmask(prefix.prefix_length);
+  const std::string name = FormatIpv4Network(prefix);
+  if (addresses.IsInRackSubnet(prefix.address) && addresses.IsInRackSubnet(last_address)) {
+    throw InputError(fmt::format("{} lies within the racks' own subnets", name));
+  }
+  if (prefix.prefix_length >= 3 &&
+      (IsLoopback(prefix.address) || !(IsUnicast(prefix.address) || IsUnicast(last_address)))) {
+    throw InputError(fmt::format("{} holds no address that a router may forward", name));
+  }
+  if (!addresses.AddPrefix({prefix.address, prefix.prefix_length, host})) {
+    throw InputError(fmt::format("{} is listed twice", name));
+  }
+}
+
+}  // namespace
+
+void ReadHosts(Topology& topology, const YamlMap& root) {
+  const std::vector<YamlValue> items = root.GetList("hosts");
+  if (items.empty()) return;
+  std::map<std::string, HostIndex> name_owners;
+  for (HostIndex host = 0; host < topology.addresses.host_count(); ++host) {
+    name_owners[GetHostName(topology, host)] = host;
+  }
+  const NameIndex names(topology);
+  std::set<HostIndex> listed_hosts;
+  for (const YamlValue& item : items) {
+    const YamlMap entry(item, {"host", "name", "prefixes"});
+    const HostIndex host =
+        entry.Get("host").Parse([&](std::string_view name) { return names.GetHost(name); });
+    if (!listed_hosts.insert(host).second) item.Fail(fmt::format("host {} is listed twice", host));
+    if (const std::optional<std::string> name = entry.ParseOptional("name", ParseHostName)) {
+      const auto [owner, is_new] = name_owners.emplace(*name, host);
+      if (owner->second != host) {
+        entry.Get("name").Fail(fmt::format("host {} has the name {}", owner->second, *name));
+      }
+      if (is_new) topology.host_names[host] = *name;
+    }
+    const HostLocation location = GetHostLocation(topology, host);
+    for (const YamlValue& prefix : entry.GetList("prefixes")) {
+      prefix.Parse([&](std::string_view text) { AddPrefix(text, topology.addresses, location); });
+    }
+  }
+}
+
+}  // namespace suvi

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "management/topology/topology.h"
+#include "management/topology/yaml_value.h"
+
+namespace suvi {
+
+// Reads the names and prefixes under the key `hosts` of `root`. The hosts must have addresses.
+void ReadHosts(Topology& topology, const YamlMap& root);
+
+}  // namespace suvi

@@ -1,0 +1,125 @@
+"""Names, addresses and routes of hosts in network namespaces."""
+
+import pathlib
+import socket
+import subprocess
+import sys
+
+from harness import SUVI, wait_until
+from namespace_hosts import (ECHO_CLIENT, ECHO_SERVER, REQUIRES_ROOT, add_namespaces,
+                             create_namespace, ping, run_in_host, run_ip, start_python)
+
+pytestmark = REQUIRES_ROOT
+
+DATAGRAM_COUNTER = """
+import socket, sys
+udp = socket.socket(type=socket.SOCK_DGRAM)
+udp.bind(("", 2000))
+udp.settimeout(10)
+print(flush=True)
+for _ in range(int(sys.argv[1])):
+    udp.recv(2000)
+"""
+# An IPv6 frame from the bridge's own MAC address, as its multicast listener reports are.
+BRIDGE_FRAME_SENDER = """
+import socket
+link = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
+link.bind(("bridge0", 0))
+link.send(bytes.fromhex("333300000016") + link.getsockname()[4] + b"\\x86\\xdd" + bytes(60))
+"""
+NAME_PRINTER = """
+import socket
+print(socket.gethostname(), socket.gethostbyname(socket.gethostname()),
+      socket.gethostbyname("store-a"), socket.gethostbyaddr("198.18.0.3")[0],
+      socket.gethostbyname("localhost"))
+"""
+
+
+def start_with_hosts(make_fabric, hosts):
+    fabric = make_fabric()
+    fabric.generate()
+    with fabric.topology.open("a") as topology:
+        topology.write(f"hosts: {hosts}\n")
+    fabric.start()
+    return fabric
+
+
+def get_namespace(fabric, host):
+    return next(row["namespace"] for row in fabric.query("netns", "list")["namespaces"]
+                if row["host"] == host)
+
+
+def test_silent_guest_behind_a_bridge_receives_every_datagram(fabric):
+    [address] = add_namespaces(fabric, 7)
+    sender = fabric.connect_host(0)
+    with create_namespace() as guest:
+        run_ip(get_namespace(fabric, 7), "address flush dev eth0",
+               "link add bridge0 address 02:00:00:00:00:99 up type bridge",
+               f"link add guest0 up master bridge0 type veth peer name eth0 netns {guest}",
+               "link set dev eth0 master bridge0")
+        run_ip(guest, "link set dev eth0 up", f"address add {address}/24 dev eth0",
+               "route add default dev eth0")
+        wait_until(lambda: "forwarding" in run_in_host(
+            fabric, 7, "bridge", "link", "show", "dev", "guest0").stdout)
+        with start_python(guest, DATAGRAM_COUNTER, 50) as receiver:
+            run_in_host(fabric, 7, sys.executable, "-c", BRIDGE_FRAME_SENDER)
+            wait_until(lambda: fabric.get_totals()["refused"]["unsupported_type"] > 0)
+            for _ in range(50):
+                sender.send_udp(address, b"x")
+            assert receiver.wait() == 0
+
+
+def test_add_restores_a_deleted_device_route_or_namespace(fabric):
+    _, address = add_namespaces(fabric, 0, 7)
+    namespace = get_namespace(fabric, 0)
+    for arguments in (["-netns", namespace, "link", "delete", "eth0"],
+                      ["-netns", namespace, "link", "set", "eth0", "down"],
+                      ["-netns", namespace, "address", "flush", "eth0"],
+                      ["netns", "delete", namespace]):
+        subprocess.run(["ip", *arguments], check=True)
+        add_namespaces(fabric, 0)
+        ping(fabric, 0, address)
+
+
+def test_each_host_has_a_name_that_all_resolve(make_fabric):
+    machine_state = socket.gethostname(), pathlib.Path("/etc/hosts").read_text()
+    fabric = start_with_hosts(make_fabric, "[{host: 7, name: store-a}]")
+    add_namespaces(fabric, 0, "store-a")
+    assert run_in_host(fabric, 0, sys.executable, "-c", NAME_PRINTER).stdout.split() == [
+        "host-0", "198.18.0.2", "198.18.3.3", "host-1", "127.0.0.1"]
+    # mpirun starts the other hosts' processes from within the first.
+    assert run_in_host(fabric, 0, SUVI, "netns", "exec", "store-a", sys.executable, "-c",
+                       NAME_PRINTER).stdout.split()[:2] == ["store-a", "198.18.3.3"]
+    assert (socket.gethostname(), pathlib.Path("/etc/hosts").read_text()) == machine_state
+
+
+def test_attached_namespace_keeps_its_own_devices_and_routes(fabric):
+    add_namespaces(fabric, 0)
+    with create_namespace() as container:
+        run_ip(container, "link add eth0 up type veth peer name peer0", "link set peer0 up",
+               "address add 192.0.2.2/24 dev eth0", "route add default via 192.0.2.1")
+        with start_python(container, ECHO_SERVER) as server:
+            for reference in (container, server.pid):
+                [row] = fabric.query("netns", "add", 7, "--attach", reference)["namespaces"]
+                run_in_host(fabric, 0, sys.executable, "-c", ECHO_CLIENT, row["ip"])
+                assert "via 192.0.2.1" in run_ip(container, "route get 203.0.113.1")
+                fabric.run("netns", "delete", 7)
+                devices = run_ip(container, "link show")
+                assert "eth0" in devices and "eth1" not in devices
+    for reference in (container, "", "/"):
+        fabric.run("netns", "add", 7, "--attach", reference, expected_status=2)
+
+
+def test_gateway_host_carries_tcp_to_a_network_outside_the_fabric(make_fabric):
+    fabric = start_with_hosts(make_fabric, "[{host: 7, prefixes: [0.0.0.0/0]}]")
+    add_namespaces(fabric, 0, 7)
+    with create_namespace() as outside:
+        run_ip(get_namespace(fabric, 7),
+               f"link add uplink up type veth peer name eth0 netns {outside}",
+               "address add 192.0.2.1/24 dev uplink")
+        run_ip(outside, "link set dev eth0 up", "address add 192.0.2.2/24 dev eth0",
+               "route add default via 192.0.2.1")
+        run_in_host(fabric, 7, "sh", "-c", "echo 1 >/proc/sys/net/ipv4/ip_forward")
+        with start_python(outside, ECHO_SERVER):
+            run_in_host(fabric, 0, sys.executable, "-c", ECHO_CLIENT, "192.0.2.2")
+    assert not any(fabric.get_totals()["refused"].values())
