@@ -4,7 +4,13 @@
 
 namespace suvi {
 
-// The records that wait for one link. Acknowledgments go before data.
+// The records that wait for one link. Acknowledgments go first. A request for one waits among the
+// data, so that its answer shows what became of the copies that were sent before it.
+//
+// The queue is bounded in time as well as in size, as in CoDel (RFC 8289): a record that has waited
+// for queue_timeout is discarded, so no queue keeps its link full long after its senders have
+// moved to other paths. The switch's own stalls are no part of SwitchContext::now, and do not
+// count.
 class LinkQueue {
  public:
   LinkQueue(SwitchContext& context, PortIndex port)
@@ -16,24 +22,23 @@ class LinkQueue {
 
   // Takes the packet, and discards it if its queue is full.
   void Push(Packet* packet) {
-    const bool is_data = GetRecordType(packet->output()) == RecordType::kData;
-    PacketQueue& queue = is_data ? data_ : acks_;
-    if (queue.size() >= (is_data ? context_.limits.transit_buffer : context_.limits.ack_buffer)) {
+    const SwitchLimits& limits = context_.limits;
+    size_t& count = GetCount(*packet);
+    if (count >= (IsData(*packet) ? limits.transit_buffer : limits.ack_buffer)) {
       return Discard(packet);
     }
+    ++count;
     packet->queue_time = context_.now;
     byte_count_ += packet->output_size;
-    queue.PushBack(packet);
+    (GetRecordType(packet->output()) == RecordType::kAck ? acks_ : data_).PushBack(packet);
   }
 
   // Moves the packets for which `predicate` holds to `extracted`.
   template <typename Predicate>
   void ExtractIf(Predicate predicate, PacketQueue& extracted) {
     for (PacketQueue* queue : {&acks_, &data_}) {
-      queue->ExtractIf(predicate).Drain([&](Packet* packet) {
-        byte_count_ -= packet->output_size;
-        extracted.PushBack(packet);
-      });
+      queue->ExtractIf(predicate).Drain(
+          [&](Packet* packet) { extracted.PushBack(DecrementOccupancy(packet)); });
     }
   }
 
@@ -48,7 +53,7 @@ class LinkQueue {
       Packet* packet = Pop(data_);
       const Duration wait = context_.now - packet->queue_time;
       // The last copy is sent however old it is, since the link would otherwise stay idle.
-      if (CheckExpiry(*packet, wait) && !data_.empty()) {
+      if (wait > context_.limits.queue_timeout && !data_.empty()) {
         Discard(packet);
         continue;
       }
@@ -57,8 +62,10 @@ class LinkQueue {
           static_cast<uint8_t>(std::min<double>(wait_ns * units_per_ns + 0.5, UINT8_MAX));
       uint8_t& longest_delay = packet->output()[kQueueDelayOffset];
       longest_delay = std::max(longest_delay, delay);
-      if (delay > kDelayUnitsPerTarget) counters_.marked_packets.Add();
-      physical_layer.ObserveDataRecord(*packet);
+      if (IsData(*packet)) {
+        if (delay > kDelayUnitsPerTarget) counters_.marked_packets.Add();
+        physical_layer.ObserveDataRecord(*packet);
+      }
       writer.AddPacket(packet);
     }
   }
@@ -68,31 +75,33 @@ class LinkQueue {
     return static_cast<double>(writer.byte_count()) < budget;
   }
 
-  // Also notes a short wait.
-  bool CheckExpiry(Packet& packet, Duration wait) {
-    const Duration timeout = context_.limits.queue_timeout;
-    if (wait <= timeout) short_wait_time_ = context_.now;
-    return wait > timeout && (RoutedRecord(packet.output()).can_expire() ||
-                              context_.now - short_wait_time_ > context_.limits.transient_duration);
+  static bool IsData(const Packet& packet) {
+    return GetRecordType(packet.output()) == RecordType::kData;
   }
+
+  size_t& GetCount(const Packet& packet) { return IsData(packet) ? data_count_ : control_count_; }
 
   void Discard(Packet* packet) {
     counters_.queue_full_packets.Add();
     context_.Discard(packet, DiscardReason::kQueueFull);
   }
 
-  Packet* Pop(PacketQueue& queue) {
-    byte_count_ -= queue.front()->output_size;
-    return queue.PopFront();
+  Packet* DecrementOccupancy(Packet* packet) {
+    byte_count_ -= packet->output_size;
+    --GetCount(*packet);
+    return packet;
   }
+
+  Packet* Pop(PacketQueue& queue) { return DecrementOccupancy(queue.PopFront()); }
 
   SwitchContext& context_;
   LinkCounters& counters_;
   PacketQueue acks_;
   PacketQueue data_;
   size_t byte_count_ = 0;
-  // When a copy last left within queue_timeout.
-  TimePoint short_wait_time_;
+  // Data records, and acknowledgments with requests.
+  size_t data_count_ = 0;
+  size_t control_count_ = 0;
 };
 
 }  // namespace suvi

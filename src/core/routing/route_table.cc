@@ -5,20 +5,11 @@ namespace {
 
 // A ToR's capacity to its own rack limits no path.
 constexpr float kUnlimitedCapacity = 1e15F;
-// A queue of a fifth of load_horizon, which the probes' levels can still tell from none.
-constexpr float kLongQueueLoad = 1.2F;
-// Above the load that an idle but degraded link reports.
-constexpr float kMaxSpareLoad = 0.75F;
 // Degraded hops take traffic once the best healthy path has the first load, which is below what the
 // balance promise allows, and until it has been under the second for kOverflowPeriods.
 constexpr float kOverflowStartLoad = 0.78F;
 constexpr float kOverflowEndLoad = 0.6F;
 constexpr uint32_t kOverflowPeriods = 64;
-
-bool IsWorse(const Advertisement& first, const Advertisement& second) {
-  if (first.distance != second.distance) return first.distance > second.distance;
-  return first.capacity_bps < second.capacity_bps;
-}
 
 }  // namespace
 
@@ -45,14 +36,6 @@ RouteTable::RouteTable(SwitchContext& context, const std::vector<Link>& links)
 float RouteTable::GetPathCapacity(RackId rack, PortIndex port) const {
   return std::min(static_cast<float>(links_[port].status().rate.bits_per_second()),
                   layout_.Read(exchanges_[port].received(), rack).capacity_bps);
-}
-
-bool RouteTable::HasLongQueue(RackId rack, PortIndex port) const {
-  return routes_[rack].next_hops.contains(port) && GetPathLoad(rack, port) >= kLongQueueLoad;
-}
-
-bool RouteTable::HasSpareCapacity(RackId rack, PortIndex port) const {
-  return routes_[rack].next_hops.contains(port) && GetPathLoad(rack, port) <= kMaxSpareLoad;
 }
 
 bool RouteTable::HasProbesFromLiveNeighbors() const {
@@ -128,11 +111,6 @@ RouteChanges RouteTable::UpdateRoutes() {
     const Route previous = std::exchange(routes_[rack], ComputeRoute(rack));
     Route& route = routes_[rack];
     route.version = previous.version + 1;
-    Advertisement& best = histories_[rack].best_summary;
-    route.is_below_best = IsWorse(route.summary, best);
-    if (!route.is_below_best) best = route.summary;
-    if (previous.is_below_best)
-      recovery_end_time_ = context_.now + context_.limits.transient_duration;
     has_avoided_hops_ |= route.next_hops != route.shortest_hops;
     changes.has_removed_hop |= !(previous.next_hops - route.next_hops).empty();
     changes.has_new_incarnation |= previous.summary.incarnation != route.summary.incarnation;

@@ -14,9 +14,7 @@ struct Route {
   PortSet shortest_hops;
   PortSet next_hops;
   // Changes whenever the next hops or their capacities may have.
-  uint32_t version : 31 = 0;
-  // The route was once shorter than now, or had more capacity.
-  bool is_below_best : 1 = false;
+  uint32_t version = 0;
   // What this switch says about the rack, and to which neighbors.
   Advertisement summary;
   PortSet advertised_ports;
@@ -46,16 +44,6 @@ class RouteTable {
   [[nodiscard]] float GetPathLoad(RackId rack, PortIndex port) const {
     return std::max(links_[port].load(), GetAdvertisedLoad(rack, port));
   }
-  // Whether some paths to the rack are missing, or a backlog may remain from a time when any were.
-  [[nodiscard]] bool IsAffectedByFailure(RackId rack) const {
-    const Route& route = routes_[rack];
-    return route.is_below_best || route.next_hops != route.shortest_hops ||
-           context_.now < recovery_end_time_;
-  }
-  // Whether `port` is a next hop whose best path has a queue of about half a round trip or more.
-  [[nodiscard]] bool HasLongQueue(RackId rack, PortIndex port) const;
-  // Whether `port` is a next hop whose best path is far from full.
-  [[nodiscard]] bool HasSpareCapacity(RackId rack, PortIndex port) const;
   [[nodiscard]] float GetPathCapacity(RackId rack, PortIndex port) const;
   // Prepare for GetAdvertisedLoad, and for GetRoute.
   void PrefetchLoad(RackId rack, PortIndex port) const {
@@ -83,8 +71,6 @@ class RouteTable {
 
  private:
   struct RouteHistory {
-    // The shortest distance so far, and the highest capacity at that distance.
-    Advertisement best_summary;
     // Degraded hops are used beside the healthy ones for this many more periods.
     uint32_t overflow_periods = 0;
   };
@@ -121,7 +107,6 @@ class RouteTable {
   PortSet urgent_ports_;
   bool are_loads_stale_ = false;
   uint32_t period_index_ = 0;
-  TimePoint recovery_end_time_;
 };
 
 }  // namespace suvi

@@ -55,6 +55,9 @@ struct Packet {
   uint64_t sequence = 0;
   uint64_t predecessor = 0;
   uint32_t flow_hash = 0;
+  // See FindSender.
+  HostIndex sender = 0;
+  // Zero in a placeholder; see data_record.h.
   uint16_t ip_size = 0;
   bool is_fragment = false;
 
@@ -63,10 +66,12 @@ struct Packet {
   HostLocation destination;
   Packet* next_sent = nullptr;
   Packet* next_unreceived = nullptr;
-  TimePoint send_time;
+  // When the latest copy was sent or, in state kReceived, reported.
+  TimePoint state_time;
   SendState send_state = SendState::kInFlight;
   bool is_retransmitted = false;
   bool is_in_hold_buffer = false;
+  uint8_t buffer_charge = 0;
 
   // At the egress ToR. A frame that the gateway made has no owner.
   RackId source_rack = 0;

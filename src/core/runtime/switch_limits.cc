@@ -37,10 +37,8 @@ SwitchLimits::SwitchLimits(const SwitchConfig& config)
       queue_target(std::max(config.settings.queue_target.value_or(round_trip / 2), Duration(1000))),
       queue_timeout(
           std::max(kQueueTimeoutPeriods * probe_period, kQueueTimeoutTargets * queue_target)),
-      transient_duration(5 * queue_timeout),
-      // Loss is rare and scheduling delays are not, so a late packet gets much of the time that
-      // failure detection takes anyway.
-      min_reorder_window(config.settings.reorder_window.value_or(2 * probe_period)),
+      // A copy that a dead switch took is resent just after its neighbors begin to avoid it.
+      min_reorder_window(config.settings.reorder_window.value_or(3 * probe_period / 2)),
       ack_delay(round_trip / 4),
       stall_timeout(std::min(dead_interval + 4 * round_trip, config.settings.hold_timeout)),
       // The margin lets routes return after a pause that was just shorter than hold_timeout.
@@ -48,6 +46,7 @@ SwitchLimits::SwitchLimits(const SwitchConfig& config)
       load_interval(std::min(probe_period, 3 * round_trip / 2)),
       // A horizon near the feedback's own delay would make the shares overreact.
       load_horizon(2 * std::max(round_trip, 2 * load_interval)),
+      repair_time(4 * round_trip + dead_interval + 3 * probe_period),
       host_mtu(config.settings.host_mtu),
       max_record_size(std::max(kMaxDataHeaderSize + host_mtu, kMaxAckSize) + kMaxVisitedSize),
       transit_buffer(config.settings.transit_buffer.value_or(CountPackets(
@@ -57,22 +56,26 @@ SwitchLimits::SwitchLimits(const SwitchConfig& config)
     const Settings& settings = config.settings;
     const Rate rate = GetHighestRate(config.host_ports);
     host_rate = rate;
-    // Enough to keep sending while a failure is detected and its losses are repaired.
-    const Duration repair_time = 4 * round_trip + dead_interval + 3 * probe_period;
     initial_window = std::max(static_cast<size_t>(rate.GetBytesIn(2 * round_trip)), 4 * host_mtu);
     // The upper bounds keep a saturated ToR near its cache, and its batches short.
     ingress_buffer =
         settings.ingress_buffer.value_or(CountPackets(rate, 5 * repair_time / 4, 384, 4096));
     hold_buffer =
-        settings.hold_buffer.value_or(CountPackets(rate, settings.hold_timeout, 1024, 32768));
+        settings.hold_buffer.value_or(2 * CountPackets(rate, settings.hold_timeout, 1024, 32768));
     egress_buffer =
         settings.egress_buffer.value_or(CountPackets(rate, 4 * repair_time, 4096, 8192));
     egress_grant = std::min<size_t>(egress_buffer, CountPackets(rate, repair_time, 256, 3072));
+    // One channel cannot use more than kSequenceWindow packets.
+    if (!settings.ingress_buffer) {
+      max_ingress_scale =
+          static_cast<double>(kSequenceWindow) / static_cast<double>(ingress_buffer);
+    }
+    max_grant_scale = static_cast<double>(egress_buffer) / static_cast<double>(egress_grant);
   }
   // Each channel into a full host port may have one more packet there. The last term is for
   // records that are being built or forwarded.
-  const size_t packets_per_host =
-      ingress_buffer + egress_buffer + config.addresses.rack_count() + kGatewayBuffer;
+  const size_t packets_per_host = std::max<size_t>(ingress_buffer, kSequenceWindow + 1) +
+                                  egress_buffer + config.addresses.rack_count() + kGatewayBuffer;
   packet_pool_capacity = config.ports.size() * (transit_buffer + ack_buffer) +
                          config.host_ports.size() * packets_per_host + hold_buffer + 8;
 }

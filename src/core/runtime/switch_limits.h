@@ -15,11 +15,8 @@ struct SwitchLimits {
   Duration overdue_interval;
   Duration round_trip;
   Duration queue_target;
-  // A copy that has waited this long for one link is discarded, if it has kCanExpireFlag or the
-  // queue stays that long for transient_duration.
+  // A copy that has waited this long for one link is discarded.
   Duration queue_timeout;
-  // The window law removes the queues of a sudden load within this time.
-  Duration transient_duration;
   Duration min_reorder_window;
   // The longest that an egress ToR delays an acknowledgment to combine it with later ones.
   Duration ack_delay;
@@ -34,6 +31,9 @@ struct SwitchLimits {
   // A queue weighs as much as a full link when it takes this long to drain.
   Duration load_horizon;
 
+  // The buffers let a host keep sending for this long, while a failure is detected and repaired.
+  Duration repair_time;
+
   // Of the fastest host link.
   Rate host_rate;
 
@@ -44,10 +44,14 @@ struct SwitchLimits {
 
   // Packets.
   size_t ingress_buffer = 0;
+  // Divided equally among the host ports.
   size_t hold_buffer = 0;
   size_t egress_buffer = 0;
   // What the channels into one host port may have unresolved together.
   size_t egress_grant = 0;
+  // How far ingress_buffer and egress_grant may grow for a path that is longer than configured.
+  double max_ingress_scale = 1;
+  double max_grant_scale = 1;
   size_t transit_buffer;
   size_t ack_buffer;
   // Replies of the gateway that can wait for one host.

@@ -43,12 +43,7 @@ class Edge : private RecordRouter {
   [[nodiscard]] bool CanSend(RackId rack) const override {
     return rack == context_.config.id || forwarder_.HasRoom(rack);
   }
-  [[nodiscard]] bool HasLongQueue(RackId rack, PortIndex port) const override {
-    return forwarder_.routes().HasLongQueue(rack, port);
-  }
-  [[nodiscard]] bool HasSpareCapacity(RackId rack, PortIndex port) const override {
-    return forwarder_.routes().HasSpareCapacity(rack, port);
-  }
+  [[nodiscard]] bool IsSuspect(RackId /*rack*/) const override { return false; }
   void PrefetchRoute(RackId rack, uint32_t flow_hash) const override {
     forwarder_.selector().PrefetchState(rack, flow_hash);
   }

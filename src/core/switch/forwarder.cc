@@ -56,11 +56,6 @@ void Forwarder::Forward(RoutedRecord record, TimePoint ready_time) {
 void Forwarder::OriginateData(Packet* packet, PathTiming timing, bool is_retransmission) {
   packet->usable_ports = GetCandidates(*packet);
   if (packet->usable_ports.empty()) return context_.Discard(packet, DiscardReason::kNoNextHop);
-  // A queue that forms on the paths that are left must not outlast the return of the others.
-  // Without a failure, all paths' queues grow and drain together, and a discard would only cost.
-  if (routes_.IsAffectedByFailure(RoutedRecord(packet->output()).destination_rack())) {
-    packet->output()[0] |= kCanExpireFlag;
-  }
   packet->hop =
       selector_.SelectFirstHop(packet->output(), packet->usable_ports, timing, is_retransmission);
   links_[packet->hop.port].queue().Push(packet);

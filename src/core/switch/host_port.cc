@@ -109,7 +109,7 @@ void HostPort::HandleIpPacket(Ipv4Packet packet, Bytes source_mac) {
   if (packet.ttl() < 2) return drop_packet(LossReason::kHostTtl, IcmpError::kTimeExceeded);
 
   const uint32_t flow_hash = HashFlow(GetFlowKey(packet));
-  if (is_tap_ && !ingress_.buffers().HasRoomForFlow(index_, flow_hash)) {
+  if (is_tap_ && !ingress_.buffers().HasCapacityForFlow(index_, flow_hash)) {
     return counters.refused[RefusalReason::kTapOverflow].Add();
   }
   counters.accepted.Add();

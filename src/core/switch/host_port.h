@@ -26,7 +26,7 @@ class HostPort {
     input_budget_ = context_.overload.GetInputBudget(context_.config.host_ports[index_].rate);
   }
   [[nodiscard]] bool CanAcceptFrame() const {
-    return is_tap_ || (input_budget_ > 0 && ingress_.buffers().HasRoom(index_));
+    return is_tap_ || (input_budget_ > 0 && ingress_.buffers().HasCapacity(index_));
   }
   void HandleFrame(Bytes frame);
 

@@ -46,10 +46,11 @@ void CongestionWindow::RecordArrivals(uint32_t count, uint8_t queue_delay, TimeP
   if (size_ >= packet_size()) pacing_time_ = {};
 }
 
-void CongestionWindow::RecordCongestionLoss(size_t byte_count) {
+void CongestionWindow::RecordLoss(size_t byte_count, bool is_persistent) {
   const auto bytes = static_cast<double>(byte_count);
   const double lost_fraction = bytes / std::max(size_, in_flight_ + bytes);
   size_ *= 1 - lost_fraction / 2;
+  if (is_persistent) size_ = std::min(size_, packet_size());
   ApplyFloor();
 }
 

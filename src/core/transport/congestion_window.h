@@ -4,8 +4,16 @@
 
 namespace suvi {
 
-// Limits a channel's bytes in the fabric. Below one packet the window becomes a pacing rate. Loss
-// shrinks it only behind a long queue, since it otherwise means a failure.
+// What a window keeps while its channel is idle.
+struct SavedWindow {
+  double size = 0;
+  TimePoint pacing_time;
+  // No queue that `size` describes can last beyond this time.
+  TimePoint expiry_time;
+};
+
+// Limits a channel's bytes in the fabric, retransmissions included. Below one packet the window
+// becomes a pacing rate.
 //
 // By default the channel's rate is a falling function of the longest queue delay on its packets'
 // paths, and equals the line rate at a quarter of queue_target. Channels with one bottleneck see
@@ -15,6 +23,16 @@ class CongestionWindow {
  public:
   CongestionWindow(const SwitchLimits& limits, CongestionControl law)
       : limits_(limits), law_(law), size_(static_cast<double>(limits.initial_window)) {}
+
+  // Both need an empty flight. An expired `saved` leaves the initial window.
+  [[nodiscard]] SavedWindow Save(TimePoint now) const {
+    return {size_, pacing_time_, std::max(now, pacing_time_) + limits_.queue_timeout};
+  }
+  void Restore(const SavedWindow& saved, TimePoint now) {
+    if (now >= saved.expiry_time) return;
+    size_ = saved.size;
+    pacing_time_ = saved.pacing_time;
+  }
 
   [[nodiscard]] double size() const { return size_; }
 
@@ -32,8 +50,9 @@ class CongestionWindow {
 
   void RecordLeftFabric(size_t byte_count) { in_flight_ -= static_cast<double>(byte_count); }
 
-  // Shrinks the window by half the fraction of its flight that a long queue has discarded.
-  void RecordCongestionLoss(size_t byte_count);
+  // Shrinks the window by half the fraction of its flight that was lost. After a persistent loss,
+  // at most one packet remains. The delay law undoes both within round trips if no queue is long.
+  void RecordLoss(size_t byte_count, bool is_persistent);
 
   // `queue_delay` is the arrivals' mean, as records carry it. `round_trip` is the mean time that a
   // packet occupies the window.

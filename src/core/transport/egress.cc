@@ -13,9 +13,9 @@ constexpr uint32_t kChangesPerAck = 8;
 Egress::Egress(SwitchContext& context, RecordRouter& router)
     : context_(context),
       router_(router),
-      ports_(context.config.host_ports.size()),
+      memory_({.max_blocks_per_chunk = 16, .largest_required_pool_block = 1 << 16}),
+      ports_(context.config.host_ports.size(), Port(context.limits.host_mtu, &memory_)),
       channels_(context.config.addresses.rack_count() * ports_.size()),
-      window_memory_({.max_blocks_per_chunk = 16, .largest_required_pool_block = 1 << 16}),
       active_(channels_.size()) {}
 
 void Egress::PrefetchChannel(RackId source_rack, HostPortIndex port) {
@@ -27,8 +27,7 @@ bool Egress::HandleRecord(RoutedRecord record) {
   if (!data || data->header.host_port >= ports_.size()) return false;
   const DataHeader& header = data->header;
   const size_t ip_size = data->ip_packet.size();
-  if (!header.is_ack_request &&
-      (ip_size < kMinIpv4HeaderSize || ip_size > context_.limits.host_mtu)) {
+  if (ip_size != 0 && (ip_size < kMinIpv4HeaderSize || ip_size > context_.limits.host_mtu)) {
     return false;
   }
   if (!CheckIncarnations(record.source_rack(), header)) return true;
@@ -83,7 +82,7 @@ bool Egress::CheckIncarnations(RackId source_rack, const DataHeader& header) {
 Egress::ActiveChannel& Egress::Activate(RackId source_rack, HostPortIndex port) {
   Channel& channel = GetChannel(source_rack, port);
   if (channel.active == nullptr) {
-    channel.active = active_.Create(channel, source_rack, port, &window_memory_);
+    channel.active = active_.Create(channel, source_rack, port, &memory_);
     ++ports_[port].active_channel_count;
   }
   return *channel.active;
@@ -94,7 +93,7 @@ void Egress::HandleCopy(ActiveChannel& active, const DataRecord& data) {
   auto& discarded = context_.counters.discarded;
   Port& port = ports_[header.host_port];
   if (active.window.IsDuplicate(header.sequence)) {
-    active.has_duplicates = true;
+    ++active.channel->duplicate_count;
     return discarded[DiscardReason::kDuplicate].Add();
   }
   if (!port.is_connected) return discarded[DiscardReason::kHostDisconnected].Add();
@@ -112,6 +111,7 @@ void Egress::HandleCopy(ActiveChannel& active, const DataRecord& data) {
   packet->predecessor = header.predecessor;
   packet->flow_hash = header.flow_hash;
   packet->is_fragment = header.is_fragment;
+  if (packet->ip_size > 0) packet->sender = FindSender(context_.config.addresses, data.ip_packet);
   packet->source_rack = active.source_rack;
   packet->owner = header.ingress_incarnation;
   packet->queue_time = context_.now;
@@ -125,6 +125,12 @@ void Egress::HandleCopy(ActiveChannel& active, const DataRecord& data) {
 }
 
 void Egress::Enqueue(ActiveChannel& active, Packet* packet) {
+  // A placeholder has nothing for the host.
+  if (packet->ip_size == 0) {
+    active.window.MarkResolved(packet->sequence);
+    --ports_[active.port].packet_count;
+    return context_.pool.Release(packet);
+  }
   ++active.channel->queued_count;
   ports_[active.port].queue.Push(packet);
 }
@@ -167,7 +173,7 @@ void Egress::HandleWritten(HostPortIndex port, Packet* packet) {
   }
   --channel.queued_count;
   --ports_[port].packet_count;
-  ++ports_[port].written_count;
+  ++ports_[port].progress_count;
   context_.counters.delivered.Add();
   context_.pool.Release(packet);
 }
@@ -208,15 +214,15 @@ void Egress::SendReport(ActiveChannel& active) {
   ack.egress_incarnation = context_.incarnation;
   ack.is_host_connected = port.is_connected;
   ack.is_host_blocked = port.is_blocked;
-  ack.has_host_progressed = std::exchange(active.channel->acknowledged_written_count,
-                                          port.written_count) != port.written_count;
+  ack.progress_count = port.progress_count;
+  ack.duplicate_count = active.channel->duplicate_count;
+  ack.host_mtu = context_.limits.host_mtu;
   ack.grant = GetGrant(port);
   ack.arrival_count = std::exchange(active.arrival_count, 0);
   if (ack.arrival_count > 0) {
     ack.mean_queue_delay =
         (std::exchange(active.queue_delay_sum, 0) + ack.arrival_count / 2) / ack.arrival_count;
   }
-  ack.has_duplicates = std::exchange(active.has_duplicates, false);
   ack.echoed_timestamp = active.newest_timestamp;
   active.window.FillReport(ack);
   active.change_count = 0;

@@ -2,9 +2,9 @@
 
 #include <vector>
 
-#include "core/transport/fair_queue.h"
 #include "core/transport/record_router.h"
 #include "core/transport/resequencer.h"
+#include "core/transport/sender_queue.h"
 
 namespace suvi {
 
@@ -29,6 +29,7 @@ class Egress {
 
   void SetHostConnected(HostPortIndex port, bool is_connected) {
     ports_[port].is_connected = is_connected;
+    if (is_connected) ++ports_[port].progress_count;
   }
   void SetHostBlocked(HostPortIndex port, bool is_blocked) { ports_[port].is_blocked = is_blocked; }
   [[nodiscard]] bool HasPackets(HostPortIndex port) const { return !ports_[port].queue.empty(); }
@@ -50,8 +51,7 @@ class Egress {
     Incarnation owner = 0;
     // Packets that are released and not yet written, of this owner or earlier ones.
     uint32_t queued_count = 0;
-    // The port's written_count at the last acknowledgment.
-    uint32_t acknowledged_written_count = 0;
+    uint8_t duplicate_count = 0;
   };
 
   // The state of a channel that has unresolved packets or owes an acknowledgment.
@@ -68,7 +68,6 @@ class Egress {
     HostPortIndex port;
     bool has_new_arrivals = false;
     // Since the last acknowledgment.
-    bool has_duplicates = false;
     uint32_t change_count = 0;
     uint32_t arrival_count = 0;
     uint32_t queue_delay_sum = 0;
@@ -79,13 +78,15 @@ class Egress {
   };
 
   struct Port {
+    Port(size_t host_mtu, std::pmr::memory_resource* memory) : queue(host_mtu, memory) {}
+
     bool is_connected = false;
     bool is_blocked = false;
     // Held, queued and being written.
     size_t packet_count = 0;
     size_t active_channel_count = 0;
-    uint32_t written_count = 0;
-    FairQueue<1024> queue;
+    uint32_t progress_count = 0;
+    SenderQueue queue;
   };
 
   Channel& GetChannel(RackId source_rack, HostPortIndex port) {
@@ -103,9 +104,10 @@ class Egress {
 
   SwitchContext& context_;
   RecordRouter& router_;
+  // Serves the resequencers and the queues.
+  std::pmr::unsynchronized_pool_resource memory_;
   std::vector<Port> ports_;
   std::vector<Channel> channels_;
-  std::pmr::unsynchronized_pool_resource window_memory_;
   ObjectPool<ActiveChannel> active_;
   TimePoint ack_deadline_ = kNever;
 };

@@ -19,7 +19,8 @@ void Ingress::Accept(HostPortIndex source_port, Ipv4Packet ip_packet, uint32_t f
   packet->is_fragment = ip_packet.is_fragment();
   packet->source_port = source_port;
   packet->destination = destination;
-  buffers_.Charge(*packet);
+  packet->sender = FindSender(context_.config.addresses, ip_packet.bytes());
+  buffers_.Charge(*packet, delays_[destination.rack].GetBufferScale(context_.limits));
   accepted_.PushBack(packet);
   PrefetchChannel(destination);
   router_.PrefetchRoute(destination.rack, flow_hash);
@@ -30,7 +31,7 @@ void Ingress::EnqueueAcceptedPackets() {
     auto& [identity, channel] = GetDestination(packet->destination);
     if (channel == nullptr) {
       channel = channels_.Create(
-          IngressChannel::Environment{context_, router_, buffers_, reorder_window_},
+          IngressChannel::Environment{context_, router_, buffers_, reorder_window_, queue_memory_},
           packet->destination, identity, delays_[packet->destination.rack]);
       timer_deadlines_.resize(std::max(timer_deadlines_.size(), channels_.GetIndex(channel) + 1));
     }
@@ -57,7 +58,10 @@ void Ingress::HandleAck(RackId source_rack, const Ack& ack) {
 }
 
 void Ingress::HandleRouteChange() {
-  channels_.ForEach([&](IngressChannel& channel) { Schedule(channel); });
+  channels_.ForEach([&](IngressChannel& channel) {
+    channel.HandleRouteChange();
+    Schedule(channel);
+  });
 }
 
 void Ingress::UpdateDeadline(IngressChannel& channel) {
@@ -84,6 +88,7 @@ void Ingress::RunTimers() {
     channel.HandleTimers();
     Schedule(channel);
     if (!channel.IsIdle() || channel.is_scheduled) return;
+    channel.SaveWindow();
     GetDestination(channel.destination()).channel = nullptr;
     channels_.Destroy(&channel);
   });

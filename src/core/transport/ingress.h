@@ -58,6 +58,7 @@ class Ingress {
   ReorderWindow reorder_window_;
   std::vector<Destination> destinations_;
   std::vector<PathDelay> delays_;
+  std::pmr::unsynchronized_pool_resource queue_memory_;
   ObjectPool<IngressChannel> channels_;
   // By index in channels_: when each needs RunTimers. An idle one is destroyed by the next call.
   std::vector<TimePoint> timer_deadlines_;

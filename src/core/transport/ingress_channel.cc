@@ -24,22 +24,21 @@ IngressChannel::IngressChannel(const Environment& environment, HostLocation dest
       delay_(delay),
       destination_(destination),
       window_(context_.limits, context_.config.settings.congestion_control),
-      progress_time_(context_.now),
-      healthy_time_(context_.now) {}
+      loss_timer_(context_, delay, reorder_window_),
+      give_up_timer_(context_.limits, context_.now),
+      queue_(context_.limits.host_mtu, &environment.queue_memory) {
+  window_.Restore(identity.window, context_.now);
+}
 
 void IngressChannel::Enqueue(Packet* packet) {
-  if (queue_.empty() && sent_.empty()) {
-    progress_time_ = healthy_time_ = context_.now;
-    // The destination gets one chance to answer before the packet is dropped.
-    if (state_ == State::kUnresponsive) retry_time_ = context_.now;
-  }
+  if (IsIdle()) give_up_timer_.Reset(context_.now);
   packet->queue_time = context_.now;
   if (is_stalled()) buffers_.MoveToHoldBuffer(*packet);
   queue_.Push(packet);
 }
 
 TimePoint IngressChannel::GetSendTime() const {
-  if ((queue_.empty() && !has_packets_to_resend_) || state_ == State::kUnresponsive) return kNever;
+  if ((queue_.empty() && !has_packets_to_resend_) || !give_up_timer_.CanSendToHost()) return kNever;
   const Incarnation advertised = router_.GetIncarnation(destination_.rack);
   if (advertised == 0 || !(has_packets_to_resend_ || CanSendNewPacket(advertised))) return kNever;
   return window_.GetSendTime();
@@ -47,17 +46,22 @@ TimePoint IngressChannel::GetSendTime() const {
 
 bool IngressChannel::CanSendNewPacket(Incarnation advertised) const {
   if (sent_.empty()) return true;
+  // A short flow must not wait until the egress port has served the channel's elephants.
+  const size_t grant = queue_.has_eligible_sender() ? size_t{2} * grant_ : grant_;
   // If the egress ToR seems to have restarted, more packets for the old target would be lost too.
   return (advertised == identity_.advertised || advertised == identity_.target) &&
-         sent_.size() < grant_ && identity_.next_sequence - GetBase() < kSequenceWindow;
+         sent_.size() < grant && identity_.next_sequence - GetBase() < kSequenceWindow;
+}
+
+TimePoint IngressChannel::GetProbeTime() const {
+  const bool waits_for_host = !queue_.empty() && !give_up_timer_.CanSendToHost();
+  return !sent_.empty() || waits_for_host ? loss_timer_.probe_time() : kNever;
 }
 
 TimePoint IngressChannel::GetDeadline() const {
+  if (!has_packets()) return kNever;
   const TimePoint send_time = GetSendTime();
-  // A route that comes and goes between two retries must still be noticed.
-  const TimePoint route_check_time =
-      state_ == State::kStalled ? timer_run_time_ + context_.limits.probe_period : kNever;
-  return std::min({loss_time_, retry_time_, GetProgressDeadline(), route_check_time,
+  return std::min({loss_timer_.loss_time(), GetProbeTime(), give_up_timer_.check_time(),
                    send_time > context_.now ? send_time : kNever});
 }
 
@@ -92,7 +96,6 @@ void IngressChannel::SendNewPacket() {
   if (packet->is_fragment) last_fragment_ = packet->sequence;
   sent_.PushBack(packet);
   unreceived_.PushBack(packet);
-  if (retry_time_ == kNever) ArmRetryTimer();
   Transmit(*packet);
 }
 
@@ -119,7 +122,10 @@ DataHeader IngressChannel::MakeHeader() const {
 
 void IngressChannel::Transmit(Packet& packet) {
   packet.send_state = SendState::kInFlight;
-  const TimePoint previous_send_time = std::exchange(packet.send_time, context_.now);
+  packet.state_time = context_.now;
+  // The egress ToR has accepted no copy and never will, so a placeholder takes the sequence.
+  if (packet.ip_size > egress_mtu_) packet.ip_size = 0;
+  loss_timer_.RestartProbeTimer();
   window_.RecordSent(packet.ip_size, context_.now, delay_.round_trip());
   // The previous copy has not left this switch yet, and stands in for a new one.
   if (packet.reference_count > 1) return;
@@ -133,27 +139,20 @@ void IngressChannel::Transmit(Packet& packet) {
   if (packet.is_retransmitted) {
     context_.counters.retransmitted.Add();
     context_.counters.retransmitted_bytes.Add(packet.ip_size);
-    if (destination_.rack != context_.config.id) {
-      context_.counters.links[packet.hop.port].tx_retransmitted_packets.Add();
-    }
+    if (is_remote()) context_.counters.links[packet.hop.port].tx_retransmitted_packets.Add();
+    reorder_window_.RecordRetransmission(context_.now);
   }
   ++packet.reference_count;
   router_.SendData(&packet, delay_.GetTiming(), packet.is_retransmitted);
-  // A copy that this switch discarded must not postpone the retry timer: the next round of
-  // retransmissions could find the queue full at the same point, for ever.
-  if (destination_.rack != context_.config.id && packet.is_retransmitted &&
-      packet.reference_count == 1) {
-    packet.send_time = previous_send_time;
-  }
 }
 
 void IngressChannel::RequestAck() {
+  if (router_.GetIncarnation(destination_.rack) == 0) return;
   UpdateTarget();
-  Packet* request = context_.pool.Allocate();
+  Packet* request = context_.pool.Allocate(Packet::kHeadroom + kMaxVisitedSize);
   DataHeader header = MakeHeader();
   header.is_ack_request = true;
   request->SetOutputWithHeader(PrependDataHeader(destination_.rack, header, request->ip_packet()));
-  request_time_ = std::min(request_time_, context_.now);
   router_.SendControl(request);
 }
 

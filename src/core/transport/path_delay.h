@@ -25,6 +25,7 @@ class PathDelay {
       : smoothed_(limits.round_trip),
         deviation_(limits.round_trip / 8),
         mean_(limits.round_trip + limits.batch_interval),
+        unqueued_(limits.round_trip),
         min_difference_(2 * limits.batch_interval) {}
 
   // Midway between the fastest path and the slowest.
@@ -36,23 +37,43 @@ class PathDelay {
     return {smoothed_, std::max(4 * deviation_, min_difference_)};
   }
 
-  // An acknowledgment's echoed timestamp samples the fastest path.
-  void RecordSample(Duration round_trip) {
-    round_trip = LimitSample(round_trip);
-    deviation_ += (std::chrono::abs(round_trip - smoothed_) - deviation_) / 16;
-    smoothed_ += (round_trip - smoothed_) / 16;
+  // How much later than round_trip() a copy may be acknowledged. A queue that drains makes the
+  // samples vary more than the paths do, so the round trip bounds this (RFC 8985, section 6.2).
+  [[nodiscard]] Duration GetSpread() const {
+    return std::min(2 * GetTiming().delay_difference, smoothed_);
+  }
+  // The factor by which buffers must grow to hold two round trips. Time in queues does not count,
+  // since more packets would only lengthen them.
+  [[nodiscard]] double GetBufferScale(const SwitchLimits& limits) const {
+    return 2 * unqueued_ <= limits.repair_time
+               ? 1
+               : ToSeconds(2 * unqueued_) / ToSeconds(limits.repair_time);
+  }
+
+  // A report's echoed timestamp samples the fastest path. `queue_delay` is as in the report.
+  void RecordEcho(Duration round_trip, uint8_t queue_delay) {
+    if (queue_delay <= kDelayUnitsPerTarget) {
+      unqueued_ += (LimitSample(round_trip) - unqueued_) / kHistoryWeight;
+    }
+    RecordSample(round_trip);
   }
 
   void RecordRoundTrips(const RoundTrips& round_trips) {
     const int count = round_trips.count;
     if (count == 0) return;
-    mean_ += (LimitSample(round_trips.total / count) - mean_) * count / (count + kMeanPacketCount);
+    mean_ += (LimitSample(round_trips.total / count) - mean_) * count / (count + kHistoryWeight);
     RecordSample(round_trips.longest);
   }
 
  private:
-  // The weight of the mean's history.
-  static constexpr int kMeanPacketCount = 16;
+  // The weight of each estimate's history, in samples.
+  static constexpr int kHistoryWeight = 16;
+
+  void RecordSample(Duration round_trip) {
+    round_trip = LimitSample(round_trip);
+    deviation_ += (std::chrono::abs(round_trip - smoothed_) - deviation_) / kHistoryWeight;
+    smoothed_ += (round_trip - smoothed_) / kHistoryWeight;
+  }
 
   // One copy that sat out a pause must not distort the estimates for long.
   [[nodiscard]] Duration LimitSample(Duration round_trip) const {
@@ -62,6 +83,7 @@ class PathDelay {
   Duration smoothed_;
   Duration deviation_;
   Duration mean_;
+  Duration unqueued_;
   // Batching alone can shift two packets against each other by this much.
   Duration min_difference_;
 };

@@ -5,6 +5,9 @@
 
 namespace suvi {
 
+// kSuspect: routes exist, but each has a hop whose neighbor is late or dead.
+enum class RouteStatus : uint8_t { kNone, kSuspect, kTrusted };
+
 // The fabric as the edge transport sees it: it may lose, delay, duplicate and reorder records.
 class RecordRouter {
  public:
@@ -14,13 +17,11 @@ class RecordRouter {
   [[nodiscard]] virtual Incarnation GetIncarnation(RackId rack) const = 0;
   // False while every next hop for the rack has more queued than it can send in this batch.
   [[nodiscard]] virtual bool CanSend(RackId rack) const = 0;
-  // Whether even the best path to the rack through `port` has a long queue.
-  [[nodiscard]] virtual bool HasLongQueue(RackId /*rack*/, PortIndex /*port*/) const {
-    return false;
-  }
-  // Whether it is far from full.
-  [[nodiscard]] virtual bool HasSpareCapacity(RackId /*rack*/, PortIndex /*port*/) const {
-    return false;
+  // Whether the rack has no trusted path.
+  [[nodiscard]] virtual bool IsSuspect(RackId rack) const = 0;
+  [[nodiscard]] RouteStatus GetRouteStatus(RackId rack) const {
+    if (GetIncarnation(rack) == 0) return RouteStatus::kNone;
+    return IsSuspect(rack) ? RouteStatus::kSuspect : RouteStatus::kTrusted;
   }
   // Prepares for SendData of a packet of this flow.
   virtual void PrefetchRoute(RackId /*rack*/, uint32_t /*flow_hash*/) const {}

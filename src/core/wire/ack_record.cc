@@ -8,8 +8,6 @@ namespace {
 constexpr uint8_t kKindMask = 0x03;
 constexpr uint8_t kConnectedFlag = 0x04;
 constexpr uint8_t kBlockedFlag = 0x08;
-constexpr uint8_t kProgressFlag = 0x10;
-constexpr uint8_t kDuplicateFlag = 0x20;
 
 }  // namespace
 
@@ -19,16 +17,18 @@ size_t WriteAckRecord(RackId destination, const Ack& ack, uint8_t* record) {
   writer.Write<uint8_t>(ack.host_port);
   writer.Write<uint32_t>(ack.ingress_incarnation);
   writer.Write<uint32_t>(ack.egress_incarnation);
-  writer.Write<uint8_t>(
-      static_cast<uint8_t>(ack.kind) | (ack.is_host_connected ? kConnectedFlag : 0) |
-      (ack.is_host_blocked ? kBlockedFlag : 0) | (ack.has_host_progressed ? kProgressFlag : 0) |
-      (ack.has_duplicates ? kDuplicateFlag : 0));
+  writer.Write<uint8_t>(static_cast<uint8_t>(ack.kind) |
+                        (ack.is_host_connected ? kConnectedFlag : 0) |
+                        (ack.is_host_blocked ? kBlockedFlag : 0));
   if (ack.kind != AckKind::kReport) {
     writer.Write<uint32_t>(ack.correct_incarnation);
     return writer.size();
   }
   writer.WriteVarint(ack.cumulative);
   writer.WriteVarint(ack.grant);
+  writer.WriteVarint(ack.host_mtu);
+  writer.Write<uint8_t>(ack.duplicate_count);
+  if (!ack.is_host_ready()) writer.Write<uint32_t>(ack.progress_count);
   writer.WriteVarint(ack.arrival_count);
   if (ack.arrival_count != 0) {
     writer.Write<uint8_t>(ack.mean_queue_delay);
@@ -53,10 +53,11 @@ bool ParseAckRecord(RoutedRecord record, Ack& ack) {
   }
   ack.is_host_connected = (status & kConnectedFlag) != 0;
   ack.is_host_blocked = (status & kBlockedFlag) != 0;
-  ack.has_host_progressed = (status & kProgressFlag) != 0;
-  ack.has_duplicates = (status & kDuplicateFlag) != 0;
   ack.cumulative = reader.ReadVarint();
   ack.grant = reader.ReadVarint();
+  ack.host_mtu = reader.ReadVarint();
+  ack.duplicate_count = reader.Read<uint8_t>();
+  if (!ack.is_host_ready()) ack.progress_count = reader.Read<uint32_t>();
   ack.arrival_count = reader.ReadVarint();
   if (ack.arrival_count != 0) {
     ack.mean_queue_delay = reader.Read<uint8_t>();

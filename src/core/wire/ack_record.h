@@ -2,10 +2,12 @@
 //
 //   host_port:1 ingress_incarnation:4 egress_incarnation:4 status:1, then
 //   refusal  correct_incarnation:4
-//   report   cumulative:v grant:v arrival_count:v [mean_queue_delay:1 echoed_timestamp:4] run:v...
+//   report   cumulative:v grant:v host_mtu:v duplicate_count:1 [progress_count:4]
+//            arrival_count:v [mean_queue_delay:1 echoed_timestamp:4] run:v...
 //
-// The bracketed fields are present if arrival_count is not zero. The runs describe the sequences
-// from `cumulative` on; each is length * 4 + CopyState.
+// progress_count is present if the host is not ready, and the two fields after arrival_count if
+// that is not zero. The runs describe the sequences from `cumulative` on; each is length * 4 +
+// CopyState. Apart from its delay samples, a report repeats everything that earlier ones said.
 #pragma once
 
 #include <array>
@@ -30,6 +32,8 @@ struct AckRun {
 struct Ack {
   static constexpr size_t kMaxRunCount = 256;
 
+  [[nodiscard]] bool is_host_ready() const { return is_host_connected && !is_host_blocked; }
+
   HostPortIndex host_port = 0;
   // Both as in the packets that the acknowledgment answers.
   Incarnation ingress_incarnation = 0;
@@ -40,10 +44,12 @@ struct Ack {
   bool is_host_connected = false;
   // Frames wait for a host that does not read.
   bool is_host_blocked = false;
-  // The host took a frame of any channel since this channel's previous report.
-  bool has_host_progressed = false;
-  // A copy that had arrived before arrived again since the previous report.
-  bool has_duplicates = false;
+  // These two wrap around. The first counts the host port's connections and its written frames, of
+  // any channel, and the second this channel's copies that had arrived before.
+  uint32_t progress_count = 0;
+  uint8_t duplicate_count = 0;
+  // The largest IP packet that the egress ToR accepts.
+  uint16_t host_mtu = 0;
   // Every lower sequence is resolved.
   uint64_t cumulative = 0;
   // How many unresolved packets the channel may have.
@@ -59,7 +65,7 @@ struct Ack {
 };
 
 inline constexpr size_t kMaxAckSize =
-    kRoutedHeaderSize + 10 + 9 + 3 * 5 + 4 + 3 * Ack::kMaxRunCount;
+    kRoutedHeaderSize + 10 + 9 + 3 * 5 + 3 + 5 + 4 + 3 * Ack::kMaxRunCount;
 
 // Returns the record's size.
 size_t WriteAckRecord(RackId destination, const Ack& ack, uint8_t* record);

@@ -3,7 +3,8 @@
 //   flow_hash:4 flowlet_id:1 queue_delay:1 host_port:1 ingress_incarnation:4 egress_incarnation:4
 //   timestamp:4 sequence:v sequence-base:v sequence-predecessor:v [replaced_owner:4] ip_packet...
 //
-// A request for an acknowledgment has the same body, without an IP packet.
+// A request for an acknowledgment has the same body, without an IP packet. A data record without
+// one is a placeholder: it takes the sequence of a packet that the egress ToR cannot accept.
 #pragma once
 
 #include "core/wire/record.h"

@@ -20,8 +20,6 @@ namespace suvi {
 enum class RecordType : uint8_t { kProbe, kData, kAck, kAckRequest };
 
 inline constexpr uint8_t kRecordTypeMask = 0x03;
-// Of a data record that was sent during a failure or soon after one.
-inline constexpr uint8_t kCanExpireFlag = 0x10;
 // A data record carries its longest wait in any one link queue or socket, in these parts of
 // queue_target.
 inline constexpr uint8_t kDelayUnitsPerTarget = 8;
@@ -75,7 +73,8 @@ class RoutedRecord {
   static std::optional<RoutedRecord> Parse(Bytes bytes) {
     if (bytes.size() < kRoutedHeaderSize) return std::nullopt;
     const RoutedRecord record(bytes);
-    const size_t header_size = record.is_data() ? kQueueDelayOffset + 1 : kRoutedHeaderSize;
+    const size_t header_size =
+        GetRecordType(bytes) == RecordType::kAck ? kRoutedHeaderSize : kQueueDelayOffset + 1;
     const size_t count = record.visited_count();
     if (GetRecordType(bytes) == RecordType::kProbe || count == 0 || count > kMaxHopCount ||
         bytes.size() < header_size + count * sizeof(SwitchId)) {
@@ -107,7 +106,6 @@ class RoutedRecord {
     return LoadInteger<uint32_t>(&bytes_[kRoutedHeaderSize]);
   }
   [[nodiscard]] uint8_t flowlet_id() const { return bytes_[kFlowletIdOffset]; }
-  [[nodiscard]] bool can_expire() const { return (flags() & kCanExpireFlag) != 0; }
   [[nodiscard]] uint8_t queue_delay() const { return bytes_[kQueueDelayOffset]; }
 
  private:

@@ -1,0 +1,69 @@
+#pragma once
+
+#include "core/runtime/switch_limits.h"
+#include "core/transport/record_router.h"
+#include "core/wire/ack_record.h"
+
+namespace suvi {
+
+// Decides when a channel's packets move to the hold buffer, and when they are given up.
+//
+// Both take evidence against the destination, so no slowness of the fabric or of a machine causes
+// a loss. There are two kinds of evidence, and each must cover give_up_timeout:
+// - The rack has no route, and has had neither a trusted route nor sent a report.
+// - Two reports show that the host is not ready, with equal `progress_count`. The second answers a
+//   record that was sent that long after the first arrived. Reports in between may all be lost.
+class GiveUpTimer {
+ public:
+  enum class State : uint8_t {
+    kFlowing,
+    // No progress for stall_timeout, and the host is not ready or the rack has no trusted route.
+    kStalled,
+    // Packets that were accepted before GetCutoffTime() are given up.
+    kExpired,
+  };
+
+  GiveUpTimer(const SwitchLimits& limits, TimePoint now) : limits_(limits) { Reset(now); }
+
+  [[nodiscard]] State state() const { return state_; }
+  // When Check is due, if the channel has packets.
+  [[nodiscard]] TimePoint check_time() const { return check_time_; }
+  // Whether the host would take a copy, as far as reports show.
+  [[nodiscard]] bool CanSendToHost() const { return is_host_connected_ && !IsHostExpired(); }
+  // These two describe kExpired.
+  [[nodiscard]] TimePoint GetCutoffTime(TimePoint now) const;
+  [[nodiscard]] LossReason GetLossReason() const {
+    return is_host_connected_ ? LossReason::kHoldTimeout : LossReason::kHostDisconnected;
+  }
+
+  // Forgets all evidence.
+  void Reset(TimePoint now);
+  // `echoed_send_time` is that of the record which the report answers, or TimePoint::min().
+  void RecordReport(const Ack& report, TimePoint echoed_send_time, TimePoint now);
+  void RecordRoute(RouteStatus route, TimePoint now);
+  // Records `route`, and updates state().
+  void Check(RouteStatus route, TimePoint now);
+
+ private:
+  [[nodiscard]] bool IsHostExpired() const {
+    return host_failure_start_ != kNever &&
+           host_failure_end_ >= host_failure_start_ + limits_.give_up_timeout;
+  }
+  [[nodiscard]] bool IsRouteExpired(TimePoint now) const {
+    return route_ == RouteStatus::kNone && now - outage_start_ >= limits_.give_up_timeout;
+  }
+
+  const SwitchLimits& limits_;
+  State state_ = State::kFlowing;
+  RouteStatus route_ = RouteStatus::kTrusted;
+  bool is_host_connected_ = true;
+  uint32_t progress_count_ = 0;
+  TimePoint check_time_;
+  // From when the rack has had no trusted route and sent no report; kNever if it has.
+  TimePoint outage_start_ = kNever;
+  // The interval in which the host is known to have taken nothing; it starts at kNever if none.
+  TimePoint host_failure_start_ = kNever;
+  TimePoint host_failure_end_;
+};
+
+}  // namespace suvi

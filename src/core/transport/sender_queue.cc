@@ -1,0 +1,61 @@
+#include "core/transport/sender_queue.h"
+
+#include "base/random.h"
+
+namespace suvi {
+
+SenderQueue::Sender*& SenderQueue::FindLink(HostIndex host) {
+  const size_t bucket = MixBits(host) % kSenderBucketCount;
+  if (!is_bucket_used_[bucket]) buckets_[bucket] = nullptr;
+  is_bucket_used_[bucket] = true;
+  Sender** link = &buckets_[bucket];
+  while (*link != nullptr && (*link)->host != host) link = &(*link)->next_in_bucket;
+  return *link;
+}
+
+void SenderQueue::Classify(Packet* packet) {
+  Sender*& sender = FindLink(packet->sender);
+  if (sender == nullptr) {
+    sender = allocator_.new_object<Sender>(packet->sender, kBurstQuanta * quantum_);
+    senders_.PushBack(sender);
+  }
+  if (sender->flows.empty() && sender->credit > 0) eligible_.PushBack(sender);
+  sender->flows.Push(packet);
+  ++classified_count_;
+}
+
+Packet* SenderQueue::PopClassified() {
+  while (eligible_.empty()) RefillNextSender();
+  Sender* sender = eligible_.PopFront();
+  Packet* packet = sender->flows.Pop();
+  sender->credit -= packet->ip_size;
+  if (!sender->flows.empty() && sender->credit > 0) eligible_.PushBack(sender);
+  if (--classified_count_ == 0) RemoveAllSenders();
+  return packet;
+}
+
+// No sender is eligible.
+void SenderQueue::RefillNextSender() {
+  Sender* sender = senders_.PopFront();
+  sender->credit += quantum_;
+  if (sender->credit >= kBurstQuanta * quantum_) {
+    FindLink(sender->host) = sender->next_in_bucket;
+    return allocator_.delete_object(sender);
+  }
+  if (!sender->flows.empty() && sender->credit > 0) eligible_.PushBack(sender);
+  senders_.PushBack(sender);
+}
+
+void SenderQueue::RemoveAllSenders() {
+  senders_.Drain([&](Sender* sender) { allocator_.delete_object(sender); });
+  is_bucket_used_.reset();
+}
+
+HostIndex FindSender(const AddressPlan& addresses, Bytes ip_packet) {
+  constexpr size_t kSourceAddressOffset = 12;
+  const std::optional<HostLocation> host =
+      addresses.FindHost(LoadInteger<uint32_t>(&ip_packet[kSourceAddressOffset]));
+  return host ? addresses.GetHostIndex(*host) : addresses.host_count();
+}
+
+}  // namespace suvi

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <memory_resource>
+
+#include "core/transport/fair_queue.h"
+
+namespace suvi {
+
+// The packets that wait for one host: fair across their senders, and across each sender's flows.
+//
+// Each sender has a token bucket, and packets leave round-robin among senders that have credit.
+// When none has, the senders get one quantum each in turn, so backlogged senders get equal bytes.
+// A sender that has used less than its share keeps up to kBurstQuanta, so its short flow passes an
+// incast at the link's rate (the promptness of Demers, Keshav and Shenker, SIGCOMM 1989).
+//
+// A flow has one sender, so FairQueue's order within flows and around fragments holds here too.
+class SenderQueue {
+ public:
+  // `quantum` is in bytes, at least the largest packet. `memory` serves the state of the senders,
+  // which an empty queue has returned.
+  SenderQueue(size_t quantum, std::pmr::memory_resource* memory)
+      : quantum_(static_cast<int>(quantum)), allocator_(memory) {}
+
+  [[nodiscard]] bool empty() const { return size() == 0; }
+  [[nodiscard]] size_t size() const { return short_queue_.size() + classified_count_; }
+  // Whether a sender that is within its share has a packet here.
+  [[nodiscard]] bool has_eligible_sender() const { return !eligible_.empty(); }
+
+  void Push(Packet* packet) {
+    if (classified_count_ == 0 && short_queue_.size() < kShortQueueSize) {
+      return short_queue_.PushBack(packet);
+    }
+    Classify(packet);
+  }
+
+  // The queue must not be empty.
+  Packet* Pop() { return short_queue_.empty() ? PopClassified() : short_queue_.PopFront(); }
+
+  template <typename Visitor>
+  void ForEach(Visitor visit) const {
+    short_queue_.ForEach(visit);
+    senders_.ForEach([&](const Sender& sender) { sender.flows.ForEach(visit); });
+  }
+
+  static constexpr size_t kFlowBucketCount = 64;
+  // A queue this short is FIFO, which costs less CPU time than fairness would save.
+  static constexpr size_t kShortQueueSize = 8;
+  // At the default host_mtu, this covers a flow of elephant_threshold bytes.
+  static constexpr int kBurstQuanta = 24;
+
+ private:
+  struct Sender {
+    Sender(HostIndex host_index, int initial_credit) : host(host_index), credit(initial_credit) {}
+
+    HostIndex host;
+    int credit;
+    Sender* next = nullptr;
+    Sender* next_eligible = nullptr;
+    Sender* next_in_bucket = nullptr;
+    FairQueue<kFlowBucketCount> flows;
+  };
+
+  static constexpr size_t kSenderBucketCount = 64;
+
+  // Returns the link that points to the host's sender, or the null link that ends its bucket.
+  Sender*& FindLink(HostIndex host);
+  void Classify(Packet* packet);
+  Packet* PopClassified();
+  void RefillNextSender();
+  void RemoveAllSenders();
+
+  // Older than all classified packets.
+  PacketQueue short_queue_;
+  size_t classified_count_ = 0;
+  // The senders that have packets and credit.
+  IntrusiveQueue<Sender, &Sender::next_eligible> eligible_;
+  // The senders that have packets or less than full credit, in the order of their next refill.
+  IntrusiveQueue<Sender, &Sender::next> senders_;
+  int quantum_;
+  std::pmr::polymorphic_allocator<> allocator_;
+  // A hash table of senders_. Only the buckets whose bit is set are initialized.
+  std::bitset<kSenderBucketCount> is_bucket_used_;
+  std::array<Sender*, kSenderBucketCount> buckets_;
+};
+
+// The host that has the packet's source address. All other addresses count as one more host, so
+// that forged ones gain no share and the number of senders has a bound.
+HostIndex FindSender(const AddressPlan& addresses, Bytes ip_packet);
+
+}  // namespace suvi

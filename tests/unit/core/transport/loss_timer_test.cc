@@ -1,0 +1,174 @@
+// When an ingress ToR resends a packet, and when it only asks for a report.
+#include <set>
+
+#include "core/transport/test_tors.h"
+
+namespace suvi {
+namespace {
+
+constexpr size_t kFullSize = 1500;
+
+class LossTest : public testing::Test {
+ protected:
+  [[nodiscard]] uint64_t GetResentCount() const { return ingress_.counters->retransmitted.Get(); }
+
+  // Loses one copy and delivers the next. Returns the time until the first is resent.
+  Duration MeasureRepairTime(Record* late_copy = nullptr) {
+    const TimePoint start = ingress_.context.now;
+    const uint64_t resent_count = GetResentCount();
+    const Record copy = ingress_.SendPacket();
+    if (late_copy != nullptr) *late_copy = copy;
+    ingress_.Receive(egress_.Receive(ingress_.SendPacket()));
+    while (GetResentCount() == resent_count) ingress_.RunFor(period_ / 10, egress_);
+    return ingress_.context.now - start;
+  }
+
+  [[nodiscard]] double GetWindowSize() const {
+    double size = 0;
+    ingress_.ingress.ForEachChannel(
+        [&](const IngressChannel& channel) { size = channel.window_size(); });
+    return size;
+  }
+
+  EgressTor egress_{1};
+  IngressTor ingress_{2, egress_};
+  const SwitchLimits& limits_ = ingress_.limits;
+  const Duration period_ = limits_.probe_period;
+};
+
+TEST_F(LossTest, OvertakenCopyIsResentAfterTheRoundTripAndTheReorderWindow) {
+  const Duration repair_time = MeasureRepairTime();
+  EXPECT_GE(repair_time, limits_.min_reorder_window);
+  EXPECT_LE(repair_time, limits_.round_trip + limits_.min_reorder_window + period_ / 10);
+  EXPECT_EQ(ingress_.counters->confirmed.Get(), 2);
+}
+
+TEST_F(LossTest, LastCopyIsResentAfterOneRequest) {
+  ingress_.SendPacket();
+  ingress_.RunFor(5 * period_ / 2, egress_);
+  EXPECT_EQ(GetResentCount(), 1);
+  EXPECT_EQ(ingress_.counters->confirmed.Get(), 1);
+}
+
+TEST_F(LossTest, DelaySpikeCausesNoRetransmission) {
+  std::vector<Record> delayed = {ingress_.SendPacket(), ingress_.SendPacket()};
+  ingress_.RunFor(200 * period_, [&](const Record& record) {
+    delayed.push_back(record);
+    return Record();
+  });
+  EXPECT_LE(delayed.size(), 2 + 2 + 200 / 4) << "requests do not back off";
+  for (const Record& record : delayed) ingress_.Receive(egress_.Receive(record));
+  EXPECT_EQ(GetResentCount(), 0);
+  EXPECT_EQ(ingress_.counters->confirmed.Get(), 2);
+}
+
+TEST_F(LossTest, LostReportCausesNoRetransmission) {
+  egress_.Receive(ingress_.SendPacket());
+  ingress_.RunFor(5 * period_ / 2, egress_);
+  EXPECT_EQ(GetResentCount(), 0);
+  EXPECT_EQ(ingress_.counters->confirmed.Get(), 1);
+}
+
+TEST_F(LossTest, DuplicateDoublesTheReorderWindowEvenIfItsReportIsLost) {
+  Record late_copy;
+  const Duration first_time = MeasureRepairTime(&late_copy);
+  egress_.Receive(late_copy);
+  EXPECT_NEAR(ToSeconds(MeasureRepairTime() - first_time), ToSeconds(limits_.min_reorder_window),
+              ToSeconds(period_ / 5));
+}
+
+TEST_F(LossTest, OneSpikeDoublesTheReorderWindowOnceAndItDecays) {
+  ReorderWindow window(limits_);
+  window.RecordRetransmission({});
+  for (int period = 0; period < 100; ++period) window.RecordDuplicate(TimePoint(period * period_));
+  EXPECT_EQ(window.size(), 2 * limits_.min_reorder_window);
+  for (int period = 0; period < 1000; ++period) window.EndPeriod();
+  EXPECT_LT(window.size(), 1.05 * limits_.min_reorder_window);
+}
+
+TEST_F(LossTest, ReportWithoutRoomForAllRunsStillShowsLosses) {
+  Record report;
+  for (size_t index = 0; index < Ack::kMaxRunCount; ++index) {
+    ingress_.SendPacket();
+    report = egress_.Receive(ingress_.SendPacket());
+  }
+  ingress_.Receive(report);
+  ingress_.context.now += limits_.min_reorder_window + limits_.round_trip;
+  ingress_.Poll();
+  // The runs alternate between one missing and one received packet.
+  EXPECT_EQ(GetResentCount(), Ack::kMaxRunCount / 2);
+}
+
+TEST_F(LossTest, CopyThatTheEgressDiscardedAfterReportingItIsResent) {
+  ingress_.SendPacket();
+  ingress_.Receive(egress_.Receive(ingress_.SendPacket()));
+  egress_.context.now += 2 * limits_.give_up_timeout;
+  egress_.egress.EndPeriod();
+  ASSERT_EQ(egress_.egress.GetPacketCount(0), 0);
+  ingress_.RunFor(10 * period_, egress_);
+  EXPECT_EQ(ingress_.counters->confirmed.Get(), 2);
+}
+
+TEST_F(LossTest, WindowRestartsFromOnePacketAfterAnOutageAndOutlivesItsIdleChannel) {
+  for (int index = 0; index < 20; ++index) ingress_.SendPacket(kFullSize);
+  ingress_.RunFor(100 * period_);
+  // Only the answer to the first request gets through.
+  bool is_first = true;
+  ingress_.RunFor(10 * period_, [&](const Record& record) {
+    return std::exchange(is_first, false) ? egress_.Receive(record) : Record();
+  });
+  EXPECT_EQ(GetResentCount(), 1);
+
+  ingress_.RunFor(20 * period_, egress_);
+  while (ingress_.counters->GetInCustody() > 0) ingress_.RunFor(period_, egress_);
+  const double size = GetWindowSize();
+  ASSERT_LT(size, limits_.initial_window);
+  ingress_.RunFor(10 * period_);
+  ingress_.SendPacket();
+  EXPECT_EQ(GetWindowSize(), size);
+}
+
+TEST(RecoveryPacingTest, ChannelsRecoverAtDifferentTimesAndOnlyWhileUplinksHaveCapacity) {
+  constexpr HostPortIndex kChannelCount = 128;
+  SwitchConfig ingress_config = MakeTestConfig(0);
+  SwitchConfig egress_config = MakeTestConfig(1);
+  ingress_config.addresses.first_hosts = egress_config.addresses.first_hosts = {0, 2, 130};
+  egress_config.host_ports.resize(kChannelCount, egress_config.host_ports[0]);
+  EgressTor egress(1, egress_config);
+  IngressTor ingress(2, egress, ingress_config);
+  for (HostPortIndex port = 0; port < kChannelCount; ++port) {
+    egress.egress.SetHostConnected(port, true);
+    ingress.SendPacket(kFullSize, 0, port);
+  }
+  ingress.SetRoute(0);
+  ingress.RunFor(200 * ingress.limits.probe_period);
+  ingress.router.can_send = false;
+  ingress.SetRoute(egress.context.incarnation);
+  std::set<TimePoint> request_times;
+  ingress.RunFor(4 * ingress.limits.probe_period, [&](const Record& record) {
+    request_times.insert(ingress.context.now);
+    return egress.Receive(record);
+  });
+  EXPECT_EQ(ingress.counters->retransmitted.Get(), 0);
+  EXPECT_GT(request_times.size(), 30) << "of 40 steps";
+}
+
+TEST(OversizedPacketTest, IsDroppedWithItsReasonAndBlocksNothing) {
+  EgressTor egress(1);
+  SwitchConfig config = MakeTestConfig(0);
+  config.settings.host_mtu = 9000;
+  IngressTor ingress(2, egress, config);
+  const Record first = ingress.SendPacket();
+  EXPECT_FALSE(egress.egress.HandleRecord(ParseRecord(ingress.SendPacket(8000))));
+  ingress.Receive(egress.Receive(ingress.SendPacket()));
+  ingress.Receive(egress.Receive(first));
+  ingress.RunFor(3 * ingress.limits.probe_period, egress);
+  EXPECT_EQ(egress.counters->delivered.Get(), 2);
+  EXPECT_EQ(ingress.counters->confirmed.Get(), 2);
+  EXPECT_EQ(ingress.counters->dropped[LossReason::kTooBig].Get(), 1);
+  EXPECT_EQ(ingress.counters->GetInCustody(), 0);
+  EXPECT_EQ(egress.egress.GetPacketCount(0), 0);
+}
+
+}  // namespace
+}  // namespace suvi

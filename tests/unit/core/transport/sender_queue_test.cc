@@ -1,0 +1,97 @@
+#include "core/transport/sender_queue.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <map>
+
+#include "base/random.h"
+
+namespace suvi {
+namespace {
+
+constexpr uint16_t kMtu = 1500;
+
+class SenderQueueTest : public testing::Test {
+ protected:
+  Packet* Push(HostIndex sender, uint32_t flow_hash, uint16_t size = kMtu,
+               bool is_fragment = false) {
+    Packet& packet = packets_.emplace_back();
+    packet.sequence = packets_.size();
+    packet.sender = sender;
+    packet.flow_hash = flow_hash;
+    packet.ip_size = size;
+    packet.is_fragment = is_fragment;
+    queue_.Push(&packet);
+    return &packet;
+  }
+
+  // Keeps each sender backlogged for `packet_count` packets, and returns the bytes of each.
+  std::map<HostIndex, size_t> Serve(size_t packet_count) {
+    std::map<HostIndex, size_t> byte_counts;
+    for (size_t index = 0; index < packet_count; ++index) {
+      const Packet* packet = queue_.Pop();
+      byte_counts[packet->sender] += packet->ip_size;
+      Push(packet->sender, packet->flow_hash, packet->ip_size);
+    }
+    return byte_counts;
+  }
+
+  std::deque<Packet> packets_;
+  std::pmr::unsynchronized_pool_resource memory_;
+  SenderQueue queue_{kMtu, &memory_};
+};
+
+TEST_F(SenderQueueTest, SendersGetEqualBytesWhateverTheirFlowsAndPacketSizes) {
+  for (uint32_t index = 0; index < 32; ++index) {
+    Push(0, index);
+    Push(1, 0);
+    Push(2, 0, 100);
+  }
+  Serve(1000);
+  const std::map<HostIndex, size_t> byte_counts = Serve(10'000);
+  EXPECT_NEAR(byte_counts.at(1), byte_counts.at(0), 2 * kMtu);
+  EXPECT_NEAR(byte_counts.at(2), byte_counts.at(0), 2 * kMtu);
+}
+
+TEST_F(SenderQueueTest, ShortFlowPassesAnIncastOnlyWithinItsSendersShare) {
+  constexpr HostIndex kSenderCount = 200;
+  for (HostIndex index = 0; index < 4 * kSenderCount; ++index) Push(index % kSenderCount, 0);
+  const size_t refill_count = size_t{kSenderCount} * (SenderQueue::kBurstQuanta + 2);
+  for (int burst = 0; burst < 3; ++burst) {
+    Serve(refill_count);
+    // The flow's packets arrive one by one.
+    for (int index = 0; index < SenderQueue::kBurstQuanta; ++index) {
+      const Packet* packet = Push(kSenderCount, 0);
+      ASSERT_EQ(queue_.Pop(), packet);
+    }
+  }
+  for (int index = 0; index < 4; ++index) Push(kSenderCount, 0);
+  EXPECT_EQ(Serve(size_t{10} * (kSenderCount + 1)).at(kSenderCount), 10 * kMtu);
+}
+
+TEST_F(SenderQueueTest, KeepsOrderWithinFlowsAndAroundASendersFragments) {
+  Random random(1);
+  std::map<HostIndex, std::map<uint64_t, Packet*>> queued;
+  for (int index = 0; index < 20'000; ++index) {
+    Packet* packet = Push(random.DrawBelow(5), random.DrawBelow(4), 20 + random.DrawBelow(1481),
+                          random.DrawBelow(20) == 0);
+    queued[packet->sender][packet->sequence] = packet;
+    const uint32_t pop_percent = index / 1000 % 2 == 0 ? 45 : 60;
+    while (!queue_.empty() && random.DrawBelow(100) < pop_percent) {
+      const Packet* popped = queue_.Pop();
+      auto& packets = queued[popped->sender];
+      for (auto older = packets.begin(); older->second != popped; ++older) {
+        ASSERT_FALSE(popped->is_fragment || older->second->is_fragment);
+        ASSERT_NE(popped->flow_hash, older->second->flow_hash);
+      }
+      packets.erase(popped->sequence);
+    }
+    size_t visited_count = 0;
+    queue_.ForEach([&](const Packet& /*packet*/) { ++visited_count; });
+    ASSERT_EQ(visited_count, queue_.size());
+  }
+}
+
+}  // namespace
+}  // namespace suvi

@@ -1,0 +1,139 @@
+// An ingress and an egress ToR whose records a test delivers by hand.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <functional>
+
+#include "core/transport/egress.h"
+#include "core/transport/ingress.h"
+#include "test_context.h"
+
+namespace suvi {
+
+using Record = std::vector<uint8_t>;
+
+inline RoutedRecord ParseRecord(const Record& record) {
+  // Throws, and so fails the test, if a ToR did not send the record that was expected of it.
+  return RoutedRecord::Parse(record).value();
+}
+
+// Keeps what a ToR sends, for the test to deliver at any later time.
+class RecordingRouter : public RecordRouter {
+ public:
+  explicit RecordingRouter(SwitchContext& context) : context_(context) {}
+
+  [[nodiscard]] Incarnation GetIncarnation(RackId /*rack*/) const override { return advertised; }
+  [[nodiscard]] bool IsSuspect(RackId /*rack*/) const override { return is_suspect; }
+  [[nodiscard]] bool CanSend(RackId /*rack*/) const override { return can_send; }
+  void SendData(Packet* packet, PathTiming /*timing*/, bool /*is_retransmission*/) override {
+    SendControl(packet);
+  }
+  void SendControl(Packet* packet) override {
+    uint8_t* record = packet->output().data();
+    last_record.assign(record,
+                       record + AppendVisited(record, packet->output_size, context_.config.id));
+    context_.pool.Release(packet);
+  }
+
+  Incarnation advertised = 0;
+  bool is_suspect = false;
+  bool can_send = true;
+  Record last_record;
+
+ private:
+  SwitchContext& context_;
+};
+
+// One incarnation of the ToR of rack 1.
+struct EgressTor : TestContext {
+  explicit EgressTor(uint64_t seed, const SwitchConfig& config = MakeTestConfig(1))
+      : TestContext(config, seed) {
+    egress.SetHostConnected(0, true);
+  }
+
+  // Returns the acknowledgment.
+  Record Receive(const Record& record) {
+    egress.HandleRecord(ParseRecord(record));
+    egress.ReleasePackets();
+    while (!is_host_blocked && WritePacket()) {
+    }
+    egress.SetHostBlocked(0, is_host_blocked);
+    context.now += context.limits.ack_delay;
+    egress.SendAcks();
+    return std::exchange(router.last_record, {});
+  }
+
+  // Returns false if there is none.
+  bool WritePacket() {
+    Packet* packet = egress.PopPacket(0);
+    if (packet != nullptr) egress.HandleWritten(0, packet);
+    return packet != nullptr;
+  }
+
+  bool is_host_blocked = false;
+  RecordingRouter router{context};
+  Egress egress{context, router};
+};
+
+// One incarnation of the ToR of rack 0.
+struct IngressTor : TestContext {
+  IngressTor(uint64_t seed, const EgressTor& target, const SwitchConfig& config = MakeTestConfig(0))
+      : TestContext(config, seed) {
+    router.advertised = target.context.incarnation;
+  }
+
+  // Each returns the last record that it caused.
+  Record SendPacket(size_t size = kMinIpv4HeaderSize, HostPortIndex source_port = 0,
+                    HostPortIndex destination_port = 0) {
+    std::vector<uint8_t> packet(size);
+    packet[0] = 0x45;
+    StoreInteger<uint16_t>(&packet[2], size);
+    packet[8] = 64;
+    StoreInteger<uint16_t>(&packet[10], ComputeChecksum(packet));
+    counters->accepted.Add();
+    ingress.Accept(source_port, Ipv4Packet::Parse(packet).value(), /*flow_hash=*/1,
+                   {1, destination_port});
+    return Poll();
+  }
+  Record Receive(const Record& record) {
+    Ack ack;
+    EXPECT_TRUE(ParseAckRecord(ParseRecord(record), ack));
+    ingress.HandleAck(1, ack);
+    return Poll();
+  }
+  Record Poll() {
+    ingress.Poll();
+    return std::exchange(router.last_record, {});
+  }
+
+  // Passes each record to `deliver`, which returns the answer or an empty record.
+  void RunFor(Duration duration, const std::function<Record(const Record&)>& deliver = {}) {
+    const TimePoint end = context.now + duration;
+    while (context.now < end) {
+      context.now += limits.probe_period / 10;
+      Record record = Poll();
+      while (deliver && !record.empty()) {
+        const Record answer = deliver(record);
+        record = answer.empty() ? Record() : Receive(answer);
+      }
+    }
+  }
+  void RunFor(Duration duration, EgressTor& target) {
+    RunFor(duration, [&](const Record& record) { return target.Receive(record); });
+  }
+
+  void SetRoute(Incarnation advertised) {
+    router.advertised = advertised;
+    ingress.HandleRouteChange();
+  }
+  [[nodiscard]] uint64_t GetLostCount() const {
+    return counters->dropped.GetTotal() + counters->unconfirmed.GetTotal();
+  }
+
+  const SwitchLimits& limits = context.limits;
+  RecordingRouter router{context};
+  Ingress ingress{context, router};
+};
+
+}  // namespace suvi
