@@ -7,10 +7,10 @@ namespace suvi {
 // The records that wait for one link. Acknowledgments go first. A request for one waits among the
 // data, so that its answer shows what became of the copies that were sent before it.
 //
-// The queue is bounded in time as well as in size, as in CoDel (RFC 8289): a record that has waited
-// for queue_timeout is discarded, so no queue keeps its link full long after its senders have
-// moved to other paths. The switch's own stalls are no part of SwitchContext::now, and do not
-// count.
+// The queue is bounded in time as well as in size, as in CoDel (RFC 8289): once waits have stayed
+// above queue_timeout for as long again, records with such a wait are discarded. So no queue keeps
+// its link full long after its senders have moved to other paths. The switch's own stalls are no
+// part of SwitchContext::now, and do not count.
 class LinkQueue {
  public:
   LinkQueue(SwitchContext& context, PortIndex port)
@@ -53,7 +53,7 @@ class LinkQueue {
       Packet* packet = Pop(data_);
       const Duration wait = context_.now - packet->queue_time;
       // The last copy is sent however old it is, since the link would otherwise stay idle.
-      if (wait > context_.limits.queue_timeout && !data_.empty()) {
+      if (IsStandingQueue(wait) && !data_.empty()) {
         Discard(packet);
         continue;
       }
@@ -81,6 +81,13 @@ class LinkQueue {
 
   size_t& GetCount(const Packet& packet) { return IsData(packet) ? data_count_ : control_count_; }
 
+  // Takes each record's wait. A burst may exceed queue_timeout for as long again.
+  bool IsStandingQueue(Duration wait) {
+    const Duration timeout = context_.limits.queue_timeout;
+    discard_time_ = wait <= timeout ? kNever : std::min(discard_time_, context_.now + timeout);
+    return context_.now >= discard_time_;
+  }
+
   void Discard(Packet* packet) {
     counters_.queue_full_packets.Add();
     context_.Discard(packet, DiscardReason::kQueueFull);
@@ -102,6 +109,8 @@ class LinkQueue {
   // Data records, and acknowledgments with requests.
   size_t data_count_ = 0;
   size_t control_count_ = 0;
+  // kNever unless the latest record waited longer than queue_timeout.
+  TimePoint discard_time_ = kNever;
 };
 
 }  // namespace suvi

@@ -3,9 +3,11 @@
 namespace suvi {
 namespace {
 
-// A request has 3% of a full packet's size, so a low limit loads no link, and a channel soon finds
-// a path or host that has returned.
-constexpr int kMaxBackoffShift = 2;
+// Requests are 1 / kBackoffDivisor of the wait so far apart, and between 1 and kMaxBackoffFactor
+// probe timeouts. That is gentler than doubling: a request has 3% of a full packet's size, and on a
+// lossy path several are needed for one answer.
+constexpr int kBackoffDivisor = 8;
+constexpr int kMaxBackoffFactor = 4;
 // A timeout is longer by up to 1 / kJitterDivisor, so that channels which failed together do not
 // recover together.
 constexpr int kJitterDivisor = 4;
@@ -42,14 +44,15 @@ void LossTimer::SetProbeTime(Duration timeout) {
 }
 
 void LossTimer::RestartProbeTimer() {
-  backoff_shift_ = 0;
+  wait_start_ = context_.now;
   // The answer to an earlier request would arrive before any copy can count as lost.
   SetProbeTime(std::max(GetProbeTimeout(), reorder_window_.size()));
 }
 
 void LossTimer::BackOffProbeTimer() {
-  SetProbeTime(GetProbeTimeout() * (1 << backoff_shift_));
-  backoff_shift_ = std::min(backoff_shift_ + 1, kMaxBackoffShift);
+  const Duration timeout = GetProbeTimeout();
+  SetProbeTime(std::clamp((context_.now - wait_start_) / kBackoffDivisor, timeout,
+                          kMaxBackoffFactor * timeout));
 }
 
 }  // namespace suvi

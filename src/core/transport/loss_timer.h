@@ -56,7 +56,8 @@ class LossTimer {
   Duration loss_delay_{};
   TimePoint loss_time_ = kNever;
   TimePoint probe_time_;
-  int backoff_shift_ = 0;
+  // Of the latest RestartProbeTimer.
+  TimePoint wait_start_;
 };
 
 }  // namespace suvi

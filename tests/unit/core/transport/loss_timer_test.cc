@@ -56,7 +56,7 @@ TEST_F(LossTest, DelaySpikeCausesNoRetransmission) {
     delayed.push_back(record);
     return Record();
   });
-  EXPECT_LE(delayed.size(), 2 + 2 + 200 / 4) << "requests do not back off";
+  EXPECT_LE(delayed.size(), 200 / 3) << "requests do not back off";
   for (const Record& record : delayed) ingress_.Receive(egress_.Receive(record));
   EXPECT_EQ(GetResentCount(), 0);
   EXPECT_EQ(ingress_.counters->confirmed.Get(), 2);
@@ -119,13 +119,17 @@ TEST_F(LossTest, WindowRestartsFromOnePacketAfterAnOutageAndOutlivesItsIdleChann
   });
   EXPECT_EQ(GetResentCount(), 1);
 
-  ingress_.RunFor(20 * period_, egress_);
-  while (ingress_.counters->GetInCustody() > 0) ingress_.RunFor(period_, egress_);
-  const double size = GetWindowSize();
-  ASSERT_LT(size, limits_.initial_window);
+  double size = 0;
+  while (ingress_.counters->GetInCustody() > 0) {
+    ingress_.RunFor(period_, [&](const Record& record) {
+      size = GetWindowSize();
+      return egress_.Receive(record);
+    });
+  }
+  ASSERT_LT(size, limits_.initial_window / 2);
   ingress_.RunFor(10 * period_);
   ingress_.SendPacket();
-  EXPECT_EQ(GetWindowSize(), size);
+  EXPECT_NEAR(GetWindowSize(), size, 2 * kFullSize) << "one report came after `size`";
 }
 
 TEST(RecoveryPacingTest, ChannelsRecoverAtDifferentTimesAndOnlyWhileUplinksHaveCapacity) {

@@ -106,16 +106,19 @@ TEST(RecordFilterTest, LostReportsCostOnlyTime) {
   TestFabric fabric(BuildTestClos());
   const TimePoint end_time = fabric.now() + 20ms;
   uint64_t confirmed_count = 0;
+  int lost_report_count = 0;
   fabric.SetDatagramFilter(MakeReportFilter([&](const Ack&) {
     if (fabric.now() >= end_time) return false;
     confirmed_count = fabric.GetCounters("tor-0-0").confirmed.Get();
+    ++lost_report_count;
     return true;
   }));
   FlowTable flows;
   flows.AddFlow(MakeFlow(0, 4, 10e6, 40ms));
   EXPECT_TRUE(IsLossless(fabric.Simulate(flows)));
   EXPECT_EQ(confirmed_count, 0);
-  EXPECT_GT(fabric.GetCounters("tor-0-0").retransmitted.Get(), 0);
+  EXPECT_GT(lost_report_count, 0);
+  EXPECT_EQ(fabric.GetCounters("tor-0-0").retransmitted.Get(), 0);
 }
 
 }  // namespace
