@@ -11,6 +11,7 @@ class Edit(NamedTuple):
 
 CHANNEL = "core/transport/ingress_channel.cc"
 RECOVERY = "core/transport/ingress_channel_recovery.cc"
+GIVE_UP = "core/transport/give_up_timer.cc"
 EGRESS = "core/transport/egress.cc"
 ROUTES = "core/routing/route_table.cc"
 LEASE = "core/link/send_lease.cc"
@@ -30,7 +31,13 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit(RECOVERY, "packet->sequence < timed_end", "timed_end > 0"),
     ],
     "outage_gets_the_whole_hold_timeout": [
-        Edit(RECOVERY, "reachable_time_ = context_.now;", ""),
+        Edit(GIVE_UP, "route == RouteStatus::kTrusted ? kNever : ", ""),
+    ],
+    "host_progress_restarts_the_hold_timeout": [
+        Edit(GIVE_UP, " || report.progress_count != progress_count_", ""),
+    ],
+    "only_a_fresh_report_ends_the_hold_timeout": [
+        Edit(GIVE_UP, "host_failure_end_, echoed_send_time", "now, echoed_send_time"),
     ],
     "full_hop_is_excluded": [
         Edit(EXCLUSION, "kExclusionUtilization = 0.8F", "kExclusionUtilization = 2"),
@@ -68,17 +75,20 @@ MUTANTS: dict[str, list[Edit]] = {
     "lease_adopts_a_lasting_round_trip": [
         Edit(LEASE, "is_lasting || ", ""),
     ],
-    "backoff_is_shorter_with_spare_capacity": [
-        Edit(RECOVERY, "shift = kMaxUncongestedBackoffShift;", ""),
+    "duplicate_widens_the_reorder_window": [
+        Edit(RECOVERY, "reorder_window_.RecordDuplicate(context_.now);", ""),
     ],
-    "idle_path_has_spare_capacity": [
-        Edit(ROUTES, "kMaxSpareLoad = 0.75F", "kMaxSpareLoad = -1"),
+    "window_outlives_its_idle_channel": [
+        Edit("core/transport/ingress.cc", "channel.SaveWindow();", ""),
+    ],
+    "placeholder_replaces_an_oversized_packet": [
+        Edit(CHANNEL, "packet.ip_size > egress_mtu_", "false"),
     ],
     "degraded_hop_takes_the_overflow": [
         Edit(ROUTES, "kOverflowStartLoad = 0.78F", "kOverflowStartLoad = 9"),
     ],
-    "copy_expires_after_a_failure": [
-        Edit("core/wire/record.h", "kCanExpireFlag = 0x10", "kCanExpireFlag = 0"),
+    "copy_expires_in_a_standing_queue": [
+        Edit("core/link/link_queue.h", "context_.now >= discard_time_", "false"),
     ],
     "probe_change_is_repeated_until_acknowledged": [
         Edit("core/routing/probe_exchange.cc", "  return WriteProbeHeader(",
@@ -121,14 +131,11 @@ MUTANTS: dict[str, list[Edit]] = {
     "every_packet_carries_base": [
         Edit(EGRESS, "if (header.base > active.window.cumulative())", "if (false)"),
     ],
-    "timer_resends_the_oldest_packet": [
-        Edit(RECOVERY, "  oldest->is_retransmitted = true;\n  Transmit(*oldest);",
-             "  oldest->send_state = SendState::kLost;"),
+    "probe_timeout_asks_for_a_report": [
+        Edit(RECOVERY, "BackOffProbeTimer();\n    RequestAck();", "BackOffProbeTimer();"),
     ],
-    "timer_covers_a_packet_reported_as_received": [
-        Edit(RECOVERY, "  if (oldest == nullptr ||",
-             "  if (oldest != nullptr && oldest->send_state == SendState::kReceived) return;\n"
-             "  if (oldest == nullptr ||"),
+    "discarded_copy_is_resent": [
+        Edit(RECOVERY, "  MarkDiscardedPackets(ack, echoed_send_time);", ""),
     ],
     "duplicates_are_acknowledged": [
         Edit(EGRESS, "  if (active.arrival_count++ == 0",
@@ -142,15 +149,14 @@ MUTANTS: dict[str, list[Edit]] = {
              "    return active.window.MarkResolved(header.sequence);"),
     ],
     "sent_packets_are_given_up_oldest_first": [
-        Edit(RECOVERY, "    GiveUpSentPackets(GetTimeoutReason());",
-             "    Packet* oldest = sent_.empty() ? nullptr : sent_.PopFront();\n"
-             "    GiveUpSentPackets(GetTimeoutReason());\n"
-             "    if (oldest != nullptr) sent_.PushBack(oldest);\n"
-             "    progress_time_ = context_.now;"),
+        Edit(RECOVERY, "  GiveUpSentPackets(reason);",
+             "  Packet* oldest = sent_.size() < 2 ? nullptr : sent_.PopFront();\n"
+             "  GiveUpSentPackets(reason);\n"
+             "  if (oldest != nullptr) sent_.PushBack(oldest);"),
         # `base` is the only way to tell the egress ToR, and it passes the older packet too.
         Edit(CHANNEL, "  header.is_ack_request = true;",
              "  header.is_ack_request = true;\n"
-             "  if (state_ == State::kUnresponsive) {\n"
+             "  if (give_up_timer_.state() == State::kExpired) {\n"
              "    header.sequence = header.base = identity_.next_sequence;\n"
              "  }"),
     ],
@@ -208,7 +214,7 @@ MUTANTS: dict[str, list[Edit]] = {
              "in_flight_ + packet_size() <= size_"),
     ],
     "grant_is_at_least_one_packet": [
-        Edit(RECOVERY, "std::max(ack.grant, 1U)", "ack.grant"),
+        Edit(RECOVERY, "(grant, 1, kSequenceWindow)", "(grant, 0, kSequenceWindow)"),
         Edit(CHANNEL, "if (sent_.empty()) return true;", "if (sent_.empty()) return grant_ > 0;"),
     ],
     "in_custody_is_derived": [

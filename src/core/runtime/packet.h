@@ -18,7 +18,13 @@ struct HopChoice {
 };
 
 // What the ingress ToR knows about the latest copy of a packet that it has sent.
-enum class SendState : uint8_t { kInFlight, kReceived, kLost };
+enum class SendState : uint8_t {
+  kInFlight,
+  kReceived,
+  kLost,
+  // Received or lost: reports have had no room to say which.
+  kUndescribed,
+};
 
 // A buffer with its metadata. A packet is copied into it once, and written to a socket from it.
 // The buffer holds a record in transit, or an IP packet with room for headers and trailers.

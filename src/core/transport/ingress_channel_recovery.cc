@@ -177,13 +177,16 @@ void IngressChannel::DetectLosses() {
   loss_timer_.BeginLossDetection();
   bool has_lost_packets = false;
   for (Packet* packet = unreceived_.front(); packet != nullptr; packet = packet->next_unreceived) {
-    if (packet->send_state == SendState::kInFlight && packet->sequence < described_end_) {
+    const bool is_described = packet->sequence < described_end_;
+    if (packet->send_state == SendState::kUndescribed && is_described) {
+      packet->send_state = SendState::kLost;
+    } else if (packet->send_state == SendState::kInFlight) {
       if (!loss_timer_.IsOvertaken(packet->state_time)) {
         // All later packets were first sent later still.
         if (!packet->is_retransmitted && !has_packets_to_resend_) break;
       } else if (loss_timer_.CheckLoss(packet->state_time)) {
-        SetSendState(*packet, SendState::kLost);
-        if (is_remote()) {
+        SetSendState(*packet, is_described ? SendState::kLost : SendState::kUndescribed);
+        if (is_described && is_remote()) {
           window_.RecordLoss(packet->ip_size, loss_timer_.IsPersistentLoss(packet->state_time));
         }
       }

@@ -99,6 +99,21 @@ TEST_F(LossTest, ReportWithoutRoomForAllRunsStillShowsLosses) {
   EXPECT_EQ(GetResentCount(), Ack::kMaxRunCount / 2);
 }
 
+TEST_F(LossTest, CopiesThatReportsCannotDescribeDoNotOccupyTheWindow) {
+  for (size_t index = 0; index < Ack::kMaxRunCount; ++index) {
+    ingress_.SendPacket();
+    egress_.Receive(ingress_.SendPacket());
+  }
+  while (!ingress_.SendPacket(kFullSize).empty()) {
+  }
+  ingress_.RunFor(100 * period_);
+  bool is_first = true;
+  ingress_.RunFor(10 * period_, [&](const Record& record) {
+    return std::exchange(is_first, false) ? egress_.Receive(record) : Record();
+  });
+  EXPECT_GT(GetResentCount(), 0);
+}
+
 TEST_F(LossTest, CopyThatTheEgressDiscardedAfterReportingItIsResent) {
   ingress_.SendPacket();
   ingress_.Receive(egress_.Receive(ingress_.SendPacket()));
