@@ -14,7 +14,7 @@ namespace suvi {
 class LinkQueue {
  public:
   LinkQueue(SwitchContext& context, PortIndex port)
-      : context_(context), counters_(context.counters.links[port]) {}
+      : context_(context), counters_(context.counters.links[port]), port_(port) {}
 
   [[nodiscard]] size_t byte_count() const { return byte_count_; }
   [[nodiscard]] size_t packet_count() const { return data_.size() + acks_.size(); }
@@ -49,6 +49,7 @@ class LinkQueue {
   void WriteData(double budget, DatagramWriter& writer, PhysicalLayer& physical_layer) {
     const double units_per_ns =
         kDelayUnitsPerTarget / static_cast<double>(context_.limits.queue_target.count());
+    const Duration backlog_time = GetBacklogTime(budget, physical_layer);
     while (!data_.empty() && HasBudget(budget, writer)) {
       Packet* packet = Pop(data_);
       const Duration wait = context_.now - packet->queue_time;
@@ -57,7 +58,7 @@ class LinkQueue {
         Discard(packet);
         continue;
       }
-      const auto wait_ns = static_cast<double>(wait.count());
+      const auto wait_ns = static_cast<double>(std::max(wait, backlog_time).count());
       const auto delay =
           static_cast<uint8_t>(std::min<double>(wait_ns * units_per_ns + 0.5, UINT8_MAX));
       uint8_t& longest_delay = packet->output()[kQueueDelayOffset];
@@ -81,6 +82,14 @@ class LinkQueue {
 
   size_t& GetCount(const Packet& packet) { return IsData(packet) ? data_count_ : control_count_; }
 
+  // How long the records that remain after this batch will take. While the queue grows, that is
+  // longer than any record has waited, and tells the senders sooner.
+  [[nodiscard]] Duration GetBacklogTime(double budget, const PhysicalLayer& physical_layer) const {
+    const double backlog = static_cast<double>(byte_count_) - budget;
+    if (backlog <= 0) return {};
+    return physical_layer.GetPortStatus(port_).rate.GetTransferTime(backlog);
+  }
+
   // Takes each record's wait. A burst may exceed queue_timeout for as long again.
   bool IsStandingQueue(Duration wait) {
     const Duration timeout = context_.limits.queue_timeout;
@@ -103,6 +112,7 @@ class LinkQueue {
 
   SwitchContext& context_;
   LinkCounters& counters_;
+  PortIndex port_;
   PacketQueue acks_;
   PacketQueue data_;
   size_t byte_count_ = 0;
