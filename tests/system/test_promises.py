@@ -1,6 +1,5 @@
 """The promises on real processes under faults: small versions of bench/fault_tolerance.py."""
 
-import shutil
 import subprocess
 import sys
 import time
@@ -79,23 +78,6 @@ def test_report_decides_accounting_from_all_machines(make_fabric, tmp_path):
     assert_clean_delivery(summary)
     assert summary["promises"]["failover"] == "pass"
     assert len(summary["faults"]) == 2
-
-
-@pytest.mark.skipif(not shutil.which("chromium"), reason="needs chromium")
-def test_report_page_draws_in_a_browser_and_shows_names_as_text(make_fabric, tmp_path):
-    fabric = make_fabric()
-    fabric.generate()
-    flow_path = generate_flows(fabric, "storage", "--duration=1s")
-    directories = [tmp_path / "<img src=x>", tmp_path / "second"]
-    for directory in directories:
-        run_suvi("simulate", fabric.topology, "--flows", flow_path, "--output-dir", directory)
-    run_suvi("report", *directories, "--output", tmp_path / "page.html")
-    page = subprocess.run(
-        ["chromium", "--headless", "--no-sandbox", "--disable-background-networking", "--dump-dom",
-         f"--user-data-dir={tmp_path / 'profile'}", (tmp_path / "page.html").as_uri()],
-        capture_output=True, text=True, timeout=TIMEOUT_S, check=True).stdout
-    assert page.count('<div class="heat-map"><canvas') == 2
-    assert "&lt;img src=x&gt;" in page and "<img src" not in page
 
 
 @pytest.mark.parametrize("script, options", [

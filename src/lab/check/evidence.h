@@ -30,9 +30,9 @@ struct Interval {
   Duration end{};
 };
 
-// A number of violations, and descriptions of the first few.
+// A number of violations, and descriptions of the first kMaxExampleCount.
 struct Violations {
-  static constexpr size_t kMaxExampleCount = 10;
+  static constexpr size_t kMaxExampleCount = 10'000;
 
   // Calls `describe` only if another example fits.
   template <typename Describe>

@@ -23,6 +23,9 @@ constexpr double kMeanLateShareLimit = 0.1;
 constexpr double kMaxLateShareLimit = 0.25;
 constexpr double kLateHostWakeUpLimit = 0.1;
 
+// The report page lists the others.
+constexpr ptrdiff_t kListedViolationCount = 10;
+
 double Divide(double numerator, double denominator) {
   return denominator == 0 ? 0 : numerator / denominator;
 }
@@ -86,9 +89,12 @@ void AddPromises(const RunResult& result, Json& summary) {
     const Verdict& verdict = result.verdicts[promise];
     const std::string name(GetName(promise));
     summary["promises"][name] = GetName(verdict.outcome);
+    const std::vector<std::string>& examples = verdict.violations.examples;
+    const auto listed_end =
+        examples.begin() + std::min(std::ssize(examples), kListedViolationCount);
     summary["promise_details"][name] = {{"detail", verdict.detail},
                                         {"violation_count", verdict.violations.count},
-                                        {"violations", verdict.violations.examples}};
+                                        {"violations", std::vector(examples.begin(), listed_end)}};
   }
   const FailoverFigures& failover = result.verdicts.failover;
   const double period_s = ToSeconds(evidence.probe_period());

@@ -7,12 +7,14 @@
 #include <map>
 
 #include "lab/check/fabric_state.h"
+#include "lab/workload/load_meter.h"
 
 namespace suvi {
 namespace {
 
-constexpr size_t kMaxColumnCount = 240;
-constexpr size_t kMaxRowsPerTier = 64;
+constexpr int64_t kMinColumnCount = 32;
+constexpr int64_t kMaxColumnCount = 240;
+constexpr int64_t kMaxCellCount = 1'000'000;
 
 // Returns each switch's level: 0 for a ToR, 1 for its neighbors, and 2 for the others.
 std::vector<int> ListLevels(const Topology& topology) {
@@ -53,53 +55,102 @@ std::map<int, Tier> GroupWires(const Evidence& evidence) {
   return tiers;
 }
 
+class TierBuilder {
+ public:
+  TierBuilder(const Evidence& evidence, Duration end)
+      : evidence_(evidence), topology_(evidence.topology), end_(end) {
+    const auto row_count =
+        static_cast<int64_t>(2 * (topology_.links.size() + topology_.addresses.host_count()));
+    max_column_count_ = std::clamp(kMaxCellCount / row_count, kMinColumnCount, kMaxColumnCount);
+  }
+
+  [[nodiscard]] HeatMapTier BuildWireTier(const Tier& wires) const {
+    const LinkLoad& load = evidence_.fabric.link_load;
+    const Duration period = evidence_.probe_period();
+    HeatMapTier tier{wires.name, ChooseColumnWidth(load.bin_periods * period)};
+    for (const WireIndex wire : wires.wires) tier.rows.push_back({FormatWire(topology_, wire)});
+    FillCells(tier, [&](const FabricState& state, size_t row, Duration begin) {
+      const WireIndex wire = wires.wires[row];
+      const uint64_t bytes = load.SumBytes(wire, begin / period, tier.column_width / period);
+      return Cell{state.IsAlive(wire), static_cast<double>(bytes),
+                  Rate::FromBitsPerSecond(state.GetLink(wire).rate_bps)};
+    });
+    return tier;
+  }
+
+  // `direction` is HostLoad::sent or HostLoad::received.
+  [[nodiscard]] HeatMapTier BuildHostTier(std::string name, ByteSeries HostLoad::*direction) const {
+    HeatMapTier tier{std::move(name)};
+    std::vector<const HostLoad*> loads;
+    Duration bin_width(1);
+    for (const HostLoad& load : evidence_.hosts.host_loads) {
+      if ((load.*direction).bytes.empty()) continue;
+      loads.push_back(&load);
+      bin_width = std::max(bin_width, (load.*direction).bin_width);
+    }
+    std::ranges::sort(loads, {}, &HostLoad::host);
+    tier.column_width = ChooseColumnWidth(bin_width);
+    const std::vector<RackId> racks = ListHostRacks(topology_);
+    for (const HostLoad* load : loads) {
+      tier.rows.push_back(
+          {fmt::format("host {} on {}", load->host, topology_.switches[racks[load->host]].name)});
+    }
+    FillCells(tier, [&](const FabricState& state, size_t row, Duration begin) {
+      const HostLoad& load = *loads[row];
+      return Cell{state.IsRunning(racks[load.host]),
+                  (load.*direction).SumBytes(begin, begin + tier.column_width),
+                  GetHostLinkRate(topology_, load.host)};
+    });
+    return tier;
+  }
+
+ private:
+  struct Cell {
+    bool is_up;
+    double byte_count;
+    Rate rate;
+  };
+
+  [[nodiscard]] Duration ChooseColumnWidth(Duration bin_width) const {
+    return (end_ / bin_width / max_column_count_ + 1) * bin_width;
+  }
+
+  // `measure` gets the fabric's state in the middle of the column, the row and the column's start.
+  template <typename Measure>
+  void FillCells(HeatMapTier& tier, Measure measure) const {
+    const std::vector<FaultRecord>& faults = evidence_.fabric.faults;
+    FabricState state(topology_);
+    auto record = faults.begin();
+    for (Duration begin{}; begin < end_; begin += tier.column_width) {
+      const Duration width = std::min(tier.column_width, evidence_.fabric.duration - begin);
+      for (; record != faults.end() && record->end <= begin + width / 2; ++record) {
+        state.Apply(record->fault);
+      }
+      for (size_t row = 0; row < tier.rows.size(); ++row) {
+        const Cell cell = measure(state, row, begin);
+        const double utilization = std::min(cell.byte_count / cell.rate.GetBytesIn(width), 1.0);
+        tier.rows[row].cells.push_back(cell.is_up ? std::lround(100 * utilization)
+                                                  : HeatMapRow::kDown);
+      }
+    }
+  }
+
+  const Evidence& evidence_;
+  const Topology& topology_;
+  Duration end_;
+  int64_t max_column_count_;
+};
+
 }  // namespace
 
-HeatMap BuildHeatMap(const Evidence& evidence) {
-  const Topology& topology = evidence.topology;
-  const LinkLoad& load = evidence.fabric.link_load;
-  const size_t bin_count =
-      evidence.fabric.active_duration / (load.bin_periods * evidence.probe_period());
-  const size_t column_bins = bin_count / kMaxColumnCount + 1;
-  const size_t column_periods = column_bins * load.bin_periods;
-  HeatMap map{.column_width = column_periods * evidence.probe_period()};
-
-  const std::map<int, Tier> tiers = GroupWires(evidence);
-  std::vector<std::span<const WireIndex>> row_wires;
-  for (const auto& [order, tier] : tiers) {
-    const size_t step = (tier.wires.size() + kMaxRowsPerTier - 1) / kMaxRowsPerTier;
-    for (size_t first = 0; first < tier.wires.size(); first += step) {
-      const auto wires =
-          std::span(tier.wires).subspan(first, std::min(step, tier.wires.size() - first));
-      std::string label = FormatWire(topology, wires.front());
-      if (wires.size() > 1) {
-        label = fmt::format("busiest of {} links, {} to {}", wires.size(), label,
-                            FormatWire(topology, wires.back()));
-      }
-      map.rows.push_back({std::move(label), tier.name});
-      row_wires.push_back(wires);
-    }
-  }
-
-  FabricState state(topology);
-  auto record = evidence.fabric.faults.begin();
-  for (size_t column = 0; column < bin_count / column_bins; ++column) {
-    const Duration middle = column * map.column_width + map.column_width / 2;
-    for (; record != evidence.fabric.faults.end() && record->end <= middle; ++record) {
-      state.Apply(record->fault);
-    }
-    for (size_t row = 0; row < row_wires.size(); ++row) {
-      double utilization = 0;
-      for (const WireIndex wire : row_wires[row]) {
-        const auto bytes = load.SumBytes(wire, column * column_periods, column_periods);
-        const Rate rate = Rate::FromBitsPerSecond(state.GetLink(wire).rate_bps);
-        utilization =
-            std::max(utilization, static_cast<double>(bytes) / rate.GetBytesIn(map.column_width));
-      }
-      map.rows[row].percentages.push_back(std::lround(100 * std::min(utilization, 1.0)));
-    }
-  }
-  return map;
+std::vector<HeatMapTier> BuildHeatMap(const Evidence& evidence, Duration end) {
+  const TierBuilder builder(evidence, std::min(end, evidence.fabric.duration));
+  std::vector<HeatMapTier> tiers = {builder.BuildHostTier("host to ToR", &HostLoad::sent)};
+  for (const auto& [order, wires] : GroupWires(evidence))
+    tiers.push_back(builder.BuildWireTier(wires));
+  tiers.push_back(builder.BuildHostTier("ToR to host", &HostLoad::received));
+  std::erase_if(tiers, [](const HeatMapTier& tier) { return tier.rows.empty(); });
+  return tiers;
 }
 
 }  // namespace suvi

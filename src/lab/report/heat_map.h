@@ -1,4 +1,5 @@
-// Link utilization over time, reduced to a size that does not depend on the fabric or the run.
+// The utilization of each direction of each link over time. Every direction has a row of its own,
+// so a larger fabric gets fewer columns.
 #pragma once
 
 #include <string>
@@ -9,19 +10,22 @@
 namespace suvi {
 
 struct HeatMapRow {
-  // The link, or the first and last of the links whose maximum the row shows.
+  // The link is cut, or one of its switches is dead or paused.
+  static constexpr uint8_t kDown = 255;
+
   std::string label;
-  // Such as "ToR to aggregation"; the rows of a tier are adjacent.
-  std::string tier;
-  // Percent of the link's rate at that time, for each column.
-  std::vector<uint8_t> percentages;
+  // For each column, the percentage of the link's rate at that time, or kDown.
+  std::vector<uint8_t> cells;
 };
 
-struct HeatMap {
+struct HeatMapTier {
+  // Such as "ToR to aggregation".
+  std::string name;
   Duration column_width{};
   std::vector<HeatMapRow> rows;
 };
 
-HeatMap BuildHeatMap(const Evidence& evidence);
+// Covers the run up to `end`. The tiers are in the order in which a packet crosses them.
+std::vector<HeatMapTier> BuildHeatMap(const Evidence& evidence, Duration end);
 
 }  // namespace suvi

@@ -6,9 +6,13 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text_file.h"
+#include "core/config/settings_table.h"
+#include "lab/check/load_figures.h"
 #include "lab/check/summary.h"
+#include "lab/report/flow_lists.h"
 #include "lab/report/heat_map.h"
 #include "lab/report/report.h"
+#include "lab/report/run_setup.h"
 
 namespace suvi {
 namespace {
@@ -20,8 +24,7 @@ constexpr char kPageTemplate[] =
 #include "page_template.inc"
     ;
 
-constexpr size_t kMaxFaultCount = 1000;
-constexpr size_t kMaxLoadPointCount = 300;
+constexpr int64_t kMaxLoadPointCount = 300;
 
 struct SizeClass {
   std::string_view name;
@@ -59,67 +62,133 @@ Json BuildDistributions(const std::vector<FlowResult>& flows) {
   return distributions;
 }
 
-// Returns [seconds, Mbit/s] points for the sum of `series`, whose bins are kBinPeriods wide.
-Json BuildLoadCurve(const Evidence& evidence, std::span<const std::vector<uint64_t>> series) {
-  const Duration bin_width = kBinPeriods * evidence.probe_period();
-  const size_t bin_count = evidence.fabric.active_duration / bin_width;
-  const size_t step = bin_count / kMaxLoadPointCount + 1;
-  const double step_s = ToSeconds(step * bin_width);
-  std::vector<double> bytes(bin_count / step);
-  for (const std::vector<uint64_t>& part : series) {
-    for (size_t bin = 0; bin < std::min(part.size(), bytes.size() * step); ++bin) {
-      bytes[bin / step] += static_cast<double>(part[bin]);
-    }
+// Returns the end of the time axis: shortly after the last flow and the last incident.
+Duration FindAxisEnd(const RunResult& result, std::span<const Incident> incidents) {
+  const FabricEvidence& fabric = result.evidence.fabric;
+  Duration end = incidents.empty() ? Duration::zero() : incidents.back().begin;
+  for (const FlowResult& flow : result.flows) {
+    end = std::max(end, flow.is_completed() ? flow.finish : fabric.active_duration);
   }
+  return end == Duration::zero() ? fabric.active_duration
+                                 : std::min(end + end / 25, fabric.duration);
+}
+
+// Returns the [seconds, Mbit/s] points at which the steps of the curve begin. The bytes of
+// `series` lie before `data_end`, which may be inside a bin.
+Json BuildLoadCurve(const ByteSeries& series, Duration data_end, Duration axis_end) {
+  const Duration step = (axis_end / series.bin_width / kMaxLoadPointCount + 1) * series.bin_width;
+  const Duration end = std::min(data_end, axis_end);
   Json points = Json::array();
-  for (size_t index = 0; index < bytes.size(); ++index) {
-    points.push_back({(static_cast<double>(index) + 0.5) * step_s,
-                      std::round(8e-4 * bytes[index] / step_s) / 100});
+  double megabits = 0;
+  for (Duration begin{}; begin < end; begin += step) {
+    const double width_s = ToSeconds(std::min(step, data_end - begin));
+    megabits = std::round(8e-4 * series.SumBytes(begin, begin + step) / width_s) / 100;
+    points.push_back({ToSeconds(begin), megabits});
   }
+  if (end < axis_end) points.push_back({ToSeconds(end), 0});
+  points.push_back({ToSeconds(axis_end), end < axis_end ? 0 : megabits});
   return points;
 }
 
-Json EncodeHeatMap(const HeatMap& map) {
-  Json rows = Json::array();
-  for (const HeatMapRow& row : map.rows) {
-    const std::string cells(row.percentages.begin(), row.percentages.end());
-    rows.push_back(
-        {{"label", row.label}, {"tier", row.tier}, {"cells", absl::Base64Escape(cells)}});
+Json EncodeHeatMap(const std::vector<HeatMapTier>& tiers) {
+  Json encoded = Json::array();
+  for (const HeatMapTier& tier : tiers) {
+    Json rows = Json::array();
+    for (const HeatMapRow& row : tier.rows) {
+      rows.push_back(Json::array(
+          {row.label, absl::Base64Escape(std::string(row.cells.begin(), row.cells.end()))}));
+    }
+    encoded.push_back({{"name", tier.name},
+                       {"column_s", ToSeconds(tier.column_width)},
+                       {"rows", std::move(rows)}});
   }
-  return {{"column_s", ToSeconds(map.column_width)}, {"rows", std::move(rows)}};
+  return encoded;
+}
+
+Json EncodeFlows(std::span<const ListedFlow> flows) {
+  Json encoded = Json::array();
+  for (const auto& [id, flow, cause] : flows) {
+    encoded.push_back(
+        {{"id", id},
+         {"source", flow.source},
+         {"destination", flow.destination},
+         {"size_bytes", flow.size_bytes},
+         {"start_s", flow.start == kNoTime ? Json() : Json(ToSeconds(flow.start))},
+         {"fct_s", flow.is_completed() ? Json(ToSeconds(flow.GetCompletionTime())) : Json()},
+         {"ideal_fct_s", ToSeconds(flow.ideal_time)},
+         {"cause", GetName(cause.kind)},
+         {"detail", cause.detail}});
+  }
+  return encoded;
+}
+
+Json EncodeIncidents(std::span<const Incident> incidents) {
+  Json encoded = Json::array();
+  for (const Incident& incident : incidents) {
+    encoded.push_back({{"at_s", ToSeconds(incident.begin)},
+                       {"kind", GetName(incident.kind)},
+                       {"action", incident.action},
+                       {"effect", incident.effect}});
+  }
+  return encoded;
+}
+
+// Adds the verdicts, the figures and the settings.
+void AddTables(const RunResult& result, Json summary, Json& data) {
+  for (const SummaryRow& row : DescribeSetup(result)) data["setup"][row.label] = row.value;
+  for (const SummaryRow& row : FormatSummaryRows(summary)) data["figures"][row.label] = row.value;
+  for (const Promise promise : kPromises) {
+    const Verdict& verdict = result.verdicts[promise];
+    data["promises"][std::string(GetName(promise))] = {
+        {"outcome", GetName(verdict.outcome)},
+        {"detail", verdict.detail},
+        {"violation_count", verdict.violations.count},
+        {"violations", verdict.violations.examples}};
+  }
+  data["changed_settings"] = Json::array();
+  for (const auto& [key, value] : FormatChangedSettings(result.evidence.topology.settings)) {
+    data["changed_settings"].push_back(key);
+  }
+  data["settings"] = summary["settings"];
+  // Without these, the notes are the warnings alone.
+  summary["promise_details"] = Json::object();
+  data["notes"] = FormatSummaryNotes(summary);
+  for (const char* key : {"settings", "promise_details", "faults", "jobs"}) summary.erase(key);
+  data["summary"] = summary.flatten();
 }
 
 Json BuildRunData(const LabeledRun& run) {
   const Evidence& evidence = run.result.evidence;
-  Json summary = BuildSummary(run.result);
-  Json data = {{"label", run.label}, {"notes", FormatSummaryNotes(summary)}};
-  for (const SummaryRow& row : FormatSummaryRows(summary)) data["figures"][row.label] = row.value;
-  for (const Promise promise : kPromises) {
-    const Verdict& verdict = run.result.verdicts[promise];
-    data["promises"][std::string(GetName(promise))] = {{"outcome", GetName(verdict.outcome)},
-                                                       {"detail", verdict.detail}};
-  }
-  Json& faults = summary["faults"];
-  data["fault_count"] = faults.size();
-  if (faults.size() > kMaxFaultCount) faults.erase(faults.begin() + kMaxFaultCount, faults.end());
-  for (const char* key : {"simulated", "probe_period_s", "faults"}) {
-    data[key] = summary[key];
-  }
-  data["duration_s"] = ToSeconds(evidence.fabric.active_duration);
-  data["switch_count"] = evidence.topology.switches.size();
-  data["host_count"] = evidence.topology.addresses.host_count();
+  const Json summary = BuildSummary(run.result);
+  const bool is_unordered = evidence.topology.settings.unsafe_disable_ordering;
+  Json data = {{"label", run.label + (is_unordered ? " (ordering off)" : "")},
+               {"simulated", evidence.info.is_simulated}};
+  AddTables(run.result, summary, data);
+
+  const std::vector<Incident> incidents = ListIncidents(evidence);
+  const bool is_machine_limited =
+      summary.value("cpu_limited", false) || summary.value("underlay_limited", false);
+  const FlowLists lists = ListNotableFlows(run.result, incidents, is_machine_limited);
+  data["incidents"] = EncodeIncidents(incidents);
+  data["longest_flows"] = EncodeFlows(lists.by_completion_time);
+  data["most_delayed_flows"] = EncodeFlows(lists.by_slowdown);
+  data["incomplete_flows"] = EncodeFlows(lists.incomplete);
+  data["incomplete_count"] = run.result.flows.size() - run.result.flow_figures.completed_count;
   data["distributions"] = BuildDistributions(run.result.flows);
-  data["offered"] = BuildLoadCurve(evidence, evidence.hosts.offered_bytes);
-  data["received"] = BuildLoadCurve(evidence, {&evidence.hosts.received_bytes, 1});
-  data["heat_map"] = EncodeHeatMap(BuildHeatMap(evidence));
+
+  const Duration end = FindAxisEnd(run.result, incidents);
+  data["duration_s"] = ToSeconds(end);
+  data["offered"] = BuildLoadCurve(SumOfferedBytes(evidence), GetOfferEnd(evidence), end);
+  data["received"] = BuildLoadCurve(SumReceivedBytes(evidence), evidence.fabric.duration, end);
+  data["heat_map"] = EncodeHeatMap(BuildHeatMap(evidence, end));
   return data;
 }
 
 }  // namespace
 
 void WriteHtmlReport(std::span<const LabeledRun> runs, const std::filesystem::path& path) {
-  Json data = Json::array();
-  for (const LabeledRun& run : runs) data.push_back(BuildRunData(run));
+  Json data = {{"warnings", ListSetupWarnings(runs)}};
+  for (const LabeledRun& run : runs) data["runs"].push_back(BuildRunData(run));
   // Without '<', no text can end the script element or open a comment in it.
   const std::string text = absl::StrReplaceAll(
       data.dump(-1, ' ', false, Json::error_handler_t::replace), {{"<", "\\u003c"}});

@@ -22,6 +22,10 @@ std::vector<std::filesystem::path> ListResultDirectories(
 // Runs are labeled by their policies if those differ, and otherwise by their directories.
 std::vector<LabeledRun> ReadRuns(std::span<const std::filesystem::path> directories);
 
+// Returns a line for each run that differs from the first in more than its settings, or that ran
+// without ordering.
+std::vector<std::string> ListSetupWarnings(std::span<const LabeledRun> runs);
+
 // Returns a table with one column for each run, followed by the runs' violations and warnings.
 std::string FormatComparison(std::span<const LabeledRun> runs);
 

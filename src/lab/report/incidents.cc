@@ -1,0 +1,139 @@
+#include "lab/report/incidents.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "base/text.h"
+#include "lab/check/fabric_state.h"
+#include "management/topology/fault_file.h"
+
+namespace suvi {
+namespace {
+
+using enum IncidentKind;
+
+struct Effect {
+  IncidentKind kind = kChange;
+  std::string text = "no effect";
+  bool has_changed_state = true;
+};
+
+Effect MakeNoEffect() { return {.has_changed_state = false}; }
+
+Effect DescribeSwitchFault(FaultAction action, SwitchStatus before) {
+  if (IsStart(action)) {
+    if (before == SwitchStatus::kRunning)
+      return {kFailure, "stopped the running switch, and started it again"};
+    return {kRepair, before == SwitchStatus::kDead ? "started the dead switch"
+                                                   : "replaced the paused switch"};
+  }
+  if (action == FaultAction::kKill && before != SwitchStatus::kDead) {
+    return {kFailure, "killed the switch"};
+  }
+  if (action == FaultAction::kPause && before == SwitchStatus::kRunning) {
+    return {kFailure, "paused the switch"};
+  }
+  if (action == FaultAction::kResume && before == SwitchStatus::kPaused) {
+    return {kRepair, "resumed the switch"};
+  }
+  return MakeNoEffect();
+}
+
+// Returns the property that the set- `action` changes, in the unit of Fault::value.
+double GetProperty(const LinkStatus& link, FaultAction action) {
+  if (action == FaultAction::kSetRate) return link.rate_bps;
+  return action == FaultAction::kSetDelay ? ToSeconds(link.delay) : link.loss_fraction;
+}
+
+Effect DescribeLinkFault(const Fault& fault, const LinkStatus& before,
+                         const LinkStatus& configured) {
+  if (fault.action == FaultAction::kCut) return {kFailure, "cut both directions"};
+  if (fault.action == FaultAction::kCutOneWay) return {kFailure, "cut one direction"};
+  if (fault.action == FaultAction::kHeal) {
+    return before.is_cut ? Effect{kRepair, "restored the link"} : MakeNoEffect();
+  }
+  const double previous = GetProperty(before, fault.action);
+  if (fault.value == previous) return MakeNoEffect();
+  const auto is_worse_than = [&](double value) {
+    return fault.action == FaultAction::kSetRate ? fault.value < value : fault.value > value;
+  };
+  const double nominal = GetProperty(configured, fault.action);
+  const std::string_view property = GetName(fault.action).substr(std::size("set-") - 1);
+  const char* verb = fault.value > previous ? "raised" : "lowered";
+  const std::string text =
+      fmt::format("{} the {} from {}", fault.value == nominal ? "restored" : verb, property,
+                  FormatFaultValue({.action = fault.action, .value = previous}));
+  if (is_worse_than(nominal)) return {kFailure, text};
+  return {previous == nominal || is_worse_than(previous) ? kChange : kRepair, text};
+}
+
+// Equal for the faults that replace each other's effect.
+std::tuple<SwitchId, SwitchId, FaultAction> GetStateKey(const Fault& fault) {
+  if (!fault.is_link_fault()) return {fault.target, fault.target, FaultAction::kKill};
+  return {std::min(fault.target, fault.peer), std::max(fault.target, fault.peer),
+          std::max(fault.action, FaultAction::kHeal)};
+}
+
+void AddFaults(const Evidence& evidence, std::vector<Incident>& incidents) {
+  const Topology& topology = evidence.topology;
+  const FabricState configured(topology);
+  FabricState state(topology);
+  std::map<std::tuple<SwitchId, SwitchId, FaultAction>, size_t> open_indexes;
+  for (const FaultRecord& record : evidence.fabric.faults) {
+    const Fault& fault = record.fault;
+    Incident incident{.begin = record.begin, .target = fault.target};
+    Effect effect = DescribeSwitchFault(fault.action, state.GetStatus(fault.target));
+    if (fault.is_link_fault()) {
+      const WireIndex wire = 2 * FindLink(topology, fault.target, fault.peer).value();
+      effect = DescribeLinkFault(fault, state.GetLink(wire), configured.GetLink(wire));
+      incident.peer = fault.peer;
+    }
+    state.Apply(fault);
+    if (effect.has_changed_state) {
+      const auto entry = open_indexes.extract(GetStateKey(fault));
+      if (entry) incidents[entry.mapped()].end = record.end;
+    }
+    if (effect.kind == kFailure && !IsStart(fault.action)) {
+      open_indexes[GetStateKey(fault)] = incidents.size();
+    } else {
+      incident.end = record.end;
+    }
+    incident.kind = effect.kind;
+    incident.action =
+        Trim(fmt::format("{} {} {}", GetName(fault.action), FormatFaultTarget(fault, topology),
+                         FormatFaultValue(fault)));
+    incident.effect = effect.text + (record.preceded_run ? ", before the run" : "");
+    incidents.push_back(std::move(incident));
+  }
+}
+
+void AddDrains(const Evidence& evidence, std::vector<Incident>& incidents) {
+  const Topology& topology = evidence.topology;
+  for (const DrainChange& drain : evidence.fabric.drains) {
+    incidents.push_back(
+        {kChange, drain.time, drain.time, GetSender(topology, drain.wire),
+         GetReceiver(topology, drain.wire),
+         (drain.is_drained ? "drain " : "undrain ") + FormatWire(topology, drain.wire),
+         drain.is_drained ? "moved traffic off the link" : "returned the link to service"});
+  }
+}
+
+}  // namespace
+
+std::vector<Incident> ListIncidents(const Evidence& evidence) {
+  std::vector<Incident> incidents;
+  AddFaults(evidence, incidents);
+  AddDrains(evidence, incidents);
+  for (const UnplannedPause& pause : evidence.fabric.unplanned_pauses) {
+    incidents.push_back({kUnplannedPause, pause.begin, pause.end, pause.switch_id, std::nullopt,
+                         "unplanned pause of " + evidence.topology.switches[pause.switch_id].name,
+                         fmt::format("the switch did not run for {:.1f} ms",
+                                     1e3 * ToSeconds(pause.end - pause.begin))});
+  }
+  std::ranges::stable_sort(incidents, {}, &Incident::begin);
+  return incidents;
+}
+
+}  // namespace suvi

@@ -1,0 +1,84 @@
+// The page's data, and helpers. Text enters the page only as text nodes and canvas text.
+"use strict";
+
+const {runs, warnings} = JSON.parse(document.getElementById("data").textContent);
+// The Okabe-Ito palette, which color-blind readers can tell apart.
+const RUN_COLORS = ["#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9", "#333333"];
+const INCIDENT_COLORS = {failure: "#d1125f", repair: "#0b8a4b", change: "#55616e",
+                         unplanned_pause: "#b06a00"};
+// More incidents than this would hide a chart, so they get short marks.
+const MAX_INCIDENT_LINE_COUNT = 24;
+// In pixels: the heat map's names, and so the load chart's axis, whose times line up with it.
+const LABEL_WIDTH = 132;
+// All runs share one time axis, so that they compare at a glance.
+const longestDuration = Math.max(...runs.map((run) => run.duration_s));
+
+function addElement(parent, tag, text = "", className = "") {
+  const element = document.createElement(tag);
+  Object.assign(element, {textContent: text, className});
+  return parent.appendChild(element);
+}
+
+function getRunColor(run) {
+  return RUN_COLORS[runs.indexOf(run) % RUN_COLORS.length];
+}
+
+function formatTime(seconds) {
+  const [scale, unit] = seconds >= 1 || seconds === 0 ? [1, "s"] : [1e3, "ms"];
+  return `${Number((seconds * scale).toPrecision(3))} ${unit}`;
+}
+
+function formatSize(bytes) {
+  const exponent = Math.min(Math.floor(Math.log10(bytes) / 3), 3);
+  return `${Number((bytes / 1000 ** exponent).toPrecision(3))} ${["B", "KB", "MB", "GB"][exponent]}`;
+}
+
+function formatCount(count) {
+  return count.toLocaleString("en");
+}
+
+// Returns a new element of the section `id` for one run, under the run's name.
+function addRunPanel(id, run) {
+  const panel = addElement(document.getElementById(id), "div");
+  if (runs.length > 1) addElement(panel, "h3", run.label).style.color = getRunColor(run);
+  return panel;
+}
+
+// Adds a button that calls `setExpanded` with true and false in turn.
+function addExpandButton(parent, count, setExpanded) {
+  const label = `Show all ${formatCount(count)}`;
+  const button = addElement(parent, "button", label);
+  button.onclick = () => {
+    const isExpanded = button.textContent === label;
+    button.textContent = isExpanded ? "Show fewer" : label;
+    setExpanded(isExpanded);
+  };
+}
+
+// Hides the elements after the first `shownCount` behind a button in `parent`.
+function collapseElements(parent, elements, shownCount) {
+  if (elements.length <= shownCount) return;
+  const setExpanded = (isExpanded) =>
+    elements.slice(shownCount).forEach((element) => { element.hidden = !isExpanded; });
+  setExpanded(false);
+  addExpandButton(parent, elements.length, setExpanded);
+}
+
+// Shows the lines that `describe` returns for the pointer's event over `element`.
+function addTooltip(element, describe) {
+  const tooltip = document.getElementById("tooltip");
+  element.onmouseleave = () => { tooltip.hidden = true; };
+  element.onmousemove = (event) => {
+    const lines = describe(event);
+    tooltip.textContent = lines.join("\n");
+    tooltip.hidden = lines.length === 0;
+    const left = Math.min(event.clientX + 12, innerWidth - tooltip.offsetWidth - 20);
+    Object.assign(tooltip.style, {left: `${Math.max(left, 0)}px`, top: `${event.clientY + 14}px`});
+  };
+}
+
+// Returns a line for each of the first incidents within `margin` seconds of `time`.
+function describeIncidents(run, time, margin) {
+  return run.incidents.filter((incident) => Math.abs(incident.at_s - time) < margin).slice(0, 8)
+      .map((incident) => `${formatTime(incident.at_s)}: ${incident.action}`);
+}
