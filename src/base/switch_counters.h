@@ -150,6 +150,12 @@ struct SwitchCounters {
   Counter retransmitted;
   Counter retransmitted_bytes;
   Counter split_flowlets;  // Flowlets that reached elephant_threshold.
+  // Data records that the flowlet table placed, the bytes of those in split flowlets from their
+  // first packet on, and how many of the records got a new choice of hop.
+  Counter flowlet_packets;
+  Counter flowlet_bytes;
+  Counter split_flowlet_bytes;
+  Counter first_hop_choices;
 
   // As an egress ToR.
   Counter delivered;

@@ -52,6 +52,7 @@ void EmulatedSwitch::HandleDatagram(PortIndex port, Bytes datagram, TimePoint ar
   if (control.is_incoming_cut.Get()) return;
   TimePoint& due_time = parts.last_due_times[port];
   due_time = std::max(due_time, arrival_time + Duration(control.delay_ns.Get()));
+  parts.wires.recorder().RecordArrival(port, due_time);
   if (due_time <= parts.now) {
     parts.core.HandleDatagram(port, datagram, parts.now - due_time);
   } else if (!parts.datagrams.Push(port, datagram, due_time)) {

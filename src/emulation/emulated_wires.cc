@@ -1,15 +1,22 @@
 #include "emulation/emulated_wires.h"
 
 #include "core/wire/ipv4.h"
+#include "core/wire/probe_record.h"
 
 namespace suvi {
 
 EmulatedWires::EmulatedWires(const SwitchConfig& config, SharedState state, SwitchOutput& output,
                              uint64_t seed)
-    : config_(config), state_(state), output_(output), random_(seed), timing_(config, state) {}
+    : config_(config),
+      state_(state),
+      output_(output),
+      random_(seed),
+      timing_(config, state),
+      recorder_(config, state) {}
 
 void EmulatedWires::BeginBatch(TimePoint now, Duration elapsed) {
   now_ = now;
+  recorder_.BeginBatch(now);
   timing_.BeginBatch(now, elapsed);
 }
 
@@ -36,6 +43,16 @@ void EmulatedWires::ObserveDataRecord(Packet& packet) {
   state_.GetWireCounters(port).tx_data_packets.Add();
   if ((GetSamplingKey(record) & (config_.settings.wire_sample_interval - 1)) == 0) {
     SampleHeader(packet, record);
+  }
+}
+
+void EmulatedWires::ObserveProbe(PortIndex port, Bytes record, bool is_outgoing) {
+  const std::optional<Probe> probe = ParseProbe(record);
+  if (!probe) return;
+  if (is_outgoing) {
+    recorder_.RecordProbe(port, probe->sequence);
+  } else {
+    recorder_.RecordEcho(port, probe->acknowledged_sequence);
   }
 }
 

@@ -5,6 +5,7 @@
 #include "core/switch/switch_output.h"
 #include "emulation/deferred_records.h"
 #include "emulation/shared_state.h"
+#include "emulation/wire_recorder.h"
 #include "emulation/wire_timing.h"
 
 namespace suvi {
@@ -17,12 +18,14 @@ class EmulatedWires : public PhysicalLayer {
 
   void BeginBatch(TimePoint now, Duration elapsed);
   [[nodiscard]] WireTiming& timing() { return timing_; }
+  [[nodiscard]] WireRecorder& recorder() { return recorder_; }
   // What DeferRecord holds.
   [[nodiscard]] DeferredRecords& deferred_records() { return deferred_records_; }
 
   [[nodiscard]] PortStatus GetPortStatus(PortIndex port) const override;
   [[nodiscard]] bool IsTransitDrained() const override { return state_.is_drained().Get(); }
   void ObserveDataRecord(Packet& packet) override;
+  void ObserveProbe(PortIndex port, Bytes record, bool is_outgoing) override;
   void ScheduleRecord(PortIndex port, Packet& packet) override {
     timing_.ScheduleRecord(port, packet);
   }
@@ -44,6 +47,7 @@ class EmulatedWires : public PhysicalLayer {
   Random random_;
   TimePoint now_;
   WireTiming timing_;
+  WireRecorder recorder_;
   DeferredRecords deferred_records_;
   // Sizes that SendDatagrams will add to counters which are being prefetched.
   std::vector<std::pair<RackTraffic*, size_t>> observed_records_;

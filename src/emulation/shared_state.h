@@ -20,11 +20,30 @@ struct WireControl {
   SharedValue<bool> is_drained;  // The switch neither advertises nor uses routes on this link.
 };
 
-// What the switch put on one wire, whether or not a cut or loss then destroyed it.
+// What the switch put on one wire, whether or not a cut or loss then destroyed it, and what came
+// back. A time is zero while there is none.
 struct WireCounters {
   Counter tx_bytes;  // UDP payload: headers, probes and acknowledgments included.
   Counter tx_datagrams;
   Counter tx_data_packets;
+  SharedValue<TimePoint> last_arrival_time;
+  // When the oldest probe was sent that no echo has answered.
+  SharedValue<TimePoint> unanswered_since;
+};
+
+struct WireWait {
+  TimePoint begin;
+  TimePoint end;
+  PortIndex port = 0;
+};
+
+// When the switch served its wires. The rings hold the waits of over two probe periods.
+struct WireService {
+  SharedValue<TimePoint> last_time;
+  // Between two batches.
+  SharedRing<WireWait, 256> gaps;
+  // From WireCounters::unanswered_since until an echo.
+  SharedRing<WireWait, 1024> late_echoes;
 };
 
 // Data records on one wire toward one destination rack.
@@ -69,6 +88,7 @@ class SharedState {
   [[nodiscard]] size_t port_count() const { return header_->port_count; }
   [[nodiscard]] SwitchCounters& counters() const { return header_->counters; }
   [[nodiscard]] SampleRing& samples() const { return header_->samples; }
+  [[nodiscard]] WireService& service() const { return header_->service; }
   // While set, the switch advertises no rack but its own, and forwards what still arrives.
   [[nodiscard]] SharedValue<bool>& is_drained() const { return header_->is_drained; }
   [[nodiscard]] WireControl& GetWireControl(PortIndex port) const {
@@ -91,6 +111,7 @@ class SharedState {
     SharedValue<bool> is_drained;
     std::array<WireControl, kMaxLinksPerSwitch> wire_controls;
     std::array<WireCounters, kMaxLinksPerSwitch> wire_counters;
+    WireService service;
     SwitchCounters counters;
     SampleRing samples;
   };

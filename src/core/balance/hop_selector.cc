@@ -46,6 +46,7 @@ HopChoice HopSelector::SelectFirstHop(MutableBytes record, PortSet candidates, P
   } else if (flowlet->is_split != 0 ? flowlet->size >= settings.elephant_flowlet_packets
                                     : flowlet->size >= elephant_threshold_) {
     if (flowlet->is_split == 0) context_.counters.split_flowlets.Add();
+    if (flowlet->is_split == 0) context_.counters.split_flowlet_bytes.Add(flowlet->size);
     flowlet->is_split = 1;
     flowlet->size = 0;
     is_new = true;
@@ -57,6 +58,10 @@ HopChoice HopSelector::SelectFirstHop(MutableBytes record, PortSet candidates, P
     flowlet->epoch = epoch;
   }
   if (is_new) ++flowlet->id;
+  context_.counters.flowlet_packets.Add();
+  context_.counters.flowlet_bytes.Add(record.size());
+  context_.counters.split_flowlet_bytes.Add(flowlet->is_split != 0 ? record.size() : 0);
+  context_.counters.first_hop_choices.Add(is_new ? 1 : 0);
   flowlet->size += flowlet->is_split != 0 ? 1 : record.size();
   record[kFlowletIdOffset] = flowlet->id;
 

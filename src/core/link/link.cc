@@ -112,6 +112,7 @@ void Link::Transmit(bool is_period_start, Bytes probe, DatagramWriter& writer) {
     connection_.BeginRecords(writer);
     // Probes do not wait for budget: on a slow link one data packet can outlast the dead interval.
     if (!probe.empty()) writer.AddRecord(probe);
+    if (!probe.empty()) physical_layer_.ObserveProbe(port_, probe, /*is_outgoing=*/true);
     queue_.WriteAcks(status_.send_budget, writer);
     if (CanSendData()) queue_.WriteData(status_.send_budget, writer, physical_layer_);
     connection_.FinishRecords(writer);

@@ -24,6 +24,8 @@ class PhysicalLayer {
   [[nodiscard]] virtual bool IsTransitDrained() const = 0;
   // Shows each data record to the wire before SendDatagrams carries it.
   virtual void ObserveDataRecord(Packet& packet) = 0;
+  // Shows each probe record that is sent or received to the wire, which times its echo.
+  virtual void ObserveProbe(PortIndex /*port*/, Bytes /*record*/, bool /*is_outgoing*/) {}
   // Writes the wire stamp of each routed record, before SendDatagrams carries it.
   virtual void ScheduleRecord(PortIndex /*port*/, Packet& /*packet*/) {}
   virtual void SendDatagrams(PortIndex port, const DatagramBatch& batch) = 0;

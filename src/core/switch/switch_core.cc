@@ -118,6 +118,7 @@ void SwitchCore::HandleSessionChange(PortIndex port) { routes_.HandleSessionChan
 
 bool SwitchCore::HandleRecord(PortIndex port, Bytes record) {
   if (GetRecordType(record) == RecordType::kProbe) {
+    physical_layer_.ObserveProbe(port, record, /*is_outgoing=*/false);
     const std::optional<Probe> probe = ParseProbe(record);
     if (probe && routes_.HandleProbe(port, *probe)) links_[port].HandleProbe(*probe);
     return probe.has_value();

@@ -92,12 +92,8 @@ void CheckTotals(const Evidence& evidence, bool has_tor_crashed, Violations& vio
           arrived);
 
   const uint64_t discarded = totals.discarded[DiscardReason::kNoNextHop].Get();
-  // A stall below the dead interval counts only if a neighbor did time out.
-  const bool has_stall_ended_session =
-      fabric.longest_silence > kDeadIntervalPeriods * evidence.probe_period() &&
-      totals.link_down_count > 0;
-  const bool has_fault = !fabric.faults.empty() || !fabric.drains.empty() ||
-                         !fabric.unplanned_pauses.empty() || has_stall_ended_session;
+  const bool has_fault =
+      !fabric.faults.empty() || !fabric.drains.empty() || !fabric.unplanned_pauses.empty();
   Require(discarded == 0 || has_fault, violations,
           "{} copies were discarded for lack of a next hop, without any fault", discarded);
 }

@@ -1,7 +1,6 @@
 #include "lab/check/counter_monitor.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace suvi {
 namespace {
@@ -20,7 +19,7 @@ UnplannedPause RemovePlannedPauses(UnplannedPause stall, const std::vector<Fault
 }  // namespace
 
 CounterMonitor::CounterMonitor(const WatchedFabric& fabric, const FabricState& state)
-    : fabric_(fabric), overload_times_(fabric.states.size()), silences_(fabric.states.size()) {
+    : fabric_(fabric), overload_times_(fabric.states.size()) {
   for (const SwitchId id : fabric.switches) initial_totals_.push_back(ReadTotals(id, state));
   for (const WireIndex wire : fabric.wires) initial_probe_bytes_.push_back(ReadProbeBytes(wire));
 }
@@ -28,32 +27,8 @@ CounterMonitor::CounterMonitor(const WatchedFabric& fabric, const FabricState& s
 void CounterMonitor::HandleEvent(SwitchId id, const Event& event) {
   const Duration end = event.time - fabric_.start_time;
   if (end <= Duration::zero()) return;
-  if (event.kind == EventKind::kStarted) EndSilence(id, end);
   if (event.kind == EventKind::kOverload) overload_times_[id] += std::min(event.duration, end);
-  if (event.kind != EventKind::kStall) return;
-  stalls_.push_back({id, end - event.duration, end});
-  silences_[id].begin = silences_[id].end;
-}
-
-void CounterMonitor::Poll(const FabricState& state, Duration now) {
-  for (const SwitchId id : fabric_.switches) {
-    if (fabric_.states[id]->port_count() == 0) continue;
-    const uint64_t count = fabric_.states[id]->GetWireCounters(0).tx_datagrams.Get();
-    Silence& silence = silences_[id];
-    if (count != silence.datagram_count || count == 0 || !state.IsRunning(id)) silence.begin = now;
-    silence.datagram_count = count;
-    silence.end = now;
-  }
-}
-
-void CounterMonitor::EndSilence(SwitchId id, Duration end) {
-  const Duration period = fabric_.probe_period();
-  Silence& silence = silences_[id];
-  if (silence.end - silence.begin > kDeadIntervalPeriods * period) {
-    // The last datagram left between the poll at `begin` and the one before it.
-    stalls_.push_back({id, silence.begin - kBinPeriods * period, end});
-  }
-  silence.begin = silence.end;
+  if (event.kind == EventKind::kStall) stalls_.push_back({id, end - event.duration, end});
 }
 
 void CounterMonitor::RecordActivity(Duration now) {
@@ -75,13 +50,11 @@ void CounterMonitor::RecordActivity(Duration now) {
 void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) {
   if (!activity_time_) RecordActivity(evidence.duration);
   evidence.active_duration = activity_time_.value();
-  for (const SwitchId id : fabric_.switches) EndSilence(id, evidence.duration);
   const Duration period = fabric_.probe_period();
   const Duration threshold = GetLatenessThreshold(fabric_.topology.settings);
   const Duration duration = std::max(evidence.duration, period);
 
   std::vector<Duration> stall_times(fabric_.states.size());
-  std::vector<UnplannedPause> previous_stalls(fabric_.states.size());
   for (const UnplannedPause& reported : stalls_) {
     const UnplannedPause stall = RemovePlannedPauses(reported, evidence.faults);
     const Duration length = stall.end - stall.begin;
@@ -90,15 +63,7 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
           std::clamp(stall.end, Duration::zero(), evidence.active_duration) -
           std::clamp(stall.begin, Duration::zero(), evidence.active_duration);
     }
-    if (length > kDeadIntervalPeriods * period) evidence.unplanned_pauses.push_back(stall);
-    // The last probe precedes a stall by up to a period. A batch that begins late can also be
-    // descheduled before it sends, which joins two stalls.
-    const UnplannedPause previous = std::exchange(previous_stalls[stall.switch_id], stall);
-    const Duration silence_begin = previous.end == stall.begin ? previous.begin : stall.begin;
-    evidence.longest_silence =
-        std::max(evidence.longest_silence, stall.end - silence_begin + period);
   }
-  std::ranges::sort(evidence.unplanned_pauses, {}, &UnplannedPause::begin);
 
   for (size_t index = 0; index < fabric_.switches.size(); ++index) {
     const SwitchId id = fabric_.switches[index];
@@ -147,6 +112,10 @@ SwitchTotals CounterMonitor::ReadTotals(SwitchId id, const FabricState& state) c
       .retransmitted_bytes = counters.retransmitted_bytes.Get(),
       .ingress_flowlets = is_tor ? counters.flowlets.Get() : 0,
       .split_flowlets = counters.split_flowlets.Get(),
+      .flowlet_packets = counters.flowlet_packets.Get(),
+      .flowlet_bytes = counters.flowlet_bytes.Get(),
+      .split_flowlet_bytes = counters.split_flowlet_bytes.Get(),
+      .first_hop_choices = counters.first_hop_choices.Get(),
       .resequenced = counters.resequenced.Get(),
       .resequencing_wait = counters.resequencing_wait,
       .lateness = counters.lateness,
@@ -157,6 +126,8 @@ SwitchTotals CounterMonitor::ReadTotals(SwitchId id, const FabricState& state) c
   totals.accepted_bytes = counters.accepted_bytes.Get();
   for (size_t port = 0; port < fabric_.states[id]->port_count(); ++port) {
     totals.link_down_count += counters.links[port].down_count.Get();
+    totals.suspicion_count += counters.links[port].suspicion_count.Get();
+    totals.session_reset_count += counters.links[port].session_reset_count.Get();
   }
 
   const uint64_t in_custody = totals.accepted - totals.confirmed - totals.dropped.GetTotal() -

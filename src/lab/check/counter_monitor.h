@@ -11,24 +11,12 @@ class CounterMonitor {
   CounterMonitor(const WatchedFabric& fabric, const FabricState& state);
 
   void HandleEvent(SwitchId id, const Event& event);
-  // Looks for switches that `state` takes for running and that send nothing.
-  void Poll(const FabricState& state, Duration now);
   // See EvidenceCollector::RecordActivity.
   void RecordActivity(Duration now);
   // Needs the faults and the duration of `evidence`.
   void Finish(const FabricState& state, FabricEvidence& evidence);
 
  private:
-  // A switch's first wire sent no datagram between two polls at these times.
-  struct Silence {
-    uint64_t datagram_count = 0;
-    Duration begin{};
-    Duration end{};
-  };
-
-  // Counts a long silence as a stall until `end`. A switch reports its own stalls when it wakes, so
-  // this is for one that was killed, or is still stopped.
-  void EndSilence(SwitchId id, Duration end);
   [[nodiscard]] SwitchTotals ReadTotals(SwitchId id, const FabricState& state) const;
   [[nodiscard]] uint64_t ReadProbeBytes(WireIndex wire) const;
 
@@ -42,8 +30,7 @@ class CounterMonitor {
   // How long each switch has throttled its traffic, by SwitchId: so far, and until activity_time_.
   std::vector<Duration> overload_times_;
   std::vector<Duration> active_overload_times_;
-  std::vector<Silence> silences_;  // Indexed by SwitchId.
-  // Every stall, planned pauses included.
+  // Every stall that a switch reports, planned pauses included.
   std::vector<UnplannedPause> stalls_;
 };
 

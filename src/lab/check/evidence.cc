@@ -14,13 +14,27 @@ namespace {
 
 template <typename Operation>
 void CombineSums(SwitchTotals& totals, const SwitchTotals& other, Operation operation) {
-  for (uint64_t SwitchTotals::*field :
-       {&SwitchTotals::accepted, &SwitchTotals::accepted_bytes, &SwitchTotals::confirmed,
-        &SwitchTotals::delivered, &SwitchTotals::initial_in_custody,
-        &SwitchTotals::final_in_custody, &SwitchTotals::paused_in_custody,
-        &SwitchTotals::retransmitted, &SwitchTotals::retransmitted_bytes,
-        &SwitchTotals::ingress_flowlets, &SwitchTotals::split_flowlets, &SwitchTotals::resequenced,
-        &SwitchTotals::probe_bytes, &SwitchTotals::link_down_count, &SwitchTotals::late_time_ns}) {
+  for (uint64_t SwitchTotals::*field : {&SwitchTotals::accepted,
+                                        &SwitchTotals::accepted_bytes,
+                                        &SwitchTotals::confirmed,
+                                        &SwitchTotals::delivered,
+                                        &SwitchTotals::initial_in_custody,
+                                        &SwitchTotals::final_in_custody,
+                                        &SwitchTotals::paused_in_custody,
+                                        &SwitchTotals::retransmitted,
+                                        &SwitchTotals::retransmitted_bytes,
+                                        &SwitchTotals::ingress_flowlets,
+                                        &SwitchTotals::split_flowlets,
+                                        &SwitchTotals::resequenced,
+                                        &SwitchTotals::probe_bytes,
+                                        &SwitchTotals::link_down_count,
+                                        &SwitchTotals::late_time_ns,
+                                        &SwitchTotals::suspicion_count,
+                                        &SwitchTotals::session_reset_count,
+                                        &SwitchTotals::flowlet_packets,
+                                        &SwitchTotals::flowlet_bytes,
+                                        &SwitchTotals::split_flowlet_bytes,
+                                        &SwitchTotals::first_hop_choices}) {
     totals.*field = operation(totals.*field, other.*field);
   }
   const auto combine = [&](std::span<Counter> counters, std::span<const Counter> operands) {
@@ -90,6 +104,7 @@ void MergeFabric(FabricEvidence& fabric, FabricEvidence other) {
   Append(fabric.drains, other.drains);
   std::ranges::stable_sort(fabric.drains, {}, &DrainChange::time);
   fabric.longest_silence = std::max(fabric.longest_silence, other.longest_silence);
+  Append(fabric.link_delays, other.link_delays);
   fabric.sample_count += other.sample_count;
   fabric.missed_sample_count += other.missed_sample_count;
   fabric.max_hop_count = std::max(fabric.max_hop_count, other.max_hop_count);

@@ -19,6 +19,7 @@ using WireIndex = uint32_t;
 inline constexpr int kBinPeriods = 10;
 // The limits of the promises, in probe periods and as shares of a link's rate.
 inline constexpr int kFailoverPeriods = 10;
+inline constexpr int kLatePeriods = 5;
 inline constexpr int kSettlingPeriods = 50;
 inline constexpr int kWindowPeriods = 100;
 inline constexpr int kWindowBinCount = kWindowPeriods / kBinPeriods;
@@ -54,11 +55,20 @@ struct FaultRecord {
   bool preceded_run = false;
 };
 
-// A switch did not run for longer than the dead interval, and the fault log does not say why.
+// A switch did not serve its wires for over kLatePeriods, and the fault log does not say why.
 struct UnplannedPause {
   SwitchId switch_id = 0;
   Duration begin{};
   Duration end{};
+};
+
+// Probes that were sent on `wire` waited for their echoes from `begin` to `end`.
+struct LinkDelay {
+  WireIndex wire = 0;
+  Duration begin{};
+  Duration end{};
+  // The longest.
+  Duration round_trip{};
 };
 
 struct DrainChange {
@@ -76,6 +86,8 @@ struct FailoverRecord {
   Duration since{};
   Duration until{};
   Duration last_send{};
+  // The hop fell silent, and the fault log does not say why. Its sender may have had no other path.
+  bool is_unplanned = false;
 };
 
 struct SampledTraffic {
@@ -131,9 +143,15 @@ struct SwitchTotals {
   uint64_t retransmitted_bytes = 0;
   uint64_t ingress_flowlets = 0;
   uint64_t split_flowlets = 0;
+  uint64_t flowlet_packets = 0;
+  uint64_t flowlet_bytes = 0;
+  uint64_t split_flowlet_bytes = 0;
+  uint64_t first_hop_choices = 0;
   uint64_t resequenced = 0;
   uint64_t probe_bytes = 0;
   uint64_t link_down_count = 0;
+  uint64_t suspicion_count = 0;
+  uint64_t session_reset_count = 0;
   DurationHistogram resequencing_wait;
   DurationHistogram lateness;
   // The sum of the wake-up delays above GetLatenessThreshold, without planned pauses.
@@ -164,8 +182,10 @@ struct FabricEvidence {
   std::vector<FaultRecord> faults;
   std::vector<UnplannedPause> unplanned_pauses;
   std::vector<DrainChange> drains;
-  // The longest time for which stalls can have kept a switch from sending.
+  // The longest time for which a switch did not serve its wires, without a logged fault.
   Duration longest_silence{};
+  // All round trips of kLatePeriods or more, and those of over one period after a logged fault.
+  std::vector<LinkDelay> link_delays;
 
   uint64_t sample_count = 0;
   // Overwritten before the collector read them.

@@ -7,10 +7,12 @@
 #include <utility>
 
 #include "lab/check/counter_monitor.h"
+#include "lab/check/delay_monitor.h"
 #include "lab/check/failover_monitor.h"
 #include "lab/check/fallback_monitor.h"
 #include "lab/check/load_monitor.h"
 #include "lab/check/loop_monitor.h"
+#include "lab/check/silence_monitor.h"
 
 namespace suvi {
 namespace {
@@ -64,7 +66,9 @@ class EvidenceCollector::Implementation {
         cursors_(topology.switches.size()),
         is_drained_(2 * topology.links.size()),
         counters_(fabric_, state_),
+        delays_(fabric_),
         failover_(fabric_),
+        silences_(fabric_),
         fallback_(fabric_),
         load_(fabric_),
         loops_(fabric_, options.can_duplicate_datagrams) {
@@ -91,9 +95,10 @@ class EvidenceCollector::Implementation {
       control_time_ = now;
     }
     ReadRings(now);
+    delays_.Poll(evidence_.faults);
+    silences_.Poll(state_, now);
     if (const int64_t bin = now / (kBinPeriods * fabric_.probe_period()); bin > polled_bin_) {
       polled_bin_ = bin;
-      counters_.Poll(state_, now);
       failover_.Poll();
       fallback_.Poll(now);
     }
@@ -134,7 +139,9 @@ class EvidenceCollector::Implementation {
     const std::scoped_lock lock(mutex_);
     evidence_.duration = GetRunTime(time);
     counters_.Finish(state_, evidence_);
+    delays_.Finish(evidence_);
     evidence_.failovers = failover_.Finish(evidence_.duration);
+    silences_.Finish(evidence_);
     fallback_.Finish(evidence_);
     load_.Finish(evidence_);
     loops_.Finish(evidence_);
@@ -255,7 +262,9 @@ class EvidenceCollector::Implementation {
   FabricEvidence evidence_;
 
   CounterMonitor counters_;
+  DelayMonitor delays_;
   FailoverMonitor failover_;
+  SilenceMonitor silences_;
   FallbackMonitor fallback_;
   LoadMonitor load_;
   LoopMonitor loops_;

@@ -26,7 +26,8 @@ SUVI_FIELDS(Fault, time, action, target, peer, value)
 SUVI_FIELDS(FaultRecord, fault, begin, end, preceded_run)
 SUVI_FIELDS(UnplannedPause, switch_id, begin, end)
 SUVI_FIELDS(DrainChange, time, wire, is_drained)
-SUVI_FIELDS(FailoverRecord, wire, rack, is_hop_dead, since, until, last_send)
+SUVI_FIELDS(FailoverRecord, wire, rack, is_hop_dead, since, until, last_send, is_unplanned)
+SUVI_FIELDS(LinkDelay, wire, begin, end, round_trip)
 SUVI_FIELDS(HotWindow, wire, first_bin, fallback_share, traffic)
 SUVI_FIELDS(LinkLoad, bin_periods, bytes)
 SUVI_FIELDS(DurationHistogram, buckets)
@@ -34,12 +35,14 @@ SUVI_FIELDS(SwitchTotals, accepted, accepted_bytes, confirmed, delivered, initia
             final_in_custody, paused_in_custody, dropped, unconfirmed, refused, discarded,
             hashed_packets, retransmitted, retransmitted_bytes, ingress_flowlets, split_flowlets,
             resequenced, probe_bytes, link_down_count, resequencing_wait, lateness, late_time_ns,
-            peak_flowlet_entries, max_probe_share, max_late_share)
+            peak_flowlet_entries, max_probe_share, max_late_share, suspicion_count,
+            session_reset_count, flowlet_packets, flowlet_bytes, split_flowlet_bytes,
+            first_hop_choices)
 SUVI_FIELDS(LossRecord, rack, reason, packet_count)
 SUVI_FIELDS(FabricEvidence, duration, active_duration, switches, faults, unplanned_pauses, drains,
             longest_silence, sample_count, missed_sample_count, max_hop_count, loops, failovers,
             fallback_comparison_count, longest_restart_fallback, fallback_violations, link_load,
-            hot_windows, totals, losses)
+            hot_windows, totals, link_delays, losses)
 SUVI_FIELDS(PacketTotals, sent, received, reordered, duplicated, corrupted, foreign)
 SUVI_FIELDS(PairLoad, source, destination, first_bin, offered_bytes)
 SUVI_FIELDS(PortFailure, time, host)
@@ -152,6 +155,8 @@ bool IsConsistent(const Evidence& evidence) {
          are_below(evidence.hosts.pair_loads, &PairLoad::source, rack_count) &&
          are_below(evidence.hosts.pair_loads, &PairLoad::destination, rack_count) &&
          are_below(fabric.switches, std::identity(), switch_count) &&
+         are_below(fabric.unplanned_pauses, &UnplannedPause::switch_id, switch_count) &&
+         are_below(fabric.link_delays, &LinkDelay::wire, wire_count) &&
          are_below(fabric.drains, &DrainChange::wire, wire_count) &&
          are_below(fabric.failovers, &FailoverRecord::wire, wire_count) &&
          are_below(fabric.failovers, &FailoverRecord::rack, rack_count) &&

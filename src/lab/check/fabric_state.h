@@ -46,6 +46,7 @@ class FabricState {
   explicit FabricState(const Topology& topology);
 
   void Apply(const Fault& fault);
+  void CutLink(WireIndex wire) { links_[wire / 2].is_cut = true; }
 
   [[nodiscard]] const Topology& topology() const { return *topology_; }
   [[nodiscard]] SwitchStatus GetStatus(SwitchId id) const { return switches_[id]; }

@@ -92,14 +92,11 @@ void FailoverMonitor::ReadSends(WireIndex wire, InvalidWire& entry) {
   if (entry.polled_packet_count == packet_count) return;
   entry.polled_packet_count = packet_count;
 
-  const std::span<const RackTraffic> traffic =
-      fabric_.GetSenderState(wire).GetRackTraffic(GetSenderPort(fabric_.topology, wire));
   const size_t first = entry.sends.size();
   for (size_t rack = 0; rack < entry.since.size(); ++rack) {
     const Duration since = entry.since[rack];
-    if (since == kNoTime || traffic[rack].bytes.Get() == 0) continue;
-    const Duration last_send =
-        TimePoint(Duration(traffic[rack].last_send_time_ns.Get())) - fabric_.start_time;
+    if (since == kNoTime) continue;
+    const Duration last_send = fabric_.GetLastSend(wire, rack);
     // A wire that was idle well before the failure has nothing to fail over.
     if (last_send < std::max(since - kFailoverPeriods * fabric_.probe_period(), Duration::zero())) {
       continue;

@@ -1,10 +1,26 @@
 #include "lab/check/ideal_time.h"
 
 #include <algorithm>
+#include <numeric>
+#include <optional>
 
 #include "lab/check/fabric_state.h"
 
 namespace suvi {
+namespace {
+
+// Returns when the last frame of `flow` has crossed a link of `rate`, from the flow's start.
+Duration GetTransferTime(const Flow& flow, Rate rate) {
+  const uint64_t last_packet = flow.GetPacketCount() - 1;
+  const uint64_t before_last_burst = last_packet - last_packet % flow.burst_packets;
+  const uint64_t last_burst_bytes =
+      flow.GetFrameBytes() - before_last_burst * (flow.packet_bytes + kFrameHeaderBytes);
+  return std::max(rate.GetTransferTime(static_cast<double>(flow.GetFrameBytes())),
+                  flow.GetSendOffset(last_packet) +
+                      rate.GetTransferTime(static_cast<double>(last_burst_bytes)));
+}
+
+}  // namespace
 
 IdealTimeModel::IdealTimeModel(const Topology& topology)
     : topology_(topology),
@@ -20,48 +36,64 @@ IdealTimeModel::IdealTimeModel(const Topology& topology)
 }
 
 Duration IdealTimeModel::GetSendTime(const Flow& flow) const {
-  const Rate rate = GetRate(flow);
-  const uint64_t last_packet = flow.GetPacketCount() - 1;
-  const uint64_t before_last_burst = last_packet - last_packet % flow.burst_packets;
-  const uint64_t last_burst_bytes =
-      flow.GetFrameBytes() - before_last_burst * (flow.packet_bytes + kFrameHeaderBytes);
-  return std::max(rate.GetTransferTime(static_cast<double>(flow.GetFrameBytes())),
-                  flow.GetSendOffset(last_packet) +
-                      rate.GetTransferTime(static_cast<double>(last_burst_bytes)));
+  const RackId source = host_racks_[flow.source];
+  const RackId destination = host_racks_[flow.destination];
+  const Rate rate = std::min(host_rates_[flow.source], host_rates_[flow.destination]);
+  return GetTransferTime(flow, source == destination ? rate
+                                                     : std::min({rate, rack_rates_[source],
+                                                                 rack_rates_[destination]}));
 }
 
 Duration IdealTimeModel::GetCompletionTime(const Flow& flow) {
   const Path& path = GetPath(host_racks_[flow.source], host_racks_[flow.destination]);
-  // After the source's host link, the last packet is stored and forwarded on each further link.
-  const double last_payload_bytes = flow.GetPayloadBytes(flow.GetPacketCount() - 1);
-  const double seconds_per_byte =
-      path.seconds_per_byte + 1 / host_rates_[flow.source].bytes_per_second() +
-      1 / host_rates_[flow.destination].bytes_per_second() - 1 / GetRate(flow).bytes_per_second();
-  return GetSendTime(flow) + FromSeconds(last_payload_bytes * seconds_per_byte) + 2 * path.delay;
-}
+  // In seconds for each byte.
+  const double source_cost = 1 / host_rates_[flow.source].bytes_per_second();
+  const double destination_cost = 1 / host_rates_[flow.destination].bytes_per_second();
+  const double other_cost = path.seconds_per_byte + std::min(source_cost, destination_cost);
 
-Rate IdealTimeModel::GetRate(const Flow& flow) const {
-  const RackId source = host_racks_[flow.source];
-  const RackId destination = host_racks_[flow.destination];
-  const Rate rate = std::min(host_rates_[flow.source], host_rates_[flow.destination]);
-  if (source == destination) return rate;
-  return std::min({rate, rack_rates_[source], rack_rates_[destination]});
+  // The whole flow crosses the slower host link, and one frame each other link. A short last frame
+  // is delivered only after the full one before it.
+  const uint64_t last_packet = flow.GetPacketCount() - 1;
+  const auto last_bytes =
+      static_cast<double>(flow.GetPayloadBytes(last_packet) + kFrameHeaderBytes);
+  double pipeline_s = last_bytes * other_cost;
+  if (last_packet > 0 && flow.GetSendOffset(last_packet) == flow.GetSendOffset(last_packet - 1)) {
+    const double full_bytes = flow.packet_bytes + double{kFrameHeaderBytes};
+    const double lead_s = last_bytes * std::max(source_cost - destination_cost, 0.0);
+    pipeline_s = std::max(pipeline_s, full_bytes * other_cost - lead_s);
+  }
+  const Rate host_rate = std::min(host_rates_[flow.source], host_rates_[flow.destination]);
+  const Duration data_time =
+      std::max(GetTransferTime(flow, host_rate) + FromSeconds(pipeline_s), GetSendTime(flow));
+  const double notice_s =
+      kNoticeFrameBytes * (source_cost + path.seconds_per_byte + destination_cost);
+  return data_time + FromSeconds(notice_s) + 2 * path.delay;
 }
 
 const IdealTimeModel::Path& IdealTimeModel::GetPath(RackId source, RackId destination) {
   std::vector<Path>& paths = paths_[source];
-  if (paths.empty()) {
-    paths.resize(topology_.switches.size());
-    // The search offers each switch once, by the wire of a shortest path.
-    std::ignore = FabricState(topology_).ComputeDistances(source, [&](WireIndex wire) {
-      const Path& prefix = paths[GetSender(topology_, wire)];
-      const TopologyLink& link = topology_.links[wire / 2];
-      paths[GetReceiver(topology_, wire)] = {
-          prefix.delay + link.delay, prefix.seconds_per_byte + 1 / link.rate.bytes_per_second()};
-      return true;
-    });
-    paths.resize(paths_.size());
-    paths.shrink_to_fit();
+  if (!paths.empty()) return paths[destination];
+
+  const std::vector<uint8_t> distances = FabricState(topology_).ComputeDistances(source);
+  std::vector<SwitchId> order(distances.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](SwitchId id) { return distances[id]; });
+  std::vector<std::optional<Path>> best_paths(distances.size());
+  for (const SwitchId id : order) {
+    const Path prefix = best_paths[id].value_or(Path());
+    for (size_t port = 0; port < topology_.switches[id].links.size(); ++port) {
+      const SwitchId neighbor = GetNeighbor(topology_, id, port);
+      if (distances[neighbor] != distances[id] + 1) continue;
+      const TopologyLink& link = topology_.links[topology_.switches[id].links[port]];
+      const Path path{prefix.delay + link.delay,
+                      prefix.seconds_per_byte + 1 / link.rate.bytes_per_second()};
+      const Path best = best_paths[neighbor].value_or(path);
+      best_paths[neighbor] = {std::min(best.delay, path.delay),
+                              std::min(best.seconds_per_byte, path.seconds_per_byte)};
+    }
+  }
+  for (size_t rack = 0; rack < paths_.size(); ++rack) {
+    paths.push_back(best_paths[rack].value_or(Path()));
   }
   return paths[destination];
 }

@@ -25,7 +25,7 @@ class IdealTimeModel {
     double seconds_per_byte = 0;
   };
 
-  [[nodiscard]] Rate GetRate(const Flow& flow) const;
+  // Returns the least delay and the least cost among the shortest paths.
   const Path& GetPath(RackId source, RackId destination);
 
   const Topology& topology_;

@@ -104,6 +104,11 @@ void AddPromises(const RunResult& result, Json& summary) {
       {"max_s", ToSeconds(failover.longest)},
       {"median_periods", ToSeconds(failover.median) / period_s},
       {"max_periods", ToSeconds(failover.longest) / period_s},
+      {"max_s_without_excuse", ToSeconds(failover.longest_without_excuse)},
+      {"max_periods_without_excuse", ToSeconds(failover.longest_without_excuse) / period_s},
+      {"faults", failover.fault_count},
+      {"judged_faults", failover.judged_fault_count},
+      {"judged_share", Divide(failover.judged_fault_count, failover.fault_count)},
       {"longest_delivery_gap_s", ToSeconds(evidence.hosts.longest_delivery_gap)}};
   const BalanceFigures& balance = result.verdicts.balance;
   summary["balance"] = {{"steady_windows", balance.steady_window_count},
@@ -169,12 +174,22 @@ Json SummarizeSwitches(const Evidence& evidence) {
            totals.ingress_flowlets == 0
                ? Json()
                : Json(1 - Divide(totals.split_flowlets, totals.ingress_flowlets))},
+          {"whole_flowlet_byte_share",
+           totals.flowlet_bytes == 0
+               ? Json()
+               : Json(1 - Divide(totals.split_flowlet_bytes, totals.flowlet_bytes))},
+          {"packets_per_hop_choice",
+           totals.first_hop_choices == 0
+               ? Json()
+               : Json(Divide(totals.flowlet_packets, totals.first_hop_choices))},
           {"peak_flowlet_entries", totals.peak_flowlet_entries},
           {"peak_table_occupancy",
            Divide(totals.peak_flowlet_entries, evidence.topology.settings.flowlet_table_size)},
           {"max_probe_share", totals.max_probe_share},
           {"probe_bytes_per_period", Divide(totals.probe_bytes, period_count)},
           {"link_down_count", totals.link_down_count},
+          {"suspicions", totals.suspicion_count},
+          {"session_resets", totals.session_reset_count},
           {"sampled_headers", fabric.sample_count},
           {"missed_samples", fabric.missed_sample_count},
           {"max_hop_count", fabric.max_hop_count}};

@@ -66,6 +66,8 @@ void AddFabricRows(const Json& summary, std::vector<SummaryRow>& rows) {
   const Json& packets = summary["packets"];
   const Json& switches = summary["switches"];
   const Json& failover = summary["failover"];
+  const bool has_flowlets = !switches["whole_flowlet_byte_share"].is_null() &&
+                            !switches["packets_per_hop_choice"].is_null();
   const bool has_failover = failover["links"] != 0;
   rows.insert(
       rows.end(),
@@ -73,8 +75,11 @@ void AddFabricRows(const Json& summary, std::vector<SummaryRow>& rows) {
        {"Packets reordered", packets["reordered"].dump()},
        {"Packets missing", packets["missing"].is_null() ? "-" : packets["missing"].dump()},
        {"Bytes retransmitted", FormatShare(switches["retransmitted_byte_share"])},
-       {"Flowlets left whole",
-        switches["flowlets"] == 0 ? "-" : FormatShare(switches["whole_flowlet_share"])},
+       {"Bytes in whole flowlets",
+        has_flowlets ? FormatShare(switches["whole_flowlet_byte_share"]) : "-"},
+       {"Packets per hop choice",
+        has_flowlets ? fmt::format("{:.1f}", switches["packets_per_hop_choice"].get<double>())
+                     : "-"},
        {"Packets resequenced", FormatShare(switches["resequenced_share"])},
        {"Resequencing wait, p99",
         switches["resequenced"] == 0 ? "-" : FormatSeconds(switches["resequencing_wait_s"]["p99"])},

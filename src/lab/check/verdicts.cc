@@ -23,58 +23,6 @@ Verdict JudgeOrder(const Evidence& evidence) {
   return verdict;
 }
 
-// Returns the time of the last fault that the sender had to react to. An unplanned pause counts as
-// one if it begins before the deadline: of the sender, or of any switch if the hop is alive.
-Duration FindFailureTime(const Evidence& evidence, const FailoverRecord& record) {
-  const SwitchId sender = GetSender(evidence.topology, record.wire);
-  Duration time = record.since;
-  for (const UnplannedPause& pause : evidence.fabric.unplanned_pauses) {
-    if (pause.begin >
-        std::min(time + kFailoverPeriods * evidence.probe_period(), record.last_send)) {
-      break;
-    }
-    if (pause.switch_id == sender || !record.is_hop_dead) time = std::max(time, pause.end);
-  }
-  return time;
-}
-
-Verdict JudgeFailover(const Evidence& evidence, FailoverFigures& figures) {
-  const Topology& topology = evidence.topology;
-  const Duration limit = kFailoverPeriods * evidence.probe_period();
-  const auto format_time = [&](Duration time) {
-    return fmt::format("{:.1f} periods ({:.1f} ms)",
-                       ToSeconds(time) / ToSeconds(evidence.probe_period()), ToSeconds(time) * 1e3);
-  };
-  Verdict verdict;
-  std::vector<Duration> times;
-  for (const FailoverRecord& record : evidence.fabric.failovers) {
-    if (record.until - record.since <= limit) continue;
-    const Duration failure_time = FindFailureTime(evidence, record);
-    times.push_back(std::max(record.last_send - failure_time, Duration::zero()));
-    if (times.back() <= limit) continue;
-    verdict.violations.Add([&] {
-      return fmt::format("{} carried data for {} {} after its next hop {} at {:.6f} s",
-                         FormatWire(topology, record.wire), topology.switches[record.rack].name,
-                         format_time(times.back()),
-                         record.is_hop_dead ? "failed" : "lost its last path there",
-                         ToSeconds(failure_time));
-    });
-  }
-  verdict.Decide(!times.empty());
-  if (times.empty()) {
-    verdict.detail =
-        fmt::format("no next hop in use failed for {} periods with a path left", kFailoverPeriods);
-    return verdict;
-  }
-  std::ranges::sort(times);
-  figures = {times.size(), times[times.size() / 2], times.back()};
-  verdict.detail =
-      fmt::format("{} links left a failed hop within {}, median {}; longest delivery gap {:.1f} ms",
-                  times.size(), format_time(figures.longest), format_time(figures.median),
-                  ToSeconds(evidence.hosts.longest_delivery_gap) * 1e3);
-  return verdict;
-}
-
 Verdict JudgeFallback(const Evidence& evidence) {
   const FabricEvidence& fabric = evidence.fabric;
   const uint64_t table_full_count = fabric.totals.hashed_packets[FallbackReason::kTableFull].Get();

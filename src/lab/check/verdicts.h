@@ -31,11 +31,16 @@ struct Verdict {
 };
 
 struct FailoverFigures {
-  // Wires that carried traffic when their next hop failed.
+  // Wires that carried traffic when their next hop failed, and whose sender had a timely path.
   uint64_t wire_count = 0;
   // From the failure to the last data packet sent to the failed hop.
   Duration median{};
   Duration longest{};
+  // Of all wires that had another path, timely or not, and with no time added for late news.
+  Duration longest_without_excuse{};
+  // Faults, unplanned ones included, that some wire had to leave.
+  uint64_t fault_count = 0;
+  uint64_t judged_fault_count = 0;
 };
 
 // A link-window is one wire in one window. It is loaded if the wire is over 90%, or leaves a ToR
@@ -71,8 +76,9 @@ struct Verdicts {
 // that rests on such a check is kNotExercised unless another check fails.
 Verdicts JudgePromises(const Evidence& evidence);
 
-// Two parts of JudgePromises.
+// Three parts of JudgePromises.
 Verdict JudgeAccounting(const Evidence& evidence);
+Verdict JudgeFailover(const Evidence& evidence, FailoverFigures& figures);
 Verdict JudgeBalance(const Evidence& evidence, BalanceFigures& figures);
 
 }  // namespace suvi

@@ -21,6 +21,13 @@ struct WatchedFabric {
   [[nodiscard]] const WireControl& GetControl(WireIndex wire) const {
     return GetSenderState(wire).GetWireControl(GetSenderPort(topology, wire));
   }
+  // Returns when `wire` last carried data for `rack`; negative if that was before the run.
+  [[nodiscard]] Duration GetLastSend(WireIndex wire, RackId rack) const {
+    const RackTraffic& traffic =
+        GetSenderState(wire).GetRackTraffic(GetSenderPort(topology, wire))[rack];
+    if (traffic.bytes.Get() == 0) return kNoTime;
+    return TimePoint(Duration(traffic.last_send_time_ns.Get())) - start_time;
+  }
 
   const Topology& topology;
   // Indexed by SwitchId; empty for switches on other machines.

@@ -111,11 +111,92 @@ TEST_F(FailoverTest, OnlyTheSendersUnplannedPauseDelaysDeadline) {
     ScriptedRun attempt;
     attempt.Start();
     attempt.Inject("kill", "agg-0-0");
-    attempt.Advance(12);
-    attempt.GetCounters(stalled).events.Append({attempt.now(), 9 * kPeriod, 0, EventKind::kStall});
+    attempt.Advance(3);
+    attempt.Stall(stalled, 9);
+    attempt.Advance(9);
     attempt.Send({"tor-0-0"}, "agg-0-0", "tor-1-0");
+    attempt.Advance(20);
     EXPECT_EQ(attempt.Finish().verdicts[Promise::kFailover].outcome,
               stalled == "tor-0-0" ? Outcome::kPass : Outcome::kFail);
+  }
+}
+
+TEST_F(FailoverTest, SendsToASwitchInAnUnplannedPauseAreJudged) {
+  for (const int period_count : {10, 11}) {
+    ScriptedRun attempt;
+    attempt.Start();
+    attempt.Stall("agg-0-0", 20);
+    attempt.Advance(period_count + 1, [&] { attempt.Send({"tor-0-0"}, "agg-0-0", "tor-1-0"); });
+    attempt.Advance(20);
+    attempt.Send({"tor-0-0"}, "agg-0-0", "tor-1-0");
+    const Verdicts verdicts = attempt.Finish().verdicts;
+    EXPECT_EQ(verdicts[Promise::kFailover].outcome,
+              period_count == 10 ? Outcome::kPass : Outcome::kFail);
+    EXPECT_EQ(verdicts.failover.longest, period_count * kPeriod);
+    EXPECT_EQ(verdicts.failover.judged_fault_count, 1);
+  }
+}
+
+TEST_F(FailoverTest, SilenceOfASwitchOnAnotherMachineIsJudgedByTheSendersClock) {
+  run.Start({}, [&](SwitchId id) { return id != run.GetId("agg-0-0"); });
+  run.Stall("agg-0-0", 1000);
+  SendUplink(12);
+  EXPECT_THAT(Judge(), FailsWith("11.0 periods (110.0 ms) after its next hop fell silent"));
+}
+
+TEST_F(FailoverTest, PausedHopMayBeUsedWhileEveryOtherIsPausedToo) {
+  run.Start();
+  run.Stall("agg-0-0", 40);
+  run.Stall("agg-0-1", 30);
+  SendUplink(38);
+  const Verdicts verdicts = run.Finish().verdicts;
+  EXPECT_THAT(verdicts[Promise::kFailover], IsNotExercised());
+  EXPECT_EQ(verdicts.failover.longest_without_excuse, 38 * kPeriod);
+}
+
+TEST_F(FailoverTest, PausedHopMustBeLeftOnceAnotherHasResumed) {
+  run.Start();
+  run.Stall("agg-0-0", 50);
+  run.Stall("agg-0-1", 30);
+  SendUplink(41);
+  EXPECT_THAT(Judge(), FailsWith("fell silent"));
+}
+
+TEST_F(FailoverTest, OnlyRoundTripsOfFivePeriodsOnEveryOtherPathExcuse) {
+  for (const auto& [from, to, round_trip, expected] :
+       {std::tuple("tor-0-0", "agg-0-1", 5 * kPeriod, Outcome::kNotExercised),
+        std::tuple("tor-0-0", "agg-0-1", 49 * kPeriod / 10, Outcome::kFail),
+        std::tuple("tor-0-1", "agg-0-1", 8 * kPeriod, Outcome::kFail)}) {
+    ScriptedRun attempt;
+    attempt.Start();
+    attempt.Inject("kill", "agg-0-0");
+    attempt.Advance(12);
+    attempt.RecordRoundTrip(from, to, round_trip);
+    attempt.Send({"tor-0-0"}, "agg-0-0", "tor-1-0");
+    const Verdicts verdicts = attempt.Finish().verdicts;
+    EXPECT_EQ(verdicts[Promise::kFailover].outcome, expected) << from;
+    EXPECT_EQ(verdicts.failover.fault_count, 1);
+    EXPECT_EQ(verdicts.failover.judged_fault_count, expected == Outcome::kFail ? 1 : 0);
+    EXPECT_EQ(verdicts.failover.longest_without_excuse, 12 * kPeriod);
+  }
+}
+
+TEST_F(FailoverTest, NewsOfARemoteFailureGetsOnlyTheExcessDelayOfItsOwnPath) {
+  for (const auto& [from, to, period_count, expected] :
+       {std::tuple("agg-0-0", "spine-0-0", 13, Outcome::kPass),
+        std::tuple("agg-0-0", "spine-0-0", 14, Outcome::kFail),
+        std::tuple("agg-0-1", "spine-1-0", 11, Outcome::kFail)}) {
+    ScriptedRun attempt;
+    attempt.Start();
+    attempt.Inject("kill", "agg-1-0");
+    attempt.Inject("cut", "tor-0-1:agg-0-0");
+    attempt.Advance(8);
+    attempt.RecordRoundTrip(from, to, 7 * kPeriod / 2);
+    attempt.Advance(period_count - 8);
+    attempt.Send({"tor-0-0"}, "agg-0-0", "tor-1-0");
+    const Verdicts verdicts = attempt.Finish().verdicts;
+    EXPECT_EQ(verdicts[Promise::kFailover].outcome, expected) << from << ' ' << period_count;
+    EXPECT_EQ(verdicts.failover.longest_without_excuse, period_count * kPeriod);
   }
 }
 

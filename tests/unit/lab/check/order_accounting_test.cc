@@ -164,32 +164,36 @@ TEST_F(DeliveryTest, AccountingFailsOnMissingNextHopWithoutFault) {
   EXPECT_THAT(Judge(Promise::kAccounting), FailsWith("for lack of a next hop"));
 }
 
-TEST_F(DeliveryTest, UnplannedPauseExcusesDiscardedCopies) {
-  run.Advance(20);
-  run.GetCounters("agg-0-0").discarded[DiscardReason::kNoNextHop].Add();
-  run.GetCounters("spine-0-0").events.Append({run.now(), 6 * kPeriod, 0, EventKind::kStall});
-  const RunResult result = run.Finish();
-  EXPECT_THAT(result.verdicts[Promise::kAccounting], Passes());
-  EXPECT_EQ(result.evidence.fabric.unplanned_pauses.size(), 1);
-}
-
-TEST(VerdictsTest, ShortStallExcusesDiscardedCopiesOnlyIfItEndedASession) {
-  for (const auto& [stall, down_count, expected] :
-       {std::tuple(4 * kPeriod, 1, Outcome::kFail), std::tuple(9 * kPeriod / 2, 0, Outcome::kFail),
-        std::tuple(9 * kPeriod / 2, 1, Outcome::kPass)}) {
+TEST(VerdictsTest, OnlyAStallOfOverFivePeriodsOnTheWiresExcusesDiscardedCopies) {
+  for (const auto& [period_count, expected] :
+       {std::pair(0, Outcome::kFail), std::pair(5, Outcome::kFail), std::pair(6, Outcome::kPass)}) {
     ScriptedRun run;
     run.Start();
     run.AddCompletedFlow(kInterPodFlow);
+    run.Stall("spine-0-0", period_count);
     run.Advance(20);
     run.GetCounters("agg-0-0").discarded[DiscardReason::kNoNextHop].Add();
-    run.GetCounters("agg-0-0").links[0].down_count.Add(down_count);
-    run.GetCounters("tor-0-0").events.Append({run.now(), stall, 0, EventKind::kStall});
-    EXPECT_EQ(run.Finish().verdicts[Promise::kAccounting].outcome, expected);
+    // What the switches say of themselves is no evidence.
+    run.GetCounters("agg-0-0").links[0].down_count.Add();
+    run.GetCounters("spine-0-0").events.Append({run.now(), 9 * kPeriod, 0, EventKind::kStall});
+    const RunResult result = run.Finish();
+    EXPECT_EQ(result.verdicts[Promise::kAccounting].outcome, expected);
+    EXPECT_EQ(result.evidence.fabric.unplanned_pauses.size(), expected == Outcome::kPass ? 1 : 0);
   }
+}
+
+TEST_F(DeliveryTest, UnplannedPauseExcusesNoLoss) {
+  run.Stall("tor-1-0", 600);
+  run.Advance(610);
+  run.LosePacket(0, LossReason::kHoldTimeout);
+  const Verdicts verdicts = run.Finish().verdicts;
+  EXPECT_THAT(verdicts[Promise::kOrder], FailsWith("lost 1"));
+  EXPECT_THAT(verdicts[Promise::kAccounting], FailsWith("hold_timeout"));
 }
 
 TEST_F(DeliveryTest, PlannedPauseIsNoUnplannedOne) {
   run.Inject("pause", "spine-0-0");
+  run.Stall("spine-0-0", 20);
   run.Advance(20);
   run.Inject("resume", "spine-0-0");
   run.GetCounters("spine-0-0").events.Append({run.now(), 20 * kPeriod, 0, EventKind::kStall});

@@ -5,6 +5,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 
 #include "lab/check/evidence_collector.h"
@@ -66,6 +67,7 @@ class ScriptedRun {
     for (size_t id = 0; id < states.size(); ++id) {
       if (!is_local(id)) states[id].reset();
     }
+    ServeWires();
     options.start_time = kStartTime;
     collector_ = std::make_unique<EvidenceCollector>(topology, states, options);
   }
@@ -76,8 +78,19 @@ class ScriptedRun {
     for (int period = 0; period < period_count; ++period) {
       in_each_period();
       ++period_count_;
+      ServeWires();
       collector_->Poll(now());
     }
+  }
+
+  // Switch `name` serves no wire, and so sends no probe, for the next `period_count` periods.
+  void Stall(std::string_view name, int period_count) {
+    resume_times_[GetId(name)] = now() + period_count * kPeriod;
+  }
+  // A probe from `from` to `to` had this round trip, and its echo arrives now.
+  void RecordRoundTrip(std::string_view from, std::string_view to, Duration round_trip) {
+    states_[GetId(from)]->service().late_echoes.Append(
+        {now() - round_trip - kPeriod, now(), GetPort(GetId(from), GetId(to))});
   }
 
   void RecordActivity() { collector_->RecordActivity(now()); }
@@ -171,6 +184,20 @@ class ScriptedRun {
   HostRecords records;
 
  private:
+  void ServeWires() {
+    for (size_t id = 0; id < states_.size(); ++id) {
+      if (now() < resume_times_[id]) continue;
+      WireService& service = states_[id]->service();
+      if (period_count_ > 0 && now() - service.last_time.Get() > kPeriod) {
+        service.gaps.Append({service.last_time.Get(), now()});
+      }
+      service.last_time.Set(now());
+      for (size_t port = 0; port < topology.switches[id].links.size(); ++port) {
+        if (now() < resume_times_[GetNeighbor(topology, id, port)]) continue;
+        states_[id]->GetWireCounters(port).last_arrival_time.Set(now());
+      }
+    }
+  }
   [[nodiscard]] Fault MakeFault(std::string_view action, std::string_view target,
                                 std::string_view value) const {
     Fault fault = ParseFault(action, target, value, topology);
@@ -191,6 +218,7 @@ class ScriptedRun {
   std::deque<std::vector<uint8_t>> memories_;
   std::vector<std::optional<SharedState>> states_;
   std::unique_ptr<EvidenceCollector> collector_;
+  std::map<SwitchId, TimePoint> resume_times_;
   int period_count_ = 0;
   uint64_t sequence_ = 0;
 };

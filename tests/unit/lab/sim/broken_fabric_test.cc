@@ -1,5 +1,6 @@
 // Each verdict passes on the real switch core, and fails on a fabric that is broken on purpose.
 #include "lab/check/evidence_collector.h"
+#include "lab/check/fabric_state.h"
 #include "lab/check/scripted_run.h"
 #include "lab/check/verdict_matchers.h"
 #include "lab/sim/simulation.h"
@@ -20,7 +21,10 @@ class BrokenFabricTest : public testing::Test {
   // Runs switches with the settings of `actual`, and judges them by those of `promised`.
   RunResult Run(const std::string& fault_rows = "") {
     const std::vector<Fault> faults =
-        ParseFaults("at_s,action,target\n" + fault_rows, "faults", promised);
+        ParseFaults("at_s,action,target,value\n" + fault_rows, "faults", promised);
+    const std::vector<Fault> unplanned_faults =
+        ParseFaults("at_s,action,target\n" + unplanned_rows, "faults", promised);
+    auto unplanned = unplanned_faults.begin();
     SimulatedFabric fabric(actual, {}, 1);
     fabric.WaitUntilConverged();
     std::vector<std::optional<SharedState>> states;
@@ -37,6 +41,9 @@ class BrokenFabricTest : public testing::Test {
         fabric.ApplyFault(*fault);
         collector.EndFault(*fault, fabric.now());
       }
+      while (unplanned != unplanned_faults.end() && start_time + unplanned->time <= fabric.now()) {
+        fabric.ApplyFault(*unplanned++);
+      }
       fabric.RunUntil(collector.Poll(fabric.now()));
     }
     const HostRecords records = traffic.session().TakeRecords(fabric.now());
@@ -46,6 +53,8 @@ class BrokenFabricTest : public testing::Test {
   Topology promised = MakeTestTopology();
   Topology actual;
   FlowTable flows;
+  // Faults of which the collector is not told.
+  std::string unplanned_rows;
 };
 
 TEST_F(BrokenFabricTest, OrderFailsOnPlainFlowletsUnderPause) {
@@ -113,6 +122,71 @@ TEST_F(BrokenFabricTest, UnannouncedKillIsUnplannedPauseAndExcusesNoLoss) {
     EXPECT_EQ(result.evidence.fabric.unplanned_pauses.size(), 1);
     EXPECT_EQ(result.HasBrokenPromise(), target == "tor-1-0") << FormatRunResult(result);
   }
+}
+
+TEST_F(BrokenFabricTest, FailoverFailsOnSwitchesThatDetectAnUnplannedPauseSlowly) {
+  unplanned_rows = "0.5,pause,spine-0-0\n1,resume,spine-0-0\n";
+  // Static hashing puts some of these on each plane, in the periods after the failover is due.
+  actual.settings.policy = PolicyKind::kEcmp;
+  for (int index = 0; index < 24; ++index) {
+    flows.AddFlow({.start = (45 + index) * kPeriod,
+                   .size_bytes = 1000,
+                   .source = 2,
+                   .destination = 5U + index % 3});
+  }
+  EXPECT_THAT(Run().verdicts[Promise::kFailover], Passes());
+  *actual.settings.probe_period *= 8;
+  EXPECT_THAT(Run().verdicts[Promise::kFailover], FailsWith("agg-0-0:spine-0-0"));
+}
+
+TEST_F(BrokenFabricTest, WiresShowTheRoundTripOfADelayedLink) {
+  const FabricEvidence fabric = Run("0.5,set-delay,tor-0-0:agg-0-0,40ms\n").evidence.fabric;
+  EXPECT_THAT(fabric.unplanned_pauses, testing::IsEmpty());
+  Duration longest{};
+  for (const LinkDelay& delay : fabric.link_delays) {
+    EXPECT_EQ(FormatWire(promised, delay.wire & ~1U), "tor-0-0:agg-0-0");
+    longest = std::max(longest, delay.round_trip);
+  }
+  // An echo waits for the next probe, for which the checker allows one period.
+  EXPECT_NEAR(ToSeconds(longest), 0.08, 1.2 * ToSeconds(kPeriod));
+}
+
+TEST_F(BrokenFabricTest, NoFlowBeatsItsIdealOnUnevenLinks) {
+  // The first plane is slow and long, and the second too slow for a host's link.
+  for (TopologyLink& link : promised.links) {
+    const bool is_first_plane = std::ranges::any_of(link.switches, [&](SwitchId id) {
+      return promised.switches[id].name.starts_with("agg") &&
+             promised.switches[id].name.ends_with('0');
+    });
+    link.rate = Rate::FromBitsPerSecond(is_first_plane ? 1e6 : 3e6);
+    link.delay = is_first_plane ? kPeriod / 2 : kPeriod / 100;
+  }
+  promised.switches[0].host_ports[1].rate = Rate::FromBitsPerSecond(1e6);
+  actual = promised;
+  flows = {};
+  Duration start = kPeriod;
+  for (const auto& [source, destination] : {std::pair(0U, 4U), {1, 4}, {4, 1}, {0, 1}, {1, 0}}) {
+    for (const uint64_t size_bytes : {1, 1400, 1401, 2800, 20'000}) {
+      flows.AddFlow(
+          {.start = start, .size_bytes = size_bytes, .source = source, .destination = destination});
+      start += 25 * kPeriod + kPeriod / 7;
+    }
+  }
+  for (const FlowResult& flow : Run().flows) {
+    EXPECT_GE(flow.GetCompletionTime(), flow.ideal_time) << "flow " << flow.index;
+  }
+}
+
+TEST_F(BrokenFabricTest, CountsTheBytesOfWholeFlowletsAndThePacketsOfEachChoice) {
+  actual.settings.elephant_flowlet_packets = 4;
+  const SwitchTotals elephant = Run().evidence.fabric.totals;
+  EXPECT_GT(elephant.split_flowlet_bytes, 0.99 * elephant.flowlet_bytes);
+  EXPECT_NEAR(1.0 * elephant.flowlet_packets / elephant.first_hop_choices, 4, 0.5);
+  flows = {};
+  flows.AddFlow({.size_bytes = 2000, .source = 0, .destination = 4});
+  const SwitchTotals small = Run().evidence.fabric.totals;
+  EXPECT_GT(small.flowlet_bytes, 2000);
+  EXPECT_EQ(small.split_flowlet_bytes, 0);
 }
 
 TEST_F(BrokenFabricTest, LoneFlowsHaveSlowdownNearOne) {

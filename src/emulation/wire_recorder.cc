@@ -1,0 +1,47 @@
+#include "emulation/wire_recorder.h"
+
+namespace suvi {
+
+WireRecorder::WireRecorder(const SwitchConfig& config, SharedState state)
+    : probe_period_(config.probe_period()), state_(state), logs_(config.ports.size()) {}
+
+void WireRecorder::BeginBatch(TimePoint now) {
+  if (now_ == kNever) {
+    // A link has no round trip until its first echo.
+    for (size_t port = 0; port < logs_.size(); ++port) {
+      state_.GetWireCounters(port).unanswered_since.Set(now);
+    }
+  }
+  now_ = now;
+  // The previous time can be that of an earlier process.
+  WireService& service = state_.service();
+  const TimePoint previous = service.last_time.Get();
+  if (previous != TimePoint() && now - previous > probe_period_ * 2) {
+    service.gaps.Append({previous, now});
+  }
+  service.last_time.Set(now);
+}
+
+void WireRecorder::RecordProbe(PortIndex port, uint64_t timestamp) {
+  ProbeLog& log = logs_[port];
+  if (log.end_index - log.first_index == log.probes.size()) ++log.first_index;
+  log.GetProbe(log.end_index++) = {timestamp, now_};
+  SharedValue<TimePoint>& since = state_.GetWireCounters(port).unanswered_since;
+  if (since.Get() == TimePoint()) since.Set(now_);
+}
+
+void WireRecorder::RecordEcho(PortIndex port, uint64_t timestamp) {
+  ProbeLog& log = logs_[port];
+  uint64_t index = log.end_index;
+  while (index > log.first_index && log.GetProbe(index - 1).timestamp != timestamp) --index;
+  if (index == log.first_index) return;
+  log.first_index = index;
+
+  SharedValue<TimePoint>& since = state_.GetWireCounters(port).unanswered_since;
+  if (now_ - since.Get() > probe_period_ * 2) {
+    state_.service().late_echoes.Append({since.Get(), now_, port});
+  }
+  since.Set(index == log.end_index ? TimePoint() : log.GetProbe(index).time);
+}
+
+}  // namespace suvi

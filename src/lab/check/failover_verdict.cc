@@ -1,0 +1,145 @@
+// Times each wire's last send to a failed hop, and applies the excuse of delay.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "lab/check/delay_log.h"
+#include "lab/check/verdicts.h"
+
+namespace suvi {
+namespace {
+
+// The records of one wire during one failure.
+struct WireFailover {
+  const FailoverRecord* record = nullptr;
+  // Empty if no timely path existed. Otherwise it is the longest, and that of `record`.
+  std::optional<Duration> time;
+};
+
+std::string FormatPeriods(const Evidence& evidence, Duration time) {
+  return fmt::format("{:.1f} periods ({:.1f} ms)",
+                     ToSeconds(time) / ToSeconds(evidence.probe_period()), ToSeconds(time) * 1e3);
+}
+
+// A paused switch sends nothing, so its time to react starts again when it resumes, as after a
+// planned pause. `pauses` are the sender's, in order of time.
+Duration FindFailureTime(const FailoverRecord& record, std::span<const Interval> pauses,
+                         Duration limit) {
+  Duration time = record.since;
+  for (const Interval& pause : pauses) {
+    if (pause.begin > std::min(time + limit, record.last_send)) break;
+    time = std::max(time, pause.end);
+  }
+  return time;
+}
+
+std::vector<WireFailover> TimeFailovers(const Evidence& evidence, FailoverFigures& figures) {
+  const Duration limit = kFailoverPeriods * evidence.probe_period();
+  std::vector<std::vector<Interval>> pauses(evidence.topology.switches.size());
+  for (const auto& [id, begin, end] : evidence.fabric.unplanned_pauses) {
+    pauses[id].push_back({begin, end});
+  }
+  DelayLog delays(evidence);
+  std::map<std::pair<Duration, WireIndex>, WireFailover> failovers;
+  for (const FailoverRecord& record : evidence.fabric.failovers) {
+    const Duration failure_time =
+        FindFailureTime(record, pauses[GetSender(evidence.topology, record.wire)], limit);
+    if (record.until - failure_time <= limit) continue;
+    Duration time = std::max(record.last_send - failure_time, Duration::zero());
+    const auto path = delays.FindOtherPath(record, failure_time + std::max(time, limit));
+    if (path == DelayLog::OtherPath::kNone) continue;
+    figures.longest_without_excuse = std::max(figures.longest_without_excuse, time);
+
+    WireFailover& failover =
+        failovers.try_emplace({record.since, record.wire}, WireFailover{&record}).first->second;
+    if (path == DelayLog::OtherPath::kLate) continue;
+    if (time > limit && !record.is_hop_dead) {
+      time = std::max(time - delays.ComputeExcessDelay(record), Duration::zero());
+    }
+    if (failover.time < time) failover = {&record, time};
+  }
+  std::vector<WireFailover> list;
+  list.reserve(failovers.size());
+  for (const auto& [key, failover] : failovers) list.push_back(failover);
+  return list;
+}
+
+// A fault is judged if at least half of the wires that had to leave it are. `failovers` are in
+// order of `since`.
+void CountFaults(const Evidence& evidence, std::span<const WireFailover> failovers,
+                 FailoverFigures& figures) {
+  const Duration limit = kFailoverPeriods * evidence.probe_period();
+  // Judged less other wires: by the time of a logged fault, or by a silent hop and its time.
+  std::map<std::pair<std::optional<SwitchId>, Duration>, int64_t> margins;
+  std::map<SwitchId, Duration> silence_times;
+  for (const auto& [record, time] : failovers) {
+    std::optional<SwitchId> hop;
+    Duration fault_time{};
+    if (record->is_unplanned) {
+      hop = GetReceiver(evidence.topology, record->wire);
+      Duration& silence_time = silence_times.try_emplace(*hop, record->since).first->second;
+      if (record->since > silence_time + limit) silence_time = record->since;
+      fault_time = silence_time;
+    } else {
+      for (const FaultRecord& fault : evidence.fabric.faults) {
+        if (fault.begin <= record->since) fault_time = fault.fault.time;
+      }
+    }
+    margins[{hop, fault_time}] += time ? 1 : -1;
+  }
+  figures.fault_count = margins.size();
+  figures.judged_fault_count =
+      std::ranges::count_if(margins, [](const auto& entry) { return entry.second >= 0; });
+}
+
+std::string DescribeViolation(const Evidence& evidence, const FailoverRecord& record,
+                              Duration time) {
+  const char* cause = record.is_hop_dead ? "failed" : "lost its last path there";
+  return fmt::format("{} carried data for {} {} after its next hop {} at {:.6f} s",
+                     FormatWire(evidence.topology, record.wire),
+                     evidence.topology.switches[record.rack].name, FormatPeriods(evidence, time),
+                     record.is_unplanned ? "fell silent" : cause, ToSeconds(record.since));
+}
+
+}  // namespace
+
+Verdict JudgeFailover(const Evidence& evidence, FailoverFigures& figures) {
+  const std::vector<WireFailover> failovers = TimeFailovers(evidence, figures);
+  CountFaults(evidence, failovers, figures);
+  Verdict verdict;
+  std::vector<Duration> times;
+  for (const WireFailover& failover : failovers) {
+    if (!failover.time) continue;
+    const Duration time = times.emplace_back(*failover.time);
+    if (time <= kFailoverPeriods * evidence.probe_period()) continue;
+    verdict.violations.Add([&] { return DescribeViolation(evidence, *failover.record, time); });
+  }
+  verdict.Decide(!times.empty());
+  if (times.empty()) {
+    verdict.detail =
+        failovers.empty()
+            ? fmt::format("no next hop in use failed for {} periods with a path left",
+                          kFailoverPeriods)
+            : fmt::format("after {} faults, no other path had round trips under {} periods",
+                          figures.fault_count, kLatePeriods);
+    return verdict;
+  }
+  std::ranges::sort(times);
+  figures.wire_count = times.size();
+  figures.median = times[times.size() / 2];
+  figures.longest = times.back();
+  verdict.detail = fmt::format(
+      "{} links left a failed hop within {}, median {}; {} of {} faults judged", times.size(),
+      FormatPeriods(evidence, figures.longest), FormatPeriods(evidence, figures.median),
+      figures.judged_fault_count, figures.fault_count);
+  if (figures.longest_without_excuse > figures.longest) {
+    verdict.detail += fmt::format("; {} without the excuse of delay",
+                                  FormatPeriods(evidence, figures.longest_without_excuse));
+  }
+  verdict.detail += fmt::format("; longest delivery gap {:.1f} ms",
+                                ToSeconds(evidence.hosts.longest_delivery_gap) * 1e3);
+  return verdict;
+}
+
+}  // namespace suvi

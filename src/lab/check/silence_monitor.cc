@@ -1,0 +1,96 @@
+#include "lab/check/silence_monitor.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace suvi {
+
+SilenceMonitor::SilenceMonitor(const WatchedFabric& fabric)
+    : fabric_(fabric), faulty_times_(2 * fabric.topology.links.size()) {}
+
+void SilenceMonitor::Poll(const FabricState& state, Duration now) {
+  for (const WireIndex wire : fabric_.wires) {
+    if (!state.IsAlive(wire) || state.GetLink(wire).loss_fraction > 0) faulty_times_[wire] = now;
+    // A switch that does not run does not read its wires.
+    const Duration end =
+        fabric_.GetSenderState(wire).service().last_time.Get() - fabric_.start_time;
+    const Duration begin = GetSilenceBegin(wire);
+    if (const auto entry = silences_.find(wire);
+        entry != silences_.end() && entry->second.interval.begin != begin) {
+      EndSilence(wire);
+    }
+    if (end - begin <= kLatePeriods * fabric_.probe_period()) continue;
+    Silence& silence = silences_[wire];
+    silence.interval = {begin, end};
+    ReadSends(wire, silence);
+  }
+}
+
+void SilenceMonitor::Finish(FabricEvidence& evidence) {
+  while (!silences_.empty()) EndSilence(silences_.begin()->first);
+  const Duration period = fabric_.probe_period();
+  const std::vector<UnplannedPause>& pauses = evidence.unplanned_pauses;
+  for (FailoverRecord& record : records_) {
+    // The wires of a neighbor on this machine show exactly when it stopped.
+    auto pause =
+        std::ranges::lower_bound(pauses, record.since - 2 * period, {}, &UnplannedPause::begin);
+    for (; pause != pauses.end() && pause->begin < record.since; ++pause) {
+      if (pause->switch_id == GetReceiver(fabric_.topology, record.wire)) {
+        record.since = pause->begin;
+      }
+    }
+    if (record.until - record.since > kFailoverPeriods * period) {
+      evidence.failovers.push_back(record);
+    }
+  }
+}
+
+Duration SilenceMonitor::GetSilenceBegin(WireIndex wire) const {
+  // The neighbor can have run until its next probe was due.
+  const TimePoint due_time =
+      fabric_.GetCounters(wire).last_arrival_time.Get() + fabric_.probe_period();
+  return std::max(due_time - fabric_.start_time, faulty_times_[wire]);
+}
+
+void SilenceMonitor::ReadSends(WireIndex wire, Silence& silence) {
+  const uint64_t packet_count = fabric_.GetCounters(wire).tx_data_packets.Get();
+  if (std::exchange(silence.polled_packet_count, packet_count) == packet_count) return;
+  const Duration limit = kFailoverPeriods * fabric_.probe_period();
+  const Duration begin = silence.interval.begin;
+  for (size_t rack = 0; rack < fabric_.topology.addresses.rack_count(); ++rack) {
+    const Duration time = fabric_.GetLastSend(wire, rack);
+    if (time < std::max(begin - limit, Duration::zero()) ||
+        rack == GetReceiver(fabric_.topology, wire)) {
+      continue;
+    }
+    // The send can have followed a datagram that arrived during this call.
+    if (GetSilenceBegin(wire) != begin) return;
+    Sends& sends = silence.sends[rack];
+    sends.last = time;
+    if (sends.first_late == kNoTime && time > begin + limit) sends.first_late = time;
+  }
+}
+
+void SilenceMonitor::EndSilence(WireIndex wire) {
+  const Silence silence = std::move(silences_.extract(wire).mapped());
+  const auto add_record = [&](RackId rack, Duration last_send) {
+    records_.push_back({.wire = wire,
+                        .rack = rack,
+                        .is_hop_dead = true,
+                        .since = silence.interval.begin,
+                        .until = std::max(silence.interval.end, last_send),
+                        .last_send = last_send,
+                        .is_unplanned = true});
+  };
+  // Another path can exist for only some racks, and for only a part of the silence.
+  const auto latest = std::ranges::max_element(silence.sends, {},
+                                               [](const auto& entry) { return entry.second.last; });
+  for (const auto& [rack, sends] : silence.sends) {
+    if (sends.first_late != kNoTime && sends.first_late != sends.last) {
+      add_record(rack, sends.first_late);
+    }
+    if (sends.first_late != kNoTime || rack == latest->first) add_record(rack, sends.last);
+  }
+}
+
+}  // namespace suvi

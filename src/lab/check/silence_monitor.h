@@ -1,0 +1,43 @@
+// Finds the data that a switch sent to a neighbor whose datagrams had stopped, although the fault
+// log takes their link for intact. Both times come from the sender's wires, so this also covers a
+// neighbor on a machine that has another clock, or that leaves no result.
+#pragma once
+
+#include <map>
+
+#include "lab/check/watched_fabric.h"
+
+namespace suvi {
+
+class SilenceMonitor {
+ public:
+  explicit SilenceMonitor(const WatchedFabric& fabric);
+
+  void Poll(const FabricState& state, Duration now);
+  // Needs the unplanned pauses of `evidence`, and adds to its `failovers`.
+  void Finish(FabricEvidence& evidence);
+
+ private:
+  struct Sends {
+    // The first one that was seen after the failover was due.
+    Duration first_late = kNoTime;
+    Duration last = kNoTime;
+  };
+  struct Silence {
+    Interval interval;
+    std::optional<uint64_t> polled_packet_count;
+    std::map<RackId, Sends> sends;
+  };
+
+  [[nodiscard]] Duration GetSilenceBegin(WireIndex wire) const;
+  void ReadSends(WireIndex wire, Silence& silence);
+  void EndSilence(WireIndex wire);
+
+  const WatchedFabric& fabric_;
+  // Indexed by WireIndex: the last poll at which a logged fault could explain a silence.
+  std::vector<Duration> faulty_times_;
+  std::map<WireIndex, Silence> silences_;
+  std::vector<FailoverRecord> records_;
+};
+
+}  // namespace suvi
