@@ -1,4 +1,5 @@
-suvi_add_module(daemon suvi_emulation nlohmann_json::nlohmann_json Threads::Threads)
+find_package(absl REQUIRED)
+suvi_add_module(daemon suvi_emulation absl::flat_hash_map nlohmann_json::nlohmann_json Threads::Threads)
 
 add_executable(suvi-switch main.cc)
 target_link_libraries(suvi-switch PRIVATE suvi_daemon)

@@ -31,20 +31,19 @@ SwitchDriver::SwitchDriver(const SwitchConfig& config, SharedState state)
     : config_(config),
       state_(state),
       links_(config, state.counters().ignored_datagrams),
-      hosts_(OpenHostPorts(config, state.counters())),
+      hosts_(OpenHostPorts()),
       control_(GetControlSocketName(config.id)),
-      core_(config, state, *this, DrawSeed(), GetMonotonicTime()) {
-  for (size_t port = 0; port < hosts_.size(); ++port) {
-    core_.SetHostIsTap(port, hosts_[port].port->is_tap());
-  }
+      core_(config, state, *this, DrawSeed(), GetMonotonicTime()) {}
+
+std::unique_ptr<HostPortIo> SwitchDriver::OpenPort(HostPortIndex port) {
+  return OpenHostPort(config_, port, state_.counters(), [this, port](uint32_t flow_hash) {
+    return core_.CanReadFlow(port, flow_hash);
+  });
 }
 
-std::vector<SwitchDriver::HostAttachment> SwitchDriver::OpenHostPorts(const SwitchConfig& config,
-                                                                      SwitchCounters& counters) {
+std::vector<SwitchDriver::HostAttachment> SwitchDriver::OpenHostPorts() {
   std::vector<HostAttachment> hosts;
-  for (size_t port = 0; port < config.host_ports.size(); ++port) {
-    hosts.push_back({OpenHostPort(config, port, counters)});
-  }
+  for (size_t port = 0; port < config_.host_ports.size(); ++port) hosts.push_back({OpenPort(port)});
   return hosts;
 }
 
@@ -156,12 +155,10 @@ size_t SwitchDriver::ReadFrames(HostPortIndex port) {
   HostPortIo& host_port = *hosts_[port].port;
   size_t footprint = 0;
   while (footprint < kPortQuantum && core_.CanReadFrame(port)) {
-    const bool was_buffered = host_port.HasBufferedFrame();
     const std::optional<Bytes> frame = host_port.ReadFrame();
     if (!frame) break;
-    if (!was_buffered) hosts_[port].read_time = GetMonotonicTime();
     CaptureBytes({.is_host_port = true, .port = port}, false, *frame);
-    core_.HandleFrame(port, *frame, hosts_[port].read_time);
+    core_.HandleFrame(port, *frame, host_port.input_time());
     footprint += GetCacheFootprint(frame->size());
   }
   return footprint;

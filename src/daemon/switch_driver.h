@@ -26,12 +26,10 @@ class SwitchDriver final : private SwitchOutput {
     std::unique_ptr<HostPortIo> port;
     // What the core was last told.
     uint64_t connection_id = 0;
-    // When the port's latest read system call had returned.
-    TimePoint read_time;
   };
 
-  static std::vector<HostAttachment> OpenHostPorts(const SwitchConfig& config,
-                                                   SwitchCounters& counters);
+  std::unique_ptr<HostPortIo> OpenPort(HostPortIndex port);
+  std::vector<HostAttachment> OpenHostPorts();
 
   // Returns the start time of the next batch, with the poll results for that time.
   TimePoint WaitForBatch(TimePoint earliest_time, TimePoint deadline);

@@ -7,7 +7,6 @@
 #include "base/errors.h"
 #include "base/system_time.h"
 #include "daemon/control/inspection_json.h"
-#include "daemon/io/host_port_factory.h"
 #include "daemon/switch_driver.h"
 
 namespace suvi {
@@ -60,9 +59,8 @@ void SwitchDriver::ReloadHostPort(HostPortIndex port) {
     throw OperationError(
         fmt::format("a stream client is attached to host port {} of {}", port, config_.name));
   }
-  host.port = OpenHostPort(config_, port, state_.counters());
+  host.port = OpenPort(port);
   ReportConnection(port, 0);
-  core_.SetHostIsTap(port, host.port->is_tap());
 }
 
 }  // namespace suvi

@@ -62,10 +62,6 @@ void EmulatedSwitch::HandleDatagram(PortIndex port, Bytes datagram, TimePoint ar
 
 void EmulatedSwitch::DeliverFrames() { parts_->core.DeliverFrames(); }
 
-void EmulatedSwitch::SetHostIsTap(HostPortIndex port, bool is_tap) {
-  parts_->core.GetHostPort(port).SetIsTap(is_tap);
-}
-
 void EmulatedSwitch::SetHostConnected(HostPortIndex port, bool is_connected) {
   parts_->core.GetHostPort(port).SetConnected(is_connected);
 }
@@ -73,6 +69,10 @@ void EmulatedSwitch::SetHostConnected(HostPortIndex port, bool is_connected) {
 bool EmulatedSwitch::CanReadFrame(HostPortIndex port) const {
   return parts_->wires.timing().GetHostInputTime(port) <= parts_->now &&
          parts_->core.GetHostPort(port).CanAcceptFrame();
+}
+
+bool EmulatedSwitch::CanReadFlow(HostPortIndex port, uint32_t flow_hash) const {
+  return parts_->core.GetHostPort(port).CanAcceptFlow(flow_hash);
 }
 
 void EmulatedSwitch::HandleFrame(HostPortIndex port, Bytes frame, TimePoint read_time) {

@@ -35,12 +35,12 @@ class EmulatedSwitch {
   // hosts' own frames can reuse buffers that are still in the cache.
   void DeliverFrames();
 
-  // Overrides the configured kind of the port.
-  void SetHostIsTap(HostPortIndex port, bool is_tap);
   // Host ports start disconnected.
   void SetHostConnected(HostPortIndex port, bool is_connected);
   // False while the host link's rate or a full ingress buffer holds the port back.
   [[nodiscard]] bool CanReadFrame(HostPortIndex port) const;
+  // False while the flow has its share of the ingress buffer. A port need not obey it.
+  [[nodiscard]] bool CanReadFlow(HostPortIndex port, uint32_t flow_hash) const;
   // Takes one Ethernet frame, without its length. CanReadFrame must be true. `read_time` must not
   // precede the host's write.
   void HandleFrame(HostPortIndex port, Bytes frame, TimePoint read_time);

@@ -17,6 +17,15 @@ def can_create_namespaces():
 REQUIRES_ROOT = pytest.mark.skipif(not can_create_namespaces(), reason="TAP ports need root")
 NAMESPACE_INDEXES = itertools.count()
 
+DATAGRAM_COUNTER = """
+import socket, sys
+udp = socket.socket(type=socket.SOCK_DGRAM)
+udp.bind(("", 2000))
+udp.settimeout(20)
+print(flush=True)
+for _ in range(int(sys.argv[1])):
+    udp.recv(2000)
+"""
 # Echoes TCP connections and UDP datagrams.
 ECHO_SERVER = """
 import socket, threading
@@ -50,6 +59,11 @@ for size in (1, 1472, 30_000):
 def add_namespaces(fabric, *hosts):
     """Returns the hosts' addresses."""
     return [row["ip"] for row in fabric.query("netns", "add", *hosts)["namespaces"]]
+
+
+def get_namespace(fabric, host):
+    return next(row["namespace"] for row in fabric.query("netns", "list")["namespaces"]
+                if row["host"] == host)
 
 
 def run_in_host(fabric, host, *arguments, **keywords):

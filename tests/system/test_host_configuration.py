@@ -6,20 +6,12 @@ import subprocess
 import sys
 
 from harness import SUVI, wait_until
-from namespace_hosts import (ECHO_CLIENT, ECHO_SERVER, REQUIRES_ROOT, add_namespaces,
-                             create_namespace, ping, run_in_host, run_ip, start_python)
+from namespace_hosts import (DATAGRAM_COUNTER, ECHO_CLIENT, ECHO_SERVER, REQUIRES_ROOT,
+                             add_namespaces, create_namespace, get_namespace, ping, run_in_host,
+                             run_ip, start_python)
 
 pytestmark = REQUIRES_ROOT
 
-DATAGRAM_COUNTER = """
-import socket, sys
-udp = socket.socket(type=socket.SOCK_DGRAM)
-udp.bind(("", 2000))
-udp.settimeout(10)
-print(flush=True)
-for _ in range(int(sys.argv[1])):
-    udp.recv(2000)
-"""
 # An IPv6 frame from the bridge's own MAC address, as its multicast listener reports are.
 BRIDGE_FRAME_SENDER = """
 import socket
@@ -42,11 +34,6 @@ def start_with_hosts(make_fabric, hosts):
         topology.write(f"hosts: {hosts}\n")
     fabric.start()
     return fabric
-
-
-def get_namespace(fabric, host):
-    return next(row["namespace"] for row in fabric.query("netns", "list")["namespaces"]
-                if row["host"] == host)
 
 
 def test_silent_guest_behind_a_bridge_receives_every_datagram(fabric):

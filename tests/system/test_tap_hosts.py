@@ -13,22 +13,30 @@ import sys
 import pytest
 
 from harness import TIMEOUT_S, assert_delivery, wait_until
-from namespace_hosts import (ECHO_CLIENT, ECHO_SERVER, REQUIRES_ROOT, add_namespaces, ping,
-                             run_in_host, start_in_host)
+from namespace_hosts import (DATAGRAM_COUNTER, ECHO_CLIENT, ECHO_SERVER, REQUIRES_ROOT,
+                             add_namespaces, get_namespace, ping, run_in_host, run_ip,
+                             start_in_host, start_python)
 
 pytestmark = REQUIRES_ROOT
 
-# Attaches to eth0 as a hypervisor does, with checksum offload and TSO. The values are those of
-# linux/if_tun.h.
+# Attaches to eth0 as a hypervisor does, with a longer virtio header and more offloads. The values
+# are those of linux/if_tun.h.
 OFFLOAD_ENABLER = """
 import fcntl, struct
 TUNSETIFF, IFF_TAP, IFF_NO_PI, IFF_VNET_HDR = 0x400454ca, 0x2, 0x1000, 0x4000
-TUNSETOFFLOAD, TUN_F_CSUM, TUN_F_TSO4 = 0x400454d0, 0x1, 0x2
+TUNSETOFFLOAD, TUN_F_CSUM, TUN_F_TSO4, TUN_F_TSO_ECN = 0x400454d0, 0x1, 0x2, 0x8
+TUNSETVNETHDRSZ = 0x400454d8
 with open("/dev/net/tun", "r+b", buffering=0) as device:
     request = struct.pack("16sH22x", b"eth0", IFF_TAP | IFF_NO_PI | IFF_VNET_HDR)
     fcntl.ioctl(device, TUNSETIFF, request)
-    fcntl.ioctl(device, TUNSETOFFLOAD, TUN_F_CSUM | TUN_F_TSO4)
+    fcntl.ioctl(device, TUNSETOFFLOAD, TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO_ECN)
+    fcntl.ioctl(device, TUNSETVNETHDRSZ, struct.pack("i", 12))
 """
+
+
+def read_device_counters(fabric, host):
+    output = run_in_host(fabric, host, "ip", "-json", "-stats", "link", "show", "eth0").stdout
+    return json.loads(output)[0]["stats64"]
 
 
 def test_tcp_and_udp_work_at_once_and_after_tor_restarts(fabric):
@@ -38,6 +46,35 @@ def test_tcp_and_udp_work_at_once_and_after_tor_restarts(fabric):
         run_in_host(fabric, 0, sys.executable, "-c", ECHO_CLIENT, server_address)
         fabric.run("fault", "restart", "tor-1-1")
         run_in_host(fabric, 0, sys.executable, "-c", ECHO_CLIENT, server_address)
+
+
+def test_large_segments_cross_the_fabric_as_ordinary_frames(start_fabric):
+    fabric = start_fabric(link_rate="1Gbit")
+    _, server_address = add_namespaces(fabric, 0, 7)
+    with start_in_host(fabric, 7, sys.executable, "-c", ECHO_SERVER) as server:
+        server.stdout.readline()
+        run_in_host(fabric, 0, sys.executable, "-c", ECHO_CLIENT, server_address)
+    totals = fabric.get_totals()
+    # 500,000 bytes need 346 segments of 1,448 in each direction.
+    assert totals["delivered"] > 2 * 346
+    assert not any((totals["refused"] | totals["dropped"]).values())
+    for direction in ("tx", "rx"):
+        counts = read_device_counters(fabric, 0)[direction]
+        assert counts["bytes"] > 500_000 and counts["packets"] < 346
+
+
+def test_host_that_changes_its_mac_address_while_down_loses_no_datagram(fabric):
+    [address] = add_namespaces(fabric, 7)
+    sender = fabric.connect_host(0)
+    ping(fabric, 7, "198.18.3.1")
+    namespace = get_namespace(fabric, 7)
+    with start_python(namespace, DATAGRAM_COUNTER, 5) as receiver:
+        run_ip(namespace, "link set dev eth0 down address 02:00:00:00:00:99")
+        for _ in range(5):
+            sender.send_udp(address, b"x")
+        wait_until(lambda: read_device_counters(fabric, 7)["rx"]["dropped"] > 0)
+        run_ip(namespace, "link set dev eth0 up")
+        assert receiver.wait() == 0
 
 
 def test_jumbo_frames_fragments_and_path_mtu(start_fabric):
@@ -121,7 +158,7 @@ def test_netns_add_works_if_the_caller_ignores_sigchld(fabric):
     ping(fabric, 0, "198.18.0.1")
 
 
-def test_offloads_that_an_earlier_user_left_on_the_device_are_disabled(fabric):
+def test_offloads_that_an_earlier_user_left_on_the_device_are_replaced(fabric):
     _, server_address = add_namespaces(fabric, 0, 7)
     fabric.run("fault", "kill", "tor-0-0")
     run_in_host(fabric, 0, sys.executable, "-c", OFFLOAD_ENABLER)

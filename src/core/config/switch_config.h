@@ -28,7 +28,7 @@ struct PortConfig {
 
 struct HostPortConfig {
   Rate rate;
-  // A TAP host cannot be paused, so its excess frames are refused.
+  // The topology file gives the port a TAP device.
   bool is_tap = false;
 };
 

@@ -12,7 +12,6 @@ HostPort::HostPort(SwitchContext& context, HostPortIndex index, PhysicalLayer& p
       egress_(egress),
       index_(index),
       gateway_(context.config.addresses, {context.config.id, index}, context.limits.host_mtu),
-      is_tap_(context.config.host_ports[index].is_tap),
       neighbor_(context.config.settings.hold_timeout) {}
 
 void HostPort::SetConnected(bool is_connected) {
@@ -109,9 +108,6 @@ void HostPort::HandleIpPacket(Ipv4Packet packet, Bytes source_mac) {
   if (packet.ttl() < 2) return drop_packet(LossReason::kHostTtl, IcmpError::kTimeExceeded);
 
   const uint32_t flow_hash = HashFlow(GetFlowKey(packet));
-  if (is_tap_ && !ingress_.buffers().HasCapacityForFlow(index_, flow_hash)) {
-    return counters.refused[RefusalReason::kTapOverflow].Add();
-  }
   counters.accepted.Add();
   counters.accepted_bytes.Add(packet.bytes().size());
   ingress_.Accept(index_, packet, flow_hash, *destination);

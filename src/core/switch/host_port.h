@@ -19,14 +19,17 @@ class HostPort {
 
   [[nodiscard]] bool is_connected() const { return is_connected_; }
   void SetConnected(bool is_connected);
-  void SetIsTap(bool is_tap) { is_tap_ = is_tap; }
 
-  // Call at the end of a batch. An overloaded ToR limits what a stream port delivers in the next.
+  // Call at the end of a batch. An overloaded ToR limits what a host delivers in the next.
   void RenewInputBudget() {
     input_budget_ = context_.overload.GetInputBudget(context_.config.host_ports[index_].rate);
   }
   [[nodiscard]] bool CanAcceptFrame() const {
-    return is_tap_ || (input_budget_ > 0 && ingress_.buffers().HasCapacity(index_));
+    return input_budget_ > 0 && ingress_.buffers().HasCapacity(index_);
+  }
+  // For a port that can hold one flow back: true unless that would take other flows' reserve.
+  [[nodiscard]] bool CanAcceptFlow(uint32_t flow_hash) const {
+    return ingress_.buffers().HasCapacityForFlow(index_, flow_hash);
   }
   void HandleFrame(Bytes frame);
 
@@ -58,7 +61,6 @@ class HostPort {
   HostPortIndex index_;
   Gateway gateway_;
   bool is_connected_ = false;
-  bool is_tap_;
   double input_budget_ = std::numeric_limits<double>::infinity();
   Neighbor neighbor_;
   // Packets that were staged for an earlier connection, and precede those of `egress_`.

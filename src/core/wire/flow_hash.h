@@ -5,6 +5,13 @@
 namespace suvi {
 
 struct FlowKey {
+  bool operator==(const FlowKey&) const = default;
+  template <typename State>
+  friend State AbslHashValue(State state, const FlowKey& key) {
+    return State::combine(std::move(state), key.source, key.destination, key.source_port,
+                          key.destination_port, key.protocol);
+  }
+
   Ipv4Address source = 0;
   Ipv4Address destination = 0;
   uint16_t source_port = 0;

@@ -23,12 +23,22 @@ void ReplaceWord(uint8_t* header, size_t offset, uint16_t value) {
 
 }  // namespace
 
-uint16_t ComputeChecksum(Bytes data) {
-  uint32_t sum = data.size() % 2 != 0 ? data.back() << 8 : 0;
-  for (size_t offset = 0; offset + 1 < data.size(); offset += 2) {
-    sum += LoadInteger<uint16_t>(&data[offset]);
+// The sum is independent of byte order and word size (RFC 1071, section 2), so the loop adds native
+// 32-bit words, which the compiler vectorizes.
+uint16_t ComputeChecksum(Bytes data, uint32_t initial_sum) {
+  uint64_t sum = 0;
+  const size_t word_count = data.size() / sizeof(uint32_t);
+  for (size_t index = 0; index < word_count; ++index) {
+    uint32_t word;
+    std::memcpy(&word, &data[index * sizeof word], sizeof word);
+    sum += word;
   }
-  return FoldSum(sum);
+  uint32_t tail = 0;
+  for (size_t offset = word_count * sizeof tail; offset < data.size(); ++offset) {
+    tail |= uint32_t{data[offset]} << (24 - 8 * (offset % sizeof tail));
+  }
+  sum += uint64_t{ConvertByteOrder(tail)} + ConvertByteOrder(initial_sum);
+  return ConvertByteOrder(FoldSum((sum >> 32) + (sum >> 16 & 0xffff) + (sum & 0xffff)));
 }
 
 std::optional<Ipv4Packet> Ipv4Packet::Parse(Bytes bytes) {
@@ -63,6 +73,13 @@ size_t FinishIcmpPacket(Ipv4Address source, Ipv4Address destination, size_t icmp
 
 void DecrementTtl(uint8_t* header) {
   ReplaceWord(header, 8, LoadInteger<uint16_t>(header + 8) - 0x100);
+}
+
+void SetIpv4Size(uint8_t* header, size_t packet_size) {
+  StoreInteger<uint16_t>(header + 2, packet_size);
+  StoreInteger<uint16_t>(header + kChecksumOffset, 0);
+  StoreInteger<uint16_t>(header + kChecksumOffset,
+                         ComputeChecksum({header, (header[0] & 0x0fU) * size_t{4}}));
 }
 
 void MarkCongestion(uint8_t* header) {

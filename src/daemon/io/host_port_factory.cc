@@ -7,7 +7,7 @@
 namespace suvi {
 
 std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, HostPortIndex port,
-                                         SwitchCounters& counters) {
+                                         SwitchCounters& counters, FlowFilter can_accept_flow) {
   const HostIndex host = config.addresses.GetHostIndex({config.id, port});
   std::optional<TapRecord> record = ReadTapRecord(".", host);
   // A namespace that the user has deleted must not keep the rack's other hosts down.
@@ -21,8 +21,7 @@ std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, HostPortInd
         GetHostSocketName(host), config.host_ports[port].rate.GetBytesIn(config.batch_interval()),
         counters.refused[RefusalReason::kMalformed]);
   }
-  return std::make_unique<TapHostPort>(*record, config.settings.host_mtu,
-                                       counters.refused[RefusalReason::kTapKernelDrop]);
+  return std::make_unique<TapHostPort>(*record, config, port, counters, std::move(can_accept_flow));
 }
 
 }  // namespace suvi

@@ -5,12 +5,13 @@
 #include "base/switch_counters.h"
 #include "core/config/switch_config.h"
 #include "daemon/io/host_port_io.h"
+#include "daemon/io/tap_input_queue.h"
 
 namespace suvi {
 
 // Opens a TAP port if the port has a TAP record, and a stream port
 // otherwise. The working directory must be the run directory.
 std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, HostPortIndex port,
-                                         SwitchCounters& counters);
+                                         SwitchCounters& counters, FlowFilter can_accept_flow);
 
 }  // namespace suvi

@@ -32,6 +32,8 @@ class HostPortIo {
   [[nodiscard]] virtual bool HasBufferedFrame() const = 0;
   // Returns the next frame, valid until the next call. The work in one batch is bounded.
   virtual std::optional<Bytes> ReadFrame() = 0;
+  // When the frame that ReadFrame returned last could start to cross the host link.
+  [[nodiscard]] virtual TimePoint input_time() const = 0;
   // As SwitchOutput::WriteFrames.
   virtual size_t WriteFrames(std::span<const iovec> frames) = 0;
 

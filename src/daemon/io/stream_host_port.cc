@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "base/system_time.h"
 #include "daemon/io/socket_calls.h"
 
 namespace suvi {
@@ -98,6 +99,7 @@ void StreamHostPort::ReadInput() {
   const MutableBytes space = input_.PrepareInput();
   const ssize_t size = recv(connections_.front().socket.get(), space.data(), space.size(), 0);
   if (size > 0) {
+    input_time_ = GetMonotonicTime();
     input_.CommitInput(size);
     const bool is_socket_empty = static_cast<size_t>(size) < space.size();
     remaining_read_size_ -=

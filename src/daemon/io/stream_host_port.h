@@ -25,6 +25,7 @@ class StreamHostPort final : public HostPortIo {
   }
   [[nodiscard]] bool HasBufferedFrame() const override { return input_.HasFrame(); }
   std::optional<Bytes> ReadFrame() override;
+  [[nodiscard]] TimePoint input_time() const override { return input_time_; }
   size_t WriteFrames(std::span<const iovec> frames) override;
   void StopInput() override;
   [[nodiscard]] bool IsInputFinished() const override { return !HasOpenInput(); }
@@ -53,6 +54,7 @@ class StreamHostPort final : public HostPortIo {
   uint64_t accept_count_ = 0;
 
   FrameBuffer input_;
+  TimePoint input_time_;
   bool is_input_polled_ = false;
   size_t remaining_read_size_ = 0;
 

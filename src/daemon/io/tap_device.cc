@@ -17,13 +17,12 @@
 
 #include "base/errors.h"
 #include "daemon/daemon_interface.h"
+#include "daemon/io/offload_headers.h"
 
 namespace suvi {
 namespace {
 
 constexpr const char* kRecordExtension = ".tap";
-// A TAP host cannot be paused. This is 50 ms of full-size frames at 1 Gbit/s.
-constexpr int kTransmitQueueLength = 4096;
 
 std::filesystem::path GetRecordPath(const std::filesystem::path& run_directory, HostIndex host) {
   return run_directory / fmt::format("h{}{}", host, kRecordExtension);
@@ -50,7 +49,7 @@ ifreq MakeDeviceRequest(const std::string& device_name) {
 FileDescriptor AttachTapDevice(const std::string& device_name) {
   FileDescriptor device = OpenFile("/dev/net/tun", O_RDWR | O_NONBLOCK);
   ifreq request = MakeDeviceRequest(device_name);
-  request.ifr_flags = IFF_TAP | IFF_NO_PI;
+  request.ifr_flags = IFF_TAP | IFF_NO_PI | IFF_VNET_HDR;
   const std::string operation = fmt::format("open TAP device {} (needs root)", device_name);
   CheckSystemCall(ioctl(device.get(), TUNSETIFF, &request), operation.c_str());
   return device;
@@ -65,7 +64,7 @@ void ConfigureNewDevice(const std::string& device_name, uint32_t mtu) {
   ifreq request = MakeDeviceRequest(device_name);
   request.ifr_mtu = static_cast<int>(mtu);
   CheckSystemCall(ioctl(control.get(), SIOCSIFMTU, &request), "SIOCSIFMTU");
-  request.ifr_qlen = kTransmitQueueLength;
+  request.ifr_qlen = kTapQueueLength;
   CheckSystemCall(ioctl(control.get(), SIOCSIFTXQLEN, &request), "SIOCSIFTXQLEN");
   CheckSystemCall(ioctl(control.get(), SIOCGIFFLAGS, &request), "SIOCGIFFLAGS");
   request.ifr_flags |= IFF_UP;
@@ -119,8 +118,11 @@ FileDescriptor OpenTapDevice(const std::string& device_name, uint32_t mtu) {
   const bool is_new = if_nametoindex(device_name.c_str()) == 0;
   FileDescriptor device = AttachTapDevice(device_name);
   if (is_new) ConfigureNewDevice(device_name, mtu);
-  // A persistent device keeps the offloads of its previous user, even without IFF_VNET_HDR.
-  CheckSystemCall(ioctl(device.get(), TUNSETOFFLOAD, 0UL), "TUNSETOFFLOAD");
+  // A persistent device keeps the header size and the offloads of its previous user.
+  const int header_size = sizeof(VirtioHeader);
+  CheckSystemCall(ioctl(device.get(), TUNSETVNETHDRSZ, &header_size), "TUNSETVNETHDRSZ");
+  CheckSystemCall(ioctl(device.get(), TUNSETOFFLOAD, uintptr_t{TUN_F_CSUM | TUN_F_TSO4}),
+                  "TUNSETOFFLOAD");
   CheckSystemCall(ioctl(device.get(), TUNSETPERSIST, 1), "TUNSETPERSIST");
   return device;
 }

@@ -43,9 +43,12 @@ class NamespaceScope {
   FileDescriptor original_namespace_;
 };
 
-// Attaches to a TAP device in the thread's namespace, nonblocking and without offloads, so that the
-// kernel completes checksums and segments TCP. A missing device is created: persistent, up, and
-// with `mtu`.
+// A TAP host cannot be paused. This is 50 ms of full-size frames at 1 Gbit/s.
+inline constexpr int kTapQueueLength = 4096;
+
+// Attaches to a TAP device in the thread's namespace, nonblocking, with a VirtioHeader before each
+// frame, and with offload of checksums and TCP segmentation. A missing device is created:
+// persistent, up, and with `mtu`.
 FileDescriptor OpenTapDevice(const std::string& device_name, uint32_t mtu);
 
 // Deletes the device, which no switch may have open, and its namespace, if they exist.

@@ -1,23 +1,43 @@
 #include "daemon/io/tap_host_port.h"
 
+#include <algorithm>
 #include <cerrno>
 #include <sstream>
+
+#include "base/system_time.h"
 
 namespace suvi {
 namespace {
 
 // About a millisecond of reads, so that a flooding host cannot delay probes.
 constexpr int kMaxReadsPerBatch = 1024;
+constexpr size_t kMaxReadSizePerBatch = 2 << 20;
+constexpr Duration kMemoryReleaseDelay = std::chrono::seconds(10);
 constexpr Duration kDropCheckInterval = std::chrono::milliseconds(100);
 // In a line of /proc/net/dev, the numbers up to and including the transmit drops.
 constexpr int kTransmitDropField = 12;
 
+TapInputQueue::Limits GetQueueLimits(const SwitchConfig& config, Rate rate) {
+  using std::chrono_literals::operator""us;
+  const size_t frame_size = kEthernetHeaderSize + config.settings.host_mtu;
+  // The capacity takes all that the device has queued during a pause of the switch. The quantum is
+  // a whole large segment on a fast link, so that the destination can join the frames again.
+  return {.capacity = std::min<size_t>(kTapQueueLength * frame_size, 16 << 20),
+          .quantum = std::clamp<size_t>(rate.GetBytesIn(100us), frame_size, kMaxFrameSize),
+          .target = 5000us + 2 * config.batch_interval() + 2 * rate.GetTransferTime(frame_size),
+          .timeout = config.settings.hold_timeout};
+}
+
 }  // namespace
 
-TapHostPort::TapHostPort(const TapRecord& record, uint32_t mtu, Counter& kernel_drop_count)
-    : device_name_(record.device_name), kernel_drop_count_(kernel_drop_count) {
+TapHostPort::TapHostPort(const TapRecord& record, const SwitchConfig& config, HostPortIndex port,
+                         SwitchCounters& counters, FlowFilter can_accept_flow)
+    : device_name_(record.device_name),
+      input_(GetQueueLimits(config, config.host_ports[port].rate), std::move(can_accept_flow),
+             counters.refused[RefusalReason::kTapOverflow]),
+      kernel_drop_count_(counters.refused[RefusalReason::kTapKernelDrop]) {
   const NamespaceScope scope(record.namespace_name);
-  device_ = OpenTapDevice(device_name_, mtu);
+  device_ = OpenTapDevice(device_name_, config.settings.host_mtu);
   device_statistics_.open("/proc/thread-self/net/dev");
   // Earlier drops were counted by an earlier process, or happened on a dead link.
   kernel_drop_total_ = ReadKernelDropTotal().value_or(0);
@@ -54,43 +74,63 @@ void TapHostPort::AddToPoll(PollSet& poll_set, bool can_read) {
 
 void TapHostPort::BeginBatch(TimePoint now) {
   if ((events_ & POLLERR) != 0) device_ = {};
-  if ((events_ & POLLOUT) != 0) is_output_blocked_ = false;
-  const bool is_input_empty = is_input_polled_ && (events_ & POLLIN) == 0;
-  remaining_read_count_ = is_input_empty || IsInputFinished() ? 0 : kMaxReadsPerBatch;
+  if ((events_ & POLLOUT) != 0) {
+    is_output_blocked_ = false;
+    // The host may have changed its MAC address meanwhile.
+    if (std::exchange(is_interface_down_, false)) ++connection_id_;
+  }
+  should_read_device_ = !is_input_polled_ || (events_ & POLLIN) != 0;
+  input_time_ = now;
+  if (now >= memory_release_time_ && input_.empty()) {
+    input_.ReleaseMemory();
+    memory_release_time_ = kNever;
+  }
   if (has_read_since_drop_check_ && now >= next_drop_check_time_) {
     CountKernelDrops();
     next_drop_check_time_ = now + kDropCheckInterval;
   }
 }
 
-std::optional<Bytes> TapHostPort::ReadFrame() {
-  if (remaining_read_count_ == 0) return std::nullopt;
-  --remaining_read_count_;
-  const MutableBytes buffer = frame_memory_.bytes();
-  const ssize_t size = read(device_.get(), buffer.data(), buffer.size());
-  if (size > 0) {
+// Empties the device's queue, which is one FIFO for all flows.
+void TapHostPort::ReadDevice() {
+  const MutableBytes buffer = read_memory_.bytes();
+  size_t total_size = 0;
+  for (int count = 0; count < kMaxReadsPerBatch && total_size < kMaxReadSizePerBatch; ++count) {
+    const ssize_t size = read(device_.get(), buffer.data(), buffer.size());
+    if (size < static_cast<ssize_t>(sizeof(VirtioHeader))) {
+      is_device_drained_ = is_stopping_;
+      break;
+    }
+    VirtioHeader header;
+    std::memcpy(&header, buffer.data(), sizeof header);
+    input_.Push(header, buffer.first(size).subspan(sizeof header), input_time_);
+    total_size += size;
+  }
+  if (total_size > 0) {
     has_read_since_drop_check_ = true;
-    return buffer.first(size);
+    input_time_ = GetMonotonicTime();
+    memory_release_time_ = input_time_ + kMemoryReleaseDelay;
   }
-  remaining_read_count_ = 0;
-  if (is_stopping_) {
-    is_input_finished_ = true;
-    CountKernelDrops();
+  if (is_device_drained_) CountKernelDrops();
+}
+
+std::optional<Bytes> TapHostPort::ReadFrame() {
+  if (std::exchange(should_read_device_, false) && device_.is_open() && !is_device_drained_) {
+    ReadDevice();
   }
-  return std::nullopt;
+  return input_.Pop(input_time_);
 }
 
 size_t TapHostPort::WriteFrames(std::span<const iovec> frames) {
-  size_t frame_count = 0;
-  for (const iovec& frame : frames) {
-    // EIO means that the host has set its interface down. POLLOUT reports that it is up again.
-    if (write(device_.get(), static_cast<const uint8_t*>(frame.iov_base) + kLengthPrefixSize,
-              frame.iov_len - kLengthPrefixSize) < 0) {
-      break;
-    }
-    ++frame_count;
-  }
+  const size_t frame_count = output_.WriteFrames(frames, [this](std::span<const iovec> pieces) {
+    if (writev(device_.get(), pieces.data(), static_cast<int>(pieces.size())) >= 0) return true;
+    // POLLOUT reports that the interface is up again.
+    is_interface_down_ = errno == EIO;
+    return false;
+  });
   is_output_blocked_ = frame_count < frames.size();
+  // The host's kernel has acknowledged or answered the frames within the writes.
+  should_read_device_ = true;
   return frame_count;
 }
 

@@ -2,44 +2,63 @@
 
 #include <fstream>
 
-#include "base/counter.h"
 #include "base/memory_map.h"
+#include "base/switch_counters.h"
+#include "core/config/switch_config.h"
+#include "daemon/io/frame_coalescer.h"
 #include "daemon/io/host_port_io.h"
 #include "daemon/io/tap_device.h"
+#include "daemon/io/tap_input_queue.h"
 
 namespace suvi {
 
-// A host port on a persistent TAP device. It is connected until the device is deleted.
+// A host port on a persistent TAP device. It is the host's NIC: it exchanges large TCP segments
+// with the kernel, and ordinary frames with the switch. It is connected until the device is
+// deleted. An interface that the host sets down and up again is a new connection.
 class TapHostPort final : public HostPortIo {
  public:
-  // Frames that the kernel drops from the device's queue are added to `kernel_drop_count`.
-  TapHostPort(const TapRecord& record, uint32_t mtu, Counter& kernel_drop_count);
+  TapHostPort(const TapRecord& record, const SwitchConfig& config, HostPortIndex port,
+              SwitchCounters& counters, FlowFilter can_accept_flow);
 
   void AddToPoll(PollSet& poll_set, bool can_read) override;
   void BeginBatch(TimePoint now) override;
   [[nodiscard]] bool is_tap() const override { return true; }
-  [[nodiscard]] uint64_t connection_id() const override { return device_.is_open() ? 1 : 0; }
-  [[nodiscard]] bool HasBufferedFrame() const override { return false; }
+  [[nodiscard]] uint64_t connection_id() const override {
+    return device_.is_open() ? connection_id_ : 0;
+  }
+  [[nodiscard]] bool HasBufferedFrame() const override { return input_.HasAcceptedFlow(); }
   std::optional<Bytes> ReadFrame() override;
+  [[nodiscard]] TimePoint input_time() const override { return input_time_; }
   size_t WriteFrames(std::span<const iovec> frames) override;
   void StopInput() override { is_stopping_ = true; }
   [[nodiscard]] bool IsInputFinished() const override {
-    return is_input_finished_ || !device_.is_open();
+    return input_.empty() && (is_device_drained_ || !device_.is_open());
   }
 
  private:
+  void ReadDevice();
   std::optional<uint64_t> ReadKernelDropTotal();
   void CountKernelDrops();
 
   std::string device_name_;
   FileDescriptor device_;
   PollEvents events_ = 0;
-  MemoryMap frame_memory_ = MemoryMap::CreateAnonymous(kMaxFrameSize);
+  uint64_t connection_id_ = 1;
+
+  MemoryMap read_memory_ = MemoryMap::CreateAnonymous(sizeof(VirtioHeader) + kMaxFrameSize);
+  TapInputQueue input_;
+  // The start of the batch, or the end of its reads from the device.
+  TimePoint input_time_;
+  // kNever if input_ has released its memory since the last read.
+  TimePoint memory_release_time_ = kNever;
   bool is_input_polled_ = false;
-  int remaining_read_count_ = 0;
-  bool is_output_blocked_ = false;
+  bool should_read_device_ = false;
   bool is_stopping_ = false;
-  bool is_input_finished_ = false;
+  bool is_device_drained_ = false;
+
+  FrameCoalescer output_;
+  bool is_output_blocked_ = false;
+  bool is_interface_down_ = false;
 
   // /proc/net/dev of the device's namespace.
   std::ifstream device_statistics_;

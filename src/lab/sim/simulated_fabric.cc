@@ -46,7 +46,6 @@ SimulatedFabric::SimulatedFabric(Topology topology, const MachineModel& model, u
   Random random(seed);
   for (SwitchConfig& config : MakeSwitchConfigs(topology_, FabricKey{})) {
     for (size_t port = 0; port < config.host_ports.size(); ++port) {
-      config.host_ports[port].is_tap = false;
       host_locations_.push_back({config.id, static_cast<HostPortIndex>(port)});
     }
     switches_.emplace_back(std::move(config), model_, random());

@@ -1,0 +1,153 @@
+#include "daemon/io/frame_coalescer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/wire/flow_hash.h"
+
+namespace suvi {
+namespace {
+
+uint16_t GetTcpFlags(Bytes frame, TcpLayout layout) {
+  return LoadInteger<uint16_t>(&frame[layout.tcp_offset + kTcpFlagsOffset]);
+}
+
+bool IsPlainData(Bytes frame, Ipv4Packet packet, TcpLayout layout) {
+  return frame.size() == kEthernetHeaderSize + packet.bytes().size() &&
+         frame.size() > layout.payload_offset &&
+         (GetTcpFlags(frame, layout) & 0x0fff & ~(kTcpPush | kTcpEcnEcho)) == kTcpAck;
+}
+
+// True if the headers of `next` are those of the frame that follows the full-size `previous` when a
+// large segment is cut.
+bool IsSuccessor(Bytes previous, Bytes next, TcpLayout layout) {
+  constexpr size_t kIp = kEthernetHeaderSize;
+  const size_t tcp = layout.tcp_offset;
+  const auto is_equal = [&](size_t begin, size_t end) {
+    return std::equal(previous.begin() + begin, previous.begin() + end, next.begin() + begin);
+  };
+  const auto has_increment = [&]<typename Integer>(size_t offset, Integer increment) {
+    return static_cast<Integer>(LoadInteger<Integer>(&previous[offset]) + increment) ==
+           LoadInteger<Integer>(&next[offset]);
+  };
+  // Left out: the IP packet's size and both checksums. Only the last frame can have PSH.
+  return next.size() > layout.payload_offset && is_equal(0, kIp + kIpv4SizeOffset) &&
+         has_increment(kIp + kIpv4IdOffset, uint16_t{1}) && is_equal(kIp + 6, kIp + 10) &&
+         is_equal(kIp + 12, tcp + kTcpSequenceOffset) &&
+         has_increment(tcp + kTcpSequenceOffset,
+                       static_cast<uint32_t>(previous.size() - layout.payload_offset)) &&
+         is_equal(tcp + 8, tcp + kTcpFlagsOffset) &&
+         GetTcpFlags(previous, layout) == (GetTcpFlags(next, layout) & ~kTcpPush) &&
+         is_equal(tcp + 14, tcp + kTcpChecksumOffset) && is_equal(tcp + 18, layout.payload_offset);
+}
+
+iovec MakePiece(const void* data, size_t size) { return {const_cast<void*>(data), size}; }
+
+}  // namespace
+
+Bytes FrameCoalescer::GetFrame(size_t index) const {
+  return Bytes(static_cast<const uint8_t*>(frames_[index].iov_base), frames_[index].iov_len)
+      .subspan(kLengthPrefixSize);
+}
+
+size_t FrameCoalescer::WriteFrames(std::span<const iovec> frames, const Writer& write) {
+  frames_ = frames;
+  groups_.clear();
+  next_indexes_.resize(frames.size());
+  open_groups_ = {};
+  for (size_t index = 0; index < frames.size(); ++index) {
+    if (std::count(early_frames_.begin(), early_frames_.end(), frames[index].iov_base) == 0) {
+      AddFrame(index);
+    }
+  }
+  size_t written_count = frames.size();
+  for (size_t index = 0; index < groups_.size(); ++index) {
+    if (WriteGroup(groups_[index], write)) continue;
+    RecordEarlyFrames(index);
+    written_count = groups_[index].first_index;
+    break;
+  }
+  for (size_t index = 0; index < written_count && !early_frames_.empty(); ++index) {
+    std::erase(early_frames_, frames[index].iov_base);
+  }
+  return written_count;
+}
+
+void FrameCoalescer::AddFrame(size_t index) {
+  const Bytes frame = GetFrame(index);
+  const std::optional<Ipv4Packet> packet = ParseIpv4Frame(frame);
+  Group group{.first_index = index, .last_index = index, .size = frame.size()};
+  if (packet && packet->is_fragment()) {
+    // A fragment can belong to any flow.
+    open_groups_ = {};
+  } else if (packet && packet->protocol() == IPPROTO_TCP) {
+    uint16_t& slot = open_groups_[HashFlow(GetFlowKey(*packet)) % open_groups_.size()];
+    const std::optional<TcpLayout> layout = TcpLayout::Parse(*packet);
+    const bool is_plain_data = layout && IsPlainData(frame, *packet, *layout);
+    if (is_plain_data && slot != 0 && CanAppend(groups_[slot - 1], frame)) {
+      Group& open_group = groups_[slot - 1];
+      next_indexes_[std::exchange(open_group.last_index, index)] = index;
+      ++open_group.frame_count;
+      open_group.size += frame.size() - layout->payload_offset;
+      return;
+    }
+    slot = is_plain_data ? groups_.size() + 1 : 0;
+    group.layout = layout.value_or(TcpLayout());
+  }
+  groups_.push_back(group);
+}
+
+bool FrameCoalescer::CanAppend(const Group& group, Bytes frame) const {
+  const Bytes first = GetFrame(group.first_index);
+  const Bytes last = GetFrame(group.last_index);
+  const TcpLayout layout = group.layout;
+  return group.frame_count < kMaxGroupFrameCount && last.size() == first.size() &&
+         frame.size() <= first.size() && IsSuccessor(last, frame, layout) &&
+         group.size + frame.size() - layout.payload_offset <= UINT16_MAX &&
+         (group.frame_count > 1 || layout.ComputeTcpChecksum(first) == 0) &&
+         layout.ComputeTcpChecksum(frame) == 0;
+}
+
+bool FrameCoalescer::WriteGroup(const Group& group, const Writer& write) const {
+  const Bytes first = GetFrame(group.first_index);
+  VirtioHeader header;
+  std::array<iovec, 2 + kMaxGroupFrameCount> pieces;
+  pieces[0] = MakePiece(&header, sizeof header);
+  if (group.frame_count == 1) {
+    pieces[1] = MakePiece(first.data(), first.size());
+    return write(std::span(pieces).first(2));
+  }
+
+  const TcpLayout layout = group.layout;
+  header = {.flags = VirtioHeader::kNeedsChecksum,
+            .gso_type = VirtioHeader::kGsoTcpV4,
+            .header_size = static_cast<uint16_t>(layout.payload_offset),
+            .gso_size = static_cast<uint16_t>(first.size() - layout.payload_offset),
+            .checksum_start = static_cast<uint16_t>(layout.tcp_offset),
+            .checksum_offset = kTcpChecksumOffset};
+  std::array<uint8_t, kMaxTcpFrameHeaderSize> headers;
+  std::copy_n(first.begin(), layout.payload_offset, headers.begin());
+  SetIpv4Size(&headers[kEthernetHeaderSize], group.size - kEthernetHeaderSize);
+  StoreInteger<uint16_t>(&headers[layout.tcp_offset + kTcpFlagsOffset],
+                         GetTcpFlags(GetFrame(group.last_index), layout));
+  StoreInteger<uint16_t>(&headers[layout.tcp_offset + kTcpChecksumOffset],
+                         ~ComputeChecksum({}, layout.SumPseudoHeader(headers.data(), group.size)));
+  pieces[1] = MakePiece(headers.data(), layout.payload_offset);
+  for (size_t count = 0, index = group.first_index; count < group.frame_count; ++count) {
+    const Bytes payload = GetFrame(index).subspan(layout.payload_offset);
+    pieces[2 + count] = MakePiece(payload.data(), payload.size());
+    index = next_indexes_[index];
+  }
+  return write(std::span(pieces).first(2 + group.frame_count));
+}
+
+void FrameCoalescer::RecordEarlyFrames(size_t failed_group_index) {
+  for (const Group& group : std::span(groups_).first(failed_group_index)) {
+    for (size_t count = 0, index = group.first_index; count < group.frame_count; ++count) {
+      early_frames_.push_back(frames_[index].iov_base);
+      index = next_indexes_[index];
+    }
+  }
+}
+
+}  // namespace suvi

@@ -1,0 +1,179 @@
+#include "daemon/io/tap_input_queue.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace suvi {
+namespace {
+
+// CoDel's interval, which should exceed the round trip of most flows.
+constexpr Duration kDropInterval = std::chrono::milliseconds(25);
+// Bounds the number of entries, whose own size is not charged.
+constexpr size_t kMinAllocationSize = 256;
+// A full queue drops this fraction of its capacity at once, to pay for the search over all flows.
+constexpr size_t kOverflowDivisor = 64;
+// Beyond this many flows, a new one has no priority. That bounds the number of empty flows.
+constexpr size_t kMaxPriorityFlowCount = 1024;
+
+}  // namespace
+
+TapInputQueue::TapInputQueue(const Limits& limits, FlowFilter can_accept_flow, Counter& drop_count)
+    : limits_(limits),
+      can_accept_flow_(std::move(can_accept_flow)),
+      drop_count_(drop_count),
+      memory_({.max_blocks_per_chunk = 64, .largest_required_pool_block = 1 << 17}) {}
+
+TapInputQueue::~TapInputQueue() {
+  while (!empty()) DropFromLargestFlow();
+}
+
+bool TapInputQueue::HasAcceptedFlow() const {
+  const auto is_accepted = [&](const Flow& flow) {
+    return !flow.entries.empty() && can_accept_flow_(flow.hash);
+  };
+  return !empty() && (std::any_of(new_flows_.begin(), new_flows_.end(), is_accepted) ||
+                      std::any_of(old_flows_.begin(), old_flows_.end(), is_accepted));
+}
+
+// A later fragment has no ports, so it may belong to any flow with its addresses and protocol. The
+// first fragment therefore joins those flows under the key without ports, for as long as that has a
+// backlog. Frames that are not IPv4 share the empty key.
+TapInputQueue::Flow& TapInputQueue::GetFlow(Bytes buffer) {
+  const auto remove_ports = [](FlowKey key) {
+    return FlowKey{.source = key.source, .destination = key.destination, .protocol = key.protocol};
+  };
+  const std::optional<Ipv4Packet> packet = ParseIpv4Frame(buffer);
+  const FlowKey key = packet ? GetFlowKey(*packet) : FlowKey();
+  const auto joined = flows_.find(remove_ports(key));
+  if (joined != flows_.end() && !joined->second->entries.empty()) return *joined->second;
+
+  Flow*& flow = flows_[key];
+  if (flow == nullptr) {
+    if (free_flows_.empty()) free_flows_.push_back({.entries = std::pmr::list<Entry>(&memory_)});
+    FlowList& list = flows_.size() <= kMaxPriorityFlowCount ? new_flows_ : old_flows_;
+    list.splice(list.end(), free_flows_, free_flows_.begin());
+    flow = &list.back();
+    flow->key = key;
+    flow->hash = HashFlow(key);
+    flow->deficit = static_cast<ptrdiff_t>(limits_.quantum);
+  }
+  if (key == remove_ports(key)) {
+    for (const auto& [other_key, other] : flows_) {
+      if (other == flow || remove_ports(other_key) != key) continue;
+      flow->entries.splice(flow->entries.end(), other->entries);
+      flow->byte_count += std::exchange(other->byte_count, 0);
+    }
+  }
+  return *flow;
+}
+
+void TapInputQueue::Push(const VirtioHeader& header, Bytes buffer, TimePoint now) {
+  const size_t size = std::max(buffer.size(), kMinAllocationSize);
+  while (!empty() && byte_count_ + size > limits_.capacity) DropFromLargestFlow();
+  Flow& flow = GetFlow(buffer);
+  const MutableBytes allocation(static_cast<uint8_t*>(memory_.allocate(size)), size);
+  std::copy(buffer.begin(), buffer.end(), allocation.begin());
+  flow.entries.push_back({allocation, {header, allocation.first(buffer.size())}, now});
+  flow.byte_count += size;
+  byte_count_ += size;
+}
+
+TapInputQueue::FlowList* TapInputQueue::SelectFlow() {
+  for (size_t rejected_count = 0; rejected_count < flows_.size();) {
+    FlowList& list = new_flows_.empty() ? old_flows_ : new_flows_;
+    Flow& flow = list.front();
+    if (flow.entries.empty()) {
+      if (&list == &old_flows_) {
+        flows_.erase(flow.key);
+        free_flows_.splice(free_flows_.begin(), list, list.begin());
+        rejected_count = 0;
+        continue;
+      }
+    } else if (!can_accept_flow_(flow.hash)) {
+      rejected_count += &list == &old_flows_ ? 1 : 0;
+    } else if (flow.deficit > 0) {
+      return &list;
+    } else {
+      flow.deficit += static_cast<ptrdiff_t>(limits_.quantum);
+      rejected_count = 0;
+    }
+    old_flows_.splice(old_flows_.end(), list, list.begin());
+  }
+  return nullptr;
+}
+
+std::optional<Bytes> TapInputQueue::Pop(TimePoint now) {
+  while (FlowList* list = SelectFlow()) {
+    Flow& flow = list->front();
+    const Duration delay = now - flow.entries.front().push_time;
+    const MutableBytes frame = TakeFrame(flow);
+    if (!SignalCongestion(flow, frame, delay, now)) {
+      flow.deficit -= static_cast<ptrdiff_t>(frame.size());
+      return frame;
+    }
+    drop_count_.Add();
+  }
+  return std::nullopt;
+}
+
+MutableBytes TapInputQueue::TakeFrame(Flow& flow) {
+  FreeTakenEntry();
+  Entry& entry = flow.entries.front();
+  const MutableBytes frame = entry.segmenter.TakeFrame();
+  if (!entry.segmenter.HasFrame()) {
+    taken_allocation_ = entry.allocation;
+    flow.byte_count -= entry.allocation.size();
+    byte_count_ -= entry.allocation.size();
+    flow.entries.pop_front();
+  }
+  return frame;
+}
+
+bool TapInputQueue::SignalCongestion(Flow& flow, MutableBytes frame, Duration delay,
+                                     TimePoint now) const {
+  // The wait of a flow's only frame is due to other flows.
+  if (delay <= limits_.target || flow.entries.empty()) {
+    flow.drop_time = kNever;
+    flow.drop_count = 0;
+    return delay > limits_.timeout;
+  }
+  const std::optional<Ipv4Packet> packet = ParseIpv4Frame(frame);
+  if (packet && packet->is_ecn_capable()) {
+    MarkCongestion(&frame[kEthernetHeaderSize]);
+  } else if (packet && packet->protocol() == IPPROTO_TCP) {
+    if (flow.drop_time == kNever) flow.drop_time = now + kDropInterval;
+    if (now >= flow.drop_time) {
+      flow.drop_time = now + FromSeconds(ToSeconds(kDropInterval) / std::sqrt(++flow.drop_count));
+      return true;
+    }
+  }
+  return delay > limits_.timeout;
+}
+
+void TapInputQueue::DropFromLargestFlow() {
+  Flow& flow = *std::max_element(flows_.begin(), flows_.end(), [](auto& first, auto& second) {
+                  return first.second->byte_count < second.second->byte_count;
+                })->second;
+  const size_t kept_size =
+      flow.byte_count - std::min(flow.byte_count, limits_.capacity / kOverflowDivisor + 1);
+  while (flow.byte_count > kept_size) {
+    TakeFrame(flow);
+    drop_count_.Add();
+  }
+}
+
+void TapInputQueue::FreeTakenEntry() {
+  if (taken_allocation_.empty()) return;
+  memory_.deallocate(taken_allocation_.data(), taken_allocation_.size());
+  taken_allocation_ = {};
+}
+
+void TapInputQueue::ReleaseMemory() {
+  flows_.clear();
+  for (FlowList* list : {&new_flows_, &old_flows_, &free_flows_}) list->clear();
+  taken_allocation_ = {};
+  memory_.release();
+}
+
+}  // namespace suvi

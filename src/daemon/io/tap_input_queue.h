@@ -1,0 +1,100 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <list>
+#include <memory_resource>
+
+#include "base/counter.h"
+#include "core/wire/flow_hash.h"
+#include "daemon/io/frame_segmenter.h"
+
+namespace suvi {
+
+// Whether the switch can take a packet of the flow with this hash now.
+using FlowFilter = std::function<bool(uint32_t flow_hash)>;
+
+// What a TAP host has sent and its link has yet to carry: the transmit queue of its NIC.
+//
+// The scheduler is that of FQ-CoDel (RFC 8290): deficit round-robin over flows, new flows first. It
+// serves one frame at a time, so a large segment delays another flow by one quantum at most. A flow
+// that the FlowFilter rejects waits, and the others pass it. Unlike in the RFC, flows have exact
+// keys, and only TCP loses a frame for delay alone. See journal/host-queues.md.
+class TapInputQueue {
+ public:
+  struct Limits {
+    // Bytes. When the queue is full, the flow with the largest backlog loses its oldest frames.
+    size_t capacity = 0;
+    size_t quantum = 0;
+    // An ECN-capable frame that has waited this long is marked, and CoDel (RFC 8289) drops TCP that
+    // is not ECN-capable.
+    Duration target{};
+    // Any frame that has waited this long is dropped.
+    Duration timeout{};
+  };
+
+  // Each dropped frame is added to `drop_count`, as is each that the destructor finds queued.
+  TapInputQueue(const Limits& limits, FlowFilter can_accept_flow, Counter& drop_count);
+  TapInputQueue(const TapInputQueue&) = delete;
+  TapInputQueue& operator=(const TapInputQueue&) = delete;
+  ~TapInputQueue();
+
+  [[nodiscard]] bool empty() const { return byte_count_ == 0; }
+  // False if Pop would return nothing.
+  [[nodiscard]] bool HasAcceptedFlow() const;
+
+  // Copies one read from the device.
+  void Push(const VirtioHeader& header, Bytes buffer, TimePoint now);
+  // Returns the next frame, valid until the next call of any function.
+  std::optional<Bytes> Pop(TimePoint now);
+  // Returns the memory of earlier backlogs to the allocator. The queue must be empty.
+  void ReleaseMemory();
+
+ private:
+  struct Entry {
+    // Its size is charged to the flow until the last frame is taken.
+    MutableBytes allocation;
+    FrameSegmenter segmenter;
+    TimePoint push_time;
+  };
+
+  struct Flow {
+    FlowKey key;
+    uint32_t hash = 0;
+    std::pmr::list<Entry> entries;
+    size_t byte_count = 0;
+    ptrdiff_t deficit = 0;
+    // While its frames wait longer than `target`: when CoDel drops one, and how many it has
+    // dropped.
+    TimePoint drop_time = kNever;
+    uint32_t drop_count = 0;
+  };
+  using FlowList = std::list<Flow>;
+
+  Flow& GetFlow(Bytes buffer);
+  // Returns the list whose front is the flow to serve, or null.
+  FlowList* SelectFlow();
+  MutableBytes TakeFrame(Flow& flow);
+  // Marks `frame`, which has waited for `delay`, or returns true if it must be dropped.
+  bool SignalCongestion(Flow& flow, MutableBytes frame, Duration delay, TimePoint now) const;
+  void DropFromLargestFlow();
+  void FreeTakenEntry();
+
+  Limits limits_;
+  FlowFilter can_accept_flow_;
+  Counter& drop_count_;
+  std::pmr::unsynchronized_pool_resource memory_;
+  // A flow stays listed, though empty, until it reaches the front of old_flows_, so that it cannot
+  // starve the others by becoming new again.
+  FlowList new_flows_;
+  FlowList old_flows_;
+  // Nodes for reuse.
+  FlowList free_flows_;
+  absl::flat_hash_map<FlowKey, Flow*> flows_;
+  size_t byte_count_ = 0;
+  // The allocation of a finished entry, which holds the frame that was taken last.
+  MutableBytes taken_allocation_;
+};
+
+}  // namespace suvi

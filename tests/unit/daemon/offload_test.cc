@@ -1,0 +1,140 @@
+#include <gmock/gmock.h>
+#include <rapidcheck/gtest.h>
+
+#include <map>
+
+#include "daemon/io/frame_coalescer.h"
+#include "daemon/io/frame_segmenter.h"
+#include "offload_test_support.h"
+
+namespace suvi {
+namespace {
+
+std::vector<Frame> CutFrames(const VirtioHeader& header, Frame buffer) {
+  std::vector<Frame> frames;
+  for (FrameSegmenter segmenter(header, buffer); segmenter.HasFrame();) {
+    const Bytes frame = segmenter.TakeFrame();
+    frames.emplace_back(frame.begin(), frame.end());
+  }
+  return frames;
+}
+
+// The frames that a host gets, if its kernel cuts each write again.
+struct Delivery {
+  std::vector<Frame> frames;
+  size_t write_count = 0;
+};
+
+// Every `failure_interval`-th write fails.
+Delivery DeliverFrames(std::vector<Frame> frames, size_t failure_interval = SIZE_MAX) {
+  std::vector<iovec> pending;
+  for (Frame& frame : frames) {
+    frame.insert(frame.begin(), kLengthPrefixSize, 0);
+    pending.push_back({frame.data(), frame.size()});
+  }
+  Delivery delivery;
+  const auto write = [&](std::span<const iovec> pieces) {
+    if (++delivery.write_count % failure_interval == 0) return false;
+    Frame buffer;
+    for (const iovec& piece : pieces.subspan(1)) {
+      const auto* data = static_cast<const uint8_t*>(piece.iov_base);
+      buffer.insert(buffer.end(), data, data + piece.iov_len);
+    }
+    const VirtioHeader header = *static_cast<const VirtioHeader*>(pieces[0].iov_base);
+    if (header.flags == VirtioHeader::kNeedsChecksum) {
+      EXPECT_EQ(LoadInteger<uint16_t>(&buffer[header.checksum_start + header.checksum_offset]),
+                SumWords(buffer, 26, kTestTcpOffset, IPPROTO_TCP + buffer.size() - kTestTcpOffset));
+    }
+    for (Frame& frame : CutFrames(header, buffer)) delivery.frames.push_back(std::move(frame));
+    return true;
+  };
+  FrameCoalescer coalescer;
+  for (std::span rest(pending); !rest.empty();) {
+    rest = rest.subspan(coalescer.WriteFrames(rest, write));
+  }
+  return delivery;
+}
+
+RC_GTEST_PROP(FrameSegmenterTest, CutsAsANicDoes, (uint16_t id, uint32_t sequence)) {
+  const auto gso_size = *rc::gen::inRange<size_t>(1, 3000);
+  const auto payload_size = *rc::gen::inRange<size_t>(1, std::min<size_t>(40 * gso_size, 65000));
+  const uint16_t flags = kTcpAck | kTcpPush | kTcpFin;
+  sequence = -(sequence % 100'000);
+  std::vector<Frame> expected;
+  for (size_t offset = 0; offset < payload_size; offset += gso_size) {
+    expected.push_back(BuildFrame({.sequence = static_cast<uint32_t>(sequence + offset),
+                                   .id = static_cast<uint16_t>(id + expected.size()),
+                                   .payload_size = std::min(gso_size, payload_size - offset),
+                                   .flags = offset + gso_size < payload_size ? kTcpAck : flags}));
+  }
+  const Frame buffer =
+      BuildFrame({.sequence = sequence, .id = id, .payload_size = payload_size, .flags = flags});
+  RC_ASSERT(CutFrames(MakeGsoHeader(gso_size), buffer) == expected);
+}
+
+TEST(FrameSegmenterTest, CompletesAPartialChecksum) {
+  const Frame expected = BuildFrame({.payload_size = 33});
+  Frame buffer = expected;
+  StoreInteger<uint16_t>(
+      &buffer[kTestTcpOffset + kTcpChecksumOffset],
+      SumWords(buffer, 26, kTestTcpOffset, IPPROTO_TCP + buffer.size() - kTestTcpOffset));
+  VirtioHeader header = MakeGsoHeader(0);
+  header.gso_type = VirtioHeader::kGsoNone;
+  EXPECT_THAT(CutFrames(header, buffer), testing::ElementsAre(expected));
+}
+
+TEST(FrameSegmenterTest, PassesOnABufferThatItsHeaderDoesNotFit) {
+  Frame buffer = BuildFrame({});
+  buffer.resize(kTestTcpOffset + 10);
+  EXPECT_THAT(CutFrames(MakeGsoHeader(5), buffer), testing::ElementsAre(buffer));
+}
+
+TEST(FrameCoalescerTest, JoinsInterleavedFlowsUpToTheLargestPacket) {
+  std::vector<Frame> frames;
+  for (uint16_t index = 0; index < 130; ++index) {
+    for (const uint16_t port : {1, 2}) {
+      frames.push_back(BuildFrame({.port = port, .sequence = 1000U * index, .id = index}));
+    }
+  }
+  EXPECT_EQ(DeliverFrames(frames).write_count, 4);
+}
+
+TEST(FrameCoalescerTest, NothingPassesAFragment) {
+  const std::vector<Frame> frames = {BuildFrame({}), BuildFrame({.port = 9, .fragment_field = 100}),
+                                     BuildFrame({.sequence = 1000, .id = 1})};
+  EXPECT_EQ(DeliverFrames(frames).frames, frames);
+}
+
+RC_GTEST_PROP(FrameCoalescerTest, KeepsEachFlowsFramesAndOrder, ()) {
+  const auto draw = [](int end) { return *rc::gen::resize(100, rc::gen::inRange(0, end)); };
+  std::array<TestSegment, 3> segments = {{{.port = 0}, {.port = 1}, {.port = 2}}};
+  std::vector<Frame> frames;
+  for (int count = draw(100); count > 0; --count) {
+    TestSegment& segment = segments[draw(3)];
+    segment.payload_size = draw(8) == 0 ? draw(200) : 100;
+    segment.flags = kTcpAck ^ (draw(8) == 0 ? 1 << draw(12) : 0);
+    segment.type_of_service = draw(16) == 0 ? 3 : 2;
+    Frame frame = BuildFrame(segment);
+    // Damage, which the host must still be able to detect, or a change of the Ethernet header.
+    if (const int offset = draw(1500); offset < std::ssize(frame) && offset != kTestTcpOffset + 1) {
+      frame[offset] ^= 1 << draw(8);
+    }
+    segment.sequence += segment.payload_size + (draw(16) == 0 ? 1 : 0);
+    segment.id += draw(16) == 0 ? 0 : 1;
+    frames.push_back(frame);
+  }
+  // A damaged frame may have left its flow.
+  const auto group_by_flow = [](const std::vector<Frame>& list) {
+    std::map<Frame, std::vector<Frame>> flows;
+    for (const Frame& frame : list) {
+      Frame key(&frame[26], &frame[kTestTcpOffset + 4]);
+      key.push_back(ParseIpv4Frame(frame).has_value() ? 1 : 0);
+      flows[key].push_back(frame);
+    }
+    return flows;
+  };
+  RC_ASSERT(group_by_flow(DeliverFrames(frames, 2 + draw(20)).frames) == group_by_flow(frames));
+}
+
+}  // namespace
+}  // namespace suvi

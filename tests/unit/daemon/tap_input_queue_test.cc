@@ -1,0 +1,118 @@
+#include "daemon/io/tap_input_queue.h"
+
+#include <gmock/gmock.h>
+
+#include "offload_test_support.h"
+
+namespace suvi {
+namespace {
+
+using std::chrono_literals::operator""ms;
+using testing::ElementsAre;
+
+class TapInputQueueTest : public testing::Test {
+ protected:
+  static constexpr TapInputQueue::Limits kLimits{
+      .capacity = 200'000, .quantum = 1066, .target = 5ms, .timeout = 1000ms};
+
+  void Push(const TestSegment& segment, const VirtioHeader& header = {}) {
+    queue_.Push(header, BuildFrame(segment), now_);
+  }
+
+  // Returns the IP identifications of up to `count` frames.
+  std::vector<uint16_t> PopIds(size_t count = SIZE_MAX) {
+    std::vector<uint16_t> ids;
+    while (ids.size() < count) {
+      const std::optional<Bytes> frame = queue_.Pop(now_);
+      if (!frame) break;
+      ids.push_back(LoadInteger<uint16_t>(&(*frame)[kEthernetHeaderSize + kIpv4IdOffset]));
+      if ((ParseIpv4Frame(*frame).value().bytes()[1] & 3) == 3) ++marked_count_;
+    }
+    return ids;
+  }
+
+  // Queues 100 frames at once, and takes one each millisecond.
+  void ServeSlowly(const TestSegment& segment) {
+    for (int index = 0; index < 100; ++index) Push(segment);
+    while (!PopIds(1).empty()) now_ += 1ms;
+  }
+
+  TimePoint now_;
+  std::optional<uint32_t> rejected_hash_;
+  size_t marked_count_ = 0;
+  Counter drop_count_;
+  TapInputQueue queue_{kLimits, [this](uint32_t hash) { return hash != rejected_hash_; },
+                       drop_count_};
+};
+
+TEST_F(TapInputQueueTest, SmallFlowPassesTheRestOfALargeSegment) {
+  Push({.payload_size = 60'000}, MakeGsoHeader(1000));
+  EXPECT_THAT(PopIds(2), ElementsAre(0, 1));
+  Push({.port = 2, .id = 500, .payload_size = 1});
+  EXPECT_THAT(PopIds(2), ElementsAre(500, 2));
+  EXPECT_EQ(PopIds().size(), 57);
+  EXPECT_TRUE(queue_.empty());
+}
+
+TEST_F(TapInputQueueTest, RejectedFlowWaitsWithoutLossWhileOthersPass) {
+  rejected_hash_ = HashFlow(GetFlowKey(ParseIpv4Frame(BuildFrame({})).value()));
+  for (const uint16_t id : {1, 2}) Push({.id = id});
+  for (const uint16_t id : {3, 4, 5}) Push({.port = 2, .id = id});
+  EXPECT_THAT(PopIds(), ElementsAre(3, 4, 5));
+  EXPECT_FALSE(queue_.HasAcceptedFlow());
+  rejected_hash_.reset();
+  EXPECT_TRUE(queue_.HasAcceptedFlow());
+  EXPECT_THAT(PopIds(), ElementsAre(1, 2));
+}
+
+TEST_F(TapInputQueueTest, FragmentsKeepTheirOrderWithinTheirFlow) {
+  for (const uint16_t id : {1, 2, 3}) Push({.id = id, .protocol = IPPROTO_UDP});
+  Push({.id = 4, .protocol = IPPROTO_UDP, .fragment_field = 0x2000});
+  Push({.port = 77, .id = 5, .protocol = IPPROTO_UDP, .fragment_field = 130});
+  Push({.id = 6, .protocol = IPPROTO_UDP});
+  EXPECT_THAT(PopIds(), ElementsAre(1, 2, 3, 4, 5, 6));
+}
+
+TEST_F(TapInputQueueTest, OverflowIsCountedAndHitsOnlyTheLargestFlow) {
+  Push({.port = 2, .id = 500});
+  for (int index = 0; index < 10; ++index) Push({.payload_size = 60'000}, MakeGsoHeader(1000));
+  const std::vector<uint16_t> ids = PopIds();
+  EXPECT_EQ(ids.at(0), 500);
+  EXPECT_LE(ids.size() * 1000, kLimits.capacity);
+  EXPECT_EQ(ids.size() + drop_count_.Get(), 601);
+}
+
+TEST_F(TapInputQueueTest, ServesMoreFlowsThanHavePriority) {
+  for (uint16_t round = 0; round < 20; ++round) {
+    for (uint16_t port = 0; port < 700; ++port) {
+      Push({.port = static_cast<uint16_t>(700 * round + port), .payload_size = 1});
+    }
+    EXPECT_EQ(PopIds(700).size(), 700);
+  }
+  queue_.ReleaseMemory();
+  Push({.id = 1});
+  EXPECT_THAT(PopIds(), ElementsAre(1));
+}
+
+TEST_F(TapInputQueueTest, DelayMarksEcnCapableFramesAndDropsOnlyOtherTcp) {
+  ServeSlowly({.protocol = IPPROTO_UDP});
+  ServeSlowly({.type_of_service = 2});
+  // Frames 6 to 98 wait longer than the target, with a backlog behind them.
+  EXPECT_EQ(marked_count_, 93);
+  EXPECT_EQ(drop_count_.Get(), 0);
+  // CoDel drops at 31, 56, 74 and 89 ms, and the queue is empty at 96 ms.
+  ServeSlowly({});
+  EXPECT_EQ(drop_count_.Get(), 4);
+}
+
+TEST_F(TapInputQueueTest, CountsFramesThatReachTheTimeoutOrTheEndOfThePort) {
+  Push({.protocol = IPPROTO_UDP});
+  now_ += kLimits.timeout + 1ms;
+  EXPECT_THAT(PopIds(), testing::IsEmpty());
+  TapInputQueue(kLimits, {}, drop_count_)
+      .Push(MakeGsoHeader(1000), BuildFrame({.payload_size = 3000}), now_);
+  EXPECT_EQ(drop_count_.Get(), 4);
+}
+
+}  // namespace
+}  // namespace suvi
