@@ -28,7 +28,8 @@ void ParseRecord(Bytes bytes) {
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  RecordReader reader;
+  Counter discarded_piece_count;
+  RecordReader reader(discarded_piece_count);
   // Each datagram follows a length of one byte, and has its own allocation for ASan to guard.
   for (Bytes rest(data, size); !rest.empty();) {
     const Bytes piece = rest.subspan(1, std::min<size_t>(rest[0], rest.size() - 1));

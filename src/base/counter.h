@@ -6,6 +6,7 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string_view>
 
 namespace suvi {
@@ -70,15 +71,21 @@ class SharedRing {
 
   [[nodiscard]] uint64_t count() const { return count_.Get(); }
 
+  // Returns the entry `index`, unless it has been overwritten.
+  [[nodiscard]] std::optional<Entry> Find(uint64_t index) const {
+    if (index >= count()) return std::nullopt;
+    const Entry entry = entries_[index % kCapacity];
+    std::atomic_thread_fence(std::memory_order_acquire);
+    return count() - index < kCapacity ? std::optional(entry) : std::nullopt;
+  }
+
   // Calls `visit` for each intact entry from index `cursor` on, and returns the next cursor.
   template <typename Visitor>
   uint64_t ReadFrom(uint64_t cursor, Visitor visit) const {
     const uint64_t end = count();
     if (end - cursor > kCapacity) cursor = end - kCapacity;
     for (; cursor < end; ++cursor) {
-      const Entry entry = entries_[cursor % kCapacity];
-      std::atomic_thread_fence(std::memory_order_acquire);
-      if (count() - cursor < kCapacity) visit(entry);
+      if (const std::optional<Entry> entry = Find(cursor)) visit(*entry);
     }
     return end;
   }

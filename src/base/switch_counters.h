@@ -52,18 +52,25 @@ inline constexpr auto kEnumNames<DiscardReason> = std::to_array<std::string_view
     {"no_next_hop", "queue_full", "stall", "egress_full", "host_disconnected", "duplicate",
      "wrong_incarnation", "abandoned", "gateway_frame"});
 
-// Why a datagram, or the rest of one, was ignored.
+// Why a datagram, or a part of one, was discarded.
 enum class IgnoreReason : uint8_t {
   kMalformed,
   kVersion,
   kSource,
-  kAuthentication,
+  kAuthentication,  // Damaged or forged on a sealed link, or a hello under another key.
   kSession,
-  kWireOverflow,  // The emulated wire held too many bytes in flight.
+  kWireOverflow,      // The emulated wire held too many bytes in flight.
+  kChecksum,          // Damaged: a hello, or a datagram between machines without a key.
+  kReplay,            // Received before, or older than the replay window.
+  kMismatch,          // A hello with other terms.
+  kIncompleteRecord,  // A piece of a split record whose other pieces were lost.
+  kSendRefused,       // By this machine's kernel.
+  kSocketOverflow,    // Dropped by the kernel at this switch's socket; a GRO batch counts once.
 };
 template <>
 inline constexpr auto kEnumNames<IgnoreReason> = std::to_array<std::string_view>(
-    {"malformed", "wire_version", "source", "authentication", "session", "wire_overflow"});
+    {"malformed", "wire_version", "source", "authentication", "session", "wire_overflow",
+     "checksum", "replay", "mismatch", "incomplete_record", "send_refused", "socket_overflow"});
 
 // Why a packet's next hop came from stable hashing rather than from the policy.
 enum class FallbackReason : uint8_t { kTableFull, kRestart };
@@ -83,17 +90,30 @@ enum class EventKind : uint8_t {
   kHostDisconnected,  // subject: HostPortIndex
   kHoldTimeout,       // subject: the destination's HostIndex
   kOverload,          // Traffic was throttled for `duration`, for lack of CPU time.
+  kLinkMismatch,      // subject: the index in SwitchCounters::mismatches
+  kLinkMtu,           // subject: PortIndex + (LinkCounters::underlay_mtu << 8)
 };
 template <>
 inline constexpr auto kEnumNames<EventKind> = std::to_array<std::string_view>(
     {"started", "link_up", "link_down", "link_degraded", "link_recovered", "stall",
-     "fallback_ended", "host_connected", "host_disconnected", "hold_timeout", "overload"});
+     "fallback_ended", "host_connected", "host_disconnected", "hold_timeout", "overload",
+     "link_mismatch", "link_mtu"});
 
 struct Event {
   TimePoint time;
   Duration duration;
   uint32_t subject;
   EventKind kind;
+};
+
+// A term on which the two ends of a link disagree. The strings end with a zero byte.
+struct LinkMismatch {
+  bool operator==(const LinkMismatch&) const = default;
+
+  PortIndex port;
+  std::array<char, 23> setting;
+  std::array<char, 68> local_value;
+  std::array<char, 68> neighbor_value;
 };
 
 // Counts durations in buckets whose upper bounds start at 1 us and grow by a factor of sqrt(2).
@@ -119,6 +139,10 @@ struct LinkCounters {
   Counter queue_full_packets;
   Counter lost_datagrams;  // Sent on this link and reported missing by the neighbor.
   Counter down_count;
+  // Gauge: the largest IP packet that the link uses on the underlay; 0 if none of 576 bytes passes.
+  Counter underlay_mtu;
+  // Gauge: 1 + the index in SwitchCounters::mismatches of what the ends disagree on, or 0.
+  Counter mismatch_number;
   Counter suspicion_count;      // Times that an echo was overdue.
   Counter session_reset_count;  // Sessions that ended.
 };
@@ -176,6 +200,7 @@ struct SwitchCounters {
   std::array<LinkCounters, kMaxLinksPerSwitch> links;
   std::array<HostPortCounters, kMaxHostsPerRack> host_ports;
   SharedRing<Event, 1024> events;
+  SharedRing<LinkMismatch, kMaxLinksPerSwitch + 1> mismatches;
 };
 
 }  // namespace suvi

@@ -104,7 +104,7 @@ class CaptureCommand : public FabricCommand {
       writer.Flush();
     }
     fmt::print(stderr, "{} packets captured, {} {} missed\n", packet_count, client.missed_count(),
-               point.is_host_port ? "frames" : "datagrams");
+               point.is_host_port ? "frames" : "records");
     if (!is_open) throw OperationError("the switch ended the capture");
   }
 

@@ -12,7 +12,8 @@ namespace {
 
 using Timeline = std::multimap<TimePoint, OrderedJson>;
 
-OrderedJson DescribeEvent(const Topology& topology, SwitchId id, const Event& event) {
+OrderedJson DescribeEvent(const Fabric& fabric, SwitchId id, const Event& event) {
+  const Topology& topology = fabric.topology();
   OrderedJson details = OrderedJson::object();
   switch (event.kind) {
     case EventKind::kLinkUp:
@@ -20,6 +21,19 @@ OrderedJson DescribeEvent(const Topology& topology, SwitchId id, const Event& ev
     case EventKind::kLinkDegraded:
     case EventKind::kLinkRecovered:
       details["neighbor"] = topology.switches[GetNeighbor(topology, id, event.subject)].name;
+      break;
+    case EventKind::kLinkMismatch:
+      if (const auto mismatch =
+              fabric.GetSharedState(id).counters().mismatches.Find(event.subject)) {
+        details = {{"neighbor", topology.switches[GetNeighbor(topology, id, mismatch->port)].name},
+                   {"setting", mismatch->setting.data()},
+                   {"local_value", mismatch->local_value.data()},
+                   {"neighbor_value", mismatch->neighbor_value.data()}};
+      }
+      break;
+    case EventKind::kLinkMtu:
+      details["neighbor"] = topology.switches[GetNeighbor(topology, id, event.subject & 0xff)].name;
+      details["underlay_mtu"] = event.subject >> 8;
       break;
     case EventKind::kHostConnected:
     case EventKind::kHostDisconnected:
@@ -62,7 +76,7 @@ Timeline ReadTimeline(const Fabric& fabric, std::optional<SwitchId> selected_id)
   for (const SwitchId id : fabric.local_switches()) {
     if (selected_id && id != *selected_id) continue;
     fabric.GetSharedState(id).counters().events.ReadFrom(0, [&](const Event& event) {
-      timeline.emplace(event.time, DescribeEvent(fabric.topology(), id, event));
+      timeline.emplace(event.time, DescribeEvent(fabric, id, event));
     });
   }
   for (const LoggedAction& action : fabric.ReadActionLog()) {

@@ -1,5 +1,6 @@
 #include "cli/fabric_command.h"
 #include "cli/json_table.h"
+#include "core/link/link_terms.h"
 
 namespace suvi {
 namespace {
@@ -10,12 +11,20 @@ OrderedJson DescribeSwitch(const Fabric& fabric, SwitchId id) {
   const SwitchCounters counters = fabric.ReadCounters(id);
   size_t up_link_count = 0;
   for (const LinkCounters& link : counters.links) up_link_count += link.is_up.Get();
+  OrderedJson link_problems = OrderedJson::array();
+  for (size_t port = 0; port < node.links.size(); ++port) {
+    const Topology& topology = fabric.topology();
+    const std::string& neighbor = topology.switches[GetNeighbor(topology, id, port)].name;
+    const std::string problem = DescribeLinkRefusal(counters, port, neighbor);
+    if (!problem.empty()) link_problems.push_back({{"neighbor", neighbor}, {"problem", problem}});
+  }
   return {{"name", node.name},
           {"pid", process.pid != 0 ? OrderedJson(process.pid) : OrderedJson()},
           {"state", GetName(process.state)},
           {"address", FormatEndpoint(node.endpoint)},
           {"link_count", node.links.size()},
           {"up_link_count", up_link_count},
+          {"link_problems", link_problems},
           {"reachable_rack_count", counters.reachable_rack_count.Get()},
           {"is_isolated",
            process.state == SwitchState::kRunning && !node.links.empty() && up_link_count == 0},
@@ -72,6 +81,11 @@ void PrintStatus(OrderedJson status) {
   fmt::print("\npolicy {}, probe_period {}, batch_interval {}\n",
              status["policy"].get<std::string>(), FormatField("_s", status["probe_period_s"]),
              FormatField("_s", status["batch_interval_s"]));
+  for (const OrderedJson& row : status["switches"]) {
+    for (const OrderedJson& link : row["link_problems"]) {
+      fmt::print("{}: {}\n", row["name"].get<std::string>(), link["problem"].get<std::string>());
+    }
+  }
 }
 
 class StatusCommand : public FabricCommand {

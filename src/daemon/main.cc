@@ -22,7 +22,8 @@ void RunSwitch(const std::filesystem::path& run_directory, const std::string& sw
   std::filesystem::current_path(run_directory);
   prctl(PR_SET_TIMERSLACK, kTimerSlack.count());
   if (sodium_init() < 0) throw OperationError("sodium_init failed");
-  const SwitchConfig config = ParseSwitchConfigJson(ReadTextFile(GetConfigFileName(switch_name)));
+  SwitchConfig config = ParseSwitchConfigJson(ReadTextFile(GetConfigFileName(switch_name)));
+  randombytes_buf(config.entropy.data(), config.entropy.size());
   const MemoryMap state_map = MemoryMap::OpenFile(GetStateFileName(switch_name));
   SwitchDriver(config, SharedState(state_map.bytes())).Run();
 }

@@ -116,7 +116,6 @@ TimePoint SwitchDriver::RunBatch(TimePoint now) {
     if (datagram.size() >= kBulkDatagramSize) {
       bulk_input_end_ = now + kBulkPollIntervals * config_.batch_interval();
     }
-    CaptureBytes({.is_host_port = false, .port = port}, false, datagram);
     core_.HandleDatagram(port, datagram, arrival_time);
   });
   core_.DeliverFrames();
@@ -181,10 +180,10 @@ bool SwitchDriver::IsDrained() const {
 
 void SwitchDriver::SendDatagrams(PortIndex port, const DatagramBatch& batch) {
   links_.SendDatagrams(port, batch);
-  if (!control_.is_capturing()) return;
-  ForEachDatagram(batch, [&](const DatagramBatch& datagram) {
-    control_.CaptureRecord({.is_host_port = false, .port = port}, true, datagram.pieces);
-  });
+}
+
+void SwitchDriver::CaptureRecord(PortIndex port, bool is_outgoing, Bytes record) {
+  CaptureBytes({.is_host_port = false, .port = port}, is_outgoing, record);
 }
 
 size_t SwitchDriver::WriteFrames(HostPortIndex port, std::span<const iovec> frames) {

@@ -49,6 +49,8 @@ class SwitchDriver final : private SwitchOutput {
   void ReloadHostPort(HostPortIndex port);
 
   void SendDatagrams(PortIndex port, const DatagramBatch& batch) override;
+  [[nodiscard]] bool IsCapturing() const override { return control_.is_capturing(); }
+  void CaptureRecord(PortIndex port, bool is_outgoing, Bytes record) override;
   size_t WriteFrames(HostPortIndex port, std::span<const iovec> frames) override;
   void CaptureBytes(CapturePoint point, bool is_outgoing, Bytes bytes);
 

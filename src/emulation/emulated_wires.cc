@@ -85,7 +85,7 @@ void EmulatedWires::SendDatagrams(PortIndex port, const DatagramBatch& batch) {
   timing_.RecordLinkOutput(port, batch.size);
   WireCounters& counters = state_.GetWireCounters(port);
   counters.tx_bytes.Add(batch.size);
-  counters.tx_datagrams.Add((batch.size + batch.datagram_size - 1) / batch.datagram_size);
+  counters.tx_datagrams.Add(batch.GetDatagramCount());
 
   const WireControl& control = state_.GetWireControl(port);
   if (control.is_outgoing_cut.Get()) return;

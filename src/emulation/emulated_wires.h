@@ -30,6 +30,10 @@ class EmulatedWires : public PhysicalLayer {
     timing_.ScheduleRecord(port, packet);
   }
   void SendDatagrams(PortIndex port, const DatagramBatch& batch) override;
+  [[nodiscard]] bool IsCapturing() const override { return output_.IsCapturing(); }
+  void CaptureRecord(PortIndex port, bool is_outgoing, Bytes record) override {
+    output_.CaptureRecord(port, is_outgoing, record);
+  }
   bool DeferRecord(RoutedRecord record, TimePoint ready_time) override;
   TimePoint ScheduleFrame(HostPortIndex port, size_t frame_size, TimePoint ready_time) override {
     return timing_.ScheduleHostOutput(port, frame_size, ready_time);

@@ -13,6 +13,7 @@ NAMESPACE_ADDRESSES = ["192.0.2.1", "192.0.2.2"]
 
 def write_key(machine, key):
     (machine.directory / "suvi.key").write_text(key)
+    (machine.directory / "suvi.key").chmod(0o600)
 
 
 @pytest.fixture

@@ -24,6 +24,7 @@ struct PortConfig {
   Endpoint neighbor_endpoint;
   Rate rate;
   Duration delay{};
+  std::string neighbor_name;
 };
 
 struct HostPortConfig {
@@ -32,12 +33,17 @@ struct HostPortConfig {
   bool is_tap = false;
 };
 
+// All zero without a key file.
 using FabricKey = std::array<uint8_t, 32>;
 
 struct SwitchConfig {
   [[nodiscard]] bool is_tor() const { return id < addresses.rack_count(); }
   [[nodiscard]] Duration probe_period() const { return settings.probe_period.value(); }
   [[nodiscard]] Duration batch_interval() const { return settings.batch_interval.value(); }
+  // Whether the link on `port` leads to another machine address.
+  [[nodiscard]] bool IsRemote(PortIndex port) const {
+    return ports[port].neighbor_endpoint.address != endpoint.address;
+  }
 
   SwitchId id = 0;
   std::string name;
@@ -50,9 +56,11 @@ struct SwitchConfig {
   // Expected round trip between the two most distant racks: twice the sum, over the links between
   // them, of delay + batch_interval / 2 + the transfer time of one host_mtu packet.
   Duration round_trip{};
-  // Authenticates link sessions. A hash of the fabric's switches and links and of the key file, if
-  // there is one.
+  // A hash of the key file, from which all session keys are derived.
   FabricKey key{};
+  // Keys the nonces of sessions. A real driver fills it from the kernel for each start, and never
+  // stores it. The simulator leaves it zero, so that a seed replays a run.
+  std::array<uint8_t, 32> entropy{};
 };
 
 }  // namespace suvi

@@ -1,1 +1,1 @@
-suvi_add_module(link suvi_runtime PkgConfig::sodium)
+suvi_add_module(link suvi_runtime PkgConfig::gcrypt PkgConfig::sodium)

@@ -5,21 +5,24 @@
 namespace suvi {
 
 DatagramWriter::DatagramWriter(SwitchContext& context, PhysicalLayer& physical_layer)
-    : context_(context),
-      physical_layer_(physical_layer),
-      datagram_size_(std::min(context.config.settings.underlay_mtu.value() - kUnderlayHeaderSize,
-                              DatagramBatch::kMaxSize)),
-      max_header_count_(
-          std::min(DatagramBatch::kMaxSize / datagram_size_, DatagramBatch::kMaxDatagramCount)) {}
+    : context_(context), physical_layer_(physical_layer) {}
 
-void DatagramWriter::Begin(PortIndex port, RecordsHeader next_header) {
+void DatagramWriter::Begin(PortIndex port, uint64_t next_sequence, size_t datagram_size,
+                           DatagramProtector& protector) {
   port_ = port;
-  next_header_ = next_header;
+  protector_ = &protector;
+  datagram_size_ = datagram_size;
+  max_header_count_ =
+      std::min(DatagramBatch::kMaxSize / datagram_size, DatagramBatch::kMaxDatagramCount);
+  is_capturing_ = physical_layer_.IsCapturing();
+  next_sequence_ = next_sequence;
+  largest_datagram_size_ = 0;
   byte_count_ = 0;
   datagram_count_ = 0;
 }
 
 void DatagramWriter::AddRecord(Bytes record) {
+  if (is_capturing_) physical_layer_.CaptureRecord(port_, true, record);
   // A split costs the receiver a copy, so the last datagram of a batch ends early instead.
   if (header_count_ == max_header_count_ && record.size() > datagram_room_) SendBatch();
   for (Bytes rest = record; !rest.empty();) {
@@ -44,12 +47,11 @@ void DatagramWriter::Finish() {
 void DatagramWriter::StartDatagram(size_t continuation_size) {
   if (header_count_ == max_header_count_) SendBatch();
   auto& header = headers_[header_count_++];
-  next_header_.continuation_size = continuation_size;
-  WriteRecordsHeader(context_.config.ports[port_].neighbor_port, next_header_, header.data());
-  ++next_header_.sequence;
+  protector_->WriteHeader(DatagramKind::kRecords, next_sequence_++, continuation_size,
+                          header.data());
   ++datagram_count_;
   datagram_room_ = datagram_size_;
-  AddPiece(header);
+  AddPiece(Bytes(header).first(protector_->header_size()));
 }
 
 void DatagramWriter::AddPiece(Bytes piece) {
@@ -60,13 +62,31 @@ void DatagramWriter::AddPiece(Bytes piece) {
 }
 
 void DatagramWriter::SendBatch() {
+  const DatagramBatch batch{std::span(pieces_).first(piece_count_), batch_size_, datagram_size_};
   physical_layer_.SendDatagrams(
-      port_, {std::span(pieces_).first(piece_count_), batch_size_, datagram_size_});
+      port_, protector_->protection() == Protection::kToken ? batch : ProtectBatch(batch));
+  largest_datagram_size_ = std::max(largest_datagram_size_, std::min(batch_size_, datagram_size_));
   gathered_packets_.Drain([&](Packet* packet) { context_.pool.Release(packet); });
   batch_size_ = 0;
   datagram_room_ = 0;
   header_count_ = 0;
   piece_count_ = 0;
+}
+
+DatagramBatch DatagramWriter::ProtectBatch(const DatagramBatch& batch) {
+  if (protected_bytes_.size() < batch.size) protected_bytes_.resize(batch.size);
+  protected_pieces_.clear();
+  uint8_t* end = protected_bytes_.data();
+  uint64_t sequence = next_sequence_ - header_count_;
+  ForEachDatagram(batch, [&](const DatagramBatch& datagram) {
+    const MutableBytes copy(end, datagram.size);
+    for (const iovec& piece : datagram.pieces) {
+      end = std::copy_n(static_cast<const uint8_t*>(piece.iov_base), piece.iov_len, end);
+    }
+    protector_->Protect(sequence++, copy);
+    protected_pieces_.push_back({copy.data(), copy.size()});
+  });
+  return {protected_pieces_, batch.size, batch.datagram_size};
 }
 
 }  // namespace suvi

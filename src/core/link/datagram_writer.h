@@ -1,42 +1,51 @@
 #pragma once
 
+#include "core/link/datagram_protector.h"
 #include "core/link/physical_layer.h"
 #include "core/runtime/switch_context.h"
 
 namespace suvi {
 
-// Packs records into datagrams that fit the underlay, without copying them, and splits a record
-// that crosses a datagram's end. One writer serves all links of a switch, one at a time.
+// Packs records into datagrams that fit the underlay, and splits a record that crosses a datagram's
+// end. Only datagrams to another machine are copied. One writer serves all links of a switch, one
+// at a time.
 class DatagramWriter {
  public:
   DatagramWriter(SwitchContext& context, PhysicalLayer& physical_layer);
 
-  // `next_header` has the link's token and next sequence.
-  void Begin(PortIndex port, RecordsHeader next_header);
+  // `datagram_size` is the largest that the link carries, with its header.
+  void Begin(PortIndex port, uint64_t next_sequence, size_t datagram_size,
+             DatagramProtector& protector);
   // `record` must stay valid until Finish.
   void AddRecord(Bytes record);
   // Sends the packet's output, and then releases the packet.
   void AddPacket(Packet* packet);
   void Finish();
 
-  // Both since Begin.
+  // All since Begin.
   [[nodiscard]] size_t byte_count() const { return byte_count_; }
   [[nodiscard]] size_t datagram_count() const { return datagram_count_; }
+  [[nodiscard]] size_t largest_datagram_size() const { return largest_datagram_size_; }
 
  private:
   void StartDatagram(size_t continuation_size);
   void AddPiece(Bytes piece);
   void SendBatch();
+  // Returns a copy of `batch` with its authenticators, encrypted if the link is sealed.
+  DatagramBatch ProtectBatch(const DatagramBatch& batch);
 
   SwitchContext& context_;
   PhysicalLayer& physical_layer_;
-  size_t datagram_size_;
-  size_t max_header_count_;
 
   PortIndex port_ = 0;
-  RecordsHeader next_header_;
+  DatagramProtector* protector_ = nullptr;
+  size_t datagram_size_ = 0;
+  size_t max_header_count_ = 0;
+  bool is_capturing_ = false;
+  uint64_t next_sequence_ = 0;
   size_t byte_count_ = 0;
   size_t datagram_count_ = 0;
+  size_t largest_datagram_size_ = 0;
 
   // The batch that is being gathered.
   size_t batch_size_ = 0;
@@ -44,8 +53,11 @@ class DatagramWriter {
   size_t header_count_ = 0;
   size_t piece_count_ = 0;
   PacketQueue gathered_packets_;
-  std::array<std::array<uint8_t, kDatagramHeaderSize>, DatagramBatch::kMaxDatagramCount> headers_{};
+  std::array<std::array<uint8_t, kSealedHeaderSize>, DatagramBatch::kMaxDatagramCount> headers_{};
   std::array<iovec, DatagramBatch::kMaxPieceCount> pieces_{};
+  // The result of ProtectBatch, with one piece for each datagram.
+  std::vector<uint8_t> protected_bytes_;
+  std::vector<iovec> protected_pieces_;
 };
 
 }  // namespace suvi

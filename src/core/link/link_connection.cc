@@ -7,50 +7,115 @@ LinkConnection::LinkConnection(SwitchContext& context, PortIndex port,
     : context_(context),
       physical_layer_(physical_layer),
       port_(port),
-      session_(context, context.config.ports[port].neighbor) {}
-
-void LinkConnection::EndSession() {
-  session_.Renew();
-  UpdateSessionId();
+      session_(context),
+      terms_(context.config, port),
+      outgoing_protector_(SelectProtection(context.config, port),
+                          context.config.ports[port].neighbor_port),
+      incoming_protector_(SelectProtection(context.config, port), port),
+      reader_(context.counters.ignored_datagrams[IgnoreReason::kIncompleteRecord]),
+      size_discovery_(std::min(context.config.settings.underlay_mtu.value() - kUnderlayHeaderSize,
+                               DatagramBatch::kMaxSize)) {
+  context.counters.links[port].underlay_mtu.Set(size_discovery_.size() + kUnderlayHeaderSize);
+  ClearMismatch();
 }
 
-void LinkConnection::UpdateSessionId() {
-  if ((session_id_ != 0) == session_.is_up()) return;
-  session_id_ = session_.is_up() ? ++session_count_ : 0;
+void LinkConnection::EndSession() {
+  session_.End();
+  UpdateSessionState();
+}
+
+void LinkConnection::UpdateSessionState() {
+  if (session_id_ == session_.id()) return;
+  session_id_ = session_.id();
+  mismatch_number_ = 0;
+  records_ = {};
+  size_messages_ = {};
   reader_.Reset();
-  next_sequence_ = 0;
+  largest_received_size_ = 0;
+  pending_size_reply_ = {};
   suspected_lost_count_ = 0;
   reported_lost_count_ = 0;
   outgoing_lost_count_ = 0;
+  if (session_id_ == 0) return;
+  outgoing_protector_.StartSession(session_.DeriveSecret(/*is_outgoing=*/true));
+  incoming_protector_.StartSession(session_.DeriveSecret(/*is_outgoing=*/false));
+  size_discovery_.HandleSessionStart();
+  ClearMismatch();
+  ReportUnderlayMtu();
 }
 
 bool LinkConnection::OpenDatagram(Bytes datagram) {
-  auto& ignored = context_.counters.ignored_datagrams;
+  open_payload_ = {};
   const auto parsed = ParseDatagram(datagram);
-  open_header_.reset();
-  bool is_proof = false;
-  if (const auto* header = std::get_if<RecordsHeader>(&parsed)) {
-    is_proof = session_.HandleToken(header->token);
-    if (!is_proof) ignored[IgnoreReason::kSession].Add();
-    open_header_ = *header;
-    open_bytes_ = datagram.subspan(kDatagramHeaderSize);
-  } else if (const auto* hello = std::get_if<Hello>(&parsed)) {
-    const bool is_authentic = session_.HandleHello(*hello);
-    if (!is_authentic) ignored[IgnoreReason::kAuthentication].Add();
-    is_proof = is_authentic && session_.IsProof(*hello);
-  } else {
-    ignored[std::get<IgnoreReason>(parsed)].Add();
+  if (const auto* hello = std::get_if<Hello>(&parsed)) return HandleHello(*hello);
+  const auto* header = std::get_if<RecordsHeader>(&parsed);
+  const std::optional<IgnoreReason> reason =
+      header != nullptr ? OpenSessionDatagram(*header, datagram) : std::get<IgnoreReason>(parsed);
+  if (reason) context_.counters.ignored_datagrams[*reason].Add();
+  return !reason && session_id_ != 0;
+}
+
+bool LinkConnection::HandleHello(const Hello& hello) {
+  if (const std::optional<LinkTerms::Refusal> refusal = terms_.CheckHello(hello)) {
+    context_.counters.ignored_datagrams[refusal->reason].Add();
+    ReportMismatch(refusal->mismatch);
+    session_.HandleRefusedHello();
+    return false;
   }
-  UpdateSessionId();
-  return is_proof;
+  const bool is_of_session = session_.HandleHello(hello.nonces);
+  UpdateSessionState();
+  return is_of_session;
+}
+
+void LinkConnection::ReportMismatch(const LinkMismatch& mismatch) {
+  SwitchCounters& counters = context_.counters;
+  if (mismatch_number_ == 0 || counters.mismatches.Find(mismatch_number_ - 1) != mismatch) {
+    counters.mismatches.Append(mismatch);
+    mismatch_number_ = counters.mismatches.count();
+    context_.RecordEvent(EventKind::kLinkMismatch, mismatch_number_ - 1);
+  }
+  is_mismatch_current_ = true;
+  counters.links[port_].mismatch_number.Set(mismatch_number_);
+}
+
+void LinkConnection::ClearMismatch() {
+  is_mismatch_current_ = false;
+  context_.counters.links[port_].mismatch_number.Set(0);
+}
+
+std::optional<IgnoreReason> LinkConnection::OpenSessionDatagram(RecordsHeader header,
+                                                                Bytes datagram) {
+  if (session_id_ == 0 || header.session_hint != incoming_protector_.session_hint()) {
+    return IgnoreReason::kSession;
+  }
+  const bool has_records = header.kind == DatagramKind::kRecords;
+  ReplayWindow& window = (has_records ? records_ : size_messages_).incoming_window;
+  header.sequence = window.ExpandSequence(header.sequence);
+  const std::optional<Bytes> payload =
+      incoming_protector_.Open(header.sequence, datagram, context_.plaintext_buffer);
+  if (!payload) return incoming_protector_.GetFailureReason();
+  if (!window.RegisterSequence(header.sequence)) return IgnoreReason::kReplay;
+
+  session_.HandleSessionDatagram();
+  if (is_mismatch_current_) ClearMismatch();
+  largest_received_size_ = std::max<size_t>(largest_received_size_, datagram.size());
+  if (has_records) {
+    open_header_ = header;
+    open_payload_ = *payload;
+  } else {
+    HandleSizeMessage(*payload);
+  }
+  return std::nullopt;
 }
 
 void LinkConnection::ReadRecords(RecordListener& listener) {
-  if (!open_header_) return;
+  if (open_payload_.empty()) return;
+  const bool is_capturing = physical_layer_.IsCapturing();
   bool are_records_valid = true;
   const bool is_framing_valid = reader_.Read(
-      *open_header_, open_bytes_,
+      open_header_, open_payload_,
       [&](Bytes record) {
+        if (is_capturing) physical_layer_.CaptureRecord(port_, false, record);
         if (!listener.HandleRecord(port_, record)) are_records_valid = false;
       },
       [&](Bytes record) {
@@ -61,28 +126,86 @@ void LinkConnection::ReadRecords(RecordListener& listener) {
   }
 }
 
+void LinkConnection::HandleSizeMessage(Bytes payload) {
+  ByteReader reader(payload);
+  const SizeMessage message{reader.Read<uint16_t>(), reader.Read<uint16_t>(),
+                            reader.Read<uint16_t>()};
+  if (message.queried_size != 0) {
+    pending_size_reply_ = {.echoed_size = message.queried_size,
+                           .received_size = std::exchange(largest_received_size_, 0)};
+  }
+  if (message.echoed_size == 0) return;
+  size_discovery_.HandleReply(message.echoed_size, message.received_size);
+  if (size_discovery_.is_blocked()) EndSession();
+  ReportUnderlayMtu();
+}
+
+void LinkConnection::ReportUnderlayMtu() {
+  Counter& gauge = context_.counters.links[port_].underlay_mtu;
+  const size_t mtu =
+      size_discovery_.is_blocked() ? 0 : size_discovery_.size() + kUnderlayHeaderSize;
+  if (size_discovery_.is_probing() || mtu == gauge.Get()) return;
+  gauge.Set(mtu);
+  context_.RecordEvent(EventKind::kLinkMtu, port_ + (mtu << 8));
+}
+
 size_t LinkConnection::SendControlDatagrams(bool is_period_start) {
-  const std::optional<Hello> hello = session_.PollHello(is_period_start);
-  if (!hello) return 0;
-  std::array<uint8_t, kHelloSize> datagram{};
-  WriteHello(context_.config.ports[port_].neighbor_port, *hello, datagram.data());
+  size_t byte_count = 0;
+  if (const std::optional<HelloNonces> nonces = session_.PollHello(is_period_start)) {
+    std::vector<uint8_t> hello =
+        terms_.BuildHello(*nonces, size_discovery_.is_blocked() ? SizeDiscovery::kMinSize : 0);
+    byte_count += SendDatagram(hello);
+  }
+  if (session_id_ != 0 && outgoing_protector_.protection() != Protection::kToken) {
+    byte_count += SendSizeMessages(is_period_start);
+  }
+  return byte_count;
+}
+
+size_t LinkConnection::SendSizeMessages(bool is_period_start) {
+  size_t byte_count = 0;
+  SizeMessage message = std::exchange(pending_size_reply_, {});
+  if (const auto query = is_period_start ? size_discovery_.PollQuery() : std::nullopt) {
+    if (query->needs_probe) byte_count += SendSizeMessage({}, query->size);
+    message.queried_size = query->size;
+  }
+  if (message.queried_size != 0 || message.echoed_size != 0) {
+    byte_count += SendSizeMessage(message, 0);
+  }
+  return byte_count;
+}
+
+size_t LinkConnection::SendSizeMessage(const SizeMessage& message, size_t min_size) {
+  std::vector<uint8_t> datagram(std::max(header_size() + sizeof message, min_size));
+  const uint64_t sequence = size_messages_.next_outgoing_sequence++;
+  outgoing_protector_.WriteHeader(DatagramKind::kSizeMessage, sequence, 0, datagram.data());
+  ByteWriter writer(&datagram[header_size()]);
+  writer.Write<uint16_t>(message.queried_size);
+  writer.Write<uint16_t>(message.echoed_size);
+  writer.Write<uint16_t>(message.received_size);
+  outgoing_protector_.Protect(sequence, datagram);
+  return SendDatagram(datagram);
+}
+
+size_t LinkConnection::SendDatagram(MutableBytes datagram) {
   const iovec piece{datagram.data(), datagram.size()};
-  physical_layer_.SendDatagrams(port_, {{&piece, 1}, kHelloSize, kHelloSize});
-  return kHelloSize;
+  physical_layer_.SendDatagrams(port_, {{&piece, 1}, datagram.size(), datagram.size()});
+  return datagram.size();
 }
 
 void LinkConnection::BeginRecords(DatagramWriter& writer) {
-  writer.Begin(port_, {session_.send_token(), next_sequence_});
+  writer.Begin(port_, records_.next_outgoing_sequence, size_discovery_.size(), outgoing_protector_);
 }
 
 void LinkConnection::FinishRecords(DatagramWriter& writer) {
   writer.Finish();
-  next_sequence_ += writer.datagram_count();
+  records_.next_outgoing_sequence += writer.datagram_count();
+  size_discovery_.RecordSentSize(writer.largest_datagram_size());
 }
 
 void LinkConnection::EndPeriod() {
   // A datagram that is missing for less than a period may only have been overtaken.
-  const uint16_t lost_count = reader_.lost_count();
+  const auto lost_count = static_cast<uint16_t>(records_.incoming_window.missing_count());
   const bool has_decreased = static_cast<int16_t>(lost_count - suspected_lost_count_) < 0;
   reported_lost_count_ = has_decreased ? lost_count : suspected_lost_count_;
   suspected_lost_count_ = lost_count;

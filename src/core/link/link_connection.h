@@ -1,8 +1,10 @@
 #pragma once
 
 #include "core/link/datagram_writer.h"
+#include "core/link/link_terms.h"
 #include "core/link/record_reader.h"
 #include "core/link/session.h"
+#include "core/link/size_discovery.h"
 
 namespace suvi {
 
@@ -17,8 +19,9 @@ class RecordListener {
 };
 
 // Carries records to and from one neighbor, as datagrams within a session. Records may be lost or
-// reordered, but none arrives twice or from an earlier session. It has no timeouts: whether the
-// neighbor is alive is for the owner to judge.
+// reordered, but none arrives twice, damaged or from an earlier session. It has no timeouts:
+// whether the neighbor is alive is for the owner to judge. A session ends only on EndSession, when
+// the neighbor proves that it has left it, or when no datagram of SizeDiscovery::kMinSize passes.
 class LinkConnection {
  public:
   LinkConnection(SwitchContext& context, PortIndex port, PhysicalLayer& physical_layer);
@@ -27,6 +30,8 @@ class LinkConnection {
   // session by the next in one call.
   [[nodiscard]] uint32_t session_id() const { return session_id_; }
   void EndSession();
+  // The bytes that each datagram adds to its records.
+  [[nodiscard]] size_t header_size() const { return outgoing_protector_.header_size(); }
 
   // Returns true if the datagram is the neighbor's and belongs to the current session. The caller
   // then reacts to a change of session_id, and calls ReadRecords while `datagram` is still valid.
@@ -47,19 +52,55 @@ class LinkConnection {
   size_t HandleLossReport(uint16_t lost_datagram_count);
 
  private:
-  void UpdateSessionId();
+  // The payload of a kSizeMessage datagram. Absent fields are zero, and so is a padded probe.
+  struct SizeMessage {
+    uint16_t queried_size = 0;
+    // The reply to a query.
+    uint16_t echoed_size = 0;
+    uint16_t received_size = 0;
+  };
+
+  // The datagrams of one kind. Size messages have their own sequences, so that a probe which is
+  // too large does not count as a loss.
+  struct Stream {
+    uint64_t next_outgoing_sequence = 0;
+    ReplayWindow incoming_window;
+  };
+
+  void UpdateSessionState();
+  bool HandleHello(const Hello& hello);
+  void ReportMismatch(const LinkMismatch& mismatch);
+  void ClearMismatch();
+  // Returns why the datagram is ignored, if it is.
+  std::optional<IgnoreReason> OpenSessionDatagram(RecordsHeader header, Bytes datagram);
+  void HandleSizeMessage(Bytes payload);
+  void ReportUnderlayMtu();
+  // These return the number of bytes sent.
+  size_t SendSizeMessages(bool is_period_start);
+  size_t SendSizeMessage(const SizeMessage& message, size_t min_size);
+  size_t SendDatagram(MutableBytes datagram);
 
   SwitchContext& context_;
   PhysicalLayer& physical_layer_;
   PortIndex port_;
   uint32_t session_id_ = 0;
-  uint32_t session_count_ = 0;
   Session session_;
+  LinkTerms terms_;
+  // 1 + the index in SwitchCounters::mismatches of the last entry during this session_id_, or 0.
+  uint64_t mismatch_number_ = 0;
+  bool is_mismatch_current_ = false;
+  DatagramProtector outgoing_protector_;
+  DatagramProtector incoming_protector_;
+  Stream records_;
+  Stream size_messages_;
   RecordReader reader_;
-  // The datagram between OpenDatagram and ReadRecords; a hello has no header.
-  std::optional<RecordsHeader> open_header_;
-  Bytes open_bytes_;
-  uint16_t next_sequence_ = 0;
+  // The records between OpenDatagram and ReadRecords.
+  RecordsHeader open_header_;
+  Bytes open_payload_;
+  SizeDiscovery size_discovery_;
+  // Since the neighbor's last query.
+  uint16_t largest_received_size_ = 0;
+  SizeMessage pending_size_reply_;
   // Incoming losses at the end of the last period, and those of them that have not arrived since.
   uint16_t suspected_lost_count_ = 0;
   uint16_t reported_lost_count_ = 0;

@@ -29,6 +29,9 @@ class PhysicalLayer {
   // Writes the wire stamp of each routed record, before SendDatagrams carries it.
   virtual void ScheduleRecord(PortIndex /*port*/, Packet& /*packet*/) {}
   virtual void SendDatagrams(PortIndex port, const DatagramBatch& batch) = 0;
+  // As in SwitchOutput.
+  [[nodiscard]] virtual bool IsCapturing() const { return false; }
+  virtual void CaptureRecord(PortIndex /*port*/, bool /*is_outgoing*/, Bytes /*record*/) {}
   // Returns false if a record for this rack is due. Otherwise the wire copies it, and later passes
   // it to SwitchCore::HandleDeferredRecord.
   virtual bool DeferRecord(RoutedRecord /*record*/, TimePoint /*ready_time*/) { return false; }

@@ -8,30 +8,10 @@ void RecordReader::Piece::Append(const Extent& next, Bytes next_bytes) {
   bytes.insert(bytes.end(), next_bytes.begin(), next_bytes.end());
 }
 
-bool RecordReader::RegisterSequence(uint16_t sequence) {
-  const auto is_in_window = [&](uint16_t candidate) {
-    return static_cast<uint16_t>(newest_sequence_ - candidate) < kWindowSize;
-  };
-  if (is_in_window(sequence)) {
-    if (is_received_[sequence % kWindowSize]) return false;
-  } else {
-    // After a long loss a new sequence looks like an old one, so any other moves the window.
-    const uint16_t advance = std::min<uint16_t>(sequence - newest_sequence_, kWindowSize);
-    for (uint16_t age = 1; age < advance; ++age) {
-      is_received_[static_cast<uint16_t>(sequence - age) % kWindowSize] = false;
-    }
-    newest_sequence_ = sequence;
-    // An older piece could be joined to another record's when the sequence wraps.
-    for (size_t index = piece_count_; index-- > 0;) {
-      if (!is_in_window(pieces_[index].extent.last_sequence)) RemovePiece(index);
-    }
+void RecordReader::DiscardExpiredPieces(uint64_t sequence) {
+  while (piece_count_ > 0 && pieces_[0].extent.last_sequence + ReplayWindow::kSize < sequence) {
+    DiscardOldestPiece();
   }
-  is_received_[sequence % kWindowSize] = true;
-
-  const uint16_t next_sequence = sequence + 1;
-  if (static_cast<int16_t>(next_sequence - end_sequence_) > 0) end_sequence_ = next_sequence;
-  ++received_count_;
-  return true;
 }
 
 std::optional<Bytes> RecordReader::JoinPiece(const Extent& extent, Bytes bytes) {
@@ -56,11 +36,16 @@ std::optional<Bytes> RecordReader::JoinPiece(const Extent& extent, Bytes bytes) 
 }
 
 size_t RecordReader::CreatePiece(const Extent& extent) {
-  if (piece_count_ == kMaxPieceCount) RemovePiece(0);
+  if (piece_count_ == kMaxPieceCount) DiscardOldestPiece();
   if (piece_count_ == pieces_.size()) pieces_.emplace_back();
   pieces_[piece_count_].extent = extent;
   pieces_[piece_count_].bytes.clear();
   return piece_count_++;
+}
+
+void RecordReader::DiscardOldestPiece() {
+  RemovePiece(0);
+  discarded_piece_count_.Add();
 }
 
 void RecordReader::RemovePiece(size_t index) {

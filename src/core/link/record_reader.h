@@ -1,35 +1,36 @@
 #pragma once
 
 #include <algorithm>
-#include <bitset>
 #include <optional>
+#include <utility>
 #include <vector>
 
+#include "core/link/replay_window.h"
 #include "core/wire/datagram.h"
 #include "core/wire/record.h"
 
 namespace suvi {
 
-// Finds the records in one session's datagrams, and joins those that were split. The underlay may
-// reorder and duplicate datagrams within kWindowSize sequences.
+// Finds the records in one session's datagrams, and joins those that were split. The datagrams must
+// have passed a ReplayWindow, and may be in any order within it.
 class RecordReader {
  public:
-  static constexpr uint16_t kWindowSize = 1024;
   // Beyond this number of incomplete pieces, the oldest is discarded.
   static constexpr size_t kMaxPieceCount = 64;
 
-  // Datagrams that the neighbor has sent and that have not arrived, modulo 2^16.
-  [[nodiscard]] uint16_t lost_count() const { return end_sequence_ - received_count_; }
+  // `discarded_piece_count` counts the pieces whose record never became complete.
+  explicit RecordReader(Counter& discarded_piece_count)
+      : discarded_piece_count_(discarded_piece_count) {}
 
-  void Reset() { *this = {}; }
+  void Reset() { discarded_piece_count_.Add(std::exchange(piece_count_, 0)); }
 
-  // Passes each complete record to `handle`, and none of a duplicated datagram. Shows those that
-  // are not split to `prefetch` first. Returns false if the bytes are malformed.
+  // Passes each complete record to `handle`. Shows those that are not split to `prefetch` first.
+  // Returns false if the bytes are malformed.
   template <typename Handler, typename Prefetcher = void (*)(Bytes)>
   bool Read(
       const RecordsHeader& header, Bytes bytes, Handler handle,
       Prefetcher prefetch = [](Bytes) {}) {
-    if (!RegisterSequence(header.sequence)) return true;
+    if (piece_count_ > 0) DiscardExpiredPieces(header.sequence);
     const auto add_piece = [&](const Extent& extent, Bytes piece) {
       const std::optional<Bytes> record = JoinPiece(extent, piece);
       if (!record) return true;
@@ -58,12 +59,11 @@ class RecordReader {
   // The consecutive datagrams that a piece of a split record came from.
   struct Extent {
     [[nodiscard]] bool Precedes(const Extent& next) const {
-      return !has_end && !next.has_start &&
-             static_cast<uint16_t>(last_sequence + 1) == next.first_sequence;
+      return !has_end && !next.has_start && last_sequence + 1 == next.first_sequence;
     }
 
-    uint16_t first_sequence = 0;
-    uint16_t last_sequence = 0;
+    uint64_t first_sequence = 0;
+    uint64_t last_sequence = 0;
     // Whether the piece holds the record's first byte, and its last.
     bool has_start = false;
     bool has_end = false;
@@ -88,22 +88,19 @@ class RecordReader {
     return bytes;
   }
 
-  // Returns false for a duplicate.
-  bool RegisterSequence(uint16_t sequence);
+  // Discards the pieces whose missing datagrams the ReplayWindow rejects after `sequence`.
+  void DiscardExpiredPieces(uint64_t sequence);
   // Returns the record if this piece completes it. The view is valid until the next call.
   std::optional<Bytes> JoinPiece(const Extent& extent, Bytes bytes);
   // Returns the index of a new, empty piece.
   size_t CreatePiece(const Extent& extent);
+  void DiscardOldestPiece();
   void RemovePiece(size_t index);
 
+  Counter& discarded_piece_count_;
   // The first piece_count_ are in use, oldest first. The others keep their buffers for reuse.
   std::vector<Piece> pieces_;
   size_t piece_count_ = 0;
-  // Indexed by sequence modulo kWindowSize, for the sequences up to newest_sequence_.
-  std::bitset<kWindowSize> is_received_;
-  uint16_t newest_sequence_ = UINT16_MAX;
-  uint16_t end_sequence_ = 0;
-  uint16_t received_count_ = 0;
 };
 
 }  // namespace suvi

@@ -1,72 +1,74 @@
 #include "core/link/session.h"
 
-#include <sodium.h>
-
-#include <algorithm>
 #include <utility>
+
+#include "core/link/keyed_hash.h"
+#include "core/wire/byte_io.h"
 
 namespace suvi {
 
-Session::Session(SwitchContext& context, SwitchId neighbor)
-    : context_(context), neighbor_(neighbor) {
-  Renew();
+SessionSecret Session::DeriveSecret(bool is_outgoing) const {
+  return ComputeKeyedHash<sizeof(SessionSecret)>(
+      context_.config.key, HashPurpose::kSessionSecret,
+      {is_outgoing ? nonce_ : neighbor_nonce_, is_outgoing ? neighbor_nonce_ : nonce_});
 }
 
-void Session::Renew() {
-  nonce_ = context_.random() | 1;
-  neighbor_nonce_ = 0;
-  is_up_ = false;
-  is_neighbor_up_ = false;
-  is_hello_due_ = true;
-}
-
-bool Session::HandleHello(const Hello& hello) {
-  const Mac expected = ComputeMac(Purpose::kHello, false, hello.nonce, hello.echoed_nonce);
-  if (hello.nonce == 0 || crypto_verify_16(expected.data(), hello.mac.data()) != 0) return false;
-  if (hello.nonce != neighbor_nonce_) {
-    const bool is_delayed = std::count(seen_nonces_.begin(), seen_nonces_.end(), hello.nonce) > 0;
-    if (is_up_ && is_delayed) return true;
-    if (is_up_) Renew();
-    std::shift_right(seen_nonces_.begin(), seen_nonces_.end(), 1);
-    seen_nonces_.front() = hello.nonce;
-    neighbor_nonce_ = hello.nonce;
-    send_token_ =
-        LoadInteger<uint64_t>(ComputeMac(Purpose::kToken, true, nonce_, neighbor_nonce_).data());
-    receive_token_ =
-        LoadInteger<uint64_t>(ComputeMac(Purpose::kToken, false, neighbor_nonce_, nonce_).data());
-    is_hello_due_ = true;
+bool Session::HandleHello(const HelloNonces& hello) {
+  if (id_ != 0 && hello.sender_nonce == neighbor_nonce_ && hello.receiver_nonce == nonce_) {
+    if (!hello.is_session_ended) return !std::exchange(is_confirmed_, true);
+    End();
   }
-  if (hello.echoed_nonce == nonce_) is_up_ = true;
-  return true;
+  if (!hello.is_session_ended && hello.receiver_nonce == offer_) {
+    Start(hello.sender_nonce);
+    is_confirmed_ = true;
+    return true;
+  }
+  const bool is_about_to_join = id_ != 0 && hello.offer == neighbor_nonce_;
+  if (hello.echoed_offer == offer_ && !is_about_to_join) Start(hello.offer);
+  neighbor_offer_ = hello.offer;
+  is_hello_due_ = true;
+  return id_ != 0 && !is_confirmed_ && hello.offer == neighbor_nonce_;
 }
 
-bool Session::HandleToken(uint64_t token) {
-  if (neighbor_nonce_ == 0 || token != receive_token_) return false;
-  is_neighbor_up_ = true;
-  is_up_ = true;
-  return true;
+void Session::Start(const Nonce& neighbor_nonce) {
+  id_ = ++session_count_;
+  nonce_ = std::exchange(offer_, DrawNonce());
+  neighbor_nonce_ = neighbor_nonce;
+  is_confirmed_ = false;
+  period_count_ = 0;
 }
 
-std::optional<Hello> Session::PollHello(bool is_period_start) {
-  const bool is_due = std::exchange(is_hello_due_, false) || is_period_start;
-  if (!is_due || is_neighbor_up_) return std::nullopt;
-  return Hello{nonce_, neighbor_nonce_, ComputeMac(Purpose::kHello, true, nonce_, neighbor_nonce_)};
+void Session::End() {
+  if (id_ == 0) return;
+  id_ = 0;
+  offer_ = DrawNonce();
+  neighbor_offer_ = {};
+  is_confirmed_ = false;
+  is_hello_due_ = true;
+  period_count_ = 0;
 }
 
-Session::Mac Session::ComputeMac(Purpose purpose, bool is_outgoing, uint64_t sender_nonce,
-                                 uint64_t receiver_nonce) const {
-  const SwitchConfig& config = context_.config;
-  std::array<uint8_t, 21> message{};
-  ByteWriter writer(message.data());
-  writer.Write<uint8_t>(static_cast<uint8_t>(purpose));
-  writer.Write<uint16_t>(is_outgoing ? config.id : neighbor_);
-  writer.Write<uint16_t>(is_outgoing ? neighbor_ : config.id);
-  writer.Write<uint64_t>(sender_nonce);
-  writer.Write<uint64_t>(receiver_nonce);
-  Mac mac{};
-  crypto_generichash(mac.data(), mac.size(), message.data(), message.size(), config.key.data(),
-                     config.key.size());
-  return mac;
+std::optional<HelloNonces> Session::PollHello(bool is_period_start) {
+  if (is_period_start) {
+    period_hello_count_ = 0;
+    ++period_count_;
+    const bool is_retry_period =
+        period_count_ <= kInitialHelloPeriods || period_count_ % kHelloBackoffPeriods == 0;
+    if (std::exchange(is_refusal_due_, false) || (is_retry_period && !is_confirmed_)) {
+      is_hello_due_ = true;
+    }
+  }
+  if (!is_hello_due_ || period_hello_count_ == kMaxHellosPerPeriod) return std::nullopt;
+  is_hello_due_ = false;
+  ++period_hello_count_;
+  return HelloNonces{id_ == 0, offer_, neighbor_offer_, nonce_, neighbor_nonce_};
+}
+
+// The generator is predictable, but never repeats a value. The entropy makes the result secret.
+Nonce Session::DrawNonce() {
+  std::array<uint8_t, sizeof(uint64_t)> value{};
+  StoreInteger<uint64_t>(value.data(), context_.random());
+  return ComputeKeyedHash<sizeof(Nonce)>(context_.config.entropy, HashPurpose::kNonce, {value});
 }
 
 }  // namespace suvi

@@ -1,54 +1,63 @@
 #pragma once
 
+#include "core/link/datagram_protector.h"
 #include "core/runtime/switch_context.h"
-#include "core/wire/datagram.h"
 
 namespace suvi {
 
-// Proves that a link works in both directions, as BFD's three-way handshake does (RFC 5880).
+// The handshake of one link end, on hellos that are already authenticated.
 //
-// An end is up once the neighbor has echoed its nonce. It draws a new nonce whenever it goes down,
-// and its hellos with that nonce take the neighbor down too, so a one-way cut costs one dead
-// interval. Both nonces and the fabric's key yield the token of each direction, so nothing from an
-// earlier session is accepted.
+// A session is a pair of nonces, one from each end. Each end always holds an `offer`: the nonce of
+// its next session, which it replaces whenever a session starts or ends. A hello that contains the
+// receiver's offer was therefore written after that, and proves both directions. Such a hello
+// starts a new session, unless its sender is in the current one or about to join it. A replayed or
+// delayed hello contains an earlier offer, and at most causes a reply.
+//
+// Nothing here expires, so a handshake continues after any pause or loss.
 class Session {
  public:
-  Session(SwitchContext& context, SwitchId neighbor);
+  // A handshake needs two hellos from each end.
+  static constexpr int kMaxHellosPerPeriod = 3;
+  // After kInitialHelloPeriods without a result, one period in kHelloBackoffPeriods has a hello.
+  static constexpr uint32_t kInitialHelloPeriods = 8;
+  static constexpr uint32_t kHelloBackoffPeriods = 4;
 
-  [[nodiscard]] bool is_up() const { return is_up_; }
-  [[nodiscard]] uint64_t send_token() const { return send_token_; }
-  // Whether an authentic `hello` belongs to the current session.
-  [[nodiscard]] bool IsProof(const Hello& hello) const {
-    return hello.nonce == neighbor_nonce_ && hello.echoed_nonce == nonce_;
-  }
+  explicit Session(SwitchContext& context) : context_(context), offer_(DrawNonce()) {}
 
-  // Returns false if the hello is not authentic.
-  bool HandleHello(const Hello& hello);
-  // Returns false if `token` is not this session's.
-  bool HandleToken(uint64_t token);
-  void Renew();
+  // Zero while there is no session, and different for each session.
+  [[nodiscard]] uint32_t id() const { return id_; }
+  [[nodiscard]] SessionSecret DeriveSecret(bool is_outgoing) const;
+
+  // Returns true if the hello is part of the handshake of the current session.
+  bool HandleHello(const HelloNonces& hello);
+  // The neighbor's hello was refused. It gets one in return, so that it can name the cause too.
+  void HandleRefusedHello() { is_refusal_due_ = id_ != 0; }
+  // A datagram of this session has arrived, so the neighbor needs no more hellos.
+  void HandleSessionDatagram() { is_confirmed_ = true; }
+  // The following hellos tell the neighbor. Without a session it does nothing.
+  void End();
 
   // Returns the hello to send now, if any. Call it with `is_period_start` once a probe period.
-  std::optional<Hello> PollHello(bool is_period_start);
+  std::optional<HelloNonces> PollHello(bool is_period_start);
 
  private:
-  using Mac = decltype(Hello::mac);
-  enum class Purpose : uint8_t { kHello, kToken };
-
-  [[nodiscard]] Mac ComputeMac(Purpose purpose, bool is_outgoing, uint64_t sender_nonce,
-                               uint64_t receiver_nonce) const;
+  Nonce DrawNonce();
+  void Start(const Nonce& neighbor_nonce);
 
   SwitchContext& context_;
-  SwitchId neighbor_;
-  uint64_t nonce_ = 0;
-  uint64_t neighbor_nonce_ = 0;
-  // The neighbor's latest nonces, so that a delayed hello does not end a later session.
-  std::array<uint64_t, 8> seen_nonces_{};
-  uint64_t send_token_ = 0;
-  uint64_t receive_token_ = 0;
-  bool is_up_ = false;
-  bool is_neighbor_up_ = false;
-  bool is_hello_due_ = false;
+  uint32_t id_ = 0;
+  uint32_t session_count_ = 0;
+  bool is_confirmed_ = false;
+  bool is_hello_due_ = true;
+  bool is_refusal_due_ = false;
+  int period_hello_count_ = 0;
+  // Since the session started or ended.
+  uint32_t period_count_ = 0;
+  Nonce offer_;
+  Nonce neighbor_offer_{};
+  // Of the current session, or else of the last one.
+  Nonce nonce_{};
+  Nonce neighbor_nonce_{};
 };
 
 }  // namespace suvi

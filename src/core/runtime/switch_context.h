@@ -35,6 +35,8 @@ struct SwitchContext {
   OverloadControl overload{limits};
   Random random;
   const Incarnation incarnation;
+  // Holds the decrypted payload of the datagram that a link is reading.
+  std::vector<uint8_t> plaintext_buffer;
   // Increases by one whenever the links have measured their loads.
   uint32_t load_interval_index = 0;
 

@@ -16,6 +16,10 @@ class SwitchOutput {
 
   // Sends the datagrams to the neighbor on `port`. Like any wire, it may lose them.
   virtual void SendDatagrams(PortIndex port, const DatagramBatch& batch) = 0;
+  // While IsCapturing is true, CaptureRecord gets every record that a link sends or accepts, whole
+  // and unsealed.
+  [[nodiscard]] virtual bool IsCapturing() const { return false; }
+  virtual void CaptureRecord(PortIndex /*port*/, bool /*is_outgoing*/, Bytes /*record*/) {}
 
   // Writes up to 1,024 frames, each with its 4-byte big-endian length in front, to a connected
   // host. Returns how many are now completely written. The next call starts with the first frame

@@ -1,36 +1,68 @@
-// The two kinds of datagram on a link. Integers are big-endian.
+// The datagrams on a link. Integers are big-endian.
 //
-//   hello    version:1 kind:1 receiver_port:2 nonce:8 echoed_nonce:8 mac:16
-//   records  version:1 kind:1 receiver_port:2 token:8 sequence:2 continuation_size:2 bytes...
+//   hello    version:1 kind=0:1 receiver_port:2 is_session_ended:1 offer:16 echoed_offer:16
+//            sender_nonce:16 receiver_nonce:16 terms... mac:16 checksum:8
+//   others   version:1 session_hint_and_kind:1 receiver_port:2 sequence:4 continuation_size:2
+//            authenticator:6|8|16 payload...
 //
-// The bytes of a link's `records` datagrams form a stream of records. The first continuation_size
-// bytes of a datagram belong to a record that began in an earlier one.
+// The payloads of a link's kRecords datagrams form a stream of records. The first continuation_size
+// bytes of a payload belong to a record that began in an earlier one.
+//
+// Later wire versions must keep a hello's first four bytes and its checksum, so that any version
+// can tell another one from a damaged datagram.
 #pragma once
 
 #include <sys/uio.h>
 
 #include <array>
 #include <variant>
+#include <vector>
 
 #include "base/switch_counters.h"
 
 namespace suvi {
 
-inline constexpr uint8_t kWireVersion = 1;
-inline constexpr size_t kHelloSize = 36;
+inline constexpr uint8_t kWireVersion = 2;
+// The part of a header that precedes the authenticator.
+inline constexpr size_t kFixedHeaderSize = 10;
+// The whole header within one machine, where the authenticator is a token; and a sealed one.
 inline constexpr size_t kDatagramHeaderSize = 16;
+inline constexpr size_t kSealedHeaderSize = 26;
+inline constexpr size_t kHelloMacSize = 16;
 // The IPv4 and UDP headers around a datagram.
 inline constexpr size_t kUnderlayHeaderSize = 28;
+inline constexpr uint8_t kSessionHintCount = 64;
 
-struct Hello {
-  uint64_t nonce = 0;
-  uint64_t echoed_nonce = 0;
-  std::array<uint8_t, 16> mac{};
+enum class DatagramKind : uint8_t { kHello, kRecords, kSizeMessage };
+
+// All zero if absent.
+using Nonce = std::array<uint8_t, 16>;
+
+// core/link/session.h explains the fields.
+struct HelloNonces {
+  bool is_session_ended = false;
+  Nonce offer{};
+  Nonce echoed_offer{};
+  Nonce sender_nonce{};
+  Nonce receiver_nonce{};
 };
 
+// A view of a hello with a valid checksum. If its version is not kWireVersion, the rest is empty.
+struct Hello {
+  uint8_t version = kWireVersion;
+  HelloNonces nonces;
+  Bytes terms;
+  Bytes authenticated_bytes;
+  Bytes mac;
+};
+
+// The fixed header of a datagram within a session.
 struct RecordsHeader {
-  uint64_t token = 0;
-  uint16_t sequence = 0;
+  DatagramKind kind = DatagramKind::kRecords;
+  // Below kSessionHintCount. It tells most datagrams of other sessions from damaged ones.
+  uint8_t session_hint = 0;
+  // Counts the session's datagrams of this kind and direction. The wire carries the low 32 bits.
+  uint64_t sequence = 0;
   uint16_t continuation_size = 0;
 };
 
@@ -40,6 +72,10 @@ struct DatagramBatch {
   static constexpr size_t kMaxDatagramCount = 64;  // UDP_MAX_SEGMENTS.
   static constexpr size_t kMaxPieceCount = 1024;   // IOV_MAX.
   static constexpr size_t kMaxSize = 65535 - kUnderlayHeaderSize;
+
+  [[nodiscard]] size_t GetDatagramCount() const {
+    return (size + datagram_size - 1) / datagram_size;
+  }
 
   std::span<const iovec> pieces;
   size_t size = 0;
@@ -61,9 +97,19 @@ void ForEachDatagram(const DatagramBatch& batch, Visitor visit) {
   }
 }
 
-void WriteHello(PortIndex receiver_port, const Hello& hello, uint8_t* destination);
+// Returns a hello up to its MAC, padded so that the finished one has at least `min_size` bytes.
+std::vector<uint8_t> StartHello(PortIndex receiver_port, const HelloNonces& nonces, Bytes terms,
+                                size_t min_size);
+// Appends `mac` and the checksum.
+void FinishHello(Bytes mac, std::vector<uint8_t>& hello);
 void WriteRecordsHeader(PortIndex receiver_port, const RecordsHeader& header, uint8_t* destination);
 
+// XXH3-64, which detects accidental changes only.
+uint64_t ComputeChecksum(Bytes bytes, uint64_t seed);
+
+inline bool IsHello(Bytes datagram) {
+  return datagram.size() > 1 && datagram[1] == static_cast<uint8_t>(DatagramKind::kHello);
+}
 std::variant<IgnoreReason, Hello, RecordsHeader> ParseDatagram(Bytes datagram);
 
 }  // namespace suvi

@@ -13,7 +13,7 @@ struct CapturePoint {
 };
 
 // Precedes each record of a capture stream, in the machine's byte order. The record is an Ethernet
-// frame on a host port, or a datagram on a link.
+// frame on a host port, or a record of core/wire/record.h on a link.
 struct CaptureRecordHeader {
   int64_t unix_time_ns;
   // Records left out since the previous one, because the client read too slowly.

@@ -52,7 +52,7 @@ inline void from_json(const Json& node, Settings& settings) {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Endpoint, address, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PortConfig, neighbor, neighbor_port, neighbor_endpoint, rate,
-                                   delay)
+                                   delay, neighbor_name)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostPortConfig, rate, is_tap)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostLocation, rack, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostPrefix, address, length, host)

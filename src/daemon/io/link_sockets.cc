@@ -24,6 +24,7 @@ FileDescriptor OpenUdpSocket(int buffer_size, bool use_offload) {
   SetSocketOption(udp_socket, SOL_SOCKET, SO_RCVBUF, buffer_size);
   SetSocketOption(udp_socket, SOL_SOCKET, SO_SNDBUF, buffer_size);
   SetSocketOption(udp_socket, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  SetSocketOption(udp_socket, SOL_SOCKET, SO_RXQ_OVFL, 1);
   if (use_offload) SetSocketOption(udp_socket, SOL_UDP, UDP_GRO, 1);
   return udp_socket;
 }
@@ -59,9 +60,10 @@ void SteerByPortIndex(const FileDescriptor& udp_socket, uint32_t socket_count) {
 }
 
 bool HasRemoteNeighbor(const SwitchConfig& config) {
-  return std::any_of(config.ports.begin(), config.ports.end(), [&](const PortConfig& port) {
-    return port.neighbor_endpoint.address != config.endpoint.address;
-  });
+  for (size_t port = 0; port < config.ports.size(); ++port) {
+    if (config.IsRemote(port)) return true;
+  }
+  return false;
 }
 
 // The part of a receive buffer that holds payload while `port` is saturated. The kernel rounds a
@@ -77,6 +79,8 @@ struct ReceiveMetadata {
   Duration unix_time{};
   // Zero unless GRO joined several datagrams.
   int segment_size = 0;
+  // What the socket had dropped when this datagram arrived, modulo 2^32.
+  uint32_t drop_count = 0;
 };
 
 ReceiveMetadata ParseControlMessages(msghdr& message) {
@@ -87,6 +91,8 @@ ReceiveMetadata ParseControlMessages(msghdr& message) {
       timespec time{};
       std::memcpy(&time, CMSG_DATA(control), sizeof(time));
       metadata.unix_time = ToDuration(time);
+    } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SO_RXQ_OVFL) {
+      std::memcpy(&metadata.drop_count, CMSG_DATA(control), sizeof(uint32_t));
     } else if (control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO) {
       std::memcpy(&metadata.segment_size, CMSG_DATA(control), sizeof(int));
     }
@@ -101,8 +107,10 @@ msghdr MakeMessage(sockaddr_in& destination, std::span<const iovec> pieces) {
           .msg_iovlen = pieces.size()};
 }
 
-// Returns false if the route cannot segment: its MTU is smaller, or it has no checksum offload.
-bool SendSegmented(int udp_socket, sockaddr_in& destination, const DatagramBatch& batch) {
+// Returns how many datagrams the kernel accepted, or nothing if the route cannot segment: its MTU
+// is smaller, or it has no checksum offload.
+std::optional<size_t> SendSegmented(int udp_socket, sockaddr_in& destination,
+                                    const DatagramBatch& batch) {
   const auto segment_size = static_cast<uint16_t>(batch.datagram_size);
   alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(segment_size))> storage{};
   msghdr message = MakeMessage(destination, batch.pieces);
@@ -113,18 +121,20 @@ bool SendSegmented(int udp_socket, sockaddr_in& destination, const DatagramBatch
   control->cmsg_level = SOL_UDP;
   control->cmsg_type = UDP_SEGMENT;
   std::memcpy(CMSG_DATA(control), &segment_size, sizeof(segment_size));
-  return sendmsg(udp_socket, &message, 0) >= 0 ||
-         (errno != EIO && errno != EINVAL && errno != EMSGSIZE);
+  if (sendmsg(udp_socket, &message, 0) >= 0) return batch.GetDatagramCount();
+  if (errno == EIO || errno == EINVAL || errno == EMSGSIZE) return std::nullopt;
+  return 0;
 }
 
-void SendSeparately(int udp_socket, sockaddr_in& destination, const DatagramBatch& batch) {
+// Returns how many datagrams the kernel accepted.
+size_t SendSeparately(int udp_socket, sockaddr_in& destination, const DatagramBatch& batch) {
   std::array<mmsghdr, DatagramBatch::kMaxDatagramCount> messages;
   unsigned message_count = 0;
   ForEachDatagram(batch, [&](const DatagramBatch& datagram) {
     messages.at(message_count++).msg_hdr = MakeMessage(destination, datagram.pieces);
   });
   // sendmmsg stops at the first error. A retry would meet the same full buffer or missing route.
-  sendmmsg(udp_socket, messages.data(), message_count, 0);
+  return std::max(sendmmsg(udp_socket, messages.data(), message_count, 0), 0);
 }
 
 }  // namespace
@@ -214,7 +224,7 @@ void LinkSockets::ReceiveDatagrams(TimePoint now, const DatagramHandler& handler
   previous_receive_time_ = now;
 }
 
-bool LinkSockets::ReadSocket(const Socket& socket, TimePoint now, Duration unix_now,
+bool LinkSockets::ReadSocket(Socket& socket, TimePoint now, Duration unix_now,
                              const DatagramHandler& handler) {
   const int count =
       recvmmsg(socket.descriptor.get(), messages_.data(), kReceiveSlotCount, 0, nullptr);
@@ -222,6 +232,11 @@ bool LinkSockets::ReadSocket(const Socket& socket, TimePoint now, Duration unix_
   Duration age{};
   for (int index = 0; index < count; ++index) {
     const ReceiveMetadata metadata = ParseControlMessages(messages_[index].msg_hdr);
+    if (const auto increase = static_cast<int32_t>(metadata.drop_count - socket.drop_count);
+        increase > 0) {
+      socket.drop_count = metadata.drop_count;
+      ignored_datagrams_[IgnoreReason::kSocketOverflow].Add(increase);
+    }
     // Kernel timestamps follow the wall clock. The previous batch drained the socket, which
     // bounds the error after a step of that clock.
     age = unix_now - metadata.unix_time;
@@ -253,20 +268,30 @@ void LinkSockets::DispatchDatagram(Bytes datagram, const sockaddr_in& source,
       return;
     }
   }
-  const bool is_from_neighbor =
-      std::any_of(neighbor_addresses_.begin(), neighbor_addresses_.end(), is_source);
-  ignored_datagrams_[is_from_neighbor ? IgnoreReason::kMalformed : IgnoreReason::kSource].Add();
+  const auto neighbor = std::ranges::find_if(neighbor_addresses_, is_source);
+  if (neighbor == neighbor_addresses_.end()) {
+    ignored_datagrams_[IgnoreReason::kSource].Add();
+  } else if (IsHello(datagram)) {
+    // The neighbor has another topology, and the handshake names the difference.
+    handler(static_cast<PortIndex>(neighbor - neighbor_addresses_.begin()), datagram, arrival_time);
+  } else {
+    ignored_datagrams_[IgnoreReason::kMalformed].Add();
+  }
 }
 
 void LinkSockets::SendDatagrams(PortIndex port, const DatagramBatch& batch) {
   const int udp_socket = sockets_[port % sockets_.size()].descriptor.get();
   sockaddr_in& destination = neighbor_addresses_[port];
+  std::optional<size_t> sent_count;
   if (batch.size <= batch.datagram_size) {
     const msghdr message = MakeMessage(destination, batch.pieces);
-    sendmsg(udp_socket, &message, 0);
-  } else if (!config_.settings.udp_offload || !SendSegmented(udp_socket, destination, batch)) {
-    SendSeparately(udp_socket, destination, batch);
+    if (sendmsg(udp_socket, &message, 0) >= 0) return;
+    sent_count = 0;
+  } else if (config_.settings.udp_offload) {
+    sent_count = SendSegmented(udp_socket, destination, batch);
   }
+  if (!sent_count) sent_count = SendSeparately(udp_socket, destination, batch);
+  ignored_datagrams_[IgnoreReason::kSendRefused].Add(batch.GetDatagramCount() - *sent_count);
 }
 
 }  // namespace suvi

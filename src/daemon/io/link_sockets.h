@@ -43,7 +43,7 @@ class LinkSockets {
   // Passes every neighbor's datagram that arrived before `now` to `handler`. The poll set must have
   // been polled at or after `now`.
   void ReceiveDatagrams(TimePoint now, const DatagramHandler& handler);
-  // Datagrams that the kernel refuses are lost, as on a wire.
+  // Datagrams that the kernel refuses are counted and lost, as on a wire.
   void SendDatagrams(PortIndex port, const DatagramBatch& batch);
 
  private:
@@ -54,20 +54,21 @@ class LinkSockets {
   struct Socket {
     FileDescriptor descriptor;
     PollEvents events = 0;
+    // The kernel's count of dropped datagrams, as far as it has been added to ignored_datagrams_.
+    uint32_t drop_count = 0;
   };
 
   struct ReceiveSlot {
     iovec buffer;
     sockaddr_in source;
-    alignas(cmsghdr)
-        std::array<uint8_t, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int))> control;
+    alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int)) +
+                                             CMSG_SPACE(sizeof(uint32_t))> control;
   };
 
   void OpenSockets(int max_buffer_size);
   void ResetMessage(size_t index);
   // Makes one receive call. Returns true if more datagrams from before `now` may be waiting.
-  bool ReadSocket(const Socket& socket, TimePoint now, Duration unix_now,
-                  const DatagramHandler& handler);
+  bool ReadSocket(Socket& socket, TimePoint now, Duration unix_now, const DatagramHandler& handler);
   void DispatchDatagram(Bytes datagram, const sockaddr_in& source, TimePoint arrival_time,
                         const DatagramHandler& handler);
 

@@ -9,7 +9,7 @@ DatagramFilter MakeRecordFilter(std::function<bool(SwitchId receiver, Bytes reco
     std::vector<uint8_t>& bytes = datagram.bytes;
     const auto parsed = ParseDatagram(bytes);
     const auto* header = std::get_if<RecordsHeader>(&parsed);
-    if (header == nullptr) return;
+    if (header == nullptr || header->kind != DatagramKind::kRecords) return;
     size_t offset = kDatagramHeaderSize + header->continuation_size;
     while (offset + kRecordPrefixSize <= bytes.size()) {
       const size_t size = GetRecordSize(Bytes(bytes).subspan(offset));

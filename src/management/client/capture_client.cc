@@ -14,6 +14,14 @@ namespace {
 // Many times the largest record.
 constexpr size_t kInputCapacity = 1 << 20;
 
+// Returns nothing for a record without an IP packet.
+Bytes ExtractIpPacket(Bytes record) {
+  const std::optional<RoutedRecord> routed = RoutedRecord::Parse(record);
+  if (!routed || !routed->is_data()) return {};
+  const std::optional<DataRecord> data = ParseDataRecord(*routed);
+  return data ? data->ip_packet : Bytes();
+}
+
 }  // namespace
 
 CaptureClient::CaptureClient(const std::filesystem::path& run_directory, SwitchId id,
@@ -39,36 +47,12 @@ bool CaptureClient::ReadPackets(Duration timeout, const PacketHandler& handler) 
     const Bytes record = rest.subspan(sizeof(header), header.size);
     rest = rest.subspan(sizeof(header) + header.size);
     missed_count_ += header.missed_count;
-    if (is_host_port_) {
-      handler(Duration(header.unix_time_ns), record);
-    } else {
-      DecodeDatagram(header, record, handler);
-    }
+    const Bytes packet = is_host_port_ ? record : ExtractIpPacket(record);
+    if (is_host_port_ || !packet.empty()) handler(Duration(header.unix_time_ns), packet);
   }
   std::memmove(input_.data(), rest.data(), rest.size());
   input_size_ = rest.size();
   return true;
-}
-
-void CaptureClient::DecodeDatagram(const CaptureRecordHeader& header, Bytes datagram,
-                                   const PacketHandler& handler) {
-  const auto parsed = ParseDatagram(datagram);
-  const auto* records_header = std::get_if<RecordsHeader>(&parsed);
-  if (records_header == nullptr) return;
-  const size_t direction = header.is_outgoing != 0 ? 1 : 0;
-  // A new session repeats the sequences of the last one.
-  if (std::exchange(tokens_[direction], records_header->token) != records_header->token) {
-    record_readers_[direction].Reset();
-  }
-  record_readers_[direction].Read(
-      *records_header, datagram.subspan(kDatagramHeaderSize), [&](Bytes record) {
-        const std::optional<RoutedRecord> routed = RoutedRecord::Parse(record);
-        if (!routed || !routed->is_data()) return;
-        const std::optional<DataRecord> data = ParseDataRecord(*routed);
-        if (data && !data->ip_packet.empty()) {
-          handler(Duration(header.unix_time_ns), data->ip_packet);
-        }
-      });
 }
 
 }  // namespace suvi

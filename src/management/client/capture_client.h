@@ -1,16 +1,15 @@
 #pragma once
 
-#include <array>
 #include <functional>
 #include <vector>
 
-#include "core/link/record_reader.h"
+#include "base/units.h"
 #include "daemon/control/capture_record.h"
 #include "management/client/control_client.h"
 
 namespace suvi {
 
-// Receives a capture from a switch. A link's datagrams are decoded here, at no cost to the switch.
+// Receives a capture from a switch. A link's records are decoded here, at no cost to the switch.
 class CaptureClient {
  public:
   // `packet` is an Ethernet frame on a host port, and an IP packet on a link.
@@ -22,21 +21,15 @@ class CaptureClient {
   // Waits up to `timeout` for packets. Returns false if the switch has closed the connection.
   bool ReadPackets(Duration timeout, const PacketHandler& handler);
 
-  // Frames or datagrams that the switch left out because this client read too slowly.
+  // Frames or records that the switch left out because this client read too slowly.
   [[nodiscard]] uint64_t missed_count() const { return missed_count_; }
 
  private:
-  void DecodeDatagram(const CaptureRecordHeader& header, Bytes datagram,
-                      const PacketHandler& handler);
-
   ControlClient control_;
   bool is_host_port_;
   std::vector<uint8_t> input_;
   size_t input_size_ = 0;
   uint64_t missed_count_ = 0;
-  // Incoming, then outgoing.
-  std::array<RecordReader, 2> record_readers_;
-  std::array<uint64_t, 2> tokens_{};
 };
 
 }  // namespace suvi

@@ -30,6 +30,7 @@ void ClearGauges(SwitchCounters& counters) {
     link.is_up.Set(0);
     link.is_degraded.Set(0);
     link.queue_bytes.Set(0);
+    link.mismatch_number.Set(0);
   }
 }
 

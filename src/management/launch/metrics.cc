@@ -107,6 +107,8 @@ void VisitLinkMetrics(SharedState state, const SwitchCounters& counters, PortInd
         "Copies discarded because the queue was too long");
   visit("lost_datagrams", kCounter, link.lost_datagrams.Get(),
         "Datagrams that the neighbor reported missing");
+  visit("underlay_mtu", kGauge, link.underlay_mtu.Get(),
+        "Largest IP packet that the link sends; 0 if none of 576 bytes passes");
   visit("down_transitions", kCounter, link.down_count.Get(), "Times that the link went down");
   visit("suspicions", kCounter, link.suspicion_count.Get(), "Times that an echo was overdue");
   visit("session_resets", kCounter, link.session_reset_count.Get(), "Sessions that ended");

@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "core/config/values.h"
+#include "core/link/link_terms.h"
 #include "management/launch/wait_until.h"
 
 namespace suvi {
@@ -12,6 +13,8 @@ namespace {
 // Switches whose problems an error message lists.
 constexpr size_t kMaxListedSwitchCount = 8;
 constexpr std::chrono::seconds kSocketTimeout{60};
+// A neighbor that is being restarted with the same new files has this long to agree.
+constexpr std::chrono::seconds kMismatchTimeout{5};
 
 // Returns what keeps the switch from being ready, or nothing.
 using ProblemFinder = std::string (*)(const Fabric&, SwitchId);
@@ -20,19 +23,26 @@ std::string FindStartProblem(const Fabric& fabric, SwitchId id) {
   return fabric.GetSharedState(id).counters().start_count.Get() == 0 ? "has not started" : "";
 }
 
+bool HasMismatch(const Fabric& fabric, SwitchId id) {
+  return std::ranges::any_of(
+      fabric.GetSharedState(id).counters().links,
+      [](const LinkCounters& link) { return link.mismatch_number.Get() != 0; });
+}
+
 std::string FindRoutingProblem(const Fabric& fabric, SwitchId id) {
   const Topology& topology = fabric.topology();
   const SwitchCounters& counters = fabric.GetSharedState(id).counters();
   std::vector<std::string> neighbors;
+  std::string cause;
   for (size_t port = 0; port < topology.switches[id].links.size(); ++port) {
     if (counters.links[port].is_up.Get() != 0) continue;
     const TopologySwitch& neighbor = topology.switches[GetNeighbor(topology, id, port)];
     neighbors.push_back(fmt::format("{} ({})", neighbor.name, FormatEndpoint(neighbor.endpoint)));
+    if (cause.empty()) cause = DescribeLinkRefusal(counters, port, neighbor.name);
   }
   if (!neighbors.empty()) {
-    const bool has_other_key = counters.ignored_datagrams[IgnoreReason::kAuthentication].Get() > 0;
-    return fmt::format("has no link to {}{}", fmt::join(neighbors, ", "),
-                       has_other_key ? "; a neighbor has another key file or topology" : "");
+    return fmt::format("has no link to {}{}{}", fmt::join(neighbors, ", "),
+                       cause.empty() ? "" : "; ", cause);
   }
   const uint64_t rack_count = counters.reachable_rack_count.Get();
   if (rack_count < topology.addresses.rack_count()) {
@@ -48,26 +58,37 @@ void WaitForSwitches(const Fabric& fabric, const StartOptions& options, std::str
   std::vector<SwitchId> pending = fabric.local_switches();
   const size_t total_count = pending.size();
   std::vector<std::string> problems;
-  const bool is_done = WaitUntil(timeout, [&] {
+  const TimePoint start_time = GetMonotonicTime();
+  TimePoint last_time_without_mismatch = start_time;
+  WaitUntil(timeout, [&] {
     problems.clear();
+    ptrdiff_t mismatch_count = 0;
     std::erase_if(pending, [&](SwitchId id) {
       const std::string problem = find_problem(fabric, id);
       if (problem.empty()) return true;
       fabric.RequireAlive(id);
-      problems.push_back(fabric.topology().switches[id].name + ' ' + problem);
+      // A mismatch explains the other problems, so it must not be cut from the list.
+      const bool is_mismatched = HasMismatch(fabric, id);
+      problems.insert(is_mismatched ? problems.begin() + mismatch_count++ : problems.end(),
+                      fabric.topology().switches[id].name + ' ' + problem);
       return false;
     });
     if (options.on_progress) options.on_progress(phase, total_count - pending.size(), total_count);
-    return pending.empty();
+    const TimePoint now = GetMonotonicTime();
+    if (mismatch_count == 0) last_time_without_mismatch = now;
+    return pending.empty() || now - last_time_without_mismatch >= kMismatchTimeout;
   });
-  if (is_done) return;
+  if (pending.empty()) return;
+  const Duration elapsed =
+      std::chrono::floor<std::chrono::seconds>(GetMonotonicTime() - start_time);
+  const bool has_timed_out = GetMonotonicTime() - start_time >= timeout;
   if (problems.size() > kMaxListedSwitchCount) {
     problems.resize(kMaxListedSwitchCount);
     problems.emplace_back("...");
   }
-  throw OperationError(fmt::format("{} of {} switches are not ready after {}:\n  {}",
-                                   pending.size(), total_count, FormatDuration(timeout),
-                                   fmt::join(problems, "\n  ")));
+  throw OperationError(
+      fmt::format("{} of {} switches are not ready after {}:\n  {}", pending.size(), total_count,
+                  FormatDuration(has_timed_out ? timeout : elapsed), fmt::join(problems, "\n  ")));
 }
 
 }  // namespace

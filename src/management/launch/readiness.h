@@ -5,7 +5,8 @@
 namespace suvi {
 
 // Waits until the local switches have opened their sockets and, if `options` has a ready_timeout,
-// have learned all routes. Throws OperationError, naming what is missing, on a timeout or an exit.
+// have learned all routes. Throws OperationError, naming what is missing, on a timeout, an exit,
+// or a lasting disagreement with a neighbor.
 void WaitUntilReady(const Fabric& fabric, const StartOptions& options);
 
 }  // namespace suvi

@@ -31,23 +31,23 @@ std::string ReadKeyFile(const std::filesystem::path& path) {
     throw InputError(fmt::format("key_file {} must hold {} to {} bytes; {}", path.string(),
                                  kMinKeySize, kMaxKeySize, advice));
   }
+  constexpr auto kSharedPermissions =
+      std::filesystem::perms::group_all | std::filesystem::perms::others_all;
+  if (const auto permissions = std::filesystem::status(path).permissions();
+      (permissions & kSharedPermissions) != std::filesystem::perms::none) {
+    throw InputError(fmt::format(
+        "key_file {0} has mode {1:04o}, which gives other users access; run `chmod 600 {0}`, and "
+        "replace the key on every machine if they may have read it",
+        path.string(), static_cast<unsigned>(permissions)));
+  }
   return std::string(key);
 }
 
 }  // namespace
 
 FabricKey ComputeFabricKey(const Topology& topology) {
-  std::string text = fmt::format("suvi fabric {}/{}\n", topology.addresses.network,
-                                 topology.addresses.rack_prefix_length);
-  const auto output = std::back_inserter(text);
-  for (const TopologySwitch& entry : topology.switches) {
-    fmt::format_to(output, "switch {} {}\n", entry.name, entry.host_ports.size());
-  }
-  for (const TopologyLink& link : topology.links) {
-    fmt::format_to(output, "link {} {}\n", link.switches[0], link.switches[1]);
-  }
-  if (!topology.key_file.empty()) text += "key " + ReadKeyFile(topology.key_file);
-
+  if (topology.key_file.empty()) return {};
+  const std::string text = "suvi fabric key " + ReadKeyFile(topology.key_file);
   if (sodium_init() < 0) throw OperationError("sodium_init failed");
   FabricKey key;
   crypto_generichash(key.data(), key.size(), reinterpret_cast<const uint8_t*>(text.data()),

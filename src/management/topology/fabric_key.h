@@ -4,8 +4,9 @@
 
 namespace suvi {
 
-// Hashes the switches' names, the links, the host addresses and the content of the key file. Throws
-// InputError if the key file is missing or too short.
+// Hashes the content of the key file, and nothing else of the topology. Without a key file the
+// result is zero. Throws InputError if the file is missing, too short, or accessible to other
+// users.
 FabricKey ComputeFabricKey(const Topology& topology);
 
 }  // namespace suvi

@@ -83,7 +83,8 @@ SwitchConfig BuildSwitchConfig(const Topology& topology, SwitchId id, const Fabr
                             .neighbor_port = link.ports[far_end],
                             .neighbor_endpoint = topology.switches[neighbor].endpoint,
                             .rate = link.rate,
-                            .delay = link.delay});
+                            .delay = link.delay,
+                            .neighbor_name = topology.switches[neighbor].name});
   }
   return config;
 }

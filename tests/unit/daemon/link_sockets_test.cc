@@ -224,12 +224,48 @@ TEST(LinkSocketsTest, CountsWrongSourcesAndPortIndexes) {
   TestSwitch receiver(1, 0, true);
   TestSwitch other_switch(2, 1, true);
   other_switch.Send(0, {MakeDatagram(0, 100, 0)});
-  neighbor.Send(0, {MakeDatagram(kPortCount, 100, 0)});
+  neighbor.Send(0, {MakeDatagram(kPortCount, 100, static_cast<size_t>(DatagramKind::kRecords))});
   neighbor.Send(0, {"abc"});
   neighbor.Send(0, {""});
   EXPECT_TRUE(receiver.Receive().empty());
   EXPECT_EQ(receiver.ignored[IgnoreReason::kSource].Get(), 1);
   EXPECT_EQ(receiver.ignored[IgnoreReason::kMalformed].Get(), 3);
+}
+
+TEST(LinkSocketsTest, FindsTheLinkOfAHelloByItsSource) {
+  TestSwitch neighbor(0, 1, true);
+  TestSwitch receiver(1, 0, true);
+  const std::string hello =
+      MakeDatagram(kPortCount, 100, static_cast<size_t>(DatagramKind::kHello));
+  neighbor.Send(0, {hello});
+  EXPECT_EQ(receiver.Receive(), (DatagramsByPort{{0, {hello}}}));
+}
+
+TEST(LinkSocketsTest, CountsRefusedSends) {
+  for (const bool use_offload : {false, true}) {
+    SwitchConfig config = TestSwitch::MakeConfig(0, 1, use_offload);
+    // The kernel refuses UDP port 0.
+    config.ports[0].neighbor_endpoint.port = 0;
+    TestSwitch sender(config);
+    sender.Send(0, {MakeDatagram(0, 100, 1)});
+    sender.Send(0, std::vector(3, MakeDatagram(0, 100, 1)));
+    sender.Send(1, std::vector(3, MakeDatagram(1, 100, 1)));
+    EXPECT_EQ(sender.ignored[IgnoreReason::kSendRefused].Get(), 4);
+  }
+}
+
+TEST(LinkSocketsTest, CountsWhatAFullReceiveBufferDrops) {
+  constexpr size_t kDatagramCount = 300;
+  TestSwitch sender(0, 1, false);
+  TestSwitch receiver(1, 0, false);
+  for (size_t index = 0; index < kDatagramCount; ++index)
+    sender.Send(0, {MakeDatagram(0, 8000, 1)});
+  const size_t received_count = receiver.Receive()[0].size();
+  ASSERT_LT(received_count, kDatagramCount);
+  // The kernel reports its count with the next datagram.
+  sender.Send(0, {MakeDatagram(0, 100, 1)});
+  receiver.Receive();
+  EXPECT_EQ(receiver.ignored[IgnoreReason::kSocketOverflow].Get(), kDatagramCount - received_count);
 }
 
 TEST(LinkSocketsTest, ReportsTheTimeOfArrivalRatherThanOfReading) {

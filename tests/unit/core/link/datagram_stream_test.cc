@@ -2,50 +2,22 @@
 
 #include <vector>
 
+#include "connection_pair.h"
 #include "core/link/datagram_writer.h"
 #include "core/link/record_reader.h"
-#include "test_context.h"
 
 namespace suvi {
 namespace {
-
-using Buffer = std::vector<uint8_t>;
-
-class DatagramRecorder : public PhysicalLayer {
- public:
-  [[nodiscard]] PortStatus GetPortStatus(PortIndex /*port*/) const override { return {}; }
-  [[nodiscard]] bool IsTransitDrained() const override { return false; }
-  [[nodiscard]] PortStatus GetHostPortStatus(HostPortIndex /*port*/) const override { return {}; }
-  void ObserveDataRecord(Packet& /*packet*/) override {}
-  size_t WriteFrames(HostPortIndex /*port*/, std::span<const iovec> /*frames*/) override {
-    return 0;
-  }
-
-  void SendDatagrams(PortIndex /*port*/, const DatagramBatch& batch) override {
-    EXPECT_LE(batch.size, DatagramBatch::kMaxSize);
-    EXPECT_LE(batch.size, DatagramBatch::kMaxDatagramCount * batch.datagram_size);
-    datagrams.emplace_back();
-    for (const iovec& piece : batch.pieces) {
-      if (datagrams.back().size() == batch.datagram_size) datagrams.emplace_back();
-      const auto* bytes = static_cast<const uint8_t*>(piece.iov_base);
-      datagrams.back().insert(datagrams.back().end(), bytes, bytes + piece.iov_len);
-      EXPECT_LE(datagrams.back().size(), batch.datagram_size);
-    }
-  }
-
-  std::vector<Buffer> datagrams;
-};
 
 class DatagramStreamTest : public testing::TestWithParam<std::tuple<uint32_t, uint32_t>> {
  protected:
   void SetUp() override {
     const auto [underlay_mtu, max_record_size] = GetParam();
-    SwitchConfig config = MakeTestConfig();
-    config.settings.underlay_mtu = underlay_mtu;
-    TestContext test(config);
+    TestContext test;
+    DatagramProtector protector(Protection::kToken, 0);
     DatagramWriter writer(test.context, recorder_);
     records_.resize(3000);
-    writer.Begin(0, {});
+    writer.Begin(0, 0, underlay_mtu - kUnderlayHeaderSize, protector);
     for (Buffer& record : records_) {
       record.resize(12 + random_.DrawBelow(max_record_size));
       for (uint8_t& byte : record) byte = random_();
@@ -57,18 +29,21 @@ class DatagramStreamTest : public testing::TestWithParam<std::tuple<uint32_t, ui
 
   std::vector<Buffer> ReadRecords(double loss_fraction) {
     std::vector<Buffer> records;
-    RecordReader reader;
+    ReplayWindow window;
+    RecordReader reader(discarded_piece_count_);
     for (const Buffer& datagram : recorder_.datagrams) {
       if (random_.DrawFraction() < loss_fraction) continue;
-      EXPECT_TRUE(reader.Read(std::get<RecordsHeader>(ParseDatagram(datagram)),
-                              Bytes(datagram).subspan(kDatagramHeaderSize), [&](Bytes record) {
-                                records.emplace_back(record.begin(), record.end());
-                              }));
+      const auto header = std::get<RecordsHeader>(ParseDatagram(datagram));
+      if (!window.RegisterSequence(header.sequence)) continue;
+      EXPECT_TRUE(
+          reader.Read(header, Bytes(datagram).subspan(kDatagramHeaderSize),
+                      [&](Bytes record) { records.emplace_back(record.begin(), record.end()); }));
     }
     return records;
   }
 
   Random random_{1};
+  Counter discarded_piece_count_;
   DatagramRecorder recorder_;
   std::vector<Buffer> records_;
 };
@@ -102,15 +77,18 @@ TEST_P(DatagramStreamTest, CarriesEveryRecordOnceDespiteReorderingAndDuplication
 }
 
 TEST(RecordReaderTest, JoinsNoPiecesAcrossSequenceWrap) {
-  RecordReader reader;
-  size_t record_count = 0;
-  const auto count_record = [&](Bytes /*record*/) { ++record_count; };
-  reader.Read({.sequence = 0}, Buffer{0, 0, 5}, count_record);
-  for (const uint16_t sequence : {20000, 40000, 60000}) {
-    reader.Read({.sequence = sequence}, Buffer{0, 0, 3}, count_record);
+  for (const uint64_t wrap : {uint64_t{1} << 16, uint64_t{1} << 32}) {
+    Counter discarded_piece_count;
+    RecordReader reader(discarded_piece_count);
+    size_t record_count = 0;
+    const auto count_record = [&](Bytes /*record*/) { ++record_count; };
+    reader.Read({.sequence = 0}, Buffer{0, 0, 5}, count_record);
+    reader.Read({.sequence = wrap + 1, .continuation_size = 2}, Buffer{7, 7}, count_record);
+    EXPECT_EQ(record_count, 0);
+    EXPECT_EQ(discarded_piece_count.Get(), 1);
+    reader.Reset();
+    EXPECT_EQ(discarded_piece_count.Get(), 2);
   }
-  reader.Read({.sequence = 1, .continuation_size = 2}, Buffer{7, 7}, count_record);
-  EXPECT_EQ(record_count, 3);
 }
 
 INSTANTIATE_TEST_SUITE_P(UnderlayMtuAndRecordSize, DatagramStreamTest,

@@ -1,63 +1,150 @@
-#include "core/link/session.h"
-
-#include <gtest/gtest.h>
-
-#include "test_context.h"
+#include "connection_pair.h"
 
 namespace suvi {
 namespace {
 
-class SessionTest : public testing::Test {
- protected:
-  static void SendHello(Session& sender, Session& receiver) {
-    if (const auto hello = sender.PollHello(true)) {
-      ASSERT_TRUE(receiver.HandleHello(*hello));
+TEST(SessionTest, OneDirectionIsNotEnough) {
+  ConnectionPair pair;
+  pair.is_delivered = [&](const Buffer&, const LinkEnd& receiver) {
+    return &receiver == pair.right.get();
+  };
+  pair.RunPeriods(20);
+  EXPECT_FALSE(pair.left->is_up());
+  EXPECT_FALSE(pair.right->is_up());
+}
+
+TEST(SessionTest, OneHelloTellsNeighborOfTheEnd) {
+  ConnectionPair pair;
+  pair.RunPeriods(2);
+  ASSERT_TRUE(pair.CarriesRecords());
+  pair.left->connection.EndSession();
+  pair.Carry(pair.left->Transmit(false), *pair.right);
+  EXPECT_FALSE(pair.right->is_up());
+  pair.RunPeriods(2);
+  EXPECT_TRUE(pair.CarriesRecords());
+}
+
+TEST(SessionTest, RejectsReflectedAndEarlierDatagrams) {
+  for (const Protection protection :
+       {Protection::kToken, Protection::kChecksum, Protection::kSealed}) {
+    ConnectionPair pair(protection);
+    pair.RunPeriods(2);
+    // More sessions than there are session hints.
+    for (int session = 0; session < 300; ++session) {
+      const Buffer datagram = pair.left->Transmit(false, MakeRecord(20)).at(0);
+      EXPECT_FALSE(pair.left->Receive(datagram));
+      pair.left->connection.EndSession();
+      pair.RunPeriods(2);
+      ASSERT_TRUE(pair.right->is_up());
+      EXPECT_FALSE(pair.right->Receive(datagram));
     }
   }
+}
 
-  void Connect() {
-    for (int round = 0; round < 2; ++round) {
-      SendHello(first_, second_);
-      SendHello(second_, first_);
-    }
-    ASSERT_TRUE(first_.HandleToken(second_.send_token()));
-    ASSERT_TRUE(second_.HandleToken(first_.send_token()));
+TEST(SessionTest, RestartedNeighborEndsTheSessionOnlyAfterItsProof) {
+  ConnectionPair pair;
+  pair.RunPeriods(2);
+  const uint32_t session_id = pair.left->connection.session_id();
+  pair.right = std::make_unique<LinkEnd>(MakeLinkConfig(1), 3);
+  pair.Carry(pair.right->Transmit(true), *pair.left);
+  EXPECT_EQ(pair.left->connection.session_id(), session_id);
+  pair.Carry(pair.left->Transmit(false), *pair.right);
+  pair.Carry(pair.right->Transmit(false), *pair.left);
+  EXPECT_NE(pair.left->connection.session_id(), session_id);
+  EXPECT_TRUE(pair.CarriesRecords());
+}
+
+TEST(SessionTest, EntropyAloneChangesTheKeys) {
+  std::vector<Buffer> datagrams;
+  for (const uint8_t entropy : {1, 2}) {
+    SwitchConfig config = MakeLinkConfig(0);
+    config.entropy[0] = entropy;
+    ConnectionPair pair(config, MakeLinkConfig(1));
+    pair.RunPeriods(2);
+    const Buffer datagram = pair.left->Transmit(false, MakeRecord(20)).at(0);
+    datagrams.emplace_back(datagram.begin() + kSealedHeaderSize, datagram.end());
   }
-
-  TestContext first_switch_{MakeTestConfig(0), 1};
-  TestContext second_switch_{MakeTestConfig(1), 2};
-  Session first_{first_switch_.context, 1};
-  Session second_{second_switch_.context, 0};
-};
-
-TEST_F(SessionTest, OneDirectionIsNotEnough) {
-  for (int round = 0; round < 5; ++round) SendHello(first_, second_);
-  EXPECT_FALSE(first_.is_up());
-  EXPECT_FALSE(second_.is_up());
+  EXPECT_NE(datagrams[0], datagrams[1]);
 }
 
-TEST_F(SessionTest, OneHelloTellsNeighborOfFailure) {
-  Connect();
-  first_.Renew();
-  SendHello(first_, second_);
-  EXPECT_FALSE(second_.is_up());
+TEST(SessionTest, CompletesAcrossSchedulingGaps) {
+  for (const int gap_periods : {6, 12, 100, 10000}) {
+    ConnectionPair pair;
+    std::vector<Buffer> waiting;
+    for (int slice = 0; slice < 2; ++slice) {
+      for (int period = 0; period < gap_periods; ++period) {
+        for (Buffer& datagram : pair.left->Transmit(true)) waiting.push_back(std::move(datagram));
+      }
+      pair.Carry(std::exchange(waiting, {}), *pair.right);
+      pair.Carry(pair.right->Transmit(true), *pair.left);
+    }
+    EXPECT_TRUE(pair.CarriesRecords()) << gap_periods;
+    EXPECT_EQ(pair.left->connection.session_id(), 1);
+    EXPECT_EQ(pair.right->connection.session_id(), 1);
+  }
 }
 
-TEST_F(SessionTest, RejectsReflectedAndEarlierTokens) {
-  Connect();
-  const uint64_t old_token = first_.send_token();
-  EXPECT_FALSE(first_.HandleToken(old_token));
-  first_.Renew();
-  Connect();
-  EXPECT_FALSE(second_.HandleToken(old_token));
+TEST(SessionTest, CompletesAtNinetyPercentLoss) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    ConnectionPair pair;
+    Random random(seed);
+    pair.is_delivered = [&](const Buffer&, const LinkEnd&) { return random.DrawBelow(10) == 0; };
+    pair.RunPeriods(600);
+    EXPECT_EQ(pair.left->connection.session_id(), 1) << seed;
+    EXPECT_EQ(pair.right->connection.session_id(), 1) << seed;
+  }
 }
 
-TEST_F(SessionTest, RejectsAnotherKey) {
-  SwitchConfig config = MakeTestConfig(1);
-  config.key[0] = 1;
-  TestContext other_switch(config);
-  Session other(other_switch.context, 0);
-  EXPECT_FALSE(first_.HandleHello(other.PollHello(true).value()));
+TEST(SessionTest, HellosAreBoundedWithoutReplyAndUnderAFlood) {
+  constexpr int kPeriodCount = 1000;
+  ConnectionPair pair;
+  for (int period = 0; period < kPeriodCount; ++period) pair.left->Transmit(true);
+  // 2% of 5 Mbit/s in periods of 11 ms.
+  EXPECT_LT(pair.left->control_byte_count, kPeriodCount * 137 / 3);
+
+  const Buffer hello = pair.right->Transmit(true).at(0);
+  size_t reply_count = 0;
+  for (int batch = 0; batch < 100; ++batch) {
+    pair.left->Receive(hello);
+    reply_count += pair.left->Transmit(batch == 0).size();
+  }
+  EXPECT_EQ(reply_count, Session::kMaxHellosPerPeriod);
+}
+
+// Restarts, ended sessions, loss and reordering produce a history of hellos. The ends must then
+// agree on a session, and keep it while that history is replayed.
+TEST(SessionTest, ConvergesFromAnyHistoryAndSurvivesItsReplay) {
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    ConnectionPair pair(Protection::kToken);
+    Random random(seed);
+    const std::array ends = {&pair.left, &pair.right};
+    std::array<std::vector<Buffer>, 2> histories;
+    for (int step = 0; step < 80; ++step) {
+      const SwitchId id = random.DrawBelow(2);
+      std::unique_ptr<LinkEnd>& end = *ends[id];
+      const uint32_t action = random.DrawBelow(30);
+      if (action == 0) end = std::make_unique<LinkEnd>(end->test.context.config, random());
+      if (action == 1) end->connection.EndSession();
+      if (const std::vector<Buffer>& history = histories[id]; !history.empty()) {
+        const size_t age = random.DrawBelow(std::min<size_t>(history.size(), 4));
+        end->Receive(history[history.size() - 1 - age]);
+      }
+      for (Buffer& hello : end->Transmit(true)) histories[1 - id].push_back(std::move(hello));
+    }
+    pair.RunPeriods(2 * Session::kHelloBackoffPeriods);
+    ASSERT_TRUE(pair.CarriesRecords()) << seed;
+
+    const std::pair ids(pair.left->connection.session_id(), pair.right->connection.session_id());
+    for (SwitchId id = 0; id < 2; ++id) {
+      for (const Buffer& hello : histories[id]) {
+        EXPECT_FALSE((*ends[id])->Receive(hello)) << seed;
+        pair.RunPeriods(1);
+      }
+    }
+    EXPECT_EQ(std::pair(pair.left->connection.session_id(), pair.right->connection.session_id()),
+              ids)
+        << seed;
+  }
 }
 
 }  // namespace

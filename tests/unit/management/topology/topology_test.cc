@@ -100,22 +100,31 @@ TEST(SwitchConfigTest, NeighborsAgreeAndJsonIsExact) {
   EXPECT_THROW(ParseSwitchConfigJson("{}"), InputError);
 }
 
-TEST(FabricKeyTest, DependsOnTheSecretAndTheWiringOnly) {
+TEST(FabricKeyTest, DependsOnlyOnAPrivateKeyFile) {
   Topology topology = BuildClos(GetPreset("small"));
-  const FabricKey public_key = ComputeFabricKey(topology);
-  topology.settings = ResolveSettings(topology, 2);
-  EXPECT_EQ(ComputeFabricKey(topology), public_key);
-  EXPECT_NE(ComputeFabricKey(BuildClos(GetPreset("medium"))), public_key);
+  EXPECT_EQ(ComputeFabricKey(topology), FabricKey{});
 
   topology.key_file = testing::TempDir() + "suvi-key-" + std::to_string(getpid());
   EXPECT_THAT([&] { ComputeFabricKey(topology); }, ThrowsInputError("cannot read key_file"));
   WriteTextFile(topology.key_file, "short\n");
   EXPECT_THAT([&] { ComputeFabricKey(topology); }, ThrowsInputError("must hold 16"));
   WriteTextFile(topology.key_file, "0123456789abcdef\n");
-  const FabricKey secret_key = ComputeFabricKey(topology);
-  EXPECT_NE(secret_key, public_key);
-  WriteTextFile(topology.key_file, "0123456789abcdef\r\n");
-  EXPECT_EQ(ComputeFabricKey(topology), secret_key);
+  for (const int mode : {0644, 0640, 0602}) {
+    std::filesystem::permissions(topology.key_file, static_cast<std::filesystem::perms>(mode));
+    EXPECT_THAT([&] { ComputeFabricKey(topology); }, ThrowsInputError("chmod 600"));
+  }
+  const auto compute_key = [&](const std::string& content) {
+    WriteTextFile(topology.key_file, content);
+    std::filesystem::permissions(topology.key_file, static_cast<std::filesystem::perms>(0600));
+    return ComputeFabricKey(topology);
+  };
+  const FabricKey key = compute_key("0123456789abcdef\n");
+  EXPECT_NE(key, FabricKey{});
+  EXPECT_NE(compute_key("0123456789abcdeF\n"), key);
+  EXPECT_EQ(compute_key("0123456789abcdef\r\n"), key);
+  Topology larger_topology = BuildClos(GetPreset("medium"));
+  larger_topology.key_file = topology.key_file;
+  EXPECT_EQ(ComputeFabricKey(larger_topology), key);
   std::filesystem::remove(topology.key_file);
 }
 

@@ -1,0 +1,126 @@
+#include "core/link/link_terms.h"
+
+#include <algorithm>
+
+#include "base/random.h"
+#include "core/config/values.h"
+#include "core/link/keyed_hash.h"
+
+namespace suvi {
+namespace {
+
+constexpr std::string_view kNoKey = "none";
+
+struct Term {
+  std::string_view name;
+  std::string value;
+};
+
+// The total, and a digest that tells distributions over the racks apart.
+std::string FormatHostCounts(const AddressPlan& addresses) {
+  uint64_t digest = 0;
+  for (const HostIndex first_host : addresses.first_hosts) digest = MixBits(digest + first_host);
+  return fmt::format("{} ({:08x})", addresses.host_count(), digest >> 32);
+}
+
+// Returns the terms of an outgoing hello, or those expected in an incoming one. The numbers of
+// switches and ports come last, because most other differences of a topology change them too.
+std::vector<Term> ListTerms(const SwitchConfig& config, PortIndex port, bool is_outgoing) {
+  const PortConfig& link = config.ports[port];
+  const auto format_ends = [is_outgoing](const auto& local, const auto& neighbor) {
+    return is_outgoing ? fmt::format("{}:{}", local, neighbor)
+                       : fmt::format("{}:{}", neighbor, local);
+  };
+  const AddressPlan& addresses = config.addresses;
+  return {
+      {"key_file", std::string(config.key == FabricKey{} ? kNoKey : "set")},
+      {"link", format_ends(config.name, link.neighbor_name)},
+      {"host_mtu", fmt::to_string(config.settings.host_mtu)},
+      {"probe_period", FormatDuration(config.probe_period())},
+      {"network",
+       fmt::format("{}/{}", FormatIpv4Address(addresses.network), addresses.rack_prefix_length)},
+      {"rack_count", fmt::to_string(addresses.rack_count())},
+      {"hosts", FormatHostCounts(addresses)},
+      {"switch_indexes", format_ends(config.id, link.neighbor)},
+      {"port_indexes", format_ends(port, link.neighbor_port)},
+  };
+}
+
+// Removes the first value from `terms`.
+std::string TakeValue(Bytes& terms) {
+  std::string value(terms.begin(), std::find(terms.begin(), terms.end(), 0));
+  terms = terms.subspan(std::min(value.size() + 1, terms.size()));
+  return value;
+}
+
+// The text may come from the network, so only printable ASCII is kept.
+template <size_t kSize>
+void CopyText(std::string_view text, std::array<char, kSize>& destination) {
+  std::ranges::transform(text.substr(0, kSize - 1), destination.begin(), [](char character) {
+    return character >= ' ' && character <= '~' ? character : '?';
+  });
+}
+
+std::string FormatWireVersion(uint8_t version) {
+  return version == 1 ? "1 (release 0.1.0)" : fmt::to_string(version);
+}
+
+}  // namespace
+
+std::vector<uint8_t> LinkTerms::BuildHello(const HelloNonces& nonces, size_t min_size) const {
+  std::vector<uint8_t> values;
+  for (const Term& term : ListTerms(config_, port_, /*is_outgoing=*/true)) {
+    values.insert(values.end(), term.value.begin(), term.value.end());
+    values.push_back(0);
+  }
+  std::vector<uint8_t> hello =
+      StartHello(config_.ports[port_].neighbor_port, nonces, values, min_size);
+  FinishHello(ComputeKeyedHash<kHelloMacSize>(config_.key, HashPurpose::kHelloMac, {hello}), hello);
+  return hello;
+}
+
+std::optional<LinkTerms::Refusal> LinkTerms::CheckHello(const Hello& hello) const {
+  const auto create_refusal = [this](IgnoreReason reason, std::string_view setting,
+                                     std::string_view local, std::string_view neighbor) {
+    Refusal refusal{reason, {.port = port_}};
+    CopyText(setting, refusal.mismatch.setting);
+    CopyText(local, refusal.mismatch.local_value);
+    CopyText(neighbor, refusal.mismatch.neighbor_value);
+    return refusal;
+  };
+  if (hello.version != kWireVersion) {
+    return create_refusal(IgnoreReason::kVersion, "wire_version", FormatWireVersion(kWireVersion),
+                          FormatWireVersion(hello.version));
+  }
+  Bytes values = hello.terms;
+  const auto mac = ComputeKeyedHash<kHelloMacSize>(config_.key, HashPurpose::kHelloMac,
+                                                   {hello.authenticated_bytes});
+  if (crypto_verify_16(mac.data(), hello.mac.data()) != 0) {
+    const bool has_key = config_.key != FabricKey{};
+    const std::string_view other_key = has_key ? "another key file" : "a key file";
+    return create_refusal(IgnoreReason::kAuthentication, "key_file",
+                          has_key ? "a key file" : kNoKey,
+                          TakeValue(values) == kNoKey ? kNoKey : other_key);
+  }
+  for (const Term& term : ListTerms(config_, port_, /*is_outgoing=*/false)) {
+    if (const std::string value = TakeValue(values); value != term.value) {
+      return create_refusal(IgnoreReason::kMismatch, term.name, term.value, value);
+    }
+  }
+  return std::nullopt;
+}
+
+std::string DescribeLinkRefusal(const SwitchCounters& counters, PortIndex port,
+                                std::string_view neighbor_name) {
+  const LinkCounters& link = counters.links[port];
+  const uint64_t number = link.mismatch_number.Get();
+  if (const auto mismatch = number == 0 ? std::nullopt : counters.mismatches.Find(number - 1)) {
+    return fmt::format("{} differs: {} here, {} at {}", mismatch->setting.data(),
+                       mismatch->local_value.data(), mismatch->neighbor_value.data(),
+                       neighbor_name);
+  }
+  if (counters.start_count.Get() == 0 || link.underlay_mtu.Get() != 0) return {};
+  return fmt::format("the network drops IP packets of 576 bytes to {}", neighbor_name);
+}
+
+}  // namespace suvi

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+
+#include "core/config/switch_config.h"
+#include "core/wire/datagram.h"
+
+namespace suvi {
+
+// What the two ends of a link must agree on before they start a session: the wire version, the key,
+// and the few values without which they would misread each other's records. A hello carries those
+// values as text, each followed by a zero byte. Everything else may differ, so that a fabric can be
+// reconfigured one machine at a time.
+class LinkTerms {
+ public:
+  struct Refusal {
+    IgnoreReason reason;
+    LinkMismatch mismatch;
+  };
+
+  // `config` must outlive the object.
+  LinkTerms(const SwitchConfig& config, PortIndex port) : config_(config), port_(port) {}
+
+  // Returns an authenticated hello of at least `min_size` bytes.
+  [[nodiscard]] std::vector<uint8_t> BuildHello(const HelloNonces& nonces, size_t min_size) const;
+  // Returns the first disagreement, or nothing if `hello` is authentic and acceptable.
+  [[nodiscard]] std::optional<Refusal> CheckHello(const Hello& hello) const;
+
+ private:
+  const SwitchConfig& config_;
+  PortIndex port_;
+};
+
+// Returns why the link on `port` has no session although its neighbor runs, or an empty string.
+// For example "host_mtu differs: 1500 here, 9000 at agg-0-1".
+std::string DescribeLinkRefusal(const SwitchCounters& counters, PortIndex port,
+                                std::string_view neighbor_name);
+
+}  // namespace suvi

@@ -1,0 +1,114 @@
+#include <set>
+
+#include "connection_pair.h"
+
+namespace suvi {
+namespace {
+
+class ProtectionTest : public testing::TestWithParam<Protection> {};
+
+TEST_P(ProtectionTest, CountsEveryFlippedBitTruncationAndReplay) {
+  ConnectionPair pair(GetParam());
+  pair.RunPeriods(2);
+  LinkEnd& receiver = *pair.right;
+  receiver.records.clear();
+  const Buffer record = MakeRecord(300);
+  const Buffer datagram = pair.left->Transmit(false, record).at(0);
+  for (size_t bit = 0; bit < 8 * datagram.size(); ++bit) {
+    Buffer damaged = datagram;
+    damaged[bit / 8] ^= 1 << bit % 8;
+    EXPECT_FALSE(receiver.Receive(damaged)) << bit;
+  }
+  for (size_t size = 0; size <= datagram.size() + 20; ++size) {
+    Buffer resized = datagram;
+    resized.resize(size);
+    EXPECT_EQ(receiver.Receive(resized), size == datagram.size()) << size;
+  }
+  EXPECT_FALSE(receiver.Receive(datagram));
+  EXPECT_EQ(receiver.records, std::vector<Buffer>(1, record));
+  EXPECT_EQ(receiver.ignored()[IgnoreReason::kReplay].Get(), 1);
+  EXPECT_EQ(receiver.ignored().GetTotal(), 9 * datagram.size() + 21);
+}
+
+TEST_P(ProtectionTest, CarriesRecordsThatSpanDatagrams) {
+  ConnectionPair pair(GetParam());
+  pair.RunPeriods(2);
+  for (const size_t size : {7, 1445, 1446, 1447, 1454, 1455, 9000, 65535}) {
+    EXPECT_TRUE(pair.CarriesRecords(size)) << size;
+  }
+}
+
+// The steps stand for losses during long pauses. They cross changes of the key, and wraps of the 32
+// bits on the wire.
+TEST_P(ProtectionTest, SequenceSurvivesWrapsAndRejectsEveryEarlierDatagram) {
+  DatagramProtector sender(GetParam(), 0);
+  DatagramProtector receiver(GetParam(), 0);
+  sender.StartSession({1});
+  receiver.StartSession({1});
+  ReplayWindow window;
+  Buffer buffer;
+  const auto receive = [&](const Buffer& datagram) {
+    const auto header = std::get<RecordsHeader>(ParseDatagram(datagram));
+    const uint64_t sequence = window.ExpandSequence(header.sequence);
+    return receiver.Open(sequence, datagram, buffer) && window.RegisterSequence(sequence);
+  };
+  const auto build_datagram = [&](uint64_t sequence) {
+    Buffer datagram(100);
+    sender.WriteHeader(DatagramKind::kRecords, sequence, 0, datagram.data());
+    sender.Protect(sequence, datagram);
+    return datagram;
+  };
+
+  std::vector<Buffer> history;
+  constexpr uint64_t kStep = uint64_t{1} << 30;
+  for (uint64_t boundary = kStep; boundary <= 13 * kStep; boundary += kStep) {
+    for (const uint64_t sequence : {boundary - 3, boundary + 1, boundary - 1, boundary}) {
+      history.push_back(build_datagram(sequence));
+      EXPECT_TRUE(receive(history.back())) << sequence;
+    }
+    EXPECT_FALSE(receive(build_datagram(boundary + 1 - ReplayWindow::kSize)));
+    EXPECT_TRUE(receive(build_datagram(boundary + 2 - ReplayWindow::kSize)));
+    for (const Buffer& datagram : history) EXPECT_FALSE(receive(datagram));
+  }
+  EXPECT_EQ(window.missing_count(), 12 * kStep + ReplayWindow::kSize - uint64_t{13} * 5);
+}
+
+INSTANTIATE_TEST_SUITE_P(BetweenMachines, ProtectionTest,
+                         testing::Values(Protection::kChecksum, Protection::kSealed));
+
+// Equal plaintext blocks would give equal ciphertext under a repeated key and nonce.
+TEST(SealingTest, NoCiphertextBlockRepeatsAcrossDirectionsKindsAndSessions) {
+  constexpr size_t kBlockSize = 16;
+  ConnectionPair pair;
+  std::set<Buffer> blocks;
+  pair.is_delivered = [&](const Buffer& datagram, const LinkEnd& /*receiver*/) {
+    if (IsHello(datagram)) return true;
+    for (Bytes rest = Bytes(datagram).subspan(kSealedHeaderSize); rest.size() >= kBlockSize;
+         rest = rest.subspan(kBlockSize)) {
+      EXPECT_TRUE(blocks.emplace(rest.begin(), rest.begin() + kBlockSize).second);
+    }
+    return datagram.size() < 1000;
+  };
+  for (int session = 0; session < 3; ++session) {
+    pair.RunPeriods(50, 3000);
+    pair.left->connection.EndSession();
+  }
+  EXPECT_GT(blocks.size(), 10000);
+}
+
+TEST(SealingTest, LinkWithinOneMachineSendsNothingExtra) {
+  SwitchConfig left = MakeLinkConfig(0, Protection::kToken);
+  SwitchConfig right = MakeLinkConfig(1, Protection::kToken);
+  left.key[0] = right.key[0] = 1;
+  ConnectionPair pair(left, right);
+  pair.RunPeriods(2);
+  const Buffer record = MakeRecord(1000);
+  for (int period = 0; period < 50; ++period) {
+    const std::vector<Buffer> datagrams = pair.left->Transmit(true, record);
+    ASSERT_EQ(datagrams.size(), 1);
+    EXPECT_EQ(Buffer(datagrams[0].begin() + kDatagramHeaderSize, datagrams[0].end()), record);
+  }
+}
+
+}  // namespace
+}  // namespace suvi

@@ -1,0 +1,100 @@
+#include <gmock/gmock.h>
+
+#include "connection_pair.h"
+
+namespace suvi {
+namespace {
+
+using testing::StartsWith;
+
+// Returns what the left end says about a right end whose configuration `change` has edited.
+std::string DescribeRefusal(const std::function<void(SwitchConfig&)>& change) {
+  SwitchConfig config = MakeLinkConfig(1);
+  change(config);
+  ConnectionPair pair(MakeLinkConfig(0), config);
+  pair.RunPeriods(10);
+  EXPECT_EQ(pair.left->is_up(), pair.left->DescribeRefusal().empty());
+  EXPECT_EQ(pair.right->is_up(), pair.left->is_up());
+  EXPECT_EQ(pair.right->DescribeRefusal().empty(), pair.left->is_up());
+  EXPECT_EQ(pair.left->test.counters->mismatches.count(), pair.left->is_up() ? 0 : 1);
+  return pair.left->DescribeRefusal();
+}
+
+TEST(LinkTermsTest, NamesTheSettingAndBothValues) {
+  EXPECT_EQ(DescribeRefusal([](SwitchConfig& config) { config.settings.host_mtu = 9000; }),
+            "host_mtu differs: 1500 here, 9000 at right");
+  EXPECT_EQ(DescribeRefusal([](SwitchConfig& config) { *config.settings.probe_period *= 2; }),
+            "probe_period differs: 5ms here, 10ms at right");
+  EXPECT_EQ(DescribeRefusal([](SwitchConfig& config) { config.addresses.network = 10 << 24; }),
+            "network differs: 198.18.0.0/24 here, 10.0.0.0/24 at right");
+  EXPECT_EQ(
+      DescribeRefusal([](SwitchConfig& config) { config.addresses.first_hosts.push_back(6); }),
+      "rack_count differs: 2 here, 3 at right");
+  EXPECT_THAT(DescribeRefusal([](SwitchConfig& config) { config.addresses.first_hosts[1] = 1; }),
+              StartsWith("hosts differs: 4 ("));
+  EXPECT_EQ(DescribeRefusal([](SwitchConfig& config) { config.name = "other\n"; }),
+            "link differs: right:left here, other?:left at right");
+  EXPECT_EQ(DescribeRefusal([](SwitchConfig& config) { config.ports[0].neighbor_port = 3; }),
+            "port_indexes differs: 0:0 here, 0:3 at right");
+  EXPECT_EQ(DescribeRefusal([](SwitchConfig& config) { config.key[5] = 1; }),
+            "key_file differs: a key file here, another key file at right");
+  EXPECT_EQ(DescribeRefusal([](SwitchConfig& config) { config.key = {}; }),
+            "key_file differs: a key file here, none at right");
+}
+
+TEST(LinkTermsTest, OtherSettingsMayDiffer) {
+  EXPECT_EQ(DescribeRefusal([](SwitchConfig& config) {
+              config.switch_count = 50;
+              config.ports[0].rate = Rate::FromBitsPerSecond(5e6);
+              config.ports[0].delay = std::chrono::milliseconds(1);
+              config.settings.hold_timeout *= 2;
+              config.settings.underlay_mtu = 9000;
+              config.settings.policy = PolicyKind::kEcmp;
+            }),
+            "");
+}
+
+TEST(LinkTermsTest, NamesEarlierAndLaterWireVersions) {
+  ConnectionPair pair;
+  Buffer hello(36, 0x55);
+  hello[0] = 1;
+  hello[1] = 0;
+  pair.left->Receive(hello);
+  EXPECT_EQ(pair.left->DescribeRefusal(),
+            "wire_version differs: 2 here, 1 (release 0.1.0) at right");
+
+  hello[0] = 7;
+  FinishHello({}, hello);
+  pair.left->Receive(hello);
+  EXPECT_EQ(pair.left->DescribeRefusal(), "wire_version differs: 2 here, 7 at right");
+  pair.RunPeriods(2);
+  EXPECT_EQ(pair.left->DescribeRefusal(), "");
+}
+
+TEST(LinkTermsTest, DamagedHelloIsNoMismatch) {
+  ConnectionPair pair;
+  const Buffer hello = pair.right->Transmit(true).at(0);
+  for (size_t bit = 0; bit < 8 * hello.size(); ++bit) {
+    Buffer damaged = hello;
+    damaged[bit / 8] ^= 1 << bit % 8;
+    pair.left->Receive(damaged);
+    pair.left->Receive(Buffer(hello.begin(), hello.begin() + static_cast<ptrdiff_t>(bit / 8)));
+  }
+  EXPECT_EQ(pair.left->ignored().GetTotal(), 16 * hello.size());
+  EXPECT_EQ(pair.left->test.counters->mismatches.count(), 0);
+}
+
+TEST(LinkTermsTest, EndWithASessionAnswersARefusedHello) {
+  ConnectionPair pair;
+  pair.RunPeriods(2);
+  SwitchConfig config = MakeLinkConfig(1);
+  config.settings.host_mtu = 9000;
+  pair.right = std::make_unique<LinkEnd>(config, 3);
+  pair.RunPeriods(2);
+  EXPECT_EQ(pair.left->connection.session_id(), 1);
+  EXPECT_EQ(pair.left->DescribeRefusal(), "host_mtu differs: 1500 here, 9000 at right");
+  EXPECT_EQ(pair.right->DescribeRefusal(), "host_mtu differs: 9000 here, 1500 at left");
+}
+
+}  // namespace
+}  // namespace suvi

@@ -1,0 +1,102 @@
+#include "connection_pair.h"
+
+namespace suvi {
+namespace {
+
+// A check, the failure of the size in use, and a search in which every one of 11 steps fails.
+constexpr int kSearchPeriods = SizeDiscovery::kCheckPeriods + 12 * SizeDiscovery::kMaxLossCount + 4;
+
+class SizeDiscoveryTest : public testing::Test {
+ protected:
+  SizeDiscoveryTest() {
+    pair_.is_delivered = [this](const Buffer& datagram, const LinkEnd& /*receiver*/) {
+      return datagram.size() + kUnderlayHeaderSize <= path_mtu_ &&
+             random_.DrawFraction() >= loss_fraction_;
+    };
+  }
+
+  ConnectionPair pair_;
+  Random random_{1};
+  size_t path_mtu_ = 1500;
+  double loss_fraction_ = 0;
+};
+
+TEST_F(SizeDiscoveryTest, FollowsThePathDownAndUpWithinOneSession) {
+  for (const size_t mtu : {1400, 1399, 1000, 577, 576}) {
+    path_mtu_ = mtu;
+    pair_.RunPeriods(kSearchPeriods, 3000);
+    EXPECT_EQ(pair_.left->underlay_mtu(), mtu);
+    EXPECT_TRUE(pair_.CarriesRecords(3000)) << mtu;
+  }
+  for (const size_t mtu : {1280, 1500}) {
+    path_mtu_ = mtu;
+    pair_.RunPeriods(SizeDiscovery::kMaxRaisePeriods + kSearchPeriods);
+    EXPECT_EQ(pair_.left->underlay_mtu(), mtu);
+  }
+  EXPECT_EQ(pair_.left->connection.session_id(), 1);
+}
+
+TEST_F(SizeDiscoveryTest, LostProbesAreNoLostDatagrams) {
+  path_mtu_ = 1400;
+  pair_.RunPeriods(kSearchPeriods, 3000);
+  const auto measure_lost_count = [&] {
+    for (int period = 0; period < 2; ++period) pair_.right->connection.EndPeriod();
+    return pair_.right->connection.lost_datagram_count();
+  };
+  const uint16_t lost_count = measure_lost_count();
+  EXPECT_GT(lost_count, 0);
+  pair_.RunPeriods(300, 3000);
+  EXPECT_EQ(measure_lost_count(), lost_count);
+}
+
+TEST_F(SizeDiscoveryTest, LinkWithoutAUsableSizeStaysDownUntilRepaired) {
+  pair_.RunPeriods(10, 3000);
+  path_mtu_ = 400;
+  pair_.RunPeriods(kSearchPeriods, 3000);
+  for (int period = 0; period < 100; ++period) {
+    pair_.RunPeriods(1);
+    ASSERT_FALSE(pair_.left->is_up() && pair_.right->is_up());
+  }
+  EXPECT_EQ(pair_.left->DescribeRefusal(), "the network drops IP packets of 576 bytes to right");
+  path_mtu_ = 1500;
+  pair_.RunPeriods(kSearchPeriods, 3000);
+  EXPECT_TRUE(pair_.CarriesRecords(3000));
+  EXPECT_EQ(pair_.left->underlay_mtu(), 1500);
+}
+
+TEST_F(SizeDiscoveryTest, SilenceChangesNothing) {
+  pair_.RunPeriods(10, 3000);
+  loss_fraction_ = 1;
+  pair_.RunPeriods(2000, 3000);
+  loss_fraction_ = 0;
+  EXPECT_TRUE(pair_.CarriesRecords(3000));
+  EXPECT_EQ(pair_.left->test.counters->events.count(), 0);
+}
+
+TEST_F(SizeDiscoveryTest, RandomLossKeepsTheSizeAndTheSession) {
+  for (const double loss_fraction : {0.25, 0.6}) {
+    loss_fraction_ = loss_fraction;
+    int full_size_count = 0;
+    for (int sample = 0; sample < 200; ++sample) {
+      pair_.RunPeriods(50, 1446);
+      full_size_count += pair_.left->underlay_mtu() == 1500 ? 1 : 0;
+    }
+    EXPECT_GE(full_size_count, loss_fraction < 0.5 ? 198 : 160) << loss_fraction;
+  }
+  EXPECT_EQ(pair_.left->connection.session_id(), 1);
+}
+
+TEST_F(SizeDiscoveryTest, CostsLittleOfTheProbeBudget) {
+  constexpr int kPeriodCount = 4000;
+  for (const size_t mtu : {1500, 1400}) {
+    path_mtu_ = mtu;
+    pair_.RunPeriods(2 * SizeDiscovery::kMaxRaisePeriods, 1446);
+    pair_.left->control_byte_count = 0;
+    pair_.RunPeriods(kPeriodCount, 1446);
+    // The budget at 5 Mbit/s and 11 ms is 137 bytes a period.
+    EXPECT_LT(pair_.left->control_byte_count, kPeriodCount * (mtu == 1500 ? 9 : 18));
+  }
+}
+
+}  // namespace
+}  // namespace suvi
