@@ -18,6 +18,15 @@ void CheckInterrupt() {
   if (is_interrupted != 0) throw OperationError("interrupted");
 }
 
+StartOptions MakeStartOptions(const std::filesystem::path& run_directory, Ipv4Address machine,
+                              bool awaits_routes) {
+  StartOptions options{.run_directory = run_directory,
+                       .machine = machine,
+                       .on_progress = [](auto...) { CheckInterrupt(); }};
+  if (!awaits_routes) options.ready_timeout.reset();
+  return options;
+}
+
 }  // namespace
 
 Duration GetCpuTime(pid_t pid) {
@@ -36,11 +45,10 @@ void SetAffinity(pid_t pid, std::span<const int> cpus) {
   CheckSystemCall(sched_setaffinity(pid, sizeof(set), &set), "sched_setaffinity");
 }
 
-ScopedFabric::ScopedFabric(const Topology& topology)
+ScopedFabric::ScopedFabric(const Topology& topology, Ipv4Address machine, bool awaits_routes)
     : run_directory_(std::filesystem::temp_directory_path() /
-                     fmt::format("switch-bench-{}", getpid())),
-      fabric_(StartFabric(topology, {.run_directory = run_directory_,
-                                     .on_progress = [](auto...) { CheckInterrupt(); }})) {}
+                     fmt::format("switch-bench-{}-{}", getpid(), machine)),
+      fabric_(StartFabric(topology, MakeStartOptions(run_directory_, machine, awaits_routes))) {}
 
 ScopedFabric::~ScopedFabric() {
   StopFabric(run_directory_);

@@ -20,7 +20,9 @@ void SetAffinity(pid_t pid, std::span<const int> cpus);
 // A fabric in a temporary run directory, stopped on destruction.
 class ScopedFabric {
  public:
-  explicit ScopedFabric(const Topology& topology);
+  // Starts the switches of `machine`. Without `awaits_routes` it waits only for their sockets.
+  explicit ScopedFabric(const Topology& topology, Ipv4Address machine = kLoopbackAddress,
+                        bool awaits_routes = true);
   ScopedFabric(const ScopedFabric&) = delete;
   ScopedFabric& operator=(const ScopedFabric&) = delete;
   ~ScopedFabric();

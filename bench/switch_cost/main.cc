@@ -10,6 +10,7 @@
 #include "link_bench.h"
 #include "management/topology/clos.h"
 #include "management/topology/placement.h"
+#include "sealing_bench.h"
 
 namespace suvi {
 namespace {
@@ -44,6 +45,7 @@ int RunBench(int argument_count, char** arguments) {
   fabric_command->add_option("--flows-per-host", fabric.flows_per_host)
       ->check(CLI::Range(1, 1 << 24));
   app.add_subcommand("link", "The rate and delay of emulated links");
+  const CLI::App* sealing_command = app.add_subcommand("sealing", "The CPU cost of sealing a link");
   CLI11_PARSE(app, argument_count, arguments);
 
   InstallInterruptHandlers();
@@ -63,6 +65,8 @@ int RunBench(int argument_count, char** arguments) {
     fabric.topology.settings = settings;
     PlaceSwitches(fabric.topology, {&kLoopbackAddress, 1}, base_port);
     RunFabricCpuBench(fabric);
+  } else if (sealing_command->parsed()) {
+    RunSealingBench(duration, base_port, settings);
   } else {
     RunLinkBench(duration, base_port, settings);
   }

@@ -64,10 +64,10 @@ std::optional<HelloNonces> Session::PollHello(bool is_period_start) {
   return HelloNonces{id_ == 0, offer_, neighbor_offer_, nonce_, neighbor_nonce_};
 }
 
-// The generator is predictable, but never repeats a value. The entropy makes the result secret.
+// The index is predictable, but never repeats. The entropy makes the result secret.
 Nonce Session::DrawNonce() {
   std::array<uint8_t, sizeof(uint64_t)> value{};
-  StoreInteger<uint64_t>(value.data(), context_.random());
+  StoreInteger<uint64_t>(value.data(), nonce_index_++);
   return ComputeKeyedHash<sizeof(Nonce)>(context_.config.entropy, HashPurpose::kNonce, {value});
 }
 

@@ -22,7 +22,8 @@ class Session {
   static constexpr uint32_t kInitialHelloPeriods = 8;
   static constexpr uint32_t kHelloBackoffPeriods = 4;
 
-  explicit Session(SwitchContext& context) : context_(context), offer_(DrawNonce()) {}
+  explicit Session(SwitchContext& context)
+      : context_(context), nonce_index_(context.random()), offer_(DrawNonce()) {}
 
   // Zero while there is no session, and different for each session.
   [[nodiscard]] uint32_t id() const { return id_; }
@@ -45,6 +46,8 @@ class Session {
   void Start(const Nonce& neighbor_nonce);
 
   SwitchContext& context_;
+  // Starts at a value that differs for each link and start.
+  uint64_t nonce_index_;
   uint32_t id_ = 0;
   uint32_t session_count_ = 0;
   bool is_confirmed_ = false;
