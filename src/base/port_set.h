@@ -28,6 +28,7 @@ class PortSet {
 
   void Insert(PortIndex port) { bits_ |= uint64_t{1} << port; }
   void Erase(PortIndex port) { bits_ &= ~(uint64_t{1} << port); }
+  void Assign(PortIndex port, bool is_member) { is_member ? Insert(port) : Erase(port); }
 
   PortSet operator&(PortSet other) const { return PortSet(bits_ & other.bits_); }
   PortSet operator|(PortSet other) const { return PortSet(bits_ | other.bits_); }

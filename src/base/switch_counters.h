@@ -39,7 +39,7 @@ inline constexpr auto kEnumNames<RefusalReason> = std::to_array<std::string_view
 enum class DiscardReason : uint8_t {
   kNoNextHop,
   kQueueFull,
-  kStall,
+  kAckNoNextHop,  // An acknowledgment or a request for one, not a copy.
   kEgressFull,
   kHostDisconnected,
   kDuplicate,
@@ -49,8 +49,8 @@ enum class DiscardReason : uint8_t {
 };
 template <>
 inline constexpr auto kEnumNames<DiscardReason> = std::to_array<std::string_view>(
-    {"no_next_hop", "queue_full", "stall", "egress_full", "host_disconnected", "duplicate",
-     "wrong_incarnation", "abandoned", "gateway_frame"});
+    {"no_next_hop", "queue_full", "ack_no_next_hop", "egress_full", "host_disconnected",
+     "duplicate", "wrong_incarnation", "abandoned", "gateway_frame"});
 
 // Why a datagram, or a part of one, was discarded.
 enum class IgnoreReason : uint8_t {

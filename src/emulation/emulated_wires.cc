@@ -50,9 +50,9 @@ void EmulatedWires::ObserveProbe(PortIndex port, Bytes record, bool is_outgoing)
   const std::optional<Probe> probe = ParseProbe(record);
   if (!probe) return;
   if (is_outgoing) {
-    recorder_.RecordProbe(port, probe->sequence);
+    recorder_.RecordProbe(port, probe->times.timestamp);
   } else {
-    recorder_.RecordEcho(port, probe->acknowledged_sequence);
+    recorder_.RecordEcho(port, probe->times.echo);
   }
 }
 

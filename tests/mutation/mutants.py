@@ -14,7 +14,7 @@ RECOVERY = "core/transport/ingress_channel_recovery.cc"
 GIVE_UP = "core/transport/give_up_timer.cc"
 EGRESS = "core/transport/egress.cc"
 ROUTES = "core/routing/route_table.cc"
-LEASE = "core/link/send_lease.cc"
+MONITOR = "core/link/link_monitor.cc"
 EXCLUSION = "core/balance/hop_exclusion.cc"
 POLICY = "core/balance/suvi_policy.cc"
 BALANCE_VERDICT = "lab/check/balance_verdict.cc"
@@ -63,17 +63,23 @@ MUTANTS: dict[str, list[Edit]] = {
     "balance_passes_only_if_half_is_judged": [
         Edit(BALANCE_VERDICT, "kMinJudgedShare = 0.5", "kMinJudgedShare = 0.01"),
     ],
-    "data_needs_a_lease": [
-        Edit("core/link/link.h", "lease_.AllowsData(context_.driver_time)", "true"),
+    "old_echo_makes_a_link_late": [
+        Edit(MONITOR, " || age >= GetMaxAge()", ""),
     ],
-    "probe_sequence_is_a_timestamp": [
-        Edit("core/routing/probe_exchange.cc", "next_sequence_ = timestamp;", "{}"),
+    "lasting_round_trip_is_not_late": [
+        Edit(MONITOR, "if (has_echo()) lasting_round_trip_ = window_round_trip_;", ""),
     ],
-    "lease_resumes_with_a_margin": [
-        Edit(LEASE, "kResumePeriods = 3", "kResumePeriods = 0"),
+    "own_stall_is_no_silence": [
+        Edit(MONITOR, "times.echo == sent_timestamp_", "false"),
     ],
-    "lease_adopts_a_lasting_round_trip": [
-        Edit(LEASE, "is_lasting || ", ""),
+    "false_suspicion_widens_the_margin": [
+        Edit(MONITOR, "margin_ + step", "margin_ + 0 * step"),
+    ],
+    "probes_slow_down_with_the_round_trip": [
+        Edit(MONITOR, "1 + round_trip / dead_interval_", "1"),
+    ],
+    "vector_changes_have_a_budget": [
+        Edit("core/routing/probe_exchange.cc", "spent_size_ > 0 && ", "false && "),
     ],
     "duplicate_widens_the_reorder_window": [
         Edit(RECOVERY, "reorder_window_.RecordDuplicate(context_.now);", ""),
@@ -91,8 +97,8 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit("core/link/link_queue.h", "context_.now >= discard_time_", "false"),
     ],
     "probe_change_is_repeated_until_acknowledged": [
-        Edit("core/routing/probe_exchange.cc", "  return WriteProbeHeader(",
-             "  HandleAcknowledgment(probe.sequence);\n  return WriteProbeHeader("),
+        Edit("core/routing/probe_exchange.cc", "  is_urgent_ = false;",
+             "  is_urgent_ = false;\n  HandleAcknowledgment(++sent_version_);"),
     ],
     "next_hops_get_an_explicit_infinity": [
         Edit(ROUTES, "    Advertisement advertisement;",
@@ -100,21 +106,11 @@ MUTANTS: dict[str, list[Edit]] = {
              "    Advertisement advertisement;"),
     ],
     "next_hops_get_no_route": [
-        Edit(ROUTES, "usable_ports - route.shortest_hops", "usable_ports"),
+        Edit(ROUTES, "usable_ports_ - route.shortest_hops", "usable_ports_"),
     ],
-    "no_feasibility_condition": [
-        Edit("core/routing/route_table.h", "  PortSet up_ports_;",
-             "  PortSet up_ports_;\n"
-             "  mutable std::vector<uint8_t> feasible_ = std::vector<uint8_t>(kMaxRackCount, 16);"),
-        Edit(ROUTES, "    if (distance > summary.distance",
-             "    if (distance > feasible_[rack]) continue;\n"
-             "    if (distance > summary.distance"),
-        Edit(ROUTES, "  const PortSet used_hops =",
-             "  feasible_[rack] = summary.distance;\n"
-             "  const PortSet used_hops ="),
-    ],
-    "loss_is_relative_to_peer_links": [
-        Edit("core/switch/switch_core.cc", "  CompareLinkLosses();", ""),
+    "suspicion_ranks_before_distance": [
+        Edit("core/routing/probe_vector.h", "2 * kUnreachable * static_cast<int>(suspicion)",
+             "static_cast<int>(suspicion) / 4"),
     ],
     "sequence_is_given_at_first_transmission": [
         Edit(CHANNEL, "  packet->sequence = identity_.next_sequence++;", ""),
@@ -225,6 +221,6 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit(RECOVERY, "counters.unconfirmed[reason]", "counters.dropped[reason]"),
     ],
     "copy_never_returns_to_a_visited_switch": [
-        Edit("core/switch/forwarder.cc", "candidates.Erase(port_numbers_[visited] - 1);", ""),
+        Edit("core/switch/forwarder.cc", "visited_ports.Insert(port_numbers_[visited] - 1);", ""),
     ],
 }

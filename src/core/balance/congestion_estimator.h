@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/memory_map.h"
+#include "core/link/link.h"
 #include "core/routing/route_table.h"
 
 namespace suvi {

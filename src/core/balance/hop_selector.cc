@@ -129,8 +129,7 @@ HopChoice HopSelector::HashInFallback(RoutedRecord record, PortSet candidates,
 }
 
 void HopSelector::EndPeriod() {
-  if (is_restarting_ && routes_.period_index() > kRestartFallbackPeriods &&
-      routes_.HasProbesFromLiveNeighbors()) {
+  if (is_restarting_ && routes_.period_index() > kRestartFallbackPeriods) {
     is_restarting_ = false;
     context_.counters.is_in_restart_fallback.Set(0);
     context_.RecordEvent(EventKind::kFallbackEnded);

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "core/link/link.h"
 #include "core/routing/route_table.h"
 
 namespace suvi {

@@ -1,26 +1,46 @@
 #include "core/link/link_quality.h"
 
-#include <array>
-
-#include "base/ids.h"
+#include <algorithm>
 
 namespace suvi {
+namespace {
 
-void ComparePeerLosses(std::span<LinkQuality* const> peers) {
-  if (peers.size() < 2) {
-    for (LinkQuality* quality : peers) quality->SetPeerLossFraction(0);
-    return;
-  }
-  std::array<double, kMaxLinksPerSwitch> buffer;
-  const std::span fractions = std::span(buffer).first(peers.size());
-  std::transform(peers.begin(), peers.end(), fractions.begin(),
-                 [](const LinkQuality* quality) { return quality->GetLossFraction(); });
-  std::sort(fractions.begin(), fractions.end());
-  const size_t middle = (peers.size() - 2) / 2;
-  for (LinkQuality* quality : peers) {
-    const bool is_above_middle = quality->GetLossFraction() > fractions[middle];
-    quality->SetPeerLossFraction(fractions[is_above_middle ? middle : middle + 1]);
-  }
+// Retransmission repairs a smaller loss at less cost than the link's capacity. A link that loses
+// 10% is found within about 50 datagrams.
+constexpr double kDegradedLossFraction = 0.025;
+constexpr double kDegradedThreshold = 3;
+// A link that loses 25% must stay available for the balance promise, and is mistaken once in
+// 100,000 datagrams. One that loses 33% is found within 500.
+constexpr double kLossyLossFraction = 0.3;
+constexpr double kLossyThreshold = 16;
+// A test needs losses in this many periods. An outage is reported in one, and is for LinkMonitor
+// to judge. Reports also lag by about as long, so the sent counts are averaged over that time.
+constexpr int kMinLossPeriods = 3;
+// An avoided link carries only probes, which are too few to bring a score down within the 50
+// periods after which a healed fabric must be balanced.
+constexpr int kRecoveryPeriods = 30;
+
+}  // namespace
+
+Suspicion LinkQuality::GetSuspicion() const {
+  if (lossy_test_.is_positive) return Suspicion::kLossy;
+  return degraded_test_.is_positive ? Suspicion::kDegraded : Suspicion::kNone;
+}
+
+void LinkQuality::EndPeriod() {
+  mean_sent_count_ += (static_cast<double>(sent_count_) - mean_sent_count_) / kMinLossPeriods;
+  const auto lost_count = static_cast<double>(lost_count_);
+  degraded_test_.Update(lost_count - kDegradedLossFraction * mean_sent_count_, kDegradedThreshold);
+  lossy_test_.Update(lost_count - kLossyLossFraction * mean_sent_count_, kLossyThreshold);
+  lossless_period_count_ =
+      lost_count_ > 0 ? 0 : std::min(lossless_period_count_ + 1, kRecoveryPeriods);
+  if (lossless_period_count_ == kRecoveryPeriods) degraded_test_ = lossy_test_ = {};
+  sent_count_ = lost_count_ = 0;
+}
+
+void LinkQuality::LossTest::Update(double excess_count, double threshold) {
+  score = std::clamp(score + std::min(excess_count, threshold / kMinLossPeriods), 0.0, threshold);
+  is_positive = is_positive ? score > 0 : score >= threshold;
 }
 
 }  // namespace suvi

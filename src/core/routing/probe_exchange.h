@@ -8,65 +8,67 @@
 namespace suvi {
 
 // Keeps a copy of each end's vector at the other end of one link. Both start a session as zeros.
-// A probe carries every block that has changed since the last acknowledged probe, so any probe
-// that arrives makes the copy exact, whatever was lost before it.
+// An update carries either no block, or every block that has changed since the last acknowledged
+// version. So the copy is always a state that the vector once had, whatever was lost.
+//
+// Blocks are paid for from a token bucket. Loads and repetitions leave a reserve in it, so that
+// urgent changes wait only when there have been too many of them.
 class ProbeExchange {
  public:
   explicit ProbeExchange(size_t vector_size);
 
   [[nodiscard]] Bytes received() const { return received_; }
-  [[nodiscard]] bool has_received_probe() const { return received_sequence_ != 0; }
+  [[nodiscard]] bool CanSendUrgentChange() const { return is_urgent_ && spent_size_ < reserve_; }
+  static size_t GetMaxEntriesSize(size_t vector_size) {
+    return vector_size / kProbeBlockSize * kProbeEntrySize;
+  }
 
   void Reset();
+  void AddBudget(double byte_count);
 
   // Changes bytes within one block of the advertised vector.
-  void Advertise(size_t offset, Bytes bytes) {
+  void Advertise(size_t offset, Bytes bytes, bool is_urgent) {
     if (std::memcmp(&advertised_[offset], bytes.data(), bytes.size()) == 0) return;
     std::memcpy(&advertised_[offset], bytes.data(), bytes.size());
     MarkChanged(offset / kProbeBlockSize);
+    is_urgent_ |= is_urgent;
   }
 
-  // Builds the next probe in `buffer`, which has GetMaxProbeSize bytes. Its sequence is
-  // `timestamp`, unless an earlier probe has used that, so its acknowledgment is also an echo.
-  Bytes BuildProbe(uint32_t timestamp, uint16_t lost_datagram_count, uint8_t* buffer);
-  static size_t GetMaxProbeSize(size_t vector_size) {
-    return kProbeHeaderSize + vector_size / kProbeBlockSize * kProbeEntrySize;
-  }
+  // Writes the entries to `buffer`, which has GetMaxEntriesSize bytes.
+  VectorUpdate BuildUpdate(uint8_t* buffer);
 
-  // Applies the probe, and passes the index of each block that it changed to `handle_change`.
-  // Returns false if a newer probe has arrived before it.
+  // Applies the update, and passes the index of each block that it changed to `handle_change`.
   template <typename Handler>
-  bool HandleProbe(const Probe& probe, Handler handle_change) {
-    if (!IsAfter(probe.sequence, received_sequence_)) return false;
-    received_sequence_ = probe.sequence;
-    HandleAcknowledgment(probe.acknowledged_sequence);
-    for (Bytes rest = probe.entries; !rest.empty(); rest = rest.subspan(kProbeEntrySize)) {
+  void HandleUpdate(const VectorUpdate& update, Handler handle_change) {
+    HandleAcknowledgment(update.acknowledged_version);
+    if (update.version <= received_version_) return;
+    received_version_ = update.version;
+    for (Bytes rest = update.entries; !rest.empty(); rest = rest.subspan(kProbeEntrySize)) {
       const size_t block = LoadInteger<uint16_t>(rest.data());
-      if (block >= change_sequences_.size()) continue;
+      if (block >= change_versions_.size()) continue;
       const uint8_t* source = &rest[sizeof(uint16_t)];
       uint8_t* destination = &received_[block * kProbeBlockSize];
       if (std::memcmp(destination, source, kProbeBlockSize) == 0) continue;
       std::memcpy(destination, source, kProbeBlockSize);
       handle_change(block);
     }
-    return true;
   }
 
  private:
-  static bool IsAfter(uint32_t first, uint32_t second) {
-    return static_cast<int32_t>(first - second) > 0;
-  }
   void MarkChanged(size_t block);
-  void HandleAcknowledgment(uint32_t sequence);
+  void HandleAcknowledgment(uint64_t version);
 
   std::vector<uint8_t> advertised_;
   std::vector<uint8_t> received_;
-  // For each block, the lowest sequence that carries its latest change; zero once acknowledged.
-  std::vector<uint32_t> change_sequences_;
+  // For each block, the first version that has its latest change; zero once acknowledged.
+  std::vector<uint64_t> change_versions_;
   std::vector<uint16_t> unacknowledged_blocks_;
-  // Never zero.
-  uint32_t next_sequence_ = 1;
-  uint32_t received_sequence_ = 0;
+  uint64_t sent_version_ = 0;
+  uint64_t received_version_ = 0;
+  bool is_urgent_ = false;
+  // Bytes sent beyond the budget, and how many of them urgent changes may cause.
+  double spent_size_ = 0;
+  double reserve_;
 };
 
 }  // namespace suvi

@@ -2,7 +2,7 @@
 // multiple of 32, it has four sections:
 //
 //   loads         R / 2 bytes   4-bit index into kLoadLevels; even racks in the low bits
-//   distances     R bytes       16 - distance, so 0 is unreachable; bit 7 marks a degraded path
+//   distances     R bytes       32 * suspicion + 16 - distance, so 0 is unreachable
 //   capacities    2 R bytes     bit/s, as bits 15 to 30 of an IEEE 754 binary32
 //   incarnations  4 R bytes     of the rack's ToR
 #pragma once
@@ -12,6 +12,7 @@
 #include <bit>
 
 #include "base/prefetch.h"
+#include "core/link/link_state.h"
 #include "core/wire/probe_record.h"
 
 namespace suvi {
@@ -33,12 +34,27 @@ inline uint8_t QuantizeLoad(float load) {
   return level;
 }
 
+// Orders paths, best first.
+struct PathRank {
+  // A degraded path ranks as one and a half links longer. That leaves it for a detour, but not for
+  // one through the neighbors that send to it, which need it once their other paths are full.
+  [[nodiscard]] int GetCost() const {
+    if (distance >= kUnreachable) return INT32_MAX;
+    if (suspicion == Suspicion::kDegraded) return 2 * distance + 3;
+    return 2 * distance + 2 * kUnreachable * static_cast<int>(suspicion);
+  }
+
+  uint8_t distance = kUnreachable;
+  Suspicion suspicion = Suspicion::kNone;
+};
+
 // What a switch tells a neighbor about one rack, apart from the load.
 struct Advertisement {
   bool operator==(const Advertisement&) const = default;
+  [[nodiscard]] PathRank rank() const { return {distance, suspicion}; }
 
   uint8_t distance = kUnreachable;
-  bool is_degraded = false;
+  Suspicion suspicion = Suspicion::kNone;
   float capacity_bps = 0;
   Incarnation incarnation = 0;
 };
@@ -72,18 +88,17 @@ class ProbeLayout {
 
   static void PrefetchLoadLevel(Bytes vector, RackId rack) { PrefetchLine(&vector[rack / 2]); }
 
-  [[nodiscard]] uint8_t ReadDistance(Bytes vector, RackId rack) const {
-    return kUnreachable -
-           std::min<uint8_t>(vector[GetDistanceOffset(rack)] & ~kDegradedFlag, kUnreachable);
-  }
-
-  [[nodiscard]] bool IsDegraded(Bytes vector, RackId rack) const {
-    return (vector[GetDistanceOffset(rack)] & kDegradedFlag) != 0;
+  [[nodiscard]] PathRank ReadRank(Bytes vector, RackId rack) const {
+    const uint8_t field = vector[GetDistanceOffset(rack)];
+    const auto closeness = std::min<uint8_t>(field % kSuspicionUnit, kUnreachable);
+    return {static_cast<uint8_t>(kUnreachable - closeness),
+            static_cast<Suspicion>(field / kSuspicionUnit)};
   }
 
   [[nodiscard]] Advertisement Read(Bytes vector, RackId rack) const {
     const uint32_t capacity = LoadInteger<uint16_t>(&vector[GetCapacityOffset(rack)]);
-    return {ReadDistance(vector, rack), IsDegraded(vector, rack),
+    const PathRank rank = ReadRank(vector, rack);
+    return {rank.distance, rank.suspicion,
             std::bit_cast<float>(std::clamp(capacity, kMinCapacityCode, kMaxCapacityCode) << 15),
             LoadInteger<uint32_t>(&vector[GetIncarnationOffset(rack)])};
   }
@@ -92,8 +107,8 @@ class ProbeLayout {
   template <typename Writer>
   void Write(RackId rack, const Advertisement& advertisement, Writer write) const {
     std::array<uint8_t, 4> field{};
-    field[0] =
-        (kUnreachable - advertisement.distance) | (advertisement.is_degraded ? kDegradedFlag : 0);
+    field[0] = kSuspicionUnit * static_cast<uint8_t>(advertisement.suspicion) + kUnreachable -
+               advertisement.distance;
     write(GetDistanceOffset(rack), Bytes(field).first(1));
     if (advertisement.distance == kUnreachable) return;
     StoreInteger<uint16_t>(field.data(), std::bit_cast<uint32_t>(advertisement.capacity_bps) >> 15);
@@ -103,7 +118,7 @@ class ProbeLayout {
   }
 
  private:
-  static constexpr uint8_t kDegradedFlag = 0x80;
+  static constexpr uint8_t kSuspicionUnit = 32;
   // Whatever a neighbor sends, capacities stay positive and their sums finite.
   static constexpr uint32_t kMinCapacityCode = std::bit_cast<uint32_t>(1.0F) >> 15;
   static constexpr uint32_t kMaxCapacityCode = std::bit_cast<uint32_t>(1e18F) >> 15;

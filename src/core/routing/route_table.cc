@@ -5,26 +5,30 @@ namespace {
 
 // A ToR's capacity to its own rack limits no path.
 constexpr float kUnlimitedCapacity = 1e15F;
-// Degraded hops take traffic once the best healthy path has the first load, which is below what the
-// balance promise allows, and until it has been under the second for kOverflowPeriods.
+// Degraded hops take traffic once the best preferred path has the first load, which is below what
+// the balance promise allows, and until it has been under the second for kOverflowPeriods.
 constexpr float kOverflowStartLoad = 0.78F;
 constexpr float kOverflowEndLoad = 0.6F;
 constexpr uint32_t kOverflowPeriods = 64;
+// What the dead interval leaves of the failover promise, less a period for the last batch.
+constexpr int kPropagationPeriods = 4;
+// The part of a link's rate that changes of its vector may take.
+constexpr double kUpdateRateFraction = 0.1;
 
 }  // namespace
 
-RouteTable::RouteTable(SwitchContext& context, const std::vector<Link>& links)
+RouteTable::RouteTable(SwitchContext& context)
     : context_(context),
-      links_(links),
       layout_(context.config.addresses.rack_count()),
       routes_(context.config.addresses.rack_count()),
       histories_(routes_.size()),
-      exchanges_(links.size(), ProbeExchange(layout_.size())),
-      link_rates_(links.size()),
-      link_load_levels_(links.size()),
+      exchanges_(context.config.ports.size(), ProbeExchange(layout_.size())),
+      link_states_(exchanges_.size()),
+      link_loads_(exchanges_.size()),
+      link_load_levels_(exchanges_.size()),
       is_stale_(routes_.size()),
-      probe_buffer_(ProbeExchange::GetMaxProbeSize(layout_.size())) {
-  for (size_t port = 0; port < links.size(); ++port) {
+      entry_buffer_(ProbeExchange::GetMaxEntriesSize(layout_.size())) {
+  for (size_t port = 0; port < exchanges_.size(); ++port) {
     if (context.config.ports[port].neighbor < routes_.size()) tor_ports_.Insert(port);
   }
   stale_racks_.reserve(routes_.size());
@@ -34,32 +38,39 @@ RouteTable::RouteTable(SwitchContext& context, const std::vector<Link>& links)
 }
 
 float RouteTable::GetPathCapacity(RackId rack, PortIndex port) const {
-  return std::min(static_cast<float>(links_[port].status().rate.bits_per_second()),
+  return std::min(static_cast<float>(link_states_[port].rate.bits_per_second()),
                   layout_.Read(exchanges_[port].received(), rack).capacity_bps);
 }
 
-bool RouteTable::HasProbesFromLiveNeighbors() const {
-  for (const PortIndex port : up_ports_) {
-    if (!exchanges_[port].has_received_probe()) return false;
+PathRank RouteTable::GetRank(RackId rack, PortIndex port) const {
+  const PathRank rank = layout_.ReadRank(exchanges_[port].received(), rack);
+  return {static_cast<uint8_t>(rank.distance + 1),
+          std::max(rank.suspicion, link_states_[port].suspicion)};
+}
+
+PortSet RouteTable::FindAlternateHop(RackId rack, PortSet excluded_ports,
+                                     size_t max_distance) const {
+  PortSet hop;
+  PathRank best{0, Suspicion::kSilent};
+  if (routes_[rack].is_suspect()) best = {};
+  for (const PortIndex port : usable_ports_ - excluded_ports) {
+    const PathRank rank = GetRank(rack, port);
+    if (rank.distance > max_distance || rank.GetCost() >= best.GetCost()) continue;
+    best = rank;
+    hop = {};
+    hop.Insert(port);
   }
-  return true;
+  return hop;
 }
 
 void RouteTable::HandleSessionChange(PortIndex port) {
+  SetLinkState(port, {});
   exchanges_[port].Reset();
-  if (links_[port].is_up()) {
-    up_ports_.Insert(port);
-    urgent_ports_.Insert(port);
-    MarkStale(0, routes_.size());
-  } else {
-    up_ports_.Erase(port);
-    for (Route& route : routes_) route.advertised_ports.Erase(port);
-    MarkRoutesStale(port);
-  }
+  for (Route& route : routes_) route.advertised_ports.Erase(port);
 }
 
-bool RouteTable::HandleProbe(PortIndex port, const Probe& probe) {
-  return exchanges_[port].HandleProbe(probe, [&](size_t block) {
+void RouteTable::HandleUpdate(PortIndex port, const VectorUpdate& update) {
+  exchanges_[port].HandleUpdate(update, [&](size_t block) {
     if (block < layout_.load_block_count()) {
       are_loads_stale_ = true;
     } else {
@@ -69,31 +80,25 @@ bool RouteTable::HandleProbe(PortIndex port, const Probe& probe) {
   });
 }
 
-void RouteTable::CheckLinks(bool is_transit_drained) {
-  PortSet drained_ports;
-  const PortSet were_failing = std::exchange(failing_ports_, {});
-  const PortSet were_overdue = std::exchange(overdue_ports_, {});
-  for (size_t port = 0; port < links_.size(); ++port) {
-    const Link& link = links_[port];
-    if (link.status().is_drained) drained_ports.Insert(port);
-    if (link.is_failing()) failing_ports_.Insert(port);
-    if (link.is_overdue()) overdue_ports_.Insert(port);
-    if (std::exchange(link_rates_[port], link.status().rate) != link.status().rate ||
-        link.is_failing() != were_failing.contains(port) ||
-        link.is_overdue() != were_overdue.contains(port)) {
-      MarkRoutesStale(port);
+void RouteTable::SetLinkState(PortIndex port, const LinkState& state) {
+  if (state == link_states_[port]) return;
+  const LinkState previous = std::exchange(link_states_[port], state);
+  usable_ports_.Assign(port, state.is_usable);
+  overdue_ports_.Assign(port, state.is_overdue);
+  // Records on an alternate hop are queued for a port that no route lists.
+  has_lost_port_ |= !state.is_usable || state.suspicion > previous.suspicion;
+  if (state.is_usable != previous.is_usable) return MarkStale(0, routes_.size());
+  const bool has_improved = state.suspicion < previous.suspicion;
+  for (size_t rack = 0; rack < routes_.size(); ++rack) {
+    if (routes_[rack].shortest_hops.contains(port) ||
+        (has_improved && GetRank(rack, port).distance < kUnreachable)) {
+      MarkStale(rack, 1);
     }
   }
-  if (drained_ports == drained_ports_ && is_transit_drained == is_transit_drained_) return;
-  drained_ports_ = drained_ports;
-  is_transit_drained_ = is_transit_drained;
-  MarkStale(0, routes_.size());
 }
 
-void RouteTable::MarkRoutesStale(PortIndex port) {
-  for (size_t rack = 0; rack < routes_.size(); ++rack) {
-    if (routes_[rack].shortest_hops.contains(port)) MarkStale(rack, 1);
-  }
+void RouteTable::SetTransitDrained(bool is_drained) {
+  if (std::exchange(is_transit_drained_, is_drained) != is_drained) MarkStale(0, routes_.size());
 }
 
 void RouteTable::MarkStale(size_t first_rack, size_t rack_count) {
@@ -104,19 +109,37 @@ void RouteTable::MarkStale(size_t first_rack, size_t rack_count) {
   }
 }
 
+void RouteTable::ExpireTimers() {
+  next_timer_time_ = kNever;
+  for (size_t rack = 0; rack < routes_.size(); ++rack) {
+    const TimePoint time = std::min(histories_[rack].detour_time, histories_[rack].hold_end_time);
+    if (time <= context_.driver_time) {
+      MarkStale(rack, 1);
+    } else {
+      next_timer_time_ = std::min(next_timer_time_, time);
+    }
+  }
+}
+
 RouteChanges RouteTable::UpdateRoutes() {
-  RouteChanges changes;
+  if (context_.driver_time >= next_timer_time_) ExpireTimers();
+  RouteChanges changes{.has_removed_hop = std::exchange(has_lost_port_, false)};
   for (const RackId rack : stale_racks_) {
     is_stale_[rack] = false;
     const Route previous = std::exchange(routes_[rack], ComputeRoute(rack));
+    WithholdDetours(rack, previous);
+    HoldSuspectRoute(rack, previous);
     Route& route = routes_[rack];
     route.version = previous.version + 1;
-    has_avoided_hops_ |= route.next_hops != route.shortest_hops;
+    has_degraded_hops_ |= route.preferred_hops != route.shortest_hops;
+    changes.has_added_hop |= !(route.next_hops - previous.next_hops).empty();
     changes.has_removed_hop |= !(previous.next_hops - route.next_hops).empty();
-    changes.has_new_incarnation |= previous.summary.incarnation != route.summary.incarnation;
-    const bool is_reachable = route.summary.distance != kUnreachable;
-    if (is_reachable != (previous.summary.distance != kUnreachable)) {
-      context_.counters.reachable_rack_count.Add(is_reachable ? 1 : -1);
+    if (previous.summary.incarnation != route.summary.incarnation) {
+      changes.has_new_incarnation = true;
+      histories_[rack].replaced_incarnation = previous.summary.incarnation;
+    }
+    if (route.is_suspect() != previous.is_suspect()) {
+      context_.counters.reachable_rack_count.Add(route.is_suspect() ? -1 : 1);
     }
     Advertise(rack, previous);
     are_loads_stale_ = true;
@@ -125,42 +148,91 @@ RouteChanges RouteTable::UpdateRoutes() {
   return changes;
 }
 
-PortSet RouteTable::FindHealthyHops(RackId rack, PortSet hops) const {
-  PortSet healthy_hops;
-  for (const PortIndex port : hops - failing_ports_) {
-    if (!layout_.IsDegraded(exchanges_[port].received(), rack)) healthy_hops.Insert(port);
+Route RouteTable::ComputeRoute(RackId rack) const {
+  if (rack == context_.config.id) {
+    return {.summary = {0, Suspicion::kNone, kUnlimitedCapacity, context_.incarnation},
+            .advertised_ports = usable_ports_};
   }
-  return healthy_hops;
+  std::array<PathRank, kMaxLinksPerSwitch> ranks;
+  PathRank best;
+  for (const PortIndex port : usable_ports_) {
+    ranks[port] = GetRank(rack, port);
+    if (ranks[port].GetCost() < best.GetCost()) best = ranks[port];
+  }
+  if (best.distance == kUnreachable) return {};
+
+  Route route{.summary = {best.distance, best.suspicion}};
+  for (const PortIndex port : usable_ports_) {
+    if (ranks[port].distance != best.distance) continue;
+    const Suspicion suspicion = ranks[port].suspicion;
+    if (suspicion == best.suspicion) route.preferred_hops.Insert(port);
+    if (suspicion <= std::max(best.suspicion, Suspicion::kDegraded))
+      route.shortest_hops.Insert(port);
+  }
+  // An overdue neighbor still counts toward the capacity, so that a short stall is not advertised
+  // while there are others.
+  const PortSet used_hops =
+      histories_[rack].overflow_periods > 0 ? route.shortest_hops : route.preferred_hops;
+  for (const PortIndex port : used_hops) route.summary.capacity_bps += GetPathCapacity(rack, port);
+  if ((route.preferred_hops - overdue_ports_).empty()) {
+    route.summary.suspicion = std::max(best.suspicion, Suspicion::kDegraded);
+  }
+  route.next_hops = used_hops - overdue_ports_;
+  if (route.next_hops.empty()) route.next_hops = route.shortest_hops - overdue_ports_;
+  if (route.next_hops.empty()) route.next_hops = route.shortest_hops;
+  route.summary.incarnation = ChooseIncarnation(rack, route);
+  if (!is_transit_drained_) route.advertised_ports = usable_ports_ - route.shortest_hops;
+  return route;
 }
 
-Route RouteTable::ComputeRoute(RackId rack) const {
-  const PortSet usable_ports = up_ports_ - drained_ports_;
-  if (rack == context_.config.id) {
-    return {.summary = {0, false, kUnlimitedCapacity, context_.incarnation},
-            .advertised_ports = usable_ports};
-  }
-  Route route;
-  Advertisement& summary = route.summary;
-  for (const PortIndex port : usable_ports) {
-    const uint8_t distance = layout_.ReadDistance(exchanges_[port].received(), rack) + 1;
-    if (distance > summary.distance || distance >= kUnreachable) continue;
-    if (distance < summary.distance) route.shortest_hops = {};
-    summary.distance = distance;
-    route.shortest_hops.Insert(port);
-  }
-  if (route.shortest_hops.empty()) return route;
+// A path with a silent link may report an incarnation that a restart has replaced since. It must
+// not undo what a better path reported, because packets for that incarnation would be given up.
+Incarnation RouteTable::ChooseIncarnation(RackId rack, const Route& route) const {
+  const Bytes vector = exchanges_[route.next_hops.front()].received();
+  const Incarnation reported = layout_.Read(vector, rack).incarnation;
+  const bool is_replaced = route.is_suspect() && reported == histories_[rack].replaced_incarnation;
+  const Incarnation current = routes_[rack].summary.incarnation;
+  return is_replaced && current != 0 ? current : reported;
+}
 
-  const PortSet healthy_hops = FindHealthyHops(rack, route.shortest_hops);
-  summary.is_degraded = (healthy_hops - overdue_ports_).empty();
-  const bool uses_all = healthy_hops.empty() || histories_[rack].overflow_periods > 0;
-  const PortSet used_hops = uses_all ? route.shortest_hops : healthy_hops;
-  // An overdue neighbor still counts toward the capacity, so that a short stall is not advertised.
-  for (const PortIndex port : used_hops) summary.capacity_bps += GetPathCapacity(rack, port);
-  route.next_hops = summary.is_degraded ? route.shortest_hops : used_hops - overdue_ports_;
-  summary.incarnation =
-      layout_.Read(exchanges_[route.next_hops.front()].received(), rack).incarnation;
-  if (!is_transit_drained_) route.advertised_ports = usable_ports - route.shortest_hops;
-  return route;
+// A path that is itself in doubt is not offered as a detour at once. It may be about to report the
+// same failure, and the offer would then circulate until its distance reached kUnreachable.
+void RouteTable::WithholdDetours(RackId rack, const Route& previous) {
+  Route& route = routes_[rack];
+  RouteHistory& history = histories_[rack];
+  const bool is_settled = route.summary.suspicion == Suspicion::kNone ||
+                          route.summary.rank().GetCost() < previous.summary.rank().GetCost();
+  if (is_settled || context_.driver_time >= history.detour_time) {
+    history.withheld_ports = {};
+    history.detour_time = kNever;
+  }
+  if (const PortSet lost_hops = previous.shortest_hops - route.shortest_hops;
+      !is_settled && !lost_hops.empty()) {
+    history.withheld_ports = history.withheld_ports | lost_hops;
+    history.detour_time = context_.driver_time + context_.limits.round_trip / 2;
+  }
+  route.advertised_ports = route.advertised_ports - history.withheld_ports;
+  next_timer_time_ = std::min(next_timer_time_, history.detour_time);
+}
+
+// The failover promise forbids a dead hop even while a better path is not known yet. A detour or a
+// restarted neighbor can take two round trips to be heard of. So a suspect route carries no data
+// for that time if its hops may be long dead, or if the promise leaves less time.
+void RouteTable::HoldSuspectRoute(RackId rack, const Route& previous) {
+  Route& route = routes_[rack];
+  TimePoint& end_time = histories_[rack].hold_end_time;
+  const SwitchLimits& limits = context_.limits;
+  const Duration convergence_time = 2 * limits.round_trip;
+  const bool has_other_hops = (route.shortest_hops & previous.shortest_hops).empty();
+  const bool is_promise_tight = convergence_time > kPropagationPeriods * limits.probe_period;
+  if (!route.is_suspect() || route.next_hops.empty() || context_.driver_time >= end_time) {
+    end_time = kNever;
+  } else if (has_other_hops || (is_promise_tight && !previous.is_suspect())) {
+    end_time =
+        std::min(end_time, context_.driver_time + std::max(convergence_time, limits.dead_interval));
+  }
+  if (end_time != kNever) route.next_hops = {};
+  next_timer_time_ = std::min(next_timer_time_, end_time);
 }
 
 void RouteTable::Advertise(RackId rack, const Route& previous) {
@@ -170,8 +242,6 @@ void RouteTable::Advertise(RackId rack, const Route& previous) {
   // A capacity can wait for the period, as a load does.
   Advertisement urgent_fields = route.summary;
   urgent_fields.capacity_bps = previous.summary.capacity_bps;
-  urgent_ports_ =
-      urgent_ports_ | (urgent_fields == previous.summary ? all_ports - kept_ports : all_ports);
 
   for (const PortIndex port :
        route.summary == previous.summary ? all_ports - kept_ports : all_ports) {
@@ -180,8 +250,10 @@ void RouteTable::Advertise(RackId rack, const Route& previous) {
       advertisement = route.summary;
       advertisement.capacity_bps = ScaleCapacity(route.summary, port);
     }
-    layout_.Write(rack, advertisement,
-                  [&](size_t offset, Bytes bytes) { exchanges_[port].Advertise(offset, bytes); });
+    const bool is_urgent = urgent_fields != previous.summary || !kept_ports.contains(port);
+    layout_.Write(rack, advertisement, [&](size_t offset, Bytes bytes) {
+      exchanges_[port].Advertise(offset, bytes, is_urgent);
+    });
   }
 }
 
@@ -194,20 +266,19 @@ float RouteTable::ScaleCapacity(const Advertisement& own, PortIndex port) const 
   if (tor_ports_.contains(port)) {
     return own.distance == 1 ? own.capacity_bps : own.capacity_bps / tor_count;
   }
-  const auto uplink_count = static_cast<float>(links_.size() - tor_ports_.size());
+  const auto uplink_count = static_cast<float>(exchanges_.size() - tor_ports_.size());
   return own.distance == 1 ? own.capacity_bps * tor_count / uplink_count : own.capacity_bps;
 }
 
 void RouteTable::UpdateOverflow(RackId rack) {
   const Route& route = routes_[rack];
   uint32_t& periods = histories_[rack].overflow_periods;
-  if (periods == 0 && route.next_hops == route.shortest_hops) return;
-  has_avoided_hops_ = true;
+  bool is_full = route.preferred_hops != route.shortest_hops;
+  if (periods == 0 && !is_full) return;
+  has_degraded_hops_ = true;
   const bool was_overflowing = periods > 0;
-  const PortSet healthy_hops = FindHealthyHops(rack, route.shortest_hops);
   const float limit = was_overflowing ? kOverflowEndLoad : kOverflowStartLoad;
-  bool is_full = !healthy_hops.empty() && healthy_hops != route.shortest_hops;
-  for (const PortIndex port : healthy_hops) is_full &= GetPathLoad(rack, port) >= limit;
+  for (const PortIndex port : route.preferred_hops) is_full &= GetPathLoad(rack, port) >= limit;
   if (is_full) {
     periods = kOverflowPeriods;
   } else if (was_overflowing) {
@@ -218,11 +289,13 @@ void RouteTable::UpdateOverflow(RackId rack) {
 
 void RouteTable::EndPeriod() {
   ++period_index_;
-  if (std::exchange(has_avoided_hops_, false)) {
+  if (std::exchange(has_degraded_hops_, false)) {
     for (size_t rack = 0; rack < routes_.size(); ++rack) UpdateOverflow(rack);
   }
-  for (size_t port = 0; port < links_.size(); ++port) {
-    const uint8_t level = QuantizeLoad(links_[port].load());
+  for (size_t port = 0; port < exchanges_.size(); ++port) {
+    exchanges_[port].AddBudget(kUpdateRateFraction *
+                               link_states_[port].rate.GetBytesIn(context_.limits.probe_period));
+    const uint8_t level = QuantizeLoad(link_loads_[port]);
     if (level != link_load_levels_[port]) are_loads_stale_ = true;
     link_load_levels_[port] = level;
   }
@@ -246,15 +319,9 @@ void RouteTable::AdvertiseLoadBlock(size_t block) {
     }
     levels[(rack - first_rack) / 2] |= best << (rack % 2 * 4);
   }
-  for (const PortIndex port : ports) exchanges_[port].Advertise(block * kProbeBlockSize, levels);
-}
-
-Bytes RouteTable::PollProbe(PortIndex port, bool is_period_start) {
-  if (!up_ports_.contains(port) || !(is_period_start || urgent_ports_.contains(port))) return {};
-  urgent_ports_.Erase(port);
-  const Link& link = links_[port];
-  return exchanges_[port].BuildProbe(link.GetTimestamp(), link.lost_datagram_count(),
-                                     probe_buffer_.data());
+  for (const PortIndex port : ports) {
+    exchanges_[port].Advertise(block * kProbeBlockSize, levels, /*is_urgent=*/false);
+  }
 }
 
 }  // namespace suvi

@@ -2,16 +2,22 @@
 
 #include <vector>
 
-#include "core/link/link.h"
 #include "core/routing/probe_exchange.h"
 #include "core/routing/probe_vector.h"
+#include "core/runtime/switch_context.h"
 
 namespace suvi {
 
 struct Route {
-  // The neighbors on shortest paths, and those of them that are used: all but the ones on degraded
-  // paths, while others have room.
+  // There is no path, or each one crosses a silent link.
+  [[nodiscard]] bool is_suspect() const {
+    return summary.distance == kUnreachable || summary.suspicion >= Suspicion::kSilent;
+  }
+
+  // The neighbors on the shortest of the most trusted paths; those of them whose paths are not
+  // degraded, or all if all are; and those that take traffic now.
   PortSet shortest_hops;
+  PortSet preferred_hops;
   PortSet next_hops;
   // Changes whenever the next hops or their capacities may have.
   uint32_t version = 0;
@@ -21,6 +27,7 @@ struct Route {
 };
 
 struct RouteChanges {
+  bool has_added_hop = false;
   bool has_removed_hop = false;
   // A rack became reachable or unreachable, or its ToR restarted.
   bool has_new_incarnation = false;
@@ -28,21 +35,27 @@ struct RouteChanges {
 
 // Distance-vector routing over probes that also carry HULA's path load and a path capacity.
 //
+// Paths are ranked by suspicion, and then by distance. Each link makes a path's rank worse, so
+// converged tables have no loop. While they converge, the visited list keeps packets out of loops.
+//
 // A switch advertises a rack as unreachable to all its own shortest-path neighbors for that rack.
 // In a healthy Clos that gives HULA's up-and-down propagation, and after failures it gives detours.
-// Loops during convergence are possible here; the visited list keeps packets out of them.
 class RouteTable {
  public:
-  RouteTable(SwitchContext& context, const std::vector<Link>& links);
+  explicit RouteTable(SwitchContext& context);
 
   [[nodiscard]] const Route& GetRoute(RackId rack) const { return routes_[rack]; }
+  // For a record that cannot take a next hop: the best of the other ports that has a path of at
+  // most `max_distance` links, and is suspect only if the route is. Empty if there is none.
+  [[nodiscard]] PortSet FindAlternateHop(RackId rack, PortSet excluded_ports,
+                                         size_t max_distance) const;
   // The load that the neighbor at `port` reports for `rack`.
   [[nodiscard]] float GetAdvertisedLoad(RackId rack, PortIndex port) const {
     return kLoadLevels[ProbeLayout::ReadLoadLevel(exchanges_[port].received(), rack)];
   }
   // The worst link load on the best path to `rack` through `port`.
   [[nodiscard]] float GetPathLoad(RackId rack, PortIndex port) const {
-    return std::max(links_[port].load(), GetAdvertisedLoad(rack, port));
+    return std::max(link_loads_[port], GetAdvertisedLoad(rack, port));
   }
   [[nodiscard]] float GetPathCapacity(RackId rack, PortIndex port) const;
   // Prepare for GetAdvertisedLoad, and for GetRoute.
@@ -50,61 +63,77 @@ class RouteTable {
     ProbeLayout::PrefetchLoadLevel(exchanges_[port].received(), rack);
   }
   void PrefetchRoutes() const { PrefetchBytes(routes_.data(), routes_.size() * sizeof(Route)); }
-  [[nodiscard]] bool HasProbesFromLiveNeighbors() const;
   // Increases by one each probe period.
   [[nodiscard]] uint32_t period_index() const { return period_index_; }
 
+  // Forgets both vectors of the link.
   void HandleSessionChange(PortIndex port);
-  // Returns false if a newer probe has arrived before this one.
-  bool HandleProbe(PortIndex port, const Probe& probe);
+  void HandleUpdate(PortIndex port, const VectorUpdate& update);
+  void SetLinkState(PortIndex port, const LinkState& state);
+  void SetLinkLoad(PortIndex port, float load) { link_loads_[port] = load; }
+  void SetTransitDrained(bool is_drained);
 
-  // Notices changes in the links' rates, quality and drain flags.
-  void CheckLinks(bool is_transit_drained);
   // Recomputes the routes whose inputs changed.
   RouteChanges UpdateRoutes();
-  // Advertises the current loads. Call it after the links' MeasureLoad.
+  // When UpdateRoutes is due without any input, on the driver's clock.
+  [[nodiscard]] TimePoint deadline() const { return next_timer_time_; }
+  // Advertises the current loads.
   void EndPeriod();
 
-  // Returns the probe to send on `port` now, valid until the next call, or nothing. Distance
-  // changes do not wait for the period.
-  Bytes PollProbe(PortIndex port, bool is_period_start);
+  // Whether a change for `port` should not wait for the period.
+  [[nodiscard]] bool HasUrgentUpdate(PortIndex port) const {
+    return exchanges_[port].CanSendUrgentChange();
+  }
+  // The result is valid until the next call.
+  VectorUpdate BuildUpdate(PortIndex port) {
+    return exchanges_[port].BuildUpdate(entry_buffer_.data());
+  }
+  [[nodiscard]] size_t max_update_size() const { return entry_buffer_.size(); }
 
  private:
+  // Times are on the driver's clock.
   struct RouteHistory {
-    // Degraded hops are used beside the healthy ones for this many more periods.
+    // Former shortest hops, which are not offered a detour before detour_time.
+    PortSet withheld_ports;
+    TimePoint detour_time = kNever;
+    // A route that has become suspect carries no data before this time.
+    TimePoint hold_end_time = kNever;
+    // Degraded hops are used beside the preferred ones for this many more periods.
     uint32_t overflow_periods = 0;
+    Incarnation replaced_incarnation = 0;
   };
 
   void MarkStale(size_t first_rack, size_t rack_count);
-  void MarkRoutesStale(PortIndex port);
-  // Returns those of `hops` whose links are not failing, and whose paths are not degraded.
-  [[nodiscard]] PortSet FindHealthyHops(RackId rack, PortSet hops) const;
+  void ExpireTimers();
+  [[nodiscard]] PathRank GetRank(RackId rack, PortIndex port) const;
   [[nodiscard]] Route ComputeRoute(RackId rack) const;
+  [[nodiscard]] Incarnation ChooseIncarnation(RackId rack, const Route& route) const;
+  void WithholdDetours(RackId rack, const Route& previous);
+  void HoldSuspectRoute(RackId rack, const Route& previous);
   void UpdateOverflow(RackId rack);
   void Advertise(RackId rack, const Route& previous);
   [[nodiscard]] float ScaleCapacity(const Advertisement& own, PortIndex port) const;
   void AdvertiseLoadBlock(size_t block);
 
   SwitchContext& context_;
-  const std::vector<Link>& links_;
   ProbeLayout layout_;
   std::vector<Route> routes_;
   std::vector<RouteHistory> histories_;
+  TimePoint next_timer_time_ = kNever;
   std::vector<ProbeExchange> exchanges_;
-  std::vector<Rate> link_rates_;
+  std::vector<LinkState> link_states_;
+  std::vector<float> link_loads_;
   std::vector<uint8_t> link_load_levels_;
   std::vector<RackId> stale_racks_;
   std::vector<bool> is_stale_;
-  std::vector<uint8_t> probe_buffer_;
-  PortSet up_ports_;
+  std::vector<uint8_t> entry_buffer_;
   PortSet tor_ports_;
-  PortSet drained_ports_;
-  PortSet failing_ports_;
+  PortSet usable_ports_;
   PortSet overdue_ports_;
   // Some rack may need UpdateOverflow.
-  bool has_avoided_hops_ = false;
+  bool has_degraded_hops_ = false;
+  bool has_lost_port_ = false;
   bool is_transit_drained_ = false;
-  PortSet urgent_ports_;
   bool are_loads_stale_ = false;
   uint32_t period_index_ = 0;
 };

@@ -32,7 +32,6 @@ SwitchLimits::SwitchLimits(const SwitchConfig& config)
     : probe_period(config.probe_period()),
       batch_interval(config.batch_interval()),
       dead_interval(kDeadIntervalPeriods * probe_period),
-      overdue_interval(3 * probe_period / 2 + 2 * batch_interval),
       round_trip(std::max(config.round_trip, 2 * batch_interval + Duration(10'000))),
       queue_target(std::max(config.settings.queue_target.value_or(round_trip / 2), Duration(1000))),
       queue_timeout(
@@ -77,7 +76,8 @@ SwitchLimits::SwitchLimits(const SwitchConfig& config)
   const size_t packets_per_host = std::max<size_t>(ingress_buffer, kSequenceWindow + 1) +
                                   egress_buffer + config.addresses.rack_count() + kGatewayBuffer;
   packet_pool_capacity = config.ports.size() * (transit_buffer + ack_buffer) +
-                         config.host_ports.size() * packets_per_host + hold_buffer + 8;
+                         config.host_ports.size() * packets_per_host + hold_buffer +
+                         transit_buffer + 8;
 }
 
 }  // namespace suvi

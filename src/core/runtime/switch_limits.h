@@ -11,8 +11,6 @@ struct SwitchLimits {
   Duration probe_period;
   Duration batch_interval;
   Duration dead_interval;
-  // A neighbor that is silent for this long has missed a probe.
-  Duration overdue_interval;
   Duration round_trip;
   Duration queue_target;
   // A copy that has waited this long for one link is discarded.

@@ -43,7 +43,9 @@ class Edge : private RecordRouter {
   [[nodiscard]] bool CanSend(RackId rack) const override {
     return rack == context_.config.id || forwarder_.HasRoom(rack);
   }
-  [[nodiscard]] bool IsSuspect(RackId /*rack*/) const override { return false; }
+  [[nodiscard]] bool IsSuspect(RackId rack) const override {
+    return forwarder_.routes().GetRoute(rack).is_suspect();
+  }
   void PrefetchRoute(RackId rack, uint32_t flow_hash) const override {
     forwarder_.selector().PrefetchState(rack, flow_hash);
   }

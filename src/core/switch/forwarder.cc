@@ -24,15 +24,18 @@ bool Forwarder::HasRoom(RackId rack) const {
 
 PortSet Forwarder::GetCandidates(RoutedRecord record, size_t hop_count) const {
   const auto& route = routes_.GetRoute(record.destination_rack());
-  if (hop_count + route.summary.distance > kMaxHopCount) return {};
-  PortSet candidates = route.next_hops;
+  if (route.next_hops.empty() || hop_count >= kMaxHopCount) return {};
+  PortSet visited_ports;
   for (size_t index = 0; index < hop_count; ++index) {
     const SwitchId visited = record.GetVisited(index);
     if (visited < port_numbers_.size() && port_numbers_[visited] != 0) {
-      candidates.Erase(port_numbers_[visited] - 1);
+      visited_ports.Insert(port_numbers_[visited] - 1);
     }
   }
-  return candidates;
+  const PortSet candidates = route.next_hops - visited_ports;
+  const size_t max_distance = kMaxHopCount - hop_count;
+  if (!candidates.empty() && route.summary.distance <= max_distance) return candidates;
+  return routes_.FindAlternateHop(record.destination_rack(), visited_ports, max_distance);
 }
 
 PortSet Forwarder::GetCandidates(const Packet& packet) const {
@@ -55,7 +58,7 @@ void Forwarder::Forward(RoutedRecord record, TimePoint ready_time) {
 
 void Forwarder::OriginateData(Packet* packet, PathTiming timing, bool is_retransmission) {
   packet->usable_ports = GetCandidates(*packet);
-  if (packet->usable_ports.empty()) return context_.Discard(packet, DiscardReason::kNoNextHop);
+  if (packet->usable_ports.empty()) return Park(packet);
   packet->hop =
       selector_.SelectFirstHop(packet->output(), packet->usable_ports, timing, is_retransmission);
   links_[packet->hop.port].queue().Push(packet);
@@ -67,30 +70,45 @@ void Forwarder::Route(Packet* packet) {
 }
 
 void Forwarder::Enqueue(Packet* packet, RoutedRecord record) {
-  if (packet->usable_ports.empty()) {
-    if (record.is_data()) context_.counters.discarded[DiscardReason::kNoNextHop].Add();
-    return context_.pool.Release(packet);
-  }
+  if (packet->usable_ports.empty()) return Park(packet);
   // Acknowledgments vary their path, so that one undetected failure cannot stop them all.
   packet->hop = record.is_data() ? selector_.SelectNextHop(record, packet->usable_ports)
                                  : HopChoice{DrawHop(context_.random, packet->usable_ports)};
   links_[packet->hop.port].queue().Push(packet);
 }
 
-void Forwarder::RerouteQueuedRecords() {
-  PacketQueue misrouted;
-  for (Link& link : links_) {
-    link.queue().ExtractIf(
-        [&](Packet& packet) { return !GetCandidates(packet).contains(packet.hop.port); },
-        misrouted);
-  }
-  misrouted.Drain([&](Packet* packet) { Route(packet); });
+void Forwarder::Park(Packet* packet) {
+  if (parked_.size() >= context_.limits.transit_buffer) DiscardOldestParked();
+  packet->queue_time = context_.now;
+  parked_.PushBack(packet);
 }
 
-void Forwarder::DiscardQueuedRecords() {
-  PacketQueue queued;
-  for (Link& link : links_) link.queue().ExtractIf([](const Packet&) { return true; }, queued);
-  queued.Drain([&](Packet* packet) { context_.Discard(packet, DiscardReason::kStall); });
+void Forwarder::DiscardOldestParked() {
+  Packet* packet = parked_.PopFront();
+  const bool is_data = RoutedRecord(packet->output()).is_data();
+  context_.Discard(packet, is_data ? DiscardReason::kNoNextHop : DiscardReason::kAckNoNextHop);
+}
+
+void Forwarder::HandleRouteChanges(const RouteChanges& changes) {
+  PacketQueue moved;
+  if (changes.has_added_hop) {
+    moved = parked_.ExtractIf([&](Packet& packet) { return !GetCandidates(packet).empty(); });
+  }
+  if (changes.has_removed_hop) {
+    for (Link& link : links_) {
+      link.queue().ExtractIf(
+          [&](Packet& packet) { return !GetCandidates(packet).contains(packet.hop.port); }, moved);
+    }
+  }
+  moved.Drain([&](Packet* packet) { Route(packet); });
+}
+
+void Forwarder::EndPeriod() {
+  selector_.EndPeriod();
+  while (!parked_.empty() &&
+         context_.now - parked_.front()->queue_time > context_.config.settings.hold_timeout) {
+    DiscardOldestParked();
+  }
 }
 
 }  // namespace suvi

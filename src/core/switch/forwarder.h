@@ -6,6 +6,9 @@ namespace suvi {
 
 // Puts routed records on link queues. It never picks a switch that the record has visited, nor one
 // from which the record could not arrive within the hop limit.
+//
+// A record without such a hop is parked, for up to hold_timeout. It leaves as soon as it has one,
+// so routes that are converging cost no retransmission.
 class Forwarder {
  public:
   Forwarder(SwitchContext& context, const RouteTable& routes, std::vector<Link>& links);
@@ -23,9 +26,9 @@ class Forwarder {
   void OriginateData(Packet* packet, PathTiming timing, bool is_retransmission);
   void OriginateControl(Packet* packet) { Route(packet); }
 
-  // Moves the queued records whose hop is no longer usable.
-  void RerouteQueuedRecords();
-  void DiscardQueuedRecords();
+  // Moves the queued records whose hop is no longer usable, and the parked ones that have one.
+  void HandleRouteChanges(const RouteChanges& changes);
+  void EndPeriod();
 
  private:
   // `hop_count` is the number of links that the record has crossed.
@@ -34,11 +37,14 @@ class Forwarder {
   void Route(Packet* packet);
   // Chooses among the packet's usable ports by the header of `record`.
   void Enqueue(Packet* packet, RoutedRecord record);
+  void Park(Packet* packet);
+  void DiscardOldestParked();
 
   SwitchContext& context_;
   const RouteTable& routes_;
   std::vector<Link>& links_;
   HopSelector selector_;
+  PacketQueue parked_;
   // Indexed by SwitchId: the port that leads to the switch, plus one, or zero.
   std::vector<uint8_t> port_numbers_;
 };

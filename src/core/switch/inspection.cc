@@ -8,7 +8,8 @@ namespace suvi {
 RouteView SwitchCore::InspectRoute(RackId rack) const {
   const Route& route = routes_.GetRoute(rack);
   RouteView view{rack};
-  if (route.summary.distance != kUnreachable) view.distance = route.summary.distance;
+  if (route.is_suspect()) return view;
+  view.distance = route.summary.distance;
   for (const PortIndex port : route.next_hops) {
     view.next_hops.push_back(
         {port, routes_.GetPathLoad(rack, port),
@@ -37,7 +38,7 @@ SwitchView SwitchCore::Inspect() const {
 HopExplanation SwitchCore::ExplainHop(uint32_t flow_hash, RackId destination) const {
   HopExplanation explanation{.route = InspectRoute(destination)};
   const PortSet next_hops = routes_.GetRoute(destination).next_hops;
-  if (next_hops.empty()) {
+  if (explanation.route.next_hops.empty()) {
     explanation.reason = destination == context_.config.id ? "local rack" : "no route";
   } else {
     std::tie(explanation.port, explanation.reason) =

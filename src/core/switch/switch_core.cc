@@ -23,9 +23,10 @@ SwitchCore::SwitchCore(const SwitchConfig& config, SwitchCounters& counters,
     : context_(config, counters, seed),
       physical_layer_(physical_layer),
       links_(CreateLinks()),
-      routes_(context_, links_),
+      routes_(context_),
       forwarder_(context_, routes_, links_),
       writer_(context_, physical_layer),
+      probe_buffer_(kMaxProbeHeaderSize + routes_.max_update_size()),
       edge_(config.is_tor() ? std::make_unique<Edge>(context_, forwarder_, physical_layer)
                             : nullptr),
       clock_origin_(now),
@@ -65,13 +66,7 @@ void SwitchCore::BeginBatch(TimePoint now) {
   }
   context_.now = TimePoint(std::chrono::floor<std::chrono::microseconds>(now - clock_origin_));
   for (Link& link : links_) link.BeginBatch();
-
-  // The neighbors have ended their sessions, so the routes and queued records are out of date.
-  if (gap > limits.dead_interval) {
-    forwarder_.DiscardQueuedRecords();
-    for (Link& link : links_) link.RenewSession();
-    UpdateRoutes();
-  }
+  are_routes_outdated_ = lateness > limits.probe_period;
 }
 
 void SwitchCore::HandleDatagram(PortIndex port, Bytes datagram, Duration wait) {
@@ -120,8 +115,10 @@ bool SwitchCore::HandleRecord(PortIndex port, Bytes record) {
   if (GetRecordType(record) == RecordType::kProbe) {
     physical_layer_.ObserveProbe(port, record, /*is_outgoing=*/false);
     const std::optional<Probe> probe = ParseProbe(record);
-    if (probe && routes_.HandleProbe(port, *probe)) links_[port].HandleProbe(*probe);
-    return probe.has_value();
+    if (!probe) return false;
+    links_[port].HandleProbe(*probe, context_.driver_time - datagram_time_);
+    routes_.HandleUpdate(port, probe->update);
+    return true;
   }
   const std::optional<RoutedRecord> routed = RoutedRecord::Parse(record);
   if (!routed || !IsValidRecord(*routed)) return false;
@@ -131,8 +128,6 @@ bool SwitchCore::HandleRecord(PortIndex port, Bytes record) {
     return physical_layer_.DeferRecord(*routed, ready_time) ||
            edge_->ReceiveRecord(*routed, ready_time);
   }
-  // The probe that made this switch a next hop for the rack may be in the same batch.
-  if (routes_.GetRoute(routed->destination_rack()).next_hops.empty()) UpdateRoutes();
   forwarder_.Forward(*routed, ready_time);
   unchecked_byte_count_ += record.size();
   if (unchecked_byte_count_ >= kFullQueueCheckSize) TransmitFullQueues();
@@ -143,6 +138,7 @@ bool SwitchCore::HandleRecord(PortIndex port, Bytes record) {
 // cache by then.
 void SwitchCore::TransmitFullQueues() {
   unchecked_byte_count_ = 0;
+  if (are_routes_outdated_) return;
   for (Link& link : links_) {
     if (link.queue().byte_count() >= kFullQueueSize && link.GetBacklog() <= 0) {
       link.Transmit(false, {}, writer_);
@@ -158,39 +154,30 @@ bool SwitchCore::IsValidRecord(RoutedRecord record) const {
 }
 
 void SwitchCore::UpdateRoutes() {
+  for (size_t port = 0; port < links_.size(); ++port) {
+    links_[port].CheckLiveness();
+    routes_.SetLinkState(port, links_[port].GetState());
+  }
+  routes_.SetTransitDrained(physical_layer_.IsTransitDrained());
   const RouteChanges changes = routes_.UpdateRoutes();
-  if (changes.has_removed_hop) forwarder_.RerouteQueuedRecords();
+  forwarder_.HandleRouteChanges(changes);
   if (changes.has_new_incarnation && edge_) edge_->ingress().HandleRouteChange();
 }
 
 void SwitchCore::MeasureLoads() {
-  for (Link& link : links_) link.MeasureLoad(context_.now - load_interval_start_);
+  for (size_t port = 0; port < links_.size(); ++port) {
+    links_[port].MeasureLoad(context_.now - load_interval_start_);
+    routes_.SetLinkLoad(port, links_[port].load());
+  }
   load_interval_start_ = context_.now;
   ++context_.load_interval_index;
-}
-
-// Links to ToRs and links to other switches lead to different destinations, so they are no peers.
-void SwitchCore::CompareLinkLosses() {
-  const SwitchConfig& config = context_.config;
-  for (const bool is_to_tor : {false, true}) {
-    std::array<LinkQuality*, kMaxLinksPerSwitch> peers;
-    size_t peer_count = 0;
-    for (size_t port = 0; port < links_.size(); ++port) {
-      if (links_[port].is_up() &&
-          (config.ports[port].neighbor < config.addresses.rack_count()) == is_to_tor) {
-        peers[peer_count++] = &links_[port].quality();
-      }
-    }
-    ComparePeerLosses(std::span(peers).first(peer_count));
-  }
 }
 
 void SwitchCore::EndPeriod() {
   MeasureLoads();
   for (Link& link : links_) link.EndPeriod();
-  CompareLinkLosses();
   routes_.EndPeriod();
-  forwarder_.selector().EndPeriod();
+  forwarder_.EndPeriod();
   if (edge_) edge_->EndPeriod();
   if (routes_.period_index() % kOverloadEventPeriods == 0 && overload_time_ > Duration::zero()) {
     context_.RecordEvent(EventKind::kOverload, 0, std::exchange(overload_time_, {}));
@@ -205,10 +192,14 @@ void SwitchCore::EndPeriod() {
   period_end_ = std::max(period_end_ + period, context_.now + period / 2);
 }
 
+Bytes SwitchCore::PollProbe(PortIndex port, bool is_period_start) {
+  Link& link = links_[port];
+  if (!link.ShouldSendProbe(is_period_start || routes_.HasUrgentUpdate(port))) return {};
+  return WriteProbe(link.BuildProbe(routes_.BuildUpdate(port)), probe_buffer_.data());
+}
+
 TimePoint SwitchCore::FinishBatch() {
   // The input is drained by now, so a late batch does not mistake its own delay for silence.
-  for (Link& link : links_) link.CheckLiveness();
-  routes_.CheckLinks(physical_layer_.IsTransitDrained());
   UpdateRoutes();
 
   TimePoint deadline = edge_ ? edge_->Poll() : kNever;
@@ -223,12 +214,13 @@ TimePoint SwitchCore::FinishBatch() {
   const bool has_demand = edge_ && edge_->ingress().ready_count() > 0;
   for (size_t port = 0; port < links_.size(); ++port) {
     Link& link = links_[port];
-    link.Transmit(is_period_start, routes_.PollProbe(port, is_period_start), writer_);
+    link.Transmit(is_period_start, PollProbe(port, is_period_start), writer_);
     deadline = std::min(deadline, link.GetDeadline(has_demand));
   }
   deadline = std::min(deadline, period_end_);
-  driver_deadline_ =
-      clock_origin_ + std::chrono::ceil<std::chrono::microseconds>(deadline.time_since_epoch());
+  driver_deadline_ = std::min(
+      routes_.deadline(),
+      clock_origin_ + std::chrono::ceil<std::chrono::microseconds>(deadline.time_since_epoch()));
   return driver_deadline_;
 }
 

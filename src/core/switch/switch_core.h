@@ -43,8 +43,9 @@ class SwitchCore : private LinkListener {
   void TransmitFullQueues();
   void UpdateRoutes();
   void MeasureLoads();
-  void CompareLinkLosses();
   void EndPeriod();
+  // Returns the probe to send on `port` now, valid until the next call, or nothing.
+  Bytes PollProbe(PortIndex port, bool is_period_start);
   [[nodiscard]] RouteView InspectRoute(RackId rack) const;
 
   SwitchContext context_;
@@ -53,7 +54,10 @@ class SwitchCore : private LinkListener {
   RouteTable routes_;
   Forwarder forwarder_;
   DatagramWriter writer_;
+  std::vector<uint8_t> probe_buffer_;
   std::unique_ptr<Edge> edge_;
+  // This batch follows a stall, so nothing is sent before its input has been read.
+  bool are_routes_outdated_ = false;
   // Forwarded since the last TransmitFullQueues.
   size_t unchecked_byte_count_ = 0;
   // Routed records that this batch has received.

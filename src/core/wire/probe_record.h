@@ -1,6 +1,8 @@
-// A probe: one link's view of all racks, as changes to a vector that both ends keep.
+// A probe: a proof of life, and one link's view of all racks as changes to a vector that both ends
+// keep. `v` is a varint, so no field but the loss count ever wraps.
 //
-//   type:1 size:2 sequence:4 acknowledged_sequence:4 lost_datagram_count:2 (index:2 block:16)...
+//   type:1 size:2 timestamp:v echo:v echo_delay:v lost_datagram_count:2 acknowledged_version:v
+//   [version:v (index:2 block:16)...]
 //
 // Each block replaces 16 bytes of the vector, whose layout core/routing/probe_vector.h gives.
 #pragma once
@@ -9,35 +11,57 @@
 
 namespace suvi {
 
-inline constexpr size_t kProbeHeaderSize = 13;
+inline constexpr size_t kMaxProbeHeaderSize = kRecordPrefixSize + sizeof(uint16_t) + size_t{5} * 10;
 inline constexpr size_t kProbeBlockSize = 16;
 inline constexpr size_t kProbeEntrySize = sizeof(uint16_t) + kProbeBlockSize;
 
-struct Probe {
-  uint32_t sequence = 0;
-  uint32_t acknowledged_sequence = 0;
-  // Datagrams of this session that did not reach the probe's sender, modulo 2^16.
-  uint16_t lost_datagram_count = 0;
+// In microseconds. Each end counts timestamps from its own start of the session.
+struct ProbeTimes {
+  uint64_t timestamp = 0;
+  // The newest timestamp that the probe's sender has received, or zero, and the time since then.
+  uint64_t echo = 0;
+  uint64_t echo_delay = 0;
+};
+
+struct VectorUpdate {
+  // The newest version of the receiver's vector that the sender has.
+  uint64_t acknowledged_version = 0;
+  // The version of the sender's vector that `entries` complete; zero if there are none.
+  uint64_t version = 0;
   Bytes entries;
 };
 
-// Writes the header in front of `probe.entries`, which start at `record + kProbeHeaderSize`.
-inline Bytes WriteProbeHeader(const Probe& probe, uint8_t* record) {
-  const size_t size = kProbeHeaderSize + probe.entries.size();
+struct Probe {
+  ProbeTimes times;
+  // Datagrams of this session that did not reach the probe's sender, modulo 2^16.
+  uint16_t lost_datagram_count = 0;
+  VectorUpdate update;
+};
+
+// `record` has room for kMaxProbeHeaderSize bytes and the entries.
+inline Bytes WriteProbe(const Probe& probe, uint8_t* record) {
   ByteWriter writer(record);
   writer.Write<uint8_t>(static_cast<uint8_t>(RecordType::kProbe));
-  writer.Write<uint16_t>(size);
-  writer.Write<uint32_t>(probe.sequence);
-  writer.Write<uint32_t>(probe.acknowledged_sequence);
+  writer.Write<uint16_t>(0);
+  writer.WriteVarint(probe.times.timestamp);
+  writer.WriteVarint(probe.times.echo);
+  writer.WriteVarint(probe.times.echo_delay);
   writer.Write<uint16_t>(probe.lost_datagram_count);
-  return {record, size};
+  writer.WriteVarint(probe.update.acknowledged_version);
+  if (!probe.update.entries.empty()) writer.WriteVarint(probe.update.version);
+  writer.WriteBytes(probe.update.entries);
+  StoreInteger<uint16_t>(record + 1, writer.size());
+  return {record, writer.size()};
 }
 
 inline std::optional<Probe> ParseProbe(Bytes record) {
   ByteReader reader(record.subspan(kRecordPrefixSize));
-  const Probe probe{reader.Read<uint32_t>(), reader.Read<uint32_t>(), reader.Read<uint16_t>(),
-                    reader.rest()};
-  if (reader.failed() || probe.entries.size() % kProbeEntrySize != 0) return std::nullopt;
+  Probe probe{{reader.ReadVarint(), reader.ReadVarint(), reader.ReadVarint()},
+              reader.Read<uint16_t>(),
+              {reader.ReadVarint()}};
+  if (!reader.rest().empty()) probe.update.version = reader.ReadVarint();
+  probe.update.entries = reader.rest();
+  if (reader.failed() || probe.update.entries.size() % kProbeEntrySize != 0) return std::nullopt;
   return probe;
 }
 

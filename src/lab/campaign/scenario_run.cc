@@ -76,6 +76,13 @@ class ScenarioRun {
     }
   }
 
+  [[nodiscard]] bool HasDegradedLink() const {
+    return std::ranges::any_of(fabric_.switches(), [](const SimulatedSwitch& process) {
+      return process.state() == ProcessState::kRunning &&
+             std::ranges::any_of(process.core().Inspect().neighbors, &NeighborView::is_degraded);
+    });
+  }
+
   [[nodiscard]] uint64_t CountReleasedPackets() const {
     uint64_t count = 0;
     for (const SimulatedSwitch& process : fabric_.switches()) {
@@ -126,6 +133,13 @@ class ScenarioRun {
     LastingFaults faults(fabric_, choices);
     if (has_late_datagrams) fabric_.RunUntil(last_arrival_time);
     fabric_.RunFor(faults.GetConvergenceBound());
+    // A link that the earlier faults have left degraded may rightly be avoided by a longer path.
+    if (HasDegradedLink()) {
+      Require(fabric_.WaitUntil([this] { return !HasDegradedLink(); },
+                                kConvergenceTimeoutPeriods * fabric_.probe_period()),
+              "a link stays degraded without a fault");
+      fabric_.RunFor(faults.GetConvergenceBound());
+    }
     faults.CheckRoutes();
     CheckDelivery("with lasting faults", [&](const TestFlow& flow) {
       return faults.HasPath(GetHostLocation(scenario_.topology, flow.source).rack,

@@ -10,12 +10,22 @@ namespace {
 
 constexpr size_t kVectorSize = 480;
 
-// Returns the size of the probe.
-size_t SendProbe(ProbeExchange& sender, ProbeExchange& receiver, bool is_lost) {
-  std::vector<uint8_t> buffer(ProbeExchange::GetMaxProbeSize(kVectorSize));
-  const Bytes record = sender.BuildProbe(0, 0, buffer.data());
-  if (!is_lost) receiver.HandleProbe(ParseProbe(record).value(), [](size_t /*block*/) {});
-  return record.size();
+constexpr double kUnlimitedBudget = 1e9;
+
+// Returns the size of the entries.
+size_t SendUpdate(ProbeExchange& sender, ProbeExchange& receiver, bool is_lost = false) {
+  std::vector<uint8_t> entries(ProbeExchange::GetMaxEntriesSize(kVectorSize));
+  std::vector<uint8_t> buffer(kMaxProbeHeaderSize + entries.size());
+  const Bytes record = WriteProbe({.update = sender.BuildUpdate(entries.data())}, buffer.data());
+  const VectorUpdate update = ParseProbe(record).value().update;
+  if (!is_lost) receiver.HandleUpdate(update, [](size_t /*block*/) {});
+  return update.entries.size();
+}
+
+void FillVector(ProbeExchange& exchange, uint8_t value, bool is_urgent) {
+  for (size_t offset = 0; offset < kVectorSize; ++offset) {
+    exchange.Advertise(offset, Bytes(&value, 1), is_urgent);
+  }
 }
 
 TEST(ProbeExchangeTest, EveryProbeThatArrivesMakesCopyExact) {
@@ -23,19 +33,56 @@ TEST(ProbeExchangeTest, EveryProbeThatArrivesMakesCopyExact) {
   ProbeExchange sender(kVectorSize);
   ProbeExchange receiver(kVectorSize);
   std::vector<uint8_t> expected(kVectorSize);
+  sender.AddBudget(kUnlimitedBudget);
   for (int period = 0; period < 2000; ++period) {
     const size_t offset = random.DrawBelow(kVectorSize);
     expected[offset] = random();
-    sender.Advertise(offset, Bytes(expected).subspan(offset, 1));
+    sender.Advertise(offset, Bytes(expected).subspan(offset, 1), /*is_urgent=*/false);
     const bool is_lost = random.DrawBelow(2) == 0;
-    SendProbe(sender, receiver, is_lost);
-    SendProbe(receiver, sender, random.DrawBelow(2) == 0);
+    SendUpdate(sender, receiver, is_lost);
+    SendUpdate(receiver, sender, random.DrawBelow(2) == 0);
     ASSERT_TRUE(is_lost ||
                 std::equal(expected.begin(), expected.end(), receiver.received().begin()));
   }
-  SendProbe(sender, receiver, false);
-  SendProbe(receiver, sender, false);
-  EXPECT_EQ(SendProbe(sender, receiver, false), kProbeHeaderSize);
+  SendUpdate(sender, receiver);
+  SendUpdate(receiver, sender);
+  EXPECT_EQ(SendUpdate(sender, receiver), 0);
+}
+
+TEST(ProbeExchangeTest, UnacknowledgedChangesStayWithinTheBudget) {
+  constexpr size_t kBudget = 50;
+  constexpr size_t kPeriodCount = 1000;
+  for (const bool is_urgent : {false, true}) {
+    ProbeExchange sender(kVectorSize);
+    ProbeExchange receiver(kVectorSize);
+    size_t total_size = 0;
+    for (size_t period = 0; period < kPeriodCount; ++period) {
+      sender.AddBudget(kBudget);
+      FillVector(sender, period, is_urgent);
+      total_size += SendUpdate(sender, receiver, /*is_lost=*/true);
+    }
+    // The reserve has three vectors, and the last update may overdraw it.
+    EXPECT_LE(total_size,
+              kPeriodCount * kBudget + 4 * ProbeExchange::GetMaxEntriesSize(kVectorSize));
+    EXPECT_GE(total_size, kPeriodCount * kBudget * 9 / 10);
+  }
+}
+
+TEST(ProbeExchangeTest, UrgentChangePassesWhileLoadsWaitForBudget) {
+  ProbeExchange sender(kVectorSize);
+  ProbeExchange receiver(kVectorSize);
+  FillVector(sender, 1, /*is_urgent=*/false);
+  SendUpdate(sender, receiver);
+  FillVector(sender, 2, /*is_urgent=*/false);
+  EXPECT_EQ(SendUpdate(sender, receiver), 0);
+  // The empty update is answered, but that must not acknowledge the waiting change.
+  SendUpdate(receiver, sender);
+  const uint8_t value = 3;
+  sender.Advertise(0, Bytes(&value, 1), /*is_urgent=*/true);
+  EXPECT_TRUE(sender.CanSendUrgentChange());
+  SendUpdate(sender, receiver);
+  EXPECT_EQ(receiver.received().front(), 3);
+  EXPECT_EQ(receiver.received().back(), 2);
 }
 
 TEST(ProbeLayoutTest, FindsRackOfEveryField) {
@@ -43,14 +90,14 @@ TEST(ProbeLayoutTest, FindsRackOfEveryField) {
   std::vector<uint8_t> vector(layout.size());
   for (RackId rack = 0; rack < 70; ++rack) {
     EXPECT_EQ(layout.Read(vector, rack).distance, kUnreachable);
-    layout.Write(rack, {3, true, 1e8, rack + 1U}, [&](size_t offset, Bytes bytes) {
+    layout.Write(rack, {3, Suspicion::kMax, 1e8, rack + 1U}, [&](size_t offset, Bytes bytes) {
       std::copy(bytes.begin(), bytes.end(), &vector[offset]);
       const auto [first_rack, rack_count] = layout.GetRacksOfBlock(offset / kProbeBlockSize);
       EXPECT_LT(rack - first_rack, rack_count);
     });
     const Advertisement read = layout.Read(vector, rack);
     EXPECT_EQ(read.distance, 3);
-    EXPECT_TRUE(read.is_degraded);
+    EXPECT_EQ(read.suspicion, Suspicion::kMax);
     EXPECT_NEAR(read.capacity_bps, 1e8, 1e8 / 256);  // Eight bits of mantissa.
     EXPECT_EQ(read.incarnation, rack + 1U);
   }

@@ -82,7 +82,7 @@ TEST_F(BrokenFabricTest, FailoverFailsOnSwitchesThatDetectSlowly) {
         {.start = 60 * kPeriod, .size_bytes = 5000, .source = 1, .destination = destination});
   }
   EXPECT_THAT(Run(faults).verdicts[Promise::kFailover], Passes());
-  *actual.settings.probe_period *= 8;
+  *actual.settings.probe_period *= 16;
   EXPECT_THAT(Run(faults).verdicts[Promise::kFailover], FailsWith("agg-0-0:spine-0-0"));
 }
 

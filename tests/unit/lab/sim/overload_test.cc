@@ -26,11 +26,12 @@ SimulationResult SimulateStalls(double stall_probability) {
 // Each switch is stalled for 15% of the time.
 TEST(OverloadTest, StallsCostTimeButNoPacket) { EXPECT_TRUE(IsLossless(SimulateStalls(0.05))); }
 
-// At 40%, routes come and go all the time, and hosts may stop waiting. The fabric must not.
+// At 40%, links go silent and return all the time.
 TEST(OverloadTest, NoPacketIsGivenUpWhileRoutesKeepReturning) {
   const SimulationResult result = SimulateStalls(0.2);
   const SwitchTotals& totals = result.run.evidence.fabric.totals;
-  EXPECT_GT(totals.link_down_count, 1000);
+  EXPECT_TRUE(IsLossless(result));
+  EXPECT_GT(totals.link_down_count, 100);
   EXPECT_EQ(totals.dropped.GetTotal() + totals.unconfirmed.GetTotal(), 0);
   EXPECT_EQ(result.run.evidence.hosts.packets.reordered, 0);
 }

@@ -1,0 +1,148 @@
+#include "core/link/link_monitor.h"
+
+#include <algorithm>
+
+namespace suvi {
+namespace {
+
+using std::chrono::microseconds;
+
+constexpr int kMaxAgePeriods = kDeadIntervalPeriods + 1;
+// A round trip that stays long for one or two such windows is the link's own, and not a queue that
+// hides a failure. The balance promise needs such a link within 50 periods.
+constexpr int kRoundTripWindowPeriods = 16;
+// As in RFC 6298.
+constexpr int kRoundTripSamples = 8;
+// The margin grows by the duration of each false suspicion, but by at most this, so that it takes
+// three outages in a row to make a link degraded.
+constexpr int kMaxMarginStepPeriods = 2;
+// The time constant of the margin's decay. A link stays degraded for about a third of it.
+constexpr int kMarginDecayPeriods = 64;
+// Each level of suspicion above kSilent stands for a silence that is this many times longer.
+constexpr int kSilenceFactor = 5;
+// A silent link still gets a probe after this time, so that its repair is noticed soon.
+constexpr int kMaxBackoffPeriods = 4;
+
+}  // namespace
+
+LinkMonitor::LinkMonitor(const SwitchLimits& limits, TimePoint session_start_time)
+    : period_(limits.probe_period),
+      batch_interval_(limits.batch_interval),
+      dead_interval_(limits.dead_interval),
+      origin_(session_start_time - microseconds(1)),
+      proof_time_(session_start_time),
+      progress_time_(session_start_time),
+      probe_interval_(period_) {}
+
+TimePoint LinkMonitor::GetSendTime(uint64_t timestamp) const {
+  return origin_ + microseconds(timestamp);
+}
+
+bool LinkMonitor::HandleProbe(const ProbeTimes& times, TimePoint now, Duration wait) {
+  if (times.timestamp <= received_timestamp_) return false;
+  received_timestamp_ = times.timestamp;
+  receive_time_ = now - std::max(wait, Duration::zero());
+  // The neighbor probably suspects this switch too, and may run only briefly.
+  if (!is_up()) is_reply_due_ = true;
+  if (times.echo != 0 && times.echo <= sent_timestamp_) HandleEcho(times, now);
+  return true;
+}
+
+void LinkMonitor::HandleEcho(const ProbeTimes& times, TimePoint now) {
+  const TimePoint send_time = GetSendTime(times.echo);
+  const Duration elapsed = std::max(receive_time_ - send_time, Duration::zero());
+  const Duration delay =
+      microseconds(std::min<uint64_t>(times.echo_delay, elapsed / microseconds(1)));
+  RecordRoundTrip(elapsed - delay, now);
+
+  // The neighbor was alive for all of `delay`. But if it has missed a later probe, the outgoing
+  // direction may have failed before that one. If there was none, only this switch was late.
+  const bool is_latest = times.echo == sent_timestamp_;
+  const Duration proven_delay =
+      is_latest ? delay : std::min(delay, probe_interval_ + batch_interval_);
+  proof_time_ = std::max(proof_time_, send_time + proven_delay);
+  has_repeated_echo_ = !is_latest && times.echo <= echoed_timestamp_;
+  if (!has_repeated_echo_) progress_time_ = now;
+  echoed_timestamp_ = std::max(echoed_timestamp_, times.echo);
+}
+
+void LinkMonitor::RecordRoundTrip(Duration round_trip, TimePoint now) {
+  latest_round_trip_ = round_trip;
+  smoothed_round_trip_ +=
+      (round_trip - smoothed_round_trip_) / (has_echo() ? kRoundTripSamples : 1);
+  if (!has_echo() || now >= window_end_time_) {
+    if (has_echo()) lasting_round_trip_ = window_round_trip_;
+    window_round_trip_ = round_trip;
+    window_end_time_ = now + kRoundTripWindowPeriods * period_;
+  }
+  window_round_trip_ = std::min(window_round_trip_, round_trip);
+  lasting_round_trip_ = std::min(lasting_round_trip_, round_trip);
+  probe_interval_ = (1 + round_trip / dead_interval_) * period_;
+}
+
+void LinkMonitor::Update(TimePoint now) {
+  if (!has_echo()) return;
+  // A quarter of a period covers the timers' jitter on a quiet machine.
+  const Duration timeout =
+      probe_interval_ + period_ / 4 + batch_interval_ + smoothed_round_trip_ + margin_;
+  suspicion_ = ComputeSuspicion(now, timeout);
+  if (now - proof_time_ > std::min(timeout, GetMaxAge())) {
+    overdue_time_ = std::min(overdue_time_, now);
+  } else if (is_overdue()) {
+    const Duration step = std::min(now - overdue_time_, kMaxMarginStepPeriods * period_);
+    margin_ = std::min(margin_ + step, kMaxAgePeriods * period_);
+    overdue_time_ = kNever;
+  }
+}
+
+void LinkMonitor::EndPeriod() { margin_ -= margin_ / kMarginDecayPeriods; }
+
+// When only the outgoing direction fails, the last new echo arrives up to a period later.
+TimePoint LinkMonitor::GetProgressTime() const {
+  return progress_time_ - (has_repeated_echo_ ? period_ : Duration::zero());
+}
+
+Duration LinkMonitor::GetSilenceTimeout() const {
+  return std::max(dead_interval_, latest_round_trip_);
+}
+
+// Two periods allow for jitter on a link whose round trip is always long.
+Duration LinkMonitor::GetMaxAge() const {
+  return std::max(kMaxAgePeriods * period_, lasting_round_trip_ + probe_interval_ + 2 * period_);
+}
+
+Suspicion LinkMonitor::ComputeSuspicion(TimePoint now, Duration timeout) const {
+  auto level = static_cast<uint8_t>(Suspicion::kLate);
+  for (Duration limit = GetSilenceTimeout();
+       GetSilence(now) >= limit && Suspicion{level} < Suspicion::kMax; limit *= kSilenceFactor) {
+    ++level;
+  }
+  // A proof that will be too old before the next one arrives does not count, or the level would
+  // change twice for each probe.
+  const Duration age = std::max(now - proof_time_, latest_round_trip_ + probe_interval_);
+  if (Suspicion{level} >= Suspicion::kSilent || age >= GetMaxAge()) return Suspicion{level};
+  return timeout > kMaxAgePeriods * period_ ? Suspicion::kDegraded : Suspicion::kNone;
+}
+
+TimePoint LinkMonitor::GetDeadline() const {
+  return std::min(GetProgressTime() + GetSilenceTimeout(),
+                  suspicion_ < Suspicion::kLate ? proof_time_ + GetMaxAge() : kNever);
+}
+
+bool LinkMonitor::ShouldSendProbe(bool is_requested, TimePoint now) const {
+  if (is_reply_due_ || !is_requested) return is_reply_due_;
+  const Duration backoff =
+      std::min(GetSilence(now) / kDeadIntervalPeriods, kMaxBackoffPeriods * period_);
+  const Duration interval = std::max(probe_interval_, backoff);
+  // Half a period keeps a probe that is slightly early from waiting for the next period.
+  return interval == period_ || now - GetSendTime(sent_timestamp_) >= interval - period_ / 2;
+}
+
+ProbeTimes LinkMonitor::StampProbe(TimePoint now) {
+  is_reply_due_ = false;
+  sent_timestamp_ = std::max<uint64_t>(sent_timestamp_ + 1, (now - origin_) / microseconds(1));
+  const uint64_t delay = received_timestamp_ == 0 ? 0 : (now - receive_time_) / microseconds(1);
+  return {sent_timestamp_, received_timestamp_, delay};
+}
+
+}  // namespace suvi

@@ -1,0 +1,88 @@
+#pragma once
+
+#include "core/link/link_state.h"
+#include "core/runtime/switch_limits.h"
+#include "core/wire/probe_record.h"
+
+namespace suvi {
+
+// Judges the neighbor of one session, and clocks the probes to it. All times are on the driver's
+// clock, so that this switch's own stalls cannot delay failover.
+//
+// An arrival proves only that the neighbor was alive when it sent the datagram, which a queue can
+// put many periods back. An echoed timestamp is a proof on this switch's own clock, and for both
+// directions. With `age` as the time since the newest proof, the link is
+//
+//   overdue   if age exceeds the timeout: the probe interval, the round trip and an adaptive
+//   margin; degraded  if that timeout exceeds 6 periods, which leave 4 of failover's 10 for
+//   propagation; late      if age exceeds 6 periods, and what the link's lasting round trip
+//   explains; silent    if no new echo has arrived for the dead interval.
+//
+// A link carries at most five probes in a round trip, so their rate falls with the delay that they
+// cause.
+class LinkMonitor {
+ public:
+  LinkMonitor(const SwitchLimits& limits, TimePoint session_start_time);
+
+  [[nodiscard]] bool has_echo() const { return echoed_timestamp_ != 0; }
+  [[nodiscard]] bool is_up() const { return has_echo() && suspicion_ < Suspicion::kSilent; }
+  [[nodiscard]] bool is_overdue() const { return overdue_time_ != kNever; }
+  [[nodiscard]] Suspicion suspicion() const { return suspicion_; }
+  // Smoothed, and without the time that probes wait at either end.
+  [[nodiscard]] Duration round_trip() const { return smoothed_round_trip_; }
+  [[nodiscard]] Duration GetSilence(TimePoint now) const { return now - GetProgressTime(); }
+  // When Update raises suspicion() to kLate or kSilent, unless an echo arrives. Only if is_up().
+  [[nodiscard]] TimePoint GetDeadline() const;
+
+  // The probe arrived `wait` before `now`. Returns false if a newer one has arrived before it.
+  bool HandleProbe(const ProbeTimes& times, TimePoint now, Duration wait);
+  // Call it once the input is drained, so that a late batch does not take its delay for silence.
+  void Update(TimePoint now);
+  void EndPeriod();
+
+  // `is_requested` says that a period starts, or that routing has news.
+  [[nodiscard]] bool ShouldSendProbe(bool is_requested, TimePoint now) const;
+  ProbeTimes StampProbe(TimePoint now);
+
+ private:
+  void RecordRoundTrip(Duration round_trip, TimePoint now);
+  void HandleEcho(const ProbeTimes& times, TimePoint now);
+  [[nodiscard]] TimePoint GetSendTime(uint64_t timestamp) const;
+  [[nodiscard]] TimePoint GetProgressTime() const;
+  [[nodiscard]] Duration GetSilenceTimeout() const;
+  [[nodiscard]] Duration GetMaxAge() const;
+  [[nodiscard]] Suspicion ComputeSuspicion(TimePoint now, Duration timeout) const;
+
+  Duration period_;
+  Duration batch_interval_;
+  Duration dead_interval_;
+  TimePoint origin_;
+
+  // The newest timestamps that were sent, echoed and received; zero if there is none.
+  uint64_t sent_timestamp_ = 0;
+  uint64_t echoed_timestamp_ = 0;
+  uint64_t received_timestamp_ = 0;
+  TimePoint receive_time_;
+  // The link worked in both directions at this time or later.
+  TimePoint proof_time_;
+  // When a probe last showed that the neighbor keeps up with this switch's, and whether a later one
+  // showed that it does not.
+  TimePoint progress_time_;
+  bool has_repeated_echo_ = false;
+
+  Duration latest_round_trip_{};
+  Duration smoothed_round_trip_{};
+  // The minimum since the previous window began, and since the current one did.
+  Duration lasting_round_trip_ = Duration::max();
+  Duration window_round_trip_{};
+  TimePoint window_end_time_;
+  Duration probe_interval_;
+
+  Duration margin_{};
+  // Since when the link is overdue.
+  TimePoint overdue_time_ = kNever;
+  Suspicion suspicion_ = Suspicion::kNone;
+  bool is_reply_due_ = true;
+};
+
+}  // namespace suvi
