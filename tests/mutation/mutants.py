@@ -210,7 +210,7 @@ MUTANTS: dict[str, list[Edit]] = {
              "in_flight_ + packet_size() <= size_"),
     ],
     "grant_is_at_least_one_packet": [
-        Edit(RECOVERY, "(grant, 1, kSequenceWindow)", "(grant, 0, kSequenceWindow)"),
+        Edit(RECOVERY, "scale, 1, kSequenceWindow)", "scale, 0, kSequenceWindow)"),
         Edit(CHANNEL, "if (sent_.empty()) return true;", "if (sent_.empty()) return grant_ > 0;"),
     ],
     "in_custody_is_derived": [

@@ -77,6 +77,8 @@ struct Packet {
   SendState send_state = SendState::kInFlight;
   bool is_retransmitted = false;
   bool is_in_hold_buffer = false;
+  // Its flow had no backlog when the packet joined its channel.
+  bool is_sparse = false;
   uint8_t buffer_charge = 0;
 
   // At the egress ToR. A frame that the gateway made has no owner.

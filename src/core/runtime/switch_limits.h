@@ -47,7 +47,8 @@ struct SwitchLimits {
   size_t egress_buffer = 0;
   // What the channels into one host port may have unresolved together.
   size_t egress_grant = 0;
-  // How far ingress_buffer and egress_grant may grow for a path that is longer than configured.
+  // How far ingress_buffer and egress_grant may grow for a path that is longer than configured. A
+  // grant times max_grant_scale is the channel's share of egress_buffer.
   double max_ingress_scale = 1;
   double max_grant_scale = 1;
   size_t transit_buffer;

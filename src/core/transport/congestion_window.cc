@@ -66,8 +66,11 @@ void CongestionWindow::ApplyDelayLaw(uint32_t count, double relative_delay, Dura
 
   // If all windows grow by 1%, the queue grows by 1% of the round trip, and `target` falls by
   // loop_gain percent. Dividing by it makes each round trip one step of Newton's method.
+  // A path without a queue has no such loop, and a long one must not fill more slowly for it.
+  const Duration loop_delay =
+      relative_delay > 1 ? round_trip : std::min(round_trip, limits_.round_trip);
   const double loop_gain = (kLinearSlope + 2 * kQuadraticSlope * steep_excess) *
-                           ToSeconds(round_trip) / ToSeconds(limits_.queue_target);
+                           ToSeconds(loop_delay) / ToSeconds(limits_.queue_target);
   const auto get_step = [&](double round_size) {
     return std::min(count * packet_size() / round_size, 1.0) / (1 + loop_gain);
   };

@@ -20,6 +20,10 @@ class IngressBuffers {
   }
 
   [[nodiscard]] size_t GetPacketCount(HostPortIndex port) const { return ports_[port].count; }
+  // The packets of this packet's flow bucket, without those in the hold buffer.
+  [[nodiscard]] size_t GetFlowPacketCount(const Packet& packet) const {
+    return ports_[packet.source_port].flow_counts[packet.flow_hash % kFlowBucketCount];
+  }
   [[nodiscard]] bool HasCapacity(HostPortIndex port) const {
     return ports_[port].charge < GetCapacity();
   }

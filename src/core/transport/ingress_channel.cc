@@ -33,7 +33,12 @@ IngressChannel::IngressChannel(const Environment& environment, HostLocation dest
 void IngressChannel::Enqueue(Packet* packet) {
   if (IsIdle()) give_up_timer_.Reset(context_.now);
   packet->queue_time = context_.now;
-  if (is_stalled()) buffers_.MoveToHoldBuffer(*packet);
+  if (is_stalled()) {
+    buffers_.MoveToHoldBuffer(*packet);
+  } else if (buffers_.GetFlowPacketCount(*packet) <= SenderQueue::kBurstQuanta) {
+    packet->is_sparse = true;
+    ++sparse_count_;
+  }
   queue_.Push(packet);
 }
 
@@ -47,7 +52,7 @@ TimePoint IngressChannel::GetSendTime() const {
 bool IngressChannel::CanSendNewPacket(Incarnation advertised) const {
   if (sent_.empty()) return true;
   // A short flow must not wait until the egress port has served the channel's elephants.
-  const size_t grant = queue_.has_eligible_sender() ? size_t{2} * grant_ : grant_;
+  const size_t grant = sparse_count_ > 0 ? sparse_grant_ : grant_;
   // If the egress ToR seems to have restarted, more packets for the old target would be lost too.
   return (advertised == identity_.advertised || advertised == identity_.target) &&
          sent_.size() < grant && identity_.next_sequence - GetBase() < kSequenceWindow;
@@ -85,6 +90,7 @@ void IngressChannel::UpdateTarget() {
 void IngressChannel::SendNewPacket() {
   UpdateTarget();
   Packet* packet = queue_.Pop();
+  if (packet->is_sparse) --sparse_count_;
   if (context_.now - packet->queue_time > kEcnRoundTrips * context_.limits.round_trip) {
     MarkCongestion(packet->ip_packet());
   }

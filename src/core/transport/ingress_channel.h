@@ -119,7 +119,11 @@ class IngressChannel {
   // Some lost packet lies within the grant.
   bool has_packets_to_resend_ = false;
   uint16_t egress_mtu_ = kMaxHostMtu;
+  // The limits on sent_ for any packet, and for those of sparse flows.
   uint32_t grant_ = kSequenceWindow;
+  uint32_t sparse_grant_ = kSequenceWindow;
+  // Of queue_.
+  uint32_t sparse_count_ = 0;
   // The latest report does not say whether sequences from here on have arrived.
   uint64_t described_end_ = UINT64_MAX;
   CongestionWindow window_;

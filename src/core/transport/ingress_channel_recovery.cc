@@ -52,8 +52,11 @@ void IngressChannel::HandleAck(const Ack& ack) {
   identity_.replaced_owner = 0;
   egress_mtu_ = ack.host_mtu;
   const SwitchLimits& limits = context_.limits;
-  const double grant = ack.grant * std::min(delay_.GetBufferScale(limits), limits.max_grant_scale);
-  grant_ = static_cast<uint32_t>(std::clamp<double>(grant, 1, kSequenceWindow));
+  const auto scale_grant = [&](double scale) {
+    return static_cast<uint32_t>(std::clamp<double>(ack.grant * scale, 1, kSequenceWindow));
+  };
+  grant_ = scale_grant(std::min(delay_.GetBufferScale(limits), limits.max_grant_scale));
+  sparse_grant_ = scale_grant(limits.max_grant_scale);
   if (std::exchange(identity_.duplicate_count, ack.duplicate_count) != ack.duplicate_count) {
     reorder_window_.RecordDuplicate(context_.now);
   }
@@ -89,7 +92,7 @@ void IngressChannel::HandleRefusal(const Ack& ack) {
     // is, and UpdateTarget still follows probes that report a later one.
     identity_.target = ack.correct_incarnation;
     identity_.replaced_owner = 0;
-    grant_ = kSequenceWindow;
+    grant_ = sparse_grant_ = kSequenceWindow;
     egress_mtu_ = kMaxHostMtu;
     give_up_timer_.Reset(context_.now);
   } else if (identity_.replaced_owner != ack.correct_incarnation) {
@@ -249,6 +252,7 @@ void IngressChannel::DropQueuedPackets(TimePoint cutoff_time, LossReason reason)
     if (packet->queue_time > cutoff_time) {
       kept.PushBack(packet);
     } else {
+      if (packet->is_sparse) --sparse_count_;
       buffers_.Release(packet, context_.counters.dropped[reason]);
     }
   }

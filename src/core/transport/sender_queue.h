@@ -23,8 +23,6 @@ class SenderQueue {
 
   [[nodiscard]] bool empty() const { return size() == 0; }
   [[nodiscard]] size_t size() const { return short_queue_.size() + classified_count_; }
-  // Whether a sender that is within its share has a packet here.
-  [[nodiscard]] bool has_eligible_sender() const { return !eligible_.empty(); }
 
   void Push(Packet* packet) {
     if (classified_count_ == 0 && short_queue_.size() < kShortQueueSize) {

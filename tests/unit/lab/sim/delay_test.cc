@@ -3,6 +3,7 @@
 
 #include "lab/check/verdict_matchers.h"
 #include "lab/sim/test_fabric.h"
+#include "lab/sim/traffic_driver.h"
 
 namespace suvi {
 namespace {
@@ -60,6 +61,21 @@ TEST(DelayedLinkTest, LinkWithAConstantDelayIsNeverHeld) {
     EXPECT_EQ(result.run.evidence.fabric.totals.retransmitted, 0);
     EXPECT_LT(result.records.GetLongestDeliveryGap(), delay + 2 * kProbePeriod);
   }
+}
+
+// The topology gives buffers of 256 to 384 packets, which would carry under 20 Mbit/s.
+TEST(DelayedLinkTest, WindowsAndBuffersFollowADelayThatTheTopologyLacks) {
+  TestFabric fabric(BuildTwoRacks({}));
+  FlowTable flows;
+  flows.AddFlow(MakeFlow(0, 1, 80e6, 4s));
+  const TrafficDriver hosts(fabric, flows, 1);
+  fabric.Inject("set-delay", "a:b", "100ms");
+  fabric.RunFor(3s);
+  const Counter& delivered = fabric.GetCounters("b").delivered;
+  const uint64_t old_count = delivered.Get();
+  fabric.RunFor(1s);
+  EXPECT_GT(8.0 * kDefaultPacketBytes * static_cast<double>(delivered.Get() - old_count), 72e6);
+  EXPECT_LT(fabric.GetCounters("a").retransmitted.Get(), delivered.Get() / 1000);
 }
 
 TEST(DelayedLinkTest, OnlyLinkResumesWhenItsDelayStaysLong) {

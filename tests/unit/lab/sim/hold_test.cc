@@ -1,6 +1,7 @@
 // A destination that takes nothing must cost only its own traffic.
 #include "lab/sim/test_fabric.h"
 #include "lab/sim/traffic_driver.h"
+#include "management/topology/clos.h"
 
 namespace suvi {
 namespace {
@@ -78,6 +79,30 @@ TEST_F(HoldTest, DeadRack) {
   ExpectTimeoutWithoutSlowingTheOtherFlow();
   fabric_.Inject("restart", "tor-1-0");
   ExpectRecovery();
+}
+
+TEST(HoldBufferFairnessTest, LightSenderToAStuckHostKeepsReachingOthers) {
+  Topology topology = BuildClos({.pods = 1,
+                                 .tors_per_pod = 3,
+                                 .aggs_per_pod = 4,
+                                 .hosts_per_rack = 4,
+                                 .link_rate = Rate::FromBitsPerSecond(kLinkBps)});
+  ApplyTestSettings(topology, {"hold_timeout=2s"});
+  TestFabric fabric(topology);
+  FlowTable flows;
+  for (HostIndex source = 0; source < 3; ++source)
+    flows.AddFlow(MakeFlow(source, kStuckHost, 84e6, 3s));
+  flows.AddFlow(MakeFlow(3, kStuckHost, 6e6, 3s));
+  flows.AddFlow(MakeFlow(3, 8, 2e6, 3s));
+  StuckHostDriver hosts(fabric, flows, 1);
+  fabric.RunFor(1ms);
+  hosts.is_stuck = true;
+  const Counter& delivered = fabric.GetCounters("tor-0-2").delivered;
+  for (Duration time{}; time < 2500ms; time += 50ms) {
+    const uint64_t old_count = delivered.Get();
+    fabric.RunFor(50ms);
+    ASSERT_GT(delivered.Get(), old_count) << "at " << ToSeconds(time) << " s";
+  }
 }
 
 TEST(IncastTest, LosesNothingAndFillsTheHostLink) {

@@ -1,0 +1,120 @@
+#include "core/link/link_queue.h"
+
+#include <gtest/gtest.h>
+
+#include <vector>
+
+#include "test_context.h"
+
+namespace suvi {
+namespace {
+
+constexpr size_t kRecordSize = 1000;
+
+class LinkQueueTest : public testing::Test, public TestContext, public PhysicalLayer {
+ protected:
+  struct SentRecord {
+    RecordType type;
+    uint8_t queue_delay;
+  };
+
+  [[nodiscard]] PortStatus GetPortStatus(PortIndex /*port*/) const override { return {rate_}; }
+  [[nodiscard]] bool IsTransitDrained() const override { return false; }
+  [[nodiscard]] PortStatus GetHostPortStatus(HostPortIndex /*port*/) const override { return {}; }
+  void ObserveDataRecord(Packet& /*packet*/) override {}
+  void SendDatagrams(PortIndex /*port*/, const DatagramBatch& /*batch*/) override {}
+  size_t WriteFrames(HostPortIndex /*port*/, std::span<const iovec> /*frames*/) override {
+    return 0;
+  }
+  void ScheduleRecord(PortIndex /*port*/, Packet& packet) override {
+    sent_.push_back({GetRecordType(packet.output()), packet.output()[kQueueDelayOffset]});
+  }
+
+  void Push(size_t count, RecordType type = RecordType::kData) {
+    std::array<uint8_t, kRecordSize> record{static_cast<uint8_t>(type)};
+    for (size_t index = 0; index < count; ++index) queue_.Push(context.pool.CopyRecord(record));
+  }
+
+  // Writes `count` records after `wait`.
+  void Transmit(size_t count, Duration wait = {}) {
+    context.now += wait;
+    const auto budget = static_cast<double>(count * kRecordSize);
+    writer_.Begin(0, {});
+    queue_.WriteAcks(budget, writer_);
+    queue_.WriteData(budget, writer_, *this);
+    writer_.Finish();
+  }
+
+  [[nodiscard]] uint64_t GetDiscardCount() const {
+    return counters->discarded[DiscardReason::kQueueFull].Get();
+  }
+
+  const SwitchLimits& limits_ = context.limits;
+  const Duration timeout_ = limits_.queue_timeout;
+  const Rate rate_ = context.config.ports[0].rate;
+  std::vector<SentRecord> sent_;
+  DatagramWriter writer_{context, *this};
+  LinkQueue queue_{context, 0};
+};
+
+TEST_F(LinkQueueTest, AcknowledgmentPassesDataButARequestDoesNot) {
+  for (const RecordType type : {RecordType::kData, RecordType::kAckRequest, RecordType::kAck}) {
+    Push(1, type);
+  }
+  Transmit(3);
+  ASSERT_EQ(sent_.size(), 3);
+  EXPECT_EQ(sent_[0].type, RecordType::kAck);
+  EXPECT_EQ(sent_[1].type, RecordType::kData);
+  EXPECT_EQ(queue_.byte_count(), 0);
+}
+
+TEST_F(LinkQueueTest, FullQueueDiscardsDataButTakesARequest) {
+  Push(limits_.transit_buffer + 1);
+  Push(1, RecordType::kAckRequest);
+  EXPECT_EQ(GetDiscardCount(), 1);
+  PacketQueue extracted;
+  queue_.ExtractIf([](const Packet&) { return true; }, extracted);
+  EXPECT_EQ(extracted.size(), limits_.transit_buffer + 1);
+  Push(limits_.transit_buffer);
+  EXPECT_EQ(GetDiscardCount(), 1);
+}
+
+TEST_F(LinkQueueTest, RecordCarriesItsWaitOrTheLongerBacklog) {
+  Push(1);
+  Transmit(1, 2 * limits_.queue_target);
+  Push(1 + static_cast<size_t>(rate_.GetBytesIn(4 * limits_.queue_target)) / kRecordSize);
+  Transmit(1);
+  ASSERT_EQ(sent_.size(), 2);
+  EXPECT_EQ(sent_[0].queue_delay, 2 * kDelayUnitsPerTarget);
+  EXPECT_EQ(sent_[1].queue_delay, 4 * kDelayUnitsPerTarget);
+}
+
+TEST_F(LinkQueueTest, BurstThatDrainsLosesNothing) {
+  for (int burst = 0; burst < 3; ++burst) {
+    Push(4);
+    for (int step = 0; step < 4; ++step) Transmit(1, 2 * timeout_ / 3 - Duration(step * 1000));
+    EXPECT_EQ(queue_.packet_count(), 0);
+  }
+  EXPECT_EQ(GetDiscardCount(), 0);
+}
+
+TEST_F(LinkQueueTest, StandingQueueDiscardsOnlyWhatHasWaitedTooLong) {
+  Push(10);
+  Transmit(1, 3 * timeout_ / 2);
+  context.now += timeout_ / 2;
+  Push(3);
+  Transmit(1, timeout_ / 2);
+  EXPECT_EQ(GetDiscardCount(), 9);
+  EXPECT_EQ(queue_.packet_count(), 2);
+}
+
+TEST_F(LinkQueueTest, LastRecordIsSentHoweverOldItIs) {
+  Push(3);
+  Transmit(1, 2 * timeout_);
+  Transmit(1, 2 * timeout_);
+  EXPECT_EQ(GetDiscardCount(), 1);
+  EXPECT_EQ(sent_.size(), 2);
+}
+
+}  // namespace
+}  // namespace suvi
