@@ -61,8 +61,10 @@ SwitchLimits::SwitchLimits(const SwitchConfig& config)
         settings.ingress_buffer.value_or(CountPackets(rate, 5 * repair_time / 4, 384, 4096));
     hold_buffer =
         settings.hold_buffer.value_or(2 * CountPackets(rate, settings.hold_timeout, 1024, 32768));
-    egress_buffer =
-        settings.egress_buffer.value_or(CountPackets(rate, 4 * repair_time, 4096, 8192));
+    // At the start of an incast, every rack sends its initial window before it has a grant.
+    const auto rack_count = static_cast<int>(config.addresses.rack_count());
+    egress_buffer = settings.egress_buffer.value_or(
+        CountPackets(rate, 4 * repair_time + rack_count * 2 * round_trip, 4096, 16384));
     egress_grant = std::min<size_t>(egress_buffer, CountPackets(rate, repair_time, 256, 3072));
     // One channel cannot use more than kSequenceWindow packets.
     if (!settings.ingress_buffer) {

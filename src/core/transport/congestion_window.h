@@ -24,8 +24,10 @@ class CongestionWindow {
   CongestionWindow(const SwitchLimits& limits, CongestionControl law)
       : limits_(limits), law_(law), size_(static_cast<double>(limits.initial_window)) {}
 
-  // Both need an empty flight. An expired `saved` leaves the initial window.
-  [[nodiscard]] SavedWindow Save(TimePoint now) const {
+  // Both need an empty flight. A window of half the line rate or more is no sign of congestion, and
+  // is not saved: the next burst then starts with the initial window, as after `expiry_time`.
+  [[nodiscard]] SavedWindow Save(TimePoint now, Duration round_trip) const {
+    if (2 * size_ >= limits_.host_rate.GetBytesIn(round_trip)) return {};
     return {size_, pacing_time_, std::max(now, pacing_time_) + limits_.queue_timeout};
   }
   void Restore(const SavedWindow& saved, TimePoint now) {

@@ -63,7 +63,7 @@ class IngressChannel {
   // Call when the rack may have become reachable or unreachable.
   void HandleRouteChange();
   // Call before an idle channel is destroyed.
-  void SaveWindow() { identity_.window = window_.Save(context_.now); }
+  void SaveWindow() { identity_.window = window_.Save(context_.now, delay_.mean_round_trip()); }
 
   // For the scheduler.
   IngressChannel* next_ready = nullptr;

@@ -124,7 +124,7 @@ TEST_F(LossTest, CopyThatTheEgressDiscardedAfterReportingItIsResent) {
   EXPECT_EQ(ingress_.counters->confirmed.Get(), 2);
 }
 
-TEST_F(LossTest, WindowRestartsFromOnePacketAfterAnOutageAndOutlivesItsIdleChannel) {
+TEST_F(LossTest, WindowRestartsFromOnePacketAfterAnOutage) {
   for (int index = 0; index < 20; ++index) ingress_.SendPacket(kFullSize);
   ingress_.RunFor(100 * period_);
   // Only the answer to the first request gets through.
@@ -133,18 +133,23 @@ TEST_F(LossTest, WindowRestartsFromOnePacketAfterAnOutageAndOutlivesItsIdleChann
     return std::exchange(is_first, false) ? egress_.Receive(record) : Record();
   });
   EXPECT_EQ(GetResentCount(), 1);
+}
 
-  double size = 0;
-  while (ingress_.counters->GetInCustody() > 0) {
-    ingress_.RunFor(period_, [&](const Record& record) {
-      size = GetWindowSize();
-      return egress_.Receive(record);
-    });
-  }
-  ASSERT_LT(size, limits_.initial_window / 2);
+TEST_F(LossTest, CongestedWindowOutlivesItsIdleChannelForOneQueueTimeout) {
+  Record copy = ingress_.SendPacket(kFullSize);
+  copy[kQueueDelayOffset] = UINT8_MAX;
+  ingress_.Receive(egress_.Receive(copy));
+  const double size = GetWindowSize();
+  ASSERT_LT(size, 2 * kFullSize);
   ingress_.RunFor(10 * period_);
+  ASSERT_EQ(GetWindowSize(), 0) << "the channel still exists";
+  copy = ingress_.SendPacket();
+  EXPECT_EQ(GetWindowSize(), size);
+
+  ingress_.Receive(egress_.Receive(copy));
+  ingress_.RunFor(2 * limits_.queue_timeout);
   ingress_.SendPacket();
-  EXPECT_NEAR(GetWindowSize(), size, 2 * kFullSize) << "one report came after `size`";
+  EXPECT_EQ(GetWindowSize(), limits_.initial_window);
 }
 
 TEST(RecoveryPacingTest, ChannelsRecoverAtDifferentTimesAndOnlyWhileUplinksHaveCapacity) {
