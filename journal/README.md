@@ -7,6 +7,8 @@ Figures here are from the code of that moment; `docs/` has the current ones.
 |---|---|
 | [baseline.md](baseline.md) | The commit that later versions are measured against |
 | [edge-ordering.md](edge-ordering.md) | Order, retransmission and giving up at the edge |
+| [recovery.md](recovery.md) | One loss timer and one give-up timer, on measured time |
+| [host-fairness.md](host-fairness.md) | Fair host ports and hold buffers |
 | [flowlet-assignment.md](flowlet-assignment.md) | Shares, herding, elephant threshold, flowlet size, damping |
 | [window-control.md](window-control.md) | A delay law instead of DCTCP |
 | [round-trip-balancing.md](round-trip-balancing.md) | Round trips as a balancing signal, a flatter window law, reservations |

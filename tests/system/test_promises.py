@@ -81,6 +81,7 @@ def test_report_decides_accounting_from_all_machines(make_fabric, tmp_path):
 
 
 @pytest.mark.parametrize("script, options", [
+    ("host_isolation.py", ["--seeds=1"]),
     ("tail_latency.py", ["--seeds=1", "--policies=suvi,ecmp"]),
     ("fault_tolerance.py", ["--faults=20", "--scenarios=tor-faults,failover,dead-rack"])])
 def test_benchmark_runs_to_its_end_in_virtual_time(script, options):
