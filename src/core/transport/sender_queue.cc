@@ -54,7 +54,7 @@ void SenderQueue::RemoveAllSenders() {
 HostIndex FindSender(const AddressPlan& addresses, Bytes ip_packet) {
   constexpr size_t kSourceAddressOffset = 12;
   const std::optional<HostLocation> host =
-      addresses.FindHost(LoadInteger<uint32_t>(&ip_packet[kSourceAddressOffset]));
+      addresses.FindOwner(LoadInteger<uint32_t>(&ip_packet[kSourceAddressOffset]));
   return host ? addresses.GetHostIndex(*host) : addresses.host_count();
 }
 

@@ -81,7 +81,7 @@ class SenderQueue {
   std::array<Sender*, kSenderBucketCount> buckets_;
 };
 
-// The host that has the packet's source address. All other addresses count as one more host, so
+// The host that owns the packet's source address. All other addresses count as one more host, so
 // that forged ones gain no share and the number of senders has a bound.
 HostIndex FindSender(const AddressPlan& addresses, Bytes ip_packet);
 
