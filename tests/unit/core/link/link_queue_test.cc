@@ -39,7 +39,7 @@ class LinkQueueTest : public testing::Test, public TestContext, public PhysicalL
   void Transmit(size_t count, Duration wait = {}) {
     context.now += wait;
     const auto budget = static_cast<double>(count * kRecordSize);
-    writer_.Begin(0, {});
+    writer_.Begin(0, 0, 60'000, protector_);
     queue_.WriteAcks(budget, writer_);
     queue_.WriteData(budget, writer_, *this);
     writer_.Finish();
@@ -53,6 +53,7 @@ class LinkQueueTest : public testing::Test, public TestContext, public PhysicalL
   const Duration timeout_ = limits_.queue_timeout;
   const Rate rate_ = context.config.ports[0].rate;
   std::vector<SentRecord> sent_;
+  DatagramProtector protector_{Protection::kToken, 0};
   DatagramWriter writer_{context, *this};
   LinkQueue queue_{context, 0};
 };
