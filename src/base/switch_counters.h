@@ -193,6 +193,7 @@ struct SwitchCounters {
   ReasonCounters<IgnoreReason> ignored_datagrams;
   DurationHistogram lateness;  // One sample for each wake-up.
   Counter start_count;
+  Counter version_number;          // Gauge: GetVersionNumber of the process.
   Counter reachable_rack_count;    // Gauge; a ToR counts its own rack.
   Counter is_in_restart_fallback;  // Gauge.
 

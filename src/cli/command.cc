@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "base/version.h"
 #include "cli/arguments.h"
 
 namespace suvi {
@@ -25,7 +26,7 @@ std::vector<CommandDefinition>& GetDefinitions() {
 
 ExitStatus ParseAndRun(int argument_count, const char* const* arguments) {
   CLI::App app("A software datacenter fabric with probe-driven flowlet load balancing.", "suvi");
-  app.set_version_flag("--version", "suvi " SUVI_VERSION);
+  app.set_version_flag("--version", "suvi " + FormatVersion(GetVersionNumber()));
   app.require_subcommand(0, 1);
   app.footer("Exit status: 0 success, 1 broken promise, 2 bad usage or input, 3 failed operation.");
 

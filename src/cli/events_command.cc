@@ -5,6 +5,7 @@
 #include "base/system_time.h"
 #include "cli/fabric_command.h"
 #include "cli/json_table.h"
+#include "management/launch/supervisor.h"
 #include "management/topology/name_index.h"
 
 namespace suvi {
@@ -65,7 +66,10 @@ OrderedJson DescribeAction(const Topology& topology, const LoggedAction& action)
   if (action.action == GetName(FaultAction::kSetRate)) details["rate_bps"] = action.value;
   if (action.action == GetName(FaultAction::kSetDelay)) details["delay_s"] = action.value;
   if (action.action == GetName(FaultAction::kSetLoss)) details["loss_fraction"] = action.value;
-  return {{"source", "operator"},
+  if (action.action == Supervisor::kDiedAction) details["backoff_s"] = action.value;
+  const bool is_automatic =
+      action.action == Supervisor::kDiedAction || action.action == Supervisor::kRespawnAction;
+  return {{"source", is_automatic ? "supervisor" : "operator"},
           {"switch", topology.switches[action.target].name},
           {"event", action.action},
           {"details", details}};

@@ -66,7 +66,9 @@ class RestartCommand : public FabricCommand {
     for (const SwitchId id : ids) {
       signals.ThrowIfStopRequested();
       RestartGracefully(fabric, id, timeout_);
-      fmt::print("{} restarted\n", topology.switches[id].name);
+      const bool is_drained = fabric.GetSharedState(id).is_drained().Get();
+      fmt::print("{} restarted{}\n", topology.switches[id].name,
+                 is_drained ? ", and is still drained" : "");
       static_cast<void>(std::fflush(stdout));
     }
   }

@@ -9,7 +9,9 @@ class StatsCommand : public FabricCommand {
  public:
   explicit StatsCommand(CLI::App& app) : FabricCommand(app) {
     AddJsonFlag(app, is_json_);
-    app.add_flag("--links", shows_links_, "Print a table of links instead of switches");
+    CLI::Option* links =
+        app.add_flag("--links", shows_links_, "Print a table of links instead of switches");
+    app.add_flag("--hosts", shows_hosts_, "Print a table of host ports instead")->excludes(links);
   }
 
  private:
@@ -20,6 +22,8 @@ class StatsCommand : public FabricCommand {
       PrintTable(stats["links"],
                  {"from", "to", "up", "rate_bps", "tx_bytes", "tx_data_packets",
                   "tx_retransmitted_packets", "lost_datagrams", "queue_full_packets"});
+    } else if (shows_hosts_) {
+      PrintTable(stats["hosts"]);
     } else {
       PrintTable(stats["switches"], {"name", "accepted", "delivered", "retransmitted", "flowlets",
                                      "lateness_p99_s", "discarded"});
@@ -32,6 +36,7 @@ class StatsCommand : public FabricCommand {
 
   bool is_json_ = false;
   bool shows_links_ = false;
+  bool shows_hosts_ = false;
 };
 
 const CommandRegistration<StatsCommand> kRegistration(CommandGroup::kFabric, "stats",

@@ -1,3 +1,4 @@
+#include "base/version.h"
 #include "cli/fabric_command.h"
 #include "cli/json_table.h"
 #include "core/link/link_terms.h"
@@ -7,6 +8,7 @@ namespace {
 
 OrderedJson DescribeSwitch(const Fabric& fabric, SwitchId id) {
   const TopologySwitch& node = fabric.topology().switches[id];
+  const std::optional<std::string> version = fabric.FindVersion(id);
   const ProcessStatus process = fabric.GetProcessStatus(id);
   const SwitchCounters counters = fabric.ReadCounters(id);
   size_t up_link_count = 0;
@@ -21,6 +23,7 @@ OrderedJson DescribeSwitch(const Fabric& fabric, SwitchId id) {
   return {{"name", node.name},
           {"pid", process.pid != 0 ? OrderedJson(process.pid) : OrderedJson()},
           {"state", GetName(process.state)},
+          {"version", version ? OrderedJson(*version) : OrderedJson()},
           {"address", FormatEndpoint(node.endpoint)},
           {"link_count", node.links.size()},
           {"up_link_count", up_link_count},
@@ -49,6 +52,7 @@ OrderedJson DescribeHost(const Fabric& fabric, HostIndex host) {
 OrderedJson DescribeFabric(const Fabric& fabric) {
   const Settings& settings = fabric.topology().settings;
   OrderedJson status = {
+      {"version", FormatVersion(GetVersionNumber())},
       {"policy", GetName(settings.policy)},
       {"probe_period_s", ToSeconds(settings.probe_period.value())},
       {"batch_interval_s", ToSeconds(settings.batch_interval.value())},
@@ -75,7 +79,8 @@ void PrintStatus(OrderedJson status) {
     row["links_up"] = row["up_link_count"].dump() + '/' + row["link_count"].dump();
     row["racks"] = row["reachable_rack_count"].dump() + '/' + status["rack_count"].dump();
   }
-  PrintTable(status["switches"], {"name", "state", "pid", "address", "links_up", "racks"});
+  PrintTable(status["switches"],
+             {"name", "state", "pid", "address", "links_up", "racks", "version"});
   fmt::print("\n");
   PrintTable(status["hosts"], {"index", "switch", "ip", "gateway_ip", "is_connected", "socket"});
   fmt::print("\npolicy {}, probe_period {}, batch_interval {}\n",

@@ -18,17 +18,51 @@ struct LinkSample {
   LinkCounters link;
 };
 
-std::vector<LinkSample> SampleLinks(const Fabric& fabric) {
-  std::vector<LinkSample> samples;
+struct HostSample {
+  HostLocation location;
+  TimePoint time;
+  HostPortCounters port;
+};
+
+struct FabricSample {
+  std::vector<LinkSample> links;
+  std::vector<HostSample> hosts;
+};
+
+FabricSample SampleFabric(const Fabric& fabric) {
+  FabricSample sample;
   for (const SwitchId id : fabric.local_switches()) {
     const SharedState state = fabric.GetSharedState(id);
     const SwitchCounters counters = fabric.ReadCounters(id);
+    const TimePoint time = GetMonotonicTime();
     for (size_t port = 0; port < state.port_count(); ++port) {
-      samples.push_back({id, static_cast<PortIndex>(port), GetMonotonicTime(),
-                         state.GetWireCounters(port), counters.links[port]});
+      sample.links.push_back({id, static_cast<PortIndex>(port), time, state.GetWireCounters(port),
+                              counters.links[port]});
+    }
+    for (size_t port = 0; port < fabric.topology().switches[id].host_ports.size(); ++port) {
+      sample.hosts.push_back(
+          {{id, static_cast<HostPortIndex>(port)}, time, counters.host_ports[port]});
     }
   }
-  return samples;
+  return sample;
+}
+
+OrderedJson DescribeInterval(const Fabric& fabric, const HostSample& first,
+                             const HostSample& last) {
+  const TopologySwitch& tor = fabric.topology().switches[last.location.rack];
+  const HostIndex host = fabric.topology().addresses.GetHostIndex(last.location);
+  const auto get_increase = [&](Counter HostPortCounters::*counter) {
+    return (last.port.*counter).Get() - (first.port.*counter).Get();
+  };
+  const double seconds = ToSeconds(last.time - first.time);
+  const double sent_bps = 8.0 * get_increase(&HostPortCounters::rx_bytes) / seconds;
+  const double received_bps = 8.0 * get_increase(&HostPortCounters::tx_bytes) / seconds;
+  const double rate_bps = tor.host_ports[last.location.port].rate.bits_per_second();
+  return {
+      {"host", host},         {"name", GetHostName(fabric.topology(), host)},
+      {"switch", tor.name},   {"load_fraction", std::max(sent_bps, received_bps) / rate_bps},
+      {"sent_bps", sent_bps}, {"received_bps", received_bps},
+      {"rate_bps", rate_bps}, {"blocked_writes", get_increase(&HostPortCounters::blocked_writes)}};
 }
 
 OrderedJson DescribeInterval(const Fabric& fabric, const LinkSample& first,
@@ -49,6 +83,21 @@ OrderedJson DescribeInterval(const Fabric& fabric, const LinkSample& first,
           {"lost_datagrams", last.link.lost_datagrams.Get() - first.link.lost_datagrams.Get()}};
 }
 
+template <typename Sample>
+OrderedJson ListBusiest(const Fabric& fabric, const std::vector<Sample>& first,
+                        const std::vector<Sample>& last, size_t row_count) {
+  std::vector<OrderedJson> rows;
+  rows.reserve(last.size());
+  for (size_t index = 0; index < last.size(); ++index) {
+    rows.push_back(DescribeInterval(fabric, first[index], last[index]));
+  }
+  std::stable_sort(rows.begin(), rows.end(), [](const auto& left, const auto& right) {
+    return left["load_fraction"] > right["load_fraction"];
+  });
+  rows.resize(std::min(rows.size(), row_count));
+  return rows;
+}
+
 class TopCommand : public FabricCommand {
  public:
   explicit TopCommand(CLI::App& app) : FabricCommand(app) {
@@ -57,6 +106,8 @@ class TopCommand : public FabricCommand {
     AddIntegerOption(app, "--count", sample_count_, 1, UINT64_MAX,
                      "Number of samples (default: unlimited on a terminal, otherwise 1)");
     AddIntegerOption(app, "--links", link_count_, 1, UINT32_MAX, "Links to list (default: 20)");
+    AddIntegerOption(app, "--hosts", host_count_, 0, UINT32_MAX,
+                     "Host ports to list (default: 10)");
   }
 
  private:
@@ -65,39 +116,38 @@ class TopCommand : public FabricCommand {
     const bool is_live = !is_json_ && isatty(STDOUT_FILENO) != 0;
     const DirectoryLock lock(fabric.directory());
     lock.Release();
-    std::vector<LinkSample> previous = SampleLinks(fabric);
+    FabricSample previous = SampleFabric(fabric);
     for (uint64_t index = 0; index < sample_count_.value_or(is_live ? UINT64_MAX : 1); ++index) {
       std::this_thread::sleep_for(interval_);
       if (lock.IsDirectoryRemoved()) throw OperationError("the fabric was stopped");
-      std::vector<LinkSample> current = SampleLinks(fabric);
+      FabricSample current = SampleFabric(fabric);
       if (is_live) fmt::print("{}", kClearScreen);
-      PrintRows("links", ListBusiestLinks(fabric, previous, current), is_json_);
+      PrintInterval(fabric, previous, current);
       static_cast<void>(std::fflush(stdout));
       previous = std::move(current);
     }
   }
 
-  OrderedJson ListBusiestLinks(const Fabric& fabric, const std::vector<LinkSample>& first,
-                               const std::vector<LinkSample>& last) const {
-    std::vector<OrderedJson> rows;
-    for (size_t index = 0; index < last.size(); ++index) {
-      rows.push_back(DescribeInterval(fabric, first[index], last[index]));
-    }
-    std::stable_sort(rows.begin(), rows.end(), [](const auto& left, const auto& right) {
-      return left["load_fraction"] > right["load_fraction"];
-    });
-    rows.resize(std::min(rows.size(), link_count_));
-    return rows;
+  void PrintInterval(const Fabric& fabric, const FabricSample& first,
+                     const FabricSample& last) const {
+    const OrderedJson links = ListBusiest(fabric, first.links, last.links, link_count_);
+    const OrderedJson hosts = ListBusiest(fabric, first.hosts, last.hosts, host_count_);
+    if (is_json_) return PrintJson({{"links", links}, {"hosts", hosts}});
+    PrintTable(links);
+    if (hosts.empty()) return;
+    fmt::print("\n");
+    PrintTable(hosts);
   }
 
   bool is_json_ = false;
   Duration interval_ = std::chrono::seconds(1);
   std::optional<uint64_t> sample_count_;
   size_t link_count_ = 20;
+  size_t host_count_ = 10;
 };
 
 const CommandRegistration<TopCommand> kRegistration(CommandGroup::kInspection, "top",
-                                                    "Show the busiest links, live");
+                                                    "Show the busiest links and host ports, live");
 
 }  // namespace
 }  // namespace suvi

@@ -17,8 +17,9 @@ class UpCommand : public Command {
                       "Longest wait for routes to every rack (default: 60s)");
     app.add_flag("--no-wait", skips_wait_, "Return once the switches have opened their sockets");
     app.add_flag("!--no-pin", options_.allows_pinning, "Never pin a switch to one core");
-    app.add_flag("--foreground", is_foreground_,
-                 "Like --no-wait, but stay until SIGTERM or SIGINT, and then stop the switches");
+    app.add_flag(
+        "--foreground", is_foreground_,
+        "Like --no-wait, but stay, restart switches that die, and stop them on SIGTERM or SIGINT");
   }
 
   ExitStatus Run() override {

@@ -1,11 +1,12 @@
 // The contract between the switch process and the tools that start it and talk to it.
 //
-// Command line: suvi-switch RUN_DIRECTORY SWITCH_NAME
+// Command line: suvi-switch RUN_DIRECTORY SWITCH_NAME [--check]
 //
 // The launcher creates the switch's config file and initialized state file first. The process stays
 // in the foreground, creates its sockets, replacing stale ones, and only then increments
 // SwitchCounters::start_count, which therefore signals readiness. On an error it writes one line to
 // stderr and exits with status 3. SIGTERM and SIGINT end it at once. It removes no file.
+// With --check it only loads both files, changes nothing, prints kCheckResponse and exits.
 //
 // Control protocol: one request per connection to the control socket. A request and its response
 // are each one JSON object on one line. A request that fails gets {"error": "<message>"}.
@@ -36,6 +37,8 @@
 namespace suvi {
 
 inline constexpr const char* kSwitchProgramName = "suvi-switch";
+inline constexpr const char* kCheckOption = "--check";
+inline constexpr const char* kCheckResponse = "can start\n";
 
 // File names within the run directory. Sockets are named by number, so that their names are short.
 inline std::string GetConfigFileName(const std::string& switch_name) {

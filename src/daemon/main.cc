@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "base/memory_map.h"
 #include "base/text_file.h"
+#include "base/version.h"
 #include "daemon/control/switch_config_json.h"
 #include "daemon/daemon_interface.h"
 #include "daemon/switch_driver.h"
@@ -17,7 +18,8 @@ namespace {
 // The default of 50 us is half the default link delay.
 constexpr Duration kTimerSlack = std::chrono::microseconds(1);
 
-void RunSwitch(const std::filesystem::path& run_directory, const std::string& switch_name) {
+void RunSwitch(const std::filesystem::path& run_directory, const std::string& switch_name,
+               bool is_check) {
   // Relative names keep socket addresses short.
   std::filesystem::current_path(run_directory);
   prctl(PR_SET_TIMERSLACK, kTimerSlack.count());
@@ -25,20 +27,27 @@ void RunSwitch(const std::filesystem::path& run_directory, const std::string& sw
   SwitchConfig config = ParseSwitchConfigJson(ReadTextFile(GetConfigFileName(switch_name)));
   randombytes_buf(config.entropy.data(), config.entropy.size());
   const MemoryMap state_map = MemoryMap::OpenFile(GetStateFileName(switch_name));
-  SwitchDriver(config, SharedState(state_map.bytes())).Run();
+  const SharedState state(state_map.bytes());
+  if (is_check) return static_cast<void>(std::fputs(kCheckResponse, stdout));
+  // A process that was started through /proc/PID/fd would be named after the descriptor.
+  prctl(PR_SET_NAME, kSwitchProgramName);
+  state.counters().version_number.Set(GetVersionNumber());
+  SwitchDriver(config, state).Run();
 }
 
 }  // namespace
 }  // namespace suvi
 
 int main(int argument_count, char** arguments) {
-  if (argument_count != 3) {
-    std::fputs("usage: suvi-switch RUN_DIRECTORY SWITCH_NAME\n`suvi up` starts this program.\n",
-               stderr);
+  const bool is_check = argument_count == 4 && std::string_view(arguments[3]) == suvi::kCheckOption;
+  if (argument_count != 3 && !is_check) {
+    std::fputs(
+        "usage: suvi-switch RUN_DIRECTORY SWITCH_NAME [--check]\n`suvi up` starts this program.\n",
+        stderr);
     return 2;
   }
   try {
-    suvi::RunSwitch(arguments[1], arguments[2]);
+    suvi::RunSwitch(arguments[1], arguments[2], is_check);
     return 0;
   } catch (const std::exception& error) {
     std::fprintf(stderr, "%s\n", error.what());

@@ -5,10 +5,10 @@ import shutil
 import pytest
 
 from harness import FIXTURES, run_suvi
-from test_tap_hosts import can_create_namespaces
+from namespace_hosts import REQUIRES_ROOT
 
 
-@pytest.mark.skipif(not can_create_namespaces(), reason="TAP ports need root")
+@REQUIRES_ROOT
 def test_netns_exec_passes_every_argument_unchanged(fabric):
     arguments = ["[1,2]", "[]", "[[a]]", "", "a b", "a,b", "++", "%%", "{}", "--", "--name=", "-h",
                  "--run-dir", "list", "'a'", '"a"', "a\nb", "\u00e9"]

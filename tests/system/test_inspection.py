@@ -88,10 +88,28 @@ def test_top_lists_busiest_links_first(start_fabric):
         while process.poll() is None:
             sender.send_udp(receiver.ip, bytes(1400))
             receiver.receive_udp()
-        links = json.loads(process.stdout.read())["links"]
+        sample = json.loads(process.stdout.read())
+    links = sample["links"]
+    hosts = {row["host"]: row for row in sample["hosts"][:2]}
+    assert hosts[0]["sent_bps"] > 0 == hosts[0]["received_bps"] and hosts[2]["received_bps"] > 0
     assert "tor-0-0" in {link["from"] for link in links}
     assert "tor-0-1" in {link["to"] for link in links}
     assert links[0]["load_fraction"] >= links[1]["load_fraction"] > 0
+
+
+def test_stats_show_a_host_that_does_not_read(fabric):
+    sender, receiver = fabric.connect_host(0), fabric.connect_host(7)
+
+    def send_until_blocked():
+        for _ in range(100):
+            sender.send_udp(receiver.ip, bytes(1400))
+        return fabric.query("stats")["hosts"][7]["blocked_writes"]
+
+    wait_until(send_until_blocked)
+    hosts = fabric.query("stats")["hosts"]
+    assert hosts[0]["sent_frames"] >= hosts[7]["received_frames"] > 1
+    assert hosts[0]["blocked_writes"] == hosts[1]["sent_frames"] == 0
+    assert "BLOCKED_WRITES" in fabric.run("stats", "--hosts").stdout
 
 
 def test_events_order_fault_before_its_detection(fabric):
@@ -124,6 +142,9 @@ def test_exporter_serves_counters_of_current_fabric(fabric, metrics_url):
     assert 'suvi_switch_accepted_total{switch="tor-0-0"} 20' in lines
     assert 'suvi_switch_dropped_total{switch="tor-0-0",reason="too_big"} 0' in lines
     assert 'suvi_link_rate_bps{from="agg-0-0",to="tor-0-1"} 10000000' in lines
+    # An ARP request of 42 bytes, and 20 packets of 50 or 51.
+    assert 'suvi_host_sent_bytes_total{host="0",name="host-0",switch="tor-0-0"} 1052' in lines
+    assert any(line.startswith('suvi_switch_build_info{switch="tor-0-0",version="') for line in lines)
     port = metrics_url.split(":")[2].split("/")[0]
     assert "in use" in fabric.run("exporter", "--port", port, expected_status=3).stderr
 

@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "base/text_file.h"
+#include "base/version.h"
 #include "core/config/values.h"
 #include "daemon/control/switch_config_json.h"
 #include "management/client/control_client.h"
@@ -23,6 +24,7 @@ constexpr const char* kTopologyFileName = "fabric.topology";
 constexpr const char* kManifestFileName = "fabric.manifest";
 
 void ClearGauges(SwitchCounters& counters) {
+  counters.version_number.Set(0);
   counters.reachable_rack_count.Set(0);
   counters.is_in_restart_fallback.Set(0);
   counters.is_host_connected = {};
@@ -103,6 +105,12 @@ SwitchProcess Fabric::GetProcess(SwitchId id) const {
   return {directory_, topology_.switches[id].name};
 }
 
+std::optional<std::string> Fabric::FindVersion(SwitchId id) const {
+  const uint64_t version_number = GetSharedState(id).counters().version_number.Get();
+  if (version_number == 0 || !GetProcess(id).IsAlive()) return std::nullopt;
+  return FormatVersion(version_number);
+}
+
 std::vector<HostIndex> Fabric::ListLocalHosts() const {
   std::vector<HostIndex> hosts;
   for (const SwitchId id : local_switches_) {
@@ -147,11 +155,12 @@ void Fabric::RequireAlive(SwitchId id) const {
                                    cause.empty() ? "" : ": ", cause));
 }
 
-void Fabric::SpawnSwitch(SwitchId id, bool creates_session) const {
+void Fabric::SpawnSwitch(SwitchId id, bool creates_session, const fs::path& program) const {
   // The previous process's gauges would show the new one as ready.
   ClearGauges(GetSharedState(id).counters());
   GetProcess(id).Spawn(
-      {.cpus = cpus_[id],
+      {.program = program,
+       .cpus = cpus_[id],
        .nice_increment = GetNiceIncrement(topology_, local_switches_, id, ListAllowedCpus().size()),
        .creates_session = creates_session});
 }

@@ -11,6 +11,7 @@
 #include "emulation/fault.h"
 #include "emulation/shared_state.h"
 #include "management/launch/switch_process.h"
+#include "management/launch/switch_program.h"
 #include "management/topology/topology.h"
 
 namespace suvi {
@@ -18,7 +19,7 @@ namespace suvi {
 // A fault or a maintenance step that was applied on this machine.
 struct LoggedAction {
   TimePoint time;
-  // The name of a FaultAction, "drain" or "undrain".
+  // The name of a FaultAction, "drain", "undrain", or an action of the Supervisor.
   std::string action;
   SwitchId target = 0;
   std::optional<SwitchId> peer;  // Set for a link.
@@ -56,6 +57,8 @@ class Fabric {
   [[nodiscard]] ProcessStatus GetProcessStatus(SwitchId id) const {
     return GetProcess(id).GetStatus();
   }
+  // Returns the release that the switch's process runs; nothing if it is dead.
+  [[nodiscard]] std::optional<std::string> FindVersion(SwitchId id) const;
   // In increasing order.
   [[nodiscard]] std::vector<HostIndex> ListLocalHosts() const;
   [[nodiscard]] bool IsHostConnected(HostIndex host) const;
@@ -88,7 +91,10 @@ class Fabric {
   // Throws OperationError, with the switch's own message, if its process has ended.
   void RequireAlive(SwitchId id) const;
   // The switch must be dead, and the caller must hold the DirectoryLock.
-  void SpawnSwitch(SwitchId id, bool creates_session) const;
+  void SpawnSwitch(SwitchId id, bool creates_session,
+                   const std::filesystem::path& program = GetSwitchProgramPath()) const;
+  // The fault `restart`, with `program` as the new process.
+  TimePoint RestartSwitch(const Fault& fault, const std::filesystem::path& program) const;
 
  private:
   Fabric(std::filesystem::path directory, Topology topology, std::vector<SwitchId> local_switches,
@@ -99,7 +105,6 @@ class Fabric {
   TimePoint StopSwitch(const Fault& fault) const;
   FileDescriptor SendStopSignal(const Fault& fault) const;
   void WaitForStop(const Fault& fault, const FileDescriptor& pidfd) const;
-  TimePoint RestartSwitch(const Fault& fault) const;
 
   std::filesystem::path directory_;
   Topology topology_;

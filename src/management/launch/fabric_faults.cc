@@ -39,7 +39,7 @@ std::optional<TimePoint> Fabric::ApplyFault(const Fault& fault) const {
       return LogFault(fault);
     default:
       // A switch keeps no saved state, so a wipe is a restart.
-      return RestartSwitch(fault);
+      return RestartSwitch(fault, GetSwitchProgramPath());
   }
 }
 
@@ -70,6 +70,7 @@ TimePoint Fabric::StopSwitch(const Fault& fault) const {
 }
 
 FileDescriptor Fabric::SendStopSignal(const Fault& fault) const {
+  if (fault.action == FaultAction::kKill) GetProcess(fault.target).SetKeptDead(true);
   const bool is_pause = fault.action == FaultAction::kPause;
   return GetProcess(fault.target).SendSignal(is_pause ? SIGSTOP : SIGKILL);
 }
@@ -83,7 +84,7 @@ void Fabric::WaitForStop(const Fault& fault, const FileDescriptor& pidfd) const 
   }
 }
 
-TimePoint Fabric::RestartSwitch(const Fault& fault) const {
+TimePoint Fabric::RestartSwitch(const Fault& fault, const std::filesystem::path& program) const {
   RaiseDescriptorLimit(CountRequiredDescriptors(topology_, {&fault.target, 1}));
   const DirectoryLock lock(directory_);
   if (lock.IsDirectoryRemoved()) throw OperationError("the fabric was stopped");
@@ -92,7 +93,8 @@ TimePoint Fabric::RestartSwitch(const Fault& fault) const {
   WaitForExit(SendStopSignal(fault));
   const Counter& start_count = GetSharedState(fault.target).counters().start_count;
   const uint64_t previous_start_count = start_count.Get();
-  SpawnSwitch(fault.target, /*creates_session=*/true);
+  GetProcess(fault.target).SetKeptDead(false);
+  SpawnSwitch(fault.target, /*creates_session=*/true, program);
   lock.Release();
   const bool has_started = WaitUntil(kProcessTimeout, [&] {
     if (start_count.Get() != previous_start_count) return true;

@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <cstdlib>
+#include <thread>
 
 #include "base/errors.h"
 #include "core/config/settings_table.h"
@@ -13,7 +14,7 @@
 #include "management/launch/fabric_directory.h"
 #include "management/launch/machine.h"
 #include "management/launch/readiness.h"
-#include "management/launch/wait_until.h"
+#include "management/launch/supervisor.h"
 #include "management/topology/core_count.h"
 #include "management/topology/fabric_key.h"
 #include "management/topology/resolve.h"
@@ -27,6 +28,9 @@ namespace fs = std::filesystem;
 constexpr size_t kKillBatchSize = 12;
 // Bounds the space for a switch's configuration file and log.
 constexpr size_t kTextFileAllowance = size_t{64} * 1024;
+// A check of one switch takes three system calls; a pidfd for each could exceed the descriptor
+// limit.
+constexpr std::chrono::milliseconds kSupervisionInterval{100};
 
 size_t KillSwitches(const fs::path& directory) {
   const std::vector<std::string> names = SwitchProcess::ListNames(directory);
@@ -150,7 +154,11 @@ void SuperviseFabric(const Fabric& fabric, const fs::path& run_directory,
   const DirectoryLock lock(fabric.directory());
   lock.Release();
   NotifyServiceManager();
-  WaitUntil(Duration::max(), [&] { return lock.IsDirectoryRemoved() || should_stop(); });
+  Supervisor supervisor(fabric, lock);
+  while (!lock.IsDirectoryRemoved() && !should_stop()) {
+    supervisor.RespawnDeadSwitches();
+    std::this_thread::sleep_for(kSupervisionInterval);
+  }
   lock.Acquire();
   if (!lock.IsDirectoryRemoved()) RemoveFabric(run_directory, fabric.directory());
 }

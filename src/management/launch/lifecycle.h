@@ -30,8 +30,8 @@ Fabric StartFabric(Topology topology, const StartOptions& options);
 // start. Returns the number of processes killed; 0 if no fabric is up.
 size_t StopFabric(const std::filesystem::path& run_directory);
 
-// Reports readiness to systemd, if that started this process. Returns when another process has
-// stopped the fabric, or stops it when `should_stop` returns true.
+// Reports readiness to systemd, if that started this process, and respawns switches that die.
+// Returns when another process has stopped the fabric, or stops it when `should_stop` returns true.
 void SuperviseFabric(const Fabric& fabric, const std::filesystem::path& run_directory,
                      const std::function<bool()>& should_stop);
 

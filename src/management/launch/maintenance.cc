@@ -176,6 +176,30 @@ bool StopWhenIdle(const Fabric& fabric, SwitchId id, Duration timeout) {
   return is_idle;
 }
 
+void StartProcess(const Fabric& fabric, SwitchId id, const std::filesystem::path& program,
+                  Duration timeout) {
+  fabric.RestartSwitch({.action = FaultAction::kRestart, .target = id}, program);
+  if (WaitUntil(timeout, [&] { return IsReady(fabric, id); })) return;
+  throw OperationError(fmt::format("{} is not ready {} after its restart",
+                                   fabric.topology().switches[id].name, FormatDuration(timeout)));
+}
+
+// Returns as StopWhenIdle does. If the installed program fails, the previous one runs again.
+bool ReplaceProcess(const Fabric& fabric, SwitchId id, Duration timeout) {
+  const FileDescriptor maintenance_lock = fabric.GetProcess(id).BeginMaintenance();
+  const FileDescriptor previous_program = fabric.GetProcess(id).OpenProgram();
+  const bool was_idle = !IsRunning(fabric, id) || StopWhenIdle(fabric, id, timeout);
+  try {
+    StartProcess(fabric, id, GetSwitchProgramPath(), timeout);
+  } catch (const std::exception& error) {
+    if (!previous_program.is_open()) throw;
+    StartProcess(fabric, id, fmt::format("/proc/{}/fd/{}", getpid(), previous_program.get()),
+                 timeout);
+    throw OperationError(fmt::format("{}; it now runs its previous program again", error.what()));
+  }
+  return was_idle;
+}
+
 }  // namespace
 
 DrainTarget ParseDrainTarget(const Fabric& fabric, std::string_view name) {
@@ -218,12 +242,14 @@ void RestartGracefully(const Fabric& fabric, SwitchId id, Duration timeout) {
   }
   // A limit that is too low must be reported while the switch still runs.
   RaiseDescriptorLimit(CountRequiredDescriptors(fabric.topology(), {&id, 1}));
+  CheckSwitchProgram(fabric.directory(), name, timeout);
   const bool was_drained = DrainTraffic(fabric, {id}, timeout);
-  const bool was_idle = !IsRunning(fabric, id) || StopWhenIdle(fabric, id, timeout);
-  fabric.ApplyFault({.action = FaultAction::kRestart, .target = id});
-  if (!WaitUntil(timeout, [&] { return IsReady(fabric, id); })) {
-    throw OperationError(fmt::format("{} is not ready {} after its restart, and stays drained",
-                                     name, FormatDuration(timeout)));
+  bool was_idle = true;
+  try {
+    was_idle = ReplaceProcess(fabric, id, timeout);
+  } catch (...) {
+    SetDrained(fabric, {id}, was_drained);
+    throw;
   }
   if (!was_drained) UndrainTraffic(fabric, {id});
   if (!was_idle && id < fabric.topology().addresses.rack_count()) {

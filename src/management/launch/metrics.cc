@@ -114,6 +114,20 @@ void VisitLinkMetrics(SharedState state, const SwitchCounters& counters, PortInd
   visit("session_resets", kCounter, link.session_reset_count.Get(), "Sessions that ended");
 }
 
+template <typename Visitor>
+void VisitHostMetrics(const TopologySwitch& tor, const SwitchCounters& counters, HostPortIndex port,
+                      Visitor visit) {
+  const HostPortCounters& host = counters.host_ports[port];
+  visit("rate_bps", kGauge, tor.host_ports[port].rate.bits_per_second(), "Emulated rate");
+  visit("connected", kGauge, counters.is_host_connected[port].Get(), "Whether a host is attached");
+  visit("sent_frames", kCounter, host.rx_frames.Get(), "Frames that the ToR read from the host");
+  visit("sent_bytes", kCounter, host.rx_bytes.Get(), "Bytes that the ToR read from the host");
+  visit("received_frames", kCounter, host.tx_frames.Get(), "Frames written to the host");
+  visit("received_bytes", kCounter, host.tx_bytes.Get(), "Bytes written to the host");
+  visit("blocked_writes", kCounter, host.blocked_writes.Get(),
+        "Writes that found the host's socket full");
+}
+
 auto MakeFieldWriter(Json& object) {
   return [&object](const char* name, MetricKind, Json value, const char*) {
     object[name] = std::move(value);
@@ -182,6 +196,7 @@ Json CollectStats(const Fabric& fabric) {
   Json totals;
   Json switches = Json::array();
   Json links = Json::array();
+  Json hosts = Json::array();
   for (const SwitchId id : fabric.local_switches()) {
     const TopologySwitch& node = topology.switches[id];
     const SwitchCounters counters = fabric.ReadCounters(id);
@@ -195,11 +210,19 @@ Json CollectStats(const Fabric& fabric) {
       links.push_back({{"from", node.name}, {"to", neighbor}});
       VisitLinkMetrics(fabric.GetSharedState(id), counters, port, MakeFieldWriter(links.back()));
     }
+    for (size_t port = 0; port < node.host_ports.size(); ++port) {
+      const HostIndex host =
+          topology.addresses.GetHostIndex({id, static_cast<HostPortIndex>(port)});
+      hosts.push_back(
+          {{"host", host}, {"name", GetHostName(topology, host)}, {"switch", node.name}});
+      VisitHostMetrics(node, counters, port, MakeFieldWriter(hosts.back()));
+    }
   }
   Json stats;
   stats["totals"] = std::move(totals);
   stats["switches"] = std::move(switches);
   stats["links"] = std::move(links);
+  stats["hosts"] = std::move(hosts);
   return stats;
 }
 
@@ -208,7 +231,9 @@ std::string FormatPrometheusMetrics(const Fabric& fabric) {
   // For text without control characters, JSON and Prometheus escape the same characters alike.
   const auto quote_name = [&](SwitchId id) { return Json(topology.switches[id].name).dump(); };
   MetricFamilies switch_families("suvi_switch_");
+  MetricFamilies version_families("suvi_switch_");
   MetricFamilies link_families("suvi_link_");
+  MetricFamilies host_families("suvi_host_");
   for (const SwitchId id : fabric.local_switches()) {
     const SwitchCounters counters = fabric.ReadCounters(id);
     const std::string name = quote_name(id);
@@ -218,10 +243,23 @@ std::string FormatPrometheusMetrics(const Fabric& fabric) {
       VisitLinkMetrics(fabric.GetSharedState(id), counters, port,
                        link_families.MakeVisitor(fmt::format("from={},to={}", name, neighbor)));
     }
+    for (size_t port = 0; port < topology.switches[id].host_ports.size(); ++port) {
+      const HostIndex host =
+          topology.addresses.GetHostIndex({id, static_cast<HostPortIndex>(port)});
+      const std::string labels = fmt::format(R"(host="{}",name={},switch={})", host,
+                                             Json(GetHostName(topology, host)).dump(), name);
+      VisitHostMetrics(topology.switches[id], counters, port, host_families.MakeVisitor(labels));
+    }
+    if (const auto version = fabric.FindVersion(id)) {
+      version_families.MakeVisitor(fmt::format(R"(switch={},version="{}")", name, *version))(
+          "build_info", kGauge, 1, "The release that the process runs");
+    }
   }
   std::string text;
   switch_families.AppendTo(text);
+  version_families.AppendTo(text);
   link_families.AppendTo(text);
+  host_families.AppendTo(text);
   return text;
 }
 

@@ -93,6 +93,10 @@ void WaitForSwitches(const Fabric& fabric, const StartOptions& options, std::str
 
 }  // namespace
 
+std::string FindReadinessProblem(const Fabric& fabric, SwitchId id) {
+  return FindRoutingProblem(fabric, id);
+}
+
 void WaitUntilReady(const Fabric& fabric, const StartOptions& options) {
   WaitForSwitches(fabric, options, "opening sockets", kSocketTimeout, FindStartProblem);
   if (options.ready_timeout) {

@@ -9,4 +9,7 @@ namespace suvi {
 // or a lasting disagreement with a neighbor.
 void WaitUntilReady(const Fabric& fabric, const StartOptions& options);
 
+// Returns a phrase such as "has no link to agg-0-0"; empty if the running switch is ready.
+std::string FindReadinessProblem(const Fabric& fabric, SwitchId id);
+
 }  // namespace suvi

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sched.h>
+#include <sys/file.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -11,16 +12,19 @@
 #include <fstream>
 
 #include "base/errors.h"
-#include "daemon/daemon_interface.h"
+#include "management/launch/switch_program.h"
 
 namespace suvi {
 namespace {
 
 constexpr const char* kLockExtension = ".lock";
 constexpr const char* kLogExtension = ".log";
+constexpr const char* kKeptDeadExtension = ".killed";
+constexpr const char* kMaintenanceExtension = ".maintenance";
 
 // Shared with the child, which runs in the parent's memory until exec.
 struct ChildContext {
+  const char* program;
   std::array<const char*, 4> arguments;
   const char* lock_path;
   const char* log_path;
@@ -33,6 +37,11 @@ bool OpenAs(int descriptor, const char* path, int flags) {
   const int opened = open(path, flags, 0600);
   return opened == descriptor ||
          (opened >= 0 && dup2(opened, descriptor) >= 0 && close(opened) == 0);
+}
+
+FileDescriptor OpenOrCreate(const std::filesystem::path& path) {
+  return FileDescriptor(
+      CheckSystemCall(open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600), path.c_str()));
 }
 
 void ResetSignals() {
@@ -65,8 +74,8 @@ const char* ExecuteSwitch(const ChildContext& context) {
   }
   close_range(lock_descriptor + 1, ~0U, 0);
   ResetSignals();
-  execv(context.arguments[0], const_cast<char* const*>(context.arguments.data()));
-  return context.arguments[0];
+  execv(context.program, const_cast<char* const*>(context.arguments.data()));
+  return context.program;
 }
 
 int RunChild(void* argument) {
@@ -89,14 +98,15 @@ std::vector<std::string> SwitchProcess::ListNames(const std::filesystem::path& d
 // posix_spawn cannot take a lock, and fork would copy the page tables of a caller that holds
 // millions of flows, so this is the clone that posix_spawn itself makes.
 void SwitchProcess::Spawn(const SpawnOptions& options) const {
-  const auto program =
-      std::filesystem::read_symlink("/proc/self/exe").replace_filename(kSwitchProgramName);
+  const auto installed_program = GetSwitchProgramPath();
   const auto lock_path = GetPath(kLockExtension);
   const auto log_path = GetPath(kLogExtension);
-  ChildContext context = {.arguments = {program.c_str(), directory_.c_str(), name_.c_str()},
-                          .lock_path = lock_path.c_str(),
-                          .log_path = log_path.c_str(),
-                          .creates_session = options.creates_session};
+  ChildContext context = {
+      .program = options.program.c_str(),
+      .arguments = {installed_program.c_str(), directory_.c_str(), name_.c_str()},
+      .lock_path = lock_path.c_str(),
+      .log_path = log_path.c_str(),
+      .creates_session = options.creates_session};
 
   // No handler of this process may run in the child.
   sigset_t all_signals;
@@ -139,6 +149,34 @@ std::string SwitchProcess::ReadLastLogLine() const {
   std::string last_line;
   for (std::string line; std::getline(log, line);) last_line = line;
   return last_line;
+}
+
+FileDescriptor SwitchProcess::OpenProgram() const {
+  const std::string path = "/proc/" + std::to_string(GetPid()) + "/exe";
+  return FileDescriptor(open(path.c_str(), O_PATH | O_CLOEXEC));
+}
+
+void SwitchProcess::SetKeptDead(bool is_kept_dead) const {
+  if (is_kept_dead) {
+    OpenOrCreate(GetPath(kKeptDeadExtension));
+  } else {
+    std::filesystem::remove(GetPath(kKeptDeadExtension));
+  }
+}
+
+bool SwitchProcess::IsKeptDead() const {
+  return std::filesystem::exists(GetPath(kKeptDeadExtension));
+}
+
+FileDescriptor SwitchProcess::BeginMaintenance() const {
+  FileDescriptor file = OpenOrCreate(GetPath(kMaintenanceExtension));
+  CheckSystemCall(static_cast<int>(TEMP_FAILURE_RETRY(flock(file.get(), LOCK_SH))), "flock");
+  return file;
+}
+
+bool SwitchProcess::IsUnderMaintenance() const {
+  const FileDescriptor file(open(GetPath(kMaintenanceExtension).c_str(), O_RDONLY | O_CLOEXEC));
+  return file.is_open() && flock(file.get(), LOCK_EX | LOCK_NB) < 0;
 }
 
 FileDescriptor SwitchProcess::SendSignal(int signal_number) const {

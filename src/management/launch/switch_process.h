@@ -28,6 +28,7 @@ struct ProcessStatus {
 };
 
 struct SpawnOptions {
+  std::filesystem::path program;
   // The processors that the switch may use.
   std::vector<int> cpus;
   // Added to the caller's nice value.
@@ -45,12 +46,23 @@ class SwitchProcess {
   SwitchProcess(std::filesystem::path directory, std::string name)
       : directory_(std::move(directory)), name_(std::move(name)) {}
 
-  // Starts the switch program that is installed beside this one; returns after its exec.
+  // Returns after the exec.
   void Spawn(const SpawnOptions& options) const;
   [[nodiscard]] bool IsAlive() const { return GetPid() != 0; }
   [[nodiscard]] ProcessStatus GetStatus() const;
   // Returns the last line that the switch wrote, which names the cause if it failed.
   [[nodiscard]] std::string ReadLastLogLine() const;
+
+  // Returns a descriptor of the file that the process executes, even if that has been replaced. It
+  // is not open if the switch is dead.
+  [[nodiscard]] FileDescriptor OpenProgram() const;
+
+  // A supervisor leaves the switch dead while it is kept dead, and while any process holds the
+  // descriptor that BeginMaintenance returns.
+  void SetKeptDead(bool is_kept_dead) const;
+  [[nodiscard]] bool IsKeptDead() const;
+  [[nodiscard]] FileDescriptor BeginMaintenance() const;
+  [[nodiscard]] bool IsUnderMaintenance() const;
 
   // Returns a pidfd of the process that got `signal_number`, which is not open if there is none.
   FileDescriptor SendSignal(int signal_number) const;

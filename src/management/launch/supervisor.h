@@ -1,0 +1,43 @@
+// Starts switches again that died without an operator's command.
+#pragma once
+
+#include <vector>
+
+#include "management/launch/fabric.h"
+#include "management/launch/fabric_directory.h"
+
+namespace suvi {
+
+class Supervisor {
+ public:
+  // The names of its entries in the action log.
+  static constexpr std::string_view kDiedAction = "died";
+  static constexpr std::string_view kRespawnAction = "respawn";
+
+  // Both must outlive the supervisor. `lock` is that of the fabric's directory, and is not held.
+  Supervisor(const Fabric& fabric, const DirectoryLock& lock);
+
+  // Checks each local switch once, and starts the dead ones whose backoff has passed. A failure is
+  // written to standard error, and the start is tried again later.
+  void RespawnDeadSwitches();
+
+ private:
+  struct SwitchRecord {
+    // The wait before the next start.
+    Duration backoff{};
+    // Empty until this supervisor has started the switch.
+    std::optional<TimePoint> spawn_time;
+    // Set from the detection of a death until the next start.
+    std::optional<TimePoint> respawn_time;
+  };
+
+  void HandleDeadSwitch(SwitchId id, SwitchRecord& record) const;
+  void LogEvent(SwitchId id, std::string_view action, Duration backoff = {}) const;
+
+  const Fabric& fabric_;
+  const DirectoryLock& lock_;
+  // Indexed by SwitchId.
+  std::vector<SwitchRecord> records_;
+};
+
+}  // namespace suvi
