@@ -49,7 +49,7 @@ cipher gets one call for each datagram. On real processes at 2 Gbit/s and an MTU
 
 | Option | Sealed header | |
 |---|---|---|
-| The whole 64-bit sequence and a 64-bit session token | 38 bytes | 10% more of a 5 Mbit/s link's probe budget at 11 ms than the choice |
+| The whole 64-bit sequence and a 64-bit session token | 38 bytes | 9% more of a 5 Mbit/s link's probe budget at 11 ms than the choice |
 | 16 bits of the sequence, as before | 24 | Ambiguous after 32,768 losses, which is 0.4 s at 1 Gbit/s. Sessions now outlive that |
 | **32 bits, expanded as in QUIC** | 26 | Ambiguous after 2^31 losses; the link then looks silent and gets a new session |
 

@@ -213,6 +213,22 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit(RECOVERY, "scale, 1, kSequenceWindow)", "scale, 0, kSequenceWindow)"),
         Edit(CHANNEL, "if (sent_.empty()) return true;", "if (sent_.empty()) return grant_ > 0;"),
     ],
+    "datagram_is_accepted_once": [
+        Edit("core/link/replay_window.h", " || is_registered_[sequence % kSize]", ""),
+    ],
+    "sealed_header_is_authenticated": [
+        Edit("core/link/datagram_protector.cc", "datagram.data(), kFixedHeaderSize",
+             "datagram.data(), 1"),
+    ],
+    "cipher_nonce_has_the_datagram_kind": [
+        Edit("core/link/datagram_protector.cc", "nonce{datagram[1]}", "nonce{}"),
+    ],
+    "hello_of_a_joining_neighbor_ends_no_session": [
+        Edit("core/link/session.cc", "id_ != 0 && hello.offer == neighbor_nonce_;", "false;"),
+    ],
+    "blocked_link_pads_its_hellos": [
+        Edit("core/link/link_connection.cc", "? SizeDiscovery::kMinSize : 0", "? 1 : 0"),
+    ],
     "in_custody_is_derived": [
         # A stored gauge would start from zero, and the crash's losses would not be counted.
         Edit("core/switch/switch_core.cc", ".Add(counters.GetInCustody())", ".Add(0)"),
