@@ -68,7 +68,8 @@ Two designs failed on paper.
 
 So a hello states everything: the sender's next nonce, an echo of the receiver's, and the session that the sender is in. A fresh echo
 from a sender in another session then proves that the receiver's is dead. A test draws 300 histories of restarts, losses and
-reordering, requires convergence, and then replays each history against the final session.
+reordering, requires convergence, and then replays each history against the final session. A further rule,
+against the hellos of a neighbor that is still joining, survived as a mutant: no such hello can have the new offer, so it was deleted.
 
 The first version counted only the hello that started a session as a sign of life. On a link whose round trip exceeded the dead interval,
 the session then ended before the neighbor's first probe could arrive. Hellos count until the session is confirmed.

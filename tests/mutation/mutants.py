@@ -223,8 +223,9 @@ MUTANTS: dict[str, list[Edit]] = {
     "cipher_nonce_has_the_datagram_kind": [
         Edit("core/link/datagram_protector.cc", "nonce{datagram[1]}", "nonce{}"),
     ],
-    "hello_of_a_joining_neighbor_ends_no_session": [
-        Edit("core/link/session.cc", "id_ != 0 && hello.offer == neighbor_nonce_;", "false;"),
+    "session_needs_a_fresh_echo": [
+        Edit("core/link/session.cc", "hello.echoed_offer == offer_",
+             "hello.echoed_offer != Nonce{}"),
     ],
     "blocked_link_pads_its_hellos": [
         Edit("core/link/link_connection.cc", "? SizeDiscovery::kMinSize : 0", "? 1 : 0"),

@@ -23,8 +23,7 @@ bool Session::HandleHello(const HelloNonces& hello) {
     is_confirmed_ = true;
     return true;
   }
-  const bool is_about_to_join = id_ != 0 && hello.offer == neighbor_nonce_;
-  if (hello.echoed_offer == offer_ && !is_about_to_join) Start(hello.offer);
+  if (hello.echoed_offer == offer_) Start(hello.offer);
   neighbor_offer_ = hello.offer;
   is_hello_due_ = true;
   return id_ != 0 && !is_confirmed_ && hello.offer == neighbor_nonce_;

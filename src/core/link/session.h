@@ -10,8 +10,9 @@ namespace suvi {
 // A session is a pair of nonces, one from each end. Each end always holds an `offer`: the nonce of
 // its next session, which it replaces whenever a session starts or ends. A hello that contains the
 // receiver's offer was therefore written after that, and proves both directions. Such a hello
-// starts a new session, unless its sender is in the current one or about to join it. A replayed or
-// delayed hello contains an earlier offer, and at most causes a reply.
+// starts a new session, unless its sender is in the current one. No hello of a neighbor that is
+// still joining can have the new offer, since the hello that brings it also makes it join. A
+// replayed or delayed hello contains an earlier offer, and at most causes a reply.
 //
 // Nothing here expires, so a handshake continues after any pause or loss.
 class Session {

@@ -77,7 +77,7 @@ INSTANTIATE_TEST_SUITE_P(BetweenMachines, ProtectionTest,
                          testing::Values(Protection::kChecksum, Protection::kSealed));
 
 // Equal plaintext blocks would give equal ciphertext under a repeated key and nonce.
-TEST(SealingTest, NoCiphertextBlockRepeatsAcrossDirectionsKindsAndSessions) {
+TEST(SealingTest, NoCiphertextBlockRepeatsAcrossDirectionsAndSessions) {
   constexpr size_t kBlockSize = 16;
   ConnectionPair pair;
   std::set<Buffer> blocks;
@@ -94,6 +94,19 @@ TEST(SealingTest, NoCiphertextBlockRepeatsAcrossDirectionsKindsAndSessions) {
     pair.left->connection.EndSession();
   }
   EXPECT_GT(blocks.size(), 10000);
+}
+
+TEST(SealingTest, KindsWithEqualSequencesHaveDifferentNonces) {
+  DatagramProtector protector(Protection::kSealed, 0);
+  protector.StartSession({1});
+  std::set<Buffer> ciphertexts;
+  for (const DatagramKind kind : {DatagramKind::kRecords, DatagramKind::kSizeMessage}) {
+    Buffer datagram(100);
+    protector.WriteHeader(kind, 5, 0, datagram.data());
+    protector.Protect(5, datagram);
+    ciphertexts.emplace(datagram.begin() + kSealedHeaderSize, datagram.end());
+  }
+  EXPECT_EQ(ciphertexts.size(), 2);
 }
 
 TEST(SealingTest, LinkWithinOneMachineSendsNothingExtra) {
