@@ -30,6 +30,9 @@ STEP_PERIODS = 150
 STORAGE_PERIODS = 300
 # Flows start this long after the faults that shape the fabric.
 SETTLING_PERIODS = 20
+SHORT_STEP_PERIODS = 4
+# `hula` is tried at each of these values of flowlet_gap, in probe periods.
+HULA_GAP_PERIODS = [0, 0.02, 0.05, 0.1, 0.2, 0.4]
 HERDING_WINDOW_PERIODS = 10
 HERDING_SETTLING_PERIODS = 30
 
@@ -106,6 +109,25 @@ def measure_speedup(trial: Trial) -> Iterator[Figure]:
     target = 4 if trial.testbed.options.preset == "reference" else 2.5
     yield from compare_steps(trial, trial.generate("permutation", STEP_PERIODS), [], 1.10,
                              {"ecmp": target, "hula": target})
+
+
+def measure_step_lengths(trial: Trial) -> Iterator[Figure]:
+    """Compare the policies on short and long steps. HULA also gets its best gap for each."""
+    for period_count, target in ((SHORT_STEP_PERIODS, 1.20), (STEP_PERIODS, 1.05)):
+        case = f"{1e3 * trial.get_seconds(period_count):g} ms"
+        flows = trial.generate("permutation", period_count)
+        yield Figure(f"{case}: step / bound", get_step_ratio(trial.run(case, flows)), target)
+        for policy in trial.baselines:
+            yield Figure(f"{case}: {policy}", get_step_ratio(trial.run(case, flows, policy=policy)))
+        if "hula" not in trial.baselines:
+            continue
+        gaps_s = [periods * trial.testbed.period_s for periods in HULA_GAP_PERIODS]
+        ratio, gap_s = min(
+            (get_step_ratio(trial.run(f"{case} gap {gap_s:g}", flows, policy="hula",
+                                      settings={"flowlet_gap": f"{gap_s:.9f}s"})), gap_s)
+            for gap_s in gaps_s)
+        yield Figure(f"{case}: hula at its best flowlet_gap", ratio)
+        yield Figure(f"{case}: that gap (ms)", 1e3 * gap_s)
 
 
 def draw_asymmetry(trial: Trial) -> list[Fault]:
@@ -273,6 +295,7 @@ def measure_stale_probes(trial: Trial) -> Iterator[Figure]:
 
 ROWS: dict[str, Callable[[Trial], Iterator[Figure]]] = {
     "collectives": measure_collectives, "speedup": measure_speedup,
+    "step-lengths": measure_step_lengths,
     "asymmetric": measure_asymmetry, "storage": measure_storage, "small-flows": measure_small_flows,
     "failures": measure_failures, "herding": measure_herding, "steady": measure_steady_load,
     "stale": measure_stale_probes}
