@@ -21,6 +21,7 @@ Figures here are from the code of that moment; `docs/` has the current ones.
 | [overload.md](overload.md) | Backpressure when CPU time runs out |
 | [auto-intervals.md](auto-intervals.md) | `batch_interval` and `probe_period` |
 | [cpu-pinning.md](cpu-pinning.md), [scheduler-weights.md](scheduler-weights.md) | Packing 832 switches on 32 cores |
+| [placement.md](placement.md) | Which machine runs which switch |
 | [several-machines.md](several-machines.md) | Running across machines |
 | [link-sessions.md](link-sessions.md) | Sealing, the handshake, and the datagram size between machines |
 | [process-identity.md](process-identity.md) | Finding switch processes and their files |

@@ -3,6 +3,7 @@
 #include "cli/command.h"
 #include "cli/options.h"
 #include "management/topology/placement.h"
+#include "management/topology/placement_search.h"
 #include "management/topology/resolve.h"
 #include "management/topology/topology_file.h"
 
@@ -73,6 +74,7 @@ class GenerateCommand : public Command {
       }
     }
     ApplySetOption(file_.settings, assignments_);
+    ChoosePlacement();
     Topology topology = BuildTopology();
     if (!IsOnLoopback(topology) && file_.key_file.empty()) file_.key_file = kDefaultKeyFile;
     if (cores_per_machine_ || (ListMachines(topology).size() > 1 && !IsOnLoopback(topology))) {
@@ -103,6 +105,16 @@ class GenerateCommand : public Command {
     shape.host_link_rate = host_link_rate_;
     shape.link_delay = link_delay_;
     return shape;
+  }
+
+  // The file names each machine's switches, so that they stay there with any later version.
+  void ChoosePlacement() {
+    if (file_.machines.size() < 2) return;
+    Topology topology = BuildTopology();
+    BalancePlacement(topology);
+    for (const TopologySwitch& entry : topology.switches) {
+      file_.switches_by_machine[entry.endpoint.address].push_back(entry.name);
+    }
   }
 
   // Reads the file back, so that nothing is printed that `suvi up` would refuse.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <string>
 #include <string_view>
 
@@ -26,6 +27,8 @@ struct ClosFile {
   Settings settings;
   // Empty for loopback.
   std::vector<Ipv4Address> machines;
+  // Switches that are not named here follow PlaceSwitches.
+  std::map<Ipv4Address, std::vector<std::string>> switches_by_machine;
   uint16_t base_port = kDefaultBasePort;
   Ipv4Network network;
   // A path, "none", or empty to omit the key.

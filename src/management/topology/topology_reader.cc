@@ -173,13 +173,16 @@ Topology ReadGraph(const YamlMap& root, std::span<const YamlMap> switch_entries)
   return topology;
 }
 
+YamlMap ReadMachineEntry(const YamlValue& item) { return {item, {"address", "switches"}}; }
+
 std::vector<Ipv4Address> ReadMachines(const YamlMap& root) {
   std::vector<Ipv4Address> machines;
   std::set<Ipv4Address> listed_machines;
   for (const YamlValue& item : root.GetList("machines")) {
-    machines.push_back(item.Parse(ParseMachineAddress));
+    const YamlValue address = item.is_map() ? ReadMachineEntry(item).Get("address") : item;
+    machines.push_back(address.Parse(ParseMachineAddress));
     if (!listed_machines.insert(machines.back()).second) {
-      item.Fail(item.GetText() + " is listed twice");
+      address.Fail(address.GetText() + " is listed twice");
     }
   }
   if (machines.empty()) machines.push_back(kLoopbackAddress);
@@ -214,6 +217,16 @@ void ReadPlacement(Topology& topology, const YamlMap& root,
       root.ParseOptional("base_port", ParseInteger, 1, UINT16_MAX).value_or(kDefaultBasePort);
 
   PlaceSwitches(topology, machines);
+  std::set<const Endpoint*> listed_endpoints;
+  for (const YamlValue& item : root.GetList("machines")) {
+    if (!item.is_map()) continue;
+    const YamlMap machine = ReadMachineEntry(item);
+    for (const YamlValue& name : machine.GetList("switches")) {
+      Endpoint* endpoint = name.Parse(get_endpoint);
+      if (!listed_endpoints.insert(endpoint).second) name.Fail(name.GetText() + " is listed twice");
+      endpoint->address = machine.Get("address").Parse(ParseMachineAddress);
+    }
+  }
   for (const YamlMap& entry : switch_entries) {
     Ipv4Address& address = entry.Get("name").Parse(get_endpoint)->address;
     address = entry.ParseOptional("machine", ParseMachineAddress).value_or(address);

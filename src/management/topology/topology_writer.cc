@@ -94,7 +94,11 @@ std::string FormatClosFile(const ClosFile& file) {
       FormatIpv4Network(file.network), file.base_port);
   if (!file.machines.empty()) text += "machines:\n";
   for (const Ipv4Address machine : file.machines) {
-    text += fmt::format("  - {}\n", FormatIpv4Address(machine));
+    const auto switches = file.switches_by_machine.find(machine);
+    text += switches == file.switches_by_machine.end()
+                ? fmt::format("  - {}\n", FormatIpv4Address(machine))
+                : fmt::format("  - {{address: {}, switches: [{}]}}\n", FormatIpv4Address(machine),
+                              fmt::join(switches->second, ", "));
   }
   if (!file.key_file.empty()) text += fmt::format("key_file: {}\n", FormatScalar(file.key_file));
   return text + FormatSettingsSection(file.settings);

@@ -38,6 +38,19 @@ Topology ParseAfterClos(const std::string& text) {
       "/lab/t.yaml");
 }
 
+TEST(TopologyFileTest, MachineTakesTheSwitchesThatItLists) {
+  const Topology topology = ParseAfterClos(
+      "machines:\n  - 127.0.0.1\n  - {address: 127.0.0.2, switches: [tor-0-0, Tor-1-1]}\n");
+  const NameIndex names(topology);
+  for (const char* name : {"tor-0-0", "tor-1-1"}) {
+    EXPECT_EQ(topology.switches[names.GetSwitch(name)].endpoint.address, kLoopbackAddress + 1);
+  }
+  EXPECT_EQ(topology.switches[names.GetSwitch("tor-0-1")].endpoint.address, kLoopbackAddress);
+  EXPECT_THAT(
+      [] { ParseAfterClos("machines:\n  - {address: 127.0.0.2, switches: [tor-0-0, tor-0-0]}\n"); },
+      ThrowsInputError("tor-0-0 is listed twice"));
+}
+
 TEST(TopologyFileTest, ReadsListedSwitchesAndLinks) {
   const Topology topology = ParseTopology(kListedFile, "t.yaml");
   ASSERT_EQ(topology.switches.size(), 3);
