@@ -17,7 +17,7 @@ struct Flowlet {
   // The flow has passed elephant_threshold without an idle gap.
   uint64_t is_split : 1;
   uint32_t flow_hash;
-  // What the flowlet has carried: packets if it is split, otherwise bytes.
+  // Bytes that the flowlet has carried, or packets since it was split.
   uint32_t size;
 };
 static_assert(sizeof(Flowlet) == 16);

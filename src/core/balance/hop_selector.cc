@@ -19,9 +19,9 @@ HopSelector::HopSelector(SwitchContext& context, const RouteTable& routes,
       routes_(routes),
       policy_(CreatePolicy(context, routes, links)),
       boundary_(policy_->boundary()),
-      elephant_threshold_(context.config.settings.elephant_threshold.value_or(
-          policy_->default_elephant_threshold())),
+      elephant_threshold_(context.config.settings.elephant_threshold),
       table_(context.config.settings.flowlet_table_size) {
+  if (!elephant_threshold_ && !policy_->splits_elephants()) elephant_threshold_ = kInfiniteBytes;
   context.counters.is_in_restart_fallback.Set(1);
 }
 
@@ -43,12 +43,7 @@ HopChoice HopSelector::SelectFirstHop(MutableBytes record, PortSet candidates, P
     *flowlet = {.id = context_.random() & 0xff, .is_split = elephant_threshold_ == 0 ? 1U : 0U};
     context_.counters.flowlets.Add();
     context_.counters.split_flowlets.Add(flowlet->is_split);
-  } else if (flowlet->is_split != 0 ? flowlet->size >= settings.elephant_flowlet_packets
-                                    : flowlet->size >= elephant_threshold_) {
-    if (flowlet->is_split == 0) context_.counters.split_flowlets.Add();
-    if (flowlet->is_split == 0) context_.counters.split_flowlet_bytes.Add(flowlet->size);
-    flowlet->is_split = 1;
-    flowlet->size = 0;
+  } else if (CheckElephantCut(*flowlet, record.size())) {
     is_new = true;
   }
   if (elephant_threshold_ != kInfiniteBytes) {
@@ -69,6 +64,25 @@ HopChoice HopSelector::SelectFirstHop(MutableBytes record, PortSet candidates, P
       boundary_ == FlowletBoundary::kRoundTripGap ? timing.round_trip : timing.delay_difference;
   return FollowFlowlet(*flowlet, GetFlowletStart(is_live, is_new), view, candidates,
                        settings.flowlet_gap.value_or(gap));
+}
+
+// Returns whether the flowlet's next packet, of `record_size` bytes, begins a piece of an elephant.
+bool HopSelector::CheckElephantCut(Flowlet& flowlet, size_t record_size) {
+  if (flowlet.is_split != 0) {
+    if (flowlet.size == ElephantDetector::kConfirmationPacketCount) detector_.RecordConfirmation();
+    return flowlet.size % context_.config.settings.elephant_flowlet_packets == 0;
+  }
+  const size_t full_size = context_.limits.max_record_size;
+  if (flowlet.size <= full_size && flowlet.size + record_size > full_size) {
+    detector_.RecordFlowlet();
+  }
+  if (flowlet.size < elephant_threshold_.value_or(detector_.threshold())) return false;
+  detector_.RecordCut();
+  context_.counters.split_flowlets.Add();
+  context_.counters.split_flowlet_bytes.Add(flowlet.size);
+  flowlet.is_split = 1;
+  flowlet.size = 0;
+  return true;
 }
 
 HopChoice HopSelector::SelectNextHop(RoutedRecord record, PortSet candidates) {

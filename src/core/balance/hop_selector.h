@@ -2,6 +2,7 @@
 
 #include <string_view>
 
+#include "core/balance/elephant_detector.h"
 #include "core/balance/flowlet_table.h"
 #include "core/balance/policy.h"
 #include "core/runtime/path_timing.h"
@@ -40,6 +41,7 @@ class HopSelector {
     return is_new ? FlowletStart::kWithoutGap : FlowletStart::kNone;
   }
   [[nodiscard]] bool UsesTable() const;
+  bool CheckElephantCut(Flowlet& flowlet, size_t record_size);
   HopChoice SelectWithoutTable(RoutedRecord record, PortSet candidates);
   HopChoice HashInFallback(RoutedRecord record, PortSet candidates, FallbackReason reason);
   HopChoice FollowFlowlet(Flowlet& flowlet, FlowletStart start, RoutedRecord record,
@@ -49,7 +51,9 @@ class HopSelector {
   const RouteTable& routes_;
   std::unique_ptr<Policy> policy_;
   FlowletBoundary boundary_;
-  uint64_t elephant_threshold_;
+  // Empty if detector_ sets it.
+  std::optional<uint64_t> elephant_threshold_;
+  ElephantDetector detector_;
   FlowletTable table_;
   bool is_restarting_ = true;
   bool has_used_table_ = false;

@@ -21,7 +21,8 @@ class Policy {
   virtual ~Policy() = default;
 
   [[nodiscard]] virtual FlowletBoundary boundary() const = 0;
-  [[nodiscard]] virtual uint64_t default_elephant_threshold() const { return kInfiniteBytes; }
+  // Applies while elephant_threshold is auto.
+  [[nodiscard]] virtual bool splits_elephants() const { return false; }
 
   // At an ingress ToR: a packet that left by `port` was reported as received after `round_trip`.
   virtual void RecordRoundTrip(RackId /*rack*/, PortIndex /*port*/, Duration /*round_trip*/) {}

@@ -17,7 +17,7 @@ class SuviPolicy : public Policy {
   SuviPolicy(SwitchContext& context, const RouteTable& routes, const std::vector<Link>& links);
 
   [[nodiscard]] FlowletBoundary boundary() const override { return FlowletBoundary::kPathDelayGap; }
-  [[nodiscard]] uint64_t default_elephant_threshold() const override { return 32'000; }
+  [[nodiscard]] bool splits_elephants() const override { return true; }
   void RecordRoundTrip(RackId rack, PortIndex port, Duration round_trip) override {
     estimator_.RecordRoundTrip(rack, port, round_trip);
   }

@@ -34,7 +34,7 @@ struct Settings {
 
   std::optional<Duration> flowlet_gap;
   uint32_t flowlet_table_size = 32768;
-  // Bytes; auto is 32 KB under `suvi`, and infinite under `hula` and `letflow`.
+  // Bytes; auto is learned under `suvi`, and infinite under `hula` and `letflow`.
   std::optional<uint64_t> elephant_threshold;
   uint32_t elephant_flowlet_packets = 1;
   // Step size of each update of next hops' shares, in (0, 1].

@@ -76,6 +76,25 @@ TEST(TailLatencyTest, OversubscribedAllToAllStaysNearItsBound) {
   EXPECT_LT(retransmitted_count, accepted_count / 1000);
 }
 
+// A host sends 170 packets, of which a threshold of 32 KB keeps 22 on one path.
+TEST(TailLatencyTest, LearnedElephantThresholdShortensAShortStep) {
+  const auto get_mean_ratio = [](const std::string& threshold) {
+    const Topology topology = BuildPlanes(2 * kLinkBps, {"elephant_threshold=" + threshold});
+    double sum = 0;
+    for (uint64_t seed = 1; seed <= 4; ++seed) {
+      const FlowTable flows =
+          GenerateWorkload(WorkloadKind::kPermutation, topology, {.duration = 20ms, .seed = seed});
+      const SimulationResult result = TestFabric(topology, {}, seed).Simulate(flows);
+      EXPECT_TRUE(IsLossless(result));
+      sum += GetStepRatio(result);
+    }
+    return sum / 4;
+  };
+  const double learned_ratio = get_mean_ratio("auto");
+  EXPECT_LT(learned_ratio, 1.20);
+  EXPECT_LT(learned_ratio, get_mean_ratio("32KB") - 0.05);
+}
+
 TEST(TailLatencyTest, LongLinkGetsTrafficBeforeAShortOneFills) {
   Topology topology = BuildTestClos();
   FindLink(topology, "tor-0-0", "agg-0-1").delay = 10ms;
