@@ -14,6 +14,7 @@ shows as nan. The exit status is 1 if a target is missed.
 import itertools
 import math
 import random
+import statistics
 import sys
 import tempfile
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -309,6 +310,9 @@ def measure_row(trial: Trial) -> list[Figure]:
     if shares:
         figures.append(Figure("bytes retransmitted without faults, worst run (%)",
                               100 * max(shares), 0.1))
+        figures.append(Figure("90%/50% violations without faults, nothing excused", sum(
+            result.summary["balance"]["violations_without_excuses"]
+            for result in trial.subject_results if not result.summary["faults"]), 0))
     return figures
 
 
@@ -321,7 +325,8 @@ def format_notes(trials: Sequence[Trial]) -> Iterator[str]:
 
     wait_s = max(row["resequencing_wait_s"]["p99"] for row in switches)
     results = [result for trial in trials for result in trial.results]
-    yield (f"{1 - get_share('split_flowlets', 'flowlets'):.1%} of flowlets whole; "
+    whole_share = statistics.mean(row["whole_flowlet_byte_share"] or 0 for row in switches)
+    yield (f"{whole_share:.1%} of bytes in whole flowlets; "
            f"{get_share('resequenced', 'delivered'):.1%} of packets resequenced, p99 wait up to "
            f"{1e3 * wait_s:.2f} ms; {sum(result.summary['cpu_limited'] for result in results)} of "
            f"{len(results)} runs CPU-limited")

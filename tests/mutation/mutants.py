@@ -15,8 +15,7 @@ GIVE_UP = "core/transport/give_up_timer.cc"
 EGRESS = "core/transport/egress.cc"
 ROUTES = "core/routing/route_table.cc"
 MONITOR = "core/link/link_monitor.cc"
-EXCLUSION = "core/balance/hop_exclusion.cc"
-POLICY = "core/balance/suvi_policy.cc"
+SHARES = "core/balance/share_controller.cc"
 BALANCE_VERDICT = "lab/check/balance_verdict.cc"
 
 # Keyed by the rule that the edits remove.
@@ -39,20 +38,14 @@ MUTANTS: dict[str, list[Edit]] = {
     "only_a_fresh_report_ends_the_hold_timeout": [
         Edit(GIVE_UP, "host_failure_end_, echoed_send_time", "now, echoed_send_time"),
     ],
-    "full_hop_is_excluded": [
-        Edit(EXCLUSION, "kExclusionUtilization = 0.8F", "kExclusionUtilization = 2"),
+    "share_can_reach_zero": [
+        Edit(SHARES, "kMultiplierOffset = 0.15F", "kMultiplierOffset = 0"),
     ],
-    "sparse_traffic_is_excluded_at_any_multiplier": [
-        Edit(POLICY, "interval_count >= kSparseIntervalCount", "false"),
+    "imbalance_moves_a_share_fast": [
+        Edit(SHARES, "kImbalanceWeight = 60", "kImbalanceWeight = 0"),
     ],
-    "readmission_is_delayed": [
-        Edit(EXCLUSION, "kReadmissionPeriods = 32", "kReadmissionPeriods = 0"),
-    ],
-    "full_admitted_hop_ends_the_readmission_delay": [
-        Edit(EXCLUSION, "has_room = false;", "continue;"),
-    ],
-    "cold_hop_multiplier_is_boosted": [
-        Edit(POLICY, "hop.multiplier *= kColdBoostFactor;", ""),
+    "sparse_traffic_makes_up_missed_updates": [
+        Edit(SHARES, "kMaxIntervalCount = 32", "kMaxIntervalCount = 1"),
     ],
     "step_excuses_only_its_own_paths": [
         Edit(BALANCE_VERDICT, "return has_step_[wire];", "return true;"),

@@ -1,17 +1,11 @@
 #pragma once
 
-#include "core/balance/congestion_estimator.h"
-#include "core/balance/hop_exclusion.h"
 #include "core/balance/policy.h"
+#include "core/balance/share_controller.h"
 
 namespace suvi {
 
 // The best hop for a rack is the one furthest below its share of that rack's traffic.
-//
-// A hop's share is its path capacity, times a multiplier, divided by its path load. The multiplier
-// moves away from hops that are more loaded than the mean by a bounded step each load interval.
-// Always taking the least loaded hop oscillates at any probe rate (Fischer and Vöcking, PODC 2005);
-// bounded steps converge.
 class SuviPolicy : public Policy {
  public:
   SuviPolicy(SwitchContext& context, const RouteTable& routes, const std::vector<Link>& links);
@@ -28,17 +22,9 @@ class SuviPolicy : public Policy {
   [[nodiscard]] double GetShare(RackId rack, PortIndex port, PortSet next_hops) const override;
 
  private:
-  struct HopState {
-    float multiplier;
-    float share;
-    // How far the hop is below its share, in full-size packets.
-    float credit;
-    // A copy, which saves a cache miss in the probe vector for each hop of each update.
-    float capacity_bps;
-  };
-
   struct RackState {
-    HopExclusion exclusion;
+    // The hops whose share is not zero.
+    PortSet used_hops;
     // Of the route that the hops were last adjusted to.
     PortSet next_hops;
     float capacity_bps = 0;
@@ -46,25 +32,22 @@ class SuviPolicy : public Policy {
     // Of the last update of the shares.
     uint32_t load_interval_index = 0;
     // New flowlets since then.
-    uint32_t choice_count = 0;
+    uint32_t flowlet_count = 0;
   };
 
-  [[nodiscard]] HopState* GetHops(RackId rack) const {
-    return reinterpret_cast<HopState*>(hop_memory_.bytes().data()) + rack * links_.size();
+  [[nodiscard]] HopShare* GetHops(RackId rack) const {
+    return reinterpret_cast<HopShare*>(hop_memory_.bytes().data()) + rack * links_.size();
   }
   // Returns the rack's hops with shares that are current. Racks without traffic cost nothing.
-  HopState* RefreshHops(RackId rack);
-  void FollowRoute(RackId rack, HopState* hops);
-  // `is_sparse` says that the rack's last packet was several load intervals ago.
-  void UpdateShares(RackId rack, HopState* hops, bool is_sparse);
-  void UpdateMultipliers(RackId rack, HopState* hops, const Congestion& congestion);
+  HopShare* RefreshHops(RackId rack);
+  void FollowRoute(RackId rack, HopShare* hops);
 
   SwitchContext& context_;
   const RouteTable& routes_;
   const std::vector<Link>& links_;
   CongestionEstimator estimator_;
   float packets_per_byte_;
-  // Like HopState::credit, over all racks. Without it, whole flowlets for different racks collide.
+  // Like HopShare::credit, over all racks. Without it, whole flowlets for different racks collide.
   std::array<float, kMaxLinksPerSwitch> port_credits_{};
   // Packets that new whole flowlets are expected to send. Without them, flowlets that start
   // together all take the port that has the most credit.
