@@ -10,6 +10,8 @@ Figures here are from the code of that moment; `docs/` has the current ones.
 | [recovery.md](recovery.md) | One loss timer and one give-up timer, on measured time |
 | [host-fairness.md](host-fairness.md) | Fair host ports and hold buffers |
 | [flowlet-assignment.md](flowlet-assignment.md) | Shares, herding, elephant threshold, flowlet size, damping |
+| [share-controller.md](share-controller.md) | Shares that reach zero |
+| [elephant-detection.md](elephant-detection.md) | A learned elephant threshold |
 | [window-control.md](window-control.md) | A delay law instead of DCTCP |
 | [round-trip-balancing.md](round-trip-balancing.md) | Round trips as a balancing signal, a flatter window law, reservations |
 | [failure-detection.md](failure-detection.md) | Probes, overdue neighbors, false suspicions, the lease for sending |
