@@ -120,6 +120,7 @@ bool IngressChannel::MarkReceivedPackets(const Ack& ack, uint64_t timed_end) {
     SetSendState(*unreceived_.RemoveAfter(previous), SendState::kReceived);
     packet->state_time = context_.now;
   }
+  reorder_window_.RecordLateness(round_trips.longest - delay_.round_trip(), context_.now);
   delay_.RecordRoundTrips(round_trips);
   return unreceived_.size() < old_count;
 }

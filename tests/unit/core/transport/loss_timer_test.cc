@@ -86,6 +86,19 @@ TEST_F(LossTest, OneSpikeDoublesTheReorderWindowOnceAndItDecays) {
   EXPECT_LT(window.size(), 1.05 * limits_.min_reorder_window);
 }
 
+TEST_F(LossTest, LatePacketsWidenTheReorderWindowOnceForEachSpikeUpToTwiceTheirLateness) {
+  ReorderWindow window(limits_);
+  const Duration lateness = 100 * period_;
+  for (int packet = 0; packet < 50; ++packet) {
+    window.RecordLateness(lateness, TimePoint(packet * period_));
+  }
+  EXPECT_EQ(window.size(), 2 * limits_.min_reorder_window);
+  for (int spike = 1; spike < 20; ++spike) {
+    window.RecordLateness(lateness, TimePoint(spike * lateness));
+  }
+  EXPECT_EQ(window.size(), 2 * lateness);
+}
+
 TEST_F(LossTest, ReportWithoutRoomForAllRunsStillShowsLosses) {
   Record report;
   for (size_t index = 0; index < Ack::kMaxRunCount; ++index) {
