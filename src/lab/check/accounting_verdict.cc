@@ -2,8 +2,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
+#include "lab/check/fabric_state.h"
 #include "lab/check/host_evidence.h"
+#include "lab/check/machine_faults.h"
 #include "lab/check/outage_log.h"
 #include "lab/check/verdicts.h"
 #include "management/topology/topology.h"
@@ -17,15 +20,33 @@ void Require(bool condition, Violations& violations, fmt::format_string<const Ar
   if (!condition) violations.Add([&] { return fmt::format(format, arguments...); });
 }
 
-bool IsExplained(const LossRecord& loss, OutageLog& outages) {
+// Returns the racks to which `rack` can have sent data or notices, itself included.
+std::vector<RackId> ListPeers(const Evidence& evidence, RackId rack) {
+  std::vector<RackId> peers = {rack};
+  for (const PairLoad& load : evidence.hosts.pair_loads) {
+    if (load.source == rack) peers.push_back(load.destination);
+    if (load.destination == rack) peers.push_back(load.source);
+  }
+  // The flows of other machines' racks are unknown.
+  const std::vector<bool> is_covered = ListCoveredSwitches(evidence.topology, evidence.fabric);
+  for (size_t other = 0; other < evidence.topology.addresses.rack_count(); ++other) {
+    if (!is_covered[other]) peers.push_back(other);
+  }
+  return peers;
+}
+
+bool IsExplained(const Evidence& evidence, const LossRecord& loss, OutageLog& outages) {
   switch (loss.reason) {
     case LossReason::kIngressCrash:
       return outages.HasCrashed(loss.rack);
     case LossReason::kEgressRestart:
+      return std::ranges::any_of(ListPeers(evidence, loss.rack),
+                                 [&](RackId peer) { return outages.HasCrashed(peer); });
     case LossReason::kHostDisconnected:
-      return outages.HasAnyTorCrashed();
     case LossReason::kHoldTimeout:
-      return outages.HasAnyTorCrashed() || outages.HasLongOutage(loss.rack);
+      return std::ranges::any_of(ListPeers(evidence, loss.rack), [&](RackId peer) {
+        return outages.HasLongOutage(loss.rack, peer);
+      });
     default:  // Traffic hosts send only valid packets.
       return false;
   }
@@ -35,14 +56,15 @@ void CheckReasons(const Evidence& evidence, OutageLog& outages, Violations& viol
   const Topology& topology = evidence.topology;
   const FabricEvidence& fabric = evidence.fabric;
   for (const LossRecord& loss : fabric.losses) {
-    Require(IsExplained(loss, outages), violations,
+    Require(IsExplained(evidence, loss, outages), violations,
             "{} gave up {} packets for the reason {}, which no fault explains",
             topology.switches[loss.rack].name, loss.packet_count, GetName(loss.reason));
   }
   for (const PortFailure& failure : evidence.hosts.port_failures) {
     // A host also gives up on the port of a ToR that stays paused.
     const RackId rack = GetHostLocation(topology, failure.host).rack;
-    Require(outages.IsLossAllowed(rack, rack, {failure.time, failure.time}), violations,
+    const FlowLoss loss{{}, rack, rack, 0, failure.time, failure.time, failure.time, true};
+    Require(!outages.FindCauses(loss).empty(), violations,
             "the port of host {} failed at {:.6f} s without a fault of {}", failure.host,
             ToSeconds(failure.time), topology.switches[rack].name);
   }
@@ -52,33 +74,47 @@ void CheckReasons(const Evidence& evidence, OutageLog& outages, Violations& viol
           "{} packets are still in custody after draining", fabric.totals.final_in_custody);
 }
 
-// A destroyed machine leaves no evidence. If it had no ToR, it had no part of the totals either.
-bool HasAllTotals(const Evidence& evidence) {
+// Only a crash, a failed port or a pause that outlasts the run leaves frames unread, and only those
+// of its own rack.
+void CheckAccepted(const Evidence& evidence, const OutageLog& outages, Violations& violations) {
   const Topology& topology = evidence.topology;
-  std::vector<bool> is_accounted = ListCoveredSwitches(topology, evidence.fabric);
-  for (const FaultRecord& record : evidence.fabric.faults) {
-    const Fault& fault = record.fault;
-    if (fault.action == FaultAction::kKill && fault.target >= topology.addresses.rack_count()) {
-      is_accounted[fault.target] = true;
-    }
+  FabricState state(topology);
+  for (const FaultRecord& record : evidence.fabric.faults) state.Apply(record.fault);
+  std::vector<bool> can_leave_unread(topology.addresses.rack_count());
+  for (const PortFailure& failure : evidence.hosts.port_failures) {
+    can_leave_unread[GetHostLocation(topology, failure.host).rack] = true;
   }
-  return std::ranges::count(is_accounted, false) == 0;
+  for (size_t rack = 0; rack < can_leave_unread.size(); ++rack) {
+    if (outages.HasCrashed(rack) || !state.IsRunning(rack)) can_leave_unread[rack] = true;
+    const int64_t count = CountUnreadPackets(evidence, rack);
+    Require(count <= 0 || can_leave_unread[rack], violations,
+            "{} never accepted {} packets of its hosts", topology.switches[rack].name, count);
+  }
+  const uint64_t accepted = evidence.fabric.totals.accepted;
+  const uint64_t sent = evidence.hosts.packets.sent;
+  Require(accepted == sent || (accepted < sent && std::ranges::count(can_leave_unread, true) > 0),
+          violations, "hosts sent {} packets, but the ToRs accepted {}", sent, accepted);
 }
 
-// Requires HasAllTotals.
-void CheckTotals(const Evidence& evidence, bool has_tor_crashed, Violations& violations) {
-  const FabricEvidence& fabric = evidence.fabric;
-  const SwitchTotals& totals = fabric.totals;
-  const PacketTotals& packets = evidence.hosts.packets;
-  // Only a failed port, or a ToR that is still paused, leaves frames unread.
-  const bool can_leave_unread =
-      has_tor_crashed || !evidence.hosts.port_failures.empty() || totals.paused_in_custody > 0;
-  Require(can_leave_unread ? totals.accepted <= packets.sent : totals.accepted == packets.sent,
-          violations, "hosts sent {} packets, but the ToRs accepted {}", packets.sent,
-          totals.accepted);
+// With a destroyed machine's ToRs, the totals include packets to and from hosts that left no
+// record. The data packets between the other racks can still be compared.
+void CheckSurvivors(const Evidence& evidence, OutageLog& outages, Violations& violations) {
+  const std::vector<bool> is_covered = ListCoveredSwitches(evidence.topology, evidence.fabric);
+  const bool has_cause = std::ranges::any_of(evidence.hosts.flow_losses, [&](const FlowLoss& loss) {
+    return is_covered[loss.source] && is_covered[loss.destination] &&
+           !outages.FindCauses(loss).empty();
+  });
+  const SwitchTotals& totals = evidence.fabric.totals;
+  const uint64_t counted = totals.dropped.GetTotal() + totals.unconfirmed.GetTotal() +
+                           totals.paused_in_custody + evidence.hosts.packets.sent - totals.accepted;
+  const int64_t missing = CountMissingDataPackets(evidence);
+  Require(missing == 0 || (has_cause && missing > 0 && std::cmp_less_equal(missing, counted)),
+          violations, "{} data packets between the surviving racks are not accounted for", missing);
+}
 
-  const uint64_t arrived =
-      packets.received + packets.duplicated + packets.corrupted + packets.foreign;
+void CheckReceived(const Evidence& evidence, Violations& violations) {
+  const SwitchTotals& totals = evidence.fabric.totals;
+  const PacketTotals& packets = evidence.hosts.packets;
   Require(packets.received + packets.corrupted + totals.initial_in_custody >= totals.confirmed,
           violations, "the ToRs confirmed {} packets, but hosts received only {}", totals.confirmed,
           packets.received);
@@ -86,6 +122,17 @@ void CheckTotals(const Evidence& evidence, bool has_tor_crashed, Violations& vio
       packets.received + totals.dropped.GetTotal() <= totals.accepted + totals.initial_in_custody,
       violations, "hosts received {} packets, but the ToRs accepted {} and dropped {}",
       packets.received, totals.accepted, totals.dropped.GetTotal());
+}
+
+void CheckCopies(const Evidence& evidence, const OutageLog& outages, Violations& violations) {
+  const FabricEvidence& fabric = evidence.fabric;
+  const SwitchTotals& totals = fabric.totals;
+  const PacketTotals& packets = evidence.hosts.packets;
+  const bool has_tor_crashed = std::ranges::any_of(fabric.switches, [&](SwitchId id) {
+    return id < evidence.topology.addresses.rack_count() && outages.HasCrashed(id);
+  });
+  const uint64_t arrived =
+      packets.received + packets.duplicated + packets.corrupted + packets.foreign;
   // A crash can fall between the write of a frame and its count.
   Require(has_tor_crashed || totals.initial_in_custody > 0 || totals.delivered == arrived,
           violations, "the ToRs delivered {} packets, but {} arrived at hosts", totals.delivered,
@@ -103,22 +150,33 @@ void CheckTotals(const Evidence& evidence, bool has_tor_crashed, Violations& vio
 Verdict JudgeAccounting(const Evidence& evidence) {
   const SwitchTotals& totals = evidence.fabric.totals;
   const PacketTotals& packets = evidence.hosts.packets;
-  OutageLog outages(evidence.topology, evidence.fabric);
+  OutageLog outages(evidence);
   Verdict verdict{.violations = evidence.fabric.loops};
   CheckReasons(evidence, outages, verdict.violations);
-  if (!HasAllTotals(evidence)) {
+  if (!HasAllSurvivors(evidence)) {
     verdict.Decide(false);
     verdict.detail = "the totals need every machine's result; merge them with suvi report";
     return verdict;
   }
-  CheckTotals(evidence, outages.HasAnyTorCrashed(), verdict.violations);
-  verdict.Decide(packets.sent > 0);
+  CheckAccepted(evidence, outages, verdict.violations);
+  CheckCopies(evidence, outages, verdict.violations);
+  const size_t rack_count = evidence.topology.addresses.rack_count();
+  const bool has_all_racks = std::cmp_equal(
+      std::ranges::count_if(evidence.fabric.switches, [&](SwitchId id) { return id < rack_count; }),
+      rack_count);
+  if (has_all_racks) {
+    CheckReceived(evidence, verdict.violations);
+  } else {
+    CheckSurvivors(evidence, outages, verdict.violations);
+  }
+  verdict.Decide(packets.sent > 0 && (has_all_racks || !evidence.hosts.data_packets_to.empty()));
   verdict.detail = fmt::format(
       "{} sent, {} received, {} dropped, {} unconfirmed, {} unread on failed ports; {} loops in {} "
       "sampled headers",
       packets.sent, packets.received, totals.dropped.GetTotal(), totals.unconfirmed.GetTotal(),
       packets.sent - std::min(packets.sent, totals.accepted), evidence.fabric.loops.count,
       evidence.fabric.sample_count);
+  if (!has_all_racks) verdict.detail += "; judged between the surviving racks";
   return verdict;
 }
 

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "lab/check/load_steps.h"
+#include "lab/check/machine_faults.h"
 #include "lab/check/usable_paths.h"
 #include "lab/check/verdicts.h"
 
@@ -139,7 +140,9 @@ class WindowJudge {
     std::vector<uint8_t>& distances = cold_distances_[{traffic.source, avoids_steps}];
     if (distances.empty()) {
       distances = paths_.ComputeDistances(traffic.source, [&](WireIndex wire) {
-        return GetUtilization(wire) < kColdUtilization && !(avoids_steps && HasStep(wire));
+        // The load of a destroyed machine's wires is unknown.
+        return !context_.evidence.fabric.link_load.bytes[wire].empty() &&
+               GetUtilization(wire) < kColdUtilization && !(avoids_steps && HasStep(wire));
       });
     }
     const uint8_t distance = distances[traffic.destination];
@@ -293,7 +296,7 @@ void JudgeWindows(const Evidence& evidence, Verdict& verdict, BalanceFigures& fi
 
 Verdict JudgeBalance(const Evidence& evidence, BalanceFigures& figures) {
   Verdict verdict;
-  if (!evidence.is_complete()) {
+  if (!HasAllSurvivors(evidence)) {
     verdict.detail = "paths need every machine's result; merge them with suvi report";
     return verdict;
   }

@@ -54,6 +54,7 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
   const Duration threshold = GetLatenessThreshold(fabric_.topology.settings);
   const Duration duration = std::max(evidence.duration, period);
 
+  evidence.accepted_packets.resize(fabric_.topology.addresses.rack_count());
   std::vector<Duration> stall_times(fabric_.states.size());
   for (const UnplannedPause& reported : stalls_) {
     const UnplannedPause stall = RemovePlannedPauses(reported, evidence.faults);
@@ -79,6 +80,7 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
     totals.max_late_share =
         ToSeconds(late_time) / ToSeconds(std::max(evidence.active_duration, period));
     evidence.totals.Merge(totals);
+    if (id < evidence.accepted_packets.size()) evidence.accepted_packets[id] = totals.accepted;
 
     for (size_t number = 0; number < kEnumNames<LossReason>.size(); ++number) {
       const auto reason = static_cast<LossReason>(number);

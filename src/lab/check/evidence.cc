@@ -65,7 +65,8 @@ void AddSeries(std::vector<uint64_t>& series, const std::vector<uint64_t>& other
 void MergeFaults(std::vector<FaultRecord>& records, const std::vector<FaultRecord>& others) {
   const auto get_key = [](const FaultRecord& record) {
     const Fault& fault = record.fault;
-    return std::tie(fault.time, fault.action, fault.target, fault.peer, fault.value);
+    return std::tie(fault.time, fault.action, fault.target, fault.peer, fault.value,
+                    record.is_inferred);
   };
   const auto own_count = static_cast<ptrdiff_t>(records.size());
   for (const FaultRecord& other : others) {
@@ -118,6 +119,8 @@ void MergeFabric(FabricEvidence& fabric, FabricEvidence other) {
   std::ranges::move(other.hot_windows, std::back_inserter(fabric.hot_windows));
   fabric.totals.Merge(other.totals);
   Append(fabric.losses, other.losses);
+  Append(fabric.remote_silences, other.remote_silences);
+  AddSeries(fabric.accepted_packets, other.accepted_packets);
 }
 
 void MergeHosts(HostEvidence& hosts, const HostEvidence& other) {
@@ -128,6 +131,10 @@ void MergeHosts(HostEvidence& hosts, const HostEvidence& other) {
   }
   Append(hosts.port_failures, other.port_failures);
   hosts.order_violations.Merge(other.order_violations);
+  Append(hosts.flow_losses, other.flow_losses);
+  AddSeries(hosts.sent_packets, other.sent_packets);
+  AddSeries(hosts.data_packets_to, other.data_packets_to);
+  AddSeries(hosts.data_packets_from, other.data_packets_from);
   hosts.flow_count += other.flow_count;
   hosts.offer_end = std::max(hosts.offer_end, other.offer_end);
   Append(hosts.host_loads, other.host_loads);

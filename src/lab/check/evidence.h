@@ -26,6 +26,9 @@ inline constexpr int kWindowBinCount = kWindowPeriods / kBinPeriods;
 inline constexpr double kHotUtilization = 0.9;
 inline constexpr double kColdUtilization = 0.5;
 
+// The clocks of two machines may differ by this much.
+inline constexpr Duration kClockSkewBound = std::chrono::milliseconds(250);
+
 struct Interval {
   Duration begin{};
   Duration end{};
@@ -53,6 +56,8 @@ struct FaultRecord {
   Duration begin{};
   Duration end{};
   bool preceded_run = false;
+  // See InferMachineFaults.
+  bool is_inferred = false;
 };
 
 // A switch did not serve its wires for over kLatePeriods, and the fault log does not say why.
@@ -69,6 +74,14 @@ struct LinkDelay {
   Duration end{};
   // The longest.
   Duration round_trip{};
+};
+
+// Nothing came back on `wire`, from a switch on another machine, for long enough to restart it.
+struct RemoteSilence {
+  WireIndex wire = 0;
+  Duration begin{};
+  // kNoTime if it outlasted the run.
+  Duration end{};
 };
 
 struct DrainChange {
@@ -186,6 +199,7 @@ struct FabricEvidence {
   Duration longest_silence{};
   // All round trips of kLatePeriods or more, and those of over one period after a logged fault.
   std::vector<LinkDelay> link_delays;
+  std::vector<RemoteSilence> remote_silences;
 
   uint64_t sample_count = 0;
   // Overwritten before the collector read them.
@@ -207,13 +221,39 @@ struct FabricEvidence {
 
   SwitchTotals totals;
   std::vector<LossRecord> losses;
+  // SwitchTotals::accepted by RackId.
+  std::vector<uint64_t> accepted_packets;
+};
+
+// Consecutive packets of one flow that never arrived, or a flow that did not complete.
+struct FlowLoss {
+  // Names the flow and its hosts.
+  std::string flow;
+  RackId source = 0;
+  RackId destination = 0;
+  // Zero if it is unknown, or if only a notice was lost.
+  uint32_t packet_count = 0;
+  // The first and the last of them were sent no earlier than this.
+  Duration first_send{};
+  Duration last_send{};
+  // When the packet after them arrived; otherwise `has_resumed` is false, and this is the flow's
+  // last send.
+  Duration end{};
+  bool has_resumed = false;
 };
 
 // From the hosts' records.
 struct HostEvidence {
   PacketTotals packets;
   std::vector<PortFailure> port_failures;
+  // Packets that were reordered, duplicated or corrupted.
   Violations order_violations;
+  std::vector<FlowLoss> flow_losses;
+  // Indexed by RackId: all packets that its hosts sent, and the data packets that covered hosts
+  // sent to it and received from it.
+  std::vector<uint64_t> sent_packets;
+  std::vector<uint64_t> data_packets_to;
+  std::vector<uint64_t> data_packets_from;
   // Flows whose source is covered: the rows of flows.csv. It is 0 in a file that lacks the field.
   uint64_t flow_count = 0;
   // ComputeFlowResultDigest of those rows, and ComputeOfferEnd; 0 in a file that lacks the field.
@@ -221,7 +261,7 @@ struct HostEvidence {
   Duration offer_end{};
   // One entry for each host that carried data.
   std::vector<HostLoad> host_loads;
-  // Flows that lost packets under a stated exception.
+  // Flows that lost packets under a stated exception, and have no entry in `flow_losses`.
   uint64_t excused_flow_count = 0;
   Duration longest_delivery_gap{};
   DurationHistogram lateness;

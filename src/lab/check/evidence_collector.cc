@@ -17,9 +17,6 @@
 namespace suvi {
 namespace {
 
-// Machines apply a fault by their own clocks, which may differ by this much.
-constexpr Duration kClockSkewBound = std::chrono::milliseconds(250);
-
 WatchedFabric MakeWatchedFabric(const Topology& topology,
                                 std::vector<std::optional<SharedState>> states, TimePoint start) {
   WatchedFabric fabric{topology, std::move(states), start};

@@ -23,8 +23,9 @@ using Json = nlohmann::json;
 
 SUVI_FIELDS(Violations, count, examples)
 SUVI_FIELDS(Fault, time, action, target, peer, value)
-SUVI_FIELDS(FaultRecord, fault, begin, end, preceded_run)
+SUVI_FIELDS(FaultRecord, fault, begin, end, preceded_run, is_inferred)
 SUVI_FIELDS(UnplannedPause, switch_id, begin, end)
+SUVI_FIELDS(RemoteSilence, wire, begin, end)
 SUVI_FIELDS(DrainChange, time, wire, is_drained)
 SUVI_FIELDS(FailoverRecord, wire, rack, is_hop_dead, since, until, last_send, is_unplanned)
 SUVI_FIELDS(LinkDelay, wire, begin, end, round_trip)
@@ -42,15 +43,18 @@ SUVI_FIELDS(LossRecord, rack, reason, packet_count)
 SUVI_FIELDS(FabricEvidence, duration, active_duration, switches, faults, unplanned_pauses, drains,
             longest_silence, sample_count, missed_sample_count, max_hop_count, loops, failovers,
             fallback_comparison_count, longest_restart_fallback, fallback_violations, link_load,
-            hot_windows, totals, link_delays, losses)
+            hot_windows, totals, link_delays, remote_silences, accepted_packets, losses)
 SUVI_FIELDS(PacketTotals, sent, received, reordered, duplicated, corrupted, foreign)
 SUVI_FIELDS(PairLoad, source, destination, first_bin, offered_bytes)
+SUVI_FIELDS(FlowLoss, flow, source, destination, packet_count, first_send, last_send, end,
+            has_resumed)
 SUVI_FIELDS(PortFailure, time, host)
 SUVI_FIELDS(ByteSeries, bin_width, bytes)
 SUVI_FIELDS(HostLoad, host, sent, received)
 SUVI_FIELDS(HostEvidence, flow_digest, offer_end, host_loads, packets, port_failures,
-            order_violations, flow_count, excused_flow_count, longest_delivery_gap, lateness,
-            offered_bytes, received_bytes, pair_loads)
+            order_violations, flow_losses, sent_packets, data_packets_to, data_packets_from,
+            flow_count, excused_flow_count, longest_delivery_gap, lateness, offered_bytes,
+            received_bytes, pair_loads)
 SUVI_FIELDS(RunInfo, is_simulated, run_id, workload_digest)
 SUVI_FIELDS(Evidence, info, fabric, hosts)
 SUVI_FIELDS(JobResult, name, flow_count, completed_count, start, finish, lower_bound)
@@ -157,6 +161,11 @@ bool IsConsistent(const Evidence& evidence) {
          are_below(fabric.switches, std::identity(), switch_count) &&
          are_below(fabric.unplanned_pauses, &UnplannedPause::switch_id, switch_count) &&
          are_below(fabric.link_delays, &LinkDelay::wire, wire_count) &&
+         are_below(fabric.remote_silences, &RemoteSilence::wire, wire_count) &&
+         are_below(evidence.hosts.flow_losses, &FlowLoss::source, rack_count) &&
+         are_below(evidence.hosts.flow_losses, &FlowLoss::destination, rack_count) &&
+         are_below(evidence.hosts.port_failures, &PortFailure::host,
+                   topology.addresses.host_count()) &&
          are_below(fabric.drains, &DrainChange::wire, wire_count) &&
          are_below(fabric.failovers, &FailoverRecord::wire, wire_count) &&
          are_below(fabric.failovers, &FailoverRecord::rack, rack_count) &&

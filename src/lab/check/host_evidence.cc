@@ -3,61 +3,80 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "core/config/values.h"
-#include "lab/check/outage_log.h"
 
 namespace suvi {
 namespace {
 
-// Returns what is missing of a flow whose source is local; empty if nothing is.
-std::string DescribeLoss(const SenderRecord& sender, const ReceiverRecord& receiver,
-                         bool is_destination_local) {
-  if (is_destination_local && receiver.received_packets < sender.sent_packets) {
-    return fmt::format("lost {} of {} packets", sender.sent_packets - receiver.received_packets,
-                       sender.sent_packets);
+// Stored evidence may lack a series.
+int64_t GetEntry(std::span<const uint64_t> series, size_t index) {
+  return index < series.size() ? static_cast<int64_t>(series[index]) : 0;
+}
+
+std::string FormatFlow(const FlowTable& flows, FlowIndex index) {
+  return fmt::format("flow {} from host {} to host {}", Quote(flows.GetId(index)),
+                     flows[index].source, flows[index].destination);
+}
+
+// Returns the packets in the gaps of each flow that has any.
+std::map<FlowIndex, uint32_t> AddGaps(std::span<const RackId> racks, const FlowTable& flows,
+                                      const HostRecords& records, HostEvidence& evidence) {
+  std::map<FlowIndex, uint32_t> packet_counts;
+  for (const SequenceGap& gap : records.gaps) {
+    // Such a flow is a violation already, and its gaps may have been filled.
+    if (records.receivers[gap.flow].reordered_packets != 0) continue;
+    const Flow& flow = flows[gap.flow];
+    const Duration start = std::max(flow.start, records.senders[gap.flow].scheduled_start);
+    const auto get_earliest_send = [&](uint32_t sequence) {
+      return std::max(gap.previous_send, start + flow.GetSendOffset(sequence));
+    };
+    packet_counts[gap.flow] += gap.packet_count;
+    evidence.flow_losses.push_back(
+        {FormatFlow(flows, gap.flow), racks[flow.source], racks[flow.destination], gap.packet_count,
+         get_earliest_send(gap.first_sequence),
+         get_earliest_send(gap.first_sequence + gap.packet_count - 1), gap.resume_time, true});
   }
-  return sender.state == FlowState::kIncomplete ? "did not complete" : "";
+  return packet_counts;
 }
 
 void CheckFlows(const Topology& topology, const FlowTable& flows, const HostRecords& records,
                 const FabricEvidence& fabric, HostEvidence& evidence) {
   const std::vector<RackId> racks = ListHostRacks(topology);
   const std::vector<bool> is_local = ListCoveredSwitches(topology, fabric);
-  OutageLog outages(topology, fabric);
+  const std::map<FlowIndex, uint32_t> gap_counts = AddGaps(racks, flows, records, evidence);
+  evidence.data_packets_to.resize(topology.addresses.rack_count());
+  evidence.data_packets_from.resize(topology.addresses.rack_count());
   for (FlowIndex index = 0; index < flows.size(); ++index) {
-    const Flow& flow = flows[index];
     const SenderRecord& sender = records.senders[index];
     const ReceiverRecord& receiver = records.receivers[index];
-    const auto format_flow = [&] {
-      return fmt::format("flow {} from host {} to host {}", Quote(flows.GetId(index)), flow.source,
-                         flow.destination);
-    };
+    const RackId source = racks[flows[index].source];
+    const RackId destination = racks[flows[index].destination];
+    evidence.data_packets_to[destination] += sender.sent_packets;
+    evidence.data_packets_from[source] += receiver.received_packets;
     if (receiver.reordered_packets != 0 || receiver.duplicated_packets != 0 ||
         receiver.corrupted_packets != 0) {
       evidence.order_violations.Add([&] {
         return fmt::format("{} had {} reordered, {} duplicated and {} corrupted packets",
-                           format_flow(), receiver.reordered_packets, receiver.duplicated_packets,
-                           receiver.corrupted_packets);
+                           FormatFlow(flows, index), receiver.reordered_packets,
+                           receiver.duplicated_packets, receiver.corrupted_packets);
       });
     }
 
-    const RackId destination = racks[flow.destination];
-    const std::string loss = DescribeLoss(sender, receiver, is_local[destination]);
-    if (loss.empty()) continue;
-    const Interval sends = sender.sent_packets == 0
-                               ? Interval{sender.scheduled_start, sender.scheduled_start}
-                               : Interval{sender.first_send, sender.last_send};
-    if (outages.IsLossAllowed(racks[flow.source], destination, sends)) {
-      ++evidence.excused_flow_count;
+    // What is missing after the last packet that arrived.
+    const auto gap = gap_counts.find(index);
+    const uint32_t known_count =
+        receiver.received_packets + (gap == gap_counts.end() ? 0 : gap->second);
+    const bool has_lost_last = is_local[destination] && known_count < sender.sent_packets;
+    if (!has_lost_last && (sender.state != FlowState::kIncomplete || gap != gap_counts.end())) {
       continue;
     }
-    evidence.order_violations.Add([&] {
-      return fmt::format(
-          "{}, sent from {:.6f} s to {:.6f} s, {}, without a crash of its ToRs or an outage of "
-          "hold_timeout",
-          format_flow(), ToSeconds(sends.begin), ToSeconds(sends.end), loss);
-    });
+    const Duration first_send = std::max(sender.scheduled_start, sender.first_send);
+    const Duration last_send = std::max(sender.scheduled_start, sender.last_send);
+    evidence.flow_losses.push_back({FormatFlow(flows, index), source, destination,
+                                    has_lost_last ? sender.sent_packets - known_count : 0,
+                                    first_send, has_lost_last ? last_send : first_send, last_send});
   }
 }
 
@@ -86,6 +105,20 @@ std::vector<bool> ListCoveredSwitches(const Topology& topology, const FabricEvid
   return is_covered;
 }
 
+int64_t CountUnreadPackets(const Evidence& evidence, RackId rack) {
+  return GetEntry(evidence.hosts.sent_packets, rack) -
+         GetEntry(evidence.fabric.accepted_packets, rack);
+}
+
+int64_t CountMissingDataPackets(const Evidence& evidence) {
+  int64_t count = 0;
+  for (const SwitchId id : evidence.fabric.switches) {
+    count += GetEntry(evidence.hosts.data_packets_to, id) -
+             GetEntry(evidence.hosts.data_packets_from, id);
+  }
+  return count;
+}
+
 HostEvidence CollectHostEvidence(const Topology& topology, const FlowTable& flows,
                                  const HostRecords& records, const FabricEvidence& fabric) {
   HostEvidence evidence{.packets = records.GetPacketTotals(),
@@ -93,7 +126,9 @@ HostEvidence CollectHostEvidence(const Topology& topology, const FlowTable& flow
                         .longest_delivery_gap = records.GetLongestDeliveryGap(),
                         .lateness = records.lateness};
   CheckFlows(topology, flows, records, fabric, evidence);
+  evidence.sent_packets.resize(topology.addresses.rack_count());
   for (size_t host = 0; host < records.hosts.size(); ++host) {
+    evidence.sent_packets[GetHostLocation(topology, host).rack] += records.hosts[host].sent_packets;
     const uint64_t count = records.hosts[host].corrupted_packets;
     if (count == 0) continue;
     evidence.order_violations.Add([&] {

@@ -9,8 +9,6 @@ namespace {
 
 // The end of an interval that outlasts the run; far enough from the maximum to add to.
 constexpr Duration kOpenEnd = Duration::max() / 2;
-// A host reconnects, and a channel that timed out is probed again, within this time.
-constexpr Duration kReconnectTime = std::chrono::seconds(1);
 // A packet waits in its host's socket and its ToR's queue for at most this long without an outage.
 constexpr Duration kMaxQueueTime = std::chrono::seconds(5);
 
@@ -24,27 +22,23 @@ void OpenInterval(std::vector<Interval>& intervals, Duration time) {
   intervals.back().end = kOpenEnd;
 }
 
-bool IsAnyNonempty(const std::vector<std::vector<Interval>>& lists) {
-  return std::ranges::any_of(lists, [](const auto& list) { return !list.empty(); });
-}
-
 }  // namespace
 
-OutageLog::OutageLog(const Topology& topology, const FabricEvidence& evidence)
-    : topology_(topology),
-      evidence_(evidence),
-      crashes_(topology.addresses.rack_count()),
-      has_timeout_loss_(crashes_.size()),
-      has_crash_loss_(crashes_.size()) {
-  for (const LossRecord& loss : evidence.losses) {
+OutageLog::OutageLog(const Evidence& evidence)
+    : evidence_(evidence),
+      crashes_(evidence.topology.addresses.rack_count()),
+      has_timeout_loss_(crashes_.size()) {
+  const std::vector<TopologySwitch>& switches = evidence.topology.switches;
+  const bool spans_machines = std::ranges::any_of(switches, [&](const TopologySwitch& other) {
+    return other.endpoint.address != switches[0].endpoint.address;
+  });
+  if (spans_machines && !evidence.info.is_simulated) clock_error_ = kClockSkewBound;
+  for (const LossRecord& loss : evidence.fabric.losses) {
     if (loss.reason == LossReason::kHoldTimeout || loss.reason == LossReason::kHostDisconnected) {
       has_timeout_loss_[loss.rack] = true;
     }
-    if (loss.reason == LossReason::kIngressCrash || loss.reason == LossReason::kEgressRestart) {
-      has_crash_loss_[loss.rack] = true;
-    }
   }
-  for (const FaultRecord& record : evidence.faults) {
+  for (const FaultRecord& record : evidence.fabric.faults) {
     const Fault& fault = record.fault;
     if (fault.target >= crashes_.size()) continue;
     std::vector<Interval>& crashes = crashes_[fault.target];
@@ -55,27 +49,27 @@ OutageLog::OutageLog(const Topology& topology, const FabricEvidence& evidence)
   }
 }
 
-bool OutageLog::HasAnyTorCrashed() const { return IsAnyNonempty(crashes_); }
-
-bool OutageLog::HasLongOutage(RackId source) { return IsAnyNonempty(GetLongOutages(source)); }
-
-bool OutageLog::IsLossAllowed(RackId source, RackId destination, Interval sends) {
-  const Settings& settings = topology_.settings;
-  const Duration recovery_time = kSettlingPeriods * settings.probe_period.value() + kReconnectTime;
-  const auto overlaps = [&](const Interval& interval) {
-    return interval.begin <= sends.end + settings.hold_timeout + kMaxQueueTime &&
-           sends.begin <= interval.end + recovery_time;
+LossCauses OutageLog::FindCauses(const FlowLoss& loss) {
+  // A ToR is back once the other racks know of it, for which its fallback gives it this long.
+  const Duration recovery_time = kSettlingPeriods * evidence_.probe_period() + clock_error_;
+  // A ToR holds a packet for longer only on a starved machine, and then gives up none.
+  const Duration hold_time = has_timeout_loss_[loss.source]
+                                 ? evidence_.topology.settings.hold_timeout + kMaxQueueTime
+                                 : kOpenEnd;
+  const Duration held_until = loss.end + clock_error_ + (loss.has_resumed ? Duration() : hold_time);
+  bool is_last_covered = false;
+  const auto has_cause = [&](const std::vector<Interval>& events) {
+    bool is_found = false;
+    for (const Interval& event : events) {
+      if (event.begin > held_until || loss.first_send > event.end + recovery_time) continue;
+      is_found = true;
+      is_last_covered |= loss.last_send <= event.end + recovery_time;
+    }
+    return is_found;
   };
-  // A packet can have been held until a much later crash only if that crash is the counted reason.
-  // The destination's ToR holds the flow's completion notice.
-  const bool may_have_been_held =
-      !has_timeout_loss_[source] && (has_crash_loss_[source] || has_crash_loss_[destination]);
-  const auto is_exposed = [&](const Interval& crash) {
-    return may_have_been_held ? sends.begin <= crash.end + recovery_time : overlaps(crash);
-  };
-  return std::ranges::any_of(crashes_[source], is_exposed) ||
-         std::ranges::any_of(crashes_[destination], is_exposed) ||
-         std::ranges::any_of(GetLongOutages(source)[destination], overlaps);
+  const LossCauses causes{has_cause(crashes_[loss.source]), has_cause(crashes_[loss.destination]),
+                          has_cause(GetLongOutages(loss.source)[loss.destination])};
+  return is_last_covered ? causes : LossCauses();
 }
 
 const OutageLog::Outages& OutageLog::GetLongOutages(RackId source) {
@@ -84,9 +78,9 @@ const OutageLog::Outages& OutageLog::GetLongOutages(RackId source) {
   if (!is_new) return outages;
 
   // An outage lasts until the routes are back, which takes no longer than a failover.
-  const Duration convergence_time = kFailoverPeriods * topology_.settings.probe_period.value();
-  FabricState state(topology_);
-  for (const FaultRecord& record : evidence_.faults) {
+  const Duration convergence_time = kFailoverPeriods * evidence_.probe_period();
+  FabricState state(evidence_.topology);
+  for (const FaultRecord& record : evidence_.fabric.faults) {
     state.Apply(record.fault);
     const std::vector<uint8_t> distances = state.ComputeDistances(source);
     for (size_t rack = 0; rack < outages.size(); ++rack) {
@@ -99,7 +93,7 @@ const OutageLog::Outages& OutageLog::GetLongOutages(RackId source) {
   }
   for (std::vector<Interval>& intervals : outages) {
     std::erase_if(intervals, [&](const Interval& interval) {
-      return interval.end - interval.begin < topology_.settings.hold_timeout;
+      return interval.end - interval.begin < evidence_.topology.settings.hold_timeout;
     });
   }
   return outages;

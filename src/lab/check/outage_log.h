@@ -8,32 +8,44 @@
 
 namespace suvi {
 
+// The events that can have caused a loss.
+struct LossCauses {
+  [[nodiscard]] bool empty() const { return !ingress_crash && !egress_crash && !long_outage; }
+
+  bool ingress_crash = false;
+  bool egress_crash = false;
+  // The racks had no path, or a ToR did not run, for hold_timeout.
+  bool long_outage = false;
+};
+
 class OutageLog {
  public:
-  // Both arguments must outlive the log.
-  OutageLog(const Topology& topology, const FabricEvidence& evidence);
+  // `evidence` must outlive the log.
+  explicit OutageLog(const Evidence& evidence);
 
   [[nodiscard]] bool HasCrashed(RackId rack) const { return !crashes_[rack].empty(); }
-  [[nodiscard]] bool HasAnyTorCrashed() const;
-  // Whether `source` had no path to some rack, itself included, for hold_timeout.
-  bool HasLongOutage(RackId source);
-  // Whether packets sent during `sends` may be lost: one of their ToRs crashed, or they had no path
-  // for hold_timeout.
-  bool IsLossAllowed(RackId source, RackId destination, Interval sends);
+  // Whether `source` had no path to `destination`, which may be itself, for hold_timeout.
+  bool HasLongOutage(RackId source, RackId destination) {
+    return !GetLongOutages(source)[destination].empty();
+  }
+  // An event is a cause if the packets were sent before its end, and could still be held at its
+  // start. There is none unless one covers the last packet.
+  LossCauses FindCauses(const FlowLoss& loss);
 
  private:
-  // Indexed by the destination.
+  // Indexed by RackId.
   using Outages = std::vector<std::vector<Interval>>;
 
   const Outages& GetLongOutages(RackId source);
 
-  const Topology& topology_;
-  const FabricEvidence& evidence_;
-  // Indexed by RackId: from each crash of its ToR to the next start.
+  const Evidence& evidence_;
+  // How far the times of different machines can disagree.
+  Duration clock_error_{};
+  // From each crash of a ToR to its next start.
   Outages crashes_;
-  // Indexed by RackId: whether its ToR counted losses after hold_timeout, and losses to a crash.
+  // Indexed by RackId: whether its ToR gave up packets after hold_timeout.
   std::vector<bool> has_timeout_loss_;
-  std::vector<bool> has_crash_loss_;
+  // Keyed by the source.
   std::map<RackId, Outages> long_outages_;
 };
 

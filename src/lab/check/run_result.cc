@@ -8,6 +8,7 @@
 #include "lab/check/ideal_time.h"
 #include "lab/check/job_bounds.h"
 #include "lab/check/load_figures.h"
+#include "lab/check/machine_faults.h"
 
 namespace suvi {
 
@@ -38,6 +39,7 @@ void RunResult::Merge(RunResult other) {
 }
 
 void RunResult::Evaluate() {
+  InferMachineFaults(evidence);
   verdicts = JudgePromises(evidence);
   flow_figures = ComputeFlowFigures(flows);
 }

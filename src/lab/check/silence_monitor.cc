@@ -4,6 +4,12 @@
 #include <utility>
 
 namespace suvi {
+namespace {
+
+// No machine restarts faster.
+constexpr Duration kMinRestartTime = std::chrono::seconds(1);
+
+}  // namespace
 
 SilenceMonitor::SilenceMonitor(const WatchedFabric& fabric)
     : fabric_(fabric), faulty_times_(2 * fabric.topology.links.size()) {}
@@ -17,7 +23,7 @@ void SilenceMonitor::Poll(const FabricState& state, Duration now) {
     const Duration begin = GetSilenceBegin(wire);
     if (const auto entry = silences_.find(wire);
         entry != silences_.end() && entry->second.interval.begin != begin) {
-      EndSilence(wire);
+      EndSilence(wire, /*outlasts_run=*/false);
     }
     if (end - begin <= kLatePeriods * fabric_.probe_period()) continue;
     Silence& silence = silences_[wire];
@@ -27,7 +33,8 @@ void SilenceMonitor::Poll(const FabricState& state, Duration now) {
 }
 
 void SilenceMonitor::Finish(FabricEvidence& evidence) {
-  while (!silences_.empty()) EndSilence(silences_.begin()->first);
+  while (!silences_.empty()) EndSilence(silences_.begin()->first, /*outlasts_run=*/true);
+  evidence.remote_silences = std::move(remote_silences_);
   const Duration period = fabric_.probe_period();
   const std::vector<UnplannedPause>& pauses = evidence.unplanned_pauses;
   for (FailoverRecord& record : records_) {
@@ -71,8 +78,13 @@ void SilenceMonitor::ReadSends(WireIndex wire, Silence& silence) {
   }
 }
 
-void SilenceMonitor::EndSilence(WireIndex wire) {
+void SilenceMonitor::EndSilence(WireIndex wire, bool outlasts_run) {
   const Silence silence = std::move(silences_.extract(wire).mapped());
+  const auto [begin, end] = silence.interval;
+  if (!fabric_.states[GetReceiver(fabric_.topology, wire)] &&
+      end - begin > (outlasts_run ? kFailoverPeriods * fabric_.probe_period() : kMinRestartTime)) {
+    remote_silences_.push_back({wire, begin, outlasts_run ? kNoTime : end});
+  }
   const auto add_record = [&](RackId rack, Duration last_send) {
     records_.push_back({.wire = wire,
                         .rack = rack,

@@ -14,7 +14,7 @@ class SilenceMonitor {
   explicit SilenceMonitor(const WatchedFabric& fabric);
 
   void Poll(const FabricState& state, Duration now);
-  // Needs the unplanned pauses of `evidence`, and adds to its `failovers`.
+  // Needs the unplanned pauses of `evidence`, and adds to its `failovers` and `remote_silences`.
   void Finish(FabricEvidence& evidence);
 
  private:
@@ -31,13 +31,14 @@ class SilenceMonitor {
 
   [[nodiscard]] Duration GetSilenceBegin(WireIndex wire) const;
   void ReadSends(WireIndex wire, Silence& silence);
-  void EndSilence(WireIndex wire);
+  void EndSilence(WireIndex wire, bool outlasts_run);
 
   const WatchedFabric& fabric_;
   // Indexed by WireIndex: the last poll at which a logged fault could explain a silence.
   std::vector<Duration> faulty_times_;
   std::map<WireIndex, Silence> silences_;
   std::vector<FailoverRecord> records_;
+  std::vector<RemoteSilence> remote_silences_;
 };
 
 }  // namespace suvi

@@ -231,7 +231,8 @@ Json BuildSummary(const RunResult& result) {
                                  {"action", GetName(record.fault.action)},
                                  {"target", FormatFaultTarget(record.fault, evidence.topology)},
                                  {"value", FormatFaultValue(record.fault)},
-                                 {"preceded_run", record.preceded_run}});
+                                 {"preceded_run", record.preceded_run},
+                                 {"inferred", record.is_inferred}});
   }
   for (const auto& [key, value] : FormatSettings(evidence.topology.settings)) {
     summary["settings"][key] = value;

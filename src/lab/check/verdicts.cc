@@ -9,20 +9,6 @@
 namespace suvi {
 namespace {
 
-Verdict JudgeOrder(const Evidence& evidence) {
-  const HostEvidence& hosts = evidence.hosts;
-  Verdict verdict{.violations = hosts.order_violations};
-  verdict.Decide(hosts.packets.received > 0);
-  verdict.detail = fmt::format("{} packets received: {} reordered, {} duplicated, {} corrupted",
-                               hosts.packets.received, hosts.packets.reordered,
-                               hosts.packets.duplicated, hosts.packets.corrupted);
-  if (hosts.excused_flow_count > 0) {
-    verdict.detail += fmt::format("; {} flows lost packets to a ToR crash or to hold_timeout",
-                                  hosts.excused_flow_count);
-  }
-  return verdict;
-}
-
 Verdict JudgeFallback(const Evidence& evidence) {
   const FabricEvidence& fabric = evidence.fabric;
   const uint64_t table_full_count = fabric.totals.hashed_packets[FallbackReason::kTableFull].Get();

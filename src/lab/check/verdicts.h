@@ -76,7 +76,8 @@ struct Verdicts {
 // that rests on such a check is kNotExercised unless another check fails.
 Verdicts JudgePromises(const Evidence& evidence);
 
-// Three parts of JudgePromises.
+// Parts of JudgePromises.
+Verdict JudgeOrder(const Evidence& evidence);
 Verdict JudgeAccounting(const Evidence& evidence);
 Verdict JudgeFailover(const Evidence& evidence, FailoverFigures& figures);
 Verdict JudgeBalance(const Evidence& evidence, BalanceFigures& figures);

@@ -11,6 +11,7 @@ void FlowReceiver::HandleData(const DataPacket& packet, Duration now) {
   if (packet.sequence >= state.next_sequence) {
     if (packet.sequence > state.next_sequence) {
       gaps_.emplace(SequenceKey(packet.flow, packet.sequence - 1), state.next_sequence);
+      if (state.record.reordered_packets == 0) RecordGap(packet, now);
     }
     state.next_sequence = packet.sequence + 1;
   } else if (FillGap(packet.flow, packet.sequence)) {
@@ -32,6 +33,7 @@ void FlowReceiver::HandleData(const DataPacket& packet, Duration now) {
       bin.longest_delivery_gap = gap;
     }
     state.last_delay_us = delay_us;
+    state.last_send_us = *packet.send_time_us;
   }
   context_.shared_states[host_].last_delivery_time.Set(now);
   // Rarely written, so that the threads keep its cache line shared.
@@ -47,6 +49,20 @@ void FlowReceiver::HandleData(const DataPacket& packet, Duration now) {
 void FlowReceiver::AnswerQuery(FlowIndex flow) {
   notices_.push_back({IsComplete(flow) ? NoticeKind::kCompleted : NoticeKind::kIncomplete,
                       context_.flows[flow].source, flow});
+}
+
+void FlowReceiver::RecordGap(const DataPacket& packet, Duration now) {
+  const ReceiveState& state = context_.receive_states[packet.flow];
+  SequenceGap gap{.flow = packet.flow,
+                  .first_sequence = state.next_sequence,
+                  .packet_count = packet.sequence - state.next_sequence,
+                  .resume_time = now};
+  if (state.last_send_us != 0) {
+    const uint32_t age_us = now / std::chrono::microseconds(1) - state.last_send_us;
+    gap.previous_send = now - std::chrono::microseconds(static_cast<int32_t>(age_us));
+  }
+  const std::scoped_lock lock(context_.gap_mutex);
+  context_.records.gaps.push_back(gap);
 }
 
 bool FlowReceiver::FillGap(FlowIndex flow, uint32_t sequence) {

@@ -19,6 +19,8 @@ class FlowReceiver {
  private:
   using SequenceKey = std::pair<FlowIndex, uint32_t>;
 
+  // Records the packets that `packet` skips.
+  void RecordGap(const DataPacket& packet, Duration now);
   // Removes `sequence` from the flow's gaps, and returns false if it was in none.
   bool FillGap(FlowIndex flow, uint32_t sequence);
   [[nodiscard]] bool IsComplete(FlowIndex flow) const;

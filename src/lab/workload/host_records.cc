@@ -52,6 +52,7 @@ void HostRecords::Merge(const HostRecords& other) {
   for (size_t rack = 0; rack < rack_load.size(); ++rack) {
     AddRecords(other.rack_load[rack], rack_load[rack]);
   }
+  gaps.insert(gaps.end(), other.gaps.begin(), other.gaps.end());
   pair_loads.insert(pair_loads.end(), other.pair_loads.begin(), other.pair_loads.end());
   port_failures.insert(port_failures.end(), other.port_failures.begin(), other.port_failures.end());
   std::ranges::stable_sort(port_failures, {}, &PortFailure::time);

@@ -70,6 +70,17 @@ struct PortFailure {
   HostIndex host = 0;
 };
 
+// Consecutive packets of a flow that had not arrived when a later one did.
+struct SequenceGap {
+  FlowIndex flow = 0;
+  uint32_t first_sequence = 0;
+  uint32_t packet_count = 0;
+  // When the packet before them was sent, by the source's clock; zero if that is unknown.
+  Duration previous_send{};
+  // When the packet after them arrived.
+  Duration resume_time{};
+};
+
 // One rack in one interval. Bytes are those of data packets' Ethernet frames. Trivially copyable.
 struct LoadBin {
   // What the rack's hosts would have sent, from the scheduled starts, with no backpressure.
@@ -118,6 +129,8 @@ struct HostRecords {
   std::vector<HostLoad> host_loads;
   // In order of time.
   std::vector<PortFailure> port_failures;
+  // Of flows without a reordered packet so far.
+  std::vector<SequenceGap> gaps;
 
   Duration bin_width{};
   // Indexed by RackId, then by time / bin_width. All racks have the same number of bins.

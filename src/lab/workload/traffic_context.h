@@ -13,6 +13,8 @@ struct ReceiveState {
   uint32_t next_sequence = 0;
   // Arrival time minus send time of that packet. It includes the offset between the two clocks.
   uint32_t last_delay_us = 0;
+  // Its send time, modulo 2^32; zero if packets are too small to carry one.
+  uint32_t last_send_us = 0;
 };
 
 // The part of one host's state that other threads access.
@@ -58,6 +60,7 @@ struct TrafficContext {
   // When any local host last received data, to within query_interval.
   SharedValue<Duration> last_delivery_time;
   std::mutex port_failure_mutex;
+  std::mutex gap_mutex;
 };
 
 }  // namespace suvi

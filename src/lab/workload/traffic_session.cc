@@ -129,6 +129,8 @@ HostRecords TrafficSession::TakeRecords(TimePoint now) {
   std::ranges::sort(records.port_failures, {}, [](const PortFailure& failure) {
     return std::pair(failure.time, failure.host);
   });
+  std::ranges::sort(records.gaps, {},
+                    [](const SequenceGap& gap) { return std::pair(gap.flow, gap.first_sequence); });
   for (std::vector<LoadBin>& bins : records.rack_load) {
     bins.resize(records.duration / records.bin_width + 1);
   }

@@ -44,10 +44,11 @@ Verdict JudgeAccountingWithoutMachine(std::string_view missing_switch, std::stri
   return run.Finish().verdicts[Promise::kAccounting];
 }
 
-TEST(VerdictsTest, AccountingNeedsEveryMachineExceptKilledTransitSwitches) {
+TEST(VerdictsTest, AccountingNeedsEveryMachineExceptKilledOnes) {
   EXPECT_THAT(JudgeAccountingWithoutMachine("spine-0-0", "kill"), Passes());
   EXPECT_THAT(JudgeAccountingWithoutMachine("spine-0-0", "pause"), IsNotExercised());
-  EXPECT_THAT(JudgeAccountingWithoutMachine("tor-1-1", "kill"), IsNotExercised());
+  EXPECT_THAT(JudgeAccountingWithoutMachine("tor-1-1", "kill"), Passes());
+  EXPECT_THAT(JudgeAccountingWithoutMachine("tor-1-1", "pause"), IsNotExercised());
 }
 
 TEST_F(DeliveryTest, OrderFailsOnReorderedPacket) {
@@ -70,7 +71,7 @@ TEST_F(DeliveryTest, SpineCrashExcusesNoLoss) {
   run.Advance(600);
   run.LosePacket(0, LossReason::kHoldTimeout);
   const Verdicts verdicts = run.Finish().verdicts;
-  EXPECT_THAT(verdicts[Promise::kOrder], FailsWith("lost 1 of 10 packets"));
+  EXPECT_THAT(verdicts[Promise::kOrder], FailsWith("lost 1 packets"));
   EXPECT_THAT(verdicts[Promise::kAccounting], FailsWith("hold_timeout"));
 }
 
@@ -109,6 +110,90 @@ TEST(VerdictsTest, MuchLaterCrashExcusesOnlyPacketsThatWereStillHeld) {
     run.Inject("restart", "tor-0-0");
     EXPECT_EQ(run.Finish().verdicts[Promise::kOrder].outcome, expected);
   }
+}
+
+TEST_F(DeliveryTest, CrashOfARackWithoutTrafficExplainsNoReason) {
+  run.Inject("restart", "tor-1-1");
+  run.LosePacket(0, LossReason::kEgressRestart);
+  EXPECT_THAT(Judge(Promise::kAccounting), FailsWith("egress_restart"));
+}
+
+TEST_F(DeliveryTest, CrashOfAnotherTorExplainsNoUnreadFrame) {
+  run.Inject("restart", "tor-1-1");
+  ++run.records.hosts[0].sent_packets;
+  EXPECT_THAT(Judge(Promise::kAccounting), FailsWith("tor-0-0 never accepted 1 packets"));
+}
+
+TEST_F(DeliveryTest, RestartExplainsNoHoldTimeout) {
+  run.Inject("restart", "tor-1-0");
+  run.LosePacket(0, LossReason::kHoldTimeout);
+  const Verdicts verdicts = run.Finish().verdicts;
+  EXPECT_THAT(verdicts[Promise::kOrder], FailsWith("only 0 are counted"));
+  EXPECT_THAT(verdicts[Promise::kAccounting], FailsWith("hold_timeout"));
+}
+
+TEST_F(DeliveryTest, CrashExcusesNoMorePacketsThanItsReasonCounts) {
+  run.Inject("restart", "tor-1-0");
+  run.LosePacket(0, LossReason::kEgressRestart);
+  --run.records.receivers[0].received_packets;
+  EXPECT_THAT(Judge(Promise::kOrder), FailsWith("lost 2 packets around ToR crashes, but only 1"));
+}
+
+TEST(VerdictsTest, CrashExcusesOnlyTheGapsOfALongFlowThatItOverlaps) {
+  // The ToR restarts at 100 periods, and is back 50 later.
+  for (const auto& [previous_send, resume_time, expected] :
+       {std::tuple(90, 99, Outcome::kFail), std::tuple(90, 101, Outcome::kPass),
+        std::tuple(150, 160, Outcome::kPass), std::tuple(151, 160, Outcome::kFail)}) {
+    ScriptedRun run;
+    run.Start();
+    run.LosePacket(run.AddCompletedFlow(kInterPodFlow), LossReason::kEgressRestart);
+    run.records.senders[0].last_send = 300 * kPeriod;
+    run.records.gaps.push_back({0, 5, 1, previous_send * kPeriod, resume_time * kPeriod});
+    run.Advance(100);
+    run.Inject("restart", "tor-1-0");
+    run.Advance(200);
+    EXPECT_EQ(run.Finish().verdicts[Promise::kOrder].outcome, expected) << previous_send;
+  }
+}
+
+// The machine of tor-1-1 stops at 50 periods, with no entry in the fault file, and leaves no
+// result.
+class DestroyedMachineTest : public testing::Test {
+ protected:
+  DestroyedMachineTest() {
+    run.Start({}, [&](SwitchId id) { return id != run.GetId("tor-1-1"); });
+    run.AddCompletedFlow(kInterPodFlow);
+    run.Advance(50);
+    run.LosePacket(run.AddCompletedFlow({.size_bytes = 1, .source = 0, .destination = 6}),
+                   LossReason::kHoldTimeout);
+  }
+
+  RunResult Finish(int silent_periods) {
+    run.Stall("tor-1-1", silent_periods);
+    run.Advance(600);
+    return run.Finish();
+  }
+
+  ScriptedRun run;
+};
+
+TEST_F(DestroyedMachineTest, ItsFaultComesFromTheNeighborsWires) {
+  const RunResult result = Finish(1000);
+  ASSERT_EQ(result.evidence.fabric.faults.size(), 1);
+  EXPECT_EQ(result.evidence.fabric.faults[0].end, 51 * kPeriod);
+  EXPECT_THAT(result.verdicts[Promise::kOrder], Passes());
+  EXPECT_THAT(result.verdicts[Promise::kAccounting], Passes());
+}
+
+TEST_F(DestroyedMachineTest, ShortSilenceIsNoCrash) {
+  EXPECT_THAT(Finish(50).verdicts[Promise::kOrder], FailsWith("did not complete"));
+}
+
+TEST_F(DestroyedMachineTest, ExcusesNoLossBetweenTheSurvivors) {
+  run.LosePacket(0, LossReason::kHoldTimeout);
+  const Verdicts verdicts = Finish(1000).verdicts;
+  EXPECT_THAT(verdicts[Promise::kOrder], FailsWith("from host 0 to host 4 lost 1"));
+  EXPECT_THAT(verdicts[Promise::kAccounting], FailsWith("1 data packets between the surviving"));
 }
 
 TEST_F(DeliveryTest, MuchLaterCrashExcusesNoUncountedLoss) {

@@ -151,6 +151,10 @@ class ScriptedRun {
   // Turns the last packet of a completed flow into one that its ToR gave up for `reason`.
   void LosePacket(FlowIndex index, LossReason reason) {
     const Flow& flow = flows[index];
+    const auto get_tor_name = [&](HostIndex host) {
+      return topology.switches[GetHostLocation(topology, host).rack].name;
+    };
+    Offer(get_tor_name(flow.source), get_tor_name(flow.destination), 1);
     records.senders[index].state = FlowState::kIncomplete;
     records.senders[index].finish = kNoTime;
     --records.receivers[index].received_packets;

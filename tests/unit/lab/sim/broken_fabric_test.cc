@@ -73,6 +73,17 @@ TEST_F(BrokenFabricTest, AccountingFailsOnSwitchesThatGiveUpEarly) {
   EXPECT_THAT(Run(faults).verdicts[Promise::kAccounting], FailsWith("hold_timeout"));
 }
 
+TEST_F(BrokenFabricTest, EarlyRestartExcusesNoLaterLossOfALongFlow) {
+  flows = {};
+  flows.AddFlow({.size_bytes = 500'000, .rate_bps = 1e6, .source = 0, .destination = 4});
+  const std::string faults = "0.3,restart,tor-1-0\n1.5,pause,tor-1-0\n3,resume,tor-1-0\n";
+  EXPECT_FALSE(Run(faults).HasBrokenPromise());
+  actual.settings.hold_timeout /= 10;
+  const Verdicts verdicts = Run(faults).verdicts;
+  EXPECT_THAT(verdicts[Promise::kOrder], FailsWith("without a crash of its ToRs"));
+  EXPECT_THAT(verdicts[Promise::kAccounting], FailsWith("hold_timeout"));
+}
+
 TEST_F(BrokenFabricTest, FailoverFailsOnSwitchesThatDetectSlowly) {
   const std::string faults = "0.5,kill,spine-0-0\n";
   // The first flow's window fills with lost packets, and its retries take a hop by chance. These

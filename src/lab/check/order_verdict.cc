@@ -1,0 +1,122 @@
+// Adds to the hosts' own findings the losses that no exception covers.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "lab/check/host_evidence.h"
+#include "lab/check/outage_log.h"
+#include "lab/check/verdicts.h"
+
+namespace suvi {
+namespace {
+
+// Packets of one source rack, by the crash that can have lost them.
+struct CrashCounts {
+  uint64_t ingress = 0;
+  uint64_t egress = 0;
+  // Under either crash.
+  uint64_t total = 0;
+};
+
+// Returns, by RackId, what each ToR counted under the reasons of a crash. The frames that a crashed
+// ToR never read were on its failing links.
+std::vector<CrashCounts> ListCountedLosses(const Evidence& evidence, const OutageLog& outages) {
+  std::vector<CrashCounts> counts(evidence.topology.addresses.rack_count());
+  for (const LossRecord& loss : evidence.fabric.losses) {
+    if (loss.reason == LossReason::kIngressCrash) counts[loss.rack].ingress += loss.packet_count;
+    if (loss.reason == LossReason::kEgressRestart) counts[loss.rack].egress += loss.packet_count;
+  }
+  for (size_t rack = 0; rack < counts.size(); ++rack) {
+    if (outages.HasCrashed(rack)) {
+      counts[rack].ingress += std::max<int64_t>(CountUnreadPackets(evidence, rack), 0);
+    }
+    counts[rack].total = counts[rack].ingress + counts[rack].egress;
+  }
+  return counts;
+}
+
+void CheckCrashCounts(const Evidence& evidence, const OutageLog& outages,
+                      std::span<const CrashCounts> lost, bool has_long_outage,
+                      Violations& violations) {
+  const std::vector<bool> is_covered = ListCoveredSwitches(evidence.topology, evidence.fabric);
+  const std::vector<CrashCounts> counted = ListCountedLosses(evidence, outages);
+  uint64_t counted_total = 0;
+  for (size_t rack = 0; rack < counted.size(); ++rack) {
+    counted_total += counted[rack].total;
+    for (const auto field : {&CrashCounts::ingress, &CrashCounts::egress, &CrashCounts::total}) {
+      if (!is_covered[rack] || lost[rack].*field <= counted[rack].*field) continue;
+      violations.Add([&] {
+        return fmt::format(
+            "flows from {} lost {} packets around ToR crashes, but only {} are counted under those "
+            "crashes' reasons",
+            evidence.topology.switches[rack].name, lost[rack].*field, counted[rack].*field);
+      });
+      break;
+    }
+  }
+  // No single machine knows how many packets are missing at the end of a flow between two.
+  const int64_t missing = CountMissingDataPackets(evidence);
+  if (violations.count > 0 || has_long_outage || std::cmp_less_equal(missing, counted_total))
+    return;
+  violations.Add([&] {
+    return fmt::format(
+        "{} data packets are missing, but only {} are counted as lost to a ToR crash", missing,
+        counted_total);
+  });
+}
+
+// Returns the number of flows whose losses have a cause.
+size_t CheckLosses(const Evidence& evidence, Violations& violations) {
+  const std::vector<bool> is_covered = ListCoveredSwitches(evidence.topology, evidence.fabric);
+  OutageLog outages(evidence);
+  std::vector<CrashCounts> lost(evidence.topology.addresses.rack_count());
+  std::set<std::string_view> excused_flows;
+  bool has_long_outage = false;
+  for (const FlowLoss& loss : evidence.hosts.flow_losses) {
+    const LossCauses causes = outages.FindCauses(loss);
+    if (causes.empty()) {
+      violations.Add([&] {
+        return fmt::format(
+            "{} {} at {:.6f} s or later, without a crash of its ToRs or an outage of hold_timeout",
+            loss.flow,
+            loss.packet_count == 0
+                ? "did not complete, and sent"
+                : fmt::format("lost {} packets, the last sent", loss.packet_count),
+            ToSeconds(loss.last_send));
+      });
+      continue;
+    }
+    excused_flows.insert(loss.flow);
+    if (causes.long_outage) {
+      has_long_outage |= is_covered[loss.source] && is_covered[loss.destination];
+      continue;
+    }
+    CrashCounts& counts = lost[loss.source];
+    counts.total += loss.packet_count;
+    if (!causes.egress_crash) counts.ingress += loss.packet_count;
+    if (!causes.ingress_crash) counts.egress += loss.packet_count;
+  }
+  CheckCrashCounts(evidence, outages, lost, has_long_outage, violations);
+  return excused_flows.size();
+}
+
+}  // namespace
+
+Verdict JudgeOrder(const Evidence& evidence) {
+  const HostEvidence& hosts = evidence.hosts;
+  Verdict verdict{.violations = hosts.order_violations};
+  const size_t excused_count = hosts.excused_flow_count + CheckLosses(evidence, verdict.violations);
+  verdict.Decide(hosts.packets.received > 0);
+  verdict.detail = fmt::format("{} packets received: {} reordered, {} duplicated, {} corrupted",
+                               hosts.packets.received, hosts.packets.reordered,
+                               hosts.packets.duplicated, hosts.packets.corrupted);
+  if (excused_count > 0) {
+    verdict.detail +=
+        fmt::format("; {} flows lost packets to a ToR crash or to hold_timeout", excused_count);
+  }
+  return verdict;
+}
+
+}  // namespace suvi
