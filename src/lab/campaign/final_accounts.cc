@@ -1,13 +1,18 @@
 #include "lab/campaign/final_accounts.h"
 
 #include <algorithm>
+#include <map>
 
 #include "lab/campaign/violation.h"
 
 namespace suvi {
 namespace {
 
-constexpr Duration kLongAgo = -std::chrono::hours(1);
+// The reasons for which a valid packet may be lost.
+constexpr std::array kExceptions = {LossReason::kIngressCrash, LossReason::kEgressRestart,
+                                    LossReason::kHostDisconnected, LossReason::kHoldTimeout};
+// For each of kExceptions, the last send time that it excuses.
+using ExcusedTimes = std::array<Duration, kExceptions.size()>;
 
 // What the ledger says about one ToR.
 struct RackAccount {
@@ -22,23 +27,6 @@ struct RackAccount {
 
 RackId GetRack(const Scenario& scenario, HostIndex host) {
   return GetHostLocation(scenario.topology, host).rack;
-}
-
-// Returns when `rack` last started after a crash; kLongAgo if it never crashed.
-Duration GetLastRestartTime(const Scenario& scenario, RackId rack) {
-  Duration time = kLongAgo;
-  for (const Fault& fault : scenario.faults) {
-    if (fault.action <= FaultAction::kWipe && fault.target == rack) time = fault.time;
-  }
-  return time;
-}
-
-Duration GetLastReconnectTime(const Scenario& scenario, HostIndex host) {
-  Duration time = GetLastRestartTime(scenario, GetRack(scenario, host));
-  for (const HostOutage& outage : scenario.outages) {
-    if (outage.host == host && outage.is_disconnected) time = std::max(time, outage.end);
-  }
-  return time;
 }
 
 uint64_t GetLossCount(const SwitchCounters& counters, LossReason reason) {
@@ -86,43 +74,66 @@ void CheckRackCounters(const SimulatedSwitch& process, const RackAccount& accoun
           confirmed, unconfirmed, account.arrived_count);
 }
 
-void CheckLossReasons(const SimulatedSwitch& process, const Scenario& scenario) {
-  bool has_any_restart = false;
-  bool has_any_reconnect = false;
-  for (HostIndex host = 0; host < scenario.topology.addresses.host_count(); ++host) {
-    has_any_restart |= GetLastRestartTime(scenario, GetRack(scenario, host)) != kLongAgo;
-    has_any_reconnect |= GetLastReconnectTime(scenario, host) != kLongAgo;
-  }
-  const auto require_cause = [&](LossReason reason, bool has_cause) {
-    const uint64_t count = GetLossCount(process.shared_state().counters(), reason);
-    Require(count == 0 || has_cause, "{} lost {} packets to {}, which did not occur",
-            process.config().name, count, GetName(reason));
+// Every subset of the reasons must count at least the packets that only those reasons excuse.
+void CheckRackLosses(const SimulatedSwitch& process, const Scenario& scenario,
+                     const OutageHistory& history, const PacketLedger& ledger) {
+  const RackId rack = process.config().id;
+  const SwitchCounters& counters = process.shared_state().counters();
+  std::map<HostIndex, ExcusedTimes> excused_times;
+  const auto get_excuses = [&](const LedgerEntry& entry) {
+    const HostIndex host = ledger.flows()[entry.flow].destination;
+    const auto [times, is_new] = excused_times.try_emplace(host);
+    if (is_new) {
+      times->second = {
+          history.GetLastCrashTime(rack), history.GetLastEgressRestartTime(GetRack(scenario, host)),
+          history.GetLastDisconnectionTime(host), history.GetLastTimeoutTime(rack, host)};
+    }
+    unsigned excuses = 0;
+    for (size_t index = 0; index < kExceptions.size(); ++index) {
+      if (entry.send_time - history.time_zero() <= times->second[index]) excuses |= 1U << index;
+    }
+    return excuses;
   };
-  require_cause(LossReason::kIngressCrash,
-                GetLastRestartTime(scenario, process.config().id) != kLongAgo);
-  require_cause(LossReason::kEgressRestart, has_any_restart);
-  require_cause(LossReason::kHostDisconnected, has_any_reconnect);
-  require_cause(LossReason::kHoldTimeout,
-                scenario.topology.settings.hold_timeout < std::chrono::seconds(1));
+
+  std::array<int64_t, 1U << kExceptions.size()> spare_counts{};
+  for (unsigned subset = 0; subset < spare_counts.size(); ++subset) {
+    for (size_t index = 0; index < kExceptions.size(); ++index) {
+      if ((subset >> index & 1U) != 0)
+        spare_counts[subset] += GetLossCount(counters, kExceptions[index]);
+    }
+  }
+  const bool has_losses = spare_counts.back() > 0;
+  unsigned possible_excuses = 0;
+  for (const LedgerEntry& entry : ledger.entries()) {
+    if (entry.packet.defect != FrameDefect::kNone ||
+        GetRack(scenario, ledger.flows()[entry.flow].source) != rack ||
+        (!has_losses && entry.state != PacketState::kWritten)) {
+      continue;
+    }
+    const unsigned excuses = get_excuses(entry);
+    possible_excuses |= excuses;
+    if (entry.state != PacketState::kWritten) continue;
+    for (unsigned subset = 0; subset < spare_counts.size(); ++subset) {
+      if ((excuses & ~subset) != 0 || --spare_counts[subset] >= 0) continue;
+      throw Violation(fmt::format("lost without an exception: {}, sent at {:.6f} s",
+                                  ledger.DescribePacket(entry.packet.id),
+                                  ToSeconds(entry.send_time - history.time_zero())));
+    }
+  }
+  for (size_t index = 0; index < kExceptions.size(); ++index) {
+    const uint64_t count = GetLossCount(counters, kExceptions[index]);
+    Require(count == 0 || (possible_excuses >> index & 1U) != 0,
+            "{} lost {} packets to {}, which did not occur", process.config().name, count,
+            GetName(kExceptions[index]));
+  }
 }
 
 }  // namespace
 
-void CheckLosses(const SimulatedFabric& fabric, const Scenario& scenario, TimePoint start_time,
-                 const PacketLedger& ledger) {
-  // The ingress ToR learns of a reconnection only through the fabric, which may be broken until the
-  // scenario ends, so a packet sent later can still be lost. CheckDelivery bounds that.
-  std::vector<uint64_t> unexcused_counts(scenario.topology.addresses.rack_count());
-  for (const LedgerEntry& entry : ledger.entries()) {
-    if (entry.state != PacketState::kWritten || entry.packet.defect != FrameDefect::kNone) continue;
-    const TestFlow& flow = ledger.flows()[entry.flow];
-    const RackId rack = GetRack(scenario, flow.source);
-    if (GetLastRestartTime(scenario, rack) >= entry.send_time - start_time) continue;
-    if (GetLastReconnectTime(scenario, flow.destination) != kLongAgo) continue;
-    const SwitchCounters& counters = fabric.switches()[rack].shared_state().counters();
-    if (++unexcused_counts[rack] > GetLossCount(counters, LossReason::kHoldTimeout)) {
-      throw Violation("lost without an exception: " + ledger.DescribePacket(entry.packet.id));
-    }
+void CheckLosses(const SimulatedFabric& fabric, const Scenario& scenario,
+                 const OutageHistory& history, const PacketLedger& ledger) {
+  for (size_t rack = 0; rack < scenario.topology.addresses.rack_count(); ++rack) {
+    CheckRackLosses(fabric.switches()[rack], scenario, history, ledger);
   }
 }
 
@@ -131,7 +142,6 @@ void CheckCounters(const SimulatedFabric& fabric, const Scenario& scenario,
   const std::vector<RackAccount> accounts = SumLedger(scenario, ledger);
   for (size_t rack = 0; rack < accounts.size(); ++rack) {
     CheckRackCounters(fabric.switches()[rack], accounts[rack]);
-    CheckLossReasons(fabric.switches()[rack], scenario);
   }
 }
 

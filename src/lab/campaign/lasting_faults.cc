@@ -29,7 +29,8 @@ LastingFaults::LastingFaults(SimulatedFabric& fabric, Choices& choices) : fabric
         {.action = is_pause ? FaultAction::kResume : FaultAction::kRestart, .target = id});
   }
   for (size_t rack = 0; rack < topology.addresses.rack_count(); ++rack) {
-    distances_.push_back(ComputeDistances(rack));
+    distances_.push_back(ComputeDistances(
+        topology, rack, [this](SwitchId id, PortIndex port) { return IsUsable(id, port); }));
   }
 }
 
@@ -37,23 +38,6 @@ bool LastingFaults::IsUsable(SwitchId id, PortIndex port) const {
   const Topology& topology = fabric_.topology();
   return !is_link_cut_[topology.switches[id].links[port]] &&
          fabric_.switches()[GetNeighbor(topology, id, port)].state() == ProcessState::kRunning;
-}
-
-LastingFaults::Distances LastingFaults::ComputeDistances(RackId rack) const {
-  const Topology& topology = fabric_.topology();
-  Distances distances(topology.switches.size());
-  distances[rack] = 0;
-  std::vector<SwitchId> reached = {rack};
-  for (size_t index = 0; index < reached.size(); ++index) {
-    const SwitchId id = reached[index];
-    for (size_t port = 0; port < topology.switches[id].links.size(); ++port) {
-      const SwitchId neighbor = GetNeighbor(topology, id, port);
-      if (distances[neighbor] || !IsUsable(id, port) || distances[id] == kMaxHopCount) continue;
-      distances[neighbor] = *distances[id] + 1;
-      reached.push_back(neighbor);
-    }
-  }
-  return distances;
 }
 
 Duration LastingFaults::GetConvergenceBound() const {

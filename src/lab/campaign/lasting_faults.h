@@ -1,6 +1,7 @@
 #pragma once
 
 #include "lab/campaign/choices.h"
+#include "lab/campaign/distances.h"
 #include "lab/sim/simulated_fabric.h"
 
 namespace suvi {
@@ -23,11 +24,7 @@ class LastingFaults {
   void Heal();
 
  private:
-  // Indexed by SwitchId.
-  using Distances = std::vector<std::optional<int>>;
-
   [[nodiscard]] bool IsUsable(SwitchId id, PortIndex port) const;
-  [[nodiscard]] Distances ComputeDistances(RackId rack) const;
 
   SimulatedFabric& fabric_;
   std::vector<bool> is_link_cut_;

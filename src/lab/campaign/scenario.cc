@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "core/config/values.h"
-#include "lab/campaign/choices.h"
 #include "management/topology/clos.h"
 #include "management/topology/fault_file.h"
 #include "management/topology/topology_file.h"
@@ -196,9 +195,105 @@ std::vector<HostOutage> GenerateOutages(Choices& choices, size_t host_count, Dur
   return outages;
 }
 
+void AddMachines(Choices& choices, Scenario& scenario) {
+  constexpr Ipv4Address kFirstAddress = 0xc0000201;  // 192.0.2.1, reserved by RFC 5737.
+  const uint32_t machine_count = choices.Pick({2, 3, 20});
+  for (TopologySwitch& entry : scenario.topology.switches) {
+    entry.endpoint.address = kFirstAddress + choices.DrawBelow(machine_count);
+  }
+  if (choices.DrawChance(0.4)) {
+    // Measured between 96 virtual machines, in units of their probe period.
+    scenario.model.underlay_delay = {.median_machine = {300us, 3ms, 11ms},
+                                     .worst_machine = {2400us, 23ms, 52ms}};
+  }
+  DatagramImpairments& impairments = scenario.impairments;
+  if (choices.DrawChance(0.4)) impairments.damage_probability = choices.DrawLogUniform(0.003, 0.3);
+  if (choices.DrawChance(0.4)) impairments.replay_probability = choices.DrawLogUniform(0.01, 1);
+  if (choices.DrawChance(0.3)) {
+    impairments.max_datagram_size = choices.Pick({548, 1252, 1372, 1471, 4000});
+    impairments.has_size_limit_from_start = choices.DrawChance(0.5);
+  }
+}
+
+// Returns a time at which a counter of nanoseconds, microseconds or probe periods wraps or changes
+// its sign.
+Duration DrawWrapTime(Choices& choices) {
+  const int64_t count = int64_t{1} << choices.Pick({31, 32});
+  return choices.Pick<Duration>(
+      {Duration(count), count * 1us, count * 1us, (count >> 16) * kPeriod});
+}
+
+void AddWraps(Choices& choices, Scenario& scenario) {
+  if (choices.DrawChance(0.5)) {
+    scenario.uptime_wrap = DrawWrapTime(choices);
+  } else {
+    scenario.long_pause = DrawWrapTime(choices) - 3 * kPeriod + choices.DrawUniform(6 * kPeriod);
+  }
+  // Sessions and packets must outlive the pause.
+  scenario.topology.settings.hold_timeout = std::chrono::hours(24);
+}
+
+std::string FormatImpairments(const Scenario& scenario) {
+  const DatagramImpairments& impairments = scenario.impairments;
+  return fmt::format(
+      "between machines: delay profile {}, damage {:.3f}, replay {:.3f}, size limit {} from {}\n"
+      "reports: loss {:.3f} of class {}; uptime wrap at {}, long pause {}\nslow: {}\n",
+      scenario.model.underlay_delay.has_value(), impairments.damage_probability,
+      impairments.replay_probability, static_cast<int>(impairments.max_datagram_size),
+      impairments.has_size_limit_from_start ? "the start" : "time zero",
+      impairments.report_loss_probability, GetName(impairments.lost_report_class),
+      FormatDuration(scenario.uptime_wrap), FormatDuration(scenario.long_pause),
+      FormatDutyCycles(scenario.topology, scenario.model.duty_cycles));
+}
+
 }  // namespace
 
+std::string FormatDutyCycles(const Topology& topology, std::span<const DutyCycle> cycles) {
+  std::vector<std::string> entries;
+  for (size_t id = 0; id < cycles.size(); ++id) {
+    if (cycles[id].period == Duration::zero()) continue;
+    entries.push_back(fmt::format("{}={}/{}", topology.switches[id].name,
+                                  FormatDuration(cycles[id].run_time),
+                                  FormatDuration(cycles[id].period)));
+  }
+  return fmt::format("[{}]", fmt::join(entries, " "));
+}
+
+std::vector<DutyCycle> GenerateDutyCycles(Choices& choices, size_t switch_count) {
+  const double slow_fraction = choices.Pick({0.2, 0.5, 1.0});
+  const double group_fraction = choices.Pick({0.0, 0.5, 1.0});
+  const auto draw_duty_cycle = [&] {
+    DutyCycle cycle{.period = kPeriod * choices.Pick({3, 6, 6, 6, 6, 12, 12, 12, 30, 100})};
+    cycle.run_time = cycle.period * choices.Pick({0, 0, 1, 10}) / 20;
+    cycle.phase = choices.DrawUniform(cycle.period);
+    return cycle;
+  };
+  const DutyCycle group_cycle = draw_duty_cycle();
+  std::vector<DutyCycle> cycles(switch_count);
+  for (DutyCycle& cycle : cycles) {
+    if (!choices.DrawChance(slow_fraction)) continue;
+    cycle = choices.DrawChance(group_fraction) ? group_cycle : draw_duty_cycle();
+  }
+  return cycles;
+}
+
 Scenario GenerateScenario(uint64_t seed) {
+  Scenario scenario = GenerateBaseScenario(seed);
+  Choices choices(MixBits(~seed));
+  if (choices.DrawChance(0.25)) {
+    scenario.model.duty_cycles = GenerateDutyCycles(choices, scenario.topology.switches.size());
+  }
+  if (choices.DrawChance(0.35)) AddMachines(choices, scenario);
+  if (choices.DrawChance(0.25)) {
+    scenario.impairments.report_loss_probability = choices.Pick({0.1, 0.5, 0.9, 1.0});
+    scenario.impairments.lost_report_class =
+        static_cast<ReportClass>(choices.DrawBelow(kEnumNames<ReportClass>.size()));
+  }
+  if (choices.DrawChance(0.1)) AddWraps(choices, scenario);
+  return scenario;
+}
+
+Scenario GenerateBaseScenario(uint64_t seed) {
   Choices choices(seed);
   Scenario scenario;
   scenario.seed = seed;
@@ -232,6 +327,7 @@ std::string FormatScenario(const Scenario& scenario) {
       traffic.flows_per_host, traffic.incast_fraction, traffic.fragment_fraction,
       traffic.odd_frame_fraction, traffic.read_limit,
       scenario.warm_up ? FormatDuration(*scenario.warm_up) : "until convergence");
+  text += FormatImpairments(scenario);
   for (const HostOutage& outage : scenario.outages) {
     text += fmt::format("host {} {} from {} to {}\n", outage.host,
                         outage.is_disconnected ? "is disconnected" : "does not read",

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "emulation/fault.h"
+#include "lab/campaign/choices.h"
 #include "lab/sim/machine_model.h"
 #include "management/topology/topology.h"
 
@@ -34,11 +35,43 @@ struct TrafficMix {
   uint32_t read_limit = 0;
 };
 
+enum class ReportClass : uint8_t {
+  kAny,
+  kRequest,
+  kRefusal,
+  kHostBlocked,
+  kHostDisconnected,
+  kWithGaps,
+  kWithoutArrivals,
+};
+template <>
+inline constexpr auto kEnumNames<ReportClass> =
+    std::to_array<std::string_view>({"any", "request", "refusal", "host_blocked",
+                                     "host_disconnected", "with_gaps", "without_arrivals"});
+
+struct DatagramImpairments {
+  // Probabilities for each datagram between two addresses. A damaged one has changed bits, or is
+  // truncated or extended. A replay is any earlier datagram of the link, of any session.
+  double damage_probability = 0;
+  double replay_probability = 0;
+  // Larger datagrams between two addresses vanish. Unlike the rest, this is never healed.
+  size_t max_datagram_size = SIZE_MAX;
+  bool has_size_limit_from_start = false;
+  // For each report of this class that is not sealed.
+  double report_loss_probability = 0;
+  ReportClass lost_report_class = ReportClass::kAny;
+};
+
 struct Scenario {
   uint64_t seed = 0;
   Topology topology;
   MachineModel model;
+  DatagramImpairments impairments;
   TrafficMix traffic;
+  // If not zero, all switches pause first, so that their uptime reaches this during the faults.
+  Duration uptime_wrap{};
+  // If not zero, all switches pause for this long after healing, with packets in flight.
+  Duration long_pause{};
   // Time zero follows the start of the switches by this much, or is their convergence if empty.
   std::optional<Duration> warm_up;
   // Faults, outages and traffic lie between time zero and this. Everything is healed then.
@@ -47,8 +80,14 @@ struct Scenario {
   std::vector<HostOutage> outages;
 };
 
-// Each kind of trouble is switched on in only some scenarios, so that none masks the others.
+// Each kind of fault is switched on in only some scenarios, so that none masks the others.
 Scenario GenerateScenario(uint64_t seed);
+// The same on one machine, without duty cycles, DatagramImpairments or wraps.
+Scenario GenerateBaseScenario(uint64_t seed);
+
+// Returns duty cycles of 3 to 100 probe periods for some switches, by SwitchId.
+std::vector<DutyCycle> GenerateDutyCycles(Choices& choices, size_t switch_count);
+std::string FormatDutyCycles(const Topology& topology, std::span<const DutyCycle> cycles);
 
 // Returns the topology, settings, machine model, faults and outages as text.
 std::string FormatScenario(const Scenario& scenario);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "lab/campaign/datagram_impairer.h"
 #include "lab/campaign/final_accounts.h"
 #include "lab/campaign/invariant_monitor.h"
 #include "lab/campaign/lasting_faults.h"
@@ -16,6 +17,21 @@ namespace {
 // the backoff of a retransmission timer after the longest scenario.
 constexpr int kProgressTimeoutPeriods = 400;
 constexpr int kConvergenceTimeoutPeriods = 200;
+// Trips through the fabric until a packet whose first copy is discarded is confirmed: a timeout of
+// two round trips, a request and its report, and a second copy and its report.
+constexpr int kRetryTraversalCount = 8;
+
+using PathTest = std::function<bool(const TestFlow&)>;
+bool HasAnyPath(const TestFlow& /*flow*/) { return true; }
+
+// Returns a bound on one trip through an idle `fabric`. No copy visits a switch twice, and each
+// switch holds it for at most one gap of its duty cycle.
+Duration GetTraversalBound(const SimulatedFabric& fabric, std::span<const DutyCycle> duty_cycles) {
+  const Duration hop_time = GetLongestLinkDelay(fabric.topology()) + 2 * fabric.probe_period();
+  Duration bound = hop_time * fabric.switches().size();
+  for (const DutyCycle& cycle : duty_cycles) bound += cycle.period;
+  return bound;
+}
 
 class ScenarioRun {
  public:
@@ -23,6 +39,8 @@ class ScenarioRun {
       : scenario_(scenario),
         fabric_(scenario.topology, GetHealedModel(), scenario.seed),
         monitor_(fabric_),
+        history_(fabric_, scenario),
+        impairer_(fabric_, scenario),
         hosts_(fabric_, scenario, ledger_) {}
 
   void Run() {
@@ -31,14 +49,24 @@ class ScenarioRun {
     } else {
       WaitUntilConverged();
     }
+    if (scenario_.uptime_wrap > Duration::zero()) {
+      PauseFabric(launch_time_ + scenario_.uptime_wrap - fabric_.now() -
+                  choices_.DrawUniform(scenario_.duration));
+    }
     RunFaults();
     WaitUntilDrained("after healing");
     WaitUntilConverged();
     // Routes can be complete before the last restart has been advertised everywhere.
     fabric_.RunFor(10 * fabric_.probe_period());
-    CheckDelivery("on a healed fabric", [](const TestFlow&) { return true; });
-    CheckDetours();
-    CheckLosses(fabric_, scenario_, start_time_, ledger_);
+    CheckDelivery("on a healed fabric", HasAnyPath);
+    if (scenario_.long_pause > Duration::zero()) CheckLongPause();
+    if (choices_.DrawChance(0.4)) {
+      CheckDetours();
+    } else if (choices_.DrawChance(0.2)) {
+      CheckSlowMachines(HasAnyPath);
+    }
+    history_.CheckSessions();
+    CheckLosses(fabric_, scenario_, history_, ledger_);
     CheckCounters(fabric_, scenario_, ledger_);
   }
 
@@ -52,12 +80,16 @@ class ScenarioRun {
     model.loss_probability = model.duplication_probability = model.delay_probability = 0;
     model.stall_probability = 0;
     model.socket_buffer_bytes.reset();
+    model.duty_cycles.clear();
+    model.underlay_delay.reset();
     return model;
   }
 
   void RunFaults() {
     start_time_ = fabric_.now();
     fabric_.model() = scenario_.model;
+    history_.SetTimeZero(start_time_);
+    impairer_.Start();
     hosts_.StartTraffic();
     for (const Fault& fault : scenario_.faults) {
       fabric_.RunUntil(start_time_ + fault.time);
@@ -65,8 +97,21 @@ class ScenarioRun {
     }
     fabric_.RunUntil(start_time_ + scenario_.duration);
     fabric_.model() = GetHealedModel();
-    // A stall that began under the scenario's model may outlast it.
-    if (scenario_.model.stall_probability > 0) fabric_.RunFor(scenario_.model.max_stall);
+    impairer_.Heal();
+    fabric_.RunFor(GetLongestLateness(scenario_.model));
+  }
+
+  // Pauses all switches for about `duration`, each at a slightly different time.
+  void PauseFabric(Duration duration) {
+    const TimePoint end_time = fabric_.now() + duration;
+    const Duration spread = fabric_.probe_period() * choices_.Pick({1, 10}) / 10;
+    for (const FaultAction action : {FaultAction::kPause, FaultAction::kResume}) {
+      if (action == FaultAction::kResume) fabric_.RunUntil(end_time);
+      for (const SimulatedSwitch& process : fabric_.switches()) {
+        fabric_.ApplyFault({.action = action, .target = process.config().id});
+        fabric_.RunFor(choices_.DrawUniform(spread));
+      }
+    }
   }
 
   void WaitUntilConverged() {
@@ -94,22 +139,29 @@ class ScenarioRun {
 
   void WaitUntilDrained(std::string_view phase) {
     const auto is_drained = [this] { return hosts_.IsIdle() && fabric_.IsIdle(); };
-    for (uint64_t count = CountReleasedPackets();
-         !fabric_.WaitUntil(is_drained, kProgressTimeoutPeriods * fabric_.probe_period());) {
+    Duration timeout = kProgressTimeoutPeriods * fabric_.probe_period();
+    if (!fabric_.model().duty_cycles.empty()) {
+      timeout = std::max(
+          timeout, kRetryTraversalCount * GetTraversalBound(fabric_, fabric_.model().duty_cycles));
+    }
+    for (uint64_t count = CountReleasedPackets(); !fabric_.WaitUntil(is_drained, timeout);) {
       const uint64_t previous_count = std::exchange(count, CountReleasedPackets());
       Require(count != previous_count, "no progress in {} probe periods {}",
-              kProgressTimeoutPeriods, phase);
+              timeout / fabric_.probe_period(), phase);
     }
   }
 
   // Packets that are sent now must arrive if a path exists, even on a channel that has been idle
   // since its destination restarted, reconnected or timed out.
-  void CheckDelivery(std::string_view phase, const std::function<bool(const TestFlow&)>& has_path) {
+  void CheckDelivery(
+      std::string_view phase, const PathTest& has_path,
+      const std::function<void()>& disturb = [] {}) {
     const size_t first_id = ledger_.entries().size();
     for (size_t flow = 0; flow < ledger_.flows().size(); ++flow) {
       if (!has_path(ledger_.flows()[flow])) continue;
       hosts_.SendPackets(flow, scenario_.traffic.flows_per_host > 3 ? 1 : 3);
     }
+    disturb();
     WaitUntilDrained(phase);
 
     for (size_t id = first_id; id < ledger_.entries().size(); ++id) {
@@ -118,19 +170,56 @@ class ScenarioRun {
     }
   }
 
+  void CheckLongPause() {
+    CheckDelivery("across a long pause", HasAnyPath, [this] {
+      fabric_.RunFor(choices_.DrawUniform(3 * fabric_.probe_period()));
+      PauseFabric(scenario_.long_pause);
+    });
+    WaitUntilConverged();
+  }
+
+  // While a path exists whose switches all run now and then, nothing is lost, and a lone packet is
+  // late by no more than their gaps explain.
+  void CheckSlowMachines(const PathTest& has_path) {
+    std::vector<DutyCycle> cycles = GenerateDutyCycles(choices_, fabric_.switches().size());
+    for (DutyCycle& cycle : cycles) {
+      // A longer silence may end a session.
+      if (2 * cycle.period > fabric_.topology().settings.hold_timeout) cycle = {};
+    }
+    fabric_.model().duty_cycles = cycles;
+    const Duration bound = GetTraversalBound(fabric_, cycles);
+    for (int round = 0; round < 2; ++round) {
+      fabric_.RunFor(
+          choices_.DrawUniform(GetLongestLateness(fabric_.model()) + 10 * fabric_.probe_period()));
+      const uint32_t flow = choices_.DrawBelow(ledger_.flows().size());
+      if (!has_path(ledger_.flows()[flow])) continue;
+      const size_t id = ledger_.entries().size();
+      hosts_.SendPackets(flow, 1);
+      const auto is_received = [&] {
+        return id < ledger_.entries().size() &&
+               ledger_.entries()[id].state == PacketState::kReceived;
+      };
+      Require(fabric_.WaitUntil(is_received, bound),
+              "late: a lone packet of flow {} took over {} periods on slow machines {}", flow,
+              bound / fabric_.probe_period(), FormatDutyCycles(fabric_.topology(), cycles));
+      WaitUntilDrained("after a lone packet on slow machines");
+    }
+    if (choices_.DrawChance(0.5)) CheckDelivery("on slow machines", has_path);
+    fabric_.model().duty_cycles.clear();
+  }
+
   void CheckDetours() {
-    Choices choices(MixBits(scenario_.seed));
-    if (!choices.DrawChance(0.4)) return;
     // A datagram that the underlay still holds can extend a dead session, or restart a live one, so
     // the deadline counts from the last of them. In half the seeds the faults begin before it.
     const MachineModel& model = scenario_.model;
     const bool has_late_datagrams = model.delay_probability + model.duplication_probability > 0;
-    const TimePoint last_arrival_time = start_time_ + scenario_.duration + model.max_delay;
-    if (has_late_datagrams && choices.DrawChance(0.5)) {
+    const TimePoint last_arrival_time =
+        start_time_ + scenario_.duration + model.max_delay + GetLongestLateness(model);
+    if (has_late_datagrams && choices_.DrawChance(0.5)) {
       fabric_.RunUntil(last_arrival_time);
       WaitUntilConverged();
     }
-    LastingFaults faults(fabric_, choices);
+    LastingFaults faults(fabric_, choices_);
     if (has_late_datagrams) fabric_.RunUntil(last_arrival_time);
     fabric_.RunFor(faults.GetConvergenceBound());
     // A link that the earlier faults have left degraded may rightly be avoided by a longer path.
@@ -141,10 +230,12 @@ class ScenarioRun {
       fabric_.RunFor(faults.GetConvergenceBound());
     }
     faults.CheckRoutes();
-    CheckDelivery("with lasting faults", [&](const TestFlow& flow) {
+    const auto has_path = [&](const TestFlow& flow) {
       return faults.HasPath(GetHostLocation(scenario_.topology, flow.source).rack,
                             GetHostLocation(scenario_.topology, flow.destination).rack);
-    });
+    };
+    CheckDelivery("with lasting faults", has_path);
+    if (choices_.DrawChance(0.2)) CheckSlowMachines(has_path);
     faults.Heal();
     WaitUntilConverged();
   }
@@ -152,8 +243,12 @@ class ScenarioRun {
   const Scenario& scenario_;
   SimulatedFabric fabric_;
   InvariantMonitor monitor_;
+  OutageHistory history_;
+  DatagramImpairer impairer_;
   PacketLedger ledger_;
   TestHosts hosts_;
+  Choices choices_{MixBits(scenario_.seed)};
+  const TimePoint launch_time_ = fabric_.now();
   TimePoint start_time_ = fabric_.now();
 };
 

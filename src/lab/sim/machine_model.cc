@@ -14,6 +14,13 @@ TimePoint DutyCycle::GetNextRunTime(TimePoint time) const {
   return offset <= run_time ? time : time - offset + period;
 }
 
+Duration GetLongestLateness(const MachineModel& model) {
+  Duration gap{};
+  for (const DutyCycle& cycle : model.duty_cycles) gap = std::max(gap, cycle.period);
+  if (model.stall_probability > 0) gap += model.max_stall;
+  return gap + model.underlay_delay.value_or(DelayProfile{}).worst_machine.longest;
+}
+
 void SetDutyCycle(MachineModel& model, const Topology& topology, std::string_view name_pattern,
                   DutyCycle duty_cycle, SlicePhases phases) {
   if (duty_cycle.run_time >= duty_cycle.period) {

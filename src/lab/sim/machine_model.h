@@ -68,6 +68,9 @@ struct MachineModel {
   std::optional<DelayProfile> underlay_delay;
 };
 
+// Returns for how long a stall or a delay that began under `model` can last.
+Duration GetLongestLateness(const MachineModel& model);
+
 enum class SlicePhases : uint8_t { kUnrelated, kEqual };
 
 // Gives `duty_cycle` to each switch whose name matches the shell pattern `name_pattern`, such as

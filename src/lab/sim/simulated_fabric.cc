@@ -165,17 +165,21 @@ void SimulatedFabric::DeliverEffects(SimulatedSwitch& process) {
   for (DatagramTrain& train : effects.trains) {
     underlay_.Carry(process.config().id, std::move(train), arrivals_);
   }
-  for (DatagramTrain& train : arrivals_) {
-    const SwitchId destination = train.destination;
-    switches_[destination].Receive(std::move(train));
-    ScheduleSwitch(destination);
-  }
+  for (DatagramTrain& train : arrivals_) DeliverTrain(std::move(train));
   for (const HostIndex host : effects.woken_hosts) WakeHost(host);
   arrivals_.clear();
   effects.trains.clear();
   effects.woken_hosts.clear();
   ScheduleSwitch(process.config().id);
   if (batch_observer_) batch_observer_(process);
+}
+
+void SimulatedFabric::DeliverTrain(DatagramTrain train) {
+  const SwitchId destination = train.destination;
+  if (!switches_[destination].CanReceive(train.port)) return;
+  if (arrival_observer_) arrival_observer_(train);
+  switches_[destination].Receive(std::move(train));
+  ScheduleSwitch(destination);
 }
 
 void SimulatedFabric::RunHosts() {

@@ -54,19 +54,20 @@ void SimulatedSwitch::SetPaused(bool is_paused) {
   state_ = is_paused ? ProcessState::kPaused : ProcessState::kRunning;
 }
 
-void SimulatedSwitch::Receive(DatagramTrain train) {
-  const Rate rate = config_.ports[train.port].rate;
+bool SimulatedSwitch::CanReceive(PortIndex port) const {
+  const Rate rate = config_.ports[port].rate;
   double capacity = model_.socket_buffer_bytes.value_or(std::max<size_t>(
       kStockSocketBufferBytes, std::lround(rate.GetBytesIn(config_.probe_period()))));
   // The inbox also holds what the underlay still delays, which is not in the socket buffer.
   if (model_.underlay_delay) {
     capacity += rate.GetBytesIn(model_.underlay_delay->worst_machine.longest);
   }
-  size_t& unread_bytes = unread_bytes_[train.port];
   // Like Linux, admit whatever arrives while the buffer is not yet over its limit.
-  if (unread_bytes > capacity) return;
-  unread_bytes += train.bytes.size();
+  return unread_bytes_[port] <= capacity;
+}
 
+void SimulatedSwitch::Receive(DatagramTrain train) {
+  unread_bytes_[train.port] += train.bytes.size();
   auto position = inbox_.end();
   while (position != inbox_.begin() && std::prev(position)->arrival_time > train.arrival_time) {
     --position;

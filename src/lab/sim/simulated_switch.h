@@ -40,7 +40,8 @@ class SimulatedSwitch : private SwitchOutput {
   // Has no effect on a dead process.
   void SetPaused(bool is_paused);
 
-  // Queues the datagrams of `train` that fit the socket buffer.
+  // False if the socket buffer of `port` is full.
+  [[nodiscard]] bool CanReceive(PortIndex port) const;
   void Receive(DatagramTrain train);
   // Returns null if the process is dead.
   std::shared_ptr<SimulatedConnection> AcceptConnection(HostPortIndex port);

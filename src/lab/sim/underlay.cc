@@ -43,9 +43,11 @@ void Underlay::CarryDatagram(DatagramTrain datagram, std::vector<DatagramTrain>&
   if (datagram.bytes.empty() || random_.DrawFraction() < model_.loss_probability) return;
   if (random_.DrawFraction() < model_.duplication_probability) {
     arrivals.push_back(datagram);
+    arrivals.back().is_impaired = true;
     arrivals.back().arrival_time += DrawLogUniform(random_, model_.max_delay);
   }
   if (random_.DrawFraction() < model_.delay_probability) {
+    datagram.is_impaired = true;
     datagram.arrival_time += DrawLogUniform(random_, model_.max_delay);
   }
   arrivals.push_back(std::move(datagram));

@@ -23,6 +23,8 @@ struct DatagramTrain {
   PortIndex port = 0;
   size_t datagram_size = 0;
   std::vector<uint8_t> bytes;
+  // Damaged, repeated or overtaken on its way, so no sign that its sender is alive.
+  bool is_impaired = false;
 };
 
 // Gets a train of one datagram. It may change or delay the datagram, or clear the bytes to lose it.

@@ -27,7 +27,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, CampaignTest,
 // runs.
 TEST(ScenarioTest, RareScenariosHaveNoViolation) {
   for (const uint64_t seed : {9'077'018, 9'075'180, 9'043'392, 12'011'998}) {
-    EXPECT_EQ(RunScenario(GenerateScenario(seed)).violation, std::nullopt) << "seed " << seed;
+    EXPECT_EQ(RunScenario(GenerateBaseScenario(seed)).violation, std::nullopt) << "seed " << seed;
   }
 }
 
