@@ -131,14 +131,14 @@ void OutageHistory::CheckSessions() const {
       cause_count += fabric_.switches()[id].shared_state().counters().start_count.Get() - 1;
     }
     for (const SwitchId id : link.switches) {
-      const uint64_t session_count = fabric_.switches()[id]
-                                         .shared_state()
-                                         .counters()
-                                         .links[link.GetPort(id)]
-                                         .session_count.Get();
-      Require(session_count <= 1 + cause_count,
-              "session reset: {} had {} sessions on port {}, after {} restarts and silences",
-              topology_.switches[id].name, session_count, link.GetPort(id), cause_count);
+      const uint64_t reset_count = fabric_.switches()[id]
+                                       .shared_state()
+                                       .counters()
+                                       .links[link.GetPort(id)]
+                                       .session_reset_count.Get();
+      Require(reset_count <= cause_count,
+              "session reset: {} ended {} sessions on port {}, after {} restarts and silences",
+              topology_.switches[id].name, reset_count, link.GetPort(id), cause_count);
     }
   }
 }

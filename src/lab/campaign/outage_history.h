@@ -20,7 +20,7 @@ class OutageHistory {
   [[nodiscard]] TimePoint time_zero() const { return time_zero_; }
   void SetTimeZero(TimePoint time) { time_zero_ = time; }
 
-  // Throws a Violation if a link has had more sessions than restarts and silences explain.
+  // Throws a Violation if a link has ended more sessions than restarts and silences explain.
   void CheckSessions() const;
 
   // Each returns the last time at which a packet could be sent and then be lost to the named cause,

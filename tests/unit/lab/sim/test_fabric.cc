@@ -95,6 +95,16 @@ const LinkCounters& TestFabric::GetLink(std::string_view link) const {
   return state.counters().links[port];
 }
 
+uint64_t TestFabric::CountSessionResets() const {
+  uint64_t count = 0;
+  for (const SimulatedSwitch& process : switches()) {
+    for (const LinkCounters& link : process.shared_state().counters().links) {
+      count += link.session_reset_count.Get();
+    }
+  }
+  return count;
+}
+
 testing::AssertionResult IsLossless(const SimulationResult& result) {
   const RunResult& run = result.run;
   const PacketTotals& packets = run.evidence.hosts.packets;

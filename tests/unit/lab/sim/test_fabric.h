@@ -59,6 +59,7 @@ class TestFabric : public SimulatedFabric {
   // `link` is "A:B", for the direction from A to B.
   [[nodiscard]] const WireCounters& GetWire(std::string_view link) const;
   [[nodiscard]] const LinkCounters& GetLink(std::string_view link) const;
+  [[nodiscard]] uint64_t CountSessionResets() const;
 
  private:
   [[nodiscard]] std::pair<SharedState, PortIndex> GetPort(std::string_view link) const;
