@@ -201,6 +201,7 @@ void AddMachines(Choices& choices, Scenario& scenario) {
   for (TopologySwitch& entry : scenario.topology.switches) {
     entry.endpoint.address = kFirstAddress + choices.DrawBelow(machine_count);
   }
+  scenario.model.has_fabric_key = choices.DrawChance(0.5);
   if (choices.DrawChance(0.4)) {
     // Measured between 96 virtual machines, in units of their probe period.
     scenario.model.underlay_delay = {.median_machine = {300us, 3ms, 11ms},
@@ -236,10 +237,12 @@ void AddWraps(Choices& choices, Scenario& scenario) {
 std::string FormatImpairments(const Scenario& scenario) {
   const DatagramImpairments& impairments = scenario.impairments;
   return fmt::format(
-      "between machines: delay profile {}, damage {:.3f}, replay {:.3f}, size limit {} from {}\n"
+      "between machines: sealed {}, delay profile {}, damage {:.3f}, replay {:.3f}, size limit {} "
+      "from {}\n"
       "reports: loss {:.3f} of class {}; uptime wrap at {}, long pause {}\nslow: {}\n",
-      scenario.model.underlay_delay.has_value(), impairments.damage_probability,
-      impairments.replay_probability, static_cast<int>(impairments.max_datagram_size),
+      scenario.model.has_fabric_key, scenario.model.underlay_delay.has_value(),
+      impairments.damage_probability, impairments.replay_probability,
+      static_cast<int>(impairments.max_datagram_size),
       impairments.has_size_limit_from_start ? "the start" : "time zero",
       impairments.report_loss_probability, GetName(impairments.lost_report_class),
       FormatDuration(scenario.uptime_wrap), FormatDuration(scenario.long_pause),

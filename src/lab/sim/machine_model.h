@@ -64,6 +64,9 @@ struct MachineModel {
   // By SwitchId. A switch without an entry always runs.
   std::vector<DutyCycle> duty_cycles;
 
+  // Datagrams between switches of different addresses are sealed, or else carry a checksum as with
+  // `key_file: none`. It cannot change after the start.
+  bool has_fabric_key = true;
   // Added, in order, to the datagrams between switches of different addresses.
   std::optional<DelayProfile> underlay_delay;
 };

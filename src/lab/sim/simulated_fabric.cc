@@ -44,7 +44,8 @@ SimulatedFabric::SimulatedFabric(Topology topology, const MachineModel& model, u
       thread_pool_(thread_count) {
   topology_.settings.underlay_mtu = topology_.settings.underlay_mtu.value_or(kLoopbackMtu);
   Random random(seed);
-  for (SwitchConfig& config : MakeSwitchConfigs(topology_, FabricKey{})) {
+  const FabricKey key{static_cast<uint8_t>(model_.has_fabric_key)};
+  for (SwitchConfig& config : MakeSwitchConfigs(topology_, key)) {
     for (size_t port = 0; port < config.host_ports.size(); ++port) {
       host_locations_.push_back({config.id, static_cast<HostPortIndex>(port)});
     }
