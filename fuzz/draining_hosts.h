@@ -1,13 +1,15 @@
 #pragma once
 
+#include "lab/campaign/packet_ledger.h"
 #include "lab/sim/simulated_fabric.h"
 
 namespace suvi {
 
-// Connected hosts that read and ignore every frame.
+// Connected hosts that read every frame, and show it to `ledger` unless that is null.
 class DrainingHosts : public HostDriver {
  public:
-  explicit DrainingHosts(SimulatedFabric& fabric) : fabric_(fabric) {
+  explicit DrainingHosts(SimulatedFabric& fabric, PacketLedger* ledger = nullptr)
+      : fabric_(fabric), ledger_(ledger) {
     for (HostIndex host = 0; host < fabric.topology().addresses.host_count(); ++host) {
       connections_.push_back(fabric.ConnectHost(host));
     }
@@ -20,12 +22,15 @@ class DrainingHosts : public HostDriver {
   }
 
   TimePoint RunHost(HostIndex host, TimePoint /*now*/) override {
-    while (connections_[host]->to_host.ReadFrame()) continue;
+    while (const auto frame = connections_[host]->to_host.ReadFrame()) {
+      if (ledger_ != nullptr) ledger_->RecordReceipt(host, *frame);
+    }
     return kNever;
   }
 
  private:
   SimulatedFabric& fabric_;
+  PacketLedger* ledger_;
   std::vector<std::shared_ptr<SimulatedConnection>> connections_;
 };
 

@@ -1,11 +1,12 @@
 // Whole switches with established sessions and traffic. The input edits their datagrams in flight,
-// so it starts from valid tokens, incarnations and sequences.
+// so it starts from valid tokens, incarnations and sequences. Between machines, where a checksum or
+// a seal protects the datagrams, it also edits the handshake, and no edit may change, duplicate or
+// reorder what a host receives.
 #include <netinet/in.h>
 
 #include "core/wire/byte_io.h"
 #include "draining_hosts.h"
 #include "fuzz_support.h"
-#include "lab/campaign/test_frames.h"
 
 namespace suvi {
 namespace {
@@ -38,36 +39,52 @@ void EditDatagram(ByteReader& input, DatagramTrain& train) {
     bytes.resize(offset);
   } else if (edit == Edit::kAppend) {
     for (int count = value % 64; count > 0; --count) bytes.push_back(input.Read<uint8_t>());
-  } else {
+  } else if (bytes.size() > kDatagramHeaderSize) {
     const std::vector<uint8_t> records(bytes.begin() + kDatagramHeaderSize, bytes.end());
     bytes.insert(bytes.end(), records.begin(), records.end());
   }
 }
 
-void SendPackets(const AddressPlan& addresses, DrainingHosts& hosts, uint32_t round) {
-  std::vector<uint8_t> frame;
+// Adds two flows from the first host of each rack.
+void AddFlows(const AddressPlan& addresses, PacketLedger& ledger) {
+  for (RackId index = 0; index < 2 * kRackCount; ++index) {
+    const HostLocation source{static_cast<RackId>(index % kRackCount), 0};
+    const HostLocation destination{static_cast<RackId>((index + 2) % kRackCount), 0};
+    ledger.AddFlow({.source = addresses.GetHostIndex(source),
+                    .destination = addresses.GetHostIndex(destination),
+                    .source_address = addresses.GetHostAddress(source),
+                    .destination_address = addresses.GetHostAddress(destination),
+                    .protocol = IPPROTO_UDP,
+                    .ports = index});
+  }
+}
+
+void SendPackets(PacketLedger& ledger, DrainingHosts& hosts, uint32_t round) {
+  const FragmentKind fragment = round == 3 ? FragmentKind::kFirst : FragmentKind::kWhole;
   for (RackId rack = 0; rack < kRackCount; ++rack) {
-    const HostLocation destination{static_cast<RackId>((rack + 2) % kRackCount), 0};
-    const TestFlow flow{.source_address = addresses.GetHostAddress({rack, 0}),
-                        .destination_address = addresses.GetHostAddress(destination),
-                        .protocol = IPPROTO_UDP,
-                        .ports = round % 2};
-    const FragmentKind fragment = round == 3 ? FragmentKind::kFirst : FragmentKind::kWhole;
-    BuildTestFrame(flow, {.id = round, .fragment = fragment}, frame);
-    hosts.Send(addresses.GetHostIndex({rack, 0}), frame);
+    const uint32_t flow = round % 2 * kRackCount + rack;
+    hosts.Send(ledger.flows()[flow].source, ledger.RecordSend(flow, {.fragment = fragment}, {}));
   }
 }
 
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  SimulatedFabric fabric(BuildRackLine(kRackCount), MachineModel{}, /*seed=*/1);
-  DrainingHosts hosts(fabric);
-  fabric.RunFor(5 * fabric.probe_period());
   ByteReader input({data, size});
+  const auto mode = input.Read<uint8_t>();
+  const bool is_protected = mode % 4 == 3;
+  Topology topology = BuildRackLine(kRackCount);
+  for (SwitchId id = 0; is_protected && id < kRackCount; ++id) {
+    topology.switches[id].endpoint.address = kLoopbackAddress + id;
+  }
+  SimulatedFabric fabric(topology, {.has_fabric_key = mode % 8 == 7}, /*seed=*/1);
+  PacketLedger ledger;
+  AddFlows(topology.addresses, ledger);
+  DrainingHosts hosts(fabric, is_protected ? &ledger : nullptr);
+  if (!is_protected) fabric.RunFor(5 * fabric.probe_period());
   fabric.SetDatagramFilter([&](DatagramTrain& train) { EditDatagram(input, train); });
   for (uint32_t round = 0; round < 25; ++round) {
-    if (round < 8) SendPackets(fabric.topology().addresses, hosts, round);
+    if (round < 8) SendPackets(ledger, hosts, round);
     fabric.RunFor(fabric.probe_period());
   }
   return 0;
