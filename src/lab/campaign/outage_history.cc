@@ -31,17 +31,17 @@ OutageHistory::OutageHistory(SimulatedFabric& fabric, const Scenario& scenario)
       topology_(fabric.topology()),
       arrival_times_(topology_.links.size()) {
   for (auto& ends : arrival_times_) ends = {{{fabric.now()}, {fabric.now()}}};
-  fabric.SetArrivalObserver([this](const DatagramTrain& train) { RecordArrival(train); });
+  fabric.SetReceptionObserver([this](SwitchId id, const Reception& reception) { RecordReception(id, reception); });
 }
 
-void OutageHistory::RecordArrival(const DatagramTrain& train) {
-  const WireControl& control =
-      fabric_.switches()[train.destination].shared_state().GetWireControl(train.port);
-  if (train.is_impaired || control.is_incoming_cut.Get()) return;
-  const uint32_t link = topology_.switches[train.destination].links[train.port];
-  auto& times = arrival_times_[link][topology_.links[link].switches[1] == train.destination];
+void OutageHistory::RecordReception(SwitchId id, const Reception& reception) {
+  const WireControl& control = fabric_.switches()[id].shared_state().GetWireControl(reception.port);
+  // A cut also takes what waits in the socket buffer.
+  if (control.is_incoming_cut.Get()) return;
+  const uint32_t link = topology_.switches[id].links[reception.port];
+  auto& times = arrival_times_[link][topology_.links[link].switches[1] == id ? 1 : 0];
   // The emulated wire keeps its datagrams in order.
-  times.push_back(std::max(times.back(), train.arrival_time + Duration(control.delay_ns.Get())));
+  times.push_back(std::max(times.back(), reception.arrival_time + Duration(control.delay_ns.Get())));
 }
 
 Duration OutageHistory::GetRecoveryTime(Duration time) const {

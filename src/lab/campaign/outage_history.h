@@ -37,7 +37,7 @@ class OutageHistory {
   };
   using Intervals = std::vector<Interval>;
 
-  void RecordArrival(const DatagramTrain& train);
+  void RecordReception(SwitchId id, const Reception& reception);
   // Returns by when every switch can know of a repair at `time`, if no link is out of service.
   [[nodiscard]] Duration GetRecoveryTime(Duration time) const;
   // The same with the outages that intervene. Returns Duration::min() for Duration::min().

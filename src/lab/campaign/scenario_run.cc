@@ -28,7 +28,7 @@ bool HasAnyPath(const TestFlow& /*flow*/) { return true; }
 // switch holds it for at most one gap of its duty cycle.
 Duration GetTraversalBound(const SimulatedFabric& fabric, std::span<const DutyCycle> duty_cycles) {
   const Duration hop_time = GetLongestLinkDelay(fabric.topology()) + 2 * fabric.probe_period();
-  Duration bound = hop_time * fabric.switches().size();
+  Duration bound = hop_time * duty_cycles.size();
   for (const DutyCycle& cycle : duty_cycles) bound += cycle.period;
   return bound;
 }
@@ -121,6 +121,11 @@ class ScenarioRun {
     }
   }
 
+  [[nodiscard]] std::pair<RackId, RackId> GetRacks(const TestFlow& flow) const {
+    return {GetHostLocation(scenario_.topology, flow.source).rack,
+            GetHostLocation(scenario_.topology, flow.destination).rack};
+  }
+
   [[nodiscard]] bool HasDegradedLink() const {
     return std::ranges::any_of(fabric_.switches(), [](const SimulatedSwitch& process) {
       return process.state() == ProcessState::kRunning &&
@@ -187,12 +192,15 @@ class ScenarioRun {
       if (2 * cycle.period > fabric_.topology().settings.hold_timeout) cycle = {};
     }
     fabric_.model().duty_cycles = cycles;
-    const Duration bound = GetTraversalBound(fabric_, cycles);
     for (int round = 0; round < 2; ++round) {
       fabric_.RunFor(
           choices_.DrawUniform(GetLongestLateness(fabric_.model()) + 10 * fabric_.probe_period()));
       const uint32_t flow = choices_.DrawBelow(ledger_.flows().size());
       if (!has_path(ledger_.flows()[flow])) continue;
+      // A ToR learns of a frame when it reads it, and only then starts the frame's time on the host
+      // links. Within a rack, it can therefore deliver the frame only in its next run.
+      const auto [source, destination] = GetRacks(ledger_.flows()[flow]);
+      const Duration bound = source == destination ? 2 * GetTraversalBound(fabric_, {&cycles[source], 1}) : GetTraversalBound(fabric_, cycles);
       const size_t id = ledger_.entries().size();
       hosts_.SendPackets(flow, 1);
       const auto is_received = [&] {
@@ -231,8 +239,8 @@ class ScenarioRun {
     }
     faults.CheckRoutes();
     const auto has_path = [&](const TestFlow& flow) {
-      return faults.HasPath(GetHostLocation(scenario_.topology, flow.source).rack,
-                            GetHostLocation(scenario_.topology, flow.destination).rack);
+      const auto [source, destination] = GetRacks(flow);
+      return faults.HasPath(source, destination);
     };
     CheckDelivery("with lasting faults", has_path);
     if (choices_.DrawChance(0.2)) CheckSlowMachines(has_path);

@@ -168,6 +168,10 @@ void SimulatedFabric::DeliverEffects(SimulatedSwitch& process) {
   }
   for (DatagramTrain& train : arrivals_) DeliverTrain(std::move(train));
   for (const HostIndex host : effects.woken_hosts) WakeHost(host);
+  for (const Reception& reception : effects.receptions) {
+    if (reception_observer_) reception_observer_(process.config().id, reception);
+  }
+  effects.receptions.clear();
   arrivals_.clear();
   effects.trains.clear();
   effects.woken_hosts.clear();
@@ -177,8 +181,6 @@ void SimulatedFabric::DeliverEffects(SimulatedSwitch& process) {
 
 void SimulatedFabric::DeliverTrain(DatagramTrain train) {
   const SwitchId destination = train.destination;
-  if (!switches_[destination].CanReceive(train.port)) return;
-  if (arrival_observer_) arrival_observer_(train);
   switches_[destination].Receive(std::move(train));
   ScheduleSwitch(destination);
 }

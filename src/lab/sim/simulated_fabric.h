@@ -54,9 +54,9 @@ class SimulatedFabric {
   void SetBatchObserver(std::function<void(const SimulatedSwitch&)> observer);
   // `filter` sees each datagram on its way; an empty one removes the filter.
   void SetDatagramFilter(DatagramFilter filter) { underlay_.SetFilter(std::move(filter)); }
-  // `observer` sees each train that a socket buffer admits, before its arrival_time.
-  void SetArrivalObserver(std::function<void(const DatagramTrain&)> observer) {
-    arrival_observer_ = std::move(observer);
+  // `observer` is called after each batch, for each Reception in it.
+  void SetReceptionObserver(std::function<void(SwitchId, const Reception&)> observer) {
+    reception_observer_ = std::move(observer);
   }
   // Puts `train` into its destination's socket buffer, unless that is full.
   void DeliverTrain(DatagramTrain train);
@@ -105,7 +105,7 @@ class SimulatedFabric {
   TimePoint now_;
   HostDriver* hosts_ = nullptr;
   std::function<void(const SimulatedSwitch&)> batch_observer_;
-  std::function<void(const DatagramTrain&)> arrival_observer_;
+  std::function<void(SwitchId, const Reception&)> reception_observer_;
   ThreadPool thread_pool_;
 
   // The current round. Hosts ascend, and rack_starts_ indexes the first of each rack.

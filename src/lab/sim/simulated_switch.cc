@@ -54,8 +54,8 @@ void SimulatedSwitch::SetPaused(bool is_paused) {
   state_ = is_paused ? ProcessState::kPaused : ProcessState::kRunning;
 }
 
-bool SimulatedSwitch::CanReceive(PortIndex port) const {
-  const Rate rate = config_.ports[port].rate;
+void SimulatedSwitch::Receive(DatagramTrain train) {
+  const Rate rate = config_.ports[train.port].rate;
   double capacity = model_.socket_buffer_bytes.value_or(std::max<size_t>(
       kStockSocketBufferBytes, std::lround(rate.GetBytesIn(config_.probe_period()))));
   // The inbox also holds what the underlay still delays, which is not in the socket buffer.
@@ -63,10 +63,7 @@ bool SimulatedSwitch::CanReceive(PortIndex port) const {
     capacity += rate.GetBytesIn(model_.underlay_delay->worst_machine.longest);
   }
   // Like Linux, admit whatever arrives while the buffer is not yet over its limit.
-  return unread_bytes_[port] <= capacity;
-}
-
-void SimulatedSwitch::Receive(DatagramTrain train) {
+  if (unread_bytes_[train.port] > capacity) return;
   unread_bytes_[train.port] += train.bytes.size();
   auto position = inbox_.end();
   while (position != inbox_.begin() && std::prev(position)->arrival_time > train.arrival_time) {
@@ -149,6 +146,7 @@ size_t SimulatedSwitch::WriteFrames(HostPortIndex port, std::span<const iovec> f
 void SimulatedSwitch::ReadDatagrams() {
   while (!inbox_.empty() && inbox_.front().arrival_time <= now_) {
     const DatagramTrain train = PopTrain();
+    if (!train.is_impaired) effects_.receptions.push_back({train.port, train.arrival_time});
     train.ForEachDatagram([&](Bytes datagram) {
       core_->HandleDatagram(train.port, datagram, train.arrival_time + clock_offset_);
     });

@@ -11,8 +11,15 @@
 
 namespace suvi {
 
+// A train that was not impaired, as its destination read it.
+struct Reception {
+  PortIndex port = 0;
+  TimePoint arrival_time;
+};
+
 // What one batch leaves for other actors.
 struct BatchEffects {
+  std::vector<Reception> receptions;
   std::vector<DatagramTrain> trains;
   // Hosts whose connection became readable or writable.
   std::vector<HostIndex> woken_hosts;
@@ -40,8 +47,7 @@ class SimulatedSwitch : private SwitchOutput {
   // Has no effect on a dead process.
   void SetPaused(bool is_paused);
 
-  // False if the socket buffer of `port` is full.
-  [[nodiscard]] bool CanReceive(PortIndex port) const;
+  // Queues `train` unless the socket buffer is full.
   void Receive(DatagramTrain train);
   // Returns null if the process is dead.
   std::shared_ptr<SimulatedConnection> AcceptConnection(HostPortIndex port);
