@@ -31,7 +31,8 @@ OutageHistory::OutageHistory(SimulatedFabric& fabric, const Scenario& scenario)
       topology_(fabric.topology()),
       arrival_times_(topology_.links.size()) {
   for (auto& ends : arrival_times_) ends = {{{fabric.now()}, {fabric.now()}}};
-  fabric.SetReceptionObserver([this](SwitchId id, const Reception& reception) { RecordReception(id, reception); });
+  fabric.SetReceptionObserver(
+      [this](SwitchId id, const Reception& reception) { RecordReception(id, reception); });
 }
 
 void OutageHistory::RecordReception(SwitchId id, const Reception& reception) {
@@ -41,7 +42,8 @@ void OutageHistory::RecordReception(SwitchId id, const Reception& reception) {
   const uint32_t link = topology_.switches[id].links[reception.port];
   auto& times = arrival_times_[link][topology_.links[link].switches[1] == id ? 1 : 0];
   // The emulated wire keeps its datagrams in order.
-  times.push_back(std::max(times.back(), reception.arrival_time + Duration(control.delay_ns.Get())));
+  times.push_back(
+      std::max(times.back(), reception.arrival_time + Duration(control.delay_ns.Get())));
 }
 
 Duration OutageHistory::GetRecoveryTime(Duration time) const {

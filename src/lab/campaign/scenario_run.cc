@@ -200,7 +200,9 @@ class ScenarioRun {
       // A ToR learns of a frame when it reads it, and only then starts the frame's time on the host
       // links. Within a rack, it can therefore deliver the frame only in its next run.
       const auto [source, destination] = GetRacks(ledger_.flows()[flow]);
-      const Duration bound = source == destination ? 2 * GetTraversalBound(fabric_, {&cycles[source], 1}) : GetTraversalBound(fabric_, cycles);
+      const Duration bound = source == destination
+                                 ? 2 * GetTraversalBound(fabric_, {&cycles[source], 1})
+                                 : GetTraversalBound(fabric_, cycles);
       const size_t id = ledger_.entries().size();
       hosts_.SendPackets(flow, 1);
       const auto is_received = [&] {

@@ -146,7 +146,8 @@ size_t SimulatedSwitch::WriteFrames(HostPortIndex port, std::span<const iovec> f
 void SimulatedSwitch::ReadDatagrams() {
   while (!inbox_.empty() && inbox_.front().arrival_time <= now_) {
     const DatagramTrain train = PopTrain();
-    if (!train.is_impaired) effects_.receptions.push_back({train.port, train.arrival_time});
+    if (!train.is_impaired && !IsHello(train.bytes))
+      effects_.receptions.push_back({train.port, train.arrival_time});
     train.ForEachDatagram([&](Bytes datagram) {
       core_->HandleDatagram(train.port, datagram, train.arrival_time + clock_offset_);
     });

@@ -11,7 +11,8 @@
 
 namespace suvi {
 
-// A train that was not impaired, as its destination read it.
+// A train that shows its sender alive, as its destination read it. A hello does not, because the
+// destination cannot tell it from a replayed one.
 struct Reception {
   PortIndex port = 0;
   TimePoint arrival_time;
