@@ -29,7 +29,8 @@ The channel's grant was the second obstacle, and took three attempts. **Simulate
 | Up to its share of the egress buffer, while a flow with a short backlog waits and a sender has credit | 222. Credit is refilled only as others are served, and they were blocked |
 | **The same without the condition on credit** | under 20 |
 
-The second row was first blamed on the FIFO, which changed nothing; a trace of the channel showed the cause.
+The second row was first blamed on the FIFO, which changed nothing; a trace of the channel showed the cause. The backlog is now counted for each
+host and destination: counted for each flow, a host with a thousand flows would never have had one.
 
 Still slow: a short flow in the first 120 ms of an incast, while the incast's senders use up their own bursts.
 

@@ -77,7 +77,7 @@ struct Packet {
   SendState send_state = SendState::kInFlight;
   bool is_retransmitted = false;
   bool is_in_hold_buffer = false;
-  // Its flow had no backlog when the packet joined its channel.
+  // Its host had no backlog in its channel when the packet joined that.
   bool is_sparse = false;
   uint8_t buffer_charge = 0;
 

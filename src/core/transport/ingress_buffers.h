@@ -20,9 +20,9 @@ class IngressBuffers {
   }
 
   [[nodiscard]] size_t GetPacketCount(HostPortIndex port) const { return ports_[port].count; }
-  // The packets of this packet's flow bucket, without those in the hold buffer.
-  [[nodiscard]] size_t GetFlowPacketCount(const Packet& packet) const {
-    return ports_[packet.source_port].flow_counts[packet.flow_hash % kFlowBucketCount];
+  // At least the packets from this one's port to its destination, without the hold buffer.
+  [[nodiscard]] size_t GetBacklog(const Packet& packet) const {
+    return ports_[packet.source_port].destination_counts[GetDestinationBucket(packet)];
   }
   [[nodiscard]] bool HasCapacity(HostPortIndex port) const {
     return ports_[port].charge < GetCapacity();
@@ -47,6 +47,7 @@ class IngressBuffers {
     }
     port.charge += packet.buffer_charge;
     ++port.count;
+    ++port.destination_counts[GetDestinationBucket(packet)];
     port.flow_count += port.flow_counts[packet.flow_hash % kFlowBucketCount]++ == 0 ? 1 : 0;
   }
 
@@ -68,6 +69,7 @@ class IngressBuffers {
 
  private:
   static constexpr size_t kFlowBucketCount = 256;
+  static constexpr size_t kDestinationBucketCount = 64;
   // The fixed-point unit of one packet.
   static constexpr uint8_t kFullCharge = 128;
 
@@ -77,7 +79,12 @@ class IngressBuffers {
     size_t free_hold_count = 0;
     size_t flow_count = 0;
     std::array<uint32_t, kFlowBucketCount> flow_counts{};
+    std::array<uint32_t, kDestinationBucketCount> destination_counts{};
   };
+
+  [[nodiscard]] size_t GetDestinationBucket(const Packet& packet) const {
+    return context_.config.addresses.GetHostIndex(packet.destination) % kDestinationBucketCount;
+  }
 
   [[nodiscard]] size_t GetCapacity() const { return context_.limits.ingress_buffer * kFullCharge; }
 
@@ -89,6 +96,7 @@ class IngressBuffers {
     }
     port.charge -= packet.buffer_charge;
     --port.count;
+    --port.destination_counts[GetDestinationBucket(packet)];
     port.flow_count -= --port.flow_counts[packet.flow_hash % kFlowBucketCount] == 0 ? 1 : 0;
   }
 

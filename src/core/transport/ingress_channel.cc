@@ -35,7 +35,7 @@ void IngressChannel::Enqueue(Packet* packet) {
   packet->queue_time = context_.now;
   if (is_stalled()) {
     buffers_.MoveToHoldBuffer(*packet);
-  } else if (buffers_.GetFlowPacketCount(*packet) <= SenderQueue::kBurstQuanta) {
+  } else if (buffers_.GetBacklog(*packet) <= SenderQueue::kBurstQuanta) {
     packet->is_sparse = true;
     ++sparse_count_;
   }

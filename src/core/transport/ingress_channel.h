@@ -119,7 +119,7 @@ class IngressChannel {
   // Some lost packet lies within the grant.
   bool has_packets_to_resend_ = false;
   uint16_t egress_mtu_ = kMaxHostMtu;
-  // The limits on sent_ for any packet, and for those of sparse flows.
+  // The limits on sent_ without and with a sparse packet in queue_.
   uint32_t grant_ = kSequenceWindow;
   uint32_t sparse_grant_ = kSequenceWindow;
   // Of queue_.
