@@ -31,3 +31,5 @@ Figures here are from the code of that moment; `docs/` has the current ones.
 | [checker.md](checker.md) | Judging the promises from outside |
 | [simulator.md](simulator.md), [campaign.md](campaign.md) | The simulator, and the bugs that it found |
 | [input-files.md](input-files.md) | Reading files as people save them |
+| [report-page.md](report-page.md) | Explaining a slow run from its result files |
+| [supervision.md](supervision.md) | Respawning switches, and surviving a broken upgrade |

@@ -37,3 +37,26 @@ form, or the file's delimiter together with the column's type, leaves one readin
 Treating every row that starts with `#` as a comment silently dropped a fault whose time was the
 spreadsheet error `#DIV/0!`. Rewriting sample files as spreadsheets save them found it. Such rows are
 now errors.
+
+## Arguments
+CLI11 2.1 splits `[1,2]` into a list for any option that takes several values, so `netns exec` changed its program's arguments and
+`report '[a,b]'` read two directories. Tests of each kind of option found three more forms: `++` ends a subcommand, `--name=` takes the
+next argument as its value, and `--topology "$UNSET"` silently skipped the check that it asks for.
+
+| Option | Why not, or why |
+|---|---|
+| `allow_extra_args(false)` | Turns the splitting off, but a positional list then takes one value |
+| Read the raw `argv` in `netns exec` | Mends one command, and leaves `report`, `ping` and `restart` |
+| Append a null character to such arguments, and remove it in a transform on every option (chosen) | One place; no real argument can contain the character |
+
+## htsim's time unit
+The two htsim forks read `start` in different units, and no file says which. Guessing from the magnitude would misread a file silently, and
+requiring the option would break every file whose starts are all 0. An error on any merge would refuse sound picosecond files, where two
+of many random starts can share a nanosecond. So it is an error only if times merge and all lie within 1 µs; either sign alone is a warning.
+
+## Which files belong together
+A result's `flows.csv` was tied to its evidence by its row count. A hash of the bytes would refuse a copy with other line ends or a sorted
+one, so the evidence stores a sum of hashes of the parsed rows. Older results lack it; their mean completion time in `summary.json` serves instead.
+
+Sample files were rewritten in 227 ways that editors and spreadsheets produce. None was misread, but one rejection was luck: a `Total` row
+failed only because the sum of the host numbers exceeded the small topology. It is now refused by its label and its sum.

@@ -98,6 +98,7 @@ def test_fault_is_a_failure_or_a_repair_by_its_effect(tmp_path):
     assert [(row["action"].split()[0], row["kind"]) for row in run["incidents"]] == [
         ("kill", "failure"), ("restart", "repair"), ("set-rate", "failure"), ("cut", "failure"),
         ("heal", "repair"), ("set-rate", "repair"), ("restart", "failure"), ("set-loss", "failure")]
+    assert re.fullmatch(r"\d+% of \d+", run["coverage"]["Loaded link-windows judged"])
     assert "hashed" in run["promises"]["fallback"]["detail"]
 
 

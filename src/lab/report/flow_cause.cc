@@ -88,9 +88,12 @@ class FlowAnalysis {
       lasting_fault->detail += "; " + fabric_link.cause.detail;
       return lasting_fault;
     }
-    if (is_machine_limited) return std::nullopt;
     if (host_link.utilization > 0) return host_link.cause;
-    return lasting_fault ? lasting_fault : FindLateness();
+    if (is_machine_limited) return std::nullopt;
+    if (lasting_fault) return lasting_fault;
+    return FindLateness().value_or(FlowCause{
+        CauseKind::kUnknown, fmt::format("no fault; the busiest link of its paths averaged {:.0f}%",
+                                         100 * fabric_link.utilization)});
   }
 
  private:
@@ -233,10 +236,7 @@ FlowCause FindLikelyCause(const RunResult& result, std::span<const Incident> inc
   if (is_machine_limited) {
     return {CauseKind::kSlowMachine, "CPU time or the underlay set the pace of the run"};
   }
-  return {CauseKind::kUnknown,
-          flow.is_completed()
-              ? "no fault and no full link on its paths; batching and short queues remain"
-              : "no fault on its paths"};
+  return {CauseKind::kUnknown, "no fault on its paths"};
 }
 
 }  // namespace suvi

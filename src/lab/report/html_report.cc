@@ -1,5 +1,6 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <cmath>
@@ -75,8 +76,10 @@ Duration FindAxisEnd(const RunResult& result, std::span<const Incident> incident
 
 // Returns the [seconds, Mbit/s] points at which the steps of the curve begin. The bytes of
 // `series` lie before `data_end`, which may be inside a bin.
-Json BuildLoadCurve(const ByteSeries& series, Duration data_end, Duration axis_end) {
-  const Duration step = (axis_end / series.bin_width / kMaxLoadPointCount + 1) * series.bin_width;
+Json BuildLoadCurve(const ByteSeries& series, Duration data_end, Duration axis_end,
+                    Duration min_step) {
+  const Duration step =
+      (std::max(axis_end / kMaxLoadPointCount, min_step) / series.bin_width + 1) * series.bin_width;
   const Duration end = std::min(data_end, axis_end);
   Json points = Json::array();
   double megabits = 0;
@@ -133,6 +136,27 @@ Json EncodeIncidents(std::span<const Incident> incidents) {
   return encoded;
 }
 
+// Returns how much of the run the verdicts covered, and what they would say with no excuse applied.
+Json DescribeCoverage(const RunResult& result) {
+  const BalanceFigures& balance = result.verdicts.balance;
+  const FailoverFigures& failover = result.verdicts.failover;
+  const auto format_share = [](uint64_t part, uint64_t total) {
+    return fmt::format("{}% of {}", 100 * part / total, total);
+  };
+  Json rows = Json::object();
+  if (failover.fault_count > 0) {
+    rows["Faults judged"] = format_share(failover.judged_fault_count, failover.fault_count);
+    rows["Slowest failover, with no excuse"] =
+        fmt::format("{:.1f} periods", ToSeconds(failover.longest_without_excuse) /
+                                          ToSeconds(result.evidence.probe_period()));
+  }
+  if (balance.loaded_count > 0) {
+    rows["Loaded link-windows judged"] = format_share(balance.judged_count, balance.loaded_count);
+    rows["Balance violations, with no excuse"] = balance.violation_count_without_excuses;
+  }
+  return rows;
+}
+
 // Adds the verdicts, the figures and the settings.
 void AddTables(const RunResult& result, Json summary, Json& data) {
   for (const SummaryRow& row : DescribeSetup(result)) data["setup"][row.label] = row.value;
@@ -145,6 +169,7 @@ void AddTables(const RunResult& result, Json summary, Json& data) {
         {"violation_count", verdict.violations.count},
         {"violations", verdict.violations.examples}};
   }
+  data["coverage"] = DescribeCoverage(result);
   data["changed_settings"] = Json::array();
   for (const auto& [key, value] : FormatChangedSettings(result.evidence.topology.settings)) {
     data["changed_settings"].push_back(key);
@@ -178,8 +203,12 @@ Json BuildRunData(const LabeledRun& run) {
 
   const Duration end = FindAxisEnd(run.result, incidents);
   data["duration_s"] = ToSeconds(end);
-  data["offered"] = BuildLoadCurve(SumOfferedBytes(evidence), GetOfferEnd(evidence), end);
-  data["received"] = BuildLoadCurve(SumReceivedBytes(evidence), evidence.fabric.duration, end);
+  data["offered"] = BuildLoadCurve(SumOfferedBytes(evidence), GetOfferEnd(evidence), end, {});
+  // Shorter steps would show single batches.
+  const Duration min_step =
+      std::min(4 * evidence.topology.settings.batch_interval.value(), end / 16);
+  data["received"] =
+      BuildLoadCurve(SumReceivedBytes(evidence), evidence.fabric.duration, end, min_step);
   data["heat_map"] = EncodeHeatMap(BuildHeatMap(evidence, end));
   return data;
 }

@@ -29,28 +29,6 @@ bool HasMismatch(const Fabric& fabric, SwitchId id) {
       [](const LinkCounters& link) { return link.mismatch_number.Get() != 0; });
 }
 
-std::string FindRoutingProblem(const Fabric& fabric, SwitchId id) {
-  const Topology& topology = fabric.topology();
-  const SwitchCounters& counters = fabric.GetSharedState(id).counters();
-  std::vector<std::string> neighbors;
-  std::string cause;
-  for (size_t port = 0; port < topology.switches[id].links.size(); ++port) {
-    if (counters.links[port].is_up.Get() != 0) continue;
-    const TopologySwitch& neighbor = topology.switches[GetNeighbor(topology, id, port)];
-    neighbors.push_back(fmt::format("{} ({})", neighbor.name, FormatEndpoint(neighbor.endpoint)));
-    if (cause.empty()) cause = DescribeLinkRefusal(counters, port, neighbor.name);
-  }
-  if (!neighbors.empty()) {
-    return fmt::format("has no link to {}{}{}", fmt::join(neighbors, ", "),
-                       cause.empty() ? "" : "; ", cause);
-  }
-  const uint64_t rack_count = counters.reachable_rack_count.Get();
-  if (rack_count < topology.addresses.rack_count()) {
-    return fmt::format("has routes to {} of {} racks", rack_count, topology.addresses.rack_count());
-  }
-  return counters.is_in_restart_fallback.Get() != 0 ? "is still in restart fallback" : "";
-}
-
 // Waits until each local switch has been seen without a problem. They need not be so at one
 // instant: on a busy machine, one of thousands of links may always be falsely down.
 void WaitForSwitches(const Fabric& fabric, const StartOptions& options, std::string_view phase,
@@ -94,13 +72,32 @@ void WaitForSwitches(const Fabric& fabric, const StartOptions& options, std::str
 }  // namespace
 
 std::string FindReadinessProblem(const Fabric& fabric, SwitchId id) {
-  return FindRoutingProblem(fabric, id);
+  const Topology& topology = fabric.topology();
+  const SwitchCounters& counters = fabric.GetSharedState(id).counters();
+  std::vector<std::string> neighbors;
+  std::string cause;
+  for (size_t port = 0; port < topology.switches[id].links.size(); ++port) {
+    if (counters.links[port].is_up.Get() != 0) continue;
+    const TopologySwitch& neighbor = topology.switches[GetNeighbor(topology, id, port)];
+    neighbors.push_back(fmt::format("{} ({})", neighbor.name, FormatEndpoint(neighbor.endpoint)));
+    if (cause.empty()) cause = DescribeLinkRefusal(counters, port, neighbor.name);
+  }
+  if (!neighbors.empty()) {
+    return fmt::format("has no link to {}{}{}", fmt::join(neighbors, ", "),
+                       cause.empty() ? "" : "; ", cause);
+  }
+  const uint64_t rack_count = counters.reachable_rack_count.Get();
+  if (rack_count < topology.addresses.rack_count()) {
+    return fmt::format("has routes to {} of {} racks", rack_count, topology.addresses.rack_count());
+  }
+  return counters.is_in_restart_fallback.Get() != 0 ? "is still in restart fallback" : "";
 }
 
 void WaitUntilReady(const Fabric& fabric, const StartOptions& options) {
   WaitForSwitches(fabric, options, "opening sockets", kSocketTimeout, FindStartProblem);
   if (options.ready_timeout) {
-    WaitForSwitches(fabric, options, "learning routes", *options.ready_timeout, FindRoutingProblem);
+    WaitForSwitches(fabric, options, "learning routes", *options.ready_timeout,
+                    FindReadinessProblem);
   }
 }
 

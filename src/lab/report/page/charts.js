@@ -71,7 +71,7 @@ function drawLoadChart(panel, run) {
     scales: {
       x: {min: 0, max: longestDuration, afterFit: (axis) => { axis.paddingRight = 0; },
           ticks: {callback: formatTime, maxRotation: 0, includeBounds: false, maxTicksLimit: 8,
-                  align: "inner"}},
+                  align: "inner", autoSkipPadding: 30}},
       y: {min: 0, suggestedMax: peak, title: {display: true, text: "All hosts, Mbit/s"},
           afterFit: (axis) => { axis.width = LABEL_WIDTH; }},
     },

@@ -1,11 +1,13 @@
 // The tables and lists.
 
-// Fills a table that has one column for each run.
+// Adds rows to a table that has one column for each run.
 function fillComparison(id, labels, fillCell) {
   const table = document.getElementById(id);
-  const header = addElement(table, "tr");
-  addElement(header, "th");
-  for (const run of runs) addElement(header, "th", run.label).style.color = getRunColor(run);
+  if (table.rows.length === 0) {
+    const header = addElement(table, "tr");
+    addElement(header, "th");
+    for (const run of runs) addElement(header, "th", run.label).style.color = getRunColor(run);
+  }
   for (const label of labels) {
     const row = addElement(table, "tr");
     addElement(row, "th", label);
@@ -36,6 +38,7 @@ function drawComparisons() {
     const {outcome, detail} = run.promises[name];
     addElement(cell, "span", outcome.replace("_", " "), outcome).title = detail;
   });
+  fillValues("promises", (run) => run.coverage);
 }
 
 function drawWarnings() {

@@ -1,0 +1,37 @@
+# Respawning switches, and surviving a broken upgrade
+
+## Problem
+A switch killed from outside stayed dead with no event, and `up --foreground` stayed up with every switch dead. `suvi restart` stopped
+the old process before it knew that the new program ran, and left the switch dead and drained.
+
+## Noticing a death
+| Option | Why not, or why |
+|---|---|
+| SIGCHLD | Misses every switch that `suvi restart` started, since its parent was another process |
+| A pidfd for each switch | 832 descriptors, where the limit may be 23, and each restart by another process needs a new one |
+| Test each switch's lock every 100 ms (chosen) | No state. 10 ms of CPU time in 5 s for 40 switches |
+
+On `small`, on a shared machine with other heavy work, from SIGKILL to the first packet delivered from a host of that ToR: 50, 60, 64, 68 and
+80 ms. For an aggregation switch, until `suvi health` succeeded: 87, 93 and 161 ms. These kills were not spread evenly over the check interval, so
+up to 100 ms more is possible.
+
+## Telling a death from an operator's stop
+The action log cannot say: `fault kill` signals first and logs afterwards, so that the logged time is right, and a check can fall between.
+
+| Stop | Sign | Why this kind |
+|---|---|---|
+| `fault kill` | A file, created before the signal | It must outlast the command |
+| `suvi restart` | A `flock` that the command holds | It must not outlast the command: if that is killed, the supervisor starts the switch |
+| `fault restart`, `down` | The directory's lock | They already hold it |
+
+## A program that cannot start
+`suvi-switch --check` loads the switch's files and prints a fixed line; an exit status alone would accept `/bin/true`. That finds a missing library,
+a wrong mode and another state layout while the old process still runs. It cannot bind the sockets, which the old process holds. For later failures,
+`restart` opens `/proc/PID/exe` first and executes that descriptor again, which works after a package manager has unlinked the file. That path
+does end the old process, so a ToR's hosts reconnect.
+
+## The systemd unit
+`systemd-analyze security` rates the exposure 4.5, from 9.6. A system test runs a fabric with namespace hosts under the unit's capability set, through a
+respawn and a stop. The other directives were only checked by `systemd-analyze verify`, not run under systemd. `PrivateTmp` would hide a fabric that
+overflows to `/tmp`, and `ProtectKernelTunables` would keep a ToR from turning IPv6 off on its TAP devices. `DynamicUser` would put the fabric out of
+reach of `sudo suvi`, which finds it by user id.
