@@ -39,6 +39,7 @@ inline constexpr auto kEnumNames<RefusalReason> = std::to_array<std::string_view
 enum class DiscardReason : uint8_t {
   kNoNextHop,
   kQueueFull,
+  kStall,         // Only stored results have it; it remains a field of the JSON output.
   kAckNoNextHop,  // An acknowledgment or a request for one, not a copy.
   kEgressFull,
   kHostDisconnected,
@@ -49,7 +50,7 @@ enum class DiscardReason : uint8_t {
 };
 template <>
 inline constexpr auto kEnumNames<DiscardReason> = std::to_array<std::string_view>(
-    {"no_next_hop", "queue_full", "ack_no_next_hop", "egress_full", "host_disconnected",
+    {"no_next_hop", "queue_full", "stall", "ack_no_next_hop", "egress_full", "host_disconnected",
      "duplicate", "wrong_incarnation", "abandoned", "gateway_frame"});
 
 // Why a datagram, or a part of one, was discarded.

@@ -171,7 +171,8 @@ MUTANTS: dict[str, list[Edit]] = {
              "channel.owner < header.ingress_incarnation"),
     ],
     "acknowledgment_names_the_ingress_incarnation": [
-        Edit("core/transport/ingress.cc", "ack.ingress_incarnation != context_.incarnation", "false"),
+        Edit("core/transport/ingress.cc", "ack.ingress_incarnation != context_.incarnation",
+             "false"),
     ],
     "acknowledgment_names_the_egress_incarnation": [
         Edit(RECOVERY, "if (ack.egress_incarnation != identity_.target) return;",

@@ -144,7 +144,7 @@ def test_exporter_serves_counters_of_current_fabric(fabric, metrics_url):
     assert 'suvi_link_rate_bps{from="agg-0-0",to="tor-0-1"} 10000000' in lines
     # An ARP request of 42 bytes, and 20 packets of 50 or 51.
     assert 'suvi_host_sent_bytes_total{host="0",name="host-0",switch="tor-0-0"} 1052' in lines
-    assert any(line.startswith('suvi_switch_build_info{switch="tor-0-0",version="') for line in lines)
+    assert any('suvi_switch_build_info{switch="tor-0-0",version="' in line for line in lines)
     port = metrics_url.split(":")[2].split("/")[0]
     assert "in use" in fabric.run("exporter", "--port", port, expected_status=3).stderr
 

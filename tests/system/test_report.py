@@ -71,7 +71,8 @@ def test_slowest_flow_has_its_cause(tmp_path, flows, faults, cause, detail):
     if cause == "fabric link":
         text = text.replace("host_link_rate: 10Mbit", "host_link_rate: 40Mbit")
     topology.write_text(text)
-    flow = read_run(simulate(tmp_path / "run", flows, faults, topology=topology))["longest_flows"][0]
+    directory = simulate(tmp_path / "run", flows, faults, topology=topology)
+    flow = read_run(directory)["longest_flows"][0]
     assert flow["cause"] == cause and detail in flow["detail"]
 
 
@@ -160,7 +161,8 @@ def test_browser_draws_real_merged_simulated_and_released_runs(fabric, tmp_path,
     read_page_data(fabric.directory, simulated, *(FIXTURES / name for name in (
         "result", "machine-1", "machine-2")), output_directory=tmp_path)
     page = render_page(tmp_path / "report.html", width)
-    assert json.loads(re.search("<title>(.*?)</title>", page)[1]) == {"clipped": 0, "row_height": 15}
+    layout = json.loads(re.search("<title>(.*?)</title>", page)[1])
+    assert layout == {"clipped": 0, "row_height": 15}
     assert page.count('class="heat-map"') == page.count("Longest completion time") == 4
     assert page.count(">host to ToR<") == page.count(">cut agg-1-1:spine-1-0<") == 2
     assert "&lt;img src=x&gt;" in page and "&lt;img src=y&gt;" in page and "<img src" not in page

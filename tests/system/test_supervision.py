@@ -128,7 +128,8 @@ def test_restart_into_a_broken_program_leaves_the_switch_in_service(
     pid = fabric.get_switch(name)["pid"]
     install_switch_script(installed_suvi, script)
     result = restart()
-    assert result.returncode == 3 and ("broken build" in script) == ("broken build" in result.stderr)
+    assert result.returncode == 3
+    assert ("broken build" in script) == ("broken build" in result.stderr)
     row = fabric.get_switch(name)
     assert (row["state"], row["is_drained"], row["pid"] == pid) == ("running", False, keeps_process)
     assert_delivery(fabric.connect_host(0), fabric.connect_host(7))

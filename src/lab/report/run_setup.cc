@@ -12,7 +12,7 @@ namespace {
 
 std::string FormatRates(const std::set<double>& rates_bps) {
   if (rates_bps.empty()) return "-";
-  const std::string lowest = FormatRate(Rate::FromBitsPerSecond(*rates_bps.begin()));
+  std::string lowest = FormatRate(Rate::FromBitsPerSecond(*rates_bps.begin()));
   if (rates_bps.size() == 1) return lowest;
   return fmt::format("{} to {}", lowest, FormatRate(Rate::FromBitsPerSecond(*rates_bps.rbegin())));
 }
