@@ -29,11 +29,15 @@ std::vector<int> ListAllowedCpus() {
   return cpus;
 }
 
+bool ArePacked(size_t switch_count, size_t cpu_count) {
+  return switch_count >= kMinSwitchesPerPinnedCpu * cpu_count;
+}
+
 std::vector<std::vector<int>> AssignCpus(const Topology& topology,
                                          std::span<const SwitchId> switches,
                                          const std::vector<int>& cpus) {
   std::vector<std::vector<int>> assignment(switches.size(), cpus);
-  if (switches.size() < kMinSwitchesPerPinnedCpu * cpus.size()) return assignment;
+  if (!ArePacked(switches.size(), cpus.size())) return assignment;
 
   struct Group {
     size_t load = 0;
@@ -78,7 +82,7 @@ int GetNiceIncrement(const Topology& topology, std::span<const SwitchId> switche
   constexpr double kWeightRatioPerNiceLevel = 1.25;  // sched(7)
   // Even a slow switch needs time for its probes.
   constexpr double kMaxRateRatio = 4;
-  if (switches.size() < kMinSwitchesPerPinnedCpu * cpu_count) return 0;
+  if (!ArePacked(switches.size(), cpu_count)) return 0;
   const auto get_total_rate = [&](SwitchId other) {
     const TopologySwitch& node = topology.switches[other];
     double total = 0;

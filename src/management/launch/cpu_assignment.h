@@ -11,6 +11,9 @@ namespace suvi {
 // Returns the processors in this thread's affinity mask.
 std::vector<int> ListAllowedCpus();
 
+// Whether so many switches share each processor that they are pinned and weighted.
+bool ArePacked(size_t switch_count, size_t cpu_count);
+
 // Returns the processors that each of `switches` may use. Where switches far outnumber `cpus`, each
 // gets one, and a placement group shares one as far as that keeps the processors' loads even.
 std::vector<std::vector<int>> AssignCpus(const Topology& topology,

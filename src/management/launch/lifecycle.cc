@@ -124,9 +124,12 @@ Fabric StartFabric(Topology topology, const StartOptions& options) {
       const bool is_local = fabric.IsLocal(GetHostLocation(fabric.topology(), tap.host).rack);
       if (is_local) RecordTapPort(directory, tap.host, tap.device);
     }
+    // A session is a scheduler autogroup, and one for all switches would weigh as much as one busy
+    // neighbor. Packed switches must share one, because nice values count only within it.
+    const bool creates_sessions = !ArePacked(switches.size(), ListAllowedCpus().size());
     for (size_t index = 0; index < switches.size(); ++index) {
       if (options.on_progress) options.on_progress("spawning switches", index, switches.size());
-      fabric.SpawnSwitch(switches[index], /*creates_session=*/false);
+      fabric.SpawnSwitch(switches[index], creates_sessions);
     }
     lock.Release();
     WaitUntilReady(fabric, options);
