@@ -60,7 +60,7 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit(MONITOR, " || age >= GetMaxAge()", ""),
     ],
     "lasting_round_trip_is_not_late": [
-        Edit(MONITOR, "if (has_echo()) lasting_round_trip_ = window_round_trip_;", ""),
+        Edit(MONITOR, "has_echo() ? window_range_ : range", "has_echo() ? recent_range_ : range"),
     ],
     "own_stall_is_no_silence": [
         Edit(MONITOR, "times.echo == sent_timestamp_", "false"),
@@ -69,7 +69,7 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit(MONITOR, "margin_ + step", "margin_ + 0 * step"),
     ],
     "probes_slow_down_with_the_round_trip": [
-        Edit(MONITOR, "1 + round_trip / dead_interval_", "1"),
+        Edit(MONITOR, "1 + round_trip / (kMaxAgePeriods * period_)", "1"),
     ],
     "vector_changes_have_a_budget": [
         Edit("core/routing/probe_exchange.cc", "spent_size_ > 0 && ", "false && "),

@@ -78,7 +78,9 @@ void Link::PublishState() {
     if (!is_up()) counters_.down_count.Add();
     context_.RecordEvent(is_up() ? EventKind::kLinkUp : EventKind::kLinkDown, port_);
   }
-  if (is_degraded() != (is_up() && GetState().suspicion != Suspicion::kNone)) {
+  const Suspicion suspicion = GetState().suspicion;
+  if (is_degraded() !=
+      (is_up() && suspicion != Suspicion::kNone && suspicion < Suspicion::kSilent)) {
     counters_.is_degraded.Set(is_degraded() ? 0 : 1);
     if (!is_up()) return;
     context_.RecordEvent(is_degraded() ? EventKind::kLinkDegraded : EventKind::kLinkRecovered,

@@ -1,13 +1,17 @@
 #include "core/link/link_monitor.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace suvi {
 namespace {
 
 using std::chrono::microseconds;
 
-constexpr int kMaxAgePeriods = kDeadIntervalPeriods + 1;
+// The failover promise allows 10. The rest is for the time that a batch takes.
+constexpr int kMaxAgePeriods = 8;
+// Enough for a round trip of almost 5 periods, the longest that the failover promise counts on.
+constexpr int kMaxTimeoutPeriods = kDeadIntervalPeriods + 1;
 // A round trip that stays long for one or two such windows is the link's own, and not a queue that
 // hides a failure. The balance promise needs such a link within 50 periods.
 constexpr int kRoundTripWindowPeriods = 16;
@@ -20,6 +24,8 @@ constexpr int kMaxMarginStepPeriods = 2;
 constexpr int kMarginDecayPeriods = 64;
 // Each level of suspicion above kSilent stands for a silence that is this many times longer.
 constexpr int kSilenceFactor = 5;
+// Longer than most time slices of a starved process, and short enough for the failover promise.
+constexpr int kProbationPeriods = 3;
 // A silent link still gets a probe after this time, so that its repair is noticed soon.
 constexpr int kMaxBackoffPeriods = 4;
 
@@ -71,13 +77,14 @@ void LinkMonitor::RecordRoundTrip(Duration round_trip, TimePoint now) {
   smoothed_round_trip_ +=
       (round_trip - smoothed_round_trip_) / (has_echo() ? kRoundTripSamples : 1);
   if (!has_echo() || now >= window_end_time_) {
-    if (has_echo()) lasting_round_trip_ = window_round_trip_;
-    window_round_trip_ = round_trip;
+    const RoundTripRange range{round_trip, round_trip};
+    recent_range_ = has_echo() ? window_range_ : range;
+    window_range_ = range;
     window_end_time_ = now + kRoundTripWindowPeriods * period_;
   }
-  window_round_trip_ = std::min(window_round_trip_, round_trip);
-  lasting_round_trip_ = std::min(lasting_round_trip_, round_trip);
-  probe_interval_ = (1 + round_trip / dead_interval_) * period_;
+  window_range_.Include(round_trip);
+  recent_range_.Include(round_trip);
+  probe_interval_ = (1 + round_trip / (kMaxAgePeriods * period_)) * period_;
 }
 
 void LinkMonitor::Update(TimePoint now) {
@@ -85,12 +92,17 @@ void LinkMonitor::Update(TimePoint now) {
   // A quarter of a period covers the timers' jitter on a quiet machine.
   const Duration timeout =
       probe_interval_ + period_ / 4 + batch_interval_ + smoothed_round_trip_ + margin_;
-  suspicion_ = ComputeSuspicion(now, timeout);
-  if (now - proof_time_ > std::min(timeout, GetMaxAge())) {
+  const Suspicion suspicion = ComputeSuspicion(now, timeout);
+  const bool was_silent = std::exchange(is_silent_, suspicion >= Suspicion::kSilent);
+  if (was_silent) probation_end_time_ = progress_time_ + kProbationPeriods * period_;
+  const bool is_on_probation =
+      suspicion_ >= Suspicion::kSilent && progress_time_ < probation_end_time_;
+  suspicion_ = is_on_probation ? std::max(suspicion_, suspicion) : suspicion;
+  if (is_silent_ || now - proof_time_ > std::min(timeout, GetMaxAge())) {
     overdue_time_ = std::min(overdue_time_, now);
   } else if (is_overdue()) {
     const Duration step = std::min(now - overdue_time_, kMaxMarginStepPeriods * period_);
-    margin_ = std::min(margin_ + step, kMaxAgePeriods * period_);
+    margin_ = std::min(margin_ + step, kMaxTimeoutPeriods * period_);
     overdue_time_ = kNever;
   }
 }
@@ -108,7 +120,7 @@ Duration LinkMonitor::GetSilenceTimeout() const {
 
 // Two periods allow for jitter on a link whose round trip is always long.
 Duration LinkMonitor::GetMaxAge() const {
-  return std::max(kMaxAgePeriods * period_, lasting_round_trip_ + probe_interval_ + 2 * period_);
+  return std::max(kMaxAgePeriods * period_, recent_range_.shortest + probe_interval_ + 2 * period_);
 }
 
 Suspicion LinkMonitor::ComputeSuspicion(TimePoint now, Duration timeout) const {
@@ -121,7 +133,7 @@ Suspicion LinkMonitor::ComputeSuspicion(TimePoint now, Duration timeout) const {
   // change twice for each probe.
   const Duration age = std::max(now - proof_time_, latest_round_trip_ + probe_interval_);
   if (Suspicion{level} >= Suspicion::kSilent || age >= GetMaxAge()) return Suspicion{level};
-  return timeout > kMaxAgePeriods * period_ ? Suspicion::kDegraded : Suspicion::kNone;
+  return timeout > kMaxTimeoutPeriods * period_ ? Suspicion::kDegraded : Suspicion::kNone;
 }
 
 TimePoint LinkMonitor::GetDeadline() const {

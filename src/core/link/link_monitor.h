@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "core/link/link_state.h"
 #include "core/runtime/switch_limits.h"
 #include "core/wire/probe_record.h"
@@ -13,23 +15,30 @@ namespace suvi {
 // put many periods back. An echoed timestamp is a proof on this switch's own clock, and for both
 // directions. With `age` as the time since the newest proof, the link is
 //
-//   overdue   if age exceeds the timeout: the probe interval, the round trip and an adaptive
-//   margin; degraded  if that timeout exceeds 6 periods, which leave 4 of failover's 10 for
-//   propagation; late      if age exceeds 6 periods, and what the link's lasting round trip
-//   explains; silent    if no new echo has arrived for the dead interval.
+//   overdue   if age exceeds the timeout: a probe interval, the round trip and an adaptive margin;
+//   degraded  if that timeout exceeds 6 periods;
+//   late      if age exceeds 8 periods, and what the link's lasting round trip explains;
+//   silent    if no new echo has arrived for the dead interval.
 //
-// A link carries at most five probes in a round trip, so their rate falls with the delay that they
+// A link that was silent keeps its level until echoes have kept arriving for some periods. A
+// neighbor that runs only now and then therefore has a constant level, and routes stay stable.
+//
+// A link carries at most eight probes in a round trip, so their rate falls with the delay that they
 // cause.
 class LinkMonitor {
  public:
   LinkMonitor(const SwitchLimits& limits, TimePoint session_start_time);
 
   [[nodiscard]] bool has_echo() const { return echoed_timestamp_ != 0; }
-  [[nodiscard]] bool is_up() const { return has_echo() && suspicion_ < Suspicion::kSilent; }
+  [[nodiscard]] bool is_up() const { return has_echo() && !is_silent_; }
   [[nodiscard]] bool is_overdue() const { return overdue_time_ != kNever; }
   [[nodiscard]] Suspicion suspicion() const { return suspicion_; }
   // Smoothed, and without the time that probes wait at either end.
   [[nodiscard]] Duration round_trip() const { return smoothed_round_trip_; }
+  // The range of the recent round trips.
+  [[nodiscard]] Duration GetJitter() const {
+    return recent_range_.longest - recent_range_.shortest;
+  }
   [[nodiscard]] Duration GetSilence(TimePoint now) const { return now - GetProgressTime(); }
   // When Update raises suspicion() to kLate or kSilent, unless an echo arrives. Only if is_up().
   [[nodiscard]] TimePoint GetDeadline() const;
@@ -45,6 +54,16 @@ class LinkMonitor {
   ProbeTimes StampProbe(TimePoint now);
 
  private:
+  struct RoundTripRange {
+    void Include(Duration round_trip) {
+      shortest = std::min(shortest, round_trip);
+      longest = std::max(longest, round_trip);
+    }
+
+    Duration shortest{};
+    Duration longest{};
+  };
+
   void RecordRoundTrip(Duration round_trip, TimePoint now);
   void HandleEcho(const ProbeTimes& times, TimePoint now);
   [[nodiscard]] TimePoint GetSendTime(uint64_t timestamp) const;
@@ -72,9 +91,9 @@ class LinkMonitor {
 
   Duration latest_round_trip_{};
   Duration smoothed_round_trip_{};
-  // The minimum since the previous window began, and since the current one did.
-  Duration lasting_round_trip_ = Duration::max();
-  Duration window_round_trip_{};
+  // Since the previous window began, and since the current one did.
+  RoundTripRange recent_range_;
+  RoundTripRange window_range_;
   TimePoint window_end_time_;
   Duration probe_interval_;
 
@@ -82,6 +101,9 @@ class LinkMonitor {
   // Since when the link is overdue.
   TimePoint overdue_time_ = kNever;
   Suspicion suspicion_ = Suspicion::kNone;
+  bool is_silent_ = false;
+  // A level of silence stays until an echo arrives after this time.
+  TimePoint probation_end_time_;
   bool is_reply_due_ = true;
 };
 

@@ -51,8 +51,7 @@ PathRank RouteTable::GetRank(RackId rack, PortIndex port) const {
 PortSet RouteTable::FindAlternateHop(RackId rack, PortSet excluded_ports,
                                      size_t max_distance) const {
   PortSet hop;
-  PathRank best{0, Suspicion::kSilent};
-  if (routes_[rack].is_suspect()) best = {};
+  PathRank best{kMaxHopCount, std::max(routes_[rack].summary.suspicion, Suspicion::kSilent)};
   for (const PortIndex port : usable_ports_ - excluded_ports) {
     const PathRank rank = GetRank(rack, port);
     if (rank.distance > max_distance || rank.GetCost() >= best.GetCost()) continue;
@@ -95,6 +94,10 @@ void RouteTable::SetLinkState(PortIndex port, const LinkState& state) {
       MarkStale(rack, 1);
     }
   }
+}
+
+void RouteTable::SetJitter(Duration jitter) {
+  news_spread_ = 2 * std::min(jitter, context_.limits.dead_interval);
 }
 
 void RouteTable::SetTransitDrained(bool is_drained) {
@@ -195,21 +198,25 @@ Incarnation RouteTable::ChooseIncarnation(RackId rack, const Route& route) const
   return is_replaced && current != 0 ? current : reported;
 }
 
-// A path that is itself in doubt is not offered as a detour at once. It may be about to report the
-// same failure, and the offer would then circulate until its distance reached kUnreachable.
+// A former shortest hop is not offered a detour at once. The remaining hops may be about to report
+// the same failure, and the offer would then circulate until its distance reached kUnreachable. Or
+// the hop may be about to recover, and the copies on the detour could not return through it.
 void RouteTable::WithholdDetours(RackId rack, const Route& previous) {
   Route& route = routes_[rack];
   RouteHistory& history = histories_[rack];
-  const bool is_settled = route.summary.suspicion == Suspicion::kNone ||
-                          route.summary.rank().GetCost() < previous.summary.rank().GetCost();
-  if (is_settled || context_.driver_time >= history.detour_time) {
+  const TimePoint now = context_.driver_time;
+  if (now >= history.detour_time) {
     history.withheld_ports = {};
     history.detour_time = kNever;
   }
-  if (const PortSet lost_hops = previous.shortest_hops - route.shortest_hops;
-      !is_settled && !lost_hops.empty()) {
+  // On a quiet fabric, a path that is about to fail is already overdue.
+  const bool is_in_doubt = route.summary.suspicion != Suspicion::kNone &&
+                           route.summary.rank().GetCost() >= previous.summary.rank().GetCost();
+  const Duration delay = news_spread_ + (is_in_doubt ? context_.limits.round_trip / 2 : Duration());
+  const PortSet lost_hops = previous.shortest_hops - route.shortest_hops;
+  if (!lost_hops.empty() && delay > context_.limits.batch_interval) {
     history.withheld_ports = history.withheld_ports | lost_hops;
-    history.detour_time = context_.driver_time + context_.limits.round_trip / 2;
+    history.detour_time = now + delay;
   }
   route.advertised_ports = route.advertised_ports - history.withheld_ports;
   next_timer_time_ = std::min(next_timer_time_, history.detour_time);
@@ -217,15 +224,19 @@ void RouteTable::WithholdDetours(RackId rack, const Route& previous) {
 
 // The failover promise forbids a dead hop even while a better path is not known yet. A detour or a
 // restarted neighbor can take two round trips to be heard of. So a suspect route carries no data
-// for that time if its hops may be long dead, or if the promise leaves less time.
+// for that time if its hops may be long dead, or if the promise leaves less time. After a stall of
+// this switch the news is already in its sockets.
 void RouteTable::HoldSuspectRoute(RackId rack, const Route& previous) {
   Route& route = routes_[rack];
   TimePoint& end_time = histories_[rack].hold_end_time;
   const SwitchLimits& limits = context_.limits;
-  const Duration convergence_time = 2 * limits.round_trip;
+  const Duration convergence_time = 2 * limits.round_trip + news_spread_;
   const bool has_other_hops = (route.shortest_hops & previous.shortest_hops).empty();
   const bool is_promise_tight = convergence_time > kPropagationPeriods * limits.probe_period;
-  if (!route.is_suspect() || route.next_hops.empty() || context_.driver_time >= end_time) {
+  const bool has_stalled =
+      context_.driver_time - context_.previous_driver_time > limits.dead_interval;
+  if (!route.is_suspect() || route.next_hops.empty() || context_.driver_time >= end_time ||
+      has_stalled) {
     end_time = kNever;
   } else if (has_other_hops || (is_promise_tight && !previous.is_suspect())) {
     end_time =

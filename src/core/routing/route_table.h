@@ -46,7 +46,8 @@ class RouteTable {
 
   [[nodiscard]] const Route& GetRoute(RackId rack) const { return routes_[rack]; }
   // For a record that cannot take a next hop: the best of the other ports that has a path of at
-  // most `max_distance` links, and is suspect only if the route is. Empty if there is none.
+  // most `max_distance` links, and has been silent only briefly unless the route has too. Empty if
+  // there is none.
   [[nodiscard]] PortSet FindAlternateHop(RackId rack, PortSet excluded_ports,
                                          size_t max_distance) const;
   // The load that the neighbor at `port` reports for `rack`.
@@ -71,6 +72,8 @@ class RouteTable {
   void HandleUpdate(PortIndex port, const VectorUpdate& update);
   void SetLinkState(PortIndex port, const LinkState& state);
   void SetLinkLoad(PortIndex port, float load) { link_loads_[port] = load; }
+  // The widest range of recent round trips on any link.
+  void SetJitter(Duration jitter);
   void SetTransitDrained(bool is_drained);
 
   // Recomputes the routes whose inputs changed.
@@ -120,6 +123,8 @@ class RouteTable {
   std::vector<Route> routes_;
   std::vector<RouteHistory> histories_;
   TimePoint next_timer_time_ = kNever;
+  // How far apart news of one event can arrive over different paths, because of their jitter.
+  Duration news_spread_{};
   std::vector<ProbeExchange> exchanges_;
   std::vector<LinkState> link_states_;
   std::vector<float> link_loads_;

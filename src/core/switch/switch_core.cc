@@ -154,10 +154,13 @@ bool SwitchCore::IsValidRecord(RoutedRecord record) const {
 }
 
 void SwitchCore::UpdateRoutes() {
+  Duration jitter{};
   for (size_t port = 0; port < links_.size(); ++port) {
     links_[port].CheckLiveness();
     routes_.SetLinkState(port, links_[port].GetState());
+    jitter = std::max(jitter, links_[port].GetJitter());
   }
+  routes_.SetJitter(jitter);
   routes_.SetTransitDrained(physical_layer_.IsTransitDrained());
   const RouteChanges changes = routes_.UpdateRoutes();
   forwarder_.HandleRouteChanges(changes);

@@ -1,0 +1,54 @@
+#include "core/link/link_quality.h"
+
+#include <gtest/gtest.h>
+
+#include "base/random.h"
+
+namespace suvi {
+namespace {
+
+class LinkQualityTest : public testing::Test {
+ protected:
+  // Returns the share of the periods that end at `level` or above.
+  double RunPeriods(int period_count, int datagrams_per_period, double loss_fraction,
+                    Suspicion level = Suspicion::kDegraded) {
+    int count = 0;
+    for (int period = 0; period < period_count; ++period) {
+      quality_.RecordSent(datagrams_per_period);
+      for (int index = 0; index < datagrams_per_period; ++index) {
+        if (random_.DrawFraction() < loss_fraction) quality_.RecordLost(1);
+      }
+      quality_.EndPeriod();
+      if (quality_.GetSuspicion() >= level) ++count;
+    }
+    return 1.0 * count / period_count;
+  }
+
+  Random random_{1};
+  LinkQuality quality_;
+};
+
+TEST_F(LinkQualityTest, ToleratesOnePercentAtAnyRate) {
+  for (const int rate : {1, 20, 1000}) EXPECT_LT(RunPeriods(5000, rate, 0.01), 0.02) << rate;
+}
+
+TEST_F(LinkQualityTest, OneBurstOfLossesIsNoDegradation) {
+  RunPeriods(10, 100, 0);
+  EXPECT_EQ(RunPeriods(1, 100, 1), 0);
+}
+
+TEST_F(LinkQualityTest, QuarterLossIsDegradedButNotLossy) {
+  EXPECT_GT(RunPeriods(500, 20, 0.25), 0.98);
+  EXPECT_EQ(RunPeriods(500, 20, 0.25, Suspicion::kLossy), 0);
+}
+
+TEST_F(LinkQualityTest, HeavyLossIsFoundWithin500DatagramsAndKeptByProbesAlone) {
+  RunPeriods(1000, 20, 0);
+  RunPeriods(25, 20, 0.4);
+  EXPECT_EQ(RunPeriods(500, 1, 0.4, Suspicion::kLossy), 1);
+  RunPeriods(30, 1, 0);
+  EXPECT_EQ(quality_.GetSuspicion(), Suspicion::kNone);
+}
+
+}  // namespace
+}  // namespace suvi

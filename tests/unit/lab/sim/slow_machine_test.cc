@@ -1,0 +1,76 @@
+// A slow machine or network costs time in proportion to its slowness, and nothing more.
+#include <fmt/format.h>
+
+#include "lab/sim/test_fabric.h"
+
+namespace suvi {
+namespace {
+
+struct SlowTier {
+  const char* name_pattern;
+  // How many switches of a shortest path between pods match.
+  int switches_per_path;
+};
+
+// The tier, the gap in probe periods, and whether the switches stall together.
+class SlowTierTest : public testing::TestWithParam<std::tuple<SlowTier, int, SlicePhases>> {
+ protected:
+  SlowTierTest() { fabric_.SetSlow(tier_.name_pattern, gap_, {}, std::get<2>(GetParam())); }
+
+  // A packet and its completion notice each wait up to one gap at every slow switch. All else on
+  // their way takes under 3 periods.
+  [[nodiscard]] Duration GetRoundTripBound() const {
+    return 2 * tier_.switches_per_path * gap_ + 3 * kProbePeriod;
+  }
+
+  const SlowTier tier_ = std::get<0>(GetParam());
+  const Duration gap_ = std::get<1>(GetParam()) * kProbePeriod;
+  TestFabric fabric_{BuildTestClos()};
+};
+
+TEST_P(SlowTierTest, LonePacketsAreLateOnlyByTheGaps) {
+  // Each pair of pods, at start times that cover the gap.
+  FlowTable flows;
+  for (HostIndex index = 0; index < 12; ++index) {
+    flows.AddFlow({.start = index * (gap_ / 5 + 170us),
+                   .size_bytes = 1000,
+                   .source = index,
+                   .destination = (index + 4 + index % 2 * 4) % 12});
+  }
+  const SimulationResult result = fabric_.Simulate(flows);
+  EXPECT_TRUE(IsLossless(result));
+  EXPECT_LE(result.run.flow_figures.completion_seconds.max, ToSeconds(GetRoundTripBound()));
+  EXPECT_EQ(fabric_.CountSessionResets(), 0);
+}
+
+TEST_P(SlowTierTest, SteadyFlowsLoseNothingAndNeverStop) {
+  // 20 packets for each flow in each gap, for two round trips.
+  const double rate_bps = 20 * kDefaultPacketBytes * 8 / ToSeconds(gap_);
+  FlowTable flows;
+  for (HostIndex source = 0; source < 12; source += 2) {
+    flows.AddFlow(MakeFlow(source, (source + 5) % 12, rate_bps, 2 * GetRoundTripBound()));
+  }
+  const SimulationResult result = fabric_.Simulate(flows);
+  EXPECT_TRUE(IsLossless(result));
+  // A sender whose window is full waits for one round trip.
+  EXPECT_LE(ToSeconds(result.records.GetLongestDeliveryGap()), ToSeconds(GetRoundTripBound()));
+  EXPECT_EQ(fabric_.CountSessionResets(), 0);
+}
+
+std::string FormatSlowTier(const testing::TestParamInfo<SlowTierTest::ParamType>& info) {
+  const auto [tier, gap_periods, phases] = info.param;
+  const std::string_view pattern = tier.name_pattern;
+  return fmt::format("{}_{}_{}", pattern == "*" ? "all" : pattern.substr(0, pattern.find('-')),
+                     gap_periods, phases == SlicePhases::kEqual ? "together" : "unrelated");
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Tiers, SlowTierTest,
+    testing::Combine(testing::Values(SlowTier{"tor-*", 2}, SlowTier{"agg-*", 2},
+                                     SlowTier{"spine-*", 1}, SlowTier{"*", 5}),
+                     testing::Values(6, 12, 100),
+                     testing::Values(SlicePhases::kUnrelated, SlicePhases::kEqual)),
+    FormatSlowTier);
+
+}  // namespace
+}  // namespace suvi
