@@ -30,7 +30,10 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit(RECOVERY, "packet->sequence < timed_end", "timed_end > 0"),
     ],
     "outage_gets_the_whole_hold_timeout": [
-        Edit(GIVE_UP, "route == RouteStatus::kTrusted ? kNever : ", ""),
+        Edit(GIVE_UP, "    route_deadline_ = kNever;\n  } else", "  } else"),
+    ],
+    "withdrawal_of_a_suspect_route_must_last": [
+        Edit(GIVE_UP, "now + margin", "now - margin"),
     ],
     "host_progress_restarts_the_hold_timeout": [
         Edit(GIVE_UP, " || report.progress_count != progress_count_", ""),

@@ -1,6 +1,15 @@
 #include "core/transport/give_up_timer.h"
 
+#include <utility>
+
 namespace suvi {
+namespace {
+
+// A slow rack's route can be suspect for long, and then vanish briefly while tables converge. So it
+// must stay absent for this part of give_up_timeout, and for stall_timeout.
+constexpr int kWithdrawalDivisor = 8;
+
+}  // namespace
 
 // Without a route, a packet still waits for stall_timeout: its rack may just have returned.
 TimePoint GiveUpTimer::GetCutoffTime(TimePoint now) const {
@@ -12,7 +21,7 @@ void GiveUpTimer::Reset(TimePoint now) {
   route_ = RouteStatus::kTrusted;
   is_host_connected_ = true;
   check_time_ = now + limits_.stall_timeout;
-  outage_start_ = host_failure_start_ = kNever;
+  route_deadline_ = host_failure_start_ = kNever;
 }
 
 void GiveUpTimer::RecordReport(const Ack& report, TimePoint echoed_send_time, TimePoint now) {
@@ -24,12 +33,20 @@ void GiveUpTimer::RecordReport(const Ack& report, TimePoint echoed_send_time, Ti
   }
   is_host_connected_ = report.is_host_connected;
   host_failure_end_ = std::max(host_failure_end_, echoed_send_time);
-  outage_start_ = kNever;
+  route_deadline_ = kNever;
 }
 
 void GiveUpTimer::RecordRoute(RouteStatus route, TimePoint now) {
-  route_ = route;
-  outage_start_ = route == RouteStatus::kTrusted ? kNever : std::min(outage_start_, now);
+  const RouteStatus old_route = std::exchange(route_, route);
+  if (route == RouteStatus::kTrusted) {
+    route_deadline_ = kNever;
+  } else if (route_deadline_ == kNever) {
+    route_deadline_ = now + limits_.give_up_timeout;
+  } else if (route == RouteStatus::kNone && old_route != route) {
+    const Duration margin =
+        std::max(limits_.give_up_timeout / kWithdrawalDivisor, limits_.stall_timeout);
+    route_deadline_ = std::max(route_deadline_, now + margin);
+  }
 }
 
 void GiveUpTimer::Check(RouteStatus route, TimePoint now) {
@@ -37,7 +54,7 @@ void GiveUpTimer::Check(RouteStatus route, TimePoint now) {
   check_time_ = now + limits_.probe_period;
   if (IsHostExpired() || IsRouteExpired(now)) {
     state_ = State::kExpired;
-  } else if (host_failure_start_ != kNever || outage_start_ != kNever) {
+  } else if (host_failure_start_ != kNever || route_deadline_ != kNever) {
     state_ = State::kStalled;
   } else {
     state_ = State::kFlowing;

@@ -10,7 +10,7 @@ namespace suvi {
 //
 // Both take evidence against the destination, so no slowness of the fabric or of a machine causes
 // a loss. There are two kinds of evidence, and each must cover give_up_timeout:
-// - The rack has no route, and has had neither a trusted route nor sent a report.
+// - The rack has had neither a trusted route nor sent a report, and lately no route at all.
 // - Two reports show that the host is not ready, with equal `progress_count`. The second answers a
 //   record that was sent that long after the first arrived. Reports in between may all be lost.
 class GiveUpTimer {
@@ -50,7 +50,7 @@ class GiveUpTimer {
            host_failure_end_ >= host_failure_start_ + limits_.give_up_timeout;
   }
   [[nodiscard]] bool IsRouteExpired(TimePoint now) const {
-    return route_ == RouteStatus::kNone && now - outage_start_ >= limits_.give_up_timeout;
+    return route_ == RouteStatus::kNone && now >= route_deadline_;
   }
 
   const SwitchLimits& limits_;
@@ -59,8 +59,8 @@ class GiveUpTimer {
   bool is_host_connected_ = true;
   uint32_t progress_count_ = 0;
   TimePoint check_time_;
-  // From when the rack has had no trusted route and sent no report; kNever if it has.
-  TimePoint outage_start_ = kNever;
+  // When the rack expires if it has no route; kNever after a trusted route or a report.
+  TimePoint route_deadline_ = kNever;
   // The interval in which the host is known to have taken nothing; it starts at kNever if none.
   TimePoint host_failure_start_ = kNever;
   TimePoint host_failure_end_;

@@ -67,6 +67,8 @@ class Ingress {
   IntrusiveQueue<IngressChannel, &IngressChannel::next_ready> ready_;
   // No channel's deadline is earlier.
   TimePoint deadline_ = kNever;
+  // Of the driver's clock from the switch's, when all deadlines were last computed.
+  Duration clock_offset_{};
 };
 
 }  // namespace suvi

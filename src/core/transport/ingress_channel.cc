@@ -27,7 +27,7 @@ IngressChannel::IngressChannel(const Environment& environment, HostLocation dest
       loss_timer_(context_, delay, reorder_window_),
       give_up_timer_(context_.limits, context_.now),
       queue_(context_.limits.host_mtu, &environment.queue_memory) {
-  window_.Restore(identity.window, context_.now);
+  window_.Restore(identity.window, context_.driver_time);
 }
 
 void IngressChannel::Enqueue(Packet* packet) {
@@ -46,7 +46,13 @@ TimePoint IngressChannel::GetSendTime() const {
   if ((queue_.empty() && !has_packets_to_resend_) || !give_up_timer_.CanSendToHost()) return kNever;
   const Incarnation advertised = router_.GetIncarnation(destination_.rack);
   if (advertised == 0 || !(has_packets_to_resend_ || CanSendNewPacket(advertised))) return kNever;
-  return window_.GetSendTime();
+  return GetWindowTime();
+}
+
+// The window paces on the driver's clock: the fabric's queues drain while this switch is stalled.
+TimePoint IngressChannel::GetWindowTime() const {
+  const TimePoint time = window_.GetSendTime();
+  return time == kNever ? kNever : context_.now + (time - context_.driver_time);
 }
 
 bool IngressChannel::CanSendNewPacket(Incarnation advertised) const {
@@ -109,7 +115,7 @@ void IngressChannel::ResendLostPackets() {
   for (Packet* packet = unreceived_.front(); packet != nullptr && IsWithinGrant(*packet);
        packet = packet->next_unreceived) {
     if (packet->send_state != SendState::kLost) continue;
-    if (window_.GetSendTime() > context_.now || !router_.CanSend(destination_.rack)) return;
+    if (GetWindowTime() > context_.now || !router_.CanSend(destination_.rack)) return;
     packet->is_retransmitted = true;
     Transmit(*packet);
   }
@@ -132,7 +138,7 @@ void IngressChannel::Transmit(Packet& packet) {
   // The egress ToR has accepted no copy and never will, so a placeholder takes the sequence.
   if (packet.ip_size > egress_mtu_) packet.ip_size = 0;
   loss_timer_.RestartProbeTimer();
-  window_.RecordSent(packet.ip_size, context_.now, delay_.round_trip());
+  window_.RecordSent(packet.ip_size, context_.driver_time, delay_.round_trip());
   // The previous copy has not left this switch yet, and stands in for a new one.
   if (packet.reference_count > 1) return;
 

@@ -63,7 +63,9 @@ class IngressChannel {
   // Call when the rack may have become reachable or unreachable.
   void HandleRouteChange();
   // Call before an idle channel is destroyed.
-  void SaveWindow() { identity_.window = window_.Save(context_.now, delay_.mean_round_trip()); }
+  void SaveWindow() {
+    identity_.window = window_.Save(context_.driver_time, delay_.mean_round_trip());
+  }
 
   // For the scheduler.
   IngressChannel* next_ready = nullptr;
@@ -85,6 +87,7 @@ class IngressChannel {
     return packet.sequence - GetBase() < grant_;
   }
   [[nodiscard]] TimePoint GetSendTime() const;
+  [[nodiscard]] TimePoint GetWindowTime() const;
   [[nodiscard]] bool CanSendNewPacket(Incarnation advertised) const;
   // kNever unless the channel waits for a report.
   [[nodiscard]] TimePoint GetProbeTime() const;

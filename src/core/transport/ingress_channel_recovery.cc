@@ -79,7 +79,7 @@ TimePoint IngressChannel::RecordEcho(const Ack& ack) {
   delay_.RecordEcho(round_trip, ack.mean_queue_delay);
   loss_timer_.RecordArrival(context_.now - round_trip);
   if (is_remote()) {
-    window_.RecordArrivals(ack.arrival_count, ack.mean_queue_delay, context_.now,
+    window_.RecordArrivals(ack.arrival_count, ack.mean_queue_delay, context_.driver_time,
                            delay_.mean_round_trip());
   }
   return context_.now - round_trip;

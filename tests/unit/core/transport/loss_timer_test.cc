@@ -165,6 +165,18 @@ TEST_F(LossTest, CongestedWindowOutlivesItsIdleChannelForOneQueueTimeout) {
   EXPECT_EQ(GetWindowSize(), limits_.initial_window);
 }
 
+TEST_F(LossTest, OwnStallCountsTowardAPacingPause) {
+  for (int round = 0; round < 30; ++round) {
+    ingress_.RunFor(10 * period_);
+    Record copy = ingress_.SendPacket(kFullSize);
+    copy.at(kQueueDelayOffset) = UINT8_MAX;
+    ingress_.Receive(egress_.Receive(copy));
+  }
+  ASSERT_TRUE(ingress_.SendPacket(kFullSize).empty());
+  ingress_.context.driver_time += 100 * period_;
+  EXPECT_FALSE(ingress_.Poll().empty());
+}
+
 TEST(RecoveryPacingTest, ChannelsRecoverAtDifferentTimesAndOnlyWhileUplinksHaveCapacity) {
   constexpr HostPortIndex kChannelCount = 128;
   SwitchConfig ingress_config = MakeTestConfig(0);
