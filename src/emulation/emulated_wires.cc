@@ -52,7 +52,8 @@ void EmulatedWires::ObserveProbe(PortIndex port, Bytes record, bool is_outgoing)
   if (is_outgoing) {
     recorder_.RecordProbe(port, probe->times.timestamp);
   } else {
-    recorder_.RecordEcho(port, probe->times.echo);
+    recorder_.RecordEcho(port, probe->times.echo,
+                         std::chrono::microseconds(static_cast<uint32_t>(probe->times.echo_delay)));
   }
 }
 

@@ -29,6 +29,9 @@ struct WireCounters {
   SharedValue<TimePoint> last_arrival_time;
   // When the oldest probe was sent that no echo has answered.
   SharedValue<TimePoint> unanswered_since;
+  // Echoes, and the sum of what their round trips took beyond the link's delay and both switches.
+  Counter echo_count;
+  Counter underlay_delay_ns;
 };
 
 struct WireWait {

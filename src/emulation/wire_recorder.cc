@@ -1,5 +1,7 @@
 #include "emulation/wire_recorder.h"
 
+#include <algorithm>
+
 namespace suvi {
 
 WireRecorder::WireRecorder(const SwitchConfig& config, SharedState state)
@@ -30,14 +32,21 @@ void WireRecorder::RecordProbe(PortIndex port, uint64_t timestamp) {
   if (since.Get() == TimePoint()) since.Set(now_);
 }
 
-void WireRecorder::RecordEcho(PortIndex port, uint64_t timestamp) {
+void WireRecorder::RecordEcho(PortIndex port, uint64_t timestamp, Duration hold_time) {
   ProbeLog& log = logs_[port];
   uint64_t index = log.end_index;
   while (index > log.first_index && log.GetProbe(index - 1).timestamp != timestamp) --index;
   if (index == log.first_index) return;
   log.first_index = index;
 
-  SharedValue<TimePoint>& since = state_.GetWireCounters(port).unanswered_since;
+  WireCounters& counters = state_.GetWireCounters(port);
+  const Duration round_trip =
+      std::min(counters.last_arrival_time.Get(), now_) - log.GetProbe(index - 1).time - hold_time;
+  const Duration excess = round_trip - 2 * Duration(state_.GetWireControl(port).delay_ns.Get());
+  counters.echo_count.Add();
+  counters.underlay_delay_ns.Add(std::max(excess, Duration::zero()).count());
+
+  SharedValue<TimePoint>& since = counters.unanswered_since;
   if (now_ - since.Get() > probe_period_ * 2) {
     state_.service().late_echoes.Append({since.Get(), now_, port});
   }

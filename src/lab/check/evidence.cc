@@ -119,6 +119,9 @@ void MergeFabric(FabricEvidence& fabric, FabricEvidence other) {
   std::ranges::move(other.hot_windows, std::back_inserter(fabric.hot_windows));
   fabric.totals.Merge(other.totals);
   Append(fabric.losses, other.losses);
+  fabric.underlay_delay = std::max(fabric.underlay_delay, other.underlay_delay);
+  fabric.underlay_loss_fraction =
+      std::max(fabric.underlay_loss_fraction, other.underlay_loss_fraction);
   Append(fabric.remote_silences, other.remote_silences);
   AddSeries(fabric.accepted_packets, other.accepted_packets);
 }

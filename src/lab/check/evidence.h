@@ -200,6 +200,10 @@ struct FabricEvidence {
   // All round trips of kLatePeriods or more, and those of over one period after a logged fault.
   std::vector<LinkDelay> link_delays;
   std::vector<RemoteSilence> remote_silences;
+  // On the links to other machines, at the worst machine: the mean time that the underlay added to
+  // a round trip, and the share of datagrams that it lost.
+  Duration underlay_delay{};
+  double underlay_loss_fraction = 0;
 
   uint64_t sample_count = 0;
   // Overwritten before the collector read them.

@@ -13,6 +13,7 @@
 #include "lab/check/load_monitor.h"
 #include "lab/check/loop_monitor.h"
 #include "lab/check/silence_monitor.h"
+#include "lab/check/underlay_monitor.h"
 
 namespace suvi {
 namespace {
@@ -66,6 +67,7 @@ class EvidenceCollector::Implementation {
         delays_(fabric_),
         failover_(fabric_),
         silences_(fabric_),
+        underlay_(fabric_),
         fallback_(fabric_),
         load_(fabric_),
         loops_(fabric_, options.can_duplicate_datagrams) {
@@ -139,6 +141,7 @@ class EvidenceCollector::Implementation {
     delays_.Finish(evidence_);
     evidence_.failovers = failover_.Finish(evidence_.duration);
     silences_.Finish(evidence_);
+    underlay_.Finish(evidence_);
     fallback_.Finish(evidence_);
     load_.Finish(evidence_);
     loops_.Finish(evidence_);
@@ -262,6 +265,7 @@ class EvidenceCollector::Implementation {
   DelayMonitor delays_;
   FailoverMonitor failover_;
   SilenceMonitor silences_;
+  UnderlayMonitor underlay_;
   FallbackMonitor fallback_;
   LoadMonitor load_;
   LoopMonitor loops_;

@@ -43,7 +43,8 @@ SUVI_FIELDS(LossRecord, rack, reason, packet_count)
 SUVI_FIELDS(FabricEvidence, duration, active_duration, switches, faults, unplanned_pauses, drains,
             longest_silence, sample_count, missed_sample_count, max_hop_count, loops, failovers,
             fallback_comparison_count, longest_restart_fallback, fallback_violations, link_load,
-            hot_windows, totals, link_delays, remote_silences, accepted_packets, losses)
+            hot_windows, totals, link_delays, remote_silences, underlay_delay,
+            underlay_loss_fraction, accepted_packets, losses)
 SUVI_FIELDS(PacketTotals, sent, received, reordered, duplicated, corrupted, foreign)
 SUVI_FIELDS(PairLoad, source, destination, first_bin, offered_bytes)
 SUVI_FIELDS(FlowLoss, flow, source, destination, packet_count, first_send, last_send, end,

@@ -65,6 +65,16 @@ std::vector<WireFailover> TimeFailovers(const Evidence& evidence, FailoverFigure
   return list;
 }
 
+// Whether the hop of an unplanned record was paused, rather than only late. Of a machine without a
+// result, the silence is all that is known.
+bool WasHopPaused(const Evidence& evidence, const FailoverRecord& record) {
+  const SwitchId hop = GetReceiver(evidence.topology, record.wire);
+  return !std::ranges::binary_search(evidence.fabric.switches, hop) ||
+         std::ranges::any_of(evidence.fabric.unplanned_pauses, [&](const UnplannedPause& pause) {
+           return pause.switch_id == hop && pause.begin < record.until && pause.end > record.since;
+         });
+}
+
 // A fault is judged if at least half of the wires that had to leave it are. `failovers` are in
 // order of `since`.
 void CountFaults(const Evidence& evidence, std::span<const WireFailover> failovers,
@@ -77,6 +87,7 @@ void CountFaults(const Evidence& evidence, std::span<const WireFailover> failove
     std::optional<SwitchId> hop;
     Duration fault_time{};
     if (record->is_unplanned) {
+      if (!WasHopPaused(evidence, *record)) continue;
       hop = GetReceiver(evidence.topology, record->wire);
       Duration& silence_time = silence_times.try_emplace(*hop, record->since).first->second;
       if (record->since > silence_time + limit) silence_time = record->since;
@@ -121,8 +132,8 @@ Verdict JudgeFailover(const Evidence& evidence, FailoverFigures& figures) {
         failovers.empty()
             ? fmt::format("no next hop in use failed for {} periods with a path left",
                           kFailoverPeriods)
-            : fmt::format("after {} faults, no other path had round trips under {} periods",
-                          figures.fault_count, kLatePeriods);
+            : fmt::format("{} links to a failed or silent hop had no other path with round trips under {} periods",
+                          failovers.size(), kLatePeriods);
     return verdict;
   }
   std::ranges::sort(times);

@@ -22,6 +22,12 @@ using Json = nlohmann::ordered_json;
 constexpr double kMeanLateShareLimit = 0.1;
 constexpr double kMaxLateShareLimit = 0.25;
 constexpr double kLateHostWakeUpLimit = 0.1;
+// A run fell behind its link rates if hosts received less than this share of the offered load, or
+// if its jobs took this many times their bounds. The underlay is a cause if it was late, or lost
+// this share of one machine's datagrams.
+constexpr double kMinAchievedShare = 0.9;
+constexpr double kMaxJobTimeRatio = 1.2;
+constexpr double kUnderlayLossLimit = 0.01;
 
 // The report page lists the others.
 constexpr ptrdiff_t kListedViolationCount = 10;
@@ -151,6 +157,28 @@ void AddMachineLoad(const Evidence& evidence, Json& summary) {
                          {"longest_unplanned_pause_s", ToSeconds(longest_pause)}};
 }
 
+// Needs the "load" of `summary`.
+void AddUnderlay(const RunResult& result, Json& summary) {
+  const Json& load = summary["load"];
+  bool is_behind = load["offered_bps"] > 0 && load["achieved_share"] < kMinAchievedShare;
+  Duration job_time{};
+  Duration bound{};
+  for (const JobResult& job : result.jobs) {
+    const std::optional<Duration> duration = job.GetDuration();
+    if (!duration || job.lower_bound == kNoTime) continue;
+    job_time += *duration;
+    bound += job.lower_bound;
+  }
+  is_behind |= job_time > kMaxJobTimeRatio * bound;
+  const FabricEvidence& fabric = result.evidence.fabric;
+  summary["underlay_limited"] =
+      is_behind &&
+      (fabric.underlay_delay > GetLatenessThreshold(result.evidence.topology.settings) ||
+       fabric.underlay_loss_fraction > kUnderlayLossLimit);
+  summary["underlay"] = {{"round_trip_s", ToSeconds(fabric.underlay_delay)},
+                         {"loss_share", fabric.underlay_loss_fraction}};
+}
+
 Json SummarizeSwitches(const Evidence& evidence) {
   const FabricEvidence& fabric = evidence.fabric;
   const SwitchTotals& totals = fabric.totals;
@@ -224,6 +252,7 @@ Json BuildSummary(const RunResult& result) {
   AddFlows(result, summary);
   AddPromises(result, summary);
   AddMachineLoad(evidence, summary);
+  AddUnderlay(result, summary);
   summary["switches"] = SummarizeSwitches(evidence);
   summary["faults"] = Json::array();
   for (const FaultRecord& record : evidence.fabric.faults) {

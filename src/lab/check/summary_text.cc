@@ -133,6 +133,14 @@ std::vector<std::string> FormatSummaryNotes(const Json& summary) {
         FormatShare(lateness["mean_late_share"]), FormatShare(lateness["max_late_share"]),
         FormatSeconds(lateness["hosts_s"]["p99"])));
   }
+  if (summary["underlay_limited"]) {
+    notes.push_back(fmt::format(
+        "Underlay-limited: the network between machines set the pace, not the link rates. At the "
+        "worst machine it added {} to the mean round trip, and lost {} of the datagrams. Use lower "
+        "rates or a longer batch_interval",
+        FormatSeconds(summary["underlay"]["round_trip_s"]),
+        FormatShare(summary["underlay"]["loss_share"])));
+  }
   if (lateness["unplanned_pauses"] != 0) {
     notes.push_back(fmt::format("{} unplanned pauses of switches, the longest of {}",
                                 lateness["unplanned_pauses"].dump(),
