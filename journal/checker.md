@@ -39,20 +39,45 @@ check stayed as it was.
 
 Treating a switch whose wire counter stood still between two polls as a failed hop was tried and
 removed. A switch can wake and fail again between polls, so separate outages were joined, and the valid
-sends between them failed overloaded runs with 12 to 22 periods. Doing it right needs exact times of
-silence from the wires.
+sends between them failed overloaded runs with 12 to 22 periods. Release 0.1.0 therefore did not judge sends to a switch in an
+unplanned pause, and took pauses from the switch's own stall events.
+
+## Pauses and delays from the wires
+
+The evidence had to be independent of how often a switch probes, of sealing, and of other machines' clocks.
+
+| Option | Outcome |
+|---|---|
+| A pause is a gap in a switch's datagrams | Not built: a switch whose probes go unanswered sends fewer, and would excuse itself |
+| A pause is a gap in the service of its wires | Chosen. The time of the last batch outlives the process, so a kill from outside shows too |
+| Feed each pause into the surviving graph | Not built: 2 ms for each change on the reference fabric, and blind to other machines |
+| The sender compares its sends with its own last arrival on that wire | Chosen. One clock, and exact ends, so no outages are joined. It also judges a neighbor that is only 10 periods late, which no switch can tell from a dead one |
+| Round trips by matching datagrams at both ends | Not built: 22 million entries for 1,800 periods of the reference fabric |
+| Round trips from a trailer on each datagram | Not built: 8 bytes on a 60-byte probe datagram |
+| The wire times the oldest probe that no echo has answered | Chosen. The probe's timestamp is only a name. Fewer probes do not shorten the wait |
+
+The first version took a whole period off each wait, for the echo's wait for the neighbor's next probe. That reads a round trip of 5.9
+periods as timely, so the wire now uses the echo's own hold time, capped at one period. It also counted every long silence as a fault:
+with 8 kills behind heavy-tailed delays (simulated), "17 of 179 faults judged". Only pauses count now.
+
+Sends toward a live hop whose own next hop is in an unplanned pause are not judged.
 
 ## Losses at a crash
 
-A crash first excused only flows that had sent within the last 10 s. On a starved machine, packets sent
-by 2.6 s were missing after their ToR was killed at 18.2 s, in a run with no `hold_timeout` loss and
-delivery gaps of 10 s and more. The time limit now applies only to ToRs that also gave up packets by
-timeout.
+Release 0.1.0 judged a flow by its first and last send, so a restart at 1 s excused a loss at 20 s, and under `accounting` any ToR's
+crash explained every `hold_timeout`. Two earlier repairs had each added a condition to that rule.
 
-That rule was too wide. Two scripted records passed `order` although they broke it: an uncounted loss,
-and a `host_disconnected` loss, each followed by a crash 15 s later. A late crash now also needs a loss
-that is counted with a crash as its reason, and `host_disconnected` counts as a timeout. The counters
-name no flow, so an uncounted loss can still hide among the counted ones of the same ToR.
+Receivers now record each gap with the send time of the packet before it and the arrival of the one after it. The second is exact
+evidence that the packets were no longer held. The first is only a lower bound, because a paused host can send at any later time, so the
+count does the rest: a rack's excused packets must fit its `ingress_crash`, unread frames and `egress_restart`. The counters
+name no flow, and `unconfirmed` includes packets that arrived (15,499 against 12,942 missing in one simulated run), so a loss can still
+hide in that difference if it also overlaps the crash.
+
+A time limit on held packets failed on a starved machine: packets sent by 2.6 s were missing after their ToR was killed at 18.2 s. It
+applies only to the end of a flow, at a ToR that also gave up packets by timeout.
+
+Losses are judged after the merge, since the gap is known on one machine and the counters on another. That also lets a
+destroyed machine's fault be inferred first.
 
 ## Hashed packets in a slow queue
 
@@ -79,25 +104,45 @@ lay 60 periods into a 60% plateau, and the reference swing had no judged window.
 at the previous step does not help, because the true step is no local maximum. A window is now also judged
 if all its bins, the six before it and the one after it are within 10% of each other.
 
+## Excuses for balance
+
+In release 0.1.0 a step of any rack, even within the rack, suspended the verdict for the whole fabric. `ecmp` under storage at 70% was
+never reported. Simulated on `small`, seeds 1 to 3:
+
+| Rule | `ecmp` | `suvi` |
+|---|---|---|
+| No excuse | 105, 107 and 86 violations | 0 |
+| Steps excuse only the paths of the rack pairs that changed | 0: every loaded link-window has a step | 0 |
+| And never 200 periods in a row | 18, 52 and 42 | 0 |
+
+Real processes at 20 Mbit/s gave 125 for `ecmp` (181 without excuses) and 0 for `suvi`. Scoping alone decides the other case, a lone
+elephant beside bursts in another pod. Under storage `suvi` has no judged link-window, so its verdict is `not_exercised`.
+
+A fault first excused only traffic that had it on a shortest path. That failed 2 of 300 seeds of the sweep: a spine's death moved an incast onto
+one downlink, and a packet from within the pod, in the window that began with the fault, had a cold alternative. No switch can avoid that
+packet. The load that a fault moves now counts as a step, with a step's threshold and its 200-period limit: 0 of 300.
+
+The backlog rule, which was lenient whenever any flow anywhere ended, is gone. No seed of those 300 needs it. Requiring half of the
+loaded link-windows changed 218 passes to 207.
+
+A step of a rack's sum is missed within one window of a larger step of the same sum, because it is no local maximum. That errs toward judging.
+
 ## Discarded copies after a stall
 
-A fault-free run on a busy machine failed `accounting` with 138 copies discarded for lack of a next hop,
-and no stall exceeded the dead interval. A switch's last probe leaves up to one period before a stall,
-so its neighbors hear nothing for longer than the stall lasts. That one check now uses this silence.
-`failover` and `balance` still count only stalls above the dead interval.
-
-The silence is an upper bound, so alone it excused every discarded copy of a run in which no session
-ended. A stall below the dead interval now counts only if a link also went down.
+A fault-free run on a busy machine once failed `accounting` with 138 copies discarded for lack of a next hop, after a stall just
+below the dead interval. Release 0.1.0 excused that if a link also went down. The excuse rested on the switch's own counter, and a suspect
+hop is now used when there is no other, so it is gone.
 
 ## The ideal completion time
 
-The first model charged each hop its delay, half a batch interval and one serialization. Simulated lone
-flows, with 8 Mbit/s links and 1 ms batches, then had slowdowns from 0.43 to 1.46.
+Release 0.1.0 fitted the ideal to the switch: a batch interval for each hop, less the shaper's burst. 68 to 75% of storage flows on
+`medium` beat it, and the cost of batching was invisible. It is now a bound from rates and delays alone.
 
-| Change | Effect by itself |
-|---|---|
-| No serialization for each hop, since a shaper passes a frame and charges for it afterwards; and at least one whole batch interval for each hop, since the datagram's arrival uses up a wake-up | 11 of 12 lone flows within 30%; the twelfth took 1.7 ms against 1.0 ms |
-| Subtract the burst of two batch intervals that an idle link passes | Removes the 2.1 ms by which a 300 KB flow beat its ideal. All 12 are within two batch intervals |
+Adding the last frame's pipeline to the time at the rack's summed rate is no bound: two frames on two slow uplinks travel side by side. The ideal
+is the larger of the host links' pipeline and the rack's cut. With real processes, 0 of 5,729 storage flows beat it, under `suvi` and `ecmp`.
+
+In that run 11.7% of the bytes were in whole flowlets, at 1.2 packets for each choice of hop. The share of small flows that travel whole is not
+reported: the switch does not know a flow's size, and the wires sample one packet in 64.
 
 ## Cost
 

@@ -37,7 +37,9 @@ struct WireCounters {
 struct WireWait {
   TimePoint begin;
   TimePoint end;
+  // For an echo: its wire, and how much of the wait it spent waiting for the neighbor's next probe.
   PortIndex port = 0;
+  Duration hold_time{};
 };
 
 // When the switch served its wires. The rings hold the waits of over two probe periods.

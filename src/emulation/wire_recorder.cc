@@ -37,6 +37,9 @@ void WireRecorder::RecordEcho(PortIndex port, uint64_t timestamp, Duration hold_
   uint64_t index = log.end_index;
   while (index > log.first_index && log.GetProbe(index - 1).timestamp != timestamp) --index;
   if (index == log.first_index) return;
+  // If the echo names a later probe than the oldest, that one may have been held for a period.
+  const Duration oldest_hold_time =
+      index == log.first_index + 1 ? std::min(hold_time, probe_period_) : probe_period_;
   log.first_index = index;
 
   WireCounters& counters = state_.GetWireCounters(port);
@@ -48,7 +51,7 @@ void WireRecorder::RecordEcho(PortIndex port, uint64_t timestamp, Duration hold_
 
   SharedValue<TimePoint>& since = counters.unanswered_since;
   if (now_ - since.Get() > probe_period_ * 2) {
-    state_.service().late_echoes.Append({since.Get(), now_, port});
+    state_.service().late_echoes.Append({since.Get(), now_, port, oldest_hold_time});
   }
   since.Set(index == log.end_index ? TimePoint() : log.GetProbe(index).time);
 }

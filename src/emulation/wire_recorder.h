@@ -21,7 +21,7 @@ class WireRecorder {
   // `timestamp` only identifies the probe.
   void RecordProbe(PortIndex port, uint64_t timestamp);
   // An echo answers the probe that it names, and all earlier ones. The neighbor held it for
-  // `hold_time`, which matters only to WireCounters::underlay_delay_ns.
+  // `hold_time`.
   void RecordEcho(PortIndex port, uint64_t timestamp, Duration hold_time);
 
  private:

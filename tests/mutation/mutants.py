@@ -56,6 +56,12 @@ MUTANTS: dict[str, list[Edit]] = {
     "step_excuses_no_lasting_imbalance": [
         Edit(BALANCE_VERDICT, "streak.window_count >= kLastingWindowCount", "false"),
     ],
+    "crash_excuses_only_its_count": [
+        Edit("lab/check/order_verdict.cc", "counts.total += loss.packet_count;", "continue;"),
+    ],
+    "late_path_is_no_other_path": [
+        Edit("lab/check/delay_log.cc", "state.CutLink(delay.wire);", "continue;"),
+    ],
     "balance_passes_only_if_half_is_judged": [
         Edit(BALANCE_VERDICT, "kMinJudgedShare = 0.5", "kMinJudgedShare = 0.01"),
     ],

@@ -45,7 +45,7 @@ void DelayMonitor::Poll(std::span<const FaultRecord> faults) {
     });
     cursors.late_echo = service.late_echoes.ReadFrom(cursors.late_echo, [&](const WireWait& wait) {
       AddLateEcho(GetWire(fabric_.topology, id, wait.port), GetRunInterval(wait.begin, wait.end),
-                  faults);
+                  wait.hold_time, faults);
     });
   }
 }
@@ -68,7 +68,9 @@ void DelayMonitor::Finish(FabricEvidence& evidence) {
 
   for (const WireIndex wire : fabric_.wires) {
     const TimePoint since = fabric_.GetCounters(wire).unanswered_since.Get();
-    if (since != TimePoint()) AddLateEcho(wire, GetRunInterval(since, now), evidence.faults);
+    if (since != TimePoint()) {
+      AddLateEcho(wire, GetRunInterval(since, now), fabric_.probe_period(), evidence.faults);
+    }
     std::ranges::move(delays_[wire], std::back_inserter(evidence.link_delays));
   }
 }
@@ -77,10 +79,10 @@ Interval DelayMonitor::GetRunInterval(TimePoint begin, TimePoint end) const {
   return {std::max(begin - fabric_.start_time, Duration::zero()), end - fabric_.start_time};
 }
 
-void DelayMonitor::AddLateEcho(WireIndex wire, Interval wait, std::span<const FaultRecord> faults) {
+void DelayMonitor::AddLateEcho(WireIndex wire, Interval wait, Duration hold_time,
+                               std::span<const FaultRecord> faults) {
   const Duration period = fabric_.probe_period();
-  // The echo waits up to one period for the neighbor's next probe.
-  const Duration round_trip = wait.end - wait.begin - period;
+  const Duration round_trip = wait.end - wait.begin - hold_time;
   const auto is_late = [&](Duration time) { return time >= kLatePeriods * period; };
   // A shorter delay matters only to the news of a fault.
   const bool follows_fault =

@@ -21,8 +21,10 @@ class DelayMonitor {
   };
 
   [[nodiscard]] Interval GetRunInterval(TimePoint begin, TimePoint end) const;
-  // The oldest unanswered probe on `wire` waited for its echo during `wait`.
-  void AddLateEcho(WireIndex wire, Interval wait, std::span<const FaultRecord> faults);
+  // The oldest unanswered probe on `wire` waited for its echo during `wait`, of which the
+  // neighbor held it for `hold_time`.
+  void AddLateEcho(WireIndex wire, Interval wait, Duration hold_time,
+                   std::span<const FaultRecord> faults);
 
   const WatchedFabric& fabric_;
   std::vector<Cursors> cursors_;  // Indexed by SwitchId.

@@ -128,12 +128,13 @@ Verdict JudgeFailover(const Evidence& evidence, FailoverFigures& figures) {
   }
   verdict.Decide(!times.empty());
   if (times.empty()) {
-    verdict.detail =
-        failovers.empty()
-            ? fmt::format("no next hop in use failed for {} periods with a path left",
-                          kFailoverPeriods)
-            : fmt::format("{} links to a failed or silent hop had no other path with round trips under {} periods",
-                          failovers.size(), kLatePeriods);
+    verdict.detail = failovers.empty()
+                         ? fmt::format("no next hop in use failed for {} periods with a path left",
+                                       kFailoverPeriods)
+                         : fmt::format(
+                               "{} links to a failed or silent hop had no other path with round "
+                               "trips under {} periods",
+                               failovers.size(), kLatePeriods);
     return verdict;
   }
   std::ranges::sort(times);

@@ -90,7 +90,7 @@ class ScriptedRun {
   // A probe from `from` to `to` had this round trip, and its echo arrives now.
   void RecordRoundTrip(std::string_view from, std::string_view to, Duration round_trip) {
     states_[GetId(from)]->service().late_echoes.Append(
-        {now() - round_trip - kPeriod, now(), GetPort(GetId(from), GetId(to))});
+        {now() - round_trip - kPeriod, now(), GetPort(GetId(from), GetId(to)), kPeriod});
   }
 
   void RecordActivity() { collector_->RecordActivity(now()); }
