@@ -9,6 +9,7 @@ namespace {
 
 // Inspecting a switch costs as much as several batches.
 constexpr uint64_t kBatchesPerInspection = 17;
+constexpr size_t kRecentCopyCount = 40;
 
 uint64_t HashCopyIdentity(const HeaderSample& sample) {
   uint64_t hash = 0;
@@ -55,18 +56,37 @@ void CheckHostPortBounds(const SimulatedSwitch& process) {
 }  // namespace
 
 InvariantMonitor::InvariantMonitor(SimulatedFabric& fabric)
-    : sample_cursors_(fabric.switches().size()), missed_sample_counts_(fabric.switches().size()) {
+    : fabric_(fabric),
+      sample_cursors_(fabric.switches().size()),
+      missed_sample_counts_(fabric.switches().size()) {
   fabric.SetBatchObserver([this](const SimulatedSwitch& process) {
     uint64_t& cursor = sample_cursors_[process.config().id];
     uint64_t read_end = cursor;
     cursor = process.shared_state().samples().ReadFrom(cursor, [&](const HeaderSample& sample) {
       CheckPath(process.config(), sample);
+      recent_copies_.push_back({fabric_.now(), sample});
+      if (recent_copies_.size() > kRecentCopyCount) recent_copies_.pop_front();
       ++read_end;
     });
     missed_sample_counts_[process.config().id] += cursor - read_end;
     CheckBounds(process);
     if (++batch_count_ % kBatchesPerInspection == 0) CheckHostPortBounds(process);
   });
+}
+
+std::string InvariantMonitor::FormatRecentCopies(TimePoint time_zero) const {
+  const Topology& topology = fabric_.topology();
+  std::string text = "last copies on the wires:\n";
+  for (const auto& [time, sample] : recent_copies_) {
+    text += fmt::format(
+        "  {:.6f} s: sequence {} for host {}:", ToSeconds(time - time_zero), sample.sequence,
+        topology.addresses.GetHostIndex({sample.destination_rack, sample.destination_port}));
+    const auto visited = std::span(sample.visited).first(sample.visited_count);
+    for (const SwitchId id : visited) text += " " + topology.switches[id].name;
+    text += fmt::format(" -> {}\n",
+                        topology.switches[GetNeighbor(topology, visited.back(), sample.port)].name);
+  }
+  return text;
 }
 
 // The header's list of switches counts as evidence only because the wires confirm each step of it.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+#include <string>
 #include <unordered_set>
 
 #include "lab/sim/simulated_fabric.h"
@@ -14,9 +16,19 @@ class InvariantMonitor {
   InvariantMonitor(const InvariantMonitor&) = delete;
   InvariantMonitor& operator=(const InvariantMonitor&) = delete;
 
+  // Returns a line for each of the last copies on any wire, with times from `time_zero`.
+  [[nodiscard]] std::string FormatRecentCopies(TimePoint time_zero) const;
+
  private:
+  struct WireCopy {
+    TimePoint time;
+    HeaderSample sample;
+  };
+
   void CheckPath(const SwitchConfig& config, const HeaderSample& sample);
 
+  const SimulatedFabric& fabric_;
+  std::deque<WireCopy> recent_copies_;
   uint64_t batch_count_ = 0;
   std::vector<uint64_t> sample_cursors_;  // By SwitchId.
   // By SwitchId: samples that a batch overwrote in the ring. Each excuses one unconfirmed step.

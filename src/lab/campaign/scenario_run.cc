@@ -303,7 +303,7 @@ std::string ScenarioRun::FormatSwitches() const {
                           channel.window_bytes);
     }
   }
-  return text;
+  return text + monitor_.FormatRecentCopies(start_time_);
 }
 
 }  // namespace

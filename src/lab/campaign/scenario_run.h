@@ -12,7 +12,7 @@ struct ScenarioResult {
   std::optional<std::string> violation;
   uint64_t sent_count = 0;
   uint64_t received_count = 0;
-  // Each switch's counters and events as text; only if requested.
+  // Each switch's counters and events, and the last copies on the wires; only if requested.
   std::string details;
 };
 

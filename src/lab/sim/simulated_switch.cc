@@ -129,6 +129,8 @@ void SimulatedSwitch::SendDatagrams(PortIndex port, const DatagramBatch& batch) 
 
 size_t SimulatedSwitch::WriteFrames(HostPortIndex port, std::span<const iovec> frames) {
   HostPort& host_port = host_ports_[port];
+  // Like a socket, it refuses a write before the process has noticed that the host closed it.
+  if (host_port.output->is_closed) return 0;
   StreamPipe& pipe = host_port.output->to_host;
   if (pipe.GetFreeSpace() > 0) WakeHost(port);
   size_t written_count = 0;
