@@ -30,8 +30,7 @@ Link::Link(SwitchContext& context, PortIndex port, PhysicalLayer& physical_layer
 
 LinkState Link::GetState() const {
   if (!monitor_.has_echo()) return {.rate = status_.rate};
-  return {.is_usable =
-              !status_.is_drained && monitor_.GetSilence(context_.driver_time) <= expiry_timeout_,
+  return {.is_usable = !status_.is_drained,
           .is_overdue = monitor_.is_overdue(),
           .suspicion = std::max(monitor_.suspicion(), quality_.GetSuspicion()),
           .rate = status_.rate};

@@ -68,8 +68,9 @@ class Link {
   LinkListener& listener_;
   LinkCounters& counters_;
   PortIndex port_;
-  // Routes end after this time without a new echo, and the session after this time without any
-  // datagram. It has a margin for a pause that is just shorter than hold_timeout.
+  // The session and its routes end after this time without any datagram; if only the outgoing
+  // direction fails, the neighbor ends them. It has a margin for a pause that is just shorter than
+  // hold_timeout.
   Duration expiry_timeout_;
   TimePoint receive_time_;
   PortStatus status_;

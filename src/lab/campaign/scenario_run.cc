@@ -63,7 +63,7 @@ class ScenarioRun {
     if (choices_.DrawChance(0.4)) {
       CheckDetours();
     } else if (choices_.DrawChance(0.2)) {
-      CheckSlowMachines(HasAnyPath);
+      CheckSlowMachines(HasAnyPath, /*traversal_count=*/1);
     }
     history_.CheckSessions();
     CheckLosses(fabric_, scenario_, history_, ledger_);
@@ -183,9 +183,22 @@ class ScenarioRun {
     WaitUntilConverged();
   }
 
+  [[nodiscard]] Duration GetLonePacketBound(const TestFlow& flow) {
+    const std::vector<DutyCycle>& cycles = fabric_.model().duty_cycles;
+    const auto [source, destination] = GetRacks(flow);
+    // A ToR learns of a frame when it reads it, and only then starts the frame's time on the host
+    // links. Within a rack, it can therefore deliver the frame only in its next run.
+    if (source == destination) return 2 * GetTraversalBound(fabric_, {&cycles[source], 1});
+    // When a hop first falls silent, the failover promise has its traffic wait for news of a
+    // detour.
+    const Duration news_time = 2 * fabric_.switches()[source].config().round_trip;
+    return GetTraversalBound(fabric_, cycles) +
+           std::max(news_time, kDeadIntervalPeriods * fabric_.probe_period());
+  }
+
   // While a path exists whose switches all run now and then, nothing is lost, and a lone packet is
-  // late by no more than their gaps explain.
-  void CheckSlowMachines(const PathTest& has_path) {
+  // late by no more than their gaps explain for `traversal_count` trips.
+  void CheckSlowMachines(const PathTest& has_path, int traversal_count) {
     std::vector<DutyCycle> cycles = GenerateDutyCycles(choices_, fabric_.switches().size());
     for (DutyCycle& cycle : cycles) {
       // A longer silence may end a session.
@@ -197,12 +210,7 @@ class ScenarioRun {
           choices_.DrawUniform(GetLongestLateness(fabric_.model()) + 10 * fabric_.probe_period()));
       const uint32_t flow = choices_.DrawBelow(ledger_.flows().size());
       if (!has_path(ledger_.flows()[flow])) continue;
-      // A ToR learns of a frame when it reads it, and only then starts the frame's time on the host
-      // links. Within a rack, it can therefore deliver the frame only in its next run.
-      const auto [source, destination] = GetRacks(ledger_.flows()[flow]);
-      const Duration bound = source == destination
-                                 ? 2 * GetTraversalBound(fabric_, {&cycles[source], 1})
-                                 : GetTraversalBound(fabric_, cycles);
+      const Duration bound = traversal_count * GetLonePacketBound(ledger_.flows()[flow]);
       const size_t id = ledger_.entries().size();
       hosts_.SendPackets(flow, 1);
       const auto is_received = [&] {
@@ -251,7 +259,9 @@ class ScenarioRun {
       return faults.HasPath(source, destination);
     };
     CheckDelivery("with lasting faults", has_path);
-    if (choices_.DrawChance(0.2)) CheckSlowMachines(has_path);
+    // A cut link looks like a slow one until it has been silent for far longer, and may take a
+    // copy.
+    if (choices_.DrawChance(0.2)) CheckSlowMachines(has_path, kRetryTraversalCount);
     faults.Heal();
     WaitUntilConverged();
   }

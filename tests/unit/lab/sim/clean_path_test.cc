@@ -3,6 +3,7 @@
 
 #include <cmath>
 
+#include "lab/sim/record_filter.h"
 #include "lab/sim/test_fabric.h"
 
 namespace suvi {
@@ -67,6 +68,18 @@ TEST_P(CleanPathTest, FlowRecoversOnALongerPath) {
   AssignHostAddresses(triangle);
   ApplyTestSettings(triangle, {});
   ExpectRecovery(triangle, /*destination=*/1, "a:b");
+}
+
+// An echo must survive both directions, so heavy loss stops echoes long before it stops all data.
+TEST(OnlyPathTest, StaysInUseWithoutEchoesWhileDatagramsArrive) {
+  TestFabric fabric(BuildTestClos({"hold_timeout=20ms"}));
+  const TimePoint end_time = fabric.now() + 100ms;
+  fabric.SetDatagramFilter(MakeRecordFilter([&](SwitchId receiver, Bytes record) {
+    return receiver == 0 && fabric.now() < end_time && GetRecordType(record) == RecordType::kProbe;
+  }));
+  FlowTable flows;
+  flows.AddFlow(MakeFlow(0, 4, 10e6, 120ms));
+  EXPECT_TRUE(IsLossless(fabric.Simulate(flows)));
 }
 
 INSTANTIATE_TEST_SUITE_P(Impairments, CleanPathTest,
