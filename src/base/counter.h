@@ -2,11 +2,13 @@
 // are valid when their memory is zero.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string_view>
 
 namespace suvi {
@@ -70,6 +72,10 @@ class SharedRing {
   }
 
   [[nodiscard]] uint64_t count() const { return count_.Get(); }
+  // For the writer only, in no particular order.
+  [[nodiscard]] std::span<Entry> entries() {
+    return std::span(entries_).first(std::min<uint64_t>(count(), kCapacity));
+  }
 
   // Returns the entry `index`, unless it has been overwritten.
   [[nodiscard]] std::optional<Entry> Find(uint64_t index) const {

@@ -9,6 +9,9 @@ namespace suvi {
 // Index into the topology's switches. ToRs come first, so a ToR's SwitchId is also its RackId.
 using SwitchId = uint16_t;
 using RackId = uint16_t;
+// Names a switch in visited lists and in the name of its control socket, and stays the same when
+// the topology changes. A ToR's label is its RackId; other labels are at least kMaxRackCount.
+using SwitchLabel = uint16_t;
 // Index into one switch's switch-to-switch links.
 using PortIndex = uint8_t;
 // Index into one ToR's host ports.

@@ -11,7 +11,8 @@
 
 namespace suvi {
 
-MemoryMap::MemoryMap(size_t size, int flags, int descriptor) : data_(nullptr, Unmapper{size}) {
+MemoryMap::MemoryMap(size_t size, int flags, int descriptor)
+    : data_(nullptr, Unmapper{size}), size_(size) {
   void* data = mmap(nullptr, size, PROT_READ | PROT_WRITE, flags, descriptor, 0);
   CheckSystemCall(data == MAP_FAILED ? -1 : 0, "mmap");
   data_.reset(static_cast<uint8_t*>(data));
@@ -35,20 +36,28 @@ void MemoryMap::ReleasePagesFrom(size_t offset) {
 MemoryMap MemoryMap::CreateShared(size_t size) { return {size, MAP_SHARED | MAP_ANONYMOUS, -1}; }
 
 MemoryMap MemoryMap::CreateFile(const std::filesystem::path& path, size_t size) {
-  const FileDescriptor file(CheckSystemCall(
-      open(path.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0600), path.c_str()));
+  std::filesystem::remove(path);
+  GrowFile(path, size);
+  return OpenFile(path);
+}
+
+void MemoryMap::GrowFile(const std::filesystem::path& path, size_t size) {
+  const FileDescriptor file(
+      CheckSystemCall(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), path.c_str()));
   // In a sparse file, the first write to a page raises SIGBUS if the file system is full.
   // On tmpfs, Linux 6.1 fails the call with EINTR even for a stop signal.
   do {
     errno = posix_fallocate(file.get(), 0, static_cast<off_t>(size));
   } while (errno == EINTR);
   CheckSystemCall(-errno, path.c_str());
-  return {size, MAP_SHARED, file.get()};
 }
 
-MemoryMap MemoryMap::OpenFile(const std::filesystem::path& path) {
+MemoryMap MemoryMap::OpenFile(const std::filesystem::path& path, size_t max_size) {
   const FileDescriptor file(CheckSystemCall(open(path.c_str(), O_RDWR | O_CLOEXEC), path.c_str()));
-  return {std::filesystem::file_size(path), MAP_SHARED, file.get()};
+  const size_t size = std::filesystem::file_size(path);
+  MemoryMap map(std::max(size, max_size), MAP_SHARED, file.get());
+  map.size_ = size;
+  return map;
 }
 
 }  // namespace suvi

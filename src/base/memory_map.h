@@ -13,12 +13,15 @@ class MemoryMap {
   static MemoryMap CreateAnonymous(size_t size);
   // Anonymous memory that child processes share.
   static MemoryMap CreateShared(size_t size);
-  // Creates or truncates the file at `path`, and maps it shared.
+  // Creates or replaces the file at `path`, and maps it shared.
   static MemoryMap CreateFile(const std::filesystem::path& path, size_t size);
-  // Maps the whole existing file at `path`, shared and writable.
-  static MemoryMap OpenFile(const std::filesystem::path& path);
+  // Maps the whole existing file at `path`, shared and writable. If the file grows later, up to
+  // `max_size` bytes of it are mapped too, although bytes() keeps its size.
+  static MemoryMap OpenFile(const std::filesystem::path& path, size_t max_size = 0);
+  // Allocates the first `size` bytes of the file at `path`, which it creates if it is missing.
+  static void GrowFile(const std::filesystem::path& path, size_t size);
 
-  [[nodiscard]] MutableBytes bytes() const { return {data_.get(), data_.get_deleter().size}; }
+  [[nodiscard]] MutableBytes bytes() const { return {data_.get(), size_}; }
   // Returns the RAM of the whole pages from `offset` on to the system. Anonymous ones become zero.
   void ReleasePagesFrom(size_t offset);
 
@@ -31,6 +34,7 @@ class MemoryMap {
   MemoryMap(size_t size, int flags, int descriptor);
 
   std::unique_ptr<uint8_t, Unmapper> data_;
+  size_t size_;
 };
 
 }  // namespace suvi

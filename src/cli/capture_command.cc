@@ -84,7 +84,7 @@ class CaptureCommand : public FabricCommand {
       throw OperationError(
           fmt::format("{} is {}", fabric.topology().switches[id].name, GetName(state)));
     }
-    CaptureClient client(fabric.directory(), id, point);
+    CaptureClient client(fabric.directory(), fabric.labels().GetLabel(id), point);
     PcapWriter writer(output_path_, point.is_host_port ? DLT_EN10MB : DLT_RAW);
     writer.Flush();
     StopSignals stop_signals;

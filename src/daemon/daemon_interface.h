@@ -47,7 +47,9 @@ inline std::string GetConfigFileName(const std::string& switch_name) {
 inline std::string GetStateFileName(const std::string& switch_name) {
   return switch_name + ".state";
 }
-inline std::string GetControlSocketName(SwitchId id) { return "c" + std::to_string(id) + ".sock"; }
+inline std::string GetControlSocketName(SwitchLabel label) {
+  return "c" + std::to_string(label) + ".sock";
+}
 inline std::string GetHostSocketName(HostIndex host) {
   return "h" + std::to_string(host) + ".sock";
 }

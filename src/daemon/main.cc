@@ -31,6 +31,7 @@ void RunSwitch(const std::filesystem::path& run_directory, const std::string& sw
   if (is_check) return static_cast<void>(std::fputs(kCheckResponse, stdout));
   // A process that was started through /proc/PID/fd would be named after the descriptor.
   prctl(PR_SET_NAME, kSwitchProgramName);
+  state.Reconfigure(config);
   state.counters().version_number.Set(GetVersionNumber());
   SwitchDriver(config, state).Run();
 }

@@ -32,7 +32,7 @@ SwitchDriver::SwitchDriver(const SwitchConfig& config, SharedState state)
       state_(state),
       links_(config, state.counters().ignored_datagrams),
       hosts_(OpenHostPorts()),
-      control_(GetControlSocketName(config.id)),
+      control_(GetControlSocketName(config.label)),
       core_(config, state, *this, DrawSeed(), GetMonotonicTime()) {}
 
 std::unique_ptr<HostPortIo> SwitchDriver::OpenPort(HostPortIndex port) {

@@ -1,13 +1,31 @@
 #include "emulation/shared_state.h"
 
+#include <algorithm>
+
 #include "base/errors.h"
 
 namespace suvi {
 namespace {
 
-constexpr uint64_t kLayoutVersion = 0x01'69'76'75'73;  // "suvi", then 1.
+constexpr uint64_t kLayoutVersion = 0x02'69'76'75'73;  // "suvi", then 2.
+constexpr const char* kLayoutError = "the switch's state file has another layout version or size";
+
+// Whether the low byte of the event's subject is a PortIndex.
+bool HasPortSubject(EventKind kind) {
+  return kind == EventKind::kLinkUp || kind == EventKind::kLinkDown ||
+         kind == EventKind::kLinkDegraded || kind == EventKind::kLinkRecovered ||
+         kind == EventKind::kLinkMtu;
+}
 
 }  // namespace
+
+struct SharedState::PortState {
+  ConfiguredLink link;
+  WireControl control;
+  WireCounters wire_counters;
+  LinkCounters link_counters;
+  std::vector<RackTraffic> traffic;
+};
 
 size_t SharedState::GetSize(size_t port_count, size_t rack_count) {
   return sizeof(Header) + port_count * rack_count * sizeof(RackTraffic);
@@ -18,22 +36,88 @@ size_t SharedState::GetSize(const SwitchConfig& config) {
 }
 
 SharedState SharedState::Initialize(MutableBytes memory, const SwitchConfig& config) {
-  auto& header = *reinterpret_cast<Header*>(memory.data());
-  header.layout_version = kLayoutVersion;
-  header.port_count = config.ports.size();
-  header.rack_count = config.addresses.rack_count();
-  for (size_t port = 0; port < config.ports.size(); ++port) {
-    header.wire_controls[port].rate_bps.Set(config.ports[port].rate.bits_per_second());
-    header.wire_controls[port].delay_ns.Set(config.ports[port].delay.count());
-  }
-  return SharedState(memory);
+  reinterpret_cast<Header*>(memory.data())->layout_version = kLayoutVersion;
+  const SharedState state(memory);
+  state.Reconfigure(config);
+  return state;
 }
 
-SharedState::SharedState(MutableBytes memory) : header_(reinterpret_cast<Header*>(memory.data())) {
-  if (memory.size() < sizeof(Header) || header_->layout_version != kLayoutVersion ||
-      memory.size() != GetSize(header_->port_count, header_->rack_count)) {
-    throw OperationError("the switch's state file has another layout version or size");
+SharedState::SharedState(MutableBytes memory)
+    : header_(reinterpret_cast<Header*>(memory.data())), size_(memory.size()) {
+  if (memory.size() < sizeof(Header) || header_->layout_version != kLayoutVersion) {
+    throw OperationError(kLayoutError);
   }
+}
+
+size_t SharedState::GetRequiredSize(const SwitchConfig& config) const {
+  return GetSize(std::max<size_t>(header_->max_port_count, config.ports.size()),
+                 std::max<size_t>(header_->rack_count, config.addresses.rack_count()));
+}
+
+void SharedState::Reconfigure(const SwitchConfig& config) const {
+  if (size_ < GetRequiredSize(config)) throw OperationError(kLayoutError);
+  std::array<PortIndex, UINT8_MAX + 1> new_ports;
+  new_ports.fill(kRemovedPort);
+  // Empty for the ports that stay as they are.
+  std::vector<std::optional<PortState>> sources(config.ports.size());
+  const bool has_more_racks = config.addresses.rack_count() > header_->rack_count;
+  for (size_t port = 0; port < config.ports.size(); ++port) {
+    const PortConfig& link = config.ports[port];
+    const auto links = std::span(header_->links).first(header_->port_count);
+    const auto previous = std::ranges::find_if(links, [&](const ConfiguredLink& entry) {
+      return entry.is_valid.Get() && entry.neighbor_label == link.neighbor_label;
+    });
+    if (previous == links.end()) {
+      sources[port].emplace(PortState());
+      continue;
+    }
+    const size_t previous_port = previous - links.begin();
+    new_ports[previous_port] = port;
+    if (has_more_racks || previous_port != port || previous->rate != link.rate ||
+        previous->delay != link.delay) {
+      sources[port] = CopyPort(previous_port);
+    }
+  }
+  header_->max_port_count = std::max<size_t>(header_->max_port_count, config.ports.size());
+  header_->rack_count = std::max<size_t>(header_->rack_count, config.addresses.rack_count());
+  for (size_t port = 0; port < sources.size(); ++port) {
+    if (sources[port]) WritePort(port, config.ports[port], *sources[port]);
+  }
+  for (size_t port = sources.size(); port < header_->port_count; ++port)
+    counters().links[port] = {};
+  header_->port_count = config.ports.size();
+  for (Event& event : counters().events.entries()) {
+    if (HasPortSubject(event.kind))
+      event.subject = (event.subject & ~0xffU) | new_ports[event.subject & 0xff];
+  }
+  for (LinkMismatch& mismatch : counters().mismatches.entries())
+    mismatch.port = new_ports[mismatch.port];
+}
+
+SharedState::PortState SharedState::CopyPort(PortIndex port) const {
+  const std::span<RackTraffic> traffic = GetRackTraffic(port);
+  return {header_->links[port],
+          GetWireControl(port),
+          GetWireCounters(port),
+          counters().links[port],
+          {traffic.begin(), traffic.end()}};
+}
+
+// If the process dies in here, the next start takes the link for a new one.
+void SharedState::WritePort(PortIndex port, const PortConfig& link,
+                            const PortState& previous) const {
+  ConfiguredLink& configured = header_->links[port];
+  configured.is_valid.Set(false);
+  WireControl control = previous.control;
+  if (link.rate != previous.link.rate) control.rate_bps.Set(link.rate.bits_per_second());
+  if (link.delay != previous.link.delay) control.delay_ns.Set(link.delay.count());
+  GetWireControl(port) = control;
+  GetWireCounters(port) = previous.wire_counters;
+  counters().links[port] = previous.link_counters;
+  const std::span<RackTraffic> traffic = GetRackTraffic(port);
+  std::fill(std::ranges::copy(previous.traffic, traffic.begin()).out, traffic.end(), RackTraffic());
+  configured = {{}, link.neighbor_label, link.rate, link.delay};
+  configured.is_valid.Set(true);
 }
 
 void ApplyLinkFault(const Fault& fault, bool is_target_end, WireControl& control) {

@@ -76,7 +76,7 @@ struct HeaderSample {
   uint64_t usable_ports;
   // The switches that the header lists, from the ingress ToR to the sending switch.
   uint8_t visited_count;
-  std::array<SwitchId, kMaxHopCount> visited;
+  std::array<SwitchLabel, kMaxHopCount> visited;
 };
 
 // A view; the caller keeps the memory alive.
@@ -84,11 +84,22 @@ class SharedState {
  public:
   using SampleRing = SharedRing<HeaderSample, 2048>;
 
+  // The port in events of a link that Reconfigure has removed.
+  static constexpr PortIndex kRemovedPort = UINT8_MAX;
+
   static size_t GetSize(const SwitchConfig& config);
+  static size_t GetMaxSize() { return GetSize(kMaxLinksPerSwitch, kMaxRackCount); }
   // Lays out GetSize(config) bytes of zeroed, 8-byte aligned `memory` with the configured wires.
   static SharedState Initialize(MutableBytes memory, const SwitchConfig& config);
   // Views initialized memory. Throws OperationError if it has another layout version or size.
   explicit SharedState(MutableBytes memory);
+
+  // The size that the memory needs before Reconfigure(config). It never decreases, so a tool with
+  // an earlier topology stays within it.
+  [[nodiscard]] size_t GetRequiredSize(const SwitchConfig& config) const;
+  // Moves each link's counters, faults and drain to its port in `config`. A rate or delay that a
+  // fault has set stays, unless the configured one changes. The switch must not run meanwhile.
+  void Reconfigure(const SwitchConfig& config) const;
 
   [[nodiscard]] size_t port_count() const { return header_->port_count; }
   [[nodiscard]] SwitchCounters& counters() const { return header_->counters; }
@@ -109,10 +120,21 @@ class SharedState {
   }
 
  private:
+  struct ConfiguredLink {
+    SharedValue<bool> is_valid;
+    SwitchLabel neighbor_label;
+    Rate rate;
+    Duration delay;
+  };
+  struct PortState;
+
   struct Header {
     uint64_t layout_version;
     uint32_t port_count;
+    // The largest counts that the switch has had.
+    uint32_t max_port_count;
     uint32_t rack_count;
+    std::array<ConfiguredLink, kMaxLinksPerSwitch> links;
     SharedValue<bool> is_drained;
     std::array<WireControl, kMaxLinksPerSwitch> wire_controls;
     std::array<WireCounters, kMaxLinksPerSwitch> wire_counters;
@@ -123,7 +145,11 @@ class SharedState {
 
   static size_t GetSize(size_t port_count, size_t rack_count);
 
+  [[nodiscard]] PortState CopyPort(PortIndex port) const;
+  void WritePort(PortIndex port, const PortConfig& link, const PortState& previous) const;
+
   Header* header_;
+  size_t size_;
 };
 
 // Applies a link fault to one end of its link. `is_target_end` is true at end A of A:B.

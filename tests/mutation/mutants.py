@@ -241,6 +241,7 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit(RECOVERY, "counters.unconfirmed[reason]", "counters.dropped[reason]"),
     ],
     "copy_never_returns_to_a_visited_switch": [
-        Edit("core/switch/forwarder.cc", "visited_ports.Insert(port_numbers_[visited] - 1);", ""),
+        Edit("core/switch/forwarder.cc",
+             "neighbors_.InsertPort(record.GetVisited(index), visited_ports);", ""),
     ],
 }

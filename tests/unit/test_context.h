@@ -10,9 +10,10 @@ namespace suvi {
 inline SwitchConfig MakeTestConfig(SwitchId id = 0) {
   SwitchConfig config;
   config.id = id;
-  config.switch_count = 2;
-  config.ports = {
-      {.neighbor = static_cast<SwitchId>(1 - id), .rate = Rate::FromBitsPerSecond(1e8)}};
+  config.label = id;
+  config.ports = {{.neighbor = static_cast<SwitchId>(1 - id),
+                   .neighbor_label = static_cast<SwitchLabel>(1 - id),
+                   .rate = Rate::FromBitsPerSecond(1e8)}};
   config.host_ports.assign(2, {Rate::FromBitsPerSecond(1e8)});
   config.addresses = {0xc6120000, 24, {0, 2, 4}};
   config.settings.probe_period = std::chrono::milliseconds(5);

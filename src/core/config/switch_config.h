@@ -19,7 +19,8 @@ struct Endpoint {
 
 struct PortConfig {
   SwitchId neighbor = 0;
-  // The index of this link among the neighbor's ports.
+  SwitchLabel neighbor_label = 0;
+  // The index of this link among the neighbor's ports, if the neighbor has the same topology.
   PortIndex neighbor_port = 0;
   Endpoint neighbor_endpoint;
   Rate rate;
@@ -46,9 +47,9 @@ struct SwitchConfig {
   }
 
   SwitchId id = 0;
+  SwitchLabel label = 0;
   std::string name;
   Endpoint endpoint;
-  size_t switch_count = 0;
   std::vector<PortConfig> ports;
   std::vector<HostPortConfig> host_ports;
   AddressPlan addresses;

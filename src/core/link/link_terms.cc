@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/random.h"
 #include "core/config/values.h"
 #include "core/link/keyed_hash.h"
 
@@ -16,15 +15,7 @@ struct Term {
   std::string value;
 };
 
-// The total, and a digest that tells distributions over the racks apart.
-std::string FormatHostCounts(const AddressPlan& addresses) {
-  uint64_t digest = 0;
-  for (const HostIndex first_host : addresses.first_hosts) digest = MixBits(digest + first_host);
-  return fmt::format("{} ({:08x})", addresses.host_count(), digest >> 32);
-}
-
-// Returns the terms of an outgoing hello, or those expected in an incoming one. The numbers of
-// switches and ports come last, because most other differences of a topology change them too.
+// Returns the terms of an outgoing hello, or those expected in an incoming one.
 std::vector<Term> ListTerms(const SwitchConfig& config, PortIndex port, bool is_outgoing) {
   const PortConfig& link = config.ports[port];
   const auto format_ends = [is_outgoing](const auto& local, const auto& neighbor) {
@@ -39,10 +30,7 @@ std::vector<Term> ListTerms(const SwitchConfig& config, PortIndex port, bool is_
       {"probe_period", FormatDuration(config.probe_period())},
       {"network",
        fmt::format("{}/{}", FormatIpv4Address(addresses.network), addresses.rack_prefix_length)},
-      {"rack_count", fmt::to_string(addresses.rack_count())},
-      {"hosts", FormatHostCounts(addresses)},
-      {"switch_indexes", format_ends(config.id, link.neighbor)},
-      {"port_indexes", format_ends(port, link.neighbor_port)},
+      {"switch_labels", format_ends(config.label, link.neighbor_label)},
   };
 }
 

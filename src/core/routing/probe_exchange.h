@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstring>
+#include <functional>
 #include <vector>
 
 #include "core/wire/probe_record.h"
@@ -38,13 +39,15 @@ class ProbeExchange {
   VectorUpdate BuildUpdate(uint8_t* buffer);
 
   // Applies the update, and passes the index of each block that it changed to `handle_change`.
-  template <typename Handler>
-  void HandleUpdate(const VectorUpdate& update, Handler handle_change) {
+  // `convert_index` maps an entry's index to a block of this vector.
+  template <typename Handler, typename Converter = std::identity>
+  void HandleUpdate(const VectorUpdate& update, Handler handle_change,
+                    Converter convert_index = {}) {
     HandleAcknowledgment(update.acknowledged_version);
     if (update.version <= received_version_) return;
     received_version_ = update.version;
     for (Bytes rest = update.entries; !rest.empty(); rest = rest.subspan(kProbeEntrySize)) {
-      const size_t block = LoadInteger<uint16_t>(rest.data());
+      const size_t block = convert_index(LoadInteger<uint16_t>(rest.data()));
       if (block >= change_versions_.size()) continue;
       const uint8_t* source = &rest[sizeof(uint16_t)];
       uint8_t* destination = &received_[block * kProbeBlockSize];

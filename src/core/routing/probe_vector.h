@@ -5,6 +5,8 @@
 //   distances     R bytes       32 * suspicion + 16 - distance, so 0 is unreachable
 //   capacities    2 R bytes     bit/s, as bits 15 to 30 of an IEEE 754 binary32
 //   incarnations  4 R bytes     of the rack's ToR
+//
+// A probe numbers the blocks as if R were kMaxRackCount, so neighbors may differ in R.
 #pragma once
 
 #include <algorithm>
@@ -82,6 +84,19 @@ class ProbeLayout {
     return {offset - GetDistanceOffset(0), kProbeBlockSize};
   }
 
+  // Replaces the block indexes in a probe's `entries` by those of the wire.
+  void EncodeBlockIndexes(MutableBytes entries) const {
+    for (size_t offset = 0; offset < entries.size(); offset += kProbeEntrySize) {
+      const size_t block = LoadInteger<uint16_t>(&entries[offset]);
+      StoreInteger<uint16_t>(&entries[offset],
+                             ConvertBlockIndex(block, ProbeLayout(kMaxRackCount)));
+    }
+  }
+  // Returns UINT16_MAX for a block of racks that this layout does not have.
+  [[nodiscard]] size_t DecodeBlockIndex(size_t wire_index) const {
+    return ProbeLayout(kMaxRackCount).ConvertBlockIndex(wire_index, *this);
+  }
+
   static uint8_t ReadLoadLevel(Bytes vector, RackId rack) {
     return (vector[rack / 2] >> (rack % 2 * 4)) & 0x0f;
   }
@@ -122,6 +137,20 @@ class ProbeLayout {
   // Whatever a neighbor sends, capacities stay positive and their sums finite.
   static constexpr uint32_t kMinCapacityCode = std::bit_cast<uint32_t>(1.0F) >> 15;
   static constexpr uint32_t kMaxCapacityCode = std::bit_cast<uint32_t>(1e18F) >> 15;
+
+  // Returns the index in `other` of this layout's `block`, or UINT16_MAX if either lacks it.
+  [[nodiscard]] uint16_t ConvertBlockIndex(size_t block, const ProbeLayout& other) const {
+    size_t other_start = 0;
+    // Each section is twice as long as the one before it.
+    for (const size_t factor : {1, 2, 4, 8}) {
+      const size_t count = factor * load_block_count();
+      const size_t other_count = factor * other.load_block_count();
+      if (block < count) return block < other_count ? other_start + block : UINT16_MAX;
+      block -= count;
+      other_start += other_count;
+    }
+    return UINT16_MAX;
+  }
 
   [[nodiscard]] size_t GetDistanceOffset(size_t rack) const { return slot_count_ / 2 + rack; }
   [[nodiscard]] size_t GetCapacityOffset(size_t rack) const {

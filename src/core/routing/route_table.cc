@@ -69,14 +69,23 @@ void RouteTable::HandleSessionChange(PortIndex port) {
 }
 
 void RouteTable::HandleUpdate(PortIndex port, const VectorUpdate& update) {
-  exchanges_[port].HandleUpdate(update, [&](size_t block) {
-    if (block < layout_.load_block_count()) {
-      are_loads_stale_ = true;
-    } else {
-      const auto [first_rack, rack_count] = layout_.GetRacksOfBlock(block);
-      MarkStale(first_rack, rack_count);
-    }
-  });
+  exchanges_[port].HandleUpdate(
+      update,
+      [&](size_t block) {
+        if (block < layout_.load_block_count()) {
+          are_loads_stale_ = true;
+        } else {
+          const auto [first_rack, rack_count] = layout_.GetRacksOfBlock(block);
+          MarkStale(first_rack, rack_count);
+        }
+      },
+      [&](size_t index) { return layout_.DecodeBlockIndex(index); });
+}
+
+VectorUpdate RouteTable::BuildUpdate(PortIndex port) {
+  const VectorUpdate update = exchanges_[port].BuildUpdate(entry_buffer_.data());
+  layout_.EncodeBlockIndexes(MutableBytes(entry_buffer_).first(update.entries.size()));
+  return update;
 }
 
 void RouteTable::SetLinkState(PortIndex port, const LinkState& state) {

@@ -88,9 +88,7 @@ class RouteTable {
     return exchanges_[port].CanSendUrgentChange();
   }
   // The result is valid until the next call.
-  VectorUpdate BuildUpdate(PortIndex port) {
-    return exchanges_[port].BuildUpdate(entry_buffer_.data());
-  }
+  VectorUpdate BuildUpdate(PortIndex port);
   [[nodiscard]] size_t max_update_size() const { return entry_buffer_.size(); }
 
  private:

@@ -7,11 +7,7 @@ Forwarder::Forwarder(SwitchContext& context, const RouteTable& routes, std::vect
       routes_(routes),
       links_(links),
       selector_(context, routes, links),
-      port_numbers_(context.config.switch_count) {
-  for (size_t port = 0; port < links.size(); ++port) {
-    port_numbers_[context.config.ports[port].neighbor] = port + 1;
-  }
-}
+      neighbors_(context.config.ports) {}
 
 bool Forwarder::HasRoom(RackId rack) const {
   for (const PortIndex port : routes_.GetRoute(rack).next_hops) {
@@ -27,10 +23,7 @@ PortSet Forwarder::GetCandidates(RoutedRecord record, size_t hop_count) const {
   if (route.next_hops.empty() || hop_count >= kMaxHopCount) return {};
   PortSet visited_ports;
   for (size_t index = 0; index < hop_count; ++index) {
-    const SwitchId visited = record.GetVisited(index);
-    if (visited < port_numbers_.size() && port_numbers_[visited] != 0) {
-      visited_ports.Insert(port_numbers_[visited] - 1);
-    }
+    neighbors_.InsertPort(record.GetVisited(index), visited_ports);
   }
   const PortSet candidates = route.next_hops - visited_ports;
   const size_t max_distance = kMaxHopCount - hop_count;
@@ -47,7 +40,7 @@ PortSet Forwarder::GetCandidates(const Packet& packet) const {
 void Forwarder::Forward(RoutedRecord record, TimePoint ready_time) {
   Packet* packet = context_.pool.CopyRecord(record.bytes());
   packet->ready_time = ready_time;
-  packet->output_size = AppendVisited(packet->buffer, packet->output_size, context_.config.id);
+  packet->output_size = AppendVisited(packet->buffer, packet->output_size, context_.config.label);
   if (record.is_data()) {
     packet->buffer[kQueueDelayOffset] =
         std::max(record.queue_delay(), context_.overload.input_delay());

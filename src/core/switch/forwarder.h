@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/balance/hop_selector.h"
+#include "core/switch/neighbor_index.h"
 
 namespace suvi {
 
@@ -45,8 +46,7 @@ class Forwarder {
   std::vector<Link>& links_;
   HopSelector selector_;
   PacketQueue parked_;
-  // Indexed by SwitchId: the port that leads to the switch, plus one, or zero.
-  std::vector<uint8_t> port_numbers_;
+  NeighborIndex neighbors_;
 };
 
 }  // namespace suvi

@@ -29,7 +29,7 @@ inline constexpr size_t kWireStampOffset = 6;
 inline constexpr size_t kRoutedHeaderSize = 8;
 inline constexpr size_t kFlowletIdOffset = kRoutedHeaderSize + 4;
 inline constexpr size_t kQueueDelayOffset = kRoutedHeaderSize + 5;
-inline constexpr size_t kMaxVisitedSize = kMaxHopCount * sizeof(SwitchId);
+inline constexpr size_t kMaxVisitedSize = kMaxHopCount * sizeof(SwitchLabel);
 
 // These read a record of at least kRecordPrefixSize bytes.
 inline RecordType GetRecordType(Bytes record) { return RecordType(record[0] & kRecordTypeMask); }
@@ -57,12 +57,12 @@ inline void WriteWireStamp(MutableBytes record, Duration stamp) {
   StoreInteger<uint16_t>(&record[kWireStampOffset], mantissa * 16 + exponent);
 }
 
-// Adds `id` to the visited list of the routed record of `size` bytes, and returns the new size.
-inline size_t AppendVisited(uint8_t* record, size_t size, SwitchId id) {
-  StoreInteger<uint16_t>(record + size, id);
-  StoreInteger<uint16_t>(record + 1, size + sizeof id);
+// Adds `label` to the visited list of the routed record of `size` bytes, and returns the new size.
+inline size_t AppendVisited(uint8_t* record, size_t size, SwitchLabel label) {
+  StoreInteger<uint16_t>(record + size, label);
+  StoreInteger<uint16_t>(record + 1, size + sizeof label);
   ++record[3];
-  return size + sizeof id;
+  return size + sizeof label;
 }
 
 // A view of a routed record that has a valid layout.
@@ -77,7 +77,7 @@ class RoutedRecord {
         GetRecordType(bytes) == RecordType::kAck ? kRoutedHeaderSize : kQueueDelayOffset + 1;
     const size_t count = record.visited_count();
     if (GetRecordType(bytes) == RecordType::kProbe || count == 0 || count > kMaxHopCount ||
-        bytes.size() < header_size + count * sizeof(SwitchId)) {
+        bytes.size() < header_size + count * sizeof(SwitchLabel)) {
       return std::nullopt;
     }
     return record;
@@ -93,8 +93,8 @@ class RoutedRecord {
     return std::chrono::microseconds(int64_t{code >> 4} << (code & 15));
   }
   [[nodiscard]] RackId source_rack() const { return GetVisited(0); }
-  [[nodiscard]] SwitchId GetVisited(size_t index) const {
-    return LoadInteger<uint16_t>(&bytes_[visited_offset() + index * sizeof(SwitchId)]);
+  [[nodiscard]] SwitchLabel GetVisited(size_t index) const {
+    return LoadInteger<uint16_t>(&bytes_[visited_offset() + index * sizeof(SwitchLabel)]);
   }
   // What lies between the routed header and the visited list.
   [[nodiscard]] Bytes body() const {
@@ -110,7 +110,7 @@ class RoutedRecord {
 
  private:
   [[nodiscard]] size_t visited_offset() const {
-    return bytes_.size() - visited_count() * sizeof(SwitchId);
+    return bytes_.size() - visited_count() * sizeof(SwitchLabel);
   }
 
   Bytes bytes_;

@@ -271,8 +271,8 @@ void LinkSockets::DispatchDatagram(Bytes datagram, const sockaddr_in& source,
   const auto neighbor = std::ranges::find_if(neighbor_addresses_, is_source);
   if (neighbor == neighbor_addresses_.end()) {
     ignored_datagrams_[IgnoreReason::kSource].Add();
-  } else if (IsHello(datagram)) {
-    // The neighbor has another topology, and the handshake names the difference.
+  } else if (datagram.size() >= kDatagramHeaderSize) {
+    // The neighbor has another version of the topology, in which this link has another index.
     handler(static_cast<PortIndex>(neighbor - neighbor_addresses_.begin()), datagram, arrival_time);
   } else {
     ignored_datagrams_[IgnoreReason::kMalformed].Add();

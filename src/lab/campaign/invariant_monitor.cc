@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "lab/campaign/violation.h"
+#include "management/topology/switch_labels.h"
 
 namespace suvi {
 namespace {
@@ -56,9 +57,7 @@ void CheckHostPortBounds(const SimulatedSwitch& process) {
 }  // namespace
 
 InvariantMonitor::InvariantMonitor(SimulatedFabric& fabric)
-    : fabric_(fabric),
-      sample_cursors_(fabric.switches().size()),
-      missed_sample_counts_(fabric.switches().size()) {
+    : fabric_(fabric), sample_cursors_(fabric.switches().size()) {
   fabric.SetBatchObserver([this](const SimulatedSwitch& process) {
     uint64_t& cursor = sample_cursors_[process.config().id];
     uint64_t read_end = cursor;
@@ -68,7 +67,7 @@ InvariantMonitor::InvariantMonitor(SimulatedFabric& fabric)
       if (recent_copies_.size() > kRecentCopyCount) recent_copies_.pop_front();
       ++read_end;
     });
-    missed_sample_counts_[process.config().id] += cursor - read_end;
+    missed_sample_counts_[process.config().label] += cursor - read_end;
     CheckBounds(process);
     if (++batch_count_ % kBatchesPerInspection == 0) CheckHostPortBounds(process);
   });
@@ -76,15 +75,20 @@ InvariantMonitor::InvariantMonitor(SimulatedFabric& fabric)
 
 std::string InvariantMonitor::FormatRecentCopies(TimePoint time_zero) const {
   const Topology& topology = fabric_.topology();
+  const SwitchLabels labels(topology);
   std::string text = "last copies on the wires:\n";
   for (const auto& [time, sample] : recent_copies_) {
     text += fmt::format(
         "  {:.6f} s: sequence {} for host {}:", ToSeconds(time - time_zero), sample.sequence,
         topology.addresses.GetHostIndex({sample.destination_rack, sample.destination_port}));
     const auto visited = std::span(sample.visited).first(sample.visited_count);
-    for (const SwitchId id : visited) text += " " + topology.switches[id].name;
-    text += fmt::format(" -> {}\n",
-                        topology.switches[GetNeighbor(topology, visited.back(), sample.port)].name);
+    SwitchId sender = 0;
+    for (const SwitchLabel label : visited) {
+      sender = labels.FindSwitch(label).value();
+      text += " " + topology.switches[sender].name;
+    }
+    text +=
+        fmt::format(" -> {}\n", topology.switches[GetNeighbor(topology, sender, sample.port)].name);
   }
   return text;
 }
@@ -92,15 +96,15 @@ std::string InvariantMonitor::FormatRecentCopies(TimePoint time_zero) const {
 // The header's list of switches counts as evidence only because the wires confirm each step of it.
 void InvariantMonitor::CheckPath(const SwitchConfig& config, const HeaderSample& sample) {
   const auto visited = std::span(sample.visited).first(sample.visited_count);
-  const SwitchId neighbor = config.ports[sample.port].neighbor;
+  const SwitchLabel neighbor = config.ports[sample.port].neighbor_label;
   Require(std::find(visited.begin(), visited.end(), neighbor) == visited.end(),
-          "loop: {} sent a copy back to switch {}", config.name, neighbor);
+          "loop: {} sent a copy back to {}", config.name, config.ports[sample.port].neighbor_name);
 
   uint64_t path = HashCopyIdentity(sample);
-  for (const SwitchId id : visited) path = MixBits(path + id + 1);
-  Require(!visited.empty() && visited.back() == config.id &&
+  for (const SwitchLabel label : visited) path = MixBits(path + label + 1);
+  Require(!visited.empty() && visited.back() == config.label &&
               (visited.size() == 1 || paths_.contains(path) ||
-               missed_sample_counts_.at(visited[visited.size() - 2])-- > 0),
+               missed_sample_counts_[visited[visited.size() - 2]]-- > 0),
           "{} sent a copy whose header lists switches that it did not visit", config.name);
   paths_.insert(MixBits(path + neighbor + 1));
 }

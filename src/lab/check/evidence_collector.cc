@@ -44,13 +44,15 @@ bool IsRepair(const Fault& fault) {
          (fault.action == FaultAction::kSetLoss && fault.value < 1);
 }
 
-bool IsWellFormed(const Topology& topology, SwitchId sender, const HeaderSample& sample) {
+bool IsWellFormed(const WatchedFabric& fabric, SwitchId sender, const HeaderSample& sample) {
+  const Topology& topology = fabric.topology;
   const size_t rack_count = topology.addresses.rack_count();
   return sample.port < topology.switches[sender].links.size() &&
          sample.destination_rack < rack_count && sample.visited_count >= 1 &&
          sample.visited_count <= kMaxHopCount && sample.visited[0] < rack_count &&
-         std::ranges::max(std::span(sample.visited).first(sample.visited_count)) <
-             topology.switches.size();
+         std::ranges::all_of(
+             std::span(sample.visited).first(sample.visited_count),
+             [&](SwitchLabel label) { return fabric.labels.FindSwitch(label).has_value(); });
 }
 
 }  // namespace
@@ -234,7 +236,7 @@ class EvidenceCollector::Implementation {
   }
 
   void HandleSample(SwitchId sender, const HeaderSample& sample) {
-    if (!IsWellFormed(fabric_.topology, sender, sample)) {
+    if (!IsWellFormed(fabric_, sender, sample)) {
       evidence_.loops.Add([&] {
         return fmt::format("{} sent a header with {} visited switches or an unknown switch",
                            fabric_.topology.switches[sender].name, sample.visited_count);

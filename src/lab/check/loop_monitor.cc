@@ -32,8 +32,8 @@ void LoopMonitor::HandleSample(SwitchId sender, const HeaderSample& sample) {
   violations_.Add([&] {
     const Topology& topology = fabric_.topology;
     std::vector<std::string_view> names;
-    for (const SwitchId id : std::span(sample.visited).first(sample.visited_count)) {
-      names.emplace_back(topology.switches[id].name);
+    for (const SwitchLabel label : std::span(sample.visited).first(sample.visited_count)) {
+      names.emplace_back(topology.switches[fabric_.labels.FindSwitch(label).value()].name);
     }
     return fmt::format("loop at {:.6f} s on {}: a copy for {} {} (its header lists {})",
                        ToSeconds(sample.time - fabric_.start_time),
@@ -50,11 +50,12 @@ void LoopMonitor::Finish(FabricEvidence& evidence) {
 
 const char* LoopMonitor::FindViolation(SwitchId sender, const HeaderSample& sample) {
   const auto visited = std::span(sample.visited).first(sample.visited_count);
-  if (visited.back() != sender) return "does not list its sender last";
-  const SwitchId next_hop = GetNeighbor(fabric_.topology, sender, sample.port);
-  for (const SwitchId id : visited) {
-    if (id == next_hop) return "is sent to a switch that it has visited";
-    if (std::ranges::count(visited, id) > 1) return "lists a switch twice";
+  if (visited.back() != fabric_.labels.GetLabel(sender)) return "does not list its sender last";
+  const SwitchLabel next_hop =
+      fabric_.labels.GetLabel(GetNeighbor(fabric_.topology, sender, sample.port));
+  for (const SwitchLabel label : visited) {
+    if (label == next_hop) return "is sent to a switch that it has visited";
+    if (std::ranges::count(visited, label) > 1) return "lists a switch twice";
   }
   if (can_duplicate_datagrams_) return nullptr;
 

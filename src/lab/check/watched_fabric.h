@@ -5,6 +5,7 @@
 
 #include "emulation/shared_state.h"
 #include "lab/check/fabric_state.h"
+#include "management/topology/switch_labels.h"
 
 namespace suvi {
 
@@ -36,6 +37,7 @@ struct WatchedFabric {
   // The local switches, and the wires on which they send.
   std::vector<SwitchId> switches;
   std::vector<WireIndex> wires;
+  SwitchLabels labels{topology};
 };
 
 }  // namespace suvi

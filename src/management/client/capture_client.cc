@@ -24,9 +24,9 @@ Bytes ExtractIpPacket(Bytes record) {
 
 }  // namespace
 
-CaptureClient::CaptureClient(const std::filesystem::path& run_directory, SwitchId id,
+CaptureClient::CaptureClient(const std::filesystem::path& run_directory, SwitchLabel label,
                              CapturePoint point)
-    : control_(run_directory, id), is_host_port_(point.is_host_port), input_(kInputCapacity) {
+    : control_(run_directory, label), is_host_port_(point.is_host_port), input_(kInputCapacity) {
   control_.SendRequest(
       {{"command", "capture"}, {is_host_port_ ? "host_port" : "link_port", point.port}});
 }

@@ -16,7 +16,7 @@ class CaptureClient {
   using PacketHandler = std::function<void(Duration unix_time, Bytes packet)>;
 
   // Captures everything from the return on.
-  CaptureClient(const std::filesystem::path& run_directory, SwitchId id, CapturePoint point);
+  CaptureClient(const std::filesystem::path& run_directory, SwitchLabel label, CapturePoint point);
 
   // Waits up to `timeout` for packets. Returns false if the switch has closed the connection.
   bool ReadPackets(Duration timeout, const PacketHandler& handler);

@@ -24,7 +24,7 @@ void CheckTransfer(ssize_t result) {
 
 }  // namespace
 
-ControlClient::ControlClient(const std::filesystem::path& run_directory, SwitchId id,
+ControlClient::ControlClient(const std::filesystem::path& run_directory, SwitchLabel label,
                              Duration timeout)
     : socket_(CheckSystemCall(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket")) {
   // A timeval of zero would disable the timeout.
@@ -34,7 +34,7 @@ ControlClient::ControlClient(const std::filesystem::path& run_directory, SwitchI
   }
   const FileDescriptor directory(CheckSystemCall(
       open(run_directory.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC), run_directory.c_str()));
-  const std::string name = GetControlSocketName(id);
+  const std::string name = GetControlSocketName(label);
   if (ConnectUnixSocket(socket_, fmt::format("/proc/self/fd/{}/{}", directory.get(), name)) < 0) {
     const std::string cause = std::generic_category().message(errno);
     throw OperationError(fmt::format("the switch is not running: cannot connect to {}: {}",

@@ -8,7 +8,7 @@ namespace suvi {
 class ControlClient {
  public:
   // `timeout` limits each wait for the switch. Throws OperationError if the switch is not running.
-  ControlClient(const std::filesystem::path& run_directory, SwitchId id,
+  ControlClient(const std::filesystem::path& run_directory, SwitchLabel label,
                 Duration timeout = std::chrono::seconds(5));
 
   // Returns the response. Throws OperationError on a timeout, as for a paused switch, or if the

@@ -42,13 +42,15 @@ Fabric::Fabric(fs::path directory, Topology topology, std::vector<SwitchId> loca
                const std::vector<std::vector<int>>& cpus)
     : directory_(std::move(directory)),
       topology_(std::move(topology)),
+      labels_(topology_),
       local_switches_(std::move(local_switches)),
       state_maps_(topology_.switches.size()),
       cpus_(topology_.switches.size()) {
   for (size_t index = 0; index < local_switches_.size(); ++index) {
     const SwitchId id = local_switches_[index];
     const std::string& name = topology_.switches.at(id).name;
-    state_maps_[id] = MemoryMap::OpenFile(directory_ / GetStateFileName(name));
+    state_maps_[id] =
+        MemoryMap::OpenFile(directory_ / GetStateFileName(name), SharedState::GetMaxSize());
     cpus_[id] = cpus.at(index);
   }
 }
@@ -137,7 +139,7 @@ nlohmann::json Fabric::SendRequest(SwitchId id, const nlohmann::json& request,
   if (const SwitchState state = GetProcessStatus(id).state; state != SwitchState::kRunning) {
     throw OperationError(fmt::format("{} is {}", topology_.switches[id].name, GetName(state)));
   }
-  return ControlClient(directory_, id, timeout).SendRequest(request);
+  return ControlClient(directory_, labels_.GetLabel(id), timeout).SendRequest(request);
 }
 
 void Fabric::RequireLocal(SwitchId id) const {

@@ -12,7 +12,7 @@
 #include "emulation/shared_state.h"
 #include "management/launch/switch_process.h"
 #include "management/launch/switch_program.h"
-#include "management/topology/topology.h"
+#include "management/topology/switch_labels.h"
 
 namespace suvi {
 
@@ -41,6 +41,7 @@ class Fabric {
 
   // The whole fabric, with probe_period, batch_interval and underlay_mtu resolved.
   [[nodiscard]] const Topology& topology() const { return topology_; }
+  [[nodiscard]] const SwitchLabels& labels() const { return labels_; }
   // In increasing order.
   [[nodiscard]] const std::vector<SwitchId>& local_switches() const { return local_switches_; }
   // Holds the switches' files; see daemon/daemon_interface.h.
@@ -108,6 +109,7 @@ class Fabric {
 
   std::filesystem::path directory_;
   Topology topology_;
+  SwitchLabels labels_;
   std::vector<SwitchId> local_switches_;
   // Both are indexed by SwitchId.
   std::vector<std::optional<MemoryMap>> state_maps_;

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "core/config/settings_table.h"
+#include "management/topology/switch_labels.h"
 
 namespace suvi {
 namespace {
@@ -62,14 +63,14 @@ std::map<Ipv4Address, size_t> CountPortsByMachine(const Topology& topology) {
   return port_counts;
 }
 
-SwitchConfig BuildSwitchConfig(const Topology& topology, SwitchId id, const FabricKey& key,
-                               Duration round_trip) {
+SwitchConfig BuildSwitchConfig(const Topology& topology, const SwitchLabels& labels, SwitchId id,
+                               const FabricKey& key, Duration round_trip) {
   const TopologySwitch& entry = topology.switches.at(id);
   SwitchConfig config;
   config.id = id;
+  config.label = labels.GetLabel(id);
   config.name = entry.name;
   config.endpoint = entry.endpoint;
-  config.switch_count = topology.switches.size();
   config.host_ports = entry.host_ports;
   config.addresses = topology.addresses;
   config.settings = topology.settings;
@@ -80,6 +81,7 @@ SwitchConfig BuildSwitchConfig(const Topology& topology, SwitchId id, const Fabr
     const size_t far_end = link.switches[0] == id ? 1 : 0;
     const SwitchId neighbor = link.switches[far_end];
     config.ports.push_back({.neighbor = neighbor,
+                            .neighbor_label = labels.GetLabel(neighbor),
                             .neighbor_port = link.ports[far_end],
                             .neighbor_endpoint = topology.switches[neighbor].endpoint,
                             .rate = link.rate,
@@ -145,10 +147,11 @@ Duration ComputeRoundTrip(const Topology& topology) {
 
 std::vector<SwitchConfig> MakeSwitchConfigs(const Topology& topology, const FabricKey& key) {
   const Duration round_trip = ComputeRoundTrip(topology);
+  const SwitchLabels labels(topology);
   std::vector<SwitchConfig> configs;
   configs.reserve(topology.switches.size());
   for (size_t id = 0; id < topology.switches.size(); ++id) {
-    configs.push_back(BuildSwitchConfig(topology, id, key, round_trip));
+    configs.push_back(BuildSwitchConfig(topology, labels, id, key, round_trip));
   }
   return configs;
 }

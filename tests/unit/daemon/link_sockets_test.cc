@@ -219,26 +219,26 @@ TEST(LinkSocketsTest, RefusesAnEndpointInUse) {
   EXPECT_THROW(TestSwitch(0, 1, true), std::system_error);
 }
 
-TEST(LinkSocketsTest, CountsWrongSourcesAndPortIndexes) {
+TEST(LinkSocketsTest, CountsWrongSourcesAndShortDatagrams) {
   TestSwitch neighbor(0, 1, true);
   TestSwitch receiver(1, 0, true);
   TestSwitch other_switch(2, 1, true);
   other_switch.Send(0, {MakeDatagram(0, 100, 0)});
-  neighbor.Send(0, {MakeDatagram(kPortCount, 100, static_cast<size_t>(DatagramKind::kRecords))});
   neighbor.Send(0, {"abc"});
   neighbor.Send(0, {""});
   EXPECT_TRUE(receiver.Receive().empty());
   EXPECT_EQ(receiver.ignored[IgnoreReason::kSource].Get(), 1);
-  EXPECT_EQ(receiver.ignored[IgnoreReason::kMalformed].Get(), 3);
+  EXPECT_EQ(receiver.ignored[IgnoreReason::kMalformed].Get(), 2);
 }
 
-TEST(LinkSocketsTest, FindsTheLinkOfAHelloByItsSource) {
+TEST(LinkSocketsTest, FindsTheLinkByItsSourceIfThePortIndexDiffers) {
   TestSwitch neighbor(0, 1, true);
   TestSwitch receiver(1, 0, true);
-  const std::string hello =
-      MakeDatagram(kPortCount, 100, static_cast<size_t>(DatagramKind::kHello));
-  neighbor.Send(0, {hello});
-  EXPECT_EQ(receiver.Receive(), (DatagramsByPort{{0, {hello}}}));
+  for (const DatagramKind kind : {DatagramKind::kHello, DatagramKind::kRecords}) {
+    const std::string datagram = MakeDatagram(kPortCount, 100, static_cast<size_t>(kind));
+    neighbor.Send(0, {datagram});
+    EXPECT_EQ(receiver.Receive(), (DatagramsByPort{{0, {datagram}}}));
+  }
 }
 
 TEST(LinkSocketsTest, CountsRefusedSends) {

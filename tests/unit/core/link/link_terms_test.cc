@@ -5,8 +5,6 @@
 namespace suvi {
 namespace {
 
-using testing::StartsWith;
-
 // Returns what the left end says about a right end whose configuration `change` has edited.
 std::string DescribeRefusal(const std::function<void(SwitchConfig&)>& change) {
   SwitchConfig config = MakeLinkConfig(1);
@@ -27,15 +25,10 @@ TEST(LinkTermsTest, NamesTheSettingAndBothValues) {
             "probe_period differs: 5ms here, 10ms at right");
   EXPECT_EQ(DescribeRefusal([](SwitchConfig& config) { config.addresses.network = 10 << 24; }),
             "network differs: 198.18.0.0/24 here, 10.0.0.0/24 at right");
-  EXPECT_EQ(
-      DescribeRefusal([](SwitchConfig& config) { config.addresses.first_hosts.push_back(6); }),
-      "rack_count differs: 2 here, 3 at right");
-  EXPECT_THAT(DescribeRefusal([](SwitchConfig& config) { config.addresses.first_hosts[1] = 1; }),
-              StartsWith("hosts differs: 4 ("));
   EXPECT_EQ(DescribeRefusal([](SwitchConfig& config) { config.name = "other\n"; }),
             "link differs: right:left here, other?:left at right");
-  EXPECT_EQ(DescribeRefusal([](SwitchConfig& config) { config.ports[0].neighbor_port = 3; }),
-            "port_indexes differs: 0:0 here, 0:3 at right");
+  EXPECT_EQ(DescribeRefusal([](SwitchConfig& config) { config.label = 3; }),
+            "switch_labels differs: 1:0 here, 3:0 at right");
   EXPECT_EQ(DescribeRefusal([](SwitchConfig& config) { config.key[5] = 1; }),
             "key_file differs: a key file here, another key file at right");
   EXPECT_EQ(DescribeRefusal([](SwitchConfig& config) { config.key = {}; }),
@@ -44,7 +37,8 @@ TEST(LinkTermsTest, NamesTheSettingAndBothValues) {
 
 TEST(LinkTermsTest, OtherSettingsMayDiffer) {
   EXPECT_EQ(DescribeRefusal([](SwitchConfig& config) {
-              config.switch_count = 50;
+              config.addresses.first_hosts = {0, 2, 3, 6};
+              config.ports[0].neighbor_port = 3;
               config.ports[0].rate = Rate::FromBitsPerSecond(5e6);
               config.ports[0].delay = std::chrono::milliseconds(1);
               config.settings.hold_timeout *= 2;

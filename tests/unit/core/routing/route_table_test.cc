@@ -13,9 +13,8 @@ constexpr Rate kRate = Rate::FromBitsPerSecond(1e8);
 
 SwitchConfig MakeConfig() {
   SwitchConfig config = MakeTestConfig();
-  config.switch_count = 2 + kPortCount;
   config.ports.clear();
-  for (SwitchId id = 2; id < config.switch_count; ++id) {
+  for (SwitchId id = 2; id < 2 + kPortCount; ++id) {
     config.ports.push_back({.neighbor = id, .rate = kRate});
   }
   return config;
@@ -48,11 +47,15 @@ class RouteTableTest : public testing::Test {
     std::vector<uint8_t> buffer(table_.max_update_size());
     for (PortIndex port = 0; port < kPortCount; ++port) {
       neighbors_[port].AddBudget(1e6);
-      table_.HandleUpdate(port, neighbors_[port].BuildUpdate(buffer.data()));
+      const VectorUpdate update = neighbors_[port].BuildUpdate(buffer.data());
+      layout_.EncodeBlockIndexes(MutableBytes(buffer).first(update.entries.size()));
+      table_.HandleUpdate(port, update);
     }
     table_.UpdateRoutes();
     for (PortIndex port = 0; port < kPortCount; ++port) {
-      neighbors_[port].HandleUpdate(table_.BuildUpdate(port), [](size_t /*block*/) {});
+      neighbors_[port].HandleUpdate(
+          table_.BuildUpdate(port), [](size_t /*block*/) {},
+          [&](size_t index) { return layout_.DecodeBlockIndex(index); });
     }
   }
 

@@ -14,6 +14,7 @@
 #include "management/topology/fault_file.h"
 #include "management/topology/name_index.h"
 #include "management/topology/resolve.h"
+#include "management/topology/switch_labels.h"
 
 namespace suvi {
 
@@ -123,7 +124,10 @@ class ScriptedRun {
                         .destination_rack = GetId(rack),
                         .port = GetPort(GetId(path.back()), GetId(next_hop)),
                         .usable_ports = 0b11};
-    for (const std::string_view name : path) sample.visited[sample.visited_count++] = GetId(name);
+    const SwitchLabels labels(topology);
+    for (const std::string_view name : path) {
+      sample.visited[sample.visited_count++] = labels.GetLabel(GetId(name));
+    }
     state.GetWireCounters(sample.port).tx_bytes.Add(byte_count);
     state.GetWireCounters(sample.port).tx_data_packets.Add();
     RackTraffic& traffic = state.GetRackTraffic(sample.port)[sample.destination_rack];
