@@ -7,10 +7,12 @@ is 1 if a run breaks a promise, resets a session without a restart, or resends 0
 """
 
 import argparse
+import itertools
 import json
 import subprocess
 import sys
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -48,6 +50,8 @@ def write_topology(options: argparse.Namespace, path: Path) -> None:
 
 def simulate(options: argparse.Namespace, directory: Path, seed: int,
              has_faults: bool) -> dict[str, Any]:
+    directory /= f"seed-{seed}-{'faults' if has_faults else 'no-faults'}"
+    directory.mkdir(parents=True, exist_ok=True)
     topology, flows, faults = (directory / name
                                for name in ("topology.yaml", "flows.csv", "faults.csv"))
     write_topology(options, topology)
@@ -57,10 +61,11 @@ def simulate(options: argparse.Namespace, directory: Path, seed: int,
     faults.write_text("at_s,action,target\n" + "".join(
         f"{fraction * options.duration_s:.3f},{action},{target}\n"
         for fraction, action, target in FAULTS if has_faults))
-    result = Result(directory / f"seed-{seed}-{'faults' if has_faults else 'no-faults'}")
+    result = Result(directory / "result")
     run_suvi(options, "simulate", topology, f"--flows={flows}", f"--faults={faults}",
-             f"--seed={seed}", f"--jobs={options.jobs}", f"--output-dir={result.directory}",
+             f"--seed={seed}", "--jobs=1", f"--output-dir={result.directory}",
              "--set=probe_period=11ms", "--set=batch_interval=2800us",
+             "--set=wire_sample_interval=4",
              *(f"--set={setting}" for setting in options.set),
              f"--underlay-delay={options.median_delay}",
              f"--worst-underlay-delay={options.worst_delay}")
@@ -83,9 +88,9 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--median-delay", default="3.3ms,33ms,126ms", metavar="P50,P99,LONGEST")
     parser.add_argument("--worst-delay", default="27ms,258ms,587ms", metavar="P50,P99,LONGEST")
     parser.add_argument("--load", type=float, default=0.55)
-    parser.add_argument("--duration-s", type=float, default=6)
+    parser.add_argument("--duration-s", type=float, default=4)
     parser.add_argument("--seeds", type=int, nargs="+", default=[1])
-    parser.add_argument("--jobs", type=int, default=8)
+    parser.add_argument("--jobs", type=int, default=4, help="runs at a time")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     parser.add_argument("--output-dir", type=Path, help="keeps the result files")
     return parser.parse_args()
@@ -96,10 +101,9 @@ def main() -> int:
     has_missed_target = False
     with tempfile.TemporaryDirectory() as temporary_directory:
         directory = options.output_dir or Path(temporary_directory)
-        directory.mkdir(parents=True, exist_ok=True)
-        for seed in options.seeds:
-            for has_faults in (False, True):
-                figures = simulate(options, directory, seed, has_faults)
+        cases = itertools.product(options.seeds, (False, True))
+        with ThreadPoolExecutor(options.jobs) as executor:
+            for figures in executor.map(lambda case: simulate(options, directory, *case), cases):
                 print(json.dumps(figures), flush=True)
                 has_missed_target |= bool(figures["problems"]
                                           or figures["unexplained_session_resets"] > 0

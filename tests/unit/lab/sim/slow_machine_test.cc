@@ -72,5 +72,37 @@ INSTANTIATE_TEST_SUITE_P(
                      testing::Values(SlicePhases::kUnrelated, SlicePhases::kEqual)),
     FormatSlowTier);
 
+// bench/underlay_delay.py measures the same on the reference shape.
+class DelaySpikeTest : public testing::Test {
+ protected:
+  static Topology BuildTopology() {
+    Topology topology = BuildTestClos({"probe_period=11ms", "batch_interval=2800us"});
+    PlaceOnMachines(topology, 8);
+    return topology;
+  }
+
+  SimulationResult Simulate(std::string_view fault_rows) {
+    fabric_.model().underlay_delay = kHeavyTailedDelays;
+    return fabric_.Simulate(MakeRackMesh(fabric_.topology(), 1e6, 10s), fault_rows);
+  }
+
+  TestFabric fabric_{BuildTopology()};
+};
+
+TEST_F(DelaySpikeTest, CostsNoSessionAndFewCopies) {
+  const SimulationResult result = Simulate("");
+  EXPECT_TRUE(IsLossless(result));
+  EXPECT_EQ(fabric_.CountSessionResets(), 0);
+  EXPECT_LT(result.run.evidence.fabric.totals.retransmitted,
+            0.003 * result.run.evidence.hosts.packets.sent);
+}
+
+TEST_F(DelaySpikeTest, CutsAndPausesBreakNoPromiseAndResetNoSession) {
+  EXPECT_TRUE(
+      IsLossless(Simulate("2,cut,tor-0-0:agg-0-1,\n4,heal,tor-0-0:agg-0-1,\n"
+                          "6,pause,spine-1-0,\n8,resume,spine-1-0,")));
+  EXPECT_EQ(fabric_.CountSessionResets(), 0);
+}
+
 }  // namespace
 }  // namespace suvi
