@@ -29,11 +29,33 @@ def run_program(*arguments: object, input_text: str | None = None) -> str:
                           stdout=subprocess.PIPE, check=True).stdout
 
 
+@contextlib.contextmanager
+def start_process(*arguments: object) -> Iterator[subprocess.Popen[str]]:
+    """Run a program, with a pipe for its standard output, until the end of the block."""
+    with subprocess.Popen([str(argument) for argument in arguments], stdin=subprocess.DEVNULL,
+                          stdout=subprocess.PIPE, text=True) as process:
+        try:
+            yield process
+        finally:
+            # mpirun needs SIGTERM to end its ranks, and can hang after that.
+            process.terminate()
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.wait(3)
+            process.kill()
+
+
+def start_in_namespace(
+        host: Host, *arguments: object) -> contextlib.AbstractContextManager[subprocess.Popen[str]]:
+    return start_process("ip", "netns", "exec", host.namespace, *arguments)
+
+
 def create_parser(description: str | None) -> argparse.ArgumentParser:
     """Return a parser with the options of every benchmark, and make SIGTERM run cleanups."""
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--suvi", default=DEFAULT_PROGRAM, help="the suvi program")
+    parser.add_argument("--baseline", metavar="PROGRAM", help="also measure this build of suvi")
+    parser.add_argument("--congestion-control", default="cubic", help="of the hosts' TCP")
     parser.add_argument("--base-port", type=int, default=11000, help="first UDP port")
     parser.add_argument("--trials", type=int, default=3)
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", dest="settings")
@@ -59,17 +81,16 @@ class Testbed:
 
 
 @contextlib.contextmanager
-def start_testbed(options: argparse.Namespace, shape: str,
-                  settings: Iterable[str] = ()) -> Iterator[Testbed]:
-    """Run the fabric that `suvi generate SHAPE` describes. --set overrides `settings`."""
+def start_testbed(options: argparse.Namespace, shape: str, program: str) -> Iterator[Testbed]:
+    """Run the fabric that `suvi generate SHAPE` describes."""
     with tempfile.TemporaryDirectory(prefix="suvi-bench-") as directory:
         topology_path = pathlib.Path(directory, "topology.yaml")
         topology_path.write_text(
-            run_program(options.suvi, "generate", *shape.split(), "--base-port", options.base_port))
-        testbed = Testbed(options.suvi, f"{directory}/run")
+            run_program(program, "generate", *shape.split(), "--base-port", options.base_port))
+        testbed = Testbed(program, f"{directory}/run")
         try:
             testbed.run_command("up", topology_path,
-                                *(f"--set={setting}" for setting in (*settings, *options.settings)))
+                                *(f"--set={setting}" for setting in options.settings))
             yield testbed
         finally:
             testbed.run_command("down")

@@ -1,4 +1,5 @@
-"""A copy of a Suvi fabric made of Linux routers: namespaces, veth pairs, tbf and kernel ECMP."""
+"""A copy of a Suvi fabric made of Linux routers: namespaces, veth pairs, tbf and kernel ECMP.
+Its links have no delay."""
 
 import collections
 import contextlib
@@ -10,8 +11,10 @@ from typing import Any
 from host_testbed import Host, create_namespaces, run_batch, run_program
 
 ROUTER_NETWORK = ipaddress.ip_network("198.19.0.0/16")
-# A bucket below 64 KiB makes tbf segment GSO packets, which exhausts the CPU.
-SHAPER_OPTIONS = "burst 128kb latency 20ms"
+# As in `suvi netns add`. A large segment must fit the bucket, or tbf cuts it and exhausts the CPU.
+BURST_S = 2e-3
+LARGE_SEGMENT_S = 1e-3
+FRAME_BITS = 1514 * 8
 # Policy 1 would reuse the sender's socket hash at every hop. Policy 3 hashes these fields anew:
 # both addresses, the protocol and both ports.
 ECMP_SETTINGS = ["ip_forward=1", "fib_multipath_hash_policy=3", "fib_multipath_hash_fields=0x37"]
@@ -70,11 +73,14 @@ def start_kernel_fabric(status: Any, stats: Any, host_rate_bps: float) -> Iterat
                         *(f"conf.{neighbor}.rp_filter=0" for neighbor in graph[node])]
             run_program("ip", "netns", "exec", namespace, "sysctl",
                         *(f"net.ipv4.{setting}" for setting in settings))
+            # MPI ignores the addresses of lo.
+            address_device = next(iter(graph[node])) if node in hosts else "lo"
+            segment_count = min(max(int(host_rate_bps * LARGE_SEGMENT_S / FRAME_BITS), 1), 65535)
             run_batch("ip", namespace, [
-                f"address add {addresses[node]}/32 dev lo",
-                *(f"link set {device} up" for device in ("lo", *graph[node])),
+                f"address add {addresses[node]}/32 dev {address_device}", "link set lo up",
+                *(f"link set {device} up gso_max_segs {segment_count}" for device in graph[node]),
                 *route_commands[node]])
             run_batch("tc", namespace, [
-                f"qdisc add dev {neighbor} root tbf rate {rate:.0f}bit {SHAPER_OPTIONS}"
-                for neighbor, rate in graph[node].items()])
+                f"qdisc add dev {neighbor} root tbf rate {rate:.0f}bit latency 20ms "
+                f"burst {rate * BURST_S / 8:.0f}" for neighbor, rate in graph[node].items()])
         yield [Host(namespaces[host], addresses[host]) for host in hosts]

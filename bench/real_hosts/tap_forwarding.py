@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""Measure one TCP flow between two TAP hosts, alternately through one ToR and through vde_switch,
-each pinned to the same core. Needs root, and the package vde2."""
+"""Measure one TCP flow between two TAP hosts through one ToR that is pinned to one core. Needs
+root, and for --vde the package vde2."""
 
 import argparse
 import os
@@ -10,6 +10,7 @@ import tempfile
 import time
 
 from host_testbed import Host, create_namespaces, create_parser, run_batch, start_testbed
+from networks import set_congestion_control
 from tcp_transfer import time_transfers
 
 # The rate is high enough that no shaper limits the flow.
@@ -22,6 +23,7 @@ def read_cpu_seconds(pid: int) -> float:
 
 
 def run_trial(name: str, pid: int, hosts: list[Host], options: argparse.Namespace) -> None:
+    set_congestion_control(hosts, options.congestion_control)
     os.sched_setaffinity(pid, [options.cpu])
     start_cpu_s = read_cpu_seconds(pid)
     [duration_s] = time_transfers([(hosts[0], hosts[1])], options.flow_bytes)
@@ -29,10 +31,10 @@ def run_trial(name: str, pid: int, hosts: list[Host], options: argparse.Namespac
           f"{(read_cpu_seconds(pid) - start_cpu_s) / duration_s:.0%}", flush=True)
 
 
-def measure_suvi(options: argparse.Namespace) -> None:
-    with start_testbed(options, ONE_RACK) as testbed:
+def measure_suvi(name: str, program: str, options: argparse.Namespace) -> None:
+    with start_testbed(options, ONE_RACK, program) as testbed:
         hosts = testbed.add_namespaces([0, 1])
-        run_trial("suvi", testbed.read_json("status")["switches"][0]["pid"], hosts, options)
+        run_trial(name, testbed.read_json("status")["switches"][0]["pid"], hosts, options)
 
 
 def measure_vde_switch(options: argparse.Namespace) -> None:
@@ -54,12 +56,16 @@ def measure_vde_switch(options: argparse.Namespace) -> None:
 
 def main() -> None:
     parser = create_parser(__doc__)
-    parser.add_argument("--flow-bytes", type=int, default=400_000_000)
+    parser.add_argument("--flow-bytes", type=int, default=1_000_000_000)
+    parser.add_argument("--vde", action="store_true", help="also measure vde_switch")
     parser.add_argument("--cpu", type=int, default=max(os.sched_getaffinity(0)))
     options = parser.parse_args()
     for _ in range(options.trials):
-        measure_suvi(options)
-        measure_vde_switch(options)
+        measure_suvi("suvi", options.suvi, options)
+        if options.baseline:
+            measure_suvi("baseline", options.baseline, options)
+        if options.vde:
+            measure_vde_switch(options)
 
 
 if __name__ == "__main__":

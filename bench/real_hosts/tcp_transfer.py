@@ -9,8 +9,6 @@ import time
 from host_testbed import Host, open_tcp_socket
 
 TIMEOUT_S = 120
-# From <netinet/tcp.h>; the type stubs of the socket module lack it.
-TCP_CONGESTION = 13
 CHUNK = memoryview(bytes(4 << 20))
 
 
@@ -38,7 +36,7 @@ def shut_down(connection: socket.socket) -> None:
 
 
 def time_transfers(pairs: list[tuple[Host, Host]], byte_count: int) -> list[float]:
-    """Send `byte_count` bytes with CUBIC for each (source, destination); return the durations."""
+    """Send `byte_count` bytes for each (source, destination); return the durations."""
     start_event = threading.Event()
     buffer = bytearray(len(CHUNK))
     with concurrent.futures.ThreadPoolExecutor(2 * len(pairs)) as executor, \
@@ -49,7 +47,6 @@ def time_transfers(pairs: list[tuple[Host, Host]], byte_count: int) -> list[floa
             listener = stack.enter_context(open_tcp_socket(destination.namespace))
             listener.listen()
             sender = stack.enter_context(open_tcp_socket(source.namespace))
-            sender.setsockopt(socket.IPPROTO_TCP, TCP_CONGESTION, b"cubic")
             sender.connect((destination.address, listener.getsockname()[1]))
             receiver = stack.enter_context(listener.accept()[0])
             # After an error, this wakes the threads that are blocked on the connection.
