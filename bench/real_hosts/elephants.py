@@ -13,7 +13,8 @@ def run_elephants(pairs: list[tuple[Host, Host]], stream_count: int = 1) -> Iter
     with contextlib.ExitStack() as stack:
         def start_iperf(host: Host, *arguments: object) -> subprocess.Popen[str]:
             return stack.enter_context(
-                start_in_namespace(host, "iperf3", "--forceflush", *arguments))
+                start_in_namespace(host, "iperf3", "--forceflush", *arguments,
+                                   stderr=subprocess.STDOUT))
 
         for index, (_, destination) in enumerate(pairs):
             server = start_iperf(destination, "--server", "--interval=0", f"--port={5201 + index}")

@@ -30,10 +30,10 @@ def run_program(*arguments: object, input_text: str | None = None) -> str:
 
 
 @contextlib.contextmanager
-def start_process(*arguments: object) -> Iterator[subprocess.Popen[str]]:
+def start_process(*arguments: object, stderr: int | None = None) -> Iterator[subprocess.Popen[str]]:
     """Run a program, with a pipe for its standard output, until the end of the block."""
     with subprocess.Popen([str(argument) for argument in arguments], stdin=subprocess.DEVNULL,
-                          stdout=subprocess.PIPE, text=True) as process:
+                          stdout=subprocess.PIPE, stderr=stderr, text=True) as process:
         try:
             yield process
         finally:
@@ -44,9 +44,9 @@ def start_process(*arguments: object) -> Iterator[subprocess.Popen[str]]:
             process.kill()
 
 
-def start_in_namespace(
-        host: Host, *arguments: object) -> contextlib.AbstractContextManager[subprocess.Popen[str]]:
-    return start_process("ip", "netns", "exec", host.namespace, *arguments)
+def start_in_namespace(host: Host, *arguments: object, stderr: int | None = None
+                       ) -> contextlib.AbstractContextManager[subprocess.Popen[str]]:
+    return start_process("ip", "netns", "exec", host.namespace, *arguments, stderr=stderr)
 
 
 def create_parser(description: str | None) -> argparse.ArgumentParser:

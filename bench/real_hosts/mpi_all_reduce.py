@@ -26,7 +26,7 @@ exec ip netns exec "$host" unshare --uts sh -c "hostname $host; $*"
 """
 MPI_PARAMETERS = {
     "pml": "ob1", "btl": "tcp,self", "mpi_yield_when_idle": 1, "coll_tuned_use_dynamic_rules": 1,
-    "coll_tuned_allreduce_algorithm": "ring", "plm_rsh_no_tree_spawn": 1}
+    "coll_tuned_allreduce_algorithm": "ring"}
 
 
 def run_steps(network: Network, directory: pathlib.Path, step_count: int, kills_spine: bool,
