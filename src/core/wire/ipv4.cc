@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kChecksumOffset = 10;
 constexpr uint16_t kEcnMask = 0x03;
+constexpr size_t kSumBlockSize = 32;
 
 uint16_t FoldSum(uint32_t sum) {
   sum = (sum & 0xffff) + (sum >> 16);
@@ -21,14 +22,34 @@ void ReplaceWord(uint8_t* header, size_t offset, uint16_t value) {
   StoreInteger<uint16_t>(header + kChecksumOffset, FoldSum(uint32_t{old_sum} + removed + value));
 }
 
+// Returns the sum of the native 32-bit words of `data`, a multiple of kSumBlockSize bytes.
+#ifdef __x86_64__
+[[gnu::target_clones("avx2", "default")]]
+#endif
+uint64_t
+SumBlocks(Bytes data) {
+  using Lanes [[gnu::vector_size(kSumBlockSize)]] = uint64_t;
+  Lanes wrapped_sums{};
+  Lanes high_sums{};
+  for (size_t offset = 0; offset < data.size(); offset += sizeof(Lanes)) {
+    Lanes lanes;
+    std::memcpy(&lanes, &data[offset], sizeof lanes);
+    wrapped_sums += lanes;
+    high_sums += lanes >> 32;
+  }
+  const Lanes sums = wrapped_sums - (high_sums << 32) + high_sums;
+  return sums[0] + sums[1] + sums[2] + sums[3];
+}
+
 }  // namespace
 
-// The sum is independent of byte order and word size (RFC 1071, section 2), so the loop adds native
-// 32-bit words, which the compiler vectorizes.
+// The sum is independent of byte order and word size (RFC 1071, section 2), so this adds native
+// 32-bit words.
 uint16_t ComputeChecksum(Bytes data, uint32_t initial_sum) {
-  uint64_t sum = 0;
+  const size_t block_size = data.size() / kSumBlockSize * kSumBlockSize;
+  uint64_t sum = block_size > 0 ? SumBlocks(data.first(block_size)) : 0;
   const size_t word_count = data.size() / sizeof(uint32_t);
-  for (size_t index = 0; index < word_count; ++index) {
+  for (size_t index = block_size / sizeof(uint32_t); index < word_count; ++index) {
     uint32_t word;
     std::memcpy(&word, &data[index * sizeof word], sizeof word);
     sum += word;

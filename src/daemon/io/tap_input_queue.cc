@@ -8,7 +8,7 @@ namespace suvi {
 namespace {
 
 // CoDel's interval, which should exceed the round trip of most flows.
-constexpr Duration kDropInterval = std::chrono::milliseconds(25);
+constexpr Duration kSignalInterval = std::chrono::milliseconds(25);
 // Bounds the number of entries, whose own size is not charged.
 constexpr size_t kMinAllocationSize = 256;
 // A full queue drops this fraction of its capacity at once, to pay for the search over all flows.
@@ -132,23 +132,20 @@ MutableBytes TapInputQueue::TakeFrame(Flow& flow) {
 
 bool TapInputQueue::SignalCongestion(Flow& flow, MutableBytes frame, Duration delay,
                                      TimePoint now) const {
+  if (delay > limits_.timeout) return true;
   // The wait of a flow's only frame is due to other flows.
   if (delay <= limits_.target || flow.entries.empty()) {
-    flow.drop_time = kNever;
-    flow.drop_count = 0;
-    return delay > limits_.timeout;
+    flow.signal_time = kNever;
+    flow.signal_count = 0;
+    return false;
   }
+  if (flow.signal_time == kNever) flow.signal_time = now + kSignalInterval;
+  if (now < flow.signal_time) return false;
+  flow.signal_time = now + FromSeconds(ToSeconds(kSignalInterval) / std::sqrt(++flow.signal_count));
   const std::optional<Ipv4Packet> packet = ParseIpv4Frame(frame);
-  if (packet && packet->is_ecn_capable()) {
-    MarkCongestion(&frame[kEthernetHeaderSize]);
-  } else if (packet && packet->protocol() == IPPROTO_TCP) {
-    if (flow.drop_time == kNever) flow.drop_time = now + kDropInterval;
-    if (now >= flow.drop_time) {
-      flow.drop_time = now + FromSeconds(ToSeconds(kDropInterval) / std::sqrt(++flow.drop_count));
-      return true;
-    }
-  }
-  return delay > limits_.timeout;
+  if (!packet) return false;
+  MarkCongestion(&frame[kEthernetHeaderSize]);
+  return !packet->is_ecn_capable() && packet->protocol() == IPPROTO_TCP;
 }
 
 void TapInputQueue::DropFromLargestFlow() {

@@ -27,8 +27,8 @@ class TapInputQueue {
     // Bytes. When the queue is full, the flow with the largest backlog loses its oldest frames.
     size_t capacity = 0;
     size_t quantum = 0;
-    // An ECN-capable frame that has waited this long is marked, and CoDel (RFC 8289) drops TCP that
-    // is not ECN-capable.
+    // While a flow's frames keep waiting this long, CoDel (RFC 8289) marks some with ECN, or drops
+    // them if they are TCP without ECN.
     Duration target{};
     // Any frame that has waited this long is dropped.
     Duration timeout{};
@@ -65,10 +65,9 @@ class TapInputQueue {
     std::pmr::list<Entry> entries;
     size_t byte_count = 0;
     ptrdiff_t deficit = 0;
-    // While its frames wait longer than `target`: when CoDel drops one, and how many it has
-    // dropped.
-    TimePoint drop_time = kNever;
-    uint32_t drop_count = 0;
+    // While its frames wait longer than `target`: when CoDel next acts, and how often it has.
+    TimePoint signal_time = kNever;
+    uint32_t signal_count = 0;
   };
   using FlowList = std::list<Flow>;
 

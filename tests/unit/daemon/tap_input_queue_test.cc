@@ -97,10 +97,9 @@ TEST_F(TapInputQueueTest, ServesMoreFlowsThanHavePriority) {
 TEST_F(TapInputQueueTest, DelayMarksEcnCapableFramesAndDropsOnlyOtherTcp) {
   ServeSlowly({.protocol = IPPROTO_UDP});
   ServeSlowly({.type_of_service = 2});
-  // Frames 6 to 98 wait longer than the target, with a backlog behind them.
-  EXPECT_EQ(marked_count_, 93);
+  // The wait exceeds the target from 6 ms on, so CoDel acts at 31, 56, 74 and 89 ms.
+  EXPECT_EQ(marked_count_, 4);
   EXPECT_EQ(drop_count_.Get(), 0);
-  // CoDel drops at 31, 56, 74 and 89 ms, and the queue is empty at 96 ms.
   ServeSlowly({});
   EXPECT_EQ(drop_count_.Get(), 4);
 }
