@@ -53,12 +53,12 @@ def list_cases(options: argparse.Namespace) -> dict[str, list[Case]]:
                           ("saturated", ["permutation", "--inter-pod", "--duration=0.2s"])]],
         "one-core": [Case(name, ["--preset=medium"], workload, core_count=1)
                      for name, workload in [
-                         ("incast", ["incast", duration]),
-                         ("uniform", ["uniform", "--load=0.5", "--duration=0.5s"])]],
+                         ("incast", ["incast", "--duration=2s"]),
+                         ("uniform", ["uniform", "--load=0.5", "--duration=0.1s"])]],
         "overload": [Case(f"swing-{rate}", [*reference, f"--link-rate={rate}"],
                           ["swing", duration, f"--open-flows={125_000 * len(CPUS)}"])
                      for rate in options.link_rates],
-        "probes": [Case("probes-1ms", reference, ["uniform", "--load=0.05", duration],
+        "probes": [Case("probes-1ms", reference, ["uniform", "--load=0.05", "--duration=1s"],
                         settings=["probe_period=1ms"], max_resent_share=1)],
     }
 

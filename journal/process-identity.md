@@ -24,7 +24,7 @@ One failure: with the caller's standard streams closed, the lock file got one of
 Redirecting the stream released the lock, and the switch outlived `down`. The descriptor now moves above 2 first.
 
 Switches share the caller's session. With scheduler autogroups, a session for each would give 832 switches 832
-times the weight of the traffic hosts. This is reasoning, not a measurement.
+times the weight of the traffic hosts. This was reasoning, and [a measurement](suspicion.md#scheduler-autogroups) reversed it for all but packed switches.
 
 ## Files
 

@@ -132,7 +132,7 @@ struct DurationHistogram {
 // One direction of a link, kept by the switch that sends on it.
 struct LinkCounters {
   Counter is_up;           // Gauge.
-  Counter is_degraded;     // Gauge: lossy or flapping, so avoided while other next hops exist.
+  Counter is_degraded;     // Gauge: lossy, late or flapping, so avoided while others exist.
   Counter queue_bytes;     // Gauge.
   Counter tx_probe_bytes;  // Probe records and handshakes.
   Counter tx_retransmitted_packets;

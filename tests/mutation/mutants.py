@@ -72,7 +72,7 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit(MONITOR, "has_echo() ? window_range_ : range", "has_echo() ? recent_range_ : range"),
     ],
     "own_stall_is_no_silence": [
-        Edit(MONITOR, "times.echo == sent_timestamp_", "false"),
+        Edit(MONITOR, "is_latest = times.echo == sent_timestamp_", "is_latest = false"),
     ],
     "false_suspicion_widens_the_margin": [
         Edit(MONITOR, "margin_ + step", "margin_ + 0 * step"),

@@ -95,8 +95,9 @@ void LinkMonitor::Update(TimePoint now) {
   const Suspicion suspicion = ComputeSuspicion(now, timeout);
   const bool was_silent = std::exchange(is_silent_, suspicion >= Suspicion::kSilent);
   if (was_silent) probation_end_time_ = progress_time_ + kProbationPeriods * period_;
-  const bool is_on_probation =
-      suspicion_ >= Suspicion::kSilent && progress_time_ < probation_end_time_;
+  // Jitter shows that the network caused the silence, so the neighbor's routes are current.
+  const bool is_on_probation = suspicion_ >= Suspicion::kSilent && GetJitter() < period_ &&
+                               progress_time_ < probation_end_time_;
   suspicion_ = is_on_probation ? std::max(suspicion_, suspicion) : suspicion;
   if (is_silent_ || now - proof_time_ > std::min(timeout, GetMaxAge())) {
     overdue_time_ = std::min(overdue_time_, now);

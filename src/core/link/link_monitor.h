@@ -39,7 +39,6 @@ class LinkMonitor {
   [[nodiscard]] Duration GetJitter() const {
     return recent_range_.longest - recent_range_.shortest;
   }
-  [[nodiscard]] Duration GetSilence(TimePoint now) const { return now - GetProgressTime(); }
   // When Update raises suspicion() to kLate or kSilent, unless an echo arrives. Only if is_up().
   [[nodiscard]] TimePoint GetDeadline() const;
 
@@ -68,6 +67,7 @@ class LinkMonitor {
   void HandleEcho(const ProbeTimes& times, TimePoint now);
   [[nodiscard]] TimePoint GetSendTime(uint64_t timestamp) const;
   [[nodiscard]] TimePoint GetProgressTime() const;
+  [[nodiscard]] Duration GetSilence(TimePoint now) const { return now - GetProgressTime(); }
   [[nodiscard]] Duration GetSilenceTimeout() const;
   [[nodiscard]] Duration GetMaxAge() const;
   [[nodiscard]] Suspicion ComputeSuspicion(TimePoint now, Duration timeout) const;

@@ -38,6 +38,8 @@ inline uint8_t QuantizeLoad(float load) {
 
 // Orders paths, best first.
 struct PathRank {
+  bool operator==(const PathRank&) const = default;
+
   // A degraded path ranks as one and a half links longer. That leaves it for a detour, but not for
   // one through the neighbors that send to it, which need it once their other paths are full.
   [[nodiscard]] int GetCost() const {
@@ -49,6 +51,9 @@ struct PathRank {
   uint8_t distance = kUnreachable;
   Suspicion suspicion = Suspicion::kNone;
 };
+
+// No path yet, but the sender will offer one soon.
+inline constexpr PathRank kPendingDetour{kUnreachable, Suspicion::kDegraded};
 
 // What a switch tells a neighbor about one rack, apart from the load.
 struct Advertisement {

@@ -48,11 +48,14 @@ PathRank RouteTable::GetRank(RackId rack, PortIndex port) const {
           std::max(rank.suspicion, link_states_[port].suspicion)};
 }
 
+// Under jitter a detour can be heard of at any time, or look silent itself for a moment.
+PortSet RouteTable::GetBlockedPorts() const { return has_jitter_ ? silent_ports_ : PortSet(); }
+
 PortSet RouteTable::FindAlternateHop(RackId rack, PortSet excluded_ports,
                                      size_t max_distance) const {
   PortSet hop;
-  PathRank best{kMaxHopCount, std::max(routes_[rack].summary.suspicion, Suspicion::kSilent)};
-  for (const PortIndex port : usable_ports_ - excluded_ports) {
+  PathRank best = routes_[rack].is_suspect() ? PathRank() : PathRank{0, Suspicion::kSilent};
+  for (const PortIndex port : usable_ports_ - excluded_ports - GetBlockedPorts()) {
     const PathRank rank = GetRank(rack, port);
     if (rank.distance > max_distance || rank.GetCost() >= best.GetCost()) continue;
     best = rank;
@@ -93,12 +96,13 @@ void RouteTable::SetLinkState(PortIndex port, const LinkState& state) {
   const LinkState previous = std::exchange(link_states_[port], state);
   usable_ports_.Assign(port, state.is_usable);
   overdue_ports_.Assign(port, state.is_overdue);
+  silent_ports_.Assign(port, state.is_overdue && state.suspicion >= Suspicion::kSilent);
   // Records on an alternate hop are queued for a port that no route lists.
   has_lost_port_ |= !state.is_usable || state.suspicion > previous.suspicion;
   if (state.is_usable != previous.is_usable) return MarkStale(0, routes_.size());
   const bool has_improved = state.suspicion < previous.suspicion;
   for (size_t rack = 0; rack < routes_.size(); ++rack) {
-    if (routes_[rack].shortest_hops.contains(port) ||
+    if (routes_[rack].shortest_hops.contains(port) || routes_[rack].is_suspect() ||
         (has_improved && GetRank(rack, port).distance < kUnreachable)) {
       MarkStale(rack, 1);
     }
@@ -107,6 +111,11 @@ void RouteTable::SetLinkState(PortIndex port, const LinkState& state) {
 
 void RouteTable::SetJitter(Duration jitter) {
   news_spread_ = 2 * std::min(jitter, context_.limits.dead_interval);
+  const bool has_jitter = news_spread_ > context_.limits.probe_period;
+  if (std::exchange(has_jitter_, has_jitter) == has_jitter) return;
+  for (size_t rack = 0; rack < routes_.size(); ++rack) {
+    if (routes_[rack].is_suspect()) MarkStale(rack, 1);
+  }
 }
 
 void RouteTable::SetTransitDrained(bool is_drained) {
@@ -214,32 +223,37 @@ void RouteTable::WithholdDetours(RackId rack, const Route& previous) {
   Route& route = routes_[rack];
   RouteHistory& history = histories_[rack];
   const TimePoint now = context_.driver_time;
-  if (now >= history.detour_time) {
-    history.withheld_ports = {};
-    history.detour_time = kNever;
-  }
+  if (now >= history.detour_time) history.detour_time = kNever;
+  if (history.detour_time != kNever) route.withheld_ports = previous.withheld_ports;
   // On a quiet fabric, a path that is about to fail is already overdue.
   const bool is_in_doubt = route.summary.suspicion != Suspicion::kNone &&
                            route.summary.rank().GetCost() >= previous.summary.rank().GetCost();
   const Duration delay = news_spread_ + (is_in_doubt ? context_.limits.round_trip / 2 : Duration());
   const PortSet lost_hops = previous.shortest_hops - route.shortest_hops;
   if (!lost_hops.empty() && delay > context_.limits.batch_interval) {
-    history.withheld_ports = history.withheld_ports | lost_hops;
+    route.withheld_ports = route.withheld_ports | lost_hops;
     history.detour_time = now + delay;
   }
-  route.advertised_ports = route.advertised_ports - history.withheld_ports;
   next_timer_time_ = std::min(next_timer_time_, history.detour_time);
 }
 
+bool RouteTable::IsDetourPending(RackId rack) const {
+  for (const PortIndex port : usable_ports_) {
+    const PathRank rank = layout_.ReadRank(exchanges_[port].received(), rack);
+    if (rank == kPendingDetour && link_states_[port].suspicion < Suspicion::kSilent) return true;
+  }
+  return false;
+}
+
 // The failover promise forbids a dead hop even while a better path is not known yet. A detour or a
-// restarted neighbor can take two round trips to be heard of. So a suspect route carries no data
-// for that time if its hops may be long dead, or if the promise leaves less time. After a stall of
-// this switch the news is already in its sockets.
+// restarted neighbor can take a round trip to be heard of. So a suspect route carries no
+// data for that time if its hops may be long dead, or if the promise leaves less time. After a
+// stall of this switch the news is already in its sockets.
 void RouteTable::HoldSuspectRoute(RackId rack, const Route& previous) {
   Route& route = routes_[rack];
   TimePoint& end_time = histories_[rack].hold_end_time;
   const SwitchLimits& limits = context_.limits;
-  const Duration convergence_time = 2 * limits.round_trip + news_spread_;
+  const Duration convergence_time = limits.round_trip;
   const bool has_other_hops = (route.shortest_hops & previous.shortest_hops).empty();
   const bool is_promise_tight = convergence_time > kPropagationPeriods * limits.probe_period;
   const bool has_stalled =
@@ -251,13 +265,16 @@ void RouteTable::HoldSuspectRoute(RackId rack, const Route& previous) {
     end_time =
         std::min(end_time, context_.driver_time + std::max(convergence_time, limits.dead_interval));
   }
-  if (end_time != kNever) route.next_hops = {};
+  if (end_time != kNever || (route.is_suspect() && !has_stalled && IsDetourPending(rack)))
+    route.next_hops = {};
+  route.next_hops = route.next_hops - GetBlockedPorts();
   next_timer_time_ = std::min(next_timer_time_, end_time);
 }
 
 void RouteTable::Advertise(RackId rack, const Route& previous) {
   const Route& route = routes_[rack];
-  const PortSet kept_ports = route.advertised_ports & previous.advertised_ports;
+  const PortSet kept_ports = (route.advertised_ports & previous.advertised_ports) -
+                             (route.withheld_ports | previous.withheld_ports);
   const PortSet all_ports = route.advertised_ports | previous.advertised_ports;
   // A capacity can wait for the period, as a load does.
   Advertisement urgent_fields = route.summary;
@@ -266,7 +283,9 @@ void RouteTable::Advertise(RackId rack, const Route& previous) {
   for (const PortIndex port :
        route.summary == previous.summary ? all_ports - kept_ports : all_ports) {
     Advertisement advertisement;
-    if (route.advertised_ports.contains(port)) {
+    if ((route.advertised_ports & route.withheld_ports).contains(port)) {
+      if (!route.is_suspect()) advertisement.suspicion = kPendingDetour.suspicion;
+    } else if (route.advertised_ports.contains(port)) {
       advertisement = route.summary;
       advertisement.capacity_bps = ScaleCapacity(route.summary, port);
     }

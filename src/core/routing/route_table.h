@@ -24,6 +24,8 @@ struct Route {
   // What this switch says about the rack, and to which neighbors.
   Advertisement summary;
   PortSet advertised_ports;
+  // Former shortest hops, which hear only whether a detour is pending.
+  PortSet withheld_ports;
 };
 
 struct RouteChanges {
@@ -45,9 +47,8 @@ class RouteTable {
   explicit RouteTable(SwitchContext& context);
 
   [[nodiscard]] const Route& GetRoute(RackId rack) const { return routes_[rack]; }
-  // For a record that cannot take a next hop: the best of the other ports that has a path of at
-  // most `max_distance` links, and has been silent only briefly unless the route has too. Empty if
-  // there is none.
+  // For a record that cannot take a next hop: the best of the other ports whose path has at most
+  // `max_distance` links, and is suspect only if the route is. Empty if there is none.
   [[nodiscard]] PortSet FindAlternateHop(RackId rack, PortSet excluded_ports,
                                          size_t max_distance) const;
   // The load that the neighbor at `port` reports for `rack`.
@@ -94,8 +95,7 @@ class RouteTable {
  private:
   // Times are on the driver's clock.
   struct RouteHistory {
-    // Former shortest hops, which are not offered a detour before detour_time.
-    PortSet withheld_ports;
+    // When the withheld ports are offered the route.
     TimePoint detour_time = kNever;
     // A route that has become suspect carries no data before this time.
     TimePoint hold_end_time = kNever;
@@ -107,9 +107,11 @@ class RouteTable {
   void MarkStale(size_t first_rack, size_t rack_count);
   void ExpireTimers();
   [[nodiscard]] PathRank GetRank(RackId rack, PortIndex port) const;
+  [[nodiscard]] PortSet GetBlockedPorts() const;
   [[nodiscard]] Route ComputeRoute(RackId rack) const;
   [[nodiscard]] Incarnation ChooseIncarnation(RackId rack, const Route& route) const;
   void WithholdDetours(RackId rack, const Route& previous);
+  [[nodiscard]] bool IsDetourPending(RackId rack) const;
   void HoldSuspectRoute(RackId rack, const Route& previous);
   void UpdateOverflow(RackId rack);
   void Advertise(RackId rack, const Route& previous);
@@ -123,6 +125,7 @@ class RouteTable {
   TimePoint next_timer_time_ = kNever;
   // How far apart news of one event can arrive over different paths, because of their jitter.
   Duration news_spread_{};
+  bool has_jitter_ = false;
   std::vector<ProbeExchange> exchanges_;
   std::vector<LinkState> link_states_;
   std::vector<float> link_loads_;
@@ -133,6 +136,7 @@ class RouteTable {
   PortSet tor_ports_;
   PortSet usable_ports_;
   PortSet overdue_ports_;
+  PortSet silent_ports_;
   // Some rack may need UpdateOverflow.
   bool has_degraded_hops_ = false;
   bool has_lost_port_ = false;

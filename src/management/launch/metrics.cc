@@ -92,8 +92,9 @@ void VisitLinkMetrics(SharedState state, const SwitchCounters& counters, PortInd
   visit("delay_s", kGauge, ToSeconds(Duration(control.delay_ns.Get())), "Emulated delay");
   visit("loss_fraction", kGauge, control.loss_fraction.Get(), "Emulated loss");
   visit("cut", kGauge, control.is_outgoing_cut.Get(), "Whether this direction is cut");
-  visit("up", kGauge, link.is_up.Get() != 0, "Whether the sender has a session");
-  visit("degraded", kGauge, link.is_degraded.Get() != 0, "Whether the link is lossy or flapping");
+  visit("up", kGauge, link.is_up.Get() != 0, "Whether the sender receives echoes");
+  visit("degraded", kGauge, link.is_degraded.Get() != 0,
+        "Whether the link is lossy, late or flapping");
   visit("drained", kGauge, control.is_drained.Get(), "Whether the link is drained");
   visit("queue_bytes", kGauge, link.queue_bytes.Get(), "Bytes queued for the link");
   visit("tx_bytes", kCounter, wire.tx_bytes.Get(), "UDP payload bytes sent");

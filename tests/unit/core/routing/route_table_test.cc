@@ -14,8 +14,8 @@ constexpr Rate kRate = Rate::FromBitsPerSecond(1e8);
 SwitchConfig MakeConfig() {
   SwitchConfig config = MakeTestConfig();
   config.ports.clear();
-  for (SwitchId id = 2; id < 2 + kPortCount; ++id) {
-    config.ports.push_back({.neighbor = id, .rate = kRate});
+  for (size_t id = 2; id < 2 + kPortCount; ++id) {
+    config.ports.push_back({.neighbor = static_cast<SwitchId>(id), .rate = kRate});
   }
   return config;
 }
@@ -102,7 +102,8 @@ TEST_F(RouteTableTest, TrustedDetourReplacesLossyLateAndSilentPaths) {
     Advertise(1, 1, suspicion);
     EXPECT_EQ(GetNextHopBits(), 0b100);
     EXPECT_EQ(GetOffer(1).distance, 4);
-    EXPECT_EQ(table_.FindAlternateHop(kRack, PortSet(0b101), kMaxHopCount).bits(), 0b010);
+    EXPECT_EQ(table_.FindAlternateHop(kRack, PortSet(0b101), kMaxHopCount).bits(),
+              suspicion == Suspicion::kSilent ? 0 : 0b010);
   }
   SetLink(0, Suspicion::kNone);
   EXPECT_EQ(GetNextHopBits(), 0b001);
@@ -152,9 +153,30 @@ TEST_F(RouteTableTest, JitterDelaysTheOfferOfADetour) {
   Advertise(0, 1, Suspicion::kSilent);
   EXPECT_EQ(GetNextHopBits(), 0b010);
   RunPeriods(3);
-  EXPECT_EQ(GetOffer(0).distance, kUnreachable);
+  EXPECT_EQ(GetOffer(0).rank(), kPendingDetour);
   RunPeriods(1);
   EXPECT_EQ(GetOffer(0).distance, 2);
+}
+
+TEST_F(RouteTableTest, SilentPathCarriesNothingWhileADetourIsPending) {
+  Advertise(2, kPendingDetour.distance, kPendingDetour.suspicion);
+  SetLink(0, Suspicion::kSilent);
+  SetLink(1, Suspicion::kSilent);
+  EXPECT_EQ(GetNextHopBits(), 0);
+  Advertise(2, kUnreachable);
+  EXPECT_EQ(GetNextHopBits(), 0b011);
+}
+
+TEST_F(RouteTableTest, UnderJitterASilentLinkCarriesNothingBeforeItsNextEcho) {
+  Advertise(1, kUnreachable);
+  Advertise(2, kUnreachable);
+  SetLink(0, Suspicion::kSilent, /*is_overdue=*/true);
+  EXPECT_EQ(GetNextHopBits(), 0b001);
+  table_.SetJitter(test_.context.limits.probe_period);
+  Exchange();
+  EXPECT_EQ(GetNextHopBits(), 0);
+  SetLink(0, Suspicion::kSilent, /*is_overdue=*/false);
+  EXPECT_EQ(GetNextHopBits(), 0b001);
 }
 
 TEST_F(RouteTableTest, NewSessionForgetsTheVector) {
