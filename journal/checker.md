@@ -60,6 +60,8 @@ The first version took a whole period off each wait, for the echo's wait for the
 periods as timely, so the wire now uses the echo's own hold time, capped at one period. It also counted every long silence as a fault:
 with 8 kills behind heavy-tailed delays (simulated), "17 of 179 faults judged". Only pauses count now.
 
+With real processes, an aggregation switch that was stopped from outside for 0.8 s gave `not_exercised` in release 0.1.0. Now its 6 links are judged.
+
 Sends toward a live hop whose own next hop is in an unplanned pause are not judged.
 
 ## Losses at a crash

@@ -1,14 +1,17 @@
 """The promises on real processes under faults: small versions of bench/fault_tolerance.py."""
 
+import os
+import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from flow_runs import (HEADER, assert_clean_delivery, generate_flows, read_summary, run_flows,
                        spawn_runs, write_file)
-from harness import REPOSITORY, SUVI, TIMEOUT_S, run_suvi, start_two_machines
+from harness import REPOSITORY, SUVI, TIMEOUT_S, run_suvi, start_two_machines, wait_until
 
 PAUSED_SPINES = [f"{time_s},{action},spine-{name}" for name in ("0-0", "0-1", "1-0")
                  for time_s, action in ((1, "pause"), (2, "resume"))]
@@ -30,6 +33,23 @@ def test_overlapping_faults_lose_nothing(start_fabric):
         "2.5,pause,tor-1-1", "3.2,resume,tor-1-1"])
     assert_clean_delivery(summary)
     assert summary["promises"]["failover"] == "pass"
+
+
+def test_sends_to_a_switch_in_an_unplanned_pause_are_judged(fabric):
+    flow_path = generate_flows(fabric, "uniform", "--load=0.5", "--duration=3s")
+    switch = fabric.get_switch("agg-0-0")
+    with ThreadPoolExecutor(1) as executor:
+        run = executor.submit(run_flows, fabric, flow_path)
+        wait_until(lambda: fabric.get_totals()["accepted"] > 500)
+        os.kill(switch["pid"], signal.SIGSTOP)
+        try:
+            time.sleep(1.5)
+        finally:
+            os.kill(switch["pid"], signal.SIGCONT)
+        summary = run.result()
+    assert_clean_delivery(summary)
+    assert summary["promises"]["failover"] == "pass"
+    assert summary["lateness"]["longest_unplanned_pause_s"] > 1
 
 
 def test_paused_spines_reorder_nothing(fabric):
