@@ -15,6 +15,8 @@ constexpr int kMaxTimeoutPeriods = kDeadIntervalPeriods + 1;
 // A round trip that stays long for one or two such windows is the link's own, and not a queue that
 // hides a failure. The balance promise needs such a link within 50 periods.
 constexpr int kRoundTripWindowPeriods = 16;
+// Every period has its probe while a round trip fits into the failover promise.
+constexpr int kMaxUnansweredProbes = 10;
 // As in RFC 6298.
 constexpr int kRoundTripSamples = 8;
 // The margin grows by the duration of each false suspicion, but by at most this, so that it takes
@@ -84,7 +86,13 @@ void LinkMonitor::RecordRoundTrip(Duration round_trip, TimePoint now) {
   }
   window_range_.Include(round_trip);
   recent_range_.Include(round_trip);
-  probe_interval_ = (1 + round_trip / (kMaxAgePeriods * period_)) * period_;
+  probe_interval_ = (1 + recent_range_.shortest / (kMaxUnansweredProbes * period_)) * period_;
+}
+
+// It outlasts the silence of a delay spike, but not that of a failure.
+Duration LinkMonitor::GetJitter(TimePoint now) const {
+  if (GetSilence(now) > 2 * kRoundTripWindowPeriods * period_) return {};
+  return recent_range_.longest - recent_range_.shortest;
 }
 
 void LinkMonitor::Update(TimePoint now) {
@@ -96,7 +104,7 @@ void LinkMonitor::Update(TimePoint now) {
   const bool was_silent = std::exchange(is_silent_, suspicion >= Suspicion::kSilent);
   if (was_silent) probation_end_time_ = progress_time_ + kProbationPeriods * period_;
   // Jitter shows that the network caused the silence, so the neighbor's routes are current.
-  const bool is_on_probation = suspicion_ >= Suspicion::kSilent && GetJitter() < period_ &&
+  const bool is_on_probation = suspicion_ >= Suspicion::kSilent && GetJitter(now) < period_ &&
                                progress_time_ < probation_end_time_;
   suspicion_ = is_on_probation ? std::max(suspicion_, suspicion) : suspicion;
   if (is_silent_ || now - proof_time_ > std::min(timeout, GetMaxAge())) {
@@ -116,7 +124,7 @@ TimePoint LinkMonitor::GetProgressTime() const {
 }
 
 Duration LinkMonitor::GetSilenceTimeout() const {
-  return std::max(dead_interval_, latest_round_trip_);
+  return std::max(dead_interval_, recent_range_.shortest);
 }
 
 // Two periods allow for jitter on a link whose round trip is always long.

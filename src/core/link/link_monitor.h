@@ -23,8 +23,8 @@ namespace suvi {
 // A link that was silent keeps its level until echoes have kept arriving for some periods. A
 // neighbor that runs only now and then therefore has a constant level, and routes stay stable.
 //
-// A link carries at most eight probes in a round trip, so their rate falls with the delay that they
-// cause.
+// A link carries at most ten probes in its lasting round trip, so their rate falls with the delay
+// that they cause.
 class LinkMonitor {
  public:
   LinkMonitor(const SwitchLimits& limits, TimePoint session_start_time);
@@ -36,9 +36,7 @@ class LinkMonitor {
   // Smoothed, and without the time that probes wait at either end.
   [[nodiscard]] Duration round_trip() const { return smoothed_round_trip_; }
   // The range of the recent round trips.
-  [[nodiscard]] Duration GetJitter() const {
-    return recent_range_.longest - recent_range_.shortest;
-  }
+  [[nodiscard]] Duration GetJitter(TimePoint now) const;
   // When Update raises suspicion() to kLate or kSilent, unless an echo arrives. Only if is_up().
   [[nodiscard]] TimePoint GetDeadline() const;
 

@@ -49,7 +49,7 @@ PathRank RouteTable::GetRank(RackId rack, PortIndex port) const {
 }
 
 // Under jitter a detour can be heard of at any time, or look silent itself for a moment.
-PortSet RouteTable::GetBlockedPorts() const { return has_jitter_ ? silent_ports_ : PortSet(); }
+PortSet RouteTable::GetBlockedPorts() const { return has_jitter_ ? unproven_ports_ : PortSet(); }
 
 PortSet RouteTable::FindAlternateHop(RackId rack, PortSet excluded_ports,
                                      size_t max_distance) const {
@@ -96,7 +96,7 @@ void RouteTable::SetLinkState(PortIndex port, const LinkState& state) {
   const LinkState previous = std::exchange(link_states_[port], state);
   usable_ports_.Assign(port, state.is_usable);
   overdue_ports_.Assign(port, state.is_overdue);
-  silent_ports_.Assign(port, state.is_overdue && state.suspicion >= Suspicion::kSilent);
+  unproven_ports_.Assign(port, state.is_overdue && state.suspicion >= Suspicion::kLate);
   // Records on an alternate hop are queued for a port that no route lists.
   has_lost_port_ |= !state.is_usable || state.suspicion > previous.suspicion;
   if (state.is_usable != previous.is_usable) return MarkStale(0, routes_.size());
@@ -114,7 +114,7 @@ void RouteTable::SetJitter(Duration jitter) {
   const bool has_jitter = news_spread_ > context_.limits.probe_period;
   if (std::exchange(has_jitter_, has_jitter) == has_jitter) return;
   for (size_t rack = 0; rack < routes_.size(); ++rack) {
-    if (routes_[rack].is_suspect()) MarkStale(rack, 1);
+    if (routes_[rack].summary.suspicion >= Suspicion::kLate) MarkStale(rack, 1);
   }
 }
 

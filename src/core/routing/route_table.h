@@ -136,7 +136,8 @@ class RouteTable {
   PortSet tor_ports_;
   PortSet usable_ports_;
   PortSet overdue_ports_;
-  PortSet silent_ports_;
+  // Late or silent, and without a recent echo.
+  PortSet unproven_ports_;
   // Some rack may need UpdateOverflow.
   bool has_degraded_hops_ = false;
   bool has_lost_port_ = false;

@@ -148,7 +148,7 @@ TEST_F(LinkMonitorTest, ProbesSlowDownWithTheRoundTripAndInSilence) {
   local_.probe_count = 0;
   RunFor(10 * 2 * delay_);
   EXPECT_TRUE(monitor_.is_up());
-  EXPECT_LE(local_.probe_count, 10 * 8);
+  EXPECT_LE(local_.probe_count, 10 * 10);
 
   delay_ = kTick;
   RunFor(100 * kPeriod);

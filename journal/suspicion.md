@@ -1,0 +1,106 @@
+# One link monitor, and routes ranked by trust
+
+## Problem
+
+A neighbor that was silent for 5 periods lost its session, and with it both vectors and every queued copy. Beside busy neighbors, under overload
+and between machines nearly all such silences were lateness, and the reaction cost more than the lateness did. Two ToRs that ran for 3 ms in
+every 60 never finished a handshake.
+
+Figures are **simulated** unless stated. *Spikes* is the reference shape with 4 pods on 12 machines, 11 ms probes, a permutation at 55% and the
+delays measured between 96 machines. *Slow tiers* are the 48 cases of `slow_machine_test.cc`.
+
+## The monitor
+
+A probe carries a timestamp, an echo and the echo's delay, all as varints. That is 4 to 8 bytes more than before, and no field can wrap. The
+delay makes the proof as fresh as an arrival, so a quiet link is overdue after 1.25 periods and a batch, against 1.5 and two batches.
+
+| Tried | Outcome |
+|---|---|
+| A round trip over 5 periods is always late | A link with a constant 20 periods idled beside a full one, which breaks `balance`. A lasting round trip is now only degraded |
+| The 70% load floor for such a link too | It hid from the shares that the link was idle: 584 violations. The floor is only for loss |
+| The silence timeout and the probe interval follow the latest round trip | One spike stretches both. They follow the lowest recent one |
+| Sessions, or routes, end when echoes stop | A very lossy only path lost packets while its datagrams still arrived. Both end on a silence of all datagrams |
+
+## What a silent link carries
+
+| Rule | Outcome |
+|---|---|
+| Nothing; copies wait for the next echo | Safe for `failover`, but each slow switch costs two gaps: 23 slow tiers fail |
+| Everything, at once, when no better path is known | 17 fail. With real processes, a ToR whose good neighbor restarted sent to a link that had been cut 24 periods earlier |
+| **That, except just after the route moved there, on long links, while a detour is announced, and under jitter** | All slow tiers pass, with the probation below |
+
+Letting a copy whose next hops it had all visited take a silent link rescued few copies (3.1% resent, against 2.8 to 3.0%), and broke `failover` in
+7 of 14 runs with overlapping faults. It was taken back.
+
+Under spikes `failover` still failed in 4 of 6 seeds, by up to 24 periods. Blocking late links and the timeouts above changed nothing. The cause was that
+a switch took jitter only from links that were up, so in its own spike it saw none. With jitter that outlasts a silence, all 6 pass, within 7.2 periods.
+
+## Detours that vanish
+
+A copy on a detour cannot return through the switch that sent it there. If the short path recovers first, the copy is stuck. And when all paths to a
+rack fail at slightly different times, the last one is offered as a detour and counts to infinity, ranked above the true but silent path.
+
+| Spikes, seeds 1 and 2 | Copies without a hop | Resent | Slowest flow of 6 s |
+|---|---|---|---|
+| Offers wait half a round trip if the remaining path is in doubt | 16,481; 16,217 | 3.1%; 3.1% | 16.6; 22.0 |
+| 10 periods in that case | 9,474; 8,368 | 2.2%; 2.2% | 13.5; 17.3 |
+| 10 periods in any case but an improved route | 3,439; 5,910 | 1.4%; 1.9% | 10.7; 16.5 |
+| Always 10 periods | 0; 0 | 0.66%; 0.92% | 8.6; 9.8 |
+| Twice the measured jitter (with a wider reorder window from here on) | 2; 131 | 0.16%; 0.23% | 10.5; 13.7 |
+| And no probation under jitter | 0; 9 | 0.15%; 0.16% | 6.9; 7.8 |
+| **And the wait is announced** | 0; 0 | 0.15%; 0.19% | 6.3; 6.7 |
+
+Deleting the half round trip of the first row fails 2 slow tiers.
+
+A slow switch looked trusted for 5 periods after each run, and lured copies with routes that it could not withdraw: gaps of 0.9 s where 51 ms were
+due. A link now keeps its level until echoes have lasted for 3 periods. That alone took the failing slow tiers from 15 to 9, and not holding a route
+right after an own stall took them to 0. Behind spikes the same probation cost 40% of the flows' time, because there the routes are current.
+
+## Loss
+
+Two cumulative sum tests replace the moving averages, the comparison with peer links and the flap score. A fixed threshold of 2.5% needs no peers, because
+overflow now catches links that fall on either side of it by chance. Loss from 1 to 2.5% is no longer avoided.
+
+Overflow and detours conflict: once the switch at a lossy link takes a detour through its upstream neighbors, they can no longer overflow onto it. So a
+degraded link ranks as 1.5 links longer, which admits a triangle's detour and no Clos detour, and only loss over 30% is left for any path. 500 datagrams
+cannot tell 25% from 30%, and the balance promise needs the former. The balance sweep failed 0 of 400 seeds.
+
+## Overload
+
+Real processes, the reference swing with 8 pods on 8 cores at 20 Mbit/s, which offers 2.4 times the peak throughput. One run each, on a shared machine.
+
+| | Links down | Resent | Longest gap, s | Run, s | Peak, Gbit/s |
+|---|---|---|---|---|---|
+| Overdue neighbors are avoided | 4,629 | 1.04% | 13.9 | 24.9 | 7.95 |
+| **An overloaded switch ignores that level, and delays detours** | 1,485 | 0.002% | 3.0 | 14.4 | 7.86 |
+
+Neither lost a packet or a session. With 1 ms probes, 4 pods on 4 cores come up in 15 s and deliver 1 s of traffic in 10 s. Probes do not slow down
+there, because the round trip leaves out the wait in sockets. With 8 pods on 8 cores, 2 s of traffic did not finish within 150 s.
+
+## Scheduler autogroups
+
+Real processes, `small` on 5 cores beside 60 busy loops.
+
+| Autogroups | Longest gap at 1% load, s | Links down | Saturated |
+|---|---|---|---|
+| One for all switches | 3.2 | 1,814 | 1 s of traffic did not finish in 2 minutes |
+| **One for each** | 0.06, 0.08 | 0, 11 | 0.2 s of traffic in 4 s, with gaps of 0.39 and 0.46 s |
+
+Packed switches keep sharing one. Their nice values count only within an autogroup, and an unprivileged process may set an autogroup's only ten times a second.
+
+## Size
+
+The aim was a smaller mechanism, and it was missed: the monitor, the loss tests and routing have about 1,450 lines, against 1,113. The lease, the flap score and
+the renewal are gone, but letting routes survive silence needs rules for when such a route may be used. Counts of rules involve judgment.
+
+| Area | Named constants, before and after | Rules |
+|---|---|---|
+| Liveness and lease, with probe pacing and ranking | 5, 14 | 12, 22 |
+| Link quality | 11, 7 | 7, 5 |
+| Load and overflow | 7, 5 | 4, 4 |
+| Overload | 6, 6 | 4, 5 |
+
+## Left open
+
+- Behind spikes `balance` fails in most seeds, by a few points, at ToRs whose other paths lead to the worst machine and are often silent.
+- Ranking by the worst link is not isotonic: a switch that takes a trusted path of 15 links cuts off the neighbors that could only use its short, lossy one.
