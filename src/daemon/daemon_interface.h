@@ -1,12 +1,13 @@
 // The contract between the switch process and the tools that start it and talk to it.
 //
-// Command line: suvi-switch RUN_DIRECTORY SWITCH_NAME [--check]
+// Command line: suvi-switch RUN_DIRECTORY SWITCH_NAME [--check | --take-over CONFIG_FILE]
 //
 // The launcher creates the switch's config file and initialized state file first. The process stays
 // in the foreground, creates its sockets, replacing stale ones, and only then increments
 // SwitchCounters::start_count, which therefore signals readiness. On an error it writes one line to
 // stderr and exits with status 3. SIGTERM and SIGINT end it at once. It removes no file.
 // With --check it only loads both files, changes nothing, prints kCheckResponse and exits.
+// With --take-over it replaces the running process, and CONFIG_FILE then replaces the config file.
 //
 // Control protocol: one request per connection to the control socket. A request and its response
 // are each one JSON object on one line. A request that fails gets {"error": "<message>"}.
@@ -16,9 +17,8 @@
 //     suffix _bps, a Duration field gains _s, and an empty optional is null.
 //   {"command": "explain_hop", "flow_hash": N, "rack": N}
 //     The HopExplanation, in the same form.
-//   {"command": "stop", "timeout_s": X}
-//     A ToR reads what its hosts have already sent and accepts no more. When the switch holds no
-//     packet, or after timeout_s, it responds {"is_idle": <bool>} and exits with status 0.
+//   {"command": "hand_over"}
+//     Begins the exchange of daemon/handover/handover_channel.h.
 //   {"command": "capture", "host_port": N} or {"command": "capture", "link_port": N}
 //     Responds {}, and then streams the records of daemon/control/capture_record.h.
 //   {"command": "reload_tap", "host_port": N}
@@ -38,7 +38,14 @@ namespace suvi {
 
 inline constexpr const char* kSwitchProgramName = "suvi-switch";
 inline constexpr const char* kCheckOption = "--check";
+inline constexpr const char* kTakeOverOption = "--take-over";
 inline constexpr const char* kCheckResponse = "can start\n";
+
+// The launcher gives each process a POSIX lock on one byte of the switch's lock file. A successor
+// locks the owner's byte before it unlocks its own, so one of them is locked throughout a handover.
+inline constexpr const char* kLockExtension = ".lock";
+inline constexpr off_t kOwnerLockOffset = 0;
+inline constexpr off_t kSuccessorLockOffset = 1;
 
 // File names within the run directory. Sockets are named by number, so that their names are short.
 inline std::string GetConfigFileName(const std::string& switch_name) {

@@ -10,6 +10,7 @@
 #include "base/version.h"
 #include "daemon/control/switch_config_json.h"
 #include "daemon/daemon_interface.h"
+#include "daemon/handover/take_over.h"
 #include "daemon/switch_driver.h"
 
 namespace suvi {
@@ -18,22 +19,28 @@ namespace {
 // The default of 50 us is half the default link delay.
 constexpr Duration kTimerSlack = std::chrono::microseconds(1);
 
+// `successor_config_file` is null unless the process takes over a running switch.
 void RunSwitch(const std::filesystem::path& run_directory, const std::string& switch_name,
-               bool is_check) {
+               bool is_check, const char* successor_config_file) {
   // Relative names keep socket addresses short.
   std::filesystem::current_path(run_directory);
   prctl(PR_SET_TIMERSLACK, kTimerSlack.count());
   if (sodium_init() < 0) throw OperationError("sodium_init failed");
-  SwitchConfig config = ParseSwitchConfigJson(ReadTextFile(GetConfigFileName(switch_name)));
+  SwitchConfig config = ParseSwitchConfigJson(ReadTextFile(
+      successor_config_file != nullptr ? successor_config_file : GetConfigFileName(switch_name)));
   randombytes_buf(config.entropy.data(), config.entropy.size());
   const MemoryMap state_map = MemoryMap::OpenFile(GetStateFileName(switch_name));
   const SharedState state(state_map.bytes());
   if (is_check) return static_cast<void>(std::fputs(kCheckResponse, stdout));
   // A process that was started through /proc/PID/fd would be named after the descriptor.
   prctl(PR_SET_NAME, kSwitchProgramName);
+  ProcessState inherited_state;
+  if (successor_config_file != nullptr)
+    inherited_state = TakeOverSwitch(config, successor_config_file);
   state.Reconfigure(config);
   state.counters().version_number.Set(GetVersionNumber());
-  SwitchDriver(config, state).Run();
+  SwitchDriver driver(config, state, std::move(inherited_state));
+  driver.Run();
 }
 
 }  // namespace
@@ -41,14 +48,17 @@ void RunSwitch(const std::filesystem::path& run_directory, const std::string& sw
 
 int main(int argument_count, char** arguments) {
   const bool is_check = argument_count == 4 && std::string_view(arguments[3]) == suvi::kCheckOption;
-  if (argument_count != 3 && !is_check) {
+  const bool is_successor =
+      argument_count == 5 && std::string_view(arguments[3]) == suvi::kTakeOverOption;
+  if (argument_count != 3 && !is_check && !is_successor) {
     std::fputs(
-        "usage: suvi-switch RUN_DIRECTORY SWITCH_NAME [--check]\n`suvi up` starts this program.\n",
+        "usage: suvi-switch RUN_DIRECTORY SWITCH_NAME [--check | --take-over CONFIG_FILE]\n"
+        "`suvi up` starts this program.\n",
         stderr);
     return 2;
   }
   try {
-    suvi::RunSwitch(arguments[1], arguments[2], is_check);
+    suvi::RunSwitch(arguments[1], arguments[2], is_check, is_successor ? arguments[4] : nullptr);
     return 0;
   } catch (const std::exception& error) {
     std::fprintf(stderr, "%s\n", error.what());

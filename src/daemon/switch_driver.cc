@@ -27,23 +27,32 @@ uint64_t DrawSeed() {
 
 }  // namespace
 
-SwitchDriver::SwitchDriver(const SwitchConfig& config, SharedState state)
+SwitchDriver::SwitchDriver(const SwitchConfig& config, SharedState state,
+                           ProcessState inherited_state)
     : config_(config),
       state_(state),
       links_(config, state.counters().ignored_datagrams),
-      hosts_(OpenHostPorts()),
+      hosts_(OpenHostPorts(inherited_state)),
       control_(GetControlSocketName(config.label)),
-      core_(config, state, *this, DrawSeed(), GetMonotonicTime()) {}
+      core_(config, state, *this, DrawSeed(), GetMonotonicTime(), inherited_state.edge) {}
 
-std::unique_ptr<HostPortIo> SwitchDriver::OpenPort(HostPortIndex port) {
-  return OpenHostPort(config_, port, state_.counters(), [this, port](uint32_t flow_hash) {
-    return core_.CanReadFlow(port, flow_hash);
-  });
+std::unique_ptr<HostPortIo> SwitchDriver::OpenPort(HostPortIndex port,
+                                                   HostIoState inherited_state) {
+  return OpenHostPort(
+      config_, port, state_.counters(),
+      [this, port](uint32_t flow_hash) { return core_.CanReadFlow(port, flow_hash); },
+      std::move(inherited_state));
 }
 
-std::vector<SwitchDriver::HostAttachment> SwitchDriver::OpenHostPorts() {
-  std::vector<HostAttachment> hosts;
-  for (size_t port = 0; port < config_.host_ports.size(); ++port) hosts.push_back({OpenPort(port)});
+std::vector<SwitchDriver::HostAttachment> SwitchDriver::OpenHostPorts(
+    ProcessState& inherited_state) {
+  std::vector<HostAttachment> hosts(config_.host_ports.size());
+  inherited_state.host_ports.resize(hosts.size());
+  const std::vector<HostPortState>& core_ports = inherited_state.edge.host_ports;
+  for (size_t port = 0; port < hosts.size(); ++port) {
+    hosts[port] = {OpenPort(port, std::move(inherited_state.host_ports[port])),
+                   port < core_ports.size() && core_ports[port].is_connected ? 1U : 0U};
+  }
   return hosts;
 }
 
@@ -51,14 +60,11 @@ void SwitchDriver::Run() {
   TimePoint earliest_time = GetMonotonicTime();
   TimePoint deadline = earliest_time;
   while (true) {
-    const TimePoint now = WaitForBatch(earliest_time, std::min(deadline, stop_deadline_));
+    const TimePoint now = WaitForBatch(earliest_time, deadline);
     deadline = RunBatch(now);
     earliest_time = has_unread_frames_ ? now : now + config_.batch_interval();
     if (HasPendingHostWork()) deadline = now;
-    if (stop_deadline_ != kNever && (IsDrained() || now >= stop_deadline_)) break;
   }
-  control_.RespondToWaitingClients({{"is_idle", IsDrained()}});
-  control_.WriteOutput();
 }
 
 TimePoint SwitchDriver::WaitForBatch(TimePoint earliest_time, TimePoint deadline) {
@@ -170,12 +176,6 @@ bool SwitchDriver::HasPendingHostWork() const {
     if (host.port->HasBufferedFrame() && core_.CanReadFrame(port)) return true;
   }
   return false;
-}
-
-bool SwitchDriver::IsDrained() const {
-  return core_.IsIdle() && std::all_of(hosts_.begin(), hosts_.end(), [](const auto& host) {
-           return host.port->IsInputFinished();
-         });
 }
 
 void SwitchDriver::SendDatagrams(PortIndex port, const DatagramBatch& batch) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "daemon/control/control_server.h"
+#include "daemon/handover/process_state.h"
 #include "daemon/io/host_port_io.h"
 #include "daemon/io/link_sockets.h"
 #include "emulation/emulated_switch.h"
@@ -16,10 +17,10 @@ namespace suvi {
 class SwitchDriver final : private SwitchOutput {
  public:
   // `config` must outlive the object.
-  SwitchDriver(const SwitchConfig& config, SharedState state);
+  SwitchDriver(const SwitchConfig& config, SharedState state, ProcessState inherited_state);
 
-  // Runs batches until a stop request has been carried out.
-  void Run();
+  // Runs batches until a signal or a handover ends the process.
+  [[noreturn]] void Run();
 
  private:
   struct HostAttachment {
@@ -28,8 +29,8 @@ class SwitchDriver final : private SwitchOutput {
     uint64_t connection_id = 0;
   };
 
-  std::unique_ptr<HostPortIo> OpenPort(HostPortIndex port);
-  std::vector<HostAttachment> OpenHostPorts();
+  std::unique_ptr<HostPortIo> OpenPort(HostPortIndex port, HostIoState inherited_state = {});
+  std::vector<HostAttachment> OpenHostPorts(ProcessState& inherited_state);
 
   // Returns the start time of the next batch, with the poll results for that time.
   TimePoint WaitForBatch(TimePoint earliest_time, TimePoint deadline);
@@ -43,10 +44,11 @@ class SwitchDriver final : private SwitchOutput {
   // Reads one quantum, and returns its cache footprint.
   size_t ReadFrames(HostPortIndex port);
   [[nodiscard]] bool HasPendingHostWork() const;
-  [[nodiscard]] bool IsDrained() const;
 
   void HandleRequest(const nlohmann::json& request, ControlConnection& connection);
   void ReloadHostPort(HostPortIndex port);
+  // Returns only if the successor on `connection` does not take over.
+  void HandOver(ControlConnection& connection);
 
   void SendDatagrams(PortIndex port, const DatagramBatch& batch) override;
   [[nodiscard]] bool IsCapturing() const override { return control_.is_capturing(); }
@@ -69,7 +71,6 @@ class SwitchDriver final : private SwitchOutput {
   bool has_unread_frames_ = false;
   // Until then the switch polls once for each batch interval, and never blocks.
   TimePoint bulk_input_end_;
-  TimePoint stop_deadline_ = kNever;
 };
 
 }  // namespace suvi

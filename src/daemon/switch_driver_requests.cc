@@ -1,18 +1,16 @@
 // The methods of SwitchDriver that serve the control requests of daemon_interface.h.
 #include <fmt/core.h>
 
-#include <algorithm>
+#include <cstdlib>
 #include <nlohmann/json.hpp>
 
 #include "base/errors.h"
-#include "base/system_time.h"
 #include "daemon/control/inspection_json.h"
+#include "daemon/handover/handover_channel.h"
 #include "daemon/switch_driver.h"
 
 namespace suvi {
 namespace {
-
-constexpr double kMaxStopTimeoutSeconds = 1e6;
 
 size_t GetIndexField(const nlohmann::json& request, const char* field, size_t count) {
   const nlohmann::json& value = request.at(field);
@@ -33,11 +31,8 @@ void SwitchDriver::HandleRequest(const nlohmann::json& request, ControlConnectio
     const size_t flow_hash = GetIndexField(request, "flow_hash", size_t{1} << 32);
     const size_t rack = GetIndexField(request, "rack", config_.addresses.rack_count());
     connection.Respond(ConvertToJson(core_.ExplainHop(flow_hash, rack)));
-  } else if (command == "stop") {
-    const double timeout_seconds =
-        std::clamp(request.at("timeout_s").get<double>(), 0.0, kMaxStopTimeoutSeconds);
-    stop_deadline_ = std::min(stop_deadline_, GetMonotonicTime() + FromSeconds(timeout_seconds));
-    for (const HostAttachment& host : hosts_) host.port->StopInput();
+  } else if (command == "hand_over") {
+    HandOver(connection);
   } else if (command == "capture") {
     const bool is_host_port = request.contains("host_port");
     connection.StartCapture(
@@ -52,10 +47,17 @@ void SwitchDriver::HandleRequest(const nlohmann::json& request, ControlConnectio
   }
 }
 
+void SwitchDriver::HandOver(ControlConnection& connection) {
+  ProcessState state{.endpoint = config_.endpoint, .edge = core_.ExportState()};
+  for (const HostAttachment& host : hosts_) state.host_ports.push_back(host.port->ExportState());
+  // No destructor may run after the commit, because some write to the counters.
+  if (OfferState(connection.socket(), state)) std::_Exit(0);
+  connection.Close();
+}
+
 void SwitchDriver::ReloadHostPort(HostPortIndex port) {
   HostAttachment& host = hosts_[port];
-  if (stop_deadline_ != kNever) throw OperationError("the switch is stopping");
-  if (!host.port->is_tap() && (host.port->is_connected() || !host.port->IsInputFinished())) {
+  if (!host.port->is_tap() && host.port->IsInUse()) {
     throw OperationError(
         fmt::format("a stream client is attached to host port {} of {}", port, config_.name));
   }

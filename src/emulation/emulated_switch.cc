@@ -8,11 +8,11 @@ namespace suvi {
 
 struct EmulatedSwitch::Parts {
   Parts(SwitchConfig switch_config, SharedState shared_state, SwitchOutput& output, uint64_t seed,
-        TimePoint start_time)
+        TimePoint start_time, const EdgeState& inherited_state)
       : config(std::move(switch_config)),
         state(shared_state),
         wires(config, state, output, ~seed),
-        core(config, state.counters(), wires, seed, start_time),
+        core(config, state.counters(), wires, seed, start_time, inherited_state),
         last_due_times(config.ports.size()),
         now(start_time) {}
 
@@ -28,8 +28,8 @@ struct EmulatedSwitch::Parts {
 };
 
 EmulatedSwitch::EmulatedSwitch(const SwitchConfig& config, SharedState state, SwitchOutput& output,
-                               uint64_t seed, TimePoint now)
-    : parts_(std::make_unique<Parts>(config, state, output, seed, now)) {}
+                               uint64_t seed, TimePoint now, const EdgeState& inherited_state)
+    : parts_(std::make_unique<Parts>(config, state, output, seed, now, inherited_state)) {}
 
 EmulatedSwitch::~EmulatedSwitch() = default;
 
@@ -92,6 +92,8 @@ TimePoint EmulatedSwitch::FinishBatch() {
   }
   return deadline;
 }
+
+EdgeState EmulatedSwitch::ExportState() { return parts_->core.ExportState(); }
 
 bool EmulatedSwitch::IsIdle() const {
   return parts_->core.IsIdle() && parts_->wires.deferred_records().empty();

@@ -4,6 +4,7 @@
 
 #include "core/switch/inspection.h"
 #include "core/switch/switch_output.h"
+#include "core/transport/handover_state.h"
 #include "emulation/shared_state.h"
 
 namespace suvi {
@@ -19,9 +20,10 @@ namespace suvi {
 class EmulatedSwitch {
  public:
   // `seed` must differ for each start. Packets that `state` shows in custody are counted as lost to
-  // a crash. `output` must outlive the switch.
+  // a crash, unless `inherited_state` comes from the predecessor's ExportState. Throws
+  // OperationError if that does not fit `config`. `output` must outlive the switch.
   EmulatedSwitch(const SwitchConfig& config, SharedState state, SwitchOutput& output, uint64_t seed,
-                 TimePoint now);
+                 TimePoint now, const EdgeState& inherited_state = {});
   ~EmulatedSwitch();
 
   void BeginBatch(TimePoint now);
@@ -47,6 +49,9 @@ class EmulatedSwitch {
 
   // Runs timers, sends the output, and returns the next deadline.
   TimePoint FinishBatch();
+
+  // Only between batches. The switch can go on, which invalidates the result.
+  EdgeState ExportState();
 
   // True if no packet is in custody or queued for a link or a host.
   [[nodiscard]] bool IsIdle() const;

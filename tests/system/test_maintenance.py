@@ -89,7 +89,7 @@ def test_restart_keeps_drained_switch_drained(fabric):
     assert fabric.get_switch("spine-0-0")["is_drained"]
 
 
-def test_tor_delivers_what_hosts_have_sent_before_it_restarts(start_fabric):
+def test_tor_delivers_what_hosts_have_sent_before_its_restart(start_fabric):
     fabric = start_fabric(link_rate="1Mbit", host_link_rate="10Mbit")
     sender, receiver = fabric.connect_host(0), fabric.connect_host(7)
     payloads = [index.to_bytes(PAYLOAD_SIZE, "big") for index in range(300)]
@@ -99,5 +99,5 @@ def test_tor_delivers_what_hosts_have_sent_before_it_restarts(start_fabric):
             sender.send_udp(receiver.ip, payload)
         fabric.run("restart", "tor-0-0")
     assert received.result() == payloads
-    assert fabric.get_totals()["confirmed"] == len(payloads)
-    assert_delivery(fabric.connect_host(0), receiver)
+    wait_until(lambda: fabric.get_totals()["confirmed"] == len(payloads))
+    assert_delivery(sender, receiver)

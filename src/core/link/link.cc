@@ -26,6 +26,7 @@ Link::Link(SwitchContext& context, PortIndex port, PhysicalLayer& physical_layer
       queue_(context, port) {
   counters_.is_up.Set(0);
   counters_.is_degraded.Set(0);
+  counters_.mismatch_number.Set(0);
 }
 
 LinkState Link::GetState() const {

@@ -9,19 +9,25 @@ namespace suvi {
 
 // What all parts of one switch share.
 struct SwitchContext {
-  SwitchContext(SwitchConfig switch_config, SwitchCounters& switch_counters, uint64_t seed)
+  // After a handover, `inherited_incarnation` is not zero, and the pool also has room for
+  // `inherited_packet_count` packets, which may exceed the buffers of `switch_config`.
+  SwitchContext(SwitchConfig switch_config, SwitchCounters& switch_counters, uint64_t seed,
+                Incarnation inherited_incarnation = 0, size_t inherited_packet_count = 0)
       : config(std::move(switch_config)),
         limits(config),
         counters(switch_counters),
-        pool(limits.packet_pool_capacity, limits.max_record_size + sizeof(SwitchId)),
+        pool(limits.packet_pool_capacity + inherited_packet_count,
+             limits.max_record_size + sizeof(SwitchId)),
         random(seed),
-        incarnation(1 + random.DrawBelow(UINT32_MAX)) {}
+        incarnation(inherited_incarnation != 0 ? inherited_incarnation
+                                               : 1 + random.DrawBelow(UINT32_MAX)) {}
 
   void RecordEvent(EventKind kind, uint32_t subject = 0, Duration duration = {}) {
     counters.events.Append({driver_time, duration, subject, kind});
   }
 
   [[nodiscard]] uint64_t now_us() const { return now.time_since_epoch().count() / 1000; }
+  [[nodiscard]] uint32_t GetChannelTimestamp() const { return timestamp_origin + now_us(); }
 
   void Discard(Packet* packet, DiscardReason reason) {
     counters.discarded[reason].Add();
@@ -35,6 +41,8 @@ struct SwitchContext {
   OverloadControl overload{limits};
   Random random;
   const Incarnation incarnation;
+  // The channel timestamp, in microseconds, at the start of this process.
+  uint32_t timestamp_origin = 0;
   // Holds the decrypted payload of the datagram that a link is reading.
   std::vector<uint8_t> plaintext_buffer;
   // Increases by one whenever the links have measured their loads.

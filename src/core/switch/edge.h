@@ -36,6 +36,10 @@ class Edge : private RecordRouter {
   [[nodiscard]] bool IsIdle() const;
   void Inspect(SwitchView& view) const;
 
+  EdgeState ExportState();
+  // Only before the first batch. Throws OperationError if `state` does not fit the configuration.
+  void ImportState(const EdgeState& state);
+
  private:
   [[nodiscard]] Incarnation GetIncarnation(RackId rack) const override {
     return forwarder_.routes().GetRoute(rack).summary.incarnation;

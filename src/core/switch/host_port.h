@@ -36,6 +36,9 @@ class HostPort {
   // Writes what the host link allows, and returns when there is more to write.
   TimePoint Transmit();
 
+  HostPortState ExportState();
+  void ImportState(const HostPortState& state);
+
  private:
   void HandleArp(Bytes arp);
   void HandleIpPacket(Ipv4Packet packet, Bytes source_mac);

@@ -1,5 +1,7 @@
 #include "core/switch/switch_core.h"
 
+#include "base/errors.h"
+
 namespace suvi {
 namespace {
 
@@ -16,11 +18,18 @@ constexpr Duration kColdCacheGap = std::chrono::milliseconds(3);
 // Prefetching a route costs about as much as one in this many would cost as a cache miss.
 constexpr size_t kRoutesPerCacheMiss = 32;
 
+size_t CountPackets(const EdgeState& state) {
+  size_t count = 0;
+  EdgeState::ForEachPacket(state, [&](Bytes /*packet*/) { ++count; });
+  return count;
+}
+
 }  // namespace
 
 SwitchCore::SwitchCore(const SwitchConfig& config, SwitchCounters& counters,
-                       PhysicalLayer& physical_layer, uint64_t seed, TimePoint now)
-    : context_(config, counters, seed),
+                       PhysicalLayer& physical_layer, uint64_t seed, TimePoint now,
+                       const EdgeState& inherited_state)
+    : context_(config, counters, seed, inherited_state.incarnation, CountPackets(inherited_state)),
       physical_layer_(physical_layer),
       links_(CreateLinks()),
       routes_(context_),
@@ -33,7 +42,13 @@ SwitchCore::SwitchCore(const SwitchConfig& config, SwitchCounters& counters,
       driver_deadline_(now),
       period_end_(context_.limits.probe_period) {
   context_.driver_time = now;
-  counters.unconfirmed[LossReason::kIngressCrash].Add(counters.GetInCustody());
+  if (inherited_state.incarnation == 0) {
+    counters.unconfirmed[LossReason::kIngressCrash].Add(counters.GetInCustody());
+  } else if (edge_) {
+    edge_->ImportState(inherited_state);
+  } else {
+    throw OperationError("the configuration of " + config.name + " removes all its host ports");
+  }
   counters.start_count.Add();
   context_.RecordEvent(EventKind::kStarted);
 }

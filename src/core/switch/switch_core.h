@@ -9,7 +9,7 @@ namespace suvi {
 class SwitchCore : private LinkListener {
  public:
   SwitchCore(const SwitchConfig& config, SwitchCounters& counters, PhysicalLayer& physical_layer,
-             uint64_t seed, TimePoint now);
+             uint64_t seed, TimePoint now, const EdgeState& inherited_state = {});
 
   void BeginBatch(TimePoint now);
   // The wire delivered the datagram `wait` before the batch began.
@@ -28,6 +28,8 @@ class SwitchCore : private LinkListener {
 
   // Only for a ToR.
   [[nodiscard]] HostPort& GetHostPort(HostPortIndex port) { return edge_->GetHostPort(port); }
+
+  EdgeState ExportState() { return edge_ ? edge_->ExportState() : EdgeState(); }
 
   [[nodiscard]] bool IsIdle() const;
   [[nodiscard]] SwitchView Inspect() const;

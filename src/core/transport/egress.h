@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "core/transport/handover_state.h"
 #include "core/transport/record_router.h"
 #include "core/transport/resequencer.h"
 #include "core/transport/sender_queue.h"
@@ -40,6 +41,12 @@ class Egress {
   Packet* PopPacket(HostPortIndex port);
   // Resolves and frees a packet from PopPacket that is completely written.
   void HandleWritten(HostPortIndex port, Packet* packet);
+
+  EgressPortState ExportPort(HostPortIndex port);
+  void ImportPort(HostPortIndex port, const EgressPortState& state);
+  // For a packet from PopPacket or a gateway frame. ImportPacket follows ImportPort.
+  static EgressPacketState ExportPacket(const Packet& packet);
+  Packet* ImportPacket(HostPortIndex port, const EgressPacketState& state);
 
  private:
   struct ActiveChannel;

@@ -26,17 +26,22 @@ void Ingress::Accept(HostPortIndex source_port, Ipv4Packet ip_packet, uint32_t f
   router_.PrefetchRoute(destination.rack, flow_hash);
 }
 
+IngressChannel& Ingress::GetChannel(HostLocation destination) {
+  auto& [identity, channel] = GetDestination(destination);
+  if (channel == nullptr) {
+    channel = channels_.Create(
+        IngressChannel::Environment{context_, router_, buffers_, reorder_window_, queue_memory_},
+        destination, identity, delays_[destination.rack]);
+    timer_deadlines_.resize(std::max(timer_deadlines_.size(), channels_.GetIndex(channel) + 1));
+  }
+  return *channel;
+}
+
 void Ingress::EnqueueAcceptedPackets() {
   accepted_.Drain([&](Packet* packet) {
-    auto& [identity, channel] = GetDestination(packet->destination);
-    if (channel == nullptr) {
-      channel = channels_.Create(
-          IngressChannel::Environment{context_, router_, buffers_, reorder_window_, queue_memory_},
-          packet->destination, identity, delays_[packet->destination.rack]);
-      timer_deadlines_.resize(std::max(timer_deadlines_.size(), channels_.GetIndex(channel) + 1));
-    }
-    channel->Enqueue(packet);
-    if (!channel->is_scheduled) Schedule(*channel);
+    IngressChannel& channel = GetChannel(packet->destination);
+    channel.Enqueue(packet);
+    if (!channel.is_scheduled) Schedule(channel);
   });
 }
 

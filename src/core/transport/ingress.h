@@ -31,6 +31,9 @@ class Ingress {
   // Runs the timers and sends what windows and uplinks allow.
   void Poll();
 
+  IngressState ExportState();
+  void ImportState(const IngressState& state);
+
   [[nodiscard]] Duration GetRoundTrip(RackId rack) const { return delays_[rack].round_trip(); }
   template <typename Visitor>
   void ForEachChannel(Visitor visit) const {
@@ -46,6 +49,9 @@ class Ingress {
   Destination& GetDestination(HostLocation host) {
     return destinations_[context_.config.addresses.GetHostIndex(host)];
   }
+  // Creates the channel if it is idle.
+  IngressChannel& GetChannel(HostLocation destination);
+  void ImportChannel(const IngressChannelState& state);
   // Call after anything that changes a channel.
   void Schedule(IngressChannel& channel);
   void UpdateDeadline(IngressChannel& channel);
@@ -57,6 +63,8 @@ class Ingress {
   IngressBuffers buffers_;
   ReorderWindow reorder_window_;
   std::vector<Destination> destinations_;
+  // Of a channel that has not been used yet.
+  uint64_t first_sequence_ = 1;
   std::vector<PathDelay> delays_;
   std::pmr::unsynchronized_pool_resource queue_memory_;
   ObjectPool<IngressChannel> channels_;

@@ -103,12 +103,17 @@ void IngressChannel::SendNewPacket() {
   const size_t bucket = packet->flow_hash % kFlowBucketCount;
   packet->sequence = identity_.next_sequence++;
   packet->predecessor = std::max(has_tail_[bucket] ? tails_[bucket] : 0, last_fragment_);
+  AddSentPacket(packet);
+  Transmit(*packet);
+}
+
+void IngressChannel::AddSentPacket(Packet* packet) {
+  const size_t bucket = packet->flow_hash % kFlowBucketCount;
   tails_[bucket] = packet->sequence;
   has_tail_[bucket] = true;
   if (packet->is_fragment) last_fragment_ = packet->sequence;
   sent_.PushBack(packet);
   unreceived_.PushBack(packet);
-  Transmit(*packet);
 }
 
 void IngressChannel::ResendLostPackets() {
@@ -126,7 +131,7 @@ DataHeader IngressChannel::MakeHeader() const {
   return {.host_port = destination_.port,
           .ingress_incarnation = context_.incarnation,
           .egress_incarnation = identity_.target,
-          .timestamp = static_cast<uint32_t>(context_.now_us()),
+          .timestamp = context_.GetChannelTimestamp(),
           .sequence = GetBase(),
           .base = GetBase(),
           .replaced_owner = identity_.replaced_owner};

@@ -2,6 +2,7 @@
 
 #include "core/transport/congestion_window.h"
 #include "core/transport/give_up_timer.h"
+#include "core/transport/handover_state.h"
 #include "core/transport/ingress_buffers.h"
 #include "core/transport/loss_timer.h"
 #include "core/transport/record_router.h"
@@ -67,6 +68,10 @@ class IngressChannel {
     identity_.window = window_.Save(context_.driver_time, delay_.mean_round_trip());
   }
 
+  std::vector<IngressPacketState> ExportPackets();
+  // Takes custody of a charged packet from a predecessor, in the order of ExportPackets.
+  void ImportPacket(Packet* packet);
+
   // For the scheduler.
   IngressChannel* next_ready = nullptr;
   bool is_scheduled = false;
@@ -95,6 +100,7 @@ class IngressChannel {
 
   void UpdateTarget();
   void SendNewPacket();
+  void AddSentPacket(Packet* packet);
   void ResendLostPackets();
   void Transmit(Packet& packet);
   void RequestAck();

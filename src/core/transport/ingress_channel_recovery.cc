@@ -75,7 +75,7 @@ void IngressChannel::HandleAck(const Ack& ack) {
 // Takes the report's delay samples, and returns the send time that it echoes.
 TimePoint IngressChannel::RecordEcho(const Ack& ack) {
   const Duration round_trip =
-      std::chrono::microseconds(static_cast<uint32_t>(context_.now_us() - ack.echoed_timestamp));
+      std::chrono::microseconds(context_.GetChannelTimestamp() - ack.echoed_timestamp);
   delay_.RecordEcho(round_trip, ack.mean_queue_delay);
   loss_timer_.RecordArrival(context_.now - round_trip);
   if (is_remote()) {

@@ -94,4 +94,12 @@ void Resequencer::FillReport(Ack& ack) const {
   }
 }
 
+std::vector<uint64_t> Resequencer::ListResolvedSequences() const {
+  std::vector<uint64_t> sequences;
+  for (uint64_t sequence = cumulative_; sequence < end_; ++sequence) {
+    if (GetEntry(sequence).state == State::kResolved) sequences.push_back(sequence);
+  }
+  return sequences;
+}
+
 }  // namespace suvi

@@ -26,6 +26,7 @@ class Resequencer {
   [[nodiscard]] uint64_t cumulative() const { return cumulative_; }
   [[nodiscard]] bool empty() const { return cumulative_ == end_; }
   [[nodiscard]] bool has_held_packets() const { return held_count_ > 0; }
+  [[nodiscard]] size_t held_count() const { return held_count_; }
 
   [[nodiscard]] bool IsDuplicate(uint64_t sequence) const {
     return GetState(sequence) != State::kMissing;
@@ -51,6 +52,8 @@ class Resequencer {
 
   // Sets `cumulative` and the runs.
   void FillReport(Ack& ack) const;
+  // Those above cumulative().
+  [[nodiscard]] std::vector<uint64_t> ListResolvedSequences() const;
 
  private:
   enum class State : uint8_t { kMissing, kHeld, kReleased, kResolved };

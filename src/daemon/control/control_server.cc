@@ -32,7 +32,6 @@ std::optional<std::string> ControlConnection::ReadRequest() {
   if (line_end == std::string::npos && size > 0 && input_.size() < kMaxRequestSize) {
     return std::nullopt;
   }
-  state_ = State::kAwaitingResponse;
   return input_.substr(0, line_end);
 }
 
@@ -87,14 +86,6 @@ void ControlServer::HandleRequests(const RequestHandler& handler) {
       handler(nlohmann::json::parse(*request), connection);
     } catch (const std::exception& error) {
       connection.Respond({{"error", error.what()}});
-    }
-  }
-}
-
-void ControlServer::RespondToWaitingClients(const nlohmann::json& response) {
-  for (ControlConnection& connection : connections_) {
-    if (connection.state_ == ControlConnection::State::kAwaitingResponse) {
-      connection.Respond(response);
     }
   }
 }

@@ -22,10 +22,13 @@ class ControlConnection {
   // Queues the response. The connection closes once it is written, unless it captures.
   void Respond(const nlohmann::json& response);
   void StartCapture(CapturePoint point) { capture_point_ = point; }
+  // For a request whose handler talks to the client itself, and then calls Close.
+  [[nodiscard]] const FileDescriptor& socket() const { return socket_; }
+  void Close() { state_ = State::kClosed; }
 
  private:
   friend class ControlServer;
-  enum class State : uint8_t { kReading, kAwaitingResponse, kResponding, kClosed };
+  enum class State : uint8_t { kReading, kResponding, kClosed };
 
   // Returns the request once its line is complete.
   std::optional<std::string> ReadRequest();
@@ -44,8 +47,7 @@ class ControlConnection {
 // clients and the memory of each.
 class ControlServer {
  public:
-  // If it throws, the message becomes an error response. If it does not respond, the client waits
-  // for RespondToWaitingClients.
+  // It must respond or close. If it throws, the message becomes an error response.
   using RequestHandler = std::function<void(const nlohmann::json& request, ControlConnection&)>;
 
   // One more descriptor is open briefly, while a new client replaces the oldest.
@@ -55,7 +57,6 @@ class ControlServer {
 
   void AddToPoll(PollSet& poll_set);
   void HandleRequests(const RequestHandler& handler);
-  void RespondToWaitingClients(const nlohmann::json& response);
   // Writes what the clients' sockets take, and closes finished connections.
   void WriteOutput();
 

@@ -35,6 +35,20 @@ Bytes FrameBuffer::TakeFrame() {
   return frame;
 }
 
+void FrameBuffer::ExportState(HostIoState& state) const {
+  state.input.assign(memory_.bytes().data() + begin_, memory_.bytes().data() + end_);
+  state.skip_size = skip_size_;
+}
+
+void FrameBuffer::ImportState(const HostIoState& state) {
+  if (state.input.size() > memory_.bytes().size()) {
+    memory_ = MemoryMap::CreateAnonymous(state.input.size());
+  }
+  std::ranges::copy(state.input, memory_.bytes().begin());
+  skip_size_ = state.skip_size;
+  CommitInput(state.input.size());
+}
+
 void FrameBuffer::FindFrame() {
   while (true) {
     const size_t skipped_size = std::min(skip_size_, end_ - begin_);

@@ -4,6 +4,7 @@
 
 #include "base/counter.h"
 #include "base/memory_map.h"
+#include "daemon/io/host_io_state.h"
 
 namespace suvi {
 
@@ -23,6 +24,10 @@ class FrameBuffer {
   [[nodiscard]] bool HasFrame() const { return frame_size_ > 0; }
   // HasFrame must be true.
   Bytes TakeFrame();
+
+  void ExportState(HostIoState& state) const;
+  // Only before any other input.
+  void ImportState(const HostIoState& state);
 
  private:
   void FindFrame();

@@ -21,6 +21,8 @@ class FrameCoalescer {
 
   // As SwitchOutput::WriteFrames.
   size_t WriteFrames(std::span<const iovec> frames, const Writer& write);
+  // Whether WriteFrames has written more frames than it has reported.
+  [[nodiscard]] bool has_early_frames() const { return !early_frames_.empty(); }
 
  private:
   static constexpr size_t kMaxGroupFrameCount = 128;

@@ -35,6 +35,13 @@ FrameSegmenter::FrameSegmenter(const VirtioHeader& header, MutableBytes buffer) 
   if ((header.flags & VirtioHeader::kNeedsChecksum) != 0) CompleteChecksum(header, buffer);
 }
 
+FrameSegmenter FrameSegmenter::Clone(std::vector<uint8_t>& buffer) const {
+  buffer.assign(rest_.begin(), rest_.end());
+  FrameSegmenter clone = *this;
+  clone.rest_ = buffer;
+  return clone;
+}
+
 MutableBytes FrameSegmenter::TakeFrame() {
   if (payload_size_ == 0) {
     has_frame_ = false;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "daemon/io/offload_headers.h"
 
 namespace suvi {
@@ -16,6 +18,8 @@ class FrameSegmenter {
   [[nodiscard]] bool HasFrame() const { return has_frame_; }
   // Returns the next frame, valid until the next call. HasFrame must be true.
   MutableBytes TakeFrame();
+  // Returns a segmenter for the remaining frames, which works on a copy in `buffer`.
+  [[nodiscard]] FrameSegmenter Clone(std::vector<uint8_t>& buffer) const;
 
  private:
   // From the start of the previous frame, if there is one.

@@ -7,7 +7,8 @@
 namespace suvi {
 
 std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, HostPortIndex port,
-                                         SwitchCounters& counters, FlowFilter can_accept_flow) {
+                                         SwitchCounters& counters, FlowFilter can_accept_flow,
+                                         HostIoState inherited_state) {
   const HostIndex host = config.addresses.GetHostIndex({config.id, port});
   std::optional<TapRecord> record = ReadTapRecord(".", host);
   // A namespace that the user has deleted must not keep the rack's other hosts down.
@@ -16,12 +17,14 @@ std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, HostPortInd
     RemoveTapRecord(".", host);
     record.reset();
   }
+  if (inherited_state.is_tap != record.has_value()) inherited_state = {};
   if (!record) {
     return std::make_unique<StreamHostPort>(
         GetHostSocketName(host), config.host_ports[port].rate.GetBytesIn(config.batch_interval()),
-        counters.refused[RefusalReason::kMalformed]);
+        counters.refused[RefusalReason::kMalformed], std::move(inherited_state));
   }
-  return std::make_unique<TapHostPort>(*record, config, port, counters, std::move(can_accept_flow));
+  return std::make_unique<TapHostPort>(*record, config, port, counters, std::move(can_accept_flow),
+                                       std::move(inherited_state));
 }
 
 }  // namespace suvi

@@ -12,6 +12,7 @@ namespace suvi {
 // Opens a TAP port if the port has a TAP record, and a stream port
 // otherwise. The working directory must be the run directory.
 std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, HostPortIndex port,
-                                         SwitchCounters& counters, FlowFilter can_accept_flow);
+                                         SwitchCounters& counters, FlowFilter can_accept_flow,
+                                         HostIoState inherited_state = {});
 
 }  // namespace suvi

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "core/wire/ipv4.h"
+#include "daemon/io/host_io_state.h"
 #include "daemon/io/poll_set.h"
 
 namespace suvi {
@@ -37,10 +38,10 @@ class HostPortIo {
   // As SwitchOutput::WriteFrames.
   virtual size_t WriteFrames(std::span<const iovec> frames) = 0;
 
-  // Takes no input beyond what the host has already sent. Output continues.
-  virtual void StopInput() = 0;
-  // True if ReadFrame has returned all the input that preceded StopInput.
-  [[nodiscard]] virtual bool IsInputFinished() const = 0;
+  // True if a host is connected, or ReadFrame has input of an earlier one to return.
+  [[nodiscard]] virtual bool IsInUse() const = 0;
+  // Changes nothing. A port that is constructed from the result has connection_id 1 or 0.
+  [[nodiscard]] virtual HostIoState ExportState() const = 0;
 };
 
 }  // namespace suvi

@@ -1,5 +1,6 @@
 #include "daemon/io/socket_calls.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/un.h>
 
@@ -17,6 +18,11 @@ sockaddr_un MakeUnixAddress(const std::string& path) {
 }
 
 }  // namespace
+
+FileDescriptor DuplicateDescriptor(const FileDescriptor& descriptor) {
+  return FileDescriptor(
+      CheckSystemCall(fcntl(descriptor.get(), F_DUPFD_CLOEXEC, 0), "duplicate a descriptor"));
+}
 
 sockaddr_in ToSocketAddress(Endpoint endpoint) {
   return {.sin_family = AF_INET,

@@ -16,6 +16,8 @@ void SetSocketOption(const FileDescriptor& socket, int level, int option, const 
   CheckSystemCall(setsockopt(socket.get(), level, option, &value, sizeof(value)), "setsockopt");
 }
 
+FileDescriptor DuplicateDescriptor(const FileDescriptor& descriptor);
+
 sockaddr_in ToSocketAddress(Endpoint endpoint);
 
 // Returns a nonblocking stream listener at `path`, replacing any file there.

@@ -24,11 +24,37 @@ int GetBufferSize(double batch_size) {
 
 }  // namespace
 
-StreamHostPort::StreamHostPort(const std::string& path, double batch_size, Counter& malformed_count)
+StreamHostPort::StreamHostPort(const std::string& path, double batch_size, Counter& malformed_count,
+                               HostIoState inherited_state)
     : buffer_size_(GetBufferSize(batch_size)),
       max_read_size_(static_cast<size_t>(std::max(2 * batch_size, kMaxBufferSize))),
-      listener_(ListenOnUnixSocket(path)),
-      input_(kReadSize, malformed_count) {}
+      path_(path),
+      listener_(inherited_state.socket_path == path ? std::move(inherited_state.descriptors.at(0))
+                                                    : ListenOnUnixSocket(path)),
+      accept_count_(inherited_state.is_connected ? 1 : 0),
+      input_(kReadSize, malformed_count),
+      input_time_(GetMonotonicTime()),
+      is_connected_(inherited_state.is_connected),
+      output_offset_(inherited_state.output_offset) {
+  input_.ImportState(inherited_state);
+  // A connection whose input had finished reports its end again.
+  for (size_t index = 1; index < inherited_state.descriptors.size(); ++index) {
+    FileDescriptor& socket = inherited_state.descriptors[index];
+    SetSocketOption(socket, SOL_SOCKET, SO_SNDBUF, buffer_size_);
+    connections_.push_back({std::move(socket)});
+  }
+}
+
+HostIoState StreamHostPort::ExportState() const {
+  HostIoState state{
+      .is_connected = is_connected_, .socket_path = path_, .output_offset = output_offset_};
+  state.descriptors.push_back(DuplicateDescriptor(listener_));
+  for (const Connection& connection : connections_) {
+    state.descriptors.push_back(DuplicateDescriptor(connection.socket));
+  }
+  input_.ExportState(state);
+  return state;
+}
 
 bool StreamHostPort::HasOpenInput() const {
   return !connections_.empty() && !connections_.front().is_input_finished;
@@ -36,7 +62,7 @@ bool StreamHostPort::HasOpenInput() const {
 
 void StreamHostPort::AddToPoll(PollSet& poll_set, bool can_read) {
   listener_events_ = 0;
-  if (listener_.is_open() && connections_.size() < kMaxConnectionCount) {
+  if (connections_.size() < kMaxConnectionCount) {
     poll_set.Add(listener_, POLLIN, listener_events_);
   }
   is_input_polled_ = can_read && HasOpenInput();
@@ -59,12 +85,12 @@ void StreamHostPort::BeginBatch(TimePoint /*now*/) {
     if ((events & POLLOUT) != 0) is_output_blocked_ = false;
     if ((events & (POLLHUP | POLLERR)) != 0) is_connected_ = false;
   }
-  if (listener_events_ != 0) AcceptConnections(kMaxConnectionCount);
+  if (listener_events_ != 0) AcceptConnections();
   CloseFinishedConnections();
 }
 
-void StreamHostPort::AcceptConnections(size_t max_connection_count) {
-  while (connections_.size() < max_connection_count) {
+void StreamHostPort::AcceptConnections() {
+  while (connections_.size() < kMaxConnectionCount) {
     FileDescriptor socket = AcceptConnection(listener_);
     if (!socket.is_open()) return;
     SetSocketOption(socket, SOL_SOCKET, SO_SNDBUF, buffer_size_);
@@ -142,16 +168,6 @@ size_t StreamHostPort::WriteBytes(std::span<const iovec> pieces) {
   if (size >= 0) return size;
   if (errno == EPIPE || errno == ECONNRESET) is_connected_ = false;
   return 0;
-}
-
-void StreamHostPort::StopInput() {
-  if (!listener_.is_open()) return;
-  // Clients in the backlog may have sent frames too.
-  shutdown(listener_.get(), SHUT_RD);
-  AcceptConnections(SIZE_MAX);
-  listener_ = {};
-  if (!connections_.empty()) shutdown(connections_.back().socket.get(), SHUT_RD);
-  CloseFinishedConnections();
 }
 
 }  // namespace suvi

@@ -15,7 +15,8 @@ namespace suvi {
 class StreamHostPort final : public HostPortIo {
  public:
   // `batch_size` is the number of bytes that the host link carries in one batch interval.
-  StreamHostPort(const std::string& path, double batch_size, Counter& malformed_count);
+  StreamHostPort(const std::string& path, double batch_size, Counter& malformed_count,
+                 HostIoState inherited_state = {});
 
   void AddToPoll(PollSet& poll_set, bool can_read) override;
   void BeginBatch(TimePoint now) override;
@@ -27,8 +28,8 @@ class StreamHostPort final : public HostPortIo {
   std::optional<Bytes> ReadFrame() override;
   [[nodiscard]] TimePoint input_time() const override { return input_time_; }
   size_t WriteFrames(std::span<const iovec> frames) override;
-  void StopInput() override;
-  [[nodiscard]] bool IsInputFinished() const override { return !HasOpenInput(); }
+  [[nodiscard]] bool IsInUse() const override { return is_connected_ || HasOpenInput(); }
+  [[nodiscard]] HostIoState ExportState() const override;
 
  private:
   struct Connection {
@@ -38,7 +39,7 @@ class StreamHostPort final : public HostPortIo {
   };
 
   [[nodiscard]] bool HasOpenInput() const;
-  void AcceptConnections(size_t max_connection_count);
+  void AcceptConnections();
   void ReadInput();
   void CloseFinishedConnections();
   // Returns the number of bytes written.
@@ -48,6 +49,7 @@ class StreamHostPort final : public HostPortIo {
   // For each batch. The host link's rate is no bound: it ignores skipped bytes, and a long batch
   // would earn the next one more input, until a batch outlasted the dead interval.
   size_t max_read_size_;
+  std::string path_;
   FileDescriptor listener_;
   PollEvents listener_events_ = 0;
   std::deque<Connection> connections_;

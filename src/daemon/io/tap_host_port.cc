@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "base/system_time.h"
+#include "daemon/io/socket_calls.h"
 
 namespace suvi {
 namespace {
@@ -31,16 +32,49 @@ TapInputQueue::Limits GetQueueLimits(const SwitchConfig& config, Rate rate) {
 }  // namespace
 
 TapHostPort::TapHostPort(const TapRecord& record, const SwitchConfig& config, HostPortIndex port,
-                         SwitchCounters& counters, FlowFilter can_accept_flow)
+                         SwitchCounters& counters, FlowFilter can_accept_flow,
+                         HostIoState inherited_state)
     : device_name_(record.device_name),
       input_(GetQueueLimits(config, config.host_ports[port].rate), std::move(can_accept_flow),
              counters.refused[RefusalReason::kTapOverflow]),
       kernel_drop_count_(counters.refused[RefusalReason::kTapKernelDrop]) {
   const NamespaceScope scope(record.namespace_name);
-  device_ = OpenTapDevice(device_name_, config.settings.host_mtu);
   device_statistics_.open("/proc/thread-self/net/dev");
+  if (inherited_state.is_tap) {
+    ImportState(std::move(inherited_state));
+    return;
+  }
+  device_ = OpenTapDevice(device_name_, config.settings.host_mtu);
   // Earlier drops were counted by an earlier process, or happened on a dead link.
   kernel_drop_total_ = ReadKernelDropTotal().value_or(0);
+}
+
+HostIoState TapHostPort::ExportState() const {
+  if (output_.has_early_frames()) {
+    throw OperationError("interface " + device_name_ +
+                         " went down during a write; set it up first");
+  }
+  HostIoState state{.is_tap = true, .kernel_drop_total = kernel_drop_total_};
+  if (device_.is_open()) state.descriptors.push_back(DuplicateDescriptor(device_));
+  input_.ForEachFrame([&](Bytes frame) {
+    const size_t offset = state.input.size();
+    state.input.resize(offset + kLengthPrefixSize);
+    StoreInteger<uint32_t>(&state.input[offset], frame.size());
+    state.input.insert(state.input.end(), frame.begin(), frame.end());
+  });
+  return state;
+}
+
+void TapHostPort::ImportState(HostIoState state) {
+  if (!state.descriptors.empty()) device_ = std::move(state.descriptors.front());
+  kernel_drop_total_ = state.kernel_drop_total;
+  has_read_since_drop_check_ = true;
+  const TimePoint now = GetMonotonicTime();
+  for (Bytes rest = state.input; !rest.empty();) {
+    const Bytes frame = rest.subspan(kLengthPrefixSize, LoadInteger<uint32_t>(rest.data()));
+    input_.Push({}, frame, now);
+    rest = rest.subspan(kLengthPrefixSize + frame.size());
+  }
 }
 
 std::optional<uint64_t> TapHostPort::ReadKernelDropTotal() {
@@ -65,8 +99,7 @@ void TapHostPort::CountKernelDrops() {
 
 void TapHostPort::AddToPoll(PollSet& poll_set, bool can_read) {
   events_ = 0;
-  // While stopping, only a read that finds the queue empty ends the input.
-  is_input_polled_ = can_read && !is_stopping_;
+  is_input_polled_ = can_read;
   if (!device_.is_open()) return;
   const int events = (is_input_polled_ ? POLLIN : 0) | (is_output_blocked_ ? POLLOUT : 0);
   poll_set.Add(device_, static_cast<PollEvents>(events), events_);
@@ -97,10 +130,7 @@ void TapHostPort::ReadDevice() {
   size_t total_size = 0;
   for (int count = 0; count < kMaxReadsPerBatch && total_size < kMaxReadSizePerBatch; ++count) {
     const ssize_t size = read(device_.get(), buffer.data(), buffer.size());
-    if (size < static_cast<ssize_t>(sizeof(VirtioHeader))) {
-      is_device_drained_ = is_stopping_;
-      break;
-    }
+    if (size < static_cast<ssize_t>(sizeof(VirtioHeader))) break;
     VirtioHeader header;
     std::memcpy(&header, buffer.data(), sizeof header);
     input_.Push(header, buffer.first(size).subspan(sizeof header), input_time_);
@@ -111,13 +141,10 @@ void TapHostPort::ReadDevice() {
     input_time_ = GetMonotonicTime();
     memory_release_time_ = input_time_ + kMemoryReleaseDelay;
   }
-  if (is_device_drained_) CountKernelDrops();
 }
 
 std::optional<Bytes> TapHostPort::ReadFrame() {
-  if (std::exchange(should_read_device_, false) && device_.is_open() && !is_device_drained_) {
-    ReadDevice();
-  }
+  if (std::exchange(should_read_device_, false) && device_.is_open()) ReadDevice();
   return input_.Pop(input_time_);
 }
 

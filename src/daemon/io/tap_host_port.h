@@ -18,7 +18,8 @@ namespace suvi {
 class TapHostPort final : public HostPortIo {
  public:
   TapHostPort(const TapRecord& record, const SwitchConfig& config, HostPortIndex port,
-              SwitchCounters& counters, FlowFilter can_accept_flow);
+              SwitchCounters& counters, FlowFilter can_accept_flow,
+              HostIoState inherited_state = {});
 
   void AddToPoll(PollSet& poll_set, bool can_read) override;
   void BeginBatch(TimePoint now) override;
@@ -30,12 +31,11 @@ class TapHostPort final : public HostPortIo {
   std::optional<Bytes> ReadFrame() override;
   [[nodiscard]] TimePoint input_time() const override { return input_time_; }
   size_t WriteFrames(std::span<const iovec> frames) override;
-  void StopInput() override { is_stopping_ = true; }
-  [[nodiscard]] bool IsInputFinished() const override {
-    return input_.empty() && (is_device_drained_ || !device_.is_open());
-  }
+  [[nodiscard]] bool IsInUse() const override { return device_.is_open() || !input_.empty(); }
+  [[nodiscard]] HostIoState ExportState() const override;
 
  private:
+  void ImportState(HostIoState state);
   void ReadDevice();
   std::optional<uint64_t> ReadKernelDropTotal();
   void CountKernelDrops();
@@ -53,8 +53,6 @@ class TapHostPort final : public HostPortIo {
   TimePoint memory_release_time_ = kNever;
   bool is_input_polled_ = false;
   bool should_read_device_ = false;
-  bool is_stopping_ = false;
-  bool is_device_drained_ = false;
 
   FrameCoalescer output_;
   bool is_output_blocked_ = false;

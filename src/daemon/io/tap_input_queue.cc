@@ -117,6 +117,17 @@ std::optional<Bytes> TapInputQueue::Pop(TimePoint now) {
   return std::nullopt;
 }
 
+void TapInputQueue::ForEachFrame(const std::function<void(Bytes)>& visit) const {
+  std::vector<uint8_t> buffer;
+  for (const auto& [key, flow] : flows_) {
+    for (const Entry& entry : flow->entries) {
+      for (FrameSegmenter segmenter = entry.segmenter.Clone(buffer); segmenter.HasFrame();) {
+        visit(segmenter.TakeFrame());
+      }
+    }
+  }
+}
+
 MutableBytes TapInputQueue::TakeFrame(Flow& flow) {
   FreeTakenEntry();
   Entry& entry = flow.entries.front();

@@ -48,6 +48,8 @@ class TapInputQueue {
   void Push(const VirtioHeader& header, Bytes buffer, TimePoint now);
   // Returns the next frame, valid until the next call of any function.
   std::optional<Bytes> Pop(TimePoint now);
+  // Visits the frames of each flow in order.
+  void ForEachFrame(const std::function<void(Bytes)>& visit) const;
   // Returns the memory of earlier backlogs to the allocator. The queue must be empty.
   void ReleaseMemory();
 

@@ -234,6 +234,34 @@ void AddWraps(Choices& choices, Scenario& scenario) {
   scenario.topology.settings.hold_timeout = std::chrono::hours(24);
 }
 
+// A pause around a handover stands for a slow or paused process on either side of the commit, and
+// a crash for the death of the owner.
+void AddHandovers(Choices& choices, Scenario& scenario) {
+  const Topology& topology = scenario.topology;
+  const double crash_probability = choices.Pick({0.0, 0.0, 0.3});
+  for (int count = choices.Pick({1, 3, 10}); count > 0; --count) {
+    const Duration time = choices.DrawUniform(scenario.duration);
+    const SwitchId target = choices.DrawBelow(
+        choices.DrawChance(0.8) ? topology.addresses.rack_count() : topology.switches.size());
+    scenario.handovers.push_back({time, target, choices.DrawChance(0.8)});
+    const auto add_fault = [&](FaultAction action, int direction) {
+      const Duration fault_time = time + direction * choices.DrawLogUniform(1us, 10 * kPeriod);
+      scenario.faults.push_back(
+          {.time = std::clamp(fault_time, Duration::zero(), scenario.duration),
+           .action = action,
+           .target = target});
+    };
+    if (choices.DrawChance(0.5)) {
+      add_fault(FaultAction::kPause, -1);
+      add_fault(FaultAction::kResume, 1);
+    }
+    if (choices.DrawChance(crash_probability))
+      add_fault(FaultAction::kRestart, choices.Pick({-1, 1}));
+  }
+  std::ranges::stable_sort(scenario.handovers, {}, &Handover::time);
+  std::ranges::stable_sort(scenario.faults, {}, &Fault::time);
+}
+
 std::string FormatImpairments(const Scenario& scenario) {
   const DatagramImpairments& impairments = scenario.impairments;
   return fmt::format(
@@ -293,6 +321,7 @@ Scenario GenerateScenario(uint64_t seed) {
         static_cast<ReportClass>(choices.DrawBelow(kEnumNames<ReportClass>.size()));
   }
   if (choices.DrawChance(0.1)) AddWraps(choices, scenario);
+  if (choices.DrawChance(0.3)) AddHandovers(choices, scenario);
   return scenario;
 }
 
@@ -335,6 +364,11 @@ std::string FormatScenario(const Scenario& scenario) {
     text += fmt::format("host {} {} from {} to {}\n", outage.host,
                         outage.is_disconnected ? "is disconnected" : "does not read",
                         FormatDuration(outage.begin), FormatDuration(outage.end));
+  }
+  for (const Handover& handover : scenario.handovers) {
+    text +=
+        fmt::format("handover of {} {} at {}\n", scenario.topology.switches[handover.target].name,
+                    handover.is_committed ? "commits" : "aborts", FormatDuration(handover.time));
   }
   return text + FormatFaultFile(scenario.faults, scenario.topology);
 }

@@ -19,6 +19,13 @@ struct HostOutage {
   bool is_disconnected = false;
 };
 
+// A graceful restart. If it is not committed, its successor has died or timed out.
+struct Handover {
+  Duration time{};
+  SwitchId target = 0;
+  bool is_committed = true;
+};
+
 struct TrafficMix {
   // Sent by all hosts together during Scenario::duration, in bursts of one flow each.
   uint32_t packet_count = 0;
@@ -78,11 +85,12 @@ struct Scenario {
   Duration duration{};
   std::vector<Fault> faults;  // In order of time.
   std::vector<HostOutage> outages;
+  std::vector<Handover> handovers;  // In order of time.
 };
 
 // Each kind of fault is switched on in only some scenarios, so that none masks the others.
 Scenario GenerateScenario(uint64_t seed);
-// The same on one machine, without duty cycles, DatagramImpairments or wraps.
+// The same on one machine, without duty cycles, DatagramImpairments, wraps or handovers.
 Scenario GenerateBaseScenario(uint64_t seed);
 
 // Returns duty cycles of 3 to 100 probe periods for some switches, by SwitchId.

@@ -91,11 +91,19 @@ class ScenarioRun {
     history_.SetTimeZero(start_time_);
     impairer_.Start();
     hosts_.StartTraffic();
+    auto handover = scenario_.handovers.begin();
+    const auto run_until = [&](Duration time) {
+      for (; handover != scenario_.handovers.end() && handover->time <= time; ++handover) {
+        fabric_.RunUntil(start_time_ + handover->time);
+        fabric_.HandOver(handover->target, handover->is_committed);
+      }
+      fabric_.RunUntil(start_time_ + time);
+    };
     for (const Fault& fault : scenario_.faults) {
-      fabric_.RunUntil(start_time_ + fault.time);
+      run_until(fault.time);
       fabric_.ApplyFault(fault);
     }
-    fabric_.RunUntil(start_time_ + scenario_.duration);
+    run_until(scenario_.duration);
     fabric_.model() = GetHealedModel();
     impairer_.Heal();
     fabric_.RunFor(GetLongestLateness(scenario_.model));

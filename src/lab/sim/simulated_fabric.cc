@@ -109,6 +109,11 @@ void SimulatedFabric::ApplySwitchFault(const Fault& fault) {
   ScheduleSwitch(fault.target);
 }
 
+void SimulatedFabric::HandOver(SwitchId id, bool is_committed) {
+  switches_[id].HandOver(now_, is_committed);
+  ScheduleSwitch(id);
+}
+
 void SimulatedFabric::RunUntil(TimePoint end_time) {
   while (true) {
     const TimePoint time = std::min(switch_queue_.GetNextTime(), host_queue_.GetNextTime());

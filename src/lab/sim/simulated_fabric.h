@@ -63,6 +63,8 @@ class SimulatedFabric {
 
   // Applies `fault` now, whatever its time.
   void ApplyFault(const Fault& fault);
+  // See SimulatedSwitch::HandOver.
+  void HandOver(SwitchId id, bool is_committed = true);
 
   void RunUntil(TimePoint end_time);
   void RunFor(Duration duration) { RunUntil(now_ + duration); }

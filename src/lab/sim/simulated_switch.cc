@@ -29,12 +29,22 @@ SimulatedSwitch::SimulatedSwitch(SwitchConfig config, const MachineModel& model,
       host_ports_(config_.host_ports.size()) {}
 
 void SimulatedSwitch::Start(TimePoint now) {
-  while (!inbox_.empty() && inbox_.front().arrival_time <= now) PopTrain();
   clock_offset_ = Scale(model_.max_clock_offset, random_.DrawFraction());
+  CreateCore(now, {});
+  state_ = ProcessState::kRunning;
+}
+
+void SimulatedSwitch::HandOver(TimePoint now, bool is_committed) {
+  if (state_ == ProcessState::kDead) return;
+  const EdgeState state = core_->ExportState();
+  if (is_committed) CreateCore(now, state);
+}
+
+void SimulatedSwitch::CreateCore(TimePoint now, const EdgeState& inherited_state) {
+  while (!inbox_.empty() && inbox_.front().arrival_time <= now) PopTrain();
   SwitchOutput& output = *this;
   core_ = std::make_unique<EmulatedSwitch>(config_, shared_state_, output, random_(),
-                                           now + clock_offset_);
-  state_ = ProcessState::kRunning;
+                                           now + clock_offset_, inherited_state);
   deadline_ = earliest_batch_time_ = now;
 }
 

@@ -45,6 +45,9 @@ class SimulatedSwitch : private SwitchOutput {
   // The process must be dead.
   void Start(TimePoint now);
   void Kill();
+  // Exports the state and, if `is_committed`, replaces the process by a successor that imports it.
+  // A successor of a paused process is paused. Has no effect on a dead process.
+  void HandOver(TimePoint now, bool is_committed);
   // Has no effect on a dead process.
   void SetPaused(bool is_paused);
 
@@ -78,6 +81,7 @@ class SimulatedSwitch : private SwitchOutput {
   void SendDatagrams(PortIndex port, const DatagramBatch& batch) override;
   size_t WriteFrames(HostPortIndex port, std::span<const iovec> frames) override;
 
+  void CreateCore(TimePoint now, const EdgeState& inherited_state);
   void ReadDatagrams();
   void UpdateOutputConnection(HostPortIndex port);
   void ReadHostPort(HostPortIndex port);

@@ -160,11 +160,23 @@ void Fabric::RequireAlive(SwitchId id) const {
 void Fabric::SpawnSwitch(SwitchId id, bool creates_session, const fs::path& program) const {
   // The previous process's gauges would show the new one as ready.
   ClearGauges(GetSharedState(id).counters());
-  GetProcess(id).Spawn(
-      {.program = program,
-       .cpus = cpus_[id],
-       .nice_increment = GetNiceIncrement(topology_, local_switches_, id, ListAllowedCpus().size()),
-       .creates_session = creates_session});
+  GetProcess(id).Spawn(MakeSpawnOptions(id, creates_session, program));
+}
+
+pid_t Fabric::SpawnSuccessor(SwitchId id, const fs::path& program,
+                             const fs::path& config_file) const {
+  SpawnOptions options = MakeSpawnOptions(id, /*creates_session=*/true, program);
+  options.successor_config_file = config_file;
+  return GetProcess(id).Spawn(options);
+}
+
+SpawnOptions Fabric::MakeSpawnOptions(SwitchId id, bool creates_session,
+                                      const fs::path& program) const {
+  return {
+      .program = program,
+      .cpus = cpus_[id],
+      .nice_increment = GetNiceIncrement(topology_, local_switches_, id, ListAllowedCpus().size()),
+      .creates_session = creates_session};
 }
 
 }  // namespace suvi

@@ -19,7 +19,7 @@ namespace suvi {
 // A fault or a maintenance step that was applied on this machine.
 struct LoggedAction {
   TimePoint time;
-  // The name of a FaultAction, "drain", "undrain", or an action of the Supervisor.
+  // The name of a FaultAction, "drain", "undrain", "handover", or an action of the Supervisor.
   std::string action;
   SwitchId target = 0;
   std::optional<SwitchId> peer;  // Set for a link.
@@ -94,6 +94,10 @@ class Fabric {
   // The switch must be dead, and the caller must hold the DirectoryLock.
   void SpawnSwitch(SwitchId id, bool creates_session,
                    const std::filesystem::path& program = GetSwitchProgramPath()) const;
+  // Starts `program` as the successor of the running switch, and returns the child's pid. The
+  // caller must hold the DirectoryLock.
+  [[nodiscard]] pid_t SpawnSuccessor(SwitchId id, const std::filesystem::path& program,
+                                     const std::filesystem::path& config_file) const;
   // The fault `restart`, with `program` as the new process.
   TimePoint RestartSwitch(const Fault& fault, const std::filesystem::path& program) const;
 
@@ -101,6 +105,8 @@ class Fabric {
   Fabric(std::filesystem::path directory, Topology topology, std::vector<SwitchId> local_switches,
          const std::vector<std::vector<int>>& cpus);
 
+  [[nodiscard]] SpawnOptions MakeSpawnOptions(SwitchId id, bool creates_session,
+                                              const std::filesystem::path& program) const;
   void ApplyLinkEndFault(const Fault& fault, bool is_target_end) const;
   TimePoint LogFault(const Fault& fault) const;
   TimePoint StopSwitch(const Fault& fault) const;

@@ -1,10 +1,12 @@
 #include "management/launch/maintenance.h"
 
-#include <nlohmann/json.hpp>
+#include <fmt/format.h>
 
 #include "base/system_time.h"
 #include "core/config/values.h"
+#include "daemon/daemon_interface.h"
 #include "management/launch/fabric_directory.h"
+#include "management/launch/handover.h"
 #include "management/launch/machine.h"
 #include "management/launch/reachability.h"
 #include "management/launch/wait_until.h"
@@ -15,8 +17,6 @@ namespace {
 
 // Routes settle within the failover promise's 10 probe periods.
 constexpr int kSettlePeriods = 10;
-// Time for a switch to answer after its own timeout has passed.
-constexpr std::chrono::seconds kResponseMargin{5};
 
 struct LinkEnd {
   SwitchId id;
@@ -166,38 +166,42 @@ bool IsReady(const Fabric& fabric, SwitchId id) {
   return counters.is_in_restart_fallback.Get() == 0;
 }
 
-// Returns false if the switch still held packets when it exited.
-bool StopWhenIdle(const Fabric& fabric, SwitchId id, Duration timeout) {
-  const nlohmann::json request = {{"command", "stop"}, {"timeout_s", ToSeconds(timeout)}};
-  // An exiting process releases its lock before its sockets, so only a pidfd shows the end.
-  const FileDescriptor pidfd = fabric.GetProcess(id).SendSignal(0);
-  const bool is_idle = fabric.SendRequest(id, request, timeout + kResponseMargin).at("is_idle");
-  WaitForExit(pidfd);
-  return is_idle;
-}
-
 void StartProcess(const Fabric& fabric, SwitchId id, const std::filesystem::path& program,
-                  Duration timeout) {
-  fabric.RestartSwitch({.action = FaultAction::kRestart, .target = id}, program);
+                  Duration timeout, const std::filesystem::path& config_file = {}) {
+  const std::string& name = fabric.topology().switches[id].name;
+  if (fabric.GetProcess(id).IsAlive()) {
+    HandOverSwitch(fabric, id, timeout, config_file, program);
+  } else {
+    if (!config_file.empty()) {
+      std::filesystem::rename(fabric.directory() / config_file,
+                              fabric.directory() / GetConfigFileName(name));
+    }
+    fabric.RestartSwitch({.action = FaultAction::kRestart, .target = id}, program);
+  }
   if (WaitUntil(timeout, [&] { return IsReady(fabric, id); })) return;
-  throw OperationError(fmt::format("{} is not ready {} after its restart",
-                                   fabric.topology().switches[id].name, FormatDuration(timeout)));
+  throw OperationError(
+      fmt::format("{} is not ready {} after its restart", name, FormatDuration(timeout)));
 }
 
-// Returns as StopWhenIdle does. If the installed program fails, the previous one runs again.
-bool ReplaceProcess(const Fabric& fabric, SwitchId id, Duration timeout) {
-  const FileDescriptor maintenance_lock = fabric.GetProcess(id).BeginMaintenance();
-  const FileDescriptor previous_program = fabric.GetProcess(id).OpenProgram();
-  const bool was_idle = !IsRunning(fabric, id) || StopWhenIdle(fabric, id, timeout);
+// If the installed program fails after it has taken over, the previous one runs again.
+void ReplaceProcess(const Fabric& fabric, SwitchId id, Duration timeout,
+                    const std::filesystem::path& config_file) {
+  const SwitchProcess process = fabric.GetProcess(id);
+  const FileDescriptor maintenance_lock = process.BeginMaintenance();
+  const FileDescriptor previous_program = process.OpenProgram();
+  const pid_t previous_pid = process.GetStatus().pid;
   try {
-    StartProcess(fabric, id, GetSwitchProgramPath(), timeout);
+    StartProcess(fabric, id, GetSwitchProgramPath(), timeout, config_file);
   } catch (const std::exception& error) {
-    if (!previous_program.is_open()) throw;
+    const ProcessStatus status = process.GetStatus();
+    if (!previous_program.is_open() || status.pid == previous_pid ||
+        status.state == SwitchState::kPaused || process.IsKeptDead()) {
+      throw;
+    }
     StartProcess(fabric, id, fmt::format("/proc/{}/fd/{}", getpid(), previous_program.get()),
                  timeout);
     throw OperationError(fmt::format("{}; it now runs its previous program again", error.what()));
   }
-  return was_idle;
 }
 
 }  // namespace
@@ -235,7 +239,8 @@ void UndrainTraffic(const Fabric& fabric, const DrainTarget& target) {
   std::this_thread::sleep_for(GetSettleTime(fabric, ends));
 }
 
-void RestartGracefully(const Fabric& fabric, SwitchId id, Duration timeout) {
+void RestartGracefully(const Fabric& fabric, SwitchId id, Duration timeout,
+                       const std::filesystem::path& config_file) {
   const std::string& name = fabric.topology().switches[id].name;
   if (fabric.GetProcessStatus(id).state == SwitchState::kPaused) {
     throw OperationError(fmt::format("{0} is paused; run `suvi fault resume {0}` first", name));
@@ -244,18 +249,13 @@ void RestartGracefully(const Fabric& fabric, SwitchId id, Duration timeout) {
   RaiseDescriptorLimit(CountRequiredDescriptors(fabric.topology(), {&id, 1}));
   CheckSwitchProgram(fabric.directory(), name, timeout);
   const bool was_drained = DrainTraffic(fabric, {id}, timeout);
-  bool was_idle = true;
   try {
-    was_idle = ReplaceProcess(fabric, id, timeout);
+    ReplaceProcess(fabric, id, timeout, config_file);
   } catch (...) {
     SetDrained(fabric, {id}, was_drained);
     throw;
   }
   if (!was_drained) UndrainTraffic(fabric, {id});
-  if (!was_idle && id < fabric.topology().addresses.rack_count()) {
-    throw OperationError(fmt::format("{} was restarted, but still held packets after {}", name,
-                                     FormatDuration(timeout)));
-  }
 }
 
 }  // namespace suvi

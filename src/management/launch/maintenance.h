@@ -23,8 +23,9 @@ DrainTarget ParseDrainTarget(const Fabric& fabric, std::string_view name);
 bool DrainTraffic(const Fabric& fabric, const DrainTarget& target, Duration timeout);
 void UndrainTraffic(const Fabric& fabric, const DrainTarget& target);
 
-// Drains the switch, lets it deliver what it holds, restarts it, waits until it is ready, and
-// restores its previous drain state. `timeout` limits each wait.
-void RestartGracefully(const Fabric& fabric, SwitchId id, Duration timeout);
+// Drains the switch, hands it over to a new process, waits until that is ready, and restores the
+// previous drain state. `timeout` limits each wait. `config_file` is as for HandOverSwitch.
+void RestartGracefully(const Fabric& fabric, SwitchId id, Duration timeout,
+                       const std::filesystem::path& config_file = {});
 
 }  // namespace suvi

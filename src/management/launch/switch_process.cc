@@ -12,12 +12,12 @@
 #include <fstream>
 
 #include "base/errors.h"
+#include "daemon/daemon_interface.h"
 #include "management/launch/switch_program.h"
 
 namespace suvi {
 namespace {
 
-constexpr const char* kLockExtension = ".lock";
 constexpr const char* kLogExtension = ".log";
 constexpr const char* kKeptDeadExtension = ".killed";
 constexpr const char* kMaintenanceExtension = ".maintenance";
@@ -25,8 +25,9 @@ constexpr const char* kMaintenanceExtension = ".maintenance";
 // Shared with the child, which runs in the parent's memory until exec.
 struct ChildContext {
   const char* program;
-  std::array<const char*, 4> arguments;
+  std::array<const char*, 6> arguments;
   const char* lock_path;
+  off_t lock_offset;
   const char* log_path;
   bool creates_session;
   const char* failed_operation;
@@ -61,7 +62,7 @@ const char* ExecuteSwitch(const ChildContext& context) {
   // Closing any descriptor of the file releases the lock, so it must not be a standard stream's.
   const int lock_descriptor = opened < 0 ? -1 : fcntl(opened, F_DUPFD, STDERR_FILENO + 1);
   if (lock_descriptor < 0 || close(opened) < 0) return context.lock_path;
-  struct flock lock = {.l_type = F_WRLCK};
+  struct flock lock = {.l_type = F_WRLCK, .l_start = context.lock_offset, .l_len = 1};
   if (fcntl(lock_descriptor, F_SETLK, &lock) < 0) return context.lock_path;
   if (!OpenAs(STDIN_FILENO, "/dev/null", O_RDONLY)) return "/dev/null";
   if (!OpenAs(STDOUT_FILENO, context.log_path, O_WRONLY | O_CREAT | O_APPEND) ||
@@ -97,16 +98,19 @@ std::vector<std::string> SwitchProcess::ListNames(const std::filesystem::path& d
 
 // posix_spawn cannot take a lock, and fork would copy the page tables of a caller that holds
 // millions of flows, so this is the clone that posix_spawn itself makes.
-void SwitchProcess::Spawn(const SpawnOptions& options) const {
+pid_t SwitchProcess::Spawn(const SpawnOptions& options) const {
+  const bool is_successor = !options.successor_config_file.empty();
   const auto installed_program = GetSwitchProgramPath();
   const auto lock_path = GetPath(kLockExtension);
   const auto log_path = GetPath(kLogExtension);
-  ChildContext context = {
-      .program = options.program.c_str(),
-      .arguments = {installed_program.c_str(), directory_.c_str(), name_.c_str()},
-      .lock_path = lock_path.c_str(),
-      .log_path = log_path.c_str(),
-      .creates_session = options.creates_session};
+  ChildContext context = {.program = options.program.c_str(),
+                          .arguments = {installed_program.c_str(), directory_.c_str(),
+                                        name_.c_str(), is_successor ? kTakeOverOption : nullptr,
+                                        options.successor_config_file.c_str()},
+                          .lock_path = lock_path.c_str(),
+                          .lock_offset = is_successor ? kSuccessorLockOffset : kOwnerLockOffset,
+                          .log_path = log_path.c_str(),
+                          .creates_session = options.creates_session};
 
   // No handler of this process may run in the child.
   sigset_t all_signals;
@@ -131,6 +135,7 @@ void SwitchProcess::Spawn(const SpawnOptions& options) const {
   for (const int cpu : options.cpus) CPU_SET(cpu, &mask);
   sched_setaffinity(pid, sizeof(mask), &mask);
   setpriority(PRIO_PROCESS, pid, getpriority(PRIO_PROCESS, 0) + options.nice_increment);
+  return pid;
 }
 
 ProcessStatus SwitchProcess::GetStatus() const {
@@ -179,13 +184,21 @@ bool SwitchProcess::IsUnderMaintenance() const {
   return file.is_open() && flock(file.get(), LOCK_EX | LOCK_NB) < 0;
 }
 
+// The successor comes first: if it has just become the owner, the second signal finds it.
 FileDescriptor SwitchProcess::SendSignal(int signal_number) const {
-  const pid_t pid = GetPid();
+  FileDescriptor successor = SignalLockHolder(kSuccessorLockOffset, signal_number);
+  if (signal_number == SIGKILL) WaitForExit(successor);
+  FileDescriptor owner = SignalLockHolder(kOwnerLockOffset, signal_number);
+  return owner.is_open() ? std::move(owner) : std::move(successor);
+}
+
+FileDescriptor SwitchProcess::SignalLockHolder(off_t offset, int signal_number) const {
+  const pid_t pid = FindLockHolder(offset);
   if (pid == 0) return {};
   FileDescriptor pidfd(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
   if (!pidfd.is_open() && errno != ESRCH) CheckSystemCall(-1, "pidfd_open");
-  // The second GetPid proves that the pid was not reused before pidfd_open.
-  if (!pidfd.is_open() || GetPid() != pid) return {};
+  // The second query proves that the pid was not reused before pidfd_open.
+  if (!pidfd.is_open() || FindLockHolder(offset) != pid) return {};
   if (syscall(SYS_pidfd_send_signal, pidfd.get(), signal_number, nullptr, 0) < 0 &&
       errno != ESRCH) {
     CheckSystemCall(-1, "pidfd_send_signal");
@@ -194,11 +207,17 @@ FileDescriptor SwitchProcess::SendSignal(int signal_number) const {
 }
 
 pid_t SwitchProcess::GetPid() const {
+  const pid_t owner = FindLockHolder(kOwnerLockOffset);
+  // A successor may move from its byte to the owner's at any time.
+  return owner != 0 ? owner : FindLockHolder(kOwnerLockOffset, 2);
+}
+
+pid_t SwitchProcess::FindLockHolder(off_t offset, off_t size) const {
   const auto path = GetPath(kLockExtension);
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file.is_open() && errno == ENOENT) return 0;
   CheckSystemCall(file.get(), path.c_str());
-  struct flock lock = {.l_type = F_WRLCK};
+  struct flock lock = {.l_type = F_WRLCK, .l_start = offset, .l_len = size};
   CheckSystemCall(fcntl(file.get(), F_GETLK, &lock), path.c_str());
   if (lock.l_type == F_UNLCK) return 0;
   if (lock.l_pid <= 0) throw OperationError(name_ + " runs in another pid namespace");

@@ -2,7 +2,7 @@
 //
 // A switch holds a POSIX lock on its lock file from before exec until it exits, and the kernel
 // reports the holder's pid. So a zombie or a reused pid is never taken for a switch, and no switch
-// exists that cannot be found.
+// exists that cannot be found. During a handover, a switch has a second process.
 #pragma once
 
 #include <sys/types.h>
@@ -36,6 +36,8 @@ struct SpawnOptions {
   // A switch always leads a process group. Without a session of its own, it shares the caller's
   // scheduler autogroup, but the kernel resumes it if it is paused when the caller exits.
   bool creates_session = false;
+  // If not empty, the process takes over from the running one, with this configuration.
+  std::filesystem::path successor_config_file;
 };
 
 class SwitchProcess {
@@ -46,8 +48,8 @@ class SwitchProcess {
   SwitchProcess(std::filesystem::path directory, std::string name)
       : directory_(std::move(directory)), name_(std::move(name)) {}
 
-  // Returns after the exec.
-  void Spawn(const SpawnOptions& options) const;
+  // Returns the pid of the child process, after its exec.
+  pid_t Spawn(const SpawnOptions& options) const;
   [[nodiscard]] bool IsAlive() const { return GetPid() != 0; }
   [[nodiscard]] ProcessStatus GetStatus() const;
   // Returns the last line that the switch wrote, which names the cause if it failed.
@@ -65,10 +67,14 @@ class SwitchProcess {
   [[nodiscard]] bool IsUnderMaintenance() const;
 
   // Returns a pidfd of the process that got `signal_number`, which is not open if there is none.
+  // A successor gets the signal too.
   FileDescriptor SendSignal(int signal_number) const;
 
  private:
   [[nodiscard]] pid_t GetPid() const;
+  // Returns the pid of a process that has locked any of these bytes of the lock file, or 0.
+  [[nodiscard]] pid_t FindLockHolder(off_t offset, off_t size = 1) const;
+  FileDescriptor SignalLockHolder(off_t offset, int signal_number) const;
   [[nodiscard]] std::filesystem::path GetPath(const char* extension) const;
 
   std::filesystem::path directory_;

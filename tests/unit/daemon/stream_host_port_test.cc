@@ -141,20 +141,7 @@ TEST_F(StreamHostPortTest, RestartsAPartlyWrittenFrameOnANewConnection) {
   EXPECT_EQ(ReceiveWaitingText(client), frames[written_count]);
 }
 
-TEST_F(StreamHostPortTest, StopReadsWhatWasSentAndKeepsWriting) {
-  const FileDescriptor client = ConnectClient(path);
-  SendText(client, EncodeFrame("before"));
-  port.StopInput();
-  EXPECT_FALSE(SendText(client, EncodeFrame("after")));
-  EXPECT_THROW(ConnectClient(path), std::system_error);
-  EXPECT_FALSE(port.IsInputFinished());
-  EXPECT_THAT(ReadUntilIdle(), ElementsAre("before"));
-  EXPECT_TRUE(port.IsInputFinished());
-  EXPECT_EQ(WriteFrame("reply"), 1);
-}
-
 TEST_F(StreamHostPortTest, ReplacesAStaleSocketFile) {
-  port.StopInput();
   const StreamHostPort restarted_port(path, 0, malformed_count);
   EXPECT_TRUE(ConnectClient(path).is_open());
 }

@@ -1,0 +1,34 @@
+// The handover of a running switch to a successor process, over one control connection.
+//
+//   successor                          owner
+//   {"command": "hand_over"}     ->    stops between two batches
+//                                <-    'S' with the state file
+//   tries the import, 'R'        ->    without it in kReadyTimeout: closes, and goes on
+//                                <-    'D' with host descriptors, as often as needed
+//                                <-    'C', and exits
+//   ends the owner, and starts
+//
+// The one commit is the sending of 'C', which either queues the byte or fails. Until then the
+// successor writes to no host, link or counter, and the owner can go on. Afterwards the owner does
+// nothing. Descriptors follow 'R', so a successor that hangs before it keeps no connection open.
+#pragma once
+
+#include <functional>
+
+#include "daemon/handover/process_state.h"
+
+namespace suvi {
+
+// Keeps the gap that hosts see under 0.5 s, even if the successor hangs.
+inline constexpr Duration kReadyTimeout = std::chrono::milliseconds(300);
+
+// The owner's side, on the nonblocking `socket`. Returns whether it has committed.
+bool OfferState(const FileDescriptor& socket, const ProcessState& state);
+
+// The successor's side. `check_state` throws to refuse. Returns after the commit, once the owner
+// has exited, or nothing if the owner has timed out or died.
+std::optional<ProcessState> RequestState(
+    const std::string& control_socket_path,
+    const std::function<void(const ProcessState&)>& check_state);
+
+}  // namespace suvi

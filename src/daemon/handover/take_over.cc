@@ -1,0 +1,70 @@
+#include "daemon/handover/take_over.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/errors.h"
+#include "base/system_time.h"
+#include "base/text_file.h"
+#include "daemon/daemon_interface.h"
+#include "daemon/handover/handover_channel.h"
+#include "daemon/io/link_sockets.h"
+#include "emulation/emulated_switch.h"
+
+namespace suvi {
+namespace {
+
+// A stall of the machine can make one attempt time out.
+constexpr int kAttemptCount = 3;
+
+class DiscardingOutput final : public SwitchOutput {
+  void SendDatagrams(PortIndex /*port*/, const DatagramBatch& /*batch*/) override {}
+  size_t WriteFrames(HostPortIndex /*port*/, std::span<const iovec> /*frames*/) override {
+    return 0;
+  }
+};
+
+// Does on private counters what could fail after the commit.
+void TryImport(const SwitchConfig& config, const ProcessState& state) {
+  const MemoryMap memory = MemoryMap::CreateAnonymous(SharedState::GetSize(config));
+  const SharedState shared_state = SharedState::Initialize(memory.bytes(), config);
+  DiscardingOutput output;
+  const EmulatedSwitch core(config, shared_state, output, 0, GetMonotonicTime(), state.edge);
+  if (state.endpoint.address != config.endpoint.address ||
+      state.endpoint.port != config.endpoint.port) {
+    const LinkSockets sockets(config, shared_state.counters().ignored_datagrams);
+  }
+}
+
+// `lock_file` must stay open, because closing any descriptor of a file releases its locks.
+void MoveToOwnerLock(int lock_file) {
+  struct flock lock = {.l_type = F_WRLCK, .l_start = kOwnerLockOffset, .l_len = 1};
+  CheckSystemCall(fcntl(lock_file, F_SETLK, &lock), "lock the switch's lock file");
+  lock = {.l_type = F_UNLCK, .l_start = kSuccessorLockOffset, .l_len = 1};
+  CheckSystemCall(fcntl(lock_file, F_SETLK, &lock), "unlock the switch's lock file");
+}
+
+}  // namespace
+
+ProcessState TakeOverSwitch(const SwitchConfig& config, const std::string& config_file) {
+  const std::string owner_config_file = GetConfigFileName(config.name);
+  const SwitchLabel owner_label =
+      nlohmann::json::parse(ReadTextFile(owner_config_file)).at("label");
+  const std::string lock_path = config.name + kLockExtension;
+  const int lock_file = CheckSystemCall(open(lock_path.c_str(), O_RDWR), lock_path.c_str());
+  for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
+    std::optional<ProcessState> state =
+        RequestState(GetControlSocketName(owner_label),
+                     [&](const ProcessState& offered_state) { TryImport(config, offered_state); });
+    if (!state) continue;
+    MoveToOwnerLock(lock_file);
+    std::filesystem::rename(config_file, owner_config_file);
+    return std::move(*state);
+  }
+  throw OperationError(
+      fmt::format("the handover timed out {} times; is the machine overloaded?", kAttemptCount));
+}
+
+}  // namespace suvi
