@@ -41,11 +41,12 @@ fourth host an eighth. Each host now has an equal share, and the default total i
 
 ## Result
 
-`bench/host_isolation.py` on `small`, three seeds each. The real processes had 8 cores, so 10 ms probes and 2 ms batches.
+`bench/host_isolation.py` on `small`, three seeds each. The rows that compare real processes had 8 cores of a busy machine, so 10 ms probes and 2 ms batches.
 
 | | Release 0.1.0 | Now |
 |---|---|---|
 | Short flows' p99, simulated, ms | 275, 3,092, 3,347 | 6.7, 7.1, 7.5 |
-| The same, real processes | 1,825, 2,526, 2,639 | 16.0, 17.2, 32.6 |
+| The same, real processes | 1,825, 2,526, 2,639 | 16.0, 17.2, 32.6; later 18.7, 25.8, 32.5 |
+| The same on 32 idle cores | | 6.5, 6.5, 6.6 |
 | Highest sender's mean rate over the lowest, real processes | 1.10 to 1.20 | 1.01 |
 | Longest delay of the fourth host to a healthy one, real processes, ms | 1,372 | 9 to 10 |

@@ -86,5 +86,8 @@ exceed the queue timeout; smaller ones would cost every flow a round trip or two
 
 None of the recovery rules reads a probe's load any more. The code did not shrink: the transport and the link queue had 1,544 lines without comments, and have about 1,850, of which 100 are the senders' queue.
 
+With real processes on 32 cores, three alternating runs, a permutation took 1.037 times its bound against 1.038 to 1.040 before, an all-reduce 1.038 to 1.044 against 1.039 to 1.042, and an
+all-to-all 1.012 against 1.011 to 1.014; the later version also has the new link monitor. `small` at 80% load on one core lost nothing and resent under 0.05%.
+
 A ToR's forwarding rate on one core, with real processes, changed by less than the noise of a busy machine (three alternating runs; with 1,400-byte packets, ingress 0.59 to 0.73 million
 a second before and 0.50 to 0.80 after, egress 0.74 to 1.00 and 0.83 to 1.00).
