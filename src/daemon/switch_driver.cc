@@ -15,10 +15,6 @@ namespace {
 // A batch stops reading from the hosts at kMaxBatchFootprint, and the next follows at once. Each
 // port gets one quantum at a time.
 constexpr size_t kPortQuantum = 48 << 10;
-// Waking a blocked receiver costs the sender as much as 20 KB of data. After a datagram this large
-// the sender is probably short of CPU time, so the switch polls for some intervals instead.
-constexpr size_t kBulkDatagramSize = 16 << 10;
-constexpr int kBulkPollIntervals = 16;
 
 uint64_t DrawSeed() {
   std::random_device device;
@@ -57,17 +53,16 @@ std::vector<SwitchDriver::HostAttachment> SwitchDriver::OpenHostPorts(
 }
 
 void SwitchDriver::Run() {
-  TimePoint earliest_time = GetMonotonicTime();
-  TimePoint deadline = earliest_time;
+  TimePoint deadline = GetMonotonicTime();
   while (true) {
-    const TimePoint now = WaitForBatch(earliest_time, deadline);
+    const auto [now, wake_delay] = WaitForBatch(deadline);
+    core_.BeginBatch(now, wake_delay);
     deadline = RunBatch(now);
-    earliest_time = has_unread_frames_ ? now : now + config_.batch_interval();
     if (HasPendingHostWork()) deadline = now;
   }
 }
 
-TimePoint SwitchDriver::WaitForBatch(TimePoint earliest_time, TimePoint deadline) {
+SwitchDriver::WakeUp SwitchDriver::WaitForBatch(TimePoint deadline) {
   poll_set_.Clear();
   links_.AddToPoll(poll_set_);
   control_.AddToPoll(poll_set_);
@@ -75,57 +70,48 @@ TimePoint SwitchDriver::WaitForBatch(TimePoint earliest_time, TimePoint deadline
     hosts_[port].port->AddToPoll(poll_set_, core_.CanReadFrame(port));
   }
 
-  // Either order of the two waits is correct. The right guess saves a wake-up: a busy switch finds
-  // input when its sleep ends, and an idle one gets its input after the sleep would have ended.
-  bool should_wait_for_input =
-      !is_busy_ && deadline > earliest_time && earliest_time >= bulk_input_end_;
+  WakeUp wake_up{GetMonotonicTime()};
+  bool should_block = false;
+  const auto wait_until = [&](TimePoint time, auto wait) {
+    wait();
+    wake_up = {GetMonotonicTime()};
+    if (wake_up.time >= time) wake_up.delay = wake_up.time - time;
+  };
+  // A sleep costs the senders nothing, while a blocked poll makes each of them wake this process.
+  if (const TimePoint time = core_.scheduler().GetEarliestTime(); wake_up.time < time) {
+    wait_until(time, [time] { SleepUntil(time); });
+  } else {
+    should_block = wake_up.time < deadline;
+  }
+  const TimePoint probe_time = core_.scheduler().GetEarliestProbeTime();
   while (true) {
-    TimePoint now = GetMonotonicTime();
-    if (should_wait_for_input) {
-      poll_set_.Wait(deadline - now);
-      now = GetMonotonicTime();
-      is_busy_ = now < earliest_time;
-      // A batch that ran now could only put the datagram into its delay line, and would postpone
-      // the batch that forwards it by a whole interval.
-      if (links_.HasInput()) {
-        earliest_time = std::max(earliest_time, std::min(now + GetShortestLinkDelay(), deadline));
-      }
-    }
-    if (now < earliest_time) {
-      SleepUntil(earliest_time);
-      now = GetMonotonicTime();
+    const bool can_wake_for_probes = wake_up.time >= probe_time;
+    if (should_block) {
+      const TimePoint end_time = can_wake_for_probes ? deadline : std::min(deadline, probe_time);
+      wait_until(end_time, [&] { poll_set_.Wait(end_time - wake_up.time, can_wake_for_probes); });
     }
     // The poll follows the reading of the clock, so that a stall between the two cannot hide
     // datagrams from a batch that then judges its neighbors by the later time.
-    if (poll_set_.Wait(Duration::zero()) || now >= deadline) return now;
-    should_wait_for_input = now >= bulk_input_end_;
-    if (!should_wait_for_input) earliest_time = std::min(now + config_.batch_interval(), deadline);
+    const bool has_event = poll_set_.Wait(Duration::zero());
+    if (wake_up.time >= deadline ||
+        (wake_up.time >= probe_time ? has_event : poll_set_.HasUrgentEvent())) {
+      return wake_up;
+    }
+    should_block = true;
   }
-}
-
-Duration SwitchDriver::GetShortestLinkDelay() const {
-  Duration shortest = config_.batch_interval();
-  for (size_t port = 0; port < config_.ports.size(); ++port) {
-    shortest = std::min(shortest, Duration(state_.GetWireControl(port).delay_ns.Get()));
-  }
-  return shortest;
 }
 
 TimePoint SwitchDriver::RunBatch(TimePoint now) {
-  core_.BeginBatch(now);
   for (size_t port = 0; port < hosts_.size(); ++port) {
     hosts_[port].port->BeginBatch(now);
     ReportConnection(port, hosts_[port].port->connection_id());
   }
   // Datagrams come first, because their acknowledgments free ingress buffer space.
-  links_.ReceiveDatagrams(now, [this, now](PortIndex port, Bytes datagram, TimePoint arrival_time) {
-    if (datagram.size() >= kBulkDatagramSize) {
-      bulk_input_end_ = now + kBulkPollIntervals * config_.batch_interval();
-    }
+  links_.ReceiveDatagrams(now, [this](PortIndex port, Bytes datagram, TimePoint arrival_time) {
     core_.HandleDatagram(port, datagram, arrival_time);
   });
   core_.DeliverFrames();
-  has_unread_frames_ = ReadHostPorts();
+  if (ReadHostPorts()) core_.scheduler().AllowNextBatch();
   const TimePoint deadline = core_.FinishBatch();
 
   control_.HandleRequests([this](const nlohmann::json& request, ControlConnection& connection) {

@@ -29,13 +29,17 @@ class SwitchDriver final : private SwitchOutput {
     uint64_t connection_id = 0;
   };
 
+  struct WakeUp {
+    TimePoint time;
+    // Set if a timer caused it.
+    std::optional<Duration> delay;
+  };
+
   std::unique_ptr<HostPortIo> OpenPort(HostPortIndex port, HostIoState inherited_state = {});
   std::vector<HostAttachment> OpenHostPorts(ProcessState& inherited_state);
 
-  // Returns the start time of the next batch, with the poll results for that time.
-  TimePoint WaitForBatch(TimePoint earliest_time, TimePoint deadline);
-  // At most batch_interval.
-  [[nodiscard]] Duration GetShortestLinkDelay() const;
+  // Returns at the start of the next batch, with the poll results for that time.
+  WakeUp WaitForBatch(TimePoint deadline);
   // Returns the next deadline.
   TimePoint RunBatch(TimePoint now);
   void ReportConnection(HostPortIndex port, uint64_t connection_id);
@@ -66,11 +70,6 @@ class SwitchDriver final : private SwitchOutput {
   EmulatedSwitch core_;
 
   PollSet poll_set_;
-  // True if input was waiting within one batch interval of the previous batch.
-  bool is_busy_ = false;
-  bool has_unread_frames_ = false;
-  // Until then the switch polls once for each batch interval, and never blocks.
-  TimePoint bulk_input_end_;
 };
 
 }  // namespace suvi

@@ -5,25 +5,41 @@
 #include "emulation/emulated_wires.h"
 
 namespace suvi {
+namespace {
+
+// The last part of a link's delay is not waited for, which saves a wake-up and a copy at each hop.
+// Ready times still include it, so only probes take effect early, by at most this part of a period.
+constexpr int kLookaheadsPerProbePeriod = 10;
+
+}  // namespace
 
 struct EmulatedSwitch::Parts {
   Parts(SwitchConfig switch_config, SharedState shared_state, SwitchOutput& output, uint64_t seed,
         TimePoint start_time, const EdgeState& inherited_state)
       : config(std::move(switch_config)),
         state(shared_state),
-        wires(config, state, output, ~seed),
+        scheduler(
+            config.batch_interval(), config.ports.size() + config.host_ports.size(),
+            SendPhases(config.tier, config.top_tier, config.batch_interval()).ListSwitchPhases()),
+        wires(config, state, output, scheduler, ~seed),
         core(config, state.counters(), wires, seed, start_time, inherited_state),
         last_due_times(config.ports.size()),
+        host_input_sizes(config.host_ports.size()),
+        lookahead(config.probe_period() / kLookaheadsPerProbePeriod),
         now(start_time) {}
 
   const SwitchConfig config;
   SharedState state;
+  BatchScheduler scheduler;
   EmulatedWires wires;
   SwitchCore core;
   // The incoming direction of the wires.
   DelayLine datagrams;
   // By port. A wire keeps its order when its delay shrinks.
   std::vector<TimePoint> last_due_times;
+  // By host port, in this batch.
+  std::vector<size_t> host_input_sizes;
+  Duration lookahead;
   TimePoint now;
 };
 
@@ -33,27 +49,34 @@ EmulatedSwitch::EmulatedSwitch(const SwitchConfig& config, SharedState state, Sw
 
 EmulatedSwitch::~EmulatedSwitch() = default;
 
-void EmulatedSwitch::BeginBatch(TimePoint now) {
+BatchScheduler& EmulatedSwitch::scheduler() { return parts_->scheduler; }
+
+void EmulatedSwitch::BeginBatch(TimePoint now, std::optional<Duration> wake_delay) {
   Parts& parts = *parts_;
   const Duration elapsed = now - std::exchange(parts.now, now);
+  parts.scheduler.BeginBatch(now, wake_delay);
   parts.wires.BeginBatch(now, elapsed);
   parts.core.BeginBatch(now);
   parts.wires.deferred_records().PopDue(now, [&](RoutedRecord record, TimePoint ready_time) {
     parts.core.HandleDeferredRecord(record, ready_time);
   });
-  parts.datagrams.PopDue(now, [&](PortIndex port, Bytes datagram, TimePoint due_time) {
-    parts.core.HandleDatagram(port, datagram, now - due_time);
-  });
+  parts.datagrams.PopDue(now + parts.lookahead,
+                         [&](PortIndex port, Bytes datagram, TimePoint due_time) {
+                           parts.core.HandleDatagram(port, datagram, now - due_time);
+                         });
 }
 
 void EmulatedSwitch::HandleDatagram(PortIndex port, Bytes datagram, TimePoint arrival_time) {
   Parts& parts = *parts_;
+  parts.scheduler.RecordTransfer(datagram.size());
   const WireControl& control = parts.state.GetWireControl(port);
   if (control.is_incoming_cut.Get()) return;
   TimePoint& due_time = parts.last_due_times[port];
-  due_time = std::max(due_time, arrival_time + Duration(control.delay_ns.Get()));
+  const TimePoint own_due_time = arrival_time + Duration(control.delay_ns.Get());
+  const bool is_wire_empty = due_time <= parts.now + parts.lookahead;
+  due_time = is_wire_empty ? own_due_time : std::max(due_time, own_due_time);
   parts.wires.recorder().RecordArrival(port, due_time);
-  if (due_time <= parts.now) {
+  if (due_time <= parts.now + parts.lookahead) {
     parts.core.HandleDatagram(port, datagram, parts.now - due_time);
   } else if (!parts.datagrams.Push(port, datagram, due_time)) {
     parts.state.counters().ignored_datagrams[IgnoreReason::kWireOverflow].Add();
@@ -77,6 +100,7 @@ bool EmulatedSwitch::CanReadFlow(HostPortIndex port, uint32_t flow_hash) const {
 
 void EmulatedSwitch::HandleFrame(HostPortIndex port, Bytes frame, TimePoint read_time) {
   const size_t size = std::max(frame.size(), kEthernetHeaderSize);
+  parts_->host_input_sizes[port] += size;
   parts_->core.HandleFrame(port, frame,
                            parts_->wires.timing().ScheduleHostInput(port, size, read_time));
 }
@@ -84,9 +108,14 @@ void EmulatedSwitch::HandleFrame(HostPortIndex port, Bytes frame, TimePoint read
 TimePoint EmulatedSwitch::FinishBatch() {
   Parts& parts = *parts_;
   TimePoint deadline = parts.core.FinishBatch();
-  deadline =
-      std::min({deadline, parts.datagrams.deadline(), parts.wires.deferred_records().deadline()});
+  deadline = std::min(deadline, parts.wires.deferred_records().deadline());
+  if (!parts.datagrams.empty()) {
+    deadline = std::min(deadline, parts.datagrams.deadline() - parts.lookahead);
+  }
   for (size_t port = 0; port < parts.config.host_ports.size(); ++port) {
+    if (const size_t size = std::exchange(parts.host_input_sizes[port], 0)) {
+      parts.scheduler.RecordTransfer(size);
+    }
     const TimePoint input_time = parts.wires.timing().GetHostInputTime(port);
     if (input_time > parts.now) deadline = std::min(deadline, input_time);
   }

@@ -5,6 +5,7 @@
 #include "core/switch/inspection.h"
 #include "core/switch/switch_output.h"
 #include "core/transport/handover_state.h"
+#include "emulation/batch_scheduler.h"
 #include "emulation/shared_state.h"
 
 namespace suvi {
@@ -15,8 +16,7 @@ namespace suvi {
 // A driver runs batches: BeginBatch, then all the input that is waiting, then FinishBatch. It runs
 // the next batch at the returned deadline, or earlier if a datagram arrives, a port for which
 // CanReadFrame is true becomes readable, or a port that refused a frame becomes writable; but not
-// sooner than batch_interval after the previous batch began, unless that left input unread. Time
-// never goes back.
+// sooner than scheduler() allows. Time never goes back.
 class EmulatedSwitch {
  public:
   // `seed` must differ for each start. Packets that `state` shows in custody are counted as lost to
@@ -26,7 +26,9 @@ class EmulatedSwitch {
                  TimePoint now, const EdgeState& inherited_state = {});
   ~EmulatedSwitch();
 
-  void BeginBatch(TimePoint now);
+  // `wake_delay` is as for BatchScheduler::BeginBatch.
+  void BeginBatch(TimePoint now, std::optional<Duration> wake_delay);
+  [[nodiscard]] BatchScheduler& scheduler();
 
   // Takes one datagram that reached this machine at `arrival_time`, which must not precede its
   // sending. The driver has checked that it came from the neighbor on `port`. Bytes 2 and 3 of

@@ -6,10 +6,13 @@
 namespace suvi {
 
 EmulatedWires::EmulatedWires(const SwitchConfig& config, SharedState state, SwitchOutput& output,
-                             uint64_t seed)
+                             BatchScheduler& scheduler, uint64_t seed)
     : config_(config),
       state_(state),
       output_(output),
+      scheduler_(scheduler),
+      phases_(config.tier, config.top_tier, config.batch_interval()),
+      last_send_times_(config.ports.size()),
       random_(seed),
       timing_(config, state),
       recorder_(config, state) {}
@@ -32,6 +35,16 @@ bool EmulatedWires::DeferRecord(RoutedRecord record, TimePoint ready_time) {
 PortStatus EmulatedWires::GetPortStatus(PortIndex port) const {
   return {timing_.GetLinkRate(port), timing_.GetLinkBudget(port),
           state_.GetWireControl(port).is_drained.Get()};
+}
+
+// Between machines, delay beyond the link's own is a queue in the underlay, which more datagrams
+// would lengthen. So datagrams stay as far apart as that delay is one way.
+Duration EmulatedWires::GetBatchingWait(PortIndex port, Duration round_trip) const {
+  const Duration excess_delay =
+      config_.IsRemote(port) ? round_trip / 2 - Duration(state_.GetWireControl(port).delay_ns.Get())
+                             : Duration::zero();
+  return scheduler_.GetSendWait(phases_.GetLinkPhase(config_.ports[port]),
+                                last_send_times_[port] + excess_delay);
 }
 
 void EmulatedWires::ObserveDataRecord(Packet& packet) {
@@ -83,7 +96,11 @@ void EmulatedWires::SendDatagrams(PortIndex port, const DatagramBatch& batch) {
     traffic->last_send_time_ns.Set(now_.time_since_epoch().count());
   }
   observed_records_.clear();
+  DatagramBatch marked_batch = batch;
+  marked_batch.is_probe_only = !timing_.HasScheduledRecords(port);
   timing_.RecordLinkOutput(port, batch.size);
+  scheduler_.RecordTransfer(batch.size);
+  last_send_times_[port] = now_;
   WireCounters& counters = state_.GetWireCounters(port);
   counters.tx_bytes.Add(batch.size);
   counters.tx_datagrams.Add(batch.GetDatagramCount());
@@ -93,7 +110,7 @@ void EmulatedWires::SendDatagrams(PortIndex port, const DatagramBatch& batch) {
   if (const double loss_fraction = control.loss_fraction.Get(); loss_fraction > 0) {
     SendWithLoss(port, batch, loss_fraction);
   } else {
-    output_.SendDatagrams(port, batch);
+    output_.SendDatagrams(port, marked_batch);
   }
 }
 
@@ -109,9 +126,12 @@ PortStatus EmulatedWires::GetHostPortStatus(HostPortIndex port) const {
 
 size_t EmulatedWires::WriteFrames(HostPortIndex port, std::span<const iovec> frames) {
   const size_t written_count = output_.WriteFrames(port, frames);
+  size_t byte_count = 0;
   for (const iovec& frame : frames.first(written_count)) {
-    timing_.RecordHostOutput(port, frame.iov_len - kLengthPrefixSize);
+    byte_count += frame.iov_len - kLengthPrefixSize;
   }
+  timing_.RecordHostOutput(port, byte_count);
+  scheduler_.RecordTransfer(byte_count);
   return written_count;
 }
 

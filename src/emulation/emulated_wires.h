@@ -3,7 +3,9 @@
 #include "base/random.h"
 #include "core/link/physical_layer.h"
 #include "core/switch/switch_output.h"
+#include "emulation/batch_scheduler.h"
 #include "emulation/deferred_records.h"
+#include "emulation/send_phases.h"
 #include "emulation/shared_state.h"
 #include "emulation/wire_recorder.h"
 #include "emulation/wire_timing.h"
@@ -14,7 +16,8 @@ namespace suvi {
 // switch sends as evidence for the checker.
 class EmulatedWires : public PhysicalLayer {
  public:
-  EmulatedWires(const SwitchConfig& config, SharedState state, SwitchOutput& output, uint64_t seed);
+  EmulatedWires(const SwitchConfig& config, SharedState state, SwitchOutput& output,
+                BatchScheduler& scheduler, uint64_t seed);
 
   void BeginBatch(TimePoint now, Duration elapsed);
   [[nodiscard]] WireTiming& timing() { return timing_; }
@@ -23,6 +26,7 @@ class EmulatedWires : public PhysicalLayer {
   [[nodiscard]] DeferredRecords& deferred_records() { return deferred_records_; }
 
   [[nodiscard]] PortStatus GetPortStatus(PortIndex port) const override;
+  [[nodiscard]] Duration GetBatchingWait(PortIndex port, Duration round_trip) const override;
   [[nodiscard]] bool IsTransitDrained() const override { return state_.is_drained().Get(); }
   void ObserveDataRecord(Packet& packet) override;
   void ObserveProbe(PortIndex port, Bytes record, bool is_outgoing) override;
@@ -48,6 +52,10 @@ class EmulatedWires : public PhysicalLayer {
   const SwitchConfig& config_;
   SharedState state_;
   SwitchOutput& output_;
+  BatchScheduler& scheduler_;
+  SendPhases phases_;
+  // By port.
+  std::vector<TimePoint> last_send_times_;
   Random random_;
   TimePoint now_;
   WireTiming timing_;

@@ -20,22 +20,23 @@ class Shaper {
     const bool is_pause = elapsed > kDeadIntervalPeriods * config.probe_period();
     const Duration longest = std::max(is_pause ? config.probe_period() : elapsed, batch_interval);
     const Duration depth =
-        batch_interval +
-        (is_in_use_ ? std::clamp(elapsed, batch_interval, longest) : batch_interval);
+        batch_interval + (idle_time_ < batch_interval ? std::clamp(elapsed, batch_interval, longest)
+                                                      : batch_interval);
     // Probes are sent even without budget, so the debt needs a bound.
     budget_ = std::clamp(budget_ + rate.GetBytesIn(elapsed), -kMaxDebt, rate.GetBytesIn(depth));
-    is_in_use_ = false;
+    idle_time_ = std::min(idle_time_ + elapsed, batch_interval);
   }
 
   void Consume(size_t byte_count) { budget_ -= static_cast<double>(byte_count); }
-  void MarkInUse() { is_in_use_ = true; }
+  void MarkInUse() { idle_time_ = {}; }
 
  private:
   static constexpr Duration kMinBatchInterval = std::chrono::microseconds(10);
   static constexpr double kMaxDebt = 65536;
 
   double budget_ = 0;
-  bool is_in_use_ = false;
+  // From the last use to the previous batch, up to one batch interval.
+  Duration idle_time_ = std::chrono::hours(1);
 };
 
 }  // namespace suvi

@@ -16,6 +16,8 @@ class WireSchedule {
   // Reserves the earliest `duration` of idle time from `ready_time` on, and returns its end.
   TimePoint Reserve(TimePoint ready_time, Duration duration);
 
+  [[nodiscard]] TimePoint end_time() const { return end_time_; }
+
  private:
   // Beyond this count the older half counts as busy, which can only delay a packet.
   static constexpr size_t kMaxGapCount = 64;

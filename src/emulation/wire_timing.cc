@@ -23,14 +23,16 @@ void WireTiming::BeginBatch(TimePoint now, Duration elapsed) {
 void WireTiming::ScheduleRecord(PortIndex port, Packet& packet) {
   LinkOutput& link = links_[port];
   const Duration duration = GetLinkRate(port).GetTransferTime(packet.output_size);
-  TimePoint finish_time = link.schedule.Reserve(packet.ready_time, duration);
+  const RecordType type = GetRecordType(packet.output());
+  // A request for an acknowledgment must not overtake the copies that it asks about.
+  const TimePoint ready_time = type == RecordType::kAckRequest
+                                   ? std::max(packet.ready_time, link.schedule.end_time())
+                                   : packet.ready_time;
+  TimePoint finish_time = link.schedule.Reserve(ready_time, duration);
   link.scheduled_size += packet.output_size;
-  if (GetRecordType(packet.output()) == RecordType::kData) {
-    link.shaper.MarkInUse();
-  } else {
-    // Control records have priority: their reservation only delays later data.
-    finish_time = packet.ready_time + duration;
-  }
+  // Acknowledgments have priority: their reservation only delays later data.
+  if (type == RecordType::kAck) finish_time = ready_time + duration;
+  if (type == RecordType::kData) link.shaper.MarkInUse();
   WriteWireStamp(packet.output(), finish_time - now_);
 }
 
@@ -50,8 +52,9 @@ TimePoint WireTiming::ScheduleHostOutput(HostPortIndex port, size_t frame_size,
                                        rate.GetTransferTime(static_cast<double>(frame_size)));
 }
 
-void WireTiming::RecordHostOutput(HostPortIndex port, size_t frame_size) {
-  hosts_[port].shaper.Consume(frame_size);
+void WireTiming::RecordHostOutput(HostPortIndex port, size_t byte_count) {
+  if (byte_count == 0) return;
+  hosts_[port].shaper.Consume(byte_count);
   hosts_[port].shaper.MarkInUse();
 }
 

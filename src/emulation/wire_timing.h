@@ -15,8 +15,7 @@ namespace suvi {
 // holds the record until then. The waits for batches therefore overlap with serialization, and a
 // packet arrives at the later of the two totals.
 //
-// A Shaper bounds how far a link's sends may lead its schedule. The rest waits in the link's queue,
-// where congestion control sees it.
+// A Shaper bounds how far a link's sends may lead its schedule. The rest waits in the link's queue.
 class WireTiming {
  public:
   WireTiming(const SwitchConfig& config, SharedState state);
@@ -29,6 +28,9 @@ class WireTiming {
   [[nodiscard]] double GetLinkBudget(PortIndex port) const { return links_[port].shaper.budget(); }
   // Reserves wire time for the routed record in `packet`, and writes its wire stamp.
   void ScheduleRecord(PortIndex port, Packet& packet);
+  [[nodiscard]] bool HasScheduledRecords(PortIndex port) const {
+    return links_[port].scheduled_size > 0;
+  }
   // `byte_count` includes the scheduled records, and the headers and probes around them.
   void RecordLinkOutput(PortIndex port, size_t byte_count);
 
@@ -37,7 +39,7 @@ class WireTiming {
   }
   // Returns when a frame that is ready at `ready_time` has reached the host.
   TimePoint ScheduleHostOutput(HostPortIndex port, size_t frame_size, TimePoint ready_time);
-  void RecordHostOutput(HostPortIndex port, size_t frame_size);
+  void RecordHostOutput(HostPortIndex port, size_t byte_count);
 
   // Returns from when the switch may read the host's next frame.
   [[nodiscard]] TimePoint GetHostInputTime(HostPortIndex port) const {

@@ -26,6 +26,8 @@ struct PortConfig {
   Rate rate;
   Duration delay{};
   std::string neighbor_name;
+  // The neighbor is in a higher tier.
+  bool is_uplink = false;
 };
 
 struct HostPortConfig {
@@ -50,6 +52,9 @@ struct SwitchConfig {
   SwitchLabel label = 0;
   std::string name;
   Endpoint endpoint;
+  // The number of links to the nearest ToR, and the largest such number in the fabric.
+  int tier = 0;
+  int top_tier = 0;
   std::vector<PortConfig> ports;
   std::vector<HostPortConfig> host_ports;
   AddressPlan addresses;

@@ -20,6 +20,12 @@ class PhysicalLayer {
   virtual ~PhysicalLayer() = default;
 
   [[nodiscard]] virtual PortStatus GetPortStatus(PortIndex port) const = 0;
+  // Zero if the link may send in this batch. Otherwise batching holds it back for at least this
+  // long, and at most one batch interval. `round_trip` is the link's measured one.
+  [[nodiscard]] virtual Duration GetBatchingWait(PortIndex /*port*/,
+                                                 Duration /*round_trip*/) const {
+    return {};
+  }
   // The operator wants no traffic through this switch.
   [[nodiscard]] virtual bool IsTransitDrained() const = 0;
   // Shows each data record to the wire before SendDatagrams carries it.

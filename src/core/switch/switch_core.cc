@@ -220,6 +220,20 @@ Bytes SwitchCore::PollProbe(PortIndex port, bool is_period_start) {
   return WriteProbe(link.BuildProbe(routes_.BuildUpdate(port)), probe_buffer_.data());
 }
 
+TimePoint SwitchCore::TransmitIfDue(PortIndex port, bool has_demand) {
+  Link& link = links_[port];
+  const bool is_probe_due = ports_due_to_probe_.contains(port);
+  const Duration wait = physical_layer_.GetBatchingWait(port, link.round_trip());
+  if (wait > Duration::zero()) {
+    const bool has_output = is_probe_due || link.queue().byte_count() > 0 ||
+                            link.ShouldSendProbe(routes_.HasUrgentUpdate(port)) || !link.is_up();
+    return has_output ? context_.now + wait : link.GetDeadline(false);
+  }
+  ports_due_to_probe_.Erase(port);
+  link.Transmit(is_probe_due, PollProbe(port, is_probe_due), writer_);
+  return link.GetDeadline(has_demand);
+}
+
 TimePoint SwitchCore::FinishBatch() {
   // The input is drained by now, so a late batch does not mistake its own delay for silence.
   UpdateRoutes();
@@ -235,9 +249,8 @@ TimePoint SwitchCore::FinishBatch() {
   }
   const bool has_demand = edge_ && edge_->ingress().ready_count() > 0;
   for (size_t port = 0; port < links_.size(); ++port) {
-    Link& link = links_[port];
-    link.Transmit(is_period_start, PollProbe(port, is_period_start), writer_);
-    deadline = std::min(deadline, link.GetDeadline(has_demand));
+    if (is_period_start) ports_due_to_probe_.Insert(port);
+    deadline = std::min(deadline, TransmitIfDue(port, has_demand));
   }
   deadline = std::min(deadline, period_end_);
   driver_deadline_ = std::min(

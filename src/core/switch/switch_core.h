@@ -46,6 +46,8 @@ class SwitchCore : private LinkListener {
   void UpdateRoutes();
   void MeasureLoads();
   void EndPeriod();
+  // Transmits unless batching holds the link back, and returns when it needs the next batch.
+  TimePoint TransmitIfDue(PortIndex port, bool has_demand);
   // Returns the probe to send on `port` now, valid until the next call, or nothing.
   Bytes PollProbe(PortIndex port, bool is_period_start);
   [[nodiscard]] RouteView InspectRoute(RackId rack) const;
@@ -60,6 +62,8 @@ class SwitchCore : private LinkListener {
   std::unique_ptr<Edge> edge_;
   // This batch follows a stall, so nothing is sent before its input has been read.
   bool are_routes_outdated_ = false;
+  // The ports that have not sent since the probe period began.
+  PortSet ports_due_to_probe_;
   // Forwarded since the last TransmitFullQueues.
   size_t unchecked_byte_count_ = 0;
   // Routed records that this batch has received.

@@ -15,6 +15,8 @@ namespace suvi {
 namespace {
 
 constexpr uint32_t kPortIndexOffset = 2;
+// In the first byte of the port index.
+constexpr uint8_t kProbeOnlyFlag = 0x80;
 // The least that the kernel charges to a receive buffer for one datagram.
 constexpr size_t kMinDatagramCharge = 512;
 
@@ -48,11 +50,15 @@ size_t GetReceiveBufferSize(const FileDescriptor& udp_socket) {
   return size;
 }
 
-// Makes the SO_REUSEPORT group of `udp_socket` select socket `port index % socket_count`.
+// Makes the SO_REUSEPORT group of `udp_socket` select socket 0 for kProbeOnlyFlag, and otherwise
+// socket `1 + port index % socket_count`.
 void SteerByPortIndex(const FileDescriptor& udp_socket, uint32_t socket_count) {
   auto instructions = std::to_array<sock_filter>({
       BPF_STMT(BPF_LD | BPF_H | BPF_ABS, kPortIndexOffset),
+      BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, kProbeOnlyFlag << 8, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, 0),
       BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, socket_count),
+      BPF_STMT(BPF_ALU | BPF_ADD | BPF_K, 1),
       BPF_STMT(BPF_RET | BPF_A, 0),
   });
   SetSocketOption(udp_socket, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF,
@@ -98,6 +104,17 @@ ReceiveMetadata ParseControlMessages(msghdr& message) {
     }
   }
   return metadata;
+}
+
+// Returns a copy in `buffer` of the one datagram of `batch`, with kProbeOnlyFlag unless it is a
+// hello, which other wire versions must be able to read.
+iovec CopyAndMarkProbe(const DatagramBatch& batch, MutableBytes buffer) {
+  uint8_t* end = buffer.data();
+  for (const iovec& piece : batch.pieces) {
+    end = std::copy_n(static_cast<const uint8_t*>(piece.iov_base), piece.iov_len, end);
+  }
+  if (!IsHello(buffer)) buffer[kPortIndexOffset] |= kProbeOnlyFlag;
+  return {buffer.data(), batch.size};
 }
 
 msghdr MakeMessage(sockaddr_in& destination, std::span<const iovec> pieces) {
@@ -180,9 +197,8 @@ void LinkSockets::OpenSockets(int max_buffer_size) {
       static_cast<size_t>(std::clamp(std::ceil(charged_size / static_cast<double>(granted_size)),
                                      1.0, static_cast<double>(port_count)));
   const size_t count = HasRemoteNeighbor(config_) ? port_count : receive_socket_count_;
-  if (count == 1) return;
   SetSocketOption(sockets_[0].descriptor, SOL_SOCKET, SO_REUSEPORT, 1);
-  while (sockets_.size() < count) {
+  while (sockets_.size() < 1 + count) {
     sockets_.push_back({OpenUdpSocket(buffer_size, config_.settings.udp_offload)});
     SetSocketOption(sockets_.back().descriptor, SOL_SOCKET, SO_REUSEPORT, 1);
     BindUdpSocket(sockets_.back().descriptor, config_.endpoint);
@@ -201,7 +217,8 @@ void LinkSockets::ResetMessage(size_t index) {
 }
 
 void LinkSockets::AddToPoll(PollSet& poll_set) {
-  for (Socket& socket : std::span(sockets_).first(receive_socket_count_)) {
+  poll_set.AddDeferrable(sockets_[0].descriptor, sockets_[0].events);
+  for (Socket& socket : std::span(sockets_).subspan(1, receive_socket_count_)) {
     poll_set.Add(socket.descriptor, POLLIN, socket.events);
   }
 }
@@ -217,7 +234,7 @@ void LinkSockets::ReceiveDatagrams(TimePoint now, const DatagramHandler& handler
   const Duration unix_now = get_unix_time_() - elapsed;
   // The sockets take turns, so that records of one age arrive together.
   for (size_t call = 0; call < max_receive_call_count_ && HasInput(); ++call) {
-    for (Socket& socket : std::span(sockets_).first(receive_socket_count_)) {
+    for (Socket& socket : std::span(sockets_).first(1 + receive_socket_count_)) {
       if (socket.events != 0 && !ReadSocket(socket, now, unix_now, handler)) socket.events = 0;
     }
   }
@@ -241,10 +258,12 @@ bool LinkSockets::ReadSocket(Socket& socket, TimePoint now, Duration unix_now,
     // bounds the error after a step of that clock.
     age = unix_now - metadata.unix_time;
     const TimePoint arrival_time = std::clamp(now - age, previous_receive_time_, read_time);
-    Bytes rest(static_cast<uint8_t*>(slots_[index].buffer.iov_base), messages_[index].msg_len);
+    MutableBytes rest(static_cast<uint8_t*>(slots_[index].buffer.iov_base),
+                      messages_[index].msg_len);
     const size_t segment_size = metadata.segment_size > 0 ? metadata.segment_size : rest.size();
     do {
-      const Bytes datagram = rest.first(std::min(segment_size, rest.size()));
+      const MutableBytes datagram = rest.first(std::min(segment_size, rest.size()));
+      if (datagram.size() > kPortIndexOffset) datagram[kPortIndexOffset] &= ~kProbeOnlyFlag;
       DispatchDatagram(datagram, slots_[index].source, arrival_time, handler);
       rest = rest.subspan(datagram.size());
     } while (!rest.empty());
@@ -280,11 +299,14 @@ void LinkSockets::DispatchDatagram(Bytes datagram, const sockaddr_in& source,
 }
 
 void LinkSockets::SendDatagrams(PortIndex port, const DatagramBatch& batch) {
-  const int udp_socket = sockets_[port % sockets_.size()].descriptor.get();
+  const int udp_socket = sockets_[1 + port % socket_count()].descriptor.get();
   sockaddr_in& destination = neighbor_addresses_[port];
   std::optional<size_t> sent_count;
   if (batch.size <= batch.datagram_size) {
-    const msghdr message = MakeMessage(destination, batch.pieces);
+    const bool is_probe =
+        batch.is_probe_only && batch.size <= probe_buffer_.size() && batch.size > kPortIndexOffset;
+    const iovec probe = is_probe ? CopyAndMarkProbe(batch, probe_buffer_) : iovec{};
+    const msghdr message = MakeMessage(destination, is_probe ? std::span(&probe, 1) : batch.pieces);
     if (sendmsg(udp_socket, &message, 0) >= 0) return;
     sent_count = 0;
   } else if (config_.settings.udp_offload) {

@@ -23,6 +23,10 @@ namespace suvi {
 //
 // Datagrams that wait for ARP count against their socket's send buffer, and two dead machines fill
 // a stock one. So with a neighbor on another machine, each link sends on a socket of its own.
+//
+// One more socket of the group receives the datagrams that carry only probes, so that an idle
+// switch can wait for packets without waking up for each probe. The top bit of the port index marks
+// them between the two ends' sockets.
 class LinkSockets {
  public:
   using DatagramHandler = std::function<void(PortIndex, Bytes, TimePoint arrival_time)>;
@@ -35,7 +39,8 @@ class LinkSockets {
   LinkSockets(const LinkSockets&) = delete;
   LinkSockets& operator=(const LinkSockets&) = delete;
 
-  [[nodiscard]] size_t socket_count() const { return sockets_.size(); }
+  // Without the probe socket.
+  [[nodiscard]] size_t socket_count() const { return sockets_.size() - 1; }
 
   void AddToPoll(PollSet& poll_set);
   // True if the last poll found a datagram.
@@ -76,13 +81,14 @@ class LinkSockets {
   ReasonCounters<IgnoreReason>& ignored_datagrams_;
   UnixClock get_unix_time_;
   std::vector<sockaddr_in> neighbor_addresses_;
-  // The first receive_socket_count_ also receive.
+  // The first is the probe socket, and the next receive_socket_count_ also receive.
   std::vector<Socket> sockets_;
   size_t receive_socket_count_ = 1;
   // Bounds the work of one batch even if the wall clock steps forward under a flood.
   size_t max_receive_call_count_ = 0;
   TimePoint previous_receive_time_;
 
+  std::array<uint8_t, 1024> probe_buffer_{};
   MemoryMap receive_memory_ = MemoryMap::CreateAnonymous(kReceiveSlotCount * kReceiveSlotSize);
   std::array<ReceiveSlot, kReceiveSlotCount> slots_{};
   std::array<mmsghdr, kReceiveSlotCount> messages_{};

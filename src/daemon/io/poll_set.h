@@ -18,12 +18,17 @@ class PollSet {
   void Clear();
   // Each Wait stores the events of `descriptor` in `result`. POLLHUP and POLLERR are implied.
   void Add(const FileDescriptor& descriptor, PollEvents events, PollEvents& result);
+  // Adds the one descriptor whose input a Wait can leave out.
+  void AddDeferrable(const FileDescriptor& descriptor, PollEvents& result);
   // Returns whether any descriptor has an event. A `timeout` of zero or less does not block.
-  bool Wait(Duration timeout);
+  bool Wait(Duration timeout, bool include_deferrable = true);
+  // Whether the last Wait found an event on another descriptor than the deferrable one.
+  [[nodiscard]] bool HasUrgentEvent() const;
 
  private:
-  std::vector<pollfd> descriptors_;
-  std::vector<PollEvents*> results_;
+  // The first element is for the deferrable descriptor; ppoll ignores it while there is none.
+  std::vector<pollfd> descriptors_{{.fd = -1}};
+  std::vector<PollEvents*> results_{nullptr};
 };
 
 }  // namespace suvi

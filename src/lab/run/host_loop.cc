@@ -3,15 +3,19 @@
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
 
-#include <thread>
-
 #include "base/errors.h"
 #include "base/system_time.h"
 
 namespace suvi {
+namespace {
 
-HostLoop::HostLoop(Duration batch_interval)
+constexpr size_t kTypicalFrameSize = 1500;
+
+}  // namespace
+
+HostLoop::HostLoop(Duration batch_interval, std::vector<double> phases)
     : batch_interval_(batch_interval),
+      phases_(std::move(phases)),
       wake_event_(CheckSystemCall(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")),
       descriptors_{{wake_event_.get(), POLLIN}},
       buffer_(HostConnection::kBufferSize) {}
@@ -28,18 +32,23 @@ void HostLoop::Wake() {
 
 void HostLoop::Run(const std::stop_token& stop_token) {
   // The default slack of 50 us is as long as the shortest batch interval.
-  prctl(PR_SET_TIMERSLACK, std::max<int64_t>(batch_interval_.count() / 16, 1));
+  prctl(PR_SET_TIMERSLACK, 1000);
   const std::stop_callback wake_on_stop(stop_token, [this] { Wake(); });
-  TimePoint earliest_time = GetMonotonicTime();
+  BatchScheduler scheduler(batch_interval_, connections_.size(), phases_);
+  TimePoint interval_end = GetMonotonicTime();
   while (!stop_token.stop_requested()) {
+    const TimePoint earliest_time = scheduler.GetEarliestTime();
     const TimePoint deadline = std::max(std::ranges::min(deadlines_), earliest_time);
-    std::this_thread::sleep_until(earliest_time);
+    const TimePoint wait_start_time = GetMonotonicTime();
+    if (wait_start_time < earliest_time) SleepUntil(earliest_time);
     WaitForEvents(deadline);
 
     const TimePoint pass_time = GetMonotonicTime();
-    lateness_.Record(pass_time - std::min(deadline, pass_time));
-    earliest_time = pass_time + batch_interval_;
-    ServeDueConnections(pass_time);
+    lateness_.Record(pass_time - std::min(std::max(deadline, interval_end), pass_time));
+    interval_end = pass_time + batch_interval_;
+    const bool is_timer = wait_start_time < deadline && deadline <= pass_time;
+    scheduler.BeginBatch(pass_time, is_timer ? std::optional(pass_time - deadline) : std::nullopt);
+    ServeDueConnections(pass_time, scheduler);
   }
   for (HostConnection& connection : connections_) {
     connection.ReadFrames(GetMonotonicTime(), buffer_);
@@ -59,7 +68,7 @@ void HostLoop::WaitForEvents(TimePoint deadline) {
   std::ranges::transform(connections_, deadlines_.begin(), &HostConnection::GetDeadline);
 }
 
-void HostLoop::ServeDueConnections(TimePoint pass_time) {
+void HostLoop::ServeDueConnections(TimePoint pass_time, BatchScheduler& scheduler) {
   due_indexes_.clear();
   for (size_t index = 0; index < connections_.size(); ++index) {
     if (descriptors_[index].revents != 0 || deadlines_[index] <= pass_time) {
@@ -69,10 +78,12 @@ void HostLoop::ServeDueConnections(TimePoint pass_time) {
   // The switches evict the hosts' state between passes. In short loops its cache misses overlap.
   for (const size_t index : due_indexes_) connections_[index].host().PrefetchState();
   for (const size_t index : due_indexes_) connections_[index].host().PrefetchDueFlows(pass_time);
-  for (const size_t index : due_indexes_) ServeConnection(index, GetMonotonicTime());
+  for (const size_t index : due_indexes_) {
+    ServeConnection(index, GetMonotonicTime(), scheduler);
+  }
 }
 
-void HostLoop::ServeConnection(size_t index, TimePoint now) {
+void HostLoop::ServeConnection(size_t index, TimePoint now, BatchScheduler& scheduler) {
   HostConnection& connection = connections_[index];
   const HostTotals& totals = connection.host().totals();
   const HostTotals previous_totals = totals;
@@ -81,8 +92,12 @@ void HostLoop::ServeConnection(size_t index, TimePoint now) {
   connection.WriteFrames(now, buffer_);
   descriptors_[index].fd = connection.socket().get();
   deadlines_[index] = connection.GetDeadline();
-  sent_count_.Add(totals.sent_packets - previous_totals.sent_packets);
-  received_count_.Add(totals.received_packets - previous_totals.received_packets);
+  for (const auto& [counter, packet_count] :
+       {std::pair{&sent_count_, totals.sent_packets - previous_totals.sent_packets},
+        std::pair{&received_count_, totals.received_packets - previous_totals.received_packets}}) {
+    counter->Add(packet_count);
+    if (packet_count > 0) scheduler.RecordTransfer(packet_count * kTypicalFrameSize);
+  }
 }
 
 }  // namespace suvi

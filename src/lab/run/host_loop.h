@@ -5,15 +5,17 @@
 #include <stop_token>
 
 #include "base/switch_counters.h"
+#include "emulation/batch_scheduler.h"
 #include "lab/run/host_connection.h"
 
 namespace suvi {
 
-// The event loop of one thread's hosts. It wakes for input, for a host's deadline or for Wake, but
-// at most once in each batch interval: system calls and wake-ups, not packets, are its cost.
+// The event loop of one thread's hosts. It wakes for input, for a host's deadline or for Wake, as
+// often as a BatchScheduler allows: system calls and wake-ups, not packets, are its cost.
 class HostLoop {
  public:
-  explicit HostLoop(Duration batch_interval);
+  // `phases` are as for BatchScheduler.
+  HostLoop(Duration batch_interval, std::vector<double> phases);
 
   // Call before Run.
   void AddConnection(HostConnection connection);
@@ -30,10 +32,11 @@ class HostLoop {
  private:
   // Waits until `deadline` at most, and sets descriptors_ and deadlines_ from the events.
   void WaitForEvents(TimePoint deadline);
-  void ServeDueConnections(TimePoint pass_time);
-  void ServeConnection(size_t index, TimePoint now);
+  void ServeDueConnections(TimePoint pass_time, BatchScheduler& scheduler);
+  void ServeConnection(size_t index, TimePoint now, BatchScheduler& scheduler);
 
   Duration batch_interval_;
+  std::vector<double> phases_;
   FileDescriptor wake_event_;
   std::atomic<bool> is_wake_pending_ = false;
   std::vector<HostConnection> connections_;

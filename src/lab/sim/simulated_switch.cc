@@ -9,6 +9,9 @@ namespace {
 // net.core.rmem_max on stock Debian.
 constexpr size_t kStockSocketBufferBytes = 212'992;
 
+// Wake-ups within the batching budget are few, so they seldom wait for a core.
+constexpr int kIdleJitterDivisor = 16;
+
 Bytes GetBytes(const iovec& piece) {
   return {static_cast<const uint8_t*>(piece.iov_base), piece.iov_len};
 }
@@ -45,7 +48,7 @@ void SimulatedSwitch::CreateCore(TimePoint now, const EdgeState& inherited_state
   SwitchOutput& output = *this;
   core_ = std::make_unique<EmulatedSwitch>(config_, shared_state_, output, random_(),
                                            now + clock_offset_, inherited_state);
-  deadline_ = earliest_batch_time_ = now;
+  deadline_ = earliest_batch_time_ = earliest_probe_time_ = now;
 }
 
 void SimulatedSwitch::Kill() {
@@ -93,10 +96,19 @@ void SimulatedSwitch::NoticeHostActivity(HostPortIndex port, TimePoint now) {
 }
 
 TimePoint SimulatedSwitch::GetWakeTime(TimePoint now) const {
-  const TimePoint ready_time =
-      inbox_.empty() ? deadline_ : std::min(deadline_, inbox_.front().arrival_time);
-  if (state_ != ProcessState::kRunning || ready_time == kNever) return kNever;
-  const TimePoint time = std::max(now, std::max(ready_time, earliest_batch_time_) + wake_jitter_);
+  if (state_ != ProcessState::kRunning) return kNever;
+  TimePoint ready_time = deadline_;
+  for (const DatagramTrain& train : inbox_) {
+    if (train.arrival_time >= ready_time) break;
+    ready_time = train.is_probe_only
+                     ? std::min(ready_time, std::max(train.arrival_time, earliest_probe_time_))
+                     : train.arrival_time;
+  }
+  if (ready_time == kNever) return kNever;
+  const Duration jitter =
+      ready_time < earliest_batch_time_ ? wake_jitter_ : wake_jitter_ / kIdleJitterDivisor;
+  const TimePoint time =
+      std::max(now, std::max(ready_time, earliest_batch_time_) + jitter + stall_duration_);
   return config_.id < model_.duty_cycles.size()
              ? model_.duty_cycles[config_.id].GetNextRunTime(time)
              : time;
@@ -104,7 +116,7 @@ TimePoint SimulatedSwitch::GetWakeTime(TimePoint now) const {
 
 void SimulatedSwitch::RunBatch(TimePoint now) {
   now_ = now;
-  core_->BeginBatch(now + clock_offset_);
+  core_->BeginBatch(now + clock_offset_, wake_jitter_ + stall_duration_);
   ReadDatagrams();
   for (size_t port = 0; port < host_ports_.size(); ++port) UpdateOutputConnection(port);
   core_->DeliverFrames();
@@ -116,19 +128,21 @@ void SimulatedSwitch::RunBatch(TimePoint now) {
                   : std::max(local_deadline, now + clock_offset_) - clock_offset_;
   for (size_t port = 0; port < host_ports_.size(); ++port) NoticeHostActivity(port, now);
   // Virtual time must advance even if batch_interval is zero.
-  earliest_batch_time_ =
-      now + std::max<Duration>(config_.batch_interval(), std::chrono::microseconds(1));
+  earliest_batch_time_ = std::max(core_->scheduler().GetEarliestTime() - clock_offset_,
+                                  now + std::chrono::microseconds(1));
+  earliest_probe_time_ = core_->scheduler().GetEarliestProbeTime() - clock_offset_;
   wake_jitter_ =
       Scale(config_.batch_interval(), model_.wake_jitter_fraction * random_.DrawFraction());
-  if (random_.DrawFraction() < model_.stall_probability) {
-    wake_jitter_ += DrawLogUniform(random_, model_.max_stall);
-  }
+  stall_duration_ = random_.DrawFraction() < model_.stall_probability
+                        ? DrawLogUniform(random_, model_.max_stall)
+                        : Duration::zero();
 }
 
 void SimulatedSwitch::SendDatagrams(PortIndex port, const DatagramBatch& batch) {
   const PortConfig& link = config_.ports[port];
   DatagramTrain train{now_ + model_.datagram_latency, link.neighbor, link.neighbor_port,
                       batch.datagram_size};
+  train.is_probe_only = batch.is_probe_only;
   train.bytes.reserve(batch.size);
   for (const iovec& piece : batch.pieces) {
     const Bytes bytes = GetBytes(piece);

@@ -23,7 +23,8 @@ void Underlay::Carry(SwitchId source, DatagramTrain train, std::vector<DatagramT
                    train.destination,
                    train.port,
                    bytes.size(),
-                   {bytes.begin(), bytes.end()}},
+                   {bytes.begin(), bytes.end()},
+                   train.is_probe_only},
                   arrivals);
   });
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <numeric>
 
 #include "core/config/settings_table.h"
 #include "management/topology/switch_labels.h"
@@ -61,6 +62,33 @@ std::map<Ipv4Address, size_t> CountPortsByMachine(const Topology& topology) {
     port_counts[IsLoopback(address) ? kLoopbackAddress : address] += entry.port_count();
   }
   return port_counts;
+}
+
+// Returns the number of links from each switch to its nearest ToR.
+std::vector<int> ComputeTiers(const Topology& topology) {
+  std::vector<int> tiers(topology.switches.size());
+  std::vector<SwitchId> order(topology.addresses.rack_count());
+  std::iota(order.begin(), order.end(), 0);
+  for (size_t index = 0; index < order.size(); ++index) {
+    const SwitchId id = order[index];
+    for (size_t port = 0; port < topology.switches[id].links.size(); ++port) {
+      const SwitchId neighbor = GetNeighbor(topology, id, port);
+      if (neighbor < topology.addresses.rack_count() || tiers[neighbor] != 0) continue;
+      tiers[neighbor] = tiers[id] + 1;
+      order.push_back(neighbor);
+    }
+  }
+  return tiers;
+}
+
+void AssignTiers(const Topology& topology, std::vector<SwitchConfig>& configs) {
+  const std::vector<int> tiers = ComputeTiers(topology);
+  const int top_tier = std::ranges::max(tiers);
+  for (SwitchConfig& config : configs) {
+    config.tier = tiers[config.id];
+    config.top_tier = top_tier;
+    for (PortConfig& port : config.ports) port.is_uplink = tiers[port.neighbor] > config.tier;
+  }
 }
 
 SwitchConfig BuildSwitchConfig(const Topology& topology, const SwitchLabels& labels, SwitchId id,
@@ -145,6 +173,8 @@ Duration ComputeRoundTrip(const Topology& topology) {
                              std::chrono::microseconds(1)});
 }
 
+int ComputeTopTier(const Topology& topology) { return std::ranges::max(ComputeTiers(topology)); }
+
 std::vector<SwitchConfig> MakeSwitchConfigs(const Topology& topology, const FabricKey& key) {
   const Duration round_trip = ComputeRoundTrip(topology);
   const SwitchLabels labels(topology);
@@ -153,6 +183,7 @@ std::vector<SwitchConfig> MakeSwitchConfigs(const Topology& topology, const Fabr
   for (size_t id = 0; id < topology.switches.size(); ++id) {
     configs.push_back(BuildSwitchConfig(topology, labels, id, key, round_trip));
   }
+  AssignTiers(topology, configs);
   return configs;
 }
 

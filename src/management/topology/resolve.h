@@ -23,6 +23,9 @@ Settings ResolveIntervals(const Topology& topology, double cores_per_machine);
 // and the next require resolved topology.settings.
 Duration ComputeRoundTrip(const Topology& topology);
 
+// Returns SwitchConfig::top_tier.
+int ComputeTopTier(const Topology& topology);
+
 // Returns every switch's configuration, indexed by SwitchId.
 std::vector<SwitchConfig> MakeSwitchConfigs(const Topology& topology, const FabricKey& key);
 

@@ -210,7 +210,9 @@ TEST_F(BrokenFabricTest, LoneFlowsHaveSlowdownNearOne) {
     }
   }
   // The ideal has no batching, and leaves out record headers, which are 3% of a long flow.
-  const Duration max_wait = 12 * promised.settings.batch_interval.value();
+  // Such a flow uses up the batching budget, so its last packet and the notice each wait an
+  // interval.
+  const Duration max_wait = 2 * promised.settings.batch_interval.value();
   for (const FlowResult& flow : Run().flows) {
     EXPECT_GE(flow.GetCompletionTime(), flow.ideal_time) << "flow " << flow.index;
     EXPECT_LE(flow.GetCompletionTime(), 1.03 * flow.ideal_time + max_wait) << "flow " << flow.index;

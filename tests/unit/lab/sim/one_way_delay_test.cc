@@ -95,14 +95,17 @@ class OneWayDelayTest : public testing::TestWithParam<std::string> {};
 TEST_P(OneWayDelayTest, FollowsSerializationAndLinkDelay) {
   TestFabric fabric(BuildLine(GetParam()), {.max_clock_offset = 1s});
   TimingHosts hosts(fabric);
-  // Four batches on the way, and one for the host link.
-  const Duration max_wait = 11 * fabric.topology().settings.batch_interval.value() / 2 + 100us;
+  const Duration batch_interval = fabric.topology().settings.batch_interval.value();
   for (const HostIndex destination : {1, 2}) {
     for (const size_t size : {40, 300, 1500}) {
       for (const size_t packet_count : {1, 30}) {
         const std::vector<Duration> delays =
             hosts.MeasureDelays(0, destination, size, packet_count);
         ASSERT_EQ(delays.size(), packet_count);
+        // A lone packet waits only for wake-ups. A burst may use up the batching budget, and then
+        // crosses the tiers in one interval, after at most one for its first and its last phase.
+        const Duration max_wait =
+            100us + (packet_count == 1 ? batch_interval / 20 : 3 * batch_interval);
         for (size_t index = 0; index < packet_count; ++index) {
           SCOPED_TRACE(testing::Message() << size << " bytes, packet " << index);
           EXPECT_GE(delays[index], ComputeWireTime(destination, size, index));

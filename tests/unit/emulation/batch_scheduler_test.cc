@@ -1,0 +1,130 @@
+#include "emulation/batch_scheduler.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "emulation/send_phases.h"
+
+namespace suvi {
+namespace {
+
+using std::chrono_literals::operator""us;
+using std::chrono_literals::operator""ms;
+using std::chrono_literals::operator""s;
+
+constexpr Duration kInterval = 10ms;
+constexpr size_t kPortCount = 16;
+constexpr double kUpPhase = 0.25;
+constexpr double kDownPhase = 0.5;
+constexpr TimePoint kStartTime{100s};
+constexpr Duration kBusyWakeDelay = 2ms;
+
+class BatchSchedulerTest : public testing::Test {
+ protected:
+  void RunBatch(TimePoint time, size_t transfer_count, Duration wake_delay = kBusyWakeDelay) {
+    now = time;
+    scheduler.BeginBatch(now, wake_delay);
+    for (size_t index = 0; index < transfer_count; ++index) scheduler.RecordTransfer(1500);
+  }
+
+  // Runs batches as early as allowed for one second, and returns their number.
+  size_t Saturate(size_t transfer_count, Duration wake_delay = kBusyWakeDelay) {
+    size_t batch_count = 0;
+    for (const TimePoint end_time = now + 1s; now < end_time; ++batch_count) {
+      const TimePoint time = std::max(scheduler.GetEarliestTime(), now);
+      EXPECT_LE(time, now + kInterval);
+      RunBatch(time, transfer_count, wake_delay);
+    }
+    return batch_count;
+  }
+
+  [[nodiscard]] bool CanSend(double phase) const {
+    return scheduler.GetSendWait(phase, {}) == Duration::zero();
+  }
+
+  BatchScheduler scheduler{kInterval, kPortCount, {kUpPhase, kDownPhase}};
+  TimePoint now = kStartTime;
+};
+
+TEST_F(BatchSchedulerTest, IdleSwitchHandlesAnExchangeAtOnceButProbesOncePerInterval) {
+  for (int batch = 0; batch < 8; ++batch) {
+    RunBatch(now + 10us, 2);
+    EXPECT_TRUE(CanSend(kUpPhase) && CanSend(kDownPhase));
+    EXPECT_EQ(scheduler.GetEarliestTime(), now);
+    EXPECT_EQ(scheduler.GetEarliestProbeTime(), now + kInterval);
+  }
+}
+
+TEST_F(BatchSchedulerTest, LoadedSwitchRunsAtItsPhasesAndEachPortSendsOncePerInterval) {
+  Saturate(kPortCount);
+  for (int batch = 0; batch < 20; ++batch) {
+    RunBatch(scheduler.GetEarliestTime(), kPortCount);
+    const Duration offset = now.time_since_epoch() % kInterval;
+    ASSERT_TRUE(offset == kUpPhase * kInterval || offset == kDownPhase * kInterval);
+    EXPECT_EQ(CanSend(kUpPhase), offset == kUpPhase * kInterval);
+    EXPECT_EQ(CanSend(kDownPhase), offset == kDownPhase * kInterval);
+  }
+}
+
+TEST_F(BatchSchedulerTest, LateBatchServesEveryPhaseThatItMissed) {
+  Saturate(kPortCount);
+  RunBatch(now + kInterval, kPortCount);
+  EXPECT_TRUE(CanSend(kUpPhase) && CanSend(kDownPhase));
+}
+
+TEST_F(BatchSchedulerTest, BudgetGrowsWithIdleCoresAndShrinksWithoutThem) {
+  const size_t interval_count = 1s / kInterval;
+  // Each batch costs 37.5 us. The least budget is 276 us in each interval, and the most half of it.
+  EXPECT_NEAR(Saturate(2), 7.4 * interval_count, 0.3 * interval_count);
+  EXPECT_NEAR(Saturate(2, 10us), 133 * interval_count, 10 * interval_count);
+  EXPECT_NEAR(Saturate(2), 7.4 * interval_count, 0.3 * interval_count);
+}
+
+TEST_F(BatchSchedulerTest, BatchingEndsTwoIntervalsAfterTheLoad) {
+  Saturate(10 * kPortCount);
+  RunBatch(now + 2 * kInterval, 0);
+  EXPECT_TRUE(CanSend(kUpPhase) && CanSend(kDownPhase));
+}
+
+TEST_F(BatchSchedulerTest, UnreadInputExemptsOneBatch) {
+  Saturate(kPortCount);
+  scheduler.AllowNextBatch();
+  EXPECT_EQ(scheduler.GetEarliestTime(), now);
+  RunBatch(now, kPortCount);
+  EXPECT_TRUE(CanSend(kUpPhase) && CanSend(kDownPhase));
+  EXPECT_GT(scheduler.GetEarliestTime(), now);
+}
+
+TEST_F(BatchSchedulerTest, PreferredTimeHoldsAPortBackUntilItsPhaseAtMost) {
+  RunBatch(kStartTime, 1);
+  RunBatch(kStartTime + 1ms, 1);
+  EXPECT_EQ(scheduler.GetSendWait(kDownPhase, now + 1ms), 1ms);
+  EXPECT_EQ(scheduler.GetSendWait(kDownPhase, now + 1s), 4ms);
+  RunBatch(kStartTime + 5ms, 1);
+  EXPECT_EQ(scheduler.GetSendWait(kDownPhase, now + 1s), Duration::zero());
+}
+
+TEST(BatchSchedulerWithoutIntervalTest, NeverWaits) {
+  BatchScheduler scheduler({}, kPortCount, {0});
+  scheduler.BeginBatch(kStartTime, 1s);
+  scheduler.RecordTransfer(1 << 20);
+  EXPECT_EQ(scheduler.GetEarliestTime(), kStartTime);
+  EXPECT_EQ(scheduler.GetSendWait(0, kStartTime + 1s), Duration::zero());
+}
+
+TEST(SendPhasesTest, FollowAPacketsPathWithinOneInterval) {
+  for (const int top_tier : {1, 2, 3}) {
+    std::vector<double> phases;
+    for (int stage = 0; stage <= 2 * top_tier; ++stage) {
+      const SendPhases tier_phases(std::min(stage, 2 * top_tier - stage), top_tier, kInterval);
+      phases.push_back(tier_phases.GetLinkPhase({.is_uplink = stage < top_tier}));
+    }
+    phases.push_back(SendPhases(0, top_tier, kInterval).ListHostPhases().at(0));
+    phases.push_back(1);
+    EXPECT_EQ(std::ranges::adjacent_find(phases, std::greater_equal()), phases.end());
+  }
+}
+
+}  // namespace
+}  // namespace suvi
