@@ -8,9 +8,9 @@ namespace suvi {
 
 // A token bucket for one direction of a link that is served in batches.
 //
-// It holds two batch intervals of bytes. A link that was in use also gets back what a late batch
-// kept it from sending, since a real wire does not wait for the scheduler; after a pause of
-// more than the dead interval it gets back one probe period.
+// It holds two batch intervals of bytes. A link also gets back what a late batch kept it from
+// sending, since a real wire does not wait for the scheduler; after a pause of more than the dead
+// interval it gets back one probe period.
 class Shaper {
  public:
   [[nodiscard]] double budget() const { return budget_; }
@@ -19,9 +19,11 @@ class Shaper {
     const Duration batch_interval = std::max(config.batch_interval(), kMinBatchInterval);
     const bool is_pause = elapsed > kDeadIntervalPeriods * config.probe_period();
     const Duration longest = std::max(is_pause ? config.probe_period() : elapsed, batch_interval);
+    // An idle switch sleeps for up to a probe period without being late.
+    const bool can_be_late =
+        idle_time_ < batch_interval || elapsed > config.probe_period() + batch_interval;
     const Duration depth =
-        batch_interval + (idle_time_ < batch_interval ? std::clamp(elapsed, batch_interval, longest)
-                                                      : batch_interval);
+        batch_interval + (can_be_late ? std::clamp(elapsed, batch_interval, longest) : batch_interval);
     // Probes are sent even without budget, so the debt needs a bound.
     budget_ = std::clamp(budget_ + rate.GetBytesIn(elapsed), -kMaxDebt, rate.GetBytesIn(depth));
     idle_time_ = std::min(idle_time_ + elapsed, batch_interval);
