@@ -23,7 +23,8 @@ class Shaper {
     const bool can_be_late =
         idle_time_ < batch_interval || elapsed > config.probe_period() + batch_interval;
     const Duration depth =
-        batch_interval + (can_be_late ? std::clamp(elapsed, batch_interval, longest) : batch_interval);
+        batch_interval +
+        (can_be_late ? std::clamp(elapsed, batch_interval, longest) : batch_interval);
     // Probes are sent even without budget, so the debt needs a bound.
     budget_ = std::clamp(budget_ + rate.GetBytesIn(elapsed), -kMaxDebt, rate.GetBytesIn(depth));
     idle_time_ = std::min(idle_time_ + elapsed, batch_interval);

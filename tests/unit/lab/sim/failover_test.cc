@@ -96,7 +96,7 @@ class DegradedLinkTest : public testing::Test {
 
   static constexpr const char* kLink = "agg-0-0:spine-0-0";
   TestFabric fabric_{BuildTestClos()};
-  const FlowTable flows_ = MakeRackMesh(fabric_.topology(), 8e6, 1s);
+  const FlowTable flows_ = MakeRackMesh(fabric_.topology(), 8e6, 2s);
   TrafficDriver traffic_{fabric_, flows_, 1};
   const WireCounters& wire_ = fabric_.GetWire(kLink);
 };
@@ -129,10 +129,19 @@ TEST_F(DegradedLinkTest, OnlyALinkThatIsLossierThanItsPeersIsAvoided) {
   }
   EXPECT_LT(degraded_count, 2 * topology.links.size() * kSampleCount / 50);
 
-  const uint64_t usual_count = CountPackets(100ms);
-  fabric_.Inject("set-loss", kLink, "0.1");
-  fabric_.RunFor(30ms);
-  EXPECT_LT(CountPackets(100ms), usual_count / 5);
+  // The time to detection depends on which datagrams are lost, so one trial is too noisy.
+  uint64_t usual_count = 0;
+  uint64_t lossy_count = 0;
+  for (int trial = 0; trial < 5; ++trial) {
+    usual_count += CountPackets(100ms);
+    fabric_.Inject("set-loss", kLink, "0.1");
+    fabric_.RunFor(30ms);
+    lossy_count += CountPackets(100ms);
+    fabric_.Inject("set-loss", kLink, "0.01");
+    fabric_.RunFor(50ms);
+  }
+  EXPECT_GT(usual_count, 0);
+  EXPECT_LT(lossy_count, usual_count / 5);
 }
 
 TEST_F(DegradedLinkTest, FlappingLinkIsAvoidedWhileItIsUp) {
