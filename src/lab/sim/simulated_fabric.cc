@@ -33,10 +33,10 @@ Duration GetLongestLinkDelay(const Topology& topology) {
   return longest;
 }
 
-SimulatedFabric::SimulatedFabric(Topology topology, const MachineModel& model, uint64_t seed,
+SimulatedFabric::SimulatedFabric(Topology topology, MachineModel model, uint64_t seed,
                                  size_t thread_count)
     : topology_(std::move(topology)),
-      model_(model),
+      model_(std::move(model)),
       underlay_(topology_, model_, ~seed),
       switch_queue_(topology_.switches.size()),
       host_queue_(topology_.addresses.host_count()),

@@ -32,8 +32,7 @@ class HostDriver {
 class SimulatedFabric {
  public:
   // Starts every switch. `topology` must have probe_period and batch_interval resolved.
-  SimulatedFabric(Topology topology, const MachineModel& model, uint64_t seed,
-                  size_t thread_count = 1);
+  SimulatedFabric(Topology topology, MachineModel model, uint64_t seed, size_t thread_count = 1);
   SimulatedFabric(const SimulatedFabric&) = delete;
   SimulatedFabric& operator=(const SimulatedFabric&) = delete;
 
