@@ -31,6 +31,7 @@ Figures here are from the code of that moment; `docs/` has the current ones.
 | [traffic-hosts.md](traffic-hosts.md) | Traffic hosts |
 | [checker.md](checker.md) | Judging the promises from outside |
 | [simulator.md](simulator.md), [campaign.md](campaign.md) | The simulator, and the bugs that it found |
+| [slow-machines.md](slow-machines.md) | Simulating starved processes and heavy-tailed delays |
 | [input-files.md](input-files.md) | Reading files as people save them |
 | [report-page.md](report-page.md) | Explaining a slow run from its result files |
 | [supervision.md](supervision.md) | Respawning switches, and surviving a broken upgrade |

@@ -58,3 +58,38 @@ incarnation can only carry a stale grant. And a channel gives up all its sent pa
 The targets found nothing in 2.2 million inputs. Random datagrams never carry a session's token or a
 ToR's incarnation, so the `session` target edits real datagrams in flight instead. It runs 250 inputs
 a second, against 40,000 for the parsers alone, so both are kept.
+
+## Slow machines, damage and stricter excuses
+The campaign of 0.1.0 excused any `hold_timeout` loss once that timeout was short, and any loss to a host
+that had ever reconnected. Now a loss needs an outage that the promises name, found from the faults and
+from the datagrams that switches really read. [slow-machines.md](slow-machines.md) has the new machine models.
+
+On the switch of 0.1.0, 1,589 of the first 2,000 seeds failed (simulated):
+
+| First violation | Seeds |
+|---|---|
+| A session ended without a restart or a long silence | 1,255 |
+| No progress, or no convergence | 139 |
+| A lone packet was later than the gaps explain | 121 |
+| A damaged packet or header was accepted | 62 |
+| A packet was lost on slow machines | 11 |
+| A wrong route | 1 |
+
+The new link monitor, recovery and sealing brought that to 25 of 3,000. Then:
+
+| Bug | Frequency | Cause | Fix |
+|---|---|---|---|
+| Sessions ended while datagrams arrived | 17 of 3,000 | The timeout counted from the last echo, which needs both directions | Count from the last datagram |
+| Delivery gaps of 1,000 periods with ToRs that run every 12 | One phase pattern of 24 | A slow switch looked trusted for 5 periods after each run, and its stale detour drew copies into a dead end | Probation at the neighbor. Having the slow switch advertise its routes as suspect also worked, but does not cover delay spikes |
+| One more gap for each packet | 9 of 24 patterns | A suspect route was held for news, starting in the slow switch's only batch | No hold after an own stall |
+| Packets were given up over a lossy only path | 2 of 24,000 | Routes still ended after `hold_timeout` without an echo | Routes last as long as the session |
+| One packet every 444 periods | 1 of 24,000 | Pacing ran on the clock that leaves out stalls | Pace on the driver's clock |
+
+Wrong checks and a wrong model, each found by a seed:
+- A datagram counted as a sign of life when it reached the socket, but a cut also takes what waits there.
+  A hello counted too, although a switch cannot tell it from a replay. And one long silence can hold several sessions.
+- The first bound for a lone packet was one gap for each switch. That is out of reach in four cases. Within
+  a rack the host link's serialization starts when the ToR reads the frame, which costs a second run. A
+  hop that falls silent holds its traffic once, for news of a detour. A cut link looks like a slow one at
+  first, and takes a copy. And a link finds its size limit only by losing a large packet.
+- A simulated ToR could write a frame to a connection that its host had closed, and counted it as delivered.

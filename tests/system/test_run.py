@@ -194,6 +194,23 @@ def test_an_unusable_path_is_named_before_the_run(make_fabric):
                                   expected_status=2).stderr
 
 
+def test_simulate_slows_the_named_switches(make_fabric):
+    fabric = make_fabric()
+    fabric.generate()
+    flow_path = write_file(fabric, "input.csv", HEADER + "a,0.2,0,4,1,,,,")
+    output_directory = fabric.directory / "out"
+    command = ["simulate", fabric.topology, "--flows", flow_path, "--output-dir", output_directory]
+    run_suvi(*command, "--slow-together", "agg-*=0/100ms")
+    summary = json.loads((output_directory / "summary.json").read_text())
+    # The packet and its completion notice each wait for at most two aggregation switches.
+    assert 0.1 < summary["fct_s"]["max"] < 0.41
+    for option, message in (("--slow=leaf-*=0/1s", "no switch matches"),
+                            ("--slow=agg-*", "PATTERN=RUN/PERIOD"),
+                            ("--underlay-delay=1ms,2ms", "P50,P99,LONGEST"),
+                            ("--underlay-delay=1ms,5ms,9ms", "several addresses")):
+        assert message in run_suvi(*command, option, expected_status=2).stderr
+
+
 def test_an_option_of_another_workload_is_refused(make_fabric):
     fabric = make_fabric()
     fabric.generate()

@@ -128,7 +128,11 @@ OutageHistory::Intervals OutageHistory::ListPartitions(RackId source, RackId des
 void OutageHistory::CheckSessions() const {
   for (size_t index = 0; index < topology_.links.size(); ++index) {
     const TopologyLink& link = topology_.links[index];
-    uint64_t cause_count = ListSilences(index).size();
+    uint64_t cause_count = 0;
+    // Hellos can start a session within a silence, which then times out in turn.
+    for (const Interval& silence : ListSilences(index)) {
+      cause_count += (silence.end - silence.begin) / topology_.settings.hold_timeout;
+    }
     for (const SwitchId id : link.switches) {
       cause_count += fabric_.switches()[id].shared_state().counters().start_count.Get() - 1;
     }

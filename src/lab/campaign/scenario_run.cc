@@ -220,7 +220,9 @@ class ScenarioRun {
       if (!has_path(ledger_.flows()[flow])) continue;
       const Duration bound = traversal_count * GetLonePacketBound(ledger_.flows()[flow]);
       const size_t id = ledger_.entries().size();
-      hosts_.SendPackets(flow, 1);
+      // A link learns of its size limit only by losing a large packet, which is no delay by a gap.
+      const bool has_size_limit = scenario_.impairments.max_datagram_size != SIZE_MAX;
+      hosts_.SendPackets(flow, 1, has_size_limit ? TestPacket::kMinSize : UINT16_MAX);
       const auto is_received = [&] {
         return id < ledger_.entries().size() &&
                ledger_.entries()[id].state == PacketState::kReceived;

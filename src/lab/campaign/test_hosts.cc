@@ -89,10 +89,12 @@ void TestHosts::StartTraffic() {
   }
 }
 
-void TestHosts::SendPackets(uint32_t flow, size_t packet_count) {
+void TestHosts::SendPackets(uint32_t flow, size_t packet_count, uint16_t max_size) {
   const HostIndex source = ledger_.flows()[flow].source;
   for (; packet_count > 0; --packet_count) {
-    hosts_[source].backlog.push_back({fabric_.now(), flow, DrawPacket()});
+    TestPacket packet = DrawPacket();
+    packet.size = std::min(packet.size, max_size);
+    hosts_[source].backlog.push_back({fabric_.now(), flow, packet});
   }
   fabric_.WakeHost(source);
 }

@@ -18,8 +18,8 @@ class TestHosts : public HostDriver {
 
   // Schedules the scenario's traffic and outages, with the current time as time zero.
   void StartTraffic();
-  // Sends packets without defects now.
-  void SendPackets(uint32_t flow, size_t packet_count);
+  // Sends packets without defects now. `max_size` is at least TestPacket::kMinSize.
+  void SendPackets(uint32_t flow, size_t packet_count, uint16_t max_size = UINT16_MAX);
   // True if every scheduled frame is written and every connection is empty in both directions.
   [[nodiscard]] bool IsIdle() const;
 
