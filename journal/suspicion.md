@@ -56,6 +56,9 @@ A slow switch looked trusted for 5 periods after each run, and lured copies with
 due. A link now keeps its level until echoes have lasted for 3 periods. That alone took the failing slow tiers from 15 to 9, and not holding a route
 right after an own stall took them to 0. Behind spikes the same probation cost 40% of the flows' time, because there the routes are current.
 
+When each level of silence outranked any distance, every step between levels started a count to infinity among slow switches, and one campaign seed
+sent all its acknowledgments after such a route for good. The middle levels now add 2.5 links each. With the last level treated the same, a dead link hid a longer slow path.
+
 ## Loss
 
 Two cumulative sum tests replace the moving averages, the comparison with peer links and the flap score. A fixed threshold of 2.5% needs no peers, because
@@ -90,17 +93,19 @@ Packed switches keep sharing one. Their nice values count only within an autogro
 
 ## Size
 
-The aim was a smaller mechanism, and it was missed: the monitor, the loss tests and routing have about 1,450 lines, against 1,113. The lease, the flap score and
+The aim was a smaller mechanism, and it was missed: the monitor, the loss tests and routing have about 1,440 lines, against 1,113. The lease, the flap score and
 the renewal are gone, but letting routes survive silence needs rules for when such a route may be used. Counts of rules involve judgment.
 
 | Area | Named constants, before and after | Rules |
 |---|---|---|
-| Liveness and lease, with probe pacing and ranking | 5, 14 | 12, 22 |
+| Liveness and lease, with probe pacing and ranking | 5, 15 | 12, 23 |
 | Link quality | 11, 7 | 7, 5 |
 | Load and overflow | 7, 5 | 4, 4 |
 | Overload | 6, 6 | 4, 5 |
 
 ## Left open
 
-- Behind spikes `balance` fails in most seeds, by a few points, at ToRs whose other paths lead to the worst machine and are often silent.
+- Behind spikes `balance` fails in most seeds, in under 1% of the judged link-windows, at ToRs whose other paths lead to the worst machine and are often silent.
+  With faults, 0.31 to 0.45% is resent.
+- Switches that are slow together trust each other, so a stale trusted route can still count to infinity among them. It delays a lone packet in about 1 of 10,000 campaign seeds.
 - Ranking by the worst link is not isotonic: a switch that takes a trusted path of 15 links cuts off the neighbors that could only use its short, lossy one.

@@ -111,8 +111,8 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit(ROUTES, "usable_ports_ - route.shortest_hops", "usable_ports_"),
     ],
     "suspicion_ranks_before_distance": [
-        Edit("core/routing/probe_vector.h", "2 * kUnreachable * static_cast<int>(suspicion)",
-             "static_cast<int>(suspicion) / 4"),
+        Edit("core/routing/probe_vector.h", "2 * kUnreachable * static_cast<int>(level)",
+             "static_cast<int>(level) / 4"),
     ],
     "sequence_is_given_at_first_transmission": [
         Edit(CHANNEL, "  packet->sequence = identity_.next_sequence++;", ""),
