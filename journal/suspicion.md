@@ -32,6 +32,8 @@ delay makes the proof as fresh as an arrival, so a quiet link is overdue after 1
 Letting a copy whose next hops it had all visited take a silent link rescued few copies (3.1% resent, against 2.8 to 3.0%), and broke `failover` in
 7 of 14 runs with overlapping faults. It was taken back.
 
+Holding only a route whose hops are all new was too little: after a second failure, the first dead hop rejoined the second at the same level. Each new hop is now held.
+
 Under spikes `failover` still failed in 4 of 6 seeds, by up to 24 periods. Blocking late links and the timeouts above changed nothing. The cause was that
 a switch took jitter only from links that were up, so in its own spike it saw none. With jitter that outlasts a silence, all 6 pass, within 7.2 periods.
 

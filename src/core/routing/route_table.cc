@@ -246,29 +246,30 @@ bool RouteTable::IsDetourPending(RackId rack) const {
 }
 
 // The failover promise forbids a dead hop even while a better path is not known yet. A detour or a
-// restarted neighbor can take a round trip to be heard of. So a suspect route carries no
-// data for that time if its hops may be long dead, or if the promise leaves less time. After a
-// stall of this switch the news is already in its sockets.
+// restarted neighbor can take a round trip to be heard of. So a suspect route holds its new hops,
+// which may be long dead, for that time, and all hops if the promise leaves less. After a stall of
+// this switch the news is already in its sockets.
 void RouteTable::HoldSuspectRoute(RackId rack, const Route& previous) {
   Route& route = routes_[rack];
-  TimePoint& end_time = histories_[rack].hold_end_time;
+  RouteHistory& history = histories_[rack];
   const SwitchLimits& limits = context_.limits;
-  const Duration convergence_time = limits.round_trip;
-  const bool has_other_hops = (route.shortest_hops & previous.shortest_hops).empty();
-  const bool is_promise_tight = convergence_time > kPropagationPeriods * limits.probe_period;
-  const bool has_stalled =
-      context_.driver_time - context_.previous_driver_time > limits.dead_interval;
-  if (!route.is_suspect() || route.next_hops.empty() || context_.driver_time >= end_time ||
-      has_stalled) {
-    end_time = kNever;
-  } else if (has_other_hops || (is_promise_tight && !previous.is_suspect())) {
-    end_time =
-        std::min(end_time, context_.driver_time + std::max(convergence_time, limits.dead_interval));
+  const TimePoint now = context_.driver_time;
+  const bool can_hold =
+      route.is_suspect() && now - context_.previous_driver_time <= limits.dead_interval;
+  const PortSet new_hops = route.shortest_hops - previous.shortest_hops;
+  if (!can_hold || now >= history.hold_end_time) {
+    history.held_ports = {};
+  } else if (!previous.is_suspect() || new_hops == route.shortest_hops) {
+    const bool is_promise_tight = limits.round_trip > kPropagationPeriods * limits.probe_period;
+    history.held_ports = history.held_ports | (is_promise_tight ? usable_ports_ : new_hops);
   }
-  if (end_time != kNever || (route.is_suspect() && !has_stalled && IsDetourPending(rack)))
-    route.next_hops = {};
-  route.next_hops = route.next_hops - GetBlockedPorts();
-  next_timer_time_ = std::min(next_timer_time_, end_time);
+  const TimePoint end_time = now + std::max(limits.round_trip, limits.dead_interval);
+  history.hold_end_time =
+      history.held_ports.empty() ? kNever : std::min(history.hold_end_time, end_time);
+  next_timer_time_ = std::min(next_timer_time_, history.hold_end_time);
+
+  route.next_hops = route.next_hops - history.held_ports - GetBlockedPorts();
+  if (can_hold && IsDetourPending(rack)) route.next_hops = {};
 }
 
 void RouteTable::Advertise(RackId rack, const Route& previous) {

@@ -97,7 +97,8 @@ class RouteTable {
   struct RouteHistory {
     // When the withheld ports are offered the route.
     TimePoint detour_time = kNever;
-    // A route that has become suspect carries no data before this time.
+    // Hops of a suspect route that carry no data before hold_end_time.
+    PortSet held_ports;
     TimePoint hold_end_time = kNever;
     // Degraded hops are used beside the preferred ones for this many more periods.
     uint32_t overflow_periods = 0;

@@ -163,7 +163,18 @@ TEST_F(RouteTableTest, SilentPathCarriesNothingWhileADetourIsPending) {
   SetLink(0, Suspicion::kSilent);
   SetLink(1, Suspicion::kSilent);
   EXPECT_EQ(GetNextHopBits(), 0);
+  RunPeriods(kDeadIntervalPeriods);
+  EXPECT_EQ(GetNextHopBits(), 0);
   Advertise(2, kUnreachable);
+  EXPECT_EQ(GetNextHopBits(), 0b011);
+}
+
+TEST_F(RouteTableTest, SecondFailureDoesNotBringBackTheFirstDeadHopAtOnce) {
+  Advertise(2, kUnreachable);
+  SetLink(0, Suspicion::kSilent);
+  SetLink(1, Suspicion::kSilent);
+  EXPECT_EQ(GetNextHopBits(), 0b010);
+  RunPeriods(kDeadIntervalPeriods);
   EXPECT_EQ(GetNextHopBits(), 0b011);
 }
 
