@@ -190,3 +190,9 @@ def test_320_switches_start_on_two_cores(make_fabric):
     masks = {tuple(os.sched_getaffinity(row["pid"])) for row in fabric.query("status")["switches"]}
     assert masks == {(cpu,) for cpu in cpus}
     wait_until(lambda: all(link["up"] for link in fabric.query("stats")["links"]))
+
+
+def test_each_switch_has_its_own_scheduler_autogroup(fabric):
+    """The kernel makes one autogroup for each session."""
+    pid = fabric.get_switch("agg-0-0")["pid"]
+    assert os.getsid(pid) == pid

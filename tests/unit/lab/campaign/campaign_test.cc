@@ -31,6 +31,13 @@ TEST(ScenarioTest, RareScenariosHaveNoViolation) {
   }
 }
 
+// Slow switches whose stale route counts to infinity; a dead link beside a longer slow path.
+TEST(ScenarioTest, SlowSwitchesDoNotCaptureTraffic) {
+  for (const uint64_t seed : {53'336, 55'196}) {
+    EXPECT_EQ(RunScenario(GenerateScenario(seed)).violation, std::nullopt) << "seed " << seed;
+  }
+}
+
 TEST(ScenarioTest, ReplayGivesTheSameEvents) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     EXPECT_EQ(RunScenario(GenerateScenario(seed), /*with_details=*/true).details,
