@@ -122,6 +122,7 @@ TimePoint SwitchDriver::RunBatch(TimePoint now) {
 }
 
 void SwitchDriver::ReportConnection(HostPortIndex port, uint64_t connection_id) {
+  core_.SetHostCoalescing(port, hosts_[port].port->is_tap());
   if (hosts_[port].connection_id == connection_id) return;
   // A client that replaces another may have another MAC address.
   if (hosts_[port].connection_id != 0) core_.SetHostConnected(port, false);

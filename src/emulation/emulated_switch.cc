@@ -85,6 +85,10 @@ void EmulatedSwitch::HandleDatagram(PortIndex port, Bytes datagram, TimePoint ar
 
 void EmulatedSwitch::DeliverFrames() { parts_->core.DeliverFrames(); }
 
+void EmulatedSwitch::SetHostCoalescing(HostPortIndex port, bool is_coalescing) {
+  parts_->core.GetHostPort(port).SetCoalescing(is_coalescing);
+}
+
 void EmulatedSwitch::SetHostConnected(HostPortIndex port, bool is_connected) {
   parts_->core.GetHostPort(port).SetConnected(is_connected);
 }

@@ -39,6 +39,8 @@ class EmulatedSwitch {
   // hosts' own frames can reuse buffers that are still in the cache.
   void DeliverFrames();
 
+  // Tells whether the port joins the TCP segments of one WriteFrames call.
+  void SetHostCoalescing(HostPortIndex port, bool is_coalescing);
   // Host ports start disconnected.
   void SetHostConnected(HostPortIndex port, bool is_connected);
   // False while the host link's rate or a full ingress buffer holds the port back.

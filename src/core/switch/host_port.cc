@@ -1,8 +1,29 @@
 #include "core/switch/host_port.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
 #include "core/wire/flow_hash.h"
 
 namespace suvi {
+namespace {
+
+// As a NIC's interrupt moderation. A host acknowledges each write, so one write for each two frames
+// spends 3.5% of every link on acknowledgments; see journal/segmentation-offload.md.
+constexpr Duration kMaxCoalescingDelay = std::chrono::milliseconds(1);
+// On a link that carries fewer frames in that time, a wait would gain too little.
+constexpr int kMinCoalescedFrameCount = 4;
+
+// Linux sets PSH in the last frame of each large segment and of each write.
+bool IsFollowedByMoreData(const Packet& packet, size_t host_mtu) {
+  constexpr size_t kTcpFlagsOffset = 13;
+  const uint8_t* header = packet.ip_packet();
+  return packet.owner != 0 && 2 * size_t{packet.ip_size} > host_mtu && !packet.is_fragment &&
+         header[9] == IPPROTO_TCP &&
+         (header[(header[0] & 0x0f) * 4 + kTcpFlagsOffset] & (TH_PUSH | TH_FIN)) == 0;
+}
+
+}  // namespace
 
 HostPort::HostPort(SwitchContext& context, HostPortIndex index, PhysicalLayer& physical_layer,
                    Ingress& ingress, Egress& egress)
@@ -138,6 +159,11 @@ void HostPort::Stage(Packet* packet, Bytes destination_mac, uint16_t ether_type)
   writer.WriteBytes(destination_mac);
   writer.WriteBytes(gateway_.mac());
   writer.Write<uint16_t>(ether_type);
+  if (is_coalescing_) {
+    // Without a send budget, this bounds the burst that follows a pause of the switch.
+    packet->ready_time =
+        std::max(packet->ready_time, context_.driver_time - context_.limits.probe_period);
+  }
   packet->ready_time = physical_layer_.ScheduleFrame(index_, frame_size, packet->ready_time);
   staged_.PushBack(packet);
   staged_byte_count_ += frame_size;
@@ -152,11 +178,25 @@ TimePoint HostPort::ResolveNeighbor() {
   return neighbor_.GetSendTime();
 }
 
+TimePoint HostPort::GetCoalescingDeadline(Rate rate) const {
+  const size_t host_mtu = context_.limits.host_mtu;
+  if (!is_coalescing_ || staged_byte_count_ > UINT16_MAX ||
+      rate.GetBytesIn(kMaxCoalescingDelay) < kMinCoalescedFrameCount * host_mtu) {
+    return TimePoint::min();
+  }
+  for (const Packet* packet = staged_.front(); packet != nullptr && HasCrossedLink(*packet);
+       packet = packet->next) {
+    if (!IsFollowedByMoreData(*packet, host_mtu)) return TimePoint::min();
+  }
+  return staged_.front()->ready_time + kMaxCoalescingDelay;
+}
+
 TimePoint HostPort::Transmit() {
   if (!is_connected_ || (staged_.empty() && !HasPackets())) return kNever;
   const TimePoint send_time = ResolveNeighbor();
   const PortStatus status = physical_layer_.GetHostPortStatus(index_);
-  double budget = status.send_budget;
+  // The budget is too small for frames that wait. Their ready times keep the link's rate.
+  double budget = is_coalescing_ ? std::numeric_limits<double>::infinity() : status.send_budget;
   while (budget > 0) {
     while (send_time <= context_.now && static_cast<double>(staged_byte_count_) < budget &&
            staged_.size() < DatagramBatch::kMaxPieceCount &&
@@ -166,6 +206,11 @@ TimePoint HostPort::Transmit() {
       Stage(packet, neighbor_.mac(), kIpv4EtherType);
     }
     if (staged_.empty()) return send_time <= context_.now ? kNever : send_time;
+    if (TimePoint deadline = GetCoalescingDeadline(status.rate); deadline > context_.driver_time) {
+      const Packet& last = *staged_.back();
+      if (!HasCrossedLink(last)) deadline = std::min(deadline, last.ready_time);
+      return context_.now + (deadline - context_.driver_time);
+    }
     budget -= static_cast<double>(WriteStagedFrames());
     const bool is_blocked = !staged_.empty() && HasCrossedLink(*staged_.front());
     egress_.SetHostBlocked(index_, is_blocked);

@@ -19,6 +19,8 @@ class HostPort {
 
   [[nodiscard]] bool is_connected() const { return is_connected_; }
   void SetConnected(bool is_connected);
+  // For a port that joins the TCP segments of one write: lets frames wait for the rest of theirs.
+  void SetCoalescing(bool is_coalescing) { is_coalescing_ = is_coalescing; }
 
   // Call at the end of a batch. An overloaded ToR limits what a host delivers in the next.
   void RenewInputBudget() {
@@ -55,6 +57,8 @@ class HostPort {
   [[nodiscard]] bool HasCrossedLink(const Packet& packet) const {
     return packet.ready_time <= context_.driver_time;
   }
+  // Returns until when the frames that have crossed the link wait for later ones.
+  [[nodiscard]] TimePoint GetCoalescingDeadline(Rate rate) const;
   size_t WriteStagedFrames();
 
   SwitchContext& context_;
@@ -64,6 +68,7 @@ class HostPort {
   HostPortIndex index_;
   Gateway gateway_;
   bool is_connected_ = false;
+  bool is_coalescing_ = false;
   double input_budget_ = std::numeric_limits<double>::infinity();
   Neighbor neighbor_;
   // Packets that were staged for an earlier connection, and precede those of `egress_`.
