@@ -29,9 +29,9 @@ class Network(NamedTuple):
         totals = self.testbed.read_json("stats")["totals"] if self.testbed else {"refused": {}}
         return sum(totals["refused"].values())
 
-    def count_tcp_retransmissions(self) -> int:
+    def sum_host_counter(self, name: str) -> int:
         return sum(int(run_program("ip", "netns", "exec", host.namespace, "nstat", "-asz",
-                                   "TcpRetransSegs").split()[-2]) for host in self.hosts)
+                                   name).split()[-2]) for host in self.hosts)
 
 
 def create_comparison_parser(description: str | None) -> argparse.ArgumentParser:
@@ -73,7 +73,8 @@ def compare_networks(options: argparse.Namespace, shape: str, host_rate_bps: flo
                 set_congestion_control(network.hosts, options.congestion_control)
                 figures = measure(network, trial) | {
                     "refused": network.count_refused_packets(),
-                    "tcp_retransmissions": network.count_tcp_retransmissions()}
+                    "tcp_retransmissions": network.sum_host_counter("TcpRetransSegs"),
+                    "tcp_loss_probes": network.sum_host_counter("TcpExtTCPLossProbes")}
             print(f"trial {trial} {name}:",
                   ", ".join(f"{key} {value:.4g}" for key, value in figures.items()), flush=True)
             for key, value in figures.items():

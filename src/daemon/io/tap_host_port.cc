@@ -37,6 +37,7 @@ TapHostPort::TapHostPort(const TapRecord& record, const SwitchConfig& config, Ho
     : device_name_(record.device_name),
       input_(GetQueueLimits(config, config.host_ports[port].rate), std::move(can_accept_flow),
              counters.refused[RefusalReason::kTapOverflow]),
+      max_lateness_(config.probe_period()),
       kernel_drop_count_(counters.refused[RefusalReason::kTapKernelDrop]) {
   const NamespaceScope scope(record.namespace_name);
   device_statistics_.open("/proc/thread-self/net/dev");
@@ -113,7 +114,7 @@ void TapHostPort::BeginBatch(TimePoint now) {
     if (std::exchange(is_interface_down_, false)) ++connection_id_;
   }
   should_read_device_ = !is_input_polled_ || (events_ & POLLIN) != 0;
-  input_time_ = now;
+  earliest_input_time_ = std::max(std::exchange(batch_time_, now), now - max_lateness_);
   if (now >= memory_release_time_ && input_.empty()) {
     input_.ReleaseMemory();
     memory_release_time_ = kNever;
@@ -133,19 +134,18 @@ void TapHostPort::ReadDevice() {
     if (size < static_cast<ssize_t>(sizeof(VirtioHeader))) break;
     VirtioHeader header;
     std::memcpy(&header, buffer.data(), sizeof header);
-    input_.Push(header, buffer.first(size).subspan(sizeof header), input_time_);
+    input_.Push(header, buffer.first(size).subspan(sizeof header), GetMonotonicTime());
     total_size += size;
   }
   if (total_size > 0) {
     has_read_since_drop_check_ = true;
-    input_time_ = GetMonotonicTime();
-    memory_release_time_ = input_time_ + kMemoryReleaseDelay;
+    memory_release_time_ = batch_time_ + kMemoryReleaseDelay;
   }
 }
 
 std::optional<Bytes> TapHostPort::ReadFrame() {
   if (std::exchange(should_read_device_, false) && device_.is_open()) ReadDevice();
-  return input_.Pop(input_time_);
+  return input_.Pop(batch_time_);
 }
 
 size_t TapHostPort::WriteFrames(std::span<const iovec> frames) {

@@ -29,7 +29,9 @@ class TapHostPort final : public HostPortIo {
   }
   [[nodiscard]] bool HasBufferedFrame() const override { return input_.HasAcceptedFlow(); }
   std::optional<Bytes> ReadFrame() override;
-  [[nodiscard]] TimePoint input_time() const override { return input_time_; }
+  [[nodiscard]] TimePoint input_time() const override {
+    return std::max(input_.last_push_time(), earliest_input_time_);
+  }
   size_t WriteFrames(std::span<const iovec> frames) override;
   [[nodiscard]] bool IsInUse() const override { return device_.is_open() || !input_.empty(); }
   [[nodiscard]] HostIoState ExportState() const override;
@@ -47,8 +49,11 @@ class TapHostPort final : public HostPortIo {
 
   MemoryMap read_memory_ = MemoryMap::CreateAnonymous(sizeof(VirtioHeader) + kMaxFrameSize);
   TapInputQueue input_;
-  // The start of the batch, or the end of its reads from the device.
-  TimePoint input_time_;
+  TimePoint batch_time_;
+  // The link carries queued frames while a batch is late, but not while backpressure holds them or
+  // the switch is paused: this is the previous batch's time, at most max_lateness_ ago.
+  TimePoint earliest_input_time_;
+  Duration max_lateness_;
   // kNever if input_ has released its memory since the last read.
   TimePoint memory_release_time_ = kNever;
   bool is_input_polled_ = false;

@@ -106,9 +106,9 @@ TapInputQueue::FlowList* TapInputQueue::SelectFlow() {
 std::optional<Bytes> TapInputQueue::Pop(TimePoint now) {
   while (FlowList* list = SelectFlow()) {
     Flow& flow = list->front();
-    const Duration delay = now - flow.entries.front().push_time;
+    last_push_time_ = flow.entries.front().push_time;
     const MutableBytes frame = TakeFrame(flow);
-    if (!SignalCongestion(flow, frame, delay, now)) {
+    if (!SignalCongestion(flow, frame, now - last_push_time_, now)) {
       flow.deficit -= static_cast<ptrdiff_t>(frame.size());
       return frame;
     }

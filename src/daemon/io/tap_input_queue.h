@@ -48,6 +48,8 @@ class TapInputQueue {
   void Push(const VirtioHeader& header, Bytes buffer, TimePoint now);
   // Returns the next frame, valid until the next call of any function.
   std::optional<Bytes> Pop(TimePoint now);
+  // When the frame that Pop returned last was pushed.
+  [[nodiscard]] TimePoint last_push_time() const { return last_push_time_; }
   // Visits the frames of each flow in order.
   void ForEachFrame(const std::function<void(Bytes)>& visit) const;
   // Returns the memory of earlier backlogs to the allocator. The queue must be empty.
@@ -94,6 +96,7 @@ class TapInputQueue {
   FlowList free_flows_;
   absl::flat_hash_map<FlowKey, Flow*> flows_;
   size_t byte_count_ = 0;
+  TimePoint last_push_time_;
   // The allocation of a finished entry, which holds the frame that was taken last.
   MutableBytes taken_allocation_;
 };
