@@ -4,9 +4,11 @@ import contextlib
 import json
 import os
 import pathlib
+import re
 import shutil
 import signal
 import socket
+import statistics
 import subprocess
 import sys
 
@@ -108,6 +110,22 @@ def test_iperf3_survives_a_killed_and_a_paused_spine(fabric):
     udp_stream = udp_result["end"]["streams"][0]["udp"]
     assert udp_stream["packets"] > 500
     assert (udp_stream["lost_packets"], udp_stream["out_of_order"]) == (0, 0)
+
+
+@pytest.mark.skipif(not shutil.which("iperf3"), reason="needs iperf3")
+def test_elephants_neither_delay_a_ping_nor_lose_packets(start_fabric):
+    fabric = start_fabric(link_rate="5Mbit", host_link_rate="20Mbit",
+                          settings={"batch_interval": "50us", "ingress_buffer": 64})
+    _, neighbor_address, address = add_namespaces(fabric, 0, 1, 7)
+    with start_in_host(fabric, 7, "iperf3", "--server", "--forceflush") as server:
+        server.stdout.readline()
+        with start_in_host(fabric, 0, "iperf3", "--client", address, "--parallel=32", "--time=0",
+                           "--congestion=cubic"):
+            wait_until(lambda: fabric.get_totals()["delivered"] > 1000)
+            output = ping(fabric, 0, neighbor_address, "-c11", "-i0.05").stdout
+            assert not any(fabric.get_totals()["refused"].values())
+    # The flows' first windows alone take 390 ms on the uplinks.
+    assert statistics.median(map(float, re.findall(r"time=([0-9.]+)", output))) < 100
 
 
 def test_every_datagram_of_a_flood_is_accepted_or_counted(fabric):
