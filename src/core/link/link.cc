@@ -89,11 +89,14 @@ void Link::PublishState() {
 }
 
 void Link::MeasureLoad(Duration duration) {
+  // An avoided link would look idle when it returns, and attract all flows. So an overdue one keeps
+  // its utilization, and a silent one tends to full, as the load may have risen meanwhile.
+  const bool is_silent = !is_up() || monitor_.suspicion() >= Suspicion::kSilent;
   const double utilization =
-      static_cast<double>(interval_byte_count_) / status_.rate.GetBytesIn(duration);
-  // A link that is avoided for a while would look idle when it returns.
-  if (is_up() && !monitor_.is_overdue())
+      is_silent ? 1 : static_cast<double>(interval_byte_count_) / status_.rate.GetBytesIn(duration);
+  if (is_silent || !monitor_.is_overdue()) {
     utilization_ += kUtilizationGain * (utilization - utilization_);
+  }
   const double queue =
       std::max(GetBacklog(), 0.0) / status_.rate.GetBytesIn(context_.limits.load_horizon);
   const double floor = quality_.GetSuspicion() == Suspicion::kNone ? 0 : kLossyUtilization;

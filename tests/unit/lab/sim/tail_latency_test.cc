@@ -95,6 +95,29 @@ TEST(TailLatencyTest, LearnedElephantThresholdShortensAShortStep) {
   EXPECT_LT(learned_ratio, get_mean_ratio("32KB") - 0.05);
 }
 
+// The spine is paused while the fabric is idle, so nothing has measured a load on its links.
+TEST(TailLatencyTest, ReturningSpineGetsNoMoreThanItsShare) {
+  const Topology topology = BuildTestClos();
+  TestFabric fabric(topology);
+  const auto get_sent_bytes = [&](const char* link) { return fabric.GetWire(link).tx_bytes.Get(); };
+  // Each sample is the bytes toward the returning spine, and toward a spine of the other plane.
+  std::vector<std::pair<double, double>> samples;
+  TimePoint sample_time = fabric.now();
+  fabric.SetBatchObserver([&](const SimulatedSwitch&) {
+    if (fabric.now() < sample_time) return;
+    sample_time += kProbePeriod;
+    samples.emplace_back(get_sent_bytes("agg-0-0:spine-0-0"), get_sent_bytes("agg-0-1:spine-1-0"));
+  });
+  const FlowTable flows = GenerateWorkload(WorkloadKind::kUniform, topology,
+                                           {.load = 0.7, .duration = 200ms, .is_inter_pod = true});
+  ASSERT_TRUE(IsLossless(fabric.Simulate(flows, "0,pause,spine-0-0\n0.1,resume,spine-0-0\n")));
+  for (size_t first = 100; first < 180; ++first) {
+    EXPECT_LT(samples[first + 10].first - samples[first].first,
+              1.2 * (samples[first + 10].second - samples[first].second))
+        << first;
+  }
+}
+
 TEST(TailLatencyTest, LongLinkGetsTrafficBeforeAShortOneFills) {
   Topology topology = BuildTestClos();
   FindLink(topology, "tor-0-0", "agg-0-1").delay = 10ms;
