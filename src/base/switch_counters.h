@@ -80,7 +80,7 @@ inline constexpr auto kEnumNames<FallbackReason> = std::to_array<std::string_vie
                                                                                     "restart"});
 
 enum class EventKind : uint8_t {
-  kStarted,
+  kStarted,           // subject: 1 if a ToR has taken over its predecessor's state
   kLinkUp,            // subject: PortIndex
   kLinkDown,          // subject: PortIndex
   kLinkDegraded,      // subject: PortIndex

@@ -158,12 +158,11 @@ def run_tor_crashes(trial):
 
 
 def run_graceful_restart(trial):
-    """A ToR that `suvi restart` replaces first delivers all that its hosts have written."""
+    """A ToR that `suvi restart` replaces loses nothing."""
     trial.start_all_to_all()
     trial.fabric.sleep_periods(10)
     trial.fabric.run_command("restart", "agg-0-0", TORS[0])
-    trial.check_record(may_lose=lambda flow: flow.destination.tor == TORS[0] != flow.source.tor,
-                       allowed_reasons=("egress_restart",))
+    trial.check_record()
     trial.check_recovery()
 
 

@@ -240,6 +240,14 @@ MUTANTS: dict[str, list[Edit]] = {
     "unconfirmed_packets_are_not_counted_as_dropped": [
         Edit(RECOVERY, "counters.unconfirmed[reason]", "counters.dropped[reason]"),
     ],
+    "handover_keeps_the_tail_of_each_flow": [
+        Edit("core/transport/ingress_handover.cc", "  AddSentPacket(packet);",
+             "  sent_.PushBack(packet);\n  unreceived_.PushBack(packet);"),
+    ],
+    "handover_keeps_resolved_sequences": [
+        Edit("core/transport/egress_handover.cc",
+             "entry.resolved_sequences = channel.active->window.ListResolvedSequences();", ""),
+    ],
     "copy_never_returns_to_a_visited_switch": [
         Edit("core/switch/forwarder.cc",
              "neighbors_.InsertPort(record.GetVisited(index), visited_ports);", ""),

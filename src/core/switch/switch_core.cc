@@ -50,7 +50,7 @@ SwitchCore::SwitchCore(const SwitchConfig& config, SwitchCounters& counters,
     throw OperationError("the configuration of " + config.name + " removes all its host ports");
   }
   counters.start_count.Add();
-  context_.RecordEvent(EventKind::kStarted);
+  context_.RecordEvent(EventKind::kStarted, inherited_state.incarnation != 0 ? 1 : 0);
 }
 
 std::vector<Link> SwitchCore::CreateLinks() {

@@ -58,6 +58,8 @@ struct FaultRecord {
   bool preceded_run = false;
   // See InferMachineFaults.
   bool is_inferred = false;
+  // A restart that kept the ToR's hosts and packets, and so excuses no loss.
+  bool is_handover = false;
 };
 
 // A switch did not serve its wires for over kLatePeriods, and the fault log does not say why.

@@ -232,6 +232,7 @@ class EvidenceCollector::Implementation {
     }
     const Duration time = event.time - fabric_.start_time;
     RecordNoticedFault({.action = FaultAction::kRestart, .target = id}, time, time);
+    evidence_.faults.back().is_handover = event.subject != 0;
     failover_.Update(state_, time, now);
   }
 

@@ -23,7 +23,7 @@ using Json = nlohmann::json;
 
 SUVI_FIELDS(Violations, count, examples)
 SUVI_FIELDS(Fault, time, action, target, peer, value)
-SUVI_FIELDS(FaultRecord, fault, begin, end, preceded_run, is_inferred)
+SUVI_FIELDS(FaultRecord, fault, begin, end, preceded_run, is_inferred, is_handover)
 SUVI_FIELDS(UnplannedPause, switch_id, begin, end)
 SUVI_FIELDS(RemoteSilence, wire, begin, end)
 SUVI_FIELDS(DrainChange, time, wire, is_drained)

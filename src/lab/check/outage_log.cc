@@ -40,7 +40,7 @@ OutageLog::OutageLog(const Evidence& evidence)
   }
   for (const FaultRecord& record : evidence.fabric.faults) {
     const Fault& fault = record.fault;
-    if (fault.target >= crashes_.size()) continue;
+    if (fault.target >= crashes_.size() || record.is_handover) continue;
     std::vector<Interval>& crashes = crashes_[fault.target];
     if (fault.action == FaultAction::kKill || IsStart(fault.action)) {
       OpenInterval(crashes, record.begin);

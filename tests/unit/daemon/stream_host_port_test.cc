@@ -141,6 +141,31 @@ TEST_F(StreamHostPortTest, RestartsAPartlyWrittenFrameOnANewConnection) {
   EXPECT_EQ(ReceiveWaitingText(client), frames[written_count]);
 }
 
+TEST_F(StreamHostPortTest, SuccessorContinuesPartlyReadAndPartlyWrittenFrames) {
+  const FileDescriptor client = ConnectClient(path);
+  const std::string input = EncodeFrame("first") + EncodeFrame("second") + EncodeFrame("third");
+  SendText(client, input.substr(0, input.size() - 2));
+  BeginBatch(true);
+  ASSERT_TRUE(port.ReadFrame());
+  std::string output = EncodeFrame(std::string(150'000, 'x') + "end");
+  ASSERT_EQ(WriteFrames({&output, 1}), 0);
+
+  StreamHostPort successor(path, 0, malformed_count, port.ExportState());
+  EXPECT_EQ(successor.connection_id(), 1);
+  SendText(client, input.substr(input.size() - 2));
+  successor.BeginBatch({});
+  std::vector<std::string> frames;
+  while (const auto frame = successor.ReadFrame())
+    frames.emplace_back(frame->begin(), frame->end());
+  EXPECT_THAT(frames, ElementsAre("second", "third"));
+  std::string received;
+  const iovec piece{output.data(), output.size()};
+  do {
+    received += ReceiveWaitingText(client);
+  } while (successor.WriteFrames({&piece, 1}) == 0);
+  EXPECT_TRUE(received + ReceiveWaitingText(client) == output);
+}
+
 TEST_F(StreamHostPortTest, ReplacesAStaleSocketFile) {
   const StreamHostPort restarted_port(path, 0, malformed_count);
   EXPECT_TRUE(ConnectClient(path).is_open());

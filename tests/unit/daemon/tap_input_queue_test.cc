@@ -54,6 +54,15 @@ TEST_F(TapInputQueueTest, SmallFlowPassesTheRestOfALargeSegment) {
   EXPECT_TRUE(queue_.empty());
 }
 
+TEST_F(TapInputQueueTest, ListsTheRestOfALargeSegmentWithoutChangingIt) {
+  Push({.payload_size = 5000}, MakeGsoHeader(1000));
+  EXPECT_THAT(PopIds(2), ElementsAre(0, 1));
+  std::vector<std::vector<uint8_t>> frames;
+  queue_.ForEachFrame([&](Bytes frame) { frames.emplace_back(frame.begin(), frame.end()); });
+  ASSERT_EQ(frames.size(), 3);
+  for (const auto& frame : frames) EXPECT_TRUE(std::ranges::equal(queue_.Pop(now_).value(), frame));
+}
+
 TEST_F(TapInputQueueTest, RejectedFlowWaitsWithoutLossWhileOthersPass) {
   rejected_hash_ = HashFlow(GetFlowKey(ParseIpv4Frame(BuildFrame({})).value()));
   for (const uint16_t id : {1, 2}) Push({.id = id});

@@ -91,6 +91,18 @@ TEST_F(DeliveryTest, CrashOfAnotherTorExcusesNoLoss) {
   EXPECT_THAT(verdicts[Promise::kAccounting], FailsWith("ingress_crash"));
 }
 
+TEST(VerdictsTest, UnannouncedRestartExcusesALossUnlessItIsAHandover) {
+  for (const auto& [subject, expected] : {std::pair(0U, Outcome::kPass), {1U, Outcome::kFail}}) {
+    ScriptedRun run;
+    run.Start();
+    run.LosePacket(run.AddCompletedFlow(kInterPodFlow), LossReason::kEgressRestart);
+    run.Advance(1);
+    run.GetCounters("tor-1-0").events.Append({run.now(), {}, subject, EventKind::kStarted});
+    run.Advance(1);
+    EXPECT_EQ(run.Finish().verdicts[Promise::kOrder].outcome, expected);
+  }
+}
+
 TEST_F(DeliveryTest, CrashExcusesNoLossOfMuchLaterFlow) {
   run.Inject("restart", "tor-1-0");
   run.Advance(200);

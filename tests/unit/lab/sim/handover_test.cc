@@ -1,0 +1,107 @@
+// The campaign covers handovers among other faults. These tests cover their cost, and a successor
+// with another configuration.
+#include <gmock/gmock.h>
+
+#include "base/errors.h"
+#include "lab/sim/test_fabric.h"
+#include "lab/sim/traffic_driver.h"
+
+namespace suvi {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+TEST(HandoverTest, EveryTorHandsOverUnderLoadWithAShortGap) {
+  TestFabric fabric(BuildTestClos());
+  const size_t rack_count = fabric.topology().addresses.rack_count();
+  RackId rack = 0;
+  const SimulationResult result =
+      SimulateRun(fabric, MakeRackMesh(fabric.topology(), 0.7 * kLinkBps / 5, 250ms), {}, 1,
+                  [&](Duration time, size_t /*finished_flow_count*/) {
+                    if (rack < rack_count && time > 30ms * (rack + 1)) fabric.HandOver(rack++);
+                  });
+  EXPECT_EQ(rack, rack_count);
+  EXPECT_TRUE(IsLossless(result));
+  // A handshake, a probe, a request with its report, and a second copy.
+  EXPECT_LT(result.records.GetLongestDeliveryGap(), 10 * kProbePeriod);
+  for (const SimulatedSwitch& process : fabric.switches()) {
+    EXPECT_EQ(process.shared_state().counters().unconfirmed.GetTotal(), 0);
+  }
+}
+
+// tor-0-0 holds packets for a host of the last rack, which is paused.
+class ChangedConfigurationTest : public testing::Test, private SwitchOutput {
+ protected:
+  ChangedConfigurationTest() {
+    fabric_.WaitUntilConverged();
+    fabric_.Inject("pause", "tor-2-1");
+    flows_.AddFlow(MakeFlow(1, 11, kLinkBps, 20ms));
+    TrafficDriver traffic(fabric_, flows_, 1);
+    fabric_.RunFor(30ms);
+    custody_count_ = fabric_.GetCounters("tor-0-0").GetInCustody();
+    // ExportState changes only the queues' credits.
+    state_ = const_cast<EmulatedSwitch&>(fabric_.GetSwitch("tor-0-0").core()).ExportState();
+  }
+
+  // Returns the successor's own state.
+  EdgeState ImportState() {
+    memory_ = MemoryMap::CreateAnonymous(SharedState::GetSize(config_));
+    SwitchOutput& output = *this;
+    successor_.emplace(config_, SharedState::Initialize(memory_->bytes(), config_), output, 1,
+                       fabric_.now(), state_);
+    return successor_->ExportState();
+  }
+
+  [[nodiscard]] const SwitchCounters& GetCounters() const {
+    return SharedState(memory_->bytes()).counters();
+  }
+
+  TestFabric fabric_{BuildTestClos()};
+  FlowTable flows_;
+  SwitchConfig config_ = fabric_.GetSwitch("tor-0-0").config();
+  uint64_t custody_count_ = 0;
+  EdgeState state_;
+
+ private:
+  void SendDatagrams(PortIndex /*port*/, const DatagramBatch& /*batch*/) override {}
+  size_t WriteFrames(HostPortIndex /*port*/, std::span<const iovec> /*frames*/) override {
+    return 0;
+  }
+
+  std::optional<MemoryMap> memory_;
+  std::optional<EmulatedSwitch> successor_;
+};
+
+TEST_F(ChangedConfigurationTest, CustodyOutlastsNewRacksRemovedPortsAndSmallerBuffers) {
+  ASSERT_GT(custody_count_, 100);
+  config_.host_ports.pop_back();
+  config_.addresses.first_hosts = {0, 1, 3, 5, 7, 9, 11, 20};
+  config_.settings.ingress_buffer = config_.settings.hold_buffer = 1;
+  const IngressChannelState channel = ImportState().ingress.channels.at(0);
+  EXPECT_EQ(channel.destination, (HostLocation{5, 1}));
+  EXPECT_EQ(channel.packets.size(), custody_count_);
+}
+
+TEST_F(ChangedConfigurationTest, PacketsForARemovedRackAreCountedAndTheirSequencesNotReused) {
+  config_.addresses.first_hosts.pop_back();
+  const IngressState ingress = ImportState().ingress;
+  EXPECT_TRUE(ingress.channels.empty());
+  EXPECT_EQ(ingress.unused_sequence, state_.ingress.channels.at(0).next_sequence);
+  EXPECT_EQ(GetCounters().dropped[LossReason::kNoSuchHost].Get() +
+                GetCounters().unconfirmed[LossReason::kNoSuchHost].Get(),
+            custody_count_);
+}
+
+TEST_F(ChangedConfigurationTest, RefusesAnMtuBelowAHeldPacket) {
+  config_.settings.host_mtu = 576;
+  EXPECT_THAT([&] { ImportState(); }, ThrowsMessage<OperationError>(HasSubstr("host_mtu is 576")));
+}
+
+TEST_F(ChangedConfigurationTest, RefusesAnotherSubnet) {
+  config_.addresses.network += 1 << 16;
+  EXPECT_THAT([&] { ImportState(); }, ThrowsMessage<OperationError>(HasSubstr("subnet")));
+}
+
+}  // namespace
+}  // namespace suvi
