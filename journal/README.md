@@ -35,3 +35,4 @@ Figures here are from the code of that moment; `docs/` has the current ones.
 | [input-files.md](input-files.md) | Reading files as people save them |
 | [report-page.md](report-page.md) | Explaining a slow run from its result files |
 | [supervision.md](supervision.md) | Respawning switches, and surviving a broken upgrade |
+| [handover.md](handover.md) | Restarting a ToR without its hosts noticing |

@@ -2,10 +2,12 @@
 """Time an OpenMPI ring all-reduce of 16 MiB on 16 hosts in 4 pods, over the time that the host
 links allow. Needs root, and the packages openmpi-bin and libopenmpi-dev."""
 
+import contextlib
 import pathlib
 import statistics
 import tempfile
 import time
+from collections.abc import Iterator
 
 from host_testbed import run_program, start_in_namespace
 from networks import (FOUR_POD_RING, FOUR_PODS, FOUR_PODS_RATE_BPS, FRAME_BYTES_PER_BYTE, Network,
@@ -27,6 +29,17 @@ exec ip netns exec "$host" unshare --uts sh -c "hostname $host; $*"
 MPI_PARAMETERS = {
     "pml": "ob1", "btl": "tcp,self", "mpi_yield_when_idle": 1, "coll_tuned_use_dynamic_rules": 1,
     "coll_tuned_allreduce_algorithm": "ring"}
+
+
+@contextlib.contextmanager
+def prepare_job() -> Iterator[pathlib.Path]:
+    """Yield a directory with the compiled job and its agent."""
+    with tempfile.TemporaryDirectory() as name:
+        directory = pathlib.Path(name)
+        run_program("mpicc", "-O2", "-o", directory / "all_reduce", SOURCE)
+        (directory / "agent").write_text(AGENT)
+        (directory / "agent").chmod(0o700)
+        yield directory
 
 
 def run_steps(network: Network, directory: pathlib.Path, step_count: int, kills_spine: bool,
@@ -62,12 +75,7 @@ def main() -> None:
         parser.error("the Linux routers have no routing protocol, so --kill-spine excludes --linux")
     bound_s = SURVIVING_BOUND_S if options.kill_spine else IDEAL_S
 
-    with tempfile.TemporaryDirectory() as name:
-        directory = pathlib.Path(name)
-        run_program("mpicc", "-O2", "-o", directory / "all_reduce", SOURCE)
-        (directory / "agent").write_text(AGENT)
-        (directory / "agent").chmod(0o700)
-
+    with prepare_job() as directory:
         def measure(network: Network, _trial: int) -> dict[str, float]:
             steps_s = run_steps(network, directory, options.steps, options.kill_spine, options.mca)
             return {"mean_over_bound": statistics.mean(steps_s) / bound_s,
