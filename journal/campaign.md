@@ -93,3 +93,15 @@ Wrong checks and a wrong model, each found by a seed:
   hop that falls silent holds its traffic once, for news of a detour. A cut link looks like a slow one at
   first, and takes a copy. And a link finds its size limit only by losing a large packet.
 - A simulated ToR could write a frame to a connection that its host had closed, and counted it as delivered.
+
+### Open failures
+Of 100,000 simulated seeds from 2,000,000, these failed, just before adaptive batching was added. Any
+change to the core moves a failure to other seeds.
+
+| Violation | Seeds | Cause |
+|---|---|---|
+| A detour is advertised after the route deadline | 3 | Its delay is half the expected round trip, which includes serializing a 9,000-byte packet that probes never wait for |
+| A lone packet is late | 3 | In earlier such seeds, a copy was parked on a detour just as switches became slow |
+| No progress on slow machines | 2 | In the one that was traced, every copy took the same detour into a dead end |
+| Packets are given up after a handover | 2 | Beside slow switches, the new sessions and routes take longer than a `hold_timeout` of 15 periods |
+| No progress behind a size limit | 2 | In one, each link finds the limit only when a copy reaches it, 11 links in turn. In the other, copies reach the last link and never arrive; the cause is unknown |
