@@ -104,4 +104,4 @@ change to the core moves a failure to other seeds.
 | A lone packet is late | 3 | In earlier such seeds, a copy was parked on a detour just as switches became slow |
 | No progress on slow machines | 2 | In the one that was traced, every copy took the same detour into a dead end |
 | Packets are given up after a handover | 2 | Beside slow switches, the new sessions and routes take longer than a `hold_timeout` of 15 periods |
-| No progress behind a size limit | 2 | In one, each link finds the limit only when a copy reaches it, 11 links in turn. In the other, copies reach the last link and never arrive; the cause is unknown |
+| No progress behind a size limit | 2 | In one, each link finds the limit only when a copy reaches it, 11 links in turn. In the other, the emulated wires ran 300 periods behind, probably from padded size probes on a 50 Mbit/s link, and requests that overtook the copies kept it full of resent ones |
