@@ -83,20 +83,15 @@ SwitchDriver::WakeUp SwitchDriver::WaitForBatch(TimePoint deadline) {
   } else {
     should_block = wake_up.time < deadline;
   }
-  const TimePoint probe_time = core_.scheduler().GetEarliestProbeTime();
   while (true) {
-    const bool can_wake_for_probes = wake_up.time >= probe_time;
     if (should_block) {
-      const TimePoint end_time = can_wake_for_probes ? deadline : std::min(deadline, probe_time);
-      wait_until(end_time, [&] { poll_set_.Wait(end_time - wake_up.time, can_wake_for_probes); });
+      wait_until(deadline,
+                 [&] { poll_set_.Wait(deadline - wake_up.time, /*include_deferrable=*/false); });
     }
     // The poll follows the reading of the clock, so that a stall between the two cannot hide
     // datagrams from a batch that then judges its neighbors by the later time.
-    const bool has_event = poll_set_.Wait(Duration::zero());
-    if (wake_up.time >= deadline ||
-        (wake_up.time >= probe_time ? has_event : poll_set_.HasUrgentEvent())) {
-      return wake_up;
-    }
+    poll_set_.Wait(Duration::zero());
+    if (wake_up.time >= deadline || poll_set_.HasUrgentEvent()) return wake_up;
     should_block = true;
   }
 }

@@ -37,8 +37,6 @@ class BatchScheduler {
   [[nodiscard]] Duration GetSendWait(double phase, TimePoint preferred_time) const;
   // The earliest start of the next batch, at most `interval` after the start of this one.
   [[nodiscard]] TimePoint GetEarliestTime() const;
-  // The same for a batch that only probes call for. They never wake a switch more often.
-  [[nodiscard]] TimePoint GetEarliestProbeTime() const { return now_ + interval_; }
 
  private:
   // Measured on a virtual machine. Only their ratios and kMaxCpuShare depend on the hardware.

@@ -14,9 +14,9 @@ namespace suvi {
 // drive. It does no I/O and reads no clock.
 //
 // A driver runs batches: BeginBatch, then all the input that is waiting, then FinishBatch. It runs
-// the next batch at the returned deadline, or earlier if a datagram arrives, a port for which
-// CanReadFrame is true becomes readable, or a port that refused a frame becomes writable; but not
-// sooner than scheduler() allows. Time never goes back.
+// the next batch at the returned deadline, or earlier if a datagram that is not deferrable arrives,
+// a port for which CanReadFrame is true becomes readable, or a port that refused a frame becomes
+// writable; but not sooner than scheduler() allows. Time never goes back.
 class EmulatedSwitch {
  public:
   // `seed` must differ for each start. Packets that `state` shows in custody are counted as lost to

@@ -97,7 +97,7 @@ void EmulatedWires::SendDatagrams(PortIndex port, const DatagramBatch& batch) {
   }
   observed_records_.clear();
   DatagramBatch marked_batch = batch;
-  marked_batch.is_probe_only = !timing_.HasScheduledRecords(port);
+  marked_batch.is_deferrable = is_probe_routine_ && !timing_.HasScheduledRecords(port);
   timing_.RecordLinkOutput(port, batch.size);
   scheduler_.RecordTransfer(batch.size);
   last_send_times_[port] = now_;

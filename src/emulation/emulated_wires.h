@@ -27,6 +27,7 @@ class EmulatedWires : public PhysicalLayer {
 
   [[nodiscard]] PortStatus GetPortStatus(PortIndex port) const override;
   [[nodiscard]] Duration GetBatchingWait(PortIndex port, Duration round_trip) const override;
+  void SetProbeRoutine(bool is_routine) override { is_probe_routine_ = is_routine; }
   [[nodiscard]] bool IsTransitDrained() const override { return state_.is_drained().Get(); }
   void ObserveDataRecord(Packet& packet) override;
   void ObserveProbe(PortIndex port, Bytes record, bool is_outgoing) override;
@@ -56,6 +57,7 @@ class EmulatedWires : public PhysicalLayer {
   SendPhases phases_;
   // By port.
   std::vector<TimePoint> last_send_times_;
+  bool is_probe_routine_ = false;
   Random random_;
   TimePoint now_;
   WireTiming timing_;

@@ -26,6 +26,8 @@ class PhysicalLayer {
                                                  Duration /*round_trip*/) const {
     return {};
   }
+  // While set, the probe that is sent is a periodic one without routing news.
+  virtual void SetProbeRoutine(bool /*is_routine*/) {}
   // The operator wants no traffic through this switch.
   [[nodiscard]] virtual bool IsTransitDrained() const = 0;
   // Shows each data record to the wire before SendDatagrams carries it.

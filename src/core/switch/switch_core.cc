@@ -86,7 +86,7 @@ void SwitchCore::BeginBatch(TimePoint now) {
 
 void SwitchCore::HandleDatagram(PortIndex port, Bytes datagram, Duration wait) {
   datagram_time_ = context_.driver_time - wait;
-  context_.overload.BeginDatagram(wait);
+  has_routed_record_ = false;
   links_[port].HandleDatagram(datagram);
   context_.overload.FinishDatagram();
 }
@@ -138,6 +138,10 @@ bool SwitchCore::HandleRecord(PortIndex port, Bytes record) {
   const std::optional<RoutedRecord> routed = RoutedRecord::Parse(record);
   if (!routed || !IsValidRecord(*routed)) return false;
   ++record_count_;
+  // Only routed records show overload by their wait: a routine probe wakes no switch.
+  if (!std::exchange(has_routed_record_, true)) {
+    context_.overload.BeginDatagram(context_.driver_time - datagram_time_);
+  }
   const TimePoint ready_time = datagram_time_ + routed->wire_stamp();
   if (routed->destination_rack() == context_.config.id) {
     return physical_layer_.DeferRecord(*routed, ready_time) ||
@@ -230,7 +234,10 @@ TimePoint SwitchCore::TransmitIfDue(PortIndex port, bool has_demand) {
     return has_output ? context_.now + wait : link.GetDeadline(false);
   }
   ports_due_to_probe_.Erase(port);
+  physical_layer_.SetProbeRoutine(link.is_up() &&
+                                  !link.ShouldSendProbe(routes_.HasUrgentUpdate(port)));
   link.Transmit(is_probe_due, PollProbe(port, is_probe_due), writer_);
+  physical_layer_.SetProbeRoutine(false);
   return link.GetDeadline(has_demand);
 }
 

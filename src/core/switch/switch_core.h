@@ -64,6 +64,8 @@ class SwitchCore : private LinkListener {
   bool are_routes_outdated_ = false;
   // The ports that have not sent since the probe period began.
   PortSet ports_due_to_probe_;
+  // In the current datagram so far.
+  bool has_routed_record_ = false;
   // Forwarded since the last TransmitFullQueues.
   size_t unchecked_byte_count_ = 0;
   // Routed records that this batch has received.

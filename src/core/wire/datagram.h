@@ -80,8 +80,8 @@ struct DatagramBatch {
   std::span<const iovec> pieces;
   size_t size = 0;
   size_t datagram_size = 0;
-  // It has no routed record, so the receiver need not wake up for it at once.
-  bool is_probe_only = false;
+  // It holds only a routine probe, which the receiver may leave for its next batch.
+  bool is_deferrable = false;
 };
 
 // Calls `visit` with each datagram of `batch`, as a batch of one.

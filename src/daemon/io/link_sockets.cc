@@ -16,7 +16,7 @@ namespace {
 
 constexpr uint32_t kPortIndexOffset = 2;
 // In the first byte of the port index.
-constexpr uint8_t kProbeOnlyFlag = 0x80;
+constexpr uint8_t kDeferrableFlag = 0x80;
 // The least that the kernel charges to a receive buffer for one datagram.
 constexpr size_t kMinDatagramCharge = 512;
 
@@ -50,12 +50,12 @@ size_t GetReceiveBufferSize(const FileDescriptor& udp_socket) {
   return size;
 }
 
-// Makes the SO_REUSEPORT group of `udp_socket` select socket 0 for kProbeOnlyFlag, and otherwise
+// Makes the SO_REUSEPORT group of `udp_socket` select socket 0 for kDeferrableFlag, and otherwise
 // socket `1 + port index % socket_count`.
 void SteerByPortIndex(const FileDescriptor& udp_socket, uint32_t socket_count) {
   auto instructions = std::to_array<sock_filter>({
       BPF_STMT(BPF_LD | BPF_H | BPF_ABS, kPortIndexOffset),
-      BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, kProbeOnlyFlag << 8, 0, 1),
+      BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, kDeferrableFlag << 8, 0, 1),
       BPF_STMT(BPF_RET | BPF_K, 0),
       BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, socket_count),
       BPF_STMT(BPF_ALU | BPF_ADD | BPF_K, 1),
@@ -106,14 +106,14 @@ ReceiveMetadata ParseControlMessages(msghdr& message) {
   return metadata;
 }
 
-// Returns a copy in `buffer` of the one datagram of `batch`, with kProbeOnlyFlag unless it is a
+// Returns a copy in `buffer` of the one datagram of `batch`, with kDeferrableFlag unless it is a
 // hello, which other wire versions must be able to read.
 iovec CopyAndMarkProbe(const DatagramBatch& batch, MutableBytes buffer) {
   uint8_t* end = buffer.data();
   for (const iovec& piece : batch.pieces) {
     end = std::copy_n(static_cast<const uint8_t*>(piece.iov_base), piece.iov_len, end);
   }
-  if (!IsHello(buffer)) buffer[kPortIndexOffset] |= kProbeOnlyFlag;
+  if (!IsHello(buffer)) buffer[kPortIndexOffset] |= kDeferrableFlag;
   return {buffer.data(), batch.size};
 }
 
@@ -263,7 +263,7 @@ bool LinkSockets::ReadSocket(Socket& socket, TimePoint now, Duration unix_now,
     const size_t segment_size = metadata.segment_size > 0 ? metadata.segment_size : rest.size();
     do {
       const MutableBytes datagram = rest.first(std::min(segment_size, rest.size()));
-      if (datagram.size() > kPortIndexOffset) datagram[kPortIndexOffset] &= ~kProbeOnlyFlag;
+      if (datagram.size() > kPortIndexOffset) datagram[kPortIndexOffset] &= ~kDeferrableFlag;
       DispatchDatagram(datagram, slots_[index].source, arrival_time, handler);
       rest = rest.subspan(datagram.size());
     } while (!rest.empty());
@@ -304,7 +304,7 @@ void LinkSockets::SendDatagrams(PortIndex port, const DatagramBatch& batch) {
   std::optional<size_t> sent_count;
   if (batch.size <= batch.datagram_size) {
     const bool is_probe =
-        batch.is_probe_only && batch.size <= probe_buffer_.size() && batch.size > kPortIndexOffset;
+        batch.is_deferrable && batch.size <= probe_buffer_.size() && batch.size > kPortIndexOffset;
     const iovec probe = is_probe ? CopyAndMarkProbe(batch, probe_buffer_) : iovec{};
     const msghdr message = MakeMessage(destination, is_probe ? std::span(&probe, 1) : batch.pieces);
     if (sendmsg(udp_socket, &message, 0) >= 0) return;

@@ -24,7 +24,7 @@ namespace suvi {
 // Datagrams that wait for ARP count against their socket's send buffer, and two dead machines fill
 // a stock one. So with a neighbor on another machine, each link sends on a socket of its own.
 //
-// One more socket of the group receives the datagrams that carry only probes, so that an idle
+// One more socket of the group receives the deferrable datagrams, so that an idle
 // switch can wait for packets without waking up for each probe. The top bit of the port index marks
 // them between the two ends' sockets.
 class LinkSockets {

@@ -48,7 +48,7 @@ void SimulatedSwitch::CreateCore(TimePoint now, const EdgeState& inherited_state
   SwitchOutput& output = *this;
   core_ = std::make_unique<EmulatedSwitch>(config_, shared_state_, output, random_(),
                                            now + clock_offset_, inherited_state);
-  deadline_ = earliest_batch_time_ = earliest_probe_time_ = now;
+  deadline_ = earliest_batch_time_ = now;
 }
 
 void SimulatedSwitch::Kill() {
@@ -100,9 +100,7 @@ TimePoint SimulatedSwitch::GetWakeTime(TimePoint now) const {
   TimePoint ready_time = deadline_;
   for (const DatagramTrain& train : inbox_) {
     if (train.arrival_time >= ready_time) break;
-    ready_time = train.is_probe_only
-                     ? std::min(ready_time, std::max(train.arrival_time, earliest_probe_time_))
-                     : train.arrival_time;
+    if (!train.is_deferrable) ready_time = train.arrival_time;
   }
   if (ready_time == kNever) return kNever;
   const Duration jitter =
@@ -130,7 +128,6 @@ void SimulatedSwitch::RunBatch(TimePoint now) {
   // Virtual time must advance even if batch_interval is zero.
   earliest_batch_time_ = std::max(core_->scheduler().GetEarliestTime() - clock_offset_,
                                   now + std::chrono::microseconds(1));
-  earliest_probe_time_ = core_->scheduler().GetEarliestProbeTime() - clock_offset_;
   wake_jitter_ =
       Scale(config_.batch_interval(), model_.wake_jitter_fraction * random_.DrawFraction());
   stall_duration_ = random_.DrawFraction() < model_.stall_probability
@@ -142,7 +139,7 @@ void SimulatedSwitch::SendDatagrams(PortIndex port, const DatagramBatch& batch) 
   const PortConfig& link = config_.ports[port];
   DatagramTrain train{now_ + model_.datagram_latency, link.neighbor, link.neighbor_port,
                       batch.datagram_size};
-  train.is_probe_only = batch.is_probe_only;
+  train.is_deferrable = batch.is_deferrable;
   train.bytes.reserve(batch.size);
   for (const iovec& piece : batch.pieces) {
     const Bytes bytes = GetBytes(piece);

@@ -105,7 +105,6 @@ class SimulatedSwitch : private SwitchOutput {
   TimePoint now_;
   TimePoint deadline_;
   TimePoint earliest_batch_time_;
-  TimePoint earliest_probe_time_;
   Duration wake_jitter_{};
   Duration stall_duration_{};
   BatchEffects effects_;

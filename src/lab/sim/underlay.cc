@@ -24,7 +24,7 @@ void Underlay::Carry(SwitchId source, DatagramTrain train, std::vector<DatagramT
                    train.port,
                    bytes.size(),
                    {bytes.begin(), bytes.end()},
-                   train.is_probe_only},
+                   train.is_deferrable},
                   arrivals);
   });
 }

@@ -23,7 +23,7 @@ struct DatagramTrain {
   PortIndex port = 0;
   size_t datagram_size = 0;
   std::vector<uint8_t> bytes;
-  bool is_probe_only = false;
+  bool is_deferrable = false;
   // Damaged, repeated or overtaken on its way, so no sign that its sender is alive.
   bool is_impaired = false;
 };

@@ -44,7 +44,7 @@ struct TestSwitch {
     return config;
   }
 
-  void Send(PortIndex port, std::vector<std::string> datagrams, bool is_probe_only = false) {
+  void Send(PortIndex port, std::vector<std::string> datagrams, bool is_deferrable = false) {
     std::vector<iovec> pieces;
     size_t size = 0;
     for (std::string& datagram : datagrams) {
@@ -53,7 +53,7 @@ struct TestSwitch {
       pieces.push_back({datagram.data() + half_size, datagram.size() - half_size});
       size += datagram.size();
     }
-    links.SendDatagrams(port, {pieces, size, datagrams[0].size(), is_probe_only});
+    links.SendDatagrams(port, {pieces, size, datagrams[0].size(), is_deferrable});
   }
 
   // Returns once nothing has arrived for 50 ms.
@@ -104,17 +104,17 @@ TEST(LinkSocketsTest, KeepsOrderOfMixedSizesWithOffloadOnAndOff) {
   }
 }
 
-TEST(LinkSocketsTest, OnlyDatagramsWithRoutedRecordsAreUrgent) {
+TEST(LinkSocketsTest, DeferrableDatagramsEndNoWait) {
   TestSwitch sender(0, 1, true);
   TestSwitch receiver(1, 0, true);
-  for (const bool is_probe_only : {true, false}) {
+  for (const bool is_deferrable : {true, false}) {
     const std::string datagram = MakeDatagram(1, 30, 1);
-    sender.Send(1, {datagram}, is_probe_only);
+    sender.Send(1, {datagram}, is_deferrable);
     PollSet poll_set;
     receiver.links.AddToPoll(poll_set);
     ASSERT_TRUE(poll_set.Wait(std::chrono::seconds(10)));
-    EXPECT_EQ(poll_set.HasUrgentEvent(), !is_probe_only);
-    EXPECT_EQ(poll_set.Wait(Duration::zero(), /*include_deferrable=*/false), !is_probe_only);
+    EXPECT_EQ(poll_set.HasUrgentEvent(), !is_deferrable);
+    EXPECT_EQ(poll_set.Wait(Duration::zero(), /*include_deferrable=*/false), !is_deferrable);
     EXPECT_TRUE(receiver.Receive() == DatagramsByPort({{1, {datagram}}}));
   }
 }

@@ -47,12 +47,11 @@ class BatchSchedulerTest : public testing::Test {
   TimePoint now = kStartTime;
 };
 
-TEST_F(BatchSchedulerTest, IdleSwitchHandlesAnExchangeAtOnceButProbesOncePerInterval) {
+TEST_F(BatchSchedulerTest, IdleSwitchHandlesAnExchangeAtOnce) {
   for (int batch = 0; batch < 8; ++batch) {
     RunBatch(now + 10us, 2);
     EXPECT_TRUE(CanSend(kUpPhase) && CanSend(kDownPhase));
     EXPECT_EQ(scheduler.GetEarliestTime(), now);
-    EXPECT_EQ(scheduler.GetEarliestProbeTime(), now + kInterval);
   }
 }
 
