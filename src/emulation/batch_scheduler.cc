@@ -1,11 +1,19 @@
 #include "emulation/batch_scheduler.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace suvi {
 namespace {
 
+// Measured on a virtual machine.
+constexpr Duration kWakeUpCost = std::chrono::microseconds(20);
+constexpr Duration kTransferCost = std::chrono::microseconds(8);
+// Of full_cpu_share_. It is low enough that a switch whose ports are all busy stays on its phases.
+constexpr double kMinBudgetFraction = 0.4;
+// This utilization of the ports halves the budget. Queues then outweigh what batching adds.
+constexpr double kHalvingLoad = 0.04;
 // Of one core. Beyond it, the loop's own work would delay its input more than batching does.
 constexpr double kMaxCpuShare = 0.5;
 // Credit and debt are limited to this many intervals. The credit lets a request, its reply and
@@ -17,37 +25,60 @@ constexpr int kBusyWakeDelaysPerInterval = 32;
 // One stall, however long, moves the mean by at most half of busy_wake_delay_.
 constexpr int kWakeDelayHistory = 8;
 constexpr int kMaxWakeDelayFactor = 4;
+// A wake-up that is later than this part of an interval misses the next tier's phase.
+constexpr int kMaxPhaseDelaysPerInterval = 4;
+
+Duration GetMaxPhaseDelay(Duration interval) {
+  return kIdleWakeDelay + interval / kMaxPhaseDelaysPerInterval;
+}
 
 }  // namespace
 
-BatchScheduler::BatchScheduler(Duration interval, size_t port_count, std::vector<double> phases)
+BatchScheduler::BatchScheduler(Duration interval, const std::vector<Rate>& port_rates,
+                               std::vector<double> phases)
     : interval_(interval),
       phases_(std::move(phases)),
-      min_cpu_share_(ToSeconds(kWakeUpCost + 2 * static_cast<int>(port_count) * kTransferCost) /
-                     ToSeconds(std::max(interval, Duration(1)))),
+      full_cpu_share_(
+          ToSeconds(kWakeUpCost + 2 * static_cast<int>(port_rates.size()) * kTransferCost) /
+          ToSeconds(std::max(interval, Duration(1)))),
       busy_wake_delay_(kIdleWakeDelay + interval / kBusyWakeDelaysPerInterval),
       mean_wake_delay_(busy_wake_delay_) {
-  if (interval == Duration::zero()) phases_.clear();
+  for (const Rate rate : port_rates) interval_byte_count_ += 2 * rate.GetBytesIn(interval);
+}
+
+bool BatchScheduler::UsesPhases() const {
+  return !phases_.empty() && interval_ > Duration::zero() &&
+         mean_long_wake_delay_ < GetMaxPhaseDelay(interval_);
 }
 
 void BatchScheduler::BeginBatch(TimePoint now, std::optional<Duration> wake_delay) {
-  paid_time_ = std::max(GetPaidTime(), now - kMaxBalanceIntervals * interval_);
-  is_within_budget_ =
-      std::exchange(is_next_batch_allowed_, false) || phases_.empty() || paid_time_ <= now;
+  const Duration max_balance = kMaxBalanceIntervals * interval_;
+  paid_time_ = std::max(GetPaidTime(), now - max_balance);
   previous_time_ = std::exchange(now_, now);
-  cost_ = kWakeUpCost;
-  if (wake_delay) {
-    const Duration sample = std::min(*wake_delay, kMaxWakeDelayFactor * busy_wake_delay_);
-    mean_wake_delay_ += (sample - mean_wake_delay_) / kWakeDelayHistory;
-  }
+  transfer_count_ = 0;
+  recent_byte_count_ *=
+      std::exp(-ToSeconds(now - previous_time_) / ToSeconds(std::max(max_balance, Duration(1))));
+  // The mean that chose this batch's time also decides which ports send in it.
+  are_all_ports_open_ =
+      std::exchange(is_next_batch_allowed_, false) || !UsesPhases() || paid_time_ <= now;
+  if (!wake_delay) return;
+  const auto add_sample = [&](Duration& mean, Duration limit) {
+    mean += (std::min(*wake_delay, limit) - mean) / kWakeDelayHistory;
+  };
+  add_sample(mean_wake_delay_, kMaxWakeDelayFactor * busy_wake_delay_);
+  add_sample(mean_long_wake_delay_, 2 * GetMaxPhaseDelay(interval_));
 }
 
 TimePoint BatchScheduler::GetPaidTime() const {
   const double headroom =
       ToSeconds(busy_wake_delay_) / ToSeconds(std::max(mean_wake_delay_, Duration(1)));
+  const double load =
+      recent_byte_count_ / std::max(kMaxBalanceIntervals * interval_byte_count_, 1.0);
   const double cpu_share =
-      std::max(min_cpu_share_, std::min(min_cpu_share_ * headroom, kMaxCpuShare));
-  return std::min(paid_time_ + FromSeconds(ToSeconds(cost_) / cpu_share),
+      std::max(kMinBudgetFraction * full_cpu_share_,
+               std::min(full_cpu_share_ * headroom, kMaxCpuShare) / (1 + load / kHalvingLoad));
+  const Duration cost = kWakeUpCost + transfer_count_ * kTransferCost;
+  return std::min(paid_time_ + FromSeconds(ToSeconds(cost) / cpu_share),
                   now_ + kMaxBalanceIntervals * interval_);
 }
 
@@ -57,7 +88,7 @@ TimePoint BatchScheduler::GetNextPhaseTime(double phase, TimePoint time) const {
 }
 
 Duration BatchScheduler::GetSendWait(double phase, TimePoint preferred_time) const {
-  if (interval_ == Duration::zero() || (is_within_budget_ && preferred_time <= now_)) return {};
+  if (interval_ == Duration::zero() || (are_all_ports_open_ && preferred_time <= now_)) return {};
   const TimePoint phase_time = GetNextPhaseTime(phase, previous_time_);
   if (phase_time <= now_) return {};
   return std::clamp(preferred_time, now_ + Duration(1), phase_time) - now_;
@@ -66,6 +97,7 @@ Duration BatchScheduler::GetSendWait(double phase, TimePoint preferred_time) con
 TimePoint BatchScheduler::GetEarliestTime() const {
   if (is_next_batch_allowed_) return now_;
   TimePoint time = std::clamp(GetPaidTime(), now_, now_ + interval_);
+  if (!UsesPhases()) return time;
   for (const double phase : phases_) time = std::min(time, GetNextPhaseTime(phase, now_));
   return time;
 }

@@ -11,22 +11,25 @@ namespace suvi {
 // journal/adaptive-batching.md.
 //
 // Wake-ups and transfers (datagrams, and reads and writes of host ports) are charged to a budget of
-// CPU time. Within the budget, input is handled at once. The budget is never less than one transfer
-// each way on every port in each interval, and grows while punctual wake-ups show idle cores.
+// CPU time. Within the budget, input is handled at once. The budget grows while punctual wake-ups
+// show idle cores, and shrinks with the ports' load.
 //
 // Over the budget, batches run only at fixed phases of each interval, and a port sends only at its
 // own phase. The phases count from zero on the local clock, so the processes of one machine can
-// take turns in the order in which packets travel, without any coordination.
+// take turns in the order in which packets travel, without any coordination. Wake-ups that are too
+// late to keep that order give way to one batch for each interval, which costs least.
 class BatchScheduler {
  public:
   // `phases` are fractions of `interval`, in [0, 1). With none, the next batch over the budget runs
   // `interval` after the previous one.
-  BatchScheduler(Duration interval, size_t port_count, std::vector<double> phases);
+  BatchScheduler(Duration interval, const std::vector<Rate>& port_rates,
+                 std::vector<double> phases);
 
   // `wake_delay` is the time by which the batch's timer was late, if a timer started it.
   void BeginBatch(TimePoint now, std::optional<Duration> wake_delay);
   void RecordTransfer(size_t byte_count) {
-    cost_ += kTransferCost + Duration(byte_count / kBytesPerNanosecond);
+    ++transfer_count_;
+    recent_byte_count_ += static_cast<double>(byte_count);
   }
   // Exempts the next batch from the budget, because this one left input unread.
   void AllowNextBatch() { is_next_batch_allowed_ = true; }
@@ -39,11 +42,7 @@ class BatchScheduler {
   [[nodiscard]] TimePoint GetEarliestTime() const;
 
  private:
-  // Measured on a virtual machine. Only their ratios and kMaxCpuShare depend on the hardware.
-  static constexpr Duration kWakeUpCost = std::chrono::microseconds(20);
-  static constexpr Duration kTransferCost = std::chrono::microseconds(8);
-  static constexpr size_t kBytesPerNanosecond = 2;
-
+  [[nodiscard]] bool UsesPhases() const;
   // The first instant after `time` that has `phase`.
   [[nodiscard]] TimePoint GetNextPhaseTime(double phase, TimePoint time) const;
   // When the budget will have paid for all batches so far.
@@ -51,18 +50,26 @@ class BatchScheduler {
 
   Duration interval_;
   std::vector<double> phases_;
-  double min_cpu_share_;
+  // The share of a core that one transfer each way on every port in each interval takes.
+  double full_cpu_share_;
+  // What all ports carry in both directions in one interval.
+  double interval_byte_count_ = 0;
   // At this mean_wake_delay_ the cores count as fully used.
   Duration busy_wake_delay_;
 
   TimePoint now_;
   TimePoint previous_time_;
-  // GetPaidTime as of the start of this batch, and the cost since then.
+  // GetPaidTime as of the start of this batch, and the transfers since then.
   TimePoint paid_time_;
-  Duration cost_{};
+  int transfer_count_ = 0;
+  // Decays with a time constant of kMaxBalanceIntervals.
+  double recent_byte_count_ = 0;
+  // Of samples up to kMaxWakeDelayFactor times busy_wake_delay_, and of samples up to twice the
+  // delay at which phases end.
   Duration mean_wake_delay_;
+  Duration mean_long_wake_delay_{};
   bool is_next_batch_allowed_ = false;
-  bool is_within_budget_ = true;
+  bool are_all_ports_open_ = true;
 };
 
 }  // namespace suvi

@@ -11,6 +11,14 @@ namespace {
 // Ready times still include it, so only probes take effect early, by at most this part of a period.
 constexpr int kLookaheadsPerProbePeriod = 10;
 
+std::vector<Rate> ListPortRates(const SwitchConfig& config) {
+  std::vector<Rate> rates;
+  rates.reserve(config.ports.size() + config.host_ports.size());
+  for (const PortConfig& port : config.ports) rates.push_back(port.rate);
+  for (const HostPortConfig& port : config.host_ports) rates.push_back(port.rate);
+  return rates;
+}
+
 }  // namespace
 
 struct EmulatedSwitch::Parts {
@@ -19,7 +27,7 @@ struct EmulatedSwitch::Parts {
       : config(std::move(switch_config)),
         state(shared_state),
         scheduler(
-            config.batch_interval(), config.ports.size() + config.host_ports.size(),
+            config.batch_interval(), ListPortRates(config),
             SendPhases(config.tier, config.top_tier, config.batch_interval()).ListSwitchPhases()),
         wires(config, state, output, scheduler, ~seed),
         core(config, state.counters(), wires, seed, start_time, inherited_state),

@@ -70,7 +70,11 @@ void LinkMonitor::HandleEcho(const ProbeTimes& times, TimePoint now) {
       is_latest ? delay : std::min(delay, probe_interval_ + batch_interval_);
   proof_time_ = std::max(proof_time_, send_time + proven_delay);
   has_repeated_echo_ = !is_latest && times.echo <= echoed_timestamp_;
-  if (!has_repeated_echo_) progress_time_ = now;
+  // A routine probe waits up to a period for a batch. A longer wait is this switch's own stall.
+  const bool has_stalled = now - receive_time_ > period_ + batch_interval_;
+  if (!has_repeated_echo_) {
+    progress_time_ = std::max(progress_time_, has_stalled ? now : receive_time_);
+  }
   echoed_timestamp_ = std::max(echoed_timestamp_, times.echo);
 }
 

@@ -20,7 +20,8 @@ HostLoop::HostLoop(Duration batch_interval, std::vector<double> phases)
       descriptors_{{wake_event_.get(), POLLIN}},
       buffer_(HostConnection::kBufferSize) {}
 
-void HostLoop::AddConnection(HostConnection connection) {
+void HostLoop::AddConnection(HostConnection connection, Rate link_rate) {
+  link_rates_.push_back(link_rate);
   deadlines_.push_back(connection.GetDeadline());
   descriptors_.insert(descriptors_.end() - 1, {connection.socket().get(), POLLIN});
   connections_.push_back(std::move(connection));
@@ -34,7 +35,7 @@ void HostLoop::Run(const std::stop_token& stop_token) {
   // The default slack of 50 us is as long as the shortest batch interval.
   prctl(PR_SET_TIMERSLACK, 1000);
   const std::stop_callback wake_on_stop(stop_token, [this] { Wake(); });
-  BatchScheduler scheduler(batch_interval_, connections_.size(), phases_);
+  BatchScheduler scheduler(batch_interval_, link_rates_, phases_);
   TimePoint interval_end = GetMonotonicTime();
   while (!stop_token.stop_requested()) {
     const TimePoint earliest_time = scheduler.GetEarliestTime();

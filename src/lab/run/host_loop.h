@@ -18,7 +18,7 @@ class HostLoop {
   HostLoop(Duration batch_interval, std::vector<double> phases);
 
   // Call before Run.
-  void AddConnection(HostConnection connection);
+  void AddConnection(HostConnection connection, Rate link_rate);
   // Returns after a stop request, with the connections closed.
   void Run(const std::stop_token& stop_token);
 
@@ -37,6 +37,7 @@ class HostLoop {
 
   Duration batch_interval_;
   std::vector<double> phases_;
+  std::vector<Rate> link_rates_;
   FileDescriptor wake_event_;
   std::atomic<bool> is_wake_pending_ = false;
   std::vector<HostConnection> connections_;

@@ -19,13 +19,14 @@ constexpr double kUpPhase = 0.25;
 constexpr double kDownPhase = 0.5;
 constexpr TimePoint kStartTime{100s};
 constexpr Duration kBusyWakeDelay = 2ms;
+const std::vector<Rate> kPortRates(kPortCount, Rate::FromBitsPerSecond(100e6));
 
 class BatchSchedulerTest : public testing::Test {
  protected:
   void RunBatch(TimePoint time, size_t transfer_count, Duration wake_delay = kBusyWakeDelay) {
     now = time;
     scheduler.BeginBatch(now, wake_delay);
-    for (size_t index = 0; index < transfer_count; ++index) scheduler.RecordTransfer(1500);
+    for (size_t index = 0; index < transfer_count; ++index) scheduler.RecordTransfer(transfer_size);
   }
 
   // Runs batches as early as allowed for one second, and returns their number.
@@ -43,13 +44,14 @@ class BatchSchedulerTest : public testing::Test {
     return scheduler.GetSendWait(phase, {}) == Duration::zero();
   }
 
-  BatchScheduler scheduler{kInterval, kPortCount, {kUpPhase, kDownPhase}};
+  BatchScheduler scheduler{kInterval, kPortRates, {kUpPhase, kDownPhase}};
   TimePoint now = kStartTime;
+  size_t transfer_size = 100;
 };
 
 TEST_F(BatchSchedulerTest, IdleSwitchHandlesAnExchangeAtOnce) {
   for (int batch = 0; batch < 8; ++batch) {
-    RunBatch(now + 10us, 2);
+    RunBatch(now + 10us, 2, 50us);
     EXPECT_TRUE(CanSend(kUpPhase) && CanSend(kDownPhase));
     EXPECT_EQ(scheduler.GetEarliestTime(), now);
   }
@@ -74,10 +76,26 @@ TEST_F(BatchSchedulerTest, LateBatchServesEveryPhaseThatItMissed) {
 
 TEST_F(BatchSchedulerTest, BudgetGrowsWithIdleCoresAndShrinksWithoutThem) {
   const size_t interval_count = 1s / kInterval;
-  // Each batch costs 37.5 us. The least budget is 276 us in each interval, and the most half of it.
-  EXPECT_NEAR(Saturate(2), 7.4 * interval_count, 0.3 * interval_count);
-  EXPECT_NEAR(Saturate(2, 10us), 133 * interval_count, 10 * interval_count);
-  EXPECT_NEAR(Saturate(2), 7.4 * interval_count, 0.3 * interval_count);
+  // Each batch costs 36 us. The least budget is 0.4 * 276 us in each interval, and the most 5 ms,
+  // divided by 1.15 for a load of 0.6%.
+  EXPECT_NEAR(Saturate(2), 3.1 * interval_count, 0.2 * interval_count);
+  EXPECT_NEAR(Saturate(2, 10us), 120 * interval_count, 5 * interval_count);
+  EXPECT_NEAR(Saturate(2), 3.1 * interval_count, 0.3 * interval_count);
+}
+
+TEST_F(BatchSchedulerTest, BudgetShrinksWithLoad) {
+  const size_t light_batch_count = Saturate(2, 10us);
+  transfer_size = 10'000;
+  EXPECT_LT(Saturate(2, 10us), light_batch_count / 3);
+}
+
+TEST_F(BatchSchedulerTest, LastinglyLateSwitchRunsOncePerInterval) {
+  Saturate(kPortCount);
+  RunBatch(scheduler.GetEarliestTime(), kPortCount, 1s);
+  EXPECT_NEAR(Saturate(kPortCount), 2 * (1s / kInterval), 2);
+  Saturate(kPortCount, kInterval / 2);
+  EXPECT_EQ(Saturate(kPortCount, kInterval / 2), 1s / kInterval);
+  EXPECT_TRUE(CanSend(kUpPhase) && CanSend(kDownPhase));
 }
 
 TEST_F(BatchSchedulerTest, BatchingEndsTwoIntervalsAfterTheLoad) {
@@ -105,7 +123,7 @@ TEST_F(BatchSchedulerTest, PreferredTimeHoldsAPortBackUntilItsPhaseAtMost) {
 }
 
 TEST(BatchSchedulerWithoutIntervalTest, NeverWaits) {
-  BatchScheduler scheduler({}, kPortCount, {0});
+  BatchScheduler scheduler({}, kPortRates, {0});
   scheduler.BeginBatch(kStartTime, 1s);
   scheduler.RecordTransfer(1 << 20);
   EXPECT_EQ(scheduler.GetEarliestTime(), kStartTime);
