@@ -34,5 +34,6 @@ Figures here are from the code of that moment; `docs/` has the current ones.
 | [slow-machines.md](slow-machines.md) | Simulating starved processes and heavy-tailed delays |
 | [input-files.md](input-files.md) | Reading files as people save them |
 | [report-page.md](report-page.md) | Explaining a slow run from its result files |
+| [reconfiguration.md](reconfiguration.md) | Changing the topology of a running fabric |
 | [supervision.md](supervision.md) | Respawning switches, and surviving a broken upgrade |
 | [handover.md](handover.md) | Restarting a ToR without its hosts noticing |

@@ -15,25 +15,30 @@ using Timeline = std::multimap<TimePoint, OrderedJson>;
 
 OrderedJson DescribeEvent(const Fabric& fabric, SwitchId id, const Event& event) {
   const Topology& topology = fabric.topology();
+  const auto get_neighbor_name = [&](size_t port) {
+    return port < topology.switches[id].links.size()
+               ? topology.switches[GetNeighbor(topology, id, port)].name
+               : "(removed)";
+  };
   OrderedJson details = OrderedJson::object();
   switch (event.kind) {
     case EventKind::kLinkUp:
     case EventKind::kLinkDown:
     case EventKind::kLinkDegraded:
     case EventKind::kLinkRecovered:
-      details["neighbor"] = topology.switches[GetNeighbor(topology, id, event.subject)].name;
+      details["neighbor"] = get_neighbor_name(event.subject);
       break;
     case EventKind::kLinkMismatch:
       if (const auto mismatch =
               fabric.GetSharedState(id).counters().mismatches.Find(event.subject)) {
-        details = {{"neighbor", topology.switches[GetNeighbor(topology, id, mismatch->port)].name},
+        details = {{"neighbor", get_neighbor_name(mismatch->port)},
                    {"setting", mismatch->setting.data()},
                    {"local_value", mismatch->local_value.data()},
                    {"neighbor_value", mismatch->neighbor_value.data()}};
       }
       break;
     case EventKind::kLinkMtu:
-      details["neighbor"] = topology.switches[GetNeighbor(topology, id, event.subject & 0xff)].name;
+      details["neighbor"] = get_neighbor_name(event.subject & 0xff);
       details["underlay_mtu"] = event.subject >> 8;
       break;
     case EventKind::kHostConnected:
@@ -42,6 +47,7 @@ OrderedJson DescribeEvent(const Fabric& fabric, SwitchId id, const Event& event)
           topology.addresses.GetHostAddress({id, static_cast<HostPortIndex>(event.subject)}));
       break;
     case EventKind::kHoldTimeout:
+      if (event.subject >= topology.addresses.host_count()) break;
       details["ip"] = FormatIpv4Address(
           topology.addresses.GetHostAddress(GetHostLocation(topology, event.subject)));
       break;

@@ -28,10 +28,11 @@ class UpCommand : public Command {
     if (skips_wait_ || is_foreground_) options_.ready_timeout.reset();
 
     StopSignals signals;
-    const Fabric fabric = StartWithProgress("up", std::move(topology), options_, signals);
+    Fabric fabric = StartWithProgress("up", std::move(topology), options_, signals);
     PrintSummary(fabric, GetMonotonicTime() - start_time);
     if (is_foreground_) {
-      SuperviseFabric(fabric, options_.run_directory, [&] { return signals.IsStopRequested(); });
+      SuperviseFabric(std::move(fabric), options_.run_directory,
+                      [&] { return signals.IsStopRequested(); });
     }
     return ExitStatus::kSuccess;
   }

@@ -25,6 +25,8 @@ struct HostLocation {
 
 // Addresses that lie behind a host.
 struct HostPrefix {
+  bool operator==(const HostPrefix&) const = default;
+
   Ipv4Address address = 0;
   int length = 0;
   HostLocation host;

@@ -52,7 +52,6 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
   evidence.active_duration = activity_time_.value();
   const Duration period = fabric_.probe_period();
   const Duration threshold = GetLatenessThreshold(fabric_.topology.settings);
-  const Duration duration = std::max(evidence.duration, period);
 
   evidence.accepted_packets.resize(fabric_.topology.addresses.rack_count());
   std::vector<Duration> stall_times(fabric_.states.size());
@@ -70,6 +69,11 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
     const SwitchId id = fabric_.switches[index];
     const SwitchTotals& initial = initial_totals_[index];
     SwitchTotals totals = ReadTotals(id, state);
+    // A link that is removed takes its counters with it.
+    for (const auto count : {&SwitchTotals::link_down_count, &SwitchTotals::suspicion_count,
+                             &SwitchTotals::session_reset_count}) {
+      totals.*count = std::max(totals.*count, initial.*count);
+    }
     totals.Subtract(initial);
     totals.initial_in_custody = initial.final_in_custody + initial.paused_in_custody;
     totals.final_in_custody += initial.final_in_custody;
@@ -88,7 +92,10 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
       if (count != 0) evidence.losses.push_back({id, reason, count});
     }
   }
+}
 
+void CounterMonitor::FinishWires(FabricEvidence& evidence) const {
+  const Duration duration = std::max(evidence.duration, fabric_.probe_period());
   for (size_t index = 0; index < fabric_.wires.size(); ++index) {
     const WireIndex wire = fabric_.wires[index];
     const uint64_t bytes = ReadProbeBytes(wire) - initial_probe_bytes_[index];

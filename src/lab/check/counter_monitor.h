@@ -13,6 +13,8 @@ class CounterMonitor {
   void HandleEvent(SwitchId id, const Event& event);
   // See EvidenceCollector::RecordActivity.
   void RecordActivity(Duration now);
+  // Adds the probes on each wire until the duration of `evidence`.
+  void FinishWires(FabricEvidence& evidence) const;
   // Needs the faults and the duration of `evidence`.
   void Finish(const FabricState& state, FabricEvidence& evidence);
 

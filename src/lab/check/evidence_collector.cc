@@ -87,6 +87,10 @@ class EvidenceCollector::Implementation {
   TimePoint Poll(TimePoint time) {
     const std::scoped_lock lock(mutex_);
     const Duration now = GetRunTime(time);
+    if (!is_watching_wires_) {
+      ReadRings(now);
+      return time + kBinPeriods * fabric_.probe_period();
+    }
     if (pending_faults_.empty()) {
       const size_t fault_count = evidence_.faults.size();
       ReadWireControls(now);
@@ -135,11 +139,12 @@ class EvidenceCollector::Implementation {
     counters_.RecordActivity(GetRunTime(time));
   }
 
-  FabricEvidence Finish(TimePoint time) {
+  void StopWatchingWires(TimePoint time) {
     Poll(time);
     const std::scoped_lock lock(mutex_);
+    if (!std::exchange(is_watching_wires_, false)) return;
     evidence_.duration = GetRunTime(time);
-    counters_.Finish(state_, evidence_);
+    counters_.FinishWires(evidence_);
     delays_.Finish(evidence_);
     evidence_.failovers = failover_.Finish(evidence_.duration);
     silences_.Finish(evidence_);
@@ -147,6 +152,13 @@ class EvidenceCollector::Implementation {
     fallback_.Finish(evidence_);
     load_.Finish(evidence_);
     loops_.Finish(evidence_);
+  }
+
+  FabricEvidence Finish(TimePoint time) {
+    StopWatchingWires(time);
+    const std::scoped_lock lock(mutex_);
+    evidence_.duration = GetRunTime(time);
+    counters_.Finish(state_, evidence_);
     return std::move(evidence_);
   }
 
@@ -166,7 +178,7 @@ class EvidenceCollector::Implementation {
     const bool is_local =
         fabric_.states[fault.target] && (!fault.is_link_fault() || fabric_.states[fault.peer]);
     state_.Apply(fault);
-    failover_.Update(state_, is_local ? now : now - kClockSkewBound, now);
+    if (is_watching_wires_) failover_.Update(state_, is_local ? now : now - kClockSkewBound, now);
   }
 
   // Logs a fault that the driver did not announce, which happened between `begin` and `end`.
@@ -218,13 +230,14 @@ class EvidenceCollector::Implementation {
       evidence_.missed_sample_count += end - std::exchange(cursors.sample, end) - samples_.size();
       cursors.event = state.counters().events.ReadFrom(
           cursors.event, [&](const Event& event) { HandleEvent(id, event, now); });
+      if (!is_watching_wires_) continue;
       for (const HeaderSample& sample : samples_) HandleSample(id, sample);
     }
   }
 
   void HandleEvent(SwitchId id, const Event& event, Duration now) {
     counters_.HandleEvent(id, event);
-    fallback_.HandleEvent(id, event);
+    if (is_watching_wires_) fallback_.HandleEvent(id, event);
     if (event.kind != EventKind::kStarted || event.time <= fabric_.start_time) return;
     if (cursors_[id].expected_start_count > 0) {
       --cursors_[id].expected_start_count;
@@ -233,7 +246,7 @@ class EvidenceCollector::Implementation {
     const Duration time = event.time - fabric_.start_time;
     RecordNoticedFault({.action = FaultAction::kRestart, .target = id}, time, time);
     evidence_.faults.back().is_handover = event.subject != 0;
-    failover_.Update(state_, time, now);
+    if (is_watching_wires_) failover_.Update(state_, time, now);
   }
 
   void HandleSample(SwitchId sender, const HeaderSample& sample) {
@@ -252,6 +265,7 @@ class EvidenceCollector::Implementation {
   }
 
   std::mutex mutex_;
+  bool is_watching_wires_ = true;
   WatchedFabric fabric_;
   FabricState state_;
   std::vector<Cursors> cursors_;  // Indexed by SwitchId.
@@ -292,6 +306,10 @@ void EvidenceCollector::EndFault(const Fault& fault, TimePoint now) {
 }
 
 void EvidenceCollector::RecordActivity(TimePoint now) { implementation_->RecordActivity(now); }
+
+void EvidenceCollector::StopWatchingWires(TimePoint now) {
+  implementation_->StopWatchingWires(now);
+}
 
 FabricEvidence EvidenceCollector::Finish(TimePoint now) { return implementation_->Finish(now); }
 

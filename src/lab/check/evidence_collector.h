@@ -47,6 +47,10 @@ class EvidenceCollector {
   // not dilute it. Without a call it is measured until Finish.
   void RecordActivity(TimePoint now);
 
+  // The fabric has got another topology, so its ports and headers can no longer be interpreted.
+  // From now on only the switches' totals and restarts are collected. Later calls do nothing.
+  void StopWatchingWires(TimePoint now);
+
   // Ends the collection.
   FabricEvidence Finish(TimePoint now);
 

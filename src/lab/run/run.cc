@@ -144,10 +144,19 @@ RunResult RunFlows(const Fabric& fabric, const FlowTable& flows, const RunOption
     while (SleepUntil(poll_time, stop_token)) poll_time = collector.Poll(GetMonotonicTime());
   });
 
+  bool has_topology_changed = false;
   for (bool is_drained = false; !is_drained;) {
     std::this_thread::sleep_for(kCheckInterval);
     const TimePoint now = GetMonotonicTime();
     hosts.CheckThreads();
+    if (!has_topology_changed && fabric.IsOutdated()) {
+      has_topology_changed = true;
+      collector.StopWatchingWires(GetMonotonicTime());
+      PrintWarning(
+          fmt::format("the topology changed at {:.3f} s; after that, only the hosts' packets and "
+                      "the switches' totals are judged",
+                      ToSeconds(now - start_time)));
+    }
     const bool has_pending_faults = threads.CountRunning() > 1;
     std::string_view activity;
     if (hosts.session().IsFinished() && now >= earliest_end_time) {

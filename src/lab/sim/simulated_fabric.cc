@@ -109,6 +109,11 @@ void SimulatedFabric::ApplySwitchFault(const Fault& fault) {
   ScheduleSwitch(fault.target);
 }
 
+void SimulatedFabric::Reconfigure(const SwitchConfig& config) {
+  switches_[config.id].Reconfigure(now_, config);
+  ScheduleSwitch(config.id);
+}
+
 void SimulatedFabric::HandOver(SwitchId id, bool is_committed) {
   switches_[id].HandOver(now_, is_committed);
   ScheduleSwitch(id);
@@ -169,6 +174,14 @@ void SimulatedFabric::RunSwitches(TimePoint round_end) {
 void SimulatedFabric::DeliverEffects(SimulatedSwitch& process) {
   BatchEffects& effects = process.effects();
   for (DatagramTrain& train : effects.trains) {
+    // As with real sockets, the source selects the link if the receiver numbers its ports
+    // otherwise.
+    const std::vector<PortConfig>& ports = switches_[train.destination].config().ports;
+    if (train.port >= ports.size() || ports[train.port].neighbor != process.config().id) {
+      train.port =
+          std::ranges::find(ports, process.config().id, &PortConfig::neighbor) - ports.begin();
+      if (train.port == ports.size()) continue;
+    }
     underlay_.Carry(process.config().id, std::move(train), arrivals_);
   }
   for (DatagramTrain& train : arrivals_) DeliverTrain(std::move(train));

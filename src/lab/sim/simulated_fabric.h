@@ -62,6 +62,8 @@ class SimulatedFabric {
 
   // Applies `fault` now, whatever its time.
   void ApplyFault(const Fault& fault);
+  // See SimulatedSwitch::Reconfigure. The SwitchIds in `config` are those of topology().
+  void Reconfigure(const SwitchConfig& config);
   // See SimulatedSwitch::HandOver.
   void HandOver(SwitchId id, bool is_committed = true);
 

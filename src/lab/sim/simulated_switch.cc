@@ -43,6 +43,14 @@ void SimulatedSwitch::HandOver(TimePoint now, bool is_committed) {
   if (is_committed) CreateCore(now, state);
 }
 
+void SimulatedSwitch::Reconfigure(TimePoint now, SwitchConfig config) {
+  const EdgeState state = core_->ExportState();
+  while (!inbox_.empty()) PopTrain();
+  config_ = std::move(config);
+  shared_state_.Reconfigure(config_);
+  CreateCore(now, state);
+}
+
 void SimulatedSwitch::CreateCore(TimePoint now, const EdgeState& inherited_state) {
   while (!inbox_.empty() && inbox_.front().arrival_time <= now) PopTrain();
   SwitchOutput& output = *this;

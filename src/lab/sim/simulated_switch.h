@@ -48,6 +48,9 @@ class SimulatedSwitch : private SwitchOutput {
   // Exports the state and, if `is_committed`, replaces the process by a successor that imports it.
   // A successor of a paused process is paused. Has no effect on a dead process.
   void HandOver(TimePoint now, bool is_committed);
+  // A handover to a successor with `config`, which has the same host ports and no more links or
+  // racks than the first configuration. Datagrams on their way here are lost.
+  void Reconfigure(TimePoint now, SwitchConfig config);
   // Has no effect on a dead process.
   void SetPaused(bool is_paused);
 

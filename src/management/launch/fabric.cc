@@ -19,8 +19,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// No switch's file has one of these extensions.
-constexpr const char* kTopologyFileName = "fabric.topology";
+// No switch's file has this extension.
 constexpr const char* kManifestFileName = "fabric.manifest";
 
 void ClearGauges(SwitchCounters& counters) {
@@ -34,6 +33,25 @@ void ClearGauges(SwitchCounters& counters) {
     link.queue_bytes.Set(0);
     link.mismatch_number.Set(0);
   }
+}
+
+void CreateSwitchFiles(const fs::path& directory, const SwitchConfig& config) {
+  WriteTextFile(directory / GetConfigFileName(config.name), FormatSwitchConfigJson(config));
+  const auto map = MemoryMap::CreateFile(directory / GetStateFileName(config.name),
+                                         SharedState::GetSize(config));
+  SharedState::Initialize(map.bytes(), config);
+}
+
+// The manifest appears last and whole, so Open never sees a partial fabric.
+void WriteManifest(const fs::path& directory, const Topology& topology,
+                   std::span<const SwitchConfig> local_configs,
+                   const std::vector<std::vector<int>>& cpus, const Topology* applied_file) {
+  nlohmann::json manifest = {{"topology", FormatTopologyJson(topology)}, {"cpus", cpus}};
+  for (const SwitchConfig& config : local_configs) manifest["switches"].push_back(config.id);
+  if (applied_file != nullptr) manifest["applied_file"] = FormatTopologyJson(*applied_file);
+  const fs::path temporary_path = directory / "fabric.partial";
+  WriteTextFile(temporary_path, manifest.dump());
+  fs::rename(temporary_path, directory / kManifestFileName);
 }
 
 }  // namespace
@@ -61,28 +79,57 @@ Fabric Fabric::Open(const fs::path& run_directory) {
     throw OperationError(
         fmt::format("no fabric is up in {}; start one with `suvi up`", run_directory.string()));
   }
-  const auto manifest = nlohmann::json::parse(ReadTextFile(*directory / kManifestFileName));
-  return {*directory, ParseTopologyJson(ReadTextFile(*directory / kTopologyFileName)),
-          manifest.at("switches"), manifest.at("cpus")};
+  return ReadManifest(*directory);
 }
 
-Fabric Fabric::Create(const fs::path& directory, Topology topology,
+Fabric Fabric::ReadManifest(const fs::path& directory) {
+  const fs::file_time_type time = fs::last_write_time(directory / kManifestFileName);
+  const auto manifest = nlohmann::json::parse(ReadTextFile(directory / kManifestFileName));
+  Fabric fabric(directory, ParseTopologyJson(manifest.at("topology").get<std::string>()),
+                manifest.at("switches"), manifest.at("cpus"));
+  fabric.manifest_time_ = time;
+  return fabric;
+}
+
+Fabric Fabric::Create(const fs::path& directory, const Topology& topology,
                       std::span<const SwitchConfig> local_configs,
                       const std::vector<std::vector<int>>& cpus) {
+  for (const SwitchConfig& config : local_configs) CreateSwitchFiles(directory, config);
+  WriteManifest(directory, topology, local_configs, cpus, nullptr);
+  return ReadManifest(directory);
+}
+
+Fabric Fabric::StoreTopology(const Topology& topology, const Topology& file,
+                             std::span<const SwitchConfig> local_configs) const {
   std::vector<SwitchId> ids;
-  for (const SwitchConfig& config : local_configs) {
-    ids.push_back(config.id);
-    WriteTextFile(directory / GetConfigFileName(config.name), FormatSwitchConfigJson(config));
-    const auto map = MemoryMap::CreateFile(directory / GetStateFileName(config.name),
-                                           SharedState::GetSize(config));
-    SharedState::Initialize(map.bytes(), config);
+  for (const SwitchConfig& config : local_configs) ids.push_back(config.id);
+  const std::vector<int>& first_cpus = cpus_[local_switches_.front()];
+  // New switches are pinned only if the others are.
+  auto cpus = first_cpus.size() == 1 ? AssignCpus(topology, ids, ListAllowedCpus())
+                                     : std::vector(ids.size(), first_cpus);
+  for (size_t index = 0; index < ids.size(); ++index) {
+    const SwitchConfig& config = local_configs[index];
+    if (const std::optional<SwitchId> id = labels_.FindSwitch(config.label)) {
+      cpus[index] = cpus_[*id];
+      MemoryMap::GrowFile(directory_ / GetStateFileName(config.name),
+                          GetSharedState(*id).GetRequiredSize(config));
+    } else {
+      CreateSwitchFiles(directory_, config);
+    }
   }
-  WriteTextFile(directory / kTopologyFileName, FormatTopologyJson(topology));
-  // The manifest appears last and whole, so Open never sees a partial fabric.
-  const fs::path temporary_path = directory / "fabric.partial";
-  WriteTextFile(temporary_path, nlohmann::json{{"switches", ids}, {"cpus", cpus}}.dump());
-  fs::rename(temporary_path, directory / kManifestFileName);
-  return {directory, std::move(topology), std::move(ids), cpus};
+  WriteManifest(directory_, topology, local_configs, cpus, &file);
+  return ReadManifest(directory_);
+}
+
+Topology Fabric::ReadAppliedFile() const {
+  const auto manifest = nlohmann::json::parse(ReadTextFile(directory_ / kManifestFileName));
+  return ParseTopologyJson(
+      manifest.value("applied_file", manifest.at("topology").get<std::string>()));
+}
+
+bool Fabric::IsOutdated() const {
+  std::error_code error;
+  return fs::last_write_time(directory_ / kManifestFileName, error) != manifest_time_ && !error;
 }
 
 SharedState Fabric::GetSharedState(SwitchId id) const {

@@ -35,9 +35,19 @@ class Fabric {
 
   // Writes the files of a new fabric into the empty `directory`, and starts no process. `cpus`
   // lists the processors of each local switch.
-  static Fabric Create(const std::filesystem::path& directory, Topology topology,
+  static Fabric Create(const std::filesystem::path& directory, const Topology& topology,
                        std::span<const SwitchConfig> local_configs,
                        const std::vector<std::vector<int>>& cpus);
+
+  // Makes `topology` that of the fabric in one atomic step, and returns the new handle. `file` is
+  // what it was derived from. It creates the files of new local switches and enlarges the state
+  // files of the others, but touches no process. The caller must hold the DirectoryLock.
+  [[nodiscard]] Fabric StoreTopology(const Topology& topology, const Topology& file,
+                                     std::span<const SwitchConfig> local_configs) const;
+  // Returns the `file` of the last StoreTopology, or else topology().
+  [[nodiscard]] Topology ReadAppliedFile() const;
+  // Whether the fabric has got another topology since this handle was opened.
+  [[nodiscard]] bool IsOutdated() const;
 
   // The whole fabric, with probe_period, batch_interval and underlay_mtu resolved.
   [[nodiscard]] const Topology& topology() const { return topology_; }
@@ -79,7 +89,7 @@ class Fabric {
                     const std::function<void(const Fault&)>& on_signaled) const;
 
   void LogAction(const LoggedAction& action) const;
-  // Returns what any process has logged since the fabric started.
+  // Returns what any process has logged since the fabric started, about switches that it still has.
   [[nodiscard]] std::vector<LoggedAction> ReadActionLog() const;
 
   // Returns the switch's response to a request of daemon/daemon_interface.h. Throws at once if the
@@ -105,6 +115,8 @@ class Fabric {
   Fabric(std::filesystem::path directory, Topology topology, std::vector<SwitchId> local_switches,
          const std::vector<std::vector<int>>& cpus);
 
+  static Fabric ReadManifest(const std::filesystem::path& directory);
+
   [[nodiscard]] SpawnOptions MakeSpawnOptions(SwitchId id, bool creates_session,
                                               const std::filesystem::path& program) const;
   void ApplyLinkEndFault(const Fault& fault, bool is_target_end) const;
@@ -120,6 +132,7 @@ class Fabric {
   // Both are indexed by SwitchId.
   std::vector<std::optional<MemoryMap>> state_maps_;
   std::vector<std::vector<int>> cpus_;
+  std::filesystem::file_time_type manifest_time_;
 };
 
 }  // namespace suvi

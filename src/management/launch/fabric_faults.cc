@@ -118,9 +118,9 @@ TimePoint Fabric::LogFault(const Fault& fault) const {
 void Fabric::LogAction(const LoggedAction& action) const {
   nlohmann::json entry = {{"time_ns", action.time.time_since_epoch().count()},
                           {"action", action.action},
-                          {"target", action.target},
+                          {"target", labels_.GetLabel(action.target)},
                           {"value", action.value}};
-  if (action.peer) entry["peer"] = *action.peer;
+  if (action.peer) entry["peer"] = labels_.GetLabel(*action.peer);
   const std::string line = entry.dump() + '\n';
   const auto path = directory_ / kActionLogFileName;
   // One write with O_APPEND, so that concurrent writers do not interleave.
@@ -142,11 +142,15 @@ std::vector<LoggedAction> Fabric::ReadActionLog() const {
   for (std::string line; std::getline(file, line) && !file.eof();) {
     // Entries do not nest, so anything before the last brace is the remainder of a short write.
     const auto entry = nlohmann::json::parse(line.substr(line.rfind('{')));
+    const std::optional<SwitchId> target = labels_.FindSwitch(entry.at("target"));
+    const std::optional<SwitchId> peer =
+        entry.contains("peer") ? labels_.FindSwitch(entry.at("peer")) : std::nullopt;
+    if (!target || peer.has_value() != entry.contains("peer")) continue;
     actions.push_back({.time = TimePoint(Duration(entry.at("time_ns").get<int64_t>())),
                        .action = entry.at("action"),
-                       .target = entry.at("target"),
+                       .target = *target,
+                       .peer = peer,
                        .value = entry.at("value")});
-    if (entry.contains("peer")) actions.back().peer = entry.at("peer").get<SwitchId>();
   }
   return actions;
 }

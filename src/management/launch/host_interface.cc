@@ -63,13 +63,10 @@ std::string FormatClassifier() {
   return fmt::format("{},{}", instructions.size(), fmt::join(instructions, ","));
 }
 
-}  // namespace
-
-// A TAP device takes frames at any rate and releases the socket's memory at once, so only a qdisc
-// can hold a socket back. HTB stands in for fq_codel, which small kernels lack and which would drop
-// packets; see journal/host-queues.md. A flow below its class's guaranteed rate is sent at once,
-// and the others take turns.
-void AddHostShaper(const Topology& topology, HostLocation host, const std::string& device_name) {
+// Returns the commands of tc that add or change the shaper's classes, as `verb` says. It also
+// limits the size of the device's segments.
+std::string PrepareShaperClasses(const Topology& topology, HostLocation host,
+                                 const std::string& device_name, std::string_view verb) {
   const Rate rate = topology.switches[host.rack].host_ports[host.port].rate;
   const size_t frame_size = kEthernetHeaderSize + topology.settings.host_mtu;
   const auto segment_count = static_cast<size_t>(
@@ -84,19 +81,37 @@ void AddHostShaper(const Topology& topology, HostLocation host, const std::strin
   const std::string limits =
       fmt::format("ceil {:.0f}bit cburst {} quantum {}", shaper_bps, burst_size,
                   std::min<size_t>(segment_count * frame_size, UINT16_MAX));
-  std::string commands = fmt::format(
-      "qdisc replace dev {0} root handle 2: pfifo\n"
-      "qdisc replace dev {0} root handle 1: htb default {1:x}\n"
-      "class add dev {0} parent 1: classid 1:1 htb rate {2:.0f}bit burst {3} {4}\n"
-      "filter add dev {0} parent 1: protocol ip bpf bytecode \"{5}\"\n",
-      device_name, kFirstClass & 0xffff, shaper_bps, burst_size, limits, FormatClassifier());
+  std::string commands =
+      fmt::format("class {} dev {} parent 1: classid 1:1 htb rate {:.0f}bit burst {} {}\n", verb,
+                  device_name, shaper_bps, burst_size, limits);
   for (uint32_t index = 0; index < kClassCount; ++index) {
     commands +=
-        fmt::format("class add dev {} parent 1:1 classid 1:{:x} htb rate {:.0f}bit burst {} {}\n",
-                    device_name, (kFirstClass + index) & 0xffff, class_bps,
+        fmt::format("class {} dev {} parent 1:1 classid 1:{:x} htb rate {:.0f}bit burst {} {}\n",
+                    verb, device_name, (kFirstClass + index) & 0xffff, class_bps,
                     std::min(burst_size / 4 + 1, frame_size), limits);
   }
-  RunIprouteCommand({"tc", "-batch", "-"}, commands);
+  return commands;
+}
+
+}  // namespace
+
+// A TAP device takes frames at any rate and releases the socket's memory at once, so only a qdisc
+// can hold a socket back. HTB stands in for fq_codel, which small kernels lack and which would drop
+// packets; see journal/host-queues.md. A flow below its class's guaranteed rate is sent at once,
+// and the others take turns.
+void AddHostShaper(const Topology& topology, HostLocation host, const std::string& device_name) {
+  RunIprouteCommand(
+      {"tc", "-batch", "-"},
+      fmt::format("qdisc replace dev {0} root handle 2: pfifo\n"
+                  "qdisc replace dev {0} root handle 1: htb default {1:x}\n"
+                  "{2}filter add dev {0} parent 1: protocol ip bpf bytecode \"{3}\"\n",
+                  device_name, kFirstClass & 0xffff,
+                  PrepareShaperClasses(topology, host, device_name, "add"), FormatClassifier()));
+}
+
+void ChangeHostShaper(const Topology& topology, HostLocation host, const std::string& device_name) {
+  RunIprouteCommand({"tc", "-batch", "-"},
+                    PrepareShaperClasses(topology, host, device_name, "change"));
 }
 
 bool HasHostAddress(const Topology& topology, HostLocation host, const std::string& device_name) {

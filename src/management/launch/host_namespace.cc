@@ -157,6 +157,35 @@ void AddHostNamespace(const Fabric& fabric, HostIndex host, const NamespaceOptio
   }
 }
 
+void UpdateHostNamespaces(const Fabric& fabric, const SwitchConfig& previous) {
+  const Topology& topology = fabric.topology();
+  const AddressPlan& addresses = topology.addresses;
+  const auto has_default_prefix = [](const AddressPlan& plan) {
+    return !plan.prefixes.empty() && plan.prefixes.back().length == 0;
+  };
+  const bool has_other_routes = addresses.rack_count() != previous.addresses.rack_count() ||
+                                addresses.prefixes != previous.addresses.prefixes;
+  for (size_t port = 0;
+       port < previous.host_ports.size() && port < addresses.GetHostCount(previous.id); ++port) {
+    const HostLocation location{previous.id, static_cast<HostPortIndex>(port)};
+    const HostIndex host = addresses.GetHostIndex(location);
+    const std::optional<TapRecord> record = ReadTapRecord(fabric.directory(), host);
+    if (!record || record->namespace_name.empty()) continue;
+    try {
+      const NamespaceScope scope(record->namespace_name);
+      if (previous.host_ports[port].rate != topology.switches[previous.id].host_ports[port].rate) {
+        ChangeHostShaper(topology, location, record->device_name);
+      }
+      if (has_other_routes && (record->is_attached || has_default_prefix(addresses) ||
+                               has_default_prefix(previous.addresses))) {
+        ConfigureHostAddress(topology, location, record->device_name, !record->is_attached);
+      }
+    } catch (const std::exception& error) {
+      PrintWarning(fmt::format("cannot update the namespace of host {}: {}", host, error.what()));
+    }
+  }
+}
+
 void DeleteHostNamespace(const Fabric& fabric, HostIndex host) {
   const HostLocation location = GetLocalHost(fabric, host);
   const TapRecord record = GetNamespaceRecord(fabric, host);

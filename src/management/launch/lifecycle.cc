@@ -119,7 +119,7 @@ Fabric StartFabric(Topology topology, const StartOptions& options) {
   const auto [directory, lock] = ClaimDirectory(options.run_directory, size);
   try {
     CreateFabricLink(options.run_directory, directory);
-    Fabric fabric = Fabric::Create(directory, std::move(topology), configs, cpus);
+    Fabric fabric = Fabric::Create(directory, topology, configs, cpus);
     for (const TapPort& tap : fabric.topology().taps) {
       const bool is_local = fabric.IsLocal(GetHostLocation(fabric.topology(), tap.host).rack);
       if (is_local) RecordTapPort(directory, tap.host, tap.device);
@@ -152,14 +152,20 @@ size_t StopFabric(const fs::path& run_directory) {
   return 0;
 }
 
-void SuperviseFabric(const Fabric& fabric, const fs::path& run_directory,
+void SuperviseFabric(Fabric fabric, const fs::path& run_directory,
                      const std::function<bool()>& should_stop) {
   const DirectoryLock lock(fabric.directory());
   lock.Release();
   NotifyServiceManager();
-  Supervisor supervisor(fabric, lock);
+  std::optional<Supervisor> supervisor(std::in_place, fabric, lock);
   while (!lock.IsDirectoryRemoved() && !should_stop()) {
-    supervisor.RespawnDeadSwitches();
+    if (fabric.IsOutdated()) {
+      lock.Acquire();
+      if (!lock.IsDirectoryRemoved()) fabric = Fabric::Open(run_directory);
+      lock.Release();
+      supervisor.emplace(fabric, lock);
+    }
+    supervisor->RespawnDeadSwitches();
     std::this_thread::sleep_for(kSupervisionInterval);
   }
   lock.Acquire();

@@ -32,7 +32,7 @@ size_t StopFabric(const std::filesystem::path& run_directory);
 
 // Reports readiness to systemd, if that started this process, and respawns switches that die.
 // Returns when another process has stopped the fabric, or stops it when `should_stop` returns true.
-void SuperviseFabric(const Fabric& fabric, const std::filesystem::path& run_directory,
+void SuperviseFabric(Fabric fabric, const std::filesystem::path& run_directory,
                      const std::function<bool()>& should_stop);
 
 }  // namespace suvi

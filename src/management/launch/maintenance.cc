@@ -8,7 +8,6 @@
 #include "management/launch/fabric_directory.h"
 #include "management/launch/handover.h"
 #include "management/launch/machine.h"
-#include "management/launch/reachability.h"
 #include "management/launch/wait_until.h"
 #include "management/topology/name_index.h"
 
@@ -58,23 +57,6 @@ bool IsLinkIntact(const Fabric& fabric, uint32_t index) {
            control.loss_fraction.Get() < 1 &&
            (ends.size() == 2 || state.counters().links[end.port].is_up.Get() != 0);
   });
-}
-
-UsableGraph ReadUsableGraph(const Fabric& fabric) {
-  const Topology& topology = fabric.topology();
-  UsableGraph graph = {std::vector(topology.switches.size(), true),
-                       std::vector(topology.links.size(), true)};
-  for (const SwitchId id : fabric.local_switches()) {
-    const SharedState state = fabric.GetSharedState(id);
-    graph.can_forward[id] = IsRunning(fabric, id) && !state.is_drained().Get();
-    const std::vector<uint32_t>& links = topology.switches[id].links;
-    for (size_t port = 0; port < links.size(); ++port) {
-      if (state.GetWireControl(port).is_drained.Get() || !IsLinkIntact(fabric, links[port])) {
-        graph.is_link_usable[links[port]] = false;
-      }
-    }
-  }
-  return graph;
 }
 
 void RequireAlternatePaths(const Fabric& fabric, const DrainTarget& target) {
@@ -205,6 +187,23 @@ void ReplaceProcess(const Fabric& fabric, SwitchId id, Duration timeout,
 }
 
 }  // namespace
+
+UsableGraph ReadUsableGraph(const Fabric& fabric) {
+  const Topology& topology = fabric.topology();
+  UsableGraph graph = {std::vector(topology.switches.size(), true),
+                       std::vector(topology.links.size(), true)};
+  for (const SwitchId id : fabric.local_switches()) {
+    const SharedState state = fabric.GetSharedState(id);
+    graph.can_forward[id] = IsRunning(fabric, id) && !state.is_drained().Get();
+    const std::vector<uint32_t>& links = topology.switches[id].links;
+    for (size_t port = 0; port < links.size(); ++port) {
+      if (state.GetWireControl(port).is_drained.Get() || !IsLinkIntact(fabric, links[port])) {
+        graph.is_link_usable[links[port]] = false;
+      }
+    }
+  }
+  return graph;
+}
 
 DrainTarget ParseDrainTarget(const Fabric& fabric, std::string_view name) {
   const NameIndex names(fabric.topology());

@@ -33,7 +33,8 @@ void Supervisor::RespawnDeadSwitches() {
       if (NeedsRespawn(fabric_.GetProcess(id))) {
         // `suvi down` and `suvi fault restart` hold the lock while a switch is dead on purpose.
         lock_.Acquire();
-        if (!lock_.IsDirectoryRemoved() && NeedsRespawn(fabric_.GetProcess(id))) {
+        if (!lock_.IsDirectoryRemoved() && !fabric_.IsOutdated() &&
+            NeedsRespawn(fabric_.GetProcess(id))) {
           HandleDeadSwitch(id, records_[id]);
         }
         lock_.Release();

@@ -184,6 +184,13 @@ bool SwitchProcess::IsUnderMaintenance() const {
   return file.is_open() && flock(file.get(), LOCK_EX | LOCK_NB) < 0;
 }
 
+void SwitchProcess::RemoveFiles() const {
+  for (const char* extension :
+       {kLogExtension, kKeptDeadExtension, kMaintenanceExtension, kLockExtension}) {
+    std::filesystem::remove(GetPath(extension));
+  }
+}
+
 // The successor comes first: if it has just become the owner, the second signal finds it.
 FileDescriptor SwitchProcess::SendSignal(int signal_number) const {
   FileDescriptor successor = SignalLockHolder(kSuccessorLockOffset, signal_number);

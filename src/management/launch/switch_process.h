@@ -66,6 +66,9 @@ class SwitchProcess {
   [[nodiscard]] FileDescriptor BeginMaintenance() const;
   [[nodiscard]] bool IsUnderMaintenance() const;
 
+  // Deletes the log and the lock files of a dead switch.
+  void RemoveFiles() const;
+
   // Returns a pidfd of the process that got `signal_number`, which is not open if there is none.
   // A successor gets the signal too.
   FileDescriptor SendSignal(int signal_number) const;

@@ -171,7 +171,7 @@ std::optional<uint32_t> FindLink(const Topology& topology, SwitchId first, Switc
 }
 
 SwitchId GetNeighbor(const Topology& topology, SwitchId id, PortIndex port) {
-  const TopologyLink& link = topology.links[topology.switches[id].links[port]];
+  const TopologyLink& link = topology.links[topology.switches[id].links.at(port)];
   return link.switches[link.switches[0] == id ? 1 : 0];
 }
 

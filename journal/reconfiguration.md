@@ -1,0 +1,73 @@
+# Changing the topology of a running fabric
+
+## The problem
+
+Any change needed `suvi down`. A handover can give one switch a new configuration, but machines apply a file one at a time, so old and
+new configurations must forward together for any length of time. One more pod broke that in five ways:
+
+| What changes | What depended on it |
+|---|---|
+| The index of every aggregation switch and spine | Visited lists, control socket names, the handshake |
+| Port indexes, when a link goes | The datagram header, counters, faults and drains |
+| The rack count | The probe vector's layout, the state file's size |
+| Default UDP ports, and the machines that `suvi generate` chooses | Every neighbor's configuration |
+| The probe period that `suvi generate` derives | Both ends of each link |
+
+## Visited lists
+
+| Option | Result |
+|---|---|
+| Keep indexes, and exchange them in the handshake | No loop, but two switches can have one number while machines differ. A copy that passed one is then kept from the other, and a plane is lost for as long as that lasts |
+| Number transit switches from 4,096, and let `apply` keep the numbers | A machine that starts from the file computes other numbers, even if the file fixes every endpoint |
+| 32-bit hashes | No collision in practice, but 2 more bytes a hop in each record |
+| **16-bit hashes of names, with collisions resolved in a fixed order** | Chosen. The wire format is unchanged |
+
+Among 61,440 values, the 320 transit switches of `reference` have 0.8 collisions on average. Spines choose first and new pods last, so a
+generated pod never displaces a label. In any other file, `apply` refuses a name that would. The forwarder's table by index
+became a chained hash table of 768 bytes; a direct one would take 64 KB and a cache line for each switch seen.
+
+## Ports and probes
+
+The port index in a datagram is now a hint: if its link has another source address, the source selects the link. That is a
+linear search, but only while the ends differ. Learning the index from the hello would have needed session state.
+
+Probe blocks are numbered on the wire as if there were 4,096 racks. Laying the vector out in groups of 32 racks would need no
+conversion, but spreads the loads, which each packet reads, over 16 cache lines in place of 4 on `reference`.
+
+A state file records each port's neighbor, and each start moves counters, faults and drains to the ports of its configuration. It
+changes in place and only grows, because the supervisor and `suvi run` have it mapped.
+
+## Endpoints
+
+| Option | Result |
+|---|---|
+| Move switches to the file's endpoints | New ToRs take the ports of running aggregation switches, so the moves need an order, and each neighbor must accept two endpoints. A ToR cannot change its machine at all, and the placement search moves ToRs |
+| Make default ports and placement stable under growth | Gives up the balanced placement, and does nothing for stored files |
+| **Keep running endpoints, and give new switches free ports** | Chosen. Every machine computes the same result from the same files |
+
+The price: on several machines, a later `suvi up` needs `applied.yaml`, not the generated file. With the wrong one its links stay down.
+The probe period is kept in the same way.
+
+## Order of steps
+
+The topology is stored first, in one rename. Each switch's configuration file then says whether it still needs a handover, so there is no
+log to replay, and a second `apply` finishes the first.
+
+Transit switches are handed over without a drain. A drain adds 20 probe periods to each switch, is refused on a last path, and
+stays if `apply` is killed. Without it the copies in the switch are resent, as after a crash. Links that go are drained.
+
+Almost any change of racks or rates alters `round_trip` or the address plan, and so hands over every switch. Ignoring small changes of
+`round_trip` would save time, but a switch's timers would depend on its history.
+
+## Wrong guesses
+
+- The first version waited for every link that had been up. A neighbor that was killed just before still counted as up, and `apply`
+  failed after 30 s. It now skips local neighbors that do not run.
+- `suvi run` reads wires by the port indexes of the topology that it started with, and would report loops after a link is removed. It now
+  stops judging the wires at the change, and says so.
+- The simulated test saw stalls of 100 probe periods. They occurred without any change too, for hosts that had not yet sent a frame.
+
+## Measurements
+
+Simulated: 100 seeds of `MixedTopologyTest` shrink nine pods to eight and grow them again, with another rate and without a link, one switch at a
+time in a random order. No packet was lost, reordered or looped.

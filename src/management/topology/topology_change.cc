@@ -1,0 +1,238 @@
+#include "management/topology/topology_change.h"
+
+#include <algorithm>
+#include <set>
+
+#include "core/config/settings_table.h"
+#include "core/config/values.h"
+#include "management/topology/name_index.h"
+#include "management/topology/switch_labels.h"
+
+namespace suvi {
+namespace {
+
+// Both ends of each link, or both ends of each channel, must agree on these.
+constexpr auto kFixedSettings =
+    std::to_array<std::string_view>({"host_mtu", "probe_period", "unsafe_disable_ordering"});
+
+// Indexed by SwitchId of one topology: the switch with the same name in another.
+using SwitchMatches = std::vector<std::optional<SwitchId>>;
+
+SwitchMatches MatchSwitches(const Topology& topology, const Topology& other) {
+  const NameIndex names(other);
+  SwitchMatches matches;
+  for (const TopologySwitch& entry : topology.switches) {
+    const std::optional<SwitchId> id = names.FindSwitch(entry.name);
+    matches.push_back(id && other.switches[*id].name == entry.name ? id : std::nullopt);
+  }
+  return matches;
+}
+
+std::optional<uint32_t> MatchLink(const TopologyLink& link, const SwitchMatches& matches,
+                                  const Topology& other) {
+  const std::optional<SwitchId> first = matches[link.switches[0]];
+  const std::optional<SwitchId> second = matches[link.switches[1]];
+  return first && second ? FindLink(other, *first, *second) : std::nullopt;
+}
+
+[[noreturn]] void RefuseRenumbering(std::string_view reason) {
+  throw OperationError(fmt::format(
+      "refusing to renumber hosts: {}; racks and hosts can be added and removed only at the end",
+      reason));
+}
+
+[[noreturn]] void RefuseFixedValue(std::string_view name, std::string_view running_value,
+                                   std::string_view value) {
+  throw OperationError(fmt::format("changing {} from {} to {} needs `suvi down` and `suvi up`",
+                                   name, running_value, value));
+}
+
+std::string FindTapDevice(const Topology& topology, HostIndex host) {
+  const auto tap = std::ranges::find(topology.taps, host, &TapPort::host);
+  return tap == topology.taps.end() ? "none" : tap->device;
+}
+
+void RequireSameHosts(const Topology& running, const Topology& file) {
+  const size_t host_count = std::min(running.addresses.host_count(), file.addresses.host_count());
+  for (HostIndex host = 0; host < host_count; ++host) {
+    const auto describe = [host](const Topology& topology) {
+      const HostLocation location = GetHostLocation(topology, host);
+      return fmt::format(
+          "{}/{} at {}", FormatIpv4Address(topology.addresses.GetHostAddress(location)),
+          topology.addresses.rack_prefix_length, topology.switches[location.rack].name);
+    };
+    if (describe(running) != describe(file)) {
+      RefuseRenumbering(
+          fmt::format("host {} is {}, and would be {}", host, describe(running), describe(file)));
+    }
+    if (FindTapDevice(running, host) != FindTapDevice(file, host)) {
+      RefuseFixedValue(fmt::format("the TAP device of host {}", host), FindTapDevice(running, host),
+                       FindTapDevice(file, host));
+    }
+  }
+}
+
+void RequireSameLabels(const Topology& running, const Topology& file,
+                       const SwitchMatches& matches) {
+  const SwitchLabels running_labels(running);
+  const SwitchLabels labels(file);
+  for (size_t id = 0; id < matches.size(); ++id) {
+    const std::string& name = file.switches[id].name;
+    const std::optional<SwitchId> owner = running_labels.FindSwitch(labels.GetLabel(id));
+    if (owner == matches[id]) continue;
+    if (!matches[id]) {
+      throw OperationError(fmt::format("the name {} has the same hash as {}; choose another", name,
+                                       running.switches[owner.value()].name));
+    }
+    RefuseFixedValue(
+        fmt::format("the label of {}, which follows from its hosts and its name,", name),
+        fmt::to_string(running_labels.GetLabel(*matches[id])), fmt::to_string(labels.GetLabel(id)));
+  }
+}
+
+// A new switch takes the port that the file gives it, or else the one after its machine's highest.
+void AssignNewPorts(const Topology& running, const SwitchMatches& matches, Topology& target) {
+  std::map<Ipv4Address, std::set<uint16_t>> used_ports;
+  for (const TopologySwitch& entry : running.switches) {
+    used_ports[entry.endpoint.address].insert(entry.endpoint.port);
+  }
+  std::vector<TopologySwitch*> displaced_switches;
+  for (size_t id = 0; id < matches.size(); ++id) {
+    const Endpoint& endpoint = target.switches[id].endpoint;
+    if (!matches[id] && !used_ports[endpoint.address].insert(endpoint.port).second) {
+      displaced_switches.push_back(&target.switches[id]);
+    }
+  }
+  for (TopologySwitch* entry : displaced_switches) {
+    std::set<uint16_t>& ports = used_ports[entry->endpoint.address];
+    if (*ports.rbegin() == UINT16_MAX)
+      throw OperationError("no UDP port is left for " + entry->name);
+    entry->endpoint.port = *ports.rbegin() + 1;
+    ports.insert(entry->endpoint.port);
+  }
+}
+
+// If `previous_file` is null, any endpoint of the file may differ from the running one.
+void KeepEndpoints(const Topology& running, const Topology* previous_file,
+                   const SwitchMatches& matches, TopologyChange& change) {
+  const std::vector<TopologySwitch> listed_switches = change.target.switches;
+  AssignNewPorts(running, matches, change.target);
+  std::vector<std::string> kept_endpoints;
+  for (size_t id = 0; id < matches.size(); ++id) {
+    TopologySwitch& entry = change.target.switches[id];
+    if (matches[id]) entry.endpoint = running.switches[*matches[id]].endpoint;
+    const std::string endpoint = FormatEndpoint(entry.endpoint);
+    const std::string listed_endpoint = FormatEndpoint(listed_switches[id].endpoint);
+    if (endpoint == listed_endpoint) continue;
+    if (previous_file != nullptr &&
+        FormatEndpoint(previous_file->switches[matches[id].value()].endpoint) != listed_endpoint) {
+      RefuseFixedValue("the endpoint of " + entry.name, endpoint, listed_endpoint);
+    }
+    kept_endpoints.push_back(
+        fmt::format("{} is at {}, not at {}", entry.name, endpoint, listed_endpoint));
+  }
+  if (kept_endpoints.empty()) return;
+  change.kept_values.push_back(fmt::format(
+      "running switches keep their endpoints, so {} differ from the file: for example, {}",
+      kept_endpoints.size(), kept_endpoints.front()));
+}
+
+void ResolveChangedSettings(const Topology& running, const Topology* previous_file,
+                            TopologyChange& change) {
+  Settings& settings = change.target.settings;
+  const Settings& current = running.settings;
+  if (settings.probe_period && settings.probe_period != current.probe_period &&
+      (previous_file == nullptr || settings.probe_period == previous_file->settings.probe_period)) {
+    change.kept_values.push_back(fmt::format("probe_period stays {}, not {}, and batch_interval {}",
+                                             FormatDuration(current.probe_period.value()),
+                                             FormatDuration(*settings.probe_period),
+                                             FormatDuration(current.batch_interval.value())));
+    settings.probe_period = settings.batch_interval = std::nullopt;
+  }
+  if (!settings.probe_period) settings.probe_period = current.probe_period;
+  if (!settings.batch_interval) settings.batch_interval = current.batch_interval;
+  if (!settings.underlay_mtu) settings.underlay_mtu = current.underlay_mtu;
+
+  const auto current_values = FormatSettings(current);
+  const auto values = FormatSettings(settings);
+  for (size_t index = 0; index < values.size(); ++index) {
+    const auto& [name, value] = values[index];
+    const std::string& current_value = current_values[index].second;
+    if (value == current_value) continue;
+    if (std::ranges::count(kFixedSettings, name) > 0) RefuseFixedValue(name, current_value, value);
+    change.differences.push_back(fmt::format("~ {}: {} -> {}", name, current_value, value));
+  }
+  ValidateSettings(settings);
+}
+
+// Names each part of a topology that can change, with a description of it.
+std::vector<std::pair<std::string, std::string>> DescribeParts(const Topology& topology) {
+  std::vector<std::pair<std::string, std::string>> parts;
+  for (const TopologySwitch& entry : topology.switches) {
+    parts.emplace_back("switch " + entry.name, FormatEndpoint(entry.endpoint));
+    if (entry.host_ports.empty()) continue;
+    parts.back().second += fmt::format(" with {} hosts of {}", entry.host_ports.size(),
+                                       FormatRate(entry.host_ports.front().rate));
+  }
+  for (const TopologyLink& link : topology.links) {
+    const auto [first, second] = std::minmax(topology.switches[link.switches[0]].name,
+                                             topology.switches[link.switches[1]].name);
+    parts.emplace_back(fmt::format("link {}:{}", first, second),
+                       fmt::format("{}, {}", FormatRate(link.rate), FormatDuration(link.delay)));
+  }
+  for (const auto& [host, name] : topology.host_names) {
+    parts.emplace_back(fmt::format("name of host {}", host), name);
+  }
+  for (const HostPrefix& prefix : topology.addresses.prefixes) {
+    parts.emplace_back("prefix " + FormatIpv4Network({prefix.address, prefix.length}),
+                       fmt::format("host {}", topology.addresses.GetHostIndex(prefix.host)));
+  }
+  return parts;
+}
+
+void ListDifferences(const Topology& running, TopologyChange& change) {
+  const auto running_parts = DescribeParts(running);
+  std::map<std::string, std::string> removed_parts(running_parts.begin(), running_parts.end());
+  for (const auto& [name, description] : DescribeParts(change.target)) {
+    const auto part = removed_parts.extract(name);
+    if (part.empty()) {
+      change.differences.push_back(fmt::format("+ {}: {}", name, description));
+    } else if (part.mapped() != description) {
+      change.differences.push_back(fmt::format("~ {}: {} -> {}", name, part.mapped(), description));
+    }
+  }
+  for (const auto& [name, description] : running_parts) {
+    if (removed_parts.contains(name)) change.differences.push_back("- " + name);
+  }
+}
+
+}  // namespace
+
+TopologyChange PlanTopologyChange(const Topology& running, const Topology& previous_file,
+                                  const Topology& file) {
+  RequireSameHosts(running, file);
+  const SwitchMatches matches = MatchSwitches(file, running);
+  RequireSameLabels(running, file, matches);
+  if (IsOnLoopback(file) != IsOnLoopback(running)) {
+    RefuseFixedValue("the first machine", FormatIpv4Address(ListMachines(running).front()),
+                     FormatIpv4Address(ListMachines(file).front()));
+  }
+  const bool has_same_switches = matches.size() == running.switches.size() &&
+                                 std::ranges::count(matches, std::optional<SwitchId>()) == 0;
+  TopologyChange change{.target = file};
+  KeepEndpoints(running, has_same_switches ? &previous_file : nullptr, matches, change);
+  ListDifferences(running, change);
+  ResolveChangedSettings(running, has_same_switches ? &previous_file : nullptr, change);
+  return change;
+}
+
+std::vector<uint32_t> ListMissingLinks(const Topology& topology, const Topology& other) {
+  const SwitchMatches matches = MatchSwitches(topology, other);
+  std::vector<uint32_t> links;
+  for (uint32_t index = 0; index < topology.links.size(); ++index) {
+    if (!MatchLink(topology.links[index], matches, other)) links.push_back(index);
+  }
+  return links;
+}
+
+}  // namespace suvi

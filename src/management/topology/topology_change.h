@@ -1,0 +1,29 @@
+// What a changed topology file means for a fabric that is running.
+#pragma once
+
+#include "management/topology/topology.h"
+
+namespace suvi {
+
+struct TopologyChange {
+  // The file's topology, with resolved settings and the values that `kept_values` describes.
+  Topology target;
+  // One line for each difference between the running topology and `target`.
+  std::vector<std::string> differences;
+  // One line for each kind of value in which `target` differs from the file.
+  std::vector<std::string> kept_values;
+};
+
+// Endpoints and probe_period cannot change while a fabric runs, but `suvi generate` derives them
+// from the set of switches. So if `file` has another set, the running values are kept, as they are
+// while later files repeat the values of `previous_file`. The result depends only on the arguments,
+// so machines that apply the same files agree on it.
+//
+// Throws OperationError, with the reason, if the change renumbers a host or needs `suvi down`.
+TopologyChange PlanTopologyChange(const Topology& running, const Topology& previous_file,
+                                  const Topology& file);
+
+// Returns the indexes of the links of `topology` whose ends `other` does not join.
+std::vector<uint32_t> ListMissingLinks(const Topology& topology, const Topology& other);
+
+}  // namespace suvi

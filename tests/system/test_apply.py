@@ -1,0 +1,180 @@
+"""`suvi apply`. bench/apply_under_load.py measures the gaps that hosts see."""
+
+import os
+import signal
+import socket
+import subprocess
+
+from harness import (LOOPBACK_ADDRESSES, assert_delivery, create_machines, format_settings,
+                     wait_until)
+from namespace_hosts import (REQUIRES_ROOT, add_namespaces, create_namespace, get_namespace, ping,
+                             run_ip)
+from numbered_traffic import check_half_load
+
+SHAPE = {"spines_per_plane": 1, "link_rate": "4Mbit"}
+
+
+def apply_file(fabric, *options, settings=None, **keywords):
+    return fabric.run("apply", fabric.topology, *format_settings(settings), *options, **keywords)
+
+
+def edit_file(fabric, old, new):
+    text = fabric.topology.read_text()
+    assert old in text
+    fabric.topology.write_text(text.replace(old, new, 1))
+
+
+def list_pids(fabric):
+    return {row["name"]: row["pid"] for row in fabric.query("status")["switches"]}
+
+
+def wait_until_healthy(*machines):
+    wait_until(lambda: all(machine.run("health", expected_status=None).returncode == 0
+                           for machine in machines))
+
+
+def connect_host(machines, index):
+    return next(machine for machine in machines if any(
+        row["index"] == index for row in machine.query("status")["hosts"])).connect_host(index)
+
+
+def test_changes_a_loaded_fabric_without_loss(start_fabric):
+    fabric = start_fabric(**SHAPE)
+    hosts = [fabric.connect_host(index) for index in range(8)]
+    fabric.run("fault", "set_delay", "tor-0-0:agg-0-1", "1ms")
+    fabric.generate("--explicit", pods=3, **SHAPE)
+    edit_file(fabric, "  - tor-0-0:agg-0-0\n", "")
+    edit_file(fabric, "  - tor-1-1:agg-1-1\n", '  - {link: "tor-1-1:agg-1-1", rate: 3Mbit}\n')
+    edit_file(fabric, "links:", "hosts: [{host: 8, prefixes: [10.1.0.0/16]}]\nlinks:")
+    with check_half_load(fabric, hosts):
+        output = apply_file(fabric, settings={"hold_timeout": "9s"}).stdout
+    for line in ["+ switch tor-2-1", "- link agg-0-0:tor-0-0", "-> 3Mbit", "+ prefix 10.1.0.0/16",
+                 "~ hold_timeout: 5s -> 9s"]:
+        assert line in output
+    wait_until_healthy(fabric)
+    assert fabric.get_link("tor-1-1", "agg-1-1")["rate_bps"] == 3e6
+    assert fabric.get_link("tor-0-0", "agg-0-1")["delay_s"] == 0.001
+    assert [row["neighbor"] for row in fabric.query("show", "neighbors", "tor-0-0")["neighbors"]
+            ] == ["agg-0-1"]
+    assert "(removed)" in fabric.run("events", "tor-0-0").stdout
+    new_host = fabric.connect_host(8)
+    assert_delivery(new_host, hosts[0])
+    hosts[0].send_udp("10.1.2.3", b"by prefix")
+    assert new_host.receive_udp() == b"by prefix"
+    wait_until(lambda: (totals := fabric.get_totals())["accepted"] == totals["confirmed"]
+               == totals["delivered"])
+
+    pids = list_pids(fabric)
+    assert "no differences" in apply_file(fabric, settings={"hold_timeout": "9s"}).stdout
+    assert list_pids(fabric) == pids
+
+
+def test_machines_apply_one_at_a_time_and_restart_from_the_applied_file(make_fabric):
+    addresses = LOOPBACK_ADDRESSES[:2]
+    first, second = machines = create_machines(make_fabric, addresses, **SHAPE)
+    first.start("--machine", first.address, "--no-wait")
+    second.start("--machine", second.address)
+    hosts = [connect_host(machines, index) for index in range(8)]
+    for machine in machines:
+        machine.generate(machines=",".join(addresses), base_port=first.base_port, pods=3, **SHAPE)
+    with check_half_load(first, hosts):
+        apply_file(second, "--machine", second.address)
+        delivered_count = first.get_totals()["delivered"]
+        wait_until(lambda: first.get_totals()["delivered"] > delivered_count + 100)
+        assert "applied.yaml" in apply_file(first).stdout
+    wait_until_healthy(*machines)
+    assert_delivery(connect_host(machines, 11), hosts[0])
+    second.stop()
+    second.run("up", first.run_directory / "applied.yaml", "--machine", second.address)
+
+
+def test_refusals_and_dry_run_change_nothing(fabric):
+    pids = list_pids(fabric)
+    sender, receiver = fabric.connect_host(0), fabric.connect_host(7)
+
+    def assert_refusal(reason, *options, expected_status=3, **keywords):
+        assert reason in apply_file(fabric, *options, expected_status=expected_status,
+                                    **keywords).stderr
+
+    assert_refusal("probe_period from 50ms to 60ms needs", settings={"probe_period": "60ms"})
+    assert_refusal("--machine is", "--machine", LOOPBACK_ADDRESSES[1], expected_status=2)
+    fabric.generate(hosts_per_rack=3)
+    assert_refusal("renumber")
+    fabric.generate(pods=1)
+    assert_refusal("remove host 7")
+    fabric.generate("--explicit")
+    edit_file(fabric, "  - tor-0-0:agg-0-0\n", "")
+    fabric.run("drain", "agg-0-1")
+    assert_refusal("last working path")
+    fabric.run("undrain", "agg-0-1")
+    fabric.generate(pods=3)
+    with socket.socket(type=socket.SOCK_DGRAM) as occupant:
+        occupant.bind((fabric.address, fabric.base_port + len(pids)))
+        assert_refusal("cannot bind")
+    fabric.run("fault", "pause", "spine-0-0")
+    assert_refusal("spine-0-0 is paused")
+    fabric.run("fault", "resume", "spine-0-0")
+    assert "+ switch agg-2-0" in apply_file(fabric, "--dry-run").stdout
+    assert list_pids(fabric) == pids
+    assert_delivery(sender, receiver)
+
+
+def test_killed_apply_leaves_a_working_fabric_and_runs_again(start_fabric):
+    fabric = start_fabric(**SHAPE)
+    hosts = [fabric.connect_host(index) for index in range(8)]
+    fabric.generate(pods=3, **SHAPE)
+    with check_half_load(fabric, hosts):
+        with fabric.spawn("apply", fabric.topology, *format_settings(),
+                          stdout=subprocess.PIPE) as process:
+            assert any(line.endswith("reconfigured\n") for line in process.stdout)
+            process.kill()
+        for command in ["status", "stats", "events"]:
+            fabric.run(command)
+        assert "reconfigured" in apply_file(fabric).stdout
+    wait_until_healthy(fabric)
+    assert_delivery(fabric.connect_host(11), hosts[0])
+
+
+def test_supervisor_follows_added_and_removed_switches(make_fabric):
+    fabric = make_fabric()
+    shape = SHAPE | {"tors_per_pod": 1, "aggs_per_pod": 1}
+    fabric.generate(pods=1, **shape)
+    with fabric.spawn("up", fabric.topology, "--foreground", *format_settings(),
+                      stdout=subprocess.PIPE) as supervisor:
+        try:
+            supervisor.stdout.readline()
+            fabric.run("fault", "kill", "spine-0-0")
+            fabric.generate(pods=2, **shape)
+            apply_file(fabric)
+            assert fabric.get_switch("spine-0-0")["state"] == "dead"
+            fabric.run("restart", "spine-0-0")
+            pid = list_pids(fabric)["agg-1-0"]
+            os.kill(pid, signal.SIGKILL)
+            wait_until(lambda: list_pids(fabric)["agg-1-0"] not in (pid, None, 0))
+            wait_until_healthy(fabric)
+            fabric.generate(pods=1, **shape)
+            assert "agg-1-0 stopped" in apply_file(fabric).stdout
+            wait_until_healthy(fabric)
+            assert not list((fabric.run_directory / "fabric").glob("*-1-0.*"))
+        finally:
+            supervisor.terminate()
+
+
+@REQUIRES_ROOT
+def test_namespaces_stay_and_reach_a_new_pod(start_fabric):
+    shape = SHAPE | {"tors_per_pod": 1, "aggs_per_pod": 1}
+    fabric = start_fabric(**shape)
+    with create_namespace() as attached_namespace:
+        add_namespaces(fabric, 0)
+        fabric.run("netns", "add", 2, "--attach", attached_namespace)
+        namespace = get_namespace(fabric, 0)
+        configuration = run_ip(namespace, "route", "address show eth0 scope global")
+        fabric.generate(pods=3, host_link_rate="8Mbit", **shape)
+        assert apply_file(fabric).stderr == ""
+        assert run_ip(namespace, "route", "address show eth0 scope global") == configuration
+        assert "rate 7920Kbit" in subprocess.check_output(
+            ["tc", "-netns", namespace, "class", "show", "dev", "eth0", "classid", "1:1"],
+            text=True)
+        [address] = add_namespaces(fabric, 4)
+        for host in (0, 2):
+            ping(fabric, host, address)
