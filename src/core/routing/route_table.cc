@@ -218,12 +218,15 @@ Incarnation RouteTable::ChooseIncarnation(RackId rack, const Route& route) const
 
 // A former shortest hop is not offered a detour at once. The remaining hops may be about to report
 // the same failure, and the offer would then circulate until its distance reached kUnreachable. Or
-// the hop may be about to recover, and the copies on the detour could not return through it.
+// the hop may be about to recover, and the copies on the detour could not return through it. A
+// route that has become shorter is no detour, and a jittery path may last for less than the delay.
 void RouteTable::WithholdDetours(RackId rack, const Route& previous) {
   Route& route = routes_[rack];
   RouteHistory& history = histories_[rack];
   const TimePoint now = context_.driver_time;
-  if (now >= history.detour_time) history.detour_time = kNever;
+  const bool is_shorter = route.summary.distance < previous.summary.distance;
+  if (is_shorter || now >= history.detour_time) history.detour_time = kNever;
+  if (is_shorter) return;
   if (history.detour_time != kNever) route.withheld_ports = previous.withheld_ports;
   // On a quiet fabric, a path that is about to fail is already overdue.
   const bool is_in_doubt = route.summary.suspicion != Suspicion::kNone &&

@@ -158,6 +158,15 @@ TEST_F(RouteTableTest, JitterDelaysTheOfferOfADetour) {
   EXPECT_EQ(GetOffer(0).distance, 2);
 }
 
+TEST_F(RouteTableTest, RecoveredPathIsOfferedToTheDetourHopAtOnce) {
+  table_.SetJitter(2 * test_.context.limits.probe_period);
+  SetLink(0, Suspicion::kSilent);
+  SetLink(1, Suspicion::kSilent);
+  EXPECT_EQ(GetNextHopBits(), 0b100);
+  SetLink(0, Suspicion::kNone);
+  EXPECT_EQ(GetOffer(2).distance, 2);
+}
+
 TEST_F(RouteTableTest, SilentPathCarriesNothingWhileADetourIsPending) {
   Advertise(2, kPendingDetour.distance, kPendingDetour.suspicion);
   SetLink(0, Suspicion::kSilent);
