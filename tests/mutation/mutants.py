@@ -81,7 +81,7 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit(MONITOR, "1 + recent_range_.shortest / ", "1 + 0 * recent_range_.shortest / "),
     ],
     "vector_changes_have_a_budget": [
-        Edit("core/routing/probe_exchange.cc", "spent_size_ > 0 && ", "false && "),
+        Edit("core/routing/probe_exchange.cc", " || !can_send", " || (!can_send && false)"),
     ],
     "duplicate_widens_the_reorder_window": [
         Edit(RECOVERY, "reorder_window_.RecordDuplicate(context_.now);", ""),

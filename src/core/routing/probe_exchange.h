@@ -9,11 +9,12 @@
 namespace suvi {
 
 // Keeps a copy of each end's vector at the other end of one link. Both start a session as zeros.
-// An update carries either no block, or every block that has changed since the last acknowledged
-// version. So the copy is always a state that the vector once had, whatever was lost.
+// An update carries either no block, or every block with an urgent change or an earlier
+// transmission since the last acknowledged version. So the urgent fields of the copy are always a
+// state that the vector once had, whatever was lost.
 //
-// Blocks are paid for from a token bucket. Loads and repetitions leave a reserve in it, so that
-// urgent changes wait only when there have been too many of them.
+// Blocks are paid for from a token bucket. Other changes are deferred until it has the tokens, and
+// only urgent ones may overdraw it. They therefore wait only when there have been too many of them.
 class ProbeExchange {
  public:
   explicit ProbeExchange(size_t vector_size);
@@ -31,8 +32,12 @@ class ProbeExchange {
   void Advertise(size_t offset, Bytes bytes, bool is_urgent) {
     if (std::memcmp(&advertised_[offset], bytes.data(), bytes.size()) == 0) return;
     std::memcpy(&advertised_[offset], bytes.data(), bytes.size());
-    MarkChanged(offset / kProbeBlockSize);
-    is_urgent_ |= is_urgent;
+    if (is_urgent) {
+      MarkChanged(offset / kProbeBlockSize);
+      is_urgent_ = true;
+    } else {
+      DeferBlock(offset / kProbeBlockSize);
+    }
   }
 
   // Writes the entries to `buffer`, which has GetMaxEntriesSize bytes.
@@ -59,6 +64,11 @@ class ProbeExchange {
 
  private:
   void MarkChanged(size_t block);
+  void DeferBlock(size_t block);
+  [[nodiscard]] bool CanAfford(size_t block_count) const {
+    return spent_size_ + static_cast<double>(block_count * kProbeEntrySize) <= 0;
+  }
+  void ReleaseDeferredBlocks();
   void HandleAcknowledgment(uint64_t version);
 
   std::vector<uint8_t> advertised_;
@@ -66,12 +76,16 @@ class ProbeExchange {
   // For each block, the first version that has its latest change; zero once acknowledged.
   std::vector<uint64_t> change_versions_;
   std::vector<uint16_t> unacknowledged_blocks_;
+  // Oldest first.
+  std::vector<uint16_t> deferred_blocks_;
+  std::vector<bool> is_deferred_;
   uint64_t sent_version_ = 0;
   uint64_t received_version_ = 0;
   bool is_urgent_ = false;
   // Bytes sent beyond the budget, and how many of them urgent changes may cause.
   double spent_size_ = 0;
   double reserve_;
+  bool is_bucket_full_ = true;
 };
 
 }  // namespace suvi

@@ -83,6 +83,10 @@ class ProbeLayout {
   [[nodiscard]] size_t size() const { return GetIncarnationOffset(slot_count_); }
   [[nodiscard]] size_t load_block_count() const { return slot_count_ / kRacksPerLoadBlock; }
 
+  [[nodiscard]] bool IsCapacityOffset(size_t offset) const {
+    return offset >= GetCapacityOffset(0) && offset < GetIncarnationOffset(0);
+  }
+
   // Returns the first rack and the number of racks that a block after the loads describes.
   [[nodiscard]] std::pair<size_t, size_t> GetRacksOfBlock(size_t block) const {
     const size_t offset = block * kProbeBlockSize;

@@ -12,8 +12,9 @@ constexpr float kOverflowEndLoad = 0.6F;
 constexpr uint32_t kOverflowPeriods = 64;
 // What the dead interval leaves of the failover promise, less a period for the last batch.
 constexpr int kPropagationPeriods = 4;
-// The part of a link's rate that changes of its vector may take.
-constexpr double kUpdateRateFraction = 0.1;
+// The part of a link's rate that changes of its vector may take. With the probes' headers and the
+// reserve for urgent changes, that is under 2%.
+constexpr double kUpdateRateFraction = 0.012;
 
 }  // namespace
 
@@ -280,9 +281,6 @@ void RouteTable::Advertise(RackId rack, const Route& previous) {
   const PortSet kept_ports = (route.advertised_ports & previous.advertised_ports) -
                              (route.withheld_ports | previous.withheld_ports);
   const PortSet all_ports = route.advertised_ports | previous.advertised_ports;
-  // A capacity can wait for the period, as a load does.
-  Advertisement urgent_fields = route.summary;
-  urgent_fields.capacity_bps = previous.summary.capacity_bps;
 
   for (const PortIndex port :
        route.summary == previous.summary ? all_ports - kept_ports : all_ports) {
@@ -293,8 +291,9 @@ void RouteTable::Advertise(RackId rack, const Route& previous) {
       advertisement = route.summary;
       advertisement.capacity_bps = ScaleCapacity(route.summary, port);
     }
-    const bool is_urgent = urgent_fields != previous.summary || !kept_ports.contains(port);
     layout_.Write(rack, advertisement, [&](size_t offset, Bytes bytes) {
+      // A change of capacity can be deferred, as a load is.
+      const bool is_urgent = !layout_.IsCapacityOffset(offset) || !kept_ports.contains(port);
       exchanges_[port].Advertise(offset, bytes, is_urgent);
     });
   }

@@ -71,18 +71,34 @@ TEST(ProbeExchangeTest, UnacknowledgedChangesStayWithinTheBudget) {
 TEST(ProbeExchangeTest, UrgentChangePassesWhileLoadsWaitForBudget) {
   ProbeExchange sender(kVectorSize);
   ProbeExchange receiver(kVectorSize);
-  FillVector(sender, 1, /*is_urgent=*/false);
+  FillVector(sender, 1, /*is_urgent=*/true);
   SendUpdate(sender, receiver);
   FillVector(sender, 2, /*is_urgent=*/false);
   EXPECT_EQ(SendUpdate(sender, receiver), 0);
-  // The empty update is answered, but that must not acknowledge the waiting change.
+  // The empty update is answered, but that must not acknowledge the waiting changes.
   SendUpdate(receiver, sender);
   const uint8_t value = 3;
   sender.Advertise(0, Bytes(&value, 1), /*is_urgent=*/true);
   EXPECT_TRUE(sender.CanSendUrgentChange());
-  SendUpdate(sender, receiver);
+  EXPECT_EQ(SendUpdate(sender, receiver), kProbeEntrySize);
   EXPECT_EQ(receiver.received().front(), 3);
+  sender.AddBudget(kUnlimitedBudget);
+  SendUpdate(sender, receiver);
   EXPECT_EQ(receiver.received().back(), 2);
+}
+
+TEST(ProbeExchangeTest, ShortBudgetRefreshesEveryBlockWithoutRepeatingAny) {
+  ProbeExchange sender(kVectorSize);
+  ProbeExchange receiver(kVectorSize);
+  // One block a period, and an acknowledgment only in every third.
+  constexpr size_t kBlockCount = kVectorSize / kProbeBlockSize;
+  for (size_t period = 1; period <= 5 * kBlockCount; ++period) {
+    sender.AddBudget(kProbeEntrySize);
+    FillVector(sender, period, /*is_urgent=*/false);
+    SendUpdate(sender, receiver);
+    if (period % 3 == 0) SendUpdate(receiver, sender);
+  }
+  EXPECT_GE(std::ranges::min(receiver.received()), 4 * kBlockCount - 5);
 }
 
 TEST(ProbeLayoutTest, FindsRackOfEveryField) {
