@@ -3,7 +3,7 @@
 
     bench/latency.py                                  every row, on real processes
     bench/latency.py --rows idle-small,storage --baseline ../old/build/bin/suvi
-    bench/latency.py --rows load-curve --plot docs/latency-load.svg
+    bench/latency.py --rows load-curve --preset medium     for plot_latency.py
 
 With --baseline the two programs take turns for each seed. "client" figures come from
 outside_client.py, and the others from `suvi run`. A run that breaks a promise or leaves a flow
