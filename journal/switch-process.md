@@ -8,6 +8,8 @@ host or control client delay a probe.
 
 ## Decisions
 
+`adaptive-batching.md` has since replaced the order of the two waits and the wait for the link delay.
+
 | Question | Options | Choice and reason |
 |---|---|---|
 | Readiness | epoll; ppoll | ppoll. A shaped host port pauses and resumes in most batches, which would cost two `epoll_ctl` calls each time, and epoll runs a callback in the sender for every datagram. A switch has about 20 descriptors. Reasoned, not measured |
