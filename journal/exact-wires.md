@@ -33,6 +33,7 @@ in the host port's queue, keeps a packet that is not yet due from blocking one t
 | The batch's start time precedes all its input | A frame can be written, and a datagram sent, after the clock was read | Host ports read the clock after `recv`; arrival times are no longer clamped to the batch's start |
 | All control records can have priority | A request for an acknowledgment would overtake the copies that it asks about | It takes the end of the schedule |
 | Only a link in use needs to catch up after a late batch | A spine that ran once in 100 ms had credit for two packets on an idle link, and kept the third for another 100 ms. That credit had only been withheld to limit bursts, which the schedule now does | Any link catches up after a gap of more than a probe period |
+| A reservation outlasts a change of rate harmlessly | A 64 KB size probe at 639 kbit/s reserved 0.8 s, and delayed packets for that long after the rate was restored (campaign) | A faster rate shortens what is left |
 
 ## A limit
 

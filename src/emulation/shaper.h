@@ -25,12 +25,17 @@ class Shaper {
     const Duration depth =
         batch_interval +
         (can_be_late ? std::clamp(elapsed, batch_interval, longest) : batch_interval);
-    // Probes are sent even without budget, so the debt needs a bound.
-    budget_ = std::clamp(budget_ + rate.GetBytesIn(elapsed), -kMaxDebt, rate.GetBytesIn(depth));
+    budget_ = std::min(budget_ + rate.GetBytesIn(elapsed), rate.GetBytesIn(depth));
     idle_time_ = std::min(idle_time_ + elapsed, batch_interval);
   }
 
-  void Consume(size_t byte_count) { budget_ -= static_cast<double>(byte_count); }
+  // Returns the bytes that were charged. Probes are sent even without budget, so the debt has a
+  // bound.
+  double Consume(size_t byte_count) {
+    const double charged_size = std::min(static_cast<double>(byte_count), budget_ + kMaxDebt);
+    budget_ -= charged_size;
+    return charged_size;
+  }
   void MarkInUse() { idle_time_ = {}; }
 
  private:

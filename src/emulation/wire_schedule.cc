@@ -31,4 +31,10 @@ TimePoint WireSchedule::Reserve(TimePoint ready_time, Duration duration) {
   return finish_time;
 }
 
+void WireSchedule::ScaleRemainingTime(TimePoint now, double factor) {
+  if (end_time_ <= now) return;
+  std::erase_if(gaps_, [now](const Gap& gap) { return gap.end > now; });
+  end_time_ = now + std::chrono::ceil<Duration>((end_time_ - now) * factor);
+}
+
 }  // namespace suvi

@@ -16,6 +16,10 @@ class WireSchedule {
   // Reserves the earliest `duration` of idle time from `ready_time` on, and returns its end.
   TimePoint Reserve(TimePoint ready_time, Duration duration);
 
+  // For a change of rate: multiplies the time from `now` to end_time() by `factor`, and counts all
+  // of it as busy.
+  void ScaleRemainingTime(TimePoint now, double factor);
+
   [[nodiscard]] TimePoint end_time() const { return end_time_; }
 
  private:

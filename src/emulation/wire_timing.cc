@@ -11,7 +11,13 @@ WireTiming::WireTiming(const SwitchConfig& config, SharedState state)
 void WireTiming::BeginBatch(TimePoint now, Duration elapsed) {
   now_ = now;
   for (size_t port = 0; port < links_.size(); ++port) {
-    links_[port].shaper.Refill(GetLinkRate(port), elapsed, config_);
+    LinkOutput& link = links_[port];
+    const Rate rate = GetLinkRate(port);
+    link.shaper.Refill(rate, elapsed, config_);
+    // What is left of the reservations of a slower rate must not delay the packets of this one.
+    if (const Rate old_rate = std::exchange(link.rate, rate); old_rate < rate) {
+      link.schedule.ScaleRemainingTime(now, old_rate.bits_per_second() / rate.bits_per_second());
+    }
   }
   for (size_t port = 0; port < hosts_.size(); ++port) {
     hosts_[port].shaper.Refill(config_.host_ports[port].rate, elapsed, config_);
@@ -38,11 +44,12 @@ void WireTiming::ScheduleRecord(PortIndex port, Packet& packet) {
 
 void WireTiming::RecordLinkOutput(PortIndex port, size_t byte_count) {
   LinkOutput& link = links_[port];
-  link.shaper.Consume(byte_count);
+  // Probes that the shaper forgives get no wire time either, or the schedule would have no bound.
+  const double charged_size = link.shaper.Consume(byte_count);
   const size_t record_size = std::min(byte_count, link.scheduled_size);
   link.scheduled_size -= record_size;
-  link.schedule.Reserve(
-      now_, GetLinkRate(port).GetTransferTime(static_cast<double>(byte_count - record_size)));
+  const double overhead_size = charged_size - static_cast<double>(record_size);
+  if (overhead_size > 0) link.schedule.Reserve(now_, link.rate.GetTransferTime(overhead_size));
 }
 
 TimePoint WireTiming::ScheduleHostOutput(HostPortIndex port, size_t frame_size,

@@ -52,6 +52,8 @@ class WireTiming {
   struct LinkOutput {
     Shaper shaper;
     WireSchedule schedule;
+    // As of the start of the batch.
+    Rate rate;
     // Bytes of records that are scheduled and not yet sent.
     size_t scheduled_size = 0;
   };

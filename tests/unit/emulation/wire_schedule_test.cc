@@ -17,6 +17,13 @@ TEST(WireScheduleTest, EarlierPacketUsesTheIdleTimeBeforeALaterReservation) {
   EXPECT_EQ(schedule.Reserve(MakeTime(95), Duration(10)), MakeTime(115));
 }
 
+TEST(WireScheduleTest, FasterRateShortensWhatIsLeftOfTheReservations) {
+  WireSchedule schedule;
+  schedule.Reserve(MakeTime(0), Duration(1100));
+  schedule.ScaleRemainingTime(MakeTime(100), 0.01);
+  EXPECT_EQ(schedule.Reserve(MakeTime(100), Duration(5)), MakeTime(115));
+}
+
 // The model marks each nanosecond that is in use.
 void CompareWithModel(uint64_t seed, int packet_count, bool is_exact) {
   Random random(seed);
