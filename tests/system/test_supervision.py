@@ -119,8 +119,10 @@ def test_backoff_doubles_while_a_switch_cannot_start(make_fabric, installed_suvi
     ("spine-0-0", "exit 0", True),
     ("agg-0-0", '[ "$3" = --check ] && exec "$0.real" "$@"; echo broken build; exit 3', True),
     # The successor takes over, and dies when it opens its UDP endpoint.
-    pytest.param("agg-0-0", 'exec strace -DD -o /dev/null -e inject=bind:signal=KILL "$0.real" "$@"',
-                 False, marks=pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")),
+    pytest.param("agg-0-0",
+                 "exec strace --env=ASAN_OPTIONS=detect_leaks=0 -DD -o /dev/null "
+                 '-e inject=bind:signal=KILL "$0.real" "$@"', False,
+                 marks=pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")),
 ])
 def test_restart_into_a_broken_program_leaves_the_switch_in_service(
         fabric, installed_suvi, name, script, keeps_process):

@@ -1,7 +1,9 @@
 #include "daemon/handover/process_state.h"
 
-#include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/uio.h>
+
+#include <climits>
 
 #include "core/wire/byte_io.h"
 #include "daemon/control/switch_config_serializers.h"
@@ -52,8 +54,16 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessState, endpoint, edge, host_ports)
 
 namespace {
 
-MemoryMap MapFile(const FileDescriptor& file) {
-  return MemoryMap::OpenFile(fmt::format("/proc/self/fd/{}", file.get()));
+void WritePieces(const FileDescriptor& file, std::span<const iovec> pieces) {
+  while (!pieces.empty()) {
+    const auto batch = pieces.first(std::min<size_t>(pieces.size(), IOV_MAX));
+    ssize_t size = 0;
+    for (const iovec& piece : batch) size += static_cast<ssize_t>(piece.iov_len);
+    if (writev(file.get(), batch.data(), static_cast<int>(batch.size())) != size) {
+      throw OperationError("there is no memory for the handover state");
+    }
+    pieces = pieces.subspan(batch.size());
+  }
 }
 
 // Removes the first `size` bytes of `bytes`, and returns them.
@@ -72,22 +82,22 @@ FileDescriptor WriteStateFile(const ProcessState& state) {
     node["host_ports"][port]["input"] = Json::binary(state.host_ports[port].input);
   }
   const std::vector<uint8_t> header = Json::to_cbor(node);
-  size_t size = sizeof(uint64_t) + header.size();
-  EdgeState::ForEachPacket(state.edge, [&](Bytes packet) { size += packet.size(); });
-
+  std::array<uint8_t, sizeof(uint64_t)> header_size{};
+  StoreInteger<uint64_t>(header_size.data(), header.size());
+  std::vector<iovec> pieces;
+  const auto add_piece = [&](Bytes bytes) {
+    pieces.push_back({const_cast<uint8_t*>(bytes.data()), bytes.size()});
+  };
+  add_piece(header_size);
+  add_piece(header);
+  EdgeState::ForEachPacket(state.edge, add_piece);
   FileDescriptor file(CheckSystemCall(memfd_create("handover", MFD_CLOEXEC), "memfd_create"));
-  // Unlike a sparse file, this reports a lack of memory as an error and not as SIGBUS.
-  CheckSystemCall(fallocate(file.get(), 0, 0, static_cast<off_t>(size)), "fallocate");
-  const MemoryMap map = MapFile(file);
-  ByteWriter writer(map.bytes().data());
-  writer.Write<uint64_t>(header.size());
-  writer.WriteBytes(header);
-  EdgeState::ForEachPacket(state.edge, [&](Bytes packet) { writer.WriteBytes(packet); });
+  WritePieces(file, pieces);
   return file;
 }
 
 ProcessState ReadStateFile(const FileDescriptor& file) try {
-  MemoryMap map = MapFile(file);
+  MemoryMap map = MemoryMap::OpenFile(fmt::format("/proc/self/fd/{}", file.get()));
   Bytes rest = map.bytes();
   const auto header_size = LoadInteger<uint64_t>(TakePrefix(rest, sizeof(uint64_t)).data());
   const Bytes header = TakePrefix(rest, header_size);

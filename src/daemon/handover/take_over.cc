@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "base/system_time.h"
 #include "base/text_file.h"
+#include "core/wire/ipv4.h"
 #include "daemon/daemon_interface.h"
 #include "daemon/handover/handover_channel.h"
 #include "daemon/io/link_sockets.h"
@@ -30,8 +31,14 @@ class DiscardingOutput final : public SwitchOutput {
 void TryImport(const SwitchConfig& config, const ProcessState& state) {
   const MemoryMap memory = MemoryMap::CreateAnonymous(SharedState::GetSize(config));
   const SharedState shared_state = SharedState::Initialize(memory.bytes(), config);
+  // The hosts wait meanwhile, and the packets' payloads would cost as much as the real import.
+  EdgeState edge = state.edge;
+  EdgeState::ForEachPacket(edge, [&](Bytes& packet) {
+    if (packet.size() > config.settings.host_mtu) return;
+    packet = packet.first(std::min(packet.size(), kMinIpv4HeaderSize));
+  });
   DiscardingOutput output;
-  const EmulatedSwitch core(config, shared_state, output, 0, GetMonotonicTime(), state.edge);
+  const EmulatedSwitch core(config, shared_state, output, 0, GetMonotonicTime(), edge);
   if (state.endpoint.address != config.endpoint.address ||
       state.endpoint.port != config.endpoint.port) {
     const LinkSockets sockets(config, shared_state.counters().ignored_datagrams);
