@@ -28,7 +28,7 @@ The action log cannot say: `fault kill` signals first and logs afterwards, so th
 `suvi-switch --check` loads the switch's files and prints a fixed line; an exit status alone would accept `/bin/true`. That finds a missing library,
 a wrong mode and another state layout while the old process still runs. It cannot bind the sockets, which the old process holds. For later failures,
 `restart` opens `/proc/PID/exe` first and executes that descriptor again, which works after a package manager has unlinked the file. That path
-does end the old process, so a ToR's hosts reconnect.
+remains only for a program that dies after the commit of a [handover](handover.md).
 
 ## The systemd unit
 `systemd-analyze security` rates the exposure 4.5, from 9.6. A system test runs a fabric with namespace hosts under the unit's capability set, through a
