@@ -142,24 +142,30 @@ def test_owner_goes_on_if_successors_hang_or_die(start_fabric):
     assert_exact_counters(fabric)
 
 
+def start_restart(fabric, directory, system_call, injection, *options):
+    """Restarts the first ToR, and returns the process of the command. strace applies `injection` to
+    the successor's `system_call`."""
+    suvi = directory / shutil.copy(SUVI, directory)
+    program = directory / "suvi-switch"
+    program.write_text(f"""#!/bin/sh
+[ "$3" = --take-over ] || exec '{SUVI}-switch' "$@"
+echo $$ >'{directory}/successor.pid'
+exec strace -DD -o '{directory}/trace' -e trace={system_call} \\
+  -e inject={system_call}:{injection} '{SUVI}-switch' "$@"
+""")
+    program.chmod(0o755)
+    return subprocess.Popen([suvi, "restart", TORS[0], *options], env=fabric.environment, text=True,
+                            stderr=subprocess.PIPE)
+
+
 @contextlib.contextmanager
 def pause_successor(fabric, directory, system_call):
     """Restarts the first ToR, and yields the pid of its successor, which has stopped after its
     first `system_call`, and the process of the command."""
-    suvi = directory / shutil.copy(SUVI, directory)
-    program, pid_path = directory / "suvi-switch", directory / "successor.pid"
-    program.write_text(f"""#!/bin/sh
-[ "$3" = --take-over ] || exec '{SUVI}-switch' "$@"
-echo $$ >'{pid_path}'
-exec strace -DD -o '{directory}/trace' -e trace={system_call} \\
-  -e inject={system_call}:signal=STOP:when=1 '{SUVI}-switch' "$@"
-""")
-    program.chmod(0o755)
-    with subprocess.Popen([suvi, "restart", TORS[0]], env=fabric.environment, text=True,
-                          stderr=subprocess.PIPE) as command:
+    with start_restart(fabric, directory, system_call, "signal=STOP:when=1") as command:
         trace_path = directory / "trace"
         wait_until(lambda: trace_path.exists() and "stopped by SIGSTOP" in trace_path.read_text())
-        yield int(pid_path.read_text()), command
+        yield int((directory / "successor.pid").read_text()), command
         command.wait(TIMEOUT_S)
 
 
@@ -199,6 +205,15 @@ def test_death_of_the_owner_in_a_handover_is_an_ordinary_crash(start_fabric, tmp
     assert totals["confirmed"] + totals["unconfirmed"]["ingress_crash"] == 201
     assert totals["confirmed"] <= len(indexes) + 1 == totals["delivered"]
     assert_delivery(fabric.connect_host(1), slow_reader)
+
+
+@REQUIRES_STRACE
+def test_successor_that_never_gets_a_link_hands_back_without_loss(start_fabric, tmp_path):
+    fabric = start_fabric(settings=SETTINGS, **SHAPE)
+    with check_traffic(fabric), start_restart(fabric, tmp_path, "recvmmsg", "error=EAGAIN",
+                                              "--timeout=3s") as command:
+        assert "runs its previous program again" in command.stderr.read()
+    assert_exact_counters(fabric)
 
 
 @REQUIRES_ROOT
