@@ -4,7 +4,7 @@ import argparse
 import sys
 
 from .checks import Violation
-from .scenarios import SCENARIOS, run_scenario
+from .runner import SCENARIOS, run_scenario
 
 
 def main():

@@ -9,6 +9,7 @@ import time
 from pathlib import Path
 
 CRASH_ACTIONS = ("kill", "restart", "wipe")
+TOPOLOGY_FILE = "fabric.yaml"
 
 
 class Fabric:
@@ -32,11 +33,20 @@ class Fabric:
         return subprocess.run(self.format_command(*arguments), check=True, text=True,
                               stdout=subprocess.PIPE, timeout=120).stdout
 
+    def run_command_in_host(self, host_index, *arguments):
+        return subprocess.check_output(
+            [*self.format_command("netns", "exec"), str(host_index), *arguments], text=True,
+            timeout=120)
+
     def get_stats(self):
         return json.loads(self.run_command("stats", "--json"))
 
     def get_switch_stats(self, name):
         return next(switch for switch in self.get_stats()["switches"] if switch["name"] == name)
+
+    def get_switch_status(self, name):
+        switches = json.loads(self.run_command("status", "--json"))["switches"]
+        return next(switch for switch in switches if switch["name"] == name)
 
     def sleep_periods(self, period_count):
         time.sleep(period_count * self.probe_period_s)
@@ -94,17 +104,25 @@ def list_shortest_path_links(links, source, destination):
             and forward[sender] + 1 + backward[receiver] == forward[destination]}
 
 
+def generate_topology(suvi, generate_arguments):
+    return subprocess.check_output([suvi, "generate", *generate_arguments], text=True, timeout=60)
+
+
 @contextlib.contextmanager
-def start_fabric(suvi, generate_arguments, settings):
+def prepare_machine(suvi, topology_text):
+    """Yields a run directory with a topology file, and the command that starts its fabric."""
     with tempfile.TemporaryDirectory(prefix="suvi-independent-") as directory:
-        topology = Path(directory) / "fabric.yaml"
-        overrides = [f"--set={key}={value}" for key, value in settings.items()]
-        topology.write_bytes(
-            subprocess.check_output([suvi, "generate", *generate_arguments], timeout=60))
+        topology = Path(directory) / TOPOLOGY_FILE
+        topology.write_text(topology_text)
         try:
-            subprocess.run([suvi, "up", topology, "--run-dir", directory, *overrides], check=True,
-                           stdout=subprocess.DEVNULL, timeout=120)
-            yield Fabric(suvi, Path(directory))
+            yield Path(directory), [suvi, "up", topology, "--run-dir", directory]
         finally:
             subprocess.run([suvi, "down", "--run-dir", directory], check=True,
                            stdout=subprocess.DEVNULL, timeout=120)
+
+
+@contextlib.contextmanager
+def start_fabric(suvi, generate_arguments):
+    with prepare_machine(suvi, generate_topology(suvi, generate_arguments)) as (directory, command):
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL, timeout=120)
+        yield Fabric(suvi, directory)

@@ -10,6 +10,7 @@ from .packets import ETHERNET_HEADER_BYTES, IPV4_TYPE, SENT_TTL, TAG, Flow
 
 LENGTH = struct.Struct("!I")
 MAX_BURST_S = 0.05
+MAX_READ_SIZE = 1 << 20
 POLL_INTERVAL_S = 0.002
 
 
@@ -20,10 +21,10 @@ class Connection:
         self.is_writable = self.socket.connect_ex(path) == 0
         self.buffer = b""
 
-    def read_frames(self):
+    def read_frames(self, read_size):
         """Returns the complete frames that have arrived, or None at the end of the stream."""
         try:
-            data = self.socket.recv(1 << 20)
+            data = self.socket.recv(read_size)
         except BlockingIOError:
             return []
         except ConnectionResetError:
@@ -52,11 +53,14 @@ class Host:
         self.mac_addresses = bytes.fromhex(description["gateway_mac"].replace(":", "")) + self.mac
         self.is_enabled = True
         self.is_reading = True
+        # Bytes for each poll. A small value makes a slow reader.
+        self.read_size = MAX_READ_SIZE
         self.is_takeover_requested = False
         self.rate_bps = 0
         self.flows = []
         self.other_frames = []
         self.truncated_frame_count = 0
+        self.disconnect_count = 0
         # Oldest first. The host reads each to its end, and writes to the newest.
         self.connections = []
         # Pairs of a length-prefixed frame and its flow, if it has one.
@@ -109,6 +113,7 @@ class Host:
         if not self.send_queue or not connection.is_writable:
             return
         data = b"".join(frame for frame, _ in self.send_queue.copy())
+        now = time.monotonic()
         try:
             self.send_offset += connection.socket.send(data[self.send_offset:])
         except BlockingIOError:
@@ -120,6 +125,7 @@ class Host:
             self.send_offset -= len(frame)
             if flow:
                 flow.sent_count += 1
+                flow.send_times.append(now)
 
 
 class Traffic:
@@ -164,9 +170,10 @@ class Traffic:
             time.sleep(POLL_INTERVAL_S)
 
     def receive_frames(self, host):
-        frames = host.connections[0].read_frames()
+        frames = host.connections[0].read_frames(host.read_size)
         if frames is None:
             host.connections.pop(0).socket.close()
+            host.disconnect_count += 1
             return
         now = time.monotonic()
         for frame in frames:

@@ -42,7 +42,9 @@ class Flow:
         self.next_sequence = 0
         self.sent_count = 0
         self.received_sequences = []
-        self.last_arrival_time = None
+        # A send time precedes the write, and an arrival time follows the read.
+        self.send_times = []
+        self.arrival_times = []
         self.longest_gap_s = 0.0
 
     def __str__(self):
@@ -64,8 +66,9 @@ class Flow:
 
     def record_arrival(self, sequence, now):
         self.received_sequences.append(sequence)
-        self.longest_gap_s = max(self.longest_gap_s, now - (self.last_arrival_time or now))
-        self.last_arrival_time = now
+        if self.arrival_times:
+            self.longest_gap_s = max(self.longest_gap_s, now - self.arrival_times[-1])
+        self.arrival_times.append(now)
 
     def count_missing(self):
         return self.sent_count - len(set(self.received_sequences))

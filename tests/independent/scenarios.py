@@ -1,118 +1,14 @@
 """Workloads with faults. Each scenario takes a Trial, and raises Violation or returns."""
 
-import collections
 import concurrent.futures
-import dataclasses
-import os
-import random
-import signal
 import struct
 import subprocess
 import time
 
 from . import checks
 from .checks import CRASH_REASONS, require, wait_until
-from .fabric import Fabric, compute_distances, list_shortest_path_links, start_fabric
-from .hosts import Traffic
 from .packets import PROTOCOLS, TAG
-from .port_scenarios import PORT_SCENARIOS
-
-# Two racks of one pod, and racks of two other pods. Two hosts of each attach.
-TORS = ("tor-0-0", "tor-1-0", "tor-0-1", "tor-2-1")
-REPAIRS = {"kill": "restart", "pause": "resume", "cut": "heal", "cut-one-way": "heal"}
-
-
-@dataclasses.dataclass
-class Trial:
-    fabric: Fabric
-    traffic: Traffic
-    generator: random.Random
-    duration_s: float
-    link_rate_bps: float
-    hold_timeout_s: float
-
-    def list_hosts(self, tor):
-        return [host for host in self.traffic.hosts if host.tor == tor]
-
-    def start_all_to_all(self, load=0.5):
-        """Starts one flow of each kind between every two hosts."""
-        for source in self.traffic.hosts:
-            for kind in PROTOCOLS:
-                for destination in self.traffic.hosts:
-                    if destination is not source:
-                        self.traffic.add_flow(source, destination, kind)
-        self.traffic.set_rate(load * self.link_rate_bps)
-
-    def start_lone_flow(self, load):
-        source, destination = self.list_hosts(TORS[0])[0], self.list_hosts(TORS[1])[0]
-        source.rate_bps = load * self.link_rate_bps
-        return self.traffic.add_flow(source, destination, "udp", 1500)
-
-    def start_pod_fan_in(self):
-        """Each host of pod 0 receives 90% of line rate, from many racks of the other pods."""
-        destinations = [host for host in self.traffic.hosts if host.tor.startswith("tor-0-")]
-        sources = [host for host in self.traffic.hosts if host not in destinations]
-        for index, source in enumerate(sources):
-            for offset in range(min(8, len(destinations))):
-                destination = destinations[(index + offset) % len(destinations)]
-                self.traffic.add_flow(source, destination, "udp", 1500)
-        self.traffic.set_rate(0.9 * self.link_rate_bps * len(destinations) / len(sources))
-        self.fabric.sleep_periods(50)
-
-    def check_record(self, **exceptions):
-        wait_until(lambda: all(flow.sent_count for flow in self.traffic.flows), "the first packets")
-        checks.check_record(self.fabric, self.traffic, **exceptions)
-
-    def check_recovery(self):
-        self.fabric.sleep_periods(20)
-        checks.check_recovery(self.fabric, self.traffic, self.link_rate_bps / 2)
-
-
-def draw_fault(trial, links):
-    """Returns a fault on one of `links` or on a transit switch, and its repair."""
-    generator = trial.generator
-    link = generator.choice(links)
-    action = generator.choice([*REPAIRS, "wipe", "set-rate", "set-delay", "set-loss"])
-    if action in ("kill", "pause", "wipe"):
-        switch = generator.choice([name for name in link if not name.startswith("tor")])
-        return (action, switch), (REPAIRS.get(action, "wipe"), switch)
-    target = ":".join(link)
-    if action in REPAIRS:
-        return (action, target), (REPAIRS[action], target)
-    rate_bps = trial.fabric.link_rates[link]
-    values, original_value = {"set-rate": ((rate_bps // 20, rate_bps // 4), rate_bps),
-                              "set-delay": (("5ms", "40ms"), "100us"),
-                              "set-loss": (("1%", "10%", "40%"), "0")}[action]
-    return (action, target, generator.choice(values)), (action, target, original_value)
-
-
-def inject_random_faults(trial, crash_tors=()):
-    """Keeps up to 3 faults active, and repairs at once any that partition the racks."""
-    fabric, generator = trial.fabric, trial.generator
-    links = sorted(set().union(*(list_shortest_path_links(fabric.link_rates, *pair)
-                                 for pair in zip(TORS, TORS[1:] + TORS[:1]))))
-    repairs = collections.deque()
-    end_time = time.monotonic() + trial.duration_s
-    while time.monotonic() < end_time:
-        fault, repair = draw_fault(trial, links)
-        fabric.inject_fault(*fault)
-        repairs.append(repair)
-        while (len(repairs) > 3
-               or not compute_distances(fabric.list_live_links(), TORS[0]).keys() >= set(TORS)):
-            fabric.inject_fault(*repairs.popleft())
-        if crash_tors and generator.random() < 0.5:
-            tor = generator.choice(crash_tors)
-            fabric.inject_fault(generator.choice(("kill", "pause", "restart")), tor)
-            time.sleep(generator.uniform(0, 0.4))
-            fabric.inject_fault(generator.choice(("restart", "wipe")), tor)
-        elif generator.random() < 0.2:
-            tor = generator.choice(TORS)
-            fabric.inject_fault("pause", tor)
-            time.sleep(generator.uniform(0, 0.6))
-            fabric.inject_fault("resume", tor)
-        time.sleep(generator.uniform(0, 0.4))
-    for repair in repairs:
-        fabric.inject_fault(*repair)
+from .trial import REPAIRS, TORS, configure_fabric, inject_random_faults
 
 
 def run_transit_faults(trial):
@@ -228,6 +124,8 @@ def ramp_delay(fabric, target, delay_periods, ramp_periods):
         fabric.inject_fault("set-delay", target, f"{round(delay_s * 1e6)}us")
 
 
+# Each step of the delay is a command, which must take less than a period.
+@configure_fabric(settings={"probe_period": "50ms"})
 def run_delayed_failover(trial):
     """A neighbor fails behind a growing delay, so its datagrams arrive for 9 more periods."""
     fabric = trial.fabric
@@ -280,6 +178,7 @@ def capture_flow_indexes(fabric, links):
     return flow_indexes
 
 
+@configure_fabric(settings={"flowlet_table_size": 1, "flowlet_gap": "60s"})
 def run_full_table(trial):
     """One flow occupies the only flowlet entry, so each later flow must keep to one uplink."""
     fabric = trial.fabric
@@ -448,61 +347,8 @@ def run_drains(trial):
     trial.check_record()
 
 
-def run_overload(trial):
-    """Every switch runs for a quarter of a period in each three, as under a CPU quota."""
-    fabric, flows = trial.fabric, trial.traffic.flows
-    process_ids = [switch["pid"] for switch in fabric.status["switches"]]
-    trial.start_all_to_all(load=1.1)
-    start_time = time.monotonic()
-    while time.monotonic() < start_time + trial.duration_s:
-        for signal_number, period_count in ((signal.SIGSTOP, 2.75), (signal.SIGCONT, 0.25)):
-            for process_id in process_ids:
-                os.kill(process_id, signal_number)
-            fabric.sleep_periods(period_count)
-    packet_rate = sum(len(flow.received_sequences) for flow in flows) / trial.duration_s
-    require(packet_rate > 0, "progress: nothing arrived during the overload")
-    trial.check_record()
-    stats = fabric.get_stats()
-    totals = stats["totals"]
-    return (f"{packet_rate:.0f} packets/s, "
-            f"{totals['retransmitted_bytes'] / totals['accepted_bytes']:.2%} of bytes resent, "
-            f"{sum(link['down_transitions'] for link in stats['links'])} link failures")
-
-
-SCENARIOS = {function.__name__.removeprefix("run_"): function for function in (
+FAULT_SCENARIOS = (
     run_transit_faults, run_elephant_faults, run_impaired_uplinks, run_tor_crashes,
     run_graceful_restart, run_short_pause, run_long_pause, run_failover, run_delayed_failover,
     run_restart_fallback, run_full_table, run_lone_flow, run_slow_link, run_lossy_links,
-    run_lossy_overflow, run_incast, run_pod_pause, run_pod_bottleneck, run_drains, run_overload,
-    *PORT_SCENARIOS)}
-
-
-def list_attached_tors(scenario_name, fabric):
-    """A `pod_*` scenario uses every rack of pod 0, and twice as many from all the other pods."""
-    if not scenario_name.startswith("pod_"):
-        return TORS
-    tors = sorted({host["switch"] for host in fabric.status["hosts"]},
-                  key=lambda tor: [int(index) for index in tor.split("-")[:0:-1]])
-    pod_tors = [tor for tor in tors if tor.startswith("tor-0-")]
-    return pod_tors + [tor for tor in tors if tor not in pod_tors][:2 * len(pod_tors)]
-
-
-def run_scenario(name, suvi, generate_arguments, settings, *, duration_s, seed, hold_timeout_s):
-    """Runs one scenario on a new fabric, and returns a line of figures."""
-    settings = {**settings, "hold_timeout": f"{hold_timeout_s}s"}
-    if name == "full_table":
-        settings |= {"flowlet_table_size": 1, "flowlet_gap": "60s"}
-    if name == "delayed_failover":
-        # Each step of the delay is a command, which must take less than a period.
-        settings.setdefault("probe_period", "50ms")
-    with start_fabric(suvi, generate_arguments, settings) as fabric:
-        descriptions = [host for tor in list_attached_tors(name, fabric) for host in
-                        [host for host in fabric.status["hosts"] if host["switch"] == tor][:2]]
-        with Traffic(descriptions) as traffic:
-            note = SCENARIOS[name](Trial(fabric, traffic, random.Random(seed), duration_s,
-                                         fabric.link_rates["tor-0-0", "agg-0-0"], hold_timeout_s))
-        flows = traffic.flows
-        return (f"{sum(flow.sent_count for flow in flows)} packets, "
-                f"{sum(flow.count_missing() for flow in flows)} missing, "
-                f"{len(fabric.fault_log)} faults and repairs, longest delivery gap "
-                f"{max(flow.longest_gap_s for flow in flows):.2f} s{'; ' + note if note else ''}")
+    run_lossy_overflow, run_incast, run_pod_pause, run_pod_bottleneck, run_drains)

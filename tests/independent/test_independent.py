@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from .checks import Violation
-from .scenarios import run_scenario
+from .runner import run_scenario
 
 SUVI = Path(os.environ.get("SUVI", Path(__file__).parents[2] / "build/bin/suvi")).resolve()
 SHAPE = ("--pods 3 --tors-per-pod 2 --aggs-per-pod 2 --spines-per-plane 2 --hosts-per-rack 2 "

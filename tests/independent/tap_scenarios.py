@@ -1,0 +1,134 @@
+"""Linux hosts on TAP ports, whose kernels witness the order of offloaded TCP. Needs root."""
+
+import concurrent.futures
+import contextlib
+import ctypes
+import json
+import os
+import random
+import socket
+import threading
+
+from . import checks
+from .checks import require, wait_until
+from .fabric import start_fabric
+from .trial import TORS, configure_fabric, inject_random_faults
+
+CLONE_NEWNET = 0x40000000
+# A prime length, so that no repeated or missing segment leaves the stream intact.
+PATTERN = random.Random(2).randbytes(65521)
+SOCKET_TIMEOUT_S = 120
+
+
+def can_use_tap_ports():
+    return os.geteuid() == 0 and os.access("/dev/net/tun", os.W_OK)
+
+
+def create_socket(namespace):
+    def enter_and_create():
+        with open(f"/run/netns/{namespace}") as file:
+            assert ctypes.CDLL(None).setns(file.fileno(), CLONE_NEWNET) == 0
+        tcp_socket = socket.socket()
+        tcp_socket.settimeout(SOCKET_TIMEOUT_S)
+        return tcp_socket
+
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        return executor.submit(enter_and_create).result()
+
+
+def send_stream(tcp_socket, stop_event):
+    byte_count = 0
+    while not stop_event.is_set():
+        tcp_socket.sendall(PATTERN)
+        byte_count += len(PATTERN)
+    tcp_socket.shutdown(socket.SHUT_WR)
+    return byte_count
+
+
+def receive_stream(tcp_socket):
+    byte_count = 0
+    with tcp_socket.makefile("rb") as stream:
+        while data := stream.read(len(PATTERN)):
+            require(data == PATTERN, f"order: a TCP stream differs after byte {byte_count}")
+            byte_count += len(data)
+    return byte_count
+
+
+def read_host_counters(fabric, host):
+    """Returns the kernel's protocol counters, and the mean size of the frames that it sent."""
+    *lines, byte_count, frame_count = fabric.run_command_in_host(
+        host.index, "cat", "/proc/net/netstat", "/proc/net/snmp",
+        *(f"/sys/class/net/eth0/statistics/tx_{unit}" for unit in ("bytes", "packets"))
+    ).splitlines()
+    counters = {names.split()[0] + name: int(value)
+                for names, values in zip(lines[::2], lines[1::2])
+                for name, value in zip(names.split()[1:], values.split()[1:])}
+    return counters, int(byte_count) / int(frame_count)
+
+
+def check_tap_counters(fabric, hosts):
+    """TCP would hide a loss or a reordering, but its counters show both. Returns a note."""
+    totals = fabric.get_stats()["totals"]
+    require(totals["accepted"] == totals["confirmed"] == totals["delivered"],
+            f"accounting: packets of TAP hosts were lost: {totals}")
+    refused_count = totals["refused"]["tap_overflow"] + totals["refused"]["tap_kernel_drop"]
+    counters, frame_sizes = zip(*(read_host_counters(fabric, host) for host in hosts))
+    for host, values in zip(hosts, counters):
+        require(values["Tcp:InCsumErrors"] == values["Ip:InHdrErrors"] == 0,
+                f"order: {host} received a wrong checksum")
+        require(values["TcpExt:TCPOFOQueue"] == 0 or refused_count > 0,
+                f"order: {host} received {values['TcpExt:TCPOFOQueue']} segments out of order")
+    require(max(frame_sizes) > 1514, "offload: no host sent large segments")
+    return f"{refused_count} frames refused, mean segments of up to {max(frame_sizes):.0f} bytes"
+
+
+def start_fast_fabric(suvi, generate_arguments):
+    """A host sends large segments only on a link that carries several frames in a millisecond."""
+    arguments = list(generate_arguments)
+    if "--link-rate" in arguments:
+        index = arguments.index("--link-rate")
+        del arguments[index:index + 2]
+    return start_fabric(suvi, [*arguments, "--link-rate", "100Mbit"])
+
+
+@configure_fabric(start_fabric=start_fast_fabric)
+def run_tap_tcp(trial):
+    """One host of each rack has a TAP port. Two of them send TCP, during faults and handovers."""
+    fabric = trial.fabric
+    hosts = [trial.list_hosts(tor)[1] for tor in TORS]
+    for host in hosts:
+        host.is_enabled = False
+    wait_until(lambda: not any(host["is_connected"] for host in json.loads(
+        fabric.run_command("status", "--json"))["hosts"] if host["index"] in
+        [tap_host.index for tap_host in hosts]), "disconnecting")
+    for host in hosts:
+        fabric.run_command("netns", "add", host.index, "--name", f"check{os.getpid()}-{host.index}")
+    trial.start_lone_flow(0.02)
+    stop_event = threading.Event()
+    with contextlib.ExitStack() as stack:
+        executor = stack.enter_context(concurrent.futures.ThreadPoolExecutor(8))
+        stack.callback(stop_event.set)
+        transfers = []
+        for source, destination in ((0, 1), (0, 2), (3, 1), (3, 2)):
+            listener, sender = [
+                stack.enter_context(create_socket(f"check{os.getpid()}-{hosts[index].index}"))
+                for index in (destination, source)]
+            listener.listen()
+            sender.connect((hosts[destination].ip, listener.getsockname()[1]))
+            receiver = stack.enter_context(listener.accept()[0])
+            receiver.settimeout(SOCKET_TIMEOUT_S)
+            transfers.append((executor.submit(send_stream, sender, stop_event),
+                              executor.submit(receive_stream, receiver)))
+        inject_random_faults(trial)
+        fabric.run_command("restart", *TORS)
+        stop_event.set()
+        for sent, received in transfers:
+            require(received.result() == sent.result(), "order: a TCP stream ended early")
+    checks.drain_traffic(fabric, trial.traffic)
+    checks.check_order(trial.traffic)
+    checks.check_loss(trial.traffic.flows, may_lose=lambda flow: False)
+    return (f"{sum(sent.result() for sent, _ in transfers)} bytes of TCP, "
+            + check_tap_counters(fabric, hosts))
+
+
+TAP_SCENARIOS = (run_tap_tcp,) if can_use_tap_ports() else ()
