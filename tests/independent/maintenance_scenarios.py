@@ -14,20 +14,35 @@ from . import checks
 from .checks import CRASH_REASONS, require, wait_until
 from .fabric import TOPOLOGY_FILE, Fabric, generate_topology, prepare_machine
 from .hosts import MAX_READ_SIZE
+from .packets import PROTOCOLS
 from .trial import TORS, configure_fabric, inject_random_faults
 
 OPERATION_FAILED = 3
 
 
 def start_load_with_slow_reader(trial):
-    """All to all, and an elephant for a host of the first ToR that reads 100 bytes in each poll."""
-    reader = trial.list_hosts(TORS[0])[0]
+    """Returns a host of the first ToR that reads 100 bytes in each poll, and the ring's flows.
+
+    The first hosts of the racks send every kind to all hosts, and so have a backlog for the slow
+    reader. The second hosts form a ring of steady flows, which that backlog must not delay.
+    """
+    traffic = trial.traffic
+    first_hosts, second_hosts = traffic.hosts[::2], traffic.hosts[1::2]
+    reader = first_hosts[0]
     reader.read_size = 100
-    trial.start_all_to_all()
-    sender = trial.list_hosts(TORS[1])[0]
-    sender.flows += [trial.traffic.add_flow(sender, reader, "udp", 1500)] * 30
+    for source in first_hosts:
+        for kind in PROTOCOLS:
+            for destination in (*traffic.hosts, reader):
+                traffic.add_flow(source, destination, kind)
+    ring_flows = [traffic.add_flow(source, destination, "udp") for source, destination
+                  in zip(second_hosts, second_hosts[1:] + second_hosts[:1])]
+    traffic.set_rate(trial.link_rate_bps / 2)
     trial.fabric.sleep_periods(20)
-    return reader
+    return reader, ring_flows
+
+
+def format_ring_gap(ring_flows):
+    return f"{max(flow.longest_gap_s for flow in ring_flows):.2f} s on the steady flows"
 
 
 def count_disconnections(trial):
@@ -53,7 +68,7 @@ def run_handovers(trial):
     for link in fabric.link_rates:
         if link[0] in TORS[:2]:
             fabric.inject_fault("set-loss", ":".join(link), "2%")
-    start_load_with_slow_reader(trial)
+    _, ring_flows = start_load_with_slow_reader(trial)
     handover_count = 0
     end_time = time.monotonic() + trial.duration_s
     while time.monotonic() < end_time:
@@ -64,7 +79,7 @@ def run_handovers(trial):
                 f"operation: {tor} has no new process")
         handover_count += 1
     check_undisturbed_hosts(trial)
-    return f"{handover_count} handovers"
+    return f"{handover_count} handovers, {format_ring_gap(ring_flows)}"
 
 
 def open_successor(command):
@@ -123,7 +138,7 @@ def touches_tors(flow, tors):
 def run_killed_handovers(trial):
     """Either process dies. Only a crash, which closes the hosts' connections, may lose packets."""
     fabric, traffic = trial.fabric, trial.traffic
-    reader = start_load_with_slow_reader(trial)
+    reader, _ = start_load_with_slow_reader(trial)
     slow_read_size = reader.read_size
     outcomes = collections.Counter()
     missing_count = 0
@@ -172,15 +187,17 @@ def run_apply(trial):
              (scale_values(original_text, "link_rate", 2), ("--set=ingress_buffer=8",)),
              (scale_values(original_text, "aggs_per_pod", 1, -1),
               ("--set=egress_buffer=8", "--set=hold_buffer=8")), (original_text, ())]
-    start_load_with_slow_reader(trial)
+    _, ring_flows = start_load_with_slow_reader(trial)
     for text, options in steps:
         topology.write_text(text)
         run_operation(fabric, "apply", topology, *options)
         fabric.sleep_periods(10)
     require({(link["from"], link["to"]): link["rate_bps"] for link in fabric.get_stats()["links"]}
             == fabric.link_rates, "operation: apply did not restore the original links")
+    note = format_ring_gap(ring_flows)
     inject_random_faults(trial)
     check_undisturbed_hosts(trial)
+    return note
 
 
 def is_healthy(suvi, directory):

@@ -21,7 +21,7 @@ from .packets import FILLER
 MAX_DATAGRAM_SIZE = 65535
 FAULT_KINDS = ("flip", "truncation", "extension", "duplicate", "replay", "reflection", "delay")
 NAME_PREFIXES = ("tor", "(?:agg|spine)")
-FILLER_SAMPLE = FILLER[2048:2064]
+FILLER_SAMPLE = FILLER[1000:1016]
 
 
 class Relay:
@@ -104,9 +104,12 @@ class RelayedFabric(Fabric):
         self.link_rates |= self.transit_machine.link_rates
         self.relay = relay
 
-    def inject_fault(self, *fault):
-        self.transit_machine.inject_fault(*fault)
-        super().inject_fault(*fault)
+    def run_command(self, *arguments):
+        """Runs a fault on each machine that has its target, and other commands on the first."""
+        names = arguments[2].split(":") if arguments[0] == "fault" else ["tor"]
+        if not all(name.startswith("tor") for name in names):
+            self.transit_machine.run_command(*arguments)
+        return super().run_command(*arguments) if any("tor" in name for name in names) else ""
 
 
 @contextlib.contextmanager
