@@ -2,6 +2,7 @@
 
 import random
 
+from .checks import Violation
 from .fabric import start_fabric
 from .hosts import Traffic
 from .maintenance_scenarios import MAINTENANCE_SCENARIOS
@@ -27,6 +28,13 @@ def list_attached_tors(scenario_name, fabric):
     return pod_tors + [tor for tor in tors if tor not in pod_tors][:2 * len(pod_tors)]
 
 
+def format_losses(fabric):
+    totals = fabric.get_stats()["totals"]
+    return ", ".join([f"in_custody={totals['in_custody']}"] + [
+        f"{counter}.{reason}={count}" for counter in ("dropped", "unconfirmed", "discarded")
+        for reason, count in totals[counter].items() if count])
+
+
 def run_scenario(name, suvi, generate_arguments, settings, *, duration_s, seed, hold_timeout_s):
     """Runs one scenario on a new fabric, and returns a line of figures."""
     scenario = SCENARIOS[name]
@@ -37,8 +45,11 @@ def run_scenario(name, suvi, generate_arguments, settings, *, duration_s, seed, 
         descriptions = [host for tor in list_attached_tors(name, fabric) for host in
                         [host for host in fabric.status["hosts"] if host["switch"] == tor][:2]]
         with Traffic(descriptions) as traffic:
-            note = scenario(Trial(fabric, traffic, random.Random(seed), duration_s,
-                                  fabric.link_rates["tor-0-0", "agg-0-0"], hold_timeout_s))
+            try:
+                note = scenario(Trial(fabric, traffic, random.Random(seed), duration_s,
+                                      fabric.link_rates["tor-0-0", "agg-0-0"], hold_timeout_s))
+            except Violation as violation:
+                raise Violation(f"{violation}; {format_losses(fabric)}") from violation
         flows = traffic.flows
         return (f"{sum(flow.sent_count for flow in flows)} packets, "
                 f"{sum(flow.count_missing() for flow in flows)} missing, "
