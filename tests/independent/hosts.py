@@ -53,8 +53,9 @@ class Host:
         self.mac_addresses = bytes.fromhex(description["gateway_mac"].replace(":", "")) + self.mac
         self.is_enabled = True
         self.is_reading = True
-        # Bytes for each poll. A small value makes a slow reader.
-        self.read_size = MAX_READ_SIZE
+        # Bytes per second that the host reads, or None for no limit.
+        self.read_rate = None
+        self.read_time = time.monotonic()
         self.is_takeover_requested = False
         self.rate_bps = 0
         self.flows = []
@@ -107,6 +108,13 @@ class Host:
             flow.next_sequence += 1
             self.enqueue_packet(packet, flow)
             self.next_send_time += 8 * (ETHERNET_HEADER_BYTES + len(packet)) / rate_bps
+
+    def take_read_budget(self):
+        now, read_rate = time.monotonic(), self.read_rate
+        read_size = int(read_rate * (now - self.read_time)) if read_rate else MAX_READ_SIZE
+        if read_size:
+            self.read_time = now
+        return read_size
 
     def write_frames(self):
         connection = self.connections[-1]
@@ -170,7 +178,8 @@ class Traffic:
             time.sleep(POLL_INTERVAL_S)
 
     def receive_frames(self, host):
-        frames = host.connections[0].read_frames(host.read_size)
+        read_size = host.take_read_budget()
+        frames = host.connections[0].read_frames(read_size) if read_size else []
         if frames is None:
             host.connections.pop(0).socket.close()
             host.disconnect_count += 1

@@ -13,15 +13,15 @@ from pathlib import Path
 from . import checks
 from .checks import CRASH_REASONS, require, wait_until
 from .fabric import TOPOLOGY_FILE, Fabric, generate_topology, prepare_machine
-from .hosts import MAX_READ_SIZE
 from .packets import PROTOCOLS
 from .trial import TORS, configure_fabric, inject_random_faults
 
 OPERATION_FAILED = 3
+SLOW_READ_RATE = 40_000
 
 
 def start_load_with_slow_reader(trial):
-    """Returns a host of the first ToR that reads 100 bytes in each poll, and the ring's flows.
+    """Returns a host of the first ToR that reads SLOW_READ_RATE bytes/s, and the ring's flows.
 
     The first hosts of the racks send every kind to all hosts, and so have a backlog for the slow
     reader. The second hosts form a ring of steady flows, which that backlog must not delay.
@@ -29,7 +29,7 @@ def start_load_with_slow_reader(trial):
     traffic = trial.traffic
     first_hosts, second_hosts = traffic.hosts[::2], traffic.hosts[1::2]
     reader = first_hosts[0]
-    reader.read_size = 100
+    reader.read_rate = SLOW_READ_RATE
     for source in first_hosts:
         for kind in PROTOCOLS:
             for destination in (*traffic.hosts, reader):
@@ -51,7 +51,7 @@ def count_disconnections(trial):
 
 def check_undisturbed_hosts(trial):
     for host in trial.traffic.hosts:
-        host.read_size = MAX_READ_SIZE
+        host.read_rate = None
     trial.check_record()
     require(count_disconnections(trial) == 0, "order: a host's connection was closed")
 
@@ -139,7 +139,6 @@ def run_killed_handovers(trial):
     """Either process dies. Only a crash, which closes the hosts' connections, may lose packets."""
     fabric, traffic = trial.fabric, trial.traffic
     reader, _ = start_load_with_slow_reader(trial)
-    slow_read_size = reader.read_size
     outcomes = collections.Counter()
     missing_count = 0
     end_time = time.monotonic() + trial.duration_s
@@ -149,7 +148,7 @@ def run_killed_handovers(trial):
         interrupt_handover(trial, victim, signal.SIGKILL)
         if fabric.get_switch_status(TORS[0])["state"] == "dead":
             fabric.inject_fault("restart", TORS[0])
-        reader.read_size = MAX_READ_SIZE
+        reader.read_rate = None
         checks.drain_traffic(fabric, traffic)
         previous_count = missing_count
         missing_count = sum(flow.count_missing() for flow in traffic.flows)
@@ -159,10 +158,10 @@ def run_killed_handovers(trial):
         if has_crashed:
             fabric.crashed_switches.add(TORS[0])
         outcomes[f"{victim}, {'crash' if has_crashed else 'no crash'}"] += 1
-        reader.read_size = slow_read_size
+        reader.read_rate = SLOW_READ_RATE
         traffic.set_rate(trial.link_rate_bps / 2)
         fabric.sleep_periods(15)
-    reader.read_size = MAX_READ_SIZE
+    reader.read_rate = None
     trial.check_record(may_lose=lambda flow: touches_tors(flow, TORS[:1]),
                        allowed_reasons=CRASH_REASONS)
     trial.check_recovery()

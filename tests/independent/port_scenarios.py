@@ -72,6 +72,15 @@ def run_slow_reader(trial):
     trial.check_record()
 
 
+def run_trickle_reader(trial):
+    """A host that reads only four frames in each hold_timeout loses nothing."""
+    flow = trial.start_lone_flow(1)
+    flow.destination.read_rate = 4 * 1518 / trial.hold_timeout_s
+    time.sleep(4 * trial.hold_timeout_s)
+    flow.destination.read_rate = None
+    trial.check_record()
+
+
 def enqueue_bad_frames(host, peer):
     """Returns the expected increase of each `refused` and `dropped` counter."""
     packet = build_packet(host.ip, peer.ip, 17, bytes(32))
@@ -119,4 +128,5 @@ def run_bad_frames(trial):
     require(arp_senders == [host.mac_addresses[:6]], f"gateway: ARP replies name {arp_senders}")
 
 
-PORT_SCENARIOS = (run_reconnections, run_absent_hosts, run_slow_reader, run_bad_frames)
+PORT_SCENARIOS = (run_reconnections, run_absent_hosts, run_slow_reader, run_trickle_reader,
+                  run_bad_frames)
