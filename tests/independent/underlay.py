@@ -14,6 +14,7 @@ import re
 import selectors
 import socket
 import subprocess
+import time
 
 from .fabric import Fabric, generate_topology, prepare_machine
 from .packets import FILLER
@@ -30,6 +31,7 @@ class Relay:
     def __init__(self, addresses, relay_addresses, ports):
         self.fault_fraction = multiprocessing.RawValue("d", 0)
         self.max_size = multiprocessing.RawValue("i", MAX_DATAGRAM_SIZE)
+        self.datagram_interval_s = multiprocessing.RawValue("d", 0)
         self.fault_count = multiprocessing.RawValue("q", 0)
         self.oversized_count = multiprocessing.RawValue("q", 0)
         self.clear_text_count = multiprocessing.RawValue("q", 0)
@@ -62,7 +64,10 @@ class Relay:
         for endpoint, udp_socket in self.sockets.items():
             selector.register(udp_socket, selectors.EVENT_READ, endpoint)
         while True:
-            for key, _ in selector.select():
+            events = selector.select()
+            if self.datagram_interval_s.value:
+                time.sleep(len(events) * self.datagram_interval_s.value)
+            for key, _ in events:
                 datagram, source = key.fileobj.recvfrom(MAX_DATAGRAM_SIZE)
                 self.clear_text_count.value += FILLER_SAMPLE in datagram
                 if len(datagram) > self.max_size.value:

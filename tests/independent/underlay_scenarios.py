@@ -60,4 +60,20 @@ def run_size_limits(trial):
     return f"{relay.oversized_count.value} oversized datagrams"
 
 
-UNDERLAY_SCENARIOS = (run_damaged_sealed_links, run_damaged_plain_links, run_size_limits)
+@use_sealed_links
+def run_congested_underlay(trial):
+    """The network has deep queues, and carries only half as many datagrams as the probes need."""
+    fabric = trial.fabric
+    probe_rate = 2 * sum(name.startswith("tor") for name, _ in fabric.link_rates) / (
+        fabric.probe_period_s)
+    trial.start_all_to_all(load=0.3)
+    fabric.relay.datagram_interval_s.value = 2 / probe_rate
+    time.sleep(max(trial.duration_s, 3 * trial.hold_timeout_s))
+    packet_count = sum(len(flow.received_sequences) for flow in trial.traffic.flows)
+    fabric.relay.datagram_interval_s.value = 0
+    trial.check_record()
+    return f"{packet_count} packets arrived meanwhile"
+
+
+UNDERLAY_SCENARIOS = (run_damaged_sealed_links, run_damaged_plain_links, run_size_limits,
+                      run_congested_underlay)
