@@ -100,6 +100,7 @@ TimePoint SwitchDriver::RunBatch(TimePoint now) {
   for (size_t port = 0; port < hosts_.size(); ++port) {
     hosts_[port].port->BeginBatch(now);
     ReportConnection(port, hosts_[port].port->connection_id());
+    if (hosts_[port].port->PollReadProgress(now)) core_.RecordHostProgress(port);
   }
   // Datagrams come first, because their acknowledgments free ingress buffer space.
   links_.ReceiveDatagrams(now, [this](PortIndex port, Bytes datagram, TimePoint arrival_time) {

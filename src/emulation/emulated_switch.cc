@@ -101,6 +101,10 @@ void EmulatedSwitch::SetHostConnected(HostPortIndex port, bool is_connected) {
   parts_->core.GetHostPort(port).SetConnected(is_connected);
 }
 
+void EmulatedSwitch::RecordHostProgress(HostPortIndex port) {
+  parts_->core.GetHostPort(port).RecordProgress();
+}
+
 bool EmulatedSwitch::CanReadFrame(HostPortIndex port) const {
   return parts_->wires.timing().GetHostInputTime(port) <= parts_->now &&
          parts_->core.GetHostPort(port).CanAcceptFrame();

@@ -43,6 +43,8 @@ class EmulatedSwitch {
   void SetHostCoalescing(HostPortIndex port, bool is_coalescing);
   // Host ports start disconnected.
   void SetHostConnected(HostPortIndex port, bool is_connected);
+  // The host has read, so its packets must not be given up, although its port takes no frame yet.
+  void RecordHostProgress(HostPortIndex port);
   // False while the host link's rate or a full ingress buffer holds the port back.
   [[nodiscard]] bool CanReadFrame(HostPortIndex port) const;
   // False while the flow has its share of the ingress buffer. A port need not obey it.

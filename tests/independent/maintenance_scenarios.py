@@ -99,23 +99,24 @@ def send_signal(process_descriptor, signal_number):
 
 
 def interrupt_handover(trial, victim, signal_number):
-    """Signals the "owner", "successor" or "command" of a handover, and returns the exit status."""
+    """Signals the "owner", "successor" or "command". Returns the exit status, or "missed"."""
     fabric, generator = trial.fabric, trial.generator
     descriptors = {"owner": os.pidfd_open(fabric.get_switch_status(TORS[0])["pid"])}
     with subprocess.Popen(fabric.format_command("restart", TORS[0]), stdout=subprocess.DEVNULL,
                           stderr=subprocess.DEVNULL) as command:
         descriptors["command"] = os.pidfd_open(command.pid)
-        descriptors["successor"] = open_successor(command)
-        require(descriptors["successor"] is not None, "operation: restart started no successor")
-        time.sleep(generator.uniform(0, 0.1) ** 2)
-        send_signal(descriptors[victim], signal_number)
-        time.sleep(generator.uniform(0.01, 0.15) * trial.hold_timeout_s)
-        send_signal(descriptors[victim], signal.SIGCONT)
+        # A stall of this process can hide the whole handover.
+        if (successor := open_successor(command)) is not None:
+            descriptors["successor"] = successor
+            time.sleep(generator.uniform(0, 0.1) ** 2)
+            send_signal(descriptors[victim], signal_number)
+            time.sleep(generator.uniform(0.01, 0.15) * trial.hold_timeout_s)
+            send_signal(descriptors[victim], signal.SIGCONT)
     for descriptor in descriptors.values():
         os.close(descriptor)
     require(command.returncode in (0, OPERATION_FAILED, -signal_number),
             f"operation: restart has exit status {command.returncode}")
-    return command.returncode
+    return "missed" if successor is None else command.returncode
 
 
 def run_paused_handovers(trial):

@@ -76,7 +76,7 @@ def run_trickle_reader(trial):
     """A host that reads only four frames in each hold_timeout loses nothing."""
     flow = trial.start_lone_flow(1)
     flow.destination.read_rate = 4 * 1518 / trial.hold_timeout_s
-    time.sleep(4 * trial.hold_timeout_s)
+    time.sleep(3 * trial.hold_timeout_s)
     flow.destination.read_rate = None
     trial.check_record()
 

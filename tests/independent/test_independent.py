@@ -11,24 +11,30 @@ from .runner import run_scenario
 
 SUVI = Path(os.environ.get("SUVI", Path(__file__).parents[2] / "build/bin/suvi")).resolve()
 SHAPE = ("--pods 3 --tors-per-pod 2 --aggs-per-pod 2 --spines-per-plane 2 --hosts-per-rack 2 "
-         "--link-rate 2Mbit --base-port 19000").split()
+         "--base-port 19000").split()
 # Only `failover` asserts that something happens in time, so it gets the longest probe period.
 PROBE_PERIODS = {"failover": "70ms"}
 QUICK_SCENARIOS = ("transit_faults", "tor_crashes", "short_pause", "failover", "full_table",
-                   "lone_flow", "reconnections", "absent_hosts", "bad_frames", "overload")
+                   "lone_flow", "reconnections", "absent_hosts", "bad_frames", "overload",
+                   "paused_handovers", "damaged_sealed_links", "wire_bound")
 
 
-def run_quick_scenario(name, **settings):
+def run_quick_scenario(name, link_rate="2Mbit", **settings):
     # Each test process has its own loopback address, so parallel runs share no UDP endpoint.
     address = str(ipaddress.IPv4Address("127.64.0.0") + os.getpid())
     settings = {"probe_period": PROBE_PERIODS.get(name, "20ms"), **settings}
-    return run_scenario(name, SUVI, [*SHAPE, "--machines", address], settings,
-                        duration_s=1, seed=1, hold_timeout_s=1.5)
+    return run_scenario(name, SUVI, [*SHAPE, "--link-rate", link_rate, "--machines", address],
+                        settings, duration_s=1, seed=1, hold_timeout_s=1.5)
 
 
 @pytest.mark.parametrize("name", QUICK_SCENARIOS)
 def test_scenario_keeps_the_promises(name):
     run_quick_scenario(name)
+
+
+def test_reads_within_one_large_write_count_as_progress():
+    # Each batch writes 16 frames to the socket at once.
+    run_quick_scenario("trickle_reader", link_rate="40Mbit", batch_interval="5ms")
 
 
 def test_order_fails_without_resequencing():

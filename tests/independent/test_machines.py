@@ -28,7 +28,8 @@ def record_three_machines(tmp_path_factory):
                 for index in range(3)]
     topology = directory / "fabric.yaml"
     topology.write_bytes(subprocess.check_output(
-        [SUVI, "generate", *SHAPE, "--machines", ",".join(machines), "--set=probe_period=70ms"]))
+        [SUVI, "generate", *SHAPE, "--link-rate", "2Mbit", "--machines", ",".join(machines),
+         "--set=probe_period=70ms"]))
 
     def start_machine(machine):
         subprocess.run([SUVI, "up", topology, "--machine", machine, "--run-dir",

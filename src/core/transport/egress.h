@@ -32,6 +32,7 @@ class Egress {
     ports_[port].is_connected = is_connected;
     if (is_connected) ++ports_[port].progress_count;
   }
+  void RecordHostProgress(HostPortIndex port) { ++ports_[port].progress_count; }
   void SetHostBlocked(HostPortIndex port, bool is_blocked) { ports_[port].is_blocked = is_blocked; }
   [[nodiscard]] bool HasPackets(HostPortIndex port) const { return !ports_[port].queue.empty(); }
   [[nodiscard]] size_t GetPacketCount(HostPortIndex port) const {

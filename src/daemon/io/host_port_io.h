@@ -37,6 +37,8 @@ class HostPortIo {
   [[nodiscard]] virtual TimePoint input_time() const = 0;
   // As SwitchOutput::WriteFrames.
   virtual size_t WriteFrames(std::span<const iovec> frames) = 0;
+  // True if the host has read since the last such result, although WriteFrames takes no frame.
+  virtual bool PollReadProgress(TimePoint /*now*/) { return false; }
 
   // True if a host is connected, or ReadFrame has input of an earlier one to return.
   [[nodiscard]] virtual bool IsInUse() const = 0;

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <utility>
 
 #include "base/system_time.h"
+#include "daemon/io/peer_queue.h"
 #include "daemon/io/socket_calls.h"
 
 namespace suvi {
@@ -14,6 +16,8 @@ constexpr size_t kMaxConnectionCount = 8;
 constexpr double kMaxBufferSize = 256 << 10;
 // Small enough that the frames are still in the cache when they are taken.
 constexpr size_t kReadSize = 44 << 10;
+// Small beside hold_timeout, and long enough that the queries cost nothing.
+constexpr Duration kProgressInterval = std::chrono::milliseconds(50);
 
 // Two batches: one read then empties the socket even after a late wake-up, and a host that reads
 // once per batch interval never blocks the output. A deeper buffer would only queue frames where
@@ -159,6 +163,13 @@ size_t StreamHostPort::WriteFrames(std::span<const iovec> frames) {
   }
   is_output_blocked_ = frame_count < frames.size();
   return frame_count;
+}
+
+bool StreamHostPort::PollReadProgress(TimePoint now) {
+  if (!is_connected_ || !is_output_blocked_ || now < next_progress_time_) return false;
+  next_progress_time_ = now + kProgressInterval;
+  const std::optional<uint32_t> unread_size = QueryPeerUnreadSize(connections_.back().socket);
+  return unread_size && std::exchange(unread_size_, unread_size) != unread_size;
 }
 
 size_t StreamHostPort::WriteBytes(std::span<const iovec> pieces) {

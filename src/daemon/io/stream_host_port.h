@@ -28,6 +28,7 @@ class StreamHostPort final : public HostPortIo {
   std::optional<Bytes> ReadFrame() override;
   [[nodiscard]] TimePoint input_time() const override { return input_time_; }
   size_t WriteFrames(std::span<const iovec> frames) override;
+  bool PollReadProgress(TimePoint now) override;
   [[nodiscard]] bool IsInUse() const override { return is_connected_ || HasOpenInput(); }
   [[nodiscard]] HostIoState ExportState() const override;
 
@@ -64,6 +65,8 @@ class StreamHostPort final : public HostPortIo {
   bool is_output_blocked_ = false;
   // Bytes of the next frame that the newest connection has already taken.
   size_t output_offset_ = 0;
+  TimePoint next_progress_time_;
+  std::optional<uint32_t> unread_size_;
 };
 
 }  // namespace suvi

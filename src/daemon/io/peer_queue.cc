@@ -1,0 +1,53 @@
+#include "daemon/io/peer_queue.h"
+
+#include <linux/netlink.h>
+#include <linux/sock_diag.h>
+#include <linux/unix_diag.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+
+namespace suvi {
+namespace {
+
+// Returns the first word of `attribute`, which `show_flag` requests, for the socket at `inode`.
+std::optional<uint32_t> QueryAttribute(const FileDescriptor& netlink, uint32_t inode,
+                                       uint32_t show_flag, uint16_t attribute) {
+  const struct {
+    nlmsghdr header;
+    unix_diag_req body;
+  } request{{.nlmsg_len = sizeof(request),
+             .nlmsg_type = SOCK_DIAG_BY_FAMILY,
+             .nlmsg_flags = NLM_F_REQUEST},
+            {.sdiag_family = AF_UNIX,
+             .udiag_ino = inode,
+             .udiag_show = show_flag,
+             .udiag_cookie = {UINT32_MAX, UINT32_MAX}}};
+  // The kernel answers within send(). The requested attribute comes first.
+  struct {
+    nlmsghdr header;
+    unix_diag_msg body;
+    nlattr attribute;
+    uint32_t value;
+  } response{};
+  if (send(netlink.get(), &request, sizeof(request), 0) < 0 ||
+      recv(netlink.get(), &response, sizeof(response), MSG_DONTWAIT) != sizeof(response) ||
+      response.header.nlmsg_type != SOCK_DIAG_BY_FAMILY ||
+      response.attribute.nla_type != attribute) {
+    return std::nullopt;
+  }
+  return response.value;
+}
+
+}  // namespace
+
+std::optional<uint32_t> QueryPeerUnreadSize(const FileDescriptor& socket) {
+  const FileDescriptor netlink(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
+  struct stat status {};
+  if (!netlink.is_open() || fstat(socket.get(), &status) != 0) return std::nullopt;
+  const std::optional<uint32_t> peer_inode =
+      QueryAttribute(netlink, status.st_ino, UDIAG_SHOW_PEER, UNIX_DIAG_PEER);
+  if (!peer_inode) return std::nullopt;
+  return QueryAttribute(netlink, *peer_inode, UDIAG_SHOW_RQLEN, UNIX_DIAG_RQLEN);
+}
+
+}  // namespace suvi
