@@ -120,6 +120,8 @@ class TopCommand : public FabricCommand {
     for (uint64_t index = 0; index < sample_count_.value_or(is_live ? UINT64_MAX : 1); ++index) {
       std::this_thread::sleep_for(interval_);
       if (lock.IsDirectoryRemoved()) throw OperationError("the fabric was stopped");
+      if (fabric.IsOutdated())
+        throw OperationError("the topology has changed; run `suvi top` again");
       FabricSample current = SampleFabric(fabric);
       if (is_live) fmt::print("{}", kClearScreen);
       PrintInterval(fabric, previous, current);

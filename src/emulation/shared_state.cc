@@ -63,19 +63,16 @@ void SharedState::Reconfigure(const SwitchConfig& config) const {
   const bool has_more_racks = config.addresses.rack_count() > header_->rack_count;
   for (size_t port = 0; port < config.ports.size(); ++port) {
     const PortConfig& link = config.ports[port];
-    const auto links = std::span(header_->links).first(header_->port_count);
-    const auto previous = std::ranges::find_if(links, [&](const ConfiguredLink& entry) {
-      return entry.is_valid.Get() && entry.neighbor_label == link.neighbor_label;
-    });
-    if (previous == links.end()) {
+    const std::optional<PortIndex> previous_port = FindPort(link.neighbor_label);
+    if (!previous_port) {
       sources[port].emplace(PortState());
       continue;
     }
-    const size_t previous_port = previous - links.begin();
-    new_ports[previous_port] = port;
-    if (has_more_racks || previous_port != port || previous->rate != link.rate ||
-        previous->delay != link.delay) {
-      sources[port] = CopyPort(previous_port);
+    new_ports[*previous_port] = port;
+    const ConfiguredLink& previous = header_->links[*previous_port];
+    if (has_more_racks || *previous_port != port || previous.rate != link.rate ||
+        previous.delay != link.delay) {
+      sources[port] = CopyPort(*previous_port);
     }
   }
   header_->max_port_count = std::max<size_t>(header_->max_port_count, config.ports.size());
@@ -92,6 +89,14 @@ void SharedState::Reconfigure(const SwitchConfig& config) const {
   }
   for (LinkMismatch& mismatch : counters().mismatches.entries())
     mismatch.port = new_ports[mismatch.port];
+}
+
+std::optional<PortIndex> SharedState::FindPort(SwitchLabel neighbor) const {
+  for (size_t port = 0; port < header_->port_count; ++port) {
+    const ConfiguredLink& link = header_->links[port];
+    if (link.is_valid.Get() && link.neighbor_label == neighbor) return port;
+  }
+  return std::nullopt;
 }
 
 SharedState::PortState SharedState::CopyPort(PortIndex port) const {

@@ -101,6 +101,9 @@ class SharedState {
   // fault has set stays, unless the configured one changes. The switch must not run meanwhile.
   void Reconfigure(const SwitchConfig& config) const;
 
+  // The port of the link to `neighbor`. While a change of topology is being applied, it can differ
+  // from the one in the stored topology.
+  [[nodiscard]] std::optional<PortIndex> FindPort(SwitchLabel neighbor) const;
   [[nodiscard]] size_t port_count() const { return header_->port_count; }
   [[nodiscard]] SwitchCounters& counters() const { return header_->counters; }
   [[nodiscard]] SampleRing& samples() const { return header_->samples; }

@@ -122,7 +122,8 @@ def test_refusals_and_dry_run_change_nothing(fabric):
 def test_killed_apply_leaves_a_working_fabric_and_runs_again(start_fabric):
     fabric = start_fabric(**SHAPE)
     hosts = [fabric.connect_host(index) for index in range(8)]
-    fabric.generate(pods=3, **SHAPE)
+    fabric.generate("--explicit", pods=3, **SHAPE)
+    edit_file(fabric, "  - tor-0-0:agg-0-0\n", "")
     with check_half_load(fabric, hosts):
         with fabric.spawn("apply", fabric.topology, *format_settings(),
                           stdout=subprocess.PIPE) as process:
@@ -130,7 +131,10 @@ def test_killed_apply_leaves_a_working_fabric_and_runs_again(start_fabric):
             process.kill()
         for command in ["status", "stats", "events"]:
             fabric.run(command)
+        # tor-0-0 still has this link at its earlier port.
+        fabric.run("fault", "set_delay", "tor-0-0:agg-0-1", "1ms")
         assert "reconfigured" in apply_file(fabric).stdout
+    assert fabric.get_link("tor-0-0", "agg-0-1")["delay_s"] == 0.001
     wait_until_healthy(fabric)
     assert_delivery(fabric.connect_host(11), hosts[0])
 

@@ -61,6 +61,11 @@ class Fabric {
   [[nodiscard]] bool IsLocal(SwitchId id) const { return state_maps_[id].has_value(); }
   // Valid as long as this object, whatever happens to the process.
   [[nodiscard]] SharedState GetSharedState(SwitchId id) const;
+  // The port at which `id` now has its link to `neighbor`; nothing before `suvi apply` has added
+  // it.
+  [[nodiscard]] std::optional<PortIndex> FindPort(SwitchId id, SwitchId neighbor) const {
+    return GetSharedState(id).FindPort(labels_.GetLabel(neighbor));
+  }
   // A snapshot of the counters. A dead switch's gauges are zero, and its packets in custody appear
   // as unconfirmed with the reason ingress_crash.
   [[nodiscard]] SwitchCounters ReadCounters(SwitchId id) const;

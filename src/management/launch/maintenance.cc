@@ -37,7 +37,9 @@ std::vector<LinkEnd> ListLocalEnds(const Fabric& fabric, const std::vector<uint3
   for (const uint32_t index : links) {
     const TopologyLink& link = fabric.topology().links[index];
     for (const SwitchId id : link.switches) {
-      if (fabric.IsLocal(id)) ends.push_back({id, link.GetPort(id)});
+      if (!fabric.IsLocal(id)) continue;
+      const SwitchId neighbor = GetNeighbor(fabric.topology(), id, link.GetPort(id));
+      if (const auto port = fabric.FindPort(id, neighbor)) ends.push_back({id, *port});
     }
   }
   return ends;
@@ -196,9 +198,11 @@ UsableGraph ReadUsableGraph(const Fabric& fabric) {
     const SharedState state = fabric.GetSharedState(id);
     graph.can_forward[id] = IsRunning(fabric, id) && !state.is_drained().Get();
     const std::vector<uint32_t>& links = topology.switches[id].links;
-    for (size_t port = 0; port < links.size(); ++port) {
-      if (state.GetWireControl(port).is_drained.Get() || !IsLinkIntact(fabric, links[port])) {
-        graph.is_link_usable[links[port]] = false;
+    for (size_t index = 0; index < links.size(); ++index) {
+      const std::optional<PortIndex> port = fabric.FindPort(id, GetNeighbor(topology, id, index));
+      if (!port || state.GetWireControl(*port).is_drained.Get() ||
+          !IsLinkIntact(fabric, links[index])) {
+        graph.is_link_usable[links[index]] = false;
       }
     }
   }

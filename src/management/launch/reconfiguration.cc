@@ -5,7 +5,6 @@
 #include <sys/file.h>
 
 #include <csignal>
-#include <ranges>
 
 #include "base/text_file.h"
 #include "core/config/values.h"
@@ -253,13 +252,8 @@ Duration Reconfiguration::DrainRemovedLinks(const Fabric& previous) const {
     longest_delay = std::max(longest_delay, link.delay);
     for (const SwitchId id : link.switches) {
       if (!previous.IsLocal(id)) continue;
-      // After an interrupted reconfiguration, a switch's ports can differ from the topology's.
-      const std::vector<PortConfig> ports = ReadConfig(previous, topology.switches[id].name).ports;
-      const SwitchLabel neighbor =
-          previous.labels().GetLabel(GetNeighbor(topology, id, link.GetPort(id)));
-      const auto port = std::ranges::find(ports, neighbor, &PortConfig::neighbor_label);
-      if (port == ports.end()) continue;
-      previous.GetSharedState(id).GetWireControl(port - ports.begin()).is_drained.Set(true);
+      const auto port = previous.FindPort(id, GetNeighbor(topology, id, link.GetPort(id)));
+      if (port) previous.GetSharedState(id).GetWireControl(*port).is_drained.Set(true);
     }
   }
   return kDrainPeriods * topology.settings.probe_period.value() + 2 * longest_delay;
@@ -293,7 +287,8 @@ void Reconfiguration::Apply(Duration timeout, const ProgressHandler& on_progress
     on_progress(name, "started");
   }
   // ToRs come last, so that a new rack is reachable when they begin to accept packets for it.
-  for (const SwitchConfig& config : std::views::reverse(configs_)) {
+  for (size_t index = configs_.size(); index-- > 0;) {
+    const SwitchConfig& config = configs_[index];
     if (!IsOutdated(fabric_, config)) continue;
     ReconfigureSwitch(fabric_, config, timeout);
     on_progress(config.name, "reconfigured");
