@@ -39,12 +39,11 @@ bool TapInputQueue::HasAcceptedFlow() const {
 // A later fragment has no ports, so it may belong to any flow with its addresses and protocol. The
 // first fragment therefore joins those flows under the key without ports, for as long as that has a
 // backlog. Frames that are not IPv4 share the empty key.
-TapInputQueue::Flow& TapInputQueue::GetFlow(Bytes buffer) {
-  const auto remove_ports = [](FlowKey key) {
-    return FlowKey{.source = key.source, .destination = key.destination, .protocol = key.protocol};
+TapInputQueue::Flow& TapInputQueue::GetFlow(FlowKey key) {
+  const auto remove_ports = [](FlowKey full_key) {
+    full_key.source_port = full_key.destination_port = 0;
+    return full_key;
   };
-  const std::optional<Ipv4Packet> packet = ParseIpv4Frame(buffer);
-  const FlowKey key = packet ? GetFlowKey(*packet) : FlowKey();
   const auto joined = flows_.find(remove_ports(key));
   if (joined != flows_.end() && !joined->second->entries.empty()) return *joined->second;
 
@@ -55,6 +54,7 @@ TapInputQueue::Flow& TapInputQueue::GetFlow(Bytes buffer) {
     list.splice(list.end(), free_flows_, free_flows_.begin());
     flow = &list.back();
     flow->key = key;
+    flow->uses_ecn = false;
     flow->hash = HashFlow(key);
     flow->deficit = static_cast<ptrdiff_t>(limits_.quantum);
   }
@@ -71,7 +71,9 @@ TapInputQueue::Flow& TapInputQueue::GetFlow(Bytes buffer) {
 void TapInputQueue::Push(const VirtioHeader& header, Bytes buffer, TimePoint now) {
   const size_t size = std::max(buffer.size(), kMinAllocationSize);
   while (!empty() && byte_count_ + size > limits_.capacity) DropFromLargestFlow();
-  Flow& flow = GetFlow(buffer);
+  const std::optional<Ipv4Packet> packet = ParseIpv4Frame(buffer);
+  Flow& flow = GetFlow(packet ? GetFlowKey(*packet) : FlowKey());
+  flow.uses_ecn |= packet && packet->is_ecn_capable();
   const MutableBytes allocation(static_cast<uint8_t*>(memory_.allocate(size)), size);
   std::copy(buffer.begin(), buffer.end(), allocation.begin());
   flow.entries.push_back({allocation, {header, allocation.first(buffer.size())}, now});
@@ -152,11 +154,15 @@ bool TapInputQueue::SignalCongestion(Flow& flow, MutableBytes frame, Duration de
   }
   if (flow.signal_time == kNever) flow.signal_time = now + kSignalInterval;
   if (now < flow.signal_time) return false;
-  flow.signal_time = now + FromSeconds(ToSeconds(kSignalInterval) / std::sqrt(++flow.signal_count));
   const std::optional<Ipv4Packet> packet = ParseIpv4Frame(frame);
   if (!packet) return false;
+  // TCP with ECN sends its retransmissions and bare acknowledgments as not ECN-capable.
+  const std::optional<TcpLayout> layout = TcpLayout::Parse(*packet);
+  const bool must_drop = !flow.uses_ecn && layout && frame.size() > layout->payload_offset;
+  if (!must_drop && !packet->is_ecn_capable()) return false;
   MarkCongestion(&frame[kEthernetHeaderSize]);
-  return !packet->is_ecn_capable() && packet->protocol() == IPPROTO_TCP;
+  flow.signal_time = now + FromSeconds(ToSeconds(kSignalInterval) / std::sqrt(++flow.signal_count));
+  return must_drop;
 }
 
 void TapInputQueue::DropFromLargestFlow() {

@@ -28,7 +28,7 @@ class TapInputQueue {
     size_t capacity = 0;
     size_t quantum = 0;
     // While a flow's frames keep waiting this long, CoDel (RFC 8289) marks some with ECN, or drops
-    // them if they are TCP without ECN.
+    // them if they are data of TCP without ECN.
     Duration target{};
     // Any frame that has waited this long is dropped.
     Duration timeout{};
@@ -69,13 +69,14 @@ class TapInputQueue {
     std::pmr::list<Entry> entries;
     size_t byte_count = 0;
     ptrdiff_t deficit = 0;
+    bool uses_ecn = false;
     // While its frames wait longer than `target`: when CoDel next acts, and how often it has.
     TimePoint signal_time = kNever;
     uint32_t signal_count = 0;
   };
   using FlowList = std::list<Flow>;
 
-  Flow& GetFlow(Bytes buffer);
+  Flow& GetFlow(FlowKey key);
   // Returns the list whose front is the flow to serve, or null.
   FlowList* SelectFlow();
   MutableBytes TakeFrame(Flow& flow);

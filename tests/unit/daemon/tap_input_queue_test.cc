@@ -105,6 +105,9 @@ TEST_F(TapInputQueueTest, ServesMoreFlowsThanHavePriority) {
 
 TEST_F(TapInputQueueTest, DelayMarksEcnCapableFramesAndDropsOnlyOtherTcp) {
   ServeSlowly({.protocol = IPPROTO_UDP});
+  ServeSlowly({.payload_size = 0});
+  Push({.port = 2, .type_of_service = 2});
+  ServeSlowly({.port = 2});
   ServeSlowly({.type_of_service = 2});
   // The wait exceeds the target from 6 ms on, so CoDel acts at 31, 56, 74 and 89 ms.
   EXPECT_EQ(marked_count_, 4);
