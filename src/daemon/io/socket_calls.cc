@@ -4,6 +4,9 @@
 #include <fmt/core.h>
 #include <sys/un.h>
 
+#include <algorithm>
+#include <vector>
+
 namespace suvi {
 namespace {
 
@@ -51,6 +54,27 @@ int ConnectUnixSocket(const FileDescriptor& socket, const std::string& path) {
 
 FileDescriptor AcceptConnection(const FileDescriptor& listener) {
   return FileDescriptor(accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+}
+
+std::span<const iovec> JoinSmallPieces(std::span<const iovec> pieces) {
+  // The kernel's fixed cost for each piece is that of copying several hundred bytes here; see
+  // journal/switch-cost.md.
+  constexpr size_t kMaxMeanSize = 256;
+  constexpr size_t kMinPieceCount = 16;
+  if (pieces.size() < kMinPieceCount) return pieces;
+  size_t size = 0;
+  for (const iovec& piece : pieces) size += piece.iov_len;
+  if (size > kMaxMeanSize * pieces.size()) return pieces;
+
+  thread_local std::vector<uint8_t> buffer;
+  thread_local iovec copy;
+  if (buffer.size() < size) buffer.resize(size);
+  uint8_t* end = buffer.data();
+  for (const iovec& piece : pieces) {
+    end = std::copy_n(static_cast<const uint8_t*>(piece.iov_base), piece.iov_len, end);
+  }
+  copy = {buffer.data(), size};
+  return {&copy, 1};
 }
 
 }  // namespace suvi

@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
+#include <span>
 #include <string>
 
 #include "base/errors.h"
@@ -27,5 +28,9 @@ FileDescriptor ListenOnUnixSocket(const std::string& path);
 int ConnectUnixSocket(const FileDescriptor& socket, const std::string& path);
 // Returns a nonblocking connection, which is not open if none was waiting.
 FileDescriptor AcceptConnection(const FileDescriptor& listener);
+
+// Returns a gather list with the bytes of `pieces`: one copy of them all if they are many and
+// small, and otherwise `pieces`. The copy is valid until the thread's next call.
+std::span<const iovec> JoinSmallPieces(std::span<const iovec> pieces);
 
 }  // namespace suvi

@@ -174,6 +174,7 @@ bool StreamHostPort::PollReadProgress(TimePoint now) {
 
 size_t StreamHostPort::WriteBytes(std::span<const iovec> pieces) {
   if (!is_connected_) return 0;
+  pieces = JoinSmallPieces(pieces);
   const msghdr message{.msg_iov = const_cast<iovec*>(pieces.data()), .msg_iovlen = pieces.size()};
   const ssize_t size = sendmsg(connections_.back().socket.get(), &message, MSG_NOSIGNAL);
   if (size >= 0) return size;
