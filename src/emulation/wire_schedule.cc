@@ -11,13 +11,15 @@ TimePoint WireSchedule::Reserve(TimePoint ready_time, Duration duration) {
     return end_time_ = ready_time + duration;
   }
 
-  auto first = gaps_.end();
+  auto first = gaps_.begin() + static_cast<ptrdiff_t>(std::min(search_index_, gaps_.size()));
+  while (first != gaps_.end() && first->end <= ready_time) ++first;
   while (first != gaps_.begin() && std::prev(first)->end > ready_time) --first;
   if (first != gaps_.end() && first->start < ready_time) {
     const Gap rest{ready_time, first->end};
     first->end = ready_time;
     first = gaps_.insert(std::next(first), rest);
   }
+  search_index_ = first - gaps_.begin();
   auto last = first;
   for (; last != gaps_.end() && last->end - last->start < duration; ++last) {
     duration -= last->end - last->start;

@@ -33,6 +33,8 @@ class WireSchedule {
 
   // The idle intervals before end_time_, in order.
   std::vector<Gap> gaps_;
+  // Where the previous search of gaps_ ended. The packets of one input have close ready times.
+  size_t search_index_ = 0;
   // The end of the latest reservation.
   TimePoint end_time_;
 };
