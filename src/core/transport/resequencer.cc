@@ -15,26 +15,34 @@ Resequencer::Entry& Resequencer::AddEntry(uint64_t sequence) {
 }
 
 void Resequencer::Hold(Packet* packet) {
-  AddEntry(packet->sequence) = {packet,
-                                static_cast<uint16_t>(packet->sequence - packet->predecessor),
-                                packet->is_fragment, State::kHeld};
-  ++held_count_;
+  const uint64_t distance = packet->sequence - packet->predecessor;
+  AddEntry(packet->sequence) = {packet, static_cast<uint16_t>(distance), packet->is_fragment,
+                                State::kHeld};
+  if (held_count_++ == 0) max_held_distance_ = 0;
+  max_held_distance_ =
+      std::max(max_held_distance_, packet->is_fragment ? kSequenceWindow : distance);
 }
 
-template <typename Predicate>
-PacketQueue Resequencer::TakeHeldIf(uint64_t end, Predicate predicate) {
+PacketQueue Resequencer::TakeHeldBelow(uint64_t end) {
   PacketQueue taken;
   for (uint64_t sequence = released_end_; held_count_ > 0 && sequence < end; ++sequence) {
-    const Entry& entry = GetEntry(sequence);
-    if (entry.state != State::kHeld || !predicate(sequence)) continue;
+    Entry& entry = GetEntry(sequence);
+    if (entry.state != State::kHeld) continue;
+    entry.state = State::kMissing;
     taken.PushBack(entry.packet);
     --held_count_;
   }
   return taken;
 }
 
+void Resequencer::RecordRelease(uint64_t sequence) {
+  lowest_release_ = std::min(lowest_release_, sequence);
+  highest_release_ = std::max(highest_release_, sequence);
+}
+
 void Resequencer::MarkReleased(uint64_t sequence) {
   AddEntry(sequence).state = State::kReleased;
+  RecordRelease(sequence);
   AdvanceFrontiers();
 }
 
@@ -50,19 +58,31 @@ void Resequencer::AdvanceFrontiers() {
 }
 
 PacketQueue Resequencer::TakeReadyPackets() {
+  PacketQueue ready;
   // A predecessor has a lower sequence, so one pass releases whole chains.
-  return TakeHeldIf(end_, [&](uint64_t sequence) {
+  for (uint64_t sequence = std::max(lowest_release_, released_end_);
+       held_count_ > 0 && sequence < end_ && sequence <= highest_release_ + max_held_distance_;
+       ++sequence) {
     const Entry& entry = GetEntry(sequence);
-    if (!IsReady(sequence, sequence - entry.predecessor_distance, entry.is_fragment)) return false;
+    if (entry.state != State::kHeld ||
+        !IsReady(sequence, sequence - entry.predecessor_distance, entry.is_fragment)) {
+      continue;
+    }
+    // The caller reads the packet next.
+    PrefetchObject(*entry.packet);
+    ready.PushBack(entry.packet);
+    --held_count_;
     MarkReleased(sequence);
-    return true;
-  });
+  }
+  lowest_release_ = UINT64_MAX;
+  highest_release_ = 0;
+  return ready;
 }
 
 PacketQueue Resequencer::AdvanceBase(uint64_t base) {
   if (base <= cumulative_) return {};
-  const PacketQueue abandoned =
-      TakeHeldIf(std::min(base, end_), [](uint64_t /*sequence*/) { return true; });
+  const PacketQueue abandoned = TakeHeldBelow(std::min(base, end_));
+  RecordRelease(base);
   cumulative_ = base;
   released_end_ = std::max(released_end_, base);
   end_ = std::max(end_, base);
@@ -71,10 +91,7 @@ PacketQueue Resequencer::AdvanceBase(uint64_t base) {
 }
 
 PacketQueue Resequencer::TakeHeldPackets() {
-  const PacketQueue held = TakeHeldIf(end_, [&](uint64_t sequence) {
-    GetEntry(sequence).state = State::kMissing;
-    return true;
-  });
+  const PacketQueue held = TakeHeldBelow(end_);
   while (end_ > cumulative_ && GetState(end_ - 1) == State::kMissing) --end_;
   return held;
 }

@@ -75,10 +75,10 @@ class Resequencer {
   }
   // Extends the window to `sequence`, and returns its entry.
   Entry& AddEntry(uint64_t sequence);
+  void RecordRelease(uint64_t sequence);
   void AdvanceFrontiers();
-  // Removes the held packets below `end` for whose sequence `predicate` holds.
-  template <typename Predicate>
-  PacketQueue TakeHeldIf(uint64_t end, Predicate predicate);
+  // Removes the held packets below `end`, whose sequences become missing.
+  PacketQueue TakeHeldBelow(uint64_t end);
 
   // The sequence of ring_[0], chosen so that a short-lived channel touches one cache line.
   uint64_t origin_ = 0;
@@ -88,6 +88,11 @@ class Resequencer {
   // No packet from here on has arrived.
   uint64_t end_ = 0;
   size_t held_count_ = 0;
+  // The range of the releases since the last TakeReadyPackets. Only they can have made a held
+  // packet ready, and it lies at most max_held_distance_ above one of them.
+  uint64_t lowest_release_ = UINT64_MAX;
+  uint64_t highest_release_ = 0;
+  uint64_t max_held_distance_ = 0;
   // One of the two below; its size is a power of two. Valid from cumulative_ to end_.
   std::span<Entry> ring_{small_ring_};
   std::pmr::vector<Entry> large_ring_;
