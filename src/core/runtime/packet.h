@@ -41,6 +41,12 @@ struct Packet {
     output_size = header_size + ip_size;
   }
 
+  // Prefetches the bytes in front of the IP packet and behind it.
+  void PrefetchHeaderAndTrailer() const {
+    PrefetchLine(buffer);
+    PrefetchLine(ip_packet() + ip_size);
+  }
+
   uint8_t* buffer = nullptr;
   // The link of whichever queue holds the packet, and when the packet entered that queue.
   Packet* next = nullptr;

@@ -154,6 +154,7 @@ void Egress::ReleasePackets() {
 Packet* Egress::PopPacket(HostPortIndex port) {
   while (HasPackets(port)) {
     Packet* packet = ports_[port].queue.Pop();
+    PrefetchLine(packet->buffer);
     Channel& channel = GetChannel(packet->source_rack, port);
     const uint64_t cumulative =
         channel.active != nullptr ? channel.active->window.cumulative() : channel.cumulative;

@@ -35,40 +35,53 @@ class FairQueue {
     if (active_count_ == 0) return PopFragment();
     const uint16_t bucket = active_buckets_[active_start_];
     active_start_ = --active_count_ == 0 ? 0 : (active_start_ + 1) % kBucketCount;
-    Packet* back = backs_[bucket];
-    Packet* front = back->next;
-    if (front == back) {
+    List& list = lists_[bucket];
+    Packet* front = list.front;
+    list.front = front->next;
+    if (list.front == nullptr) {
       is_active_[bucket] = false;
     } else {
-      back->next = front->next;
+      // A packet that has waited in a long queue has left the cache.
+      PrefetchObject(*list.front);
       Activate(bucket);
     }
     return front;
   }
 
+  // The packet that Pop returns next. The queue must not be empty.
+  [[nodiscard]] const Packet* front() const {
+    return active_count_ == 0 ? behind_fragment_.front()
+                              : lists_[active_buckets_[active_start_]].front;
+  }
+
   template <typename Visitor>
   void ForEach(Visitor visit) const {
     for (size_t index = 0; index < active_count_; ++index) {
-      Packet* back = backs_[active_buckets_[(active_start_ + index) % kBucketCount]];
-      for (Packet* packet = back->next; packet != back; packet = packet->next) visit(*packet);
-      visit(*back);
+      const List& list = lists_[active_buckets_[(active_start_ + index) % kBucketCount]];
+      for (Packet* packet = list.front; packet != nullptr; packet = packet->next) visit(*packet);
     }
     behind_fragment_.ForEach(visit);
   }
 
  private:
+  // Unlike a PacketQueue, it needs no initialization.
+  struct List {
+    Packet* front;
+    Packet* back;
+  };
+
   void PushToBucket(Packet* packet) {
     const size_t bucket = packet->flow_hash % kBucketCount;
-    Packet*& back = backs_[bucket];
+    List& list = lists_[bucket];
     if (!is_active_[bucket]) {
       is_active_[bucket] = true;
-      packet->next = packet;
+      list.front = packet;
       Activate(bucket);
     } else {
-      packet->next = back->next;
-      back->next = packet;
+      list.back->next = packet;
     }
-    back = packet;
+    packet->next = nullptr;
+    list.back = packet;
   }
 
   void Activate(size_t bucket) {
@@ -91,8 +104,7 @@ class FairQueue {
   // The buckets that hold packets, and a ring of them in service order.
   std::bitset<kBucketCount> is_active_;
   std::array<uint16_t, kBucketCount> active_buckets_;
-  // Each active bucket is a circular list, in which the back links to the front.
-  std::array<Packet*, kBucketCount> backs_;
+  std::array<List, kBucketCount> lists_;
 };
 
 }  // namespace suvi

@@ -105,6 +105,10 @@ void IngressChannel::SendNewPacket() {
   packet->predecessor = std::max(has_tail_[bucket] ? tails_[bucket] : 0, last_fragment_);
   AddSentPacket(packet);
   Transmit(*packet);
+  if (const Packet* next = queue_.PredictNextPacket()) {
+    next->PrefetchHeaderAndTrailer();
+    router_.PrefetchRoute(destination_.rack, next->flow_hash);
+  }
 }
 
 void IngressChannel::AddSentPacket(Packet* packet) {

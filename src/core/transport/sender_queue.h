@@ -34,6 +34,13 @@ class SenderQueue {
   // The queue must not be empty.
   Packet* Pop() { return short_queue_.empty() ? PopClassified() : short_queue_.PopFront(); }
 
+  // For prefetching: the packet that a long queue most likely returns next, or null.
+  [[nodiscard]] const Packet* PredictNextPacket() const {
+    if (classified_count_ == 0) return nullptr;
+    const Sender* sender = eligible_.empty() ? senders_.front() : eligible_.front();
+    return sender->flows.empty() ? nullptr : sender->flows.front();
+  }
+
   template <typename Visitor>
   void ForEach(Visitor visit) const {
     short_queue_.ForEach(visit);
