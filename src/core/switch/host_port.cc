@@ -13,6 +13,9 @@ namespace {
 constexpr Duration kMaxCoalescingDelay = std::chrono::milliseconds(1);
 // On a link that carries fewer frames in that time, a wait would gain too little.
 constexpr int kMinCoalescedFrameCount = 4;
+// A write of this many bytes makes the cost of its system call negligible. More staged frames would
+// leave the cache, and each write to a full socket would list them all again.
+constexpr double kMaxStagedSize = 256 << 10;
 
 // Linux sets PSH in the last frame of each large segment and of each write.
 bool IsFollowedByMoreData(const Packet& packet, size_t host_mtu) {
@@ -198,7 +201,8 @@ TimePoint HostPort::Transmit() {
   // The budget is too small for frames that wait. Their ready times keep the link's rate.
   double budget = is_coalescing_ ? std::numeric_limits<double>::infinity() : status.send_budget;
   while (budget > 0) {
-    while (send_time <= context_.now && static_cast<double>(staged_byte_count_) < budget &&
+    while (send_time <= context_.now &&
+           static_cast<double>(staged_byte_count_) < std::min(budget, kMaxStagedSize) &&
            staged_.size() < DatagramBatch::kMaxPieceCount &&
            (staged_.empty() || HasCrossedLink(*staged_.back()))) {
       Packet* packet = unstaged_.empty() ? egress_.PopPacket(index_) : unstaged_.PopFront();
