@@ -1,11 +1,19 @@
 #include "core/switch/forwarder.h"
 
 namespace suvi {
+namespace {
 
-Forwarder::Forwarder(SwitchContext& context, const RouteTable& routes, std::vector<Link>& links)
+// What one send carries besides the headers of its datagrams.
+constexpr size_t kMaxSendSize = 63000;
+
+}  // namespace
+
+Forwarder::Forwarder(SwitchContext& context, const RouteTable& routes, std::vector<Link>& links,
+                     DatagramWriter& writer)
     : context_(context),
       routes_(routes),
       links_(links),
+      writer_(writer),
       selector_(context, routes, links),
       neighbors_(context.config.ports) {}
 
@@ -46,7 +54,7 @@ void Forwarder::Forward(RoutedRecord record, TimePoint ready_time) {
         std::max(record.queue_delay(), context_.overload.input_delay());
   }
   packet->usable_ports = GetCandidates(record, record.visited_count());
-  Enqueue(packet, record);
+  if (const std::optional<PortIndex> port = Enqueue(packet, record)) TransmitIfFull(*port);
 }
 
 void Forwarder::OriginateData(Packet* packet, PathTiming timing, bool is_retransmission) {
@@ -54,7 +62,9 @@ void Forwarder::OriginateData(Packet* packet, PathTiming timing, bool is_retrans
   if (packet->usable_ports.empty()) return Park(packet);
   packet->hop =
       selector_.SelectFirstHop(packet->output(), packet->usable_ports, timing, is_retransmission);
-  links_[packet->hop.port].queue().Push(packet);
+  const PortIndex port = packet->hop.port;
+  links_[port].queue().Push(packet);
+  TransmitIfFull(port);
 }
 
 void Forwarder::Route(Packet* packet) {
@@ -62,12 +72,27 @@ void Forwarder::Route(Packet* packet) {
   Enqueue(packet, RoutedRecord(packet->output()));
 }
 
-void Forwarder::Enqueue(Packet* packet, RoutedRecord record) {
-  if (packet->usable_ports.empty()) return Park(packet);
+std::optional<PortIndex> Forwarder::Enqueue(Packet* packet, RoutedRecord record) {
+  if (packet->usable_ports.empty()) {
+    Park(packet);
+    return std::nullopt;
+  }
   // Acknowledgments vary their path, so that one undetected failure cannot stop them all.
   packet->hop = record.is_data() ? selector_.SelectNextHop(record, packet->usable_ports)
                                  : HopChoice{DrawHop(context_.random, packet->usable_ports)};
-  links_[packet->hop.port].queue().Push(packet);
+  const PortIndex port = packet->hop.port;
+  links_[port].queue().Push(packet);
+  return port;
+}
+
+// Waiting for the end of a large batch would save no datagram, and the packets would have left the
+// cache by then.
+void Forwarder::TransmitIfFull(PortIndex port) {
+  Link& link = links_[port];
+  if (link.queue().byte_count() + context_.limits.max_record_size > kMaxSendSize &&
+      link.GetBacklog() <= 0 && !are_routes_outdated_) {
+    link.Transmit(false, {}, writer_);
+  }
 }
 
 void Forwarder::Park(Packet* packet) {

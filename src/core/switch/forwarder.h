@@ -12,7 +12,8 @@ namespace suvi {
 // so routes that are converging cost no retransmission.
 class Forwarder {
  public:
-  Forwarder(SwitchContext& context, const RouteTable& routes, std::vector<Link>& links);
+  Forwarder(SwitchContext& context, const RouteTable& routes, std::vector<Link>& links,
+            DatagramWriter& writer);
 
   [[nodiscard]] const RouteTable& routes() const { return routes_; }
   [[nodiscard]] HopSelector& selector() { return selector_; }
@@ -20,6 +21,9 @@ class Forwarder {
 
   // Whether some next hop for `rack` could send another record in this batch, or has none queued.
   [[nodiscard]] bool HasRoom(RackId rack) const;
+
+  // In a batch that follows a stall, nothing is sent before all its input has been read.
+  void SetRoutesOutdated(bool are_outdated) { are_routes_outdated_ = are_outdated; }
 
   // Copies a record from a neighbor and sends it on.
   void Forward(RoutedRecord record, TimePoint ready_time);
@@ -36,17 +40,21 @@ class Forwarder {
   [[nodiscard]] PortSet GetCandidates(RoutedRecord record, size_t hop_count) const;
   [[nodiscard]] PortSet GetCandidates(const Packet& packet) const;
   void Route(Packet* packet);
-  // Chooses among the packet's usable ports by the header of `record`.
-  void Enqueue(Packet* packet, RoutedRecord record);
+  // Chooses among the packet's usable ports by the header of `record`. Returns nothing if it parks
+  // the packet.
+  std::optional<PortIndex> Enqueue(Packet* packet, RoutedRecord record);
+  void TransmitIfFull(PortIndex port);
   void Park(Packet* packet);
   void DiscardOldestParked();
 
   SwitchContext& context_;
   const RouteTable& routes_;
   std::vector<Link>& links_;
+  DatagramWriter& writer_;
   HopSelector selector_;
   PacketQueue parked_;
   NeighborIndex neighbors_;
+  bool are_routes_outdated_ = false;
 };
 
 }  // namespace suvi

@@ -5,10 +5,6 @@
 namespace suvi {
 namespace {
 
-// A queue that is checked this often, in forwarded bytes, still fits one send when it is found
-// full.
-constexpr size_t kFullQueueCheckSize = 7000;
-constexpr size_t kFullQueueSize = 55000;
 // Longer than the swings of a load, so that only what a fault or a rare peak needed is released.
 constexpr Duration kMemoryReleaseInterval = std::chrono::seconds(10);
 // Overload is logged as a sum, so that the other events stay in the ring for longer.
@@ -33,8 +29,8 @@ SwitchCore::SwitchCore(const SwitchConfig& config, SwitchCounters& counters,
       physical_layer_(physical_layer),
       links_(CreateLinks()),
       routes_(context_),
-      forwarder_(context_, routes_, links_),
       writer_(context_, physical_layer),
+      forwarder_(context_, routes_, links_, writer_),
       probe_buffer_(kMaxProbeHeaderSize + routes_.max_update_size()),
       edge_(config.is_tor() ? std::make_unique<Edge>(context_, forwarder_, physical_layer)
                             : nullptr),
@@ -81,7 +77,7 @@ void SwitchCore::BeginBatch(TimePoint now) {
   }
   context_.now = TimePoint(std::chrono::floor<std::chrono::microseconds>(now - clock_origin_));
   for (Link& link : links_) link.BeginBatch();
-  are_routes_outdated_ = lateness > limits.probe_period;
+  forwarder_.SetRoutesOutdated(lateness > limits.probe_period);
 }
 
 void SwitchCore::HandleDatagram(PortIndex port, Bytes datagram, Duration wait) {
@@ -148,21 +144,7 @@ bool SwitchCore::HandleRecord(PortIndex port, Bytes record) {
            edge_->ReceiveRecord(*routed, ready_time);
   }
   forwarder_.Forward(*routed, ready_time);
-  unchecked_byte_count_ += record.size();
-  if (unchecked_byte_count_ >= kFullQueueCheckSize) TransmitFullQueues();
   return true;
-}
-
-// Waiting for the end of a large batch would save no datagram, and the packets would have left the
-// cache by then.
-void SwitchCore::TransmitFullQueues() {
-  unchecked_byte_count_ = 0;
-  if (are_routes_outdated_) return;
-  for (Link& link : links_) {
-    if (link.queue().byte_count() >= kFullQueueSize && link.GetBacklog() <= 0) {
-      link.Transmit(false, {}, writer_);
-    }
-  }
 }
 
 bool SwitchCore::IsValidRecord(RoutedRecord record) const {

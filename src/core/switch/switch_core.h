@@ -42,7 +42,6 @@ class SwitchCore : private LinkListener {
   bool HandleRecord(PortIndex port, Bytes record) override;
   [[nodiscard]] bool IsValidRecord(RoutedRecord record) const;
   void PrefetchBatchState();
-  void TransmitFullQueues();
   void UpdateRoutes();
   void MeasureLoads();
   void EndPeriod();
@@ -56,18 +55,14 @@ class SwitchCore : private LinkListener {
   PhysicalLayer& physical_layer_;
   std::vector<Link> links_;
   RouteTable routes_;
-  Forwarder forwarder_;
   DatagramWriter writer_;
+  Forwarder forwarder_;
   std::vector<uint8_t> probe_buffer_;
   std::unique_ptr<Edge> edge_;
-  // This batch follows a stall, so nothing is sent before its input has been read.
-  bool are_routes_outdated_ = false;
   // The ports that have not sent since the probe period began.
   PortSet ports_due_to_probe_;
   // In the current datagram so far.
   bool has_routed_record_ = false;
-  // Forwarded since the last TransmitFullQueues.
-  size_t unchecked_byte_count_ = 0;
   // Routed records that this batch has received.
   size_t record_count_ = 0;
   // Since the last kOverload event.
