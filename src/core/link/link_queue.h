@@ -52,6 +52,7 @@ class LinkQueue {
     const Duration backlog_time = GetBacklogTime(budget, physical_layer);
     while (!data_.empty() && HasBudget(budget, writer)) {
       Packet* packet = Pop(data_);
+      PrefetchNextRecords();
       const Duration wait = context_.now - packet->queue_time;
       // The last copy is sent however old it is, since the link would otherwise stay idle.
       if (IsStandingQueue(wait) && !data_.empty()) {
@@ -88,6 +89,13 @@ class LinkQueue {
     const double backlog = static_cast<double>(byte_count_) - budget;
     if (backlog <= 0) return {};
     return physical_layer.GetPortStatus(port_).rate.GetTransferTime(backlog);
+  }
+
+  // Records that have waited for a later batch have left the cache.
+  void PrefetchNextRecords() const {
+    if (data_.empty()) return;
+    PrefetchLine(data_.front()->output().data());
+    PrefetchLine(data_.front()->next);
   }
 
   // Takes each record's wait. A burst may exceed queue_timeout for as long again.
