@@ -225,7 +225,8 @@ def measure_failover_gap(trial: Trial) -> Iterator[Figure]:
 
 
 def measure_saturation(trial: Trial) -> Iterator[Figure]:
-    flows = trial.testbed.generate_flows("permutation", 0.12, trial.seed, "--inter-pod")
+    """Each host sends 150 MB, so `--shape link-rate=...` sets only the offered load."""
+    flows = trial.generate("permutation", 8 * 150e6 / trial.testbed.host_rate_bps, "--inter-pod")
     result = trial.run(flows)
     bit_count = 8 * sum(int(flow["size_bytes"]) for flow in flows)
     is_complete = result.summary["flows"]["completed"] == len(flows)
