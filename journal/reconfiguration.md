@@ -65,6 +65,8 @@ Almost any change of racks or rates alters `round_trip` or the address plan, and
   failed after 30 s. It now skips local neighbors that do not run.
 - `suvi run` reads wires by the port indexes of the topology that it started with, and would report loops after a link is removed. It now
   stops judging the wires at the change, and says so.
+- Killing `apply` at random times, with a random file each time, left links drained: one file began to remove them, and the next had them again.
+  A link that the stored topology lacks is now undrained when it returns.
 - The simulated test saw stalls of 100 probe periods. They occurred without any change too, for hosts that had not yet sent a frame.
 
 ## Measurements

@@ -139,6 +139,20 @@ def test_killed_apply_leaves_a_working_fabric_and_runs_again(start_fabric):
     assert_delivery(fabric.connect_host(11), hosts[0])
 
 
+def test_previous_file_undoes_a_killed_apply(start_fabric):
+    fabric = start_fabric("--explicit", **SHAPE)
+    previous_text = fabric.topology.read_text()
+    edit_file(fabric, "  - tor-0-0:agg-0-0\n", "")
+    with fabric.spawn("apply", fabric.topology, *format_settings({"hold_timeout": "9s"}),
+                      stdout=subprocess.PIPE) as process:
+        assert any(line.endswith("reconfigured\n") for line in process.stdout)
+        process.kill()
+    fabric.topology.write_text(previous_text)
+    apply_file(fabric)
+    wait_until_healthy(fabric)
+    assert not fabric.get_link("tor-0-0", "agg-0-0")["drained"]
+
+
 def test_supervisor_follows_added_and_removed_switches(make_fabric):
     fabric = make_fabric()
     shape = SHAPE | {"tors_per_pod": 1, "aggs_per_pod": 1}

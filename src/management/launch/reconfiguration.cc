@@ -20,7 +20,6 @@
 #include "management/launch/wait_until.h"
 #include "management/topology/config_json.h"
 #include "management/topology/fabric_key.h"
-#include "management/topology/name_index.h"
 #include "management/topology/resolve.h"
 
 namespace suvi {
@@ -94,6 +93,21 @@ void RecordNewTapPorts(const Fabric& fabric, const Topology& target, Ipv4Address
     if (tap.host >= fabric.topology().addresses.host_count() &&
         target.switches[GetHostLocation(target, tap.host).rack].endpoint.address == machine) {
       RecordTapPort(fabric.directory(), tap.host, tap.device);
+    }
+  }
+}
+
+// An interrupted reconfiguration can leave a link that it was removing in a switch, drained. If
+// `config` has that link again, it must carry traffic as any new link does.
+void UndrainRestoredLinks(const Fabric& fabric, const SwitchConfig& config) {
+  const std::optional<SwitchId> id = FindLocalSwitch(fabric, config);
+  if (!id) return;
+  const SharedState state = fabric.GetSharedState(*id);
+  for (const PortConfig& link : config.ports) {
+    const std::optional<SwitchId> neighbor = fabric.labels().FindSwitch(link.neighbor_label);
+    if (neighbor && FindLink(fabric.topology(), *id, *neighbor)) continue;
+    if (const std::optional<PortIndex> port = state.FindPort(link.neighbor_label)) {
+      state.GetWireControl(*port).is_drained.Set(false);
     }
   }
 }
@@ -267,6 +281,7 @@ void Reconfiguration::Apply(Duration timeout, const ProgressHandler& on_progress
   if (lock.IsDirectoryRemoved()) throw OperationError("the fabric was stopped");
   std::vector<std::string> stopped_names = RemoveUnlistedSwitches(fabric_);
   if (FormatTopologyJson(change_.target) != FormatTopologyJson(fabric_.topology())) {
+    for (const SwitchConfig& config : configs_) UndrainRestoredLinks(fabric_, config);
     RecordNewTapPorts(fabric_, change_.target, first.endpoint.address);
     const Fabric previous =
         std::exchange(fabric_, fabric_.StoreTopology(change_.target, file_, configs_));
