@@ -73,3 +73,17 @@ Almost any change of racks or rates alters `round_trip` or the address plan, and
 
 Simulated: 100 seeds of `MixedTopologyTest` shrink nine pods to eight and grow them again, with another rate and without a link, one switch at a
 time in a random order. No packet was lost, reordered or looped.
+
+Real processes: [operations.md](../docs/operations.md#suvi-apply) has the gaps under load. The pause after each handover does not change them.
+On `small` at 5 Mbit/s, 70% load and a probe period of 50 ms, one run each on a busy machine:
+
+| Pause, in probe periods | Time to add a pod | Longest delivery gap |
+|---|---|---|
+| 3 (chosen) | 8.9 s | 0.245 s |
+| 6 | 14.8 s | 0.225 s |
+| 12 | 27.0 s | 0.235 s |
+
+Twelve runs of 25 `apply` commands each, killed at random times under traffic, lost nothing and ended healthy after one more `apply`.
+
+Looking up three visited switches takes 5.2 to 6.2 ns with the hash table and took 4.3 to 4.6 ns with the table by index, in a loop
+with warm caches. A transit switch spends about 200 ns on a small packet. Whole switches were not compared.
