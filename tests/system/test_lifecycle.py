@@ -148,6 +148,10 @@ def test_descriptor_limit_that_error_names_is_sufficient(make_fabric):
         clients = [stack.enter_context(contextlib.closing(StreamClient(host)))
                    for host in fabric.query("status")["hosts"][:65]]
         assert_delivery(clients[63], clients[64])
+        # A handover duplicates each host port's descriptors, in the old process.
+        for _ in range(2):
+            fabric.run("restart", "tor-0-0", prefix=("prlimit", f"--nofile=64:{limit}"))
+        assert_delivery(clients[63], clients[64])
 
 
 def test_socket_paths_fit_from_long_directory(make_fabric, tmp_path):

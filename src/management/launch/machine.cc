@@ -15,11 +15,18 @@
 namespace suvi {
 namespace {
 
-// Three standard streams, the lock, the control socket, its clients and one that replaces another.
+// Three standard streams, the lock (twice after a handover), the control socket and the UDP socket
+// for deferrable probes.
+constexpr size_t kPermanentDescriptorCount = 7;
+// Open only within one operation. Opening a TAP port needs the most: two namespaces and a socket.
+// Others are a control client that replaces another, a handover's state file and a netlink socket.
+constexpr size_t kTemporaryDescriptorCount = 3;
 // `down` needs no more.
-constexpr size_t kBaseDescriptorCount = 5 + ControlServer::kMaxConnectionCount + 1;
-// A listener, its connection, and a TAP device or the next connection.
-constexpr size_t kDescriptorsPerHostPort = 3;
+constexpr size_t kBaseDescriptorCount =
+    kPermanentDescriptorCount + kTemporaryDescriptorCount + ControlServer::kMaxConnectionCount;
+// A listener and its connection, and either the duplicates that a handover sends, or what replaces
+// them: the next connection, or a TAP device and its statistics file.
+constexpr size_t kDescriptorsPerHostPort = 4;
 
 uint32_t GetRouteMtu(Ipv4Address source, Endpoint destination) {
   const FileDescriptor udp_socket(
