@@ -30,7 +30,10 @@ Link::Link(SwitchContext& context, PortIndex port, PhysicalLayer& physical_layer
 }
 
 LinkState Link::GetState() const {
-  if (!monitor_.has_echo()) return {.rate = status_.rate};
+  if (!monitor_.has_echo()) {
+    return {.rate = status_.rate,
+            .is_connecting = !is_session_closed_ && context_.now - input_time_ <= expiry_timeout_};
+  }
   return {.is_usable = !status_.is_drained,
           .is_overdue = monitor_.is_overdue(),
           .suspicion = std::max(monitor_.suspicion(), quality_.GetSuspicion()),
@@ -39,6 +42,8 @@ LinkState Link::GetState() const {
 
 void Link::HandleDatagram(Bytes datagram) {
   const bool is_from_session = connection_.OpenDatagram(datagram);
+  input_time_ = context_.now;
+  if (session_id_ != connection_.session_id()) is_session_closed_ = connection_.session_id() == 0;
   FollowSession();
   if (!is_from_session) return;
   receive_time_ = context_.driver_time;

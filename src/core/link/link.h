@@ -72,7 +72,12 @@ class Link {
   // direction fails, the neighbor ends them. It has a margin for a pause that is just shorter than
   // hold_timeout.
   Duration expiry_timeout_;
+  // When the last datagram of the session arrived, on the driver's clock.
   TimePoint receive_time_;
+  // When the last of any kind arrived, on the clock that leaves out stalls.
+  TimePoint input_time_;
+  // A datagram ended the last session, so no restart did.
+  bool is_session_closed_ = false;
   PortStatus status_;
   LinkConnection connection_;
   uint32_t session_id_ = 0;

@@ -26,6 +26,8 @@ struct LinkState {
   bool is_overdue = false;
   Suspicion suspicion = Suspicion::kNone;
   Rate rate;
+  // The link has no working session, but its neighbor still sends, and has not ended one.
+  bool is_connecting = false;
 };
 
 }  // namespace suvi

@@ -20,6 +20,7 @@ class ProbeExchange {
   explicit ProbeExchange(size_t vector_size);
 
   [[nodiscard]] Bytes received() const { return received_; }
+  [[nodiscard]] bool has_received_update() const { return received_version_ != 0; }
   [[nodiscard]] bool CanSendUrgentChange() const { return is_urgent_ && spent_size_ < reserve_; }
   static size_t GetMaxEntriesSize(size_t vector_size) {
     return vector_size / kProbeBlockSize * kProbeEntrySize;
@@ -27,6 +28,8 @@ class ProbeExchange {
 
   void Reset();
   void AddBudget(double byte_count);
+  // Sends an update even if the advertised vector is still empty.
+  void RequestUpdate() { MarkChanged(0); }
 
   // Changes bytes within one block of the advertised vector.
   void Advertise(size_t offset, Bytes bytes, bool is_urgent) {

@@ -60,6 +60,8 @@ struct PathRank {
 
 // No path yet, but the sender will offer one soon.
 inline constexpr PathRank kPendingDetour{kUnreachable, Suspicion::kDegraded};
+// No path, because a switch on the former one has restarted and may not have its sessions yet.
+inline constexpr PathRank kPendingRestart{kUnreachable, Suspicion::kLossy};
 
 // What a switch tells a neighbor about one rack, apart from the load.
 struct Advertisement {

@@ -28,8 +28,10 @@ RouteTable::RouteTable(SwitchContext& context)
       link_loads_(exchanges_.size()),
       link_load_levels_(exchanges_.size()),
       is_stale_(routes_.size()),
-      entry_buffer_(ProbeExchange::GetMaxEntriesSize(layout_.size())) {
+      entry_buffer_(ProbeExchange::GetMaxEntriesSize(layout_.size())),
+      start_end_time_(context.driver_time + context.limits.restart_timeout) {
   for (size_t port = 0; port < exchanges_.size(); ++port) {
+    starting_ports_.Insert(port);
     if (context.config.ports[port].neighbor < routes_.size()) tor_ports_.Insert(port);
   }
   stale_racks_.reserve(routes_.size());
@@ -41,6 +43,12 @@ RouteTable::RouteTable(SwitchContext& context)
 float RouteTable::GetPathCapacity(RackId rack, PortIndex port) const {
   return std::min(static_cast<float>(link_states_[port].rate.bits_per_second()),
                   layout_.Read(exchanges_[port].received(), rack).capacity_bps);
+}
+
+bool RouteTable::IsRestartPending(RackId rack) const {
+  return routes_[rack].summary.rank() == kPendingRestart ||
+         (context_.driver_time < start_end_time_ &&
+          !(starting_ports_ & (usable_ports_ | connecting_ports_)).empty());
 }
 
 PathRank RouteTable::GetRank(RackId rack, PortIndex port) const {
@@ -69,7 +77,12 @@ PortSet RouteTable::FindAlternateHop(RackId rack, PortSet excluded_ports,
 void RouteTable::HandleSessionChange(PortIndex port) {
   SetLinkState(port, {});
   exchanges_[port].Reset();
-  for (Route& route : routes_) route.advertised_ports.Erase(port);
+  for (size_t rack = 0; rack < routes_.size(); ++rack) {
+    routes_[rack].advertised_ports.Erase(port);
+    if (!routes_[rack].shortest_hops.contains(port)) continue;
+    histories_[rack].restarting_ports.Insert(port);
+    histories_[rack].restart_end_time = context_.driver_time + context_.limits.restart_timeout;
+  }
 }
 
 void RouteTable::HandleUpdate(PortIndex port, const VectorUpdate& update) {
@@ -84,6 +97,7 @@ void RouteTable::HandleUpdate(PortIndex port, const VectorUpdate& update) {
         }
       },
       [&](size_t index) { return layout_.DecodeBlockIndex(index); });
+  if (exchanges_[port].has_received_update()) starting_ports_.Erase(port);
 }
 
 VectorUpdate RouteTable::BuildUpdate(PortIndex port) {
@@ -96,11 +110,15 @@ void RouteTable::SetLinkState(PortIndex port, const LinkState& state) {
   if (state == link_states_[port]) return;
   const LinkState previous = std::exchange(link_states_[port], state);
   usable_ports_.Assign(port, state.is_usable);
+  connecting_ports_.Assign(port, state.is_connecting);
   overdue_ports_.Assign(port, state.is_overdue);
   unproven_ports_.Assign(port, state.is_overdue && state.suspicion >= Suspicion::kLate);
   // Records on an alternate hop are queued for a port that no route lists.
   has_lost_port_ |= !state.is_usable || state.suspicion > previous.suspicion;
-  if (state.is_usable != previous.is_usable) return MarkStale(0, routes_.size());
+  if (state.is_usable && !previous.is_usable) exchanges_[port].RequestUpdate();
+  if (state.is_usable != previous.is_usable || state.is_connecting != previous.is_connecting) {
+    return MarkStale(0, routes_.size());
+  }
   const bool has_improved = state.suspicion < previous.suspicion;
   for (size_t rack = 0; rack < routes_.size(); ++rack) {
     if (routes_[rack].shortest_hops.contains(port) || routes_[rack].is_suspect() ||
@@ -134,7 +152,10 @@ void RouteTable::MarkStale(size_t first_rack, size_t rack_count) {
 void RouteTable::ExpireTimers() {
   next_timer_time_ = kNever;
   for (size_t rack = 0; rack < routes_.size(); ++rack) {
-    const TimePoint time = std::min(histories_[rack].detour_time, histories_[rack].hold_end_time);
+    const RouteHistory& history = histories_[rack];
+    const bool is_restart_pending = routes_[rack].summary.rank() == kPendingRestart;
+    const TimePoint time = std::min({history.detour_time, history.hold_end_time,
+                                     is_restart_pending ? history.restart_end_time : kNever});
     if (time <= context_.driver_time) {
       MarkStale(rack, 1);
     } else {
@@ -151,6 +172,7 @@ RouteChanges RouteTable::UpdateRoutes() {
     const Route previous = std::exchange(routes_[rack], ComputeRoute(rack));
     WithholdDetours(rack, previous);
     HoldSuspectRoute(rack, previous);
+    AwaitRestart(rack, previous);
     Route& route = routes_[rack];
     route.version = previous.version + 1;
     has_degraded_hops_ |= route.preferred_hops != route.shortest_hops;
@@ -274,6 +296,33 @@ void RouteTable::HoldSuspectRoute(RackId rack, const Route& previous) {
 
   route.next_hops = route.next_hops - history.held_ports - GetBlockedPorts();
   if (can_hold && IsDetourPending(rack)) route.next_hops = {};
+}
+
+// A new session withdraws the routes of the old one, which is no evidence against their racks. The
+// withdrawal therefore says so, until the restarted neighbor offers the rack again. Neighbors pass
+// that on, and restart_timeout ends it where they only repeat each other.
+void RouteTable::AwaitRestart(RackId rack, const Route& previous) {
+  Route& route = routes_[rack];
+  RouteHistory& history = histories_[rack];
+  const TimePoint now = context_.driver_time;
+  PortSet& ports = history.restarting_ports;
+  ports = now < history.restart_end_time ? ports & (usable_ports_ | connecting_ports_) : PortSet();
+  for (const PortIndex port : ports& usable_ports_) {
+    if (GetRank(rack, port).distance < kUnreachable) ports.Erase(port);
+  }
+  if (route.summary.distance < kUnreachable) return;
+  if (previous.summary.distance < kUnreachable) {
+    history.restart_end_time = now + context_.limits.restart_timeout;
+  }
+  if (now >= history.restart_end_time) return;
+  bool is_pending = !ports.empty();
+  for (const PortIndex port : usable_ports_) {
+    is_pending |= layout_.ReadRank(exchanges_[port].received(), rack) == kPendingRestart;
+  }
+  if (!is_pending) return;
+  route.summary.suspicion = kPendingRestart.suspicion;
+  route.advertised_ports = usable_ports_;
+  next_timer_time_ = std::min(next_timer_time_, history.restart_end_time);
 }
 
 void RouteTable::Advertise(RackId rack, const Route& previous) {

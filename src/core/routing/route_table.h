@@ -47,6 +47,9 @@ class RouteTable {
   explicit RouteTable(SwitchContext& context);
 
   [[nodiscard]] const Route& GetRoute(RackId rack) const { return routes_[rack]; }
+  // Whether a missing route to `rack` may only be waiting for the new sessions of a restarted
+  // switch, which can be this one.
+  [[nodiscard]] bool IsRestartPending(RackId rack) const;
   // For a record that cannot take a next hop: the best of the other ports whose path has at most
   // `max_distance` links, and is suspect only if the route is. Empty if there is none.
   [[nodiscard]] PortSet FindAlternateHop(RackId rack, PortSet excluded_ports,
@@ -103,6 +106,10 @@ class RouteTable {
     // Degraded hops are used beside the preferred ones for this many more periods.
     uint32_t overflow_periods = 0;
     Incarnation replaced_incarnation = 0;
+    // Shortest hops whose session ended, and which have not offered the rack since.
+    PortSet restarting_ports;
+    // The route is not advertised as kPendingRestart after this time.
+    TimePoint restart_end_time = TimePoint::min();
   };
 
   void MarkStale(size_t first_rack, size_t rack_count);
@@ -114,6 +121,7 @@ class RouteTable {
   void WithholdDetours(RackId rack, const Route& previous);
   [[nodiscard]] bool IsDetourPending(RackId rack) const;
   void HoldSuspectRoute(RackId rack, const Route& previous);
+  void AwaitRestart(RackId rack, const Route& previous);
   void UpdateOverflow(RackId rack);
   void Advertise(RackId rack, const Route& previous);
   [[nodiscard]] float ScaleCapacity(const Advertisement& own, PortIndex port) const;
@@ -136,6 +144,10 @@ class RouteTable {
   std::vector<uint8_t> entry_buffer_;
   PortSet tor_ports_;
   PortSet usable_ports_;
+  PortSet connecting_ports_;
+  // Without a vector since this switch started. None is waited for after start_end_time_.
+  PortSet starting_ports_;
+  TimePoint start_end_time_;
   PortSet overdue_ports_;
   // Late or silent, and without a recent echo.
   PortSet unproven_ports_;

@@ -12,7 +12,8 @@ struct SwitchContext {
   // After a handover, `inherited_incarnation` is not zero, and the pool also has room for
   // `inherited_packet_count` packets, which may exceed the buffers of `switch_config`.
   SwitchContext(SwitchConfig switch_config, SwitchCounters& switch_counters, uint64_t seed,
-                Incarnation inherited_incarnation = 0, size_t inherited_packet_count = 0)
+                Incarnation inherited_incarnation = 0, size_t inherited_packet_count = 0,
+                TimePoint start_time = {})
       : config(std::move(switch_config)),
         limits(config),
         counters(switch_counters),
@@ -20,7 +21,8 @@ struct SwitchContext {
              limits.max_record_size + sizeof(SwitchId)),
         random(seed),
         incarnation(inherited_incarnation != 0 ? inherited_incarnation
-                                               : 1 + random.DrawBelow(UINT32_MAX)) {}
+                                               : 1 + random.DrawBelow(UINT32_MAX)),
+        driver_time(start_time) {}
 
   void RecordEvent(EventKind kind, uint32_t subject = 0, Duration duration = {}) {
     counters.events.Append({driver_time, duration, subject, kind});

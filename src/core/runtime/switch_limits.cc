@@ -13,6 +13,9 @@ namespace {
 constexpr int kQueueTimeoutPeriods = 32;
 // The window law uses queue delays up to this many times queue_target.
 constexpr int kQueueTimeoutTargets = 12;
+// Three hellos and three probes cross a link in turn before both ends have its routes. Each may
+// wait for a switch that runs only once in hold_timeout.
+constexpr int kRestartMessageCount = 6;
 
 template <typename Port>
 Rate GetHighestRate(const std::vector<Port>& ports) {
@@ -42,6 +45,7 @@ SwitchLimits::SwitchLimits(const SwitchConfig& config)
       stall_timeout(std::min(dead_interval + 4 * round_trip, config.settings.hold_timeout)),
       // The margin lets routes return after a pause that was just shorter than hold_timeout.
       give_up_timeout(config.settings.hold_timeout + dead_interval + 2 * round_trip),
+      restart_timeout(kRestartMessageCount * give_up_timeout),
       load_interval(std::min(probe_period, 3 * round_trip / 2)),
       // A horizon near the feedback's own delay would make the shares overreact.
       load_horizon(2 * std::max(round_trip, 2 * load_interval)),

@@ -22,6 +22,8 @@ struct SwitchLimits {
   Duration stall_timeout;
   // A channel whose destination is unreachable or takes nothing for this long gives its packets up.
   Duration give_up_timeout;
+  // The longest that a restarted switch can take to have its sessions and routes again.
+  Duration restart_timeout;
 
   // A switch measures its links' loads and updates its shares this often: with each probe, and in
   // between where probes are much slower than the round trip.

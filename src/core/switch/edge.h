@@ -50,6 +50,9 @@ class Edge : private RecordRouter {
   [[nodiscard]] bool IsSuspect(RackId rack) const override {
     return forwarder_.routes().GetRoute(rack).is_suspect();
   }
+  [[nodiscard]] bool IsRestartPending(RackId rack) const override {
+    return forwarder_.routes().IsRestartPending(rack);
+  }
   void PrefetchRoute(RackId rack, uint32_t flow_hash) const override {
     forwarder_.selector().PrefetchState(rack, flow_hash);
   }

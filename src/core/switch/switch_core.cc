@@ -25,7 +25,8 @@ size_t CountPackets(const EdgeState& state) {
 SwitchCore::SwitchCore(const SwitchConfig& config, SwitchCounters& counters,
                        PhysicalLayer& physical_layer, uint64_t seed, TimePoint now,
                        const EdgeState& inherited_state)
-    : context_(config, counters, seed, inherited_state.incarnation, CountPackets(inherited_state)),
+    : context_(config, counters, seed, inherited_state.incarnation, CountPackets(inherited_state),
+               now),
       physical_layer_(physical_layer),
       links_(CreateLinks()),
       routes_(context_),
@@ -37,7 +38,6 @@ SwitchCore::SwitchCore(const SwitchConfig& config, SwitchCounters& counters,
       clock_origin_(now),
       driver_deadline_(now),
       period_end_(context_.limits.probe_period) {
-  context_.driver_time = now;
   if (inherited_state.incarnation == 0) {
     counters.unconfirmed[LossReason::kIngressCrash].Add(counters.GetInCustody());
   } else if (edge_) {

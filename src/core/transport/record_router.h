@@ -5,7 +5,8 @@
 
 namespace suvi {
 
-// kSuspect: routes exist, but each has a hop whose neighbor is late or dead.
+// kSuspect: routes exist, but each has a hop whose neighbor is late or dead; or they wait for
+// the new sessions of a restarted switch.
 enum class RouteStatus : uint8_t { kNone, kSuspect, kTrusted };
 
 // The fabric as the edge transport sees it: it may lose, delay, duplicate and reorder records.
@@ -19,8 +20,12 @@ class RecordRouter {
   [[nodiscard]] virtual bool CanSend(RackId rack) const = 0;
   // Whether the rack has no trusted path.
   [[nodiscard]] virtual bool IsSuspect(RackId rack) const = 0;
+  // See RouteTable::IsRestartPending.
+  [[nodiscard]] virtual bool IsRestartPending(RackId /*rack*/) const { return false; }
   [[nodiscard]] RouteStatus GetRouteStatus(RackId rack) const {
-    if (GetIncarnation(rack) == 0) return RouteStatus::kNone;
+    if (GetIncarnation(rack) == 0) {
+      return IsRestartPending(rack) ? RouteStatus::kSuspect : RouteStatus::kNone;
+    }
     return IsSuspect(rack) ? RouteStatus::kSuspect : RouteStatus::kTrusted;
   }
   // Prepares for SendData of a packet of this flow.

@@ -68,8 +68,12 @@ void DatagramImpairer::ReplayAndRecord(const DatagramTrain& datagram) {
     // The link's first datagrams are a handshake, which is the most harmful to replay.
     const size_t count = choices_.Pick({history.size(), std::min<size_t>(history.size(), 4)});
     const std::vector<uint8_t>& bytes = history[choices_.DrawBelow(count)];
-    fabric_.DeliverTrain({datagram.arrival_time, datagram.destination, datagram.port, bytes.size(),
-                          bytes, /*is_impaired=*/true});
+    fabric_.DeliverTrain({.arrival_time = datagram.arrival_time,
+                          .destination = datagram.destination,
+                          .port = datagram.port,
+                          .datagram_size = bytes.size(),
+                          .bytes = bytes,
+                          .is_impaired = true});
   }
   history.push_back(datagram.bytes);
 }

@@ -78,12 +78,6 @@ OutageHistory::Intervals OutageHistory::ListSwitchOutages(SwitchId id) const {
     outages.push_back({*begin, IsCrash(fault) ? GetRecoveryTime(fault.time) : fault.time});
     begin.reset();
   }
-  // A successor has no link until its handshakes end. Only a delayed handshake can take as long as
-  // hold_timeout.
-  for (const Handover& handover : scenario_.handovers) {
-    if (handover.target != id || !handover.is_committed || !CanDelayRecovery(scenario_)) continue;
-    outages.push_back({handover.time, GetRecoveryTime(handover.time)});
-  }
   return outages;
 }
 

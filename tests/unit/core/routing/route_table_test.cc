@@ -199,6 +199,31 @@ TEST_F(RouteTableTest, UnderJitterASilentLinkCarriesNothingBeforeItsNextEcho) {
   EXPECT_EQ(GetNextHopBits(), 0b001);
 }
 
+TEST_F(RouteTableTest, WithdrawalByANewSessionIsPendingWhileTheNeighborConnects) {
+  Advertise(1, kUnreachable);
+  Advertise(2, kUnreachable);
+  table_.HandleSessionChange(0);
+  neighbors_[0].Reset();
+  table_.SetLinkState(0, {.is_connecting = true});
+  Exchange();
+  EXPECT_TRUE(table_.IsRestartPending(kRack));
+  EXPECT_EQ(GetOffer(2).rank(), kPendingRestart);
+  table_.SetLinkState(0, {});
+  Exchange();
+  EXPECT_FALSE(table_.IsRestartPending(kRack));
+  EXPECT_EQ(GetOffer(2).rank(), PathRank());
+}
+
+TEST_F(RouteTableTest, NeighborsPendingRestartIsPassedOnUntilRestartTimeout) {
+  Advertise(1, kUnreachable);
+  Advertise(2, kUnreachable);
+  Advertise(0, kPendingRestart.distance, kPendingRestart.suspicion);
+  EXPECT_EQ(GetOffer(2).rank(), kPendingRestart);
+  test_.context.driver_time += test_.context.limits.restart_timeout;
+  Exchange();
+  EXPECT_FALSE(table_.IsRestartPending(kRack));
+}
+
 TEST_F(RouteTableTest, NewSessionForgetsTheVector) {
   table_.HandleSessionChange(0);
   neighbors_[0].Reset();

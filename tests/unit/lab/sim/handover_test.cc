@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "lab/sim/test_fabric.h"
 #include "lab/sim/traffic_driver.h"
+#include "management/topology/clos.h"
 
 namespace suvi {
 namespace {
@@ -29,6 +30,45 @@ TEST(HandoverTest, EveryTorHandsOverUnderLoadWithAShortGap) {
     EXPECT_EQ(process.shared_state().counters().unconfirmed.GetTotal(), 0);
   }
 }
+
+// The switch that hands over, and the pattern of the switches that run once in 0.8 hold_timeout.
+class SlowHandoverTest : public testing::TestWithParam<std::pair<std::string, std::string>> {};
+
+TEST_P(SlowHandoverTest, LosesNothingThoughTheNewSessionsOutlastHoldTimeout) {
+  const auto& [name, slow_pattern] = GetParam();
+  for (const SlicePhases phases : {SlicePhases::kUnrelated, SlicePhases::kEqual}) {
+    // One path between two racks.
+    Topology topology = BuildClos({.pods = 2,
+                                   .tors_per_pod = 1,
+                                   .aggs_per_pod = 1,
+                                   .spines_per_plane = 1,
+                                   .hosts_per_rack = 2,
+                                   .link_rate = Rate::FromBitsPerSecond(kLinkBps)});
+    ApplyTestSettings(topology, {"hold_timeout=50ms"});
+    TestFabric fabric(topology);
+    fabric.SetSlow(slow_pattern, 40ms, {}, phases);
+    const SwitchId id = fabric.GetSwitch(name).config().id;
+    const SharedState state = fabric.GetSwitch(name).shared_state();
+    const FlowTable flows = MakeRackMesh(topology, 1e6, 600ms);
+    const TrafficDriver traffic(fabric, flows, 1);
+    fabric.RunFor(200ms);
+    fabric.HandOver(id);
+    fabric.RunFor(1s);
+    EXPECT_TRUE(fabric.WaitUntil([&] { return fabric.IsIdle(); }, 10s));
+    EXPECT_EQ(state.counters().start_count.Get(), 2);
+    for (const char* tor : {"tor-0-0", "tor-1-0"}) {
+      const SwitchCounters& counters = fabric.GetCounters(tor);
+      EXPECT_GT(counters.accepted.Get(), 50);
+      EXPECT_EQ(counters.confirmed.Get(), counters.accepted.Get()) << tor;
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Switches, SlowHandoverTest,
+                         testing::Values(SlowHandoverTest::ParamType{"tor-0-0", "agg-*"},
+                                         SlowHandoverTest::ParamType{"tor-0-0", "*"},
+                                         SlowHandoverTest::ParamType{"agg-0-0", "spine-*"},
+                                         SlowHandoverTest::ParamType{"spine-0-0", "agg-1-*"}));
 
 // tor-0-0 holds packets for a host of the last rack, which is paused.
 class ChangedConfigurationTest : public testing::Test, private SwitchOutput {
