@@ -38,6 +38,12 @@ shaper. A flow that has its share of the ingress buffer waits there, where it us
   added to a backlog that drained at 1% of the link rate. The sign was that 2% of an all-reduce's packets were still marked after
   marking in the ingress channels had been turned off.
 
+## The 64-flow permutation
+Its slowest flow took 1.09 times the ideal with CUBIC and 1.07 with BBR while switches ran fixed batches of 500 µs, and 1.13 to
+1.16 and 1.12 in a later build with adaptive batches. The wait for the rest of a segment is not the cause: with 16 flows on 8 cores
+it lowered the mean from 1.070 to 1.063. A `batch_interval` of 250 µs in place of the automatic one raised it to 1.07 to 1.09, with
+1.7 times the datagrams. Headers, acknowledgments, the shaper and slow start make about 1.06 the floor.
+
 ## Where a ring step's time goes
 A step of OpenMPI's ring sends 1 MiB, which takes 87.7 ms at 100 Mbit/s. It begins with a rendezvous: a 40-byte request, and a
 64-byte answer from a host that is itself sending. Captures in one host show:
