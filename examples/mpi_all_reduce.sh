@@ -22,8 +22,7 @@ exec "$SUVI" netns exec "$host" sh -c "$*"
 END
 chmod +x "$directory/agent"
 # In rank order. Neighbors in the ring are in different pods.
-for index in 0 1 2 3; do printf 'host-%d\n' $((index)) $((index + 4)) $((index + 8)) $((index + 12)); done \
-  >"$directory/hosts"
+printf 'host-%d\n' 0 4 8 12 1 5 9 13 2 6 10 14 3 7 11 15 >"$directory/hosts"
 
 echo "The host links allow a step of 2.63 s."
 for policy in ecmp suvi; do

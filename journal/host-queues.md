@@ -29,7 +29,9 @@ shaper. A flow that has its share of the ingress buffer waits there, where it us
 
 - **ECN in namespaces.** With `tcp_ecn=0`, CoDel refused 188 packets in the 64-flow permutation and 37 in three all-reduce steps.
   With `tcp_ecn=1` it refused none, at the same speed (1.08 and 1.09; 1.21 and 1.20 times the ideal).
-- **Only TCP is dropped for delay.** UDP would not slow down, and a pause of the ToR must lose nothing.
+- **Only TCP that exceeds its share of the ingress buffer is dropped for delay.** UDP would not slow down. The first version also
+  dropped TCP that only waited for the host link, which would have cost packets after a pause of the ToR. The price: on a device
+  without a shaper, a CUBIC flow without ECN can fill the queue, though it delays only itself.
 - **A flow with ECN is never dropped for delay.** The first version looked at each frame, but TCP sends retransmissions and bare
   acknowledgments as not ECN-capable.
 - **Marks follow CoDel's schedule.** The first version marked every frame that had waited 5 ms, so that any stall of the machine
@@ -59,3 +61,29 @@ capacity at every tier, where headers make the switch links the bottleneck. On t
 16 flows, and OpenMPI's ranks spin on the cores that the switches need. With switch links of twice the rate and a shaper at 100%,
 one run took 1.09 times the ideal; another with the usual shaper, on a machine whose CPUs were often taken away, 1.18. gloo, which
 keeps several chunks in flight and does not spin, took 1.10 on equal links.
+
+## Measured with real hosts
+
+The scripts are in `bench/real_hosts`. They need root and `scripts/install-packages hosts`. `--baseline PROGRAM` alternates with
+another build, `--linux` with the same graph of Linux routers (ECMP, `tbf` with the same 2 ms burst, but no link delay), and
+`--congestion-control bbr` replaces CUBIC. Figures are ranges of three trials on a 32-vCPU AMD EPYC virtual machine, or one trial if
+there is no range. An ideal counts a flow's Ethernet frames at the host link's rate, and nothing else.
+
+| Script | Figure | 0.1.0 | 0.2.0 | Linux | Goal |
+|---|---|---|---|---|---|
+| `mpi_all_reduce.py` | OpenMPI ring all-reduce of 16 MiB on 16 hosts, over the ideal | 1.38 | 1.26 | | 1.10, missed |
+| The same on 8 busy cores | | 1.34 to 1.42 | 1.36 to 1.45 | 2.3 to 4.1 | Half of Linux's, missed in one trial |
+| `mpi_all_reduce.py --kill-spine` | Over the bound without that spine; TCP retransmissions | | 1.13; 4 | | 1.15; 0, missed |
+| `gloo_all_reduce.py` on 8 busy cores | The same with PyTorch's gloo | | 1.10 | | |
+| `redis_replication.py` | `SET` of 1 KB and `WAIT 2`, p99 in ms: idle | 4.7 | 4.9 | | 4, missed |
+| | With elephants on other hosts | 5.0 | 7.4 | | 6, missed |
+| | With elephants on the same hosts | 46 | 11.5 | | 12 |
+| `tcp_throughput.py` on 10 cores | 8 hosts in 4 racks, Gbit/s in all | 3.4 to 3.5 | 8.4 to 8.6 | 64 | 3 times 0.1.0, missed |
+| `tap_forwarding.py` | One flow through one ToR on one core, Gbit/s | 1.4 to 2.3 | 6.2 to 10.5 | | 3 times 0.1.0, missed in one trial |
+| `tcp_permutation.py` | Slowest of 64 flows, over the ideal | 1.14 to 1.19 | 1.13 to 1.16; BBR 1.12 | | 1.10, missed |
+| | Refused packets | 675 to 1,584 | 0 | | 0 |
+| `host_queue_delay.py` | Ping from a host that sends 32 flows, p99 in ms | 55 | 2.5 | | 10 |
+
+The links alone take about 2.8 ms of the Redis request. The figures that use most of the cores depend on getting them: while the
+hypervisor withheld up to half of the CPU time, the all-reduce without a spine took 2.3 to 3.4 times its bound, and Redis's p99 with
+elephants was 15 to 19 ms (0.1.0: 37 to 63).

@@ -93,6 +93,7 @@ TapInputQueue::FlowList* TapInputQueue::SelectFlow() {
         continue;
       }
     } else if (!can_accept_flow_(flow.hash)) {
+      flow.was_rejected = true;
       rejected_count += &list == &old_flows_ ? 1 : 0;
     } else if (flow.deficit > 0) {
       return &list;
@@ -150,6 +151,7 @@ bool TapInputQueue::SignalCongestion(Flow& flow, MutableBytes frame, Duration de
   if (delay <= limits_.target || flow.entries.empty()) {
     flow.signal_time = kNever;
     flow.signal_count = 0;
+    flow.was_rejected = false;
     return false;
   }
   if (flow.signal_time == kNever) flow.signal_time = now + kSignalInterval;
@@ -158,7 +160,8 @@ bool TapInputQueue::SignalCongestion(Flow& flow, MutableBytes frame, Duration de
   if (!packet) return false;
   // TCP with ECN sends its retransmissions and bare acknowledgments as not ECN-capable.
   const std::optional<TcpLayout> layout = TcpLayout::Parse(*packet);
-  const bool must_drop = !flow.uses_ecn && layout && frame.size() > layout->payload_offset;
+  const bool must_drop =
+      flow.was_rejected && !flow.uses_ecn && layout && frame.size() > layout->payload_offset;
   if (!must_drop && !packet->is_ecn_capable()) return false;
   MarkCongestion(&frame[kEthernetHeaderSize]);
   flow.signal_time = now + FromSeconds(ToSeconds(kSignalInterval) / std::sqrt(++flow.signal_count));

@@ -28,7 +28,7 @@ class TapInputQueue {
     size_t capacity = 0;
     size_t quantum = 0;
     // While a flow's frames keep waiting this long, CoDel (RFC 8289) marks some with ECN, or drops
-    // them if they are data of TCP without ECN.
+    // them if they are data of TCP without ECN that the FlowFilter has rejected.
     Duration target{};
     // Any frame that has waited this long is dropped.
     Duration timeout{};
@@ -73,6 +73,8 @@ class TapInputQueue {
     // While its frames wait longer than `target`: when CoDel next acts, and how often it has.
     TimePoint signal_time = kNever;
     uint32_t signal_count = 0;
+    // The FlowFilter has rejected it during that time, so the wait is not only for the link.
+    bool was_rejected = false;
   };
   using FlowList = std::list<Flow>;
 

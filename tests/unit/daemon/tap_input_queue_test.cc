@@ -31,10 +31,16 @@ class TapInputQueueTest : public testing::Test {
     return ids;
   }
 
-  // Queues 100 frames at once, and takes one each millisecond.
-  void ServeSlowly(const TestSegment& segment) {
+  // Queues 100 frames at once, and takes one each millisecond. If `is_rejected`, the filter rejects
+  // the flow between the frames.
+  void ServeSlowly(const TestSegment& segment, bool is_rejected = true) {
     for (int index = 0; index < 100; ++index) Push(segment);
-    while (!PopIds(1).empty()) now_ += 1ms;
+    for (; !PopIds(1).empty(); now_ += 1ms) {
+      if (!is_rejected) continue;
+      rejected_hash_ = HashFlow(GetFlowKey(ParseIpv4Frame(BuildFrame(segment)).value()));
+      EXPECT_THAT(PopIds(), testing::IsEmpty());
+      rejected_hash_.reset();
+    }
   }
 
   TimePoint now_;
@@ -105,6 +111,7 @@ TEST_F(TapInputQueueTest, ServesMoreFlowsThanHavePriority) {
 
 TEST_F(TapInputQueueTest, DelayMarksEcnCapableFramesAndDropsOnlyOtherTcp) {
   ServeSlowly({.protocol = IPPROTO_UDP});
+  ServeSlowly({}, /*is_rejected=*/false);
   ServeSlowly({.payload_size = 0});
   Push({.port = 2, .type_of_service = 2});
   ServeSlowly({.port = 2});
