@@ -45,7 +45,7 @@ class Edge : private RecordRouter {
     return forwarder_.routes().GetRoute(rack).summary.incarnation;
   }
   [[nodiscard]] bool CanSend(RackId rack) const override {
-    return rack == context_.config.id || forwarder_.HasRoom(rack);
+    return rack == context_.config.id || forwarder_.HasQueueCapacity(rack);
   }
   [[nodiscard]] bool IsSuspect(RackId rack) const override {
     return forwarder_.routes().GetRoute(rack).is_suspect();

@@ -17,7 +17,7 @@ Forwarder::Forwarder(SwitchContext& context, const RouteTable& routes, std::vect
       selector_(context, routes, links),
       neighbors_(context.config.ports) {}
 
-bool Forwarder::HasRoom(RackId rack) const {
+bool Forwarder::HasQueueCapacity(RackId rack) const {
   for (const PortIndex port : routes_.GetRoute(rack).next_hops) {
     const LinkQueue& queue = links_[port].queue();
     if (queue.packet_count() >= context_.limits.transit_buffer) continue;

@@ -20,7 +20,7 @@ class Forwarder {
   [[nodiscard]] const HopSelector& selector() const { return selector_; }
 
   // Whether some next hop for `rack` could send another record in this batch, or has none queued.
-  [[nodiscard]] bool HasRoom(RackId rack) const;
+  [[nodiscard]] bool HasQueueCapacity(RackId rack) const;
 
   // In a batch that follows a stall, nothing is sent before all its input has been read.
   void SetRoutesOutdated(bool are_outdated) { are_routes_outdated_ = are_outdated; }
