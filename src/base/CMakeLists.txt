@@ -1,4 +1,5 @@
-suvi_add_module(base fmt::fmt)
+find_package(absl REQUIRED)
+suvi_add_module(base fmt::fmt absl::strings)
 math(EXPR version_number
   "(${PROJECT_VERSION_MAJOR} * 1000 + ${PROJECT_VERSION_MINOR}) * 1000 + ${PROJECT_VERSION_PATCH}")
 set_source_files_properties(version.cc PROPERTIES

@@ -1,10 +1,18 @@
 #include "base/text.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 
 namespace suvi {
+namespace {
+
+// Debian's Abseil has a string_view of its own, to which std::string_view does not convert.
+absl::string_view ToAbseilView(std::string_view text) { return {text.data(), text.size()}; }
+
+}  // namespace
 
 std::string_view Trim(std::string_view text) {
   constexpr std::string_view kNoBreakSpace = "\u00a0";
@@ -29,21 +37,11 @@ std::string_view Trim(std::string_view text) {
 
 std::string ReplaceAll(std::string_view text, std::string_view pattern,
                        std::string_view replacement) {
-  std::string result;
-  for (size_t offset = 0; (offset = text.find(pattern)) != std::string_view::npos;) {
-    result.append(text.substr(0, offset)).append(replacement);
-    text.remove_prefix(offset + pattern.size());
-  }
-  return result.append(text);
+  return absl::StrReplaceAll(ToAbseilView(text),
+                             {{ToAbseilView(pattern), ToAbseilView(replacement)}});
 }
 
-std::string ToLower(std::string_view text) {
-  std::string result(text);
-  for (char& byte : result) {
-    if (byte >= 'A' && byte <= 'Z') byte += 'a' - 'A';
-  }
-  return result;
-}
+std::string ToLower(std::string_view text) { return absl::AsciiStrToLower(ToAbseilView(text)); }
 
 std::string NormalizeName(std::string_view text) {
   std::string name = ToLower(Trim(text));
