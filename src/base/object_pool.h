@@ -24,12 +24,18 @@ class ObjectPool {
     ForEach([](T& object) { std::destroy_at(&object); });
   }
 
-  // Callers bound their own use; exceeding the capacity is a bug.
+  // Callers bound their own use; exceeding the capacity is a bug. Without arguments, the object is
+  // default-initialized.
   template <typename... Arguments>
   T* Create(Arguments&&... arguments) {
     const size_t index = indexes_.Allocate();
     if (index >= capacity_) throw std::logic_error("object pool capacity exceeded");
-    return new (slots() + index) T(std::forward<Arguments>(arguments)...);
+    if constexpr (sizeof...(Arguments) == 0) {
+      // T() would first clear the object with `rep stos`, which takes longer than its initializers.
+      return new (slots() + index) T;
+    } else {
+      return new (slots() + index) T(std::forward<Arguments>(arguments)...);
+    }
   }
 
   void Destroy(T* object) {
