@@ -88,9 +88,9 @@ PortIndex SuviPolicy::ChooseHop(RackId rack, uint32_t /*flow_hash*/, PortSet can
     const float score = hops[port].credit + port_credits_[port] - reserved + hops[port].share -
                         std::min(queue_packets, kMaxQueuePackets) +
                         static_cast<float>(noise & 0x3ff) * 1e-5F;
-    if (score <= best_score) continue;
-    best_score = score;
-    best = port;
+    // A branch on the score would be mispredicted about twice in each choice.
+    best += static_cast<int>(score > best_score) * (port - best);
+    best_score = std::max(score, best_score);
   }
   if (follows_idle_gap) {
     port_reservations_[best] =
