@@ -19,7 +19,7 @@ void Ingress::Accept(HostPortIndex source_port, Ipv4Packet ip_packet, uint32_t f
   packet->is_fragment = ip_packet.is_fragment();
   packet->source_port = source_port;
   packet->destination = destination;
-  packet->sender = FindSender(context_.config.addresses, ip_packet.bytes());
+  packet->sender = context_.config.addresses.GetHostIndex({context_.config.id, source_port});
   buffers_.Charge(*packet, delays_[destination.rack].GetBufferScale(context_.limits));
   accepted_.PushBack(packet);
   PrefetchChannel(destination);
