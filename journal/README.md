@@ -5,7 +5,7 @@ Figures here are from the code of that moment; `docs/` has the current ones.
 
 | File | Decision |
 |---|---|
-| [baseline.md](baseline.md) | The commit that later versions are measured against |
+| [baseline.md](baseline.md) | The first working version, commit 2484a3b, which later ones are measured against |
 | [edge-ordering.md](edge-ordering.md) | Order, retransmission and giving up at the edge |
 | [recovery.md](recovery.md) | One loss timer and one give-up timer, on measured time |
 | [host-fairness.md](host-fairness.md) | Fair host ports and hold buffers |
@@ -14,7 +14,7 @@ Figures here are from the code of that moment; `docs/` has the current ones.
 | [elephant-detection.md](elephant-detection.md) | A learned elephant threshold |
 | [window-control.md](window-control.md) | A delay law instead of DCTCP |
 | [round-trip-balancing.md](round-trip-balancing.md) | Round trips as a balancing signal, a flatter window law, reservations |
-| [failure-detection.md](failure-detection.md) | Probes, overdue neighbors, false suspicions, the lease for sending |
+| [failure-detection.md](failure-detection.md) | Probes, overdue neighbors, false suspicions, a lease for sending (since replaced) |
 | [suspicion.md](suspicion.md) | One link monitor, and routes ranked by trust |
 | [balance-after-faults.md](balance-after-faults.md) | Expiring queues, flowlet epochs, excluded hops, overflow onto lossy links |
 | [switch-process.md](switch-process.md) | The event loop and sockets |

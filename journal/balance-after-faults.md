@@ -135,7 +135,7 @@ settling time. That reads "offered load" to include a backlog, which is an inter
 |---|---|
 | Do not judge it | Rejected: the real faults above showed there |
 | Take steps from the delivered load | Rejected: it would excuse a collapse |
-| A packet counts once its alternative has been cold for 50 periods | A second reader compared both verdicts on broken switches: 15 of 16, 1 of 2, 22 of 23, 366 of 366 and 316 of 316 failing runs still fail. Under offered load nothing changes |
+| A packet counts once its alternative has been cold for 50 periods | Both verdicts were compared on broken switches: 15 of 16, 1 of 2, 22 of 23, 366 of 366 and 316 of 316 failing runs still fail. Under offered load nothing changes |
 | And only if a flow completes nearby | One false alarm: the notice came 130 periods after the flow's load ended |
 | **And only if a flow is between its last send and its completion** | Narrows the rule in small runs; in a busy one some flow always is |
 

@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` (commit 2484a3b) is the first version that ran the main job on real processes: the
+Commit 2484a3b, *the baseline*, is the first version that ran the main job on real processes: the
 starting share rule, DCTCP windows, and a batch interval of 250 µs on `small`. Its benchmark command,
 which later commits keep, is `bench/tail_latency.py`.
 
@@ -24,7 +24,7 @@ During `bench/tail_latency.py` on commit 37fb525 the vCPUs waited for the host 1
 targets were missed in at least one seed. The worst seeds: permutation **2.06**, all-reduce **1.31**,
 asymmetric **1.57**, speedup **2.0** over `ecmp` and **1.19** over `hula`, storage **2.1** times a
 baseline, and **1.4%** of the bytes retransmitted. One burst case on `small` and one on `medium` settled at **11.5%** and **11.4%**.
-The first alternating pair took **2.1 to 2.5** times the bound, against **2.6 to 7.4** for `baseline`. In the two later
+The first alternating pair took **2.1 to 2.5** times the bound, against **2.6 to 7.4** for the baseline. In the two later
 pairs, on a quieter host, that commit met the targets for step / bound.
 
 On 24 cores of a busy host, the slowest kernel TCP flow of an earlier commit took 1.4 to 1.5 times the ideal. On the reference

@@ -48,6 +48,14 @@ The two changes were measured only together. Under `strace`, 19,900 packets stil
 owner's exit, 61 to import and 18 to free the file. Passing the packet pool itself would save the copies, but make its layout part of the format.
 The format is CBOR through the JSON library that the switch already links. Packet bytes follow the header, since that library copies binary values byte by byte.
 
+## Rolling restarts
+On 8 cores of a shared virtual machine, every switch is restarted in turn:
+
+| Command in `bench/` | Load | Result |
+|---|---|---|
+| `rolling_restart.py --preset medium --duration 85 --shape link-rate=10Mbit --shape spine-link-rate=20Mbit --shape host-link-rate=10Mbit` | 70%, and a slow reader. The rates are a fifth of the preset's, to fit the cores | 112 restarts in 69 to 71 s. In three runs of about 13 million packets, none was lost or reordered, and no connection closed. Longest gap: 0.14, 0.19 and 0.21 s |
+| `real_hosts/mpi_restart.py` | An OpenMPI all-reduce on 16 TAP hosts | No timeout or fast retransmission. 1 and 4 segments were resent as loss probes, against 0 and 1 without restarts, and none with `--no-loss-probes` |
+
 ## What failed
 - The checker took every start of a ToR for a crash, which would have excused a handover's losses. The start event now says which it was.
 - The campaign first gave a handover no excuse at all, and one of 18,000 seeds lost packets to a `hold_timeout` of 40 periods. The destination ToR ran

@@ -74,7 +74,16 @@ Almost any change of racks or rates alters `round_trip` or the address plan, and
 Simulated: 100 seeds of `MixedTopologyTest` shrink nine pods to eight and grow them again, with another rate and without a link, one switch at a
 time in a random order. No packet was lost, reordered or looped.
 
-Real processes: [operations.md](../docs/operations.md#suvi-apply) has the gaps under load. The pause after each handover does not change them.
+Real processes: `bench/apply_under_load.py` adds a pod, removes a link, and then changes a rate, a prefix and `hold_timeout`, under an inter-pod permutation.
+On 8 cores of a shared 32-core virtual machine, no packet was lost or reordered:
+
+| Arguments | Runs | Time to add the pod | Packets in each run | Longest delivery gap |
+|---|---|---|---|---|
+| None: `small` at 50% load | 3 | 2.5 to 2.6 s | 3.2 million | 0.06 to 0.12 s |
+| `--machines 4 --duration 15s -- --set probe_period=10ms` | 3 | 3.1 to 3.2 s | 4.0 million | 0.08 to 0.12 s |
+| `--preset medium --load 0.7 --duration 45s -- --link-rate 10Mbit --set probe_period=20ms` | 2 | 14 to 15 s | 6.8 million | 0.23 to 0.24 s |
+
+The pause after each handover does not change the gaps.
 On `small` at 5 Mbit/s, 70% load and a probe period of 50 ms, one run each on a busy machine:
 
 | Pause, in probe periods | Time to add a pod | Longest delivery gap |

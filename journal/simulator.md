@@ -31,3 +31,25 @@ actors skip the barrier, so small fabrics never pay for it.
 
 **Processes for the campaign.** Each worker is a process, so a crash or an endless loop is reported
 with its seed like any other failure. A seed costs about 10 ms of CPU, a sixth of it in the kernel.
+
+## Large fabrics
+
+Measured on 8 threads of a 32-core AMD EPYC that other work was also using. Each run is one
+permutation with `--set probe_period=1ms`, and includes convergence.
+
+| Fabric, 1 Gbit/s links | `batch_interval` | Virtual time | Packets | Wall time | CPU time | Memory |
+|---|---|---|---|---|---|---|
+| Reference shape: 832 switches, 4,096 hosts | 50 µs | 31.5 ms | 10.3 million | 67 s | 253 s | 3.1 GB |
+| 2,048 racks: 2,624 switches | 100 µs | 3.7 ms | 358,400 | 30 s | 45 s | 4.6 GB |
+
+A flow file with an `after` column runs its hosts on one thread.
+
+```sh
+suvi generate --preset reference --link-rate 1Gbit > reference.yaml
+suvi workload permutation --topology reference.yaml --duration 30ms > flows.csv
+suvi simulate reference.yaml --flows flows.csv --set probe_period=1ms --set batch_interval=50us \
+  --jobs 8 --output-dir results/reference
+```
+
+The second row uses `--duration 2ms` and `suvi generate --pods 64 --tors-per-pod 32 --aggs-per-pod 8
+--spines-per-plane 8 --hosts-per-rack 1 --link-rate 1Gbit`.

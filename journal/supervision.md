@@ -35,3 +35,8 @@ remains only for a program that dies after the commit of a [handover](handover.m
 respawn and a stop. The other directives were only checked by `systemd-analyze verify`, not run under systemd. `PrivateTmp` would hide a fabric that
 overflows to `/tmp`, and `ProtectKernelTunables` would keep a ToR from turning IPv6 off on its TAP devices. `DynamicUser` would put the fabric out of
 reach of `sudo suvi`, which finds it by user id.
+
+## Times
+On `small`, a crashed ToR forwards again 0.05 to 0.08 s after its death.
+On a shared 32-core virtual machine, `up` of the `reference` preset's 832 switches takes 1.7 to 2.3 s. `down` takes
+0.5 to 0.8 s, and up to 2.5 s while the machine is overloaded.

@@ -1,6 +1,6 @@
 // Why a flow was slow or incomplete. The evidence does not hold the path of each packet, so a cause
 // is inferred from what happened, during the flow's life, on its hosts' links and on the shortest
-// paths between its racks. docs/results.md lists the rules in the order in which they are tried.
+// paths between its racks. docs/results.md lists the main rules in their order.
 #pragma once
 
 #include "lab/check/run_result.h"
