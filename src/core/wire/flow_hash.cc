@@ -8,14 +8,11 @@
 #include <xxhash.h>
 
 namespace suvi {
-namespace {
 
 bool HasPorts(uint8_t protocol) {
   return protocol == IPPROTO_UDP || protocol == IPPROTO_TCP || protocol == IPPROTO_SCTP ||
          protocol == IPPROTO_DCCP || protocol == IPPROTO_UDPLITE;
 }
-
-}  // namespace
 
 FlowKey GetFlowKey(Ipv4Packet packet) {
   FlowKey key{packet.source(), packet.destination(), 0, 0, packet.protocol()};

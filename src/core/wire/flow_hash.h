@@ -19,6 +19,8 @@ struct FlowKey {
   uint8_t protocol = 0;
 };
 
+bool HasPorts(uint8_t protocol);
+
 // The ports are zero for fragments and for protocols that have none.
 FlowKey GetFlowKey(Ipv4Packet packet);
 

@@ -60,9 +60,11 @@ size_t FrameCoalescer::WriteFrames(std::span<const iovec> frames, const Writer& 
       AddFrame(index);
     }
   }
+  has_join_failed_ = false;
   size_t written_count = frames.size();
   for (size_t index = 0; index < groups_.size(); ++index) {
     if (WriteGroup(groups_[index], write)) continue;
+    has_join_failed_ = groups_[index].frame_count > 1;
     RecordEarlyFrames(index);
     written_count = groups_[index].first_index;
     break;
@@ -101,8 +103,9 @@ bool FrameCoalescer::CanAppend(const Group& group, Bytes frame) const {
   const Bytes first = GetFrame(group.first_index);
   const Bytes last = GetFrame(group.last_index);
   const TcpLayout layout = group.layout;
-  return group.frame_count < kMaxGroupFrameCount && last.size() == first.size() &&
-         frame.size() <= first.size() && IsSuccessor(last, frame, layout) &&
+  return !has_join_failed_ && group.frame_count < kMaxGroupFrameCount &&
+         last.size() == first.size() && frame.size() <= first.size() &&
+         IsSuccessor(last, frame, layout) &&
          group.size + frame.size() - layout.payload_offset <= UINT16_MAX &&
          (group.frame_count > 1 || layout.ComputeTcpChecksum(first) == 0) &&
          layout.ComputeTcpChecksum(frame) == 0;

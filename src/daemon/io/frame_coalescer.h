@@ -52,6 +52,8 @@ class FrameCoalescer {
   std::array<uint16_t, 128> open_groups_{};
   // Frames that were written ahead of one whose write failed. A later call passes them again.
   std::vector<const void*> early_frames_;
+  // The next call then joins nothing, because a kernel may refuse a GSO header every time.
+  bool has_join_failed_ = false;
 };
 
 }  // namespace suvi

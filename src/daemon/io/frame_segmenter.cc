@@ -42,6 +42,12 @@ FrameSegmenter FrameSegmenter::Clone(std::vector<uint8_t>& buffer) const {
   return clone;
 }
 
+size_t FrameSegmenter::CountFrames() const {
+  if (!has_frame_ || payload_size_ == 0) return has_frame_ ? 1 : 0;
+  const size_t count = (rest_.size() - layout_.payload_offset + payload_size_ - 1) / payload_size_;
+  return is_first_ ? std::max<size_t>(count, 1) : count - 1;
+}
+
 MutableBytes FrameSegmenter::TakeFrame() {
   if (payload_size_ == 0) {
     has_frame_ = false;

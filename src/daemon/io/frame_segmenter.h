@@ -16,6 +16,8 @@ class FrameSegmenter {
   FrameSegmenter(const VirtioHeader& header, MutableBytes buffer);
 
   [[nodiscard]] bool HasFrame() const { return has_frame_; }
+  // Returns the number of frames that TakeFrame has yet to return.
+  [[nodiscard]] size_t CountFrames() const;
   // Returns the next frame, valid until the next call. HasFrame must be true.
   MutableBytes TakeFrame();
   // Returns a segmenter for the remaining frames, which works on a copy in `buffer`.

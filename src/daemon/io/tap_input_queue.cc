@@ -9,8 +9,8 @@ namespace {
 
 // CoDel's interval, which should exceed the round trip of most flows.
 constexpr Duration kSignalInterval = std::chrono::milliseconds(25);
-// Bounds the number of entries, whose own size is not charged.
-constexpr size_t kMinAllocationSize = 256;
+// Bounds the number of entries, whose own size is not charged, and of the frames in them.
+constexpr size_t kMinFrameCharge = 256;
 // A full queue drops this fraction of its capacity at once, to pay for the search over all flows.
 constexpr size_t kOverflowDivisor = 64;
 // Beyond this many flows, a new one has no priority. That bounds the number of empty flows.
@@ -25,7 +25,7 @@ TapInputQueue::TapInputQueue(const Limits& limits, FlowFilter can_accept_flow, C
       memory_({.max_blocks_per_chunk = 64, .largest_required_pool_block = 1 << 17}) {}
 
 TapInputQueue::~TapInputQueue() {
-  while (!empty()) DropFromLargestFlow();
+  while (!empty()) DropFromLargestFlows();
 }
 
 bool TapInputQueue::HasAcceptedFlow() const {
@@ -58,7 +58,7 @@ TapInputQueue::Flow& TapInputQueue::GetFlow(FlowKey key) {
     flow->hash = HashFlow(key);
     flow->deficit = static_cast<ptrdiff_t>(limits_.quantum);
   }
-  if (key == remove_ports(key)) {
+  if (HasPorts(key.protocol) && key == remove_ports(key)) {
     for (const auto& [other_key, other] : flows_) {
       if (other == flow || remove_ports(other_key) != key) continue;
       flow->entries.splice(flow->entries.end(), other->entries);
@@ -69,16 +69,18 @@ TapInputQueue::Flow& TapInputQueue::GetFlow(FlowKey key) {
 }
 
 void TapInputQueue::Push(const VirtioHeader& header, Bytes buffer, TimePoint now) {
-  const size_t size = std::max(buffer.size(), kMinAllocationSize);
-  while (!empty() && byte_count_ + size > limits_.capacity) DropFromLargestFlow();
+  const MutableBytes allocation(static_cast<uint8_t*>(memory_.allocate(buffer.size())),
+                                buffer.size());
+  std::ranges::copy(buffer, allocation.begin());
+  const FrameSegmenter segmenter(header, allocation);
+  const size_t charged_size = std::max(buffer.size(), segmenter.CountFrames() * kMinFrameCharge);
+  while (!empty() && byte_count_ + charged_size > limits_.capacity) DropFromLargestFlows();
   const std::optional<Ipv4Packet> packet = ParseIpv4Frame(buffer);
   Flow& flow = GetFlow(packet ? GetFlowKey(*packet) : FlowKey());
   flow.uses_ecn |= packet && packet->is_ecn_capable();
-  const MutableBytes allocation(static_cast<uint8_t*>(memory_.allocate(size)), size);
-  std::copy(buffer.begin(), buffer.end(), allocation.begin());
-  flow.entries.push_back({allocation, {header, allocation.first(buffer.size())}, now});
-  flow.byte_count += size;
-  byte_count_ += size;
+  flow.entries.push_back({allocation, charged_size, segmenter, now});
+  flow.byte_count += charged_size;
+  byte_count_ += charged_size;
 }
 
 TapInputQueue::FlowList* TapInputQueue::SelectFlow() {
@@ -132,16 +134,21 @@ void TapInputQueue::ForEachFrame(const std::function<void(Bytes)>& visit) const 
 }
 
 MutableBytes TapInputQueue::TakeFrame(Flow& flow) {
-  FreeTakenEntry();
-  Entry& entry = flow.entries.front();
-  const MutableBytes frame = entry.segmenter.TakeFrame();
-  if (!entry.segmenter.HasFrame()) {
-    taken_allocation_ = entry.allocation;
-    flow.byte_count -= entry.allocation.size();
-    byte_count_ -= entry.allocation.size();
-    flow.entries.pop_front();
-  }
+  FrameSegmenter& segmenter = flow.entries.front().segmenter;
+  const MutableBytes frame = segmenter.TakeFrame();
+  if (!segmenter.HasFrame()) RemoveFirstEntry(flow);
   return frame;
+}
+
+void TapInputQueue::RemoveFirstEntry(Flow& flow) {
+  if (taken_allocation_.data() != nullptr) {
+    memory_.deallocate(taken_allocation_.data(), taken_allocation_.size());
+  }
+  const Entry& entry = flow.entries.front();
+  taken_allocation_ = entry.allocation;
+  flow.byte_count -= entry.charged_size;
+  byte_count_ -= entry.charged_size;
+  flow.entries.pop_front();
 }
 
 bool TapInputQueue::SignalCongestion(Flow& flow, MutableBytes frame, Duration delay,
@@ -168,22 +175,22 @@ bool TapInputQueue::SignalCongestion(Flow& flow, MutableBytes frame, Duration de
   return must_drop;
 }
 
-void TapInputQueue::DropFromLargestFlow() {
-  Flow& flow = *std::max_element(flows_.begin(), flows_.end(), [](auto& first, auto& second) {
-                  return first.second->byte_count < second.second->byte_count;
-                })->second;
+void TapInputQueue::DropFromLargestFlows() {
+  const auto is_smaller = [](const Flow* first, const Flow* second) {
+    return first->byte_count < second->byte_count;
+  };
+  std::vector<Flow*> heap;
+  heap.reserve(flows_.size());
+  for (const auto& [key, flow] : flows_) heap.push_back(flow);
+  std::ranges::make_heap(heap, is_smaller);
   const size_t kept_size =
-      flow.byte_count - std::min(flow.byte_count, limits_.capacity / kOverflowDivisor + 1);
-  while (flow.byte_count > kept_size) {
-    TakeFrame(flow);
-    drop_count_.Add();
+      byte_count_ - std::min(byte_count_, limits_.capacity / kOverflowDivisor + 1);
+  while (byte_count_ > kept_size) {
+    std::ranges::pop_heap(heap, is_smaller);
+    drop_count_.Add(heap.back()->entries.front().segmenter.CountFrames());
+    RemoveFirstEntry(*heap.back());
+    std::ranges::push_heap(heap, is_smaller);
   }
-}
-
-void TapInputQueue::FreeTakenEntry() {
-  if (taken_allocation_.empty()) return;
-  memory_.deallocate(taken_allocation_.data(), taken_allocation_.size());
-  taken_allocation_ = {};
 }
 
 void TapInputQueue::ReleaseMemory() {

@@ -24,7 +24,7 @@ using FlowFilter = std::function<bool(uint32_t flow_hash)>;
 class TapInputQueue {
  public:
   struct Limits {
-    // Bytes. When the queue is full, the flow with the largest backlog loses its oldest frames.
+    // Bytes. When the queue is full, the flows with the largest backlogs lose their oldest frames.
     size_t capacity = 0;
     size_t quantum = 0;
     // While a flow's frames keep waiting this long, CoDel (RFC 8289) marks some with ECN, or drops
@@ -57,8 +57,9 @@ class TapInputQueue {
 
  private:
   struct Entry {
-    // Its size is charged to the flow until the last frame is taken.
     MutableBytes allocation;
+    // Counts toward the flow and the capacity until the last frame is taken.
+    size_t charged_size = 0;
     FrameSegmenter segmenter;
     TimePoint push_time;
   };
@@ -84,8 +85,9 @@ class TapInputQueue {
   MutableBytes TakeFrame(Flow& flow);
   // Marks `frame`, which has waited for `delay`, or returns true if it must be dropped.
   bool SignalCongestion(Flow& flow, MutableBytes frame, Duration delay, TimePoint now) const;
-  void DropFromLargestFlow();
-  void FreeTakenEntry();
+  void DropFromLargestFlows();
+  // The entry's bytes stay valid until the next call.
+  void RemoveFirstEntry(Flow& flow);
 
   Limits limits_;
   FlowFilter can_accept_flow_;

@@ -12,9 +12,12 @@ namespace {
 
 std::vector<Frame> CutFrames(const VirtioHeader& header, Frame buffer) {
   std::vector<Frame> frames;
-  for (FrameSegmenter segmenter(header, buffer); segmenter.HasFrame();) {
+  FrameSegmenter segmenter(header, buffer);
+  const size_t frame_count = segmenter.CountFrames();
+  while (segmenter.HasFrame()) {
     const Bytes frame = segmenter.TakeFrame();
     frames.emplace_back(frame.begin(), frame.end());
+    EXPECT_EQ(frames.size() + segmenter.CountFrames(), frame_count);
   }
   return frames;
 }
@@ -97,6 +100,21 @@ TEST(FrameCoalescerTest, JoinsInterleavedFlowsUpToTheLargestPacket) {
     }
   }
   EXPECT_EQ(DeliverFrames(frames).write_count, 4);
+}
+
+TEST(FrameCoalescerTest, WritesFramesSeparatelyIfTheKernelRefusesTheJoinedOne) {
+  std::array frames = {BuildFrame({}), BuildFrame({.sequence = 1000, .id = 1})};
+  std::vector<iovec> pending;
+  for (Frame& frame : frames) {
+    frame.insert(frame.begin(), kLengthPrefixSize, 0);
+    pending.push_back({frame.data(), frame.size()});
+  }
+  const auto refuse_gso = [](std::span<const iovec> pieces) {
+    return static_cast<const VirtioHeader*>(pieces[0].iov_base)->gso_type == VirtioHeader::kGsoNone;
+  };
+  FrameCoalescer coalescer;
+  EXPECT_EQ(coalescer.WriteFrames(pending, refuse_gso), 0);
+  EXPECT_EQ(coalescer.WriteFrames(pending, refuse_gso), 2);
 }
 
 TEST(FrameCoalescerTest, NothingPassesAFragment) {

@@ -97,6 +97,23 @@ TEST_F(TapInputQueueTest, OverflowIsCountedAndHitsOnlyTheLargestFlow) {
   EXPECT_EQ(ids.size() + drop_count_.Get(), 601);
 }
 
+// Otherwise every frame of a port scan would cost a search over all flows.
+TEST_F(TapInputQueueTest, OneOverflowFreesCapacityForSeveralFramesOfDistinctFlows) {
+  uint16_t port = 0;
+  while (drop_count_.Get() == 0) Push({.port = ++port, .payload_size = 1});
+  const uint64_t dropped_count = drop_count_.Get();
+  for (int index = 0; index < 10; ++index) Push({.port = ++port, .payload_size = 1});
+  EXPECT_EQ(drop_count_.Get(), dropped_count);
+  EXPECT_EQ(PopIds().size() + dropped_count, port);
+}
+
+TEST_F(TapInputQueueTest, TinyGsoSizeDoesNotMultiplyTheQueuedFrames) {
+  for (int index = 0; index < 100; ++index) Push({.payload_size = 500}, MakeGsoHeader(1));
+  const size_t frame_count = PopIds().size();
+  EXPECT_LE(frame_count * kTestPayloadOffset, kLimits.capacity);
+  EXPECT_EQ(frame_count + drop_count_.Get(), 100 * 500);
+}
+
 TEST_F(TapInputQueueTest, ServesMoreFlowsThanHavePriority) {
   for (uint16_t round = 0; round < 20; ++round) {
     for (uint16_t port = 0; port < 700; ++port) {
