@@ -50,6 +50,18 @@ class BrokenFabricTest : public testing::Test {
     return EvaluateRun(promised, flows, records, collector.Finish(fabric.now()), {});
   }
 
+  // For a fault at 50 periods.
+  void AddHashedFlowsAroundFault() {
+    // Static hashing puts some of these on each plane, in the periods after the failover is due.
+    actual.settings.policy = PolicyKind::kEcmp;
+    for (int index = 0; index < 24; ++index) {
+      flows.AddFlow({.start = (45 + index) * kPeriod,
+                     .size_bytes = 1000,
+                     .source = 2,
+                     .destination = 5U + index % 3});
+    }
+  }
+
   Topology promised = MakeTestTopology();
   Topology actual;
   FlowTable flows;
@@ -86,14 +98,9 @@ TEST_F(BrokenFabricTest, EarlyRestartExcusesNoLaterLossOfALongFlow) {
 
 TEST_F(BrokenFabricTest, FailoverFailsOnSwitchesThatDetectSlowly) {
   const std::string faults = "0.5,kill,spine-0-0\n";
-  // The first flow's window fills with lost packets, and its retries take a hop by chance. These
-  // start with empty windows just after the failover is due.
-  for (const HostIndex destination : {5, 6, 7}) {
-    flows.AddFlow(
-        {.start = 60 * kPeriod, .size_bytes = 5000, .source = 1, .destination = destination});
-  }
+  AddHashedFlowsAroundFault();
   EXPECT_THAT(Run(faults).verdicts[Promise::kFailover], Passes());
-  *actual.settings.probe_period *= 16;
+  *actual.settings.probe_period *= 8;
   EXPECT_THAT(Run(faults).verdicts[Promise::kFailover], FailsWith("agg-0-0:spine-0-0"));
 }
 
@@ -137,14 +144,7 @@ TEST_F(BrokenFabricTest, UnannouncedKillIsUnplannedPauseAndExcusesNoLoss) {
 
 TEST_F(BrokenFabricTest, FailoverFailsOnSwitchesThatDetectAnUnplannedPauseSlowly) {
   unplanned_rows = "0.5,pause,spine-0-0\n1,resume,spine-0-0\n";
-  // Static hashing puts some of these on each plane, in the periods after the failover is due.
-  actual.settings.policy = PolicyKind::kEcmp;
-  for (int index = 0; index < 24; ++index) {
-    flows.AddFlow({.start = (45 + index) * kPeriod,
-                   .size_bytes = 1000,
-                   .source = 2,
-                   .destination = 5U + index % 3});
-  }
+  AddHashedFlowsAroundFault();
   EXPECT_THAT(Run().verdicts[Promise::kFailover], Passes());
   *actual.settings.probe_period *= 8;
   EXPECT_THAT(Run().verdicts[Promise::kFailover], FailsWith("agg-0-0:spine-0-0"));

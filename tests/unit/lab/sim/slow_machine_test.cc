@@ -98,10 +98,35 @@ TEST_F(DelaySpikeTest, CostsNoSessionAndFewCopies) {
 }
 
 TEST_F(DelaySpikeTest, CutsAndPausesBreakNoPromiseAndResetNoSession) {
-  EXPECT_TRUE(
-      IsLossless(Simulate("2,cut,tor-0-0:agg-0-1,\n4,heal,tor-0-0:agg-0-1,\n"
-                          "6,pause,spine-1-0,\n8,resume,spine-1-0,")));
+  // Copies that enter the cut link or go to the paused spine must be resent.
+  struct FailedWire {
+    const Counter* counter;
+    Duration begin;
+    uint64_t previous_count = 0;
+  };
+  std::vector<FailedWire> wires;
+  for (const char* name : {"tor-0-0:agg-0-1", "agg-0-1:tor-0-0"}) {
+    wires.push_back({&fabric_.GetWire(name).tx_data_packets, 2s});
+  }
+  for (const char* name : {"agg-0-1:spine-1-0", "agg-1-1:spine-1-0", "agg-2-1:spine-1-0"}) {
+    wires.push_back({&fabric_.GetWire(name).tx_data_packets, 6s});
+  }
+  uint64_t lost_count = 0;
+  const TimePoint start_time = fabric_.now();
+  fabric_.SetBatchObserver([&](const SimulatedSwitch& /*process*/) {
+    const Duration time = fabric_.now() - start_time;
+    for (FailedWire& wire : wires) {
+      const uint64_t count = wire.counter->Get();
+      if (time >= wire.begin && time < wire.begin + 2s) lost_count += count - wire.previous_count;
+      wire.previous_count = count;
+    }
+  });
+  const SimulationResult result = Simulate(
+      "2,cut,tor-0-0:agg-0-1,\n4,heal,tor-0-0:agg-0-1,\n6,pause,spine-1-0,\n8,resume,spine-1-0,");
+  EXPECT_TRUE(IsLossless(result));
   EXPECT_EQ(fabric_.CountSessionResets(), 0);
+  EXPECT_LT(result.run.evidence.fabric.totals.retransmitted,
+            lost_count + 0.003 * result.run.evidence.hosts.packets.sent);
 }
 
 }  // namespace
