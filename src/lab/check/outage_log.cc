@@ -93,7 +93,8 @@ const OutageLog::Outages& OutageLog::GetLongOutages(RackId source) {
   }
   for (std::vector<Interval>& intervals : outages) {
     std::erase_if(intervals, [&](const Interval& interval) {
-      return interval.end - interval.begin < evidence_.topology.settings.hold_timeout;
+      const Duration duration_without_path = interval.end - convergence_time - interval.begin;
+      return duration_without_path < evidence_.topology.settings.hold_timeout;
     });
   }
   return outages;

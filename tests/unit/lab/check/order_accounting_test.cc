@@ -217,7 +217,7 @@ TEST_F(DeliveryTest, MuchLaterCrashExcusesNoUncountedLoss) {
 
 TEST(VerdictsTest, TorPauseExcusesLossOnlyFromHoldTimeoutOn) {
   for (const auto& [pause_periods, expected] :
-       {std::pair(480, Outcome::kFail), std::pair(500, Outcome::kPass)}) {
+       {std::pair(499, Outcome::kFail), std::pair(500, Outcome::kPass)}) {
     ScriptedRun run;
     run.Start();
     run.LosePacket(run.AddCompletedFlow(kInterPodFlow), LossReason::kHoldTimeout);
