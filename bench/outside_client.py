@@ -105,4 +105,6 @@ def measure_permutations(hosts: Sequence[HostEntry], permutations: Sequence[Sequ
             (host, [(start_time + step * period_s, hosts[permutation[index]]["ip"])
                     for step, permutation in enumerate(permutations)], packet_count)
             for index, host in enumerate(hosts)], chunksize=1)
+        pool.close()
+        pool.join()
     return [max(step) for step in zip(*durations_s)]

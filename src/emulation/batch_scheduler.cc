@@ -14,6 +14,9 @@ constexpr Duration kTransferCost = std::chrono::microseconds(8);
 constexpr double kMinBudgetFraction = 0.4;
 // This utilization of the ports halves the budget. Queues then outweigh what batching adds.
 constexpr double kHalvingLoad = 0.04;
+// Above it a busy machine needs the CPU time that phases cost. GetLoad is read just after a batch's
+// transfers, so this is a utilization of about 75%.
+constexpr double kMaxPhasedLoad = 0.9;
 // Of one core. Beyond it, the loop's own work would delay its input more than batching does.
 constexpr double kMaxCpuShare = 0.5;
 // Credit and debt are limited to this many intervals. The credit lets a request, its reply and
@@ -46,7 +49,12 @@ BatchScheduler::BatchScheduler(Duration interval, const std::vector<Rate>& port_
   for (const Rate rate : port_rates) interval_byte_count_ += 2 * rate.GetBytesIn(interval);
 }
 
+double BatchScheduler::GetLoad() const {
+  return recent_byte_count_ / std::max(kMaxBalanceIntervals * interval_byte_count_, 1.0);
+}
+
 bool BatchScheduler::UsesPhases() const {
+  if (GetLoad() > kMaxPhasedLoad && mean_wake_delay_ > busy_wake_delay_) return false;
   return !phases_.empty() && interval_ > Duration::zero() &&
          mean_long_wake_delay_ < GetMaxPhaseDelay(interval_);
 }
@@ -54,13 +62,13 @@ bool BatchScheduler::UsesPhases() const {
 void BatchScheduler::BeginBatch(TimePoint now, std::optional<Duration> wake_delay) {
   const Duration max_balance = kMaxBalanceIntervals * interval_;
   paid_time_ = std::max(GetPaidTime(), now - max_balance);
+  // The state that chose this batch's time also decides which ports send in it.
+  are_all_ports_open_ =
+      std::exchange(is_next_batch_allowed_, false) || !UsesPhases() || paid_time_ <= now;
   previous_time_ = std::exchange(now_, now);
   transfer_count_ = 0;
   recent_byte_count_ *=
       std::exp(-ToSeconds(now - previous_time_) / ToSeconds(std::max(max_balance, Duration(1))));
-  // The mean that chose this batch's time also decides which ports send in it.
-  are_all_ports_open_ =
-      std::exchange(is_next_batch_allowed_, false) || !UsesPhases() || paid_time_ <= now;
   if (!wake_delay) return;
   const auto add_sample = [&](Duration& mean, Duration limit) {
     mean += (std::min(*wake_delay, limit) - mean) / kWakeDelayHistory;
@@ -72,11 +80,9 @@ void BatchScheduler::BeginBatch(TimePoint now, std::optional<Duration> wake_dela
 TimePoint BatchScheduler::GetPaidTime() const {
   const double headroom =
       ToSeconds(busy_wake_delay_) / ToSeconds(std::max(mean_wake_delay_, Duration(1)));
-  const double load =
-      recent_byte_count_ / std::max(kMaxBalanceIntervals * interval_byte_count_, 1.0);
   const double cpu_share =
       std::max(kMinBudgetFraction * full_cpu_share_,
-               std::min(full_cpu_share_ * headroom, kMaxCpuShare) / (1 + load / kHalvingLoad));
+               std::min(full_cpu_share_ * headroom, kMaxCpuShare) / (1 + GetLoad() / kHalvingLoad));
   const Duration cost = kWakeUpCost + transfer_count_ * kTransferCost;
   return std::min(paid_time_ + FromSeconds(ToSeconds(cost) / cpu_share),
                   now_ + kMaxBalanceIntervals * interval_);

@@ -16,8 +16,9 @@ namespace suvi {
 //
 // Over the budget, batches run only at fixed phases of each interval, and a port sends only at its
 // own phase. The phases count from zero on the local clock, so the processes of one machine can
-// take turns in the order in which packets travel, without any coordination. Wake-ups that are too
-// late to keep that order give way to one batch for each interval, which costs least.
+// take turns in the order in which packets travel, without any coordination. When wake-ups are too
+// late to keep that order, or both the ports and the cores are nearly full, there is one batch in
+// each interval, which costs least.
 class BatchScheduler {
  public:
   // `phases` are fractions of `interval`, in [0, 1). With none, the next batch over the budget runs
@@ -42,6 +43,8 @@ class BatchScheduler {
   [[nodiscard]] TimePoint GetEarliestTime() const;
 
  private:
+  // The recent utilization of the ports.
+  [[nodiscard]] double GetLoad() const;
   [[nodiscard]] bool UsesPhases() const;
   // The first instant after `time` that has `phase`.
   [[nodiscard]] TimePoint GetNextPhaseTime(double phase, TimePoint time) const;

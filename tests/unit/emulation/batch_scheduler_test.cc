@@ -98,6 +98,15 @@ TEST_F(BatchSchedulerTest, LastinglyLateSwitchRunsOncePerInterval) {
   EXPECT_TRUE(CanSend(kUpPhase) && CanSend(kDownPhase));
 }
 
+TEST_F(BatchSchedulerTest, FullPortsLeaveThePhasesOnlyOnABusyMachine) {
+  // One batch in each interval then fills both directions of every port.
+  transfer_size = 125'000;
+  Saturate(2 * kPortCount);
+  EXPECT_EQ(Saturate(2 * kPortCount), 1s / kInterval);
+  Saturate(2 * kPortCount, 10us);
+  EXPECT_EQ(Saturate(2 * kPortCount, 10us), 2 * (1s / kInterval));
+}
+
 TEST_F(BatchSchedulerTest, BatchingEndsTwoIntervalsAfterTheLoad) {
   Saturate(10 * kPortCount);
   RunBatch(now + 2 * kInterval, 0);
