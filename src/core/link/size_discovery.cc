@@ -31,7 +31,8 @@ std::optional<SizeDiscovery::Query> SizeDiscovery::PollQuery() {
   is_awaiting_reply_ = true;
   period_count_ = 0;
   const size_t sent_size = std::exchange(largest_sent_size_, 0);
-  return is_probing() ? Query{probe_size_, sent_size < probe_size_} : Query{sent_size, false};
+  // The loss of a larger datagram says nothing about probe_size_.
+  return is_probing() ? Query{probe_size_, sent_size != probe_size_} : Query{sent_size, false};
 }
 
 void SizeDiscovery::HandleReply(size_t queried_size, size_t received_size) {

@@ -64,6 +64,16 @@ TEST_F(SizeDiscoveryTest, LinkWithoutAUsableSizeStaysDownUntilRepaired) {
   EXPECT_EQ(pair_.left->underlay_mtu(), 1500);
 }
 
+TEST(SizeProbeTest, LargerTrafficDoesNotReplaceTheProbe) {
+  SizeDiscovery discovery(9000);
+  discovery.RecordSentSize(100);
+  discovery.HandleReply(discovery.PollQuery().value().size, /*received_size=*/0);
+  discovery.RecordSentSize(9000);
+  const SizeDiscovery::Query query = discovery.PollQuery().value();
+  EXPECT_EQ(query.size, SizeDiscovery::kMinSize);
+  EXPECT_TRUE(query.needs_probe);
+}
+
 TEST_F(SizeDiscoveryTest, SilenceChangesNothing) {
   pair_.RunPeriods(10, 3000);
   loss_fraction_ = 1;
