@@ -29,7 +29,8 @@ OutageHistory::OutageHistory(SimulatedFabric& fabric, const Scenario& scenario)
     : fabric_(fabric),
       scenario_(scenario),
       topology_(fabric.topology()),
-      arrival_times_(topology_.links.size()) {
+      arrival_times_(topology_.links.size()),
+      last_due_times_(topology_.links.size()) {
   for (auto& ends : arrival_times_) ends = {{{fabric.now()}, {fabric.now()}}};
   fabric.SetReceptionObserver(
       [this](SwitchId id, const Reception& reception) { RecordReception(id, reception); });
@@ -40,10 +41,11 @@ void OutageHistory::RecordReception(SwitchId id, const Reception& reception) {
   // A cut also takes what waits in the socket buffer.
   if (control.is_incoming_cut.Get()) return;
   const uint32_t link = topology_.switches[id].links[reception.port];
-  auto& times = arrival_times_[link][topology_.links[link].switches[1] == id ? 1 : 0];
-  // The emulated wire keeps its datagrams in order.
-  times.push_back(
-      std::max(times.back(), reception.arrival_time + Duration(control.delay_ns.Get())));
+  const size_t end = topology_.links[link].switches[1] == id ? 1 : 0;
+  // The emulated wire keeps all its datagrams in order.
+  TimePoint& due_time = last_due_times_[link][end];
+  due_time = std::max(due_time, reception.arrival_time + Duration(control.delay_ns.Get()));
+  if (reception.proves_liveness) arrival_times_[link][end].push_back(due_time);
 }
 
 Duration OutageHistory::GetRecoveryTime(Duration time) const {

@@ -54,6 +54,7 @@ class OutageHistory {
   TimePoint time_zero_;
   // By link and receiving end.
   std::vector<std::array<std::vector<TimePoint>, 2>> arrival_times_;
+  std::vector<std::array<TimePoint, 2>> last_due_times_;
 };
 
 }  // namespace suvi

@@ -123,8 +123,9 @@ TimePoint SimulatedSwitch::GetWakeTime(TimePoint now) const {
 void SimulatedSwitch::RunBatch(TimePoint now) {
   now_ = now;
   core_->BeginBatch(now + clock_offset_, wake_jitter_ + stall_duration_);
-  ReadDatagrams();
+  // As in SwitchDriver, so that a host that connected during a stall gets the waiting packets.
   for (size_t port = 0; port < host_ports_.size(); ++port) UpdateOutputConnection(port);
+  ReadDatagrams();
   core_->DeliverFrames();
   for (size_t port = 0; port < host_ports_.size(); ++port) ReadHostPort(port);
   const TimePoint local_deadline = core_->FinishBatch();
@@ -177,8 +178,8 @@ size_t SimulatedSwitch::WriteFrames(HostPortIndex port, std::span<const iovec> f
 void SimulatedSwitch::ReadDatagrams() {
   while (!inbox_.empty() && inbox_.front().arrival_time <= now_) {
     const DatagramTrain train = PopTrain();
-    if (!train.is_impaired && !IsHello(train.bytes))
-      effects_.receptions.push_back({train.port, train.arrival_time});
+    effects_.receptions.push_back(
+        {train.port, train.arrival_time, !train.is_impaired && !IsHello(train.bytes)});
     train.ForEachDatagram([&](Bytes datagram) {
       core_->HandleDatagram(train.port, datagram, train.arrival_time + clock_offset_);
     });

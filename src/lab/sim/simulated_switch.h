@@ -11,11 +11,12 @@
 
 namespace suvi {
 
-// A train that shows its sender alive, as its destination read it. A hello does not, because the
-// destination cannot tell it from a replayed one.
+// A train as its destination read it.
 struct Reception {
   PortIndex port = 0;
   TimePoint arrival_time;
+  // False for an impaired train, and for a hello, which the destination cannot tell from a replay.
+  bool proves_liveness = false;
 };
 
 // What one batch leaves for other actors.
