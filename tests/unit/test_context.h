@@ -19,7 +19,7 @@ inline SwitchConfig MakeTestConfig(SwitchId id = 0) {
   config.settings.probe_period = std::chrono::milliseconds(5);
   config.settings.batch_interval = std::chrono::microseconds(250);
   config.settings.underlay_mtu = 65535;
-  config.round_trip = std::chrono::milliseconds(2);
+  config.round_trip = config.probe_round_trip = std::chrono::milliseconds(2);
   return config;
 }
 

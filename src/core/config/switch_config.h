@@ -62,6 +62,8 @@ struct SwitchConfig {
   // Expected round trip between the two most distant racks: twice the sum, over the links between
   // them, of delay + batch_interval / 2 + the transfer time of one host_mtu packet.
   Duration round_trip{};
+  // The same without the transfer times, which a probe does not wait for.
+  Duration probe_round_trip{};
   // A hash of the key file, from which all session keys are derived.
   FabricKey key{};
   // Keys the nonces of sessions. A real driver fills it from the kernel for each start, and never

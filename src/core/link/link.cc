@@ -37,7 +37,8 @@ LinkState Link::GetState() const {
   return {.is_usable = !status_.is_drained,
           .is_overdue = monitor_.is_overdue(),
           .suspicion = std::max(monitor_.suspicion(), quality_.GetSuspicion()),
-          .rate = status_.rate};
+          .rate = status_.rate,
+          .has_recent_proof = monitor_.HasRecentProof(context_.driver_time)};
 }
 
 void Link::HandleDatagram(Bytes datagram) {

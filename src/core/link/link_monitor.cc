@@ -74,6 +74,7 @@ void LinkMonitor::HandleEcho(const ProbeTimes& times, TimePoint now) {
   const bool has_stalled = now - receive_time_ > period_ + batch_interval_;
   if (!has_repeated_echo_) {
     progress_time_ = std::max(progress_time_, has_stalled ? now : receive_time_);
+    echo_time_ = receive_time_;
   }
   echoed_timestamp_ = std::max(echoed_timestamp_, times.echo);
 }
@@ -106,10 +107,10 @@ void LinkMonitor::Update(TimePoint now) {
       probe_interval_ + period_ / 4 + batch_interval_ + smoothed_round_trip_ + margin_;
   const Suspicion suspicion = ComputeSuspicion(now, timeout);
   const bool was_silent = std::exchange(is_silent_, suspicion >= Suspicion::kSilent);
-  if (was_silent) probation_end_time_ = progress_time_ + kProbationPeriods * period_;
+  if (was_silent) probation_end_time_ = echo_time_ + kProbationPeriods * period_;
   // Jitter shows that the network caused the silence, so the neighbor's routes are current.
   const bool is_on_probation = suspicion_ >= Suspicion::kSilent && GetJitter(now) < period_ &&
-                               progress_time_ < probation_end_time_;
+                               echo_time_ < probation_end_time_;
   suspicion_ = is_on_probation ? std::max(suspicion_, suspicion) : suspicion;
   if (is_silent_ || now - proof_time_ > std::min(timeout, GetMaxAge())) {
     overdue_time_ = std::min(overdue_time_, now);

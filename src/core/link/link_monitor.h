@@ -37,6 +37,7 @@ class LinkMonitor {
   [[nodiscard]] Duration round_trip() const { return smoothed_round_trip_; }
   // The range of the recent round trips.
   [[nodiscard]] Duration GetJitter(TimePoint now) const;
+  [[nodiscard]] bool HasRecentProof(TimePoint now) const { return now - proof_time_ < GetMaxAge(); }
   // When Update raises suspicion() to kLate or kSilent, unless an echo arrives. Only if is_up().
   [[nodiscard]] TimePoint GetDeadline() const;
 
@@ -86,6 +87,8 @@ class LinkMonitor {
   // showed that it does not.
   TimePoint progress_time_;
   bool has_repeated_echo_ = false;
+  // When the last new echo arrived, however much later this switch read it.
+  TimePoint echo_time_;
 
   Duration latest_round_trip_{};
   Duration smoothed_round_trip_{};

@@ -13,6 +13,7 @@ enum class Suspicion : uint8_t {
   kLossy,     // It loses too many datagrams to be of use.
   kLate,      // Echoes arrive, but they are too old to rule out a failure.
   kSilent,    // Echoes have stopped. Each higher level stands for a longer silence.
+  kLongSilent,
   kMax = 7,
 };
 
@@ -28,6 +29,8 @@ struct LinkState {
   Rate rate;
   // The link has no working session, but its neighbor still sends, and has not ended one.
   bool is_connecting = false;
+  // It worked in both directions so recently that a failure since is within the failover promise.
+  bool has_recent_proof = false;
 };
 
 }  // namespace suvi

@@ -45,11 +45,10 @@ struct PathRank {
   [[nodiscard]] int GetCost() const {
     if (distance >= kUnreachable) return INT32_MAX;
     if (suspicion == Suspicion::kDegraded) return 2 * distance + 3;
-    // Each further level of silence ranks as two and a half links. If it outranked any distance, a
-    // stale route among slow switches would win until it had counted to kUnreachable. The
-    // last level does, so that a dead link cannot hide a long detour.
-    const Suspicion level =
-        suspicion == Suspicion::kMax ? suspicion : std::min(suspicion, Suspicion::kSilent);
+    // The second level of silence ranks as two and a half links. If it outranked any distance, a
+    // stale route among slow switches would win until it had counted to kUnreachable. Higher
+    // levels do, so that a dead link cannot hide a long detour.
+    const Suspicion level = suspicion == Suspicion::kLongSilent ? Suspicion::kSilent : suspicion;
     return 2 * distance + 2 * kUnreachable * static_cast<int>(level) +
            5 * (static_cast<int>(suspicion) - static_cast<int>(level));
   }

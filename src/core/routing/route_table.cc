@@ -254,7 +254,8 @@ void RouteTable::WithholdDetours(RackId rack, const Route& previous) {
   // On a quiet fabric, a path that is about to fail is already overdue.
   const bool is_in_doubt = route.summary.suspicion != Suspicion::kNone &&
                            route.summary.rank().GetCost() >= previous.summary.rank().GetCost();
-  const Duration delay = news_spread_ + (is_in_doubt ? context_.limits.round_trip / 2 : Duration());
+  const Duration delay =
+      news_spread_ + (is_in_doubt ? context_.config.probe_round_trip / 2 : Duration());
   const PortSet lost_hops = previous.shortest_hops - route.shortest_hops;
   if (!lost_hops.empty() && delay > context_.limits.batch_interval) {
     route.withheld_ports = route.withheld_ports | lost_hops;
@@ -294,7 +295,15 @@ void RouteTable::HoldSuspectRoute(RackId rack, const Route& previous) {
       history.held_ports.empty() ? kNever : std::min(history.hold_end_time, end_time);
   next_timer_time_ = std::min(next_timer_time_, history.hold_end_time);
 
-  route.next_hops = route.next_hops - history.held_ports - GetBlockedPorts();
+  for (const PortIndex port : history.held_ports) {
+    // The promise still allows a hop that was in order when its link last worked, if that is
+    // recent.
+    if (link_states_[port].has_recent_proof &&
+        layout_.ReadRank(exchanges_[port].received(), rack).suspicion < Suspicion::kLate)
+      continue;
+    route.next_hops.Erase(port);
+  }
+  route.next_hops = route.next_hops - GetBlockedPorts();
   if (can_hold && IsDetourPending(rack)) route.next_hops = {};
 }
 

@@ -81,6 +81,18 @@ std::vector<int> ComputeTiers(const Topology& topology) {
   return tiers;
 }
 
+Duration ComputeRecordRoundTrip(const Topology& topology, size_t record_size) {
+  const Duration batch_interval = topology.settings.batch_interval.value();
+  std::vector<Duration> link_costs;
+  link_costs.reserve(topology.links.size());
+  for (const TopologyLink& link : topology.links) {
+    link_costs.push_back(link.delay + batch_interval / 2 + link.rate.GetTransferTime(record_size));
+  }
+  // A fabric of one rack has no path, but its timers still need a positive scale.
+  return std::max<Duration>({2 * ComputeWorstPathCost(topology, link_costs), batch_interval,
+                             std::chrono::microseconds(1)});
+}
+
 void AssignTiers(const Topology& topology, std::vector<SwitchConfig>& configs) {
   const std::vector<int> tiers = ComputeTiers(topology);
   const int top_tier = std::ranges::max(tiers);
@@ -161,27 +173,20 @@ Settings ResolveSettings(const Topology& topology, double core_count) {
 }
 
 Duration ComputeRoundTrip(const Topology& topology) {
-  const Duration batch_interval = topology.settings.batch_interval.value();
-  std::vector<Duration> link_costs;
-  link_costs.reserve(topology.links.size());
-  for (const TopologyLink& link : topology.links) {
-    link_costs.push_back(link.delay + batch_interval / 2 +
-                         link.rate.GetTransferTime(topology.settings.host_mtu));
-  }
-  // A fabric of one rack has no path, but its timers still need a positive scale.
-  return std::max<Duration>({2 * ComputeWorstPathCost(topology, link_costs), batch_interval,
-                             std::chrono::microseconds(1)});
+  return ComputeRecordRoundTrip(topology, topology.settings.host_mtu);
 }
 
 int ComputeTopTier(const Topology& topology) { return std::ranges::max(ComputeTiers(topology)); }
 
 std::vector<SwitchConfig> MakeSwitchConfigs(const Topology& topology, const FabricKey& key) {
   const Duration round_trip = ComputeRoundTrip(topology);
+  const Duration probe_round_trip = ComputeRecordRoundTrip(topology, /*record_size=*/0);
   const SwitchLabels labels(topology);
   std::vector<SwitchConfig> configs;
   configs.reserve(topology.switches.size());
   for (size_t id = 0; id < topology.switches.size(); ++id) {
     configs.push_back(BuildSwitchConfig(topology, labels, id, key, round_trip));
+    configs.back().probe_round_trip = probe_round_trip;
   }
   AssignTiers(topology, configs);
   return configs;

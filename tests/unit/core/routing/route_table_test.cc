@@ -148,6 +148,26 @@ TEST_F(RouteTableTest, FallingBackToASilentLinkWaitsAndKeepsTheNewerIncarnation)
   EXPECT_EQ(route_.summary.incarnation, 8);
 }
 
+TEST_F(RouteTableTest, FallingBackToARecentlyProvenLinkDoesNotWait) {
+  Advertise(1, kUnreachable);
+  table_.SetLinkState(0, {.is_usable = true,
+                          .suspicion = Suspicion::kSilent,
+                          .rate = kRate,
+                          .has_recent_proof = true});
+  Exchange();
+  Advertise(2, kUnreachable);
+  EXPECT_EQ(GetNextHopBits(), 0b001);
+  SetLink(0, Suspicion::kSilent);
+  EXPECT_EQ(GetNextHopBits(), 0);
+}
+
+TEST_F(RouteTableTest, LinkSilentFor125PeriodsHidesNoDetourOverSlowSwitches) {
+  Advertise(1, kUnreachable);
+  Advertise(2, kMaxHopCount - 1, Suspicion::kLongSilent);
+  SetLink(0, Suspicion{6});
+  EXPECT_EQ(route_.shortest_hops.bits(), 0b100);
+}
+
 TEST_F(RouteTableTest, JitterDelaysTheOfferOfADetour) {
   table_.SetJitter(2 * test_.context.limits.probe_period);
   Advertise(0, 1, Suspicion::kSilent);

@@ -15,7 +15,14 @@ struct SlowTier {
 // The tier, the gap in probe periods, and whether the switches stall together.
 class SlowTierTest : public testing::TestWithParam<std::tuple<SlowTier, int, SlicePhases>> {
  protected:
-  SlowTierTest() { fabric_.SetSlow(tier_.name_pattern, gap_, {}, std::get<2>(GetParam())); }
+  SimulationResult Simulate(const FlowTable& flows, uint64_t seed) const {
+    TestFabric fabric(BuildTestClos(), {}, seed);
+    fabric.SetSlow(tier_.name_pattern, gap_, {}, std::get<2>(GetParam()));
+    SimulationResult result = fabric.Simulate(flows);
+    EXPECT_TRUE(IsLossless(result));
+    EXPECT_EQ(fabric.CountSessionResets(), 0);
+    return result;
+  }
 
   // A packet and its completion notice each wait up to one gap at every slow switch. All else on
   // their way takes under 3 periods.
@@ -25,7 +32,6 @@ class SlowTierTest : public testing::TestWithParam<std::tuple<SlowTier, int, Sli
 
   const SlowTier tier_ = std::get<0>(GetParam());
   const Duration gap_ = std::get<1>(GetParam()) * kProbePeriod;
-  TestFabric fabric_{BuildTestClos()};
 };
 
 TEST_P(SlowTierTest, LonePacketsAreLateOnlyByTheGaps) {
@@ -37,10 +43,12 @@ TEST_P(SlowTierTest, LonePacketsAreLateOnlyByTheGaps) {
                    .source = index,
                    .destination = (index + 4 + index % 2 * 4) % 12});
   }
-  const SimulationResult result = fabric_.Simulate(flows);
-  EXPECT_TRUE(IsLossless(result));
-  EXPECT_LE(result.run.flow_figures.completion_seconds.max, ToSeconds(GetRoundTripBound()));
-  EXPECT_EQ(fabric_.CountSessionResets(), 0);
+  // The seed sets the phases of the probes against those of the gaps.
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    const SimulationResult result = Simulate(flows, seed);
+    EXPECT_LE(result.run.flow_figures.completion_seconds.max, ToSeconds(GetRoundTripBound()));
+  }
 }
 
 TEST_P(SlowTierTest, SteadyFlowsLoseNothingAndNeverStop) {
@@ -50,11 +58,9 @@ TEST_P(SlowTierTest, SteadyFlowsLoseNothingAndNeverStop) {
   for (HostIndex source = 0; source < 12; source += 2) {
     flows.AddFlow(MakeFlow(source, (source + 5) % 12, rate_bps, 2 * GetRoundTripBound()));
   }
-  const SimulationResult result = fabric_.Simulate(flows);
-  EXPECT_TRUE(IsLossless(result));
+  const SimulationResult result = Simulate(flows, /*seed=*/1);
   // A sender whose window is full waits for one round trip.
   EXPECT_LE(ToSeconds(result.records.GetLongestDeliveryGap()), ToSeconds(GetRoundTripBound()));
-  EXPECT_EQ(fabric_.CountSessionResets(), 0);
 }
 
 std::string FormatSlowTier(const testing::TestParamInfo<SlowTierTest::ParamType>& info) {

@@ -118,6 +118,7 @@ TEST(SwitchConfigTest, NeighborsAgreeAndJsonIsExact) {
   // Each way: four links of 100 us delay and 100 us batching, two at 120 us and two at 60 us for
   // 1,500 bytes.
   EXPECT_EQ(configs[0].round_trip, microseconds(2 * (4 * 200 + 2 * 120 + 2 * 60)));
+  EXPECT_EQ(configs[0].probe_round_trip, microseconds(2 * 4 * 200));
   for (const SwitchConfig& config : configs) {
     for (const PortConfig& port : config.ports) {
       EXPECT_EQ(configs[port.neighbor].ports[port.neighbor_port].neighbor, config.id);
