@@ -36,7 +36,7 @@ struct Settings {
   uint32_t flowlet_table_size = 32768;
   // Bytes; auto is learned under `suvi`, and infinite under `hula` and `letflow`.
   std::optional<uint64_t> elephant_threshold;
-  uint32_t elephant_flowlet_packets = 1;
+  std::optional<uint32_t> elephant_flowlet_packets;
   // Step size of each update of next hops' shares, in (0, 1].
   double share_gain = 0.25;
 

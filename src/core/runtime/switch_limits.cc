@@ -29,6 +29,19 @@ uint32_t CountPackets(Rate rate, Duration duration, double lowest, double highes
   return static_cast<uint32_t>(std::clamp(rate.GetBytesIn(duration) / 1500, lowest, highest));
 }
 
+// Returns the packets in one flowlet of an elephant. Longer flowlets save choices of hop and
+// resequencing, and cost no step time while they are short on every link; see
+// journal/switch-cost.md.
+uint32_t GetElephantFlowletPackets(const SwitchConfig& config) {
+  constexpr Duration kMaxTransferTime = std::chrono::microseconds(50);
+  uint32_t count = 16;
+  for (const PortConfig& port : config.ports) {
+    const double fitting_count = port.rate.GetBytesIn(kMaxTransferTime) / config.settings.host_mtu;
+    count = static_cast<uint32_t>(std::clamp<double>(fitting_count, 1, count));
+  }
+  return config.settings.elephant_flowlet_packets.value_or(count);
+}
+
 }  // namespace
 
 SwitchLimits::SwitchLimits(const SwitchConfig& config)
@@ -59,6 +72,7 @@ SwitchLimits::SwitchLimits(const SwitchConfig& config)
     const Settings& settings = config.settings;
     const Rate rate = GetHighestRate(config.host_ports);
     host_rate = rate;
+    elephant_flowlet_packets = GetElephantFlowletPackets(config);
     initial_window = std::max(static_cast<size_t>(rate.GetBytesIn(2 * round_trip)), 4 * host_mtu);
     // The upper bounds keep a saturated ToR near its cache, and its batches short.
     ingress_buffer =

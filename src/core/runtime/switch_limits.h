@@ -43,6 +43,7 @@ struct SwitchLimits {
   size_t initial_window = 0;
 
   // Packets.
+  uint32_t elephant_flowlet_packets = 1;
   size_t ingress_buffer = 0;
   // Divided equally among the host ports.
   size_t hold_buffer = 0;
