@@ -231,6 +231,8 @@ def measure_saturation(trial: Trial) -> Iterator[Figure]:
     bit_count = 8 * sum(int(flow["size_bytes"]) for flow in flows)
     is_complete = result.summary["flows"]["completed"] == len(flows)
     yield Figure("Gbit/s", bit_count / result.summary["fct_s"]["max"] / 1e9 if is_complete else math.nan)
+    yield Figure("packets for each choice of hop",
+                 result.summary["switches"].get("packets_per_hop_choice", math.nan))
 
 
 def measure_load_curve(trial: Trial) -> Iterator[Figure]:
