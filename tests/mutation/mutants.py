@@ -78,7 +78,7 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit(MONITOR, "margin_ + step", "margin_ + 0 * step"),
     ],
     "probes_slow_down_with_the_round_trip": [
-        Edit(MONITOR, "1 + recent_range_.shortest / ", "1 + 0 * recent_range_.shortest / "),
+        Edit("core/link/probe_pacer.cc", "scale_ = max_scale_", "scale_ = 1"),
     ],
     "vector_changes_have_a_budget": [
         Edit("core/routing/probe_exchange.cc", " || !can_send", " || (!can_send && false)"),

@@ -24,11 +24,13 @@ inline constexpr int kDeadIntervalPeriods = 5;
 // The value of elephant_threshold that is written "inf".
 inline constexpr uint64_t kInfiniteBytes = std::numeric_limits<uint64_t>::max();
 
-// An empty optional is written "auto". The launcher resolves probe_period, batch_interval and
-// underlay_mtu before a switch starts; the switch resolves the others.
+// An empty optional is written "auto". The launcher resolves the two probe periods, batch_interval
+// and underlay_mtu before a switch starts; the switch resolves the others.
 struct Settings {
   PolicyKind policy = PolicyKind::kSuvi;
   std::optional<Duration> probe_period;
+  // The probe period grows up to this while most of a switch's probes are 10 periods late.
+  std::optional<Duration> max_probe_period;
   std::optional<Duration> batch_interval;
   Duration hold_timeout = std::chrono::seconds(5);
 

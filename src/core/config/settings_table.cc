@@ -91,6 +91,7 @@ std::vector<SettingDefinition> BuildDefinitions() {
   return {
       {"policy", &Settings::policy, MakeEnumCodec<PolicyKind>()},
       {"probe_period", &Settings::probe_period, AllowAuto(MakeDurationCodec(10us, 60s))},
+      {"max_probe_period", &Settings::max_probe_period, interval},
       {"batch_interval", &Settings::batch_interval, AllowAuto(MakeDurationCodec(0s, 30s))},
       {"hold_timeout", &Settings::hold_timeout, MakeDurationCodec(1ms, 24h)},
       {"flowlet_gap", &Settings::flowlet_gap, interval},

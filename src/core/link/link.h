@@ -24,6 +24,7 @@ class Link {
   [[nodiscard]] LinkState GetState() const;
   // As measured by the probes, without the time that they wait in the two switches.
   [[nodiscard]] Duration round_trip() const { return monitor_.round_trip(); }
+  [[nodiscard]] Duration latest_round_trip() const { return monitor_.latest_round_trip(); }
   [[nodiscard]] Duration GetJitter() const { return monitor_.GetJitter(context_.driver_time); }
   [[nodiscard]] const PortStatus& status() const { return status_; }
   // Smoothed transmit rate plus queue, relative to the link rate.

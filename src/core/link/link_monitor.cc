@@ -15,8 +15,6 @@ constexpr int kMaxTimeoutPeriods = kDeadIntervalPeriods + 1;
 // A round trip that stays long for one or two such windows is the link's own, and not a queue that
 // hides a failure. The balance promise needs such a link within 50 periods.
 constexpr int kRoundTripWindowPeriods = 16;
-// Every period has its probe while a round trip fits into the failover promise.
-constexpr int kMaxUnansweredProbes = 10;
 // As in RFC 6298.
 constexpr int kRoundTripSamples = 8;
 // The margin grows by the duration of each false suspicion, but by at most this, so that it takes
@@ -34,13 +32,10 @@ constexpr int kMaxBackoffPeriods = 4;
 }  // namespace
 
 LinkMonitor::LinkMonitor(const SwitchLimits& limits, TimePoint session_start_time)
-    : period_(limits.probe_period),
-      batch_interval_(limits.batch_interval),
-      dead_interval_(limits.dead_interval),
+    : limits_(&limits),
       origin_(session_start_time - microseconds(1)),
       proof_time_(session_start_time),
-      progress_time_(session_start_time),
-      probe_interval_(period_) {}
+      progress_time_(session_start_time) {}
 
 TimePoint LinkMonitor::GetSendTime(uint64_t timestamp) const {
   return origin_ + microseconds(timestamp);
@@ -52,6 +47,8 @@ bool LinkMonitor::HandleProbe(const ProbeTimes& times, TimePoint now, Duration w
   receive_time_ = now - std::max(wait, Duration::zero());
   // The neighbor probably suspects this switch too, and may run only briefly.
   if (!is_up()) is_reply_due_ = true;
+  // A neighbor with a shorter period needs its echoes sooner than this switch would probe.
+  if (++unanswered_count_ > 1 && limits_->period_scale > 1) is_reply_due_ = true;
   if (times.echo != 0 && times.echo <= sent_timestamp_) HandleEcho(times, now);
   return true;
 }
@@ -67,11 +64,11 @@ void LinkMonitor::HandleEcho(const ProbeTimes& times, TimePoint now) {
   // direction may have failed before that one. If there was none, only this switch was late.
   const bool is_latest = times.echo == sent_timestamp_;
   const Duration proven_delay =
-      is_latest ? delay : std::min(delay, probe_interval_ + batch_interval_);
+      is_latest ? delay : std::min(delay, period() + limits_->batch_interval);
   proof_time_ = std::max(proof_time_, send_time + proven_delay);
   has_repeated_echo_ = !is_latest && times.echo <= echoed_timestamp_;
   // A routine probe waits up to a period for a batch. A longer wait is this switch's own stall.
-  const bool has_stalled = now - receive_time_ > period_ + batch_interval_;
+  const bool has_stalled = now - receive_time_ > period() + limits_->batch_interval;
   if (!has_repeated_echo_) {
     progress_time_ = std::max(progress_time_, has_stalled ? now : receive_time_);
     echo_time_ = receive_time_;
@@ -87,16 +84,15 @@ void LinkMonitor::RecordRoundTrip(Duration round_trip, TimePoint now) {
     const RoundTripRange range{round_trip, round_trip};
     recent_range_ = has_echo() ? window_range_ : range;
     window_range_ = range;
-    window_end_time_ = now + kRoundTripWindowPeriods * period_;
+    window_end_time_ = now + kRoundTripWindowPeriods * period();
   }
   window_range_.Include(round_trip);
   recent_range_.Include(round_trip);
-  probe_interval_ = (1 + recent_range_.shortest / (kMaxUnansweredProbes * period_)) * period_;
 }
 
 // It outlasts the silence of a delay spike, but not that of a failure.
 Duration LinkMonitor::GetJitter(TimePoint now) const {
-  if (GetSilence(now) > 2 * kRoundTripWindowPeriods * period_) return {};
+  if (GetSilence(now) > 2 * kRoundTripWindowPeriods * period()) return {};
   return recent_range_.longest - recent_range_.shortest;
 }
 
@@ -104,19 +100,19 @@ void LinkMonitor::Update(TimePoint now) {
   if (!has_echo()) return;
   // A quarter of a period covers the timers' jitter on a quiet machine.
   const Duration timeout =
-      probe_interval_ + period_ / 4 + batch_interval_ + smoothed_round_trip_ + margin_;
+      period() + period() / 4 + limits_->batch_interval + smoothed_round_trip_ + margin_;
   const Suspicion suspicion = ComputeSuspicion(now, timeout);
   const bool was_silent = std::exchange(is_silent_, suspicion >= Suspicion::kSilent);
-  if (was_silent) probation_end_time_ = echo_time_ + kProbationPeriods * period_;
+  if (was_silent) probation_end_time_ = echo_time_ + kProbationPeriods * period();
   // Jitter shows that the network caused the silence, so the neighbor's routes are current.
-  const bool is_on_probation = suspicion_ >= Suspicion::kSilent && GetJitter(now) < period_ &&
+  const bool is_on_probation = suspicion_ >= Suspicion::kSilent && GetJitter(now) < period() &&
                                echo_time_ < probation_end_time_;
   suspicion_ = is_on_probation ? std::max(suspicion_, suspicion) : suspicion;
   if (is_silent_ || now - proof_time_ > std::min(timeout, GetMaxAge())) {
     overdue_time_ = std::min(overdue_time_, now);
   } else if (is_overdue()) {
-    const Duration step = std::min(now - overdue_time_, kMaxMarginStepPeriods * period_);
-    margin_ = std::min(margin_ + step, kMaxTimeoutPeriods * period_);
+    const Duration step = std::min(now - overdue_time_, kMaxMarginStepPeriods * period());
+    margin_ = std::min(margin_ + step, kMaxTimeoutPeriods * period());
     overdue_time_ = kNever;
   }
 }
@@ -125,47 +121,44 @@ void LinkMonitor::EndPeriod() { margin_ -= margin_ / kMarginDecayPeriods; }
 
 // When only the outgoing direction fails, the last new echo arrives up to a period later.
 TimePoint LinkMonitor::GetProgressTime() const {
-  return progress_time_ - (has_repeated_echo_ ? period_ : Duration::zero());
+  return progress_time_ - (has_repeated_echo_ ? period() : Duration::zero());
 }
 
-Duration LinkMonitor::GetSilenceTimeout() const {
-  return std::max(dead_interval_, recent_range_.shortest);
-}
-
-// Two periods allow for jitter on a link whose round trip is always long.
+// On a link whose round trip is always long, one period is for the next probe and two for jitter.
 Duration LinkMonitor::GetMaxAge() const {
-  return std::max(kMaxAgePeriods * period_, recent_range_.shortest + probe_interval_ + 2 * period_);
+  return std::max(kMaxAgePeriods * period(), recent_range_.shortest + 3 * period());
 }
 
 Suspicion LinkMonitor::ComputeSuspicion(TimePoint now, Duration timeout) const {
   auto level = static_cast<uint8_t>(Suspicion::kLate);
-  for (Duration limit = GetSilenceTimeout();
+  for (Duration limit = limits_->dead_interval;
        GetSilence(now) >= limit && Suspicion{level} < Suspicion::kMax; limit *= kSilenceFactor) {
     ++level;
   }
   // A proof that will be too old before the next one arrives does not count, or the level would
   // change twice for each probe.
-  const Duration age = std::max(now - proof_time_, latest_round_trip_ + probe_interval_);
+  const Duration age = std::max(now - proof_time_, latest_round_trip_ + period());
   if (Suspicion{level} >= Suspicion::kSilent || age >= GetMaxAge()) return Suspicion{level};
-  return timeout > kMaxTimeoutPeriods * period_ ? Suspicion::kDegraded : Suspicion::kNone;
+  return timeout > kMaxTimeoutPeriods * period() ? Suspicion::kDegraded : Suspicion::kNone;
 }
 
 TimePoint LinkMonitor::GetDeadline() const {
-  return std::min(GetProgressTime() + GetSilenceTimeout(),
+  return std::min(GetProgressTime() + limits_->dead_interval,
                   suspicion_ < Suspicion::kLate ? proof_time_ + GetMaxAge() : kNever);
 }
 
 bool LinkMonitor::ShouldSendProbe(bool is_requested, TimePoint now) const {
   if (is_reply_due_ || !is_requested) return is_reply_due_;
   const Duration backoff =
-      std::min(GetSilence(now) / kDeadIntervalPeriods, kMaxBackoffPeriods * period_);
-  const Duration interval = std::max(probe_interval_, backoff);
+      std::min(GetSilence(now) / kDeadIntervalPeriods, kMaxBackoffPeriods * period());
+  const Duration interval = std::max(period(), backoff);
   // Half a period keeps a probe that is slightly early from waiting for the next period.
-  return interval == period_ || now - GetSendTime(sent_timestamp_) >= interval - period_ / 2;
+  return interval == period() || now - GetSendTime(sent_timestamp_) >= interval - period() / 2;
 }
 
 ProbeTimes LinkMonitor::StampProbe(TimePoint now) {
   is_reply_due_ = false;
+  unanswered_count_ = 0;
   sent_timestamp_ = std::max<uint64_t>(sent_timestamp_ + 1, (now - origin_) / microseconds(1));
   const uint64_t delay = received_timestamp_ == 0 ? 0 : (now - receive_time_) / microseconds(1);
   return {sent_timestamp_, received_timestamp_, delay};

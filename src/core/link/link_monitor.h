@@ -15,16 +15,13 @@ namespace suvi {
 // put many periods back. An echoed timestamp is a proof on this switch's own clock, and for both
 // directions. With `age` as the time since the newest proof, the link is
 //
-//   overdue   if age exceeds the timeout: a probe interval, the round trip and an adaptive margin;
+//   overdue   if age exceeds the timeout: a probe period, the round trip and an adaptive margin;
 //   degraded  if that timeout exceeds 6 periods;
 //   late      if age exceeds 8 periods, and what the link's lasting round trip explains;
 //   silent    if no new echo has arrived for the dead interval.
 //
 // A link that was silent keeps its level until echoes have kept arriving for some periods. A
 // neighbor that runs only now and then therefore has a constant level, and routes stay stable.
-//
-// A link carries at most ten probes in its lasting round trip, so their rate falls with the delay
-// that they cause.
 class LinkMonitor {
  public:
   LinkMonitor(const SwitchLimits& limits, TimePoint session_start_time);
@@ -35,6 +32,7 @@ class LinkMonitor {
   [[nodiscard]] Suspicion suspicion() const { return suspicion_; }
   // Smoothed, and without the time that probes wait at either end.
   [[nodiscard]] Duration round_trip() const { return smoothed_round_trip_; }
+  [[nodiscard]] Duration latest_round_trip() const { return latest_round_trip_; }
   // The range of the recent round trips.
   [[nodiscard]] Duration GetJitter(TimePoint now) const;
   [[nodiscard]] bool HasRecentProof(TimePoint now) const { return now - proof_time_ < GetMaxAge(); }
@@ -67,13 +65,11 @@ class LinkMonitor {
   [[nodiscard]] TimePoint GetSendTime(uint64_t timestamp) const;
   [[nodiscard]] TimePoint GetProgressTime() const;
   [[nodiscard]] Duration GetSilence(TimePoint now) const { return now - GetProgressTime(); }
-  [[nodiscard]] Duration GetSilenceTimeout() const;
+  [[nodiscard]] Duration period() const { return limits_->probe_period; }
   [[nodiscard]] Duration GetMaxAge() const;
   [[nodiscard]] Suspicion ComputeSuspicion(TimePoint now, Duration timeout) const;
 
-  Duration period_;
-  Duration batch_interval_;
-  Duration dead_interval_;
+  const SwitchLimits* limits_;
   TimePoint origin_;
 
   // The newest timestamps that were sent, echoed and received; zero if there is none.
@@ -96,7 +92,6 @@ class LinkMonitor {
   RoundTripRange recent_range_;
   RoundTripRange window_range_;
   TimePoint window_end_time_;
-  Duration probe_interval_;
 
   Duration margin_{};
   // Since when the link is overdue.
@@ -105,6 +100,8 @@ class LinkMonitor {
   bool is_silent_ = false;
   // A level of silence stays until an echo arrives after this time.
   TimePoint probation_end_time_;
+  // Probes that arrived since this switch last sent one.
+  uint32_t unanswered_count_ = 0;
   bool is_reply_due_ = true;
 };
 

@@ -37,7 +37,7 @@ struct SwitchContext {
   }
 
   const SwitchConfig config;
-  const SwitchLimits limits;
+  SwitchLimits limits;
   SwitchCounters& counters;
   PacketPool pool;
   OverloadControl overload{limits};

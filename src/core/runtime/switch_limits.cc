@@ -100,4 +100,11 @@ SwitchLimits::SwitchLimits(const SwitchConfig& config)
                          transit_buffer + 8;
 }
 
+void SwitchLimits::SetPeriodScale(int scale) {
+  for (Duration* interval : {&probe_period, &dead_interval, &load_interval}) {
+    *interval = *interval / period_scale * scale;
+  }
+  period_scale = scale;
+}
+
 }  // namespace suvi

@@ -8,6 +8,10 @@ namespace suvi {
 struct SwitchLimits {
   explicit SwitchLimits(const SwitchConfig& config);
 
+  // Sets probe_period, dead_interval and load_interval to `scale` times their configured values.
+  void SetPeriodScale(int scale);
+
+  int period_scale = 1;
   Duration probe_period;
   Duration batch_interval;
   Duration dead_interval;

@@ -29,6 +29,7 @@ SwitchCore::SwitchCore(const SwitchConfig& config, SwitchCounters& counters,
                now),
       physical_layer_(physical_layer),
       links_(CreateLinks()),
+      pacer_(config),
       routes_(context_),
       writer_(context_, physical_layer),
       forwarder_(context_, routes_, links_, writer_),
@@ -127,7 +128,9 @@ bool SwitchCore::HandleRecord(PortIndex port, Bytes record) {
     physical_layer_.ObserveProbe(port, record, /*is_outgoing=*/false);
     const std::optional<Probe> probe = ParseProbe(record);
     if (!probe) return false;
-    links_[port].HandleProbe(*probe, context_.driver_time - datagram_time_);
+    const Duration wait = context_.driver_time - datagram_time_;
+    links_[port].HandleProbe(*probe, wait);
+    pacer_.RecordDelay(port, links_[port].latest_round_trip() + wait);
     routes_.HandleUpdate(port, probe->update);
     return true;
   }
@@ -195,6 +198,8 @@ void SwitchCore::EndPeriod() {
     memory_release_time_ = context_.now + kMemoryReleaseInterval;
   }
   context_.pool.ReleaseUnusedMemory();
+  pacer_.EndPeriod();
+  context_.limits.SetPeriodScale(pacer_.scale());
   // The period keeps its phase, unless a stall has taken most of the next one.
   const Duration period = context_.limits.probe_period;
   period_end_ = std::max(period_end_ + period, context_.now + period / 2);

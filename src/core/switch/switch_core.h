@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/link/probe_pacer.h"
 #include "core/switch/edge.h"
 
 namespace suvi {
@@ -54,6 +55,7 @@ class SwitchCore : private LinkListener {
   SwitchContext context_;
   PhysicalLayer& physical_layer_;
   std::vector<Link> links_;
+  ProbePacer pacer_;
   RouteTable routes_;
   DatagramWriter writer_;
   Forwarder forwarder_;

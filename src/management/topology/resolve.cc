@@ -151,11 +151,12 @@ Settings ResolveIntervals(const Topology& topology, double cores_per_machine) {
   }
 
   Settings settings = topology.settings;
+  const Duration auto_period = RoundToTwoDigits(std::min(probe_seconds, kMaxAutoProbeSeconds));
   if (!settings.probe_period) {
     settings.probe_period =
-        std::max(RoundToTwoDigits(std::min(probe_seconds, kMaxAutoProbeSeconds)),
-                 2 * settings.batch_interval.value_or(Duration::zero()));
+        std::max(auto_period, 2 * settings.batch_interval.value_or(Duration::zero()));
   }
+  if (!settings.max_probe_period) settings.max_probe_period = auto_period;
   if (!settings.batch_interval) {
     settings.batch_interval =
         std::min(RoundToTwoDigits(point.batch_seconds), *settings.probe_period / 2);

@@ -16,7 +16,7 @@ inline constexpr double kAssumedCoresPerMachine = 2;
 // loopback. Throws InputError if the result breaks a rule of ValidateSettings.
 // A fabric on several machines ignores `core_count` and uses kAssumedCoresPerMachine.
 Settings ResolveSettings(const Topology& topology, double core_count);
-// Resolves only probe_period and batch_interval, always with `cores_per_machine`.
+// Resolves only the probe periods and batch_interval, always with `cores_per_machine`.
 Settings ResolveIntervals(const Topology& topology, double cores_per_machine);
 
 // Returns SwitchConfig::round_trip, in a few milliseconds for the reference preset. This function

@@ -150,6 +150,7 @@ void ResolveChangedSettings(const Topology& running, const Topology* previous_fi
     settings.probe_period = settings.batch_interval = std::nullopt;
   }
   if (!settings.probe_period) settings.probe_period = current.probe_period;
+  if (!settings.max_probe_period) settings.max_probe_period = current.max_probe_period;
   if (!settings.batch_interval) settings.batch_interval = current.batch_interval;
   if (!settings.underlay_mtu) settings.underlay_mtu = current.underlay_mtu;
 

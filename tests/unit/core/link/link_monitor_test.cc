@@ -38,7 +38,7 @@ class LinkMonitorTest : public testing::Test {
     const bool is_period_start = now_ >= end.period_end;
     if (is_period_start) {
       end.monitor.EndPeriod();
-      end.period_end = now_ + kPeriod;
+      end.period_end = now_ + (&end == &remote_ ? remote_limits_.probe_period : kPeriod);
     }
     if (!end.monitor.ShouldSendProbe(is_period_start, now_)) return;
     const ProbeTimes times = end.monitor.StampProbe(now_);
@@ -60,10 +60,11 @@ class LinkMonitorTest : public testing::Test {
   }
 
   const SwitchLimits limits_{MakeTestConfig()};
+  SwitchLimits remote_limits_{MakeTestConfig()};
   TimePoint now_;
   Duration delay_ = kTick;
   End local_{{limits_, now_}, now_};
-  End remote_{{limits_, now_}, now_ + kPeriod / 2};
+  End remote_{{remote_limits_, now_}, now_ + kPeriod / 2};
   LinkMonitor& monitor_ = local_.monitor;
 };
 
@@ -142,16 +143,18 @@ TEST_F(LinkMonitorTest, GrowingQueueIsLateUntilItsDelayLasts) {
   EXPECT_EQ(monitor_.suspicion(), Suspicion::kDegraded);
 }
 
-TEST_F(LinkMonitorTest, ProbesSlowDownWithTheRoundTripAndInSilence) {
-  delay_ = 40 * kPeriod;
-  RunFor(300 * kPeriod);
-  local_.probe_count = 0;
-  RunFor(10 * 2 * delay_);
-  EXPECT_TRUE(monitor_.is_up());
-  EXPECT_LE(local_.probe_count, 10 * 10);
+TEST_F(LinkMonitorTest, EndWithALongerPeriodAnswersEverySecondProbe) {
+  remote_limits_.SetPeriodScale(16);
+  RunFor(50 * kPeriod);
+  remote_.probe_count = 0;
+  for (int period = 0; period < 160; ++period) {
+    RunFor(kPeriod);
+    ASSERT_EQ(monitor_.suspicion(), Suspicion::kNone);
+  }
+  EXPECT_LE(remote_.probe_count, 160 / 2 + 160 / 16);
+}
 
-  delay_ = kTick;
-  RunFor(100 * kPeriod);
+TEST_F(LinkMonitorTest, ProbesSlowDownInSilence) {
   PauseRemoteFor(20 * kPeriod);
   local_.probe_count = 0;
   PauseRemoteFor(100 * kPeriod);

@@ -9,6 +9,8 @@ namespace {
 
 constexpr auto kAssignments = std::to_array<std::string_view>({
     "probe_period=5ms",
+    "max_probe_period=0",
+    "max_probe_period=60s",
     "batch_interval=0",
     "batch_interval=500us",
     "hold_timeout=24h",

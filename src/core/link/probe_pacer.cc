@@ -1,0 +1,47 @@
+#include "core/link/probe_pacer.h"
+
+namespace suvi {
+namespace {
+
+constexpr int kWindowPeriods = 16;
+// One stall, however long, shows in at most two windows.
+constexpr int kMinSlowWindows = 3;
+// The failover promise counts on round trips under the dead interval, so the period returns below
+// that delay. It goes to its maximum above twice that, where a live link is as late as a dead one.
+constexpr int kSlowPeriods = 2 * kDeadIntervalPeriods;
+constexpr Duration kNoDelay{-1};
+
+}  // namespace
+
+ProbePacer::ProbePacer(const SwitchConfig& config)
+    : configured_period_(config.probe_period()),
+      max_scale_(std::max(static_cast<int>(config.settings.max_probe_period.value_or(Duration()) /
+                                           configured_period_),
+                          1)),
+      longest_delays_(config.ports.size(), kNoDelay) {}
+
+std::optional<Duration> ProbePacer::TakeMedianDelay() {
+  std::ranges::sort(longest_delays_);
+  const auto first = std::ranges::upper_bound(longest_delays_, kNoDelay);
+  const auto count = longest_delays_.end() - first;
+  if (count == 0) return std::nullopt;
+  const Duration median = first[count == 2 ? 0 : count / 2];
+  std::ranges::fill(longest_delays_, kNoDelay);
+  return median;
+}
+
+void ProbePacer::EndPeriod() {
+  if (++period_count_ < kWindowPeriods) return;
+  period_count_ = 0;
+  const std::optional<Duration> delay = TakeMedianDelay();
+  if (!delay) return;
+  if (*delay < kDeadIntervalPeriods * configured_period_) {
+    slow_window_count_ = 0;
+    scale_ = std::max(scale_ / 2, 1);
+  } else if (*delay > kSlowPeriods * configured_period_) {
+    slow_window_count_ = std::min(slow_window_count_ + 1, kMinSlowWindows);
+    if (slow_window_count_ == kMinSlowWindows) scale_ = max_scale_;
+  }
+}
+
+}  // namespace suvi
