@@ -5,8 +5,9 @@
 namespace suvi {
 namespace {
 
-// A path can have a long round trip because its links are long. While one is under half load, round
-// trips therefore change a queue by too little to keep traffic off it when another fills up.
+// A path can have a long round trip because its links are long or jittery. While one is under half
+// load, and under jitter, round trips therefore change a queue by too little to keep traffic off a
+// path when another fills up.
 constexpr float kLightUtilization = 0.55F;
 constexpr float kMaxLightCorrection = 0.04F;
 // Shares oscillate if the horizon is shorter than this many round trips, queues included.
@@ -77,7 +78,8 @@ std::optional<float> CongestionEstimator::RefineQueues(RackId rack, PortSet next
   const std::span<const RoundTripSum> sums = GetSums(rack);
   RoundTripSum all{};
   float queue_total = 0;
-  float max_correction = std::numeric_limits<float>::max();
+  float max_correction =
+      routes_.has_jitter() ? kMaxLightCorrection : std::numeric_limits<float>::max();
   for (const PortIndex port : next_hops) {
     all.total += sums[port].total;
     all.count += sums[port].count;

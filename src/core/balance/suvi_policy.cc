@@ -6,7 +6,8 @@ namespace suvi {
 namespace {
 
 // Multipliers that were learned for other capacities mislead, and would herd onto a returning
-// spine. A change of the capacity to a rack by one part in this many resets them.
+// spine. A change of the capacity to a rack by one part in this many resets them, except under
+// jitter, where such changes are frequent and brief.
 constexpr float kRecoveryPerCapacityChange = 8;
 // Bounds how long a hop is favored or avoided for past traffic, in packets.
 constexpr float kMaxCredit = 64;
@@ -38,8 +39,10 @@ HopShare* SuviPolicy::RefreshHops(RackId rack) {
                          state.flowlet_count};
   if (state.route_version != routes_.GetRoute(rack).version) {
     FollowRoute(rack, hops);
-    // The loads of the new route say nothing about the time before it.
-    interval.load_interval_count = 0;
+    // The loads of the new route say nothing about the time before it. But under jitter most
+    // intervals have a change, and the multipliers must still converge.
+    interval.load_interval_count =
+        std::min(interval.load_interval_count, routes_.has_jitter() ? 1U : 0U);
   } else if (interval.load_interval_count == 0) {
     return hops;
   }
@@ -54,7 +57,8 @@ void SuviPolicy::FollowRoute(RackId rack, HopShare* hops) {
   RackState& state = racks_[rack];
   const Route& route = routes_.GetRoute(rack);
   const float capacity_change = std::abs(1 - state.capacity_bps / route.summary.capacity_bps);
-  const float recovery = std::min(kRecoveryPerCapacityChange * capacity_change, 1.0F);
+  const float recovery =
+      routes_.has_jitter() ? 0 : std::min(kRecoveryPerCapacityChange * capacity_change, 1.0F);
   for (const PortIndex port : route.next_hops) {
     HopShare& hop = hops[port];
     if (!state.next_hops.contains(port)) hop = {.multiplier = 1};

@@ -5,8 +5,8 @@ namespace {
 
 // A ToR's capacity to its own rack limits no path.
 constexpr float kUnlimitedCapacity = 1e15F;
-// Degraded hops take traffic once the best preferred path has the first load, which is below what
-// the balance promise allows, and until it has been under the second for kOverflowPeriods.
+// Degraded hops take traffic once the preferred paths average the first load, which is below what
+// the balance promise allows, and until they have been under the second for kOverflowPeriods.
 constexpr float kOverflowStartLoad = 0.78F;
 constexpr float kOverflowEndLoad = 0.6F;
 constexpr uint32_t kOverflowPeriods = 64;
@@ -378,7 +378,12 @@ void RouteTable::UpdateOverflow(RackId rack) {
   has_degraded_hops_ = true;
   const bool was_overflowing = periods > 0;
   const float limit = was_overflowing ? kOverflowEndLoad : kOverflowStartLoad;
-  for (const PortIndex port : route.preferred_hops) is_full &= GetPathLoad(rack, port) >= limit;
+  // An overdue hop takes nothing, whatever its load.
+  float excess_load = 0;
+  for (const PortIndex port : route.preferred_hops - overdue_ports_) {
+    excess_load += GetPathLoad(rack, port) - limit;
+  }
+  is_full &= excess_load > 0;
   if (is_full) {
     periods = kOverflowPeriods;
   } else if (was_overflowing) {

@@ -68,6 +68,8 @@ class RouteTable {
     ProbeLayout::PrefetchLoadLevel(exchanges_[port].received(), rack);
   }
   void PrefetchRoutes() const { PrefetchBytes(routes_.data(), routes_.size() * sizeof(Route)); }
+  // Round trips vary by over half a period, so routes change often without any failure.
+  [[nodiscard]] bool has_jitter() const { return has_jitter_; }
   // Increases by one each probe period.
   [[nodiscard]] uint32_t period_index() const { return period_index_; }
 

@@ -128,6 +128,14 @@ TEST_F(RouteTableTest, DegradedHopTakesTheOverflow) {
   EXPECT_EQ(GetNextHopBits(), 0b010);
 }
 
+TEST_F(RouteTableTest, IdleOverdueHopDoesNotPreventTheOverflow) {
+  Advertise(2, 1, Suspicion::kDegraded);
+  SetLink(0, Suspicion::kNone, /*is_overdue=*/true);
+  table_.SetLinkLoad(1, 0.85F);
+  RunPeriods(1);
+  EXPECT_EQ(GetNextHopBits(), 0b110);
+}
+
 TEST_F(RouteTableTest, WithoutATrustedPathTheShortestSilenceWins) {
   SetLink(0, Suspicion::kMax);
   SetLink(1, Suspicion::kMax);
