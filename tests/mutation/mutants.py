@@ -103,7 +103,7 @@ MUTANTS: dict[str, list[Edit]] = {
              "  is_urgent_ = false;\n  HandleAcknowledgment(++sent_version_);"),
     ],
     "next_hops_get_an_explicit_infinity": [
-        Edit(ROUTES, "    Advertisement advertisement;",
+        Edit("core/routing/route_advertisement.cc", "    Advertisement advertisement;",
              "    if (route.shortest_hops.contains(port)) continue;\n"
              "    Advertisement advertisement;"),
     ],

@@ -127,6 +127,7 @@ class RouteTable {
   void UpdateOverflow(RackId rack);
   void Advertise(RackId rack, const Route& previous);
   [[nodiscard]] float ScaleCapacity(const Advertisement& own, PortIndex port) const;
+  void AdvertiseLoads();
   void AdvertiseLoadBlock(size_t block);
 
   SwitchContext& context_;
