@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Draw the load-curve row of latency.py's output. It needs python3-matplotlib.
 
-    bench/latency.py --rows load-curve --baseline OLD | bench/plot_latency.py picture.png 0.1.0 0.2.0
+    bench/latency.py --rows load-curve --baseline OLD | bench/plot_latency.py load.png 0.1.0 0.2.0
 
 The last two arguments name the baseline and the measured program.
 """

@@ -1,0 +1,80 @@
+# Adaptive batching
+
+## Problem
+
+A batch started at least `batch_interval` after the previous one, at every hop and in every host thread. An idle round trip took
+3, 11 and 144 ms on the three presets, whose wires take 0.9, 1.0 and 2.8 ms for a ping. Waking for every arrival is no answer:
+the reference preset's probes alone would then take about 15 cores.
+
+All figures are from real processes on 32 cores unless they say otherwise, and from one run unless they give a range.
+
+## One packet's waits
+
+| Wait in 0.1.0 | Now |
+|---|---|
+| The host thread's next pass, and the ToR's next batch | None within the budget; otherwise until their phases, which are adjacent |
+| At each hop: a wake-up, a sleep for the link delay, and the rest of the interval | One wake-up. The last tenth of a period of a link's delay is added to the ready time, not slept |
+| Shapers | Computed; `exact-wires.md` |
+| The egress ToR's next batch, and the host thread's | One timer for the ready time, one wake-up of the host |
+
+What remains on an idle path is 0.4 to 0.5 ms for a round trip on every preset: 1.34 ms on `small` and 3.2 on `reference`. Both ends of
+each direction need a wake-up that cannot overlap with the wires.
+
+## What each part gains
+
+**Forwarding at once**, with idle cores and the idle round trip in ms:
+
+| | `small` | `medium` | `reference` |
+|---|---|---|---|
+| 0.1.0 | 1.95, 3.0 | 2.59, 11.2 | 3.40, 144 |
+| At once; probes on a socket of their own wake a switch once in an interval | 2.16, 1.36 | 2.44, 1.44 | 3.81, 3.2 |
+| Periodic probes without news wake no switch | 0.68, 1.41 | not run | 2.97, 3.3 |
+
+The last step needed two corrections. The overload control took a probe's wait for a shortage of CPU time, and the link monitor
+counted silence from the reading of the last probe, up to a period after its arrival (a campaign seed found that).
+
+**Tier order.** One-packet flows beside training traffic, on 8 pods of the reference shape on 8 cores:
+
+| | p50, p99 in ms | Step / bound | Cores |
+|---|---|---|---|
+| Without phases | 143, 248 | 1.147 | 5.1 |
+| **With phases; ToR stages 1.5 times as long as the others** | 89, 141 | 1.081 | 4.3 |
+| Equal stages, and 0.7 of one for the hosts | 90, 149 | 1.083 | 4.5 |
+| 0.5 for the hosts | 96, 193 | 1.103 | 4.7 |
+| With phases and twice the least budget | 119, 304 | 1.205 | 5.4 |
+
+Other work shared the machine, and similar runs differed by up to 50 ms at p99. Delivering to hosts at both of a ToR's phases took
+the simulated p99 from 139 to 122 ms: a packet's wire time often ends just after the first.
+
+**The budget.** The guess was that idle cores should buy more batches at any load. They buy almost nothing: extra batches split
+datagrams, and a late tier misses the next one's phase. Storage at 50% and 20 ms permutations on `small`:
+
+| Budget | Storage p50, ms | Cores | Step / bound |
+|---|---|---|---|
+| None, and no phases (as 0.1.0, on exact wires) | 5.8 | 5.5 | 1.34 |
+| None, with phases | 8.1 | 9.0 | 1.41 |
+| 0.4 of one transfer each way for each port and interval, with phases | 4.7 | 8.4 | 1.26 |
+| Up to half a core, with phases | 4.6 | 15.7 | 1.31 |
+| **Up to half a core, shrinking with load to the third row** | 4.4 to 4.6 | 8.0 to 8.4 | 1.25 to 1.28 |
+
+The host stole time during the first four rows, most in the second, so they do not show what phases gain by themselves at 500 µs.
+An earlier sweep was discarded whole: the virtual machine waited for its cores for up to a third of the time.
+
+A fixed budget cannot serve an idle fabric either. Back-to-back pings on `reference` need five times a ToR's share of the machine,
+which is harmless for one ToR and impossible for all. The lateness of timer wake-ups tells the two cases apart, locally.
+
+**Leaving the phases.** Two wake-ups in each interval cost 7% at a steady 95% load on the 8 pods: 44.5 CPU-seconds against 41.5, and
+36.7 for 0.1.0. The swing of 4 million flows was `cpu_limited` with the first budget (mean late share 0.13, limit 0.1). It still was
+when late switches fell back to one batch (0.15): that makes them punctual, and they return. Switches with nearly full ports now stay
+out while the cores are busy. On the 8 pods that gave 40.2 and 41.7 CPU-seconds, `cpu_limited` in the second run only. The rest of the
+difference has a flat profile; the schedule and the stamps are 2% of it in their own functions.
+
+**Between machines** a link's datagrams stay as far apart as its excess one-way delay. The rule has a unit test; its gain is not measured.
+
+## What limits the remaining targets
+
+- Simulated with an unlimited budget, storage still has a p50 of 3.15 ms and a p99 of 15.3, against 3.46 and 15.5 with it. Batching is no
+  longer most of those figures. Real hosts add their own phase, and a wake-up takes as long as a 500 µs interval's stage.
+- On `reference` a round trip takes two intervals, after a wait of up to one. A packet that meets queues misses its delivery
+  phase, and each direction can lose an interval that way: 125 ms at least. Half the interval would halve that, but a
+  core's 16 ToRs need about 3 ms for each stage, so the stages would no longer fit.
