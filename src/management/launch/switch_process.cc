@@ -14,6 +14,7 @@
 #include "base/errors.h"
 #include "daemon/daemon_interface.h"
 #include "management/launch/switch_program.h"
+#include "management/launch/wait_until.h"
 
 namespace suvi {
 namespace {
@@ -33,6 +34,15 @@ struct ChildContext {
   const char* failed_operation;
   int error_number;
 };
+
+// Returns the state letter of proc_pid_stat(5), or zero if there is no such process.
+char ReadProcessState(pid_t pid) {
+  std::string line;
+  std::getline(std::ifstream("/proc/" + std::to_string(pid) + "/stat"), line);
+  // The state follows the command name, which is in parentheses.
+  const size_t name_end = line.rfind(") ");
+  return name_end == std::string::npos ? '\0' : line[name_end + 2];
+}
 
 bool OpenAs(int descriptor, const char* path, int flags) {
   const int opened = open(path, flags, 0600);
@@ -140,12 +150,14 @@ pid_t SwitchProcess::Spawn(const SpawnOptions& options) const {
 
 ProcessStatus SwitchProcess::GetStatus() const {
   const pid_t pid = GetPid();
-  std::string line;
-  std::getline(std::ifstream("/proc/" + std::to_string(pid) + "/stat"), line);
-  // The state follows the command name, which is in parentheses.
-  const size_t name_end = line.rfind(") ");
-  if (name_end == std::string::npos) return {};
-  const char state = line[name_end + 2];
+  char state = 0;
+  // A traced process has state 't' while it is paused, but also briefly at each system call.
+  constexpr Duration kMinTracedPause = std::chrono::milliseconds(500);
+  WaitUntil(kMinTracedPause, [&] {
+    state = ReadProcessState(pid);
+    return state != 't';
+  });
+  if (state == 0) return {};
   return {state == 'T' || state == 't' ? SwitchState::kPaused : SwitchState::kRunning, pid};
 }
 
