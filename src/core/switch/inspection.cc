@@ -8,6 +8,7 @@ namespace suvi {
 RouteView SwitchCore::InspectRoute(RackId rack) const {
   const Route& route = routes_.GetRoute(rack);
   RouteView view{rack};
+  for (const PortIndex port : route.next_hops) view.forwarding_ports.push_back(port);
   if (route.is_suspect()) return view;
   view.distance = route.summary.distance;
   for (const PortIndex port : route.next_hops) {

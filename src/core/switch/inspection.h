@@ -33,6 +33,8 @@ struct RouteView {
   RackId rack;
   std::optional<int> distance;  // In links; empty if the rack is unreachable.
   std::vector<NextHopView> next_hops;
+  // The ports that get the rack's traffic, also while it counts as unreachable over silent links.
+  std::vector<PortIndex> forwarding_ports;
 };
 
 struct HostPortView {

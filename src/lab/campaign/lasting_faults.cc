@@ -49,6 +49,23 @@ Duration LastingFaults::GetConvergenceBound() const {
   return kDeadIntervalPeriods * fabric_.probe_period() + (kMaxHopCount + 3) * hop_time;
 }
 
+void LastingFaults::CheckFailover() const {
+  for (const SimulatedSwitch& process : fabric_.switches()) {
+    if (process.state() != ProcessState::kRunning) continue;
+    const SwitchConfig& config = process.config();
+    for (const RouteView& route : process.core().Inspect().routes) {
+      const Distances& distances = distances_[route.rack];
+      if (!distances[config.id]) continue;
+      for (const PortIndex index : route.forwarding_ports) {
+        const PortConfig& port = config.ports[index];
+        Require(IsUsable(config.id, index) && distances[port.neighbor].has_value(),
+                "failover: {} still has {} as a next hop to rack {}", config.name,
+                port.neighbor_name, route.rack);
+      }
+    }
+  }
+}
+
 void LastingFaults::CheckRoutes() const {
   for (const SimulatedSwitch& process : fabric_.switches()) {
     if (process.state() != ProcessState::kRunning) continue;

@@ -21,6 +21,8 @@ class LastingFaults {
   // Throws a Violation unless each running switch has the true distance to each rack, and next hops
   // that lie on shortest paths.
   void CheckRoutes() const;
+  // Requires only that no switch with a path has a next hop that is dead or has none.
+  void CheckFailover() const;
   void Heal();
 
  private:

@@ -250,8 +250,9 @@ class ScenarioRun {
     LastingFaults faults(fabric_, choices_);
     if (has_late_datagrams) fabric_.RunUntil(last_arrival_time);
     fabric_.RunFor(faults.GetConvergenceBound());
-    // The failover promise gives news its measured excess delay on top. A switch that has seen its
-    // round trips vary delays a detour by up to two dead intervals, and a detour can turn thrice.
+    faults.CheckFailover();
+    // No promise bounds the wait for a detour. A switch that has seen its round trips vary delays
+    // one by up to two dead intervals, and a detour can turn thrice.
     if (has_late_datagrams || model.underlay_delay ||
         std::ranges::count(scenario_.faults, FaultAction::kSetDelay, &Fault::action) > 0) {
       fabric_.RunFor(3 * 2 * kDeadIntervalPeriods * fabric_.probe_period());
