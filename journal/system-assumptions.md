@@ -62,6 +62,35 @@ Each row marked **Wrong** has a fix and a test that failed before it, unless it 
 | One switch's death leaves the others running | systemd.service(5) | **Wrong** for the OOM killer, since `OOMPolicy` defaults to `stop`. Now `continue`. The test only reads the setting; in the guest, an OOM kill left 7 of 8 switches running |
 | `ExecStopPost` cleans up after any failure | systemd.service(5), systemd.kill(5) | Holds after `SIGKILL` of `suvi up`, also for a switch that `suvi restart` started outside the unit's control group. It also stops a fabric that was started by hand in the unit's run directory (read) |
 
+## Sealing, offload, handover and scheduling
+
+A model that wrote none of this code read it. It opened libgcrypt 1.10.2's `cipher-ocb.c`, and excerpts of several Linux versions'
+`virtio_net.h`, `net/unix/diag.c` and `sched/autogroup.c`. A row without a source rests on the project's code and on recalled interfaces.
+
+| Assumption | Source | Result |
+|---|---|---|
+| **AES-256-OCB** | | |
+| Setting a nonce resets the state, also after a failed tag; a short header and a short last block are allowed | `_gcry_cipher_ocb_set_nonce`, `ocb_crypt` | Holds, with a 12-byte nonce and `gcry_cipher_final` before the payload. No datagram can cause a library error. Read |
+| No key and nonce repeat | | Holds. A direction's secret hashes the sender's nonce first, and starting a session consumes that nonce. The cipher's nonce has the kind and a 64-bit sequence. A handover passes no session, and each process draws new entropy. Restoring one memory snapshot twice would repeat them |
+| A reflected hello starts no session | | Holds: the MAC covers both ends' names in order. Unit test |
+| A key serves at most 2^48 blocks | | Holds: 2^22 sequences of 2 kinds and 4,096 blocks are 2^35 |
+| Only authenticated datagrams move the replay window | | Holds. A forged sequence costs two key derivations. Unit test |
+| The whole header is authenticated | | Except the deferrable flag, which only selects a socket. The session hint shows 6 of the secret's 256 bits. There is no forward secrecy: the key file decrypts recorded traffic |
+| **Virtio header and TAP** | | |
+| The kernel accepts every joined frame | `virtio_net_hdr_to_skb` | **Wrong** for kernels with a check, reverted in 2024, that refuses a small `gso_size` or remainder. The port would have retried that write without end. It now writes the frames separately. The test uses a substitute writer |
+| `gso_size` is a plausible MSS | `virtio_net_hdr_to_skb` | **Wrong**: only some versions have a minimum. With 1, the reads of one batch took 113 ms in a full queue, and a handover would have exported 67 times its bytes. Each frame is now charged, and a segment is dropped whole: 0.9 ms |
+| The input queue has few flows | | **Wrong** for a port scan or a ping sweep. With 24,000 flows every read searched all of them, and 1,024 reads took 253 and 583 ms. Now 4.6 and 4.0 ms (single runs of the queue alone). The ping sweep has no test. A first fragment still searches all flows |
+| Bad offsets in the header stay within the buffer | | Holds: such a frame is passed on unchanged. Unit test |
+| **Descriptors** | | |
+| The limit that `up` names is enough | | **Wrong**: it lacked the socket for deferrable probes, temporary descriptors and a handover's duplicates. At that limit, a ToR with 64 connected hosts refused every restart |
+| No descriptor is lost after the commit | | Holds for `EMFILE`: the successor reserves them first. `MSG_CTRUNC` is not examined, so a security module that denies the transfer turns a handover into a crash. Read |
+| One process owns the switch | | Holds: the owner sends descriptors only after the successor's answer, and the successor uses them only after the owner's pidfd is readable. A successor that dies after its answer is a crash. System tests |
+| State `t` in `/proc/PID/stat` means paused | | **Wrong**: a traced process has it at each system call, and a restart then refused to hand a switch back. It must now last 0.5 s. The system test had failed intermittently |
+| `sock_diag` shows what a stream client has not read | `unix_diag_get_exact` | **Open**: only in the switch's network namespace, and with `CONFIG_UNIX_DIAG`. Another client that reads under 32 KB in `hold_timeout` loses packets. One write for each frame and `SIOCOUTQ` would work, at a cost in throughput. Read |
+| **Scheduler** | | |
+| Each session is an autogroup | `task_wants_autogroup` | Only in the CPU controller's root cgroup, and with `kernel.sched_autogroup_enabled`. In a container or unit with its own CPU cgroup, all switches share that group's weight. The test checks only the session |
+| Packed switches share an autogroup | | Not after a restart, which always creates a session. That switch then weighs as much as all the others. Read |
+
 ## Releasing packet memory
 
 A ToR with 1 Gbit/s ports held 32,000 packets for a disconnected host, dropped them, and released their memory

@@ -1,0 +1,53 @@
+# Second reading of the changed verdicts and fault tests
+
+## Problem
+
+A mechanism's author also edits the tests that judge it. So a model that wrote none of the code compared every verdict,
+campaign check and test that changed since 054720d with its earlier form and with the promises. Where one was weaker, the
+strict form was run. All runs here are simulated.
+
+## Weaker, and made strict again
+
+| Check | What was weaker | Now |
+|---|---|---|
+| The campaign's `CheckDetours` | After any delay it waited 30 more periods, as the "measured excess delay" of news. The delay has ended by then, so that excuse does not apply | `CheckFailover` runs at the original deadline. Only the exact distances get the wait, because no promise bounds the time to a detour. See below |
+| `FailoverFailsOnSwitchesThatDetectSlowly` | The broken switches were 16 times too slow, and 8 before | 8 times, with hashed flows around the fault, so that some packet meets the dead hop |
+| `DelaySpikeTest` with faults | No bound on resent packets | 0.3% of the packets, plus the copies that entered the failed wires: 103 resent, against 86 + 80 |
+| `OnlyALinkThatIsLossierThanItsPeersIsAvoided` | The sum of 5 trials keeps the ratio of 1/5, but a link that was still avoided passed a trial without any detection | Each trial starts from a link that is not degraded |
+| An outage that excuses `hold_timeout` | As in the release, 10 periods of convergence counted toward its length, so a pause of `hold_timeout` less 10 periods excused a loss | The outage itself must last `hold_timeout`. The test's failing case is 499 periods of 500, and was 480 |
+
+Without both waits of `CheckDetours`, 8 of 19,259 seeds had wrong distances at the original deadline: 4 need the 30 periods, 1 the wait
+for degraded links, and 3 either. The first `CheckFailover` passed 20,000 seeds and was vacuous where it mattered: `Inspect` lists no next hops
+for a suspect route, which still forwards. With `RouteView::forwarding_ports`, 1 of 20,000 failed. In seed 8872, a switch kept a cut link as
+its next hop 12 periods after the cut, while a long detour was withheld.
+
+## Weaker than the letter of a promise, and kept
+
+**Load that a fault moves counts as a step**, although the offered load is unchanged. Without that rule, 1 of 300 seeds of the balance sweep
+failed (293), in one window, which begins at the instant of the fault. A spine's death moves an incast onto one downlink, and a packet from within
+the pod crosses it too, although its own paths have no fault. No switch can know of the fault yet, and the promise starts 50 periods after it.
+So a fault also *touches* the links whose load it changes. The rule has a step's threshold and its limit of 200 periods. In the release, any
+fault excused every link.
+
+## As strict, or stricter
+
+| Change | Reason |
+|---|---|
+| A ToR is back 50 periods after its start, plus 250 ms across real machines | It was 50 periods and 1 s. The loss is now also bounded by the counts under the crash's reasons |
+| The backlog rule and its 6 tests are deleted | It was an excuse |
+| `LossOnEveryLinkExcusesNothing` is deleted | A link that loses over 25% is no alternative, by the promise. Tests remain for exactly 25%, and for an unrelated lossy link |
+| `accounting` can pass without a killed ToR's machine | The exception for a destroyed machine. It was `not_exercised`; now the surviving racks are compared, and a test makes that fail |
+| Four balance tests run 300 periods | They expect `pass`, which now needs half of the windows judged. No test that expects `fail` is longer |
+| `CheckDetours` waits for degraded links | A longer path is allowed while the shorter ones are suspect. `CheckFailover` does not wait |
+| The campaign's losses | Each packet needs an event that can have caused it. Before, any short `hold_timeout` or any reconnection sufficed |
+| What explains a session reset | A new check: one reset for each restart of an end, and for each `hold_timeout` of silence on the wires |
+| The bound on a lone packet | A new check. It is loose: it adds the gaps of all switches, and allows 8 such trips beside a cut link |
+| `NoPacketIsGivenUpWhileRoutesKeepReturning` needs 100 link failures, not 1,000 | That only guards against a vacuous run. The stalls are the same, and it now also requires every flow to complete |
+| `RetryBackoffTest`, `send_lease_test`, `hop_exclusion_test` are deleted | Their mechanisms are gone, and they restated constants. `loss_timer_test`, `link_monitor_test`, `wrap_test` and `share_controller_test` cover the behavior |
+| `GiveUpTest` replaces `OldReportTest` and `HoldTimeoutTest` | Each case has a successor. A give-up may come later, never sooner |
+| The TAP handover test has no loss probes, and an RTO of 5 s | A new test. A lost segment is still resent, and so counted. It does not bound the gap |
+| Link rates | `rate_test` is unchanged, and a system test bounds each packet's arrival from below |
+| `LoneFlowsHaveSlowdownNearOne` allows 3% more than the ideal | The ideal no longer includes batching, the 3% are record headers, and no flow may beat the ideal |
+| The independent check's graceful restart, and the test of an unplanned pause | The first now allows no loss. The second needs over 5 periods on the wires, not the switch's own report |
+
+A committed handover was briefly a link outage to the campaign. The promises allow no loss to a graceful restart, so that excuse was removed.
