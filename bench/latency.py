@@ -85,7 +85,8 @@ class Trial:
             print(f"{self.testbed.directory.name}, seed {self.seed}: {problem}", file=sys.stderr)
         return result
 
-    def run_with_pings(self, flows: Sequence[FlowRow], duration_s: float) -> tuple[Result, list[float]]:
+    def run_with_pings(self, flows: Sequence[FlowRow],
+                       duration_s: float) -> tuple[Result, list[float]]:
         """Also ping between the first and the last host, which `flows` must leave free."""
         round_trips_s: list[float] = []
 
@@ -113,7 +114,8 @@ def get_step_ratio(result: Result) -> float:
     steps = [job for job in result.summary["jobs"] if job["name"].startswith("step")]
     if not result.has_valid_times():
         return math.nan
-    return float(sum(job["duration_s"] for job in steps) / sum(job["lower_bound_s"] for job in steps))
+    return float(sum(job["duration_s"] for job in steps)
+                 / sum(job["lower_bound_s"] for job in steps))
 
 
 def list_small_flow_times_ms(result: Result) -> list[float]:
@@ -138,7 +140,8 @@ def measure_idle(trial: Trial, target_ms: float) -> Iterator[Figure]:
                   src_host=trial.random.randrange(host_count // 4),
                   dst_host=trial.random.randrange(host_count // 2, host_count))
              for index in range(50)]
-    yield Figure("p50 (ms)", statistics.median(list_small_flow_times_ms(trial.run(flows))), target_ms)
+    times_ms = list_small_flow_times_ms(trial.run(flows))
+    yield Figure("p50 (ms)", statistics.median(times_ms), target_ms)
 
 
 def measure_all_reduce(trial: Trial) -> Iterator[Figure]:
@@ -230,7 +233,8 @@ def measure_saturation(trial: Trial) -> Iterator[Figure]:
     result = trial.run(flows)
     bit_count = 8 * sum(int(flow["size_bytes"]) for flow in flows)
     is_complete = result.summary["flows"]["completed"] == len(flows)
-    yield Figure("Gbit/s", bit_count / result.summary["fct_s"]["max"] / 1e9 if is_complete else math.nan)
+    yield Figure("Gbit/s",
+                 bit_count / result.summary["fct_s"]["max"] / 1e9 if is_complete else math.nan)
     yield Figure("packets for each choice of hop",
                  result.summary["switches"].get("packets_per_hop_choice", math.nan))
 
