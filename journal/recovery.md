@@ -91,3 +91,14 @@ all-to-all 1.012 against 1.011 to 1.014; the later version also has the new link
 
 A ToR's forwarding rate on one core, with real processes, changed by less than the noise of a busy machine (three alternating runs; with 1,400-byte packets, ingress 0.59 to 0.73 million
 a second before and 0.50 to 0.80 after, egress 0.74 to 1.00 and 0.83 to 1.00).
+
+## A bound on the reorder window
+With 300 faults on `medium`, real processes had a delivery gap of 4.5 s. Each paused switch delivered its copies late, each such spike doubled
+the window, up to half of `hold_timeout`, and a really lost copy then waited that long. **Simulated**, with 100 faults on `small` and 10 ms probes, and on four pods behind the 96-machine delays:
+
+| Longest window | Longest gap with faults, two seeds | Resent behind the delays, no faults | Slowest flow there |
+|---|---|---|---|
+| Release 0.1.0 | 0.66, 0.81 s | | |
+| Half of `hold_timeout` | 1.14, 1.38 s | 0.24% | 5.3 s |
+| **64 periods** | 0.81, 1.04 s | 0.24% | 4.8 s |
+| 32 periods | 0.64, 0.73 s | 0.51% | 4.8 s |

@@ -38,11 +38,15 @@ class ReorderWindow {
  private:
   // The time constant with which the window returns to min_reorder_window.
   static constexpr int kDecayPeriods = 256;
+  // Every real loss waits for the whole window. A switch that holds copies for longer than this is
+  // avoided after the first few, so waiting for those saves little.
+  static constexpr int kMaxPeriods = 64;
 
-  // The upper bound keeps a channel's requests well within the egress ToR's give_up_timeout.
+  // The last bound keeps a channel's requests well within the egress ToR's give_up_timeout.
   void GrowTo(Duration target) {
     const Duration limit =
-        std::min(std::max(2 * size(), limits_.probe_period), limits_.give_up_timeout / 2);
+        std::min({std::max(2 * size(), limits_.probe_period), kMaxPeriods * limits_.probe_period,
+                  limits_.give_up_timeout / 2});
     extension_ = std::max(std::min(target, limit) - limits_.min_reorder_window, extension_);
   }
 

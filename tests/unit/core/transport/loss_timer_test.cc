@@ -88,8 +88,8 @@ TEST_F(LossTest, OneSpikeDoublesTheReorderWindowOnceAndItDecays) {
 
 TEST_F(LossTest, LatePacketsWidenTheReorderWindowOnceForEachSpikeUpToTwiceTheirLateness) {
   ReorderWindow window(limits_);
-  const Duration lateness = 100 * period_;
-  for (int packet = 0; packet < 50; ++packet) {
+  const Duration lateness = 25 * period_;
+  for (int packet = 0; packet < 25; ++packet) {
     window.RecordLateness(lateness, TimePoint(packet * period_));
   }
   EXPECT_EQ(window.size(), 2 * limits_.min_reorder_window);
@@ -97,6 +97,11 @@ TEST_F(LossTest, LatePacketsWidenTheReorderWindowOnceForEachSpikeUpToTwiceTheirL
     window.RecordLateness(lateness, TimePoint(spike * lateness));
   }
   EXPECT_EQ(window.size(), 2 * lateness);
+
+  // Repeated long pauses must not delay the repair of real losses by as much.
+  const Duration pause = 200 * period_;
+  for (int spike = 20; spike < 40; ++spike) window.RecordLateness(pause, TimePoint(spike * pause));
+  EXPECT_LT(window.size(), pause / 2);
 }
 
 TEST_F(LossTest, ReportWithoutRoomForAllRunsStillShowsLosses) {
