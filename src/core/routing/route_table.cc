@@ -60,7 +60,10 @@ PortSet RouteTable::GetBlockedPorts() const { return has_jitter_ ? unproven_port
 PortSet RouteTable::FindAlternateHop(RackId rack, PortSet excluded_ports,
                                      size_t max_distance) const {
   PortSet hop;
-  PathRank best = routes_[rack].is_suspect() ? PathRank() : PathRank{0, Suspicion::kSilent};
+  // A late route is no path that the failover promise would prefer to a silent one.
+  const bool is_late =
+      routes_[rack].is_suspect() || routes_[rack].summary.suspicion == Suspicion::kLate;
+  PathRank best = is_late ? PathRank() : PathRank{0, Suspicion::kSilent};
   for (const PortIndex port : usable_ports_ - excluded_ports - GetBlockedPorts()) {
     const PathRank rank = GetRank(rack, port);
     if (rank.distance > max_distance || rank.GetCost() >= best.GetCost()) continue;

@@ -51,7 +51,8 @@ class RouteTable {
   // switch, which can be this one.
   [[nodiscard]] bool IsRestartPending(RackId rack) const;
   // For a record that cannot take a next hop: the best of the other ports whose path has at most
-  // `max_distance` links, and is suspect only if the route is. Empty if there is none.
+  // `max_distance` links, and is suspect only if the route is late or suspect. Empty if there is
+  // none.
   [[nodiscard]] PortSet FindAlternateHop(RackId rack, PortSet excluded_ports,
                                          size_t max_distance) const;
   // The load that the neighbor at `port` reports for `rack`.

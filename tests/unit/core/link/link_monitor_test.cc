@@ -94,6 +94,18 @@ TEST_F(LinkMonitorTest, BothEndsNoticeAOneWayCutWithinTheDeadInterval) {
   EXPECT_FALSE(remote_.monitor.is_up());
 }
 
+TEST_F(LinkMonitorTest, OwnStallDoesNotEndTheNeighborsProbation) {
+  PauseRemoteFor(12 * kPeriod);
+  RunFor(kPeriod / 2);
+  ASSERT_TRUE(monitor_.is_up());
+  local_.is_running = false;
+  RunFor(kPeriod);
+  PauseRemoteFor(3 * kPeriod);
+  local_.is_running = true;
+  PauseRemoteFor(kTick);
+  EXPECT_EQ(monitor_.suspicion(), Suspicion::kSilent);
+}
+
 TEST_F(LinkMonitorTest, OwnPauseOfAnyLengthRaisesNoSilence) {
   // The longer pauses cross 2^31 and 2^32 microseconds.
   for (const Duration pause : {12 * kPeriod, kPeriod * 500'000, kPeriod * 900'000}) {

@@ -109,6 +109,14 @@ TEST_F(RouteTableTest, TrustedDetourReplacesLossyLateAndSilentPaths) {
   EXPECT_EQ(GetNextHopBits(), 0b001);
 }
 
+TEST_F(RouteTableTest, SilentPathIsAnAlternateToALateRoute) {
+  SetLink(0, Suspicion::kSilent);
+  Advertise(1, kUnreachable);
+  Advertise(2, 3, Suspicion::kLate);
+  EXPECT_EQ(GetNextHopBits(), 0b100);
+  EXPECT_EQ(table_.FindAlternateHop(kRack, PortSet(0b100), kMaxHopCount).bits(), 0b001);
+}
+
 TEST_F(RouteTableTest, DegradedPathIsLeftOnlyForOneMoreLink) {
   SetLink(0, Suspicion::kDegraded);
   SetLink(1, Suspicion::kDegraded);
