@@ -79,8 +79,8 @@ Real processes, the reference swing with 8 pods on 8 cores at 20 Mbit/s, which o
 | Overdue neighbors are avoided | 4,629 | 1.04% | 13.9 | 24.9 | 7.95 |
 | **An overloaded switch ignores that level, and delays detours** | 1,485 | 0.002% | 3.0 | 14.4 | 7.86 |
 
-Neither lost a packet or a session. With 1 ms probes, 4 pods on 4 cores come up in 15 s and deliver 1 s of traffic in 10 s. Probes do not slow down
-there, because the round trip leaves out the wait in sockets. With 8 pods on 8 cores, 2 s of traffic did not finish within 150 s.
+Neither lost a packet or a session. With 1 ms probes, 4 pods on 4 cores come up in 15 s and deliver 1 s of traffic in 10 s. Probes did not slow down
+there then, because the round trip leaves out the wait in sockets. With 8 pods on 8 cores, 2 s of traffic did not finish within 150 s.
 
 ## Scheduler autogroups
 
@@ -93,21 +93,71 @@ Real processes, `small` on 5 cores beside 60 busy loops.
 
 Packed switches keep sharing one. Their nice values count only within an autogroup, and an unprivileged process may set an autogroup's only ten times a second.
 
+## Balance behind spikes
+
+`balance` failed in every seed. The first guess was that overdue and degraded hops were avoided for too long. It was wrong: the idle planes were truly silent for most
+of a window, and went unused in the intervals between. A switch whose path had recovered withheld it for 10 periods from the hops of its own detour, which were all its upstream neighbors.
+
+| Spikes, seed 2, each change by itself | Violations |
+|---|---|
+| Before | 245 |
+| Lateness never makes a link degraded | 259 |
+| That, and overdue hops are not avoided | 265 |
+| Route changes neither reset nor pause the multipliers | 113 |
+| **A route that has become shorter is offered at once** | 0 |
+
+What remained were links within one machine at 92% beside usable ones at 72 to 83%. The shares started again at each route change, and took spikes for queues.
+
+| With that change and the smaller budget, seeds 1, 2, 3 and 6 | Violations |
+|---|---|
+| Nothing more | 6, 0, 5, 0 |
+| Under jitter, round trips hardly correct the queues | 0, 0, 7, 0 |
+| Under jitter, no hop is overdue or degraded for lateness | 0, 1, 1, 0 |
+| **The first, and under jitter the multipliers keep converging** | 0, 0, 0, 0 |
+
+Overflow now follows the mean load of the hops that take traffic; before, one idle overdue hop prevented it. Replacing overflow by a load floor in the shares was considered and not built: at the
+default gain, a cost of 70% against 50% needs about 50 updates to empty a hop, and the other policies would keep using lossy links.
+
+## The probes' share
+
+Behind spikes, probes took 3.8 to 4.3% of a 5 Mbit/s link. A smaller budget alone would delay withdrawals, because each carried all changed loads and capacities, up to 1.4 KB with 512 racks.
+Those now wait in a queue of their own. A budget of 1.4% gave 2.0% in all, and **1.2%** gives 1.7 to 1.8%, with failover within 7.0 periods.
+
+## A period that is too short
+
+With 1 ms probes, 96 real machines collapsed. Slower probes alone do not help while the timeouts still count milliseconds, so the switch's whole period now follows its delay. In periods, the median
+machine at 1 ms looks like the worst one at 11 ms, where `failover` must hold. No threshold separates them, so the period grows only up to the automatic one, and defaults never change.
+
+| 1 ms probes | Real: 8 pods on 8 cores, 1 s of traffic | Simulated spikes: 12 racks, slowest flow of 2 s |
+|---|---|---|
+| The default period | 1.5 s | 2.3 s |
+| Before | Did not finish | 13.1 s in another shape, whose default took 3.5 s |
+| The period doubles up to the delay | 3.7 s | 5.3 s; 6.4 s in that shape |
+| Reorder window, queue and stall timeouts grow too | | 5.7 s |
+| **It goes to the maximum at once, and a window without probes changes nothing** | 1.2 s, 1.2 s | 4.6 s |
+
+The cost: a switch that has fallen back fails over in its longer periods. The last simulated run fails `failover` by up to 15 periods of 1 ms. It also fails `balance`, as it did before.
+
 ## Size
 
-The aim was a smaller mechanism, and it was missed: the monitor, the loss tests and routing have about 1,440 lines, against 1,113. The lease, the flap score and
-the renewal are gone, but letting routes survive silence needs rules for when such a route may be used. Counts of rules involve judgment.
+The aim was a smaller mechanism, and it was missed. The lease, the flap score, the renewal and hop exclusion are gone, but letting routes survive silence needs rules for when such a route may be used.
+Wire sizes and table sizes are not counted, and counts of rules involve judgment.
 
-| Area | Named constants, before and after | Rules |
+| Area | Named constants in 0.1, and now | Rules |
 |---|---|---|
-| Liveness and lease, with probe pacing and ranking | 5, 15 | 12, 23 |
+| Liveness and lease, with probe pacing, ranking and restarts | 5, 19 | 12, 29 |
 | Link quality | 11, 7 | 7, 5 |
 | Load and overflow | 7, 5 | 4, 4 |
 | Overload | 6, 6 | 4, 5 |
+| Shares and hop exclusion | 33, 28 | 18, 16 |
+| Queues, windows and recovery | 21, 22 | 26, 21 |
+| Fair host ports | 0, 2 | 0, 4 |
+| **Total** | **83, 89** | **71, 84** |
 
 ## Left open
 
-- Behind spikes `balance` fails in most seeds, in under 1% of the judged link-windows, at ToRs whose other paths lead to the worst machine and are often silent.
-  With faults, 0.31 to 0.45% is resent.
+- Behind spikes, 0.12 to 0.35% is resent without faults, and 0.31 to 0.43% with them.
+- `failover` forbids a silent link, so `balance` must still fail where the links that answer cannot carry the load under 90%.
+- With 1 ms probes behind spikes, flows take twice as long as with the default period.
 - Switches that are slow together trust each other, so a stale trusted route can still count to infinity among them. It delays a lone packet in about 1 of 10,000 campaign seeds.
 - Ranking by the worst link is not isotonic: a switch that takes a trusted path of 15 links cuts off the neighbors that could only use its short, lossy one.
