@@ -74,8 +74,7 @@ PacketQueue Resequencer::TakeReadyPackets() {
     --held_count_;
     MarkReleased(sequence);
   }
-  lowest_release_ = UINT64_MAX;
-  highest_release_ = 0;
+  ClearReleaseRange();
   return ready;
 }
 

@@ -20,7 +20,10 @@ class Resequencer {
   Resequencer& operator=(const Resequencer&) = delete;
 
   // Starts over with everything below `cumulative` resolved. No packet may be held.
-  void Restart(uint64_t cumulative) { origin_ = cumulative_ = released_end_ = end_ = cumulative; }
+  void Restart(uint64_t cumulative) {
+    origin_ = cumulative_ = released_end_ = end_ = cumulative;
+    ClearReleaseRange();
+  }
 
   // Every lower sequence is resolved.
   [[nodiscard]] uint64_t cumulative() const { return cumulative_; }
@@ -76,6 +79,10 @@ class Resequencer {
   // Extends the window to `sequence`, and returns its entry.
   Entry& AddEntry(uint64_t sequence);
   void RecordRelease(uint64_t sequence);
+  void ClearReleaseRange() {
+    lowest_release_ = UINT64_MAX;
+    highest_release_ = 0;
+  }
   void AdvanceFrontiers();
   // Removes the held packets below `end`, whose sequences become missing.
   PacketQueue TakeHeldBelow(uint64_t end);

@@ -56,6 +56,16 @@ TEST(ResequencerTest, BaseResolvesWhatIngressGaveUp) {
   EXPECT_EQ(window.TakeReadyPackets().front(), &waiting);
 }
 
+TEST(ResequencerTest, TakeoverReleasesPacketsThatArriveOutOfOrderInItsBatch) {
+  Resequencer window(5, std::pmr::new_delete_resource());
+  window.AdvanceBase(UINT64_MAX);
+  window.Restart(1);
+  Packet second{.sequence = 2, .predecessor = 1};
+  window.Hold(&second);
+  window.MarkReleased(1);
+  EXPECT_EQ(window.TakeReadyPackets().front(), &second);
+}
+
 // A faulty neighbor can take a channel back with a lower base while its packets await the host.
 TEST(ResequencerTest, PacketFromBeforeARestartResolvesNothing) {
   constexpr uint64_t kFarSequence = uint64_t{1} << 62;
