@@ -14,12 +14,15 @@ void RouteTable::Advertise(RackId rack, const Route& previous) {
   const Route& route = routes_[rack];
   const PortSet kept_ports = (route.advertised_ports & previous.advertised_ports) -
                              (route.withheld_ports | previous.withheld_ports);
-  const PortSet all_ports = route.advertised_ports | previous.advertised_ports;
+  const PortSet all_ports = route.advertised_ports | previous.advertised_ports |
+                            route.notified_ports | previous.notified_ports;
 
   for (const PortIndex port :
        route.summary == previous.summary ? all_ports - kept_ports : all_ports) {
     Advertisement advertisement;
-    if ((route.advertised_ports & route.withheld_ports).contains(port)) {
+    if (route.notified_ports.contains(port)) {
+      advertisement.suspicion = kPendingDetour.suspicion;
+    } else if ((route.advertised_ports & route.withheld_ports).contains(port)) {
       if (!route.is_suspect()) advertisement.suspicion = kPendingDetour.suspicion;
     } else if (route.advertised_ports.contains(port)) {
       advertisement = route.summary;

@@ -304,7 +304,10 @@ void RouteTable::HoldSuspectRoute(RackId rack, const Route& previous) {
     route.next_hops.Erase(port);
   }
   route.next_hops = route.next_hops - GetBlockedPorts();
-  if (can_hold && IsDetourPending(rack)) route.next_hops = {};
+  if (can_hold && IsDetourPending(rack)) {
+    route.next_hops = {};
+    route.notified_ports = route.shortest_hops;
+  }
 }
 
 // A new session withdraws the routes of the old one, which is no evidence against their racks. The

@@ -26,6 +26,8 @@ struct Route {
   PortSet advertised_ports;
   // Former shortest hops, which hear only whether a detour is pending.
   PortSet withheld_ports;
+  // Shortest hops of a suspect route, which hear that a detour is pending behind this switch.
+  PortSet notified_ports;
 };
 
 struct RouteChanges {

@@ -214,6 +214,16 @@ TEST_F(RouteTableTest, SilentPathCarriesNothingWhileADetourIsPending) {
   EXPECT_EQ(GetNextHopBits(), 0b011);
 }
 
+TEST_F(RouteTableTest, PendingDetourIsPassedOnTowardTheFailure) {
+  Advertise(2, kPendingDetour.distance, kPendingDetour.suspicion);
+  Advertise(1, kUnreachable);
+  EXPECT_EQ(GetOffer(0).rank(), PathRank());
+  Advertise(0, 1, Suspicion::kSilent);
+  EXPECT_EQ(GetOffer(0).rank(), kPendingDetour);
+  Advertise(2, kUnreachable);
+  EXPECT_EQ(GetOffer(0).rank(), PathRank());
+}
+
 TEST_F(RouteTableTest, SecondFailureDoesNotBringBackTheFirstDeadHopAtOnce) {
   Advertise(2, kUnreachable);
   SetLink(0, Suspicion::kSilent);
