@@ -75,3 +75,58 @@ ToR's datagrams just missed; with 16 KB, and twice as many intervals, its 1,400-
 The ingress profile is now flat: 12% choosing among eight hops, 7% the flowlet table, 8% acknowledgments.
 A transit switch could append records straight to a datagram for each link, with no packet object. That
 was not built: it is a second forwarding path, which must be undone when a hop fails before the batch ends.
+
+## After exact wires, fair queues and the new recovery
+
+Together these cost 15 to 35% of each role's rate. The profile was flat again: a packet takes about 10,000 instructions over
+five switches in the simulator, which has no link-time optimization, and no function has more than 4% of them.
+
+The changes below remove the profile's largest entries. The shares are of one switch's samples, on a busy machine.
+
+| Change | Share before | After | By itself, million packets/s in three runs (without it) |
+|---|---|---|---|
+| Copy many small pieces into one before `sendmsg` | Kernel copy at 64 B: 9% ingress, 13% transit, 19% egress | 1 to 2%, and 1 to 5 points more in `memmove` | Transit, 64 B: 3.51, 3.04, 2.89 (3.88, 3.58, 2.56) |
+| The resequencer scans only what a release can affect | 11% of the egress | Not lower at 64 B, where random flows have distant predecessors | Egress, 1,400 B: 0.77, 0.79, 0.46 (1.02, 0.81, 0.65) |
+| Prefetch the next packet of fair and link queues | 12% of the ingress in the first reads of header and flowlet | 2% | Ingress, 64 B: 1.10, 0.88, 0.75 (1.11, 1.07, 0.78) |
+| An ingress ToR sends a full link queue at once | 10% in the link queue | 4% | Ingress, 64 B: 1.06, 0.65, 0.64 (the same) |
+| Search a wire's gaps from the last result, no `rep stos` for a new packet, no branch on hop scores, the sender from the port | 1 to 4% each | | Ingress, 64 B: 1.19, 0.83, 0.89 (the same) |
+| Stage at most 256 KB for a host | 9% of a saturated fabric on 8 cores | | Saturated `small`, Gbit/s: 22.8, 10.7, 14.8 (23.1, 10.8, 12.1) |
+
+**No change shows a gain by itself, and some read lower.** The host's other tenants took more CPU time as the benchmark went on,
+and the single changes always ran after the baseline, so those runs cannot resolve 10%. A repetition must shuffle the order. All changes
+together, directly after the baseline, in the quietest round and the two others:
+
+| Role | Version 0.1 | Before | After |
+|---|---|---|---|
+| Transit, 64 B | 4.57, 4.71, 2.47 | 3.88, 3.58, 2.56 | 4.33, 3.63, 2.38 |
+| Ingress, 64 B | 1.73, 1.39, 0.90 | 1.11, 1.07, 0.78 | 1.27, 1.07, 0.78 |
+| Egress, 64 B | 2.84, 2.43, 1.52 | 2.17, 1.58, 1.37 | 2.25, 2.38, 1.45 |
+| Transit, 1,400 B | 1.05, 0.92, 0.82 | 0.92, 0.85, 0.67 | 0.89, 0.89, 0.67 |
+| Ingress, 1,400 B | 0.67, 0.58, 0.52 | 0.45, 0.42, 0.40 | 0.44, 0.43, 0.38 |
+| Egress, 1,400 B | 1.13, 1.07, 0.83 | 1.02, 0.81, 0.65 | 0.99, 1.00, 0.78 |
+| Saturated `small`, Gbit/s | 21.9, 10.0, 10.0 | 23.1, 10.8, 12.1 | 23.7, 10.6, 10.6 |
+
+So most of the loss remains, and the ingress ToR's third at 1,400 bytes is unexplained. The wrong guess was that a profile from 8
+shared cores stands for 32 free ones: there the neighbors are slow and queues are long. The next step is a profile of that row on a quiet machine.
+
+### The length of an elephant's flowlet
+
+The slowest flow of a simulated permutation on `small`, in ms, for three seeds:
+
+| Link rate, step | 1 packet | 50 µs of the link | Longer |
+|---|---|---|---|
+| 1 Gbit/s, 5 ms | 6.65 to 6.76 | 4 packets: 6.65 to 6.76 | 8: 7.07 to 7.15; 16: 7.15 to 7.44 |
+| 1 Gbit/s, 20 ms | 21.47 to 21.64 | 4: 21.65 to 21.75 | 8: 21.97; 16: 22.47 (one seed) |
+| 2 Gbit/s, 10 ms | 11.65 to 11.76 | 8: 11.76 to 11.96 | |
+| 4 Gbit/s, 5 ms | 6.98 to 7.14 | 16: 7.08 to 7.15 | |
+
+`auto` is therefore 50 µs of the ToR's slowest link, and at most 16 packets. The asymmetric step at 1 Gbit/s goes from 1.088 to 1.090 of its
+bound. On real processes at 2 Gbit/s, 16 packets carried 7.8 and 7.9 Gbit/s on 8 cores against 6.6 and 7.2. On 32 cores, 8 packets carried
+23.7 against 23.1.
+
+### Not kept or not built
+
+- A batch footprint of 192 or 96 KB in place of 384: the ingress at 1,400 B fell from 0.51-0.61 to 0.40-0.51 and 0.22-0.38.
+- `ingress_buffer=512` carried 7.4 Gbit/s on 8 cores against 6.6 and 7.2, but gives up the slack for a failure.
+- Sends from the receive buffer in transit could save the copy and its prefetch, 8% at 1,400 B. The kernel takes 77% there.
+- The traffic hosts take 9% of a saturated fabric's CPU time.
