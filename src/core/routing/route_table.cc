@@ -176,7 +176,9 @@ RouteChanges RouteTable::UpdateRoutes() {
     Route& route = routes_[rack];
     route.version = previous.version + 1;
     has_degraded_hops_ |= route.preferred_hops != route.shortest_hops;
-    changes.has_added_hop |= !(route.next_hops - previous.next_hops).empty();
+    // A shorter route over the same hops may be new to a record that has few hops left.
+    changes.has_added_hop |= !(route.next_hops - previous.next_hops).empty() ||
+                             route.summary.distance < previous.summary.distance;
     changes.has_removed_hop |= !(previous.next_hops - route.next_hops).empty();
     if (previous.summary.incarnation != route.summary.incarnation) {
       changes.has_new_incarnation = true;

@@ -51,7 +51,7 @@ class RouteTableTest : public testing::Test {
       layout_.EncodeBlockIndexes(MutableBytes(buffer).first(update.entries.size()));
       table_.HandleUpdate(port, update);
     }
-    table_.UpdateRoutes();
+    has_added_hop_ |= table_.UpdateRoutes().has_added_hop;
     for (PortIndex port = 0; port < kPortCount; ++port) {
       neighbors_[port].HandleUpdate(
           table_.BuildUpdate(port), [](size_t /*block*/) {},
@@ -77,6 +77,7 @@ class RouteTableTest : public testing::Test {
   RouteTable table_{test_.context};
   const Route& route_ = table_.GetRoute(kRack);
   const ProbeLayout layout_{2};
+  bool has_added_hop_ = false;
   std::vector<ProbeExchange> neighbors_{kPortCount, ProbeExchange(layout_.size())};
 };
 
@@ -115,6 +116,15 @@ TEST_F(RouteTableTest, SilentPathIsAnAlternateToALateRoute) {
   Advertise(2, 3, Suspicion::kLate);
   EXPECT_EQ(GetNextHopBits(), 0b100);
   EXPECT_EQ(table_.FindAlternateHop(kRack, PortSet(0b100), kMaxHopCount).bits(), 0b001);
+}
+
+TEST_F(RouteTableTest, ShorterRouteOverTheSameHopReleasesParkedRecords) {
+  Advertise(1, kUnreachable);
+  Advertise(2, kUnreachable);
+  Advertise(0, 9);
+  has_added_hop_ = false;
+  Advertise(0, 1);
+  EXPECT_TRUE(has_added_hop_);
 }
 
 TEST_F(RouteTableTest, DegradedPathIsLeftOnlyForOneMoreLink) {
