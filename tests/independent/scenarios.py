@@ -7,6 +7,7 @@ import time
 
 from . import checks
 from .checks import CRASH_REASONS, require, wait_until
+from .fabric import list_shortest_path_links
 from .packets import PROTOCOLS, TAG
 from .trial import REPAIRS, TORS, configure_fabric, inject_random_faults
 
@@ -86,6 +87,8 @@ def run_short_pause(trial):
 def run_long_pause(trial):
     trial.start_all_to_all()
     pause_tor(trial, 2 * trial.hold_timeout_s)
+    require(trial.fabric.get_stats()["totals"]["unconfirmed"]["hold_timeout"] > 0,
+            "progress: no packet for the paused rack was given up within twice hold_timeout")
     trial.fabric.sleep_periods(20)
     trial.check_record(may_lose=lambda flow: flow.destination.tor == TORS[0],
                        allowed_reasons=("hold_timeout",))
@@ -178,6 +181,13 @@ def capture_flow_indexes(fabric, links):
     return flow_indexes
 
 
+def read_link_states(fabric, flow):
+    """Returns what the switches think of each link that `flow` can use."""
+    links = list_shortest_path_links(fabric.link_rates, flow.source.tor, flow.destination.tor)
+    return [(link["down_transitions"], link["suspicions"], link["degraded"])
+            for link in fabric.get_stats()["links"] if (link["from"], link["to"]) in links]
+
+
 @configure_fabric(settings={"flowlet_table_size": 1, "flowlet_gap": "60s"})
 def run_full_table(trial):
     """One flow occupies the only flowlet entry, so each later flow must keep to one uplink."""
@@ -188,18 +198,24 @@ def run_full_table(trial):
     flows = [trial.traffic.add_flow(source, first_flow.destination, "udp") for _ in range(16)]
     source.rate_bps = 0.3 * trial.link_rate_bps
     uplinks = [link for link in fabric.link_rates if link[0] == source.tor]
-    flow_indexes = capture_flow_indexes(fabric, uplinks)
-    split_count = sum(sum(flow.index in indexes for indexes in flow_indexes) > 1 for flow in flows)
+    note = "fallback not exercised: the usable hops changed in every capture"
+    for _ in range(10):
+        link_states = read_link_states(fabric, first_flow)
+        flow_indexes = capture_flow_indexes(fabric, uplinks)
+        # A late neighbor is avoided, which changes the set of usable hops.
+        if link_states == read_link_states(fabric, first_flow):
+            split_count = sum(sum(flow.index in indexes for indexes in flow_indexes) > 1
+                              for flow in flows)
+            require(split_count == 0,
+                    f"fallback: {split_count} hashed flows left {source.tor} by several uplinks")
+            note = "each hashed flow kept one uplink"
+            break
     switch = fabric.get_switch_stats(source.tor)
     require(switch["hashed_packets"]["table_full"] > 0 and switch["peak_flowlet_entries"] <= 1,
             f"fallback: the flowlet table exceeds flowlet_table_size=1: {switch}")
-    # A machine stall can take a link down, which changes the set of usable hops.
-    has_link_failed = any(link["down_transitions"] for link in fabric.get_stats()["links"])
-    require(split_count == 0 or has_link_failed,
-            f"fallback: {split_count} hashed flows left {source.tor} by several uplinks")
     inject_random_faults(trial)
     trial.check_record()
-    return f"{split_count} of {len(flows)} flows used several uplinks, {has_link_failed=}"
+    return note
 
 
 def check_steady_load(trial):
