@@ -31,8 +31,8 @@ Link::Link(SwitchContext& context, PortIndex port, PhysicalLayer& physical_layer
 
 LinkState Link::GetState() const {
   if (!monitor_.has_echo()) {
-    return {.rate = status_.rate,
-            .is_connecting = !is_session_closed_ && context_.now - input_time_ <= expiry_timeout_};
+    const bool has_recent_input = input_time_ && context_.now - *input_time_ <= expiry_timeout_;
+    return {.rate = status_.rate, .is_connecting = !is_session_closed_ && has_recent_input};
   }
   return {.is_usable = !status_.is_drained,
           .is_overdue = monitor_.is_overdue(),
@@ -44,6 +44,7 @@ LinkState Link::GetState() const {
 void Link::HandleDatagram(Bytes datagram) {
   const bool is_from_session = connection_.OpenDatagram(datagram);
   input_time_ = context_.now;
+  is_last_input_from_session_ = is_from_session;
   if (session_id_ != connection_.session_id()) is_session_closed_ = connection_.session_id() == 0;
   FollowSession();
   if (!is_from_session) return;
@@ -61,6 +62,8 @@ void Link::CheckLiveness() {
   monitor_.Update(context_.driver_time);
   if (monitor_.is_overdue() && !was_overdue) counters_.suspicion_count.Add();
   if (monitor_.has_echo() && context_.driver_time - receive_time_ > expiry_timeout_) {
+    // After a stall, context_.now would show the same silence as shorter than the timeout.
+    if (is_last_input_from_session_) input_time_.reset();
     connection_.EndSession();
     FollowSession();
   }

@@ -75,8 +75,10 @@ class Link {
   Duration expiry_timeout_;
   // When the last datagram of the session arrived, on the driver's clock.
   TimePoint receive_time_;
-  // When the last of any kind arrived, on the clock that leaves out stalls.
-  TimePoint input_time_;
+  // When the last of any kind arrived, on the clock that leaves out stalls. Empty if the
+  // neighbor has sent nothing since its session expired.
+  std::optional<TimePoint> input_time_ = TimePoint();
+  bool is_last_input_from_session_ = false;
   // A datagram ended the last session, so no restart did.
   bool is_session_closed_ = false;
   PortStatus status_;

@@ -70,6 +70,19 @@ INSTANTIATE_TEST_SUITE_P(Switches, SlowHandoverTest,
                                          SlowHandoverTest::ParamType{"agg-0-0", "spine-*"},
                                          SlowHandoverTest::ParamType{"spine-0-0", "agg-1-*"}));
 
+// A stall sets a switch's two clocks apart, which must not make an expiry look like a restart.
+TEST(HandoverTest, DeadRackIsNoPendingRestartAfterItsNeighborsStalled) {
+  const Topology topology = BuildTestClos({"hold_timeout=100ms"});
+  TestFabric fabric(topology);
+  fabric.SetSlow("agg-0-*", 40ms, 30ms, SlicePhases::kEqual);
+  const FlowTable flows = MakeRackMesh(topology, 1e6, 100ms);
+  const TrafficDriver traffic(fabric, flows, 1);
+  fabric.RunFor(50ms);
+  fabric.Inject("kill", "tor-0-0");
+  fabric.RunFor(2 * topology.settings.hold_timeout);
+  EXPECT_GT(fabric.GetCounters("tor-1-0").unconfirmed[LossReason::kHoldTimeout].Get(), 0);
+}
+
 // tor-0-0 holds packets for a host of the last rack, which is paused.
 class ChangedConfigurationTest : public testing::Test, private SwitchOutput {
  protected:
