@@ -131,8 +131,10 @@ void LinkConnection::HandleSizeMessage(Bytes payload) {
   const SizeMessage message{reader.Read<uint16_t>(), reader.Read<uint16_t>(),
                             reader.Read<uint16_t>()};
   if (message.queried_size != 0) {
-    pending_size_reply_ = {.echoed_size = message.queried_size,
-                           .received_size = std::exchange(largest_received_size_, 0)};
+    const SizeMessage reply{.echoed_size = message.queried_size,
+                            .received_size = std::exchange(largest_received_size_, 0)};
+    // A batch has one reply. That of a small size, which passes, must not hide a larger one's loss.
+    if (reply.echoed_size >= pending_size_reply_.echoed_size) pending_size_reply_ = reply;
   }
   if (message.echoed_size == 0) return;
   size_discovery_.HandleReply(message.echoed_size, message.received_size);

@@ -74,6 +74,20 @@ TEST(SizeProbeTest, LargerTrafficDoesNotReplaceTheProbe) {
   EXPECT_TRUE(query.needs_probe);
 }
 
+TEST_F(SizeDiscoveryTest, FindsTheLimitThoughTheNeighborReadsSeveralQueriesAtOnce) {
+  pair_.RunPeriods(10, 100);
+  path_mtu_ = 1400;
+  // The right end runs once for every three queries, of which only the first follows a large
+  // record.
+  for (int round = 0; round < 100; ++round) {
+    for (int period = 0; period < 3 * SizeDiscovery::kCheckPeriods; ++period) {
+      pair_.Carry(pair_.left->Transmit(true, MakeRecord(period == 0 ? 3000 : 100)), *pair_.right);
+    }
+    pair_.Carry(pair_.right->Transmit(true), *pair_.left);
+  }
+  EXPECT_EQ(pair_.left->underlay_mtu(), 1400);
+}
+
 TEST_F(SizeDiscoveryTest, SilenceChangesNothing) {
   pair_.RunPeriods(10, 3000);
   loss_fraction_ = 1;
