@@ -46,7 +46,8 @@ TimePoint IngressChannel::GetSendTime() const {
   if ((queue_.empty() && !has_packets_to_resend_) || !give_up_timer_.CanSendToHost()) return kNever;
   const Incarnation advertised = router_.GetIncarnation(destination_.rack);
   if (advertised == 0 || !(has_packets_to_resend_ || CanSendNewPacket(advertised))) return kNever;
-  return GetWindowTime();
+  return has_packets_to_resend_ ? std::max(GetWindowTime(), loss_timer_.resend_time())
+                                : GetWindowTime();
 }
 
 // The window paces on the driver's clock: the fabric's queues drain while this switch is stalled.

@@ -68,6 +68,7 @@ void IngressChannel::HandleAck(const Ack& ack) {
   const bool has_received = MarkReceivedPackets(ack, timed_end);
   const bool has_resolved = ReleaseResolvedPackets(ack, ends.resolved);
   if (has_received || has_resolved) loss_timer_.RestartProbeTimer();
+  if (has_received) loss_timer_.RecordProgress();
   MarkDiscardedPackets(ack, echoed_send_time);
   DetectLosses();
 }
@@ -180,6 +181,7 @@ void IngressChannel::SetSendState(Packet& packet, SendState state) {
 void IngressChannel::DetectLosses() {
   loss_timer_.BeginLossDetection();
   bool has_lost_packets = false;
+  bool has_failed_retry = false;
   for (Packet* packet = unreceived_.front(); packet != nullptr; packet = packet->next_unreceived) {
     const bool is_described = packet->sequence < described_end_;
     if (packet->send_state == SendState::kUndescribed && is_described) {
@@ -190,6 +192,7 @@ void IngressChannel::DetectLosses() {
         if (!packet->is_retransmitted && !has_packets_to_resend_) break;
       } else if (loss_timer_.CheckLoss(packet->state_time)) {
         SetSendState(*packet, is_described ? SendState::kLost : SendState::kUndescribed);
+        has_failed_retry |= is_described && packet->is_retransmitted;
         if (is_described && is_remote()) {
           window_.RecordLoss(packet->ip_size, loss_timer_.IsPersistentLoss(packet->state_time));
         }
@@ -198,6 +201,7 @@ void IngressChannel::DetectLosses() {
     if (packet->send_state == SendState::kLost && IsWithinGrant(*packet)) has_lost_packets = true;
   }
   has_packets_to_resend_ = has_lost_packets;
+  if (has_failed_retry) loss_timer_.RecordFailedRetry();
 }
 
 void IngressChannel::HandleTimers() {

@@ -11,6 +11,8 @@ constexpr int kMaxBackoffFactor = 4;
 // A timeout is longer by up to 1 / kJitterDivisor, so that channels which failed together do not
 // recover together.
 constexpr int kJitterDivisor = 4;
+// This many retries in a row rarely fail by random loss.
+constexpr int kRetryCountWithoutJitter = 3;
 
 }  // namespace
 
@@ -31,6 +33,18 @@ bool LossTimer::CheckLoss(TimePoint send_time) {
   if (loss_time <= context_.now) return true;
   loss_time_ = std::min(loss_time_, loss_time);
   return false;
+}
+
+// A slow switch clocks the reports, and so the retries, and also the changes of routes around it.
+// Without a random delay, every retry could meet the same transient route.
+void LossTimer::RecordFailedRetry() {
+  if (failed_retry_count_ < kRetryCountWithoutJitter) {
+    ++failed_retry_count_;
+    return;
+  }
+  const Duration limit = std::min(loss_delay_, context_.limits.queue_timeout);
+  resend_time_ =
+      context_.now + std::chrono::duration_cast<Duration>(limit * context_.random.DrawFraction());
 }
 
 Duration LossTimer::GetProbeTimeout() const {

@@ -35,6 +35,15 @@ class LossTimer {
     return context_.now - send_time > kPersistentLossDelays * loss_delay_;
   }
 
+  // Lost copies are not resent before this time.
+  [[nodiscard]] TimePoint resend_time() const { return resend_time_; }
+  // Call once for a pass that found a retransmission lost, and when a report shows a new arrival.
+  void RecordFailedRetry();
+  void RecordProgress() {
+    failed_retry_count_ = 0;
+    resend_time_ = TimePoint::min();
+  }
+
   // Call when a copy is sent, or a report has new state.
   void RestartProbeTimer();
   // Call when probe_time() has passed.
@@ -58,6 +67,9 @@ class LossTimer {
   TimePoint probe_time_;
   // Of the latest RestartProbeTimer.
   TimePoint wait_start_;
+  // Since the last new arrival.
+  int failed_retry_count_ = 0;
+  TimePoint resend_time_ = TimePoint::min();
 };
 
 }  // namespace suvi

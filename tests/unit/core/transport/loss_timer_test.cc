@@ -77,6 +77,23 @@ TEST_F(LossTest, DuplicateDoublesTheReorderWindowEvenIfItsReportIsLost) {
               ToSeconds(period_ / 5));
 }
 
+TEST(LossTimerTest, RepeatedlyFailedRetriesGetARandomDelayUntilACopyArrives) {
+  TestContext test(MakeTestConfig());
+  const PathDelay delay(test.context.limits);
+  const ReorderWindow reorder_window(test.context.limits);
+  LossTimer timer(test.context, delay, reorder_window);
+  timer.BeginLossDetection();
+  for (int retry = 0; retry < 3; ++retry) timer.RecordFailedRetry();
+  EXPECT_LE(timer.resend_time(), test.context.now);
+  timer.RecordFailedRetry();
+  const TimePoint first_time = timer.resend_time();
+  EXPECT_GT(first_time, test.context.now);
+  timer.RecordFailedRetry();
+  EXPECT_NE(timer.resend_time(), first_time);
+  timer.RecordProgress();
+  EXPECT_LE(timer.resend_time(), test.context.now);
+}
+
 TEST_F(LossTest, OneSpikeDoublesTheReorderWindowOnceAndItDecays) {
   ReorderWindow window(limits_);
   window.RecordRetransmission({});
