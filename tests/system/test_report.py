@@ -77,7 +77,7 @@ def test_slowest_flow_has_its_cause(tmp_path, flows, faults, cause, detail):
 
 
 def test_slow_machine_is_the_cause_in_a_cpu_limited_run(tmp_path):
-    directory = simulate(tmp_path / "run", ["a,0,0,4,3000"])
+    directory = simulate(tmp_path / "run", ["a,0,0,4,3000"], options=["--slow=agg-*=1ms/20ms"])
     evidence = json.loads((directory / "evidence.json").read_text())
     evidence["info"]["is_simulated"] = False
     evidence["fabric"]["totals"]["max_late_share"] = 0.9
