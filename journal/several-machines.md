@@ -154,3 +154,33 @@ It still fails at 15 Mbit/s, and failed one of two runs at 12. The events show o
 
 Two limits were measured only on earlier commits. With 1 ms probes, links did not stay up. With one of 4 pods' network capped at 55% of its
 need, no packet was lost and `balance` passed, but links went down without a fault.
+
+## Measured time, sealed links and balanced placement
+`reference` on 96 machines of 4 cores, from `bench/one_machine.py` with nothing tuned (16 ms probes, batches of at most 5.5 ms). One run each.
+Training has 17 rings with steps of 1.5 s.
+
+| Training, 5 Mbit/s | Step / bound: median, worst | Resent | Session resets | Probes' share of a link |
+|---|---|---|---|---|
+| Release 0.1.0 | 1.85, 2.74 | 1.6% | 6,004 | |
+| The link monitor, new recovery and [placement](placement.md), on the same machines | 1.35, 1.98 | 0.015% | 0 | 4.2% |
+| That with 30 ms probes and 10 ms batches | 1.34, 1.65 | 0.017% | 0 | |
+| With adaptive batching and the probes' budget, on other machines | 1.27, 1.65 | 0.005% | 0 | 1.3% |
+
+The median flow takes 1.07 times the bound, and a step waits for the slowest of 132. The p99 wait for resequencing is 131 ms, so the tail is
+probably that of the worst machines' tunnels. Shares that follow each link's measured delay are the next thing to try.
+
+**`balance` fails where the underlay is saturated.** The swing has 4 million flows. In the last two runs one machine is frozen and another partitioned, for 1.5 s each.
+
+| Swing | Loss at the worst machine | Achieved load | `balance` violations | Resent | Longest delivery gap |
+|---|---|---|---|---|---|
+| 10 Mbit/s, no fault, before adaptive batching | 2.5% | 87% | 140 | 0.8% | |
+| 10 Mbit/s | 5.1% | 77% | 1,803 | 3.1% | 8.1 s |
+| 5 Mbit/s | 2.9% | 98% | 808 | 0.7% | 7.9 s |
+
+No packet was lost or reordered, no session was reset, and `failover` took 4.0 periods. The first violations of each run are on a ToR's links. A likely cause, not confirmed:
+placement now puts some of a ToR's aggregation switches on its own machine, and those links take the traffic while the remote ones are late or lossy. The simulated
+underlay delays without a bound on its rate, and does not reproduce this. The release passed its more lenient verdict at these rates, with a pod on each machine of 8 cores.
+
+**1 ms probes still collapse this fabric.** At first each spine link sent 600 datagrams and 130 KB of probe bytes a second, links went down 30 times a second,
+that went on after the load had stopped, and a few packets were lost to `hold_timeout`. With the probes' budget and `max_probe_period`, `up` takes 6 to 9 s, but one
+machine had completed 1 of its 78 flows after 47 s, and the run was stopped. `batch_interval` is then 500 µs, which probably allows more datagrams than the tunnels carry.
