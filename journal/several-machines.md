@@ -2,8 +2,8 @@
 
 One machine hides three things: an underlay that reorders and duplicates, machines of unequal
 speed, and faults that take a whole pod at once. These are the attempts to run on separate virtual
-machines. [docs/performance-machines.md](../docs/performance-machines.md) has the method and the
-current figures. Every figure here is from one run.
+machines. [The figures of release 0.1.0](release-0.1.0-figures.md#performance-on-several-machines) have the method, and
+[Performance](../docs/performance.md#several-machines) the current figures. Every figure here is from one run.
 
 ## A 1,500-byte underlay
 

@@ -130,3 +130,27 @@ bound. On real processes at 2 Gbit/s, 16 packets carried 7.8 and 7.9 Gbit/s on 8
 - `ingress_buffer=512` carried 7.4 Gbit/s on 8 cores against 6.6 and 7.2, but gives up the slack for a failure.
 - Sends from the receive buffer in transit could save the copy and its prefetch, 8% at 1,400 B. The kernel takes 77% there.
 - The traffic hosts take 9% of a saturated fabric's CPU time.
+
+## System calls in one batch
+
+| Call | Count |
+|---|---|
+| `clock_nanosleep`, and `ppoll` without a timeout | One each. An idle switch first blocks in `ppoll` |
+| `recvmmsg` | One for every 2 datagrams or GRO trains |
+| `sendmsg` on UDP | One for each link that has output, and for each further 64 KB. It uses GSO on a small underlay MTU |
+| `recv`, `sendmsg` on a stream port | One of each for a port with traffic |
+| `read`, `writev` on a TAP port | One for each frame, or for each large TCP segment |
+
+A switch has one UDP socket if `net.core.rmem_max` lets it hold what the links deliver in a dead interval. Otherwise it opens
+up to one per link, all on the same address and port. With a neighbor on another machine, each link also sends on a socket of
+its own, so that datagrams that wait for a dead machine's ARP reply block no other link. One more socket receives the periodic
+probes, which wake no switch.
+
+## How `switch-bench forwarding` measures
+
+Eight pairs of hosts send 100,000 flows as fast as backpressure allows, from ingress ToRs through transit switches to egress ToRs.
+The tier under test is one switch on a core of its own, and the other tiers have eight each. Links run at 10 Gbit/s, with a batch
+interval of 100 µs and a probe period of 10 ms. The rate counts packets that hosts received, and a lost or reordered packet fails the run.
+
+The bound is one thread that receives 64 KB messages and sends them on, with GSO and GRO on the small underlay. Its bytes per
+CPU-second, divided by the IP packet size, are about 2 million 1,400-byte payloads.
