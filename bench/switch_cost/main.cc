@@ -1,4 +1,4 @@
-// Measures real switch processes beside socket-only bounds. See docs/switch-cost.md.
+// Measures real switch processes beside socket-only bounds. See docs/performance.md.
 #include <CLI/CLI.hpp>
 #include <cstdio>
 
