@@ -94,14 +94,44 @@ Wrong checks and a wrong model, each found by a seed:
   first, and takes a copy. And a link finds its size limit only by losing a large packet.
 - A simulated ToR could write a frame to a connection that its host had closed, and counted it as delivered.
 
-### Open failures
-Of 100,000 simulated seeds from 2,000,000, these failed, just before adaptive batching was added. Any
-change to the core moves a failure to other seeds.
+## The last failures in 100,000 seeds
+Four runs on fresh seeds, while the core still changed, had 12, 6, 13 and 4 (of 53,000) failures. All figures are simulated. A variant that skips the
+faults and repeats the checks on slow machines failed about 20 times as often, and found several of these. Each bug in the core has a unit test.
 
-| Violation | Seeds | Cause |
+| Bug | Found by | Cause | Fix |
+|---|---|---|---|
+| Packets were given up after a handover | 2 of 100,000 | New sessions take six messages, each of which can wait for a slow switch. Their withdrawal looked like a dead rack's | The withdrawal says that a restart is pending, and a new ToR waits for its neighbors' first vectors |
+| A channel stopped for good after an ingress restart | 6 of 100,000 | The takeover left 2^64 - 1 as the highest release. The search for ready packets overflowed if two copies arrived out of order in that batch, and requests kept the held one from expiring | Clear the range at a takeover |
+| A link never found its size limit | 1 of 100,000 | A slow neighbor read two queries in one batch, and answered only the later, small one | Answer the largest |
+| A session ended behind a limit of 548 bytes | 1 of 100,000 | Lost larger datagrams stood in for the probe of that size | Only the same size replaces a probe |
+| A dead hop was used after the failover deadline | 4 of 100,000 | Only the neighbors of a switch that withheld a detour held their data | They pass that news on toward the failure |
+| Routes oscillated, and every copy met a dead end | 1 of 100,000 | A switch's own stall counted as the neighbor's probation | Probation counts the echoes' arrival times |
+| Every retry took the same vanishing detour | 3 of 53,000 | One slow switch clocked both the reports and the route changes | A random delay after three failed retries |
+| Records stayed parked beside a usable hop | 1 of 100,000, and the variant | A route that only became shorter released nothing; a late route admitted no silent alternate | Both now do |
+| A cut link hid a slow detour for 625 periods | 1 of 10,000 | 125 periods of silence ranked as only 5 more links | That level outranks any distance |
+| A detour came after the route deadline | 3 of 100,000 | Its delay included transfer times that probes never wait for | Use the probes' round trip |
+
+The first bug had been hidden for a while by counting a delayed handshake as an outage. That excuse is gone. Keeping the old session's routes, as in BGP's graceful
+restart, was considered: it would have sent data over them, while the mark changes only the give-up timer. The first version took a session's expiry after a stall for a
+restart, and kept a dead rack's packets for 7 timeouts.
+
+`SlowTierTest` failed 11 of 576 cases over seeds 1 to 12, and none after two changes. In 9, the simulator read a stalled ToR's datagrams before it accepted a host's
+connection, unlike the daemon. In 2, a route that fell back to a silent link waited for 5 periods, although the link had worked within the last 8.
+
+Two errors of the campaign caused false session resets. A misplaced initializer made replays count as signs of life, and its model of the wire let
+datagrams pass a delayed one.
+
+Letting the reorder window decay on the driver's clock did not help slow ToRs, and was dropped: their timers are long because of the smoothed round trip.
+
+### Open failures
+After these fixes, 3 of 200,000 seeds from 6,000,000 and 7,000,000 failed: 6014280 (no progress on a slow ToR), 7016904 (failover) and 7039115 (a late
+lone packet). None lost a packet or a session. The causes below were traced in earlier seeds of the same kinds.
+
+Any change to the core moves a failure to other seeds.
+
+| Violation | Cause | What would fix it |
 |---|---|---|
-| A detour is advertised after the route deadline | 3 | Its delay is half the expected round trip, which includes serializing a 9,000-byte packet that probes never wait for |
-| A lone packet is late | 3 | In earlier such seeds, a copy was parked on a detour just as switches became slow |
-| No progress on slow machines | 2 | In the one that was traced, every copy took the same detour into a dead end |
-| Packets are given up after a handover | 2 | Beside slow switches, the new sessions and routes take longer than a `hold_timeout` of 15 periods |
-| No progress behind a size limit | 2 | In one, each link finds the limit only when a copy reaches it, 11 links in turn. In the other, the emulated wires ran 300 periods behind, probably from padded size probes on a 50 Mbit/s link, and requests that overtook the copies kept it full of resent ones |
+| A lone packet is late, by one retransmission | Slow switches offer a route back to the switch that it came from. It outranks the true, silent path until it has counted to 16, and a copy on it cannot return | Loop-free routing: sequence numbers, or the last hop's label in the vector |
+| A dead hop is still a next hop at the failover deadline | A detour needs two turns, and jitter makes the far one wait. That news travels only toward the failure that caused it | Carry it with suspect routes too |
+| No progress within the check's timeout on a slow ToR | Its timers leave out its stalls, so a round trip that was measured while it was fast is multiplied by its slowness | Let stalls count for timers that were already running |
+| No progress in 400 periods behind a size limit | Each link finds the limit in turn, and then a host that ignores ARP waits for 200 ms | Share the limit among a switch's links |

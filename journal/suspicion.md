@@ -59,7 +59,8 @@ due. A link now keeps its level until echoes have lasted for 3 periods. That alo
 right after an own stall took them to 0. Behind spikes the same probation cost 40% of the flows' time, because there the routes are current.
 
 When each level of silence outranked any distance, every step between levels started a count to infinity among slow switches, and one campaign seed
-sent all its acknowledgments after such a route for good. The middle levels now add 2.5 links each. With the last level treated the same, a dead link hid a longer slow path.
+sent all its acknowledgments after such a route for good. The middle levels now add 2.5 links each. With the last level treated the same, a dead link hid a longer slow path; the level
+for 125 periods did so too, and [now outranks any distance](campaign.md#the-last-failures-in-100000-seeds).
 
 ## Loss
 
@@ -159,5 +160,5 @@ Wire sizes and table sizes are not counted, and counts of rules involve judgment
 - Behind spikes, 0.12 to 0.35% is resent without faults, and 0.31 to 0.43% with them.
 - `failover` forbids a silent link, so `balance` must still fail where the links that answer cannot carry the load under 90%.
 - With 1 ms probes behind spikes, flows take twice as long as with the default period.
-- Switches that are slow together trust each other, so a stale trusted route can still count to infinity among them. It delays a lone packet in about 1 of 10,000 campaign seeds.
+- Switches that are slow together trust each other, so a stale trusted route can still count to infinity among them. It delays a lone packet in a few of 100,000 campaign seeds.
 - Ranking by the worst link is not isotonic: a switch that takes a trusted path of 15 links cuts off the neighbors that could only use its short, lossy one.
