@@ -156,3 +156,16 @@ The asymmetric step time did not move (1.184 at worst in 32 seeds). Fresh seeds 
 probably reset the multipliers. Overflow from 78% instead of 84% fixed it, and took near misses on lossy links from 2 in 2,500 to 0. The next 30,000 all passed.
 
 Seen and left: excluding the large hops can briefly send a rack's traffic into a small cold one, and a whole flowlet of 32 KB can still land on a link that needs 30 periods for it.
+
+## The sweep's ranges, and 30,000 seeds
+
+`bench/balance_sweep.py --seeds 30000 --first-seed 6000000`, at about 0.4 s of CPU for each seed:
+
+| Part | Range |
+|---|---|
+| Fabric | 2 to 6 pods of 2 to 4 racks; 2 to 4 planes of 1 to 3 spines; up to 2:1 oversubscription; 2 to 16 Mbit/s; 10 ms probes |
+| Flows | Constant rates for 6 s: a permutation, an incast or uniform traffic at 30 to 75% load (uniform: 24 to 60%); elephants on half of the hosts; a lone line-rate flow. Each starts at a random time within its packet interval, so flows do not send in synchronized bursts |
+| Fault | None; a pause of a ToR, a pod or its aggregation switches; a spine's crash; cuts; links with a lower rate, a longer delay, or 5 to 25% loss |
+
+On commit 971cddd, `balance` passes in 21,923 of these seeds and is not exercised in 8,077 (simulated). None breaks
+a promise or leaves a flow incomplete.

@@ -143,3 +143,8 @@ The lease covers only a delay that it can remove, or that is new. With `set-dela
 left 0, 9.4 and 10.2 periods after a pause, against 11.8, 12.2 and 11.6 without it. A lasting delay needs a longer probe period, which `auto` had ignored: with
 100 ms links, failover took 22 periods (simulated). If the only path's delay steps up by 3 periods, delivery now pauses for 23 to 26 periods instead of 3 to 4 (simulated),
 and the ToR wakes in every batch meanwhile.
+
+## Failover in the simulated scenarios
+
+At commit 2e8e364, over the 12 scenarios of `failover_test.cc`, the last packet went to the failed hop after 1.5 to 5.1 periods, and
+the longest delivery gap was 4.7 to 10.3 periods.

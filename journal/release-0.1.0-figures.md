@@ -94,11 +94,11 @@ command takes over an hour on 10 cores:
     bench/tail_latency.py --simulate --preset reference --shape link-rate=1Gbit --set probe_period=1ms \
         --set batch_interval=50us --rows speedup,herding --policies suvi,ecmp,hula --jobs 12
 
-#### Against the `baseline` tag
+#### Against the first working version
 
 `--rows collectives,asymmetric --policies suvi`, alternately, with seeds 1, 2 and 3; step / bound.
 
-| Workload | `baseline` | Commit 91cac50 |
+| Workload | Commit 2484a3b | Commit 91cac50 |
 |---|---|---|
 | Permutation | 1.068, 1.065, 1.063 | 1.037, 1.043, 1.038 |
 | Ring all-reduce | 1.091, 1.066, 1.085 | 1.041, 1.039, 1.043 |

@@ -39,3 +39,16 @@ uniform. A constant delay of (4 p50 − p99) / 3 covers those rows. The fit, fro
 Three things are assumptions, because only these quantiles were recorded: how long spikes last, how
 the machines between the median and the worst are spread, and that the better half is no better than
 the median. The delays also do not react to load, whereas the real ones grew with the datagram rate.
+
+## The reference shape behind the delays
+
+These runs predate the fixes of balance under jitter. `bench/underlay_delay.py` simulates the reference shape on 96 machines, with 11 ms probes,
+[heavy-tailed delays](../docs/simulation.md#slow-machines-and-networks) and a permutation at 55% load for 4 s. Each run takes
+about 7 minutes and 4 GB; `--pods 4 --duration-s 6` takes half a minute.
+
+| Seed 1, simulated | Sessions reset without a restart | Bytes resent | Faults judged | Slowest failover | Broken promises |
+|---|---|---|---|---|---|
+| 32 pods | 0 | 0.09% | | | `balance` |
+| 32 pods, six faults | 0 | 0.13% | 5 of 6 | 5.5 periods; 7.6 without excuses | `balance` |
+| 4 pods | 0 | 0.13% | | | `balance` |
+| 4 pods, six faults | 0 | 0.26% | 3 of 5 | 5.1 periods; 7.1 without excuses | `balance` |
