@@ -135,3 +135,9 @@ Any change to the core moves a failure to other seeds.
 | A dead hop is still a next hop at the failover deadline | A detour needs two turns, and jitter makes the far one wait. That news travels only toward the failure that caused it | Carry it with suspect routes too |
 | No progress within the check's timeout on a slow ToR | Its timers leave out its stalls, so a round trip that was measured while it was fast is multiplied by its slowness | Let stalls count for timers that were already running |
 | No progress in 400 periods behind a size limit | Each link finds the limit in turn, and then a host that ignores ARP waits for 200 ms | Share the limit among a switch's links |
+
+## Size of a run
+
+`suvi campaign --seeds 100000 --first-seed 6000000` injects 950,000 faults and sends 70 million frames, at about 20 ms of CPU for each seed.
+Of those seeds and 100,000 from 7,000,000, none breaks order, loses a packet without an exception, loops a copy or resets a session (simulated).
+Three fail another check: two deliver too late on slow machines, and one keeps a dead next hop past the check's deadline.
