@@ -37,6 +37,7 @@ Figures here are from the code of that moment; `docs/` has the current ones.
 | [traffic-hosts.md](traffic-hosts.md) | Traffic hosts |
 | [checker.md](checker.md) | Judging the promises from outside |
 | [test-review.md](test-review.md) | Whether each changed verdict and fault test is as strict |
+| [independent-check.md](independent-check.md) | What a black-box client found on real processes |
 | [simulator.md](simulator.md), [campaign.md](campaign.md) | The simulator, and the bugs that it found |
 | [slow-machines.md](slow-machines.md) | Simulating starved processes and heavy-tailed delays |
 | [input-files.md](input-files.md) | Reading files as people save them |

@@ -234,7 +234,7 @@ In one run with 5 Mbit/s links, 10 ms probes and 90 to 95% load (`--low-load 0.9
 cut off a spine machine and another pod machine for 2 to 4 s. A spine machine had lost power just before the load began.
 All 41.9 million packets arrived in order, and `accounting` passed. The run was not `cpu_limited`, and 0.8% of the
 bytes were retransmitted. `failover` is not exercised, because `suvi run` does not know the
-times of such faults; [the independent check](../docs/independent-check.md#results) covers them on 8 machines.
+times of such faults; [the independent check](independent-check.md#eight-machines) covers them on 8 machines.
 
 ### One machine for each switch
 

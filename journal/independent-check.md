@@ -1,0 +1,119 @@
+# Checking from outside
+
+The simulator's hosts and network are ideal in ways that Linux is not, and `suvi run` shares assumptions with the switch. So
+`tests/independent/` is written from the manual alone. This file has what it found in version 0.2.0, and its earlier results.
+
+## Findings
+
+| Scenario | Result | Mechanism | Outcome |
+|---|---|---|---|
+| `trickle_reader` | A host that read 4 frames in each `hold_timeout` lost 45,527 of 45,851 packets at 100 Mbit/s; 0.1.0 lost 28,041 of 28,326 | See below | Fixed |
+| A handover behind a delay of 1.5 s each way, with `hold_timeout` 5 s | 3,815 packets given up; none at 0.5 s | The successor needs sessions and routes, about 2.5 round trips, and meanwhile has no route | Fixed: such a withdrawal counts as a pending restart |
+| `damaged_sealed_links` with the relay starved of CPU time | Round trips of 25 to 44 s, and then the same loss at a handover | The windows do not see a queue in the underlay, and grew to 2 MB. Without a restart, `congested_underlay` loses nothing, with delivery gaps of 39 s | The gaps remain |
+| A killed `suvi apply` that removes a plane, and then `apply` of the original file | 16 links stay drained; no loss | The second `apply` takes the first one's drains for the operator's | Fixed |
+| `long_pause` passed with no packet missing | With 5 ms probes, packets for a dead rack waited 7 `hold_timeout`s and blocked their senders | A session expires on the driver's clock, but `is_connecting` used the clock without stalls. One stall made the expiry look like a restart, and neighbors repeated that until `restart_timeout` | Fixed: 5.8 s. The scenario now requires the expiry. By reading, a ToR that dies during its handshake still costs the long wait |
+| `size_limits` on `medium`, with a starved relay | No drain within 60 s in 2 of 11 runs; round trips stay at 25 s. `small` finds each size within about 3 s | Probably: a stale reply also permits the next query, so the search is not clocked by the network | Open |
+| `wire_bound` on 0.1.0 | A packet arrives 1.9 ms too soon | Token buckets allow a burst | Shows that the check can fail |
+
+### A slow reader looked stuck
+
+The first suspect was the handover, because the loss appeared in `handovers`, on a loaded machine that slowed the client's reads. It
+needs no fault at all. The egress ToR counted progress when it wrote a frame, but a Unix socket frees space only when the reader
+finishes a whole `sendmsg`, up to 32 KB. The simulator's ports free space by the frame, so its test of slow readers passed.
+
+| Option | Verdict |
+|---|---|
+| `SIOCOUTQ` | Changes in the same steps |
+| One frame for each `sendmsg` while blocked | The writes that filled the socket are still large |
+| One frame for each `sendmsg`, always | A kernel buffer for each frame on the fast path; not measured |
+| **The peer's unread bytes from `sock_diag`, every 50 ms while blocked** | Exact. No loss at 5, 20, 100 and 1,000 Mbit/s. It cannot see a client in another network namespace |
+
+### Mistakes of the check itself
+
+- The relay looked for a piece of payload that short runs never send, so "no clear text" was vacuous. The run without a key, which must
+  find that piece, showed it.
+- At 5 Mbit/s a namespace host sends no large segments. `tap_tcp` therefore sets its own rate, and fails unless it sees some.
+- `full_table` failed with 3 of 16 hashed flows on several uplinks. It knew only links that go down, but an overdue neighbor changes the
+  usable hops too, and with 5 ms probes on a loaded machine each of 28 captures had such a suspicion. It now judges the first capture
+  without one. With 50 ms probes, 9 of 9 runs had such a capture and no split flow.
+- The longest delivery gap says nothing where every host has a backlog for a slow reader. The handover scenarios report it for a
+  ring of steady flows.
+
+## Results of version 0.1.0
+
+Real processes on commit `7f50da3`, one run each, unless a paragraph says otherwise. Other work shared the machine.
+
+| Fabric on one 32-core virtual machine | Options | Result |
+|---|---|---|
+| `small`, 20 Mbit/s, on 4 cores | `--seed 1361` | 24 of 24 scenarios pass |
+| `reference`, all 832 switches, 5 Mbit/s, on 14 cores | `--seed 1362 --set probe_period=50ms --set batch_interval=25ms` | 24 of 24 scenarios pass |
+| `medium`, 20 Mbit/s, sharing **one** core with the client | `--seed 1363 --set probe_period=10ms --set batch_interval=2ms` | **Three of the four scenarios that were run fail**: `transit_faults`, `elephant_faults` and `incast` do not finish draining in 60 s. `reconnections` passes |
+
+Commit `91cac50` has the same three results, with seeds 1341 to 1343.
+
+#### One core
+
+The last row has 27 times the ports for each core at which `auto` chooses those intervals, and its probes alone fill the
+core. Backpressure reduces data, not probes, so it does not relieve such a machine. One command takes 2 to 7 s there, so a
+short ToR pause can approach `hold_timeout`. Further runs of `transit_faults` waited for the end:
+
+| Commit | Runs | Runs that lost packets | Draining | Longest delivery gap without loss |
+|---|---|---|---|---|
+| `7f50da3` | 12 | 0 | 83 to 244 s | 186 s |
+| `91cac50` | 5 | **1**, for a reason that was not recorded | 58 to 199 s | 138 s |
+| `2e779f6` | 2 | **1**: 604 packets, counted as `hold_timeout`, with no ToR fault | 124 and 147 s | 85 s |
+
+`7f50da3` removes one cause of such a loss. Twelve runs are too few to exclude others.
+
+#### Delayed links
+
+With 50 ms probes on `small`, commit `91cac50` passes `delayed_failover` in 10 of 10 runs, and `2e779f6` fails it in 8 of 10. The scenario
+covers only a delay that is new. A switch accepts one that stays for 24 periods, and failover then takes that much longer.
+This is the last data on a ToR's uplink after its neighbor pauses, by polling `tx_data_packets`; the worst of four pauses, and a lower bound:
+
+| One-way delay | `91cac50` | `2e779f6` |
+|---|---|---|
+| Grows to 9 periods within 18 | None after the pause | **11.8 periods** |
+| Grows to 9 periods within 50 | 9.4 periods | **12.2** |
+| Grows to 9 periods within 150 | **10.2** | **11.6** |
+| 9 periods, for the last 40 | **11.1** | **12.6** |
+| 6 periods, for the last 40 | 7.2 | 9.8 |
+| 4 periods, for the last 40 | 6.9 | 7.4 |
+
+Holding data has a cost where that link is on every shortest path: the longest delivery gap in one such run was 4.6 s, against 1.3 s on `2e779f6`.
+
+#### Eight machines
+
+On 8 virtual machines with a 1,500-byte underlay, `small` has 10 Mbit/s links and 10 ms probes,
+and 32 hosts offer 7 Mbit/s each. Each pod has its own machine of 4 cores, and each plane of spines one of 2 cores. All five runs
+pass on commit `91cac50`, in this order on one fabric.
+
+| Faults | Packets between recorded hosts | Missing | Links checked for failover |
+|---|---|---|---|
+| 67 random link and transit faults and ToR pauses in 40 s | 1,360,245 | 0 | 162 |
+| 50 such faults, of which 7 are crashes of two ToRs | 1,029,831 | 5,189, all of those ToRs | 120 |
+| A spine machine and a pod machine frozen, a pod machine cut off, a spine machine cut off one way, for 2.5 s each; a spine machine loses power, and rejoins 6 s later | 1,870,410 | 0 | 36 |
+| A pod machine loses power, and rejoins 9 s later | 485,970 | 0 | 8 |
+| 40 random faults as in the first row, on a network that loses 1%, reorders 2% and duplicates 1% | 889,547 | 0 | 72 |
+
+The times of the machines' faults are known to 0.1 s, and those two runs use `--clock-error 0.05`, so their failover limit is in
+effect 15 to 25 periods.
+
+### Soak
+
+`bench/soak.py --minutes 60` keeps 16 switches under 50% load, with one fault and its repair each
+second, and checks each 30 s with `suvi run`. Half of the switches are never restarted. All 112 rounds
+pass on commit `91cac50`. The mean resident memory of those switches at the end of each round:
+
+| Minutes | ToR | Aggregation switch | Spine |
+|---|---|---|---|
+| 0 to 10 | 6.8 to 8.2 MiB | 4.9 to 5.9 MiB | 4.8 to 5.2 MiB |
+| 10 to 20 | 7.1 to 9.4 MiB | 5.8 to 6.0 MiB | 5.2 to 5.3 MiB |
+| 20 to 30 | 7.0 to 10.8 MiB | 5.9 to 6.3 MiB | 5.2 to 5.4 MiB |
+| 30 to 40 | 7.3 to 9.7 MiB | 6.2 to 6.3 MiB | 5.4 to 5.5 MiB |
+| 40 to 50 | 7.2 to 9.1 MiB | 6.2 to 6.4 MiB | 5.4 to 5.5 MiB |
+| 50 to 60 | 7.6 to 9.2 MiB | 6.4 to 6.6 MiB | 5.4 to 5.7 MiB |
+
+A ToR's memory follows the most recent faults, because a switch returns packet buffers that it has not used for 10 to 20 s.
+The lowest values still rise by 0.2 to 0.6 MiB after the first 10 minutes. In shorter runs that growth is in the heap, and comes in steps. The
+likely cause is that an emulated link's delay line keeps the buffers of its largest backlog, which is bounded.
