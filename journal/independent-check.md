@@ -27,6 +27,7 @@ finishes a whole `sendmsg`, up to 32 KB. The simulator's ports free space by the
 | One frame for each `sendmsg` while blocked | The writes that filled the socket are still large |
 | One frame for each `sendmsg`, always | A kernel buffer for each frame on the fast path; not measured |
 | **The peer's unread bytes from `sock_diag`, every 50 ms while blocked** | Exact. No loss at 5, 20, 100 and 1,000 Mbit/s. It cannot see a client in another network namespace |
+| **For such a client, one write for each frame, and `SIOCOUTQ`** | Exact to a frame, for one system call each. Its cost in throughput was not measured |
 
 ### Mistakes of the check itself
 

@@ -2,7 +2,9 @@
 
 #include <linux/netlink.h>
 #include <linux/sock_diag.h>
+#include <linux/sockios.h>
 #include <linux/unix_diag.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 
@@ -48,6 +50,12 @@ std::optional<uint32_t> QueryPeerUnreadSize(const FileDescriptor& socket) {
       QueryAttribute(netlink, status.st_ino, UDIAG_SHOW_PEER, UNIX_DIAG_PEER);
   if (!peer_inode) return std::nullopt;
   return QueryAttribute(netlink, *peer_inode, UDIAG_SHOW_RQLEN, UNIX_DIAG_RQLEN);
+}
+
+std::optional<uint32_t> QueryUnfinishedWriteSize(const FileDescriptor& socket) {
+  int size = 0;
+  if (ioctl(socket.get(), SIOCOUTQ, &size) != 0) return std::nullopt;
+  return size;
 }
 
 }  // namespace suvi

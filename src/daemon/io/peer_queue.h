@@ -14,4 +14,7 @@ namespace suvi {
 // peer connected from another network namespace, or if no descriptor is free.
 std::optional<uint32_t> QueryPeerUnreadSize(const FileDescriptor& socket);
 
+// Returns the memory of the writes to `socket` that its peer has not read to their end (SIOCOUTQ).
+std::optional<uint32_t> QueryUnfinishedWriteSize(const FileDescriptor& socket);
+
 }  // namespace suvi

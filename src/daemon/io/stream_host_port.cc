@@ -47,6 +47,7 @@ StreamHostPort::StreamHostPort(const std::string& path, double batch_size, Count
     SetSocketOption(socket, SOL_SOCKET, SO_SNDBUF, buffer_size_);
     connections_.push_back({std::move(socket)});
   }
+  if (is_connected_) is_peer_visible_ = QueryPeerUnreadSize(connections_.back().socket).has_value();
 }
 
 HostIoState StreamHostPort::ExportState() const {
@@ -100,6 +101,7 @@ void StreamHostPort::AcceptConnections() {
     SetSocketOption(socket, SOL_SOCKET, SO_SNDBUF, buffer_size_);
     // What the old connection has queued stays readable.
     if (!connections_.empty()) shutdown(connections_.back().socket.get(), SHUT_RDWR);
+    is_peer_visible_ = QueryPeerUnreadSize(socket).has_value();
     connections_.push_back({std::move(socket)});
     ++accept_count_;
     is_connected_ = true;
@@ -155,9 +157,11 @@ size_t StreamHostPort::WriteFrames(std::span<const iovec> frames) {
       frame_count = 1;
     }
   }
-  if (output_offset_ == 0 && frame_count < frames.size()) {
-    output_offset_ = WriteBytes(frames.subspan(frame_count));
-    while (frame_count < frames.size() && output_offset_ >= frames[frame_count].iov_len) {
+  for (size_t end = frame_count;
+       output_offset_ == 0 && frame_count == end && frame_count < frames.size();) {
+    end = is_peer_visible_ ? frames.size() : frame_count + 1;
+    output_offset_ = WriteBytes(frames.subspan(frame_count, end - frame_count));
+    while (frame_count < end && output_offset_ >= frames[frame_count].iov_len) {
       output_offset_ -= frames[frame_count++].iov_len;
     }
   }
@@ -168,7 +172,9 @@ size_t StreamHostPort::WriteFrames(std::span<const iovec> frames) {
 bool StreamHostPort::PollReadProgress(TimePoint now) {
   if (!is_connected_ || !is_output_blocked_ || now < next_progress_time_) return false;
   next_progress_time_ = now + kProgressInterval;
-  const std::optional<uint32_t> unread_size = QueryPeerUnreadSize(connections_.back().socket);
+  const std::optional<uint32_t> unread_size =
+      (is_peer_visible_ ? QueryPeerUnreadSize
+                        : QueryUnfinishedWriteSize)(connections_.back().socket);
   return unread_size && std::exchange(unread_size_, unread_size) != unread_size;
 }
 

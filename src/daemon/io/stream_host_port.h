@@ -62,6 +62,8 @@ class StreamHostPort final : public HostPortIo {
   size_t remaining_read_size_ = 0;
 
   bool is_connected_ = false;
+  // Otherwise only whole writes show that the host reads, so each frame gets a write of its own.
+  bool is_peer_visible_ = false;
   bool is_output_blocked_ = false;
   // Bytes of the next frame that the newest connection has already taken.
   size_t output_offset_ = 0;

@@ -1,6 +1,9 @@
 #include "daemon/io/stream_host_port.h"
 
 #include <gmock/gmock.h>
+#include <sched.h>
+
+#include <thread>
 
 #include "daemon/socket_test_support.h"
 
@@ -66,6 +69,28 @@ TEST_F(StreamHostPortTest, ReadsOldConnectionsFirstAndWritesToTheNewest) {
   EXPECT_FALSE(SendText(superseded_client, EncodeFrame("late")));
   EXPECT_THAT(ReadUntilIdle(), ElementsAre("first", "second", "third"));
   EXPECT_EQ(malformed_count.Get(), 1);
+}
+
+TEST_F(StreamHostPortTest, SeesEachFrameThatAClientInAnotherNetworkNamespaceReads) {
+  FileDescriptor client;
+  std::thread([&] {
+    if (unshare(CLONE_NEWNET) == 0) client = ConnectClient(path);
+  }).join();
+  if (!client.is_open()) GTEST_SKIP() << "a network namespace needs CAP_SYS_ADMIN";
+  BeginBatch(false);
+  std::vector<std::string> frames = MakeEncodedFrames();
+  ASSERT_LT(WriteFrames(frames), frames.size());
+
+  TimePoint now;
+  const auto poll_progress = [&] { return port.PollReadProgress(now += std::chrono::seconds(1)); };
+  poll_progress();
+  for (const std::string& frame : std::span(frames).first(5)) {
+    EXPECT_FALSE(poll_progress());
+    std::string received(frame.size(), '\0');
+    ASSERT_EQ(recv(client.get(), received.data(), received.size(), 0), frame.size());
+    EXPECT_EQ(received, frame);
+    EXPECT_TRUE(poll_progress());
+  }
 }
 
 TEST_F(StreamHostPortTest, KeepsOrderAcrossMoreReconnectionsThanItAcceptsAtOnce) {
