@@ -141,3 +141,6 @@ Any change to the core moves a failure to other seeds.
 `suvi campaign --seeds 100000 --first-seed 6000000` injects 950,000 faults and sends 70 million frames, at about 20 ms of CPU for each seed.
 Of those seeds and 100,000 from 7,000,000, none breaks order, loses a packet without an exception, loops a copy or resets a session (simulated).
 Three fail another check: two deliver too late on slow machines, and one keeps a dead next hop past the check's deadline.
+
+A third range, 100,000 seeds from 40,000,000, has six failures. Four are late lone packets, and 40031127 makes no progress after healing (not traced).
+**Seed 40049184 loses 16 packets** to a `hold_timeout` of 15 periods, with no fault but rate changes, while several switches run only every 30 to 100 periods (not traced further).

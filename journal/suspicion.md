@@ -162,3 +162,9 @@ Wire sizes and table sizes are not counted, and counts of rules involve judgment
 - With 1 ms probes behind spikes, flows take twice as long as with the default period.
 - Switches that are slow together trust each other, so a stale trusted route can still count to infinity among them. It delays a lone packet in a few of 100,000 campaign seeds.
 - Ranking by the worst link is not isotonic: a switch that takes a trusted path of 15 links cuts off the neighbors that could only use its short, lossy one.
+
+## Route churn on an overloaded machine
+The swing of 4 million flows at 5 Mbit/s takes 1,088 CPU-seconds, against 793 in release 0.1.0, and is `cpu_limited`. In one profile of it, on a contended host and
+with the tiers' phases turned off, computing and advertising routes took about 11% of all samples: `ComputeRoute` 4.9%, `Advertise` 2.6%, `GetPathCapacity` 1.6%.
+Every change of a link's state recomputes each route that uses the link, so lateness causes work that causes lateness. Keeping the overdue ports as a mask
+that is applied when a hop is chosen would remove most of it; that was not tried. Ending the phases at a lower load was tried twice, but the host's contention hid any effect.
