@@ -1,3 +1,4 @@
+#!/usr/bin/env python3
 """Changes a fabric with `suvi apply` under load, and reports loss and the longest delivery gap.
 
 It adds a pod, removes a link, and then changes a rate, a prefix and hold_timeout. With several
