@@ -36,4 +36,4 @@ within 0.1% of the old rules'.
 ## A returning spine, once sessions survived a pause
 A link's utilization used to start at 100% with each session. When sessions began to outlive a pause, the link kept the value
 from before it instead, and a returning spine took 27% too much (limit 20%). Letting the value tend to 100% while the link is down changed nothing:
-it decayed again during the three periods in which the link is up and not yet trusted. It now tends to 100% until the link is trusted, and the peak is 2%.
+it decayed again during the three periods in which the link is up and not yet trusted. It now tends to 100% until the link is trusted, and the peak is 6%, or 8% with small flows.

@@ -51,3 +51,12 @@ fault excused every link.
 | The independent check's graceful restart, and the test of an unplanned pause | The first now allows no loss. The second needs over 5 periods on the wires, not the switch's own report |
 
 A committed handover was briefly a link outage to the campaign. The promises allow no loss to a graceful restart, so that excuse was removed.
+
+## A later reading, by another model that wrote none of these
+
+| Change | Finding |
+|---|---|
+| `accounting` explains `host_disconnected` by a long outage toward a peer, and not only by a crash | It excuses more. A host gives up on the port of a ToR that stays paused, which is exception 2 |
+| `accounting` allows unread frames at a ToR that is still paused at the end, even with nothing in custody | It excuses more for that rack, and less for all others, which a pause anywhere used to excuse |
+| The campaign's record of silences keeps the wire's order, and ignores replays | It sees longer silences, and so excuses more resets. They are the silences that the switch sees |
+| The independent check's `full_table` judges only a capture without a suspicion | The promise holds for a given set of usable hops. On a loaded machine it can end as not exercised |
