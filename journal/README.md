@@ -21,6 +21,7 @@ Figures here are from the code of that moment; `docs/` has the current ones.
 | [switch-process.md](switch-process.md) | The event loop and sockets |
 | [system-assumptions.md](system-assumptions.md) | What the code assumes of Linux, QEMU and systemd |
 | [switch-cost.md](switch-cost.md) | What limits one switch on one core |
+| [instruction-count.md](instruction-count.md) | A check in CI that the packet path has not grown |
 | [cache-misses.md](cache-misses.md) | Memory layout and prefetching for a packed machine |
 | [overload.md](overload.md) | Backpressure when CPU time runs out |
 | [exact-wires.md](exact-wires.md) | Serialization that overlaps with batching |

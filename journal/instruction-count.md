@@ -1,0 +1,20 @@
+# Counting instructions in CI
+
+## Problem
+
+Between 0.1.0 and 0.2.0 the packet path grew by a third, and no check noticed. CPU time varies by more than 10% between runs on a shared
+machine, so it cannot gate a commit.
+
+## Decision
+
+`bench/instruction_count.py` runs Cachegrind on a simulated 2 s swing of two reference pods, and divides by the delivered packets. The count
+includes the simulated hosts, the checker and the result files, and no kernel time or cache misses. It therefore shows that work was added, not
+what that work costs. Hardware counters were no option, since many virtual machines lack them.
+
+## Recorded figures
+
+Each rise needs a row with its reason.
+
+| Instructions for each packet (simulated) | Reason |
+|---|---|
+| 21,917 | Release 0.2.0 |
