@@ -1,1 +1,2 @@
+add_subdirectory(mesh_client)
 add_subdirectory(switch_cost)
