@@ -18,16 +18,16 @@ void CheckCompatibility(const EdgeState& state, const SwitchConfig& config) {
     throw OperationError(fmt::format("{} holds a packet of {} bytes, but host_mtu is {}",
                                      config.name, packet.size(), config.settings.host_mtu));
   });
-  for (size_t port = 0; port < std::min(state.host_ports.size(), config.host_ports.size());
-       ++port) {
-    for (const StagedFrameState& frame : state.host_ports[port].staged_frames) {
-      if (frame.packet.source_rack < config.addresses.rack_count()) continue;
-      throw OperationError(
-          fmt::format("host port {} of {} has yet to read a frame from rack {}, "
-                      "which the configuration lacks",
-                      port, config.name, frame.packet.source_rack));
-    }
+}
+
+// Returns the egress state of `port`, with its staged packets back at the front of the queue.
+EgressPortState UnstagePackets(const HostPortState& port) {
+  EgressPortState state = port.egress;
+  auto position = state.queue.begin();
+  for (const StagedFrameState& frame : port.staged_frames) {
+    if (frame.packet.owner != 0) position = std::next(state.queue.insert(position, frame.packet));
   }
+  return state;
 }
 
 }  // namespace
@@ -68,6 +68,9 @@ EdgeState Edge::ExportState() {
       .timestamp = context_.GetChannelTimestamp(),
       .ingress = ingress_.ExportState()};
   for (HostPort& port : host_ports_) state.host_ports.push_back(port.ExportState());
+  for (size_t port = host_ports_.size(); port < egress_.port_count(); ++port) {
+    state.host_ports.push_back({.host_mac = kBroadcastMac, .egress = egress_.ExportPort(port)});
+  }
   return state;
 }
 
@@ -83,9 +86,7 @@ void Edge::ImportState(const EdgeState& state) {
       continue;
     }
     context_.counters.is_host_connected[port].Set(false);
-    context_.counters.discarded[DiscardReason::kHostDisconnected].Add(
-        port_state.staged_frames.size() + port_state.egress.queue.size() +
-        port_state.egress.held_count);
+    egress_.ImportPort(port, UnstagePackets(port_state));
   }
 }
 

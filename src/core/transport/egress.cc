@@ -8,14 +8,25 @@ namespace {
 // An acknowledgment goes out early once it has this many arrivals and deliveries to report.
 constexpr uint32_t kChangesPerAck = 8;
 
+size_t CountSourceRacks(const SwitchConfig& config, const EdgeState& inherited_state) {
+  size_t rack_count = config.addresses.rack_count();
+  for (const HostPortState& port : inherited_state.host_ports) {
+    for (const EgressChannelState& channel : port.egress.channels) {
+      rack_count = std::max<size_t>(rack_count, channel.source_rack + 1);
+    }
+  }
+  return rack_count;
+}
+
 }  // namespace
 
-Egress::Egress(SwitchContext& context, RecordRouter& router)
+Egress::Egress(SwitchContext& context, RecordRouter& router, const EdgeState& inherited_state)
     : context_(context),
       router_(router),
       memory_({.max_blocks_per_chunk = 16, .largest_required_pool_block = 1 << 16}),
-      ports_(context.config.host_ports.size(), Port(context.limits.host_mtu, &memory_)),
-      channels_(context.config.addresses.rack_count() * ports_.size()),
+      ports_(std::max(context.config.host_ports.size(), inherited_state.host_ports.size()),
+             Port(context.limits.host_mtu, &memory_)),
+      channels_(CountSourceRacks(context.config, inherited_state) * ports_.size()),
       active_(channels_.size()) {}
 
 void Egress::PrefetchChannel(RackId source_rack, HostPortIndex port) {
@@ -232,6 +243,7 @@ void Egress::SendReport(ActiveChannel& active) {
 }
 
 void Egress::SendAck(RackId destination, const Ack& ack) {
+  if (destination >= context_.config.addresses.rack_count()) return;
   std::array<uint8_t, kMaxAckSize> record;
   const size_t size = WriteAckRecord(destination, ack, record.data());
   router_.SendControl(context_.pool.CopyRecord(Bytes(record).first(size)));

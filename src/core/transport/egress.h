@@ -11,9 +11,16 @@ namespace suvi {
 
 // The egress half of a ToR: it restores each flow's order, queues packets for the host ports, and
 // reports what has arrived. It never gives a packet up: a copy that it discards stays unresolved.
+//
+// A channel lasts as long as the ToR's incarnation, even if the configuration loses its rack or its
+// host port. Either can return while the ingress ToR still resends what was delivered here.
 class Egress {
  public:
-  Egress(SwitchContext& context, RecordRouter& router);
+  // Has room for the racks and host ports of both the configuration and `inherited_state`.
+  Egress(SwitchContext& context, RecordRouter& router, const EdgeState& inherited_state = {});
+
+  // Includes the removed ports, which are never connected.
+  [[nodiscard]] size_t port_count() const { return ports_.size(); }
 
   // Takes a data record or a request for an acknowledgment. Returns false if it is malformed.
   bool HandleRecord(RoutedRecord record);

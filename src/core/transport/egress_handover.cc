@@ -17,7 +17,7 @@ EgressPacketState Egress::ExportPacket(const Packet& packet) {
 
 EgressPortState Egress::ExportPort(HostPortIndex port) {
   EgressPortState state{.progress_count = ports_[port].progress_count};
-  for (size_t rack = 0; rack < context_.config.addresses.rack_count(); ++rack) {
+  for (size_t rack = 0; rack < channels_.size() / ports_.size(); ++rack) {
     const Channel& channel = GetChannel(rack, port);
     if (channel.owner == 0) continue;
     EgressChannelState& entry = state.channels.emplace_back(EgressChannelState{
@@ -33,10 +33,8 @@ EgressPortState Egress::ExportPort(HostPortIndex port) {
 }
 
 void Egress::ImportPort(HostPortIndex port, const EgressPortState& state) {
-  const size_t rack_count = context_.config.addresses.rack_count();
   ports_[port].progress_count = state.progress_count;
   for (const EgressChannelState& entry : state.channels) {
-    if (entry.source_rack >= rack_count) continue;
     GetChannel(entry.source_rack, port) = {.cumulative = entry.cumulative,
                                            .owner = entry.owner,
                                            .duplicate_count = entry.duplicate_count};
@@ -46,14 +44,9 @@ void Egress::ImportPort(HostPortIndex port, const EgressPortState& state) {
       window.MarkResolved(sequence);
     }
   }
-  Counter& abandoned_count = context_.counters.discarded[DiscardReason::kAbandoned];
-  abandoned_count.Add(state.held_count);
+  context_.counters.discarded[DiscardReason::kAbandoned].Add(state.held_count);
   for (const EgressPacketState& packet : state.queue) {
-    if (packet.source_rack < rack_count) {
-      ports_[port].queue.Push(ImportPacket(port, packet));
-    } else {
-      abandoned_count.Add();
-    }
+    ports_[port].queue.Push(ImportPacket(port, packet));
   }
 }
 

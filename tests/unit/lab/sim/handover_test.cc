@@ -83,6 +83,24 @@ TEST(HandoverTest, DeadRackIsNoPendingRestartAfterItsNeighborsStalled) {
   EXPECT_GT(fabric.GetCounters("tor-1-0").unconfirmed[LossReason::kHoldTimeout].Get(), 0);
 }
 
+// Hosts 2 and 11 overload host 1. Its ToR alone loses the last rack, and gets it back.
+TEST(HandoverTest, RackThatReturnsToTheConfigurationDeliversNothingTwice) {
+  TestFabric fabric(BuildTestClos());
+  const SwitchConfig config = fabric.GetSwitch("tor-0-0").config();
+  std::array configs = {config, config};
+  configs[0].addresses.first_hosts.pop_back();
+  FlowTable flows;
+  for (const HostIndex source : {2, 11}) flows.AddFlow(MakeFlow(source, 1, 0.7 * kLinkBps, 150ms));
+  int change_count = 0;
+  const SimulationResult result =
+      SimulateRun(fabric, flows, {}, 1, [&](Duration time, size_t /*finished_flow_count*/) {
+        if (change_count == 6 || time < 20ms * (change_count + 1)) return;
+        fabric.Reconfigure(configs[change_count++ % 2]);
+      });
+  EXPECT_EQ(change_count, 6);
+  EXPECT_TRUE(IsLossless(result));
+}
+
 // tor-0-0 holds packets for a host of the last rack, which is paused.
 class ChangedConfigurationTest : public testing::Test, private SwitchOutput {
  protected:
@@ -144,6 +162,21 @@ TEST_F(ChangedConfigurationTest, PacketsForARemovedRackAreCountedAndTheirSequenc
   EXPECT_EQ(GetCounters().dropped[LossReason::kNoSuchHost].Get() +
                 GetCounters().unconfirmed[LossReason::kNoSuchHost].Get(),
             custody_count_);
+}
+
+TEST_F(ChangedConfigurationTest, HostPortThatReturnsStillKnowsWhatItDelivered) {
+  const EgressChannelState expected{
+      .source_rack = 5, .owner = 7, .cumulative = 40, .resolved_sequences = {42}};
+  state_.host_ports.at(1).egress.channels = {expected};
+  const SwitchConfig previous_config = config_;
+  config_.host_ports.pop_back();
+  config_.addresses.first_hosts = {0, 1};
+  state_ = ImportState();
+  config_ = previous_config;
+  const EgressChannelState channel = ImportState().host_ports.at(1).egress.channels.at(0);
+  EXPECT_EQ(channel.owner, expected.owner);
+  EXPECT_EQ(channel.cumulative, expected.cumulative);
+  EXPECT_EQ(channel.resolved_sequences, expected.resolved_sequences);
 }
 
 TEST_F(ChangedConfigurationTest, RefusesAnMtuBelowAHeldPacket) {
