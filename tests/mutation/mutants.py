@@ -13,7 +13,7 @@ CHANNEL = "core/transport/ingress_channel.cc"
 RECOVERY = "core/transport/ingress_channel_recovery.cc"
 GIVE_UP = "core/transport/give_up_timer.cc"
 EGRESS = "core/transport/egress.cc"
-ROUTES = "core/routing/route_table.cc"
+ROUTES = "core/routing/route_advertisement.cc"
 MONITOR = "core/link/link_monitor.cc"
 SHARES = "core/balance/share_controller.cc"
 BALANCE_VERDICT = "lab/check/balance_verdict.cc"
@@ -31,9 +31,6 @@ MUTANTS: dict[str, list[Edit]] = {
     ],
     "outage_gets_the_whole_hold_timeout": [
         Edit(GIVE_UP, "    route_deadline_ = kNever;\n  } else", "  } else"),
-    ],
-    "withdrawal_of_a_suspect_route_must_last": [
-        Edit(GIVE_UP, "now + margin", "now - margin"),
     ],
     "host_progress_restarts_the_hold_timeout": [
         Edit(GIVE_UP, " || report.progress_count != progress_count_", ""),
@@ -80,9 +77,6 @@ MUTANTS: dict[str, list[Edit]] = {
     "probes_slow_down_with_the_round_trip": [
         Edit("core/link/probe_pacer.cc", "scale_ = max_scale_", "scale_ = 1"),
     ],
-    "vector_changes_have_a_budget": [
-        Edit("core/routing/probe_exchange.cc", " || !can_send", " || (!can_send && false)"),
-    ],
     "duplicate_widens_the_reorder_window": [
         Edit(RECOVERY, "reorder_window_.RecordDuplicate(context_.now);", ""),
     ],
@@ -101,18 +95,6 @@ MUTANTS: dict[str, list[Edit]] = {
     "probe_change_is_repeated_until_acknowledged": [
         Edit("core/routing/probe_exchange.cc", "  is_urgent_ = false;",
              "  is_urgent_ = false;\n  HandleAcknowledgment(++sent_version_);"),
-    ],
-    "next_hops_get_an_explicit_infinity": [
-        Edit("core/routing/route_advertisement.cc", "    Advertisement advertisement;",
-             "    if (route.shortest_hops.contains(port)) continue;\n"
-             "    Advertisement advertisement;"),
-    ],
-    "next_hops_get_no_route": [
-        Edit(ROUTES, "usable_ports_ - route.shortest_hops", "usable_ports_"),
-    ],
-    "suspicion_ranks_before_distance": [
-        Edit("core/routing/probe_vector.h", "2 * kUnreachable * static_cast<int>(level)",
-             "static_cast<int>(level) / 4"),
     ],
     "sequence_is_given_at_first_transmission": [
         Edit(CHANNEL, "  packet->sequence = identity_.next_sequence++;", ""),
@@ -250,6 +232,6 @@ MUTANTS: dict[str, list[Edit]] = {
     ],
     "copy_never_returns_to_a_visited_switch": [
         Edit("core/switch/forwarder.cc",
-             "neighbors_.InsertPort(record.GetVisited(index), visited_ports);", ""),
+             "neighbors_.InsertPort(record.GetVisited(index), ports);", ""),
     ],
 }

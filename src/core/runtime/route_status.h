@@ -1,0 +1,16 @@
+#pragma once
+
+#include <cstdint>
+
+namespace suvi {
+
+// What routing knows about the paths to a rack.
+enum class RouteStatus : uint8_t {
+  // Evidence of a cut: each path has a link that is drained, or had no datagram for hold_timeout.
+  kNone,
+  // Each path has a link that is down or connecting, or a part of the map is still unknown.
+  kSuspect,
+  kTrusted,
+};
+
+}  // namespace suvi
