@@ -20,6 +20,10 @@ class CampaignCommand : public Command {
                      "Worker processes (default: one for each core)");
     AddIntegerOption(app, "--max-failures", options_.max_failure_count, 1, kMaxSeed,
                      "Stop after this many failures (default 10)");
+    AddParsedOption(
+        app, "--variant", options_.variant,
+        [](std::string_view text) { return ParseEnum<ScenarioVariant>(text, "variant"); },
+        "default, or a harsher one: short-hold or slow-checks");
     AddIntegerOption(app, "--replay", replay_seed_, 0, UINT64_MAX,
                      "Run only this seed, and print its scenario and every switch's events");
   }
@@ -30,8 +34,8 @@ class CampaignCommand : public Command {
   }
 
  private:
-  static bool ReplaySeed(uint64_t seed) {
-    const Scenario scenario = GenerateScenario(seed);
+  [[nodiscard]] bool ReplaySeed(uint64_t seed) const {
+    const Scenario scenario = GenerateScenario(seed, options_.variant);
     fmt::print("{}", FormatScenario(scenario));
     std::fflush(stdout);
     const ScenarioResult result = RunScenario(scenario, /*with_details=*/true);

@@ -32,9 +32,11 @@ struct SharedTotals {
   std::atomic<uint64_t> received_count;
 };
 
-void ReportFailure(SharedTotals& totals, uint64_t seed, std::string_view problem) {
+void ReportFailure(SharedTotals& totals, uint64_t seed, ScenarioVariant variant,
+                   std::string_view problem) {
   ++totals.failure_count;
-  fmt::print("{}\n", FormatFailure(seed, problem));
+  fmt::print("seed {0}: {1}; replay with: suvi campaign --variant {2} --replay {0}\n", seed,
+             problem, GetName(variant));
   std::fflush(stdout);
 }
 
@@ -48,9 +50,9 @@ void ReportFailure(SharedTotals& totals, uint64_t seed, std::string_view problem
     if (index >= options.seed_count) break;
     current_seed = options.first_seed + index;
     setitimer(ITIMER_PROF, &kSeedCpuTimeout, nullptr);
-    const Scenario scenario = GenerateScenario(current_seed);
+    const Scenario scenario = GenerateScenario(current_seed, options.variant);
     const ScenarioResult result = RunScenario(scenario);
-    if (result.violation) ReportFailure(totals, current_seed, *result.violation);
+    if (result.violation) ReportFailure(totals, current_seed, options.variant, *result.violation);
     totals.fault_count += scenario.faults.size() / 2;
     totals.sent_count += result.sent_count;
     totals.received_count += result.received_count;
@@ -65,10 +67,6 @@ std::string DescribeExit(int status) {
 }
 
 }  // namespace
-
-std::string FormatFailure(uint64_t seed, std::string_view problem) {
-  return fmt::format("seed {}: {}; replay with: suvi campaign --replay {}", seed, problem, seed);
-}
 
 CampaignTotals RunCampaign(const CampaignOptions& options) {
   const MemoryMap memory =
@@ -92,7 +90,7 @@ CampaignTotals RunCampaign(const CampaignOptions& options) {
       options.report_progress(totals.seed_count);
       std::this_thread::sleep_for(std::chrono::milliseconds(100));
     } else if (status != 0) {
-      ReportFailure(totals, *worker.mapped(), DescribeExit(status));
+      ReportFailure(totals, *worker.mapped(), options.variant, DescribeExit(status));
       ++totals.seed_count;
       start_worker(*worker.mapped());
     }

@@ -3,13 +3,15 @@
 
 #include <cstdint>
 #include <functional>
-#include <string>
+
+#include "lab/campaign/scenario.h"
 
 namespace suvi {
 
 struct CampaignOptions {
   uint64_t first_seed = 1;
   uint64_t seed_count = 1000;
+  ScenarioVariant variant = ScenarioVariant::kDefault;
   size_t job_count = 1;
   // The campaign stops early after this many failures.
   uint64_t max_failure_count = 10;
@@ -24,9 +26,6 @@ struct CampaignTotals {
   uint64_t sent_count = 0;
   uint64_t received_count = 0;
 };
-
-// Returns `problem`, with the command that replays `seed`.
-std::string FormatFailure(uint64_t seed, std::string_view problem);
 
 // Runs the seeds in worker processes, so that a crash or an endless loop is also attributed to its
 // seed. Prints each failure to stdout.

@@ -308,10 +308,13 @@ std::vector<DutyCycle> GenerateDutyCycles(Choices& choices, size_t switch_count)
   return cycles;
 }
 
-Scenario GenerateScenario(uint64_t seed) {
+Scenario GenerateScenario(uint64_t seed, ScenarioVariant variant) {
+  const bool has_short_hold = variant == ScenarioVariant::kShortHold;
   Scenario scenario = GenerateBaseScenario(seed);
   Choices choices(MixBits(~seed));
-  if (choices.DrawChance(0.25)) {
+  if (variant == ScenarioVariant::kSlowChecks) scenario.slow_check_count = 3;
+  if (has_short_hold) scenario.topology.settings.hold_timeout = kPeriod * choices.Pick({15, 40});
+  if (choices.DrawChance(0.25) || has_short_hold) {
     scenario.model.duty_cycles = GenerateDutyCycles(choices, scenario.topology.switches.size());
   }
   if (choices.DrawChance(0.35)) AddMachines(choices, scenario);
@@ -320,7 +323,7 @@ Scenario GenerateScenario(uint64_t seed) {
     scenario.impairments.lost_report_class =
         static_cast<ReportClass>(choices.DrawBelow(kEnumNames<ReportClass>.size()));
   }
-  if (choices.DrawChance(0.1)) AddWraps(choices, scenario);
+  if (choices.DrawChance(0.1) && !has_short_hold) AddWraps(choices, scenario);
   if (choices.DrawChance(0.3)) AddHandovers(choices, scenario);
   return scenario;
 }

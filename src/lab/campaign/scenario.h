@@ -69,6 +69,18 @@ struct DatagramImpairments {
   ReportClass lost_report_class = ReportClass::kAny;
 };
 
+// The harsher variants make a rare part of the default scenarios certain.
+enum class ScenarioVariant : uint8_t {
+  kDefault,
+  // Some switches are slow, and hold_timeout is 15 or 40 periods.
+  kShortHold,
+  // The check on slow machines runs three times.
+  kSlowChecks,
+};
+template <>
+inline constexpr auto kEnumNames<ScenarioVariant> =
+    std::to_array<std::string_view>({"default", "short-hold", "slow-checks"});
+
 struct Scenario {
   uint64_t seed = 0;
   Topology topology;
@@ -86,10 +98,12 @@ struct Scenario {
   std::vector<Fault> faults;  // In order of time.
   std::vector<HostOutage> outages;
   std::vector<Handover> handovers;  // In order of time.
+  // How often the check on slow machines runs; if empty, once in some scenarios.
+  std::optional<int> slow_check_count;
 };
 
 // Each kind of fault is switched on in only some scenarios, so that none masks the others.
-Scenario GenerateScenario(uint64_t seed);
+Scenario GenerateScenario(uint64_t seed, ScenarioVariant variant = ScenarioVariant::kDefault);
 // The same on one machine, without duty cycles, DatagramImpairments, wraps or handovers.
 Scenario GenerateBaseScenario(uint64_t seed);
 

@@ -62,8 +62,8 @@ class ScenarioRun {
     if (scenario_.long_pause > Duration::zero()) CheckLongPause();
     if (choices_.DrawChance(0.4)) {
       CheckDetours();
-    } else if (choices_.DrawChance(0.2)) {
-      CheckSlowMachines(HasAnyPath, /*traversal_count=*/1);
+    } else {
+      RunSlowChecks(HasAnyPath, /*traversal_count=*/1);
     }
     history_.CheckSessions();
     CheckLosses(fabric_, scenario_, history_, ledger_);
@@ -236,6 +236,11 @@ class ScenarioRun {
     fabric_.model().duty_cycles.clear();
   }
 
+  void RunSlowChecks(const PathTest& has_path, int traversal_count) {
+    const int check_count = scenario_.slow_check_count.value_or(choices_.DrawChance(0.2) ? 1 : 0);
+    for (int index = 0; index < check_count; ++index) CheckSlowMachines(has_path, traversal_count);
+  }
+
   void CheckDetours() {
     // A datagram that the underlay still holds can extend a dead session, or restart a live one, so
     // the deadline counts from the last of them. In half the seeds the faults begin before it.
@@ -272,7 +277,7 @@ class ScenarioRun {
     CheckDelivery("with lasting faults", has_path);
     // A cut link looks like a slow one until it has been silent for far longer, and may take a
     // copy.
-    if (choices_.DrawChance(0.2)) CheckSlowMachines(has_path, kRetryTraversalCount);
+    RunSlowChecks(has_path, kRetryTraversalCount);
     faults.Heal();
     WaitUntilConverged();
   }
