@@ -45,6 +45,11 @@ class Neighbor {
     return true;
   }
 
+  // The host's answer may be unread, or the host may have stalled too.
+  void HandleStall(Duration duration) {
+    if (resolution_deadline_) *resolution_deadline_ += duration;
+  }
+
   // Call after PollRequest. Returns the time from which packets may be sent to mac().
   [[nodiscard]] TimePoint GetSendTime() const {
     return mac_ != kBroadcastMac ? TimePoint::min() : resolution_deadline_.value_or(kNever);

@@ -9,8 +9,7 @@ namespace suvi {
 //
 // The queue is bounded in time as well as in size, as in CoDel (RFC 8289): once waits have stayed
 // above queue_timeout for as long again, records with such a wait are discarded. So no queue keeps
-// its link full long after its senders have moved to other paths. The switch's own stalls are no
-// part of SwitchContext::now, and do not count.
+// its link full long after its senders have moved to other paths.
 class LinkQueue {
  public:
   LinkQueue(SwitchContext& context, PortIndex port)
@@ -31,6 +30,12 @@ class LinkQueue {
     packet->queue_time = context_.now;
     byte_count_ += packet->output_size;
     (GetRecordType(packet->output()) == RecordType::kAck ? acks_ : data_).PushBack(packet);
+  }
+
+  // The switch's own stall is no sign of congestion.
+  void HandleStall(Duration duration) {
+    data_.ForEach([&](Packet& packet) { packet.queue_time += duration; });
+    if (discard_time_ != kNever) discard_time_ += duration;
   }
 
   // Moves the packets for which `predicate` holds to `extracted`.

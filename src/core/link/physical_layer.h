@@ -45,7 +45,7 @@ class PhysicalLayer {
   virtual bool DeferRecord(RoutedRecord /*record*/, TimePoint /*ready_time*/) { return false; }
 
   [[nodiscard]] virtual PortStatus GetHostPortStatus(HostPortIndex port) const = 0;
-  // Returns the time, on the driver's clock, before which the frame must not be written.
+  // Returns the time, before which the frame must not be written.
   virtual TimePoint ScheduleFrame(HostPortIndex /*port*/, size_t /*frame_size*/,
                                   TimePoint ready_time) {
     return ready_time;

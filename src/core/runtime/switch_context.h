@@ -13,7 +13,7 @@ struct SwitchContext {
   // `inherited_packet_count` packets, which may exceed the buffers of `switch_config`.
   SwitchContext(SwitchConfig switch_config, SwitchCounters& switch_counters, uint64_t seed,
                 Incarnation inherited_incarnation = 0, size_t inherited_packet_count = 0,
-                TimePoint start_time = {})
+                TimePoint process_start_time = {})
       : config(std::move(switch_config)),
         limits(config),
         counters(switch_counters),
@@ -22,14 +22,20 @@ struct SwitchContext {
         random(seed),
         incarnation(inherited_incarnation != 0 ? inherited_incarnation
                                                : 1 + random.DrawBelow(UINT32_MAX)),
-        driver_time(start_time) {}
+        start_time(process_start_time) {}
 
   void RecordEvent(EventKind kind, uint32_t subject = 0, Duration duration = {}) {
-    counters.events.Append({driver_time, duration, subject, kind});
+    counters.events.Append({now, duration, subject, kind});
   }
 
-  [[nodiscard]] uint64_t now_us() const { return now.time_since_epoch().count() / 1000; }
+  // Whole microseconds since start_time.
+  [[nodiscard]] uint64_t now_us() const { return (now - start_time).count() / 1000; }
   [[nodiscard]] uint32_t GetChannelTimestamp() const { return timestamp_origin + now_us(); }
+  // The last instant that had `timestamp`.
+  [[nodiscard]] TimePoint DecodeChannelTimestamp(uint32_t timestamp) const {
+    const std::chrono::microseconds end(now_us() + 1 - (GetChannelTimestamp() - timestamp));
+    return std::min(start_time + end - Duration(1), now);
+  }
 
   void Discard(Packet* packet, DiscardReason reason) {
     counters.discarded[reason].Add();
@@ -50,12 +56,13 @@ struct SwitchContext {
   // Increases by one whenever the links have measured their loads.
   uint32_t load_interval_index = 0;
 
-  // The time for which this switch has been running, without its own stalls, so that a stall
-  // expires no timeout. It is a whole number of microseconds, and constant during a batch.
-  TimePoint now;
-  // The same instant on the driver's clock.
-  TimePoint driver_time;
-  TimePoint previous_driver_time;
+  const TimePoint start_time;
+  // When the current batch began, on the driver's monotonic clock. It includes this switch's own
+  // stalls; a timeout that must leave them out has a HandleStall method.
+  TimePoint now = start_time;
+  TimePoint previous_batch_time;
+  // When the latest stall ended.
+  TimePoint stall_end_time = TimePoint::min();
   // The previous batch was so long ago that other processes have probably evicted its state.
   bool is_cache_cold = false;
 };

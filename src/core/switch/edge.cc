@@ -23,7 +23,7 @@ bool Edge::ReceiveRecord(RoutedRecord record, TimePoint ready_time) {
 bool Edge::HandleRecordAt(RoutedRecord record, TimePoint ready_time) {
   context_.pool.SetReadyTime(ready_time);
   const bool is_valid = HandleRecord(record);
-  context_.pool.SetReadyTime(context_.driver_time);
+  context_.pool.SetReadyTime(context_.now);
   return is_valid;
 }
 
@@ -57,8 +57,8 @@ bool Edge::PrepareRecord(Packet* packet) {
 
 void Edge::SendData(Packet* packet, PathTiming timing, bool is_retransmission) {
   // The window or timer that held the packet back still did so in the previous batch.
-  packet->ready_time = std::max(
-      packet->ready_time, is_retransmission ? context_.driver_time : context_.previous_driver_time);
+  packet->ready_time =
+      std::max(packet->ready_time, is_retransmission ? context_.now : context_.previous_batch_time);
   if (PrepareRecord(packet)) forwarder_.OriginateData(packet, timing, is_retransmission);
 }
 

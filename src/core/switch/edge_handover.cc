@@ -76,7 +76,7 @@ EdgeState Edge::ExportState() {
 
 void Edge::ImportState(const EdgeState& state) {
   CheckCompatibility(state, context_.config);
-  context_.pool.SetReadyTime(context_.driver_time);
+  context_.pool.SetReadyTime(context_.now);
   context_.timestamp_origin = state.timestamp + 1;
   ingress_.ImportState(state.ingress);
   for (size_t port = 0; port < state.host_ports.size(); ++port) {

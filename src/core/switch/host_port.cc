@@ -164,8 +164,7 @@ void HostPort::Stage(Packet* packet, Bytes destination_mac, uint16_t ether_type)
   writer.Write<uint16_t>(ether_type);
   if (is_coalescing_) {
     // Without a send budget, this bounds the burst that follows a pause of the switch.
-    packet->ready_time =
-        std::max(packet->ready_time, context_.driver_time - context_.limits.probe_period);
+    packet->ready_time = std::max(packet->ready_time, context_.now - context_.limits.probe_period);
   }
   packet->ready_time = physical_layer_.ScheduleFrame(index_, frame_size, packet->ready_time);
   staged_.PushBack(packet);
@@ -210,18 +209,17 @@ TimePoint HostPort::Transmit() {
       Stage(packet, neighbor_.mac(), kIpv4EtherType);
     }
     if (staged_.empty()) return send_time <= context_.now ? kNever : send_time;
-    if (TimePoint deadline = GetCoalescingDeadline(status.rate); deadline > context_.driver_time) {
+    if (TimePoint deadline = GetCoalescingDeadline(status.rate); deadline > context_.now) {
       const Packet& last = *staged_.back();
       if (!HasCrossedLink(last)) deadline = std::min(deadline, last.ready_time);
-      return context_.now + (deadline - context_.driver_time);
+      return deadline;
     }
     budget -= static_cast<double>(WriteStagedFrames());
     const bool is_blocked = !staged_.empty() && HasCrossedLink(*staged_.front());
     egress_.SetHostBlocked(index_, is_blocked);
     // The driver runs a batch when the host reads again.
     if (is_blocked) return kNever;
-    if (!staged_.empty())
-      return context_.now + (staged_.front()->ready_time - context_.driver_time);
+    if (!staged_.empty()) return staged_.front()->ready_time;
   }
   const bool has_more = !staged_.empty() || HasPackets();
   return has_more ? GetNextSendTime(context_.now, status.rate, budget) : kNever;

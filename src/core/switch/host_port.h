@@ -19,6 +19,7 @@ class HostPort {
 
   [[nodiscard]] bool is_connected() const { return is_connected_; }
   void SetConnected(bool is_connected);
+  void HandleStall(Duration duration) { neighbor_.HandleStall(duration); }
   void RecordProgress() { egress_.RecordHostProgress(index_); }
   // For a port that joins the TCP segments of one write: lets frames wait for the rest of theirs.
   void SetCoalescing(bool is_coalescing) { is_coalescing_ = is_coalescing; }
@@ -56,7 +57,7 @@ class HostPort {
   TimePoint ResolveNeighbor();
   // Whether the host link has finished serializing the staged `packet`.
   [[nodiscard]] bool HasCrossedLink(const Packet& packet) const {
-    return packet.ready_time <= context_.driver_time;
+    return packet.ready_time <= context_.now;
   }
   // Returns until when the frames that have crossed the link wait for later ones.
   [[nodiscard]] TimePoint GetCoalescingDeadline(Rate rate) const;

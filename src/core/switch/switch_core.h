@@ -42,6 +42,8 @@ class SwitchCore : private LinkListener {
   void PrefetchRecordState(Bytes record) override;
   bool HandleRecord(PortIndex port, Bytes record) override;
   [[nodiscard]] bool IsValidRecord(RoutedRecord record) const;
+  // The batch began `duration` more than a probe period after it was due.
+  void HandleStall(Duration duration);
   void PrefetchBatchState();
   void UpdateRoutes();
   void MeasureLoads();
@@ -70,12 +72,10 @@ class SwitchCore : private LinkListener {
   // Since the last kOverload event.
   Duration overload_time_{};
 
-  // On the driver's clock: the instant that is zero on the switch's, and the last deadline.
-  TimePoint clock_origin_;
-  TimePoint driver_deadline_;
-  // When the wire delivered the current datagram, on the driver's clock.
+  // As FinishBatch last returned it.
+  TimePoint deadline_;
+  // When the wire delivered the current datagram.
   TimePoint datagram_time_;
-  // On the switch's clock.
   TimePoint load_interval_start_;
   TimePoint period_end_;
   TimePoint memory_release_time_;

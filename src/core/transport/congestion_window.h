@@ -13,7 +13,7 @@ struct SavedWindow {
 };
 
 // Limits a channel's bytes in the fabric, retransmissions included. Below one packet the window
-// becomes a pacing rate. All its times are on the driver's clock.
+// becomes a pacing rate.
 //
 // By default the channel's rate is a falling function of the longest queue delay on its packets'
 // paths, and equals the line rate at a quarter of queue_target. Channels with one bottleneck see

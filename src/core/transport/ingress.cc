@@ -69,6 +69,10 @@ void Ingress::HandleRouteChange() {
   });
 }
 
+void Ingress::HandleStall(Duration duration) {
+  channels_.ForEach([&](IngressChannel& channel) { channel.HandleStall(duration); });
+}
+
 void Ingress::UpdateDeadline(IngressChannel& channel) {
   const TimePoint deadline = channel.GetDeadline();
   deadline_ = std::min(deadline_, deadline);
@@ -101,12 +105,6 @@ void Ingress::RunTimers() {
 
 void Ingress::Poll() {
   EnqueueAcceptedPackets();
-  // A stall brings the ends of pacing pauses forward.
-  const Duration clock_offset = context_.driver_time - context_.now;
-  if (clock_offset - clock_offset_ > context_.limits.probe_period) {
-    clock_offset_ = clock_offset;
-    channels_.ForEach([&](IngressChannel& channel) { Schedule(channel); });
-  }
   if (context_.now >= deadline_) RunTimers();
   decltype(ready_) blocked;
   while (!ready_.empty()) {

@@ -27,6 +27,7 @@ class Ingress {
   void PrefetchActiveChannels() const { channels_.PrefetchLiveObjects(6 * kCacheLineSize); }
   void EndPeriod() { reorder_window_.EndPeriod(); }
   void HandleRouteChange();
+  void HandleStall(Duration duration);
 
   // Runs the timers and sends what windows and uplinks allow.
   void Poll();
@@ -75,8 +76,6 @@ class Ingress {
   IntrusiveQueue<IngressChannel, &IngressChannel::next_ready> ready_;
   // No channel's deadline is earlier.
   TimePoint deadline_ = kNever;
-  // Of the driver's clock from the switch's, when all deadlines were last computed.
-  Duration clock_offset_{};
 };
 
 }  // namespace suvi

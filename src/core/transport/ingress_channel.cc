@@ -27,7 +27,7 @@ IngressChannel::IngressChannel(const Environment& environment, HostLocation dest
       loss_timer_(context_, delay, reorder_window_),
       give_up_timer_(context_.limits, context_.now),
       queue_(context_.limits.host_mtu, &environment.queue_memory) {
-  window_.Restore(identity.window, context_.driver_time);
+  window_.Restore(identity.window, context_.now);
 }
 
 void IngressChannel::Enqueue(Packet* packet) {
@@ -46,14 +46,8 @@ TimePoint IngressChannel::GetSendTime() const {
   if ((queue_.empty() && !has_packets_to_resend_) || !give_up_timer_.CanSendToHost()) return kNever;
   const Incarnation advertised = router_.GetIncarnation(destination_.rack);
   if (advertised == 0 || !(has_packets_to_resend_ || CanSendNewPacket(advertised))) return kNever;
-  return has_packets_to_resend_ ? std::max(GetWindowTime(), loss_timer_.resend_time())
-                                : GetWindowTime();
-}
-
-// The window paces on the driver's clock: the fabric's queues drain while this switch is stalled.
-TimePoint IngressChannel::GetWindowTime() const {
-  const TimePoint time = window_.GetSendTime();
-  return time == kNever ? kNever : context_.now + (time - context_.driver_time);
+  return has_packets_to_resend_ ? std::max(window_.GetSendTime(), loss_timer_.resend_time())
+                                : window_.GetSendTime();
 }
 
 bool IngressChannel::CanSendNewPacket(Incarnation advertised) const {
@@ -125,7 +119,7 @@ void IngressChannel::ResendLostPackets() {
   for (Packet* packet = unreceived_.front(); packet != nullptr && IsWithinGrant(*packet);
        packet = packet->next_unreceived) {
     if (packet->send_state != SendState::kLost) continue;
-    if (GetWindowTime() > context_.now || !router_.CanSend(destination_.rack)) return;
+    if (window_.GetSendTime() > context_.now || !router_.CanSend(destination_.rack)) return;
     packet->is_retransmitted = true;
     Transmit(*packet);
   }
@@ -148,7 +142,7 @@ void IngressChannel::Transmit(Packet& packet) {
   // The egress ToR has accepted no copy and never will, so a placeholder takes the sequence.
   if (packet.ip_size > egress_mtu_) packet.ip_size = 0;
   loss_timer_.RestartProbeTimer();
-  window_.RecordSent(packet.ip_size, context_.driver_time, delay_.round_trip());
+  window_.RecordSent(packet.ip_size, context_.now, delay_.round_trip());
   // The previous copy has not left this switch yet, and stands in for a new one.
   if (packet.reference_count > 1) return;
 

@@ -63,10 +63,10 @@ class IngressChannel {
   void HandleTimers();
   // Call when the rack may have become reachable or unreachable.
   void HandleRouteChange();
+  // Pacing and the loss timers go on during this switch's stall, as the fabric does.
+  void HandleStall(Duration duration) { give_up_timer_.HandleStall(duration); }
   // Call before an idle channel is destroyed.
-  void SaveWindow() {
-    identity_.window = window_.Save(context_.driver_time, delay_.mean_round_trip());
-  }
+  void SaveWindow() { identity_.window = window_.Save(context_.now, delay_.mean_round_trip()); }
 
   std::vector<IngressPacketState> ExportPackets();
   // Takes custody of a charged packet from a predecessor, in the order of ExportPackets.
@@ -92,7 +92,6 @@ class IngressChannel {
     return packet.sequence - GetBase() < grant_;
   }
   [[nodiscard]] TimePoint GetSendTime() const;
-  [[nodiscard]] TimePoint GetWindowTime() const;
   [[nodiscard]] bool CanSendNewPacket(Incarnation advertised) const;
   // kNever unless the channel waits for a report.
   [[nodiscard]] TimePoint GetProbeTime() const;

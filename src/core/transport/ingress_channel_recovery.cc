@@ -75,15 +75,16 @@ void IngressChannel::HandleAck(const Ack& ack) {
 
 // Takes the report's delay samples, and returns the send time that it echoes.
 TimePoint IngressChannel::RecordEcho(const Ack& ack) {
-  const Duration round_trip =
-      std::chrono::microseconds(context_.GetChannelTimestamp() - ack.echoed_timestamp);
-  delay_.RecordEcho(round_trip, ack.mean_queue_delay);
-  loss_timer_.RecordArrival(context_.now - round_trip);
+  const TimePoint send_time = context_.DecodeChannelTimestamp(ack.echoed_timestamp);
+  if (send_time >= context_.stall_end_time) {
+    delay_.RecordEcho(context_.now - send_time, ack.mean_queue_delay);
+  }
+  loss_timer_.RecordArrival(send_time);
   if (is_remote()) {
-    window_.RecordArrivals(ack.arrival_count, ack.mean_queue_delay, context_.driver_time,
+    window_.RecordArrivals(ack.arrival_count, ack.mean_queue_delay, context_.now,
                            delay_.mean_round_trip());
   }
-  return context_.now - round_trip;
+  return send_time;
 }
 
 void IngressChannel::HandleRefusal(const Ack& ack) {
@@ -103,7 +104,7 @@ void IngressChannel::HandleRefusal(const Ack& ack) {
 }
 
 // Returns whether there were any. A packet from `timed_end` on gives no round trip: it may have
-// arrived long ago, when reports had no room for it.
+// arrived long ago, when reports had no room for it. Nor does one from before this switch's stall.
 bool IngressChannel::MarkReceivedPackets(const Ack& ack, uint64_t timed_end) {
   const size_t old_count = unreceived_.size();
   ReportCursor cursor(ack);
@@ -116,8 +117,10 @@ bool IngressChannel::MarkReceivedPackets(const Ack& ack, uint64_t timed_end) {
       previous = packet;
       continue;
     }
-    if (!packet->is_retransmitted && packet->sequence < timed_end)
+    if (!packet->is_retransmitted && packet->sequence < timed_end &&
+        packet->state_time >= context_.stall_end_time) {
       round_trips.Add(MeasureRoundTrip(*packet, ack));
+    }
     SetSendState(*unreceived_.RemoveAfter(previous), SendState::kReceived);
     packet->state_time = context_.now;
   }

@@ -195,7 +195,7 @@ TEST_F(LossTest, OwnStallCountsTowardAPacingPause) {
     ingress_.Receive(egress_.Receive(copy));
   }
   ASSERT_TRUE(ingress_.SendPacket(kFullSize).empty());
-  ingress_.context.driver_time += 100 * period_;
+  ingress_.context.now += 100 * period_;
   EXPECT_FALSE(ingress_.Poll().empty());
 }
 

@@ -112,7 +112,6 @@ struct IngressTor : TestContext {
     const TimePoint end = context.now + duration;
     while (context.now < end) {
       context.now += limits.probe_period / 10;
-      context.driver_time += limits.probe_period / 10;
       Record record = Poll();
       while (deliver && !record.empty()) {
         const Record answer = deliver(record);
