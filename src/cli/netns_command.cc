@@ -2,6 +2,7 @@
 #include "cli/command.h"
 #include "cli/json_table.h"
 #include "cli/options.h"
+#include "daemon/io/tap_device.h"
 #include "management/launch/host_namespace.h"
 #include "management/topology/name_index.h"
 
@@ -53,7 +54,8 @@ class NetnsCommand : public Command {
       ExecuteInHostNamespace(fabric, names.GetHost(exec_host_name_), program_arguments_);
     } else {
       for (HostIndex host = 0; host < fabric.topology().addresses.host_count(); ++host) {
-        if (FindHostNamespace(fabric, host)) hosts.push_back(host);
+        const std::optional<std::string> name = FindHostNamespace(fabric, host);
+        if (name && IsNamespaceMounted(*name)) hosts.push_back(host);
       }
       PrintNamespaces(fabric, hosts);
     }

@@ -1,11 +1,13 @@
 """Names, addresses and routes of hosts in network namespaces."""
 
+import os
 import pathlib
 import socket
 import subprocess
 import sys
+import time
 
-from harness import SUVI, wait_until
+from harness import SUVI, format_settings, wait_until
 from namespace_hosts import (DATAGRAM_COUNTER, ECHO_CLIENT, ECHO_SERVER, REQUIRES_ROOT,
                              add_namespaces, create_namespace, get_namespace, ping, run_in_host,
                              run_ip, start_python)
@@ -110,3 +112,84 @@ def test_gateway_host_carries_tcp_to_a_network_outside_the_fabric(make_fabric):
         with start_python(outside, ECHO_SERVER):
             run_in_host(fabric, 0, sys.executable, "-c", ECHO_CLIENT, "192.0.2.2")
     assert not any(fabric.get_totals()["refused"].values())
+
+
+def test_routes_follow_the_applied_prefixes(fabric):
+    def apply_hosts(hosts):
+        changed_topology.write_text(f"{fabric.topology.read_text()}hosts: {hosts}\n")
+        fabric.run("apply", changed_topology, *format_settings())
+
+    changed_topology = fabric.directory / "changed.yaml"
+    add_namespaces(fabric, 5, 7)
+    gateway, bridged = get_namespace(fabric, 7), get_namespace(fabric, 5)
+    run_ip(bridged, "address flush dev eth0")
+    with create_namespace() as container:
+        fabric.run("netns", "add", 0, "--attach", container)
+        run_ip(container, "route add 10.9.0.0/16 dev eth0")
+        original_routes = run_ip(container, "route")
+        apply_hosts("[{host: 2, prefixes: [10.1.0.0/16]}]")
+        assert all("10.1.0.0/16" in run_ip(name, "route") for name in (container, gateway))
+        apply_hosts("[{host: 7, prefixes: [10.1.0.0/16, 0.0.0.0/0]}]")
+        assert {"10.1.0.0/16", "default"}.isdisjoint(run_ip(gateway, "route").split())
+        apply_hosts("[]")
+        assert run_ip(container, "route") == original_routes
+        assert "default" in run_ip(gateway, "route")
+    assert "inet" not in run_ip(bridged, "address show dev eth0")
+
+
+def test_namespace_ends_with_its_last_process(fabric):
+    def start_container():
+        process = subprocess.Popen(["unshare", "--net", "cat"], stdin=subprocess.PIPE)
+        wait_until(lambda: not os.path.samefile(f"/proc/{process.pid}/ns/net", "/proc/self/ns/net"))
+        return process
+
+    with create_namespace() as runtime:
+        with start_container() as container:
+            run_ip(runtime, f"link add runtime0 type veth peer name eth0 netns {container.pid}")
+            [row] = fabric.query("netns", "add", 0, "--attach", container.pid)["namespaces"]
+            with start_python(row["namespace"], ECHO_SERVER):
+                container.communicate()
+                time.sleep(2)  # The ToR checks once a second.
+                fabric.run("ping", 0, 7, "--timeout=30s")
+        wait_until(lambda: "runtime0" not in run_ip(runtime, "link show"))
+    assert not fabric.query("status")["hosts"][0]["is_connected"]
+    assert fabric.query("netns", "list")["namespaces"] == []
+    for _ in range(2):
+        with start_container() as successor:
+            fabric.run("netns", "add", 0, "--attach", successor.pid)
+            fabric.run("ping", 0, 7, "--timeout=30s")
+
+
+def test_second_port_in_one_namespace_is_refused(fabric):
+    with create_namespace() as container:
+        fabric.run("netns", "add", 0, "--attach", container)
+        result = fabric.run("netns", "add", 1, "--attach", container, expected_status=3)
+        assert "takes one host port" in result.stderr
+        assert "eth1" not in run_ip(container, "link show")
+        fabric.run("ping", 0, 7, "--timeout=30s")
+
+
+def test_concurrent_adds_of_one_host_all_succeed(fabric):
+    for host in range(4):
+        processes = [fabric.spawn("netns", "add", host, stdout=subprocess.DEVNULL)
+                     for _ in range(4)]
+        assert [process.wait() for process in processes] == [0] * 4
+        fabric.run("ping", host, 7, "--timeout=30s")
+
+
+def test_add_replaces_an_unmounted_namespace_file(fabric):
+    _, address = add_namespaces(fabric, 0, 7)
+    subprocess.run(["umount", f"/run/netns/{get_namespace(fabric, 0)}"], check=True)
+    add_namespaces(fabric, 0)
+    ping(fabric, 0, address)
+
+
+def test_host_name_overrides_the_same_name_of_the_machine(make_fabric, tmp_path):
+    fabric = start_with_hosts(make_fabric, "[{host: 7, name: store-a}]")
+    add_namespaces(fabric, 0)
+    (tmp_path / "hosts").write_text("127.0.1.1\tStore-A machine  # comment\n")
+    prefix = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"',
+              tmp_path / "hosts"]
+    for name, address in (("store-a", "198.18.3.3"), ("machine", "127.0.1.1")):
+        output = run_in_host(fabric, 0, "getent", "ahostsv4", name, prefix=prefix).stdout
+        assert {line.split()[0] for line in output.splitlines()} == {address}

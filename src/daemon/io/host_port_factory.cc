@@ -11,9 +11,8 @@ std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, HostPortInd
                                          HostIoState inherited_state) {
   const HostIndex host = config.addresses.GetHostIndex({config.id, port});
   std::optional<TapRecord> record = ReadTapRecord(".", host);
-  // A namespace that the user has deleted must not keep the rack's other hosts down.
-  if (record && !record->namespace_name.empty() &&
-      !std::filesystem::exists(GetNamespacePath(record->namespace_name))) {
+  // The port of a deleted namespace takes stream clients again.
+  if (record && !record->namespace_name.empty() && !IsNamespaceMounted(record->namespace_name)) {
     RemoveTapRecord(".", host);
     record.reset();
   }

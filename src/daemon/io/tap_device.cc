@@ -7,9 +7,11 @@
 #include <sys/ioctl.h>
 #include <sys/mount.h>
 #include <sys/socket.h>
+#include <sys/vfs.h>
 
 // After <net/if.h>, whose definitions it would otherwise repeat.
 #include <linux/if_tun.h>
+#include <linux/magic.h>
 
 #include <fstream>
 #include <future>
@@ -32,7 +34,8 @@ std::optional<TapRecord> ReadRecordFile(const std::filesystem::path& path) {
   std::ifstream file(path);
   TapRecord record;
   if (!std::getline(file, record.device_name)) return std::nullopt;
-  std::getline(file, record.namespace_name) >> record.is_owned >> record.is_attached;
+  std::getline(file, record.namespace_name) >> record.is_owned >> record.attached_path >>
+      record.shaper_rate_bps;
   return record;
 }
 
@@ -50,9 +53,14 @@ FileDescriptor AttachTapDevice(const std::string& device_name) {
   FileDescriptor device = OpenFile("/dev/net/tun", O_RDWR | O_NONBLOCK);
   ifreq request = MakeDeviceRequest(device_name);
   request.ifr_flags = IFF_TAP | IFF_NO_PI | IFF_VNET_HDR;
-  const std::string operation = fmt::format("open TAP device {} (needs root)", device_name);
-  CheckSystemCall(ioctl(device.get(), TUNSETIFF, &request), operation.c_str());
-  return device;
+  if (ioctl(device.get(), TUNSETIFF, &request) == 0) return device;
+  const int error = errno;
+  const char* cause = error == EPERM    ? ", which needs root"
+                      : error == EBUSY  ? ", which another program has open"
+                      : error == EINVAL ? ", which is a multi-queue device or of another kind"
+                                        : "";
+  throw std::system_error(error, std::generic_category(),
+                          fmt::format("open TAP device {}{}", device_name, cause));
 }
 
 void ConfigureNewDevice(const std::string& device_name, uint32_t mtu) {
@@ -76,6 +84,14 @@ void DeleteDevice(const std::string& device_name) {
   CheckSystemCall(ioctl(AttachTapDevice(device_name).get(), TUNSETPERSIST, 0), "TUNSETPERSIST");
 }
 
+// A later user that reads frames without a VirtioHeader would get unfinished checksums.
+void DisableOffloads(const std::string& device_name) try {
+  if (if_nametoindex(device_name.c_str()) == 0) return;
+  CheckSystemCall(ioctl(AttachTapDevice(device_name).get(), TUNSETOFFLOAD, 0), "TUNSETOFFLOAD");
+} catch (const std::system_error&) {
+  // Either no switch could open the device, or another program now has it and sets its offloads.
+}
+
 }  // namespace
 
 std::optional<TapRecord> ReadTapRecord(const std::filesystem::path& run_directory, HostIndex host) {
@@ -85,12 +101,16 @@ std::optional<TapRecord> ReadTapRecord(const std::filesystem::path& run_director
 void WriteTapRecord(const std::filesystem::path& run_directory, HostIndex host,
                     const TapRecord& record) {
   const std::filesystem::path path = GetRecordPath(run_directory, host);
-  std::ofstream file(path);
+  // A switch that starts meanwhile must not read half a record.
+  const std::filesystem::path new_path = path.string() + ".new";
+  std::ofstream file(new_path);
   file << record.device_name << '\n'
        << record.namespace_name << '\n'
        << record.is_owned << '\n'
-       << record.is_attached << std::endl;
+       << record.attached_path << '\n'
+       << record.shaper_rate_bps << std::endl;
   CheckSystemCall(file ? 0 : -1, path.c_str());
+  std::filesystem::rename(new_path, path);
 }
 
 void RemoveTapRecord(const std::filesystem::path& run_directory, HostIndex host) {
@@ -101,12 +121,23 @@ std::filesystem::path GetNamespacePath(const std::string& namespace_name) {
   return std::filesystem::path("/run/netns") / namespace_name;
 }
 
+bool IsNamespaceMounted(const std::string& namespace_name) {
+  struct statfs file_system = {};
+  return statfs(GetNamespacePath(namespace_name).c_str(), &file_system) == 0 &&
+         file_system.f_type == NSFS_MAGIC;
+}
+
+void RemoveNamespaceName(const std::string& namespace_name) {
+  const std::filesystem::path path = GetNamespacePath(namespace_name);
+  umount2(path.c_str(), MNT_DETACH);
+  unlink(path.c_str());
+}
+
 NamespaceScope::NamespaceScope(const std::string& namespace_name) {
   if (namespace_name.empty()) return;
   original_namespace_ = OpenFile("/proc/thread-self/ns/net", O_RDONLY);
   const FileDescriptor target = OpenFile(GetNamespacePath(namespace_name), O_RDONLY);
-  const std::string operation =
-      fmt::format("enter network namespace {} (needs root)", namespace_name);
+  const std::string operation = "enter network namespace " + namespace_name;
   CheckSystemCall(setns(target.get(), CLONE_NEWNET), operation.c_str());
 }
 
@@ -137,9 +168,7 @@ void RemoveTapDevice(const TapRecord& record) {
     // The namespace was deleted, or an interrupted `ip netns add` left only its mount point.
     if (error.code().value() != ENOENT && error.code().value() != EINVAL) throw;
   }
-  const std::filesystem::path namespace_path = GetNamespacePath(record.namespace_name);
-  umount2(namespace_path.c_str(), MNT_DETACH);
-  std::filesystem::remove(namespace_path);
+  RemoveNamespaceName(record.namespace_name);
 }
 
 void RecordTapPort(const std::filesystem::path& run_directory, HostIndex host,
@@ -160,7 +189,8 @@ void RemoveTapPorts(const std::filesystem::path& run_directory) {
     if (removals.size() >= kMaxThreadCount) removals[removals.size() - kMaxThreadCount].wait();
     removals.push_back(std::async(std::launch::async, [path = entry.path()] {
       const std::optional<TapRecord> record = ReadRecordFile(path);
-      if (record && record->is_owned) RemoveTapDevice(*record);
+      if (record)
+        record->is_owned ? RemoveTapDevice(*record) : DisableOffloads(record->device_name);
     }));
   }
   for (std::future<void>& removal : removals) removal.get();

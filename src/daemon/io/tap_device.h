@@ -13,13 +13,17 @@ namespace suvi {
 // Where the TAP device of a host port is. It is written before the device or its namespace is
 // created, so that RemoveTapPorts finds whatever an interrupted command left.
 struct TapRecord {
+  [[nodiscard]] bool is_attached() const { return !attached_path.empty(); }
+
   std::string device_name;
   // A name under /run/netns; empty for the switch's own network namespace.
   std::string namespace_name;
   // False for a device that the user created, which outlasts the fabric.
   bool is_owned = true;
-  // The namespace is the user's, and namespace_name is a second name for it.
-  bool is_attached = false;
+  // The file by which the user named a namespace of their own. namespace_name is a second name.
+  std::filesystem::path attached_path;
+  // The rate to which the device's shaper was last set.
+  uint64_t shaper_rate_bps = 0;
 };
 
 std::optional<TapRecord> ReadTapRecord(const std::filesystem::path& run_directory, HostIndex host);
@@ -29,6 +33,9 @@ void RemoveTapRecord(const std::filesystem::path& run_directory, HostIndex host)
 
 // The file that iproute2 keeps for a named network namespace.
 std::filesystem::path GetNamespacePath(const std::string& namespace_name);
+// False also for the empty file that an interrupted `ip netns` leaves.
+bool IsNamespaceMounted(const std::string& namespace_name);
+void RemoveNamespaceName(const std::string& namespace_name);
 
 // Keeps the calling thread in a network namespace while it exists. `namespace_name` is a name under
 // /run/netns or an absolute path. An empty one changes nothing.

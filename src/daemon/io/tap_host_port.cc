@@ -35,6 +35,7 @@ TapHostPort::TapHostPort(const TapRecord& record, const SwitchConfig& config, Ho
                          SwitchCounters& counters, FlowFilter can_accept_flow,
                          HostIoState inherited_state)
     : device_name_(record.device_name),
+      namespace_watch_(record),
       input_(GetQueueLimits(config, config.host_ports[port].rate), std::move(can_accept_flow),
              counters.refused[RefusalReason::kTapOverflow]),
       max_lateness_(config.probe_period()),
@@ -108,6 +109,10 @@ void TapHostPort::AddToPoll(PollSet& poll_set, bool can_read) {
 
 void TapHostPort::BeginBatch(TimePoint now) {
   if ((events_ & POLLERR) != 0) device_ = {};
+  if (namespace_watch_.ReleaseIfAbandoned(now)) {
+    device_ = {};
+    device_statistics_.close();
+  }
   if ((events_ & POLLOUT) != 0) {
     is_output_blocked_ = false;
     // The host may have changed its MAC address meanwhile.

@@ -7,14 +7,15 @@
 #include "core/config/switch_config.h"
 #include "daemon/io/frame_coalescer.h"
 #include "daemon/io/host_port_io.h"
-#include "daemon/io/tap_device.h"
+#include "daemon/io/namespace_watch.h"
 #include "daemon/io/tap_input_queue.h"
 
 namespace suvi {
 
 // A host port on a persistent TAP device. It is the host's NIC: it exchanges large TCP segments
 // with the kernel, and ordinary frames with the switch. It is connected until the device is
-// deleted. An interface that the host sets down and up again is a new connection.
+// deleted or its container exits. An interface that the
+// host sets down and up again is a new connection.
 class TapHostPort final : public HostPortIo {
  public:
   TapHostPort(const TapRecord& record, const SwitchConfig& config, HostPortIndex port,
@@ -44,6 +45,7 @@ class TapHostPort final : public HostPortIo {
 
   std::string device_name_;
   FileDescriptor device_;
+  NamespaceWatch namespace_watch_;
   PollEvents events_ = 0;
   uint64_t connection_id_ = 1;
 

@@ -1,10 +1,12 @@
 #include "management/launch/host_identity.h"
 
+#include <absl/strings/str_split.h>
 #include <sched.h>
 #include <sys/mount.h>
 #include <unistd.h>
 
 #include <fstream>
+#include <set>
 
 #include "base/text_file.h"
 #include "core/config/values.h"
@@ -16,16 +18,26 @@ constexpr const char* kHostsPath = "/etc/hosts";
 // Ends the fabric's lines, which a nested `suvi netns exec` replaces.
 constexpr std::string_view kLineSuffix = " # suvi";
 
+// The resolver returns the addresses of all lines with a name, and prefers a loopback address.
+std::string RemoveHostNames(const std::string& line, const std::set<std::string>& names) {
+  std::vector<std::string> fields =
+      absl::StrSplit(line.substr(0, line.find('#')), absl::ByAnyChar(" \t\r"), absl::SkipEmpty());
+  std::erase_if(fields, [&](const std::string& field) { return names.contains(ToLower(field)); });
+  return fields.size() < 2 ? "" : fmt::format("{}\n", fmt::join(fields, " "));
+}
+
 std::string FormatHostsFile(const Topology& topology) {
   std::string text;
+  std::set<std::string> names;
   for (HostIndex host = 0; host < topology.addresses.host_count(); ++host) {
     const Ipv4Address address = topology.addresses.GetHostAddress(GetHostLocation(topology, host));
+    names.insert(GetHostName(topology, host));
     text += fmt::format("{} {}{}\n", FormatIpv4Address(address), GetHostName(topology, host),
                         kLineSuffix);
   }
   std::ifstream machine_file(kHostsPath);
   for (std::string line; std::getline(machine_file, line);) {
-    if (!line.ends_with(kLineSuffix)) text += line + '\n';
+    if (!line.ends_with(kLineSuffix)) text += RemoveHostNames(line, names);
   }
   return text;
 }

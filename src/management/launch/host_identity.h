@@ -5,7 +5,7 @@
 namespace suvi {
 
 // Moves this process to new UTS and mount namespaces, in which it has the host name of `host`, and
-// in which /etc/hosts lists every host of the fabric before the machine's own entries. No file of
+// in which /etc/hosts lists every host of the fabric and the machine's other names. No file of
 // the machine changes.
 void AssumeHostIdentity(const Fabric& fabric, HostIndex host);
 

@@ -8,9 +8,11 @@
 
 #include "base/text_file.h"
 #include "core/config/values.h"
-#include "daemon/io/tap_device.h"
+#include "daemon/io/namespace_watch.h"
+#include "management/launch/fabric_directory.h"
 #include "management/launch/host_identity.h"
-#include "management/launch/host_interface.h"
+#include "management/launch/host_routes.h"
+#include "management/launch/host_shaper.h"
 #include "management/launch/iproute.h"
 
 namespace suvi {
@@ -60,7 +62,7 @@ std::filesystem::path FindNamespaceFile(const std::string& reference) {
                                    ? std::filesystem::absolute(reference)
                                    : GetNamespacePath(reference);
   if (is_pid && !std::filesystem::exists(path)) path = fmt::format("/proc/{}/ns/net", reference);
-  if (reference.empty() || !std::filesystem::is_regular_file(path)) {
+  if (!IsNamespaceMounted(path)) {
     throw InputError(
         fmt::format("--attach {} is not the name, process ID or file of a network namespace",
                     Quote(reference)));
@@ -78,6 +80,8 @@ std::string ChooseDeviceName(const std::filesystem::path& namespace_file) {
 }
 
 void CreateNamespace(const std::string& name, const std::filesystem::path& attached_file) {
+  // An interrupted `ip netns` leaves its mount point.
+  RemoveNamespaceName(name);
   if (!attached_file.empty()) {
     const NamespaceScope scope(attached_file);
     return RunIprouteCommand({"ip", "netns", "attach", name, std::to_string(getpid())});
@@ -88,20 +92,56 @@ void CreateNamespace(const std::string& name, const std::filesystem::path& attac
   WriteTextFile("/proc/sys/net/ipv4/tcp_ecn", "1");
 }
 
+uint64_t GetHostRateBps(const Topology& topology, HostLocation location) {
+  return topology.switches[location.rack].host_ports[location.port].rate.bits_per_second();
+}
+
 // Creates and configures whatever the namespace of `record` lacks.
-void ConfigureDevice(const Fabric& fabric, HostLocation location, const TapRecord& record) {
+void ConfigureDevice(const Fabric& fabric, HostIndex host, const TapRecord& record) {
   const Topology& topology = fabric.topology();
+  const HostLocation location = GetHostLocation(topology, host);
   bool is_new_device = false;
   {
     const NamespaceScope scope(record.namespace_name);
     is_new_device = if_nametoindex(record.device_name.c_str()) == 0;
     if (is_new_device) OpenTapDevice(record.device_name, topology.settings.host_mtu);
-    if (!HasHostAddress(topology, location, record.device_name)) {
+    if (!IsHostAddressActive(topology, location, record)) {
       AddHostShaper(topology, location, record.device_name);
+      ActivateHostAddress(topology, location, record);
     }
-    ConfigureHostAddress(topology, location, record.device_name, !record.is_attached);
+    ReconcileHostRoutes(topology, location, record);
   }
-  if (is_new_device) ReloadHostPort(fabric, location);
+  const bool is_tor_running = fabric.GetProcessStatus(location.rack).state == SwitchState::kRunning;
+  if (is_new_device || (is_tor_running && !fabric.IsHostConnected(host))) {
+    ReloadHostPort(fabric, location);
+  }
+}
+
+void ReconcileNamespace(const Fabric& fabric, HostIndex host, TapRecord record) {
+  const Topology& topology = fabric.topology();
+  const HostLocation location = GetHostLocation(topology, host);
+  const NamespaceScope scope(record.namespace_name);
+  if (IsHostAddressActive(topology, location, record)) {
+    ReconcileHostRoutes(topology, location, record);
+  }
+  const uint64_t rate_bps = GetHostRateBps(topology, location);
+  if (std::exchange(record.shaper_rate_bps, rate_bps) == rate_bps) return;
+  ChangeHostShaper(topology, location, record.device_name);
+  WriteTapRecord(fabric.directory(), host, record);
+}
+
+void RemoveNamespace(const Fabric& fabric, HostIndex host, const TapRecord& record) {
+  const HostLocation location = GetHostLocation(fabric.topology(), host);
+  RemoveTapRecord(fabric.directory(), host);
+  try {
+    if (fabric.GetProcessStatus(location.rack).state != SwitchState::kDead) {
+      ReloadHostPort(fabric, location);
+    }
+  } catch (...) {
+    WriteTapRecord(fabric.directory(), host, record);
+    throw;
+  }
+  RemoveTapDevice(record);
 }
 
 }  // namespace
@@ -121,23 +161,26 @@ void AddHostNamespace(const Fabric& fabric, HostIndex host, const NamespaceOptio
   const std::filesystem::path attached_file =
       options.attached_namespace ? FindNamespaceFile(*options.attached_namespace) : "";
   const HostLocation location = GetLocalHost(fabric, host);
-  const bool namespace_exists = std::filesystem::exists(GetNamespacePath(name));
+  const DirectoryLock lock(fabric.directory());
   const std::optional<TapRecord> old_record = ReadTapRecord(fabric.directory(), host);
   if (old_record && old_record->namespace_name.empty()) {
     throw OperationError(
         fmt::format("host {} already has TAP device {}", host, old_record->device_name));
   }
-  if (old_record && std::filesystem::exists(GetNamespacePath(old_record->namespace_name))) {
+  if (old_record && (!IsNamespaceMounted(old_record->namespace_name) ||
+                     NamespaceWatch(*old_record).IsAbandoned())) {
+    RemoveNamespace(fabric, host, *old_record);
+  } else if (old_record) {
     if (old_record->namespace_name == name &&
         (attached_file.empty() ||
          std::filesystem::equivalent(attached_file, GetNamespacePath(name)))) {
-      return ConfigureDevice(fabric, location, *old_record);
+      return ConfigureDevice(fabric, host, *old_record);
     }
     throw OperationError(
         fmt::format("host {} already has namespace {}; `suvi netns delete` removes it", host,
                     old_record->namespace_name));
   }
-  if (namespace_exists) {
+  if (IsNamespaceMounted(name)) {
     throw OperationError(fmt::format(
         "network namespace {} exists; choose another with --name, or use it with --attach", name));
   }
@@ -145,11 +188,12 @@ void AddHostNamespace(const Fabric& fabric, HostIndex host, const NamespaceOptio
   const TapRecord record{
       .device_name = attached_file.empty() ? kDeviceName : ChooseDeviceName(attached_file),
       .namespace_name = name,
-      .is_attached = !attached_file.empty()};
+      .attached_path = attached_file,
+      .shaper_rate_bps = GetHostRateBps(fabric.topology(), location)};
   WriteTapRecord(fabric.directory(), host, record);
   try {
     CreateNamespace(name, attached_file);
-    ConfigureDevice(fabric, location, record);
+    ConfigureDevice(fabric, host, record);
   } catch (...) {
     RemoveTapRecord(fabric.directory(), host);
     RemoveTapDevice(record);
@@ -157,29 +201,12 @@ void AddHostNamespace(const Fabric& fabric, HostIndex host, const NamespaceOptio
   }
 }
 
-void UpdateHostNamespaces(const Fabric& fabric, const SwitchConfig& previous) {
-  const Topology& topology = fabric.topology();
-  const AddressPlan& addresses = topology.addresses;
-  const auto has_default_prefix = [](const AddressPlan& plan) {
-    return !plan.prefixes.empty() && plan.prefixes.back().length == 0;
-  };
-  const bool has_other_routes = addresses.rack_count() != previous.addresses.rack_count() ||
-                                addresses.prefixes != previous.addresses.prefixes;
-  for (size_t port = 0;
-       port < previous.host_ports.size() && port < addresses.GetHostCount(previous.id); ++port) {
-    const HostLocation location{previous.id, static_cast<HostPortIndex>(port)};
-    const HostIndex host = addresses.GetHostIndex(location);
+void ReconcileHostNamespaces(const Fabric& fabric) {
+  for (const HostIndex host : fabric.ListLocalHosts()) {
     const std::optional<TapRecord> record = ReadTapRecord(fabric.directory(), host);
-    if (!record || record->namespace_name.empty()) continue;
+    if (!record || !IsNamespaceMounted(record->namespace_name)) continue;
     try {
-      const NamespaceScope scope(record->namespace_name);
-      if (previous.host_ports[port].rate != topology.switches[previous.id].host_ports[port].rate) {
-        ChangeHostShaper(topology, location, record->device_name);
-      }
-      if (has_other_routes && (record->is_attached || has_default_prefix(addresses) ||
-                               has_default_prefix(previous.addresses))) {
-        ConfigureHostAddress(topology, location, record->device_name, !record->is_attached);
-      }
+      ReconcileNamespace(fabric, host, *record);
     } catch (const std::exception& error) {
       PrintWarning(fmt::format("cannot update the namespace of host {}: {}", host, error.what()));
     }
@@ -187,18 +214,9 @@ void UpdateHostNamespaces(const Fabric& fabric, const SwitchConfig& previous) {
 }
 
 void DeleteHostNamespace(const Fabric& fabric, HostIndex host) {
-  const HostLocation location = GetLocalHost(fabric, host);
-  const TapRecord record = GetNamespaceRecord(fabric, host);
-  RemoveTapRecord(fabric.directory(), host);
-  try {
-    if (fabric.GetProcessStatus(location.rack).state != SwitchState::kDead) {
-      ReloadHostPort(fabric, location);
-    }
-  } catch (...) {
-    WriteTapRecord(fabric.directory(), host, record);
-    throw;
-  }
-  RemoveTapDevice(record);
+  GetLocalHost(fabric, host);
+  const DirectoryLock lock(fabric.directory());
+  RemoveNamespace(fabric, host, GetNamespaceRecord(fabric, host));
 }
 
 void ExecuteInHostNamespace(const Fabric& fabric, HostIndex host,

@@ -25,10 +25,9 @@ void AddHostNamespace(const Fabric& fabric, HostIndex host, const NamespaceOptio
 // loses only the device and the name that AddHostNamespace gave it.
 void DeleteHostNamespace(const Fabric& fabric, HostIndex host);
 
-// Adapts the namespaces of a switch that had the configuration `previous` to fabric.topology():
-// their shapers' rates, and their routes where no default route leads into the fabric. A failure is
-// only a warning, because the namespace's user may have changed or removed its device.
-void UpdateHostNamespaces(const Fabric& fabric, const SwitchConfig& previous);
+// Brings the routes and shaper rates of the local hosts' namespaces to fabric.topology(). A failure
+// is only a warning, because the namespace's user may have changed its device.
+void ReconcileHostNamespaces(const Fabric& fabric);
 
 std::optional<std::string> FindHostNamespace(const Fabric& fabric, HostIndex host);
 

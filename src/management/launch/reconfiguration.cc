@@ -142,7 +142,6 @@ void ReconfigureSwitch(const Fabric& fabric, const SwitchConfig& config, Duratio
   // The successor that a killed `suvi apply` has left may still rename its own file.
   const fs::path config_file = fabric.directory() / fmt::format("{}.next{}", config.name, getpid());
   WriteTextFile(config_file, FormatSwitchConfigJson(config));
-  UpdateHostNamespaces(fabric, previous);
   if (ReconfigureDeadSwitch(fabric, config, config_file)) return;
 
   const SwitchCounters& counters = fabric.GetSharedState(config.id).counters();
@@ -289,6 +288,7 @@ void Reconfiguration::Apply(Duration timeout, const ProgressHandler& on_progress
     std::ranges::copy(RemoveUnlistedSwitches(fabric_), std::back_inserter(stopped_names));
   }
   const std::vector<SwitchId> new_switches = SpawnNewSwitches(fabric_);
+  ReconcileHostNamespaces(fabric_);
   lock.Release();
 
   for (const std::string& name : stopped_names) on_progress(name, "stopped");

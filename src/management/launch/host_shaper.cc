@@ -1,11 +1,11 @@
-#include "management/launch/host_interface.h"
+#include "management/launch/host_shaper.h"
 
-#include <ifaddrs.h>
 #include <linux/filter.h>
 #include <netinet/in.h>
 
 #include <algorithm>
 
+#include "base/text_file.h"
 #include "core/config/values.h"
 #include "core/wire/ipv4.h"
 #include "management/launch/iproute.h"
@@ -25,13 +25,18 @@ constexpr uint32_t kOtherHashBits = 4;
 constexpr uint32_t kClassCount = (1 << kTcpHashBits) + (1 << kOtherHashBits);
 // 1:100, the first of kClassCount leaves under the root class 1:1.
 constexpr uint32_t kFirstClass = 0x10100;
-// Above the metrics that DHCP clients and container runtimes use.
-constexpr int kRouteMetric = 4096;
 
 // Returns a classic BPF program, in the syntax of tc-bpf(8), that maps a frame to a leaf class. TCP
 // is hashed by ports and destination. Other protocols have classes of their own, and are hashed
 // without ports, which the fragments of a datagram lack.
+//
+// A forwarded packet has no socket that a queue could hold back, and would fill one until it drops
+// uncounted. It gets no class, so it goes straight to the ToR's fair queue, as ARP does. Classic
+// BPF cannot see a packet's socket; the sign is a TTL other than the host's default.
 std::string FormatClassifier() {
+  const auto local_ttl =
+      static_cast<uint32_t>(std::stoi(ReadTextFile("/proc/sys/net/ipv4/ip_default_ttl")));
+  constexpr uint32_t kTtlOffset = kEthernetHeaderSize + 8;
   constexpr uint32_t kProtocolOffset = kEthernetHeaderSize + 9;
   constexpr uint32_t kDestinationOffset = kEthernetHeaderSize + 16;
   const auto build_hash = [](uint32_t bit_count, uint32_t first_class) {
@@ -47,6 +52,8 @@ std::string FormatClassifier() {
   };
   const std::vector<sock_filter> other_hash = build_hash(kOtherHashBits, kFirstClass);
   const std::vector<std::vector<sock_filter>> parts = {
+      {BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kTtlOffset),
+       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, local_ttl, 1, 0), BPF_STMT(BPF_RET | BPF_K, 0)},
       {BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kProtocolOffset),
        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, IPPROTO_TCP, static_cast<uint8_t>(other_hash.size()),
                 0)},
@@ -103,50 +110,15 @@ void AddHostShaper(const Topology& topology, HostLocation host, const std::strin
   RunIprouteCommand(
       {"tc", "-batch", "-"},
       fmt::format("qdisc replace dev {0} root handle 2: pfifo\n"
-                  "qdisc replace dev {0} root handle 1: htb default {1:x}\n"
-                  "{2}filter add dev {0} parent 1: protocol ip bpf bytecode \"{3}\"\n",
-                  device_name, kFirstClass & 0xffff,
-                  PrepareShaperClasses(topology, host, device_name, "add"), FormatClassifier()));
+                  "qdisc replace dev {0} root handle 1: htb default 0\n"
+                  "{1}filter add dev {0} parent 1: protocol ip bpf bytecode \"{2}\"\n",
+                  device_name, PrepareShaperClasses(topology, host, device_name, "add"),
+                  FormatClassifier()));
 }
 
 void ChangeHostShaper(const Topology& topology, HostLocation host, const std::string& device_name) {
   RunIprouteCommand({"tc", "-batch", "-"},
                     PrepareShaperClasses(topology, host, device_name, "change"));
-}
-
-bool HasHostAddress(const Topology& topology, HostLocation host, const std::string& device_name) {
-  ifaddrs* entries = nullptr;
-  CheckSystemCall(getifaddrs(&entries), "getifaddrs");
-  bool has_address = false;
-  for (const ifaddrs* entry = entries; entry != nullptr; entry = entry->ifa_next) {
-    const auto* address = reinterpret_cast<const sockaddr_in*>(entry->ifa_addr);
-    has_address |= entry->ifa_name == device_name && address != nullptr &&
-                   address->sin_family == AF_INET &&
-                   ntohl(address->sin_addr.s_addr) == topology.addresses.GetHostAddress(host);
-  }
-  freeifaddrs(entries);
-  return has_address;
-}
-
-void ConfigureHostAddress(const Topology& topology, HostLocation host,
-                          const std::string& device_name, bool needs_default_route) {
-  const AddressPlan& addresses = topology.addresses;
-  std::vector<Ipv4Network> networks = {GetFabricNetwork(addresses)};
-  for (const HostPrefix& prefix : addresses.prefixes) {
-    if (prefix.host != host) networks.push_back({prefix.address, prefix.length});
-    // The host that owns 0.0.0.0/0 is the fabric's way out.
-    if (prefix.length == 0) needs_default_route = false;
-  }
-  if (needs_default_route) networks.push_back({0, 0});
-  std::string commands = fmt::format(
-      "link set dev lo up\nlink set dev {0} up\naddress replace {1}/{2} dev {0}\n", device_name,
-      FormatIpv4Address(addresses.GetHostAddress(host)), addresses.rack_prefix_length);
-  for (const Ipv4Network network : networks) {
-    commands += fmt::format(
-        "route replace {} via {} dev {} metric {}\n", FormatIpv4Network(network),
-        FormatIpv4Address(addresses.GetGatewayAddress(host.rack)), device_name, kRouteMetric);
-  }
-  RunIprouteCommand({"ip", "-batch", "-"}, commands);
 }
 
 }  // namespace suvi

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "base/units.h"
+#include "daemon/io/tap_device.h"
+
+namespace suvi {
+
+// Finds out when an attached namespace has lost its last process and its last name other than the
+// fabric's. The kernel would then destroy it, but for that name and the open TAP device.
+class NamespaceWatch {
+ public:
+  explicit NamespaceWatch(const TapRecord& record)
+      : own_path_(GetNamespacePath(record.namespace_name)), reference_path_(record.attached_path) {}
+
+  // Always false for a namespace that the fabric has created.
+  bool IsAbandoned();
+  // Checks at most once a second. Returns true when it has removed the fabric's name.
+  bool ReleaseIfAbandoned(TimePoint now);
+
+ private:
+  bool FindReference(const std::filesystem::path& directory, std::string_view suffix);
+
+  std::filesystem::path own_path_;
+  // The process or name that held the namespace at the last check, so that most need no search.
+  std::filesystem::path reference_path_;
+  TimePoint next_check_time_;
+};
+
+}  // namespace suvi

@@ -1,0 +1,18 @@
+// The address and routes of a host's TAP device, in the calling thread's network namespace.
+#pragma once
+
+#include "daemon/io/tap_device.h"
+#include "management/topology/topology.h"
+
+namespace suvi {
+
+// False if the host has removed the device or its address, or has set it down.
+bool IsHostAddressActive(const Topology& topology, HostLocation host, const TapRecord& record);
+void ActivateHostAddress(const Topology& topology, HostLocation host, const TapRecord& record);
+
+// Adds and deletes routes, so that exactly the racks and other hosts' prefixes lead to the device.
+// The namespace's own routes stay, and take precedence. Throws OperationError if another host port
+// has one of these routes.
+void ReconcileHostRoutes(const Topology& topology, HostLocation host, const TapRecord& record);
+
+}  // namespace suvi

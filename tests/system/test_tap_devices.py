@@ -1,0 +1,93 @@
+"""What a TAP port does to its device: the shaper, and the offloads."""
+
+import contextlib
+import fcntl
+import json
+import os
+import socket
+import struct
+import subprocess
+from array import array
+
+from harness import wait_until
+from namespace_hosts import (REQUIRES_ROOT, add_namespaces, create_namespace, get_namespace,
+                             run_in_host, run_ip, start_python)
+
+pytestmark = REQUIRES_ROOT
+
+SIOCETHTOOL = 0x8946
+ETHTOOL_GTXCSUM = 0x16
+FLOOD_DATAGRAM_COUNT = 10_000
+FLOOD_SENDER = f"""
+import socket, sys, time
+udp = socket.socket(type=socket.SOCK_DGRAM)
+for index in range({FLOOD_DATAGRAM_COUNT}):
+    udp.sendto(bytes(1400), (sys.argv[1], 9))
+    if index % 100 == 0:
+        time.sleep(0.002)
+print(flush=True)
+"""
+
+
+@contextlib.contextmanager
+def create_tap_port(fabric, *options):
+    """Yields the name of a new device, which is host 0's port in the topology of `fabric`."""
+    name = f"suvi{os.getpid()}"
+    fabric.generate()
+    with fabric.topology.open("a") as topology:
+        topology.write(f"taps: [{{host: 0, device: {name}}}]\n")
+    subprocess.run(["ip", "tuntap", "add", name, "mode", "tap", *options], check=True)
+    try:
+        yield name
+    finally:
+        subprocess.run(["ip", "link", "delete", name], check=True)
+
+
+def has_checksum_offload(device_name):
+    value = array("I", [ETHTOOL_GTXCSUM, 0])
+    with socket.socket() as control:
+        fcntl.ioctl(control, SIOCETHTOOL,
+                    struct.pack("16sP16x", device_name.encode(), value.buffer_info()[0]))
+    return bool(value[1])
+
+
+def test_down_disables_the_offloads_of_a_device_that_stays(make_fabric):
+    fabric = make_fabric()
+    with create_tap_port(fabric) as device_name:
+        fabric.start()
+        assert has_checksum_offload(device_name)
+        fabric.stop()
+        assert not has_checksum_offload(device_name)
+
+
+def test_multi_queue_device_is_refused_with_that_cause(make_fabric):
+    fabric = make_fabric()
+    with create_tap_port(fabric, "multi_queue"):
+        assert "multi-queue" in fabric.start(expected_status=3).stderr
+
+
+def test_forwarded_flood_is_counted_and_waits_in_no_queue_of_the_shaper(make_fabric):
+    fabric = make_fabric()
+    fabric.generate(link_rate="1Mbit")
+    with fabric.topology.open("a") as topology:
+        topology.write("hosts: [{host: 0, prefixes: [192.0.2.0/24]}]\n")
+    fabric.start()
+    _, address = add_namespaces(fabric, 0, 7)
+    with create_namespace() as outside:
+        run_ip(get_namespace(fabric, 0),
+               f"link add uplink up type veth peer name eth0 netns {outside}",
+               "address add 192.0.2.1/24 dev uplink")
+        run_ip(outside, "link set dev eth0 up", "address add 192.0.2.2/24 dev eth0",
+               "route add default via 192.0.2.1")
+        run_in_host(fabric, 0, "sh", "-c", "echo 1 >/proc/sys/net/ipv4/ip_forward")
+        subprocess.run(["ip", "netns", "exec", outside, "ping", "-c1", "-W30", address], check=True)
+        with start_python(outside, FLOOD_SENDER, address):
+            [shaper] = json.loads(
+                run_in_host(fabric, 0, "tc", "-s", "-json", "qdisc", "show", "dev", "eth0").stdout)
+    assert (shaper["qlen"], shaper["drops"]) == (0, 0)
+
+    def count_datagrams():
+        tor = fabric.query("stats")["switches"][0]
+        return tor["accepted"] + tor["refused"]["tap_overflow"] + tor["refused"]["tap_kernel_drop"]
+
+    wait_until(lambda: count_datagrams() == 1 + FLOOD_DATAGRAM_COUNT)
