@@ -3,7 +3,7 @@ include(GNUInstallDirs)
 # suvi finds suvi-switch in its own directory.
 install(TARGETS suvi suvi-switch)
 install(FILES README.md CHANGELOG.md TYPE DOC OPTIONAL)
-install(DIRECTORY docs examples TYPE DOC PATTERN __pycache__ EXCLUDE
+install(DIRECTORY docs examples journal TYPE DOC PATTERN __pycache__ EXCLUDE
   REGEX "\\.(py|sh)$" PERMISSIONS
     OWNER_READ OWNER_WRITE OWNER_EXECUTE GROUP_READ GROUP_EXECUTE WORLD_READ WORLD_EXECUTE)
 
