@@ -146,6 +146,8 @@ struct LinkCounters {
   Counter mismatch_number;
   Counter suspicion_count;      // Times that an echo was overdue.
   Counter session_reset_count;  // Sessions that ended.
+  // Gauge: smoothed, and without the time that probes wait at either end.
+  SharedValue<Duration> round_trip;
 };
 
 // One host port of a ToR. Bytes are those of Ethernet frames.

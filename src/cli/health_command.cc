@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/system_time.h"
 #include "base/version.h"
 #include "cli/fabric_command.h"
 #include "cli/json_table.h"
@@ -8,6 +9,19 @@
 
 namespace suvi {
 namespace {
+
+// A hung switch keeps the gauges of its last batch, and a machine's stall is far shorter than this.
+constexpr Duration kMinUnresponsiveTime = std::chrono::seconds(1);
+
+std::optional<Duration> FindStall(const Fabric& fabric, SwitchId id) {
+  const Settings& settings = fabric.topology().settings;
+  const Duration period = std::max(settings.probe_period, settings.max_probe_period).value();
+  const TimePoint now = GetMonotonicTime();
+  const TimePoint batch_time = fabric.GetSharedState(id).service().last_time.Get();
+  const Duration timeout = std::max(kMinUnresponsiveTime, kDeadIntervalPeriods * period);
+  if (batch_time == TimePoint() || now - batch_time < timeout) return std::nullopt;
+  return now - batch_time;
+}
 
 // Returns nothing for a switch that runs, with all its links up and a route to every rack.
 std::optional<OrderedJson> FindProblem(const Fabric& fabric, SwitchId id) {
@@ -24,6 +38,10 @@ std::optional<OrderedJson> FindProblem(const Fabric& fabric, SwitchId id) {
     return describe("dead",
                     log_line.empty() ? "is dead" : "is dead; its log ends with: " + log_line);
   }
+  if (const std::optional<Duration> duration = FindStall(fabric, id)) {
+    return describe("unresponsive",
+                    fmt::format("has run no batch for {:.1f} s", ToSeconds(*duration)));
+  }
   const SwitchCounters& counters = fabric.GetSharedState(id).counters();
   const bool has_all_links =
       std::ranges::all_of(std::span(counters.links).first(node.links.size()),
@@ -37,21 +55,75 @@ std::optional<OrderedJson> FindProblem(const Fabric& fabric, SwitchId id) {
   return describe(has_all_links ? "unreachable_racks" : "link_down", detail);
 }
 
+// Returns what impairs a link that is up; empty if nothing does.
+std::string DescribeImpairment(const Fabric& fabric, SwitchId id, PortIndex port,
+                               const TopologyLink& configured) {
+  const SharedState state = fabric.GetSharedState(id);
+  const LinkCounters& link = state.counters().links[port];
+  const double rate_bps = state.GetWireControl(port).rate_bps.Get();
+  const Duration round_trip = link.round_trip.Get();
+  std::vector<std::string> symptoms;
+  if (rate_bps < configured.rate.bits_per_second()) {
+    symptoms.push_back(fmt::format("runs at {} of {}", FormatField("_bps", rate_bps),
+                                   FormatField("_bps", configured.rate.bits_per_second())));
+  }
+  if (round_trip > 2 * configured.delay + *fabric.topology().settings.probe_period) {
+    symptoms.push_back("has a round trip of " + FormatField("_s", ToSeconds(round_trip)));
+  }
+  if (link.is_degraded.Get() != 0) {
+    symptoms.push_back(fmt::format("is avoided as lossy or late, with {} datagrams lost",
+                                   link.lost_datagrams.Get()));
+  }
+  return link.is_up.Get() != 0 ? fmt::to_string(fmt::join(symptoms, " and ")) : "";
+}
+
+void AddWarnings(const Fabric& fabric, SwitchId id, OrderedJson& warnings) {
+  const Topology& topology = fabric.topology();
+  const TopologySwitch& node = topology.switches[id];
+  const SharedState state = fabric.GetSharedState(id);
+  const auto add_warning = [&](std::string_view cause, const OrderedJson& neighbor,
+                               const std::string& detail) {
+    warnings.push_back(
+        {{"switch", node.name}, {"neighbor", neighbor}, {"cause", cause}, {"detail", detail}});
+  };
+  if (state.is_drained().Get()) add_warning("drained", nullptr, "is drained");
+  for (size_t index = 0; index < node.links.size(); ++index) {
+    const SwitchId neighbor = GetNeighbor(topology, id, index);
+    const std::string& name = topology.switches[neighbor].name;
+    const std::optional<PortIndex> port = fabric.FindPort(id, neighbor);
+    if (!port) continue;
+    if (state.GetWireControl(*port).is_drained.Get()) {
+      add_warning("drained", name, fmt::format("to {} is drained", name));
+    }
+    const std::string impairment =
+        DescribeImpairment(fabric, id, *port, topology.links[node.links[index]]);
+    if (!impairment.empty()) {
+      add_warning("link_degraded", name, fmt::format("to {} {}", name, impairment));
+    }
+  }
+}
+
 OrderedJson DescribeHealth(const Fabric& fabric) {
+  OrderedJson warnings = OrderedJson::array();
   OrderedJson problems = OrderedJson::array();
   std::map<std::string, size_t> version_counts;
   for (const SwitchId id : fabric.local_switches()) {
     if (const auto problem = FindProblem(fabric, id)) problems.push_back(*problem);
-    if (const auto version = fabric.FindVersion(id)) ++version_counts[*version];
+    const std::optional<std::string> version = fabric.FindVersion(id);
+    if (!version) continue;
+    ++version_counts[*version];
+    AddWarnings(fabric, id, warnings);
   }
   // A stopped switch explains its neighbors' links, so it comes first.
   std::stable_partition(problems.begin(), problems.end(), [](const OrderedJson& problem) {
-    return problem["cause"] == "dead" || problem["cause"] == "paused";
+    return problem["cause"] == "dead" || problem["cause"] == "paused" ||
+           problem["cause"] == "unresponsive";
   });
   return {{"healthy", problems.empty()},
           {"version", FormatVersion(GetVersionNumber())},
           {"switch_versions", version_counts},
-          {"problems", problems}};
+          {"problems", problems},
+          {"warnings", warnings}};
 }
 
 void PrintHealth(const OrderedJson& health) {
@@ -59,6 +131,10 @@ void PrintHealth(const OrderedJson& health) {
   for (const OrderedJson& problem : health["problems"]) {
     fmt::print("  {} {}\n", problem["switch"].get<std::string>(),
                problem["detail"].get<std::string>());
+  }
+  for (const OrderedJson& warning : health["warnings"]) {
+    fmt::print("  warning: {} {}\n", warning["switch"].get<std::string>(),
+               warning["detail"].get<std::string>());
   }
   for (const auto& item : health["switch_versions"].items()) {
     fmt::print("{} switches run version {}\n", item.value().dump(), item.key());
@@ -90,7 +166,8 @@ class HealthCommand : public Command {
       return {{"healthy", false},
               {"version", FormatVersion(GetVersionNumber())},
               {"switch_versions", OrderedJson::object()},
-              {"problems", OrderedJson::array({problem})}};
+              {"problems", OrderedJson::array({problem})},
+              {"warnings", OrderedJson::array()}};
     }
   }
 

@@ -32,11 +32,35 @@ OrderedJson DescribeResult(PingResult result) {
           {"failures", failures}};
 }
 
+// Returns the pairs of `hosts` that no ICMP request from `sources` to `destinations` tests, and
+// that the source's ToR can test.
+std::vector<HostPair> ListRackPairs(const Fabric& fabric, std::span<const HostIndex> hosts,
+                                    std::span<const HostIndex> sources,
+                                    std::span<const HostIndex> destinations) {
+  std::vector<HostPair> pairs;
+  for (const HostIndex source : hosts) {
+    const RackId rack = GetHostLocation(fabric.topology(), source).rack;
+    if (!fabric.IsLocal(rack) || fabric.GetProcessStatus(rack).state != SwitchState::kRunning) {
+      continue;
+    }
+    const bool is_free = std::ranges::binary_search(sources, source);
+    // Its replies test that direction.
+    if (!is_free && !sources.empty() && std::ranges::binary_search(destinations, source)) continue;
+    for (const HostIndex destination : hosts) {
+      if (destination != source &&
+          !(is_free && std::ranges::binary_search(destinations, destination))) {
+        pairs.push_back({source, destination});
+      }
+    }
+  }
+  return pairs;
+}
+
 class PingCommand : public FabricCommand {
  public:
   explicit PingCommand(CLI::App& app) : FabricCommand(app) {
     CLI::Option* hosts = app.add_option(
-        "HOST", host_names_, "Host indexes or addresses (default: a free port of each local rack)");
+        "HOST", host_names_, "Host indexes or addresses (default: one host of each local rack)");
     app.add_flag("--all-hosts", selects_all_hosts_, "Use every free local port")->excludes(hosts);
     AddDurationOption(app, "--timeout", timeout_, "Longest wait for a reply (default: 3s)");
     AddJsonFlag(app, is_json_);
@@ -45,40 +69,44 @@ class PingCommand : public FabricCommand {
  private:
   void RunOnFabric(const Fabric& fabric) override {
     const std::vector<HostIndex> free_hosts = ListFreeHosts(fabric);
-    const std::vector<HostIndex> destinations = host_names_.empty()
-                                                    ? SelectDefaultHosts(fabric, free_hosts)
-                                                    : ParseHosts(fabric.topology());
+    const std::vector<HostIndex> hosts = host_names_.empty()
+                                             ? SelectDefaultHosts(fabric, free_hosts)
+                                             : ParseHosts(fabric.topology());
     std::vector<HostIndex> sources;
-    std::set_intersection(free_hosts.begin(), free_hosts.end(), destinations.begin(),
-                          destinations.end(), std::back_inserter(sources));
-    if (sources.empty() || destinations.size() < 2) {
-      throw OperationError("ping needs two hosts, of which one is a local port without a client");
+    std::ranges::set_intersection(free_hosts, hosts, std::back_inserter(sources));
+    // Only a host that the user has named is expected to answer by itself.
+    const std::vector<HostIndex>& destinations = host_names_.empty() ? sources : hosts;
+    const std::vector<HostPair> rack_pairs = ListRackPairs(fabric, hosts, sources, destinations);
+    if (rack_pairs.empty() && (sources.empty() || destinations.size() < 2)) {
+      throw OperationError("ping needs two hosts, of which one is at a local, running ToR");
     }
     RaiseDescriptorLimit(sources.size() + kSpareDescriptorCount);
 
     ProgressReporter progress("ping");
     const size_t request_count = sources.size() * (destinations.size() - 1);
-    const OrderedJson result =
-        DescribeResult(PingHosts(fabric, sources, destinations, timeout_, [&](size_t reply_count) {
-          progress.Update(reply_count, request_count);
-        }));
+    PingResult replies =
+        PingHosts(fabric, sources, destinations, timeout_,
+                  [&](size_t reply_count) { progress.Update(reply_count, request_count); });
     progress.Clear();
-    is_json_ ? PrintJson(result) : PrintSummary(result, destinations.size());
+    PingRacks(fabric, rack_pairs, timeout_, replies);
+    const OrderedJson result = DescribeResult(std::move(replies));
+    is_json_ ? PrintJson(result) : PrintSummary(result, hosts.size());
     if (!result["failures"].empty()) throw OperationError("some echo requests got no reply");
   }
 
-  // A rack whose ToR is not running stays in the selection, so that it shows as a failure.
+  // Host port 0 represents a rack without a free one.
   std::vector<HostIndex> SelectDefaultHosts(const Fabric& fabric,
                                             const std::vector<HostIndex>& free_hosts) const {
+    const std::vector<HostIndex>& first_hosts = fabric.topology().addresses.first_hosts;
     std::vector<HostIndex> hosts;
-    std::optional<RackId> previous_rack;
-    for (const HostIndex host : fabric.ListLocalHosts()) {
-      const RackId rack = GetHostLocation(fabric.topology(), host).rack;
-      if (rack == previous_rack && !selects_all_hosts_) continue;
-      if (std::binary_search(free_hosts.begin(), free_hosts.end(), host) ||
-          fabric.GetProcessStatus(rack).state != SwitchState::kRunning) {
-        hosts.push_back(host);
-        previous_rack = rack;
+    for (size_t rack = 0; rack + 1 < first_hosts.size(); ++rack) {
+      if (!fabric.IsLocal(rack)) continue;
+      const auto begin = std::ranges::lower_bound(free_hosts, first_hosts[rack]);
+      const auto end = std::ranges::lower_bound(free_hosts, first_hosts[rack + 1]);
+      if (begin == end) {
+        hosts.push_back(first_hosts[rack]);
+      } else {
+        hosts.insert(hosts.end(), begin, selects_all_hosts_ ? end : begin + 1);
       }
     }
     return hosts;

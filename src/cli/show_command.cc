@@ -20,6 +20,7 @@ OrderedJson ListNeighbors(const Topology& topology, SwitchId id, const nlohmann:
                     {"is_degraded", neighbor.at("is_degraded")},
                     {"is_drained", neighbor.at("is_drained")},
                     {"rate_bps", neighbor.at("rate_bps")},
+                    {"round_trip_s", neighbor.at("round_trip_s")},
                     {"load_fraction", neighbor.at("load")}});
   }
   return rows;

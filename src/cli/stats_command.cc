@@ -20,7 +20,7 @@ class StatsCommand : public FabricCommand {
     if (is_json_) return PrintJson(stats);
     if (shows_links_) {
       PrintTable(stats["links"],
-                 {"from", "to", "up", "rate_bps", "tx_bytes", "tx_data_packets",
+                 {"from", "to", "up", "rate_bps", "round_trip_s", "tx_bytes", "tx_data_packets",
                   "tx_retransmitted_packets", "lost_datagrams", "queue_full_packets"});
     } else if (shows_hosts_) {
       PrintTable(stats["hosts"]);

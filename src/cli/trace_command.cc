@@ -4,6 +4,7 @@
 
 #include "cli/fabric_command.h"
 #include "cli/route_rows.h"
+#include "core/config/values.h"
 #include "core/wire/flow_hash.h"
 #include "management/topology/name_index.h"
 
@@ -12,6 +13,17 @@ namespace {
 
 const std::map<std::string, uint8_t> kProtocols = {
     {"icmp", IPPROTO_ICMP}, {"tcp", IPPROTO_TCP}, {"udp", IPPROTO_UDP}};
+
+// Returns an address that some host owns.
+Ipv4Address ResolveAddress(const Topology& topology, const std::string& name) {
+  if (name.find('.') == std::string::npos) {
+    const HostIndex host = NameIndex(topology).GetHost(name);
+    return topology.addresses.GetHostAddress(GetHostLocation(topology, host));
+  }
+  const Ipv4Address address = ParseIpv4Address(name);
+  if (topology.addresses.FindOwner(address)) return address;
+  throw InputError(fmt::format("no host or prefix has the address {}", Quote(name)));
+}
 
 // Asks each switch on the way, from `id` on, where it would send the flow's next packet.
 OrderedJson TraceFlow(const Fabric& fabric, SwitchId id, RackId rack, uint32_t flow_hash) {
@@ -57,8 +69,10 @@ void PrintTrace(const OrderedJson& trace) {
 class TraceCommand : public FabricCommand {
  public:
   explicit TraceCommand(CLI::App& app) : FabricCommand(app) {
-    app.add_option("SRC", source_, "Host index or address")->required();
-    app.add_option("DST", destination_, "Host index or address")->required();
+    app.add_option("SRC", source_, "Host index, name or address, or an address in a prefix")
+        ->required();
+    app.add_option("DST", destination_, "Host index, name or address, or an address in a prefix")
+        ->required();
     app.add_option("--protocol", protocol_, "Default: udp")
         ->transform(CLI::IsMember(kProtocols, CLI::ignore_case));
     AddIntegerOption(app, "--src-port", key_.source_port, 0, UINT16_MAX, "Default: 0");
@@ -72,10 +86,10 @@ class TraceCommand : public FabricCommand {
   void RunOnFabric(const Fabric& fabric) override {
     const Topology& topology = fabric.topology();
     const NameIndex names(topology);
-    const HostLocation source = GetHostLocation(topology, names.GetHost(source_));
-    const HostLocation destination = GetHostLocation(topology, names.GetHost(destination_));
-    key_.source = topology.addresses.GetHostAddress(source);
-    key_.destination = topology.addresses.GetHostAddress(destination);
+    key_.source = ResolveAddress(topology, source_);
+    key_.destination = ResolveAddress(topology, destination_);
+    const HostLocation source = topology.addresses.FindOwner(key_.source).value();
+    const HostLocation destination = topology.addresses.FindOwner(key_.destination).value();
     key_.protocol = kProtocols.at(protocol_);
     if (key_.protocol == IPPROTO_ICMP) key_.source_port = key_.destination_port = 0;
     const SwitchId first_id = first_switch_.empty() ? source.rack : names.GetSwitch(first_switch_);

@@ -50,6 +50,7 @@ class SwitchDriver final : private SwitchOutput {
   [[nodiscard]] bool HasPendingHostWork() const;
 
   void HandleRequest(const nlohmann::json& request, ControlConnection& connection);
+  nlohmann::json ExchangeEchoes(const nlohmann::json& request);
   void ReloadHostPort(HostPortIndex port);
   // Returns only if the successor on `connection` does not take over.
   void HandOver(ControlConnection& connection);

@@ -31,6 +31,8 @@ void SwitchDriver::HandleRequest(const nlohmann::json& request, ControlConnectio
     const size_t flow_hash = GetIndexField(request, "flow_hash", size_t{1} << 32);
     const size_t rack = GetIndexField(request, "rack", config_.addresses.rack_count());
     connection.Respond(ConvertToJson(core_.ExplainHop(flow_hash, rack)));
+  } else if (command == "echo") {
+    connection.Respond(ExchangeEchoes(request));
   } else if (command == "hand_over") {
     HandOver(connection);
   } else if (command == "capture") {
@@ -45,6 +47,18 @@ void SwitchDriver::HandleRequest(const nlohmann::json& request, ControlConnectio
   } else {
     throw InputError(fmt::format("unknown command \"{}\"", command));
   }
+}
+
+nlohmann::json SwitchDriver::ExchangeEchoes(const nlohmann::json& request) {
+  if (!config_.is_tor()) throw InputError(config_.name + " is not a ToR");
+  auto racks = request.at("racks").get<std::vector<RackId>>();
+  std::erase_if(racks, [&](RackId rack) { return rack >= config_.addresses.rack_count(); });
+  const TimePoint start_time(Duration(request.at("start_time_ns").get<int64_t>()));
+  nlohmann::json replies = nlohmann::json::array();
+  for (const RackEchoReply& reply : core_.ExchangeEchoes(racks, start_time)) {
+    replies.push_back({{"rack", reply.rack}, {"round_trip_s", ToSeconds(reply.round_trip)}});
+  }
+  return {{"replies", replies}};
 }
 
 void SwitchDriver::HandOver(ControlConnection& connection) {

@@ -146,6 +146,11 @@ bool EmulatedSwitch::IsIdle() const {
 
 SwitchView EmulatedSwitch::Inspect() const { return parts_->core.Inspect(); }
 
+std::vector<RackEchoReply> EmulatedSwitch::ExchangeEchoes(std::span<const RackId> racks,
+                                                          TimePoint start_time) {
+  return parts_->core.echo().Exchange(racks, start_time);
+}
+
 HopExplanation EmulatedSwitch::ExplainHop(uint32_t flow_hash, RackId destination) const {
   return parts_->core.ExplainHop(flow_hash, destination);
 }

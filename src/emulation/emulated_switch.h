@@ -64,6 +64,8 @@ class EmulatedSwitch {
   [[nodiscard]] SwitchView Inspect() const;
   // `flow_hash` comes from HashFlow in core/wire/flow_hash.h. Changes no forwarding state.
   [[nodiscard]] HopExplanation ExplainHop(uint32_t flow_hash, RackId destination) const;
+  // Only for a ToR; see RackEcho::Exchange.
+  std::vector<RackEchoReply> ExchangeEchoes(std::span<const RackId> racks, TimePoint start_time);
 
  private:
   struct Parts;

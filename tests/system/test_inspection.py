@@ -55,6 +55,31 @@ def test_ping_leaves_attached_hosts_alone(fabric):
     assert_delivery(sender, receiver)
 
 
+def test_ping_works_with_a_client_on_every_port(fabric):
+    clients = [fabric.connect_host(host) for host in range(4)]
+    assert fabric.query("ping", "--timeout=30s")["answered"] == 4 * 3
+    clients += [fabric.connect_host(host) for host in range(4, 8)]
+    assert fabric.query("ping", "--timeout=30s")["answered"] == 4 * 3
+    assert fabric.query("ping", 0, 1, 7, "--timeout=30s")["answered"] == 3 * 2
+    assert_delivery(clients[0], clients[7])
+    for aggregation_switch in ("agg-1-0", "agg-1-1"):
+        fabric.run("fault", "cut", f"tor-1-1:{aggregation_switch}")
+    result = json.loads(fabric.run("ping", "--json", expected_status=3).stdout)
+    assert result["answered"] == 3 * 2
+    assert all(6 in failure.values() for failure in result["failures"])
+
+
+def test_trace_takes_addresses_in_prefixes(make_fabric):
+    fabric = make_fabric()
+    fabric.generate()
+    with fabric.topology.open("a") as topology:
+        topology.write("hosts: [{host: 7, prefixes: [10.1.0.0/16]}]\n")
+    fabric.start()
+    assert fabric.query("trace", 0, "10.1.2.3")["last_switch"] == "tor-1-1"
+    assert fabric.query("trace", "10.1.2.3", 0)["hops"][0]["switch"] == "tor-1-1"
+    assert "no host or prefix" in fabric.run("trace", 0, "10.2.0.1", expected_status=2).stderr
+
+
 def test_show_prints_tables_of_one_switch(start_fabric):
     fabric = start_fabric(settings={"hold_timeout": "60s"})
     sender, receiver = fabric.connect_host(0), fabric.connect_host(7)

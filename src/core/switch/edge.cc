@@ -29,6 +29,7 @@ bool Edge::HandleRecordAt(RoutedRecord record, TimePoint ready_time) {
 
 bool Edge::HandleRecord(RoutedRecord record) {
   if (GetRecordType(record.bytes()) != RecordType::kAck) return egress_.HandleRecord(record);
+  if (RackEcho::IsEcho(record)) return echo_.HandleRecord(record);
   Ack ack;
   if (!ParseAckRecord(record, ack)) return false;
   ingress_.HandleAck(record.source_rack(), ack);
@@ -76,6 +77,7 @@ TimePoint Edge::DeliverFrames() {
 
 TimePoint Edge::Poll() {
   for (HostPort& port : host_ports_) port.RenewInputBudget();
+  echo_.SendRequests();
   ingress_.Poll();
   TimePoint deadline = DeliverFrames();
   const size_t ready_count = ingress_.ready_count();

@@ -20,6 +20,7 @@ struct NeighborView {
   double load;  // Transmit rate plus queue, relative to the link rate.
   size_t queue_packets;
   size_t queue_bytes;
+  Duration round_trip;
 };
 
 struct NextHopView {
@@ -52,6 +53,11 @@ struct ChannelView {
   double window_bytes;
   Duration round_trip;
   bool is_stalled;
+};
+
+struct RackEchoReply {
+  RackId rack = 0;
+  Duration round_trip{};
 };
 
 struct SwitchView {

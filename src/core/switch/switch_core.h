@@ -29,6 +29,7 @@ class SwitchCore : private LinkListener {
 
   // Only for a ToR.
   [[nodiscard]] HostPort& GetHostPort(HostPortIndex port) { return edge_->GetHostPort(port); }
+  [[nodiscard]] RackEcho& echo() { return edge_->echo(); }
 
   EdgeState ExportState() { return edge_ ? edge_->ExportState() : EdgeState(); }
 

@@ -28,7 +28,8 @@ json ConvertNeighbor(const NeighborView& view) {
           {"rate_bps", view.rate.bits_per_second()},
           {"load", view.load},
           {"queue_packets", view.queue_packets},
-          {"queue_bytes", view.queue_bytes}};
+          {"queue_bytes", view.queue_bytes},
+          {"round_trip_s", ToSeconds(view.round_trip)}};
 }
 
 json ConvertNextHop(const NextHopView& view) {

@@ -96,6 +96,7 @@ void VisitLinkMetrics(SharedState state, const SwitchCounters& counters, PortInd
   visit("degraded", kGauge, link.is_degraded.Get() != 0,
         "Whether the link is lossy, late or flapping");
   visit("drained", kGauge, control.is_drained.Get(), "Whether the link is drained");
+  visit("round_trip_s", kGauge, ToSeconds(link.round_trip.Get()), "Smoothed round trip of probes");
   visit("queue_bytes", kGauge, link.queue_bytes.Get(), "Bytes queued for the link");
   visit("tx_bytes", kCounter, wire.tx_bytes.Get(), "UDP payload bytes sent");
   visit("tx_datagrams", kCounter, wire.tx_datagrams.Get(), "Datagrams sent");

@@ -1,4 +1,4 @@
-// ICMP echo between hosts, through their stream ports.
+// ICMP echo between hosts, through their stream ports, and echoes between their ToRs.
 #pragma once
 
 #include <functional>
@@ -7,12 +7,15 @@
 
 namespace suvi {
 
+// A source and a destination.
+using HostPair = std::array<HostIndex, 2>;
+
 struct PingResult {
   size_t request_count = 0;
   // One for each reply, in no particular order.
   std::vector<Duration> round_trips;
-  // Source and destination of each request without a reply.
-  std::vector<std::array<HostIndex, 2>> failures;
+  // The requests without a reply.
+  std::vector<HostPair> failures;
 };
 
 // Returns the local stream ports of running ToRs that have no client. A second client would
@@ -25,5 +28,10 @@ std::vector<HostIndex> ListFreeHosts(const Fabric& fabric);
 PingResult PingHosts(const Fabric& fabric, std::span<const HostIndex> sources,
                      std::span<const HostIndex> destinations, Duration timeout,
                      const std::function<void(size_t)>& on_progress);
+
+// For each of `pairs`, has the source's ToR, which is local and running, exchange an echo with the
+// destination's ToR. Adds the outcomes to `result`. `timeout` is as for PingHosts.
+void PingRacks(const Fabric& fabric, std::span<const HostPair> pairs, Duration timeout,
+               PingResult& result);
 
 }  // namespace suvi
