@@ -2,6 +2,7 @@
 // crossed those wires. Real switches map it from a file, so it outlasts the process.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "base/switch_counters.h"
@@ -27,8 +28,7 @@ struct WireCounters {
   Counter tx_datagrams;
   Counter tx_data_packets;
   SharedValue<TimePoint> last_arrival_time;
-  // When the oldest probe was sent that no echo has answered.
-  SharedValue<TimePoint> unanswered_since;
+  SharedValue<TimePoint> last_echo_time;
   // Echoes, and the sum of what their round trips took beyond the link's delay and both switches.
   Counter echo_count;
   Counter underlay_delay_ns;
@@ -37,17 +37,23 @@ struct WireCounters {
 struct WireWait {
   TimePoint begin;
   TimePoint end;
-  // For an echo: its wire, and how much of the wait it spent waiting for the neighbor's next probe.
+  // Of the echo that arrived at `end`.
   PortIndex port = 0;
-  Duration hold_time{};
+  Duration round_trip{};
 };
 
 // When the switch served its wires. The rings hold the waits of over two probe periods.
 struct WireService {
+  [[nodiscard]] TimePoint GetGapBegin(Duration probe_period) const {
+    return std::max(last_time.Get(), due_time.Get() - probe_period);
+  }
+
   SharedValue<TimePoint> last_time;
-  // Between two batches.
+  // When the next batch is due. A switch that probes less often sleeps longer, which is no stall.
+  SharedValue<TimePoint> due_time;
+  // From GetGapBegin until a batch.
   SharedRing<WireWait, 256> gaps;
-  // From WireCounters::unanswered_since until an echo.
+  // Between two echoes. An echo with a round trip of over one period is here after any wait.
   SharedRing<WireWait, 1024> late_echoes;
 };
 

@@ -6,6 +6,7 @@
 
 #include "lab/check/fabric_state.h"
 #include "lab/check/host_evidence.h"
+#include "lab/check/link_outages.h"
 #include "lab/check/machine_faults.h"
 #include "lab/check/outage_log.h"
 #include "lab/check/verdicts.h"
@@ -35,18 +36,21 @@ std::vector<RackId> ListPeers(const Evidence& evidence, RackId rack) {
   return peers;
 }
 
+// Also true if the fault can be in the result of another machine.
 bool IsExplained(const Evidence& evidence, const LossRecord& loss, OutageLog& outages) {
   switch (loss.reason) {
     case LossReason::kIngressCrash:
       return outages.HasCrashed(loss.rack);
     case LossReason::kEgressRestart:
-      return std::ranges::any_of(ListPeers(evidence, loss.rack),
+      return !HasAllSurvivors(evidence) ||
+             std::ranges::any_of(ListPeers(evidence, loss.rack),
                                  [&](RackId peer) { return outages.HasCrashed(peer); });
     case LossReason::kHostDisconnected:
     case LossReason::kHoldTimeout:
-      return std::ranges::any_of(ListPeers(evidence, loss.rack), [&](RackId peer) {
-        return outages.HasLongOutage(loss.rack, peer);
-      });
+      return !HasAllSurvivors(evidence) ||
+             std::ranges::any_of(ListPeers(evidence, loss.rack), [&](RackId peer) {
+               return outages.HasLongOutage(loss.rack, peer);
+             });
     default:  // Traffic hosts send only valid packets.
       return false;
   }
@@ -139,8 +143,8 @@ void CheckCopies(const Evidence& evidence, const OutageLog& outages, Violations&
           arrived);
 
   const uint64_t discarded = totals.discarded[DiscardReason::kNoNextHop].Get();
-  const bool has_fault =
-      !fabric.faults.empty() || !fabric.drains.empty() || !fabric.unplanned_pauses.empty();
+  const bool has_fault = !ListEffectiveFaults(evidence.topology, fabric.faults).empty() ||
+                         !fabric.drains.empty() || !ListUnplannedOutages(evidence).empty();
   Require(discarded == 0 || has_fault, violations,
           "{} copies were discarded for lack of a next hop, without any fault", discarded);
 }
@@ -154,8 +158,8 @@ Verdict JudgeAccounting(const Evidence& evidence) {
   Verdict verdict{.violations = evidence.fabric.loops};
   CheckReasons(evidence, outages, verdict.violations);
   if (!HasAllSurvivors(evidence)) {
-    verdict.Decide(false);
-    verdict.detail = "the totals need every machine's result; merge them with suvi report";
+    verdict.detail = "checked for loops and for packets left in custody";
+    verdict.Decide(false, /*needs_merge=*/true);
     return verdict;
   }
   CheckAccepted(evidence, outages, verdict.violations);

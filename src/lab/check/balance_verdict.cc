@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <map>
 
+#include "lab/check/disturbances.h"
 #include "lab/check/load_steps.h"
 #include "lab/check/machine_faults.h"
 #include "lab/check/usable_paths.h"
@@ -21,36 +22,12 @@ constexpr int kLastingPeriods = 200;
 constexpr size_t kLastingWindowCount = (kLastingPeriods - kWindowPeriods) / kBinPeriods + 1;
 constexpr double kMinJudgedShare = 0.5;
 
-// A fault, an unplanned pause or a drain.
-struct Disturbance {
-  Interval interval;
-  // The ends of the link, or the switch twice.
-  std::array<SwitchId, 2> switches{};
-};
-
-std::vector<Disturbance> ListDisturbances(const Evidence& evidence) {
-  std::vector<Disturbance> disturbances;
-  for (const FaultRecord& record : evidence.fabric.faults) {
-    const Fault& fault = record.fault;
-    disturbances.push_back({{record.begin, record.end},
-                            {fault.target, fault.is_link_fault() ? fault.peer : fault.target}});
-  }
-  for (const UnplannedPause& pause : evidence.fabric.unplanned_pauses) {
-    disturbances.push_back({{pause.begin, pause.end}, {pause.switch_id, pause.switch_id}});
-  }
-  for (const DrainChange& drain : evidence.fabric.drains) {
-    // A drain is noticed up to one bin after it begins.
-    disturbances.push_back({{drain.time - evidence.bin_width(), drain.time},
-                            evidence.topology.links[drain.wire / 2].switches});
-  }
-  return disturbances;
-}
-
 // What all windows share.
 struct BalanceContext {
   const Evidence& evidence;
   LoadSteps steps;
   std::vector<Disturbance> disturbances;
+  std::vector<WireInterval> unusable_intervals;
   // The topology without faults.
   UsablePaths intact_paths;
 };
@@ -59,6 +36,9 @@ struct BalanceContext {
 enum class Finding : uint8_t {
   kNotJudged,
   kBalanced,
+  // A path that may have been cold has a wire whose load was not recorded.
+  kUnobserved,
+  kLoadedByFallback,
   kExcusedByFault,
   kExcusedByStep,
   kViolation,
@@ -66,12 +46,14 @@ enum class Finding : uint8_t {
 
 struct LinkWindowResult {
   Finding finding = Finding::kNotJudged;
-  bool is_loaded_by_fallback = false;
   uint32_t window = 0;
   double utilization = 0;
   // The traffic behind `finding`.
   SampledTraffic traffic;
 };
+
+// Which wires a cold path may have.
+enum class ColdWires : uint8_t { kObserved, kObservedWithoutStep, kAlsoUnobserved };
 
 class WindowJudge {
  public:
@@ -80,7 +62,8 @@ class WindowJudge {
         window_(window),
         interval_{window * context.evidence.bin_width(),
                   (window + kWindowBinCount) * context.evidence.bin_width()},
-        paths_(context.evidence, interval_) {
+        paths_(context.evidence, context.unusable_intervals, interval_),
+        findings_(2 * context.evidence.topology.links.size()) {
     const Duration settling_time = kSettlingPeriods * context.evidence.probe_period();
     for (const Disturbance& disturbance : context.disturbances) {
       if (disturbance.interval.begin < interval_.end &&
@@ -99,50 +82,73 @@ class WindowJudge {
   LinkWindowResult JudgeHotWire(const HotWindow& hot) {
     LinkWindowResult result{.window = window_, .utilization = GetUtilization(hot.wire)};
     for (const SampledTraffic& traffic : hot.traffic) {
-      const bool has_cold_path = HasColdPath(traffic, /*avoids_steps=*/false);
       const bool is_hashed = traffic.is_hashed || hot.fallback_share >= kFallbackShare;
-      result.is_loaded_by_fallback |= has_cold_path && is_hashed;
-      const Finding finding = JudgeTraffic(hot.wire, traffic, has_cold_path && !is_hashed);
+      const Finding finding = JudgeTraffic(hot.wire, traffic, is_hashed);
       if (finding <= result.finding) continue;
       result.finding = finding;
       result.traffic = traffic;
     }
+    findings_[hot.wire] = result.finding;
     return result;
   }
 
   // Counts the uplinks of `rack` that are not hot, although the rack offers enough to fill them.
-  void CountOtherUplinks(RackId rack, const std::vector<bool>& is_hot, BalanceFigures& figures) {
+  // Call it after JudgeHotWire.
+  void CountOtherUplinks(RackId rack, BalanceFigures& figures) {
     const Topology& topology = context_.evidence.topology;
     const double offered_bytes = context_.steps.GetOfferedBytes(rack, window_);
     const auto has_undisturbed_load = [&] {
       return !std::ranges::all_of(context_.steps.ListLoadedDestinations(rack, window_),
                                   [&](RackId destination) { return HasFault(rack, destination); });
     };
+    std::vector<WireIndex> wires;
+    // Then the rack's load has not shown how the other uplinks would share it.
+    bool has_hashed_uplink = false;
     for (size_t port = 0; port < topology.switches[rack].links.size(); ++port) {
       const WireIndex wire = GetWire(topology, rack, port);
-      if (is_hot[wire] || offered_bytes <= kHotUtilization * paths_.GetCapacity(wire)) continue;
-      ++figures.loaded_count;
-      if (!HasStep(wire) && has_undisturbed_load()) ++figures.judged_count;
+      has_hashed_uplink |= findings_[wire] == Finding::kLoadedByFallback;
+      if (!findings_[wire] && offered_bytes > kHotUtilization * paths_.GetCapacity(wire)) {
+        wires.push_back(wire);
+      }
+    }
+    figures.loaded_count += wires.size();
+    // A hot wire is among them if none of its packets was sampled.
+    if (std::ranges::any_of(wires, [&](WireIndex wire) {
+          return !IsObserved(wire) || GetUtilization(wire) > kHotUtilization;
+        })) {
+      figures.unobserved_count += wires.size();
+    } else if (!wires.empty() && !has_hashed_uplink && has_undisturbed_load()) {
+      figures.judged_count +=
+          std::ranges::count_if(wires, [&](WireIndex wire) { return !HasStep(wire); });
     }
   }
 
  private:
-  Finding JudgeTraffic(WireIndex wire, const SampledTraffic& traffic, bool breaks_rule) {
-    const bool has_fault = HasFault(traffic.source, traffic.destination);
-    if (!breaks_rule) return has_fault || HasStep(wire) ? Finding::kNotJudged : Finding::kBalanced;
-    if (has_fault) return Finding::kExcusedByFault;
-    return HasStep(wire) || !HasColdPath(traffic, /*avoids_steps=*/true) ? Finding::kExcusedByStep
-                                                                         : Finding::kViolation;
+  [[nodiscard]] bool IsObserved(WireIndex wire) const {
+    return interval_.end <= context_.evidence.GetObservationEnd(wire);
   }
 
-  // Whether a shortest path has only cold wires and, if `avoids_steps`, none that HasStep.
-  bool HasColdPath(const SampledTraffic& traffic, bool avoids_steps) {
-    std::vector<uint8_t>& distances = cold_distances_[{traffic.source, avoids_steps}];
+  Finding JudgeTraffic(WireIndex wire, const SampledTraffic& traffic, bool is_hashed) {
+    const bool has_fault = HasFault(traffic.source, traffic.destination);
+    if (!HasColdPath(traffic, ColdWires::kAlsoUnobserved)) {
+      return has_fault || HasStep(wire) ? Finding::kNotJudged : Finding::kBalanced;
+    }
+    if (!HasColdPath(traffic, ColdWires::kObserved)) return Finding::kUnobserved;
+    if (is_hashed) return Finding::kLoadedByFallback;
+    if (has_fault) return Finding::kExcusedByFault;
+    return HasStep(wire) || !HasColdPath(traffic, ColdWires::kObservedWithoutStep)
+               ? Finding::kExcusedByStep
+               : Finding::kViolation;
+  }
+
+  // Whether a shortest path of `traffic` has only cold wires.
+  bool HasColdPath(const SampledTraffic& traffic, ColdWires allowed) {
+    std::vector<uint8_t>& distances = cold_distances_[{traffic.source, allowed}];
     if (distances.empty()) {
       distances = paths_.ComputeDistances(traffic.source, [&](WireIndex wire) {
-        // The load of a destroyed machine's wires is unknown.
-        return !context_.evidence.fabric.link_load.bytes[wire].empty() &&
-               GetUtilization(wire) < kColdUtilization && !(avoids_steps && HasStep(wire));
+        if (!IsObserved(wire)) return allowed == ColdWires::kAlsoUnobserved;
+        return GetUtilization(wire) < kColdUtilization &&
+               !(allowed == ColdWires::kObservedWithoutStep && HasStep(wire));
       });
     }
     const uint8_t distance = distances[traffic.destination];
@@ -150,13 +156,15 @@ class WindowJudge {
            distance == paths_.GetDistances(traffic.source)[traffic.destination];
   }
 
-  // Whether `wire` is on a shortest path of a rack pair whose load stepped. A fault moves the load
-  // of the pairs that it touches from some of their paths to others, which is a step for both.
+  // Whether `wire` is on a shortest path of a rack pair whose load stepped. A fault that moved as
+  // much load as a step is one for the pairs that it touches.
   bool HasStep(WireIndex wire) {
     if (has_step_.empty()) {
       has_step_.resize(2 * context_.evidence.topology.links.size());
       const auto destinations =
-          context_.steps.ListChangedPairs(window_, std::bind_front(&WindowJudge::HasFault, this));
+          context_.steps.ListChangedPairs(window_, [&](RackId source, RackId destination) {
+            return HasFault(source, destination, context_.steps.GetStepBytes(source));
+          });
       for (size_t source = 0; source < destinations.size(); ++source) {
         paths_.MarkShortestPaths(source, destinations[source], has_step_);
         if (disturbances_.empty()) continue;
@@ -166,9 +174,9 @@ class WindowJudge {
     return has_step_[wire];
   }
 
-  // Whether a disturbance lies on a path between the racks that is no longer than the shortest
-  // usable one.
-  bool HasFault(RackId source, RackId destination) {
+  // Whether a disturbance that moved `min_moved_bytes` lies on a path between the racks that is no
+  // longer than the shortest usable one.
+  bool HasFault(RackId source, RackId destination, double min_moved_bytes = 0) {
     if (disturbances_.empty()) return false;
     const int length = paths_.GetDistances(source)[destination];
     // Without a usable path, any repair can have joined the racks.
@@ -176,6 +184,7 @@ class WindowJudge {
     const std::vector<uint8_t>& from_source = context_.intact_paths.GetDistances(source);
     const std::vector<uint8_t>& to_destination = context_.intact_paths.GetDistances(destination);
     return std::ranges::any_of(disturbances_, [&](const Disturbance& disturbance) {
+      if (disturbance.moved_bytes < min_moved_bytes) return false;
       const auto [first, second] = disturbance.switches;
       return std::min(from_source[first] + to_destination[second],
                       from_source[second] + to_destination[first]) +
@@ -189,10 +198,12 @@ class WindowJudge {
   Interval interval_;
   UsablePaths paths_;
   std::vector<Disturbance> disturbances_;
+  // Indexed by WireIndex; set for the hot wires.
+  std::vector<std::optional<Finding>> findings_;
   // Indexed by WireIndex; empty until needed.
   std::vector<bool> has_step_;
   // Keyed by the arguments of HasColdPath.
-  std::map<std::pair<RackId, bool>, std::vector<uint8_t>> cold_distances_;
+  std::map<std::pair<RackId, ColdWires>, std::vector<uint8_t>> cold_distances_;
 };
 
 // Counts the link-windows, and applies the rule of kLastingPeriods to each wire's sequence of them.
@@ -206,7 +217,8 @@ class BalanceTally {
   void AddHotWire(WireIndex wire, const LinkWindowResult& result) {
     ++figures_.loaded_count;
     if (result.finding < Finding::kExcusedByFault) {
-      if (result.is_loaded_by_fallback) ++figures_.fallback_window_count;
+      if (result.finding == Finding::kUnobserved) ++figures_.unobserved_count;
+      if (result.finding == Finding::kLoadedByFallback) ++figures_.fallback_window_count;
       if (result.finding == Finding::kBalanced) CountJudged(result.window);
       return;
     }
@@ -274,19 +286,18 @@ void JudgeWindows(const Evidence& evidence, Verdict& verdict, BalanceFigures& fi
     if (hot.first_bin < window_count) hot_windows[hot.first_bin].push_back(&hot);
   }
   BalanceContext context{evidence, LoadSteps(evidence, window_count), ListDisturbances(evidence),
-                         UsablePaths(evidence, {})};
+                         ListUnusableIntervals(evidence), UsablePaths(evidence, {}, {})};
   BalanceTally tally(evidence, window_count, verdict, figures);
   for (uint32_t window = 0; window < window_count; ++window) {
     WindowJudge judge(context, window);
-    std::vector<bool> is_hot(2 * evidence.topology.links.size());
     for (const HotWindow* hot : hot_windows[window]) {
       // The collector compared the bytes with the rate at the window's end.
-      is_hot[hot->wire] = judge.GetUtilization(hot->wire) > kHotUtilization;
-      if (is_hot[hot->wire]) tally.AddHotWire(hot->wire, judge.JudgeHotWire(*hot));
+      if (judge.GetUtilization(hot->wire) <= kHotUtilization) continue;
+      tally.AddHotWire(hot->wire, judge.JudgeHotWire(*hot));
     }
     const uint64_t judged_count = figures.judged_count;
     for (size_t rack = 0; rack < evidence.topology.addresses.rack_count(); ++rack) {
-      judge.CountOtherUplinks(rack, is_hot, figures);
+      judge.CountOtherUplinks(rack, figures);
     }
     if (figures.judged_count > judged_count) tally.MarkJudged(window);
   }
@@ -297,7 +308,8 @@ void JudgeWindows(const Evidence& evidence, Verdict& verdict, BalanceFigures& fi
 Verdict JudgeBalance(const Evidence& evidence, BalanceFigures& figures) {
   Verdict verdict;
   if (!HasAllSurvivors(evidence)) {
-    verdict.detail = "paths need every machine's result; merge them with suvi report";
+    verdict.detail = "only some links' loads are known";
+    verdict.Decide(false, /*needs_merge=*/true);
     return verdict;
   }
   // A tree has no alternative paths, and a run without samples no traffic between racks.
@@ -307,7 +319,11 @@ Verdict JudgeBalance(const Evidence& evidence, BalanceFigures& figures) {
     return verdict;
   }
   JudgeWindows(evidence, verdict, figures);
-  verdict.Decide(figures.GetJudgedShare() >= kMinJudgedShare);
+  // A run that needs no excuse is judged wherever it was observed.
+  const bool needs_excuse =
+      figures.violation_count_without_excuses + figures.fallback_window_count > 0;
+  verdict.Decide((needs_excuse ? figures.GetJudgedShare() : figures.GetObservedShare()) >=
+                 kMinJudgedShare);
   if (figures.loaded_count == 0) {
     verdict.detail = fmt::format("no load could fill a link for {} periods", kWindowPeriods);
     return verdict;
@@ -320,6 +336,9 @@ Verdict JudgeBalance(const Evidence& evidence, BalanceFigures& figures) {
   if (figures.fallback_window_count > 0) {
     verdict.detail +=
         fmt::format(", and {} times through flows in fallback", figures.fallback_window_count);
+  }
+  if (figures.unobserved_count > 0) {
+    verdict.detail += fmt::format("; {} link-windows were not observed", figures.unobserved_count);
   }
   return verdict;
 }

@@ -1,6 +1,7 @@
 #include "lab/check/counter_monitor.h"
 
 #include <algorithm>
+#include <map>
 
 namespace suvi {
 namespace {
@@ -14,6 +15,17 @@ UnplannedPause RemovePlannedPauses(UnplannedPause stall, const std::vector<Fault
     }
   }
   return stall;
+}
+
+MachineEvidence SummarizeMachine(Ipv4Address address, std::span<const SwitchTotals> switches) {
+  SwitchTotals sum;
+  double share_sum = 0;
+  for (const SwitchTotals& totals : switches) {
+    sum.Merge(totals);
+    share_sum += totals.max_late_share;
+  }
+  return {address, share_sum / static_cast<double>(switches.size()), sum.max_late_share,
+          sum.lateness};
 }
 
 }  // namespace
@@ -65,6 +77,7 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
     }
   }
 
+  std::map<Ipv4Address, std::vector<SwitchTotals>> machines;
   for (size_t index = 0; index < fabric_.switches.size(); ++index) {
     const SwitchId id = fabric_.switches[index];
     const SwitchTotals& initial = initial_totals_[index];
@@ -84,6 +97,7 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
     totals.max_late_share =
         ToSeconds(late_time) / ToSeconds(std::max(evidence.active_duration, period));
     evidence.totals.Merge(totals);
+    machines[GetMachine(fabric_.topology, id)].push_back(totals);
     if (id < evidence.accepted_packets.size()) evidence.accepted_packets[id] = totals.accepted;
 
     for (size_t number = 0; number < kEnumNames<LossReason>.size(); ++number) {
@@ -91,6 +105,9 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
       const uint64_t count = totals.dropped[reason].Get() + totals.unconfirmed[reason].Get();
       if (count != 0) evidence.losses.push_back({id, reason, count});
     }
+  }
+  for (const auto& [address, switches] : machines) {
+    evidence.machines.push_back(SummarizeMachine(address, switches));
   }
 }
 
@@ -156,8 +173,7 @@ SwitchTotals CounterMonitor::ReadTotals(SwitchId id, const FabricState& state) c
 }
 
 uint64_t CounterMonitor::ReadProbeBytes(WireIndex wire) const {
-  const PortIndex port = GetSenderPort(fabric_.topology, wire);
-  return fabric_.GetSenderState(wire).counters().links[port].tx_probe_bytes.Get();
+  return fabric_.GetLinkCounters(wire).tx_probe_bytes.Get();
 }
 
 }  // namespace suvi

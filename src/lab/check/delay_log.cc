@@ -2,19 +2,23 @@
 
 #include <algorithm>
 
+#include "lab/check/link_outages.h"
+
 namespace suvi {
 
 DelayLog::DelayLog(const Evidence& evidence)
-    : evidence_(evidence), delays_(evidence.fabric.link_delays) {
-  const Topology& topology = evidence.topology;
-  for (const auto& [id, begin, end] : evidence.fabric.unplanned_pauses) {
-    for (size_t port = 0; port < topology.switches[id].links.size(); ++port) {
-      delays_.push_back({GetWire(topology, id, port) ^ 1, begin, end, end - begin});
-    }
+    : evidence_(evidence), delays_(evidence.fabric.link_delays), downtimes_(ListDrains(evidence)) {
+  for (const auto& [wire, begin, end] : ListUnplannedOutages(evidence)) {
+    delays_.push_back({wire, begin, end, end - begin});
   }
-  for (const FailoverRecord& record : evidence.fabric.failovers) {
-    if (!record.is_unplanned) continue;
-    delays_.push_back({record.wire, record.since, record.until, record.until - record.since});
+  // A restart of a running switch leaves no trace in a FabricState. The extra period covers the one
+  // that FindOtherPath rounds off.
+  const Duration period = evidence.probe_period();
+  for (const FaultRecord& record : evidence.fabric.faults) {
+    if (!IsStart(record.fault.action)) continue;
+    for (const uint32_t link : evidence.topology.switches[record.fault.target].links) {
+      downtimes_.push_back({2 * link, record.begin - period, record.end});
+    }
   }
 }
 
@@ -27,39 +31,49 @@ DelayLog::OtherPath DelayLog::FindOtherPath(const FailoverRecord& record, Durati
     const Interval interval{first_period * period, (first_period + kFailoverPeriods - 1) * period};
     entry = connectivities_.emplace(first_period, ComputeConnectivity(interval)).first;
   }
-  const auto& [all_links, timely_links] = entry->second;
+  const auto& [live_links, timely_links, observed_links] = entry->second;
   const SwitchId sender = GetSender(evidence_.topology, record.wire);
-  if (timely_links.AreConnected(sender, record.rack)) return OtherPath::kTimely;
-  if (!record.is_unplanned) return OtherPath::kLate;
+  if (observed_links.AreConnected(sender, record.rack)) return OtherPath::kTimely;
+  if (timely_links.AreConnected(sender, record.rack)) return OtherPath::kUnobserved;
+  if (!live_links.AreConnected(sender, record.rack)) return OtherPath::kNone;
 
+  // The fault log takes a hop that only fell silent for alive.
   const SwitchId hop = GetReceiver(evidence_.topology, record.wire);
-  const bool has_path = all_links.AreConnected(sender, record.rack) &&
-                        all_links.GetSide(hop, sender) == all_links.GetSide(hop, record.rack);
-  return has_path ? OtherPath::kLate : OtherPath::kNone;
+  const bool needs_hop = live_links.AreConnected(hop, sender) &&
+                         live_links.GetSide(hop, sender) != live_links.GetSide(hop, record.rack);
+  return record.is_unplanned && needs_hop ? OtherPath::kNone : OtherPath::kLate;
 }
 
-Duration DelayLog::ComputeExcessDelay(const FailoverRecord& record) const {
+std::optional<Duration> DelayLog::ComputeExcessDelay(const FailoverRecord& record) const {
   const Topology& topology = evidence_.topology;
-  std::vector<Duration> wire_excesses(2 * topology.links.size());
-  for (const LinkDelay& delay : delays_) {
-    const Duration excess = delay.round_trip - 2 * topology.links[delay.wire / 2].delay;
-    const Duration overlap =
-        std::min(delay.end, record.last_send) - std::max(delay.begin, record.since);
-    wire_excesses[delay.wire] = std::max(wire_excesses[delay.wire], std::min(excess, overlap));
-  }
+  const std::vector<Duration> link_excesses = ListLinkExcesses({record.since, record.last_send});
   // Any switch that the hop still reaches can hold the last stale route. The search offers each
   // once, by the wire of a shortest path.
   const SwitchId sender = GetSender(topology, record.wire);
   const SwitchId hop = GetReceiver(topology, record.wire);
   std::vector<Duration> excesses(topology.switches.size());
-  excesses[hop] = wire_excesses[record.wire];
+  excesses[hop] = link_excesses[record.wire / 2];
+  bool is_observed = evidence_.IsCovered(hop);
   std::ignore = GetState(record.since).ComputeDistances(hop, [&](WireIndex wire) {
-    if (GetReceiver(topology, wire) == sender) return false;
-    excesses[GetReceiver(topology, wire)] =
-        excesses[GetSender(topology, wire)] + wire_excesses[wire];
+    const SwitchId receiver = GetReceiver(topology, wire);
+    if (receiver == sender) return false;
+    is_observed &= evidence_.IsCovered(receiver);
+    excesses[receiver] = excesses[GetSender(topology, wire)] + link_excesses[wire / 2];
     return true;
   });
-  return std::ranges::max(excesses);
+  return is_observed ? std::optional(std::ranges::max(excesses)) : std::nullopt;
+}
+
+std::vector<Duration> DelayLog::ListLinkExcesses(Interval interval) const {
+  std::vector<Duration> excesses(evidence_.topology.links.size());
+  for (const LinkDelay& delay : delays_) {
+    const size_t link = delay.wire / 2;
+    const Duration excess = delay.round_trip - 2 * evidence_.topology.links[link].delay;
+    const Duration overlap =
+        std::min(delay.end, interval.end) - std::max(delay.begin, interval.begin);
+    excesses[link] = std::max(excesses[link], std::min(excess, overlap));
+  }
+  return excesses;
 }
 
 FabricState DelayLog::GetState(Duration time) const {
@@ -72,14 +86,23 @@ FabricState DelayLog::GetState(Duration time) const {
 
 DelayLog::Connectivity DelayLog::ComputeConnectivity(Interval interval) const {
   FabricState state = GetState(interval.end);
-  Separation all_links(state);
+  for (const WireInterval& downtime : downtimes_) {
+    if (downtime.begin <= interval.end && downtime.end > interval.begin)
+      state.CutLink(downtime.wire);
+  }
+  Separation live_links(state);
   for (const LinkDelay& delay : delays_) {
     if (delay.begin < interval.end && delay.end > interval.begin &&
         delay.round_trip >= kLatePeriods * evidence_.probe_period()) {
       state.CutLink(delay.wire);
     }
   }
-  return {std::move(all_links), Separation(state)};
+  Separation timely_links(state);
+  for (size_t id = 0; id < evidence_.topology.switches.size(); ++id) {
+    const Fault kill{.action = FaultAction::kKill, .target = static_cast<SwitchId>(id)};
+    if (!evidence_.IsCovered(id)) state.Apply(kill);
+  }
+  return {std::move(live_links), std::move(timely_links), Separation(state)};
 }
 
 }  // namespace suvi

@@ -1,4 +1,4 @@
-// What the wires' delays excuse under `failover`.
+// What the wires' delays excuse.
 #pragma once
 
 #include <map>
@@ -14,6 +14,8 @@ class DelayLog {
     kNone,
     // Each one had a link with a round trip of kLatePeriods or more.
     kLate,
+    // Each timely one crosses a machine that the evidence does not cover.
+    kUnobserved,
     kTimely,
   };
 
@@ -24,21 +26,26 @@ class DelayLog {
   // `time`.
   OtherPath FindOtherPath(const FailoverRecord& record, Duration time);
   // Returns how much longer than the topology's delays the news of a failure behind the live hop of
-  // `record` can have taken to reach its sender.
-  [[nodiscard]] Duration ComputeExcessDelay(const FailoverRecord& record) const;
+  // `record` can have taken to reach its sender. Empty if it crosses an uncovered machine.
+  [[nodiscard]] std::optional<Duration> ComputeExcessDelay(const FailoverRecord& record) const;
 
  private:
   struct Connectivity {
-    Separation all_links;
+    Separation live_links;
     Separation timely_links;
+    Separation observed_links;
   };
 
   [[nodiscard]] FabricState GetState(Duration time) const;
   [[nodiscard]] Connectivity ComputeConnectivity(Interval interval) const;
+  // Returns each link's longest excess delay within `interval`, indexed like Topology::links.
+  [[nodiscard]] std::vector<Duration> ListLinkExcesses(Interval interval) const;
 
   const Evidence& evidence_;
   // The measured ones, and those that pauses and silences imply.
   std::vector<LinkDelay> delays_;
+  // Drains and restarts.
+  std::vector<WireInterval> downtimes_;
   // Keyed by the first probe period of the interval.
   std::map<int64_t, Connectivity> connectivities_;
 };

@@ -29,10 +29,21 @@ DelayMonitor::DelayMonitor(const WatchedFabric& fabric)
     : fabric_(fabric),
       cursors_(fabric.states.size()),
       gaps_(fabric.states.size()),
-      delays_(2 * fabric.topology.links.size()) {
+      delays_(2 * fabric.topology.links.size()),
+      repair_times_(delays_.size()) {
   for (const SwitchId id : fabric.switches) {
     const WireService& service = fabric.states[id]->service();
     cursors_[id] = {service.gaps.count(), service.late_echoes.count()};
+  }
+}
+
+void DelayMonitor::HandleFault(const FabricState& state, const Fault& fault, Duration time) {
+  for (const WireIndex wire : fabric_.wires) {
+    if (std::ranges::count(fabric_.topology.links[wire / 2].switches, fault.target) > 0 &&
+        (IsStart(fault.action) || !state.IsAlive(wire))) {
+      // A process that is being replaced can still answer.
+      repair_times_[wire] = time + fabric_.probe_period();
+    }
   }
 }
 
@@ -44,8 +55,7 @@ void DelayMonitor::Poll(std::span<const FaultRecord> faults) {
       gaps_[id].push_back(GetRunInterval(gap.begin, gap.end));
     });
     cursors.late_echo = service.late_echoes.ReadFrom(cursors.late_echo, [&](const WireWait& wait) {
-      AddLateEcho(GetWire(fabric_.topology, id, wait.port), GetRunInterval(wait.begin, wait.end),
-                  wait.hold_time, faults);
+      HandleEcho(GetWire(fabric_.topology, id, wait.port), wait, faults);
     });
   }
 }
@@ -53,8 +63,9 @@ void DelayMonitor::Poll(std::span<const FaultRecord> faults) {
 void DelayMonitor::Finish(FabricEvidence& evidence) {
   const TimePoint now = fabric_.start_time + evidence.duration;
   for (const SwitchId id : fabric_.switches) {
-    const TimePoint last_time = fabric_.states[id]->service().last_time.Get();
-    if (last_time != TimePoint()) gaps_[id].push_back(GetRunInterval(last_time, now));
+    const TimePoint gap_begin = fabric_.states[id]->service().GetGapBegin(fabric_.probe_period());
+    if (gap_begin != TimePoint() && gap_begin < now)
+      gaps_[id].push_back(GetRunInterval(gap_begin, now));
     for (const Interval& gap : gaps_[id]) {
       for (const auto [begin, end] : RemovePlannedOutages(gap, id, evidence.faults)) {
         evidence.longest_silence = std::max(evidence.longest_silence, end - begin);
@@ -67,10 +78,8 @@ void DelayMonitor::Finish(FabricEvidence& evidence) {
   std::ranges::stable_sort(evidence.unplanned_pauses, {}, &UnplannedPause::begin);
 
   for (const WireIndex wire : fabric_.wires) {
-    const TimePoint since = fabric_.GetCounters(wire).unanswered_since.Get();
-    if (since != TimePoint()) {
-      AddLateEcho(wire, GetRunInterval(since, now), fabric_.probe_period(), evidence.faults);
-    }
+    const TimePoint last_echo_time = fabric_.GetCounters(wire).last_echo_time.Get();
+    HandleEcho(wire, {last_echo_time, now}, evidence.faults);
     std::ranges::move(delays_[wire], std::back_inserter(evidence.link_delays));
   }
 }
@@ -79,10 +88,13 @@ Interval DelayMonitor::GetRunInterval(TimePoint begin, TimePoint end) const {
   return {std::max(begin - fabric_.start_time, Duration::zero()), end - fabric_.start_time};
 }
 
-void DelayMonitor::AddLateEcho(WireIndex wire, Interval wait, Duration hold_time,
-                               std::span<const FaultRecord> faults) {
+void DelayMonitor::HandleEcho(WireIndex wire, const WireWait& echo,
+                              std::span<const FaultRecord> faults) {
+  Interval wait = GetRunInterval(echo.begin, echo.end);
+  // Only after a repair does the whole time without an echo count.
+  if (wait.begin > repair_times_[wire]) wait.begin = wait.end - echo.round_trip;
   const Duration period = fabric_.probe_period();
-  const Duration round_trip = wait.end - wait.begin - hold_time;
+  const Duration round_trip = wait.end - wait.begin;
   const auto is_late = [&](Duration time) { return time >= kLatePeriods * period; };
   // A shorter delay matters only to the news of a fault.
   const bool follows_fault =

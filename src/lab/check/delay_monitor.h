@@ -9,6 +9,8 @@ class DelayMonitor {
  public:
   explicit DelayMonitor(const WatchedFabric& fabric);
 
+  // Call this before `fault` is applied to `state`.
+  void HandleFault(const FabricState& state, const Fault& fault, Duration time);
   // `faults` is the log so far.
   void Poll(std::span<const FaultRecord> faults);
   // Needs the faults and the duration of `evidence`.
@@ -21,16 +23,15 @@ class DelayMonitor {
   };
 
   [[nodiscard]] Interval GetRunInterval(TimePoint begin, TimePoint end) const;
-  // The oldest unanswered probe on `wire` waited for its echo during `wait`, of which the
-  // neighbor held it for `hold_time`.
-  void AddLateEcho(WireIndex wire, Interval wait, Duration hold_time,
-                   std::span<const FaultRecord> faults);
+  void HandleEcho(WireIndex wire, const WireWait& echo, std::span<const FaultRecord> faults);
 
   const WatchedFabric& fabric_;
   std::vector<Cursors> cursors_;  // Indexed by SwitchId.
   // Indexed by SwitchId: the gaps in the service of its wires, planned ones included.
   std::vector<std::vector<Interval>> gaps_;
   std::vector<std::vector<LinkDelay>> delays_;  // Indexed by WireIndex.
+  // Indexed by WireIndex: when the last logged failure of its link ended.
+  std::vector<Duration> repair_times_;
 };
 
 }  // namespace suvi

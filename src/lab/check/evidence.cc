@@ -123,6 +123,9 @@ void MergeFabric(FabricEvidence& fabric, FabricEvidence other) {
   fabric.underlay_loss_fraction =
       std::max(fabric.underlay_loss_fraction, other.underlay_loss_fraction);
   Append(fabric.remote_silences, other.remote_silences);
+  Append(fabric.lossy_intervals, other.lossy_intervals);
+  Append(fabric.machines, other.machines);
+  std::ranges::stable_sort(fabric.machines, {}, &MachineEvidence::address);
   AddSeries(fabric.accepted_packets, other.accepted_packets);
 }
 
@@ -192,6 +195,12 @@ void SwitchTotals::Subtract(const SwitchTotals& earlier) {
   CombineSums(*this, earlier, std::minus());
 }
 
+double FabricEvidence::GetMeanLateShare() const {
+  const double total_ns =
+      static_cast<double>(active_duration.count()) * static_cast<double>(switches.size());
+  return total_ns == 0 ? 0 : static_cast<double>(totals.late_time_ns) / total_ns;
+}
+
 Duration GetLatenessThreshold(const Settings& settings) {
   constexpr Duration kSchedulerNoise = std::chrono::milliseconds(1);
   // Slow probes do not make a long wait for a core harmless to the traffic.
@@ -228,6 +237,14 @@ void Evidence::Merge(Evidence other) {
   }
   MergeFabric(fabric, std::move(other.fabric));
   MergeHosts(hosts, other.hosts);
+  is_merged = true;
+}
+
+Duration Evidence::GetObservationEnd(WireIndex wire) const {
+  const Duration width = fabric.link_load.bin_periods * probe_period();
+  const Duration end = std::ssize(fabric.link_load.bytes[wire]) * width;
+  // The last bin of a series that ends early can be incomplete.
+  return end >= fabric.duration ? fabric.duration : std::max(end - width, Duration::zero());
 }
 
 }  // namespace suvi

@@ -2,6 +2,7 @@
 // Times count from the start of the run. docs/results.md describes the stored form.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -25,11 +26,22 @@ inline constexpr int kWindowPeriods = 100;
 inline constexpr int kWindowBinCount = kWindowPeriods / kBinPeriods;
 inline constexpr double kHotUtilization = 0.9;
 inline constexpr double kColdUtilization = 0.5;
+// A link that loses more of its datagrams is no alternative for `balance`.
+inline constexpr double kMaxUsableLossFraction = 0.25;
 
 // The clocks of two machines may differ by this much.
 inline constexpr Duration kClockSkewBound = std::chrono::milliseconds(250);
 
 struct Interval {
+  Duration begin{};
+  Duration end{};
+};
+
+// The end of an interval that outlasts the run; far enough from the maximum to add to.
+inline constexpr Duration kOpenEnd = Duration::max() / 2;
+
+struct WireInterval {
+  WireIndex wire = 0;
   Duration begin{};
   Duration end{};
 };
@@ -69,7 +81,8 @@ struct UnplannedPause {
   Duration end{};
 };
 
-// Probes that were sent on `wire` waited for their echoes from `begin` to `end`.
+// From `begin` to `end`, the probes on `wire` had long round trips, or its repaired link had shown
+// no round trip yet.
 struct LinkDelay {
   WireIndex wire = 0;
   Duration begin{};
@@ -78,12 +91,35 @@ struct LinkDelay {
   Duration round_trip{};
 };
 
-// Nothing came back on `wire`, from a switch on another machine, for long enough to restart it.
+// Nothing came back on `wire`, from a switch on another machine, for over kFailoverPeriods.
 struct RemoteSilence {
   WireIndex wire = 0;
   Duration begin{};
   // kNoTime if it outlasted the run.
   Duration end{};
+  // The same process answered afterwards.
+  bool has_kept_session = false;
+};
+
+// What the underlay did to the wires from one machine to the one at `address`.
+struct UnderlayPeer {
+  Ipv4Address address = 0;
+  // The mean time that it added to a round trip.
+  Duration round_trip{};
+  double loss_fraction = 0;
+  // The share of the wires' time that was in a RemoteSilence.
+  double silent_share = 0;
+};
+
+// Over the machine's FabricEvidence::active_duration, except for the histograms.
+struct MachineEvidence {
+  Ipv4Address address = 0;
+  // The shares of the time in which its switches were late or throttled.
+  double mean_late_share = 0;
+  double max_late_share = 0;
+  DurationHistogram switch_lateness;
+  DurationHistogram host_lateness;
+  std::vector<UnderlayPeer> peers;
 };
 
 struct DrainChange {
@@ -187,6 +223,8 @@ struct LossRecord {
 
 // From the wires, the fault log and the switches' counters.
 struct FabricEvidence {
+  [[nodiscard]] double GetMeanLateShare() const;
+
   Duration duration{};
   // `duration` without its idle end. The switches' late time is measured over it.
   Duration active_duration{};
@@ -202,8 +240,11 @@ struct FabricEvidence {
   // All round trips of kLatePeriods or more, and those of over one period after a logged fault.
   std::vector<LinkDelay> link_delays;
   std::vector<RemoteSilence> remote_silences;
-  // On the links to other machines, at the worst machine: the mean time that the underlay added to
-  // a round trip, and the share of datagrams that it lost.
+  // The balance windows in which a wire to another machine lost over kMaxUsableLossFraction.
+  std::vector<WireInterval> lossy_intervals;
+  // In ascending order of address.
+  std::vector<MachineEvidence> machines;
+  // The round trip and the loss of UnderlayPeer, over all peers of the worst machine.
   Duration underlay_delay{};
   double underlay_loss_fraction = 0;
 
@@ -300,6 +341,11 @@ struct Evidence {
   [[nodiscard]] bool is_complete() const {
     return fabric.switches.size() == topology.switches.size();
   }
+  [[nodiscard]] bool IsCovered(SwitchId id) const {
+    return std::ranges::binary_search(fabric.switches, id);
+  }
+  // Returns until when the load of `wire` was recorded; zero if its sender is not covered.
+  [[nodiscard]] Duration GetObservationEnd(WireIndex wire) const;
   [[nodiscard]] Duration probe_period() const { return topology.settings.probe_period.value(); }
   [[nodiscard]] Duration bin_width() const { return kBinPeriods * probe_period(); }
 
@@ -307,6 +353,8 @@ struct Evidence {
   Topology topology;
   FabricEvidence fabric;
   HostEvidence hosts;
+  // It has the parts of several machines, so a machine without one left no result. Not stored.
+  bool is_merged = false;
 };
 
 }  // namespace suvi

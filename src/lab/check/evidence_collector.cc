@@ -106,6 +106,7 @@ class EvidenceCollector::Implementation {
       polled_bin_ = bin;
       failover_.Poll();
       fallback_.Poll(now);
+      underlay_.Poll(state_, now);
     }
     return fabric_.start_time + load_.Poll(now);
   }
@@ -137,6 +138,7 @@ class EvidenceCollector::Implementation {
   void RecordActivity(TimePoint time) {
     const std::scoped_lock lock(mutex_);
     counters_.RecordActivity(GetRunTime(time));
+    underlay_.RecordActivity();
   }
 
   void StopWatchingWires(TimePoint time) {
@@ -148,7 +150,6 @@ class EvidenceCollector::Implementation {
     delays_.Finish(evidence_);
     evidence_.failovers = failover_.Finish(evidence_.duration);
     silences_.Finish(evidence_);
-    underlay_.Finish(evidence_);
     fallback_.Finish(evidence_);
     load_.Finish(evidence_);
     loops_.Finish(evidence_);
@@ -159,6 +160,7 @@ class EvidenceCollector::Implementation {
     const std::scoped_lock lock(mutex_);
     evidence_.duration = GetRunTime(time);
     counters_.Finish(state_, evidence_);
+    underlay_.Finish(evidence_);
     return std::move(evidence_);
   }
 
@@ -177,6 +179,7 @@ class EvidenceCollector::Implementation {
   void ApplyFault(const Fault& fault, Duration now) {
     const bool is_local =
         fabric_.states[fault.target] && (!fault.is_link_fault() || fabric_.states[fault.peer]);
+    delays_.HandleFault(state_, fault, now);
     state_.Apply(fault);
     if (is_watching_wires_) failover_.Update(state_, is_local ? now : now - kClockSkewBound, now);
   }
@@ -184,6 +187,7 @@ class EvidenceCollector::Implementation {
   // Logs a fault that the driver did not announce, which happened between `begin` and `end`.
   void RecordNoticedFault(Fault fault, Duration begin, Duration end) {
     fault.time = end;
+    delays_.HandleFault(state_, fault, end);
     state_.Apply(fault);
     evidence_.faults.push_back({fault, begin, end});
   }

@@ -43,8 +43,8 @@ class EvidenceCollector {
   void BeginFault(const Fault& fault, TimePoint now);
   void EndFault(const Fault& fault, TimePoint now);
 
-  // The switches' late time is measured until the last call, so that an idle end of the run does
-  // not dilute it. Without a call it is measured until Finish.
+  // The switches' late time and the underlay are measured until the last call, so that an idle end
+  // of the run does not dilute them. Without a call they are measured until Finish.
   void RecordActivity(TimePoint now);
 
   // The fabric has got another topology, so its ports and headers can no longer be interpreted.

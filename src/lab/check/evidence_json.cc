@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "core/config/values.h"
+#include "lab/check/fabric_state.h"
 #include "lab/check/summary.h"
 #include "management/topology/config_json.h"
 
@@ -25,7 +27,11 @@ SUVI_FIELDS(Violations, count, examples)
 SUVI_FIELDS(Fault, time, action, target, peer, value)
 SUVI_FIELDS(FaultRecord, fault, begin, end, preceded_run, is_inferred, is_handover)
 SUVI_FIELDS(UnplannedPause, switch_id, begin, end)
-SUVI_FIELDS(RemoteSilence, wire, begin, end)
+SUVI_FIELDS(WireInterval, wire, begin, end)
+SUVI_FIELDS(RemoteSilence, wire, begin, end, has_kept_session)
+SUVI_FIELDS(UnderlayPeer, address, round_trip, loss_fraction, silent_share)
+SUVI_FIELDS(MachineEvidence, address, mean_late_share, max_late_share, switch_lateness,
+            host_lateness, peers)
 SUVI_FIELDS(DrainChange, time, wire, is_drained)
 SUVI_FIELDS(FailoverRecord, wire, rack, is_hop_dead, since, until, last_send, is_unplanned)
 SUVI_FIELDS(LinkDelay, wire, begin, end, round_trip)
@@ -44,7 +50,7 @@ SUVI_FIELDS(FabricEvidence, duration, active_duration, switches, faults, unplann
             longest_silence, sample_count, missed_sample_count, max_hop_count, loops, failovers,
             fallback_comparison_count, longest_restart_fallback, fallback_violations, link_load,
             hot_windows, totals, link_delays, remote_silences, underlay_delay,
-            underlay_loss_fraction, accepted_packets, losses)
+            underlay_loss_fraction, accepted_packets, losses, lossy_intervals, machines)
 SUVI_FIELDS(PacketTotals, sent, received, reordered, duplicated, corrupted, foreign)
 SUVI_FIELDS(PairLoad, source, destination, first_bin, offered_bytes)
 SUVI_FIELDS(FlowLoss, flow, source, destination, packet_count, first_send, last_send, end,
@@ -162,6 +168,7 @@ bool IsConsistent(const Evidence& evidence) {
          are_below(fabric.switches, std::identity(), switch_count) &&
          are_below(fabric.unplanned_pauses, &UnplannedPause::switch_id, switch_count) &&
          are_below(fabric.link_delays, &LinkDelay::wire, wire_count) &&
+         are_below(fabric.lossy_intervals, &WireInterval::wire, wire_count) &&
          are_below(fabric.remote_silences, &RemoteSilence::wire, wire_count) &&
          are_below(evidence.hosts.flow_losses, &FlowLoss::source, rack_count) &&
          are_below(evidence.hosts.flow_losses, &FlowLoss::destination, rack_count) &&
@@ -189,6 +196,17 @@ void EstimatePairLoads(HostEvidence& hosts) {
       if (load.destination != source) hosts.pair_loads.push_back(load);
     }
   }
+}
+
+// Evidence without `machines` has the lateness of a machine only if it covers no other.
+void RestoreMachine(Evidence& evidence) {
+  FabricEvidence& fabric = evidence.fabric;
+  std::set<Ipv4Address> addresses;
+  for (const SwitchId id : fabric.switches) addresses.insert(GetMachine(evidence.topology, id));
+  if (addresses.size() != 1) return;
+  fabric.machines.push_back({*addresses.begin(), fabric.GetMeanLateShare(),
+                             fabric.totals.max_late_share, fabric.totals.lateness,
+                             evidence.hosts.lateness});
 }
 
 }  // namespace
@@ -219,6 +237,7 @@ RunResult ParseEvidenceJson(std::string_view text) {
     throw InputError(error.what());
   }
   if (!IsConsistent(result.evidence)) throw InputError("the evidence does not fit its topology");
+  if (result.evidence.fabric.machines.empty()) RestoreMachine(result.evidence);
   return result;
 }
 

@@ -52,4 +52,16 @@ void FabricState::Apply(const Fault& fault) {
   }
 }
 
+std::vector<FaultRecord> ListEffectiveFaults(const Topology& topology,
+                                             std::span<const FaultRecord> faults) {
+  std::vector<FaultRecord> effective;
+  FabricState state(topology);
+  for (const FaultRecord& record : faults) {
+    const FabricState previous = state;
+    state.Apply(record.fault);
+    if (state != previous || IsStart(record.fault.action)) effective.push_back(record);
+  }
+  return effective;
+}
+
 }  // namespace suvi

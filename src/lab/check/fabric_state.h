@@ -21,6 +21,13 @@ inline SwitchId GetReceiver(const Topology& topology, WireIndex wire) {
 inline PortIndex GetSenderPort(const Topology& topology, WireIndex wire) {
   return topology.links[wire / 2].ports[wire % 2];
 }
+inline Ipv4Address GetMachine(const Topology& topology, SwitchId id) {
+  return topology.switches[id].endpoint.address;
+}
+inline bool IsBetweenMachines(const Topology& topology, WireIndex wire) {
+  return GetMachine(topology, GetSender(topology, wire)) !=
+         GetMachine(topology, GetReceiver(topology, wire));
+}
 // Returns "A:B".
 std::string FormatWire(const Topology& topology, WireIndex wire);
 
@@ -31,6 +38,8 @@ inline bool IsStart(FaultAction action) {
 enum class SwitchStatus : uint8_t { kRunning, kPaused, kDead };
 
 struct LinkStatus {
+  bool operator==(const LinkStatus&) const = default;
+
   // In either direction: a session needs both.
   bool is_cut = false;
   double rate_bps = 0;
@@ -44,6 +53,8 @@ class FabricState {
 
   // Starts without faults. `topology` must outlive the state.
   explicit FabricState(const Topology& topology);
+
+  bool operator==(const FabricState&) const = default;
 
   void Apply(const Fault& fault);
   void CutLink(WireIndex wire) { links_[wire / 2].is_cut = true; }
@@ -90,5 +101,9 @@ class FabricState {
   std::vector<SwitchStatus> switches_;
   std::vector<LinkStatus> links_;
 };
+
+// Leaves out the faults that changed nothing, such as a `heal` of an intact link.
+std::vector<FaultRecord> ListEffectiveFaults(const Topology& topology,
+                                             std::span<const FaultRecord> faults);
 
 }  // namespace suvi

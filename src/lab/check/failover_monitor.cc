@@ -112,11 +112,15 @@ void FailoverMonitor::ReadSends(WireIndex wire, InvalidWire& entry) {
 
 template <typename Predicate>
 void FailoverMonitor::CloseRacks(InvalidWire& entry, Predicate is_closed, Duration until) {
-  const size_t first = records_.size();
+  size_t first = records_.size();
   for (FailoverRecord& send : entry.sends) {
     if (!is_closed(send.rack)) continue;
     send.until = until;
     if (send.last_send <= until) KeepLatest(records_, first, send);
+    // A late send stays, because a delay can excuse a later one and not this one.
+    if (send.last_send - send.since > kFailoverPeriods * fabric_.probe_period()) {
+      first = records_.size();
+    }
     // The other racks' sends may have been hidden by this one, so they are read again.
     entry.polled_packet_count.reset();
   }

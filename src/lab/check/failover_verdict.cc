@@ -5,6 +5,8 @@
 #include <map>
 
 #include "lab/check/delay_log.h"
+#include "lab/check/link_outages.h"
+#include "lab/check/machine_faults.h"
 #include "lab/check/verdicts.h"
 
 namespace suvi {
@@ -15,6 +17,8 @@ struct WireFailover {
   const FailoverRecord* record = nullptr;
   // Empty if no timely path existed. Otherwise it is the longest, and that of `record`.
   std::optional<Duration> time;
+  // A send was too late, unless the wires of an uncovered machine excuse it.
+  bool is_undecided = false;
 };
 
 std::string FormatPeriods(const Evidence& evidence, Duration time) {
@@ -45,7 +49,11 @@ std::vector<WireFailover> TimeFailovers(const Evidence& evidence, FailoverFigure
   for (const FailoverRecord& record : evidence.fabric.failovers) {
     const Duration failure_time =
         FindFailureTime(record, pauses[GetSender(evidence.topology, record.wire)], limit);
-    if (record.until - failure_time <= limit) continue;
+    if (record.until - failure_time <= limit ||
+        (record.is_unplanned &&
+         WasNeighborIdle(evidence, {record.wire, record.since, record.until}))) {
+      continue;
+    }
     Duration time = std::max(record.last_send - failure_time, Duration::zero());
     const auto path = delays.FindOtherPath(record, failure_time + std::max(time, limit));
     if (path == DelayLog::OtherPath::kNone) continue;
@@ -54,8 +62,13 @@ std::vector<WireFailover> TimeFailovers(const Evidence& evidence, FailoverFigure
     WireFailover& failover =
         failovers.try_emplace({record.since, record.wire}, WireFailover{&record}).first->second;
     if (path == DelayLog::OtherPath::kLate) continue;
-    if (time > limit && !record.is_hop_dead) {
-      time = std::max(time - delays.ComputeExcessDelay(record), Duration::zero());
+    if (time > limit) {
+      const auto excess = record.is_hop_dead ? Duration::zero() : delays.ComputeExcessDelay(record);
+      if (!excess || path == DelayLog::OtherPath::kUnobserved) {
+        failover.is_undecided = true;
+        continue;
+      }
+      time = std::max(time - *excess, Duration::zero());
     }
     if (failover.time < time) failover = {&record, time};
   }
@@ -69,10 +82,8 @@ std::vector<WireFailover> TimeFailovers(const Evidence& evidence, FailoverFigure
 // result, the silence is all that is known.
 bool WasHopPaused(const Evidence& evidence, const FailoverRecord& record) {
   const SwitchId hop = GetReceiver(evidence.topology, record.wire);
-  return !std::ranges::binary_search(evidence.fabric.switches, hop) ||
-         std::ranges::any_of(evidence.fabric.unplanned_pauses, [&](const UnplannedPause& pause) {
-           return pause.switch_id == hop && pause.begin < record.until && pause.end > record.since;
-         });
+  return !evidence.IsCovered(hop) ||
+         WasNeighborPaused(evidence, {record.wire, record.since, record.until});
 }
 
 // A fault is judged if at least half of the wires that had to leave it are. `failovers` are in
@@ -83,7 +94,7 @@ void CountFaults(const Evidence& evidence, std::span<const WireFailover> failove
   // Judged less other wires: by the time of a logged fault, or by a silent hop and its time.
   std::map<std::pair<std::optional<SwitchId>, Duration>, int64_t> margins;
   std::map<SwitchId, Duration> silence_times;
-  for (const auto& [record, time] : failovers) {
+  for (const auto& [record, time, is_undecided] : failovers) {
     std::optional<SwitchId> hop;
     Duration fault_time{};
     if (record->is_unplanned) {
@@ -113,6 +124,30 @@ std::string DescribeViolation(const Evidence& evidence, const FailoverRecord& re
                      record.is_unplanned ? "fell silent" : cause, ToSeconds(record.since));
 }
 
+std::string DescribeFailovers(const Evidence& evidence, size_t invalid_wire_count,
+                              const FailoverFigures& figures) {
+  if (invalid_wire_count == 0) {
+    return fmt::format("no next hop in use failed for {} periods with a path left",
+                       kFailoverPeriods);
+  }
+  if (figures.wire_count == 0) {
+    return fmt::format(
+        "{} links to a failed or silent hop had no other path that showed round trips under {} "
+        "periods",
+        invalid_wire_count, kLatePeriods);
+  }
+  std::string detail = fmt::format(
+      "{} links left a failed hop within {}, median {}; {} of {} faults judged", figures.wire_count,
+      FormatPeriods(evidence, figures.longest), FormatPeriods(evidence, figures.median),
+      figures.judged_fault_count, figures.fault_count);
+  if (figures.longest_without_excuse > figures.longest) {
+    detail += fmt::format("; {} without the excuse of delay",
+                          FormatPeriods(evidence, figures.longest_without_excuse));
+  }
+  return detail + fmt::format("; longest delivery gap {:.1f} ms",
+                              ToSeconds(evidence.hosts.longest_delivery_gap) * 1e3);
+}
+
 }  // namespace
 
 Verdict JudgeFailover(const Evidence& evidence, FailoverFigures& figures) {
@@ -126,31 +161,16 @@ Verdict JudgeFailover(const Evidence& evidence, FailoverFigures& figures) {
     if (time <= kFailoverPeriods * evidence.probe_period()) continue;
     verdict.violations.Add([&] { return DescribeViolation(evidence, *failover.record, time); });
   }
-  verdict.Decide(!times.empty());
-  if (times.empty()) {
-    verdict.detail = failovers.empty()
-                         ? fmt::format("no next hop in use failed for {} periods with a path left",
-                                       kFailoverPeriods)
-                         : fmt::format(
-                               "{} links to a failed or silent hop had no other path with round "
-                               "trips under {} periods",
-                               failovers.size(), kLatePeriods);
-    return verdict;
+  if (!times.empty()) {
+    std::ranges::sort(times);
+    figures.wire_count = times.size();
+    figures.median = times[times.size() / 2];
+    figures.longest = times.back();
   }
-  std::ranges::sort(times);
-  figures.wire_count = times.size();
-  figures.median = times[times.size() / 2];
-  figures.longest = times.back();
-  verdict.detail = fmt::format(
-      "{} links left a failed hop within {}, median {}; {} of {} faults judged", times.size(),
-      FormatPeriods(evidence, figures.longest), FormatPeriods(evidence, figures.median),
-      figures.judged_fault_count, figures.fault_count);
-  if (figures.longest_without_excuse > figures.longest) {
-    verdict.detail += fmt::format("; {} without the excuse of delay",
-                                  FormatPeriods(evidence, figures.longest_without_excuse));
-  }
-  verdict.detail += fmt::format("; longest delivery gap {:.1f} ms",
-                                ToSeconds(evidence.hosts.longest_delivery_gap) * 1e3);
+  verdict.detail = DescribeFailovers(evidence, failovers.size(), figures);
+  // With all survivors, the missing evidence is gone, and those links count as not judged.
+  verdict.Decide(!times.empty(), std::ranges::any_of(failovers, &WireFailover::is_undecided) &&
+                                     !HasAllSurvivors(evidence));
   return verdict;
 }
 

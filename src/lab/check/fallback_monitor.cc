@@ -14,16 +14,17 @@ namespace {
 constexpr size_t kRememberedFlowCount = 400'000;
 
 // Returns when switch `id` last began to run before `time`: after a start or after a pause.
-Duration FindLastStart(const FabricEvidence& evidence, SwitchId id, Duration time) {
+Duration FindLastStart(std::span<const FaultRecord> faults, std::span<const UnplannedPause> pauses,
+                       SwitchId id, Duration time) {
   Duration start{};
-  for (const FaultRecord& record : evidence.faults) {
+  for (const FaultRecord& record : faults) {
     const FaultAction action = record.fault.action;
     if (record.fault.target == id && record.begin <= time &&
         (IsStart(action) || action == FaultAction::kResume)) {
       start = std::max(start, record.end);
     }
   }
-  for (const UnplannedPause& pause : evidence.unplanned_pauses) {
+  for (const UnplannedPause& pause : pauses) {
     if (pause.switch_id == id && pause.begin <= time) start = std::max(start, pause.end);
   }
   return start;
@@ -141,10 +142,12 @@ void FallbackMonitor::Poll(Duration now) {
 
 void FallbackMonitor::Finish(FabricEvidence& evidence) {
   const Duration period = fabric_.probe_period();
+  const std::vector<FaultRecord> faults = ListEffectiveFaults(fabric_.topology, evidence.faults);
   for (const SwitchId id : fabric_.switches) {
     Duration longest{};
     for (const Duration time : switches_[id].restart_hash_times) {
-      longest = std::max(longest, time - FindLastStart(evidence, id, time));
+      longest =
+          std::max(longest, time - FindLastStart(faults, evidence.unplanned_pauses, id, time));
     }
     evidence.longest_restart_fallback = std::max(evidence.longest_restart_fallback, longest);
     if (longest <= kSettlingPeriods * period) continue;

@@ -10,7 +10,7 @@ namespace {
 constexpr double kStepShare = 0.1;
 constexpr int kSettlingBinCount = kSettlingPeriods / kBinPeriods;
 
-double GetStepBytes(const Evidence& evidence, RackId rack) {
+double ComputeStepBytes(const Evidence& evidence, RackId rack) {
   double bytes = std::numeric_limits<double>::infinity();
   for (const uint32_t link : evidence.topology.switches[rack].links) {
     const Rate rate = evidence.topology.links[link].rate;
@@ -57,7 +57,7 @@ LoadSteps::LoadSteps(const Evidence& evidence, size_t window_count)
   }
   std::vector<std::vector<Pair*>> incoming(pairs_.size());
   for (size_t source = 0; source < pairs_.size(); ++source) {
-    const double step_bytes = step_bytes_.emplace_back(GetStepBytes(evidence, source));
+    const double step_bytes = step_bytes_.emplace_back(ComputeStepBytes(evidence, source));
     std::vector<Pair*> outgoing;
     for (Pair& pair : pairs_[source]) {
       outgoing.push_back(&pair);

@@ -27,6 +27,8 @@ class LoadSteps {
   [[nodiscard]] std::vector<RackId> ListLoadedDestinations(RackId source, size_t window) const;
   // Returns the bytes that `source` offers other racks during `window`.
   [[nodiscard]] double GetOfferedBytes(RackId source, size_t window) const;
+  // Returns the change of a window's bytes that is a step for `rack`.
+  [[nodiscard]] double GetStepBytes(RackId rack) const { return step_bytes_[rack]; }
 
  private:
   // Bytes by bin, as prefix sums from the first bin with any.
@@ -63,8 +65,7 @@ class LoadSteps {
   // Indexed by the source.
   std::vector<std::vector<Pair>> pairs_;
   std::vector<Series> totals_;
-  // Indexed by RackId: the change of a window's bytes that is a step.
-  std::vector<double> step_bytes_;
+  std::vector<double> step_bytes_;  // Indexed by RackId.
 };
 
 }  // namespace suvi

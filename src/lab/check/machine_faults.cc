@@ -10,6 +10,9 @@
 namespace suvi {
 namespace {
 
+// No machine restarts faster.
+constexpr Duration kMinRestartTime = std::chrono::seconds(1);
+
 struct MissingMachine {
   std::vector<SwitchId> switches;
   // From covered switches.
@@ -18,8 +21,8 @@ struct MissingMachine {
   std::map<Duration, int> silence_changes;
 };
 
-void AddFaults(const MissingMachine& machine, Evidence& evidence) {
-  std::vector<FaultRecord>& faults = evidence.fabric.faults;
+void AddFaults(const MissingMachine& machine, const Evidence& evidence,
+               std::vector<FaultRecord>& faults) {
   int silent_count = 0;
   bool is_down = false;
   bool has_failed = false;
@@ -31,12 +34,10 @@ void AddFaults(const MissingMachine& machine, Evidence& evidence) {
       // A machine that loses its result loses its traffic hosts too.
       if (has_failed && id < evidence.topology.addresses.rack_count()) continue;
       // `time` is the median of the neighbors' times, each by its own clock.
-      const FaultRecord record{
-          .fault = {time, is_down ? FaultAction::kKill : FaultAction::kRestart, id},
-          .begin = std::max(time - kClockSkewBound, Duration::zero()),
-          .end = time,
-          .is_inferred = true};
-      faults.insert(std::ranges::upper_bound(faults, time, {}, &FaultRecord::end), record);
+      faults.push_back({.fault = {time, is_down ? FaultAction::kKill : FaultAction::kRestart, id},
+                        .begin = std::max(time - kClockSkewBound, Duration::zero()),
+                        .end = time,
+                        .is_inferred = true});
     }
     has_failed = true;
   }
@@ -44,8 +45,7 @@ void AddFaults(const MissingMachine& machine, Evidence& evidence) {
 
 }  // namespace
 
-void InferMachineFaults(Evidence& evidence) {
-  std::erase_if(evidence.fabric.faults, std::mem_fn(&FaultRecord::is_inferred));
+std::vector<FaultRecord> InferMachineFaults(const Evidence& evidence) {
   const Topology& topology = evidence.topology;
   const std::vector<bool> is_covered = ListCoveredSwitches(topology, evidence.fabric);
   std::map<Ipv4Address, MissingMachine> machines;
@@ -59,15 +59,30 @@ void InferMachineFaults(Evidence& evidence) {
   }
   for (const RemoteSilence& silence : evidence.fabric.remote_silences) {
     const SwitchId receiver = GetReceiver(topology, silence.wire);
-    if (is_covered[receiver]) continue;
+    if (is_covered[receiver] || silence.has_kept_session ||
+        (silence.end != kNoTime && silence.end - silence.begin <= kMinRestartTime)) {
+      continue;
+    }
     MissingMachine& machine = machines[topology.switches[receiver].endpoint.address];
     ++machine.silence_changes[silence.begin];
     if (silence.end != kNoTime) --machine.silence_changes[silence.end];
   }
-  for (const auto& [address, machine] : machines) AddFaults(machine, evidence);
+  std::vector<FaultRecord> faults;
+  for (const auto& [address, machine] : machines) AddFaults(machine, evidence, faults);
+  return faults;
+}
+
+void UpdateInferredFaults(Evidence& evidence) {
+  std::vector<FaultRecord>& faults = evidence.fabric.faults;
+  std::erase_if(faults, std::mem_fn(&FaultRecord::is_inferred));
+  if (!evidence.is_merged) return;
+  for (const FaultRecord& record : InferMachineFaults(evidence)) {
+    faults.insert(std::ranges::upper_bound(faults, record.end, {}, &FaultRecord::end), record);
+  }
 }
 
 bool HasAllSurvivors(const Evidence& evidence) {
+  if (!evidence.is_merged) return evidence.is_complete();
   std::vector<bool> is_known = ListCoveredSwitches(evidence.topology, evidence.fabric);
   for (const FaultRecord& record : evidence.fabric.faults) {
     if (record.fault.action == FaultAction::kKill) is_known[record.fault.target] = true;

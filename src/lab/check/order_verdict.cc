@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "lab/check/host_evidence.h"
+#include "lab/check/machine_faults.h"
 #include "lab/check/outage_log.h"
 #include "lab/check/verdicts.h"
 
@@ -38,7 +39,7 @@ std::vector<CrashCounts> ListCountedLosses(const Evidence& evidence, const Outag
 }
 
 void CheckCrashCounts(const Evidence& evidence, const OutageLog& outages,
-                      std::span<const CrashCounts> lost, bool has_long_outage,
+                      std::span<const CrashCounts> lost, bool has_other_losses,
                       Violations& violations) {
   const std::vector<bool> is_covered = ListCoveredSwitches(evidence.topology, evidence.fabric);
   const std::vector<CrashCounts> counted = ListCountedLosses(evidence, outages);
@@ -58,7 +59,7 @@ void CheckCrashCounts(const Evidence& evidence, const OutageLog& outages,
   }
   // No single machine knows how many packets are missing at the end of a flow between two.
   const int64_t missing = CountMissingDataPackets(evidence);
-  if (violations.count > 0 || has_long_outage || std::cmp_less_equal(missing, counted_total))
+  if (violations.count > 0 || has_other_losses || std::cmp_less_equal(missing, counted_total))
     return;
   violations.Add([&] {
     return fmt::format(
@@ -67,15 +68,28 @@ void CheckCrashCounts(const Evidence& evidence, const OutageLog& outages,
   });
 }
 
-// Returns the number of flows whose losses have a cause.
-size_t CheckLosses(const Evidence& evidence, Violations& violations) {
+struct LossFindings {
+  size_t excused_flow_count = 0;
+  // Another machine has the receiver's record, the counters or the fault that decide a loss.
+  bool needs_merge = false;
+};
+
+LossFindings CheckLosses(const Evidence& evidence, Violations& violations) {
   const std::vector<bool> is_covered = ListCoveredSwitches(evidence.topology, evidence.fabric);
   OutageLog outages(evidence);
   std::vector<CrashCounts> lost(evidence.topology.addresses.rack_count());
   std::set<std::string_view> excused_flows;
   bool has_long_outage = false;
+  bool needs_merge = false;
+  const bool is_partial = !HasAllSurvivors(evidence);
+  const bool may_lack_fault = is_partial && !InferMachineFaults(evidence).empty();
   for (const FlowLoss& loss : evidence.hosts.flow_losses) {
     const LossCauses causes = outages.FindCauses(loss);
+    if (is_partial && (causes.empty() ? may_lack_fault || !is_covered[loss.destination]
+                                      : !is_covered[loss.source])) {
+      needs_merge = true;
+      continue;
+    }
     if (causes.empty()) {
       violations.Add([&] {
         return fmt::format(
@@ -98,8 +112,8 @@ size_t CheckLosses(const Evidence& evidence, Violations& violations) {
     if (!causes.egress_crash) counts.ingress += loss.packet_count;
     if (!causes.ingress_crash) counts.egress += loss.packet_count;
   }
-  CheckCrashCounts(evidence, outages, lost, has_long_outage, violations);
-  return excused_flows.size();
+  CheckCrashCounts(evidence, outages, lost, has_long_outage || needs_merge, violations);
+  return {excused_flows.size(), needs_merge};
 }
 
 }  // namespace
@@ -107,8 +121,8 @@ size_t CheckLosses(const Evidence& evidence, Violations& violations) {
 Verdict JudgeOrder(const Evidence& evidence) {
   const HostEvidence& hosts = evidence.hosts;
   Verdict verdict{.violations = hosts.order_violations};
-  const size_t excused_count = hosts.excused_flow_count + CheckLosses(evidence, verdict.violations);
-  verdict.Decide(hosts.packets.received > 0);
+  const LossFindings findings = CheckLosses(evidence, verdict.violations);
+  const size_t excused_count = hosts.excused_flow_count + findings.excused_flow_count;
   verdict.detail = fmt::format("{} packets received: {} reordered, {} duplicated, {} corrupted",
                                hosts.packets.received, hosts.packets.reordered,
                                hosts.packets.duplicated, hosts.packets.corrupted);
@@ -116,6 +130,7 @@ Verdict JudgeOrder(const Evidence& evidence) {
     verdict.detail +=
         fmt::format("; {} flows lost packets to a ToR crash or to hold_timeout", excused_count);
   }
+  verdict.Decide(hosts.packets.received > 0, findings.needs_merge);
   return verdict;
 }
 

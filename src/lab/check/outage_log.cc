@@ -7,8 +7,6 @@
 namespace suvi {
 namespace {
 
-// The end of an interval that outlasts the run; far enough from the maximum to add to.
-constexpr Duration kOpenEnd = Duration::max() / 2;
 // A packet waits in its host's socket and its ToR's queue for at most this long without an outage.
 constexpr Duration kMaxQueueTime = std::chrono::seconds(5);
 

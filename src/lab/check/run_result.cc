@@ -27,19 +27,28 @@ void JobResult::Merge(const JobResult& other) {
   }
 }
 
-void RunResult::Merge(RunResult other) {
-  if (jobs.size() != other.jobs.size() ||
-      evidence.info.workload_digest != other.evidence.info.workload_digest) {
-    throw InputError("the results have different flow files");
+RunResult MergeRunResults(std::vector<RunResult> parts) {
+  // Simultaneous records keep the order of their parts, so that order is made canonical.
+  std::ranges::sort(parts, std::greater(),
+                    [](const RunResult& part) { return part.evidence.fabric.switches; });
+  RunResult merged = std::move(parts.back());
+  for (parts.pop_back(); !parts.empty(); parts.pop_back()) {
+    RunResult& part = parts.back();
+    if (merged.jobs.size() != part.jobs.size() ||
+        merged.evidence.info.workload_digest != part.evidence.info.workload_digest) {
+      throw InputError("the results have different flow files");
+    }
+    merged.flow_ids += part.flow_ids;
+    merged.evidence.Merge(std::move(part.evidence));
+    merged.flows.insert(merged.flows.end(), part.flows.begin(), part.flows.end());
+    for (size_t job = 0; job < part.jobs.size(); ++job) merged.jobs[job].Merge(part.jobs[job]);
   }
-  flow_ids += other.flow_ids;
-  evidence.Merge(std::move(other.evidence));
-  flows.insert(flows.end(), other.flows.begin(), other.flows.end());
-  for (size_t job = 0; job < jobs.size(); ++job) jobs[job].Merge(other.jobs[job]);
+  if (merged.evidence.is_merged) merged.Evaluate();
+  return merged;
 }
 
 void RunResult::Evaluate() {
-  InferMachineFaults(evidence);
+  UpdateInferredFaults(evidence);
   verdicts = JudgePromises(evidence);
   flow_figures = ComputeFlowFigures(flows);
 }
@@ -49,6 +58,9 @@ RunResult EvaluateRun(const Topology& topology, const FlowTable& flows, const Ho
   RunResult result{.evidence = {info, topology, std::move(fabric)}};
   Evidence& evidence = result.evidence;
   evidence.hosts = CollectHostEvidence(topology, flows, records, evidence.fabric);
+  // Only a simulation covers several machines, and its hosts are never late.
+  for (MachineEvidence& machine : evidence.fabric.machines)
+    machine.host_lateness = records.lateness;
 
   for (const std::string& name : flows.job_names()) result.jobs.push_back({.name = name});
   const std::vector<RackId> racks = ListHostRacks(topology);

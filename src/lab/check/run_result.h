@@ -23,8 +23,6 @@ struct JobResult {
 
 struct RunResult {
   [[nodiscard]] bool HasBrokenPromise() const { return verdicts.HasBrokenPromise(); }
-  // Adds another machine's result of the same run. Call Evaluate after the last one.
-  void Merge(RunResult other);
   // Derives `verdicts` and `flow_figures`.
   void Evaluate();
 
@@ -41,6 +39,10 @@ struct RunResult {
 // `topology` is the one that the collector had. Does no I/O.
 RunResult EvaluateRun(const Topology& topology, const FlowTable& flows, const HostRecords& records,
                       FabricEvidence fabric, const RunInfo& info);
+
+// Merges and judges the evaluated results of one run's machines. The order of `parts`, of which
+// there is at least one, has no effect. Throws InputError if they belong to different runs.
+RunResult MergeRunResults(std::vector<RunResult> parts);
 
 // Returns the verdicts with their violations, and the main figures, as lines for a terminal.
 std::string FormatRunResult(const RunResult& result);

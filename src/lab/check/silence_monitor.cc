@@ -4,12 +4,6 @@
 #include <utility>
 
 namespace suvi {
-namespace {
-
-// No machine restarts faster.
-constexpr Duration kMinRestartTime = std::chrono::seconds(1);
-
-}  // namespace
 
 SilenceMonitor::SilenceMonitor(const WatchedFabric& fabric)
     : fabric_(fabric), faulty_times_(2 * fabric.topology.links.size()) {}
@@ -26,7 +20,9 @@ void SilenceMonitor::Poll(const FabricState& state, Duration now) {
       EndSilence(wire, /*outlasts_run=*/false);
     }
     if (end - begin <= kLatePeriods * fabric_.probe_period()) continue;
-    Silence& silence = silences_[wire];
+    Silence& silence =
+        silences_.try_emplace(wire, Silence{.session_reset_count = CountSessionResets(wire)})
+            .first->second;
     silence.interval = {begin, end};
     ReadSends(wire, silence);
   }
@@ -34,7 +30,11 @@ void SilenceMonitor::Poll(const FabricState& state, Duration now) {
 
 void SilenceMonitor::Finish(FabricEvidence& evidence) {
   while (!silences_.empty()) EndSilence(silences_.begin()->first, /*outlasts_run=*/true);
-  evidence.remote_silences = std::move(remote_silences_);
+  for (auto& [silence, reset_count] : remote_silences_) {
+    silence.has_kept_session =
+        silence.end != kNoTime && reset_count == CountSessionResets(silence.wire);
+    evidence.remote_silences.push_back(silence);
+  }
   const Duration period = fabric_.probe_period();
   const std::vector<UnplannedPause>& pauses = evidence.unplanned_pauses;
   for (FailoverRecord& record : records_) {
@@ -59,6 +59,10 @@ Duration SilenceMonitor::GetSilenceBegin(WireIndex wire) const {
   return std::max(due_time - fabric_.start_time, faulty_times_[wire]);
 }
 
+uint64_t SilenceMonitor::CountSessionResets(WireIndex wire) const {
+  return fabric_.GetLinkCounters(wire).session_reset_count.Get();
+}
+
 void SilenceMonitor::ReadSends(WireIndex wire, Silence& silence) {
   const uint64_t packet_count = fabric_.GetCounters(wire).tx_data_packets.Get();
   if (std::exchange(silence.polled_packet_count, packet_count) == packet_count) return;
@@ -81,9 +85,10 @@ void SilenceMonitor::ReadSends(WireIndex wire, Silence& silence) {
 void SilenceMonitor::EndSilence(WireIndex wire, bool outlasts_run) {
   const Silence silence = std::move(silences_.extract(wire).mapped());
   const auto [begin, end] = silence.interval;
-  if (!fabric_.states[GetReceiver(fabric_.topology, wire)] &&
-      end - begin > (outlasts_run ? kFailoverPeriods * fabric_.probe_period() : kMinRestartTime)) {
-    remote_silences_.push_back({wire, begin, outlasts_run ? kNoTime : end});
+  if (IsBetweenMachines(fabric_.topology, wire) &&
+      end - begin > kFailoverPeriods * fabric_.probe_period()) {
+    remote_silences_.emplace_back(RemoteSilence{wire, begin, outlasts_run ? kNoTime : end},
+                                  silence.session_reset_count);
   }
   const auto add_record = [&](RackId rack, Duration last_send) {
     records_.push_back({.wire = wire,

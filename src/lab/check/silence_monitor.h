@@ -25,11 +25,13 @@ class SilenceMonitor {
   };
   struct Silence {
     Interval interval;
+    uint64_t session_reset_count = 0;  // At its beginning.
     std::optional<uint64_t> polled_packet_count;
     std::map<RackId, Sends> sends;
   };
 
   [[nodiscard]] Duration GetSilenceBegin(WireIndex wire) const;
+  [[nodiscard]] uint64_t CountSessionResets(WireIndex wire) const;
   void ReadSends(WireIndex wire, Silence& silence);
   void EndSilence(WireIndex wire, bool outlasts_run);
 
@@ -38,7 +40,8 @@ class SilenceMonitor {
   std::vector<Duration> faulty_times_;
   std::map<WireIndex, Silence> silences_;
   std::vector<FailoverRecord> records_;
-  std::vector<RemoteSilence> remote_silences_;
+  // Each with its Silence::session_reset_count.
+  std::vector<std::pair<RemoteSilence, uint64_t>> remote_silences_;
 };
 
 }  // namespace suvi

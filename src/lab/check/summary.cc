@@ -8,8 +8,10 @@
 
 #include "core/config/settings_table.h"
 #include "core/config/values.h"
+#include "lab/check/fabric_state.h"
 #include "lab/check/host_evidence.h"
 #include "lab/check/load_figures.h"
+#include "lab/check/machine_figures.h"
 #include "management/topology/fault_file.h"
 
 namespace suvi {
@@ -17,17 +19,10 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-// The machine set the pace if the switches spent these shares of the run waiting for a core, on
-// average or in the worst case, or if this share of the hosts' wake-ups was late.
-constexpr double kMeanLateShareLimit = 0.1;
-constexpr double kMaxLateShareLimit = 0.25;
-constexpr double kLateHostWakeUpLimit = 0.1;
 // A run fell behind its link rates if hosts received less than this share of the offered load, or
-// if its jobs took this many times their bounds. The underlay is a cause if it was late, or lost
-// this share of one machine's datagrams.
+// if its jobs took this many times their bounds.
 constexpr double kMinAchievedShare = 0.9;
 constexpr double kMaxJobTimeRatio = 1.2;
-constexpr double kUnderlayLossLimit = 0.01;
 
 // The report page lists the others.
 constexpr ptrdiff_t kListedViolationCount = 10;
@@ -120,6 +115,7 @@ void AddPromises(const RunResult& result, Json& summary) {
   summary["balance"] = {{"steady_windows", balance.steady_window_count},
                         {"fallback_link_windows", balance.fallback_window_count},
                         {"loaded_link_windows", balance.loaded_count},
+                        {"unobserved_link_windows", balance.unobserved_count},
                         {"judged_link_windows", balance.judged_count},
                         {"judged_share", balance.GetJudgedShare()},
                         {"violations_without_excuses", balance.violation_count_without_excuses}};
@@ -134,27 +130,49 @@ Json SummarizeLoad(const Evidence& evidence) {
           {"peak_achieved_bps", load.peak_achieved_bps}};
 }
 
+// Without an address, `machine` stands for the whole fabric.
+Json SummarizeLateness(const Evidence& evidence, const MachineEvidence& machine) {
+  size_t pause_count = 0;
+  Duration longest_pause{};
+  for (const auto& [id, begin, end] : evidence.fabric.unplanned_pauses) {
+    if (machine.address != 0 && machine.address != GetMachine(evidence.topology, id)) continue;
+    ++pause_count;
+    longest_pause = std::max(longest_pause, end - begin);
+  }
+  return {{"switches_s", ToJson(machine.switch_lateness)},
+          {"hosts_s", ToJson(machine.host_lateness)},
+          {"mean_late_share", machine.mean_late_share},
+          {"max_late_share", machine.max_late_share},
+          {"unplanned_pauses", pause_count},
+          {"longest_unplanned_pause_s", ToSeconds(longest_pause)}};
+}
+
+Json SummarizeWorstPeer(const Evidence& evidence, const MachineEvidence& machine) {
+  const UnderlayPeer* peer = FindWorstPeer(evidence, machine);
+  if (peer == nullptr) return {};
+  return {{"address", FormatIpv4Address(peer->address)},
+          {"round_trip_s", ToSeconds(peer->round_trip)},
+          {"loss_share", peer->loss_fraction},
+          {"silent_share", peer->silent_share},
+          {"severity", ComputeSeverity(evidence, *peer)}};
+}
+
 void AddMachineLoad(const Evidence& evidence, Json& summary) {
   const FabricEvidence& fabric = evidence.fabric;
-  const double mean_late_share =
-      Divide(fabric.totals.late_time_ns, static_cast<double>(fabric.active_duration.count()) *
-                                             static_cast<double>(fabric.switches.size()));
-  const bool are_hosts_late = evidence.hosts.lateness.GetQuantile(1 - kLateHostWakeUpLimit) >
-                              2 * GetLatenessThreshold(evidence.topology.settings);
-  summary["cpu_limited"] = !evidence.info.is_simulated &&
-                           (mean_late_share > kMeanLateShareLimit ||
-                            fabric.totals.max_late_share > kMaxLateShareLimit || are_hosts_late);
+  const MachineEvidence total{0, fabric.GetMeanLateShare(), fabric.totals.max_late_share,
+                              fabric.totals.lateness, evidence.hosts.lateness};
+  summary["cpu_limited"] = IsCpuLimited(evidence, total);
   summary["load"] = SummarizeLoad(evidence);
-  Duration longest_pause{};
-  for (const UnplannedPause& pause : fabric.unplanned_pauses) {
-    longest_pause = std::max(longest_pause, pause.end - pause.begin);
+  summary["lateness"] = SummarizeLateness(evidence, total);
+  summary["machines"] = Json::array();
+  for (const MachineEvidence& machine : fabric.machines) {
+    const bool is_cpu_limited = IsCpuLimited(evidence, machine);
+    if (is_cpu_limited) summary["cpu_limited"] = true;
+    summary["machines"].push_back({{"address", FormatIpv4Address(machine.address)},
+                                   {"cpu_limited", is_cpu_limited},
+                                   {"lateness", SummarizeLateness(evidence, machine)},
+                                   {"worst_peer", SummarizeWorstPeer(evidence, machine)}});
   }
-  summary["lateness"] = {{"switches_s", ToJson(fabric.totals.lateness)},
-                         {"hosts_s", ToJson(evidence.hosts.lateness)},
-                         {"mean_late_share", mean_late_share},
-                         {"max_late_share", fabric.totals.max_late_share},
-                         {"unplanned_pauses", fabric.unplanned_pauses.size()},
-                         {"longest_unplanned_pause_s", ToSeconds(longest_pause)}};
 }
 
 // Needs the "load" of `summary`.
@@ -171,10 +189,8 @@ void AddUnderlay(const RunResult& result, Json& summary) {
   }
   is_behind |= job_time > kMaxJobTimeRatio * bound;
   const FabricEvidence& fabric = result.evidence.fabric;
-  summary["underlay_limited"] =
-      is_behind &&
-      (fabric.underlay_delay > GetLatenessThreshold(result.evidence.topology.settings) ||
-       fabric.underlay_loss_fraction > kUnderlayLossLimit);
+  const UnderlayPeer worst{0, fabric.underlay_delay, fabric.underlay_loss_fraction};
+  summary["underlay_limited"] = is_behind && ComputeSeverity(result.evidence, worst) > 1;
   summary["underlay"] = {{"round_trip_s", ToSeconds(fabric.underlay_delay)},
                          {"loss_share", fabric.underlay_loss_fraction}};
 }

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "lab/check/summary.h"
@@ -8,6 +9,9 @@ namespace suvi {
 namespace {
 
 using Json = nlohmann::ordered_json;
+
+// Of one kind.
+constexpr size_t kMaxNoteCount = 3;
 
 std::string FormatSeconds(double seconds) {
   if (seconds >= 1) return fmt::format("{:.2f} s", seconds);
@@ -97,6 +101,63 @@ void AddFabricRows(const Json& summary, std::vector<SummaryRow>& rows) {
        {"Time base", summary["simulated"] ? "simulated" : "real"}});
 }
 
+// The notes of one kind, keyed by their severity.
+using RankedNotes = std::multimap<double, std::string, std::greater<>>;
+
+void AddWorstNotes(const RankedNotes& ranked, std::vector<std::string>& notes) {
+  auto entry = ranked.begin();
+  for (size_t rank = 0; rank < std::min(ranked.size(), kMaxNoteCount); ++rank) {
+    notes.push_back(entry++->second);
+  }
+  if (entry == ranked.end()) return;
+  notes.back() +=
+      fmt::format("; machines[] in the summary has {} more", ranked.size() - kMaxNoteCount);
+}
+
+void AddMachineNotes(const Json& summary, std::vector<std::string>& notes) {
+  RankedNotes cpu_notes;
+  RankedNotes stall_notes;
+  RankedNotes pair_notes;
+  for (const Json& machine : summary["machines"]) {
+    const std::string address = machine["address"];
+    const Json& lateness = machine["lateness"];
+    if (machine["cpu_limited"]) {
+      cpu_notes.emplace(lateness["mean_late_share"],
+                        fmt::format("CPU-limited: machine {} set the pace, not the link rates. Its "
+                                    "switches ran late for {} of "
+                                    "the time (the worst one for {}), and its hosts by {} at p99. "
+                                    "Use lower rates or a longer "
+                                    "batch_interval",
+                                    address, FormatShare(lateness["mean_late_share"]),
+                                    FormatShare(lateness["max_late_share"]),
+                                    FormatSeconds(lateness["hosts_s"]["p99"])));
+    }
+    if (const double pause_s = lateness["longest_unplanned_pause_s"]; pause_s > 0) {
+      stall_notes.emplace(
+          pause_s,
+          fmt::format("{} unplanned pauses of switches on machine {}, the longest of {}",
+                      lateness["unplanned_pauses"].dump(), address, FormatSeconds(pause_s)));
+    }
+    if (const double stall_s = lateness["hosts_s"]["max"];
+        stall_s > kLatePeriods * summary["probe_period_s"].get<double>()) {
+      stall_notes.emplace(stall_s, fmt::format("the hosts on machine {} stalled for up to {}",
+                                               address, FormatSeconds(stall_s)));
+    }
+    if (const Json& peer = machine["worst_peer"]; !peer.is_null() && peer["severity"] > 1) {
+      pair_notes.emplace(
+          peer["severity"],
+          fmt::format("the links from machine {} to {} had {} added to the mean round trip, lost "
+                      "{} of their "
+                      "datagrams, and were silent for {} of the time",
+                      address, peer["address"].get<std::string>(),
+                      FormatSeconds(peer["round_trip_s"]), FormatShare(peer["loss_share"]),
+                      FormatShare(peer["silent_share"])));
+    }
+  }
+  for (const RankedNotes* ranked : {&cpu_notes, &stall_notes, &pair_notes})
+    AddWorstNotes(*ranked, notes);
+}
+
 }  // namespace
 
 std::vector<SummaryRow> FormatSummaryRows(const Json& summary) {
@@ -107,11 +168,10 @@ std::vector<SummaryRow> FormatSummaryRows(const Json& summary) {
 }
 
 std::vector<std::string> FormatSummaryNotes(const Json& summary) {
-  constexpr size_t kPrintedViolationCount = 3;
   std::vector<std::string> notes;
   for (const auto& [name, details] : summary["promise_details"].items()) {
     const size_t count = details["violation_count"];
-    const size_t printed_count = std::min(details["violations"].size(), kPrintedViolationCount);
+    const size_t printed_count = std::min(details["violations"].size(), kMaxNoteCount);
     for (size_t index = 0; index < printed_count; ++index) {
       notes.push_back(fmt::format("{}: {}", name, details["violations"][index].get<std::string>()));
     }
@@ -124,15 +184,6 @@ std::vector<std::string> FormatSummaryNotes(const Json& summary) {
         fmt::format("no result from {} machine{}, whose hosts and counters are left out: {}",
                     machines.size(), machines.size() == 1 ? "" : "s", fmt::join(machines, ", ")));
   }
-  const Json& lateness = summary["lateness"];
-  if (summary["cpu_limited"]) {
-    notes.push_back(fmt::format(
-        "CPU-limited: the machine set the pace, not the link rates. Switches ran late for {} of "
-        "the time (the worst one for {}), and hosts by {} at p99. Use lower rates or a longer "
-        "batch_interval",
-        FormatShare(lateness["mean_late_share"]), FormatShare(lateness["max_late_share"]),
-        FormatSeconds(lateness["hosts_s"]["p99"])));
-  }
   if (summary["underlay_limited"]) {
     notes.push_back(fmt::format(
         "Underlay-limited: the network between machines set the pace, not the link rates. At the "
@@ -141,11 +192,7 @@ std::vector<std::string> FormatSummaryNotes(const Json& summary) {
         FormatSeconds(summary["underlay"]["round_trip_s"]),
         FormatShare(summary["underlay"]["loss_share"])));
   }
-  if (lateness["unplanned_pauses"] != 0) {
-    notes.push_back(fmt::format("{} unplanned pauses of switches, the longest of {}",
-                                lateness["unplanned_pauses"].dump(),
-                                FormatSeconds(lateness["longest_unplanned_pause_s"])));
-  }
+  AddMachineNotes(summary, notes);
   return notes;
 }
 

@@ -4,40 +4,86 @@
 
 namespace suvi {
 
-UnderlayMonitor::UnderlayMonitor(const WatchedFabric& fabric)
-    : fabric_(fabric), initial_totals_(ReadTotals()) {}
-
-void UnderlayMonitor::Finish(FabricEvidence& evidence) const {
-  for (const auto& [machine, totals] : ReadTotals()) {
-    const Totals& initial = initial_totals_.at(machine);
-    const uint64_t echo_count = std::max(totals.echo_count - initial.echo_count, 1UL);
-    const Duration delay((totals.delay_ns - initial.delay_ns) / echo_count);
-    evidence.underlay_delay = std::max(evidence.underlay_delay, delay);
-    // The datagrams that a fault destroys look the same.
-    if (!evidence.faults.empty()) continue;
-    const uint64_t sent = std::max(totals.sent_datagrams - initial.sent_datagrams, 1UL);
-    const uint64_t lost = totals.lost_datagrams - initial.lost_datagrams;
-    evidence.underlay_loss_fraction = std::max(
-        evidence.underlay_loss_fraction, static_cast<double>(lost) / static_cast<double>(sent));
+void UnderlayMonitor::Totals::Add(const Totals& other, double factor) {
+  for (const auto field : {&Totals::echo_count, &Totals::delay_ns, &Totals::sent_datagrams,
+                           &Totals::lost_datagrams, &Totals::wire_seconds}) {
+    this->*field += factor * other.*field;
   }
 }
 
-std::map<Ipv4Address, UnderlayMonitor::Totals> UnderlayMonitor::ReadTotals() const {
-  const Topology& topology = fabric_.topology;
-  std::map<Ipv4Address, Totals> machines;
-  for (const WireIndex wire : fabric_.wires) {
-    const Ipv4Address machine = topology.switches[GetSender(topology, wire)].endpoint.address;
-    if (machine == topology.switches[GetReceiver(topology, wire)].endpoint.address) continue;
-    const WireCounters& counters = fabric_.GetCounters(wire);
-    Totals& totals = machines[machine];
-    totals.echo_count += counters.echo_count.Get();
-    totals.delay_ns += counters.underlay_delay_ns.Get();
-    totals.sent_datagrams += counters.tx_datagrams.Get();
-    const PortIndex port = GetSenderPort(topology, wire);
-    totals.lost_datagrams +=
-        fabric_.GetSenderState(wire).counters().links[port].lost_datagrams.Get();
+UnderlayPeer UnderlayMonitor::Totals::ComputeMeans() const {
+  return {.round_trip = Duration(static_cast<int64_t>(delay_ns / std::max(echo_count, 1.0))),
+          .loss_fraction = lost_datagrams / std::max(sent_datagrams, 1.0)};
+}
+
+UnderlayMonitor::UnderlayMonitor(const WatchedFabric& fabric) : fabric_(fabric) {
+  for (const WireIndex wire : fabric.wires) {
+    if (IsBetweenMachines(fabric.topology, wire)) wires_.push_back({wire, {ReadTotals(wire, {})}});
   }
-  return machines;
+}
+
+void UnderlayMonitor::Poll(const FabricState& state, Duration now) {
+  sums_.end = now;
+  for (auto& [wire, readings, fault_end, lossy_intervals] : wires_) {
+    if (!state.IsAlive(wire) || state.GetLink(wire).loss_fraction > 0) {
+      fault_end = now + kSettlingPeriods * fabric_.probe_period();
+    }
+    const Totals reading = ReadTotals(wire, now);
+    Totals gain = reading;
+    gain.Add(readings.back(), -1);
+    if (now >= fault_end) sums_.pairs[GetMachinePair(wire)].Add(gain);
+
+    readings.push_back(reading);
+    if (readings.size() <= kWindowBinCount) continue;
+    Totals window = reading;
+    window.Add(readings.front(), -1);
+    readings.erase(readings.begin());
+    if (window.ComputeMeans().loss_fraction <= kMaxUsableLossFraction) continue;
+    const Duration begin = now - FromSeconds(window.wire_seconds);
+    if (lossy_intervals.empty() || lossy_intervals.back().end < begin) {
+      lossy_intervals.push_back({wire, begin});
+    }
+    lossy_intervals.back().end = now;
+  }
+}
+
+void UnderlayMonitor::Finish(FabricEvidence& evidence) const {
+  for (const RemoteWire& remote : wires_) {
+    std::ranges::copy(remote.lossy_intervals, std::back_inserter(evidence.lossy_intervals));
+  }
+  const Sums& sums = active_sums_ ? *active_sums_ : sums_;
+  std::map<MachinePair, Duration> silent_times;
+  for (const RemoteSilence& silence : evidence.remote_silences) {
+    const Duration end = silence.end == kNoTime ? sums.end : std::min(silence.end, sums.end);
+    silent_times[GetMachinePair(silence.wire)] += end - std::min(silence.begin, end);
+  }
+  for (MachineEvidence& machine : evidence.machines) {
+    Totals machine_totals;
+    for (const auto& [pair, totals] : sums.pairs) {
+      if (pair.first != machine.address) continue;
+      machine_totals.Add(totals);
+      UnderlayPeer& peer = machine.peers.emplace_back(totals.ComputeMeans());
+      peer.address = pair.second;
+      peer.silent_share = std::min(ToSeconds(silent_times[pair]) / totals.wire_seconds, 1.0);
+    }
+    const UnderlayPeer means = machine_totals.ComputeMeans();
+    evidence.underlay_delay = std::max(evidence.underlay_delay, means.round_trip);
+    evidence.underlay_loss_fraction =
+        std::max(evidence.underlay_loss_fraction, means.loss_fraction);
+  }
+}
+
+UnderlayMonitor::Totals UnderlayMonitor::ReadTotals(WireIndex wire, Duration now) const {
+  const auto read = [](const Counter& counter) { return static_cast<double>(counter.Get()); };
+  const WireCounters& counters = fabric_.GetCounters(wire);
+  return {read(counters.echo_count), read(counters.underlay_delay_ns), read(counters.tx_datagrams),
+          read(fabric_.GetLinkCounters(wire).lost_datagrams), ToSeconds(now)};
+}
+
+UnderlayMonitor::MachinePair UnderlayMonitor::GetMachinePair(WireIndex wire) const {
+  const Topology& topology = fabric_.topology;
+  return {GetMachine(topology, GetSender(topology, wire)),
+          GetMachine(topology, GetReceiver(topology, wire))};
 }
 
 }  // namespace suvi

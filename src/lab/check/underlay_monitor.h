@@ -1,4 +1,5 @@
-// Measures what the network between machines adds to the emulated links.
+// Measures what the network between machines adds to the emulated links. A wire's losses are the
+// gaps in its datagrams' sequences, which the probes from its far end report.
 #pragma once
 
 #include <map>
@@ -11,22 +12,46 @@ class UnderlayMonitor {
  public:
   explicit UnderlayMonitor(const WatchedFabric& fabric);
 
-  // Needs the faults of `evidence`.
+  // Call this once in each bin of kBinPeriods.
+  void Poll(const FabricState& state, Duration now);
+  // See EvidenceCollector::RecordActivity.
+  void RecordActivity() { active_sums_ = sums_; }
+  // Needs the `remote_silences` and the `machines` of `evidence`.
   void Finish(FabricEvidence& evidence) const;
 
  private:
   struct Totals {
-    uint64_t echo_count = 0;
-    uint64_t delay_ns = 0;
-    uint64_t sent_datagrams = 0;
-    uint64_t lost_datagrams = 0;
+    void Add(const Totals& other, double factor = 1);
+    [[nodiscard]] UnderlayPeer ComputeMeans() const;
+
+    double echo_count = 0;
+    double delay_ns = 0;
+    double sent_datagrams = 0;
+    double lost_datagrams = 0;
+    // The time that the other fields cover, summed over the wires.
+    double wire_seconds = 0;
+  };
+  struct RemoteWire {
+    WireIndex wire = 0;
+    // At the polls of the last balance window, oldest first.
+    std::vector<Totals> readings;
+    // Until then, the reported losses can be those of a logged fault.
+    Duration fault_end{};
+    std::vector<WireInterval> lossy_intervals;
+  };
+  using MachinePair = std::pair<Ipv4Address, Ipv4Address>;
+  struct Sums {
+    Duration end{};
+    std::map<MachinePair, Totals> pairs;
   };
 
-  // Sums the wires to other machines, for each machine that sends on one.
-  [[nodiscard]] std::map<Ipv4Address, Totals> ReadTotals() const;
+  [[nodiscard]] Totals ReadTotals(WireIndex wire, Duration now) const;
+  [[nodiscard]] MachinePair GetMachinePair(WireIndex wire) const;
 
   const WatchedFabric& fabric_;
-  std::map<Ipv4Address, Totals> initial_totals_;
+  std::vector<RemoteWire> wires_;
+  Sums sums_;
+  std::optional<Sums> active_sums_;
 };
 
 }  // namespace suvi

@@ -1,15 +1,38 @@
 #include "lab/check/usable_paths.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "lab/check/link_outages.h"
 
 namespace suvi {
-namespace {
 
-constexpr double kMaxUsableLossFraction = 0.25;
+std::vector<WireInterval> ListUnusableIntervals(const Evidence& evidence) {
+  std::vector<WireInterval> intervals = ListUnplannedOutages(evidence);
+  for (WireInterval& outage : intervals) outage.begin += kFailoverPeriods * evidence.probe_period();
+  std::ranges::copy(ListDrains(evidence), std::back_inserter(intervals));
+  std::ranges::copy(evidence.fabric.lossy_intervals, std::back_inserter(intervals));
 
-}  // namespace
+  FabricState state(evidence.topology);
+  std::vector<std::optional<size_t>> open_indexes(evidence.topology.links.size());
+  for (const FaultRecord& record : evidence.fabric.faults) {
+    state.Apply(record.fault);
+    for (const uint32_t link : evidence.topology.switches[record.fault.target].links) {
+      if (const auto index = std::exchange(open_indexes[link], {}))
+        intervals[*index].end = record.end;
+      if (!state.IsAlive(2 * link) ||
+          state.GetLink(2 * link).loss_fraction > kMaxUsableLossFraction) {
+        open_indexes[link] = intervals.size();
+        intervals.push_back({2 * link, record.end, kOpenEnd});
+      }
+    }
+  }
+  std::ranges::sort(intervals, {}, &WireInterval::begin);
+  return intervals;
+}
 
-UsablePaths::UsablePaths(const Evidence& evidence, Interval interval)
+UsablePaths::UsablePaths(const Evidence& evidence, std::span<const WireInterval> unusable,
+                         Interval interval)
     : intact_(evidence.topology),
       is_usable_(evidence.topology.links.size(), true),
       capacities_(is_usable_.size()),
@@ -18,7 +41,6 @@ UsablePaths::UsablePaths(const Evidence& evidence, Interval interval)
   Duration time = interval.begin;
   const auto advance_to = [&](Duration end) {
     if (end <= time) return;
-    RemoveFailedLinks(state);
     for (size_t link = 0; link < capacities_.size(); ++link) {
       const Rate rate = Rate::FromBitsPerSecond(state.GetLink(2 * link).rate_bps);
       capacities_[link] += rate.GetBytesIn(end - time);
@@ -32,14 +54,17 @@ UsablePaths::UsablePaths(const Evidence& evidence, Interval interval)
   }
   advance_to(interval.end);
 
-  std::vector<bool> is_drained(2 * is_usable_.size());
-  for (const DrainChange& drain : evidence.fabric.drains) {
-    if (drain.time <= interval.begin || (drain.is_drained && drain.time < interval.end)) {
-      is_drained[drain.wire] = drain.is_drained;
-    }
-  }
-  for (WireIndex wire = 0; wire < is_drained.size(); ++wire) {
-    if (is_drained[wire]) is_usable_[wire / 2] = false;
+  // For each link: the length of the union of its intervals so far, and where that union ends.
+  std::vector<Duration> lengths(is_usable_.size());
+  std::vector<Duration> ends(is_usable_.size(), interval.begin);
+  for (const WireInterval& part : unusable) {
+    const size_t link = part.wire / 2;
+    const Duration begin = std::max(part.begin, ends[link]);
+    const Duration end = std::min(part.end, interval.end);
+    if (end <= begin) continue;
+    ends[link] = end;
+    lengths[link] += end - begin;
+    is_usable_[link] = 4 * lengths[link] <= interval.end - interval.begin;
   }
 }
 
@@ -66,15 +91,6 @@ void UsablePaths::MarkShortestPaths(RackId source, std::span<const RackId> desti
       is_marked[wire] = true;
       if (!is_visited[sender]) stack.push_back(sender);
       is_visited[sender] = true;
-    }
-  }
-}
-
-void UsablePaths::RemoveFailedLinks(const FabricState& state) {
-  for (size_t link = 0; link < is_usable_.size(); ++link) {
-    if (!state.IsAlive(2 * link) ||
-        state.GetLink(2 * link).loss_fraction > kMaxUsableLossFraction) {
-      is_usable_[link] = false;
     }
   }
 }

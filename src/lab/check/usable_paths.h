@@ -1,4 +1,4 @@
-// The paths that traffic could use throughout an interval, by the fault log.
+// The paths that traffic could use during an interval.
 #pragma once
 
 #include <span>
@@ -8,12 +8,15 @@
 
 namespace suvi {
 
-// A wire is usable unless, at some time in the interval, its link is dead or drained or loses over
-// 25% of its datagrams.
+// Returns, in order of `begin`, when links were dead, drained, lost over kMaxUsableLossFraction of
+// their datagrams, or had been silent for so long that `failover` forbade them.
+std::vector<WireInterval> ListUnusableIntervals(const Evidence& evidence);
+
+// A link is usable unless ListUnusableIntervals covers over a quarter of the interval.
 class UsablePaths {
  public:
-  // `evidence` must outlive the object. An empty `interval` has no faults.
-  UsablePaths(const Evidence& evidence, Interval interval);
+  // `evidence` must outlive the object.
+  UsablePaths(const Evidence& evidence, std::span<const WireInterval> unusable, Interval interval);
 
   // Returns the bytes that `wire` could carry in the interval, at the rates that it had.
   [[nodiscard]] double GetCapacity(WireIndex wire) const { return capacities_[wire / 2]; }
@@ -30,8 +33,6 @@ class UsablePaths {
                          std::vector<bool>& is_marked);
 
  private:
-  void RemoveFailedLinks(const FabricState& state);
-
   FabricState intact_;
   // Indexed like Topology::links.
   std::vector<bool> is_usable_;

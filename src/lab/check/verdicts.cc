@@ -49,11 +49,12 @@ Verdict JudgeFallback(const Evidence& evidence) {
 
 }  // namespace
 
-void Verdict::Decide(bool is_exercised) {
+void Verdict::Decide(bool is_exercised, bool needs_merge) {
+  if (needs_merge) detail += "; the rest needs every machine's result: merge them with suvi report";
   if (violations.count > 0) {
     outcome = Outcome::kFail;
   } else {
-    outcome = is_exercised ? Outcome::kPass : Outcome::kNotExercised;
+    outcome = is_exercised && !needs_merge ? Outcome::kPass : Outcome::kNotExercised;
   }
 }
 

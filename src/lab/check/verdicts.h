@@ -21,8 +21,9 @@ inline constexpr auto kEnumNames<Outcome> = std::to_array<std::string_view>({"no
                                                                              "pass", "fail"});
 
 struct Verdict {
-  // Sets `outcome`: a violation fails a verdict whether or not it was exercised otherwise.
-  void Decide(bool is_exercised);
+  // Sets `outcome`: a violation fails a verdict whether or not it was exercised otherwise. With
+  // `needs_merge` it cannot pass, and a note is appended to `detail`.
+  void Decide(bool is_exercised, bool needs_merge = false);
 
   Outcome outcome = Outcome::kNotExercised;
   // One line: what was checked, or why nothing was.
@@ -49,8 +50,14 @@ struct BalanceFigures {
   [[nodiscard]] double GetJudgedShare() const {
     return static_cast<double>(judged_count) / static_cast<double>(std::max(loaded_count, 1UL));
   }
+  [[nodiscard]] double GetObservedShare() const {
+    return static_cast<double>(loaded_count - unobserved_count) /
+           static_cast<double>(std::max(loaded_count, 1UL));
+  }
 
   uint64_t loaded_count = 0;
+  // Those that lack the load of a wire or a sample of their traffic.
+  uint64_t unobserved_count = 0;
   // The loaded link-windows that no excuse covers, and the windows that have one.
   uint64_t judged_count = 0;
   uint64_t steady_window_count = 0;

@@ -19,6 +19,9 @@ struct WatchedFabric {
   [[nodiscard]] const WireCounters& GetCounters(WireIndex wire) const {
     return GetSenderState(wire).GetWireCounters(GetSenderPort(topology, wire));
   }
+  [[nodiscard]] const LinkCounters& GetLinkCounters(WireIndex wire) const {
+    return GetSenderState(wire).counters().links[GetSenderPort(topology, wire)];
+  }
   [[nodiscard]] const WireControl& GetControl(WireIndex wire) const {
     return GetSenderState(wire).GetWireControl(GetSenderPort(topology, wire));
   }

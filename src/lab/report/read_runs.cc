@@ -66,23 +66,24 @@ std::vector<LabeledRun> ReadRuns(std::span<const fs::path> directories) {
   const size_t thread_count = GetWorkerCount();
   std::vector<std::future<RunResult>> results;
   std::vector<LabeledRun> runs;
-  std::set<size_t> merged_indexes;
+  std::vector<std::vector<RunResult>> parts;  // Indexed like `runs`.
   for (size_t index = 0; index < paths.size(); ++index) {
     while (results.size() < std::min(index + thread_count, paths.size())) {
       results.push_back(std::async(std::launch::async, ReadRunResult, paths[results.size()]));
     }
     RunResult result = results[index].get();
-    const auto run = std::ranges::find_if(runs, [&](const LabeledRun& candidate) {
-      return AreOfOneRun(candidate.result.evidence, result.evidence);
+    auto run = std::ranges::find_if(parts, [&](const std::vector<RunResult>& others) {
+      return AreOfOneRun(others.front().evidence, result.evidence);
     });
-    if (run == runs.end()) {
-      runs.push_back({paths[index].string(), std::move(result)});
-    } else {
-      run->result.Merge(std::move(result));
-      merged_indexes.insert(run - runs.begin());
+    if (run == parts.end()) {
+      runs.push_back({paths[index].string()});
+      run = parts.emplace(run);
     }
+    run->push_back(std::move(result));
   }
-  for (const size_t index : merged_indexes) runs[index].result.Evaluate();
+  for (size_t run = 0; run < runs.size(); ++run) {
+    runs[run].result = MergeRunResults(std::move(parts[run]));
+  }
 
   const auto get_policy = [](const LabeledRun& run) {
     return std::string(GetName(run.result.evidence.topology.settings.policy));

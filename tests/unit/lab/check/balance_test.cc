@@ -134,9 +134,13 @@ TEST_F(BalanceTest, LoadStepSuspendsCheckForFiftyPeriods) {
       testing::AllOf(testing::SizeIs(2), testing::Each(testing::HasSubstr("from 1.600 s"))));
 }
 
-TEST_F(BalanceTest, PassNeedsHalfOfTheLoadedLinkWindowsJudged) {
-  // The start excuses the first 5 windows. The load outlasts the run, so its end is no step.
-  LoadPlanes(run, 200, 0.6, 0.6);
+TEST_F(BalanceTest, PassWithAnExcuseNeedsHalfOfTheLoadedLinkWindowsJudged) {
+  // The start excuses the first 5 windows, and the first breaks the rule. The load outlasts the
+  // run, so its end is no step.
+  run.Advance(200, [&, period = 0]() mutable {
+    run.Offer("tor-0-0", "tor-1-0", GetPeriodBytes(1.2));
+    run.Send({"tor-0-0"}, "agg-0-0", "tor-1-0", GetPeriodBytes(period++ < 80 ? 1 : 0.6));
+  });
   Evidence evidence = run.Finish().evidence;
   evidence.hosts.pair_loads[0].offered_bytes.resize(100, GetPeriodBytes(1.2) * kBinPeriods);
   evidence.fabric.duration = 190 * kPeriod;
@@ -145,6 +149,62 @@ TEST_F(BalanceTest, PassNeedsHalfOfTheLoadedLinkWindowsJudged) {
   EXPECT_EQ(verdicts.balance.GetJudgedShare(), 0.5);
   evidence.fabric.duration = 180 * kPeriod;
   EXPECT_THAT(JudgePromises(evidence)[Promise::kBalance], IsNotExercised());
+}
+
+TEST_F(BalanceTest, LoadedRunThatNeedsNoExcusePasses) {
+  LoadPlanes(run, 140, 0.6, 0.6);
+  const Verdicts verdicts = run.Finish().verdicts;
+  EXPECT_EQ(verdicts.balance.judged_count, 0);
+  EXPECT_THAT(verdicts[Promise::kBalance], Passes());
+}
+
+TEST_F(BalanceTest, TimeAfterAChangeOfTopologyIsNotJudged) {
+  LoadPlanes(run, 170, 0.5, 0.5);
+  run.StopWatchingWires();
+  LoadPlanes(run, 500, 1, 0);
+  EXPECT_THAT(Judge(), IsNotExercised());
+}
+
+TEST_F(BalanceTest, HotLinkWithoutSamplesIsNotJudged) {
+  LoadPlanes(run, 500, 1, 0);
+  Evidence evidence = run.Finish().evidence;
+  evidence.fabric.hot_windows.clear();
+  EXPECT_THAT(JudgePromises(evidence)[Promise::kBalance], IsNotExercised());
+}
+
+// Fills the first plane while `impair_underlay`, called in each bin, acts on a link of agg-1-1.
+Verdict JudgeWithUnderlay(const std::function<void(ScriptedRun&, int bin)>& impair_underlay) {
+  const auto parts = RunOnMachines(MakeTestTopology({{"agg-1-1"}}), [&](ScriptedRun& run) {
+    for (int bin = 0; bin < 40; ++bin) {
+      impair_underlay(run, bin);
+      LoadPlanes(run, kBinPeriods, 1, 0);
+    }
+  });
+  return MergeRunResults(parts).verdicts[Promise::kBalance];
+}
+
+TEST(UnderlayBalanceTest, OnlyMeasuredLossOfOverAQuarterOnThePathRemovesAnAlternative) {
+  for (const std::string_view rack : {"tor-1-0", "tor-1-1"}) {
+    for (const int lost_count : {2, 3}) {
+      const Verdict verdict = JudgeWithUnderlay([&](ScriptedRun& run, int) {
+        run.GetLinkCounters("agg-1-1", rack).lost_datagrams.Add(lost_count);
+      });
+      EXPECT_EQ(verdict.outcome,
+                rack == "tor-1-0" && lost_count == 3 ? Outcome::kPass : Outcome::kFail);
+    }
+  }
+}
+
+TEST(UnderlayBalanceTest, OnlyALinkThatFailoverForbidsForOverAQuarterIsNoAlternative) {
+  for (const std::string_view rack : {"tor-1-0", "tor-1-1"}) {
+    for (const int period_count : {35, 40}) {
+      const Verdict verdict = JudgeWithUnderlay([&](ScriptedRun& run, int bin) {
+        if (bin % kWindowBinCount == 0) run.DropDatagrams("agg-1-1", rack, period_count);
+      });
+      EXPECT_EQ(verdict.outcome,
+                rack == "tor-1-0" && period_count == 40 ? Outcome::kPass : Outcome::kFail);
+    }
+  }
 }
 
 // tor-0-0 fills one plane toward tor-0-1, in its own pod, while the load of other pairs rises.
@@ -192,21 +252,36 @@ TEST_F(LoadStepTest, StepInTheOppositeDirectionExcusesNothing) {
               FailsWith("from 0.500 s"));
 }
 
+// The load from tor-1-0 crosses `spine` until spine-1-0 dies, and spine-0-0 from then on.
+Verdict JudgeFaultOffThePaths(double link_share, std::string_view spine) {
+  ScriptedRun run;
+  run.Start();
+  const auto load_fabric = [&] {
+    run.Offer("tor-0-0", "tor-0-1", GetPeriodBytes(1));
+    run.Send({"tor-0-0"}, "agg-0-0", "tor-0-1", GetPeriodBytes(1));
+    run.Offer("tor-1-0", "tor-0-1", GetPeriodBytes(link_share));
+    run.Send({"tor-1-0", spine == "spine-0-0" ? "agg-1-0" : "agg-1-1"}, spine, "tor-0-1",
+             GetPeriodBytes(link_share));
+  };
+  run.Advance(100, load_fabric);
+  run.Inject("kill", "spine-1-0");
+  spine = "spine-0-0";
+  run.Advance(90, load_fabric);
+  return run.Finish().verdicts[Promise::kBalance];
+}
+
 TEST_F(BalanceTest, FaultOffThePathsExcusesOnlyIfItMovesLoadOntoThem) {
-  for (const double link_share : {0.09, 0.2}) {
-    ScriptedRun other;
-    other.Start();
-    const auto load_fabric = [&] {
-      other.Offer("tor-0-0", "tor-0-1", GetPeriodBytes(1));
-      other.Send({"tor-0-0"}, "agg-0-0", "tor-0-1", GetPeriodBytes(1));
-      other.Offer("tor-1-0", "tor-0-1", GetPeriodBytes(link_share));
-    };
-    other.Advance(100, load_fabric);
-    other.Inject("kill", "spine-1-0");
-    other.Advance(90, load_fabric);
-    EXPECT_EQ(other.Finish().verdicts[Promise::kBalance].outcome,
-              link_share < 0.1 ? Outcome::kFail : Outcome::kNotExercised);
-  }
+  EXPECT_THAT(JudgeFaultOffThePaths(0.2, "spine-1-0"), IsNotExercised());
+  EXPECT_THAT(JudgeFaultOffThePaths(0.09, "spine-1-0"), FailsWith("tor-0-0:agg-0-0"));
+  EXPECT_THAT(JudgeFaultOffThePaths(0.2, "spine-0-0"), FailsWith("tor-0-0:agg-0-0"));
+}
+
+TEST_F(BalanceTest, FaultWithoutEffectOnThePathsExcusesNothing) {
+  LoadPlanes(run, 100, 1, 0);
+  run.Inject("heal", "tor-0-0:agg-0-1");
+  run.Inject("set-rate", "tor-0-0:agg-0-1", "8Mbit");
+  LoadPlanes(run, 60, 1, 0);
+  EXPECT_THAT(Judge(), FailsWith("from 0.500 s"));
 }
 
 TEST_F(LoadStepTest, NoStepExcusesTwoHundredPeriodsInARow) {
@@ -225,7 +300,8 @@ TEST_F(BalanceTest, JudgesAPlateauThatFollowsSeveralSteps) {
 TEST_F(BalanceTest, LinksLoadedByFallbackAreReportedApart) {
   LoadPlanes(run, 300, 1, 0, FallbackReason::kTableFull);
   const Verdicts verdicts = run.Finish().verdicts;
-  EXPECT_THAT(verdicts[Promise::kBalance], Passes());
+  EXPECT_THAT(verdicts[Promise::kBalance], IsNotExercised());
+  EXPECT_EQ(verdicts.balance.judged_count, 0);
   EXPECT_EQ(verdicts.balance.fallback_window_count, 2 * 21);
 }
 
@@ -252,9 +328,8 @@ TEST(BalanceMergeTest, NeedsAllMachines) {
     parts.push_back(run.Finish());
     EXPECT_THAT(parts.back().verdicts[Promise::kBalance], IsNotExercised());
   }
-  parts[0].Merge(parts[1]);
-  EXPECT_THAT(JudgePromises(parts[0].evidence)[Promise::kBalance], FailsWith("tor-0-0:agg-0-0"));
-  EXPECT_THROW(parts[0].Merge(parts[1]), InputError);
+  EXPECT_THAT(MergeRunResults(parts).verdicts[Promise::kBalance], FailsWith("tor-0-0:agg-0-0"));
+  EXPECT_THROW(MergeRunResults({parts[0], parts[1], parts[1]}), InputError);
 }
 
 }  // namespace

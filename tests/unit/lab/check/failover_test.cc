@@ -181,6 +181,71 @@ TEST_F(FailoverTest, OnlyRoundTripsOfFivePeriodsOnEveryOtherPathExcuse) {
   }
 }
 
+TEST_F(FailoverTest, LostAndUnsentProbesAreNoDelay) {
+  run.Start();
+  run.Advance(5);
+  run.Inject("kill", "agg-0-0");
+  run.SkipProbes("agg-0-1", 15);
+  run.Advance(15, [&] { run.Send({"tor-0-0"}, "agg-0-1", "tor-1-0"); });
+  run.RecordRoundTrip("tor-0-0", "agg-0-1", kPeriod / 10, 15 * kPeriod);
+  SendUplink(0);
+  const Verdict verdict = Judge();
+  EXPECT_THAT(verdict, FailsWith("tor-0-0:agg-0-0"));
+  EXPECT_EQ(verdict.violations.count, 1);
+}
+
+TEST_F(FailoverTest, RepairedLinkIsAPathFromItsFirstEcho) {
+  for (const std::string_view first_action : {"cut", "heal"}) {
+    ScriptedRun attempt;
+    attempt.Start();
+    attempt.Advance(5);
+    attempt.Inject(first_action, "tor-0-0:agg-0-1");
+    attempt.Advance(20);
+    attempt.Inject("heal", "tor-0-0:agg-0-1");
+    attempt.Inject("kill", "agg-0-0");
+    attempt.Advance(4);
+    attempt.RecordRoundTrip("tor-0-0", "agg-0-1", kPeriod / 10, 24 * kPeriod);
+    attempt.Advance(8);
+    attempt.Send({"tor-0-0"}, "agg-0-0", "tor-1-0");
+    EXPECT_EQ(attempt.Finish().verdicts[Promise::kFailover].outcome,
+              first_action == "cut" ? Outcome::kNotExercised : Outcome::kFail);
+  }
+}
+
+TEST_F(FailoverTest, OnlyARestartOnEveryOtherPathExcuses) {
+  for (const std::string_view name : {"agg-0-1", "agg-1-0"}) {
+    ScriptedRun attempt;
+    attempt.Start();
+    attempt.Inject("kill", "agg-0-0");
+    attempt.Advance(20);
+    attempt.Inject("wipe", name);
+    attempt.Advance(1, [&] { attempt.Send({"tor-0-0"}, "agg-0-0", "tor-1-0"); });
+    EXPECT_EQ(attempt.Finish().verdicts[Promise::kFailover].outcome,
+              name == "agg-0-1" ? Outcome::kNotExercised : Outcome::kFail);
+  }
+}
+
+TEST_F(FailoverTest, DelayExcusesNoEarlierSend) {
+  run.Start();
+  run.Inject("kill", "agg-0-0");
+  SendUplink(40);
+  run.RecordRoundTrip("tor-0-0", "agg-0-1", 6 * kPeriod);
+  EXPECT_THAT(Judge(), FailsWith("29.0 periods"));
+}
+
+TEST_F(FailoverTest, OnlyADrainOfEveryOtherPathExcuses) {
+  for (const std::string_view rack : {"tor-1-0", "tor-1-1"}) {
+    ScriptedRun attempt;
+    attempt.GetControl(rack, "agg-1-1").is_drained.Set(true);
+    attempt.Start();
+    attempt.Inject("kill", "agg-1-0");
+    attempt.Inject("kill", "agg-0-0");
+    attempt.Advance(30, [&] { attempt.Send({"tor-0-0"}, "agg-0-0", "tor-1-0"); });
+    EXPECT_EQ(attempt.Finish().verdicts[Promise::kFailover].outcome,
+              rack == "tor-1-0" ? Outcome::kNotExercised : Outcome::kFail);
+  }
+}
+
 TEST_F(FailoverTest, NewsOfARemoteFailureGetsOnlyTheExcessDelayOfItsOwnPath) {
   for (const auto& [from, to, period_count, expected] :
        {std::tuple("agg-0-0", "spine-0-0", 13, Outcome::kPass),

@@ -47,6 +47,14 @@ TEST_F(FallbackTest, FailsOnHashingAfterFiftyPeriods) {
   EXPECT_THAT(Judge(), FailsWith("tor-0-0 still hashed 51.0 periods"));
 }
 
+TEST_F(FallbackTest, ResumeOfARunningSwitchGivesNoMoreTime) {
+  Restart();
+  run.Advance(30);
+  run.Inject("resume", "tor-0-0");
+  run.Advance(22, [&] { SendHashed(FallbackReason::kRestart); });
+  EXPECT_THAT(Judge(), FailsWith("tor-0-0 still hashed 51.0 periods"));
+}
+
 TEST_F(FallbackTest, PassesOnHashedPacketsThatWaitedInALinkQueue) {
   HashAfterFallbackEnds("agg-0-1");
   EXPECT_THAT(Judge(), Passes());

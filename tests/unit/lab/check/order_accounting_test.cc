@@ -36,21 +36,6 @@ TEST(VerdictsTest, CountersOfEarlierRunsAreIgnored) {
   EXPECT_THAT(verdicts[Promise::kAccounting], Passes());
 }
 
-Verdict JudgeAccountingWithoutMachine(std::string_view missing_switch, std::string_view action) {
-  ScriptedRun run;
-  run.Start({}, [&](SwitchId id) { return id != run.GetId(missing_switch); });
-  run.AddCompletedFlow(kInterPodFlow);
-  run.Inject(action, missing_switch);
-  return run.Finish().verdicts[Promise::kAccounting];
-}
-
-TEST(VerdictsTest, AccountingNeedsEveryMachineExceptKilledOnes) {
-  EXPECT_THAT(JudgeAccountingWithoutMachine("spine-0-0", "kill"), Passes());
-  EXPECT_THAT(JudgeAccountingWithoutMachine("spine-0-0", "pause"), IsNotExercised());
-  EXPECT_THAT(JudgeAccountingWithoutMachine("tor-1-1", "kill"), Passes());
-  EXPECT_THAT(JudgeAccountingWithoutMachine("tor-1-1", "pause"), IsNotExercised());
-}
-
 TEST_F(DeliveryTest, OrderFailsOnReorderedPacket) {
   run.records.receivers[0].reordered_packets = 1;
   EXPECT_THAT(Judge(Promise::kOrder), FailsWith("1 reordered"));
@@ -168,46 +153,6 @@ TEST(VerdictsTest, CrashExcusesOnlyTheGapsOfALongFlowThatItOverlaps) {
   }
 }
 
-// The machine of tor-1-1 stops at 50 periods, with no entry in the fault file, and leaves no
-// result.
-class DestroyedMachineTest : public testing::Test {
- protected:
-  DestroyedMachineTest() {
-    run.Start({}, [&](SwitchId id) { return id != run.GetId("tor-1-1"); });
-    run.AddCompletedFlow(kInterPodFlow);
-    run.Advance(50);
-    run.LosePacket(run.AddCompletedFlow({.size_bytes = 1, .source = 0, .destination = 6}),
-                   LossReason::kHoldTimeout);
-  }
-
-  RunResult Finish(int silent_periods) {
-    run.Stall("tor-1-1", silent_periods);
-    run.Advance(600);
-    return run.Finish();
-  }
-
-  ScriptedRun run;
-};
-
-TEST_F(DestroyedMachineTest, ItsFaultComesFromTheNeighborsWires) {
-  const RunResult result = Finish(1000);
-  ASSERT_EQ(result.evidence.fabric.faults.size(), 1);
-  EXPECT_EQ(result.evidence.fabric.faults[0].end, 51 * kPeriod);
-  EXPECT_THAT(result.verdicts[Promise::kOrder], Passes());
-  EXPECT_THAT(result.verdicts[Promise::kAccounting], Passes());
-}
-
-TEST_F(DestroyedMachineTest, ShortSilenceIsNoCrash) {
-  EXPECT_THAT(Finish(50).verdicts[Promise::kOrder], FailsWith("did not complete"));
-}
-
-TEST_F(DestroyedMachineTest, ExcusesNoLossBetweenTheSurvivors) {
-  run.LosePacket(0, LossReason::kHoldTimeout);
-  const Verdicts verdicts = Finish(1000).verdicts;
-  EXPECT_THAT(verdicts[Promise::kOrder], FailsWith("from host 0 to host 4 lost 1"));
-  EXPECT_THAT(verdicts[Promise::kAccounting], FailsWith("1 data packets between the surviving"));
-}
-
 TEST_F(DeliveryTest, MuchLaterCrashExcusesNoUncountedLoss) {
   --run.records.receivers[0].received_packets;
   run.Advance(1500);
@@ -257,6 +202,15 @@ TEST_F(DeliveryTest, CustodyOfDeadTorCountsAsUnconfirmed) {
 }
 
 TEST_F(DeliveryTest, AccountingFailsOnMissingNextHopWithoutFault) {
+  run.GetCounters("agg-0-0").discarded[DiscardReason::kNoNextHop].Add();
+  EXPECT_THAT(Judge(Promise::kAccounting), FailsWith("for lack of a next hop"));
+}
+
+TEST_F(DeliveryTest, FaultWithoutEffectAndUnsentProbesExcuseNoDiscardedCopy) {
+  run.Inject("heal", "agg-0-0:spine-0-0");
+  run.Inject("resume", "spine-0-0");
+  run.SkipProbes("spine-0-0", 30);
+  run.Advance(40, [&] { run.Send({"tor-0-0", "agg-0-0"}, "spine-0-0", "tor-1-0"); });
   run.GetCounters("agg-0-0").discarded[DiscardReason::kNoNextHop].Add();
   EXPECT_THAT(Judge(Promise::kAccounting), FailsWith("for lack of a next hop"));
 }

@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "lab/check/evidence_collector.h"
+#include "lab/check/fabric_state.h"
 #include "lab/check/run_result.h"
 #include "management/topology/clos.h"
 #include "management/topology/fault_file.h"
@@ -35,6 +36,18 @@ inline Topology MakeTestTopology() {
   return topology;
 }
 
+// The switches of `groups[N]` are on the machine with address N + 2, and all others on machine 1.
+inline Topology MakeTestTopology(const std::vector<std::vector<std::string_view>>& groups) {
+  Topology topology = MakeTestTopology();
+  for (TopologySwitch& node : topology.switches) {
+    node.endpoint.address = 1;
+    for (size_t index = 0; index < groups.size(); ++index) {
+      if (std::ranges::count(groups[index], node.name) > 0) node.endpoint.address = index + 2;
+    }
+  }
+  return topology;
+}
+
 class ScriptedRun {
  public:
   static constexpr TimePoint kStartTime{std::chrono::hours(1)};
@@ -54,6 +67,9 @@ class ScriptedRun {
   }
   [[nodiscard]] SwitchCounters& GetCounters(std::string_view name) const {
     return states_[GetId(name)]->counters();
+  }
+  [[nodiscard]] LinkCounters& GetLinkCounters(std::string_view from, std::string_view to) const {
+    return GetCounters(from).links[GetPort(GetId(from), GetId(to))];
   }
   [[nodiscard]] WireControl& GetControl(std::string_view from, std::string_view to) const {
     return GetControl(GetId(from), GetId(to));
@@ -88,12 +104,24 @@ class ScriptedRun {
   void Stall(std::string_view name, int period_count) {
     resume_times_[GetId(name)] = now() + period_count * kPeriod;
   }
-  // A probe from `from` to `to` had this round trip, and its echo arrives now.
-  void RecordRoundTrip(std::string_view from, std::string_view to, Duration round_trip) {
+  // The same, but it serves its wires.
+  void SkipProbes(std::string_view name, int period_count) {
+    probe_times_[GetId(name)] = now() + period_count * kPeriod;
+  }
+  // The underlay loses every datagram of the link for the next `period_count` periods.
+  void DropDatagrams(std::string_view from, std::string_view to, int period_count) {
+    link_return_times_[FindLink(topology, GetId(from), GetId(to)).value()] =
+        now() + period_count * kPeriod;
+  }
+  // A probe from `from` to `to` had this round trip. Its echo arrives now, `gap` after the last
+  // one.
+  void RecordRoundTrip(std::string_view from, std::string_view to, Duration round_trip,
+                       Duration gap = kPeriod) {
     states_[GetId(from)]->service().late_echoes.Append(
-        {now() - round_trip - kPeriod, now(), GetPort(GetId(from), GetId(to)), kPeriod});
+        {now() - gap, now(), GetPort(GetId(from), GetId(to)), round_trip});
   }
 
+  void StopWatchingWires() { collector_->StopWatchingWires(now()); }
   void RecordActivity() { collector_->RecordActivity(now()); }
 
   // Changes the wires without telling the collector.
@@ -201,8 +229,18 @@ class ScriptedRun {
       }
       service.last_time.Set(now());
       for (size_t port = 0; port < topology.switches[id].links.size(); ++port) {
-        if (now() < resume_times_[GetNeighbor(topology, id, port)]) continue;
-        states_[id]->GetWireCounters(port).last_arrival_time.Set(now());
+        WireCounters& counters = states_[id]->GetWireCounters(port);
+        if (now() >= probe_times_[id]) {
+          counters.tx_bytes.Add();
+          counters.tx_datagrams.Add();
+        }
+        const SwitchId neighbor = GetNeighbor(topology, id, port);
+        if (now() < std::max({resume_times_[neighbor], probe_times_[neighbor],
+                              link_return_times_[topology.switches[id].links[port]]})) {
+          continue;
+        }
+        counters.last_arrival_time.Set(now());
+        counters.last_echo_time.Set(now());
       }
     }
   }
@@ -227,9 +265,40 @@ class ScriptedRun {
   std::vector<std::optional<SharedState>> states_;
   std::unique_ptr<EvidenceCollector> collector_;
   std::map<SwitchId, TimePoint> resume_times_;
+  std::map<SwitchId, TimePoint> probe_times_;
+  std::map<uint32_t, TimePoint> link_return_times_;
   int period_count_ = 0;
   uint64_t sequence_ = 0;
 };
+
+// Returns the result of each machine of `topology`, in order of address, after `script`.
+inline std::vector<RunResult> RunOnMachines(const Topology& topology,
+                                            const std::function<void(ScriptedRun&)>& script) {
+  std::vector<RunResult> parts;
+  for (const Ipv4Address address : ListMachines(topology)) {
+    const auto is_local = [&](SwitchId id) { return GetMachine(topology, id) == address; };
+    const auto is_remote = [&](HostIndex host) {
+      return !is_local(GetHostLocation(topology, host).rack);
+    };
+    ScriptedRun run(topology);
+    run.Start({}, is_local);
+    script(run);
+    HostRecords& records = run.records;
+    for (HostIndex host = 0; host < records.hosts.size(); ++host) {
+      if (is_remote(host)) records.hosts[host] = {};
+    }
+    for (FlowIndex flow = 0; flow < run.flows.size(); ++flow) {
+      if (is_remote(run.flows[flow].source)) records.senders[flow] = {};
+      if (is_remote(run.flows[flow].destination)) records.receivers[flow] = {};
+    }
+    std::erase_if(records.gaps, [&](const SequenceGap& gap) {
+      return is_remote(run.flows[gap.flow].destination);
+    });
+    std::erase_if(records.pair_loads, [&](const PairLoad& load) { return !is_local(load.source); });
+    parts.push_back(run.Finish());
+  }
+  return parts;
+}
 
 // From rack tor-0-0 to rack tor-1-0.
 inline constexpr Flow kInterPodFlow{.size_bytes = 14'000, .source = 0, .destination = 4};

@@ -162,6 +162,15 @@ TEST_F(BrokenFabricTest, WiresShowTheRoundTripOfADelayedLink) {
   EXPECT_NEAR(ToSeconds(longest), 0.08, 1.2 * ToSeconds(kPeriod));
 }
 
+TEST_F(BrokenFabricTest, WiresShowNoDelayOrPauseForLostOrUnsentProbes) {
+  *actual.settings.probe_period *= 8;
+  const FabricEvidence fabric = Run("0.5,set-loss,tor-0-0:agg-0-0,50%\n").evidence.fabric;
+  EXPECT_THAT(fabric.unplanned_pauses, testing::IsEmpty());
+  // No link has shown a round trip before its first echo of the run.
+  EXPECT_THAT(fabric.link_delays,
+              testing::Each(testing::Field(&LinkDelay::begin, Duration::zero())));
+}
+
 TEST_F(BrokenFabricTest, NoFlowBeatsItsIdealOnUnevenLinks) {
   // The first plane is slow and long, and the second too slow for a host's link.
   for (TopologyLink& link : promised.links) {
