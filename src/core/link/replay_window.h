@@ -1,16 +1,22 @@
 #pragma once
 
 #include <algorithm>
-#include <bitset>
 #include <cstdint>
+#include <vector>
 
 namespace suvi {
 
 // Accepts each 64-bit sequence at most once, if it is within kSize of the newest, as IPsec does
 // (RFC 4303, section 3.4.3). Only an authenticated datagram may be registered.
+//
+// It keeps the gaps rather than a bitmap, so the window can be wide and still costs nothing while
+// datagrams arrive in order.
 class ReplayWindow {
  public:
-  static constexpr uint64_t kSize = 1024;
+  // A routine probe has its own socket, so it can overtake all that a full socket buffer holds.
+  static constexpr uint64_t kSize = 1 << 16;
+  // Beyond this, the oldest gap counts as too old.
+  static constexpr size_t kMaxGapCount = 512;
 
   // Sequences between the oldest and the newest registered one that are missing.
   [[nodiscard]] uint64_t missing_count() const { return end_ - begin_ - registered_count_; }
@@ -25,25 +31,42 @@ class ReplayWindow {
 
   // Returns false for a sequence that was registered before, or is too old to tell.
   bool RegisterSequence(uint64_t sequence) {
-    if (sequence < end_ && (end_ - sequence > kSize || is_registered_[sequence % kSize])) {
-      return false;
-    }
-    for (uint64_t skipped = end_; skipped < std::min(sequence, end_ + kSize); ++skipped) {
-      is_registered_[skipped % kSize] = false;
-    }
-    is_registered_[sequence % kSize] = true;
+    if (sequence < end_ && (end_ - sequence > kSize || !FillGap(sequence))) return false;
+    if (sequence > end_) InsertGap(gaps_.end(), {end_, sequence});
     begin_ = registered_count_++ == 0 ? sequence : std::min(begin_, sequence);
     end_ = std::max(end_, sequence + 1);
     return true;
   }
 
  private:
+  // The missing sequences in [begin, end).
+  struct Gap {
+    uint64_t begin;
+    uint64_t end;
+  };
+
+  void InsertGap(std::vector<Gap>::iterator position, Gap gap) {
+    gaps_.insert(position, gap);
+    if (gaps_.size() > kMaxGapCount) gaps_.erase(gaps_.begin());
+  }
+
+  // Returns false if no gap has `sequence`.
+  bool FillGap(uint64_t sequence) {
+    auto gap = std::ranges::upper_bound(gaps_, sequence, {}, &Gap::end);
+    if (gap == gaps_.end() || gap->begin > sequence) return false;
+    const Gap earlier_part{gap->begin, sequence};
+    gap->begin = sequence + 1;
+    if (gap->begin == gap->end) gap = gaps_.erase(gap);
+    if (earlier_part.begin < earlier_part.end) InsertGap(gap, earlier_part);
+    return true;
+  }
+
   // The registered sequences lie in [begin_, end_).
   uint64_t begin_ = 0;
   uint64_t end_ = 0;
   uint64_t registered_count_ = 0;
-  // Indexed by sequence modulo kSize, for the kSize sequences before end_.
-  std::bitset<kSize> is_registered_;
+  // In ascending order.
+  std::vector<Gap> gaps_;
 };
 
 }  // namespace suvi
