@@ -33,6 +33,7 @@ class SwitchCore : private LinkListener {
 
   EdgeState ExportState() { return edge_ ? edge_->ExportState() : EdgeState(); }
 
+  [[nodiscard]] const RouteTable& routes() const { return routes_; }
   [[nodiscard]] bool IsIdle() const;
   [[nodiscard]] SwitchView Inspect() const;
   [[nodiscard]] HopExplanation ExplainHop(uint32_t flow_hash, RackId destination) const;

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "core/routing/path_search.h"
+
+namespace suvi {
+
+// Ranks all paths of the map by the flooded grades: first by their worst link, and then by length.
+// It searches only when it is asked after a change, which a healthy fabric never does.
+class DetourPlanner {
+ public:
+  // The best paths to a rack.
+  struct Detour {
+    // That of their worst link: kHealthy for kDegraded too, and kDown for any silence or no path.
+    LinkGrade grade;
+    uint8_t hop_count;
+    PortSet first_hops;
+  };
+
+  explicit DetourPlanner(const FabricMap& map);
+
+  [[nodiscard]] Detour FindDetour(RackId rack) const;
+  // See PathSearch::DrawPath.
+  bool DrawPath(RoutedRecord record, PortIndex port, uint64_t seed,
+                std::span<SwitchLabel> labels) const {
+    return GetSearch().DrawPath(record, port, seed, labels);
+  }
+  // Whether each link from this switch, by the planned ones, to the record's rack has echoes.
+  [[nodiscard]] bool IsSourceRouteTrusted(RoutedRecord record) const;
+
+ private:
+  [[nodiscard]] const PathSearch& GetSearch() const;
+
+  const FabricMap& map_;
+  mutable PathSearch search_;
+  mutable uint64_t searched_version_ = 0;
+};
+
+}  // namespace suvi
