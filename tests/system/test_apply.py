@@ -189,7 +189,8 @@ def test_namespaces_stay_and_reach_a_new_pod(start_fabric):
         configuration = run_ip(namespace, "route", "address show eth0 scope global")
         fabric.generate(pods=3, host_link_rate="8Mbit", **shape)
         assert apply_file(fabric).stderr == ""
-        assert run_ip(namespace, "route", "address show eth0 scope global") == configuration
+        assert run_ip(namespace, "route", "address show eth0 scope global") == (
+            configuration.replace("198.18.0.0/23", "198.18.0.0/22"))
         assert "rate 7920Kbit" in subprocess.check_output(
             ["tc", "-netns", namespace, "class", "show", "dev", "eth0", "classid", "1:1"],
             text=True)
