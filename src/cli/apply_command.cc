@@ -1,7 +1,5 @@
 #include "base/text_file.h"
-#include "cli/command.h"
-#include "cli/options.h"
-#include "cli/stop_signals.h"
+#include "cli/transaction_command.h"
 #include "management/launch/reconfiguration.h"
 #include "management/topology/topology_file.h"
 
@@ -10,43 +8,38 @@ namespace {
 
 constexpr const char* kAppliedFileName = "applied.yaml";
 
-class ApplyCommand : public Command {
+class ApplyCommand : public TransactionCommand {
  public:
-  explicit ApplyCommand(CLI::App& app) {
+  explicit ApplyCommand(CLI::App& app) : TransactionCommand(app) {
     app.add_option("FILE", topology_path_, "Topology file")->required();
-    AddRunDirectoryOption(app, run_directory_);
     AddMachineOption(app, machine_);
     AddSetOption(app, assignments_);
     app.add_flag("--dry-run", is_dry_run_, "Print the differences, and change nothing");
-    AddDurationOption(app, "--timeout", timeout_, "Longest wait in each step (default: 30s)");
   }
 
-  ExitStatus Run() override {
-    Reconfiguration reconfiguration(
-        run_directory_, LoadTopologyWithSettings(topology_path_, assignments_), machine_);
+ private:
+  void ReadInputs() override { file_ = LoadTopologyWithSettings(topology_path_, assignments_); }
+
+  void RunTransaction(Transaction& transaction) override {
+    Reconfiguration reconfiguration(transaction, file_, machine_);
     const TopologyChange& change = reconfiguration.change();
     if (change.differences.empty()) fmt::print("no differences\n");
     for (const std::string& line : change.differences) fmt::print("{}\n", line);
     for (const std::string& line : change.kept_values) fmt::print("{}\n", line);
     fmt::print("{} local switches to reconfigure\n", reconfiguration.CountOutdatedSwitches());
     static_cast<void>(std::fflush(stdout));
-    if (is_dry_run_) return ExitStatus::kSuccess;
+    if (is_dry_run_) return;
 
-    WriteAppliedFile(change);
-    // An interruption takes effect between switches.
-    StopSignals signals;
-    reconfiguration.Apply(timeout_, [&](const std::string& switch_name, std::string_view action) {
+    reconfiguration.Apply([&](const std::string& switch_name, std::string_view action) {
       fmt::print("{} {}\n", switch_name, action);
       static_cast<void>(std::fflush(stdout));
-      signals.ThrowIfStopRequested();
     });
-    return ExitStatus::kSuccess;
+    WriteAppliedFile(change);
   }
 
- private:
   // A machine that starts later must agree with the others on the values that they kept.
   void WriteAppliedFile(const TopologyChange& change) const {
-    const std::filesystem::path path = run_directory_ / kAppliedFileName;
+    const std::filesystem::path path = run_directory() / kAppliedFileName;
     if (ListMachines(change.target).size() == 1) return;
     WriteTextFile(path, FormatTopology(change.target));
     if (change.kept_values.empty()) return;
@@ -54,11 +47,10 @@ class ApplyCommand : public Command {
   }
 
   std::filesystem::path topology_path_;
-  std::filesystem::path run_directory_;
   std::optional<Ipv4Address> machine_;
   std::vector<std::string> assignments_;
   bool is_dry_run_ = false;
-  Duration timeout_ = std::chrono::seconds(30);
+  Topology file_;
 };
 
 const CommandRegistration<ApplyCommand> kRegistration(

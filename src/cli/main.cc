@@ -1,3 +1,9 @@
 #include "cli/command.h"
+#include "management/launch/launcher.h"
 
-int main(int argc, char** argv) { return static_cast<int>(suvi::RunCommandLine(argc, argv)); }
+// The launcher's log takes the message of an exception that ends it.
+// NOLINTNEXTLINE(bugprone-exception-escape)
+int main(int argc, char** argv) {
+  if (argc == 3 && std::string_view(argv[1]) == suvi::kLauncherOption) suvi::RunLauncher(argv[2]);
+  return static_cast<int>(suvi::RunCommandLine(argc, argv));
+}

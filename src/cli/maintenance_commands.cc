@@ -1,29 +1,25 @@
 // The subcommands drain, undrain and restart.
 #include "cli/fabric_command.h"
-#include "cli/stop_signals.h"
+#include "cli/transaction_command.h"
 #include "management/launch/maintenance.h"
+#include "management/launch/switch_program.h"
 #include "management/topology/name_index.h"
 
 namespace suvi {
 namespace {
 
-constexpr std::chrono::seconds kDefaultTimeout{30};
-
-class DrainCommand : public FabricCommand {
+class DrainCommand : public TransactionCommand {
  public:
-  explicit DrainCommand(CLI::App& app) : FabricCommand(app) {
+  explicit DrainCommand(CLI::App& app) : TransactionCommand(app) {
     app.add_option("TARGET", target_, "A switch, or a link A:B")->required();
-    AddDurationOption(app, "--timeout", timeout_,
-                      "Longest wait for traffic to leave (default: 30s)");
   }
 
  private:
-  void RunOnFabric(const Fabric& fabric) override {
-    DrainTraffic(fabric, ParseDrainTarget(fabric, target_), timeout_);
+  void RunTransaction(Transaction& transaction) override {
+    DrainTraffic(transaction, ParseDrainTarget(transaction.fabric(), target_));
   }
 
   std::string target_;
-  Duration timeout_ = kDefaultTimeout;
 };
 
 class UndrainCommand : public FabricCommand {
@@ -40,17 +36,17 @@ class UndrainCommand : public FabricCommand {
   std::string target_;
 };
 
-class RestartCommand : public FabricCommand {
+class RestartCommand : public TransactionCommand {
  public:
-  explicit RestartCommand(CLI::App& app) : FabricCommand(app) {
+  explicit RestartCommand(CLI::App& app) : TransactionCommand(app) {
     CLI::App* targets = app.add_option_group("Switches")->require_option(1);
     targets->add_option("SWITCH", names_, "The switches to restart, in order");
     targets->add_flag("--transit", selects_transit_, "Every local switch without host ports");
-    AddDurationOption(app, "--timeout", timeout_, "Longest wait in each step (default: 30s)");
   }
 
  private:
-  void RunOnFabric(const Fabric& fabric) override {
+  void RunTransaction(Transaction& transaction) override {
+    const Fabric& fabric = transaction.fabric();
     const Topology& topology = fabric.topology();
     const NameIndex name_index(topology);
     std::vector<SwitchId> ids;
@@ -61,21 +57,21 @@ class RestartCommand : public FabricCommand {
     for (const SwitchId id : fabric.local_switches()) {
       if (selects_transit_ && topology.switches[id].host_ports.empty()) ids.push_back(id);
     }
-    // An interruption takes effect between switches, so none is left stopped or drained.
-    StopSignals signals;
-    for (const SwitchId id : ids) {
-      signals.ThrowIfStopRequested();
-      RestartGracefully(fabric, id, timeout_);
+    const std::filesystem::path program = GetSwitchProgramPath(fabric.directory());
+    if (program.parent_path() != std::filesystem::read_symlink("/proc/self/exe").parent_path()) {
+      PrintWarning(fmt::format("the switches run their fabric's {}, not the one beside this suvi",
+                               program.string()));
+    }
+    RestartGracefully(transaction, ids, [&](SwitchId id) {
       const bool is_drained = fabric.GetSharedState(id).is_drained().Get();
       fmt::print("{} restarted{}\n", topology.switches[id].name,
                  is_drained ? ", and is still drained" : "");
       static_cast<void>(std::fflush(stdout));
-    }
+    });
   }
 
   std::vector<std::string> names_;
   bool selects_transit_ = false;
-  Duration timeout_ = kDefaultTimeout;
 };
 
 const CommandRegistration<DrainCommand> kDrainRegistration(CommandGroup::kFabric, "drain",

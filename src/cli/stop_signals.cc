@@ -18,10 +18,10 @@ StopSignals::StopSignals() {
 
 StopSignals::~StopSignals() { pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr); }
 
-bool StopSignals::IsStopRequested() {
+int StopSignals::CountStopRequests() {
   const timespec no_wait = {};
-  if (sigtimedwait(&signals_, nullptr, &no_wait) > 0) is_stop_requested_ = true;
-  return is_stop_requested_;
+  while (sigtimedwait(&signals_, nullptr, &no_wait) > 0) ++request_count_;
+  return request_count_;
 }
 
 void StopSignals::ThrowIfStopRequested() {

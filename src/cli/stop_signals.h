@@ -13,15 +13,16 @@ class StopSignals {
   StopSignals& operator=(const StopSignals&) = delete;
   ~StopSignals();
 
-  // Whether one of the signals has arrived since construction.
-  bool IsStopRequested();
+  // Counts the signals that have arrived since construction.
+  int CountStopRequests();
+  bool IsStopRequested() { return CountStopRequests() > 0; }
   // Throws OperationError if IsStopRequested.
   void ThrowIfStopRequested();
 
  private:
   sigset_t signals_{};
   sigset_t previous_mask_{};
-  bool is_stop_requested_ = false;
+  int request_count_ = 0;
 };
 
 }  // namespace suvi

@@ -27,6 +27,8 @@ class UpCommand : public Command {
     Topology topology = LoadTopologyWithSettings(topology_path_, assignments_);
     if (skips_wait_ || is_foreground_) options_.ready_timeout.reset();
 
+    // The fabric outlasts the reader of this output.
+    if (is_foreground_) static_cast<void>(signal(SIGPIPE, SIG_IGN));
     StopSignals signals;
     Fabric fabric = StartWithProgress("up", std::move(topology), options_, signals);
     PrintSummary(fabric, GetMonotonicTime() - start_time);

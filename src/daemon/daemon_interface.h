@@ -25,6 +25,11 @@
 //     Responds {}, and then streams the records of daemon/control/capture_record.h.
 //   {"command": "reload_tap", "host_port": N}
 //     Opens or closes the port's TAP device, as its TAP file now says, and responds {}.
+//   {"command": "check_removal", "kept_port_count": N}
+//     Responds {"obstacle": "<text>"}: why the host ports from N on cannot be removed now without
+//     a loss, or an empty text. With N = 0, the packets in the switch's custody count too.
+//   {"command": "stop"}
+//     Responds {} and exits, unless check_removal finds an obstacle for N = 0.
 #pragma once
 
 #include <chrono>
@@ -44,7 +49,7 @@ inline constexpr const char* kTakeOverOption = "--take-over";
 inline constexpr const char* kCheckResponse = "can start\n";
 
 // The launcher gives each process a POSIX lock on one byte of the switch's lock file. A successor
-// locks the owner's byte before it unlocks its own, so one of them is locked throughout a handover.
+// locks the owner's byte at the commit, and unlocks its own once it has started.
 inline constexpr const char* kLockExtension = ".lock";
 inline constexpr off_t kOwnerLockOffset = 0;
 inline constexpr off_t kSuccessorLockOffset = 1;

@@ -34,12 +34,14 @@ void RunSwitch(const std::filesystem::path& run_directory, const std::string& sw
   if (is_check) return static_cast<void>(std::fputs(kCheckResponse, stdout));
   // A process that was started through /proc/PID/fd would be named after the descriptor.
   prctl(PR_SET_NAME, kSwitchProgramName);
+  const bool is_successor = successor_config_file != nullptr;
+  const int lock_file = is_successor ? OpenLockFile(switch_name) : -1;
   ProcessState inherited_state;
-  if (successor_config_file != nullptr)
-    inherited_state = TakeOverSwitch(config, successor_config_file);
+  if (is_successor) inherited_state = TakeOverSwitch(config, successor_config_file, lock_file);
   state.Reconfigure(config);
   state.counters().version_number.Set(GetVersionNumber());
   SwitchDriver driver(config, state, std::move(inherited_state));
+  if (is_successor) FinishTakeOver(lock_file);
   driver.Run();
 }
 

@@ -1,12 +1,16 @@
 #include "daemon/switch_driver.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <random>
 
+#include "base/errors.h"
 #include "base/system_time.h"
 #include "core/runtime/packet.h"
 #include "daemon/daemon_interface.h"
+#include "daemon/io/failed_host_port.h"
 #include "daemon/io/host_port_factory.h"
 
 namespace suvi {
@@ -46,8 +50,15 @@ std::vector<SwitchDriver::HostAttachment> SwitchDriver::OpenHostPorts(
   inherited_state.host_ports.resize(hosts.size());
   const std::vector<HostPortState>& core_ports = inherited_state.edge.host_ports;
   for (size_t port = 0; port < hosts.size(); ++port) {
-    hosts[port] = {OpenPort(port, std::move(inherited_state.host_ports[port])),
-                   port < core_ports.size() && core_ports[port].is_connected ? 1U : 0U};
+    hosts[port].connection_id = port < core_ports.size() && core_ports[port].is_connected ? 1 : 0;
+    try {
+      hosts[port].port = OpenPort(port, std::move(inherited_state.host_ports[port]));
+    } catch (const std::exception& error) {
+      // At the first start, no host depends on the switch yet, and a command reports the error.
+      if (state_.counters().start_count.Get() == 0) throw;
+      PrintWarning(fmt::format("host port {} is out of service: {}", port, error.what()));
+      hosts[port].port = std::make_unique<FailedHostPort>();
+    }
   }
   return hosts;
 }

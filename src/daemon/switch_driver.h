@@ -51,6 +51,7 @@ class SwitchDriver final : private SwitchOutput {
 
   void HandleRequest(const nlohmann::json& request, ControlConnection& connection);
   nlohmann::json ExchangeEchoes(const nlohmann::json& request);
+  [[nodiscard]] std::string FindRemovalObstacle(size_t kept_port_count) const;
   void ReloadHostPort(HostPortIndex port);
   // Returns only if the successor on `connection` does not take over.
   void HandOver(ControlConnection& connection);

@@ -44,6 +44,15 @@ void SwitchDriver::HandleRequest(const nlohmann::json& request, ControlConnectio
   } else if (command == "reload_tap") {
     ReloadHostPort(GetIndexField(request, "host_port", hosts_.size()));
     connection.Respond(nlohmann::json::object());
+  } else if (command == "check_removal") {
+    const size_t kept_port_count = GetIndexField(request, "kept_port_count", hosts_.size());
+    connection.Respond({{"obstacle", FindRemovalObstacle(kept_port_count)}});
+  } else if (command == "stop") {
+    const std::string obstacle = FindRemovalObstacle(0);
+    if (!obstacle.empty()) throw OperationError(obstacle);
+    connection.Respond(nlohmann::json::object());
+    control_.WriteOutput();
+    std::_Exit(0);
   } else {
     throw InputError(fmt::format("unknown command \"{}\"", command));
   }
@@ -67,6 +76,16 @@ void SwitchDriver::HandOver(ControlConnection& connection) {
   // No destructor may run after the commit, because some write to the counters.
   if (OfferState(connection.socket(), state)) std::_Exit(0);
   connection.Close();
+}
+
+std::string SwitchDriver::FindRemovalObstacle(size_t kept_port_count) const {
+  for (size_t port = kept_port_count; port < hosts_.size(); ++port) {
+    if (!hosts_[port].port->IsInUse()) continue;
+    return fmt::format("host port {} of {} has a client or unread frames", port, config_.name);
+  }
+  const uint64_t packet_count = state_.counters().GetInCustody();
+  if (kept_port_count > 0 || packet_count == 0) return "";
+  return fmt::format("{} has yet to deliver {} packets", config_.name, packet_count);
 }
 
 void SwitchDriver::ReloadHostPort(HostPortIndex port) {

@@ -34,7 +34,7 @@ bool EmulatedWires::DeferRecord(RoutedRecord record, TimePoint ready_time) {
 
 PortStatus EmulatedWires::GetPortStatus(PortIndex port) const {
   return {timing_.GetLinkRate(port), timing_.GetLinkBudget(port),
-          state_.GetWireControl(port).is_drained.Get()};
+          state_.GetWireControl(port).is_drained.Get(now_)};
 }
 
 // Between machines, delay beyond the link's own is a queue in the underlay, which more datagrams

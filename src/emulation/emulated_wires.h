@@ -28,7 +28,7 @@ class EmulatedWires : public PhysicalLayer {
   [[nodiscard]] PortStatus GetPortStatus(PortIndex port) const override;
   [[nodiscard]] Duration GetBatchingWait(PortIndex port, Duration round_trip) const override;
   void SetProbeRoutine(bool is_routine) override { is_probe_routine_ = is_routine; }
-  [[nodiscard]] bool IsTransitDrained() const override { return state_.is_drained().Get(); }
+  [[nodiscard]] bool IsTransitDrained() const override { return state_.is_drained().Get(now_); }
   void ObserveDataRecord(Packet& packet) override;
   void ObserveProbe(PortIndex port, Bytes record, bool is_outgoing) override;
   void ScheduleRecord(PortIndex port, Packet& packet) override {

@@ -6,10 +6,25 @@
 #include <optional>
 
 #include "base/switch_counters.h"
+#include "base/system_time.h"
 #include "core/config/switch_config.h"
 #include "emulation/fault.h"
 
 namespace suvi {
+
+// A command leases a drain until it commits or ends, so the drain of a killed command expires.
+class Drain {
+ public:
+  [[nodiscard]] bool Get(TimePoint now = GetMonotonicTime()) const {
+    return is_committed_.Get() || now < lease_end_.Get();
+  }
+  void Set(bool is_committed) { is_committed_.Set(is_committed); }
+  void SetLeaseEnd(TimePoint time) { lease_end_.Set(time); }
+
+ private:
+  SharedValue<TimePoint> lease_end_;
+  SharedValue<bool> is_committed_;
+};
 
 // One end of a link. Tools write it; the switch reads it in every batch.
 struct WireControl {
@@ -18,7 +33,7 @@ struct WireControl {
   SharedValue<int64_t> delay_ns;      // Of the incoming direction.
   SharedValue<bool> is_outgoing_cut;
   SharedValue<bool> is_incoming_cut;
-  SharedValue<bool> is_drained;  // The switch neither advertises nor uses routes on this link.
+  Drain is_drained;  // The switch neither advertises nor uses routes on this link.
 };
 
 // What the switch put on one wire, whether or not a cut or loss then destroyed it, and what came
@@ -115,7 +130,7 @@ class SharedState {
   [[nodiscard]] SampleRing& samples() const { return header_->samples; }
   [[nodiscard]] WireService& service() const { return header_->service; }
   // While set, the switch advertises no rack but its own, and forwards what still arrives.
-  [[nodiscard]] SharedValue<bool>& is_drained() const { return header_->is_drained; }
+  [[nodiscard]] Drain& is_drained() const { return header_->is_drained; }
   [[nodiscard]] WireControl& GetWireControl(PortIndex port) const {
     return header_->wire_controls[port];
   }
@@ -144,7 +159,7 @@ class SharedState {
     uint32_t max_port_count;
     uint32_t rack_count;
     std::array<ConfiguredLink, kMaxLinksPerSwitch> links;
-    SharedValue<bool> is_drained;
+    Drain is_drained;
     std::array<WireControl, kMaxLinksPerSwitch> wire_controls;
     std::array<WireCounters, kMaxLinksPerSwitch> wire_counters;
     WireService service;

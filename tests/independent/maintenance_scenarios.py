@@ -82,13 +82,24 @@ def run_handovers(trial):
     return f"{handover_count} handovers, {format_ring_gap(ring_flows)}"
 
 
-def open_successor(command):
+def find_launcher(fabric):
+    arguments = f"--launcher\0{fabric.status['directory']}\0".encode()
+    for path in Path("/proc").glob("[0-9]*/cmdline"):
+        with contextlib.suppress(OSError):
+            if path.read_bytes().endswith(arguments):
+                return path.parent.name
+    raise ProcessLookupError("the fabric has no launcher")
+
+
+def open_successor(launcher_id, command, owner_id):
     """Returns a pidfd of the process that `command` starts for a handover, or None."""
-    children = Path(f"/proc/{command.pid}/task/{command.pid}/children")
+    children = Path(f"/proc/{launcher_id}/task/{launcher_id}/children")
+    arguments = f"\0{TORS[0]}\0--take-over".encode()
     while command.poll() is None:
         with contextlib.suppress(OSError):
             for child in children.read_text().split():
-                if b"--take-over" in Path(f"/proc/{child}/cmdline").read_bytes():
+                if child != str(owner_id) and arguments in Path(
+                        f"/proc/{child}/cmdline").read_bytes():
                     return os.pidfd_open(int(child))
     return None
 
@@ -101,12 +112,14 @@ def send_signal(process_descriptor, signal_number):
 def interrupt_handover(trial, victim, signal_number):
     """Signals the "owner", "successor" or "command". Returns the exit status, or "missed"."""
     fabric, generator = trial.fabric, trial.generator
-    descriptors = {"owner": os.pidfd_open(fabric.get_switch_status(TORS[0])["pid"])}
+    launcher_id = find_launcher(fabric)
+    owner_id = fabric.get_switch_status(TORS[0])["pid"]
+    descriptors = {"owner": os.pidfd_open(owner_id)}
     with subprocess.Popen(fabric.format_command("restart", TORS[0]), stdout=subprocess.DEVNULL,
                           stderr=subprocess.DEVNULL) as command:
         descriptors["command"] = os.pidfd_open(command.pid)
         # A stall of this process can hide the whole handover.
-        if (successor := open_successor(command)) is not None:
+        if (successor := open_successor(launcher_id, command, owner_id)) is not None:
             descriptors["successor"] = successor
             time.sleep(generator.uniform(0, 0.1) ** 2)
             send_signal(descriptors[victim], signal_number)

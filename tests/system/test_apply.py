@@ -5,13 +5,19 @@ import signal
 import socket
 import subprocess
 
+import pytest
+
 from harness import (LOOPBACK_ADDRESSES, assert_delivery, create_machines, format_settings,
                      wait_until)
+from installation import install_switch_script, start_installed_fabric
 from namespace_hosts import (REQUIRES_ROOT, add_namespaces, create_namespace, get_namespace, ping,
                              run_ip)
-from numbered_traffic import check_half_load
+from numbered_traffic import PAYLOAD_SIZE, check_half_load
 
 SHAPE = {"spines_per_plane": 1, "link_rate": "4Mbit"}
+# Hosts 0 and 1 are in the first pod, and hosts 2 and 3 in the second.
+LINE_SHAPE = SHAPE | {"tors_per_pod": 1, "aggs_per_pod": 1}
+LONG_HOLD = {"hold_timeout": "60s"}
 
 
 def apply_file(fabric, *options, settings=None, **keywords):
@@ -153,16 +159,113 @@ def test_previous_file_undoes_a_killed_apply(start_fabric):
     assert not fabric.get_link("tor-0-0", "agg-0-0")["drained"]
 
 
+def send_backlog(sender, receiver):
+    """Sends more than the socket of `receiver` takes, and returns the payloads."""
+    payloads = [index.to_bytes(PAYLOAD_SIZE, "big") for index in range(200)]
+    for payload in payloads:
+        sender.send_udp(receiver.ip, payload)
+    return payloads
+
+
+def test_rack_is_removed_only_after_its_packets_are_delivered(start_fabric):
+    fabric = start_fabric(settings=LONG_HOLD, **LINE_SHAPE)
+    pids = list_pids(fabric)
+    sender, receiver = fabric.connect_host(2), fabric.connect_host(0)
+    payloads = send_backlog(sender, receiver)
+    sender.close()
+    wait_until(lambda: "host_disconnected" in fabric.run("events", "tor-1-0").stdout)
+    fabric.generate(pods=1, **LINE_SHAPE)
+    assert "refusing to remove hosts" in apply_file(fabric, "--timeout=2s", settings=LONG_HOLD,
+                                                    expected_status=3).stderr
+    assert list_pids(fabric) == pids
+    with fabric.spawn("apply", fabric.topology, *format_settings(LONG_HOLD),
+                      stdout=subprocess.PIPE) as process:
+        assert any("to reconfigure" in line for line in process.stdout)
+        assert [receiver.receive_udp() for _ in payloads] == payloads
+        assert "tor-1-0 stopped" in process.stdout.read()
+    assert process.returncode == 0
+
+
+def test_machine_removes_and_restores_a_remote_rack_beside_a_blocked_host(make_fabric):
+    addresses = LOOPBACK_ADDRESSES[:2]
+    first, second = create_machines(make_fabric, addresses, **LINE_SHAPE)
+    first.start("--machine", first.address, "--no-wait", settings=LONG_HOLD)
+    second.start("--machine", second.address, settings=LONG_HOLD)
+    sender, receiver = second.connect_host(2), first.connect_host(0)
+    payloads = send_backlog(sender, receiver)
+    wait_until(lambda: first.query("stats")["hosts"][0]["blocked_writes"] > 0)
+    for pod_count in (1, 2):
+        first.generate(machines=",".join(addresses), pods=pod_count, **LINE_SHAPE)
+        apply_file(first, settings=LONG_HOLD)
+        # The ToR then delivers packets that it cannot acknowledge until the rack returns.
+        for _ in range(first.get_totals()["delivered"] if pod_count == 1 else len(payloads)):
+            assert receiver.receive_udp() == payloads.pop(0)
+    assert_delivery(sender, receiver)
+
+
+def assert_applied(fabric):
+    assert apply_file(fabric).stdout == "no differences\n0 local switches to reconfigure\n"
+
+
+@pytest.mark.parametrize("failure", ["refusal", "crash", "SIGTERM"])
+def test_apply_that_cannot_finish_rolls_back(make_fabric, failure):
+    fabric, suvi = start_installed_fabric(make_fabric, **SHAPE)
+    pids = list_pids(fabric)
+    action = {"refusal": "exit 3", "crash": f"kill -9 {pids['agg-1-0']} && sleep 0.1 && exit 3",
+              "SIGTERM": "true"}[failure]
+    install_switch_script(suvi, f"""
+[ "$2 $3" = "agg-1-0 --take-over" ] && {action}
+exec "$0.real" "$@"
+""")
+    fabric.generate(pods=3, **SHAPE)
+    with check_half_load(fabric), subprocess.Popen(
+            [suvi, "apply", fabric.topology, *format_settings()], env=fabric.environment, text=True,
+            stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+        assert any(line.endswith("reconfigured\n") for line in process.stdout)
+        if failure == "SIGTERM":
+            process.terminate()
+        assert "previous topology again" in process.stderr.read() and process.wait() == 3
+    wait_until_healthy(fabric)
+    assert list_pids(fabric).keys() == pids.keys()
+    fabric.generate(**SHAPE)
+    assert_applied(fabric)
+
+
+def test_apply_of_a_link_too_slow_for_probes_finishes_or_changes_nothing(start_fabric):
+    fabric = start_fabric("--explicit", pods=1, **SHAPE)
+    previous_text = fabric.topology.read_text()
+    edit_file(fabric, "  - tor-0-0:agg-0-0\n", '  - {link: "tor-0-0:agg-0-0", rate: 1bit}\n')
+    if apply_file(fabric, "--timeout=3s", expected_status=None, timeout=60).returncode != 0:
+        fabric.topology.write_text(previous_text)
+    assert_applied(fabric)
+
+
+def test_previous_file_undoes_the_handover_that_a_killed_apply_has_left(make_fabric):
+    fabric, suvi = start_installed_fabric(make_fabric, **LINE_SHAPE)
+    marker = suvi.with_name("suvi-switch.delayed")
+    install_switch_script(suvi, """
+[ "$3" = --take-over ] && mkdir "$0.delayed" 2>/dev/null && sleep 1
+exec "$0.real" "$@"
+""")
+    pid = list_pids(fabric)["spine-0-0"]
+    with subprocess.Popen([suvi, "apply", fabric.topology, *format_settings(LONG_HOLD)],
+                          env=fabric.environment) as process:
+        wait_until(marker.exists)
+        process.kill()
+    apply_file(fabric)
+    wait_until(lambda: list_pids(fabric)["spine-0-0"] != pid)
+    assert "\n0 local switches" in apply_file(fabric, "--dry-run").stdout
+
+
 def test_supervisor_follows_added_and_removed_switches(make_fabric):
     fabric = make_fabric()
-    shape = SHAPE | {"tors_per_pod": 1, "aggs_per_pod": 1}
-    fabric.generate(pods=1, **shape)
+    fabric.generate(pods=1, **LINE_SHAPE)
     with fabric.spawn("up", fabric.topology, "--foreground", *format_settings(),
                       stdout=subprocess.PIPE) as supervisor:
         try:
             supervisor.stdout.readline()
             fabric.run("fault", "kill", "spine-0-0")
-            fabric.generate(pods=2, **shape)
+            fabric.generate(pods=2, **LINE_SHAPE)
             apply_file(fabric)
             assert fabric.get_switch("spine-0-0")["state"] == "dead"
             fabric.run("restart", "spine-0-0")
@@ -170,7 +273,7 @@ def test_supervisor_follows_added_and_removed_switches(make_fabric):
             os.kill(pid, signal.SIGKILL)
             wait_until(lambda: list_pids(fabric)["agg-1-0"] not in (pid, None, 0))
             wait_until_healthy(fabric)
-            fabric.generate(pods=1, **shape)
+            fabric.generate(pods=1, **LINE_SHAPE)
             assert "agg-1-0 stopped" in apply_file(fabric).stdout
             wait_until_healthy(fabric)
             assert not list((fabric.run_directory / "fabric").glob("*-1-0.*"))
@@ -180,14 +283,13 @@ def test_supervisor_follows_added_and_removed_switches(make_fabric):
 
 @REQUIRES_ROOT
 def test_namespaces_stay_and_reach_a_new_pod(start_fabric):
-    shape = SHAPE | {"tors_per_pod": 1, "aggs_per_pod": 1}
-    fabric = start_fabric(**shape)
+    fabric = start_fabric(**LINE_SHAPE)
     with create_namespace() as attached_namespace:
         add_namespaces(fabric, 0)
         fabric.run("netns", "add", 2, "--attach", attached_namespace)
         namespace = get_namespace(fabric, 0)
         configuration = run_ip(namespace, "route", "address show eth0 scope global")
-        fabric.generate(pods=3, host_link_rate="8Mbit", **shape)
+        fabric.generate(pods=3, host_link_rate="8Mbit", **LINE_SHAPE)
         assert apply_file(fabric).stderr == ""
         assert run_ip(namespace, "route", "address show eth0 scope global") == (
             configuration.replace("198.18.0.0/23", "198.18.0.0/22"))

@@ -15,20 +15,11 @@ from harness import (REPOSITORY, SUVI, TIMEOUT_S, StreamClient, assert_delivery,
                      wait_until)
 
 
-def test_restart_raises_the_soft_descriptor_limit(start_fabric):
+def test_restart_does_not_depend_on_the_descriptor_limit_of_the_command(start_fabric):
     fabric = start_fabric(hosts_per_rack=64)
-    fabric.run("fault", "restart", "tor-0-0", prefix=("prlimit", "--nofile=64:"))
-    assert_delivery(fabric.connect_host(63), fabric.connect_host(64))
-
-
-def test_restart_keeps_the_switch_if_the_hard_descriptor_limit_is_too_low(start_fabric):
-    fabric = start_fabric(hosts_per_rack=64)
-    switch = fabric.get_switch("tor-0-0")
     for command in (("fault", "restart"), ("restart",)):
-        result = fabric.run(*command, "tor-0-0", prefix=("prlimit", "--nofile=64:64"),
-                            expected_status=3)
-        assert "ulimit -n" in result.stderr
-        assert fabric.get_switch("tor-0-0") == switch
+        fabric.run(*command, "tor-0-0", prefix=("prlimit", "--nofile=64:64"))
+        assert_delivery(fabric.connect_host(63), fabric.connect_host(64))
 
 
 def test_idle_control_clients_block_nobody_at_the_lowest_descriptor_limit(make_fabric):
@@ -44,6 +35,9 @@ def test_idle_control_clients_block_nobody_at_the_lowest_descriptor_limit(make_f
             idle_client = stack.enter_context(socket.socket(socket.AF_UNIX))
             idle_client.connect(f"{status['directory']}/c0.sock")
         fabric.run("show", "routes", "tor-0-0")
+    fabric.generate(pods=1, tors_per_pod=1, aggs_per_pod=1, spines_per_plane=1, hosts_per_rack=2)
+    assert "ulimit -n" in fabric.run("apply", fabric.topology, *format_settings(),
+                                     expected_status=3).stderr
 
 
 def test_compare_stops_its_fabric_when_its_output_pipe_closes(make_fabric, tmp_path):

@@ -14,7 +14,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import SUVI, TIMEOUT_S, assert_delivery, wait_until
+from harness import TIMEOUT_S, assert_delivery, wait_until
+from installation import install_switch_script, start_installed_fabric
 from namespace_hosts import REQUIRES_ROOT, add_namespaces, get_namespace, start_python
 
 SHAPE = {"pods": 1, "aggs_per_pod": 1, "hosts_per_rack": 3, "link_rate": "20Mbit"}
@@ -142,39 +143,40 @@ def test_owner_goes_on_if_successors_hang_or_die(start_fabric):
     assert_exact_counters(fabric)
 
 
-def start_restart(fabric, directory, system_call, injection, *options):
+@pytest.fixture
+def installed_fabric(make_fabric):
+    return start_installed_fabric(make_fabric, SETTINGS, **SHAPE)[0]
+
+
+def start_restart(fabric, system_call, injection, *options):
     """Restarts the first ToR, and returns the process of the command. strace applies `injection` to
     the successor's `system_call`."""
-    suvi = directory / shutil.copy(SUVI, directory)
-    program = directory / "suvi-switch"
-    program.write_text(f"""#!/bin/sh
-[ "$3" = --take-over ] || exec '{SUVI}-switch' "$@"
-echo $$ >'{directory}/successor.pid'
-exec strace -DD -o '{directory}/trace' -e trace={system_call} \\
-  -e inject={system_call}:{injection} '{SUVI}-switch' "$@"
+    install_switch_script(fabric.directory / "suvi", f"""
+[ "$3" = --take-over ] || exec "$0.real" "$@"
+echo $$ >'{fabric.directory}/successor.pid'
+exec strace -DD -o '{fabric.directory}/trace' -e trace={system_call} \\
+  -e inject={system_call}:{injection} "$0.real" "$@"
 """)
-    program.chmod(0o755)
-    return subprocess.Popen([suvi, "restart", TORS[0], *options], env=fabric.environment, text=True,
-                            stderr=subprocess.PIPE)
+    return fabric.spawn("restart", TORS[0], *options, stderr=subprocess.PIPE)
 
 
 @contextlib.contextmanager
-def pause_successor(fabric, directory, system_call):
+def pause_successor(fabric, system_call, *options):
     """Restarts the first ToR, and yields the pid of its successor, which has stopped after its
     first `system_call`, and the process of the command."""
-    with start_restart(fabric, directory, system_call, "signal=STOP:when=1") as command:
-        trace_path = directory / "trace"
+    with start_restart(fabric, system_call, "signal=STOP:when=1", *options) as command:
+        trace_path = fabric.directory / "trace"
         wait_until(lambda: trace_path.exists() and "stopped by SIGSTOP" in trace_path.read_text())
-        yield int((directory / "successor.pid").read_text()), command
+        yield int((fabric.directory / "successor.pid").read_text()), command
         command.wait(TIMEOUT_S)
 
 
 # With the state and before its answer; and as the owner, before it has opened its links.
 @REQUIRES_STRACE
 @pytest.mark.parametrize("system_call", ["recvmsg", "rename"])
-def test_paused_successor_loses_nothing(start_fabric, tmp_path, system_call):
-    fabric = start_fabric(settings=SETTINGS, **SHAPE)
-    with check_traffic(fabric), pause_successor(fabric, tmp_path, system_call) as (pid, command):
+def test_paused_successor_loses_nothing(installed_fabric, system_call):
+    fabric = installed_fabric
+    with check_traffic(fabric), pause_successor(fabric, system_call) as (pid, command):
         # Longer than the owner waits.
         time.sleep(0.4)
         os.kill(pid, signal.SIGCONT)
@@ -184,13 +186,13 @@ def test_paused_successor_loses_nothing(start_fabric, tmp_path, system_call):
 
 @REQUIRES_STRACE
 @pytest.mark.parametrize("system_call", ["recvmsg", "rename"])
-def test_death_of_the_owner_in_a_handover_is_an_ordinary_crash(start_fabric, tmp_path, system_call):
-    fabric = start_fabric(settings=SETTINGS, **SHAPE)
+def test_death_of_the_owner_in_a_handover_is_an_ordinary_crash(installed_fabric, system_call):
+    fabric = installed_fabric
     sender, slow_reader = fabric.connect_host(0), fabric.connect_host(3)
     for index in range(200):
         sender.send_udp(slow_reader.ip, make_payload(index))
     wait_until(lambda: fabric.get_totals()["accepted"] == 200)
-    with pause_successor(fabric, tmp_path, system_call) as (pid, command):
+    with pause_successor(fabric, system_call) as (pid, command):
         owner_pid = fabric.get_switch(TORS[0])["pid"]
         assert (owner_pid == pid) == (system_call == "rename")
         os.kill(owner_pid, signal.SIGKILL)
@@ -208,9 +210,19 @@ def test_death_of_the_owner_in_a_handover_is_an_ordinary_crash(start_fabric, tmp
 
 
 @REQUIRES_STRACE
-def test_successor_that_never_gets_a_link_hands_back_without_loss(start_fabric, tmp_path):
-    fabric = start_fabric(settings=SETTINGS, **SHAPE)
-    with check_traffic(fabric), start_restart(fabric, tmp_path, "recvmmsg", "error=EAGAIN",
+def test_successor_that_hangs_is_killed_at_the_timeout(installed_fabric):
+    fabric = installed_fabric
+    with (check_traffic(fabric),
+          pause_successor(fabric, "recvmsg", "--timeout=2s") as (pid, command)):
+        assert "is left as it is" in command.stderr.read()
+    wait_until(lambda: not Path(f"/proc/{pid}").exists())
+    assert_exact_counters(fabric)
+
+
+@REQUIRES_STRACE
+def test_successor_that_never_gets_a_link_hands_back_without_loss(installed_fabric):
+    fabric = installed_fabric
+    with check_traffic(fabric), start_restart(fabric, "recvmmsg", "error=EAGAIN",
                                               "--timeout=3s") as command:
         assert "runs its previous program again" in command.stderr.read()
     assert_exact_counters(fabric)

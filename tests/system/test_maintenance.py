@@ -1,6 +1,7 @@
 """`suvi drain`, `undrain` and `restart`."""
 
 import concurrent.futures
+import signal
 
 import pytest
 
@@ -51,6 +52,32 @@ def test_restart_keeps_drained_switch_drained(fabric):
     fabric.run("drain", "spine-0-0")
     fabric.run("restart", "spine-0-0")
     assert fabric.get_switch("spine-0-0")["is_drained"]
+
+
+@pytest.mark.parametrize("command, signal_number", [
+    ("restart", signal.SIGKILL), ("restart", signal.SIGTERM), ("drain", signal.SIGKILL)])
+def test_drain_ends_with_an_unfinished_command(fabric, command, signal_number):
+    # The command then waits for 20 s, until the last packets have crossed this link.
+    fabric.run("fault", "set-delay", "agg-0-0:spine-0-0", "10s")
+    with fabric.spawn(command, "spine-0-0") as process:
+        try:
+            wait_until(lambda: fabric.get_switch("spine-0-0")["is_drained"])
+            process.send_signal(signal_number)
+            assert process.wait(10) != 0
+        finally:
+            process.kill()
+    wait_until(lambda: not fabric.get_switch("spine-0-0")["is_drained"])
+    neighbors = fabric.query("show", "neighbors", "spine-0-0")["neighbors"]
+    assert not any(row["is_drained"] for row in neighbors)
+
+
+def test_overlapping_restarts_run_one_after_the_other(fabric):
+    with fabric.spawn("restart", "agg-0-0") as first:
+        wait_until(lambda: "drain" in fabric.run("events", "agg-0-0").stdout)
+        fabric.run("restart", "agg-0-0")
+    assert first.returncode == 0 and not fabric.get_switch("agg-0-0")["is_drained"]
+    assert [row["event"] for row in fabric.query("events", "agg-0-0")["events"]
+            if row["source"] != "switch"] == ["drain", "handover", "undrain"] * 2
 
 
 def test_tor_delivers_what_hosts_have_sent_before_its_restart(start_fabric):

@@ -1,44 +1,35 @@
-"""`suvi health`, the supervision of `up --foreground`, and a restart into a broken program."""
+"""`suvi health`, the supervision of `up --foreground`, and what a new switch process runs with."""
 
 import contextlib
 import json
 import os
 import re
+import select
 import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
 from harness import (REPOSITORY, SUVI, TIMEOUT_S, assert_delivery, format_settings, run_suvi,
                      wait_until)
-from namespace_hosts import REQUIRES_ROOT, add_namespaces, ping
+from installation import (install_programs, install_switch_script, restore_switch_program,
+                          start_installed_fabric)
+from namespace_hosts import REQUIRES_ROOT, add_namespaces, get_namespace, ping, run_ip
 
 
 @pytest.fixture
 def installed_suvi(tmp_path):
     """A copy of suvi, beside a copy of suvi-switch that the test may replace."""
-    shutil.copy(SUVI.with_name("suvi-switch"), tmp_path)
-    return tmp_path / shutil.copy(SUVI, tmp_path)
-
-
-def install_switch_script(suvi, script):
-    """Replaces suvi-switch as a package manager does, and keeps it as suvi-switch.real."""
-    path = suvi.with_name("suvi-switch")
-    path.rename(path.with_suffix(".real"))
-    path.write_text(f"#!/bin/sh\n{script}\n")
-    path.chmod(0o755)
-
-
-def restore_switch_program(suvi):
-    suvi.with_name("suvi-switch.real").rename(suvi.with_name("suvi-switch"))
+    return install_programs(tmp_path)
 
 
 @contextlib.contextmanager
-def supervise(fabric, command=(SUVI,)):
+def supervise(fabric, command=(SUVI,), stderr=None):
     fabric.generate()
     with subprocess.Popen([*command, "up", fabric.topology, "--foreground", *format_settings()],
-                          env=fabric.environment, stdout=subprocess.PIPE) as process:
+                          env=fabric.environment, stdout=subprocess.PIPE, stderr=stderr) as process:
         try:
             process.stdout.readline()
             wait_until(lambda: all(link["up"] for link in fabric.query("stats")["links"]))
@@ -125,7 +116,9 @@ def test_backoff_doubles_while_a_switch_cannot_start(make_fabric, installed_suvi
                  marks=pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")),
 ])
 def test_restart_into_a_broken_program_leaves_the_switch_in_service(
-        fabric, installed_suvi, name, script, keeps_process):
+        make_fabric, name, script, keeps_process):
+    fabric, installed_suvi = start_installed_fabric(make_fabric)
+
     def restart():
         return subprocess.run([installed_suvi, "restart", name], env=fabric.environment,
                               capture_output=True, text=True, timeout=TIMEOUT_S)
@@ -156,3 +149,99 @@ def test_capabilities_of_the_systemd_unit_suffice_for_namespace_hosts(make_fabri
         ping(fabric, 0, address)
         namespace = fabric.query("netns", "list")["namespaces"][0]["namespace"]
     assert not os.path.exists(f"/run/netns/{namespace}")
+
+
+@pytest.mark.parametrize("is_closed", [True, False])
+def test_supervisor_respawns_if_its_output_pipe_is_closed_or_full(make_fabric, is_closed):
+    fabric = make_fabric()
+    descriptors = os.pipe()
+    with open(descriptors[0], "rb") as reader, open(descriptors[1], "wb", buffering=0) as writer:
+        with supervise(fabric, stderr=writer), reader:
+            if is_closed:
+                reader.close()
+            while not is_closed and select.select([], [writer], [], 0)[1]:
+                writer.write(bytes(select.PIPE_BUF))
+            kill_and_wait_for_respawn(fabric, "spine-0-0")
+
+
+def test_switches_run_the_fabrics_program_after_an_upgrade_by_symbolic_link(make_fabric, tmp_path):
+    fabric = make_fabric()
+    old_suvi, new_suvi = (install_programs(tmp_path / name) for name in ("old", "new"))
+    link = tmp_path / "current"
+    link.symlink_to("old")
+    with supervise(fabric, [link / "suvi"]):
+        link.unlink()
+        link.symlink_to("new")
+        shutil.rmtree(old_suvi.parent)
+        kill_and_wait_for_respawn(fabric, "tor-0-0")
+        assert "their fabric's" in fabric.run("restart", "tor-0-1").stderr
+        for name in ("tor-0-0", "tor-0-1"):
+            assert Path(f"/proc/{fabric.get_switch(name)['pid']}/exe").samefile(
+                new_suvi.with_name("suvi-switch"))
+
+
+def read_context(fabric, name):
+    process = Path(f"/proc/{fabric.get_switch(name)['pid']}")
+    status = (process / "status").read_text()
+    return (re.findall("^(?:Cap|NoNewPrivs|Cpus_allowed).*", status, re.M),
+            (process / "limits").read_text(), os.readlink(process / "ns/net"))
+
+
+@pytest.mark.parametrize("prefix", [
+    ("prlimit", "--nofile=500:500", "setpriv", "--no-new-privs"),
+    pytest.param(("unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh", "setpriv",
+                  "--bounding-set=-all,+net_admin,+sys_admin"), marks=REQUIRES_ROOT)])
+def test_new_processes_have_the_context_of_the_fabric(make_fabric, prefix):
+    fabric = make_fabric()
+    shape = {"tors_per_pod": 1, "aggs_per_pod": 1, "spines_per_plane": 1}
+    fabric.generate(pods=1, **shape)
+    fabric.start(prefix=prefix)
+    expected_context = read_context(fabric, "tor-0-0")
+    for command in (("restart",), ("fault", "restart")):
+        fabric.run(*command, "tor-0-0")
+        assert read_context(fabric, "tor-0-0") == expected_context
+    fabric.generate(pods=2, **shape)
+    fabric.run("apply", fabric.topology, *format_settings())
+    assert read_context(fabric, "tor-0-0") == read_context(fabric, "tor-1-0") == expected_context
+
+
+def kill_launcher(fabric):
+    fabric.run("fault", "restart", "spine-0-0")
+    status = Path(f"/proc/{fabric.get_switch('spine-0-0')['pid']}/status").read_text()
+    pid = int(re.search(r"^PPid:\s+(\d+)", status, re.M)[1])
+    assert Path(f"/proc/{pid}/cmdline").read_text().split("\0")[1:3] == [
+        "--launcher", fabric.query("status")["directory"]]
+    with open(os.pidfd_open(pid), "rb") as process:
+        os.kill(pid, signal.SIGKILL)
+        select.select([process], [], [])
+
+
+def test_dead_launcher_is_started_again_only_in_the_context_of_the_fabric(fabric):
+    kill_launcher(fabric)
+    switch = fabric.get_switch("tor-0-0")
+    assert "launcher has died" in fabric.run("fault", "restart", "tor-0-0", expected_status=3,
+                                             prefix=("prlimit", "--nofile=500:500")).stderr
+    assert fabric.get_switch("tor-0-0")["pid"] == switch["pid"]
+    fabric.run("fault", "restart", "tor-0-0")
+
+
+def test_supervisor_respawns_the_launcher(make_fabric):
+    fabric = make_fabric()
+    with supervise(fabric, ["prlimit", "--nofile=500:500", SUVI]):
+        kill_launcher(fabric)
+        wait_until(lambda: fabric.run("fault", "restart", "tor-0-0",
+                                      expected_status=None).returncode == 0)
+
+
+@REQUIRES_ROOT
+def test_broken_ports_leave_the_rest_of_their_rack_in_service(start_fabric):
+    fabric = start_fabric(hosts_per_rack=3)
+    *_, address = add_namespaces(fabric, 0, 1, 2, 11)
+    subprocess.run(["umount", f"/run/netns/{get_namespace(fabric, 0)}"], check=True)
+    run_ip(get_namespace(fabric, 1), "link delete eth0", "tuntap add eth0 mode tun")
+    for command in (("restart",), ("fault", "restart")):
+        fabric.run(*command, "tor-0-0")
+        ping(fabric, 2, address)
+    run_ip(get_namespace(fabric, 1), "link delete eth0")
+    add_namespaces(fabric, 1)
+    ping(fabric, 1, address)

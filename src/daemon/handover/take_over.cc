@@ -45,33 +45,37 @@ void TryImport(const SwitchConfig& config, const ProcessState& state) {
   }
 }
 
-// `lock_file` must stay open, because closing any descriptor of a file releases its locks.
-void MoveToOwnerLock(int lock_file) {
-  struct flock lock = {.l_type = F_WRLCK, .l_start = kOwnerLockOffset, .l_len = 1};
-  CheckSystemCall(fcntl(lock_file, F_SETLK, &lock), "lock the switch's lock file");
-  lock = {.l_type = F_UNLCK, .l_start = kSuccessorLockOffset, .l_len = 1};
-  CheckSystemCall(fcntl(lock_file, F_SETLK, &lock), "unlock the switch's lock file");
+void SetLock(int lock_file, struct flock lock) {
+  CheckSystemCall(fcntl(lock_file, F_SETLK, &lock), "change the switch's lock");
 }
 
 }  // namespace
 
-ProcessState TakeOverSwitch(const SwitchConfig& config, const std::string& config_file) {
+int OpenLockFile(const std::string& switch_name) {
+  const std::string path = switch_name + kLockExtension;
+  return CheckSystemCall(open(path.c_str(), O_RDWR), path.c_str());
+}
+
+ProcessState TakeOverSwitch(const SwitchConfig& config, const std::string& config_file,
+                            int lock_file) {
   const std::string owner_config_file = GetConfigFileName(config.name);
   const SwitchLabel owner_label =
       nlohmann::json::parse(ReadTextFile(owner_config_file)).at("label");
-  const std::string lock_path = config.name + kLockExtension;
-  const int lock_file = CheckSystemCall(open(lock_path.c_str(), O_RDWR), lock_path.c_str());
   for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
     std::optional<ProcessState> state =
         RequestState(GetControlSocketName(owner_label),
                      [&](const ProcessState& offered_state) { TryImport(config, offered_state); });
     if (!state) continue;
-    MoveToOwnerLock(lock_file);
+    SetLock(lock_file, {.l_type = F_WRLCK, .l_start = kOwnerLockOffset, .l_len = 1});
     std::filesystem::rename(config_file, owner_config_file);
     return std::move(*state);
   }
   throw OperationError(
       fmt::format("the handover timed out {} times; is the machine overloaded?", kAttemptCount));
+}
+
+void FinishTakeOver(int lock_file) {
+  SetLock(lock_file, {.l_type = F_UNLCK, .l_start = kSuccessorLockOffset, .l_len = 1});
 }
 
 }  // namespace suvi

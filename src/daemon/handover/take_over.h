@@ -6,9 +6,15 @@
 
 namespace suvi {
 
+// The result must never be closed, because closing any descriptor of a file releases its locks.
+int OpenLockFile(const std::string& switch_name);
+
 // Makes this process the owner of the running switch `config.name`, and `config_file` its config
 // file. Throws, and leaves the owner running, if the state does not fit `config`. The working
 // directory must be the run directory.
-ProcessState TakeOverSwitch(const SwitchConfig& config, const std::string& config_file);
+ProcessState TakeOverSwitch(const SwitchConfig& config, const std::string& config_file,
+                            int lock_file);
+// Lets the next handover begin. Call it once the switch has opened its sockets.
+void FinishTakeOver(int lock_file);
 
 }  // namespace suvi

@@ -12,21 +12,19 @@
 #include "daemon/io/socket_calls.h"
 
 namespace suvi {
-namespace {
 
-// Throws unless `result`, of a socket call that sets errno, shows progress.
-void CheckTransfer(ssize_t result) {
+void ControlClient::CheckTransfer(ssize_t result) const {
   if (result > 0) return;
-  throw OperationError(result < 0 && errno == EAGAIN
-                           ? "the switch did not respond before the timeout; it may be paused"
-                           : "the switch closed the control connection");
+  throw OperationError(server_name_ + (result < 0 && errno == EAGAIN
+                                           ? " did not respond before the timeout; it may be paused"
+                                           : " closed the control connection"));
 }
 
-}  // namespace
-
-ControlClient::ControlClient(const std::filesystem::path& run_directory, SwitchLabel label,
+ControlClient::ControlClient(const std::filesystem::path& run_directory,
+                             const std::string& socket_name, std::string server_name,
                              Duration timeout)
-    : socket_(CheckSystemCall(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket")) {
+    : server_name_(std::move(server_name)),
+      socket_(CheckSystemCall(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket")) {
   // A timeval of zero would disable the timeout.
   const timespec limit = ToTimespec(std::max<Duration>(timeout, std::chrono::microseconds(1)));
   for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
@@ -34,11 +32,11 @@ ControlClient::ControlClient(const std::filesystem::path& run_directory, SwitchL
   }
   const FileDescriptor directory(CheckSystemCall(
       open(run_directory.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC), run_directory.c_str()));
-  const std::string name = GetControlSocketName(label);
-  if (ConnectUnixSocket(socket_, fmt::format("/proc/self/fd/{}/{}", directory.get(), name)) < 0) {
+  if (ConnectUnixSocket(socket_, fmt::format("/proc/self/fd/{}/{}", directory.get(), socket_name)) <
+      0) {
     const std::string cause = std::generic_category().message(errno);
-    throw OperationError(fmt::format("the switch is not running: cannot connect to {}: {}",
-                                     (run_directory / name).string(), cause));
+    throw OperationError(fmt::format("{} is not running: cannot connect to {}: {}", server_name_,
+                                     (run_directory / socket_name).string(), cause));
   }
 }
 

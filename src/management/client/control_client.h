@@ -9,7 +9,11 @@ class ControlClient {
  public:
   // `timeout` limits each wait for the switch. Throws OperationError if the switch is not running.
   ControlClient(const std::filesystem::path& run_directory, SwitchLabel label,
-                Duration timeout = std::chrono::seconds(5));
+                Duration timeout = std::chrono::seconds(5))
+      : ControlClient(run_directory, GetControlSocketName(label), "the switch", timeout) {}
+  // For another server of the same protocol. `server_name` is for error messages.
+  ControlClient(const std::filesystem::path& run_directory, const std::string& socket_name,
+                std::string server_name, Duration timeout);
 
   // Returns the response. Throws OperationError on a timeout, as for a paused switch, or if the
   // response is an error.
@@ -19,6 +23,10 @@ class ControlClient {
   [[nodiscard]] const FileDescriptor& connection() const { return socket_; }
 
  private:
+  // Throws unless `result`, of a socket call that sets errno, shows progress.
+  void CheckTransfer(ssize_t result) const;
+
+  std::string server_name_;
   FileDescriptor socket_;
 };
 

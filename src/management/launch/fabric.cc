@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/errors.h"
 #include "base/text_file.h"
@@ -21,19 +22,6 @@ namespace fs = std::filesystem;
 
 // No switch's file has this extension.
 constexpr const char* kManifestFileName = "fabric.manifest";
-
-void ClearGauges(SwitchCounters& counters) {
-  counters.version_number.Set(0);
-  counters.reachable_rack_count.Set(0);
-  counters.is_in_restart_fallback.Set(0);
-  counters.is_host_connected = {};
-  for (LinkCounters& link : counters.links) {
-    link.is_up.Set(0);
-    link.is_degraded.Set(0);
-    link.queue_bytes.Set(0);
-    link.mismatch_number.Set(0);
-  }
-}
 
 void CreateSwitchFiles(const fs::path& directory, const SwitchConfig& config) {
   WriteTextFile(directory / GetConfigFileName(config.name), FormatSwitchConfigJson(config));
@@ -55,6 +43,19 @@ void WriteManifest(const fs::path& directory, const Topology& topology,
 }
 
 }  // namespace
+
+void ClearGauges(SwitchCounters& counters) {
+  counters.version_number.Set(0);
+  counters.reachable_rack_count.Set(0);
+  counters.is_in_restart_fallback.Set(0);
+  counters.is_host_connected = {};
+  for (LinkCounters& link : counters.links) {
+    link.is_up.Set(0);
+    link.is_degraded.Set(0);
+    link.queue_bytes.Set(0);
+    link.mismatch_number.Set(0);
+  }
+}
 
 Fabric::Fabric(fs::path directory, Topology topology, std::vector<SwitchId> local_switches,
                const std::vector<std::vector<int>>& cpus)
@@ -105,15 +106,18 @@ Fabric Fabric::StoreTopology(const Topology& topology, const Topology& file,
   for (const SwitchConfig& config : local_configs) ids.push_back(config.id);
   const std::vector<int>& first_cpus = cpus_[local_switches_.front()];
   // New switches are pinned only if the others are.
-  auto cpus = first_cpus.size() == 1 ? AssignCpus(topology, ids, ListAllowedCpus())
+  auto cpus = first_cpus.size() == 1 ? AssignCpus(topology, ids, ListCpus())
                                      : std::vector(ids.size(), first_cpus);
   for (size_t index = 0; index < ids.size(); ++index) {
     const SwitchConfig& config = local_configs[index];
-    if (const std::optional<SwitchId> id = labels_.FindSwitch(config.label)) {
-      cpus[index] = cpus_[*id];
-      MemoryMap::GrowFile(directory_ / GetStateFileName(config.name),
-                          GetSharedState(*id).GetRequiredSize(config));
+    const std::optional<SwitchId> id = labels_.FindSwitch(config.label);
+    if (id) cpus[index] = cpus_[*id];
+    if (const SwitchProcess process(directory_, config.name); id || process.IsAlive()) {
+      const fs::path path = directory_ / GetStateFileName(config.name);
+      MemoryMap::GrowFile(path,
+                          SharedState(MemoryMap::OpenFile(path).bytes()).GetRequiredSize(config));
     } else {
+      process.RemoveFiles();
       CreateSwitchFiles(directory_, config);
     }
   }
@@ -204,26 +208,16 @@ void Fabric::RequireAlive(SwitchId id) const {
                                    cause.empty() ? "" : ": ", cause));
 }
 
-void Fabric::SpawnSwitch(SwitchId id, bool creates_session, const fs::path& program) const {
-  // The previous process's gauges would show the new one as ready.
-  ClearGauges(GetSharedState(id).counters());
-  GetProcess(id).Spawn(MakeSpawnOptions(id, creates_session, program));
+std::vector<int> Fabric::ListCpus() const {
+  std::set<int> cpus;
+  for (const SwitchId id : local_switches_) cpus.insert(cpus_[id].begin(), cpus_[id].end());
+  return {cpus.begin(), cpus.end()};
 }
 
-pid_t Fabric::SpawnSuccessor(SwitchId id, const fs::path& program,
-                             const fs::path& config_file) const {
-  SpawnOptions options = MakeSpawnOptions(id, /*creates_session=*/true, program);
-  options.successor_config_file = config_file;
-  return GetProcess(id).Spawn(options);
-}
-
-SpawnOptions Fabric::MakeSpawnOptions(SwitchId id, bool creates_session,
-                                      const fs::path& program) const {
-  return {
-      .program = program,
-      .cpus = cpus_[id],
-      .nice_increment = GetNiceIncrement(topology_, local_switches_, id, ListAllowedCpus().size()),
-      .creates_session = creates_session};
+SpawnOptions Fabric::MakeSpawnOptions(SwitchId id) const {
+  return {.cpus = cpus_[id],
+          .nice_increment = GetNiceIncrement(topology_, local_switches_, id, ListCpus().size()),
+          .creates_session = true};
 }
 
 }  // namespace suvi

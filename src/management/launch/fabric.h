@@ -10,8 +10,9 @@
 #include "base/memory_map.h"
 #include "emulation/fault.h"
 #include "emulation/shared_state.h"
-#include "management/launch/switch_process.h"
-#include "management/launch/switch_program.h"
+#include "management/launch/fabric_directory.h"
+#include "management/launch/launcher.h"
+#include "management/launch/wait_until.h"
 #include "management/topology/switch_labels.h"
 
 namespace suvi {
@@ -25,6 +26,9 @@ struct LoggedAction {
   std::optional<SwitchId> peer;  // Set for a link.
   double value = 0;
 };
+
+// For a dead switch. Before its next start, the gauges would show the new process as ready.
+void ClearGauges(SwitchCounters& counters);
 
 // A handle: it holds no descriptor, and destroying it stops nothing. Any number of processes and
 // threads may use one fabric at once. A SwitchId or HostIndex parameter must be local.
@@ -41,7 +45,8 @@ class Fabric {
 
   // Makes `topology` that of the fabric in one atomic step, and returns the new handle. `file` is
   // what it was derived from. It creates the files of new local switches and enlarges the state
-  // files of the others, but touches no process. The caller must hold the DirectoryLock.
+  // files of the others, but touches no process. A switch that still runs is not new. The caller
+  // must hold the DirectoryLock.
   [[nodiscard]] Fabric StoreTopology(const Topology& topology, const Topology& file,
                                      std::span<const SwitchConfig> local_configs) const;
   // Returns the `file` of the last StoreTopology, or else topology().
@@ -106,15 +111,11 @@ class Fabric {
   void RequireLocal(SwitchId id) const;
   // Throws OperationError, with the switch's own message, if its process has ended.
   void RequireAlive(SwitchId id) const;
-  // The switch must be dead, and the caller must hold the DirectoryLock.
-  void SpawnSwitch(SwitchId id, bool creates_session,
-                   const std::filesystem::path& program = GetSwitchProgramPath()) const;
-  // Starts `program` as the successor of the running switch, and returns the child's pid. The
-  // caller must hold the DirectoryLock.
-  [[nodiscard]] pid_t SpawnSuccessor(SwitchId id, const std::filesystem::path& program,
-                                     const std::filesystem::path& config_file) const;
-  // The fault `restart`, with `program` as the new process.
-  TimePoint RestartSwitch(const Fault& fault, const std::filesystem::path& program) const;
+  [[nodiscard]] SpawnOptions MakeSpawnOptions(SwitchId id) const;
+  // The fault `restart`, with `program` as the new process. It releases `lock`, which must be held,
+  // before it waits for the start.
+  TimePoint RestartSwitch(SwitchId id, SwitchProgram program, const DirectoryLock& lock,
+                          const WaitFunction& wait_until) const;
 
  private:
   Fabric(std::filesystem::path directory, Topology topology, std::vector<SwitchId> local_switches,
@@ -122,8 +123,8 @@ class Fabric {
 
   static Fabric ReadManifest(const std::filesystem::path& directory);
 
-  [[nodiscard]] SpawnOptions MakeSpawnOptions(SwitchId id, bool creates_session,
-                                              const std::filesystem::path& program) const;
+  // The processors that `suvi up` was allowed to use.
+  [[nodiscard]] std::vector<int> ListCpus() const;
   void ApplyLinkEndFault(const Fault& fault, bool is_target_end) const;
   TimePoint LogFault(const Fault& fault) const;
   TimePoint StopSwitch(const Fault& fault) const;

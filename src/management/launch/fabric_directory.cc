@@ -83,9 +83,17 @@ void RemoveFabricLink(const fs::path& run_directory) {
 }
 
 DirectoryLock::DirectoryLock(const fs::path& directory)
+    : DirectoryLock(directory, std::defer_lock) {
+  Acquire();
+}
+
+DirectoryLock::DirectoryLock(const fs::path& directory, std::defer_lock_t /*tag*/)
     : descriptor_(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)) {
   if (!descriptor_.is_open() && errno != ENOENT) CheckSystemCall(-1, directory.c_str());
-  Acquire();
+}
+
+bool DirectoryLock::TryAcquire() const {
+  return !descriptor_.is_open() || flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0;
 }
 
 void DirectoryLock::Acquire() const {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <filesystem>
+#include <mutex>
 #include <optional>
 
 #include "base/file_descriptor.h"
@@ -24,15 +25,17 @@ void CreateFabricLink(const std::filesystem::path& run_directory,
                       const std::filesystem::path& directory);
 void RemoveFabricLink(const std::filesystem::path& run_directory);
 
-// Serializes the operations that start processes, stop them or drain them. A child inherits the
+// Serializes the operations that start or stop processes. A child inherits the
 // lock until it holds its own, so whoever takes it next finds every switch, even if the parent is
 // killed.
 class DirectoryLock {
  public:
   // Blocks until the lock is held or the directory is known to be removed.
   explicit DirectoryLock(const std::filesystem::path& directory);
+  DirectoryLock(const std::filesystem::path& directory, std::defer_lock_t);
 
   void Acquire() const;
+  [[nodiscard]] bool TryAcquire() const;
   void Release() const;
   // True even if a later fabric has a directory of the same name.
   [[nodiscard]] bool IsDirectoryRemoved() const;

@@ -39,7 +39,9 @@ std::optional<TimePoint> Fabric::ApplyFault(const Fault& fault) const {
       return LogFault(fault);
     default:
       // A switch keeps no saved state, so a wipe is a restart.
-      return RestartSwitch(fault, GetSwitchProgramPath());
+      return RestartSwitch(
+          fault.target, SwitchProgram::kInstalled, DirectoryLock(directory_),
+          [](const auto& has_started) { return WaitUntil(kProcessTimeout, has_started); });
   }
 }
 
@@ -88,24 +90,26 @@ void Fabric::WaitForStop(const Fault& fault, const FileDescriptor& pidfd) const 
   }
 }
 
-TimePoint Fabric::RestartSwitch(const Fault& fault, const std::filesystem::path& program) const {
-  RaiseDescriptorLimit(CountRequiredDescriptors(topology_, {&fault.target, 1}));
-  const DirectoryLock lock(directory_);
+TimePoint Fabric::RestartSwitch(SwitchId id, SwitchProgram program, const DirectoryLock& lock,
+                                const WaitFunction& wait_until) const {
   if (lock.IsDirectoryRemoved()) throw OperationError("the fabric was stopped");
+  const Launcher launcher(directory_);
+  launcher.RequireReady(CountRequiredDescriptors(topology_, {&id, 1}));
   // The log comes first, so that a full file system does not leave the switch dead.
-  const TimePoint time = LogFault(fault);
-  WaitForExit(SendStopSignal(fault));
-  const Counter& start_count = GetSharedState(fault.target).counters().start_count;
+  const TimePoint time = LogFault({.action = FaultAction::kRestart, .target = id});
+  WaitForExit(GetProcess(id).SendSignal(SIGKILL));
+  const Counter& start_count = GetSharedState(id).counters().start_count;
   const uint64_t previous_start_count = start_count.Get();
-  GetProcess(fault.target).SetKeptDead(false);
-  SpawnSwitch(fault.target, /*creates_session=*/true, program);
+  GetProcess(id).SetKeptDead(false);
+  ClearGauges(GetSharedState(id).counters());
+  launcher.SpawnSwitch(topology_.switches[id].name, MakeSpawnOptions(id), program);
   lock.Release();
-  const bool has_started = WaitUntil(kProcessTimeout, [&] {
+  const bool has_started = wait_until([&] {
     if (start_count.Get() != previous_start_count) return true;
-    RequireAlive(fault.target);
+    RequireAlive(id);
     return false;
   });
-  if (!has_started) throw OperationError(topology_.switches[fault.target].name + " did not start");
+  if (!has_started) throw OperationError(topology_.switches[id].name + " did not start");
   return time;
 }
 

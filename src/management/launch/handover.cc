@@ -1,27 +1,72 @@
 #include "management/launch/handover.h"
 
 #include <fmt/core.h>
-#include <sys/wait.h>
 
 #include <csignal>
+#include <nlohmann/json.hpp>
 
 #include "base/errors.h"
 #include "core/config/values.h"
 #include "daemon/daemon_interface.h"
-#include "management/launch/fabric_directory.h"
-#include "management/launch/machine.h"
-#include "management/launch/wait_until.h"
+#include "management/launch/switch_program.h"
 
 namespace suvi {
+namespace {
 
-void HandOverSwitch(const Fabric& fabric, SwitchId id, Duration timeout,
-                    const std::filesystem::path& config_file,
-                    const std::filesystem::path& program) {
+WaitFunction MakeWaitFunction(Transaction& transaction) {
+  return [&](const auto& condition) { return transaction.WaitUntil(condition); };
+}
+
+// Killing a successor just after the commit would crash the switch. So it is stopped first, and
+// killed only if the owner then answers a request, which proves that it has not committed.
+void CancelHandover(const Fabric& fabric, SwitchId id) {
+  const SwitchProcess process = fabric.GetProcess(id);
+  if (process.GetStatus().state == SwitchState::kPaused) return;
+  process.SignalSuccessor(SIGSTOP);
+  try {
+    fabric.SendRequest(id, {{"command", "inspect"}});
+    WaitForExit(process.SignalSuccessor(SIGKILL));
+  } catch (const OperationError&) {
+    process.SendSignal(SIGCONT);
+  }
+}
+
+// Returns false if the switch still had a successor at the timeout.
+bool WaitForHandover(Transaction& transaction, SwitchId id) {
+  const SwitchProcess process = transaction.fabric().GetProcess(id);
+  if (transaction.WaitUntil([&] { return !process.HasSuccessor(); })) return true;
+  CancelHandover(transaction.fabric(), id);
+  return false;
+}
+
+}  // namespace
+
+void RequireUnpaused(const std::filesystem::path& directory, const std::string& switch_name) {
+  if (SwitchProcess(directory, switch_name).GetStatus().state != SwitchState::kPaused) return;
+  throw OperationError(
+      fmt::format("{0} is paused; run `suvi fault resume {0}` first", switch_name));
+}
+
+void PrepareHandovers(Transaction& transaction, SwitchId id, size_t descriptor_count) {
+  const Fabric& fabric = transaction.fabric();
+  const DirectoryLock lock = transaction.LockDirectory();
+  Launcher(fabric.directory()).RequireReady(descriptor_count);
+  lock.Release();
+  CheckSwitchProgram(fabric.directory(), fabric.topology().switches[id].name,
+                     MakeWaitFunction(transaction));
+  WaitForHandovers(transaction);
+}
+
+void WaitForHandovers(Transaction& transaction) {
+  for (const SwitchId id : transaction.fabric().local_switches()) WaitForHandover(transaction, id);
+}
+
+void HandOverSwitch(Transaction& transaction, SwitchId id, SwitchProgram program,
+                    const std::filesystem::path& config_file) {
+  const Fabric& fabric = transaction.fabric();
   const std::string& name = fabric.topology().switches[id].name;
   const SwitchProcess process = fabric.GetProcess(id);
-  RaiseDescriptorLimit(CountRequiredDescriptors(fabric.topology(), {&id, 1}));
-  const DirectoryLock lock(fabric.directory());
-  if (lock.IsDirectoryRemoved()) throw OperationError("the fabric was stopped");
+  const DirectoryLock lock = transaction.LockDirectory();
   const ProcessStatus owner = process.GetStatus();
   if (owner.state != SwitchState::kRunning) {
     throw OperationError(fmt::format("{} is {}", name, GetName(owner.state)));
@@ -29,30 +74,28 @@ void HandOverSwitch(const Fabric& fabric, SwitchId id, Duration timeout,
   const Counter& start_count = fabric.GetSharedState(id).counters().start_count;
   const uint64_t previous_start_count = start_count.Get();
   const TimePoint start_time = GetMonotonicTime();
-  const pid_t successor = fabric.SpawnSuccessor(
-      id, program, config_file.empty() ? GetConfigFileName(name) : config_file.string());
+  SpawnOptions options = fabric.MakeSpawnOptions(id);
+  options.successor_config_file =
+      config_file.empty() ? GetConfigFileName(name) : config_file.string();
+  Launcher(fabric.directory()).SpawnSwitch(name, options, program);
   lock.Release();
 
-  bool has_exited = false;
-  WaitUntil(timeout, [&] {
-    has_exited = waitpid(successor, nullptr, WNOHANG) != 0;
-    return has_exited || start_count.Get() != previous_start_count;
-  });
-  if (!has_exited && start_count.Get() != previous_start_count) {
+  const bool has_ended = WaitForHandover(transaction, id);
+  if (start_count.Get() != previous_start_count && process.IsAlive()) {
     return fabric.LogAction(
         {.time = start_time, .action = std::string(kHandoverAction), .target = id});
   }
-  // A successor that is the owner already may be only paused.
-  if (!has_exited && process.GetStatus().pid == owner.pid) {
-    kill(successor, SIGKILL);
-    waitpid(successor, nullptr, 0);
-  }
-  std::string cause = "no answer within " + FormatDuration(timeout);
-  if (has_exited) cause = process.ReadLastLogLine();
+  const std::string cause = has_ended ? process.ReadLastLogLine()
+                                      : "no answer within " + FormatDuration(transaction.timeout());
   throw OperationError(
       fmt::format("{}{} its new process did not start: {}", name,
-                  process.GetStatus().pid == owner.pid ? " is left as it is, because" : ":",
+                  process.GetPid() == owner.pid ? " is left as it is, because" : ":",
                   cause.empty() ? "it ended without a message" : cause));
+}
+
+void StartDeadSwitch(Transaction& transaction, SwitchId id, SwitchProgram program) {
+  transaction.fabric().RestartSwitch(id, program, transaction.LockDirectory(),
+                                     MakeWaitFunction(transaction));
 }
 
 }  // namespace suvi

@@ -1,19 +1,31 @@
 #pragma once
 
-#include "management/launch/fabric.h"
+#include "management/launch/transaction.h"
 
 namespace suvi {
 
 // The name of a committed handover in the action log.
 inline constexpr std::string_view kHandoverAction = "handover";
 
+// Throws OperationError if the switch is paused.
+void RequireUnpaused(const std::filesystem::path& directory, const std::string& switch_name);
+
+// Throws OperationError unless the launcher and the installed program can start the local switch
+// `id` with `descriptor_count` descriptors. Also waits for a handover that an earlier command left.
+void PrepareHandovers(Transaction& transaction, SwitchId id, size_t descriptor_count);
+
+// Returns once no local switch has a successor. One that does not start in time is cancelled.
+void WaitForHandovers(Transaction& transaction);
+
 // Replaces the process of the running switch `id` by `program`, which takes over its hosts and its
 // packets. Returns when that has started, before it has sessions or routes. `config_file`, in the
 // fabric's directory, replaces the switch's config file at the commit; an empty path keeps that.
-// Throws OperationError if the successor does not start within `timeout`. Unless one of the two
-// processes was killed, the previous one then still runs.
-void HandOverSwitch(const Fabric& fabric, SwitchId id, Duration timeout,
-                    const std::filesystem::path& config_file = {},
-                    const std::filesystem::path& program = GetSwitchProgramPath());
+// Throws OperationError if the successor does not start in time. Unless one of the two processes
+// was killed, the previous one then still runs.
+void HandOverSwitch(Transaction& transaction, SwitchId id, SwitchProgram program,
+                    const std::filesystem::path& config_file = {});
+
+// Starts `program` as the dead switch `id`, and returns when it has opened its sockets.
+void StartDeadSwitch(Transaction& transaction, SwitchId id, SwitchProgram program);
 
 }  // namespace suvi

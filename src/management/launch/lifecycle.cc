@@ -15,6 +15,7 @@
 #include "management/launch/machine.h"
 #include "management/launch/readiness.h"
 #include "management/launch/supervisor.h"
+#include "management/launch/switch_program.h"
 #include "management/topology/core_count.h"
 #include "management/topology/fabric_key.h"
 #include "management/topology/resolve.h"
@@ -51,6 +52,7 @@ size_t KillSwitches(const fs::path& directory) {
 
 // The caller holds the directory's lock.
 size_t RemoveFabric(const fs::path& run_directory, const fs::path& directory) {
+  Launcher(directory).Stop();
   const size_t process_count = KillSwitches(directory);
   RemoveTapPorts(directory);
   RemoveFabricLink(run_directory);
@@ -119,6 +121,8 @@ Fabric StartFabric(Topology topology, const StartOptions& options) {
   const auto [directory, lock] = ClaimDirectory(options.run_directory, size);
   try {
     CreateFabricLink(options.run_directory, directory);
+    RecordInstallation(directory);
+    Launcher(directory).Start();
     Fabric fabric = Fabric::Create(directory, topology, configs, cpus);
     for (const TapPort& tap : fabric.topology().taps) {
       const bool is_local = fabric.IsLocal(GetHostLocation(fabric.topology(), tap.host).rack);
@@ -129,7 +133,9 @@ Fabric StartFabric(Topology topology, const StartOptions& options) {
     const bool creates_sessions = !ArePacked(switches.size(), ListAllowedCpus().size());
     for (size_t index = 0; index < switches.size(); ++index) {
       if (options.on_progress) options.on_progress("spawning switches", index, switches.size());
-      fabric.SpawnSwitch(switches[index], creates_sessions);
+      SpawnOptions spawn_options = fabric.MakeSpawnOptions(switches[index]);
+      spawn_options.creates_session = creates_sessions;
+      fabric.GetProcess(switches[index]).Spawn(spawn_options);
     }
     lock.Release();
     WaitUntilReady(fabric, options);
@@ -165,7 +171,7 @@ void SuperviseFabric(Fabric fabric, const fs::path& run_directory,
       lock.Release();
       supervisor.emplace(fabric, lock);
     }
-    supervisor->RespawnDeadSwitches();
+    supervisor->RespawnDeadProcesses();
     std::this_thread::sleep_for(kSupervisionInterval);
   }
   lock.Acquire();

@@ -4,11 +4,8 @@
 
 #include "base/system_time.h"
 #include "core/config/values.h"
-#include "daemon/daemon_interface.h"
-#include "management/launch/fabric_directory.h"
 #include "management/launch/handover.h"
 #include "management/launch/machine.h"
-#include "management/launch/wait_until.h"
 #include "management/topology/name_index.h"
 
 namespace suvi {
@@ -78,33 +75,35 @@ void RequireAlternatePaths(const Fabric& fabric, const DrainTarget& target) {
   }
 }
 
-// Returns the previous value.
-bool SetDrained(const Fabric& fabric, const DrainTarget& target, bool is_drained) {
-  bool was_drained = false;
-  const auto exchange = [&](SharedValue<bool>& flag) {
-    was_drained = flag.Get();
-    flag.Set(is_drained);
+std::vector<Drain*> ListDrains(const Fabric& fabric, const DrainTarget& target) {
+  if (!target.peer) return {&fabric.GetSharedState(target.id).is_drained()};
+  std::vector<Drain*> drains;
+  for (const LinkEnd end : ListLocalEnds(fabric, ListLinks(fabric.topology(), target))) {
+    drains.push_back(&fabric.GetSharedState(end.id).GetWireControl(end.port).is_drained);
+  }
+  return drains;
+}
+
+// Calls `change`, and logs it if it has drained or undrained `target`.
+void ChangeDrain(const Fabric& fabric, const DrainTarget& target,
+                 const std::function<void()>& change) {
+  const auto is_drained = [&] {
+    return std::ranges::any_of(ListDrains(fabric, target),
+                               [](const Drain* drain) { return drain->Get(); });
   };
-  if (target.peer) {
-    for (const LinkEnd end : ListLocalEnds(fabric, ListLinks(fabric.topology(), target))) {
-      exchange(fabric.GetSharedState(end.id).GetWireControl(end.port).is_drained);
-    }
-  } else {
-    exchange(fabric.GetSharedState(target.id).is_drained());
-  }
-  if (was_drained != is_drained) {
-    fabric.LogAction({.time = GetMonotonicTime(),
-                      .action = is_drained ? "drain" : "undrain",
-                      .target = target.id,
-                      .peer = target.peer});
-  }
-  return was_drained;
+  const bool was_drained = is_drained();
+  change();
+  if (is_drained() == was_drained) return;
+  fabric.LogAction({.time = GetMonotonicTime(),
+                    .action = was_drained ? "undrain" : "drain",
+                    .target = target.id,
+                    .peer = target.peer});
 }
 
 // The time in which a withdrawal reaches the neighbors and their last packets cross the links.
-Duration GetSettleTime(const Fabric& fabric, const std::vector<LinkEnd>& ends) {
+Duration GetSettleTime(const Fabric& fabric, const std::vector<uint32_t>& links) {
   Duration delay{};
-  for (const LinkEnd end : ends) {
+  for (const LinkEnd end : ListLocalEnds(fabric, links)) {
     const WireControl& control = fabric.GetSharedState(end.id).GetWireControl(end.port);
     delay = std::max(delay, Duration(control.delay_ns.Get()));
   }
@@ -113,13 +112,15 @@ Duration GetSettleTime(const Fabric& fabric, const std::vector<LinkEnd>& ends) {
 
 // Waits until the target's links have carried no data for the settle time. A ToR's own hosts keep
 // using its links, so for a ToR it waits only for the settle time.
-bool WaitForTrafficToLeave(const Fabric& fabric, const DrainTarget& target, Duration timeout) {
-  std::vector<LinkEnd> ends = ListLocalEnds(fabric, ListLinks(fabric.topology(), target));
-  const Duration settle_time = GetSettleTime(fabric, ends);
+bool WaitForTrafficToLeave(Transaction& transaction, const DrainTarget& target) {
+  const Fabric& fabric = transaction.fabric();
+  const std::vector<uint32_t> links = ListLinks(fabric.topology(), target);
+  std::vector<LinkEnd> ends = ListLocalEnds(fabric, links);
+  const Duration settle_time = GetSettleTime(fabric, links);
   if (!target.peer && target.id < fabric.topology().addresses.rack_count()) ends.clear();
   uint64_t previous_packet_count = 0;
   TimePoint last_activity_time = GetMonotonicTime();
-  return WaitUntil(timeout + settle_time, [&] {
+  const auto has_left = [&] {
     const TimePoint now = GetMonotonicTime();
     uint64_t packet_count = 0;
     for (const LinkEnd end : ends) {
@@ -132,7 +133,32 @@ bool WaitForTrafficToLeave(const Fabric& fabric, const DrainTarget& target, Dura
     if (std::exchange(previous_packet_count, packet_count) != packet_count)
       last_activity_time = now;
     return now - last_activity_time >= settle_time;
+  };
+  return transaction.WaitUntil(has_left, settle_time);
+}
+
+// Calls `action` while `target` is drained and carries no transit traffic.
+void RunDrained(Transaction& transaction, const DrainTarget& target,
+                const std::function<void()>& action) {
+  const Fabric& fabric = transaction.fabric();
+  RequireAlternatePaths(fabric, target);
+  ChangeDrain(fabric, target, [&] {
+    if (!target.peer) return transaction.LeaseDrain(fabric.GetSharedState(target.id));
+    LeaseLinkDrains(transaction, ListLinks(fabric.topology(), target));
   });
+  std::exception_ptr error;
+  try {
+    if (!WaitForTrafficToLeave(transaction, target)) {
+      throw OperationError(fmt::format("{} still carries traffic after {}",
+                                       FormatTarget(fabric.topology(), target),
+                                       FormatDuration(transaction.timeout())));
+    }
+    action();
+  } catch (...) {
+    error = std::current_exception();
+  }
+  ChangeDrain(fabric, target, [&] { transaction.EndDrains(); });
+  if (error) std::rethrow_exception(error);
 }
 
 // Whether the switch has left restart fallback, with a session to each running local neighbor.
@@ -150,40 +176,33 @@ bool IsReady(const Fabric& fabric, SwitchId id) {
   return counters.is_in_restart_fallback.Get() == 0;
 }
 
-void StartProcess(const Fabric& fabric, SwitchId id, const std::filesystem::path& program,
-                  Duration timeout, const std::filesystem::path& config_file = {}) {
-  const std::string& name = fabric.topology().switches[id].name;
+void StartProcess(Transaction& transaction, SwitchId id, SwitchProgram program) {
+  const Fabric& fabric = transaction.fabric();
   if (fabric.GetProcess(id).IsAlive()) {
-    HandOverSwitch(fabric, id, timeout, config_file, program);
+    HandOverSwitch(transaction, id, program);
   } else {
-    if (!config_file.empty()) {
-      std::filesystem::rename(fabric.directory() / config_file,
-                              fabric.directory() / GetConfigFileName(name));
-    }
-    fabric.RestartSwitch({.action = FaultAction::kRestart, .target = id}, program);
+    StartDeadSwitch(transaction, id, program);
   }
-  if (WaitUntil(timeout, [&] { return IsReady(fabric, id); })) return;
-  throw OperationError(
-      fmt::format("{} is not ready {} after its restart", name, FormatDuration(timeout)));
+  if (transaction.WaitUntil([&] { return IsReady(fabric, id); })) return;
+  throw OperationError(fmt::format("{} is not ready {} after its restart",
+                                   fabric.topology().switches[id].name,
+                                   FormatDuration(transaction.timeout())));
 }
 
 // If the installed program fails after it has taken over, the previous one runs again.
-void ReplaceProcess(const Fabric& fabric, SwitchId id, Duration timeout,
-                    const std::filesystem::path& config_file) {
-  const SwitchProcess process = fabric.GetProcess(id);
+void ReplaceProcess(Transaction& transaction, SwitchId id) {
+  const SwitchProcess process = transaction.fabric().GetProcess(id);
   const FileDescriptor maintenance_lock = process.BeginMaintenance();
-  const FileDescriptor previous_program = process.OpenProgram();
-  const pid_t previous_pid = process.GetStatus().pid;
+  const pid_t previous_pid = process.GetPid();
   try {
-    StartProcess(fabric, id, GetSwitchProgramPath(), timeout, config_file);
+    StartProcess(transaction, id, SwitchProgram::kInstalled);
   } catch (const std::exception& error) {
     const ProcessStatus status = process.GetStatus();
-    if (!previous_program.is_open() || status.pid == previous_pid ||
-        status.state == SwitchState::kPaused || process.IsKeptDead()) {
+    if (previous_pid == 0 || status.pid == previous_pid || status.state == SwitchState::kPaused ||
+        process.IsKeptDead()) {
       throw;
     }
-    StartProcess(fabric, id, fmt::format("/proc/{}/fd/{}", getpid(), previous_program.get()),
-                 timeout);
+    StartProcess(transaction, id, SwitchProgram::kPrevious);
     throw OperationError(fmt::format("{}; it now runs its previous program again", error.what()));
   }
 }
@@ -222,43 +241,45 @@ DrainTarget ParseDrainTarget(const Fabric& fabric, std::string_view name) {
   return target;
 }
 
-bool DrainTraffic(const Fabric& fabric, const DrainTarget& target, Duration timeout) {
-  // Two concurrent drains could each leave a path that the other removes.
-  const DirectoryLock lock(fabric.directory());
-  RequireAlternatePaths(fabric, target);
-  const bool was_drained = SetDrained(fabric, target, true);
-  lock.Release();
-  if (WaitForTrafficToLeave(fabric, target, timeout)) return was_drained;
-  SetDrained(fabric, target, was_drained);
-  throw OperationError(fmt::format("{} still carries traffic after {}",
-                                   FormatTarget(fabric.topology(), target),
-                                   FormatDuration(timeout)));
+Duration LeaseLinkDrains(Transaction& transaction, const std::vector<uint32_t>& links) {
+  const Fabric& fabric = transaction.fabric();
+  for (const uint32_t index : links) {
+    const auto [first, second] = fabric.topology().links[index].switches;
+    for (const auto& [id, neighbor] : {std::pair(first, second), {second, first}}) {
+      if (!fabric.IsLocal(id)) continue;
+      transaction.LeaseDrain(fabric.GetSharedState(id), fabric.labels().GetLabel(neighbor));
+    }
+  }
+  return GetSettleTime(fabric, links);
+}
+
+void DrainTraffic(Transaction& transaction, const DrainTarget& target) {
+  RunDrained(transaction, target, [&] {
+    for (Drain* drain : ListDrains(transaction.fabric(), target)) drain->Set(true);
+  });
 }
 
 void UndrainTraffic(const Fabric& fabric, const DrainTarget& target) {
-  SetDrained(fabric, target, false);
-  const auto ends = ListLocalEnds(fabric, ListLinks(fabric.topology(), target));
+  ChangeDrain(fabric, target, [&] {
+    for (Drain* drain : ListDrains(fabric, target)) drain->Set(false);
+  });
   // The routes must converge before a script's next drain.
-  std::this_thread::sleep_for(GetSettleTime(fabric, ends));
+  std::this_thread::sleep_for(GetSettleTime(fabric, ListLinks(fabric.topology(), target)));
 }
 
-void RestartGracefully(const Fabric& fabric, SwitchId id, Duration timeout,
-                       const std::filesystem::path& config_file) {
-  const std::string& name = fabric.topology().switches[id].name;
-  if (fabric.GetProcessStatus(id).state == SwitchState::kPaused) {
-    throw OperationError(fmt::format("{0} is paused; run `suvi fault resume {0}` first", name));
+void RestartGracefully(Transaction& transaction, std::span<const SwitchId> ids,
+                       const std::function<void(SwitchId)>& on_restarted) {
+  if (ids.empty()) return;
+  const Fabric& fabric = transaction.fabric();
+  for (const SwitchId id : ids) {
+    RequireUnpaused(fabric.directory(), fabric.topology().switches[id].name);
   }
-  // A limit that is too low must be reported while the switch still runs.
-  RaiseDescriptorLimit(CountRequiredDescriptors(fabric.topology(), {&id, 1}));
-  CheckSwitchProgram(fabric.directory(), name, timeout);
-  const bool was_drained = DrainTraffic(fabric, {id}, timeout);
-  try {
-    ReplaceProcess(fabric, id, timeout, config_file);
-  } catch (...) {
-    SetDrained(fabric, {id}, was_drained);
-    throw;
+  PrepareHandovers(transaction, ids.front(), CountRequiredDescriptors(fabric.topology(), ids));
+  for (const SwitchId id : ids) {
+    RunDrained(transaction, {id}, [&] { ReplaceProcess(transaction, id); });
+    transaction.SleepFor(GetSettleTime(fabric, fabric.topology().switches[id].links));
+    on_restarted(id);
   }
-  if (!was_drained) UndrainTraffic(fabric, {id});
 }
 
 }  // namespace suvi

@@ -4,8 +4,8 @@
 
 #include <string_view>
 
-#include "management/launch/fabric.h"
 #include "management/launch/reachability.h"
+#include "management/launch/transaction.h"
 
 namespace suvi {
 
@@ -21,15 +21,19 @@ UsableGraph ReadUsableGraph(const Fabric& fabric);
 // Accepts a switch's name or "A:B". Throws InputError if it is unknown or no part of it is local.
 DrainTarget ParseDrainTarget(const Fabric& fabric, std::string_view name);
 
+// Drains the local ends of `links` until the transaction's EndDrains. Returns the time in which the
+// traffic leaves them.
+Duration LeaseLinkDrains(Transaction& transaction, const std::vector<uint32_t>& links);
+
 // Withdraws the routes through `target`, and returns when transit traffic has left it. Throws
-// OperationError, and changes nothing, if that would disconnect two racks or takes over `timeout`.
-// Returns whether `target` was drained already.
-bool DrainTraffic(const Fabric& fabric, const DrainTarget& target, Duration timeout);
+// OperationError, and changes nothing, if that would disconnect two racks or times out.
+void DrainTraffic(Transaction& transaction, const DrainTarget& target);
+// Is safe at any time, and so needs no transaction. It does not end the drain of a running one.
 void UndrainTraffic(const Fabric& fabric, const DrainTarget& target);
 
-// Drains the switch, hands it over to a new process, waits until that is ready, and restores the
-// previous drain state. `timeout` limits each wait. `config_file` is as for HandOverSwitch.
-void RestartGracefully(const Fabric& fabric, SwitchId id, Duration timeout,
-                       const std::filesystem::path& config_file = {});
+// For one switch after another: drains it, hands it over to a new process, waits until that is
+// ready, and restores the previous drain state.
+void RestartGracefully(Transaction& transaction, std::span<const SwitchId> ids,
+                       const std::function<void(SwitchId)>& on_restarted);
 
 }  // namespace suvi

@@ -1,6 +1,7 @@
 #include "management/launch/supervisor.h"
 
 #include <fmt/core.h>
+#include <poll.h>
 
 #include <algorithm>
 #include <csignal>
@@ -22,30 +23,41 @@ bool NeedsRespawn(const SwitchProcess& process) {
   return !process.IsAlive() && !process.IsKeptDead() && !process.IsUnderMaintenance();
 }
 
+// A reader of standard error that has stopped must not delay a respawn.
+void PrintWarningUnlessBlocked(const std::string& message) {
+  pollfd request{.fd = STDERR_FILENO, .events = POLLOUT};
+  if (poll(&request, 1, 0) > 0) PrintWarning(message);
+}
+
 }  // namespace
 
 Supervisor::Supervisor(const Fabric& fabric, const DirectoryLock& lock)
     : fabric_(fabric), lock_(lock), records_(fabric.topology().switches.size()) {}
 
-void Supervisor::RespawnDeadSwitches() {
+void Supervisor::RespawnDeadProcesses() {
+  const Launcher launcher(fabric_.directory());
+  RespawnIf([&] { return !launcher.IsAlive(); }, [&] { launcher.Start(); });
   for (const SwitchId id : fabric_.local_switches()) {
-    try {
-      if (NeedsRespawn(fabric_.GetProcess(id))) {
-        // `suvi down` and `suvi fault restart` hold the lock while a switch is dead on purpose.
-        lock_.Acquire();
-        if (!lock_.IsDirectoryRemoved() && !fabric_.IsOutdated() &&
-            NeedsRespawn(fabric_.GetProcess(id))) {
-          HandleDeadSwitch(id, records_[id]);
-        }
-        lock_.Release();
-      } else {
-        records_[id].respawn_time.reset();
-      }
-    } catch (const std::exception& error) {
-      lock_.Release();
-      PrintWarning(error.what());
-    }
+    const auto is_dead = [&] {
+      if (NeedsRespawn(fabric_.GetProcess(id))) return true;
+      records_[id].respawn_time.reset();
+      return false;
+    };
+    RespawnIf(is_dead, [&] { HandleDeadSwitch(id, records_[id]); });
   }
+}
+
+void Supervisor::RespawnIf(const std::function<bool()>& is_dead,
+                           const std::function<void()>& respawn) const {
+  try {
+    if (!is_dead()) return;
+    // `suvi down` and `suvi fault restart` hold the lock while a process is dead on purpose.
+    lock_.Acquire();
+    if (!lock_.IsDirectoryRemoved() && !fabric_.IsOutdated() && is_dead()) respawn();
+  } catch (const std::exception& error) {
+    PrintWarningUnlessBlocked(error.what());
+  }
+  lock_.Release();
 }
 
 void Supervisor::HandleDeadSwitch(SwitchId id, SwitchRecord& record) const {
@@ -57,16 +69,17 @@ void Supervisor::HandleDeadSwitch(SwitchId id, SwitchRecord& record) const {
         was_stable ? Duration::zero() : std::clamp(2 * record.backoff, kMinBackoff, kMaxBackoff);
     record.respawn_time = now + record.backoff;
     const std::string log_line = process.ReadLastLogLine();
-    PrintWarning(fmt::format("{} died, and starts again in {}{}{}",
-                             fabric_.topology().switches[id].name, FormatDuration(record.backoff),
-                             log_line.empty() ? "" : "; its log ends with: ", log_line));
+    PrintWarningUnlessBlocked(fmt::format(
+        "{} died, and starts again in {}{}{}", fabric_.topology().switches[id].name,
+        FormatDuration(record.backoff), log_line.empty() ? "" : "; its log ends with: ", log_line));
     LogEvent(id, kDiedAction, record.backoff);
   }
   if (now < *record.respawn_time) return;
   record.respawn_time.reset();
   record.spawn_time = now;
   LogEvent(id, kRespawnAction);
-  fabric_.SpawnSwitch(id, /*creates_session=*/true);
+  ClearGauges(fabric_.GetSharedState(id).counters());
+  process.Spawn(fabric_.MakeSpawnOptions(id));
   // `suvi fault kill` takes no lock, so it may have found no process just before this start.
   if (process.IsKeptDead()) process.SendSignal(SIGKILL);
 }
@@ -79,7 +92,7 @@ void Supervisor::LogEvent(SwitchId id, std::string_view action, Duration backoff
                        .target = id,
                        .value = ToSeconds(backoff)});
   } catch (const std::exception& error) {
-    PrintWarning(error.what());
+    PrintWarningUnlessBlocked(error.what());
   }
 }
 

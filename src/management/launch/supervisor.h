@@ -17,9 +17,9 @@ class Supervisor {
   // Both must outlive the supervisor. `lock` is that of the fabric's directory, and is not held.
   Supervisor(const Fabric& fabric, const DirectoryLock& lock);
 
-  // Checks each local switch once, and starts the dead ones whose backoff has passed. A failure is
-  // written to standard error, and the start is tried again later.
-  void RespawnDeadSwitches();
+  // Checks the launcher and each local switch once, and starts the dead ones whose backoff has
+  // passed. A failure is written to standard error, and the start is tried again later.
+  void RespawnDeadProcesses();
 
  private:
   struct SwitchRecord {
@@ -31,6 +31,7 @@ class Supervisor {
     std::optional<TimePoint> respawn_time;
   };
 
+  void RespawnIf(const std::function<bool()>& is_dead, const std::function<void()>& respawn) const;
   void HandleDeadSwitch(SwitchId id, SwitchRecord& record) const;
   void LogEvent(SwitchId id, std::string_view action, Duration backoff = {}) const;
 

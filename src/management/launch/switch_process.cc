@@ -26,7 +26,7 @@ constexpr const char* kMaintenanceExtension = ".maintenance";
 // Shared with the child, which runs in the parent's memory until exec.
 struct ChildContext {
   const char* program;
-  std::array<const char*, 6> arguments;
+  const char* const* arguments;
   const char* lock_path;
   off_t lock_offset;
   const char* log_path;
@@ -85,7 +85,7 @@ const char* ExecuteSwitch(const ChildContext& context) {
   }
   close_range(lock_descriptor + 1, ~0U, 0);
   ResetSignals();
-  execv(context.program, const_cast<char* const*>(context.arguments.data()));
+  execv(context.program, const_cast<char* const*>(context.arguments));
   return context.program;
 }
 
@@ -101,22 +101,32 @@ int RunChild(void* argument) {
 std::vector<std::string> SwitchProcess::ListNames(const std::filesystem::path& directory) {
   std::vector<std::string> names;
   for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-    if (entry.path().extension() == kLockExtension) names.push_back(entry.path().stem());
+    std::string name = entry.path().stem();
+    if (entry.path().filename() == GetStateFileName(name)) names.push_back(std::move(name));
   }
   return names;
 }
 
+void SwitchProcess::Spawn(const SpawnOptions& options, const std::filesystem::path& program) const {
+  const std::filesystem::path installed_program = GetSwitchProgramPath(directory_);
+  std::vector arguments = {installed_program.c_str(), directory_.c_str(), name_.c_str()};
+  if (!options.successor_config_file.empty()) {
+    arguments.insert(arguments.end(), {kTakeOverOption, options.successor_config_file.c_str()});
+  }
+  SpawnProgram(program.empty() ? installed_program : program, std::move(arguments), options);
+}
+
 // posix_spawn cannot take a lock, and fork would copy the page tables of a caller that holds
 // millions of flows, so this is the clone that posix_spawn itself makes.
-pid_t SwitchProcess::Spawn(const SpawnOptions& options) const {
+void SwitchProcess::SpawnProgram(const std::filesystem::path& program,
+                                 std::vector<const char*> arguments,
+                                 const SpawnOptions& options) const {
   const bool is_successor = !options.successor_config_file.empty();
-  const auto installed_program = GetSwitchProgramPath();
   const auto lock_path = GetPath(kLockExtension);
   const auto log_path = GetPath(kLogExtension);
-  ChildContext context = {.program = options.program.c_str(),
-                          .arguments = {installed_program.c_str(), directory_.c_str(),
-                                        name_.c_str(), is_successor ? kTakeOverOption : nullptr,
-                                        options.successor_config_file.c_str()},
+  arguments.push_back(nullptr);
+  ChildContext context = {.program = program.c_str(),
+                          .arguments = arguments.data(),
                           .lock_path = lock_path.c_str(),
                           .lock_offset = is_successor ? kSuccessorLockOffset : kOwnerLockOffset,
                           .log_path = log_path.c_str(),
@@ -145,8 +155,9 @@ pid_t SwitchProcess::Spawn(const SpawnOptions& options) const {
   for (const int cpu : options.cpus) CPU_SET(cpu, &mask);
   sched_setaffinity(pid, sizeof(mask), &mask);
   setpriority(PRIO_PROCESS, pid, getpriority(PRIO_PROCESS, 0) + options.nice_increment);
-  return pid;
 }
+
+bool SwitchProcess::HasSuccessor() const { return FindLockHolder(kSuccessorLockOffset) != 0; }
 
 ProcessStatus SwitchProcess::GetStatus() const {
   const pid_t pid = GetPid();
@@ -205,10 +216,14 @@ void SwitchProcess::RemoveFiles() const {
 
 // The successor comes first: if it has just become the owner, the second signal finds it.
 FileDescriptor SwitchProcess::SendSignal(int signal_number) const {
-  FileDescriptor successor = SignalLockHolder(kSuccessorLockOffset, signal_number);
+  FileDescriptor successor = SignalSuccessor(signal_number);
   if (signal_number == SIGKILL) WaitForExit(successor);
   FileDescriptor owner = SignalLockHolder(kOwnerLockOffset, signal_number);
   return owner.is_open() ? std::move(owner) : std::move(successor);
+}
+
+FileDescriptor SwitchProcess::SignalSuccessor(int signal_number) const {
+  return SignalLockHolder(kSuccessorLockOffset, signal_number);
 }
 
 FileDescriptor SwitchProcess::SignalLockHolder(off_t offset, int signal_number) const {

@@ -28,7 +28,6 @@ struct ProcessStatus {
 };
 
 struct SpawnOptions {
-  std::filesystem::path program;
   // The processors that the switch may use.
   std::vector<int> cpus;
   // Added to the caller's nice value.
@@ -37,20 +36,28 @@ struct SpawnOptions {
   // scheduler autogroup, but the kernel resumes it if it is paused when the caller exits.
   bool creates_session = false;
   // If not empty, the process takes over from the running one, with this configuration.
-  std::filesystem::path successor_config_file;
+  std::string successor_config_file;
 };
 
 class SwitchProcess {
  public:
-  // Returns the names of the switches that were ever spawned in `directory`.
+  // Returns the names of the switches that have a state file in `directory`.
   static std::vector<std::string> ListNames(const std::filesystem::path& directory);
 
   SwitchProcess(std::filesystem::path directory, std::string name)
       : directory_(std::move(directory)), name_(std::move(name)) {}
 
-  // Returns the pid of the child process, after its exec.
-  pid_t Spawn(const SpawnOptions& options) const;
+  // Starts the switch as a child, and returns after its exec. Only for a caller that has the
+  // fabric's context; see launcher.h. An empty `program` means the fabric's.
+  void Spawn(const SpawnOptions& options, const std::filesystem::path& program = {}) const;
+  // The same for any program. `arguments` begins with the program's name.
+  void SpawnProgram(const std::filesystem::path& program, std::vector<const char*> arguments,
+                    const SpawnOptions& options) const;
+  // Returns 0 if the switch is dead.
+  [[nodiscard]] pid_t GetPid() const;
   [[nodiscard]] bool IsAlive() const { return GetPid() != 0; }
+  // Whether a handover has begun, and its successor has neither started nor exited.
+  [[nodiscard]] bool HasSuccessor() const;
   [[nodiscard]] ProcessStatus GetStatus() const;
   // Returns the last line that the switch wrote, which names the cause if it failed.
   [[nodiscard]] std::string ReadLastLogLine() const;
@@ -72,9 +79,9 @@ class SwitchProcess {
   // Returns a pidfd of the process that got `signal_number`, which is not open if there is none.
   // A successor gets the signal too.
   FileDescriptor SendSignal(int signal_number) const;
+  FileDescriptor SignalSuccessor(int signal_number) const;
 
  private:
-  [[nodiscard]] pid_t GetPid() const;
   // Returns the pid of a process that has locked any of these bytes of the lock file, or 0.
   [[nodiscard]] pid_t FindLockHolder(off_t offset, off_t size = 1) const;
   FileDescriptor SignalLockHolder(off_t offset, int signal_number) const;

@@ -1,7 +1,9 @@
 #include "management/launch/switch_program.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 #include <spawn.h>
+#include <sys/auxv.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -9,18 +11,22 @@
 #include <array>
 #include <csignal>
 #include <cstring>
+#include <memory>
 
 #include "base/errors.h"
 #include "base/text.h"
-#include "core/config/values.h"
 #include "daemon/daemon_interface.h"
-#include "management/launch/wait_until.h"
 
 namespace suvi {
 namespace {
 
+namespace fs = std::filesystem;
+
+constexpr const char* kInstallationLinkName = "fabric.program";
+
 // Returns why the command did not print kCheckResponse and exit with status 0; empty if it did.
-std::string FindCheckFailure(const std::array<const char*, 5>& command, Duration timeout) {
+std::string FindCheckFailure(const std::array<const char*, 5>& command,
+                             const WaitFunction& wait_until) {
   const FileDescriptor output(CheckSystemCall(memfd_create("output", MFD_CLOEXEC), "memfd_create"));
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
@@ -33,12 +39,15 @@ std::string FindCheckFailure(const std::array<const char*, 5>& command, Duration
   posix_spawn_file_actions_destroy(&actions);
   if (error != 0) return std::strerror(error);
 
-  int status = 0;
-  if (!WaitUntil(timeout, [&] { return waitpid(pid, &status, WNOHANG) != 0; })) {
+  absl::Cleanup kill_child = [pid] {
     kill(pid, SIGKILL);
     waitpid(pid, nullptr, 0);
-    return "no answer within " + FormatDuration(timeout);
+  };
+  int status = 0;
+  if (!wait_until([&] { return waitpid(pid, &status, WNOHANG) != 0; })) {
+    return "no answer before the timeout";
   }
+  std::move(kill_child).Cancel();
   if (WIFSIGNALED(status)) return strsignal(WTERMSIG(status));
   std::string text(4096, '\0');
   text.resize(std::max<ssize_t>(pread(output.get(), text.data(), text.size(), 0), 0));
@@ -49,15 +58,25 @@ std::string FindCheckFailure(const std::array<const char*, 5>& command, Duration
 
 }  // namespace
 
-std::filesystem::path GetSwitchProgramPath() {
-  return std::filesystem::read_symlink("/proc/self/exe").replace_filename(kSwitchProgramName);
+void RecordInstallation(const fs::path& directory) {
+  // Unlike getcwd and /proc/self/exe, these two resolve no symbolic link.
+  const std::unique_ptr<char, void (*)(void*)> working_directory(get_current_dir_name(), std::free);
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  const fs::path program = reinterpret_cast<const char*>(getauxval(AT_EXECFN));
+  fs::create_symlink(working_directory ? working_directory.get() / program : program,
+                     directory / kInstallationLinkName);
 }
 
-void CheckSwitchProgram(const std::filesystem::path& directory, const std::string& switch_name,
-                        Duration timeout) {
-  const std::filesystem::path program = GetSwitchProgramPath();
+fs::path GetSwitchProgramPath(const fs::path& directory) {
+  return fs::weakly_canonical(fs::read_symlink(directory / kInstallationLinkName))
+      .replace_filename(kSwitchProgramName);
+}
+
+void CheckSwitchProgram(const fs::path& directory, const std::string& switch_name,
+                        const WaitFunction& wait_until) {
+  const fs::path program = GetSwitchProgramPath(directory);
   const std::string failure = FindCheckFailure(
-      {program.c_str(), directory.c_str(), switch_name.c_str(), kCheckOption}, timeout);
+      {program.c_str(), directory.c_str(), switch_name.c_str(), kCheckOption}, wait_until);
   if (failure.empty()) return;
   throw OperationError(fmt::format("{} is left as it is, because {} cannot start: {}", switch_name,
                                    program.string(), failure));

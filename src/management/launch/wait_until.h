@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <thread>
 
 #include "base/system_time.h"
@@ -17,10 +18,14 @@ bool WaitUntil(Duration timeout, Condition condition) {
   while (!condition()) {
     const Duration elapsed = GetMonotonicTime() - start_time;
     if (elapsed >= timeout) return false;
-    std::this_thread::sleep_for(std::clamp<Duration>(elapsed / 8, std::chrono::microseconds(100),
-                                                     std::chrono::milliseconds(50)));
+    const Duration interval = std::clamp<Duration>(elapsed / 8, std::chrono::microseconds(100),
+                                                   std::chrono::milliseconds(50));
+    std::this_thread::sleep_for(std::min(interval, timeout - elapsed));
   }
   return true;
 }
+
+// WaitUntil with a timeout that the caller has chosen. It may throw to cancel the wait.
+using WaitFunction = std::function<bool(const std::function<bool()>& condition)>;
 
 }  // namespace suvi

@@ -1,0 +1,146 @@
+#include "management/launch/launcher.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/file.h>
+#include <sys/prctl.h>
+
+#include <csignal>
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "base/errors.h"
+#include "base/text_file.h"
+#include "daemon/control/control_server.h"
+#include "management/client/control_client.h"
+#include "management/launch/machine.h"
+#include "management/launch/switch_program.h"
+#include "management/launch/wait_until.h"
+
+namespace suvi {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpawnOptions, cpus, nice_increment, creates_session,
+                                   successor_config_file)
+
+namespace {
+
+namespace fs = std::filesystem;
+
+// No switch's name has a plus sign.
+constexpr const char* kProcessName = "fabric+launcher";
+constexpr const char* kSocketName = "launcher.sock";
+constexpr const char* kContextFileName = "fabric.context";
+// A request takes milliseconds, and signals cannot interrupt the wait for it.
+constexpr std::chrono::seconds kResponseTimeout{10};
+
+// Describes what a child of this process would inherit.
+std::string ReadContext() {
+  std::string context = ReadTextFile("/proc/self/limits") + ReadTextFile("/proc/self/cgroup");
+  std::ifstream status("/proc/self/status");
+  for (std::string line; std::getline(status, line);) {
+    for (const char* prefix : {"Uid", "Gid", "Groups", "Cap", "NoNewPrivs", "Seccomp"}) {
+      if (line.starts_with(prefix)) context += line + '\n';
+    }
+  }
+  for (const fs::path& link : fs::directory_iterator("/proc/self/ns")) {
+    context += fs::read_symlink(link).string() + '\n';
+  }
+  return context;
+}
+
+FileDescriptor LockContextFile(const fs::path& directory) {
+  const fs::path path = directory / kContextFileName;
+  FileDescriptor file(CheckSystemCall(open(path.c_str(), O_RDONLY | O_CLOEXEC), path.c_str()));
+  CheckSystemCall(static_cast<int>(TEMP_FAILURE_RETRY(flock(file.get(), LOCK_EX))), "flock");
+  return file;
+}
+
+void SendRequest(const fs::path& directory, const nlohmann::json& request) {
+  ControlClient(directory, kSocketName, "the fabric's launcher", kResponseTimeout)
+      .SendRequest(request);
+}
+
+}  // namespace
+
+void RunLauncher(const fs::path& directory) {
+  prctl(PR_SET_NAME, "suvi-launcher");
+  // The kernel then reaps the switches.
+  static_cast<void>(signal(SIGCHLD, SIG_IGN));
+  fs::current_path(directory);
+  // A child shares this lock until it holds its own.
+  const FileDescriptor lock = LockContextFile(directory);
+  // The socket appears under its name only when it accepts connections.
+  const std::string temporary_name = std::string(kSocketName) + ".partial";
+  ControlServer server(temporary_name);
+  fs::rename(temporary_name, kSocketName);
+
+  FileDescriptor previous_program;
+  const auto handle_request = [&](const nlohmann::json& request, ControlConnection& connection) {
+    if (request.at("command") == "check") {
+      RaiseDescriptorLimit(request.at("descriptor_count"));
+    } else {
+      const SwitchProcess process(directory, request.at("name"));
+      if (request.at("program") == SwitchProgram::kPrevious) {
+        process.Spawn(request.at("options"),
+                      fmt::format("/proc/{}/fd/{}", getpid(), previous_program.get()));
+      } else {
+        if (process.IsAlive()) previous_program = process.OpenProgram();
+        process.Spawn(request.at("options"));
+      }
+    }
+    connection.Respond(nlohmann::json::object());
+  };
+  for (PollSet poll_set;; poll_set.Clear()) {
+    server.AddToPoll(poll_set);
+    poll_set.Wait(std::chrono::hours(1));
+    server.HandleRequests(handle_request);
+    server.WriteOutput();
+  }
+}
+
+Launcher::Launcher(const fs::path& directory)
+    : directory_(directory), process_(directory, kProcessName) {}
+
+void Launcher::Start() const {
+  if (IsAlive()) return;
+  // The soft limit is part of the context, and each command may raise it.
+  RaiseDescriptorLimit(0);
+  const fs::path context_path = directory_ / kContextFileName;
+  if (!fs::exists(context_path)) WriteTextFile(context_path, ReadContext());
+  if (ReadTextFile(context_path) != ReadContext()) {
+    throw OperationError(fmt::format(
+        "the fabric's launcher has died, and only a command with the privileges, namespaces and "
+        "limits of `suvi up` may start it again; they are listed in {}",
+        context_path.string()));
+  }
+  fs::remove(directory_ / kSocketName);
+  const fs::path program = GetSwitchProgramPath(directory_).replace_filename("suvi");
+  process_.SpawnProgram(program, {program.c_str(), kLauncherOption, directory_.c_str()},
+                        {.creates_session = true});
+}
+
+void Launcher::Stop() const {
+  WaitForExit(process_.SendSignal(SIGKILL));
+  if (fs::exists(directory_ / kContextFileName)) LockContextFile(directory_);
+}
+
+void Launcher::RequireReady(size_t descriptor_count) const {
+  Start();
+  WaitUntil(kResponseTimeout, [&] { return fs::exists(directory_ / kSocketName) || !IsAlive(); });
+  SendRequest(directory_, {{"command", "check"}, {"descriptor_count", descriptor_count}});
+}
+
+void Launcher::SpawnSwitch(const std::string& name, const SpawnOptions& options,
+                           SwitchProgram program) const {
+  SendRequest(directory_,
+              {{"command", "spawn"}, {"name", name}, {"options", options}, {"program", program}});
+}
+
+std::string Launcher::FindNetworkNamespace() const {
+  const std::string path = fmt::format("/proc/{}/ns/net", process_.GetPid());
+  // A caller that may not inspect the namespace may not enter it either.
+  std::error_code error;
+  return fs::equivalent(path, "/proc/thread-self/ns/net", error) || error ? "" : path;
+}
+
+}  // namespace suvi

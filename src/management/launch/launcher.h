@@ -1,0 +1,46 @@
+// The process that starts a running fabric's switches on behalf of later commands.
+//
+// Capabilities, seccomp filters, namespaces, the cgroup and resource limits can only be inherited.
+// The launcher inherits this context from `suvi up`, so a switch never has that of the command
+// that restarted it. It sleeps between requests, and forwarding does not depend on it.
+#pragma once
+
+#include "base/units.h"
+#include "management/launch/switch_process.h"
+
+namespace suvi {
+
+// Command line: suvi --launcher FABRIC_DIRECTORY
+inline constexpr const char* kLauncherOption = "--launcher";
+[[noreturn]] void RunLauncher(const std::filesystem::path& directory);
+
+// The previous program is the one that ran before the last handover to the installed one.
+enum class SwitchProgram : uint8_t { kInstalled, kPrevious };
+
+// A handle. The caller must hold the DirectoryLock, except for FindNetworkNamespace.
+class Launcher {
+ public:
+  explicit Launcher(const std::filesystem::path& directory);
+
+  // Does nothing if the launcher runs. The first call defines the fabric's context, and a later one
+  // throws OperationError if the caller has another.
+  void Start() const;
+  // When it returns, each switch that the launcher has spawned holds its lock.
+  void Stop() const;
+  [[nodiscard]] bool IsAlive() const { return process_.IsAlive(); }
+
+  // Calls Start, and returns once all earlier requests are served. Throws OperationError if the
+  // launcher does not answer, or if a switch may not open `descriptor_count` descriptors.
+  void RequireReady(size_t descriptor_count) const;
+  // As SwitchProcess::Spawn.
+  void SpawnSwitch(const std::string& name, const SpawnOptions& options,
+                   SwitchProgram program) const;
+  // Returns the file of the fabric's network namespace; empty if the caller is in it.
+  [[nodiscard]] std::string FindNetworkNamespace() const;
+
+ private:
+  std::filesystem::path directory_;
+  SwitchProcess process_;
+};
+
+}  // namespace suvi

@@ -1,0 +1,238 @@
+#include "management/launch/rollout.h"
+
+#include <csignal>
+#include <nlohmann/json.hpp>
+
+#include "base/text_file.h"
+#include "core/config/values.h"
+#include "daemon/control/switch_config_json.h"
+#include "daemon/io/tap_device.h"
+#include "management/client/control_client.h"
+#include "management/launch/handover.h"
+#include "management/launch/host_namespace.h"
+#include "management/launch/maintenance.h"
+#include "management/topology/config_json.h"
+#include "management/topology/resolve.h"
+#include "management/topology/topology_change.h"
+
+namespace suvi {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A neighbor trusts a link again, and the copies that a handover lost are resent, within this time.
+constexpr int kRecoveryPeriods = 3;
+
+SwitchConfig ReadConfig(const Fabric& fabric, const std::string& name) {
+  return ParseSwitchConfigJson(ReadTextFile(fabric.directory() / GetConfigFileName(name)));
+}
+
+// Ends the switches that the stored topology no longer has. The caller holds the DirectoryLock.
+void RemoveUnlistedSwitches(const Fabric& fabric, const Rollout::ProgressHandler& on_progress) {
+  const fs::path& directory = fabric.directory();
+  std::vector<std::string> names = SwitchProcess::ListNames(directory);
+  for (const SwitchId id : fabric.local_switches())
+    std::erase(names, fabric.topology().switches[id].name);
+  // A ToR refuses to stop if a host has come since the check, and then still needs the others.
+  for (const std::string& name : names) {
+    if (!SwitchProcess(directory, name).IsAlive()) continue;
+    const SwitchConfig config = ReadConfig(fabric, name);
+    if (config.is_tor()) ControlClient(directory, config.label).SendRequest({{"command", "stop"}});
+  }
+  for (const std::string& name : names) {
+    const SwitchProcess process(directory, name);
+    WaitForExit(process.SendSignal(SIGKILL));
+    process.RemoveFiles();
+    fs::remove(directory / GetConfigFileName(name));
+    fs::remove(directory / GetStateFileName(name));
+    on_progress(name, "stopped");
+  }
+}
+
+// The counters of a rack go with it, so its losses would leave no record.
+void ReportLossesOfRemovedRacks(const Fabric& previous, const Topology& target) {
+  for (const SwitchId id : previous.local_switches()) {
+    if (id < target.addresses.rack_count()) continue;
+    const SwitchCounters counters = previous.ReadCounters(id);
+    if (counters.confirmed.Get() == counters.accepted.Get()) continue;
+    PrintWarning(fmt::format("the removed {} had counted {} dropped and {} unconfirmed packets",
+                             previous.topology().switches[id].name, counters.dropped.GetTotal(),
+                             counters.unconfirmed.GetTotal()));
+  }
+}
+
+// Spawns the switches that have never run. The caller holds the DirectoryLock.
+std::vector<SwitchId> SpawnNewSwitches(const Fabric& fabric) {
+  std::vector<SwitchId> ids;
+  for (const SwitchId id : fabric.local_switches()) {
+    if (fabric.GetSharedState(id).counters().start_count.Get() != 0) continue;
+    ids.push_back(id);
+    if (fabric.GetProcess(id).IsAlive()) continue;
+    Launcher(fabric.directory())
+        .SpawnSwitch(fabric.topology().switches[id].name, fabric.MakeSpawnOptions(id),
+                     SwitchProgram::kInstalled);
+  }
+  return ids;
+}
+
+// Returns the ports in `config` of the links that are up under `previous`.
+std::vector<PortIndex> ListUpPorts(const SwitchCounters& counters, const SwitchConfig& previous,
+                                   const SwitchConfig& config) {
+  std::vector<PortIndex> ports;
+  for (size_t port = 0; port < config.ports.size(); ++port) {
+    const auto link = std::ranges::find(previous.ports, config.ports[port].neighbor_label,
+                                        &PortConfig::neighbor_label);
+    if (link != previous.ports.end() &&
+        counters.links[link - previous.ports.begin()].is_up.Get() != 0) {
+      ports.push_back(port);
+    }
+  }
+  return ports;
+}
+
+}  // namespace
+
+SwitchConfig ReadFirstConfig(const Fabric& fabric) {
+  return ReadConfig(fabric, fabric.topology().switches[fabric.local_switches().front()].name);
+}
+
+Rollout::Rollout(Transaction& transaction, Topology target, Topology file)
+    : transaction_(transaction), target_(std::move(target)), file_(std::move(file)) {
+  const SwitchConfig running = ReadFirstConfig(fabric());
+  configs_ = MakeSwitchConfigs(target_, running.key);
+  std::erase_if(configs_, [&](const SwitchConfig& config) {
+    return config.endpoint.address != running.endpoint.address;
+  });
+}
+
+bool Rollout::IsTargetStored() const {
+  return FormatTopologyJson(target_) == FormatTopologyJson(fabric().topology());
+}
+
+bool Rollout::IsOutdated(const SwitchConfig& config) const {
+  return fabric().labels().FindSwitch(config.label) &&
+         FormatSwitchConfigJson(ReadConfig(fabric(), config.name)) !=
+             FormatSwitchConfigJson(config);
+}
+
+void Rollout::Run(const ProgressHandler& on_progress) {
+  WaitForRemovedHosts();
+  const DirectoryLock lock = transaction_.LockDirectory();
+  const Fabric& previous = fabric();
+  if (!IsTargetStored()) StoreTarget();
+  RemoveUnlistedSwitches(fabric(), on_progress);
+  ReportLossesOfRemovedRacks(previous, target_);
+  const std::vector<SwitchId> new_switches = SpawnNewSwitches(fabric());
+  ReconcileHostNamespaces(fabric());
+  lock.Release();
+
+  for (const SwitchId id : new_switches) {
+    const std::string& name = target_.switches[id].name;
+    const bool has_started = transaction_.WaitUntil([&] {
+      fabric().RequireAlive(id);
+      return fabric().GetSharedState(id).counters().start_count.Get() != 0;
+    });
+    if (!has_started) throw OperationError(name + " did not start");
+    on_progress(name, "started");
+  }
+  // ToRs come last, so that a new rack is reachable when they begin to accept packets for it.
+  for (size_t index = configs_.size(); index-- > 0;) {
+    const SwitchConfig& config = configs_[index];
+    if (!IsOutdated(config)) continue;
+    ReconfigureSwitch(config);
+    on_progress(config.name, "reconfigured");
+  }
+}
+
+// It lists the processes, because an interrupted rollout can leave a ToR that no topology has.
+void Rollout::WaitForRemovedHosts() {
+  const fs::path& directory = fabric().directory();
+  const AddressPlan& addresses = target_.addresses;
+  for (const std::string& name : SwitchProcess::ListNames(directory)) {
+    if (!SwitchProcess(directory, name).IsAlive()) continue;
+    const SwitchConfig config = ReadConfig(fabric(), name);
+    const size_t kept_port_count =
+        config.id < addresses.rack_count() ? addresses.GetHostCount(config.id) : 0;
+    if (kept_port_count >= config.host_ports.size()) continue;
+    std::string obstacle;
+    const bool is_removable = transaction_.WaitUntil([&] {
+      RequireUnpaused(directory, name);
+      ControlClient(directory, config.label)
+          .SendRequest({{"command", "check_removal"}, {"kept_port_count", kept_port_count}})
+          .at("obstacle")
+          .get_to(obstacle);
+      return obstacle.empty();
+    });
+    if (is_removable) continue;
+    throw OperationError(fmt::format("refusing to remove hosts: after {}, {}",
+                                     FormatDuration(transaction_.timeout()), obstacle));
+  }
+}
+
+void Rollout::StoreTarget() {
+  for (const TapPort& tap : target_.taps) {
+    const Endpoint endpoint = target_.switches[GetHostLocation(target_, tap.host).rack].endpoint;
+    if (tap.host >= fabric().topology().addresses.host_count() &&
+        endpoint.address == configs_.front().endpoint.address) {
+      const NamespaceScope scope(Launcher(fabric().directory()).FindNetworkNamespace());
+      RecordTapPort(fabric().directory(), tap.host, tap.device);
+    }
+  }
+  const Duration settle_time =
+      LeaseLinkDrains(transaction_, ListMissingLinks(fabric().topology(), target_));
+  transaction_.SetFabric(fabric().StoreTopology(target_, file_, configs_));
+  // In this time, `suvi run` also notices the change.
+  transaction_.SleepFor(settle_time);
+}
+
+void Rollout::ReconfigureSwitch(const SwitchConfig& config) {
+  const SwitchProcess process = fabric().GetProcess(config.id);
+  const SharedState state = fabric().GetSharedState(config.id);
+  const SwitchConfig previous = ReadConfig(fabric(), config.name);
+  const fs::path next_file = fabric().directory() / (config.name + ".next");
+  // Returns false, and changes nothing but `next_file`, if the switch runs.
+  const auto configure_if_dead = [&](const SwitchConfig& next) {
+    const DirectoryLock lock = transaction_.LockDirectory();
+    if (process.HasSuccessor()) throw OperationError(config.name + " is still in a handover");
+    WriteTextFile(next_file, FormatSwitchConfigJson(next));
+    if (process.IsAlive()) return false;
+    fs::rename(next_file, fabric().directory() / GetConfigFileName(config.name));
+    state.Reconfigure(next);
+    return true;
+  };
+  const FileDescriptor maintenance_lock = process.BeginMaintenance();
+  if (configure_if_dead(config)) return;
+
+  const std::vector<PortIndex> up_ports = ListUpPorts(state.counters(), previous, config);
+  try {
+    HandOverSwitch(transaction_, config.id, SwitchProgram::kInstalled, next_file);
+    WaitForLinks(config, up_ports);
+  } catch (const std::exception&) {
+    transaction_.BeginRollback();
+    if (!process.IsAlive() && !process.IsKeptDead() && configure_if_dead(previous)) {
+      StartDeadSwitch(transaction_, config.id, SwitchProgram::kPrevious);
+    }
+    throw;
+  }
+  transaction_.SleepFor(kRecoveryPeriods * config.probe_period() + config.probe_round_trip);
+}
+
+void Rollout::WaitForLinks(const SwitchConfig& config, std::vector<PortIndex> ports) {
+  const SwitchCounters& counters = fabric().GetSharedState(config.id).counters();
+  const bool are_up = transaction_.WaitUntil([&] {
+    fabric().RequireAlive(config.id);
+    std::erase_if(ports, [&](PortIndex port) {
+      const SwitchId neighbor = config.ports[port].neighbor;
+      return counters.links[port].is_up.Get() != 0 ||
+             (fabric().IsLocal(neighbor) &&
+              fabric().GetProcessStatus(neighbor).state != SwitchState::kRunning);
+    });
+    return ports.empty();
+  });
+  if (are_up) return;
+  throw OperationError(fmt::format("with its new configuration, {} has no link to {} after {}",
+                                   config.name, config.ports[ports.front()].neighbor_name,
+                                   FormatDuration(transaction_.timeout())));
+}
+
+}  // namespace suvi

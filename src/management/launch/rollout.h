@@ -1,0 +1,47 @@
+// Brings this machine's switches to a topology while they forward.
+//
+// Each switch's configuration file says what that switch runs, and every step compares it with the
+// target. So a rollout that stopped anywhere is completed, or undone, by the next one.
+#pragma once
+
+#include "management/launch/transaction.h"
+
+namespace suvi {
+
+class Rollout {
+ public:
+  // `action` is "started", "stopped" or "reconfigured".
+  using ProgressHandler =
+      std::function<void(const std::string& switch_name, std::string_view action)>;
+
+  // `file` is what `target` was derived from. Changes nothing.
+  Rollout(Transaction& transaction, Topology target, Topology file);
+
+  // Of the target's local switches.
+  [[nodiscard]] const std::vector<SwitchConfig>& configs() const { return configs_; }
+  [[nodiscard]] bool IsTargetStored() const;
+  // Whether the stored topology has the switch, and it runs another configuration than `config`.
+  [[nodiscard]] bool IsOutdated(const SwitchConfig& config) const;
+
+  // Waits for the packets of the hosts that the target lacks, stores it as the fabric's topology,
+  // drains the links that it lacks, stops and starts switches, and hands each outdated one over to
+  // a new process.
+  void Run(const ProgressHandler& on_progress);
+
+ private:
+  [[nodiscard]] const Fabric& fabric() const { return transaction_.fabric(); }
+  void WaitForRemovedHosts();
+  void StoreTarget();
+  void ReconfigureSwitch(const SwitchConfig& config);
+  void WaitForLinks(const SwitchConfig& config, std::vector<PortIndex> ports);
+
+  Transaction& transaction_;
+  Topology target_;
+  Topology file_;
+  std::vector<SwitchConfig> configs_;
+};
+
+// Returns the running configuration of a local switch. All have the same address and key.
+SwitchConfig ReadFirstConfig(const Fabric& fabric);
+
+}  // namespace suvi

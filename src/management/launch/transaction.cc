@@ -1,0 +1,98 @@
+#include "management/launch/transaction.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include "base/errors.h"
+#include "core/config/values.h"
+#include "management/launch/wait_until.h"
+
+namespace suvi {
+namespace {
+
+constexpr const char* kLockFileName = "fabric.transaction";
+// Each wait renews the leases at least every 50 ms. One that expires during a stall of the command
+// costs only retransmissions.
+constexpr std::chrono::seconds kLeaseDuration{2};
+
+[[noreturn]] void ThrowLockTimeout(Duration timeout) {
+  throw OperationError("another command is still changing this fabric after " +
+                       FormatDuration(timeout));
+}
+
+}  // namespace
+
+Transaction::Transaction(const std::filesystem::path& run_directory, Duration timeout,
+                         std::function<int()> count_stop_requests)
+    : timeout_(timeout), count_stop_requests_(std::move(count_stop_requests)) {
+  const std::filesystem::path path = Fabric::Open(run_directory).directory() / kLockFileName;
+  lock_ = FileDescriptor(
+      CheckSystemCall(open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600), path.c_str()));
+  if (!WaitUntil([&] { return flock(lock_.get(), LOCK_EX | LOCK_NB) == 0; })) {
+    ThrowLockTimeout(timeout_);
+  }
+  SetFabric(Fabric::Open(run_directory));
+  // Any lease is now that of a killed command.
+  for (const SwitchId id : fabric().local_switches()) {
+    const SharedState state = fabric().GetSharedState(id);
+    state.is_drained().SetLeaseEnd({});
+    for (size_t port = 0; port < state.port_count(); ++port) {
+      state.GetWireControl(port).is_drained.SetLeaseEnd({});
+    }
+  }
+}
+
+bool Transaction::WaitUntil(const std::function<bool()>& condition, Duration extra_time) {
+  return Poll(timeout_ + extra_time, condition);
+}
+
+void Transaction::SleepFor(Duration duration) {
+  Poll(std::min(duration, timeout_), [] { return false; });
+}
+
+DirectoryLock Transaction::LockDirectory() {
+  DirectoryLock lock(fabric().directory(), std::defer_lock);
+  if (!WaitUntil([&] { return lock.TryAcquire(); })) ThrowLockTimeout(timeout_);
+  if (lock.IsDirectoryRemoved()) throw OperationError("the fabric was stopped");
+  return lock;
+}
+
+bool Transaction::Poll(Duration duration, const std::function<bool()>& condition) {
+  return suvi::WaitUntil(duration, [&] {
+    ThrowIfStopRequested();
+    SetLeaseEnds(GetMonotonicTime() + kLeaseDuration);
+    return condition();
+  });
+}
+
+void Transaction::ThrowIfStopRequested() {
+  const int request_count = count_stop_requests_();
+  if (request_count == 0) return;
+  const TimePoint now = GetMonotonicTime();
+  stop_deadline_ = std::min(stop_deadline_, now + timeout_);
+  if (!is_rolling_back_ || request_count > 1 || now >= stop_deadline_) {
+    throw OperationError("interrupted");
+  }
+}
+
+void Transaction::LeaseDrain(SharedState state, std::optional<SwitchLabel> neighbor) {
+  leases_.push_back({state, neighbor});
+  SetLeaseEnds(GetMonotonicTime() + kLeaseDuration);
+}
+
+void Transaction::EndDrains() {
+  SetLeaseEnds({});
+  leases_.clear();
+}
+
+void Transaction::SetLeaseEnds(TimePoint time) const {
+  for (const auto& [state, neighbor] : leases_) {
+    if (!neighbor) {
+      state.is_drained().SetLeaseEnd(time);
+    } else if (const std::optional<PortIndex> port = state.FindPort(*neighbor)) {
+      state.GetWireControl(*port).is_drained.SetLeaseEnd(time);
+    }
+  }
+}
+
+}  // namespace suvi

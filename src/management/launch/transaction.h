@@ -1,0 +1,61 @@
+// What the maintenance commands have in common: they run one at a time, each of their waits ends
+// at a timeout or a stop request, and their drains end with them, even after SIGKILL.
+#pragma once
+
+#include <deque>
+
+#include "management/launch/fabric.h"
+#include "management/launch/fabric_directory.h"
+
+namespace suvi {
+
+class Transaction {
+ public:
+  // Waits for the maintenance lock, and only then opens the fabric. `count_stop_requests` returns
+  // how often the user has asked the command to stop.
+  Transaction(const std::filesystem::path& run_directory, Duration timeout,
+              std::function<int()> count_stop_requests);
+  Transaction(const Transaction&) = delete;
+  Transaction& operator=(const Transaction&) = delete;
+  ~Transaction() { EndDrains(); }
+
+  // The result stays valid after SetFabric.
+  [[nodiscard]] const Fabric& fabric() const { return fabrics_.back(); }
+  void SetFabric(Fabric fabric) { fabrics_.push_back(std::move(fabric)); }
+  [[nodiscard]] Duration timeout() const { return timeout_; }
+
+  // Returns false after timeout() + `extra_time`. Like all waits here, it throws OperationError
+  // after a stop request.
+  [[nodiscard]] bool WaitUntil(const std::function<bool()>& condition, Duration extra_time = {});
+  // Sleeps for at most timeout().
+  void SleepFor(Duration duration);
+  // Throws OperationError after timeout(), or if the fabric was stopped.
+  [[nodiscard]] DirectoryLock LockDirectory();
+  // From now on, waits throw only at a second stop request, or timeout() after the first.
+  void BeginRollback() { is_rolling_back_ = true; }
+
+  // Drains a switch, or its link to `neighbor`, until EndDrains.
+  void LeaseDrain(SharedState state, std::optional<SwitchLabel> neighbor = std::nullopt);
+  void EndDrains();
+
+ private:
+  struct Lease {
+    SharedState state;
+    // Not a port, since a handover can renumber those.
+    std::optional<SwitchLabel> neighbor;
+  };
+
+  bool Poll(Duration duration, const std::function<bool()>& condition);
+  void ThrowIfStopRequested();
+  void SetLeaseEnds(TimePoint time) const;
+
+  Duration timeout_;
+  std::function<int()> count_stop_requests_;
+  bool is_rolling_back_ = false;
+  TimePoint stop_deadline_ = kNever;
+  FileDescriptor lock_;
+  std::deque<Fabric> fabrics_;
+  std::vector<Lease> leases_;
+};
+
+}  // namespace suvi
