@@ -43,6 +43,13 @@ HostLocation GetLocalHost(const Fabric& fabric, HostIndex host) {
   return location;
 }
 
+DirectoryLock LockUnchangedFabric(const Fabric& fabric) {
+  DirectoryLock lock(fabric.directory());
+  if (lock.IsDirectoryRemoved()) throw OperationError("the fabric was stopped");
+  if (fabric.IsOutdated()) throw OperationError("the topology has changed; run the command again");
+  return lock;
+}
+
 TapRecord GetNamespaceRecord(const Fabric& fabric, HostIndex host) {
   const std::optional<TapRecord> record = ReadTapRecord(fabric.directory(), host);
   if (!record || record->namespace_name.empty()) {
@@ -161,7 +168,7 @@ void AddHostNamespace(const Fabric& fabric, HostIndex host, const NamespaceOptio
   const std::filesystem::path attached_file =
       options.attached_namespace ? FindNamespaceFile(*options.attached_namespace) : "";
   const HostLocation location = GetLocalHost(fabric, host);
-  const DirectoryLock lock(fabric.directory());
+  const DirectoryLock lock = LockUnchangedFabric(fabric);
   const std::optional<TapRecord> old_record = ReadTapRecord(fabric.directory(), host);
   if (old_record && old_record->namespace_name.empty()) {
     throw OperationError(
@@ -215,7 +222,7 @@ void ReconcileHostNamespaces(const Fabric& fabric) {
 
 void DeleteHostNamespace(const Fabric& fabric, HostIndex host) {
   GetLocalHost(fabric, host);
-  const DirectoryLock lock(fabric.directory());
+  const DirectoryLock lock = LockUnchangedFabric(fabric);
   RemoveNamespace(fabric, host, GetNamespaceRecord(fabric, host));
 }
 
