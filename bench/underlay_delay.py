@@ -3,7 +3,11 @@
 
 The default delays were measured between 96 virtual machines. Each seed runs a permutation at a
 steady load twice, without and with faults, and prints one JSON object for each run. The exit status
-is 1 if a run breaks a promise, resets a session without a restart, or resends 0.3% of its bytes.
+is 1 if a run breaks a promise, resets a session without a restart, resends 0.3% of its bytes, or
+fills over 2% of a link with probes.
+
+With --load-age, each seed runs a mesh at 70% instead, and the loads that ToRs hold may be at most
+20 probe periods old at p99. That needs the build target load-age.
 """
 
 import argparse
@@ -13,10 +17,12 @@ import subprocess
 import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any
 
-from experiment import DEFAULT_PROGRAM, Result
+from experiment import DEFAULT_PROGRAM, Result, write_inputs
+from mesh_traffic import generate_mesh_flows
 
 # Fractions of the duration. Each fault lasts far longer than 10 probe periods and far less than
 # hold_timeout. The crash comes last, and the rest of the run is steady enough for `balance`.
@@ -31,6 +37,12 @@ FAULTS = [
 # Each neighbor of the restarted aggregation switch ends one session: 16 ToRs and 8 spines.
 RESTART_RESET_COUNT = 24
 MAX_RESENT_SHARE = 0.003
+MAX_PROBE_SHARE = 0.02
+MAX_LOAD_AGE_PERIODS = 20
+SETTINGS = ["probe_period=11ms", "batch_interval=2800us", "wire_sample_interval=4"]
+# Of the reference preset.
+HOSTS_PER_POD = 128
+HOST_RATE_BPS = 5e6
 
 
 def run_suvi(options: argparse.Namespace, *arguments: object) -> str:
@@ -45,7 +57,21 @@ def write_topology(options: argparse.Namespace, path: Path) -> None:
     """Use three machines for each pod. No datagram goes to these addresses."""
     machines = ",".join(f"192.0.2.{index + 1}" for index in range(3 * options.pods))
     path.write_text(run_suvi(options, "generate", "--preset=reference", f"--pods={options.pods}",
-                             f"--machines={machines}"))
+                             f"--machines={machines}",
+                             *(f"--set={setting}" for setting in SETTINGS + options.set)))
+
+
+def measure_load_age(options: argparse.Namespace, directory: Path, seed: int) -> dict[str, Any]:
+    directory /= f"seed-{seed}-load-age"
+    write_inputs(directory, generate_mesh_flows(options.pods * HOSTS_PER_POD, HOST_RATE_BPS, 0.7,
+                                                options.duration_s, seed), [])
+    write_topology(options, directory / "topology.yaml")
+    ages = json.loads(subprocess.check_output([
+        Path(options.suvi).with_name("load-age"), directory / "topology.yaml",
+        directory / "input/flows.csv", str(seed), f"{options.duration_s}s",
+        *options.median_delay.split(","), *options.worst_delay.split(",")]))
+    return {"simulated": True, "seed": seed, "load_age_periods": ages,
+            "problems": ["p99 is too old"] if ages["p99"] > MAX_LOAD_AGE_PERIODS else []}
 
 
 def simulate(options: argparse.Namespace, directory: Path, seed: int,
@@ -64,20 +90,21 @@ def simulate(options: argparse.Namespace, directory: Path, seed: int,
     result = Result(directory / "result")
     run_suvi(options, "simulate", topology, f"--flows={flows}", f"--faults={faults}",
              f"--seed={seed}", "--jobs=1", f"--output-dir={result.directory}",
-             "--set=probe_period=11ms", "--set=batch_interval=2800us",
-             "--set=wire_sample_interval=4",
-             *(f"--set={setting}" for setting in options.set),
              f"--underlay-delay={options.median_delay}",
              f"--worst-underlay-delay={options.worst_delay}")
     summary = result.summary
-    return {
-        "simulated": True, "seed": seed, "has_faults": has_faults,
+    figures = {
         "unexplained_session_resets":
             summary["switches"]["session_resets"] - has_faults * RESTART_RESET_COUNT,
         "resent_share": summary["switches"]["retransmitted_byte_share"],
+        "max_probe_share": summary["switches"]["max_probe_share"]}
+    limits = zip(figures, (0, MAX_RESENT_SHARE, MAX_PROBE_SHARE))
+    return {
+        "simulated": True, "seed": seed, "has_faults": has_faults, **figures,
         "max_fct_s": summary["fct_s"]["max"],
         **{key: summary[key] for key in ("packets", "promises", "failover", "balance")},
-        "problems": result.describe_problems()}
+        "problems": result.describe_problems() + [
+            f"{name} exceeds {limit}" for name, limit in limits if figures[name] > limit]}
 
 
 def parse_options() -> argparse.Namespace:
@@ -103,11 +130,12 @@ def main() -> int:
         directory = options.output_dir or Path(temporary_directory)
         cases = itertools.product(options.seeds, (False, True))
         with ThreadPoolExecutor(options.jobs) as executor:
-            for figures in executor.map(lambda case: simulate(options, directory, *case), cases):
+            runs = (executor.map(partial(measure_load_age, options, directory), options.seeds)
+                    if options.load_age else
+                    executor.map(lambda case: simulate(options, directory, *case), cases))
+            for figures in runs:
                 print(json.dumps(figures), flush=True)
-                has_missed_target |= bool(figures["problems"]
-                                          or figures["unexplained_session_resets"] > 0
-                                          or figures["resent_share"] >= MAX_RESENT_SHARE)
+                has_missed_target |= bool(figures["problems"])
     return int(has_missed_target)
 
 

@@ -147,6 +147,8 @@ bool EmulatedSwitch::IsIdle() const {
 
 SwitchView EmulatedSwitch::Inspect() const { return parts_->core.Inspect(); }
 
+const RouteTable& EmulatedSwitch::routes() const { return parts_->core.routes(); }
+
 std::vector<RackEchoReply> EmulatedSwitch::ExchangeEchoes(std::span<const RackId> racks,
                                                           TimePoint start_time) {
   return parts_->core.echo().Exchange(racks, start_time);

@@ -10,6 +10,8 @@
 
 namespace suvi {
 
+class RouteTable;
+
 // A switch core with its emulated wires and shaped host links: what the daemon and the simulator
 // drive. It does no I/O and reads no clock.
 //
@@ -62,6 +64,7 @@ class EmulatedSwitch {
   // True if no packet is in custody or queued for a link or a host.
   [[nodiscard]] bool IsIdle() const;
   [[nodiscard]] SwitchView Inspect() const;
+  [[nodiscard]] const RouteTable& routes() const;
   // `flow_hash` comes from HashFlow in core/wire/flow_hash.h. Changes no forwarding state.
   [[nodiscard]] HopExplanation ExplainHop(uint32_t flow_hash, RackId destination) const;
   // Only for a ToR; see RackEcho::Exchange.

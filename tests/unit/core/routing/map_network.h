@@ -1,0 +1,111 @@
+// Switches that have only a FabricMap, and exchange its updates once a period.
+#pragma once
+
+#include <memory>
+#include <set>
+
+#include "base/random.h"
+#include "core/routing/fabric_map.h"
+
+namespace suvi {
+
+class MapNetwork {
+ public:
+  // The bytes that a link carries in a period: 5 Mbit/s for 11 ms.
+  static constexpr double kPeriodSize = 6875;
+  // Switches with lower labels are ToRs.
+  static constexpr SwitchLabel kRackCount = 4;
+
+  struct Port {
+    uint64_t received_timestamp = 0;
+    size_t sent_size = 0;
+  };
+  struct Switch {
+    [[nodiscard]] PortIndex FindPort(SwitchLabel neighbor) const {
+      return std::ranges::find(config.ports, neighbor, &PortConfig::neighbor_label) -
+             config.ports.begin();
+    }
+
+    SwitchConfig config;
+    std::vector<Port> ports;
+    std::vector<LinkState> links;
+    std::unique_ptr<FabricMap> map;
+  };
+
+  explicit MapNetwork(uint64_t seed = 1) : random(seed) {}
+
+  void AddLink(SwitchLabel first, SwitchLabel second) {
+    if (first == second) return;
+    neighbors[first].insert(second);
+    neighbors[second].insert(first);
+  }
+
+  // Starts a new process for `label`, with its current `neighbors`.
+  void StartSwitch(SwitchLabel label) {
+    Switch& entry = switches[label] = {};
+    entry.config.id = entry.config.label = label;
+    entry.config.addresses.first_hosts.resize(kRackCount + 1);
+    for (const SwitchLabel neighbor : neighbors[label]) {
+      entry.config.ports.push_back({.neighbor_label = neighbor});
+    }
+    entry.ports.resize(entry.config.ports.size());
+    entry.links.assign(entry.ports.size(), {.grade = LinkGrade::kHealthy});
+    entry.map = std::make_unique<FabricMap>(entry.config, /*incarnation=*/random());
+    entry.map->OriginateGrades(entry.links, /*is_transit_drained=*/false);
+    ForEachSession(entry, [&](PortIndex port, Switch& peer, PortIndex peer_port) {
+      entry.map->flooder().ResetPeer(port, peer.config.label, peer_port);
+      peer.map->flooder().ResetPeer(peer_port, label, port);
+      peer.ports[peer_port] = {};
+    });
+  }
+
+  void StartAllSwitches() {
+    for (const auto& [label, labels] : neighbors) StartSwitch(label);
+  }
+
+  void SetGrade(SwitchLabel label, PortIndex port, LinkGrade grade) {
+    Switch& entry = switches.at(label);
+    entry.links[port].grade = grade;
+    entry.map->OriginateGrades(entry.links, /*is_transit_drained=*/false);
+  }
+
+  void RunPeriods(size_t period_count, double loss_probability = 0) {
+    for (size_t period = 0; period < period_count; ++period) {
+      ++timestamp_;
+      for (auto& [label, entry] : switches) RunSwitch(entry, loss_probability);
+    }
+  }
+
+  Random random;
+  // The topology, which running switches may not have yet.
+  std::map<SwitchLabel, std::set<SwitchLabel>> neighbors;
+  std::map<SwitchLabel, Switch> switches;
+
+ private:
+  template <typename Visitor>
+  void ForEachSession(const Switch& entry, Visitor visit) {
+    for (size_t port = 0; port < entry.ports.size(); ++port) {
+      const auto peer = switches.find(entry.config.ports[port].neighbor_label);
+      if (peer == switches.end()) continue;
+      const PortIndex peer_port = peer->second.FindPort(entry.config.label);
+      if (peer_port < peer->second.ports.size()) visit(port, peer->second, peer_port);
+    }
+  }
+
+  void RunSwitch(Switch& entry, double loss_probability) {
+    entry.map->EndPeriod();
+    entry.map->UpdateReferences();
+    ForEachSession(entry, [&](PortIndex port, Switch& peer, PortIndex peer_port) {
+      entry.map->flooder().AddBudget(port, kPeriodSize);
+      const MapUpdate update = entry.map->flooder().BuildUpdate(port, timestamp_);
+      entry.ports[port].sent_size += update.entries.size();
+      if (random.DrawFraction() < loss_probability) return;
+      peer.ports[peer_port].received_timestamp = timestamp_;
+      peer.map->flooder().HandleUpdate(peer_port, update, entry.ports[port].received_timestamp);
+    });
+  }
+
+  uint64_t timestamp_ = 0;
+};
+
+}  // namespace suvi
