@@ -68,8 +68,7 @@ TEST(FabricMapTest, ConvergesAfterLossesRestartsAndReplacements) {
       }
       network.RunPeriods(random.DrawBelow(step % 2 == 0 ? 3 : 2 * FabricMap::kSweepPeriods), 0.3);
     }
-    // A request takes two sweeps, and its reply can start an expiry of two more.
-    network.RunPeriods(size_t{5} * FabricMap::kSweepPeriods);
+    network.RunPeriods(size_t{3} * FabricMap::kSweepPeriods);
     ASSERT_NO_FATAL_FAILURE(ExpectExactMaps(network));
   }
 }
