@@ -36,7 +36,7 @@ bool CongestionEstimator::HasRecentRoundTrips(RackId rack) const {
 
 void CongestionEstimator::RecordRoundTrip(RackId rack, PortIndex port, Duration round_trip) {
   // Its long round trip is no queue, and its load has that cost already.
-  if (routes_.GetOverflowHops(rack).contains(port)) return;
+  if (routes_.GetRoute(rack).slow_hops.contains(port)) return;
   const std::span<RoundTripSum> sums = GetSums(rack);
   if (!HasRecentRoundTrips(rack)) {
     std::fill(sums.begin(), sums.end(), RoundTripSum{});
