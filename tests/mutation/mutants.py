@@ -226,6 +226,10 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit("core/transport/ingress_handover.cc", "  AddSentPacket(packet);",
              "  sent_.PushBack(packet);\n  unreceived_.PushBack(packet);"),
     ],
+    "handover_keeps_the_channels_of_a_removed_rack": [
+        Edit("core/transport/egress_handover.cc", "rack < channels_.size() / ports_.size()",
+             "rack < context_.config.addresses.rack_count()"),
+    ],
     "handover_keeps_resolved_sequences": [
         Edit("core/transport/egress_handover.cc",
              "entry.resolved_sequences = channel.active->window.ListResolvedSequences();", ""),

@@ -39,13 +39,13 @@ void CheckBounds(const SimulatedSwitch& process) {
   }
 }
 
-void CheckHostPortBounds(const SimulatedSwitch& process) {
+// `rack_count` includes the racks that the switch's configuration has lost.
+void CheckHostPortBounds(const SimulatedSwitch& process, size_t rack_count) {
   const SwitchConfig& config = process.config();
   const Settings& settings = config.settings;
   if (!config.is_tor() || !(settings.ingress_buffer || settings.egress_buffer)) return;
   // Each channel may add one packet that is ready to a full egress buffer.
-  const size_t egress_bound =
-      settings.egress_buffer.value_or(UINT32_MAX) + config.addresses.rack_count();
+  const size_t egress_bound = settings.egress_buffer.value_or(UINT32_MAX) + rack_count;
   for (const HostPortView& port : process.core().Inspect().host_ports) {
     Require(port.ingress_packets <= settings.ingress_buffer.value_or(UINT32_MAX) &&
                 port.egress_packets <= egress_bound,
@@ -69,7 +69,9 @@ InvariantMonitor::InvariantMonitor(SimulatedFabric& fabric)
     });
     missed_sample_counts_[process.config().label] += cursor - read_end;
     CheckBounds(process);
-    if (++batch_count_ % kBatchesPerInspection == 0) CheckHostPortBounds(process);
+    if (++batch_count_ % kBatchesPerInspection == 0) {
+      CheckHostPortBounds(process, fabric_.topology().addresses.rack_count());
+    }
   });
 }
 

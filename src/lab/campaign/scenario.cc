@@ -325,6 +325,7 @@ Scenario GenerateScenario(uint64_t seed, ScenarioVariant variant) {
   }
   if (choices.DrawChance(0.1) && !has_short_hold) AddWraps(choices, scenario);
   if (choices.DrawChance(0.3)) AddHandovers(choices, scenario);
+  scenario.has_topology_changes = choices.DrawChance(0.2) || variant == ScenarioVariant::kApply;
   return scenario;
 }
 

@@ -76,10 +76,12 @@ enum class ScenarioVariant : uint8_t {
   kShortHold,
   // The check on slow machines runs three times.
   kSlowChecks,
+  // The topology changes.
+  kApply,
 };
 template <>
 inline constexpr auto kEnumNames<ScenarioVariant> =
-    std::to_array<std::string_view>({"default", "short-hold", "slow-checks"});
+    std::to_array<std::string_view>({"default", "short-hold", "slow-checks", "apply"});
 
 struct Scenario {
   uint64_t seed = 0;
@@ -100,6 +102,8 @@ struct Scenario {
   std::vector<Handover> handovers;  // In order of time.
   // How often the check on slow machines runs; if empty, once in some scenarios.
   std::optional<int> slow_check_count;
+  // At the end, another topology is applied and rolled back under traffic.
+  bool has_topology_changes = false;
 };
 
 // Each kind of fault is switched on in only some scenarios, so that none masks the others.

@@ -8,6 +8,7 @@
 #include "lab/campaign/invariant_monitor.h"
 #include "lab/campaign/lasting_faults.h"
 #include "lab/campaign/test_hosts.h"
+#include "lab/campaign/topology_changes.h"
 #include "lab/campaign/violation.h"
 
 namespace suvi {
@@ -68,6 +69,7 @@ class ScenarioRun {
     history_.CheckSessions();
     CheckLosses(fabric_, scenario_, history_, ledger_);
     CheckCounters(fabric_, scenario_, ledger_);
+    if (scenario_.has_topology_changes) CheckTopologyChanges();
   }
 
   [[nodiscard]] const PacketLedger& ledger() const { return ledger_; }
@@ -282,6 +284,31 @@ class ScenarioRun {
     WaitUntilConverged();
   }
 
+  void CheckTopologyChanges() {
+    TopologyChanges& changes = topology_changes_.emplace(fabric_, ledger_, choices_);
+    // With a short hold_timeout, the underlay's faults could silence a link for longer.
+    if (!changes.CanTimeOut() && choices_.DrawChance(0.5)) fabric_.model() = scenario_.model;
+    const Duration max_interval = choices_.Pick({1, 5, 50}) * fabric_.probe_period();
+    changes.Run([&] {
+      // The next change comes while the last burst is on its way.
+      for (const Duration interval : {max_interval, fabric_.probe_period()}) {
+        for (int count = 0; count < 3; ++count) {
+          const uint32_t flow = choices_.DrawBelow(ledger_.flows().size());
+          hosts_.SendPackets(flow, choices_.DrawBetween(1, 10));
+        }
+        fabric_.RunFor(choices_.DrawUniform(interval));
+      }
+    });
+    fabric_.model() = GetHealedModel();
+    fabric_.RunFor(GetLongestLateness(scenario_.model));
+    WaitUntilConverged();
+    fabric_.RunFor(10 * fabric_.probe_period());
+    // An egress ToR holds the copies of a removed channel until its next packet or hold_timeout, so
+    // the fabric need not be idle before this.
+    CheckDelivery("after changes of topology", HasAnyPath);
+    changes.CheckLosses();
+  }
+
   const Scenario& scenario_;
   SimulatedFabric fabric_;
   InvariantMonitor monitor_;
@@ -290,6 +317,7 @@ class ScenarioRun {
   PacketLedger ledger_;
   TestHosts hosts_;
   Choices choices_{MixBits(scenario_.seed)};
+  std::optional<TopologyChanges> topology_changes_;
   const TimePoint launch_time_ = fabric_.now();
   TimePoint start_time_ = fabric_.now();
 };
@@ -305,7 +333,7 @@ std::string FormatReasons(std::string_view label, const ReasonCounters<Reason>& 
 }
 
 std::string ScenarioRun::FormatSwitches() const {
-  std::string text;
+  std::string text = topology_changes_ ? topology_changes_->log() : "";
   for (const SimulatedSwitch& process : fabric_.switches()) {
     const SwitchCounters& counters = process.shared_state().counters();
     text += fmt::format("{}: accepted {}, confirmed {}, delivered {}, retransmitted {}{}{}{}{}\n",

@@ -111,6 +111,9 @@ void SimulatedFabric::ApplySwitchFault(const Fault& fault) {
 
 void SimulatedFabric::Reconfigure(const SwitchConfig& config) {
   switches_[config.id].Reconfigure(now_, config);
+  for (size_t port = 0; port < config.host_ports.size(); ++port) {
+    WakeHost(config.addresses.GetHostIndex({config.id, static_cast<HostPortIndex>(port)}));
+  }
   ScheduleSwitch(config.id);
 }
 

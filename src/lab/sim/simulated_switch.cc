@@ -48,6 +48,8 @@ void SimulatedSwitch::Reconfigure(TimePoint now, SwitchConfig config) {
   while (!inbox_.empty()) PopTrain();
   config_ = std::move(config);
   shared_state_.Reconfigure(config_);
+  ResetHostPorts(config_.host_ports.size());
+  host_ports_.resize(config_.host_ports.size());
   CreateCore(now, state);
 }
 
@@ -62,7 +64,12 @@ void SimulatedSwitch::CreateCore(TimePoint now, const EdgeState& inherited_state
 void SimulatedSwitch::Kill() {
   state_ = ProcessState::kDead;
   core_.reset();
-  for (HostPort& port : host_ports_) {
+  ResetHostPorts(0);
+}
+
+void SimulatedSwitch::ResetHostPorts(size_t first_port) {
+  for (size_t index = first_port; index < host_ports_.size(); ++index) {
+    HostPort& port = host_ports_[index];
     for (const auto& connection : port.connections) {
       connection->is_closed = connection->is_reset = true;
     }
@@ -94,13 +101,13 @@ void SimulatedSwitch::Receive(DatagramTrain train) {
 }
 
 std::shared_ptr<SimulatedConnection> SimulatedSwitch::AcceptConnection(HostPortIndex port) {
-  if (state_ == ProcessState::kDead) return nullptr;
+  if (state_ == ProcessState::kDead || port >= host_ports_.size()) return nullptr;
   return host_ports_[port].connections.emplace_back(
       std::make_shared<SimulatedConnection>(model_.stream_buffer_bytes));
 }
 
 void SimulatedSwitch::NoticeHostActivity(HostPortIndex port, TimePoint now) {
-  if (now < deadline_ && IsHostPortReady(port)) deadline_ = now;
+  if (now < deadline_ && port < host_ports_.size() && IsHostPortReady(port)) deadline_ = now;
 }
 
 TimePoint SimulatedSwitch::GetWakeTime(TimePoint now) const {

@@ -49,8 +49,8 @@ class SimulatedSwitch : private SwitchOutput {
   // Exports the state and, if `is_committed`, replaces the process by a successor that imports it.
   // A successor of a paused process is paused. Has no effect on a dead process.
   void HandOver(TimePoint now, bool is_committed);
-  // A handover to a successor with `config`, which has the same host ports and no more links or
-  // racks than the first configuration. Datagrams on their way here are lost.
+  // A handover to a successor with `config`, which has no more host ports, links or racks than
+  // the first configuration. Datagrams on their way here are lost.
   void Reconfigure(TimePoint now, SwitchConfig config);
   // Has no effect on a dead process.
   void SetPaused(bool is_paused);
@@ -86,6 +86,7 @@ class SimulatedSwitch : private SwitchOutput {
   size_t WriteFrames(HostPortIndex port, std::span<const iovec> frames) override;
 
   void CreateCore(TimePoint now, const EdgeState& inherited_state);
+  void ResetHostPorts(size_t first_port);
   void ReadDatagrams();
   void UpdateOutputConnection(HostPortIndex port);
   void ReadHostPort(HostPortIndex port);

@@ -3,9 +3,8 @@
 
 #include "lab/campaign/invariant_monitor.h"
 #include "lab/campaign/test_hosts.h"
+#include "lab/campaign/topology_changes.h"
 #include "management/topology/clos.h"
-#include "management/topology/name_index.h"
-#include "management/topology/resolve.h"
 
 namespace suvi {
 namespace {
@@ -39,14 +38,9 @@ class MixedTopologyTest : public testing::TestWithParam<uint64_t> {
  protected:
   // Gives the switches their configurations of `topology` in a random order, under traffic.
   void ApplyTopology(const Topology& topology) {
-    std::vector<SwitchConfig> configs =
-        MakeSwitchConfigs(topology, fabric_.switches()[0].config().key);
+    std::vector<SwitchConfig> configs = MakeSimulatedConfigs(fabric_, topology);
     std::shuffle(configs.begin(), configs.end(), random_);
-    const NameIndex names(fabric_.topology());
-    for (SwitchConfig& config : configs) {
-      // The simulator delivers by SwitchId, which is no part of the wire format.
-      config.id = names.GetSwitch(config.name);
-      for (PortConfig& port : config.ports) port.neighbor = names.GetSwitch(port.neighbor_name);
+    for (const SwitchConfig& config : configs) {
       fabric_.Reconfigure(config);
       SendPackets(8 * kRacksPerPod);
       fabric_.RunFor(static_cast<int>(1 + random_.DrawBelow(4)) * fabric_.probe_period());
