@@ -5,6 +5,7 @@
 #include "lab/campaign/test_hosts.h"
 #include "lab/campaign/topology_changes.h"
 #include "management/topology/clos.h"
+#include "management/topology/resolve.h"
 
 namespace suvi {
 namespace {
