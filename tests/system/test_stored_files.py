@@ -1,4 +1,4 @@
-"""Files that release 0.1.0 wrote open whole."""
+"""Files that earlier releases wrote open whole."""
 
 import json
 
@@ -9,6 +9,11 @@ from harness import FIXTURES, run_suvi
 # `suvi report` derives these by the rules of the running release, so their values may change.
 REJUDGED_FIELDS = ("promises.", "promise_details.", "failover.", "balance.", "load.", "slowdown.",
                    "cpu_limited", "switches.whole_flowlet_share")
+
+
+@pytest.fixture(params=["0.1.0", "0.2.0"])
+def release_directory(request):
+    return FIXTURES.parent / request.param
 
 
 def flatten_json(value, path=""):
@@ -26,8 +31,8 @@ def flatten_json(value, path=""):
     ("flows.csv", "flows 24, jobs 3, bytes 16800000"),
     ("faults.csv", "faults 8"),
 ])
-def test_stored_input_file_is_valid(name, expected):
-    result = run_suvi("validate", FIXTURES / name, "--topology", FIXTURES / "topology.yaml")
+def test_stored_input_file_is_valid(release_directory, name, expected):
+    result = run_suvi("validate", name, "--topology=topology.yaml", cwd=release_directory)
     assert expected in result.stdout and not result.stderr
 
 
@@ -36,10 +41,11 @@ def test_stored_input_file_is_valid(name, expected):
     (["machine-1"], "machine-1/summary.json"),
     (["machine-1", "machine-2"], "merged-summary.json"),
 ])
-def test_stored_result_keeps_every_field_and_figure(tmp_path, directories, summary_name):
-    result = run_suvi("report", *[FIXTURES / name for name in directories],
+def test_stored_result_keeps_every_field_and_figure(release_directory, tmp_path, directories,
+                                                    summary_name):
+    result = run_suvi("report", *[release_directory / name for name in directories],
                       "--output", tmp_path / "report.html", "--summary", tmp_path / "summary.json")
-    stored = flatten_json(json.loads((FIXTURES / summary_name).read_text()))
+    stored = flatten_json(json.loads((release_directory / summary_name).read_text()))
     actual = flatten_json(json.loads((tmp_path / "summary.json").read_text()))
     for path, value in stored.items():
         if path.startswith("settings.") and path.removeprefix("settings.") in result.stderr:
@@ -51,3 +57,4 @@ def test_stored_result_keeps_every_field_and_figure(tmp_path, directories, summa
             assert actual[path] == pytest.approx(value), path
     for promise in ("order", "accounting"):
         assert actual[f"promises.{promise}"] == stored[f"promises.{promise}"]
+    assert actual[f"machines.{len(directories) - 1}.cpu_limited"] is False
