@@ -187,6 +187,7 @@ struct SwitchCounters {
   // As an egress ToR.
   Counter delivered;
   Counter resequenced;
+  Counter channel_takeovers;  // By another start of an ingress ToR.
   DurationHistogram resequencing_wait;
 
   Counter flowlets;

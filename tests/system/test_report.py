@@ -28,11 +28,12 @@ document.title = JSON.stringify({
 </script>"""
 
 
-def simulate(directory, flows, faults=(), options=(), topology=FIXTURES / "topology.yaml"):
-    """`flows` are rows of id, start, source, destination and size. Returns `directory`."""
+def simulate(directory, flows, faults=(), options=(), topology=FIXTURES / "topology.yaml",
+             columns=""):
+    """`flows` have id, start, source, destination, size and `columns`. Returns `directory`."""
     directory.mkdir()
     (directory / "input.csv").write_text("\n".join(
-        ["flow_id,start_s,src_host,dst_host,size_bytes", *flows]))
+        ["flow_id,start_s,src_host,dst_host,size_bytes" + columns, *flows]))
     (directory / "faults.csv").write_text("\n".join(["at_s,action,target,value", *faults]))
     run_suvi("simulate", topology, "--flows=input.csv", "--faults=faults.csv", "--output-dir=.",
              "--jobs=1", *options, cwd=directory, expected_status=None)
@@ -60,6 +61,15 @@ def get_cells(run, tier_name, label):
     (["a,0,0,4,300000", "b,0,0,6,300000"], [], "source's link", "host 0 sent 1 other flow"),
     (["a,0,0,4,300000", "b,0,2,4,300000"], [], "destination's link", "host 4 received"),
     (["a,0,0,4,300000"], ["0.1,pause,tor-1-0,", "0.4,resume,tor-1-0,"], "fault", "pause tor-1-0"),
+    # The slowed link overlaps more of the flow's life than the pause, but cannot have cost 1 s.
+    (["a,0.1,0,4,300000"],
+     ["0.1,set-rate,agg-0-0:spine-0-0,5Mbit", "0.2,pause,tor-1-0,", "1.2,resume,tor-1-0,"],
+     "fault", "pause tor-1-0"),
+    (["a,0,0,4,300000"],
+     ["0,cut,tor-1-0:agg-1-0,", "0.1,cut,tor-1-0:agg-1-1,", "1,heal,tor-1-0:agg-1-0,"],
+     "fault", "cut tor-1-0:agg-1-1"),
+    (["a,1,0,4,900000", "b,1,1,6,900000"], ["0,cut,tor-0-0:agg-0-0,"],
+     "fault", "cut tor-0-0:agg-0-0 at 0.000 s; tor-0-0:agg-0-1"),
     # Faults off the flows' paths, and repaired ones, explain nothing.
     (["a,0.5,0,2,300000", "b,0.5,1,3,300000"],
      ["0,cut,tor-0-0:agg-0-0,", "0.1,heal,tor-0-0:agg-0-0,", "0.6,kill,spine-0-0,"],
@@ -76,13 +86,49 @@ def test_slowest_flow_has_its_cause(tmp_path, flows, faults, cause, detail):
     assert flow["cause"] == cause and detail in flow["detail"]
 
 
-def test_slow_machine_is_the_cause_in_a_cpu_limited_run(tmp_path):
-    directory = simulate(tmp_path / "run", ["a,0,0,4,3000"], options=["--slow=agg-*=1ms/20ms"])
-    evidence = json.loads((directory / "evidence.json").read_text())
-    evidence["info"]["is_simulated"] = False
-    evidence["fabric"]["totals"]["max_late_share"] = 0.9
-    (directory / "evidence.json").write_text(json.dumps(evidence))
-    assert read_run(directory)["longest_flows"][0]["cause"] == "slow machine"
+def test_small_packets_fill_a_link_with_their_headers(tmp_path):
+    flows = ["a,0,0,4,64000,64", "b,0,0,6,64000,64"]
+    flow = read_run(simulate(tmp_path / "run", flows, columns=",packet_bytes"))["longest_flows"][0]
+    assert int(re.search(r"about (\d+)% busy", flow["detail"])[1]) > 95
+
+
+@pytest.mark.parametrize("option, detail", [
+    ("--slow=agg-1-*=1ms/20ms", "machine 127.0.0.2"),
+    ("--underlay-delay=20ms,22ms,24ms", "between machines 127.0.0."),
+])
+def test_slow_machine_or_pair_is_named_only_for_flows_that_cross_it(tmp_path, option, detail):
+    flows = ["remote,0.2,0,4,3000", "local,0.2,2,1,3000"]
+    faults = [f"0,set-delay,tor-0-1:agg-0-{plane},2ms" for plane in (0, 1)]
+    run = read_run(simulate(tmp_path / "run", flows, faults, [option],
+                            FIXTURES / "two-machines.yaml"))
+    remote, local = run["longest_flows"]
+    assert remote["cause"] == "slow machine" and detail in remote["detail"]
+    assert local["cause"] == "fault"
+
+
+def test_merged_run_is_not_labeled_as_one_machine(tmp_path):
+    directories = [FIXTURES / name for name in ("machine-1", "machine-2", "result")]
+    runs = read_page_data(*directories, output_directory=tmp_path)["runs"]
+    assert [run["label"] for run in runs] == ["machine-1 and others", "result"]
+
+
+def test_each_job_has_its_time_and_bound(tmp_path):
+    flows = [f"f{step},{step},0,4,100000,step-{step}" for step in range(5)]
+    directory = simulate(tmp_path / "run", flows, ["2,pause,tor-1-0,", "2.5,resume,tor-1-0,"],
+                         columns=",job")
+    jobs = read_run(directory)["jobs"]
+    assert [job["name"] for job in jobs if job["duration_s"] > 0.5] == ["step-2"]
+    ratios = re.findall(r'"step-\d" .* ms .* ms +(\S+)', run_suvi("report", directory).stdout)
+    assert ratios == [f"{job['duration_s'] / job['lower_bound_s']:.2f}" for job in jobs]
+
+
+def test_run_that_ends_before_the_last_fault_is_comparable(tmp_path):
+    faults = [f"0,set-rate,tor-0-0:agg-0-{plane},5Mbit" for plane in (0, 1)]
+    faults.append("0.7,kill,tor-1-1,")
+    data = read_page_data(*(
+        simulate(tmp_path / policy, ["a,0,0,4,500000"], faults, [f"--set=policy={policy}"])
+        for policy in ("suvi", "ecmp")))
+    assert [len(run["incidents"]) for run in data["runs"]] == [2, 3] and not data["warnings"]
 
 
 def test_incomplete_flow_is_listed_with_the_fault_at_its_tor(tmp_path):
@@ -166,3 +212,13 @@ def test_browser_draws_real_merged_simulated_and_released_runs(fabric, tmp_path,
     assert page.count('class="heat-map"') == page.count("Longest completion time") == 4
     assert page.count(">host to ToR<") == page.count(">cut agg-1-1:spine-1-0<") == 2
     assert "&lt;img src=x&gt;" in page and "&lt;img src=y&gt;" in page and "<img src" not in page
+
+
+@pytest.mark.skipif(not shutil.which("chromium"), reason="needs chromium")
+def test_five_policies_fit_their_columns(tmp_path):
+    read_page_data(*(
+        simulate(tmp_path / str(index), ["a,0,0,4,28000,<img src=z>"], columns=",job")
+        for index in range(5)), output_directory=tmp_path)
+    page = render_page(tmp_path / "report.html", 1200)
+    assert json.loads(re.search("<title>(.*?)</title>", page)[1])["clipped"] == 0
+    assert page.count(">&lt;img src=z&gt;<") == 5

@@ -75,6 +75,7 @@ bool Egress::CheckIncarnations(RackId source_rack, const DataHeader& header) {
       active->window.Restart(header.base);
       active->arrival_count = active->queue_delay_sum = 0;
     }
+    if (channel.owner != 0) context_.counters.channel_takeovers.Add();
     channel.owner = header.ingress_incarnation;
     channel.cumulative = header.base;
     return true;

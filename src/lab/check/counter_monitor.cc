@@ -143,6 +143,7 @@ SwitchTotals CounterMonitor::ReadTotals(SwitchId id, const FabricState& state) c
       .split_flowlet_bytes = counters.split_flowlet_bytes.Get(),
       .first_hop_choices = counters.first_hop_choices.Get(),
       .resequenced = counters.resequenced.Get(),
+      .channel_takeovers = counters.channel_takeovers.Get(),
       .resequencing_wait = counters.resequencing_wait,
       .lateness = counters.lateness,
       .peak_flowlet_entries = counters.peak_flowlet_entries.Get(),

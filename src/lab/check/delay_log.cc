@@ -87,8 +87,9 @@ FabricState DelayLog::GetState(Duration time) const {
 DelayLog::Connectivity DelayLog::ComputeConnectivity(Interval interval) const {
   FabricState state = GetState(interval.end);
   for (const WireInterval& downtime : downtimes_) {
-    if (downtime.begin <= interval.end && downtime.end > interval.begin)
+    if (downtime.begin <= interval.end && downtime.end > interval.begin) {
       state.CutLink(downtime.wire);
+    }
   }
   Separation live_links(state);
   for (const LinkDelay& delay : delays_) {

@@ -64,8 +64,9 @@ void DelayMonitor::Finish(FabricEvidence& evidence) {
   const TimePoint now = fabric_.start_time + evidence.duration;
   for (const SwitchId id : fabric_.switches) {
     const TimePoint gap_begin = fabric_.states[id]->service().GetGapBegin(fabric_.probe_period());
-    if (gap_begin != TimePoint() && gap_begin < now)
+    if (gap_begin != TimePoint() && gap_begin < now) {
       gaps_[id].push_back(GetRunInterval(gap_begin, now));
+    }
     for (const Interval& gap : gaps_[id]) {
       for (const auto [begin, end] : RemovePlannedOutages(gap, id, evidence.faults)) {
         evidence.longest_silence = std::max(evidence.longest_silence, end - begin);

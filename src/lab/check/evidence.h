@@ -199,6 +199,7 @@ struct SwitchTotals {
   uint64_t split_flowlet_bytes = 0;
   uint64_t first_hop_choices = 0;
   uint64_t resequenced = 0;
+  uint64_t channel_takeovers = 0;
   uint64_t probe_bytes = 0;
   uint64_t link_down_count = 0;
   uint64_t suspicion_count = 0;
@@ -287,6 +288,8 @@ struct FlowLoss {
   // last send.
   Duration end{};
   bool has_resumed = false;
+  // The flow has resumed, and a packet before them arrived too.
+  bool is_inner_gap = false;
 };
 
 // From the hosts' records.

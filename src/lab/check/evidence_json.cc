@@ -44,7 +44,7 @@ SUVI_FIELDS(SwitchTotals, accepted, accepted_bytes, confirmed, delivered, initia
             resequenced, probe_bytes, link_down_count, resequencing_wait, lateness, late_time_ns,
             peak_flowlet_entries, max_probe_share, max_late_share, suspicion_count,
             session_reset_count, flowlet_packets, flowlet_bytes, split_flowlet_bytes,
-            first_hop_choices)
+            first_hop_choices, channel_takeovers)
 SUVI_FIELDS(LossRecord, rack, reason, packet_count)
 SUVI_FIELDS(FabricEvidence, duration, active_duration, switches, faults, unplanned_pauses, drains,
             longest_silence, sample_count, missed_sample_count, max_hop_count, loops, failovers,
@@ -54,7 +54,7 @@ SUVI_FIELDS(FabricEvidence, duration, active_duration, switches, faults, unplann
 SUVI_FIELDS(PacketTotals, sent, received, reordered, duplicated, corrupted, foreign)
 SUVI_FIELDS(PairLoad, source, destination, first_bin, offered_bytes)
 SUVI_FIELDS(FlowLoss, flow, source, destination, packet_count, first_send, last_send, end,
-            has_resumed)
+            has_resumed, is_inner_gap)
 SUVI_FIELDS(PortFailure, time, host)
 SUVI_FIELDS(ByteSeries, bin_width, bytes)
 SUVI_FIELDS(HostLoad, host, sent, received)

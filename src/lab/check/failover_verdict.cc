@@ -40,18 +40,15 @@ Duration FindFailureTime(const FailoverRecord& record, std::span<const Interval>
 
 std::vector<WireFailover> TimeFailovers(const Evidence& evidence, FailoverFigures& figures) {
   const Duration limit = kFailoverPeriods * evidence.probe_period();
-  std::vector<std::vector<Interval>> pauses(evidence.topology.switches.size());
-  for (const auto& [id, begin, end] : evidence.fabric.unplanned_pauses) {
-    pauses[id].push_back({begin, end});
-  }
+  const PauseLog pauses(evidence);
   DelayLog delays(evidence);
   std::map<std::pair<Duration, WireIndex>, WireFailover> failovers;
   for (const FailoverRecord& record : evidence.fabric.failovers) {
     const Duration failure_time =
-        FindFailureTime(record, pauses[GetSender(evidence.topology, record.wire)], limit);
+        FindFailureTime(record, pauses.GetPauses(GetSender(evidence.topology, record.wire)), limit);
     if (record.until - failure_time <= limit ||
         (record.is_unplanned &&
-         WasNeighborIdle(evidence, {record.wire, record.since, record.until}))) {
+         pauses.WasNeighborIdle({record.wire, record.since, record.until}))) {
       continue;
     }
     Duration time = std::max(record.last_send - failure_time, Duration::zero());
@@ -78,12 +75,13 @@ std::vector<WireFailover> TimeFailovers(const Evidence& evidence, FailoverFigure
   return list;
 }
 
-// Whether the hop of an unplanned record was paused, rather than only late. Of a machine without a
-// result, the silence is all that is known.
-bool WasHopPaused(const Evidence& evidence, const FailoverRecord& record) {
+// Whether the hop of an unplanned record was paused or cut off, rather than only late. Of a machine
+// without a result, the silence is all that is known.
+bool HasHopFailed(const Evidence& evidence, const PauseLog& pauses, const FailoverRecord& record) {
   const SwitchId hop = GetReceiver(evidence.topology, record.wire);
   return !evidence.IsCovered(hop) ||
-         WasNeighborPaused(evidence, {record.wire, record.since, record.until});
+         record.until - record.since > kWindowPeriods * evidence.probe_period() ||
+         pauses.WasNeighborPaused({record.wire, record.since, record.until});
 }
 
 // A fault is judged if at least half of the wires that had to leave it are. `failovers` are in
@@ -91,6 +89,7 @@ bool WasHopPaused(const Evidence& evidence, const FailoverRecord& record) {
 void CountFaults(const Evidence& evidence, std::span<const WireFailover> failovers,
                  FailoverFigures& figures) {
   const Duration limit = kFailoverPeriods * evidence.probe_period();
+  const PauseLog pauses(evidence);
   // Judged less other wires: by the time of a logged fault, or by a silent hop and its time.
   std::map<std::pair<std::optional<SwitchId>, Duration>, int64_t> margins;
   std::map<SwitchId, Duration> silence_times;
@@ -98,7 +97,7 @@ void CountFaults(const Evidence& evidence, std::span<const WireFailover> failove
     std::optional<SwitchId> hop;
     Duration fault_time{};
     if (record->is_unplanned) {
-      if (!WasHopPaused(evidence, *record)) continue;
+      if (!HasHopFailed(evidence, pauses, *record)) continue;
       hop = GetReceiver(evidence.topology, record->wire);
       Duration& silence_time = silence_times.try_emplace(*hop, record->since).first->second;
       if (record->since > silence_time + limit) silence_time = record->since;

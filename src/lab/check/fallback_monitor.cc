@@ -83,8 +83,9 @@ bool FallbackMonitor::HandleSample(SwitchId sender, const HeaderSample& sample) 
             : std::min(sample.time, progress.first_balanced_time) - fabric_.start_time;
     std::vector<Duration>& times = progress.restart_hash_times;
     if (!times.empty() && times.back() / bin_width == choice_time / bin_width &&
-        times.back() <= choice_time)
+        times.back() <= choice_time) {
       times.pop_back();
+    }
     times.push_back(choice_time);
   }
   return true;

@@ -13,6 +13,7 @@ struct FlowResult {
   [[nodiscard]] Duration GetCompletionTime() const { return finish - start; }
 
   FlowIndex index = 0;
+  uint32_t sent_packets = 0;
   uint64_t size_bytes = 0;
   // The scheduled start; kNoTime if the flow never started.
   Duration start = kNoTime;

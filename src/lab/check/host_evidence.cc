@@ -33,10 +33,11 @@ std::map<FlowIndex, uint32_t> AddGaps(std::span<const RackId> racks, const FlowT
       return std::max(gap.previous_send, start + flow.GetSendOffset(sequence));
     };
     packet_counts[gap.flow] += gap.packet_count;
-    evidence.flow_losses.push_back(
-        {FormatFlow(flows, gap.flow), racks[flow.source], racks[flow.destination], gap.packet_count,
-         get_earliest_send(gap.first_sequence),
-         get_earliest_send(gap.first_sequence + gap.packet_count - 1), gap.resume_time, true});
+    evidence.flow_losses.push_back({FormatFlow(flows, gap.flow), racks[flow.source],
+                                    racks[flow.destination], gap.packet_count,
+                                    get_earliest_send(gap.first_sequence),
+                                    get_earliest_send(gap.first_sequence + gap.packet_count - 1),
+                                    gap.resume_time, true, gap.first_sequence > 0});
   }
   return packet_counts;
 }

@@ -31,8 +31,9 @@ std::vector<WireInterval> ListUnplannedOutages(const Evidence& evidence) {
   for (const FailoverRecord& record : evidence.fabric.failovers) {
     if (record.is_unplanned) outages.push_back({record.wire, record.since, record.until});
   }
+  const PauseLog pauses(evidence);
   std::erase_if(outages,
-                [&](const WireInterval& silence) { return WasNeighborIdle(evidence, silence); });
+                [&](const WireInterval& silence) { return pauses.WasNeighborIdle(silence); });
   for (const auto& [id, begin, end] : evidence.fabric.unplanned_pauses) {
     for (size_t port = 0; port < evidence.topology.switches[id].links.size(); ++port) {
       outages.push_back({GetWire(evidence.topology, id, port), begin, end});
@@ -41,24 +42,31 @@ std::vector<WireInterval> ListUnplannedOutages(const Evidence& evidence) {
   return outages;
 }
 
-bool WasNeighborPaused(const Evidence& evidence, const WireInterval& silence) {
-  const SwitchId neighbor = GetReceiver(evidence.topology, silence.wire);
-  return std::ranges::any_of(evidence.fabric.unplanned_pauses, [&](const UnplannedPause& pause) {
-    return pause.switch_id == neighbor && pause.begin < silence.end && pause.end > silence.begin;
+PauseLog::PauseLog(const Evidence& evidence)
+    : evidence_(evidence), pauses_(evidence.topology.switches.size()) {
+  for (const auto& [id, begin, end] : evidence.fabric.unplanned_pauses) {
+    pauses_[id].push_back({begin, end});
+  }
+}
+
+bool PauseLog::WasNeighborPaused(const WireInterval& silence) const {
+  const SwitchId neighbor = GetReceiver(evidence_.topology, silence.wire);
+  return std::ranges::any_of(pauses_[neighbor], [&](const Interval& pause) {
+    return pause.begin < silence.end && pause.end > silence.begin;
   });
 }
 
-bool WasNeighborIdle(const Evidence& evidence, const WireInterval& silence) {
+bool PauseLog::WasNeighborIdle(const WireInterval& silence) const {
   const WireIndex incoming = silence.wire ^ 1;
-  const Duration period = evidence.probe_period();
+  const Duration period = evidence_.probe_period();
   // A datagram of the last periods can be the one that ended the silence.
   const Duration end =
-      std::max(std::min(silence.end, evidence.fabric.duration) - kLatePeriods * period,
+      std::max(std::min(silence.end, evidence_.fabric.duration) - kLatePeriods * period,
                silence.begin + kFailoverPeriods * period);
-  return end <= evidence.GetObservationEnd(incoming) &&
-         evidence.fabric.link_load.SumBytes(incoming, silence.begin / period,
-                                            (end - silence.begin) / period) == 0 &&
-         !WasNeighborPaused(evidence, silence);
+  return end <= evidence_.GetObservationEnd(incoming) &&
+         evidence_.fabric.link_load.SumBytes(incoming, silence.begin / period,
+                                             (end - silence.begin) / period) == 0 &&
+         !WasNeighborPaused(silence);
 }
 
 }  // namespace suvi

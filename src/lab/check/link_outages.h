@@ -11,9 +11,22 @@ std::vector<WireInterval> ListDrains(const Evidence& evidence);
 // Returns the unplanned pauses of a link's switches, and its silences of over kFailoverPeriods.
 std::vector<WireInterval> ListUnplannedOutages(const Evidence& evidence);
 
-// Whether the receiver of `silence.wire` was in an unplanned pause during `silence`.
-bool WasNeighborPaused(const Evidence& evidence, const WireInterval& silence);
-// Whether it ran and sent nothing. Such a silence is neither a failure nor a delay.
-bool WasNeighborIdle(const Evidence& evidence, const WireInterval& silence);
+// Tells why nothing came back on a wire.
+class PauseLog {
+ public:
+  // `evidence` must outlive the log.
+  explicit PauseLog(const Evidence& evidence);
+
+  // Returns the unplanned pauses of switch `id`, in order of time.
+  [[nodiscard]] std::span<const Interval> GetPauses(SwitchId id) const { return pauses_[id]; }
+  // Whether the receiver of `silence.wire` was in one of them during `silence`.
+  [[nodiscard]] bool WasNeighborPaused(const WireInterval& silence) const;
+  // Whether it ran and sent nothing. Such a silence is neither a failure nor a delay.
+  [[nodiscard]] bool WasNeighborIdle(const WireInterval& silence) const;
+
+ private:
+  const Evidence& evidence_;
+  std::vector<std::vector<Interval>> pauses_;
+};
 
 }  // namespace suvi

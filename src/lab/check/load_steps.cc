@@ -145,8 +145,9 @@ void LoadSteps::MarkSteps(const Series& total, std::span<Pair* const> pairs,
       if (!total.IsLevel(window, step_bytes)) windows.push_back(window);
     }
     for (Pair* pair : pairs) {
-      if (2 * static_cast<double>(pairs.size()) * pair->series.GetChange(bin) / change < 1)
+      if (2 * static_cast<double>(pairs.size()) * pair->series.GetChange(bin) / change < 1) {
         continue;
+      }
       for (const int64_t window : windows) pair->has_step[window] = true;
     }
   }

@@ -14,12 +14,11 @@ constexpr double kSilentShareLimit = kMeanLateShareLimit;
 
 }  // namespace
 
-bool IsCpuLimited(const Evidence& evidence, const MachineEvidence& machine) {
+bool IsStarved(const Evidence& evidence, const MachineEvidence& machine) {
   const bool are_hosts_late = machine.host_lateness.GetQuantile(1 - kLateHostWakeUpLimit) >
                               2 * GetLatenessThreshold(evidence.topology.settings);
-  return !evidence.info.is_simulated &&
-         (machine.mean_late_share > kMeanLateShareLimit ||
-          machine.max_late_share > kMaxLateShareLimit || are_hosts_late);
+  return machine.mean_late_share > kMeanLateShareLimit ||
+         machine.max_late_share > kMaxLateShareLimit || are_hosts_late;
 }
 
 double ComputeSeverity(const Evidence& evidence, const UnderlayPeer& peer) {

@@ -5,7 +5,8 @@
 
 namespace suvi {
 
-bool IsCpuLimited(const Evidence& evidence, const MachineEvidence& machine);
+// Whether its switches or hosts were late for so long that it set the pace, in virtual time too.
+bool IsStarved(const Evidence& evidence, const MachineEvidence& machine);
 
 // Returns the largest of the peer's round trip, loss and silence, each divided by its limit.
 double ComputeSeverity(const Evidence& evidence, const UnderlayPeer& peer);

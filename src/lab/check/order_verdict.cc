@@ -59,13 +59,25 @@ void CheckCrashCounts(const Evidence& evidence, const OutageLog& outages,
   }
   // No single machine knows how many packets are missing at the end of a flow between two.
   const int64_t missing = CountMissingDataPackets(evidence);
-  if (violations.count > 0 || has_other_losses || std::cmp_less_equal(missing, counted_total))
+  if (violations.count > 0 || has_other_losses || std::cmp_less_equal(missing, counted_total)) {
     return;
+  }
   violations.Add([&] {
     return fmt::format(
         "{} data packets are missing, but only {} are counted as lost to a ToR crash", missing,
         counted_total);
   });
+}
+
+// Whether no fault on another machine can excuse `loss`. An outage of hold_timeout does not fit
+// into a shorter gap, and a source ToR that lost its state in the gap must have taken its channel
+// over to deliver the next packet.
+bool IsDecidedLocally(const Evidence& evidence, const FlowLoss& loss) {
+  const bool has_source_kept_state =
+      evidence.IsCovered(loss.source) ||
+      (loss.is_inner_gap && evidence.fabric.totals.channel_takeovers == 0);
+  return has_source_kept_state && loss.has_resumed &&
+         loss.end - loss.first_send < evidence.topology.settings.hold_timeout;
 }
 
 struct LossFindings {
@@ -82,11 +94,10 @@ LossFindings CheckLosses(const Evidence& evidence, Violations& violations) {
   bool has_long_outage = false;
   bool needs_merge = false;
   const bool is_partial = !HasAllSurvivors(evidence);
-  const bool may_lack_fault = is_partial && !InferMachineFaults(evidence).empty();
   for (const FlowLoss& loss : evidence.hosts.flow_losses) {
     const LossCauses causes = outages.FindCauses(loss);
-    if (is_partial && (causes.empty() ? may_lack_fault || !is_covered[loss.destination]
-                                      : !is_covered[loss.source])) {
+    if (is_partial &&
+        (causes.empty() ? !IsDecidedLocally(evidence, loss) : !is_covered[loss.source])) {
       needs_merge = true;
       continue;
     }

@@ -72,8 +72,9 @@ void WriteFlows(const RunResult& result, const FlowTable& flows, const HostRecor
   }
   flush();
   file.close();
-  if (!file)
+  if (!file) {
     throw OperationError(fmt::format("cannot write {}: {}", path.string(), strerror(errno)));
+  }
 }
 
 void ReadFlows(const std::filesystem::path& path, RunResult& result) {
@@ -82,6 +83,7 @@ void ReadFlows(const std::filesystem::path& path, RunResult& result) {
     kSource,
     kDestination,
     kSize,
+    kSentPackets,
     kIdeal,
     kStart,
     kFinish,
@@ -92,6 +94,7 @@ void ReadFlows(const std::filesystem::path& path, RunResult& result) {
                                                       {"src_host", true},
                                                       {"dst_host", true},
                                                       {"size_bytes", true},
+                                                      {"sent_packets", true},
                                                       {"ideal_fct_s", true},
                                                       {"start_s"},
                                                       {"finish_s"},
@@ -105,10 +108,11 @@ void ReadFlows(const std::filesystem::path& path, RunResult& result) {
     const auto get_host = [&](Column column) -> HostIndex {
       return row.GetInteger(column, 0, last_host);
     };
-    result.flows.push_back({static_cast<FlowIndex>(result.flows.size()), row.GetInteger(kSize),
-                            get_time(kStart), get_time(kFinish), get_time(kIdeal),
-                            get_time(kFirstSend), get_time(kLastSend), get_host(kSource),
-                            get_host(kDestination)});
+    result.flows.push_back({static_cast<FlowIndex>(result.flows.size()),
+                            static_cast<uint32_t>(row.GetInteger(kSentPackets, 0, UINT32_MAX)),
+                            row.GetInteger(kSize), get_time(kStart), get_time(kFinish),
+                            get_time(kIdeal), get_time(kFirstSend), get_time(kLastSend),
+                            get_host(kSource), get_host(kDestination)});
     result.flow_ids.append(row.GetText(kId)).push_back('\0');
   });
 }

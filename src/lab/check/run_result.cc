@@ -59,8 +59,9 @@ RunResult EvaluateRun(const Topology& topology, const FlowTable& flows, const Ho
   Evidence& evidence = result.evidence;
   evidence.hosts = CollectHostEvidence(topology, flows, records, evidence.fabric);
   // Only a simulation covers several machines, and its hosts are never late.
-  for (MachineEvidence& machine : evidence.fabric.machines)
+  for (MachineEvidence& machine : evidence.fabric.machines) {
     machine.host_lateness = records.lateness;
+  }
 
   for (const std::string& name : flows.job_names()) result.jobs.push_back({.name = name});
   const std::vector<RackId> racks = ListHostRacks(topology);
@@ -77,9 +78,9 @@ RunResult EvaluateRun(const Topology& topology, const FlowTable& flows, const Ho
                                    .finish = sender.finish});
     }
     if (!is_local[racks[flow.source]]) continue;
-    result.flows.push_back({index, flow.size_bytes, sender.scheduled_start, sender.finish,
-                            model.GetCompletionTime(flow), sender.first_send, sender.last_send,
-                            flow.source, flow.destination});
+    result.flows.push_back({index, sender.sent_packets, flow.size_bytes, sender.scheduled_start,
+                            sender.finish, model.GetCompletionTime(flow), sender.first_send,
+                            sender.last_send, flow.source, flow.destination});
     result.flow_ids.append(flows.GetId(index)).push_back('\0');
   }
   evidence.info.workload_digest = ComputeWorkloadDigest(flows);

@@ -130,6 +130,10 @@ Json SummarizeLoad(const Evidence& evidence) {
           {"peak_achieved_bps", load.peak_achieved_bps}};
 }
 
+bool IsCpuLimited(const Evidence& evidence, const MachineEvidence& machine) {
+  return !evidence.info.is_simulated && IsStarved(evidence, machine);
+}
+
 // Without an address, `machine` stands for the whole fabric.
 Json SummarizeLateness(const Evidence& evidence, const MachineEvidence& machine) {
   size_t pause_count = 0;

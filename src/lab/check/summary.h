@@ -19,6 +19,10 @@ struct SummaryRow {
 
 // Returns the same rows for every summary; a figure that the run lacks is "-".
 std::vector<SummaryRow> FormatSummaryRows(const nlohmann::ordered_json& summary);
+// Returns the `max_count` longest or incomplete entries of "jobs", in their own order.
+nlohmann::ordered_json SelectLongestJobs(const nlohmann::ordered_json& summary, size_t max_count);
+// Returns a blank line and a table of the jobs' times and bounds; nothing for a run without jobs.
+std::string FormatJobTable(const nlohmann::ordered_json& summary, std::string_view heading);
 // Returns the violations and the warnings about the run.
 std::vector<std::string> FormatSummaryNotes(const nlohmann::ordered_json& summary);
 

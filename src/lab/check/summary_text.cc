@@ -1,8 +1,10 @@
 #include <fmt/format.h>
 
+#include <cmath>
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "core/config/values.h"
 #include "lab/check/summary.h"
 
 namespace suvi {
@@ -27,6 +29,12 @@ std::string FormatBitRate(double bits_per_second) {
                                 : fmt::format("{:.1f} Mbit/s", bits_per_second / 1e6);
 }
 
+// Returns the job's time over its bound; empty if it lacks either.
+std::optional<double> ComputeJobRatio(const Json& job) {
+  if (job["duration_s"].is_null() || job["lower_bound_s"].is_null()) return std::nullopt;
+  return job["duration_s"].get<double>() / std::max(job["lower_bound_s"].get<double>(), 1e-9);
+}
+
 void AddCompletionRows(const Json& summary, std::vector<SummaryRow>& rows) {
   const Json& flows = summary["flows"];
   const bool has_times = flows["completed"] != 0;
@@ -46,7 +54,7 @@ void AddCompletionRows(const Json& summary, std::vector<SummaryRow>& rows) {
   double bound_sum_s = 0;
   size_t incomplete_count = 0;
   for (const Json& job : summary["jobs"]) {
-    if (job["duration_s"].is_null() || job["lower_bound_s"].is_null()) {
+    if (!ComputeJobRatio(job)) {
       ++incomplete_count;
       continue;
     }
@@ -114,6 +122,23 @@ void AddWorstNotes(const RankedNotes& ranked, std::vector<std::string>& notes) {
       fmt::format("; machines[] in the summary has {} more", ranked.size() - kMaxNoteCount);
 }
 
+std::string DescribeCpuLimit(const std::string& address, const Json& lateness) {
+  return fmt::format(
+      "CPU-limited: machine {} set the pace, not the link rates. Its switches ran late for {} of "
+      "the time (the worst one for {}), and its hosts by {} at p99. Use lower rates or a longer "
+      "batch_interval",
+      address, FormatShare(lateness["mean_late_share"]), FormatShare(lateness["max_late_share"]),
+      FormatSeconds(lateness["hosts_s"]["p99"]));
+}
+
+std::string DescribePeer(const std::string& address, const Json& peer) {
+  return fmt::format(
+      "the links from machine {} to {} had {} added to the mean round trip, lost {} of their "
+      "datagrams, and were silent for {} of the time",
+      address, peer["address"].get<std::string>(), FormatSeconds(peer["round_trip_s"]),
+      FormatShare(peer["loss_share"]), FormatShare(peer["silent_share"]));
+}
+
 void AddMachineNotes(const Json& summary, std::vector<std::string>& notes) {
   RankedNotes cpu_notes;
   RankedNotes stall_notes;
@@ -122,15 +147,7 @@ void AddMachineNotes(const Json& summary, std::vector<std::string>& notes) {
     const std::string address = machine["address"];
     const Json& lateness = machine["lateness"];
     if (machine["cpu_limited"]) {
-      cpu_notes.emplace(lateness["mean_late_share"],
-                        fmt::format("CPU-limited: machine {} set the pace, not the link rates. Its "
-                                    "switches ran late for {} of "
-                                    "the time (the worst one for {}), and its hosts by {} at p99. "
-                                    "Use lower rates or a longer "
-                                    "batch_interval",
-                                    address, FormatShare(lateness["mean_late_share"]),
-                                    FormatShare(lateness["max_late_share"]),
-                                    FormatSeconds(lateness["hosts_s"]["p99"])));
+      cpu_notes.emplace(lateness["mean_late_share"], DescribeCpuLimit(address, lateness));
     }
     if (const double pause_s = lateness["longest_unplanned_pause_s"]; pause_s > 0) {
       stall_notes.emplace(
@@ -144,18 +161,12 @@ void AddMachineNotes(const Json& summary, std::vector<std::string>& notes) {
                                                address, FormatSeconds(stall_s)));
     }
     if (const Json& peer = machine["worst_peer"]; !peer.is_null() && peer["severity"] > 1) {
-      pair_notes.emplace(
-          peer["severity"],
-          fmt::format("the links from machine {} to {} had {} added to the mean round trip, lost "
-                      "{} of their "
-                      "datagrams, and were silent for {} of the time",
-                      address, peer["address"].get<std::string>(),
-                      FormatSeconds(peer["round_trip_s"]), FormatShare(peer["loss_share"]),
-                      FormatShare(peer["silent_share"])));
+      pair_notes.emplace(peer["severity"], DescribePeer(address, peer));
     }
   }
-  for (const RankedNotes* ranked : {&cpu_notes, &stall_notes, &pair_notes})
+  for (const RankedNotes* ranked : {&cpu_notes, &stall_notes, &pair_notes}) {
     AddWorstNotes(*ranked, notes);
+  }
 }
 
 }  // namespace
@@ -165,6 +176,43 @@ std::vector<SummaryRow> FormatSummaryRows(const Json& summary) {
   AddCompletionRows(summary, rows);
   AddFabricRows(summary, rows);
   return rows;
+}
+
+Json SelectLongestJobs(const Json& summary, size_t max_count) {
+  const Json& jobs = summary["jobs"];
+  std::vector<std::pair<double, size_t>> ranks;
+  ranks.reserve(jobs.size());
+  for (const Json& job : jobs) {
+    ranks.emplace_back(job["duration_s"].is_null() ? -HUGE_VAL : -job["duration_s"].get<double>(),
+                       ranks.size());
+  }
+  std::ranges::sort(ranks);
+  ranks.resize(std::min(ranks.size(), max_count));
+  std::ranges::sort(ranks, {}, &std::pair<double, size_t>::second);
+  Json selected = Json::array();
+  for (const auto& [rank, index] : ranks) selected.push_back(jobs[index]);
+  return selected;
+}
+
+std::string FormatJobTable(const Json& summary, std::string_view heading) {
+  constexpr size_t kMaxJobCount = 10;
+  constexpr std::string_view kRowFormat = "{:<24} {:>11} {:>12} {:>13}\n";
+  const size_t job_count = summary["jobs"].size();
+  if (job_count == 0) return "";
+  std::string text = '\n' + fmt::format(kRowFormat, heading, "Time", "Lower bound", "Time / bound");
+  for (const Json& job : SelectLongestJobs(summary, kMaxJobCount)) {
+    const auto format_time = [&](const char* key) {
+      return job[key].is_null() ? "-" : FormatSeconds(job[key]);
+    };
+    const std::optional<double> ratio = ComputeJobRatio(job);
+    text +=
+        fmt::format(kRowFormat, Quote(job["name"].get<std::string>()), format_time("duration_s"),
+                    format_time("lower_bound_s"), ratio ? fmt::format("{:.2f}", *ratio) : "-");
+  }
+  if (job_count > kMaxJobCount) {
+    text += fmt::format("{} more jobs are in summary.json\n", job_count - kMaxJobCount);
+  }
+  return text;
 }
 
 std::vector<std::string> FormatSummaryNotes(const Json& summary) {
@@ -202,7 +250,7 @@ std::string FormatRunResult(const RunResult& result) {
   for (const SummaryRow& row : FormatSummaryRows(summary)) {
     if (row.value != "-") text += fmt::format("{:<24}{}\n", row.label, row.value);
   }
-  text += '\n';
+  text += FormatJobTable(summary, "Job") + '\n';
   for (const Promise promise : kPromises) {
     const Verdict& verdict = result.verdicts[promise];
     text +=

@@ -18,8 +18,9 @@ std::vector<WireInterval> ListUnusableIntervals(const Evidence& evidence) {
   for (const FaultRecord& record : evidence.fabric.faults) {
     state.Apply(record.fault);
     for (const uint32_t link : evidence.topology.switches[record.fault.target].links) {
-      if (const auto index = std::exchange(open_indexes[link], {}))
+      if (const auto index = std::exchange(open_indexes[link], {})) {
         intervals[*index].end = record.end;
+      }
       if (!state.IsAlive(2 * link) ||
           state.GetLink(2 * link).loss_fraction > kMaxUsableLossFraction) {
         open_indexes[link] = intervals.size();

@@ -12,6 +12,7 @@ std::string FormatComparison(std::span<const LabeledRun> runs) {
   // Each line starts with its label; the first holds the runs' labels.
   std::vector<std::vector<std::string>> lines = {{""}};
   std::vector<size_t> widths;
+  std::string job_tables;
   std::string notes;
   for (const LabeledRun& run : runs) {
     const nlohmann::ordered_json summary = BuildSummary(run.result);
@@ -27,6 +28,8 @@ std::string FormatComparison(std::span<const LabeledRun> runs) {
       lines[index + 1].push_back(rows[index].value);
       widths.back() = std::max(widths.back(), rows[index].value.size());
     }
+    // The rows above describe a single job.
+    if (summary["jobs"].size() > 1) job_tables += FormatJobTable(summary, "Job of " + run.label);
     for (const std::string& note : FormatSummaryNotes(summary)) {
       notes += fmt::format("[{}] {}\n", run.label, note);
     }
@@ -41,6 +44,7 @@ std::string FormatComparison(std::span<const LabeledRun> runs) {
     }
     text += '\n';
   }
+  text += job_tables;
   return notes.empty() ? text : text + '\n' + notes;
 }
 

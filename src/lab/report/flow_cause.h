@@ -1,6 +1,7 @@
 // Why a flow was slow or incomplete. The evidence does not hold the path of each packet, so a cause
 // is inferred from what happened, during the flow's life, on its hosts' links and on the shortest
-// paths between its racks. docs/results.md lists the main rules in their order.
+// paths between its racks. A cause is named only if it can explain half of the flow's delay.
+// docs/results.md lists the causes in their order.
 #pragma once
 
 #include "lab/check/run_result.h"
@@ -29,8 +30,8 @@ struct FlowCause {
 };
 
 // Takes time in proportion to the run's flow count if `flow`, one of `result.flows`, completed.
-// `is_machine_limited` says that CPU time or the underlay set the pace of the whole run.
+// `is_underlay_limited` says that the network between machines set the pace of the whole run.
 FlowCause FindLikelyCause(const RunResult& result, std::span<const Incident> incidents,
-                          bool is_machine_limited, const FlowResult& flow);
+                          bool is_underlay_limited, const FlowResult& flow);
 
 }  // namespace suvi

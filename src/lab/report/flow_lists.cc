@@ -12,8 +12,9 @@ std::vector<size_t> SelectFlows(std::span<const FlowResult> flows, bool is_compl
                                 Getter get_key) {
   std::vector<std::pair<double, size_t>> entries;
   for (size_t index = 0; index < flows.size(); ++index) {
-    if (flows[index].is_completed() == is_completed)
+    if (flows[index].is_completed() == is_completed) {
       entries.emplace_back(get_key(flows[index]), index);
+    }
   }
   std::vector<size_t> indexes(std::min(count, entries.size()));
   std::ranges::partial_sort(entries, entries.begin() + std::ssize(indexes));
@@ -36,7 +37,7 @@ std::map<size_t, std::string> FindIds(std::string_view flow_ids, std::span<const
 }  // namespace
 
 FlowLists ListNotableFlows(const RunResult& result, std::span<const Incident> incidents,
-                           bool is_machine_limited) {
+                           bool is_underlay_limited) {
   const auto list_flows = [&](bool is_completed, size_t count, auto get_key) {
     const std::vector<size_t> indexes = SelectFlows(result.flows, is_completed, count, get_key);
     const std::map<size_t, std::string> ids = FindIds(result.flow_ids, indexes);
@@ -45,7 +46,7 @@ FlowLists ListNotableFlows(const RunResult& result, std::span<const Incident> in
     for (const size_t index : indexes) {
       const FlowResult& flow = result.flows[index];
       list.push_back(
-          {ids.at(index), flow, FindLikelyCause(result, incidents, is_machine_limited, flow)});
+          {ids.at(index), flow, FindLikelyCause(result, incidents, is_underlay_limited, flow)});
     }
     return list;
   };

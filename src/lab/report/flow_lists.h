@@ -23,6 +23,6 @@ struct FlowLists {
 };
 
 FlowLists ListNotableFlows(const RunResult& result, std::span<const Incident> incidents,
-                           bool is_machine_limited);
+                           bool is_underlay_limited);
 
 }  // namespace suvi

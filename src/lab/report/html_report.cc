@@ -26,6 +26,7 @@ constexpr char kPageTemplate[] =
     ;
 
 constexpr int64_t kMaxLoadPointCount = 300;
+constexpr size_t kMaxJobCount = 1000;
 
 struct SizeClass {
   std::string_view name;
@@ -191,9 +192,8 @@ Json BuildRunData(const LabeledRun& run) {
   AddTables(run.result, summary, data);
 
   const std::vector<Incident> incidents = ListIncidents(evidence);
-  const bool is_machine_limited =
-      summary.value("cpu_limited", false) || summary.value("underlay_limited", false);
-  const FlowLists lists = ListNotableFlows(run.result, incidents, is_machine_limited);
+  const FlowLists lists = ListNotableFlows(run.result, incidents, summary["underlay_limited"]);
+  data["jobs"] = SelectLongestJobs(summary, kMaxJobCount);
   data["incidents"] = EncodeIncidents(incidents);
   data["longest_flows"] = EncodeFlows(lists.by_completion_time);
   data["most_delayed_flows"] = EncodeFlows(lists.by_slowdown);

@@ -24,8 +24,9 @@ Effect MakeNoEffect() { return {.has_changed_state = false}; }
 
 Effect DescribeSwitchFault(FaultAction action, SwitchStatus before) {
   if (IsStart(action)) {
-    if (before == SwitchStatus::kRunning)
+    if (before == SwitchStatus::kRunning) {
       return {kFailure, "stopped the running switch, and started it again"};
+    }
     return {kRepair, before == SwitchStatus::kDead ? "started the dead switch"
                                                    : "replaced the paused switch"};
   }
@@ -83,7 +84,7 @@ void AddFaults(const Evidence& evidence, std::vector<Incident>& incidents) {
   std::map<std::tuple<SwitchId, SwitchId, FaultAction>, size_t> open_indexes;
   for (const FaultRecord& record : evidence.fabric.faults) {
     const Fault& fault = record.fault;
-    Incident incident{.begin = record.begin, .target = fault.target};
+    Incident incident{.begin = record.begin, .target = fault.target, .fault = fault};
     Effect effect = DescribeSwitchFault(fault.action, state.GetStatus(fault.target));
     if (fault.is_link_fault()) {
       const WireIndex wire = 2 * FindLink(topology, fault.target, fault.peer).value();
@@ -130,7 +131,8 @@ std::vector<Incident> ListIncidents(const Evidence& evidence) {
     incidents.push_back({kUnplannedPause, pause.begin, pause.end, pause.switch_id, std::nullopt,
                          "unplanned pause of " + evidence.topology.switches[pause.switch_id].name,
                          fmt::format("the switch did not run for {:.1f} ms",
-                                     1e3 * ToSeconds(pause.end - pause.begin))});
+                                     1e3 * ToSeconds(pause.end - pause.begin)),
+                         Fault{pause.begin, FaultAction::kPause, pause.switch_id}});
   }
   std::ranges::stable_sort(incidents, {}, &Incident::begin);
   return incidents;

@@ -23,6 +23,8 @@ struct Incident {
   std::string action;
   // Such as "lowered the rate from 10Mbit".
   std::string effect;
+  // The logged fault, or a kPause for an unplanned pause. A drain has none.
+  Fault fault;
 };
 
 // In order of `begin`.

@@ -88,9 +88,12 @@ std::vector<LabeledRun> ReadRuns(std::span<const fs::path> directories) {
   const auto get_policy = [](const LabeledRun& run) {
     return std::string(GetName(run.result.evidence.topology.settings.policy));
   };
-  if (!TryRelabel(runs, get_policy)) {
-    TryRelabel(runs,
-               [](const LabeledRun& run) { return fs::canonical(run.label).filename().string(); });
+  if (TryRelabel(runs, get_policy)) return runs;
+  TryRelabel(runs,
+             [](const LabeledRun& run) { return fs::canonical(run.label).filename().string(); });
+  // A merged run's notes must not seem to be about the machine of its first directory.
+  for (LabeledRun& run : runs) {
+    if (run.result.evidence.is_merged) run.label += " and others";
   }
   return runs;
 }

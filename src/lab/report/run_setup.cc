@@ -45,14 +45,19 @@ bool HaveSameTopology(const RunResult& first, const RunResult& second) {
          std::ranges::equal(left.switches, right.switches, are_switches_equal);
 }
 
+// A simulation ends with its flows, so only the faults before both runs' ends are compared.
 bool HaveSameFaults(const RunResult& first, const RunResult& second) {
-  const auto get_key = [](const FaultRecord& record) {
-    const Fault& fault = record.fault;
-    return std::tuple(record.preceded_run ? Duration::zero() : fault.time, fault.action,
-                      fault.target, fault.peer, fault.value);
+  const Duration end = std::min(first.evidence.fabric.duration, second.evidence.fabric.duration);
+  const auto list_faults = [&](const RunResult& result) {
+    std::vector<std::tuple<Duration, FaultAction, SwitchId, SwitchId, double>> keys;
+    for (const FaultRecord& record : result.evidence.fabric.faults) {
+      const Fault& fault = record.fault;
+      const Duration time = record.preceded_run ? Duration::zero() : fault.time;
+      if (time < end) keys.emplace_back(time, fault.action, fault.target, fault.peer, fault.value);
+    }
+    return keys;
   };
-  return std::ranges::equal(first.evidence.fabric.faults, second.evidence.fabric.faults, {},
-                            get_key, get_key);
+  return list_faults(first) == list_faults(second);
 }
 
 }  // namespace
@@ -63,8 +68,9 @@ std::vector<SummaryRow> DescribeSetup(const RunResult& result) {
   std::set<double> host_rates;
   for (const TopologyLink& link : topology.links) link_rates.insert(link.rate.bits_per_second());
   for (const TopologySwitch& node : topology.switches) {
-    for (const HostPortConfig& port : node.host_ports)
+    for (const HostPortConfig& port : node.host_ports) {
       host_rates.insert(port.rate.bits_per_second());
+    }
   }
   const uint64_t digest = result.evidence.info.workload_digest;
   return {{"Switches", fmt::to_string(topology.switches.size())},

@@ -14,6 +14,7 @@ drawWarnings();
 drawComparisons();
 Object.keys(runs[0].distributions).forEach(drawDistribution);
 for (const run of runs) {
+  drawJobs(run);
   drawVerdictDetails(run);
   drawFlows(run);
   drawIncidents(run);

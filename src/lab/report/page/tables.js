@@ -28,6 +28,7 @@ function fillValues(id, getValues, isShown = () => true) {
 }
 
 function drawComparisons() {
+  document.getElementById("overview").style.setProperty("--run-count", runs.length);
   fillValues("figures", (run) => run.figures);
   fillValues("summary", (run) => run.summary);
   fillValues("settings", (run) => run.settings);
@@ -80,6 +81,25 @@ function addRecords(parent, records, columns, shownCount) {
   });
   collapseElements(parent, rows, shownCount);
   return rows;
+}
+
+function drawJobs(run) {
+  if (run.jobs.length === 0) return;
+  document.getElementById("jobs").parentElement.hidden = false;
+  const panel = addRunPanel("jobs", run);
+  if (run.jobs.length < run.setup.Jobs) {
+    addElement(panel, "h4", `The ${formatCount(run.jobs.length)} longest; summary.json has all`);
+  }
+  const getTime = (job) => job.duration_s ?? Infinity;
+  const getRatio = (job) => getTime(job) / job.lower_bound_s;
+  addRecords(panel, [...run.jobs].sort((left, right) => getTime(right) - getTime(left)), {
+    "Job": (job) => job.name,
+    "Start": (job) => job.start_s === null ? "never" : `${job.start_s.toFixed(3)} s`,
+    "Time": (job) => job.duration_s === null ? `${job.completed} of ${job.flows} flows` :
+                                               formatTime(job.duration_s),
+    "Lower bound": (job) => job.lower_bound_s === null ? "-" : formatTime(job.lower_bound_s),
+    "Time / bound": (job) => Number.isFinite(getRatio(job)) ? getRatio(job).toFixed(2) : "-",
+  }, 8);
 }
 
 function addFlows(panel, title, flows) {

@@ -79,7 +79,7 @@ TEST(MergeTest, MachineThatReturnsWasDestroyedOnlyIfItLostItsSessionsInALongSile
         }
         const FlowIndex flow = run.AddCompletedFlow({.size_bytes = 14'000, .source = 6});
         run.LosePacket(flow, LossReason::kIngressCrash);
-        run.records.gaps.push_back({flow, 5, 1, 49 * kPeriod, 600 * kPeriod});
+        run.records.gaps.push_back({flow, 5, 1, 49 * kPeriod, 190 * kPeriod});
       }));
       EXPECT_EQ(merged.verdicts[Promise::kOrder].outcome,
                 period_count == 130 && reset_count == 1 ? Outcome::kPass : Outcome::kFail);
@@ -107,6 +107,21 @@ TEST(MergeTest, StallOfAnotherMachineHidesNoLaterLoss) {
   for (const RunResult& result :
        {parts[0], MergeRunResults(parts), MergeRunResults({parts[1], parts[0]})}) {
     EXPECT_THAT(result.verdicts[Promise::kOrder], FailsWith("from host 6 to host 0 lost 1"));
+  }
+}
+
+TEST(MergeTest, ReceiverAloneDoesNotJudgeAGapThatAnUnannouncedRemoteCrashCanExplain) {
+  for (const uint32_t first_sequence : {0, 5}) {
+    const auto parts = RunOnMachines(MakeTestTopology({{"tor-1-1"}}), [&](ScriptedRun& run) {
+      run.LosePacket(run.AddCompletedFlow({.size_bytes = 14'000, .source = 6}),
+                     LossReason::kIngressCrash);
+      run.Advance(1);
+      run.GetCounters("tor-1-1").events.Append({run.now(), {}, 0, EventKind::kStarted});
+      if (first_sequence > 0) run.GetCounters("tor-0-0").channel_takeovers.Add();
+      run.records.gaps.push_back({0, first_sequence, 1, {}, 2 * kPeriod});
+    });
+    EXPECT_THAT(parts[0].verdicts[Promise::kOrder], IsNotExercised());
+    EXPECT_THAT(MergeRunResults(parts).verdicts[Promise::kOrder], Passes());
   }
 }
 
