@@ -38,6 +38,7 @@ Figures here are from the code of that moment; `docs/` has the current ones.
 | [neighbor-resolution.md](neighbor-resolution.md) | Learning a host's MAC address |
 | [traffic-hosts.md](traffic-hosts.md) | Traffic hosts |
 | [checker.md](checker.md) | Judging the promises from outside |
+| [observed-verdicts.md](observed-verdicts.md) | Verdicts that rest only on what was observed, and each changed excuse |
 | [test-review.md](test-review.md) | Whether each changed verdict and fault test is as strict |
 | [independent-check.md](independent-check.md) | What a black-box client found on real processes |
 | [simulator.md](simulator.md), [campaign.md](campaign.md) | The simulator, and the bugs that it found |

@@ -26,6 +26,29 @@ machine for 18 of 20 flows, among them three replicas of one write that shared a
 
 A fabric link is only a candidate: under `ecmp` the busiest link of a flow's paths need not be the one that it used.
 
+## A cause must be able to explain the delay
+Release 0.2.0 named the fault that overlapped most of a flow's life, so a slowed link got the blame for a ToR's pause. Each candidate now has the most that it can have cost, and needs half of the delay.
+
+The reference is a simulation without the fault: a listed flow counts if the fault made half of its delay. `small` at 20 Mbit/s, two seeds of storage at 40% and one permutation, simulated. The rules were written
+on three other seeds. Each cell has the flows with the right cause, with none, and with a wrong one:
+
+| Fault | 0.2.0 | Now |
+|---|---|---|
+| A ToR paused for 1 s | 53, 0, 5 | 58, 0, 0 |
+| The same, and a spine link slowed just before | 42, 0, 16 | 58, 0, 0 |
+| A rack cut off for 1 s | 48, 0, 6 | 54, 0, 0 |
+| Three of a rack's four uplinks cut | 21, 2, 12 | 27, 5, 3 |
+| An uplink delayed by 15 ms | 15, 0, 1 | 16, 0, 0 |
+| An uplink that loses 20% | 9, 0, 0 | 8, 1, 0 |
+| A spine killed; an aggregation switch paused | 29, 0, 0 | 29, 0, 0 |
+| Aggregation switches run for 1 ms in 20 | 0, 98, 2 | 100, 0, 0 |
+| `ecmp` in place of `suvi` | 43, 7, 10 | 47, 12, 1 |
+
+The first version allowed a transit fault only one failover, and named the paused aggregation switch for 1 of 21 flows: at full load the cost is the lost capacity. What stays wrong is mostly indirect, such as a healthy link in another
+pod that the displaced traffic fills. On the first three seeds, one flow is blamed on a pause that did not change its time.
+
+Jobs were first ranked by their time over the bound. That put a step that a pause had stretched from 140 to 536 ms last, since the bound includes the pause. They are ranked by time.
+
 ## The heat map
 Every link now has its own row, and the page's size is bounded through the columns: at most a million cells, which leaves `reference` 48 columns. Its page
 is 1.3 MB for a 0.3 s step, and Chromium starts and draws it in 1 s. Named rows of 15 px would make `small` 4,800 px tall, so a tier starts with its mean and 8 rows.

@@ -1,0 +1,73 @@
+# Verdicts that rest only on what was observed
+
+## Problem
+
+The checker of release 0.2.0 filled gaps in its evidence with guesses, in both directions. Real processes, unless marked:
+
+| Run | 0.2.0 | Now |
+|---|---|---|
+| An `ecmp` elephant with 476 violations, and `apply` at 0.7 s | `balance` passed | `not_exercised`; 230 of 230 link-windows unobserved |
+| All 273 hot link-windows hashed by fallback (simulated) | Passed | `not_exercised`; 0 of 339 judged |
+| A remote machine stalls for 1.3 s, and later loses about 20 packets | It counted as killed, and the merge depended on its order | `fail` at the receiver, and in both orders |
+| A cut beside a link that loses 30 to 60%, 80 seeds, with the routing of 0.2.0 (simulated) | Of 20 seeds with a send after 10 periods, 6 failed | All 20 fail |
+| A `heal` of an intact link in another pod (simulated) | Excused the violations | `fail`, as without it |
+| The alternative loses 50% or 100% in the underlay | `balance` failed | Passes |
+| The alternative is drained; or leads through a stopped third machine | `failover` failed | `not_exercised` |
+| The README's experiment, three runs | `not_exercised` | `pass`; 0 violations without excuses |
+
+## Each changed rule
+
+| Rule | Excuses |
+|---|---|
+| A window needs the recorded load of its wires, and a hot link needs a sample | Less |
+| Link-windows that break the rule through fallback, and their rack's other uplinks, are not judged | Less |
+| A fault that changes no state excuses nothing under `balance`, `accounting` or `fallback` | Less |
+| A fault is a step only if the bytes through its link or switch changed by a step's size | Less |
+| A dead, drained or lossy link is no alternative only if that lasts for over a quarter of the window; it was any instant | Less |
+| A round trip is that of the echoed probe, without its hold time. Lost and unsent probes add nothing | Less |
+| A sleep that the switch asked for is no pause, and what waits in its socket meanwhile is not delayed | Less |
+| The silence of a neighbor that ran and sent nothing makes no path late | Less |
+| Each late send is judged, one for every 10 periods. A delay during the last one used to excuse all | Less |
+| One machine's result infers no fault, and a `kill` row does not make it complete | Less |
+| A silence after which the sessions continue is no destruction | Less |
+| A receiver's machine alone does not pass a loss to a remote crash, whose count it lacks | Less |
+| Sends to a neighbor that ran and sent nothing are no failover | More |
+| A drained link and a restarting switch are no path for `failover` | More |
+| A silence of over 10 periods between machines makes a path late, also if no data was sent on it | Same as the unanswered probes that it replaces |
+| The excess delay of a link is the longer of both directions' | More, but each is shorter |
+| A link between machines is no alternative in and near a window in which it lost over 25% | More |
+| Nor is one that was silent or paused, beyond the first 10 periods, for over a quarter of the window | More |
+| A silence of over 10 periods on any link, while its far end was sending, excuses discarded copies, as a logged cut does | More |
+| `balance` passes if half of the loaded link-windows were observed and none breaks the rule | More passes, no new excuse |
+| One machine's result says `not_exercised`, not `fail`, for a late send whose other path or news crosses another machine, a loss that another machine can explain, and the reasons `hold_timeout`, `host_disconnected` and `egress_restart` | More on that machine; the merge is unchanged |
+| In a merge, a late send whose other path or news crosses a destroyed machine is not judged | More |
+
+## Round trips
+
+The wire used to time the oldest unanswered probe, in a log of 64. It now derives the send time from the echoed timestamp, and the log is gone. A spike toward the neighbor ends with
+one echo of the newest probe, which looks like loss. The neighbor's own wire shows that spike, so a link is late if either end says so, and only the merge sees both.
+
+The first version still passed a failover of 22.8 periods (simulated). A switch that had slowed its probes to 5 periods slept for 5.0009, which counted as an unplanned pause and
+restarted its own deadline. The wire now records when the next batch is due. Over 14 seeds of that run, the excused and the unexcused time are equal, and 11 and 22 periods fail.
+
+Dropping the unanswered probes also dropped the rule that a repaired link is no path before its first echo. It is back, for logged repairs only. A real run then failed with 24 periods: the only
+other uplink's switch had been wiped 7 ms before the send, and a restart leaves no trace in the surviving graph. It is now a downtime, as a drain is.
+
+## Measured loss
+
+| Option | Outcome |
+|---|---|
+| Compare the datagrams sent and received in each bin | Not built: it triples the largest table of the evidence, and needs both machines' clocks |
+| Read the sequence of each datagram on the wire | Not built: it costs the packet path, and the sequence is not authenticated there |
+| The gaps that the far end reports in its probes | Chosen. It is the neighbor's count, so a fabric that overcounts could excuse itself |
+
+An avoided link carries 100 datagrams in a window, so a true loss of 30% measures 25% or less in about one window of six. The windows over 25% are therefore joined into intervals. After a loss of 50% ends,
+that still removes the link for about 25 periods, half of what a logged fault excuses.
+
+## One machine's result
+
+A gap in a flow from another machine can be a violation, or an unannounced crash there. Calling every such gap undecided would hide real losses until the merge. A ToR that lost its state must take its
+channel over before the flow resumes, and the receiving ToR counts that. So a gap fails locally if packets arrived on both sides of it, it is shorter than `hold_timeout`, and no channel was taken over.
+The counter can only turn `fail` into `not_exercised`.
+
+The merge sorts its parts first, so every tie has one order. Of two machines, the survivor alone gets no verdict on `accounting` or `balance`.
