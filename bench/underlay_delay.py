@@ -115,6 +115,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--median-delay", default="3.3ms,33ms,126ms", metavar="P50,P99,LONGEST")
     parser.add_argument("--worst-delay", default="27ms,258ms,587ms", metavar="P50,P99,LONGEST")
     parser.add_argument("--load", type=float, default=0.55)
+    parser.add_argument("--load-age", action="store_true")
     parser.add_argument("--duration-s", type=float, default=4)
     parser.add_argument("--seeds", type=int, nargs="+", default=[1])
     parser.add_argument("--jobs", type=int, default=4, help="runs at a time")

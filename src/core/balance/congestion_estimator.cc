@@ -35,7 +35,7 @@ bool CongestionEstimator::HasRecentRoundTrips(RackId rack) const {
 }
 
 void CongestionEstimator::RecordRoundTrip(RackId rack, PortIndex port, Duration round_trip) {
-  // Its long round trip is no queue, and its load has that cost already.
+  // Its long round trip is no queue, and Route::slow_weight has that cost already.
   if (routes_.GetRoute(rack).slow_hops.contains(port)) return;
   const std::span<RoundTripSum> sums = GetSums(rack);
   if (!HasRecentRoundTrips(rack)) {

@@ -164,7 +164,7 @@ TEST(LastingDelayTest, DelayedLinkTakesOnlyWhatWouldFillTheOtherOne) {
   fabric.RunFor(200ms);
   const double utilization = static_cast<double>(byte_count.Get() - old_count) /
                              Rate::FromBitsPerSecond(kLinkBps).GetBytesIn(200ms);
-  EXPECT_NEAR(utilization, 0.82, 0.06);
+  EXPECT_NEAR(utilization, 0.85, 0.03);
 }
 
 }  // namespace
