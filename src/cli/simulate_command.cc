@@ -44,6 +44,9 @@ class MachineOptions {
                     "The same for the worst machine (default: as the median machine)")
         ->type_name("P50,P99,LONGEST")
         ->needs(delay_option);
+    AddParsedOption(app, "--underlay-limits", limits_, ParseUnderlayLimits,
+                    "What a machine can send to all other addresses, and to any one of them")
+        ->type_name("MACHINE_RATE,DATAGRAMS_PER_SECOND,PAIR_RATE");
   }
 
   [[nodiscard]] MachineModel BuildModel(const Topology& topology) const {
@@ -54,12 +57,16 @@ class MachineOptions {
     for (const std::string& text : slow_groups_) {
       ApplySlowOption(model, topology, text, SlicePhases::kEqual);
     }
-    if (!median_delay_) return model;
+    if (!median_delay_ && !limits_) return model;
     if (ListMachines(topology).size() < 2) {
       throw InputError(
-          "--underlay-delay needs switches on several addresses; see `suvi generate --machines`");
+          fmt::format("{} needs switches on several addresses; see `suvi generate --machines`",
+                      median_delay_ ? "--underlay-delay" : "--underlay-limits"));
     }
-    model.underlay_delay = {*median_delay_, worst_delay_.value_or(*median_delay_)};
+    model.underlay_limits = limits_;
+    if (median_delay_) {
+      model.underlay_delay = {*median_delay_, worst_delay_.value_or(*median_delay_)};
+    }
     return model;
   }
 
@@ -68,6 +75,7 @@ class MachineOptions {
   std::vector<std::string> slow_groups_;
   std::optional<DelayQuantiles> median_delay_;
   std::optional<DelayQuantiles> worst_delay_;
+  std::optional<UnderlayLimits> limits_;
 };
 
 class SimulateCommand : public Command {

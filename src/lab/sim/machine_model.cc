@@ -59,4 +59,14 @@ DelayQuantiles ParseDelayQuantiles(std::string_view text) {
   return quantiles;
 }
 
+UnderlayLimits ParseUnderlayLimits(std::string_view text) {
+  const std::vector<std::string> fields = absl::StrSplit(std::string(text), ',');
+  if (fields.size() != 3) {
+    throw InputError(
+        fmt::format("expected MACHINE_RATE,DATAGRAMS_PER_SECOND,PAIR_RATE, got {}", Quote(text)));
+  }
+  return {ParseRate(fields[0]), static_cast<double>(ParseInteger(fields[1], 1, UINT32_MAX)),
+          ParseRate(fields[2])};
+}
+
 }  // namespace suvi

@@ -34,6 +34,15 @@ struct DelayProfile {
   DelayQuantiles worst_machine;
 };
 
+// What a machine can send to other machines. Against both rates, each datagram counts as so many
+// more bytes that machine_datagrams_per_second empty ones use all of machine_rate.
+struct UnderlayLimits {
+  Rate machine_rate;
+  double machine_datagrams_per_second = 0;
+  // To any one other machine.
+  Rate pair_rate;
+};
+
 // How the machines and the network under a simulated fabric behave. The defaults describe an idle
 // machine's loopback interface. Link rate, delay, loss and cuts are not here: the switches' own
 // emulated wires apply them.
@@ -69,6 +78,7 @@ struct MachineModel {
   bool has_fabric_key = true;
   // Added, in order, to the datagrams between switches of different addresses.
   std::optional<DelayProfile> underlay_delay;
+  std::optional<UnderlayLimits> underlay_limits;
 };
 
 // Returns for how long a stall or a delay that began under `model` can last.
@@ -83,5 +93,7 @@ void SetDutyCycle(MachineModel& model, const Topology& topology, std::string_vie
 
 // Parses "P50,P99,LONGEST". Throws InputError unless each is at least 1.05 times the one before.
 DelayQuantiles ParseDelayQuantiles(std::string_view text);
+// Parses "MACHINE_RATE,DATAGRAMS_PER_SECOND,PAIR_RATE". Throws InputError unless all are positive.
+UnderlayLimits ParseUnderlayLimits(std::string_view text);
 
 }  // namespace suvi

@@ -12,7 +12,9 @@ Underlay::Underlay(const Topology& topology, const MachineModel& model, uint64_t
     : topology_(topology), model_(model), random_(seed) {}
 
 void Underlay::Carry(SwitchId source, DatagramTrain train, std::vector<DatagramTrain>& arrivals) {
+  const TimePoint send_time = train.arrival_time;
   ApplyDelayProfile(source, train);
+  if (!ApplyLimits(source, send_time, train)) return;
   if (!filter_ &&
       model_.loss_probability + model_.duplication_probability + model_.delay_probability == 0) {
     arrivals.push_back(std::move(train));
@@ -27,6 +29,19 @@ void Underlay::Carry(SwitchId source, DatagramTrain train, std::vector<DatagramT
                    train.is_deferrable},
                   arrivals);
   });
+}
+
+bool Underlay::ApplyLimits(SwitchId source, TimePoint send_time, DatagramTrain& train) {
+  if (!model_.underlay_limits) return true;
+  const Ipv4Address sender = topology_.switches[source].endpoint.address;
+  const Ipv4Address receiver = topology_.switches[train.destination].endpoint.address;
+  if (sender == receiver) return true;
+  const size_t size = train.bytes.size();
+  const std::optional<TimePoint> end_time =
+      queues_.Enqueue(*model_.underlay_limits, sender, receiver, send_time, size,
+                      (size + train.datagram_size - 1) / train.datagram_size);
+  if (end_time) train.arrival_time = std::max(train.arrival_time, *end_time);
+  return end_time.has_value();
 }
 
 void Underlay::ApplyDelayProfile(SwitchId source, DatagramTrain& train) {

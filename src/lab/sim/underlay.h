@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "lab/sim/underlay_delay.h"
+#include "lab/sim/underlay_queues.h"
 
 namespace suvi {
 
@@ -44,6 +45,8 @@ class Underlay {
   void Carry(SwitchId source, DatagramTrain train, std::vector<DatagramTrain>& arrivals);
 
  private:
+  // Returns false if the train is lost.
+  bool ApplyLimits(SwitchId source, TimePoint send_time, DatagramTrain& train);
   void ApplyDelayProfile(SwitchId source, DatagramTrain& train);
   void CarryDatagram(DatagramTrain datagram, std::vector<DatagramTrain>& arrivals);
 
@@ -51,6 +54,7 @@ class Underlay {
   const MachineModel& model_;
   Random random_;
   DatagramFilter filter_;
+  UnderlayQueues queues_;
   // Exists while the model has a delay profile.
   std::optional<UnderlayDelay> delay_;
 };
