@@ -54,8 +54,8 @@ class GenerateCommand : public Command {
         ->delimiter(',')
         ->type_name("ADDRESS,...");
     AddIntegerOption(app, "--cores-per-machine", cores_per_machine_, 1, 4096,
-                     "Write probe_period and batch_interval for this many cores (default with "
-                     "several machines: 2)");
+                     "Choose the placement, probe_period and batch_interval for this many cores "
+                     "(default with several machines: 4)");
     app.add_option("--key-file", file_.key_file,
                    "Secret that authenticates links, relative to the topology file, or none "
                    "(default off loopback: suvi.key)")
@@ -111,7 +111,7 @@ class GenerateCommand : public Command {
   void ChoosePlacement() {
     if (file_.machines.size() < 2) return;
     Topology topology = BuildTopology();
-    BalancePlacement(topology);
+    BalancePlacement(topology, cores_per_machine_.value_or(kAssumedCoresPerMachine));
     for (const TopologySwitch& entry : topology.switches) {
       file_.switches_by_machine[entry.endpoint.address].push_back(entry.name);
     }

@@ -1,184 +1,209 @@
 #include "management/topology/placement_search.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <set>
-
-#include "base/random.h"
 
 namespace suvi {
 namespace {
 
-constexpr size_t kStepsPerSwitch = 1500;
-constexpr size_t kMaxStepCount = 2'000'000;
-// The first steps may raise the cost by this much, which is what 5% more of one load costs a
-// machine. The allowance then falls to zero (threshold accepting; Dueck and Scheuer, 1990).
-constexpr double kInitialAllowance = 0.2;
+// A machine with this many cores forwards as many bytes as it can send to other machines.
+constexpr double kCoresPerUnderlayRate = 0.8;
+// A machine can send this many times as much to all other machines as to one.
+constexpr double kPairRatesPerUnderlayRate = 6;
+constexpr size_t kUnplaced = SIZE_MAX;
 
-enum Resource : uint8_t { kForwardedBytes, kUnderlayBytes, kUnderlayDatagrams, kResourceCount };
-using Loads = std::array<double, kResourceCount>;
+// Rates are in bits a second. Each remote link sends datagrams at the same rate.
+struct Load {
+  double forwarded_rate = 0;
+  double remote_rate = 0;
+  double remote_link_count = 0;
+};
 
-// An assignment of switches to machines, whose cost is updated with each move.
+// Switches that go to one machine.
+struct Unit {
+  std::vector<SwitchId> switches;
+  // On a machine of its own.
+  Load load;
+  // The links that leave the unit: each one's far end and rate.
+  std::vector<std::pair<SwitchId, double>> links;
+  // Units with equal keys share a machine only when every machine has one of them.
+  std::set<SwitchId> anti_affinity_key;
+};
+
+Unit BuildUnit(const Topology& topology, const std::set<SwitchId>& switches) {
+  Unit unit{.switches = {switches.begin(), switches.end()}};
+  for (const SwitchId id : switches) {
+    const TopologySwitch& entry = topology.switches[id];
+    // A host's packet costs its ToR and the host about twice what a transit hop costs.
+    for (const HostPortConfig& port : entry.host_ports) {
+      unit.load.forwarded_rate += 2 * port.rate.bits_per_second();
+    }
+    for (size_t port = 0; port < entry.links.size(); ++port) {
+      const SwitchId neighbor = GetNeighbor(topology, id, port);
+      const double rate = topology.links[entry.links[port]].rate.bits_per_second();
+      unit.load.forwarded_rate += rate;
+      if (switches.contains(neighbor)) continue;
+      unit.load.remote_rate += rate;
+      ++unit.load.remote_link_count;
+      unit.links.emplace_back(neighbor, rate);
+      unit.anti_affinity_key.insert(neighbor);
+    }
+  }
+  return unit;
+}
+
+// Splits placement groups into single switches until there are `min_unit_count` units. Returns the
+// units in descending order of forwarded rate.
+std::vector<Unit> BuildUnits(const Topology& topology, size_t min_unit_count) {
+  std::map<uint32_t, std::set<SwitchId>> groups;
+  for (size_t id = 0; id < topology.switches.size(); ++id) {
+    groups[topology.switches[id].placement_group].insert(id);
+  }
+  std::vector<Unit> units;
+  size_t remaining_group_count = groups.size();
+  for (const auto& [number, group] : groups) {
+    if (units.size() + remaining_group_count-- >= min_unit_count || group.size() == 1) {
+      units.push_back(BuildUnit(topology, group));
+      continue;
+    }
+    for (const SwitchId id : group) {
+      units.push_back(BuildUnit(topology, {id}));
+      units.back().anti_affinity_key = group;
+    }
+  }
+  std::ranges::stable_sort(units, std::greater(),
+                           [](const Unit& unit) { return unit.load.forwarded_rate; });
+  return units;
+}
+
+// Greedy list scheduling: each unit goes to the machine that costs least with it.
 class Assignment {
  public:
-  Assignment(const Topology& topology, std::vector<size_t> machines, size_t machine_count)
-      : nodes_(BuildNodes(topology)),
-        machines_(std::move(machines)),
-        loads_(machine_count),
-        switch_counts_(machine_count) {
-    for (size_t id = 0; id < nodes_.size(); ++id) {
-      const size_t machine = machines_[id];
-      ++switch_counts_[machine];
-      loads_[machine][kForwardedBytes] += nodes_[id].forwarded_rate;
-      for (const Edge& edge : nodes_[id].edges) {
-        if (machines_[edge.neighbor] != machine) AddRemoteLink(loads_[machine], edge, 1);
-      }
+  Assignment(const Topology& topology, size_t machine_count, double cores_per_machine,
+             size_t min_unit_count)
+      : machines_(machine_count), machine_indexes_(topology.switches.size(), kUnplaced) {
+    const double ends_per_machine = 2.0 / static_cast<double>(machine_count);
+    for (const TopologyLink& link : topology.links) {
+      scale_.remote_rate += ends_per_machine * link.rate.bits_per_second();
+      scale_.remote_link_count += ends_per_machine;
     }
-    for (size_t resource = 0; resource < kResourceCount; ++resource) {
-      double total = 0;
-      for (const Loads& loads : loads_) total += loads[resource];
-      scales_[resource] = total > 0 ? static_cast<double>(machine_count) / total : 0;
+    scale_.forwarded_rate = scale_.remote_rate * cores_per_machine / kCoresPerUnderlayRate;
+    const std::vector<Unit> units = BuildUnits(topology, min_unit_count);
+    for (size_t index = 0; index < units.size(); ++index) {
+      Place(units[index], index < machine_count ? index : SelectMachine(units[index]));
     }
   }
 
-  [[nodiscard]] const std::vector<size_t>& machines() const { return machines_; }
-  [[nodiscard]] bool IsAlone(size_t id) const { return switch_counts_[machines_[id]] == 1; }
-  [[nodiscard]] size_t DrawNeighbor(size_t id, Random& random) const {
-    const std::vector<Edge>& edges = nodes_[id].edges;
-    return edges.empty() ? id : edges[random.DrawBelow(edges.size())].neighbor;
-  }
+  [[nodiscard]] const std::vector<size_t>& machine_indexes() const { return machine_indexes_; }
 
-  // Returns the change of the cost.
-  double Move(size_t id, size_t destination) {
-    const size_t source = machines_[id];
-    const Node& node = nodes_[id];
-    double change = -GetCost(source) - GetCost(destination);
-    loads_[source][kForwardedBytes] -= node.forwarded_rate;
-    loads_[destination][kForwardedBytes] += node.forwarded_rate;
-    for (const Edge& edge : node.edges) {
-      AddRemoteLink(loads_[source], edge, machines_[edge.neighbor] == source ? 1 : -1);
-      AddRemoteLink(loads_[destination], edge, machines_[edge.neighbor] == destination ? -1 : 1);
+  [[nodiscard]] double GetHighestCost() const {
+    double highest = 0;
+    for (const Machine& machine : machines_) {
+      highest = std::max(highest, GetLoadCost(machine.load) + machine.pair_cost);
     }
-    // Each pair of twins on one machine costs as much as a whole mean load.
-    for (const size_t twin : node.twins) {
-      change += (machines_[twin] == destination ? 1 : 0) - (machines_[twin] == source ? 1 : 0);
-    }
-    --switch_counts_[source];
-    ++switch_counts_[destination];
-    machines_[id] = destination;
-    return change + GetCost(source) + GetCost(destination);
+    return highest;
   }
 
  private:
-  struct Edge {
-    size_t neighbor;
-    double rate;
+  struct Machine {
+    [[nodiscard]] double GetPairRate(size_t peer) const {
+      const auto found = pair_rates.find(peer);
+      return found == pair_rates.end() ? 0 : found->second;
+    }
+
+    // Links to switches that are not placed yet count as remote.
+    Load load;
+    // By the other machine's index, and the sum of their costs.
+    std::map<size_t, double> pair_rates;
+    double pair_cost = 0;
   };
 
-  struct Node {
-    double forwarded_rate = 0;
-    std::vector<Edge> edges;
-    // The other switches without hosts that have the same neighbors.
-    std::vector<size_t> twins;
-  };
+  // The fourth power lets the highest load dominate a sum, and still rewards lowering the others.
+  static double GetCost(double value, double scale) {
+    const double square = (value / scale) * (value / scale);
+    return square * square;
+  }
+  [[nodiscard]] double GetLoadCost(const Load& load) const {
+    return GetCost(load.forwarded_rate, scale_.forwarded_rate) +
+           GetCost(load.remote_rate, scale_.remote_rate) +
+           GetCost(load.remote_link_count, scale_.remote_link_count);
+  }
+  [[nodiscard]] double GetPairCostIncrease(size_t index, size_t peer, double added_rate) const {
+    const double rate = machines_[index].GetPairRate(peer);
+    const double scale = scale_.remote_rate / kPairRatesPerUnderlayRate;
+    return GetCost(rate + added_rate, scale) - GetCost(rate, scale);
+  }
 
-  static std::vector<Node> BuildNodes(const Topology& topology) {
-    std::vector<Node> nodes(topology.switches.size());
-    std::map<std::set<size_t>, std::vector<size_t>> switches_by_neighbors;
-    for (size_t id = 0; id < nodes.size(); ++id) {
-      const TopologySwitch& entry = topology.switches[id];
-      std::set<size_t> neighbors;
-      for (size_t port = 0; port < entry.links.size(); ++port) {
-        const Edge edge{GetNeighbor(topology, id, port),
-                        topology.links[entry.links[port]].rate.bits_per_second()};
-        nodes[id].edges.push_back(edge);
-        nodes[id].forwarded_rate += edge.rate;
-        neighbors.insert(edge.neighbor);
-      }
-      // A host's packet costs its ToR and the host about twice what a transit hop costs.
-      for (const HostPortConfig& port : entry.host_ports) {
-        nodes[id].forwarded_rate += 2 * port.rate.bits_per_second();
-      }
-      if (!entry.host_ports.empty()) continue;
-      std::vector<size_t>& twins = switches_by_neighbors[neighbors];
-      for (const size_t twin : twins) nodes[twin].twins.push_back(id);
-      nodes[id].twins = twins;
-      twins.push_back(id);
+  // By machine index: the remote load of a unit's links to that machine.
+  using PeerLoads = std::map<size_t, Load>;
+
+  [[nodiscard]] PeerLoads GetPeerLoads(const Unit& unit) const {
+    PeerLoads peer_loads;
+    for (const auto& [neighbor, rate] : unit.links) {
+      if (machine_indexes_[neighbor] == kUnplaced) continue;
+      peer_loads[machine_indexes_[neighbor]].remote_rate += rate;
+      ++peer_loads[machine_indexes_[neighbor]].remote_link_count;
     }
-    return nodes;
+    return peer_loads;
   }
 
-  static void AddRemoteLink(Loads& loads, const Edge& edge, double count) {
-    loads[kUnderlayBytes] += count * edge.rate;
-    loads[kUnderlayDatagrams] += count;
+  [[nodiscard]] Load GetLoadWith(const Unit& unit, const PeerLoads& peer_loads,
+                                 size_t index) const {
+    const Load& load = machines_[index].load;
+    // Both ends have counted these links as remote.
+    const Load local = peer_loads.contains(index) ? peer_loads.at(index) : Load();
+    return {load.forwarded_rate + unit.load.forwarded_rate,
+            load.remote_rate + unit.load.remote_rate - 2 * local.remote_rate,
+            load.remote_link_count + unit.load.remote_link_count - 2 * local.remote_link_count};
   }
 
-  // The fourth power lets the busiest machines dominate the sum, and still rewards each step.
-  [[nodiscard]] double GetCost(size_t machine) const {
-    double cost = 0;
-    for (size_t resource = 0; resource < kResourceCount; ++resource) {
-      const double load = loads_[machine][resource] * scales_[resource];
-      cost += load * load * load * load;
+  size_t SelectMachine(const Unit& unit) {
+    const PeerLoads peer_loads = GetPeerLoads(unit);
+    const std::multiset<size_t>& conflicts = machines_by_key_[unit.anti_affinity_key];
+    std::vector<std::pair<size_t, double>> ranks;
+    for (size_t index = 0; index < machines_.size(); ++index) {
+      double cost = GetLoadCost(GetLoadWith(unit, peer_loads, index)) + machines_[index].pair_cost;
+      for (const auto& [peer, load] : peer_loads) {
+        if (peer != index) cost += GetPairCostIncrease(index, peer, load.remote_rate);
+      }
+      ranks.emplace_back(conflicts.count(index), cost);
     }
-    return cost;
+    return std::ranges::min_element(ranks) - ranks.begin();
   }
 
-  std::vector<Node> nodes_;
+  void Place(const Unit& unit, size_t index) {
+    const PeerLoads peer_loads = GetPeerLoads(unit);
+    machines_[index].load = GetLoadWith(unit, peer_loads, index);
+    for (const auto& [peer, load] : peer_loads) {
+      if (peer == index) continue;
+      for (const auto& [near_end, far_end] : {std::pair(index, peer), std::pair(peer, index)}) {
+        machines_[near_end].pair_cost += GetPairCostIncrease(near_end, far_end, load.remote_rate);
+        machines_[near_end].pair_rates[far_end] += load.remote_rate;
+      }
+    }
+    for (const SwitchId id : unit.switches) machine_indexes_[id] = index;
+    machines_by_key_[unit.anti_affinity_key].insert(index);
+  }
+
+  // What a machine is taken to carry: the mean load if every link were remote.
+  Load scale_;
+  std::vector<Machine> machines_;
   // By SwitchId.
-  std::vector<size_t> machines_;
-  // By machine.
-  std::vector<Loads> loads_;
-  std::vector<size_t> switch_counts_;
-  // Divide each load by its mean in the first assignment.
-  Loads scales_{};
+  std::vector<size_t> machine_indexes_;
+  std::map<std::set<SwitchId>, std::multiset<size_t>> machines_by_key_;
 };
-
-// Moves a switch to another's machine, or swaps the two, unless that costs `allowance` or more.
-// Returns the change of the cost.
-double TryStep(Assignment& assignment, Random& random, double allowance) {
-  const size_t switch_count = assignment.machines().size();
-  const size_t first = random.DrawBelow(switch_count);
-  size_t second = random.DrawBelow(switch_count);
-  // Most moves that save underlay traffic lead to a neighbor, or to a neighbor's neighbor.
-  if (const uint32_t hop_count = random.DrawBelow(3); hop_count > 0) {
-    second = assignment.DrawNeighbor(first, random);
-    if (hop_count == 2) second = assignment.DrawNeighbor(second, random);
-  }
-  const size_t source = assignment.machines()[first];
-  const size_t destination = assignment.machines()[second];
-  if (source == destination) return 0;
-  const bool is_swap = assignment.IsAlone(first) || random.DrawBelow(2) == 0;
-  double change = assignment.Move(first, destination);
-  if (is_swap) change += assignment.Move(second, source);
-  if (change < allowance) return change;
-  if (is_swap) assignment.Move(second, destination);
-  assignment.Move(first, source);
-  return 0;
-}
 
 }  // namespace
 
-void BalancePlacement(Topology& topology) {
+void BalancePlacement(Topology& topology, double cores_per_machine) {
   const std::vector<Ipv4Address> addresses = ListMachines(topology);
-  if (addresses.size() == 1 || addresses.size() == topology.switches.size()) return;
-  std::vector<size_t> machines;
-  for (const TopologySwitch& entry : topology.switches) {
-    machines.push_back(std::ranges::lower_bound(addresses, entry.endpoint.address) -
-                       addresses.begin());
-  }
-
-  Assignment assignment(topology, machines, addresses.size());
-  Random random(0);
-  const size_t step_count = std::min(kStepsPerSwitch * machines.size(), kMaxStepCount);
-  double cost_change = 0;
-  for (size_t steps_left = step_count; steps_left-- > 0;) {
-    const double progress_left = static_cast<double>(steps_left) / static_cast<double>(step_count);
-    cost_change += TryStep(assignment, random, kInitialAllowance * progress_left);
-  }
-  // An equally good assignment would only be less regular.
-  if (cost_change > -kInitialAllowance / 100) return;
-  for (size_t id = 0; id < machines.size(); ++id) {
-    topology.switches[id].endpoint.address = addresses[assignment.machines()[id]];
+  const Assignment whole(topology, addresses.size(), cores_per_machine, addresses.size());
+  const Assignment spread(topology, addresses.size(), cores_per_machine, topology.switches.size());
+  const Assignment& best = whole.GetHighestCost() <= spread.GetHighestCost() ? whole : spread;
+  for (size_t id = 0; id < topology.switches.size(); ++id) {
+    topology.switches[id].endpoint.address = addresses[best.machine_indexes()[id]];
   }
 }
 

@@ -4,13 +4,17 @@
 
 namespace suvi {
 
-// Moves switches between the machines that `topology` uses, so that the busiest machine has as
-// little as possible of each of three loads: the bytes that it forwards, the bytes that it sends to
-// other machines, and the datagrams that it sends to them. Switches that can replace each other,
-// such as the spines of a plane, are spread over the machines, so that one failure takes few.
+// Distributes the switches over the machines that `topology` uses, each of `cores_per_machine`.
 //
-// No machine is left empty, and the result depends only on `topology`. UDP ports must be assigned
-// afterwards. See journal/placement.md.
-void BalancePlacement(Topology& topology);
+// A machine's cost grows with four loads: the bytes that it forwards, the bytes and the datagrams
+// that it sends to other machines, and the bytes that it sends to any one of them. A placement
+// group (a pod) is either whole, so that its machine's failure affects no other group's paths, or
+// spread as thinly as possible, like the spines of a plane. Any state in between joins two machines
+// by many links, and makes some of a switch's equal paths much faster than the others.
+//
+// Two placements are built, one with as many whole groups as leave no machine empty and one with
+// none. The one whose busiest machine costs less is used; see journal/placement.md. The result
+// depends only on the arguments. UDP ports must be assigned afterwards.
+void BalancePlacement(Topology& topology, double cores_per_machine);
 
 }  // namespace suvi

@@ -27,6 +27,10 @@ constexpr auto kIntervalPoints = std::to_array<IntervalPoint>({
     {32, 2e-3, 10e-3},    // medium
     {512, 25e-3, 50e-3},  // reference
 });
+// For the batch interval, a link to another machine counts as this many ports. Its datagram costs 4
+// to 5 times the CPU time of a local one, and the slowest of many virtual machines gets only half
+// of its cores.
+constexpr size_t kPortsPerRemoteLink = 9;
 // Tunnels between virtual machines stall for up to about 20 ms.
 constexpr double kMinRemoteProbeSeconds = 10e-3;
 // A datagram of kProbeDatagramSize bytes each period takes at most this share of the slowest link.
@@ -54,14 +58,31 @@ Duration RoundToTwoDigits(double seconds) {
   return FromSeconds(std::round(seconds / step) * step);
 }
 
-// Returns each machine's port count. All loopback addresses belong to one machine.
-std::map<Ipv4Address, size_t> CountPortsByMachine(const Topology& topology) {
+// All loopback addresses belong to one machine.
+Ipv4Address GetMachine(const TopologySwitch& entry) {
+  return IsLoopback(entry.endpoint.address) ? kLoopbackAddress : entry.endpoint.address;
+}
+
+bool IsDistributed(const Topology& topology) {
+  return std::ranges::adjacent_find(topology.switches, std::not_equal_to(), GetMachine) !=
+         topology.switches.end();
+}
+
+// A link to another machine counts as `remote_link_weight` ports.
+double CountPortsOfBusiestMachine(const Topology& topology, size_t remote_link_weight) {
   std::map<Ipv4Address, size_t> port_counts;
-  for (const TopologySwitch& entry : topology.switches) {
-    const Ipv4Address address = entry.endpoint.address;
-    port_counts[IsLoopback(address) ? kLoopbackAddress : address] += entry.port_count();
+  size_t largest_count = 0;
+  for (size_t id = 0; id < topology.switches.size(); ++id) {
+    const TopologySwitch& entry = topology.switches[id];
+    size_t& count = port_counts[GetMachine(entry)];
+    count += entry.host_ports.size();
+    for (size_t port = 0; port < entry.links.size(); ++port) {
+      const TopologySwitch& neighbor = topology.switches[GetNeighbor(topology, id, port)];
+      count += GetMachine(neighbor) == GetMachine(entry) ? 1 : remote_link_weight;
+    }
+    largest_count = std::max(largest_count, count);
   }
-  return port_counts;
+  return static_cast<double>(largest_count);
 }
 
 // Returns the number of links from each switch to its nearest ToR.
@@ -134,14 +155,15 @@ SwitchConfig BuildSwitchConfig(const Topology& topology, const SwitchLabels& lab
 }  // namespace
 
 Settings ResolveIntervals(const Topology& topology, double cores_per_machine) {
-  const std::map<Ipv4Address, size_t> port_counts = CountPortsByMachine(topology);
-  size_t largest_port_count = 0;
-  for (const auto& [machine, count] : port_counts) {
-    largest_port_count = std::max(largest_port_count, count);
+  const auto get_point = [&](size_t remote_link_weight) {
+    return InterpolateIntervals(CountPortsOfBusiestMachine(topology, remote_link_weight) /
+                                cores_per_machine);
+  };
+  const Duration auto_interval = RoundToTwoDigits(get_point(kPortsPerRemoteLink).batch_seconds);
+  double probe_seconds = get_point(1).probe_seconds;
+  if (IsDistributed(topology)) {
+    probe_seconds = std::max({probe_seconds, kMinRemoteProbeSeconds, ToSeconds(2 * auto_interval)});
   }
-  const IntervalPoint point = InterpolateIntervals(largest_port_count / cores_per_machine);
-  double probe_seconds = point.probe_seconds;
-  if (port_counts.size() > 1) probe_seconds = std::max(probe_seconds, kMinRemoteProbeSeconds);
   for (const TopologyLink& link : topology.links) {
     probe_seconds = std::max(
         probe_seconds, kProbeDatagramSize / (kMaxProbeLinkShare * link.rate.bytes_per_second()));
@@ -158,17 +180,15 @@ Settings ResolveIntervals(const Topology& topology, double cores_per_machine) {
   }
   if (!settings.max_probe_period) settings.max_probe_period = auto_period;
   if (!settings.batch_interval) {
-    settings.batch_interval =
-        std::min(RoundToTwoDigits(point.batch_seconds), *settings.probe_period / 2);
+    settings.batch_interval = std::min(auto_interval, *settings.probe_period / 2);
   }
   ValidateSettings(settings);
   return settings;
 }
 
 Settings ResolveSettings(const Topology& topology, double core_count) {
-  const bool is_distributed = CountPortsByMachine(topology).size() > 1;
   Settings settings =
-      ResolveIntervals(topology, is_distributed ? kAssumedCoresPerMachine : core_count);
+      ResolveIntervals(topology, IsDistributed(topology) ? kAssumedCoresPerMachine : core_count);
   if (!settings.underlay_mtu && IsOnLoopback(topology)) settings.underlay_mtu = kLoopbackMtu;
   return settings;
 }

@@ -9,7 +9,7 @@ namespace suvi {
 inline constexpr uint32_t kLoopbackMtu = 65535;
 
 // The core count that `auto` assumes for each of several machines, which must all agree.
-inline constexpr double kAssumedCoresPerMachine = 2;
+inline constexpr double kAssumedCoresPerMachine = 4;
 
 // Returns topology.settings with values for probe_period and batch_interval, which follow from the
 // links and host ports of the busiest machine per core, and for underlay_mtu if all switches are on

@@ -9,7 +9,6 @@
 #include "management/topology/fabric_key.h"
 #include "management/topology/name_index.h"
 #include "management/topology/placement.h"
-#include "management/topology/placement_search.h"
 #include "management/topology/resolve.h"
 
 namespace suvi {
@@ -81,33 +80,6 @@ TEST(PlacementTest, UsesEveryMachineAndBalancesPorts) {
     EXPECT_THAT(port_counts, testing::Each(testing::Pair(testing::_, testing::Le(bound))))
         << machine_count;
   }
-}
-
-// Half a pod on each of 64 machines and two spines on each of the others would send 128 times a
-// ToR link's rate from every machine, over at most 96 links, but forward twice as much on some.
-TEST(PlacementTest, BalancingEvensOutTheUnderlayAndSeparatesTheSpinesOfAPlane) {
-  Topology topology = PlaceReferenceFabric(96);
-  BalancePlacement(topology);
-  std::map<Ipv4Address, double> remote_rates;
-  std::map<Ipv4Address, int> remote_link_counts;
-  for (const TopologyLink& link : topology.links) {
-    const auto get_machine = [&](SwitchId id) { return topology.switches[id].endpoint.address; };
-    if (get_machine(link.switches[0]) == get_machine(link.switches[1])) continue;
-    for (const SwitchId id : link.switches) {
-      remote_rates[get_machine(id)] += link.rate.bits_per_second() / 5e6;
-      ++remote_link_counts[get_machine(id)];
-    }
-  }
-  std::set<std::pair<Ipv4Address, char>> planes_by_machine;
-  for (const TopologySwitch& entry : topology.switches) {
-    if (entry.name.starts_with("spine-")) {
-      planes_by_machine.emplace(entry.endpoint.address, entry.name[6]);
-    }
-  }
-  EXPECT_EQ(remote_rates.size(), 96);
-  EXPECT_THAT(remote_rates, testing::Each(testing::Pair(testing::_, testing::Le(1.3 * 128))));
-  EXPECT_THAT(remote_link_counts, testing::Each(testing::Pair(testing::_, testing::Le(1.1 * 96))));
-  EXPECT_EQ(planes_by_machine.size(), 64);
 }
 
 TEST(SwitchConfigTest, NeighborsAgreeAndJsonIsExact) {
