@@ -6,10 +6,12 @@ import os
 import random
 import struct
 import subprocess
+from pathlib import Path
 
 import pytest
 
 from harness import LOOPBACK_ADDRESSES, assert_delivery, create_machines, wait_until
+from namespace_hosts import REQUIRES_ROOT
 from relay import SWITCH_NAMES, UNDERLAY_HEADER_SIZE, Relay
 
 # The full check has 100,000.
@@ -127,6 +129,26 @@ def test_discovered_size_and_unusable_link_are_reported(start_relayed_link):
     assert not left.get_link("left", "right")["up"]
     assert [event["details"]["underlay_mtu"] for event in left.query("events")["events"]
             if event["event"] == "link_mtu"] == [expected_mtu, 0]
+
+
+@REQUIRES_ROOT
+def test_local_and_remote_links_follow_a_falling_route_mtu_without_fragments(make_fabric):
+    machines = create_machines(make_fabric, LOOPBACK_ADDRESSES[:2], tors_per_pod=1, aggs_per_pod=1,
+                               spines_per_plane=1, hosts_per_rack=1)
+    with subprocess.Popen(["unshare", "--net", "cat"], stdin=subprocess.PIPE) as owner:
+        wait_until(lambda: not os.path.samefile(f"/proc/{owner.pid}/ns/net", "/proc/self/ns/net"))
+        prefix = ["nsenter", f"--net=/proc/{owner.pid}/ns/net"]
+        subprocess.run([*prefix, *"ip link set lo mtu 1500 up".split()], check=True)
+        for machine, options in zip(machines, (["--no-wait"], [])):
+            machine.start("--machine", machine.address, *options, settings={"underlay_mtu": 1500},
+                          prefix=prefix)
+        subprocess.run([*prefix, *"ip link set lo mtu 1300".split()], check=True)
+        transfer_packets(machines[0].connect_host(0), machines[1].connect_host(1), range(50))
+        wait_until(lambda: [link["underlay_mtu"] for machine in machines
+                            for link in machine.query("stats")["links"]
+                            if link["tx_data_packets"]] == [1300] * 4)
+        names, values = Path(f"/proc/{owner.pid}/net/snmp").read_text().splitlines()[:2]
+        assert dict(zip(names.split(), values.split()))["FragCreates"] == "0"
 
 
 def test_other_host_mtu_is_named_by_up_status_and_events(make_fabric):

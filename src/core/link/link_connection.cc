@@ -158,16 +158,19 @@ size_t LinkConnection::SendControlDatagrams(bool is_period_start) {
         terms_.BuildHello(*nonces, size_discovery_.is_blocked() ? SizeDiscovery::kMinSize : 0);
     byte_count += SendDatagram(hello);
   }
-  if (session_id_ != 0 && outgoing_protector_.protection() != Protection::kToken) {
-    byte_count += SendSizeMessages(is_period_start);
-  }
+  // Within one machine, only the kernel's refusal can stop a datagram that is too large.
+  const bool may_query =
+      is_period_start &&
+      (outgoing_protector_.protection() != Protection::kToken ||
+       context_.counters.ignored_datagrams[IgnoreReason::kSendRefused].Get() > 0);
+  if (session_id_ != 0) byte_count += SendSizeMessages(may_query);
   return byte_count;
 }
 
-size_t LinkConnection::SendSizeMessages(bool is_period_start) {
+size_t LinkConnection::SendSizeMessages(bool may_query) {
   size_t byte_count = 0;
   SizeMessage message = std::exchange(pending_size_reply_, {});
-  if (const auto query = is_period_start ? size_discovery_.PollQuery() : std::nullopt) {
+  if (const auto query = may_query ? size_discovery_.PollQuery() : std::nullopt) {
     if (query->needs_probe) byte_count += SendSizeMessage({}, query->size);
     message.queried_size = query->size;
   }

@@ -76,7 +76,7 @@ class LinkConnection {
   void HandleSizeMessage(Bytes payload);
   void ReportUnderlayMtu();
   // These return the number of bytes sent.
-  size_t SendSizeMessages(bool is_period_start);
+  size_t SendSizeMessages(bool may_query);
   size_t SendSizeMessage(const SizeMessage& message, size_t min_size);
   size_t SendDatagram(MutableBytes datagram);
 

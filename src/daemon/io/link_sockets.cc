@@ -27,6 +27,9 @@ FileDescriptor OpenUdpSocket(int buffer_size, bool use_offload) {
   SetSocketOption(udp_socket, SOL_SOCKET, SO_SNDBUF, buffer_size);
   SetSocketOption(udp_socket, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   SetSocketOption(udp_socket, SOL_SOCKET, SO_RXQ_OVFL, 1);
+  // The kernel refuses a datagram above the route's MTU, and no router fragments one, so that
+  // SizeDiscovery sees its loss (RFC 8899, section 4.5).
+  SetSocketOption(udp_socket, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
   if (use_offload) SetSocketOption(udp_socket, SOL_UDP, UDP_GRO, 1);
   return udp_socket;
 }

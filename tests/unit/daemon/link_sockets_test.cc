@@ -200,10 +200,11 @@ void SendAboveTheRouteMtu() {
   TestSwitch receiver(1, 0, true);
   const std::vector datagrams = {MakeDatagram(0, 1472, 1), MakeDatagram(0, 1472, 2)};
   sender.Send(0, datagrams);
-  EXPECT_TRUE(receiver.Receive()[0] == datagrams);
+  EXPECT_TRUE(receiver.Receive().empty());
+  EXPECT_EQ(sender.ignored[IgnoreReason::kSendRefused].Get(), datagrams.size());
 }
 
-TEST(LinkSocketsTest, DeliversSegmentsThatExceedTheRouteMtu) {
+TEST(LinkSocketsTest, RefusesAndCountsSegmentsThatExceedTheRouteMtu) {
   std::async(std::launch::async, [] {
     if (unshare(CLONE_NEWNET) < 0) GTEST_SKIP() << "needs root";
     SendAboveTheRouteMtu();
