@@ -37,16 +37,20 @@ Duration GetMaxPhaseDelay(Duration interval) {
 
 }  // namespace
 
-BatchScheduler::BatchScheduler(Duration interval, const std::vector<Rate>& port_rates,
+BatchScheduler::BatchScheduler(Duration interval, std::vector<Rate> port_rates,
                                std::vector<double> phases)
-    : interval_(interval),
-      phases_(std::move(phases)),
-      full_cpu_share_(
-          ToSeconds(kWakeUpCost + 2 * static_cast<int>(port_rates.size()) * kTransferCost) /
-          ToSeconds(std::max(interval, Duration(1)))),
-      busy_wake_delay_(kIdleWakeDelay + interval / kBusyWakeDelaysPerInterval),
-      mean_wake_delay_(busy_wake_delay_) {
-  for (const Rate rate : port_rates) interval_byte_count_ += 2 * rate.GetBytesIn(interval);
+    : phases_(std::move(phases)), port_rates_(std::move(port_rates)) {
+  SetInterval(interval);
+}
+
+void BatchScheduler::SetInterval(Duration interval) {
+  interval_ = interval;
+  full_cpu_share_ =
+      ToSeconds(kWakeUpCost + 2 * static_cast<int>(port_rates_.size()) * kTransferCost) /
+      ToSeconds(std::max(interval, Duration(1)));
+  mean_wake_delay_ = busy_wake_delay_ = kIdleWakeDelay + interval / kBusyWakeDelaysPerInterval;
+  interval_byte_count_ = 0;
+  for (const Rate rate : port_rates_) interval_byte_count_ += 2 * rate.GetBytesIn(interval);
 }
 
 double BatchScheduler::GetLoad() const {

@@ -23,8 +23,10 @@ class BatchScheduler {
  public:
   // `phases` are fractions of `interval`, in [0, 1). With none, the next batch over the budget runs
   // `interval` after the previous one.
-  BatchScheduler(Duration interval, const std::vector<Rate>& port_rates,
-                 std::vector<double> phases);
+  BatchScheduler(Duration interval, std::vector<Rate> port_rates, std::vector<double> phases);
+
+  [[nodiscard]] Duration interval() const { return interval_; }
+  void SetInterval(Duration interval);
 
   // `wake_delay` is the time by which the batch's timer was late, if a timer started it.
   void BeginBatch(TimePoint now, std::optional<Duration> wake_delay);
@@ -51,14 +53,15 @@ class BatchScheduler {
   // When the budget will have paid for all batches so far.
   [[nodiscard]] TimePoint GetPaidTime() const;
 
-  Duration interval_;
+  Duration interval_{};
   std::vector<double> phases_;
+  std::vector<Rate> port_rates_;
   // The share of a core that one transfer each way on every port in each interval takes.
-  double full_cpu_share_;
+  double full_cpu_share_ = 0;
   // What all ports carry in both directions in one interval.
   double interval_byte_count_ = 0;
   // At this mean_wake_delay_ the cores count as fully used.
-  Duration busy_wake_delay_;
+  Duration busy_wake_delay_{};
 
   TimePoint now_;
   TimePoint previous_time_;
@@ -69,7 +72,7 @@ class BatchScheduler {
   double recent_byte_count_ = 0;
   // Of samples up to kMaxWakeDelayFactor times busy_wake_delay_, and of samples up to twice the
   // delay at which phases end.
-  Duration mean_wake_delay_;
+  Duration mean_wake_delay_{};
   Duration mean_long_wake_delay_{};
   bool is_next_batch_allowed_ = false;
   bool are_all_ports_open_ = true;

@@ -62,8 +62,12 @@ BatchScheduler& EmulatedSwitch::scheduler() { return parts_->scheduler; }
 void EmulatedSwitch::BeginBatch(TimePoint now, std::optional<Duration> wake_delay) {
   Parts& parts = *parts_;
   const Duration elapsed = now - std::exchange(parts.now, now);
+  const SwitchLimits& limits = parts.core.limits();
+  if (limits.batch_interval != parts.scheduler.interval()) {
+    parts.scheduler.SetInterval(limits.batch_interval);
+  }
   parts.scheduler.BeginBatch(now, wake_delay);
-  parts.wires.BeginBatch(now, elapsed);
+  parts.wires.BeginBatch(now, elapsed, limits);
   parts.core.BeginBatch(now);
   parts.wires.deferred_records().PopDue(now, [&](RoutedRecord record, TimePoint ready_time) {
     parts.core.HandleDeferredRecord(record, ready_time);

@@ -12,15 +12,15 @@ EmulatedWires::EmulatedWires(const SwitchConfig& config, SharedState state, Swit
       output_(output),
       scheduler_(scheduler),
       phases_(config.tier, config.top_tier, config.batch_interval()),
-      last_send_times_(config.ports.size()),
+      pacers_(config.ports.size()),
       random_(seed),
       timing_(config, state),
       recorder_(config, state) {}
 
-void EmulatedWires::BeginBatch(TimePoint now, Duration elapsed) {
+void EmulatedWires::BeginBatch(TimePoint now, Duration elapsed, const SwitchLimits& limits) {
   now_ = now;
   recorder_.BeginBatch(now);
-  timing_.BeginBatch(now, elapsed);
+  timing_.BeginBatch(now, elapsed, limits);
 }
 
 bool EmulatedWires::DeferRecord(RoutedRecord record, TimePoint ready_time) {
@@ -37,14 +37,16 @@ PortStatus EmulatedWires::GetPortStatus(PortIndex port) const {
           state_.GetWireControl(port).is_drained.Get(now_)};
 }
 
-// Between machines, delay beyond the link's own is a queue in the underlay, which more datagrams
-// would lengthen. So datagrams stay as far apart as that delay is one way.
-Duration EmulatedWires::GetBatchingWait(PortIndex port, Duration round_trip) const {
-  const Duration excess_delay =
-      config_.IsRemote(port) ? round_trip / 2 - Duration(state_.GetWireControl(port).delay_ns.Get())
-                             : Duration::zero();
-  return scheduler_.GetSendWait(phases_.GetLinkPhase(config_.ports[port]),
-                                last_send_times_[port] + excess_delay);
+Duration EmulatedWires::GetBatchingWait(PortIndex port, Duration round_trip, bool is_probe_due) {
+  DatagramPacer& pacer = pacers_[port];
+  if (config_.IsRemote(port)) {
+    pacer.RecordRoundTrip(round_trip - 2 * Duration(state_.GetWireControl(port).delay_ns.Get()));
+    timing_.SetLinkSpacing(port, pacer.spacing());
+    // The last interval of the wait is the scheduler's, which ends it at the port's phase.
+    const Duration wait = pacer.GetNextSendTime() - scheduler_.interval() - now_;
+    if (!is_probe_due && wait > Duration::zero()) return wait;
+  }
+  return scheduler_.GetSendWait(phases_.GetLinkPhase(config_.ports[port]), pacer.GetNextSendTime());
 }
 
 void EmulatedWires::ObserveDataRecord(Packet& packet) {
@@ -100,7 +102,7 @@ void EmulatedWires::SendDatagrams(PortIndex port, const DatagramBatch& batch) {
   marked_batch.is_deferrable = is_probe_routine_ && !timing_.HasScheduledRecords(port);
   timing_.RecordLinkOutput(port, batch.size);
   scheduler_.RecordTransfer(batch.size);
-  last_send_times_[port] = now_;
+  pacers_[port].RecordSend(now_);
   WireCounters& counters = state_.GetWireCounters(port);
   counters.tx_bytes.Add(batch.size);
   counters.tx_datagrams.Add(batch.GetDatagramCount());

@@ -4,6 +4,7 @@
 #include "core/link/physical_layer.h"
 #include "core/switch/switch_output.h"
 #include "emulation/batch_scheduler.h"
+#include "emulation/datagram_pacer.h"
 #include "emulation/deferred_records.h"
 #include "emulation/send_phases.h"
 #include "emulation/shared_state.h"
@@ -19,14 +20,15 @@ class EmulatedWires : public PhysicalLayer {
   EmulatedWires(const SwitchConfig& config, SharedState state, SwitchOutput& output,
                 BatchScheduler& scheduler, uint64_t seed);
 
-  void BeginBatch(TimePoint now, Duration elapsed);
+  void BeginBatch(TimePoint now, Duration elapsed, const SwitchLimits& limits);
   [[nodiscard]] WireTiming& timing() { return timing_; }
   [[nodiscard]] WireRecorder& recorder() { return recorder_; }
   // What DeferRecord holds.
   [[nodiscard]] DeferredRecords& deferred_records() { return deferred_records_; }
 
   [[nodiscard]] PortStatus GetPortStatus(PortIndex port) const override;
-  [[nodiscard]] Duration GetBatchingWait(PortIndex port, Duration round_trip) const override;
+  [[nodiscard]] Duration GetBatchingWait(PortIndex port, Duration round_trip,
+                                         bool is_probe_due) override;
   void SetProbeRoutine(bool is_routine) override { is_probe_routine_ = is_routine; }
   [[nodiscard]] bool IsTransitDrained() const override { return state_.is_drained().Get(now_); }
   void ObserveDataRecord(Packet& packet) override;
@@ -56,7 +58,7 @@ class EmulatedWires : public PhysicalLayer {
   BatchScheduler& scheduler_;
   SendPhases phases_;
   // By port.
-  std::vector<TimePoint> last_send_times_;
+  std::vector<DatagramPacer> pacers_;
   bool is_probe_routine_ = false;
   Random random_;
   TimePoint now_;

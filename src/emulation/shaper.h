@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/config/switch_config.h"
+#include "core/runtime/switch_limits.h"
 
 namespace suvi {
 
@@ -15,13 +15,14 @@ class Shaper {
  public:
   [[nodiscard]] double budget() const { return budget_; }
 
-  void Refill(Rate rate, Duration elapsed, const SwitchConfig& config) {
-    const Duration batch_interval = std::max(config.batch_interval(), kMinBatchInterval);
-    const bool is_pause = elapsed > kDeadIntervalPeriods * config.probe_period();
-    const Duration longest = std::max(is_pause ? config.probe_period() : elapsed, batch_interval);
+  // A link that sends only once in `spacing` has that as its batch interval.
+  void Refill(Rate rate, Duration elapsed, const SwitchLimits& limits, Duration spacing = {}) {
+    const Duration batch_interval = std::max({limits.batch_interval, spacing, kMinBatchInterval});
+    const bool is_pause = elapsed > limits.dead_interval;
+    const Duration longest = std::max(is_pause ? limits.probe_period : elapsed, batch_interval);
     // An idle switch sleeps for up to a probe period without being late.
     const bool can_be_late =
-        idle_time_ < batch_interval || elapsed > config.probe_period() + batch_interval;
+        idle_time_ < batch_interval || elapsed > limits.probe_period + batch_interval;
     const Duration depth =
         batch_interval +
         (can_be_late ? std::clamp(elapsed, batch_interval, longest) : batch_interval);

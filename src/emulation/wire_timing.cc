@@ -8,22 +8,22 @@ WireTiming::WireTiming(const SwitchConfig& config, SharedState state)
       links_(config.ports.size()),
       hosts_(config.host_ports.size()) {}
 
-void WireTiming::BeginBatch(TimePoint now, Duration elapsed) {
+void WireTiming::BeginBatch(TimePoint now, Duration elapsed, const SwitchLimits& limits) {
   now_ = now;
   for (size_t port = 0; port < links_.size(); ++port) {
     LinkOutput& link = links_[port];
     const Rate rate = GetLinkRate(port);
-    link.shaper.Refill(rate, elapsed, config_);
+    link.shaper.Refill(rate, elapsed, limits, std::min(link.spacing, limits.probe_period));
     // What is left of the reservations of a slower rate must not delay the packets of this one.
     if (const Rate old_rate = std::exchange(link.rate, rate); old_rate < rate) {
       link.schedule.ScaleRemainingTime(now, old_rate.bits_per_second() / rate.bits_per_second());
     }
   }
   for (size_t port = 0; port < hosts_.size(); ++port) {
-    hosts_[port].shaper.Refill(config_.host_ports[port].rate, elapsed, config_);
+    hosts_[port].shaper.Refill(config_.host_ports[port].rate, elapsed, limits);
   }
   // The floor covers the usual lateness of a wake-up.
-  input_lookahead_ = std::max(2 * config_.batch_interval(), config_.probe_period() / 5);
+  input_lookahead_ = std::max(2 * limits.batch_interval, limits.probe_period / 5);
 }
 
 void WireTiming::ScheduleRecord(PortIndex port, Packet& packet) {

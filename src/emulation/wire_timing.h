@@ -20,7 +20,9 @@ class WireTiming {
  public:
   WireTiming(const SwitchConfig& config, SharedState state);
 
-  void BeginBatch(TimePoint now, Duration elapsed);
+  void BeginBatch(TimePoint now, Duration elapsed, const SwitchLimits& limits);
+  // The link sends only this often, or with each probe.
+  void SetLinkSpacing(PortIndex port, Duration spacing) { links_[port].spacing = spacing; }
 
   [[nodiscard]] Rate GetLinkRate(PortIndex port) const {
     return Rate::FromBitsPerSecond(state_.GetWireControl(port).rate_bps.Get());
@@ -54,6 +56,7 @@ class WireTiming {
     WireSchedule schedule;
     // As of the start of the batch.
     Rate rate;
+    Duration spacing{};
     // Bytes of records that are scheduled and not yet sent.
     size_t scheduled_size = 0;
   };

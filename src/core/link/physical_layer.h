@@ -21,9 +21,10 @@ class PhysicalLayer {
 
   [[nodiscard]] virtual PortStatus GetPortStatus(PortIndex port) const = 0;
   // Zero if the link may send in this batch. Otherwise batching holds it back for at least this
-  // long, and at most one batch interval. `round_trip` is the link's measured one.
-  [[nodiscard]] virtual Duration GetBatchingWait(PortIndex /*port*/,
-                                                 Duration /*round_trip*/) const {
+  // long: at most one batch interval if its periodic probe is due, and else possibly until it is.
+  // `round_trip` is the link's measured one.
+  [[nodiscard]] virtual Duration GetBatchingWait(PortIndex /*port*/, Duration /*round_trip*/,
+                                                 bool /*is_probe_due*/) {
     return {};
   }
   // While set, the probe that is sent is a periodic one without routing news.

@@ -20,6 +20,7 @@ class ProbePacer {
 
   // The period in use, in configured periods.
   [[nodiscard]] int scale() const { return scale_; }
+  [[nodiscard]] int max_scale() const { return max_scale_; }
 
   void RecordDelay(PortIndex port, Duration delay) {
     longest_delays_[port] = std::max(longest_delays_[port], delay);

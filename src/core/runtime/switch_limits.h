@@ -8,8 +8,9 @@ namespace suvi {
 struct SwitchLimits {
   explicit SwitchLimits(const SwitchConfig& config);
 
-  // Sets probe_period, dead_interval and load_interval to `scale` times their configured values.
-  void SetPeriodScale(int scale);
+  // Multiplies the configured probe_period and batch_interval, and updates the timers that derive
+  // from them. Buffers, and the times after which packets are given up, do not change.
+  void SetScales(const SwitchConfig& config, int probe_scale, int batch_scale);
 
   int period_scale = 1;
   Duration probe_period;

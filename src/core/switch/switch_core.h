@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/link/neighbor_scales.h"
 #include "core/link/probe_pacer.h"
 #include "core/switch/edge.h"
 
@@ -35,6 +36,7 @@ class SwitchCore : private LinkListener {
 
   [[nodiscard]] const RouteTable& routes() const { return routes_; }
   [[nodiscard]] bool IsIdle() const;
+  [[nodiscard]] const SwitchLimits& limits() const { return context_.limits; }
   [[nodiscard]] SwitchView Inspect() const;
   [[nodiscard]] HopExplanation ExplainHop(uint32_t flow_hash, RackId destination) const;
 
@@ -60,6 +62,7 @@ class SwitchCore : private LinkListener {
   PhysicalLayer& physical_layer_;
   std::vector<Link> links_;
   ProbePacer pacer_;
+  NeighborScales neighbor_scales_;
   RouteTable routes_;
   DatagramWriter writer_;
   Forwarder forwarder_;

@@ -1,0 +1,75 @@
+// Fabrics on a network that limits each machine's datagrams and each pair's rate.
+#include "base/errors.h"
+#include "lab/sim/test_fabric.h"
+#include "lab/sim/underlay_queues.h"
+
+namespace suvi {
+namespace {
+
+TEST(UnderlayQueuesTest, ChargesDatagramsAndBytesToTheMachineAndThePair) {
+  // A datagram counts as 1,000 more bytes.
+  const UnderlayLimits limits = ParseUnderlayLimits("8Mbit,1000,2Mbit");
+  const TimePoint now(1s);
+  UnderlayQueues queues;
+  EXPECT_EQ(queues.Enqueue(limits, 1, 2, now, 2000, 1), now + 12ms);
+  EXPECT_EQ(queues.Enqueue(limits, 1, 2, now, 0, 2), now + 20ms);
+  // The pair needs 4 ms, but the machine has queued 5 ms already.
+  EXPECT_EQ(queues.Enqueue(limits, 1, 3, now, 0, 1), now + 6ms);
+  EXPECT_EQ(queues.Enqueue(limits, 2, 1, now, 0, 100), now + 400ms);
+  EXPECT_EQ(queues.Enqueue(limits, 2, 1, now, 0, 1), std::nullopt);
+  EXPECT_EQ(queues.Enqueue(limits, 2, 3, now, 0, 1), now + 101ms);
+}
+
+TEST(UnderlayQueuesTest, RefusesMalformedLimits) {
+  for (const char* text : {"", "1Gbit,1000", "1Gbit,0,1Gbit", "0Mbit,1,1Gbit", "1Gbit,1,fast"}) {
+    EXPECT_THROW(ParseUnderlayLimits(text), InputError) << text;
+  }
+}
+
+// Each pod and each spine has a machine, so a pod's machine has four remote links.
+Topology BuildDistributedClos(const std::vector<std::string>& settings) {
+  Topology topology = BuildTestClos(settings);
+  for (TopologySwitch& entry : topology.switches) {
+    entry.endpoint.address = 0xc0000201 + entry.placement_group;
+  }
+  return topology;
+}
+
+// Runs a mesh of 200 ms that fills half of each sender's link, and returns its slowest flow's time.
+Duration RunRackMesh(TestFabric& fabric) {
+  const SimulationResult result =
+      fabric.Simulate(MakeRackMesh(fabric.topology(), 0.1 * kLinkBps, 200ms));
+  EXPECT_TRUE(IsLossless(result));
+  return std::ranges::max(result.run.flows, {}, &FlowResult::finish).finish;
+}
+
+// Sending in every batch would need 40,000 datagrams a second, and once a period 4,000.
+TEST(UnderlayLimitsTest, BatchesGrowUntilTheDatagramsFit) {
+  TestFabric fabric(BuildDistributedClos({}));
+  fabric.model().underlay_limits = ParseUnderlayLimits("10Gbit,6000,10Gbit");
+  EXPECT_LT(RunRackMesh(fabric), 200ms + 10 * kProbePeriod);
+  EXPECT_EQ(fabric.GetLink("agg-0-0:spine-0-0").lost_datagrams.Get(), 0);
+}
+
+// The configured probes alone would need 4,000 datagrams a second. A ToR has only local links.
+TEST(UnderlayLimitsTest, EveryTierLeavesAnInfeasibleProbePeriodAndReturnsToIt) {
+  TestFabric fabric(BuildDistributedClos({"max_probe_period=20ms"}));
+  const auto count_idle_datagrams = [&] {
+    fabric.RunFor(1s);
+    const Counter& counter = fabric.GetWire("tor-0-0:agg-0-0").tx_datagrams;
+    const uint64_t initial_count = counter.Get();
+    fabric.RunFor(100 * kProbePeriod);
+    return counter.Get() - initial_count;
+  };
+  fabric.model().underlay_limits = ParseUnderlayLimits("10Gbit,3000,10Gbit");
+  fabric.model().underlay_delay = {{3ms, 4ms, 5ms}, {3ms, 4ms, 5ms}};
+  EXPECT_LE(count_idle_datagrams(), 8);
+  EXPECT_LT(RunRackMesh(fabric), 200ms + 2 * 20ms);
+  EXPECT_EQ(fabric.GetLink("tor-0-0:agg-0-0").down_count.Get(), 0);
+
+  fabric.model() = {};
+  EXPECT_GE(count_idle_datagrams(), 99);
+}
+
+}  // namespace
+}  // namespace suvi
