@@ -52,6 +52,9 @@ class ObjectPool {
   [[nodiscard]] size_t GetIndex(const T* object) const { return object - slots(); }
   [[nodiscard]] size_t GetNextIndex() const { return indexes_.lowest_free_index(); }
 
+  // Returns the RAM of the slots from `index` on, which must be free, to the system.
+  void ReleaseMemoryFrom(size_t index) { memory_.ReleasePagesFrom(index * sizeof(T)); }
+
   // Prefetches the first `size` bytes of the live objects in the lowest slots.
   void PrefetchLiveObjects(size_t size = sizeof(T)) const {
     indexes_.ForEachBelow(kMaxPrefetchSize / size,

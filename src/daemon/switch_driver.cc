@@ -40,7 +40,7 @@ std::unique_ptr<HostPortIo> SwitchDriver::OpenPort(HostPortIndex port,
                                                    HostIoState inherited_state) {
   return OpenHostPort(
       config_, port, state_.counters(),
-      [this, port](uint32_t flow_hash) { return core_.CanReadFlow(port, flow_hash); },
+      [this, port](const FlowKey& flow) { return core_.CanReadFrameFor(port, flow.destination); },
       std::move(inherited_state));
 }
 

@@ -114,8 +114,8 @@ bool EmulatedSwitch::CanReadFrame(HostPortIndex port) const {
          parts_->core.GetHostPort(port).CanAcceptFrame();
 }
 
-bool EmulatedSwitch::CanReadFlow(HostPortIndex port, uint32_t flow_hash) const {
-  return parts_->core.GetHostPort(port).CanAcceptFlow(flow_hash);
+bool EmulatedSwitch::CanReadFrameFor(HostPortIndex port, Ipv4Address destination) const {
+  return parts_->core.GetHostPort(port).CanAcceptFrameFor(destination);
 }
 
 void EmulatedSwitch::HandleFrame(HostPortIndex port, Bytes frame, TimePoint read_time) {

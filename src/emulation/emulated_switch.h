@@ -49,8 +49,8 @@ class EmulatedSwitch {
   void RecordHostProgress(HostPortIndex port);
   // False while the host link's rate or a full ingress buffer holds the port back.
   [[nodiscard]] bool CanReadFrame(HostPortIndex port) const;
-  // False while the flow has its share of the ingress buffer. A port need not obey it.
-  [[nodiscard]] bool CanReadFlow(HostPortIndex port, uint32_t flow_hash) const;
+  // False while `destination` has its share of the ingress buffer. A port need not obey it.
+  [[nodiscard]] bool CanReadFrameFor(HostPortIndex port, Ipv4Address destination) const;
   // Takes one Ethernet frame, without its length. CanReadFrame must be true. `read_time` must not
   // precede the host's write.
   void HandleFrame(HostPortIndex port, Bytes frame, TimePoint read_time);

@@ -202,8 +202,9 @@ def test_simulate_slows_the_named_switches(make_fabric):
     command = ["simulate", fabric.topology, "--flows", flow_path, "--output-dir", output_directory]
     run_suvi(*command, "--slow-together", "agg-*=0/100ms")
     summary = json.loads((output_directory / "summary.json").read_text())
-    # The packet and its completion notice each wait for at most two aggregation switches.
-    assert 0.1 < summary["fct_s"]["max"] < 0.41
+    # The packet and its completion notice each wait for at most two aggregation switches, and so do
+    # the request and the answer that precede each on a silent path.
+    assert 0.1 < summary["fct_s"]["max"] < 1.21
     for option, message in (("--slow=leaf-*=0/1s", "no switch matches"),
                             ("--slow=agg-*", "PATTERN=RUN/PERIOD"),
                             ("--underlay-delay=1ms,2ms", "P50,P99,LONGEST"),

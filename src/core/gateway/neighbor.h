@@ -47,6 +47,7 @@ class Neighbor {
 
   // The host's answer may be unread, or the host may have stalled too.
   void HandleStall(Duration duration) {
+    next_request_time_ += duration;
     if (resolution_deadline_) *resolution_deadline_ += duration;
   }
 

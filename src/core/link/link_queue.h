@@ -34,7 +34,10 @@ class LinkQueue {
 
   // The switch's own stall is no sign of congestion.
   void HandleStall(Duration duration) {
-    data_.ForEach([&](Packet& packet) { packet.queue_time += duration; });
+    data_.ForEach([&](Packet& packet) {
+      packet.queue_time += duration;
+      packet.output()[0] |= kStallFlag;
+    });
     if (discard_time_ != kNever) discard_time_ += duration;
   }
 

@@ -18,7 +18,8 @@ struct SwitchContext {
         limits(config),
         counters(switch_counters),
         pool(limits.packet_pool_capacity + inherited_packet_count,
-             limits.max_record_size + sizeof(SwitchId)),
+             limits.max_record_size + sizeof(SwitchId),
+             config.host_ports.size() * limits.custody_memory_size),
         random(seed),
         incarnation(inherited_incarnation != 0 ? inherited_incarnation
                                                : 1 + random.DrawBelow(UINT32_MAX)),
@@ -61,8 +62,8 @@ struct SwitchContext {
   // stalls; a timeout that must leave them out has a HandleStall method.
   TimePoint now = start_time;
   TimePoint previous_batch_time;
-  // When the latest stall ended.
-  TimePoint stall_end_time = TimePoint::min();
+  // The current datagram waited for a stall to end, and the switch is not overloaded.
+  bool has_input_waited_in_stall = false;
   // The previous batch was so long ago that other processes have probably evicted its state.
   bool is_cache_cold = false;
 };

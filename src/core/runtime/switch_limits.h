@@ -46,24 +46,26 @@ struct SwitchLimits {
   size_t host_mtu;
   size_t max_record_size;
   size_t initial_window = 0;
+  // For each host port: its two buffers, and the RAM of the packets in both.
+  size_t ingress_buffer_size = 0;
+  size_t hold_buffer_size = 0;
+  size_t custody_memory_size = 0;
+  // The least that a packet counts in those buffers.
+  size_t min_charge = 0;
 
   // Packets.
   uint32_t elephant_flowlet_packets = 1;
-  size_t ingress_buffer = 0;
-  // Divided equally among the host ports.
-  size_t hold_buffer = 0;
   size_t egress_buffer = 0;
   // What the channels into one host port may have unresolved together.
   size_t egress_grant = 0;
-  // How far ingress_buffer and egress_grant may grow for a path that is longer than configured. A
-  // grant times max_grant_scale is the channel's share of egress_buffer.
-  double max_ingress_scale = 1;
+  // How far egress_grant may grow for a path that is longer than configured. A grant times this is
+  // the channel's share of egress_buffer.
   double max_grant_scale = 1;
   size_t transit_buffer;
   size_t ack_buffer;
   // Replies of the gateway that can wait for one host.
   static constexpr size_t kGatewayBuffer = 64;
-  // The sum of all buffers.
+  // The sum of all buffers but those in custody_memory_size.
   size_t packet_pool_capacity;
 };
 

@@ -98,7 +98,7 @@ void Edge::Inspect(SwitchView& view) const {
   for (size_t index = 0; index < host_ports_.size(); ++index) {
     const auto port = static_cast<HostPortIndex>(index);
     view.host_ports.push_back({port, host_ports_[port].is_connected(),
-                               ingress_.buffers().GetPacketCount(port),
+                               ingress_.ledger().CountIngressPackets(port),
                                egress_.GetPacketCount(port)});
   }
   ingress_.ForEachChannel([&](const IngressChannel& channel) {

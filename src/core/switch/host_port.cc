@@ -16,6 +16,10 @@ constexpr int kMinCoalescedFrameCount = 4;
 // A write of this many bytes makes the cost of its system call negligible. More staged frames would
 // leave the cache, and each write to a full socket would list them all again.
 constexpr double kMaxStagedSize = 256 << 10;
+// Errors for packets that are given up take at most 2% of the host's link (RFC 1812, section
+// 4.3.2.8): one for each time that it could carry this many bytes, after a burst.
+constexpr double kLinkBytesPerError = 30'000;
+constexpr int kErrorBurstCount = 16;
 
 // Linux sets PSH in the last frame of each large segment and of each write.
 bool IsFollowedByMoreData(const Packet& packet, size_t host_mtu) {
@@ -135,6 +139,19 @@ void HostPort::HandleIpPacket(Ipv4Packet packet, Bytes source_mac) {
   counters.accepted.Add();
   counters.accepted_bytes.Add(packet.bytes().size());
   ingress_.Accept(index_, packet, flow_hash, *destination);
+}
+
+void HostPort::SendHostUnreachable(const Packet& packet) {
+  if (!is_connected_ || context_.now < next_error_time_) return;
+  const Duration interval =
+      context_.config.host_ports[index_].rate.GetTransferTime(kLinkBytesPerError);
+  next_error_time_ =
+      std::max(next_error_time_, context_.now - kErrorBurstCount * interval) + interval;
+  const std::optional<Ipv4Packet> cause =
+      Ipv4Packet::Parse(Bytes(packet.ip_packet(), packet.ip_size));
+  SendGatewayFrame(neighbor_.mac(), kIpv4EtherType, [&](uint8_t* output) {
+    return cause ? gateway_.WriteIcmpError(IcmpError::kHostUnreachable, *cause, output) : 0;
+  });
 }
 
 template <typename Writer>

@@ -29,13 +29,16 @@ class HostPort {
     input_budget_ = context_.overload.GetInputBudget(context_.config.host_ports[index_].rate);
   }
   [[nodiscard]] bool CanAcceptFrame() const {
-    return input_budget_ > 0 && ingress_.buffers().HasCapacity(index_);
+    return input_budget_ > 0 && ingress_.ledger().HasCapacity(index_);
   }
-  // For a port that can hold one flow back: true unless that would take other flows' reserve.
-  [[nodiscard]] bool CanAcceptFlow(uint32_t flow_hash) const {
-    return ingress_.buffers().HasCapacityForFlow(index_, flow_hash);
+  // For a port that can keep one destination's frames back.
+  [[nodiscard]] bool CanAcceptFrameFor(Ipv4Address destination) const {
+    const std::optional<HostLocation> host = context_.config.addresses.FindOwner(destination);
+    return !host || ingress_.HasCapacity(index_, *host);
   }
   void HandleFrame(Bytes frame);
+  // Answers a packet of this host with an ICMP error, within a rate limit.
+  void SendHostUnreachable(const Packet& packet);
 
   // Writes what the host link allows, and returns when there is more to write.
   TimePoint Transmit();
@@ -73,6 +76,8 @@ class HostPort {
   bool is_coalescing_ = false;
   double input_budget_ = std::numeric_limits<double>::infinity();
   Neighbor neighbor_;
+  // SendHostUnreachable sends nothing before this time.
+  TimePoint next_error_time_ = TimePoint::min();
   // Packets that were staged for an earlier connection, and precede those of `egress_`.
   PacketQueue unstaged_;
   // Frames in the order in which they are written. The first may be partly written.

@@ -7,6 +7,8 @@ namespace {
 
 // An acknowledgment goes out early once it has this many arrivals and deliveries to report.
 constexpr uint32_t kChangesPerAck = 8;
+// Timestamps wrap, so one that seems to lag by more is newer.
+constexpr uint32_t kMaxLagUs = 60'000'000;
 
 size_t CountSourceRacks(const SwitchConfig& config, const EdgeState& inherited_state) {
   size_t rack_count = config.addresses.rack_count();
@@ -49,6 +51,7 @@ bool Egress::HandleRecord(RoutedRecord record) {
     active.newest_timestamp = header.timestamp;
   }
   active.queue_delay_sum += std::max(header.queue_delay, context_.overload.input_delay());
+  MeasureLag(active, header);
   active.arrival_time = context_.now;
   active.has_new_arrivals = true;
   RecordChange(active);
@@ -78,6 +81,7 @@ bool Egress::CheckIncarnations(RackId source_rack, const DataHeader& header) {
     if (channel.owner != 0) context_.counters.channel_takeovers.Add();
     channel.owner = header.ingress_incarnation;
     channel.cumulative = header.base;
+    channel.newest_timestamp.reset();
     return true;
   }
   if (!header.is_ack_request) context_.counters.discarded[DiscardReason::kWrongIncarnation].Add();
@@ -100,14 +104,27 @@ Egress::ActiveChannel& Egress::Activate(RackId source_rack, HostPortIndex port) 
   return *channel.active;
 }
 
+// A stalled switch or a long queue says nothing about the delay of later copies, which avoid it. So
+// only the rest of the lag counts, which the network between the switches has caused.
+void Egress::MeasureLag(ActiveChannel& active, const DataHeader& header) {
+  std::optional<uint32_t>& newest_timestamp = active.channel->newest_timestamp;
+  if (!newest_timestamp || *newest_timestamp - header.timestamp > kMaxLagUs) {
+    newest_timestamp = header.timestamp;
+  }
+  if (newest_timestamp == header.timestamp || header.has_waited_in_stall ||
+      context_.has_input_waited_in_stall) {
+    return;
+  }
+  const Duration lag = std::chrono::microseconds(*newest_timestamp - header.timestamp) -
+                       context_.limits.queue_target * header.queue_delay / kDelayUnitsPerTarget;
+  active.max_lag_us = std::max<int64_t>(active.max_lag_us, lag / std::chrono::microseconds(1));
+}
+
 void Egress::HandleCopy(ActiveChannel& active, const DataRecord& data) {
   const DataHeader& header = data.header;
   auto& discarded = context_.counters.discarded;
   Port& port = ports_[header.host_port];
-  if (active.window.IsDuplicate(header.sequence)) {
-    ++active.channel->duplicate_count;
-    return discarded[DiscardReason::kDuplicate].Add();
-  }
+  if (active.window.IsDuplicate(header.sequence)) return discarded[DiscardReason::kDuplicate].Add();
   if (!port.is_connected) return discarded[DiscardReason::kHostDisconnected].Add();
   const bool is_ready =
       active.window.IsReady(header.sequence, header.predecessor, header.is_fragment) ||
@@ -228,7 +245,7 @@ void Egress::SendReport(ActiveChannel& active) {
   ack.is_host_connected = port.is_connected;
   ack.is_host_blocked = port.is_blocked;
   ack.progress_count = port.progress_count;
-  ack.duplicate_count = active.channel->duplicate_count;
+  ack.max_lag_us = std::exchange(active.max_lag_us, 0);
   ack.host_mtu = context_.limits.host_mtu;
   ack.grant = GetGrant(port);
   ack.arrival_count = std::exchange(active.arrival_count, 0);

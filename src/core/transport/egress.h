@@ -66,7 +66,8 @@ class Egress {
     Incarnation owner = 0;
     // Packets that are released and not yet written, of this owner or earlier ones.
     uint32_t queued_count = 0;
-    uint8_t duplicate_count = 0;
+    // Of the most recently sent record that has arrived.
+    std::optional<uint32_t> newest_timestamp;
   };
 
   // The state of a channel that has unresolved packets or owes an acknowledgment.
@@ -87,6 +88,7 @@ class Egress {
     uint32_t arrival_count = 0;
     uint32_t queue_delay_sum = 0;
     uint32_t newest_timestamp = 0;
+    uint32_t max_lag_us = 0;
     TimePoint ack_time = kNever;
     TimePoint arrival_time;
     Resequencer window;
@@ -109,6 +111,7 @@ class Egress {
   }
   bool CheckIncarnations(RackId source_rack, const DataHeader& header);
   ActiveChannel& Activate(RackId source_rack, HostPortIndex port);
+  void MeasureLag(ActiveChannel& active, const DataHeader& header);
   void HandleCopy(ActiveChannel& active, const DataRecord& data);
   void Enqueue(ActiveChannel& active, Packet* packet);
   void DiscardHeld(HostPortIndex port, PacketQueue packets);

@@ -20,8 +20,8 @@ EgressPortState Egress::ExportPort(HostPortIndex port) {
   for (size_t rack = 0; rack < channels_.size() / ports_.size(); ++rack) {
     const Channel& channel = GetChannel(rack, port);
     if (channel.owner == 0) continue;
-    EgressChannelState& entry = state.channels.emplace_back(EgressChannelState{
-        static_cast<RackId>(rack), channel.owner, channel.cumulative, channel.duplicate_count});
+    EgressChannelState& entry = state.channels.emplace_back(
+        EgressChannelState{static_cast<RackId>(rack), channel.owner, channel.cumulative});
     if (channel.active == nullptr) continue;
     entry.cumulative = channel.active->window.cumulative();
     entry.resolved_sequences = channel.active->window.ListResolvedSequences();
@@ -35,9 +35,7 @@ EgressPortState Egress::ExportPort(HostPortIndex port) {
 void Egress::ImportPort(HostPortIndex port, const EgressPortState& state) {
   ports_[port].progress_count = state.progress_count;
   for (const EgressChannelState& entry : state.channels) {
-    GetChannel(entry.source_rack, port) = {.cumulative = entry.cumulative,
-                                           .owner = entry.owner,
-                                           .duplicate_count = entry.duplicate_count};
+    GetChannel(entry.source_rack, port) = {.cumulative = entry.cumulative, .owner = entry.owner};
     for (const uint64_t sequence : entry.resolved_sequences) {
       Resequencer& window = Activate(entry.source_rack, port).window;
       window.MarkReleased(sequence);

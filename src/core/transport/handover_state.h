@@ -17,7 +17,6 @@ struct IngressPacketState {
   uint32_t flow_hash = 0;
   bool is_fragment = false;
   HostPortIndex source_port = 0;
-  bool is_in_hold_buffer = false;
   // Zero until the first transmission.
   uint64_t sequence = 0;
   uint64_t predecessor = 0;
@@ -29,7 +28,6 @@ struct IngressChannelState {
   uint64_t next_sequence = 1;
   Incarnation target = 0;
   Incarnation advertised = 0;
-  uint8_t duplicate_count = 0;
   // The transmitted ones by sequence, and then the others in the order of their queue.
   std::vector<IngressPacketState> packets;
 };
@@ -55,7 +53,6 @@ struct EgressChannelState {
   RackId source_rack = 0;
   Incarnation owner = 0;
   uint64_t cumulative = 0;
-  uint8_t duplicate_count = 0;
   // Above `cumulative`.
   std::vector<uint64_t> resolved_sequences;
 };

@@ -5,11 +5,18 @@ namespace suvi {
 Ingress::Ingress(SwitchContext& context, RecordRouter& router)
     : context_(context),
       router_(router),
-      buffers_(context),
-      reorder_window_(context.limits),
+      ledger_(context),
       destinations_(context.config.addresses.host_count()),
-      delays_(context.config.addresses.rack_count(), PathDelay(context.limits)),
+      paths_(context.config.addresses.rack_count(),
+             RackPath(context.limits, common_reorder_window_)),
       channels_(destinations_.size()) {}
+
+bool Ingress::HasCapacity(HostPortIndex source_port, HostLocation destination) {
+  EnqueueAcceptedPackets();
+  const IngressChannel* channel = GetDestination(destination).channel;
+  return channel == nullptr ? ledger_.HasCapacity(source_port)
+                            : ledger_.HasCapacity(source_port, channel->accounts()[source_port]);
+}
 
 void Ingress::Accept(HostPortIndex source_port, Ipv4Packet ip_packet, uint32_t flow_hash,
                      HostLocation destination) {
@@ -20,7 +27,7 @@ void Ingress::Accept(HostPortIndex source_port, Ipv4Packet ip_packet, uint32_t f
   packet->source_port = source_port;
   packet->destination = destination;
   packet->sender = context_.config.addresses.GetHostIndex({context_.config.id, source_port});
-  buffers_.Charge(*packet, delays_[destination.rack].GetBufferScale(context_.limits));
+  ledger_.ChargePort(*packet);
   accepted_.PushBack(packet);
   PrefetchChannel(destination);
   router_.PrefetchRoute(destination.rack, flow_hash);
@@ -30,8 +37,8 @@ IngressChannel& Ingress::GetChannel(HostLocation destination) {
   auto& [identity, channel] = GetDestination(destination);
   if (channel == nullptr) {
     channel = channels_.Create(
-        IngressChannel::Environment{context_, router_, buffers_, reorder_window_, queue_memory_},
-        destination, identity, delays_[destination.rack]);
+        IngressChannel::Environment{context_, router_, ledger_, queue_memory_}, destination,
+        identity, paths_[destination.rack], ledger_.GetAccounts(channels_.GetNextIndex()));
     timer_deadlines_.resize(std::max(timer_deadlines_.size(), channels_.GetIndex(channel) + 1));
   }
   return *channel;
@@ -48,7 +55,7 @@ void Ingress::EnqueueAcceptedPackets() {
 void Ingress::PrefetchChannel(HostLocation destination) {
   if (destination.port >= context_.config.addresses.GetHostCount(destination.rack)) return;
   PrefetchObject(GetDestination(destination));
-  PrefetchObject(delays_[destination.rack]);
+  PrefetchObject(paths_[destination.rack]);
 }
 
 void Ingress::HandleAck(RackId source_rack, const Ack& ack) {
@@ -56,6 +63,11 @@ void Ingress::HandleAck(RackId source_rack, const Ack& ack) {
       ack.host_port >= context_.config.addresses.GetHostCount(source_rack)) {
     return;
   }
+  RackPath& path = paths_[source_rack];
+  path.answer_deadline = context_.now + context_.limits.dead_interval;
+  path.is_silent = false;
+  if (ack.max_lag_us > 0)
+    path.reorder_window.RecordLag(std::chrono::microseconds(ack.max_lag_us), context_.now);
   if (IngressChannel* channel = GetDestination({source_rack, ack.host_port}).channel) {
     channel->HandleAck(ack);
     Schedule(*channel);

@@ -13,7 +13,9 @@ class Ingress {
  public:
   Ingress(SwitchContext& context, RecordRouter& router);
 
-  [[nodiscard]] const IngressBuffers& buffers() const { return buffers_; }
+  [[nodiscard]] const AdmissionLedger& ledger() const { return ledger_; }
+  // Whether the account of `source_port` for `destination` has room.
+  bool HasCapacity(HostPortIndex source_port, HostLocation destination);
   // Channels that could send if their next hops had room.
   [[nodiscard]] size_t ready_count() const { return ready_.size(); }
   [[nodiscard]] TimePoint deadline() const { return deadline_; }
@@ -25,7 +27,6 @@ class Ingress {
   // For an acknowledgment that HandleAck will take soon, and for what most batches touch.
   void PrefetchChannel(HostLocation destination);
   void PrefetchActiveChannels() const { channels_.PrefetchLiveObjects(6 * kCacheLineSize); }
-  void EndPeriod() { reorder_window_.EndPeriod(); }
   void HandleRouteChange();
   void HandleStall(Duration duration);
 
@@ -35,7 +36,7 @@ class Ingress {
   IngressState ExportState();
   void ImportState(const IngressState& state);
 
-  [[nodiscard]] Duration GetRoundTrip(RackId rack) const { return delays_[rack].round_trip(); }
+  [[nodiscard]] Duration GetRoundTrip(RackId rack) const { return paths_[rack].delay.round_trip(); }
   template <typename Visitor>
   void ForEachChannel(Visitor visit) const {
     channels_.ForEach(visit);
@@ -61,12 +62,12 @@ class Ingress {
 
   SwitchContext& context_;
   RecordRouter& router_;
-  IngressBuffers buffers_;
-  ReorderWindow reorder_window_;
+  AdmissionLedger ledger_;
   std::vector<Destination> destinations_;
   // Of a channel that has not been used yet.
   uint64_t first_sequence_ = 1;
-  std::vector<PathDelay> delays_;
+  ReorderWindow::Common common_reorder_window_;
+  std::vector<RackPath> paths_;
   std::pmr::unsynchronized_pool_resource queue_memory_;
   ObjectPool<IngressChannel> channels_;
   // By index in channels_: when each needs RunTimers. An idle one is destroyed by the next call.

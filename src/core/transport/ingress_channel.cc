@@ -15,16 +15,17 @@ constexpr int kEcnRoundTrips = 4;
 }  // namespace
 
 IngressChannel::IngressChannel(const Environment& environment, HostLocation destination,
-                               ChannelIdentity& identity, PathDelay& delay)
+                               ChannelIdentity& identity, RackPath& path,
+                               std::span<Account> accounts)
     : context_(environment.context),
       router_(environment.router),
-      buffers_(environment.buffers),
-      reorder_window_(environment.reorder_window),
+      ledger_(environment.ledger),
+      accounts_(accounts),
       identity_(identity),
-      delay_(delay),
+      path_(path),
       destination_(destination),
       window_(context_.limits, context_.config.settings.congestion_control),
-      loss_timer_(context_, delay, reorder_window_),
+      loss_timer_(context_, path.delay, path.reorder_window),
       give_up_timer_(context_.limits, context_.now),
       queue_(context_.limits.host_mtu, &environment.queue_memory) {
   window_.Restore(identity.window, context_.now);
@@ -33,13 +34,28 @@ IngressChannel::IngressChannel(const Environment& environment, HostLocation dest
 void IngressChannel::Enqueue(Packet* packet) {
   if (IsIdle()) give_up_timer_.Reset(context_.now);
   packet->queue_time = context_.now;
-  if (is_stalled()) {
-    buffers_.MoveToHoldBuffer(*packet);
-  } else if (buffers_.GetBacklog(*packet) <= SenderQueue::kBurstQuanta) {
-    packet->is_sparse = true;
-    ++sparse_count_;
-  }
+  Account& account = accounts_[packet->source_port];
+  AdmissionLedger::ChargeAccount(account, *packet);
+  if (const size_t size = GetMaxHeldSize()) ledger_.Hold(packet->source_port, account, size);
+  ++account.queued_count;
   queue_.Push(packet);
+}
+
+// Apart from an outage, the hold buffer takes what a long path needs beyond the ingress buffer.
+size_t IngressChannel::GetMaxHeldSize() const {
+  if (is_stalled() || context_.now < std::max(identity_.hold_end_time, path_.hold_end_time)) {
+    return SIZE_MAX;
+  }
+  const SwitchLimits& limits = context_.limits;
+  const double scale = path_.delay.GetBufferScale(limits);
+  if (scale == 1) return 0;
+  const size_t size = std::min(static_cast<size_t>(scale * limits.ingress_buffer_size),
+                               kSequenceWindow * limits.host_mtu);
+  return size - std::min(size, limits.ingress_buffer_size);
+}
+
+void IngressChannel::HoldPackets() {
+  for (size_t port = 0; port < accounts_.size(); ++port) ledger_.Hold(port, accounts_[port]);
 }
 
 TimePoint IngressChannel::GetSendTime() const {
@@ -50,18 +66,37 @@ TimePoint IngressChannel::GetSendTime() const {
                                 : window_.GetSendTime();
 }
 
+// What is sent to a dead ToR must be given up when it restarts, since it might have been delivered.
+// So without a trusted route, and after an outage, a first transmission needs a recent answer.
+bool IngressChannel::IsRackSilent() const {
+  return path_.is_silent || (context_.now >= path_.answer_deadline &&
+                             router_.GetRouteStatus(destination_.rack) != RouteStatus::kTrusted);
+}
+
+// A short flow must not wait until the egress port has served the channel's elephants, so a small
+// account may use the channel's whole share of the egress buffer.
+bool IngressChannel::HasGrant() const {
+  const SwitchLimits& limits = context_.limits;
+  return sent_.size() < grant_ ||
+         (sent_.size() < static_cast<size_t>(reported_grant_ * limits.max_grant_scale) &&
+          std::ranges::any_of(accounts_, [&](const Account& account) {
+            return account.queued_count > 0 &&
+                   account.size <= SenderQueue::kBurstQuanta * limits.host_mtu;
+          }));
+}
+
 bool IngressChannel::CanSendNewPacket(Incarnation advertised) const {
+  if (IsRackSilent()) return false;
   if (sent_.empty()) return true;
-  // A short flow must not wait until the egress port has served the channel's elephants.
-  const size_t grant = sparse_count_ > 0 ? sparse_grant_ : grant_;
   // If the egress ToR seems to have restarted, more packets for the old target would be lost too.
-  return (advertised == identity_.advertised || advertised == identity_.target) &&
-         sent_.size() < grant && identity_.next_sequence - GetBase() < kSequenceWindow;
+  return (advertised == identity_.advertised || advertised == identity_.target) && HasGrant() &&
+         identity_.next_sequence - GetBase() < kSequenceWindow;
 }
 
 TimePoint IngressChannel::GetProbeTime() const {
-  const bool waits_for_host = !queue_.empty() && !give_up_timer_.CanSendToHost();
-  return !sent_.empty() || waits_for_host ? loss_timer_.probe_time() : kNever;
+  const bool waits_for_report =
+      !sent_.empty() || (!queue_.empty() && (!give_up_timer_.CanSendToHost() || IsRackSilent()));
+  return waits_for_report ? loss_timer_.probe_time() : kNever;
 }
 
 TimePoint IngressChannel::GetDeadline() const {
@@ -91,7 +126,7 @@ void IngressChannel::UpdateTarget() {
 void IngressChannel::SendNewPacket() {
   UpdateTarget();
   Packet* packet = queue_.Pop();
-  if (packet->is_sparse) --sparse_count_;
+  --accounts_[packet->source_port].queued_count;
   if (context_.now - packet->queue_time > kEcnRoundTrips * context_.limits.round_trip) {
     MarkCongestion(packet->ip_packet());
   }
@@ -142,7 +177,7 @@ void IngressChannel::Transmit(Packet& packet) {
   // The egress ToR has accepted no copy and never will, so a placeholder takes the sequence.
   if (packet.ip_size > egress_mtu_) packet.ip_size = 0;
   loss_timer_.RestartProbeTimer();
-  window_.RecordSent(packet.ip_size, context_.now, delay_.round_trip());
+  window_.RecordSent(packet.ip_size, context_.now, path_.delay.round_trip());
   // The previous copy has not left this switch yet, and stands in for a new one.
   if (packet.reference_count > 1) return;
 
@@ -156,10 +191,9 @@ void IngressChannel::Transmit(Packet& packet) {
     context_.counters.retransmitted.Add();
     context_.counters.retransmitted_bytes.Add(packet.ip_size);
     if (is_remote()) context_.counters.links[packet.hop.port].tx_retransmitted_packets.Add();
-    reorder_window_.RecordRetransmission(context_.now);
   }
   ++packet.reference_count;
-  router_.SendData(&packet, delay_.GetTiming(), packet.is_retransmitted);
+  router_.SendData(&packet, path_.delay.GetTiming(), packet.is_retransmitted);
 }
 
 void IngressChannel::RequestAck() {

@@ -1,10 +1,11 @@
 #pragma once
 
+#include "core/transport/admission_ledger.h"
 #include "core/transport/congestion_window.h"
 #include "core/transport/give_up_timer.h"
 #include "core/transport/handover_state.h"
-#include "core/transport/ingress_buffers.h"
 #include "core/transport/loss_timer.h"
+#include "core/transport/rack_path.h"
 #include "core/transport/record_router.h"
 #include "core/transport/sender_queue.h"
 
@@ -19,9 +20,9 @@ struct ChannelIdentity {
   Incarnation advertised = 0;
   // The owner that the egress ToR named in a refusal, until it accepts this ToR.
   Incarnation replaced_owner = 0;
-  // As in the latest report.
-  uint8_t duplicate_count = 0;
   SavedWindow window;
+  // Until then, packets for the destination go to the hold buffer.
+  TimePoint hold_end_time = TimePoint::min();
 };
 
 // The sending half of a channel, from this ToR to one destination host, while it has work.
@@ -31,18 +32,21 @@ struct ChannelIdentity {
 // when it is given up.
 class IngressChannel {
  public:
+  using Account = AdmissionLedger::Account;
+
   struct Environment {
     SwitchContext& context;
     RecordRouter& router;
-    IngressBuffers& buffers;
-    ReorderWindow& reorder_window;
+    AdmissionLedger& ledger;
     std::pmr::memory_resource& queue_memory;
   };
 
   IngressChannel(const Environment& environment, HostLocation destination,
-                 ChannelIdentity& identity, PathDelay& delay);
+                 ChannelIdentity& identity, RackPath& path, std::span<Account> accounts);
 
   [[nodiscard]] HostLocation destination() const { return destination_; }
+  // By source port.
+  [[nodiscard]] std::span<const Account> accounts() const { return accounts_; }
   [[nodiscard]] size_t queued_count() const { return queue_.size(); }
   [[nodiscard]] size_t sent_count() const { return sent_.size(); }
   [[nodiscard]] double window_size() const { return window_.size(); }
@@ -57,6 +61,8 @@ class IngressChannel {
 
   // Takes custody of a packet that is charged to its host port.
   void Enqueue(Packet* packet);
+  // Moves all packets to their ports' hold buffers, as far as those have room.
+  void HoldPackets();
   // Resends what is lost, or else sends one new packet. IsReadyToSend must be true.
   void Send();
   void HandleAck(const Ack& ack);
@@ -66,7 +72,9 @@ class IngressChannel {
   // Pacing and the loss timers go on during this switch's stall, as the fabric does.
   void HandleStall(Duration duration) { give_up_timer_.HandleStall(duration); }
   // Call before an idle channel is destroyed.
-  void SaveWindow() { identity_.window = window_.Save(context_.now, delay_.mean_round_trip()); }
+  void SaveWindow() {
+    identity_.window = window_.Save(context_.now, path_.delay.mean_round_trip());
+  }
 
   std::vector<IngressPacketState> ExportPackets();
   // Takes custody of a charged packet from a predecessor, in the order of ExportPackets.
@@ -92,6 +100,9 @@ class IngressChannel {
     return packet.sequence - GetBase() < grant_;
   }
   [[nodiscard]] TimePoint GetSendTime() const;
+  [[nodiscard]] size_t GetMaxHeldSize() const;
+  [[nodiscard]] bool IsRackSilent() const;
+  [[nodiscard]] bool HasGrant() const;
   [[nodiscard]] bool CanSendNewPacket(Incarnation advertised) const;
   // kNever unless the channel waits for a report.
   [[nodiscard]] TimePoint GetProbeTime() const;
@@ -113,25 +124,27 @@ class IngressChannel {
   void SetSendState(Packet& packet, SendState state);
   void DetectLosses();
 
+  void Release(Packet* packet, Counter& outcome) {
+    ledger_.Release(accounts_[packet->source_port], packet, outcome);
+  }
   void CheckDestination();
+  void RecordOutage(RouteStatus route);
   void GiveUpSentPackets(LossReason reason);
   void DropQueuedPackets(TimePoint cutoff_time, LossReason reason);
 
   SwitchContext& context_;
   RecordRouter& router_;
-  IngressBuffers& buffers_;
-  ReorderWindow& reorder_window_;
+  AdmissionLedger& ledger_;
+  std::span<Account> accounts_;
   ChannelIdentity& identity_;
-  PathDelay& delay_;
+  RackPath& path_;
   HostLocation destination_;
   // Some lost packet lies within the grant.
   bool has_packets_to_resend_ = false;
   uint16_t egress_mtu_ = kMaxHostMtu;
-  // The limits on sent_ without and with a sparse packet in queue_.
+  // The limit on sent_, and the grant in the latest report, from which it is scaled.
   uint32_t grant_ = kSequenceWindow;
-  uint32_t sparse_grant_ = kSequenceWindow;
-  // Of queue_.
-  uint32_t sparse_count_ = 0;
+  uint32_t reported_grant_ = kSequenceWindow;
   // The latest report does not say whether sequences from here on have arrived.
   uint64_t described_end_ = UINT64_MAX;
   CongestionWindow window_;

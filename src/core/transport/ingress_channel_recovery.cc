@@ -4,6 +4,10 @@
 namespace suvi {
 namespace {
 
+// After an outage the destination's link is full, so an account above its fair share still grows
+// while the others drain. At 80% load, all backlogs take this many times the outage to drain.
+constexpr int kDrainTimeFactor = 4;
+
 // Reads the states that an acknowledgment reports, for ascending sequences.
 class ReportCursor {
  public:
@@ -52,14 +56,9 @@ void IngressChannel::HandleAck(const Ack& ack) {
   identity_.replaced_owner = 0;
   egress_mtu_ = ack.host_mtu;
   const SwitchLimits& limits = context_.limits;
-  const auto scale_grant = [&](double scale) {
-    return static_cast<uint32_t>(std::clamp<double>(ack.grant * scale, 1, kSequenceWindow));
-  };
-  grant_ = scale_grant(std::min(delay_.GetBufferScale(limits), limits.max_grant_scale));
-  sparse_grant_ = scale_grant(limits.max_grant_scale);
-  if (std::exchange(identity_.duplicate_count, ack.duplicate_count) != ack.duplicate_count) {
-    reorder_window_.RecordDuplicate(context_.now);
-  }
+  const double scale = std::min(path_.delay.GetBufferScale(limits), limits.max_grant_scale);
+  grant_ = static_cast<uint32_t>(std::clamp<double>(ack.grant * scale, 1, kSequenceWindow));
+  reported_grant_ = ack.grant;
   const TimePoint echoed_send_time = ack.arrival_count > 0 ? RecordEcho(ack) : TimePoint::min();
   give_up_timer_.RecordReport(ack, echoed_send_time, context_.now);
 
@@ -76,13 +75,13 @@ void IngressChannel::HandleAck(const Ack& ack) {
 // Takes the report's delay samples, and returns the send time that it echoes.
 TimePoint IngressChannel::RecordEcho(const Ack& ack) {
   const TimePoint send_time = context_.DecodeChannelTimestamp(ack.echoed_timestamp);
-  if (send_time >= context_.stall_end_time) {
-    delay_.RecordEcho(context_.now - send_time, ack.mean_queue_delay);
-  }
+  const Duration round_trip = context_.now - send_time;
+  path_.delay.RecordEcho(round_trip, ack.mean_queue_delay);
+  path_.answer_deadline += round_trip;
   loss_timer_.RecordArrival(send_time);
   if (is_remote()) {
     window_.RecordArrivals(ack.arrival_count, ack.mean_queue_delay, context_.now,
-                           delay_.mean_round_trip());
+                           path_.delay.mean_round_trip());
   }
   return send_time;
 }
@@ -94,7 +93,7 @@ void IngressChannel::HandleRefusal(const Ack& ack) {
     // is, and UpdateTarget still follows probes that report a later one.
     identity_.target = ack.correct_incarnation;
     identity_.replaced_owner = 0;
-    grant_ = sparse_grant_ = kSequenceWindow;
+    grant_ = reported_grant_ = kSequenceWindow;
     egress_mtu_ = kMaxHostMtu;
     give_up_timer_.Reset(context_.now);
   } else if (identity_.replaced_owner != ack.correct_incarnation) {
@@ -104,7 +103,7 @@ void IngressChannel::HandleRefusal(const Ack& ack) {
 }
 
 // Returns whether there were any. A packet from `timed_end` on gives no round trip: it may have
-// arrived long ago, when reports had no room for it. Nor does one from before this switch's stall.
+// arrived long ago, when reports had no room for it.
 bool IngressChannel::MarkReceivedPackets(const Ack& ack, uint64_t timed_end) {
   const size_t old_count = unreceived_.size();
   ReportCursor cursor(ack);
@@ -117,15 +116,13 @@ bool IngressChannel::MarkReceivedPackets(const Ack& ack, uint64_t timed_end) {
       previous = packet;
       continue;
     }
-    if (!packet->is_retransmitted && packet->sequence < timed_end &&
-        packet->state_time >= context_.stall_end_time) {
+    if (!packet->is_retransmitted && packet->sequence < timed_end) {
       round_trips.Add(MeasureRoundTrip(*packet, ack));
     }
     SetSendState(*unreceived_.RemoveAfter(previous), SendState::kReceived);
     packet->state_time = context_.now;
   }
-  reorder_window_.RecordLateness(round_trips.longest - delay_.round_trip(), context_.now);
-  delay_.RecordRoundTrips(round_trips);
+  path_.delay.RecordRoundTrips(round_trips);
   return unreceived_.size() < old_count;
 }
 
@@ -148,7 +145,7 @@ bool IngressChannel::ReleaseResolvedPackets(const Ack& ack, uint64_t end) {
       SwitchCounters& counters = context_.counters;
       Counter& outcome =
           packet->ip_size > 0 ? counters.confirmed : counters.dropped[LossReason::kTooBig];
-      buffers_.Release(sent_.RemoveAfter(previous), outcome);
+      Release(sent_.RemoveAfter(previous), outcome);
     } else {
       previous = packet;
     }
@@ -227,12 +224,12 @@ void IngressChannel::HandleRouteChange() {
 
 void IngressChannel::CheckDestination() {
   const State old_state = give_up_timer_.state();
-  give_up_timer_.Check(router_.GetRouteStatus(destination_.rack), context_.now);
-  if (old_state == State::kFlowing && is_stalled()) {
-    const auto move = [&](Packet& packet) { buffers_.MoveToHoldBuffer(packet); };
-    sent_.ForEach(move);
-    queue_.ForEach(move);
-  }
+  const RouteStatus route = router_.GetRouteStatus(destination_.rack);
+  // The backoff was for a route that did not work.
+  if (route == RouteStatus::kTrusted && give_up_timer_.route() != route)
+    loss_timer_.ExpireProbeTimer();
+  give_up_timer_.Check(route, context_.now);
+  if (is_stalled()) RecordOutage(route);
   if (give_up_timer_.state() != State::kExpired) return;
   const LossReason reason = give_up_timer_.GetLossReason();
   GiveUpSentPackets(reason);
@@ -244,11 +241,21 @@ void IngressChannel::CheckDestination() {
   RequestAck();
 }
 
+void IngressChannel::RecordOutage(RouteStatus route) {
+  HoldPackets();
+  const Duration duration =
+      std::min(context_.now - give_up_timer_.progress_time(), context_.limits.give_up_timeout);
+  const bool is_rack_outage = route != RouteStatus::kTrusted;
+  TimePoint& end_time = is_rack_outage ? path_.hold_end_time : identity_.hold_end_time;
+  end_time = std::max(end_time, context_.now + kDrainTimeFactor * duration);
+  path_.is_silent = IsRackSilent();
+}
+
 void IngressChannel::GiveUpSentPackets(LossReason reason) {
   unreceived_ = {};
   sent_.Drain([&](Packet* packet) {
     SetSendState(*packet, SendState::kLost);
-    buffers_.Release(packet, context_.counters.unconfirmed[reason]);
+    Release(packet, context_.counters.unconfirmed[reason]);
   });
   has_packets_to_resend_ = false;
 }
@@ -260,8 +267,9 @@ void IngressChannel::DropQueuedPackets(TimePoint cutoff_time, LossReason reason)
     if (packet->queue_time > cutoff_time) {
       kept.PushBack(packet);
     } else {
-      if (packet->is_sparse) --sparse_count_;
-      buffers_.Release(packet, context_.counters.dropped[reason]);
+      --accounts_[packet->source_port].queued_count;
+      router_.HandleUndeliverablePacket(*packet);
+      Release(packet, context_.counters.dropped[reason]);
     }
   }
   kept.Drain([&](Packet* packet) { queue_.Push(packet); });

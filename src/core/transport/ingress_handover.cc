@@ -7,8 +7,8 @@ std::vector<IngressPacketState> IngressChannel::ExportPackets() {
   std::vector<IngressPacketState> packets;
   const auto export_packet = [&](const Packet& packet) {
     packets.push_back({Bytes(packet.ip_packet(), packet.ip_size), packet.flow_hash,
-                       packet.is_fragment, packet.source_port, packet.is_in_hold_buffer,
-                       packet.sequence, packet.predecessor});
+                       packet.is_fragment, packet.source_port, packet.sequence,
+                       packet.predecessor});
   };
   sent_.ForEach(export_packet);
   queue_.ForEachInOrder(export_packet);
@@ -19,6 +19,7 @@ std::vector<IngressPacketState> IngressChannel::ExportPackets() {
 // becomes the tail here, orders the same flows.
 void IngressChannel::ImportPacket(Packet* packet) {
   if (packet->sequence == 0) return Enqueue(packet);
+  AdmissionLedger::ChargeAccount(accounts_[packet->source_port], *packet);
   AddSentPacket(packet);
   // The first report shows whether a copy has arrived, and gives no round trip for it.
   packet->send_state = SendState::kUndescribed;
@@ -36,8 +37,8 @@ IngressState Ingress::ExportState() {
       const auto& [identity, channel] = GetDestination(host);
       if (identity.target == 0 && channel == nullptr) continue;
       state.unused_sequence = std::max(state.unused_sequence, identity.next_sequence);
-      state.channels.push_back({host, identity.next_sequence, identity.target, identity.advertised,
-                                identity.duplicate_count});
+      state.channels.push_back(
+          {host, identity.next_sequence, identity.target, identity.advertised});
       if (channel != nullptr) state.channels.back().packets = channel->ExportPackets();
     }
   }
@@ -64,10 +65,8 @@ void Ingress::ImportState(const IngressState& state) {
 }
 
 void Ingress::ImportChannel(const IngressChannelState& state) {
-  GetDestination(state.destination).identity = {.next_sequence = state.next_sequence,
-                                                .target = state.target,
-                                                .advertised = state.advertised,
-                                                .duplicate_count = state.duplicate_count};
+  GetDestination(state.destination).identity = {
+      .next_sequence = state.next_sequence, .target = state.target, .advertised = state.advertised};
   if (state.packets.empty()) return;
   IngressChannel& channel = GetChannel(state.destination);
   for (const IngressPacketState& entry : state.packets) {
@@ -82,10 +81,10 @@ void Ingress::ImportChannel(const IngressChannelState& state) {
     packet->predecessor = entry.predecessor;
     if (entry.sequence == 0)
       packet->sender = FindSender(context_.config.addresses, entry.ip_packet);
-    buffers_.Charge(*packet, 1);
-    if (entry.is_in_hold_buffer) buffers_.MoveToHoldBuffer(*packet);
+    ledger_.ChargePort(*packet);
     channel.ImportPacket(packet);
   }
+  channel.HoldPackets();
   Schedule(channel);
 }
 

@@ -3,12 +3,12 @@
 namespace suvi {
 namespace {
 
-// Requests are 1 / kBackoffDivisor of the wait so far apart, and between 1 and kMaxBackoffFactor
-// probe timeouts. That is gentler than doubling: a request has 3% of a full packet's size, and on a
-// lossy path several are needed for one answer.
+// Requests are 1 / kBackoffDivisor of the wait so far apart, and within a factor of kBackoffRange
+// of the probe timeout. That is far gentler than doubling: a request has 3% of a full packet's
+// size, and the failure that took a copy often takes the first request or its answer too.
 constexpr int kBackoffDivisor = 8;
-constexpr int kMaxBackoffFactor = 4;
-// A timeout is longer by up to 1 / kJitterDivisor, so that channels which failed together do not
+constexpr int kBackoffRange = 4;
+// An interval is longer by up to 1 / kJitterDivisor, so that channels which failed together do not
 // recover together.
 constexpr int kJitterDivisor = 4;
 // This many retries in a row rarely fail by random loss.
@@ -25,7 +25,7 @@ void LossTimer::RecordArrival(TimePoint send_time) {
 void LossTimer::BeginLossDetection() {
   loss_time_ = kNever;
   loss_delay_ = std::max(delay_.round_trip(), arrived_round_trip_) +
-                std::max(reorder_window_.size(), delay_.GetSpread());
+                std::max(reorder_window_.GetSize(context_.now), delay_.GetSpread());
 }
 
 bool LossTimer::CheckLoss(TimePoint send_time) {
@@ -47,26 +47,24 @@ void LossTimer::RecordFailedRetry() {
       context_.now + std::chrono::duration_cast<Duration>(limit * context_.random.DrawFraction());
 }
 
+// The round trips include the delay of the acknowledgments.
 Duration LossTimer::GetProbeTimeout() const {
-  return std::max(delay_.round_trip() + delay_.GetSpread() + context_.limits.ack_delay,
-                  context_.limits.probe_period);
-}
-
-void LossTimer::SetProbeTime(Duration timeout) {
-  const double jitter = context_.random.DrawFraction() / kJitterDivisor;
-  probe_time_ = context_.now + std::chrono::duration_cast<Duration>(timeout * (1 + jitter));
+  return std::max(delay_.round_trip() + delay_.GetSpread() / 2, context_.limits.probe_period);
 }
 
 void LossTimer::RestartProbeTimer() {
   wait_start_ = context_.now;
   // The answer to an earlier request would arrive before any copy can count as lost.
-  SetProbeTime(std::max(GetProbeTimeout(), reorder_window_.size()));
+  probe_time_ = context_.now + std::max(GetProbeTimeout(), reorder_window_.GetSize(context_.now));
 }
 
 void LossTimer::BackOffProbeTimer() {
   const Duration timeout = GetProbeTimeout();
-  SetProbeTime(std::clamp((context_.now - wait_start_) / kBackoffDivisor, timeout,
-                          kMaxBackoffFactor * timeout));
+  const Duration interval = std::clamp(
+      (context_.now - wait_start_) / kBackoffDivisor,
+      std::max(timeout / kBackoffRange, context_.limits.probe_period), kBackoffRange * timeout);
+  const double jitter = context_.random.DrawFraction() / kJitterDivisor;
+  probe_time_ = context_.now + std::chrono::duration_cast<Duration>(interval * (1 + jitter));
 }
 
 }  // namespace suvi

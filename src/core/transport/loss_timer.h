@@ -46,6 +46,8 @@ class LossTimer {
 
   // Call when a copy is sent, or a report has new state.
   void RestartProbeTimer();
+  // Makes a request due now, without backoff.
+  void ExpireProbeTimer() { probe_time_ = wait_start_ = context_.now; }
   // Call when probe_time() has passed.
   void BackOffProbeTimer();
 
@@ -54,7 +56,6 @@ class LossTimer {
   static constexpr int kPersistentLossDelays = 3;
 
   [[nodiscard]] Duration GetProbeTimeout() const;
-  void SetProbeTime(Duration timeout);
 
   SwitchContext& context_;
   const PathDelay& delay_;

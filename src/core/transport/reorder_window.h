@@ -6,57 +6,66 @@
 
 namespace suvi {
 
-// How far a copy may lag behind later ones before a ToR's channels take it for lost.
+// How far a copy may lag behind later ones before the channels to one rack take it for lost.
 //
-// Two signals widen it (RFC 8985, section 6.2): a duplicate at an egress ToR, which proves that a
-// retransmission was spurious (RFC 3522), and a packet that was late by over half the window, which
-// warns of that at no cost. Each at most doubles it for one delay spike, so a single long pause
-// hardly slows the repair of later losses.
+// It is a multiple of the lag that the egress ToR has measured, so it widens before delay spikes
+// cause retransmissions, and then shrinks linearly. Every real loss waits for the whole window, so
+// faults and congestion must not widen it; see Egress::MeasureLag.
+//
+// Sparse traffic has too few samples for each rack. So a width that two racks have reached counts
+// as that of the switches which all paths share, and applies to every rack.
 class ReorderWindow {
  public:
-  explicit ReorderWindow(const SwitchLimits& limits) : limits_(limits) {}
+  // For all windows of a ToR.
+  struct Common {
+    const ReorderWindow* widest = nullptr;
+    // Of the second widest.
+    TimePoint end_time;
+  };
 
-  [[nodiscard]] Duration size() const { return limits_.min_reorder_window + extension_; }
+  ReorderWindow(const SwitchLimits& limits, Common& common) : limits_(limits), common_(common) {}
 
-  void RecordRetransmission(TimePoint now) { expects_duplicate_ |= now >= round_end_; }
-
-  void RecordDuplicate(TimePoint now) {
-    if (!std::exchange(expects_duplicate_, false)) return;
-    round_end_ = now + size();
-    GrowTo(Duration::max());
+  [[nodiscard]] Duration GetSize(TimePoint now) const {
+    return limits_.min_reorder_window +
+           (std::max({end_time_, common_.end_time, now}) - now) / kDecayDivisor;
   }
 
-  // A packet's round trip exceeded its rack's by `lateness`.
-  void RecordLateness(Duration lateness, TimePoint now) {
-    if (2 * lateness <= size() || now < spike_end_) return;
-    spike_end_ = now + lateness;
-    GrowTo(2 * lateness);
+  // A copy arrived after one that was sent `lag` later.
+  void RecordLag(Duration lag, TimePoint now) {
+    // The second bound keeps a channel's requests well within the egress ToR's give_up_timeout.
+    const Duration max_size =
+        std::min(kMaxPeriods * limits_.probe_period, limits_.give_up_timeout / 2);
+    if (lag > max_size) return;
+    if (now >= spike_end_time_) {
+      spike_end_time_ = now + lag;
+      spike_max_size_ =
+          std::min(std::max(kMaxGrowthPerSpike * GetSize(now), limits_.probe_period), max_size);
+    }
+    const Duration size = std::min(kLagFactor * lag, spike_max_size_);
+    end_time_ = std::max(end_time_, now + kDecayDivisor * (size - limits_.min_reorder_window));
+    if (common_.widest == this) return;
+    const TimePoint widest_end_time = common_.widest != nullptr ? common_.widest->end_time_ : now;
+    common_.end_time = std::max(common_.end_time, std::min(end_time_, widest_end_time));
+    if (end_time_ > widest_end_time) common_.widest = this;
   }
-
-  void EndPeriod() { extension_ -= extension_ / kDecayPeriods; }
 
  private:
-  // The time constant with which the window returns to min_reorder_window.
-  static constexpr int kDecayPeriods = 256;
-  // Every real loss waits for the whole window. A switch that holds copies for longer than this is
-  // avoided after the first few, so waiting for those saves little.
+  // See journal/reorder-window.md for these four.
+  static constexpr int kLagFactor = 3;
+  // The window shrinks by one period in this many.
+  static constexpr int kDecayDivisor = 16;
+  // A hop that delays copies for longer than this is avoided after the first few, so waiting for
+  // those saves little.
   static constexpr int kMaxPeriods = 64;
-
-  // The last bound keeps a channel's requests well within the egress ToR's give_up_timeout.
-  void GrowTo(Duration target) {
-    const Duration limit =
-        std::min({std::max(2 * size(), limits_.probe_period), kMaxPeriods * limits_.probe_period,
-                  limits_.give_up_timeout / 2});
-    extension_ = std::max(std::min(target, limit) - limits_.min_reorder_window, extension_);
-  }
+  // After one spike, however long, a loss is still repaired within 10 periods.
+  static constexpr int kMaxGrowthPerSpike = 4;
 
   const SwitchLimits& limits_;
-  Duration extension_{};
-  // A retransmission from this time on has waited for the current size.
-  TimePoint round_end_;
-  // Late packets before this time belong to a spike that has been counted.
-  TimePoint spike_end_;
-  bool expects_duplicate_ = false;
+  Common& common_;
+  // When the size is back at min_reorder_window.
+  TimePoint end_time_;
+  TimePoint spike_end_time_;
+  Duration spike_max_size_{};
 };
 
 }  // namespace suvi

@@ -27,7 +27,7 @@ size_t WriteAckRecord(RackId destination, const Ack& ack, uint8_t* record) {
   writer.WriteVarint(ack.cumulative);
   writer.WriteVarint(ack.grant);
   writer.WriteVarint(ack.host_mtu);
-  writer.Write<uint8_t>(ack.duplicate_count);
+  writer.WriteVarint(ack.max_lag_us);
   if (!ack.is_host_ready()) writer.Write<uint32_t>(ack.progress_count);
   writer.WriteVarint(ack.arrival_count);
   if (ack.arrival_count != 0) {
@@ -56,7 +56,7 @@ bool ParseAckRecord(RoutedRecord record, Ack& ack) {
   ack.cumulative = reader.ReadVarint();
   ack.grant = reader.ReadVarint();
   ack.host_mtu = reader.ReadVarint();
-  ack.duplicate_count = reader.Read<uint8_t>();
+  ack.max_lag_us = reader.ReadVarint();
   if (!ack.is_host_ready()) ack.progress_count = reader.Read<uint32_t>();
   ack.arrival_count = reader.ReadVarint();
   if (ack.arrival_count != 0) {

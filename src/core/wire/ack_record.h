@@ -2,7 +2,7 @@
 //
 //   host_port:1 ingress_incarnation:4 egress_incarnation:4 status:1, then
 //   refusal  correct_incarnation:4
-//   report   cumulative:v grant:v host_mtu:v duplicate_count:1 [progress_count:4]
+//   report   cumulative:v grant:v host_mtu:v max_lag_us:v [progress_count:4]
 //            arrival_count:v [mean_queue_delay:1 echoed_timestamp:4] run:v...
 //
 // progress_count is present if the host is not ready, and the two fields after arrival_count if
@@ -44,10 +44,10 @@ struct Ack {
   bool is_host_connected = false;
   // Frames wait for a host that does not read.
   bool is_host_blocked = false;
-  // These two wrap around. The first counts the host port's connections and its written frames, of
-  // any channel, and the second this channel's copies that had arrived before.
+  // Counts the host port's connections and its written frames, of any channel. It wraps around.
   uint32_t progress_count = 0;
-  uint8_t duplicate_count = 0;
+  // Since the previous report, a record has arrived after one that was sent this much later.
+  uint32_t max_lag_us = 0;
   // The largest IP packet that the egress ToR accepts.
   uint16_t host_mtu = 0;
   // Every lower sequence is resolved.
@@ -65,7 +65,7 @@ struct Ack {
 };
 
 inline constexpr size_t kMaxAckSize =
-    kRoutedHeaderSize + 10 + 9 + 3 * 5 + 3 + 5 + 4 + 3 * Ack::kMaxRunCount;
+    kRoutedHeaderSize + 10 + 9 + 4 * 5 + 2 + 5 + 4 + 3 * Ack::kMaxRunCount;
 
 // Returns the record's size.
 size_t WriteAckRecord(RackId destination, const Ack& ack, uint8_t* record);

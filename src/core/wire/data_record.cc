@@ -67,6 +67,7 @@ std::optional<DataRecord> ParseDataRecord(RoutedRecord record) {
   header.base = header.sequence - base_distance;
   header.predecessor = predecessor_distance == 0 ? 0 : header.sequence - predecessor_distance;
   header.is_fragment = (record.flags() & kFragmentFlag) != 0;
+  header.has_waited_in_stall = (record.flags() & kStallFlag) != 0;
   header.is_ack_request = !record.is_data();
   return DataRecord{header, reader.rest()};
 }

@@ -34,6 +34,8 @@ struct DataHeader {
   Incarnation replaced_owner = 0;
   bool is_fragment = false;
   bool is_ack_request = false;
+  // Set on the way, as kStallFlag.
+  bool has_waited_in_stall = false;
 };
 
 struct DataRecord {

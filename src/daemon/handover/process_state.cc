@@ -33,15 +33,13 @@ void from_json(const Json& /*node*/, FileDescriptor& /*descriptor*/) {}
   }
 
 SUVI_DEFINE_JSON_ARRAY(IngressPacketState, value.ip_packet, value.flow_hash, value.is_fragment,
-                       value.source_port, value.is_in_hold_buffer, value.sequence,
-                       value.predecessor)
+                       value.source_port, value.sequence, value.predecessor)
 SUVI_DEFINE_JSON_ARRAY(EgressPacketState, value.ip_packet, value.flow_hash, value.is_fragment,
                        value.source_rack, value.owner, value.sequence)
 SUVI_DEFINE_JSON_ARRAY(IngressChannelState, value.destination.rack, value.destination.port,
-                       value.next_sequence, value.target, value.advertised, value.duplicate_count,
-                       value.packets)
+                       value.next_sequence, value.target, value.advertised, value.packets)
 SUVI_DEFINE_JSON_ARRAY(EgressChannelState, value.source_rack, value.owner, value.cumulative,
-                       value.duplicate_count, value.resolved_sequences)
+                       value.resolved_sequences)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(IngressState, unused_sequence, channels)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EgressPortState, progress_count, held_count, channels, queue)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StagedFrameState, destination_mac, ether_type, packet)

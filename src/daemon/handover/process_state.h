@@ -14,7 +14,7 @@
 
 namespace suvi {
 
-inline constexpr int kHandoverVersion = 1;
+inline constexpr int kHandoverVersion = 2;
 
 struct ProcessState {
   Endpoint endpoint;

@@ -30,7 +30,7 @@ TapInputQueue::~TapInputQueue() {
 
 bool TapInputQueue::HasAcceptedFlow() const {
   const auto is_accepted = [&](const Flow& flow) {
-    return !flow.entries.empty() && can_accept_flow_(flow.hash);
+    return !flow.entries.empty() && can_accept_flow_(flow.key);
   };
   return !empty() && (std::any_of(new_flows_.begin(), new_flows_.end(), is_accepted) ||
                       std::any_of(old_flows_.begin(), old_flows_.end(), is_accepted));
@@ -55,7 +55,6 @@ TapInputQueue::Flow& TapInputQueue::GetFlow(FlowKey key) {
     flow = &list.back();
     flow->key = key;
     flow->uses_ecn = false;
-    flow->hash = HashFlow(key);
     flow->deficit = static_cast<ptrdiff_t>(limits_.quantum);
   }
   if (HasPorts(key.protocol) && key == remove_ports(key)) {
@@ -94,7 +93,7 @@ TapInputQueue::FlowList* TapInputQueue::SelectFlow() {
         rejected_count = 0;
         continue;
       }
-    } else if (!can_accept_flow_(flow.hash)) {
+    } else if (!can_accept_flow_(flow.key)) {
       flow.was_rejected = true;
       rejected_count += &list == &old_flows_ ? 1 : 0;
     } else if (flow.deficit > 0) {

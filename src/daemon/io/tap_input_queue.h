@@ -12,8 +12,8 @@
 
 namespace suvi {
 
-// Whether the switch can take a packet of the flow with this hash now.
-using FlowFilter = std::function<bool(uint32_t flow_hash)>;
+// Whether the switch can take a packet of the flow now.
+using FlowFilter = std::function<bool(const FlowKey& flow)>;
 
 // What a TAP host has sent and its link has yet to carry: the transmit queue of its NIC.
 //
@@ -66,7 +66,6 @@ class TapInputQueue {
 
   struct Flow {
     FlowKey key;
-    uint32_t hash = 0;
     std::pmr::list<Entry> entries;
     size_t byte_count = 0;
     ptrdiff_t deficit = 0;

@@ -206,6 +206,18 @@ class ScenarioRun {
            std::max(news_time, kDeadIntervalPeriods * fabric_.probe_period());
   }
 
+  // Whether each path between two racks has a switch whose gaps last for the dead interval.
+  [[nodiscard]] bool IsEveryPathSilent(const TestFlow& flow) {
+    const auto is_responsive = [&](SwitchId id, PortIndex /*port*/ = 0) {
+      const DutyCycle& cycle = fabric_.model().duty_cycles[id];
+      return cycle.period - cycle.run_time < kDeadIntervalPeriods * fabric_.probe_period();
+    };
+    const auto [source, destination] = GetRacks(flow);
+    return source != destination &&
+           !(is_responsive(destination) &&
+             ComputeDistances(fabric_.topology(), source, is_responsive)[destination]);
+  }
+
   // While a path exists whose switches all run now and then, nothing is lost, and a lone packet is
   // late by no more than their gaps explain for `traversal_count` trips.
   void CheckSlowMachines(const PathTest& has_path, int traversal_count) {
@@ -220,7 +232,10 @@ class ScenarioRun {
           choices_.DrawUniform(GetLongestLateness(fabric_.model()) + 10 * fabric_.probe_period()));
       const uint32_t flow = choices_.DrawBelow(ledger_.flows().size());
       if (!has_path(ledger_.flows()[flow])) continue;
-      const Duration bound = traversal_count * GetLonePacketBound(ledger_.flows()[flow]);
+      // A rack that has fallen silent may be dead, so a request and its answer precede the packet.
+      const int request_traversal_count = IsEveryPathSilent(ledger_.flows()[flow]) ? 2 : 0;
+      const Duration bound =
+          (traversal_count + request_traversal_count) * GetLonePacketBound(ledger_.flows()[flow]);
       const size_t id = ledger_.entries().size();
       // A link learns of its size limit only by losing a large packet, which is no delay by a gap.
       const bool has_size_limit = scenario_.impairments.max_datagram_size != SIZE_MAX;

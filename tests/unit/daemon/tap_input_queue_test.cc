@@ -47,7 +47,8 @@ class TapInputQueueTest : public testing::Test {
   std::optional<uint32_t> rejected_hash_;
   size_t marked_count_ = 0;
   Counter drop_count_;
-  TapInputQueue queue_{kLimits, [this](uint32_t hash) { return hash != rejected_hash_; },
+  TapInputQueue queue_{kLimits,
+                       [this](const FlowKey& flow) { return HashFlow(flow) != rejected_hash_; },
                        drop_count_};
 };
 

@@ -83,7 +83,8 @@ TEST(BaseTest, CopyThatTheIngressGaveUpIsNotDeliveredAfterALaterPacket) {
   ingress.RunFor(2 * ingress.limits.give_up_timeout);
   ASSERT_EQ(ingress.counters->GetInCustody(), 0);
   ingress.router.advertised = egress.context.incarnation;
-  egress.Receive(ingress.SendPacket());
+  const Record request = ingress.SendPacket();
+  egress.Receive(ingress.Receive(egress.Receive(request)));
   EXPECT_EQ(egress.counters->delivered.Get(), 2);
   egress.Receive(late_copy);
   EXPECT_EQ(egress.counters->delivered.Get(), 2);

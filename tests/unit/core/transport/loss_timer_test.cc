@@ -69,18 +69,24 @@ TEST_F(LossTest, LostReportCausesNoRetransmission) {
   EXPECT_EQ(ingress_.counters->confirmed.Get(), 1);
 }
 
-TEST_F(LossTest, DuplicateDoublesTheReorderWindowEvenIfItsReportIsLost) {
+TEST_F(LossTest, LateCopyWidensTheReorderWindowUnlessAStallOrAQueueDelayedIt) {
   Record late_copy;
   const Duration first_time = MeasureRepairTime(&late_copy);
-  egress_.Receive(late_copy);
-  EXPECT_NEAR(ToSeconds(MeasureRepairTime() - first_time), ToSeconds(limits_.min_reorder_window),
-              ToSeconds(period_ / 5));
+  for (const size_t offset : {size_t{0}, kQueueDelayOffset}) {
+    Record explained_copy = late_copy;
+    explained_copy[offset] |= offset == 0 ? kStallFlag : UINT8_MAX;
+    ingress_.Receive(egress_.Receive(explained_copy));
+    EXPECT_LE(MeasureRepairTime(), first_time + period_ / 5);
+  }
+  ingress_.Receive(egress_.Receive(late_copy));
+  EXPECT_GT(MeasureRepairTime(), 2 * first_time);
 }
 
 TEST(LossTimerTest, RepeatedlyFailedRetriesGetARandomDelayUntilACopyArrives) {
   TestContext test(MakeTestConfig());
   const PathDelay delay(test.context.limits);
-  const ReorderWindow reorder_window(test.context.limits);
+  ReorderWindow::Common common_window;
+  const ReorderWindow reorder_window(test.context.limits, common_window);
   LossTimer timer(test.context, delay, reorder_window);
   timer.BeginLossDetection();
   for (int retry = 0; retry < 3; ++retry) timer.RecordFailedRetry();
@@ -94,31 +100,34 @@ TEST(LossTimerTest, RepeatedlyFailedRetriesGetARandomDelayUntilACopyArrives) {
   EXPECT_LE(timer.resend_time(), test.context.now);
 }
 
-TEST_F(LossTest, OneSpikeDoublesTheReorderWindowOnceAndItDecays) {
-  ReorderWindow window(limits_);
-  window.RecordRetransmission({});
-  for (int period = 0; period < 100; ++period) window.RecordDuplicate(TimePoint(period * period_));
-  EXPECT_EQ(window.size(), 2 * limits_.min_reorder_window);
-  for (int period = 0; period < 1000; ++period) window.EndPeriod();
-  EXPECT_LT(window.size(), 1.05 * limits_.min_reorder_window);
+TEST_F(LossTest, OneSpikeWidensTheReorderWindowFourfoldAndItDecays) {
+  ReorderWindow::Common common;
+  ReorderWindow window(limits_, common);
+  const TimePoint end_time(24 * period_);
+  for (TimePoint now; now <= end_time; now += period_) window.RecordLag(25 * period_, now);
+  EXPECT_EQ(window.GetSize(end_time), 4 * limits_.min_reorder_window);
+  EXPECT_EQ(window.GetSize(end_time + 100 * period_), limits_.min_reorder_window);
 }
 
-TEST_F(LossTest, LatePacketsWidenTheReorderWindowOnceForEachSpikeUpToTwiceTheirLateness) {
-  ReorderWindow window(limits_);
-  const Duration lateness = 25 * period_;
-  for (int packet = 0; packet < 25; ++packet) {
-    window.RecordLateness(lateness, TimePoint(packet * period_));
+TEST_F(LossTest, RepeatedSpikesWidenTheReorderWindowOnlyIfItCanOutlastThem) {
+  for (const auto& [lag, size] :
+       {std::pair{20 * period_, 60 * period_}, {200 * period_, limits_.min_reorder_window}}) {
+    ReorderWindow::Common common;
+    ReorderWindow window(limits_, common);
+    TimePoint now;
+    for (int spike = 0; spike < 20; ++spike) window.RecordLag(lag, now += lag);
+    EXPECT_EQ(window.GetSize(now), size);
   }
-  EXPECT_EQ(window.size(), 2 * limits_.min_reorder_window);
-  for (int spike = 1; spike < 20; ++spike) {
-    window.RecordLateness(lateness, TimePoint(spike * lateness));
-  }
-  EXPECT_EQ(window.size(), 2 * lateness);
+}
 
-  // Repeated long pauses must not delay the repair of real losses by as much.
-  const Duration pause = 200 * period_;
-  for (int spike = 20; spike < 40; ++spike) window.RecordLateness(pause, TimePoint(spike * pause));
-  EXPECT_LT(window.size(), pause / 2);
+TEST_F(LossTest, ReorderWindowOfOneRackWidensNoOther) {
+  ReorderWindow::Common common;
+  std::vector windows(3, ReorderWindow(limits_, common));
+  for (int spike = 0; spike < 3; ++spike) windows[0].RecordLag(2 * period_, {});
+  EXPECT_EQ(windows[2].GetSize({}), limits_.min_reorder_window);
+  windows[1].RecordLag(period_, {});
+  EXPECT_EQ(windows[2].GetSize({}), windows[1].GetSize({}));
+  EXPECT_LT(windows[2].GetSize({}), windows[0].GetSize({}));
 }
 
 TEST_F(LossTest, ReportWithoutRoomForAllRunsStillShowsLosses) {

@@ -24,7 +24,10 @@ class RecordingRouter : public RecordRouter {
   explicit RecordingRouter(SwitchContext& context) : context_(context) {}
 
   [[nodiscard]] Incarnation GetIncarnation(RackId /*rack*/) const override { return advertised; }
-  [[nodiscard]] bool IsSuspect(RackId /*rack*/) const override { return is_suspect; }
+  [[nodiscard]] RouteStatus GetRouteStatus(RackId /*rack*/) const override {
+    if (advertised == 0) return RouteStatus::kNone;
+    return is_suspect ? RouteStatus::kSuspect : RouteStatus::kTrusted;
+  }
   [[nodiscard]] bool CanSend(RackId /*rack*/) const override { return can_send; }
   void SendData(Packet* packet, PathTiming /*timing*/, bool /*is_retransmission*/) override {
     SendControl(packet);

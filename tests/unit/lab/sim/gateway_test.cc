@@ -160,6 +160,21 @@ TEST_F(GatewayTest, ReportsAndCountsUndeliverablePackets) {
   }
 }
 
+TEST_F(GatewayTest, ReportsARackThatWasGivenUpWithinARateLimit) {
+  fabric_.Inject("kill", "tor-1-0");
+  Send(kNear, BuildPing(near_, far_));
+  fabric_.RunFor(fabric_.topology().settings.hold_timeout + 100ms);
+  for (int index = 0; index < 100; ++index) Send(kNear, BuildPing(near_, far_));
+  const std::vector<Frame> frames = Receive(kNear, 30ms);
+  EXPECT_EQ(counters_.dropped[LossReason::kHoldTimeout].Get(), 100);
+  EXPECT_THAT(frames.size(), testing::AllOf(testing::Gt(0), testing::Lt(25)));
+  for (const Frame& frame : frames) {
+    EXPECT_EQ(GetMac(frame, 0), kHostMac);
+    EXPECT_EQ(LoadInteger<uint16_t>(&frame[kIcmpOffset]),
+              ICMP_DEST_UNREACH << 8 | ICMP_HOST_UNREACH);
+  }
+}
+
 TEST_F(GatewayTest, AsksForAnUnknownMacAddressBeforeItDelivers) {
   Send(kNear, BuildPing(near_, far_, 1500));
   std::vector<Frame> frames = Receive(kFar);

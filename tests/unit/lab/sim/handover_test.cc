@@ -70,7 +70,7 @@ INSTANTIATE_TEST_SUITE_P(Switches, SlowHandoverTest,
                                          SlowHandoverTest::ParamType{"agg-0-0", "spine-*"},
                                          SlowHandoverTest::ParamType{"spine-0-0", "agg-1-*"}));
 
-// A stall sets a switch's two clocks apart, which must not make an expiry look like a restart.
+// A stall must not make an expiry look like a restart.
 TEST(HandoverTest, DeadRackIsNoPendingRestartAfterItsNeighborsStalled) {
   const Topology topology = BuildTestClos({"hold_timeout=100ms"});
   TestFabric fabric(topology);
@@ -80,7 +80,7 @@ TEST(HandoverTest, DeadRackIsNoPendingRestartAfterItsNeighborsStalled) {
   fabric.RunFor(50ms);
   fabric.Inject("kill", "tor-0-0");
   fabric.RunFor(2 * topology.settings.hold_timeout);
-  EXPECT_GT(fabric.GetCounters("tor-1-0").unconfirmed[LossReason::kHoldTimeout].Get(), 0);
+  EXPECT_GT(fabric.GetCounters("tor-1-0").dropped[LossReason::kHoldTimeout].Get(), 0);
 }
 
 // Hosts 2 and 11 overload host 1. Its ToR alone loses the last rack, and gets it back.

@@ -47,7 +47,8 @@ TEST_P(SlowTierTest, LonePacketsAreLateOnlyByTheGaps) {
   for (uint64_t seed = 1; seed <= 12; ++seed) {
     SCOPED_TRACE(seed);
     const SimulationResult result = Simulate(flows, seed);
-    EXPECT_LE(result.run.flow_figures.completion_seconds.max, ToSeconds(GetRoundTripBound()));
+    // Every path falls silent, so a request and its answer precede the packet, and the notice.
+    EXPECT_LE(result.run.flow_figures.completion_seconds.max, ToSeconds(3 * GetRoundTripBound()));
   }
 }
 
@@ -59,8 +60,9 @@ TEST_P(SlowTierTest, SteadyFlowsLoseNothingAndNeverStop) {
     flows.AddFlow(MakeFlow(source, (source + 5) % 12, rate_bps, 2 * GetRoundTripBound()));
   }
   const SimulationResult result = Simulate(flows, /*seed=*/1);
-  // A sender whose window is full waits for one round trip.
-  EXPECT_LE(ToSeconds(result.records.GetLongestDeliveryGap()), ToSeconds(GetRoundTripBound()));
+  // A sender whose window is full waits for one round trip, and one whose paths have all fallen
+  // silent for another.
+  EXPECT_LE(ToSeconds(result.records.GetLongestDeliveryGap()), ToSeconds(2 * GetRoundTripBound()));
 }
 
 std::string FormatSlowTier(const testing::TestParamInfo<SlowTierTest::ParamType>& info) {

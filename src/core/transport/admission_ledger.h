@@ -1,0 +1,125 @@
+#pragma once
+
+#include <vector>
+
+#include "core/runtime/switch_context.h"
+
+namespace suvi {
+
+// Decides whether a ToR takes another frame from a host, by one account in bytes for each host port
+// and destination.
+//
+// Each byte of an account is in its port's ingress buffer or in its port's hold buffer. A full
+// ingress buffer pauses the port, so congestion soon becomes backpressure. The hold buffer takes
+// what waits for another reason, such as an outage, so that the host's other traffic goes on. No
+// port takes room from another.
+//
+// Release never adds to the ingress buffer: a backlog leaves the hold buffer by throttling its host
+// slightly, and never by pausing it. The ledger refers to no packet, and can be rebuilt by charging
+// those in custody.
+class AdmissionLedger {
+ public:
+  // All zero without packets.
+  struct Account {
+    size_t size;
+    // The part of `size` that is in the hold buffer.
+    size_t held_size;
+    // Packets before their first transmission, as the channel counts them.
+    size_t queued_count;
+  };
+
+  explicit AdmissionLedger(SwitchContext& context)
+      : context_(context),
+        limits_(context.limits),
+        ports_(context.config.host_ports.size()),
+        accounts_(MemoryMap::CreateAnonymous(context.config.addresses.host_count() * ports_.size() *
+                                             sizeof(Account))) {}
+
+  // The accounts of the channel with this pool index, by host port.
+  [[nodiscard]] std::span<Account> GetAccounts(size_t channel_index) const {
+    return {reinterpret_cast<Account*>(accounts_.bytes().data()) + channel_index * ports_.size(),
+            ports_.size()};
+  }
+
+  // The port's packets, in proportion to its bytes in the ingress buffer.
+  [[nodiscard]] size_t CountIngressPackets(HostPortIndex index) const {
+    const Port& port = ports_[index];
+    return port.size == 0 ? 0 : port.packet_count * (port.size - port.held_size) / port.size;
+  }
+
+  [[nodiscard]] bool HasCapacity(HostPortIndex index) const {
+    const Port& port = ports_[index];
+    return port.size - port.held_size < limits_.ingress_buffer_size &&
+           port.memory_size < limits_.custody_memory_size;
+  }
+
+  // For a port that can keep one destination's frames back. By a dynamic threshold, congested
+  // destinations always leave room for another (Choudhury and Hahne, 1998).
+  [[nodiscard]] bool HasCapacity(HostPortIndex index, const Account& account) const {
+    const Port& port = ports_[index];
+    return HasCapacity(index) &&
+           account.size - account.held_size <
+               kThresholdFactor * (limits_.ingress_buffer_size - (port.size - port.held_size));
+  }
+
+  // A new packet is charged to its port at once, and to its account when it joins its channel.
+  void ChargePort(Packet& packet) {
+    Port& port = ports_[packet.source_port];
+    packet.charge = std::max<size_t>(packet.ip_size, limits_.min_charge);
+    port.size += packet.charge;
+    port.memory_size += context_.pool.GetSlotSize(packet);
+    ++port.packet_count;
+  }
+  static void ChargeAccount(Account& account, const Packet& packet) {
+    account.size += packet.charge;
+  }
+
+  // Moves bytes to the hold buffer while it has room, until `account` has `max_held_size` there.
+  void Hold(HostPortIndex index, Account& account, size_t max_held_size = SIZE_MAX) {
+    Port& port = ports_[index];
+    const size_t held_size =
+        std::min({account.size, max_held_size,
+                  account.held_size + limits_.hold_buffer_size - port.held_size});
+    if (held_size > account.held_size) SetHeldSize(port, account, held_size);
+  }
+
+  // Ends custody of the packet, and adds it to `outcome`.
+  void Release(Account& account, Packet* packet, Counter& outcome) {
+    Port& port = ports_[packet->source_port];
+    account.size -= packet->charge;
+    port.size -= packet->charge;
+    port.memory_size -= context_.pool.GetSlotSize(*packet);
+    --port.packet_count;
+    if (account.held_size > 0) {
+      const size_t decay = std::min(packet->charge / kDecayDivisor + 1, account.held_size);
+      SetHeldSize(port, account, std::min(account.held_size - decay, account.size));
+    }
+    outcome.Add();
+    context_.pool.Release(packet);
+  }
+
+ private:
+  // A lone account may fill three quarters of the ingress buffer.
+  static constexpr size_t kThresholdFactor = 3;
+  // A backlog shrinks by at least 3% of what is delivered, which a load of 95% leaves spare.
+  static constexpr size_t kDecayDivisor = 32;
+
+  // Sums over the port's packets and accounts.
+  struct Port {
+    size_t size = 0;
+    size_t held_size = 0;
+    size_t memory_size = 0;
+    size_t packet_count = 0;
+  };
+
+  static void SetHeldSize(Port& port, Account& account, size_t held_size) {
+    port.held_size += held_size - std::exchange(account.held_size, held_size);
+  }
+
+  SwitchContext& context_;
+  const SwitchLimits& limits_;
+  std::vector<Port> ports_;
+  MemoryMap accounts_;
+};
+
+}  // namespace suvi

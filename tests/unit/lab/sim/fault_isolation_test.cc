@@ -1,0 +1,127 @@
+// A failure costs only the traffic that needs the failed part.
+#include <fmt/format.h>
+
+#include "lab/sim/test_fabric.h"
+
+namespace suvi {
+namespace {
+
+// Hosts 4 and 5 are in the rack that fails, tor-1-0.
+constexpr HostIndex kFailedHost = 4;
+constexpr Duration kMaxExtraDelay = 10 * kProbePeriod;
+constexpr uint64_t kSampleSize = 999;
+
+// Adds one flow of one packet each `interval`. Its completion time counts from its due time, and so
+// includes any time for which `source` is paused.
+void AddSampleFlows(FlowTable& flows, HostIndex source, HostIndex destination, Duration duration,
+                    Duration interval = 2ms) {
+  for (Duration start{}; start < duration; start += interval) {
+    flows.AddFlow(
+        {.start = start, .size_bytes = kSampleSize, .source = source, .destination = destination});
+  }
+}
+
+double GetLongestSampleSeconds(const SimulationResult& result) {
+  Duration longest{};
+  for (const FlowResult& flow : result.run.flows) {
+    if (flow.size_bytes != kSampleSize) continue;
+    EXPECT_NE(flow.finish, kNoTime) << "flow " << flow.index;
+    longest = std::max(longest, flow.GetCompletionTime());
+  }
+  return ToSeconds(longest);
+}
+
+// Returns the run with the faults.
+SimulationResult ExpectSamplesUnharmed(const FlowTable& flows, std::string_view fault_rows) {
+  const Topology topology = BuildTestClos({"hold_timeout=500ms"});
+  const double healthy_seconds = GetLongestSampleSeconds(TestFabric(topology).Simulate(flows));
+  SimulationResult result = TestFabric(topology).Simulate(flows, fault_rows);
+  EXPECT_LE(GetLongestSampleSeconds(result), healthy_seconds + ToSeconds(kMaxExtraDelay));
+  return result;
+}
+
+TEST(FaultIsolationTest, FlowsThatStartWhileTheirRackIsDeadLoseNothing) {
+  FlowTable flows;
+  for (const HostIndex source : {0, 2, 6, 8}) {
+    flows.AddFlow(
+        MakeFlow(source, kFailedHost, 20e6, 20ms, 20ms + static_cast<int>(source) * 10ms));
+  }
+  const SimulationResult result =
+      TestFabric(BuildTestClos()).Simulate(flows, "0.01,kill,tor-1-0,\n0.15,wipe,tor-1-0,");
+  EXPECT_TRUE(IsLossless(result));
+}
+
+// Host 0 is above its fair share of the failed host's link, so its backlog grows during the drain.
+TEST(FaultIsolationTest, BacklogDelaysNoBystanderDuringOrAfterAnOutage) {
+  FlowTable flows;
+  for (const HostIndex source : {0, 2, 6, 8}) {
+    flows.AddFlow(MakeFlow(source, kFailedHost, source == 0 ? 50e6 : 10e6, 1500ms));
+    AddSampleFlows(flows, source, 11, 1500ms);
+  }
+  for (const char* fault_rows : {"0.05,pause,tor-1-0,\n0.5,resume,tor-1-0,",
+                                 "0.05,cut,tor-1-0:agg-1-0,\n0.05,cut,tor-1-0:agg-1-1,\n"
+                                 "0.5,heal,tor-1-0:agg-1-0,\n0.5,heal,tor-1-0:agg-1-1,"}) {
+    SCOPED_TRACE(fault_rows);
+    const SimulationResult result = ExpectSamplesUnharmed(flows, fault_rows);
+    EXPECT_TRUE(IsLossless(result));
+    // The link is full from the rack's return on. Frame headers add 3%.
+    EXPECT_LT(result.run.flow_figures.completion_seconds.max, 0.5 + 1.45 * 0.8 * 1.03 + 0.02);
+  }
+}
+
+TEST(FaultIsolationTest, SmallPacketsAreHeldForAsLongAsLargeOnes) {
+  for (const uint16_t payload_size : {22, 150}) {
+    SCOPED_TRACE(payload_size);
+    FlowTable flows;
+    Flow flow = MakeFlow(0, kFailedHost, 50e6 * payload_size / (payload_size + 42), 300ms);
+    flow.packet_bytes = payload_size;
+    flows.AddFlow(flow);
+    AddSampleFlows(flows, 0, 8, 500ms);
+    EXPECT_TRUE(
+        IsLossless(ExpectSamplesUnharmed(flows, "0.01,pause,tor-1-0,\n0.3,resume,tor-1-0,")));
+  }
+}
+
+TEST(FaultIsolationTest, SecondOutageDuringTheDrainOfTheFirstDelaysNoBystander) {
+  FlowTable flows;
+  for (const HostIndex destination : {4, 6}) flows.AddFlow(MakeFlow(0, destination, 42e6, 1s));
+  AddSampleFlows(flows, 0, 8, 1s);
+  EXPECT_TRUE(IsLossless(ExpectSamplesUnharmed(
+      flows,
+      "0.01,pause,tor-1-0,\n0.3,pause,tor-1-1,\n0.45,resume,tor-1-0,\n0.75,resume,tor-1-1,")));
+}
+
+TEST(FaultIsolationTest, EachOfManyPausesOfATransitSwitchCostsOneFailover) {
+  for (const double pause_s : {0.02, 0.1}) {
+    std::string fault_rows;
+    for (int index = 1; index <= 12; ++index) {
+      const double start_s = index * (pause_s + 0.03);
+      fault_rows +=
+          fmt::format("{},pause,agg-0-0,\n{},resume,agg-0-0,\n", start_s, start_s + pause_s);
+    }
+    TestFabric fabric(BuildTestClos());
+    const SimulationResult result = fabric.Simulate(
+        MakeRackMesh(fabric.topology(), 8e6, FromSeconds(13 * (pause_s + 0.03))), fault_rows);
+    EXPECT_TRUE(IsLossless(result));
+    EXPECT_LE(result.records.GetLongestDeliveryGap(), kMaxExtraDelay) << "pauses of " << pause_s;
+  }
+}
+
+TEST(FaultIsolationTest, SlowRackDelaysNoRepairOnAnotherPath) {
+  std::vector<double> longest_seconds;
+  for (const bool is_slow : {false, true}) {
+    FlowTable flows;
+    flows.AddFlow(MakeFlow(0, kFailedHost, 10e6, 1s));
+    AddSampleFlows(flows, 1, 8, 1s, 500us);
+    TestFabric fabric(BuildTestClos());
+    if (is_slow) fabric.SetSlow("agg-1-*", 30ms);
+    fabric.Inject("set-loss", "agg-2-0:tor-2-0", "0.01");
+    longest_seconds.push_back(GetLongestSampleSeconds(fabric.Simulate(flows)));
+    EXPECT_GT(fabric.GetCounters("tor-0-0").retransmitted.Get(), 0);
+  }
+  // One more lost copy or request costs under 3 periods.
+  EXPECT_LE(longest_seconds[1], longest_seconds[0] + ToSeconds(3 * kProbePeriod));
+}
+
+}  // namespace
+}  // namespace suvi
