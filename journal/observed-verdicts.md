@@ -31,6 +31,7 @@ The checker of release 0.2.0 filled gaps in its evidence with guesses, in both d
 | One machine's result infers no fault, and a `kill` row does not make it complete | Less |
 | A silence after which the sessions continue is no destruction | Less |
 | A receiver's machine alone does not pass a loss to a remote crash, whose count it lacks | Less |
+| A crash of the destination's ToR excuses what hosts sent until 50 periods after its death, plus the excess delay of the news; it was 50 after its return | Less; more only if that delay exceeds the downtime |
 | Sends to a neighbor that ran and sent nothing are no failover | More |
 | A drained link and a restarting switch are no path for `failover` | More |
 | A silence of over 10 periods between machines makes a path late, also if no data was sent on it | Same as the unanswered probes that it replaces |
@@ -52,6 +53,14 @@ restarted its own deadline. The wire now records when the next batch is due. Ove
 
 Dropping the unanswered probes also dropped the rule that a repaired link is no path before its first echo. It is back, for logged repairs only. A real run then failed with 24 periods: the only
 other uplink's switch had been wiped 7 ms before the send, and a restart leaves no trace in the surviving graph. It is now a downtime, as a drain is.
+
+## Packets for a dead ToR
+
+Flows that started 0.5 to 2.4 s after their destination's ToR had died lost packets, and every verdict passed. That run now fails `order` with switches that send into the silence, and passes with ones that wait (simulated).
+
+The first limit was the failover's 10 periods. With switches that wait, four runs of `bench/fault_tolerance.py --simulate --scenarios tor-faults` on `small` had 7 gaps whose last packet was sent 10.0 to 13.8 periods after
+the death. A source also waits for its overdue report, which queues behind data that the probes do not measure, and `failover` promises nothing for a rack without a path. The limit is therefore the 50 periods that a return already had.
+With it, 16 of 16 seeds fail with switches that send into the silence, and none with ones that wait.
 
 ## Measured loss
 

@@ -46,34 +46,50 @@ DelayLog::OtherPath DelayLog::FindOtherPath(const FailoverRecord& record, Durati
 
 std::optional<Duration> DelayLog::ComputeExcessDelay(const FailoverRecord& record) const {
   const Topology& topology = evidence_.topology;
-  const std::vector<Duration> link_excesses = ListLinkExcesses({record.since, record.last_send});
-  // Any switch that the hop still reaches can hold the last stale route. The search offers each
-  // once, by the wire of a shortest path.
+  // Any switch that the hop still reaches can hold the last stale route.
   const SwitchId sender = GetSender(topology, record.wire);
-  const SwitchId hop = GetReceiver(topology, record.wire);
-  std::vector<Duration> excesses(topology.switches.size());
-  excesses[hop] = link_excesses[record.wire / 2];
-  bool is_observed = evidence_.IsCovered(hop);
-  std::ignore = GetState(record.since).ComputeDistances(hop, [&](WireIndex wire) {
-    const SwitchId receiver = GetReceiver(topology, wire);
-    if (receiver == sender) return false;
-    is_observed &= evidence_.IsCovered(receiver);
-    excesses[receiver] = excesses[GetSender(topology, wire)] + link_excesses[wire / 2];
-    return true;
-  });
-  return is_observed ? std::optional(std::ranges::max(excesses)) : std::nullopt;
+  const std::vector<Duration> sums = SumExcesses(
+      GetState(record.since), sender, {record.since, record.last_send},
+      [&](WireIndex wire) { return wire == record.wire || GetSender(topology, wire) != sender; });
+  for (size_t id = 0; id < sums.size(); ++id) {
+    if (sums[id] != kNoTime && !evidence_.IsCovered(id)) return std::nullopt;
+  }
+  return std::max(std::ranges::max(sums), Duration::zero());
 }
 
-std::vector<Duration> DelayLog::ListLinkExcesses(Interval interval) const {
-  std::vector<Duration> excesses(evidence_.topology.links.size());
+Duration DelayLog::ComputeNewsDelay(RackId source, RackId destination, Interval interval) const {
+  const Topology& topology = evidence_.topology;
+  const std::vector<Duration> sums =
+      SumExcesses(FabricState(topology), source, interval,
+                  [&](WireIndex wire) { return GetReceiver(topology, wire) != destination; });
+  Duration longest{};
+  for (size_t port = 0; port < topology.switches[destination].links.size(); ++port) {
+    longest = std::max(longest, sums[GetNeighbor(topology, destination, port)]);
+  }
+  return longest;
+}
+
+std::vector<Duration> DelayLog::SumExcesses(
+    const FabricState& state, SwitchId origin, Interval interval,
+    const std::function<bool(WireIndex)>& is_allowed) const {
+  const Topology& topology = evidence_.topology;
+  std::vector<Duration> excesses(topology.links.size());
   for (const LinkDelay& delay : delays_) {
     const size_t link = delay.wire / 2;
-    const Duration excess = delay.round_trip - 2 * evidence_.topology.links[link].delay;
+    const Duration excess = delay.round_trip - 2 * topology.links[link].delay;
     const Duration overlap =
         std::min(delay.end, interval.end) - std::max(delay.begin, interval.begin);
     excesses[link] = std::max(excesses[link], std::min(excess, overlap));
   }
-  return excesses;
+  std::vector<Duration> sums(topology.switches.size(), kNoTime);
+  sums[origin] = {};
+  // The search offers each switch until one wire to it is accepted.
+  std::ignore = state.ComputeDistances(origin, [&](WireIndex wire) {
+    if (!is_allowed(wire)) return false;
+    sums[GetReceiver(topology, wire)] = sums[GetSender(topology, wire)] + excesses[wire / 2];
+    return true;
+  });
+  return sums;
 }
 
 FabricState DelayLog::GetState(Duration time) const {

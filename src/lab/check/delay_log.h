@@ -1,6 +1,7 @@
 // What the wires' delays excuse.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -28,6 +29,9 @@ class DelayLog {
   // Returns how much longer than the topology's delays the news of a failure behind the live hop of
   // `record` can have taken to reach its sender. Empty if it crosses an uncovered machine.
   [[nodiscard]] std::optional<Duration> ComputeExcessDelay(const FailoverRecord& record) const;
+  // Returns the same for the news of the death of ToR `destination` at ToR `source`.
+  [[nodiscard]] Duration ComputeNewsDelay(RackId source, RackId destination,
+                                          Interval interval) const;
 
  private:
   struct Connectivity {
@@ -38,8 +42,11 @@ class DelayLog {
 
   [[nodiscard]] FabricState GetState(Duration time) const;
   [[nodiscard]] Connectivity ComputeConnectivity(Interval interval) const;
-  // Returns each link's longest excess delay within `interval`, indexed like Topology::links.
-  [[nodiscard]] std::vector<Duration> ListLinkExcesses(Interval interval) const;
+  // Returns, by SwitchId, the sum of the links' excess delays within `interval` on a shortest path
+  // from `origin`, over the wires that `is_allowed` accepts; kNoTime for a switch without a path.
+  [[nodiscard]] std::vector<Duration> SumExcesses(
+      const FabricState& state, SwitchId origin, Interval interval,
+      const std::function<bool(WireIndex)>& is_allowed) const;
 
   const Evidence& evidence_;
   // The measured ones, and those that pauses and silences imply.

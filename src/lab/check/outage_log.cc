@@ -24,7 +24,9 @@ void OpenInterval(std::vector<Interval>& intervals, Duration time) {
 
 OutageLog::OutageLog(const Evidence& evidence)
     : evidence_(evidence),
+      delays_(evidence),
       crashes_(evidence.topology.addresses.rack_count()),
+      deaths_(crashes_.size()),
       has_timeout_loss_(crashes_.size()) {
   const std::vector<TopologySwitch>& switches = evidence.topology.switches;
   const bool spans_machines = std::ranges::any_of(switches, [&](const TopologySwitch& other) {
@@ -41,6 +43,7 @@ OutageLog::OutageLog(const Evidence& evidence)
     if (fault.target >= crashes_.size() || record.is_handover) continue;
     std::vector<Interval>& crashes = crashes_[fault.target];
     if (fault.action == FaultAction::kKill || IsStart(fault.action)) {
+      if (!IsOpen(crashes)) deaths_[fault.target].push_back({record.begin, record.end});
       OpenInterval(crashes, record.begin);
     }
     if (IsStart(fault.action)) crashes.back().end = record.end;
@@ -48,7 +51,7 @@ OutageLog::OutageLog(const Evidence& evidence)
 }
 
 LossCauses OutageLog::FindCauses(const FlowLoss& loss) {
-  // A ToR is back once the other racks know of it, for which its fallback gives it this long.
+  // Other racks get this long to learn that a ToR has died or is back.
   const Duration recovery_time = kSettlingPeriods * evidence_.probe_period() + clock_error_;
   // A ToR holds a packet for longer only on a starved machine, and then gives up none.
   const Duration hold_time = has_timeout_loss_[loss.source]
@@ -65,9 +68,19 @@ LossCauses OutageLog::FindCauses(const FlowLoss& loss) {
     }
     return is_found;
   };
-  const LossCauses causes{has_cause(crashes_[loss.source]), has_cause(crashes_[loss.destination]),
+  const LossCauses causes{has_cause(crashes_[loss.source]), has_cause(ListDeathsSeenBySource(loss)),
                           has_cause(GetLongOutages(loss.source)[loss.destination])};
   return is_last_covered ? causes : LossCauses();
+}
+
+std::vector<Interval> OutageLog::ListDeathsSeenBySource(const FlowLoss& loss) const {
+  std::vector<Interval> intervals = deaths_[loss.destination];
+  for (Interval& interval : intervals) {
+    if (loss.last_send <= interval.end + kSettlingPeriods * evidence_.probe_period()) continue;
+    interval.end +=
+        delays_.ComputeNewsDelay(loss.source, loss.destination, {interval.begin, loss.last_send});
+  }
+  return intervals;
 }
 
 const OutageLog::Outages& OutageLog::GetLongOutages(RackId source) {

@@ -4,7 +4,7 @@
 #include <map>
 #include <vector>
 
-#include "lab/check/evidence.h"
+#include "lab/check/delay_log.h"
 
 namespace suvi {
 
@@ -29,7 +29,8 @@ class OutageLog {
     return !GetLongOutages(source)[destination].empty();
   }
   // An event is a cause if the packets were sent before its end, and could still be held at its
-  // start. There is none unless one covers the last packet.
+  // start. There is none unless one covers the last packet. For the destination's ToR the event is
+  // its death alone, since the source must hold what its hosts send afterwards.
   LossCauses FindCauses(const FlowLoss& loss);
 
  private:
@@ -37,12 +38,17 @@ class OutageLog {
   using Outages = std::vector<std::vector<Interval>>;
 
   const Outages& GetLongOutages(RackId source);
+  // Returns the deaths of the destination's ToR, each extended by the excess delay of its news.
+  [[nodiscard]] std::vector<Interval> ListDeathsSeenBySource(const FlowLoss& loss) const;
 
   const Evidence& evidence_;
+  DelayLog delays_;
   // How far the times of different machines can disagree.
   Duration clock_error_{};
   // From each crash of a ToR to its next start.
   Outages crashes_;
+  // When each crash took effect.
+  Outages deaths_;
   // Indexed by RackId: whether its ToR gave up packets after hold_timeout.
   std::vector<bool> has_timeout_loss_;
   // Keyed by the source.

@@ -305,6 +305,17 @@ TEST_F(BalanceTest, LinksLoadedByFallbackAreReportedApart) {
   EXPECT_EQ(verdicts.balance.fallback_window_count, 2 * 21);
 }
 
+TEST_F(BalanceTest, FallbackOfAnotherFlowExcusesNothing) {
+  for (int bin = 0; bin < 16; ++bin) {
+    run.Send({"tor-0-1"}, "agg-0-1", "tor-1-1", 100, [](HeaderSample& sample) {
+      sample.flow_hash = 1;
+      sample.fallback = FallbackReason::kTableFull;
+    });
+    LoadPlanes(run, kBinPeriods, 1, 0);
+  }
+  EXPECT_THAT(Judge(), FailsWith("tor-0-0:agg-0-0 averaged 100%"));
+}
+
 TEST_F(BalanceTest, EvidenceWithoutPairLoadsTakesItsStepsFromTheRacks) {
   LoadPlanes(run, 100, 0.2, 0);
   LoadPlanes(run, 170, 1, 0);

@@ -95,6 +95,21 @@ TEST_F(DeliveryTest, CrashExcusesNoLossOfMuchLaterFlow) {
   EXPECT_THAT(Judge(Promise::kOrder), FailsWith("lost 1"));
 }
 
+TEST(VerdictsTest, OnlyDelayedNewsExcusesAPacketSentLongAfterItsDestinationDied) {
+  for (const std::string_view delayed_rack : {"tor-0-0", "tor-0-1"}) {
+    ScriptedRun run;
+    run.Start();
+    run.Inject("kill", "tor-1-0");
+    run.Advance(60);
+    run.RecordRoundTrip(delayed_rack, "agg-0-0", 15 * kPeriod);
+    run.LosePacket(run.AddCompletedFlow(kInterPodFlow), LossReason::kEgressRestart);
+    run.Advance(280);
+    run.Inject("wipe", "tor-1-0");
+    EXPECT_EQ(run.Finish().verdicts[Promise::kOrder].outcome,
+              delayed_rack == "tor-0-0" ? Outcome::kPass : Outcome::kFail);
+  }
+}
+
 TEST(VerdictsTest, MuchLaterCrashExcusesOnlyPacketsThatWereStillHeld) {
   for (const auto& [reason, expected] :
        {std::pair(LossReason::kIngressCrash, Outcome::kPass),
