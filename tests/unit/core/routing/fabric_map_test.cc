@@ -157,9 +157,9 @@ TEST(FabricMapTest, ChangesOfGradesStayWithinTheirBudgetAndTheLastOnesArrive) {
     }
     network.RunPeriods(1);
   }
-  // The rate is 0.3% of the link's, and the burst adds a tenth to that.
+  // The rate is 0.3% of the link's, and the burst and the start add under a tenth to that.
   EXPECT_LT(network.switches[0].ports[0].sent_size,
-            0.0034 * kPeriodCount * MapNetwork::kPeriodSize);
+            0.0033 * kPeriodCount * MapNetwork::kPeriodSize);
   network.RunPeriods(10);
   ExpectExactMaps(network);
 }
