@@ -244,6 +244,20 @@ def judge_herding(case: str, result: Result, event_s: float, end_s: float) -> It
     yield Figure(f"{case}: deviation after 30 periods (%)", scale * deviation, 10)
 
 
+def judge_return(trial: Trial, case: str, prefix: str, flows: list[FlowRow]) -> Iterator[Figure]:
+    """The spines whose names start with `prefix` return idle after 100 of 200 periods."""
+    event_s = trial.get_seconds(100)
+    faults = [Fault(time_s, action, spine) for spine in trial.testbed.list_switches(prefix)
+              for time_s, action in ((0, "pause"), (event_s, "resume"))]
+    yield from judge_herding(case, trial.run(case.replace(",", ""), flows, faults), event_s,
+                             2 * event_s)
+
+
+def measure_spine_return(trial: Trial) -> Iterator[Figure]:
+    yield from judge_return(trial, "spine returns", "spine-0-0",
+                            trial.generate("uniform", 200, "--load=80%", "--inter-pod"))
+
+
 def measure_herding(trial: Trial) -> Iterator[Figure]:
     period_s = trial.testbed.period_s
     event_s, end_s = trial.get_seconds(100), trial.get_seconds(200)
@@ -255,13 +269,8 @@ def measure_herding(trial: Trial) -> Iterator[Figure]:
     flow_s = 8 * 1500 * 8 / (0.8 * trial.testbed.host_rate_bps)
     small_flows = trial.generate("uniform", 200, "--load=80%", "--inter-pod",
                                  f"--period={flow_s:.9f}s")
-    for case, prefix, flows in (("spine returns", "spine-0-0", elephants),
-                                ("plane returns", "spine-0-", elephants),
-                                ("spine returns, small flows", "spine-0-0", small_flows)):
-        faults = [Fault(time_s, action, spine) for spine in trial.testbed.list_switches(prefix)
-                  for time_s, action in ((0, "pause"), (event_s, "resume"))]
-        yield from judge_herding(case, trial.run(case.replace(",", ""), flows, faults), event_s,
-                                 end_s)
+    yield from judge_return(trial, "plane returns", "spine-0-", elephants)
+    yield from judge_return(trial, "spine returns, small flows", "spine-0-0", small_flows)
 
     for period_count in (1, 3, 10, 30):
         flows = trial.generate("bursts", 150, "--inter-pod",
@@ -298,8 +307,8 @@ ROWS: dict[str, Callable[[Trial], Iterator[Figure]]] = {
     "collectives": measure_collectives, "speedup": measure_speedup,
     "step-lengths": measure_step_lengths,
     "asymmetric": measure_asymmetry, "storage": measure_storage, "small-flows": measure_small_flows,
-    "failures": measure_failures, "herding": measure_herding, "steady": measure_steady_load,
-    "stale": measure_stale_probes}
+    "failures": measure_failures, "spine-return": measure_spine_return, "herding": measure_herding,
+    "steady": measure_steady_load, "stale": measure_stale_probes}
 
 
 def measure_row(trial: Trial) -> list[Figure]:
