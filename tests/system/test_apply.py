@@ -204,7 +204,8 @@ def test_machine_removes_and_restores_a_remote_rack_beside_a_blocked_host(make_f
 
 
 def assert_applied(fabric):
-    assert apply_file(fabric).stdout == "no differences\n0 local switches to reconfigure\n"
+    first_line, *_, last_line = apply_file(fabric).stdout.splitlines()
+    assert (first_line, last_line) == ("no differences", "0 local switches to reconfigure")
 
 
 @pytest.mark.parametrize("failure", ["refusal", "crash", "SIGTERM"])
@@ -255,6 +256,22 @@ exec "$0.real" "$@"
     apply_file(fabric)
     wait_until(lambda: list_pids(fabric)["spine-0-0"] != pid)
     assert "\n0 local switches" in apply_file(fabric, "--dry-run").stdout
+
+
+@pytest.mark.parametrize("shape", [{"pods": 3}, {"pods": 1, "aggs_per_pod": 3}])
+def test_any_file_follows_an_apply_that_was_killed_before_it_stopped_switches(start_fabric, shape):
+    fabric = start_fabric(pods=2, **LINE_SHAPE)
+    # `apply` then waits for 20 s, until the last packets have crossed this link.
+    fabric.run("fault", "set-delay", "tor-1-0:agg-1-0", "10s")
+    fabric.generate(pods=1, **LINE_SHAPE)
+    with fabric.spawn("apply", fabric.topology, *format_settings()) as process:
+        wait_until(lambda: "tor-1-0" not in list_pids(fabric))
+        process.kill()
+    # Either agg-1-0 gets another UDP port, or a new switch gets the one that it still has.
+    fabric.generate(**LINE_SHAPE | shape)
+    assert "agg-1-0 stopped" in apply_file(fabric).stdout
+    assert_applied(fabric)
+    assert {row["state"] for row in fabric.query("status")["switches"]} == {"running"}
 
 
 def test_supervisor_follows_added_and_removed_switches(make_fabric):

@@ -1,5 +1,7 @@
 #include "management/launch/reconfiguration.h"
 
+#include <set>
+
 #include "core/config/values.h"
 #include "daemon/io/socket_calls.h"
 #include "daemon/io/tap_device.h"
@@ -48,11 +50,14 @@ size_t Reconfiguration::CountOutdatedSwitches() const {
 
 void Reconfiguration::RequireFreeEndpoints() const {
   const NamespaceScope scope(Launcher(fabric_.directory()).FindNetworkNamespace());
+  // A switch that has the port of a new one is stopped first.
+  std::set<uint16_t> own_ports;
+  for (const SwitchConfig& config : ListRunningConfigs(fabric_))
+    own_ports.insert(config.endpoint.port);
   for (const SwitchConfig& config : rollout_.configs()) {
-    // An interrupted rollout can leave a switch running that the stored topology lacks.
-    if (fabric_.labels().FindSwitch(config.label) ||
-        SwitchProcess(fabric_.directory(), config.name).IsAlive())
+    if (fabric_.labels().FindSwitch(config.label) || own_ports.contains(config.endpoint.port)) {
       continue;
+    }
     const FileDescriptor udp_socket(
         CheckSystemCall(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
     const sockaddr_in address = ToSocketAddress(config.endpoint);

@@ -27,28 +27,6 @@ SwitchConfig ReadConfig(const Fabric& fabric, const std::string& name) {
   return ParseSwitchConfigJson(ReadTextFile(fabric.directory() / GetConfigFileName(name)));
 }
 
-// Ends the switches that the stored topology no longer has. The caller holds the DirectoryLock.
-void RemoveUnlistedSwitches(const Fabric& fabric, const Rollout::ProgressHandler& on_progress) {
-  const fs::path& directory = fabric.directory();
-  std::vector<std::string> names = SwitchProcess::ListNames(directory);
-  for (const SwitchId id : fabric.local_switches())
-    std::erase(names, fabric.topology().switches[id].name);
-  // A ToR refuses to stop if a host has come since the check, and then still needs the others.
-  for (const std::string& name : names) {
-    if (!SwitchProcess(directory, name).IsAlive()) continue;
-    const SwitchConfig config = ReadConfig(fabric, name);
-    if (config.is_tor()) ControlClient(directory, config.label).SendRequest({{"command", "stop"}});
-  }
-  for (const std::string& name : names) {
-    const SwitchProcess process(directory, name);
-    WaitForExit(process.SendSignal(SIGKILL));
-    process.RemoveFiles();
-    fs::remove(directory / GetConfigFileName(name));
-    fs::remove(directory / GetStateFileName(name));
-    on_progress(name, "stopped");
-  }
-}
-
 // The counters of a rack go with it, so its losses would leave no record.
 void ReportLossesOfRemovedRacks(const Fabric& previous, const Topology& target) {
   for (const SwitchId id : previous.local_switches()) {
@@ -96,6 +74,15 @@ SwitchConfig ReadFirstConfig(const Fabric& fabric) {
   return ReadConfig(fabric, fabric.topology().switches[fabric.local_switches().front()].name);
 }
 
+std::vector<SwitchConfig> ListRunningConfigs(const Fabric& fabric) {
+  std::vector<SwitchConfig> configs;
+  for (const std::string& name : SwitchProcess::ListNames(fabric.directory())) {
+    if (SwitchProcess(fabric.directory(), name).IsAlive())
+      configs.push_back(ReadConfig(fabric, name));
+  }
+  return configs;
+}
+
 Rollout::Rollout(Transaction& transaction, Topology target, Topology file)
     : transaction_(transaction), target_(std::move(target)), file_(std::move(file)) {
   const SwitchConfig running = ReadFirstConfig(fabric());
@@ -118,10 +105,13 @@ bool Rollout::IsOutdated(const SwitchConfig& config) const {
 void Rollout::Run(const ProgressHandler& on_progress) {
   WaitForRemovedHosts();
   const DirectoryLock lock = transaction_.LockDirectory();
-  const Fabric& previous = fabric();
-  if (!IsTargetStored()) StoreTarget();
-  RemoveUnlistedSwitches(fabric(), on_progress);
-  ReportLossesOfRemovedRacks(previous, target_);
+  RemoveUnlistedSwitches(on_progress);
+  if (!IsTargetStored()) {
+    const Fabric& previous = fabric();
+    StoreTarget();
+    RemoveUnlistedSwitches(on_progress);
+    ReportLossesOfRemovedRacks(previous, target_);
+  }
   const std::vector<SwitchId> new_switches = SpawnNewSwitches(fabric());
   ReconcileHostNamespaces(fabric());
   lock.Release();
@@ -144,19 +134,22 @@ void Rollout::Run(const ProgressHandler& on_progress) {
   }
 }
 
-// It lists the processes, because an interrupted rollout can leave a ToR that no topology has.
+const SwitchConfig* Rollout::FindNextConfig(const SwitchConfig& running) const {
+  const auto next = std::ranges::find(configs_, running.name, &SwitchConfig::name);
+  const bool is_same_switch = next != configs_.end() && next->label == running.label &&
+                              next->endpoint.port == running.endpoint.port;
+  return is_same_switch ? &*next : nullptr;
+}
+
 void Rollout::WaitForRemovedHosts() {
   const fs::path& directory = fabric().directory();
-  const AddressPlan& addresses = target_.addresses;
-  for (const std::string& name : SwitchProcess::ListNames(directory)) {
-    if (!SwitchProcess(directory, name).IsAlive()) continue;
-    const SwitchConfig config = ReadConfig(fabric(), name);
-    const size_t kept_port_count =
-        config.id < addresses.rack_count() ? addresses.GetHostCount(config.id) : 0;
+  for (const SwitchConfig& config : ListRunningConfigs(fabric())) {
+    const SwitchConfig* next = FindNextConfig(config);
+    const size_t kept_port_count = next != nullptr ? next->host_ports.size() : 0;
     if (kept_port_count >= config.host_ports.size()) continue;
     std::string obstacle;
     const bool is_removable = transaction_.WaitUntil([&] {
-      RequireUnpaused(directory, name);
+      RequireUnpaused(directory, config.name);
       ControlClient(directory, config.label)
           .SendRequest({{"command", "check_removal"}, {"kept_port_count", kept_port_count}})
           .at("obstacle")
@@ -166,6 +159,32 @@ void Rollout::WaitForRemovedHosts() {
     if (is_removable) continue;
     throw OperationError(fmt::format("refusing to remove hosts: after {}, {}",
                                      FormatDuration(transaction_.timeout()), obstacle));
+  }
+}
+
+void Rollout::RemoveUnlistedSwitches(const ProgressHandler& on_progress) const {
+  const fs::path& directory = fabric().directory();
+  std::vector<std::string> names = SwitchProcess::ListNames(directory);
+  for (const SwitchId id : fabric().local_switches()) {
+    std::erase(names, fabric().topology().switches[id].name);
+  }
+  for (const std::string& name : std::vector(names)) {
+    if (!SwitchProcess(directory, name).IsAlive()) continue;
+    const SwitchConfig config = ReadConfig(fabric(), name);
+    if (FindNextConfig(config) != nullptr) {
+      std::erase(names, name);
+    } else if (config.is_tor()) {
+      // It refuses if a host has connected since the check, and then still needs the others.
+      ControlClient(directory, config.label).SendRequest({{"command", "stop"}});
+    }
+  }
+  for (const std::string& name : names) {
+    const SwitchProcess process(directory, name);
+    WaitForExit(process.SendSignal(SIGKILL));
+    process.RemoveFiles();
+    fs::remove(directory / GetConfigFileName(name));
+    fs::remove(directory / GetStateFileName(name));
+    on_progress(name, "stopped");
   }
 }
 

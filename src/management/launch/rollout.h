@@ -30,7 +30,12 @@ class Rollout {
 
  private:
   [[nodiscard]] const Fabric& fabric() const { return transaction_.fabric(); }
+  // Returns null unless the target has the switch, with the same label and endpoint.
+  [[nodiscard]] const SwitchConfig* FindNextConfig(const SwitchConfig& running) const;
   void WaitForRemovedHosts();
+  // Ends the switches that neither the stored topology nor the target has. For this and for
+  // StoreTarget, the caller holds the DirectoryLock.
+  void RemoveUnlistedSwitches(const ProgressHandler& on_progress) const;
   void StoreTarget();
   void ReconfigureSwitch(const SwitchConfig& config);
   void WaitForLinks(const SwitchConfig& config, std::vector<PortIndex> ports);
@@ -43,5 +48,7 @@ class Rollout {
 
 // Returns the running configuration of a local switch. All have the same address and key.
 SwitchConfig ReadFirstConfig(const Fabric& fabric);
+// Includes the switches that an interrupted rollout has left running outside the stored topology.
+std::vector<SwitchConfig> ListRunningConfigs(const Fabric& fabric);
 
 }  // namespace suvi
