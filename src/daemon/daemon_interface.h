@@ -2,7 +2,7 @@
 //
 // Command line: suvi-switch RUN_DIRECTORY SWITCH_NAME [--check | --take-over CONFIG_FILE]
 //
-// The launcher creates the switch's config file and initialized state file first. The process stays
+// A tool creates the switch's config file and initialized state file first. The process stays
 // in the foreground, creates its sockets, replacing stale ones, and only then increments
 // SwitchCounters::start_count, which therefore signals readiness. On an error it writes one line to
 // stderr and exits with status 3. SIGTERM and SIGINT end it at once. It removes no file.
@@ -48,7 +48,7 @@ inline constexpr const char* kCheckOption = "--check";
 inline constexpr const char* kTakeOverOption = "--take-over";
 inline constexpr const char* kCheckResponse = "can start\n";
 
-// The launcher gives each process a POSIX lock on one byte of the switch's lock file. A successor
+// Each process starts with a POSIX lock on one byte of the switch's lock file. A successor
 // locks the owner's byte at the commit, and unlocks its own once it has started.
 inline constexpr const char* kLockExtension = ".lock";
 inline constexpr off_t kOwnerLockOffset = 0;

@@ -10,6 +10,7 @@
 #include "core/config/settings_table.h"
 #include "daemon/daemon_interface.h"
 #include "daemon/io/socket_calls.h"
+#include "daemon/io/tap_device.h"
 #include "management/launch/cpu_assignment.h"
 #include "management/launch/fabric_directory.h"
 #include "management/launch/machine.h"
@@ -52,7 +53,10 @@ size_t KillSwitches(const fs::path& directory) {
 
 // The caller holds the directory's lock.
 size_t RemoveFabric(const fs::path& run_directory, const fs::path& directory) {
-  Launcher(directory).Stop();
+  const Launcher launcher(directory);
+  // The names of TAP devices are those of the fabric's namespace.
+  const NamespaceScope scope(launcher.FindNetworkNamespace());
+  launcher.Stop();
   const size_t process_count = KillSwitches(directory);
   RemoveTapPorts(directory);
   RemoveFabricLink(run_directory);
