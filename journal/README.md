@@ -46,5 +46,6 @@ Figures here are from the code of that moment; `docs/` has the current ones.
 | [input-files.md](input-files.md) | Reading files as people save them |
 | [report-page.md](report-page.md) | Explaining a slow run from its result files |
 | [reconfiguration.md](reconfiguration.md) | Changing the topology of a running fabric |
-| [supervision.md](supervision.md) | Respawning switches, and surviving a broken upgrade |
+| [transactions.md](transactions.md) | Leased drains, rollback, and what a killed command leaves |
+| [supervision.md](supervision.md) | Respawning switches in their fabric's context, and surviving a broken upgrade |
 | [handover.md](handover.md) | Restarting a ToR without its hosts noticing |

@@ -27,7 +27,7 @@ The action log cannot say: `fault kill` signals first and logs afterwards, so th
 ## A program that cannot start
 `suvi-switch --check` loads the switch's files and prints a fixed line; an exit status alone would accept `/bin/true`. That finds a missing library,
 a wrong mode and another state layout while the old process still runs. It cannot bind the sockets, which the old process holds. For later failures,
-`restart` opens `/proc/PID/exe` first and executes that descriptor again, which works after a package manager has unlinked the file. That path
+the launcher opens `/proc/PID/exe` first and executes that descriptor again, which works after a package manager has unlinked the file. That path
 remains only for a program that dies after the commit of a [handover](handover.md).
 
 ## The systemd unit
@@ -40,3 +40,35 @@ reach of `sudo suvi`, which finds it by user id.
 On `small`, a crashed ToR forwards again 0.05 to 0.08 s after its death.
 On a shared 32-core virtual machine, `up` of the `reference` preset's 832 switches takes 1.7 to 2.3 s. `down` takes
 0.5 to 0.8 s, and up to 2.5 s while the machine is overloaded.
+
+## Whose context a new switch gets
+Each command spawned switches itself. `sudo suvi restart` gave a switch of the confined service 40 capabilities in place of 2, and took it out of the unit's
+cgroup and seccomp filter. A command from another network namespace bound the switch's port there.
+
+| Option | Why not, or why |
+|---|---|
+| Record the context, and restore it in the child | Not built. Seccomp filters cannot be read back without ptrace, a lowered hard limit cannot be raised, and each kind of confinement needs its own code |
+| Refuse a caller with another context | Not built. Root could never restart the service's switches |
+| The old process spawns its successor | Not built. It covers neither a dead switch nor a new one, and stops forwarding during the `exec` |
+| The supervisor spawns | Not built. Plain `up` has none |
+| A launcher process, started by every `up` (chosen) | Everything is inherited. It takes 12 MB, of which 1.3 MB is anonymous |
+
+On `small`, three alternating rounds on a busy shared machine, with the median of 7 commands in each:
+
+| | Before | With the launcher |
+|---|---|---|
+| `fault restart` | 17, 19, 24 ms | 17, 19, 24 ms |
+| `restart` of a ToR | 348, 351, 354 ms | 345, 349, 353 ms |
+| `up`, once a round | 182, 183, 269 ms | 174, 211, 230 ms |
+
+A killed launcher would have ended all maintenance of an unsupervised fabric, so the second option remains for that case: a caller whose credentials, limits, cgroup
+and namespaces equal the recorded ones may start it again. The launcher also holds the previous program for a hand-back, since a confined process may not open root's `/proc/PID/fd`.
+
+The program's path came from `/proc/self/exe`, in which a link such as `current` is already resolved. After an upgrade had deleted the old directory, no respawn worked.
+The fabric now stores the path as it was executed (`AT_EXECFN`), and resolves it for each start.
+
+## Output and ports
+SIGPIPE counted as a request to stop, so the warning about one dead spine stopped every switch if the log reader had gone. It is now ignored. A full pipe had a
+similar effect, since the warning blocked before the respawn; such warnings are skipped, and the action log still has them.
+
+A ToR that could not open one TAP port exited, at every respawn. It now runs without the port. Only the first start still fails, so that `up` reports a wrong `taps` entry.
