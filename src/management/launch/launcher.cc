@@ -12,6 +12,7 @@
 #include "base/errors.h"
 #include "base/text_file.h"
 #include "daemon/control/control_server.h"
+#include "daemon/io/tap_device.h"
 #include "management/client/control_client.h"
 #include "management/launch/machine.h"
 #include "management/launch/switch_program.h"
@@ -136,11 +137,13 @@ void Launcher::SpawnSwitch(const std::string& name, const SpawnOptions& options,
               {{"command", "spawn"}, {"name", name}, {"options", options}, {"program", program}});
 }
 
-std::string Launcher::FindNetworkNamespace() const {
-  const std::string path = fmt::format("/proc/{}/ns/net", process_.GetPid());
-  // A caller that may not inspect the namespace may not enter it either.
-  std::error_code error;
-  return fs::equivalent(path, "/proc/thread-self/ns/net", error) || error ? "" : path;
+std::string Launcher::FindNetworkNamespace() const try {
+  std::string path = fmt::format("/proc/{}/ns/net", process_.GetPid());
+  if (fs::equivalent(path, "/proc/thread-self/ns/net")) return "";
+  const NamespaceScope scope(path);
+  return path;
+} catch (const std::exception&) {
+  return "";
 }
 
 }  // namespace suvi

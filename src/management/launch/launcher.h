@@ -35,7 +35,8 @@ class Launcher {
   // As SwitchProcess::Spawn.
   void SpawnSwitch(const std::string& name, const SpawnOptions& options,
                    SwitchProgram program) const;
-  // Returns the file of the fabric's network namespace; empty if the caller is in it.
+  // Returns the file of the fabric's network namespace; empty if the caller is in it, or may not
+  // enter it.
   [[nodiscard]] std::string FindNetworkNamespace() const;
 
  private:
