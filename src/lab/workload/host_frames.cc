@@ -212,7 +212,9 @@ ReceivedFrame FrameCodec::Parse(HostIndex receiver, Bytes frame) const {
   }
   const bool is_fragment = (Load16(&packet[kFragmentOffset]) & 0x3fff) != 0;
   if (packet[kProtocolOffset] != IPPROTO_UDP || is_fragment || total_length < kPacketHeaderBytes) {
-    return UnusableFrame::kForeign;
+    const Ipv4Address gateway = addresses_.GetGatewayAddress(hosts_[receiver].rack);
+    return Load32(&packet[kSourceOffset]) == gateway ? UnusableFrame::kFromGateway
+                                                     : UnusableFrame::kForeign;
   }
   packet = packet.first(total_length);
   return Load32(&packet[kPortsOffset]) == kNoticePorts ? ParseNotice(receiver, packet)

@@ -55,8 +55,9 @@ struct ArpRequest {
 
 enum class UnusableFrame : uint8_t {
   kNotIp,
-  kForeign,    // An IP packet of another run or program.
-  kCorrupted,  // A bad IP header, a bad notice, or a packet for another host.
+  kFromGateway,  // An ICMP error, which no ToR counts as delivered.
+  kForeign,      // An IP packet of another run or program.
+  kCorrupted,    // A bad IP header, a bad notice, or a packet for another host.
 };
 
 using ReceivedFrame = std::variant<DataPacket, Notice, ArpRequest, UnusableFrame>;

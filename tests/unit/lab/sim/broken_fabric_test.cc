@@ -85,6 +85,13 @@ TEST_F(BrokenFabricTest, AccountingFailsOnSwitchesThatGiveUpEarly) {
   EXPECT_THAT(Run(faults).verdicts[Promise::kAccounting], FailsWith("hold_timeout"));
 }
 
+TEST_F(BrokenFabricTest, IcmpErrorsAreNoDeliveredPackets) {
+  promised.settings.hold_timeout = actual.settings.hold_timeout = 50 * kPeriod;
+  const RunResult result = Run("0.5,cut,tor-1-0:agg-1-0\n0.5,cut,tor-1-0:agg-1-1\n");
+  EXPECT_GT(result.evidence.fabric.totals.dropped[LossReason::kHoldTimeout].Get(), 0);
+  EXPECT_THAT(result.verdicts[Promise::kAccounting], Passes());
+}
+
 TEST_F(BrokenFabricTest, EarlyRestartExcusesNoLaterLossOfALongFlow) {
   flows = {};
   flows.AddFlow({.size_bytes = 500'000, .rate_bps = 1e6, .source = 0, .destination = 4});
