@@ -32,6 +32,9 @@ The checker of release 0.2.0 filled gaps in its evidence with guesses, in both d
 | A silence after which the sessions continue is no destruction | Less |
 | A receiver's machine alone does not pass a loss to a remote crash, whose count it lacks | Less |
 | A crash of the destination's ToR excuses what hosts sent until 50 periods after its death, plus the excess delay of the news; it was 50 after its return | Less; more only if that delay exceeds the downtime |
+| One machine's result passes `failover` only if it saw another path whole | Less |
+| A pause or silence of over 100 periods is no path, where it was a late one | Same; such a send is left out of the judged share and of the time without the excuse |
+| A gateway's ICMP errors are not compared with `delivered`, which never counted them | More; `accounting` failed once a rack was given up |
 | Sends to a neighbor that ran and sent nothing are no failover | More |
 | A drained link and a restarting switch are no path for `failover` | More |
 | A silence of over 10 periods between machines makes a path late, also if no data was sent on it | Same as the unanswered probes that it replaces |

@@ -10,6 +10,9 @@ DelayLog::DelayLog(const Evidence& evidence)
     : evidence_(evidence), delays_(evidence.fabric.link_delays), downtimes_(ListDrains(evidence)) {
   for (const auto& [wire, begin, end] : ListUnplannedOutages(evidence)) {
     delays_.push_back({wire, begin, end, end - begin});
+    if (end - begin > kFailurePeriods * evidence.probe_period()) {
+      downtimes_.push_back({wire, begin, end});
+    }
   }
   // A restart of a running switch leaves no trace in a FabricState. The extra period covers the one
   // that FindOtherPath rounds off.

@@ -9,6 +9,9 @@
 
 namespace suvi {
 
+// A longer pause or silence counts as a failure in the figures, and a shorter one as a delay.
+inline constexpr int kFailurePeriods = 100;
+
 class DelayLog {
  public:
   enum class OtherPath : uint8_t {
@@ -51,7 +54,7 @@ class DelayLog {
   const Evidence& evidence_;
   // The measured ones, and those that pauses and silences imply.
   std::vector<LinkDelay> delays_;
-  // Drains and restarts.
+  // Drains, restarts, and outages of over kFailurePeriods.
   std::vector<WireInterval> downtimes_;
   // Keyed by the first probe period of the interval.
   std::map<int64_t, Connectivity> connectivities_;

@@ -19,6 +19,8 @@ struct WireFailover {
   std::optional<Duration> time;
   // A send was too late, unless the wires of an uncovered machine excuse it.
   bool is_undecided = false;
+  // Without this, only another machine can tell whether the promise was exercised.
+  bool has_observed_path = false;
 };
 
 std::string FormatPeriods(const Evidence& evidence, Duration time) {
@@ -59,6 +61,7 @@ std::vector<WireFailover> TimeFailovers(const Evidence& evidence, FailoverFigure
     WireFailover& failover =
         failovers.try_emplace({record.since, record.wire}, WireFailover{&record}).first->second;
     if (path == DelayLog::OtherPath::kLate) continue;
+    failover.has_observed_path |= path == DelayLog::OtherPath::kTimely;
     if (time > limit) {
       const auto excess = record.is_hop_dead ? Duration::zero() : delays.ComputeExcessDelay(record);
       if (!excess || path == DelayLog::OtherPath::kUnobserved) {
@@ -67,7 +70,10 @@ std::vector<WireFailover> TimeFailovers(const Evidence& evidence, FailoverFigure
       }
       time = std::max(time - *excess, Duration::zero());
     }
-    if (failover.time < time) failover = {&record, time};
+    if (failover.time < time) {
+      failover.record = &record;
+      failover.time = time;
+    }
   }
   std::vector<WireFailover> list;
   list.reserve(failovers.size());
@@ -80,7 +86,7 @@ std::vector<WireFailover> TimeFailovers(const Evidence& evidence, FailoverFigure
 bool HasHopFailed(const Evidence& evidence, const PauseLog& pauses, const FailoverRecord& record) {
   const SwitchId hop = GetReceiver(evidence.topology, record.wire);
   return !evidence.IsCovered(hop) ||
-         record.until - record.since > kWindowPeriods * evidence.probe_period() ||
+         record.until - record.since > kFailurePeriods * evidence.probe_period() ||
          pauses.WasNeighborPaused({record.wire, record.since, record.until});
 }
 
@@ -93,7 +99,8 @@ void CountFaults(const Evidence& evidence, std::span<const WireFailover> failove
   // Judged less other wires: by the time of a logged fault, or by a silent hop and its time.
   std::map<std::pair<std::optional<SwitchId>, Duration>, int64_t> margins;
   std::map<SwitchId, Duration> silence_times;
-  for (const auto& [record, time, is_undecided] : failovers) {
+  for (const WireFailover& failover : failovers) {
+    const FailoverRecord* record = failover.record;
     std::optional<SwitchId> hop;
     Duration fault_time{};
     if (record->is_unplanned) {
@@ -107,7 +114,7 @@ void CountFaults(const Evidence& evidence, std::span<const WireFailover> failove
         if (fault.begin <= record->since) fault_time = fault.fault.time;
       }
     }
-    margins[{hop, fault_time}] += time ? 1 : -1;
+    margins[{hop, fault_time}] += failover.time ? 1 : -1;
   }
   figures.fault_count = margins.size();
   figures.judged_fault_count =
@@ -167,9 +174,11 @@ Verdict JudgeFailover(const Evidence& evidence, FailoverFigures& figures) {
     figures.longest = times.back();
   }
   verdict.detail = DescribeFailovers(evidence, failovers.size(), figures);
-  // With all survivors, the missing evidence is gone, and those links count as not judged.
-  verdict.Decide(!times.empty(), std::ranges::any_of(failovers, &WireFailover::is_undecided) &&
-                                     !HasAllSurvivors(evidence));
+  const bool lacks_evidence =
+      std::ranges::any_of(failovers, &WireFailover::is_undecided) ||
+      (!times.empty() && std::ranges::none_of(failovers, &WireFailover::has_observed_path));
+  // With all survivors, no further evidence can come.
+  verdict.Decide(!times.empty(), lacks_evidence && !HasAllSurvivors(evidence));
   return verdict;
 }
 

@@ -150,6 +150,16 @@ TEST(MergeTest, OtherPathThroughAnotherMachineNeedsItsResult) {
   }
 }
 
+TEST(MergeTest, OneMachineDoesNotPassAFailoverWhoseOtherPathItCannotSee) {
+  const auto parts = RunOnMachines(MakeTestTopology({{"spine-1-0"}}), [](ScriptedRun& run) {
+    run.Inject("kill", "agg-0-0");
+    run.Send({"tor-0-0"}, "agg-0-0", "tor-1-0");
+    run.Advance(30);
+  });
+  EXPECT_THAT(parts[0].verdicts[Promise::kFailover], IsNotExercised());
+  EXPECT_THAT(MergeRunResults(parts).verdicts[Promise::kFailover], Passes());
+}
+
 TEST(MergeTest, PartitionExcusesDiscardedCopiesButNoLoss) {
   const auto run_partition = [](bool has_loss) {
     return MergeRunResults(
