@@ -45,16 +45,12 @@ DetourPlanner::Detour DetourPlanner::FindDetour(RackId rack) const {
 }
 
 bool DetourPlanner::IsSourceRouteTrusted(RoutedRecord record) const {
-  const auto get_label = [this](const FabricMap::Edge& edge) {
-    return map_.nodes()[edge.node].label;
-  };
   FabricMap::NodeIndex node = map_.own_index();
   for (size_t index = 0; index <= record.planned_count(); ++index) {
     const SwitchLabel label =
         index < record.planned_count() ? record.GetPlanned(index) : record.destination_rack();
-    const std::vector<FabricMap::Edge>& edges = map_.nodes()[node].edges;
-    const auto edge = std::ranges::find(edges, label, get_label);
-    if (edge == edges.end() || edge->grade() > LinkGrade::kLossy) return false;
+    const FabricMap::Edge* edge = map_.FindEdge(node, label);
+    if (edge == nullptr || edge->grade() > LinkGrade::kLossy) return false;
     node = edge->node;
   }
   return true;
