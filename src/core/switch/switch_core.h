@@ -45,6 +45,7 @@ class SwitchCore : private LinkListener {
   void HandleSessionChange(PortIndex port) override;
   void PrefetchRecordState(Bytes record) override;
   bool HandleRecord(PortIndex port, Bytes record) override;
+  bool HandleProbe(PortIndex port, Bytes record);
   [[nodiscard]] bool IsValidRecord(RoutedRecord record) const;
   // The batch began `duration` more than a probe period after it was due.
   void HandleStall(Duration duration);
