@@ -6,7 +6,7 @@ import struct
 import threading
 import time
 
-from .packets import ETHERNET_HEADER_BYTES, IPV4_TYPE, SENT_TTL, TAG, Flow
+from .packets import ETHERNET_HEADER_BYTES, IPV4_TYPE, SENT_TTL, TAG, Flow, parse_unreachable_ip
 
 LENGTH = struct.Struct("!I")
 MAX_BURST_S = 0.05
@@ -74,7 +74,13 @@ class Host:
         return f"host {self.index} ({self.tor})"
 
     def count_foreign_packets(self):
-        return sum(frame[12:14] == IPV4_TYPE for frame in self.other_frames)
+        """The gateway may send one ICMP host unreachable for each packet that did not arrive."""
+        counts = collections.Counter(
+            parse_unreachable_ip(frame[ETHERNET_HEADER_BYTES:], self.gateway_ip, self.ip)
+            for frame in self.other_frames if frame[12:14] == IPV4_TYPE)
+        for flow in self.flows:
+            counts[flow.destination.ip] -= flow.count_missing()
+        return sum(max(count, 0) for count in counts.values())
 
     def enqueue_frame(self, frame, flow=None):
         self.send_queue.append((LENGTH.pack(len(frame)) + frame, flow))

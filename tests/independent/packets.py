@@ -11,6 +11,7 @@ ETHERNET_HEADER_BYTES = 14
 IPV4_TYPE = b"\x08\x00"
 SENT_TTL = 64
 PROTOCOLS = {"udp": 17, "tcp": 6, "icmp": 1, "gre": 47, "esp": 50, "fragments": 17, "options": 17}
+ICMP_HOST_UNREACHABLE = b"\x03\x01"
 MORE_FRAGMENTS = 0x2000
 # An unfragmented datagram, and the first, middle and last fragment of the next one.
 FRAGMENT_FIELDS = (0, MORE_FRAGMENTS, MORE_FRAGMENTS | 185, 370)
@@ -27,6 +28,15 @@ def build_packet(source_ip, destination_ip, protocol, payload, *, ttl=SENT_TTL, 
                          identification, fragment_field, ttl, protocol)
     suffix = socket.inet_aton(source_ip) + socket.inet_aton(destination_ip) + options
     return prefix + compute_checksum(prefix + suffix) + suffix + payload
+
+
+def parse_unreachable_ip(packet, gateway_ip, host_ip):
+    """Returns the destination that an ICMP host unreachable from `gateway_ip` quotes, or None."""
+    host_address = socket.inet_aton(host_ip)
+    is_error = (packet[9] == PROTOCOLS["icmp"] and packet[20:22] == ICMP_HOST_UNREACHABLE
+                and packet[12:20] == socket.inet_aton(gateway_ip) + host_address
+                and packet[40:44] == host_address and compute_checksum(packet[20:]) == bytes(2))
+    return socket.inet_ntoa(packet[44:48]) if is_error else None
 
 
 class Flow:
