@@ -21,7 +21,8 @@ Three things keep the namespace alive: the fabric's bind mount, the open TAP dev
 | Release it when the given process exits | Not built. It is wrong for the ID of a shell in a container that goes on |
 | **Release it when no process and no other name has it** | Chosen. The ToR checks the last known holder once a second, and searches `/proc` and `/run/netns` only when that is gone |
 
-A ToR without `CAP_SYS_PTRACE` cannot see the namespaces of more privileged processes, so under the systemd unit the given process decides.
+The first version compared `/proc/PID/ns/net`. Under the systemd unit, a ToR may not read that of a more privileged process, and it took the port
+from a live container. The inode of `/proc/PID/net/dev` identifies the namespace too, and needs no capability.
 
 ## Forwarded traffic and the shaper
 
@@ -36,7 +37,10 @@ the same address waited in it: 2.4 s for a small flow.
 | Skip it if the packet has no socket | Exact, but it needs eBPF, and so `CAP_BPF` in the initial user namespace |
 | **Skip it if the TTL is not the host's default** | Chosen. The small flow waits 12 ms, and every drop is a `tap_overflow` |
 
-A local socket with its own TTL no longer blocks, and its excess is counted. Traffic that arrives with a TTL of exactly 65 is still shaped.
+A local socket with its own TTL no longer blocks, and its excess is counted.
+
+A gateway's tunnel, and traffic that arrives with a TTL of 65, are still shaped: with VXLAN the shaper dropped 5,747 of 18,000 packets uncounted. So the
+ToR now also reads the qdisc's drops, and the classifier uses the kernel's flow hash, which a tunnel takes from the inner packet.
 
 ## `ping` without a free port
 

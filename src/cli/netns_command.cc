@@ -2,7 +2,6 @@
 #include "cli/command.h"
 #include "cli/json_table.h"
 #include "cli/options.h"
-#include "daemon/io/tap_device.h"
 #include "management/launch/host_namespace.h"
 #include "management/topology/name_index.h"
 
@@ -54,8 +53,7 @@ class NetnsCommand : public Command {
       ExecuteInHostNamespace(fabric, names.GetHost(exec_host_name_), program_arguments_);
     } else {
       for (HostIndex host = 0; host < fabric.topology().addresses.host_count(); ++host) {
-        const std::optional<std::string> name = FindHostNamespace(fabric, host);
-        if (name && IsNamespaceMounted(*name)) hosts.push_back(host);
+        if (FindHostNamespace(fabric, host)) hosts.push_back(host);
       }
       PrintNamespaces(fabric, hosts);
     }
@@ -72,7 +70,8 @@ class NetnsCommand : public Command {
       rows.push_back({{"host", host},
                       {"name", GetHostName(topology, host)},
                       {"ip", FormatIpv4Address(address)},
-                      {"namespace", FindHostNamespace(fabric, host).value()}});
+                      {"namespace", FindHostNamespace(fabric, host).value()},
+                      {"is_connected", fabric.IsHostConnected(host)}});
     }
     PrintRows("namespaces", rows, is_json_);
   }

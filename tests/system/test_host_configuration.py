@@ -137,7 +137,12 @@ def test_routes_follow_the_applied_prefixes(fabric):
     assert "inet" not in run_ip(bridged, "address show dev eth0")
 
 
-def test_namespace_ends_with_its_last_process(fabric):
+def test_namespace_ends_with_its_last_process(make_fabric):
+    fabric = make_fabric()
+    fabric.generate()
+    # The capabilities of the systemd unit.
+    fabric.start(prefix=["setpriv", "--bounding-set=-all,+net_admin,+sys_admin"])
+
     def start_container():
         process = subprocess.Popen(["unshare", "--net", "cat"], stdin=subprocess.PIPE)
         wait_until(lambda: not os.path.samefile(f"/proc/{process.pid}/ns/net", "/proc/self/ns/net"))
@@ -152,8 +157,8 @@ def test_namespace_ends_with_its_last_process(fabric):
                 time.sleep(2)  # The ToR checks once a second.
                 fabric.run("ping", 0, 7, "--timeout=30s")
         wait_until(lambda: "runtime0" not in run_ip(runtime, "link show"))
-    assert not fabric.query("status")["hosts"][0]["is_connected"]
-    assert fabric.query("netns", "list")["namespaces"] == []
+    assert not fabric.query("netns", "list")["namespaces"][0]["is_connected"]
+    fabric.run("ping", "--timeout=30s")
     for _ in range(2):
         with start_container() as successor:
             fabric.run("netns", "add", 0, "--attach", successor.pid)

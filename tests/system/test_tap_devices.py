@@ -9,6 +9,8 @@ import struct
 import subprocess
 from array import array
 
+import pytest
+
 from harness import wait_until
 from namespace_hosts import (REQUIRES_ROOT, add_namespaces, create_namespace, get_namespace,
                              run_in_host, run_ip, start_python)
@@ -21,6 +23,7 @@ FLOOD_DATAGRAM_COUNT = 10_000
 FLOOD_SENDER = f"""
 import socket, sys, time
 udp = socket.socket(type=socket.SOCK_DGRAM)
+udp.setsockopt(socket.IPPROTO_IP, socket.IP_TTL, int(sys.argv[2]))
 for index in range({FLOOD_DATAGRAM_COUNT}):
     udp.sendto(bytes(1400), (sys.argv[1], 9))
     if index % 100 == 0:
@@ -66,9 +69,11 @@ def test_multi_queue_device_is_refused_with_that_cause(make_fabric):
         assert "multi-queue" in fabric.start(expected_status=3).stderr
 
 
-def test_forwarded_flood_is_counted_and_waits_in_no_queue_of_the_shaper(make_fabric):
+# With a TTL of 65, forwarded packets look like those of the host's own sockets.
+@pytest.mark.parametrize("ttl, skips_shaper", [(64, True), (65, False)])
+def test_every_datagram_of_a_forwarded_flood_is_counted(make_fabric, ttl, skips_shaper):
     fabric = make_fabric()
-    fabric.generate(link_rate="1Mbit")
+    fabric.generate()
     with fabric.topology.open("a") as topology:
         topology.write("hosts: [{host: 0, prefixes: [192.0.2.0/24]}]\n")
     fabric.start()
@@ -81,10 +86,10 @@ def test_forwarded_flood_is_counted_and_waits_in_no_queue_of_the_shaper(make_fab
                "route add default via 192.0.2.1")
         run_in_host(fabric, 0, "sh", "-c", "echo 1 >/proc/sys/net/ipv4/ip_forward")
         subprocess.run(["ip", "netns", "exec", outside, "ping", "-c1", "-W30", address], check=True)
-        with start_python(outside, FLOOD_SENDER, address):
+        with start_python(outside, FLOOD_SENDER, address, ttl):
             [shaper] = json.loads(
                 run_in_host(fabric, 0, "tc", "-s", "-json", "qdisc", "show", "dev", "eth0").stdout)
-    assert (shaper["qlen"], shaper["drops"]) == (0, 0)
+    assert (shaper["qlen"] + shaper["drops"] == 0) == skips_shaper
 
     def count_datagrams():
         tor = fabric.query("stats")["switches"][0]

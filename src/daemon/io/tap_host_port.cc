@@ -42,11 +42,12 @@ TapHostPort::TapHostPort(const TapRecord& record, const SwitchConfig& config, Ho
       kernel_drop_count_(counters.refused[RefusalReason::kTapKernelDrop]) {
   const NamespaceScope scope(record.namespace_name);
   device_statistics_.open("/proc/thread-self/net/dev");
+  if (!inherited_state.is_tap) device_ = OpenTapDevice(device_name_, config.settings.host_mtu);
+  qdisc_drops_.emplace(device_name_);
   if (inherited_state.is_tap) {
     ImportState(std::move(inherited_state));
     return;
   }
-  device_ = OpenTapDevice(device_name_, config.settings.host_mtu);
   // Earlier drops were counted by an earlier process, or happened on a dead link.
   kernel_drop_total_ = ReadKernelDropTotal().value_or(0);
 }
@@ -88,14 +89,15 @@ std::optional<uint64_t> TapHostPort::ReadKernelDropTotal() {
     if (!std::getline(fields >> std::ws, name, ':') || name != device_name_) continue;
     uint64_t value = 0;
     for (int field = 0; field < kTransmitDropField; ++field) fields >> value;
-    return value;
+    return value + qdisc_drops_->PollTotal(has_read_since_drop_check_);
   }
   return std::nullopt;
 }
 
 void TapHostPort::CountKernelDrops() {
   const uint64_t total = ReadKernelDropTotal().value_or(kernel_drop_total_);
-  kernel_drop_count_.Add(total - std::exchange(kernel_drop_total_, total));
+  // A qdisc that the host replaces starts from zero.
+  kernel_drop_count_.Add(total - std::min(std::exchange(kernel_drop_total_, total), total));
   has_read_since_drop_check_ = false;
 }
 
@@ -112,6 +114,7 @@ void TapHostPort::BeginBatch(TimePoint now) {
   if (namespace_watch_.ReleaseIfAbandoned(now)) {
     device_ = {};
     device_statistics_.close();
+    qdisc_drops_.reset();
   }
   if ((events_ & POLLOUT) != 0) {
     is_output_blocked_ = false;
@@ -124,7 +127,8 @@ void TapHostPort::BeginBatch(TimePoint now) {
     input_.ReleaseMemory();
     memory_release_time_ = kNever;
   }
-  if (has_read_since_drop_check_ && now >= next_drop_check_time_) {
+  if (qdisc_drops_ && (has_read_since_drop_check_ || qdisc_drops_->is_updating()) &&
+      now >= next_drop_check_time_) {
     CountKernelDrops();
     next_drop_check_time_ = now + kDropCheckInterval;
   }

@@ -8,6 +8,7 @@
 #include "daemon/io/frame_coalescer.h"
 #include "daemon/io/host_port_io.h"
 #include "daemon/io/namespace_watch.h"
+#include "daemon/io/qdisc_drop_reader.h"
 #include "daemon/io/tap_input_queue.h"
 
 namespace suvi {
@@ -67,6 +68,7 @@ class TapHostPort final : public HostPortIo {
 
   // /proc/net/dev of the device's namespace.
   std::ifstream device_statistics_;
+  std::optional<QdiscDropReader> qdisc_drops_;
   Counter& kernel_drop_count_;
   uint64_t kernel_drop_total_ = 0;
   bool has_read_since_drop_check_ = false;

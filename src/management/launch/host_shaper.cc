@@ -28,7 +28,8 @@ constexpr uint32_t kFirstClass = 0x10100;
 
 // Returns a classic BPF program, in the syntax of tc-bpf(8), that maps a frame to a leaf class. TCP
 // is hashed by ports and destination. Other protocols have classes of their own, and are hashed
-// without ports, which the fragments of a datagram lack.
+// without ports, which the fragments of a datagram lack. The kernel's own hash separates connected
+// sockets and the flows in a tunnel.
 //
 // A forwarded packet has no socket that a queue could hold back, and would fill one until it drops
 // uncounted. It gets no class, so it goes straight to the ToR's fair queue, as ARP does. Classic
@@ -36,6 +37,7 @@ constexpr uint32_t kFirstClass = 0x10100;
 std::string FormatClassifier() {
   const auto local_ttl =
       static_cast<uint32_t>(std::stoi(ReadTextFile("/proc/sys/net/ipv4/ip_default_ttl")));
+  constexpr auto kFlowHashOffset = static_cast<uint32_t>(SKF_AD_OFF + SKF_AD_RXHASH);
   constexpr uint32_t kTtlOffset = kEthernetHeaderSize + 8;
   constexpr uint32_t kProtocolOffset = kEthernetHeaderSize + 9;
   constexpr uint32_t kDestinationOffset = kEthernetHeaderSize + 16;
@@ -50,7 +52,8 @@ std::string FormatClassifier() {
         BPF_STMT(BPF_ALU | BPF_ADD | BPF_K, first_class),
         BPF_STMT(BPF_RET | BPF_A, 0)};
   };
-  const std::vector<sock_filter> other_hash = build_hash(kOtherHashBits, kFirstClass);
+  std::vector<sock_filter> other_hash = build_hash(kOtherHashBits, kFirstClass);
+  other_hash.insert(other_hash.begin(), BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kFlowHashOffset));
   const std::vector<std::vector<sock_filter>> parts = {
       {BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kTtlOffset),
        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, local_ttl, 1, 0), BPF_STMT(BPF_RET | BPF_K, 0)},

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "base/system_time.h"
+#include "daemon/io/tap_device.h"
 #include "management/launch/echo_host.h"
 
 namespace suvi {
@@ -109,10 +110,9 @@ std::vector<HostIndex> ListFreeHosts(const Fabric& fabric) {
   std::vector<HostIndex> hosts = fabric.ListLocalHosts();
   std::erase_if(hosts, [&](HostIndex host) {
     const RackId rack = GetHostLocation(fabric.topology(), host).rack;
-    // A TAP port has no socket.
     return fabric.IsHostConnected(host) ||
            fabric.GetProcessStatus(rack).state != SwitchState::kRunning ||
-           !std::filesystem::is_socket(fabric.GetHostSocketPath(host));
+           ReadTapRecord(fabric.directory(), host);
   });
   return hosts;
 }
