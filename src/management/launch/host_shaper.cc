@@ -40,6 +40,7 @@ std::string FormatClassifier() {
   constexpr auto kFlowHashOffset = static_cast<uint32_t>(SKF_AD_OFF + SKF_AD_RXHASH);
   constexpr uint32_t kTtlOffset = kEthernetHeaderSize + 8;
   constexpr uint32_t kProtocolOffset = kEthernetHeaderSize + 9;
+  constexpr uint32_t kSourceOffset = kEthernetHeaderSize + 12;
   constexpr uint32_t kDestinationOffset = kEthernetHeaderSize + 16;
   const auto build_hash = [](uint32_t bit_count, uint32_t first_class) {
     return std::vector<sock_filter>{
@@ -53,7 +54,10 @@ std::string FormatClassifier() {
         BPF_STMT(BPF_RET | BPF_A, 0)};
   };
   std::vector<sock_filter> other_hash = build_hash(kOtherHashBits, kFirstClass);
-  other_hash.insert(other_hash.begin(), BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kFlowHashOffset));
+  other_hash.insert(
+      other_hash.begin(),
+      {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kFlowHashOffset), BPF_STMT(BPF_MISC | BPF_TAX, 0),
+       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kSourceOffset), BPF_STMT(BPF_ALU | BPF_ADD | BPF_X, 0)});
   const std::vector<std::vector<sock_filter>> parts = {
       {BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kTtlOffset),
        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, local_ttl, 1, 0), BPF_STMT(BPF_RET | BPF_K, 0)},
