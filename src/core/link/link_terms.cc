@@ -107,7 +107,8 @@ std::string DescribeLinkRefusal(const SwitchCounters& counters, PortIndex port,
                        mismatch->local_value.data(), mismatch->neighbor_value.data(),
                        neighbor_name);
   }
-  if (counters.start_count.Get() == 0 || link.underlay_mtu.Get() != 0) return {};
+  // Size discovery ends a session when it blocks a link. A link that never ran has no MTU either.
+  if (link.session_reset_count.Get() == 0 || link.underlay_mtu.Get() != 0) return {};
   return fmt::format("the network drops IP packets of 576 bytes to {}", neighbor_name);
 }
 

@@ -60,7 +60,8 @@ inline Buffer MakeRecord(size_t size, uint32_t number = 0) {
 
 struct LinkEnd : RecordListener {
   explicit LinkEnd(const SwitchConfig& config, uint64_t seed) : test(config, seed) {
-    test.counters->start_count.Add();
+    // DescribeLinkRefusal reads this counter, which a Link would keep.
+    test.counters->links[0].session_reset_count.Add();
   }
 
   bool HandleRecord(PortIndex /*port*/, Bytes record) override {
