@@ -37,6 +37,7 @@ from underlay_ping import measure_round_trips
 
 MESH_LOAD = 0.7
 MESH_POLL_INTERVAL_S = 0.002
+IDLE_TIMEOUT_S = 2
 RING_SIZE = 128
 # The share of the hosts that train, each at line rate.
 TRAINING_LOAD = 0.55
@@ -138,8 +139,18 @@ class MachineRun:
         return dataclasses.asdict(dataclasses.replace(record, groups=dict(record.groups)))
 
     def wait_for_other_machines(self) -> None:
+        """Return after --drain-time, once the local links carry no more data."""
         options = self.options
         time.sleep(max(options.start_at + options.duration + options.drain_time - time.time(), 0))
+        stats_path, previous_count = self.result_directory / "stats.json", None
+        while True:
+            self.run_fabric_command("stats", "--json", output=stats_path)
+            links = json.loads(stats_path.read_text())["links"]
+            packet_count = sum(link["tx_data_packets"] for link in links)
+            if packet_count == previous_count:
+                return
+            previous_count = packet_count
+            time.sleep(IDLE_TIMEOUT_S)
 
     def measure_traffic(self) -> None:
         options = self.options
@@ -167,7 +178,6 @@ class MachineRun:
                     sys.exit("--start-at passed before the fabric was up")
                 self.measure_traffic()
             self.wait_for_other_machines()
-            self.run_fabric_command("stats", "--json", output=self.result_directory / "stats.json")
         finally:
             self.run_fabric_command("down")
 
