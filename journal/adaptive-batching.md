@@ -69,7 +69,7 @@ when late switches fell back to one batch (0.15): that makes them punctual, and 
 out while the cores are busy. On the 8 pods that gave 40.2 and 41.7 CPU-seconds, `cpu_limited` in the second run only. The rest of the
 difference has a flat profile; the schedule and the stamps are 2% of it in their own functions.
 
-**Between machines** a link's datagrams stay as far apart as its excess one-way delay. The rule has a unit test; its gain is not measured.
+**Between machines** a link's datagrams stay as far apart as its excess one-way delay. That rule was [replaced](#batching-between-machines).
 
 ## What limits the remaining targets
 
@@ -78,3 +78,53 @@ difference has a flat profile; the schedule and the stamps are 2% of it in their
 - On `reference` a round trip takes two intervals, after a wait of up to one. A packet that meets queues misses its delivery
   phase, and each direction can lose an interval that way: 125 ms at least. Half the interval would halve that, but a
   core's 16 ToRs need about 3 ms for each stage, so the stages would no longer fit.
+
+## Batching between machines
+
+The first rule never held a link past its next phase, so it could not help when one datagram in each interval was already too many. Now a link's sends stay as far apart as its
+round trip exceeds its minimum, and only the periodic probe is exempt. That bounds the wait by a period, and leaves the link monitor's timeouts as they are. The shaper's depth grows with the
+spacing, or a link that sends once a period could use only two intervals of its rate.
+
+A controller that integrates until the queue is gone was considered and not built. The proportional rule leaves a one-way queue of half the spacing that is needed, but has no gain to
+tune and no state to unwind after a stall.
+
+96 real machines of 4 cores with mesh traffic, one run each, in ms:
+
+| Placement; probes, batches | Mbit/s | Held at most one interval: median, p99, longest | Held up to a period |
+|---|---|---|---|
+| Spread; 24, 4 | 5 | 262, 8,546, over 21,000 | **61, 139, 585** |
+| Whole; 24, 12 | 5 | 42, 81, 275 | 42, 163, 462 |
+| Whole; 24, 12 | 10 | 41, 202, 985 | 42, 301, 777 |
+| Whole; 17, 5.8; routing news exempt too | 10 | 41, 389, 1,262 | 42, 1,090, 4,234 |
+
+It rescues a fabric whose interval is too short, and shows no gain where the interval is right. In the second row the client itself stalled for 122 ms in one run and 254 in the other, so
+a small cost there cannot be told from noise. Simulated with the fitted limits and 3 ms batches, the slowest flow is 0.07 s behind instead of 2.9 with a random placement, and 0.9 instead of 2.1 with halved pods.
+
+**Failed: exempting routing news.** It seemed necessary for failover. But a queue makes links late, late links are news, and news is sent in every batch. In the simulated test with 6,000 datagrams a
+second, a 200 ms mesh took 4.1 s with the exemption, 4.8 s with no spacing, and under 0.21 s without the exemption. News now waits for at most the link's excess round trip.
+
+## A probe period that is too short
+
+`ProbePacer` lengthened only the period and the dead interval. With 1 ms probes the batches stayed at 500 µs, so nearly every packet had its own datagram at every hop.
+
+| 1 ms probes on 96 real machines, mesh at 5 Mbit/s | Median, p99, longest, ms | Links that went down |
+|---|---|---|
+| Batches and timers follow each switch's own period | Longest 44,000, and packets given up | 25 million |
+| **Probes carry the period; switches inherit it, and batch only as their fastest neighbor allows** | 39, 94, 333 | 25,000 |
+| That, with the longer period's own wait counted as delay, so that it never ends | 42, 145, 470 | 8,900 |
+| The default period, on the same machines as the two rows above | 42, 163, 462 | 96 |
+
+In the first row the aggregation switches fell back, and the ToRs, whose links are all local, did not. They then expected an echo within 5 ms from neighbors that ran every 8. An inherited
+period shrinks by a sixteenth at each hop, because two tiers that copied each other's would never return.
+
+**Open: periods between the two regimes.** Training with two kills, a cut and a pause, one run each:
+
+| `probe_period` | Step / bound: median, worst | `failover`, slowest link |
+|---|---|---|
+| 24 ms | 1.16, 1.31 | Pass, 5.3 periods |
+| 12 ms | 1.17, 1.33 | Pass, 6.0 |
+| 8 ms | 1.19, 1.36 | Pass, 5.1 |
+| 4 ms | **2.30, 2.90** | **Fail**, 20.6 |
+
+At 4 ms the pods' machines are saturated, but most round trips stay under the 40 ms at which a switch falls back. A lower threshold was not tried: it would also take `failover` away from
+busy single machines that now keep it.

@@ -27,3 +27,18 @@ for `reference` to 25 ms (`cache-misses.md`). With the interpolation,
   machines `auto` therefore depends only on the file, and `suvi generate` writes the values out.
 - At 5 ms, one 60-byte datagram per period is 96 kbit/s, a tenth of a 1 Mbit/s link. The period grows
   until that share is 2%.
+
+## Links between machines
+Ports per core gave a whole pod on 4 cores 5.8 ms batches and 17 ms probes. The tunnel's two processes then took 0.8 of a core for 12,000 datagrams a second each way, and
+the hypervisor took 1.3 to 2.2 cores from the slowest machines. 96 real machines, one run each:
+
+| Probes, batches | Mesh at 5 Mbit/s: median, p99, ms | At 10 Mbit/s | Training step / bound: median, worst | Idle cores of a pod's machine at 10 |
+|---|---|---|---|---|
+| 17, 5.8 ms | 38, 524 | 42, 1,090 | 1.16, 1.52 | 0.66 |
+| **24, 12 ms** | 40, 121 | 35, 105 | 1.11, 1.14 | 1.53 |
+
+Halving the interval bought 2 ms at best. A remote link now counts as 9 ports for the batch interval. That weight is fitted to these machines, and so is conservative for a real network
+card. It also gave the better of two intervals for spread pods on 2 cores ([placement.md](placement.md#on-real-machines)). On 8 machines with a 1,500-byte MTU, `small` at 20 Mbit/s had
+a median delay of 11.7 ms and a longest one of 49, against 11.9 and 64 with release 0.2.0.
+
+The assumed core count went from 2 to 4, since the weight now holds the margin that the low count gave.
