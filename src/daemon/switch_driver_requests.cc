@@ -96,6 +96,7 @@ void SwitchDriver::ReloadHostPort(HostPortIndex port) {
   }
   host.port = OpenPort(port);
   ReportConnection(port, 0);
+  ReportConnection(port, host.port->connection_id());
 }
 
 }  // namespace suvi

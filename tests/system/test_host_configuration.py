@@ -152,6 +152,7 @@ def test_namespace_ends_with_its_last_process(make_fabric):
         with start_container() as container:
             run_ip(runtime, f"link add runtime0 type veth peer name eth0 netns {container.pid}")
             [row] = fabric.query("netns", "add", 0, "--attach", container.pid)["namespaces"]
+            assert row["is_connected"]
             with start_python(row["namespace"], ECHO_SERVER):
                 container.communicate()
                 time.sleep(2)  # The ToR checks once a second.
