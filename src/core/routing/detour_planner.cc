@@ -52,6 +52,7 @@ bool DetourPlanner::IsSourceRouteTrusted(RoutedRecord record) const {
     const FabricMap::Edge* edge = map_.FindEdge(node, label);
     if (edge == nullptr || edge->grade() > LinkGrade::kLossy) return false;
     node = edge->node;
+    if (map_.nodes()[node].GetGrade() != LinkGrade::kHealthy) return false;
   }
   return true;
 }

@@ -24,7 +24,7 @@ class DetourPlanner {
                 std::span<SwitchLabel> labels) const {
     return GetSearch().DrawPath(record, port, seed, labels);
   }
-  // Whether each link from this switch, by the planned ones, to the record's rack has echoes.
+  // Whether each link from this switch, by the planned ones, to the record's rack is trusted.
   [[nodiscard]] bool IsSourceRouteTrusted(RoutedRecord record) const;
 
  private:
