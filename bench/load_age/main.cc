@@ -59,9 +59,10 @@ class AgeTracker {
       best = std::min(best, {QuantizeLoad(routes.GetPathLoad(rack_, port)), age});
       if (config.is_tor()) ages.push_back(age);
     }
-    const PortSet upstream_ports = routes.session_ports() - routes.GetRoute(rack_).shortest_hops;
-    if (upstream_ports.empty()) return;
-    const Block block = GetBlock(routes.GetExchange(upstream_ports.front()).advertised());
+    const PortIndex upstream_port =
+        (PortSet(UINT64_MAX) - routes.GetRoute(rack_).shortest_hops).front();
+    if (upstream_port >= config.ports.size()) return;
+    const Block block = GetBlock(routes.GetExchange(upstream_port).advertised());
     measurement_times_[config.id][block] = fabric_.now() - best.second;
   }
 

@@ -55,7 +55,10 @@ MapNetwork BuildImpairedRing(uint64_t seed) {
   network.StartAllSwitches();
   for (const LinkGrade grade :
        {LinkGrade::kLossy, LinkGrade::kUncertain, LinkGrade::kDown, LinkGrade::kRemoved}) {
-    network.SetGrade(random.DrawBelow(kSwitchCount), 0, grade);
+    const SwitchLabel label = random.DrawBelow(kSwitchCount);
+    const SwitchLabel neighbor = *network.neighbors[label].begin();
+    network.SetGrade(label, 0, grade);
+    network.SetGrade(neighbor, network.switches[neighbor].FindPort(label), grade);
   }
   network.RunPeriods(kSwitchCount);
   return network;
@@ -91,6 +94,21 @@ TEST(DetourPlannerTest, FindsALoopFreePathOfTheBestGradeWithinTheHopLimit) {
     }
   }
   EXPECT_EQ(found_grades.size(), 4);
+}
+
+TEST(DetourPlannerTest, TrustsNoLinkIntoASwitchUntilItConfirmsAnOutage) {
+  MapNetwork network;
+  for (const SwitchLabel label : {0, 1, 2}) network.AddLink(label, (label + 1) % 3);
+  network.StartAllSwitches();
+  const DetourPlanner planner(*network.switches[0].map);
+  network.SetGrade(0, /*port=*/0, LinkGrade::kDown);
+  network.RunPeriods(5);
+  EXPECT_EQ(planner.FindDetour(kDestination).grade, LinkGrade::kUncertain);
+  EXPECT_FALSE(planner.IsSourceRouteTrusted(TestRecord({0}, {2}).Parse()));
+  network.SetGrade(kDestination, /*port=*/0, LinkGrade::kDown);
+  network.RunPeriods(5);
+  EXPECT_EQ(planner.FindDetour(kDestination).grade, LinkGrade::kHealthy);
+  EXPECT_TRUE(planner.IsSourceRouteTrusted(TestRecord({0}, {2}).Parse()));
 }
 
 TEST(DetourPlannerTest, DrawsNoPathThroughAVisitedSwitch) {
