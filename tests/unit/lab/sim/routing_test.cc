@@ -58,6 +58,18 @@ TEST(LastResortTest, CutLinkStaysUnusedWhileTheOtherNeighborRestarts) {
   EXPECT_GT(fabric.CountPackets("tor-0-0:agg-0-1", 10ms), 0);
 }
 
+TEST(LastResortTest, OutdatedMapBehindDelaySpikesBringsBackNoFailedHop) {
+  Topology topology = BuildTestClos({"probe_period=11ms", "batch_interval=2800us"});
+  PlaceOnMachines(topology, 8);
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    TestFabric fabric(topology, {}, seed);
+    fabric.model().underlay_delay = kHeavyTailedDelays;
+    EXPECT_TRUE(IsLossless(fabric.Simulate(MakeRackMesh(topology, 0.5e6, 4s),
+                                           "0.1,cut,tor-0-0:agg-0-1,\n0.1,pause,spine-1-0,")))
+        << "seed " << seed;
+  }
+}
+
 // The flow from a to b is on the shorter of two detours, whose switches have no other links.
 class DetourTest : public testing::Test {
  protected:
@@ -101,7 +113,7 @@ TEST_F(DetourTest, FailsOverInTimeUnderJitter) {
   ExpectFailoverToTheLongerDetour();
 }
 
-class DeadRackTest : public testing::Test {
+class RackStatusTest : public testing::Test {
  protected:
   static constexpr Duration kHoldTimeout = 100ms;
 
@@ -121,14 +133,14 @@ class DeadRackTest : public testing::Test {
   TestFabric fabric_{BuildTestClos({"hold_timeout=100ms"})};
 };
 
-TEST_F(DeadRackTest, IsCutOffOneHoldTimeoutAfterItsNeighborRestarts) {
+TEST_F(RackStatusTest, IsCutOffOneHoldTimeoutAfterItsNeighborRestarts) {
   fabric_.Inject("kill", "tor-1-1");
   fabric_.RunFor(20ms);
   fabric_.Inject("wipe", "agg-1-0");
   ExpectCutAfterHoldTimeout();
 }
 
-TEST_F(DeadRackTest, IsCutOffOneHoldTimeoutAfterItDiesInAHandshake) {
+TEST_F(RackStatusTest, IsCutOffOneHoldTimeoutAfterItDiesInAHandshake) {
   for (const char* link : {"tor-1-1:agg-1-0", "tor-1-1:agg-1-1"}) {
     fabric_.Inject("set-delay", link, "1ms");
   }
@@ -137,6 +149,13 @@ TEST_F(DeadRackTest, IsCutOffOneHoldTimeoutAfterItDiesInAHandshake) {
   fabric_.RunFor(2500us);
   fabric_.Inject("kill", "tor-1-1");
   ExpectCutAfterHoldTimeout();
+}
+
+TEST_F(RackStatusTest, IsNeverCutOffWhileSwitchesRunOncePerHoldTimeout) {
+  fabric_.SetSlow("*", kHoldTimeout - kProbePeriod);
+  fabric_.Inject("cut", "tor-1-1:agg-1-0");
+  EXPECT_FALSE(
+      fabric_.WaitUntil([this] { return GetStatus() == RouteStatus::kNone; }, 30 * kHoldTimeout));
 }
 
 TEST(LastingDelayTest, DelayedLinkOfAnyTierCarriesNothingWhileOthersHaveRoom) {

@@ -1,0 +1,165 @@
+#include "core/routing/route_table.h"
+
+#include <gtest/gtest.h>
+
+#include "test_context.h"
+
+namespace suvi {
+namespace {
+
+constexpr RackId kRack = 1;
+constexpr LinkState kHealthyLink = {.has_session = true,
+                                    .is_up = true,
+                                    .has_recent_proof = true,
+                                    .is_live = true,
+                                    .grade = LinkGrade::kHealthy,
+                                    .rate = Rate::FromBitsPerSecond(1e8)};
+
+// Tables that exchange their updates without loss. Ports 0 and 1 of switch 0 lead to kRack in two
+// links, port 2 in three, and port 3 in four.
+class RouteTableTest : public testing::Test {
+ protected:
+  struct Switch {
+    explicit Switch(const SwitchConfig& config) : test(config) {}
+
+    TestContext test;
+    RouteTable table{test.context};
+  };
+
+  RouteTableTest() {
+    std::vector<SwitchConfig> configs(9, MakeTestConfig());
+    for (size_t id = 0; id < configs.size(); ++id) {
+      configs[id].id = configs[id].label = id;
+      configs[id].ports.clear();
+    }
+    for (const std::vector<SwitchId>& path :
+         {std::vector<SwitchId>{0, 2, 1}, {0, 3, 1}, {0, 4, 5, 1}, {0, 6, 7, 8, 1}}) {
+      for (size_t index = 1; index < path.size(); ++index) {
+        SwitchConfig& first = configs[path[index - 1]];
+        SwitchConfig& second = configs[path[index]];
+        const PortIndex first_port = first.ports.size();
+        const PortIndex second_port = second.ports.size();
+        first.ports.push_back({second.id, second.label, second_port, {}, kHealthyLink.rate});
+        second.ports.push_back({first.id, first.label, first_port, {}, kHealthyLink.rate});
+      }
+    }
+    for (const SwitchConfig& config : configs) {
+      RouteTable& routes = switches_.emplace_back(config).table;
+      for (size_t port = 0; port < config.ports.size(); ++port)
+        routes.SetLinkState(port, kHealthyLink);
+    }
+    links_.fill(kHealthyLink);
+    RunPeriods(10);
+  }
+
+  RouteTable& table() { return switches_[0].table; }
+
+  void RunPeriods(int count) {
+    for (int period = 0; period < count; ++period) {
+      ++timestamp_;
+      for (Switch& entry : switches_) RunSwitch(entry);
+    }
+  }
+
+  void RunSwitch(Switch& entry) {
+    entry.table.UpdateRoutes();
+    entry.table.EndPeriod();
+    const SwitchConfig& config = entry.test.context.config;
+    for (size_t port = 0; port < config.ports.size(); ++port) {
+      RouteTable& peer = switches_[config.ports[port].neighbor].table;
+      const PortIndex peer_port = config.ports[port].neighbor_port;
+      if (config.id == 0) {
+        entry.table.SetLinkState(port, links_[port]);
+        peer.SetLinkState(peer_port, links_[port]);
+      }
+      peer.HandleUpdate(peer_port, entry.table.BuildUpdate(port));
+      const uint64_t echo = timestamp_ - (config.ports[port].neighbor > config.id ? 1 : 0);
+      peer.flooder().HandleUpdate(peer_port, entry.table.flooder().BuildUpdate(port, timestamp_),
+                                  echo);
+    }
+  }
+
+  // Lets the tables converge on links_, and returns the ports of switch 0 for kRack.
+  uint64_t ComputeHopBits() {
+    RunPeriods(10);
+    return table().GetForwardingHops(kRack).bits();
+  }
+
+  void SetDown(PortIndex port, int level = 1) {
+    links_[port] = {.has_session = true,
+                    .grade = static_cast<LinkGrade>(static_cast<int>(LinkGrade::kDown) + level),
+                    .rate = kHealthyLink.rate};
+  }
+
+  std::deque<Switch> switches_;
+  // Both ends of the links of switch 0.
+  std::array<LinkState, 4> links_;
+  uint64_t timestamp_ = 0;
+};
+
+TEST_F(RouteTableTest, OverdueHopIsAvoidedButNeverForALongerPath) {
+  EXPECT_EQ(ComputeHopBits(), 0b0011);
+  links_[0].is_overdue = true;
+  EXPECT_EQ(ComputeHopBits(), 0b0010);
+  links_[1].is_overdue = true;
+  EXPECT_EQ(ComputeHopBits(), 0b0011);
+}
+
+TEST_F(RouteTableTest, DegradedPathIsLeftOnlyForOneMoreLink) {
+  for (const PortIndex port : {0, 1}) {
+    links_[port].is_degraded = true;
+    links_[port].grade = LinkGrade::kDegraded;
+  }
+  EXPECT_EQ(ComputeHopBits(), 0b0100);
+  SetDown(2);
+  EXPECT_EQ(ComputeHopBits(), 0b0011);
+}
+
+TEST_F(RouteTableTest, DegradedHopTakesTheOverflowUntilTheLoadHasStayedLow) {
+  links_[0].is_degraded = true;
+  EXPECT_EQ(ComputeHopBits(), 0b0010);
+  table().SetLinkLoad(1, 0.85F);
+  EXPECT_EQ(ComputeHopBits(), 0b0011);
+  table().SetLinkLoad(1, 0.5F);
+  EXPECT_EQ(ComputeHopBits(), 0b0011);
+  RunPeriods(50);
+  EXPECT_EQ(ComputeHopBits(), 0b0010);
+}
+
+TEST_F(RouteTableTest, HealthyDetourOfAnyLengthReplacesLossyAndSilentPaths) {
+  links_[0].is_live = false;
+  links_[0].grade = LinkGrade::kLossy;
+  SetDown(1);
+  SetDown(2);
+  EXPECT_EQ(ComputeHopBits(), 0b1000);
+  SetDown(3);
+  EXPECT_EQ(ComputeHopBits(), 0b0001);
+  EXPECT_EQ(table().GetStatus(kRack), RouteStatus::kTrusted);
+}
+
+TEST_F(RouteTableTest, LastResortTakesTheShortestSilenceUnlessAPathIsUncertain) {
+  for (const PortIndex port : {0, 1, 2, 3}) SetDown(port, /*level=*/4 - port);
+  EXPECT_EQ(ComputeHopBits(), 0b1000);
+  EXPECT_EQ(table().GetStatus(kRack), RouteStatus::kSuspect);
+  links_[2].grade = LinkGrade::kUncertain;
+  RunPeriods(50);
+  EXPECT_EQ(ComputeHopBits(), 0);
+}
+
+TEST_F(RouteTableTest, UnderJitterTheLastResortWaitsAndNeedsEchoes) {
+  for (const PortIndex port : {0, 1, 2, 3}) SetDown(port);
+  links_[1].has_jitter = links_[1].is_up = true;
+  EXPECT_EQ(ComputeHopBits(), 0);
+  RunPeriods(30);
+  EXPECT_EQ(ComputeHopBits(), 0b0010);
+}
+
+TEST_F(RouteTableTest, NewSessionForgetsTheVector) {
+  table().HandleSessionChange(0);
+  table().SetLinkState(0, kHealthyLink);
+  table().UpdateRoutes();
+  EXPECT_EQ(table().GetNextHops(kRack).bits(), 0b0010);
+}
+
+}  // namespace
+}  // namespace suvi
