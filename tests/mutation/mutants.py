@@ -14,6 +14,8 @@ RECOVERY = "core/transport/ingress_channel_recovery.cc"
 GIVE_UP = "core/transport/give_up_timer.cc"
 EGRESS = "core/transport/egress.cc"
 ROUTES = "core/routing/route_advertisement.cc"
+EXCHANGE = "core/routing/probe_exchange.cc"
+FLOODER = "core/routing/map_flooder.cc"
 MONITOR = "core/link/link_monitor.cc"
 SHARES = "core/balance/share_controller.cc"
 BALANCE_VERDICT = "lab/check/balance_verdict.cc"
@@ -93,8 +95,41 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit("core/link/link_queue.h", "context_.now >= discard_time_", "false"),
     ],
     "probe_change_is_repeated_until_acknowledged": [
-        Edit("core/routing/probe_exchange.cc", "  is_urgent_ = false;",
-             "  is_urgent_ = false;\n  HandleAcknowledgment(++sent_version_);"),
+        Edit(EXCHANGE, "if ((blocks_[index].version_mask >> age & 1) == 0) return false;", ""),
+    ],
+    "vector_changes_have_a_budget": [
+        Edit(EXCHANGE, "token_count_ -= kProbeEntrySize;", ""),
+    ],
+    "flags_cannot_starve_loads": [
+        Edit(EXCHANGE, "kMaxUrgentFraction = 1.0 / 3", "kMaxUrgentFraction = 1"),
+    ],
+    "lost_map_entries_are_resent": [
+        Edit(FLOODER, "received_count != expected_count", "false"),
+    ],
+    "digests_shorten_a_new_session": [
+        Edit(FLOODER, "peer.digests[key.bucket()] == digests_[key.bucket()]", "false"),
+    ],
+    "deleted_entry_is_requested_again": [
+        Edit(FLOODER, "deletion_count_ > 0", "false"),
+    ],
+    "outage_needs_the_report_of_both_ends": [
+        Edit("core/routing/path_search.cc", "node.GetGrade()", "LinkGrade::kHealthy"),
+    ],
+    "loss_defers_the_last_resort": [
+        Edit(MONITOR, "kMaxLossyOutagePeriods = 100", "kMaxLossyOutagePeriods = 0"),
+    ],
+    "handshake_defers_the_last_resort": [
+        Edit("core/link/link.cc", ": monitor_.grade(),", ": LinkGrade::kMaxDown,"),
+    ],
+    "small_fabric_floods_outages_under_jitter": [
+        Edit(ROUTES, "double flood_periods = 0", "double flood_periods = kMaxSpikePeriods"),
+    ],
+    "source_route_is_checked_to_its_end": [
+        Edit("core/switch/forwarder.cc", "!routes_.detours().IsSourceRouteTrusted(record)",
+             "false"),
+    ],
+    "lasting_delay_is_a_cost": [
+        Edit(ROUTES, "kSlowLevelCount = 2", "kSlowLevelCount = 999"),
     ],
     "sequence_is_given_at_first_transmission": [
         Edit(CHANNEL, "  packet->sequence = identity_.next_sequence++;", ""),
@@ -199,7 +234,7 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit(CHANNEL, "if (sent_.empty()) return true;", "if (sent_.empty()) return grant_ > 0;"),
     ],
     "datagram_is_accepted_once": [
-        Edit("core/link/replay_window.h", " || is_registered_[sequence % kSize]", ""),
+        Edit("core/link/replay_window.h", " || gap->begin > sequence", ""),
     ],
     "sealed_header_is_authenticated": [
         Edit("core/link/datagram_protector.cc", "datagram.data(), kFixedHeaderSize",
