@@ -16,7 +16,7 @@ SOURCE_DIRECTORY = WORK_DIRECTORY / "source"
 BUILD_DIRECTORY = WORK_DIRECTORY / "build"
 # Quickest first.
 TEST_PROGRAMS = ["config_test", "routing_test", "balance_test", "transport_test", "check_test",
-                 "link_test", "campaign_test", "sim_test"]
+                 "link_test", "topology_test", "campaign_test", "sim_test"]
 # Each takes under 10 s.
 TEST_TIMEOUT_S = 90
 
