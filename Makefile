@@ -2,7 +2,7 @@
 JOBS ?= $(shell nproc)
 PREFIX ?= /usr/local
 # Each test of real processes runs a whole fabric. With 0 workers, the tests run one at a time.
-PYTEST_WORKERS ?= $(shell expr $(JOBS) / 8)
+PYTEST_WORKERS ?= $(shell expr $(JOBS) / 4)
 PYTEST = /usr/bin/python3 -m pytest -n $(PYTEST_WORKERS)
 
 .PHONY: build demo test test-sanitize lint install package clean configure
