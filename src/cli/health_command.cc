@@ -126,16 +126,21 @@ OrderedJson DescribeHealth(const Fabric& fabric) {
           {"warnings", warnings}};
 }
 
+void PrintFindings(const OrderedJson& findings, std::string_view prefix) {
+  // One dead ToR is a problem of every other switch too.
+  constexpr size_t kMaxLineCount = 20;
+  for (size_t index = 0; index < std::min(findings.size(), kMaxLineCount); ++index) {
+    fmt::print("  {}{} {}\n", prefix, findings[index]["switch"].get<std::string>(),
+               findings[index]["detail"].get<std::string>());
+  }
+  if (findings.size() <= kMaxLineCount) return;
+  fmt::print("  {}--json lists {} more\n", prefix, findings.size() - kMaxLineCount);
+}
+
 void PrintHealth(const OrderedJson& health) {
   fmt::print("{}\n", health["healthy"] ? "healthy" : "unhealthy");
-  for (const OrderedJson& problem : health["problems"]) {
-    fmt::print("  {} {}\n", problem["switch"].get<std::string>(),
-               problem["detail"].get<std::string>());
-  }
-  for (const OrderedJson& warning : health["warnings"]) {
-    fmt::print("  warning: {} {}\n", warning["switch"].get<std::string>(),
-               warning["detail"].get<std::string>());
-  }
+  PrintFindings(health["problems"], "");
+  PrintFindings(health["warnings"], "warning: ");
   for (const auto& item : health["switch_versions"].items()) {
     fmt::print("{} switches run version {}\n", item.value().dump(), item.key());
   }

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import signal
+import subprocess
 
 import pytest
 
@@ -92,3 +93,12 @@ def test_tor_delivers_what_hosts_have_sent_before_its_restart(start_fabric):
     assert received.result() == payloads
     wait_until(lambda: fabric.get_totals()["confirmed"] == len(payloads))
     assert_delivery(sender, receiver)
+
+
+def test_drain_fails_if_the_fabric_is_stopped_meanwhile(start_fabric):
+    fabric = start_fabric(settings={"probe_period": "300ms"})
+    with fabric.spawn("drain", "spine-0-0", stderr=subprocess.PIPE) as process:
+        wait_until(lambda: fabric.get_switch("spine-0-0")["is_drained"])
+        fabric.stop()
+        assert "the fabric was stopped" in process.stderr.read()
+    assert process.returncode == 3

@@ -81,7 +81,7 @@ void RunLauncher(const fs::path& directory) {
       RaiseDescriptorLimit(request.at("descriptor_count"));
     } else {
       const SwitchProcess process(directory, request.at("name"));
-      if (request.at("program") == SwitchProgram::kPrevious) {
+      if (request.at("program") == SwitchProgram::kPrevious && previous_program.is_open()) {
         process.Spawn(request.at("options"),
                       fmt::format("/proc/{}/fd/{}", getpid(), previous_program.get()));
       } else {

@@ -102,6 +102,7 @@ void Reconfiguration::Apply(const Rollout::ProgressHandler& on_progress) {
   try {
     return rollout_.Run(on_progress);
   } catch (const std::exception& error) {
+    transaction_.RequireFabricUp();
     if (rollback.IsTargetStored()) throw;
     cause = error.what();
   }
@@ -112,6 +113,7 @@ void Reconfiguration::Apply(const Rollout::ProgressHandler& on_progress) {
     transaction_.EndDrains();
     rollback.Run(on_progress);
   } catch (const std::exception& error) {
+    transaction_.RequireFabricUp();
     throw OperationError(fmt::format(
         "{}; the rollback did not finish ({}): apply this file or the previous one again", cause,
         error.what()));

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include "base/errors.h"
 #include "core/config/values.h"
@@ -53,16 +54,23 @@ void Transaction::SleepFor(Duration duration) {
 DirectoryLock Transaction::LockDirectory() {
   DirectoryLock lock(fabric().directory(), std::defer_lock);
   if (!WaitUntil([&] { return lock.TryAcquire(); })) ThrowLockTimeout(timeout_);
-  if (lock.IsDirectoryRemoved()) throw OperationError("the fabric was stopped");
+  RequireFabricUp();
   return lock;
 }
 
 bool Transaction::Poll(Duration duration, const std::function<bool()>& condition) {
   return suvi::WaitUntil(duration, [&] {
     ThrowIfStopRequested();
+    RequireFabricUp();
     SetLeaseEnds(GetMonotonicTime() + kLeaseDuration);
     return condition();
   });
+}
+
+void Transaction::RequireFabricUp() const {
+  struct stat status = {};
+  CheckSystemCall(fstat(lock_.get(), &status), "fstat");
+  if (status.st_nlink == 0) throw OperationError("the fabric was stopped");
 }
 
 void Transaction::ThrowIfStopRequested() {

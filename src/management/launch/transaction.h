@@ -31,6 +31,8 @@ class Transaction {
   void SleepFor(Duration duration);
   // Throws OperationError after timeout(), or if the fabric was stopped.
   [[nodiscard]] DirectoryLock LockDirectory();
+  // Throws OperationError after `suvi down`, as every wait does.
+  void RequireFabricUp() const;
   // From now on, waits throw only at a second stop request, or timeout() after the first.
   void BeginRollback() { is_rolling_back_ = true; }
 
