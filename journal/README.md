@@ -48,4 +48,6 @@ Figures here are from the code of that moment; `docs/` has the current ones.
 | [reconfiguration.md](reconfiguration.md) | Changing the topology of a running fabric |
 | [transactions.md](transactions.md) | Leased drains, rollback, and what a killed command leaves |
 | [supervision.md](supervision.md) | Respawning switches in their fabric's context, and surviving a broken upgrade |
+| [admission.md](admission.md) | Keeping an outage from pausing its senders' other traffic |
+| [reorder-window.md](reorder-window.md) | Why a transit fault cost 57 periods, and what may widen the window |
 | [handover.md](handover.md) | Restarting a ToR without its hosts noticing |

@@ -79,8 +79,17 @@ MUTANTS: dict[str, list[Edit]] = {
     "probes_slow_down_with_the_round_trip": [
         Edit("core/link/probe_pacer.cc", "scale_ = max_scale_", "scale_ = 1"),
     ],
-    "duplicate_widens_the_reorder_window": [
-        Edit(RECOVERY, "reorder_window_.RecordDuplicate(context_.now);", ""),
+    "lag_widens_the_reorder_window": [
+        Edit("core/transport/ingress.cc", "ack.max_lag_us > 0", "false"),
+    ],
+    "stall_does_not_widen_the_reorder_window": [
+        Edit(EGRESS, "header.has_waited_in_stall", "false"),
+    ],
+    "silent_rack_gets_no_first_transmission": [
+        Edit(CHANNEL, "if (IsRackSilent()) return false;", ""),
+    ],
+    "backlog_is_held_while_it_drains": [
+        Edit(CHANNEL, "is_stalled() || IsDraining()", "is_stalled()"),
     ],
     "window_outlives_its_idle_channel": [
         Edit("core/transport/ingress.cc", "channel.SaveWindow();", ""),

@@ -19,9 +19,9 @@ class HopSelector {
   [[nodiscard]] const Policy& policy() const { return *policy_; }
 
   // For the ingress ToR, which decides where flowlets end, and stamps `record` with the flowlet's
-  // id. `candidates` must not be empty.
+  // id. `candidates` must not be empty. A retransmission has the `lost_port` of its previous copy.
   HopChoice SelectFirstHop(MutableBytes record, PortSet candidates, PathTiming timing,
-                           bool is_retransmission);
+                           std::optional<PortIndex> lost_port);
   // For a record that is stamped already.
   HopChoice SelectNextHop(RoutedRecord record, PortSet candidates);
   // Prepares for one of the two calls above.

@@ -38,15 +38,25 @@ class OverloadControl {
 
   [[nodiscard]] bool is_overloaded() const { return mean_lateness_periods_ > kToleratedPeriods; }
 
+  // How far scheduling may shift two copies against each other: the switches on their paths are
+  // probably as late as this one.
+  [[nodiscard]] Duration GetExpectedLag() const {
+    return std::chrono::duration_cast<Duration>(
+        limits_.dead_interval * std::min(mean_lateness_periods_ / kToleratedPeriods, 1.0));
+  }
+
   // The queue_delay that the records of the current datagram have at least.
   [[nodiscard]] uint8_t input_delay() const { return input_delay_; }
+
+  // The part of its hosts' link rates, and so of their ingress buffers, that a ToR admits.
+  [[nodiscard]] double GetAdmittedFraction() const {
+    return std::clamp(1 + kToleratedPeriods - mean_lateness_periods_, kMinAdmittedFraction, 1.0);
+  }
 
   // What a host link of `rate` may deliver in one batch.
   [[nodiscard]] double GetInputBudget(Rate rate) const {
     if (!is_overloaded()) return std::numeric_limits<double>::infinity();
-    const double periods =
-        std::max(1 + kToleratedPeriods - mean_lateness_periods_, kMinBudgetPeriods);
-    return periods * rate.GetBytesIn(limits_.probe_period);
+    return GetAdmittedFraction() * rate.GetBytesIn(limits_.probe_period);
   }
 
  private:
@@ -54,7 +64,7 @@ class OverloadControl {
   // Together they keep one stall, however long, within kToleratedPeriods.
   static constexpr double kGain = 1.0 / 8;
   static constexpr double kMaxSamplePeriods = 1.9;
-  static constexpr double kMinBudgetPeriods = 0.125;
+  static constexpr double kMinAdmittedFraction = 0.125;
   // The window law halves a rate after a wait of half a period, and leaves a twentieth at the most.
   static constexpr double kQueueTargetsPerPeriod = 12;
   static constexpr double kMaxQueueTargets = 9;

@@ -38,6 +38,11 @@ struct SwitchContext {
     return std::min(start_time + end - Duration(1), now);
   }
 
+  // A stall within the batch makes input_wait negative.
+  [[nodiscard]] bool HasInputWaitedInStall() const {
+    return std::chrono::abs(input_wait) > limits.probe_period + limits.batch_interval;
+  }
+
   void Discard(Packet* packet, DiscardReason reason) {
     counters.discarded[reason].Add();
     pool.Release(packet);
@@ -62,8 +67,8 @@ struct SwitchContext {
   // stalls; a timeout that must leave them out has a HandleStall method.
   TimePoint now = start_time;
   TimePoint previous_batch_time;
-  // The current datagram waited for a stall to end, and the switch is not overloaded.
-  bool has_input_waited_in_stall = false;
+  // How long the datagram that is being read had waited when the batch began.
+  Duration input_wait{};
   // The previous batch was so long ago that other processes have probably evicted its state.
   bool is_cache_cold = false;
 };

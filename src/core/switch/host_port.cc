@@ -20,6 +20,8 @@ constexpr double kMaxStagedSize = 256 << 10;
 // 4.3.2.8): one for each time that it could carry this many bytes, after a burst.
 constexpr double kLinkBytesPerError = 30'000;
 constexpr int kErrorBurstCount = 16;
+// One each for new sessions, their routes, and a request.
+constexpr int kRepairTimesToResume = 3;
 
 // Linux sets PSH in the last frame of each large segment and of each write.
 bool IsFollowedByMoreData(const Packet& packet, size_t host_mtu) {
@@ -57,6 +59,36 @@ void HostPort::SetConnected(bool is_connected) {
   context_.counters.is_host_connected[index_].Set(is_connected);
   context_.RecordEvent(is_connected ? EventKind::kHostConnected : EventKind::kHostDisconnected,
                        index_);
+}
+
+void HostPort::RenewInputBudget() {
+  const OverloadControl& overload = context_.overload;
+  input_budget_ = overload.GetInputBudget(context_.config.host_ports[index_].rate);
+  // Half of the buffer is a reserve for failures, and would only be a standing queue.
+  const double fraction = overload.is_overloaded() ? overload.GetAdmittedFraction() / 2 : 1;
+  max_ingress_size_ = static_cast<size_t>(fraction * context_.limits.ingress_buffer_size);
+}
+
+// After a stall that long, other ToRs have probably given up what waits here, and TCP would take
+// its age for the round trip. They say so once the sessions and routes are back.
+void HostPort::HandleStall(Duration duration) {
+  neighbor_.HandleStall(duration);
+  // A blocked port may have written part of a frame, and must go on showing its host's progress.
+  if (duration > context_.config.settings.hold_timeout && !resume_time_ &&
+      !egress_.IsHostBlocked(index_)) {
+    resume_time_ = context_.now + kRepairTimesToResume * context_.limits.repair_time;
+  }
+}
+
+void HostPort::DiscardAbandonedFrames() {
+  std::exchange(staged_, {}).Drain([&](Packet* packet) {
+    const size_t frame_size = packet->output_size - kLengthPrefixSize;
+    if (packet->owner != 0 && egress_.DiscardIfAbandoned(index_, packet)) {
+      staged_byte_count_ -= frame_size;
+    } else {
+      staged_.PushBack(packet);
+    }
+  });
 }
 
 void HostPort::HandleFrame(Bytes frame) {
@@ -211,6 +243,11 @@ TimePoint HostPort::GetCoalescingDeadline(Rate rate) const {
 }
 
 TimePoint HostPort::Transmit() {
+  if (resume_time_) {
+    if (context_.now < *resume_time_) return *resume_time_;
+    resume_time_.reset();
+    DiscardAbandonedFrames();
+  }
   if (!is_connected_ || (staged_.empty() && !HasPackets())) return kNever;
   const TimePoint send_time = ResolveNeighbor();
   const PortStatus status = physical_layer_.GetHostPortStatus(index_);
@@ -264,6 +301,7 @@ size_t HostPort::WriteStagedFrames() {
       egress_.HandleWritten(index_, packet);
     } else {
       --staged_gateway_count_;
+      RecordProgress();
       context_.pool.Release(packet);
     }
   }

@@ -19,17 +19,16 @@ class HostPort {
 
   [[nodiscard]] bool is_connected() const { return is_connected_; }
   void SetConnected(bool is_connected);
-  void HandleStall(Duration duration) { neighbor_.HandleStall(duration); }
+  void HandleStall(Duration duration);
   void RecordProgress() { egress_.RecordHostProgress(index_); }
   // For a port that joins the TCP segments of one write: lets frames wait for the rest of theirs.
   void SetCoalescing(bool is_coalescing) { is_coalescing_ = is_coalescing; }
 
   // Call at the end of a batch. An overloaded ToR limits what a host delivers in the next.
-  void RenewInputBudget() {
-    input_budget_ = context_.overload.GetInputBudget(context_.config.host_ports[index_].rate);
-  }
+  void RenewInputBudget();
   [[nodiscard]] bool CanAcceptFrame() const {
-    return input_budget_ > 0 && ingress_.ledger().HasCapacity(index_);
+    return input_budget_ > 0 && ingress_.ledger().GetIngressSize(index_) < max_ingress_size_ &&
+           ingress_.ledger().HasCapacity(index_);
   }
   // For a port that can keep one destination's frames back.
   [[nodiscard]] bool CanAcceptFrameFor(Ipv4Address destination) const {
@@ -65,6 +64,7 @@ class HostPort {
   // Returns until when the frames that have crossed the link wait for later ones.
   [[nodiscard]] TimePoint GetCoalescingDeadline(Rate rate) const;
   size_t WriteStagedFrames();
+  void DiscardAbandonedFrames();
 
   SwitchContext& context_;
   PhysicalLayer& physical_layer_;
@@ -75,6 +75,9 @@ class HostPort {
   bool is_connected_ = false;
   bool is_coalescing_ = false;
   double input_budget_ = std::numeric_limits<double>::infinity();
+  size_t max_ingress_size_ = SIZE_MAX;
+  // Nothing is written before this time; see HandleStall.
+  std::optional<TimePoint> resume_time_;
   Neighbor neighbor_;
   // SendHostUnreachable sends nothing before this time.
   TimePoint next_error_time_ = TimePoint::min();

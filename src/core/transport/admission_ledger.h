@@ -44,22 +44,24 @@ class AdmissionLedger {
   // The port's packets, in proportion to its bytes in the ingress buffer.
   [[nodiscard]] size_t CountIngressPackets(HostPortIndex index) const {
     const Port& port = ports_[index];
-    return port.size == 0 ? 0 : port.packet_count * (port.size - port.held_size) / port.size;
+    return port.size == 0 ? 0 : port.packet_count * GetIngressSize(index) / port.size;
+  }
+
+  [[nodiscard]] size_t GetIngressSize(HostPortIndex index) const {
+    return ports_[index].size - ports_[index].held_size;
   }
 
   [[nodiscard]] bool HasCapacity(HostPortIndex index) const {
-    const Port& port = ports_[index];
-    return port.size - port.held_size < limits_.ingress_buffer_size &&
-           port.memory_size < limits_.custody_memory_size;
+    return GetIngressSize(index) < limits_.ingress_buffer_size &&
+           ports_[index].memory_size < limits_.custody_memory_size;
   }
 
   // For a port that can keep one destination's frames back. By a dynamic threshold, congested
   // destinations always leave room for another (Choudhury and Hahne, 1998).
   [[nodiscard]] bool HasCapacity(HostPortIndex index, const Account& account) const {
-    const Port& port = ports_[index];
     return HasCapacity(index) &&
            account.size - account.held_size <
-               kThresholdFactor * (limits_.ingress_buffer_size - (port.size - port.held_size));
+               kThresholdFactor * (limits_.ingress_buffer_size - GetIngressSize(index));
   }
 
   // A new packet is charged to its port at once, and to its account when it joins its channel.

@@ -47,8 +47,11 @@ class CongestionWindow {
     dctcp_.peak_in_flight = std::max(dctcp_.peak_in_flight, in_flight_);
     if (size_ >= bytes) return;
     pacing_time_ = now + std::min(FromSeconds(ToSeconds(round_trip) * bytes / size_),
-                                  round_trip + kMaxPausePeriods * limits_.probe_period);
+                                  kMaxPausePeriods * limits_.probe_period);
   }
+
+  // For a backlog, which must not enter the fabric as one burst.
+  void Restart() { size_ = std::min(size_, kRestartPackets * packet_size()); }
 
   void RecordLeftFabric(size_t byte_count) { in_flight_ -= static_cast<double>(byte_count); }
 
@@ -63,6 +66,7 @@ class CongestionWindow {
  private:
   // Only a packet can show that a long round trip is over, so pacing pauses for at most this long.
   static constexpr int kMaxPausePeriods = 100;
+  static constexpr int kRestartPackets = 4;
 
   // One round trip of DCTCP's law (RFC 8257), and what it remembers of earlier ones.
   struct DctcpState {

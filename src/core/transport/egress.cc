@@ -9,6 +9,8 @@ namespace {
 constexpr uint32_t kChangesPerAck = 8;
 // Timestamps wrap, so one that seems to lag by more is newer.
 constexpr uint32_t kMaxLagUs = 60'000'000;
+// With the reorder window that this gives, a loss is still repaired in about 10 periods.
+constexpr int kMaxQueueLagPeriods = 2;
 
 size_t CountSourceRacks(const SwitchConfig& config, const EdgeState& inherited_state) {
   size_t rack_count = config.addresses.rack_count();
@@ -104,19 +106,22 @@ Egress::ActiveChannel& Egress::Activate(RackId source_rack, HostPortIndex port) 
   return *channel.active;
 }
 
-// A stalled switch or a long queue says nothing about the delay of later copies, which avoid it. So
-// only the rest of the lag counts, which the network between the switches has caused.
+// A stalled switch or a long queue says nothing about later copies, which avoid it. Short queues
+// come and go under any load.
 void Egress::MeasureLag(ActiveChannel& active, const DataHeader& header) {
   std::optional<uint32_t>& newest_timestamp = active.channel->newest_timestamp;
   if (!newest_timestamp || *newest_timestamp - header.timestamp > kMaxLagUs) {
     newest_timestamp = header.timestamp;
   }
   if (newest_timestamp == header.timestamp || header.has_waited_in_stall ||
-      context_.has_input_waited_in_stall) {
+      context_.HasInputWaitedInStall() || header.queue_delay == UINT8_MAX) {
     return;
   }
-  const Duration lag = std::chrono::microseconds(*newest_timestamp - header.timestamp) -
-                       context_.limits.queue_target * header.queue_delay / kDelayUnitsPerTarget;
+  const SwitchLimits& limits = context_.limits;
+  const Duration queue_delay = limits.queue_target * header.queue_delay / kDelayUnitsPerTarget;
+  const Duration lag =
+      std::chrono::microseconds(*newest_timestamp - header.timestamp) -
+      std::max(queue_delay - kMaxQueueLagPeriods * limits.probe_period, Duration());
   active.max_lag_us = std::max<int64_t>(active.max_lag_us, lag / std::chrono::microseconds(1));
 }
 
@@ -184,15 +189,20 @@ Packet* Egress::PopPacket(HostPortIndex port) {
   while (HasPackets(port)) {
     Packet* packet = ports_[port].queue.Pop();
     PrefetchLine(packet->buffer);
-    Channel& channel = GetChannel(packet->source_rack, port);
-    const uint64_t cumulative =
-        channel.active != nullptr ? channel.active->window.cumulative() : channel.cumulative;
-    if (packet->owner != channel.owner || packet->sequence >= cumulative) return packet;
-    --channel.queued_count;
-    --ports_[port].packet_count;
-    context_.Discard(packet, DiscardReason::kAbandoned);
+    if (!DiscardIfAbandoned(port, packet)) return packet;
   }
   return nullptr;
+}
+
+bool Egress::DiscardIfAbandoned(HostPortIndex port, Packet* packet) {
+  Channel& channel = GetChannel(packet->source_rack, port);
+  const uint64_t cumulative =
+      channel.active != nullptr ? channel.active->window.cumulative() : channel.cumulative;
+  if (packet->owner != channel.owner || packet->sequence >= cumulative) return false;
+  --channel.queued_count;
+  --ports_[port].packet_count;
+  context_.Discard(packet, DiscardReason::kAbandoned);
+  return true;
 }
 
 void Egress::HandleWritten(HostPortIndex port, Packet* packet) {

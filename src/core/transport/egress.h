@@ -41,12 +41,15 @@ class Egress {
   }
   void RecordHostProgress(HostPortIndex port) { ++ports_[port].progress_count; }
   void SetHostBlocked(HostPortIndex port, bool is_blocked) { ports_[port].is_blocked = is_blocked; }
+  [[nodiscard]] bool IsHostBlocked(HostPortIndex port) const { return ports_[port].is_blocked; }
   [[nodiscard]] bool HasPackets(HostPortIndex port) const { return !ports_[port].queue.empty(); }
   [[nodiscard]] size_t GetPacketCount(HostPortIndex port) const {
     return ports_[port].packet_count;
   }
   // Returns the next packet for the host, or null. Packets must be written in this order.
   Packet* PopPacket(HostPortIndex port);
+  // Frees a packet from PopPacket, and returns true, if its ingress ToR has given it up.
+  bool DiscardIfAbandoned(HostPortIndex port, Packet* packet);
   // Resolves and frees a packet from PopPacket that is completely written.
   void HandleWritten(HostPortIndex port, Packet* packet);
 

@@ -119,6 +119,7 @@ void Ingress::Poll() {
   EnqueueAcceptedPackets();
   if (context_.now >= deadline_) RunTimers();
   decltype(ready_) blocked;
+  size_t overtaken_count = 0;
   while (!ready_.empty()) {
     IngressChannel* channel = ready_.PopFront();
     if (!channel->IsReadyToSend()) {
@@ -127,10 +128,18 @@ void Ingress::Poll() {
     } else if (router_.CanSend(channel->destination().rack)) {
       channel->Send();
       ready_.PushBack(channel);
+      if (channel->destination().rack != context_.config.id) overtaken_count = blocked.size();
     } else {
       UpdateDeadline(*channel);
       blocked.PushBack(channel);
     }
+  }
+  // A channel with more next hops can keep the only ones of another full for good.
+  for (IngressChannel* channel = blocked.front(); overtaken_count-- > 0;
+       channel = channel->next_ready) {
+    if (channel->sent_count() > 0 || !channel->IsReadyToSend()) continue;
+    channel->Send();
+    UpdateDeadline(*channel);
   }
   ready_ = blocked;
 }

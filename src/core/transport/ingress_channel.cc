@@ -43,9 +43,7 @@ void IngressChannel::Enqueue(Packet* packet) {
 
 // Apart from an outage, the hold buffer takes what a long path needs beyond the ingress buffer.
 size_t IngressChannel::GetMaxHeldSize() const {
-  if (is_stalled() || context_.now < std::max(identity_.hold_end_time, path_.hold_end_time)) {
-    return SIZE_MAX;
-  }
+  if (is_stalled() || IsDraining()) return SIZE_MAX;
   const SwitchLimits& limits = context_.limits;
   const double scale = path_.delay.GetBufferScale(limits);
   if (scale == 1) return 0;

@@ -100,6 +100,9 @@ class IngressChannel {
     return packet.sequence - GetBase() < grant_;
   }
   [[nodiscard]] TimePoint GetSendTime() const;
+  [[nodiscard]] bool IsDraining() const {
+    return context_.now < std::max(identity_.hold_end_time, path_.hold_end_time);
+  }
   [[nodiscard]] size_t GetMaxHeldSize() const;
   [[nodiscard]] bool IsRackSilent() const;
   [[nodiscard]] bool HasGrant() const;
@@ -127,6 +130,7 @@ class IngressChannel {
   void Release(Packet* packet, Counter& outcome) {
     ledger_.Release(accounts_[packet->source_port], packet, outcome);
   }
+  void RecordRoute(RouteStatus route);
   void CheckDestination();
   void RecordOutage(RouteStatus route);
   void GiveUpSentPackets(LossReason reason);

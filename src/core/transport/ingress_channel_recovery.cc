@@ -8,6 +8,14 @@ namespace {
 // while the others drain. At 80% load, all backlogs take this many times the outage to drain.
 constexpr int kDrainTimeFactor = 4;
 
+// A backlog drains behind other traffic, by taking queues for longer than they are. It still gets
+// what the window law gives at kMaxDelay, a twentieth of the line rate, or what all others get.
+uint8_t GetBacklogDelay(uint8_t queue_delay) {
+  constexpr int kFactor = 3;
+  constexpr int kMaxDelay = 9 * kDelayUnitsPerTarget;
+  return std::max<int>(queue_delay, std::min(kFactor * queue_delay, kMaxDelay));
+}
+
 // Reads the states that an acknowledgment reports, for ascending sequences.
 class ReportCursor {
  public:
@@ -80,8 +88,10 @@ TimePoint IngressChannel::RecordEcho(const Ack& ack) {
   path_.answer_deadline += round_trip;
   loss_timer_.RecordArrival(send_time);
   if (is_remote()) {
-    window_.RecordArrivals(ack.arrival_count, ack.mean_queue_delay, context_.now,
-                           path_.delay.mean_round_trip());
+    window_.RecordArrivals(ack.arrival_count,
+                           IsDraining() && !queue_.empty() ? GetBacklogDelay(ack.mean_queue_delay)
+                                                           : ack.mean_queue_delay,
+                           context_.now, path_.delay.mean_round_trip());
   }
   return send_time;
 }
@@ -217,18 +227,24 @@ void IngressChannel::HandleRouteChange() {
   const RouteStatus route = router_.GetRouteStatus(destination_.rack);
   // Nothing checks an empty channel, which would miss the time when the route becomes trusted.
   if (!has_packets() && route != RouteStatus::kNone && give_up_timer_.CanSendToHost()) {
+    // Its `base` tells the egress ToR what has been given up.
+    if (give_up_timer_.state() == State::kExpired) RequestAck();
     return give_up_timer_.Reset(context_.now);
   }
+  RecordRoute(route);
+}
+
+void IngressChannel::RecordRoute(RouteStatus route) {
+  // The backoff was for a route that did not work.
+  if (route > give_up_timer_.route()) loss_timer_.ResetBackoff();
   give_up_timer_.RecordRoute(route, context_.now);
 }
 
 void IngressChannel::CheckDestination() {
   const State old_state = give_up_timer_.state();
   const RouteStatus route = router_.GetRouteStatus(destination_.rack);
-  // The backoff was for a route that did not work.
-  if (route == RouteStatus::kTrusted && give_up_timer_.route() != route)
-    loss_timer_.ExpireProbeTimer();
-  give_up_timer_.Check(route, context_.now);
+  RecordRoute(route);
+  give_up_timer_.Check(context_.now);
   if (is_stalled()) RecordOutage(route);
   if (give_up_timer_.state() != State::kExpired) return;
   const LossReason reason = give_up_timer_.GetLossReason();
@@ -249,6 +265,7 @@ void IngressChannel::RecordOutage(RouteStatus route) {
   TimePoint& end_time = is_rack_outage ? path_.hold_end_time : identity_.hold_end_time;
   end_time = std::max(end_time, context_.now + kDrainTimeFactor * duration);
   path_.is_silent = IsRackSilent();
+  if (path_.is_silent && duration > context_.limits.queue_timeout) window_.Restart();
 }
 
 void IngressChannel::GiveUpSentPackets(LossReason reason) {

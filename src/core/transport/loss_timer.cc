@@ -24,8 +24,11 @@ void LossTimer::RecordArrival(TimePoint send_time) {
 
 void LossTimer::BeginLossDetection() {
   loss_time_ = kNever;
-  loss_delay_ = std::max(delay_.round_trip(), arrived_round_trip_) +
-                std::max(reorder_window_.GetSize(context_.now), delay_.GetSpread());
+  // If even the record that overtook a copy was late, the paths can differ by as much again.
+  const Duration lateness = std::max(arrived_round_trip_ - delay_.round_trip(), Duration());
+  loss_delay_ = delay_.round_trip() + lateness +
+                std::max({reorder_window_.GetSize(context_.now), delay_.GetSpread(), lateness,
+                          context_.overload.GetExpectedLag()});
 }
 
 bool LossTimer::CheckLoss(TimePoint send_time) {
@@ -47,9 +50,13 @@ void LossTimer::RecordFailedRetry() {
       context_.now + std::chrono::duration_cast<Duration>(limit * context_.random.DrawFraction());
 }
 
-// The round trips include the delay of the acknowledgments.
+// The round trips include the delay of the acknowledgments. Only an answer can show that a very
+// long one is over.
 Duration LossTimer::GetProbeTimeout() const {
-  return std::max(delay_.round_trip() + delay_.GetSpread() / 2, context_.limits.probe_period);
+  const SwitchLimits& limits = context_.limits;
+  const Duration timeout =
+      delay_.round_trip() + delay_.GetSpread() / 2 + context_.overload.GetExpectedLag();
+  return std::max(std::min(timeout, limits.queue_timeout), limits.probe_period);
 }
 
 void LossTimer::RestartProbeTimer() {
@@ -58,10 +65,18 @@ void LossTimer::RestartProbeTimer() {
   probe_time_ = context_.now + std::max(GetProbeTimeout(), reorder_window_.GetSize(context_.now));
 }
 
+void LossTimer::ResetBackoff() {
+  wait_start_ = context_.now;
+  const auto wait = context_.limits.probe_period * context_.random.DrawFraction();
+  probe_time_ = std::min(probe_time_, context_.now + std::chrono::duration_cast<Duration>(wait));
+}
+
 void LossTimer::BackOffProbeTimer() {
   const Duration timeout = GetProbeTimeout();
+  // A request takes as much CPU time as a packet, so an overloaded switch doubles the wait.
+  const int divisor = context_.overload.is_overloaded() ? 1 : kBackoffDivisor;
   const Duration interval = std::clamp(
-      (context_.now - wait_start_) / kBackoffDivisor,
+      (context_.now - wait_start_) / divisor,
       std::max(timeout / kBackoffRange, context_.limits.probe_period), kBackoffRange * timeout);
   const double jitter = context_.random.DrawFraction() / kJitterDivisor;
   probe_time_ = context_.now + std::chrono::duration_cast<Duration>(interval * (1 + jitter));

@@ -46,8 +46,8 @@ class LossTimer {
 
   // Call when a copy is sent, or a report has new state.
   void RestartProbeTimer();
-  // Makes a request due now, without backoff.
-  void ExpireProbeTimer() { probe_time_ = wait_start_ = context_.now; }
+  // Makes a request due within a probe period.
+  void ResetBackoff();
   // Call when probe_time() has passed.
   void BackOffProbeTimer();
 
@@ -67,7 +67,7 @@ class LossTimer {
   TimePoint loss_time_ = kNever;
   TimePoint probe_time_;
   // Of the latest RestartProbeTimer.
-  TimePoint wait_start_;
+  TimePoint wait_start_ = context_.now;
   // Since the last new arrival.
   int failed_retry_count_ = 0;
   TimePoint resend_time_ = TimePoint::min();

@@ -13,7 +13,8 @@ namespace suvi {
 // faults and congestion must not widen it; see Egress::MeasureLag.
 //
 // Sparse traffic has too few samples for each rack. So a width that two racks have reached counts
-// as that of the switches which all paths share, and applies to every rack.
+// as that of the switches which all paths share, and applies to every rack, up to a
+// small bound: the two may also be in one bad pod.
 class ReorderWindow {
  public:
   // For all windows of a ToR.
@@ -45,18 +46,23 @@ class ReorderWindow {
     end_time_ = std::max(end_time_, now + kDecayDivisor * (size - limits_.min_reorder_window));
     if (common_.widest == this) return;
     const TimePoint widest_end_time = common_.widest != nullptr ? common_.widest->end_time_ : now;
-    common_.end_time = std::max(common_.end_time, std::min(end_time_, widest_end_time));
+    common_.end_time =
+        std::max(common_.end_time,
+                 std::min({end_time_, widest_end_time,
+                           now + kDecayDivisor * kMaxCommonPeriods * limits_.probe_period}));
     if (end_time_ > widest_end_time) common_.widest = this;
   }
 
  private:
-  // See journal/reorder-window.md for these four.
+  // See journal/reorder-window.md for these values.
   static constexpr int kLagFactor = 3;
   // The window shrinks by one period in this many.
   static constexpr int kDecayDivisor = 16;
   // A hop that delays copies for longer than this is avoided after the first few, so waiting for
   // those saves little.
   static constexpr int kMaxPeriods = 64;
+  // Beyond min_reorder_window.
+  static constexpr int kMaxCommonPeriods = 8;
   // After one spike, however long, a loss is still repaired within 10 periods.
   static constexpr int kMaxGrowthPerSpike = 4;
 

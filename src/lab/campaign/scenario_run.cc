@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "lab/campaign/bystander_check.h"
 #include "lab/campaign/datagram_impairer.h"
 #include "lab/campaign/final_accounts.h"
 #include "lab/campaign/invariant_monitor.h"
@@ -382,6 +383,7 @@ ScenarioResult RunScenario(const Scenario& scenario, bool with_details) {
   ScenarioResult result;
   try {
     run.Run();
+    CheckBystanders(scenario);
   } catch (const Violation& violation) {
     result.violation = fmt::format("{} (at {:.6f} s)", violation.what(), run.GetElapsedSeconds());
   }

@@ -62,6 +62,29 @@ TEST_F(LossTest, DelaySpikeCausesNoRetransmission) {
   EXPECT_EQ(ingress_.counters->confirmed.Get(), 2);
 }
 
+TEST_F(LossTest, CopyMayBeAsLateAgainAsTheRecordThatOvertookIt) {
+  ingress_.SendPacket();
+  const Record overtaking_copy = ingress_.SendPacket();
+  ingress_.RunFor(20 * period_);
+  ingress_.Receive(egress_.Receive(overtaking_copy));
+  ingress_.RunFor(18 * period_);
+  EXPECT_EQ(GetResentCount(), 0);
+  ingress_.RunFor(3 * period_);
+  EXPECT_EQ(GetResentCount(), 1);
+}
+
+TEST_F(LossTest, OverloadedTorWaitsLongerAndSendsFewerRequests) {
+  for (int batch = 0; batch < 8; ++batch) ingress_.context.overload.BeginBatch(period_);
+  EXPECT_GE(MeasureRepairTime(), limits_.dead_interval);
+  ingress_.SendPacket();
+  int request_count = 0;
+  ingress_.RunFor(40 * period_, [&](const Record& /*request*/) {
+    ++request_count;
+    return Record();
+  });
+  EXPECT_EQ(request_count, 3);
+}
+
 TEST_F(LossTest, LostReportCausesNoRetransmission) {
   egress_.Receive(ingress_.SendPacket());
   ingress_.RunFor(5 * period_ / 2, egress_);
@@ -128,6 +151,11 @@ TEST_F(LossTest, ReorderWindowOfOneRackWidensNoOther) {
   windows[1].RecordLag(period_, {});
   EXPECT_EQ(windows[2].GetSize({}), windows[1].GetSize({}));
   EXPECT_LT(windows[2].GetSize({}), windows[0].GetSize({}));
+
+  TimePoint now;
+  for (int spike = 0; spike < 20; ++spike)
+    windows[spike % 2].RecordLag(20 * period_, now += 20 * period_);
+  EXPECT_LT(windows[2].GetSize(now), 10 * period_);
 }
 
 TEST_F(LossTest, ReportWithoutRoomForAllRunsStillShowsLosses) {

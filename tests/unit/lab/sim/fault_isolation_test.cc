@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "lab/sim/test_fabric.h"
+#include "lab/sim/traffic_driver.h"
 
 namespace suvi {
 namespace {
@@ -89,6 +90,22 @@ TEST(FaultIsolationTest, SecondOutageDuringTheDrainOfTheFirstDelaysNoBystander) 
   EXPECT_TRUE(IsLossless(ExpectSamplesUnharmed(
       flows,
       "0.01,pause,tor-1-0,\n0.3,pause,tor-1-1,\n0.45,resume,tor-1-0,\n0.75,resume,tor-1-1,")));
+}
+
+TEST(FaultIsolationTest, TorDeliversNothingThatArrivedDuringAPauseBeyondHoldTimeout) {
+  FlowTable flows;
+  flows.AddFlow(MakeFlow(0, kFailedHost, 50e6, 2ms, 10ms));
+  TestFabric fabric(BuildTestClos({"hold_timeout=50ms"}));
+  const TrafficDriver traffic(fabric, flows, 1);
+  fabric.RunFor(9ms);
+  fabric.Inject("pause", "tor-1-0");
+  fabric.RunFor(100ms);
+  fabric.Inject("resume", "tor-1-0");
+  fabric.RunFor(100ms);
+  // The hosts' completion queries are delivered, and confirmed.
+  const SwitchCounters& ingress = fabric.GetCounters("tor-0-0");
+  EXPECT_GT(ingress.unconfirmed[LossReason::kHoldTimeout].Get(), 0);
+  EXPECT_EQ(fabric.GetCounters("tor-1-0").delivered.Get(), ingress.confirmed.Get());
 }
 
 TEST(FaultIsolationTest, EachOfManyPausesOfATransitSwitchCostsOneFailover) {

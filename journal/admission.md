@@ -1,0 +1,58 @@
+# One ledger at the edge
+
+Figures are **simulated** unless stated. Real processes ran on a busy, shared machine. P is the probe period.
+
+## Problem
+Pausing one ToR of `small` for 3 s delayed packets between healthy racks by 3.06 s, after the pause. Only packets that arrived during a stall got the hold buffer, so later ones queued
+behind the backlog and filled the ingress buffer. That buffer and the hold buffer counted packets, and five mechanisms decided admission.
+
+## Options
+| Option | Outcome |
+|---|---|
+| One large buffer | Not built. Every incast would queue for seconds |
+| A credit for each port and destination, which only shrinks after the stall | A prototype: 1 ms against 2,363 for a pause, but 1,643 ms with 64-byte packets |
+| A credit of the line rate times the outage | Not built. It needs a second decay rule where the settings count packets |
+| **Accounts in bytes; everything is held for four times the outage, then decays by 1/32** | Chosen. Fair queues make a heavy sender's backlog *grow* after the rack returns |
+
+Bystanders' worst completion time on `small` at 70% load is 5 ms without a fault, and 10 ms with a pause of 3 s. A backlog that restarts at four packets and takes queues for three times
+as long made that 7 ms, and drained as fast. With real processes and before that rule, the longest delay was 14 to 23 ms for a pause, a cut, a death and a crash loop, and the drain took 93 to 96% of the spare rate.
+
+At 95% load, a pause of 4.5 s loses nothing, but bystanders wait up to 0.7 s during the drain. That was not traced.
+
+A third packet size class keeps RAM within four times the bytes. The ledger and the new reorder window together cost 1.3% more instructions.
+
+## A silent rack
+What is sent to a dead ToR cannot go to its successor. Fifty periods into a silence, a dead ToR and one that runs once in 100 look the same, so one of the two must pay. A grace time would
+only move the loss, and a time of death in a file would trust disks and clocks. A first transmission now waits for an answer. With all aggregation switches running once in 100 ms, a lone packet and its
+completion notice take 1.14 s, against under 0.41 s before. The slow-machine tests allow that round trip, and the campaign does so only where every path is silent.
+
+## A pause beyond `hold_timeout`
+Real processes, kernel TCP, a pause of 10 s at the receiver's ToR. BBR showed the stall, and CUBIC did not. After a kill of that length, flows resume at 11 to 14.4 s.
+
+| The resumed ToR | Flows resume at, s |
+|---|---|
+| Delivers all it has | 13 to 23 |
+| Also drops its own hosts' packets | 11, but 17.8 for flows out of the rack, which had lost nothing |
+| Discards only what waited in its sockets | 11 to 13.5 with many flows, but 15 to 23 with one: a single staged frame is enough |
+| **Waits until the senders' `base` shows what was given up** | 11.2 to 12.7 |
+
+The first version also made a blocked port wait. Its reports then showed no progress, and 5 of 6,000 seeds lost packets.
+
+## What the campaign found
+- A burst of ICMP errors ahead of a slow reader's packets counted as no progress, and those packets were given up.
+- After a slow phase, a stale round trip of 460 P spaced requests seconds apart. The probe timeout now has a bound.
+- Under `hula`, a channel with two uplinks kept the only uplink of another full, which then sent nothing for 66 P.
+- With host links 8 to 20 times as fast as a shared link, a backlog's burst delays bystanders by 11 to 21 P in about 1 of 700 checks. That is not fixed: the check limits host links to twice the slowest link.
+  Seed 8000325 and `short-hold` seed 7105311 still take 13 and 18 P.
+- Not fixed: a pacing pause from a slow phase can delay a later lone packet by up to 100 P (`slow-checks` seeds 7301787 and 7303670).
+
+## Overload
+Real processes, 4 pods on 4 cores at 20 Mbit/s, two runs each while the machine was otherwise quiet. Beside other load, every version had gaps of 5 to 25 s.
+
+| An overloaded ToR's ingress buffer | Longest gap, s |
+|---|---|
+| Release 0.2.0, in packets | 1.4, 1.5 |
+| In bytes | 2.5, 2.1 |
+| Scaled like the admitted rate | 2.0, 1.8 |
+| The same, and the window's round trip limited to 5 P (one run) | 2.0 |
+| **Half of the scaled size** | 1.9, 1.7 |
