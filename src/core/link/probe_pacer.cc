@@ -9,6 +9,9 @@ constexpr int kMinSlowWindows = 3;
 // The failover promise counts on round trips under the dead interval, so the period returns below
 // that delay. It goes to its maximum above twice that, where a live link is as late as a dead one.
 constexpr int kSlowPeriods = 2 * kDeadIntervalPeriods;
+// If the short period itself causes the delay, every return fails. So from the second fallback on,
+// a return needs this many windows in a row with short delays.
+constexpr int kRetryWindows = 16;
 constexpr Duration kNoDelay{-1};
 
 }  // namespace
@@ -37,10 +40,18 @@ void ProbePacer::EndPeriod() {
   if (!delay) return;
   if (*delay < kDeadIntervalPeriods * configured_period_) {
     slow_window_count_ = 0;
-    scale_ = std::max(scale_ / 2, 1);
-  } else if (*delay > kSlowPeriods * configured_period_) {
-    slow_window_count_ = std::min(slow_window_count_ + 1, kMinSlowWindows);
-    if (slow_window_count_ == kMinSlowWindows) scale_ = max_scale_;
+    fast_window_count_ = std::min(fast_window_count_ + 1, kRetryWindows);
+    if (fast_window_count_ == kRetryWindows || fallback_count_ < 2) {
+      scale_ = std::max(scale_ / 2, 1);
+    }
+    return;
+  }
+  fast_window_count_ = 0;
+  if (*delay <= kSlowPeriods * configured_period_) return;
+  slow_window_count_ = std::min(slow_window_count_ + 1, kMinSlowWindows);
+  if (slow_window_count_ == kMinSlowWindows && scale_ < max_scale_) {
+    scale_ = max_scale_;
+    ++fallback_count_;
   }
 }
 

@@ -38,6 +38,9 @@ class ProbePacer {
   int period_count_ = 0;
   // Windows with a long delay since the last one with a short delay.
   int slow_window_count_ = 0;
+  // Consecutive windows with a short delay.
+  int fast_window_count_ = 0;
+  uint64_t fallback_count_ = 0;
   int scale_ = 1;
 };
 

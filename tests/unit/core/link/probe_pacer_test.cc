@@ -37,6 +37,19 @@ TEST(ProbePacerTest, LastingDelayLengthensThePeriodUntilRoundTripsAreShort) {
   EXPECT_EQ(pacer.scale(), 1);
 }
 
+TEST(ProbePacerTest, SecondReturnNeedsManyShortRoundTripsInARow) {
+  ProbePacer pacer = CreatePacer(1);
+  RunPeriods(pacer, 48, {11});
+  RunPeriods(pacer, 16, {4});
+  RunPeriods(pacer, 48, {11});
+  RunPeriods(pacer, 15 * 16, {4});
+  RunPeriods(pacer, 16, {6});
+  RunPeriods(pacer, 15 * 16, {4});
+  EXPECT_EQ(pacer.scale(), 8);
+  RunPeriods(pacer, 48, {4});
+  EXPECT_EQ(pacer.scale(), 1);
+}
+
 TEST(ProbePacerTest, OneSlowNeighborChangesNothing) {
   for (const std::vector<int>& delay_periods : {std::vector{0, 100}, {0, 100, 0}, {0, 100, 0, 0}}) {
     ProbePacer pacer = CreatePacer(4);
