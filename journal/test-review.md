@@ -60,3 +60,31 @@ A committed handover was briefly a link outage to the campaign. The promises all
 | `accounting` allows unread frames at a ToR that is still paused at the end, even with nothing in custody | It excuses more for that rack, and less for all others, which a pause anywhere used to excuse |
 | The campaign's record of silences keeps the wire's order, and ignores replays | It sees longer silences, and so excuses more resets. They are the silences that the switch sees |
 | The independent check's `full_table` judges only a capture without a suspicion | The promise holds for a given set of usable hops. On a loaded machine it can end as not exercised |
+
+## Changes since 0.2.0, read by a model that wrote none of them
+
+This covers 07cec71 to 2ea6de8. Renames and added tests are left out.
+
+| Change | Finding | Required? |
+|---|---|---|
+| On slow switches, `SlowTierTest` allows a lone packet 3 times as long and a steady flow twice the gap; `test_run.py` allows 1.21 s, not 0.41; the campaign adds 2 trips if every path is silent | **Looser** | Yes. Nothing may be sent into a rack's silence, and no switch can tell slow from dead. Simulated with 1 ms of every 50, the longest of 48 lone packets went from 147 to 193 ms (aggregation switches), 389 to 580 ms (all) and 90 to 80 ms (spines) |
+| `balance` passes with few judged windows if it needs no excuse | **Looser** | Yes, by the promise. The test of the half now has a violation, and its mutant is killed |
+| `failover` and `balance` excuse a drained, lossy, forbidden or restarting alternative | **Looser** | Yes, by the promise. Each has a test that an unrelated event excuses nothing |
+| The independent check accepts ICMP host unreachable | **Looser** | Yes, the gateway now sends it. A host may get one for each packet that did not reach that destination. The reader made this change |
+| `route_table_test` and `ProbeLayoutTest` were deleted with the distance vector, and 5 mutants | Was looser | No: several of their rules remained. Those have tests again, and routing has 11 more mutants |
+| `SuspectRouteStartsTheTimeout...` is deleted | As strict | Only evidence of a cut now ends a route, which `RackStatusTest` checks |
+| `CheckHostPortBounds` counts the racks that a switch's configuration has lost | Looser by one packet for each | Yes: their channels stay, so that a rollback delivers nothing twice |
+| `DestroyedMachineTest` moved to `merge_test` | Stricter | Only the merge infers a destroyed machine |
+| Windows loaded by fallback give `not_exercised`, not `pass` | Stricter | |
+| `handover_test` expects `dropped`, not `unconfirmed`, for a dead rack | Stricter | The packet must never have been sent |
+| The reorder window grows fourfold at a spike, not twofold | Another mechanism | It must now decay within 100 periods, not 1,000, and leave other racks alone |
+| A segment above the route's MTU is refused, not delivered | Reversed | Yes: RFC 8899 forbids fragments |
+| The test of a low descriptor limit at `restart` expects success | As strict | The launcher's limit applies. The refusal is tested through `apply` |
+| The placement test no longer bounds each machine's underlay rate and links | Another goal | It bounds the links of each pair of machines, and checks 33 cases, not one |
+| `many_machines.py` replaces `one_machine.py`; `underlay_delay.py` | Stricter | The worst step may take 1.4 times its bound, not 1.5. Probe share and load age have targets |
+
+Three mutants no longer matched their source, which stops `tests/mutation/run.py` at its start. One survived because that script did not
+run `topology_test`. All four are repaired. The other 56 were killed at bfc6dee; the later ones were only matched against the source.
+
+At bfc6dee, three further edits of `route_table.cc` passed the unit, simulator and campaign tests: `GetStatus` without `is_map_complete_`,
+`GetPathCapacity` without the advertised capacity, and `IsDetourCheaper` for a detour of any length.
