@@ -154,6 +154,24 @@ TEST_F(RouteTableTest, UnderJitterTheLastResortWaitsAndNeedsEchoes) {
   EXPECT_EQ(ComputeHopBits(), 0b0010);
 }
 
+TEST_F(RouteTableTest, RackIsCutOffOnlyByRemovedLinksInACompleteMap) {
+  const Switch restarted(switches_[0].test.context.config);
+  EXPECT_EQ(restarted.table.GetStatus(kRack), RouteStatus::kSuspect);
+  links_.fill({.grade = LinkGrade::kRemoved, .rate = kHealthyLink.rate});
+  EXPECT_EQ(ComputeHopBits(), 0);
+  EXPECT_EQ(table().GetStatus(kRack), RouteStatus::kNone);
+}
+
+TEST_F(RouteTableTest, PathHasTheCapacityOfItsSlowestLink) {
+  LinkState slow_link = kHealthyLink;
+  slow_link.rate = Rate::FromBitsPerSecond(25e6);
+  switches_[2].table.SetLinkState(1, slow_link);
+  RunPeriods(5);
+  // The vector has eight bits of mantissa.
+  EXPECT_NEAR(table().GetPathCapacity(kRack, 0), 25e6, 25e6 / 256);
+  EXPECT_EQ(table().GetPathCapacity(kRack, 1), 1e8F);
+}
+
 TEST_F(RouteTableTest, NewSessionForgetsTheVector) {
   table().HandleSessionChange(0);
   table().SetLinkState(0, kHealthyLink);
