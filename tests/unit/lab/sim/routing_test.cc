@@ -37,9 +37,9 @@ class LoadedFabric : public TestFabric {
 };
 
 TEST(LastResortTest, CutLinkStaysUnusedWhileTheOtherUplinkLosesMostEchoes) {
-  for (uint64_t seed = 1; seed <= 20; ++seed) {
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
     LoadedFabric fabric(BuildTestClos(), /*destination=*/4, 10e6, seed);
-    fabric.Inject("set-loss", "tor-0-0:agg-0-1", seed % 2 == 0 ? "0.4" : "0.6");
+    fabric.Inject("set-loss", "tor-0-0:agg-0-1", std::array{"0.4", "0.6", "0.7"}[seed % 3]);
     fabric.RunFor(140ms);
     fabric.Inject("cut", "tor-0-0:agg-0-0");
     fabric.RunFor(10 * kProbePeriod);
@@ -89,10 +89,10 @@ links: ["a:b", "a:c", "c:d", "d:b", "a:x", "x:y", "y:z", "z:b"])",
     EXPECT_GT(fabric_.CountPackets("a:c", 50ms), 0);
   }
 
-  void ExpectFailoverToTheLongerDetour() {
+  void ExpectFailoverToTheLongerDetour(std::string_view abandoned_link) {
     fabric_.Inject("cut", "d:b");
     fabric_.RunFor(10 * kProbePeriod);
-    EXPECT_EQ(fabric_.CountPackets("a:c", 50ms), 0);
+    EXPECT_EQ(fabric_.CountPackets(abandoned_link, 50ms), 0);
     EXPECT_GT(fabric_.CountPackets("z:b", 10ms), 0);
   }
 
@@ -100,8 +100,8 @@ links: ["a:b", "a:c", "c:d", "d:b", "a:x", "x:y", "y:z", "z:b"])",
 };
 
 TEST_F(DetourTest, QueuedCopiesLeaveASourceRouteThatFailsFurtherOn) {
-  fabric_.Inject("set-rate", "a:c", "2Mbit");
-  ExpectFailoverToTheLongerDetour();
+  fabric_.Inject("set-rate", "c:d", "10Mbit");
+  ExpectFailoverToTheLongerDetour("c:d");
 }
 
 TEST_F(DetourTest, FailsOverInTimeUnderJitter) {
@@ -110,7 +110,7 @@ TEST_F(DetourTest, FailsOverInTimeUnderJitter) {
     fabric_.RunFor(4 * kProbePeriod);
   }
   ASSERT_TRUE(fabric_.GetSwitch("d").core().routes().has_jitter());
-  ExpectFailoverToTheLongerDetour();
+  ExpectFailoverToTheLongerDetour("a:c");
 }
 
 class RackStatusTest : public testing::Test {
