@@ -16,7 +16,10 @@ Figures here are from the code of that moment; `docs/` has the current ones.
 | [window-control.md](window-control.md) | A delay law instead of DCTCP |
 | [round-trip-balancing.md](round-trip-balancing.md) | Round trips as a balancing signal, a flatter window law, reservations |
 | [failure-detection.md](failure-detection.md) | Probes, overdue neighbors, false suspicions, a lease for sending (since replaced) |
-| [suspicion.md](suspicion.md) | One link monitor, and routes ranked by trust |
+| [suspicion.md](suspicion.md) | One link monitor, and routes ranked by trust (since replaced) |
+| [loop-free-routing.md](loop-free-routing.md) | A DAG for loads, a flooded map for detours, and the last resort |
+| [probe-budget.md](probe-budget.md) | Fresh loads within 2% of a link |
+| [delay-cost.md](delay-cost.md) | A lasting delay as a cost |
 | [balance-after-faults.md](balance-after-faults.md) | Expiring queues, flowlet epochs, excluded hops, overflow onto lossy links |
 | [switch-process.md](switch-process.md) | The event loop and sockets |
 | [system-assumptions.md](system-assumptions.md) | What the code assumes of Linux, QEMU and systemd |

@@ -145,3 +145,5 @@ Three fail another check: two deliver too late on slow machines, and one keeps a
 A third range, 100,000 seeds from 40,000,000, has six failures. Four are late lone packets, and 40031127 makes no progress after healing (not traced).
 **Seed 40049184 loses 16 packets** to a `hold_timeout` of 15 periods, with no fault but rate changes, while several switches run only every 30 to 100 periods (not traced further).
 Three seeds from a run on earlier code also still fail: **30054271 loses a packet**, 30052928 makes no progress, and 30011951 is late. None was traced.
+
+All seeds named under these two headings pass with [routing that cannot loop](loop-free-routing.md) and the channels' new timers.

@@ -1,5 +1,7 @@
 # One link monitor, and routes ranked by trust
 
+The link monitor remains. The distance vector and its rules have been [replaced](loop-free-routing.md).
+
 ## Problem
 
 A neighbor that was silent for 5 periods lost its session, and with it both vectors and every queued copy. Beside busy neighbors, under overload

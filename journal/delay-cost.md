@@ -1,0 +1,36 @@
+# A lasting delay as a cost
+
+## Problem
+
+A link with 15 ms of delay kept half of its switch's traffic, and one packet on it delays a whole step. `balance` still needs the link once the others pass 90%.
+
+Figures are **simulated**: seconds for an all-reduce on `small` with `set-delay agg-0-1:spine-1-0`, the detection included.
+
+## Which hop is slow
+
+A fixed threshold at each link cannot tell 15 ms among links of 2 ms. So the vector has a delay level for each rack: the highest of the links on the fastest path, in half octaves. A sum would add up the rounding of four links.
+
+| 3 ms of delay | Link cut | A flag above 5 periods | **Levels** |
+|---|---|---|---|
+| 400 steps of 20 KB | 3.00 | 3.74 | 3.02 |
+| 80 steps of 125 KB at half load | 1.89 | 2.28 | 1.91 |
+
+## What it gets
+
+At full load the other links average 86 to 90% even with the link cut, so this is the hard case.
+
+| 15 ms of delay | 80 steps of 250 KB | 200 steps in 5 s |
+|---|---|---|
+| Link cut | 2.02 | 5.74 |
+| An equal share once the others pass 78% | 3.20 | 9.93 |
+| It counts as at least 81% busy | 2.65 | |
+| That, and it starts without a share | 2.52 | 6.85 |
+| That, and it counts the others' queues too | 2.52 | 6.85 |
+| **A weight that integrates the load above 84% in every period** | 2.28 | 6.31 |
+
+The shares are updated only while a rack's packets flow. Completion notices arrive at the end of each burst, saw a full link every time, and took the slow one: 43 packets cost a quarter of the time.
+
+Real processes on a busy machine took 12.7 to 13.2 s for the 200 steps, against 12.3 to 13.4 s with the link cut, and 13.9 to 14.6 s with equal shares. With less contention the cut took 6.7 to 7.0 s, so these figures resolve little.
+
+Round trips through the slow hop must not count as a queue, or the fast link settles at 91%. Without hysteresis, a delay at the boundary of a level reset the weight, and 1 of 285 sweep seeds with delays failed `balance`; then 0 of 255.
+Giving lossy links the floor of 81% and no initial share failed 2 of 300 seeds, so they keep their floor of 70%.
