@@ -117,6 +117,9 @@ second, a 200 ms mesh took 4.1 s with the exemption, 4.8 s with no spacing, and 
 In the first row the aggregation switches fell back, and the ToRs, whose links are all local, did not. They then expected an echo within 5 ms from neighbors that ran every 8. An inherited
 period shrinks by a sixteenth at each hop, because two tiers that copied each other's would never return.
 
+Under the lighter load of training the longer period looked unnecessary, and the fabric kept returning to 1 ms: links went down 1.5 million times, and steps took 1.47 times as long as with the
+default period in the median, and 2.5 times at worst. A second return now needs 16 windows of short delays in a row. On other machines that gave 0.33 million, 1.23 and 1.41.
+
 **Open: periods between the two regimes.** Training with two kills, a cut and a pause, one run each:
 
 | `probe_period` | Step / bound: median, worst | `failover`, slowest link |

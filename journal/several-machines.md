@@ -184,3 +184,26 @@ underlay delays without a bound on its rate, and does not reproduce this. The re
 **1 ms probes still collapse this fabric.** At first each spine link sent 600 datagrams and 130 KB of probe bytes a second, links went down 30 times a second,
 that went on after the load had stopped, and a few packets were lost to `hold_timeout`. With the probes' budget and `max_probe_period`, `up` takes 6 to 9 s, but one
 machine had completed 1 of its 78 flows after 47 s, and the run was stopped. `batch_interval` is then 500 µs, which probably allows more datagrams than the tunnels carry.
+
+## Whole pods and longer batches
+[Placement](placement.md#whole-pods-or-spread-ones), [the intervals](auto-intervals.md#links-between-machines) and [batching](adaptive-batching.md#batching-between-machines) have their own figures.
+These are all runs with the resulting defaults, from `bench/many_machines.py`. Each column is another set of 96 machines of 4 cores, and a later commit. A delay is the longest, in seconds, with
+the longest bare round trip in brackets. Every median was 35 to 45 ms.
+
+| | A | B: new routing | C: admission ledger | D: no detours into a dead pod | E: delayed return from a fallback | F: bounded common reorder window |
+|---|---|---|---|---|---|---|
+| Mesh, 5 Mbit/s | 1.51 (0.15) | 0.46 (0.12) | | 0.65 (0.33) | 0.66 (0.21) | 0.42 (0.17) |
+| Mesh, 10 Mbit/s | 0.95 (0.21) | 0.78 (0.30) | | | 1.79 (0.36) | 2.00 (0.28) |
+| Mesh, 1 ms probes | | 0.33 (0.16) | | | 0.37 (0.13) | 1.18 (0.32) |
+| Mesh with faults, between healthy machines | | 3.65 (0.20) | 1.55 (0.09) | 11.6 (0.52) | 1.69 (0.21) | 0.40 (0.14) |
+| Training step / bound: median, worst | 1.11, 1.14 | | | 1.18, 1.28 | 1.10, 1.13 | 1.24, 1.36 |
+| That with 1 ms probes | | | | 1.73, 3.25 | 1.35, 1.58 | |
+| Swing with faults, 7.5 Mbit/s | | | `accounting` failed | | `balance` not exercised | All pass |
+
+- **The slowest pod's machine sets the tail.** Every ring crosses every pod. In F's training the hypervisor took 2.2 of one pod's 4 cores, and in E's about 0.9 from the pod with the longest round trips.
+  On E's machines, release 0.2.0 with this placement and these intervals gave 1.10 and 1.15. In D's run with faults one pod lost 2.6 cores and could not carry its load at all. After 7 s
+  its senders were paused, and healthy pairs fell 1 to 7 s behind too. Placement does not know which machines are slow, though 64 of them hold only a spine.
+- **The 1.5 to 1.7 s under faults** had two suspects with the same constant, 64 periods. Detours into a dead pod did fill queues, and the simulator showed that, but removing them changed nothing. One slow
+  or returning pod is 16 racks, enough to widen the reorder window of all paths to its maximum, and a copy that a failed spine took then waited for all of it. A cap gave 0.49 s on E's machines.
+- C's `accounting` failure was the checker's: it counted the gateways' ICMP errors as arrived packets. E's swing had 2 violations of `balance`, both excused, with a quarter of the windows judged.
+- **Open:** the tail at 10 Mbit/s was twice as long in E and F as in A and B. No run compares those commits on the same machines.
