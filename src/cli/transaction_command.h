@@ -21,7 +21,13 @@ class TransactionCommand : public Command {
     ReadInputs();
     StopSignals signals;
     Transaction transaction(run_directory_, timeout_, [&] { return signals.CountStopRequests(); });
-    RunTransaction(transaction);
+    try {
+      RunTransaction(transaction);
+    } catch (const std::exception&) {
+      // After `suvi down`, a step can fail on any missing file.
+      transaction.RequireFabricUp();
+      throw;
+    }
     return ExitStatus::kSuccess;
   }
 

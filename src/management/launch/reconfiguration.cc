@@ -113,7 +113,6 @@ void Reconfiguration::Apply(const Rollout::ProgressHandler& on_progress) {
     transaction_.EndDrains();
     rollback.Run(on_progress);
   } catch (const std::exception& error) {
-    transaction_.RequireFabricUp();
     throw OperationError(fmt::format(
         "{}; the rollback did not finish ({}): apply this file or the previous one again", cause,
         error.what()));
