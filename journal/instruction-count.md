@@ -18,3 +18,4 @@ Each rise needs a row with its reason.
 | Instructions for each packet (simulated) | Reason |
 |---|---|
 | 21,917 | Release 0.2.0 |
+| 22,788 | Flooding the map once after the start. A run with one packet takes 350 million instructions against 226, which is 871 for each packet of the swing. The measured count is 23,357: source routes, the ledger and the lag measurement use 2.5 of the 3% |
