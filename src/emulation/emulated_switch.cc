@@ -139,7 +139,7 @@ TimePoint EmulatedSwitch::FinishBatch() {
     const TimePoint input_time = parts.wires.timing().GetHostInputTime(port);
     if (input_time > parts.now) deadline = std::min(deadline, input_time);
   }
-  parts.wires.recorder().FinishBatch(deadline);
+  parts.wires.recorder().FinishBatch(std::max(deadline, parts.scheduler.GetEarliestTime()));
   return deadline;
 }
 

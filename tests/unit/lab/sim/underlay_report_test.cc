@@ -31,6 +31,16 @@ TEST(UnderlayReportTest, SlowUnderlayThatKeepsUpDoesNot) {
   EXPECT_EQ(SummarizeJob(1ms, 0.1 * kLinkBps)["underlay_limited"], false);
 }
 
+TEST(UnderlayReportTest, LongBatchesAfterAFallbackOfThePeriodAreNoPauses) {
+  Topology topology = BuildTestClos({"batch_interval=500us", "max_probe_period=24ms"});
+  PlaceOnMachines(topology, topology.switches.size());
+  TestFabric fabric(topology);
+  fabric.model().datagram_latency = 8ms;
+  FlowTable flows;
+  flows.AddFlow(MakeFlow(0, 4, 0.5 * kLinkBps, 1000ms));
+  EXPECT_EQ(fabric.Simulate(flows, "").run.evidence.fabric.unplanned_pauses.size(), 0);
+}
+
 TEST(UnderlayReportTest, SlowEmulatedLinksAreNoUnderlay) {
   const auto summary = SummarizeJob(
       10us, 2 * kLinkBps, "0,set-delay,tor-0-0:agg-0-0,2ms\n0,set-delay,tor-0-0:agg-0-1,2ms\n");
