@@ -237,7 +237,8 @@ def test_supervisor_respawns_the_launcher(make_fabric):
 def test_broken_ports_leave_the_rest_of_their_rack_in_service(start_fabric):
     fabric = start_fabric(hosts_per_rack=3)
     *_, address = add_namespaces(fabric, 0, 1, 2, 11)
-    subprocess.run(["umount", f"/run/netns/{get_namespace(fabric, 0)}"], check=True)
+    stale_file = f"/run/netns/{get_namespace(fabric, 0)}"
+    subprocess.run(["umount", stale_file], check=True)
     run_ip(get_namespace(fabric, 1), "link delete eth0", "tuntap add eth0 mode tun")
     for command in (("restart",), ("fault", "restart")):
         fabric.run(*command, "tor-0-0")
@@ -245,3 +246,5 @@ def test_broken_ports_leave_the_rest_of_their_rack_in_service(start_fabric):
     run_ip(get_namespace(fabric, 1), "link delete eth0")
     add_namespaces(fabric, 1)
     ping(fabric, 1, address)
+    fabric.stop()
+    assert not os.path.exists(stale_file)

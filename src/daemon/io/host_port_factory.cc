@@ -13,6 +13,7 @@ std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, HostPortInd
   std::optional<TapRecord> record = ReadTapRecord(".", host);
   // The port of a deleted namespace takes stream clients again.
   if (record && !record->namespace_name.empty() && !IsNamespaceMounted(record->namespace_name)) {
+    RemoveNamespaceName(record->namespace_name);
     RemoveTapRecord(".", host);
     record.reset();
   }
