@@ -54,6 +54,7 @@ void HostPort::ImportState(const HostPortState& state) {
   if (state.host_mac != kBroadcastMac) neighbor_.Confirm(state.host_mac, context_.now);
   egress_.SetHostConnected(index_, is_connected_);
   egress_.ImportPort(index_, state.egress);
+  may_have_partial_write_ = !state.staged_frames.empty();
   for (const StagedFrameState& frame : state.staged_frames) {
     if (frame.packet.owner == 0) ++staged_gateway_count_;
     Stage(egress_.ImportPacket(index_, frame.packet), frame.destination_mac, frame.ether_type);

@@ -54,6 +54,7 @@ void HostPort::SetConnected(bool is_connected) {
   unstaged_.Drain([&](Packet* packet) { staged_.PushBack(packet); });
   unstaged_ = std::exchange(staged_, {});
   staged_byte_count_ = staged_gateway_count_ = 0;
+  may_have_partial_write_ = false;
   egress_.SetHostConnected(index_, is_connected);
   egress_.SetHostBlocked(index_, false);
   context_.counters.is_host_connected[index_].Set(is_connected);
@@ -75,7 +76,7 @@ void HostPort::HandleStall(Duration duration) {
   neighbor_.HandleStall(duration);
   // A blocked port may have written part of a frame, and must go on showing its host's progress.
   if (duration > context_.config.settings.hold_timeout && !resume_time_ &&
-      !egress_.IsHostBlocked(index_)) {
+      !may_have_partial_write_) {
     resume_time_ = context_.now + kRepairTimesToResume * context_.limits.repair_time;
   }
 }
@@ -293,7 +294,8 @@ size_t HostPort::WriteStagedFrames() {
   size_t written_count = physical_layer_.WriteFrames(index_, std::span(frames).first(frame_count));
   HostPortCounters& counters = context_.counters.host_ports[index_];
   counters.tx_frames.Add(written_count);
-  if (written_count < frame_count) counters.blocked_writes.Add();
+  may_have_partial_write_ = written_count < frame_count;
+  if (may_have_partial_write_) counters.blocked_writes.Add();
   for (; written_count > 0; --written_count) {
     Packet* packet = staged_.PopFront();
     staged_byte_count_ -= packet->output_size - kLengthPrefixSize;

@@ -78,6 +78,8 @@ class HostPort {
   size_t max_ingress_size_ = SIZE_MAX;
   // Nothing is written before this time; see HandleStall.
   std::optional<TimePoint> resume_time_;
+  // The host may have a part of the first staged frame, from this process or its predecessor.
+  bool may_have_partial_write_ = false;
   Neighbor neighbor_;
   // SendHostUnreachable sends nothing before this time.
   TimePoint next_error_time_ = TimePoint::min();

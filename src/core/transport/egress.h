@@ -41,7 +41,6 @@ class Egress {
   }
   void RecordHostProgress(HostPortIndex port) { ++ports_[port].progress_count; }
   void SetHostBlocked(HostPortIndex port, bool is_blocked) { ports_[port].is_blocked = is_blocked; }
-  [[nodiscard]] bool IsHostBlocked(HostPortIndex port) const { return ports_[port].is_blocked; }
   [[nodiscard]] bool HasPackets(HostPortIndex port) const { return !ports_[port].queue.empty(); }
   [[nodiscard]] size_t GetPacketCount(HostPortIndex port) const {
     return ports_[port].packet_count;
