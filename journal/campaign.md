@@ -147,3 +147,19 @@ A third range, 100,000 seeds from 40,000,000, has six failures. Four are late lo
 Three seeds from a run on earlier code also still fail: **30054271 loses a packet**, 30052928 makes no progress, and 30011951 is late. None was traced.
 
 All seeds named under these two headings pass with [routing that cannot loop](loop-free-routing.md) and the channels' new timers.
+
+## Open failures of 0.3.0
+
+Simulated, from seed 700,000,000:
+
+| Variant | Seeds | A bystander is 10 to 17 periods late | A deadline on slow machines |
+|---|---|---|---|
+| `default` | 150,000 | 700002110, 700012634, 700033959, 700083889, 700093345, 700107819 | 700092698 |
+| `apply` | 30,000 | The first two | |
+| `short-hold` | 20,000 | The first two | |
+| `slow-checks` | 20,000 | The first two | 700000435, 700005345, 700009636, 700011845 |
+
+None of these is traced, nor are 7303901 and 500006208 of `slow-checks`. In the first, every packet is confirmed but the fabric does not become idle.
+
+Seed 700095445 delivered a damaged frame. A ToR that has stalled for `hold_timeout` discards abandoned frames unless its port is blocked. After a handover the port
+did not count as blocked, although the host had half of a frame. The port now keeps that fact itself, and a successor assumes it.

@@ -83,3 +83,8 @@ channel over before the flow resumes, and the receiving ToR counts that. So a ga
 The counter can only turn `fail` into `not_exercised`.
 
 The merge sorts its parts first, so every tie has one order. Of two machines, the survivor alone gets no verdict on `accounting` or `balance`.
+
+## Long batches after a fallback
+
+With 1 ms probes that had fallen back, each 12 ms batch counted as an unplanned pause. In a simulated run on 40 machines, those excused all 27,822 loaded link-windows.
+A batch is now due only when its scheduler allows it. That run then has no pause, and fails `balance` in 13 link-windows.
