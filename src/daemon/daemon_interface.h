@@ -61,11 +61,20 @@ inline std::string GetConfigFileName(const std::string& switch_name) {
 inline std::string GetStateFileName(const std::string& switch_name) {
   return switch_name + ".state";
 }
+inline std::string GetCustodyFileName(const std::string& switch_name) {
+  return switch_name + ".custody";
+}
 inline std::string GetControlSocketName(SwitchLabel label) {
   return "c" + std::to_string(label) + ".sock";
 }
 inline std::string GetHostSocketName(HostIndex host) {
   return "h" + std::to_string(host) + ".sock";
+}
+
+// Makes the next process of the switch, which must be dead, start without packets or channels.
+inline void RemoveCustodyFile(const std::filesystem::path& run_directory,
+                              const std::string& switch_name) {
+  std::filesystem::remove(run_directory / GetCustodyFileName(switch_name));
 }
 
 // Makes `host` a TAP port. Call it before the host's ToR first starts. The ToR creates the device
