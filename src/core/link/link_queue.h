@@ -17,6 +17,7 @@ class LinkQueue {
 
   [[nodiscard]] size_t byte_count() const { return byte_count_; }
   [[nodiscard]] size_t packet_count() const { return data_.size() + acks_.size(); }
+  [[nodiscard]] size_t data_count() const { return data_count_; }
   [[nodiscard]] bool has_acks() const { return !acks_.empty(); }
 
   // Takes the packet, and discards it if its queue is full.
