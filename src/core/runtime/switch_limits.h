@@ -23,7 +23,9 @@ struct SwitchLimits {
   Duration min_reorder_window;
   // The longest that an egress ToR delays an acknowledgment to combine it with later ones.
   Duration ack_delay;
-  // A channel without progress for this long moves its packets to the hold buffer.
+  // A channel without progress for this long moves its packets to the hold buffer: the first
+  // applies if its rack has no trusted route, and the second otherwise.
+  Duration silence_timeout;
   Duration stall_timeout;
   // A channel whose destination is unreachable or takes nothing for this long gives its packets up.
   Duration give_up_timeout;

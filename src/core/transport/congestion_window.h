@@ -7,7 +7,8 @@ namespace suvi {
 // What a window keeps while its channel is idle.
 struct SavedWindow {
   double size = 0;
-  TimePoint pacing_time;
+  TimePoint pause_start;
+  TimePoint pause_end;
   // No queue that `size` describes can last beyond this time.
   TimePoint expiry_time;
 };
@@ -28,13 +29,19 @@ class CongestionWindow {
   // is not saved: the next burst then starts with the initial window, as after `expiry_time`.
   [[nodiscard]] SavedWindow Save(TimePoint now, Duration round_trip) const {
     if (2 * size_ >= limits_.host_rate.GetBytesIn(round_trip)) return {};
-    return {size_, pacing_time_, std::max(now, pacing_time_) + limits_.queue_timeout};
+    return {size_, pause_start_, pause_end_, std::max(now, pause_end_) + limits_.queue_timeout};
   }
   void Restore(const SavedWindow& saved, TimePoint now) {
     if (now >= saved.expiry_time) return;
     size_ = saved.size;
-    pacing_time_ = saved.pacing_time;
+    pause_start_ = saved.pause_start;
+    pacing_time_ = pause_end_ = saved.pause_end;
   }
+
+  // For a channel that has been idle, whose pause may stem from a queue that is gone. Its next
+  // packet need not wait for that pause, and the one after it waits for both, so the mean rate is
+  // the same.
+  void DeferPause() { pacing_time_ = pause_start_; }
 
   [[nodiscard]] double size() const { return size_; }
 
@@ -46,12 +53,17 @@ class CongestionWindow {
     in_flight_ += bytes;
     dctcp_.peak_in_flight = std::max(dctcp_.peak_in_flight, in_flight_);
     if (size_ >= bytes) return;
-    pacing_time_ = now + std::min(FromSeconds(ToSeconds(round_trip) * bytes / size_),
-                                  kMaxPausePeriods * limits_.probe_period);
+    pause_start_ = std::max(now, pause_end_);
+    pacing_time_ = pause_end_ =
+        pause_start_ + std::min(FromSeconds(ToSeconds(round_trip) * bytes / size_),
+                                kMaxPausePeriods * limits_.probe_period);
   }
 
-  // For a backlog, which must not enter the fabric as one burst.
-  void Restart() { size_ = std::min(size_, kRestartPackets * packet_size()); }
+  // A backlog must not enter the fabric as one burst, so an outage takes away the part of the
+  // window that was not in use (RFC 7661).
+  void ShrinkToFlight() {
+    size_ = std::min(size_, std::max(in_flight_, kRestartPackets * packet_size()));
+  }
 
   void RecordLeftFabric(size_t byte_count) { in_flight_ -= static_cast<double>(byte_count); }
 
@@ -62,6 +74,9 @@ class CongestionWindow {
   // `queue_delay` is the arrivals' mean, as records carry it. `round_trip` is the mean time that a
   // packet occupies the window.
   void RecordArrivals(uint32_t count, uint8_t queue_delay, TimePoint now, Duration round_trip);
+  // The same for a channel that drains the backlog of an outage, and yields to other traffic.
+  void RecordBacklogArrivals(uint32_t count, uint8_t queue_delay, TimePoint now,
+                             Duration round_trip);
 
  private:
   // Only a packet can show that a long round trip is over, so pacing pauses for at most this long.
@@ -88,6 +103,9 @@ class CongestionWindow {
   CongestionControl law_;
   double size_;
   double in_flight_ = 0;
+  // The pause for the latest paced packet, and when the next packet may be sent.
+  TimePoint pause_start_;
+  TimePoint pause_end_;
   TimePoint pacing_time_;
   DctcpState dctcp_;
 };

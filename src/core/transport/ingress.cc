@@ -137,7 +137,7 @@ void Ingress::Poll() {
   // A channel with more next hops can keep the only ones of another full for good.
   for (IngressChannel* channel = blocked.front(); overtaken_count-- > 0;
        channel = channel->next_ready) {
-    if (channel->sent_count() > 0 || !channel->IsReadyToSend()) continue;
+    if (!channel->IsReadyToSend()) continue;
     channel->Send();
     UpdateDeadline(*channel);
   }

@@ -32,7 +32,10 @@ IngressChannel::IngressChannel(const Environment& environment, HostLocation dest
 }
 
 void IngressChannel::Enqueue(Packet* packet) {
-  if (IsIdle()) give_up_timer_.Reset(context_.now);
+  if (IsIdle()) {
+    give_up_timer_.Reset(context_.now);
+    window_.DeferPause();
+  }
   packet->queue_time = context_.now;
   Account& account = accounts_[packet->source_port];
   AdmissionLedger::ChargeAccount(account, *packet);

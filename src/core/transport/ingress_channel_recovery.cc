@@ -8,14 +8,6 @@ namespace {
 // while the others drain. At 80% load, all backlogs take this many times the outage to drain.
 constexpr int kDrainTimeFactor = 4;
 
-// A backlog drains behind other traffic, by taking queues for longer than they are. It still gets
-// what the window law gives at kMaxDelay, a twentieth of the line rate, or what all others get.
-uint8_t GetBacklogDelay(uint8_t queue_delay) {
-  constexpr int kFactor = 3;
-  constexpr int kMaxDelay = 9 * kDelayUnitsPerTarget;
-  return std::max<int>(queue_delay, std::min(kFactor * queue_delay, kMaxDelay));
-}
-
 // Reads the states that an acknowledgment reports, for ascending sequences.
 class ReportCursor {
  public:
@@ -87,11 +79,13 @@ TimePoint IngressChannel::RecordEcho(const Ack& ack) {
   path_.delay.RecordEcho(round_trip, ack.mean_queue_delay);
   path_.answer_deadline += round_trip;
   loss_timer_.RecordArrival(send_time);
-  if (is_remote()) {
-    window_.RecordArrivals(ack.arrival_count,
-                           IsDraining() && !queue_.empty() ? GetBacklogDelay(ack.mean_queue_delay)
-                                                           : ack.mean_queue_delay,
-                           context_.now, path_.delay.mean_round_trip());
+  if (!is_remote()) return send_time;
+  const Duration mean_round_trip = path_.delay.mean_round_trip();
+  if (IsDraining() && !queue_.empty()) {
+    window_.RecordBacklogArrivals(ack.arrival_count, ack.mean_queue_delay, context_.now,
+                                  mean_round_trip);
+  } else {
+    window_.RecordArrivals(ack.arrival_count, ack.mean_queue_delay, context_.now, mean_round_trip);
   }
   return send_time;
 }
@@ -245,7 +239,12 @@ void IngressChannel::CheckDestination() {
   const RouteStatus route = router_.GetRouteStatus(destination_.rack);
   RecordRoute(route);
   give_up_timer_.Check(context_.now);
-  if (is_stalled()) RecordOutage(route);
+  if (is_stalled()) {
+    RecordOutage(route);
+  } else if (!sent_.empty() && loss_timer_.IsReportOverdue(std::max(give_up_timer_.progress_time(),
+                                                                    sent_.front()->state_time))) {
+    HoldPackets();
+  }
   if (give_up_timer_.state() != State::kExpired) return;
   const LossReason reason = give_up_timer_.GetLossReason();
   GiveUpSentPackets(reason);
@@ -265,7 +264,7 @@ void IngressChannel::RecordOutage(RouteStatus route) {
   TimePoint& end_time = is_rack_outage ? path_.hold_end_time : identity_.hold_end_time;
   end_time = std::max(end_time, context_.now + kDrainTimeFactor * duration);
   path_.is_silent = IsRackSilent();
-  if (path_.is_silent && duration > context_.limits.queue_timeout) window_.Restart();
+  if (path_.is_silent) window_.ShrinkToFlight();
 }
 
 void IngressChannel::GiveUpSentPackets(LossReason reason) {

@@ -22,12 +22,19 @@ void LossTimer::RecordArrival(TimePoint send_time) {
   arrived_round_trip_ = context_.now - send_time;
 }
 
+// A failed retry shows that the earlier copy was lost and not late, so each halves the window. Else
+// a packet that several links lose in turn, as they learn of a size limit, waits for it each time.
+Duration LossTimer::GetReorderWindow() const {
+  return std::max(reorder_window_.GetSize(context_.now) / (1 << failed_retry_count_),
+                  context_.limits.min_reorder_window);
+}
+
 void LossTimer::BeginLossDetection() {
   loss_time_ = kNever;
   // If even the record that overtook a copy was late, the paths can differ by as much again.
   const Duration lateness = std::max(arrived_round_trip_ - delay_.round_trip(), Duration());
   loss_delay_ = delay_.round_trip() + lateness +
-                std::max({reorder_window_.GetSize(context_.now), delay_.GetSpread(), lateness,
+                std::max({GetReorderWindow(), delay_.GetSpread(), lateness,
                           context_.overload.GetExpectedLag()});
 }
 
@@ -62,7 +69,7 @@ Duration LossTimer::GetProbeTimeout() const {
 void LossTimer::RestartProbeTimer() {
   wait_start_ = context_.now;
   // The answer to an earlier request would arrive before any copy can count as lost.
-  probe_time_ = context_.now + std::max(GetProbeTimeout(), reorder_window_.GetSize(context_.now));
+  probe_time_ = context_.now + std::max(GetProbeTimeout(), GetReorderWindow());
 }
 
 void LossTimer::ResetBackoff() {

@@ -44,6 +44,13 @@ class LossTimer {
     resend_time_ = TimePoint::min();
   }
 
+  // Whether neither queues nor overload explain that no report has arrived since `wait_start`.
+  [[nodiscard]] bool IsReportOverdue(TimePoint wait_start) const {
+    return context_.now - wait_start >
+               context_.limits.stall_timeout + delay_.round_trip() + delay_.GetSpread() &&
+           !context_.overload.is_overloaded();
+  }
+
   // Call when a copy is sent, or a report has new state.
   void RestartProbeTimer();
   // Makes a request due within a probe period.
@@ -55,6 +62,7 @@ class LossTimer {
   // RFC 9002, section 7.6.1.
   static constexpr int kPersistentLossDelays = 3;
 
+  [[nodiscard]] Duration GetReorderWindow() const;
   [[nodiscard]] Duration GetProbeTimeout() const;
 
   SwitchContext& context_;

@@ -15,7 +15,6 @@ constexpr Duration kHoldTimeout = 150ms;
 // ingress buffer in 70 ms, which is the repair time of the longest paths.
 constexpr double kRateBps = 15e6;
 constexpr uint32_t kIngressBuffer = 96;
-constexpr Rate kMaxHostRate = Rate::FromBitsPerSecond(100e6);
 constexpr int kMaxExtraPeriods = 10;
 
 // One outage or several in a row, which end before the run does.
@@ -67,10 +66,6 @@ void CheckBystanders(const Scenario& scenario) {
                        .hold_timeout = kHoldTimeout,
                        .underlay_mtu = topology.settings.underlay_mtu,
                        .ingress_buffer = kIngressBuffer};
-  // The burst of a far faster host delays others with or without an outage.
-  for (TopologySwitch& entry : topology.switches) {
-    for (auto& port : entry.host_ports) port.rate = std::min(port.rate, kMaxHostRate);
-  }
   const auto draw_host = [&] {
     const HostIndex host = choices.DrawBelow(topology.addresses.host_count());
     return std::pair(host, GetHostLocation(topology, host).rack);

@@ -70,5 +70,30 @@ TEST(CongestionWindowTest, QuarterOfQueueTargetGivesLineRateWhateverCameBefore) 
   }
 }
 
+TEST(CongestionWindowTest, IdleChannelDefersOnePauseAndKeepsItsMeanRate) {
+  Sender sender(CongestionControl::kDelay);
+  const Duration pause = sender.Run(UINT8_MAX);
+  CongestionWindow& window = sender.window;
+  const TimePoint pause_end = window.GetSendTime();
+  const TimePoint now = pause_end - pause / 2;
+  window.DeferPause();
+  ASSERT_LE(window.GetSendTime(), now);
+  window.RecordSent(1500, now, kRoundTrip);
+  window.RecordLeftFabric(1500);
+  EXPECT_EQ(window.GetSendTime(), pause_end + pause);
+  window.DeferPause();
+  EXPECT_EQ(window.GetSendTime(), pause_end);
+}
+
+TEST(CongestionWindowTest, BacklogStartsWithItsFlightAndOneReportAddsAtMostAQuarter) {
+  const SwitchLimits limits{MakeTestConfig()};
+  CongestionWindow window(limits, CongestionControl::kDelay);
+  window.RecordSent(8000, {}, kRoundTrip);
+  window.ShrinkToFlight();
+  window.RecordLeftFabric(8000);
+  window.RecordBacklogArrivals(/*count=*/50, /*queue_delay=*/0, {}, kRoundTrip);
+  EXPECT_EQ(window.size(), 10'000);
+}
+
 }  // namespace
 }  // namespace suvi

@@ -123,6 +123,22 @@ TEST(LossTimerTest, RepeatedlyFailedRetriesGetARandomDelayUntilACopyArrives) {
   EXPECT_LE(timer.resend_time(), test.context.now);
 }
 
+TEST_F(LossTest, EachFailedRetryHalvesAWideReorderWindow) {
+  SwitchContext& context = ingress_.context;
+  const PathDelay delay(limits_);
+  ReorderWindow::Common common;
+  ReorderWindow window(limits_, common);
+  window.RecordLag(25 * period_, context.now);
+  LossTimer timer(context, delay, window);
+  for (const int divisor : {1, 2}) {
+    timer.BeginLossDetection();
+    EXPECT_FALSE(timer.CheckLoss(context.now));
+    EXPECT_EQ(timer.loss_time() - context.now,
+              delay.round_trip() + window.GetSize(context.now) / divisor);
+    timer.RecordFailedRetry();
+  }
+}
+
 TEST_F(LossTest, OneSpikeWidensTheReorderWindowFourfoldAndItDecays) {
   ReorderWindow::Common common;
   ReorderWindow window(limits_, common);
@@ -231,6 +247,9 @@ TEST_F(LossTest, OwnStallCountsTowardAPacingPause) {
     copy.at(kQueueDelayOffset) = UINT8_MAX;
     ingress_.Receive(egress_.Receive(copy));
   }
+  Record early_copy = ingress_.SendPacket(kFullSize);
+  early_copy.at(kQueueDelayOffset) = UINT8_MAX;
+  ingress_.Receive(egress_.Receive(early_copy));
   ASSERT_TRUE(ingress_.SendPacket(kFullSize).empty());
   ingress_.context.now += 100 * period_;
   EXPECT_FALSE(ingress_.Poll().empty());
