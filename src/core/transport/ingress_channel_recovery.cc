@@ -66,7 +66,10 @@ void IngressChannel::HandleAck(const Ack& ack) {
   const uint64_t timed_end = std::exchange(described_end_, ends.described);
   const bool has_received = MarkReceivedPackets(ack, timed_end);
   const bool has_resolved = ReleaseResolvedPackets(ack, ends.resolved);
-  if (has_received || has_resolved) loss_timer_.RestartProbeTimer();
+  // News of earlier copies must not postpone the request for one that is still missing.
+  if (has_received || has_resolved) {
+    loss_timer_.RestartProbeTimer(unreceived_.empty() ? kNever : loss_timer_.probe_time());
+  }
   if (has_received) loss_timer_.RecordProgress();
   MarkDiscardedPackets(ack, echoed_send_time);
   DetectLosses();

@@ -61,15 +61,16 @@ void LossTimer::RecordFailedRetry() {
 // long one is over.
 Duration LossTimer::GetProbeTimeout() const {
   const SwitchLimits& limits = context_.limits;
-  const Duration timeout =
-      delay_.round_trip() + delay_.GetSpread() / 2 + context_.overload.GetExpectedLag();
+  const Duration timeout = delay_.round_trip() + delay_.GetSpread() / 2 +
+                           (context_.overload.is_overloaded() ? limits.dead_interval : Duration());
   return std::max(std::min(timeout, limits.queue_timeout), limits.probe_period);
 }
 
-void LossTimer::RestartProbeTimer() {
+void LossTimer::RestartProbeTimer(TimePoint latest_time) {
   wait_start_ = context_.now;
   // The answer to an earlier request would arrive before any copy can count as lost.
-  probe_time_ = context_.now + std::max(GetProbeTimeout(), GetReorderWindow());
+  probe_time_ =
+      std::min(context_.now + std::max(GetProbeTimeout(), GetReorderWindow()), latest_time);
 }
 
 void LossTimer::ResetBackoff() {

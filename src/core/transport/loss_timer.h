@@ -52,7 +52,7 @@ class LossTimer {
   }
 
   // Call when a copy is sent, or a report has new state.
-  void RestartProbeTimer();
+  void RestartProbeTimer(TimePoint latest_time = kNever);
   // Makes a request due within a probe period.
   void ResetBackoff();
   // Call when probe_time() has passed.

@@ -50,6 +50,18 @@ TEST_F(LossTest, LastCopyIsResentAfterOneRequest) {
   EXPECT_EQ(ingress_.counters->confirmed.Get(), 1);
 }
 
+TEST_F(LossTest, ReportOfAnEarlierCopyDoesNotPostponeTheRequestForTheLast) {
+  const Record report = egress_.Receive(ingress_.SendPacket());
+  ingress_.RunFor(period_ / 10);
+  ingress_.SendPacket();
+  ingress_.RunFor(period_);
+  ingress_.Receive(report);
+  ingress_.RunFor(period_, egress_);
+  // Without the answer to a request, nothing would be resent.
+  ingress_.RunFor(3 * period_);
+  EXPECT_EQ(GetResentCount(), 1);
+}
+
 TEST_F(LossTest, DelaySpikeCausesNoRetransmission) {
   std::vector<Record> delayed = {ingress_.SendPacket(), ingress_.SendPacket()};
   ingress_.RunFor(200 * period_, [&](const Record& record) {
