@@ -36,6 +36,8 @@ FAULT_TIME_S = 2.0
 BYSTANDER_GROUP, FROM_FAILED_RACK_GROUP, FIRST_FAILED_HOST_GROUP = range(3)
 MAX_EXTRA_PERIODS = 10
 PACKETS_PER_THREAD_S = 200_000
+# A TAP host takes a system call for each packet, and counts as this many stream hosts.
+TAP_HOST_COST = 6
 
 
 @dataclass
@@ -126,13 +128,15 @@ class ScenarioRun:
             added = self.run_suvi("netns", "add", "--json", *range(0, len(hosts), step))
             for entry in json.loads(added)["namespaces"]:
                 hosts[entry["host"]]["namespace_path"] = f"/run/netns/{entry['namespace']}"
+        client_load = self.line_packets_per_s * sum(
+            TAP_HOST_COST if "namespace_path" in host else 1 for host in hosts)
         start_unix_s = time.time() + 0.5 + len(hosts) / 1000
         with ThreadPoolExecutor() as executor:
             faults = executor.submit(self.apply_faults, start_unix_s)
             client = executor.submit(
                 run_mesh_client, hosts, [host["ip"] for host in hosts], self.flows, start_unix_s,
                 self.get_group, poll_interval_s=self.testbed.period_s / 5,
-                thread_count=math.ceil(len(hosts) * self.line_packets_per_s / PACKETS_PER_THREAD_S))
+                thread_count=math.ceil(client_load / PACKETS_PER_THREAD_S))
             while not client.done():
                 self.memory_samples.append(sum(read_private_memory(switch["pid"])
                                                for switch in status["switches"]))
