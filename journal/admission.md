@@ -17,7 +17,7 @@ behind the backlog and filled the ingress buffer. That buffer and the hold buffe
 Bystanders' worst completion time on `small` at 70% load is 5 ms without a fault, and 10 ms with a pause of 3 s. A backlog that restarts at four packets and takes queues for three times
 as long made that 7 ms, and drained as fast. With real processes and before that rule, the longest delay was 14 to 23 ms for a pause, a cut, a death and a crash loop, and the drain took 93 to 96% of the spare rate.
 
-At 95% load, a pause of 4.5 s loses nothing, but bystanders wait up to 0.7 s during the drain. That was not traced.
+At 95% load, a pause of 4.5 s loses nothing, but bystanders wait up to 2.7 s during the drain, and 0.24 s with real processes. That was not traced.
 
 A third packet size class keeps RAM within four times the bytes. The ledger and the new reorder window together cost 1.3% more instructions.
 
@@ -42,9 +42,47 @@ The first version also made a blocked port wait. Its reports then showed no prog
 - A burst of ICMP errors ahead of a slow reader's packets counted as no progress, and those packets were given up.
 - After a slow phase, a stale round trip of 460 P spaced requests seconds apart. The probe timeout now has a bound.
 - Under `hula`, a channel with two uplinks kept the only uplink of another full, which then sent nothing for 66 P.
-- With host links 8 to 20 times as fast as a shared link, a backlog's burst delays bystanders by 11 to 21 P in about 1 of 700 checks. That is not fixed: the check limits host links to twice the slowest link.
-  Seed 8000325 and `short-hold` seed 7105311 still take 13 and 18 P.
-- Not fixed: a pacing pause from a slow phase can delay a later lone packet by up to 100 P (`slow-checks` seeds 7301787 and 7303670).
+
+## Late bystanders
+Bystanders were still 10 to 34 P late in 1 of 25,000 campaign seeds, although the check limited host links to twice the slowest link. Traces showed four causes:
+
+| Cause | Change |
+|---|---|
+| The first report after a pause counted the queued requests as arrivals, and raised a window from 4 to 72 packets | A backlog's window grows by at most a quarter in a round trip |
+| An outage under 5 P and 4 round trips was not recognized. Its backlog left as one burst, and two in a row filled the ingress buffer | Without a trusted route, 5 P and one round trip suffice, and the window shrinks to its flight |
+| On a long path, three times the queue delay still allowed a queue of 10 P | A queue of 5 P gives a backlog its minimum rate |
+| A channel whose only uplink another kept full sent one packet in each round trip | One in each batch |
+
+6,000 seeds of that check alone, with host links of any rate. The changes were not measured apart, except for the growth:
+
+| Version | Checks with over 10 P | Worst, P |
+|---|---|---|
+| Before | 7 | 20.1 |
+| Growth by a half | 0 | 9.2 |
+| **By a quarter** | 0 | 7.1; 9.2 in 30,000 other seeds |
+
+The check no longer limits host links. A second class in the link queues was not built: it would cost every packet CPU time.
+
+## Stale waits on slow machines
+- A pacing pause from a slow phase delayed a later lone packet by 27 to 50 P (five `slow-checks` seeds). An idle channel now defers one pause. Forgetting the pause would let sparse channels escape pacing.
+- With a `transit_buffer` of 1 or 2, each batch's requests filled the uplink's count, so a lost copy was never resent (four seeds). Only data counts now.
+- Seed 500006208 lost one packet at link after link, as each learned of a size limit, and waited for a reorder window of 50 P each time. A stale round trip was the wrong guess. Failed retries now halve the window.
+- Not fixed: in `slow-checks` seed 7303901 every packet is confirmed, but a switch that runs once in 100 P takes longer to drain its duplicates than the campaign waits.
+
+## Real processes
+`bench/fault_isolation.py`, one run each. Bystanders lost nothing, and their longest delay in ms was:
+
+| Fabric | No fault | Pause | Cut off | Dead | Crash loop | Drain over the spare rate |
+|---|---|---|---|---|---|---|
+| `small` | 24 | 18 | 18 | 15 | 16 | 0.94, 0.92 |
+| With every third host on a TAP port | 147 | 8 | 12 | 13 | 11 | 0.96, 0.94 |
+| `medium` | 14 | 18 | 14 | 19 | 53 | 0.92, 0.895 |
+
+The spare rate is that of the host links. A rack's switch links have the same sum and also carry headers and reports, so 1 is out of reach.
+`reference` at 70% load needs nearly all 32 cores: without a fault its longest delay was 0.36 s, and 8.4 s beside compilers.
+
+TAP runs on a busy machine lacked packets even without a fault, for two reasons. A starved ToR refuses frames, and counted all 11,016 of them. And up to 71 packets were misordered, which the client also counts
+as lost. That did not recur in 15 runs with a permanent ARP entry for the gateway, so the host's own ARP queue is the probable cause.
 
 ## Overload
 Real processes, 4 pods on 4 cores at 20 Mbit/s, two runs each while the machine was otherwise quiet. Beside other load, every version had gaps of 5 to 25 s.

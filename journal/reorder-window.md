@@ -41,7 +41,11 @@ Leaving all time in link queues out of the lag resent 0.7% of a healthy mesh at 
 | A second request after a quarter of that timeout | 0.65 |
 | After a sixteenth (not kept) | 0.63 |
 
-Later versions gave 0.6 to 0.88 s, and the final one 0.88, so the goal of 0.6 s is missed. The last few packets were lost twice, so a retransmission now avoids its previous uplink. The 300 faults on `medium` gave 0.25 s.
+Later versions gave 0.6 to 0.88 s. The last few packets were lost twice, so a retransmission now avoids its previous uplink. The 300 faults on `medium` gave 0.25 s.
+
+A second trace found two kinds of slow packets. One that two overlapping faults take waits 6 P for each. A channel's last copy waits 5 P for the request, 3 P for the answer, 1.6 P for each of those that is lost,
+and 2.6 P more if a report of earlier copies has restarted the probe timer. Without that restart, three seeds went from 0.59, 0.62 and 0.69 s to 0.51, 0.56 and 0.60.
+A ToR that is late but not overloaded also added up to 5 P to the timer, and no longer does.
 
 ## Short of CPU time
 Real processes, `medium` on one core of a busy machine, uniform traffic:
@@ -54,3 +58,4 @@ Real processes, `medium` on one core of a busy machine, uniform traffic:
 | **And up to 5 P while its own ToR is late** | 0.04 to 0.39% |
 
 The incast there resent 0 to 1.6% in five runs, and 0 to 1.4% with the release. A request costs as much CPU time as a packet, so an overloaded ToR doubles its waits.
+Three later runs of each workload, on a quieter machine, resent at most 0.05%.
