@@ -70,19 +70,12 @@ The check no longer limits host links. A second class in the link queues was not
 - Not fixed: in `slow-checks` seed 7303901 every packet is confirmed, but a switch that runs once in 100 P takes longer to drain its duplicates than the campaign waits.
 
 ## Real processes
-`bench/fault_isolation.py`, one run each. Bystanders lost nothing, and their longest delay in ms was:
-
-| Fabric | No fault | Pause | Cut off | Dead | Crash loop | Drain over the spare rate |
-|---|---|---|---|---|---|---|
-| `small` | 24 | 18 | 18 | 15 | 16 | 0.94, 0.92 |
-| With every third host on a TAP port | 147 | 8 | 12 | 13 | 11 | 0.96, 0.94 |
-| `medium` | 14 | 18 | 14 | 19 | 53 | 0.92, 0.895 |
-
-The spare rate is that of the host links. A rack's switch links have the same sum and also carry headers and reports, so 1 is out of reach.
+[The figures](../docs/performance.md#faults) are in the manual. With every third host of `medium` on a TAP port and six client threads, delays grew to 1.8 s without a fault and
+8.4 s with one, so the client now has more threads. The spare rate is that of the host links. A rack's switch links have the same sum and also carry headers and reports, so 1 is out of reach.
 `reference` at 70% load needs nearly all 32 cores: without a fault its longest delay was 0.36 s, and 8.4 s beside compilers.
 
 TAP runs on a busy machine lacked packets even without a fault, for two reasons. A starved ToR refuses frames, and counted all 11,016 of them. And up to 71 packets were misordered, which the client also counts
-as lost. That did not recur in 15 runs with a permanent ARP entry for the gateway, so the host's own ARP queue is the probable cause.
+as lost. That did not recur in 20 runs with a permanent ARP entry for the gateway, so the host's own ARP queue is the probable cause.
 
 ## Overload
 Real processes, 4 pods on 4 cores at 20 Mbit/s, two runs each while the machine was otherwise quiet. Beside other load, every version had gaps of 5 to 25 s.
