@@ -24,8 +24,8 @@ include(cmake/targets.cmake)
 # A module depends only on modules listed before it.
 foreach(module
     base
-    core/config core/wire core/runtime core/link core/routing core/balance core/transport
-    core/gateway core/switch
+    core/config core/wire core/custody core/runtime core/link core/routing core/balance
+    core/transport core/gateway core/switch
     emulation
     daemon
     management/csv management/topology management/client management/launch

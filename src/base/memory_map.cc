@@ -30,7 +30,11 @@ MemoryMap MemoryMap::CreateAnonymous(size_t size) {
 void MemoryMap::ReleasePagesFrom(size_t offset) {
   const size_t page_size = getpagesize();
   const size_t begin = (offset + page_size - 1) / page_size * page_size;
-  if (begin < bytes().size()) madvise(&bytes()[begin], bytes().size() - begin, MADV_DONTNEED);
+  if (begin < bytes().size()) ReleasePages(begin, bytes().size() - begin);
+}
+
+void MemoryMap::ReleasePages(size_t offset, size_t size) {
+  madvise(data_.get() + offset, size, MADV_DONTNEED);
 }
 
 MemoryMap MemoryMap::CreateShared(size_t size) { return {size, MAP_SHARED | MAP_ANONYMOUS, -1}; }

@@ -24,6 +24,8 @@ class MemoryMap {
   [[nodiscard]] MutableBytes bytes() const { return {data_.get(), size_}; }
   // Returns the RAM of the whole pages from `offset` on to the system. Anonymous ones become zero.
   void ReleasePagesFrom(size_t offset);
+  // The same for `size` bytes at `offset`, which is page-aligned.
+  void ReleasePages(size_t offset, size_t size);
 
  private:
   struct Unmapper {

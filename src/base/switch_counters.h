@@ -79,8 +79,11 @@ template <>
 inline constexpr auto kEnumNames<FallbackReason> = std::to_array<std::string_view>({"table_full",
                                                                                     "restart"});
 
+// Whether a ToR has the state of its previous process, and also that process's host connections.
+enum class StartKind : uint8_t { kEmpty, kHandover, kRecovery };
+
 enum class EventKind : uint8_t {
-  kStarted,           // subject: 1 if a ToR has taken over its predecessor's state
+  kStarted,           // subject: StartKind
   kLinkUp,            // subject: PortIndex
   kLinkDown,          // subject: PortIndex
   kLinkDegraded,      // subject: PortIndex
@@ -159,13 +162,46 @@ struct HostPortCounters {
   Counter blocked_writes;  // Writes that the host did not take whole, because it reads too slowly.
 };
 
+// The part of a ToR's custody that lies outside its memory; see core/custody/transaction.h.
+struct CommitLog {
+  struct CounterUpdate {
+    // In SwitchCounters.
+    uint64_t offset;
+    uint64_t value;
+  };
+  struct Entry {
+    uint64_t digest;
+    uint64_t update_count;
+    std::array<CounterUpdate, 4> updates;
+  };
+
+  [[nodiscard]] const Entry& GetLastEntry() const { return entries[count.Get() % 2]; }
+
+  Counter count;
+  // When the latest batch began.
+  SharedValue<TimePoint> batch_time;
+  // Of the last commit and the next.
+  std::array<Entry, 2> entries{};
+};
+
 struct SwitchCounters {
+  // Completes the counter updates of the last commit. Only for the process that owns the switch.
+  void RedoLastCommit() {
+    const CommitLog::Entry& entry = commits.GetLastEntry();
+    for (const auto& [offset, value] : std::span(entry.updates).first(entry.update_count)) {
+      auto& counter = *reinterpret_cast<Counter*>(reinterpret_cast<uint8_t*>(this) + offset);
+      counter.Set(std::max(counter.Get(), value));
+    }
+  }
+
   // Packets that were accepted and are neither confirmed nor given up. Derived, so that a crash
   // between two updates cannot unbalance the account.
   [[nodiscard]] uint64_t GetInCustody() const {
     const uint64_t released = confirmed.Get() + dropped.GetTotal() + unconfirmed.GetTotal();
     return accepted.Get() - released;
   }
+
+  CommitLog commits;
 
   // As an ingress ToR.
   Counter accepted;
@@ -186,6 +222,8 @@ struct SwitchCounters {
 
   // As an egress ToR.
   Counter delivered;
+  // Packets of a TAP write that a kill interrupted. They are confirmed, and not written again.
+  Counter in_doubt;
   Counter resequenced;
   Counter channel_takeovers;  // By another start of an ingress ToR.
   DurationHistogram resequencing_wait;

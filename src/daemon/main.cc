@@ -8,7 +8,9 @@
 #include "base/memory_map.h"
 #include "base/text_file.h"
 #include "base/version.h"
+#include "core/runtime/switch_limits.h"
 #include "daemon/control/switch_config_json.h"
+#include "daemon/custody_file.h"
 #include "daemon/daemon_interface.h"
 #include "daemon/handover/take_over.h"
 #include "daemon/switch_driver.h"
@@ -36,11 +38,19 @@ void RunSwitch(const std::filesystem::path& run_directory, const std::string& sw
   prctl(PR_SET_NAME, kSwitchProgramName);
   const bool is_successor = successor_config_file != nullptr;
   const int lock_file = is_successor ? OpenLockFile(switch_name) : -1;
+  const auto custody_file =
+      config.is_tor()
+          ? std::make_unique<CustodyFile>(std::filesystem::canonical(GetStateFileName(switch_name))
+                                              .replace_extension(".custody"),
+                                          GetMaxCustodySize(config))
+          : nullptr;
   ProcessState inherited_state;
-  if (is_successor) inherited_state = TakeOverSwitch(config, successor_config_file, lock_file);
+  if (is_successor) {
+    inherited_state = TakeOverSwitch(config, successor_config_file, lock_file, custody_file.get());
+  }
   state.Reconfigure(config);
   state.counters().version_number.Set(GetVersionNumber());
-  SwitchDriver driver(config, state, std::move(inherited_state));
+  SwitchDriver driver(config, state, custody_file.get(), std::move(inherited_state));
   if (is_successor) FinishTakeOver(lock_file);
   driver.Run();
 }

@@ -28,13 +28,17 @@ uint64_t DrawSeed() {
 }  // namespace
 
 SwitchDriver::SwitchDriver(const SwitchConfig& config, SharedState state,
-                           ProcessState inherited_state)
+                           CustodyMemory* custody_memory, ProcessState inherited_state)
     : config_(config),
       state_(state),
       links_(config, state.counters().ignored_datagrams),
       hosts_(OpenHostPorts(inherited_state)),
       control_(GetControlSocketName(config.label)),
-      core_(config, state, *this, DrawSeed(), GetMonotonicTime(), inherited_state.edge) {}
+      core_(config, state, *this, DrawSeed(), GetMonotonicTime(),
+            {.memory = custody_memory,
+             .connections = inherited_state.connections.empty()
+                                ? std::nullopt
+                                : std::optional(inherited_state.connections)}) {}
 
 std::unique_ptr<HostPortIo> SwitchDriver::OpenPort(HostPortIndex port,
                                                    HostIoState inherited_state) {
@@ -48,7 +52,7 @@ std::vector<SwitchDriver::HostAttachment> SwitchDriver::OpenHostPorts(
     ProcessState& inherited_state) {
   std::vector<HostAttachment> hosts(config_.host_ports.size());
   inherited_state.host_ports.resize(hosts.size());
-  const std::vector<HostPortState>& core_ports = inherited_state.edge.host_ports;
+  const std::vector<HostConnectionState>& core_ports = inherited_state.connections;
   for (size_t port = 0; port < hosts.size(); ++port) {
     hosts[port].connection_id = port < core_ports.size() && core_ports[port].is_connected ? 1 : 0;
     try {

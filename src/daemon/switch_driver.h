@@ -17,7 +17,8 @@ namespace suvi {
 class SwitchDriver final : private SwitchOutput {
  public:
   // `config` must outlive the object.
-  SwitchDriver(const SwitchConfig& config, SharedState state, ProcessState inherited_state);
+  SwitchDriver(const SwitchConfig& config, SharedState state, CustodyMemory* custody_memory,
+               ProcessState inherited_state);
 
   // Runs batches until a signal or a handover ends the process.
   [[noreturn]] void Run();

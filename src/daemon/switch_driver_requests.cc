@@ -71,7 +71,7 @@ nlohmann::json SwitchDriver::ExchangeEchoes(const nlohmann::json& request) {
 }
 
 void SwitchDriver::HandOver(ControlConnection& connection) {
-  ProcessState state{.endpoint = config_.endpoint, .edge = core_.ExportState()};
+  ProcessState state{.endpoint = config_.endpoint, .connections = core_.ListConnections()};
   for (const HostAttachment& host : hosts_) state.host_ports.push_back(host.port->ExportState());
   // No destructor may run after the commit, because some write to the counters.
   if (OfferState(connection.socket(), state)) std::_Exit(0);

@@ -23,7 +23,7 @@ std::vector<Rate> ListPortRates(const SwitchConfig& config) {
 
 struct EmulatedSwitch::Parts {
   Parts(SwitchConfig switch_config, SharedState shared_state, SwitchOutput& output, uint64_t seed,
-        TimePoint start_time, const EdgeState& inherited_state)
+        TimePoint start_time, const InheritedState& inherited_state)
       : config(std::move(switch_config)),
         state(shared_state),
         scheduler(
@@ -52,7 +52,7 @@ struct EmulatedSwitch::Parts {
 };
 
 EmulatedSwitch::EmulatedSwitch(const SwitchConfig& config, SharedState state, SwitchOutput& output,
-                               uint64_t seed, TimePoint now, const EdgeState& inherited_state)
+                               uint64_t seed, TimePoint now, const InheritedState& inherited_state)
     : parts_(std::make_unique<Parts>(config, state, output, seed, now, inherited_state)) {}
 
 EmulatedSwitch::~EmulatedSwitch() = default;
@@ -143,7 +143,16 @@ TimePoint EmulatedSwitch::FinishBatch() {
   return deadline;
 }
 
-EdgeState EmulatedSwitch::ExportState() { return parts_->core.ExportState(); }
+void EmulatedSwitch::CheckInheritedState(const SwitchConfig& config,
+                                         const InheritedState& inherited_state) {
+  Custody::CheckHandover(config, inherited_state);
+}
+
+std::string EmulatedSwitch::discard_reason() const { return parts_->core.discard_reason(); }
+
+std::vector<HostConnectionState> EmulatedSwitch::ListConnections() const {
+  return parts_->core.ListConnections();
+}
 
 bool EmulatedSwitch::IsIdle() const {
   return parts_->core.IsIdle() && parts_->wires.deferred_records().empty();

@@ -2,9 +2,9 @@
 
 #include <memory>
 
+#include "core/custody/custody_interface.h"
 #include "core/switch/inspection.h"
 #include "core/switch/switch_output.h"
-#include "core/transport/handover_state.h"
 #include "emulation/batch_scheduler.h"
 #include "emulation/shared_state.h"
 
@@ -21,12 +21,19 @@ class RouteTable;
 // writable; but not sooner than scheduler() allows. Time never goes back.
 class EmulatedSwitch {
  public:
-  // `seed` must differ for each start. Packets that `state` shows in custody are counted as lost to
-  // a crash, unless `inherited_state` comes from the predecessor's ExportState. Throws
-  // OperationError if that does not fit `config`. `output` must outlive the switch.
+  // `seed` must differ for each start. A ToR goes on from `inherited_state` if that is exactly
+  // what the last commit in `state` describes. Otherwise it counts the packets in custody as lost
+  // to a crash. Throws OperationError if its memory has no space. `output` must outlive the switch.
   EmulatedSwitch(const SwitchConfig& config, SharedState state, SwitchOutput& output, uint64_t seed,
-                 TimePoint now, const EdgeState& inherited_state = {});
+                 TimePoint now, const InheritedState& inherited_state = {});
   ~EmulatedSwitch();
+
+  // Call before the commit of a handover. Changes nothing, and throws OperationError if
+  // `inherited_state` does not fit `config`.
+  static void CheckInheritedState(const SwitchConfig& config,
+                                  const InheritedState& inherited_state);
+  // Why a ToR did not recover the state of an earlier process; empty if it did, or there was none.
+  [[nodiscard]] std::string discard_reason() const;
 
   // `wake_delay` is as for BatchScheduler::BeginBatch.
   void BeginBatch(TimePoint now, std::optional<Duration> wake_delay);
@@ -52,14 +59,14 @@ class EmulatedSwitch {
   // False while `destination` has its share of the ingress buffer. A port need not obey it.
   [[nodiscard]] bool CanReadFrameFor(HostPortIndex port, Ipv4Address destination) const;
   // Takes one Ethernet frame, without its length. CanReadFrame must be true. `read_time` must not
-  // precede the host's write.
+  // precede the host's write. After a kill, the port's rx_frames shows whether it was taken.
   void HandleFrame(HostPortIndex port, Bytes frame, TimePoint read_time);
 
   // Runs timers, sends the output, and returns the next deadline.
   TimePoint FinishBatch();
 
-  // Only between batches. The switch can go on, which invalidates the result.
-  EdgeState ExportState();
+  // For a handover, between batches.
+  [[nodiscard]] std::vector<HostConnectionState> ListConnections() const;
 
   // True if no packet is in custody or queued for a link or a host.
   [[nodiscard]] bool IsIdle() const;

@@ -1,1 +1,1 @@
-suvi_add_module(runtime suvi_config suvi_wire)
+suvi_add_module(runtime suvi_custody)

@@ -1,6 +1,8 @@
 #pragma once
 
 #include "base/random.h"
+#include "core/custody/anonymous_custody_memory.h"
+#include "core/custody/custody.h"
 #include "core/runtime/overload_control.h"
 #include "core/runtime/packet.h"
 #include "core/runtime/switch_limits.h"
@@ -9,21 +11,9 @@ namespace suvi {
 
 // What all parts of one switch share.
 struct SwitchContext {
-  // After a handover, `inherited_incarnation` is not zero, and the pool also has room for
-  // `inherited_packet_count` packets, which may exceed the buffers of `switch_config`.
+  // `custody_memory` is as in InheritedState.
   SwitchContext(SwitchConfig switch_config, SwitchCounters& switch_counters, uint64_t seed,
-                Incarnation inherited_incarnation = 0, size_t inherited_packet_count = 0,
-                TimePoint process_start_time = {})
-      : config(std::move(switch_config)),
-        limits(config),
-        counters(switch_counters),
-        pool(limits.packet_pool_capacity + inherited_packet_count,
-             limits.max_record_size + sizeof(SwitchId),
-             config.host_ports.size() * limits.custody_memory_size),
-        random(seed),
-        incarnation(inherited_incarnation != 0 ? inherited_incarnation
-                                               : 1 + random.DrawBelow(UINT32_MAX)),
-        start_time(process_start_time) {}
+                CustodyMemory* custody_memory = nullptr, TimePoint process_start_time = {});
 
   void RecordEvent(EventKind kind, uint32_t subject = 0, Duration duration = {}) {
     counters.events.Append({now, duration, subject, kind});
@@ -51,9 +41,12 @@ struct SwitchContext {
   const SwitchConfig config;
   SwitchLimits limits;
   SwitchCounters& counters;
+  Random random;
+  std::unique_ptr<CustodyMemory> own_custody_memory;
+  // Null unless the switch is a ToR.
+  std::unique_ptr<Custody> custody;
   PacketPool pool;
   OverloadControl overload{limits};
-  Random random;
   const Incarnation incarnation;
   // The channel timestamp, in microseconds, at the start of this process.
   uint32_t timestamp_origin = 0;

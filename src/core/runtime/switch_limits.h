@@ -71,4 +71,7 @@ struct SwitchLimits {
   size_t packet_pool_capacity;
 };
 
+// The size of CustodyMemory::bytes() with which only the buffers of `config` limit what it holds.
+size_t GetMaxCustodySize(const SwitchConfig& config);
+
 }  // namespace suvi

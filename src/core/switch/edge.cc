@@ -2,13 +2,12 @@
 
 namespace suvi {
 
-Edge::Edge(SwitchContext& context, Forwarder& forwarder, PhysicalLayer& physical_layer,
-           const EdgeState& inherited_state)
+Edge::Edge(SwitchContext& context, Forwarder& forwarder, PhysicalLayer& physical_layer)
     : context_(context),
       forwarder_(forwarder),
       physical_layer_(physical_layer),
       ingress_(context, *this),
-      egress_(context, *this, inherited_state) {
+      egress_(context, *this) {
   for (size_t port = 0; port < context.config.host_ports.size(); ++port) {
     host_ports_.emplace_back(context, port, physical_layer, ingress_, egress_);
   }

@@ -37,17 +37,25 @@ bool IsFollowedByMoreData(const Packet& packet, size_t host_mtu) {
 HostPort::HostPort(SwitchContext& context, HostPortIndex index, PhysicalLayer& physical_layer,
                    Ingress& ingress, Egress& egress)
     : context_(context),
+      transaction_(context.custody->transaction()),
       physical_layer_(physical_layer),
       ingress_(ingress),
       egress_(egress),
       index_(index),
       gateway_(context.config.addresses, {context.config.id, index}, context.limits.host_mtu),
-      neighbor_(context.config.settings.hold_timeout) {}
+      neighbor_(context.config.settings.hold_timeout) {
+  // The host that was connected at a crash is the likeliest to connect first.
+  const HostRecord& host = context.custody->header().hosts[index];
+  if (host.is_valid) neighbor_.Confirm(host.mac, context.now - Neighbor::kReachableTime);
+}
 
 void HostPort::SetConnected(bool is_connected) {
   if (is_connected == is_connected_) return;
   is_connected_ = is_connected;
-  neighbor_ = Neighbor(context_.config.settings.hold_timeout);
+  if (!is_connected) {
+    neighbor_ = Neighbor(context_.config.settings.hold_timeout);
+    context_.custody->CommitHost(index_, {});
+  }
   // Packets wait for the next client's MAC address, but replies were meant for this client.
   staged_.ExtractIf([](const Packet& packet) { return packet.owner == 0; })
       .Drain([&](Packet* reply) { context_.Discard(reply, DiscardReason::kGatewayFrame); });
@@ -94,21 +102,25 @@ void HostPort::DiscardAbandonedFrames() {
 
 void HostPort::HandleFrame(Bytes frame) {
   input_budget_ -= static_cast<double>(frame.size());
-  context_.counters.host_ports[index_].rx_frames.Add();
-  context_.counters.host_ports[index_].rx_bytes.Add(frame.size());
-  auto& refused = context_.counters.refused;
-  if (frame.size() < kEthernetHeaderSize) return refused[RefusalReason::kMalformed].Add();
+  transaction_.Count(context_.counters.host_ports[index_].rx_frames);
+  transaction_.Count(context_.counters.host_ports[index_].rx_bytes, frame.size());
+  DispatchFrame(frame);
+  transaction_.Commit();
+}
+
+void HostPort::DispatchFrame(Bytes frame) {
+  if (frame.size() < kEthernetHeaderSize) return Refuse(RefusalReason::kMalformed);
   const auto ether_type = LoadInteger<uint16_t>(&frame[12]);
   const Bytes payload = frame.subspan(kEthernetHeaderSize);
   if (ether_type == kIpv4EtherType) {
     const std::optional<Ipv4Packet> packet = Ipv4Packet::Parse(payload);
-    if (!packet) return refused[RefusalReason::kMalformed].Add();
+    if (!packet) return Refuse(RefusalReason::kMalformed);
     HandleIpPacket(*packet, frame.subspan(sizeof(MacAddress), sizeof(MacAddress)));
   } else if (ether_type == kArpEtherType) {
-    if (!Gateway::IsValidArp(payload)) return refused[RefusalReason::kMalformed].Add();
+    if (!Gateway::IsValidArp(payload)) return Refuse(RefusalReason::kMalformed);
     HandleArp(payload);
   } else {
-    refused[RefusalReason::kUnsupportedType].Add();
+    Refuse(RefusalReason::kUnsupportedType);
   }
 }
 
@@ -125,6 +137,7 @@ void HostPort::ConfirmNeighbor(Bytes mac) {
   MacAddress address;
   std::copy_n(mac.begin(), address.size(), address.begin());
   if (address != neighbor_.mac()) {
+    transaction_.Write(&context_.custody->header().hosts[index_], HostRecord{address, true});
     staged_.ForEach([&](Packet& packet) {
       // The first frame may be partly written.
       if (packet.owner == 0 || &packet == staged_.front()) return;
@@ -139,7 +152,7 @@ void HostPort::HandleGatewayPacket(Ipv4Packet packet, Bytes source_mac) {
                        [&](uint8_t* output) { return gateway_.WriteEchoReply(packet, output); })) {
     return;
   }
-  context_.counters.refused[RefusalReason::kUnsupportedType].Add();
+  Refuse(RefusalReason::kUnsupportedType);
   SendGatewayFrame(source_mac, kIpv4EtherType,
                    [&](uint8_t* output) { return gateway_.WritePortUnreachable(packet, output); });
 }
@@ -150,13 +163,13 @@ void HostPort::HandleIpPacket(Ipv4Packet packet, Bytes source_mac) {
   if (packet.source() == gateway_.host_address()) {
     ConfirmNeighbor(source_mac);
   } else if (addresses.FindOwner(packet.source()) != HostLocation{context_.config.id, index_}) {
-    return counters.refused[RefusalReason::kInvalidSource].Add();
+    return Refuse(RefusalReason::kInvalidSource);
   }
   if (packet.destination() == gateway_.address()) return HandleGatewayPacket(packet, source_mac);
 
   const auto drop_packet = [&](LossReason reason, IcmpError error) {
-    counters.accepted.Add();
-    counters.dropped[reason].Add();
+    transaction_.Count(counters.accepted);
+    transaction_.Count(counters.dropped[reason]);
     SendGatewayFrame(source_mac, kIpv4EtherType, [&](uint8_t* output) {
       return gateway_.WriteIcmpError(error, packet, output);
     });
@@ -169,8 +182,8 @@ void HostPort::HandleIpPacket(Ipv4Packet packet, Bytes source_mac) {
   if (packet.ttl() < 2) return drop_packet(LossReason::kHostTtl, IcmpError::kTimeExceeded);
 
   const uint32_t flow_hash = HashFlow(GetFlowKey(packet));
-  counters.accepted.Add();
-  counters.accepted_bytes.Add(packet.bytes().size());
+  transaction_.Count(counters.accepted);
+  transaction_.Count(counters.accepted_bytes, packet.bytes().size());
   ingress_.Accept(index_, packet, flow_hash, *destination);
 }
 
@@ -282,20 +295,22 @@ TimePoint HostPort::Transmit() {
 
 // Returns the number of frame bytes that were written.
 size_t HostPort::WriteStagedFrames() {
-  std::array<iovec, DatagramBatch::kMaxPieceCount> frames;
+  std::array<iovec, WriteProgress::kMaxFrameCount> frames;
+  std::array<FrameEntry, WriteProgress::kMaxFrameCount> entries;
   size_t frame_count = 0;
   for (Packet* packet = staged_.front();
        packet != nullptr && frame_count < frames.size() && HasCrossedLink(*packet);
        packet = packet->next) {
+    entries[frame_count] = egress_.DescribeFrame(index_, *packet);
     frames[frame_count++] = {packet->output().data(), packet->output_size};
   }
   if (frame_count == 0) return 0;
   const size_t old_byte_count = staged_byte_count_;
+  egress_.log().BeginWrite(index_, std::span(entries).first(frame_count));
   size_t written_count = physical_layer_.WriteFrames(index_, std::span(frames).first(frame_count));
-  HostPortCounters& counters = context_.counters.host_ports[index_];
-  counters.tx_frames.Add(written_count);
+  egress_.log().FinishWrite(index_, std::span(entries).first(written_count));
   may_have_partial_write_ = written_count < frame_count;
-  if (may_have_partial_write_) counters.blocked_writes.Add();
+  if (may_have_partial_write_) context_.counters.host_ports[index_].blocked_writes.Add();
   for (; written_count > 0; --written_count) {
     Packet* packet = staged_.PopFront();
     staged_byte_count_ -= packet->output_size - kLengthPrefixSize;
@@ -307,7 +322,6 @@ size_t HostPort::WriteStagedFrames() {
       context_.pool.Release(packet);
     }
   }
-  counters.tx_bytes.Add(old_byte_count - staged_byte_count_);
   return old_byte_count - staged_byte_count_;
 }
 

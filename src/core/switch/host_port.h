@@ -28,13 +28,14 @@ class HostPort {
   void RenewInputBudget();
   [[nodiscard]] bool CanAcceptFrame() const {
     return input_budget_ > 0 && ingress_.ledger().GetIngressSize(index_) < max_ingress_size_ &&
-           ingress_.ledger().HasCapacity(index_);
+           ingress_.ledger().HasCapacity(index_) && context_.custody->HasPacketSlot();
   }
   // For a port that can keep one destination's frames back.
   [[nodiscard]] bool CanAcceptFrameFor(Ipv4Address destination) const {
     const std::optional<HostLocation> host = context_.config.addresses.FindOwner(destination);
     return !host || ingress_.HasCapacity(index_, *host);
   }
+  // One commit counts the frame in rx_frames and rx_bytes, and accepts or refuses it.
   void HandleFrame(Bytes frame);
   // Answers a packet of this host with an ICMP error, within a rate limit.
   void SendHostUnreachable(const Packet& packet);
@@ -42,10 +43,12 @@ class HostPort {
   // Writes what the host link allows, and returns when there is more to write.
   TimePoint Transmit();
 
-  HostPortState ExportState();
-  void ImportState(const HostPortState& state);
+  [[nodiscard]] HostConnectionState GetConnectionState() const;
+  void RestoreConnection(const HostConnectionState& state);
 
  private:
+  void DispatchFrame(Bytes frame);
+  void Refuse(RefusalReason reason) { transaction_.Count(context_.counters.refused[reason]); }
   void HandleArp(Bytes arp);
   void HandleIpPacket(Ipv4Packet packet, Bytes source_mac);
   void HandleGatewayPacket(Ipv4Packet packet, Bytes source_mac);
@@ -67,6 +70,7 @@ class HostPort {
   void DiscardAbandonedFrames();
 
   SwitchContext& context_;
+  Transaction& transaction_;
   PhysicalLayer& physical_layer_;
   Ingress& ingress_;
   Egress& egress_;

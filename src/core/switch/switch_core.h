@@ -11,7 +11,7 @@ namespace suvi {
 class SwitchCore : private LinkListener {
  public:
   SwitchCore(const SwitchConfig& config, SwitchCounters& counters, PhysicalLayer& physical_layer,
-             uint64_t seed, TimePoint now, const EdgeState& inherited_state = {});
+             uint64_t seed, TimePoint now, const InheritedState& inherited_state = {});
 
   void BeginBatch(TimePoint now);
   // The wire delivered the datagram `wait` before the batch began.
@@ -32,7 +32,12 @@ class SwitchCore : private LinkListener {
   [[nodiscard]] HostPort& GetHostPort(HostPortIndex port) { return edge_->GetHostPort(port); }
   [[nodiscard]] RackEcho& echo() { return edge_->echo(); }
 
-  EdgeState ExportState() { return edge_ ? edge_->ExportState() : EdgeState(); }
+  [[nodiscard]] std::vector<HostConnectionState> ListConnections() const {
+    return edge_ ? edge_->ListConnections() : std::vector<HostConnectionState>();
+  }
+  [[nodiscard]] std::string discard_reason() const {
+    return edge_ ? context_.custody->discard_reason() : "";
+  }
 
   [[nodiscard]] const RouteTable& routes() const { return routes_; }
   [[nodiscard]] bool IsIdle() const;
@@ -52,6 +57,7 @@ class SwitchCore : private LinkListener {
   void PrefetchBatchState();
   void UpdateRoutes();
   void MeasureLoads();
+  void ReleaseUnusedMemory();
   void EndPeriod();
   // Transmits unless batching holds the link back, and returns when it needs the next batch.
   TimePoint TransmitIfDue(PortIndex port, bool has_demand);

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "core/runtime/switch_context.h"
+#include "core/transport/stored_packet.h"
 
 namespace suvi {
 
@@ -69,7 +69,7 @@ class AdmissionLedger {
     Port& port = ports_[packet.source_port];
     packet.charge = std::max<size_t>(packet.ip_size, limits_.min_charge);
     port.size += packet.charge;
-    port.memory_size += context_.pool.GetSlotSize(packet);
+    port.memory_size += PacketPool::GetSlotSize(packet.slot);
     ++port.packet_count;
   }
   static void ChargeAccount(Account& account, const Packet& packet) {
@@ -90,13 +90,13 @@ class AdmissionLedger {
     Port& port = ports_[packet->source_port];
     account.size -= packet->charge;
     port.size -= packet->charge;
-    port.memory_size -= context_.pool.GetSlotSize(*packet);
+    port.memory_size -= PacketPool::GetSlotSize(packet->slot);
     --port.packet_count;
     if (account.held_size > 0) {
       const size_t decay = std::min(packet->charge / kDecayDivisor + 1, account.held_size);
       SetHeldSize(port, account, std::min(account.held_size - decay, account.size));
     }
-    outcome.Add();
+    CommitOutcome(*context_.custody, packet->slot, outcome);
     context_.pool.Release(packet);
   }
 

@@ -11,26 +11,19 @@ constexpr uint32_t kChangesPerAck = 8;
 constexpr uint32_t kMaxLagUs = 60'000'000;
 // With the reorder window that this gives, a loss is still repaired in about 10 periods.
 constexpr int kMaxQueueLagPeriods = 2;
-
-size_t CountSourceRacks(const SwitchConfig& config, const EdgeState& inherited_state) {
-  size_t rack_count = config.addresses.rack_count();
-  for (const HostPortState& port : inherited_state.host_ports) {
-    for (const EgressChannelState& channel : port.egress.channels) {
-      rack_count = std::max<size_t>(rack_count, channel.source_rack + 1);
-    }
-  }
-  return rack_count;
-}
+// Space in the delivery log is reserved for this many packets at a time.
+constexpr size_t kLogReserveCount = 64;
 
 }  // namespace
 
-Egress::Egress(SwitchContext& context, RecordRouter& router, const EdgeState& inherited_state)
+Egress::Egress(SwitchContext& context, RecordRouter& router)
     : context_(context),
       router_(router),
+      log_(*context.custody, context.counters),
       memory_({.max_blocks_per_chunk = 16, .largest_required_pool_block = 1 << 16}),
-      ports_(std::max(context.config.host_ports.size(), inherited_state.host_ports.size()),
+      ports_(context.custody->header().identity.host_port_count,
              Port(context.limits.host_mtu, &memory_)),
-      channels_(CountSourceRacks(context.config, inherited_state) * ports_.size()),
+      channels_(context.custody->header().identity.rack_count * ports_.size()),
       active_(channels_.size()) {}
 
 void Egress::PrefetchChannel(RackId source_rack, HostPortIndex port) {
@@ -81,6 +74,7 @@ bool Egress::CheckIncarnations(RackId source_rack, const DataHeader& header) {
       active->arrival_count = active->queue_delay_sum = 0;
     }
     if (channel.owner != 0) context_.counters.channel_takeovers.Add();
+    log_.SetOwner(source_rack, header.host_port, header.ingress_incarnation, header.base);
     channel.owner = header.ingress_incarnation;
     channel.cumulative = header.base;
     channel.newest_timestamp.reset();
@@ -125,6 +119,22 @@ void Egress::MeasureLag(ActiveChannel& active, const DataHeader& header) {
   active.max_lag_us = std::max<int64_t>(active.max_lag_us, lag / std::chrono::microseconds(1));
 }
 
+size_t Egress::CountPackets() const {
+  size_t count = 0;
+  for (const Port& port : ports_) count += port.packet_count;
+  return count;
+}
+
+// For one more packet.
+bool Egress::ReserveLogSpace() {
+  if (spare_log_count_ == 0) {
+    if (!log_.Reserve(CountPackets() + kLogReserveCount)) return false;
+    spare_log_count_ = kLogReserveCount;
+  }
+  --spare_log_count_;
+  return true;
+}
+
 void Egress::HandleCopy(ActiveChannel& active, const DataRecord& data) {
   const DataHeader& header = data.header;
   auto& discarded = context_.counters.discarded;
@@ -135,8 +145,9 @@ void Egress::HandleCopy(ActiveChannel& active, const DataRecord& data) {
       active.window.IsReady(header.sequence, header.predecessor, header.is_fragment) ||
       context_.config.settings.unsafe_disable_ordering;
   // Held copies may fill the buffer, so it always admits one packet of each channel that is ready.
-  if (port.packet_count >= context_.limits.egress_buffer &&
-      !(is_ready && active.channel->queued_count == 0)) {
+  const bool is_buffer_full = port.packet_count >= context_.limits.egress_buffer &&
+                              !(is_ready && active.channel->queued_count == 0);
+  if (is_buffer_full || (header.sequence != active.window.cumulative() && !ReserveLogSpace())) {
     return discarded[DiscardReason::kEgressFull].Add();
   }
 
@@ -161,6 +172,7 @@ void Egress::HandleCopy(ActiveChannel& active, const DataRecord& data) {
 void Egress::Enqueue(ActiveChannel& active, Packet* packet) {
   // A placeholder has nothing for the host.
   if (packet->ip_size == 0) {
+    log_.Resolve(active.port, DescribeFrame(active.port, *packet));
     active.window.MarkResolved(packet->sequence);
     --ports_[active.port].packet_count;
     return context_.pool.Release(packet);
@@ -196,13 +208,23 @@ Packet* Egress::PopPacket(HostPortIndex port) {
 
 bool Egress::DiscardIfAbandoned(HostPortIndex port, Packet* packet) {
   Channel& channel = GetChannel(packet->source_rack, port);
-  const uint64_t cumulative =
-      channel.active != nullptr ? channel.active->window.cumulative() : channel.cumulative;
-  if (packet->owner != channel.owner || packet->sequence >= cumulative) return false;
+  if (packet->owner != channel.owner || packet->sequence >= channel.GetCumulative()) return false;
   --channel.queued_count;
   --ports_[port].packet_count;
   context_.Discard(packet, DiscardReason::kAbandoned);
   return true;
+}
+
+FrameEntry Egress::DescribeFrame(HostPortIndex port, const Packet& packet) {
+  FrameEntry frame{.size = packet.output_size};
+  if (packet.owner == 0) return frame;
+  frame.is_packet = 1;
+  const Channel& channel = GetChannel(packet.source_rack, port);
+  if (packet.owner != channel.owner) return frame;
+  frame.source_rack = packet.source_rack;
+  frame.cumulative = std::min(channel.GetCumulative(), packet.sequence);
+  frame.distance = packet.sequence - frame.cumulative;
+  return frame;
 }
 
 void Egress::HandleWritten(HostPortIndex port, Packet* packet) {
@@ -214,7 +236,6 @@ void Egress::HandleWritten(HostPortIndex port, Packet* packet) {
   --channel.queued_count;
   --ports_[port].packet_count;
   ++ports_[port].progress_count;
-  context_.counters.delivered.Add();
   context_.pool.Release(packet);
 }
 
@@ -278,6 +299,7 @@ void Egress::SendAck(RackId destination, const Ack& ack) {
 }
 
 void Egress::EndPeriod() {
+  log_.Reserve(CountPackets() + spare_log_count_);
   active_.ForEach([&](ActiveChannel& active) {
     if (!active.window.has_held_packets()) return;
     // What a crashed owner left behind can never become ready. Probes can be stale, but discarding

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "core/transport/handover_state.h"
+#include "core/custody/delivery_log.h"
 #include "core/transport/record_router.h"
 #include "core/transport/resequencer.h"
 #include "core/transport/sender_queue.h"
@@ -16,8 +16,7 @@ namespace suvi {
 // host port. Either can return while the ingress ToR still resends what was delivered here.
 class Egress {
  public:
-  // Has room for the racks and host ports of both the configuration and `inherited_state`.
-  Egress(SwitchContext& context, RecordRouter& router, const EdgeState& inherited_state = {});
+  Egress(SwitchContext& context, RecordRouter& router);
 
   // Includes the removed ports, which are never connected.
   [[nodiscard]] size_t port_count() const { return ports_.size(); }
@@ -49,20 +48,32 @@ class Egress {
   Packet* PopPacket(HostPortIndex port);
   // Frees a packet from PopPacket, and returns true, if its ingress ToR has given it up.
   bool DiscardIfAbandoned(HostPortIndex port, Packet* packet);
-  // Resolves and frees a packet from PopPacket that is completely written.
+  // A write takes these steps: DescribeFrame for each packet, log().BeginWrite, the write itself,
+  // log().FinishWrite, and HandleWritten for each packet that is completely written.
+  [[nodiscard]] DeliveryLog& log() { return log_; }
+  [[nodiscard]] FrameEntry DescribeFrame(HostPortIndex port, const Packet& packet);
+  // Resolves and frees a packet from PopPacket.
   void HandleWritten(HostPortIndex port, Packet* packet);
 
-  EgressPortState ExportPort(HostPortIndex port);
-  void ImportPort(HostPortIndex port, const EgressPortState& state);
-  // For a packet from PopPacket or a gateway frame. ImportPacket follows ImportPort.
-  static EgressPacketState ExportPacket(const Packet& packet);
-  Packet* ImportPacket(HostPortIndex port, const EgressPacketState& state);
+  // Takes the recovered channels, before any other call.
+  void Restore(const WriteProgress& write_progress);
+  // Returns the packet of the connection's first frame, as if from PopPacket.
+  Packet* RestoreStagedPacket(HostPortIndex port, const HostConnectionState& connection,
+                              Bytes ip_packet);
+  template <typename Visitor>
+  void ForEachQueuedPacket(HostPortIndex port, Visitor visit) const {
+    ports_[port].queue.ForEach(visit);
+  }
 
  private:
   struct ActiveChannel;
 
   // Never evicted: without its owner and `cumulative`, a delayed copy would be delivered again.
   struct Channel {
+    [[nodiscard]] uint64_t GetCumulative() const {
+      return active != nullptr ? active->window.cumulative() : cumulative;
+    }
+
     uint64_t cumulative = 0;
     ActiveChannel* active = nullptr;
     Incarnation owner = 0;
@@ -111,6 +122,8 @@ class Egress {
   Channel& GetChannel(RackId source_rack, HostPortIndex port) {
     return channels_[source_rack * ports_.size() + port];
   }
+  [[nodiscard]] size_t CountPackets() const;
+  bool ReserveLogSpace();
   bool CheckIncarnations(RackId source_rack, const DataHeader& header);
   ActiveChannel& Activate(RackId source_rack, HostPortIndex port);
   void MeasureLag(ActiveChannel& active, const DataHeader& header);
@@ -124,6 +137,9 @@ class Egress {
 
   SwitchContext& context_;
   RecordRouter& router_;
+  DeliveryLog log_;
+  // The log has space for this many packets more than the ports hold.
+  size_t spare_log_count_ = 0;
   // Serves the resequencers and the queues.
   std::pmr::unsynchronized_pool_resource memory_;
   std::vector<Port> ports_;

@@ -20,13 +20,16 @@ bool Ingress::HasCapacity(HostPortIndex source_port, HostLocation destination) {
 
 void Ingress::Accept(HostPortIndex source_port, Ipv4Packet ip_packet, uint32_t flow_hash,
                      HostLocation destination) {
-  Packet* packet = context_.pool.CopyIpPacket(ip_packet.bytes());
+  const size_t size = ip_packet.bytes().size();
+  Packet* packet = context_.pool.AttachSlot(context_.custody->AllocatePacketSlot(size), size);
+  std::ranges::copy(ip_packet.bytes(), packet->ip_packet());
   DecrementTtl(packet->ip_packet());
   packet->flow_hash = flow_hash;
   packet->is_fragment = ip_packet.is_fragment();
   packet->source_port = source_port;
   packet->destination = destination;
   packet->sender = context_.config.addresses.GetHostIndex({context_.config.id, source_port});
+  CommitAcceptance(*context_.custody, *packet);
   ledger_.ChargePort(*packet);
   accepted_.PushBack(packet);
   PrefetchChannel(destination);

@@ -20,7 +20,7 @@ class Ingress {
   [[nodiscard]] size_t ready_count() const { return ready_.size(); }
   [[nodiscard]] TimePoint deadline() const { return deadline_; }
 
-  // Copies the packet into custody. The source port's buffer must have room.
+  // Copies the packet into custody, and commits. The port's buffer and the memory must have room.
   void Accept(HostPortIndex source_port, Ipv4Packet ip_packet, uint32_t flow_hash,
               HostLocation destination);
   void HandleAck(RackId source_rack, const Ack& ack);
@@ -33,8 +33,8 @@ class Ingress {
   // Runs the timers and sends what windows and uplinks allow.
   void Poll();
 
-  IngressState ExportState();
-  void ImportState(const IngressState& state);
+  // Takes the recovered packets, before any other call. If `is_expired`, it gives them up.
+  void Restore(bool is_expired);
 
   [[nodiscard]] Duration GetRoundTrip(RackId rack) const { return paths_[rack].delay.round_trip(); }
   template <typename Visitor>
@@ -53,7 +53,7 @@ class Ingress {
   }
   // Creates the channel if it is idle.
   IngressChannel& GetChannel(HostLocation destination);
-  void ImportChannel(const IngressChannelState& state);
+  void RestorePacket(const PacketRecord& record, Slot slot);
   // Call after anything that changes a channel.
   void Schedule(IngressChannel& channel);
   void UpdateDeadline(IngressChannel& channel);

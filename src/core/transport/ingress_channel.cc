@@ -4,8 +4,6 @@
 
 #include <utility>
 
-#include "core/wire/ipv4.h"
-
 namespace suvi {
 namespace {
 
@@ -128,13 +126,9 @@ void IngressChannel::SendNewPacket() {
   UpdateTarget();
   Packet* packet = queue_.Pop();
   --accounts_[packet->source_port].queued_count;
-  if (context_.now - packet->queue_time > kEcnRoundTrips * context_.limits.round_trip) {
-    MarkCongestion(packet->ip_packet());
-  }
-  const size_t bucket = packet->flow_hash % kFlowBucketCount;
-  packet->sequence = identity_.next_sequence++;
-  packet->predecessor = std::max(has_tail_[bucket] ? tails_[bucket] : 0, last_fragment_);
-  AddSentPacket(packet);
+  AddSentPacket(packet, identity_.next_sequence++);
+  CommitSequence(*context_.custody, *packet, identity_.target,
+                 context_.now - packet->queue_time > kEcnRoundTrips * context_.limits.round_trip);
   Transmit(*packet);
   if (const Packet* next = queue_.PredictNextPacket()) {
     next->PrefetchHeaderAndTrailer();
@@ -142,9 +136,11 @@ void IngressChannel::SendNewPacket() {
   }
 }
 
-void IngressChannel::AddSentPacket(Packet* packet) {
+void IngressChannel::AddSentPacket(Packet* packet, uint64_t sequence) {
   const size_t bucket = packet->flow_hash % kFlowBucketCount;
-  tails_[bucket] = packet->sequence;
+  packet->sequence = sequence;
+  packet->predecessor = std::max(has_tail_[bucket] ? tails_[bucket] : 0, last_fragment_);
+  tails_[bucket] = sequence;
   has_tail_[bucket] = true;
   if (packet->is_fragment) last_fragment_ = packet->sequence;
   sent_.PushBack(packet);
@@ -176,7 +172,7 @@ void IngressChannel::Transmit(Packet& packet) {
   packet.send_state = SendState::kInFlight;
   packet.state_time = context_.now;
   // The egress ToR has accepted no copy and never will, so a placeholder takes the sequence.
-  if (packet.ip_size > egress_mtu_) packet.ip_size = 0;
+  if (packet.ip_size > egress_mtu_) CommitPlaceholder(*context_.custody, packet);
   loss_timer_.RestartProbeTimer();
   window_.RecordSent(packet.ip_size, context_.now, path_.delay.round_trip());
   // The previous copy has not left this switch yet, and stands in for a new one.

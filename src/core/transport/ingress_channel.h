@@ -3,7 +3,6 @@
 #include "core/transport/admission_ledger.h"
 #include "core/transport/congestion_window.h"
 #include "core/transport/give_up_timer.h"
-#include "core/transport/handover_state.h"
 #include "core/transport/loss_timer.h"
 #include "core/transport/rack_path.h"
 #include "core/transport/record_router.h"
@@ -76,9 +75,8 @@ class IngressChannel {
     identity_.window = window_.Save(context_.now, path_.delay.mean_round_trip());
   }
 
-  std::vector<IngressPacketState> ExportPackets();
-  // Takes custody of a charged packet from a predecessor, in the order of ExportPackets.
-  void ImportPacket(Packet* packet);
+  // Takes a charged packet of an earlier process: sent ones by sequence, then the others in order.
+  void RestorePacket(Packet* packet, const PacketRecord& record);
 
   // For the scheduler.
   IngressChannel* next_ready = nullptr;
@@ -113,7 +111,7 @@ class IngressChannel {
 
   void UpdateTarget();
   void SendNewPacket();
-  void AddSentPacket(Packet* packet);
+  void AddSentPacket(Packet* packet, uint64_t sequence);
   void ResendLostPackets();
   void Transmit(Packet& packet);
   void RequestAck();

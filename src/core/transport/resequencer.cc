@@ -19,8 +19,8 @@ void Resequencer::Hold(Packet* packet) {
   AddEntry(packet->sequence) = {packet, static_cast<uint16_t>(distance), packet->is_fragment,
                                 State::kHeld};
   if (held_count_++ == 0) max_held_distance_ = 0;
-  max_held_distance_ =
-      std::max(max_held_distance_, packet->is_fragment ? kSequenceWindow : distance);
+  const bool waits_for_all = packet->is_fragment || packet->predecessor < restored_end_;
+  max_held_distance_ = std::max(max_held_distance_, waits_for_all ? kSequenceWindow : distance);
 }
 
 PacketQueue Resequencer::TakeHeldBelow(uint64_t end) {
@@ -50,6 +50,12 @@ void Resequencer::MarkResolved(uint64_t sequence) {
   if (GetState(sequence) != State::kReleased) return;
   GetEntry(sequence).state = State::kResolved;
   AdvanceFrontiers();
+}
+
+void Resequencer::RestoreReleased(uint64_t sequence) {
+  if (IsDuplicate(sequence)) return;
+  MarkReleased(sequence);
+  restored_end_ = std::max(restored_end_, sequence + 1);
 }
 
 void Resequencer::AdvanceFrontiers() {
@@ -108,14 +114,6 @@ void Resequencer::FillReport(Ack& ack) const {
     }
     ++ack.runs[ack.run_count - 1].length;
   }
-}
-
-std::vector<uint64_t> Resequencer::ListResolvedSequences() const {
-  std::vector<uint64_t> sequences;
-  for (uint64_t sequence = cumulative_; sequence < end_; ++sequence) {
-    if (GetEntry(sequence).state == State::kResolved) sequences.push_back(sequence);
-  }
-  return sequences;
 }
 
 }  // namespace suvi

@@ -22,6 +22,7 @@ class Resequencer {
   // Starts over with everything below `cumulative` resolved. No packet may be held.
   void Restart(uint64_t cumulative) {
     origin_ = cumulative_ = released_end_ = end_ = cumulative;
+    restored_end_ = 0;
     ClearReleaseRange();
   }
 
@@ -29,7 +30,6 @@ class Resequencer {
   [[nodiscard]] uint64_t cumulative() const { return cumulative_; }
   [[nodiscard]] bool empty() const { return cumulative_ == end_; }
   [[nodiscard]] bool has_held_packets() const { return held_count_ > 0; }
-  [[nodiscard]] size_t held_count() const { return held_count_; }
 
   [[nodiscard]] bool IsDuplicate(uint64_t sequence) const {
     return GetState(sequence) != State::kMissing;
@@ -37,6 +37,7 @@ class Resequencer {
   // A fragment may belong to any flow, so it waits for all earlier packets.
   [[nodiscard]] bool IsReady(uint64_t sequence, uint64_t predecessor, bool is_fragment) const {
     if (is_fragment) return released_end_ >= sequence;
+    if (predecessor < restored_end_) return predecessor < released_end_;
     return GetState(predecessor) >= State::kReleased;
   }
 
@@ -46,6 +47,13 @@ class Resequencer {
   void MarkReleased(uint64_t sequence);
   // Ignores a sequence that is not released, because `base` has passed it or the window restarted.
   void MarkResolved(uint64_t sequence);
+  // For what an earlier process released or resolved. The packets that it released before them are
+  // missing again, so naming one of these as the predecessor means waiting for all below it.
+  void RestoreReleased(uint64_t sequence);
+  void RestoreResolved(uint64_t sequence) {
+    RestoreReleased(sequence);
+    MarkResolved(sequence);
+  }
 
   // Each returns held packets in sequence order: those that have become ready, which are now marked
   // as released; those below `base`, which resolves all lower sequences; all of them.
@@ -55,8 +63,6 @@ class Resequencer {
 
   // Sets `cumulative` and the runs.
   void FillReport(Ack& ack) const;
-  // Those above cumulative().
-  [[nodiscard]] std::vector<uint64_t> ListResolvedSequences() const;
 
  private:
   enum class State : uint8_t { kMissing, kHeld, kReleased, kResolved };
@@ -94,6 +100,8 @@ class Resequencer {
   uint64_t released_end_ = 0;
   // No packet from here on has arrived.
   uint64_t end_ = 0;
+  // No restored sequence is this high.
+  uint64_t restored_end_ = 0;
   size_t held_count_ = 0;
   // The range of the releases since the last TakeReadyPackets. Only they can have made a held
   // packet ready, and it lies at most max_held_distance_ above one of them.

@@ -47,17 +47,6 @@ class SenderQueue {
     senders_.ForEach([&](const Sender& sender) { sender.flows.ForEach(visit); });
   }
 
-  // Visits the packets in an order in which Pop may return them. It resets the senders' credit.
-  template <typename Visitor>
-  void ForEachInOrder(Visitor visit) {
-    PacketQueue packets;
-    while (!empty()) packets.PushBack(Pop());
-    packets.Drain([&](Packet* packet) {
-      visit(*packet);
-      Push(packet);
-    });
-  }
-
   static constexpr size_t kFlowBucketCount = 64;
   // A queue this short is FIFO, which costs less CPU time than fairness would save.
   static constexpr size_t kShortQueueSize = 8;

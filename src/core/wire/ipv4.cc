@@ -103,9 +103,10 @@ void SetIpv4Size(uint8_t* header, size_t packet_size) {
                          ComputeChecksum({header, (header[0] & 0x0fU) * size_t{4}}));
 }
 
+bool IsEcnCapable(const uint8_t* header) { return (header[1] & kEcnMask) != 0; }
+
 void MarkCongestion(uint8_t* header) {
-  const auto word = LoadInteger<uint16_t>(header);
-  if ((word & kEcnMask) != 0) ReplaceWord(header, 0, word | kEcnMask);
+  if (IsEcnCapable(header)) ReplaceWord(header, 0, LoadInteger<uint16_t>(header) | kEcnMask);
 }
 
 }  // namespace suvi

@@ -54,5 +54,6 @@ void DecrementTtl(uint8_t* header);
 void SetIpv4Size(uint8_t* header, size_t packet_size);
 // Sets Congestion Experienced if the packet is ECN-capable (RFC 3168).
 void MarkCongestion(uint8_t* header);
+bool IsEcnCapable(const uint8_t* header);
 
 }  // namespace suvi

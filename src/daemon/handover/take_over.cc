@@ -20,28 +20,13 @@ namespace {
 // A stall of the machine can make one attempt time out.
 constexpr int kAttemptCount = 3;
 
-class DiscardingOutput final : public SwitchOutput {
-  void SendDatagrams(PortIndex /*port*/, const DatagramBatch& /*batch*/) override {}
-  size_t WriteFrames(HostPortIndex /*port*/, std::span<const iovec> /*frames*/) override {
-    return 0;
-  }
-};
-
-// Does on private counters what could fail after the commit.
-void TryImport(const SwitchConfig& config, const ProcessState& state) {
-  const MemoryMap memory = MemoryMap::CreateAnonymous(SharedState::GetSize(config));
-  const SharedState shared_state = SharedState::Initialize(memory.bytes(), config);
-  // The hosts wait meanwhile, and the packets' payloads would cost as much as the real import.
-  EdgeState edge = state.edge;
-  EdgeState::ForEachPacket(edge, [&](Bytes& packet) {
-    if (packet.size() > config.settings.host_mtu) return;
-    packet = packet.first(std::min(packet.size(), kMinIpv4HeaderSize));
-  });
-  DiscardingOutput output;
-  const EmulatedSwitch core(config, shared_state, output, 0, GetMonotonicTime(), edge);
+// Tries what could fail after the commit.
+void CheckState(const SwitchConfig& config, CustodyMemory* memory, const ProcessState& state) {
+  EmulatedSwitch::CheckInheritedState(config, {.memory = memory, .connections = state.connections});
   if (state.endpoint.address != config.endpoint.address ||
       state.endpoint.port != config.endpoint.port) {
-    const LinkSockets sockets(config, shared_state.counters().ignored_datagrams);
+    ReasonCounters<IgnoreReason> ignored_datagrams;
+    const LinkSockets sockets(config, ignored_datagrams);
   }
 }
 
@@ -57,14 +42,14 @@ int OpenLockFile(const std::string& switch_name) {
 }
 
 ProcessState TakeOverSwitch(const SwitchConfig& config, const std::string& config_file,
-                            int lock_file) {
+                            int lock_file, CustodyMemory* memory) {
   const std::string owner_config_file = GetConfigFileName(config.name);
   const SwitchLabel owner_label =
       nlohmann::json::parse(ReadTextFile(owner_config_file)).at("label");
   for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
-    std::optional<ProcessState> state =
-        RequestState(GetControlSocketName(owner_label),
-                     [&](const ProcessState& offered_state) { TryImport(config, offered_state); });
+    std::optional<ProcessState> state = RequestState(
+        GetControlSocketName(owner_label),
+        [&](const ProcessState& offered_state) { CheckState(config, memory, offered_state); });
     if (!state) continue;
     SetLock(lock_file, {.l_type = F_WRLCK, .l_start = kOwnerLockOffset, .l_len = 1});
     std::filesystem::rename(config_file, owner_config_file);

@@ -13,7 +13,7 @@ int OpenLockFile(const std::string& switch_name);
 // file. Throws, and leaves the owner running, if the state does not fit `config`. The working
 // directory must be the run directory.
 ProcessState TakeOverSwitch(const SwitchConfig& config, const std::string& config_file,
-                            int lock_file);
+                            int lock_file, CustodyMemory* memory);
 // Lets the next handover begin. Call it once the switch has opened its sockets.
 void FinishTakeOver(int lock_file);
 

@@ -47,7 +47,7 @@ std::vector<RackAccount> SumLedger(const Scenario& scenario, const PacketLedger&
   return accounts;
 }
 
-void CheckRackCounters(const SimulatedSwitch& process, const RackAccount& account) {
+void CheckRackCounters(const SimulatedSwitch& process, const RackAccount& account, bool is_wiped) {
   const SwitchCounters& counters = process.shared_state().counters();
   const auto require_equal = [&](std::string_view name, uint64_t actual, uint64_t expected) {
     Require(actual == expected, "{} counts {} {}; the hosts' records give {}",
@@ -62,7 +62,10 @@ void CheckRackCounters(const SimulatedSwitch& process, const RackAccount& accoun
   }
   require_equal("accepted", counters.accepted.Get(), accepted_count);
   require_equal("in_custody", counters.GetInCustody(), 0);
-  require_equal("delivered", counters.delivered.Get(), account.delivered_count);
+  const uint64_t uncounted_count = std::min(
+      account.delivered_count - std::min(account.delivered_count, counters.delivered.Get()),
+      is_wiped ? process.uncounted_frame_count() : 0);
+  require_equal("delivered", counters.delivered.Get() + uncounted_count, account.delivered_count);
   require_equal("refused", counters.refused.GetTotal(),
                 account.GetReadCount(FrameDefect::kTruncatedEthernet) +
                     account.GetReadCount(FrameDefect::kTruncatedPacket) +
@@ -85,8 +88,8 @@ void CheckRackLosses(const SimulatedSwitch& process, const Scenario& scenario,
     const auto [times, is_new] = excused_times.try_emplace(host);
     if (is_new) {
       times->second = {
-          history.GetLastCrashTime(rack), history.GetLastEgressRestartTime(GetRack(scenario, host)),
-          history.GetLastDisconnectionTime(host), history.GetLastTimeoutTime(rack, host)};
+          history.GetLastWipeTime(rack), history.GetLastEgressRestartTime(GetRack(scenario, host)),
+          history.GetLastDisconnectionTime(rack, host), history.GetLastTimeoutTime(rack, host)};
     }
     unsigned excuses = 0;
     for (size_t index = 0; index < kExceptions.size(); ++index) {
@@ -141,7 +144,10 @@ void CheckCounters(const SimulatedFabric& fabric, const Scenario& scenario,
                    const PacketLedger& ledger) {
   const std::vector<RackAccount> accounts = SumLedger(scenario, ledger);
   for (size_t rack = 0; rack < accounts.size(); ++rack) {
-    CheckRackCounters(fabric.switches()[rack], accounts[rack]);
+    const bool is_wiped = std::ranges::any_of(scenario.faults, [&](const Fault& fault) {
+      return fault.action == FaultAction::kWipe && fault.target == rack;
+    });
+    CheckRackCounters(fabric.switches()[rack], accounts[rack], is_wiped);
   }
 }
 

@@ -46,6 +46,7 @@ void CheckHostPortBounds(const SimulatedSwitch& process, size_t rack_count) {
   if (!config.is_tor() || !(settings.ingress_buffer || settings.egress_buffer)) return;
   // Each channel may add one packet that is ready to a full egress buffer.
   const size_t egress_bound = settings.egress_buffer.value_or(UINT32_MAX) + rack_count;
+  if (process.state() == ProcessState::kDead) return;
   for (const HostPortView& port : process.core().Inspect().host_ports) {
     Require(port.ingress_packets <= settings.ingress_buffer.value_or(UINT32_MAX) &&
                 port.egress_packets <= egress_bound,

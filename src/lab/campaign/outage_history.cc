@@ -10,6 +10,18 @@ namespace {
 
 bool IsCrash(const Fault& fault) { return fault.action <= FaultAction::kWipe; }
 
+bool IsWipe(const Fault& fault) { return fault.action == FaultAction::kWipe; }
+
+// Returns Duration::min() if the switch `id` has no fault for which `is_counted` is true.
+Duration GetLastCrashTime(const Scenario& scenario, SwitchId id,
+                          bool (*is_counted)(const Fault&) = IsCrash) {
+  Duration time = Duration::min();
+  for (const Fault& fault : scenario.faults) {
+    if (is_counted(fault) && fault.target == id) time = fault.time;
+  }
+  return time;
+}
+
 // True if `scenario` can delay a handshake or a probe for as long as its faults last.
 bool CanDelayRecovery(const Scenario& scenario) {
   const MachineModel& model = scenario.model;
@@ -151,12 +163,8 @@ void OutageHistory::CheckSessions() const {
   }
 }
 
-Duration OutageHistory::GetLastCrashTime(RackId source) const {
-  Duration time = Duration::min();
-  for (const Fault& fault : scenario_.faults) {
-    if (IsCrash(fault) && fault.target == source) time = fault.time;
-  }
-  return time;
+Duration OutageHistory::GetLastWipeTime(RackId source) const {
+  return GetLastCrashTime(scenario_, source, IsWipe);
 }
 
 Duration OutageHistory::GetNewsTime(Duration time) const {
@@ -175,19 +183,24 @@ Duration OutageHistory::GetNewsTime(Duration time) const {
 }
 
 Duration OutageHistory::GetLastEgressRestartTime(RackId destination) const {
-  return GetNewsTime(GetLastCrashTime(destination));
+  return GetNewsTime(GetLastWipeTime(destination));
 }
 
-Duration OutageHistory::GetLastDisconnectionTime(HostIndex destination) const {
-  Duration time = GetLastCrashTime(GetHostLocation(topology_, destination).rack);
+Duration OutageHistory::GetLastDisconnectionTime(RackId source, HostIndex destination) const {
+  Duration time = GetLastCrashTime(scenario_, GetHostLocation(topology_, destination).rack);
   for (const HostOutage& outage : scenario_.outages) {
     if (outage.host == destination && outage.is_disconnected) time = std::max(time, outage.end);
   }
-  return GetNewsTime(time);
+  // A disconnection alone excuses nothing: an outage must have lasted for hold_timeout.
+  return std::min(GetNewsTime(time), GetLastTimeoutTime(source, destination));
 }
 
 Duration OutageHistory::GetLastTimeoutTime(RackId source, HostIndex destination) const {
-  Intervals outages = ListPartitions(source, GetHostLocation(topology_, destination).rack);
+  const RackId rack = GetHostLocation(topology_, destination).rack;
+  // No partition separates a rack from itself, but a ToR that was dead gives all its packets up.
+  Intervals outages = rack == source && GetLastCrashTime(scenario_, rack) != Duration::min()
+                          ? ListSwitchOutages(rack)
+                          : ListPartitions(source, rack);
   for (const HostOutage& outage : scenario_.outages) {
     if (outage.host == destination) outages.push_back({outage.begin, outage.end});
   }

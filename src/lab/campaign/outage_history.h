@@ -25,9 +25,9 @@ class OutageHistory {
 
   // Each returns the last time at which a packet could be sent and then be lost to the named cause,
   // or Duration::min() if that cause never occurred.
-  [[nodiscard]] Duration GetLastCrashTime(RackId source) const;
+  [[nodiscard]] Duration GetLastWipeTime(RackId source) const;
   [[nodiscard]] Duration GetLastEgressRestartTime(RackId destination) const;
-  [[nodiscard]] Duration GetLastDisconnectionTime(HostIndex destination) const;
+  [[nodiscard]] Duration GetLastDisconnectionTime(RackId source, HostIndex destination) const;
   [[nodiscard]] Duration GetLastTimeoutTime(RackId source, HostIndex destination) const;
 
  private:

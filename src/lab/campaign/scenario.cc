@@ -262,6 +262,26 @@ void AddHandovers(Choices& choices, Scenario& scenario) {
   std::ranges::stable_sort(scenario.faults, {}, &Fault::time);
 }
 
+// In most of these scenarios no ToR is wiped, so that no crash excuses a loss.
+void AddCrashes(Choices& choices, Scenario& scenario) {
+  const double wipe_probability = choices.Pick({0.0, 0.0, 0.0, 0.3});
+  for (Fault& fault : scenario.faults) {
+    if (fault.action == FaultAction::kWipe && wipe_probability == 0) {
+      fault.action = FaultAction::kRestart;
+    }
+  }
+  for (int count = choices.Pick({2, 6, 20}); count > 0; --count) {
+    const Duration time = choices.DrawUniform(scenario.duration);
+    const SwitchId target = choices.DrawBelow(scenario.topology.addresses.rack_count());
+    scenario.faults.push_back({time, FaultAction::kKill, target});
+    scenario.faults.push_back(
+        {std::min(time + choices.DrawLogUniform(200us, 30 * kPeriod), scenario.duration),
+         choices.DrawChance(wipe_probability) ? FaultAction::kWipe : FaultAction::kRestart,
+         target});
+  }
+  std::ranges::stable_sort(scenario.faults, {}, &Fault::time);
+}
+
 std::string FormatImpairments(const Scenario& scenario) {
   const DatagramImpairments& impairments = scenario.impairments;
   return fmt::format(
@@ -326,6 +346,9 @@ Scenario GenerateScenario(uint64_t seed, ScenarioVariant variant) {
   if (choices.DrawChance(0.1) && !has_short_hold) AddWraps(choices, scenario);
   if (choices.DrawChance(0.3)) AddHandovers(choices, scenario);
   scenario.has_topology_changes = choices.DrawChance(0.2) || variant == ScenarioVariant::kApply;
+  if (choices.DrawChance(0.25) || variant == ScenarioVariant::kCrashes) {
+    AddCrashes(choices, scenario);
+  }
   return scenario;
 }
 

@@ -78,10 +78,12 @@ enum class ScenarioVariant : uint8_t {
   kSlowChecks,
   // The topology changes.
   kApply,
+  // ToRs are killed many times.
+  kCrashes,
 };
 template <>
 inline constexpr auto kEnumNames<ScenarioVariant> =
-    std::to_array<std::string_view>({"default", "short-hold", "slow-checks", "apply"});
+    std::to_array<std::string_view>({"default", "short-hold", "slow-checks", "apply", "crashes"});
 
 struct Scenario {
   uint64_t seed = 0;
@@ -108,7 +110,8 @@ struct Scenario {
 
 // Each kind of fault is switched on in only some scenarios, so that none masks the others.
 Scenario GenerateScenario(uint64_t seed, ScenarioVariant variant = ScenarioVariant::kDefault);
-// The same on one machine, without duty cycles, DatagramImpairments, wraps or handovers.
+// The same on one machine, without duty cycles, DatagramImpairments, wraps, handovers or
+// repeated crashes.
 Scenario GenerateBaseScenario(uint64_t seed);
 
 // Returns duty cycles of 3 to 100 probe periods for some switches, by SwitchId.

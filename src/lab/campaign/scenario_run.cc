@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "lab/campaign/bystander_check.h"
+#include "lab/campaign/crash_injector.h"
 #include "lab/campaign/datagram_impairer.h"
 #include "lab/campaign/final_accounts.h"
 #include "lab/campaign/invariant_monitor.h"
@@ -104,7 +105,7 @@ class ScenarioRun {
     };
     for (const Fault& fault : scenario_.faults) {
       run_until(fault.time);
-      fabric_.ApplyFault(fault);
+      crashes_.ApplyFault(fault);
     }
     run_until(scenario_.duration);
     fabric_.model() = GetHealedModel();
@@ -333,6 +334,7 @@ class ScenarioRun {
   PacketLedger ledger_;
   TestHosts hosts_;
   Choices choices_{MixBits(scenario_.seed)};
+  CrashInjector crashes_{fabric_, ~MixBits(scenario_.seed)};
   std::optional<TopologyChanges> topology_changes_;
   const TimePoint launch_time_ = fabric_.now();
   TimePoint start_time_ = fabric_.now();
@@ -349,7 +351,7 @@ std::string FormatReasons(std::string_view label, const ReasonCounters<Reason>& 
 }
 
 std::string ScenarioRun::FormatSwitches() const {
-  std::string text = topology_changes_ ? topology_changes_->log() : "";
+  std::string text = crashes_.log() + (topology_changes_ ? topology_changes_->log() : "");
   for (const SimulatedSwitch& process : fabric_.switches()) {
     const SwitchCounters& counters = process.shared_state().counters();
     text += fmt::format("{}: accepted {}, confirmed {}, delivered {}, retransmitted {}{}{}{}{}\n",

@@ -70,6 +70,13 @@ void SimulatedFabric::AttachHosts(HostDriver& hosts) {
 
 void SimulatedFabric::WakeHost(HostIndex host) { host_queue_.Schedule(host, now_); }
 
+void SimulatedFabric::WakeRack(SwitchId id) {
+  const SwitchConfig& config = switches_[id].config();
+  for (size_t port = 0; port < config.host_ports.size(); ++port) {
+    WakeHost(config.addresses.GetHostIndex({id, static_cast<HostPortIndex>(port)}));
+  }
+}
+
 std::shared_ptr<SimulatedConnection> SimulatedFabric::ConnectHost(HostIndex host) {
   const HostLocation location = host_locations_[host];
   return switches_[location.rack].AcceptConnection(location.port);
@@ -98,12 +105,10 @@ void SimulatedFabric::ApplySwitchFault(const Fault& fault) {
   if (fault.action == FaultAction::kPause || fault.action == FaultAction::kResume) {
     process.SetPaused(fault.action == FaultAction::kPause);
   } else {
-    // A switch saves no state, so a wipe is a restart.
     process.Kill();
+    if (fault.action == FaultAction::kWipe) process.Wipe();
     if (fault.action != FaultAction::kKill) process.Start(now_);
-    for (size_t port = 0; port < process.config().host_ports.size(); ++port) {
-      WakeHost(topology_.addresses.GetHostIndex({fault.target, static_cast<HostPortIndex>(port)}));
-    }
+    WakeRack(fault.target);
   }
   switch_queue_.Cancel(fault.target);
   ScheduleSwitch(fault.target);
@@ -111,14 +116,16 @@ void SimulatedFabric::ApplySwitchFault(const Fault& fault) {
 
 void SimulatedFabric::Reconfigure(const SwitchConfig& config) {
   switches_[config.id].Reconfigure(now_, config);
-  for (size_t port = 0; port < config.host_ports.size(); ++port) {
-    WakeHost(config.addresses.GetHostIndex({config.id, static_cast<HostPortIndex>(port)}));
-  }
+  WakeRack(config.id);
   ScheduleSwitch(config.id);
 }
 
 void SimulatedFabric::HandOver(SwitchId id, bool is_committed) {
   switches_[id].HandOver(now_, is_committed);
+  if (switches_[id].state() == ProcessState::kDead) {
+    WakeRack(id);
+    switch_queue_.Cancel(id);
+  }
   ScheduleSwitch(id);
 }
 

@@ -40,6 +40,8 @@ class SimulatedFabric {
   [[nodiscard]] Duration probe_period() const { return topology_.settings.probe_period.value(); }
   [[nodiscard]] TimePoint now() const { return now_; }
   [[nodiscard]] const std::deque<SimulatedSwitch>& switches() const { return switches_; }
+  // For what ApplyFault cannot express.
+  SimulatedSwitch& GetProcess(SwitchId id) { return switches_[id]; }
   // Changes take effect from each switch's next batch.
   MachineModel& model() { return model_; }
 
@@ -95,6 +97,7 @@ class SimulatedFabric {
   void RunHosts();
   // Runs the hosts of one rack, from due_hosts_[first] on.
   void RunRackHosts(size_t first);
+  void WakeRack(SwitchId id);
   void ScheduleSwitch(SwitchId id);
   void ApplySwitchFault(const Fault& fault);
 

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
+
+#include "core/runtime/switch_limits.h"
 
 namespace suvi {
 namespace {
@@ -11,6 +14,9 @@ constexpr size_t kStockSocketBufferBytes = 212'992;
 
 // Wake-ups within the batching budget are few, so they seldom wait for a core.
 constexpr int kIdleJitterDivisor = 16;
+
+// Unwinds the core, none of whose destructors writes to custody memory or to the counters.
+struct ProcessKilled : std::exception {};
 
 Bytes GetBytes(const iovec& piece) {
   return {static_cast<const uint8_t*>(piece.iov_base), piece.iov_len};
@@ -31,20 +37,48 @@ SimulatedSwitch::SimulatedSwitch(SwitchConfig config, const MachineModel& model,
       unread_bytes_(config_.ports.size()),
       host_ports_(config_.host_ports.size()) {}
 
+template <typename Work>
+void SimulatedSwitch::RunUntilKilled(Work work) {
+  if (steps_until_kill_ == 0) return work();
+  custody_memory_->step_observer = [this] { CountStep(); };
+  try {
+    work();
+  } catch (const ProcessKilled&) {
+    Kill();
+  }
+  custody_memory_->step_observer = nullptr;
+}
+
+void SimulatedSwitch::CountStep() {
+  if (steps_until_kill_ > 0 && --steps_until_kill_ == 0) throw ProcessKilled();
+}
+
 void SimulatedSwitch::Start(TimePoint now) {
-  clock_offset_ = Scale(model_.max_clock_offset, random_.DrawFraction());
-  CreateCore(now, {});
+  // Stored state does not outlive the machine's clock.
+  if (!custody_memory_) clock_offset_ = Scale(model_.max_clock_offset, random_.DrawFraction());
   state_ = ProcessState::kRunning;
+  CreateCore(now, {.write_progress = write_progress_});
+  if (state_ == ProcessState::kDead) return;
+  uncounted_frame_count_ = written_frame_count_;
+  for (const HostPortCounters& port : shared_state_.counters().host_ports) {
+    uncounted_frame_count_ -= port.tx_frames.Get();
+  }
+}
+
+InheritedState SimulatedSwitch::PrepareHandover(const SwitchConfig& config) {
+  InheritedState state{.memory = custody_memory_.get(), .connections = core_->ListConnections()};
+  EmulatedSwitch::CheckInheritedState(config, state);
+  return state;
 }
 
 void SimulatedSwitch::HandOver(TimePoint now, bool is_committed) {
   if (state_ == ProcessState::kDead) return;
-  const EdgeState state = core_->ExportState();
+  const InheritedState state = PrepareHandover(config_);
   if (is_committed) CreateCore(now, state);
 }
 
 void SimulatedSwitch::Reconfigure(TimePoint now, SwitchConfig config) {
-  const EdgeState state = core_->ExportState();
+  const InheritedState state = PrepareHandover(config);
   while (!inbox_.empty()) PopTrain();
   config_ = std::move(config);
   shared_state_.Reconfigure(config_);
@@ -53,17 +87,42 @@ void SimulatedSwitch::Reconfigure(TimePoint now, SwitchConfig config) {
   CreateCore(now, state);
 }
 
-void SimulatedSwitch::CreateCore(TimePoint now, const EdgeState& inherited_state) {
+// A process would map more of the same file.
+void SimulatedSwitch::PrepareCustodyMemory() {
+  const size_t size = GetMaxCustodySize(config_);
+  if (custody_memory_ && custody_memory_->bytes().size() >= size) return;
+  auto memory = std::make_unique<AnonymousCustodyMemory>(size);
+  if (custody_memory_) std::ranges::copy(GetCustodyBytes(), memory->bytes().begin());
+  custody_memory_ = std::move(memory);
+}
+
+void SimulatedSwitch::CreateCore(TimePoint now, InheritedState inherited_state) {
   while (!inbox_.empty() && inbox_.front().arrival_time <= now) PopTrain();
+  core_.reset();
+  if (config_.is_tor()) PrepareCustodyMemory();
+  inherited_state.memory = custody_memory_.get();
   SwitchOutput& output = *this;
-  core_ = std::make_unique<EmulatedSwitch>(config_, shared_state_, output, random_(),
-                                           now + clock_offset_, inherited_state);
+  RunUntilKilled([&] {
+    core_ = std::make_unique<EmulatedSwitch>(config_, shared_state_, output, random_(),
+                                             now + clock_offset_, inherited_state);
+  });
   deadline_ = earliest_batch_time_ = now;
 }
 
 void SimulatedSwitch::Kill() {
-  state_ = ProcessState::kDead;
+  if (std::exchange(state_, ProcessState::kDead) == ProcessState::kDead) return;
+  steps_until_kill_ = 0;
   core_.reset();
+  // The stored counters stay as the kill left them, for the next start to complete.
+  const auto counters = std::make_unique<SwitchCounters>(shared_state_.counters());
+  counters->RedoLastCommit();
+  for (size_t index = 0; index < host_ports_.size(); ++index) {
+    const HostPort& port = host_ports_[index];
+    if (counters->host_ports[index].rx_frames.Get() >
+        port.handled_frame_index.value_or(UINT64_MAX)) {
+      port.connections.front()->to_switch.ReadFrame();
+    }
+  }
   ResetHostPorts(0);
 }
 
@@ -128,6 +187,12 @@ TimePoint SimulatedSwitch::GetWakeTime(TimePoint now) const {
 }
 
 void SimulatedSwitch::RunBatch(TimePoint now) {
+  RunUntilKilled([&] { RunCoreBatch(now); });
+  if (state_ != ProcessState::kDead) return;
+  for (size_t port = 0; port < host_ports_.size(); ++port) WakeHost(port);
+}
+
+void SimulatedSwitch::RunCoreBatch(TimePoint now) {
   now_ = now;
   core_->BeginBatch(now + clock_offset_, wake_jitter_ + stall_duration_);
   // As in SwitchDriver, so that a host that connected during a stall gets the waiting packets.
@@ -170,10 +235,15 @@ size_t SimulatedSwitch::WriteFrames(HostPortIndex port, std::span<const iovec> f
   if (host_port.output->is_closed) return 0;
   StreamPipe& pipe = host_port.output->to_host;
   if (pipe.GetFreeSpace() > 0) WakeHost(port);
+  write_progress_ = {shared_state_.counters().commits.count.Get(), host_port.partial_write_size};
   size_t written_count = 0;
   for (const iovec& frame : frames) {
     size_t& offset = host_port.partial_write_size;
-    offset += pipe.Write(GetBytes(frame).subspan(offset));
+    const size_t size = pipe.Write(GetBytes(frame).subspan(offset));
+    offset += size;
+    write_progress_.written_size += size;
+    if (offset == frame.iov_len) ++written_frame_count_;
+    CountStep();
     if (offset < frame.iov_len) break;
     offset = 0;
     ++written_count;
@@ -207,13 +277,17 @@ void SimulatedSwitch::UpdateOutputConnection(HostPortIndex port) {
 
 void SimulatedSwitch::ReadHostPort(HostPortIndex port) {
   auto& connections = host_ports_[port].connections;
+  std::optional<uint64_t>& frame_index = host_ports_[port].handled_frame_index;
   for (; !connections.empty(); connections.pop_front()) {
     SimulatedConnection& connection = *connections.front();
     const size_t free_space = connection.to_switch.GetFreeSpace();
     while (core_->CanReadFrame(port)) {
-      const std::optional<Bytes> frame = connection.to_switch.ReadFrame();
+      const std::optional<Bytes> frame = connection.to_switch.PeekFrame();
       if (!frame) break;
+      frame_index = shared_state_.counters().host_ports[port].rx_frames.Get();
       core_->HandleFrame(port, *frame, now_ + clock_offset_);
+      frame_index.reset();
+      connection.to_switch.ReadFrame();
     }
     if (connection.to_switch.GetFreeSpace() > free_space) WakeHost(port);
     if (!connection.is_closed || connection.to_switch.PeekFrame()) return;

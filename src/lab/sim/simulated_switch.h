@@ -5,6 +5,7 @@
 
 #include "base/memory_map.h"
 #include "base/random.h"
+#include "core/custody/anonymous_custody_memory.h"
 #include "emulation/emulated_switch.h"
 #include "lab/sim/stream_pipe.h"
 #include "lab/sim/underlay.h"
@@ -43,14 +44,23 @@ class SimulatedSwitch : private SwitchOutput {
   // The process must not be dead.
   [[nodiscard]] const EmulatedSwitch& core() const { return *core_; }
 
-  // The process must be dead.
+  // For both, the process must be dead.
   void Start(TimePoint now);
+  void Wipe() { custody_memory_.reset(); }
   void Kill();
-  // Exports the state and, if `is_committed`, replaces the process by a successor that imports it.
+  // Lets a ToR die within a batch or a start, at the `step_count`th point from now at which the
+  // order of its stores matters. Zero cancels that, and so does the death of the process.
+  void ScheduleKill(size_t step_count) { steps_until_kill_ = step_count; }
+  // Frames of writes that a kill interrupted, and whose list was lost with the ToR's state.
+  [[nodiscard]] uint64_t uncounted_frame_count() const { return uncounted_frame_count_; }
+  // For a ToR that has started since its last wipe.
+  [[nodiscard]] MutableBytes GetCustodyBytes() const { return custody_memory_->GetUsedBytes(); }
+  // Checks the state and, if `is_committed`, replaces the process by a successor.
   // A successor of a paused process is paused. Has no effect on a dead process.
   void HandOver(TimePoint now, bool is_committed);
   // A handover to a successor with `config`, which has no more host ports, links or racks than
-  // the first configuration. Datagrams on their way here are lost.
+  // the first configuration. Datagrams on their way here are lost. Throws OperationError,
+  // and changes nothing, if the state does not fit `config`.
   void Reconfigure(TimePoint now, SwitchConfig config);
   // Has no effect on a dead process.
   void SetPaused(bool is_paused);
@@ -76,6 +86,8 @@ class SimulatedSwitch : private SwitchOutput {
     std::shared_ptr<SimulatedConnection> output;
     bool is_write_blocked = false;
     size_t partial_write_size = 0;
+    // While the core handles the first frame of the oldest connection: rx_frames before that.
+    std::optional<uint64_t> handled_frame_index;
 
     [[nodiscard]] std::shared_ptr<SimulatedConnection> FindOpenConnection() const {
       return connections.empty() || connections.back()->is_closed ? nullptr : connections.back();
@@ -85,7 +97,14 @@ class SimulatedSwitch : private SwitchOutput {
   void SendDatagrams(PortIndex port, const DatagramBatch& batch) override;
   size_t WriteFrames(HostPortIndex port, std::span<const iovec> frames) override;
 
-  void CreateCore(TimePoint now, const EdgeState& inherited_state);
+  InheritedState PrepareHandover(const SwitchConfig& config);
+  void PrepareCustodyMemory();
+  void CreateCore(TimePoint now, InheritedState inherited_state);
+  // Runs `work`, which ends early if the scheduled kill comes.
+  template <typename Work>
+  void RunUntilKilled(Work work);
+  void CountStep();
+  void RunCoreBatch(TimePoint now);
   void ResetHostPorts(size_t first_port);
   void ReadDatagrams();
   void UpdateOutputConnection(HostPortIndex port);
@@ -99,6 +118,11 @@ class SimulatedSwitch : private SwitchOutput {
   Random random_;
   MemoryMap memory_;
   SharedState shared_state_;
+  std::unique_ptr<AnonymousCustodyMemory> custody_memory_;
+  WriteProgress write_progress_;
+  uint64_t written_frame_count_ = 0;
+  uint64_t uncounted_frame_count_ = 0;
+  size_t steps_until_kill_ = 0;
   std::unique_ptr<EmulatedSwitch> core_;
   ProcessState state_ = ProcessState::kDead;
   Duration clock_offset_{};

@@ -13,16 +13,9 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-constexpr std::array<uint8_t, 6> kPacketBytes = {1, 2, 3, 4, 5, 6};
-
 ProcessState MakeState() {
-  const Bytes bytes = kPacketBytes;
-  ProcessState state{.edge = {.incarnation = 7}};
-  state.edge.ingress.channels.push_back(
-      {.destination = {300, 2},
-       .packets = {{.ip_packet = bytes.first(2), .sequence = uint64_t{1} << 40}, {}}});
-  state.edge.host_ports.push_back({.staged_frames = {{.packet = {bytes.subspan(2, 1)}}},
-                                   .egress = {.queue = {{bytes.subspan(3)}}}});
+  ProcessState state{
+      .connections = {{.first_frame = {1, 2}, .owner = 7, .sequence = uint64_t{1} << 40}}};
   HostIoState& port = state.host_ports.emplace_back(HostIoState{.input = {8, 9}});
   port.descriptors.resize(2);
   return state;
@@ -34,17 +27,11 @@ std::string ReadContents(const FileDescriptor& file) {
   return contents;
 }
 
-TEST(ProcessStateTest, FileKeepsEachPacketWithItsFields) {
+TEST(ProcessStateTest, FileKeepsEachField) {
   const ProcessState state = ReadStateFile(WriteStateFile(MakeState()));
-  EXPECT_EQ(state.edge.incarnation, 7);
-  const IngressChannelState& channel = state.edge.ingress.channels.at(0);
-  EXPECT_EQ(channel.destination, (HostLocation{300, 2}));
-  EXPECT_EQ(channel.packets.at(0).sequence, uint64_t{1} << 40);
-  std::vector<std::vector<uint8_t>> packets;
-  EdgeState::ForEachPacket(
-      state.edge, [&](Bytes packet) { packets.emplace_back(packet.begin(), packet.end()); });
-  EXPECT_THAT(packets,
-              ElementsAre(ElementsAre(1, 2), ElementsAre(), ElementsAre(3), ElementsAre(4, 5, 6)));
+  EXPECT_THAT(state.connections.at(0).first_frame, ElementsAre(1, 2));
+  EXPECT_EQ(state.connections[0].owner, 7);
+  EXPECT_EQ(state.connections[0].sequence, uint64_t{1} << 40);
   EXPECT_THAT(state.host_ports.at(0).input, ElementsAre(8, 9));
   EXPECT_EQ(state.host_ports[0].descriptors.size(), 2);
 }

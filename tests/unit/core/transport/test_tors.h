@@ -70,8 +70,13 @@ struct EgressTor : TestContext {
   // Returns false if there is none.
   bool WritePacket() {
     Packet* packet = egress.PopPacket(0);
-    if (packet != nullptr) egress.HandleWritten(0, packet);
-    return packet != nullptr;
+    if (packet == nullptr) return false;
+    packet->SetOutputWithHeader(kLengthPrefixSize);
+    const std::array frames = {egress.DescribeFrame(0, *packet)};
+    egress.log().BeginWrite(0, frames);
+    egress.log().FinishWrite(0, frames);
+    egress.HandleWritten(0, packet);
+    return true;
   }
 
   bool is_host_blocked = false;

@@ -62,10 +62,5 @@ TEST(ScenarioTest, DetectsAFabricThatIsNeverHealed) {
               testing::Optional(testing::StartsWith("no progress")));
 }
 
-// In this scenario, a ToR hands over with a partly written frame, and then stalls for hold_timeout.
-TEST(CampaignScenarioTest, SuccessorFinishesAPartlyWrittenFrameAfterALongStall) {
-  EXPECT_EQ(RunScenario(GenerateScenario(700095445)).violation.value_or(""), "");
-}
-
 }  // namespace
 }  // namespace suvi

@@ -63,13 +63,21 @@ TEST(OutageHistoryTest, LongPartitionExcusesOnlyPacketsSentUntilItsEndIsKnown) {
   EXPECT_EQ(run.history.GetLastTimeoutTime(0, 2), kNeverOccurred);
 }
 
-TEST(OutageHistoryTest, CrashExcusesOnlyItsOwnRack) {
+TEST(OutageHistoryTest, CrashThatKeepsTheStateExcusesNothing) {
   const RecordedRun run("0.01,restart,tor-0-1,");
-  EXPECT_EQ(run.history.GetLastCrashTime(1), 10ms);
+  EXPECT_EQ(run.history.GetLastWipeTime(1), kNeverOccurred);
+  EXPECT_EQ(run.history.GetLastEgressRestartTime(1), kNeverOccurred);
+  EXPECT_EQ(run.history.GetLastDisconnectionTime(0, 1), kNeverOccurred);
+  EXPECT_EQ(run.history.GetLastTimeoutTime(0, 1), kNeverOccurred);
+}
+
+TEST(OutageHistoryTest, WipeExcusesOnlyItsOwnRack) {
+  const RecordedRun run("0.01,wipe,tor-0-1,");
+  EXPECT_EQ(run.history.GetLastWipeTime(1), 10ms);
   EXPECT_LT(run.history.GetLastEgressRestartTime(1), 60ms);
-  EXPECT_EQ(run.history.GetLastCrashTime(0), kNeverOccurred);
+  EXPECT_EQ(run.history.GetLastWipeTime(0), kNeverOccurred);
   EXPECT_EQ(run.history.GetLastEgressRestartTime(0), kNeverOccurred);
-  EXPECT_EQ(run.history.GetLastDisconnectionTime(0), kNeverOccurred);
+  EXPECT_EQ(run.history.GetLastDisconnectionTime(1, 0), kNeverOccurred);
 }
 
 TEST(OutageHistoryTest, DetectsASessionResetOnALinkWithoutACause) {

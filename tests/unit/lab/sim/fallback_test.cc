@@ -35,10 +35,10 @@ TEST(FullTableTest, ManyFlowsAndAnElephantStayInOrder) {
   EXPECT_EQ(result.run.verdicts[Promise::kFallback].outcome, Outcome::kPass);
 }
 
-TEST(TorRestartTest, LosesOnlyCountedPackets) {
+TEST(TorWipeTest, LosesOnlyCountedPackets) {
   TestFabric fabric(BuildTestClos());
   const SimulationResult result =
-      fabric.Simulate(MakeRackMesh(fabric.topology(), 8e6, 60ms), "0.02,restart,tor-1-0,");
+      fabric.Simulate(MakeRackMesh(fabric.topology(), 8e6, 60ms), "0.02,wipe,tor-1-0,");
   EXPECT_FALSE(result.run.HasBrokenPromise()) << FormatRunResult(result.run);
   EXPECT_GT(fabric.GetCounters("tor-1-0").unconfirmed[LossReason::kIngressCrash].Get(), 0);
   EXPECT_GT(result.run.evidence.fabric.totals.unconfirmed[LossReason::kEgressRestart].Get(), 0);

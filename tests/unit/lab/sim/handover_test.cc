@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/errors.h"
+#include "lab/sim/scripted_hosts.h"
 #include "lab/sim/test_fabric.h"
 #include "lab/sim/traffic_driver.h"
 #include "management/topology/clos.h"
@@ -101,92 +102,104 @@ TEST(HandoverTest, RackThatReturnsToTheConfigurationDeliversNothingTwice) {
   EXPECT_TRUE(IsLossless(result));
 }
 
-// tor-0-0 holds packets for a host of the last rack, which is paused.
-class ChangedConfigurationTest : public testing::Test, private SwitchOutput {
+// tor-0-0 holds packets from host 1 for a host of the last rack, which is paused.
+class ChangedConfigurationTest : public testing::Test {
  protected:
   ChangedConfigurationTest() {
-    fabric_.WaitUntilConverged();
+    hosts_.Send(1, 11, 10);
+    fabric_.RunFor(10ms);
     fabric_.Inject("pause", "tor-2-1");
-    flows_.AddFlow(MakeFlow(1, 11, kLinkBps, 20ms));
-    TrafficDriver traffic(fabric_, flows_, 1);
+    hosts_.Send(1, 11, kHeldCount);
     fabric_.RunFor(30ms);
-    custody_count_ = fabric_.GetCounters("tor-0-0").GetInCustody();
-    // ExportState changes only the queues' credits.
-    state_ = const_cast<EmulatedSwitch&>(fabric_.GetSwitch("tor-0-0").core()).ExportState();
+    EXPECT_EQ(counters_.GetInCustody(), kHeldCount);
   }
 
-  // Returns the successor's own state.
-  EdgeState ImportState() {
-    memory_ = MemoryMap::CreateAnonymous(SharedState::GetSize(config_));
-    SwitchOutput& output = *this;
-    successor_.emplace(config_, SharedState::Initialize(memory_->bytes(), config_), output, 1,
-                       fabric_.now(), state_);
-    return successor_->ExportState();
-  }
-
-  [[nodiscard]] const SwitchCounters& GetCounters() const {
-    return SharedState(memory_->bytes()).counters();
-  }
+  static constexpr size_t kHeldCount = 150;
 
   TestFabric fabric_{BuildTestClos()};
-  FlowTable flows_;
-  SwitchConfig config_ = fabric_.GetSwitch("tor-0-0").config();
-  uint64_t custody_count_ = 0;
-  EdgeState state_;
-
- private:
-  void SendDatagrams(PortIndex /*port*/, const DatagramBatch& /*batch*/) override {}
-  size_t WriteFrames(HostPortIndex /*port*/, std::span<const iovec> /*frames*/) override {
-    return 0;
-  }
-
-  std::optional<MemoryMap> memory_;
-  std::optional<EmulatedSwitch> successor_;
+  ScriptedHosts hosts_{fabric_};
+  const SwitchCounters& counters_ = fabric_.GetCounters("tor-0-0");
+  const SwitchConfig first_config_ = fabric_.GetSwitch("tor-0-0").config();
+  SwitchConfig config_ = first_config_;
 };
 
-TEST_F(ChangedConfigurationTest, CustodyOutlastsNewRacksRemovedPortsAndSmallerBuffers) {
-  ASSERT_GT(custody_count_, 100);
+TEST_F(ChangedConfigurationTest, CustodyOutlastsRemovedPortsAndOtherBuffers) {
   config_.host_ports.pop_back();
-  config_.addresses.first_hosts = {0, 1, 3, 5, 7, 9, 11, 20};
+  config_.addresses.first_hosts = {0, 1, 3, 5, 7, 9, 11};
   config_.settings.ingress_buffer = config_.settings.hold_buffer = 1;
-  const IngressChannelState channel = ImportState().ingress.channels.at(0);
-  EXPECT_EQ(channel.destination, (HostLocation{5, 1}));
-  EXPECT_EQ(channel.packets.size(), custody_count_);
+  fabric_.Reconfigure(config_);
+  config_ = first_config_;
+  config_.settings.host_mtu = 9000;
+  config_.settings.hold_buffer = 100'000;
+  fabric_.Reconfigure(config_);
+  fabric_.Reconfigure(first_config_);
+  fabric_.Inject("resume", "tor-2-1");
+  fabric_.RunFor(200ms);
+  EXPECT_EQ(hosts_.CountMissingPackets(), 0);
 }
 
 TEST_F(ChangedConfigurationTest, PacketsForARemovedRackAreCountedAndTheirSequencesNotReused) {
   config_.addresses.first_hosts.pop_back();
-  const IngressState ingress = ImportState().ingress;
-  EXPECT_TRUE(ingress.channels.empty());
-  EXPECT_EQ(ingress.unused_sequence, state_.ingress.channels.at(0).next_sequence);
-  EXPECT_EQ(GetCounters().dropped[LossReason::kNoSuchHost].Get() +
-                GetCounters().unconfirmed[LossReason::kNoSuchHost].Get(),
-            custody_count_);
+  fabric_.Reconfigure(config_);
+  EXPECT_EQ(counters_.dropped[LossReason::kNoSuchHost].Get() +
+                counters_.unconfirmed[LossReason::kNoSuchHost].Get(),
+            kHeldCount);
+  fabric_.Reconfigure(first_config_);
+  fabric_.Inject("resume", "tor-2-1");
+  fabric_.RunFor(50ms);
+  const size_t missing_count = hosts_.CountMissingPackets();
+  hosts_.Send(1, 11, 5);
+  fabric_.RunFor(50ms);
+  EXPECT_EQ(hosts_.CountMissingPackets(), missing_count);
 }
 
 TEST_F(ChangedConfigurationTest, HostPortThatReturnsStillKnowsWhatItDelivered) {
-  const EgressChannelState expected{
-      .source_rack = 5, .owner = 7, .cumulative = 40, .resolved_sequences = {42}};
-  state_.host_ports.at(1).egress.channels = {expected};
-  const SwitchConfig previous_config = config_;
+  hosts_.Send(4, 1, 50);
+  ASSERT_TRUE(fabric_.WaitUntil([&] { return counters_.delivered.Get() > 5; }, 10ms));
+  // Its successor sends again what no report has confirmed.
+  fabric_.Inject("kill", "tor-1-0");
+  fabric_.RunFor(10ms);
+  ASSERT_GT(counters_.delivered.Get(), fabric_.GetCounters("tor-1-0").confirmed.Get());
   config_.host_ports.pop_back();
   config_.addresses.first_hosts = {0, 1};
-  state_ = ImportState();
-  config_ = previous_config;
-  const EgressChannelState channel = ImportState().host_ports.at(1).egress.channels.at(0);
-  EXPECT_EQ(channel.owner, expected.owner);
-  EXPECT_EQ(channel.cumulative, expected.cumulative);
-  EXPECT_EQ(channel.resolved_sequences, expected.resolved_sequences);
+  fabric_.Reconfigure(config_);
+  fabric_.Reconfigure(first_config_);
+  fabric_.Inject("restart", "tor-1-0");
+  fabric_.RunFor(100ms);
+  EXPECT_EQ(counters_.delivered.Get(), fabric_.GetCounters("tor-1-0").accepted.Get());
 }
 
 TEST_F(ChangedConfigurationTest, RefusesAnMtuBelowAHeldPacket) {
   config_.settings.host_mtu = 576;
-  EXPECT_THAT([&] { ImportState(); }, ThrowsMessage<OperationError>(HasSubstr("host_mtu is 576")));
+  EXPECT_THAT([&] { fabric_.Reconfigure(config_); },
+              ThrowsMessage<OperationError>(HasSubstr("host_mtu is 576")));
 }
 
 TEST_F(ChangedConfigurationTest, RefusesAnotherSubnet) {
   config_.addresses.network += 1 << 16;
-  EXPECT_THAT([&] { ImportState(); }, ThrowsMessage<OperationError>(HasSubstr("subnet")));
+  EXPECT_THAT([&] { fabric_.Reconfigure(config_); },
+              ThrowsMessage<OperationError>(HasSubstr("subnet")));
+}
+
+// The ingress ToR gives the frame's packet up, but the host already has a part of it.
+TEST(HandoverTest, SuccessorFinishesAPartlyWrittenFrameAfterALongStall) {
+  TestFabric fabric(BuildTestClos({"hold_timeout=50ms"}), {.stream_buffer_bytes = 2000});
+  ScriptedHosts hosts(fabric);
+  hosts.SetReading(1, false);
+  hosts.Send(4, 1, 3);
+  fabric.RunFor(10ms);
+  ASSERT_GT(fabric.GetCounters("tor-0-0").host_ports[1].blocked_writes.Get(), 0);
+  fabric.Inject("pause", "tor-0-0");
+  fabric.HandOver(0);
+  fabric.RunFor(500ms);
+  ASSERT_EQ(fabric.GetCounters("tor-1-0").unconfirmed.GetTotal(), 2);
+  fabric.Inject("resume", "tor-0-0");
+  fabric.RunFor(100ms);
+  hosts.SetReading(1, true);
+  fabric.RunFor(10ms);
+  hosts.Send(4, 1, 3);
+  fabric.RunFor(50ms);
+  EXPECT_EQ(hosts.CountMissingPackets(), 1);
 }
 
 }  // namespace

@@ -1,0 +1,1 @@
+suvi_add_module(custody suvi_config suvi_wire)

@@ -1,0 +1,134 @@
+#include "core/custody/custody.h"
+
+#include <fmt/core.h>
+
+#include "base/errors.h"
+#include "base/prefetch.h"
+#include "core/custody/custody_checksum.h"
+
+namespace suvi {
+namespace {
+
+const CustodyHeader& GetHeader(const CustodyMemory& memory) {
+  return *reinterpret_cast<const CustodyHeader*>(memory.bytes().data());
+}
+
+// Returns why a switch with `config` cannot go on from the state, or an empty string.
+std::string FindIncompatibility(const SwitchConfig& config, const IdentityRecord& identity,
+                                size_t max_packet_size) {
+  if (identity.rack != config.id ||
+      identity.gateway_address != config.addresses.GetGatewayAddress(config.id)) {
+    return fmt::format("the configuration of {} changes its rack or its subnet", config.name);
+  }
+  if (max_packet_size <= config.settings.host_mtu) return "";
+  return fmt::format("{} holds a packet of {} bytes, but host_mtu is {}", config.name,
+                     max_packet_size, config.settings.host_mtu);
+}
+
+}  // namespace
+
+Custody::Custody(const SwitchConfig& config, SwitchCounters& counters, CustodyMemory& memory,
+                 Incarnation new_incarnation, TimePoint now)
+    : memory_(memory),
+      header_(*reinterpret_cast<CustodyHeader*>(memory.bytes().data())),
+      full_size_class_(GetSizeClass(config.settings.host_mtu)),
+      transaction_(memory, counters),
+      slots_(memory, transaction_) {
+  counters.RedoLastCommit();
+  IdentityRecord identity{.clock_origin = now,
+                          .incarnation = new_incarnation,
+                          .gateway_address = config.addresses.GetGatewayAddress(config.id),
+                          .rack = config.id};
+  try {
+    Recover(config);
+    is_recovered_ = true;
+    identity = header_.identity;
+  } catch (const CustodyError& error) {
+    if (counters.commits.count.Get() > 0) discard_reason_ = error.what();
+    StartEmpty();
+    transaction_.Count(counters.unconfirmed[LossReason::kIngressCrash], counters.GetInCustody());
+  }
+  identity.rack_count = std::max<size_t>(identity.rack_count, config.addresses.rack_count());
+  identity.host_port_count = std::max<size_t>(identity.host_port_count, config.host_ports.size());
+  transaction_.Write(&header_.identity, identity);
+  transaction_.Commit();
+  // Without it, the ToR still delivers, and accepts packets once there is space.
+  slots_.Reserve(full_size_class_, slots_.GetNextSlot(full_size_class_).index + 1);
+}
+
+void Custody::Recover(const SwitchConfig& config) {
+  transaction_.RollBack();
+  contents_ = ScanCustody(memory_, transaction_.digest());
+  slots_.Restore(contents_);
+  VerifyChecksums();
+  const std::string reason =
+      FindIncompatibility(config, header_.identity, contents_.max_packet_size);
+  if (!reason.empty()) throw CustodyError(reason);
+}
+
+// The digest has confirmed the records, and so the sizes in them.
+void Custody::VerifyChecksums() const {
+  for (const Slot slot : contents_.packet_slots) {
+    const auto record = LoadRecord<PacketRecord>(slots_.GetRecord(slot));
+    if (record.ip_size > 0 &&
+        HashStoredBytes(slots_.GetPacket(slot), record.ip_size) != record.checksum) {
+      throw CustodyError("a packet differs from its checksum");
+    }
+  }
+  const WriteRecord& write = header_.write;
+  if (write.frame_count > 0 &&
+      HashStoredBytes(&header_.frames, write.frame_count * sizeof(FrameEntry)) != write.checksum) {
+    throw CustodyError("the list of written frames differs from its checksum");
+  }
+}
+
+void Custody::StartEmpty() {
+  memory_.Release(0, memory_.bytes().size() / kChunkSize * kChunkSize);
+  if (!memory_.Allocate(0)) throw OperationError(kNoSpaceMessage);
+  contents_ = {};
+  slots_.Restore(contents_);
+  transaction_.StartEmpty();
+}
+
+void Custody::CheckHandover(const SwitchConfig& config, const InheritedState& state) {
+  if (!state.connections || state.connections->empty()) return;
+  if (!config.is_tor()) {
+    throw OperationError("the configuration of " + config.name + " removes all its host ports");
+  }
+  size_t max_packet_size = 0;
+  try {
+    max_packet_size = ScanCustody(*state.memory, std::nullopt).max_packet_size;
+  } catch (const CustodyError& error) {
+    throw OperationError(
+        fmt::format("cannot read the stored state of {}: {}", config.name, error.what()));
+  }
+  for (const HostConnectionState& connection : *state.connections) {
+    max_packet_size = std::max<size_t>(max_packet_size, connection.max_packet_size);
+  }
+  const std::string reason =
+      FindIncompatibility(config, GetHeader(*state.memory).identity, max_packet_size);
+  if (!reason.empty()) throw OperationError(reason);
+}
+
+Slot Custody::AllocatePacketSlot(size_t ip_size) {
+  size_t size_class = GetSizeClass(ip_size);
+  if (!slots_.HasFreeSlot(size_class) && !slots_.AddChunk(size_class)) {
+    size_class = full_size_class_;
+  }
+  const Slot slot = slots_.Allocate(size_class);
+  if (slots_.HasFreeSlot(size_class)) {
+    const Slot next_slot = slots_.GetNextSlot(size_class);
+    PrefetchLine(slots_.GetRecord(next_slot));
+    PrefetchBytes(slots_.GetPacket(next_slot) - kStoredPacketOffset, kSlotBufferSizes[size_class]);
+  } else if (size_class == full_size_class_) {
+    slots_.AddChunk(size_class);
+  }
+  return slot;
+}
+
+void Custody::ReleaseUnusedMemory() {
+  slots_.Reserve(full_size_class_, slots_.GetNextSlot(full_size_class_).index + 1);
+  slots_.ReleaseUnusedMemory();
+}
+
+}  // namespace suvi

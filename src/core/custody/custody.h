@@ -1,0 +1,63 @@
+#pragma once
+
+#include <string>
+
+#include "core/config/switch_config.h"
+#include "core/custody/slot_pool.h"
+
+namespace suvi {
+
+// The state of a ToR that outlives its process: the incarnation, the packets of the ingress
+// channels, and the sequences that the egress channels have resolved; see docs/custody.md.
+class Custody {
+ public:
+  static constexpr const char* kNoSpaceMessage = "no space is left for the ToR's stored state";
+
+  // Recovers the state in `memory` if it is exactly that of the last commit in `counters`, and fits
+  // `config`. Otherwise starts empty with `new_incarnation`, and counts the packets that were in
+  // custody. Throws OperationError if the memory has no space for an empty state.
+  Custody(const SwitchConfig& config, SwitchCounters& counters, CustodyMemory& memory,
+          Incarnation new_incarnation, TimePoint now);
+
+  // Throws OperationError if a handover of `state` to `config` would lose packets. It
+  // changes nothing, so the state's owner can go on.
+  static void CheckHandover(const SwitchConfig& config, const InheritedState& state);
+
+  [[nodiscard]] bool is_recovered() const { return is_recovered_; }
+  // Why an earlier state was not recovered; empty if it was, or if there was none.
+  [[nodiscard]] const std::string& discard_reason() const { return discard_reason_; }
+  // The channels take their slots from here at the start.
+  [[nodiscard]] CustodyContents& recovered_contents() { return contents_; }
+
+  [[nodiscard]] CustodyHeader& header() const { return header_; }
+  [[nodiscard]] Transaction& transaction() { return transaction_; }
+  [[nodiscard]] SlotPool& slots() { return slots_; }
+
+  // Whether AllocatePacketSlot has a slot for any packet of up to host_mtu bytes.
+  [[nodiscard]] bool HasPacketSlot() const { return slots_.HasFreeSlot(full_size_class_); }
+  // Is a part of the open transaction.
+  Slot AllocatePacketSlot(size_t ip_size);
+  // As for SlotPool. It also restores HasPacketSlot after a failure to grow.
+  void ReleaseUnusedMemory();
+
+  void CommitHost(HostPortIndex port, const HostRecord& record) {
+    transaction_.Write(&header_.hosts[port], record);
+    transaction_.Commit();
+  }
+
+ private:
+  void Recover(const SwitchConfig& config);
+  void VerifyChecksums() const;
+  void StartEmpty();
+
+  CustodyMemory& memory_;
+  CustodyHeader& header_;
+  size_t full_size_class_;
+  Transaction transaction_;
+  SlotPool slots_;
+  bool is_recovered_ = false;
+  std::string discard_reason_;
+  CustodyContents contents_;
+};
+
+}  // namespace suvi

@@ -1,0 +1,169 @@
+#include "core/custody/delivery_log.h"
+
+#include "base/errors.h"
+#include "base/prefetch.h"
+#include "core/custody/custody_checksum.h"
+#include "core/wire/ipv4.h"
+
+namespace suvi {
+namespace {
+
+constexpr uint64_t kBlockSize = 64;
+
+uint64_t GetBlockStart(uint64_t sequence) { return sequence - sequence % kBlockSize; }
+
+}  // namespace
+
+DeliveryLog::DeliveryLog(Custody& custody, SwitchCounters& counters)
+    : custody_(custody),
+      transaction_(custody.transaction()),
+      counters_(counters),
+      port_count_(custody.header().identity.host_port_count),
+      channels_(custody.header().identity.rack_count * port_count_) {
+  const std::vector<Slot> slots = std::move(custody.recovered_contents().delivery_slots);
+  for (const Slot slot : slots) {
+    DeliveryRecord* record = GetRecord(slot);
+    if (record->bits == 0) channels_[GetIndex(record->source_rack, record->port)].record = record;
+  }
+  for (const Slot slot : slots) {
+    DeliveryRecord* record = GetRecord(slot);
+    const size_t index = GetIndex(record->source_rack, record->port);
+    if (record->generation != channels_[index].record->generation) {
+      EraseBlock(slot);
+    } else if (record->bits != 0) {
+      blocks_.emplace(BlockKey{index, record->sequence}, slot);
+      ++channels_[index].block_count;
+    }
+  }
+  if (!Reserve(0)) throw OperationError(Custody::kNoSpaceMessage);
+}
+
+void DeliveryLog::SetOwner(RackId source_rack, HostPortIndex port, Incarnation owner,
+                           uint64_t cumulative) {
+  const size_t index = GetIndex(source_rack, port);
+  DeliveryRecord*& record = channels_[index].record;
+  if (record == nullptr) record = GetRecord(custody_.slots().Allocate(kDeliverySizeClass));
+  transaction_.Write(record, DeliveryRecord{.sequence = cumulative,
+                                            .generation = transaction_.number(),
+                                            .owner = owner,
+                                            .source_rack = source_rack,
+                                            .port = port});
+  transaction_.Commit();
+  EraseBlocksBelow(index, UINT64_MAX);
+}
+
+void DeliveryLog::Resolve(HostPortIndex port, const FrameEntry& frame) {
+  const size_t index = GetIndex(frame.source_rack, port);
+  const Channel& channel = channels_[index];
+  DeliveryRecord record = *channel.record;
+  const uint64_t sequence = frame.cumulative + frame.distance;
+  record.sequence = std::max(record.sequence, frame.cumulative);
+  if (sequence == record.sequence) {
+    record.sequence = channel.block_count == 0 ? sequence + 1 : SkipResolved(index, sequence + 1);
+  } else if (sequence > record.sequence) {
+    SetBit(index, sequence);
+  }
+  if (record.sequence != channel.record->sequence) transaction_.Write(channel.record, record);
+  transaction_.Commit();
+  if (channel.block_count > 0) EraseBlocksBelow(index, record.sequence);
+}
+
+void DeliveryLog::SetBit(size_t index, uint64_t sequence) {
+  const auto [block, is_new] = blocks_.try_emplace({index, GetBlockStart(sequence)});
+  if (is_new) {
+    block->second = custody_.slots().Allocate(kDeliverySizeClass);
+    ++channels_[index].block_count;
+  }
+  DeliveryRecord record = *channels_[index].record;
+  record.sequence = GetBlockStart(sequence);
+  record.bits = GetRecord(block->second)->bits | uint64_t{1} << sequence % kBlockSize;
+  transaction_.Write(GetRecord(block->second), record);
+}
+
+uint64_t DeliveryLog::SkipResolved(size_t index, uint64_t sequence) const {
+  while (true) {
+    const uint64_t start = GetBlockStart(sequence);
+    const auto block = blocks_.find({index, start});
+    if (block == blocks_.end()) return sequence;
+    sequence += std::countr_one(GetRecord(block->second)->bits >> sequence % kBlockSize);
+    if (sequence < start + kBlockSize) return sequence;
+  }
+}
+
+void DeliveryLog::EraseBlocksBelow(size_t index, uint64_t end) {
+  auto block = blocks_.lower_bound({index, 0});
+  for (size_t& count = channels_[index].block_count; count > 0; --count) {
+    if (block->first.second + std::bit_width(GetRecord(block->second)->bits) > end) return;
+    EraseBlock(block->second);
+    block = blocks_.erase(block);
+  }
+}
+
+void DeliveryLog::EraseBlock(Slot slot) {
+  transaction_.Erase(GetRecord(slot));
+  transaction_.Commit();
+  custody_.slots().Free(slot);
+}
+
+void DeliveryLog::BeginWrite(HostPortIndex port, std::span<const FrameEntry> frames) {
+  std::ranges::copy(frames, custody_.header().frames.begin());
+  transaction_.Write(
+      &custody_.header().write,
+      WriteRecord{transaction_.number(), HashStoredBytes(frames.data(), frames.size_bytes()),
+                  frames.size(), port});
+  transaction_.Commit();
+  for (const FrameEntry& frame : frames) {
+    PrefetchLine(channels_[GetIndex(frame.source_rack, port)].record);
+  }
+}
+
+void DeliveryLog::FinishWrite(HostPortIndex port, std::span<const FrameEntry> frames,
+                              size_t in_doubt_count) {
+  for (const FrameEntry& frame : frames) {
+    if (frame.cumulative != 0) Resolve(port, frame);
+  }
+  const auto count_packets = [](std::span<const FrameEntry> entries) {
+    return std::ranges::count(entries, 1, &FrameEntry::is_packet);
+  };
+  const std::span<const FrameEntry> written = frames.first(frames.size() - in_doubt_count);
+  size_t written_size = 0;
+  for (const FrameEntry& frame : written) written_size += frame.size - kLengthPrefixSize;
+  transaction_.Count(counters_.delivered, count_packets(written));
+  if (in_doubt_count > 0) {
+    transaction_.Count(counters_.in_doubt, count_packets(frames.last(in_doubt_count)));
+  }
+  transaction_.Count(counters_.host_ports[port].tx_frames, written.size());
+  transaction_.Count(counters_.host_ports[port].tx_bytes, written_size);
+  transaction_.Erase(&custody_.header().write);
+  transaction_.Commit();
+}
+
+void DeliveryLog::FinishInterruptedWrite(const WriteProgress& progress) {
+  const WriteRecord write = custody_.header().write;
+  if (write.frame_count == 0) return;
+  const bool has_begun = progress.commit_count == write.commit_count;
+  std::vector<FrameEntry> frames;
+  std::vector<FrameEntry> frames_in_doubt;
+  for (size_t index = 0, end = 0; has_begun && index < write.frame_count; ++index) {
+    const FrameEntry& frame = custody_.header().frames[index];
+    end += frame.size;
+    if (end <= progress.written_size || progress.finished_frames[index]) {
+      frames.push_back(frame);
+    } else if (progress.started_frames[index]) {
+      frames_in_doubt.push_back(frame);
+    }
+  }
+  frames.insert(frames.end(), frames_in_doubt.begin(), frames_in_doubt.end());
+  FinishWrite(write.port, frames, frames_in_doubt.size());
+}
+
+std::vector<DeliveryRecord> DeliveryLog::ListRecords() const {
+  std::vector<DeliveryRecord> records;
+  for (const Channel& channel : channels_) {
+    if (channel.record != nullptr) records.push_back(*channel.record);
+  }
+  for (const auto& [key, slot] : blocks_) records.push_back(*GetRecord(slot));
+  return records;
+}
+
+}  // namespace suvi

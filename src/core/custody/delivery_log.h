@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+#include <memory_resource>
+
+#include "core/custody/custody.h"
+
+namespace suvi {
+
+// Stores which sequences each egress channel has resolved, so that no process of this incarnation
+// writes a packet twice. It stores no packet: the ingress ToR keeps each until it is resolved.
+//
+// A write to a host is committed before it happens, as a list of frames. Applying its result is
+// idempotent, so after a kill the next process does it with the same code, from WriteProgress.
+class DeliveryLog {
+ public:
+  // Takes the recovered delivery records. Throws OperationError if there is no space for one record
+  // for each channel.
+  DeliveryLog(Custody& custody, SwitchCounters& counters);
+
+  // Makes sure that `packet_count` packets can be resolved ahead of their channels' cumulative
+  // sequences. Returns false if the memory is exhausted. Other packets need no space.
+  bool Reserve(size_t packet_count) {
+    return custody_.slots().Reserve(kDeliverySizeClass,
+                                    channels_.size() + blocks_.size() + packet_count);
+  }
+
+  // Starts the channel over, with everything below `cumulative` resolved.
+  void SetOwner(RackId source_rack, HostPortIndex port, Incarnation owner, uint64_t cumulative);
+  // Resolves the frame's sequence, and all below its `cumulative`.
+  void Resolve(HostPortIndex port, const FrameEntry& frame);
+
+  void BeginWrite(HostPortIndex port, std::span<const FrameEntry> frames);
+  // `frames` are the first of those from BeginWrite. The host has them, apart from the last
+  // `in_doubt_count`, which it may have.
+  void FinishWrite(HostPortIndex port, std::span<const FrameEntry> frames,
+                   size_t in_doubt_count = 0);
+  // Does nothing unless the previous process was killed between those two calls.
+  void FinishInterruptedWrite(const WriteProgress& progress);
+
+  // Those without bits come first, and a channel's others ascend.
+  [[nodiscard]] std::vector<DeliveryRecord> ListRecords() const;
+
+ private:
+  // A channel's index, and the first of the 64 sequences in one record.
+  using BlockKey = std::pair<size_t, uint64_t>;
+
+  struct Channel {
+    DeliveryRecord* record = nullptr;
+    size_t block_count = 0;
+  };
+
+  [[nodiscard]] size_t GetIndex(RackId source_rack, HostPortIndex port) const {
+    return source_rack * port_count_ + port;
+  }
+  [[nodiscard]] DeliveryRecord* GetRecord(Slot slot) const {
+    return reinterpret_cast<DeliveryRecord*>(custody_.slots().GetRecord(slot));
+  }
+  void SetBit(size_t index, uint64_t sequence);
+  // Returns the first sequence from `sequence` on whose bit is not set.
+  [[nodiscard]] uint64_t SkipResolved(size_t index, uint64_t sequence) const;
+  void EraseBlocksBelow(size_t index, uint64_t end);
+  void EraseBlock(Slot slot);
+
+  Custody& custody_;
+  Transaction& transaction_;
+  SwitchCounters& counters_;
+  size_t port_count_;
+  std::vector<Channel> channels_;
+  std::pmr::unsynchronized_pool_resource block_memory_;
+  std::pmr::map<BlockKey, Slot> blocks_{&block_memory_};
+};
+
+}  // namespace suvi

@@ -1,0 +1,98 @@
+#include "core/custody/slot_pool.h"
+
+namespace suvi {
+namespace {
+
+// The kernel takes 0.2 ms to free this many, during which the switch sends no probe.
+constexpr size_t kMaxReleasedChunkCount = 16;
+
+IndexAllocator RestoreAllocator(const std::vector<bool>& is_used) {
+  IndexAllocator allocator;
+  for (size_t index = 0; index < is_used.size(); ++index) allocator.Allocate();
+  for (size_t index = 0; index < is_used.size(); ++index) {
+    if (!is_used[index]) allocator.Free(index);
+  }
+  return allocator;
+}
+
+}  // namespace
+
+void SlotPool::Restore(const CustodyContents& contents) {
+  std::vector<bool> is_chunk_used{true};
+  for (size_t size_class = 0; size_class < kSizeClassCount; ++size_class) {
+    SizeClass& slots = classes_[size_class];
+    slots.chunk_indexes = contents.chunk_indexes[size_class];
+    slots.used_end = slots.capacity = slots.chunk_indexes.size() * kSlotsPerChunk[size_class];
+    for (const size_t index : slots.chunk_indexes) {
+      is_chunk_used.resize(std::max(is_chunk_used.size(), index + 1));
+      is_chunk_used[index] = true;
+    }
+    std::vector<bool> is_slot_used(slots.capacity);
+    for (const Slot slot :
+         size_class == kDeliverySizeClass ? contents.delivery_slots : contents.packet_slots) {
+      if (slot.size_class == size_class) is_slot_used[slot.index] = true;
+    }
+    slots.indexes = RestoreAllocator(is_slot_used);
+  }
+  chunks_ = RestoreAllocator(is_chunk_used);
+}
+
+bool SlotPool::Grow(size_t size_class) {
+  while (classes_[size_class].capacity < classes_[size_class].reserved_count) {
+    if (!AddChunk(size_class)) return false;
+    transaction_.Commit();
+  }
+  return true;
+}
+
+bool SlotPool::AddChunk(size_t size_class) {
+  const size_t offset = chunks_.lowest_free_index() * kChunkSize;
+  is_exhausted_ =
+      is_exhausted_ || offset + kChunkSize > memory_.bytes().size() || !memory_.Allocate(offset);
+  if (is_exhausted_) return false;
+  // No digest has covered the chunk so far.
+  std::fill_n(base_ + offset, GetRecordOffset(kSlotsPerChunk[size_class]), 0);
+  SizeClass& slots = classes_[size_class];
+  slots.chunk_indexes.push_back(chunks_.Allocate());
+  // The chunk counts as used, or a reserve that comes and goes would cost system calls each time.
+  slots.used_end = slots.capacity += kSlotsPerChunk[size_class];
+  transaction_.Write(base_ + offset, *GetTopRecord(size_class));
+  transaction_.Write(GetTopRecord(size_class), ChunkRecord{slots.chunk_indexes.back()});
+  return true;
+}
+
+void SlotPool::PopChunk(size_t size_class) {
+  SizeClass& slots = classes_[size_class];
+  const size_t index = slots.chunk_indexes.back();
+  uint8_t* chunk = base_ + index * kChunkSize;
+  transaction_.Write(GetTopRecord(size_class), LoadRecord<ChunkRecord>(chunk));
+  transaction_.Erase(chunk);
+  transaction_.Commit();
+  memory_.Release(index * kChunkSize, kChunkSize);
+  chunks_.Free(index);
+  slots.chunk_indexes.pop_back();
+  slots.capacity -= kSlotsPerChunk[size_class];
+}
+
+void SlotPool::EndUsageInterval() {
+  for (SizeClass& slots : classes_) {
+    slots.previous_used_end = std::exchange(slots.used_end, 0);
+    slots.indexes.ForEachBelow(slots.capacity, [&](size_t index) { slots.used_end = index + 1; });
+  }
+}
+
+void SlotPool::ReleaseUnusedMemory() {
+  is_exhausted_ = false;
+  size_t released_count = 0;
+  for (size_t size_class = 0; size_class < kSizeClassCount; ++size_class) {
+    const SizeClass& slots = classes_[size_class];
+    const size_t kept_count =
+        std::max({slots.used_end, slots.previous_used_end, slots.reserved_count});
+    while (slots.capacity >= kept_count + kSlotsPerChunk[size_class] &&
+           released_count++ < kMaxReleasedChunkCount) {
+      PopChunk(size_class);
+    }
+  }
+}
+
+}  // namespace suvi

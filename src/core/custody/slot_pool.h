@@ -1,0 +1,90 @@
+#pragma once
+
+#include "base/index_allocator.h"
+#include "core/custody/custody_scan.h"
+#include "core/custody/transaction.h"
+
+namespace suvi {
+
+// Hands out the slots of custody memory, lowest index first, so that each size class can grow and
+// shrink at the top of its stack of chunks. Which slots are free is not stored: it follows from
+// their records. Growing can fail, so callers reserve before they allocate.
+//
+// Reserve and ReleaseUnusedMemory commit, and must not be called in a transaction.
+class SlotPool {
+ public:
+  SlotPool(CustodyMemory& memory, Transaction& transaction)
+      : memory_(memory), base_(memory.bytes().data()), transaction_(transaction) {}
+
+  // Replaces the whole state. Call it first.
+  void Restore(const CustodyContents& contents);
+
+  // Grows the class to `slot_count` slots, and keeps that many until the next call. Returns false
+  // if the memory is exhausted.
+  bool Reserve(size_t size_class, size_t slot_count) {
+    classes_[size_class].reserved_count = slot_count;
+    return slot_count <= classes_[size_class].capacity || Grow(size_class);
+  }
+  // Is a part of the open transaction. Returns false if the memory is exhausted.
+  bool AddChunk(size_t size_class);
+  [[nodiscard]] bool HasFreeSlot(size_t size_class) const {
+    return classes_[size_class].indexes.lowest_free_index() < classes_[size_class].capacity;
+  }
+  // HasFreeSlot must be true.
+  [[nodiscard]] Slot GetNextSlot(uint32_t size_class) const {
+    return {size_class, static_cast<uint32_t>(classes_[size_class].indexes.lowest_free_index())};
+  }
+  Slot Allocate(uint32_t size_class) {
+    if (!HasFreeSlot(size_class)) throw std::logic_error("no custody slot was reserved");
+    SizeClass& slots = classes_[size_class];
+    const size_t index = slots.indexes.Allocate();
+    slots.used_end = std::max(slots.used_end, index + 1);
+    return {size_class, static_cast<uint32_t>(index)};
+  }
+  // The erasure of the slot's record must be committed.
+  void Free(Slot slot) { classes_[slot.size_class].indexes.Free(slot.index); }
+
+  [[nodiscard]] uint8_t* GetRecord(Slot slot) const {
+    return GetChunk(slot) + GetRecordOffset(slot.index % kSlotsPerChunk[slot.size_class]);
+  }
+  [[nodiscard]] uint8_t* GetPacket(Slot slot) const {
+    return GetChunk(slot) +
+           GetPacketOffset(slot.size_class, slot.index % kSlotsPerChunk[slot.size_class]);
+  }
+
+  void EndUsageInterval();
+  // Returns some of the chunks that no slot has needed in this usage interval or the previous one,
+  // and lets Reserve try again after a failure.
+  void ReleaseUnusedMemory();
+
+ private:
+  struct SizeClass {
+    IndexAllocator indexes;
+    std::vector<uint32_t> chunk_indexes;
+    size_t capacity = 0;
+    size_t reserved_count = 0;
+    // No slot with this index or a higher one was in use in the current usage interval.
+    size_t used_end = 0;
+    size_t previous_used_end = 0;
+  };
+
+  [[nodiscard]] uint8_t* GetChunk(Slot slot) const {
+    const size_t position = slot.index / kSlotsPerChunk[slot.size_class];
+    return base_ + classes_[slot.size_class].chunk_indexes[position] * kChunkSize;
+  }
+  [[nodiscard]] ChunkRecord* GetTopRecord(size_t size_class) const {
+    return &reinterpret_cast<CustodyHeader*>(base_)->top_chunks[size_class];
+  }
+  bool Grow(size_t size_class);
+  void PopChunk(size_t size_class);
+
+  CustodyMemory& memory_;
+  uint8_t* base_;
+  Transaction& transaction_;
+  IndexAllocator chunks_;
+  // Saves a failing system call for each packet.
+  bool is_exhausted_ = false;
+  std::array<SizeClass, kSizeClassCount> classes_;
+};
+
+}  // namespace suvi

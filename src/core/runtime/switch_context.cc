@@ -1,0 +1,38 @@
+#include "core/runtime/switch_context.h"
+
+namespace suvi {
+namespace {
+
+Incarnation DrawIncarnation(Random& random) { return 1 + random.DrawBelow(UINT32_MAX); }
+
+// Recovered packets may exceed the buffers, and a link queue may keep a packet after its outcome.
+size_t GetMaxSlotCount(const SwitchContext& context) {
+  const SwitchLimits& limits = context.limits;
+  return context.custody->recovered_contents().packet_slots.size() + limits.packet_pool_capacity +
+         context.config.host_ports.size() * limits.custody_memory_size /
+             PacketPool::GetSlotSize({.size_class = GetSizeClass(0)});
+}
+
+}  // namespace
+
+SwitchContext::SwitchContext(SwitchConfig switch_config, SwitchCounters& switch_counters,
+                             uint64_t seed, CustodyMemory* custody_memory,
+                             TimePoint process_start_time)
+    : config(std::move(switch_config)),
+      limits(config),
+      counters(switch_counters),
+      random(seed),
+      own_custody_memory(config.is_tor() && custody_memory == nullptr
+                             ? std::make_unique<AnonymousCustodyMemory>(GetMaxCustodySize(config))
+                             : nullptr),
+      custody(config.is_tor() ? std::make_unique<Custody>(
+                                    config, counters,
+                                    own_custody_memory ? *own_custody_memory : *custody_memory,
+                                    DrawIncarnation(random), process_start_time)
+                              : nullptr),
+      pool(limits.packet_pool_capacity, limits.max_record_size + sizeof(SwitchId),
+           custody ? &custody->slots() : nullptr, custody ? GetMaxSlotCount(*this) : 0),
+      incarnation(custody ? custody->header().identity.incarnation : DrawIncarnation(random)),
+      start_time(process_start_time) {}
+
+}  // namespace suvi

@@ -1,0 +1,67 @@
+// How Edge and HostPort go on from custody memory, and from the connections of a handover.
+#include "core/switch/edge.h"
+
+namespace suvi {
+
+HostConnectionState HostPort::GetConnectionState() const {
+  HostConnectionState state{.is_connected = is_connected_};
+  const auto record_size = [&](const Packet& packet) {
+    state.max_packet_size = std::max(state.max_packet_size, packet.ip_size);
+  };
+  staged_.ForEach(record_size);
+  unstaged_.ForEach(record_size);
+  egress_.ForEachQueuedPacket(index_, record_size);
+  if (may_have_partial_write_) {
+    const Packet& packet = *staged_.front();
+    state.first_frame.assign(packet.output().begin(), packet.output().end());
+    state.source_rack = packet.source_rack;
+    state.owner = packet.owner;
+    state.sequence = packet.sequence;
+  }
+  return state;
+}
+
+void HostPort::RestoreConnection(const HostConnectionState& state) {
+  is_connected_ = state.is_connected;
+  egress_.SetHostConnected(index_, is_connected_);
+  if (neighbor_.mac() != kBroadcastMac && is_connected_) {
+    neighbor_.Confirm(neighbor_.mac(), context_.now);
+  }
+  if (state.first_frame.empty()) return;
+  const Bytes frame = Bytes(state.first_frame).subspan(kLengthPrefixSize);
+  Packet* packet = egress_.RestoreStagedPacket(index_, state, frame.subspan(kEthernetHeaderSize));
+  if (packet->owner == 0) ++staged_gateway_count_;
+  Stage(packet, frame.first(sizeof(MacAddress)),
+        LoadInteger<uint16_t>(&frame[2 * sizeof(MacAddress)]));
+  may_have_partial_write_ = true;
+}
+
+std::vector<HostConnectionState> Edge::ListConnections() const {
+  std::vector<HostConnectionState> connections(host_ports_.size());
+  std::ranges::transform(host_ports_, connections.begin(), &HostPort::GetConnectionState);
+  return connections;
+}
+
+void Edge::Restore(const InheritedState& state) {
+  Custody& custody = *context_.custody;
+  context_.pool.SetReadyTime(context_.now);
+  if (custody.is_recovered()) {
+    context_.timestamp_origin =
+        (context_.now - custody.header().identity.clock_origin) / std::chrono::microseconds(1) + 1;
+    egress_.Restore(state.write_progress);
+    const Duration downtime = context_.now - context_.counters.commits.batch_time.Get();
+    ingress_.Restore(!state.connections && downtime > context_.limits.give_up_timeout);
+  }
+  for (size_t port = 0; port < kMaxHostsPerRack; ++port) {
+    if (state.connections && port < std::min(state.connections->size(), host_ports_.size())) {
+      host_ports_[port].RestoreConnection((*state.connections)[port]);
+    } else {
+      context_.counters.is_host_connected[port].Set(false);
+    }
+  }
+  for (size_t port = host_ports_.size(); port < egress_.port_count(); ++port) {
+    custody.CommitHost(port, {});
+  }
+}
+
+}  // namespace suvi

@@ -1,0 +1,38 @@
+// How Egress rebuilds its channels from the delivery log. The copies that the previous process had
+// are gone, and their ingress ToRs send them again.
+#include "core/transport/egress.h"
+
+namespace suvi {
+
+void Egress::Restore(const WriteProgress& write_progress) {
+  log_.FinishInterruptedWrite(write_progress);
+  for (const DeliveryRecord& record : log_.ListRecords()) {
+    if (record.bits == 0) {
+      GetChannel(record.source_rack, record.port) = {.cumulative = record.sequence,
+                                                     .owner = record.owner};
+    }
+    for (uint64_t bits = record.bits; bits != 0; bits &= bits - 1) {
+      Activate(record.source_rack, record.port)
+          .window.RestoreResolved(record.sequence + std::countr_zero(bits));
+    }
+  }
+  // A count that an earlier process reported would deny a host's progress since then.
+  for (Port& port : ports_) port.progress_count = context_.random();
+}
+
+Packet* Egress::RestoreStagedPacket(HostPortIndex port, const HostConnectionState& connection,
+                                    Bytes ip_packet) {
+  Packet* packet = context_.pool.CopyIpPacket(ip_packet);
+  // Without the channel, it is written as a gateway frame is.
+  if (connection.owner == 0 || !context_.custody->is_recovered()) return packet;
+  packet->source_rack = connection.source_rack;
+  packet->owner = connection.owner;
+  packet->sequence = connection.sequence;
+  ActiveChannel& active = Activate(connection.source_rack, port);
+  if (packet->owner == active.channel->owner) active.window.RestoreReleased(packet->sequence);
+  ++active.channel->queued_count;
+  ++ports_[port].packet_count;
+  return packet;
+}
+
+}  // namespace suvi

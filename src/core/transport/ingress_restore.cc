@@ -1,0 +1,68 @@
+// How Ingress and IngressChannel rebuild their queues and accounts from the stored packets.
+#include "core/transport/ingress.h"
+
+namespace suvi {
+
+// A packet's predecessor may have been one that is resolved by now. That one's unresolved
+// predecessor, which takes its role here, orders the same flows.
+void IngressChannel::RestorePacket(Packet* packet, const PacketRecord& record) {
+  if (!record.is_sent()) return Enqueue(packet);
+  identity_.target = identity_.advertised = record.target;
+  AdmissionLedger::ChargeAccount(accounts_[packet->source_port], *packet);
+  AddSentPacket(packet, record.number);
+  // The first report shows whether a copy has arrived, and gives no round trip for it.
+  packet->send_state = SendState::kUndescribed;
+  packet->is_retransmitted = true;
+  loss_timer_.RestartProbeTimer();
+}
+
+void Ingress::Restore(bool is_expired) {
+  Custody& custody = *context_.custody;
+  // No channel's next sequence is stored. All go on beyond the window of any sent packet, so a
+  // channel sends new packets once its old ones are resolved, and its `base` then skips the gap.
+  for (Destination& entry : destinations_) {
+    entry.identity.next_sequence = custody.header().sequences.end + kSequenceWindow;
+  }
+
+  std::vector<std::pair<PacketRecord, Slot>> packets;
+  for (const Slot slot : std::exchange(custody.recovered_contents().packet_slots, {})) {
+    packets.emplace_back(LoadRecord<PacketRecord>(custody.slots().GetRecord(slot)), slot);
+  }
+  std::ranges::sort(packets, {}, [](const auto& packet) {
+    return std::pair(!packet.first.is_sent(), packet.first.number);
+  });
+  const AddressPlan& addresses = context_.config.addresses;
+  for (const auto& [record, slot] : packets) {
+    const bool has_destination =
+        record.destination_rack < addresses.rack_count() &&
+        record.destination_port < addresses.GetHostCount(record.destination_rack);
+    if (has_destination && !is_expired) {
+      RestorePacket(record, slot);
+      continue;
+    }
+    auto& losses = record.is_sent() ? context_.counters.unconfirmed : context_.counters.dropped;
+    CommitOutcome(custody, slot,
+                  losses[has_destination ? LossReason::kHoldTimeout : LossReason::kNoSuchHost]);
+    custody.slots().Free(slot);
+  }
+  channels_.ForEach([&](IngressChannel& channel) {
+    channel.HoldPackets();
+    Schedule(channel);
+  });
+}
+
+void Ingress::RestorePacket(const PacketRecord& record, Slot slot) {
+  Packet* packet = context_.pool.AttachSlot(slot, record.ip_size);
+  packet->flow_hash = record.flow_hash;
+  packet->is_fragment = record.is_fragment;
+  // The last port's buffer takes the packets of a removed port.
+  packet->source_port = std::min<size_t>(record.source_port, context_.config.host_ports.size() - 1);
+  packet->destination = {record.destination_rack, record.destination_port};
+  if (!record.is_sent()) {
+    packet->sender = FindSender(context_.config.addresses, {packet->ip_packet(), record.ip_size});
+  }
+  ledger_.ChargePort(*packet);
+  GetChannel(packet->destination).RestorePacket(packet, record);
+}
+
+}  // namespace suvi

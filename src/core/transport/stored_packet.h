@@ -1,0 +1,61 @@
+// The commit points of a packet at its ingress ToR. Each precedes what others can see of it.
+#pragma once
+
+#include "core/custody/custody_checksum.h"
+#include "core/runtime/switch_context.h"
+#include "core/wire/ipv4.h"
+
+namespace suvi {
+
+// The open transaction counts the frame as read and accepted.
+inline void CommitAcceptance(Custody& custody, const Packet& packet) {
+  Transaction& transaction = custody.transaction();
+  transaction.Write(custody.slots().GetRecord(packet.slot),
+                    PacketRecord{.number = transaction.number(),
+                                 .checksum = HashStoredBytes(packet.ip_packet(), packet.ip_size),
+                                 .flow_hash = packet.flow_hash,
+                                 .ip_size = packet.ip_size,
+                                 .destination_rack = packet.destination.rack,
+                                 .destination_port = packet.destination.port,
+                                 .source_port = packet.source_port,
+                                 .is_fragment = packet.is_fragment});
+  transaction.Commit();
+}
+
+// Before the first transmission. If `is_congested`, an ECN-capable packet is marked.
+inline void CommitSequence(Custody& custody, const Packet& packet, Incarnation target,
+                           bool is_congested) {
+  Transaction& transaction = custody.transaction();
+  uint8_t* address = custody.slots().GetRecord(packet.slot);
+  auto record = LoadRecord<PacketRecord>(address);
+  record.number = packet.sequence;
+  record.target = target;
+  if (is_congested && IsEcnCapable(packet.ip_packet())) {
+    transaction.SaveBytes(packet.ip_packet());
+    MarkCongestion(packet.ip_packet());
+    record.checksum = HashStoredBytes(packet.ip_packet(), packet.ip_size);
+  }
+  transaction.Write(address, record);
+  if (SequenceRecord& sequences = custody.header().sequences; packet.sequence >= sequences.end) {
+    transaction.Write(&sequences, SequenceRecord{packet.sequence + kSequenceWindow});
+  }
+  transaction.Commit();
+}
+
+// Turns the packet into a placeholder.
+inline void CommitPlaceholder(Custody& custody, Packet& packet) {
+  uint8_t* address = custody.slots().GetRecord(packet.slot);
+  auto record = LoadRecord<PacketRecord>(address);
+  record.ip_size = packet.ip_size = 0;
+  custody.transaction().Write(address, record);
+  custody.transaction().Commit();
+}
+
+// Ends custody of the packet in `slot`, and adds it to `outcome`.
+inline void CommitOutcome(Custody& custody, Slot slot, Counter& outcome) {
+  custody.transaction().Erase(custody.slots().GetRecord(slot));
+  custody.transaction().Count(outcome);
+  custody.transaction().Commit();
+}
+
+}  // namespace suvi
