@@ -51,6 +51,16 @@ class LinkQueue {
     }
   }
 
+  // Writes the acknowledgments, and the requests before the first data record, and keeps them.
+  void CopyControlRecords(double budget, DatagramWriter& writer) {
+    for (Packet* packet : {acks_.front(), data_.front()}) {
+      for (; packet != nullptr && !IsData(*packet) && HasBudget(budget, writer);
+           packet = packet->next) {
+        writer.AddRecord(packet->output());
+      }
+    }
+  }
+
   // Both write records until `writer` has used `budget` bytes. Expired copies are discarded.
   void WriteAcks(double budget, DatagramWriter& writer) {
     while (!acks_.empty() && HasBudget(budget, writer)) writer.AddPacket(Pop(acks_));

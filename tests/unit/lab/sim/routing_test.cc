@@ -47,6 +47,17 @@ TEST(LastResortTest, CutLinkStaysUnusedWhileTheOtherUplinkLosesMostEchoes) {
   }
 }
 
+TEST(LastResortTest, OnlyPathDeliversEveryPacketAtEightyPercentLoss) {
+  const Topology topology = BuildTestClos({"probe_period=10ms", "hold_timeout=2s"});
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    TestFabric fabric(topology, {}, seed);
+    EXPECT_TRUE(
+        IsLossless(fabric.Simulate(MakeRackMesh(topology, 0.2e6, 3s),
+                                   "0.1,set-loss,tor-0-0:agg-0-1,0.8\n1.5,cut,tor-0-0:agg-0-0,")))
+        << "seed " << seed;
+  }
+}
+
 TEST(LastResortTest, CutLinkStaysUnusedWhileTheOtherNeighborRestarts) {
   LoadedFabric fabric(BuildTestClos(), /*destination=*/4, 80e6);
   fabric.Inject("cut", "tor-0-0:agg-0-0");
