@@ -18,6 +18,7 @@ Figures here are from the code of that moment; `docs/` has the current ones.
 | [failure-detection.md](failure-detection.md) | Probes, overdue neighbors, false suspicions, a lease for sending (since replaced) |
 | [suspicion.md](suspicion.md) | One link monitor, and routes ranked by trust (since replaced) |
 | [loop-free-routing.md](loop-free-routing.md) | A DAG for loads, a flooded map for detours, and the last resort |
+| [lossy-links.md](lossy-links.md) | Repeating probes and acknowledgments on a lossy link |
 | [probe-budget.md](probe-budget.md) | Fresh loads within 2% of a link |
 | [delay-cost.md](delay-cost.md) | A lasting delay as a cost |
 | [balance-after-faults.md](balance-after-faults.md) | Expiring queues, flowlet epochs, excluded hops, overflow onto lossy links |

@@ -31,6 +31,19 @@ At full load the other links average 86 to 90% even with the link cut, so this i
 The shares are updated only while a rack's packets flow. Completion notices arrive at the end of each burst, saw a full link every time, and took the slow one: 43 packets cost a quarter of the time.
 
 Real processes on a busy machine took 12.7 to 13.2 s for the 200 steps, against 12.3 to 13.4 s with the link cut, and 13.9 to 14.6 s with equal shares. With less contention the cut took 6.7 to 7.0 s, so these figures resolve little.
+Three later alternating runs, beside simulations at idle priority:
+
+| Real processes | Link cut | 15 ms of delay | Ratio |
+|---|---|---|---|
+| 0.2.0 | 7.79, 8.20, 7.10 | 11.54, 10.78, 11.02 | 1.48, 1.31, 1.55 |
+| With the weight | 8.64, 7.78, 7.01 | 8.39, 8.69, 7.07 | 0.97, 1.12, 1.01 |
 
 Round trips through the slow hop must not count as a queue, or the fast link settles at 91%. Without hysteresis, a delay at the boundary of a level reset the weight, and 1 of 285 sweep seeds with delays failed `balance`; then 0 of 255.
 Giving lossy links the floor of 81% and no initial share failed 2 of 300 seeds, so they keep their floor of 70%.
+
+## Open failures
+
+Of 10,000 sweep seeds from 100,000, seven fail `balance`. In 101583, 106084 and 107874, a fast link averages 90% in the first judged window after a delay begins. In the first of them, the fast links reach 100% when the
+slow ones lose their share, and then stay at 90% for 100 periods while the slow ones' load barely rises.
+
+The other four (101751, 102778, 107082, 109949) have no delay, and fail while a backlog drains after the flows' scheduled end. In the first two, the rack pair that the verdict names seems to end early in the window.
