@@ -15,6 +15,7 @@ A proof of liveness has the same odds. The two session resets in these runs look
 | Probes | 0 of 12 | 281 to 353 | 10 to 19 |
 | **Probes, acknowledgments and requests** | 0 of 12 | 10 to 15 | 1.0 to 1.8 |
 
-Failover took at most 4.6 periods in those 12 seeds. Each repetition has its own datagram sequence, so the measured loss stays the link's own.
+In 40 seeds each at 40, 60, 70 and 80%, none fails `order`, and failover takes at most 5.7 periods. **At 90%, all 40 fail `order`**, and two fail `failover`.
+Each repetition has its own datagram sequence, so the measured loss stays the link's own.
 
 The cost is up to five times the probes' share of a link that loses over 30%. Such a link carries no data while any better path exists.

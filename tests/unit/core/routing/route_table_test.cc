@@ -113,6 +113,9 @@ TEST_F(RouteTableTest, DegradedPathIsLeftOnlyForOneMoreLink) {
   EXPECT_EQ(ComputeHopBits(), 0b0100);
   SetDown(2);
   EXPECT_EQ(ComputeHopBits(), 0b0011);
+  // Two degraded links cost more than the four healthy ones through port 3.
+  for (const SwitchId id : {2, 3}) switches_[id].table.SetLinkState(1, links_[0]);
+  EXPECT_EQ(ComputeHopBits(), 0b0011);
 }
 
 TEST_F(RouteTableTest, DegradedHopTakesTheOverflowUntilTheLoadHasStayedLow) {
