@@ -163,3 +163,16 @@ None of these is traced, nor are 7303901 and 500006208 of `slow-checks`. In the 
 
 Seed 700095445 delivered a damaged frame. A ToR that has stalled for `hold_timeout` discards abandoned frames unless its port is blocked. After a handover the port
 did not count as blocked, although the host had half of a frame. The port now keeps that fact itself, and a successor assumes it.
+
+### Later ranges
+
+Simulated, with the backlog's window and [repetition on lossy links](lossy-links.md). None of these failures is traced.
+
+| Variant | Seeds | Failures |
+|---|---|---|
+| `default` | 10,000 from 810,000,000 | A bystander is 33 periods late: 810005484 |
+| `default` | 200,000 from 900,000,000 | None |
+| `short-hold` | 100,000 from 910,000,000 | A ToR has more packets than its buffers hold: 910060887 |
+| `slow-checks` | 100,000 from 920,000,000 | No progress: 920020104, 920031019, 920039585, 920048511, 920070909. A late lone packet: 920022163 |
+
+Before those changes, `slow-checks` failed 19 of 50,000 seeds from 800,000,000.
