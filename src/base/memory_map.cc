@@ -45,13 +45,14 @@ MemoryMap MemoryMap::CreateFile(const std::filesystem::path& path, size_t size) 
   return OpenFile(path);
 }
 
-void MemoryMap::GrowFile(const std::filesystem::path& path, size_t size) {
+void MemoryMap::GrowFile(const std::filesystem::path& path, size_t size, size_t allocated_size) {
   const FileDescriptor file(
       CheckSystemCall(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), path.c_str()));
   // In a sparse file, the first write to a page raises SIGBUS if the file system is full.
   // On tmpfs, Linux 6.1 fails the call with EINTR even for a stop signal.
   do {
-    errno = posix_fallocate(file.get(), 0, static_cast<off_t>(size));
+    errno = posix_fallocate(file.get(), static_cast<off_t>(allocated_size),
+                            static_cast<off_t>(size - allocated_size));
   } while (errno == EINTR);
   CheckSystemCall(-errno, path.c_str());
 }

@@ -18,8 +18,9 @@ class MemoryMap {
   // Maps the whole existing file at `path`, shared and writable. If the file grows later, up to
   // `max_size` bytes of it are mapped too, although bytes() keeps its size.
   static MemoryMap OpenFile(const std::filesystem::path& path, size_t max_size = 0);
-  // Allocates the first `size` bytes of the file at `path`, which it creates if it is missing.
-  static void GrowFile(const std::filesystem::path& path, size_t size);
+  // Allocates the first `size` bytes of the file at `path`, which it creates if it is missing. The
+  // first `allocated_size` bytes are skipped.
+  static void GrowFile(const std::filesystem::path& path, size_t size, size_t allocated_size = 0);
 
   [[nodiscard]] MutableBytes bytes() const { return {data_.get(), size_}; }
   // Returns the RAM of the whole pages from `offset` on to the system. Anonymous ones become zero.

@@ -5,8 +5,8 @@
 // A tool creates the switch's config file and initialized state file first. The process stays
 // in the foreground, creates its sockets, replacing stale ones, and only then increments
 // SwitchCounters::start_count, which therefore signals readiness. On an error it writes one line to
-// stderr and exits with status 3. SIGTERM and SIGINT end it at once. It removes no file.
-// With --check it only loads both files, changes nothing, prints kCheckResponse and exits.
+// stderr and exits with status 3. SIGTERM and SIGINT end it at once. It removes only untrusted
+// state. With --check it only loads both files, changes nothing, prints kCheckResponse and exits.
 // With --take-over it replaces the running process, and CONFIG_FILE then replaces the config file.
 //
 // Control protocol: one request per connection to the control socket. A request and its response
@@ -64,6 +64,9 @@ inline std::string GetStateFileName(const std::string& switch_name) {
 inline std::string GetCustodyFileName(const std::string& switch_name) {
   return switch_name + ".custody";
 }
+inline std::string GetInputFileName(const std::string& switch_name, size_t port) {
+  return switch_name + "." + std::to_string(port) + ".input";
+}
 inline std::string GetControlSocketName(SwitchLabel label) {
   return "c" + std::to_string(label) + ".sock";
 }
@@ -75,6 +78,9 @@ inline std::string GetHostSocketName(HostIndex host) {
 inline void RemoveCustodyFile(const std::filesystem::path& run_directory,
                               const std::string& switch_name) {
   std::filesystem::remove(run_directory / GetCustodyFileName(switch_name));
+  for (size_t port = 0; port < kMaxHostsPerRack; ++port) {
+    std::filesystem::remove(run_directory / GetInputFileName(switch_name, port));
+  }
 }
 
 // Makes `host` a TAP port. Call it before the host's ToR first starts. The ToR creates the device

@@ -13,6 +13,7 @@
 #include "daemon/custody_file.h"
 #include "daemon/daemon_interface.h"
 #include "daemon/handover/take_over.h"
+#include "daemon/state_trust.h"
 #include "daemon/switch_driver.h"
 
 namespace suvi {
@@ -37,22 +38,30 @@ void RunSwitch(const std::filesystem::path& run_directory, const std::string& sw
   // A process that was started through /proc/PID/fd would be named after the descriptor.
   prctl(PR_SET_NAME, kSwitchProgramName);
   const bool is_successor = successor_config_file != nullptr;
-  const int lock_file = is_successor ? OpenLockFile(switch_name) : -1;
-  const auto custody_file =
-      config.is_tor()
-          ? std::make_unique<CustodyFile>(std::filesystem::canonical(GetStateFileName(switch_name))
-                                              .replace_extension(".custody"),
-                                          GetMaxCustodySize(config))
-          : nullptr;
+  const int lock_file = OpenLockFile(switch_name);
+  if (!is_successor) {
+    LockAsOwner(lock_file);
+    if (config.is_tor()) RemoveUntrustedState(switch_name, state.process_commits());
+  }
+  const auto custody_file = config.is_tor()
+                                ? std::make_unique<CustodyFile>(GetCustodyFileName(switch_name),
+                                                                GetMaxCustodySize(config))
+                                : nullptr;
   ProcessState inherited_state;
   if (is_successor) {
     inherited_state = TakeOverSwitch(config, successor_config_file, lock_file, custody_file.get());
   }
+  RecordFaultSignals(state.process_commits());
   state.Reconfigure(config);
   state.counters().version_number.Set(GetVersionNumber());
-  SwitchDriver driver(config, state, custody_file.get(), std::move(inherited_state));
-  if (is_successor) FinishTakeOver(lock_file);
-  driver.Run();
+  try {
+    SwitchDriver driver(config, state, custody_file.get(), std::move(inherited_state));
+    if (is_successor) FinishTakeOver(lock_file);
+    driver.Run();
+  } catch (const std::logic_error&) {
+    state.process_commits().fault_time.Set(GetMonotonicTime());
+    throw;
+  }
 }
 
 }  // namespace

@@ -36,25 +36,35 @@ SwitchDriver::SwitchDriver(const SwitchConfig& config, SharedState state,
       control_(GetControlSocketName(config.label)),
       core_(config, state, *this, DrawSeed(), GetMonotonicTime(),
             {.memory = custody_memory,
+             .write_progress = state.process_commits().GetWriteProgress(),
              .connections = inherited_state.connections.empty()
                                 ? std::nullopt
-                                : std::optional(inherited_state.connections)}) {}
+                                : std::optional(inherited_state.connections)}) {
+  if (const std::string reason = core_.discard_reason(); !reason.empty()) {
+    PrintWarning("starting without the stored state: " + reason);
+  }
+}
 
 std::unique_ptr<HostPortIo> SwitchDriver::OpenPort(HostPortIndex port,
                                                    HostIoState inherited_state) {
   return OpenHostPort(
-      config_, port, state_.counters(),
+      config_,
+      {GetInputFileName(config_.name, port), state_.process_commits(), state_.counters(), port},
       [this, port](const FlowKey& flow) { return core_.CanReadFrameFor(port, flow.destination); },
       std::move(inherited_state));
 }
 
 std::vector<SwitchDriver::HostAttachment> SwitchDriver::OpenHostPorts(
     ProcessState& inherited_state) {
+  // The ports resume their input at rx_frames.
+  state_.counters().RedoLastCommit();
   std::vector<HostAttachment> hosts(config_.host_ports.size());
   inherited_state.host_ports.resize(hosts.size());
   const std::vector<HostConnectionState>& core_ports = inherited_state.connections;
   for (size_t port = 0; port < hosts.size(); ++port) {
     hosts[port].connection_id = port < core_ports.size() && core_ports[port].is_connected ? 1 : 0;
+    Counter& deferred_count = state_.process_commits().ports[port].deferred_output_count;
+    state_.counters().in_doubt.Add(std::exchange(deferred_count, {}).Get());
     try {
       hosts[port].port = OpenPort(port, std::move(inherited_state.host_ports[port]));
     } catch (const std::exception& error) {

@@ -9,6 +9,7 @@
 #include "base/system_time.h"
 #include "core/config/switch_config.h"
 #include "emulation/fault.h"
+#include "emulation/process_commits.h"
 
 namespace suvi {
 
@@ -127,6 +128,7 @@ class SharedState {
   [[nodiscard]] std::optional<PortIndex> FindPort(SwitchLabel neighbor) const;
   [[nodiscard]] size_t port_count() const { return header_->port_count; }
   [[nodiscard]] SwitchCounters& counters() const { return header_->counters; }
+  [[nodiscard]] ProcessCommits& process_commits() const { return header_->process_commits; }
   [[nodiscard]] SampleRing& samples() const { return header_->samples; }
   [[nodiscard]] WireService& service() const { return header_->service; }
   // While set, the switch advertises no rack but its own, and forwards what still arrives.
@@ -164,6 +166,7 @@ class SharedState {
     std::array<WireCounters, kMaxLinksPerSwitch> wire_counters;
     WireService service;
     SwitchCounters counters;
+    ProcessCommits process_commits;
     SampleRing samples;
   };
 

@@ -13,15 +13,12 @@ void from_json(const Json& /*node*/, FileDescriptor& /*descriptor*/) {}
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostConnectionState, is_connected, first_frame, source_rack,
                                    owner, sequence, max_packet_size)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostIoState, is_tap, is_connected, descriptors, socket_path,
-                                   skip_size, output_offset, kernel_drop_total)
+                                   output_offset, kernel_drop_total)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessState, endpoint, connections, host_ports)
 
 FileDescriptor WriteStateFile(const ProcessState& state) {
   Json node = state;
   node["version"] = kHandoverVersion;
-  for (size_t port = 0; port < state.host_ports.size(); ++port) {
-    node["host_ports"][port]["input"] = Json::binary(state.host_ports[port].input);
-  }
   const std::vector<uint8_t> bytes = Json::to_cbor(node);
   FileDescriptor file(CheckSystemCall(memfd_create("handover", MFD_CLOEXEC), "memfd_create"));
   if (write(file.get(), bytes.data(), bytes.size()) != std::ssize(bytes)) {
@@ -37,11 +34,7 @@ ProcessState ReadStateFile(const FileDescriptor& file) try {
     throw OperationError(fmt::format("the handover state has version {}; this program reads {}",
                                      node["version"].dump(), kHandoverVersion));
   }
-  auto state = node.get<ProcessState>();
-  for (size_t port = 0; port < state.host_ports.size(); ++port) {
-    state.host_ports[port].input = std::move(node["host_ports"][port].at("input").get_binary());
-  }
-  return state;
+  return node.get<ProcessState>();
 } catch (const Json::exception& error) {
   throw OperationError(fmt::format("malformed handover state: {}", error.what()));
 }

@@ -38,7 +38,11 @@ void SetLock(int lock_file, struct flock lock) {
 
 int OpenLockFile(const std::string& switch_name) {
   const std::string path = switch_name + kLockExtension;
-  return CheckSystemCall(open(path.c_str(), O_RDWR), path.c_str());
+  return CheckSystemCall(open(path.c_str(), O_RDWR | O_CREAT, 0600), path.c_str());
+}
+
+void LockAsOwner(int lock_file) {
+  SetLock(lock_file, {.l_type = F_WRLCK, .l_start = kOwnerLockOffset, .l_len = 1});
 }
 
 ProcessState TakeOverSwitch(const SwitchConfig& config, const std::string& config_file,
@@ -51,7 +55,7 @@ ProcessState TakeOverSwitch(const SwitchConfig& config, const std::string& confi
         GetControlSocketName(owner_label),
         [&](const ProcessState& offered_state) { CheckState(config, memory, offered_state); });
     if (!state) continue;
-    SetLock(lock_file, {.l_type = F_WRLCK, .l_start = kOwnerLockOffset, .l_len = 1});
+    LockAsOwner(lock_file);
     std::filesystem::rename(config_file, owner_config_file);
     return std::move(*state);
   }

@@ -8,6 +8,8 @@ namespace suvi {
 
 // The result must never be closed, because closing any descriptor of a file releases its locks.
 int OpenLockFile(const std::string& switch_name);
+// Throws if another process owns the switch. Only the owner may write to its files.
+void LockAsOwner(int lock_file);
 
 // Makes this process the owner of the running switch `config.name`, and `config_file` its config
 // file. Throws, and leaves the owner running, if the state does not fit `config`. The working

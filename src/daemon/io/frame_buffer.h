@@ -1,46 +1,52 @@
 #pragma once
 
-#include <optional>
-
-#include "base/counter.h"
-#include "base/memory_map.h"
-#include "daemon/io/host_io_state.h"
+#include "daemon/io/frame_cursor.h"
+#include "daemon/io/port_storage.h"
 
 namespace suvi {
 
-// Splits a byte stream into frames that each follow a 4-byte big-endian length. A frame of length
-// zero or above kMaxFrameSize is counted and skipped, so the stream stays synchronized.
+// The input of a stream port. Each length that FrameCursor skips is counted as malformed.
+//
+// The input outlives the process. The kernel commits a read by its store of msg_len, and the core
+// commits the taking of a frame by the port's rx_frames. The file is `stamp:8 input`. A checksum
+// vouches for the input, and until it has been computed, the stamp shows that the file is current.
 class FrameBuffer {
  public:
-  // `malformed_count` must outlive the object.
-  FrameBuffer(size_t read_size, Counter& malformed_count);
+  // Continues the stream that the previous FrameBuffer left in `storage`. If its connection has
+  // ended, only the complete frames remain.
+  FrameBuffer(const PortStorage& storage, size_t max_read_size, bool has_stream_ended);
 
-  // Returns `read_size` bytes for more input. HasFrame must be false. Invalidates earlier frames.
-  MutableBytes PrepareInput();
-  void CommitInput(size_t size);
+  // True if the stored input was damaged, so that the rest of its stream is skipped.
+  [[nodiscard]] bool has_lost_framing() const { return cursor_.skip_size == SIZE_MAX; }
+
+  // False while the file system has no space for more input.
+  bool ReserveInput();
+  // Returns the argument of recvmmsg(2), with one piece. HasFrame must be false, and ReserveInput
+  // true. Invalidates earlier frames. CommitInput must follow, also if the call fails.
+  mmsghdr& PrepareInput();
+  void CommitInput();
   // Ends the stream; a truncated frame is counted. HasFrame must be false.
   void FinishStream();
 
-  [[nodiscard]] bool HasFrame() const { return frame_size_ > 0; }
-  // HasFrame must be true.
+  [[nodiscard]] bool HasFrame() const { return cursor_.HasFrame(); }
+  // HasFrame must be true. The core must take the frame before the next call.
   Bytes TakeFrame();
 
-  void ExportState(HostIoState& state) const;
-  // Only before any other input.
-  void ImportState(const HostIoState& state);
-
  private:
+  [[nodiscard]] MutableBytes input() const { return file_.bytes().subspan(sizeof(uint64_t)); }
+  [[nodiscard]] DoubleBuffer<StreamInputCommit>& commit() const {
+    return storage_.port_commits().stream;
+  }
+  void Recover(bool has_stream_ended);
+  // Commits `size` bytes of input, with the other fields of the current commit.
+  void CommitChecksum(size_t size);
   void FindFrame();
 
-  size_t read_size_;
-  Counter& malformed_count_;
-  MemoryMap memory_;
-  size_t begin_ = 0;
-  size_t end_ = 0;
-  // Size of the complete frame whose length is at begin_; zero if there is none.
-  size_t frame_size_ = 0;
-  // Bytes of an oversized frame that have yet to be skipped.
-  size_t skip_size_ = 0;
+  PortStorage storage_;
+  size_t max_read_size_;
+  InputFile file_;
+  iovec read_piece_{};
+  FrameCursor cursor_;
 };
 
 }  // namespace suvi

@@ -51,28 +51,34 @@ Bytes FrameCoalescer::GetFrame(size_t index) const {
 }
 
 size_t FrameCoalescer::WriteFrames(std::span<const iovec> frames, const Writer& write) {
+  for (const VirtioHeader header; !deferred_frames_.empty();) {
+    const Bytes frame = deferred_frames_.front();
+    if (!write(
+            std::array{MakePiece(&header, sizeof header), MakePiece(frame.data(), frame.size())}))
+      return 0;
+    deferred_frames_.pop_front();
+    storage_.port_commits().deferred_output_count.Set(deferred_count());
+  }
   frames_ = frames;
   groups_.clear();
   next_indexes_.resize(frames.size());
   open_groups_ = {};
-  for (size_t index = 0; index < frames.size(); ++index) {
-    if (std::count(early_frames_.begin(), early_frames_.end(), frames[index].iov_base) == 0) {
-      AddFrame(index);
-    }
-  }
+  for (size_t index = 0; index < frames.size(); ++index) AddFrame(index);
   has_join_failed_ = false;
-  size_t written_count = frames.size();
-  for (size_t index = 0; index < groups_.size(); ++index) {
-    if (WriteGroup(groups_[index], write)) continue;
-    has_join_failed_ = groups_[index].frame_count > 1;
-    RecordEarlyFrames(index);
-    written_count = groups_[index].first_index;
-    break;
+
+  ProcessCommits& commits = storage_.commits;
+  commits.started_frames = commits.finished_frames = {};
+  commits.output.Set({.commit_count = storage_.counters.commits.count.Get(), .is_tap = true});
+  for (const Group& group : groups_) {
+    MarkFrames(group, commits.started_frames);
+    if (!WriteGroup(group, write)) {
+      commits.started_frames = commits.finished_frames;
+      has_join_failed_ = group.frame_count > 1;
+      return DeferSkippedFrames();
+    }
+    MarkFrames(group, commits.finished_frames);
   }
-  for (size_t index = 0; index < written_count && !early_frames_.empty(); ++index) {
-    std::erase(early_frames_, frames[index].iov_base);
-  }
-  return written_count;
+  return frames.size();
 }
 
 void FrameCoalescer::AddFrame(size_t index) {
@@ -144,13 +150,24 @@ bool FrameCoalescer::WriteGroup(const Group& group, const Writer& write) const {
   return write(std::span(pieces).first(2 + group.frame_count));
 }
 
-void FrameCoalescer::RecordEarlyFrames(size_t failed_group_index) {
-  for (const Group& group : std::span(groups_).first(failed_group_index)) {
-    for (size_t count = 0, index = group.first_index; count < group.frame_count; ++count) {
-      early_frames_.push_back(frames_[index].iov_base);
-      index = next_indexes_[index];
-    }
+void FrameCoalescer::MarkFrames(const Group& group, FrameSet& frames) const {
+  for (size_t count = 0, index = group.first_index; count < group.frame_count; ++count) {
+    frames.set(index);
+    index = next_indexes_[index];
   }
+  OrderStores();
+}
+
+size_t FrameCoalescer::DeferSkippedFrames() {
+  const auto& finished_frames = storage_.commits.finished_frames;
+  size_t end = frames_.size();
+  while (end > 0 && !finished_frames[end - 1]) --end;
+  for (size_t index = 0; index < end; ++index) {
+    const Bytes frame = GetFrame(index);
+    if (!finished_frames[index]) deferred_frames_.emplace_back(frame.begin(), frame.end());
+  }
+  storage_.port_commits().deferred_output_count.Set(deferred_count());
+  return end;
 }
 
 }  // namespace suvi

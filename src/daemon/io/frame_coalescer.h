@@ -3,10 +3,12 @@
 #include <sys/uio.h>
 
 #include <array>
+#include <deque>
 #include <functional>
 #include <vector>
 
 #include "daemon/io/offload_headers.h"
+#include "daemon/io/port_storage.h"
 
 namespace suvi {
 
@@ -19,10 +21,13 @@ class FrameCoalescer {
   // Writes a VirtioHeader and one frame, from the pieces. Returns false if it could not.
   using Writer = std::function<bool(std::span<const iovec>)>;
 
-  // As SwitchOutput::WriteFrames.
+  explicit FrameCoalescer(PortStorage storage) : storage_(std::move(storage)) {}
+
+  // As SwitchOutput::WriteFrames. It keeps its progress in the storage's ProcessCommits.
   size_t WriteFrames(std::span<const iovec> frames, const Writer& write);
-  // Whether WriteFrames has written more frames than it has reported.
-  [[nodiscard]] bool has_early_frames() const { return !early_frames_.empty(); }
+  // Frames whose write failed after that of a later frame. WriteFrames has reported them as
+  // written, and its next call begins with their copies.
+  [[nodiscard]] size_t deferred_count() const { return deferred_frames_.size(); }
 
  private:
   static constexpr size_t kMaxGroupFrameCount = 128;
@@ -41,8 +46,11 @@ class FrameCoalescer {
   void AddFrame(size_t index);
   [[nodiscard]] bool CanAppend(const Group& group, Bytes frame) const;
   [[nodiscard]] bool WriteGroup(const Group& group, const Writer& write) const;
-  void RecordEarlyFrames(size_t failed_group_index);
+  void MarkFrames(const Group& group, FrameSet& frames) const;
+  // Returns the number of frames up to the last one that was written.
+  size_t DeferSkippedFrames();
 
+  PortStorage storage_;
   std::span<const iovec> frames_;
   // In the order of their first frames.
   std::vector<Group> groups_;
@@ -50,8 +58,7 @@ class FrameCoalescer {
   // By flow hash: one more than the index of the latest group, if that can grow, and otherwise
   // zero.
   std::array<uint16_t, 128> open_groups_{};
-  // Frames that were written ahead of one whose write failed. A later call passes them again.
-  std::vector<const void*> early_frames_;
+  std::deque<std::vector<uint8_t>> deferred_frames_;
   // The next call then joins nothing, because a kernel may refuse a GSO header every time.
   bool has_join_failed_ = false;
 };

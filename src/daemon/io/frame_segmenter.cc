@@ -35,13 +35,6 @@ FrameSegmenter::FrameSegmenter(const VirtioHeader& header, MutableBytes buffer) 
   if ((header.flags & VirtioHeader::kNeedsChecksum) != 0) CompleteChecksum(header, buffer);
 }
 
-FrameSegmenter FrameSegmenter::Clone(std::vector<uint8_t>& buffer) const {
-  buffer.assign(rest_.begin(), rest_.end());
-  FrameSegmenter clone = *this;
-  clone.rest_ = buffer;
-  return clone;
-}
-
 size_t FrameSegmenter::CountFrames() const {
   if (!has_frame_ || payload_size_ == 0) return has_frame_ ? 1 : 0;
   const size_t count = (rest_.size() - layout_.payload_offset + payload_size_ - 1) / payload_size_;

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <vector>
-
 #include "daemon/io/offload_headers.h"
 
 namespace suvi {
@@ -20,8 +18,6 @@ class FrameSegmenter {
   [[nodiscard]] size_t CountFrames() const;
   // Returns the next frame, valid until the next call. HasFrame must be true.
   MutableBytes TakeFrame();
-  // Returns a segmenter for the remaining frames, which works on a copy in `buffer`.
-  [[nodiscard]] FrameSegmenter Clone(std::vector<uint8_t>& buffer) const;
 
  private:
   // From the start of the previous frame, if there is one.

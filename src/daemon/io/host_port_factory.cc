@@ -6,10 +6,9 @@
 
 namespace suvi {
 
-std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, HostPortIndex port,
-                                         SwitchCounters& counters, FlowFilter can_accept_flow,
-                                         HostIoState inherited_state) {
-  const HostIndex host = config.addresses.GetHostIndex({config.id, port});
+std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortStorage& storage,
+                                         FlowFilter can_accept_flow, HostIoState inherited_state) {
+  const HostIndex host = config.addresses.GetHostIndex({config.id, storage.port});
   std::optional<TapRecord> record = ReadTapRecord(".", host);
   // The port of a deleted namespace takes stream clients again.
   if (record && !record->namespace_name.empty() && !IsNamespaceMounted(record->namespace_name)) {
@@ -20,10 +19,11 @@ std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, HostPortInd
   if (inherited_state.is_tap != record.has_value()) inherited_state = {};
   if (!record) {
     return std::make_unique<StreamHostPort>(
-        GetHostSocketName(host), config.host_ports[port].rate.GetBytesIn(config.batch_interval()),
-        counters.refused[RefusalReason::kMalformed], std::move(inherited_state));
+        GetHostSocketName(host),
+        config.host_ports[storage.port].rate.GetBytesIn(config.batch_interval()), storage,
+        std::move(inherited_state));
   }
-  return std::make_unique<TapHostPort>(*record, config, port, counters, std::move(can_accept_flow),
+  return std::make_unique<TapHostPort>(*record, config, storage, std::move(can_accept_flow),
                                        std::move(inherited_state));
 }
 

@@ -2,7 +2,6 @@
 
 #include <memory>
 
-#include "base/switch_counters.h"
 #include "core/config/switch_config.h"
 #include "daemon/io/host_port_io.h"
 #include "daemon/io/tap_input_queue.h"
@@ -11,8 +10,8 @@ namespace suvi {
 
 // Opens a TAP port if the port has a TAP record, and a stream port
 // otherwise. The working directory must be the run directory.
-std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, HostPortIndex port,
-                                         SwitchCounters& counters, FlowFilter can_accept_flow,
+std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortStorage& storage,
+                                         FlowFilter can_accept_flow,
                                          HostIoState inherited_state = {});
 
 }  // namespace suvi

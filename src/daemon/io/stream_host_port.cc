@@ -28,25 +28,27 @@ int GetBufferSize(double batch_size) {
 
 }  // namespace
 
-StreamHostPort::StreamHostPort(const std::string& path, double batch_size, Counter& malformed_count,
-                               HostIoState inherited_state)
-    : buffer_size_(GetBufferSize(batch_size)),
+StreamHostPort::StreamHostPort(const std::string& path, double batch_size,
+                               const PortStorage& storage, HostIoState inherited_state)
+    : storage_(storage),
+      buffer_size_(GetBufferSize(batch_size)),
       max_read_size_(static_cast<size_t>(std::max(2 * batch_size, kMaxBufferSize))),
       path_(path),
       listener_(inherited_state.socket_path == path ? std::move(inherited_state.descriptors.at(0))
                                                     : ListenOnUnixSocket(path)),
       accept_count_(inherited_state.is_connected ? 1 : 0),
-      input_(kReadSize, malformed_count),
+      input_(storage, kReadSize, /*has_stream_ended=*/inherited_state.descriptors.size() < 2),
       input_time_(GetMonotonicTime()),
       is_connected_(inherited_state.is_connected),
       output_offset_(inherited_state.output_offset) {
-  input_.ImportState(inherited_state);
   // A connection whose input had finished reports its end again.
   for (size_t index = 1; index < inherited_state.descriptors.size(); ++index) {
     FileDescriptor& socket = inherited_state.descriptors[index];
     SetSocketOption(socket, SOL_SOCKET, SO_SNDBUF, buffer_size_);
     connections_.push_back({std::move(socket)});
   }
+  if (input_.has_lost_framing() && HasOpenInput())
+    shutdown(connections_.front().socket.get(), SHUT_RDWR);
   if (is_connected_) is_peer_visible_ = QueryPeerUnreadSize(connections_.back().socket).has_value();
 }
 
@@ -57,7 +59,6 @@ HostIoState StreamHostPort::ExportState() const {
   for (const Connection& connection : connections_) {
     state.descriptors.push_back(DuplicateDescriptor(connection.socket));
   }
-  input_.ExportState(state);
   return state;
 }
 
@@ -70,7 +71,7 @@ void StreamHostPort::AddToPoll(PollSet& poll_set, bool can_read) {
   if (connections_.size() < kMaxConnectionCount) {
     poll_set.Add(listener_, POLLIN, listener_events_);
   }
-  is_input_polled_ = can_read && HasOpenInput();
+  is_input_polled_ = can_read && HasOpenInput() && input_.ReserveInput();
   for (Connection& connection : connections_) {
     const bool is_input = is_input_polled_ && &connection == &connections_.front();
     const bool is_output = is_connected_ && &connection == &connections_.back();
@@ -121,25 +122,26 @@ void StreamHostPort::CloseFinishedConnections() {
 
 std::optional<Bytes> StreamHostPort::ReadFrame() {
   while (!input_.HasFrame()) {
-    if (remaining_read_size_ == 0 || !HasOpenInput()) return std::nullopt;
+    if (remaining_read_size_ == 0 || !HasOpenInput() || !input_.ReserveInput()) return std::nullopt;
     ReadInput();
   }
   return input_.TakeFrame();
 }
 
 void StreamHostPort::ReadInput() {
-  const MutableBytes space = input_.PrepareInput();
-  const ssize_t size = recv(connections_.front().socket.get(), space.data(), space.size(), 0);
-  if (size > 0) {
+  mmsghdr& message = input_.PrepareInput();
+  const int error =
+      recvmmsg(connections_.front().socket.get(), &message, 1, 0, nullptr) < 0 ? errno : 0;
+  input_.CommitInput();
+  if (const size_t size = message.msg_len; size > 0) {
     input_time_ = GetMonotonicTime();
-    input_.CommitInput(size);
-    const bool is_socket_empty = static_cast<size_t>(size) < space.size();
+    const bool is_socket_empty = size < message.msg_hdr.msg_iov->iov_len;
     remaining_read_size_ -=
-        is_socket_empty ? remaining_read_size_ : std::min(space.size(), remaining_read_size_);
-  } else if (size < 0 && errno == EAGAIN) {
+        is_socket_empty ? remaining_read_size_ : std::min(size, remaining_read_size_);
+  } else if (error == EAGAIN) {
     remaining_read_size_ = 0;
-  } else {
-    // A Unix socket reports ECONNRESET only after the data that preceded it.
+  } else if (error != ECONNRESET) {
+    // recvmmsg reports ECONNRESET once, and before the data that preceded it.
     input_.FinishStream();
     connections_.front().is_input_finished = true;
     CloseFinishedConnections();
@@ -148,10 +150,11 @@ void StreamHostPort::ReadInput() {
 
 size_t StreamHostPort::WriteFrames(std::span<const iovec> frames) {
   size_t frame_count = 0;
+  size_t written_size = output_offset_;
   if (output_offset_ > 0 && !frames.empty()) {
     const iovec rest{static_cast<uint8_t*>(frames[0].iov_base) + output_offset_,
                      frames[0].iov_len - output_offset_};
-    output_offset_ += WriteBytes({&rest, 1});
+    output_offset_ += WriteBytes({&rest, 1}, written_size);
     if (output_offset_ == frames[0].iov_len) {
       output_offset_ = 0;
       frame_count = 1;
@@ -160,7 +163,7 @@ size_t StreamHostPort::WriteFrames(std::span<const iovec> frames) {
   for (size_t end = frame_count;
        output_offset_ == 0 && frame_count == end && frame_count < frames.size();) {
     end = is_peer_visible_ ? frames.size() : frame_count + 1;
-    output_offset_ = WriteBytes(frames.subspan(frame_count, end - frame_count));
+    output_offset_ = WriteBytes(frames.subspan(frame_count, end - frame_count), written_size);
     while (frame_count < end && output_offset_ >= frames[frame_count].iov_len) {
       output_offset_ -= frames[frame_count++].iov_len;
     }
@@ -178,12 +181,16 @@ bool StreamHostPort::PollReadProgress(TimePoint now) {
   return unread_size && std::exchange(unread_size_, unread_size) != unread_size;
 }
 
-size_t StreamHostPort::WriteBytes(std::span<const iovec> pieces) {
+size_t StreamHostPort::WriteBytes(std::span<const iovec> pieces, size_t& written_size) {
   if (!is_connected_) return 0;
   pieces = JoinSmallPieces(pieces);
-  const msghdr message{.msg_iov = const_cast<iovec*>(pieces.data()), .msg_iovlen = pieces.size()};
-  const ssize_t size = sendmsg(connections_.back().socket.get(), &message, MSG_NOSIGNAL);
-  if (size >= 0) return size;
+  const msghdr header{.msg_iov = const_cast<iovec*>(pieces.data()), .msg_iovlen = pieces.size()};
+  OutputCommit& commit =
+      storage_.commits.output.Set({storage_.counters.commits.count.Get(), written_size, {header}});
+  if (sendmmsg(connections_.back().socket.get(), &commit.message, 1, MSG_NOSIGNAL) == 1) {
+    written_size += commit.message.msg_len;
+    return commit.message.msg_len;
+  }
   if (errno == EPIPE || errno == ECONNRESET) is_connected_ = false;
   return 0;
 }

@@ -15,7 +15,7 @@ namespace suvi {
 class StreamHostPort final : public HostPortIo {
  public:
   // `batch_size` is the number of bytes that the host link carries in one batch interval.
-  StreamHostPort(const std::string& path, double batch_size, Counter& malformed_count,
+  StreamHostPort(const std::string& path, double batch_size, const PortStorage& storage,
                  HostIoState inherited_state = {});
 
   void AddToPoll(PollSet& poll_set, bool can_read) override;
@@ -29,7 +29,9 @@ class StreamHostPort final : public HostPortIo {
   [[nodiscard]] TimePoint input_time() const override { return input_time_; }
   size_t WriteFrames(std::span<const iovec> frames) override;
   bool PollReadProgress(TimePoint now) override;
-  [[nodiscard]] bool IsInUse() const override { return is_connected_ || HasOpenInput(); }
+  [[nodiscard]] bool IsInUse() const override {
+    return is_connected_ || HasOpenInput() || input_.HasFrame();
+  }
   [[nodiscard]] HostIoState ExportState() const override;
 
  private:
@@ -43,9 +45,10 @@ class StreamHostPort final : public HostPortIo {
   void AcceptConnections();
   void ReadInput();
   void CloseFinishedConnections();
-  // Returns the number of bytes written.
-  size_t WriteBytes(std::span<const iovec> pieces);
+  // Returns the number of bytes written, and adds it to the `written_size` of the WriteFrames call.
+  size_t WriteBytes(std::span<const iovec> pieces, size_t& written_size);
 
+  PortStorage storage_;
   int buffer_size_;
   // For each batch. The host link's rate is no bound: it ignores skipped bytes, and a long batch
   // would earn the next one more input, until a batch outlasted the dead interval.

@@ -25,59 +25,46 @@ TapInputQueue::Limits GetQueueLimits(const SwitchConfig& config, Rate rate) {
   // a whole large segment on a fast link, so that the destination can join the frames again.
   return {.capacity = std::min<size_t>(kTapQueueLength * frame_size, 16 << 20),
           .quantum = std::clamp<size_t>(rate.GetBytesIn(100us), frame_size, kMaxFrameSize),
+          .max_frame_size = frame_size,
           .target = 5000us + 2 * config.batch_interval() + 2 * rate.GetTransferTime(frame_size),
           .timeout = config.settings.hold_timeout};
 }
 
 }  // namespace
 
-TapHostPort::TapHostPort(const TapRecord& record, const SwitchConfig& config, HostPortIndex port,
-                         SwitchCounters& counters, FlowFilter can_accept_flow,
+TapHostPort::TapHostPort(const TapRecord& record, const SwitchConfig& config,
+                         const PortStorage& storage, FlowFilter can_accept_flow,
                          HostIoState inherited_state)
     : device_name_(record.device_name),
       namespace_watch_(record),
-      input_(GetQueueLimits(config, config.host_ports[port].rate), std::move(can_accept_flow),
-             counters.refused[RefusalReason::kTapOverflow]),
       max_lateness_(config.probe_period()),
-      kernel_drop_count_(counters.refused[RefusalReason::kTapKernelDrop]) {
+      output_(storage),
+      kernel_drop_count_(storage.counters.refused[RefusalReason::kTapKernelDrop]) {
   const NamespaceScope scope(record.namespace_name);
   device_statistics_.open("/proc/thread-self/net/dev");
   if (!inherited_state.is_tap) device_ = OpenTapDevice(device_name_, config.settings.host_mtu);
   qdisc_drops_.emplace(device_name_);
   if (inherited_state.is_tap) {
-    ImportState(std::move(inherited_state));
-    return;
+    if (!inherited_state.descriptors.empty()) device_ = std::move(inherited_state.descriptors[0]);
+    kernel_drop_total_ = inherited_state.kernel_drop_total;
+    has_read_since_drop_check_ = true;
+  } else {
+    // Earlier drops were counted by an earlier process, or happened on a dead link.
+    kernel_drop_total_ = ReadKernelDropTotal().value_or(0);
   }
-  // Earlier drops were counted by an earlier process, or happened on a dead link.
-  kernel_drop_total_ = ReadKernelDropTotal().value_or(0);
+  input_ =
+      std::make_unique<TapInputQueue>(GetQueueLimits(config, config.host_ports[storage.port].rate),
+                                      std::move(can_accept_flow), storage);
 }
 
 HostIoState TapHostPort::ExportState() const {
-  if (output_.has_early_frames()) {
+  if (output_.deferred_count() > 0) {
     throw OperationError("interface " + device_name_ +
                          " went down during a write; set it up first");
   }
   HostIoState state{.is_tap = true, .kernel_drop_total = kernel_drop_total_};
   if (device_.is_open()) state.descriptors.push_back(DuplicateDescriptor(device_));
-  input_.ForEachFrame([&](Bytes frame) {
-    const size_t offset = state.input.size();
-    state.input.resize(offset + kLengthPrefixSize);
-    StoreInteger<uint32_t>(&state.input[offset], frame.size());
-    state.input.insert(state.input.end(), frame.begin(), frame.end());
-  });
   return state;
-}
-
-void TapHostPort::ImportState(HostIoState state) {
-  if (!state.descriptors.empty()) device_ = std::move(state.descriptors.front());
-  kernel_drop_total_ = state.kernel_drop_total;
-  has_read_since_drop_check_ = true;
-  const TimePoint now = GetMonotonicTime();
-  for (Bytes rest = state.input; !rest.empty();) {
-    const Bytes frame = rest.subspan(kLengthPrefixSize, LoadInteger<uint32_t>(rest.data()));
-    input_.Push({}, frame, now);
-    rest = rest.subspan(kLengthPrefixSize + frame.size());
-  }
 }
 
 std::optional<uint64_t> TapHostPort::ReadKernelDropTotal() {
@@ -120,11 +107,12 @@ void TapHostPort::BeginBatch(TimePoint now) {
     is_output_blocked_ = false;
     // The host may have changed its MAC address meanwhile.
     if (std::exchange(is_interface_down_, false)) ++connection_id_;
+    WriteFrames({});
   }
   should_read_device_ = !is_input_polled_ || (events_ & POLLIN) != 0;
   earliest_input_time_ = std::max(std::exchange(batch_time_, now), now - max_lateness_);
-  if (now >= memory_release_time_ && input_.empty()) {
-    input_.ReleaseMemory();
+  if (now >= memory_release_time_ && input_->empty()) {
+    input_->ReleaseMemory();
     memory_release_time_ = kNever;
   }
   if (qdisc_drops_ && (has_read_since_drop_check_ || qdisc_drops_->is_updating()) &&
@@ -139,12 +127,13 @@ void TapHostPort::ReadDevice() {
   const MutableBytes buffer = read_memory_.bytes();
   size_t total_size = 0;
   for (int count = 0; count < kMaxReadsPerBatch && total_size < kMaxReadSizePerBatch; ++count) {
-    const ssize_t size = read(device_.get(), buffer.data(), buffer.size());
-    if (size < static_cast<ssize_t>(sizeof(VirtioHeader))) break;
     VirtioHeader header;
-    std::memcpy(&header, buffer.data(), sizeof header);
-    input_.Push(header, buffer.first(size).subspan(sizeof header), GetMonotonicTime());
-    total_size += size;
+    const std::array<iovec, 2> pieces{
+        {{input_->BeginRead().data(), sizeof header}, {buffer.data(), buffer.size()}}};
+    const ssize_t size = readv(device_.get(), pieces.data(), pieces.size());
+    if (size < static_cast<ssize_t>(sizeof header)) break;
+    std::memcpy(&header, pieces[0].iov_base, sizeof header);
+    total_size += input_->Push(header, buffer.first(size - sizeof header), GetMonotonicTime());
   }
   if (total_size > 0) {
     has_read_since_drop_check_ = true;
@@ -154,7 +143,7 @@ void TapHostPort::ReadDevice() {
 
 std::optional<Bytes> TapHostPort::ReadFrame() {
   if (std::exchange(should_read_device_, false) && device_.is_open()) ReadDevice();
-  return input_.Pop(batch_time_);
+  return input_->Pop(batch_time_);
 }
 
 size_t TapHostPort::WriteFrames(std::span<const iovec> frames) {
@@ -164,7 +153,7 @@ size_t TapHostPort::WriteFrames(std::span<const iovec> frames) {
     is_interface_down_ = errno == EIO;
     return false;
   });
-  is_output_blocked_ = frame_count < frames.size();
+  is_output_blocked_ = frame_count < frames.size() || output_.deferred_count() > 0;
   // The host's kernel has acknowledged or answered the frames within the writes.
   should_read_device_ = true;
   return frame_count;

@@ -19,9 +19,8 @@ namespace suvi {
 // host sets down and up again is a new connection.
 class TapHostPort final : public HostPortIo {
  public:
-  TapHostPort(const TapRecord& record, const SwitchConfig& config, HostPortIndex port,
-              SwitchCounters& counters, FlowFilter can_accept_flow,
-              HostIoState inherited_state = {});
+  TapHostPort(const TapRecord& record, const SwitchConfig& config, const PortStorage& storage,
+              FlowFilter can_accept_flow, HostIoState inherited_state = {});
 
   void AddToPoll(PollSet& poll_set, bool can_read) override;
   void BeginBatch(TimePoint now) override;
@@ -29,17 +28,16 @@ class TapHostPort final : public HostPortIo {
   [[nodiscard]] uint64_t connection_id() const override {
     return device_.is_open() ? connection_id_ : 0;
   }
-  [[nodiscard]] bool HasBufferedFrame() const override { return input_.HasAcceptedFlow(); }
+  [[nodiscard]] bool HasBufferedFrame() const override { return input_->HasAcceptedFlow(); }
   std::optional<Bytes> ReadFrame() override;
   [[nodiscard]] TimePoint input_time() const override {
-    return std::max(input_.last_push_time(), earliest_input_time_);
+    return std::max(input_->last_push_time(), earliest_input_time_);
   }
   size_t WriteFrames(std::span<const iovec> frames) override;
-  [[nodiscard]] bool IsInUse() const override { return device_.is_open() || !input_.empty(); }
+  [[nodiscard]] bool IsInUse() const override { return device_.is_open() || !input_->empty(); }
   [[nodiscard]] HostIoState ExportState() const override;
 
  private:
-  void ImportState(HostIoState state);
   void ReadDevice();
   std::optional<uint64_t> ReadKernelDropTotal();
   void CountKernelDrops();
@@ -50,8 +48,9 @@ class TapHostPort final : public HostPortIo {
   PollEvents events_ = 0;
   uint64_t connection_id_ = 1;
 
-  MemoryMap read_memory_ = MemoryMap::CreateAnonymous(sizeof(VirtioHeader) + kMaxFrameSize);
-  TapInputQueue input_;
+  MemoryMap read_memory_ = MemoryMap::CreateAnonymous(kMaxFrameSize);
+  // Constructed last: if a reload fails, the earlier port goes on with the same storage.
+  std::unique_ptr<TapInputQueue> input_;
   TimePoint batch_time_;
   // The link carries queued frames while a batch is late, but not while backpressure holds them or
   // the switch is paused: this is the previous batch's time, at most max_lateness_ ago.

@@ -9,8 +9,8 @@ namespace {
 
 // CoDel's interval, which should exceed the round trip of most flows.
 constexpr Duration kSignalInterval = std::chrono::milliseconds(25);
-// Bounds the number of entries, whose own size is not charged, and of the frames in them.
-constexpr size_t kMinFrameCharge = 256;
+// The slot of a small frame is at most this many times its charge.
+constexpr size_t kMaxSlotOverhead = 6;
 // A full queue drops this fraction of its capacity at once, to pay for the search over all flows.
 constexpr size_t kOverflowDivisor = 64;
 // Beyond this many flows, a new one has no priority. That bounds the number of empty flows.
@@ -18,14 +18,17 @@ constexpr size_t kMaxPriorityFlowCount = 1024;
 
 }  // namespace
 
-TapInputQueue::TapInputQueue(const Limits& limits, FlowFilter can_accept_flow, Counter& drop_count)
+TapInputQueue::TapInputQueue(const Limits& limits, FlowFilter can_accept_flow,
+                             const PortStorage& storage)
     : limits_(limits),
       can_accept_flow_(std::move(can_accept_flow)),
-      drop_count_(drop_count),
-      memory_({.max_blocks_per_chunk = 64, .largest_required_pool_block = 1 << 17}) {}
+      store_(storage, limits.max_frame_size, limits.capacity / GetCharge(0)) {
+  for (const Entry entry : store_.Recover())
+    AppendEntry(ClassifyFrame(store_.GetFrame(*entry)), entry);
+}
 
-TapInputQueue::~TapInputQueue() {
-  while (!empty()) DropFromLargestFlows();
+size_t TapInputQueue::GetCharge(size_t frame_size) const {
+  return std::max(frame_size, limits_.max_frame_size / kMaxSlotOverhead);
 }
 
 bool TapInputQueue::HasAcceptedFlow() const {
@@ -67,19 +70,35 @@ TapInputQueue::Flow& TapInputQueue::GetFlow(FlowKey key) {
   return *flow;
 }
 
-void TapInputQueue::Push(const VirtioHeader& header, Bytes buffer, TimePoint now) {
-  const MutableBytes allocation(static_cast<uint8_t*>(memory_.allocate(buffer.size())),
-                                buffer.size());
-  std::ranges::copy(buffer, allocation.begin());
-  const FrameSegmenter segmenter(header, allocation);
-  const size_t charged_size = std::max(buffer.size(), segmenter.CountFrames() * kMinFrameCharge);
-  while (!empty() && byte_count_ + charged_size > limits_.capacity) DropFromLargestFlows();
-  const std::optional<Ipv4Packet> packet = ParseIpv4Frame(buffer);
+TapInputQueue::Flow& TapInputQueue::ClassifyFrame(Bytes frame) {
+  const std::optional<Ipv4Packet> packet = ParseIpv4Frame(frame);
   Flow& flow = GetFlow(packet ? GetFlowKey(*packet) : FlowKey());
   flow.uses_ecn |= packet && packet->is_ecn_capable();
-  flow.entries.push_back({allocation, charged_size, segmenter, now});
-  flow.byte_count += charged_size;
-  byte_count_ += charged_size;
+  return flow;
+}
+
+void TapInputQueue::AppendEntry(Flow& flow, Entry entry) {
+  flow.entries.push_back(entry);
+  flow.byte_count += GetCharge(entry->frame_size);
+  byte_count_ += GetCharge(entry->frame_size);
+}
+
+size_t TapInputQueue::Push(const VirtioHeader& header, MutableBytes buffer, TimePoint now) {
+  FrameSegmenter segmenter(header, buffer);
+  const size_t frame_count = segmenter.CountFrames();
+  const size_t charged_size = std::max(buffer.size(), frame_count * GetCharge(0));
+  store_.FinishRead(frame_count);
+  if (charged_size > limits_.capacity) {
+    store_.Refuse(frame_count);
+    return charged_size;
+  }
+  Flow& flow = ClassifyFrame(buffer);
+  while (segmenter.HasFrame()) {
+    const Bytes frame = segmenter.TakeFrame();
+    while (byte_count_ + GetCharge(frame.size()) > limits_.capacity) DropFromLargestFlows();
+    if (const Entry entry = store_.Add(frame, now)) AppendEntry(flow, entry);
+  }
+  return charged_size;
 }
 
 TapInputQueue::FlowList* TapInputQueue::SelectFlow() {
@@ -110,51 +129,29 @@ TapInputQueue::FlowList* TapInputQueue::SelectFlow() {
 std::optional<Bytes> TapInputQueue::Pop(TimePoint now) {
   while (FlowList* list = SelectFlow()) {
     Flow& flow = list->front();
-    last_push_time_ = flow.entries.front().push_time;
-    const MutableBytes frame = TakeFrame(flow);
-    if (!SignalCongestion(flow, frame, now - last_push_time_, now)) {
-      flow.deficit -= static_cast<ptrdiff_t>(frame.size());
-      return frame;
-    }
-    drop_count_.Add();
+    last_push_time_ = flow.entries.front()->push_time;
+    Bytes frame = store_.GetFrame(*flow.entries.front());
+    const bool is_taken = !SignalCongestion(flow, frame, now - last_push_time_, now);
+    RemoveFirstEntry(flow, is_taken);
+    if (!is_taken) continue;
+    flow.deficit -= static_cast<ptrdiff_t>(frame.size());
+    return frame;
   }
   return std::nullopt;
 }
 
-void TapInputQueue::ForEachFrame(const std::function<void(Bytes)>& visit) const {
-  std::vector<uint8_t> buffer;
-  for (const auto& [key, flow] : flows_) {
-    for (const Entry& entry : flow->entries) {
-      for (FrameSegmenter segmenter = entry.segmenter.Clone(buffer); segmenter.HasFrame();) {
-        visit(segmenter.TakeFrame());
-      }
-    }
-  }
-}
-
-MutableBytes TapInputQueue::TakeFrame(Flow& flow) {
-  FrameSegmenter& segmenter = flow.entries.front().segmenter;
-  const MutableBytes frame = segmenter.TakeFrame();
-  if (!segmenter.HasFrame()) RemoveFirstEntry(flow);
-  return frame;
-}
-
-void TapInputQueue::RemoveFirstEntry(Flow& flow) {
-  if (taken_allocation_.data() != nullptr) {
-    memory_.deallocate(taken_allocation_.data(), taken_allocation_.size());
-  }
-  const Entry& entry = flow.entries.front();
-  taken_allocation_ = entry.allocation;
-  flow.byte_count -= entry.charged_size;
-  byte_count_ -= entry.charged_size;
+void TapInputQueue::RemoveFirstEntry(Flow& flow, bool is_taken) {
+  const Entry entry = flow.entries.front();
+  flow.byte_count -= GetCharge(entry->frame_size);
+  byte_count_ -= GetCharge(entry->frame_size);
   flow.entries.pop_front();
+  store_.Remove(*entry, is_taken);
 }
 
-bool TapInputQueue::SignalCongestion(Flow& flow, MutableBytes frame, Duration delay,
-                                     TimePoint now) const {
+bool TapInputQueue::SignalCongestion(Flow& flow, Bytes& frame, Duration delay, TimePoint now) {
   if (delay > limits_.timeout) return true;
   // The wait of a flow's only frame is due to other flows.
-  if (delay <= limits_.target || flow.entries.empty()) {
+  if (delay <= limits_.target || flow.entries.size() == 1) {
     flow.signal_time = kNever;
     flow.signal_count = 0;
     flow.was_rejected = false;
@@ -169,7 +166,9 @@ bool TapInputQueue::SignalCongestion(Flow& flow, MutableBytes frame, Duration de
   const bool must_drop =
       flow.was_rejected && !flow.uses_ecn && layout && frame.size() > layout->payload_offset;
   if (!must_drop && !packet->is_ecn_capable()) return false;
-  MarkCongestion(&frame[kEthernetHeaderSize]);
+  marked_frame_.assign(frame.begin(), frame.end());
+  MarkCongestion(&marked_frame_[kEthernetHeaderSize]);
+  frame = marked_frame_;
   flow.signal_time = now + FromSeconds(ToSeconds(kSignalInterval) / std::sqrt(++flow.signal_count));
   return must_drop;
 }
@@ -186,8 +185,7 @@ void TapInputQueue::DropFromLargestFlows() {
       byte_count_ - std::min(byte_count_, limits_.capacity / kOverflowDivisor + 1);
   while (byte_count_ > kept_size) {
     std::ranges::pop_heap(heap, is_smaller);
-    drop_count_.Add(heap.back()->entries.front().segmenter.CountFrames());
-    RemoveFirstEntry(*heap.back());
+    RemoveFirstEntry(*heap.back(), /*is_taken=*/false);
     std::ranges::push_heap(heap, is_smaller);
   }
 }
@@ -195,7 +193,7 @@ void TapInputQueue::DropFromLargestFlows() {
 void TapInputQueue::ReleaseMemory() {
   flows_.clear();
   for (FlowList* list : {&new_flows_, &old_flows_, &free_flows_}) list->clear();
-  taken_allocation_ = {};
+  store_.ReleaseMemory();
   memory_.release();
 }
 

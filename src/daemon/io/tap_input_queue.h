@@ -6,9 +6,9 @@
 #include <list>
 #include <memory_resource>
 
-#include "base/counter.h"
 #include "core/wire/flow_hash.h"
 #include "daemon/io/frame_segmenter.h"
+#include "daemon/io/tap_frame_store.h"
 
 namespace suvi {
 
@@ -27,6 +27,8 @@ class TapInputQueue {
     // Bytes. When the queue is full, the flows with the largest backlogs lose their oldest frames.
     size_t capacity = 0;
     size_t quantum = 0;
+    // As for TapFrameStore.
+    size_t max_frame_size = 0;
     // While a flow's frames keep waiting this long, CoDel (RFC 8289) marks some with ECN, or drops
     // them if they are data of TCP without ECN that the FlowFilter has rejected.
     Duration target{};
@@ -34,35 +36,30 @@ class TapInputQueue {
     Duration timeout{};
   };
 
-  // Each dropped frame is added to `drop_count`, as is each that the destructor finds queued.
-  TapInputQueue(const Limits& limits, FlowFilter can_accept_flow, Counter& drop_count);
+  // Starts with the frames that the previous queue left in `storage`.
+  TapInputQueue(const Limits& limits, FlowFilter can_accept_flow, const PortStorage& storage);
   TapInputQueue(const TapInputQueue&) = delete;
   TapInputQueue& operator=(const TapInputQueue&) = delete;
-  ~TapInputQueue();
+  ~TapInputQueue() = default;
 
   [[nodiscard]] bool empty() const { return byte_count_ == 0; }
   // False if Pop would return nothing.
   [[nodiscard]] bool HasAcceptedFlow() const;
 
-  // Copies one read from the device.
-  void Push(const VirtioHeader& header, Bytes buffer, TimePoint now);
-  // Returns the next frame, valid until the next call of any function.
+  // Returns where the next read from the device must store its VirtioHeader.
+  MutableBytes BeginRead() { return store_.BeginRead(); }
+  // Copies the frames of one read, and overwrites `buffer`. Returns what they count toward
+  // capacity.
+  size_t Push(const VirtioHeader& header, MutableBytes buffer, TimePoint now);
+  // Returns the next frame, which the core must take before the next call of any function.
   std::optional<Bytes> Pop(TimePoint now);
   // When the frame that Pop returned last was pushed.
   [[nodiscard]] TimePoint last_push_time() const { return last_push_time_; }
-  // Visits the frames of each flow in order.
-  void ForEachFrame(const std::function<void(Bytes)>& visit) const;
-  // Returns the memory of earlier backlogs to the allocator. The queue must be empty.
+  // Returns the memory of earlier backlogs to the system. The queue must be empty.
   void ReleaseMemory();
 
  private:
-  struct Entry {
-    MutableBytes allocation;
-    // Counts toward the flow and the capacity until the last frame is taken.
-    size_t charged_size = 0;
-    FrameSegmenter segmenter;
-    TimePoint push_time;
-  };
+  using Entry = TapFrameStore::Slot*;
 
   struct Flow {
     FlowKey key;
@@ -78,19 +75,20 @@ class TapInputQueue {
   };
   using FlowList = std::list<Flow>;
 
+  [[nodiscard]] size_t GetCharge(size_t frame_size) const;
   Flow& GetFlow(FlowKey key);
+  Flow& ClassifyFrame(Bytes frame);
+  void AppendEntry(Flow& flow, Entry entry);
   // Returns the list whose front is the flow to serve, or null.
   FlowList* SelectFlow();
-  MutableBytes TakeFrame(Flow& flow);
-  // Marks `frame`, which has waited for `delay`, or returns true if it must be dropped.
-  bool SignalCongestion(Flow& flow, MutableBytes frame, Duration delay, TimePoint now) const;
+  // Replaces `frame`, which has waited for `delay`, by a marked copy, or returns true to drop it.
+  bool SignalCongestion(Flow& flow, Bytes& frame, Duration delay, TimePoint now);
   void DropFromLargestFlows();
-  // The entry's bytes stay valid until the next call.
-  void RemoveFirstEntry(Flow& flow);
+  void RemoveFirstEntry(Flow& flow, bool is_taken);
 
   Limits limits_;
   FlowFilter can_accept_flow_;
-  Counter& drop_count_;
+  TapFrameStore store_;
   std::pmr::unsynchronized_pool_resource memory_;
   // A flow stays listed, though empty, until it reaches the front of old_flows_, so that it cannot
   // starve the others by becoming new again.
@@ -101,8 +99,7 @@ class TapInputQueue {
   absl::flat_hash_map<FlowKey, Flow*> flows_;
   size_t byte_count_ = 0;
   TimePoint last_push_time_;
-  // The allocation of a finished entry, which holds the frame that was taken last.
-  MutableBytes taken_allocation_;
+  std::vector<uint8_t> marked_frame_;
 };
 
 }  // namespace suvi

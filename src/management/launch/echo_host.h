@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "daemon/io/frame_buffer.h"
+#include "daemon/io/frame_cursor.h"
 #include "daemon/io/poll_set.h"
 #include "management/launch/fabric.h"
 
@@ -37,8 +37,8 @@ class EchoHost {
   MacAddress gateway_mac_{};
   FileDescriptor socket_;
   PollEvents events_ = 0;
-  Counter malformed_count_;
-  FrameBuffer input_;
+  std::vector<uint8_t> input_;
+  FrameCursor cursor_;
   std::vector<uint8_t> output_;
 };
 

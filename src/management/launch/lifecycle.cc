@@ -30,6 +30,8 @@ namespace fs = std::filesystem;
 constexpr size_t kKillBatchSize = 12;
 // Bounds the space for a switch's configuration file and log.
 constexpr size_t kTextFileAllowance = size_t{64} * 1024;
+// For each host port: the custody and input of ordinary traffic. With less, hosts get backpressure.
+constexpr size_t kPacketAllowance = size_t{256} * 1024;
 // A check of one switch takes three system calls; a pidfd for each could exceed the descriptor
 // limit.
 constexpr std::chrono::milliseconds kSupervisionInterval{100};
@@ -119,7 +121,8 @@ Fabric StartFabric(Topology topology, const StartOptions& options) {
                                            : std::vector(switches.size(), ListAllowedCpus());
   size_t size = 0;
   for (const SwitchConfig& config : configs) {
-    size += SharedState::GetSize(config) + kTextFileAllowance;
+    size += SharedState::GetSize(config) + kTextFileAllowance +
+            config.host_ports.size() * kPacketAllowance;
   }
 
   const auto [directory, lock] = ClaimDirectory(options.run_directory, size);

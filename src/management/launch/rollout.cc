@@ -182,6 +182,7 @@ void Rollout::RemoveUnlistedSwitches(const ProgressHandler& on_progress) const {
     const SwitchProcess process(directory, name);
     WaitForExit(process.SendSignal(SIGKILL));
     process.RemoveFiles();
+    RemoveCustodyFile(directory, name);
     fs::remove(directory / GetConfigFileName(name));
     fs::remove(directory / GetStateFileName(name));
     on_progress(name, "stopped");

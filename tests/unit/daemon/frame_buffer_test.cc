@@ -29,15 +29,18 @@ TEST(FrameBufferTest, SkipsInvalidLengthsWhereverTheStreamIsSplit) {
       }
     }
 
-    Counter malformed_count;
-    FrameBuffer buffer(4096, malformed_count);
+    const TestStorage storage;
+    const Counter& malformed_count = storage.Get().counters.refused[RefusalReason::kMalformed];
+    FrameBuffer buffer(storage.Get(), 4096, /*has_stream_ended=*/true);
     std::vector<std::string> frames;
     for (size_t offset = 0; offset < stream.size();) {
-      const MutableBytes space = buffer.PrepareInput();
-      const size_t limit = random.DrawBelow(2) == 0 ? 1 + random.DrawBelow(5) : space.size();
-      const size_t size = stream.copy(reinterpret_cast<char*>(space.data()), limit, offset);
-      offset += size;
-      buffer.CommitInput(size);
+      ASSERT_TRUE(buffer.ReserveInput());
+      mmsghdr& message = buffer.PrepareInput();
+      const iovec space = *message.msg_hdr.msg_iov;
+      const size_t limit = random.DrawBelow(2) == 0 ? 1 + random.DrawBelow(5) : space.iov_len;
+      message.msg_len = stream.copy(static_cast<char*>(space.iov_base), limit, offset);
+      offset += message.msg_len;
+      buffer.CommitInput();
       while (buffer.HasFrame()) {
         const Bytes frame = buffer.TakeFrame();
         frames.emplace_back(frame.begin(), frame.end());

@@ -5,6 +5,7 @@
 
 #include "daemon/io/frame_coalescer.h"
 #include "daemon/io/frame_segmenter.h"
+#include "daemon/socket_test_support.h"
 #include "offload_test_support.h"
 
 namespace suvi {
@@ -51,8 +52,9 @@ Delivery DeliverFrames(std::vector<Frame> frames, size_t failure_interval = SIZE
     for (Frame& frame : CutFrames(header, buffer)) delivery.frames.push_back(std::move(frame));
     return true;
   };
-  FrameCoalescer coalescer;
-  for (std::span rest(pending); !rest.empty();) {
+  const TestStorage storage;
+  FrameCoalescer coalescer(storage.Get());
+  for (std::span rest(pending); !rest.empty() || coalescer.deferred_count() > 0;) {
     rest = rest.subspan(coalescer.WriteFrames(rest, write));
   }
   return delivery;
@@ -112,7 +114,8 @@ TEST(FrameCoalescerTest, WritesFramesSeparatelyIfTheKernelRefusesTheJoinedOne) {
   const auto refuse_gso = [](std::span<const iovec> pieces) {
     return static_cast<const VirtioHeader*>(pieces[0].iov_base)->gso_type == VirtioHeader::kGsoNone;
   };
-  FrameCoalescer coalescer;
+  const TestStorage storage;
+  FrameCoalescer coalescer(storage.Get());
   EXPECT_EQ(coalescer.WriteFrames(pending, refuse_gso), 0);
   EXPECT_EQ(coalescer.WriteFrames(pending, refuse_gso), 2);
 }

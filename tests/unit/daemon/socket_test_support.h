@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <string>
 
+#include "daemon/io/port_storage.h"
 #include "daemon/io/socket_calls.h"
 
 namespace suvi {
@@ -22,6 +23,26 @@ class SocketDirectory {
 
  private:
   std::string path_ = "/tmp/suvi-test-XXXXXX";
+};
+
+// The storage of one port, which child processes share.
+class TestStorage {
+ public:
+  [[nodiscard]] PortStorage Get() const {
+    auto& state = *reinterpret_cast<State*>(memory_.bytes().data());
+    return {directory_.path() / "input", state.commits, state.counters};
+  }
+  // As the core does for each frame that it takes.
+  void CountFrame() const { Get().counters.host_ports[0].rx_frames.Add(); }
+
+ private:
+  struct State {
+    ProcessCommits commits;
+    SwitchCounters counters;
+  };
+
+  SocketDirectory directory_;
+  MemoryMap memory_ = MemoryMap::CreateShared(sizeof(State));
 };
 
 inline FileDescriptor ConnectClient(const std::string& path) {

@@ -52,8 +52,9 @@ class StreamHostPortTest : public testing::Test {
 
   SocketDirectory directory;
   std::string path = directory.path() / "host.sock";
-  Counter malformed_count;
-  StreamHostPort port{path, 0, malformed_count};
+  TestStorage storage;
+  Counter& malformed_count = storage.Get().counters.refused[RefusalReason::kMalformed];
+  StreamHostPort port{path, 0, storage.Get()};
 };
 
 TEST_F(StreamHostPortTest, ReadsOldConnectionsFirstAndWritesToTheNewest) {
@@ -172,10 +173,11 @@ TEST_F(StreamHostPortTest, SuccessorContinuesPartlyReadAndPartlyWrittenFrames) {
   SendText(client, input.substr(0, input.size() - 2));
   BeginBatch(true);
   ASSERT_TRUE(port.ReadFrame());
+  storage.CountFrame();
   std::string output = EncodeFrame(std::string(150'000, 'x') + "end");
   ASSERT_EQ(WriteFrames({&output, 1}), 0);
 
-  StreamHostPort successor(path, 0, malformed_count, port.ExportState());
+  StreamHostPort successor(path, 0, storage.Get(), port.ExportState());
   EXPECT_EQ(successor.connection_id(), 1);
   SendText(client, input.substr(input.size() - 2));
   successor.BeginBatch({});
@@ -192,7 +194,7 @@ TEST_F(StreamHostPortTest, SuccessorContinuesPartlyReadAndPartlyWrittenFrames) {
 }
 
 TEST_F(StreamHostPortTest, ReplacesAStaleSocketFile) {
-  const StreamHostPort restarted_port(path, 0, malformed_count);
+  const StreamHostPort restarted_port(path, 0, storage.Get());
   EXPECT_TRUE(ConnectClient(path).is_open());
 }
 

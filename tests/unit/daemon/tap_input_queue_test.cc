@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "daemon/socket_test_support.h"
 #include "offload_test_support.h"
 
 namespace suvi {
@@ -12,11 +13,15 @@ using testing::ElementsAre;
 
 class TapInputQueueTest : public testing::Test {
  protected:
-  static constexpr TapInputQueue::Limits kLimits{
-      .capacity = 200'000, .quantum = 1066, .target = 5ms, .timeout = 1000ms};
+  static constexpr TapInputQueue::Limits kLimits{.capacity = 200'000,
+                                                 .quantum = 1066,
+                                                 .max_frame_size = 1514,
+                                                 .target = 5ms,
+                                                 .timeout = 1000ms};
 
   void Push(const TestSegment& segment, const VirtioHeader& header = {}) {
-    queue_.Push(header, BuildFrame(segment), now_);
+    Frame buffer = BuildFrame(segment);
+    queue_.Push(header, buffer, now_);
   }
 
   // Returns the IP identifications of up to `count` frames.
@@ -25,6 +30,7 @@ class TapInputQueueTest : public testing::Test {
     while (ids.size() < count) {
       const std::optional<Bytes> frame = queue_.Pop(now_);
       if (!frame) break;
+      storage_.CountFrame();
       ids.push_back(LoadInteger<uint16_t>(&(*frame)[kEthernetHeaderSize + kIpv4IdOffset]));
       if ((ParseIpv4Frame(*frame).value().bytes()[1] & 3) == 3) ++marked_count_;
     }
@@ -46,10 +52,11 @@ class TapInputQueueTest : public testing::Test {
   TimePoint now_;
   std::optional<uint32_t> rejected_hash_;
   size_t marked_count_ = 0;
-  Counter drop_count_;
+  TestStorage storage_;
+  Counter& drop_count_ = storage_.Get().counters.refused[RefusalReason::kTapOverflow];
   TapInputQueue queue_{kLimits,
                        [this](const FlowKey& flow) { return HashFlow(flow) != rejected_hash_; },
-                       drop_count_};
+                       storage_.Get()};
 };
 
 TEST_F(TapInputQueueTest, SmallFlowPassesTheRestOfALargeSegment) {
@@ -61,13 +68,17 @@ TEST_F(TapInputQueueTest, SmallFlowPassesTheRestOfALargeSegment) {
   EXPECT_TRUE(queue_.empty());
 }
 
-TEST_F(TapInputQueueTest, ListsTheRestOfALargeSegmentWithoutChangingIt) {
+TEST_F(TapInputQueueTest, NextQueueHasTheFramesThatTheCoreDidNotTake) {
   Push({.payload_size = 5000}, MakeGsoHeader(1000));
   EXPECT_THAT(PopIds(2), ElementsAre(0, 1));
-  std::vector<std::vector<uint8_t>> frames;
-  queue_.ForEachFrame([&](Bytes frame) { frames.emplace_back(frame.begin(), frame.end()); });
-  ASSERT_EQ(frames.size(), 3);
-  for (const auto& frame : frames) EXPECT_TRUE(std::ranges::equal(queue_.Pop(now_).value(), frame));
+  ASSERT_TRUE(queue_.Pop(now_));
+  TapInputQueue next_queue(
+      kLimits, [](const FlowKey&) { return true; }, storage_.Get());
+  for (const uint16_t id : {2, 3, 4}) {
+    EXPECT_TRUE(std::ranges::equal(next_queue.Pop(now_).value(),
+                                   BuildFrame({.sequence = 1000U * id, .id = id})));
+  }
+  EXPECT_TRUE(next_queue.empty());
 }
 
 TEST_F(TapInputQueueTest, RejectedFlowWaitsWithoutLossWhileOthersPass) {
@@ -141,12 +152,13 @@ TEST_F(TapInputQueueTest, DelayMarksEcnCapableFramesAndDropsOnlyOtherTcp) {
   EXPECT_EQ(drop_count_.Get(), 4);
 }
 
-TEST_F(TapInputQueueTest, CountsFramesThatReachTheTimeoutOrTheEndOfThePort) {
+TEST_F(TapInputQueueTest, CountsFramesThatReachTheTimeoutOrLoseTheirFile) {
   Push({.protocol = IPPROTO_UDP});
   now_ += kLimits.timeout + 1ms;
   EXPECT_THAT(PopIds(), testing::IsEmpty());
-  TapInputQueue(kLimits, {}, drop_count_)
-      .Push(MakeGsoHeader(1000), BuildFrame({.payload_size = 3000}), now_);
+  Push({.payload_size = 3000}, MakeGsoHeader(1000));
+  std::filesystem::remove(storage_.Get().input_path);
+  EXPECT_TRUE(TapInputQueue(kLimits, {}, storage_.Get()).empty());
   EXPECT_EQ(drop_count_.Get(), 4);
 }
 

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/memory_map.h"
+#include "base/switch_counters.h"
+#include "emulation/process_commits.h"
+
+namespace suvi {
+
+// Where a host port keeps the state that outlives the process.
+struct PortStorage {
+  [[nodiscard]] PortCommits& port_commits() const { return commits.ports[port]; }
+  // The core increments it in the commit that takes a frame.
+  [[nodiscard]] uint64_t rx_frames() const { return counters.host_ports[port].rx_frames.Get(); }
+  void DiscardTapInput() const {
+    counters.refused[RefusalReason::kTapOverflow].Add(port_commits().tap.Get().frame_count);
+    port_commits().tap.Set({});
+  }
+
+  std::filesystem::path input_path;
+  ProcessCommits& commits;
+  SwitchCounters& counters;
+  HostPortIndex port = 0;
+};
+
+// The mapped file that holds what a port has read from its host and the core has yet to take.
+class InputFile {
+ public:
+  // Creates the file if it is missing. Throws if there is no space for its first page.
+  InputFile(std::filesystem::path path, size_t max_size);
+
+  // All of them are allocated.
+  [[nodiscard]] MutableBytes bytes() const { return {map_.bytes().data(), size_}; }
+  // Extends bytes() to at least `size`. Returns false if that is above max_size, or if the file
+  // system is full or was a moment ago.
+  bool Reserve(size_t size) { return size <= size_ || Grow(size); }
+  // Frees all but the first page.
+  void Shrink();
+
+ private:
+  bool Grow(size_t size);
+
+  std::filesystem::path path_;
+  size_t max_size_;
+  MemoryMap map_;
+  size_t size_;
+  TimePoint retry_time_;
+};
+
+}  // namespace suvi

@@ -1,0 +1,231 @@
+// Kills child processes that drive a port, and checks what the next process finds.
+#include <gtest/gtest.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "base/random.h"
+#include "base/system_time.h"
+#include "daemon/io/frame_coalescer.h"
+#include "daemon/io/stream_host_port.h"
+#include "daemon/io/tap_input_queue.h"
+#include "daemon/socket_test_support.h"
+#include "offload_test_support.h"
+
+namespace suvi {
+namespace {
+
+constexpr int kKillCount = 150;
+constexpr TapInputQueue::Limits kTapLimits{
+    .capacity = 1 << 20, .quantum = 1514, .max_frame_size = 1514};
+
+class PortKillTest : public testing::Test {
+ protected:
+  // Runs `child`, and calls `serve` until a random time after `get_progress` has changed.
+  void RunAndKill(const std::function<void()>& child, const std::function<uint64_t()>& get_progress,
+                  const std::function<void()>& serve) {
+    const uint64_t progress = get_progress();
+    const pid_t pid = fork();
+    if (pid == 0) {
+      child();
+      _exit(1);
+    }
+    TimePoint end = GetMonotonicTime() + std::chrono::seconds(20);
+    for (; get_progress() == progress && GetMonotonicTime() < end; sched_yield()) serve();
+    end = GetMonotonicTime() + Duration(random_.DrawBelow(500'000));
+    while (GetMonotonicTime() < end) serve();
+    kill(pid, SIGKILL);
+    int status = 0;
+    waitpid(pid, &status, 0);
+    ASSERT_TRUE(WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL) << "the child's check failed";
+  }
+
+  // Connects client_ to a new socket, and returns that as the state of a port.
+  HostIoState Connect() {
+    std::array<int, 2> sockets{};
+    CheckSystemCall(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, sockets.data()),
+                    "socketpair");
+    client_ = FileDescriptor(sockets[0]);
+    HostIoState state{.is_connected = true};
+    state.descriptors.resize(2);
+    state.descriptors[1] = FileDescriptor(sockets[1]);
+    return state;
+  }
+
+  static std::string MakeFrame(uint64_t index) {
+    return std::to_string(index) + std::string(index * 37 % 1400, 'x');
+  }
+
+  // Reads two frames into a new buffer. Unless `is_committed`, the process dies in the read.
+  void ReadFrames(bool is_committed) {
+    FrameBuffer buffer(storage_, 4096, /*has_stream_ended=*/true);
+    for (; buffer.HasFrame(); test_storage_.CountFrame()) buffer.TakeFrame();
+    mmsghdr& message = buffer.PrepareInput();
+    message.msg_len = (EncodeFrame("first") + EncodeFrame("second"))
+                          .copy(static_cast<char*>(message.msg_hdr.msg_iov->iov_base), 100);
+    if (is_committed) buffer.CommitInput();
+  }
+
+  bool RecoversFrame() { return FrameBuffer(storage_, 4096, /*has_stream_ended=*/true).HasFrame(); }
+  void AlterFile(size_t offset) { MemoryMap::OpenFile(storage_.input_path).bytes()[offset] ^= 1; }
+
+  TestStorage test_storage_;
+  PortStorage storage_ = test_storage_.Get();
+  Random random_{1};
+  FileDescriptor client_;
+};
+
+TEST_F(PortKillTest, StreamPortReturnsEachWhollyReadFrameOnce) {
+  uint64_t read_count = 0;
+  for (int kill_index = 0; kill_index < kKillCount && !HasFailure(); ++kill_index) {
+    HostIoState state = Connect();
+    std::string unsent;
+    uint64_t next_index = read_count;
+    size_t sent_size = 0;
+    RunAndKill(
+        [&] {
+          RecoversFrame();
+          StreamHostPort port("", 1e6, storage_, std::move(state));
+          for (;; port.BeginBatch({})) {
+            for (; const auto frame = port.ReadFrame(); test_storage_.CountFrame()) {
+              if (std::string(frame->begin(), frame->end()) != MakeFrame(storage_.rx_frames()))
+                return;
+            }
+          }
+        },
+        [&] { return storage_.rx_frames(); },
+        [&] {
+          while (unsent.size() < 30'000) unsent += EncodeFrame(MakeFrame(next_index++));
+          const size_t size = std::max<ssize_t>(send(client_.get(), unsent.data(), 30'000, 0), 0);
+          unsent.erase(0, size);
+          sent_size += size;
+        });
+    size_t read_size = sent_size - ReceiveWaitingText(state.descriptors[1]).size();
+    while (read_size >= EncodeFrame(MakeFrame(read_count)).size()) {
+      read_size -= EncodeFrame(MakeFrame(read_count++)).size();
+    }
+  }
+  FrameBuffer buffer(storage_, 4096, /*has_stream_ended=*/true);
+  for (; buffer.HasFrame(); test_storage_.CountFrame()) buffer.TakeFrame();
+  EXPECT_EQ(storage_.rx_frames(), read_count);
+  EXPECT_EQ(storage_.counters.refused.GetTotal(), 0);
+}
+
+TEST_F(PortKillTest, WriteProgressEqualsWhatTheClientReceives) {
+  std::string frame = EncodeFrame(std::string(1000, 'x'));
+  const std::vector frames(40, iovec{frame.data(), frame.size()});
+  // It stands for the frames that the core has committed as written, above a count of calls.
+  Counter& commit_count = storage_.counters.commits.count;
+  for (int kill_index = 0; kill_index < kKillCount && !HasFailure(); ++kill_index) {
+    HostIoState state = Connect();
+    commit_count.Set(static_cast<uint32_t>(commit_count.Get() + 1));
+    size_t received_size = 0;
+    std::array<char, 1 << 16> buffer{};
+    const auto receive = [&] {
+      received_size += std::max<ssize_t>(recv(client_.get(), buffer.data(), buffer.size(), 0), 0);
+    };
+    RunAndKill(
+        [&] {
+          StreamHostPort port("", 0, storage_, std::move(state));
+          while (true) commit_count.Add((port.WriteFrames(frames) << 32) + 1);
+        },
+        [&] { return received_size; }, receive);
+    const WriteProgress progress = storage_.commits.GetWriteProgress();
+    EXPECT_EQ(received_size + ReceiveWaitingText(client_).size(),
+              (commit_count.Get() >> 32) * frame.size() +
+                  (progress.commit_count == commit_count.Get() ? progress.written_size : 0));
+  }
+}
+
+TEST_F(PortKillTest, TapQueueReturnsFramesInOrderOrCountsThem) {
+  constexpr size_t kSegmentFrameCount = 10;
+  // Counters that the queue does not use.
+  Counter& segment_count = storage_.counters.flowlets;
+  Counter& last_sequence = storage_.counters.flowlet_bytes;
+  const auto take_frames = [&](TapInputQueue& queue) {
+    while (const std::optional<Bytes> frame = queue.Pop({})) {
+      const auto sequence = LoadInteger<uint32_t>(&(*frame)[kTestTcpOffset + kTcpSequenceOffset]);
+      if (sequence <= last_sequence.Get()) return false;
+      test_storage_.CountFrame();
+      last_sequence.Set(sequence);
+    }
+    return true;
+  };
+  const FlowFilter accept_flow = [](const FlowKey&) { return true; };
+  for (int kill_index = 0; kill_index < kKillCount && !HasFailure(); ++kill_index) {
+    const auto count_unaccounted_frames = [&] {
+      return static_cast<int64_t>(segment_count.Get() * kSegmentFrameCount - storage_.rx_frames() -
+                                  storage_.counters.refused.GetTotal());
+    };
+    const int64_t earlier_count = count_unaccounted_frames();
+    RunAndKill(
+        [&] {
+          for (TapInputQueue queue(kTapLimits, accept_flow, storage_); take_frames(queue);) {
+            const auto sequence = static_cast<uint32_t>((segment_count.Get() + 1) * 100);
+            Frame buffer = BuildFrame({.sequence = sequence, .payload_size = 100});
+            queue.BeginRead()[0] = 0;
+            segment_count.Add();
+            queue.Push(MakeGsoHeader(100 / kSegmentFrameCount), buffer, {});
+          }
+        },
+        [&] { return storage_.rx_frames(); }, [] {});
+    const TapInputCommit last = storage_.port_commits().tap.Get();
+    TapInputQueue queue(kTapLimits, accept_flow, storage_);
+    ASSERT_TRUE(take_frames(queue));
+    // A segment that had not been parsed counts once, whether or not segment_count has it.
+    const int64_t count = count_unaccounted_frames() - earlier_count;
+    if (last.is_reading && last.read_header[0] == 0) {
+      EXPECT_EQ((count + 1) % kSegmentFrameCount, 0);
+    } else {
+      EXPECT_EQ(count, 0);
+    }
+  }
+}
+
+TEST_F(PortKillTest, OnlyTheFramesOfOneTapWriteAreInDoubt) {
+  std::array frames = {BuildFrame({}), BuildFrame({.port = 2}), BuildFrame({.port = 3}),
+                       BuildFrame({.sequence = 1000, .id = 1})};
+  std::vector<iovec> pieces;
+  for (Frame& frame : frames) {
+    frame.insert(frame.begin(), kLengthPrefixSize, 0);
+    pieces.push_back({frame.data(), frame.size()});
+  }
+  std::vector<std::pair<FrameSet, FrameSet>> states;
+  FrameCoalescer(storage_).WriteFrames(pieces, [&](std::span<const iovec> /*pieces*/) {
+    const WriteProgress progress = storage_.commits.GetWriteProgress();
+    states.emplace_back(progress.started_frames, progress.finished_frames);
+    return true;
+  });
+  EXPECT_EQ(states, (decltype(states){{0b1001, 0}, {0b1011, 0b1001}, {0b1111, 0b1011}}));
+}
+
+TEST_F(PortKillTest, StreamInputOfAnOlderOrAlteredFileIsDiscarded) {
+  const std::filesystem::path copy_path = storage_.input_path.string() + ".copy";
+  for (const bool is_committed : {false, true}) {
+    ReadFrames(is_committed);
+    ASSERT_TRUE(RecoversFrame());
+    std::filesystem::copy(storage_.input_path, copy_path);
+    ReadFrames(/*is_committed=*/false);
+    std::filesystem::rename(copy_path, storage_.input_path);
+    EXPECT_FALSE(RecoversFrame());
+
+    ReadFrames(is_committed);
+    std::filesystem::resize_file(storage_.input_path, 14);
+    EXPECT_FALSE(RecoversFrame());
+  }
+  ReadFrames(/*is_committed=*/true);
+  AlterFile(14);
+  EXPECT_FALSE(RecoversFrame());
+}
+
+TEST_F(PortKillTest, AlteredTapInputIsDiscardedAndCounted) {
+  Frame buffer = BuildFrame({.payload_size = 3000});
+  TapInputQueue(kTapLimits, {}, storage_).Push(MakeGsoHeader(1000), buffer, {});
+  AlterFile(100);
+  EXPECT_TRUE(TapInputQueue(kTapLimits, {}, storage_).empty());
+  EXPECT_EQ(storage_.counters.refused[RefusalReason::kTapOverflow].Get(), 3);
+}
+
+}  // namespace
+}  // namespace suvi
