@@ -1,0 +1,115 @@
+"""The files in which a ToR keeps its packets: their trust, and a full file system."""
+
+import concurrent.futures
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from harness import SUVI, StreamClient, assert_delivery, wait_until
+from namespace_hosts import REQUIRES_ROOT
+
+SHAPE = {"pods": 1, "aggs_per_pod": 1, "link_rate": "100Mbit"}
+SETTINGS = {"hold_timeout": "60s"}
+TOR = "tor-0-0"
+
+
+def hold_packets(fabric):
+    """Leaves 5 packets in TOR for host 2, which has no client."""
+    sender = fabric.connect_host(0)
+    address = fabric.query("status")["hosts"][2]["ip"]
+    for _ in range(5):
+        sender.send_udp(address, b"held")
+    wait_until(lambda: fabric.get_totals()["in_custody"] == 5)
+
+
+def test_state_is_deleted_at_the_second_fault_and_sigkill_is_none(start_fabric):
+    fabric = start_fabric(settings=SETTINGS, **SHAPE)
+    hold_packets(fabric)
+    for signal_number in (signal.SIGKILL, signal.SIGABRT, signal.SIGKILL, signal.SIGILL):
+        assert fabric.get_totals()["in_custody"] == 5
+        os.kill(fabric.get_switch(TOR)["pid"], signal_number)
+        wait_until(lambda: fabric.get_switch(TOR)["state"] == "dead")
+        fabric.run("fault", "restart", TOR)
+    assert fabric.get_totals()["unconfirmed"]["ingress_crash"] == 5
+    assert "faulted on it twice" in (fabric.run_directory / f"fabric/{TOR}.log").read_text()
+    assert_delivery(fabric.connect_host(0), fabric.connect_host(3))
+
+
+def test_second_process_of_a_switch_changes_nothing(start_fabric):
+    fabric = start_fabric(settings=SETTINGS, **SHAPE)
+    hold_packets(fabric)
+    result = subprocess.run([SUVI.with_name("suvi-switch"), fabric.run_directory / "fabric", TOR],
+                            capture_output=True, text=True, timeout=30)
+    assert result.returncode == 3 and "lock" in result.stderr
+    receiver = fabric.connect_host(2)
+    assert [receiver.receive_udp() for _ in range(5)] == [b"held"] * 5
+
+
+@contextlib.contextmanager
+def create_mount_namespace(fabric, tmpfs_size):
+    """Yields the command prefix and the root of a mount namespace with its own /dev/shm."""
+    script = f"mount -t tmpfs -o size={tmpfs_size} tmpfs /dev/shm && echo && exec cat"
+    with subprocess.Popen(["unshare", "--mount", "sh", "-c", script], stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE) as process:
+        assert process.stdout.readline()
+        prefix = ("nsenter", "--mount", f"--target={process.pid}", f"--wd={fabric.directory}")
+        try:
+            yield prefix, f"/proc/{process.pid}/root"
+        finally:
+            fabric.run("down", prefix=prefix)
+
+
+def query_in_namespace(fabric, prefix, command):
+    return json.loads(fabric.run(command, "--json", prefix=prefix).stdout)
+
+
+def connect_in_namespace(fabric, prefix, root, index):
+    host = query_in_namespace(fabric, prefix, "status")["hosts"][index]
+    return contextlib.closing(StreamClient(host | {"socket": root + host["socket"]}))
+
+
+@REQUIRES_ROOT
+def test_state_from_another_boot_is_deleted(make_fabric):
+    fabric = make_fabric()
+    fabric.generate(**SHAPE)
+    with create_mount_namespace(fabric, "64M") as (prefix, root):
+        fabric.start(prefix=prefix, settings=SETTINGS)
+        status = query_in_namespace(fabric, prefix, "status")
+        with connect_in_namespace(fabric, prefix, root, 0) as sender:
+            sender.send_udp(status["hosts"][2]["ip"], b"held")
+        wait_until(lambda: query_in_namespace(fabric, prefix, "stats")["totals"]["in_custody"])
+        subprocess.run([*prefix, "mount", "--bind", fabric.topology,
+                        "/proc/sys/kernel/random/boot_id"], check=True)
+        fabric.run("fault", "restart", TOR, prefix=prefix)
+        totals = query_in_namespace(fabric, prefix, "stats")["totals"]
+        assert totals["unconfirmed"]["ingress_crash"] == 1
+        assert "another boot" in Path(root + status["directory"], f"{TOR}.log").read_text()
+
+
+@REQUIRES_ROOT
+def test_full_tmpfs_is_backpressure_also_across_a_restart(make_fabric):
+    fabric = make_fabric()
+    fabric.generate(**SHAPE)
+    payloads = [index.to_bytes(1400, "big") for index in range(1000)]
+    with create_mount_namespace(fabric, "8M") as (prefix, root):
+        fabric.start(prefix=prefix, settings=SETTINGS)
+        status = query_in_namespace(fabric, prefix, "status")
+        assert status["directory"].startswith("/dev/shm/")
+        with pytest.raises(OSError, match="No space"):
+            Path(root, "dev/shm/other").write_bytes(bytes(8 << 20))
+        with (concurrent.futures.ThreadPoolExecutor(1) as pool,
+              connect_in_namespace(fabric, prefix, root, 0) as sender):
+            for payload in payloads:
+                pool.submit(sender.send_udp, status["hosts"][2]["ip"], payload)
+            time.sleep(0.3)
+            fabric.run("restart", TOR, prefix=prefix, expected_status=None)
+            assert 0 < query_in_namespace(fabric, prefix, "stats")["totals"]["accepted"] < 500
+            with connect_in_namespace(fabric, prefix, root, 2) as receiver:
+                assert [receiver.receive_udp() for _ in payloads] == payloads
+        fabric.run("health", prefix=prefix)
