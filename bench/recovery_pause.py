@@ -46,7 +46,7 @@ def run_trial(suvi: str, packet_count: int) -> None:
     sender.port.sendall(packet_count * sender.build_frame(slow_reader.ip, BULK_PAYLOAD_SIZE))
     round_trips_s = [measure_ping(client, server)]
     with concurrent.futures.ThreadPoolExecutor() as pool:
-        restart = pool.submit(subprocess.check_output, [suvi, "restart", TOR])
+        restart = pool.submit(lambda: subprocess.check_output([suvi, "restart", TOR]))
         while not restart.done():
             round_trips_s.append(measure_ping(client, server))
         restart.result()
@@ -76,7 +76,7 @@ def main() -> None:
         topology.write_bytes(subprocess.check_output([
             options.suvi, "generate", "--pods=1", "--tors-per-pod=2", "--hosts-per-rack=2",
             "--link-rate=1Gbit", f"--base-port={options.base_port}", "--set=hold_timeout=60s",
-            "--set=probe_period=10ms"]))
+            "--set=probe_period=10ms", "--aggs-per-pod=2", "--spines-per-plane=1"]))
         for _ in range(options.runs):
             with subprocess.Popen([options.suvi, "up", topology, "--foreground"],
                                   stdout=subprocess.DEVNULL) as supervisor:

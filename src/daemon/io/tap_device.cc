@@ -66,6 +66,9 @@ FileDescriptor AttachTapDevice(const std::string& device_name) {
 void ConfigureNewDevice(const std::string& device_name, uint32_t mtu) {
   // The fabric carries IPv4 only, and would count the host's neighbor discovery as refused.
   std::ofstream(fmt::format("/proc/sys/net/ipv6/conf/{}/disable_ipv6", device_name)) << 1;
+  // While the ToR is down, an ARP request would be lost, and the host would repeat it only after 1
+  // s.
+  std::ofstream(fmt::format("/proc/sys/net/ipv4/conf/{}/arp_evict_nocarrier", device_name)) << 0;
 
   const FileDescriptor control(
       CheckSystemCall(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
