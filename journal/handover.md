@@ -1,5 +1,7 @@
 # Restarting a ToR without its hosts noticing
 
+The packets have since moved to a [file that also survives a crash](custody-file.md). The export described here is gone; the commit remains.
+
 ## Problem
 `suvi restart` told a ToR to stop reading its hosts, waited until it held nothing, and started a new process with a new incarnation. Packets on
 their way to it were lost as `egress_restart`, and every connection closed. One backlog to a slow reader kept the whole rack from sending until the

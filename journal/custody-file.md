@@ -1,0 +1,58 @@
+# Host ports that survive a kill
+
+## Problem
+A ToR that was killed at line rate lost 1,500 accepted packets. Keeping them in a file is not enough: the next process must also know exactly which
+frames the last one read from each host and wrote to it, and a SIGKILL usually takes effect as a system call returns.
+
+## Stream ports
+| Option | Result |
+|---|---|
+| Store the size after the call | Wrong in 355 of 3,000 kills of a prototype |
+| `MSG_PEEK`, commit, then consume | Not built: a second system call for each read |
+| `recvmmsg` and `sendmmsg` of one message, whose header is in shared memory (chosen) | The kernel stores `msg_len` before it acts on a signal (`net/socket.c`). Exact in those 3,000 kills, and in `PortKillTest`. No further system call |
+
+The header is written just before the call, so its page is resident. One call runs at a time, so a switch needs one header for each direction.
+The core commits a port's `rx_frames` together with the packet, so a port stores nothing for each frame: it skips as many frames as that counter has advanced.
+
+Unlike `recv`, `recvmmsg` reports a pending `ECONNRESET` before the queued data. That error therefore no longer ends a connection's input.
+
+## Trust
+No checksum can cover a field that the kernel stores. So the headers and positions are in the counters' file, and only the bytes are in the input file.
+A checksum follows each read. Until then, a stamp in the file detects an older copy or a new file. One case remains undetected: a kill between a
+read and its checksum, followed by a change to the bytes of that read.
+
+A switch counts its own faults in a signal handler, so the rule also holds without a supervisor. The interval is measured from the start that follows a
+fault, and not between the faults, or a slow operator would never get past state that aborts each recovery.
+
+## TAP ports
+The input queue used to keep a large segment whole and cut it in place, which cannot be resumed at an arbitrary instruction. It now cuts at once, and
+copies each frame to a slot of the file: still one copy, plus a checksum. A device is no socket and has no `msg_len`. But `readv` puts the virtio header
+into the commit, over a value that no header has, so a read that was not yet queued is counted.
+
+A write joins the frames of one flow across those of others, so what was written is no prefix of the list. Two bit sets record it. For the same reason,
+frames that a failed write skipped are now copied and retried, where the port used to remember the ones written early: after a kill, those would be duplicates.
+
+Loss of carrier empties the host's ARP cache. A request in that time is lost, and is repeated only after 1 s. Bulk TCP hid this, since its window was full
+and it sent nothing. Longest gap at a TCP receiver under `up --foreground`, with 10 ms probes:
+
+| Sender | Kills | Default | `arp_evict_nocarrier=0` on the device |
+|---|---|---|---|
+| Bulk | 10 | 0.11 s | Not measured |
+| 30 bytes each 5 ms | 6 | 1.06 s, twice | 0.10 s |
+
+## Space
+A hole in a full tmpfs raises SIGBUS, so every page is allocated first. Whole buffers for 4,096 ports would take 270 MB. A file therefore starts with
+4 KB, doubles when a read fills it, and shrinks when the client leaves.
+
+## Cost
+Three runs each, on a shared 32-core machine with other work, so they are noisy. The pauses are from `bench/recovery_pause.py`.
+
+| | Before | After |
+|---|---|---|
+| `suvi restart`, 160,000 packets held | 1.02 s | 0.19, 0.20, 0.21 s |
+| SIGKILL to the first reply, 160,000 held | They were lost | 0.27, 0.27, 0.29 s |
+| The same two with 50 held | | 0.02 s; 0.02 to 0.11 s |
+| `up` of the reference fabric | 2.2 to 2.3 s | 2.3 to 2.4 s |
+| Its files and anonymous memory, idle | 318 + 1,200 MB | 514 + 1,240 MB |
+
+The times after a kill include up to 0.1 s until the supervisor's next poll. Of the recovery's 0.17 s, the packets' checksums take about 0.07 s.
