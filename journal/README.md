@@ -55,3 +55,4 @@ Figures here are from the code of that moment; `docs/` has the current ones.
 | [admission.md](admission.md) | Keeping an outage from pausing its senders' other traffic |
 | [reorder-window.md](reorder-window.md) | Why a transit fault cost 57 periods, and what may widen the window |
 | [handover.md](handover.md) | Restarting a ToR without its hosts noticing |
+| [custody-file.md](custody-file.md) | Host ports that survive a kill |

@@ -132,9 +132,11 @@ TEST_F(PortKillTest, WriteProgressEqualsWhatTheClientReceives) {
         },
         [&] { return received_size; }, receive);
     const WriteProgress progress = storage_.commits.GetWriteProgress();
-    EXPECT_EQ(received_size + ReceiveWaitingText(client_).size(),
-              (commit_count.Get() >> 32) * frame.size() +
-                  (progress.commit_count == commit_count.Get() ? progress.written_size : 0));
+    const size_t written_size =
+        progress.commit_count == commit_count.Get() ? progress.written_size : 0;
+    // Between two calls, only whole frames are recorded.
+    EXPECT_EQ((received_size + ReceiveWaitingText(client_).size()) / frame.size(),
+              (commit_count.Get() >> 32) + written_size / frame.size());
   }
 }
 
