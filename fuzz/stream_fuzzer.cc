@@ -2,7 +2,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "daemon/io/frame_buffer.h"
+#include "daemon/io/client_frame_buffer.h"
 #include "fuzz_support.h"
 
 namespace suvi {
@@ -12,7 +12,7 @@ using Frames = std::vector<std::vector<uint8_t>>;
 
 std::pair<Frames, uint64_t> SplitStream(Bytes stream, size_t read_size) {
   Counter malformed_count;
-  FrameBuffer buffer(read_size, malformed_count);
+  ClientFrameBuffer buffer(read_size, malformed_count);
   Frames frames;
   while (!stream.empty()) {
     const Bytes piece = stream.first(std::min(read_size, stream.size()));

@@ -7,7 +7,7 @@
 #include "base/counter.h"
 #include "base/file_descriptor.h"
 #include "base/random.h"
-#include "daemon/io/frame_buffer.h"
+#include "daemon/io/client_frame_buffer.h"
 #include "management/topology/topology.h"
 
 namespace suvi {
@@ -52,7 +52,7 @@ class BenchHost {
 
   Counter received_count_;
   Counter error_count_;
-  FrameBuffer input_;
+  ClientFrameBuffer input_;
   std::vector<uint32_t> expected_sequences_;
 };
 

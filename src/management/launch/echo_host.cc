@@ -20,7 +20,8 @@ constexpr size_t kRequestBodySize = 16;
 
 EchoHost::EchoHost(const Fabric& fabric, HostIndex host, uint32_t run_id)
     : run_id_(run_id),
-      socket_(CheckSystemCall(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket")) {
+      socket_(CheckSystemCall(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket")),
+      input_(kReadSize, malformed_count_) {
   const HostLocation location = GetHostLocation(fabric.topology(), host);
   address_ = fabric.topology().addresses.GetHostAddress(location);
   gateway_address_ = fabric.topology().addresses.GetGatewayAddress(location.rack);
@@ -70,18 +71,14 @@ void EchoHost::AddToPoll(PollSet& poll_set) {
 
 void EchoHost::ReceiveFrames(const ReplyHandler& handle_reply) {
   if (events_ == 0) return;
-  std::array<uint8_t, kReadSize> buffer;
+  const MutableBytes buffer = input_.PrepareInput();
   const ssize_t size = recv(socket_.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
   if (size <= 0) {
     if (size == 0 || errno != EAGAIN) socket_ = {};
     return;
   }
-  input_.insert(input_.end(), buffer.begin(), buffer.begin() + size);
-  cursor_.rest = input_;
-  for (cursor_.FindFrame(); cursor_.HasFrame(); cursor_.FindFrame()) {
-    HandleFrame(cursor_.TakeFrame(), handle_reply);
-  }
-  input_.erase(input_.begin(), input_.end() - std::ssize(cursor_.rest));
+  input_.CommitInput(size);
+  while (input_.HasFrame()) HandleFrame(input_.TakeFrame(), handle_reply);
 }
 
 void EchoHost::HandleFrame(Bytes frame, const ReplyHandler& handle_reply) {

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "daemon/io/frame_cursor.h"
+#include "daemon/io/client_frame_buffer.h"
 #include "daemon/io/poll_set.h"
 #include "management/launch/fabric.h"
 
@@ -37,8 +37,8 @@ class EchoHost {
   MacAddress gateway_mac_{};
   FileDescriptor socket_;
   PollEvents events_ = 0;
-  std::vector<uint8_t> input_;
-  FrameCursor cursor_;
+  Counter malformed_count_;
+  ClientFrameBuffer input_;
   std::vector<uint8_t> output_;
 };
 
