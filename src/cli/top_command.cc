@@ -120,7 +120,7 @@ class TopCommand : public FabricCommand {
     FabricSample previous = SampleFabric(fabric);
     for (uint64_t index = 0; index < sample_count_.value_or(is_live ? UINT64_MAX : 1); ++index) {
       std::this_thread::sleep_for(interval_);
-      if (lock.IsDirectoryRemoved()) throw OperationError("the fabric was stopped");
+      lock.RequireDirectory();
       if (fabric.IsOutdated())
         throw OperationError("the topology has changed; run `suvi top` again");
       FabricSample current = SampleFabric(fabric);

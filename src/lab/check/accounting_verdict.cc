@@ -40,11 +40,11 @@ std::vector<RackId> ListPeers(const Evidence& evidence, RackId rack) {
 bool IsExplained(const Evidence& evidence, const LossRecord& loss, OutageLog& outages) {
   switch (loss.reason) {
     case LossReason::kIngressCrash:
-      return outages.HasCrashed(loss.rack);
+      return outages.HasLostState(loss.rack);
     case LossReason::kEgressRestart:
       return !HasAllSurvivors(evidence) ||
              std::ranges::any_of(ListPeers(evidence, loss.rack),
-                                 [&](RackId peer) { return outages.HasCrashed(peer); });
+                                 [&](RackId peer) { return outages.HasLostState(peer); });
     case LossReason::kHostDisconnected:
     case LossReason::kHoldTimeout:
       return !HasAllSurvivors(evidence) ||
@@ -132,13 +132,13 @@ void CheckCopies(const Evidence& evidence, const OutageLog& outages, Violations&
   const FabricEvidence& fabric = evidence.fabric;
   const SwitchTotals& totals = fabric.totals;
   const PacketTotals& packets = evidence.hosts.packets;
-  const bool has_tor_crashed = std::ranges::any_of(fabric.switches, [&](SwitchId id) {
-    return id < evidence.topology.addresses.rack_count() && outages.HasCrashed(id);
+  const bool has_tor_lost_state = std::ranges::any_of(fabric.switches, [&](SwitchId id) {
+    return id < evidence.topology.addresses.rack_count() && outages.HasLostState(id);
   });
   const uint64_t arrived =
       packets.received + packets.duplicated + packets.corrupted + packets.foreign;
-  // A crash can fall between the write of a frame and its count.
-  Require(has_tor_crashed || totals.initial_in_custody > 0 || totals.delivered == arrived,
+  // A crash can fall between the write of a frame and its count, which only a recovery corrects.
+  Require(has_tor_lost_state || totals.initial_in_custody > 0 || totals.delivered == arrived,
           violations, "the ToRs delivered {} packets, but {} arrived at hosts", totals.delivered,
           arrived);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 namespace suvi {
 namespace {
@@ -91,6 +92,11 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
     totals.initial_in_custody = initial.final_in_custody + initial.paused_in_custody;
     totals.final_in_custody += initial.final_in_custody;
     totals.paused_in_custody += initial.paused_in_custody;
+    if (state.GetStatus(id) == SwitchStatus::kDead) {
+      // This run cannot know what becomes of them.
+      totals.unconfirmed[LossReason::kIngressCrash].Add(
+          std::min(std::exchange(totals.paused_in_custody, 0), totals.accepted));
+    }
     const Duration late_time =
         std::max(stall_times[id] + wake_up_delays_[index], active_overload_times_[id]);
     totals.late_time_ns = late_time.count();
@@ -143,7 +149,6 @@ SwitchTotals CounterMonitor::ReadTotals(SwitchId id, const FabricState& state) c
       .split_flowlet_bytes = counters.split_flowlet_bytes.Get(),
       .first_hop_choices = counters.first_hop_choices.Get(),
       .resequenced = counters.resequenced.Get(),
-      .channel_takeovers = counters.channel_takeovers.Get(),
       .resequencing_wait = counters.resequencing_wait,
       .lateness = counters.lateness,
       .peak_flowlet_entries = counters.peak_flowlet_entries.Get(),
@@ -159,17 +164,7 @@ SwitchTotals CounterMonitor::ReadTotals(SwitchId id, const FabricState& state) c
 
   const uint64_t in_custody = totals.accepted - totals.confirmed - totals.dropped.GetTotal() -
                               totals.unconfirmed.GetTotal();
-  switch (state.GetStatus(id)) {
-    case SwitchStatus::kRunning:
-      totals.final_in_custody = in_custody;
-      break;
-    case SwitchStatus::kPaused:
-      totals.paused_in_custody = in_custody;
-      break;
-    case SwitchStatus::kDead:
-      totals.unconfirmed[LossReason::kIngressCrash].Add(in_custody);
-      break;
-  }
+  (state.IsRunning(id) ? totals.final_in_custody : totals.paused_in_custody) = in_custody;
   return totals;
 }
 

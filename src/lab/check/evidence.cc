@@ -26,7 +26,6 @@ void CombineSums(SwitchTotals& totals, const SwitchTotals& other, Operation oper
                                         &SwitchTotals::ingress_flowlets,
                                         &SwitchTotals::split_flowlets,
                                         &SwitchTotals::resequenced,
-                                        &SwitchTotals::channel_takeovers,
                                         &SwitchTotals::probe_bytes,
                                         &SwitchTotals::link_down_count,
                                         &SwitchTotals::late_time_ns,

@@ -72,6 +72,8 @@ struct FaultRecord {
   bool is_inferred = false;
   // A restart that kept the ToR's hosts and packets, and so excuses no loss.
   bool is_handover = false;
+  // A start whose ToR must recover its packets. False for a wipe, and in results before 0.3.0.
+  bool has_kept_state = false;
 };
 
 // A switch did not serve its wires for over kLatePeriods, and the fault log does not say why.
@@ -199,7 +201,6 @@ struct SwitchTotals {
   uint64_t split_flowlet_bytes = 0;
   uint64_t first_hop_choices = 0;
   uint64_t resequenced = 0;
-  uint64_t channel_takeovers = 0;
   uint64_t probe_bytes = 0;
   uint64_t link_down_count = 0;
   uint64_t suspicion_count = 0;

@@ -25,7 +25,7 @@ using Json = nlohmann::json;
 
 SUVI_FIELDS(Violations, count, examples)
 SUVI_FIELDS(Fault, time, action, target, peer, value)
-SUVI_FIELDS(FaultRecord, fault, begin, end, preceded_run, is_inferred, is_handover)
+SUVI_FIELDS(FaultRecord, fault, begin, end, preceded_run, is_inferred, is_handover, has_kept_state)
 SUVI_FIELDS(UnplannedPause, switch_id, begin, end)
 SUVI_FIELDS(WireInterval, wire, begin, end)
 SUVI_FIELDS(RemoteSilence, wire, begin, end, has_kept_session)
@@ -44,7 +44,7 @@ SUVI_FIELDS(SwitchTotals, accepted, accepted_bytes, confirmed, delivered, initia
             resequenced, probe_bytes, link_down_count, resequencing_wait, lateness, late_time_ns,
             peak_flowlet_entries, max_probe_share, max_late_share, suspicion_count,
             session_reset_count, flowlet_packets, flowlet_bytes, split_flowlet_bytes,
-            first_hop_choices, channel_takeovers)
+            first_hop_choices)
 SUVI_FIELDS(LossRecord, rack, reason, packet_count)
 SUVI_FIELDS(FabricEvidence, duration, active_duration, switches, faults, unplanned_pauses, drains,
             longest_silence, sample_count, missed_sample_count, max_hop_count, loops, failovers,

@@ -15,6 +15,8 @@ namespace {
 
 // Packets of one source rack, by the crash that can have lost them.
 struct CrashCounts {
+  uint64_t unread = 0;
+  // Includes `unread`.
   uint64_t ingress = 0;
   uint64_t egress = 0;
   // Under either crash.
@@ -31,7 +33,8 @@ std::vector<CrashCounts> ListCountedLosses(const Evidence& evidence, const Outag
   }
   for (size_t rack = 0; rack < counts.size(); ++rack) {
     if (outages.HasCrashed(rack)) {
-      counts[rack].ingress += std::max<int64_t>(CountUnreadPackets(evidence, rack), 0);
+      counts[rack].unread = std::max<int64_t>(CountUnreadPackets(evidence, rack), 0);
+      counts[rack].ingress += counts[rack].unread;
     }
     counts[rack].total = counts[rack].ingress + counts[rack].egress;
   }
@@ -46,7 +49,7 @@ void CheckCrashCounts(const Evidence& evidence, const OutageLog& outages,
   uint64_t counted_total = 0;
   for (size_t rack = 0; rack < counted.size(); ++rack) {
     counted_total += counted[rack].total;
-    for (const auto field : {&CrashCounts::ingress, &CrashCounts::egress, &CrashCounts::total}) {
+    for (const auto field : {&CrashCounts::unread, &CrashCounts::ingress, &CrashCounts::egress, &CrashCounts::total}) {
       if (!is_covered[rack] || lost[rack].*field <= counted[rack].*field) continue;
       violations.Add([&] {
         return fmt::format(
@@ -70,13 +73,16 @@ void CheckCrashCounts(const Evidence& evidence, const OutageLog& outages,
 }
 
 // Whether no fault on another machine can excuse `loss`. An outage of hold_timeout does not fit
-// into a shorter gap, and a source ToR that lost its state in the gap must have taken its channel
-// over to deliver the next packet.
+// into a shorter gap, and a source ToR that crashed in the gap must have reset its neighbors'
+// sessions before it delivered the next packet.
 bool IsDecidedLocally(const Evidence& evidence, const FlowLoss& loss) {
-  const bool has_source_kept_state =
-      evidence.IsCovered(loss.source) ||
-      (loss.is_inner_gap && evidence.fabric.totals.channel_takeovers == 0);
-  return has_source_kept_state && loss.has_resumed &&
+  bool has_source_survived = evidence.IsCovered(loss.source);
+  if (loss.is_inner_gap && evidence.fabric.totals.session_reset_count == 0) {
+    for (size_t port = 0; port < evidence.topology.switches[loss.source].links.size(); ++port) {
+      has_source_survived |= evidence.IsCovered(GetNeighbor(evidence.topology, loss.source, port));
+    }
+  }
+  return has_source_survived && loss.has_resumed &&
          loss.end - loss.first_send < evidence.topology.settings.hold_timeout;
 }
 
@@ -104,7 +110,7 @@ LossFindings CheckLosses(const Evidence& evidence, Violations& violations) {
     if (causes.empty()) {
       violations.Add([&] {
         return fmt::format(
-            "{} {} at {:.6f} s or later, without a crash of its ToRs or an outage of hold_timeout",
+            "{} {} at {:.6f} s or later, without a crash of its source ToR, a loss of state or an outage of hold_timeout",
             loss.flow,
             loss.packet_count == 0
                 ? "did not complete, and sent"
@@ -120,8 +126,10 @@ LossFindings CheckLosses(const Evidence& evidence, Violations& violations) {
     }
     CrashCounts& counts = lost[loss.source];
     counts.total += loss.packet_count;
-    if (!causes.egress_crash) counts.ingress += loss.packet_count;
     if (!causes.ingress_crash) counts.egress += loss.packet_count;
+    if (causes.egress_state_loss) continue;
+    counts.ingress += loss.packet_count;
+    if (!causes.ingress_state_loss) counts.unread += loss.packet_count;
   }
   CheckCrashCounts(evidence, outages, lost, has_long_outage || needs_merge, violations);
   return {excused_flows.size(), needs_merge};

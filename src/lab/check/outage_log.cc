@@ -26,6 +26,7 @@ OutageLog::OutageLog(const Evidence& evidence)
     : evidence_(evidence),
       delays_(evidence),
       crashes_(evidence.topology.addresses.rack_count()),
+      state_losses_(crashes_.size()),
       deaths_(crashes_.size()),
       has_timeout_loss_(crashes_.size()) {
   const std::vector<TopologySwitch>& switches = evidence.topology.switches;
@@ -38,15 +39,27 @@ OutageLog::OutageLog(const Evidence& evidence)
       has_timeout_loss_[loss.rack] = true;
     }
   }
-  for (const FaultRecord& record : evidence.fabric.faults) {
+  AddCrashes();
+}
+
+void OutageLog::AddCrashes() {
+  for (const FaultRecord& record : evidence_.fabric.faults) {
     const Fault& fault = record.fault;
     if (fault.target >= crashes_.size() || record.is_handover) continue;
+    if (fault.action != FaultAction::kKill && !IsStart(fault.action)) continue;
     std::vector<Interval>& crashes = crashes_[fault.target];
-    if (fault.action == FaultAction::kKill || IsStart(fault.action)) {
-      if (!IsOpen(crashes)) deaths_[fault.target].push_back({record.begin, record.end});
-      OpenInterval(crashes, record.begin);
+    std::vector<Interval>& state_losses = state_losses_[fault.target];
+    if (!IsOpen(crashes)) {
+      crashes.push_back({record.begin, kOpenEnd});
+      state_losses.push_back(crashes.back());
+      deaths_[fault.target].push_back({record.begin, record.end});
     }
-    if (IsStart(fault.action)) crashes.back().end = record.end;
+    if (!IsStart(fault.action)) continue;
+    crashes.back().end = state_losses.back().end = record.end;
+    if (record.has_kept_state) {
+      state_losses.pop_back();
+      deaths_[fault.target].pop_back();
+    }
   }
 }
 
@@ -68,7 +81,7 @@ LossCauses OutageLog::FindCauses(const FlowLoss& loss) {
     }
     return is_found;
   };
-  const LossCauses causes{has_cause(crashes_[loss.source]), has_cause(ListDeathsSeenBySource(loss)),
+  const LossCauses causes{has_cause(crashes_[loss.source]), has_cause(state_losses_[loss.source]), has_cause(ListDeathsSeenBySource(loss)),
                           has_cause(GetLongOutages(loss.source)[loss.destination])};
   return is_last_covered ? causes : LossCauses();
 }

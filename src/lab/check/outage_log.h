@@ -10,10 +10,13 @@ namespace suvi {
 
 // The events that can have caused a loss.
 struct LossCauses {
-  [[nodiscard]] bool empty() const { return !ingress_crash && !egress_crash && !long_outage; }
+  [[nodiscard]] bool empty() const { return !ingress_crash && !egress_state_loss && !long_outage; }
 
+  // By itself, it loses only the frames that the ToR had not read.
   bool ingress_crash = false;
-  bool egress_crash = false;
+  // Implies ingress_crash.
+  bool ingress_state_loss = false;
+  bool egress_state_loss = false;
   // The racks had no path, or a ToR did not run, for hold_timeout.
   bool long_outage = false;
 };
@@ -24,6 +27,8 @@ class OutageLog {
   explicit OutageLog(const Evidence& evidence);
 
   [[nodiscard]] bool HasCrashed(RackId rack) const { return !crashes_[rack].empty(); }
+  // Also true if the ToR was still dead at the end.
+  [[nodiscard]] bool HasLostState(RackId rack) const { return !state_losses_[rack].empty(); }
   // Whether `source` had no path to `destination`, which may be itself, for hold_timeout.
   bool HasLongOutage(RackId source, RackId destination) {
     return !GetLongOutages(source)[destination].empty();
@@ -37,6 +42,7 @@ class OutageLog {
   // Indexed by RackId.
   using Outages = std::vector<std::vector<Interval>>;
 
+  void AddCrashes();
   const Outages& GetLongOutages(RackId source);
   // Returns the deaths of the destination's ToR, each extended by the excess delay of its news.
   [[nodiscard]] std::vector<Interval> ListDeathsSeenBySource(const FlowLoss& loss) const;
@@ -47,7 +53,8 @@ class OutageLog {
   Duration clock_error_{};
   // From each crash of a ToR to its next start.
   Outages crashes_;
-  // When each crash took effect.
+  // Those crashes after which the ToR did not get its state back, and when each took effect.
+  Outages state_losses_;
   Outages deaths_;
   // Indexed by RackId: whether its ToR gave up packets after hold_timeout.
   std::vector<bool> has_timeout_loss_;

@@ -16,8 +16,7 @@ DrainMonitor::Totals DrainMonitor::ReadTotals() const {
     const SharedState state = fabric_.GetSharedState(id);
     totals.accepted += state.counters().accepted.Get();
     totals.delivered += state.counters().delivered.Get();
-    // Only ReadCounters knows that a dead ToR holds nothing.
-    if (state.counters().GetInCustody() != 0) {
+    if (state.counters().GetInCustody() != 0 && fabric_.GetProcess(id).IsAlive()) {
       totals.in_custody += fabric_.ReadCounters(id).GetInCustody();
     }
     for (size_t port = 0; port < state.port_count(); ++port) {

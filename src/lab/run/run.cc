@@ -11,6 +11,7 @@
 #include "base/random.h"
 #include "base/system_time.h"
 #include "lab/check/evidence_collector.h"
+#include "lab/check/fabric_state.h"
 #include "lab/check/result_files.h"
 #include "lab/run/drain_monitor.h"
 
@@ -101,6 +102,21 @@ void ApplyFaults(const Fabric& fabric, std::span<const Fault> faults, TimePoint 
   }
 }
 
+// The collector takes every start that it was not told of for a restart. Only the log shows a wipe
+// by another process; a ToR that drops its state by itself has no excuse.
+void MarkLoggedWipes(const Fabric& fabric, TimePoint start_time, std::vector<FaultRecord>& faults) {
+  for (const LoggedAction& action : fabric.ReadActionLog()) {
+    if (action.action != GetName(FaultAction::kWipe) || action.time < start_time) continue;
+    const auto start = std::ranges::find_if(faults, [&](const FaultRecord& record) {
+      return IsStart(record.fault.action) && record.fault.target == action.target &&
+             start_time + record.end >= action.time;
+    });
+    if (start == faults.end()) continue;
+    start->fault.action = FaultAction::kWipe;
+    start->has_kept_state = false;
+  }
+}
+
 // A machine without hosts must not mistake an idle period before this time for the end.
 Duration GetLastStart(const FlowTable& flows) {
   Duration last_start{};
@@ -171,6 +187,7 @@ RunResult RunFlows(const Fabric& fabric, const FlowTable& flows, const RunOption
   // Before the hosts leave, because a disconnection can make a ToR give up packets.
   FabricEvidence evidence = collector.Finish(GetMonotonicTime());
   const HostRecords records = hosts.Stop();
+  MarkLoggedWipes(fabric, start_time, evidence.faults);
   options.on_progress("writing the results");
   RunResult result =
       EvaluateRun(fabric.topology(), flows, records, std::move(evidence), {.run_id = run_id});

@@ -142,15 +142,10 @@ SharedState Fabric::GetSharedState(SwitchId id) const {
 
 SwitchCounters Fabric::ReadCounters(SwitchId id) const {
   const SwitchCounters& live_counters = GetSharedState(id).counters();
-  const SwitchProcess process = GetProcess(id);
-  const bool was_alive = process.IsAlive();
   SwitchCounters counters = live_counters;
   // Read after the counters that release packets, so that in_custody is never negative.
   counters.accepted = live_counters.accepted;
-  if (!was_alive && !process.IsAlive()) {
-    counters.unconfirmed[LossReason::kIngressCrash].Add(counters.GetInCustody());
-    ClearGauges(counters);
-  }
+  if (!GetProcess(id).IsAlive()) ClearGauges(counters);
   return counters;
 }
 

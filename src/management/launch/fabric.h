@@ -71,8 +71,7 @@ class Fabric {
   [[nodiscard]] std::optional<PortIndex> FindPort(SwitchId id, SwitchId neighbor) const {
     return GetSharedState(id).FindPort(labels_.GetLabel(neighbor));
   }
-  // A snapshot of the counters. A dead switch's gauges are zero, and its packets in custody appear
-  // as unconfirmed with the reason ingress_crash.
+  // A snapshot of the counters. A dead switch's gauges are zero, but its packets stay in custody.
   [[nodiscard]] SwitchCounters ReadCounters(SwitchId id) const;
   [[nodiscard]] SwitchProcess GetProcess(SwitchId id) const;
   [[nodiscard]] ProcessStatus GetProcessStatus(SwitchId id) const {
@@ -112,9 +111,9 @@ class Fabric {
   // Throws OperationError, with the switch's own message, if its process has ended.
   void RequireAlive(SwitchId id) const;
   [[nodiscard]] SpawnOptions MakeSpawnOptions(SwitchId id) const;
-  // The fault `restart`, with `program` as the new process. It releases `lock`, which must be held,
+  // The fault `restart` or `wipe`, with `program` as the new process. It releases `lock`, which must be held,
   // before it waits for the start.
-  TimePoint RestartSwitch(SwitchId id, SwitchProgram program, const DirectoryLock& lock,
+  TimePoint RestartSwitch(const Fault& fault, SwitchProgram program, const DirectoryLock& lock,
                           const WaitFunction& wait_until) const;
 
  private:

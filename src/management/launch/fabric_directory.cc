@@ -109,4 +109,8 @@ bool DirectoryLock::IsDirectoryRemoved() const {
   return fstat(descriptor_.get(), &status) < 0 || status.st_nlink == 0;
 }
 
+void DirectoryLock::RequireDirectory() const {
+  if (IsDirectoryRemoved()) throw OperationError("the fabric was stopped");
+}
+
 }  // namespace suvi

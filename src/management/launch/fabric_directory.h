@@ -39,6 +39,8 @@ class DirectoryLock {
   void Release() const;
   // True even if a later fabric has a directory of the same name.
   [[nodiscard]] bool IsDirectoryRemoved() const;
+  // Throws OperationError if IsDirectoryRemoved.
+  void RequireDirectory() const;
 
  private:
   FileDescriptor descriptor_;

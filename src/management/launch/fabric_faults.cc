@@ -38,9 +38,8 @@ std::optional<TimePoint> Fabric::ApplyFault(const Fault& fault) const {
       GetProcess(fault.target).SendSignal(SIGCONT);
       return LogFault(fault);
     default:
-      // A switch keeps no saved state, so a wipe is a restart.
       return RestartSwitch(
-          fault.target, SwitchProgram::kInstalled, DirectoryLock(directory_),
+          fault, SwitchProgram::kInstalled, DirectoryLock(directory_),
           [](const auto& has_started) { return WaitUntil(kProcessTimeout, has_started); });
   }
 }
@@ -90,13 +89,14 @@ void Fabric::WaitForStop(const Fault& fault, const FileDescriptor& pidfd) const 
   }
 }
 
-TimePoint Fabric::RestartSwitch(SwitchId id, SwitchProgram program, const DirectoryLock& lock,
+TimePoint Fabric::RestartSwitch(const Fault& fault, SwitchProgram program, const DirectoryLock& lock,
                                 const WaitFunction& wait_until) const {
-  if (lock.IsDirectoryRemoved()) throw OperationError("the fabric was stopped");
+  lock.RequireDirectory();
+  const SwitchId id = fault.target;
   const Launcher launcher(directory_);
   launcher.RequireReady(CountRequiredDescriptors(topology_, {&id, 1}));
   // The log comes first, so that a full file system does not leave the switch dead.
-  const TimePoint time = LogFault({.action = FaultAction::kRestart, .target = id});
+  const TimePoint time = LogFault(fault);
   WaitForExit(GetProcess(id).SendSignal(SIGKILL));
   const Counter& start_count = GetSharedState(id).counters().start_count;
   const uint64_t previous_start_count = start_count.Get();

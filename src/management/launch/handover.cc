@@ -94,7 +94,7 @@ void HandOverSwitch(Transaction& transaction, SwitchId id, SwitchProgram program
 }
 
 void StartDeadSwitch(Transaction& transaction, SwitchId id, SwitchProgram program) {
-  transaction.fabric().RestartSwitch(id, program, transaction.LockDirectory(),
+  transaction.fabric().RestartSwitch({.action = FaultAction::kRestart, .target = id}, program, transaction.LockDirectory(),
                                      MakeWaitFunction(transaction));
 }
 

@@ -45,7 +45,7 @@ HostLocation GetLocalHost(const Fabric& fabric, HostIndex host) {
 
 DirectoryLock LockUnchangedFabric(const Fabric& fabric) {
   DirectoryLock lock(fabric.directory());
-  if (lock.IsDirectoryRemoved()) throw OperationError("the fabric was stopped");
+  lock.RequireDirectory();
   if (fabric.IsOutdated()) throw OperationError("the topology has changed; run the command again");
   return lock;
 }

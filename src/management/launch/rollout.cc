@@ -35,7 +35,7 @@ void ReportLossesOfRemovedRacks(const Fabric& previous, const Topology& target) 
     if (counters.confirmed.Get() == counters.accepted.Get()) continue;
     PrintWarning(fmt::format("the removed {} had counted {} dropped and {} unconfirmed packets",
                              previous.topology().switches[id].name, counters.dropped.GetTotal(),
-                             counters.unconfirmed.GetTotal()));
+                             counters.unconfirmed.GetTotal() + counters.GetInCustody()));
   }
 }
 

@@ -19,6 +19,11 @@ constexpr Duration kStableUptime = std::chrono::seconds(2);
 constexpr Duration kMinBackoff = std::chrono::milliseconds(100);
 constexpr Duration kMaxBackoff = std::chrono::seconds(10);
 
+// Packets for and from a ToR that is down for hold_timeout are given up.
+Duration GetNextBackoff(Duration backoff, const Settings& settings) {
+  return std::min(std::clamp(2 * backoff, kMinBackoff, kMaxBackoff), settings.hold_timeout / 4);
+}
+
 bool NeedsRespawn(const SwitchProcess& process) {
   return !process.IsAlive() && !process.IsKeptDead() && !process.IsUnderMaintenance();
 }
@@ -65,8 +70,7 @@ void Supervisor::HandleDeadSwitch(SwitchId id, SwitchRecord& record) const {
   const SwitchProcess process = fabric_.GetProcess(id);
   if (!record.respawn_time) {
     const bool was_stable = !record.spawn_time || now - *record.spawn_time >= kStableUptime;
-    record.backoff =
-        was_stable ? Duration::zero() : std::clamp(2 * record.backoff, kMinBackoff, kMaxBackoff);
+    record.backoff = was_stable ? Duration::zero() : GetNextBackoff(record.backoff, fabric_.topology().settings);
     record.respawn_time = now + record.backoff;
     const std::string log_line = process.ReadLastLogLine();
     PrintWarningUnlessBlocked(fmt::format(

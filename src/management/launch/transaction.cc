@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/stat.h>
 
 #include "base/errors.h"
 #include "core/config/values.h"
@@ -25,8 +24,8 @@ constexpr std::chrono::seconds kLeaseDuration{2};
 
 Transaction::Transaction(const std::filesystem::path& run_directory, Duration timeout,
                          std::function<int()> count_stop_requests)
-    : timeout_(timeout), count_stop_requests_(std::move(count_stop_requests)) {
-  const std::filesystem::path path = Fabric::Open(run_directory).directory() / kLockFileName;
+    : timeout_(timeout), count_stop_requests_(std::move(count_stop_requests)), directory_(Fabric::Open(run_directory).directory()), directory_handle_(directory_, std::defer_lock) {
+  const std::filesystem::path path = directory_ / kLockFileName;
   lock_ = FileDescriptor(
       CheckSystemCall(open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600), path.c_str()));
   if (!WaitUntil([&] { return flock(lock_.get(), LOCK_EX | LOCK_NB) == 0; })) {
@@ -65,12 +64,6 @@ bool Transaction::Poll(Duration duration, const std::function<bool()>& condition
     SetLeaseEnds(GetMonotonicTime() + kLeaseDuration);
     return condition();
   });
-}
-
-void Transaction::RequireFabricUp() const {
-  struct stat status = {};
-  CheckSystemCall(fstat(lock_.get(), &status), "fstat");
-  if (status.st_nlink == 0) throw OperationError("the fabric was stopped");
 }
 
 void Transaction::ThrowIfStopRequested() {

@@ -32,7 +32,7 @@ class Transaction {
   // Throws OperationError after timeout(), or if the fabric was stopped.
   [[nodiscard]] DirectoryLock LockDirectory();
   // Throws OperationError after `suvi down`, as every wait does.
-  void RequireFabricUp() const;
+  void RequireFabricUp() const { directory_handle_.RequireDirectory(); }
   // From now on, waits throw only at a second stop request, or timeout() after the first.
   void BeginRollback() { is_rolling_back_ = true; }
 
@@ -53,6 +53,9 @@ class Transaction {
 
   Duration timeout_;
   std::function<int()> count_stop_requests_;
+  std::filesystem::path directory_;
+  // Never held.
+  DirectoryLock directory_handle_;
   bool is_rolling_back_ = false;
   TimePoint stop_deadline_ = kNever;
   FileDescriptor lock_;

@@ -81,8 +81,10 @@ TEST(MergeTest, MachineThatReturnsWasDestroyedOnlyIfItLostItsSessionsInALongSile
         run.LosePacket(flow, LossReason::kIngressCrash);
         run.records.gaps.push_back({flow, 5, 1, 49 * kPeriod, 190 * kPeriod});
       }));
+      // After a short silence, only the missing result can count the frames that were unread.
+      const Outcome after_reset = period_count == 130 ? Outcome::kPass : Outcome::kNotExercised;
       EXPECT_EQ(merged.verdicts[Promise::kOrder].outcome,
-                period_count == 130 && reset_count == 1 ? Outcome::kPass : Outcome::kFail);
+                reset_count == 1 ? after_reset : Outcome::kFail);
     }
   }
 }
@@ -116,8 +118,9 @@ TEST(MergeTest, ReceiverAloneDoesNotJudgeAGapThatAnUnannouncedRemoteCrashCanExpl
       run.LosePacket(run.AddCompletedFlow({.size_bytes = 14'000, .source = 6}),
                      LossReason::kIngressCrash);
       run.Advance(1);
+      run.MarkLossUnread("tor-1-1");
       run.GetCounters("tor-1-1").events.Append({run.now(), {}, 0, EventKind::kStarted});
-      if (first_sequence > 0) run.GetCounters("tor-0-0").channel_takeovers.Add();
+      if (first_sequence > 0) run.GetLinkCounters("agg-1-0", "tor-1-1").session_reset_count.Add();
       run.records.gaps.push_back({0, first_sequence, 1, {}, 2 * kPeriod});
     });
     EXPECT_THAT(parts[0].verdicts[Promise::kOrder], IsNotExercised());

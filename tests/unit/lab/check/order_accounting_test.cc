@@ -60,8 +60,8 @@ TEST_F(DeliveryTest, SpineCrashExcusesNoLoss) {
   EXPECT_THAT(verdicts[Promise::kAccounting], FailsWith("hold_timeout"));
 }
 
-TEST_F(DeliveryTest, CrashOfOwnTorExcusesCountedLoss) {
-  run.Inject("restart", "tor-1-0");
+TEST_F(DeliveryTest, WipeOfOwnTorExcusesCountedLoss) {
+  run.Inject("wipe", "tor-1-0");
   run.LosePacket(0, LossReason::kEgressRestart);
   const Verdicts verdicts = run.Finish().verdicts;
   EXPECT_THAT(verdicts[Promise::kOrder], Passes());
@@ -76,20 +76,59 @@ TEST_F(DeliveryTest, CrashOfAnotherTorExcusesNoLoss) {
   EXPECT_THAT(verdicts[Promise::kAccounting], FailsWith("ingress_crash"));
 }
 
-TEST(VerdictsTest, UnannouncedRestartExcusesALossUnlessItIsAHandover) {
-  for (const auto& [subject, expected] : {std::pair(0U, Outcome::kPass), {1U, Outcome::kFail}}) {
+TEST(VerdictsTest, RestartWithStateExcusesNoAcceptedPacket) {
+  for (const auto& [tor, reason] : {std::pair("tor-0-0", LossReason::kIngressCrash),
+                                    std::pair("tor-1-0", LossReason::kEgressRestart)}) {
+    ScriptedRun run;
+    run.Start();
+    run.LosePacket(run.AddCompletedFlow(kInterPodFlow), reason);
+    run.Inject("kill", tor);
+    run.Advance(20);
+    run.Inject("restart", tor);
+    const Verdicts verdicts = run.Finish().verdicts;
+    EXPECT_THAT(verdicts[Promise::kOrder], FailsWith("lost 1"));
+    EXPECT_THAT(verdicts[Promise::kAccounting], FailsWith("which no fault explains"));
+  }
+}
+
+TEST_F(DeliveryTest, RestartWithStateExcusesUnreadFrames) {
+  run.Inject("restart", "tor-0-0");
+  run.LosePacket(0, LossReason::kIngressCrash);
+  run.MarkLossUnread("tor-0-0");
+  const Verdicts verdicts = run.Finish().verdicts;
+  EXPECT_THAT(verdicts[Promise::kOrder], Passes());
+  EXPECT_THAT(verdicts[Promise::kAccounting], Passes());
+}
+
+TEST_F(DeliveryTest, LaterWipeExcusesNoLossOfARestartWithState) {
+  run.LosePacket(0, LossReason::kIngressCrash);
+  run.records.gaps.push_back({0, 5, 1, Duration::zero(), 10 * kPeriod});
+  run.Inject("restart", "tor-0-0");
+  run.Advance(200);
+  run.Inject("wipe", "tor-0-0");
+  EXPECT_THAT(Judge(Promise::kOrder), FailsWith("only 0 are counted"));
+}
+
+TEST_F(DeliveryTest, RestartWithStateExcusesNoMiscountedDelivery) {
+  run.Inject("restart", "tor-1-0");
+  run.GetCounters("tor-1-0").delivered.Add();
+  EXPECT_THAT(Judge(Promise::kAccounting), FailsWith("the ToRs delivered"));
+}
+
+TEST(VerdictsTest, UnannouncedRestartExcusesNoLossWhateverTheSwitchReports) {
+  for (const uint32_t subject : {0, 1, 2}) {
     ScriptedRun run;
     run.Start();
     run.LosePacket(run.AddCompletedFlow(kInterPodFlow), LossReason::kEgressRestart);
     run.Advance(1);
     run.GetCounters("tor-1-0").events.Append({run.now(), {}, subject, EventKind::kStarted});
     run.Advance(1);
-    EXPECT_EQ(run.Finish().verdicts[Promise::kOrder].outcome, expected);
+    EXPECT_EQ(run.Finish().verdicts[Promise::kOrder].outcome, Outcome::kFail);
   }
 }
 
 TEST_F(DeliveryTest, CrashExcusesNoLossOfMuchLaterFlow) {
-  run.Inject("restart", "tor-1-0");
+  run.Inject("wipe", "tor-1-0");
   run.Advance(200);
   run.LosePacket(run.AddCompletedFlow(kInterPodFlow), LossReason::kEgressRestart);
   EXPECT_THAT(Judge(Promise::kOrder), FailsWith("lost 1"));
@@ -119,25 +158,25 @@ TEST(VerdictsTest, MuchLaterCrashExcusesOnlyPacketsThatWereStillHeld) {
     run.Start();
     run.LosePacket(run.AddCompletedFlow(kInterPodFlow), reason);
     run.Advance(1500);
-    run.Inject("restart", "tor-0-0");
+    run.Inject("wipe", "tor-0-0");
     EXPECT_EQ(run.Finish().verdicts[Promise::kOrder].outcome, expected);
   }
 }
 
 TEST_F(DeliveryTest, CrashOfARackWithoutTrafficExplainsNoReason) {
-  run.Inject("restart", "tor-1-1");
+  run.Inject("wipe", "tor-1-1");
   run.LosePacket(0, LossReason::kEgressRestart);
   EXPECT_THAT(Judge(Promise::kAccounting), FailsWith("egress_restart"));
 }
 
 TEST_F(DeliveryTest, CrashOfAnotherTorExplainsNoUnreadFrame) {
-  run.Inject("restart", "tor-1-1");
+  run.Inject("wipe", "tor-1-1");
   ++run.records.hosts[0].sent_packets;
   EXPECT_THAT(Judge(Promise::kAccounting), FailsWith("tor-0-0 never accepted 1 packets"));
 }
 
-TEST_F(DeliveryTest, RestartExplainsNoHoldTimeout) {
-  run.Inject("restart", "tor-1-0");
+TEST_F(DeliveryTest, WipeExplainsNoHoldTimeout) {
+  run.Inject("wipe", "tor-1-0");
   run.LosePacket(0, LossReason::kHoldTimeout);
   const Verdicts verdicts = run.Finish().verdicts;
   EXPECT_THAT(verdicts[Promise::kOrder], FailsWith("only 0 are counted"));
@@ -145,7 +184,7 @@ TEST_F(DeliveryTest, RestartExplainsNoHoldTimeout) {
 }
 
 TEST_F(DeliveryTest, CrashExcusesNoMorePacketsThanItsReasonCounts) {
-  run.Inject("restart", "tor-1-0");
+  run.Inject("wipe", "tor-1-0");
   run.LosePacket(0, LossReason::kEgressRestart);
   --run.records.receivers[0].received_packets;
   EXPECT_THAT(Judge(Promise::kOrder), FailsWith("lost 2 packets around ToR crashes, but only 1"));
@@ -162,7 +201,7 @@ TEST(VerdictsTest, CrashExcusesOnlyTheGapsOfALongFlowThatItOverlaps) {
     run.records.senders[0].last_send = 300 * kPeriod;
     run.records.gaps.push_back({0, 5, 1, previous_send * kPeriod, resume_time * kPeriod});
     run.Advance(100);
-    run.Inject("restart", "tor-1-0");
+    run.Inject("wipe", "tor-1-0");
     run.Advance(200);
     EXPECT_EQ(run.Finish().verdicts[Promise::kOrder].outcome, expected) << previous_send;
   }
@@ -171,7 +210,7 @@ TEST(VerdictsTest, CrashExcusesOnlyTheGapsOfALongFlowThatItOverlaps) {
 TEST_F(DeliveryTest, MuchLaterCrashExcusesNoUncountedLoss) {
   --run.records.receivers[0].received_packets;
   run.Advance(1500);
-  run.Inject("restart", "tor-0-0");
+  run.Inject("wipe", "tor-0-0");
   EXPECT_THAT(Judge(Promise::kOrder), FailsWith("lost 1"));
 }
 

@@ -196,6 +196,13 @@ class ScriptedRun {
     GetTorCounters(flow.destination).delivered.Add(-1);
   }
 
+  // Turns the one packet that `tor` has lost into a frame that it never read.
+  void MarkLossUnread(std::string_view tor) {
+    SwitchCounters& counters = GetCounters(tor);
+    counters.unconfirmed = counters.dropped = {};
+    counters.accepted.Set(counters.accepted.Get() - 1);
+  }
+
   // Records that rack `source` offers rack `destination` `byte_count` bytes in this period.
   void Offer(std::string_view source, std::string_view destination, uint64_t byte_count) {
     const size_t bin = period_count_ / kBinPeriods;
