@@ -102,8 +102,8 @@ class ScenarioRun:
             self.run_suvi("up", testbed.topology_path,
                           *(f"--set={key}={value}" for key, value in testbed.settings.items()))
             self.record = self.run_traffic()
-            self.refused_count: int = sum(
-                json.loads(self.run_suvi("stats", "--json"))["totals"]["refused"].values())
+            self.stats = json.loads(self.run_suvi("stats", "--json"))
+            self.refused_count: int = sum(self.stats["totals"]["refused"].values())
         finally:
             self.run_suvi("down")
 

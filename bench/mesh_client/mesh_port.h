@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/units.h"
 
@@ -20,9 +21,13 @@ class MeshPort {
   virtual void Receive(const std::function<void(Bytes payload)>& on_datagram) = 0;
   // Returns whether everything that Send took has been written.
   virtual bool Flush() { return true; }
+  // Returns the first 8 bytes of each payload that was written to a connection which then ended,
+  // unless the kernel had shown that the ToR read it.
+  [[nodiscard]] virtual std::vector<uint64_t> ListPossiblyUnreadIds() const { return {}; }
 };
 
-// The port connects again whenever its ToR has closed the connection.
+// The port connects again whenever its ToR has closed the connection, and goes on with the first
+// frame that it had not written whole.
 std::unique_ptr<MeshPort> OpenStreamPort(const std::string& socket_path, in_addr address,
                                          const std::string& gateway_mac);
 // A kernel UDP socket in the network namespace of a TAP host.

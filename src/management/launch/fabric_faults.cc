@@ -8,6 +8,7 @@
 
 #include "base/errors.h"
 #include "base/system_time.h"
+#include "daemon/daemon_interface.h"
 #include "management/launch/fabric.h"
 #include "management/launch/fabric_directory.h"
 #include "management/launch/machine.h"
@@ -98,6 +99,7 @@ TimePoint Fabric::RestartSwitch(const Fault& fault, SwitchProgram program, const
   // The log comes first, so that a full file system does not leave the switch dead.
   const TimePoint time = LogFault(fault);
   WaitForExit(GetProcess(id).SendSignal(SIGKILL));
+  if (fault.action == FaultAction::kWipe) RemoveCustodyFile(directory_, topology_.switches[id].name);
   const Counter& start_count = GetSharedState(id).counters().start_count;
   const uint64_t previous_start_count = start_count.Get();
   GetProcess(id).SetKeptDead(false);
