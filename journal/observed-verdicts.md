@@ -88,3 +88,14 @@ The merge sorts its parts first, so every tie has one order. Of two machines, th
 
 With 1 ms probes that had fallen back, each 12 ms batch counted as an unplanned pause. In a simulated run on 40 machines, those excused all 27,822 loaded link-windows.
 A batch is now due only when its scheduler allows it. That run then has no pause, and fails `balance` in 13 link-windows.
+
+## A crash that keeps its state
+Once a ToR recovers its packets, the old excuse for any crash would hide a recovery that loses all of them. So the log has crashes and losses of state apart.
+
+| Question | Options | Chosen |
+|---|---|---|
+| Did a start keep the state? | The ToR's own start event; the fault log | The fault log. A ToR that drops its state without a `wipe` has no excuse, whatever it reports |
+| What does a crash with state excuse? | Nothing; the source rack's sent minus `accepted` | The latter: those frames were in the host's socket |
+| A ToR that is still dead at the end | Fail; count its custody as lost state | Lost state, up to what this run gave it. The run cannot know whether it returns |
+| Stored results | | They lack `has_kept_state`, so each of their crashes lost its state, which was true |
+| Did a source on another machine survive a gap? | No channel takeover, as before; no session reset at one of its neighbors | The latter, because a recovered ToR keeps its incarnation and takes no channel over. A machine without such a neighbor now says `not_exercised` where it said `fail`; the merge still fails |

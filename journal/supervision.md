@@ -15,6 +15,9 @@ On `small`, on a shared machine with other heavy work, from SIGKILL to the first
 80 ms. For an aggregation switch, until `suvi health` succeeded: 87, 93 and 161 ms. These kills were not spread evenly over the check interval, so
 up to 100 ms more is possible.
 
+That wait was a third of the pause after a crash with 160,000 held packets (0.27 to 0.29 s, against 0.19 to 0.21 s for `suvi restart`). A check costs about
+5 us for each switch, so the interval is now 125 us for each, and at least 10 ms.
+
 ## Telling a death from an operator's stop
 The action log cannot say: `fault kill` signals first and logs afterwards, so that the logged time is right, and a check can fall between.
 

@@ -69,7 +69,8 @@ class StreamPort : public MeshPort {
     // An upper bound, which holds only if the connection is still open afterwards.
     int unread_size = 0;
     ioctl(socket_.get(), SIOCOUTQ, &unread_size);
-    const ssize_t size = send(socket_.get(), &output_[written_size_], output_.size() - written_size_, MSG_NOSIGNAL);
+    const ssize_t size =
+        send(socket_.get(), &output_[written_size_], output_.size() - written_size_, MSG_NOSIGNAL);
     if (size < 0) {
       is_reset_ |= errno == ECONNRESET;
       return false;
@@ -77,7 +78,8 @@ class StreamPort : public MeshPort {
     while (written_ids_.size() * frame_size_ >= unread_size + frame_size_) written_ids_.pop_front();
     size_t offset = 0;
     for (written_size_ += size; written_size_ >= frame_size_; written_size_ -= frame_size_) {
-      std::memcpy(&written_ids_.emplace_back(), &output_[offset + sizeof(StreamHeader)], sizeof(uint64_t));
+      std::memcpy(&written_ids_.emplace_back(), &output_[offset + sizeof(StreamHeader)],
+                  sizeof(uint64_t));
       offset += frame_size_;
     }
     output_.erase(output_.begin(), output_.begin() + offset);
@@ -123,7 +125,8 @@ class StreamPort : public MeshPort {
   // A Unix socket reports ECONNRESET, once, only if its peer closed with unread input.
   void Disconnect(bool is_reset) {
     if (std::exchange(is_reset_, false) || is_reset) {
-      possibly_unread_ids_.insert(possibly_unread_ids_.end(), written_ids_.begin(), written_ids_.end());
+      possibly_unread_ids_.insert(possibly_unread_ids_.end(), written_ids_.begin(),
+                                  written_ids_.end());
     }
     socket_ = {};
     written_ids_.clear();

@@ -59,6 +59,7 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
     parser.add_argument("--base-port", type=int, default=11000, help="first UDP port")
     parser.add_argument("--trials", type=int, default=3)
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", dest="settings")
+    parser.set_defaults(is_supervised=False)
     return parser
 
 
@@ -88,12 +89,17 @@ def start_testbed(options: argparse.Namespace, shape: str, program: str) -> Iter
         topology_path.write_text(
             run_program(program, "generate", *shape.split(), "--base-port", options.base_port))
         testbed = Testbed(program, f"{directory}/run")
-        try:
-            testbed.run_command("up", topology_path,
-                                *(f"--set={setting}" for setting in options.settings))
+        arguments = ["up", topology_path, *(f"--set={setting}" for setting in options.settings)]
+        with contextlib.ExitStack() as stack:
+            stack.callback(testbed.run_command, "down")
+            if options.is_supervised:
+                supervisor = stack.enter_context(start_process(
+                    program, *arguments, "--foreground", "--run-dir", testbed.run_directory))
+                # Its first output says that the fabric is ready.
+                next(iter(supervisor.stdout or ()))
+            else:
+                testbed.run_command(*arguments)
             yield testbed
-        finally:
-            testbed.run_command("down")
 
 
 @contextlib.contextmanager

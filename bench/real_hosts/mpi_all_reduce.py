@@ -7,7 +7,7 @@ import pathlib
 import statistics
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from host_testbed import run_program, start_in_namespace
 from networks import (FOUR_POD_RING, FOUR_PODS, FOUR_PODS_RATE_BPS, FRAME_BYTES_PER_BYTE, Network,
@@ -42,9 +42,10 @@ def prepare_job() -> Iterator[pathlib.Path]:
         yield directory
 
 
-def run_steps(network: Network, directory: pathlib.Path, step_count: int, kills_spine: bool,
-              parameters: list[str]) -> list[float]:
-    """Return the duration of each step after the warm-up. A spine dies early in the first."""
+def run_steps(network: Network, directory: pathlib.Path, step_count: int, parameters: list[str],
+              on_warm_up_end: Callable[[], None] | None = None,
+              byte_count: int = BYTE_COUNT) -> list[float]:
+    """Return the duration of each step after the warm-up."""
     hosts = [network.hosts[index] for index in FOUR_POD_RING]
     words = [word for item in (*MPI_PARAMETERS.items(), ("plm_rsh_agent", directory / "agent"),
                                *(text.split("=", 1) for text in parameters))
@@ -53,12 +54,11 @@ def run_steps(network: Network, directory: pathlib.Path, step_count: int, kills_
     with start_in_namespace(hosts[0], directory / "agent", hosts[0].namespace, "exec", "mpirun",
                             "--allow-run-as-root", "--bind-to", "none", "--host",
                             ",".join(host.namespace for host in hosts), *words,
-                            directory / "all_reduce", BYTE_COUNT, step_count) as mpirun:
+                            directory / "all_reduce", byte_count, step_count) as mpirun:
         for line in mpirun.stdout or ():
             durations_s.append(float(line.split()[2]))
-            if kills_spine and network.testbed and len(durations_s) == 1:
-                time.sleep(IDEAL_S / 10)
-                network.testbed.run_command("fault", "kill", "spine-0-0")
+            if on_warm_up_end and len(durations_s) == 1:
+                on_warm_up_end()
         if mpirun.wait() != 0:
             raise RuntimeError(f"mpirun exited with status {mpirun.returncode}")
     return durations_s[1:]
@@ -77,7 +77,13 @@ def main() -> None:
 
     with prepare_job() as directory:
         def measure(network: Network, _trial: int) -> dict[str, float]:
-            steps_s = run_steps(network, directory, options.steps, options.kill_spine, options.mca)
+            def kill_spine() -> None:
+                assert network.testbed
+                time.sleep(IDEAL_S / 10)
+                network.testbed.run_command("fault", "kill", "spine-0-0")
+
+            steps_s = run_steps(network, directory, options.steps, options.mca,
+                                kill_spine if options.kill_spine else None)
             return {"mean_over_bound": statistics.mean(steps_s) / bound_s,
                     "slowest_over_bound": max(steps_s) / bound_s}
 

@@ -39,7 +39,7 @@ def main() -> None:
                 run_program("ip", "netns", "exec", host.namespace, "sysctl",
                             "net.ipv4.tcp_early_retrans=0")
             restarts = None if options.no_restart else executor.submit(restart_switches, network)
-            steps_s = run_steps(network, directory, options.steps, False, [])
+            steps_s = run_steps(network, directory, options.steps, [])
             end_time = time.monotonic()
             if restarts and restarts.result() > end_time:
                 raise RuntimeError("the job ended before the last restart; give more --steps")

@@ -7,6 +7,7 @@ import socket
 import statistics
 import tempfile
 import time
+from collections.abc import Iterator
 
 from elephants import run_elephants
 from host_testbed import Host, open_tcp_socket, start_in_namespace
@@ -46,9 +47,9 @@ def start_redis(stack: contextlib.ExitStack, host: Host, ready_text: str, *optio
         raise RuntimeError(f"redis-server in {host.namespace} ended before it was ready")
 
 
-def measure(network: Network, _trial: int) -> dict[str, float]:
-    ring = [network.hosts[index] for index in FOUR_POD_RING]
-    client_host, primary, *replicas = ring[:4]
+@contextlib.contextmanager
+def connect_to_replicated_redis(network: Network) -> Iterator[socket.socket]:
+    client_host, primary, *replicas = (network.hosts[index] for index in FOUR_POD_RING[:4])
     with contextlib.ExitStack() as stack:
         start_redis(stack, primary, "Ready to accept connections")
         for replica in replicas:
@@ -58,6 +59,12 @@ def measure(network: Network, _trial: int) -> dict[str, float]:
         client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         client.connect((primary.address, REDIS_PORT))
         time_request(client)
+        yield client
+
+
+def measure(network: Network, _trial: int) -> dict[str, float]:
+    ring = [network.hosts[index] for index in FOUR_POD_RING]
+    with connect_to_replicated_redis(network) as client:
         figures = time_requests(client, "idle")
         for label, hosts in (("other_hosts", ring[4:]), ("same_hosts", ring[:4])):
             with run_elephants(list(zip(hosts, hosts[1:] + hosts[:1]))):

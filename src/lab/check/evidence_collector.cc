@@ -122,7 +122,10 @@ class EvidenceCollector::Implementation {
   void EndFault(const Fault& fault, TimePoint time) {
     const std::scoped_lock lock(mutex_);
     const Duration now = GetRunTime(time);
-    FaultRecord record{.fault = fault, .begin = now, .end = now, .has_kept_state = fault.action == FaultAction::kRestart};
+    FaultRecord record{.fault = fault,
+                       .begin = now,
+                       .end = now,
+                       .has_kept_state = fault.action == FaultAction::kRestart};
     const auto pending = std::ranges::find_if(pending_faults_, [&](const FaultRecord& candidate) {
       return candidate.fault.action == fault.action && candidate.fault.target == fault.target &&
              candidate.fault.peer == fault.peer;
@@ -249,7 +252,7 @@ class EvidenceCollector::Implementation {
     }
     const Duration time = event.time - fabric_.start_time;
     RecordNoticedFault({.action = FaultAction::kRestart, .target = id}, time, time);
-    evidence_.faults.back().is_handover = event.subject == 1;
+    evidence_.faults.back().is_handover = StartKind(event.subject) == StartKind::kHandover;
     evidence_.faults.back().has_kept_state = true;
     if (is_watching_wires_) failover_.Update(state_, time, now);
   }

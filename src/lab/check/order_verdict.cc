@@ -49,7 +49,8 @@ void CheckCrashCounts(const Evidence& evidence, const OutageLog& outages,
   uint64_t counted_total = 0;
   for (size_t rack = 0; rack < counted.size(); ++rack) {
     counted_total += counted[rack].total;
-    for (const auto field : {&CrashCounts::unread, &CrashCounts::ingress, &CrashCounts::egress, &CrashCounts::total}) {
+    for (const auto field :
+         {&CrashCounts::unread, &CrashCounts::ingress, &CrashCounts::egress, &CrashCounts::total}) {
       if (!is_covered[rack] || lost[rack].*field <= counted[rack].*field) continue;
       violations.Add([&] {
         return fmt::format(
@@ -110,7 +111,8 @@ LossFindings CheckLosses(const Evidence& evidence, Violations& violations) {
     if (causes.empty()) {
       violations.Add([&] {
         return fmt::format(
-            "{} {} at {:.6f} s or later, without a crash of its source ToR, a loss of state or an outage of hold_timeout",
+            "{} {} at {:.6f} s or later, without a crash of its source ToR, a loss of state or an "
+            "outage of hold_timeout",
             loss.flow,
             loss.packet_count == 0
                 ? "did not complete, and sent"

@@ -81,7 +81,8 @@ LossCauses OutageLog::FindCauses(const FlowLoss& loss) {
     }
     return is_found;
   };
-  const LossCauses causes{has_cause(crashes_[loss.source]), has_cause(state_losses_[loss.source]), has_cause(ListDeathsSeenBySource(loss)),
+  const LossCauses causes{has_cause(crashes_[loss.source]), has_cause(state_losses_[loss.source]),
+                          has_cause(ListDeathsSeenBySource(loss)),
                           has_cause(GetLongOutages(loss.source)[loss.destination])};
   return is_last_covered ? causes : LossCauses();
 }

@@ -111,8 +111,8 @@ class Fabric {
   // Throws OperationError, with the switch's own message, if its process has ended.
   void RequireAlive(SwitchId id) const;
   [[nodiscard]] SpawnOptions MakeSpawnOptions(SwitchId id) const;
-  // The fault `restart` or `wipe`, with `program` as the new process. It releases `lock`, which must be held,
-  // before it waits for the start.
+  // The fault `restart` or `wipe`, with `program` as the new process. It releases `lock`, which
+  // must be held, before it waits for the start.
   TimePoint RestartSwitch(const Fault& fault, SwitchProgram program, const DirectoryLock& lock,
                           const WaitFunction& wait_until) const;
 

@@ -90,8 +90,8 @@ void Fabric::WaitForStop(const Fault& fault, const FileDescriptor& pidfd) const 
   }
 }
 
-TimePoint Fabric::RestartSwitch(const Fault& fault, SwitchProgram program, const DirectoryLock& lock,
-                                const WaitFunction& wait_until) const {
+TimePoint Fabric::RestartSwitch(const Fault& fault, SwitchProgram program,
+                                const DirectoryLock& lock, const WaitFunction& wait_until) const {
   lock.RequireDirectory();
   const SwitchId id = fault.target;
   const Launcher launcher(directory_);
@@ -99,7 +99,8 @@ TimePoint Fabric::RestartSwitch(const Fault& fault, SwitchProgram program, const
   // The log comes first, so that a full file system does not leave the switch dead.
   const TimePoint time = LogFault(fault);
   WaitForExit(GetProcess(id).SendSignal(SIGKILL));
-  if (fault.action == FaultAction::kWipe) RemoveCustodyFile(directory_, topology_.switches[id].name);
+  if (fault.action == FaultAction::kWipe)
+    RemoveCustodyFile(directory_, topology_.switches[id].name);
   const Counter& start_count = GetSharedState(id).counters().start_count;
   const uint64_t previous_start_count = start_count.Get();
   GetProcess(id).SetKeptDead(false);

@@ -94,8 +94,8 @@ void HandOverSwitch(Transaction& transaction, SwitchId id, SwitchProgram program
 }
 
 void StartDeadSwitch(Transaction& transaction, SwitchId id, SwitchProgram program) {
-  transaction.fabric().RestartSwitch({.action = FaultAction::kRestart, .target = id}, program, transaction.LockDirectory(),
-                                     MakeWaitFunction(transaction));
+  transaction.fabric().RestartSwitch({.action = FaultAction::kRestart, .target = id}, program,
+                                     transaction.LockDirectory(), MakeWaitFunction(transaction));
 }
 
 }  // namespace suvi

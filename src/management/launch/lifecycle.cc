@@ -33,8 +33,9 @@ constexpr size_t kTextFileAllowance = size_t{64} * 1024;
 // For each host port: the custody and input of ordinary traffic. With less, hosts get backpressure.
 constexpr size_t kPacketAllowance = size_t{256} * 1024;
 // A check of one switch takes three system calls; a pidfd for each could exceed the descriptor
-// limit.
-constexpr std::chrono::milliseconds kSupervisionInterval{100};
+// limit. So a large fabric is checked less often, which keeps the cost below 4% of a core.
+constexpr Duration kMinSupervisionInterval = std::chrono::milliseconds(10);
+constexpr Duration kSupervisionIntervalPerSwitch = std::chrono::microseconds(125);
 
 size_t KillSwitches(const fs::path& directory) {
   const std::vector<std::string> names = SwitchProcess::ListNames(directory);
@@ -179,7 +180,8 @@ void SuperviseFabric(Fabric fabric, const fs::path& run_directory,
       supervisor.emplace(fabric, lock);
     }
     supervisor->RespawnDeadProcesses();
-    std::this_thread::sleep_for(kSupervisionInterval);
+    std::this_thread::sleep_for(std::max<Duration>(
+        kMinSupervisionInterval, kSupervisionIntervalPerSwitch * fabric.local_switches().size()));
   }
   lock.Acquire();
   if (!lock.IsDirectoryRemoved()) RemoveFabric(run_directory, fabric.directory());

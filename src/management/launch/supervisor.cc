@@ -70,7 +70,8 @@ void Supervisor::HandleDeadSwitch(SwitchId id, SwitchRecord& record) const {
   const SwitchProcess process = fabric_.GetProcess(id);
   if (!record.respawn_time) {
     const bool was_stable = !record.spawn_time || now - *record.spawn_time >= kStableUptime;
-    record.backoff = was_stable ? Duration::zero() : GetNextBackoff(record.backoff, fabric_.topology().settings);
+    record.backoff =
+        was_stable ? Duration::zero() : GetNextBackoff(record.backoff, fabric_.topology().settings);
     record.respawn_time = now + record.backoff;
     const std::string log_line = process.ReadLastLogLine();
     PrintWarningUnlessBlocked(fmt::format(

@@ -24,7 +24,10 @@ constexpr std::chrono::seconds kLeaseDuration{2};
 
 Transaction::Transaction(const std::filesystem::path& run_directory, Duration timeout,
                          std::function<int()> count_stop_requests)
-    : timeout_(timeout), count_stop_requests_(std::move(count_stop_requests)), directory_(Fabric::Open(run_directory).directory()), directory_handle_(directory_, std::defer_lock) {
+    : timeout_(timeout),
+      count_stop_requests_(std::move(count_stop_requests)),
+      directory_(Fabric::Open(run_directory).directory()),
+      directory_handle_(directory_, std::defer_lock) {
   const std::filesystem::path path = directory_ / kLockFileName;
   lock_ = FileDescriptor(
       CheckSystemCall(open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600), path.c_str()));
