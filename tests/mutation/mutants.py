@@ -13,6 +13,10 @@ CHANNEL = "core/transport/ingress_channel.cc"
 RECOVERY = "core/transport/ingress_channel_recovery.cc"
 GIVE_UP = "core/transport/give_up_timer.cc"
 EGRESS = "core/transport/egress.cc"
+TRANSACTION = "core/custody/transaction.cc"
+CUSTODY = "core/custody/custody.cc"
+DELIVERY = "core/custody/delivery_log.cc"
+RESTORE = "core/transport/ingress_restore.cc"
 ROUTES = "core/routing/route_advertisement.cc"
 EXCHANGE = "core/routing/probe_exchange.cc"
 FLOODER = "core/routing/map_flooder.cc"
@@ -141,7 +145,7 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit(ROUTES, "kSlowLevelCount = 2", "kSlowLevelCount = 999"),
     ],
     "sequence_is_given_at_first_transmission": [
-        Edit(CHANNEL, "  packet->sequence = identity_.next_sequence++;", ""),
+        Edit(CHANNEL, "(packet, identity_.next_sequence++)", "(packet, packet->sequence)"),
         Edit(CHANNEL, "  queue_.Push(packet);",
              "  packet->sequence = identity_.next_sequence++;\n  queue_.Push(packet);"),
     ],
@@ -261,22 +265,57 @@ MUTANTS: dict[str, list[Edit]] = {
     ],
     "in_custody_is_derived": [
         # A stored gauge would start from zero, and the crash's losses would not be counted.
-        Edit("core/switch/switch_core.cc", ".Add(counters.GetInCustody())", ".Add(0)"),
+        Edit(CUSTODY, "counters.GetInCustody()", "0"),
     ],
     "unconfirmed_packets_are_not_counted_as_dropped": [
         Edit(RECOVERY, "counters.unconfirmed[reason]", "counters.dropped[reason]"),
     ],
-    "handover_keeps_the_tail_of_each_flow": [
-        Edit("core/transport/ingress_handover.cc", "  AddSentPacket(packet);",
-             "  sent_.PushBack(packet);\n  unreceived_.PushBack(packet);"),
+    "recovery_keeps_the_predecessors": [
+        Edit(RESTORE, "packet->is_retransmitted = true;",
+             "packet->is_retransmitted = true; packet->predecessor = 0;"),
     ],
-    "handover_keeps_the_channels_of_a_removed_rack": [
-        Edit("core/transport/egress_handover.cc", "rack < channels_.size() / ports_.size()",
-             "rack < context_.config.addresses.rack_count()"),
+    "recovery_keeps_the_channels_of_a_removed_rack": [
+        Edit(CUSTODY, "std::max<size_t>(identity.rack_count,", "std::max<size_t>(0,"),
     ],
-    "handover_keeps_resolved_sequences": [
-        Edit("core/transport/egress_handover.cc",
-             "entry.resolved_sequences = channel.active->window.ListResolvedSequences();", ""),
+    "recovery_keeps_resolved_sequences": [
+        Edit(DELIVERY, "    SetBit(index, sequence);", ""),
+    ],
+    "recovery_reuses_no_sequence": [
+        Edit(RESTORE, "custody.header().sequences.end + kSequenceWindow", "1"),
+    ],
+    "restored_predecessor_stands_for_all_below_it": [
+        Edit("core/transport/resequencer.h", "predecessor < restored_end_", "false"),
+    ],
+    "undo_entry_precedes_its_change": [
+        Edit(TRANSACTION, "  SaveBytes(address);\n", ""),
+        Edit(TRANSACTION, "  digest_ += ", "  SaveBytes(address);\n  digest_ += "),
+    ],
+    "counters_follow_their_commit": [
+        Edit(CUSTODY, "  counters.RedoLastCommit();\n", ""),
+    ],
+    "frame_is_consumed_and_accepted_in_one_commit": [
+        Edit("core/switch/host_port.cc", "  DispatchFrame(frame);",
+             "  transaction_.Commit();\n  DispatchFrame(frame);"),
+    ],
+    "sequence_is_committed_before_its_transmission": [
+        Edit("core/transport/stored_packet.h", "  }\n  transaction.Commit();", "  }"),
+        Edit("core/transport/stored_packet.h", "  record.target = target;",
+             "  record.target = target;\n  transaction.Commit();"),
+    ],
+    "write_is_committed_before_it_happens": [
+        Edit(DELIVERY, "port});\n  transaction_.Commit();\n  for", "port});\n  for"),
+    ],
+    "write_progress_belongs_to_one_write": [
+        Edit(DELIVERY, "progress.commit_count == write.commit_count", "true"),
+    ],
+    "digest_exposes_a_changed_record": [
+        Edit("core/custody/custody_scan.cc", "digest != expected_digest", "false"),
+    ],
+    "checksum_exposes_a_changed_packet": [
+        Edit(CUSTODY, "record.ip_size > 0", "false"),
+    ],
+    "successor_finishes_a_partly_written_frame": [
+        Edit("core/switch/edge_restore.cc", "  may_have_partial_write_ = true;\n", ""),
     ],
     "copy_never_returns_to_a_visited_switch": [
         Edit("core/switch/forwarder.cc",

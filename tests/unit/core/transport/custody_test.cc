@@ -1,0 +1,194 @@
+#include <sys/mman.h>
+
+#include <set>
+
+#include "base/errors.h"
+#include "core/transport/test_tors.h"
+
+namespace suvi {
+namespace {
+
+// Like a file system with `chunk_limit` chunks of space. Touching any other chunk is a fault.
+class LimitedMemory : public AnonymousCustodyMemory {
+ public:
+  LimitedMemory() : AnonymousCustodyMemory(kSize) { LimitedMemory::Release(0, kSize); }
+
+  bool Allocate(size_t offset) override {
+    if (!chunks.contains(offset) && chunks.size() >= chunk_limit) return false;
+    chunks.insert(offset);
+    mprotect(&bytes()[offset], kChunkSize, PROT_READ | PROT_WRITE);
+    return AnonymousCustodyMemory::Allocate(offset);
+  }
+  void Release(size_t offset, size_t size) override {
+    chunks.erase(chunks.lower_bound(offset), chunks.lower_bound(offset + size));
+    AnonymousCustodyMemory::Release(offset, size);
+    mprotect(&AnonymousCustodyMemory::bytes()[offset], size, PROT_NONE);
+  }
+
+  size_t chunk_limit = SIZE_MAX;
+  std::set<size_t> chunks;
+
+ private:
+  static constexpr size_t kSize = 64 * kChunkSize;
+};
+
+class CustodyTest : public testing::Test {
+ protected:
+  struct Process {
+    Process(SwitchCounters& counters, CustodyMemory& memory)
+        : context(MakeTestConfig(), counters, counters.commits.count.Get(), &memory) {}
+
+    SwitchContext context;
+    Custody& custody = *context.custody;
+    RecordingRouter router{context};
+    Ingress ingress{context, router};
+    Egress egress{context, router};
+  };
+
+  void Start(const WriteProgress& progress = {}) {
+    tor_ = std::make_unique<Process>(*counters_, memory_);
+    tor_->egress.Restore(progress);
+    tor_->egress.SetHostConnected(0, true);
+  }
+
+  void AcceptPacket(size_t size) {
+    std::vector<uint8_t> packet(size, 0x45);
+    SetIpv4Size(packet.data(), size);
+    tor_->custody.transaction().Count(counters_->accepted);
+    tor_->ingress.Accept(0, Ipv4Packet::Parse(packet).value(), /*flow_hash=*/1, {1, 0});
+  }
+
+  // Returns the frames that the copy makes ready.
+  std::vector<FrameEntry> ReceiveCopy(uint64_t sequence, uint64_t predecessor = 0) {
+    Packet* packet = tor_->context.pool.CopyIpPacket(std::vector<uint8_t>(kMinIpv4HeaderSize));
+    const DataHeader header{.ingress_incarnation = 7,
+                            .egress_incarnation = tor_->context.incarnation,
+                            .sequence = sequence,
+                            .base = 1,
+                            .predecessor = predecessor};
+    packet->SetOutputWithHeader(PrependDataHeader(0, header, packet->ip_packet()));
+    tor_->router.SendControl(packet);
+    tor_->egress.HandleRecord(ParseRecord(tor_->router.last_record));
+    tor_->egress.ReleasePackets();
+    std::vector<FrameEntry> frames;
+    while (Packet* ready = tor_->egress.PopPacket(0)) {
+      ready->SetOutputWithHeader(kLengthPrefixSize);
+      frames.push_back(tor_->egress.DescribeFrame(0, *ready));
+    }
+    return frames;
+  }
+
+  // Everything that a recovery takes from the memory.
+  std::vector<uint8_t> ReadRecoveredState() {
+    std::vector<uint8_t> state;
+    const auto append = [&](const void* data, size_t size) {
+      std::copy_n(static_cast<const uint8_t*>(data), size, std::back_inserter(state));
+    };
+    Custody& custody = tor_->custody;
+    append(&custody.header().identity, offsetof(CustodyHeader, frames) - sizeof(UndoLog));
+    for (const Slot slot : custody.recovered_contents().packet_slots) {
+      const auto record = LoadRecord<PacketRecord>(custody.slots().GetRecord(slot));
+      append(&record, sizeof record);
+      append(custody.slots().GetPacket(slot), record.ip_size);
+    }
+    for (const DeliveryRecord& record : tor_->egress.log().ListRecords()) {
+      append(&record, sizeof record);
+    }
+    return state;
+  }
+
+  std::unique_ptr<SwitchCounters> counters_ = std::make_unique<SwitchCounters>();
+  LimitedMemory memory_;
+  std::unique_ptr<Process> tor_;
+};
+
+TEST_F(CustodyTest, ChangedByteIsRefusedOrHasNoEffect) {
+  Start();
+  AcceptPacket(40);
+  AcceptPacket(110);
+  tor_->egress.log().FinishWrite(0, ReceiveCopy(3));
+  tor_->egress.log().BeginWrite(0, ReceiveCopy(5));
+  const WriteProgress progress{counters_->commits.count.Get(), 1000};
+  tor_->custody.transaction().Write(&tor_->custody.header().sequences, SequenceRecord{9});
+  const MutableBytes bytes = memory_.GetUsedBytes();
+  const std::vector<uint8_t> image(bytes.begin(), bytes.end());
+  const auto saved_counters = std::make_unique<SwitchCounters>(*counters_);
+  Start(progress);
+  ASSERT_TRUE(tor_->custody.is_recovered());
+  const std::vector<uint8_t> expected_state = ReadRecoveredState();
+
+  Random random(1);
+  size_t refusal_count = 0;
+  for (size_t offset = 0; offset < image.size(); ++offset) {
+    if (image[offset] == 0 && random.DrawBelow(offset % kChunkSize < 1024 ? 20 : 5000) != 0)
+      continue;
+    for (size_t chunk = 0; chunk < image.size(); chunk += kChunkSize) memory_.Allocate(chunk);
+    std::ranges::copy(image, bytes.begin());
+    *counters_ = *saved_counters;
+    bytes[offset] ^= 1U << random.DrawBelow(8);
+    Start(progress);
+    if (tor_->custody.is_recovered()) {
+      ASSERT_EQ(ReadRecoveredState(), expected_state) << offset;
+    } else {
+      ASSERT_EQ(counters_->unconfirmed[LossReason::kIngressCrash].Get(), 2) << offset;
+      ++refusal_count;
+    }
+  }
+  EXPECT_GT(refusal_count, 150);
+}
+
+TEST_F(CustodyTest, FullMemoryStopsAcceptanceButNotDeliveryAndUnusedChunksAreReturned) {
+  memory_.chunk_limit = 5;
+  Start();
+  while (tor_->custody.HasPacketSlot()) AcceptPacket(counters_->accepted.Get() < 100 ? 1500 : 40);
+  EXPECT_EQ(counters_->accepted.Get(), 3 * kSlotsPerChunk[GetSizeClass(1500)]);
+  Start();
+  EXPECT_EQ(tor_->custody.recovered_contents().packet_slots.size(), counters_->accepted.Get());
+  EXPECT_FALSE(tor_->custody.HasPacketSlot());
+  EXPECT_EQ(ReceiveCopy(1).size(), 1);
+
+  memory_.chunk_limit = 6;
+  for (int period = 0; period < 2; ++period) tor_->custody.ReleaseUnusedMemory();
+  EXPECT_TRUE(tor_->custody.HasPacketSlot());
+  tor_->ingress.Restore(/*is_expired=*/true);
+  for (int interval = 0; interval < 2; ++interval) tor_->custody.slots().EndUsageInterval();
+  tor_->custody.ReleaseUnusedMemory();
+  EXPECT_EQ(memory_.chunks.size(), 3);
+  Start();
+  EXPECT_TRUE(tor_->custody.is_recovered());
+}
+
+TEST_F(CustodyTest, StartWithoutSpaceIsRefused) {
+  for (const size_t chunk_limit : {0, 1}) {
+    memory_.chunk_limit = chunk_limit;
+    EXPECT_THROW(Start(), OperationError);
+  }
+}
+
+TEST_F(CustodyTest, FrameInDoubtIsCountedOnceAndNotWrittenAgain) {
+  Start();
+  tor_->egress.log().BeginWrite(
+      0, std::array{ReceiveCopy(1).at(0), ReceiveCopy(2).at(0), ReceiveCopy(3).at(0)});
+  const WriteProgress progress{.commit_count = counters_->commits.count.Get(),
+                               .started_frames = 0b101,
+                               .finished_frames = 0b001};
+  Start(progress);
+  Start(progress);
+  EXPECT_EQ(counters_->delivered.Get(), 1);
+  EXPECT_EQ(counters_->in_doubt.Get(), 1);
+  EXPECT_EQ(ReceiveCopy(1).size() + ReceiveCopy(3).size(), 0);
+  EXPECT_EQ(ReceiveCopy(2).size(), 1);
+}
+
+// Sequences 1 and 3 are one flow, and 2 is another flow of its bucket.
+TEST_F(CustodyTest, PacketDoesNotOvertakeOneThatTheCrashTookFromTheQueue) {
+  Start();
+  ReceiveCopy(1);
+  tor_->egress.log().FinishWrite(0, ReceiveCopy(2, 1));
+  Start();
+  EXPECT_EQ(ReceiveCopy(3, 2).size(), 0);
+  EXPECT_EQ(ReceiveCopy(1).size(), 2);
+}
+
+}  // namespace
+}  // namespace suvi
