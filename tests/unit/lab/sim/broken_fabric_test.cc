@@ -99,7 +99,7 @@ TEST_F(BrokenFabricTest, EarlyRestartExcusesNoLaterLossOfALongFlow) {
   EXPECT_FALSE(Run(faults).HasBrokenPromise());
   actual.settings.hold_timeout /= 10;
   const Verdicts verdicts = Run(faults).verdicts;
-  EXPECT_THAT(verdicts[Promise::kOrder], FailsWith("without a crash of its ToRs"));
+  EXPECT_THAT(verdicts[Promise::kOrder], FailsWith("without a crash of its source ToR"));
   EXPECT_THAT(verdicts[Promise::kAccounting], FailsWith("hold_timeout"));
 }
 
