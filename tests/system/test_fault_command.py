@@ -54,18 +54,18 @@ def test_link_settings_reach_both_ends(fabric):
         assert (link["rate_bps"], link["delay_s"], link["loss_fraction"]) == (2e6, 0.003, 0.01)
 
 
-def test_dead_tor_reports_custody_as_unconfirmed(start_fabric):
+def test_custody_outlives_a_kill_and_a_wipe_counts_it(start_fabric):
     fabric = start_fabric(settings={"hold_timeout": "60s"})
     sender, receiver = fabric.connect_host(0), fabric.connect_host(7)
     fabric.run("fault", "pause", "tor-1-1")
     for _ in range(10):
         sender.send_udp(receiver.ip, b"held")
     wait_until(lambda: fabric.get_totals()["in_custody"] == 10)
-    for action in ("kill", "restart"):
+    for action, held_count in (("kill", 10), ("restart", 10), ("wipe", 0)):
         fabric.run("fault", action, "tor-0-0")
         totals = fabric.get_totals()
-        assert (totals["accepted"], totals["in_custody"]) == (10, 0)
-        assert totals["unconfirmed"]["ingress_crash"] == 10
+        assert (totals["accepted"], totals["in_custody"]) == (10, held_count)
+        assert totals["unconfirmed"]["ingress_crash"] == 10 - held_count
 
 
 @pytest.mark.parametrize("arguments", [
