@@ -63,7 +63,9 @@ def measure(network: Network, _trial: int) -> dict[str, float]:
     return {"mpi_median_step_s": statistics.median(steps_s),
             "mpi_longest_gap_s": max(steps_s) - statistics.median(steps_s),
             "redis_longest_request_s": max(requests_s),
-            "given_up": sum(totals["dropped"].values()) + sum(totals["unconfirmed"].values()),
+            # The hosts' DNS queries have no destination.
+            "given_up": totals["accepted"] - totals["confirmed"] - totals["in_custody"]
+            - totals["dropped"]["no_such_host"],
             "in_doubt": totals["in_doubt"]}
 
 
