@@ -237,8 +237,11 @@ void HostPort::Stage(Packet* packet, Bytes destination_mac, uint16_t ether_type)
 TimePoint HostPort::ResolveNeighbor() {
   if (!HasPackets()) return kNever;
   if (neighbor_.PollRequest(context_.now)) {
+    // A request that began to cross the link only now would delay the packets by a whole batch.
+    context_.pool.SetReadyTime(context_.previous_batch_time);
     SendGatewayFrame(kBroadcastMac, kArpEtherType,
                      [&](uint8_t* output) { return gateway_.WriteArpRequest(output); });
+    context_.pool.SetReadyTime(context_.now);
   }
   return neighbor_.GetSendTime();
 }
