@@ -79,10 +79,18 @@ class AdmissionLedger {
   // Moves bytes to the hold buffer while it has room, until `account` has `max_held_size` there.
   void Hold(HostPortIndex index, Account& account, size_t max_held_size = SIZE_MAX) {
     Port& port = ports_[index];
-    const size_t held_size =
-        std::min({account.size, max_held_size,
-                  account.held_size + limits_.hold_buffer_size - port.held_size});
+    const size_t room =
+        limits_.hold_buffer_size - std::min(limits_.hold_buffer_size, port.held_size);
+    const size_t held_size = std::min({account.size, max_held_size, account.held_size + room});
     if (held_size > account.held_size) SetHeldSize(port, account, held_size);
+  }
+
+  // A successor's buffers can be smaller than what it restores. The excess overfills the hold
+  // buffer, so that it does not pause the host.
+  void HoldExcess(HostPortIndex index, Account& account) {
+    const size_t size = GetIngressSize(index);
+    const size_t excess = size - std::min(size, limits_.ingress_buffer_size);
+    SetHeldSize(ports_[index], account, std::min(account.size, account.held_size + excess));
   }
 
   // Ends custody of the packet, and adds it to `outcome`.

@@ -49,6 +49,11 @@ void Ingress::Restore(bool is_expired) {
     channel.HoldPackets();
     Schedule(channel);
   });
+  channels_.ForEach([&](IngressChannel& channel) {
+    for (size_t port = 0; auto& account : ledger_.GetAccounts(channels_.GetIndex(&channel))) {
+      ledger_.HoldExcess(port++, account);
+    }
+  });
 }
 
 void Ingress::RestorePacket(const PacketRecord& record, Slot slot) {

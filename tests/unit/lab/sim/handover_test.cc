@@ -138,6 +138,12 @@ TEST_F(ChangedConfigurationTest, CustodyOutlastsRemovedPortsAndOtherBuffers) {
   EXPECT_EQ(hosts_.CountMissingPackets(), 0);
 }
 
+TEST_F(ChangedConfigurationTest, SmallerHoldBufferDoesNotOverfillTheIngressBuffer) {
+  config_.settings.ingress_buffer = config_.settings.hold_buffer = 2;
+  fabric_.Reconfigure(config_);
+  EXPECT_LE(fabric_.GetSwitch("tor-0-0").core().Inspect().host_ports[1].ingress_packets, 2);
+}
+
 TEST_F(ChangedConfigurationTest, PacketsForARemovedRackAreCountedAndTheirSequencesNotReused) {
   config_.addresses.first_hosts.pop_back();
   fabric_.Reconfigure(config_);
