@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "core/link/datagram_writer.h"
 
 namespace suvi {
@@ -21,25 +23,33 @@ class LinkQueue {
   [[nodiscard]] bool has_acks() const { return !acks_.empty(); }
 
   // Takes the packet, and discards it if its queue is full.
-  void Push(Packet* packet) {
+  void Push(Packet* packet) { Push(packet, context_.now); }
+  void Push(Packet* packet, TimePoint queue_time) {
     const SwitchLimits& limits = context_.limits;
     size_t& count = GetCount(*packet);
     if (count >= (IsData(*packet) ? limits.transit_buffer : limits.ack_buffer)) {
+      // A slow switch fills its queue without any wait, and only a delay shrinks a window for good.
+      has_overflowed_ |= IsData(*packet);
       return Discard(packet);
     }
     ++count;
-    packet->queue_time = context_.now;
+    packet->queue_time = queue_time;
     byte_count_ += packet->output_size;
     (GetRecordType(packet->output()) == RecordType::kAck ? acks_ : data_).PushBack(packet);
   }
 
-  // The switch's own stall is no sign of congestion.
+  // The switch's own stall is no sign of congestion. But a record that waits through a second one
+  // is in a queue that the switch is too slow to drain.
   void HandleStall(Duration duration) {
+    const TimePoint previous_end_time = std::exchange(stall_end_time_, context_.now);
+    if (data_.empty()) return;
+    if (discard_time_ != kNever && data_.front()->queue_time >= previous_end_time) {
+      discard_time_ += duration;
+    }
     data_.ForEach([&](Packet& packet) {
-      packet.queue_time += duration;
+      if (packet.queue_time >= previous_end_time) packet.queue_time += duration;
       packet.output()[0] |= kStallFlag;
     });
-    if (discard_time_ != kNever) discard_time_ += duration;
   }
 
   // Moves the packets for which `predicate` holds to `extracted`.
@@ -79,8 +89,10 @@ class LinkQueue {
         continue;
       }
       const auto wait_ns = static_cast<double>(std::max(wait, backlog_time).count());
-      const auto delay =
-          static_cast<uint8_t>(std::min<double>(wait_ns * units_per_ns + 0.5, UINT8_MAX));
+      const uint8_t delay =
+          std::exchange(has_overflowed_, false)
+              ? UINT8_MAX
+              : static_cast<uint8_t>(std::min<double>(wait_ns * units_per_ns + 0.5, UINT8_MAX));
       uint8_t& longest_delay = packet->output()[kQueueDelayOffset];
       longest_delay = std::max(longest_delay, delay);
       if (IsData(*packet)) {
@@ -146,8 +158,11 @@ class LinkQueue {
   // Data records, and acknowledgments with requests.
   size_t data_count_ = 0;
   size_t control_count_ = 0;
+  // Since the latest record was written.
+  bool has_overflowed_ = false;
   // kNever unless the latest record waited longer than queue_timeout.
   TimePoint discard_time_ = kNever;
+  TimePoint stall_end_time_ = TimePoint::min();
 };
 
 }  // namespace suvi

@@ -117,5 +117,23 @@ TEST_F(LinkQueueTest, LastRecordIsSentHoweverOldItIs) {
   EXPECT_EQ(sent_.size(), 2);
 }
 
+TEST_F(LinkQueueTest, QueueThatOutlastsSeveralStallsIsStanding) {
+  Push(10);
+  for (int stall = 0; stall < 3; ++stall) {
+    EXPECT_EQ(GetDiscardCount(), 0);
+    context.now += 2 * timeout_;
+    queue_.HandleStall(2 * timeout_ - limits_.probe_period);
+    Transmit(1);
+  }
+  EXPECT_EQ(queue_.packet_count(), 0);
+}
+
+TEST_F(LinkQueueTest, OverflowGivesTheNextRecordTheLongestDelay) {
+  Push(limits_.transit_buffer + 1);
+  Transmit(limits_.transit_buffer);
+  EXPECT_EQ(sent_[0].queue_delay, UINT8_MAX);
+  EXPECT_EQ(sent_[1].queue_delay, 0);
+}
+
 }  // namespace
 }  // namespace suvi
