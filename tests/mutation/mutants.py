@@ -137,6 +137,9 @@ MUTANTS: dict[str, list[Edit]] = {
     "small_fabric_floods_outages_under_jitter": [
         Edit(ROUTES, "double flood_periods = 0", "double flood_periods = kMaxSpikePeriods"),
     ],
+    "jitter_without_spikes_defers_no_flood": [
+        Edit(MONITOR, "kMinSpikePeriods = kDeadIntervalPeriods - 2", "kMinSpikePeriods = 0"),
+    ],
     "source_route_is_checked_to_its_end": [
         Edit("core/switch/forwarder.cc", "!routes_.detours().IsSourceRouteTrusted(record)",
              "false"),

@@ -58,6 +58,17 @@ TEST(LastResortTest, OnlyPathDeliversEveryPacketAtEightyPercentLoss) {
   }
 }
 
+TEST(LastResortTest, OnlyPathDeliversEveryPacketAtNinetyPercentLoss) {
+  const Topology topology = BuildTestClos({"probe_period=10ms"});
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    TestFabric fabric(topology, {}, seed);
+    EXPECT_TRUE(
+        IsLossless(fabric.Simulate(MakeRackMesh(topology, 0.2e6, 3s),
+                                   "0.1,set-loss,tor-0-0:agg-0-1,0.9\n1.5,cut,tor-0-0:agg-0-0,")))
+        << "seed " << seed;
+  }
+}
+
 TEST(LastResortTest, CutLinkStaysUnusedWhileTheOtherNeighborRestarts) {
   LoadedFabric fabric(BuildTestClos(), /*destination=*/4, 80e6);
   fabric.Inject("cut", "tor-0-0:agg-0-0");
@@ -122,6 +133,18 @@ TEST_F(DetourTest, FailsOverInTimeUnderJitter) {
   }
   ASSERT_TRUE(fabric_.GetSwitch("d").core().routes().has_jitter());
   ExpectFailoverToTheLongerDetour("a:c");
+}
+
+// The slow link's probe budget carries as few floods as that of a large fabric.
+TEST_F(DetourTest, FailsOverInTimeUnderJitterWithASmallProbeBudget) {
+  fabric_.Inject("set-rate", "a:b", "1Mbit");
+  fabric_.Inject("set-rate", "c:d", "4Mbit");
+  for (const char* delay : {"800us", "100us"}) {
+    fabric_.Inject("set-delay", "d:b", delay);
+    fabric_.RunFor(4 * kProbePeriod);
+  }
+  ASSERT_TRUE(fabric_.GetSwitch("d").core().routes().has_jitter());
+  ExpectFailoverToTheLongerDetour("c:d");
 }
 
 class RackStatusTest : public testing::Test {
