@@ -1,10 +1,12 @@
 """Compares the hosts' record and the public counters with docs/guarantees.md."""
 
+import bisect
 import time
 
 from .fabric import compute_distances, list_shortest_path_links
 
-CRASH_REASONS = ("ingress_crash", "egress_restart")
+# Other racks get this many probe periods to learn that a ToR is back.
+NEWS_PERIODS = 50
 
 
 class Violation(AssertionError):
@@ -59,11 +61,43 @@ def check_order(traffic):
         check_foreign_packets(host, host.count_foreign_packets())
 
 
-def check_loss(flows, may_lose):
+def check_loss(flows, may_lose, is_excused=lambda flow, sequence: False):
     for flow in flows:
         require(flow.sent_count > 0 or flow.source.tor is None, f"progress: {flow} sent nothing")
-        require(flow.count_missing() == 0 or may_lose(flow),
-                f"order: {flow} lost {flow.count_missing()} of {flow.sent_count} packets")
+        lost = [] if may_lose(flow) else [sequence for sequence in flow.list_missing()
+                                          if not is_excused(flow, sequence)]
+        require(not lost, f"order: {flow} lost {len(lost)} of {flow.sent_count} packets: "
+                          f"sequences {lost[:5]}")
+
+
+def list_unread_packets(fabric, traffic):
+    """Returns the flow and sequence of each packet that a crashed ToR may not have read.
+
+    It read a connection in order, so also everything before a packet that arrived.
+    """
+    missing_packets = {(flow, sequence) for flow in traffic.flows
+                       for sequence in flow.list_missing()}
+    unread_packets = set()
+    for host in traffic.hosts:
+        for tail in host.unread_tails if host.tor in fabric.crashed_switches else ():
+            for _, flow, sequence in reversed(tail):
+                if (flow, sequence) not in missing_packets:
+                    break
+                unread_packets.add((flow, sequence))
+    return unread_packets
+
+
+def can_have_lost(fabric, outage, flow, sequence):
+    """Whether the packet was sent before the ToR was back, and can still have been held."""
+    if outage.tor == flow.destination.tor != flow.source.tor and outage.reasons:
+        end_time = outage.start_time + NEWS_PERIODS * fabric.probe_period_s
+    elif outage.tor == flow.source.tor:
+        end_time = outage.start_time
+    else:
+        return False
+    next_index = bisect.bisect(flow.received_sequences, sequence)
+    return flow.send_times[sequence] <= end_time and (
+        next_index == len(flow.arrival_times) or flow.arrival_times[next_index] > outage.death_time)
 
 
 def check_accounting(switches, all_flows, crashed_switches, allowed_reasons):
@@ -84,11 +118,12 @@ def check_accounting(switches, all_flows, crashed_switches, allowed_reasons):
         require(accepted == confirmed + dropped + unconfirmed, message)
         require(accepted <= sent if name in crashed_switches else accepted == sent, message)
         require(confirmed - unrecorded <= received <= confirmed + unconfirmed, message)
-        if name not in crashed_switches:
-            arrived = sum(len(flow.received_sequences) for flow in all_flows
-                          if flow.destination.tor == name)
-            require(switch["delivered"] == arrived,
-                    f"accounting: {name} has delivered={switch['delivered']}, but {arrived=}")
+        arrived = sum(len(flow.received_sequences) for flow in all_flows
+                      if flow.destination.tor == name)
+        # The count of a write in progress is lost with the ToR's state.
+        may_undercount = name in crashed_switches and "egress_restart" in allowed_reasons
+        require(switch["delivered"] == arrived or may_undercount and switch["delivered"] < arrived,
+                f"accounting: {name} has delivered={switch['delivered']}, but {arrived=}")
         for counter in ("dropped", "unconfirmed"):
             for reason, count in switch[counter].items():
                 require(count == 0 or reason in allowed_reasons,
@@ -100,9 +135,23 @@ def check_record(fabric, traffic, may_lose=lambda flow: False, allowed_reasons=(
     """Drains the fabric, and checks order, loss and accounting."""
     drain_traffic(fabric, traffic)
     check_order(traffic)
-    check_loss(traffic.flows, may_lose)
+    unread_packets = list_unread_packets(fabric, traffic)
+    check_loss(traffic.flows, may_lose, lambda *packet: packet in unread_packets or any(
+        can_have_lost(fabric, outage, *packet) for outage in fabric.lossy_outages))
     check_accounting(fabric.get_stats()["switches"], traffic.flows, fabric.crashed_switches,
-                     allowed_reasons)
+                     set(allowed_reasons).union(*(item.reasons for item in fabric.lossy_outages)))
+
+
+def check_host_counters(fabric, traffic):
+    """Checks each port's frame counters, after a run in which no accepted packet was lost."""
+    ports = {port["host"]: port for port in fabric.get_stats()["hosts"]}
+    for host in traffic.hosts:
+        counted = ports[host.index]["sent_frames"], ports[host.index]["received_frames"]
+        expected = (sum(len(flow.received_sequences) for flow in host.flows),
+                    sum(len(flow.received_sequences) for flow in traffic.flows
+                        if flow.destination is host) + len(host.other_frames))
+        require(counted == expected, f"accounting: the port of {host} counts {counted} frames sent "
+                                     f"and received, expected {expected}")
 
 
 def check_recovery(fabric, traffic, rate_bps):

@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import dataclasses
 import json
 import subprocess
 import tempfile
@@ -9,7 +10,21 @@ import time
 from pathlib import Path
 
 CRASH_ACTIONS = ("kill", "restart", "wipe")
+CRASH_REASONS = ("ingress_crash", "egress_restart")
 TOPOLOGY_FILE = "fabric.yaml"
+
+
+@dataclasses.dataclass
+class LossyOutage:
+    """A death of `tor` that may cost more than its unread frames, counted under `reasons`.
+
+    Without `reasons`, it lost only its input files, and so no packet that it had accepted.
+    """
+
+    tor: str
+    death_time: float
+    start_time: float
+    reasons: tuple
 
 
 class Fabric:
@@ -22,6 +37,8 @@ class Fabric:
                            for link in self.get_stats()["links"]}
         self.fault_log = []
         self.crashed_switches = set()
+        self.lossy_outages = []
+        self.failure_times = {}
         self.failed_switches = set()
         self.failed_links = set()
 
@@ -51,8 +68,16 @@ class Fabric:
     def sleep_periods(self, period_count):
         time.sleep(period_count * self.probe_period_s)
 
+    def record_lossy_outage(self, tor, death_time, reasons):
+        """Call right after the start of `tor`."""
+        self.lossy_outages.append(LossyOutage(tor, death_time, time.monotonic(), reasons))
+
     def inject_fault(self, action, target, *value):
+        if target not in self.failed_switches:
+            self.failure_times[target] = time.monotonic()
         self.run_command("fault", action, target, *value)
+        if action == "wipe" and target.startswith("tor"):
+            self.record_lossy_outage(target, self.failure_times[target], CRASH_REASONS)
         self.fault_log.append((time.monotonic(), action, target, *value))
         if action in CRASH_ACTIONS:
             self.crashed_switches.add(target)

@@ -7,6 +7,7 @@ import threading
 import time
 
 from .packets import ETHERNET_HEADER_BYTES, IPV4_TYPE, SENT_TTL, TAG, Flow, parse_unreachable_ip
+from .socket_diagnostics import count_unread_bytes
 
 LENGTH = struct.Struct("!I")
 MAX_BURST_S = 0.05
@@ -20,6 +21,15 @@ class Connection:
         self.socket.setblocking(False)
         self.is_writable = self.socket.connect_ex(path) == 0
         self.buffer = b""
+        self.written_bytes = 0
+        # The end offset, flow and sequence of each packet that the ToR was not seen to read.
+        self.unread_packets = collections.deque()
+
+    def update_unread_packets(self):
+        byte_count = count_unread_bytes(self.socket) if self.unread_packets else None
+        while (byte_count is not None and self.unread_packets
+               and self.unread_packets[0][0] <= self.written_bytes - byte_count):
+            self.unread_packets.popleft()
 
     def read_frames(self, read_size):
         """Returns the complete frames that have arrived, or None at the end of the stream."""
@@ -62,6 +72,8 @@ class Host:
         self.other_frames = []
         self.truncated_frame_count = 0
         self.disconnect_count = 0
+        # The `unread_packets` of each connection that has ended.
+        self.unread_tails = []
         # Oldest first. The host reads each to its end, and writes to the newest.
         self.connections = []
         # Pairs of a length-prefixed frame and its flow, if it has one.
@@ -124,12 +136,15 @@ class Host:
 
     def write_frames(self):
         connection = self.connections[-1]
+        connection.update_unread_packets()
         if not self.send_queue or not connection.is_writable:
             return
         data = b"".join(frame for frame, _ in self.send_queue.copy())
         now = time.monotonic()
         try:
-            self.send_offset += connection.socket.send(data[self.send_offset:])
+            byte_count = connection.socket.send(data[self.send_offset:])
+            self.send_offset += byte_count
+            connection.written_bytes += byte_count
         except BlockingIOError:
             return
         except (BrokenPipeError, ConnectionResetError):
@@ -138,8 +153,10 @@ class Host:
             frame, flow = self.send_queue.popleft()
             self.send_offset -= len(frame)
             if flow:
-                flow.sent_count += 1
+                connection.unread_packets.append(
+                    (connection.written_bytes - self.send_offset, flow, flow.sent_count))
                 flow.send_times.append(now)
+                flow.sent_count += 1
 
 
 class Traffic:
@@ -187,6 +204,7 @@ class Traffic:
         read_size = host.take_read_budget()
         frames = host.connections[0].read_frames(read_size) if read_size else []
         if frames is None:
+            host.unread_tails.append(host.connections[0].unread_packets)
             host.connections.pop(0).socket.close()
             host.disconnect_count += 1
             return

@@ -3,8 +3,8 @@
 import dataclasses
 
 from . import checks
-from .checks import CRASH_REASONS, require
-from .fabric import CRASH_ACTIONS
+from .checks import require
+from .fabric import CRASH_ACTIONS, CRASH_REASONS
 from .machine_record import RemoteHost, list_flow_specifications
 from .packets import Flow
 
@@ -38,14 +38,23 @@ def merge_flows(records):
     return flows
 
 
-def check_packets(records, flows):
-    """Checks order, loss and accounting. Only a crashed or unrecorded ToR excuses a loss."""
-    crashed_switches = {row["target"] for row in records[0]["plan"]["faults"]
-                        if row["action"] in CRASH_ACTIONS}
+def list_lossy_switches(fault_rows, hold_timeout_s):
+    """Returns the switches that are wiped, or that are dead for `hold_timeout_s`."""
+    return {row["target"] for index, row in enumerate(fault_rows)
+            if row["action"] == "wipe" or row["action"] == "kill" and not any(
+                later["target"] == row["target"] and later["action"] == "restart"
+                and later["at_s"] - row["at_s"] < hold_timeout_s for later in fault_rows[index:])}
+
+
+def check_packets(records, flows, hold_timeout_s):
+    """Checks order, loss and accounting. A ToR that recovers loses no packet that it accepted."""
+    fault_rows = records[0]["plan"]["faults"]
+    crashed_switches = {row["target"] for row in fault_rows if row["action"] in CRASH_ACTIONS}
+    lossy_switches = list_lossy_switches(fault_rows, hold_timeout_s)
     switches = [switch for record in records for switch in record["switches"]]
 
     def may_lose(flow):
-        return any(host.tor is None or host.tor in crashed_switches
+        return any(host.tor is None or host.tor in lossy_switches
                    for host in (flow.source, flow.destination))
 
     for flow in flows:
@@ -55,7 +64,7 @@ def check_packets(records, flows):
         require(host["unsent_count"] == 0, f"progress: not drained at the end: {host}")
     for switch in switches:
         require(switch["in_custody"] == 0, f"progress: not drained at the end: {switch}")
-    checks.check_loss(flows, may_lose)
+    checks.check_loss(flows, lambda flow: may_lose(flow) or flow.source.tor in crashed_switches)
     allowed_reasons = (*CRASH_REASONS, "hold_timeout") if any(map(may_lose, flows)) else ()
     if any(flow.destination.tor is None for flow in flows):
         # If the lost machine's ToRs start again, their ports have no clients.
@@ -111,7 +120,8 @@ def check_failover(records, outage, clock_error_s):
     return link_count
 
 
-def check_records(records, lost_machine=None, machine_outages=(), clock_error_s=0.0):
+def check_records(records, lost_machine=None, machine_outages=(), clock_error_s=0.0,
+                  hold_timeout_s=5.0):
     """Raises Violation, or returns a line of figures.
 
     Raises ValueError unless `records` are those of one run, from all machines but `lost_machine`.
@@ -126,7 +136,7 @@ def check_records(records, lost_machine=None, machine_outages=(), clock_error_s=
         raise ValueError(f"no record has the hosts {sorted(unrecorded_ips)}")
     if unknown_machines := {outage[0] for outage in machine_outages} - {*machines, lost_machine}:
         raise ValueError(f"no record is from {sorted(unknown_machines)}")
-    check_packets(records, flows)
+    check_packets(records, flows, hold_timeout_s)
     outages = list_fault_outages(records) + [build_machine_outage(records, *outage)
                                              for outage in machine_outages]
     link_counts = [check_failover(records, outage, clock_error_s) for outage in outages]

@@ -27,7 +27,8 @@ def write_record(options):
 def print_verdict(options):
     records = [json.loads(path.read_text()) for path in options.records]
     outages = [(machine, float(begin), float(end)) for machine, begin, end in options.outage]
-    print(f"pass: {check_records(records, options.lost_machine, outages, options.clock_error)}")
+    print("pass:", check_records(records, options.lost_machine, outages, options.clock_error,
+                                 options.hold_timeout))
 
 
 def build_parser():
@@ -55,6 +56,7 @@ def build_parser():
                        help="Unix times between which a machine was down, frozen or cut off")
     check.add_argument("--clock-error", type=float, default=0.005,
                        help="seconds by which the machines' clocks may differ")
+    check.add_argument("--hold-timeout", type=float, default=5, help="the fabric's, in seconds")
     return parser
 
 

@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 from . import checks
-from .checks import CRASH_REASONS, require, wait_until
+from .checks import require, wait_until
 from .fabric import TOPOLOGY_FILE, Fabric, generate_topology, prepare_machine
 from .packets import PROTOCOLS
 from .trial import TORS, configure_fabric, inject_random_faults
@@ -91,10 +91,10 @@ def find_launcher(fabric):
     raise ProcessLookupError("the fabric has no launcher")
 
 
-def open_successor(launcher_id, command, owner_id):
-    """Returns a pidfd of the process that `command` starts for a handover, or None."""
+def open_new_process(launcher_id, switch, owner_id, command):
+    """Returns a pidfd of the process that `command` starts for `switch`, or None."""
     children = Path(f"/proc/{launcher_id}/task/{launcher_id}/children")
-    arguments = f"\0{TORS[0]}\0--take-over".encode()
+    arguments = f"\0{switch}\0".encode()
     while command.poll() is None:
         with contextlib.suppress(OSError):
             for child in children.read_text().split():
@@ -119,7 +119,7 @@ def interrupt_handover(trial, victim, signal_number):
                           stderr=subprocess.DEVNULL) as command:
         descriptors["command"] = os.pidfd_open(command.pid)
         # A stall of this process can hide the whole handover.
-        if (successor := open_successor(launcher_id, command, owner_id)) is not None:
+        if (successor := open_new_process(launcher_id, TORS[0], owner_id, command)) is not None:
             descriptors["successor"] = successor
             time.sleep(generator.uniform(0, 0.1) ** 2)
             send_signal(descriptors[victim], signal_number)
@@ -145,12 +145,8 @@ def run_paused_handovers(trial):
     return f"exit statuses {dict(exit_statuses)}"
 
 
-def touches_tors(flow, tors):
-    return flow.source.tor in tors or flow.destination.tor in tors
-
-
 def run_killed_handovers(trial):
-    """Either process dies. Only a crash, which closes the hosts' connections, may lose packets."""
+    """Either process dies. Only a crash, which closes the connections, loses unread frames."""
     fabric, traffic = trial.fabric, trial.traffic
     reader, _ = start_load_with_slow_reader(trial)
     outcomes = collections.Counter()
@@ -176,8 +172,8 @@ def run_killed_handovers(trial):
         traffic.set_rate(trial.link_rate_bps / 2)
         fabric.sleep_periods(15)
     reader.read_rate = None
-    trial.check_record(may_lose=lambda flow: touches_tors(flow, TORS[:1]),
-                       allowed_reasons=CRASH_REASONS)
+    trial.check_record()
+    checks.check_host_counters(fabric, traffic)
     trial.check_recovery()
     return f"killed: {dict(outcomes)}"
 
@@ -242,7 +238,6 @@ def run_supervision(trial):
     end_time = time.monotonic() + trial.duration_s
     while time.monotonic() < end_time:
         run_operation(fabric, "restart", TORS[1])
-        # A switch that keeps dying waits for a backoff, which can exceed hold_timeout.
         for name in trial.generator.sample(transit_switches, 2) + (
                 [] if TORS[0] in killed_switches else [TORS[0]]):
             process_id = fabric.get_switch_status(name)["pid"]
@@ -258,8 +253,7 @@ def run_supervision(trial):
             f"operation: the events name {dead_switches}, expected {killed_switches}")
     fabric.inject_fault("restart", planned_switch)
     fabric.crashed_switches.add(TORS[0])
-    trial.check_record(may_lose=lambda flow: touches_tors(flow, TORS[:1]),
-                       allowed_reasons=CRASH_REASONS)
+    trial.check_record()
     trial.check_recovery()
     wait_until(lambda: is_healthy(fabric.suvi, fabric.directory), "becoming healthy")
     return f"{len(killed_switches)} respawns"

@@ -80,5 +80,8 @@ class Flow:
             self.longest_gap_s = max(self.longest_gap_s, now - self.arrival_times[-1])
         self.arrival_times.append(now)
 
+    def list_missing(self):
+        return sorted(set(range(self.sent_count)).difference(self.received_sequences))
+
     def count_missing(self):
         return self.sent_count - len(set(self.received_sequences))

@@ -3,6 +3,7 @@
 import random
 
 from .checks import Violation
+from .crash_scenarios import CRASH_SCENARIOS
 from .fabric import start_fabric
 from .hosts import Traffic
 from .maintenance_scenarios import MAINTENANCE_SCENARIOS
@@ -15,7 +16,7 @@ from .underlay_scenarios import UNDERLAY_SCENARIOS
 
 SCENARIOS = {function.__name__.removeprefix("run_"): function for function in (
     *FAULT_SCENARIOS, *TIMING_SCENARIOS, *PORT_SCENARIOS, *MAINTENANCE_SCENARIOS,
-    *UNDERLAY_SCENARIOS, *TAP_SCENARIOS)}
+    *CRASH_SCENARIOS, *UNDERLAY_SCENARIOS, *TAP_SCENARIOS)}
 
 
 def list_attached_tors(scenario_name, fabric):

@@ -6,7 +6,7 @@ import subprocess
 import time
 
 from . import checks
-from .checks import CRASH_REASONS, require, wait_until
+from .checks import require, wait_until
 from .fabric import list_shortest_path_links
 from .packets import PROTOCOLS, TAG
 from .trial import REPAIRS, TORS, configure_fabric, inject_random_faults
@@ -48,9 +48,8 @@ def run_tor_crashes(trial):
     trial.start_all_to_all()
     inject_random_faults(trial, crash_tors)
     trial.fabric.inject_fault("restart", crash_tors[0])
-    trial.check_record(
-        may_lose=lambda flow: flow.source.tor in crash_tors or flow.destination.tor in crash_tors,
-        allowed_reasons=(*CRASH_REASONS, "hold_timeout"))
+    trial.fabric.inject_fault("wipe", crash_tors[1])
+    trial.check_record()
     trial.check_recovery()
 
 
