@@ -1,7 +1,6 @@
 """ToRs are killed under load, checked against "A ToR's stored state" in docs/operations.md."""
 
 import concurrent.futures
-import contextlib
 import os
 import signal
 import subprocess
@@ -11,7 +10,7 @@ from pathlib import Path
 from . import checks
 from .checks import require, wait_until
 from .fabric import CRASH_REASONS
-from .maintenance_scenarios import (find_launcher, open_new_process, send_signal,
+from .maintenance_scenarios import (SLOW_READ_RATE, find_launcher, open_new_process, send_signal,
                                     start_load_with_slow_reader, start_supervised_fabric)
 from .trial import TORS, configure_fabric
 
@@ -62,9 +61,13 @@ def wait_for_delivery(trial, tor):
         flow.received_sequences[-1]] for flow in flows), f"delivery from {tor} after its start")
 
 
+def saturate_port(trial):
+    """A host exceeds its link rate, so its ToR has frames that are read and not yet accepted."""
+    trial.list_hosts(TORS[0])[0].rate_bps = 1.5 * trial.link_rate_bps
+
+
 def repeat_crashes(trial, crash_tor):
-    """Calls `crash_tor(trial, tor)` for both CRASH_TORS independently, and checks the record."""
-    reader, _ = start_load_with_slow_reader(trial)
+    """Calls `crash_tor(trial, tor)` for both CRASH_TORS independently. Returns each one's kills."""
     end_time = time.monotonic() + trial.duration_s
 
     def repeat_for_tor(tor):
@@ -76,30 +79,37 @@ def repeat_crashes(trial, crash_tor):
         return kill_count
 
     with concurrent.futures.ThreadPoolExecutor(len(CRASH_TORS)) as executor:
-        kill_count = sum(executor.map(repeat_for_tor, CRASH_TORS))
+        return dict(zip(CRASH_TORS, executor.map(repeat_for_tor, CRASH_TORS)))
+
+
+def check_lossless_crashes(trial, crash_tor):
+    reader, _ = start_load_with_slow_reader(trial)
+    saturate_port(trial)
+    kill_counts = repeat_crashes(trial, crash_tor)
     reader.read_rate = None
     trial.check_record()
     checks.check_host_counters(trial.fabric, trial.traffic)
     trial.check_recovery()
-    return f"{kill_count} kills"
+    return f"{sum(kill_counts.values())} kills"
 
 
 def run_kills(trial):
-    return repeat_crashes(trial, kill_and_restart)
+    return check_lossless_crashes(trial, kill_and_restart)
 
 
 def kill_and_await_respawn(trial, tor):
-    fabric = trial.fabric
-    process_id = kill_tor(trial, tor)
-    wait_until(lambda: fabric.get_switch_status(tor)["pid"] not in (process_id, None),
-               f"the respawn of {tor}")
-    return 1
+    kill_count = trial.generator.choice((1, 2))
+    for _ in range(kill_count):
+        process_id = kill_tor(trial, tor)
+        wait_until(lambda: trial.fabric.get_switch_status(tor)["pid"] not in (process_id, None),
+                   f"the respawn of {tor}")
+    return kill_count
 
 
 @configure_fabric(start_fabric=start_supervised_fabric)
 def run_supervised_kills(trial):
     """The supervisor's backoff reaches its limit, which must stay below hold_timeout."""
-    return repeat_crashes(trial, kill_and_await_respawn)
+    return check_lossless_crashes(trial, kill_and_await_respawn)
 
 
 def run_long_deaths(trial):
@@ -115,11 +125,43 @@ def run_long_deaths(trial):
         fabric.inject_fault("restart", TORS[0])
         if fraction > 1:
             fabric.record_lossy_outage(TORS[0], death_time, ("hold_timeout",))
-            fabric.sleep_periods(70)
+            fabric.sleep_periods(checks.NEWS_PERIODS + 20)
         trial.check_record()
     totals = fabric.get_stats()["totals"]
     require(totals["dropped"]["hold_timeout"] > 0,
             "progress: no packet for the dead rack was given up within 1.5 times hold_timeout")
+
+
+def run_aborts(trial):
+    """One abort costs no accepted packet. A second one within 10 s discards the state."""
+    fabric, tor = trial.fabric, TORS[0]
+    for is_repeated in (False, True):
+        flow = trial.start_lone_flow(1)
+        flow.destination.is_reading = False
+        wait_until(lambda: fabric.get_switch_stats(tor)["in_custody"] > 100, "a backlog")
+        death_time = time.monotonic()
+        os.kill(fabric.get_switch_status(tor)["pid"], signal.SIGABRT)
+        wait_until(lambda: fabric.get_switch_status(tor)["state"] == "dead", "the abort")
+        fabric.inject_fault("restart", tor)
+        if is_repeated:
+            fabric.record_lossy_outage(tor, death_time, CRASH_REASONS)
+        flow.destination.is_reading = True
+        trial.check_record()
+    require(fabric.get_switch_stats(tor)["unconfirmed"]["ingress_crash"] > 0,
+            f"operation: {tor} kept its state after two aborts")
+
+
+def run_wiped_input(trial):
+    """A wipe also counts the frames that the ToR had read and not yet accepted."""
+    fabric, flow = trial.fabric, trial.start_lone_flow(1.5)
+    wait_until(lambda: len(flow.source.send_queue) > 100, "backpressure")
+    fabric.inject_fault("wipe", TORS[0])
+    trial.check_record()
+    switch = fabric.get_switch_stats(TORS[0])
+    read_count = flow.sent_count - len(checks.list_unread_packets(fabric, trial.traffic))
+    counted = switch["accepted"] + sum(switch["refused"].values())
+    require(counted >= read_count,
+            f"accounting: {TORS[0]} read at least {read_count} frames, and counts {counted}")
 
 
 def alter_bytes(content, generator):
@@ -141,37 +183,40 @@ DAMAGES = {
     "foreign": lambda content, older, foreign, generator: foreign}
 
 
-def run_damaged_files(trial):
-    """A dead ToR's custody file, its input files, or all of them are damaged in each way."""
+def damage_files(trial, patterns):
+    """For each of DAMAGES, kills a ToR, damages its files that match `patterns`, and starts it."""
     fabric, (tor, other_tor) = trial.fabric, CRASH_TORS
     directory = Path(fabric.status["directory"])
+    trial.traffic.set_rate(trial.link_rate_bps / 2)
+    saturate_port(trial)
+    for damage in DAMAGES.values():
+        wait_for_delivery(trial, tor)
+        paths = [path for pattern in patterns for path in directory.glob(f"{tor}.{pattern}")]
+        assert paths, f"{directory} has no file {tor}.{patterns}"
+        fabric.inject_fault("pause", tor)
+        older_contents = [path.read_bytes() for path in paths]
+        fabric.inject_fault(trial.generator.choice(("resume", "restart")), tor)
+        time.sleep(0.3 * trial.generator.random() ** 2)
+        death_time = time.monotonic()
+        fabric.inject_fault("kill", tor)
+        for path, older in zip(paths, older_contents):
+            foreign = path.with_name(path.name.replace(tor, other_tor)).read_bytes()
+            path.write_bytes(damage(path.read_bytes(), older, foreign, trial.generator))
+        fabric.inject_fault("restart", tor)
+        fabric.record_lossy_outage(tor, death_time, CRASH_REASONS if "custody" in patterns else ())
+        fabric.sleep_periods(checks.NEWS_PERIODS + 20)
+
+
+def run_damaged_files(trial):
     reader, _ = start_load_with_slow_reader(trial)
-    # The input files come first: until then, no accepted packet may be lost.
+    # The input files come first: their damage may cost no accepted packet.
     for patterns in (["*.input"], ["custody"], ["custody", "*.input"]):
-        for damage in DAMAGES.values():
-            wait_for_delivery(trial, tor)
-            paths = [path for pattern in patterns for path in directory.glob(f"{tor}.{pattern}")]
-            assert paths, f"{directory} has no file {tor}.{patterns}"
-            fabric.inject_fault("pause", tor)
-            older_contents = [path.read_bytes() for path in paths]
-            fabric.inject_fault(trial.generator.choice(("resume", "restart")), tor)
-            time.sleep(0.3 * trial.generator.random() ** 2)
-            death_time = time.monotonic()
-            fabric.inject_fault("kill", tor)
-            for path, older in zip(paths, older_contents):
-                foreign = b""
-                with contextlib.suppress(FileNotFoundError):
-                    foreign = path.with_name(path.name.replace(tor, other_tor)).read_bytes()
-                path.write_bytes(damage(path.read_bytes(), older, foreign, trial.generator))
-            fabric.inject_fault("restart", tor)
-            fabric.record_lossy_outage(tor, death_time,
-                                       CRASH_REASONS if "custody" in patterns else ())
-            fabric.sleep_periods(70)
-        read_rate, reader.read_rate = reader.read_rate, None
+        reader.read_rate = SLOW_READ_RATE
+        damage_files(trial, patterns)
+        reader.read_rate = None
         trial.check_record()
-        reader.read_rate = read_rate
-        trial.traffic.set_rate(trial.link_rate_bps / 2)
-    return f"ingress_crash={fabric.get_stats()['totals']['unconfirmed']['ingress_crash']}"
+    trial.check_recovery()
 
 
-CRASH_SCENARIOS = (run_kills, run_supervised_kills, run_long_deaths, run_damaged_files)
+CRASH_SCENARIOS = (run_kills, run_supervised_kills, run_long_deaths, run_aborts, run_wiped_input,
+                   run_damaged_files)

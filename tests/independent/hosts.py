@@ -1,6 +1,7 @@
 """Stream port clients, written from docs/hosts.md, that record what they send and receive."""
 
 import collections
+import contextlib
 import socket
 import struct
 import threading
@@ -52,6 +53,28 @@ class Connection:
         return frames
 
 
+class FrameConnection:
+    """A packet socket on a TAP port's device, which outlasts the ToR."""
+
+    def __init__(self, packet_socket):
+        self.socket = packet_socket
+
+    def read_frames(self, read_size):
+        frames = []
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                frames.append(self.socket.recv(65536))
+        return frames
+
+    def write_frames(self, send_queue):
+        while send_queue:
+            frame, flow = send_queue.popleft()
+            flow.record_send(time.monotonic())
+            # A device without carrier refuses the frame, which is then one that was never read.
+            with contextlib.suppress(OSError):
+                self.socket.send(frame[LENGTH.size:])
+
+
 class Host:
     """Other threads control a host by assigning to its `is_*` and `rate_bps` attributes."""
 
@@ -62,6 +85,7 @@ class Host:
         self.mac = b"\x02\xaa" + socket.inet_aton(self.ip)
         self.mac_addresses = bytes.fromhex(description["gateway_mac"].replace(":", "")) + self.mac
         self.is_enabled = True
+        self.has_device = False
         self.is_reading = True
         # Bytes per second that the host reads, or None for no limit.
         self.read_rate = None
@@ -100,7 +124,14 @@ class Host:
     def enqueue_packet(self, packet, flow=None):
         self.enqueue_frame(self.mac_addresses + IPV4_TYPE + packet, flow)
 
+    def connect_device(self, packet_socket):
+        """Makes a disabled host send and receive through a TAP port from now on."""
+        self.has_device = True
+        self.connections.append(FrameConnection(packet_socket))
+
     def update_connections(self):
+        if self.has_device:
+            return
         if not self.is_enabled:
             # Unlike close(), this leaves no frame unread: reads continue to the end of the stream.
             for connection in self.connections:
@@ -136,6 +167,8 @@ class Host:
 
     def write_frames(self):
         connection = self.connections[-1]
+        if self.has_device:
+            return connection.write_frames(self.send_queue)
         connection.update_unread_packets()
         if not self.send_queue or not connection.is_writable:
             return
@@ -155,8 +188,7 @@ class Host:
             if flow:
                 connection.unread_packets.append(
                     (connection.written_bytes - self.send_offset, flow, flow.sent_count))
-                flow.send_times.append(now)
-                flow.sent_count += 1
+                flow.record_send(now)
 
 
 class Traffic:

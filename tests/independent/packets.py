@@ -74,6 +74,10 @@ class Flow:
                             ttl=ttl, identification=(sequence + 3) // 4 % 65536,
                             fragment_field=fragment_field, options=options)
 
+    def record_send(self, now):
+        self.send_times.append(now)
+        self.sent_count += 1
+
     def record_arrival(self, sequence, now):
         self.received_sequences.append(sequence)
         if self.arrival_times:

@@ -1,9 +1,9 @@
-"""Linux hosts on TAP ports, whose kernels witness the order of offloaded TCP. Needs root."""
+"""Linux hosts on TAP ports, whose kernels witness order and loss. Needs root."""
 
 import concurrent.futures
 import contextlib
 import ctypes
-import json
+import itertools
 import os
 import random
 import socket
@@ -11,10 +11,13 @@ import threading
 
 from . import checks
 from .checks import require, wait_until
+from .crash_scenarios import CRASH_TORS, DAMAGES, damage_files, kill_and_restart, repeat_crashes
 from .fabric import start_fabric
 from .trial import TORS, configure_fabric, inject_random_faults
 
 CLONE_NEWNET = 0x40000000
+ETH_P_IP = 0x0800
+SO_RCVBUFFORCE = 33
 # A prime length, so that no repeated or missing segment leaves the stream intact.
 PATTERN = random.Random(2).randbytes(65521)
 SOCKET_TIMEOUT_S = 120
@@ -24,13 +27,28 @@ def can_use_tap_ports():
     return os.geteuid() == 0 and os.access("/dev/net/tun", os.W_OK)
 
 
-def create_socket(namespace):
+def get_namespace(host):
+    return f"check{os.getpid()}-{host.index}"
+
+
+def attach_namespaces(fabric, hosts):
+    for host in hosts:
+        host.is_enabled = False
+    indexes = [host.index for host in hosts]
+    wait_until(lambda: not any(host.connections for host in hosts) and not any(
+        port["connected"] for port in fabric.get_stats()["hosts"] if port["host"] in indexes),
+        "disconnecting")
+    for host in hosts:
+        fabric.run_command("netns", "add", host.index, "--name", get_namespace(host))
+
+
+def create_socket(host, *socket_arguments):
     def enter_and_create():
-        with open(f"/run/netns/{namespace}") as file:
+        with open(f"/run/netns/{get_namespace(host)}") as file:
             assert ctypes.CDLL(None).setns(file.fileno(), CLONE_NEWNET) == 0
-        tcp_socket = socket.socket()
-        tcp_socket.settimeout(SOCKET_TIMEOUT_S)
-        return tcp_socket
+        new_socket = socket.socket(*socket_arguments)
+        new_socket.settimeout(SOCKET_TIMEOUT_S)
+        return new_socket
 
     with concurrent.futures.ThreadPoolExecutor(1) as executor:
         return executor.submit(enter_and_create).result()
@@ -96,13 +114,7 @@ def run_tap_tcp(trial):
     """One host of each rack has a TAP port. Two of them send TCP, during faults and handovers."""
     fabric = trial.fabric
     hosts = [trial.list_hosts(tor)[1] for tor in TORS]
-    for host in hosts:
-        host.is_enabled = False
-    wait_until(lambda: not any(host["is_connected"] for host in json.loads(
-        fabric.run_command("status", "--json"))["hosts"] if host["index"] in
-        [tap_host.index for tap_host in hosts]), "disconnecting")
-    for host in hosts:
-        fabric.run_command("netns", "add", host.index, "--name", f"check{os.getpid()}-{host.index}")
+    attach_namespaces(fabric, hosts)
     trial.start_lone_flow(0.02)
     stop_event = threading.Event()
     with contextlib.ExitStack() as stack:
@@ -110,9 +122,8 @@ def run_tap_tcp(trial):
         stack.callback(stop_event.set)
         transfers = []
         for source, destination in ((0, 1), (0, 2), (3, 1), (3, 2)):
-            listener, sender = [
-                stack.enter_context(create_socket(f"check{os.getpid()}-{hosts[index].index}"))
-                for index in (destination, source)]
+            listener, sender = [stack.enter_context(create_socket(hosts[index]))
+                                for index in (destination, source)]
             listener.listen()
             sender.connect((hosts[destination].ip, listener.getsockname()[1]))
             receiver = stack.enter_context(listener.accept()[0])
@@ -131,4 +142,61 @@ def run_tap_tcp(trial):
             + check_tap_counters(fabric, hosts))
 
 
-TAP_SCENARIOS = (run_tap_tcp,) if can_use_tap_ports() else ()
+def connect_packet_socket(host):
+    packet_socket = create_socket(host, socket.AF_PACKET, socket.SOCK_RAW)
+    packet_socket.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 1 << 26)
+    packet_socket.setblocking(False)
+    packet_socket.bind(("eth0", ETH_P_IP))
+    host.connect_device(packet_socket)
+
+
+def check_tap_record(trial, kill_counts):
+    """A TAP device counts the frames that the ToR read. Each arrives, or is counted."""
+    fabric, traffic = trial.fabric, trial.traffic
+    checks.drain_traffic(fabric, traffic)
+    checks.check_order(traffic)
+    checks.check_loss(traffic.flows,
+                      lambda flow: flow.source.has_device or flow.destination.has_device)
+    stats = fabric.get_stats()
+    totals, refused = stats["totals"], stats["totals"]["refused"]
+    require("in_doubt" in totals, "accounting: `suvi stats` has no counter in_doubt")
+    read_count = sum(int(fabric.run_command_in_host(
+        host.index, "cat", "/sys/class/net/eth0/statistics/tx_packets")) if host.has_device
+        else sum(flow.sent_count for flow in host.flows) for host in traffic.hosts)
+    # The hosts' kernels also send IPv6.
+    require(read_count - refused["unsupported_type"] - refused["tap_overflow"] == totals["accepted"]
+            == totals["confirmed"] == totals["delivered"] + totals["in_doubt"],
+            f"accounting: the ToRs read {read_count} frames, and count {totals}")
+    for switch in stats["switches"]:
+        name, delivered, in_doubt = switch["name"], switch["delivered"], switch["in_doubt"]
+        arrived = sum(len(flow.received_sequences) for flow in traffic.flows
+                      if flow.destination.tor == name)
+        # Only TCP is coalesced, so each write has one packet.
+        max_in_doubt = kill_counts.get(name, 0) * len(trial.list_hosts(name))
+        require(delivered <= arrived <= delivered + in_doubt and in_doubt <= max_in_doubt,
+                f"accounting: {name} has {delivered=} {in_doubt=} {arrived=} {max_in_doubt=}")
+    return totals
+
+
+def run_tap_kills(trial):
+    """All hosts of the ToRs that are killed have TAP ports. Then their input files are damaged."""
+    traffic = trial.traffic
+    tap_hosts = [host for host in traffic.hosts if host.tor in CRASH_TORS]
+    attach_namespaces(trial.fabric, tap_hosts)
+    for host in tap_hosts:
+        connect_packet_socket(host)
+    for source, destination in itertools.permutations(traffic.hosts, 2):
+        traffic.add_flow(source, destination, "udp")
+    traffic.set_rate(0.7 * trial.link_rate_bps)
+    kill_counts = repeat_crashes(trial, kill_and_restart)
+    refused = check_tap_record(trial, kill_counts)["refused"]
+    require(refused["tap_overflow"] == 0, f"order: kills cost frames that were read: {refused}")
+    damage_files(trial, ["*.input"])
+    kill_counts[CRASH_TORS[0]] += 2 * len(DAMAGES)
+    totals = check_tap_record(trial, kill_counts)
+    trial.check_recovery()
+    return (f"{sum(kill_counts.values())} kills, in_doubt={totals['in_doubt']}, "
+            f"tap_overflow={totals['refused']['tap_overflow']}")
+
+
+TAP_SCENARIOS = (run_tap_tcp, run_tap_kills) if can_use_tap_ports() else ()

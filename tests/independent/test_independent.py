@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from .checks import Violation
+from .fabric import Fabric
 from .runner import run_scenario
 
 SUVI = Path(os.environ.get("SUVI", Path(__file__).parents[2] / "build/bin/suvi")).resolve()
@@ -16,7 +17,9 @@ SHAPE = ("--pods 3 --tors-per-pod 2 --aggs-per-pod 2 --spines-per-plane 2 --host
 PROBE_PERIODS = {"failover": "70ms"}
 QUICK_SCENARIOS = ("transit_faults", "tor_crashes", "short_pause", "failover", "full_table",
                    "lone_flow", "reconnections", "absent_hosts", "bad_frames", "overload",
-                   "paused_handovers", "damaged_sealed_links", "wire_bound")
+                   "paused_handovers", "damaged_sealed_links", "wire_bound", "kills")
+# Deaths must stay below hold_timeout, also on a machine that stalls.
+HOLD_TIMEOUTS_S = {"tor_crashes": 60, "kills": 60}
 
 
 def run_quick_scenario(name, link_rate="2Mbit", **settings):
@@ -24,7 +27,7 @@ def run_quick_scenario(name, link_rate="2Mbit", **settings):
     address = str(ipaddress.IPv4Address("127.64.0.0") + os.getpid())
     settings = {"probe_period": PROBE_PERIODS.get(name, "20ms"), **settings}
     return run_scenario(name, SUVI, [*SHAPE, "--link-rate", link_rate, "--machines", address],
-                        settings, duration_s=1, seed=1, hold_timeout_s=1.5)
+                        settings, duration_s=1, seed=1, hold_timeout_s=HOLD_TIMEOUTS_S.get(name, 1.5))
 
 
 @pytest.mark.parametrize("name", QUICK_SCENARIOS)
@@ -40,6 +43,21 @@ def test_reads_within_one_large_write_count_as_progress():
 def test_order_fails_without_resequencing():
     with pytest.raises(Violation, match="^order"):
         run_quick_scenario("elephant_faults", unsafe_disable_ordering="true")
+
+
+@pytest.mark.parametrize("pattern", ["custody", "*.input"])
+def test_order_fails_if_a_killed_tor_loses_a_file(monkeypatch, pattern):
+    inject_fault = Fabric.inject_fault
+
+    def delete_files_and_restart(fabric, action, target):
+        inject_fault(fabric, "kill", target)
+        for path in Path(fabric.status["directory"]).glob(f"{target}.{pattern}"):
+            path.unlink()
+        inject_fault(fabric, action, target)
+
+    monkeypatch.setattr(Fabric, "inject_fault", delete_files_and_restart)
+    with pytest.raises(Violation, match="^order"):
+        run_quick_scenario("kills")
 
 
 def test_balance_fails_under_static_hashing():
