@@ -163,8 +163,7 @@ def check_tap_record(trial, kill_counts):
     read_count = sum(int(fabric.run_command_in_host(
         host.index, "cat", "/sys/class/net/eth0/statistics/tx_packets")) if host.has_device
         else sum(flow.sent_count for flow in host.flows) for host in traffic.hosts)
-    # The hosts' kernels also send IPv6.
-    require(read_count - refused["unsupported_type"] - refused["tap_overflow"] == totals["accepted"]
+    require(read_count - sum(refused.values()) + refused["tap_kernel_drop"] == totals["accepted"]
             == totals["confirmed"] == totals["delivered"] + totals["in_doubt"],
             f"accounting: the ToRs read {read_count} frames, and count {totals}")
     for switch in stats["switches"]:
@@ -184,19 +183,23 @@ def run_tap_kills(trial):
     tap_hosts = [host for host in traffic.hosts if host.tor in CRASH_TORS]
     attach_namespaces(trial.fabric, tap_hosts)
     for host in tap_hosts:
+        # An ARP reply would be a frame that is neither accepted nor refused.
+        trial.fabric.run_command_in_host(host.index, "ip", "link", "set", "eth0", "arp", "off")
         connect_packet_socket(host)
     for source, destination in itertools.permutations(traffic.hosts, 2):
         traffic.add_flow(source, destination, "udp")
     traffic.set_rate(0.7 * trial.link_rate_bps)
     kill_counts = repeat_crashes(trial, kill_and_restart)
     refused = check_tap_record(trial, kill_counts)["refused"]
-    require(refused["tap_overflow"] == 0, f"order: kills cost frames that were read: {refused}")
+    # A read that a kill interrupts has one frame, which was still on the failing link.
+    require(sum(refused.values()) - refused["tap_kernel_drop"] == refused["input_lost"]
+            <= sum(kill_counts.values()), f"order: {kill_counts} kills cost {refused}")
     damage_files(trial, ["*.input"])
     kill_counts[CRASH_TORS[0]] += 2 * len(DAMAGES)
     totals = check_tap_record(trial, kill_counts)
     trial.check_recovery()
     return (f"{sum(kill_counts.values())} kills, in_doubt={totals['in_doubt']}, "
-            f"tap_overflow={totals['refused']['tap_overflow']}")
+            f"{sum(totals['refused'].values())} frames refused")
 
 
 TAP_SCENARIOS = (run_tap_tcp, run_tap_kills) if can_use_tap_ports() else ()

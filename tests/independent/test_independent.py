@@ -27,7 +27,8 @@ def run_quick_scenario(name, link_rate="2Mbit", **settings):
     address = str(ipaddress.IPv4Address("127.64.0.0") + os.getpid())
     settings = {"probe_period": PROBE_PERIODS.get(name, "20ms"), **settings}
     return run_scenario(name, SUVI, [*SHAPE, "--link-rate", link_rate, "--machines", address],
-                        settings, duration_s=1, seed=1, hold_timeout_s=HOLD_TIMEOUTS_S.get(name, 1.5))
+                        settings, duration_s=1, seed=1,
+                        hold_timeout_s=HOLD_TIMEOUTS_S.get(name, 1.5))
 
 
 @pytest.mark.parametrize("name", QUICK_SCENARIOS)
