@@ -71,6 +71,16 @@ def test_order_fails_on_a_changed_record(records, corrupt_sequences):
         check_records(records)
 
 
+def test_restart_of_a_tor_excuses_no_accepted_packet(records):
+    find_received_sequences(records).pop()
+    for record in records:
+        record["plan"]["faults"] += [{"at_s": 1, "action": action, "target": host["tor"]}
+                                     for action in ("kill", "restart")
+                                     for host in records[0]["hosts"]]
+    with pytest.raises(Violation, match="^(order|accounting)"):
+        check_records(records)
+
+
 def test_accounting_fails_on_an_uncounted_packet(records):
     next(switch for switch in records[0]["switches"] if switch["accepted"])["confirmed"] -= 1
     with pytest.raises(Violation, match="^accounting"):
