@@ -55,4 +55,5 @@ Figures here are from the code of that moment; `docs/` has the current ones.
 | [admission.md](admission.md) | Keeping an outage from pausing its senders' other traffic |
 | [reorder-window.md](reorder-window.md) | Why a transit fault cost 57 periods, and what may widen the window |
 | [handover.md](handover.md) | Restarting a ToR without its hosts noticing |
+| [custody-commits.md](custody-commits.md) | A ToR's packets and channels that survive a kill |
 | [custody-file.md](custody-file.md) | Host ports that survive a kill |
