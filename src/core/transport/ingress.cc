@@ -22,7 +22,7 @@ void Ingress::Accept(HostPortIndex source_port, Ipv4Packet ip_packet, uint32_t f
                      HostLocation destination) {
   const size_t size = ip_packet.bytes().size();
   Packet* packet = context_.pool.AttachSlot(context_.custody->AllocatePacketSlot(size), size);
-  std::ranges::copy(ip_packet.bytes(), packet->ip_packet());
+  std::memcpy(packet->ip_packet(), ip_packet.bytes().data(), size);
   DecrementTtl(packet->ip_packet());
   packet->flow_hash = flow_hash;
   packet->is_fragment = ip_packet.is_fragment();
