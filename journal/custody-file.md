@@ -18,8 +18,19 @@ Unlike `recv`, `recvmmsg` reports a pending `ECONNRESET` before the queued data.
 
 ## Trust
 No checksum can cover a field that the kernel stores. So the headers and positions are in the counters' file, and only the bytes are in the input file.
-A checksum follows each read. Until then, a stamp in the file detects an older copy or a new file. One case remains undetected: a kill between a
-read and its checksum, followed by a change to the bytes of that read.
+A checksum follows each read, but a kill usually comes between the two.
+
+| For the bytes of that read | Result |
+|---|---|
+| Read into the input file, with a stamp that shows an old or new file (first version) | A change to those bytes reached the host |
+| Discard them | Not built: many ordinary kills would lose frames, to guard against a rare one |
+| Check the packets' own checksums | Not built: 16 bits, and optional in UDP |
+| Read into the counters' file, and copy to the input file with the checksum (chosen) | Only the file that is trusted anyway has unchecked bytes. One more copy within the cache, and 65 KB for each switch |
+
+TAP ports read into the same buffer, so a large segment that a kill leaves unparsed is counted by its frames; it used to count once.
+
+A port's refusals were first added beside its commits, so a kill between the two missed or repeated one. Each commit now holds the counter's new value, and a start applies those of
+all ports before it counts anything. A stream port counts a read's frames and invalid lengths when it commits the read, so it also knows what a damaged file held.
 
 A switch counts its own faults in a signal handler, so the rule also holds without a supervisor. The interval is measured from the start that follows a
 fault, and not between the faults, or a slow operator would never get past state that aborts each recovery.

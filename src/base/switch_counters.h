@@ -30,10 +30,12 @@ enum class RefusalReason : uint8_t {
   kTapOverflow,
   kTapKernelDrop,
   kInvalidSource,  // The port does not own the source address.
+  kInputLost,      // A process read it, and the next one could not recover it.
 };
 template <>
-inline constexpr auto kEnumNames<RefusalReason> = std::to_array<std::string_view>(
-    {"malformed", "unsupported_type", "tap_overflow", "tap_kernel_drop", "invalid_source"});
+inline constexpr auto kEnumNames<RefusalReason> =
+    std::to_array<std::string_view>({"malformed", "unsupported_type", "tap_overflow",
+                                     "tap_kernel_drop", "invalid_source", "input_lost"});
 
 // Why a copy of a packet was discarded. The ingress ToR still holds the packet.
 enum class DiscardReason : uint8_t {

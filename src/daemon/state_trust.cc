@@ -32,6 +32,7 @@ void RemoveUntrustedState(const std::string& switch_name, ProcessCommits& commit
   const uint64_t boot_id_hash = HashStoredBytes(boot_id.data(), boot_id.size());
   if (commits.boot_id_hash.Get() != 0 && commits.boot_id_hash.Get() != boot_id_hash) {
     remove_state("it is from another boot");
+    commits.BeginRead();
     commits.fault_time = commits.retry_time = {};
   }
   commits.boot_id_hash.Set(boot_id_hash);

@@ -58,6 +58,7 @@ std::vector<SwitchDriver::HostAttachment> SwitchDriver::OpenHostPorts(
     ProcessState& inherited_state) {
   // The ports resume their input at rx_frames.
   state_.counters().RedoLastCommit();
+  state_.process_commits().RedoRefusals(state_.counters());
   std::vector<HostAttachment> hosts(config_.host_ports.size());
   inherited_state.host_ports.resize(hosts.size());
   const std::vector<HostConnectionState>& core_ports = inherited_state.connections;

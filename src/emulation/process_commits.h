@@ -5,7 +5,7 @@
 
 #include <sys/socket.h>
 
-#include "base/counter.h"
+#include "base/switch_counters.h"
 #include "core/custody/custody_interface.h"
 
 namespace suvi {
@@ -46,20 +46,37 @@ struct OutputCommit {
   bool is_tap = false;
 };
 
+// The value that a counter of refused frames has once a commit is complete.
+struct RefusalUpdate {
+  void Apply(SwitchCounters& counters) const {
+    counters.refused[reason].Set(std::max(counters.refused[reason].Get(), value));
+  }
+
+  uint64_t value = 0;
+  RefusalReason reason{};
+};
+
 // See FrameBuffer.
 struct StreamInputCommit {
   // The port's rx_frames before the first frame in the file.
   uint64_t rx_frames = 0;
   uint64_t skip_size = 0;
-  // Of the file's `size` bytes of input. While is_reading, it is the file's stamp.
+  // Of the file's `size` bytes of input, which hold `frame_count` complete frames.
   uint64_t checksum = 0;
   uint32_t size = 0;
-  // ProcessCommits::read_message.msg_len more bytes follow. Only one port has it set.
-  bool is_reading = false;
+  uint32_t frame_count = 0;
+  // Unless it is zero, the input is the start of one frame, and this read continues it.
+  uint64_t read_number = 0;
+  // During a read: the input's first bytes, with which frames can be counted without the file.
+  std::array<uint8_t, sizeof(uint32_t)> length_prefix{};
+  RefusalUpdate refusals;
 };
 
 // See TapFrameStore.
 struct TapInputCommit {
+  // No VirtioHeader has all these flags.
+  static constexpr uint8_t kUnreadFlags = 0xff;
+
   // The commit is void while the port's rx_frames is lower.
   uint64_t rx_frames = 0;
   // The sum over the queued frames: those with a serial below next_serial, except removed_serial.
@@ -68,9 +85,10 @@ struct TapInputCommit {
   uint64_t removed_serial = 0;
   // The queued frames, and those of the last read that have yet to be queued.
   uint32_t frame_count = 0;
-  // The kernel stores the VirtioHeader of a read here, which replaces a first byte of 0xff.
+  // The kernel stores the VirtioHeader of a read here, over a first byte of kUnreadFlags.
   std::array<uint8_t, 10> read_header{};
   bool is_reading = false;
+  RefusalUpdate refusals;
 };
 
 struct PortCommits {
@@ -87,6 +105,24 @@ struct ProcessCommits {
     return {last.commit_count, last.written_size + last.message.msg_len};
   }
 
+  // Completes the ports' last commits. Call it before anything else counts a refusal.
+  void RedoRefusals(SwitchCounters& counters) {
+    for (PortCommits& port : ports) {
+      port.stream.Get().refusals.Apply(counters);
+      port.tap.Get().refusals.Apply(counters);
+    }
+  }
+  // Takes read_buffer from whichever port had it, and returns the new read's number.
+  uint64_t BeginRead() {
+    read_message.msg_len = 0;
+    read_count.Add();
+    return read_count.Get();
+  }
+  // Returns the bytes of a stream port's read; none if another read has begun since.
+  [[nodiscard]] Bytes GetRead(uint64_t read_number) const {
+    return Bytes(read_buffer).first(read_number == read_count.Get() ? read_message.msg_len : 0);
+  }
+
   // Of the machine's boot in which the switch last started.
   Counter boot_id_hash;
   // When a process last aborted or faulted, and when the first one after such a fault started.
@@ -100,6 +136,9 @@ struct ProcessCommits {
   FrameSet started_frames;
   FrameSet finished_frames;
   std::array<PortCommits, kMaxHostsPerRack> ports;
+  // Every read from a host goes here first, because a kill can precede its checksum. It holds the
+  // largest frame.
+  std::array<uint8_t, 65 << 10> read_buffer{};
 };
 
 }  // namespace suvi

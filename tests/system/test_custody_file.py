@@ -41,6 +41,22 @@ def test_state_is_deleted_at_the_second_fault_and_sigkill_is_none(start_fabric):
     assert_delivery(fabric.connect_host(0), fabric.connect_host(3))
 
 
+def test_frames_of_a_deleted_input_file_are_counted(start_fabric):
+    fabric = start_fabric(settings=SETTINGS | {"ingress_buffer": 2, "hold_buffer": 1}, **SHAPE)
+    sender = fabric.connect_host(0)
+    address = fabric.query("status")["hosts"][2]["ip"]
+    # Lets one read take all the frames.
+    fabric.run("fault", "pause", TOR)
+    for _ in range(10):
+        sender.send_udp(address, b"held")
+    fabric.run("fault", "resume", TOR)
+    wait_until(lambda: fabric.get_totals()["in_custody"] > 0)
+    fabric.run("fault", "wipe", TOR)
+    totals = fabric.get_totals()
+    assert 0 < totals["refused"]["input_lost"] == 10 - totals["accepted"]
+    assert totals["in_doubt"] == 0
+
+
 def test_second_process_of_a_switch_changes_nothing(start_fabric):
     fabric = start_fabric(settings=SETTINGS, **SHAPE)
     hold_packets(fabric)

@@ -12,102 +12,90 @@ namespace suvi {
 FrameBuffer::FrameBuffer(const PortStorage& storage, size_t max_read_size, bool has_stream_ended)
     : storage_(storage),
       max_read_size_(max_read_size),
-      file_(storage.input_path, sizeof(uint64_t) + kLengthPrefixSize + kMaxFrameSize) {
+      file_(storage.input_path, kLengthPrefixSize + kMaxFrameSize) {
   storage_.DiscardTapInput();
   Recover(has_stream_ended);
 }
 
 void FrameBuffer::Recover(bool has_stream_ended) {
   const StreamInputCommit last = commit().Get();
-  const ProcessCommits& commits = storage_.commits;
-  size_t size = last.size;
-  if (last.is_reading) {
-    // A port that was out of service meanwhile no longer owns read_message.
-    const size_t read_size =
-        last.checksum == commits.read_count.Get() ? commits.read_message.msg_len : 0;
-    // Before the read there was no complete frame, and the rest may have been moved in part.
-    size = read_size == 0 ? 0 : size + read_size;
-  }
-  if (size > input().size() ||
-      (size > 0 && last.checksum != (last.is_reading ? LoadInteger<uint64_t>(file_.bytes().data())
-                                                     : HashStoredBytes(input().data(), size)))) {
+  const Bytes read = storage_.commits.GetRead(last.read_number);
+  if (read.empty() && (last.read_number != 0 || last.size == 0)) {
+    // There is no complete frame, and the start of one may have been moved in part.
+    commit().Set({.skip_size = last.skip_size});
+  } else if (!file_.Reserve(last.size + read.size()) ||
+             HashStoredBytes(input().data(), last.size) != last.checksum) {
     PrintWarning("discarding " + storage_.input_path.string() + ": it is not as last committed");
-    cursor_.skip_size = has_stream_ended ? 0 : SIZE_MAX;
-    commit().Set({.skip_size = cursor_.skip_size});
-    return;
+    storage_.DiscardStreamInput(/*skip_size=*/SIZE_MAX);
+  } else if (!read.empty()) {
+    CommitRead(read);
   }
-  cursor_ = {input().first(size), last.skip_size};
+  StreamInputCommit next = commit().Get();
+  cursor_ = {input().first(next.size), next.skip_size};
   cursor_.FindFrame();
-  for (auto count = last.rx_frames; count < storage_.rx_frames() && HasFrame(); ++count) {
-    cursor_.TakeFrame();
-    cursor_.FindFrame();
+  for (auto count = next.rx_frames; count < storage_.rx_frames() && HasFrame(); ++count) {
+    TakeFrame();
   }
-  if (has_stream_ended) {
-    size_t complete_size = 0;
-    for (FrameCursor next = cursor_; next.HasFrame(); next.FindFrame()) {
-      next.TakeFrame();
-      complete_size = cursor_.rest.size() - next.rest.size();
-    }
-    size -= cursor_.rest.size() - complete_size;
-    cursor_.rest = cursor_.rest.first(complete_size);
-    if (!HasFrame()) return FinishStream();
-  }
-  CommitChecksum(size);
+  if (!has_stream_ended) return;
+  const size_t complete_size = cursor_.ScanRest().complete_size;
+  next.size -= cursor_.rest.size() - complete_size;
+  cursor_.rest = cursor_.rest.first(complete_size);
+  if (!HasFrame()) return FinishStream();
+  next.checksum = HashStoredBytes(input().data(), next.size);
+  commit().Set(next);
 }
 
-bool FrameBuffer::ReserveInput() {
-  return HasFrame() || file_.Reserve(sizeof(uint64_t) + cursor_.rest.size() + 1);
-}
+bool FrameBuffer::ReserveInput() { return HasFrame() || file_.Reserve(cursor_.rest.size() + 1); }
 
 mmsghdr& FrameBuffer::PrepareInput() {
   ProcessCommits& commits = storage_.commits;
-  const size_t size = cursor_.rest.size();
-  read_piece_ = {&input()[size], std::min(max_read_size_, input().size() - size)};
-  commits.read_message = {.msg_hdr = {.msg_iov = &read_piece_, .msg_iovlen = 1}};
-  commits.read_count.Add();
-  StoreInteger<uint64_t>(file_.bytes().data(), commits.read_count.Get());
-  commit().Set({.rx_frames = storage_.rx_frames(),
-                .skip_size = cursor_.skip_size,
-                .checksum = commits.read_count.Get(),
-                .size = static_cast<uint32_t>(size),
-                .is_reading = true});
-  if (size > 0) std::memmove(input().data(), cursor_.rest.data(), size);
+  const Bytes rest = cursor_.rest;
+  StreamInputCommit next{.rx_frames = storage_.rx_frames(),
+                         .skip_size = cursor_.skip_size,
+                         .checksum = HashStoredBytes(rest.data(), rest.size()),
+                         .size = static_cast<uint32_t>(rest.size()),
+                         .read_number = commits.BeginRead()};
+  std::copy_n(rest.begin(), std::min(rest.size(), kLengthPrefixSize), next.length_prefix.begin());
+  commit().Set(next);
+  if (!rest.empty()) std::memmove(input().data(), rest.data(), rest.size());
+  read_piece_ = {commits.read_buffer.data(),
+                 std::min(max_read_size_, input().size() - rest.size())};
+  commits.read_message.msg_hdr = {.msg_iov = &read_piece_, .msg_iovlen = 1};
   return commits.read_message;
 }
 
 void FrameBuffer::CommitInput() {
-  const size_t read_size = storage_.commits.read_message.msg_len;
-  const size_t size = cursor_.rest.size() + read_size;
-  CommitChecksum(size);
+  const Bytes read = storage_.commits.GetRead(commit().Get().read_number);
+  CommitRead(read);
+  const size_t size = commit().Get().size;
   // The file grows only as far as the host's rate needs it.
-  if (size == input().size() && read_size < max_read_size_) file_.Reserve(file_.bytes().size() + 1);
+  if (size == input().size() && read.size() < max_read_size_) file_.Reserve(size + 1);
   cursor_.rest = input().first(size);
-  FindFrame();
+  cursor_.FindFrame();
 }
 
-void FrameBuffer::CommitChecksum(size_t size) {
-  commit().Set({.rx_frames = commit().Get().rx_frames,
-                .skip_size = commit().Get().skip_size,
-                .checksum = HashStoredBytes(input().data(), size),
-                .size = static_cast<uint32_t>(size)});
+void FrameBuffer::CommitRead(Bytes read) {
+  StreamInputCommit next = commit().Get();
+  std::memcpy(input().data() + next.size, read.data(), read.size());
+  next.size += read.size();
+  next.checksum = HashStoredBytes(input().data(), next.size);
+  next.read_number = 0;
+  const FrameCursor::Totals totals =
+      FrameCursor{input().first(next.size), next.skip_size}.ScanRest();
+  next.frame_count = totals.frame_count;
+  storage_.CommitRefusals(commit(), next, RefusalReason::kMalformed, totals.invalid_count);
 }
 
 void FrameBuffer::FinishStream() {
-  if (!cursor_.rest.empty()) storage_.counters.refused[RefusalReason::kMalformed].Add();
+  storage_.CommitRefusals(commit(), {}, RefusalReason::kMalformed, cursor_.rest.empty() ? 0 : 1);
   cursor_ = {};
-  commit().Set({});
   file_.Shrink();
 }
 
 Bytes FrameBuffer::TakeFrame() {
   const Bytes frame = cursor_.TakeFrame();
-  FindFrame();
+  cursor_.FindFrame();
   return frame;
-}
-
-void FrameBuffer::FindFrame() {
-  const size_t invalid_count = cursor_.FindFrame();
-  if (invalid_count > 0) storage_.counters.refused[RefusalReason::kMalformed].Add(invalid_count);
 }
 
 }  // namespace suvi

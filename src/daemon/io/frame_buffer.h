@@ -7,13 +7,13 @@ namespace suvi {
 
 // The input of a stream port. Each length that FrameCursor skips is counted as malformed.
 //
-// The input outlives the process. The kernel commits a read by its store of msg_len, and the core
-// commits the taking of a frame by the port's rx_frames. The file is `stamp:8 input`. A checksum
-// vouches for the input, and until it has been computed, the stamp shows that the file is current.
+// The input outlives the process. The kernel commits a read into ProcessCommits::read_buffer by its
+// store of msg_len. A second commit moves the bytes to the file, under a checksum. The core commits
+// the taking of a frame by the port's rx_frames.
 class FrameBuffer {
  public:
   // Continues the stream that the previous FrameBuffer left in `storage`. If its connection has
-  // ended, only the complete frames remain.
+  // ended, only the complete frames remain. `max_read_size` is at most kMaxFrameSize.
   FrameBuffer(const PortStorage& storage, size_t max_read_size, bool has_stream_ended);
 
   // True if the stored input was damaged, so that the rest of its stream is skipped.
@@ -33,14 +33,13 @@ class FrameBuffer {
   Bytes TakeFrame();
 
  private:
-  [[nodiscard]] MutableBytes input() const { return file_.bytes().subspan(sizeof(uint64_t)); }
+  [[nodiscard]] MutableBytes input() const { return file_.bytes(); }
   [[nodiscard]] DoubleBuffer<StreamInputCommit>& commit() const {
     return storage_.port_commits().stream;
   }
   void Recover(bool has_stream_ended);
-  // Commits `size` bytes of input, with the other fields of the current commit.
-  void CommitChecksum(size_t size);
-  void FindFrame();
+  // Appends `read` to the committed input.
+  void CommitRead(Bytes read);
 
   PortStorage storage_;
   size_t max_read_size_;

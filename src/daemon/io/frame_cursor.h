@@ -7,6 +7,13 @@ namespace suvi {
 // Splits a byte stream into frames that each follow a 4-byte big-endian length. A frame of length
 // zero or above kMaxFrameSize is skipped, so the stream stays synchronized.
 struct FrameCursor {
+  struct Totals {
+    size_t frame_count = 0;
+    size_t invalid_count = 0;
+    // Of `rest`, up to the end of its last complete frame.
+    size_t complete_size = 0;
+  };
+
   // Call it after a change of `rest`. Returns the number of invalid lengths that it has passed.
   size_t FindFrame() {
     for (size_t invalid_count = 0;; ++invalid_count) {
@@ -30,6 +37,17 @@ struct FrameCursor {
     const Bytes frame = rest.subspan(kLengthPrefixSize, std::exchange(frame_size, 0));
     rest = rest.subspan(kLengthPrefixSize + frame.size());
     return frame;
+  }
+
+  [[nodiscard]] Totals ScanRest() const {
+    FrameCursor cursor = *this;
+    Totals totals{.invalid_count = cursor.FindFrame()};
+    for (; cursor.HasFrame(); totals.invalid_count += cursor.FindFrame()) {
+      cursor.TakeFrame();
+      ++totals.frame_count;
+      totals.complete_size = rest.size() - cursor.rest.size();
+    }
+    return totals;
   }
 
   // The input that has not been taken or skipped.

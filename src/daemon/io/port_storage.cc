@@ -3,9 +3,13 @@
 #include <unistd.h>
 
 #include "base/system_time.h"
+#include "daemon/io/frame_cursor.h"
+#include "daemon/io/frame_segmenter.h"
 
 namespace suvi {
 namespace {
+
+static_assert(sizeof(ProcessCommits::read_buffer) >= kMaxFrameSize);
 
 // Holds two standard frames, so a port works in a full file system.
 constexpr size_t kMinFileSize = 4 << 10;
@@ -13,14 +17,44 @@ constexpr size_t kMaxGrowthSize = 64 << 10;
 constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
 
 MemoryMap MapInputFile(const std::filesystem::path& path, size_t max_size) {
-  // Zeros in place of the end of a truncated file could pass for input.
-  std::error_code missing_file;
-  if (std::filesystem::file_size(path, missing_file) < kMinFileSize) std::filesystem::remove(path);
-  MemoryMap::GrowFile(path, kMinFileSize);
+  // A copy of the file may have holes.
+  const size_t size = std::filesystem::exists(path) ? std::filesystem::file_size(path) : 0;
+  MemoryMap::GrowFile(path, std::max(size, kMinFileSize));
   return MemoryMap::OpenFile(path, max_size);
 }
 
 }  // namespace
+
+TapInputCommit PortStorage::RecoverTapCommit() const {
+  DoubleBuffer<TapInputCommit>& commit = port_commits().tap;
+  if (commit.Get().rx_frames > rx_frames()) commit.Swap();
+  TapInputCommit last = commit.Get();
+  if (last.is_reading && last.read_header[0] != TapInputCommit::kUnreadFlags) {
+    // The read's size is unknown, but a large segment has it in its IP header.
+    auto buffer = commits.read_buffer;
+    last.frame_count +=
+        FrameSegmenter(std::bit_cast<VirtioHeader>(last.read_header), buffer).CountFrames();
+  }
+  return last;
+}
+
+void PortStorage::DiscardTapInput() const {
+  CommitRefusals(port_commits().tap, {}, RefusalReason::kInputLost, RecoverTapCommit().frame_count);
+}
+
+void PortStorage::DiscardStreamInput(size_t skip_size) const {
+  const StreamInputCommit last = port_commits().stream.Get();
+  size_t frame_count = std::max(last.rx_frames + last.frame_count, rx_frames()) - rx_frames();
+  if (const Bytes read = commits.GetRead(last.read_number); !read.empty()) {
+    std::vector<uint8_t> input(last.length_prefix.begin(), last.length_prefix.end());
+    input.resize(last.size);
+    input.insert(input.end(), read.begin(), read.end());
+    const FrameCursor::Totals totals = FrameCursor{input, last.skip_size}.ScanRest();
+    frame_count = totals.frame_count + totals.invalid_count;
+  }
+  CommitRefusals(port_commits().stream, {.skip_size = skip_size}, RefusalReason::kInputLost,
+                 frame_count);
+}
 
 InputFile::InputFile(std::filesystem::path path, size_t max_size)
     : path_(std::move(path)),

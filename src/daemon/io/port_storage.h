@@ -13,10 +13,20 @@ struct PortStorage {
   [[nodiscard]] PortCommits& port_commits() const { return commits.ports[port]; }
   // The core increments it in the commit that takes a frame.
   [[nodiscard]] uint64_t rx_frames() const { return counters.host_ports[port].rx_frames.Get(); }
-  void DiscardTapInput() const {
-    counters.refused[RefusalReason::kTapOverflow].Add(port_commits().tap.Get().frame_count);
-    port_commits().tap.Set({});
+  // Stores `next` and counts `frame_count` refusals, atomically given RedoRefusals.
+  template <typename Commit>
+  void CommitRefusals(DoubleBuffer<Commit>& commit, Commit next, RefusalReason reason,
+                      size_t frame_count) const {
+    next.refusals = {counters.refused[reason].Get() + frame_count, reason};
+    commit.Set(next).refusals.Apply(counters);
   }
+
+  // Returns the last valid commit of a TAP port's previous process, with the frames of a read that
+  // it had not parsed added to frame_count.
+  [[nodiscard]] TapInputCommit RecoverTapCommit() const;
+  // Both count the frames that the core has not taken as input_lost.
+  void DiscardTapInput() const;
+  void DiscardStreamInput(size_t skip_size = 0) const;
 
   std::filesystem::path input_path;
   ProcessCommits& commits;

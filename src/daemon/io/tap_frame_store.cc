@@ -5,14 +5,9 @@
 #include "base/errors.h"
 #include "base/prefetch.h"
 #include "core/custody/custody_checksum.h"
+#include "daemon/io/host_port_io.h"
 
 namespace suvi {
-namespace {
-
-// No VirtioHeader has all these flags.
-constexpr uint8_t kUnreadFlags = 0xff;
-
-}  // namespace
 
 TapFrameStore::TapFrameStore(const PortStorage& storage, size_t max_frame_size,
                              size_t max_frame_count)
@@ -31,9 +26,8 @@ uint64_t TapFrameStore::HashSlot(const Slot& slot) const {
 }
 
 std::vector<TapFrameStore::Slot*> TapFrameStore::Recover() {
-  storage_.port_commits().stream.Set({});
-  if (commit().Get().rx_frames > storage_.rx_frames()) commit().Swap();
-  const TapInputCommit last = commit().Get();
+  storage_.DiscardStreamInput();
+  const TapInputCommit last = storage_.RecoverTapCommit();
   std::vector<Slot*> slots;
   std::vector<Slot*> free_slots;
   uint64_t checksum = 0;
@@ -50,22 +44,23 @@ std::vector<TapFrameStore::Slot*> TapFrameStore::Recover() {
     slots.clear();
     checksum = 0;
   }
-  // A large segment that was read and not yet parsed counts once.
-  const bool has_unparsed_read = last.is_reading && last.read_header[0] != kUnreadFlags;
-  drop_count().Add(last.frame_count - slots.size() + (has_unparsed_read ? 1 : 0));
-  commit().Set({.checksum = checksum,
-                .next_serial = last.next_serial + 1,
-                .frame_count = static_cast<uint32_t>(slots.size())});
+  storage_.CommitRefusals(commit(),
+                          {.checksum = checksum,
+                           .next_serial = last.next_serial + 1,
+                           .frame_count = static_cast<uint32_t>(slots.size())},
+                          RefusalReason::kInputLost, last.frame_count - slots.size());
   if (slots.empty()) ReleaseMemory();
   std::ranges::sort(slots, {}, &Slot::serial);
   return slots;
 }
 
-MutableBytes TapFrameStore::BeginRead() {
+TapFrameStore::ReadBuffers TapFrameStore::BeginRead() {
+  storage_.commits.BeginRead();
   TapInputCommit next = commit().Get();
-  next.read_header[0] = kUnreadFlags;
+  next.read_header[0] = TapInputCommit::kUnreadFlags;
   next.is_reading = true;
-  return commit().Set(next).read_header;
+  return {commit().Set(next).read_header,
+          MutableBytes(storage_.commits.read_buffer).first(kMaxFrameSize)};
 }
 
 void TapFrameStore::FinishRead(size_t frame_count) {
@@ -92,9 +87,9 @@ TapFrameStore::Slot* TapFrameStore::Add(Bytes frame, TimePoint now) {
 }
 
 void TapFrameStore::Refuse(size_t frame_count) {
-  drop_count().Add(frame_count);
-  OrderStores();
-  commit().Get().frame_count -= frame_count;
+  TapInputCommit next = commit().Get();
+  next.frame_count -= frame_count;
+  storage_.CommitRefusals(commit(), next, RefusalReason::kTapOverflow, frame_count);
 }
 
 Bytes TapFrameStore::GetFrame(const Slot& slot) {
@@ -113,8 +108,7 @@ void TapFrameStore::Remove(Slot& slot, bool is_taken) {
   next.checksum -= slot.checksum;
   next.removed_serial = slot.serial;
   --next.frame_count;
-  if (!is_taken) drop_count().Add();
-  commit().Set(next);
+  storage_.CommitRefusals(commit(), next, RefusalReason::kTapOverflow, is_taken ? 0 : 1);
 }
 
 void TapFrameStore::FreeSlot(Slot& slot) {

@@ -9,7 +9,7 @@ namespace suvi {
 
 // The frames of a TapInputQueue, in equal slots of the port's input file, so that they outlive the
 // process. A TapInputCommit says which slots hold frames, and has the sum of their checksums. Each
-// frame that was read and is neither taken nor recovered is counted as tap_overflow.
+// frame that was read and is neither taken nor recovered is counted as refused.
 class TapFrameStore {
  public:
   // The frame's bytes follow it.
@@ -22,14 +22,20 @@ class TapFrameStore {
     uint64_t frame_size;
   };
 
+  struct ReadBuffers {
+    // For the VirtioHeader.
+    MutableBytes header;
+    MutableBytes frame;
+  };
+
   // Of a frame above `max_frame_size`, whose packet the core drops, only that many bytes are kept.
   TapFrameStore(const PortStorage& storage, size_t max_frame_size, size_t max_frame_count);
 
   // Call it first. Returns the frames of the previous store, in the order of reading.
   std::vector<Slot*> Recover();
 
-  // Returns where the next read from the device must store its VirtioHeader.
-  MutableBytes BeginRead();
+  // Returns where the next read from the device must go.
+  ReadBuffers BeginRead();
   // Each of the read's frames must then be added or refused.
   void FinishRead(size_t frame_count);
   // Refuses the frame and returns null if there is no space.
@@ -46,9 +52,6 @@ class TapFrameStore {
 
  private:
   [[nodiscard]] DoubleBuffer<TapInputCommit>& commit() const { return storage_.port_commits().tap; }
-  [[nodiscard]] Counter& drop_count() const {
-    return storage_.counters.refused[RefusalReason::kTapOverflow];
-  }
   [[nodiscard]] Slot& GetSlot(size_t index) const;
   [[nodiscard]] uint64_t HashSlot(const Slot& slot) const;
   void FreeSlot(Slot& slot);

@@ -124,12 +124,12 @@ void TapHostPort::BeginBatch(TimePoint now) {
 
 // Empties the device's queue, which is one FIFO for all flows.
 void TapHostPort::ReadDevice() {
-  const MutableBytes buffer = read_memory_.bytes();
   size_t total_size = 0;
   for (int count = 0; count < kMaxReadsPerBatch && total_size < kMaxReadSizePerBatch; ++count) {
+    const auto [header_bytes, buffer] = input_->BeginRead();
     VirtioHeader header;
     const std::array<iovec, 2> pieces{
-        {{input_->BeginRead().data(), sizeof header}, {buffer.data(), buffer.size()}}};
+        {{header_bytes.data(), sizeof header}, {buffer.data(), buffer.size()}}};
     const ssize_t size = readv(device_.get(), pieces.data(), pieces.size());
     if (size < static_cast<ssize_t>(sizeof header)) break;
     std::memcpy(&header, pieces[0].iov_base, sizeof header);

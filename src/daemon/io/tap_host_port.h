@@ -2,7 +2,6 @@
 
 #include <fstream>
 
-#include "base/memory_map.h"
 #include "base/switch_counters.h"
 #include "core/config/switch_config.h"
 #include "daemon/io/frame_coalescer.h"
@@ -48,7 +47,6 @@ class TapHostPort final : public HostPortIo {
   PollEvents events_ = 0;
   uint64_t connection_id_ = 1;
 
-  MemoryMap read_memory_ = MemoryMap::CreateAnonymous(kMaxFrameSize);
   // Constructed last: if a reload fails, the earlier port goes on with the same storage.
   std::unique_ptr<TapInputQueue> input_;
   TimePoint batch_time_;

@@ -46,8 +46,8 @@ class TapInputQueue {
   // False if Pop would return nothing.
   [[nodiscard]] bool HasAcceptedFlow() const;
 
-  // Returns where the next read from the device must store its VirtioHeader.
-  MutableBytes BeginRead() { return store_.BeginRead(); }
+  // Returns where the next read from the device must go.
+  TapFrameStore::ReadBuffers BeginRead() { return store_.BeginRead(); }
   // Copies the frames of one read, and overwrites `buffer`. Returns what they count toward
   // capacity.
   size_t Push(const VirtioHeader& header, MutableBytes buffer, TimePoint now);

@@ -56,6 +56,12 @@ bool IsExplained(const Evidence& evidence, const LossRecord& loss, OutageLog& ou
   }
 }
 
+bool HasTorLostState(const Evidence& evidence, const OutageLog& outages) {
+  return std::ranges::any_of(evidence.fabric.switches, [&](SwitchId id) {
+    return id < evidence.topology.addresses.rack_count() && outages.HasLostState(id);
+  });
+}
+
 void CheckReasons(const Evidence& evidence, OutageLog& outages, Violations& violations) {
   const Topology& topology = evidence.topology;
   const FabricEvidence& fabric = evidence.fabric;
@@ -72,8 +78,11 @@ void CheckReasons(const Evidence& evidence, OutageLog& outages, Violations& viol
             "the port of host {} failed at {:.6f} s without a fault of {}", failure.host,
             ToSeconds(failure.time), topology.switches[rack].name);
   }
-  Require(fabric.totals.refused.GetTotal() == 0, violations, "the ToRs refused {} frames",
-          fabric.totals.refused.GetTotal());
+  uint64_t refused_count = fabric.totals.refused.GetTotal();
+  if (HasTorLostState(evidence, outages)) {
+    refused_count -= fabric.totals.refused[RefusalReason::kInputLost].Get();
+  }
+  Require(refused_count == 0, violations, "the ToRs refused {} frames", refused_count);
   Require(fabric.totals.final_in_custody == 0, violations,
           "{} packets are still in custody after draining", fabric.totals.final_in_custody);
 }
@@ -132,13 +141,11 @@ void CheckCopies(const Evidence& evidence, const OutageLog& outages, Violations&
   const FabricEvidence& fabric = evidence.fabric;
   const SwitchTotals& totals = fabric.totals;
   const PacketTotals& packets = evidence.hosts.packets;
-  const bool has_tor_lost_state = std::ranges::any_of(fabric.switches, [&](SwitchId id) {
-    return id < evidence.topology.addresses.rack_count() && outages.HasLostState(id);
-  });
   const uint64_t arrived =
       packets.received + packets.duplicated + packets.corrupted + packets.foreign;
   // A crash can fall between the write of a frame and its count, which only a recovery corrects.
-  Require(has_tor_lost_state || totals.initial_in_custody > 0 || totals.delivered == arrived,
+  Require(HasTorLostState(evidence, outages) || totals.initial_in_custody > 0 ||
+              totals.delivered == arrived,
           violations, "the ToRs delivered {} packets, but {} arrived at hosts", totals.delivered,
           arrived);
 

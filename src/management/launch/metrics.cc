@@ -31,6 +31,8 @@ void VisitSummedMetrics(const SwitchCounters& counters, Visitor visit) {
   visit("accepted_bytes", kCounter, counters.accepted_bytes.Get(), "Bytes accepted from hosts");
   visit("confirmed", kCounter, counters.confirmed.Get(), "Packets that the egress ToR confirmed");
   visit("delivered", kCounter, counters.delivered.Get(), "Packets written to host ports");
+  visit("in_doubt", kCounter, counters.in_doubt.Get(),
+        "Confirmed packets whose write to a TAP port a crash interrupted");
   visit("in_custody", kGauge, counters.GetInCustody(), "Packets neither confirmed nor given up");
   visit("dropped", kCounter, ConvertReasons(counters.dropped), "Packets given up unsent");
   visit("unconfirmed", kCounter, ConvertReasons(counters.unconfirmed),

@@ -67,6 +67,21 @@ class PortKillTest : public testing::Test {
     if (is_committed) buffer.CommitInput();
   }
 
+  // Stores `segment` and `header` as the kernel would, and returns the stored segment.
+  static MutableBytes ReadSegment(TapInputQueue& queue, const Frame& segment,
+                                  const VirtioHeader& header) {
+    const TapFrameStore::ReadBuffers buffers = queue.BeginRead();
+    std::ranges::copy(segment, buffers.frame.begin());
+    std::memcpy(&buffers.header[1], reinterpret_cast<const uint8_t*>(&header) + 1,
+                sizeof header - 1);
+    OrderStores();
+    buffers.header[0] = header.flags;
+    return buffers.frame.first(segment.size());
+  }
+
+  [[nodiscard]] uint64_t GetLostCount() const {
+    return storage_.counters.refused[RefusalReason::kInputLost].Get();
+  }
   bool RecoversFrame() { return FrameBuffer(storage_, 4096, /*has_stream_ended=*/true).HasFrame(); }
   void AlterFile(size_t offset) { MemoryMap::OpenFile(storage_.input_path).bytes()[offset] ^= 1; }
 
@@ -154,6 +169,7 @@ TEST_F(PortKillTest, TapQueueReturnsFramesInOrderOrCountsThem) {
     }
     return true;
   };
+  const VirtioHeader header = MakeGsoHeader(100 / kSegmentFrameCount);
   const FlowFilter accept_flow = [](const FlowKey&) { return true; };
   for (int kill_index = 0; kill_index < kKillCount && !HasFailure(); ++kill_index) {
     const auto count_unaccounted_frames = [&] {
@@ -165,23 +181,22 @@ TEST_F(PortKillTest, TapQueueReturnsFramesInOrderOrCountsThem) {
         [&] {
           for (TapInputQueue queue(kTapLimits, accept_flow, storage_); take_frames(queue);) {
             const auto sequence = static_cast<uint32_t>((segment_count.Get() + 1) * 100);
-            Frame buffer = BuildFrame({.sequence = sequence, .payload_size = 100});
-            queue.BeginRead()[0] = 0;
+            const MutableBytes buffer =
+                ReadSegment(queue, BuildFrame({.sequence = sequence, .payload_size = 100}), header);
             segment_count.Add();
-            queue.Push(MakeGsoHeader(100 / kSegmentFrameCount), buffer, {});
+            queue.Push(header, buffer, {});
           }
         },
         [&] { return storage_.rx_frames(); }, [] {});
+    storage_.commits.RedoRefusals(storage_.counters);
     const TapInputCommit last = storage_.port_commits().tap.Get();
     TapInputQueue queue(kTapLimits, accept_flow, storage_);
     ASSERT_TRUE(take_frames(queue));
-    // A segment that had not been parsed counts once, whether or not segment_count has it.
-    const int64_t count = count_unaccounted_frames() - earlier_count;
-    if (last.is_reading && last.read_header[0] == 0) {
-      EXPECT_EQ((count + 1) % kSegmentFrameCount, 0);
-    } else {
-      EXPECT_EQ(count, 0);
-    }
+    // The kill can also fall between a read and the test's count of it.
+    const bool has_uncounted_read = last.is_reading && last.read_header[0] == header.flags &&
+                                    count_unaccounted_frames() != earlier_count;
+    EXPECT_EQ(earlier_count - count_unaccounted_frames(),
+              has_uncounted_read ? kSegmentFrameCount : 0);
   }
 }
 
@@ -202,23 +217,40 @@ TEST_F(PortKillTest, OnlyTheFramesOfOneTapWriteAreInDoubt) {
   EXPECT_EQ(states, (decltype(states){{0b1001, 0}, {0b1011, 0b1001}, {0b1111, 0b1011}}));
 }
 
-TEST_F(PortKillTest, StreamInputOfAnOlderOrAlteredFileIsDiscarded) {
+TEST_F(PortKillTest, StreamInputOfAnOlderOrAlteredFileIsDiscardedAndCounted) {
   const std::filesystem::path copy_path = storage_.input_path.string() + ".copy";
-  for (const bool is_committed : {false, true}) {
-    ReadFrames(is_committed);
-    ASSERT_TRUE(RecoversFrame());
-    std::filesystem::copy(storage_.input_path, copy_path);
-    ReadFrames(/*is_committed=*/false);
-    std::filesystem::rename(copy_path, storage_.input_path);
-    EXPECT_FALSE(RecoversFrame());
-
-    ReadFrames(is_committed);
-    std::filesystem::resize_file(storage_.input_path, 14);
-    EXPECT_FALSE(RecoversFrame());
-  }
+  EXPECT_FALSE(RecoversFrame());
+  std::filesystem::copy(storage_.input_path, copy_path);
   ReadFrames(/*is_committed=*/true);
+  std::filesystem::rename(copy_path, storage_.input_path);
+  EXPECT_FALSE(RecoversFrame());
+
+  ReadFrames(/*is_committed=*/true);
+  std::filesystem::resize_file(storage_.input_path, 14);
+  EXPECT_FALSE(RecoversFrame());
+
+  ReadFrames(/*is_committed=*/true);
+  test_storage_.CountFrame();
   AlterFile(14);
   EXPECT_FALSE(RecoversFrame());
+  EXPECT_EQ(GetLostCount(), 5);
+}
+
+TEST_F(PortKillTest, ReadWithoutAChecksumDoesNotDependOnTheFile) {
+  ReadFrames(/*is_committed=*/false);
+  AlterFile(kLengthPrefixSize);
+  FrameBuffer buffer(storage_, 4096, /*has_stream_ended=*/true);
+  ASSERT_TRUE(buffer.HasFrame());
+  EXPECT_TRUE(std::ranges::equal(buffer.TakeFrame(), std::string("first")));
+}
+
+TEST_F(PortKillTest, EachFrameOfAnUnparsedTapReadIsCounted) {
+  {
+    TapInputQueue queue(kTapLimits, {}, storage_);
+    ReadSegment(queue, BuildFrame({.payload_size = 3000}), MakeGsoHeader(1000));
+  }
+  EXPECT_TRUE(TapInputQueue(kTapLimits, {}, storage_).empty());
+  EXPECT_EQ(GetLostCount(), 3);
 }
 
 TEST_F(PortKillTest, AlteredTapInputIsDiscardedAndCounted) {
@@ -226,7 +258,7 @@ TEST_F(PortKillTest, AlteredTapInputIsDiscardedAndCounted) {
   TapInputQueue(kTapLimits, {}, storage_).Push(MakeGsoHeader(1000), buffer, {});
   AlterFile(100);
   EXPECT_TRUE(TapInputQueue(kTapLimits, {}, storage_).empty());
-  EXPECT_EQ(storage_.counters.refused[RefusalReason::kTapOverflow].Get(), 3);
+  EXPECT_EQ(GetLostCount(), 3);
 }
 
 }  // namespace

@@ -159,7 +159,8 @@ TEST_F(TapInputQueueTest, CountsFramesThatReachTheTimeoutOrLoseTheirFile) {
   Push({.payload_size = 3000}, MakeGsoHeader(1000));
   std::filesystem::remove(storage_.Get().input_path);
   EXPECT_TRUE(TapInputQueue(kLimits, {}, storage_.Get()).empty());
-  EXPECT_EQ(drop_count_.Get(), 4);
+  EXPECT_EQ(drop_count_.Get(), 1);
+  EXPECT_EQ(storage_.Get().counters.refused[RefusalReason::kInputLost].Get(), 3);
 }
 
 }  // namespace
