@@ -212,6 +212,17 @@ def measure_failures(trial: Trial) -> Iterator[Figure]:
                          get_step_ratio(trial.run(f"{case} step", step, faults)), 1.20)
 
 
+def measure_delayed_link(trial: Trial) -> Iterator[Figure]:
+    """An all-reduce of 200 short steps at full load. Its time includes the detection."""
+    flows = trial.generate("all-reduce", 1000, "--steps=200")
+    link = "agg-0-1:spine-1-0"
+    cut_s = get_step_time(trial.run("cut", flows, [Fault(0, "cut", link)]))
+    delay = Fault(0, "set-delay", link, f"{3 * trial.testbed.period_s:.9f}s")
+    yield Figure("time with one link cut (s)", cut_s)
+    yield Figure("time with 3 periods of delay on it / that",
+                 get_step_time(trial.run("delay", flows, [delay])) / cut_s, 1.15)
+
+
 def list_spine_shares(result: Result, begin_s: float, end_s: float) -> list[list[float]]:
     """Return each spine's load over its fair share, for each window within the interval."""
     evidence = result.evidence
@@ -308,7 +319,8 @@ ROWS: dict[str, Callable[[Trial], Iterator[Figure]]] = {
     "step-lengths": measure_step_lengths,
     "asymmetric": measure_asymmetry, "storage": measure_storage, "small-flows": measure_small_flows,
     "failures": measure_failures, "spine-return": measure_spine_return, "herding": measure_herding,
-    "steady": measure_steady_load, "stale": measure_stale_probes}
+    "delayed-link": measure_delayed_link, "steady": measure_steady_load,
+    "stale": measure_stale_probes}
 
 
 def measure_row(trial: Trial) -> list[Figure]:

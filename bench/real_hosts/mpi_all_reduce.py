@@ -69,10 +69,12 @@ def main() -> None:
     parser.add_argument("--steps", type=int, default=3)
     parser.add_argument("--kill-spine", action="store_true",
                         help="kill a spine in mid-step, and divide by the bound without it")
+    parser.add_argument("--fault", metavar="ARGUMENTS",
+                        help="for `suvi fault` before the job, such as 'cut agg-0-1:spine-1-0'")
     parser.add_argument("--mca", action="append", default=[], metavar="KEY=VALUE")
     options = parser.parse_args()
-    if options.kill_spine and options.linux:
-        parser.error("the Linux routers have no routing protocol, so --kill-spine excludes --linux")
+    if (options.kill_spine or options.fault) and options.linux:
+        parser.error("the Linux routers have no routing protocol, so a fault excludes --linux")
     bound_s = SURVIVING_BOUND_S if options.kill_spine else IDEAL_S
 
     with prepare_job() as directory:
@@ -82,6 +84,8 @@ def main() -> None:
                 time.sleep(IDEAL_S / 10)
                 network.testbed.run_command("fault", "kill", "spine-0-0")
 
+            if options.fault and network.testbed:
+                network.testbed.run_command("fault", *options.fault.split())
             steps_s = run_steps(network, directory, options.steps, options.mca,
                                 kill_spine if options.kill_spine else None)
             return {"mean_over_bound": statistics.mean(steps_s) / bound_s,
