@@ -5,7 +5,7 @@ An outside client sends mesh traffic through real processes. A bystander is a fl
 in a failed rack. Delay counts from a packet's due time, so that a blocked host is seen.
 
 pause, cut-off   a ToR is paused, or loses all its links, for 3 s
-dead             a ToR is dead for 10 s
+killed, dead     a ToR is dead for 3 s, or for 10 s
 crash-loop       a ToR is killed and restarted 8 times
 long-pause       a ToR is paused for 4.5 s at 95% load
 dead-pod         a pod is dead for 7 s at 95% load
@@ -18,6 +18,7 @@ import argparse
 import contextlib
 import json
 import math
+import subprocess
 import sys
 import tempfile
 import time
@@ -25,6 +26,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Any
 
 from experiment import Fault, FlowRow, Testbed, create_parser
 from figures import Figure, FigureTable
@@ -47,11 +49,11 @@ class Scenario:
     faults: list[Fault] = field(default_factory=list)
     failed_tors: list[str] = field(default_factory=list)
     load: float = 0.7
+    exceeds_hold_timeout: bool = False
 
-    @property
-    def is_lossless(self) -> bool:
-        return not any(fault.action == "kill" and fault.target in self.failed_tors
-                       for fault in self.faults)
+    def count_tor_kills(self) -> int:
+        return sum(fault.action == "kill" and fault.target in self.failed_tors
+                   for fault in self.faults)
 
 
 def list_scenarios(testbed: Testbed) -> dict[str, Scenario]:
@@ -69,10 +71,11 @@ def list_scenarios(testbed: Testbed) -> dict[str, Scenario]:
     return {
         "pause": Scenario(15, build_outage(tors, "pause", "resume", 3), tors),
         "cut-off": Scenario(15, build_outage(uplinks, "cut", "heal", 3), tors),
-        "dead": Scenario(18, build_outage(tors, "kill", "restart", 10), tors),
+        "killed": Scenario(15, build_outage(tors, "kill", "restart", 3), tors),
+        "dead": Scenario(18, build_outage(tors, "kill", "restart", 10), tors, 0.7, True),
         "crash-loop": Scenario(15, crashes, tors),
         "long-pause": Scenario(12, build_outage(tors, "pause", "resume", 4.5), tors, 0.95),
-        "dead-pod": Scenario(12, build_outage(pod, "kill", "restart", 7), pod_tors, 0.95),
+        "dead-pod": Scenario(12, build_outage(pod, "kill", "restart", 7), pod_tors, 0.95, True),
         "link": Scenario(7, build_outage(uplinks[:1], "cut", "heal", 3)),
         "agg": Scenario(7, build_outage(["agg-1-0"], "pause", "resume", 3)),
         "spine": Scenario(7, build_outage(["spine-0-0"], "kill", "restart", 3)),
@@ -82,6 +85,12 @@ def list_scenarios(testbed: Testbed) -> dict[str, Scenario]:
 def read_private_memory(pid: int) -> int:
     with contextlib.suppress(OSError, IndexError):
         return 1024 * int(Path(f"/proc/{pid}/status").read_text().split("RssAnon:")[1].split()[0])
+    return 0
+
+
+def read_allocated_size(path: Path) -> int:
+    with contextlib.suppress(OSError):
+        return 512 * path.stat().st_blocks
     return 0
 
 
@@ -121,13 +130,23 @@ class ScenarioRun:
             time.sleep(max(start_unix_s + FAULT_TIME_S + fault.at_s - time.time(), 0))
             self.run_suvi("fault", fault.action, fault.target)
 
+    def measure_memory(self, switches: list[dict[str, Any]]) -> int:
+        """Return the private bytes of the first processes, plus those of the fabric's files."""
+        return (sum(read_private_memory(switch["pid"]) for switch in switches)
+                + sum(map(read_allocated_size, (self.testbed.directory / "run/fabric").iterdir())))
+
     def run_traffic(self) -> MeshRecord:
         status = json.loads(self.run_suvi("status", "--json"))
         hosts = status["hosts"]
         if step := self.testbed.options.tap_every:
             added = self.run_suvi("netns", "add", "--json", *range(0, len(hosts), step))
             for entry in json.loads(added)["namespaces"]:
-                hosts[entry["host"]]["namespace_path"] = f"/run/netns/{entry['namespace']}"
+                host = hosts[entry["host"]]
+                host["namespace_path"] = f"/run/netns/{entry['namespace']}"
+                # Linux lets new packets overtake those that waited for an ARP reply.
+                subprocess.run(["ip", "-n", entry["namespace"], "neighbor", "replace",
+                                host["gateway_ip"], "lladdr", host["gateway_mac"], "dev", "eth0",
+                                "nud", "reachable"], check=True)
         client_load = self.line_packets_per_s * sum(
             TAP_HOST_COST if "namespace_path" in host else 1 for host in hosts)
         start_unix_s = time.time() + 0.5 + len(hosts) / 1000
@@ -138,8 +157,7 @@ class ScenarioRun:
                 self.get_group, poll_interval_s=self.testbed.period_s / 5,
                 thread_count=math.ceil(client_load / PACKETS_PER_THREAD_S))
             while not client.done():
-                self.memory_samples.append(sum(read_private_memory(switch["pid"])
-                                               for switch in status["switches"]))
+                self.memory_samples.append(self.measure_memory(status["switches"]))
                 time.sleep(0.5)
             faults.result()
             return client.result()
@@ -174,16 +192,22 @@ class ScenarioRun:
             yield Figure("that beyond the run without a fault, periods",
                          (bystanders.max_delay_s - baseline_delay_s) / self.testbed.period_s,
                          at_most=MAX_EXTRA_PERIODS if self.scenario.load <= 0.7 else None)
-        if self.scenario.failed_tors:
-            yield Figure("other lost packets", total.lost_count - bystanders.lost_count,
-                         at_most=self.refused_count if self.scenario.is_lossless else None)
         if self.testbed.options.tap_every:
             yield Figure("frames refused at TAP ports", self.refused_count)
-        if self.scenario.failed_tors and self.scenario.is_lossless:
+        if self.scenario.failed_tors:
+            yield Figure("other lost packets", total.lost_count - bystanders.lost_count)
+        if self.scenario.failed_tors and not self.scenario.exceeds_hold_timeout:
+            yield Figure("accepted and not received",
+                         self.stats["totals"]["accepted"] - total.received_count, at_most=0)
+            # A TAP host cannot tell which frames its device dropped while the ToR was dead.
+            if not (self.testbed.options.tap_every and self.scenario.count_tor_kills()):
+                yield Figure("lost, and neither refused nor unread in a host's socket",
+                             total.lost_count - self.refused_count - self.record.unread_count,
+                             at_most=0)
             shares = list(map(self.compute_drain_share, self.failed_hosts))
             yield Figure("drain rate over the spare link rate", sum(shares) / len(shares),
                          at_least=0.9 if self.scenario.load <= 0.7 else None)
-        yield Figure("switches' peak private memory, MB", max(self.memory_samples) / 1e6)
+        yield Figure("switches' peak memory, MB", max(self.memory_samples) / 1e6)
         yield Figure("client's longest stall, ms", 1e3 * self.record.max_poll_interval_s)
 
 
