@@ -32,12 +32,15 @@ from experiment import Fault, FlowRow, Testbed, create_parser
 from figures import Figure, FigureTable
 from mesh_traffic import (BIN_S, FRAME_OVERHEAD, GroupRecord, MeshRecord, generate_mesh_flows,
                           run_mesh_client)
+from outside_client import HostEntry
 
 FAULT_TIME_S = 2.0
 # Groups of flows. Those to host N of a failed rack are in FIRST_FAILED_HOST_GROUP + N.
 BYSTANDER_GROUP, FROM_FAILED_RACK_GROUP, FIRST_FAILED_HOST_GROUP = range(3)
 MAX_EXTRA_PERIODS = 10
 PACKETS_PER_THREAD_S = 200_000
+# Of all hosts together. More would take the cores that the switches of a large fabric need.
+POLLS_PER_S = 160_000
 # A TAP host takes a system call for each packet, and counts as this many stream hosts.
 TAP_HOST_COST = 6
 
@@ -94,6 +97,15 @@ def read_allocated_size(path: Path) -> int:
     return 0
 
 
+def resolve_neighbors(namespace: str, host: HostEntry, hosts: list[HostEntry]) -> None:
+    """Fill the ARP cache. Linux reorders or drops the packets that wait for an ARP reply."""
+    addresses = [host["gateway_ip"], *(peer["ip"] for peer in hosts
+                                       if peer["switch"] == host["switch"])]
+    subprocess.run(["ip", "-n", namespace, "-batch", "-"], check=True, text=True, input="".join(
+        f"neighbor replace {address} lladdr {host['gateway_mac']} dev eth0 nud reachable\n"
+        for address in addresses))
+
+
 class ScenarioRun:
     """Runs one scenario on a new fabric."""
 
@@ -141,12 +153,8 @@ class ScenarioRun:
         if step := self.testbed.options.tap_every:
             added = self.run_suvi("netns", "add", "--json", *range(0, len(hosts), step))
             for entry in json.loads(added)["namespaces"]:
-                host = hosts[entry["host"]]
-                host["namespace_path"] = f"/run/netns/{entry['namespace']}"
-                # Linux lets new packets overtake those that waited for an ARP reply.
-                subprocess.run(["ip", "-n", entry["namespace"], "neighbor", "replace",
-                                host["gateway_ip"], "lladdr", host["gateway_mac"], "dev", "eth0",
-                                "nud", "reachable"], check=True)
+                hosts[entry["host"]]["namespace_path"] = f"/run/netns/{entry['namespace']}"
+                resolve_neighbors(entry["namespace"], hosts[entry["host"]], hosts)
         client_load = self.line_packets_per_s * sum(
             TAP_HOST_COST if "namespace_path" in host else 1 for host in hosts)
         start_unix_s = time.time() + 0.5 + len(hosts) / 1000
@@ -154,7 +162,8 @@ class ScenarioRun:
             faults = executor.submit(self.apply_faults, start_unix_s)
             client = executor.submit(
                 run_mesh_client, hosts, [host["ip"] for host in hosts], self.flows, start_unix_s,
-                self.get_group, poll_interval_s=self.testbed.period_s / 5,
+                self.get_group,
+                poll_interval_s=max(self.testbed.period_s / 5, len(hosts) / POLLS_PER_S),
                 thread_count=math.ceil(client_load / PACKETS_PER_THREAD_S))
             while not client.done():
                 self.memory_samples.append(self.measure_memory(status["switches"]))
