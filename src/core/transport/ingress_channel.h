@@ -124,6 +124,7 @@ class IngressChannel {
   void MarkDiscardedPackets(const Ack& ack, TimePoint echoed_send_time);
   void SetSendState(Packet& packet, SendState state);
   void DetectLosses();
+  void ShrinkWindow(const Packet& lost_packet);
 
   void Release(Packet* packet, Counter& outcome) {
     ledger_.Release(accounts_[packet->source_port], packet, outcome);
@@ -149,6 +150,8 @@ class IngressChannel {
   uint32_t reported_grant_ = kSequenceWindow;
   // The latest report does not say whether sequences from here on have arrived.
   uint64_t described_end_ = UINT64_MAX;
+  // When the channel last found its rack silent.
+  TimePoint silence_time_ = TimePoint::min();
   CongestionWindow window_;
   LossTimer loss_timer_;
   GiveUpTimer give_up_timer_;

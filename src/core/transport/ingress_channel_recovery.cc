@@ -200,15 +200,20 @@ void IngressChannel::DetectLosses() {
       } else if (loss_timer_.CheckLoss(packet->state_time)) {
         SetSendState(*packet, is_described ? SendState::kLost : SendState::kUndescribed);
         has_failed_retry |= is_described && packet->is_retransmitted;
-        if (is_described && is_remote()) {
-          window_.RecordLoss(packet->ip_size, loss_timer_.IsPersistentLoss(packet->state_time));
-        }
+        if (is_described && is_remote()) ShrinkWindow(*packet);
       }
     }
     if (packet->send_state == SendState::kLost && IsWithinGrant(*packet)) has_lost_packets = true;
   }
   has_packets_to_resend_ = has_lost_packets;
   if (has_failed_retry) loss_timer_.RecordFailedRetry();
+}
+
+// What an outage took shows no congestion, and a backlog's window would take many round trips to
+// grow back from a fraction of a packet.
+void IngressChannel::ShrinkWindow(const Packet& lost_packet) {
+  if (lost_packet.state_time < silence_time_) return window_.ShrinkToFlight();
+  window_.RecordLoss(lost_packet.ip_size, loss_timer_.IsPersistentLoss(lost_packet.state_time));
 }
 
 void IngressChannel::HandleTimers() {
@@ -267,7 +272,9 @@ void IngressChannel::RecordOutage(RouteStatus route) {
   TimePoint& end_time = is_rack_outage ? path_.hold_end_time : identity_.hold_end_time;
   end_time = std::max(end_time, context_.now + kDrainTimeFactor * duration);
   path_.is_silent = IsRackSilent();
-  if (path_.is_silent) window_.ShrinkToFlight();
+  if (!path_.is_silent) return;
+  silence_time_ = context_.now;
+  window_.ShrinkToFlight();
 }
 
 void IngressChannel::GiveUpSentPackets(LossReason reason) {
