@@ -22,14 +22,22 @@ constexpr double kLinkBytesPerError = 30'000;
 constexpr int kErrorBurstCount = 16;
 // One each for new sessions, their routes, and a request.
 constexpr int kRepairTimesToResume = 3;
+constexpr size_t kTcpFlagsOffset = 13;
 
 // Linux sets PSH in the last frame of each large segment and of each write.
 bool IsFollowedByMoreData(const Packet& packet, size_t host_mtu) {
-  constexpr size_t kTcpFlagsOffset = 13;
   const uint8_t* header = packet.ip_packet();
   return packet.owner != 0 && 2 * size_t{packet.ip_size} > host_mtu && !packet.is_fragment &&
          header[9] == IPPROTO_TCP &&
          (header[(header[0] & 0x0f) * 4 + kTcpFlagsOffset] & (TH_PUSH | TH_FIN)) == 0;
+}
+
+bool IsPureTcpAck(Ipv4Packet packet) {
+  const Bytes segment = packet.payload();
+  return packet.protocol() == IPPROTO_TCP && !packet.is_fragment() &&
+         segment.size() >= sizeof(tcphdr) &&
+         segment.size() == size_t{4} * (segment[kTcpFlagsOffset - 1] >> 4) &&
+         (segment[kTcpFlagsOffset] & (TH_ACK | TH_SYN | TH_FIN | TH_RST)) == TH_ACK;
 }
 
 }  // namespace
@@ -180,6 +188,12 @@ void HostPort::HandleIpPacket(Ipv4Packet packet, Bytes source_mac) {
     return drop_packet(LossReason::kTooBig, IcmpError::kFragmentationNeeded);
   }
   if (packet.ttl() < 2) return drop_packet(LossReason::kHostTtl, IcmpError::kTimeExceeded);
+  // It answers a frame from before the stall. A series of these makes TCP take the stall for the
+  // round trip, and wait for twice as long before it resends what was given up.
+  if (resume_time_ && IsPureTcpAck(packet)) {
+    transaction_.Count(counters.accepted);
+    return transaction_.Count(counters.dropped[LossReason::kHoldTimeout]);
+  }
 
   const uint32_t flow_hash = HashFlow(GetFlowKey(packet));
   transaction_.Count(counters.accepted);

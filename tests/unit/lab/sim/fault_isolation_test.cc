@@ -70,6 +70,21 @@ TEST(FaultIsolationTest, BacklogDelaysNoBystanderDuringOrAfterAnOutage) {
   }
 }
 
+// Only the cut loses copies.
+TEST(FaultIsolationTest, BacklogRestartsAsFastAfterACutAsAfterAPause) {
+  FlowTable flows;
+  flows.AddFlow(MakeFlow(0, kFailedHost, 50e6, 100ms));
+  const auto measure_seconds = [&](std::string_view fault_rows) {
+    const SimulationResult result = TestFabric(BuildTestClos()).Simulate(flows, fault_rows);
+    return result.run.flow_figures.completion_seconds.max;
+  };
+  // New routes and the report of the losses take up to 10 periods.
+  EXPECT_LE(
+      measure_seconds("0.02,cut,tor-1-0:agg-1-0,\n0.02,cut,tor-1-0:agg-1-1,\n"
+                      "0.1,heal,tor-1-0:agg-1-0,\n0.1,heal,tor-1-0:agg-1-1,"),
+      measure_seconds("0.02,pause,tor-1-0,\n0.1,resume,tor-1-0,") + ToSeconds(kMaxExtraDelay));
+}
+
 TEST(FaultIsolationTest, SmallPacketsAreHeldForAsLongAsLargeOnes) {
   for (const uint16_t payload_size : {22, 150}) {
     SCOPED_TRACE(payload_size);

@@ -1,6 +1,7 @@
 // A ToR as its hosts' IP gateway, seen through the host ports.
 #include <gmock/gmock.h>
 #include <netinet/ip_icmp.h>
+#include <netinet/tcp.h>
 
 #include "core/runtime/switch_limits.h"
 #include "core/wire/ipv4.h"
@@ -157,6 +158,30 @@ TEST_F(GatewayTest, ReportsAndCountsUndeliverablePackets) {
   EXPECT_EQ(GetIcmpAnswer(BuildPing(near_, far_ + 2)), ICMP_DEST_UNREACH << 8 | ICMP_HOST_UNREACH);
   for (const auto reason : {LossReason::kTooBig, LossReason::kHostTtl, LossReason::kNoSuchHost}) {
     EXPECT_EQ(counters_.dropped[reason].Get(), 1) << GetName(reason);
+  }
+}
+
+TEST_F(GatewayTest, DropsOnlyPureTcpAcksThatWaitedOutAPauseBeyondHoldTimeout) {
+  const auto send_segment = [&](size_t payload_size, uint8_t flags) {
+    Frame frame = BuildPing(near_, far_, kMinIpv4HeaderSize + sizeof(tcphdr) + payload_size);
+    frame[kEthernetHeaderSize + 9] = IPPROTO_TCP;
+    SetIpv4Size(&frame[kEthernetHeaderSize], frame.size() - kEthernetHeaderSize);
+    StoreInteger<uint16_t>(&frame[kIcmpOffset + 12], 5 << 12 | flags);
+    Send(kNear, frame);
+  };
+  const Duration hold_timeout = fabric_.topology().settings.hold_timeout;
+  for (const Duration pause : {hold_timeout - 10ms, hold_timeout + 10ms}) {
+    fabric_.Inject("pause", "tor-0-0");
+    send_segment(0, TH_ACK);
+    send_segment(1, TH_ACK);
+    send_segment(0, TH_ACK | TH_FIN);
+    fabric_.RunFor(pause);
+    fabric_.Inject("resume", "tor-0-0");
+    fabric_.RunFor(500ms);
+    send_segment(0, TH_ACK);
+    const size_t dropped_count = pause > hold_timeout ? 1 : 0;
+    EXPECT_EQ(std::ranges::count_if(Receive(kFar), std::not_fn(IsArp)), 4 - dropped_count);
+    EXPECT_EQ(counters_.dropped[LossReason::kHoldTimeout].Get(), dropped_count);
   }
 }
 
