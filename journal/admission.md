@@ -17,7 +17,9 @@ behind the backlog and filled the ingress buffer. That buffer and the hold buffe
 Bystanders' worst completion time on `small` at 70% load is 5 ms without a fault, and 10 ms with a pause of 3 s. A backlog that restarts at four packets and takes queues for three times
 as long made that 7 ms, and drained as fast. With real processes and before that rule, the longest delay was 14 to 23 ms for a pause, a cut, a death and a crash loop, and the drain took 93 to 96% of the spare rate.
 
-At 95% load, a pause of 4.5 s loses nothing, but bystanders wait up to 2.7 s during the drain, and 0.24 s with real processes. That was not traced.
+At 95% load, a pause of 4.5 s loses nothing, but bystanders wait during the drain: up to 2.7 s before that rule, and 0.27 to 0.35 s now. Single packets wait under 75 ms, with one exception. In a trace, the slow ones
+belong to each host's heaviest flow, and wait at their ingress ToR for the grant of a full host link. Headers bring the links to 98%, so what the backlog takes from a shared link comes back as a burst that drains slowly.
+A backlog that yielded everything would never drain at this load, so this stays.
 
 A third packet size class keeps RAM within four times the bytes. The ledger and the new reorder window together cost 1.3% more instructions.
 
@@ -35,6 +37,18 @@ Real processes, kernel TCP, a pause of 10 s at the receiver's ToR. BBR showed th
 | Also drops its own hosts' packets | 11, but 17.8 for flows out of the rack, which had lost nothing |
 | Discards only what waited in its sockets | 11 to 13.5 with many flows, but 15 to 23 with one: a single staged frame is enough |
 | **Waits until the senders' `base` shows what was given up** | 11.2 to 12.7 |
+
+That did not hold for BBR with a full window. `ss` showed why: the receiver's last ACKs had waited in the paused ToR's TAP queue. Each gave a sample of 10 s, the timeout became 30 s, and the segments behind them had been given up.
+Eight flows on `small` at 20 Mbit/s, outages of 7 to 13 s; seconds from the rack's return until a flow resumes:
+
+| | Runs | Bulk BBR into the rack | Other flows into it | Flows out of it |
+|---|---|---|---|---|
+| A kill | 13 | 0.4 to 5.0 | Up to 3.0 | Up to 11.0 |
+| A pause | 8 | 0.3 to 5.6, and over 14 in three runs | Up to 3.2 | Up to 0.4 |
+| **A pause, after which the ToR drops pure ACKs until it writes again** | 15 | 0.9 to 7.2 | Up to 3.4 | Up to 0.5 |
+
+One long sample remains, after a kill too: the answer to a duplicate segment echoes an old timestamp. A flow with data in both directions keeps its stale ACKs.
+Dropping every stale packet would cover that, but would make a stall of a slow machine lose data.
 
 The first version also made a blocked port wait. Its reports then showed no progress, and 5 of 6,000 seeds lost packets.
 
@@ -61,6 +75,9 @@ Bystanders were still 10 to 34 P late in 1 of 25,000 campaign seeds, although th
 | Growth by a half | 0 | 9.2 |
 | **By a quarter** | 0 | 7.1; 9.2 in 30,000 other seeds |
 
+Seed 810005484 was still 29 P late, with 1 Gbit/s hosts and 50 Mbit/s uplinks. The wrong guess was that the backlog's minimum rate filled the uplinks; scaling it to them gave 25 P. The trace showed that the copies lost in the cut
+had shrunk the window to 0.3 packets. It took 85 P to grow back, the backlog outlasted its time in the hold buffer, and its rest left under the ordinary law. Such losses now leave four packets.
+
 The check no longer limits host links. A second class in the link queues was not built: it would cost every packet CPU time.
 
 ## Stale waits on slow machines
@@ -75,7 +92,22 @@ The check no longer limits host links. A second class in the link queues was not
 `reference` at 70% load needs nearly all 32 cores: without a fault its longest delay was 0.36 s, and 8.4 s beside compilers.
 
 TAP runs on a busy machine lacked packets even without a fault, for two reasons. A starved ToR refuses frames, and counted all 11,016 of them. And up to 71 packets were misordered, which the client also counts
-as lost. That did not recur in 20 runs with a permanent ARP entry for the gateway, so the host's own ARP queue is the probable cause.
+as lost.
+
+Packet sockets on both TAP devices showed that **the sending host reorders them**. Linux marks a neighbor as resolved, and then sends the packets that waited, from the ToR's `write` of the ARP reply. The application's next packets overtake those.
+Runs of 0.1 s with 64 TAP hosts on a busy machine, each row about 827,000 packets:
+
+| ARP caches | Runs with misordered packets, of 50 | Misordered at the sender's device | At the receiver's | Flows whose two captures differ |
+|---|---|---|---|---|
+| Empty | 32 | 896 | 896 | 0 |
+| The gateway is resolved | 5 | 37 | 37 | 0 |
+| **The hosts of the same rack too** | 0 | 0 | 0 | 0 |
+
+Every such sender had sent an ARP request in that run. The benchmark now fills the caches first.
+
+## The drain's bound
+On `medium` the drain takes about 0.9 of what the *host* links have spare. In a simulation, all four switch links of the returning rack are 99.9 to 100.1% full in both directions, from 0.2 s after its return until the backlog is gone.
+Headers and reports take 3% of them, which is a tenth of the 30% that is spare. Only a smaller header or fewer reports could raise the figure.
 
 ## Overload
 Real processes, 4 pods on 4 cores at 20 Mbit/s, two runs each while the machine was otherwise quiet. Beside other load, every version had gaps of 5 to 25 s.

@@ -28,7 +28,16 @@ Resent behind the delays of 96 machines, on four pods:
 | Four times, and that common width at most 9.5 P | 0.04% | 0.51% |
 
 The fourth row failed on 96 real machines: one bad pod is 16 racks, and healthy pods then waited 1.7 s after a spine's pause. **The bound is kept, with three times the lag** (0.07 to 0.09% of the permutation), at the cost of sparse traffic under spikes.
-Lifting it when racks of many pods agree was not tried.
+
+Sparse traffic (200 flows for each host) therefore misses the target of 0.3%. Each remedy widens the window that a loss waits for, so none was kept; the setting `reorder_window` makes the same trade:
+
+| The common width's bound | Sparse traffic, resent in 4 s | Permutation |
+|---|---|---|
+| **9.5 P** | 0.66 to 0.68% | 0.09 to 0.12% |
+| 17.5 P | 0.32% | |
+| 31.5 P | 0.10% | |
+| It grows by 1 P for each lag beyond the window, and shrinks by that in 333 packets | 0.54% | 0.10% |
+| By 3 P, and in 1,000 packets. It settles near 18 P | 0.41%; 0.27% in 12 s | 0.14% |
 
 Leaving all time in link queues out of the lag resent 0.7% of a healthy mesh at 5 Mbit/s and 24 ms. Counting up to 2 P resends 0.03%.
 
