@@ -49,7 +49,8 @@ inline constexpr const char* kTakeOverOption = "--take-over";
 inline constexpr const char* kCheckResponse = "can start\n";
 
 // Each process starts with a POSIX lock on one byte of the switch's lock file. A successor
-// locks the owner's byte at the commit, and unlocks its own once it has started.
+// locks the owner's byte at the commit, and unlocks its own once it has started. The file holds the
+// last owner's pid_t.
 inline constexpr const char* kLockExtension = ".lock";
 inline constexpr off_t kOwnerLockOffset = 0;
 inline constexpr off_t kSuccessorLockOffset = 1;

@@ -1,6 +1,7 @@
 """Linux hosts in network namespaces, on TAP ports."""
 
 import contextlib
+import fcntl
 import json
 import os
 import pathlib
@@ -48,6 +49,20 @@ def test_tcp_and_udp_work_at_once_and_after_tor_restarts(fabric):
         run_in_host(fabric, 0, sys.executable, "-c", ECHO_CLIENT, server_address)
         fabric.run("fault", "restart", "tor-1-1")
         run_in_host(fabric, 0, sys.executable, "-c", ECHO_CLIENT, server_address)
+
+
+def test_restart_and_down_wait_until_a_killed_tor_has_released_its_devices(start_fabric):
+    # An exit releases the lock first, and then sleeps for each device.
+    host_count = 64
+    fabric = start_fabric(pods=1, hosts_per_rack=host_count)
+    add_namespaces(fabric, *range(host_count))
+    for command in 3 * [("fault", "restart", "tor-0-0")] + [("down",)]:
+        wait_until(lambda: sum(host["connected"] for host in fabric.query("stats")["hosts"])
+                   == host_count)
+        os.kill(fabric.get_switch("tor-0-0")["pid"], signal.SIGKILL)
+        with open(fabric.run_directory / "fabric/tor-0-0.lock") as lock_file:
+            fcntl.lockf(lock_file, fcntl.LOCK_SH)
+        fabric.run(*command)
 
 
 def test_large_segments_cross_the_fabric_as_ordinary_frames(start_fabric):

@@ -43,6 +43,8 @@ int OpenLockFile(const std::string& switch_name) {
 
 void LockAsOwner(int lock_file) {
   SetLock(lock_file, {.l_type = F_WRLCK, .l_start = kOwnerLockOffset, .l_len = 1});
+  const pid_t pid = getpid();
+  CheckSystemCall(static_cast<int>(pwrite(lock_file, &pid, sizeof pid, 0)), "write the lock file");
 }
 
 ProcessState TakeOverSwitch(const SwitchConfig& config, const std::string& config_file,

@@ -10,6 +10,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <sstream>
 
 #include "base/errors.h"
 #include "daemon/daemon_interface.h"
@@ -22,6 +23,8 @@ namespace {
 constexpr const char* kLogExtension = ".log";
 constexpr const char* kKeptDeadExtension = ".killed";
 constexpr const char* kMaintenanceExtension = ".maintenance";
+// PF_EXITING in ProcessStat::flags.
+constexpr uint32_t kExitingFlag = 4;
 
 // Shared with the child, which runs in the parent's memory until exec.
 struct ChildContext {
@@ -35,13 +38,27 @@ struct ChildContext {
   int error_number;
 };
 
-// Returns the state letter of proc_pid_stat(5), or zero if there is no such process.
-char ReadProcessState(pid_t pid) {
+// Fields of proc_pid_stat(5); zero if there is no such process.
+struct ProcessStat {
+  char state = 0;
+  uint32_t flags = 0;
+};
+
+ProcessStat ReadProcessStat(pid_t pid) {
   std::string line;
   std::getline(std::ifstream("/proc/" + std::to_string(pid) + "/stat"), line);
   // The state follows the command name, which is in parentheses.
   const size_t name_end = line.rfind(") ");
-  return name_end == std::string::npos ? '\0' : line[name_end + 2];
+  if (name_end == std::string::npos) return {};
+  ProcessStat stat;
+  int64_t skipped = 0;
+  std::istringstream(line.substr(name_end + 2)) >> stat.state >> skipped >> skipped >> skipped >>
+      skipped >> skipped >> stat.flags;
+  return stat;
+}
+
+FileDescriptor OpenPidfd(pid_t pid) {
+  return FileDescriptor(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
 }
 
 bool OpenAs(int descriptor, const char* path, int flags) {
@@ -112,6 +129,8 @@ void SwitchProcess::Spawn(const SpawnOptions& options, const std::filesystem::pa
   std::vector arguments = {installed_program.c_str(), directory_.c_str(), name_.c_str()};
   if (!options.successor_config_file.empty()) {
     arguments.insert(arguments.end(), {kTakeOverOption, options.successor_config_file.c_str()});
+  } else {
+    WaitForExitingOwner();
   }
   SpawnProgram(program.empty() ? installed_program : program, std::move(arguments), options);
 }
@@ -165,7 +184,7 @@ ProcessStatus SwitchProcess::GetStatus() const {
   // A traced process has state 't' while it is paused, but also briefly at each system call.
   constexpr Duration kMinTracedPause = std::chrono::milliseconds(500);
   WaitUntil(kMinTracedPause, [&] {
-    state = ReadProcessState(pid);
+    state = ReadProcessStat(pid).state;
     return state != 't';
   });
   if (state == 0) return {};
@@ -219,6 +238,7 @@ FileDescriptor SwitchProcess::SendSignal(int signal_number) const {
   FileDescriptor successor = SignalSuccessor(signal_number);
   if (signal_number == SIGKILL) WaitForExit(successor);
   FileDescriptor owner = SignalLockHolder(kOwnerLockOffset, signal_number);
+  if (signal_number == SIGKILL && !owner.is_open()) WaitForExitingOwner();
   return owner.is_open() ? std::move(owner) : std::move(successor);
 }
 
@@ -229,7 +249,7 @@ FileDescriptor SwitchProcess::SignalSuccessor(int signal_number) const {
 FileDescriptor SwitchProcess::SignalLockHolder(off_t offset, int signal_number) const {
   const pid_t pid = FindLockHolder(offset);
   if (pid == 0) return {};
-  FileDescriptor pidfd(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
+  FileDescriptor pidfd = OpenPidfd(pid);
   if (!pidfd.is_open() && errno != ESRCH) CheckSystemCall(-1, "pidfd_open");
   // The second query proves that the pid was not reused before pidfd_open.
   if (!pidfd.is_open() || FindLockHolder(offset) != pid) return {};
@@ -238,6 +258,14 @@ FileDescriptor SwitchProcess::SignalLockHolder(off_t offset, int signal_number) 
     CheckSystemCall(-1, "pidfd_send_signal");
   }
   return pidfd;
+}
+
+void SwitchProcess::WaitForExitingOwner() const {
+  pid_t pid = 0;
+  std::ifstream(GetPath(kLockExtension)).read(reinterpret_cast<char*>(&pid), sizeof pid);
+  // If the pid was reused, this waits at most for the end of another exit.
+  const FileDescriptor pidfd = OpenPidfd(pid);
+  if ((ReadProcessStat(pid).flags & kExitingFlag) != 0) WaitForExit(pidfd);
 }
 
 pid_t SwitchProcess::GetPid() const {

@@ -85,6 +85,8 @@ class SwitchProcess {
   // Returns the pid of a process that has locked any of these bytes of the lock file, or 0.
   [[nodiscard]] pid_t FindLockHolder(off_t offset, off_t size = 1) const;
   FileDescriptor SignalLockHolder(off_t offset, int signal_number) const;
+  // A dying process loses its lock before its sockets and TAP devices are released.
+  void WaitForExitingOwner() const;
   [[nodiscard]] std::filesystem::path GetPath(const char* extension) const;
 
   std::filesystem::path directory_;
