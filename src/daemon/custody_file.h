@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <cerrno>
+#include <utility>
 
 #include "base/errors.h"
 #include "base/file_descriptor.h"
@@ -21,7 +22,13 @@ class CustodyFile final : public CustodyMemory {
         size_(std::max(size, map_.bytes().size())) {}
 
   [[nodiscard]] MutableBytes bytes() const override { return {map_.bytes().data(), size_}; }
-  bool Allocate(size_t offset) override { return ChangeRange(0, offset, kChunkSize); }
+  bool Allocate(size_t offset) override {
+    if (ChangeRange(0, offset, kChunkSize)) return true;
+    if (!std::exchange(has_warned_, true)) {
+      PrintWarning("the fabric's directory has no space for more packets; hosts get backpressure");
+    }
+    return false;
+  }
   void Release(size_t offset, size_t size) override {
     CheckSystemCall(ChangeRange(FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, size) ? 0 : -1,
                     "fallocate");
@@ -39,6 +46,7 @@ class CustodyFile final : public CustodyMemory {
   FileDescriptor file_;
   MemoryMap map_;
   size_t size_;
+  bool has_warned_ = false;
 };
 
 }  // namespace suvi
