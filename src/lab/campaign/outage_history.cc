@@ -95,6 +95,17 @@ OutageHistory::Intervals OutageHistory::ListSwitchOutages(SwitchId id) const {
   return outages;
 }
 
+OutageHistory::Intervals OutageHistory::ListCrashOutages(SwitchId id) const {
+  Intervals outages = ListSwitchOutages(id);
+  std::erase_if(outages, [&](const Interval& outage) {
+    return std::ranges::none_of(scenario_.faults, [&](const Fault& fault) {
+      return IsCrash(fault) && fault.target == id && outage.begin <= fault.time &&
+             fault.time <= outage.end;
+    });
+  });
+  return outages;
+}
+
 OutageHistory::Intervals OutageHistory::ListLinkOutages(size_t link) const {
   const std::array<SwitchId, 2> ends = topology_.links[link].switches;
   Intervals outages = ListSilences(link);
@@ -198,9 +209,7 @@ Duration OutageHistory::GetLastDisconnectionTime(RackId source, HostIndex destin
 Duration OutageHistory::GetLastTimeoutTime(RackId source, HostIndex destination) const {
   const RackId rack = GetHostLocation(topology_, destination).rack;
   // No partition separates a rack from itself, but a ToR that was dead gives all its packets up.
-  Intervals outages = rack == source && GetLastCrashTime(scenario_, rack) != Duration::min()
-                          ? ListSwitchOutages(rack)
-                          : ListPartitions(source, rack);
+  Intervals outages = rack == source ? ListCrashOutages(rack) : ListPartitions(source, rack);
   for (const HostOutage& outage : scenario_.outages) {
     if (outage.host == destination) outages.push_back({outage.begin, outage.end});
   }

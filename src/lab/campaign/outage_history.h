@@ -44,6 +44,8 @@ class OutageHistory {
   [[nodiscard]] Duration GetNewsTime(Duration time) const;
   [[nodiscard]] Intervals ListSilences(size_t link) const;
   [[nodiscard]] Intervals ListSwitchOutages(SwitchId id) const;
+  // Those of them in which the switch crashed.
+  [[nodiscard]] Intervals ListCrashOutages(SwitchId id) const;
   [[nodiscard]] Intervals ListLinkOutages(size_t link) const;
   // The intervals in which no path joins the racks.
   [[nodiscard]] Intervals ListPartitions(RackId source, RackId destination) const;

@@ -78,10 +78,12 @@ void CheckReasons(const Evidence& evidence, OutageLog& outages, Violations& viol
             "the port of host {} failed at {:.6f} s without a fault of {}", failure.host,
             ToSeconds(failure.time), topology.switches[rack].name);
   }
-  uint64_t refused_count = fabric.totals.refused.GetTotal();
-  if (HasTorLostState(evidence, outages)) {
-    refused_count -= fabric.totals.refused[RefusalReason::kInputLost].Get();
+  for (const RackId rack : fabric.input_loss_racks) {
+    Require(outages.HasLostState(rack), violations, "{} counts input_lost without a loss of state",
+            topology.switches[rack].name);
   }
+  const uint64_t refused_count =
+      fabric.totals.refused.GetTotal() - fabric.totals.refused[RefusalReason::kInputLost].Get();
   Require(refused_count == 0, violations, "the ToRs refused {} frames", refused_count);
   Require(fabric.totals.final_in_custody == 0, violations,
           "{} packets are still in custody after draining", fabric.totals.final_in_custody);

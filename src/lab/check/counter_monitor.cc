@@ -105,6 +105,8 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
     evidence.totals.Merge(totals);
     machines[GetMachine(fabric_.topology, id)].push_back(totals);
     if (id < evidence.accepted_packets.size()) evidence.accepted_packets[id] = totals.accepted;
+    if (totals.refused[RefusalReason::kInputLost].Get() > 0)
+      evidence.input_loss_racks.push_back(id);
 
     for (size_t number = 0; number < kEnumNames<LossReason>.size(); ++number) {
       const auto reason = static_cast<LossReason>(number);

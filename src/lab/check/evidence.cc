@@ -119,6 +119,7 @@ void MergeFabric(FabricEvidence& fabric, FabricEvidence other) {
   std::ranges::move(other.hot_windows, std::back_inserter(fabric.hot_windows));
   fabric.totals.Merge(other.totals);
   Append(fabric.losses, other.losses);
+  Append(fabric.input_loss_racks, other.input_loss_racks);
   fabric.underlay_delay = std::max(fabric.underlay_delay, other.underlay_delay);
   fabric.underlay_loss_fraction =
       std::max(fabric.underlay_loss_fraction, other.underlay_loss_fraction);

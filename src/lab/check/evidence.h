@@ -270,6 +270,8 @@ struct FabricEvidence {
 
   SwitchTotals totals;
   std::vector<LossRecord> losses;
+  // Those whose ToR has refused frames as input_lost.
+  std::vector<RackId> input_loss_racks;
   // SwitchTotals::accepted by RackId.
   std::vector<uint64_t> accepted_packets;
 };

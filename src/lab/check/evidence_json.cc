@@ -50,7 +50,8 @@ SUVI_FIELDS(FabricEvidence, duration, active_duration, switches, faults, unplann
             longest_silence, sample_count, missed_sample_count, max_hop_count, loops, failovers,
             fallback_comparison_count, longest_restart_fallback, fallback_violations, link_load,
             hot_windows, totals, link_delays, remote_silences, underlay_delay,
-            underlay_loss_fraction, accepted_packets, losses, lossy_intervals, machines)
+            underlay_loss_fraction, accepted_packets, losses, input_loss_racks, lossy_intervals,
+            machines)
 SUVI_FIELDS(PacketTotals, sent, received, reordered, duplicated, corrupted, foreign)
 SUVI_FIELDS(PairLoad, source, destination, first_bin, offered_bytes)
 SUVI_FIELDS(FlowLoss, flow, source, destination, packet_count, first_send, last_send, end,
@@ -178,6 +179,7 @@ bool IsConsistent(const Evidence& evidence) {
          are_below(fabric.failovers, &FailoverRecord::wire, wire_count) &&
          are_below(fabric.failovers, &FailoverRecord::rack, rack_count) &&
          are_below(fabric.losses, &LossRecord::rack, rack_count) &&
+         are_below(fabric.input_loss_racks, std::identity(), rack_count) &&
          std::ranges::all_of(evidence.hosts.host_loads, is_valid_load) &&
          std::ranges::all_of(fabric.faults, is_valid_fault) &&
          std::ranges::all_of(fabric.hot_windows, is_valid_window);

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "core/custody/custody_layout.h"
 #include "core/runtime/switch_limits.h"
 
 namespace suvi {
@@ -32,7 +33,7 @@ SimulatedSwitch::SimulatedSwitch(SwitchConfig config, const MachineModel& model,
     : config_(std::move(config)),
       model_(model),
       random_(seed),
-      memory_(MemoryMap::CreateAnonymous(SharedState::GetSize(config_))),
+      memory_(MemoryMap::CreateAnonymous(SharedState::GetMaxSize())),
       shared_state_(SharedState::Initialize(memory_.bytes(), config_)),
       unread_bytes_(config_.ports.size()),
       host_ports_(config_.host_ports.size()) {}
@@ -58,11 +59,17 @@ void SimulatedSwitch::Start(TimePoint now) {
   if (!custody_memory_) clock_offset_ = Scale(model_.max_clock_offset, random_.DrawFraction());
   state_ = ProcessState::kRunning;
   CreateCore(now, {.write_progress = write_progress_});
-  if (state_ == ProcessState::kDead) return;
-  uncounted_frame_count_ = written_frame_count_;
+  if (state_ == ProcessState::kDead || !config_.is_tor()) return;
+  uint64_t deficit = written_frame_count_;
   for (const HostPortCounters& port : shared_state_.counters().host_ports) {
-    uncounted_frame_count_ -= port.tx_frames.Get();
+    deficit -= port.tx_frames.Get();
   }
+  // An earlier start can have discarded the state, and then have been killed.
+  const Incarnation incarnation =
+      reinterpret_cast<const CustodyHeader*>(GetCustodyBytes().data())->identity.incarnation;
+  if (incarnation != last_incarnation_) uncounted_frame_count_ += deficit - last_frame_deficit_;
+  last_incarnation_ = incarnation;
+  last_frame_deficit_ = deficit;
 }
 
 InheritedState SimulatedSwitch::PrepareHandover(const SwitchConfig& config) {

@@ -122,6 +122,9 @@ class SimulatedSwitch : private SwitchOutput {
   WriteProgress write_progress_;
   uint64_t written_frame_count_ = 0;
   uint64_t uncounted_frame_count_ = 0;
+  // At the last start that finished. The deficit is written_frame_count_ minus the counted frames.
+  Incarnation last_incarnation_ = 0;
+  uint64_t last_frame_deficit_ = 0;
   size_t steps_until_kill_ = 0;
   std::unique_ptr<EmulatedSwitch> core_;
   ProcessState state_ = ProcessState::kDead;

@@ -38,7 +38,8 @@ TEST(FrameBufferTest, SkipsInvalidLengthsWhereverTheStreamIsSplit) {
       mmsghdr& message = buffer.PrepareInput();
       const iovec space = *message.msg_hdr.msg_iov;
       const size_t limit = random.DrawBelow(2) == 0 ? 1 + random.DrawBelow(5) : space.iov_len;
-      message.msg_len = stream.copy(static_cast<char*>(space.iov_base), limit, offset);
+      message.msg_len =
+          stream.copy(static_cast<char*>(space.iov_base), std::min(limit, space.iov_len), offset);
       offset += message.msg_len;
       buffer.CommitInput();
       while (buffer.HasFrame()) {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "daemon/io/frame_buffer.h"
 #include "daemon/socket_test_support.h"
 #include "offload_test_support.h"
 
@@ -160,6 +161,12 @@ TEST_F(TapInputQueueTest, CountsFramesThatReachTheTimeoutOrLoseTheirFile) {
   std::filesystem::remove(storage_.Get().input_path);
   EXPECT_TRUE(TapInputQueue(kLimits, {}, storage_.Get()).empty());
   EXPECT_EQ(drop_count_.Get(), 1);
+  EXPECT_EQ(storage_.Get().counters.refused[RefusalReason::kInputLost].Get(), 3);
+}
+
+TEST_F(TapInputQueueTest, StreamPortThatReplacesThePortCountsItsBacklog) {
+  Push({.payload_size = 3000}, MakeGsoHeader(1000));
+  EXPECT_FALSE(FrameBuffer(storage_.Get(), 4096, /*has_stream_ended=*/true).HasFrame());
   EXPECT_EQ(storage_.Get().counters.refused[RefusalReason::kInputLost].Get(), 3);
 }
 

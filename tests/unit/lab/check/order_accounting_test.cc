@@ -51,6 +51,15 @@ TEST_F(DeliveryTest, OrderFailsOnCorruptedPacket) {
   EXPECT_THAT(Judge(Promise::kOrder), FailsWith("1 corrupted"));
 }
 
+TEST_F(DeliveryTest, WipeExcusesLostInputOnlyInItsRack) {
+  run.Inject("wipe", "tor-0-0");
+  run.GetCounters("tor-0-0").refused[RefusalReason::kInputLost].Add();
+  run.GetCounters("tor-1-0").refused[RefusalReason::kInputLost].Add();
+  const Verdict verdict = Judge(Promise::kAccounting);
+  EXPECT_THAT(verdict, FailsWith("tor-1-0 counts input_lost"));
+  EXPECT_EQ(verdict.violations.count, 1);
+}
+
 TEST_F(DeliveryTest, SpineCrashExcusesNoLoss) {
   run.Inject("kill", "spine-0-0");
   run.Advance(600);

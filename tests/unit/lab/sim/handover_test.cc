@@ -123,9 +123,9 @@ class ChangedConfigurationTest : public testing::Test {
   SwitchConfig config_ = first_config_;
 };
 
-TEST_F(ChangedConfigurationTest, CustodyOutlastsRemovedPortsAndOtherBuffers) {
+TEST_F(ChangedConfigurationTest, CustodyOutlastsNewRacksRemovedPortsAndOtherBuffers) {
   config_.host_ports.pop_back();
-  config_.addresses.first_hosts = {0, 1, 3, 5, 7, 9, 11};
+  config_.addresses.first_hosts = {0, 1, 3, 5, 7, 9, 11, 20};
   config_.settings.ingress_buffer = config_.settings.hold_buffer = 1;
   fabric_.Reconfigure(config_);
   config_ = first_config_;
