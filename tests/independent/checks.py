@@ -131,6 +131,16 @@ def check_accounting(switches, all_flows, crashed_switches, allowed_reasons):
                         "which no fault causes")
 
 
+def check_input_counters(fabric, traffic, switch, unread_packets):
+    """Each frame that `switch` read was accepted, or is counted after a loss of its files."""
+    name, accepted, lost = switch["name"], switch["accepted"], switch["refused"]["input_lost"]
+    sent = sum(flow.sent_count for flow in traffic.flows if flow.source.tor == name)
+    unread = sum(flow.source.tor == name for flow, _ in unread_packets)
+    require(sent - unread <= accepted + lost <= sent
+            and (lost == 0 or any(outage.tor == name for outage in fabric.lossy_outages)),
+            f"accounting: {name} has {sent=} {unread=} {accepted=} input_lost={lost}")
+
+
 def check_record(fabric, traffic, may_lose=lambda flow: False, allowed_reasons=()):
     """Drains the fabric, and checks order, loss and accounting."""
     drain_traffic(fabric, traffic)
@@ -138,8 +148,11 @@ def check_record(fabric, traffic, may_lose=lambda flow: False, allowed_reasons=(
     unread_packets = list_unread_packets(fabric, traffic)
     check_loss(traffic.flows, may_lose, lambda *packet: packet in unread_packets or any(
         can_have_lost(fabric, outage, *packet) for outage in fabric.lossy_outages))
-    check_accounting(fabric.get_stats()["switches"], traffic.flows, fabric.crashed_switches,
+    switches = fabric.get_stats()["switches"]
+    check_accounting(switches, traffic.flows, fabric.crashed_switches,
                      set(allowed_reasons).union(*(item.reasons for item in fabric.lossy_outages)))
+    for switch in switches:
+        check_input_counters(fabric, traffic, switch, unread_packets)
 
 
 def check_host_counters(fabric, traffic):

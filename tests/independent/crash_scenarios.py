@@ -157,11 +157,6 @@ def run_wiped_input(trial):
     wait_until(lambda: len(flow.source.send_queue) > 100, "backpressure")
     fabric.inject_fault("wipe", TORS[0])
     trial.check_record()
-    switch = fabric.get_switch_stats(TORS[0])
-    read_count = flow.sent_count - len(checks.list_unread_packets(fabric, trial.traffic))
-    counted = switch["accepted"] + sum(switch["refused"].values())
-    require(counted >= read_count,
-            f"accounting: {TORS[0]} read at least {read_count} frames, and counts {counted}")
 
 
 def alter_bytes(content, generator):
