@@ -1,9 +1,41 @@
 # Checking from outside
 
 The simulator's hosts and network are ideal in ways that Linux is not, and `suvi run` shares assumptions with the switch. So
-`tests/independent/` is written from the manual alone. This file has what it found in version 0.2.0, and its earlier results.
+`tests/independent/` is written from the manual alone. This file has what it found, and its earlier results.
 
-## Findings
+## ToR crashes with stored state
+
+| The documents promise | Checked by |
+|---|---|
+| A kill and a start within `hold_timeout` lose only unread frames, also during recovery and during `suvi restart` | `kills`, `killed_handovers`, `tor_crashes`, `long_deaths` |
+| An incomplete last frame comes again whole; all counters stay exact | The same |
+| The supervisor's backoff stays below `hold_timeout`, and SIGKILL never discards the state | `supervised_kills` |
+| A wipe or a long death loses only that ToR's packets of that time, and counts them | `tor_crashes`, `wiped_input`, `long_deaths` |
+| A truncated, altered, older or foreign file is not trusted, and a second abort discards the state | `damaged_files`, `aborts` |
+| On a TAP port, only the write in progress is in doubt | `tap_kills`, with UDP, so not for a coalesced write |
+| A full file system is backpressure; state of another boot or format is refused | Not checked from outside |
+
+The old check let every flow of a crashed ToR lose any number of packets. To be strict, the client must know what the ToR had read:
+
+| Option | Verdict |
+|---|---|
+| The ToR's `accepted` | The switch's opinion of itself, and blind to frames that are read and not yet accepted |
+| `ECONNRESET` at the close | Says only whether anything was unread |
+| `SIOCOUTQ` | Counts the kernel's buffers, not bytes |
+| **The peer's unread bytes from `sock_diag`, every 2 ms** | A lower bound of what was read, and exact after a SIGSTOP. For a TAP port, the device's `tx_packets` is exact |
+
+With `wipe` in place of each `restart`, six of six scenarios fail. So do `kills`, `supervised_kills` and `killed_handovers` on a build without stored state.
+
+| Scenario | Result | Outcome |
+|---|---|---|
+| `wiped_input` | A wipe lost 14 to 25 frames that were read and not yet accepted, in no counter. `suvi run` takes such frames for unread | Fixed: `input_lost` |
+| `tap_kills` | No command showed `in_doubt` | Fixed |
+| `tap_kills` | A kill can lose the frame of one TAP read: 2 or 3 in each of three runs of 40 s | Counted as `input_lost`. The check allows one for each kill |
+| `tap_kills` | Right after a SIGKILL of a ToR with TAP ports, 6 of 20 `suvi fault restart` failed on its UDP port, and one `suvi down` on its device. By reading, the process loses its lock before the kernel closes those | RACE_OUTCOME |
+
+One mistake of the check: 2 frames that a TAP device had sent were neither accepted nor refused. They were probably ARP replies; with ARP off, the sums are exact.
+
+## Findings in version 0.2.0
 
 | Scenario | Result | Mechanism | Outcome |
 |---|---|---|---|
