@@ -31,7 +31,7 @@ With `wipe` in place of each `restart`, six of six scenarios fail. So do `kills`
 | `wiped_input` | A wipe lost 14 to 25 frames that were read and not yet accepted, in no counter. `suvi run` takes such frames for unread | Fixed: `input_lost` |
 | `tap_kills` | No command showed `in_doubt` | Fixed |
 | `tap_kills` | A kill can lose the frame of one TAP read: 2 or 3 in each of three runs of 40 s | Counted as `input_lost`. The check allows one for each kill |
-| `tap_kills` | Right after a SIGKILL of a ToR with TAP ports, 6 of 20 `suvi fault restart` failed on its UDP port, and one `suvi down` on its device. By reading, the process loses its lock before the kernel closes those | RACE_OUTCOME |
+| `tap_kills` | Right after a SIGKILL of a ToR with TAP ports, 6 of 20 `suvi fault restart` failed on its UDP port, and one `suvi down` on its device. By reading, the process loses its lock before the kernel closes those | Fixed: 0 of 20 |
 
 One mistake of the check: 2 frames that a TAP device had sent were neither accepted nor refused. They were probably ARP replies; with ARP off, the sums are exact.
 

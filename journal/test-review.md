@@ -91,18 +91,18 @@ At bfc6dee, three further edits of `route_table.cc` passed the unit, simulator a
 
 ## Changes for a ToR's stored state, read by a model that wrote none of them
 
-This covers b392914 to REVIEW_END, by reading only. Added tests and changes of a fixture's interface are left out.
+This covers b392914 to 8add2cc, by reading only. Added tests and changes of a fixture's interface are left out.
 
 | Change | Finding | Required? |
 |---|---|---|
 | `order`, `accounting` and the campaign excuse accepted packets only for a wipe, or a ToR that stays dead | Stricter | Tests of the excuse now use `wipe`, and new ones show that a restart excuses only unread frames |
-| The campaign lets a wiped rack's `delivered` be short by `uncounted_frame_count` | **Looser** | For the write that a wipe interrupts. The figure is taken at every start, so in such a rack it also forgives a start that kept its state |
-| In the campaign, any crash of a ToR lets each of its long outages excuse packets within its rack | **Looser** | For a long death, by exception 2. It also covers a long pause at another time, which excuses nothing without that crash |
-| `accounting` allows `input_lost` if any ToR lost its state | **Looser** | For that ToR. Another rack's count passes too; `order` still needs a cause for each lost packet |
+| The campaign let a wiped rack's `delivered` be short by `uncounted_frame_count` | **Looser** | For the write that a wipe interrupts. At first it also forgave a start that kept its state; narrowed since |
+| In the campaign, any crash of a ToR let each of its long outages excuse packets within its rack | **Looser** | For a long death, by exception 2. Narrowed since to the outages that contain a crash |
+| `accounting` allowed `input_lost` if any ToR lost its state | **Looser** | Only for that ToR; narrowed since |
 | One machine's result leaves more gaps to the merge, and one case of `merge_test` is `not_exercised`, not `fail` | **Looser** | Yes. A source that recovers takes no channel over, so only its neighbors can see that it crashed |
 | `ProbesSlowDownInSilence` waits 100 periods, not 20 | **Looser** | A changed mechanism, for links that lose 90%. No promise bounds it |
-| `ChangedConfigurationTest` judges deliveries, not the exported state | Stricter, but it no longer adds a rack | The campaign and the independent check do |
-| `tap_input_queue_test` counts a backlog whose file is lost, not one whose port ends | Another case | The end of a port has no test here |
+| `ChangedConfigurationTest` judges deliveries, not the exported state | Stricter | It had stopped adding a rack; restored |
+| `tap_input_queue_test` counts a backlog whose file is lost, not one whose port ends | Another case | The end of a port has a test again |
 | The test of campaign seed 700095445 is deleted | As strict | `HandoverTest` scripts that case |
 | `SilenceOnATrustedRouteIsNoEvidence` no longer expects the packet in the ingress buffer | As strict | It moves to the hold buffer, which a new test checks, and must still not be lost |
 | The bystander check no longer limits host rates; a dead ToR's custody stays `in_custody` | Stricter | |
