@@ -9,9 +9,11 @@ constexpr int kMinSlowWindows = 3;
 // The failover promise counts on round trips under the dead interval, so the period returns below
 // that delay. It goes to its maximum above twice that, where a live link is as late as a dead one.
 constexpr int kSlowPeriods = 2 * kDeadIntervalPeriods;
-// If the short period itself causes the delay, every return fails. So from the second fallback on,
-// a return needs this many windows in a row with short delays.
-constexpr int kRetryWindows = 16;
+// If the short period itself causes the delay, a return fails and unbalances the traffic. A return
+// therefore needs this many windows in a row with short delays, and twice as many after each return
+// that failed, up to the maximum.
+constexpr int kMinRetryWindows = 16;
+constexpr int kMaxRetryWindows = 256;
 constexpr Duration kNoDelay{-1};
 
 }  // namespace
@@ -33,6 +35,12 @@ std::optional<Duration> ProbePacer::TakeMedianDelay() {
   return median;
 }
 
+void ProbePacer::FallBack() {
+  scale_ = max_scale_;
+  if (retry_window_count_ == 0) lasting_window_count_ = 0;
+  retry_window_count_ = std::clamp(2 * retry_window_count_, kMinRetryWindows, kMaxRetryWindows);
+}
+
 void ProbePacer::EndPeriod() {
   if (++period_count_ < kWindowPeriods) return;
   period_count_ = 0;
@@ -40,19 +48,20 @@ void ProbePacer::EndPeriod() {
   if (!delay) return;
   if (*delay < kDeadIntervalPeriods * configured_period_) {
     slow_window_count_ = 0;
-    fast_window_count_ = std::min(fast_window_count_ + 1, kRetryWindows);
-    if (fast_window_count_ == kRetryWindows || fallback_count_ < 2) {
-      scale_ = std::max(scale_ / 2, 1);
-    }
+    lasting_window_count_.reset();
+    fast_window_count_ = std::min(fast_window_count_ + 1, retry_window_count_);
+    if (fast_window_count_ == retry_window_count_) scale_ = std::max(scale_ / 2, 1);
     return;
   }
   fast_window_count_ = 0;
+  // A delay that outlasts the first fallback has another cause, and its end allows a return at once.
+  if (lasting_window_count_ && ++*lasting_window_count_ == kMinSlowWindows) {
+    lasting_window_count_.reset();
+    retry_window_count_ = 1;
+  }
   if (*delay <= kSlowPeriods * configured_period_) return;
   slow_window_count_ = std::min(slow_window_count_ + 1, kMinSlowWindows);
-  if (slow_window_count_ == kMinSlowWindows && scale_ < max_scale_) {
-    scale_ = max_scale_;
-    ++fallback_count_;
-  }
+  if (slow_window_count_ == kMinSlowWindows && scale_ < max_scale_) FallBack();
 }
 
 }  // namespace suvi

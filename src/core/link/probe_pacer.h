@@ -30,6 +30,7 @@ class ProbePacer {
  private:
   // Empty if no probe has arrived. It starts the next window.
   std::optional<Duration> TakeMedianDelay();
+  void FallBack();
 
   Duration configured_period_;
   int max_scale_;
@@ -40,7 +41,10 @@ class ProbePacer {
   int slow_window_count_ = 0;
   // Consecutive windows with a short delay.
   int fast_window_count_ = 0;
-  uint64_t fallback_count_ = 0;
+  // How many of those a return needs; zero before the first fallback.
+  int retry_window_count_ = 0;
+  // The windows since the first fallback, while none had a short delay.
+  std::optional<int> lasting_window_count_;
   int scale_ = 1;
 };
 

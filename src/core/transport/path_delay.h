@@ -22,11 +22,11 @@ struct RoundTrips {
 class PathDelay {
  public:
   explicit PathDelay(const SwitchLimits& limits)
-      : smoothed_(limits.round_trip),
+      : limits_(&limits),
+        smoothed_(limits.round_trip),
         deviation_(limits.round_trip / 8),
         mean_(limits.round_trip + limits.batch_interval),
-        unqueued_(limits.round_trip),
-        min_difference_(2 * limits.batch_interval) {}
+        unqueued_(limits.round_trip) {}
 
   // Midway between the fastest path and the slowest.
   [[nodiscard]] Duration round_trip() const { return smoothed_; }
@@ -34,7 +34,7 @@ class PathDelay {
   // over this time (Little's law).
   [[nodiscard]] Duration mean_round_trip() const { return mean_; }
   [[nodiscard]] PathTiming GetTiming() const {
-    return {smoothed_, std::max(4 * deviation_, min_difference_)};
+    return {smoothed_, std::max(4 * deviation_, GetMinDifference())};
   }
 
   // How much later than round_trip() a copy may be acknowledged. A queue that drains makes the
@@ -69,6 +69,9 @@ class PathDelay {
   // The weight of each estimate's history, in samples.
   static constexpr int kHistoryWeight = 16;
 
+  // Batching alone can shift two packets against each other by this much.
+  [[nodiscard]] Duration GetMinDifference() const { return 2 * limits_->batch_interval; }
+
   void RecordSample(Duration round_trip) {
     round_trip = LimitSample(round_trip);
     deviation_ += (std::chrono::abs(round_trip - smoothed_) - deviation_) / kHistoryWeight;
@@ -77,15 +80,14 @@ class PathDelay {
 
   // One copy that sat out a pause must not distort the estimates for long.
   [[nodiscard]] Duration LimitSample(Duration round_trip) const {
-    return std::min(round_trip, 4 * smoothed_ + min_difference_);
+    return std::min(round_trip, 4 * smoothed_ + GetMinDifference());
   }
 
+  const SwitchLimits* limits_;
   Duration smoothed_;
   Duration deviation_;
   Duration mean_;
   Duration unqueued_;
-  // Batching alone can shift two packets against each other by this much.
-  Duration min_difference_;
 };
 
 }  // namespace suvi

@@ -50,6 +50,17 @@ TEST(ProbePacerTest, SecondReturnNeedsManyShortRoundTripsInARow) {
   EXPECT_EQ(pacer.scale(), 1);
 }
 
+TEST(ProbePacerTest, DelayThatEndsWithTheFallbackDoublesTheWaitForEachReturn) {
+  ProbePacer pacer = CreatePacer(1);
+  for (const int window_count : {16, 32, 64, 128, 256, 256}) {
+    RunPeriods(pacer, 48, {11});
+    RunPeriods(pacer, (window_count - 1) * 16, {4});
+    ASSERT_EQ(pacer.scale(), 8) << window_count;
+    RunPeriods(pacer, 48, {4});
+    ASSERT_EQ(pacer.scale(), 1) << window_count;
+  }
+}
+
 TEST(ProbePacerTest, OneSlowNeighborChangesNothing) {
   for (const std::vector<int>& delay_periods : {std::vector{0, 100}, {0, 100, 0}, {0, 100, 0, 0}}) {
     ProbePacer pacer = CreatePacer(4);

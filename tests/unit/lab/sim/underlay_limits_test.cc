@@ -71,5 +71,18 @@ TEST(UnderlayLimitsTest, EveryTierLeavesAnInfeasibleProbePeriodAndReturnsToIt) {
   EXPECT_GE(count_idle_datagrams(), 99);
 }
 
+TEST(UnderlayLimitsTest, FlowsStartAsFastAfterAFallbackAsWithTheLongPeriodConfigured) {
+  const auto run_flow = [](const std::vector<std::string>& settings) {
+    TestFabric fabric(BuildDistributedClos(settings));
+    fabric.model().underlay_delay = {{6ms, 7ms, 8ms}, {6ms, 7ms, 8ms}};
+    fabric.RunFor(1s);
+    FlowTable flows;
+    flows.AddFlow(MakeFlow(0, 4, kLinkBps, 200ms));
+    return fabric.Simulate(flows).run.flows.front().finish;
+  };
+  EXPECT_LT(run_flow({"batch_interval=500us", "max_probe_period=24ms"}),
+            run_flow({"batch_interval=12ms", "probe_period=24ms"}) + 12ms);
+}
+
 }  // namespace
 }  // namespace suvi
