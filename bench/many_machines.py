@@ -156,10 +156,11 @@ class MachineRun:
         options = self.options
         machines = options.machines.split(",")
         record = dict(machines=machines, machine=options.machine)
+        index = machines.index(options.machine)
+        peers = (machines[index + 1:] + machines[:index])[:options.ping_peers]
         with ProcessPoolExecutor(1) as executor:
-            round_trips = executor.submit(
-                measure_round_trips, options.machine, list(set(machines) - {options.machine}),
-                options.base_port, options.start_at, options.duration)
+            round_trips = executor.submit(measure_round_trips, options.machine, peers,
+                                          options.base_port, options.start_at, options.duration)
             if options.workload == "mesh":
                 record["mesh"] = self.send_mesh()
             else:
@@ -253,6 +254,8 @@ def add_run_options(command: argparse.ArgumentParser, workload: str) -> None:
                          help="an option of `suvi generate`, such as cores-per-machine=8")
     command.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", dest="settings")
     command.add_argument("--seed", type=int, default=1)
+    command.add_argument("--ping-peers", type=int, metavar="COUNT",
+                         help="measure bare round trips to this many machines (default: all)")
     command.add_argument("--drain-time", type=float, default=5, metavar="SECONDS",
                          help="least time from the traffic's end to `down` (default: %(default)s)")
     command.add_argument("--rejoin", action="store_true",
