@@ -45,7 +45,9 @@ STEP_S = 1.5
 STEP_COUNT = 6
 # Of a 1,442-byte frame.
 PAYLOAD_SHARE = 1400 / 1442
-DEFAULT_DURATIONS_S = {"mesh": 10, "training": (STEP_COUNT + 1) * STEP_S, "swing": 32}
+# Two peaks, and then a plateau. `balance` needs half of the loaded time without steps or faults.
+SWING_S = 16
+DEFAULT_DURATIONS_S = {"mesh": 10, "training": (STEP_COUNT + 1) * STEP_S, "swing": 48}
 
 
 def list_training_flows(hosts: list[int], host_rate_bps: float, seed: int) -> Iterator[FlowRow]:
@@ -96,8 +98,8 @@ class MachineRun:
         if options.workload == "swing":
             run_suvi(options.suvi, "workload", "swing", f"--topology={self.topology_path}",
                      "--period=4s", f"--duration={options.duration}s", f"--seed={options.seed}",
-                     f"--plateau={options.duration / 2}s", f"--open-flows={options.open_flows}",
-                     output=self.flow_path)
+                     f"--plateau={options.duration - SWING_S}s",
+                     f"--open-flows={options.open_flows}", output=self.flow_path)
             return
         flows = list_training_flows(list(range(len(self.host_machines))), 1e6 * options.link_mbps,
                                     options.seed)
