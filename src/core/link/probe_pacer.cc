@@ -54,7 +54,8 @@ void ProbePacer::EndPeriod() {
     return;
   }
   fast_window_count_ = 0;
-  // A delay that outlasts the first fallback has another cause, and its end allows a return at once.
+  // A delay that outlasts the first fallback has another cause, and its end allows a return at
+  // once.
   if (lasting_window_count_ && ++*lasting_window_count_ == kMinSlowWindows) {
     lasting_window_count_.reset();
     retry_window_count_ = 1;

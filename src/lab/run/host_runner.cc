@@ -37,6 +37,15 @@ size_t ChooseThreadCount(const Topology& topology, const std::vector<HostIndex>&
   return std::min(static_cast<size_t>(std::ceil(thread_count)), topology.addresses.rack_count());
 }
 
+// On several machines a short probe_period usually falls back, and the ToRs' batches grow with it.
+// A host that ran less than such a batch ahead would leave its link idle whenever its thread is
+// late.
+int64_t GetLeadBatchCount(const Topology& topology) {
+  const Duration period = topology.settings.probe_period.value();
+  if (ListMachines(topology).size() == 1) return 1;
+  return std::max(topology.settings.max_probe_period.value_or(period), period) / period;
+}
+
 }  // namespace
 
 HostRunner::HostRunner(const Fabric& fabric, const FlowTable& flows, uint64_t run_id)
@@ -44,6 +53,7 @@ HostRunner::HostRunner(const Fabric& fabric, const FlowTable& flows, uint64_t ru
       host_loops_(fabric.topology().addresses.host_count()) {
   const Topology& topology = fabric.topology();
   const Duration batch_interval = topology.settings.batch_interval.value();
+  const Duration lead_time = GetLeadBatchCount(topology) * batch_interval;
   const std::vector<HostIndex>& hosts = session_.GetActiveHosts();
   const size_t thread_count = ChooseThreadCount(topology, hosts);
   RaiseDescriptorLimit(hosts.size() + thread_count + kSpareDescriptorCount);
@@ -62,7 +72,7 @@ HostRunner::HostRunner(const Fabric& fabric, const FlowTable& flows, uint64_t ru
     previous_rack = location.rack;
     host_loops_[host] = loops_.back().get();
     loops_.back()->AddConnection(
-        {*session_.FindHost(host), fabric.GetHostSocketPath(host), port.rate, batch_interval},
+        {*session_.FindHost(host), fabric.GetHostSocketPath(host), port.rate, lead_time},
         port.rate);
   }
 }
@@ -76,6 +86,7 @@ TrafficOptions HostRunner::MakeTrafficOptions(const Fabric& fabric, uint64_t run
   };
   TrafficOptions options{.run_id = run_id,
                          .local_machine = get_machine(fabric.local_switches().front()),
+                         .lead_batch_count = GetLeadBatchCount(topology),
                          .wake_host = [this](HostIndex host) { host_loops_[host]->Wake(); }};
   for (size_t rack = 0; rack < topology.addresses.rack_count(); ++rack) {
     options.rack_machines.push_back(get_machine(rack));

@@ -15,7 +15,8 @@ class TrafficHost::Implementation {
       : context_(context),
         index_(index),
         link_rate_(GetHostLinkRate(context.topology, index)),
-        batch_interval_(context.topology.settings.batch_interval.value()),
+        lead_time_(context.options.lead_batch_count *
+                   context.topology.settings.batch_interval.value()),
         sender_(context, index, notices_),
         receiver_(context, index, notices_) {
     const HostPlacement& placement = context.placement;
@@ -99,7 +100,7 @@ class TrafficHost::Implementation {
     is_port_dead_ = false;
     if (!HasFrame() || now < GetSendTime()) return 0;
     const size_t frame_size = WriteFrame(now, buffer);
-    link_free_time_ = std::max(link_free_time_, now - batch_interval_) +
+    link_free_time_ = std::max(link_free_time_, now - lead_time_) +
                       link_rate_.GetTransferTime(static_cast<double>(frame_size));
     return frame_size;
   }
@@ -122,7 +123,7 @@ class TrafficHost::Implementation {
   }
 
   // The ToR reads once per batch interval, so the host runs that far ahead of its link.
-  [[nodiscard]] Duration GetSendTime() const { return link_free_time_ - batch_interval_; }
+  [[nodiscard]] Duration GetSendTime() const { return link_free_time_ - lead_time_; }
 
   // A connected port that takes nothing may be backpressure, as long as any data still arrives.
   [[nodiscard]] Duration GetAbandonTime() const {
@@ -170,7 +171,7 @@ class TrafficHost::Implementation {
   TrafficContext& context_;
   const HostIndex index_;
   const Rate link_rate_;
-  const Duration batch_interval_;
+  const Duration lead_time_;
   NoticeQueue notices_;
   FlowSender sender_;
   FlowReceiver receiver_;

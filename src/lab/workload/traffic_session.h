@@ -20,6 +20,8 @@ struct TrafficOptions {
   // are local.
   std::vector<uint32_t> rack_machines;
   uint32_t local_machine = 0;
+  // Hosts run this many configured batch intervals ahead of their links.
+  int64_t lead_batch_count = 1;
   // Called when a dependency ends, with a host whose deadline may have moved earlier. It runs
   // inside a call to any host, on that host's thread, and must not call a host itself.
   std::function<void(HostIndex)> wake_host = [](HostIndex) {};
