@@ -105,6 +105,12 @@ void RunStreamProcess(ByteReader& input, PortFixture& fixture, int step_count) {
   HostStream stream;
   for (int step = 1; step <= step_count; ++step) {
     const int kill_point = step == step_count ? input.Read<uint8_t>() % 3 : -1;
+    if (input.Read<uint8_t>() % 4 == 1) {
+      buffer.ReleaseReadBuffer();
+      // Another port reads.
+      fixture.storage().commits.BeginRead();
+      fixture.storage().commits.read_buffer.fill(0);
+    }
     if (buffer.HasFrame()) {
       const Bytes frame = buffer.TakeFrame();
       if (kill_point != 0) fixture.TakeFrame(frame);

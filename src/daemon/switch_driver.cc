@@ -175,6 +175,7 @@ size_t SwitchDriver::ReadFrames(HostPortIndex port) {
     core_.HandleFrame(port, *frame, host_port.input_time());
     footprint += GetCacheFootprint(frame->size());
   }
+  host_port.FinishReading();
   return footprint;
 }
 

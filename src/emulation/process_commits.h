@@ -58,17 +58,17 @@ struct RefusalUpdate {
 
 // See FrameBuffer.
 struct StreamInputCommit {
-  // The port's rx_frames before the first frame in the file.
+  // The port's rx_frames before the input's first frame.
   uint64_t rx_frames = 0;
   uint64_t skip_size = 0;
-  // Of the file's `size` bytes of input, which hold `frame_count` complete frames.
+  // The input is at the start of read_buffer since this read. If it is zero, the input is at the
+  // start of the file, and has `checksum`.
+  uint64_t read_number = 0;
   uint64_t checksum = 0;
   uint32_t size = 0;
   uint32_t frame_count = 0;
-  // Unless it is zero, the input is the start of one frame, and this read continues it.
-  uint64_t read_number = 0;
-  // During a read: the input's first bytes, with which frames can be counted without the file.
-  std::array<uint8_t, sizeof(uint32_t)> length_prefix{};
+  // ProcessCommits::read_message.msg_len more bytes follow.
+  bool is_reading = false;
   RefusalUpdate refusals;
 };
 
@@ -116,11 +116,8 @@ struct ProcessCommits {
   uint64_t BeginRead() {
     read_message.msg_len = 0;
     read_count.Add();
+    OrderStores();
     return read_count.Get();
-  }
-  // Returns the bytes of a stream port's read; none if another read has begun since.
-  [[nodiscard]] Bytes GetRead(uint64_t read_number) const {
-    return Bytes(read_buffer).first(read_number == read_count.Get() ? read_message.msg_len : 0);
   }
 
   // Of the machine's boot in which the switch last started.

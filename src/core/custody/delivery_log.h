@@ -3,6 +3,7 @@
 #include <map>
 #include <memory_resource>
 
+#include "base/prefetch.h"
 #include "core/custody/custody.h"
 
 namespace suvi {
@@ -23,6 +24,10 @@ class DeliveryLog {
   bool Reserve(size_t packet_count) {
     return custody_.slots().Reserve(kDeliverySizeClass,
                                     channels_.size() + blocks_.size() + packet_count);
+  }
+
+  void PrefetchChannel(RackId source_rack, HostPortIndex port) const {
+    PrefetchLine(&channels_[GetIndex(source_rack, port)]);
   }
 
   // Starts the channel over, with everything below `cumulative` resolved.

@@ -27,7 +27,9 @@ Egress::Egress(SwitchContext& context, RecordRouter& router)
       active_(channels_.size()) {}
 
 void Egress::PrefetchChannel(RackId source_rack, HostPortIndex port) {
-  if (port < ports_.size()) PrefetchObject(GetChannel(source_rack, port));
+  if (port >= ports_.size()) return;
+  PrefetchObject(GetChannel(source_rack, port));
+  log_.PrefetchChannel(source_rack, port);
 }
 
 bool Egress::HandleRecord(RoutedRecord record) {

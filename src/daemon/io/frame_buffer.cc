@@ -10,38 +10,46 @@
 namespace suvi {
 
 FrameBuffer::FrameBuffer(const PortStorage& storage, size_t max_read_size, bool has_stream_ended)
-    : storage_(storage),
-      max_read_size_(max_read_size),
-      file_(storage.input_path, kLengthPrefixSize + kMaxFrameSize) {
+    : file_(storage.input_path, kLengthPrefixSize + kMaxFrameSize),
+      storage_(storage),
+      max_read_size_(max_read_size) {
   storage_.DiscardTapInput();
   Recover(has_stream_ended);
 }
 
+std::optional<Bytes> FrameBuffer::FindInput(const StreamInputCommit& last) {
+  if (last.size == 0) return Bytes();
+  if (!file_.Reserve(last.size)) return std::nullopt;
+  const bool is_in_file = last.read_number == 0;
+  const Bytes input =
+      (is_in_file ? file_.bytes() : MutableBytes(storage_.commits.read_buffer)).first(last.size);
+  // A port that was out of service meanwhile has lost read_buffer.
+  const bool is_valid = is_in_file ? HashStoredBytes(input.data(), input.size()) == last.checksum
+                                   : last.read_number == storage_.commits.read_count.Get();
+  return is_valid ? std::optional(input) : std::nullopt;
+}
+
 void FrameBuffer::Recover(bool has_stream_ended) {
-  const StreamInputCommit last = commit().Get();
-  const Bytes read = storage_.commits.GetRead(last.read_number);
-  if (read.empty() && (last.read_number != 0 || last.size == 0)) {
-    // There is no complete frame, and the start of one may have been moved in part.
-    commit().Set({.skip_size = last.skip_size});
-  } else if (!file_.Reserve(last.size + read.size()) ||
-             HashStoredBytes(input().data(), last.size) != last.checksum) {
+  storage_.CommitStreamRead();
+  const std::optional<Bytes> input = FindInput(commit().Get());
+  if (!input) {
     PrintWarning("discarding " + storage_.input_path.string() + ": it is not as last committed");
     storage_.DiscardStreamInput(/*skip_size=*/SIZE_MAX);
-  } else if (!read.empty()) {
-    CommitRead(read);
   }
   StreamInputCommit next = commit().Get();
-  cursor_ = {input().first(next.size), next.skip_size};
+  cursor_ = {input.value_or(Bytes()), next.skip_size};
   cursor_.FindFrame();
   for (auto count = next.rx_frames; count < storage_.rx_frames() && HasFrame(); ++count) {
     TakeFrame();
   }
-  if (!has_stream_ended) return;
-  const size_t complete_size = cursor_.ScanRest().complete_size;
-  next.size -= cursor_.rest.size() - complete_size;
-  cursor_.rest = cursor_.rest.first(complete_size);
-  if (!HasFrame()) return FinishStream();
-  next.checksum = HashStoredBytes(input().data(), next.size);
+  if (has_stream_ended) {
+    const size_t complete_size = cursor_.ScanRest().complete_size;
+    next.size -= cursor_.rest.size() - complete_size;
+    cursor_.rest = cursor_.rest.first(complete_size);
+    if (!HasFrame()) return FinishStream();
+  }
+  if (next.read_number != 0) return CommitToFile();
+  next.checksum = HashStoredBytes(file_.bytes().data(), next.size);
   commit().Set(next);
 }
 
@@ -50,40 +58,43 @@ bool FrameBuffer::ReserveInput() { return HasFrame() || file_.Reserve(cursor_.re
 mmsghdr& FrameBuffer::PrepareInput() {
   ProcessCommits& commits = storage_.commits;
   const Bytes rest = cursor_.rest;
-  StreamInputCommit next{.rx_frames = storage_.rx_frames(),
-                         .skip_size = cursor_.skip_size,
-                         .checksum = HashStoredBytes(rest.data(), rest.size()),
-                         .size = static_cast<uint32_t>(rest.size()),
-                         .read_number = commits.BeginRead()};
-  std::copy_n(rest.begin(), std::min(rest.size(), kLengthPrefixSize), next.length_prefix.begin());
-  commit().Set(next);
-  if (!rest.empty()) std::memmove(input().data(), rest.data(), rest.size());
-  read_piece_ = {commits.read_buffer.data(),
-                 std::min(max_read_size_, input().size() - rest.size())};
+  // A kill from here on ends the connection, and so loses only a frame that is not complete.
+  commit().Set({});
+  const uint64_t read_number = commits.BeginRead();
+  if (!rest.empty()) std::memmove(commits.read_buffer.data(), rest.data(), rest.size());
+  commit().Set({.rx_frames = storage_.rx_frames(),
+                .skip_size = cursor_.skip_size,
+                .read_number = read_number,
+                .size = static_cast<uint32_t>(rest.size()),
+                .is_reading = true});
+  has_read_buffer_ = true;
+  const size_t capacity = std::min(file_.bytes().size(), commits.read_buffer.size());
+  read_piece_ = {&commits.read_buffer[rest.size()],
+                 std::min(max_read_size_, capacity - rest.size())};
   commits.read_message.msg_hdr = {.msg_iov = &read_piece_, .msg_iovlen = 1};
   return commits.read_message;
 }
 
 void FrameBuffer::CommitInput() {
-  const Bytes read = storage_.commits.GetRead(commit().Get().read_number);
-  CommitRead(read);
+  storage_.CommitStreamRead();
   const size_t size = commit().Get().size;
   // The file grows only as far as the host's rate needs it.
-  if (size == input().size() && read.size() < max_read_size_) file_.Reserve(size + 1);
-  cursor_.rest = input().first(size);
+  if (size == file_.bytes().size() && read_piece_.iov_len < max_read_size_) file_.Reserve(size + 1);
+  cursor_.rest = Bytes(storage_.commits.read_buffer).first(size);
   cursor_.FindFrame();
 }
 
-void FrameBuffer::CommitRead(Bytes read) {
-  StreamInputCommit next = commit().Get();
-  std::memcpy(input().data() + next.size, read.data(), read.size());
-  next.size += read.size();
-  next.checksum = HashStoredBytes(input().data(), next.size);
-  next.read_number = 0;
-  const FrameCursor::Totals totals =
-      FrameCursor{input().first(next.size), next.skip_size}.ScanRest();
-  next.frame_count = totals.frame_count;
-  storage_.CommitRefusals(commit(), next, RefusalReason::kMalformed, totals.invalid_count);
+void FrameBuffer::CommitToFile() {
+  StreamInputCommit next{.rx_frames = storage_.rx_frames(), .skip_size = cursor_.skip_size};
+  if (const Bytes rest = cursor_.rest; !rest.empty()) {
+    next.checksum = HashStoredBytes(rest.data(), rest.size());
+    next.size = rest.size();
+    next.frame_count = cursor_.ScanRest().frame_count;
+    std::memcpy(file_.bytes().data(), rest.data(), rest.size());
+    cursor_.rest = file_.bytes().first(rest.size());
+  }
+  commit().Set(next);
+  has_read_buffer_ = false;
 }
 
 void FrameBuffer::FinishStream() {

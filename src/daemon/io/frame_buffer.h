@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "daemon/io/frame_cursor.h"
 #include "daemon/io/port_storage.h"
 
@@ -8,12 +10,12 @@ namespace suvi {
 // The input of a stream port. Each length that FrameCursor skips is counted as malformed.
 //
 // The input outlives the process. The kernel commits a read into ProcessCommits::read_buffer by its
-// store of msg_len. A second commit moves the bytes to the file, under a checksum. The core commits
-// the taking of a frame by the port's rx_frames.
+// store of msg_len, and the core commits the taking of a frame by the port's rx_frames. Only what
+// the core has not taken when another port needs that buffer moves to the file, under a checksum.
 class FrameBuffer {
  public:
   // Continues the stream that the previous FrameBuffer left in `storage`. If its connection has
-  // ended, only the complete frames remain. `max_read_size` is at most kMaxFrameSize.
+  // ended, only the complete frames remain.
   FrameBuffer(const PortStorage& storage, size_t max_read_size, bool has_stream_ended);
 
   // True if the stored input was damaged, so that the rest of its stream is skipped.
@@ -25,6 +27,10 @@ class FrameBuffer {
   // true. Invalidates earlier frames. CommitInput must follow, also if the call fails.
   mmsghdr& PrepareInput();
   void CommitInput();
+  // Call it before another port reads. The core must have taken each frame from TakeFrame.
+  void ReleaseReadBuffer() {
+    if (has_read_buffer_) CommitToFile();
+  }
   // Ends the stream; a truncated frame is counted. HasFrame must be false.
   void FinishStream();
 
@@ -33,19 +39,21 @@ class FrameBuffer {
   Bytes TakeFrame();
 
  private:
-  [[nodiscard]] MutableBytes input() const { return file_.bytes(); }
   [[nodiscard]] DoubleBuffer<StreamInputCommit>& commit() const {
     return storage_.port_commits().stream;
   }
   void Recover(bool has_stream_ended);
-  // Appends `read` to the committed input.
-  void CommitRead(Bytes read);
+  // Returns nothing if the input is not as `last` describes it.
+  std::optional<Bytes> FindInput(const StreamInputCommit& last);
+  void CommitToFile();
 
+  FrameCursor cursor_;
+  bool has_read_buffer_ = false;
+  // It always has space for cursor_.rest.
+  InputFile file_;
   PortStorage storage_;
   size_t max_read_size_;
-  InputFile file_;
   iovec read_piece_{};
-  FrameCursor cursor_;
 };
 
 }  // namespace suvi

@@ -33,6 +33,8 @@ class HostPortIo {
   [[nodiscard]] virtual bool HasBufferedFrame() const = 0;
   // Returns the next frame, valid until the next call. The work in one batch is bounded.
   virtual std::optional<Bytes> ReadFrame() = 0;
+  // Call it after ReadFrame, before that of another port. Invalidates the last frame.
+  virtual void FinishReading() {}
   // When the frame that ReadFrame returned last could start to cross the host link.
   [[nodiscard]] virtual TimePoint input_time() const = 0;
   // As SwitchOutput::WriteFrames.

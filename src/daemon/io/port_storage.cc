@@ -9,7 +9,7 @@
 namespace suvi {
 namespace {
 
-static_assert(sizeof(ProcessCommits::read_buffer) >= kMaxFrameSize);
+static_assert(sizeof(ProcessCommits::read_buffer) >= kLengthPrefixSize + kMaxFrameSize);
 
 // Holds two standard frames, so a port works in a full file system.
 constexpr size_t kMinFileSize = 4 << 10;
@@ -42,25 +42,28 @@ void PortStorage::DiscardTapInput() const {
   CommitRefusals(port_commits().tap, {}, RefusalReason::kInputLost, RecoverTapCommit().frame_count);
 }
 
+void PortStorage::CommitStreamRead() const {
+  StreamInputCommit next = port_commits().stream.Get();
+  if (!std::exchange(next.is_reading, false) || next.read_number != commits.read_count.Get())
+    return;
+  next.size += commits.read_message.msg_len;
+  const FrameCursor::Totals totals =
+      FrameCursor{Bytes(commits.read_buffer).first(next.size), next.skip_size}.ScanRest();
+  next.frame_count = totals.frame_count;
+  CommitRefusals(port_commits().stream, next, RefusalReason::kMalformed, totals.invalid_count);
+}
+
 void PortStorage::DiscardStreamInput(size_t skip_size) const {
+  CommitStreamRead();
   const StreamInputCommit last = port_commits().stream.Get();
-  size_t frame_count = std::max(last.rx_frames + last.frame_count, rx_frames()) - rx_frames();
-  if (const Bytes read = commits.GetRead(last.read_number); !read.empty()) {
-    std::vector<uint8_t> input(last.length_prefix.begin(), last.length_prefix.end());
-    input.resize(last.size);
-    input.insert(input.end(), read.begin(), read.end());
-    const FrameCursor::Totals totals = FrameCursor{input, last.skip_size}.ScanRest();
-    frame_count = totals.frame_count + totals.invalid_count;
-  }
   CommitRefusals(port_commits().stream, {.skip_size = skip_size}, RefusalReason::kInputLost,
-                 frame_count);
+                 std::max(last.rx_frames + last.frame_count, rx_frames()) - rx_frames());
 }
 
 InputFile::InputFile(std::filesystem::path path, size_t max_size)
-    : path_(std::move(path)),
-      max_size_(max_size),
-      map_(MapInputFile(path_, max_size)),
-      size_(map_.bytes().size()) {}
+    : path_(std::move(path)), max_size_(max_size), map_(MapInputFile(path_, max_size)) {
+  size_ = map_.bytes().size();
+}
 
 bool InputFile::Grow(size_t size) try {
   if (size > max_size_ || GetMonotonicTime() < retry_time_) return false;

@@ -21,6 +21,9 @@ struct PortStorage {
     commit.Set(next).refusals.Apply(counters);
   }
 
+  // Adds the bytes of a stream port's read, if it has one, to its commit, and counts their invalid
+  // lengths.
+  void CommitStreamRead() const;
   // Returns the last valid commit of a TAP port's previous process, with the frames of a read that
   // it had not parsed added to frame_count.
   [[nodiscard]] TapInputCommit RecoverTapCommit() const;
@@ -51,10 +54,11 @@ class InputFile {
  private:
   bool Grow(size_t size);
 
+  // First, because each poll reads it.
+  size_t size_ = 0;
   std::filesystem::path path_;
   size_t max_size_;
   MemoryMap map_;
-  size_t size_;
   TimePoint retry_time_;
 };
 

@@ -26,6 +26,7 @@ class StreamHostPort final : public HostPortIo {
   }
   [[nodiscard]] bool HasBufferedFrame() const override { return input_.HasFrame(); }
   std::optional<Bytes> ReadFrame() override;
+  void FinishReading() override { input_.ReleaseReadBuffer(); }
   [[nodiscard]] TimePoint input_time() const override { return input_time_; }
   size_t WriteFrames(std::span<const iovec> frames) override;
   bool PollReadProgress(TimePoint now) override;

@@ -42,6 +42,7 @@ TEST(FrameBufferTest, SkipsInvalidLengthsWhereverTheStreamIsSplit) {
           stream.copy(static_cast<char*>(space.iov_base), std::min(limit, space.iov_len), offset);
       offset += message.msg_len;
       buffer.CommitInput();
+      if (random.DrawBelow(2) == 0) buffer.ReleaseReadBuffer();
       while (buffer.HasFrame()) {
         const Bytes frame = buffer.TakeFrame();
         frames.emplace_back(frame.begin(), frame.end());

@@ -64,7 +64,9 @@ class PortKillTest : public testing::Test {
     mmsghdr& message = buffer.PrepareInput();
     message.msg_len = (EncodeFrame("first") + EncodeFrame("second"))
                           .copy(static_cast<char*>(message.msg_hdr.msg_iov->iov_base), 100);
-    if (is_committed) buffer.CommitInput();
+    if (!is_committed) return;
+    buffer.CommitInput();
+    buffer.ReleaseReadBuffer();
   }
 
   // Stores `segment` and `header` as the kernel would, and returns the stored segment.
@@ -107,6 +109,7 @@ TEST_F(PortKillTest, StreamPortReturnsEachWhollyReadFrameOnce) {
               if (std::string(frame->begin(), frame->end()) != MakeFrame(storage_.rx_frames()))
                 return;
             }
+            port.FinishReading();
           }
         },
         [&] { return storage_.rx_frames(); },
