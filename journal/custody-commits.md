@@ -35,6 +35,20 @@ Simulated, by `bench/instruction_count.py`: 23,342 instructions for each packet 
 
 The first version took 25,685. GCC 12 compiles `std::ranges::copy` from const bytes to an inline loop, and `memcpy` saved 266.
 
+On real processes, a 15 s swing on 3 reference pods ran beside the same swing of the version without custody, on the same 8 cores of a shared machine. The target is 3% for all switches.
+
+| Version | ToRs' CPU time | All switches' |
+|---|---|---|
+| Each read is copied to the input file; 4 runs | +9.0 to 13.4% | +4.5 to 9.3% |
+| Frames are taken from the read buffer, and the delivery log's channel is prefetched; 4 runs | +6.2 to 9.1% | **+3.6 to 5.3%** |
+
+What is left is mostly cache and TLB misses. In shares of a ToR's samples, the first write to a slot has 1.6%, record changes 1.5%, the delivery log 1.0% and the checksum 0.8%. Two attempts failed:
+
+| Change | Result |
+|---|---|
+| Prefetch all live records at a cold wake-up | It cost 1.0% of a ToR and saved 0.6%: a batch touches only some of them |
+| Let the egress copy into spare slots, so that the ingress reuses warm ones, as it did before | 0.0 and 0.2% more. The misses only moved to the egress |
+
 ## Tests
 The simulator throws from the barrier between any two ordered stores, so a kill can fall at each of them, also in a recovery. `suvi campaign --variant crashes` from seed 1,000,001:
 50,000 seeds with 940,191 faults, and none failed (simulated). `PortKillTest` and `bench/tor_crashes.py` kill real processes.

@@ -25,7 +25,8 @@ A checksum follows each read, but a kill usually comes between the two.
 | Read into the input file, with a stamp that shows an old or new file (first version) | A change to those bytes reached the host |
 | Discard them | Not built: many ordinary kills would lose frames, to guard against a rare one |
 | Check the packets' own checksums | Not built: 16 bits, and optional in UDP |
-| Read into the counters' file, and copy to the input file with the checksum (chosen) | Only the file that is trusted anyway has unchecked bytes. One more copy within the cache, and 65 KB for each switch |
+| Read into the counters' file, and copy each read to the input file with its checksum | Only the file that is trusted anyway has unchecked bytes, for 65 KB in each switch. The copy and the checksum cost a ToR about 2% |
+| The same, but copy only what the core has not taken when the next port reads (chosen) | Usually nothing is copied or hashed, and all ports read into one warm buffer |
 
 TAP ports read into the same buffer, so a large segment that a kill leaves unparsed is counted by its frames; it used to count once.
 
@@ -51,9 +52,16 @@ and it sent nothing. Longest gap at a TCP receiver under `up --foreground`, with
 | Bulk | 10 | 0.11 s | Not measured |
 | 30 bytes each 5 ms | 6 | 1.06 s, twice | 0.10 s |
 
+## The next start
+The kernel releases a dying process's lock before its sockets, and sleeps for each TAP device in between: 4 to 23 ms with 8 devices. A restart in that time could not bind. The lock file
+now holds the last owner's pid, and a start or a kill waits while that process is exiting. With 64 devices, the test failed 3 of 3 runs before, and none after.
+
 ## Space
 A hole in a full tmpfs raises SIGBUS, so every page is allocated first. Whole buffers for 4,096 ports would take 270 MB. A file therefore starts with
 4 KB, doubles when a read fills it, and shrinks when the client leaves.
+
+`suvi demo` takes up to 84 MB where it can: 15 for the counters, and 64 for custody under `ecmp` or `hula` against 39 under `suvi`. It fills a 64 MB tmpfs, and loses nothing. Its `suvi` step then took
+3.1 and 3.8 s, against 2.2 with space, and 3.0 in `/tmp`; single runs at a load average of 50, so the cause is uncertain.
 
 ## Cost
 Three runs each, on a shared 32-core machine with other work, so they are noisy. The pauses are from `bench/recovery_pause.py`.
@@ -67,3 +75,5 @@ Three runs each, on a shared 32-core machine with other work, so they are noisy.
 | Its files and anonymous memory, idle | 318 + 1,200 MB | 514 + 1,240 MB |
 
 The times after a kill include up to 0.1 s until the supervisor's next poll. Of the recovery's 0.17 s, the packets' checksums take about 0.07 s.
+With a supervisor that notices sooner, three runs gave 0.14 to 0.20 s for the restart and 0.20, 0.26 and 0.28 s for the kill, against a target of 0.25. In a profile under load, mapping the file's
+pages took 52 to 96 ms and `fallocate` of the existing chunks 19 to 91 ms. That call stays, because a chunk with a hole could raise SIGBUS.
