@@ -94,6 +94,7 @@ void HostPort::HandleStall(Duration duration) {
   if (duration > context_.config.settings.hold_timeout && !resume_time_ &&
       !may_have_partial_write_) {
     resume_time_ = context_.now + kRepairTimesToResume * context_.limits.repair_time;
+    stall_end_time_ = context_.now;
   }
 }
 
@@ -188,9 +189,9 @@ void HostPort::HandleIpPacket(Ipv4Packet packet, Bytes source_mac) {
     return drop_packet(LossReason::kTooBig, IcmpError::kFragmentationNeeded);
   }
   if (packet.ttl() < 2) return drop_packet(LossReason::kHostTtl, IcmpError::kTimeExceeded);
-  // It answers a frame from before the stall. A series of these makes TCP take the stall for the
+  // It has waited out the stall. A series of these makes TCP take the stall for the
   // round trip, and wait for twice as long before it resends what was given up.
-  if (resume_time_ && IsPureTcpAck(packet)) {
+  if (context_.now == stall_end_time_ && IsPureTcpAck(packet)) {
     transaction_.Count(counters.accepted);
     return transaction_.Count(counters.dropped[LossReason::kHoldTimeout]);
   }

@@ -177,8 +177,9 @@ TEST_F(GatewayTest, DropsOnlyPureTcpAcksThatWaitedOutAPauseBeyondHoldTimeout) {
     send_segment(0, TH_ACK | TH_FIN);
     fabric_.RunFor(pause);
     fabric_.Inject("resume", "tor-0-0");
-    fabric_.RunFor(500ms);
+    fabric_.RunFor(kProbePeriod);
     send_segment(0, TH_ACK);
+    fabric_.RunFor(500ms);
     const size_t dropped_count = pause > hold_timeout ? 1 : 0;
     EXPECT_EQ(std::ranges::count_if(Receive(kFar), std::not_fn(IsArp)), 4 - dropped_count);
     EXPECT_EQ(counters_.dropped[LossReason::kHoldTimeout].Get(), dropped_count);
