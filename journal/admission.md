@@ -45,7 +45,10 @@ Eight flows on `small` at 20 Mbit/s, outages of 7 to 13 s; seconds from the rack
 |---|---|---|---|---|
 | A kill | 13 | 0.4 to 5.0 | Up to 3.0 | Up to 11.0 |
 | A pause | 8 | 0.3 to 5.6, and over 14 in three runs | Up to 3.2 | Up to 0.4 |
-| **A pause, after which the ToR drops pure ACKs until it writes again** | 15 | 0.9 to 7.2 | Up to 3.4 | Up to 0.5 |
+| A pause, after which the ToR drops pure ACKs until it writes again | 15 | 0.9 to 7.2 | Up to 3.4 | Up to 0.5 |
+| **It drops them only in its first batch** | 15 | 0.3 to 5.2, and over 14 in one run | Up to 3.3 | Up to 0.1 |
+
+The third row broke a promise, in 180 of 800,000 campaign seeds: it also dropped what a host sent after the pause. The fourth misses ACKs that the first batch does not reach, which is the probable cause of its one slow run.
 
 One long sample remains, after a kill too: the answer to a duplicate segment echoes an old timestamp. A flow with data in both directions keeps its stale ACKs.
 Dropping every stale packet would cover that, but would make a stall of a slow machine lose data.

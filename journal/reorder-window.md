@@ -39,7 +39,17 @@ Sparse traffic (200 flows for each host) therefore misses the target of 0.3%. Ea
 | It grows by 1 P for each lag beyond the window, and shrinks by that in 333 packets | 0.54% | 0.10% |
 | By 3 P, and in 1,000 packets. It settles near 18 P | 0.41%; 0.27% in 12 s | 0.14% |
 
-Leaving all time in link queues out of the lag resent 0.7% of a healthy mesh at 5 Mbit/s and 24 ms. Counting up to 2 P resends 0.03%.
+Leaving all time in link queues out of the lag resent 0.7% of a healthy mesh at 5 Mbit/s and 24 ms. Counting up to 2 P resent 0.03%.
+That no longer reproduces: with 0, 1 or 2 P, a mesh on 32 pods resends under 0.001%. The swing's queues, however, kept the window at 8 to 11 P.
+
+| Four pods, 25 ms batches | Swing's longest gap in two seeds, s | Resent behind the delays of 96 machines |
+|---|---|---|
+| Up to 2 P of a queue counts | 0.55, 0.57 | 0.09%; 0.08 to 0.13% on 32 pods |
+| **Up to 1 P** | 0.42, 0.49 | 0.14%; 0.10 to 0.16% on 32 pods |
+| Up to 0.5 P | 0.42 | |
+| 2 P, but a flooded link failure gives all earlier copies the minimum window | 0.42 | 2.0% |
+
+The last design takes every long spike for a failure: a ToR heard of one in 4 of 10 periods. Its own links showed no jitter, so that could not turn the rule off.
 
 ## The rest of the gap
 | Change, each on top of the last | Swing's longest gap, s |

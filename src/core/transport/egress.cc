@@ -10,7 +10,7 @@ constexpr uint32_t kChangesPerAck = 8;
 // Timestamps wrap, so one that seems to lag by more is newer.
 constexpr uint32_t kMaxLagUs = 60'000'000;
 // With the reorder window that this gives, a loss is still repaired in about 10 periods.
-constexpr int kMaxQueueLagPeriods = 2;
+constexpr int kMaxQueueLagPeriods = 1;
 // Space in the delivery log is reserved for this many packets at a time.
 constexpr size_t kLogReserveCount = 64;
 
