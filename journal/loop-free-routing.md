@@ -42,7 +42,11 @@ The rule for jitter looked redundant and was deleted; three seeds of spikes stil
 
 Flags do not cover a detour, so a deferred flood delays its failover. Flooding at once on links that carry source routes was an epidemic under spikes: each flood caused detours, which marked more links. Path
 search took 45% of the CPU, and the run was stopped at twice its usual time. The delay now follows the time that the budget needs for one change from every switch. That is nothing on a small fabric, where
-dead ends are likely, and 30 P on the reference one. **Left open:** a large fabric with jitter can send a detour into a dead end for that long.
+dead ends are likely, and 30 P on the reference one. Jitter of P/2 was enough to defer a flood, although it never makes a link silent. A switch now defers only within 256 P of a round trip that varied by 3 P.
+With the measured spikes, the probes' share stays at 1.95%. A memory for each link would, by estimate, flood about 20 times as many spikes.
+
+**Left open:** among such spikes, a large fabric can send a detour into a dead end for 30 P. Three fixes were considered and not built. Marks from the traffic miss a sparse flow. A notice to the neighbors alone covers only a dead end of
+one switch. Flags for detours are a distance vector again.
 
 ## Path hunting
 
@@ -61,6 +65,9 @@ Each switch checks the rest of a source route against its map, also in its queue
 | **That, and otherwise returns to the DAG** | 4, none with a parked copy |
 
 The return gives up that every plan is a whole path without repeated switches. The visited list still prevents the loop.
+
+One livelock remained (`slow-checks` seed 920048511). All paths were down, and a slow ToR on the best one had a live flag from the switch that the record came from. So it allowed no silent link, and its phase kept the planned one
+silent in each of its runs. A visited hop no longer counts as a path. Only that seed tested this, and it means another scenario after any change.
 
 ## The map's size and cost
 
