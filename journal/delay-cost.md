@@ -46,7 +46,7 @@ Giving lossy links the floor of 81% and no initial share failed 2 of 300 seeds, 
 Of 10,000 sweep seeds from 100,000, three with a delay failed `balance` at 90% (101583, 106084, 107874). The weight rose too slowly, and a margin of one whole load level let it rest while the fast links had up to 90.6%.
 These were compared under a limit of 88.5%, which 3 of the 322 seeds with a delay and elephants or a lone flow exceeded:
 
-| Change, alone | Of those three, still above 88.5% | 200 steps over the cut link's time, three seeds |
+| Change | Of those three, still above 88.5% | 200 steps over the cut link's time, three seeds |
 |---|---|---|
 | None | 3 | 1.07 to 1.10 |
 | The highest load of the fast hops, for their mean | 2 | |
@@ -54,7 +54,9 @@ These were compared under a limit of 88.5%, which 3 of the 322 seeds with a dela
 | Twice the gain for small errors | 2 | 1.08 to 1.11 |
 | Twice the gain upward | 0 | 1.09 to 1.15 |
 | A margin of half a level | 3 | 1.07 to 1.11 |
-| That margin, and twice the gain | 1, at 89% | 1.08 to 1.14 |
-| **That margin, and 1.5 times the gain** | 2, at 89% | 1.07 to 1.12 |
+| That margin, and twice the gain | 1 | 1.08 to 1.14 |
+| That margin, and 1.5 times the gain | 2 | 1.07 to 1.12 |
+| **That, with the highest load** | 1, at 89% | 1.07 to 1.12 |
 
+The last row but one looked sufficient, because only each seed's first violation was read. Both seeds reached 90% later, in the steady state, and so did the fresh seed 2008001: a mean of 84% hid one link at 91%.
 The highest gain would leave real processes no room under the target of 1.15.
