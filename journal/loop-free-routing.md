@@ -48,6 +48,12 @@ With the measured spikes, the probes' share stays at 1.95%. A memory for each li
 **Left open:** among such spikes, a large fabric can send a detour into a dead end for 30 P. Three fixes were considered and not built. Marks from the traffic miss a sparse flow. A notice to the neighbors alone covers only a dead end of
 one switch. Flags for detours are a distance vector again.
 
+## Old flags on a healed link
+
+In balance sweep seed 2008024, a switch lost all its paths while its link to a ToR was cut. Its withdrawal was repeated only on credit, so the probe that ended the outage lacked it, and the ToR sent data by the old flags.
+Sparse probes on silent links had mostly hidden this. Each probe on a silent link now has the unconfirmed flags. Skipping the probes without credit could end a slow switch's sessions, and was not built.
+A silence that a delay spike can explain is exempt, since its repetitions would exceed the budget. So a cut of under 32 P among spikes can still revive a flag.
+
 ## Path hunting
 
 The 64 spines report a dead pod one by one, and each detoured its parked copies through the links not yet reported. On 96 real machines, healthy pods waited 1.5 s. A live switch confirms its neighbor's report, so no link

@@ -140,6 +140,9 @@ MUTANTS: dict[str, list[Edit]] = {
     "jitter_without_spikes_defers_no_flood": [
         Edit(MONITOR, "kMinSpikePeriods = kDeadIntervalPeriods - 2", "kMinSpikePeriods = 0"),
     ],
+    "probe_that_ends_an_outage_has_the_flags": [
+        Edit("core/routing/route_table.cc", "data(), has_outage)", "data(), has_outage && false)"),
+    ],
     "source_route_is_checked_to_its_end": [
         Edit("core/switch/forwarder.cc", "!routes_.detours().IsSourceRouteTrusted(record)",
              "false"),

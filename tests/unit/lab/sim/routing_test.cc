@@ -92,6 +92,25 @@ TEST(LastResortTest, OutdatedMapBehindDelaySpikesBringsBackNoFailedHop) {
   }
 }
 
+// The link's probe budget repeats a change of flags only once in several periods.
+TEST(HealedLinkTest, RevivesNoPathThatFailedDuringTheCut) {
+  for (const char* action : {"cut", "cut-one-way"}) {
+    for (int period_count = 80; period_count < 88; ++period_count) {
+      TestFabric fabric(BuildTestClos());
+      fabric.Inject("set-rate", "agg-0-0:tor-0-0", "5Mbit");
+      fabric.Inject(action, "agg-0-0:tor-0-0");
+      for (const char* link : {"agg-0-0:tor-0-1", "agg-0-0:spine-0-0", "agg-0-0:spine-0-1"}) {
+        fabric.Inject("cut", link);
+      }
+      fabric.RunFor(period_count * kProbePeriod);
+      fabric.Inject("heal", "agg-0-0:tor-0-0");
+      const RouteTable& routes = fabric.GetSwitch("tor-0-0").core().routes();
+      ASSERT_TRUE(fabric.WaitUntil([&] { return routes.proven_ports().contains(0); }, 20ms));
+      EXPECT_FALSE(routes.GetRoute(1).live_hops.contains(0)) << action << " " << period_count;
+    }
+  }
+}
+
 // The flow from a to b is on the shorter of two detours, whose switches have no other links.
 class DetourTest : public testing::Test {
  protected:
