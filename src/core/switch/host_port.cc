@@ -190,8 +190,10 @@ void HostPort::HandleIpPacket(Ipv4Packet packet, Bytes source_mac) {
   }
   if (packet.ttl() < 2) return drop_packet(LossReason::kHostTtl, IcmpError::kTimeExceeded);
   // It has waited out the stall. A series of these makes TCP take the stall for the
-  // round trip, and wait for twice as long before it resends what was given up.
-  if (context_.now == stall_end_time_ && IsPureTcpAck(packet)) {
+  // round trip, and wait for twice as long before it resends what was given up. Within the
+  // rack, nothing was.
+  if (context_.now == stall_end_time_ && destination->rack != context_.config.id &&
+      IsPureTcpAck(packet)) {
     transaction_.Count(counters.accepted);
     return transaction_.Count(counters.dropped[LossReason::kHoldTimeout]);
   }
