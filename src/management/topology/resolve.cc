@@ -30,7 +30,9 @@ constexpr auto kIntervalPoints = std::to_array<IntervalPoint>({
 // For the batch interval, a link to another machine counts as this many ports. Its datagram costs 4
 // to 5 times the CPU time of a local one, and the slowest of many virtual machines gets only half
 // of its cores.
-constexpr size_t kPortsPerRemoteLink = 9;
+constexpr double kPortsPerRemoteLink = 9;
+// Further cores do not let a machine's network carry more datagrams.
+constexpr double kMaxNetworkCores = 4;
 // Tunnels between virtual machines stall for up to about 20 ms.
 constexpr double kMinRemoteProbeSeconds = 10e-3;
 // A datagram of kProbeDatagramSize bytes each period takes at most this share of the slowest link.
@@ -69,20 +71,20 @@ bool IsDistributed(const Topology& topology) {
 }
 
 // A link to another machine counts as `remote_link_weight` ports.
-double CountPortsOfBusiestMachine(const Topology& topology, size_t remote_link_weight) {
-  std::map<Ipv4Address, size_t> port_counts;
-  size_t largest_count = 0;
+double CountPortsOfBusiestMachine(const Topology& topology, double remote_link_weight) {
+  std::map<Ipv4Address, double> port_counts;
+  double largest_count = 0;
   for (size_t id = 0; id < topology.switches.size(); ++id) {
     const TopologySwitch& entry = topology.switches[id];
-    size_t& count = port_counts[GetMachine(entry)];
-    count += entry.host_ports.size();
+    double& count = port_counts[GetMachine(entry)];
+    count += static_cast<double>(entry.host_ports.size());
     for (size_t port = 0; port < entry.links.size(); ++port) {
       const TopologySwitch& neighbor = topology.switches[GetNeighbor(topology, id, port)];
       count += GetMachine(neighbor) == GetMachine(entry) ? 1 : remote_link_weight;
     }
     largest_count = std::max(largest_count, count);
   }
-  return static_cast<double>(largest_count);
+  return largest_count;
 }
 
 // Returns the number of links from each switch to its nearest ToR.
@@ -155,11 +157,12 @@ SwitchConfig BuildSwitchConfig(const Topology& topology, const SwitchLabels& lab
 }  // namespace
 
 Settings ResolveIntervals(const Topology& topology, double cores_per_machine) {
-  const auto get_point = [&](size_t remote_link_weight) {
+  const auto get_point = [&](double remote_link_weight) {
     return InterpolateIntervals(CountPortsOfBusiestMachine(topology, remote_link_weight) /
                                 cores_per_machine);
   };
-  const Duration auto_interval = RoundToTwoDigits(get_point(kPortsPerRemoteLink).batch_seconds);
+  const double weight = kPortsPerRemoteLink * std::max(cores_per_machine / kMaxNetworkCores, 1.0);
+  const Duration auto_interval = RoundToTwoDigits(get_point(weight).batch_seconds);
   double probe_seconds = get_point(1).probe_seconds;
   if (IsDistributed(topology)) {
     probe_seconds = std::max({probe_seconds, kMinRemoteProbeSeconds, ToSeconds(2 * auto_interval)});

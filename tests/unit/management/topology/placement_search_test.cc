@@ -70,6 +70,14 @@ TEST(BalancePlacementTest, GivesEachPodAndSpineOneOf96MachinesAndProbesWithin25M
   EXPECT_EQ(settings.batch_interval, settings.probe_period.value() / 2);
 }
 
+// On real machines of 8 cores, 6 ms batches overloaded the network while 2 cores were idle.
+TEST(BalancePlacementTest, MoreCoresDoNotShortenTheBatchesThatTheNetworkNeeds) {
+  for (const double core_count : {8, 64}) {
+    EXPECT_GT(ResolveIntervals(BalanceReferenceFabric(96, core_count), core_count).batch_interval,
+              std::chrono::milliseconds(7));
+  }
+}
+
 TEST(BalancePlacementTest, SpreadsPodsOverSmallOrNumerousMachinesWithFewLinksInEachPair) {
   for (const auto& [machine_count, core_count] : {std::pair(96, 1), std::pair(200, 4)}) {
     size_t remote_link_count = 0;
