@@ -131,3 +131,42 @@ default period in the median, and 2.5 times at worst. A second return now needs 
 
 At 4 ms the pods' machines are saturated, but most round trips stay under the 40 ms at which a switch falls back. A lower threshold was not tried: it would also take `failover` away from
 busy single machines that now keep it.
+
+### `balance` after a fallback
+
+`balance` is judged in the configured period, so with 1 ms probes a window is 100 ms: eight batches of a fallback, and 42 packets at 5 Mbit/s. Simulated training on two pods of the reference shape and
+34 machines broke it in hundreds of link-windows. The wires' loads and one ToR's shares showed two causes.
+
+- **Values cached at the start.** The initial window stayed at 4 packets on a path that now held 40, and the flowlet gap at 1 ms between 12 ms batches. The violations were at the start of each step.
+- **The first return.** Round trips were short only because of the fallback, so the period returned to 1 ms within a second and failed again. In that second fallback a ToR took seven of its eight hops for slow.
+
+Violations among about 120,000 loaded link-windows, two seeds each, with each change alone:
+
+| Change | Delays of 6 to 10 ms | 20,000 datagrams a second | Stalls of up to 126 ms |
+|---|---|---|---|
+| None | 297, 232 | 269, 108 | 4, 5 |
+| The initial window follows the fallback | 2, 10 | 189, 81 | 10, 3 |
+| The flowlet gap does | 255, 199 | 92, 117 | 6, 1 |
+| The first return waits too, unless the delay outlasted the fallback | 297, 232 | 6, 123 | 4, 5 |
+| The congestion estimator's horizon follows | 345, 307 | 191, 200 | 7, 4 |
+| Window and return | 2, 10 | 1, 37 | 10, 3 |
+| **Window, gap and return** | **0, 1** | **2, 2** | **3, 6** |
+| All four | 1, 4 | 2, 7 | 7, 1 |
+
+The estimator was the first suspect, and gained nothing, so it is unchanged. The window also took the first column's steps from 1.15 and 1.20 times the bound to 1.08 and 1.14.
+
+**Open.** What remains are single windows at the start of a step, or behind a stall that is as long as the window. A fallback that begins under load also still fails the check: mesh traffic on the second network gave
+57 violations with one seed, and none with the other. Four real training runs with these changes had none, and one with the hosts' change below had none either.
+
+### The traffic hosts' lead
+
+Real training with 1 ms probes still took 1.51, 1.51 and 1.61 times its bound, against 1.09 to 1.10 with the default period. The flows' times followed the sender's machine and not the receiver's, and were spent before the last send.
+The hosts of `suvi run` ran one *configured* batch of 500 µs ahead of their links, and their thread woke up to 8 ms late, so the links were idle meanwhile.
+
+| On the same 96 machines | Step / bound: median, worst |
+|---|---|
+| A socket buffer for the fallback's batch (the first guess) | 1.60, 1.92 |
+| **That, and a lead of one such batch** | **1.10, 1.16** |
+
+Following each ToR's current interval would be exact, but needs a new field in the shared state. The longer lead only lets a host's small flow wait behind one batch of its elephant, and applies only on several machines
+with a shortened period.
