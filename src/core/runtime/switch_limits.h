@@ -65,6 +65,8 @@ struct SwitchLimits {
   double max_grant_scale = 1;
   size_t transit_buffer;
   size_t ack_buffer;
+  // For the records without a next hop, which all links' queues may hand over at once.
+  size_t park_buffer;
   // Replies of the gateway that can wait for one host.
   static constexpr size_t kGatewayBuffer = 64;
   // The sum of all buffers but those in custody_memory_size.

@@ -84,5 +84,16 @@ TEST(UnderlayLimitsTest, FlowsStartAsFastAfterAFallbackAsWithTheLongPeriodConfig
             run_flow({"batch_interval=12ms", "probe_period=24ms"}) + 12ms);
 }
 
+// In a stall all of a switch's remote links are down, and it must hold the records of them all.
+TEST(UnderlayLimitsTest, StallsDiscardNoCopyForLackOfANextHop) {
+  TestFabric fabric(
+      BuildDistributedClos({"probe_period=24ms", "batch_interval=12ms", "transit_buffer=256"}));
+  fabric.model().underlay_delay = {{2ms, 100ms, 300ms}, {2ms, 100ms, 300ms}};
+  const SimulationResult result =
+      fabric.Simulate(MakeRackMesh(fabric.topology(), 0.1 * kLinkBps, 4s));
+  EXPECT_TRUE(IsLossless(result));
+  EXPECT_EQ(result.run.evidence.fabric.totals.discarded[DiscardReason::kNoNextHop].Get(), 0);
+}
+
 }  // namespace
 }  // namespace suvi
