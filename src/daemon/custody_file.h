@@ -9,6 +9,7 @@
 #include "base/file_descriptor.h"
 #include "base/memory_map.h"
 #include "core/custody/custody_interface.h"
+#include "daemon/io/spare_space.h"
 
 namespace suvi {
 
@@ -16,14 +17,16 @@ namespace suvi {
 class CustodyFile final : public CustodyMemory {
  public:
   CustodyFile(const std::filesystem::path& path, size_t size)
-      : file_(
+      : path_(path),
+        file_(
             CheckSystemCall(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), path.c_str())),
         map_(MemoryMap::OpenFile(path, size)),
         size_(std::max(size, map_.bytes().size())) {}
 
   [[nodiscard]] MutableBytes bytes() const override { return {map_.bytes().data(), size_}; }
-  bool Allocate(size_t offset) override {
-    if (ChangeRange(0, offset, kChunkSize)) return true;
+  bool Allocate(size_t offset) override { return ChangeRange(0, offset, kChunkSize); }
+  bool HasSpareSpace() override {
+    if (HasSpareFileSpace(path_)) return true;
     if (!std::exchange(has_warned_, true)) {
       PrintWarning("the fabric's directory has no space for more packets; hosts get backpressure");
     }
@@ -43,6 +46,7 @@ class CustodyFile final : public CustodyMemory {
     return true;
   }
 
+  std::filesystem::path path_;
   FileDescriptor file_;
   MemoryMap map_;
   size_t size_;

@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import json
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -129,3 +130,26 @@ def test_full_tmpfs_is_backpressure_also_across_a_restart(make_fabric):
             with connect_in_namespace(fabric, prefix, root, 2) as receiver:
                 assert [receiver.receive_udp() for _ in payloads] == payloads
         fabric.run("health", prefix=prefix)
+
+
+@REQUIRES_ROOT
+def test_packets_leave_space_for_restarts(make_fabric):
+    fabric = make_fabric()
+    fabric.generate(**SHAPE)
+    payloads = [index.to_bytes(1400, "big") for index in range(6000)]
+    with create_mount_namespace(fabric, "8M") as (prefix, root):
+        fabric.start(prefix=prefix, settings=SETTINGS)
+        status = query_in_namespace(fabric, prefix, "status")
+        log = Path(root + status["directory"], f"{TOR}.log")
+        with (concurrent.futures.ThreadPoolExecutor(1) as pool,
+              connect_in_namespace(fabric, prefix, root, 0) as sender):
+            for payload in payloads:
+                pool.submit(sender.send_udp, status["hosts"][2]["ip"], payload)
+            wait_until(lambda: "no space for more packets" in log.read_text())
+            assert shutil.disk_usage(log).free > 1 << 20
+            fabric.run("restart", TOR, prefix=prefix)
+            fabric.run("fault", "restart", TOR, prefix=prefix)
+        accepted_count = query_in_namespace(fabric, prefix, "stats")["totals"]["accepted"]
+        with connect_in_namespace(fabric, prefix, root, 2) as receiver:
+            for payload in payloads[:accepted_count]:
+                assert receiver.receive_udp() == payload

@@ -25,6 +25,8 @@ class CustodyMemory {
   // Makes the kChunkSize bytes at `offset` safe to access, and keeps their contents; bytes that
   // did not exist are zero. Returns false if there is no space.
   virtual bool Allocate(size_t offset) = 0;
+  // False if the little space that is left should not go to further packets.
+  virtual bool HasSpareSpace() { return true; }
   // Returns whole chunks to the system, whether they are allocated or not. They become zero.
   virtual void Release(size_t offset, size_t size) = 0;
 

@@ -46,13 +46,18 @@ bool SlotPool::Grow(size_t size_class) {
 }
 
 bool SlotPool::AddChunk(size_t size_class) {
+  SizeClass& slots = classes_[size_class];
+  // A ToR needs its delivery records, and one chunk of packets.
+  if (size_class != kDeliverySizeClass && (slots.capacity > 0 || slots.reserved_count == 0)) {
+    is_low_on_space_ = is_low_on_space_ || !memory_.HasSpareSpace();
+    if (is_low_on_space_) return false;
+  }
   const size_t offset = chunks_.lowest_free_index() * kChunkSize;
   is_exhausted_ =
       is_exhausted_ || offset + kChunkSize > memory_.bytes().size() || !memory_.Allocate(offset);
   if (is_exhausted_) return false;
   // No digest has covered the chunk so far.
   std::fill_n(base_ + offset, GetRecordOffset(kSlotsPerChunk[size_class]), 0);
-  SizeClass& slots = classes_[size_class];
   slots.chunk_indexes.push_back(chunks_.Allocate());
   // The chunk counts as used, or a reserve that comes and goes would cost system calls each time.
   slots.used_end = slots.capacity += kSlotsPerChunk[size_class];
@@ -82,7 +87,7 @@ void SlotPool::EndUsageInterval() {
 }
 
 void SlotPool::ReleaseUnusedMemory() {
-  is_exhausted_ = false;
+  is_exhausted_ = is_low_on_space_ = false;
   size_t released_count = 0;
   for (size_t size_class = 0; size_class < kSizeClassCount; ++size_class) {
     const SizeClass& slots = classes_[size_class];

@@ -82,8 +82,9 @@ class SlotPool {
   uint8_t* base_;
   Transaction& transaction_;
   IndexAllocator chunks_;
-  // Saves a failing system call for each packet.
+  // Both save a system call for each packet.
   bool is_exhausted_ = false;
+  bool is_low_on_space_ = false;
   std::array<SizeClass, kSizeClassCount> classes_;
 };
 

@@ -5,6 +5,7 @@
 #include "base/system_time.h"
 #include "daemon/io/frame_cursor.h"
 #include "daemon/io/frame_segmenter.h"
+#include "daemon/io/spare_space.h"
 
 namespace suvi {
 namespace {
@@ -66,13 +67,16 @@ InputFile::InputFile(std::filesystem::path path, size_t max_size)
 }
 
 bool InputFile::Grow(size_t size) try {
-  if (size > max_size_ || GetMonotonicTime() < retry_time_) return false;
+  const TimePoint now = GetMonotonicTime();
+  if (size > max_size_ || now < retry_time_) return false;
+  retry_time_ = now + kRetryInterval;
+  if (!HasSpareFileSpace(path_)) return false;
   size = std::clamp(size_ + std::min(size_, kMaxGrowthSize), size, max_size_);
   MemoryMap::GrowFile(path_, size, size_);
   size_ = size;
+  retry_time_ = {};
   return true;
 } catch (const std::system_error&) {
-  retry_time_ = GetMonotonicTime() + kRetryInterval;
   return false;
 }
 
