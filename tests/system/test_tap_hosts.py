@@ -51,11 +51,15 @@ def test_tcp_and_udp_work_at_once_and_after_tor_restarts(fabric):
         run_in_host(fabric, 0, sys.executable, "-c", ECHO_CLIENT, server_address)
 
 
-def test_restart_and_down_wait_until_a_killed_tor_has_released_its_devices(start_fabric):
+def test_restart_and_down_wait_until_a_killed_tor_has_released_its_devices(make_fabric):
     # An exit releases the lock first, and then sleeps for each device.
     host_count = 64
-    fabric = start_fabric(pods=1, hosts_per_rack=host_count)
-    add_namespaces(fabric, *range(host_count))
+    fabric = make_fabric()
+    fabric.generate(pods=1, hosts_per_rack=host_count)
+    taps = [{"host": host, "device": f"suvi{os.getpid()}h{host}"} for host in range(host_count)]
+    with fabric.topology.open("a") as topology:
+        topology.write(f"taps: {json.dumps(taps)}\n")
+    fabric.start()
     for command in 3 * [("fault", "restart", "tor-0-0")] + [("down",)]:
         wait_until(lambda: sum(host["connected"] for host in fabric.query("stats")["hosts"])
                    == host_count)
