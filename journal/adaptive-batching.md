@@ -156,7 +156,7 @@ Violations among about 120,000 loaded link-windows, two seeds each, with each ch
 The estimator was the first suspect, and gained nothing, so it is unchanged. The window also took the first column's steps from 1.15 and 1.20 times the bound to 1.08 and 1.14.
 
 **Open.** What remains are single windows at the start of a step, or behind a stall that is as long as the window. A fallback that begins under load also still fails the check: mesh traffic on the second network gave
-57 violations with one seed, and none with the other. Four real training runs with these changes had none, and one with the hosts' change below had none either.
+57 violations with one seed, and none with the other. Seven real training runs on 96 machines had no violation that counts: two passed, and five were not exercised, with 1 to 8 excused ones.
 
 ### The traffic hosts' lead
 

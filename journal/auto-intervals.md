@@ -42,3 +42,15 @@ card. It also gave the better of two intervals for spread pods on 2 cores ([plac
 a median delay of 11.7 ms and a longest one of 49, against 11.9 and 64 with release 0.2.0.
 
 The assumed core count went from 2 to 4, since the weight now holds the margin that the low count gave.
+
+## More cores than the network can use
+With `--cores-per-machine 8` the rule halved both intervals, and the swing at 15 Mbit/s broke `balance` although every pod's machine had 1.7 cores idle or more. The tunnel is the limit, and it gains nothing from them:
+bare datagrams carried no more on these machines than on 4 cores. Links went down because round trips outlasted the dead interval, and the violations were on the detours' links. A remote link's weight now
+grows with the cores beyond 4. One run each, on different sets of 96 machines:
+
+| Probes, batches | Achieved load | Links that went down | Resent | `balance` violations | Bare datagrams at that rate, mean received |
+|---|---|---|---|---|---|
+| 12, 6 ms | 94.9% | 278,484 | 0.44% | 240 | 93% |
+| **19, 9.5 ms** | 100% | 14,621 | 0.08% | 0 | 97% |
+
+The second set was the faster one, so the change is not all of the difference. A server whose network card does scale with its cores now gets longer batches under load than it needs: 7.5 ms for a pod on 64 cores. It can set both intervals in the file.

@@ -207,3 +207,55 @@ the longest bare round trip in brackets. Every median was 35 to 45 ms.
   or returning pod is 16 racks, enough to widen the reorder window of all paths to its maximum, and a copy that a failed spine took then waited for all of it. A cap gave 0.49 s on E's machines.
 - C's `accounting` failure was the checker's: it counted the gateways' ICMP errors as arrived packets. E's swing had 2 violations of `balance`, both excused, with a quarter of the windows judged.
 - **Open:** the tail at 10 Mbit/s was twice as long in E and F as in A and B. No run compares those commits on the same machines.
+
+## Three runs each
+All from `bench/many_machines.py`. G and H are two sets of 96 machines of 4 cores. G ran 2aa32d8 with the [fallback's fixes](adaptive-batching.md#balance-after-a-fallback), and its fault runs a288a4c with them.
+H ran 1dda9ae with the [intervals' fix](auto-intervals.md#more-cores-than-the-network-can-use). A delay is the longest in ms, with the longest bare round trip in brackets. Every median was 38 to 43 ms.
+
+| | G | H |
+|---|---|---|
+| Mesh, 5 Mbit/s | **797** (141), 198 (81), 145 (61) | 143 (82), 143 (51), 204 (64) |
+| Mesh, 10 Mbit/s | 987 (212), 528 (204), 405 (178) | 288 (166), 318 (160), 389 (112) |
+| That on 5142f8d, alternately | 299 (125), 466 (136), **3,474** (352) | |
+| That with queues moved to returning hops, alternately | **3,058** (385), 436 (218), 688 (201) | |
+| Mesh, 1 ms probes | 190 (64), 254 (111), 283 (110) | 299 (70), 294 (101), 299 (82) |
+| Mesh with faults, between healthy machines | 391 (63), 430 (57), 436 (81) | |
+| Training step / bound: median, worst | 1.088, 1.120; 1.092, 1.124; 1.104, 1.132 | 1.096, 1.124 |
+| That with 1 ms probes and [the hosts' lead](adaptive-batching.md#the-traffic-hosts-lead) | 1.100, 1.164 | 1.084, 1.126; 1.091, 1.120 |
+| Swing with faults, 7.5 Mbit/s | `balance` not exercised; all pass; `fallback` not exercised | All pass |
+
+- **There was no regression at 10 Mbit/s.** 5142f8d falls as far behind when a pod's machine loses 0.7 of a core. The slowest have 0.3 to 0.5 to spare; over half of their time is the kernel's and the tunnel's.
+- **The 797 ms** were in the first two seconds of the first run on new machines, where the client itself stalled for 450 ms; after that the longest delay was 176. The first touch of a page took 9 to 15 µs there, and a reused one 2, which is the
+  likely cause. H ran a swing first. The 987 ms were at the start of the second run.
+- The first swing with faults lasted 32 s, and only a third of its loaded windows were free of steps and faults. The plateau is now 32 s instead of 16. One wiped aggregation switch gives `fallback` one comparison or none, so H also restarted
+  two ToRs, which gave 10. One more swing was void: its flows were not loaded in time.
+- With 1 ms probes the mesh's longest delay is 1.5 to 2.1 times the default's in four of six pairs, and the client's own stalls are longer by about as much. Not traced.
+- `suvi report` takes 5 minutes for a training run with 1 ms probes, in the shortest paths of each of its 3,000 windows of `balance`.
+
+### Stalls of a whole machine's network
+On 96 machines of 8 cores, the swing at 15 Mbit/s failed `accounting`: 9,105 copies were discarded for lack of a next hop, without a fault. When a tunnel stalls, all remote links of a switch are down at once, and their
+queues and input had to fit into a buffer of one link's size. The 3,058 ms above had the same counters. Simulated with two pods, 15 Mbit/s, 85% load of 600-byte packets and stalls of up to 300 ms, two seeds:
+
+| Records without a next hop | Discarded copies | The slowest flow's lag, s |
+|---|---|---|
+| One link's buffer | 8,081, 4,807 | 2.8, 3.5 |
+| **All links' buffers** | 0, 0 | 1.3, 1.5 |
+| That, and they leave only for a link whose backlog is under the dead interval | 0, 0 | 1.3, 1.4 |
+
+Moving queued records to hops that return did not help either. In six simulated runs with stalls, pauses or cuts it was ahead in three, and behind in three.
+
+With the larger buffer (5d1fc37), H's swing at 12.5 Mbit/s had 43,765 links go down and no such discard. That is beyond what its slowest machines carry: 98.9% arrived on schedule, 94,957 copies overflowed a link's queue, and `balance` failed
+in 14 link-windows, the first of them on a detour. The run on 8 cores was not repeated.
+
+### Scale
+The swing without faults, one run each. 24 and 48 of G's machines ran at the same time, on 8add2cc with the fallback's fixes.
+
+| Machines × cores | Mbit/s | Achieved load | `balance` | Longest delivery gap, s | Bare datagrams at a link rate: mean and worst share received |
+|---|---|---|---|---|---|
+| 24 × 4 | 3.5 | 100% | Pass | 3.0 | 3: 1, 1. 3.5: 0.996, 0.90. 4: 0.998, 0.94. 5: 0.983, 0.72 |
+| 48 × 4 | 7 | 100% | Not exercised; 6 excused violations | 2.2 | 6.5: 1, 1. 8: 0.998, 0.89. 10: 0.989, 0.79 |
+| 96 × 4 | 10 | 100% | Pass | 2.5 | 10: 1, 1. 12.5: 0.995, 0.84. 15: 0.987, 0.73 |
+| 96 × 8 | 15 | 100% | Pass | 2.6 | 10: 0.996, 0.93. 12.5: 0.992, 0.73. 15: 0.967, 0.43 |
+| 256 × 1: 8 pods, with a kill, a pause and four wipes | 5 | 100% | Pass | 0.35 | |
+
+No higher rate was tried on 24 or 48 machines. Every machine sends the bare datagrams, whereas in the fabric only the busiest send that much, so the bare rate is a little low.
