@@ -45,7 +45,7 @@ The assumed core count went from 2 to 4, since the weight now holds the margin t
 
 ## More cores than the network can use
 With `--cores-per-machine 8` the rule halved both intervals, and the swing at 15 Mbit/s broke `balance` although every pod's machine had 1.7 cores idle or more. The tunnel is the limit, and it gains nothing from them:
-bare datagrams carried no more on these machines than on 4 cores. Links went down because round trips outlasted the dead interval, and the violations were on the detours' links. A remote link's weight now
+bare datagrams carried no more on these machines than on 4 cores. Links went down because round trips outlasted the dead interval, and the first violations were on detours. A remote link's weight now
 grows with the cores beyond 4. One run each, on different sets of 96 machines:
 
 | Probes, batches | Achieved load | Links that went down | Resent | `balance` violations | Bare datagrams at that rate, mean received |

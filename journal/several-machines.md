@@ -229,7 +229,7 @@ H ran 1dda9ae with the [intervals' fix](auto-intervals.md#more-cores-than-the-ne
   likely cause. H ran a swing first. The 987 ms were at the start of the second run.
 - The first swing with faults lasted 32 s, and only a third of its loaded windows were free of steps and faults. The plateau is now 32 s instead of 16. One wiped aggregation switch gives `fallback` one comparison or none, so H also restarted
   two ToRs, which gave 10. One more swing was void: its flows were not loaded in time.
-- With 1 ms probes the mesh's longest delay is 1.5 to 2.1 times the default's in four of six pairs, and the client's own stalls are longer by about as much. Not traced.
+- With 1 ms probes the mesh's longest delay is about twice the default's in three of six pairs, and the client's own stalls are longer too. Not traced.
 - `suvi report` takes 5 minutes for a training run with 1 ms probes, in the shortest paths of each of its 3,000 windows of `balance`.
 
 ### Stalls of a whole machine's network
