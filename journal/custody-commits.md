@@ -51,4 +51,5 @@ What is left is mostly cache and TLB misses. In shares of a ToR's samples, the f
 
 ## Tests
 The simulator throws from the barrier between any two ordered stores, so a kill can fall at each of them, also in a recovery. `suvi campaign --variant crashes` from seed 1,000,001:
-50,000 seeds with 940,191 faults, and none failed (simulated). `PortKillTest` and `bench/tor_crashes.py` kill real processes.
+50,000 seeds with 940,191 faults, and none failed (simulated). From seed 3,000,001, with narrower excuses, 3 of 50,000 lost a packet within a rack to `hold_timeout`, after a pause or a stall of its ToR.
+All 50,000 pass since such a ToR keeps its own rack's TCP acknowledgments. Each of the 16 mutants of custody's rules fails a test. `PortKillTest` and `bench/tor_crashes.py` kill real processes.

@@ -60,8 +60,8 @@ now holds the last owner's pid, and a start or a kill waits while that process i
 A hole in a full tmpfs raises SIGBUS, so every page is allocated first. Whole buffers for 4,096 ports would take 270 MB. A file therefore starts with
 4 KB, doubles when a read fills it, and shrinks when the client leaves.
 
-`suvi demo` takes up to 84 MB where it can: 15 for the counters, and 64 for custody under `ecmp` or `hula` against 39 under `suvi`. It fills a 64 MB tmpfs, and loses nothing. At a load average of 40 to 60, its `suvi` step took 2.6 to 5.8 s there (6 runs), 2.2 to 3.5 s with space (4 runs),
-and 3.0 to 4.7 s in `/tmp` (3 runs). So the full tmpfs probably costs time, and moving to `/tmp` sooner would gain nothing.
+`suvi demo` takes 84 to 98 MB where it can: in one run, 15 for the counters, and 64 for custody under `ecmp` or `hula` against 39 under `suvi`. It fills a 64 MB tmpfs, and loses nothing. At a load average of 40 to 60, its `suvi` step took 2.6 to 5.8 s there (6 runs), 2.2 to 3.5 s with space (4 runs),
+and 3.0 to 4.7 s in `/tmp` (4 runs). So the full tmpfs probably costs time, and moving to `/tmp` sooner would gain nothing.
 
 Packets at first took the last page. In `bench/tor_crashes.py` on a 40 MB tmpfs, a killed ToR then stayed dead; `suvi fault restart` must append to the fault log first. Packets now leave 2 MB free,
 except for a ToR's first chunk.
