@@ -245,7 +245,8 @@ queues and input had to fit into a buffer of one link's size. The 3,058 ms above
 Moving queued records to hops that return did not help either. In six simulated runs with stalls, pauses or cuts it was ahead in three, and behind in three.
 
 With the larger buffer (5d1fc37), H's swing at 12.5 Mbit/s had 43,765 links go down and no such discard. That is beyond what its slowest machines carry: 98.9% arrived on schedule, 94,957 copies overflowed a link's queue, and `balance` failed
-in 14 link-windows, the first of them on a detour. The run on 8 cores was not repeated.
+in 14 link-windows, the first of them on a detour. On a third set of 96 machines of 8 cores, 813a48a passed `order`, `accounting` and `balance` at 15 Mbit/s. 98.99% arrived on schedule, which is just short of holding;
+the longest bare round trip was 433 ms, the longest delivery gap 2.3 s, and the hypervisor took 1.7 cores from the busiest machine.
 
 ### Scale
 The swing without faults, one run each. 24 and 48 of G's machines ran at the same time, on 8add2cc with the fallback's fixes.
