@@ -87,7 +87,7 @@ The check no longer limits host links. A second class in the link queues was not
 - A pacing pause from a slow phase delayed a later lone packet by 27 to 50 P (five `slow-checks` seeds). An idle channel now defers one pause. Forgetting the pause would let sparse channels escape pacing.
 - With a `transit_buffer` of 1 or 2, each batch's requests filled the uplink's count, so a lost copy was never resent (four seeds). Only data counts now.
 - Seed 500006208 lost one packet at link after link, as each learned of a size limit, and waited for a reorder window of 50 P each time. A stale round trip was the wrong guess. Failed retries now halve the window.
-- Not fixed: in `slow-checks` seed 7303901 every packet is confirmed, but a switch that runs once in 100 P takes longer to drain its duplicates than the campaign waits.
+- [Fixed later](campaign.md#tracing-the-open-failures): in `slow-checks` seed 7303901 every packet is confirmed, but a switch that runs once in 100 P takes longer to drain its duplicates than the campaign waits.
 
 ## Real processes
 [The figures](../docs/performance.md#faults) are in the manual. With every third host of `medium` on a TAP port and six client threads, delays grew to 1.8 s without a fault and

@@ -38,6 +38,9 @@ Three later alternating runs, beside simulations at idle priority:
 | 0.2.0 | 7.79, 8.20, 7.10 | 11.54, 10.78, 11.02 | 1.48, 1.31, 1.55 |
 | With the weight | 8.64, 7.78, 7.01 | 8.39, 8.69, 7.07 | 0.97, 1.12, 1.01 |
 
+Beside other load of 20 to 40 cores, real processes resolved nothing at full speed: the run with the cut took 12 to 31 s. At a quarter of the speed, the ratio was 1.03 to 1.07 in three seeds. OpenMPI's all-reduce on 16 hosts
+took 2.2 to 6.2 times its ideal time with the cut in six pairs of runs, and 0.54 to 1.27 times that with the delay.
+
 Round trips through the slow hop must not count as a queue, or the fast link settles at 91%. Without hysteresis, a delay at the boundary of a level reset the weight, and 1 of 285 sweep seeds with delays failed `balance`; then 0 of 255.
 Giving lossy links the floor of 81% and no initial share failed 2 of 300 seeds, so they keep their floor of 70%.
 
