@@ -123,7 +123,7 @@ datagrams pass a delayed one.
 
 Letting the reorder window decay on the driver's clock did not help slow ToRs, and was dropped: their timers are long because of the smoothed round trip.
 
-### Open failures
+### The failures left in 0.2.0
 After these fixes, 3 of 200,000 seeds from 6,000,000 and 7,000,000 failed: 6014280 (no progress on a slow ToR), 7016904 (failover) and 7039115 (a late
 lone packet). None lost a packet or a session. The causes below were traced in earlier seeds of the same kinds.
 
@@ -148,7 +148,7 @@ Three seeds from a run on earlier code also still fail: **30054271 loses a packe
 
 All seeds named under these two headings pass with [routing that cannot loop](loop-free-routing.md) and the channels' new timers.
 
-## Open failures of 0.3.0
+## Failures before the release of 0.3.0
 
 Simulated, from seed 700,000,000:
 
@@ -159,14 +159,14 @@ Simulated, from seed 700,000,000:
 | `short-hold` | 20,000 | The first two | |
 | `slow-checks` | 20,000 | The first two | 700000435, 700005345, 700009636, 700011845 |
 
-None of these is traced, nor are 7303901 and 500006208 of `slow-checks`. In the first, every packet is confirmed but the fabric does not become idle.
+[admission.md](admission.md) has the fixes for these, and for 500006208 of `slow-checks`. In its seed 7303901, every packet is confirmed but the fabric does not become idle.
 
 Seed 700095445 delivered a damaged frame. A ToR that has stalled for `hold_timeout` discards abandoned frames unless its port is blocked. After a handover the port
 did not count as blocked, although the host had half of a frame. The port now keeps that fact itself, and a successor assumes it.
 
 ### Later ranges
 
-Simulated, with the backlog's window and [repetition on lossy links](lossy-links.md). None of these failures is traced.
+Simulated, with the backlog's window and [repetition on lossy links](lossy-links.md).
 
 | Variant | Seeds | Failures |
 |---|---|---|
@@ -176,3 +176,56 @@ Simulated, with the backlog's window and [repetition on lossy links](lossy-links
 | `slow-checks` | 100,000 from 920,000,000 | No progress: 920020104, 920031019, 920039585, 920048511, 920070909. A late lone packet: 920022163 |
 
 Before those changes, `slow-checks` failed 19 of 50,000 seeds from 800,000,000.
+
+## Tracing the open failures
+
+All seeds named above now pass, but most changes give a seed another course. The causes were traced on the code that failed.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 920031019; 7303901 has the same symptom | Each stall was left out of a queue's wait, and each change of routes restarted a last resort's. A switch that ran once in 100 P sent one or two stale copies in each run | Only a record's first stall is left out, and the same hop keeps its wait |
+| 920070909 | A slow switch discarded four of five copies without any queue delay, so the window kept growing back | An overflow counts as the longest delay |
+| 920048511 | A source route waited for good | [A visited hop is no path](loop-free-routing.md#source-routes-that-go-stale) |
+| 920022163 | The gateway's ARP request went first, and began to cross the host link only in that batch | It counts from the previous batch |
+| 910060887 | `apply` halved a host's rate, and so its hold buffer | The hold buffer takes the restored excess |
+| 810005484 | Hosts were 20 times as fast as the links, so a backlog's minimum rate filled the bottleneck | None for that; the seed passes since the later changes to a backlog's restart |
+| 920020104, 920039585 | Not traced: they already passed | |
+
+A sweep of 800,000 seeds and 10,000 of the balance sweep then found:
+
+| Failures | Cause | Fix |
+|---|---|---|
+| 182 seeds lost a packet | A new rule dropped pure TCP acknowledgments after a long pause, and random test payloads matched it | Only those that waited out the pause, and none within the rack |
+| `failover`, sweep seed 2008024 | [Old flags on a healed link](loop-free-routing.md#old-flags-on-a-healed-link) | Each probe on a silent link has the flags |
+| `balance`, 2008001 | [A mean load hid one full link](delay-cost.md#the-first-judged-window) | The busiest hop counts. That is not enough: see below |
+| `balance`, 2009739 | A link that lost 25% was graded lossy for 60 P | At least five transmissions, which end that sooner. The mistake itself remains possible |
+
+## Open failures
+
+Simulated, on the final code, with fresh seeds. The campaign injected 17 million faults and sent 1.2 billion frames.
+
+| Variant | Seeds | Failures |
+|---|---|---|
+| `default` | 1,000,000 from 3,000,000,000 | 4, all late |
+| `short-hold`, `slow-checks`, `apply`, `crashes` | 100,000 each, from 3,010,000,000 in steps of 10,000,000 | None |
+| Balance sweep | 10,000 from 3,000,000 | **5 fail `balance`** |
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 3000512808 | No progress in 400 P; it passes with 1,200 | Each link learns of a size limit only by losing a large packet, and the retries of one packet took 16 different courses |
+| 3000160854 | The same | The round trip's estimate was 363 P after a pause of 2,147 s, and lost copies waited for it |
+| 3000086465, 3000816803 | A bystander is 10.3 and 11.6 P late | Over four pauses in a row, the estimate rose from 7 to 11 P and the window from 35 to 80 or 100 KB. The last backlog left as one burst |
+| Sweep: 3002040, 3003282, 3008177, 3009004, 3009853; earlier 20940 and 109949 | `balance` | Overloaded flows drain after their schedule has ended. The flow that the verdict names finishes within the window, or just before it with copies still queued, and only then does the other path fall under 50%. The checker sees no step, because the offered load ended earlier |
+
+These come from the earlier sweeps, and have no fix. All but 1200099173 and 2004801 still fail:
+
+| Seeds | Failure | Cause |
+|---|---|---|
+| `slow-checks` 1200009694, 2020033667 | A late lone packet | A pacing pause from an earlier slow phase, after another was already deferred |
+| `slow-checks` 1200099173, 2020089313 | The same | The route was suspect at times, so a request and its answer came first, although the campaign counts the path as responsive |
+| `slow-checks` 2020050178 | No progress | With a `transit_buffer` of 1, the oldest packet's retry was always the second copy in a slow switch's batch |
+| `slow-checks` 2020056337 | A bystander is 10.3 P late | Not traced |
+| `default` 2000067025 | A dead next hop, 6.4 P after a cut | Probably the last resort: the only other path had just recovered from 15 P of delay. The campaign's deadline is shorter than the promise's |
+| `crashes` 2040054770 | A longer route | A degraded link recovered 0.45 P before the check |
+| Sweep 2008001 | `balance`, at 90% | With three delayed links, a fast one stays at 89 to 90% although the busiest hop now counts. The rest of the cause is not traced |
+| Sweep 2004801 | `balance`, at 90% | Many links of one pod lose 5%, and the shares swing. Not traced further |

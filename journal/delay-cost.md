@@ -61,5 +61,5 @@ These were compared under a limit of 88.5%, which 3 of the 322 seeds with a dela
 | That margin, and 1.5 times the gain | 2 | 1.07 to 1.12 |
 | **That, with the highest load** | 1, at 89% | 1.07 to 1.12 |
 
-The last row but one looked sufficient, because only each seed's first violation was read. Both seeds reached 90% later, in the steady state, and so did the fresh seed 2008001: a mean of 84% hid one link at 91%.
+The last row but one looked sufficient, because only each seed's first violation was read. Both seeds reached 90% later, in the steady state, and so did the fresh seed 2008001: a mean of 84% hid one link at 91%. That seed still fails, at 90%.
 The highest gain would leave real processes no room under the target of 1.15.

@@ -33,8 +33,8 @@ The first guess was that five repetitions are too few. A count that follows the 
 
 | Loss | Completion, s | Longest gap, s | The probes' share |
 |---|---|---|---|
-| 80% | 5.4 to 7.7, against 14 to 20 | 0.3 to 1.4 | 2% |
-| 90% | 9.3 to 13.5 | 0.8 to 2.7 | 4% |
+| 80% | 5.3 to 6.9, against 14 to 20 | 0.3 to 1.1 | 2% |
+| 90% | 9.3 to 12.9 | 0.8 to 2.4 | 4% |
 | 95% | 20 to 36 | 1.9 to 7.1 | 11% |
 
 Repeating data would shorten the gaps, but the next switch would forward each repetition, and the wires would show a copy that leaves it twice.
