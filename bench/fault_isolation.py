@@ -141,6 +141,7 @@ class ScenarioRun:
         for fault in self.scenario.faults:
             time.sleep(max(start_unix_s + FAULT_TIME_S + fault.at_s - time.time(), 0))
             self.run_suvi("fault", fault.action, fault.target)
+        self.repair_time_s = time.time() - start_unix_s
 
     def measure_memory(self, switches: list[dict[str, Any]]) -> int:
         """Return the private bytes of the first processes, plus those of the fabric's files."""
@@ -179,8 +180,8 @@ class ScenarioRun:
         offered_per_bin: float = BIN_S * sum(flow["rate_bps"] / 8 / flow["packet_bytes"]
                                              for flow in self.flows if flow["dst_host"] == host)
         counts = self.record.groups[FIRST_FAILED_HOST_GROUP + host].bin_packet_counts
-        first_bin = math.ceil((FAULT_TIME_S + self.scenario.faults[-1].at_s
-                               + MAX_EXTRA_PERIODS * self.testbed.period_s) / BIN_S)
+        first_bin = math.ceil((self.repair_time_s + MAX_EXTRA_PERIODS * self.testbed.period_s)
+                              / BIN_S)
         backlog = first_bin * offered_per_bin - sum(counts[:first_bin])
         drained_count = spare_count = 0.0
         for count in counts[first_bin:int(self.scenario.duration_s / BIN_S)]:
@@ -213,6 +214,8 @@ class ScenarioRun:
                 yield Figure("lost, and neither refused nor unread in a host's socket",
                              total.lost_count - self.refused_count - self.record.unread_count,
                              at_most=0)
+            yield Figure("lateness of the last repair command, ms", 1e3 * (
+                self.repair_time_s - FAULT_TIME_S - self.scenario.faults[-1].at_s))
             shares = list(map(self.compute_drain_share, self.failed_hosts))
             yield Figure("drain rate over the spare link rate", sum(shares) / len(shares),
                          at_least=0.9 if self.scenario.load <= 0.7 else None)
