@@ -26,7 +26,7 @@ foreach(module
     base
     core/config core/wire core/custody core/runtime core/link core/routing core/balance
     core/transport core/gateway core/switch
-    emulation
+    scheduler emulation
     daemon
     management/csv management/topology management/client management/launch
     lab/workload lab/check lab/sim lab/campaign lab/run lab/report

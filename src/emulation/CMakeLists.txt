@@ -1,2 +1,2 @@
 find_package(absl REQUIRED)
-suvi_add_module(emulation suvi_switch absl::flat_hash_map)
+suvi_add_module(emulation suvi_switch suvi_scheduler absl::flat_hash_map)

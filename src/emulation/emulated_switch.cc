@@ -11,14 +11,6 @@ namespace {
 // Ready times still include it, so only probes take effect early, by at most this part of a period.
 constexpr int kLookaheadsPerProbePeriod = 10;
 
-std::vector<Rate> ListPortRates(const SwitchConfig& config) {
-  std::vector<Rate> rates;
-  rates.reserve(config.ports.size() + config.host_ports.size());
-  for (const PortConfig& port : config.ports) rates.push_back(port.rate);
-  for (const HostPortConfig& port : config.host_ports) rates.push_back(port.rate);
-  return rates;
-}
-
 }  // namespace
 
 struct EmulatedSwitch::Parts {
@@ -26,9 +18,7 @@ struct EmulatedSwitch::Parts {
         TimePoint start_time, const InheritedState& inherited_state)
       : config(std::move(switch_config)),
         state(shared_state),
-        scheduler(
-            config.batch_interval(), ListPortRates(config),
-            SendPhases(config.tier, config.top_tier, config.batch_interval()).ListSwitchPhases()),
+        scheduler(config),
         wires(config, state, output, scheduler, ~seed),
         core(config, state.counters(), wires, seed, start_time, inherited_state),
         last_due_times(config.ports.size()),
@@ -38,7 +28,7 @@ struct EmulatedSwitch::Parts {
 
   const SwitchConfig config;
   SharedState state;
-  BatchScheduler scheduler;
+  SwitchScheduler scheduler;
   EmulatedWires wires;
   SwitchCore core;
   // The incoming direction of the wires.
@@ -57,16 +47,13 @@ EmulatedSwitch::EmulatedSwitch(const SwitchConfig& config, SharedState state, Sw
 
 EmulatedSwitch::~EmulatedSwitch() = default;
 
-BatchScheduler& EmulatedSwitch::scheduler() { return parts_->scheduler; }
+BatchScheduler& EmulatedSwitch::scheduler() { return parts_->scheduler.batches(); }
 
 void EmulatedSwitch::BeginBatch(TimePoint now, std::optional<Duration> wake_delay) {
   Parts& parts = *parts_;
   const Duration elapsed = now - std::exchange(parts.now, now);
   const SwitchLimits& limits = parts.core.limits();
-  if (limits.batch_interval != parts.scheduler.interval()) {
-    parts.scheduler.SetInterval(limits.batch_interval);
-  }
-  parts.scheduler.BeginBatch(now, wake_delay);
+  parts.scheduler.BeginBatch(now, limits.batch_interval, wake_delay);
   parts.wires.BeginBatch(now, elapsed, limits);
   parts.core.BeginBatch(now);
   parts.wires.deferred_records().PopDue(now, [&](RoutedRecord record, TimePoint ready_time) {
@@ -139,7 +126,7 @@ TimePoint EmulatedSwitch::FinishBatch() {
     const TimePoint input_time = parts.wires.timing().GetHostInputTime(port);
     if (input_time > parts.now) deadline = std::min(deadline, input_time);
   }
-  parts.wires.recorder().FinishBatch(std::max(deadline, parts.scheduler.GetEarliestTime()));
+  parts.wires.recorder().FinishBatch(std::max(deadline, scheduler().GetEarliestTime()));
   return deadline;
 }
 

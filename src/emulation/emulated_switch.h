@@ -5,8 +5,8 @@
 #include "core/custody/custody_interface.h"
 #include "core/switch/inspection.h"
 #include "core/switch/switch_output.h"
-#include "emulation/batch_scheduler.h"
 #include "emulation/shared_state.h"
+#include "scheduler/batch_scheduler.h"
 
 namespace suvi {
 

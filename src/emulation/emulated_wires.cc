@@ -6,13 +6,11 @@
 namespace suvi {
 
 EmulatedWires::EmulatedWires(const SwitchConfig& config, SharedState state, SwitchOutput& output,
-                             BatchScheduler& scheduler, uint64_t seed)
+                             SwitchScheduler& scheduler, uint64_t seed)
     : config_(config),
       state_(state),
       output_(output),
       scheduler_(scheduler),
-      phases_(config.tier, config.top_tier, config.batch_interval()),
-      pacers_(config.ports.size()),
       random_(seed),
       timing_(config, state),
       recorder_(config, state) {}
@@ -38,15 +36,10 @@ PortStatus EmulatedWires::GetPortStatus(PortIndex port) const {
 }
 
 Duration EmulatedWires::GetBatchingWait(PortIndex port, Duration round_trip, bool is_probe_due) {
-  DatagramPacer& pacer = pacers_[port];
-  if (config_.IsRemote(port)) {
-    pacer.RecordRoundTrip(round_trip - 2 * Duration(state_.GetWireControl(port).delay_ns.Get()));
-    timing_.SetLinkSpacing(port, pacer.spacing());
-    // The last interval of the wait is the scheduler's, which ends it at the port's phase.
-    const Duration wait = pacer.GetNextSendTime() - scheduler_.interval() - now_;
-    if (!is_probe_due && wait > Duration::zero()) return wait;
-  }
-  return scheduler_.GetSendWait(phases_.GetLinkPhase(config_.ports[port]), pacer.GetNextSendTime());
+  const Duration delay(state_.GetWireControl(port).delay_ns.Get());
+  const Duration wait = scheduler_.GetSendWait(port, round_trip - 2 * delay, is_probe_due);
+  if (config_.IsRemote(port)) timing_.SetLinkSpacing(port, scheduler_.GetSendSpacing(port));
+  return wait;
 }
 
 void EmulatedWires::ObserveDataRecord(Packet& packet) {
@@ -101,8 +94,7 @@ void EmulatedWires::SendDatagrams(PortIndex port, const DatagramBatch& batch) {
   DatagramBatch marked_batch = batch;
   marked_batch.is_deferrable = is_probe_routine_ && !timing_.HasScheduledRecords(port);
   timing_.RecordLinkOutput(port, batch.size);
-  scheduler_.RecordTransfer(batch.size);
-  pacers_[port].RecordSend(now_);
+  scheduler_.RecordSend(port, batch.size);
   WireCounters& counters = state_.GetWireCounters(port);
   counters.tx_bytes.Add(batch.size);
   counters.tx_datagrams.Add(batch.GetDatagramCount());

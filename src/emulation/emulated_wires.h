@@ -3,13 +3,11 @@
 #include "base/random.h"
 #include "core/link/physical_layer.h"
 #include "core/switch/switch_output.h"
-#include "emulation/batch_scheduler.h"
-#include "emulation/datagram_pacer.h"
 #include "emulation/deferred_records.h"
-#include "emulation/send_phases.h"
 #include "emulation/shared_state.h"
 #include "emulation/wire_recorder.h"
 #include "emulation/wire_timing.h"
+#include "scheduler/switch_scheduler.h"
 
 namespace suvi {
 
@@ -18,7 +16,7 @@ namespace suvi {
 class EmulatedWires : public PhysicalLayer {
  public:
   EmulatedWires(const SwitchConfig& config, SharedState state, SwitchOutput& output,
-                BatchScheduler& scheduler, uint64_t seed);
+                SwitchScheduler& scheduler, uint64_t seed);
 
   void BeginBatch(TimePoint now, Duration elapsed, const SwitchLimits& limits);
   [[nodiscard]] WireTiming& timing() { return timing_; }
@@ -55,10 +53,7 @@ class EmulatedWires : public PhysicalLayer {
   const SwitchConfig& config_;
   SharedState state_;
   SwitchOutput& output_;
-  BatchScheduler& scheduler_;
-  SendPhases phases_;
-  // By port.
-  std::vector<DatagramPacer> pacers_;
+  SwitchScheduler& scheduler_;
   bool is_probe_routine_ = false;
   Random random_;
   TimePoint now_;

@@ -5,8 +5,8 @@
 #include <stop_token>
 
 #include "base/switch_counters.h"
-#include "emulation/batch_scheduler.h"
 #include "lab/run/host_connection.h"
+#include "scheduler/batch_scheduler.h"
 
 namespace suvi {
 

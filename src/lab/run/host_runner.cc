@@ -6,11 +6,11 @@
 
 #include "base/errors.h"
 #include "base/system_time.h"
-#include "emulation/send_phases.h"
 #include "lab/workload/load_meter.h"
 #include "management/launch/machine.h"
 #include "management/topology/core_count.h"
 #include "management/topology/resolve.h"
+#include "scheduler/send_phases.h"
 
 namespace suvi {
 namespace {

@@ -1,4 +1,4 @@
-#include "emulation/datagram_pacer.h"
+#include "scheduler/datagram_pacer.h"
 
 #include <gtest/gtest.h>
 

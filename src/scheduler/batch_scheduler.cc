@@ -1,4 +1,4 @@
-#include "emulation/batch_scheduler.h"
+#include "scheduler/batch_scheduler.h"
 
 #include <algorithm>
 #include <cmath>

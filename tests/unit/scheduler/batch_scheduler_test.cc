@@ -1,10 +1,10 @@
-#include "emulation/batch_scheduler.h"
+#include "scheduler/batch_scheduler.h"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 
-#include "emulation/send_phases.h"
+#include "scheduler/send_phases.h"
 
 namespace suvi {
 namespace {

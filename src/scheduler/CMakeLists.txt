@@ -1,0 +1,1 @@
+suvi_add_module(scheduler suvi_config)

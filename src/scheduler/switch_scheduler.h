@@ -1,0 +1,41 @@
+#pragma once
+
+#include "core/config/switch_config.h"
+#include "scheduler/batch_scheduler.h"
+#include "scheduler/datagram_pacer.h"
+#include "scheduler/send_phases.h"
+
+namespace suvi {
+
+// Decides when a switch runs its batches, and in which of them each link sends.
+class SwitchScheduler {
+ public:
+  // `config` must outlive the scheduler.
+  explicit SwitchScheduler(const SwitchConfig& config);
+
+  [[nodiscard]] BatchScheduler& batches() { return batches_; }
+
+  // `wake_delay` is as for BatchScheduler::BeginBatch.
+  void BeginBatch(TimePoint now, Duration batch_interval, std::optional<Duration> wake_delay);
+
+  // Returns zero if `port` may send in this batch, and otherwise the least time that it must wait.
+  // `underlay_round_trip` is as for DatagramPacer::RecordRoundTrip.
+  [[nodiscard]] Duration GetSendWait(PortIndex port, Duration underlay_round_trip,
+                                     bool is_probe_due);
+  // The time between the sends of `port` beyond the batch interval; zero unless it is remote.
+  [[nodiscard]] Duration GetSendSpacing(PortIndex port) const { return pacers_[port].spacing(); }
+
+  void RecordSend(PortIndex port, size_t byte_count);
+  // For all other transfers: datagrams received, and reads and writes of host ports.
+  void RecordTransfer(size_t byte_count) { batches_.RecordTransfer(byte_count); }
+
+ private:
+  const SwitchConfig& config_;
+  SendPhases phases_;
+  BatchScheduler batches_;
+  // By port.
+  std::vector<DatagramPacer> pacers_;
+  TimePoint now_;
+};
+
+}  // namespace suvi
