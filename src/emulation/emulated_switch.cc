@@ -20,7 +20,7 @@ struct EmulatedSwitch::Parts {
         state(shared_state),
         scheduler(config),
         wires(config, state, output, scheduler, ~seed),
-        core(config, state.counters(), wires, seed, start_time, inherited_state),
+        core(config, state.counters(), wires, wires, seed, start_time, inherited_state),
         last_due_times(config.ports.size()),
         host_input_sizes(config.host_ports.size()),
         lookahead(config.probe_period() / kLookaheadsPerProbePeriod),
@@ -114,6 +114,7 @@ void EmulatedSwitch::HandleFrame(HostPortIndex port, Bytes frame, TimePoint read
 
 TimePoint EmulatedSwitch::FinishBatch() {
   Parts& parts = *parts_;
+  parts.core.SetTransitDrained(parts.state.is_drained().Get(parts.now));
   TimePoint deadline = parts.core.FinishBatch();
   deadline = std::min(deadline, parts.wires.deferred_records().deadline());
   if (!parts.datagrams.empty()) {

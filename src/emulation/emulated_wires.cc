@@ -17,6 +17,7 @@ EmulatedWires::EmulatedWires(const SwitchConfig& config, SharedState state, Swit
 
 void EmulatedWires::BeginBatch(TimePoint now, Duration elapsed, const SwitchLimits& limits) {
   now_ = now;
+  is_capturing_ = output_.IsCapturing();
   recorder_.BeginBatch(now);
   timing_.BeginBatch(now, elapsed, limits);
 }
@@ -42,8 +43,12 @@ Duration EmulatedWires::GetBatchingWait(PortIndex port, Duration round_trip, boo
   return wait;
 }
 
-void EmulatedWires::ObserveDataRecord(Packet& packet) {
-  const PortIndex port = packet.hop.port;
+void EmulatedWires::ScheduleRecord(PortIndex port, Packet& packet) {
+  if (RoutedRecord(packet.output()).is_data()) CountDataRecord(port, packet);
+  timing_.ScheduleRecord(port, packet);
+}
+
+void EmulatedWires::CountDataRecord(PortIndex port, const Packet& packet) {
   const RoutedRecord record(packet.output());
   RackTraffic& traffic = state_.GetRackTraffic(port)[record.destination_rack()];
   PrefetchObject(traffic);
@@ -54,7 +59,9 @@ void EmulatedWires::ObserveDataRecord(Packet& packet) {
   }
 }
 
-void EmulatedWires::ObserveProbe(PortIndex port, Bytes record, bool is_outgoing) {
+void EmulatedWires::ObserveRecord(PortIndex port, bool is_outgoing, Bytes record) {
+  if (is_capturing_) output_.CaptureRecord(port, is_outgoing, record);
+  if (GetRecordType(record) != RecordType::kProbe) return;
   const std::optional<Probe> probe = ParseProbe(record);
   if (!probe) return;
   if (is_outgoing) {
@@ -91,8 +98,6 @@ void EmulatedWires::SendDatagrams(PortIndex port, const DatagramBatch& batch) {
     traffic->last_send_time_ns.Set(now_.time_since_epoch().count());
   }
   observed_records_.clear();
-  DatagramBatch marked_batch = batch;
-  marked_batch.is_deferrable = is_probe_routine_ && !timing_.HasScheduledRecords(port);
   timing_.RecordLinkOutput(port, batch.size);
   scheduler_.RecordSend(port, batch.size);
   WireCounters& counters = state_.GetWireCounters(port);
@@ -104,7 +109,7 @@ void EmulatedWires::SendDatagrams(PortIndex port, const DatagramBatch& batch) {
   if (const double loss_fraction = control.loss_fraction.Get(); loss_fraction > 0) {
     SendWithLoss(port, batch, loss_fraction);
   } else {
-    output_.SendDatagrams(port, marked_batch);
+    output_.SendDatagrams(port, batch);
   }
 }
 

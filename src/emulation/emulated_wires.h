@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/random.h"
-#include "core/link/physical_layer.h"
+#include "core/switch/host_links.h"
 #include "core/switch/switch_output.h"
 #include "emulation/deferred_records.h"
 #include "emulation/shared_state.h"
@@ -13,7 +13,7 @@ namespace suvi {
 
 // The outgoing direction of a switch's wires: it applies rates, loss and cuts, and records what the
 // switch sends as evidence for the checker.
-class EmulatedWires : public PhysicalLayer {
+class EmulatedWires final : public LinkPorts, public HostLinks {
  public:
   EmulatedWires(const SwitchConfig& config, SharedState state, SwitchOutput& output,
                 SwitchScheduler& scheduler, uint64_t seed);
@@ -27,18 +27,10 @@ class EmulatedWires : public PhysicalLayer {
   [[nodiscard]] PortStatus GetPortStatus(PortIndex port) const override;
   [[nodiscard]] Duration GetBatchingWait(PortIndex port, Duration round_trip,
                                          bool is_probe_due) override;
-  void SetProbeRoutine(bool is_routine) override { is_probe_routine_ = is_routine; }
-  [[nodiscard]] bool IsTransitDrained() const override { return state_.is_drained().Get(now_); }
-  void ObserveDataRecord(Packet& packet) override;
-  void ObserveProbe(PortIndex port, Bytes record, bool is_outgoing) override;
-  void ScheduleRecord(PortIndex port, Packet& packet) override {
-    timing_.ScheduleRecord(port, packet);
-  }
+  void ScheduleRecord(PortIndex port, Packet& packet) override;
+  void ObserveRecord(PortIndex port, bool is_outgoing, Bytes record) override;
   void SendDatagrams(PortIndex port, const DatagramBatch& batch) override;
-  [[nodiscard]] bool IsCapturing() const override { return output_.IsCapturing(); }
-  void CaptureRecord(PortIndex port, bool is_outgoing, Bytes record) override {
-    output_.CaptureRecord(port, is_outgoing, record);
-  }
+
   bool DeferRecord(RoutedRecord record, TimePoint ready_time) override;
   TimePoint ScheduleFrame(HostPortIndex port, size_t frame_size, TimePoint ready_time) override {
     return timing_.ScheduleHostOutput(port, frame_size, ready_time);
@@ -47,6 +39,7 @@ class EmulatedWires : public PhysicalLayer {
   size_t WriteFrames(HostPortIndex port, std::span<const iovec> frames) override;
 
  private:
+  void CountDataRecord(PortIndex port, const Packet& packet);
   void SampleHeader(const Packet& packet, RoutedRecord record);
   void SendWithLoss(PortIndex port, const DatagramBatch& batch, double loss_fraction);
 
@@ -54,7 +47,7 @@ class EmulatedWires : public PhysicalLayer {
   SharedState state_;
   SwitchOutput& output_;
   SwitchScheduler& scheduler_;
-  bool is_probe_routine_ = false;
+  bool is_capturing_ = false;
   Random random_;
   TimePoint now_;
   WireTiming timing_;

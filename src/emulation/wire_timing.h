@@ -30,9 +30,6 @@ class WireTiming {
   [[nodiscard]] double GetLinkBudget(PortIndex port) const { return links_[port].shaper.budget(); }
   // Reserves wire time for the routed record in `packet`, and writes its wire stamp.
   void ScheduleRecord(PortIndex port, Packet& packet);
-  [[nodiscard]] bool HasScheduledRecords(PortIndex port) const {
-    return links_[port].scheduled_size > 0;
-  }
   // `byte_count` includes the scheduled records, and the headers and probes around them.
   void RecordLinkOutput(PortIndex port, size_t byte_count);
 

@@ -4,17 +4,17 @@
 
 namespace suvi {
 
-DatagramWriter::DatagramWriter(SwitchContext& context, PhysicalLayer& physical_layer)
-    : context_(context), physical_layer_(physical_layer) {}
+DatagramWriter::DatagramWriter(SwitchContext& context, LinkPorts& ports)
+    : context_(context), ports_(ports) {}
 
 void DatagramWriter::Begin(PortIndex port, uint64_t next_sequence, size_t datagram_size,
-                           DatagramProtector& protector) {
+                           DatagramProtector& protector, bool is_deferrable) {
   port_ = port;
   protector_ = &protector;
   datagram_size_ = datagram_size;
   max_header_count_ =
       std::min(DatagramBatch::kMaxSize / datagram_size, DatagramBatch::kMaxDatagramCount);
-  is_capturing_ = physical_layer_.IsCapturing();
+  is_deferrable_ = is_deferrable;
   next_sequence_ = next_sequence;
   largest_datagram_size_ = 0;
   byte_count_ = 0;
@@ -22,7 +22,7 @@ void DatagramWriter::Begin(PortIndex port, uint64_t next_sequence, size_t datagr
 }
 
 void DatagramWriter::AddRecord(Bytes record) {
-  if (is_capturing_) physical_layer_.CaptureRecord(port_, true, record);
+  ports_.ObserveRecord(port_, /*is_outgoing=*/true, record);
   // A split costs the receiver a copy, so the last datagram of a batch ends early instead.
   if (header_count_ == max_header_count_ && record.size() > datagram_room_) SendBatch();
   for (Bytes rest = record; !rest.empty();) {
@@ -35,7 +35,8 @@ void DatagramWriter::AddRecord(Bytes record) {
 }
 
 void DatagramWriter::AddPacket(Packet* packet) {
-  physical_layer_.ScheduleRecord(port_, *packet);
+  is_deferrable_ = false;
+  ports_.ScheduleRecord(port_, *packet);
   AddRecord(packet->output());
   gathered_packets_.PushBack(packet);
 }
@@ -62,8 +63,9 @@ void DatagramWriter::AddPiece(Bytes piece) {
 }
 
 void DatagramWriter::SendBatch() {
-  const DatagramBatch batch{std::span(pieces_).first(piece_count_), batch_size_, datagram_size_};
-  physical_layer_.SendDatagrams(
+  const DatagramBatch batch{std::span(pieces_).first(piece_count_), batch_size_, datagram_size_,
+                            is_deferrable_};
+  ports_.SendDatagrams(
       port_, protector_->protection() == Protection::kToken ? batch : ProtectBatch(batch));
   largest_datagram_size_ = std::max(largest_datagram_size_, std::min(batch_size_, datagram_size_));
   gathered_packets_.Drain([&](Packet* packet) { context_.pool.Release(packet); });

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/link/datagram_protector.h"
-#include "core/link/physical_layer.h"
+#include "core/link/link_ports.h"
 #include "core/runtime/switch_context.h"
 
 namespace suvi {
@@ -11,11 +11,12 @@ namespace suvi {
 // at a time.
 class DatagramWriter {
  public:
-  DatagramWriter(SwitchContext& context, PhysicalLayer& physical_layer);
+  DatagramWriter(SwitchContext& context, LinkPorts& ports);
 
-  // `datagram_size` is the largest that the link carries, with its header.
+  // `datagram_size` is the largest that the link carries, with its header. `is_deferrable` holds
+  // until the first AddPacket.
   void Begin(PortIndex port, uint64_t next_sequence, size_t datagram_size,
-             DatagramProtector& protector);
+             DatagramProtector& protector, bool is_deferrable = false);
   // `record` must stay valid until Finish.
   void AddRecord(Bytes record);
   // Sends the packet's output, and then releases the packet.
@@ -35,13 +36,13 @@ class DatagramWriter {
   DatagramBatch ProtectBatch(const DatagramBatch& batch);
 
   SwitchContext& context_;
-  PhysicalLayer& physical_layer_;
+  LinkPorts& ports_;
 
   PortIndex port_ = 0;
   DatagramProtector* protector_ = nullptr;
   size_t datagram_size_ = 0;
   size_t max_header_count_ = 0;
-  bool is_capturing_ = false;
+  bool is_deferrable_ = false;
   uint64_t next_sequence_ = 0;
   size_t byte_count_ = 0;
   size_t datagram_count_ = 0;

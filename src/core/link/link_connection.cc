@@ -2,10 +2,9 @@
 
 namespace suvi {
 
-LinkConnection::LinkConnection(SwitchContext& context, PortIndex port,
-                               PhysicalLayer& physical_layer)
+LinkConnection::LinkConnection(SwitchContext& context, PortIndex port, LinkPorts& ports)
     : context_(context),
-      physical_layer_(physical_layer),
+      ports_(ports),
       port_(port),
       session_(context),
       terms_(context.config, port),
@@ -110,12 +109,11 @@ std::optional<IgnoreReason> LinkConnection::OpenSessionDatagram(RecordsHeader he
 
 void LinkConnection::ReadRecords(RecordListener& listener) {
   if (open_payload_.empty()) return;
-  const bool is_capturing = physical_layer_.IsCapturing();
   bool are_records_valid = true;
   const bool is_framing_valid = reader_.Read(
       open_header_, open_payload_,
       [&](Bytes record) {
-        if (is_capturing) physical_layer_.CaptureRecord(port_, false, record);
+        ports_.ObserveRecord(port_, /*is_outgoing=*/false, record);
         if (!listener.HandleRecord(port_, record)) are_records_valid = false;
       },
       [&](Bytes record) {
@@ -194,12 +192,13 @@ size_t LinkConnection::SendSizeMessage(const SizeMessage& message, size_t min_si
 
 size_t LinkConnection::SendDatagram(MutableBytes datagram) {
   const iovec piece{datagram.data(), datagram.size()};
-  physical_layer_.SendDatagrams(port_, {{&piece, 1}, datagram.size(), datagram.size()});
+  ports_.SendDatagrams(port_, {{&piece, 1}, datagram.size(), datagram.size(), is_deferrable_});
   return datagram.size();
 }
 
 void LinkConnection::BeginRecords(DatagramWriter& writer) {
-  writer.Begin(port_, records_.next_outgoing_sequence, size_discovery_.size(), outgoing_protector_);
+  writer.Begin(port_, records_.next_outgoing_sequence, size_discovery_.size(), outgoing_protector_,
+               is_deferrable_);
 }
 
 void LinkConnection::FinishRecords(DatagramWriter& writer) {

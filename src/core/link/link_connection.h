@@ -24,7 +24,7 @@ class RecordListener {
 // the neighbor proves that it has left it, or when no datagram of SizeDiscovery::kMinSize passes.
 class LinkConnection {
  public:
-  LinkConnection(SwitchContext& context, PortIndex port, PhysicalLayer& physical_layer);
+  LinkConnection(SwitchContext& context, PortIndex port, LinkPorts& ports);
 
   // Zero while there is no session, and different for each session. OpenDatagram can replace one
   // session by the next in one call.
@@ -38,6 +38,8 @@ class LinkConnection {
   bool OpenDatagram(Bytes datagram);
   void ReadRecords(RecordListener& listener);
 
+  // Sets DatagramBatch::is_deferrable for all later output that has no routed record.
+  void SetDeferrable(bool is_deferrable) { is_deferrable_ = is_deferrable; }
   // Sends what the connection itself has due, and returns its size. Call it in every batch.
   size_t SendControlDatagrams(bool is_period_start);
   // Enclose the calls that add records to `writer`. Only within a session.
@@ -81,8 +83,9 @@ class LinkConnection {
   size_t SendDatagram(MutableBytes datagram);
 
   SwitchContext& context_;
-  PhysicalLayer& physical_layer_;
+  LinkPorts& ports_;
   PortIndex port_;
+  bool is_deferrable_ = false;
   uint32_t session_id_ = 0;
   Session session_;
   LinkTerms terms_;

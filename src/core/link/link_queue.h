@@ -15,7 +15,7 @@ namespace suvi {
 class LinkQueue {
  public:
   LinkQueue(SwitchContext& context, PortIndex port)
-      : context_(context), counters_(context.counters.links[port]), port_(port) {}
+      : context_(context), counters_(context.counters.links[port]) {}
 
   [[nodiscard]] size_t byte_count() const { return byte_count_; }
   [[nodiscard]] size_t packet_count() const { return data_.size() + acks_.size(); }
@@ -75,10 +75,10 @@ class LinkQueue {
   void WriteAcks(double budget, DatagramWriter& writer) {
     while (!acks_.empty() && HasBudget(budget, writer)) writer.AddPacket(Pop(acks_));
   }
-  void WriteData(double budget, DatagramWriter& writer, PhysicalLayer& physical_layer) {
+  void WriteData(double budget, Rate rate, DatagramWriter& writer) {
     const double units_per_ns =
         kDelayUnitsPerTarget / static_cast<double>(context_.limits.queue_target.count());
-    const Duration backlog_time = GetBacklogTime(budget, physical_layer);
+    const Duration backlog_time = GetBacklogTime(budget, rate);
     while (!data_.empty() && HasBudget(budget, writer)) {
       Packet* packet = Pop(data_);
       PrefetchNextRecords();
@@ -95,10 +95,7 @@ class LinkQueue {
               : static_cast<uint8_t>(std::min<double>(wait_ns * units_per_ns + 0.5, UINT8_MAX));
       uint8_t& longest_delay = packet->output()[kQueueDelayOffset];
       longest_delay = std::max(longest_delay, delay);
-      if (IsData(*packet)) {
-        if (delay > kDelayUnitsPerTarget) counters_.marked_packets.Add();
-        physical_layer.ObserveDataRecord(*packet);
-      }
+      if (IsData(*packet) && delay > kDelayUnitsPerTarget) counters_.marked_packets.Add();
       writer.AddPacket(packet);
     }
   }
@@ -116,10 +113,10 @@ class LinkQueue {
 
   // How long the records that remain after this batch will take. While the queue grows, that is
   // longer than any record has waited, and tells the senders sooner.
-  [[nodiscard]] Duration GetBacklogTime(double budget, const PhysicalLayer& physical_layer) const {
+  [[nodiscard]] Duration GetBacklogTime(double budget, Rate rate) const {
     const double backlog = static_cast<double>(byte_count_) - budget;
     if (backlog <= 0) return {};
-    return physical_layer.GetPortStatus(port_).rate.GetTransferTime(backlog);
+    return rate.GetTransferTime(backlog);
   }
 
   // Records that have waited for a later batch have left the cache.
@@ -151,7 +148,6 @@ class LinkQueue {
 
   SwitchContext& context_;
   LinkCounters& counters_;
-  PortIndex port_;
   PacketQueue acks_;
   PacketQueue data_;
   size_t byte_count_ = 0;

@@ -2,14 +2,14 @@
 
 namespace suvi {
 
-Edge::Edge(SwitchContext& context, Forwarder& forwarder, PhysicalLayer& physical_layer)
+Edge::Edge(SwitchContext& context, Forwarder& forwarder, HostLinks& host_links)
     : context_(context),
       forwarder_(forwarder),
-      physical_layer_(physical_layer),
+      host_links_(host_links),
       ingress_(context, *this),
       egress_(context, *this) {
   for (size_t port = 0; port < context.config.host_ports.size(); ++port) {
-    host_ports_.emplace_back(context, port, physical_layer, ingress_, egress_);
+    host_ports_.emplace_back(context, port, host_links, ingress_, egress_);
   }
 }
 
@@ -48,7 +48,7 @@ bool Edge::PrepareRecord(Packet* packet) {
       AppendVisited(packet->output().data(), packet->output_size, context_.config.id);
   const RoutedRecord record(packet->output());
   if (record.destination_rack() != context_.config.id) return true;
-  if (!physical_layer_.DeferRecord(record, packet->ready_time)) {
+  if (!host_links_.DeferRecord(record, packet->ready_time)) {
     HandleRecordAt(record, packet->ready_time);
   }
   context_.pool.Release(packet);

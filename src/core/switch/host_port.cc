@@ -42,11 +42,11 @@ bool IsPureTcpAck(Ipv4Packet packet) {
 
 }  // namespace
 
-HostPort::HostPort(SwitchContext& context, HostPortIndex index, PhysicalLayer& physical_layer,
+HostPort::HostPort(SwitchContext& context, HostPortIndex index, HostLinks& host_links,
                    Ingress& ingress, Egress& egress)
     : context_(context),
       transaction_(context.custody->transaction()),
-      physical_layer_(physical_layer),
+      host_links_(host_links),
       ingress_(ingress),
       egress_(egress),
       index_(index),
@@ -246,7 +246,7 @@ void HostPort::Stage(Packet* packet, Bytes destination_mac, uint16_t ether_type)
     // Without a send budget, this bounds the burst that follows a pause of the switch.
     packet->ready_time = std::max(packet->ready_time, context_.now - context_.limits.probe_period);
   }
-  packet->ready_time = physical_layer_.ScheduleFrame(index_, frame_size, packet->ready_time);
+  packet->ready_time = host_links_.ScheduleFrame(index_, frame_size, packet->ready_time);
   staged_.PushBack(packet);
   staged_byte_count_ += frame_size;
 }
@@ -284,7 +284,7 @@ TimePoint HostPort::Transmit() {
   }
   if (!is_connected_ || (staged_.empty() && !HasPackets())) return kNever;
   const TimePoint send_time = ResolveNeighbor();
-  const PortStatus status = physical_layer_.GetHostPortStatus(index_);
+  const PortStatus status = host_links_.GetHostPortStatus(index_);
   // The budget is too small for frames that wait. Their ready times keep the link's rate.
   double budget = is_coalescing_ ? std::numeric_limits<double>::infinity() : status.send_budget;
   while (budget > 0) {
@@ -327,7 +327,7 @@ size_t HostPort::WriteStagedFrames() {
   if (frame_count == 0) return 0;
   const size_t old_byte_count = staged_byte_count_;
   egress_.log().BeginWrite(index_, std::span(entries).first(frame_count));
-  size_t written_count = physical_layer_.WriteFrames(index_, std::span(frames).first(frame_count));
+  size_t written_count = host_links_.WriteFrames(index_, std::span(frames).first(frame_count));
   egress_.log().FinishWrite(index_, std::span(entries).first(written_count));
   may_have_partial_write_ = written_count < frame_count;
   if (may_have_partial_write_) context_.counters.host_ports[index_].blocked_writes.Add();

@@ -4,7 +4,7 @@
 
 #include "core/gateway/gateway.h"
 #include "core/gateway/neighbor.h"
-#include "core/link/physical_layer.h"
+#include "core/switch/host_links.h"
 #include "core/transport/egress.h"
 #include "core/transport/ingress.h"
 
@@ -14,8 +14,8 @@ namespace suvi {
 // channels, and frames what the gateway and the egress channels have for the host.
 class HostPort {
  public:
-  HostPort(SwitchContext& context, HostPortIndex index, PhysicalLayer& physical_layer,
-           Ingress& ingress, Egress& egress);
+  HostPort(SwitchContext& context, HostPortIndex index, HostLinks& host_links, Ingress& ingress,
+           Egress& egress);
 
   [[nodiscard]] bool is_connected() const { return is_connected_; }
   void SetConnected(bool is_connected);
@@ -71,7 +71,7 @@ class HostPort {
 
   SwitchContext& context_;
   Transaction& transaction_;
-  PhysicalLayer& physical_layer_;
+  HostLinks& host_links_;
   Ingress& ingress_;
   Egress& egress_;
   HostPortIndex index_;

@@ -7,16 +7,17 @@
 namespace suvi {
 
 // One switch, without I/O or a clock. Its caller runs batches: BeginBatch, the input that is
-// waiting, FinishBatch. Output can go to the physical layer during any of these calls.
+// waiting, FinishBatch. Output can go to the ports during any of these calls.
 class SwitchCore : private LinkListener {
  public:
-  SwitchCore(const SwitchConfig& config, SwitchCounters& counters, PhysicalLayer& physical_layer,
-             uint64_t seed, TimePoint now, const InheritedState& inherited_state = {});
+  SwitchCore(const SwitchConfig& config, SwitchCounters& counters, LinkPorts& ports,
+             HostLinks& host_links, uint64_t seed, TimePoint now,
+             const InheritedState& inherited_state = {});
 
   void BeginBatch(TimePoint now);
   // The wire delivered the datagram `wait` before the batch began.
   void HandleDatagram(PortIndex port, Bytes datagram, Duration wait);
-  // Takes back a record that PhysicalLayer::DeferRecord has held until `ready_time`.
+  // Takes back a record that HostLinks::DeferRecord has held until `ready_time`.
   void HandleDeferredRecord(RoutedRecord record, TimePoint ready_time);
   // Only for a ToR. The frame has crossed its host link at `ready_time`, which may be in the
   // future.
@@ -25,6 +26,8 @@ class SwitchCore : private LinkListener {
   void DeliverFrames() {
     if (edge_) edge_->DeliverFrames();
   }
+  // While set, the operator wants no traffic through this switch.
+  void SetTransitDrained(bool is_drained) { is_transit_drained_ = is_drained; }
   // Returns the next deadline.
   TimePoint FinishBatch();
 
@@ -66,7 +69,8 @@ class SwitchCore : private LinkListener {
   [[nodiscard]] RouteView InspectRoute(RackId rack) const;
 
   SwitchContext context_;
-  PhysicalLayer& physical_layer_;
+  LinkPorts& ports_;
+  HostLinks& host_links_;
   std::vector<Link> links_;
   ProbePacer pacer_;
   NeighborScales neighbor_scales_;
@@ -77,6 +81,7 @@ class SwitchCore : private LinkListener {
   std::unique_ptr<Edge> edge_;
   // The ports that have not sent since the probe period began.
   PortSet ports_due_to_probe_;
+  bool is_transit_drained_ = false;
   // In the current datagram so far.
   bool has_routed_record_ = false;
   // Routed records that this batch has received.

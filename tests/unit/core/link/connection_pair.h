@@ -12,15 +12,9 @@ namespace suvi {
 
 using Buffer = std::vector<uint8_t>;
 
-class DatagramRecorder : public PhysicalLayer {
+class DatagramRecorder : public LinkPorts {
  public:
   [[nodiscard]] PortStatus GetPortStatus(PortIndex /*port*/) const override { return {}; }
-  [[nodiscard]] bool IsTransitDrained() const override { return false; }
-  [[nodiscard]] PortStatus GetHostPortStatus(HostPortIndex /*port*/) const override { return {}; }
-  void ObserveDataRecord(Packet& /*packet*/) override {}
-  size_t WriteFrames(HostPortIndex /*port*/, std::span<const iovec> /*frames*/) override {
-    return 0;
-  }
 
   void SendDatagrams(PortIndex /*port*/, const DatagramBatch& batch) override {
     EXPECT_LE(batch.size, DatagramBatch::kMaxSize);

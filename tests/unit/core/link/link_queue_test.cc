@@ -11,7 +11,7 @@ namespace {
 
 constexpr size_t kRecordSize = 1000;
 
-class LinkQueueTest : public testing::Test, public TestContext, public PhysicalLayer {
+class LinkQueueTest : public testing::Test, public TestContext, public LinkPorts {
  protected:
   struct SentRecord {
     RecordType type;
@@ -19,13 +19,7 @@ class LinkQueueTest : public testing::Test, public TestContext, public PhysicalL
   };
 
   [[nodiscard]] PortStatus GetPortStatus(PortIndex /*port*/) const override { return {rate_}; }
-  [[nodiscard]] bool IsTransitDrained() const override { return false; }
-  [[nodiscard]] PortStatus GetHostPortStatus(HostPortIndex /*port*/) const override { return {}; }
-  void ObserveDataRecord(Packet& /*packet*/) override {}
   void SendDatagrams(PortIndex /*port*/, const DatagramBatch& /*batch*/) override {}
-  size_t WriteFrames(HostPortIndex /*port*/, std::span<const iovec> /*frames*/) override {
-    return 0;
-  }
   void ScheduleRecord(PortIndex /*port*/, Packet& packet) override {
     sent_.push_back({GetRecordType(packet.output()), packet.output()[kQueueDelayOffset]});
   }
@@ -41,7 +35,7 @@ class LinkQueueTest : public testing::Test, public TestContext, public PhysicalL
     const auto budget = static_cast<double>(count * kRecordSize);
     writer_.Begin(0, 0, 60'000, protector_);
     queue_.WriteAcks(budget, writer_);
-    queue_.WriteData(budget, writer_, *this);
+    queue_.WriteData(budget, rate_, writer_);
     writer_.Finish();
   }
 

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "core/runtime/packet.h"
+#include "core/wire/datagram.h"
+
+namespace suvi {
+
+// What a switch can see of its own end of a link. Cuts, loss and delay are not among it.
+struct PortStatus {
+  Rate rate;
+  // Bytes that the link accepts in this batch. Sending may overdraw it by one record.
+  double send_budget = 0;
+  // The operator wants no traffic on this link.
+  bool is_drained = false;
+};
+
+// A switch's ends of its links to other switches.
+class LinkPorts {
+ public:
+  virtual ~LinkPorts() = default;
+
+  [[nodiscard]] virtual PortStatus GetPortStatus(PortIndex port) const = 0;
+  // Zero if the link may send in this batch. Otherwise batching holds it back for at least this
+  // long: at most one batch interval if its periodic probe is due, and else possibly until it is.
+  // `round_trip` is the link's measured one.
+  [[nodiscard]] virtual Duration GetBatchingWait(PortIndex /*port*/, Duration /*round_trip*/,
+                                                 bool /*is_probe_due*/) {
+    return {};
+  }
+  // Writes the wire stamp of each routed record, before SendDatagrams carries it.
+  virtual void ScheduleRecord(PortIndex /*port*/, Packet& /*packet*/) {}
+  // Gets each record that the link sends or accepts, whole and unsealed.
+  virtual void ObserveRecord(PortIndex /*port*/, bool /*is_outgoing*/, Bytes /*record*/) {}
+  virtual void SendDatagrams(PortIndex port, const DatagramBatch& batch) = 0;
+};
+
+// Returns when a port that has `budget` left at `now` accepts more.
+inline TimePoint GetNextSendTime(TimePoint now, Rate rate, double budget) {
+  return budget > 0 ? now : now + rate.GetTransferTime(1 - budget);
+}
+
+}  // namespace suvi
