@@ -110,7 +110,7 @@ class SimulateCommand : public Command {
         });
     progress.Clear();
 
-    WriteRunResult(result.run, flows, result.records, output_directory_);
+    WriteRunResult(result.run, flows, output_directory_);
     fmt::print("{}", FormatRunResult(result.run));
     return result.run.HasBrokenPromise() ? ExitStatus::kPromiseBroken : ExitStatus::kSuccess;
   }

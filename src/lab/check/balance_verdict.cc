@@ -11,6 +11,7 @@
 #include "lab/check/machine_faults.h"
 #include "lab/check/usable_paths.h"
 #include "lab/check/verdicts.h"
+#include "lab/workload/parallel_tasks.h"
 
 namespace suvi {
 namespace {
@@ -50,6 +51,12 @@ struct LinkWindowResult {
   double utilization = 0;
   // The traffic behind `finding`.
   SampledTraffic traffic;
+};
+
+struct WindowResult {
+  std::vector<std::pair<WireIndex, LinkWindowResult>> hot_wires;
+  // The counts of WindowJudge::CountOtherUplinks.
+  BalanceFigures other_uplinks;
 };
 
 // Which wires a cold path may have.
@@ -213,7 +220,24 @@ class BalanceTally {
                BalanceFigures& figures)
       : evidence_(evidence), is_judged_(window_count), verdict_(verdict), figures_(figures) {}
 
-  // Each wire's results must come in ascending order of window.
+  // Windows must come in ascending order.
+  void AddWindow(uint32_t window, const WindowResult& result) {
+    for (const auto& [wire, link_result] : result.hot_wires) AddHotWire(wire, link_result);
+    figures_.loaded_count += result.other_uplinks.loaded_count;
+    figures_.unobserved_count += result.other_uplinks.unobserved_count;
+    figures_.judged_count += result.other_uplinks.judged_count;
+    if (result.other_uplinks.judged_count > 0) MarkJudged(window);
+  }
+
+ private:
+  // Consecutive windows in which a wire breaks the rule.
+  struct Streak {
+    uint32_t end_window = 0;
+    size_t window_count = 0;
+    // Those that a step excuses so far.
+    std::vector<LinkWindowResult> excused;
+  };
+
   void AddHotWire(WireIndex wire, const LinkWindowResult& result) {
     ++figures_.loaded_count;
     if (result.finding < Finding::kExcusedByFault) {
@@ -239,15 +263,6 @@ class BalanceTally {
     if (!is_judged_[window]) ++figures_.steady_window_count;
     is_judged_[window] = true;
   }
-
- private:
-  // Consecutive windows in which a wire breaks the rule.
-  struct Streak {
-    uint32_t end_window = 0;
-    size_t window_count = 0;
-    // Those that a step excuses so far.
-    std::vector<LinkWindowResult> excused;
-  };
 
   void CountJudged(uint32_t window) {
     ++figures_.judged_count;
@@ -287,19 +302,26 @@ void JudgeWindows(const Evidence& evidence, Verdict& verdict, BalanceFigures& fi
   }
   BalanceContext context{evidence, LoadSteps(evidence, window_count), ListDisturbances(evidence),
                          ListUnusableIntervals(evidence), UsablePaths(evidence, {}, {})};
-  BalanceTally tally(evidence, window_count, verdict, figures);
-  for (uint32_t window = 0; window < window_count; ++window) {
+  // The threads then only read `context`.
+  const size_t rack_count = evidence.topology.addresses.rack_count();
+  for (size_t rack = 0; rack < rack_count; ++rack) context.intact_paths.GetDistances(rack);
+
+  std::vector<WindowResult> results(window_count);
+  const size_t search_size = rack_count * evidence.topology.links.size();
+  RunInParallel(window_count * search_size, window_count, [&](size_t window) {
     WindowJudge judge(context, window);
     for (const HotWindow* hot : hot_windows[window]) {
       // The collector compared the bytes with the rate at the window's end.
       if (judge.GetUtilization(hot->wire) <= kHotUtilization) continue;
-      tally.AddHotWire(hot->wire, judge.JudgeHotWire(*hot));
+      results[window].hot_wires.emplace_back(hot->wire, judge.JudgeHotWire(*hot));
     }
-    const uint64_t judged_count = figures.judged_count;
-    for (size_t rack = 0; rack < evidence.topology.addresses.rack_count(); ++rack) {
-      judge.CountOtherUplinks(rack, figures);
+    for (size_t rack = 0; rack < rack_count; ++rack) {
+      judge.CountOtherUplinks(rack, results[window].other_uplinks);
     }
-    if (figures.judged_count > judged_count) tally.MarkJudged(window);
+  });
+  BalanceTally tally(evidence, window_count, verdict, figures);
+  for (uint32_t window = 0; window < window_count; ++window) {
+    tally.AddWindow(window, results[window]);
   }
 }
 

@@ -1,5 +1,7 @@
 #include "lab/check/evidence_json.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <set>
@@ -79,32 +81,59 @@ void VisitFields(const ReasonCounters<Reason>& value, Visitor visit) {
   VisitFields(copy, visit);
 }
 
+template <typename Visitor>
+void VisitFields(const RunResult& result, Visitor visit) {
+  visit("format_version", kResultFormatVersion);
+  visit("topology", Json::parse(FormatTopologyJson(result.evidence.topology)));
+  VisitFields(result.evidence, visit);
+  visit("jobs", result.jobs);
+}
+
 template <typename Value>
 constexpr bool kIsPlain = std::is_arithmetic_v<Value> || std::is_same_v<Value, std::string>;
 
-template <typename Value>
-Json Encode(const Value& value) {
-  if constexpr (kIsPlain<Value>) {
-    return value;
-  } else if constexpr (std::is_same_v<Value, Duration>) {
-    return value.count();
-  } else if constexpr (std::is_same_v<Value, Counter>) {
-    return value.Get();
-  } else if constexpr (std::is_same_v<Value, SampledTraffic>) {
-    // A loaded fabric has millions of these, so they carry no field names.
-    return std::tie(value.source, value.destination, value.is_hashed);
-  } else if constexpr (std::is_enum_v<Value>) {
-    return GetName(value);
-  } else if constexpr (std::ranges::range<Value>) {
-    Json json = Json::array();
-    for (const auto& element : value) json.push_back(Encode(element));
-    return json;
-  } else {
-    Json json;
-    VisitFields(value, [&](const auto& name, const auto& field) { json[name] = Encode(field); });
-    return json;
+// Writes the text directly: a tree of the reference fabric's 20 million numbers takes 600 MB.
+class JsonWriter {
+ public:
+  template <typename Value>
+  void WriteValue(const Value& value) {
+    if constexpr (std::is_integral_v<Value> && !std::is_same_v<Value, bool>) {
+      const fmt::format_int digits(value);
+      text_.append(digits.data(), digits.size());
+    } else if constexpr (kIsPlain<Value> || std::is_same_v<Value, Json>) {
+      text_ += Json(value).dump(-1, ' ', false, Json::error_handler_t::replace);
+    } else if constexpr (std::is_same_v<Value, Duration>) {
+      WriteValue(value.count());
+    } else if constexpr (std::is_same_v<Value, Counter>) {
+      WriteValue(value.Get());
+    } else if constexpr (std::is_same_v<Value, SampledTraffic>) {
+      // A loaded fabric has millions of these, so they carry no field names.
+      text_ += fmt::format("[{},{},{}]", value.source, value.destination, value.is_hashed);
+    } else if constexpr (std::is_enum_v<Value>) {
+      WriteValue(Json(GetName(value)));
+    } else if constexpr (std::ranges::range<Value>) {
+      text_ += '[';
+      for (const auto& element : value) {
+        if (text_.back() != '[') text_ += ',';
+        WriteValue(element);
+      }
+      text_ += ']';
+    } else {
+      text_ += '{';
+      VisitFields(value, [&](std::string_view name, const auto& field) {
+        if (text_.back() != '{') text_ += ',';
+        text_.append("\"").append(name).append("\":");
+        WriteValue(field);
+      });
+      text_ += '}';
+    }
   }
-}
+
+  std::string TakeText() { return std::move(text_); }
+
+ private:
+  std::string text_;
+};
 
 // A missing field keeps its default, so that later releases can add fields.
 template <typename Value>
@@ -214,11 +243,9 @@ void RestoreMachine(Evidence& evidence) {
 }  // namespace
 
 std::string FormatEvidenceJson(const RunResult& result) {
-  Json json = Encode(result.evidence);
-  json["format_version"] = kResultFormatVersion;
-  json["topology"] = Json::parse(FormatTopologyJson(result.evidence.topology));
-  json["jobs"] = Encode(result.jobs);
-  return json.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
+  JsonWriter writer;
+  writer.WriteValue(result);
+  return writer.TakeText() + '\n';
 }
 
 RunResult ParseEvidenceJson(std::string_view text) {

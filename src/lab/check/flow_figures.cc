@@ -4,6 +4,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "lab/workload/parallel_tasks.h"
+
 namespace suvi {
 namespace {
 
@@ -51,18 +53,29 @@ size_t CountPeakOverlap(std::span<const FlowResult> flows, Getter get_interval) 
 
 FlowFigures ComputeFlowFigures(std::span<const FlowResult> flows) {
   FlowFigures figures;
-  figures.completed_count = std::ranges::count_if(flows, &FlowResult::is_completed);
-  figures.peak_concurrent_count = CountPeakOverlap(flows, [](const FlowResult& flow) {
+  const auto get_lifetime = [](const FlowResult& flow) {
     return std::pair(flow.start, std::max(flow.finish, flow.last_send));
-  });
-  figures.peak_sending_count = CountPeakOverlap(
-      flows, [](const FlowResult& flow) { return std::pair(flow.first_send, flow.last_send); });
-  figures.completion_seconds = SummarizeFlows(
-      flows, [](const FlowResult& flow) { return ToSeconds(flow.GetCompletionTime()); });
-  figures.slowdown = SummarizeFlows(flows, [](const FlowResult& flow) {
-    if (flow.ideal_time == Duration::zero()) return 0.0;
-    return ToSeconds(flow.GetCompletionTime()) / ToSeconds(flow.ideal_time);
-  });
+  };
+  const auto get_send_interval = [](const FlowResult& flow) {
+    return std::pair(flow.first_send, flow.last_send);
+  };
+  const auto get_seconds = [](const FlowResult& flow) {
+    return ToSeconds(flow.GetCompletionTime());
+  };
+  const auto get_slowdown = [&](const FlowResult& flow) {
+    return flow.ideal_time == Duration::zero() ? 0 : get_seconds(flow) / ToSeconds(flow.ideal_time);
+  };
+  figures.completed_count = std::ranges::count_if(flows, &FlowResult::is_completed);
+  // Two tasks, because each of the four steps copies a column or two of `flows`.
+  const auto summarize_times = [&] {
+    figures.peak_concurrent_count = CountPeakOverlap(flows, get_lifetime);
+    figures.completion_seconds = SummarizeFlows(flows, get_seconds);
+  };
+  const auto summarize_slowdowns = [&] {
+    figures.peak_sending_count = CountPeakOverlap(flows, get_send_interval);
+    figures.slowdown = SummarizeFlows(flows, get_slowdown);
+  };
+  RunInParallel(flows.size(), {summarize_times, summarize_slowdowns});
   return figures;
 }
 

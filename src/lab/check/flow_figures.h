@@ -26,6 +26,8 @@ struct FlowResult {
   Duration last_send = kNoTime;
   HostIndex source = 0;
   HostIndex destination = 0;
+  // Only written to flows.csv, and not read from it.
+  FlowState state = FlowState::kNotStarted;
 };
 
 // Of the completed flows.
@@ -46,7 +48,6 @@ struct FlowFigures {
   DistributionFigures slowdown;
 };
 
-// Sorts the flows' times, which takes seconds for millions of them.
 FlowFigures ComputeFlowFigures(std::span<const FlowResult> flows);
 
 // Returns the quantile `fraction` by nearest rank; zero for no values. Reorders `values`.

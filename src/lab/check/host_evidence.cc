@@ -137,7 +137,6 @@ HostEvidence CollectHostEvidence(const Topology& topology, const FlowTable& flow
     });
   }
   SumLoad(topology, records, evidence);
-  evidence.pair_loads = records.pair_loads;
   return evidence;
 }
 

@@ -12,7 +12,8 @@ int64_t CountUnreadPackets(const Evidence& evidence, RackId rack);
 // Returns how many more data packets were sent than received, between the covered racks.
 int64_t CountMissingDataPackets(const Evidence& evidence);
 
-// Checks each local flow's order, lists its losses, and sums the hosts' records.
+// Checks each local flow's order, lists its losses, and sums the hosts' records. The caller moves
+// `pair_loads` and `host_loads`.
 HostEvidence CollectHostEvidence(const Topology& topology, const FlowTable& flows,
                                  const HostRecords& records, const FabricEvidence& fabric);
 

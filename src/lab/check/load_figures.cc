@@ -22,6 +22,7 @@ void AddSeries(ByteSeries& sum, Duration part_width, std::span<const uint64_t> p
 Duration ComputeOfferEnd(const Topology& topology, const FlowTable& flows,
                          const HostRecords& records) {
   std::vector<std::pair<Duration, FlowIndex>> starts;
+  starts.reserve(flows.size());
   for (FlowIndex index = 0; index < flows.size(); ++index) {
     const Duration start = records.senders[index].scheduled_start;
     if (start != kNoTime) starts.emplace_back(start, index);

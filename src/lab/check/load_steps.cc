@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <numeric>
 
 namespace suvi {
 namespace {
@@ -17,6 +18,15 @@ double ComputeStepBytes(const Evidence& evidence, RackId rack) {
     bytes = std::min(bytes, rate.GetBytesIn(kWindowPeriods * evidence.probe_period()));
   }
   return kStepShare * bytes;
+}
+
+double SumWindow(const PairLoad& pair, int64_t window) {
+  const auto get_position = [&](int64_t bin) {
+    return pair.offered_bytes.begin() +
+           std::clamp<int64_t>(bin - pair.first_bin, 0, std::ssize(pair.offered_bytes));
+  };
+  return static_cast<double>(
+      std::reduce(get_position(window), get_position(window + kWindowBinCount)));
 }
 
 }  // namespace
@@ -50,19 +60,22 @@ bool LoadSteps::Series::IsLevel(int64_t window, double step_bytes) const {
 
 LoadSteps::LoadSteps(const Evidence& evidence, size_t window_count)
     : window_count_(static_cast<int64_t>(window_count)),
-      pairs_(evidence.topology.addresses.rack_count()) {
-  for (const PairLoad& load : evidence.hosts.pair_loads) {
-    pairs_[load.source].push_back({load.destination, Series(load.first_bin, load.offered_bytes),
-                                   std::vector<bool>(window_count)});
+      pairs_(evidence.hosts.pair_loads),
+      has_step_(window_count, std::vector<bool>(pairs_.size())),
+      outgoing_pairs_(evidence.topology.addresses.rack_count()) {
+  std::vector<std::vector<PairIndex>> incoming(outgoing_pairs_.size());
+  for (PairIndex index = 0; index < pairs_.size(); ++index) {
+    outgoing_pairs_[pairs_[index].source].push_back(index);
+    incoming[pairs_[index].destination].push_back(index);
   }
-  std::vector<std::vector<Pair*>> incoming(pairs_.size());
-  for (size_t source = 0; source < pairs_.size(); ++source) {
+  for (size_t source = 0; source < outgoing_pairs_.size(); ++source) {
     const double step_bytes = step_bytes_.emplace_back(ComputeStepBytes(evidence, source));
-    std::vector<Pair*> outgoing;
-    for (Pair& pair : pairs_[source]) {
-      outgoing.push_back(&pair);
-      incoming[pair.destination].push_back(&pair);
-      MarkSteps(pair.series, std::span(outgoing).last(1), step_bytes);
+    const std::vector<PairIndex>& outgoing = outgoing_pairs_[source];
+    for (const PairIndex& index : outgoing) {
+      const std::vector<uint64_t>& bytes = pairs_[index].offered_bytes;
+      // Most pairs of a large fabric offer less than one step in the whole run.
+      if (static_cast<double>(std::reduce(bytes.begin(), bytes.end())) <= step_bytes) continue;
+      MarkSteps(Series(pairs_[index].first_bin, bytes), {&index, 1}, step_bytes);
     }
     MarkSteps(totals_.emplace_back(SumSeries(outgoing)), outgoing, step_bytes);
   }
@@ -73,24 +86,25 @@ LoadSteps::LoadSteps(const Evidence& evidence, size_t window_count)
 
 std::vector<std::vector<RackId>> LoadSteps::ListChangedPairs(
     size_t window, const std::function<bool(RackId, RackId)>& is_rerouted) const {
-  std::vector<std::vector<RackId>> destinations(pairs_.size());
-  std::vector<std::pair<RackId, const Pair*>> rerouted;
-  std::vector<double> outgoing_bytes(pairs_.size());
-  std::vector<double> incoming_bytes(pairs_.size());
-  for (size_t source = 0; source < pairs_.size(); ++source) {
-    for (const Pair& pair : pairs_[source]) {
-      if (pair.has_step[window]) destinations[source].push_back(pair.destination);
-      const double bytes = pair.series.SumBytes(static_cast<int64_t>(window), kWindowBinCount);
-      if (bytes == 0 || !is_rerouted(source, pair.destination)) continue;
-      rerouted.emplace_back(source, &pair);
-      outgoing_bytes[source] += bytes;
-      incoming_bytes[pair.destination] += bytes;
-    }
+  std::vector<bool> is_pair_rerouted(pairs_.size());
+  std::vector<double> outgoing_bytes(outgoing_pairs_.size());
+  std::vector<double> incoming_bytes(outgoing_pairs_.size());
+  for (PairIndex index = 0; index < pairs_.size(); ++index) {
+    const PairLoad& pair = pairs_[index];
+    if (!is_rerouted(pair.source, pair.destination)) continue;
+    const double bytes = SumWindow(pair, static_cast<int64_t>(window));
+    is_pair_rerouted[index] = bytes > 0;
+    outgoing_bytes[pair.source] += bytes;
+    incoming_bytes[pair.destination] += bytes;
   }
-  for (const auto& [source, pair] : rerouted) {
-    if (outgoing_bytes[source] > step_bytes_[source] ||
-        incoming_bytes[pair->destination] > step_bytes_[pair->destination]) {
-      destinations[source].push_back(pair->destination);
+  std::vector<std::vector<RackId>> destinations(outgoing_pairs_.size());
+  for (PairIndex index = 0; index < pairs_.size(); ++index) {
+    const PairLoad& pair = pairs_[index];
+    if (has_step_[window][index] ||
+        (is_pair_rerouted[index] &&
+         (outgoing_bytes[pair.source] > step_bytes_[pair.source] ||
+          incoming_bytes[pair.destination] > step_bytes_[pair.destination]))) {
+      destinations[pair.source].push_back(pair.destination);
     }
   }
   return destinations;
@@ -98,9 +112,9 @@ std::vector<std::vector<RackId>> LoadSteps::ListChangedPairs(
 
 std::vector<RackId> LoadSteps::ListLoadedDestinations(RackId source, size_t window) const {
   std::vector<RackId> destinations;
-  for (const Pair& pair : pairs_[source]) {
-    if (pair.series.SumBytes(static_cast<int64_t>(window), kWindowBinCount) > 0) {
-      destinations.push_back(pair.destination);
+  for (const PairIndex index : outgoing_pairs_[source]) {
+    if (SumWindow(pairs_[index], static_cast<int64_t>(window)) > 0) {
+      destinations.push_back(pairs_[index].destination);
     }
   }
   return destinations;
@@ -110,20 +124,21 @@ double LoadSteps::GetOfferedBytes(RackId source, size_t window) const {
   return totals_[source].SumBytes(static_cast<int64_t>(window), kWindowBinCount);
 }
 
-LoadSteps::Series LoadSteps::SumSeries(std::span<Pair* const> pairs) const {
+LoadSteps::Series LoadSteps::SumSeries(std::span<const PairIndex> pairs) const {
   // The comparison at the last window's end reads one more window.
   std::vector<uint64_t> bytes(window_count_ + 2 * int64_t{kWindowBinCount});
-  for (const Pair* pair : pairs) {
-    const int64_t end_bin = std::min(pair->series.end_bin(), std::ssize(bytes));
-    for (int64_t bin = pair->series.first_bin(); bin < end_bin; ++bin) {
-      bytes[bin] += static_cast<uint64_t>(pair->series.SumBytes(bin, 1));
+  for (const PairIndex index : pairs) {
+    const PairLoad& pair = pairs_[index];
+    const size_t end_bin = std::min(pair.first_bin + pair.offered_bytes.size(), bytes.size());
+    for (size_t bin = pair.first_bin; bin < end_bin; ++bin) {
+      bytes[bin] += pair.offered_bytes[bin - pair.first_bin];
     }
   }
   return {0, bytes};
 }
 
-void LoadSteps::MarkSteps(const Series& total, std::span<Pair* const> pairs,
-                          double step_bytes) const {
+void LoadSteps::MarkSteps(const Series& total, std::span<const PairIndex> pairs,
+                          double step_bytes) {
   const int64_t end_bin =
       std::min(total.end_bin() + kWindowBinCount, window_count_ + kWindowBinCount);
   std::vector<int64_t> windows;
@@ -144,11 +159,11 @@ void LoadSteps::MarkSteps(const Series& total, std::span<Pair* const> pairs,
          ++window) {
       if (!total.IsLevel(window, step_bytes)) windows.push_back(window);
     }
-    for (Pair* pair : pairs) {
-      if (2 * static_cast<double>(pairs.size()) * pair->series.GetChange(bin) / change < 1) {
-        continue;
-      }
-      for (const int64_t window : windows) pair->has_step[window] = true;
+    for (const PairIndex index : pairs) {
+      const double pair_change =
+          SumWindow(pairs_[index], bin) - SumWindow(pairs_[index], bin - kWindowBinCount);
+      if (2 * static_cast<double>(pairs.size()) * pair_change / change < 1) continue;
+      for (const int64_t window : windows) has_step_[window][index] = true;
     }
   }
 }

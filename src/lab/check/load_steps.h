@@ -15,7 +15,7 @@ namespace suvi {
 
 class LoadSteps {
  public:
-  // Windows are indexed by their first bins.
+  // Windows are indexed by their first bins. `evidence` must outlive the object.
   LoadSteps(const Evidence& evidence, size_t window_count);
 
   // Returns, for each source, the racks to which its load stepped during `window` or in the
@@ -34,7 +34,6 @@ class LoadSteps {
   // Bytes by bin, as prefix sums from the first bin with any.
   class Series {
    public:
-    Series() = default;
     Series(int64_t first_bin, std::span<const uint64_t> bytes);
 
     [[nodiscard]] int64_t first_bin() const { return first_bin_; }
@@ -50,20 +49,19 @@ class LoadSteps {
     std::vector<uint64_t> sums_ = {0};
   };
 
-  struct Pair {
-    RackId destination = 0;
-    Series series;
-    // Indexed by window.
-    std::vector<bool> has_step;
-  };
+  // An index into pairs_.
+  using PairIndex = uint32_t;
 
-  [[nodiscard]] Series SumSeries(std::span<Pair* const> pairs) const;
+  [[nodiscard]] Series SumSeries(std::span<const PairIndex> pairs) const;
   // Marks the steps of `total`, which is the sum of `pairs`.
-  void MarkSteps(const Series& total, std::span<Pair* const> pairs, double step_bytes) const;
+  void MarkSteps(const Series& total, std::span<const PairIndex> pairs, double step_bytes);
 
   int64_t window_count_;
+  std::span<const PairLoad> pairs_;
+  // Indexed by window, and then by PairIndex.
+  std::vector<std::vector<bool>> has_step_;
   // Indexed by the source.
-  std::vector<std::vector<Pair>> pairs_;
+  std::vector<std::vector<PairIndex>> outgoing_pairs_;
   std::vector<Series> totals_;
   std::vector<double> step_bytes_;  // Indexed by RackId.
 };

@@ -12,6 +12,7 @@
 #include "lab/check/digests.h"
 #include "lab/check/evidence_json.h"
 #include "lab/check/summary.h"
+#include "lab/workload/parallel_tasks.h"
 #include "management/csv/csv.h"
 
 namespace suvi {
@@ -33,8 +34,7 @@ void AppendTime(Duration time, fmt::memory_buffer& row) {
   row.push_back(',');
 }
 
-void AppendRow(const FlowResult& result, const FlowTable& flows, const SenderRecord& sender,
-               fmt::memory_buffer& row) {
+void AppendRow(const FlowResult& result, const FlowTable& flows, fmt::memory_buffer& row) {
   const Flow& flow = flows[result.index];
   const Duration time = result.is_completed() ? result.GetCompletionTime() : kNoTime;
   row.append(EscapeCsvField(flows.GetId(result.index)));
@@ -50,27 +50,31 @@ void AppendRow(const FlowResult& result, const FlowTable& flows, const SenderRec
   fmt::format_to(fmt::appender(row), FMT_COMPILE(",{},{},{},{},{},"), flow.source, flow.destination,
                  flow.size_bytes,
                  flow.job == kNoJob ? "" : EscapeCsvField(flows.job_names()[flow.job]),
-                 kFlowStateNames[static_cast<size_t>(sender.state)]);
+                 kFlowStateNames[static_cast<size_t>(result.state)]);
   AppendTime(result.first_send, row);
   AppendTime(result.last_send, row);
-  fmt::format_to(fmt::appender(row), FMT_COMPILE("{}\n"), sender.sent_packets);
+  fmt::format_to(fmt::appender(row), FMT_COMPILE("{}\n"), result.sent_packets);
 }
 
-void WriteFlows(const RunResult& result, const FlowTable& flows, const HostRecords& records,
+void WriteFlows(const RunResult& result, const FlowTable& flows,
                 const std::filesystem::path& path) {
-  constexpr size_t kChunkBytes = 1 << 20;
+  constexpr size_t kChunkRowCount = 16'384;
+  constexpr size_t kChunkCount = 24;
   std::ofstream file(path, std::ios::binary);
-  fmt::memory_buffer chunk;
-  const auto flush = [&] {
-    file.write(chunk.data(), static_cast<std::streamsize>(chunk.size()));
-    chunk.clear();
-  };
-  chunk.append(kFlowsHeader);
-  for (const FlowResult& flow : result.flows) {
-    AppendRow(flow, flows, records.senders[flow.index], chunk);
-    if (chunk.size() >= kChunkBytes) flush();
+  file << kFlowsHeader;
+  std::array<fmt::memory_buffer, kChunkCount> chunks;
+  for (std::span rows = result.flows; !rows.empty();) {
+    const size_t row_count = std::min(rows.size(), kChunkCount * kChunkRowCount);
+    RunInParallel(row_count, kChunkCount, [&](size_t chunk) {
+      chunks[chunk].clear();
+      const size_t end = std::min((chunk + 1) * kChunkRowCount, row_count);
+      for (size_t row = chunk * kChunkRowCount; row < end; ++row) {
+        AppendRow(rows[row], flows, chunks[chunk]);
+      }
+    });
+    for (const fmt::memory_buffer& chunk : chunks) file.write(chunk.data(), std::ssize(chunk));
+    rows = rows.subspan(row_count);
   }
-  flush();
   file.close();
   if (!file) {
     throw OperationError(fmt::format("cannot write {}: {}", path.string(), strerror(errno)));
@@ -132,11 +136,13 @@ bool AreFlowsOfRun(const RunResult& result, const std::filesystem::path& directo
 
 }  // namespace
 
-void WriteRunResult(const RunResult& result, const FlowTable& flows, const HostRecords& records,
+void WriteRunResult(const RunResult& result, const FlowTable& flows,
                     const std::filesystem::path& output_directory) {
   std::filesystem::create_directories(output_directory);
-  WriteFlows(result, flows, records, output_directory / kFlowsFileName);
-  WriteTextFile(output_directory / kEvidenceFileName, FormatEvidenceJson(result));
+  RunInParallel(
+      flows.size(),
+      {[&] { WriteFlows(result, flows, output_directory / kFlowsFileName); },
+       [&] { WriteTextFile(output_directory / kEvidenceFileName, FormatEvidenceJson(result)); }});
   WriteSummary(result, output_directory / kSummaryFileName);
 }
 

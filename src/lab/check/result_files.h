@@ -18,7 +18,7 @@ inline std::array<std::filesystem::path, 3> ListResultFiles(
 
 // Writes flows.csv, summary.json and evidence.json, and creates `output_directory` if needed.
 // Throws OperationError if a write fails.
-void WriteRunResult(const RunResult& result, const FlowTable& flows, const HostRecords& records,
+void WriteRunResult(const RunResult& result, const FlowTable& flows,
                     const std::filesystem::path& output_directory);
 
 // Writes summary.json alone.

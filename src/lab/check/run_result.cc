@@ -9,8 +9,47 @@
 #include "lab/check/job_bounds.h"
 #include "lab/check/load_figures.h"
 #include "lab/check/machine_faults.h"
+#include "lab/workload/parallel_tasks.h"
 
 namespace suvi {
+namespace {
+
+std::vector<JobResult> EvaluateJobs(const Evidence& evidence, const FlowTable& flows,
+                                    std::span<const SenderRecord> senders) {
+  std::vector<JobResult> jobs;
+  for (const std::string& name : flows.job_names()) jobs.push_back({.name = name});
+  for (FlowIndex index = 0; index < flows.size(); ++index) {
+    if (flows[index].job == kNoJob) continue;
+    const SenderRecord& sender = senders[index];
+    JobResult& job = jobs[flows[index].job];
+    ++job.flow_count;
+    job.Merge({.completed_count = sender.finish == kNoTime ? 0U : 1U,
+               .start = sender.scheduled_start,
+               .finish = sender.finish});
+  }
+  ComputeJobBounds(evidence.topology, flows, evidence.fabric.faults, jobs);
+  return jobs;
+}
+
+void AddFlowResults(const FlowTable& flows, std::span<const SenderRecord> senders,
+                    RunResult& result) {
+  const Topology& topology = result.evidence.topology;
+  const std::vector<RackId> racks = ListHostRacks(topology);
+  const std::vector<bool> is_local = ListCoveredSwitches(topology, result.evidence.fabric);
+  IdealTimeModel model(topology);
+  if (result.evidence.is_complete()) result.flows.reserve(flows.size());
+  for (FlowIndex index = 0; index < flows.size(); ++index) {
+    const Flow& flow = flows[index];
+    const SenderRecord& sender = senders[index];
+    if (!is_local[racks[flow.source]]) continue;
+    result.flows.push_back({index, sender.sent_packets, flow.size_bytes, sender.scheduled_start,
+                            sender.finish, model.GetCompletionTime(flow), sender.first_send,
+                            sender.last_send, flow.source, flow.destination, sender.state});
+    result.flow_ids.append(flows.GetId(index)).push_back('\0');
+  }
+}
+
+}  // namespace
 
 std::optional<Duration> JobResult::GetDuration() const {
   if (completed_count == 0 || completed_count < flow_count) return std::nullopt;
@@ -49,46 +88,32 @@ RunResult MergeRunResults(std::vector<RunResult> parts) {
 
 void RunResult::Evaluate() {
   UpdateInferredFaults(evidence);
-  verdicts = JudgePromises(evidence);
-  flow_figures = ComputeFlowFigures(flows);
+  RunInParallel(flows.size(), {[&] { verdicts = JudgePromises(evidence); },
+                               [&] { flow_figures = ComputeFlowFigures(flows); }});
 }
 
-RunResult EvaluateRun(const Topology& topology, const FlowTable& flows, const HostRecords& records,
+RunResult EvaluateRun(const Topology& topology, const FlowTable& flows, HostRecords records,
                       FabricEvidence fabric, const RunInfo& info) {
   RunResult result{.evidence = {info, topology, std::move(fabric)}};
   Evidence& evidence = result.evidence;
-  evidence.hosts = CollectHostEvidence(topology, flows, records, evidence.fabric);
+  HostEvidence& hosts = evidence.hosts;
+  // Each table of `records` is freed after its last use, which lowers the peak memory.
+  hosts = CollectHostEvidence(topology, flows, records, evidence.fabric);
+  records.receivers = std::vector<ReceiverRecord>();
+  hosts.pair_loads = std::move(records.pair_loads);
+  hosts.host_loads = std::move(records.host_loads);
   // Only a simulation covers several machines, and its hosts are never late.
   for (MachineEvidence& machine : evidence.fabric.machines) {
     machine.host_lateness = records.lateness;
   }
-
-  for (const std::string& name : flows.job_names()) result.jobs.push_back({.name = name});
-  const std::vector<RackId> racks = ListHostRacks(topology);
-  const std::vector<bool> is_local = ListCoveredSwitches(topology, evidence.fabric);
-  IdealTimeModel model(topology);
-  if (evidence.is_complete()) result.flows.reserve(flows.size());
-  for (FlowIndex index = 0; index < flows.size(); ++index) {
-    const Flow& flow = flows[index];
-    const SenderRecord& sender = records.senders[index];
-    if (flow.job != kNoJob) {
-      ++result.jobs[flow.job].flow_count;
-      result.jobs[flow.job].Merge({.completed_count = sender.finish == kNoTime ? 0U : 1U,
-                                   .start = sender.scheduled_start,
-                                   .finish = sender.finish});
-    }
-    if (!is_local[racks[flow.source]]) continue;
-    result.flows.push_back({index, sender.sent_packets, flow.size_bytes, sender.scheduled_start,
-                            sender.finish, model.GetCompletionTime(flow), sender.first_send,
-                            sender.last_send, flow.source, flow.destination});
-    result.flow_ids.append(flows.GetId(index)).push_back('\0');
-  }
-  evidence.info.workload_digest = ComputeWorkloadDigest(flows);
-  evidence.hosts.flow_count = result.flows.size();
-  evidence.hosts.flow_digest = ComputeFlowResultDigest(result.flows);
-  evidence.hosts.offer_end = ComputeOfferEnd(topology, flows, records);
-  evidence.hosts.host_loads = records.host_loads;
-  ComputeJobBounds(topology, flows, evidence.fabric.faults, result.jobs);
+  RunInParallel(flows.size(),
+                {[&] { AddFlowResults(flows, records.senders, result); },
+                 [&] { result.jobs = EvaluateJobs(evidence, flows, records.senders); },
+                 [&] { hosts.offer_end = ComputeOfferEnd(topology, flows, records); },
+                 [&] { evidence.info.workload_digest = ComputeWorkloadDigest(flows); }});
+  records = {};
+  hosts.flow_count = result.flows.size();
+  hosts.flow_digest = ComputeFlowResultDigest(result.flows);
   result.Evaluate();
   return result;
 }

@@ -37,7 +37,7 @@ struct RunResult {
 };
 
 // `topology` is the one that the collector had. Does no I/O.
-RunResult EvaluateRun(const Topology& topology, const FlowTable& flows, const HostRecords& records,
+RunResult EvaluateRun(const Topology& topology, const FlowTable& flows, HostRecords records,
                       FabricEvidence fabric, const RunInfo& info);
 
 // Merges and judges the evaluated results of one run's machines. The order of `parts`, of which

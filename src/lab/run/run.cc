@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <malloc.h>
 #include <sys/file.h>
 
 #include <condition_variable>
@@ -135,15 +136,16 @@ std::string FormatStatus(Duration elapsed, const TrafficProgress& progress,
   return status.append(activity);
 }
 
-}  // namespace
+struct Observations {
+  FabricEvidence evidence;
+  HostRecords records;
+};
 
-RunResult RunFlows(const Fabric& fabric, const FlowTable& flows, const RunOptions& options) {
+Observations RunTraffic(const Fabric& fabric, const FlowTable& flows, const RunOptions& options,
+                        uint64_t run_id) {
   constexpr Duration kCheckInterval = std::chrono::milliseconds(20);
   // Keeps one short stall from deciding cpu_limited in a very short run.
   constexpr Duration kActivityMargin = std::chrono::seconds(1);
-  const uint64_t run_id = ChooseRunId(fabric, options);
-  const FileDescriptor lock = LockHostPorts(fabric);
-
   HostRunner hosts(fabric, flows, run_id);
   DrainMonitor drain_monitor(fabric, hosts);
   const TimePoint start_time = ChooseStartTime(fabric, options);
@@ -186,12 +188,23 @@ RunResult RunFlows(const Fabric& fabric, const FlowTable& flows, const RunOption
   threads.Stop();
   // Before the hosts leave, because a disconnection can make a ToR give up packets.
   FabricEvidence evidence = collector.Finish(GetMonotonicTime());
-  const HostRecords records = hosts.Stop();
+  HostRecords records = hosts.Stop();
   MarkLoggedWipes(fabric, start_time, evidence.faults);
+  return {std::move(evidence), std::move(records)};
+}
+
+}  // namespace
+
+RunResult RunFlows(const Fabric& fabric, const FlowTable& flows, const RunOptions& options) {
+  const uint64_t run_id = ChooseRunId(fabric, options);
+  const FileDescriptor lock = LockHostPorts(fabric);
+  auto [evidence, records] = RunTraffic(fabric, flows, options, run_id);
+  // The evaluation's large tables cannot reuse the small blocks that the hosts have freed.
+  malloc_trim(0);
   options.on_progress("writing the results");
-  RunResult result =
-      EvaluateRun(fabric.topology(), flows, records, std::move(evidence), {.run_id = run_id});
-  WriteRunResult(result, flows, records, options.output_directory);
+  RunResult result = EvaluateRun(fabric.topology(), flows, std::move(records), std::move(evidence),
+                                 {.run_id = run_id});
+  WriteRunResult(result, flows, options.output_directory);
   return result;
 }
 

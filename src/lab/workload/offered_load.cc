@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "lab/workload/load_meter.h"
+#include "lab/workload/parallel_tasks.h"
 
 namespace suvi {
 namespace {
@@ -115,17 +116,18 @@ void AddDepartures(std::map<RackId, ArrivalCurve>& curves, double capacity, size
   }
 }
 
-void RecordLoads(RackId source, const DestinationLoads& loads, HostRecords& records) {
+std::vector<PairLoad> RecordLoads(RackId source, const DestinationLoads& loads,
+                                  std::span<LoadBin> rack_bins) {
+  std::vector<PairLoad> pair_loads;
   for (const auto& [destination, bytes] : loads) {
-    for (size_t bin = 0; bin < bytes.size(); ++bin) {
-      records.rack_load[source][bin].offered_bytes += bytes[bin];
-    }
+    for (size_t bin = 0; bin < bytes.size(); ++bin) rack_bins[bin].offered_bytes += bytes[bin];
     const auto first = std::ranges::find_if(bytes, std::identity());
     if (destination == source || first == bytes.end()) continue;
     const auto end = std::find_if(bytes.rbegin(), bytes.rend(), std::identity()).base();
-    records.pair_loads.push_back(
+    pair_loads.push_back(
         {source, destination, static_cast<uint32_t>(first - bytes.begin()), {first, end}});
   }
+  return pair_loads;
 }
 
 }  // namespace
@@ -138,23 +140,27 @@ void ComputeOfferedLoad(const Topology& topology, const FlowTable& flows, HostRe
       host_flows[flows[flow].source].push_back(flow);
     }
   }
-  DestinationLoads loads;
-  for (HostIndex host = 0; host < racks.size(); ++host) {
-    const size_t bin_count = records.rack_load[racks[host]].size();
-    const Rate link_rate = GetHostLinkRate(topology, host);
-    std::map<RackId, ArrivalCurve> curves;
-    for (const FlowIndex flow : host_flows[host]) {
-      const auto curve =
-          curves.try_emplace(racks[flows[flow].destination], bin_count, records.bin_width).first;
-      AddFlow(flows[flow], records.senders[flow].scheduled_start, link_rate, records,
-              curve->second);
-    }
-    if (!curves.empty()) {
+  const auto& first_hosts = topology.addresses.first_hosts;
+  std::vector<std::vector<PairLoad>> pair_loads(topology.addresses.rack_count());
+  RunInParallel(flows.size(), pair_loads.size(), [&](size_t rack) {
+    const size_t bin_count = records.rack_load[rack].size();
+    DestinationLoads loads;
+    for (HostIndex host = first_hosts[rack]; host < first_hosts[rack + 1]; ++host) {
+      if (host_flows[host].empty()) continue;
+      const Rate link_rate = GetHostLinkRate(topology, host);
+      std::map<RackId, ArrivalCurve> curves;
+      for (const FlowIndex flow : host_flows[host]) {
+        const auto curve =
+            curves.try_emplace(racks[flows[flow].destination], bin_count, records.bin_width).first;
+        AddFlow(flows[flow], records.senders[flow].scheduled_start, link_rate, records,
+                curve->second);
+      }
       AddDepartures(curves, link_rate.GetBytesIn(records.bin_width), bin_count, loads);
     }
-    if (host + 1 == racks.size() || racks[host + 1] != racks[host]) {
-      RecordLoads(racks[host], std::exchange(loads, {}), records);
-    }
+    pair_loads[rack] = RecordLoads(rack, loads, records.rack_load[rack]);
+  });
+  for (std::vector<PairLoad>& loads : pair_loads) {
+    std::ranges::move(loads, std::back_inserter(records.pair_loads));
   }
 }
 

@@ -20,7 +20,7 @@ class ReportTest : public testing::Test {
   ~ReportTest() override { fs::remove_all(directory); }
 
   void WriteResult(ScriptedRun& run, const std::string& name) {
-    WriteRunResult(run.Finish(), run.flows, run.records, directory / name);
+    WriteRunResult(run.Finish(), run.flows, directory / name);
   }
 
   // Writes one machine's part of a run with one flow, from machine 1 to machine 2.

@@ -21,7 +21,7 @@ std::string SimulateToText(uint64_t seed, size_t thread_count) {
       fabric.Simulate(flows, "0.01,restart,agg-0-0,\n0.01,set-loss,agg-1-1:spine-1-0,0.1");
   const std::filesystem::path directory =
       testing::TempDir() + "suvi-determinism-" + std::to_string(getpid());
-  WriteRunResult(result.run, flows, result.records, directory);
+  WriteRunResult(result.run, flows, directory);
   std::string text;
   for (const char* name : {"flows.csv", "summary.json", "evidence.json"}) {
     text += ReadTextFile(directory / name);
