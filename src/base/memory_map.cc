@@ -5,9 +5,11 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <cstdlib>
 
 #include "base/errors.h"
 #include "base/file_descriptor.h"
+#include "base/prefetch.h"
 
 namespace suvi {
 
@@ -18,7 +20,19 @@ MemoryMap::MemoryMap(size_t size, int flags, int descriptor)
   data_.reset(static_cast<uint8_t*>(data));
 }
 
-void MemoryMap::Unmapper::operator()(uint8_t* data) const { munmap(data, size); }
+void MemoryMap::Unmapper::operator()(uint8_t* data) const {
+  if (heap_block != nullptr) return std::free(heap_block);
+  munmap(data, size);
+}
+
+MemoryMap MemoryMap::CreateOnHeap(size_t size) {
+  // Unlike aligned_alloc and memset, calloc leaves new pages untouched.
+  size_t block_size = size + kCacheLineSize;
+  void* block = std::calloc(block_size, 1);
+  if (block == nullptr) throw std::bad_alloc();
+  void* data = block;
+  return {static_cast<uint8_t*>(std::align(kCacheLineSize, size, data, block_size)), {size, block}};
+}
 
 MemoryMap MemoryMap::CreateAnonymous(size_t size) {
   MemoryMap map(size, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1);

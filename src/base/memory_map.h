@@ -11,6 +11,9 @@ namespace suvi {
 class MemoryMap {
  public:
   static MemoryMap CreateAnonymous(size_t size);
+  // Cache-aligned memory from malloc's heap, for what most batches touch. It may occupy RAM at
+  // once, and its pages must not be released.
+  static MemoryMap CreateOnHeap(size_t size);
   // Anonymous memory that child processes share.
   static MemoryMap CreateShared(size_t size);
   // Creates or replaces the file at `path`, and maps it shared.
@@ -31,10 +34,13 @@ class MemoryMap {
  private:
   struct Unmapper {
     size_t size;
+    // Null unless the memory is on the heap.
+    void* heap_block;
     void operator()(uint8_t* data) const;
   };
 
   MemoryMap(size_t size, int flags, int descriptor);
+  MemoryMap(uint8_t* data, Unmapper unmapper) : data_(data, unmapper), size_(unmapper.size) {}
 
   std::unique_ptr<uint8_t, Unmapper> data_;
   size_t size_;

@@ -7,8 +7,8 @@
 #include <utility>
 
 #include "base/index_allocator.h"
-#include "base/memory_map.h"
 #include "base/prefetch.h"
+#include "base/slot_memory.h"
 
 namespace suvi {
 
@@ -17,9 +17,7 @@ namespace suvi {
 template <typename T>
 class ObjectPool {
  public:
-  explicit ObjectPool(size_t capacity)
-      : capacity_(capacity),
-        memory_(MemoryMap::CreateAnonymous(std::max<size_t>(capacity, 1) * sizeof(T))) {}
+  explicit ObjectPool(size_t capacity) : capacity_(capacity), memory_(capacity, sizeof(T)) {}
   ~ObjectPool() {
     ForEach([](T& object) { std::destroy_at(&object); });
   }
@@ -32,9 +30,9 @@ class ObjectPool {
     if (index >= capacity_) throw std::logic_error("object pool capacity exceeded");
     if constexpr (sizeof...(Arguments) == 0) {
       // T() would first clear the object with `rep stos`, which takes longer than its initializers.
-      return new (slots() + index) T;
+      return new (GetSlot(index)) T;
     } else {
-      return new (slots() + index) T(std::forward<Arguments>(arguments)...);
+      return new (GetSlot(index)) T(std::forward<Arguments>(arguments)...);
     }
   }
 
@@ -46,29 +44,33 @@ class ObjectPool {
   // `visit` may destroy the object that it is given.
   template <typename Visitor>
   void ForEach(Visitor visit) const {
-    indexes_.ForEachBelow(capacity_, [&](size_t index) { visit(slots()[index]); });
+    indexes_.ForEachBelow(capacity_, [&](size_t index) { visit(*GetSlot(index)); });
   }
 
-  [[nodiscard]] size_t GetIndex(const T* object) const { return object - slots(); }
+  [[nodiscard]] size_t GetIndex(const T* object) const {
+    return memory_.GetOffset(object) / sizeof(T);
+  }
   [[nodiscard]] size_t GetNextIndex() const { return indexes_.lowest_free_index(); }
 
   // Returns the RAM of the slots from `index` on, which must be free, to the system.
-  void ReleaseMemoryFrom(size_t index) { memory_.ReleasePagesFrom(index * sizeof(T)); }
+  void ReleaseMemoryFrom(size_t index) { memory_.ReleaseFrom(index * sizeof(T)); }
 
   // Prefetches the first `size` bytes of the live objects in the lowest slots.
   void PrefetchLiveObjects(size_t size = sizeof(T)) const {
     indexes_.ForEachBelow(kMaxPrefetchSize / size,
-                          [&](size_t index) { PrefetchBytes(slots() + index, size); });
+                          [&](size_t index) { PrefetchBytes(GetSlot(index), size); });
   }
 
  private:
   // A small part of a core's second-level cache.
   static constexpr size_t kMaxPrefetchSize = 96 << 10;
 
-  [[nodiscard]] T* slots() const { return reinterpret_cast<T*>(memory_.bytes().data()); }
+  [[nodiscard]] T* GetSlot(size_t index) const {
+    return reinterpret_cast<T*>(memory_.GetAddress(index * sizeof(T)));
+  }
 
   size_t capacity_;
-  MemoryMap memory_;
+  SlotMemory memory_;
   IndexAllocator indexes_;
 };
 

@@ -7,10 +7,6 @@
 
 namespace suvi {
 
-inline TimePoint GetMonotonicTime() { return std::chrono::steady_clock::now(); }
-
-inline Duration GetUnixTime() { return std::chrono::system_clock::now().time_since_epoch(); }
-
 constexpr timespec ToTimespec(Duration duration) {
   return {.tv_sec = duration / std::chrono::seconds(1),
           .tv_nsec = (duration % std::chrono::seconds(1)).count()};
@@ -19,6 +15,17 @@ constexpr timespec ToTimespec(Duration duration) {
 constexpr Duration ToDuration(const timespec& value) {
   return std::chrono::seconds(value.tv_sec) + Duration(value.tv_nsec);
 }
+
+// std::chrono's clocks would touch two more pages, of libstdc++, after each wake-up.
+inline Duration ReadClock(clockid_t clock) {
+  timespec time;
+  clock_gettime(clock, &time);
+  return ToDuration(time);
+}
+
+inline TimePoint GetMonotonicTime() { return TimePoint(ReadClock(CLOCK_MONOTONIC)); }
+
+inline Duration GetUnixTime() { return ReadClock(CLOCK_REALTIME); }
 
 // The time is absolute, so a process that was stopped meanwhile does not oversleep.
 inline void SleepUntil(TimePoint time) {

@@ -1,6 +1,7 @@
 // The switch process. daemon_interface.h describes its command line.
 #include <sodium.h>
 #include <sys/prctl.h>
+#include <unistd.h>
 
 #include <cstdio>
 
@@ -13,6 +14,7 @@
 #include "daemon/custody_file.h"
 #include "daemon/daemon_interface.h"
 #include "daemon/handover/take_over.h"
+#include "daemon/huge_page_heap.h"
 #include "daemon/state_trust.h"
 #include "daemon/switch_driver.h"
 
@@ -35,6 +37,8 @@ void RunSwitch(const std::filesystem::path& run_directory, const std::string& sw
   const MemoryMap state_map = MemoryMap::OpenFile(GetStateFileName(switch_name));
   const SharedState state(state_map.bytes());
   if (is_check) return static_cast<void>(std::fputs(kCheckResponse, stdout));
+  ReserveHugePageHeap(ChooseHugePageHeapSize(config.is_tor(), config.addresses.rack_count(),
+                                             sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE)));
   // A process that was started through /proc/PID/fd would be named after the descriptor.
   prctl(PR_SET_NAME, kSwitchProgramName);
   const bool is_successor = successor_config_file != nullptr;

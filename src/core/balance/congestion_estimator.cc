@@ -25,8 +25,8 @@ CongestionEstimator::CongestionEstimator(const SwitchContext& context, const Rou
       probe_weight_(static_cast<float>(ToSeconds(context.limits.load_interval) /
                                        ToSeconds(context.limits.probe_period))),
       first_intervals_(context.config.addresses.rack_count()),
-      sum_memory_(MemoryMap::CreateAnonymous((first_intervals_.size() * links.size() + 1) *
-                                             sizeof(RoundTripSum))) {}
+      sum_memory_(MemoryMap::CreateOnHeap((first_intervals_.size() * links.size() + 1) *
+                                          sizeof(RoundTripSum))) {}
 
 bool CongestionEstimator::HasRecentRoundTrips(RackId rack) const {
   const std::optional<uint32_t>& first_interval = first_intervals_[rack];

@@ -32,8 +32,8 @@ class AdmissionLedger {
       : context_(context),
         limits_(context.limits),
         ports_(context.config.host_ports.size()),
-        accounts_(MemoryMap::CreateAnonymous(context.config.addresses.host_count() * ports_.size() *
-                                             sizeof(Account))) {}
+        accounts_(MemoryMap::CreateOnHeap(context.config.addresses.host_count() * ports_.size() *
+                                          sizeof(Account))) {}
 
   // The accounts of the channel with this pool index, by host port.
   [[nodiscard]] std::span<Account> GetAccounts(size_t channel_index) const {

@@ -89,7 +89,7 @@ class LinkSockets {
   TimePoint previous_receive_time_;
 
   std::array<uint8_t, 1024> probe_buffer_{};
-  MemoryMap receive_memory_ = MemoryMap::CreateAnonymous(kReceiveSlotCount * kReceiveSlotSize);
+  MemoryMap receive_memory_ = MemoryMap::CreateOnHeap(kReceiveSlotCount * kReceiveSlotSize);
   std::array<ReceiveSlot, kReceiveSlotCount> slots_{};
   std::array<mmsghdr, kReceiveSlotCount> messages_{};
 };

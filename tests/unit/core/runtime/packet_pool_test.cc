@@ -26,10 +26,11 @@ size_t CountIntactBuffers(std::span<const std::span<uint8_t>> buffers) {
 }
 
 TEST(PacketPoolTest, ReleasesOnlyBuffersThatWereUnusedForAWholeInterval) {
-  constexpr size_t kKeptIndex = 40;
-  PacketPool pool(100, kBufferSize);
+  // Above the slots that stay on the heap.
+  constexpr size_t kKeptIndex = 540;
+  PacketPool pool(600, kBufferSize);
   std::vector<std::span<uint8_t>> buffers;
-  const std::vector<Packet*> packets = AllocateFilledPackets(pool, 100, buffers);
+  const std::vector<Packet*> packets = AllocateFilledPackets(pool, 600, buffers);
   for (Packet* packet : packets) {
     if (packet != packets[kKeptIndex]) pool.Release(packet);
   }

@@ -1,0 +1,19 @@
+// A switch that shares its core wakes with an empty TLB, and each 4 KB page that it touches then
+// costs a page walk of about 1 us in a virtual machine; see journal/process-layout.md.
+#pragma once
+
+#include <cstddef>
+
+namespace suvi {
+
+inline constexpr size_t kHugePageSize = 2 << 20;
+
+// Returns the heap size that holds a switch's tables and the lowest slots of its pools. It is zero
+// if those of a fabric of `rack_count` racks could take over a quarter of `memory_size` bytes.
+size_t ChooseHugePageHeapSize(bool is_tor, size_t rack_count, size_t memory_size);
+
+// Puts the next `size` bytes that malloc returns on transparent huge pages. They become resident at
+// once, because a later fault could wait for compaction. Does nothing unless malloc is glibc's.
+void ReserveHugePageHeap(size_t size);
+
+}  // namespace suvi
