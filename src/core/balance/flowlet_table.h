@@ -1,8 +1,9 @@
 #pragma once
 
-#include <algorithm>
+#include <array>
+#include <span>
+#include <vector>
 
-#include "base/memory_map.h"
 #include "base/prefetch.h"
 
 namespace suvi {
@@ -22,56 +23,57 @@ struct Flowlet {
 };
 static_assert(sizeof(Flowlet) == 16);
 
-// A fixed-size, set-associative table of the flows that sent a packet recently. A live entry is
-// never evicted.
+// A set-associative table of the flows that sent a packet recently. A live entry is never evicted.
+//
+// While few entries are live, adjacent sets share their storage, so that lookups touch few pages.
+// The storage doubles when shared sets are full, and so never changes the result of a lookup.
 class FlowletTable {
  public:
   struct Lookup {
-    // Null if the flow's set is full of other live flows.
+    // Null if the flow's set is full of other live flows. Valid until the next non-const call.
     Flowlet* entry;
     // The entry is the flow's live one, rather than a free one.
     bool is_live;
   };
 
-  explicit FlowletTable(size_t entry_count)
-      : way_count_(std::min(entry_count, kMaxWayCount)),
-        set_count_(entry_count / way_count_),
-        memory_(MemoryMap::CreateAnonymous(set_count_ * way_count_ * sizeof(Flowlet))) {}
+  explicit FlowletTable(size_t entry_count);
 
-  [[nodiscard]] Lookup Find(uint32_t flow_hash, uint64_t now_us) const {
-    Flowlet* free_entry = nullptr;
-    for (Flowlet& entry : GetSet(flow_hash)) {
-      const bool is_live = entry.expiry_us > now_us;
-      if (is_live && entry.flow_hash == flow_hash) return {&entry, true};
-      if (!is_live && free_entry == nullptr) free_entry = &entry;
+  [[nodiscard]] Lookup Find(uint32_t flow_hash, uint64_t now_us) {
+    while (true) {
+      Flowlet* free_entry = nullptr;
+      for (Flowlet& entry : std::span(sets_[GetSetIndex(flow_hash)].entries).first(way_count_)) {
+        const bool is_live = entry.expiry_us > now_us;
+        if (is_live && entry.flow_hash == flow_hash) return {&entry, true};
+        if (!is_live && free_entry == nullptr) free_entry = &entry;
+      }
+      if (free_entry != nullptr || index_shift_ == 0) return {free_entry, false};
+      Rehash(index_shift_ - 1, now_us);
     }
-    return {free_entry, false};
   }
 
-  void PrefetchSet(uint32_t flow_hash) const {
-    PrefetchBytes(GetSet(flow_hash).data(), way_count_ * sizeof(Flowlet));
-  }
+  void PrefetchSet(uint32_t flow_hash) const { PrefetchObject(sets_[GetSetIndex(flow_hash)]); }
 
-  [[nodiscard]] size_t CountLiveEntries(uint64_t now_us) const {
-    return std::count_if(entries().begin(), entries().end(),
-                         [&](const Flowlet& entry) { return entry.expiry_us > now_us; });
-  }
+  // Halves the storage if it is nearly empty, and returns the number of live entries.
+  size_t Compact(uint64_t now_us);
 
  private:
   // Two cache lines. A table that is a tenth full then finds a set full once in 500,000 lookups.
   static constexpr size_t kMaxWayCount = 8;
 
-  [[nodiscard]] std::span<Flowlet> entries() const {
-    return {reinterpret_cast<Flowlet*>(memory_.bytes().data()), set_count_ * way_count_};
-  }
+  struct alignas(kMaxWayCount * sizeof(Flowlet)) Set {
+    std::array<Flowlet, kMaxWayCount> entries{};
+  };
 
-  [[nodiscard]] std::span<Flowlet> GetSet(uint32_t flow_hash) const {
-    return entries().subspan((flow_hash * set_count_ >> 32) * way_count_, way_count_);
+  [[nodiscard]] size_t GetSetIndex(uint32_t flow_hash) const {
+    return flow_hash * set_count_ >> (32 + index_shift_);
   }
+  void Rehash(int index_shift, uint64_t now_us);
 
   size_t way_count_;
   uint64_t set_count_;
-  MemoryMap memory_;
+  // Each element of sets_ stores 2^index_shift_ sets.
+  int index_shift_ = 0;
+  std::vector<Set> sets_;
 };
 
 }  // namespace suvi

@@ -54,7 +54,8 @@ class HopSelector {
   // Empty if detector_ sets it.
   std::optional<uint64_t> elephant_threshold_;
   ElephantDetector detector_;
-  FlowletTable table_;
+  // A lookup may grow its storage.
+  mutable FlowletTable table_;
   bool is_restarting_ = true;
   bool has_used_table_ = false;
 };

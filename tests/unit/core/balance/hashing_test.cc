@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <map>
+
 #include "core/balance/flowlet_table.h"
 #include "core/balance/policy.h"
 
@@ -25,13 +27,36 @@ TEST(HashToHopTest, SwitchesChooseUniformlyAndIndependently) {
 }
 
 TEST(FlowletTableTest, NeverEvictsLiveEntry) {
-  const FlowletTable table(1);
+  FlowletTable table(1);
   *table.Find(1, 10).entry = {.expiry_us = 20, .flow_hash = 1};
   EXPECT_TRUE(table.Find(1, 19).is_live);
   EXPECT_EQ(table.Find(2, 19).entry, nullptr);
-  EXPECT_EQ(table.CountLiveEntries(19), 1);
+  EXPECT_EQ(table.Compact(19), 1);
   EXPECT_NE(table.Find(2, 20).entry, nullptr);
   EXPECT_FALSE(table.Find(1, 20).is_live);
+}
+
+TEST(FlowletTableTest, MatchesFixedSetsWhileStorageGrowsAndShrinks) {
+  constexpr uint64_t kSetCount = 37;
+  constexpr size_t kWayCount = 8;
+  FlowletTable table(kSetCount * kWayCount);
+  // By set: the expiry times of its flows.
+  std::array<std::map<uint32_t, uint64_t>, kSetCount> expected_sets;
+  Random random(1);
+  for (uint64_t now_us = 1; now_us < 100'000; ++now_us) {
+    const auto flow_hash = static_cast<uint32_t>(MixBits(random.DrawBelow(1000)));
+    auto& expected_set = expected_sets[flow_hash * kSetCount >> 32];
+    std::erase_if(expected_set, [&](const auto& flow) { return flow.second <= now_us; });
+    if (now_us % 50 == 0) table.Compact(now_us);
+
+    const auto [entry, is_live] = table.Find(flow_hash, now_us);
+    ASSERT_EQ(is_live, expected_set.contains(flow_hash));
+    ASSERT_EQ(entry != nullptr, is_live || expected_set.size() < kWayCount);
+    if (entry == nullptr) continue;
+    const bool is_busy = now_us / 5000 % 2 == 0;
+    expected_set[flow_hash] = now_us + (is_busy ? 400 : 3);
+    *entry = {.expiry_us = expected_set[flow_hash], .flow_hash = flow_hash};
+  }
 }
 
 }  // namespace
