@@ -60,9 +60,9 @@ class CongestionWindow {
   }
 
   // A backlog must not enter the fabric as one burst, so an outage takes away the part of the
-  // window that was not in use (RFC 7661).
-  void ShrinkToFlight() {
-    size_ = std::min(size_, std::max(in_flight_, kRestartPackets * packet_size()));
+  // window that was not in use (RFC 7661), and leaves `fraction` of the rest.
+  void ShrinkToFlight(double fraction = 1) {
+    size_ = std::min(size_, std::max(fraction * in_flight_, kRestartPackets * packet_size()));
   }
 
   void RecordLeftFabric(size_t byte_count) { in_flight_ -= static_cast<double>(byte_count); }

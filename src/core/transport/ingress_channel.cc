@@ -33,6 +33,8 @@ void IngressChannel::Enqueue(Packet* packet) {
   if (IsIdle()) {
     give_up_timer_.Reset(context_.now);
     window_.DeferPause();
+    // The report ends a pause that remains, if the queue that caused it is gone.
+    if (window_.GetSendTime() > context_.now + context_.limits.round_trip) RequestAck();
   }
   packet->queue_time = context_.now;
   Account& account = accounts_[packet->source_port];

@@ -70,7 +70,6 @@ void IngressChannel::HandleAck(const Ack& ack) {
   if (has_received || has_resolved) {
     loss_timer_.RestartProbeTimer(unreceived_.empty() ? kNever : loss_timer_.probe_time());
   }
-  if (has_received) loss_timer_.RecordProgress();
   MarkDiscardedPackets(ack, echoed_send_time);
   DetectLosses();
 }
@@ -78,9 +77,8 @@ void IngressChannel::HandleAck(const Ack& ack) {
 // Takes the report's delay samples, and returns the send time that it echoes.
 TimePoint IngressChannel::RecordEcho(const Ack& ack) {
   const TimePoint send_time = context_.DecodeChannelTimestamp(ack.echoed_timestamp);
-  const Duration round_trip = context_.now - send_time;
-  path_.delay.RecordEcho(round_trip, ack.mean_queue_delay);
-  path_.answer_deadline += round_trip;
+  path_.delay.RecordEcho(send_time, context_.now, ack.mean_queue_delay);
+  path_.answer_deadline += context_.now - send_time;
   loss_timer_.RecordArrival(send_time);
   if (!is_remote()) return send_time;
   const Duration mean_round_trip = path_.delay.mean_round_trip();
@@ -123,7 +121,9 @@ bool IngressChannel::MarkReceivedPackets(const Ack& ack, uint64_t timed_end) {
       previous = packet;
       continue;
     }
-    if (!packet->is_retransmitted && packet->sequence < timed_end) {
+    if (packet->is_retransmitted) {
+      loss_timer_.RecordSuccessfulRetry();
+    } else if (packet->sequence < timed_end) {
       round_trips.Add(MeasureRoundTrip(*packet, ack));
     }
     SetSendState(*unreceived_.RemoveAfter(previous), SendState::kReceived);
@@ -274,7 +274,9 @@ void IngressChannel::RecordOutage(RouteStatus route) {
   path_.is_silent = IsRackSilent();
   if (!path_.is_silent) return;
   silence_time_ = context_.now;
-  window_.ShrinkToFlight();
+  // The flight has grown for a round trip without reports, and a paused ToR will acknowledge all of
+  // it at once. Keeping it would make the burst larger after each pause in a series.
+  window_.ShrinkToFlight(duration > 2 * path_.delay.round_trip() ? 0.5 : 1);
 }
 
 void IngressChannel::GiveUpSentPackets(LossReason reason) {

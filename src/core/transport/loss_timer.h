@@ -37,9 +37,10 @@ class LossTimer {
 
   // Lost copies are not resent before this time.
   [[nodiscard]] TimePoint resend_time() const { return resend_time_; }
-  // Call once for a pass that found a retransmission lost, and when a report shows a new arrival.
+  // Call once for a pass that found a retransmission lost, and when a report shows that one has
+  // arrived. First transmissions do not count: they may be what displaces each retry.
   void RecordFailedRetry();
-  void RecordProgress() {
+  void RecordSuccessfulRetry() {
     failed_retry_count_ = 0;
     resend_time_ = TimePoint::min();
   }
@@ -76,7 +77,7 @@ class LossTimer {
   TimePoint probe_time_;
   // Of the latest RestartProbeTimer.
   TimePoint wait_start_ = context_.now;
-  // Since the last new arrival.
+  // Since the last successful one.
   int failed_retry_count_ = 0;
   TimePoint resend_time_ = TimePoint::min();
 };

@@ -51,7 +51,12 @@ class PathDelay {
   }
 
   // A report's echoed timestamp samples the fastest path. `queue_delay` is as in the report.
-  void RecordEcho(Duration round_trip, uint8_t queue_delay) {
+  void RecordEcho(TimePoint send_time, TimePoint now, uint8_t queue_delay) {
+    if (send_time >= max_sample_time_) {
+      max_sample_ = ComputeMaxSample();
+      max_sample_time_ = now;
+    }
+    const Duration round_trip = now - send_time;
     if (queue_delay <= kDelayUnitsPerTarget) {
       unqueued_ += (LimitSample(round_trip) - unqueued_) / kHistoryWeight;
     }
@@ -78,9 +83,9 @@ class PathDelay {
     smoothed_ += (round_trip - smoothed_) / kHistoryWeight;
   }
 
-  // One copy that sat out a pause must not distort the estimates for long.
+  [[nodiscard]] Duration ComputeMaxSample() const { return 4 * smoothed_ + GetMinDifference(); }
   [[nodiscard]] Duration LimitSample(Duration round_trip) const {
-    return std::min(round_trip, 4 * smoothed_ + GetMinDifference());
+    return std::min(round_trip, max_sample_);
   }
 
   const SwitchLimits* limits_;
@@ -88,6 +93,10 @@ class PathDelay {
   Duration deviation_;
   Duration mean_;
   Duration unqueued_;
+  // Copies that sat out a pause must not distort the estimates for long. The limit changes once in
+  // a round trip, because each sample of that flight would otherwise raise it for the next.
+  Duration max_sample_ = ComputeMaxSample();
+  TimePoint max_sample_time_ = TimePoint::min();
 };
 
 }  // namespace suvi

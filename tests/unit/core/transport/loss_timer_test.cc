@@ -43,6 +43,42 @@ TEST_F(LossTest, OvertakenCopyIsResentAfterTheRoundTripAndTheReorderWindow) {
   EXPECT_EQ(ingress_.counters->confirmed.Get(), 2);
 }
 
+TEST_F(LossTest, FlightThatSatOutAPauseRaisesTheRoundTripAtMostFourfold) {
+  PathDelay delay(limits_);
+  const TimePoint send_time = ingress_.context.now;
+  for (int count = 0; count < 100; ++count) {
+    delay.RecordEcho(send_time, send_time + 1000 * limits_.round_trip, /*queue_delay=*/0);
+  }
+  EXPECT_LE(delay.round_trip(), 4 * limits_.round_trip + 2 * limits_.batch_interval);
+}
+
+TEST_F(LossTest, LongSilenceLeavesHalfOfTheFlight) {
+  size_t flight_size = 0;
+  while (!ingress_.SendPacket(kFullSize).empty()) flight_size += kFullSize;
+  ASSERT_GT(flight_size, 8 * kFullSize);
+  ingress_.router.is_suspect = true;
+  ingress_.RunFor(limits_.stall_timeout);
+  EXPECT_EQ(GetWindowSize(), flight_size / 2);
+}
+
+TEST_F(LossTest, IdleChannelAsksWhetherItsPacingPauseIsOver) {
+  const auto deliver_late = [&](Record record) {
+    record[kQueueDelayOffset] = UINT8_MAX;
+    ingress_.context.now += limits_.round_trip;
+    return egress_.Receive(record);
+  };
+  // The window falls below one packet, and the last packet defers the pause of the one before.
+  for (int count = 0; count < 100; ++count) {
+    ingress_.router.can_send = false;
+    ingress_.SendPacket(kFullSize);
+    ingress_.router.can_send = true;
+    while (ingress_.counters->GetInCustody() > 0) ingress_.RunFor(period_ / 10, deliver_late);
+  }
+  const Record request = ingress_.SendPacket(kFullSize);
+  EXPECT_FALSE(ParseRecord(request).is_data());
+  EXPECT_TRUE(ParseRecord(ingress_.Receive(egress_.Receive(request))).is_data());
+}
+
 TEST_F(LossTest, LastCopyIsResentAfterOneRequest) {
   ingress_.SendPacket();
   ingress_.RunFor(5 * period_ / 2, egress_);
@@ -117,7 +153,7 @@ TEST_F(LossTest, LateCopyWidensTheReorderWindowUnlessAStallOrAQueueDelayedIt) {
   EXPECT_GT(MeasureRepairTime(), 2 * first_time);
 }
 
-TEST(LossTimerTest, RepeatedlyFailedRetriesGetARandomDelayUntilACopyArrives) {
+TEST(LossTimerTest, RepeatedlyFailedRetriesGetARandomDelayUntilOneArrives) {
   TestContext test(MakeTestConfig());
   const PathDelay delay(test.context.limits);
   ReorderWindow::Common common_window;
@@ -131,7 +167,7 @@ TEST(LossTimerTest, RepeatedlyFailedRetriesGetARandomDelayUntilACopyArrives) {
   EXPECT_GT(first_time, test.context.now);
   timer.RecordFailedRetry();
   EXPECT_NE(timer.resend_time(), first_time);
-  timer.RecordProgress();
+  timer.RecordSuccessfulRetry();
   EXPECT_LE(timer.resend_time(), test.context.now);
 }
 

@@ -38,6 +38,12 @@ TEST(ScenarioTest, SlowSwitchesDoNotCaptureTraffic) {
   }
 }
 
+// A slow switch with a transit_buffer of 1, where a new packet preceded each retry of the oldest.
+TEST(ScenarioTest, NewPacketsDoNotDisplaceEveryRetry) {
+  const Scenario scenario = GenerateScenario(2'020'050'178, ScenarioVariant::kSlowChecks);
+  EXPECT_EQ(RunScenario(scenario).violation, std::nullopt);
+}
+
 TEST(ScenarioTest, ReplayGivesTheSameEvents) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     EXPECT_EQ(RunScenario(GenerateScenario(seed), /*with_details=*/true).details,
