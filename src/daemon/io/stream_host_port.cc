@@ -67,9 +67,9 @@ bool StreamHostPort::HasOpenInput() const {
 }
 
 void StreamHostPort::AddToPoll(PollSet& poll_set, bool can_read) {
-  listener_events_ = 0;
+  listener_status_.may_have_connection = false;
   if (connections_.size() < kMaxConnectionCount) {
-    poll_set.Add(listener_, POLLIN, listener_events_);
+    poll_set.AddListener(listener_, listener_status_);
   }
   is_input_polled_ = can_read && HasOpenInput() && input_.ReserveInput();
   for (Connection& connection : connections_) {
@@ -91,7 +91,7 @@ void StreamHostPort::BeginBatch(TimePoint /*now*/) {
     if ((events & POLLOUT) != 0) is_output_blocked_ = false;
     if ((events & (POLLHUP | POLLERR)) != 0) is_connected_ = false;
   }
-  if (listener_events_ != 0) AcceptConnections();
+  if (listener_status_.may_have_connection) AcceptConnections();
   CloseFinishedConnections();
 }
 

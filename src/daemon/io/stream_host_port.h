@@ -56,7 +56,7 @@ class StreamHostPort final : public HostPortIo {
   size_t max_read_size_;
   std::string path_;
   FileDescriptor listener_;
-  PollEvents listener_events_ = 0;
+  ListenerStatus listener_status_;
   std::deque<Connection> connections_;
   uint64_t accept_count_ = 0;
 
