@@ -37,9 +37,12 @@ install: build
 	cmake --install build --prefix "$(PREFIX)"
 
 # Writes build/suvi_VERSION_ARCHITECTURE.deb.
-package: build
+package: configure
 	@scripts/install-packages package
+	cmake -DSUVI_STATIC_SWITCH=OFF --log-level=WARNING build
+	cmake --build build -j $(JOBS) --target suvi suvi-switch
 	cd build && cpack
+	cmake -USUVI_STATIC_SWITCH --log-level=WARNING build
 
 clean:
 	rm -rf build build-fuzz build-lint build-sanitize

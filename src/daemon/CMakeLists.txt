@@ -1,17 +1,41 @@
 find_package(absl REQUIRED)
 suvi_add_module(daemon suvi_emulation absl::flat_hash_map nlohmann_json::nlohmann_json Threads::Threads)
 
-add_executable(suvi-switch main.cc)
-target_link_libraries(suvi-switch PRIVATE suvi_daemon)
+add_library(switch_main OBJECT main.cc)
+target_link_libraries(switch_main PRIVATE suvi_daemon)
+add_library(static_fmt OBJECT EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/cmake/static_fmt.cc)
+add_executable(suvi-switch $<TARGET_OBJECTS:switch_main>)
+if(NOT (CMAKE_BUILD_TYPE STREQUAL "Release" AND CMAKE_CXX_COMPILER_ID STREQUAL "GNU"))
+  target_link_libraries(suvi-switch PRIVATE suvi_daemon)
+  return()
+endif()
 
 # The packet path crosses these libraries, so the switch is optimized as a whole; see
 # journal/switch-cost.md. Other programs link the ordinary code in the same objects.
-if(CMAKE_BUILD_TYPE STREQUAL "Release" AND CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
-  foreach(module base wire custody runtime gateway link routing balance transport switch scheduler emulation)
-    target_compile_options(suvi_${module} PRIVATE -O3 -flto -ffat-lto-objects -fno-plt)
-  endforeach()
-  target_compile_options(suvi_daemon PRIVATE -flto -ffat-lto-objects -fno-plt)
-  # With the same code addresses, the switches on a core share its branch predictor's entries; see
-  # journal/process-layout.md.
-  target_link_options(suvi-switch PRIVATE -flto=auto -no-pie)
+set(modules
+  base wire custody runtime gateway link routing balance transport switch scheduler emulation)
+foreach(module ${modules})
+  target_compile_options(suvi_${module} PRIVATE -O3 -flto -ffat-lto-objects -fno-plt)
+endforeach()
+target_compile_options(suvi_daemon PRIVATE -flto -ffat-lto-objects -fno-plt)
+# With the same code addresses, the switches on a core share its branch predictor's entries; see
+# journal/process-layout.md.
+target_link_options(suvi-switch PRIVATE -flto=auto -no-pie)
+
+# It saves 4% of the reference swing's CPU time. The Debian package turns it off, so that it gets
+# the system's security updates and contains no LGPL code.
+option(SUVI_STATIC_SWITCH "Link suvi-switch statically" ON)
+if(SUVI_STATIC_SWITCH)
+  pkg_check_modules(switch REQUIRED absl_flat_hash_map absl_strings libgcrypt libsodium)
+  # The modules' targets would add their shared libraries.
+  list(APPEND modules config daemon)
+  list(TRANSFORM modules REPLACE ".+" "$<TARGET_FILE:suvi_\\0>" OUTPUT_VARIABLE archives)
+  list(JOIN archives "," archives)
+  list(JOIN switch_STATIC_LIBRARIES "," libraries)
+  target_sources(suvi-switch PRIVATE $<TARGET_OBJECTS:static_fmt>)
+  target_link_libraries(suvi-switch PRIVATE "$<LINK_GROUP:RESCAN,${archives},${libraries}>")
+  # GNU ld warns about getpwnam, which libgpg-error calls only to expand "~" in a file name.
+  target_link_options(suvi-switch PRIVATE -static -Wl,--gc-sections)
+else()
+  target_link_libraries(suvi-switch PRIVATE suvi_daemon)
 endif()

@@ -1,0 +1,10 @@
+#include "core/custody/custody_checksum.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+namespace suvi {
+
+uint64_t HashStoredBytesWithAvx2(const void* data, size_t size) { return XXH3_64bits(data, size); }
+
+}  // namespace suvi
