@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <set>
+#include <sstream>
 
 #include "core/config/values.h"
 #include "lab/check/fabric_state.h"
@@ -92,9 +93,11 @@ void VisitFields(const RunResult& result, Visitor visit) {
 template <typename Value>
 constexpr bool kIsPlain = std::is_arithmetic_v<Value> || std::is_same_v<Value, std::string>;
 
-// Writes the text directly: a tree of the reference fabric's 20 million numbers takes 600 MB.
+// Writes the text directly: the reference fabric's evidence has too many numbers for a tree.
 class JsonWriter {
  public:
+  explicit JsonWriter(std::ostream& output) : output_(output) {}
+
   template <typename Value>
   void WriteValue(const Value& value) {
     if constexpr (std::is_integral_v<Value> && !std::is_same_v<Value, bool>) {
@@ -114,14 +117,15 @@ class JsonWriter {
     } else if constexpr (std::ranges::range<Value>) {
       text_ += '[';
       for (const auto& element : value) {
-        if (text_.back() != '[') text_ += ',';
+        if (!text_.ends_with('[')) text_ += ',';
         WriteValue(element);
       }
       text_ += ']';
+      if (text_.size() >= kChunkSize) Flush();
     } else {
       text_ += '{';
       VisitFields(value, [&](std::string_view name, const auto& field) {
-        if (text_.back() != '{') text_ += ',';
+        if (!text_.ends_with('{')) text_ += ',';
         text_.append("\"").append(name).append("\":");
         WriteValue(field);
       });
@@ -129,9 +133,15 @@ class JsonWriter {
     }
   }
 
-  std::string TakeText() { return std::move(text_); }
+  void Flush() {
+    output_ << text_;
+    text_.clear();
+  }
 
  private:
+  static constexpr size_t kChunkSize = 256 << 10;
+
+  std::ostream& output_;
   std::string text_;
 };
 
@@ -242,10 +252,17 @@ void RestoreMachine(Evidence& evidence) {
 
 }  // namespace
 
-std::string FormatEvidenceJson(const RunResult& result) {
-  JsonWriter writer;
+void WriteEvidenceJson(const RunResult& result, std::ostream& output) {
+  JsonWriter writer(output);
   writer.WriteValue(result);
-  return writer.TakeText() + '\n';
+  writer.Flush();
+  output << '\n';
+}
+
+std::string FormatEvidenceJson(const RunResult& result) {
+  std::ostringstream text;
+  WriteEvidenceJson(result, text);
+  return std::move(text).str();
 }
 
 RunResult ParseEvidenceJson(std::string_view text) {

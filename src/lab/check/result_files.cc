@@ -56,16 +56,15 @@ void AppendRow(const FlowResult& result, const FlowTable& flows, fmt::memory_buf
   fmt::format_to(fmt::appender(row), FMT_COMPILE("{}\n"), result.sent_packets);
 }
 
-void WriteFlows(const RunResult& result, const FlowTable& flows,
-                const std::filesystem::path& path) {
-  constexpr size_t kChunkRowCount = 16'384;
-  constexpr size_t kChunkCount = 24;
-  std::ofstream file(path, std::ios::binary);
+void WriteFlows(const RunResult& result, const FlowTable& flows, std::ostream& file) {
+  constexpr size_t kChunkRowCount = 8192;
+  constexpr size_t kChunkCount = 8;
+  constexpr size_t kColumnCount = std::ranges::count(kFlowsHeader, ',') + 1;
   file << kFlowsHeader;
   std::array<fmt::memory_buffer, kChunkCount> chunks;
   for (std::span rows = result.flows; !rows.empty();) {
     const size_t row_count = std::min(rows.size(), kChunkCount * kChunkRowCount);
-    RunInParallel(row_count, kChunkCount, [&](size_t chunk) {
+    RunInParallel(row_count * kColumnCount, kChunkCount, [&](size_t chunk) {
       chunks[chunk].clear();
       const size_t end = std::min((chunk + 1) * kChunkRowCount, row_count);
       for (size_t row = chunk * kChunkRowCount; row < end; ++row) {
@@ -75,6 +74,11 @@ void WriteFlows(const RunResult& result, const FlowTable& flows,
     for (const fmt::memory_buffer& chunk : chunks) file.write(chunk.data(), std::ssize(chunk));
     rows = rows.subspan(row_count);
   }
+}
+
+void WriteFile(const std::filesystem::path& path, const std::function<void(std::ostream&)>& write) {
+  std::ofstream file(path, std::ios::binary);
+  if (file) write(file);
   file.close();
   if (!file) {
     throw OperationError(fmt::format("cannot write {}: {}", path.string(), strerror(errno)));
@@ -139,10 +143,11 @@ bool AreFlowsOfRun(const RunResult& result, const std::filesystem::path& directo
 void WriteRunResult(const RunResult& result, const FlowTable& flows,
                     const std::filesystem::path& output_directory) {
   std::filesystem::create_directories(output_directory);
-  RunInParallel(
-      flows.size(),
-      {[&] { WriteFlows(result, flows, output_directory / kFlowsFileName); },
-       [&] { WriteTextFile(output_directory / kEvidenceFileName, FormatEvidenceJson(result)); }});
+  const auto write_flows = [&](std::ostream& file) { WriteFlows(result, flows, file); };
+  const auto write_evidence = [&](std::ostream& file) { WriteEvidenceJson(result, file); };
+  RunInParallel(flows.size(),
+                {[&] { WriteFile(output_directory / kFlowsFileName, write_flows); },
+                 [&] { WriteFile(output_directory / kEvidenceFileName, write_evidence); }});
   WriteSummary(result, output_directory / kSummaryFileName);
 }
 

@@ -1,6 +1,7 @@
 #include "lab/check/run_result.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/errors.h"
 #include "lab/check/digests.h"
@@ -31,22 +32,23 @@ std::vector<JobResult> EvaluateJobs(const Evidence& evidence, const FlowTable& f
   return jobs;
 }
 
-void AddFlowResults(const FlowTable& flows, std::span<const SenderRecord> senders,
-                    RunResult& result) {
-  const Topology& topology = result.evidence.topology;
+std::vector<FlowResult> EvaluateFlows(const Evidence& evidence, const FlowTable& flows,
+                                      std::span<const SenderRecord> senders) {
+  const Topology& topology = evidence.topology;
   const std::vector<RackId> racks = ListHostRacks(topology);
-  const std::vector<bool> is_local = ListCoveredSwitches(topology, result.evidence.fabric);
+  const std::vector<bool> is_local = ListCoveredSwitches(topology, evidence.fabric);
   IdealTimeModel model(topology);
-  if (result.evidence.is_complete()) result.flows.reserve(flows.size());
+  std::vector<FlowResult> results;
+  if (evidence.is_complete()) results.reserve(flows.size());
   for (FlowIndex index = 0; index < flows.size(); ++index) {
     const Flow& flow = flows[index];
     const SenderRecord& sender = senders[index];
     if (!is_local[racks[flow.source]]) continue;
-    result.flows.push_back({index, sender.sent_packets, flow.size_bytes, sender.scheduled_start,
-                            sender.finish, model.GetCompletionTime(flow), sender.first_send,
-                            sender.last_send, flow.source, flow.destination, sender.state});
-    result.flow_ids.append(flows.GetId(index)).push_back('\0');
+    results.push_back({index, sender.sent_packets, flow.size_bytes, sender.scheduled_start,
+                       sender.finish, model.GetCompletionTime(flow), sender.first_send,
+                       sender.last_send, flow.source, flow.destination, sender.state});
   }
+  return results;
 }
 
 }  // namespace
@@ -97,21 +99,25 @@ RunResult EvaluateRun(const Topology& topology, const FlowTable& flows, HostReco
   RunResult result{.evidence = {info, topology, std::move(fabric)}};
   Evidence& evidence = result.evidence;
   HostEvidence& hosts = evidence.hosts;
-  // Each table of `records` is freed after its last use, which lowers the peak memory.
-  hosts = CollectHostEvidence(topology, flows, records, evidence.fabric);
-  records.receivers = std::vector<ReceiverRecord>();
+  Duration offer_end{};
+  RunInParallel(flows.size(),
+                {[&] { hosts = CollectHostEvidence(topology, flows, records, evidence.fabric); },
+                 [&] { result.jobs = EvaluateJobs(evidence, flows, records.senders); },
+                 [&] { offer_end = ComputeOfferEnd(topology, flows, records); },
+                 [&] { evidence.info.workload_digest = ComputeWorkloadDigest(flows); }});
+  hosts.offer_end = offer_end;
   hosts.pair_loads = std::move(records.pair_loads);
   hosts.host_loads = std::move(records.host_loads);
   // Only a simulation covers several machines, and its hosts are never late.
   for (MachineEvidence& machine : evidence.fabric.machines) {
     machine.host_lateness = records.lateness;
   }
-  RunInParallel(flows.size(),
-                {[&] { AddFlowResults(flows, records.senders, result); },
-                 [&] { result.jobs = EvaluateJobs(evidence, flows, records.senders); },
-                 [&] { hosts.offer_end = ComputeOfferEnd(topology, flows, records); },
-                 [&] { evidence.info.workload_digest = ComputeWorkloadDigest(flows); }});
-  records = {};
+  // Memory peaks here, so each table of `records` is freed after its last use.
+  records.receivers = std::vector<ReceiverRecord>();
+  result.flows = EvaluateFlows(evidence, flows, std::exchange(records.senders, {}));
+  for (const FlowResult& flow : result.flows) {
+    result.flow_ids.append(flows.GetId(flow.index)).push_back('\0');
+  }
   hosts.flow_count = result.flows.size();
   hosts.flow_digest = ComputeFlowResultDigest(result.flows);
   result.Evaluate();

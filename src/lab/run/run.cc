@@ -199,7 +199,7 @@ RunResult RunFlows(const Fabric& fabric, const FlowTable& flows, const RunOption
   const uint64_t run_id = ChooseRunId(fabric, options);
   const FileDescriptor lock = LockHostPorts(fabric);
   auto [evidence, records] = RunTraffic(fabric, flows, options, run_id);
-  // The evaluation's large tables cannot reuse the small blocks that the hosts have freed.
+  // The evaluation's large tables cannot reuse the small blocks that the collector has freed.
   malloc_trim(0);
   options.on_progress("writing the results");
   RunResult result = EvaluateRun(fabric.topology(), flows, std::move(records), std::move(evidence),

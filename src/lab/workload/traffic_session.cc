@@ -1,5 +1,7 @@
 #include "lab/workload/traffic_session.h"
 
+#include <malloc.h>
+
 #include "lab/workload/offered_load.h"
 #include "lab/workload/traffic_context.h"
 
@@ -117,8 +119,10 @@ HostRecords TrafficSession::TakeRecords(TimePoint now) {
   HostRecords records = std::move(context_->records);
   records.duration = std::max(now - context_->options.start_time, Duration::zero());
   for (HostIndex host = 0; host < hosts_.size(); ++host) {
-    if (hosts_[host]) records.hosts[host] = hosts_[host]->totals();
+    if (hosts_[host]) records.hosts[host] = std::exchange(hosts_[host], nullptr)->totals();
   }
+  // The large tables that follow cannot reuse the small blocks that the hosts have freed.
+  malloc_trim(0);
   std::erase_if(records.host_loads, [](const HostLoad& load) {
     return load.sent.bytes.empty() && load.received.bytes.empty();
   });
