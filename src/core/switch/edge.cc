@@ -68,6 +68,8 @@ void Edge::SendControl(Packet* packet) {
 
 TimePoint Edge::DeliverFrames() {
   undelivered_footprint_ = 0;
+  // The frames that the driver reads next reuse these slots.
+  ingress_.CommitConfirmations();
   egress_.ReleasePackets();
   TimePoint deadline = kNever;
   for (HostPort& port : host_ports_) deadline = std::min(deadline, port.Transmit());
@@ -81,6 +83,7 @@ TimePoint Edge::Poll() {
   TimePoint deadline = DeliverFrames();
   const size_t ready_count = ingress_.ready_count();
   deadline = std::min(deadline, egress_.SendAcks());
+  ingress_.CommitConfirmations();
   // An acknowledgment within the rack has opened a window.
   if (ingress_.ready_count() > ready_count) return context_.now;
   return std::min(deadline, ingress_.deadline());

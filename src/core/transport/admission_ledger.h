@@ -15,8 +15,8 @@ namespace suvi {
 // port takes room from another.
 //
 // Release never adds to the ingress buffer: a backlog leaves the hold buffer by throttling its host
-// slightly, and never by pausing it. The ledger refers to no packet, and can be rebuilt by charging
-// those in custody.
+// slightly, and never by pausing it. The accounts refer to no packet, and can be rebuilt by
+// charging those in custody.
 class AdmissionLedger {
  public:
   // All zero without packets.
@@ -97,17 +97,23 @@ class AdmissionLedger {
 
   // Ends custody of the packet, and adds it to `outcome`.
   void Release(Account& account, Packet* packet, Counter& outcome) {
-    Port& port = ports_[packet->source_port];
-    account.size -= packet->charge;
-    port.size -= packet->charge;
-    port.memory_size -= PacketPool::GetSlotSize(packet->slot);
-    --port.packet_count;
-    if (account.held_size > 0) {
-      const size_t decay = std::min(packet->charge / kDecayDivisor + 1, account.held_size);
-      SetHeldSize(port, account, std::min(account.held_size - decay, account.size));
-    }
+    Discharge(account, *packet);
     CommitOutcome(*context_.custody, packet->slot, outcome);
     context_.pool.Release(packet);
+  }
+
+  // As Release for a delivered packet, but its custody ends at the next CommitConfirmations. By
+  // then its record has been prefetched, and one commit covers several packets.
+  void Confirm(Account& account, Packet* packet) {
+    Discharge(account, *packet);
+    PrefetchLine(context_.custody->slots().GetRecord(packet->slot));
+    confirmed_.PushBack(packet);
+  }
+  void CommitConfirmations() {
+    while (!confirmed_.empty()) {
+      size_t count = CommitOutcomes(*context_.custody, confirmed_, context_.counters.confirmed);
+      while (count-- > 0) context_.pool.Release(confirmed_.PopFront());
+    }
   }
 
  private:
@@ -128,10 +134,22 @@ class AdmissionLedger {
     port.held_size += held_size - std::exchange(account.held_size, held_size);
   }
 
+  void Discharge(Account& account, const Packet& packet) {
+    Port& port = ports_[packet.source_port];
+    account.size -= packet.charge;
+    port.size -= packet.charge;
+    port.memory_size -= PacketPool::GetSlotSize(packet.slot);
+    --port.packet_count;
+    if (account.held_size == 0) return;
+    const size_t decay = std::min(packet.charge / kDecayDivisor + 1, account.held_size);
+    SetHeldSize(port, account, std::min(account.held_size - decay, account.size));
+  }
+
   SwitchContext& context_;
   const SwitchLimits& limits_;
   std::vector<Port> ports_;
   MemoryMap accounts_;
+  SentQueue confirmed_;
 };
 
 }  // namespace suvi

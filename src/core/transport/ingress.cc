@@ -119,6 +119,7 @@ void Ingress::RunTimers() {
 }
 
 void Ingress::Poll() {
+  CommitConfirmations();
   EnqueueAcceptedPackets();
   if (context_.now >= deadline_) RunTimers();
   decltype(ready_) blocked;

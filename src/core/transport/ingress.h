@@ -24,6 +24,8 @@ class Ingress {
   void Accept(HostPortIndex source_port, Ipv4Packet ip_packet, uint32_t flow_hash,
               HostLocation destination);
   void HandleAck(RackId source_rack, const Ack& ack);
+  // Ends custody of the packets that HandleAck has found delivered. Poll also calls it.
+  void CommitConfirmations() { ledger_.CommitConfirmations(); }
   // For an acknowledgment that HandleAck will take soon, and for what most batches touch.
   void PrefetchChannel(HostLocation destination);
   void PrefetchActiveChannels() const { channels_.PrefetchLiveObjects(6 * kCacheLineSize); }

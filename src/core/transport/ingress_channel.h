@@ -158,7 +158,7 @@ class IngressChannel {
 
   // Both in sequence order. The second leaves out what the egress ToR has received, so that a long
   // wait there does not make every acknowledgment walk the whole window.
-  IntrusiveQueue<Packet, &Packet::next_sent> sent_;
+  SentQueue sent_;
   IntrusiveQueue<Packet, &Packet::next_unreceived> unreceived_;
   uint64_t last_fragment_ = 0;
   std::bitset<kFlowBucketCount> has_tail_;

@@ -148,13 +148,12 @@ bool IngressChannel::ReleaseResolvedPackets(const Ack& ack, uint64_t end) {
   Packet* previous = nullptr;
   for (Packet* packet = sent_.front(); packet != nullptr && packet->sequence < end;) {
     Packet* next = packet->next_sent;
-    if (cursor.GetState(packet->sequence) == CopyState::kResolved) {
-      SwitchCounters& counters = context_.counters;
-      Counter& outcome =
-          packet->ip_size > 0 ? counters.confirmed : counters.dropped[LossReason::kTooBig];
-      Release(sent_.RemoveAfter(previous), outcome);
-    } else {
+    if (cursor.GetState(packet->sequence) != CopyState::kResolved) {
       previous = packet;
+    } else if (packet->ip_size > 0) {
+      ledger_.Confirm(accounts_[packet->source_port], sent_.RemoveAfter(previous));
+    } else {
+      Release(sent_.RemoveAfter(previous), context_.counters.dropped[LossReason::kTooBig]);
     }
     packet = next;
   }

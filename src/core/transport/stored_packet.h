@@ -58,4 +58,16 @@ inline void CommitOutcome(Custody& custody, Slot slot, Counter& outcome) {
   custody.transaction().Commit();
 }
 
+// The same for as many of the first `packets` as one transaction takes. Returns their number.
+inline size_t CommitOutcomes(Custody& custody, const SentQueue& packets, Counter& outcome) {
+  const size_t count = std::min(packets.size(), UndoLog::kCapacity);
+  const Packet* packet = packets.front();
+  for (size_t index = 0; index < count; ++index, packet = packet->next_sent) {
+    custody.transaction().Erase(custody.slots().GetRecord(packet->slot));
+  }
+  custody.transaction().Count(outcome, count);
+  custody.transaction().Commit();
+  return count;
+}
+
 }  // namespace suvi
