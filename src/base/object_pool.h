@@ -60,6 +60,10 @@ class ObjectPool {
     indexes_.ForEachBelow(kMaxPrefetchSize / size,
                           [&](size_t index) { PrefetchBytes(GetSlot(index), size); });
   }
+  // The same for the slot of the next Create.
+  void PrefetchNextSlot(size_t size = sizeof(T)) const {
+    PrefetchBytes(GetSlot(GetNextIndex()), size);
+  }
 
  private:
   // A small part of a core's second-level cache.

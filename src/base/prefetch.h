@@ -27,4 +27,9 @@ void PrefetchObject(const T& object) {
   PrefetchBytes(&object, sizeof object);
 }
 
+template <typename Range>
+void PrefetchElements(const Range& range) {
+  PrefetchBytes(range.data(), range.size() * sizeof(*range.data()));
+}
+
 }  // namespace suvi

@@ -126,6 +126,12 @@ Slot Custody::AllocatePacketSlot(size_t ip_size) {
   return slot;
 }
 
+void Custody::PrefetchCommitState() const {
+  PrefetchObject(*this);
+  PrefetchBytes(&header_, offsetof(CustodyHeader, top_chunks));
+  PrefetchBytes(&header_.frames, 2 * kCacheLineSize);
+}
+
 void Custody::ReleaseUnusedMemory() {
   slots_.Reserve(full_size_class_, slots_.GetNextSlot(full_size_class_).index + 1);
   slots_.ReleaseUnusedMemory();

@@ -40,6 +40,9 @@ class Custody {
   // As for SlotPool. It also restores HasPacketSlot after a failure to grow.
   void ReleaseUnusedMemory();
 
+  // Prefetches what each transaction and each write to a host touch.
+  void PrefetchCommitState() const;
+
   void CommitHost(HostPortIndex port, const HostRecord& record) {
     transaction_.Write(&header_.hosts[port], record);
     transaction_.Commit();

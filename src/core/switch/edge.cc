@@ -43,6 +43,18 @@ void Edge::PrefetchRecordState(RoutedRecord record) {
   }
 }
 
+void Edge::PrefetchBatchState() const {
+  const SwitchCounters& counters = context_.counters;
+  PrefetchObject(*this);
+  PrefetchElements(host_ports_);
+  context_.custody->PrefetchCommitState();
+  PrefetchBytes(&counters, offsetof(SwitchCounters, hashed_packets));
+  PrefetchElements(std::span(counters.host_ports).first(host_ports_.size()));
+  PrefetchElements(context_.config.addresses.first_hosts);
+  ingress_.PrefetchActiveChannels();
+  egress_.PrefetchActiveChannels();
+}
+
 bool Edge::PrepareRecord(Packet* packet) {
   packet->output_size =
       AppendVisited(packet->output().data(), packet->output_size, context_.config.id);

@@ -13,6 +13,9 @@ constexpr uint32_t kMaxLagUs = 60'000'000;
 constexpr int kMaxQueueLagPeriods = 1;
 // Space in the delivery log is reserved for this many packets at a time.
 constexpr size_t kLogReserveCount = 64;
+// The bytes in use while a channel or a port has few packets.
+constexpr size_t kActiveChannelFootprint = 3 * kCacheLineSize;
+constexpr size_t kPortFootprint = 2 * kCacheLineSize;
 
 }  // namespace
 
@@ -30,6 +33,11 @@ void Egress::PrefetchChannel(RackId source_rack, HostPortIndex port) {
   if (port >= ports_.size()) return;
   PrefetchObject(GetChannel(source_rack, port));
   log_.PrefetchChannel(source_rack, port);
+}
+
+void Egress::PrefetchActiveChannels() const {
+  for (const Port& port : ports_) PrefetchBytes(&port, kPortFootprint);
+  active_.PrefetchLiveObjects(kActiveChannelFootprint);
 }
 
 bool Egress::HandleRecord(RoutedRecord record) {
@@ -97,6 +105,7 @@ Egress::ActiveChannel& Egress::Activate(RackId source_rack, HostPortIndex port) 
   Channel& channel = GetChannel(source_rack, port);
   if (channel.active == nullptr) {
     channel.active = active_.Create(channel, source_rack, port, &memory_);
+    active_.PrefetchNextSlot(kActiveChannelFootprint);
     ++ports_[port].active_channel_count;
   }
   return *channel.active;

@@ -25,7 +25,7 @@ class Egress {
   bool HandleRecord(RoutedRecord record);
   // For a record that HandleRecord will take soon, and for what most batches touch.
   void PrefetchChannel(RackId source_rack, HostPortIndex port);
-  void PrefetchActiveChannels() const { active_.PrefetchLiveObjects(3 * kCacheLineSize); }
+  void PrefetchActiveChannels() const;
   // Moves held packets whose predecessors have arrived to the host ports' queues.
   void ReleasePackets();
   // Sends the acknowledgments that are due, and returns when the next one is.

@@ -1,6 +1,12 @@
 #include "core/transport/ingress.h"
 
 namespace suvi {
+namespace {
+
+// The constructor of an IngressChannel leaves the arrays at its end untouched.
+constexpr size_t kNewChannelFootprint = 9 * kCacheLineSize;
+
+}  // namespace
 
 Ingress::Ingress(SwitchContext& context, RecordRouter& router)
     : context_(context),
@@ -42,6 +48,8 @@ IngressChannel& Ingress::GetChannel(HostLocation destination) {
     channel = channels_.Create(
         IngressChannel::Environment{context_, router_, ledger_, queue_memory_}, destination,
         identity, paths_[destination.rack], ledger_.GetAccounts(channels_.GetNextIndex()));
+    channels_.PrefetchNextSlot(kNewChannelFootprint);
+    PrefetchElements(ledger_.GetAccounts(channels_.GetNextIndex()));
     timer_deadlines_.resize(std::max(timer_deadlines_.size(), channels_.GetIndex(channel) + 1));
   }
   return *channel;
