@@ -39,6 +39,8 @@ struct EmulatedSwitch::Parts {
   std::vector<size_t> host_input_sizes;
   Duration lookahead;
   TimePoint now;
+  // Of the next batch.
+  TimePoint earliest_time;
 };
 
 EmulatedSwitch::EmulatedSwitch(const SwitchConfig& config, SharedState state, SwitchOutput& output,
@@ -55,7 +57,7 @@ void EmulatedSwitch::BeginBatch(TimePoint now, std::optional<Duration> wake_dela
   const SwitchLimits& limits = parts.core.limits();
   parts.scheduler.BeginBatch(now, limits.batch_interval, wake_delay);
   parts.wires.BeginBatch(now, elapsed, limits);
-  parts.core.BeginBatch(now);
+  parts.core.BeginBatch(now, parts.earliest_time);
   parts.wires.deferred_records().PopDue(now, [&](RoutedRecord record, TimePoint ready_time) {
     parts.core.HandleDeferredRecord(record, ready_time);
   });
@@ -127,7 +129,8 @@ TimePoint EmulatedSwitch::FinishBatch() {
     const TimePoint input_time = parts.wires.timing().GetHostInputTime(port);
     if (input_time > parts.now) deadline = std::min(deadline, input_time);
   }
-  parts.wires.recorder().FinishBatch(std::max(deadline, scheduler().GetEarliestTime()));
+  parts.earliest_time = scheduler().GetEarliestTime();
+  parts.wires.recorder().FinishBatch(std::max(deadline, parts.earliest_time));
   return deadline;
 }
 

@@ -32,14 +32,15 @@ bool EmulatedWires::DeferRecord(RoutedRecord record, TimePoint ready_time) {
 }
 
 PortStatus EmulatedWires::GetPortStatus(PortIndex port) const {
+  const StaggeredWaits waits = scheduler_.GetStaggeredWaits(port);
   return {timing_.GetLinkRate(port), timing_.GetLinkBudget(port),
-          state_.GetWireControl(port).is_drained.Get(now_)};
+          state_.GetWireControl(port).is_drained.Get(now_), waits.current, waits.next};
 }
 
 Duration EmulatedWires::GetBatchingWait(PortIndex port, Duration round_trip, bool is_probe_due) {
   const Duration delay(state_.GetWireControl(port).delay_ns.Get());
   const Duration wait = scheduler_.GetSendWait(port, round_trip - 2 * delay, is_probe_due);
-  if (config_.IsRemote(port)) timing_.SetLinkSpacing(port, scheduler_.GetSendSpacing(port));
+  timing_.SetLinkSpacing(port, scheduler_.GetSendSpacing(port));
   return wait;
 }
 

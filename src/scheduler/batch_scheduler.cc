@@ -20,7 +20,8 @@ constexpr double kMaxPhasedLoad = 0.9;
 // Of one core. Beyond it, the loop's own work would delay its input more than batching does.
 constexpr double kMaxCpuShare = 0.5;
 // Credit and debt are limited to this many intervals. The credit lets a request, its reply and
-// their acknowledgments pass an idle switch. The debt keeps a loaded switch on its phases.
+// their acknowledgments pass an idle switch. The debt keeps a loaded switch on its phases, and
+// grows with a longer cycle.
 constexpr int kMaxBalanceIntervals = 2;
 // The wake-up delay of an idle core in a virtual machine stays below this.
 constexpr Duration kIdleWakeDelay = std::chrono::microseconds(150);
@@ -38,8 +39,11 @@ Duration GetMaxPhaseDelay(Duration interval) {
 }  // namespace
 
 BatchScheduler::BatchScheduler(Duration interval, std::vector<Rate> port_rates,
-                               std::vector<double> phases)
-    : phases_(std::move(phases)), port_rates_(std::move(port_rates)) {
+                               const BatchCycle& cycle)
+    : cycle_interval_count_(cycle.interval_count),
+      is_staged_(cycle.is_staged),
+      port_rates_(std::move(port_rates)) {
+  for (const Phase& phase : cycle.phases) phases_.push_back({phase});
   SetInterval(interval);
 }
 
@@ -57,10 +61,34 @@ double BatchScheduler::GetLoad() const {
   return recent_byte_count_ / std::max(kMaxBalanceIntervals * interval_byte_count_, 1.0);
 }
 
+bool BatchScheduler::IsSaturated() const {
+  if (mean_long_wake_delay_ >= GetMaxPhaseDelay(interval_)) return true;
+  // Leaving the phases saves little in a staggered cycle, and nothing if there is only one.
+  return !is_staggered() && phases_.size() > 1 && mean_wake_delay_ > busy_wake_delay_ &&
+         GetLoad() > kMaxPhasedLoad;
+}
+
 bool BatchScheduler::UsesPhases() const {
-  if (GetLoad() > kMaxPhasedLoad && mean_wake_delay_ > busy_wake_delay_) return false;
-  return !phases_.empty() && interval_ > Duration::zero() &&
-         mean_long_wake_delay_ < GetMaxPhaseDelay(interval_);
+  return is_staged_ && interval_ > Duration::zero() && (is_staggered() || !IsSaturated());
+}
+
+void BatchScheduler::UpdatePhases() {
+  if (interval_ == Duration::zero()) return;
+  const Duration cycle = GetCycleDuration();
+  const auto to_duration = [&](double intervals) {
+    return std::chrono::round<Duration>(intervals * interval_);
+  };
+  for (auto& [phase, nominal_time, time, is_due] : phases_) {
+    is_due = time <= now_;
+    if (!is_due) continue;
+    const Duration offset = to_duration(phase.offset);
+    const TimePoint start_time = std::max(now_, nominal_time);
+    nominal_time =
+        start_time + cycle - (start_time.time_since_epoch() + cycle - offset % cycle) % cycle;
+    time = nominal_time;
+    // Rounding the sum gives exactly the time of the phase that this one joins.
+    if (IsSaturated()) time += to_duration(phase.offset - phase.advance) - offset;
+  }
 }
 
 void BatchScheduler::BeginBatch(TimePoint now, std::optional<Duration> wake_delay) {
@@ -69,10 +97,11 @@ void BatchScheduler::BeginBatch(TimePoint now, std::optional<Duration> wake_dela
   // The state that chose this batch's time also decides which ports send in it.
   are_all_ports_open_ =
       std::exchange(is_next_batch_allowed_, false) || !UsesPhases() || paid_time_ <= now;
-  previous_time_ = std::exchange(now_, now);
+  const Duration elapsed = now - std::exchange(now_, now);
+  UpdatePhases();
   transfer_count_ = 0;
   recent_byte_count_ *=
-      std::exp(-ToSeconds(now - previous_time_) / ToSeconds(std::max(max_balance, Duration(1))));
+      std::exp(-ToSeconds(elapsed) / ToSeconds(std::max(max_balance, Duration(1))));
   if (!wake_delay) return;
   const auto add_sample = [&](Duration& mean, Duration limit) {
     mean += (std::min(*wake_delay, limit) - mean) / kWakeDelayHistory;
@@ -85,30 +114,33 @@ TimePoint BatchScheduler::GetPaidTime() const {
   const double headroom =
       ToSeconds(busy_wake_delay_) / ToSeconds(std::max(mean_wake_delay_, Duration(1)));
   const double cpu_share =
-      std::max(kMinBudgetFraction * full_cpu_share_,
+      std::max(kMinBudgetFraction * full_cpu_share_ / cycle_interval_count_,
                std::min(full_cpu_share_ * headroom, kMaxCpuShare) / (1 + GetLoad() / kHalvingLoad));
   const Duration cost = kWakeUpCost + transfer_count_ * kTransferCost;
   return std::min(paid_time_ + FromSeconds(ToSeconds(cost) / cpu_share),
-                  now_ + kMaxBalanceIntervals * interval_);
+                  now_ + (kMaxBalanceIntervals - 1 + cycle_interval_count_) * interval_);
 }
 
-TimePoint BatchScheduler::GetNextPhaseTime(double phase, TimePoint time) const {
-  const auto offset = std::chrono::duration_cast<Duration>(phase * interval_);
-  return time + interval_ - (time.time_since_epoch() + interval_ - offset) % interval_;
-}
-
-Duration BatchScheduler::GetSendWait(double phase, TimePoint preferred_time) const {
+Duration BatchScheduler::GetSendWait(size_t phase_index, TimePoint preferred_time) const {
   if (interval_ == Duration::zero() || (are_all_ports_open_ && preferred_time <= now_)) return {};
-  const TimePoint phase_time = GetNextPhaseTime(phase, previous_time_);
-  if (phase_time <= now_) return {};
-  return std::clamp(preferred_time, now_ + Duration(1), phase_time) - now_;
+  const PhaseState& state = phases_[phase_index];
+  if (state.is_due) return {};
+  return std::max(std::min(preferred_time, state.time) - now_, Duration(1));
+}
+
+StaggeredWaits BatchScheduler::GetStaggeredWaits(size_t phase_index) const {
+  if (!is_staggered() || are_all_ports_open_) return {};
+  const PhaseState& state = phases_[phase_index];
+  const Duration wait = std::max(state.time - now_, Duration(1));
+  return {state.is_due ? Duration::zero() : wait, wait};
 }
 
 TimePoint BatchScheduler::GetEarliestTime() const {
   if (is_next_batch_allowed_) return now_;
-  TimePoint time = std::clamp(GetPaidTime(), now_, now_ + interval_);
+  const int max_interval_count = are_all_ports_open_ ? 1 : cycle_interval_count_;
+  TimePoint time = std::clamp(GetPaidTime(), now_, now_ + max_interval_count * interval_);
   if (!UsesPhases()) return time;
-  for (const double phase : phases_) time = std::min(time, GetNextPhaseTime(phase, now_));
+  for (const PhaseState& state : phases_) time = std::min(time, std::max(state.time, now_));
   return time;
 }
 

@@ -7,6 +7,28 @@
 
 namespace suvi {
 
+// Both are in batch intervals.
+struct Phase {
+  // From zero on the local clock, modulo the cycle.
+  double offset = 0;
+  // A saturated loop of a staggered cycle runs the phase this much earlier, together with another.
+  double advance = 0;
+};
+
+struct BatchCycle {
+  // A cycle of more than one interval is *staggered*.
+  int interval_count = 1;
+  std::vector<Phase> phases;
+  // If false, the next batch over the budget runs one interval after the previous one.
+  bool is_staged = true;
+};
+
+// The time until a phase can send, and until its first occurrence after this batch.
+struct StaggeredWaits {
+  Duration current{};
+  Duration next{};
+};
+
 // Decides when an event loop may run its next batch, like adaptive interrupt coalescing; see
 // journal/adaptive-batching.md.
 //
@@ -14,18 +36,18 @@ namespace suvi {
 // CPU time. Within the budget, input is handled at once. The budget grows while punctual wake-ups
 // show idle cores, and shrinks with the ports' load.
 //
-// Over the budget, batches run only at fixed phases of each interval, and a port sends only at its
+// Over the budget, batches run only at fixed phases of each cycle, and a port sends only at its
 // own phase. The phases count from zero on the local clock, so the processes of one machine can
 // take turns in the order in which packets travel, without any coordination. When wake-ups are too
-// late to keep that order, or both the ports and the cores are nearly full, there is one batch in
-// each interval, which costs least.
+// late to keep that order, or both the ports and the cores are nearly full, the loop is
+// *saturated*. It then leaves the phases for one batch in each interval, which costs least. In a
+// staggered cycle that would double the datagrams, so it merges phases instead.
 class BatchScheduler {
  public:
-  // `phases` are fractions of `interval`, in [0, 1). With none, the next batch over the budget runs
-  // `interval` after the previous one.
-  BatchScheduler(Duration interval, std::vector<Rate> port_rates, std::vector<double> phases);
+  BatchScheduler(Duration interval, std::vector<Rate> port_rates, const BatchCycle& cycle);
 
   [[nodiscard]] Duration interval() const { return interval_; }
+  [[nodiscard]] Duration GetCycleDuration() const { return cycle_interval_count_ * interval_; }
   void SetInterval(Duration interval);
 
   // `wake_delay` is the time by which the batch's timer was late, if a timer started it.
@@ -38,23 +60,38 @@ class BatchScheduler {
   void AllowNextBatch() { is_next_batch_allowed_ = true; }
 
   // Returns zero if a port may send in this batch, and otherwise the least time that it must wait.
-  // It may send once in each interval from `phase` on, and also from `preferred_time` on while the
+  // It may send once in each cycle from its phase on, and also from `preferred_time` on while the
   // budget lasts.
-  [[nodiscard]] Duration GetSendWait(double phase, TimePoint preferred_time) const;
-  // The earliest start of the next batch, at most `interval` after the start of this one.
+  [[nodiscard]] Duration GetSendWait(size_t phase_index, TimePoint preferred_time) const;
+  // Both are zero within the budget, and unless the cycle is staggered.
+  [[nodiscard]] StaggeredWaits GetStaggeredWaits(size_t phase_index) const;
+  // The earliest start of the next batch, at most one cycle after the start of this one, and one
+  // interval if this one is within the budget.
   [[nodiscard]] TimePoint GetEarliestTime() const;
 
  private:
+  struct PhaseState {
+    Phase phase;
+    // The first occurrence after this batch, without and with the advance.
+    TimePoint nominal_time;
+    TimePoint time;
+    // It occurred since the previous batch.
+    bool is_due = false;
+  };
+
+  [[nodiscard]] bool is_staggered() const { return cycle_interval_count_ > 1; }
   // The recent utilization of the ports.
   [[nodiscard]] double GetLoad() const;
+  [[nodiscard]] bool IsSaturated() const;
   [[nodiscard]] bool UsesPhases() const;
-  // The first instant after `time` that has `phase`.
-  [[nodiscard]] TimePoint GetNextPhaseTime(double phase, TimePoint time) const;
+  void UpdatePhases();
   // When the budget will have paid for all batches so far.
   [[nodiscard]] TimePoint GetPaidTime() const;
 
   Duration interval_{};
-  std::vector<double> phases_;
+  int cycle_interval_count_;
+  bool is_staged_;
+  std::vector<PhaseState> phases_;
   std::vector<Rate> port_rates_;
   // The share of a core that one transfer each way on every port in each interval takes.
   double full_cpu_share_ = 0;
@@ -64,7 +101,6 @@ class BatchScheduler {
   Duration busy_wake_delay_{};
 
   TimePoint now_;
-  TimePoint previous_time_;
   // GetPaidTime as of the start of this batch, and the transfers since then.
   TimePoint paid_time_;
   int transfer_count_ = 0;

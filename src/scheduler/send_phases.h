@@ -1,47 +1,41 @@
 #pragma once
 
-#include <vector>
-
 #include "core/config/switch_config.h"
+#include "scheduler/batch_scheduler.h"
 
 namespace suvi {
 
-// The phases of a batch interval at which loaded switches run, so that a packet crosses all tiers
-// within one interval. Each tier sends up, from the ToRs to the top tier; each sends down; the ToRs
-// deliver; and the hosts reply.
+// The phases at which loaded switches run, so that a packet crosses all tiers within one batch
+// interval. Each tier sends up, from the ToRs to the top tier; each sends down; the ToRs deliver;
+// and the hosts reply.
+//
+// With several send groups, each group of planes runs those stages once in two intervals, and the
+// groups start at equal distances. That halves the datagrams, and the wake-ups above the ToRs,
+// while a ToR still has uplinks that send in each interval. See journal/send-groups.md.
 class SendPhases {
  public:
-  SendPhases(int tier, int top_tier, Duration batch_interval) {
-    const double total_length = 2 * kTorStageLength + 2 * top_tier;
-    const auto get_phase = [&](int stage) {
-      return stage == 0 ? 0 : (kTorStageLength + stage - 1) / total_length;
-    };
-    up_ = get_phase(tier);
-    down_ = get_phase(2 * top_tier - tier);
-    reply_ = 1 - 1 / total_length;
-    is_staged_ = top_tier > 0 && batch_interval >= total_length * kMinStageDuration;
-  }
+  // The count for `send_groups: auto` on one machine. `link_rate` is that of the slowest link.
+  [[nodiscard]] static int ChooseGroupCount(int top_tier, int plane_count, Rate link_rate,
+                                            Duration batch_interval);
 
-  [[nodiscard]] double GetLinkPhase(const PortConfig& port) const {
-    return port.is_uplink ? up_ : down_;
+  SendPhases(int top_tier, int group_count, Duration batch_interval);
+
+  // Phases 2N and 2N + 1 are where the switch sends up and down in the Nth of its groups. A ToR is
+  // in all groups, and another switch only in `group`.
+  [[nodiscard]] BatchCycle GetSwitchCycle(int tier, int group) const;
+  [[nodiscard]] static size_t GetPhaseIndex(int tier, const PortConfig& port) {
+    return (tier == 0 ? 2 * port.send_group : 0) + (port.is_uplink ? 0 : 1);
   }
-  // For the BatchScheduler of a switch, and for that of a ToR's hosts.
-  [[nodiscard]] std::vector<double> ListSwitchPhases() const {
-    return is_staged_ ? std::vector{up_, down_} : std::vector<double>{};
-  }
-  [[nodiscard]] std::vector<double> ListHostPhases() const {
-    return is_staged_ ? std::vector{reply_} : std::vector<double>{};
-  }
+  [[nodiscard]] BatchCycle GetHostCycle() const;
 
  private:
-  // Relative to the other stages. ToRs also run the transport, and are the most numerous tier.
-  static constexpr double kTorStageLength = 1.5;
-  // A shorter stage would end before the next tier has woken up.
-  static constexpr Duration kMinStageDuration = std::chrono::microseconds(60);
+  // In batch intervals from the start of the group's first stage.
+  [[nodiscard]] double GetStageOffset(int stage) const;
 
-  double up_;
-  double down_;
-  double reply_;
+  int top_tier_;
+  int group_count_;
+  // Of a stage above the ToRs, in batch intervals.
+  double stage_length_;
   bool is_staged_;
 };
 

@@ -1,16 +1,15 @@
 #pragma once
 
+#include "base/port_set.h"
 #include "core/config/switch_config.h"
 #include "scheduler/batch_scheduler.h"
 #include "scheduler/datagram_pacer.h"
-#include "scheduler/send_phases.h"
 
 namespace suvi {
 
 // Decides when a switch runs its batches, and in which of them each link sends.
 class SwitchScheduler {
  public:
-  // `config` must outlive the scheduler.
   explicit SwitchScheduler(const SwitchConfig& config);
 
   [[nodiscard]] BatchScheduler& batches() { return batches_; }
@@ -22,18 +21,21 @@ class SwitchScheduler {
   // `underlay_round_trip` is as for DatagramPacer::RecordRoundTrip.
   [[nodiscard]] Duration GetSendWait(PortIndex port, Duration underlay_round_trip,
                                      bool is_probe_due);
-  // The time between the sends of `port` beyond the batch interval; zero unless it is remote.
-  [[nodiscard]] Duration GetSendSpacing(PortIndex port) const { return pacers_[port].spacing(); }
+  // The time between the sends of `port` under load, if that exceeds the batch interval.
+  [[nodiscard]] Duration GetSendSpacing(PortIndex port) const;
+  [[nodiscard]] StaggeredWaits GetStaggeredWaits(PortIndex port) const {
+    return batches_.GetStaggeredWaits(phase_indexes_[port]);
+  }
 
   void RecordSend(PortIndex port, size_t byte_count);
   // For all other transfers: datagrams received, and reads and writes of host ports.
   void RecordTransfer(size_t byte_count) { batches_.RecordTransfer(byte_count); }
 
  private:
-  const SwitchConfig& config_;
-  SendPhases phases_;
   BatchScheduler batches_;
+  PortSet remote_ports_;
   // By port.
+  std::array<uint8_t, kMaxLinksPerSwitch> phase_indexes_{};
   std::vector<DatagramPacer> pacers_;
   TimePoint now_;
 };

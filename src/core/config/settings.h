@@ -32,6 +32,10 @@ struct Settings {
   // The probe period grows up to this while most of a switch's probes are 10 periods late.
   std::optional<Duration> max_probe_period;
   std::optional<Duration> batch_interval;
+  // The groups of planes that take turns to send under load: 1, 2 or 4. A plane is a connected
+  // component of the fabric without its ToRs. 1 sends twice the datagrams, and shortens the delay
+  // of racks whose uplinks are all full; see journal/send-groups.md.
+  std::optional<uint32_t> send_groups;
   Duration hold_timeout = std::chrono::seconds(5);
 
   std::optional<Duration> flowlet_gap;

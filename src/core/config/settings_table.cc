@@ -77,8 +77,9 @@ double ParsePositiveFraction(std::string_view text) {
   throw InputError(fmt::format("expected a fraction above 0, got {}", Quote(text)));
 }
 
+template <uint32_t kMaximum>
 uint32_t ParsePowerOfTwo(std::string_view text) {
-  const uint32_t value = ParseInteger(text, 1, 1 << 30);
+  const uint32_t value = ParseInteger(text, 1, kMaximum);
   if (std::has_single_bit(value)) return value;
   throw InputError(fmt::format("expected a power of two, got {}", Quote(text)));
 }
@@ -93,6 +94,7 @@ std::vector<SettingDefinition> BuildDefinitions() {
       {"probe_period", &Settings::probe_period, AllowAuto(MakeDurationCodec(10us, 60s))},
       {"max_probe_period", &Settings::max_probe_period, interval},
       {"batch_interval", &Settings::batch_interval, AllowAuto(MakeDurationCodec(0s, 30s))},
+      {"send_groups", &Settings::send_groups, AllowAuto(Codec<uint32_t>{ParsePowerOfTwo<4>})},
       {"hold_timeout", &Settings::hold_timeout, MakeDurationCodec(1ms, 24h)},
       {"flowlet_gap", &Settings::flowlet_gap, interval},
       {"flowlet_table_size", &Settings::flowlet_table_size, MakeIntegerCodec(1, 1 << 24)},
@@ -111,7 +113,8 @@ std::vector<SettingDefinition> BuildDefinitions() {
       {"congestion_control", &Settings::congestion_control, MakeEnumCodec<CongestionControl>()},
       {"queue_target", &Settings::queue_target, interval},
       {"reorder_window", &Settings::reorder_window, interval},
-      {"wire_sample_interval", &Settings::wire_sample_interval, Codec<uint32_t>{ParsePowerOfTwo}},
+      {"wire_sample_interval", &Settings::wire_sample_interval,
+       Codec<uint32_t>{ParsePowerOfTwo<1 << 30>}},
       {"unsafe_disable_ordering", &Settings::unsafe_disable_ordering, boolean},
   };
 }

@@ -28,6 +28,8 @@ struct PortConfig {
   std::string neighbor_name;
   // The neighbor is in a higher tier.
   bool is_uplink = false;
+  // That of the link's end which is no ToR, or 0 if both are.
+  int send_group = 0;
 };
 
 struct HostPortConfig {
@@ -55,6 +57,8 @@ struct SwitchConfig {
   // The number of links to the nearest ToR, and the largest such number in the fabric.
   int tier = 0;
   int top_tier = 0;
+  // The resolved value of settings.send_groups.
+  int send_group_count = 1;
   std::vector<PortConfig> ports;
   std::vector<HostPortConfig> host_ports;
   AddressPlan addresses;

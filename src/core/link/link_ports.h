@@ -12,6 +12,10 @@ struct PortStatus {
   double send_budget = 0;
   // The operator wants no traffic on this link.
   bool is_drained = false;
+  // While the links take turns in send groups: the time until this one can send, and until it can
+  // after this batch. Otherwise both are zero.
+  Duration turn_wait{};
+  Duration next_turn_wait{};
 };
 
 // A switch's ends of its links to other switches.
@@ -21,7 +25,7 @@ class LinkPorts {
 
   [[nodiscard]] virtual PortStatus GetPortStatus(PortIndex port) const = 0;
   // Zero if the link may send in this batch. Otherwise batching holds it back for at least this
-  // long: at most one batch interval if its periodic probe is due, and else possibly until it is.
+  // long. Apart from turn_wait, that is at most one batch interval if its periodic probe is due.
   // `round_trip` is the link's measured one.
   [[nodiscard]] virtual Duration GetBatchingWait(PortIndex /*port*/, Duration /*round_trip*/,
                                                  bool /*is_probe_due*/) {

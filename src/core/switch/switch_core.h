@@ -14,7 +14,8 @@ class SwitchCore : private LinkListener {
              HostLinks& host_links, uint64_t seed, TimePoint now,
              const InheritedState& inherited_state = {});
 
-  void BeginBatch(TimePoint now);
+  // The scheduler allowed no batch before `earliest_time`.
+  void BeginBatch(TimePoint now, TimePoint earliest_time);
   // The wire delivered the datagram `wait` before the batch began.
   void HandleDatagram(PortIndex port, Bytes datagram, Duration wait);
   // Takes back a record that HostLinks::DeferRecord has held until `ready_time`.
@@ -91,6 +92,8 @@ class SwitchCore : private LinkListener {
 
   // As FinishBatch last returned it.
   TimePoint deadline_;
+  // How much longer than batch_interval the scheduler slept before this batch.
+  Duration extra_sleep_{};
   // When the wire delivered the current datagram.
   TimePoint datagram_time_;
   TimePoint load_interval_start_;

@@ -13,9 +13,9 @@ constexpr size_t kTypicalFrameSize = 1500;
 
 }  // namespace
 
-HostLoop::HostLoop(Duration batch_interval, std::vector<double> phases)
+HostLoop::HostLoop(Duration batch_interval, BatchCycle cycle)
     : batch_interval_(batch_interval),
-      phases_(std::move(phases)),
+      cycle_(std::move(cycle)),
       wake_event_(CheckSystemCall(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")),
       descriptors_{{wake_event_.get(), POLLIN}},
       buffer_(HostConnection::kBufferSize) {}
@@ -35,7 +35,7 @@ void HostLoop::Run(const std::stop_token& stop_token) {
   // The default slack of 50 us is as long as the shortest batch interval.
   prctl(PR_SET_TIMERSLACK, 1000);
   const std::stop_callback wake_on_stop(stop_token, [this] { Wake(); });
-  BatchScheduler scheduler(batch_interval_, link_rates_, phases_);
+  BatchScheduler scheduler(batch_interval_, link_rates_, cycle_);
   TimePoint interval_end = GetMonotonicTime();
   while (!stop_token.stop_requested()) {
     const TimePoint earliest_time = scheduler.GetEarliestTime();

@@ -15,7 +15,7 @@ namespace suvi {
 class HostLoop {
  public:
   // `phases` are as for BatchScheduler.
-  HostLoop(Duration batch_interval, std::vector<double> phases);
+  HostLoop(Duration batch_interval, BatchCycle cycle);
 
   // Call before Run.
   void AddConnection(HostConnection connection, Rate link_rate);
@@ -36,7 +36,7 @@ class HostLoop {
   void ServeConnection(size_t index, TimePoint now, BatchScheduler& scheduler);
 
   Duration batch_interval_;
-  std::vector<double> phases_;
+  BatchCycle cycle_;
   std::vector<Rate> link_rates_;
   FileDescriptor wake_event_;
   std::atomic<bool> is_wake_pending_ = false;

@@ -58,7 +58,8 @@ HostRunner::HostRunner(const Fabric& fabric, const FlowTable& flows, uint64_t ru
   const size_t thread_count = ChooseThreadCount(topology, hosts);
   RaiseDescriptorLimit(hosts.size() + thread_count + kSpareDescriptorCount);
 
-  const SendPhases phases(0, ComputeTopTier(topology), batch_interval);
+  const SendPhases phases(ComputeTopTier(topology), ResolveSendGroupCount(topology),
+                          batch_interval);
   std::optional<RackId> previous_rack;
   for (size_t index = 0; index < hosts.size(); ++index) {
     const HostIndex host = hosts[index];
@@ -67,7 +68,7 @@ HostRunner::HostRunner(const Fabric& fabric, const FlowTable& flows, uint64_t ru
     if (port.is_tap) throw InputError(fmt::format("a flow uses host {}, a TAP port", host));
     // The hosts of a rack share a thread.
     if (location.rack != previous_rack && index * thread_count >= loops_.size() * hosts.size()) {
-      loops_.push_back(std::make_unique<HostLoop>(batch_interval, phases.ListHostPhases()));
+      loops_.push_back(std::make_unique<HostLoop>(batch_interval, phases.GetHostCycle()));
     }
     previous_rack = location.rack;
     host_loops_[host] = loops_.back().get();

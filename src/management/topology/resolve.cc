@@ -1,12 +1,14 @@
 #include "management/topology/resolve.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <map>
 #include <numeric>
 
 #include "core/config/settings_table.h"
 #include "management/topology/switch_labels.h"
+#include "scheduler/send_phases.h"
 
 namespace suvi {
 namespace {
@@ -104,6 +106,28 @@ std::vector<int> ComputeTiers(const Topology& topology) {
   return tiers;
 }
 
+// Returns the plane of each switch, in the order of the planes' first switches. ToRs have -1.
+std::vector<int> ComputePlanes(const Topology& topology) {
+  const size_t rack_count = topology.addresses.rack_count();
+  std::vector<int> planes(topology.switches.size(), -1);
+  int plane_count = 0;
+  for (size_t first_id = rack_count; first_id < planes.size(); ++first_id) {
+    if (planes[first_id] >= 0) continue;
+    planes[first_id] = plane_count++;
+    std::vector<size_t> members{first_id};
+    for (size_t index = 0; index < members.size(); ++index) {
+      const size_t id = members[index];
+      for (size_t port = 0; port < topology.switches[id].links.size(); ++port) {
+        const SwitchId neighbor = GetNeighbor(topology, id, port);
+        if (neighbor < rack_count || planes[neighbor] >= 0) continue;
+        planes[neighbor] = planes[id];
+        members.push_back(neighbor);
+      }
+    }
+  }
+  return planes;
+}
+
 Duration ComputeRecordRoundTrip(const Topology& topology, size_t record_size) {
   const Duration batch_interval = topology.settings.batch_interval.value();
   std::vector<Duration> link_costs;
@@ -123,6 +147,21 @@ void AssignTiers(const Topology& topology, std::vector<SwitchConfig>& configs) {
     config.tier = tiers[config.id];
     config.top_tier = top_tier;
     for (PortConfig& port : config.ports) port.is_uplink = tiers[port.neighbor] > config.tier;
+  }
+}
+
+// Adjacent planes share a group, because AssignCpus puts the spines of distant ones on one core.
+void AssignSendGroups(const Topology& topology, std::vector<SwitchConfig>& configs) {
+  const int group_count = ResolveSendGroupCount(topology);
+  if (group_count == 1) return;
+  const std::vector<int> planes = ComputePlanes(topology);
+  const int plane_count = std::ranges::max(planes) + 1;
+  for (SwitchConfig& config : configs) {
+    config.send_group_count = group_count;
+    for (PortConfig& port : config.ports) {
+      const int plane = std::max({planes[config.id], planes[port.neighbor], 0});
+      port.send_group = plane * group_count / plane_count;
+    }
   }
 }
 
@@ -202,6 +241,20 @@ Duration ComputeRoundTrip(const Topology& topology) {
 
 int ComputeTopTier(const Topology& topology) { return std::ranges::max(ComputeTiers(topology)); }
 
+int ResolveSendGroupCount(const Topology& topology) {
+  const int plane_count = std::ranges::max(ComputePlanes(topology)) + 1;
+  // The phases of different machines are unrelated, so a packet would wait at each hop.
+  if (plane_count < 2 || topology.links.empty() || IsDistributed(topology)) return 1;
+  const Settings& settings = topology.settings;
+  if (settings.send_groups) {
+    return static_cast<int>(std::bit_floor(std::min<uint32_t>(*settings.send_groups, plane_count)));
+  }
+  return SendPhases::ChooseGroupCount(
+      ComputeTopTier(topology), plane_count,
+      std::ranges::min(topology.links, {}, &TopologyLink::rate).rate,
+      settings.batch_interval.value());
+}
+
 std::vector<SwitchConfig> MakeSwitchConfigs(const Topology& topology, const FabricKey& key) {
   const Duration round_trip = ComputeRoundTrip(topology);
   const Duration probe_round_trip = ComputeRecordRoundTrip(topology, /*record_size=*/0);
@@ -213,6 +266,7 @@ std::vector<SwitchConfig> MakeSwitchConfigs(const Topology& topology, const Fabr
     configs.back().probe_round_trip = probe_round_trip;
   }
   AssignTiers(topology, configs);
+  AssignSendGroups(topology, configs);
   return configs;
 }
 

@@ -25,6 +25,8 @@ Duration ComputeRoundTrip(const Topology& topology);
 
 // Returns SwitchConfig::top_tier.
 int ComputeTopTier(const Topology& topology);
+// Returns SwitchConfig::send_group_count.
+int ResolveSendGroupCount(const Topology& topology);
 
 // Returns every switch's configuration, indexed by SwitchId.
 std::vector<SwitchConfig> MakeSwitchConfigs(const Topology& topology, const FabricKey& key);

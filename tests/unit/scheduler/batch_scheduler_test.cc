@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "scheduler/send_phases.h"
-
 namespace suvi {
 namespace {
 
@@ -15,8 +13,10 @@ using std::chrono_literals::operator""s;
 
 constexpr Duration kInterval = 10ms;
 constexpr size_t kPortCount = 16;
-constexpr double kUpPhase = 0.25;
-constexpr double kDownPhase = 0.5;
+constexpr size_t kUpPhase = 0;
+constexpr size_t kDownPhase = 1;
+constexpr double kUpOffset = 0.25;
+constexpr double kDownOffset = 0.5;
 constexpr TimePoint kStartTime{100s};
 constexpr Duration kBusyWakeDelay = 2ms;
 const std::vector<Rate> kPortRates(kPortCount, Rate::FromBitsPerSecond(100e6));
@@ -34,17 +34,17 @@ class BatchSchedulerTest : public testing::Test {
     size_t batch_count = 0;
     for (const TimePoint end_time = now + 1s; now < end_time; ++batch_count) {
       const TimePoint time = std::max(scheduler.GetEarliestTime(), now);
-      EXPECT_LE(time, now + kInterval);
+      EXPECT_LE(time, now + scheduler.GetCycleDuration());
       RunBatch(time, transfer_count, wake_delay);
     }
     return batch_count;
   }
 
-  [[nodiscard]] bool CanSend(double phase) const {
+  [[nodiscard]] bool CanSend(size_t phase) const {
     return scheduler.GetSendWait(phase, {}) == Duration::zero();
   }
 
-  BatchScheduler scheduler{kInterval, kPortRates, {kUpPhase, kDownPhase}};
+  BatchScheduler scheduler{kInterval, kPortRates, {.phases = {{kUpOffset}, {kDownOffset}}}};
   TimePoint now = kStartTime;
   size_t transfer_size = 100;
 };
@@ -62,9 +62,9 @@ TEST_F(BatchSchedulerTest, LoadedSwitchRunsAtItsPhasesAndEachPortSendsOncePerInt
   for (int batch = 0; batch < 20; ++batch) {
     RunBatch(scheduler.GetEarliestTime(), kPortCount);
     const Duration offset = now.time_since_epoch() % kInterval;
-    ASSERT_TRUE(offset == kUpPhase * kInterval || offset == kDownPhase * kInterval);
-    EXPECT_EQ(CanSend(kUpPhase), offset == kUpPhase * kInterval);
-    EXPECT_EQ(CanSend(kDownPhase), offset == kDownPhase * kInterval);
+    ASSERT_TRUE(offset == kUpOffset * kInterval || offset == kDownOffset * kInterval);
+    EXPECT_EQ(CanSend(kUpPhase), offset == kUpOffset * kInterval);
+    EXPECT_EQ(CanSend(kDownPhase), offset == kDownOffset * kInterval);
   }
 }
 
@@ -132,24 +132,38 @@ TEST_F(BatchSchedulerTest, PreferredTimeHoldsAPortBackUntilItsPhaseAtMost) {
 }
 
 TEST(BatchSchedulerWithoutIntervalTest, NeverWaits) {
-  BatchScheduler scheduler({}, kPortRates, {0});
+  BatchScheduler scheduler({}, kPortRates, {.phases = {{0}}});
   scheduler.BeginBatch(kStartTime, 1s);
   scheduler.RecordTransfer(1 << 20);
   EXPECT_EQ(scheduler.GetEarliestTime(), kStartTime);
   EXPECT_EQ(scheduler.GetSendWait(0, kStartTime + 1s), Duration::zero());
 }
 
-TEST(SendPhasesTest, FollowAPacketsPathWithinOneInterval) {
-  for (const int top_tier : {1, 2, 3}) {
-    std::vector<double> phases;
-    for (int stage = 0; stage <= 2 * top_tier; ++stage) {
-      const SendPhases tier_phases(std::min(stage, 2 * top_tier - stage), top_tier, kInterval);
-      phases.push_back(tier_phases.GetLinkPhase({.is_uplink = stage < top_tier}));
-    }
-    phases.push_back(SendPhases(0, top_tier, kInterval).ListHostPhases().at(0));
-    phases.push_back(1);
-    EXPECT_EQ(std::ranges::adjacent_find(phases, std::greater_equal()), phases.end());
-  }
+TEST_F(BatchSchedulerTest, StaggeredPhaseSendsOnceInEachCycle) {
+  scheduler = {kInterval, kPortRates, {2, {{kUpOffset}, {kDownOffset}}}};
+  Saturate(kPortCount);
+  EXPECT_NEAR(Saturate(kPortCount), 1s / kInterval, 1);
+  if (!CanSend(kUpPhase)) RunBatch(scheduler.GetEarliestTime(), kPortCount);
+  EXPECT_EQ(scheduler.GetStaggeredWaits(kUpPhase).current, Duration::zero());
+  EXPECT_EQ(scheduler.GetStaggeredWaits(kUpPhase).next, 2 * kInterval);
+  EXPECT_EQ(scheduler.GetStaggeredWaits(kDownPhase).current, kInterval / 4);
+}
+
+TEST_F(BatchSchedulerTest, FirstSleepOfAStaggeredCycleLastsOneIntervalAtMost) {
+  scheduler = {kInterval, kPortRates, {2, {{0}}}};
+  RunBatch(kStartTime + 1ms, 100 * kPortCount);
+  EXPECT_EQ(scheduler.GetStaggeredWaits(0).next, Duration::zero());
+  EXPECT_EQ(scheduler.GetEarliestTime(), now + kInterval);
+}
+
+TEST_F(BatchSchedulerTest, StaggeredPhasesMergeWhenLateButNotWhenFull) {
+  scheduler = {kInterval, kPortRates, {2, {{1, 1 - kDownOffset}, {kDownOffset}}}};
+  transfer_size = 250'000;
+  Saturate(2 * kPortCount);
+  EXPECT_NEAR(Saturate(2 * kPortCount), 1s / kInterval, 1);
+  Saturate(2 * kPortCount, kInterval / 2);
+  EXPECT_EQ(Saturate(2 * kPortCount, kInterval / 2), 1s / (2 * kInterval));
+  EXPECT_TRUE(CanSend(kUpPhase) && CanSend(kDownPhase));
 }
 
 }  // namespace

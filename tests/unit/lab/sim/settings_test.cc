@@ -13,6 +13,7 @@ constexpr auto kAssignments = std::to_array<std::string_view>({
     "max_probe_period=60s",
     "batch_interval=0",
     "batch_interval=500us",
+    "send_groups=2",
     "hold_timeout=24h",
     "flowlet_gap=0",
     "flowlet_gap=60s",
