@@ -11,6 +11,13 @@ namespace {
 
 constexpr size_t kTypicalFrameSize = 1500;
 
+void PollUntil(std::span<pollfd> descriptors, TimePoint deadline) {
+  const timespec timeout = ToTimespec(deadline - std::min(deadline, GetMonotonicTime()));
+  CheckSystemCall(
+      TEMP_FAILURE_RETRY(ppoll(descriptors.data(), descriptors.size(), &timeout, nullptr)),
+      "ppoll");
+}
+
 }  // namespace
 
 HostLoop::HostLoop(Duration batch_interval, BatchCycle cycle)
@@ -41,7 +48,8 @@ void HostLoop::Run(const std::stop_token& stop_token) {
     const TimePoint earliest_time = scheduler.GetEarliestTime();
     const TimePoint deadline = std::max(std::ranges::min(deadlines_), earliest_time);
     const TimePoint wait_start_time = GetMonotonicTime();
-    if (wait_start_time < earliest_time) SleepUntil(earliest_time);
+    // A released flow ends the sleep. Its wait for the phase would lengthen each step of a job.
+    if (wait_start_time < earliest_time) PollUntil(std::span(descriptors_).last(1), earliest_time);
     WaitForEvents(deadline);
 
     const TimePoint pass_time = GetMonotonicTime();
@@ -58,10 +66,7 @@ void HostLoop::Run(const std::stop_token& stop_token) {
 }
 
 void HostLoop::WaitForEvents(TimePoint deadline) {
-  const timespec timeout = ToTimespec(deadline - std::min(deadline, GetMonotonicTime()));
-  CheckSystemCall(
-      TEMP_FAILURE_RETRY(ppoll(descriptors_.data(), descriptors_.size(), &timeout, nullptr)),
-      "ppoll");
+  PollUntil(descriptors_, deadline);
   if (descriptors_.back().revents == 0) return;
   eventfd_t count = 0;
   eventfd_read(wake_event_.get(), &count);

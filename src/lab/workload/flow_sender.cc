@@ -38,11 +38,9 @@ FlowSender::TimerQueue& FlowSender::GetEarlierQueue() {
                                                                           : long_timers_;
 }
 
-Duration FlowSender::ActivateFlows(Duration now) {
+void FlowSender::ActivateFlows(Duration now) {
   if (shared_state_.has_released_flows) TakeReleasedFlows();
-  Duration earliest = Duration::max();
   const auto activate_flow = [&](const Timer& timer) {
-    earliest = std::min(earliest, timer.first);
     PrefetchObject(context_.flows[timer.second]);
     GetRecord(timer.second).state = FlowState::kStarted;
     ready_flows_.push_back(timer.second);
@@ -53,7 +51,7 @@ Duration FlowSender::ActivateFlows(Duration now) {
   }
   while (true) {
     TimerQueue& timers = GetEarlierQueue();
-    if (timers.empty() || timers.top().first > now) return earliest;
+    if (timers.empty() || timers.top().first > now) return;
     activate_flow(timers.top());
     timers.pop();
   }

@@ -19,8 +19,8 @@ class FlowSender {
   // Notices are appended to `notices`.
   FlowSender(TrafficContext& context, HostIndex host, NoticeQueue& notices);
 
-  // Makes due flows ready, and returns the earliest due time among them, or Duration::max().
-  Duration ActivateFlows(Duration now);
+  // Makes due flows ready.
+  void ActivateFlows(Duration now);
   void HandleOverdueFlows(Duration now);
   // Takes a notice of kind kCompleted, kIncomplete or kPong.
   void HandleNotice(const Notice& notice, Duration now);

@@ -76,10 +76,11 @@ class TrafficHost::Implementation {
 
   void HandleTimers(Duration now) {
     const bool was_idle = !sender_.has_ready_flow();
-    const Duration earliest_due_time = sender_.ActivateFlows(now);
+    sender_.ActivateFlows(now);
     if (sender_.has_ready_flow()) {
-      // An idle link earns no credit.
-      if (was_idle) link_free_time_ = std::max(link_free_time_, earliest_due_time);
+      // An idle link earns no credit, not even since a flow was due: the ToR serializes a frame
+      // from when it reads it, so the excess would stay queued there for as long as the flow lasts.
+      if (was_idle) link_free_time_ = std::max(link_free_time_, now);
       blocked_since_ = std::min(blocked_since_, now);
     }
     sender_.HandleOverdueFlows(now);
