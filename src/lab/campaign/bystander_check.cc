@@ -63,6 +63,7 @@ void CheckBystanders(const Scenario& scenario) {
   topology.settings = {.policy = topology.settings.policy,
                        .probe_period = topology.settings.probe_period,
                        .batch_interval = topology.settings.batch_interval,
+                       .send_groups = topology.settings.send_groups,
                        .hold_timeout = kHoldTimeout,
                        .underlay_mtu = topology.settings.underlay_mtu,
                        .ingress_buffer = kIngressBuffer};
