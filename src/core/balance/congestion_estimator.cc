@@ -49,14 +49,22 @@ void CongestionEstimator::RecordRoundTrip(RackId rack, PortIndex port, Duration 
 Congestion CongestionEstimator::Estimate(RackId rack, PortSet next_hops) {
   Congestion congestion;
   float shortest_queue = std::numeric_limits<float>::max();
+  float lowest_load = std::numeric_limits<float>::max();
+  float highest_load = 0;
   for (const PortIndex port : next_hops) {
     const float local = links_[port].load();
     const float remote = routes_.GetAdvertisedLoad(rack, port);
-    congestion.utilizations[port] = std::min(std::max(local, remote), 1.0F);
+    const float load = std::max(local, remote);
+    lowest_load = std::min(lowest_load, load);
+    highest_load = std::max(highest_load, load);
+    congestion.utilizations[port] = std::min(load, 1.0F);
     // A probe's queue is read once in each load interval, but must count only once.
     congestion.queues[port] = std::max({local - 1, probe_weight_ * (remote - 1), 0.0F});
     shortest_queue = std::min(shortest_queue, congestion.queues[port]);
   }
+  congestion.shortest_queue = shortest_queue;
+  congestion.lowest_load = lowest_load;
+  congestion.highest_load = highest_load;
 
   float round_trip =
       static_cast<float>(context_.limits.round_trip.count()) * horizons_per_ns_ + shortest_queue;
@@ -90,11 +98,14 @@ std::optional<float> CongestionEstimator::RefineQueues(RackId rack, PortSet next
   }
   if (all.count == 0) return std::nullopt;
   const float shared_time = (all.total - queue_total) / all.count;
+  congestion.shortest_queue = std::numeric_limits<float>::max();
   for (const PortIndex port : next_hops) {
-    if (sums[port].count == 0) continue;
     float& queue = congestion.queues[port];
-    const float measured = sums[port].total / sums[port].count - shared_time;
-    queue += std::clamp(measured - queue, -max_correction, max_correction);
+    if (sums[port].count > 0) {
+      const float measured = sums[port].total / sums[port].count - shared_time;
+      queue += std::clamp(measured - queue, -max_correction, max_correction);
+    }
+    congestion.shortest_queue = std::min(congestion.shortest_queue, queue);
   }
   return all.total / all.count;
 }

@@ -14,6 +14,10 @@ struct Congestion {
   std::array<float, kMaxLinksPerSwitch> queues;
   // In (0, 1]. Below 1 where queues delay the feedback itself, so that gains must be lower.
   float gain_factor;
+  float shortest_queue = 0;
+  // Of the hops' loads, as the probes give them.
+  float lowest_load = 0;
+  float highest_load = 0;
 };
 
 // Combines the probes' loads with the round trips that an ingress ToR measures through each hop.

@@ -5,6 +5,9 @@ namespace {
 
 // Paths below this utilization count as equally good.
 constexpr float kUtilizationFloor = 0.5F;
+// A path below this one has no standing queue. Its round trips can still be long, as when a later
+// switch sends its overflow over a slow link, and must then not push traffic onto a full path.
+constexpr float kFullUtilization = 0.9F;
 // Utilization is largely the noise of whole flowlets, and a queue is real overload, so it weighs
 // more: both in the cost that divides a share, and in the one that moves the multiplier.
 constexpr float kUtilizationWeight = 0.5F;
@@ -39,13 +42,16 @@ void UpdateMultipliers(HopShare* hops, PortSet next_hops, const Congestion& cong
   const float queue_weight =
       kIntegralQueueWeight *
       std::min(static_cast<float>(interval.flowlet_count) / kFullGainFlowletCount, 1.0F);
+  // The multiplier integrates a queue that is itself an integral, so its gain falls twice.
+  const float queue_gain = congestion.gain_factor * congestion.gain_factor;
   std::array<float, kMaxLinksPerSwitch> costs;
   float total_cost = 0;
   float total_utilization = 0;
   float total_share = 0;
   for (const PortIndex port : next_hops) {
-    // The multiplier integrates a queue that is itself an integral, so its gain falls twice.
-    const float queue = congestion.queues[port] * congestion.gain_factor * congestion.gain_factor;
+    const bool is_full = congestion.utilizations[port] >= kFullUtilization;
+    const float queue =
+        queue_gain * (is_full ? congestion.queues[port] : congestion.shortest_queue);
     costs[port] = ComputePathCost(congestion.utilizations[port],
                                   queue_weight * std::min(queue, kMaxIntegralQueue));
     total_cost += hops[port].share * costs[port];
@@ -56,14 +62,17 @@ void UpdateMultipliers(HopShare* hops, PortSet next_hops, const Congestion& cong
 
   const auto interval_count = static_cast<float>(interval.load_interval_count);
   const float weight = kImbalanceWeight * std::min(interval_count, kMaxIntervalCount);
+  const float leak = std::min(kMultiplierLeak * interval_count, 1.0F);
+  const float mean_cost = total_cost / total_share;
+  const float mean_utilization_cost = ComputePathCost(total_utilization / total_share, 0);
   for (const PortIndex port : next_hops) {
     const float difference =
-        std::clamp(total_cost / total_share - costs[port], -kMaxCostDifference, kMaxCostDifference);
-    const float imbalance = ComputePathCost(total_utilization / total_share, 0) -
-                            ComputePathCost(congestion.utilizations[port], 0);
+        std::clamp(mean_cost - costs[port], -kMaxCostDifference, kMaxCostDifference);
+    const float imbalance =
+        mean_utilization_cost - ComputePathCost(congestion.utilizations[port], 0);
     const float step = gain * (difference + weight * imbalance * imbalance * imbalance);
     float& multiplier = hops[port].multiplier;
-    multiplier += std::min(kMultiplierLeak * interval_count, 1.0F) * (1 - multiplier);
+    multiplier += leak * (1 - multiplier);
     multiplier += std::clamp(step, -1.0F, 1.0F) * (std::max(multiplier, 0.0F) + kMultiplierOffset);
   }
 }

@@ -51,6 +51,14 @@ TEST_F(ShareControllerTest, SparseTrafficLeavesAFullPathInOneUpdate) {
   EXPECT_FALSE(Update(0.92F, 0.48F, 20).contains(0));
 }
 
+TEST_F(ShareControllerTest, LongRoundTripsOfAPathThatIsNotFullPushNothingOntoAFullOne) {
+  const Congestion congestion{{0.875F, 1}, {0.1F, 0}, 1};
+  for (int index = 0; index < 50; ++index) {
+    UpdateShares(hops_.data(), next_hops_, congestion, {1, 16}, 0.25F);
+  }
+  EXPECT_GT(hops_[0].share, 0.3F);
+}
+
 TEST_F(ShareControllerTest, UnusedHopTakesEverythingWhenTheOtherLeaves) {
   for (int index = 0; index < 100; ++index) Update(1, 0);
   next_hops_.Erase(1);

@@ -129,6 +129,15 @@ TEST_F(RouteTableTest, DegradedHopTakesTheOverflowUntilTheLoadHasStayedLow) {
   EXPECT_EQ(ComputeHopBits(), 0b0010);
 }
 
+TEST_F(RouteTableTest, NoHopIsSlowWhileTheProbePeriodIsLongerThanConfigured) {
+  links_[0].delay_level = 4;
+  EXPECT_EQ(ComputeHopBits(), 0b0010);
+  switches_[0].test.context.limits.period_scale = 24;
+  EXPECT_EQ(ComputeHopBits(), 0b0011);
+  switches_[0].test.context.limits.period_scale = 1;
+  EXPECT_EQ(ComputeHopBits(), 0b0010);
+}
+
 TEST_F(RouteTableTest, HealthyDetourOfAnyLengthReplacesLossyAndSilentPaths) {
   links_[0].is_live = false;
   links_[0].grade = LinkGrade::kLossy;
