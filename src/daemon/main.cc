@@ -1,10 +1,10 @@
 // The switch process. daemon_interface.h describes its command line.
 #include <sodium.h>
 #include <sys/prctl.h>
-#include <unistd.h>
 
 #include <cstdio>
 
+#include "base/cgroup_limits.h"
 #include "base/errors.h"
 #include "base/memory_map.h"
 #include "base/text_file.h"
@@ -37,8 +37,8 @@ void RunSwitch(const std::filesystem::path& run_directory, const std::string& sw
   const MemoryMap state_map = MemoryMap::OpenFile(GetStateFileName(switch_name));
   const SharedState state(state_map.bytes());
   if (is_check) return static_cast<void>(std::fputs(kCheckResponse, stdout));
-  ReserveHugePageHeap(ChooseHugePageHeapSize(config.is_tor(), config.addresses.rack_count(),
-                                             sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE)));
+  ReserveHugePageHeap(
+      ChooseHugePageHeapSize(config.is_tor(), config.addresses.rack_count(), GetMemoryLimit()));
   // A process that was started through /proc/PID/fd would be named after the descriptor.
   prctl(PR_SET_NAME, kSwitchProgramName);
   const bool is_successor = successor_config_file != nullptr;

@@ -1,5 +1,7 @@
 #include "core/custody/custody_checksum.h"
 
+// Makes all of xxHash static, so the linker cannot give its AVX2 code to another file. Include no
+// header with inline functions here.
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
