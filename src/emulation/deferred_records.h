@@ -2,8 +2,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "core/wire/record.h"
-#include "emulation/delay_line.h"
+#include <queue>
+
+#include "core/runtime/packet.h"
+#include "core/runtime/switch_limits.h"
 
 namespace suvi {
 
@@ -14,42 +16,55 @@ namespace suvi {
 // its flow from the same neighbor.
 class DeferredRecords {
  public:
-  [[nodiscard]] bool empty() const { return line_.empty(); }
-  [[nodiscard]] TimePoint deadline() const { return line_.deadline(); }
+  [[nodiscard]] bool empty() const { return entries_.empty(); }
+  [[nodiscard]] TimePoint deadline() const { return empty() ? kNever : entries_.top().due_time; }
 
   // Returns when `record`, whose stamp gives `ready_time`, is due.
   [[nodiscard]] TimePoint GetDueTime(RoutedRecord record, TimePoint ready_time) const {
-    if (last_due_times_.empty()) return ready_time;
+    if (empty() || !record.is_data()) return ready_time;
     const auto found = last_due_times_.find(GetOrderKey(record));
     return found == last_due_times_.end() ? ready_time : std::max(ready_time, found->second);
   }
 
   // `due_time` comes from GetDueTime. Returns false, and discards the record, if it does not fit.
-  [[nodiscard]] bool Push(RoutedRecord record, TimePoint due_time) {
-    if (!line_.Push(0, record.bytes(), due_time)) return false;
+  [[nodiscard]] bool Push(RoutedRecord record, TimePoint due_time, PacketPool& pool) {
+    if (entries_.size() == SwitchLimits::kDeferredBuffer) return false;
     if (record.is_data()) last_due_times_[GetOrderKey(record)] = due_time;
+    entries_.push({due_time, push_count_++, pool.CopyRecord(record.bytes())});
     return true;
   }
 
-  // Calls `handle(record, due_time)` for each record that is due at `now`.
+  // Passes each packet that is due at `now` to `handle`, with its due time as ready_time.
   template <typename Handler>
   void PopDue(TimePoint now, Handler handle) {
-    line_.PopDue(now, [&](PortIndex /*port*/, Bytes bytes, TimePoint due_time) {
-      const RoutedRecord record(bytes);
-      const auto found = last_due_times_.find(GetOrderKey(record));
-      if (found != last_due_times_.end() && found->second <= now) last_due_times_.erase(found);
-      handle(record, due_time);
-    });
+    while (deadline() <= now) {
+      Packet* packet = entries_.top().packet;
+      packet->ready_time = deadline();
+      entries_.pop();
+      if (!empty()) PrefetchLine(entries_.top().packet->buffer);
+      handle(packet);
+    }
+    // A past due time defers nothing, so those are erased together.
+    if (last_due_times_.size() > 2 * entries_.size() + last_due_times_.capacity() / 4) {
+      absl::erase_if(last_due_times_, [&](const auto& flow) { return flow.second <= now; });
+    }
   }
 
  private:
-  // Control records get a key that is never stored.
+  struct Entry {
+    auto operator<=>(const Entry&) const = default;
+
+    TimePoint due_time;
+    uint64_t push_index;
+    Packet* packet;
+  };
+
   static uint64_t GetOrderKey(RoutedRecord record) {
-    if (!record.is_data()) return UINT64_MAX;
     return uint64_t{record.GetVisited(record.visited_count() - 1)} << 32 | record.flow_hash();
   }
 
-  DelayLine line_;
+  std::priority_queue<Entry, std::vector<Entry>, std::greater<>> entries_;
+  uint64_t push_count_ = 0;
   absl::flat_hash_map<uint64_t, TimePoint> last_due_times_;
 };
 

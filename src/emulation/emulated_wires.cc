@@ -22,10 +22,10 @@ void EmulatedWires::BeginBatch(TimePoint now, Duration elapsed, const SwitchLimi
   timing_.BeginBatch(now, elapsed, limits);
 }
 
-bool EmulatedWires::DeferRecord(RoutedRecord record, TimePoint ready_time) {
+bool EmulatedWires::DeferRecord(RoutedRecord record, TimePoint ready_time, PacketPool& pool) {
   const TimePoint due_time = deferred_records_.GetDueTime(record, ready_time);
   if (due_time <= now_) return false;
-  if (!deferred_records_.Push(record, due_time)) {
+  if (!deferred_records_.Push(record, due_time, pool)) {
     state_.counters().ignored_datagrams[IgnoreReason::kWireOverflow].Add();
   }
   return true;

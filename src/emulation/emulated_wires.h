@@ -31,7 +31,7 @@ class EmulatedWires final : public LinkPorts, public HostLinks {
   void ObserveRecord(PortIndex port, bool is_outgoing, Bytes record) override;
   void SendDatagrams(PortIndex port, const DatagramBatch& batch) override;
 
-  bool DeferRecord(RoutedRecord record, TimePoint ready_time) override;
+  bool DeferRecord(RoutedRecord record, TimePoint ready_time, PacketPool& pool) override;
   TimePoint ScheduleFrame(HostPortIndex port, size_t frame_size, TimePoint ready_time) override {
     return timing_.ScheduleHostOutput(port, frame_size, ready_time);
   }

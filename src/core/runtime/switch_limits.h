@@ -69,6 +69,8 @@ struct SwitchLimits {
   size_t park_buffer;
   // Replies of the gateway that can wait for one host.
   static constexpr size_t kGatewayBuffer = 64;
+  // Records that have reached a ToR before their ready time.
+  static constexpr size_t kDeferredBuffer = 1 << 16;
   // The sum of all buffers but those in custody_memory_size.
   size_t packet_pool_capacity;
 };

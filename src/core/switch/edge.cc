@@ -13,21 +13,23 @@ Edge::Edge(SwitchContext& context, Forwarder& forwarder, HostLinks& host_links)
   }
 }
 
-bool Edge::ReceiveRecord(RoutedRecord record, TimePoint ready_time) {
+bool Edge::ReceiveRecord(RoutedRecord record, TimePoint ready_time, Packet* storage) {
   if (undelivered_footprint_ > kMaxBatchFootprint) DeliverFrames();
   if (record.is_data()) undelivered_footprint_ += GetCacheFootprint(record.bytes().size());
-  return HandleRecordAt(record, ready_time);
+  return HandleRecordAt(record, ready_time, storage);
 }
 
-bool Edge::HandleRecordAt(RoutedRecord record, TimePoint ready_time) {
+bool Edge::HandleRecordAt(RoutedRecord record, TimePoint ready_time, Packet* storage) {
   context_.pool.SetReadyTime(ready_time);
-  const bool is_valid = HandleRecord(record);
+  const bool is_valid = HandleRecord(record, storage);
   context_.pool.SetReadyTime(context_.now);
   return is_valid;
 }
 
-bool Edge::HandleRecord(RoutedRecord record) {
-  if (GetRecordType(record.bytes()) != RecordType::kAck) return egress_.HandleRecord(record);
+bool Edge::HandleRecord(RoutedRecord record, Packet* storage) {
+  if (GetRecordType(record.bytes()) != RecordType::kAck) {
+    return egress_.HandleRecord(record, storage);
+  }
   if (RackEcho::IsEcho(record)) return echo_.HandleRecord(record);
   Ack ack;
   if (!ParseAckRecord(record, ack)) return false;
@@ -60,7 +62,7 @@ bool Edge::PrepareRecord(Packet* packet) {
       AppendVisited(packet->output().data(), packet->output_size, context_.config.id);
   const RoutedRecord record(packet->output());
   if (record.destination_rack() != context_.config.id) return true;
-  if (!host_links_.DeferRecord(record, packet->ready_time)) {
+  if (!host_links_.DeferRecord(record, packet->ready_time, context_.pool)) {
     HandleRecordAt(record, packet->ready_time);
   }
   context_.pool.Release(packet);

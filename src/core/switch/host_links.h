@@ -9,9 +9,9 @@ class HostLinks {
  public:
   virtual ~HostLinks() = default;
 
-  // Returns false if a record for this rack is due. Otherwise the wire copies it, and later passes
-  // it to SwitchCore::HandleDeferredRecord.
-  virtual bool DeferRecord(RoutedRecord record, TimePoint ready_time) = 0;
+  // Returns false if a record for this rack is due. Otherwise the wire copies it to `pool`, and
+  // later passes that packet to SwitchCore::HandleDeferredRecord.
+  virtual bool DeferRecord(RoutedRecord record, TimePoint ready_time, PacketPool& pool) = 0;
 
   [[nodiscard]] virtual PortStatus GetHostPortStatus(HostPortIndex port) const = 0;
   // Returns the time, before which the frame must not be written.

@@ -40,7 +40,7 @@ void Egress::PrefetchActiveChannels() const {
   active_.PrefetchLiveObjects(kActiveChannelFootprint);
 }
 
-bool Egress::HandleRecord(RoutedRecord record) {
+bool Egress::HandleRecord(RoutedRecord record, Packet* storage) {
   const std::optional<DataRecord> data = ParseDataRecord(record);
   if (!data || data->header.host_port >= ports_.size()) return false;
   const DataHeader& header = data->header;
@@ -66,7 +66,7 @@ bool Egress::HandleRecord(RoutedRecord record) {
   if (header.is_ack_request) {
     active.ack_time = context_.now;
   } else {
-    HandleCopy(active, *data);
+    HandleCopy(active, *data, storage);
   }
   return true;
 }
@@ -146,7 +146,7 @@ bool Egress::ReserveLogSpace() {
   return true;
 }
 
-void Egress::HandleCopy(ActiveChannel& active, const DataRecord& data) {
+void Egress::HandleCopy(ActiveChannel& active, const DataRecord& data, Packet* storage) {
   const DataHeader& header = data.header;
   auto& discarded = context_.counters.discarded;
   Port& port = ports_[header.host_port];
@@ -162,7 +162,8 @@ void Egress::HandleCopy(ActiveChannel& active, const DataRecord& data) {
     return discarded[DiscardReason::kEgressFull].Add();
   }
 
-  Packet* packet = context_.pool.CopyIpPacket(data.ip_packet);
+  Packet* packet = storage != nullptr ? storage->ShareIpPacket(data.ip_packet)
+                                      : context_.pool.CopyIpPacket(data.ip_packet);
   packet->sequence = header.sequence;
   packet->predecessor = header.predecessor;
   packet->flow_hash = header.flow_hash;

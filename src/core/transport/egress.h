@@ -22,7 +22,8 @@ class Egress {
   [[nodiscard]] size_t port_count() const { return ports_.size(); }
 
   // Takes a data record or a request for an acknowledgment. Returns false if it is malformed.
-  bool HandleRecord(RoutedRecord record);
+  // If the record is the output of `storage`, a reference to that packet replaces a copy.
+  bool HandleRecord(RoutedRecord record, Packet* storage = nullptr);
   // For a record that HandleRecord will take soon, and for what most batches touch.
   void PrefetchChannel(RackId source_rack, HostPortIndex port);
   void PrefetchActiveChannels() const;
@@ -127,7 +128,7 @@ class Egress {
   bool CheckIncarnations(RackId source_rack, const DataHeader& header);
   ActiveChannel& Activate(RackId source_rack, HostPortIndex port);
   void MeasureLag(ActiveChannel& active, const DataHeader& header);
-  void HandleCopy(ActiveChannel& active, const DataRecord& data);
+  void HandleCopy(ActiveChannel& active, const DataRecord& data, Packet* storage);
   void Enqueue(ActiveChannel& active, Packet* packet);
   void DiscardHeld(HostPortIndex port, PacketQueue packets);
   void RecordChange(ActiveChannel& active);
