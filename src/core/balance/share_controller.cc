@@ -7,7 +7,8 @@ namespace {
 constexpr float kUtilizationFloor = 0.5F;
 // A path below this one has no standing queue. Its round trips can still be long, as when a later
 // switch sends its overflow over a slow link, and must then not push traffic onto a full path.
-constexpr float kFullUtilization = 0.9F;
+// It lies above the nearest load level, and below what the balance promise allows.
+constexpr float kFullUtilization = 0.885F;
 // Utilization is largely the noise of whole flowlets, and a queue is real overload, so it weighs
 // more: both in the cost that divides a share, and in the one that moves the multiplier.
 constexpr float kUtilizationWeight = 0.5F;
@@ -44,14 +45,15 @@ void UpdateMultipliers(HopShare* hops, PortSet next_hops, const Congestion& cong
       std::min(static_cast<float>(interval.flowlet_count) / kFullGainFlowletCount, 1.0F);
   // The multiplier integrates a queue that is itself an integral, so its gain falls twice.
   const float queue_gain = congestion.gain_factor * congestion.gain_factor;
+  const float min_utilization = congestion.highest_load >= kFullUtilization ? kFullUtilization : 0;
   std::array<float, kMaxLinksPerSwitch> costs;
   float total_cost = 0;
   float total_utilization = 0;
   float total_share = 0;
   for (const PortIndex port : next_hops) {
-    const bool is_full = congestion.utilizations[port] >= kFullUtilization;
+    const bool is_queue_counted = congestion.utilizations[port] >= min_utilization;
     const float queue =
-        queue_gain * (is_full ? congestion.queues[port] : congestion.shortest_queue);
+        queue_gain * (is_queue_counted ? congestion.queues[port] : congestion.shortest_queue);
     costs[port] = ComputePathCost(congestion.utilizations[port],
                                   queue_weight * std::min(queue, kMaxIntegralQueue));
     total_cost += hops[port].share * costs[port];

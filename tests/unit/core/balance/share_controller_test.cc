@@ -52,7 +52,8 @@ TEST_F(ShareControllerTest, SparseTrafficLeavesAFullPathInOneUpdate) {
 }
 
 TEST_F(ShareControllerTest, LongRoundTripsOfAPathThatIsNotFullPushNothingOntoAFullOne) {
-  const Congestion congestion{{0.875F, 1}, {0.1F, 0}, 1};
+  const Congestion congestion{
+      .utilizations = {0.875F, 1}, .queues = {0.1F, 0}, .gain_factor = 1, .highest_load = 1};
   for (int index = 0; index < 50; ++index) {
     UpdateShares(hops_.data(), next_hops_, congestion, {1, 16}, 0.25F);
   }

@@ -129,6 +129,27 @@ TEST_F(RouteTableTest, DegradedHopTakesTheOverflowUntilTheLoadHasStayedLow) {
   EXPECT_EQ(ComputeHopBits(), 0b0010);
 }
 
+TEST_F(RouteTableTest, SlowHopTakesItsShareOnlyOnceASharedBottleneckHasAQueue) {
+  links_[0].delay_level = 4;
+  for (const float load : {1.0F, 1.75F}) {
+    for (const SwitchId id : {2, 3}) switches_[id].table.SetLinkLoad(1, load);
+    RunPeriods(20);
+    EXPECT_EQ(table().GetRoute(kRack).slow_weight > 0, load > 1);
+  }
+}
+
+TEST_F(RouteTableTest, PathThatOverflowsOntoAnIdleSlowHopIsAdvertisedBelowTheTargetLoad) {
+  // Switch 4 then reaches kRack only through switch 0.
+  for (const auto& [id, port] : {std::pair{4, 1}, {5, 0}}) {
+    switches_[id].table.SetLinkState(port,
+                                     {.grade = LinkGrade::kRemoved, .rate = kHealthyLink.rate});
+  }
+  links_[0].delay_level = 4;
+  table().SetLinkLoad(1, 0.875F);
+  RunPeriods(20);
+  EXPECT_EQ(switches_[4].table.GetAdvertisedLoad(kRack, 0), 0.8125F);
+}
+
 TEST_F(RouteTableTest, NoHopIsSlowWhileTheProbePeriodIsLongerThanConfigured) {
   links_[0].delay_level = 4;
   EXPECT_EQ(ComputeHopBits(), 0b0010);

@@ -40,13 +40,15 @@ TEST(BalanceAfterFaultsTest, SparseFlowLeavesALinkThatAnotherFlowFills) {
   ExpectBalance(BuildTestClos(), flows, "0.02,kill,spine-0-0\n0.02,kill,spine-0-1\n");
 }
 
-TEST(BalanceAfterFaultsTest, FirstPacketToARackAvoidsALinkThatAnotherFlowFills) {
+TEST(BalanceAfterFaultsTest, FirstPacketsToARackAvoidALinkThatAnotherFlowFills) {
   for (Duration duration = 1ms; duration <= 6ms; duration += 1ms) {
     FlowTable flows;
     // This flow leaves one of the uplinks with more credit than the other.
     flows.AddFlow(MakeFlow(2, 8, 0.3 * kLinkBps, duration));
     flows.AddFlow(MakeFlow(4, 0, 0.93 * kLinkBps, 300ms));
-    flows.AddFlow({.start = 150ms, .size_bytes = 100, .source = 2, .destination = 1});
+    for (const Duration start : {150ms, 150ms, 151ms}) {
+      flows.AddFlow({.start = start, .size_bytes = 100, .source = 2, .destination = 1});
+    }
     ExpectBalance(BuildTestClos({"wire_sample_interval=1"}), flows,
                   "0.02,kill,spine-0-0\n0.02,kill,spine-0-1\n");
   }
