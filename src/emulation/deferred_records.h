@@ -2,7 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <queue>
+#include <algorithm>
+#include <vector>
 
 #include "core/runtime/packet.h"
 #include "core/runtime/switch_limits.h"
@@ -16,8 +17,8 @@ namespace suvi {
 // its flow from the same neighbor.
 class DeferredRecords {
  public:
-  [[nodiscard]] bool empty() const { return entries_.empty(); }
-  [[nodiscard]] TimePoint deadline() const { return empty() ? kNever : entries_.top().due_time; }
+  [[nodiscard]] bool empty() const { return heap_.empty(); }
+  [[nodiscard]] TimePoint deadline() const { return empty() ? kNever : heap_.front().due_time; }
 
   // Returns when `record`, whose stamp gives `ready_time`, is due.
   [[nodiscard]] TimePoint GetDueTime(RoutedRecord record, TimePoint ready_time) const {
@@ -28,29 +29,37 @@ class DeferredRecords {
 
   // `due_time` comes from GetDueTime. Returns false, and discards the record, if it does not fit.
   [[nodiscard]] bool Push(RoutedRecord record, TimePoint due_time, PacketPool& pool) {
-    if (entries_.size() == SwitchLimits::kDeferredBuffer) return false;
+    if (heap_.size() == SwitchLimits::kDeferredBuffer) return false;
     if (record.is_data()) last_due_times_[GetOrderKey(record)] = due_time;
-    entries_.push({due_time, push_count_++, pool.CopyRecord(record.bytes())});
+    heap_.push_back({due_time, push_count_++, pool.CopyRecord(record.bytes())});
+    std::ranges::push_heap(heap_, std::greater());
     return true;
   }
 
-  // Passes each packet that is due at `now` to `handle`, with its due time as ready_time.
-  template <typename Handler>
-  void PopDue(TimePoint now, Handler handle) {
+  // Returns the packets that are due at `now`, in order, each with its due time as ready_time.
+  PacketQueue TakeDuePackets(TimePoint now) {
+    PacketQueue packets;
+    if (deadline() > now) return packets;
+    PrefetchElements(std::span(heap_).first(std::min(heap_.size(), kMaxPrefetchCount)));
     while (deadline() <= now) {
-      Packet* packet = entries_.top().packet;
-      packet->ready_time = deadline();
-      entries_.pop();
-      if (!empty()) PrefetchLine(entries_.top().packet->buffer);
-      handle(packet);
+      heap_.front().packet->ready_time = deadline();
+      packets.PushBack(heap_.front().packet);
+      std::ranges::pop_heap(heap_, std::greater());
+      heap_.pop_back();
     }
-    // A past due time defers nothing, so those are erased together.
-    if (last_due_times_.size() > 2 * entries_.size() + last_due_times_.capacity() / 4) {
+    // A past due time defers nothing, so those are erased in one pass, which also warms the map.
+    taken_count_ += packets.size();
+    if (taken_count_ * kScannedSlotsPerPacket >= last_due_times_.capacity()) {
+      taken_count_ = 0;
       absl::erase_if(last_due_times_, [&](const auto& flow) { return flow.second <= now; });
     }
+    return packets;
   }
 
  private:
+  static constexpr size_t kMaxPrefetchCount = 256;
+  static constexpr size_t kScannedSlotsPerPacket = 16;
+
   struct Entry {
     auto operator<=>(const Entry&) const = default;
 
@@ -63,9 +72,11 @@ class DeferredRecords {
     return uint64_t{record.GetVisited(record.visited_count() - 1)} << 32 | record.flow_hash();
   }
 
-  std::priority_queue<Entry, std::vector<Entry>, std::greater<>> entries_;
+  std::vector<Entry> heap_;
   uint64_t push_count_ = 0;
   absl::flat_hash_map<uint64_t, TimePoint> last_due_times_;
+  // Since the last pass over last_due_times_.
+  size_t taken_count_ = 0;
 };
 
 }  // namespace suvi

@@ -58,8 +58,7 @@ void EmulatedSwitch::BeginBatch(TimePoint now, std::optional<Duration> wake_dela
   parts.scheduler.BeginBatch(now, limits.batch_interval, wake_delay);
   parts.wires.BeginBatch(now, elapsed, limits);
   parts.core.BeginBatch(now, parts.earliest_time);
-  parts.wires.deferred_records().PopDue(
-      now, [&](Packet* packet) { parts.core.HandleDeferredRecord(packet); });
+  parts.core.HandleDeferredRecords(parts.wires.deferred_records().TakeDuePackets(now));
   parts.datagrams.PopDue(now + parts.lookahead,
                          [&](PortIndex port, Bytes datagram, TimePoint due_time) {
                            parts.core.HandleDatagram(port, datagram, now - due_time);

@@ -10,7 +10,7 @@ class HostLinks {
   virtual ~HostLinks() = default;
 
   // Returns false if a record for this rack is due. Otherwise the wire copies it to `pool`, and
-  // later passes that packet to SwitchCore::HandleDeferredRecord.
+  // later passes that packet to SwitchCore::HandleDeferredRecords.
   virtual bool DeferRecord(RoutedRecord record, TimePoint ready_time, PacketPool& pool) = 0;
 
   [[nodiscard]] virtual PortStatus GetHostPortStatus(HostPortIndex port) const = 0;
