@@ -25,7 +25,7 @@ Egress::Egress(SwitchContext& context, RecordRouter& router)
       log_(*context.custody, context.counters),
       memory_({.max_blocks_per_chunk = 16, .largest_required_pool_block = 1 << 16}),
       ports_(context.custody->header().identity.host_port_count,
-             Port(context.limits.host_mtu, &memory_)),
+             Port(context.limits.host_mtu, &sender_pool_)),
       channels_(context.custody->header().identity.rack_count * ports_.size()),
       active_(channels_.size()) {}
 

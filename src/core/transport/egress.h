@@ -109,7 +109,7 @@ class Egress {
   };
 
   struct Port {
-    Port(size_t host_mtu, std::pmr::memory_resource* memory) : queue(host_mtu, memory) {}
+    Port(size_t host_mtu, SenderQueue::SenderPool* pool) : queue(host_mtu, pool) {}
 
     bool is_connected = false;
     bool is_blocked = false;
@@ -141,8 +141,9 @@ class Egress {
   DeliveryLog log_;
   // The log has space for this many packets more than the ports hold.
   size_t spare_log_count_ = 0;
-  // Serves the resequencers and the queues.
+  // Serves the resequencers.
   std::pmr::unsynchronized_pool_resource memory_;
+  SenderQueue::SenderPool sender_pool_;
   std::vector<Port> ports_;
   std::vector<Channel> channels_;
   ObjectPool<ActiveChannel> active_;

@@ -46,7 +46,7 @@ IngressChannel& Ingress::GetChannel(HostLocation destination) {
   auto& [identity, channel] = GetDestination(destination);
   if (channel == nullptr) {
     channel = channels_.Create(
-        IngressChannel::Environment{context_, router_, ledger_, queue_memory_}, destination,
+        IngressChannel::Environment{context_, router_, ledger_, sender_pool_}, destination,
         identity, paths_[destination.rack], ledger_.GetAccounts(channels_.GetNextIndex()));
     channels_.PrefetchNextSlot(kNewChannelFootprint);
     PrefetchElements(ledger_.GetAccounts(channels_.GetNextIndex()));

@@ -70,7 +70,7 @@ class Ingress {
   uint64_t first_sequence_ = 1;
   ReorderWindow::Common common_reorder_window_;
   std::vector<RackPath> paths_;
-  std::pmr::unsynchronized_pool_resource queue_memory_;
+  SenderQueue::SenderPool sender_pool_;
   ObjectPool<IngressChannel> channels_;
   // By index in channels_: when each needs RunTimers. An idle one is destroyed by the next call.
   std::vector<TimePoint> timer_deadlines_;

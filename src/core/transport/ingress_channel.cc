@@ -25,7 +25,7 @@ IngressChannel::IngressChannel(const Environment& environment, HostLocation dest
       window_(context_.limits, context_.config.settings.congestion_control),
       loss_timer_(context_, path.delay, path.reorder_window),
       give_up_timer_(context_.limits, context_.now),
-      queue_(context_.limits.host_mtu, &environment.queue_memory) {
+      queue_(context_.limits.host_mtu, &environment.sender_pool) {
   window_.Restore(identity.window, context_.now);
 }
 

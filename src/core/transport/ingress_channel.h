@@ -37,7 +37,7 @@ class IngressChannel {
     SwitchContext& context;
     RecordRouter& router;
     AdmissionLedger& ledger;
-    std::pmr::memory_resource& queue_memory;
+    SenderQueue::SenderPool& sender_pool;
   };
 
   IngressChannel(const Environment& environment, HostLocation destination,

@@ -4,6 +4,13 @@
 
 namespace suvi {
 
+SenderQueue::Sender* SenderQueue::SenderPool::Create(HostIndex host, int credit) {
+  if (first_free_ == nullptr) return &senders_.emplace_front(host, credit);
+  Sender* sender = std::exchange(first_free_, first_free_->next);
+  if (first_free_ != nullptr) PrefetchBytes(first_free_, 2 * kCacheLineSize);
+  return std::construct_at(sender, host, credit);
+}
+
 SenderQueue::Sender*& SenderQueue::FindLink(HostIndex host) {
   const size_t bucket = MixBits(host) % kSenderBucketCount;
   if (!is_bucket_used_[bucket]) buckets_[bucket] = nullptr;
@@ -16,7 +23,7 @@ SenderQueue::Sender*& SenderQueue::FindLink(HostIndex host) {
 void SenderQueue::Classify(Packet* packet) {
   Sender*& sender = FindLink(packet->sender);
   if (sender == nullptr) {
-    sender = allocator_.new_object<Sender>(packet->sender, kBurstQuanta * quantum_);
+    sender = pool_->Create(packet->sender, kBurstQuanta * quantum_);
     senders_.PushBack(sender);
   }
   if (sender->flows.empty() && sender->credit > 0) eligible_.PushBack(sender);
@@ -40,14 +47,14 @@ void SenderQueue::RefillNextSender() {
   sender->credit += quantum_;
   if (sender->credit >= kBurstQuanta * quantum_) {
     FindLink(sender->host) = sender->next_in_bucket;
-    return allocator_.delete_object(sender);
+    return pool_->Destroy(sender);
   }
   if (!sender->flows.empty() && sender->credit > 0) eligible_.PushBack(sender);
   senders_.PushBack(sender);
 }
 
 void SenderQueue::RemoveAllSenders() {
-  senders_.Drain([&](Sender* sender) { allocator_.delete_object(sender); });
+  senders_.Drain([&](Sender* sender) { pool_->Destroy(sender); });
   is_bucket_used_.reset();
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <memory_resource>
+#include <forward_list>
 
 #include "core/transport/fair_queue.h"
 
@@ -15,11 +15,24 @@ namespace suvi {
 //
 // A flow has one sender, so FairQueue's order within flows and around fragments holds here too.
 class SenderQueue {
+  struct Sender;
+
  public:
-  // `quantum` is in bytes, at least the largest packet. `memory` serves the state of the senders,
+  // Recycles the senders' state in LIFO order, which touches fewer cache lines than a pmr pool.
+  class SenderPool {
+   public:
+    Sender* Create(HostIndex host, int credit);
+    void Destroy(Sender* sender) { sender->next = std::exchange(first_free_, sender); }
+
+   private:
+    std::forward_list<Sender> senders_;
+    Sender* first_free_ = nullptr;
+  };
+
+  // `quantum` is in bytes, at least the largest packet. `pool` serves the state of the senders,
   // which an empty queue has returned.
-  SenderQueue(size_t quantum, std::pmr::memory_resource* memory)
-      : quantum_(static_cast<int>(quantum)), allocator_(memory) {}
+  SenderQueue(size_t quantum, SenderPool* pool)
+      : quantum_(static_cast<int>(quantum)), pool_(pool) {}
 
   [[nodiscard]] bool empty() const { return size() == 0; }
   [[nodiscard]] size_t size() const { return short_queue_.size() + classified_count_; }
@@ -82,7 +95,7 @@ class SenderQueue {
   // The senders that have packets or less than full credit, in the order of their next refill.
   IntrusiveQueue<Sender, &Sender::next> senders_;
   int quantum_;
-  std::pmr::polymorphic_allocator<> allocator_;
+  SenderPool* pool_;
   // A hash table of senders_. Only the buckets whose bit is set are initialized.
   std::bitset<kSenderBucketCount> is_bucket_used_;
   std::array<Sender*, kSenderBucketCount> buckets_;

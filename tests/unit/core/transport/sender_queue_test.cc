@@ -38,8 +38,8 @@ class SenderQueueTest : public testing::Test {
   }
 
   std::deque<Packet> packets_;
-  std::pmr::unsynchronized_pool_resource memory_;
-  SenderQueue queue_{kMtu, &memory_};
+  SenderQueue::SenderPool sender_pool_;
+  SenderQueue queue_{kMtu, &sender_pool_};
 };
 
 TEST_F(SenderQueueTest, SendersGetEqualBytesWhateverTheirFlowsAndPacketSizes) {
