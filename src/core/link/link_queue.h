@@ -79,6 +79,7 @@ class LinkQueue {
     const double units_per_ns =
         kDelayUnitsPerTarget / static_cast<double>(context_.limits.queue_target.count());
     const Duration backlog_time = GetBacklogTime(budget, rate);
+    PrefetchWaitingRecords(budget);
     while (!data_.empty() && HasBudget(budget, writer)) {
       Packet* packet = Pop(data_);
       PrefetchNextRecords();
@@ -119,11 +120,21 @@ class LinkQueue {
     return rate.GetTransferTime(backlog);
   }
 
-  // Records that have waited for a later batch have left the cache.
   void PrefetchNextRecords() const {
     if (data_.empty()) return;
     PrefetchLine(data_.front()->output().data());
     PrefetchLine(data_.front()->next);
+  }
+
+  // Records of earlier batches have left the cache, and the kernel would fetch them one by one.
+  void PrefetchWaitingRecords(double budget) const {
+    budget = std::min<double>(budget, DatagramBatch::kMaxSize);
+    for (const Packet* packet = data_.front();
+         packet != nullptr && budget > 0 && packet->queue_time < context_.now;
+         packet = packet->next) {
+      PrefetchBytes(packet->output().data(), packet->output_size);
+      budget -= packet->output_size;
+    }
   }
 
   // Takes each record's wait. A burst may exceed queue_timeout for as long again.

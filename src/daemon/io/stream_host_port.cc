@@ -4,6 +4,7 @@
 #include <cerrno>
 #include <utility>
 
+#include "base/prefetch.h"
 #include "base/system_time.h"
 #include "daemon/io/peer_queue.h"
 #include "daemon/io/socket_calls.h"
@@ -16,6 +17,8 @@ constexpr size_t kMaxConnectionCount = 8;
 constexpr double kMaxBufferSize = 256 << 10;
 // Small enough that the frames are still in the cache when they are taken.
 constexpr size_t kReadSize = 44 << 10;
+// Longer writes come from fast links, whose frames are still in the cache.
+constexpr size_t kMaxPrefetchedFrameCount = 20;
 // Small beside hold_timeout, and long enough that the queries cost nothing.
 constexpr Duration kProgressInterval = std::chrono::milliseconds(50);
 
@@ -184,6 +187,11 @@ bool StreamHostPort::PollReadProgress(TimePoint now) {
 size_t StreamHostPort::WriteBytes(std::span<const iovec> pieces, size_t& written_size) {
   if (!is_connected_) return 0;
   pieces = JoinSmallPieces(pieces);
+  // Frames that waited for their link have left the cache, and the kernel would fetch them one by
+  // one.
+  for (const iovec& piece : pieces.first(std::min(pieces.size(), kMaxPrefetchedFrameCount))) {
+    PrefetchBytes(piece.iov_base, piece.iov_len);
+  }
   const msghdr header{.msg_iov = const_cast<iovec*>(pieces.data()), .msg_iovlen = pieces.size()};
   OutputCommit& commit =
       storage_.commits.output.Set({storage_.counters.commits.count.Get(), written_size, {header}});
