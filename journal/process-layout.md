@@ -28,7 +28,7 @@ cost 6% more by that alone, since the others did not keep its code in the cache,
 | Prefetch of whole records that waited in a link queue, before the kernel copies them | -0.8% | -0.8% |
 | The same for a write to a stream port | -1.0% | |
 
-`cache-misses.md` had rejected huge pages at 6.4 GB, because each sparse pool got its own. Now the pools' first slots share one to three, and the
+`cache-misses.md` had rejected huge pages at 6.4 GB, because each sparse pool got its own. Now the pools' first slots share one or two, and the
 rest of each pool is still returned to the system. The allocator remains glibc's. Its tunable `glibc.malloc.hugetlb` was not tried: it
 needs an environment variable from every launcher, and faults huge pages in while the switch runs, which can wait for compaction.
 
@@ -36,7 +36,8 @@ Shared libraries with `-no-pie` were 4.2% slower than the static executable, and
 shared libraries. Debian's static libxxhash lacks the choice of vector width, so custody makes that choice itself.
 
 The older prefetches were removed one at a time, and all stay. They save: the next free buffer 1.8% of a ToR and 8.5% of an aggregation
-switch; the wires' per-rack counters 0.6% and 2.3%; each record's state before a datagram is handled 0.6% and 3.0%.
+switch; the wires' per-rack counters 0.6% and 2.3%; each record's state before a datagram is handled 0.6% and 3.0%; the next header in a link queue
+0.1% and 2.4%.
 
 ## No gain
 
@@ -48,6 +49,8 @@ switch; the wires' per-rack counters 0.6% and 2.3%; each record's state before a
 | 2 MB alignment of the position-independent executable | +0.5% | -0.4% |
 | Prefetch of the code's page table entries | +0.8% | +0.5% |
 | Prefetch of the wires' shared counters; of their last gaps | -0.1%; -0.2% | -0.5%; -0.8% |
+| Prefetch of the receive buffers; of the host read buffer | +0.2%; +0.5% | -0.6% |
+| The constructors' small objects in one block; its prefetch at each wake-up | 0.0%; -0.1% | +0.7%; -0.2% |
 | 16 gaps in a wire's schedule rather than 64 | 0.0% | -0.2% |
 | 1 or 4 receive buffers rather than 2 | +0.2%; +0.7% | +0.4%; +1.5% |
 | One copy and `sendto` rather than a gather list | -0.1% | -0.3% |
@@ -56,6 +59,19 @@ switch; the wires' per-rack counters 0.6% and 2.3%; each record's state before a
 
 The probe socket's BPF program costs the senders 0.95% of all CPU time. Clearing `SO_REUSEPORT` on the data socket bypasses it, and was done while under a quarter of the
 datagrams were probes. Those probes then caused 4 to 10% more wake-ups, which cost about as much.
+
+## The heap at full size
+
+One run of 32 pods on 32 cores, a 12 s swing, with a quarter of the switches for each row. CPU time, and mean memory at the end:
+
+| Huge pages of a ToR and of a transit switch | ToR | Aggregation |
+|---|---|---|
+| None | +6.9%, 5.1 MB | +3.1%, 3.5 MB |
+| 6 and 4 MB | 0, 8.1 MB | 0, 5.4 MB |
+| The same with 1,024 slots of each pool | +1.5%, 9.0 MB | +0.8%, 5.8 MB |
+| **4 and 2 MB**, chosen for memory | +2.4%, 7.3 MB | +1.8%, 4.8 MB |
+
+A dump of the heaps showed a bug in that run: the chunk that pads the heap up to the huge page reached into it, and wasted up to 2 MB of it. It is fixed.
 
 ## Saturation
 

@@ -16,7 +16,7 @@ void ExhaustHeapBelow(uintptr_t address) {
   for (size_t size = kHugePageSize; size > 0;
        size -= size > kMaxCachedSize ? size / 2 : alignof(std::max_align_t)) {
     void* chunk = std::malloc(size);
-    while (chunk != nullptr && reinterpret_cast<uintptr_t>(chunk) < address) {
+    while (chunk != nullptr && reinterpret_cast<uintptr_t>(chunk) + size <= address) {
       chunk = std::malloc(size);
     }
     std::free(chunk);
@@ -26,12 +26,10 @@ void ExhaustHeapBelow(uintptr_t address) {
 }  // namespace
 
 size_t ChooseHugePageHeapSize(bool is_tor, size_t rack_count, size_t memory_size) {
-  // The tables of more racks do not fit in one huge page beside the pools.
-  constexpr size_t kMaxSmallRackCount = 128;
-  const size_t transit_size = (rack_count > kMaxSmallRackCount ? 2 : 1) * kHugePageSize;
-  const size_t tor_size = transit_size + kHugePageSize;
-  if (rack_count * (tor_size + transit_size) > memory_size / 4) return 0;
-  return is_tor ? tor_size : transit_size;
+  constexpr size_t kTorSize = 2 * kHugePageSize;
+  constexpr size_t kTransitSize = kHugePageSize;
+  if (rack_count * (kTorSize + kTransitSize) > memory_size / 4) return 0;
+  return is_tor ? kTorSize : kTransitSize;
 }
 
 void ReserveHugePageHeap(size_t size) {

@@ -8,7 +8,7 @@ namespace suvi {
 
 inline constexpr size_t kHugePageSize = 2 << 20;
 
-// Returns the heap size that holds a switch's tables and the lowest slots of its pools. It is zero
+// Returns the heap size for a switch's tables and the lowest slots of its pools. It is zero
 // if those of a fabric of `rack_count` racks could take over a quarter of `memory_size` bytes.
 size_t ChooseHugePageHeapSize(bool is_tor, size_t rack_count, size_t memory_size);
 
