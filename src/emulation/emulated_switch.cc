@@ -86,6 +86,7 @@ void EmulatedSwitch::DeliverFrames() { parts_->core.DeliverFrames(); }
 
 void EmulatedSwitch::SetHostCoalescing(HostPortIndex port, bool is_coalescing) {
   parts_->core.GetHostPort(port).SetCoalescing(is_coalescing);
+  parts_->wires.timing().SetHostTap(port, is_coalescing);
 }
 
 void EmulatedSwitch::SetHostConnected(HostPortIndex port, bool is_connected) {

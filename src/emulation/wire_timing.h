@@ -42,12 +42,18 @@ class WireTiming {
 
   // Returns from when the switch may read the host's next frame.
   [[nodiscard]] TimePoint GetHostInputTime(HostPortIndex port) const {
-    return hosts_[port].input_end_time - input_lookahead_;
+    const HostLink& host = hosts_[port];
+    return host.input_end_time - (host.is_tap ? kTapInputLookahead : input_lookahead_);
   }
+  void SetHostTap(HostPortIndex port, bool is_tap) { hosts_[port].is_tap = is_tap; }
   // Returns when a frame that was first seen at `read_time` has crossed the host link.
   TimePoint ScheduleHostInput(HostPortIndex port, size_t frame_size, TimePoint read_time);
 
  private:
+  // A TAP port dates its queued frames, so its link stays busy without a lookahead, which would
+  // only hold small flows behind the frames that were read ahead. This covers a batch's own length.
+  static constexpr Duration kTapInputLookahead = std::chrono::microseconds(100);
+
   struct LinkOutput {
     Shaper shaper;
     WireSchedule schedule;
@@ -62,6 +68,7 @@ class WireTiming {
     Shaper shaper;
     WireSchedule schedule;
     TimePoint input_end_time;
+    bool is_tap = false;
   };
 
   const SwitchConfig& config_;

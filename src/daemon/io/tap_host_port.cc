@@ -38,6 +38,7 @@ TapHostPort::TapHostPort(const TapRecord& record, const SwitchConfig& config,
     : device_name_(record.device_name),
       namespace_watch_(record),
       max_lateness_(config.probe_period()),
+      rate_(config.host_ports[storage.port].rate),
       output_(storage),
       kernel_drop_count_(storage.counters.refused[RefusalReason::kTapKernelDrop]) {
   const NamespaceScope scope(record.namespace_name);
@@ -52,9 +53,8 @@ TapHostPort::TapHostPort(const TapRecord& record, const SwitchConfig& config,
     // Earlier drops were counted by an earlier process, or happened on a dead link.
     kernel_drop_total_ = ReadKernelDropTotal().value_or(0);
   }
-  input_ =
-      std::make_unique<TapInputQueue>(GetQueueLimits(config, config.host_ports[storage.port].rate),
-                                      std::move(can_accept_flow), storage);
+  input_ = std::make_unique<TapInputQueue>(GetQueueLimits(config, rate_),
+                                           std::move(can_accept_flow), storage);
 }
 
 HostIoState TapHostPort::ExportState() const {
@@ -143,7 +143,10 @@ void TapHostPort::ReadDevice() {
 
 std::optional<Bytes> TapHostPort::ReadFrame() {
   if (std::exchange(should_read_device_, false) && device_.is_open()) ReadDevice();
-  return input_->Pop(batch_time_);
+  const std::optional<Bytes> frame =
+      input_->Pop(batch_time_, std::max(link_time_, earliest_input_time_));
+  if (frame) link_time_ = std::max(link_time_, input_time()) + rate_.GetTransferTime(frame->size());
+  return frame;
 }
 
 size_t TapHostPort::WriteFrames(std::span<const iovec> frames) {

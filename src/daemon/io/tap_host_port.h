@@ -54,6 +54,9 @@ class TapHostPort final : public HostPortIo {
   // the switch is paused: this is the previous batch's time, at most max_lateness_ ago.
   TimePoint earliest_input_time_;
   Duration max_lateness_;
+  Rate rate_;
+  // When the frames that ReadFrame has returned will have crossed the link.
+  TimePoint link_time_;
   // kNever if input_ has released its memory since the last read.
   TimePoint memory_release_time_ = kNever;
   bool is_input_polled_ = false;

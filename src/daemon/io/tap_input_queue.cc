@@ -15,6 +15,8 @@ constexpr size_t kMaxSlotOverhead = 6;
 constexpr size_t kOverflowDivisor = 64;
 // Beyond this many flows, a new one has no priority. That bounds the number of empty flows.
 constexpr size_t kMaxPriorityFlowCount = 1024;
+// Bounds the work of FindEarlierFlow. Nearly every flow in old_flows_ has a backlog.
+constexpr size_t kMaxSearchedFlowCount = 8;
 
 }  // namespace
 
@@ -126,9 +128,25 @@ TapInputQueue::FlowList* TapInputQueue::SelectFlow() {
   return nullptr;
 }
 
-std::optional<Bytes> TapInputQueue::Pop(TimePoint now) {
+TapInputQueue::Flow& TapInputQueue::FindEarlierFlow(Flow& flow) {
+  size_t searched_count = 0;
+  for (Flow& other : old_flows_) {
+    if (++searched_count > kMaxSearchedFlowCount) break;
+    if (!other.entries.empty() &&
+        other.entries.front()->push_time < flow.entries.front()->push_time &&
+        can_accept_flow_(other.key)) {
+      return other;
+    }
+  }
+  return flow;
+}
+
+std::optional<Bytes> TapInputQueue::Pop(TimePoint now, TimePoint link_time) {
   while (FlowList* list = SelectFlow()) {
-    Flow& flow = list->front();
+    Flow& selected = list->front();
+    // A flow that is served out of turn repays that from its deficit.
+    Flow& flow =
+        selected.entries.front()->push_time > link_time ? FindEarlierFlow(selected) : selected;
     last_push_time_ = flow.entries.front()->push_time;
     Bytes frame = store_.GetFrame(*flow.entries.front());
     const bool is_taken = !SignalCongestion(flow, frame, now - last_push_time_, now);

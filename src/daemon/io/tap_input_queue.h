@@ -52,7 +52,9 @@ class TapInputQueue {
   // capacity.
   size_t Push(const VirtioHeader& header, MutableBytes buffer, TimePoint now);
   // Returns the next frame, which the core must take before the next call of any function.
-  std::optional<Bytes> Pop(TimePoint now);
+  // `link_time` is when the link became free for it. A frame that was pushed later gives way to an
+  // earlier one, so that a late batch leaves the link no idle time.
+  std::optional<Bytes> Pop(TimePoint now, TimePoint link_time = kNever);
   // When the frame that Pop returned last was pushed.
   [[nodiscard]] TimePoint last_push_time() const { return last_push_time_; }
   // Returns the memory of earlier backlogs to the system. The queue must be empty.
@@ -81,6 +83,8 @@ class TapInputQueue {
   void AppendEntry(Flow& flow, Entry entry);
   // Returns the list whose front is the flow to serve, or null.
   FlowList* SelectFlow();
+  // Returns an accepted flow whose next frame was pushed before that of `flow`, or else `flow`.
+  Flow& FindEarlierFlow(Flow& flow);
   // Replaces `frame`, which has waited for `delay`, by a marked copy, or returns true to drop it.
   bool SignalCongestion(Flow& flow, Bytes& frame, Duration delay, TimePoint now);
   void DropFromLargestFlows();

@@ -29,7 +29,7 @@ class TapInputQueueTest : public testing::Test {
   std::vector<uint16_t> PopIds(size_t count = SIZE_MAX) {
     std::vector<uint16_t> ids;
     while (ids.size() < count) {
-      const std::optional<Bytes> frame = queue_.Pop(now_);
+      const std::optional<Bytes> frame = queue_.Pop(now_, link_time_);
       if (!frame) break;
       storage_.CountFrame();
       ids.push_back(LoadInteger<uint16_t>(&(*frame)[kEthernetHeaderSize + kIpv4IdOffset]));
@@ -51,6 +51,7 @@ class TapInputQueueTest : public testing::Test {
   }
 
   TimePoint now_;
+  TimePoint link_time_ = kNever;
   std::optional<uint32_t> rejected_hash_;
   size_t marked_count_ = 0;
   TestStorage storage_;
@@ -67,6 +68,17 @@ TEST_F(TapInputQueueTest, SmallFlowPassesTheRestOfALargeSegment) {
   EXPECT_THAT(PopIds(2), ElementsAre(500, 2));
   EXPECT_EQ(PopIds().size(), 57);
   EXPECT_TRUE(queue_.empty());
+}
+
+TEST_F(TapInputQueueTest, BacklogUsesTheLinkTimeBeforeANewFlowArrived) {
+  Push({.payload_size = 60'000}, MakeGsoHeader(1000));
+  EXPECT_THAT(PopIds(2), ElementsAre(0, 1));
+  link_time_ = now_;
+  now_ += 1ms;
+  Push({.port = 2, .id = 500, .payload_size = 1});
+  EXPECT_THAT(PopIds(3), ElementsAre(2, 3, 4));
+  link_time_ = now_;
+  EXPECT_THAT(PopIds(2), ElementsAre(500, 5));
 }
 
 TEST_F(TapInputQueueTest, NextQueueHasTheFramesThatTheCoreDidNotTake) {
