@@ -30,6 +30,8 @@ void HostPort::RestoreConnection(const HostConnectionState& state) {
   if (state.first_frame.empty()) return;
   const Bytes frame = Bytes(state.first_frame).subspan(kLengthPrefixSize);
   Packet* packet = egress_.RestoreStagedPacket(index_, state, frame.subspan(kEthernetHeaderSize));
+  // Its flow hash is not stored, so it is ordered like a fragment, which nothing passes.
+  packet->is_fragment = true;
   if (packet->owner == 0) ++staged_gateway_count_;
   Stage(packet, frame.first(sizeof(MacAddress)),
         LoadInteger<uint16_t>(&frame[2 * sizeof(MacAddress)]));

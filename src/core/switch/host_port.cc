@@ -3,16 +3,12 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include "core/switch/segment_batching.h"
 #include "core/wire/flow_hash.h"
 
 namespace suvi {
 namespace {
 
-// As a NIC's interrupt moderation. A host acknowledges each write, so one write for each two frames
-// spends 3.5% of every link on acknowledgments; see journal/segmentation-offload.md.
-constexpr Duration kMaxCoalescingDelay = std::chrono::milliseconds(1);
-// On a link that carries fewer frames in that time, a wait would gain too little.
-constexpr int kMinCoalescedFrameCount = 4;
 // A write of this many bytes makes the cost of its system call negligible. More staged frames would
 // leave the cache, and each write to a full socket would list them all again.
 constexpr double kMaxStagedSize = 256 << 10;
@@ -23,14 +19,6 @@ constexpr int kErrorBurstCount = 16;
 // One each for new sessions, their routes, and a request.
 constexpr int kRepairTimesToResume = 3;
 constexpr size_t kTcpFlagsOffset = 13;
-
-// Linux sets PSH in the last frame of each large segment and of each write.
-bool IsFollowedByMoreData(const Packet& packet, size_t host_mtu) {
-  const uint8_t* header = packet.ip_packet();
-  return packet.owner != 0 && 2 * size_t{packet.ip_size} > host_mtu && !packet.is_fragment &&
-         header[9] == IPPROTO_TCP &&
-         (header[(header[0] & 0x0f) * 4 + kTcpFlagsOffset] & (TH_PUSH | TH_FIN)) == 0;
-}
 
 bool IsPureTcpAck(Ipv4Packet packet) {
   const Bytes segment = packet.payload();
@@ -264,16 +252,10 @@ TimePoint HostPort::ResolveNeighbor() {
 }
 
 TimePoint HostPort::GetCoalescingDeadline(Rate rate) const {
-  const size_t host_mtu = context_.limits.host_mtu;
-  if (!is_coalescing_ || staged_byte_count_ > UINT16_MAX ||
-      rate.GetBytesIn(kMaxCoalescingDelay) < kMinCoalescedFrameCount * host_mtu) {
-    return TimePoint::min();
-  }
-  for (const Packet* packet = staged_.front(); packet != nullptr && HasCrossedLink(*packet);
-       packet = packet->next) {
-    if (!IsFollowedByMoreData(*packet, host_mtu)) return TimePoint::min();
-  }
-  return staged_.front()->ready_time + kMaxCoalescingDelay;
+  const TimePoint deadline = staged_.front()->ready_time +
+                             GetSegmentTimeout(rate, context_.limits.host_mtu, staged_byte_count_);
+  const Packet& last = *staged_.back();
+  return HasCrossedLink(last) ? deadline : std::min(deadline, last.ready_time);
 }
 
 TimePoint HostPort::Transmit() {
@@ -297,12 +279,20 @@ TimePoint HostPort::Transmit() {
       Stage(packet, neighbor_.mac(), kIpv4EtherType);
     }
     if (staged_.empty()) return send_time <= context_.now ? kNever : send_time;
-    if (TimePoint deadline = GetCoalescingDeadline(status.rate); deadline > context_.now) {
-      const Packet& last = *staged_.back();
-      if (!HasCrossedLink(last)) deadline = std::min(deadline, last.ready_time);
-      return deadline;
+    const size_t complete_count =
+        is_coalescing_
+            ? MoveCompleteSegmentsToFront(staged_, context_.now, context_.limits.host_mtu)
+            : 0;
+    if (is_coalescing_ && complete_count == 0) {
+      const TimePoint deadline = GetCoalescingDeadline(status.rate);
+      if (deadline > context_.now) return deadline;
     }
-    budget -= static_cast<double>(WriteStagedFrames());
+    budget -=
+        static_cast<double>(WriteStagedFrames(complete_count > 0 ? complete_count : SIZE_MAX));
+    if (complete_count > 0 && !may_have_partial_write_) {
+      egress_.SetHostBlocked(index_, false);
+      continue;
+    }
     const bool is_blocked = !staged_.empty() && HasCrossedLink(*staged_.front());
     egress_.SetHostBlocked(index_, is_blocked);
     // The driver runs a batch when the host reads again.
@@ -314,12 +304,13 @@ TimePoint HostPort::Transmit() {
 }
 
 // Returns the number of frame bytes that were written.
-size_t HostPort::WriteStagedFrames() {
+size_t HostPort::WriteStagedFrames(size_t max_frame_count) {
   std::array<iovec, WriteProgress::kMaxFrameCount> frames;
   std::array<FrameEntry, WriteProgress::kMaxFrameCount> entries;
   size_t frame_count = 0;
   for (Packet* packet = staged_.front();
-       packet != nullptr && frame_count < frames.size() && HasCrossedLink(*packet);
+       packet != nullptr && frame_count < std::min(frames.size(), max_frame_count) &&
+       HasCrossedLink(*packet);
        packet = packet->next) {
     entries[frame_count] = egress_.DescribeFrame(index_, *packet);
     frames[frame_count++] = {packet->output().data(), packet->output_size};

@@ -64,9 +64,9 @@ class HostPort {
   [[nodiscard]] bool HasCrossedLink(const Packet& packet) const {
     return packet.ready_time <= context_.now;
   }
-  // Returns until when the frames that have crossed the link wait for later ones.
+  // Returns until when staged frames, none of which completes a segment, wait for later ones.
   [[nodiscard]] TimePoint GetCoalescingDeadline(Rate rate) const;
-  size_t WriteStagedFrames();
+  size_t WriteStagedFrames(size_t max_frame_count);
   void DiscardAbandonedFrames();
 
   SwitchContext& context_;

@@ -18,8 +18,8 @@ constexpr double kShaperRateFraction = 0.99;
 // Makes up for a shaper timer that fires late.
 constexpr Duration kShaperBurstTime = std::chrono::milliseconds(2);
 // TCP keeps two or three large segments of each flow in the shaper, so a flow's own delay there is
-// a multiple of this.
-constexpr Duration kLargeSegmentTime = std::chrono::milliseconds(1);
+// a multiple of this. The receiver acknowledges each segment, so shorter ones cost link time.
+constexpr Duration kLargeSegmentTime = std::chrono::milliseconds(2);
 constexpr uint32_t kTcpHashBits = 8;
 constexpr uint32_t kOtherHashBits = 4;
 constexpr uint32_t kClassCount = (1 << kTcpHashBits) + (1 << kOtherHashBits);

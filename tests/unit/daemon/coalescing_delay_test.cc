@@ -71,9 +71,14 @@ TEST_F(CoalescingDelayTest, PushEndsTheWait) {
   EXPECT_THAT(Transfer({{}, {}, {}, {.flags = kTcpAck | kTcpPush}}, 600us), ElementsAre(4));
 }
 
-TEST_F(CoalescingDelayTest, WaitEndsAfterOneMillisecond) {
-  EXPECT_THAT(Transfer({{}, {}}, 1100us), ElementsAre());
+TEST_F(CoalescingDelayTest, WaitEndsAfterTheTimeout) {
+  EXPECT_THAT(Transfer({{}, {}}, 2600us), ElementsAre());
   EXPECT_THAT(Transfer({}, 200us), ElementsAre(2));
+}
+
+TEST_F(CoalescingDelayTest, OtherFlowPassesAnIncompleteSegment) {
+  EXPECT_THAT(Transfer({{}, {}, {.protocol = IPPROTO_UDP}}, 600us), ElementsAre(1));
+  EXPECT_THAT(Transfer({{.flags = kTcpAck | kTcpPush}}, 300us), ElementsAre(3));
 }
 
 TEST_F(CoalescingDelayTest, OtherFramesNeverWait) {
