@@ -23,6 +23,9 @@ constexpr Duration kLargeSegmentTime = std::chrono::milliseconds(2);
 constexpr uint32_t kTcpHashBits = 8;
 constexpr uint32_t kOtherHashBits = 4;
 constexpr uint32_t kClassCount = (1 << kTcpHashBits) + (1 << kOtherHashBits);
+// A TCP flow under this share of the link never waits for another flow's large segment. More bulk
+// flows than it allows exceed the shaper's rate together, and the ToR's fair queue marks them.
+constexpr double kGuaranteedTcpShare = 1.0 / 64;
 // 1:100, the first of kClassCount leaves under the root class 1:1.
 constexpr uint32_t kFirstClass = 0x10100;
 
@@ -90,7 +93,6 @@ std::string PrepareShaperClasses(const Topology& topology, HostLocation host,
 
   // HTB takes whole bytes per second.
   const double shaper_bps = std::max(kShaperRateFraction * rate.bits_per_second(), 8.0);
-  const double class_bps = std::max(shaper_bps / kClassCount, 8.0);
   const auto burst_size = std::clamp<size_t>(rate.GetBytesIn(kShaperBurstTime), 1, INT32_MAX);
   const std::string limits =
       fmt::format("ceil {:.0f}bit cburst {} quantum {}", shaper_bps, burst_size,
@@ -99,6 +101,8 @@ std::string PrepareShaperClasses(const Topology& topology, HostLocation host,
       fmt::format("class {} dev {} parent 1: classid 1:1 htb rate {:.0f}bit burst {} {}\n", verb,
                   device_name, shaper_bps, burst_size, limits);
   for (uint32_t index = 0; index < kClassCount; ++index) {
+    const double share = index >= (1 << kOtherHashBits) ? kGuaranteedTcpShare : 1.0 / kClassCount;
+    const double class_bps = std::max(share * shaper_bps, 8.0);
     commands +=
         fmt::format("class {} dev {} parent 1:1 classid 1:{:x} htb rate {:.0f}bit burst {} {}\n",
                     verb, device_name, (kFirstClass + index) & 0xffff, class_bps,
