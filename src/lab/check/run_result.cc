@@ -115,11 +115,14 @@ RunResult EvaluateRun(const Topology& topology, const FlowTable& flows, HostReco
   // Memory peaks here, so each table of `records` is freed after its last use.
   records.receivers = std::vector<ReceiverRecord>();
   result.flows = EvaluateFlows(evidence, flows, std::exchange(records.senders, {}));
-  for (const FlowResult& flow : result.flows) {
-    result.flow_ids.append(flows.GetId(flow.index)).push_back('\0');
-  }
+  const auto copy_flow_ids = [&] {
+    for (const FlowResult& flow : result.flows) {
+      result.flow_ids.append(flows.GetId(flow.index)).push_back('\0');
+    }
+  };
+  RunInParallel(flows.size(), {copy_flow_ids,
+                               [&] { hosts.flow_digest = ComputeFlowResultDigest(result.flows); }});
   hosts.flow_count = result.flows.size();
-  hosts.flow_digest = ComputeFlowResultDigest(result.flows);
   result.Evaluate();
   return result;
 }

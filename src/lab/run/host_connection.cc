@@ -110,6 +110,8 @@ void HostConnection::WriteFrames(TimePoint now, MutableBytes buffer) {
   if (!unsent_frames_.empty()) {
     const size_t sent_size = Send(unsent_frames_);
     unsent_frames_.erase(unsent_frames_.begin(), unsent_frames_.begin() + sent_size);
+    // Thousands of hosts would each keep the memory of two batches.
+    if (unsent_frames_.empty()) unsent_frames_.shrink_to_fit();
   }
   for (bool is_buffer_full = true; is_buffer_full && unsent_frames_.empty();) {
     size_t size = 0;

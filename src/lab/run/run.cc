@@ -201,6 +201,8 @@ RunResult RunFlows(const Fabric& fabric, const FlowTable& flows, const RunOption
   auto [evidence, records] = RunTraffic(fabric, flows, options, run_id);
   // The evaluation's large tables cannot reuse the small blocks that the collector has freed.
   malloc_trim(0);
+  // Its temporary tables must return to the system, rather than to the arena of one thread.
+  mallopt(M_MMAP_THRESHOLD, 4 << 20);
   options.on_progress("writing the results");
   RunResult result = EvaluateRun(fabric.topology(), flows, std::move(records), std::move(evidence),
                                  {.run_id = run_id});

@@ -4,8 +4,9 @@
 
 namespace suvi {
 
-DependencyGraph::DependencyGraph(const FlowTable& flows)
-    : flows_(flows), offsets_(flows.size() + flows.job_names().size() + 1) {
+DependencyGraph::DependencyGraph(const FlowTable& flows) : flows_(flows) {
+  if (!flows.has_dependencies()) return;
+  offsets_.resize(event_count() + 1);
   for (FlowIndex flow = 0; flow < flows.size(); ++flow) {
     for (const Dependency dependency : flows.GetDependencies(flow))
       ++offsets_[GetEvent(dependency)];

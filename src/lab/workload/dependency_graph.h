@@ -16,12 +16,13 @@ class DependencyGraph {
   // `flows` must outlive the graph.
   explicit DependencyGraph(const FlowTable& flows);
 
-  [[nodiscard]] size_t event_count() const { return offsets_.size() - 1; }
+  [[nodiscard]] size_t event_count() const { return flows_.size() + flows_.job_names().size(); }
   [[nodiscard]] EventIndex GetEvent(Dependency dependency) const {
     return dependency.index + (dependency.is_job ? flows_.size() : 0);
   }
   [[nodiscard]] EventIndex GetJobEvent(JobIndex job) const { return GetEvent({job, true}); }
   [[nodiscard]] std::span<const FlowIndex> GetDependents(EventIndex event) const {
+    if (dependents_.empty()) return {};
     return {dependents_.data() + offsets_[event], offsets_[event + 1] - offsets_[event]};
   }
 

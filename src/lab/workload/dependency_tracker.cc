@@ -15,7 +15,7 @@ DependencyTracker::DependencyTracker(const FlowTable& flows, const HostPlacement
       graph_(flows),
       silence_timeout_(silence_timeout),
       release_(std::move(release)),
-      open_dependency_counts_(flows.size()),
+      open_dependency_counts_(flows.has_dependencies() ? flows.size() : 0),
       open_member_counts_(flows.job_names().size()),
       open_part_counts_(flows.job_names().size()),
       peers_(placement.active_hosts.size()) {
@@ -30,9 +30,9 @@ DependencyTracker::DependencyTracker(const FlowTable& flows, const HostPlacement
   for (FlowIndex flow = 0; flow < flows.size(); ++flow) {
     if (GetMachine(flow) != placement.local_machine) continue;
     ++local_flow_count;
-    open_dependency_counts_[flow] = flows.GetDependencies(flow).size();
     AwaitRemoteEvents(flow);
     for (const Dependency dependency : flows.GetDependencies(flow)) {
+      ++open_dependency_counts_[flow];
       if (dependency.is_job) is_job_awaited[dependency.index] = true;
     }
     const JobIndex job = flows[flow].job;

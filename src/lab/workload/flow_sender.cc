@@ -19,6 +19,7 @@ FlowSender::FlowSender(TrafficContext& context, HostIndex host, NoticeQueue& not
       notices_(notices) {
   const std::vector<FlowIndex> flows = std::move(context.independent_flows[host]);
   start_times_.reserve(flows.size());
+  long_timers_.Reserve(flows.size());
   for (const FlowIndex flow : flows) start_times_.emplace_back(context.flows[flow].start, flow);
   std::ranges::sort(start_times_, std::greater<>());
 }

@@ -40,6 +40,7 @@ class FlowSender {
  private:
   using Timer = std::pair<Duration, FlowIndex>;
   struct TimerQueue : std::priority_queue<Timer, std::vector<Timer>, std::greater<>> {
+    void Reserve(size_t timer_count) { c.reserve(timer_count); }
     // Returns the top levels of the heap, which hold most of the timers that expire next.
     [[nodiscard]] std::span<const Timer> GetTopTimers() const {
       return std::span(c).first(std::min<size_t>(c.size(), 7));

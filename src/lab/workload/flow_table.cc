@@ -11,7 +11,6 @@ void FlowTable::Reserve(size_t flow_count) {
   flows_.reserve(flow_count);
   ids_.reserve(flow_count * kTypicalIdSize);
   id_offsets_.reserve(flow_count + 1);
-  dependency_offsets_.reserve(flow_count + 1);
 }
 
 JobIndex FlowTable::AddJob(std::string name) {
@@ -33,6 +32,8 @@ FlowIndex FlowTable::AddFlow(const Flow& flow, std::span<const Dependency> after
   flows_.push_back(flow);
   ids_.append(id);
   id_offsets_.push_back(ids_.size());
+  if (after.empty()) return index;
+  dependency_offsets_.resize(index + 1, dependencies_.size());
   dependencies_.insert(dependencies_.end(), after.begin(), after.end());
   dependency_offsets_.push_back(dependencies_.size());
   return index;

@@ -82,6 +82,7 @@ class FlowTable {
   }
 
   [[nodiscard]] size_t size() const { return flows_.size(); }
+  [[nodiscard]] bool has_dependencies() const { return !dependencies_.empty(); }
   [[nodiscard]] const Flow& operator[](FlowIndex flow) const { return flows_[flow]; }
   [[nodiscard]] std::span<const Flow> flows() const { return flows_; }
   // Indexed by JobIndex, in order of first appearance.
@@ -90,6 +91,7 @@ class FlowTable {
     return {ids_.data() + id_offsets_[flow], id_offsets_[flow + 1] - id_offsets_[flow]};
   }
   [[nodiscard]] std::span<const Dependency> GetDependencies(FlowIndex flow) const {
+    if (flow + 1 >= dependency_offsets_.size()) return {};
     return {dependencies_.data() + dependency_offsets_[flow],
             dependency_offsets_[flow + 1] - dependency_offsets_[flow]};
   }
@@ -100,6 +102,7 @@ class FlowTable {
   std::string ids_;
   std::vector<uint32_t> id_offsets_ = {0};
   std::vector<Dependency> dependencies_;
+  // It ends with the last flow that has a dependency.
   std::vector<uint32_t> dependency_offsets_ = {0};
 };
 

@@ -43,10 +43,17 @@ class TrafficHost::Implementation {
 
   void PrefetchState() const {
     PrefetchObject(*this);
+    PrefetchObject(context_.records.host_loads[index_]);
     sender_.PrefetchQueues();
   }
 
-  void PrefetchDueFlows(Duration now) const { sender_.PrefetchDueFlows(now); }
+  void PrefetchDueFlows(Duration now) const {
+    sender_.PrefetchDueFlows(now);
+    const HostLoad& load = context_.records.host_loads[index_];
+    for (const ByteSeries* series : {&load.sent, &load.received}) {
+      if (!series->bytes.empty()) PrefetchObject(series->bytes.back());
+    }
+  }
 
   void PrefetchReceivedFlow(Bytes frame) const {
     if (const std::optional<FlowIndex> flow = context_.codec.PeekFlow(frame)) {
