@@ -86,12 +86,14 @@ void DependencyTracker::EndLocalEvent(EventIndex event, Duration now, NoticeQueu
 void DependencyTracker::ApplyEvent(EventIndex event, Duration now) {
   if (event == finish_event()) return;
   if (event >= flows_.size() && --open_part_counts_[event - flows_.size()] != 0) return;
+  std::vector<FlowIndex> released_flows;
   for (const FlowIndex dependent : graph_.GetDependents(event)) {
     if (GetMachine(dependent) == placement_.local_machine &&
         --open_dependency_counts_[dependent] == 0) {
-      release_(dependent, now);
+      released_flows.push_back(dependent);
     }
   }
+  release_(released_flows, now);
 }
 
 void DependencyTracker::Publish(uint32_t machine, EventIndex event, NoticeQueue& output) {

@@ -34,7 +34,7 @@ struct HostPlacement {
 // Thread-safe. Times count from the start of the run. `output` is the calling host's queue.
 class DependencyTracker {
  public:
-  using ReleaseFunction = std::function<void(FlowIndex flow, Duration now)>;
+  using ReleaseFunction = std::function<void(std::span<const FlowIndex> flows, Duration now)>;
 
   // `flows` and `placement` must outlive the tracker.
   DependencyTracker(const FlowTable& flows, const HostPlacement& placement,

@@ -36,16 +36,18 @@ Duration GetQueryInterval(const Settings& settings) {
                   std::min<Duration>(settings.hold_timeout / 5, std::chrono::seconds(1)));
 }
 
-void ReleaseFlow(TrafficContext& context, FlowIndex flow, Duration now) {
-  const Flow& row = context.flows[flow];
-  HostSharedState& host = context.shared_states[row.source];
-  {
+void ReleaseFlows(TrafficContext& context, std::span<const FlowIndex> flows, Duration now) {
+  std::vector<HostIndex> hosts_to_wake;
+  for (const FlowIndex flow : flows) {
+    const Flow& row = context.flows[flow];
+    HostSharedState& host = context.shared_states[row.source];
     const std::scoped_lock lock(host.mutex);
     context.records.senders[flow].scheduled_start = now + row.start;
     host.released_flows.push_back(flow);
-    if (host.has_released_flows.exchange(true)) return;
+    if (!host.has_released_flows.exchange(true)) hosts_to_wake.push_back(row.source);
   }
-  context.options.wake_host(row.source);
+  // Only now, so that a thread of many hosts wakes up once.
+  for (const HostIndex host : hosts_to_wake) context.options.wake_host(host);
 }
 
 }  // namespace
@@ -61,7 +63,9 @@ TrafficContext::TrafficContext(const Topology& fabric_topology, const FlowTable&
       // A packet and its answer can each be held for hold_timeout and still arrive.
       silence_timeout(2 * topology.settings.hold_timeout + 4 * query_interval),
       tracker(flows, placement, silence_timeout,
-              [this](FlowIndex flow, Duration now) { ReleaseFlow(*this, flow, now); }),
+              [this](std::span<const FlowIndex> released_flows, Duration now) {
+                ReleaseFlows(*this, released_flows, now);
+              }),
       receive_states(flows.size()),
       independent_flows(topology.addresses.host_count()),
       shared_states(topology.addresses.host_count()) {
