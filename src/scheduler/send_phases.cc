@@ -9,8 +9,9 @@ constexpr double kTorStageLength = 1.5;
 constexpr double kStaggeredTorStageLength = 2;
 // A shorter stage would end before the next tier has woken up.
 constexpr Duration kMinStageDuration = std::chrono::microseconds(60);
-// A shorter one often ends before its own tier has finished a batch.
-constexpr Duration kReliableStageDuration = std::chrono::microseconds(150);
+// Groups lengthen a step at full load by about one interval. That is worth their saving only where
+// several switches share each core, which is where `auto` chooses an interval of this length.
+constexpr Duration kMinStaggeredInterval = std::chrono::milliseconds(5);
 // The probe period is at least this long, so each link sends that often anyway.
 constexpr int kStaggeredIntervalCount = 2;
 // A link that carries more in one cycle needs several datagrams for it.
@@ -29,15 +30,9 @@ double GetStageLength(int top_tier, int group_count) {
 
 }  // namespace
 
-int SendPhases::ChooseGroupCount(int top_tier, int plane_count, Rate link_rate,
-                                 Duration batch_interval) {
-  if (link_rate.GetBytesIn(kStaggeredIntervalCount * batch_interval) > kMaxDatagramSize) return 1;
-  const auto has_stages_of = [&](int group_count, Duration duration) {
-    return plane_count >= group_count &&
-           GetStageLength(top_tier, group_count) * batch_interval >= duration;
-  };
-  if (has_stages_of(2, kReliableStageDuration)) return 2;
-  return has_stages_of(4, kMinStageDuration) ? 4 : 1;
+int SendPhases::ChooseGroupCount(Rate link_rate, Duration batch_interval) {
+  const double cycle_size = link_rate.GetBytesIn(kStaggeredIntervalCount * batch_interval);
+  return batch_interval >= kMinStaggeredInterval && cycle_size <= kMaxDatagramSize ? 2 : 1;
 }
 
 SendPhases::SendPhases(int top_tier, int group_count, Duration batch_interval)

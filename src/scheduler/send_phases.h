@@ -15,8 +15,7 @@ namespace suvi {
 class SendPhases {
  public:
   // The count for `send_groups: auto` on one machine. `link_rate` is that of the slowest link.
-  [[nodiscard]] static int ChooseGroupCount(int top_tier, int plane_count, Rate link_rate,
-                                            Duration batch_interval);
+  [[nodiscard]] static int ChooseGroupCount(Rate link_rate, Duration batch_interval);
 
   SendPhases(int top_tier, int group_count, Duration batch_interval);
 

@@ -250,7 +250,7 @@ int ResolveSendGroupCount(const Topology& topology) {
     return static_cast<int>(std::bit_floor(std::min<uint32_t>(*settings.send_groups, plane_count)));
   }
   return SendPhases::ChooseGroupCount(
-      ComputeTopTier(topology), plane_count,
+
       std::ranges::min(topology.links, {}, &TopologyLink::rate).rate,
       settings.batch_interval.value());
 }

@@ -55,17 +55,10 @@ TEST(SendPhasesTest, GroupsHalveTheWakeUpsAboveTheTors) {
   }
 }
 
-TEST(SendPhasesTest, GroupsAreChosenOnlyWhereTheySaveDatagramsAndTheirStagesFit) {
-  const auto choose_count = [](int plane_count, double bits_per_second, Duration interval) {
-    return SendPhases::ChooseGroupCount(2, plane_count, Rate::FromBitsPerSecond(bits_per_second),
-                                        interval);
-  };
-  EXPECT_EQ(choose_count(8, 5e6, 25ms), 2);
-  EXPECT_EQ(choose_count(4, 100e6, 500us), 4);
-  EXPECT_EQ(choose_count(1, 5e6, 25ms), 1);
-  EXPECT_EQ(choose_count(2, 100e6, 500us), 1);
-  EXPECT_EQ(choose_count(4, 1e9, 500us), 1);
-  EXPECT_EQ(choose_count(4, 100e6, 50us), 1);
+TEST(SendPhasesTest, GroupsAreChosenOnlyWhereTheySaveDatagramsOnAPackedMachine) {
+  EXPECT_EQ(SendPhases::ChooseGroupCount(Rate::FromBitsPerSecond(5e6), 25ms), 2);
+  EXPECT_EQ(SendPhases::ChooseGroupCount(Rate::FromBitsPerSecond(100e6), 25ms), 1);
+  EXPECT_EQ(SendPhases::ChooseGroupCount(Rate::FromBitsPerSecond(100e6), 500us), 1);
 }
 
 }  // namespace
