@@ -31,6 +31,7 @@ Figures here are from the code of that moment; `docs/` has the current ones.
 | [overload.md](overload.md) | Backpressure when CPU time runs out |
 | [exact-wires.md](exact-wires.md) | Serialization that overlaps with batching |
 | [adaptive-batching.md](adaptive-batching.md) | When a batch runs, and wake-ups in tier order |
+| [send-groups.md](send-groups.md) | Planes that take turns to send, and where the tail of a step comes from |
 | [auto-intervals.md](auto-intervals.md) | `batch_interval` and `probe_period` |
 | [cpu-pinning.md](cpu-pinning.md), [scheduler-weights.md](scheduler-weights.md) | Packing 832 switches on 32 cores |
 | [placement.md](placement.md) | Which machine runs which switch |

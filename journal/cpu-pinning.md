@@ -42,3 +42,14 @@ against 1.4 to 1.5 s unpinned. Setting the affinity from the parent after the `e
 
 Pin from 16 switches for each core on, where CPU time limits the link rate that a machine can carry.
 The threshold itself is not measured. On a machine that also does other heavy work, use `--no-pin`.
+
+## The hosts of `suvi run`
+
+Their threads were free to move, so most frames crossed between cores on their way into and out of a ToR. Each thread now has the cores of its ToRs. The switches' cores in a short swing:
+
+| | Free | With the ToRs |
+|---|---|---|
+| 8 pods, two fabrics at once, then with their cores swapped | 4.67, 4.86 | 4.35, 4.27 |
+| 32 pods, one run each | 22.8 | 21.6 |
+
+One thread for each pod instead of six gained nothing on 32 pods (22.0). A core that is slower than the others can no longer shed its hosts.
