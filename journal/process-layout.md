@@ -24,7 +24,7 @@ cost 6% more by that alone, since the others did not keep its code in the cache,
 | A static executable at fixed addresses | -8.1% | -5.4% |
 | ASLR again (`-static-pie`), the default | +3.2% | +2.3% |
 | Host listeners behind one epoll descriptor | -1.4% | |
-| Prefetch of the delay line's next entry | -2.6% | |
+| Prefetch of the delay line's next entry, while it held the deferred records | -2.6% | |
 | Prefetch of whole records that waited in a link queue, before the kernel copies them | -0.8% | -0.8% |
 | The same for a write to a stream port | -1.0% | |
 
@@ -86,3 +86,6 @@ A dump of the heaps showed a bug in that run: the chunk that pads the heap up to
 
 85% of the bound allows about 5 µs for each packet. The kernel and the hosts alone take 5.6, so no saving of user time reaches it. In a later series, with 22.6
 and 23.9 Gbit/s as the baseline, 2 ms batches carried 26.1. `ingress_buffer=256` removed nearly all of the ToRs' 400,000 page faults, but carried 20.6.
+
+With all kept changes, three alternating runs carried 18.5, 21.4 and 21.6 Gbit/s, against 20.3, 20.4 and 24.0 at 07cec71. The ToRs cost 4.2 to 4.8 µs
+against 3.4 to 4.0, and have twice the page faults, 88% of them in the copy of a packet to a new buffer.
