@@ -22,6 +22,7 @@ Figures here are from the code of that moment; `docs/` has the current ones.
 | [probe-budget.md](probe-budget.md) | Fresh loads within 2% of a link |
 | [delay-cost.md](delay-cost.md) | A lasting delay as a cost |
 | [balance-after-faults.md](balance-after-faults.md) | Expiring queues, flowlet epochs, excluded hops, overflow onto lossy links |
+| [balance-failures.md](balance-failures.md) | Backlogs that end, slow hops behind shared queues, and what no switch can foresee |
 | [switch-process.md](switch-process.md) | The event loop and sockets |
 | [system-assumptions.md](system-assumptions.md) | What the code assumes of Linux, QEMU and systemd |
 | [switch-cost.md](switch-cost.md) | What limits one switch on one core |

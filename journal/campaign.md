@@ -229,3 +229,27 @@ These come from the earlier sweeps, and have no fix. All but 1200099173 and 2004
 | `crashes` 2040054770 | A longer route | A degraded link recovered 0.45 P before the check |
 | Sweep 2008001 | `balance`, at 90% | With three delayed links, a fast one stays at 89 to 90% although the busiest hop now counts. The rest of the cause is not traced |
 | Sweep 2004801 | `balance`, at 90% | Many links of one pod lose 5%, and the shares swing. Not traced further |
+
+## Stale waits after pauses
+
+Simulated. [balance-failures.md](balance-failures.md) has the sweep's seeds. Seven of the eleven late seeds had four causes. The first three fixes were also switched off alone, or on alone, to tell it from a mere change of course.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 3000160854 | A sample was limited to four times the estimate, but each sample of one flight raised that limit for the next | The limit changes once in a round trip |
+| 1200009694, 2020033667 | Two pacing pauses of up to 70 P each, computed while a switch was overloaded | An idle channel that still has to pause asks for a report. Forgetting the pause would let sparse channels escape pacing |
+| 2020050178 | Each arrival of a new packet cancelled the jitter of the retry that it had displaced | Only a retry's arrival does |
+| 3000086465, 3000816803, 2020056337 | An outage kept the flight as the window, but the flight grows while no report comes. Over four pauses it went from 17 to 64 KB, and the resumed ToR acknowledged it all at once | Half of it remains after two round trips of silence |
+
+The bystander checks with pauses in the first million seeds, by the delay that the pauses added:
+
+| The window after a silence | Over 4 P | Over 6 P | Over 8 P | Worst, P |
+|---|---|---|---|---|
+| The flight | 50 | 19 | 8 | 13.5 |
+| Four packets once the report is overdue | 25 | 5 | 2 | 8.6 |
+| Four packets after three round trips | 21 | 5 | 1 | 8.1 |
+| **Half of the flight after two** | 22 | 2 | 0 | 7.1 |
+
+On four pods of `bench/underlay_delay.py`, six seeds resend 0.11% instead of 0.15%, and 0.28% instead of 0.32% with faults.
+
+The causes of 3000512808, 2000067025, 2040054770, 2020089313 and 1200099173 remain, as listed above. Two to four of them fail, depending on the build.
