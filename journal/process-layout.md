@@ -24,7 +24,7 @@ cost 6% more by that alone, since the others did not keep its code in the cache,
 | A static executable at fixed addresses | -8.1% | -5.4% |
 | ASLR again (`-static-pie`), the default | +3.2% | +2.3% |
 | Host listeners behind one epoll descriptor | -1.4% | |
-| Prefetch of the delay line's next entry, while it held the deferred records | -2.6% | |
+| Prefetch of the delay line's next entry, while it held the deferred records; removed with them | -2.6% | |
 | Prefetch of whole records that waited in a link queue, before the kernel copies them | -0.8% | -0.8% |
 | The same for a write to a stream port | -1.0% | |
 

@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "base/ids.h"
-#include "base/prefetch.h"
 #include "base/units.h"
 
 namespace suvi {
@@ -28,7 +27,7 @@ class DelayLine {
     free_buffers_.pop_back();
     buffers_[buffer_index].assign(bytes.begin(), bytes.end());
     byte_count_ += bytes.size() + kEntryOverhead;
-    heap_.push_back({due_time, push_count_++, buffers_[buffer_index], buffer_index, port});
+    heap_.push_back({due_time, push_count_++, buffer_index, port});
     std::push_heap(heap_.begin(), heap_.end(), IsLater());
     return true;
   }
@@ -40,10 +39,9 @@ class DelayLine {
       std::pop_heap(heap_.begin(), heap_.end(), IsLater());
       const Entry entry = heap_.back();
       heap_.pop_back();
-      // The entries have left the cache since an earlier batch stored them.
-      if (deadline() <= now) PrefetchBytes(heap_.front().bytes.data(), heap_.front().bytes.size());
-      handle(entry.port, entry.bytes, entry.due_time);
-      byte_count_ -= entry.bytes.size() + kEntryOverhead;
+      const Bytes bytes = buffers_[entry.buffer_index];
+      handle(entry.port, bytes, entry.due_time);
+      byte_count_ -= bytes.size() + kEntryOverhead;
       free_buffers_.push_back(entry.buffer_index);
     }
   }
@@ -55,7 +53,6 @@ class DelayLine {
   struct Entry {
     TimePoint due_time;
     uint64_t push_index;
-    Bytes bytes;
     uint32_t buffer_index;
     PortIndex port;
   };
