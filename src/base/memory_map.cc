@@ -12,10 +12,23 @@
 #include "base/prefetch.h"
 
 namespace suvi {
+namespace {
 
-MemoryMap::MemoryMap(size_t size, int flags, int descriptor)
+// Returns a multiple of kHugePageSize at which `size` bytes are unmapped, or null.
+void* FindAlignedAddress(size_t size) {
+  if (size < kHugePageSize) return nullptr;
+  size_t space = size + kHugePageSize;
+  void* address = mmap(nullptr, space, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (address == MAP_FAILED) return nullptr;
+  munmap(address, space);
+  return std::align(kHugePageSize, size, address, space);
+}
+
+}  // namespace
+
+MemoryMap::MemoryMap(size_t size, int flags, int descriptor, void* address_hint)
     : data_(nullptr, Unmapper{size}), size_(size) {
-  void* data = mmap(nullptr, size, PROT_READ | PROT_WRITE, flags, descriptor, 0);
+  void* data = mmap(address_hint, size, PROT_READ | PROT_WRITE, flags, descriptor, 0);
   CheckSystemCall(data == MAP_FAILED ? -1 : 0, "mmap");
   data_.reset(static_cast<uint8_t*>(data));
 }
@@ -74,7 +87,8 @@ void MemoryMap::GrowFile(const std::filesystem::path& path, size_t size, size_t 
 MemoryMap MemoryMap::OpenFile(const std::filesystem::path& path, size_t max_size) {
   const FileDescriptor file(CheckSystemCall(open(path.c_str(), O_RDWR | O_CLOEXEC), path.c_str()));
   const size_t size = std::filesystem::file_size(path);
-  MemoryMap map(std::max(size, max_size), MAP_SHARED, file.get());
+  max_size = std::max(size, max_size);
+  MemoryMap map(max_size, MAP_SHARED, file.get(), FindAlignedAddress(max_size));
   map.size_ = size;
   return map;
 }

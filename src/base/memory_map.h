@@ -7,6 +7,8 @@
 
 namespace suvi {
 
+inline constexpr size_t kHugePageSize = 2 << 20;
+
 // Owns a memory mapping. New memory is zero, and occupies no RAM until it is touched.
 class MemoryMap {
  public:
@@ -19,7 +21,8 @@ class MemoryMap {
   // Creates or replaces the file at `path`, and maps it shared.
   static MemoryMap CreateFile(const std::filesystem::path& path, size_t size);
   // Maps the whole existing file at `path`, shared and writable. If the file grows later, up to
-  // `max_size` bytes of it are mapped too, although bytes() keeps its size.
+  // `max_size` bytes of it are mapped too, although bytes() keeps its size. A mapping of
+  // kHugePageSize or more is aligned to that if possible.
   static MemoryMap OpenFile(const std::filesystem::path& path, size_t max_size = 0);
   // Allocates the first `size` bytes of the file at `path`, which it creates if it is missing. The
   // first `allocated_size` bytes are skipped.
@@ -39,7 +42,7 @@ class MemoryMap {
     void operator()(uint8_t* data) const;
   };
 
-  MemoryMap(size_t size, int flags, int descriptor);
+  MemoryMap(size_t size, int flags, int descriptor, void* address_hint = nullptr);
   MemoryMap(uint8_t* data, Unmapper unmapper) : data_(data, unmapper), size_(unmapper.size) {}
 
   std::unique_ptr<uint8_t, Unmapper> data_;

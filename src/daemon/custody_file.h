@@ -1,7 +1,11 @@
 #pragma once
 
 #include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/mman.h>
+#include <sys/vfs.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <utility>
 
@@ -23,6 +27,23 @@ class CustodyFile final : public CustodyMemory {
         map_(MemoryMap::OpenFile(path, size)),
         size_(std::max(size, map_.bytes().size())) {}
 
+  // Keeps the lowest chunks on one huge page from now on, if the file is on a tmpfs with ample
+  // space for `file_count` such files. It can take 10 ms, so call it before the switch runs.
+  void PinHugePage(size_t file_count) {
+    struct statfs status {};
+    if (size_ < kHugePageSize || fstatfs(file_.get(), &status) != 0 ||
+        status.f_type != TMPFS_MAGIC ||
+        status.f_bavail * status.f_bsize <
+            kMinSpareSize + kSpaceFactor * file_count * kHugePageSize ||
+        !ChangeRange(0, 0, kHugePageSize)) {
+      return;
+    }
+    // Without any page in the mapping, the kernel finds nothing to collapse.
+    madvise(bytes().data(), kChunkSize, MADV_POPULATE_WRITE);
+    madvise(bytes().data(), kHugePageSize, kMadviseCollapse);
+    pinned_size_ = kHugePageSize;
+  }
+
   [[nodiscard]] MutableBytes bytes() const override { return {map_.bytes().data(), size_}; }
   bool Allocate(size_t offset) override { return ChangeRange(0, offset, kChunkSize); }
   bool HasSpareSpace() override {
@@ -33,11 +54,24 @@ class CustodyFile final : public CustodyMemory {
     return false;
   }
   void Release(size_t offset, size_t size) override {
+    // A hole would split the huge page.
+    if (offset < pinned_size_) {
+      const size_t cleared_size = std::min(size, pinned_size_ - offset);
+      std::ranges::fill(bytes().subspan(offset, cleared_size), 0);
+      if (cleared_size == size) return;
+      offset += cleared_size;
+      size -= cleared_size;
+    }
     CheckSystemCall(ChangeRange(FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, size) ? 0 : -1,
                     "fallocate");
   }
 
  private:
+  // MADV_COLLAPSE of Linux 6.1, which glibc defines from 2.37 on.
+  static constexpr int kMadviseCollapse = 25;
+  static constexpr size_t kMinSpareSize = 1 << 30;
+  static constexpr size_t kSpaceFactor = 8;
+
   bool ChangeRange(int mode, size_t offset, size_t size) {
     while (fallocate(file_.get(), mode, static_cast<off_t>(offset), static_cast<off_t>(size)) !=
            0) {
@@ -50,6 +84,7 @@ class CustodyFile final : public CustodyMemory {
   FileDescriptor file_;
   MemoryMap map_;
   size_t size_;
+  size_t pinned_size_ = 0;
   bool has_warned_ = false;
 };
 

@@ -2,11 +2,9 @@
 // costs a page walk of about 1 us in a virtual machine; see journal/process-layout.md.
 #pragma once
 
-#include <cstddef>
+#include "base/memory_map.h"
 
 namespace suvi {
-
-inline constexpr size_t kHugePageSize = 2 << 20;
 
 // Returns the heap size for a switch's tables and the lowest slots of its pools. It is zero
 // if those of a fabric of `rack_count` racks could take over a quarter of `memory_size` bytes.

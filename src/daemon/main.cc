@@ -37,8 +37,9 @@ void RunSwitch(const std::filesystem::path& run_directory, const std::string& sw
   const MemoryMap state_map = MemoryMap::OpenFile(GetStateFileName(switch_name));
   const SharedState state(state_map.bytes());
   if (is_check) return static_cast<void>(std::fputs(kCheckResponse, stdout));
-  ReserveHugePageHeap(
-      ChooseHugePageHeapSize(config.is_tor(), config.addresses.rack_count(), GetMemoryLimit()));
+  const size_t heap_size =
+      ChooseHugePageHeapSize(config.is_tor(), config.addresses.rack_count(), GetMemoryLimit());
+  ReserveHugePageHeap(heap_size);
   // A process that was started through /proc/PID/fd would be named after the descriptor.
   prctl(PR_SET_NAME, kSwitchProgramName);
   const bool is_successor = successor_config_file != nullptr;
@@ -54,6 +55,9 @@ void RunSwitch(const std::filesystem::path& run_directory, const std::string& sw
   ProcessState inherited_state;
   if (is_successor) {
     inherited_state = TakeOverSwitch(config, successor_config_file, lock_file, custody_file.get());
+  }
+  if (custody_file && heap_size > 0 && config.batch_interval() > kColdCacheGap) {
+    custody_file->PinHugePage(config.addresses.rack_count());
   }
   RecordFaultSignals(state.process_commits());
   state.Reconfigure(config);

@@ -4,6 +4,9 @@
 
 namespace suvi {
 
+// Batch intervals this long are chosen only when many switches share a core.
+inline constexpr Duration kColdCacheGap = std::chrono::milliseconds(3);
+
 // The timeouts and bounds of one switch, with every "auto" setting resolved.
 struct SwitchLimits {
   explicit SwitchLimits(const SwitchConfig& config);

@@ -1,0 +1,26 @@
+#include "daemon/custody_file.h"
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+namespace suvi {
+namespace {
+
+TEST(CustodyFileTest, HugePageKeepsContentsAndReleasedChunksBecomeZero) {
+  constexpr size_t kChunkSize = CustodyMemory::kChunkSize;
+  constexpr size_t kSize = 2 * kHugePageSize;
+  const std::string path = "/dev/shm/custody-file-test-" + std::to_string(getpid());
+  CustodyFile file(path, kSize);
+  std::filesystem::remove(path);
+  for (size_t offset = 0; offset < kSize; offset += kChunkSize) ASSERT_TRUE(file.Allocate(offset));
+  std::ranges::fill(file.bytes(), 1);
+
+  file.PinHugePage(1);
+  file.Release(kHugePageSize - kChunkSize, 2 * kChunkSize);
+  EXPECT_EQ(std::ranges::count(file.bytes(), 1), kSize - 2 * kChunkSize);
+  EXPECT_EQ(std::ranges::count(file.bytes().subspan(kHugePageSize - kChunkSize, 2 * kChunkSize), 0),
+            2 * kChunkSize);
+}
+
+}  // namespace
+}  // namespace suvi
