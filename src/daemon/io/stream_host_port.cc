@@ -172,10 +172,13 @@ size_t StreamHostPort::WriteFrames(std::span<const iovec> frames) {
     }
   }
   is_output_blocked_ = frame_count < frames.size();
+  // A written frame shows progress without a query, for which the kernel walks all Unix sockets.
+  if (frame_count > 0) next_progress_time_ = poll_time_ + kProgressInterval;
   return frame_count;
 }
 
 bool StreamHostPort::PollReadProgress(TimePoint now) {
+  poll_time_ = now;
   if (!is_connected_ || !is_output_blocked_ || now < next_progress_time_) return false;
   next_progress_time_ = now + kProgressInterval;
   const std::optional<uint32_t> unread_size =

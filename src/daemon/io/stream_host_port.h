@@ -71,6 +71,8 @@ class StreamHostPort final : public HostPortIo {
   bool is_output_blocked_ = false;
   // Bytes of the next frame that the newest connection has already taken.
   size_t output_offset_ = 0;
+  // Of the latest PollReadProgress.
+  TimePoint poll_time_;
   TimePoint next_progress_time_;
   std::optional<uint32_t> unread_size_;
 };
