@@ -29,6 +29,7 @@ Figures here are from the code of that moment; `docs/` has the current ones.
 | [instruction-count.md](instruction-count.md) | A check in CI that the packet path has not grown |
 | [cache-misses.md](cache-misses.md) | Memory layout and prefetching for a packed machine |
 | [process-layout.md](process-layout.md) | Huge pages, static linking and the cost of a wake-up |
+| [core-cost.md](core-cost.md) | Prefetches, commits and pages of a packed ToR, each measured alone |
 | [overload.md](overload.md) | Backpressure when CPU time runs out |
 | [exact-wires.md](exact-wires.md) | Serialization that overlaps with batching |
 | [adaptive-batching.md](adaptive-batching.md) | When a batch runs, and wake-ups in tier order |
