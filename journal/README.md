@@ -41,10 +41,12 @@ Figures here are from the code of that moment; `docs/` has the current ones.
 | [link-sessions.md](link-sessions.md) | Sealing, the handshake, and the datagram size between machines |
 | [process-identity.md](process-identity.md) | Finding switch processes and their files |
 | [host-queues.md](host-queues.md) | Fair queues and ECN for Linux hosts, and where an MPI ring step's time goes |
+| [tap-timing.md](tap-timing.md) | Link time, lookahead and acknowledgments on TAP ports: MPI, TCP and Redis |
 | [host-reconciliation.md](host-reconciliation.md) | Routes, exited containers, and forwarded traffic in the shaper |
 | [segmentation-offload.md](segmentation-offload.md) | Where large TCP segments are cut and joined |
 | [neighbor-resolution.md](neighbor-resolution.md) | Learning a host's MAC address |
 | [traffic-hosts.md](traffic-hosts.md) | Traffic hosts |
+| [run-evaluation.md](run-evaluation.md) | Time and memory of `suvi run` for 4 million flows |
 | [checker.md](checker.md) | Judging the promises from outside |
 | [observed-verdicts.md](observed-verdicts.md) | Verdicts that rest only on what was observed, and each changed excuse |
 | [test-review.md](test-review.md) | Whether each changed verdict and fault test is as strict |

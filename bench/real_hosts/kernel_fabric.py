@@ -11,8 +11,9 @@ from typing import Any
 from host_testbed import Host, create_namespaces, run_batch, run_program
 
 ROUTER_NETWORK = ipaddress.ip_network("198.19.0.0/16")
-# As in `suvi netns add`. A large segment must fit the bucket, or tbf cuts it and exhausts the CPU.
+# As in `suvi netns add`.
 BURST_S = 2e-3
+# A large segment must fit the bucket, or tbf cuts it and exhausts the CPU.
 LARGE_SEGMENT_S = 1e-3
 FRAME_BITS = 1514 * 8
 # Policy 1 would reuse the sender's socket hash at every hop. Policy 3 hashes these fields anew:
