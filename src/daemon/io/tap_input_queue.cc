@@ -52,15 +52,20 @@ TapInputQueue::Flow& TapInputQueue::GetFlow(FlowKey key) {
   const auto joined = flows_.find(remove_ports(key));
   if (joined != flows_.end() && !joined->second->entries.empty()) return *joined->second;
 
-  Flow*& flow = flows_[key];
-  if (flow == nullptr) {
+  const auto [entry, is_inserted] = flows_.try_emplace(key);
+  FlowList::iterator& flow = entry->second;
+  if (is_inserted) {
     if (free_flows_.empty()) free_flows_.push_back({.entries = std::pmr::list<Entry>(&memory_)});
     FlowList& list = flows_.size() <= kMaxPriorityFlowCount ? new_flows_ : old_flows_;
     list.splice(list.end(), free_flows_, free_flows_.begin());
-    flow = &list.back();
+    flow = std::prev(list.end());
+    flow->is_new = &list == &new_flows_;
     flow->key = key;
     flow->uses_ecn = false;
     flow->deficit = static_cast<ptrdiff_t>(limits_.quantum);
+  } else if (!flow->is_new && flow->entries.empty() && flow->deficit > 0) {
+    new_flows_.splice(new_flows_.end(), old_flows_, flow);
+    flow->is_new = true;
   }
   if (HasPorts(key.protocol) && key == remove_ports(key)) {
     for (const auto& [other_key, other] : flows_) {
@@ -123,6 +128,7 @@ TapInputQueue::FlowList* TapInputQueue::SelectFlow() {
       flow.deficit += static_cast<ptrdiff_t>(limits_.quantum);
       rejected_count = 0;
     }
+    flow.is_new = false;
     old_flows_.splice(old_flows_.end(), list, list.begin());
   }
   return nullptr;
@@ -197,7 +203,7 @@ void TapInputQueue::DropFromLargestFlows() {
   };
   std::vector<Flow*> heap;
   heap.reserve(flows_.size());
-  for (const auto& [key, flow] : flows_) heap.push_back(flow);
+  for (const auto& [key, flow] : flows_) heap.push_back(&*flow);
   std::ranges::make_heap(heap, is_smaller);
   const size_t kept_size =
       byte_count_ - std::min(byte_count_, limits_.capacity / kOverflowDivisor + 1);

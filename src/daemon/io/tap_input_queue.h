@@ -69,6 +69,8 @@ class TapInputQueue {
     size_t byte_count = 0;
     ptrdiff_t deficit = 0;
     bool uses_ecn = false;
+    // It is in new_flows_.
+    bool is_new = false;
     // While its frames wait longer than `target`: when CoDel next acts, and how often it has.
     TimePoint signal_time = kNever;
     uint32_t signal_count = 0;
@@ -95,12 +97,12 @@ class TapInputQueue {
   TapFrameStore store_;
   std::pmr::unsynchronized_pool_resource memory_;
   // A flow stays listed, though empty, until it reaches the front of old_flows_, so that it cannot
-  // starve the others by becoming new again.
+  // starve the others by becoming new again. It has priority only for the rest of its deficit.
   FlowList new_flows_;
   FlowList old_flows_;
   // Nodes for reuse.
   FlowList free_flows_;
-  absl::flat_hash_map<FlowKey, Flow*> flows_;
+  absl::flat_hash_map<FlowKey, FlowList::iterator> flows_;
   size_t byte_count_ = 0;
   TimePoint last_push_time_;
   std::vector<uint8_t> marked_frame_;

@@ -81,6 +81,17 @@ TEST_F(TapInputQueueTest, BacklogUsesTheLinkTimeBeforeANewFlowArrived) {
   EXPECT_THAT(PopIds(2), ElementsAre(500, 5));
 }
 
+TEST_F(TapInputQueueTest, SmallFlowKeepsItsPriorityForOneQuantumInEachRound) {
+  for (uint16_t port = 10; port < 50; ++port) {
+    Push({.port = port, .payload_size = 4000}, MakeGsoHeader(1000));
+  }
+  PopIds(41);
+  for (const uint16_t id : {500, 501, 502}) {
+    Push({.port = 2, .id = id, .payload_size = 500});
+    EXPECT_EQ(PopIds(2).front() == id, id < 502) << id;
+  }
+}
+
 TEST_F(TapInputQueueTest, NextQueueHasTheFramesThatTheCoreDidNotTake) {
   Push({.payload_size = 5000}, MakeGsoHeader(1000));
   EXPECT_THAT(PopIds(2), ElementsAre(0, 1));
