@@ -41,9 +41,9 @@ They take 83 s in the 5 Mbit/s swing, 58 of them in the kernel: one `recv` (29% 
 | Variant | Hosts' CPU, s | Baseline | Outcome |
 |---|---|---|---|
 | Huge pages for the heap | 7.6 | 7.5 | No gain |
-| Each thread pinned to its ToR's core | 8.6 | 8.7 | The median round trip rose from 75 to 99 ms |
+| Each thread pinned to its ToR's core | 8.6 | 8.7 | The median round trip rose from 75 to 99 ms, before there were send groups |
 | A third of the threads | 7.9, 8.0, 7.6 | 8.7, 8.0, 8.3 | The elephants' round trip rose from 77 to 98 ms in the last two |
 | A sixth of the threads | 7.3 | 8.0 | The same |
 | **Prefetching the host's byte series** | | | `AddBytes` fell from 2.7% to 0.8% of the profile |
 
-So the hosts cost what they did, within 2%. Reading or writing less often would change the traffic that they are meant to offer and time.
+What was kept saves about 2% of the hosts' time. Reading or writing less often would change the traffic that they are meant to offer and time.
