@@ -47,7 +47,7 @@ One-packet flows beside training, and its steps.
 
 | Cause | Evidence | Change |
 |---|---|---|
-| A ToR with nearly full ports left its phases on a half-idle machine: 16 ToRs that wake together are always 1 ms late | Simulated p99 140 ms, and 100 without the rule | With groups, only lateness counts. With one group the rule stays: without it, the full swing was `cpu_limited` |
+| A ToR with nearly full ports left its phases on a half-idle machine: 16 ToRs that wake together are always 1 ms late | Simulated p99 140 ms, and 100 without the rule | With groups, only lateness counts. With one group the rule stays: without it, one swing on 32 pods was `cpu_limited` |
 | A step's flows waited for their host thread's phase | Median first send 6 to 24 ms after the release | A release ends the thread's sleep: p99 140 to 135 ms on 8 pods |
 | The host then wrote what it had missed, which its link cannot make up | The second step's small flows took 25 ms longer than the first's | An idle link starts at the present: 142 to 125 ms |
 | Each released flow woke its thread | On 32 pods, median first send 12 to 17 ms | All are released first: 2 to 3 ms |
@@ -77,3 +77,10 @@ A link that sends once in a period has no spare probe. When a period began near 
 and an interval after its last probe. With ten faults on 8 pods the slowest failover took 4.0 periods, against 4.5 with one group. The campaign passed 2,500 seeds each with 2 and with 4 groups forced.
 
 A switch above the ToRs can now sleep for two intervals by plan. Its lateness counts from the end of that sleep.
+
+## Open: the peak on 32 pods
+
+At 95% load each stage there takes about as long as its slot, so packets miss phases. Elephants' mean round trip was 123 to 144 ms in the better runs, against 115 to 119 for 0.2.0; open flows' median was the same.
+
+Many of these short swings were `cpu_limited`, with delivery gaps of 1 to 5 s and thousands of needless retransmissions, while none of three of 0.2.0 was. Most had 5 to 50 s of steal time, but not all. It also happened without huge pages, with
+free host threads, and with one group, so the cause is not known. ToRs that never merge their phases had a median of 77 ms instead of 133 in one such run, and twice the lateness.
