@@ -70,6 +70,16 @@ The queues that cause a fallback made some hops slow, and both the delay levels 
 That change alone took the middle column from 880 to 47 on an earlier build. Using degraded and overdue hops as well changed nothing. Five of the six permutations still fail: in the first 0.3 s, while the fallback begins, or
 behind stalls that are as long as a window. The price is that a link with a real delay gets its full share during a fallback.
 
+## The sweep
+Of 10,000 fresh seeds from 5,000,000, with the default sampling, **two fail** on commit 2aa44d8. Twenty-one more timed out while the sweep was suspended, and passed when repeated.
+
+| Seed | On the hot link in the window |
+|---|---|
+| 5003549 | Y fills its own uplink, and has a third of the other. It ends 40 P into the window, and two confined flows keep that link full |
+| 5006440 | Y fills both of its paths, each with a slowed link, and ends 48 P into the window. Another flow then fills one of them |
+
+Of the earlier failures, only 20940 remains.
+
 ## Cost
 | `bench/tail_latency.py` on `small`: median, worst | Seeds | Before | After |
 |---|---|---|---|
