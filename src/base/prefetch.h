@@ -18,6 +18,7 @@ inline void PrefetchLine(const void* address) {
 
 inline void PrefetchBytes(const void* data, size_t size) {
   const auto* bytes = static_cast<const uint8_t*>(data);
+#pragma GCC unroll 4
   for (size_t offset = 0; offset < size; offset += kCacheLineSize) PrefetchLine(bytes + offset);
   if (size > 0) PrefetchLine(bytes + size - 1);
 }

@@ -12,6 +12,11 @@ constexpr uint64_t kBlockSize = 64;
 
 uint64_t GetBlockStart(uint64_t sequence) { return sequence - sequence % kBlockSize; }
 
+bool IsSuccessor(const FrameEntry& next, const FrameEntry& frame) {
+  return next.source_rack == frame.source_rack &&
+         next.cumulative + next.distance == frame.cumulative + frame.distance + 1;
+}
+
 }  // namespace
 
 DeliveryLog::DeliveryLog(Custody& custody, SwitchCounters& counters)
@@ -119,8 +124,15 @@ void DeliveryLog::BeginWrite(HostPortIndex port, std::span<const FrameEntry> fra
 
 void DeliveryLog::FinishWrite(HostPortIndex port, std::span<const FrameEntry> frames,
                               size_t in_doubt_count) {
-  for (const FrameEntry& frame : frames) {
-    if (frame.cumulative != 0) Resolve(port, frame);
+  for (size_t index = 0; index < frames.size();) {
+    FrameEntry frame = frames[index++];
+    if (frame.cumulative == 0) continue;
+    // Consecutive sequences from a channel's cumulative one on take a single commit.
+    for (; index < frames.size() && frame.distance == 0 && IsSuccessor(frames[index], frame);
+         ++index) {
+      ++frame.cumulative;
+    }
+    Resolve(port, frame);
   }
   const auto count_packets = [](std::span<const FrameEntry> entries) {
     return std::ranges::count(entries, 1, &FrameEntry::is_packet);
