@@ -74,3 +74,28 @@ state file, and so prevented a rolling upgrade.
 
 `medium` with 10 ms probes on one core did not drain an incast in 60 s. Its probes alone use the whole core. Watched for longer, every flow kept
 advancing at a tenth of the line rate, and all packets arrived in order after 81 to 122 s.
+
+## A backlog that sustains the overload
+
+On a starved machine the reference swing sometimes had delivery gaps of 22 s and took 12 GB. Too few cores alone did not reproduce that: 32 pods on 16 cores had a gap of 3 s. Busy loops on some of those cores for 12 s did.
+The fabric was still saturated 135 s after they had ended, with 37 GB in the ToRs. Page faults in the custody file were the wrong guess; the kernel had about a tenth of the time. The profile showed:
+
+| Cost | Share of the switches' time | Change |
+|---|---|---|
+| Each change of a route retried every parked and queued record, and each stall walked them | About 30% | An overloaded switch retries 128 older parked records for each batch, and a stall is one sum. Link queues are still checked whole, for `failover` |
+| A path search for each datagram that changed the map | 19% | One search after the batch's input, with a table of costs |
+| Hold buffers took packets for suspect routes, whatever the admitted rate | It feeds the first | They scale with that rate |
+| A `sock_diag` query for each blocked host port | Up to 5%, after the other changes | None while writes take frames; 2% remains |
+
+A 12 s swing on 16 pods and 8 cores, with 30 busy loops on each of 3 cores. Equal builds vary as much as these rows, so no change could be measured alone:
+
+| Version | Run, s | Longest gap, s | ToRs' peak memory, GB |
+|---|---|---|---|
+| Before | Over 45, still saturated in user time | | 8.9 |
+| The first three changes, two runs | 39; about 47 | 20.5; not recorded | 5.3; 8.2 |
+| Without one of them, one run each | 34; 44; about 49 | 15.7; 28.9; not recorded | 5 to 9 |
+
+The run of 44 s, without the bound on retries, broke `failover` by up to 18 periods; that was not traced.
+
+**This is not cured.** With 12 busy loops on each of 2 cores, the run exceeded 56 s with all four changes, as it did before them and before custody. An eighth of the hold buffer under any overload, with or without a smaller
+park buffer, finished just within that time in one run each, and still took 6.5 GB. The hosts' queries for overdue flows add up to 88% more packets, which are small, while the buffers count bytes.
