@@ -9,13 +9,8 @@ constexpr double kTorStageLength = 1.5;
 constexpr double kStaggeredTorStageLength = 2;
 // A shorter stage would end before the next tier has woken up.
 constexpr Duration kMinStageDuration = std::chrono::microseconds(60);
-// Groups lengthen a step at full load by about one interval. That is worth their saving only where
-// several switches share each core, which is where `auto` chooses an interval of this length.
-constexpr Duration kMinStaggeredInterval = std::chrono::milliseconds(5);
 // The probe period is at least this long, so each link sends that often anyway.
 constexpr int kStaggeredIntervalCount = 2;
-// A link that carries more in one cycle needs several datagrams for it.
-constexpr double kMaxDatagramSize = 65535;
 
 double GetFirstStageLength(int group_count) {
   return group_count == 1 ? kTorStageLength : kStaggeredTorStageLength;
@@ -29,11 +24,6 @@ double GetStageLength(int top_tier, int group_count) {
 }
 
 }  // namespace
-
-int SendPhases::ChooseGroupCount(Rate link_rate, Duration batch_interval) {
-  const double cycle_size = link_rate.GetBytesIn(kStaggeredIntervalCount * batch_interval);
-  return batch_interval >= kMinStaggeredInterval && cycle_size <= kMaxDatagramSize ? 2 : 1;
-}
 
 SendPhases::SendPhases(int top_tier, int group_count, Duration batch_interval)
     : top_tier_(top_tier),

@@ -14,9 +14,6 @@ namespace suvi {
 // while a ToR still has uplinks that send in each interval. See journal/send-groups.md.
 class SendPhases {
  public:
-  // The count for `send_groups: auto` on one machine. `link_rate` is that of the slowest link.
-  [[nodiscard]] static int ChooseGroupCount(Rate link_rate, Duration batch_interval);
-
   SendPhases(int top_tier, int group_count, Duration batch_interval);
 
   // Phases 2N and 2N + 1 are where the switch sends up and down in the Nth of its groups. A ToR is

@@ -33,10 +33,10 @@ struct Settings {
   std::optional<Duration> max_probe_period;
   std::optional<Duration> batch_interval;
   // The groups of planes that take turns to send under load: 1, 2 or 4. A plane is a connected
-  // component of the fabric without its ToRs. Several groups save 12 to 18% of the CPU time, and
-  // lengthen a step at full load by about one batch_interval. `auto` never chooses 4: set it where
-  // batch_interval is under 1 ms and CPU time matters more than steps. See journal/send-groups.md.
-  std::optional<uint32_t> send_groups;
+  // component of the fabric without its ToRs. Several groups save 8 to 18% of the CPU time, but
+  // lengthen the tail at full load, so use them only where CPU time matters more. See
+  // journal/send-groups.md.
+  uint32_t send_groups = 1;
   Duration hold_timeout = std::chrono::seconds(5);
 
   std::optional<Duration> flowlet_gap;

@@ -94,7 +94,7 @@ std::vector<SettingDefinition> BuildDefinitions() {
       {"probe_period", &Settings::probe_period, AllowAuto(MakeDurationCodec(10us, 60s))},
       {"max_probe_period", &Settings::max_probe_period, interval},
       {"batch_interval", &Settings::batch_interval, AllowAuto(MakeDurationCodec(0s, 30s))},
-      {"send_groups", &Settings::send_groups, AllowAuto(Codec<uint32_t>{ParsePowerOfTwo<4>})},
+      {"send_groups", &Settings::send_groups, Codec<uint32_t>{ParsePowerOfTwo<4>}},
       {"hold_timeout", &Settings::hold_timeout, MakeDurationCodec(1ms, 24h)},
       {"flowlet_gap", &Settings::flowlet_gap, interval},
       {"flowlet_table_size", &Settings::flowlet_table_size, MakeIntegerCodec(1, 1 << 24)},

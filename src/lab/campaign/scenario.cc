@@ -349,7 +349,6 @@ Scenario GenerateScenario(uint64_t seed, ScenarioVariant variant) {
   if (choices.DrawChance(0.25) || variant == ScenarioVariant::kCrashes) {
     AddCrashes(choices, scenario);
   }
-  // `auto` gives these short intervals one group.
   if (choices.DrawChance(0.5)) scenario.topology.settings.send_groups = 2;
   return scenario;
 }

@@ -8,7 +8,6 @@
 
 #include "core/config/settings_table.h"
 #include "management/topology/switch_labels.h"
-#include "scheduler/send_phases.h"
 
 namespace suvi {
 namespace {
@@ -244,15 +243,9 @@ int ComputeTopTier(const Topology& topology) { return std::ranges::max(ComputeTi
 int ResolveSendGroupCount(const Topology& topology) {
   const int plane_count = std::ranges::max(ComputePlanes(topology)) + 1;
   // The phases of different machines are unrelated, so a packet would wait at each hop.
-  if (plane_count < 2 || topology.links.empty() || IsDistributed(topology)) return 1;
-  const Settings& settings = topology.settings;
-  if (settings.send_groups) {
-    return static_cast<int>(std::bit_floor(std::min<uint32_t>(*settings.send_groups, plane_count)));
-  }
-  return SendPhases::ChooseGroupCount(
-
-      std::ranges::min(topology.links, {}, &TopologyLink::rate).rate,
-      settings.batch_interval.value());
+  if (plane_count < 2 || IsDistributed(topology)) return 1;
+  return static_cast<int>(
+      std::bit_floor(std::min<uint32_t>(topology.settings.send_groups, plane_count)));
 }
 
 std::vector<SwitchConfig> MakeSwitchConfigs(const Topology& topology, const FabricKey& key) {

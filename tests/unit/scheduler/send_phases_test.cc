@@ -55,11 +55,5 @@ TEST(SendPhasesTest, GroupsHalveTheWakeUpsAboveTheTors) {
   }
 }
 
-TEST(SendPhasesTest, GroupsAreChosenOnlyWhereTheySaveDatagramsOnAPackedMachine) {
-  EXPECT_EQ(SendPhases::ChooseGroupCount(Rate::FromBitsPerSecond(5e6), 25ms), 2);
-  EXPECT_EQ(SendPhases::ChooseGroupCount(Rate::FromBitsPerSecond(100e6), 25ms), 1);
-  EXPECT_EQ(SendPhases::ChooseGroupCount(Rate::FromBitsPerSecond(100e6), 500us), 1);
-}
-
 }  // namespace
 }  // namespace suvi
