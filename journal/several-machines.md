@@ -260,3 +260,17 @@ The swing without faults, one run each. 24 and 48 of G's machines ran at the sam
 | 256 × 1: 8 pods, with a kill, a pause and four wipes | 5 | 100% | Pass | 0.35 | |
 
 No higher rate was tried on 24 or 48 machines. Every machine sends the bare datagrams, whereas in the fabric only the busiest send that much, so the bare rate is a little low.
+
+### After the work on CPU time
+Commit 2aa32d8, on two more sets of 96 machines of 4 cores. Both had longer bare round trips than G and H, and J had older processors. No packet was lost.
+
+| | I | J | J, alternately on dcfbafa |
+|---|---|---|---|
+| Mesh, 5 Mbit/s, as the first run | 955 (283) | | |
+| Mesh, 1 ms probes | 252 (91) | | |
+| Mesh, 10 Mbit/s | **9,285** (521) | **13,124** (775), **11,255** (756), **11,521** (626) | **10,095** (573), **14,755** (1,135), **8,936** (669) |
+| Training: median, worst | **1.172**, 1.269 | **1.689**, **2.154** as the first run; **1.155**, 1.303 | One run gave no figures; **1.164**, **1.467** |
+
+So the code did not cause these misses, but the figures of G and H do not hold on every set of machines. On I the swing at 7.5 Mbit/s passed all five verdicts while switches were killed, paused and wiped, with 99.5% on schedule and a gap of 4.7 s.
+
+The same swing at 5 Mbit/s on 416 machines of 2 cores delivered 100% on schedule, with a gap of 1.0 s. `balance` had no violation in the 17% of the loaded windows that it judged, and 158 excused ones, so it was not exercised.

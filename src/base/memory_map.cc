@@ -38,10 +38,10 @@ void MemoryMap::Unmapper::operator()(uint8_t* data) const {
   munmap(data, size);
 }
 
-MemoryMap MemoryMap::CreateOnHeap(size_t size) {
+MemoryMap MemoryMap::CreateOnHeap(size_t size, bool is_zeroed) {
   // Unlike aligned_alloc and memset, calloc leaves new pages untouched.
   size_t block_size = size + kCacheLineSize;
-  void* block = std::calloc(block_size, 1);
+  void* block = is_zeroed ? std::calloc(block_size, 1) : std::malloc(block_size);
   if (block == nullptr) throw std::bad_alloc();
   void* data = block;
   return {static_cast<uint8_t*>(std::align(kCacheLineSize, size, data, block_size)), {size, block}};

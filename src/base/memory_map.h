@@ -15,7 +15,7 @@ class MemoryMap {
   static MemoryMap CreateAnonymous(size_t size);
   // Cache-aligned memory from malloc's heap, for what most batches touch. It may occupy RAM at
   // once, and its pages must not be released.
-  static MemoryMap CreateOnHeap(size_t size);
+  static MemoryMap CreateOnHeap(size_t size, bool is_zeroed = true);
   // Anonymous memory that child processes share.
   static MemoryMap CreateShared(size_t size);
   // Creates or replaces the file at `path`, and maps it shared.

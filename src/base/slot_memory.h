@@ -8,12 +8,14 @@ namespace suvi {
 
 // The memory of a pool that fills its lowest slots first. Those are on the heap, beside the rest of
 // the process's working set. The others occupy RAM only from their first use until ReleaseFrom.
+// Slots are not initialized.
 class SlotMemory {
  public:
   SlotMemory(size_t slot_count, size_t slot_size)
-      : heap_(MemoryMap::CreateOnHeap(slot_size *
-                                      std::min({slot_count, kMaxHeapSlotCount,
-                                                kMaxHeapSize / std::max<size_t>(slot_size, 1)}))),
+      : heap_(MemoryMap::CreateOnHeap(
+            slot_size * std::min({slot_count, kMaxHeapSlotCount,
+                                  kMaxHeapSize / std::max<size_t>(slot_size, 1)}),
+            /*is_zeroed=*/false)),
         overflow_(
             MemoryMap::CreateAnonymous(std::max<size_t>(slot_count * slot_size - heap_size(), 1))) {
   }
