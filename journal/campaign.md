@@ -253,3 +253,37 @@ The bystander checks with pauses in the first million seeds, by the delay that t
 On four pods of `bench/underlay_delay.py`, six seeds resend 0.11% instead of 0.15%, and 0.28% instead of 0.32% with faults.
 
 The causes of 3000512808, 2000067025, 2040054770, 2020089313 and 1200099173 remain, as listed above. Two to four of them fail, depending on the build.
+
+## Fresh seeds on 5a5be1e
+
+Simulated: 1,000,000 seeds from 4,000,000,000, and 100,000 each of `short-hold`, `slow-checks`, `apply` and `crashes`, from 4,010,000,000 in steps of 10,000,000.
+Seven fail, all by a deadline. **None is a permanent stall:** with tenfold deadlines in a scratch build, each drains and passes all later checks. None is fixed.
+
+| Seed | Longest wait, P | Deadline, P | On dcfbafa | Cause |
+|---|---|---|---|---|
+| 4000393388 | 464 | 400 | Fails | Size limit |
+| `slow-checks` 4020051032 | 497 | 400 | Fails | Size limit |
+| `apply` 4030034910 | 418 | 400 | Fails | Size limit |
+| 4000584962 | 2,600 | 1,265 | **Passes** | Displaced retry |
+| 4000993199 | 2,298 | 1,575 | **Passes** | Displaced retry |
+| `apply` 4030039999 | 2,400 | 1,505 | Fails | Displaced retry |
+| 4000271837 | 10.5, of a bystander | 10 | Fails, with 11.5 | Backlog |
+
+**Size limit.** As in 3000512808, each of 12 links learns of the limit by losing a large packet, and the first packet arrives after 219 to 299 P. It is confirmed about 200 P later,
+which matches the timeout for a host that ignores ARP.
+
+**Displaced retry.** With a `transit_buffer` of 1 or 2, a slow switch keeps only the first copies of a batch. The oldest packet's retry keeps arriving behind other copies, and later packets wait for it at the egress.
+Each retry that does arrive resets `failed_retry_count_`, so the jitter rarely or never starts: in 4030039999 the oldest packet is sent 24 times while 24 retries arrive.
+The fix for 2020050178 covers only displacement by first transmissions. In 4000584962 a second channel does get jitter, but its ToR runs once in 100 P, and forwards the first channel's copy before its own.
+
+| Experiment | The three seeds | Of 11,908 drains in 8,000 seeds: waits over 1/4, 1/2 and all of the deadline |
+|---|---|---|
+| 5a5be1e | Fail | 128, 16, 2 |
+| The four fixes of the previous section off | The two new ones pass, also with only the sample limit's fix off | 123, 16, 1 |
+| Only the oldest unreceived packet's retry resets the count | Pass | 131, 14, 2 |
+
+Those are `slow-checks` seeds from 4,100,000,000, forced to incast, 30 flows for each host and a `transit_buffer` of 1 or 2. None stalls for ten deadlines.
+The distributions do not differ, so the two new failures look like another course through an old defect. For the same reason, the last row is no proven fix.
+
+**Backlog.** After one pause of 166 P, the backlog's window grows from 8 to 81 KB in 28 P before it shrinks. Meanwhile the bystander's round trip rises from 2 to 9.5 P, and a packet waits up to 4.9 P to be sent.
+Its hosts are 20 times as fast as one uplink, as in 810005484. **Not traced:** which queue holds the bystander, and why the window reacts so late. The failures on dcfbafa were replayed, but not traced.

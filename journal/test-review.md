@@ -107,3 +107,21 @@ This covers b392914 to 8add2cc, by reading only. Added tests and changes of a fi
 | `SilenceOnATrustedRouteIsNoEvidence` no longer expects the packet in the ingress buffer | As strict | It moves to the hold buffer, which a new test checks, and must still not be lost |
 | The bystander check no longer limits host rates; a dead ToR's custody stays `in_custody` | Stricter | |
 | Three mutants of the handover's copy are replaced by 14 of recovery | As strict | Each has a successor |
+
+## Changes for speed and send groups, read by a model that wrote none of them
+
+This covers 8add2cc to ca7b8d6, by reading only. Added tests and changes of a fixture's interface are left out.
+
+| Change | Finding | Required? |
+|---|---|---|
+| `SwitchCore::BeginBatch` counts lateness from the scheduler's earliest time too, and deducts that sleep from a datagram's wait | As strict with one send group, except for the batch after the interval shrinks. **Looser** with more, by up to one batch interval | Yes: that sleep is planned. But lateness feeds `cpu_limited`, so only runs with one group compare exactly with earlier ones |
+| `CoalescingDelayTest` expects the write after 2.6 to 2.8 ms, not 1.1 to 1.3 | **Looser** bound, same tolerance | A changed, documented timeout. No promise bounds it |
+| `PacketPoolTest` expects the release of slot 599, not 99 | Same assertions, **weaker** property | The lowest 512 slots now stay resident |
+| `check_input_counters` replaces the count in `run_wiped_input` | Stricter | It has an upper bound, counts only `input_lost`, and runs in each `check_record` |
+| `GatewayTest` sends the fresh acknowledgment 1 P after the pause, not 500 ms | Stricter | |
+| Half of the campaign's seeds set `send_groups=2`, also for the bystander check | Same limits | It is the last draw, so scenarios are otherwise unchanged. Fewer seeds test the default |
+| The test of a killed ToR's 64 TAP devices uses no namespaces | Same assertions | Not verified: that it still fails without the wait |
+| `Saturate` bounds a sleep by `GetCycleDuration`; `SendPhasesTest` moved; `LossTimerTest` calls `RecordSuccessfulRetry` | As strict | The cycle is one interval in all earlier cases |
+| `FrameBufferTest` and `PortKillTest` release the read buffer | Same assertions | A new step of the port |
+
+One added test does not guard its fix. In a scratch build of 5a5be1e, the seed of `NewPacketsDoNotDisplaceEveryRetry` passes even if any arrival resets the retry count. It fails with all four fixes of 1bd9e29 off.
