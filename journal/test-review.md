@@ -115,6 +115,7 @@ This covers 8add2cc to ca7b8d6, by reading only. Added tests and changes of a fi
 | Change | Finding | Required? |
 |---|---|---|
 | `SwitchCore::BeginBatch` counts lateness from the scheduler's earliest time too, and deducts that sleep from a datagram's wait | As strict with one send group, except for the batch after the interval shrinks. **Looser** with more, by up to one batch interval | Yes: that sleep is planned. But lateness feeds `cpu_limited`, so only runs with one group compare exactly with earlier ones |
+| A released flow ends the sleep of `HostLoop`, and that early pass records a lateness of zero | **Possibly looser**; not measured | No. Such samples dilute the share of late host wake-ups, which also feeds `cpu_limited` |
 | `CoalescingDelayTest` expects the write after 2.6 to 2.8 ms, not 1.1 to 1.3 | **Looser** bound, same tolerance | A changed, documented timeout. No promise bounds it |
 | `PacketPoolTest` expects the release of slot 599, not 99 | Same assertions, **weaker** property | The lowest 512 slots now stay resident |
 | `check_input_counters` replaces the count in `run_wiped_input` | Stricter | It has an upper bound, counts only `input_lost`, and runs in each `check_record` |
