@@ -93,12 +93,12 @@ The 30 s swing with faults on 32 pods and 32 cores, in turns, on commit 5a5be1e.
 |---|---|---|---|---|---|---|
 | 0.2.0 | 727, 718 | 100, 101 | 105, 124; 666, 422 | 2.8, 2.6 | 5.0, 4.1 | 0 of 2 |
 | dcfbafa, before any work on CPU time | 758, 752 | 148, 125 | 167, 154; 751, 821 | 0.9, 1.3 | 5.7, 5.8 | 2 of 2 |
-| **One group** | 723, 700 | 77, 76 | 125, 124; 726, 777 | 1.5, 1.3 | 6.0, 6.2 | 1 of 2 |
+| One group | 723, 700 | 77, 76 | 125, 124; 726, 777 | 1.5, 1.3 | 6.0, 6.2 | 1 of 2 |
 | Two groups | 658, 651 | 99, 77 | 150, 172; 1,948, 949 | 2.2, 1.3 | 7.8, 7.0 | 0 of 2 |
-| One group, free host threads | 733, 714, 727 | 100, 101, 125 | 151, 126, 150; 799, 698, 1,075 | 1.2, 0.8, 1.4 | 6.2 to 7.1 | 2 of 3 |
+| **One group, [free host threads](cpu-pinning.md#the-hosts-of-suvi-run)** | 733, 714, 727 | 100, 101, 125 | 151, 126, 150; 799, 698, 1,075 | 1.2, 0.8, 1.4 | 6.2 to 7.1 | 2 of 3 |
 | Two groups, free host threads | 686, 670, 668 | 125, 200, 150 | 168, 127, 150; 1,424, 1,101, 971 | 2.4, 1.8, 1.0 | 7.3 to 8.1 | 1 of 3 |
 
 Two groups save 8%, but lengthen the elephants' tail and the training steps. The tail comes first, so the rule for `auto` above was removed.
 
-**The gains of single changes did not add up.** Those in [process-layout.md](process-layout.md), [core-cost.md](core-cost.md) and [cpu-pinning.md](cpu-pinning.md) sum to over 20%, and the full swing gained 6%. Most were measured on 8 pods, and between
+**The gains of single changes did not add up.** Those in [process-layout.md](process-layout.md), [core-cost.md](core-cost.md) and [cpu-pinning.md](cpu-pinning.md) sum to over 20%, and the full swing gained 4 to 6%. Most were measured on 8 pods, and between
 switches of one fabric. Two explanations are untested: a prefetch may only move a wait to other processes when all 32 vCPUs share the memory system, and a switch's budget spends idle time on more wake-ups. Measure whole runs at full size first.

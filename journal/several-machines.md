@@ -262,7 +262,7 @@ The swing without faults, one run each. 24 and 48 of G's machines ran at the sam
 No higher rate was tried on 24 or 48 machines. Every machine sends the bare datagrams, whereas in the fabric only the busiest send that much, so the bare rate is a little low.
 
 ### After the work on CPU time
-Commit 2aa32d8, on two more sets of 96 machines of 4 cores. Both had longer bare round trips than G and H, and J had older processors. No packet was lost.
+Commit 2aa44d8, on two more sets of 96 machines of 4 cores. Both had longer bare round trips than G and H, and J had older processors. No packet was lost.
 
 | | I | J | J, alternately on dcfbafa |
 |---|---|---|---|

@@ -5,7 +5,6 @@
 
 #include "base/errors.h"
 #include "base/system_time.h"
-#include "management/launch/cpu_assignment.h"
 
 namespace suvi {
 namespace {
@@ -28,9 +27,7 @@ HostLoop::HostLoop(Duration batch_interval, BatchCycle cycle)
       descriptors_{{wake_event_.get(), POLLIN}},
       buffer_(HostConnection::kBufferSize) {}
 
-void HostLoop::AddConnection(HostConnection connection, Rate link_rate,
-                             std::span<const int> tor_cpus) {
-  tor_cpus_.insert(tor_cpus.begin(), tor_cpus.end());
+void HostLoop::AddConnection(HostConnection connection, Rate link_rate) {
   link_rates_.push_back(link_rate);
   deadlines_.push_back(connection.GetDeadline());
   descriptors_.insert(descriptors_.end() - 1, {connection.socket().get(), POLLIN});
@@ -41,14 +38,7 @@ void HostLoop::Wake() {
   if (!is_wake_pending_.exchange(true)) eventfd_write(wake_event_.get(), 1);
 }
 
-void HostLoop::MoveToTorCpus() const {
-  std::vector<int> cpus = ListAllowedCpus();
-  std::erase_if(cpus, [this](int cpu) { return !tor_cpus_.contains(cpu); });
-  SetAllowedCpus(0, cpus);
-}
-
 void HostLoop::Run(const std::stop_token& stop_token) {
-  MoveToTorCpus();
   // The default slack of 50 us is as long as the shortest batch interval.
   prctl(PR_SET_TIMERSLACK, 1000);
   const std::stop_callback wake_on_stop(stop_token, [this] { Wake(); });

@@ -2,7 +2,6 @@
 
 #include <poll.h>
 
-#include <set>
 #include <stop_token>
 
 #include "base/switch_counters.h"
@@ -15,10 +14,11 @@ namespace suvi {
 // often as a BatchScheduler allows: system calls and wake-ups, not packets, are its cost.
 class HostLoop {
  public:
+  // `phases` are as for BatchScheduler.
   HostLoop(Duration batch_interval, BatchCycle cycle);
 
-  // Call before Run. `tor_cpus` are the processors that the host's ToR may use.
-  void AddConnection(HostConnection connection, Rate link_rate, std::span<const int> tor_cpus);
+  // Call before Run.
+  void AddConnection(HostConnection connection, Rate link_rate);
   // Returns after a stop request, with the connections closed.
   void Run(const std::stop_token& stop_token);
 
@@ -30,8 +30,6 @@ class HostLoop {
   [[nodiscard]] const DurationHistogram& lateness() const { return lateness_; }
 
  private:
-  // A socket that one processor writes and reads stays in its cache; see journal/cpu-pinning.md.
-  void MoveToTorCpus() const;
   // Waits until `deadline` at most, and sets descriptors_ and deadlines_ from the events.
   void WaitForEvents(TimePoint deadline);
   void ServeDueConnections(TimePoint pass_time, BatchScheduler& scheduler);
@@ -40,7 +38,6 @@ class HostLoop {
   Duration batch_interval_;
   BatchCycle cycle_;
   std::vector<Rate> link_rates_;
-  std::set<int> tor_cpus_;
   FileDescriptor wake_event_;
   std::atomic<bool> is_wake_pending_ = false;
   std::vector<HostConnection> connections_;

@@ -73,8 +73,8 @@ HostRunner::HostRunner(const Fabric& fabric, const FlowTable& flows, uint64_t ru
     previous_rack = location.rack;
     host_loops_[host] = loops_.back().get();
     loops_.back()->AddConnection(
-        {*session_.FindHost(host), fabric.GetHostSocketPath(host), port.rate, lead_time}, port.rate,
-        fabric.GetCpus(location.rack));
+        {*session_.FindHost(host), fabric.GetHostSocketPath(host), port.rate, lead_time},
+        port.rate);
   }
 }
 

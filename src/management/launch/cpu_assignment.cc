@@ -29,12 +29,6 @@ std::vector<int> ListAllowedCpus() {
   return cpus;
 }
 
-void SetAllowedCpus(pid_t pid, std::span<const int> cpus) {
-  cpu_set_t mask = {};
-  for (const int cpu : cpus) CPU_SET(cpu, &mask);
-  sched_setaffinity(pid, sizeof(mask), &mask);
-}
-
 bool ArePacked(size_t switch_count, size_t cpu_count) {
   return switch_count >= kMinSwitchesPerPinnedCpu * cpu_count;
 }

@@ -1,8 +1,6 @@
 // How the switches of one machine share its processors.
 #pragma once
 
-#include <sys/types.h>
-
 #include <span>
 #include <vector>
 
@@ -12,9 +10,6 @@ namespace suvi {
 
 // Returns the processors in this thread's affinity mask.
 std::vector<int> ListAllowedCpus();
-// Sets the affinity mask of `pid`, or of this thread for 0. If the cpuset has none of `cpus`, the
-// mask stays as it is.
-void SetAllowedCpus(pid_t pid, std::span<const int> cpus);
 
 // Whether so many switches share each processor that they are pinned and weighted.
 bool ArePacked(size_t switch_count, size_t cpu_count);

@@ -110,7 +110,6 @@ class Fabric {
   void RequireLocal(SwitchId id) const;
   // Throws OperationError, with the switch's own message, if its process has ended.
   void RequireAlive(SwitchId id) const;
-  [[nodiscard]] const std::vector<int>& GetCpus(SwitchId id) const { return cpus_[id]; }
   [[nodiscard]] SpawnOptions MakeSpawnOptions(SwitchId id) const;
   // The fault `restart` or `wipe`, with `program` as the new process. It releases `lock`, which
   // must be held, before it waits for the start.
