@@ -20,11 +20,13 @@ QdiscDropReader::QdiscDropReader(const std::string& device_name)
 
 uint64_t QdiscDropReader::PollTotal(bool needs_update) {
   needs_update_ |= needs_update;
-  if (query_.valid() && query_.wait_for(std::chrono::seconds(0)) == std::future_status::ready) {
+  if (query_.valid() && query_.wait_for(std::chrono::seconds(0)) != std::future_status::timeout) {
     total_ = query_.get();
   }
   if (!query_.valid() && std::exchange(needs_update_, false)) {
-    query_ = std::async(std::launch::async, [this] { return QueryTotal(); });
+    // If no thread can be created, the query is deferred, and the next call runs it.
+    query_ =
+        std::async(std::launch::async | std::launch::deferred, [this] { return QueryTotal(); });
   }
   return total_;
 }

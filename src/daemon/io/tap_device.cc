@@ -190,11 +190,12 @@ void RemoveTapPorts(const std::filesystem::path& run_directory) {
   for (const auto& entry : std::filesystem::directory_iterator(run_directory, missing_directory)) {
     if (entry.path().extension() != kRecordExtension) continue;
     if (removals.size() >= kMaxThreadCount) removals[removals.size() - kMaxThreadCount].wait();
-    removals.push_back(std::async(std::launch::async, [path = entry.path()] {
-      const std::optional<TapRecord> record = ReadRecordFile(path);
-      if (record)
-        record->is_owned ? RemoveTapDevice(*record) : DisableOffloads(record->device_name);
-    }));
+    removals.push_back(
+        std::async(std::launch::async | std::launch::deferred, [path = entry.path()] {
+          const std::optional<TapRecord> record = ReadRecordFile(path);
+          if (record)
+            record->is_owned ? RemoveTapDevice(*record) : DisableOffloads(record->device_name);
+        }));
   }
   for (std::future<void>& removal : removals) removal.get();
 }
