@@ -69,6 +69,9 @@ void ConfigureNewDevice(const std::string& device_name, uint32_t mtu) {
   // While the ToR is down, an ARP request would be lost, and the host would repeat it only after 1
   // s.
   std::ofstream(fmt::format("/proc/sys/net/ipv4/conf/{}/arp_evict_nocarrier", device_name)) << 0;
+  // By default, Linux gives up a resolved entry after three probes that a paused ToR leaves
+  // unanswered.
+  std::ofstream(fmt::format("/proc/sys/net/ipv4/neigh/{}/ucast_solicit", device_name)) << INT16_MAX;
 
   const FileDescriptor control(
       CheckSystemCall(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));

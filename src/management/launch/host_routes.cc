@@ -53,6 +53,22 @@ std::set<std::string> ListRoutedNetworks(const AddressPlan& addresses, HostLocat
   return networks;
 }
 
+// The ToR answers ARP for every address of its rack with its own MAC address. While it resolves an
+// entry, Linux keeps packets in a queue that drops them uncounted, and that later packets overtake.
+std::string FormatNeighborCommands(const AddressPlan& addresses, HostLocation host,
+                                   const std::string& device_name) {
+  const Ipv4Address gateway = addresses.GetGatewayAddress(host.rack);
+  std::string commands;
+  for (Ipv4Address address = gateway; address <= gateway + addresses.GetHostCount(host.rack);
+       ++address) {
+    if (address == addresses.GetHostAddress(host)) continue;
+    commands += fmt::format("neighbor replace {} lladdr {:02x} dev {} nud permanent\n",
+                            FormatIpv4Address(address),
+                            fmt::join(AddressPlan::GetGatewayMac(host.rack), ":"), device_name);
+  }
+  return commands;
+}
+
 }  // namespace
 
 bool IsHostAddressActive(const Topology& topology, HostLocation host, const TapRecord& record) {
@@ -72,9 +88,10 @@ bool IsHostAddressActive(const Topology& topology, HostLocation host, const TapR
 void ActivateHostAddress(const Topology& topology, HostLocation host, const TapRecord& record) {
   RunIprouteCommand(
       {"ip", "-batch", "-"},
-      fmt::format("link set dev lo up\nlink set dev {0} up\naddress replace {1}/{2} dev {0}\n",
+      fmt::format("link set dev lo up\nlink set dev {0} up\n{3}address replace {1}/{2} dev {0}\n",
                   record.device_name, FormatIpv4Address(topology.addresses.GetHostAddress(host)),
-                  topology.addresses.rack_prefix_length));
+                  topology.addresses.rack_prefix_length,
+                  FormatNeighborCommands(topology.addresses, host, record.device_name)));
 }
 
 void ReconcileHostRoutes(const Topology& topology, HostLocation host, const TapRecord& record) {
@@ -97,11 +114,11 @@ void ReconcileHostRoutes(const Topology& topology, HostLocation host, const TapR
           route.network, route.device_name));
     }
   }
+  std::string commands = FormatNeighborCommands(topology.addresses, host, record.device_name);
   // Additions come first, so that no address is without a route while its prefix changes length.
-  std::string commands;
   for (const std::string& network : missing_networks) commands += format_command("add", network);
   commands += deletions;
-  if (!commands.empty()) RunIprouteCommand({"ip", "-batch", "-"}, commands);
+  RunIprouteCommand({"ip", "-batch", "-"}, commands);
 }
 
 }  // namespace suvi

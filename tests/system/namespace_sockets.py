@@ -1,0 +1,51 @@
+"""Sockets of the test process in the network namespaces of hosts, and numbered datagrams."""
+
+import concurrent.futures
+import contextlib
+import ctypes
+import socket
+from collections.abc import Iterable
+
+CLONE_NEWNET = 0x40000000
+SO_SNDBUFFORCE = 32
+SO_RCVBUFFORCE = 33
+UDP_PORT = 2000
+
+
+def open_socket(namespace: str, kind: int = socket.SOCK_DGRAM, protocol: int = 0) -> socket.socket:
+    """Returns an IPv4 socket whose buffers are too large to block or overflow in a test."""
+
+    def open_in_thread() -> socket.socket:
+        with open(f"/run/netns/{namespace}") as namespace_file:
+            if ctypes.CDLL(None, use_errno=True).setns(namespace_file.fileno(), CLONE_NEWNET):
+                raise OSError(ctypes.get_errno(), f"setns to {namespace} failed")
+        return socket.socket(socket.AF_INET, kind, protocol)
+
+    with concurrent.futures.ThreadPoolExecutor(1) as pool:
+        result = pool.submit(open_in_thread).result()
+    for option in (SO_SNDBUFFORCE, SO_RCVBUFFORCE):
+        result.setsockopt(socket.SOL_SOCKET, option, 128 << 20)
+    result.settimeout(15)
+    return result
+
+
+def open_udp_socket(namespace: str, address: str = "") -> socket.socket:
+    """Returns a socket that is bound to UDP_PORT."""
+    result = open_socket(namespace)
+    result.bind((address, UDP_PORT))
+    return result
+
+
+def send_numbers(sender: socket.socket, address: str, numbers: Iterable[int],
+                 size: int = 1400) -> None:
+    for number in numbers:
+        sender.sendto(number.to_bytes(size, "big"), (address, UDP_PORT))
+
+
+def receive_numbers(receiver: socket.socket, count: int) -> list[int]:
+    """Returns the numbers of `count` datagrams, or of fewer after the socket's timeout."""
+    numbers: list[int] = []
+    with contextlib.suppress(TimeoutError):
+        while len(numbers) < count:
+            numbers.append(int.from_bytes(receiver.recv(65535)[-4:], "big"))
+    return numbers
