@@ -24,6 +24,7 @@ FLOOD_SENDER = f"""
 import socket, sys, time
 udp = socket.socket(type=socket.SOCK_DGRAM)
 udp.setsockopt(socket.IPPROTO_IP, socket.IP_TTL, int(sys.argv[2]))
+udp.bind((sys.argv[3], 0))
 for index in range({FLOOD_DATAGRAM_COUNT}):
     udp.sendto(bytes(1400), (sys.argv[1], 9))
     if index % 100 == 0:
@@ -69,9 +70,11 @@ def test_multi_queue_device_is_refused_with_that_cause(make_fabric):
         assert "multi-queue" in fabric.start(expected_status=3).stderr
 
 
-# With a TTL of 65, forwarded packets look like those of the host's own sockets.
-@pytest.mark.parametrize("ttl, skips_shaper", [(64, True), (65, False)])
-def test_every_datagram_of_a_forwarded_flood_is_counted(make_fabric, ttl, skips_shaper):
+# With a TTL of 65, forwarded packets have the same TTL as those of the host's own sockets. Packets
+# with the host's own source address are shaped.
+@pytest.mark.parametrize("ttl, source, skips_shaper", [
+    (64, "192.0.2.2", True), (65, "192.0.2.2", True), (65, "198.18.0.2", False)])
+def test_every_datagram_of_a_forwarded_flood_is_counted(make_fabric, ttl, source, skips_shaper):
     fabric = make_fabric()
     fabric.generate()
     with fabric.topology.open("a") as topology:
@@ -86,7 +89,10 @@ def test_every_datagram_of_a_forwarded_flood_is_counted(make_fabric, ttl, skips_
                "route add default via 192.0.2.1")
         run_in_host(fabric, 0, "sh", "-c", "echo 1 >/proc/sys/net/ipv4/ip_forward")
         subprocess.run(["ip", "netns", "exec", outside, "ping", "-c1", "-W30", address], check=True)
-        with start_python(outside, FLOOD_SENDER, address, ttl):
+        run_ip(outside, "address add 198.18.0.2/32 dev eth0")
+        run_in_host(fabric, 0, "sh", "-c", "cd /proc/sys/net/ipv4/conf && echo 1 >all/accept_local "
+                    "&& echo 0 | tee all/rp_filter >uplink/rp_filter")
+        with start_python(outside, FLOOD_SENDER, address, ttl, source):
             [shaper] = json.loads(
                 run_in_host(fabric, 0, "tc", "-s", "-json", "qdisc", "show", "dev", "eth0").stdout)
     assert (shaper["qlen"] + shaper["drops"] == 0) == skips_shaper

@@ -1,13 +1,15 @@
 #include "management/launch/host_shaper.h"
 
 #include <linux/filter.h>
-#include <netinet/in.h>
+#include <netinet/ip.h>
 
 #include <algorithm>
+#include <system_error>
 
-#include "base/text_file.h"
+#include "base/errors.h"
 #include "core/config/values.h"
 #include "core/wire/ipv4.h"
+#include "management/launch/host_origin_filter.h"
 #include "management/launch/iproute.h"
 
 namespace suvi {
@@ -29,19 +31,12 @@ constexpr double kGuaranteedTcpShare = 1.0 / 64;
 // 1:100, the first of kClassCount leaves under the root class 1:1.
 constexpr uint32_t kFirstClass = 0x10100;
 
-// Returns a classic BPF program, in the syntax of tc-bpf(8), that maps a frame to a leaf class. TCP
-// is hashed by ports and destination. Other protocols have classes of their own, and are hashed
-// without ports, which the fragments of a datagram lack. The kernel's own hash separates connected
-// sockets and the flows in a tunnel.
-//
-// A forwarded packet has no socket that a queue could hold back, and would fill one until it drops
-// uncounted. It gets no class, so it goes straight to the ToR's fair queue, as ARP does. Classic
-// BPF cannot see a packet's socket; the sign is a TTL other than the host's default.
+// Returns a classic BPF program, in the syntax of tc-bpf(8), that maps a frame to a leaf class.
+// Classes take turns, so it reads only fields that are equal in all packets of a flow. Ports are
+// missing from fragments, and so are used only for TCP, whose sockets send none. Other packets have
+// classes of their own, and are hashed by addresses and protocol.
 std::string FormatClassifier() {
-  const auto local_ttl =
-      static_cast<uint32_t>(std::stoi(ReadTextFile("/proc/sys/net/ipv4/ip_default_ttl")));
-  constexpr auto kFlowHashOffset = static_cast<uint32_t>(SKF_AD_OFF + SKF_AD_RXHASH);
-  constexpr uint32_t kTtlOffset = kEthernetHeaderSize + 8;
+  constexpr uint32_t kFragmentOffset = kEthernetHeaderSize + 6;
   constexpr uint32_t kProtocolOffset = kEthernetHeaderSize + 9;
   constexpr uint32_t kSourceOffset = kEthernetHeaderSize + 12;
   constexpr uint32_t kDestinationOffset = kEthernetHeaderSize + 16;
@@ -59,12 +54,12 @@ std::string FormatClassifier() {
   std::vector<sock_filter> other_hash = build_hash(kOtherHashBits, kFirstClass);
   other_hash.insert(
       other_hash.begin(),
-      {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kFlowHashOffset), BPF_STMT(BPF_MISC | BPF_TAX, 0),
+      {BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kProtocolOffset), BPF_STMT(BPF_MISC | BPF_TAX, 0),
        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kSourceOffset), BPF_STMT(BPF_ALU | BPF_ADD | BPF_X, 0)});
   const std::vector<std::vector<sock_filter>> parts = {
-      {BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kTtlOffset),
-       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, local_ttl, 1, 0), BPF_STMT(BPF_RET | BPF_K, 0)},
-      {BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kProtocolOffset),
+      {BPF_STMT(BPF_LD | BPF_H | BPF_ABS, kFragmentOffset),
+       BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, IP_MF | IP_OFFMASK, 2, 0),
+       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kProtocolOffset),
        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, IPPROTO_TCP, static_cast<uint8_t>(other_hash.size()),
                 0)},
       other_hash,
@@ -122,9 +117,15 @@ void AddHostShaper(const Topology& topology, HostLocation host, const std::strin
       {"tc", "-batch", "-"},
       fmt::format("qdisc replace dev {0} root handle 2: pfifo\n"
                   "qdisc replace dev {0} root handle 1: htb default 0\n"
-                  "{1}filter add dev {0} parent 1: protocol ip bpf bytecode \"{2}\"\n",
+                  "{1}filter add dev {0} parent 1: protocol ip prio 2 bpf bytecode \"{2}\"\n",
                   device_name, PrepareShaperClasses(topology, host, device_name, "add"),
                   FormatClassifier()));
+  try {
+    AddOriginFilter(device_name, topology.addresses.GetHostAddress(host), kFirstClass);
+  } catch (const std::system_error& error) {
+    PrintWarning(fmt::format("packets that host {} forwards will wait in its shaper: {}",
+                             topology.addresses.GetHostIndex(host), error.what()));
+  }
 }
 
 void ChangeHostShaper(const Topology& topology, HostLocation host, const std::string& device_name) {

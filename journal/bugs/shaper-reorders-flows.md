@@ -1,0 +1,9 @@
+# The shaper of a namespace reordered flows
+
+- **Found by:** a model's independent test of host ports.
+- **Symptom:** with no fault, a quarter of one UDP flow arrived late after its socket was reopened or connected. So did the outer flow of a VXLAN tunnel, a flow whose TTL changed, and fragmented TCP.
+- **Cause:** the shaper's classes take turns, and its classifier read values that differ within a flow: the socket's random hash, the TTL, and the bytes of a later TCP fragment where ports would be.
+- **Fix:** packets other than unfragmented TCP are hashed by addresses and protocol only. An eBPF filter recognizes forwarded packets by their input device instead of their TTL, and puts all TCP of raw sockets into one class.
+- **Failed attempts:** none was built. Recognizing forwarded packets by their source address needs no eBPF, but a socket that is bound to one of the host's prefixes would lose packets instead of blocking. Keeping UDP ports needs a table of fragments, whose collisions would reorder.
+- **Cost:** connected UDP sockets with one destination address now share a queue, as unconnected ones did, so a small flow waits for up to one send buffer of each other socket. UDP that the host forwards with source NAT is now shaped.
+- **Test:** `tests/system/test_shaper_order.py`.

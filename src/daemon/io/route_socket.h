@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/file_descriptor.h"
+
+namespace suvi {
+
+// An rtnetlink(7) socket. It stays in the network namespace of the thread that created it, and
+// keeps that alive. A request takes the kernel's RTNL lock, which other programs hold for many
+// milliseconds.
+class RouteSocket {
+ public:
+  RouteSocket();
+
+  // Returns the payload of the kernel's only response. Throws std::system_error if it is an error.
+  template <typename Payload>
+  std::vector<std::byte> SendRequest(uint16_t type, uint16_t flags, const Payload& payload) {
+    return SendBytes(type, flags, std::as_bytes(std::span(&payload, 1)));
+  }
+
+ private:
+  std::vector<std::byte> SendBytes(uint16_t type, uint16_t flags,
+                                   std::span<const std::byte> payload);
+
+  FileDescriptor socket_;
+};
+
+}  // namespace suvi
