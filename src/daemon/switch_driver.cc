@@ -172,7 +172,7 @@ size_t SwitchDriver::ReadFrames(HostPortIndex port) {
     const std::optional<Bytes> frame = host_port.ReadFrame();
     if (!frame) break;
     CaptureBytes({.is_host_port = true, .port = port}, false, *frame);
-    core_.HandleFrame(port, *frame, host_port.input_time());
+    core_.HandleFrame(port, *frame, host_port.input_time(), host_port.IsInputStale());
     footprint += GetCacheFootprint(frame->size());
   }
   host_port.FinishReading();

@@ -106,7 +106,8 @@ bool EmulatedSwitch::CanReadFrameFor(HostPortIndex port, Ipv4Address destination
   return parts_->core.GetHostPort(port).CanAcceptFrameFor(destination);
 }
 
-void EmulatedSwitch::HandleFrame(HostPortIndex port, Bytes frame, TimePoint read_time) {
+void EmulatedSwitch::HandleFrame(HostPortIndex port, Bytes frame, TimePoint read_time, bool is_stale) {
+  parts_->core.GetHostPort(port).SetInputStale(is_stale);
   const size_t size = std::max(frame.size(), kEthernetHeaderSize);
   parts_->host_input_sizes[port] += size;
   parts_->core.HandleFrame(port, frame,

@@ -60,7 +60,8 @@ class EmulatedSwitch {
   [[nodiscard]] bool CanReadFrameFor(HostPortIndex port, Ipv4Address destination) const;
   // Takes one Ethernet frame, without its length. CanReadFrame must be true. `read_time` must not
   // precede the host's write. After a kill, the port's rx_frames shows whether it was taken.
-  void HandleFrame(HostPortIndex port, Bytes frame, TimePoint read_time);
+  // `is_stale` tells that the frame's sender is no longer the port's host.
+  void HandleFrame(HostPortIndex port, Bytes frame, TimePoint read_time, bool is_stale = false);
 
   // Runs timers, sends the output, and returns the next deadline.
   TimePoint FinishBatch();

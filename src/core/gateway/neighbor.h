@@ -12,7 +12,7 @@ namespace suvi {
 //
 //   State       Packets go to                      ARP request, while there are packets
 //   unresolved  nobody for resolution_timeout,     each kRequestInterval
-//               then the broadcast address
+//               then `default_mac`
 //   reachable   mac()                              none, for kReachableTime after Confirm
 //   stale       mac()                              each kRequestInterval
 //
@@ -26,14 +26,15 @@ class Neighbor {
   // Linux ignores TCP that is sent to the broadcast address, so packets wait for an answer first.
   static constexpr Duration kResolutionTimeout = std::chrono::milliseconds(200);
 
-  explicit Neighbor(Duration hold_timeout)
-      : resolution_timeout_(std::min(kResolutionTimeout, hold_timeout / 2)) {}
+  explicit Neighbor(Duration hold_timeout, const MacAddress& default_mac = kBroadcastMac)
+      : resolution_timeout_(std::min(kResolutionTimeout, hold_timeout / 2)), mac_(default_mac) {}
 
   [[nodiscard]] const MacAddress& mac() const { return mac_; }
 
   // The host's own IP address was the sender of a frame from the unicast address `mac`.
   void Confirm(const MacAddress& mac, TimePoint now) {
     mac_ = mac;
+    is_resolved_ = true;
     next_request_time_ = now + kReachableTime;
   }
 
@@ -53,12 +54,13 @@ class Neighbor {
 
   // Call after PollRequest. Returns the time from which packets may be sent to mac().
   [[nodiscard]] TimePoint GetSendTime() const {
-    return mac_ != kBroadcastMac ? TimePoint::min() : resolution_deadline_.value_or(kNever);
+    return is_resolved_ ? TimePoint::min() : resolution_deadline_.value_or(kNever);
   }
 
  private:
   Duration resolution_timeout_;
-  MacAddress mac_ = kBroadcastMac;
+  MacAddress mac_;
+  bool is_resolved_ = false;
   TimePoint next_request_time_ = TimePoint::min();
   std::optional<TimePoint> resolution_deadline_;
 };

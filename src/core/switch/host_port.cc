@@ -40,18 +40,20 @@ HostPort::HostPort(SwitchContext& context, HostPortIndex index, HostLinks& host_
       index_(index),
       gateway_(context.config.addresses, {context.config.id, index}, context.limits.host_mtu),
       neighbor_(context.config.settings.hold_timeout) {
-  // The host that was connected at a crash is the likeliest to connect first.
   const HostRecord& host = context.custody->header().hosts[index];
-  if (host.is_valid) neighbor_.Confirm(host.mac, context.now - Neighbor::kReachableTime);
+  if (host.is_valid) neighbor_ = Neighbor(context.config.settings.hold_timeout, host.mac);
+}
+
+void HostPort::ResetNeighbor() {
+  neighbor_ = Neighbor(context_.config.settings.hold_timeout);
+  context_.custody->CommitHost(index_, {});
 }
 
 void HostPort::SetConnected(bool is_connected) {
   if (is_connected == is_connected_) return;
   is_connected_ = is_connected;
-  if (!is_connected) {
-    neighbor_ = Neighbor(context_.config.settings.hold_timeout);
-    context_.custody->CommitHost(index_, {});
-  }
+  // Only a TAP device, whose port coalesces, stays attached through a crash of the ToR.
+  if (!is_connected || !is_coalescing_) ResetNeighbor();
   // Packets wait for the next client's MAC address, but replies were meant for this client.
   staged_.ExtractIf([](const Packet& packet) { return packet.owner == 0; })
       .Drain([&](Packet* reply) { context_.Discard(reply, DiscardReason::kGatewayFrame); });
@@ -130,14 +132,13 @@ void HostPort::HandleArp(Bytes arp) {
 
 void HostPort::ConfirmNeighbor(Bytes mac) {
   const bool is_multicast = (mac[0] & 1) != 0;
-  if (is_multicast) return;
+  if (is_multicast || is_input_stale_) return;
   MacAddress address;
   std::copy_n(mac.begin(), address.size(), address.begin());
   if (address != neighbor_.mac()) {
     transaction_.Write(&context_.custody->header().hosts[index_], HostRecord{address, true});
     staged_.ForEach([&](Packet& packet) {
-      // The first frame may be partly written.
-      if (packet.owner == 0 || &packet == staged_.front()) return;
+      if (packet.owner == 0 || (may_have_partial_write_ && &packet == staged_.front())) return;
       std::copy(address.begin(), address.end(), &packet.output()[kLengthPrefixSize]);
     });
   }
@@ -259,6 +260,8 @@ TimePoint HostPort::GetCoalescingDeadline(Rate rate) const {
 }
 
 TimePoint HostPort::Transmit() {
+  // The host whose address was recovered after a crash has not stayed attached.
+  if (!is_connected_ && neighbor_.mac() != kBroadcastMac) ResetNeighbor();
   if (resume_time_) {
     if (context_.now < *resume_time_) return *resume_time_;
     resume_time_.reset();

@@ -35,6 +35,8 @@ class HostPort {
     const std::optional<HostLocation> host = context_.config.addresses.FindOwner(destination);
     return !host || ingress_.HasCapacity(index_, *host);
   }
+  // Stale input is that of a host that has left. It is forwarded, but its MAC address is ignored.
+  void SetInputStale(bool is_stale) { is_input_stale_ = is_stale; }
   // One commit counts the frame in rx_frames and rx_bytes, and accepts or refuses it.
   void HandleFrame(Bytes frame);
   // Answers a packet of this host with an ICMP error, within a rate limit.
@@ -53,6 +55,7 @@ class HostPort {
   void HandleIpPacket(Ipv4Packet packet, Bytes source_mac);
   void HandleGatewayPacket(Ipv4Packet packet, Bytes source_mac);
   void ConfirmNeighbor(Bytes mac);
+  void ResetNeighbor();
   // Queues what `write` puts into a buffer, if anything. Returns whether it wrote anything.
   template <typename Writer>
   bool SendGatewayFrame(Bytes destination_mac, uint16_t ether_type, Writer write);
@@ -78,6 +81,7 @@ class HostPort {
   Gateway gateway_;
   bool is_connected_ = false;
   bool is_coalescing_ = false;
+  bool is_input_stale_ = false;
   double input_budget_ = std::numeric_limits<double>::infinity();
   size_t max_ingress_size_ = SIZE_MAX;
   // Nothing is written before this time; see HandleStall.

@@ -37,6 +37,8 @@ class HostPortIo {
   virtual void FinishReading() {}
   // When the frame that ReadFrame returned last could start to cross the host link.
   [[nodiscard]] virtual TimePoint input_time() const = 0;
+  // True if that frame may be of an earlier host than the connected one.
+  [[nodiscard]] virtual bool IsInputStale() const { return false; }
   // As SwitchOutput::WriteFrames.
   virtual size_t WriteFrames(std::span<const iovec> frames) = 0;
   // True if the host has read since the last such result, although WriteFrames takes no frame.

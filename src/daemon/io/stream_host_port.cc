@@ -39,7 +39,6 @@ StreamHostPort::StreamHostPort(const std::string& path, double batch_size,
       path_(path),
       listener_(inherited_state.socket_path == path ? std::move(inherited_state.descriptors.at(0))
                                                     : ListenOnUnixSocket(path)),
-      accept_count_(inherited_state.is_connected ? 1 : 0),
       input_(storage, kReadSize, /*has_stream_ended=*/inherited_state.descriptors.size() < 2),
       input_time_(GetMonotonicTime()),
       is_connected_(inherited_state.is_connected),
@@ -138,6 +137,7 @@ void StreamHostPort::ReadInput() {
   input_.CommitInput();
   if (const size_t size = message.msg_len; size > 0) {
     input_time_ = GetMonotonicTime();
+    input_connection_id_ = connections_.size() == 1 ? accept_count_ : 0;
     const bool is_socket_empty = size < message.msg_hdr.msg_iov->iov_len;
     remaining_read_size_ -=
         is_socket_empty ? remaining_read_size_ : std::min(size, remaining_read_size_);

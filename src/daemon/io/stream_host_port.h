@@ -28,6 +28,9 @@ class StreamHostPort final : public HostPortIo {
   std::optional<Bytes> ReadFrame() override;
   void FinishReading() override { input_.ReleaseReadBuffer(); }
   [[nodiscard]] TimePoint input_time() const override { return input_time_; }
+  [[nodiscard]] bool IsInputStale() const override {
+    return !is_connected_ || input_connection_id_ != accept_count_;
+  }
   size_t WriteFrames(std::span<const iovec> frames) override;
   bool PollReadProgress(TimePoint now) override;
   [[nodiscard]] bool IsInUse() const override {
@@ -58,7 +61,10 @@ class StreamHostPort final : public HostPortIo {
   FileDescriptor listener_;
   ListenerStatus listener_status_;
   std::deque<Connection> connections_;
-  uint64_t accept_count_ = 0;
+  // The id 1 is that of an inherited connection, even of one that has ended.
+  uint64_t accept_count_ = 1;
+  // Of the connection that input_ was read from; 0 if it was not the newest, or is unknown.
+  uint64_t input_connection_id_ = 0;
 
   FrameBuffer input_;
   TimePoint input_time_;
