@@ -3,7 +3,6 @@
 #include "cli/fabric_command.h"
 #include "cli/json_table.h"
 #include "cli/progress.h"
-#include "management/launch/machine.h"
 #include "management/launch/ping.h"
 #include "management/topology/name_index.h"
 
@@ -11,7 +10,6 @@ namespace suvi {
 namespace {
 
 constexpr size_t kMaxListedFailureCount = 100;
-constexpr size_t kSpareDescriptorCount = 8;
 
 OrderedJson DescribeResult(PingResult result) {
   std::sort(result.round_trips.begin(), result.round_trips.end());
@@ -32,28 +30,27 @@ OrderedJson DescribeResult(PingResult result) {
           {"failures", failures}};
 }
 
-// Returns the pairs of `hosts` that no ICMP request from `sources` to `destinations` tests, and
-// that the source's ToR can test.
-std::vector<HostPair> ListRackPairs(const Fabric& fabric, std::span<const HostIndex> hosts,
-                                    std::span<const HostIndex> sources,
-                                    std::span<const HostIndex> destinations) {
-  std::vector<HostPair> pairs;
+// Returns a request for each pair of `hosts` that the source's ToR can test. If `are_named`, a host
+// that is not one of `free_hosts` must itself answer those that are.
+std::vector<PingRequest> ListRequests(const Fabric& fabric, std::span<const HostIndex> hosts,
+                                      std::span<const HostIndex> free_hosts, bool are_named) {
+  const auto is_free = [&](HostIndex host) { return std::ranges::binary_search(free_hosts, host); };
+  const bool requires_host_replies = are_named && std::ranges::any_of(hosts, is_free);
+  const auto must_reply = [&](HostIndex host) { return requires_host_replies && !is_free(host); };
+  std::vector<PingRequest> requests;
   for (const HostIndex source : hosts) {
     const RackId rack = GetHostLocation(fabric.topology(), source).rack;
     if (!fabric.IsLocal(rack) || fabric.GetProcessStatus(rack).state != SwitchState::kRunning) {
       continue;
     }
-    const bool is_free = std::ranges::binary_search(sources, source);
     // Its replies test that direction.
-    if (!is_free && !sources.empty() && std::ranges::binary_search(destinations, source)) continue;
+    if (must_reply(source)) continue;
     for (const HostIndex destination : hosts) {
-      if (destination != source &&
-          !(is_free && std::ranges::binary_search(destinations, destination))) {
-        pairs.push_back({source, destination});
-      }
+      if (destination != source)
+        requests.push_back({{source, destination}, must_reply(destination)});
     }
   }
-  return pairs;
+  return requests;
 }
 
 class PingCommand : public FabricCommand {
@@ -72,23 +69,17 @@ class PingCommand : public FabricCommand {
     const std::vector<HostIndex> hosts = host_names_.empty()
                                              ? SelectDefaultHosts(fabric, free_hosts)
                                              : ParseHosts(fabric.topology());
-    std::vector<HostIndex> sources;
-    std::ranges::set_intersection(free_hosts, hosts, std::back_inserter(sources));
-    // Only a host that the user has named is expected to answer by itself.
-    const std::vector<HostIndex>& destinations = host_names_.empty() ? sources : hosts;
-    const std::vector<HostPair> rack_pairs = ListRackPairs(fabric, hosts, sources, destinations);
-    if (rack_pairs.empty() && (sources.empty() || destinations.size() < 2)) {
+    const std::vector<PingRequest> requests =
+        ListRequests(fabric, hosts, free_hosts, /*are_named=*/!host_names_.empty());
+    if (requests.empty()) {
       throw OperationError("ping needs two hosts, of which one is at a local, running ToR");
     }
-    RaiseDescriptorLimit(sources.size() + kSpareDescriptorCount);
 
     ProgressReporter progress("ping");
-    const size_t request_count = sources.size() * (destinations.size() - 1);
-    PingResult replies =
-        PingHosts(fabric, sources, destinations, timeout_,
-                  [&](size_t reply_count) { progress.Update(reply_count, request_count); });
+    PingResult replies = PingHosts(fabric, requests, timeout_, [&](size_t reply_count) {
+      progress.Update(reply_count, requests.size());
+    });
     progress.Clear();
-    PingRacks(fabric, rack_pairs, timeout_, replies);
     const OrderedJson result = DescribeResult(std::move(replies));
     is_json_ ? PrintJson(result) : PrintSummary(result, hosts.size());
     if (!result["failures"].empty()) throw OperationError("some echo requests got no reply");

@@ -17,8 +17,8 @@
 //     suffix _bps, a Duration field gains _s, and an empty optional is null.
 //   {"command": "explain_hop", "flow_hash": N, "rack": N}
 //     The HopExplanation, in the same form.
-//   {"command": "echo", "racks": [N, ...], "start_time_ns": N}
-//     Calls RackEcho::Exchange, and responds {"replies": [{"rack": N, "round_trip_s": N}, ...]}.
+//   {"command": "echo", "targets": [[rack, port, source_port], ...], "start_time_ns": N}
+//     Calls RackEcho::Exchange for each target, and responds {"round_trips_s": [N or null, ...]}.
 //   {"command": "hand_over"}
 //     Begins the exchange of daemon/handover/handover_channel.h.
 //   {"command": "capture", "host_port": N} or {"command": "capture", "link_port": N}

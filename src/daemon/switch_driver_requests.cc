@@ -60,14 +60,16 @@ void SwitchDriver::HandleRequest(const nlohmann::json& request, ControlConnectio
 
 nlohmann::json SwitchDriver::ExchangeEchoes(const nlohmann::json& request) {
   if (!config_.is_tor()) throw InputError(config_.name + " is not a ToR");
-  auto racks = request.at("racks").get<std::vector<RackId>>();
-  std::erase_if(racks, [&](RackId rack) { return rack >= config_.addresses.rack_count(); });
   const TimePoint start_time(Duration(request.at("start_time_ns").get<int64_t>()));
-  nlohmann::json replies = nlohmann::json::array();
-  for (const RackEchoReply& reply : core_.ExchangeEchoes(racks, start_time)) {
-    replies.push_back({{"rack", reply.rack}, {"round_trip_s", ToSeconds(reply.round_trip)}});
+  nlohmann::json round_trips = nlohmann::json::array();
+  for (const nlohmann::json& fields : request.at("targets")) {
+    const EchoTarget target{fields.at(0), fields.at(1), fields.at(2)};
+    const std::optional<Duration> round_trip = target.rack < config_.addresses.rack_count()
+                                                   ? core_.ExchangeEcho(target, start_time)
+                                                   : std::nullopt;
+    round_trips.push_back(round_trip ? nlohmann::json(ToSeconds(*round_trip)) : nlohmann::json());
   }
-  return {{"replies", replies}};
+  return {{"round_trips_s", round_trips}};
 }
 
 void SwitchDriver::HandOver(ControlConnection& connection) {

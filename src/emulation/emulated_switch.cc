@@ -106,7 +106,8 @@ bool EmulatedSwitch::CanReadFrameFor(HostPortIndex port, Ipv4Address destination
   return parts_->core.GetHostPort(port).CanAcceptFrameFor(destination);
 }
 
-void EmulatedSwitch::HandleFrame(HostPortIndex port, Bytes frame, TimePoint read_time, bool is_stale) {
+void EmulatedSwitch::HandleFrame(HostPortIndex port, Bytes frame, TimePoint read_time,
+                                 bool is_stale) {
   parts_->core.GetHostPort(port).SetInputStale(is_stale);
   const size_t size = std::max(frame.size(), kEthernetHeaderSize);
   parts_->host_input_sizes[port] += size;
@@ -153,9 +154,8 @@ SwitchView EmulatedSwitch::Inspect() const { return parts_->core.Inspect(); }
 
 const RouteTable& EmulatedSwitch::routes() const { return parts_->core.routes(); }
 
-std::vector<RackEchoReply> EmulatedSwitch::ExchangeEchoes(std::span<const RackId> racks,
-                                                          TimePoint start_time) {
-  return parts_->core.echo().Exchange(racks, start_time);
+std::optional<Duration> EmulatedSwitch::ExchangeEcho(EchoTarget target, TimePoint start_time) {
+  return parts_->core.echo().Exchange(target, start_time);
 }
 
 HopExplanation EmulatedSwitch::ExplainHop(uint32_t flow_hash, RackId destination) const {

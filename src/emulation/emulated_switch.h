@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "core/custody/custody_interface.h"
+#include "core/switch/echo_target.h"
 #include "core/switch/inspection.h"
 #include "core/switch/switch_output.h"
 #include "emulation/shared_state.h"
@@ -76,7 +77,7 @@ class EmulatedSwitch {
   // `flow_hash` comes from HashFlow in core/wire/flow_hash.h. Changes no forwarding state.
   [[nodiscard]] HopExplanation ExplainHop(uint32_t flow_hash, RackId destination) const;
   // Only for a ToR; see RackEcho::Exchange.
-  std::vector<RackEchoReply> ExchangeEchoes(std::span<const RackId> racks, TimePoint start_time);
+  std::optional<Duration> ExchangeEcho(EchoTarget target, TimePoint start_time);
 
  private:
   struct Parts;

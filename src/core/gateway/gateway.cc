@@ -16,6 +16,9 @@ constexpr size_t kIcmpHeaderSize = 8;
 constexpr size_t kUdpHeaderSize = 8;
 // RFC 1812, section 4.3.2.3.
 constexpr size_t kMaxIcmpErrorSize = 576;
+// Random, so that no other program's echo request has it.
+constexpr uint64_t kPingSignature = 0xc1f3'5b7e'92a4'd068;
+constexpr size_t kPingMessageSize = kIcmpHeaderSize + 16;
 
 size_t WriteArp(uint16_t operation, Bytes sender_mac, Ipv4Address sender, Bytes target_mac,
                 Ipv4Address target, uint8_t* output) {
@@ -82,6 +85,24 @@ size_t Gateway::WriteEchoReply(Ipv4Packet request, uint8_t* output) const {
   std::copy(message.begin(), message.end(), output + kMinIpv4HeaderSize);
   output[kMinIpv4HeaderSize] = ICMP_ECHOREPLY;
   return FinishIcmpPacket(address_, request.source(), message.size(), output);
+}
+
+size_t Gateway::WritePingRequest(Ipv4Address source, uint64_t token, uint8_t* output) const {
+  ByteWriter writer(output + kMinIpv4HeaderSize);
+  writer.Write<uint64_t>(uint64_t{ICMP_ECHO} << 56);
+  writer.Write<uint64_t>(kPingSignature);
+  writer.Write<uint64_t>(token);
+  return FinishIcmpPacket(source, host_address_, writer.size(), output);
+}
+
+std::optional<uint64_t> Gateway::ParsePingReply(Ipv4Packet packet) {
+  if (!IsIcmp(packet, ICMP_ECHOREPLY) || packet.is_fragment() ||
+      packet.payload().size() != kPingMessageSize) {
+    return std::nullopt;
+  }
+  ByteReader reader(packet.payload().subspan(kIcmpHeaderSize));
+  if (reader.Read<uint64_t>() != kPingSignature) return std::nullopt;
+  return reader.Read<uint64_t>();
 }
 
 size_t Gateway::WritePortUnreachable(Ipv4Packet datagram, uint8_t* output) const {

@@ -9,7 +9,7 @@ Edge::Edge(SwitchContext& context, Forwarder& forwarder, HostLinks& host_links)
       ingress_(context, *this),
       egress_(context, *this) {
   for (size_t port = 0; port < context.config.host_ports.size(); ++port) {
-    host_ports_.emplace_back(context, port, host_links, ingress_, egress_);
+    host_ports_.emplace_back(context, port, host_links, ingress_, egress_, echo_);
   }
 }
 
@@ -30,7 +30,7 @@ bool Edge::HandleRecord(RoutedRecord record, Packet* storage) {
   if (GetRecordType(record.bytes()) != RecordType::kAck) {
     return egress_.HandleRecord(record, storage);
   }
-  if (RackEcho::IsEcho(record)) return echo_.HandleRecord(record);
+  if (RackEcho::IsEcho(record)) return echo_.HandleRecord(record, host_ports_);
   Ack ack;
   if (!ParseAckRecord(record, ack)) return false;
   ingress_.HandleAck(record.source_rack(), ack);

@@ -31,12 +31,13 @@ bool IsPureTcpAck(Ipv4Packet packet) {
 }  // namespace
 
 HostPort::HostPort(SwitchContext& context, HostPortIndex index, HostLinks& host_links,
-                   Ingress& ingress, Egress& egress)
+                   Ingress& ingress, Egress& egress, RackEcho& echo)
     : context_(context),
       transaction_(context.custody->transaction()),
       host_links_(host_links),
       ingress_(ingress),
       egress_(egress),
+      echo_(echo),
       index_(index),
       gateway_(context.config.addresses, {context.config.id, index}, context.limits.host_mtu),
       neighbor_(context.config.settings.hold_timeout) {
@@ -164,6 +165,9 @@ void HostPort::HandleIpPacket(Ipv4Packet packet, Bytes source_mac) {
     return Refuse(RefusalReason::kInvalidSource);
   }
   if (packet.destination() == gateway_.address()) return HandleGatewayPacket(packet, source_mac);
+  if (const std::optional<uint64_t> token = Gateway::ParsePingReply(packet)) {
+    return HandleEchoReply(packet.destination(), TimePoint(Duration(*token)));
+  }
 
   const auto drop_packet = [&](LossReason reason, IcmpError error) {
     transaction_.Count(counters.accepted);
@@ -206,6 +210,23 @@ void HostPort::SendHostUnreachable(const Packet& packet) {
   });
 }
 
+void HostPort::SendEchoRequest(HostLocation source, TimePoint send_time) {
+  if (!is_connected_) return;
+  ++pending_echo_count_;
+  RequestNeighborIfDue();
+  SendGatewayFrame(neighbor_.mac(), kIpv4EtherType, [&](uint8_t* output) {
+    return gateway_.WritePingRequest(context_.config.addresses.GetHostAddress(source),
+                                     send_time.time_since_epoch().count(), output);
+  });
+}
+
+void HostPort::HandleEchoReply(Ipv4Address destination, TimePoint send_time) {
+  const std::optional<HostLocation> source = context_.config.addresses.FindHost(destination);
+  if (!source || pending_echo_count_ == 0) return Refuse(RefusalReason::kUnsupportedType);
+  --pending_echo_count_;
+  echo_.HandleHostReply(index_, *source, send_time);
+}
+
 template <typename Writer>
 bool HostPort::SendGatewayFrame(Bytes destination_mac, uint16_t ether_type, Writer write) {
   Packet* packet = context_.pool.Allocate();
@@ -240,15 +261,18 @@ void HostPort::Stage(Packet* packet, Bytes destination_mac, uint16_t ether_type)
   staged_byte_count_ += frame_size;
 }
 
+void HostPort::RequestNeighborIfDue() {
+  if (!neighbor_.PollRequest(context_.now)) return;
+  // A request that began to cross the link only now would delay the packets by a whole batch.
+  context_.pool.SetReadyTime(context_.previous_batch_time);
+  SendGatewayFrame(kBroadcastMac, kArpEtherType,
+                   [&](uint8_t* output) { return gateway_.WriteArpRequest(output); });
+  context_.pool.SetReadyTime(context_.now);
+}
+
 TimePoint HostPort::ResolveNeighbor() {
   if (!HasPackets()) return kNever;
-  if (neighbor_.PollRequest(context_.now)) {
-    // A request that began to cross the link only now would delay the packets by a whole batch.
-    context_.pool.SetReadyTime(context_.previous_batch_time);
-    SendGatewayFrame(kBroadcastMac, kArpEtherType,
-                     [&](uint8_t* output) { return gateway_.WriteArpRequest(output); });
-    context_.pool.SetReadyTime(context_.now);
-  }
+  RequestNeighborIfDue();
   return neighbor_.GetSendTime();
 }
 

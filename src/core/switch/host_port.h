@@ -5,6 +5,7 @@
 #include "core/gateway/gateway.h"
 #include "core/gateway/neighbor.h"
 #include "core/switch/host_links.h"
+#include "core/switch/rack_echo.h"
 #include "core/transport/egress.h"
 #include "core/transport/ingress.h"
 
@@ -15,7 +16,7 @@ namespace suvi {
 class HostPort {
  public:
   HostPort(SwitchContext& context, HostPortIndex index, HostLinks& host_links, Ingress& ingress,
-           Egress& egress);
+           Egress& egress, RackEcho& echo);
 
   [[nodiscard]] bool is_connected() const { return is_connected_; }
   void SetConnected(bool is_connected);
@@ -41,6 +42,8 @@ class HostPort {
   void HandleFrame(Bytes frame);
   // Answers a packet of this host with an ICMP error, within a rate limit.
   void SendHostUnreachable(const Packet& packet);
+  // Sends the host an ICMP echo request from the address of `source`. RackEcho gets the reply.
+  void SendEchoRequest(HostLocation source, TimePoint send_time);
 
   // Writes what the host link allows, and returns when there is more to write.
   TimePoint Transmit();
@@ -54,6 +57,7 @@ class HostPort {
   void HandleArp(Bytes arp);
   void HandleIpPacket(Ipv4Packet packet, Bytes source_mac);
   void HandleGatewayPacket(Ipv4Packet packet, Bytes source_mac);
+  void HandleEchoReply(Ipv4Address destination, TimePoint send_time);
   void ConfirmNeighbor(Bytes mac);
   void ResetNeighbor();
   // Queues what `write` puts into a buffer, if anything. Returns whether it wrote anything.
@@ -61,6 +65,7 @@ class HostPort {
   bool SendGatewayFrame(Bytes destination_mac, uint16_t ether_type, Writer write);
   void Stage(Packet* packet, Bytes destination_mac, uint16_t ether_type);
   [[nodiscard]] bool HasPackets() const { return !unstaged_.empty() || egress_.HasPackets(index_); }
+  void RequestNeighborIfDue();
   // Sends an ARP request if one is due. Returns the time from which packets may be staged.
   TimePoint ResolveNeighbor();
   // Whether the host link has finished serializing the staged `packet`.
@@ -77,6 +82,7 @@ class HostPort {
   HostLinks& host_links_;
   Ingress& ingress_;
   Egress& egress_;
+  RackEcho& echo_;
   HostPortIndex index_;
   Gateway gateway_;
   bool is_connected_ = false;
@@ -99,6 +105,8 @@ class HostPort {
   PacketQueue staged_;
   size_t staged_byte_count_ = 0;
   size_t staged_gateway_count_ = 0;
+  // Echo requests without a reply. It bounds the control records that the host can cause.
+  size_t pending_echo_count_ = 0;
 };
 
 }  // namespace suvi

@@ -55,11 +55,6 @@ struct ChannelView {
   bool is_stalled;
 };
 
-struct RackEchoReply {
-  RackId rack = 0;
-  Duration round_trip{};
-};
-
 struct SwitchView {
   std::vector<NeighborView> neighbors;
   std::vector<RouteView> routes;

@@ -2,15 +2,18 @@
 
 #include <map>
 
+#include "core/switch/echo_target.h"
 #include "core/switch/inspection.h"
 #include "core/transport/record_router.h"
 
 namespace suvi {
 
-// Echoes between ToRs, with which `suvi ping` tests racks that have no free host port. They are
-// routed and queued as acknowledgments are.
+class HostPort;
+
+// Echoes between ToRs, with which `suvi ping` tests racks and hosts without attaching to a host
+// port. They are routed and queued as acknowledgments are.
 //
-//   routed header, with type kAck and kEchoFlag; is_reply:1 send_time:8
+//   routed header, with type kAck and kEchoFlag; is_reply:1 send_time:8 port:1 source_port:1
 class RackEcho {
  public:
   RackEcho(SwitchContext& context, RecordRouter& router) : context_(context), router_(router) {}
@@ -18,11 +21,15 @@ class RackEcho {
   // `record` has the type kAck.
   static bool IsEcho(RoutedRecord record) { return (record.flags() & kEchoFlag) != 0; }
   // Returns false if the record is malformed.
-  bool HandleRecord(RoutedRecord record);
+  bool HandleRecord(RoutedRecord record, std::span<HostPort> host_ports);
+  // The host on `port` has answered the request of `send_time` that had the address of `source`.
+  void HandleHostReply(HostPortIndex port, HostLocation source, TimePoint send_time) {
+    SendRecord({source.rack, port, source.port}, /*is_reply=*/true, send_time);
+  }
 
-  // Returns the replies of `racks` to requests since `start_time`, and queues a request for each
-  // of the others.
-  std::vector<RackEchoReply> Exchange(std::span<const RackId> racks, TimePoint start_time);
+  // Returns the round trip of a request to `target` since `start_time`. Queues a request if none
+  // has been answered.
+  std::optional<Duration> Exchange(EchoTarget target, TimePoint start_time);
   void SendRequests();
 
  private:
@@ -35,12 +42,12 @@ class RackEcho {
     Duration round_trip;
   };
 
-  void SendRecord(RackId destination, bool is_reply, TimePoint send_time);
+  void SendRecord(EchoTarget destination, bool is_reply, TimePoint send_time);
 
   SwitchContext& context_;
   RecordRouter& router_;
-  std::vector<RackId> queued_racks_;
-  std::map<RackId, Reply> latest_replies_;
+  std::vector<EchoTarget> queued_targets_;
+  std::map<EchoTarget, Reply> latest_replies_;
 };
 
 }  // namespace suvi

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <compare>
+
+#include "base/ids.h"
+
+namespace suvi {
+
+// What answers an echo request: the ToR of `rack`, or one of its hosts.
+struct EchoTarget {
+  static constexpr HostPortIndex kNoPort = UINT8_MAX;
+
+  auto operator<=>(const EchoTarget&) const = default;
+
+  RackId rack = 0;
+  // Unless it is kNoPort, the host on this port gets an ICMP echo request, with the source address
+  // of the host on `source_port` of the requesting ToR.
+  HostPortIndex port = kNoPort;
+  HostPortIndex source_port = 0;
+};
+
+}  // namespace suvi
