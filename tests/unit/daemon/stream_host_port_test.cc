@@ -104,6 +104,19 @@ TEST_F(StreamHostPortTest, KeepsOrderAcrossMoreReconnectionsThanItAcceptsAtOnce)
   EXPECT_FALSE(port.is_connected());
 }
 
+TEST_F(StreamHostPortTest, OnlyInputOfTheConnectedClientIsCurrent) {
+  SendText(ConnectClient(path), EncodeFrame("closed"));
+  const FileDescriptor superseded_client = ConnectClient(path);
+  SendText(superseded_client, EncodeFrame("superseded"));
+  const FileDescriptor client = ConnectClient(path);
+  SendText(client, EncodeFrame("current"));
+  std::vector<bool> stale_flags;
+  while (BeginBatch(true)) {
+    while (port.ReadFrame()) stale_flags.push_back(port.IsInputStale());
+  }
+  EXPECT_THAT(stale_flags, ElementsAre(true, true, false));
+}
+
 TEST_F(StreamHostPortTest, KeepsWritingAfterAHalfClose) {
   FileDescriptor client = ConnectClient(path);
   SendText(client, EncodeFrame("request"));

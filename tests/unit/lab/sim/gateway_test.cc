@@ -272,6 +272,26 @@ TEST_F(GatewayTest, AddressesWaitingFramesToTheClientThatReplacesAnother) {
   EXPECT_EQ(counters_.confirmed.Get(), 200);
 }
 
+TEST_F(GatewayTest, IgnoresTheMacAddressInTheLastFramesOfAClosedClient) {
+  Send(kFar, BuildPing(far_, near_));
+  ReplaceClient(kFar);
+  Send(kNear, BuildPing(near_, far_));
+  const std::vector<Frame> frames = Receive(kFar, 500ms);
+  ASSERT_THAT(frames, testing::ElementsAre(testing::Truly(IsArp), testing::_));
+  EXPECT_EQ(GetMac(frames[1], 0), kEveryHostMac);
+}
+
+TEST_F(GatewayTest, ForgetsTheMacAddressOfAClientThatACrashDisconnected) {
+  Send(kFar, BuildArp(2, far_, far_ - 1));
+  fabric_.RunFor(10ms);
+  fabric_.Inject("restart", "tor-1-0");
+  ReplaceClient(kFar);
+  Send(kNear, BuildPing(near_, far_));
+  const std::vector<Frame> frames = Receive(kFar, 500ms);
+  ASSERT_THAT(frames, testing::ElementsAre(testing::Truly(IsArp), testing::_));
+  EXPECT_EQ(GetMac(frames[1], 0), kEveryHostMac);
+}
+
 TEST_F(GatewayTest, CountsRepliesThatAHostDoesNotTake) {
   constexpr size_t kPingCount = 300;
   for (size_t index = 0; index < kPingCount; ++index) {
