@@ -116,7 +116,6 @@ void RunStreamProcess(ByteReader& input, PortFixture& fixture, int step_count) {
       if (kill_point != 0) fixture.TakeFrame(frame);
       continue;
     }
-    AbortUnless(buffer.ReserveInput());
     stream.Read(input, fixture, buffer.PrepareInput());
     if (kill_point == 0) return;
     const auto refused = fixture.storage().counters.refused;

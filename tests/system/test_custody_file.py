@@ -153,3 +153,19 @@ def test_packets_leave_space_for_restarts(make_fabric):
         with connect_in_namespace(fabric, prefix, root, 2) as receiver:
             for payload in payloads[:accepted_count]:
                 assert receiver.receive_udp() == payload
+
+
+@REQUIRES_ROOT
+def test_jumbo_and_oversized_frames_pass_a_full_tmpfs(make_fabric):
+    fabric = make_fabric()
+    fabric.generate(**SHAPE)
+    with create_mount_namespace(fabric, "8M") as (prefix, root):
+        fabric.start(prefix=prefix, settings=SETTINGS | {"host_mtu": 9000})
+        with pytest.raises(OSError, match="No space"):
+            Path(root, "dev/shm/other").write_bytes(bytes(8 << 20))
+        with (connect_in_namespace(fabric, prefix, root, 0) as sender,
+              connect_in_namespace(fabric, prefix, root, 2) as receiver):
+            for payload_size in (65000, 8972):
+                sender.send_udp(receiver.ip, bytes(payload_size))
+            assert receiver.receive_udp() == bytes(8972)
+        assert query_in_namespace(fabric, prefix, "stats")["totals"]["dropped"]["too_big"] == 1

@@ -53,8 +53,6 @@ void FrameBuffer::Recover(bool has_stream_ended) {
   commit().Set(next);
 }
 
-bool FrameBuffer::ReserveInput() { return HasFrame() || file_.Reserve(cursor_.rest.size() + 1); }
-
 mmsghdr& FrameBuffer::PrepareInput() {
   ProcessCommits& commits = storage_.commits;
   const Bytes rest = cursor_.rest;
@@ -78,8 +76,6 @@ mmsghdr& FrameBuffer::PrepareInput() {
 void FrameBuffer::CommitInput() {
   storage_.CommitStreamRead();
   const size_t size = commit().Get().size;
-  // The file grows only as far as the host's rate needs it.
-  if (size == file_.bytes().size() && read_piece_.iov_len < max_read_size_) file_.Reserve(size + 1);
   cursor_.rest = Bytes(storage_.commits.read_buffer).first(size);
   cursor_.FindFrame();
 }

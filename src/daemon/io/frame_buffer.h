@@ -21,10 +21,8 @@ class FrameBuffer {
   // True if the stored input was damaged, so that the rest of its stream is skipped.
   [[nodiscard]] bool has_lost_framing() const { return cursor_.skip_size == SIZE_MAX; }
 
-  // False while the file system has no space for more input.
-  bool ReserveInput();
-  // Returns the argument of recvmmsg(2), with one piece. HasFrame must be false, and ReserveInput
-  // true. Invalidates earlier frames. CommitInput must follow, also if the call fails.
+  // Returns the argument of recvmmsg(2), with one piece. HasFrame must be false. Invalidates
+  // earlier frames. CommitInput must follow, also if the call fails.
   mmsghdr& PrepareInput();
   void CommitInput();
   // Call it before another port reads. The core must have taken each frame from TakeFrame.

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "base/errors.h"
 #include "base/system_time.h"
 #include "daemon/io/frame_cursor.h"
 #include "daemon/io/frame_segmenter.h"
@@ -12,15 +13,16 @@ namespace {
 
 static_assert(sizeof(ProcessCommits::read_buffer) >= kLengthPrefixSize + kMaxFrameSize);
 
-// Holds two standard frames, so a port works in a full file system.
-constexpr size_t kMinFileSize = 4 << 10;
+// Holds a stream port's largest frame, or the frames of two TCP segments of a TAP port, so a port
+// works in a full file system.
+constexpr size_t kMinFileSize = 160 << 10;
 constexpr size_t kMaxGrowthSize = 64 << 10;
 constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
 
 MemoryMap MapInputFile(const std::filesystem::path& path, size_t max_size) {
   // A copy of the file may have holes.
   const size_t size = std::filesystem::exists(path) ? std::filesystem::file_size(path) : 0;
-  MemoryMap::GrowFile(path, std::max(size, kMinFileSize));
+  MemoryMap::GrowFile(path, std::max(size, std::min(kMinFileSize, max_size)));
   return MemoryMap::OpenFile(path, max_size);
 }
 
@@ -70,13 +72,17 @@ bool InputFile::Grow(size_t size) try {
   const TimePoint now = GetMonotonicTime();
   if (size > max_size_ || now < retry_time_) return false;
   retry_time_ = now + kRetryInterval;
-  if (!HasSpareFileSpace(path_)) return false;
+  if (!HasSpareFileSpace(path_)) throw std::system_error(ENOSPC, std::generic_category());
   size = std::clamp(size_ + std::min(size_, kMaxGrowthSize), size, max_size_);
   MemoryMap::GrowFile(path_, size, size_);
   size_ = size;
   retry_time_ = {};
+  has_warned_ = false;
   return true;
-} catch (const std::system_error&) {
+} catch (const std::system_error& error) {
+  if (!std::exchange(has_warned_, true)) {
+    PrintWarning(path_.string() + " cannot grow, so its port refuses the excess: " + error.what());
+  }
   return false;
 }
 

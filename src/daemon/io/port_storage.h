@@ -40,7 +40,7 @@ struct PortStorage {
 // The mapped file that holds what a port has read from its host and the core has yet to take.
 class InputFile {
  public:
-  // Creates the file if it is missing. Throws if there is no space for its first page.
+  // Creates the file if it is missing. Throws if there is no space for its minimum size.
   InputFile(std::filesystem::path path, size_t max_size);
 
   // All of them are allocated.
@@ -48,7 +48,7 @@ class InputFile {
   // Extends bytes() to at least `size`. Returns false if that is above max_size, or if the file
   // system is full or was a moment ago.
   bool Reserve(size_t size) { return size <= size_ || Grow(size); }
-  // Frees all but the first page.
+  // Frees all but the minimum size.
   void Shrink();
 
  private:
@@ -60,6 +60,7 @@ class InputFile {
   size_t max_size_;
   MemoryMap map_;
   TimePoint retry_time_;
+  bool has_warned_ = false;
 };
 
 }  // namespace suvi

@@ -73,7 +73,7 @@ void StreamHostPort::AddToPoll(PollSet& poll_set, bool can_read) {
   if (connections_.size() < kMaxConnectionCount) {
     poll_set.AddListener(listener_, listener_status_);
   }
-  is_input_polled_ = can_read && HasOpenInput() && input_.ReserveInput();
+  is_input_polled_ = can_read && HasOpenInput();
   for (Connection& connection : connections_) {
     const bool is_input = is_input_polled_ && &connection == &connections_.front();
     const bool is_output = is_connected_ && &connection == &connections_.back();
@@ -124,7 +124,7 @@ void StreamHostPort::CloseFinishedConnections() {
 
 std::optional<Bytes> StreamHostPort::ReadFrame() {
   while (!input_.HasFrame()) {
-    if (remaining_read_size_ == 0 || !HasOpenInput() || !input_.ReserveInput()) return std::nullopt;
+    if (remaining_read_size_ == 0 || !HasOpenInput()) return std::nullopt;
     ReadInput();
   }
   return input_.TakeFrame();

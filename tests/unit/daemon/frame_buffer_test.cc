@@ -34,7 +34,6 @@ TEST(FrameBufferTest, SkipsInvalidLengthsWhereverTheStreamIsSplit) {
     FrameBuffer buffer(storage.Get(), 4096, /*has_stream_ended=*/true);
     std::vector<std::string> frames;
     for (size_t offset = 0; offset < stream.size();) {
-      ASSERT_TRUE(buffer.ReserveInput());
       mmsghdr& message = buffer.PrepareInput();
       const iovec space = *message.msg_hdr.msg_iov;
       const size_t limit = random.DrawBelow(2) == 0 ? 1 + random.DrawBelow(5) : space.iov_len;
