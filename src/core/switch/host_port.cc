@@ -12,8 +12,8 @@ namespace {
 // A write of this many bytes makes the cost of its system call negligible. More staged frames would
 // leave the cache, and each write to a full socket would list them all again.
 constexpr double kMaxStagedSize = 256 << 10;
-// Errors for packets that are given up take at most 2% of the host's link (RFC 1812, section
-// 4.3.2.8): one for each time that it could carry this many bytes, after a burst.
+// Each kind of ICMP error takes at most 2% of the host's link (RFC 1812, section 4.3.2.8):
+// one for each time that it could carry this many bytes, after a burst.
 constexpr double kLinkBytesPerError = 30'000;
 constexpr int kErrorBurstCount = 16;
 // One each for new sessions, their routes, and a request.
@@ -152,6 +152,7 @@ void HostPort::HandleGatewayPacket(Ipv4Packet packet, Bytes source_mac) {
     return;
   }
   Refuse(RefusalReason::kUnsupportedType);
+  if (!TakeErrorToken(IcmpError::kPortUnreachable)) return;
   SendGatewayFrame(source_mac, kIpv4EtherType,
                    [&](uint8_t* output) { return gateway_.WritePortUnreachable(packet, output); });
 }
@@ -172,9 +173,7 @@ void HostPort::HandleIpPacket(Ipv4Packet packet, Bytes source_mac) {
   const auto drop_packet = [&](LossReason reason, IcmpError error) {
     transaction_.Count(counters.accepted);
     transaction_.Count(counters.dropped[reason]);
-    SendGatewayFrame(source_mac, kIpv4EtherType, [&](uint8_t* output) {
-      return gateway_.WriteIcmpError(error, packet, output);
-    });
+    SendIcmpError(error, packet, source_mac);
   };
   const std::optional<HostLocation> destination = addresses.FindOwner(packet.destination());
   if (!destination) return drop_packet(LossReason::kNoSuchHost, IcmpError::kHostUnreachable);
@@ -197,17 +196,26 @@ void HostPort::HandleIpPacket(Ipv4Packet packet, Bytes source_mac) {
   ingress_.Accept(index_, packet, flow_hash, *destination);
 }
 
-void HostPort::SendHostUnreachable(const Packet& packet) {
-  if (!is_connected_ || context_.now < next_error_time_) return;
+bool HostPort::TakeErrorToken(IcmpError error) {
+  TimePoint& next_time = next_error_times_.try_emplace(error, TimePoint::min()).first->second;
+  if (context_.now < next_time) return false;
   const Duration interval =
       context_.config.host_ports[index_].rate.GetTransferTime(kLinkBytesPerError);
-  next_error_time_ =
-      std::max(next_error_time_, context_.now - kErrorBurstCount * interval) + interval;
-  const std::optional<Ipv4Packet> cause =
-      Ipv4Packet::Parse(Bytes(packet.ip_packet(), packet.ip_size));
-  SendGatewayFrame(neighbor_.mac(), kIpv4EtherType, [&](uint8_t* output) {
-    return cause ? gateway_.WriteIcmpError(IcmpError::kHostUnreachable, *cause, output) : 0;
-  });
+  next_time = std::max(next_time, context_.now - kErrorBurstCount * interval) + interval;
+  return true;
+}
+
+void HostPort::SendIcmpError(IcmpError error, Ipv4Packet cause, Bytes destination_mac) {
+  if (!TakeErrorToken(error)) return;
+  SendGatewayFrame(destination_mac, kIpv4EtherType,
+                   [&](uint8_t* output) { return gateway_.WriteIcmpError(error, cause, output); });
+}
+
+void HostPort::SendHostUnreachable(const Packet& packet) {
+  if (!is_connected_) return;
+  if (const auto cause = Ipv4Packet::Parse(Bytes(packet.ip_packet(), packet.ip_size))) {
+    SendIcmpError(IcmpError::kHostUnreachable, *cause, neighbor_.mac());
+  }
 }
 
 void HostPort::SendEchoRequest(HostLocation source, TimePoint send_time) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <limits>
+#include <map>
 
 #include "core/gateway/gateway.h"
 #include "core/gateway/neighbor.h"
@@ -57,6 +58,9 @@ class HostPort {
   void HandleArp(Bytes arp);
   void HandleIpPacket(Ipv4Packet packet, Bytes source_mac);
   void HandleGatewayPacket(Ipv4Packet packet, Bytes source_mac);
+  // Returns false if the rate limit allows no such error now.
+  bool TakeErrorToken(IcmpError error);
+  void SendIcmpError(IcmpError error, Ipv4Packet cause, Bytes destination_mac);
   void HandleEchoReply(Ipv4Address destination, TimePoint send_time);
   void ConfirmNeighbor(Bytes mac);
   void ResetNeighbor();
@@ -97,8 +101,8 @@ class HostPort {
   // The host may have a part of the first staged frame, from this process or its predecessor.
   bool may_have_partial_write_ = false;
   Neighbor neighbor_;
-  // SendHostUnreachable sends nothing before this time.
-  TimePoint next_error_time_ = TimePoint::min();
+  // No error of a kind is sent before its time.
+  std::map<IcmpError, TimePoint> next_error_times_;
   // Packets that were staged for an earlier connection, and precede those of `egress_`.
   PacketQueue unstaged_;
   // Frames in the order in which they are written. The first may be partly written.

@@ -292,6 +292,19 @@ TEST_F(GatewayTest, ForgetsTheMacAddressOfAClientThatACrashDisconnected) {
   EXPECT_EQ(GetMac(frames[1], 0), kEveryHostMac);
 }
 
+TEST_F(GatewayTest, ErrorsLeaveTheHostLinkToOtherTraffic) {
+  size_t error_size = 0;
+  for (int millisecond = 0; millisecond < 100; ++millisecond) {
+    // 94% of the link.
+    for (int index = 0; index < 120; ++index) Send(kNear, BuildPing(near_, far_ + 100));
+    for (const Frame& frame : Receive(kNear, 1ms)) error_size += frame.size();
+  }
+  fabric_.RunFor(10ms);
+  EXPECT_EQ(counters_.dropped[LossReason::kNoSuchHost].Get(), 12'000);
+  EXPECT_GT(error_size, 0);
+  EXPECT_LT(error_size, 0.02 * kLinkBps / 8 * 0.1);
+}
+
 TEST_F(GatewayTest, CountsRepliesThatAHostDoesNotTake) {
   constexpr size_t kPingCount = 300;
   for (size_t index = 0; index < kPingCount; ++index) {
