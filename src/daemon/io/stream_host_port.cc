@@ -1,5 +1,7 @@
 #include "daemon/io/stream_host_port.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <cerrno>
 #include <utility>
@@ -12,8 +14,10 @@
 namespace suvi {
 namespace {
 
-// Further clients wait in the listener's backlog until old connections have been read.
-constexpr size_t kMaxConnectionCount = 8;
+// Further clients wait in the listener's backlog until old connections have been read. The lower
+// count applies while descriptors are scarce.
+constexpr size_t kMinConnectionLimit = 8;
+constexpr size_t kMaxConnectionLimit = 4096;
 constexpr double kMaxBufferSize = 256 << 10;
 // Small enough that the frames are still in the cache when they are taken.
 constexpr size_t kReadSize = 44 << 10;
@@ -68,11 +72,17 @@ bool StreamHostPort::HasOpenInput() const {
   return !connections_.empty() && !connections_.front().is_input_finished;
 }
 
+// A new descriptor has the lowest free number. A handover duplicates each, and the other ports need
+// theirs, so old connections get a quarter of the process's limit.
+bool StreamHostPort::CanAcceptConnection() const {
+  return connections_.size() < kMinConnectionLimit ||
+         (connections_.size() < kMaxConnectionLimit &&
+          connections_.back().socket.get() < sysconf(_SC_OPEN_MAX) / 4);
+}
+
 void StreamHostPort::AddToPoll(PollSet& poll_set, bool can_read) {
   listener_status_.may_have_connection = false;
-  if (connections_.size() < kMaxConnectionCount) {
-    poll_set.AddListener(listener_, listener_status_);
-  }
+  if (CanAcceptConnection()) poll_set.AddListener(listener_, listener_status_);
   is_input_polled_ = can_read && HasOpenInput();
   for (Connection& connection : connections_) {
     const bool is_input = is_input_polled_ && &connection == &connections_.front();
@@ -98,7 +108,7 @@ void StreamHostPort::BeginBatch(TimePoint /*now*/) {
 }
 
 void StreamHostPort::AcceptConnections() {
-  while (connections_.size() < kMaxConnectionCount) {
+  while (CanAcceptConnection()) {
     FileDescriptor socket = AcceptConnection(listener_);
     if (!socket.is_open()) return;
     SetSocketOption(socket, SOL_SOCKET, SO_SNDBUF, buffer_size_);

@@ -46,6 +46,7 @@ class StreamHostPort final : public HostPortIo {
   };
 
   [[nodiscard]] bool HasOpenInput() const;
+  [[nodiscard]] bool CanAcceptConnection() const;
   void AcceptConnections();
   void ReadInput();
   void CloseFinishedConnections();

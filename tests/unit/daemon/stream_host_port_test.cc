@@ -117,6 +117,15 @@ TEST_F(StreamHostPortTest, OnlyInputOfTheConnectedClientIsCurrent) {
   EXPECT_THAT(stale_flags, ElementsAre(true, true, false));
 }
 
+TEST_F(StreamHostPortTest, WritesToANewClientWhileManyOldConnectionsAreUnread) {
+  for (int index = 0; index < 100; ++index) SendText(ConnectClient(path), EncodeFrame("unread"));
+  const FileDescriptor client = ConnectClient(path);
+  BeginBatch(false);
+  EXPECT_EQ(WriteFrame("reply"), 1);
+  EXPECT_EQ(ReceiveWaitingText(client), EncodeFrame("reply"));
+  EXPECT_EQ(ReadUntilIdle().size(), 100);
+}
+
 TEST_F(StreamHostPortTest, KeepsWritingAfterAHalfClose) {
   FileDescriptor client = ConnectClient(path);
   SendText(client, EncodeFrame("request"));
