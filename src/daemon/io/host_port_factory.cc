@@ -20,8 +20,8 @@ std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortS
   if (!record) {
     return std::make_unique<StreamHostPort>(
         GetHostSocketName(host),
-        config.host_ports[storage.port].rate.GetBytesIn(config.batch_interval()), storage,
-        std::move(inherited_state));
+        config.host_ports[storage.port].rate.GetBytesIn(config.batch_interval()),
+        config.settings.hold_timeout, storage, std::move(inherited_state));
   }
   return std::make_unique<TapHostPort>(*record, config, storage, std::move(can_accept_flow),
                                        std::move(inherited_state));

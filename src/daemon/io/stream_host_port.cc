@@ -23,8 +23,10 @@ constexpr double kMaxBufferSize = 256 << 10;
 constexpr size_t kReadSize = 44 << 10;
 // Longer writes come from fast links, whose frames are still in the cache.
 constexpr size_t kMaxPrefetchedFrameCount = 20;
-// Small beside hold_timeout, and long enough that the queries cost nothing.
+// Long enough that the queries cost nothing.
 constexpr Duration kProgressInterval = std::chrono::milliseconds(50);
+// A shorter hold_timeout still has this many queries.
+constexpr int kQueriesPerHoldTimeout = 16;
 
 // Two batches: one read then empties the socket even after a late wake-up, and a host that reads
 // once per batch interval never blocks the output. A deeper buffer would only queue frames where
@@ -35,11 +37,12 @@ int GetBufferSize(double batch_size) {
 
 }  // namespace
 
-StreamHostPort::StreamHostPort(const std::string& path, double batch_size,
+StreamHostPort::StreamHostPort(const std::string& path, double batch_size, Duration hold_timeout,
                                const PortStorage& storage, HostIoState inherited_state)
     : storage_(storage),
       buffer_size_(GetBufferSize(batch_size)),
       max_read_size_(static_cast<size_t>(std::max(2 * batch_size, kMaxBufferSize))),
+      progress_interval_(std::min(kProgressInterval, hold_timeout / kQueriesPerHoldTimeout)),
       path_(path),
       listener_(inherited_state.socket_path == path ? std::move(inherited_state.descriptors.at(0))
                                                     : ListenOnUnixSocket(path)),
@@ -183,14 +186,14 @@ size_t StreamHostPort::WriteFrames(std::span<const iovec> frames) {
   }
   is_output_blocked_ = frame_count < frames.size();
   // A written frame shows progress without a query, for which the kernel walks all Unix sockets.
-  if (frame_count > 0) next_progress_time_ = poll_time_ + kProgressInterval;
+  if (frame_count > 0) next_progress_time_ = poll_time_ + progress_interval_;
   return frame_count;
 }
 
 bool StreamHostPort::PollReadProgress(TimePoint now) {
   poll_time_ = now;
   if (!is_connected_ || !is_output_blocked_ || now < next_progress_time_) return false;
-  next_progress_time_ = now + kProgressInterval;
+  next_progress_time_ = now + progress_interval_;
   const std::optional<uint32_t> unread_size =
       (is_peer_visible_ ? QueryPeerUnreadSize
                         : QueryUnfinishedWriteSize)(connections_.back().socket);

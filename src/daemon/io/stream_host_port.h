@@ -15,8 +15,8 @@ namespace suvi {
 class StreamHostPort final : public HostPortIo {
  public:
   // `batch_size` is the number of bytes that the host link carries in one batch interval.
-  StreamHostPort(const std::string& path, double batch_size, const PortStorage& storage,
-                 HostIoState inherited_state = {});
+  StreamHostPort(const std::string& path, double batch_size, Duration hold_timeout,
+                 const PortStorage& storage, HostIoState inherited_state = {});
 
   void AddToPoll(PollSet& poll_set, bool can_read) override;
   void BeginBatch(TimePoint now) override;
@@ -58,6 +58,7 @@ class StreamHostPort final : public HostPortIo {
   // For each batch. The host link's rate is no bound: it ignores skipped bytes, and a long batch
   // would earn the next one more input, until a batch outlasted the dead interval.
   size_t max_read_size_;
+  Duration progress_interval_;
   std::string path_;
   FileDescriptor listener_;
   ListenerStatus listener_status_;

@@ -103,7 +103,7 @@ TEST_F(PortKillTest, StreamPortReturnsEachWhollyReadFrameOnce) {
     RunAndKill(
         [&] {
           RecoversFrame();
-          StreamHostPort port("", 1e6, storage_, std::move(state));
+          StreamHostPort port("", 1e6, std::chrono::seconds(5), storage_, std::move(state));
           for (;; port.BeginBatch({})) {
             for (; const auto frame = port.ReadFrame(); test_storage_.CountFrame()) {
               if (std::string(frame->begin(), frame->end()) != MakeFrame(storage_.rx_frames()))
@@ -145,7 +145,7 @@ TEST_F(PortKillTest, WriteProgressEqualsWhatTheClientReceives) {
     };
     RunAndKill(
         [&] {
-          StreamHostPort port("", 0, storage_, std::move(state));
+          StreamHostPort port("", 0, std::chrono::seconds(5), storage_, std::move(state));
           while (true) commit_count.Add((port.WriteFrames(frames) << 32) + 1);
         },
         [&] { return received_size; }, receive);

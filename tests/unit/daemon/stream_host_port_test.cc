@@ -12,6 +12,8 @@ namespace {
 
 using testing::ElementsAre;
 
+constexpr Duration kHoldTimeout = std::chrono::milliseconds(30);
+
 class StreamHostPortTest : public testing::Test {
  protected:
   // Returns whether the port would have woken the switch.
@@ -54,7 +56,7 @@ class StreamHostPortTest : public testing::Test {
   std::string path = directory.path() / "host.sock";
   TestStorage storage;
   Counter& malformed_count = storage.Get().counters.refused[RefusalReason::kMalformed];
-  StreamHostPort port{path, 0, storage.Get()};
+  StreamHostPort port{path, 0, kHoldTimeout, storage.Get()};
 };
 
 TEST_F(StreamHostPortTest, ReadsOldConnectionsFirstAndWritesToTheNewest) {
@@ -91,6 +93,18 @@ TEST_F(StreamHostPortTest, SeesEachFrameThatAClientInAnotherNetworkNamespaceRead
     ASSERT_EQ(recv(client.get(), received.data(), received.size(), 0), frame.size());
     EXPECT_EQ(received, frame);
     EXPECT_TRUE(poll_progress());
+  }
+}
+
+TEST_F(StreamHostPortTest, SeesReadsSeveralTimesInAShortHoldTimeout) {
+  const FileDescriptor client = ConnectClient(path);
+  BeginBatch(false);
+  std::vector<std::string> frames = MakeEncodedFrames();
+  ASSERT_LT(WriteFrames(frames), frames.size());
+  TimePoint now;
+  for (std::string& frame : std::span(frames).first(8)) {
+    ASSERT_EQ(recv(client.get(), frame.data(), frame.size(), 0), frame.size());
+    EXPECT_TRUE(port.PollReadProgress(now += kHoldTimeout / 4));
   }
 }
 
@@ -199,7 +213,7 @@ TEST_F(StreamHostPortTest, SuccessorContinuesPartlyReadAndPartlyWrittenFrames) {
   std::string output = EncodeFrame(std::string(150'000, 'x') + "end");
   ASSERT_EQ(WriteFrames({&output, 1}), 0);
 
-  StreamHostPort successor(path, 0, storage.Get(), port.ExportState());
+  StreamHostPort successor(path, 0, kHoldTimeout, storage.Get(), port.ExportState());
   EXPECT_EQ(successor.connection_id(), 1);
   SendText(client, input.substr(input.size() - 2));
   successor.BeginBatch({});
@@ -216,7 +230,7 @@ TEST_F(StreamHostPortTest, SuccessorContinuesPartlyReadAndPartlyWrittenFrames) {
 }
 
 TEST_F(StreamHostPortTest, ReplacesAStaleSocketFile) {
-  const StreamHostPort restarted_port(path, 0, storage.Get());
+  const StreamHostPort restarted_port(path, 0, kHoldTimeout, storage.Get());
   EXPECT_TRUE(ConnectClient(path).is_open());
 }
 
