@@ -77,6 +77,12 @@ std::optional<uint64_t> ParseDigits(std::string_view text) {
   return value;
 }
 
+// For a quantity whose unit has no fractions, so that 1.500 may well mean 1500.
+void RefuseDigitGroups(std::string_view text) {
+  const bool has_exponent = text.find_first_of("eE") != std::string_view::npos;
+  if (!has_exponent && HasDigitGroups(GetMantissa(text), '.')) ThrowAmbiguousNumber(text, '.');
+}
+
 // `units` are in ascending order of scale.
 std::string FormatQuantity(double value, std::span<const Unit> units) {
   Unit best = units.front();
@@ -88,6 +94,28 @@ std::string FormatQuantity(double value, std::span<const Unit> units) {
 
 }  // namespace
 
+std::string_view GetMantissa(std::string_view text) {
+  text.remove_prefix(std::min(text.find_first_not_of(" \t+"), text.size()));
+  text = text.substr(0, text.find_first_not_of("0123456789 ,."));
+  return text.substr(0, text.find_last_not_of(' ') + 1);
+}
+
+bool HasDigitGroups(std::string_view text, char separator) {
+  if (text.size() < 5 || text.size() % 4 == 0 || text.front() == '0') return false;
+  for (size_t index = 0; index < text.size(); ++index) {
+    const bool is_digit = text[index] >= '0' && text[index] <= '9';
+    if ((text.size() - index) % 4 == 0 ? text[index] != separator : !is_digit) return false;
+  }
+  return true;
+}
+
+void ThrowAmbiguousNumber(std::string_view text, char separator) {
+  throw InputError(
+      fmt::format("{} is ambiguous: '{}' may group digits or mark decimals; write the number "
+                  "without digit groups, and with fewer or more than three decimals",
+                  Quote(text), separator));
+}
+
 double ParseNumber(std::string_view text) {
   const Quantity quantity = SplitQuantity(text, "a number");
   if (!quantity.unit.empty()) ThrowBadValue(text, "a number");
@@ -97,6 +125,7 @@ double ParseNumber(std::string_view text) {
 uint64_t ParseInteger(std::string_view text, uint64_t minimum, uint64_t maximum) {
   std::optional<uint64_t> value = ParseDigits(Trim(text));
   if (!value) {
+    RefuseDigitGroups(text);
     const auto [number, unit] = SplitQuantity(text, "an integer");
     if (!unit.empty() || number != std::floor(number)) ThrowBadValue(text, "an integer");
     if (number < kExactIntegerLimit) value = static_cast<uint64_t>(number);
@@ -136,6 +165,7 @@ Rate ParseRate(std::string_view text, UnitRule rule) {
   }
   const std::optional<double> scale = FindScale(kRatePrefixes, prefix);
   if (!scale) ThrowBadValue(text, kExpected);
+  if (*scale == 1) RefuseDigitGroups(text);
   const double value = std::round(number * *scale);
   if (value < 1 || value > kMaxBitsPerSecond) ThrowBadValue(text, "a rate from 1bit to 100Tbit");
   return Rate::FromBitsPerSecond(value);
@@ -153,6 +183,7 @@ Duration ParseDuration(std::string_view text, UnitRule rule) {
   const bool is_in_seconds = unit.empty() && (rule == UnitRule::kOptional || number == 0);
   const std::optional<double> scale = is_in_seconds ? 1e9 : FindScale(kTimeUnits, unit);
   if (!scale) ThrowBadValue(text, expected);
+  if (*scale == 1) RefuseDigitGroups(text);
   if (number * *scale > kMaxNanoseconds) ThrowBadValue(text, "a time of at most 10 days");
   return Duration(std::llround(number * *scale));
 }
@@ -175,6 +206,7 @@ uint64_t ParseSize(std::string_view text) {
   if (unit.empty()) return ParseInteger(text);
   const std::optional<double> scale = FindScale(kSizeUnits, unit);
   if (!scale) ThrowBadValue(text, kExpected);
+  if (*scale == 1) RefuseDigitGroups(text);
   if (number * *scale >= kExactIntegerLimit) ThrowBadValue(text, "a size below 9000TB");
   return std::llround(number * *scale);
 }

@@ -21,6 +21,13 @@ namespace suvi {
 // Whether a number without a unit is an error, or is in bit/s or seconds. Zero never needs a unit.
 enum class UnitRule : uint8_t { kRequired, kOptional };
 
+// Returns the leading digits and separators of `text`: no sign, exponent or unit.
+std::string_view GetMantissa(std::string_view text);
+// Whether `text` is like 1,400 or 12.345.678, with `separator` between groups of three digits.
+bool HasDigitGroups(std::string_view text, char separator);
+// Throws an InputError, which says that `separator` may group digits or mark decimals in `text`.
+[[noreturn]] void ThrowAmbiguousNumber(std::string_view text, char separator);
+
 double ParseNumber(std::string_view text);
 // Accepts "1000", "1e3" and "1000.0"; the result lies in [minimum, maximum].
 uint64_t ParseInteger(std::string_view text, uint64_t minimum = 0, uint64_t maximum = UINT64_MAX);

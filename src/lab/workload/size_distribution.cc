@@ -7,6 +7,7 @@
 #include "base/text_file.h"
 #include "core/config/values.h"
 #include "lab/workload/token_lines.h"
+#include "management/csv/csv_number.h"
 
 namespace suvi {
 namespace {
@@ -38,15 +39,20 @@ SizeDistribution::Point ParsePoint(Tokens tokens) {
   const bool is_ambiguous = line.ends_with(';') && line.find_first_of(". ") == std::string::npos;
   line.erase(line.find_last_not_of(" ,;") + 1);
   const bool has_semicolon = is_ambiguous || line.find(';') != std::string::npos;
-  if (has_semicolon) std::ranges::replace(line, ',', '.');
-  const size_t separator = line.find_first_of(has_semicolon ? ";" : ", ");
-  const size_t second = line.find_first_not_of(" ,;", separator);
-  if (second == std::string::npos || line.find_first_of(" ,;", second) != std::string::npos) {
+  const std::string_view delimiters = has_semicolon ? "; " : ", ";
+  const size_t separator = has_semicolon ? line.find(';') : line.find_first_of(delimiters);
+  const size_t second = line.find_first_not_of(delimiters, separator);
+  if (second == std::string::npos || line.find_first_of(delimiters, second) != std::string::npos) {
     throw InputError(fmt::format("expected a size in bytes and a cumulative probability, found {}",
                                  Quote(fmt::format("{}", fmt::join(tokens, " ")))));
   }
   if (line.ends_with('%')) line.pop_back();
-  return {ParseNumber(line.substr(0, separator)), ParseNumber(line.substr(second))};
+  const std::string size = line.substr(0, separator);
+  const std::string probability = line.substr(second);
+  // Only the probability's decimal point shows that a size such as 16.000 has decimals.
+  const bool has_decimal_point = probability.find('.') != std::string::npos;
+  return {ParseNumber(NormalizeNumber(size, '\t', /*is_integral=*/!has_decimal_point)),
+          ParseNumber(NormalizeNumber(probability, ';', /*is_integral=*/false))};
 }
 
 }  // namespace
