@@ -1,12 +1,15 @@
 #include "base/text_file.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
 #include <cstring>
 #include <fstream>
+#include <random>
 
 #include "base/errors.h"
 #include "base/file_descriptor.h"
@@ -56,6 +59,33 @@ void WriteTextFile(const std::filesystem::path& path, std::string_view text) {
   if (!file) {
     throw OperationError(fmt::format("cannot write {}: {}", path.string(), std::strerror(errno)));
   }
+}
+
+void ReplaceTextFile(const std::filesystem::path& path, std::string_view text) {
+  std::error_code error;
+  const std::filesystem::file_status status = std::filesystem::symlink_status(path, error);
+  if (std::filesystem::exists(status) && !std::filesystem::is_regular_file(status)) {
+    WriteTextFile(path, text);
+    return;
+  }
+  const std::filesystem::path new_path =
+      fmt::format("{}.{:08x}.tmp", path.string(), std::random_device()());
+  const absl::Cleanup remove_new_file = [&] { std::filesystem::remove(new_path, error); };
+  WriteTextFile(new_path, text);
+  PrepareReplacement(new_path, path);
+  CheckSystemCall(rename(new_path.c_str(), path.c_str()),
+                  ("cannot write " + path.string()).c_str());
+}
+
+void PrepareReplacement(const std::filesystem::path& new_path, const std::filesystem::path& path) {
+  const std::string operation = "cannot write " + path.string();
+  const FileDescriptor file(
+      CheckSystemCall(open(new_path.c_str(), O_RDONLY | O_CLOEXEC), operation.c_str()));
+  // Some file systems have no permissions, so a failure of fchmod is no error.
+  if (struct stat status = {}; stat(path.c_str(), &status) == 0) {
+    fchmod(file.get(), status.st_mode & ACCESSPERMS);
+  }
+  CheckSystemCall(fsync(file.get()), operation.c_str());
 }
 
 size_t GetLineAt(std::string_view text, size_t offset) {

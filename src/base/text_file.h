@@ -13,6 +13,14 @@ std::string ReadTextFile(const std::filesystem::path& path, size_t max_size = si
 // Creates or replaces the file at `path`. Throws OperationError if a write fails.
 void WriteTextFile(const std::filesystem::path& path, std::string_view text);
 
+// Like WriteTextFile, but a regular file keeps its content until the new one is on the disk. A
+// symbolic link or a device, such as /dev/stdout, is written through.
+void ReplaceTextFile(const std::filesystem::path& path, std::string_view text);
+
+// Makes the file at `new_path` ready to be renamed to `path`: gives it the permissions of that
+// file, if there is one, and flushes it to the disk. Throws OperationError if that fails.
+void PrepareReplacement(const std::filesystem::path& new_path, const std::filesystem::path& path);
+
 // Returns the line that holds text[offset].
 size_t GetLineAt(std::string_view text, size_t offset);
 

@@ -2,6 +2,7 @@
 #include "cli/experiment.h"
 #include "cli/options.h"
 #include "cli/output_guard.h"
+#include "lab/check/result_files.h"
 #include "lab/report/report.h"
 
 namespace suvi {
@@ -37,7 +38,7 @@ class CompareCommand : public Command {
     for (const PolicyKind policy : policies) {
       inputs_.PrepareOutputDirectory(output_directory_ / GetName(policy), topology_path_);
     }
-    const std::filesystem::path page_path = output_directory_ / "report.html";
+    const std::filesystem::path page_path = output_directory_ / kPageFileName;
     RefuseToReplace("--output-dir", page_path, inputs_.ListPaths(topology_path_));
 
     StopSignals signals;
@@ -49,6 +50,8 @@ class CompareCommand : public Command {
       options.output_directory = output_directory_ / label;
       const ScopedFabric fabric(topology, run_directory_, signals);
       runs.push_back({label, RunWithProgress(label, fabric.get(), flows, options, signals)});
+      // The page must not outlive a result that it shows, even if a later run fails.
+      RemoveReportPage(output_directory_);
       has_broken_promise |= runs.back().result.HasBrokenPromise();
     }
     WriteHtmlReport(runs, page_path);

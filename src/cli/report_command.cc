@@ -33,7 +33,7 @@ class ReportCommand : public Command {
 
   ExitStatus Run() override {
     const std::vector<std::filesystem::path> results = ListResultDirectories(directories_);
-    if (page_path_.empty()) page_path_ = directories_.front() / "report.html";
+    if (page_path_.empty()) page_path_ = directories_.front() / kPageFileName;
     CheckOutput("--output", page_path_, results);
     if (!summary_path_.empty()) {
       CheckOutput("--summary", summary_path_, results);

@@ -98,24 +98,31 @@ class SimulateCommand : public Command {
     const MachineModel model = machines_.BuildModel(topology);
     inputs_.PrepareOutputDirectory(output_directory_, topology_path_);
 
+    const RunResult result = SimulateFlows(std::move(topology), flows, faults, model);
+    const StopSignals signals;
+    WriteRunResult(result, flows, output_directory_);
+    fmt::print("{}", FormatRunResult(result));
+    return result.HasBrokenPromise() ? ExitStatus::kPromiseBroken : ExitStatus::kSuccess;
+  }
+
+ private:
+  [[nodiscard]] RunResult SimulateFlows(Topology topology, const FlowTable& flows,
+                                        std::span<const Fault> faults,
+                                        const MachineModel& model) const {
     ProgressReporter progress("simulating");
     SimulatedFabric fabric(std::move(topology), MachineModel{}, seed_, job_count_);
     // The fabric starts on idle machines, which become slow at time zero.
     fabric.WaitUntilConverged();
     fabric.model() = model;
-    const SimulationResult result =
+    SimulationResult result =
         SimulateRun(fabric, flows, faults, seed_, [&](Duration time, size_t finished_count) {
           progress.Update(fmt::format("{:.3f} s of virtual time, {} of {} flows finished",
                                       ToSeconds(time), finished_count, flows.size()));
         });
     progress.Clear();
-
-    WriteRunResult(result.run, flows, output_directory_);
-    fmt::print("{}", FormatRunResult(result.run));
-    return result.run.HasBrokenPromise() ? ExitStatus::kPromiseBroken : ExitStatus::kSuccess;
+    return std::move(result.run);
   }
 
- private:
   std::filesystem::path topology_path_;
   ExperimentInputs inputs_;
   MachineOptions machines_;

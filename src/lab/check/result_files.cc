@@ -1,6 +1,9 @@
 #include "lab/check/result_files.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
 #include <fmt/compile.h>
+#include <sys/file.h>
 
 #include <cmath>
 #include <cstring>
@@ -8,6 +11,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/errors.h"
+#include "base/file_descriptor.h"
 #include "base/text_file.h"
 #include "lab/check/digests.h"
 #include "lab/check/evidence_json.h"
@@ -138,27 +142,74 @@ bool AreFlowsOfRun(const RunResult& result, const std::filesystem::path& directo
   return std::abs(summary[pointer].get<double>() - mean_s) <= 1e-9 * mean_s;
 }
 
+// Also finds a file that a killed writer has committed but not moved.
+std::filesystem::path FindResultFile(const std::filesystem::path& directory,
+                                     std::string_view name) {
+  const std::filesystem::path path = directory / kCommittedDirectoryName / name;
+  return std::filesystem::exists(path) ? path : directory / name;
+}
+
+void MoveCommittedFiles(const std::filesystem::path& directory) {
+  const std::filesystem::path committed_directory = directory / kCommittedDirectoryName;
+  if (!std::filesystem::is_directory(std::filesystem::symlink_status(committed_directory))) return;
+  RemoveReportPage(directory);
+  for (const std::filesystem::path& path : ListResultFiles(committed_directory)) {
+    if (std::filesystem::exists(path)) std::filesystem::rename(path, directory / path.filename());
+  }
+  std::filesystem::remove_all(committed_directory);
+}
+
+std::string FormatSummary(const RunResult& result) {
+  return BuildSummary(result).dump(2, ' ', false, nlohmann::json::error_handler_t::replace) + '\n';
+}
+
 }  // namespace
 
 void WriteRunResult(const RunResult& result, const FlowTable& flows,
                     const std::filesystem::path& output_directory) {
   std::filesystem::create_directories(output_directory);
+  // Writers take turns, on file systems that can lock a directory.
+  const FileDescriptor lock(open(output_directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  flock(lock.get(), LOCK_EX);
+  MoveCommittedFiles(output_directory);
+
+  const std::filesystem::path staging_directory = output_directory / kStagingDirectoryName;
+  std::filesystem::remove_all(staging_directory);
+  std::filesystem::create_directory(staging_directory);
+  const absl::Cleanup remove_staging_directory = [&] {
+    std::error_code error;
+    std::filesystem::remove_all(staging_directory, error);
+  };
   const auto write_flows = [&](std::ostream& file) { WriteFlows(result, flows, file); };
   const auto write_evidence = [&](std::ostream& file) { WriteEvidenceJson(result, file); };
   RunInParallel(flows.size(),
-                {[&] { WriteFile(output_directory / kFlowsFileName, write_flows); },
-                 [&] { WriteFile(output_directory / kEvidenceFileName, write_evidence); }});
-  WriteSummary(result, output_directory / kSummaryFileName);
+                {[&] { WriteFile(staging_directory / kFlowsFileName, write_flows); },
+                 [&] { WriteFile(staging_directory / kEvidenceFileName, write_evidence); }});
+  WriteTextFile(staging_directory / kSummaryFileName, FormatSummary(result));
+  for (const std::filesystem::path& path : ListResultFiles(output_directory)) {
+    if (std::filesystem::is_directory(path)) {
+      throw OperationError(fmt::format("cannot write {}: {}", path.string(), strerror(EISDIR)));
+    }
+    PrepareReplacement(staging_directory / path.filename(), path);
+  }
+  std::filesystem::rename(staging_directory, output_directory / kCommittedDirectoryName);
+  MoveCommittedFiles(output_directory);
+}
+
+void RemoveReportPage(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / kPageFileName;
+  if (!std::filesystem::is_regular_file(path)) return;
+  std::string head(1024, '\0');
+  std::ifstream(path).read(head.data(), std::ssize(head));
+  if (head.find("<title>Suvi report</title>") != std::string::npos) std::filesystem::remove(path);
 }
 
 void WriteSummary(const RunResult& result, const std::filesystem::path& path) {
-  WriteTextFile(
-      path,
-      BuildSummary(result).dump(2, ' ', false, nlohmann::json::error_handler_t::replace) + '\n');
+  ReplaceTextFile(path, FormatSummary(result));
 }
 
 RunResult ReadRunResult(const std::filesystem::path& directory) {
-  const std::filesystem::path path = directory / kEvidenceFileName;
+  const std::filesystem::path path = FindResultFile(directory, kEvidenceFileName);
   const std::string text = ReadTextFile(path);
   RunResult result;
   try {
@@ -166,7 +217,7 @@ RunResult ReadRunResult(const std::filesystem::path& directory) {
   } catch (const InputError& error) {
     throw InputError(fmt::format("{}: {}", path.string(), error.what()));
   }
-  const std::filesystem::path flow_path = directory / kFlowsFileName;
+  const std::filesystem::path flow_path = FindResultFile(directory, kFlowsFileName);
   ReadFlows(flow_path, result);
   if (const uint64_t count = result.evidence.hosts.flow_count;
       count != 0 && count != result.flows.size()) {

@@ -10,6 +10,11 @@ namespace suvi {
 inline constexpr std::string_view kEvidenceFileName = "evidence.json";
 inline constexpr std::string_view kFlowsFileName = "flows.csv";
 inline constexpr std::string_view kSummaryFileName = "summary.json";
+inline constexpr std::string_view kPageFileName = "report.html";
+// A new result is written to the first subdirectory. Renaming that to the second commits it, and
+// its files then move out one by one.
+inline constexpr std::string_view kStagingDirectoryName = ".suvi-staging";
+inline constexpr std::string_view kCommittedDirectoryName = ".suvi-committed";
 
 inline std::array<std::filesystem::path, 3> ListResultFiles(
     const std::filesystem::path& directory) {
@@ -17,9 +22,13 @@ inline std::array<std::filesystem::path, 3> ListResultFiles(
 }
 
 // Writes flows.csv, summary.json and evidence.json, and creates `output_directory` if needed.
-// Throws OperationError if a write fails.
+// Removes the page of an earlier result. Throws OperationError if a write fails, which leaves that
+// result as it was.
 void WriteRunResult(const RunResult& result, const FlowTable& flows,
                     const std::filesystem::path& output_directory);
+
+// Removes report.html from `directory`, unless another program wrote it.
+void RemoveReportPage(const std::filesystem::path& directory);
 
 // Writes summary.json alone.
 void WriteSummary(const RunResult& result, const std::filesystem::path& path);

@@ -223,7 +223,7 @@ void WriteHtmlReport(std::span<const LabeledRun> runs, const std::filesystem::pa
       data.dump(-1, ' ', false, Json::error_handler_t::replace), {{"<", "\\u003c"}});
   std::string page = kPageTemplate;
   page.replace(page.find(kDataMarker), kDataMarker.size(), text);
-  WriteTextFile(path, page);
+  ReplaceTextFile(path, page);
 }
 
 }  // namespace suvi

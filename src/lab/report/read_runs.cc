@@ -21,7 +21,8 @@ std::vector<fs::path> FindResultDirectories(const fs::path& directory) {
   if (fs::exists(directory / kEvidenceFileName)) return {directory};
   std::vector<fs::path> found;
   for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
-    if (entry.is_directory() && fs::exists(entry.path() / kEvidenceFileName)) {
+    if (entry.is_directory() && entry.path().filename() != kStagingDirectoryName &&
+        fs::exists(entry.path() / kEvidenceFileName)) {
       found.push_back(entry.path());
     }
   }
