@@ -40,25 +40,29 @@ std::vector<RackId> ListPeers(const Evidence& evidence, RackId rack) {
 bool IsExplained(const Evidence& evidence, const LossRecord& loss, OutageLog& outages) {
   switch (loss.reason) {
     case LossReason::kIngressCrash:
-      return outages.HasLostState(loss.rack);
+      return loss.packet_count == loss.held_count ||
+             outages.HasLostState(loss.rack, loss.first_time);
     case LossReason::kEgressRestart:
       return !HasAllSurvivors(evidence) ||
-             std::ranges::any_of(ListPeers(evidence, loss.rack),
-                                 [&](RackId peer) { return outages.HasLostState(peer); });
+             std::ranges::any_of(ListPeers(evidence, loss.rack), [&](RackId peer) {
+               return outages.HasLostState(peer, loss.first_time);
+             });
     case LossReason::kHostDisconnected:
     case LossReason::kHoldTimeout:
       return !HasAllSurvivors(evidence) ||
              std::ranges::any_of(ListPeers(evidence, loss.rack), [&](RackId peer) {
-               return outages.HasLongOutage(loss.rack, peer);
+               return outages.HasLongOutage(loss.rack, peer, loss.first_time);
              });
     default:  // Traffic hosts send only valid packets.
       return false;
   }
 }
 
+// Also true if a ToR is dead at the end.
 bool HasTorLostState(const Evidence& evidence, const OutageLog& outages) {
   return std::ranges::any_of(evidence.fabric.switches, [&](SwitchId id) {
-    return id < evidence.topology.addresses.rack_count() && outages.HasLostState(id);
+    return id < evidence.topology.addresses.rack_count() &&
+           (outages.HasLostState(id) || outages.IsDeadAtEnd(id));
   });
 }
 
@@ -74,9 +78,9 @@ void CheckReasons(const Evidence& evidence, OutageLog& outages, Violations& viol
     // A host also gives up on the port of a ToR that stays paused.
     const RackId rack = GetHostLocation(topology, failure.host).rack;
     const FlowLoss loss{{}, rack, rack, 0, failure.time, failure.time, failure.time, true};
-    Require(!outages.FindCauses(loss).empty(), violations,
-            "the port of host {} failed at {:.6f} s without a fault of {}", failure.host,
-            ToSeconds(failure.time), topology.switches[rack].name);
+    Require(outages.StaysStoppedFrom(rack, failure.time) || !outages.FindCauses(loss).empty(),
+            violations, "the port of host {} failed at {:.6f} s without a fault of {}",
+            failure.host, ToSeconds(failure.time), topology.switches[rack].name);
   }
   for (const RackId rack : fabric.input_loss_racks) {
     Require(outages.HasLostState(rack), violations, "{} counts input_lost without a loss of state",

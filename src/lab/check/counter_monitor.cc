@@ -29,6 +29,11 @@ MachineEvidence SummarizeMachine(Ipv4Address address, std::span<const SwitchTota
           sum.lateness};
 }
 
+template <typename Counters>
+uint64_t CountLosses(const Counters& counters, LossReason reason) {
+  return counters.dropped[reason].Get() + counters.unconfirmed[reason].Get();
+}
+
 }  // namespace
 
 CounterMonitor::CounterMonitor(const WatchedFabric& fabric, const FabricState& state)
@@ -42,6 +47,22 @@ void CounterMonitor::HandleEvent(SwitchId id, const Event& event) {
   if (end <= Duration::zero()) return;
   if (event.kind == EventKind::kOverload) overload_times_[id] += std::min(event.duration, end);
   if (event.kind == EventKind::kStall) stalls_.push_back({id, end - event.duration, end});
+}
+
+void CounterMonitor::PollLosses(Duration now) {
+  // A counter is read after `now`, so only the next poll's time is an upper bound.
+  for (auto& [key, time] : first_loss_times_) time = std::min(time, now);
+  for (size_t index = 0; index < fabric_.switches.size(); ++index) {
+    const SwitchId id = fabric_.switches[index];
+    if (id >= fabric_.topology.addresses.rack_count()) break;
+    for (size_t number = 0; number < kEnumNames<LossReason>.size(); ++number) {
+      const auto reason = static_cast<LossReason>(number);
+      if (CountLosses(fabric_.states[id]->counters(), reason) >
+          CountLosses(initial_totals_[index], reason)) {
+        first_loss_times_.try_emplace({id, reason}, kOpenEnd);
+      }
+    }
+  }
 }
 
 void CounterMonitor::RecordActivity(Duration now) {
@@ -92,10 +113,11 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
     totals.initial_in_custody = initial.final_in_custody + initial.paused_in_custody;
     totals.final_in_custody += initial.final_in_custody;
     totals.paused_in_custody += initial.paused_in_custody;
+    uint64_t held_count = 0;
     if (state.GetStatus(id) == SwitchStatus::kDead) {
       // This run cannot know what becomes of them.
-      totals.unconfirmed[LossReason::kIngressCrash].Add(
-          std::min(std::exchange(totals.paused_in_custody, 0), totals.accepted));
+      held_count = std::min(std::exchange(totals.paused_in_custody, 0), totals.accepted);
+      totals.unconfirmed[LossReason::kIngressCrash].Add(held_count);
     }
     const Duration late_time =
         std::max(stall_times[id] + wake_up_delays_[index], active_overload_times_[id]);
@@ -110,8 +132,14 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
 
     for (size_t number = 0; number < kEnumNames<LossReason>.size(); ++number) {
       const auto reason = static_cast<LossReason>(number);
-      const uint64_t count = totals.dropped[reason].Get() + totals.unconfirmed[reason].Get();
-      if (count != 0) evidence.losses.push_back({id, reason, count});
+      LossRecord loss{id, reason, CountLosses(totals, reason)};
+      if (loss.packet_count == 0) continue;
+      if (reason == LossReason::kIngressCrash) loss.held_count = held_count;
+      if (const auto entry = first_loss_times_.find({id, reason});
+          entry != first_loss_times_.end()) {
+        loss.first_time = entry->second;
+      }
+      evidence.losses.push_back(loss);
     }
   }
   for (const auto& [address, switches] : machines) {

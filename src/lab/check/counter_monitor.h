@@ -1,6 +1,8 @@
 // Measures what the switches' counters gain during a run, and how late the switches run.
 #pragma once
 
+#include <map>
+
 #include "lab/check/watched_fabric.h"
 
 namespace suvi {
@@ -11,6 +13,8 @@ class CounterMonitor {
   CounterMonitor(const WatchedFabric& fabric, const FabricState& state);
 
   void HandleEvent(SwitchId id, const Event& event);
+  // Dates the first packet that each ToR gives up for each reason.
+  void PollLosses(Duration now);
   // See EvidenceCollector::RecordActivity.
   void RecordActivity(Duration now);
   // Adds the probes on each wire until the duration of `evidence`.
@@ -34,6 +38,8 @@ class CounterMonitor {
   std::vector<Duration> active_overload_times_;
   // Every stall that a switch reports, planned pauses included.
   std::vector<UnplannedPause> stalls_;
+  // LossRecord::first_time. It is kOpenEnd from the poll that sees the count until the next one.
+  std::map<std::pair<RackId, LossReason>, Duration> first_loss_times_;
 };
 
 }  // namespace suvi

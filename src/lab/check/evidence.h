@@ -184,7 +184,7 @@ struct SwitchTotals {
   uint64_t confirmed = 0;
   uint64_t delivered = 0;
   uint64_t initial_in_custody = 0;
-  // At running ToRs. What a dead ToR held counts as unconfirmed, as it will once the ToR restarts.
+  // At running ToRs. What a dead ToR held counts as unconfirmed; see LossRecord::held_count.
   uint64_t final_in_custody = 0;
   uint64_t paused_in_custody = 0;
   ReasonCounters<LossReason> dropped;
@@ -221,6 +221,10 @@ struct LossRecord {
   RackId rack = 0;
   LossReason reason = LossReason::kNoSuchHost;
   uint64_t packet_count = 0;
+  // The part that the ToR had not given up, but still held when it was dead at the end.
+  uint64_t held_count = 0;
+  // The ToR had counted the first packet by this time.
+  Duration first_time = kOpenEnd;
 };
 
 // From the wires, the fault log and the switches' counters.
@@ -293,6 +297,8 @@ struct FlowLoss {
   bool has_resumed = false;
   // The flow has resumed, and a packet before them arrived too.
   bool is_inner_gap = false;
+  // When the sender had the receiver's final answer that packets were missing.
+  Duration notice_time = kOpenEnd;
 };
 
 // From the hosts' records.

@@ -87,6 +87,7 @@ class EvidenceCollector::Implementation {
   TimePoint Poll(TimePoint time) {
     const std::scoped_lock lock(mutex_);
     const Duration now = GetRunTime(time);
+    counters_.PollLosses(now);
     if (!is_watching_wires_) {
       ReadRings(now);
       return time + kBinPeriods * fabric_.probe_period();

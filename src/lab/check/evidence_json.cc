@@ -48,7 +48,7 @@ SUVI_FIELDS(SwitchTotals, accepted, accepted_bytes, confirmed, delivered, initia
             peak_flowlet_entries, max_probe_share, max_late_share, suspicion_count,
             session_reset_count, flowlet_packets, flowlet_bytes, split_flowlet_bytes,
             first_hop_choices)
-SUVI_FIELDS(LossRecord, rack, reason, packet_count)
+SUVI_FIELDS(LossRecord, rack, reason, packet_count, held_count, first_time)
 SUVI_FIELDS(FabricEvidence, duration, active_duration, switches, faults, unplanned_pauses, drains,
             longest_silence, sample_count, missed_sample_count, max_hop_count, loops, failovers,
             fallback_comparison_count, longest_restart_fallback, fallback_violations, link_load,
@@ -58,7 +58,7 @@ SUVI_FIELDS(FabricEvidence, duration, active_duration, switches, faults, unplann
 SUVI_FIELDS(PacketTotals, sent, received, reordered, duplicated, corrupted, foreign)
 SUVI_FIELDS(PairLoad, source, destination, first_bin, offered_bytes)
 SUVI_FIELDS(FlowLoss, flow, source, destination, packet_count, first_send, last_send, end,
-            has_resumed, is_inner_gap)
+            has_resumed, is_inner_gap, notice_time)
 SUVI_FIELDS(PortFailure, time, host)
 SUVI_FIELDS(ByteSeries, bin_width, bytes)
 SUVI_FIELDS(HostLoad, host, sent, received)
@@ -250,6 +250,18 @@ void RestoreMachine(Evidence& evidence) {
                              evidence.hosts.lateness});
 }
 
+// Evidence without `held_count` does not tell the packets that a dead ToR held from those it lost.
+void EstimateHeldCounts(Evidence& evidence) {
+  FabricState state(evidence.topology);
+  for (const FaultRecord& record : evidence.fabric.faults) state.Apply(record.fault);
+  for (LossRecord& loss : evidence.fabric.losses) {
+    if (loss.reason == LossReason::kIngressCrash &&
+        state.GetStatus(loss.rack) == SwitchStatus::kDead) {
+      loss.held_count = loss.packet_count;
+    }
+  }
+}
+
 }  // namespace
 
 void WriteEvidenceJson(const RunResult& result, std::ostream& output) {
@@ -267,6 +279,7 @@ std::string FormatEvidenceJson(const RunResult& result) {
 
 RunResult ParseEvidenceJson(std::string_view text) {
   RunResult result;
+  bool has_held_counts = false;
   try {
     const Json json = Json::parse(text);
     if (const int version = json.at("format_version"); version > kResultFormatVersion) {
@@ -278,12 +291,14 @@ RunResult ParseEvidenceJson(std::string_view text) {
     FabricEvidence& fabric = result.evidence.fabric;
     if (!json.at("fabric").contains("active_duration")) fabric.active_duration = fabric.duration;
     if (!json.at("hosts").contains("pair_loads")) EstimatePairLoads(result.evidence.hosts);
+    has_held_counts = json.contains(Json::json_pointer("/fabric/losses/0/held_count"));
     Decode(json.at("jobs"), result.jobs);
   } catch (const Json::exception& error) {
     throw InputError(error.what());
   }
   if (!IsConsistent(result.evidence)) throw InputError("the evidence does not fit its topology");
   if (result.evidence.fabric.machines.empty()) RestoreMachine(result.evidence);
+  if (!has_held_counts) EstimateHeldCounts(result.evidence);
   return result;
 }
 

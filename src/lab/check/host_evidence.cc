@@ -78,6 +78,10 @@ void CheckFlows(const Topology& topology, const FlowTable& flows, const HostReco
     evidence.flow_losses.push_back({FormatFlow(flows, index), source, destination,
                                     has_lost_last ? sender.sent_packets - known_count : 0,
                                     first_send, has_lost_last ? last_send : first_send, last_send});
+    if (const auto notice = records.loss_notice_times.find(index);
+        notice != records.loss_notice_times.end()) {
+      evidence.flow_losses.back().notice_time = notice->second;
+    }
   }
 }
 

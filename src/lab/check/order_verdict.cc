@@ -16,7 +16,9 @@ namespace {
 // Packets of one source rack, by the crash that can have lost them.
 struct CrashCounts {
   uint64_t unread = 0;
-  // Includes `unread`.
+  // In the custody of a ToR that is dead at the end. Includes `unread`.
+  uint64_t held = 0;
+  // Includes `held`.
   uint64_t ingress = 0;
   uint64_t egress = 0;
   // Under either crash.
@@ -28,12 +30,17 @@ struct CrashCounts {
 std::vector<CrashCounts> ListCountedLosses(const Evidence& evidence, const OutageLog& outages) {
   std::vector<CrashCounts> counts(evidence.topology.addresses.rack_count());
   for (const LossRecord& loss : evidence.fabric.losses) {
-    if (loss.reason == LossReason::kIngressCrash) counts[loss.rack].ingress += loss.packet_count;
+    counts[loss.rack].held += loss.held_count;
+    if (loss.reason == LossReason::kIngressCrash) {
+      counts[loss.rack].ingress +=
+          outages.HasLostState(loss.rack) ? loss.packet_count : loss.held_count;
+    }
     if (loss.reason == LossReason::kEgressRestart) counts[loss.rack].egress += loss.packet_count;
   }
   for (size_t rack = 0; rack < counts.size(); ++rack) {
     if (outages.HasCrashed(rack)) {
       counts[rack].unread = std::max<int64_t>(CountUnreadPackets(evidence, rack), 0);
+      counts[rack].held += counts[rack].unread;
       counts[rack].ingress += counts[rack].unread;
     }
     counts[rack].total = counts[rack].ingress + counts[rack].egress;
@@ -49,8 +56,8 @@ void CheckCrashCounts(const Evidence& evidence, const OutageLog& outages,
   uint64_t counted_total = 0;
   for (size_t rack = 0; rack < counted.size(); ++rack) {
     counted_total += counted[rack].total;
-    for (const auto field :
-         {&CrashCounts::unread, &CrashCounts::ingress, &CrashCounts::egress, &CrashCounts::total}) {
+    for (const auto field : {&CrashCounts::unread, &CrashCounts::held, &CrashCounts::ingress,
+                             &CrashCounts::egress, &CrashCounts::total}) {
       if (!is_covered[rack] || lost[rack].*field <= counted[rack].*field) continue;
       violations.Add([&] {
         return fmt::format(
@@ -131,7 +138,9 @@ LossFindings CheckLosses(const Evidence& evidence, Violations& violations) {
     if (!causes.ingress_crash) counts.egress += loss.packet_count;
     if (causes.egress_state_loss) continue;
     counts.ingress += loss.packet_count;
-    if (!causes.ingress_state_loss) counts.unread += loss.packet_count;
+    if (causes.ingress_state_loss) continue;
+    counts.held += loss.packet_count;
+    if (!causes.is_ingress_dead_at_end) counts.unread += loss.packet_count;
   }
   CheckCrashCounts(evidence, outages, lost, has_long_outage || needs_merge, violations);
   return {excused_flows.size(), needs_merge};

@@ -28,6 +28,7 @@ OutageLog::OutageLog(const Evidence& evidence)
       crashes_(evidence.topology.addresses.rack_count()),
       state_losses_(crashes_.size()),
       deaths_(crashes_.size()),
+      final_stop_times_(crashes_.size(), kOpenEnd),
       has_timeout_loss_(crashes_.size()) {
   const std::vector<TopologySwitch>& switches = evidence.topology.switches;
   const bool spans_machines = std::ranges::any_of(switches, [&](const TopologySwitch& other) {
@@ -43,23 +44,33 @@ OutageLog::OutageLog(const Evidence& evidence)
 }
 
 void OutageLog::AddCrashes() {
+  FabricState state(evidence_.topology);
+  std::vector<Interval> last_deaths(crashes_.size());
   for (const FaultRecord& record : evidence_.fabric.faults) {
     const Fault& fault = record.fault;
-    if (fault.target >= crashes_.size() || record.is_handover) continue;
-    if (fault.action != FaultAction::kKill && !IsStart(fault.action)) continue;
-    std::vector<Interval>& crashes = crashes_[fault.target];
-    std::vector<Interval>& state_losses = state_losses_[fault.target];
+    const SwitchId rack = fault.target;
+    if (rack >= crashes_.size()) continue;
+    state.Apply(fault);
+    final_stop_times_[rack] =
+        state.IsRunning(rack) ? kOpenEnd : std::min(final_stop_times_[rack], record.begin);
+    if (record.is_handover || (fault.action != FaultAction::kKill && !IsStart(fault.action))) {
+      continue;
+    }
+    std::vector<Interval>& crashes = crashes_[rack];
+    std::vector<Interval>& state_losses = state_losses_[rack];
     if (!IsOpen(crashes)) {
       crashes.push_back({record.begin, kOpenEnd});
+      last_deaths[rack] = {record.begin, record.end};
+    }
+    // A killed ToR keeps its files, unless its machine is destroyed.
+    const bool is_state_lost = IsStart(fault.action) ? !record.has_kept_state : record.is_inferred;
+    if (is_state_lost && !IsOpen(state_losses)) {
       state_losses.push_back(crashes.back());
-      deaths_[fault.target].push_back({record.begin, record.end});
+      deaths_[rack].push_back(last_deaths[rack]);
     }
     if (!IsStart(fault.action)) continue;
-    crashes.back().end = state_losses.back().end = record.end;
-    if (record.has_kept_state) {
-      state_losses.pop_back();
-      deaths_[fault.target].pop_back();
-    }
+    crashes.back().end = record.end;
+    if (IsOpen(state_losses)) state_losses.back().end = record.end;
   }
 }
 
@@ -70,9 +81,11 @@ LossCauses OutageLog::FindCauses(const FlowLoss& loss) {
   const Duration hold_time = has_timeout_loss_[loss.source]
                                  ? evidence_.topology.settings.hold_timeout + kMaxQueueTime
                                  : kOpenEnd;
-  const Duration held_until = loss.end + clock_error_ + (loss.has_resumed ? Duration() : hold_time);
+  const Duration held_until =
+      std::min(loss.end + (loss.has_resumed ? Duration() : hold_time), loss.notice_time) +
+      clock_error_;
   bool is_last_covered = false;
-  const auto has_cause = [&](const std::vector<Interval>& events) {
+  const auto has_cause = [&](std::span<const Interval> events) {
     bool is_found = false;
     for (const Interval& event : events) {
       if (event.begin > held_until || loss.first_send > event.end + recovery_time) continue;
@@ -81,7 +94,9 @@ LossCauses OutageLog::FindCauses(const FlowLoss& loss) {
     }
     return is_found;
   };
-  const LossCauses causes{has_cause(crashes_[loss.source]), has_cause(state_losses_[loss.source]),
+  const std::span<const Interval> crashes = crashes_[loss.source];
+  const LossCauses causes{has_cause(crashes), has_cause(state_losses_[loss.source]),
+                          IsDeadAtEnd(loss.source) && has_cause(crashes.last(1)),
                           has_cause(ListDeathsSeenBySource(loss)),
                           has_cause(GetLongOutages(loss.source)[loss.destination])};
   return is_last_covered ? causes : LossCauses();
@@ -116,9 +131,12 @@ const OutageLog::Outages& OutageLog::GetLongOutages(RackId source) {
       }
     }
   }
+  // A ToR dates an outage from the last datagram before it, and a run can end as the ToR gives up.
+  const Duration run_end = evidence_.fabric.duration + convergence_time + clock_error_;
   for (std::vector<Interval>& intervals : outages) {
     std::erase_if(intervals, [&](const Interval& interval) {
-      const Duration duration_without_path = interval.end - convergence_time - interval.begin;
+      const Duration duration_without_path =
+          std::min(interval.end - convergence_time, run_end) - interval.begin;
       return duration_without_path < evidence_.topology.settings.hold_timeout;
     });
   }

@@ -12,10 +12,11 @@ namespace suvi {
 struct LossCauses {
   [[nodiscard]] bool empty() const { return !ingress_crash && !egress_state_loss && !long_outage; }
 
-  // By itself, it loses only the frames that the ToR had not read.
+  // By itself, it loses only the frames that the ToR had not read, or holds at the end.
   bool ingress_crash = false;
-  // Implies ingress_crash.
+  // Each implies ingress_crash.
   bool ingress_state_loss = false;
+  bool is_ingress_dead_at_end = false;
   bool egress_state_loss = false;
   // The racks had no path, or a ToR did not run, for hold_timeout.
   bool long_outage = false;
@@ -27,11 +28,21 @@ class OutageLog {
   explicit OutageLog(const Evidence& evidence);
 
   [[nodiscard]] bool HasCrashed(RackId rack) const { return !crashes_[rack].empty(); }
-  // Also true if the ToR was still dead at the end.
-  [[nodiscard]] bool HasLostState(RackId rack) const { return !state_losses_[rack].empty(); }
-  // Whether `source` had no path to `destination`, which may be itself, for hold_timeout.
-  bool HasLongOutage(RackId source, RackId destination) {
-    return !GetLongOutages(source)[destination].empty();
+  [[nodiscard]] bool IsDeadAtEnd(RackId rack) const {
+    return HasCrashed(rack) && crashes_[rack].back().end == kOpenEnd;
+  }
+  // Whether the ToR was dead or paused from `time` until the end.
+  [[nodiscard]] bool StaysStoppedFrom(RackId rack, Duration time) const {
+    return final_stop_times_[rack] <= time + clock_error_;
+  }
+  // Whether the ToR had crashed by `time`, and then started without its state.
+  [[nodiscard]] bool HasLostState(RackId rack, Duration time = kOpenEnd) const {
+    return HasBegun(state_losses_[rack], time);
+  }
+  // Whether `source` had no path to `destination`, which may be itself, for hold_timeout, in an
+  // outage that had begun by `time`.
+  bool HasLongOutage(RackId source, RackId destination, Duration time) {
+    return HasBegun(GetLongOutages(source)[destination], time);
   }
   // An event is a cause if the packets were sent before its end, and could still be held at its
   // start. There is none unless one covers the last packet. For the destination's ToR the event is
@@ -43,6 +54,9 @@ class OutageLog {
   using Outages = std::vector<std::vector<Interval>>;
 
   void AddCrashes();
+  [[nodiscard]] bool HasBegun(const std::vector<Interval>& events, Duration time) const {
+    return !events.empty() && events.front().begin <= time + clock_error_;
+  }
   const Outages& GetLongOutages(RackId source);
   // Returns the deaths of the destination's ToR, each extended by the excess delay of its news.
   [[nodiscard]] std::vector<Interval> ListDeathsSeenBySource(const FlowLoss& loss) const;
@@ -53,9 +67,11 @@ class OutageLog {
   Duration clock_error_{};
   // From each crash of a ToR to its next start.
   Outages crashes_;
-  // Those crashes after which the ToR did not get its state back, and when each took effect.
+  // Those crashes in which the ToR lost its state, and when each took effect.
   Outages state_losses_;
   Outages deaths_;
+  // Indexed by RackId: when its ToR stopped for the rest of the run, or else kOpenEnd.
+  std::vector<Duration> final_stop_times_;
   // Indexed by RackId: whether its ToR gave up packets after hold_timeout.
   std::vector<bool> has_timeout_loss_;
   // Keyed by the source.

@@ -123,6 +123,10 @@ void FlowSender::HandleNotice(const Notice& notice, Duration now) {
       GetRecord(flow).sent_packets != context_.flows[flow].GetPacketCount()) {
     return;
   }
+  if (notice.kind == NoticeKind::kIncomplete) {
+    const std::scoped_lock lock(context_.gap_mutex);
+    context_.records.loss_notice_times.try_emplace(flow, now);
+  }
   EndFlow(flow,
           notice.kind == NoticeKind::kCompleted ? FlowState::kCompleted : FlowState::kIncomplete,
           now);

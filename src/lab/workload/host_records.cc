@@ -53,6 +53,7 @@ void HostRecords::Merge(const HostRecords& other) {
     AddRecords(other.rack_load[rack], rack_load[rack]);
   }
   gaps.insert(gaps.end(), other.gaps.begin(), other.gaps.end());
+  loss_notice_times.insert(other.loss_notice_times.begin(), other.loss_notice_times.end());
   pair_loads.insert(pair_loads.end(), other.pair_loads.begin(), other.pair_loads.end());
   port_failures.insert(port_failures.end(), other.port_failures.begin(), other.port_failures.end());
   std::ranges::stable_sort(port_failures, {}, &PortFailure::time);

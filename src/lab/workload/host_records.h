@@ -2,6 +2,7 @@
 // of the host that recorded them.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "base/switch_counters.h"
@@ -131,6 +132,8 @@ struct HostRecords {
   std::vector<PortFailure> port_failures;
   // Of flows without a reordered packet so far.
   std::vector<SequenceGap> gaps;
+  // When each flow's sender first had the receiver's answer that packets were missing.
+  std::map<FlowIndex, Duration> loss_notice_times;
 
   Duration bin_width{};
   // Indexed by RackId, then by time / bin_width. All racks have the same number of bins.

@@ -60,6 +60,7 @@ struct TrafficContext {
   // When any local host last received data, to within query_interval.
   SharedValue<Duration> last_delivery_time;
   std::mutex port_failure_mutex;
+  // Also guards HostRecords::loss_notice_times.
   std::mutex gap_mutex;
 };
 

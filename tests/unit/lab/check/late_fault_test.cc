@@ -1,0 +1,81 @@
+// A fault explains no loss that preceded it, even if it lasts until the end of the run.
+#include "lab/check/scripted_run.h"
+#include "lab/check/verdict_matchers.h"
+
+namespace suvi {
+namespace {
+
+class LateFaultTest : public testing::Test {
+ protected:
+  LateFaultTest() {
+    run.Start();
+    run.AddCompletedFlow(kInterPodFlow);
+  }
+
+  void ExpectOutcome(Outcome expected) {
+    const Verdicts verdicts = run.Finish().verdicts;
+    for (const Promise promise : {Promise::kOrder, Promise::kAccounting}) {
+      EXPECT_THAT(verdicts[promise], testing::Field(&Verdict::outcome, expected))
+          << GetName(promise);
+    }
+  }
+
+  ScriptedRun run;
+};
+
+TEST_F(LateFaultTest, DeadSourceExcusesNoPacketThatItGaveUp) {
+  run.Inject("restart", "tor-0-0");
+  run.LosePacket(0, LossReason::kIngressCrash);
+  run.Inject("kill", "tor-0-0");
+  run.Advance(10);
+  ExpectOutcome(Outcome::kFail);
+}
+
+TEST_F(LateFaultTest, DeadSourceExcusesThePacketsThatItHolds) {
+  run.LosePacket(0, LossReason::kIngressCrash);
+  run.GetCounters("tor-0-0").unconfirmed = {};
+  run.Inject("kill", "tor-0-0");
+  run.Advance(10);
+  ExpectOutcome(Outcome::kPass);
+}
+
+TEST_F(LateFaultTest, DeadDestinationHasNotLostItsState) {
+  run.LosePacket(0, LossReason::kEgressRestart);
+  run.Inject("kill", "tor-1-0");
+  run.Advance(10);
+  ExpectOutcome(Outcome::kFail);
+}
+
+TEST_F(LateFaultTest, ShortPauseAtTheEndIsNoLongOutage) {
+  run.Inject("pause", "tor-1-0");
+  run.LosePacket(0, LossReason::kHoldTimeout);
+  run.Advance(400);
+  ExpectOutcome(Outcome::kFail);
+}
+
+TEST_F(LateFaultTest, LongPauseAtTheEndIsALongOutage) {
+  run.Inject("pause", "tor-1-0");
+  run.Advance(500);
+  run.LosePacket(0, LossReason::kHoldTimeout);
+  ExpectOutcome(Outcome::kPass);
+}
+
+TEST_F(LateFaultTest, LongOutageExcusesNoLossThatWasKnownBefore) {
+  run.LosePacket(0, LossReason::kHoldTimeout);
+  run.records.loss_notice_times[0] = 100 * kPeriod;
+  run.Advance(101);
+  run.Inject("pause", "tor-1-0");
+  run.Advance(600);
+  ExpectOutcome(Outcome::kFail);
+}
+
+TEST_F(LateFaultTest, WipeExcusesNoLossThatWasKnownBefore) {
+  run.LosePacket(0, LossReason::kIngressCrash);
+  run.records.loss_notice_times[0] = 100 * kPeriod;
+  run.Advance(101);
+  run.Inject("wipe", "tor-0-0");
+  ExpectOutcome(Outcome::kFail);
+}
+
+}  // namespace
+}  // namespace suvi
