@@ -122,6 +122,13 @@ struct LinkMismatch {
   std::array<char, 68> neighbor_value;
 };
 
+// A reachable switch whose topology file has other numbers of racks or hosts. All zero if none has.
+struct alignas(uint64_t) TopologyMismatch {
+  SwitchLabel label;
+  uint16_t rack_count;
+  uint32_t host_count;
+};
+
 // Counts durations in buckets whose upper bounds start at 1 us and grow by a factor of sqrt(2).
 struct DurationHistogram {
   static constexpr size_t kBucketCount = 48;
@@ -240,6 +247,8 @@ struct SwitchCounters {
   Counter version_number;          // Gauge: GetVersionNumber of the process.
   Counter reachable_rack_count;    // Gauge; a ToR counts its own rack.
   Counter is_in_restart_fallback;  // Gauge.
+  // Gauge.
+  SharedValue<TopologyMismatch> topology_mismatch;
 
   std::array<SharedValue<bool>, kMaxHostsPerRack> is_host_connected;  // Gauges.
   std::array<LinkCounters, kMaxLinksPerSwitch> links;

@@ -23,7 +23,20 @@ std::optional<Duration> FindStall(const Fabric& fabric, SwitchId id) {
   return now - batch_time;
 }
 
-// Returns nothing for a switch that runs, with all its links up and a route to every rack.
+std::string DescribeTopologyMismatch(const Fabric& fabric, TopologyMismatch mismatch) {
+  const Topology& topology = fabric.topology();
+  std::string name = "a switch that its file lacks";
+  if (const std::optional<SwitchId> id = fabric.labels().FindSwitch(mismatch.label)) {
+    const TopologySwitch& other = topology.switches[*id];
+    name = fmt::format("{} ({})", other.name, FormatEndpoint(other.endpoint));
+  }
+  return fmt::format("has another topology than {}: {} racks and {} hosts here, {} and {} there",
+                     name, topology.addresses.rack_count(), topology.addresses.host_count(),
+                     mismatch.rack_count, mismatch.host_count);
+}
+
+// Returns nothing for a switch that runs, with all its links up, a route to every rack, and the
+// same racks and hosts as every switch that it reaches.
 std::optional<OrderedJson> FindProblem(const Fabric& fabric, SwitchId id) {
   const TopologySwitch& node = fabric.topology().switches[id];
   const auto describe = [&](std::string_view cause, const std::string& detail) {
@@ -46,6 +59,10 @@ std::optional<OrderedJson> FindProblem(const Fabric& fabric, SwitchId id) {
   const bool has_all_links =
       std::ranges::all_of(std::span(counters.links).first(node.links.size()),
                           [](const LinkCounters& link) { return link.is_up.Get() != 0; });
+  if (const TopologyMismatch mismatch = counters.topology_mismatch.Get();
+      has_all_links && mismatch.rack_count != 0) {
+    return describe("topology_mismatch", DescribeTopologyMismatch(fabric, mismatch));
+  }
   if (has_all_links &&
       counters.reachable_rack_count.Get() == fabric.topology().addresses.rack_count()) {
     return std::nullopt;

@@ -62,6 +62,8 @@ struct SwitchConfig {
   std::vector<PortConfig> ports;
   std::vector<HostPortConfig> host_ports;
   AddressPlan addresses;
+  // Element N is a hash of the names of the ToRs 0 to N, in order.
+  std::vector<uint32_t> rack_list_hashes;
   Settings settings;
   // Expected round trip between the two most distant racks: twice the sum, over the links between
   // them, of delay + batch_interval / 2 + the transfer time of one host_mtu packet.

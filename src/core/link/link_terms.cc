@@ -4,6 +4,7 @@
 
 #include "core/config/values.h"
 #include "core/link/keyed_hash.h"
+#include "core/wire/byte_io.h"
 
 namespace suvi {
 namespace {
@@ -34,6 +35,10 @@ std::vector<Term> ListTerms(const SwitchConfig& config, PortIndex port, bool is_
   };
 }
 
+uint32_t GetRackListHash(const SwitchConfig& config, size_t rack_count) {
+  return rack_count == 0 ? 0 : config.rack_list_hashes[rack_count - 1];
+}
+
 // Removes the first value from `terms`.
 std::string TakeValue(Bytes& terms) {
   std::string value(terms.begin(), std::find(terms.begin(), terms.end(), 0));
@@ -61,13 +66,20 @@ std::vector<uint8_t> LinkTerms::BuildHello(const HelloNonces& nonces, size_t min
     values.insert(values.end(), term.value.begin(), term.value.end());
     values.push_back(0);
   }
+  for (const size_t rack_count : {config_.rack_list_hashes.size(), refused_rack_count_}) {
+    std::array<uint8_t, sizeof(uint16_t) + sizeof(uint32_t)> field;
+    ByteWriter writer(field.data());
+    writer.Write<uint16_t>(rack_count);
+    writer.Write<uint32_t>(GetRackListHash(config_, rack_count));
+    values.insert(values.end(), field.begin(), field.end());
+  }
   std::vector<uint8_t> hello =
       StartHello(config_.ports[port_].neighbor_port, nonces, values, min_size);
   FinishHello(ComputeKeyedHash<kHelloMacSize>(config_.key, HashPurpose::kHelloMac, {hello}), hello);
   return hello;
 }
 
-std::optional<LinkTerms::Refusal> LinkTerms::CheckHello(const Hello& hello) const {
+std::optional<LinkTerms::Refusal> LinkTerms::CheckHello(const Hello& hello) {
   const auto create_refusal = [this](IgnoreReason reason, std::string_view setting,
                                      std::string_view local, std::string_view neighbor) {
     Refusal refusal{reason, {.port = port_}};
@@ -94,6 +106,19 @@ std::optional<LinkTerms::Refusal> LinkTerms::CheckHello(const Hello& hello) cons
     if (const std::string value = TakeValue(values); value != term.value) {
       return create_refusal(IgnoreReason::kMismatch, term.name, term.value, value);
     }
+  }
+  ByteReader reader(values);
+  for (int index = 0; index < 2; ++index) {
+    const size_t rack_count = reader.Read<uint16_t>();
+    const auto hash = reader.Read<uint32_t>();
+    if (rack_count > config_.rack_list_hashes.size()) continue;
+    const uint32_t own_hash = GetRackListHash(config_, rack_count);
+    if (hash == own_hash) continue;
+    refused_rack_count_ = rack_count;
+    return create_refusal(
+        IgnoreReason::kMismatch, "switch_labels",
+        fmt::format("the first {} racks' names have hash {:08x}", rack_count, own_hash),
+        fmt::format("{:08x}", hash));
   }
   return std::nullopt;
 }

@@ -11,6 +11,11 @@ namespace suvi {
 // and the few values without which they would misread each other's records. A hello carries those
 // values as text, each followed by a zero byte. Everything else may differ, so that a fabric can be
 // reconfigured one machine at a time.
+//
+// Records name a rack by its position, so one end's list of racks must be a prefix of the other's.
+// Two pairs of rack_count:2 hash:4 follow the text. The first covers the sender's whole list, and
+// the end with the longer list checks it. The second covers the count that the sender last refused,
+// so that the other end can name the mismatch too.
 class LinkTerms {
  public:
   struct Refusal {
@@ -24,11 +29,12 @@ class LinkTerms {
   // Returns an authenticated hello of at least `min_size` bytes.
   [[nodiscard]] std::vector<uint8_t> BuildHello(const HelloNonces& nonces, size_t min_size) const;
   // Returns the first disagreement, or nothing if `hello` is authentic and acceptable.
-  [[nodiscard]] std::optional<Refusal> CheckHello(const Hello& hello) const;
+  [[nodiscard]] std::optional<Refusal> CheckHello(const Hello& hello);
 
  private:
   const SwitchConfig& config_;
   PortIndex port_;
+  size_t refused_rack_count_ = 0;
 };
 
 // Returns why the link on `port` has no session although its neighbor runs, or an empty string.

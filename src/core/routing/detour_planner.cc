@@ -32,15 +32,20 @@ LinkGrade GetPathGrade(uint64_t cost) {
 
 }  // namespace
 
-DetourPlanner::DetourPlanner(const FabricMap& map) : map_(map), search_(map, GetLinkCost) {}
+DetourPlanner::DetourPlanner(const FabricMap& map) : map_(map) {}
 
-const PathSearch& DetourPlanner::GetSearch() const {
-  if (std::exchange(searched_version_, map_.version()) != map_.version()) search_.Run();
-  return search_;
+const PathSearch& DetourPlanner::GetSearch(RackId rack) const {
+  const size_t rack_count = map_.GetMinRackCount(rack);
+  auto entry = searches_.find(rack_count);
+  if (entry == searches_.end())
+    entry = searches_.emplace(rack_count, Search{{map_, GetLinkCost}}).first;
+  auto& [paths, map_version] = entry->second;
+  if (std::exchange(map_version, map_.version()) != map_.version()) paths.Run(rack_count);
+  return paths;
 }
 
 DetourPlanner::Detour DetourPlanner::FindDetour(RackId rack) const {
-  const PathSearch::Paths& best = GetSearch().GetBest(rack);
+  const PathSearch::Paths& best = GetSearch(rack).GetBest(rack);
   return {GetPathGrade(best.cost), best.hop_count, best.first_hops};
 }
 

@@ -22,17 +22,22 @@ class DetourPlanner {
   // See PathSearch::DrawPath.
   bool DrawPath(RoutedRecord record, PortIndex port, uint64_t seed,
                 std::span<SwitchLabel> labels) const {
-    return GetSearch().DrawPath(record, port, seed, labels);
+    return GetSearch(record.destination_rack()).DrawPath(record, port, seed, labels);
   }
   // Whether each link from this switch, by the planned ones, to the record's rack is trusted.
   [[nodiscard]] bool IsSourceRouteTrusted(RoutedRecord record) const;
 
  private:
-  [[nodiscard]] const PathSearch& GetSearch() const;
+  struct Search {
+    PathSearch paths;
+    uint64_t map_version = 0;
+  };
+
+  [[nodiscard]] const PathSearch& GetSearch(RackId rack) const;
 
   const FabricMap& map_;
-  mutable PathSearch search_;
-  mutable uint64_t searched_version_ = 0;
+  // By FabricMap::GetMinRackCount.
+  mutable std::map<size_t, Search> searches_;
 };
 
 }  // namespace suvi

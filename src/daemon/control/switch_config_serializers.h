@@ -18,16 +18,24 @@ struct nlohmann::adl_serializer<suvi::Duration> {
   }
 };
 
-// As NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE, but stored text may lack the member `optional`.
-#define SUVI_DEFINE_JSON_WITH_OPTIONAL(Type, optional, ...)                            \
-  inline void to_json(Json& nlohmann_json_j, const Type& nlohmann_json_t) {            \
-    NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, optional, __VA_ARGS__)) \
-  }                                                                                    \
-  inline void from_json(const Json& nlohmann_json_j, Type& nlohmann_json_t) {          \
-    NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM, __VA_ARGS__))         \
-    if (nlohmann_json_j.contains(#optional)) {                                         \
-      NLOHMANN_JSON_FROM(optional)                                                     \
-    }                                                                                  \
+#define SUVI_JSON_FROM_OPTIONAL(member)    \
+  if (nlohmann_json_j.contains(#member)) { \
+    NLOHMANN_JSON_FROM(member)             \
+  }
+#define SUVI_JSON_TO_ALL(...) \
+  NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(NLOHMANN_JSON_TO, __VA_ARGS__))
+#define SUVI_JSON_FROM_ALL_OPTIONAL(...) \
+  NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(SUVI_JSON_FROM_OPTIONAL, __VA_ARGS__))
+
+// As NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE, but stored text may lack the members in the parenthesized
+// list `optional`.
+#define SUVI_DEFINE_JSON_WITH_OPTIONAL(Type, optional, ...)                    \
+  inline void to_json(Json& nlohmann_json_j, const Type& nlohmann_json_t) {    \
+    SUVI_JSON_TO_ALL(__VA_ARGS__) SUVI_JSON_TO_ALL optional                    \
+  }                                                                            \
+  inline void from_json(const Json& nlohmann_json_j, Type& nlohmann_json_t) {  \
+    NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(NLOHMANN_JSON_FROM, __VA_ARGS__)) \
+    SUVI_JSON_FROM_ALL_OPTIONAL optional                                       \
   }
 
 namespace suvi {
@@ -51,15 +59,15 @@ inline void from_json(const Json& node, Settings& settings) {
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Endpoint, address, port)
-SUVI_DEFINE_JSON_WITH_OPTIONAL(PortConfig, send_group, neighbor, neighbor_label, neighbor_port,
+SUVI_DEFINE_JSON_WITH_OPTIONAL(PortConfig, (send_group), neighbor, neighbor_label, neighbor_port,
                                neighbor_endpoint, rate, delay, neighbor_name, is_uplink)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostPortConfig, rate, is_tap)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostLocation, rack, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostPrefix, address, length, host)
-SUVI_DEFINE_JSON_WITH_OPTIONAL(AddressPlan, prefixes, network, rack_prefix_length, first_hosts)
-SUVI_DEFINE_JSON_WITH_OPTIONAL(SwitchConfig, send_group_count, id, label, name, endpoint, tier,
-                               top_tier, ports, host_ports, addresses, settings, round_trip,
-                               probe_round_trip, key)
+SUVI_DEFINE_JSON_WITH_OPTIONAL(AddressPlan, (prefixes), network, rack_prefix_length, first_hosts)
+SUVI_DEFINE_JSON_WITH_OPTIONAL(SwitchConfig, (send_group_count, rack_list_hashes), id, label, name,
+                               endpoint, tier, top_tier, ports, host_ports, addresses, settings,
+                               round_trip, probe_round_trip, key)
 
 // `kind` names the text in the InputError.
 template <typename Value>

@@ -252,11 +252,13 @@ std::vector<SwitchConfig> MakeSwitchConfigs(const Topology& topology, const Fabr
   const Duration round_trip = ComputeRoundTrip(topology);
   const Duration probe_round_trip = ComputeRecordRoundTrip(topology, /*record_size=*/0);
   const SwitchLabels labels(topology);
+  const std::vector<uint32_t> rack_list_hashes = HashRackLists(topology);
   std::vector<SwitchConfig> configs;
   configs.reserve(topology.switches.size());
   for (size_t id = 0; id < topology.switches.size(); ++id) {
     configs.push_back(BuildSwitchConfig(topology, labels, id, key, round_trip));
     configs.back().probe_round_trip = probe_round_trip;
+    configs.back().rack_list_hashes = rack_list_hashes;
   }
   AssignTiers(topology, configs);
   AssignSendGroups(topology, configs);

@@ -40,4 +40,14 @@ std::optional<SwitchId> SwitchLabels::FindSwitch(SwitchLabel label) const {
   return entry == ids_.end() ? std::nullopt : std::optional(entry->second);
 }
 
+std::vector<uint32_t> HashRackLists(const Topology& topology) {
+  std::vector<uint32_t> hashes;
+  uint64_t hash = 0;
+  for (size_t rack = 0; rack < topology.addresses.rack_count(); ++rack) {
+    hash = MixBits(hash + HashName(topology.switches[rack].name));
+    hashes.push_back(static_cast<uint32_t>(hash));
+  }
+  return hashes;
+}
+
 }  // namespace suvi

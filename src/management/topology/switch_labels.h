@@ -22,4 +22,7 @@ class SwitchLabels {
   std::unordered_map<SwitchLabel, SwitchId> ids_;
 };
 
+// Returns SwitchConfig::rack_list_hashes.
+std::vector<uint32_t> HashRackLists(const Topology& topology);
+
 }  // namespace suvi

@@ -1,0 +1,83 @@
+"""Machines whose topology files have different racks or hosts."""
+
+import ipaddress
+import json
+from collections.abc import Callable
+
+from harness import LOOPBACK_ADDRESSES, Fabric, assert_delivery, wait_until
+
+# A ToR's name, machine index and host count.
+Rack = tuple[str, int, int]
+
+COMMON_RACKS = [("tor-a", 0, 1), ("tor-b", 1, 1), ("tor-c", 2, 1)]
+
+
+def start_machines(make_fabric: Callable[[], Fabric], *rack_lists: list[Rack]) -> list[Fabric]:
+    """Starts machine N with rack_lists[N]. Its ToRs link to agg-N, and agg-1 to the other aggs."""
+    machines = [make_fabric() for _ in rack_lists]
+    for machine, address, racks in zip(machines, LOOPBACK_ADDRESSES, rack_lists):
+        aggs = [(f"agg-{index}", index, 0) for index in range(3)]
+        switches = [{"name": name, "machine": LOOPBACK_ADDRESSES[index],
+                     "port": machines[0].base_port + offset} | ({"hosts": count} if count else {})
+                    for offset, (name, index, count) in enumerate(aggs + racks)]
+        links = ["agg-0:agg-1", "agg-1:agg-2", *(f"{name}:agg-{index}" for name, index, _ in racks)]
+        machine.topology.write_text(json.dumps({
+            "version": 1, "defaults": {"link_rate": "10Mbit", "host_link_rate": "10Mbit"},
+            "switches": switches, "links": links}))
+        machine.start("--machine", address, "--no-wait", settings={"hold_timeout": "1s"})
+    return machines
+
+
+def wait_for_problem(machine: Fabric, cause: str, text: str) -> None:
+    def has_problem() -> bool:
+        health = json.loads(machine.run("health", "--json", expected_status=None).stdout)
+        return any(problem["cause"] == cause and text in problem["detail"]
+                   for problem in health["problems"])
+    wait_until(has_problem)
+
+
+def count_given_up(machine: Fabric, reason: str) -> int:
+    totals = machine.get_totals()
+    return totals["dropped"][reason] + totals["unconfirmed"][reason]
+
+
+def test_another_rack_at_one_position_keeps_links_down(make_fabric: Callable[[], Fabric]) -> None:
+    new_racks = [*COMMON_RACKS, ("tor-new", 1, 1), ("tor-last", 0, 1)]
+    first, second, outdated = start_machines(
+        make_fabric, new_racks, new_racks, [*COMMON_RACKS, ("tor-old", 2, 1)])
+    for machine in (second, outdated):
+        wait_for_problem(machine, "link_down", "switch_labels differs: the first 4 racks")
+    assert_delivery(first.connect_host(0), second.connect_host(3), packet_count=200)
+
+
+def test_racks_at_one_position_do_not_meet_through_a_machine_without_either(
+        make_fabric: Callable[[], Fabric]) -> None:
+    first, _, third = start_machines(make_fabric, [*COMMON_RACKS, ("tor-new", 0, 1)], COMMON_RACKS,
+                                     [*COMMON_RACKS, ("tor-old", 2, 1)])
+    pairs = [(first.connect_host(0), first.connect_host(3)),
+             (third.connect_host(2), third.connect_host(3))]
+    assert_delivery(pairs[0][0], pairs[1][0])
+    for sender, receiver in 50 * pairs:
+        assert_delivery(sender, receiver, packet_count=2)
+
+
+def test_packets_from_a_rack_that_the_destination_lacks_are_counted(
+        make_fabric: Callable[[], Fabric]) -> None:
+    new_racks = [*COMMON_RACKS, ("tor-new", 0, 1)]
+    first, second, outdated = start_machines(make_fabric, new_racks, new_racks, COMMON_RACKS)
+    sender = first.connect_host(3)
+    sender.send_udp(outdated.connect_host(2).ip, b"packet")
+    wait_until(lambda: count_given_up(first, "hold_timeout") == 1)
+    assert_delivery(sender, second.connect_host(1))
+    wait_for_problem(first, "topology_mismatch", "another topology than agg-2")
+    wait_for_problem(outdated, "topology_mismatch", "3 racks and 3 hosts here, 4 and 4 there")
+
+
+def test_packets_to_a_host_that_its_tor_lacks_are_counted(
+        make_fabric: Callable[[], Fabric]) -> None:
+    new_racks = [*COMMON_RACKS[:2], ("tor-c", 2, 2)]
+    first, _, outdated = start_machines(make_fabric, new_racks, new_racks, COMMON_RACKS)
+    sender, receiver = first.connect_host(0), outdated.connect_host(2)
+    assert_delivery(sender, receiver)
+    sender.send_udp(str(ipaddress.ip_address(receiver.ip) + 1), b"packet")
+    wait_for_problem(first, "topology_mismatch", "3 racks and 4 hosts here, 3 and 3 there")
