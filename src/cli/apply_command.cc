@@ -1,4 +1,3 @@
-#include "base/text_file.h"
 #include "cli/transaction_command.h"
 #include "management/launch/reconfiguration.h"
 #include "management/topology/topology_file.h"
@@ -41,7 +40,7 @@ class ApplyCommand : public TransactionCommand {
   void WriteAppliedFile(const TopologyChange& change) const {
     const std::filesystem::path path = run_directory() / kAppliedFileName;
     if (ListMachines(change.target).size() == 1) return;
-    WriteTextFile(path, FormatTopology(change.target));
+    WriteRunDirectoryFile(path, FormatTopology(change.target));
     if (change.kept_values.empty()) return;
     fmt::print("to start a machine of this fabric, give `suvi up` a copy of {}\n", path.string());
   }

@@ -60,6 +60,15 @@ std::optional<fs::path> FindFabricDirectory(const fs::path& run_directory) {
 
 fs::path CreateFabricDirectory(const fs::path& run_directory, size_t size) {
   if (fs::create_directories(run_directory)) fs::permissions(run_directory, fs::perms::owner_all);
+  RequireOwnRunDirectory(run_directory);
+  // Another user could replace the link to the host ports, or the files that commands write here.
+  if ((fs::status(run_directory).permissions() &
+       (fs::perms::group_write | fs::perms::others_write)) != fs::perms::none) {
+    throw OperationError(
+        fmt::format("other users can write to the run directory {}; remove that permission with "
+                    "`chmod go-w`, or choose another --run-dir",
+                    run_directory.string()));
+  }
   for (;;) {
     if (auto directory = FindFabricDirectory(run_directory)) return *directory;
     const bool fits_tmpfs = fs::space(kTmpfsDirectory).available >= size;
@@ -80,6 +89,17 @@ void RemoveFabricLink(const fs::path& run_directory) {
   std::error_code error;
   const auto target = fs::read_symlink(run_directory / kLinkName, error);
   if (target.filename() == GetDirectoryName(run_directory)) fs::remove(run_directory / kLinkName);
+}
+
+void WriteRunDirectoryFile(const fs::path& path, std::string_view text) {
+  const std::string operation = "cannot write " + path.string();
+  unlink(path.c_str());
+  const FileDescriptor file(CheckSystemCall(
+      open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644), operation.c_str()));
+  while (!text.empty()) {
+    text.remove_prefix(CheckSystemCall(
+        static_cast<int>(write(file.get(), text.data(), text.size())), operation.c_str()));
+  }
 }
 
 DirectoryLock::DirectoryLock(const fs::path& directory)

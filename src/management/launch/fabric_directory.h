@@ -18,12 +18,14 @@ namespace suvi {
 std::optional<std::filesystem::path> FindFabricDirectory(
     const std::filesystem::path& run_directory);
 // Creates both directories if they are missing: the fabric's on tmpfs if that has `size` bytes
-// free.
+// free. Throws OperationError if other users can write to `run_directory`.
 std::filesystem::path CreateFabricDirectory(const std::filesystem::path& run_directory,
                                             size_t size);
 void CreateFabricLink(const std::filesystem::path& run_directory,
                       const std::filesystem::path& directory);
 void RemoveFabricLink(const std::filesystem::path& run_directory);
+// Replaces the entry `path` of a run directory with a new file. It never follows a link there.
+void WriteRunDirectoryFile(const std::filesystem::path& path, std::string_view text);
 
 // Serializes the operations that start or stop processes. A child inherits the
 // lock until it holds its own, so whoever takes it next finds every switch, even if the parent is
