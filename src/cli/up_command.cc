@@ -2,6 +2,7 @@
 #include "cli/command.h"
 #include "cli/experiment.h"
 #include "cli/options.h"
+#include "management/launch/supervision_record.h"
 
 namespace suvi {
 namespace {
@@ -30,10 +31,20 @@ class UpCommand : public Command {
     // The fabric outlasts the reader of this output.
     if (is_foreground_) static_cast<void>(signal(SIGPIPE, SIG_IGN));
     StopSignals signals;
-    Fabric fabric = StartWithProgress("up", std::move(topology), options_, signals);
-    PrintSummary(fabric, GetMonotonicTime() - start_time);
+    SupervisionRecord record(topology);
+    std::optional<Fabric> fabric;
     if (is_foreground_) {
-      SuperviseFabric(std::move(fabric), options_.run_directory,
+      // The kernel then reaps the switches that the supervisor starts.
+      static_cast<void>(signal(SIGCHLD, SIG_IGN));
+      options_.on_created = [&](const std::filesystem::path& directory) {
+        record.Create(directory);
+      };
+      fabric = record.ResumeFabric(options_.run_directory);
+    }
+    if (!fabric) fabric = StartWithProgress("up", std::move(topology), options_, signals);
+    PrintSummary(*fabric, GetMonotonicTime() - start_time);
+    if (is_foreground_) {
+      SuperviseFabric(std::move(*fabric), options_.run_directory,
                       [&] { return signals.IsStopRequested(); });
     }
     return ExitStatus::kSuccess;

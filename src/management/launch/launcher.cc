@@ -120,6 +120,12 @@ void Launcher::Start() const {
                         {.creates_session = true});
 }
 
+void Launcher::ReplaceContext() const {
+  Stop();
+  fs::remove(directory_ / kContextFileName);
+  Start();
+}
+
 void Launcher::Stop() const {
   WaitForExit(process_.SendSignal(SIGKILL));
   if (fs::exists(directory_ / kContextFileName)) LockContextFile(directory_);

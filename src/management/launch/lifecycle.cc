@@ -67,18 +67,31 @@ size_t RemoveFabric(const fs::path& run_directory, const fs::path& directory) {
   return process_count;
 }
 
-// Returns an empty, locked fabric directory. A fabric without a live switch is replaced.
+// The files of an interrupted start, or of another release, hold no packet that could be recovered.
+uint64_t CountRecoverablePackets(const fs::path& run_directory) try {
+  return CountHeldPackets(Fabric::Open(run_directory));
+} catch (const std::exception&) {
+  return 0;
+}
+
+// Returns an empty, locked fabric directory. A fabric without a live switch or a packet is
+// replaced.
 std::pair<fs::path, DirectoryLock> ClaimDirectory(const fs::path& run_directory, size_t size) {
   for (;;) {
     fs::path directory = CreateFabricDirectory(run_directory, size);
     DirectoryLock lock(directory);
     if (lock.IsDirectoryRemoved()) continue;
     if (fs::is_empty(directory)) return {std::move(directory), std::move(lock)};
-    for (const std::string& name : SwitchProcess::ListNames(directory)) {
-      if (!SwitchProcess(directory, name).IsAlive()) continue;
+    if (HasLiveSwitch(directory)) {
       throw OperationError(fmt::format(
           "a fabric is already up in {}; stop it with `suvi down`, or use another --run-dir",
           run_directory.string()));
+    }
+    if (const uint64_t packet_count = CountRecoverablePackets(run_directory)) {
+      throw OperationError(
+          fmt::format("the dead switches of {} hold {} accepted packets; start them with `suvi "
+                      "fault restart`, or discard the packets with `suvi down`",
+                      run_directory.string(), packet_count));
     }
     RemoveFabric(run_directory, directory);
   }
@@ -114,6 +127,20 @@ void NotifyServiceManager() {
 
 }  // namespace
 
+bool HasLiveSwitch(const fs::path& directory) {
+  return std::ranges::any_of(SwitchProcess::ListNames(directory), [&](const std::string& name) {
+    return SwitchProcess(directory, name).IsAlive();
+  });
+}
+
+uint64_t CountHeldPackets(const Fabric& fabric) {
+  uint64_t packet_count = 0;
+  for (const SwitchId id : fabric.local_switches()) {
+    packet_count += fabric.ReadCounters(id).GetInCustody();
+  }
+  return packet_count;
+}
+
 Fabric StartFabric(Topology topology, const StartOptions& options) {
   const std::vector<SwitchId> switches = SelectLocalSwitches(topology, options.machine);
   RaiseDescriptorLimit(CountRequiredDescriptors(topology, switches));
@@ -136,6 +163,7 @@ Fabric StartFabric(Topology topology, const StartOptions& options) {
       const bool is_local = fabric.IsLocal(GetHostLocation(fabric.topology(), tap.host).rack);
       if (is_local) RecordTapPort(directory, tap.host, tap.device);
     }
+    if (options.on_created) options.on_created(directory);
     // A session is a scheduler autogroup, and one for all switches would weigh as much as one busy
     // neighbor. Packed switches must share one, because nice values count only within it.
     const bool creates_sessions = !ArePacked(switches.size(), ListAllowedCpus().size());

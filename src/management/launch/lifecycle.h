@@ -19,7 +19,13 @@ struct StartOptions {
   // Called at least every 100 ms, with a phase such as "starting". It may throw to cancel the
   // start.
   std::function<void(std::string_view phase, size_t done_count, size_t total_count)> on_progress;
+  // Called under the DirectoryLock, when the fabric's files exist and no switch has started.
+  std::function<void(const std::filesystem::path& directory)> on_created;
 };
+
+bool HasLiveSwitch(const std::filesystem::path& directory);
+// Counts the packets in the custody of local ToRs, dead ones included.
+uint64_t CountHeldPackets(const Fabric& fabric);
 
 // Resolves the automatic settings of `topology`, starts its local switches in the background, and
 // waits until each has all its links up, has routes to every rack, and has left restart fallback.

@@ -1,0 +1,53 @@
+#include "management/launch/supervision_record.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include "base/errors.h"
+#include "base/text_file.h"
+#include "management/launch/lifecycle.h"
+#include "management/topology/config_json.h"
+
+namespace suvi {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Holds the topology of the first `suvi up`.
+constexpr const char* kRecordFileName = "fabric.supervisor";
+
+}  // namespace
+
+SupervisionRecord::SupervisionRecord(const Topology& file)
+    : topology_json_(FormatTopologyJson(file)) {}
+
+bool SupervisionRecord::TryLock(const fs::path& path) {
+  record_ = FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  return record_.is_open() && flock(record_.get(), LOCK_EX | LOCK_NB) == 0;
+}
+
+void SupervisionRecord::Create(const fs::path& directory) {
+  WriteTextFile(directory / kRecordFileName, topology_json_);
+  if (!TryLock(directory / kRecordFileName)) CheckSystemCall(-1, kRecordFileName);
+}
+
+std::optional<Fabric> SupervisionRecord::ResumeFabric(const fs::path& run_directory) {
+  const std::optional<fs::path> directory = FindFabricDirectory(run_directory);
+  if (!directory) return std::nullopt;
+  const DirectoryLock lock(*directory);
+  const fs::path path = *directory / kRecordFileName;
+  if (lock.IsDirectoryRemoved() || !TryLock(path)) return std::nullopt;
+
+  Fabric fabric = Fabric::Open(run_directory);
+  if (topology_json_ != ReadTextFile(path) &&
+      topology_json_ != FormatTopologyJson(fabric.ReadAppliedFile())) {
+    if (!HasLiveSwitch(*directory) && CountHeldPackets(fabric) == 0) return std::nullopt;
+    PrintWarning(
+        "resuming the fabric of a supervisor that died, whose topology differs from this file; "
+        "change it with `suvi apply`, or with `suvi down` and `suvi up`");
+  }
+  Launcher(*directory).ReplaceContext();
+  return fabric;
+}
+
+}  // namespace suvi
