@@ -67,13 +67,6 @@ size_t RemoveFabric(const fs::path& run_directory, const fs::path& directory) {
   return process_count;
 }
 
-// The files of an interrupted start, or of another release, hold no packet that could be recovered.
-uint64_t CountRecoverablePackets(const fs::path& run_directory) try {
-  return CountHeldPackets(Fabric::Open(run_directory));
-} catch (const std::exception&) {
-  return 0;
-}
-
 // Returns an empty, locked fabric directory. A fabric without a live switch or a packet is
 // replaced.
 std::pair<fs::path, DirectoryLock> ClaimDirectory(const fs::path& run_directory, size_t size) {
@@ -87,7 +80,8 @@ std::pair<fs::path, DirectoryLock> ClaimDirectory(const fs::path& run_directory,
           "a fabric is already up in {}; stop it with `suvi down`, or use another --run-dir",
           run_directory.string()));
     }
-    if (const uint64_t packet_count = CountRecoverablePackets(run_directory)) {
+    const std::optional<Fabric> fabric = FindIntactFabric(run_directory);
+    if (const uint64_t packet_count = fabric ? CountHeldPackets(*fabric) : 0) {
       throw OperationError(
           fmt::format("the dead switches of {} hold {} accepted packets; start them with `suvi "
                       "fault restart`, or discard the packets with `suvi down`",
@@ -126,6 +120,12 @@ void NotifyServiceManager() {
 }
 
 }  // namespace
+
+std::optional<Fabric> FindIntactFabric(const fs::path& run_directory) try {
+  return Fabric::Open(run_directory);
+} catch (const std::exception&) {
+  return std::nullopt;
+}
 
 bool HasLiveSwitch(const fs::path& directory) {
   return std::ranges::any_of(SwitchProcess::ListNames(directory), [&](const std::string& name) {

@@ -23,6 +23,8 @@ struct StartOptions {
   std::function<void(const std::filesystem::path& directory)> on_created;
 };
 
+// Returns nothing if the fabric's files are incomplete, as after an interrupted start or stop.
+std::optional<Fabric> FindIntactFabric(const std::filesystem::path& run_directory);
 bool HasLiveSwitch(const std::filesystem::path& directory);
 // Counts the packets in the custody of local ToRs, dead ones included.
 uint64_t CountHeldPackets(const Fabric& fabric);

@@ -38,10 +38,11 @@ std::optional<Fabric> SupervisionRecord::ResumeFabric(const fs::path& run_direct
   const fs::path path = *directory / kRecordFileName;
   if (lock.IsDirectoryRemoved() || !TryLock(path)) return std::nullopt;
 
-  Fabric fabric = Fabric::Open(run_directory);
+  std::optional<Fabric> fabric = FindIntactFabric(run_directory);
+  if (!fabric) return std::nullopt;
   if (topology_json_ != ReadTextFile(path) &&
-      topology_json_ != FormatTopologyJson(fabric.ReadAppliedFile())) {
-    if (!HasLiveSwitch(*directory) && CountHeldPackets(fabric) == 0) return std::nullopt;
+      topology_json_ != FormatTopologyJson(fabric->ReadAppliedFile())) {
+    if (!HasLiveSwitch(*directory) && CountHeldPackets(*fabric) == 0) return std::nullopt;
     PrintWarning(
         "resuming the fabric of a supervisor that died, whose topology differs from this file; "
         "change it with `suvi apply`, or with `suvi down` and `suvi up`");
