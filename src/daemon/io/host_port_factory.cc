@@ -11,8 +11,8 @@ std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortS
   const HostIndex host = config.addresses.GetHostIndex({config.id, storage.port});
   std::optional<TapRecord> record = ReadTapRecord(".", host);
   // The port of a deleted namespace takes stream clients again.
-  if (record && !record->namespace_name.empty() && !IsNamespaceMounted(record->namespace_name)) {
-    RemoveNamespaceName(record->namespace_name);
+  if (record && !record->namespace_name.empty() && !HasNamespace(*record)) {
+    ReleaseNamespaceName(*record);
     RemoveTapRecord(".", host);
     record.reset();
   }

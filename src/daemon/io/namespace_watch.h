@@ -1,22 +1,29 @@
 #pragma once
 
 #include <array>
+#include <functional>
 
 #include "base/units.h"
 #include "daemon/io/tap_device.h"
 
 namespace suvi {
 
+// Whether the shaper in the namespace of `record` holds packets, or a closed TCP socket there has
+// unacknowledged data. False if the namespace is gone.
+bool HasUnsentPackets(const TapRecord& record);
+
 // Finds out when an attached namespace has lost its last process and its last name other than the
 // fabric's. The kernel would then destroy it, but for that name and the open TAP device.
 class NamespaceWatch {
  public:
-  explicit NamespaceWatch(const TapRecord& record);
+  // An abandoned namespace is kept for up to `drain_timeout` while its queues hold packets.
+  explicit NamespaceWatch(const TapRecord& record, Duration drain_timeout = {});
 
-  // Always false for a namespace that the fabric has created.
+  // Always false for a namespace that the fabric has created, and if /proc hides processes.
   bool IsAbandoned();
   // Checks at most once a second. Returns true when it has removed the fabric's name.
-  bool ReleaseIfAbandoned(TimePoint now);
+  // `has_port_input` tells whether frames that have left the shaper still wait.
+  bool ReleaseIfAbandoned(TimePoint now, const std::function<bool()>& has_port_input);
 
  private:
   // A device and an inode.
@@ -24,8 +31,10 @@ class NamespaceWatch {
 
   static std::optional<FileId> ReadFileId(const std::filesystem::path& path);
   [[nodiscard]] bool IsReference(const std::filesystem::path& path) const;
-  bool FindReference(const std::filesystem::path& directory, std::string_view suffix);
+  [[nodiscard]] bool HasOtherMount() const;
+  bool FindThread();
 
+  TapRecord record_;
   std::filesystem::path own_path_;
   // The process or name that held the namespace at the last check, so that most need no search.
   std::filesystem::path reference_path_;
@@ -33,6 +42,8 @@ class NamespaceWatch {
   // a process's namespace without CAP_SYS_PTRACE.
   std::array<std::optional<FileId>, 2> file_ids_;
   TimePoint next_check_time_;
+  // It falls by one interval with each check, so a pause of the switch does not use it up.
+  Duration remaining_drain_time_;
 };
 
 }  // namespace suvi

@@ -2,57 +2,73 @@
 
 #include <linux/pkt_sched.h>
 #include <linux/rtnetlink.h>
-#include <net/if.h>
-#include <sys/socket.h>
 
-#include <array>
+#include <algorithm>
 #include <cstring>
-
-#include "base/errors.h"
+#include <system_error>
 
 namespace suvi {
+namespace {
 
-QdiscDropReader::QdiscDropReader(const std::string& device_name)
-    : socket_(
-          CheckSystemCall(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE), "socket")),
-      device_index_(static_cast<int>(if_nametoindex(device_name.c_str()))),
-      total_(QueryTotal()) {}
+// Returns zeros if `response`, which begins with a Header, has no attribute of `type`.
+template <typename Header, typename Value>
+Value ReadAttribute(std::vector<std::byte> response, uint16_t type) {
+  Value value{};
+  ssize_t size = std::ssize(response) - ssize_t{sizeof(Header)};
+  for (auto* attribute = reinterpret_cast<rtattr*>(response.data() + sizeof(Header));
+       RTA_OK(attribute, size); attribute = RTA_NEXT(attribute, size)) {
+    if (attribute->rta_type != type) continue;
+    std::memcpy(&value, RTA_DATA(attribute), std::min(sizeof value, RTA_PAYLOAD(attribute)));
+  }
+  return value;
+}
+
+}  // namespace
+
+std::optional<TransmitStatistics> QueryTransmitStatistics(RouteSocket& socket, int device_index) {
+  std::optional<TransmitStatistics> statistics;
+  try {
+    const auto device = ReadAttribute<ifinfomsg, rtnl_link_stats64>(
+        socket.SendRequest(RTM_GETLINK, 0, ifinfomsg{.ifi_index = device_index}), IFLA_STATS64);
+    statistics = {.drop_count = device.tx_dropped};
+    // Without NLM_F_ECHO, the kernel sends the answer only to its multicast group.
+    const std::vector<std::byte> response = socket.SendRequest(
+        RTM_GETQDISC, NLM_F_ECHO, tcmsg{.tcm_ifindex = device_index, .tcm_parent = TC_H_ROOT});
+    const auto qdisc = ReadAttribute<tcmsg, tc_stats>(response, TCA_STATS);
+    statistics->drop_count += qdisc.drops;
+    statistics->queued_count = qdisc.qlen;
+    statistics->qdisc_handle = reinterpret_cast<const tcmsg*>(response.data())->tcm_handle;
+  } catch (const std::system_error&) {
+    // The device is gone, or has never been up and so has no qdisc.
+  }
+  return statistics;
+}
+
+QdiscDropReader::QdiscDropReader(int device_index) : device_index_(device_index) {
+  UpdateTotal(QueryTransmitStatistics(socket_, device_index_));
+}
+
+void QdiscDropReader::UpdateTotal(const std::optional<TransmitStatistics>& statistics) {
+  if (statistics) total_ = statistics->drop_count;
+}
 
 uint64_t QdiscDropReader::PollTotal(bool needs_update) {
   needs_update_ |= needs_update;
   if (query_.valid() && query_.wait_for(std::chrono::seconds(0)) != std::future_status::timeout) {
-    total_ = query_.get();
+    UpdateTotal(query_.get());
   }
   if (!query_.valid() && std::exchange(needs_update_, false)) {
     // If no thread can be created, the query is deferred, and the next call runs it.
-    query_ =
-        std::async(std::launch::async | std::launch::deferred, [this] { return QueryTotal(); });
+    query_ = std::async(std::launch::async | std::launch::deferred,
+                        [this] { return QueryTransmitStatistics(socket_, device_index_); });
   }
   return total_;
 }
 
-uint64_t QdiscDropReader::QueryTotal() const {
-  struct Message {
-    nlmsghdr header;
-    tcmsg qdisc;
-    std::array<uint8_t, 4096> attributes;
-  };
-  // Without NLM_F_ECHO, the kernel sends the answer only to its multicast group.
-  Message message{{NLMSG_LENGTH(sizeof(tcmsg)), RTM_GETQDISC, NLM_F_REQUEST | NLM_F_ECHO},
-                  {.tcm_ifindex = device_index_, .tcm_parent = TC_H_ROOT}};
-  // The kernel answers within the send.
-  send(socket_.get(), &message, message.header.nlmsg_len, 0);
-  ssize_t size = recv(socket_.get(), &message, sizeof(message), MSG_DONTWAIT) -
-                 ssize_t{offsetof(Message, attributes)};
-  tc_stats statistics{};
-  for (const rtattr* attribute = TCA_RTA(&message.qdisc);
-       message.header.nlmsg_type == RTM_NEWQDISC && RTA_OK(attribute, size);
-       attribute = RTA_NEXT(attribute, size)) {
-    if (attribute->rta_type == TCA_STATS) {
-      std::memcpy(&statistics, RTA_DATA(attribute), sizeof(statistics));
-    }
-  }
-  return statistics.drops;
+uint64_t QdiscDropReader::ReadFinalTotal() {
+  query_ = {};
+  const auto statistics = QueryTransmitStatistics(socket_, device_index_);
+  return statistics ? statistics->drop_count + statistics->queued_count : total_;
 }
 
 }  // namespace suvi

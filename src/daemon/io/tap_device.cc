@@ -7,6 +7,7 @@
 #include <sys/ioctl.h>
 #include <sys/mount.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/vfs.h>
 
 // After <net/if.h>, whose definitions it would otherwise repeat.
@@ -35,12 +36,40 @@ std::optional<TapRecord> ReadRecordFile(const std::filesystem::path& path) {
   TapRecord record;
   if (!std::getline(file, record.device_name)) return std::nullopt;
   std::getline(file, record.namespace_name) >> record.is_owned >> record.attached_path >>
-      record.shaper_rate_bps;
+      record.shaper_rate_bps >> record.device_index >> record.namespace_id;
   return record;
 }
 
 FileDescriptor OpenFile(const std::filesystem::path& path, int flags) {
   return FileDescriptor(CheckSystemCall(open(path.c_str(), flags | O_CLOEXEC), path.c_str()));
+}
+
+// Returns a closed descriptor if the record's name is not that of its namespace.
+FileDescriptor OpenNamespace(const TapRecord& record) {
+  if (!IsNamespaceMounted(record.namespace_name)) return {};
+  const std::filesystem::path path = GetNamespacePath(record.namespace_name);
+  FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  // The name was unmounted meanwhile.
+  if (!file.is_open() && (errno == ENOENT || errno == EACCES)) return {};
+  CheckSystemCall(file.get(), path.c_str());
+  if (!record.namespace_id.empty() && record.namespace_id != ReadNamespaceId(file)) return {};
+  return file;
+}
+
+// A slave mount namespace, as under systemd, has a second mount of each name, which its bind mount
+// of /run/netns covers. Only the caller's own mounts prevent an unlink, which removes all others.
+// This changes the calling thread's mount namespace.
+void UnlinkInPrivateMountNamespace(const std::filesystem::path& path) {
+  const std::string operation = "remove " + path.string();
+  const FileDescriptor directory = OpenFile(path.parent_path(), O_PATH);
+  CheckSystemCall(unshare(CLONE_NEWNS), operation.c_str());
+  CheckSystemCall(mount(nullptr, "/", nullptr, MS_PRIVATE | MS_REC, nullptr), operation.c_str());
+  while (umount2(path.c_str(), MNT_DETACH) == 0 ||
+         umount2(path.parent_path().c_str(), MNT_DETACH) == 0) {
+  }
+  if (unlinkat(directory.get(), path.filename().c_str(), 0) != 0 && errno != ENOENT) {
+    CheckSystemCall(-1, operation.c_str());
+  }
 }
 
 ifreq MakeDeviceRequest(const std::string& device_name) {
@@ -85,15 +114,15 @@ void ConfigureNewDevice(const std::string& device_name, uint32_t mtu) {
   CheckSystemCall(ioctl(control.get(), SIOCSIFFLAGS, &request), "SIOCSIFFLAGS");
 }
 
-void DeleteDevice(const std::string& device_name) {
-  if (if_nametoindex(device_name.c_str()) == 0) return;
-  CheckSystemCall(ioctl(AttachTapDevice(device_name).get(), TUNSETPERSIST, 0), "TUNSETPERSIST");
+void DeleteDevice(const TapRecord& record) {
+  const std::optional<std::string> name = FindDeviceName(record);
+  if (name) CheckSystemCall(ioctl(AttachTapDevice(*name).get(), TUNSETPERSIST, 0), "TUNSETPERSIST");
 }
 
 // A later user that reads frames without a VirtioHeader would get unfinished checksums.
-void DisableOffloads(const std::string& device_name) try {
-  if (if_nametoindex(device_name.c_str()) == 0) return;
-  CheckSystemCall(ioctl(AttachTapDevice(device_name).get(), TUNSETOFFLOAD, 0), "TUNSETOFFLOAD");
+void DisableOffloads(const TapRecord& record) try {
+  const std::optional<std::string> name = FindDeviceName(record);
+  if (name) CheckSystemCall(ioctl(AttachTapDevice(*name).get(), TUNSETOFFLOAD, 0), "TUNSETOFFLOAD");
 } catch (const std::system_error&) {
   // Either no switch could open the device, or another program now has it and sets its offloads.
 }
@@ -114,7 +143,9 @@ void WriteTapRecord(const std::filesystem::path& run_directory, HostIndex host,
        << record.namespace_name << '\n'
        << record.is_owned << '\n'
        << record.attached_path << '\n'
-       << record.shaper_rate_bps << std::endl;
+       << record.shaper_rate_bps << '\n'
+       << record.device_index << '\n'
+       << record.namespace_id << std::endl;
   CheckSystemCall(file ? 0 : -1, path.c_str());
   std::filesystem::rename(new_path, path);
 }
@@ -136,19 +167,60 @@ bool IsNamespaceMounted(const std::string& namespace_name) {
 void RemoveNamespaceName(const std::string& namespace_name) {
   const std::filesystem::path path = GetNamespacePath(namespace_name);
   umount2(path.c_str(), MNT_DETACH);
-  unlink(path.c_str());
+  if (unlink(path.c_str()) == 0 || errno == ENOENT) return;
+  if (errno != EBUSY) CheckSystemCall(-1, path.c_str());
+  std::async(std::launch::async, UnlinkInPrivateMountNamespace, path).get();
+}
+
+// Linux gives the inode number of a destroyed namespace to the next one, so the time is needed too.
+std::string ReadNamespaceId(const FileDescriptor& namespace_file) {
+  struct stat status = {};
+  CheckSystemCall(fstat(namespace_file.get(), &status), "fstat");
+  return fmt::format("{}-{}.{:09}", status.st_ino, status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
+}
+
+bool HasNamespace(const TapRecord& record) { return OpenNamespace(record).is_open(); }
+
+void ReleaseNamespaceName(const TapRecord& record) {
+  if (HasNamespace(record) || !IsNamespaceMounted(record.namespace_name)) {
+    RemoveNamespaceName(record.namespace_name);
+  }
 }
 
 NamespaceScope::NamespaceScope(const std::string& namespace_name) {
   if (namespace_name.empty()) return;
+  EnterNamespace(OpenFile(GetNamespacePath(namespace_name), O_RDONLY), namespace_name);
+}
+
+NamespaceScope::NamespaceScope(const TapRecord& record) {
+  if (record.namespace_name.empty()) return;
+  const FileDescriptor file = OpenNamespace(record);
+  if (!file.is_open()) {
+    throw std::system_error(ENOENT, std::generic_category(),
+                            "network namespace " + record.namespace_name);
+  }
+  EnterNamespace(file, record.namespace_name);
+}
+
+void NamespaceScope::EnterNamespace(const FileDescriptor& namespace_file,
+                                    const std::string& namespace_name) {
   original_namespace_ = OpenFile("/proc/thread-self/ns/net", O_RDONLY);
-  const FileDescriptor target = OpenFile(GetNamespacePath(namespace_name), O_RDONLY);
   const std::string operation = "enter network namespace " + namespace_name;
-  CheckSystemCall(setns(target.get(), CLONE_NEWNET), operation.c_str());
+  CheckSystemCall(setns(namespace_file.get(), CLONE_NEWNET), operation.c_str());
 }
 
 NamespaceScope::~NamespaceScope() {
   if (original_namespace_.is_open()) setns(original_namespace_.get(), CLONE_NEWNET);
+}
+
+std::optional<std::string> FindDeviceName(const TapRecord& record) {
+  std::array<char, IF_NAMESIZE> name{};
+  if (if_indextoname(record.device_index, name.data()) != nullptr) return name.data();
+  // The topology names a device in the switch's own namespace, so the user may create it again.
+  const bool is_known_by_name = record.device_index == 0 || record.namespace_name.empty();
+  if (is_known_by_name && if_nametoindex(record.device_name.c_str()) != 0)
+    return record.device_name;
+  return std::nullopt;
 }
 
 FileDescriptor OpenTapDevice(const std::string& device_name, uint32_t mtu) {
@@ -165,16 +237,16 @@ FileDescriptor OpenTapDevice(const std::string& device_name, uint32_t mtu) {
 }
 
 void RemoveTapDevice(const TapRecord& record) {
-  if (record.namespace_name.empty()) return DeleteDevice(record.device_name);
+  if (record.namespace_name.empty()) return DeleteDevice(record);
   try {
     // A program that still runs in the namespace would keep it, and the device, alive.
-    const NamespaceScope scope(record.namespace_name);
-    DeleteDevice(record.device_name);
+    const NamespaceScope scope(record);
+    DeleteDevice(record);
   } catch (const std::system_error& error) {
-    // The namespace was deleted, or an interrupted `ip netns add` left only its mount point.
+    // The namespace was deleted, or the device is no TAP device.
     if (error.code().value() != ENOENT && error.code().value() != EINVAL) throw;
   }
-  RemoveNamespaceName(record.namespace_name);
+  ReleaseNamespaceName(record);
 }
 
 void RecordTapPort(const std::filesystem::path& run_directory, HostIndex host,
@@ -196,8 +268,7 @@ void RemoveTapPorts(const std::filesystem::path& run_directory) {
     removals.push_back(
         std::async(std::launch::async | std::launch::deferred, [path = entry.path()] {
           const std::optional<TapRecord> record = ReadRecordFile(path);
-          if (record)
-            record->is_owned ? RemoveTapDevice(*record) : DisableOffloads(record->device_name);
+          if (record) record->is_owned ? RemoveTapDevice(*record) : DisableOffloads(*record);
         }));
   }
   for (std::future<void>& removal : removals) removal.get();

@@ -15,6 +15,7 @@ namespace suvi {
 struct TapRecord {
   [[nodiscard]] bool is_attached() const { return !attached_path.empty(); }
 
+  // The name that the device was given. The host may have changed it.
   std::string device_name;
   // A name under /run/netns; empty for the switch's own network namespace.
   std::string namespace_name;
@@ -24,6 +25,10 @@ struct TapRecord {
   std::filesystem::path attached_path;
   // The rate to which the device's shaper was last set.
   uint64_t shaper_rate_bps = 0;
+  // Zero until the device exists.
+  int device_index = 0;
+  // See ReadNamespaceId.
+  std::string namespace_id;
 };
 
 std::optional<TapRecord> ReadTapRecord(const std::filesystem::path& run_directory, HostIndex host);
@@ -35,20 +40,35 @@ void RemoveTapRecord(const std::filesystem::path& run_directory, HostIndex host)
 std::filesystem::path GetNamespacePath(const std::string& namespace_name);
 // False also for the empty file that an interrupted `ip netns` leaves.
 bool IsNamespaceMounted(const std::string& namespace_name);
+// Throws std::system_error if the name exists and cannot be removed.
 void RemoveNamespaceName(const std::string& namespace_name);
+
+// Returns a value that no other namespace has, and that lasts while the file is open or mounted.
+std::string ReadNamespaceId(const FileDescriptor& namespace_file);
+// False if the record's namespace has lost its name, even if another namespace now has that.
+bool HasNamespace(const TapRecord& record);
+// Removes the name of the record's namespace, unless another namespace has it.
+void ReleaseNamespaceName(const TapRecord& record);
 
 // Keeps the calling thread in a network namespace while it exists. `namespace_name` is a name under
 // /run/netns or an absolute path. An empty one changes nothing.
 class NamespaceScope {
  public:
   explicit NamespaceScope(const std::string& namespace_name);
+  // Throws std::system_error with ENOENT if the record has a namespace_name, but not HasNamespace.
+  explicit NamespaceScope(const TapRecord& record);
   NamespaceScope(const NamespaceScope&) = delete;
   NamespaceScope& operator=(const NamespaceScope&) = delete;
   ~NamespaceScope();
 
  private:
+  void EnterNamespace(const FileDescriptor& namespace_file, const std::string& namespace_name);
+
   FileDescriptor original_namespace_;
 };
+
+// Returns the current name of the record's device in the thread's namespace, if it is there.
+std::optional<std::string> FindDeviceName(const TapRecord& record);
 
 // A TAP host cannot be paused. This is 50 ms of full-size frames at 1 Gbit/s.
 inline constexpr int kTapQueueLength = 4096;

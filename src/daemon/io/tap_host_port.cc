@@ -1,9 +1,14 @@
 #include "daemon/io/tap_host_port.h"
 
+#include <fmt/core.h>
+#include <net/if.h>
+#include <poll.h>
+
 #include <algorithm>
 #include <cerrno>
-#include <sstream>
+#include <system_error>
 
+#include "base/errors.h"
 #include "base/system_time.h"
 #include "daemon/io/socket_calls.h"
 
@@ -14,9 +19,8 @@ namespace {
 constexpr int kMaxReadsPerBatch = 1024;
 constexpr size_t kMaxReadSizePerBatch = 2 << 20;
 constexpr Duration kMemoryReleaseDelay = std::chrono::seconds(10);
+constexpr int kMaxFinalCountAttempts = 8;
 constexpr Duration kDropCheckInterval = std::chrono::milliseconds(100);
-// In a line of /proc/net/dev, the numbers up to and including the transmit drops.
-constexpr int kTransmitDropField = 12;
 
 TapInputQueue::Limits GetQueueLimits(const SwitchConfig& config, Rate rate) {
   using std::chrono_literals::operator""us;
@@ -30,28 +34,65 @@ TapInputQueue::Limits GetQueueLimits(const SwitchConfig& config, Rate rate) {
           .timeout = config.settings.hold_timeout};
 }
 
+// Opens the device in the thread's namespace, and stores its index in the record of `host`. Only
+// `suvi netns add` creates and records a namespace's device, because it needs an address.
+FileDescriptor OpenRecordedDevice(TapRecord& record, HostIndex host, uint32_t mtu) {
+  const std::optional<std::string> current_name = FindDeviceName(record);
+  if (!current_name && !record.namespace_name.empty()) return {};
+  const std::string name = current_name.value_or(record.device_name);
+  FileDescriptor device = OpenTapDevice(name, mtu);
+  const auto index = static_cast<int>(if_nametoindex(name.c_str()));
+  if (std::exchange(record.device_index, index) == index || !record.namespace_name.empty())
+    return device;
+  try {
+    WriteTapRecord(".", host, record);
+  } catch (const std::system_error& error) {
+    PrintWarning(fmt::format("cannot record the index of device {}: {}", name, error.what()));
+  }
+  return device;
+}
+
+// Empties the device's queue, and returns the number of frames that it held.
+size_t DiscardDeviceFrames(const FileDescriptor& device) {
+  VirtioHeader header;
+  std::vector<uint8_t> buffer(kMaxFrameSize);
+  const std::array<iovec, 2> pieces{{{&header, sizeof header}, {buffer.data(), buffer.size()}}};
+  size_t frame_count = 0;
+  for (int count = 0; count < kTapQueueLength; ++count) {
+    const ssize_t size = readv(device.get(), pieces.data(), pieces.size());
+    if (size < static_cast<ssize_t>(sizeof header)) break;
+    frame_count +=
+        FrameSegmenter(header, MutableBytes(buffer).first(size - sizeof header)).CountFrames();
+  }
+  return frame_count;
+}
+
 }  // namespace
 
 TapHostPort::TapHostPort(const TapRecord& record, const SwitchConfig& config,
                          const PortStorage& storage, FlowFilter can_accept_flow,
                          HostIoState inherited_state)
     : device_name_(record.device_name),
-      namespace_watch_(record),
+      namespace_watch_(record, config.settings.hold_timeout),
       max_lateness_(config.probe_period()),
       rate_(config.host_ports[storage.port].rate),
       output_(storage),
       kernel_drop_count_(storage.counters.refused[RefusalReason::kTapKernelDrop]) {
-  const NamespaceScope scope(record.namespace_name);
-  device_statistics_.open("/proc/thread-self/net/dev");
-  if (!inherited_state.is_tap) device_ = OpenTapDevice(device_name_, config.settings.host_mtu);
-  qdisc_drops_.emplace(device_name_);
+  const NamespaceScope scope(record);
+  TapRecord current_record = record;
+  if (!inherited_state.is_tap) {
+    device_ =
+        OpenRecordedDevice(current_record, config.addresses.GetHostIndex({config.id, storage.port}),
+                           config.settings.host_mtu);
+  }
+  qdisc_drops_.emplace(current_record.device_index);
   if (inherited_state.is_tap) {
     if (!inherited_state.descriptors.empty()) device_ = std::move(inherited_state.descriptors[0]);
     kernel_drop_total_ = inherited_state.kernel_drop_total;
     has_read_since_drop_check_ = true;
   } else {
     // Earlier drops were counted by an earlier process, or happened on a dead link.
-    kernel_drop_total_ = ReadKernelDropTotal().value_or(0);
+    kernel_drop_total_ = qdisc_drops_->PollTotal(false);
   }
   input_ = std::make_unique<TapInputQueue>(GetQueueLimits(config, rate_),
                                            std::move(can_accept_flow), storage);
@@ -67,22 +108,28 @@ HostIoState TapHostPort::ExportState() const {
   return state;
 }
 
-std::optional<uint64_t> TapHostPort::ReadKernelDropTotal() {
-  device_statistics_.clear();
-  device_statistics_.seekg(0);
-  for (std::string line; std::getline(device_statistics_, line);) {
-    std::istringstream fields(line);
-    std::string name;
-    if (!std::getline(fields >> std::ws, name, ':') || name != device_name_) continue;
-    uint64_t value = 0;
-    for (int field = 0; field < kTransmitDropField; ++field) fields >> value;
-    return value + qdisc_drops_->PollTotal(has_read_since_drop_check_);
-  }
-  return std::nullopt;
+bool TapHostPort::HasInput() const {
+  pollfd entry{.fd = device_.get(), .events = POLLIN};
+  return (poll(&entry, 1, 0) > 0 && (entry.revents & POLLIN) != 0) || !input_->empty();
 }
 
-void TapHostPort::CountKernelDrops() {
-  const uint64_t total = ReadKernelDropTotal().value_or(kernel_drop_total_);
+void TapHostPort::CloseDevice() {
+  if (device_.is_open()) {
+    // The shaper goes on sending. Its backlog is exact if no frame has left it since the reading.
+    uint64_t total = 0;
+    for (int attempt = 0; attempt < kMaxFinalCountAttempts; ++attempt) {
+      total = qdisc_drops_->ReadFinalTotal();
+      const size_t frame_count = DiscardDeviceFrames(device_);
+      kernel_drop_count_.Add(frame_count);
+      if (frame_count == 0) break;
+    }
+    CountKernelDrops(total);
+  }
+  device_ = {};
+  qdisc_drops_.reset();
+}
+
+void TapHostPort::CountKernelDrops(uint64_t total) {
   // A qdisc that the host replaces starts from zero.
   kernel_drop_count_.Add(total - std::min(std::exchange(kernel_drop_total_, total), total));
   has_read_since_drop_check_ = false;
@@ -98,11 +145,7 @@ void TapHostPort::AddToPoll(PollSet& poll_set, bool can_read) {
 
 void TapHostPort::BeginBatch(TimePoint now) {
   if ((events_ & POLLERR) != 0) device_ = {};
-  if (namespace_watch_.ReleaseIfAbandoned(now)) {
-    device_ = {};
-    device_statistics_.close();
-    qdisc_drops_.reset();
-  }
+  if (namespace_watch_.ReleaseIfAbandoned(now, [this] { return HasInput(); })) CloseDevice();
   if ((events_ & POLLOUT) != 0) {
     is_output_blocked_ = false;
     // The host may have changed its MAC address meanwhile.
@@ -117,7 +160,7 @@ void TapHostPort::BeginBatch(TimePoint now) {
   }
   if (qdisc_drops_ && (has_read_since_drop_check_ || qdisc_drops_->is_updating()) &&
       now >= next_drop_check_time_) {
-    CountKernelDrops();
+    CountKernelDrops(qdisc_drops_->PollTotal(has_read_since_drop_check_));
     next_drop_check_time_ = now + kDropCheckInterval;
   }
 }

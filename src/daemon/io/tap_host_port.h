@@ -1,7 +1,5 @@
 #pragma once
 
-#include <fstream>
-
 #include "base/switch_counters.h"
 #include "core/config/switch_config.h"
 #include "daemon/io/frame_coalescer.h"
@@ -20,6 +18,9 @@ class TapHostPort final : public HostPortIo {
  public:
   TapHostPort(const TapRecord& record, const SwitchConfig& config, const PortStorage& storage,
               FlowFilter can_accept_flow, HostIoState inherited_state = {});
+  TapHostPort(const TapHostPort&) = delete;
+  TapHostPort& operator=(const TapHostPort&) = delete;
+  ~TapHostPort() override { CloseDevice(); }
 
   void AddToPoll(PollSet& poll_set, bool can_read) override;
   void BeginBatch(TimePoint now) override;
@@ -38,8 +39,10 @@ class TapHostPort final : public HostPortIo {
 
  private:
   void ReadDevice();
-  std::optional<uint64_t> ReadKernelDropTotal();
-  void CountKernelDrops();
+  [[nodiscard]] bool HasInput() const;
+  void CountKernelDrops(uint64_t total);
+  // Counts what the device and its shaper still hold.
+  void CloseDevice();
 
   std::string device_name_;
   FileDescriptor device_;
@@ -66,8 +69,6 @@ class TapHostPort final : public HostPortIo {
   bool is_output_blocked_ = false;
   bool is_interface_down_ = false;
 
-  // /proc/net/dev of the device's namespace.
-  std::ifstream device_statistics_;
   std::optional<QdiscDropReader> qdisc_drops_;
   Counter& kernel_drop_count_;
   uint64_t kernel_drop_total_ = 0;

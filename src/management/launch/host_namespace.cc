@@ -1,7 +1,9 @@
 #include "management/launch/host_namespace.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <net/if.h>
+#include <sched.h>
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
@@ -18,7 +20,7 @@
 namespace suvi {
 namespace {
 
-constexpr const char* kDeviceName = "eth0";
+constexpr const char* kOwnNamespacePath = "/proc/thread-self/ns/net";
 constexpr size_t kMaxNameSize = 64;
 
 void ValidateNamespaceName(const std::string& name) {
@@ -59,6 +61,17 @@ TapRecord GetNamespaceRecord(const Fabric& fabric, HostIndex host) {
   return *record;
 }
 
+// Returns the host's previous name, unless another namespace has taken that.
+std::string ChooseNamespaceName(const Fabric& fabric, HostIndex host) {
+  const std::optional<TapRecord> record = ReadTapRecord(fabric.directory(), host);
+  if (record && !record->namespace_name.empty() &&
+      (!IsNamespaceMounted(record->namespace_name) || HasNamespace(*record))) {
+    return record->namespace_name;
+  }
+  // The first UDP port keeps the default names of two fabrics on one machine apart.
+  return fmt::format("suvi{}-h{}", fabric.topology().switches[0].endpoint.port, host);
+}
+
 void ReloadHostPort(const Fabric& fabric, HostLocation location) {
   fabric.SendRequest(location.rack, {{"command", "reload_tap"}, {"host_port", location.port}});
 }
@@ -77,26 +90,40 @@ std::filesystem::path FindNamespaceFile(const std::string& reference) {
   return path;
 }
 
-// Returns the first of eth0, eth1, ... that the namespace does not have.
-std::string ChooseDeviceName(const std::filesystem::path& namespace_file) {
-  const NamespaceScope scope(namespace_file);
+// Returns the first of eth0, eth1, ... that the thread's namespace does not have.
+std::string ChooseDeviceName() {
   for (int index = 0;; ++index) {
     std::string name = fmt::format("eth{}", index);
     if (if_nametoindex(name.c_str()) == 0) return name;
   }
 }
 
-void CreateNamespace(const std::string& name, const std::filesystem::path& attached_file) {
+// Creates the namespace unless it is attached, completes and writes `record`, and mounts the name.
+void CreateNamespace(const Fabric& fabric, HostIndex host, TapRecord& record) {
   // An interrupted `ip netns` leaves its mount point.
-  RemoveNamespaceName(name);
-  if (!attached_file.empty()) {
-    const NamespaceScope scope(attached_file);
-    return RunIprouteCommand({"ip", "netns", "attach", name, std::to_string(getpid())});
+  RemoveNamespaceName(record.namespace_name);
+  const NamespaceScope scope(record.is_attached() ? record.attached_path.string()
+                                                  : kOwnNamespacePath);
+  if (!record.is_attached()) {
+    CheckSystemCall(unshare(CLONE_NEWNET), "create a network namespace");
+    // Without ECN, only a lost packet can tell CUBIC that the fabric is slower than its host's
+    // link.
+    WriteTextFile("/proc/sys/net/ipv4/tcp_ecn", "1");
   }
-  RunIprouteCommand({"ip", "netns", "add", name});
-  // Without ECN, only a lost packet can tell CUBIC that the fabric is slower than its host's link.
-  const NamespaceScope scope(name);
-  WriteTextFile("/proc/sys/net/ipv4/tcp_ecn", "1");
+  const FileDescriptor file(
+      CheckSystemCall(open(kOwnNamespacePath, O_RDONLY | O_CLOEXEC), kOwnNamespacePath));
+  record.namespace_id = ReadNamespaceId(file);
+  record.device_name = ChooseDeviceName();
+  WriteTapRecord(fabric.directory(), host, record);
+  RunIprouteCommand({"ip", "netns", "attach", record.namespace_name, std::to_string(getpid())});
+}
+
+bool HasNamespaceEnded(const TapRecord& record) try {
+  return !HasNamespace(record) || NamespaceWatch(record).IsAbandoned();
+} catch (const std::system_error& error) {
+  // The ToR has just released it.
+  if (error.code().value() != ENOENT) throw;
+  return true;
 }
 
 uint64_t GetHostRateBps(const Topology& topology, HostLocation location) {
@@ -104,16 +131,28 @@ uint64_t GetHostRateBps(const Topology& topology, HostLocation location) {
 }
 
 // Creates and configures whatever the namespace of `record` lacks.
-void ConfigureDevice(const Fabric& fabric, HostIndex host, const TapRecord& record) {
+void ConfigureDevice(const Fabric& fabric, HostIndex host, TapRecord& record) {
   const Topology& topology = fabric.topology();
   const HostLocation location = GetHostLocation(topology, host);
   bool is_new_device = false;
   {
-    const NamespaceScope scope(record.namespace_name);
-    is_new_device = if_nametoindex(record.device_name.c_str()) == 0;
-    if (is_new_device) OpenTapDevice(record.device_name, topology.settings.host_mtu);
+    const NamespaceScope scope(record);
+    const std::optional<std::string> device_name = FindDeviceName(record);
+    is_new_device = !device_name;
+    record.device_name = device_name ? *device_name : ChooseDeviceName();
+    if (is_new_device) {
+      record.device_index = 0;
+      WriteTapRecord(fabric.directory(), host, record);
+      OpenTapDevice(record.device_name, topology.settings.host_mtu);
+    }
     if (!IsHostAddressActive(topology, location, record)) {
-      AddHostShaper(topology, location, record.device_name);
+      // A new shaper would discard the packets and the drop count of the old one.
+      if (!HasHostShaper(record.device_index)) {
+        AddHostShaper(topology, location, record.device_name);
+        record.shaper_rate_bps = GetHostRateBps(topology, location);
+        record.device_index = static_cast<int>(if_nametoindex(record.device_name.c_str()));
+        WriteTapRecord(fabric.directory(), host, record);
+      }
       ActivateHostAddress(topology, location, record);
     }
     ReconcileHostRoutes(topology, location, record);
@@ -127,7 +166,10 @@ void ConfigureDevice(const Fabric& fabric, HostIndex host, const TapRecord& reco
 void ReconcileNamespace(const Fabric& fabric, HostIndex host, TapRecord record) {
   const Topology& topology = fabric.topology();
   const HostLocation location = GetHostLocation(topology, host);
-  const NamespaceScope scope(record.namespace_name);
+  const NamespaceScope scope(record);
+  const std::optional<std::string> device_name = FindDeviceName(record);
+  if (!device_name) return;
+  record.device_name = *device_name;
   if (IsHostAddressActive(topology, location, record)) {
     ReconcileHostRoutes(topology, location, record);
   }
@@ -135,6 +177,19 @@ void ReconcileNamespace(const Fabric& fabric, HostIndex host, TapRecord record) 
   if (std::exchange(record.shaper_rate_bps, rate_bps) == rate_bps) return;
   ChangeHostShaper(topology, location, record.device_name);
   WriteTapRecord(fabric.directory(), host, record);
+}
+
+// Waits for up to hold_timeout until the ToR has accepted what the host has sent. When it closes
+// the port, it counts the rest. The caller must not hold the DirectoryLock, which a restart needs.
+void WaitForSentPackets(const Fabric& fabric, HostLocation location, const TapRecord& record) {
+  WaitUntil(fabric.topology().settings.hold_timeout, [&] {
+    if (fabric.GetProcessStatus(location.rack).state != SwitchState::kRunning) return true;
+    if (HasUnsentPackets(record)) return false;
+    // The ToR responds at the end of a batch, which has moved the device's frames to the port.
+    fabric.SendRequest(location.rack, {{"command", "inspect"}});
+    ProcessCommits& commits = fabric.GetSharedState(location.rack).process_commits();
+    return commits.ports[location.port].tap.Get().frame_count == 0;
+  });
 }
 
 void RemoveNamespace(const Fabric& fabric, HostIndex host, const TapRecord& record) {
@@ -160,22 +215,22 @@ std::optional<std::string> FindHostNamespace(const Fabric& fabric, HostIndex hos
 }
 
 void AddHostNamespace(const Fabric& fabric, HostIndex host, const NamespaceOptions& options) {
-  // The first UDP port keeps the default names of two fabrics on one machine apart.
-  const std::string name = options.name.value_or(
-      FindHostNamespace(fabric, host)
-          .value_or(fmt::format("suvi{}-h{}", fabric.topology().switches[0].endpoint.port, host)));
+  const std::string name = options.name ? *options.name : ChooseNamespaceName(fabric, host);
   ValidateNamespaceName(name);
   const std::filesystem::path attached_file =
       options.attached_namespace ? FindNamespaceFile(*options.attached_namespace) : "";
   const HostLocation location = GetLocalHost(fabric, host);
+  if (const std::optional<TapRecord> record = ReadTapRecord(fabric.directory(), host);
+      record && !record->namespace_name.empty() && HasNamespaceEnded(*record)) {
+    WaitForSentPackets(fabric, location, *record);
+  }
   const DirectoryLock lock = LockUnchangedFabric(fabric);
-  const std::optional<TapRecord> old_record = ReadTapRecord(fabric.directory(), host);
+  std::optional<TapRecord> old_record = ReadTapRecord(fabric.directory(), host);
   if (old_record && old_record->namespace_name.empty()) {
     throw OperationError(
         fmt::format("host {} already has TAP device {}", host, old_record->device_name));
   }
-  if (old_record && (!IsNamespaceMounted(old_record->namespace_name) ||
-                     NamespaceWatch(*old_record).IsAbandoned())) {
+  if (old_record && HasNamespaceEnded(*old_record)) {
     RemoveNamespace(fabric, host, *old_record);
   } else if (old_record) {
     if (old_record->namespace_name == name &&
@@ -192,18 +247,13 @@ void AddHostNamespace(const Fabric& fabric, HostIndex host, const NamespaceOptio
         "network namespace {} exists; choose another with --name, or use it with --attach", name));
   }
 
-  const TapRecord record{
-      .device_name = attached_file.empty() ? kDeviceName : ChooseDeviceName(attached_file),
-      .namespace_name = name,
-      .attached_path = attached_file,
-      .shaper_rate_bps = GetHostRateBps(fabric.topology(), location)};
-  WriteTapRecord(fabric.directory(), host, record);
+  TapRecord record{.namespace_name = name, .attached_path = attached_file};
   try {
-    CreateNamespace(name, attached_file);
+    CreateNamespace(fabric, host, record);
     ConfigureDevice(fabric, host, record);
   } catch (...) {
     RemoveTapRecord(fabric.directory(), host);
-    RemoveTapDevice(record);
+    if (!record.namespace_id.empty()) RemoveTapDevice(record);
     throw;
   }
 }
@@ -211,7 +261,7 @@ void AddHostNamespace(const Fabric& fabric, HostIndex host, const NamespaceOptio
 void ReconcileHostNamespaces(const Fabric& fabric) {
   for (const HostIndex host : fabric.ListLocalHosts()) {
     const std::optional<TapRecord> record = ReadTapRecord(fabric.directory(), host);
-    if (!record || !IsNamespaceMounted(record->namespace_name)) continue;
+    if (!record || !HasNamespace(*record)) continue;
     try {
       ReconcileNamespace(fabric, host, *record);
     } catch (const std::exception& error) {
@@ -221,7 +271,8 @@ void ReconcileHostNamespaces(const Fabric& fabric) {
 }
 
 void DeleteHostNamespace(const Fabric& fabric, HostIndex host) {
-  GetLocalHost(fabric, host);
+  const HostLocation location = GetLocalHost(fabric, host);
+  WaitForSentPackets(fabric, location, GetNamespaceRecord(fabric, host));
   const DirectoryLock lock = LockUnchangedFabric(fabric);
   RemoveNamespace(fabric, host, GetNamespaceRecord(fabric, host));
 }
@@ -229,9 +280,13 @@ void DeleteHostNamespace(const Fabric& fabric, HostIndex host) {
 void ExecuteInHostNamespace(const Fabric& fabric, HostIndex host,
                             const std::vector<std::string>& program_arguments) {
   GetLocalHost(fabric, host);
+  const TapRecord record = GetNamespaceRecord(fabric, host);
+  if (!HasNamespace(record)) {
+    throw OperationError(fmt::format(
+        "the namespace of host {0} is gone; `suvi netns add {0}` creates another", host));
+  }
   // `ip netns exec` also gives the program the namespace's own view of /sys.
-  std::vector<std::string> command = {"ip", "netns", "exec",
-                                      GetNamespaceRecord(fabric, host).namespace_name};
+  std::vector<std::string> command = {"ip", "netns", "exec", record.namespace_name};
   command.insert(command.end(), program_arguments.begin(), program_arguments.end());
   AssumeHostIdentity(fabric, host);
   ExecuteIprouteCommand(command);

@@ -17,9 +17,6 @@
 namespace suvi {
 namespace {
 
-// As a class, the handle of an HTB qdisc is its direct queue.
-constexpr int32_t kQdiscHandle = 0x10000;
-
 // Loads a field of the structure to which `pointer_register` points into register 0.
 bpf_insn LoadField(uint8_t size, uint8_t pointer_register, int16_t offset) {
   return {static_cast<uint8_t>(BPF_LDX | BPF_MEM | size), BPF_REG_0, pointer_register, offset};
@@ -45,7 +42,7 @@ FileDescriptor LoadFilterProgram(Ipv4Address host_address, int32_t raw_tcp_class
       {.code = BPF_JMP | BPF_JEQ, .dst_reg = BPF_REG_7, .off = 2, .imm = IPPROTO_TCP},
       LoadIpField(BPF_W, offsetof(iphdr, saddr)),
       {.code = BPF_JMP32 | BPF_JEQ, .off = 2, .imm = static_cast<int32_t>(host_address)},
-      {.code = BPF_ALU | BPF_MOV, .imm = kQdiscHandle},
+      {.code = BPF_ALU | BPF_MOV, .imm = kShaperHandle},
       {.code = BPF_JMP | BPF_EXIT},
       // TCP of a raw socket.
       {.code = BPF_JMP | BPF_JNE, .dst_reg = BPF_REG_7, .off = 9, .imm = IPPROTO_TCP},
@@ -91,7 +88,7 @@ void AddOriginFilter(const std::string& device_name, Ipv4Address host_address,
   RouteSocket().SendRequest(
       RTM_NEWTFILTER, NLM_F_CREATE | NLM_F_ACK,
       Request{.filter = {.tcm_ifindex = static_cast<int>(if_nametoindex(device_name.c_str())),
-                         .tcm_parent = kQdiscHandle,
+                         .tcm_parent = kShaperHandle,
                          .tcm_info = kFirstPriority | htons(kIpv4EtherType)},
               .program = program.get()});
 }

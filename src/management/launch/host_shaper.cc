@@ -9,6 +9,7 @@
 #include "base/errors.h"
 #include "core/config/values.h"
 #include "core/wire/ipv4.h"
+#include "daemon/io/qdisc_drop_reader.h"
 #include "management/launch/host_origin_filter.h"
 #include "management/launch/iproute.h"
 
@@ -126,6 +127,12 @@ void AddHostShaper(const Topology& topology, HostLocation host, const std::strin
     PrintWarning(fmt::format("packets that host {} forwards will wait in its shaper: {}",
                              topology.addresses.GetHostIndex(host), error.what()));
   }
+}
+
+bool HasHostShaper(int device_index) {
+  RouteSocket socket;
+  const auto statistics = QueryTransmitStatistics(socket, device_index);
+  return statistics && statistics->qdisc_handle == kShaperHandle;
 }
 
 void ChangeHostShaper(const Topology& topology, HostLocation host, const std::string& device_name) {

@@ -1,0 +1,210 @@
+"""What happens to a port and its packets when a namespace or its device ends or changes names."""
+
+import contextlib
+import os
+import socket
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from harness import SUVI, TIMEOUT_S, Fabric, format_settings, wait_until
+from namespace_hosts import (REQUIRES_ROOT, add_namespaces, create_namespace, get_namespace, ping,
+                             run_in_host, run_ip)
+from namespace_sockets import open_socket, open_udp_socket, receive_numbers, send_numbers
+
+pytestmark = REQUIRES_ROOT
+
+# The ToR checks an attached namespace once a second.
+TWO_CHECKS_S = 2.2
+UNIT_CAPABILITIES = ["setpriv", "--bounding-set=-all,+net_admin,+sys_admin"]
+CONTAINER = "import sys; print(flush=True); sys.stdin.read()"
+THREADED_CONTAINER = """
+import ctypes, sys, threading
+threading.Thread(target=threading.Event().wait).start()
+print(flush=True)
+sys.stdin.read()
+ctypes.CDLL(None).pthread_exit(0)
+"""
+
+
+@contextlib.contextmanager
+def start_container(program: str = CONTAINER, option: str = "--net") -> Iterator[subprocess.Popen]:
+    """Yields a process in a new network namespace. It goes on at the end of its standard input."""
+    with subprocess.Popen(["unshare", option, sys.executable, "-c", program],
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        try:
+            process.stdout.readline()
+            yield process
+        finally:
+            process.kill()
+
+
+def attach_container(fabric: Fabric, host: int, container: subprocess.Popen, *options: str) -> str:
+    """Returns the name of the namespace."""
+    fabric.run("netns", "add", host, "--attach", container.pid, *options)
+    return get_namespace(fabric, host)
+
+
+def wait_for_release(fabric: Fabric, host: int) -> None:
+    wait_until(lambda: not fabric.query("status")["hosts"][host]["is_connected"])
+
+
+@pytest.mark.parametrize("command", [("fault", "restart", "tor-0-0"), ("netns", "delete", 0),
+                                     ("netns", "add", 0)], ids=lambda command: command[1])
+def test_reused_name_does_not_give_a_namespace_to_its_earlier_host(fabric: Fabric,
+                                                                   command: tuple) -> None:
+    name = f"suvi-test{os.getpid()}-web"
+    with start_container() as container:
+        attach_container(fabric, 0, container, "--name", name)
+    wait_for_release(fabric, 0)
+    with start_container() as container:
+        attach_container(fabric, 1, container, "--name", name)
+        run_in_host(fabric, 0, "true", expected_status=3)
+        fabric.run(*command)
+        sender = fabric.connect_host(7)
+        with open_udp_socket(name) as receiver:
+            sender.send_udp("198.18.0.3", b"\x05")
+            assert receive_numbers(receiver, 1) == [5]
+
+
+@pytest.mark.parametrize("ending", ["pause", "successor", "delete"])
+def test_last_datagrams_of_a_container_arrive(start_fabric, ending: str) -> None:
+    fabric = start_fabric(settings={"hold_timeout": "20s"})
+    [address] = add_namespaces(fabric, 7)
+    with (open_udp_socket(get_namespace(fabric, 7)) as receiver, start_container() as container,
+          start_container() as successor):
+        with open_udp_socket(attach_container(fabric, 0, container)) as sender:
+            ping(fabric, 0, address)
+            if ending == "pause":
+                fabric.run("fault", "pause", "tor-0-0")
+            send_numbers(sender, address, range(1500))
+        container.communicate()
+        if ending == "pause":
+            time.sleep(1.1)
+            fabric.run("fault", "resume", "tor-0-0")
+        elif ending == "successor":
+            attach_container(fabric, 0, successor)
+        else:
+            fabric.run("netns", "delete", 0)
+        assert receive_numbers(receiver, 1500) == list(range(1500))
+
+
+def test_datagrams_that_outlast_hold_timeout_are_counted_at_the_release(start_fabric) -> None:
+    fabric = start_fabric(host_link_rate="1Mbit", settings={"hold_timeout": "1s"})
+    [address] = add_namespaces(fabric, 1)
+
+    def count_datagrams() -> int:
+        totals = fabric.get_totals()
+        return totals["accepted"] + sum(totals["refused"].values())
+
+    with open_udp_socket(get_namespace(fabric, 1)), start_container() as container:
+        with open_udp_socket(attach_container(fabric, 0, container)) as sender:
+            send_numbers(sender, address, range(3000))
+        container.communicate()
+        wait_for_release(fabric, 0)
+        wait_until(lambda: count_datagrams() == 3000, timeout_s=10)
+
+
+def test_last_tcp_data_of_a_container_arrives(fabric: Fabric) -> None:
+    [address] = add_namespaces(fabric, 7)
+    with (open_socket(get_namespace(fabric, 7), socket.SOCK_STREAM) as listener,
+          start_container() as container):
+        listener.bind(("", 0))
+        listener.listen()
+        with open_socket(attach_container(fabric, 0, container), socket.SOCK_STREAM) as sender:
+            sender.connect((address, listener.getsockname()[1]))
+            sender.sendall(bytes(2_000_000))
+        container.communicate()
+        received_size = 0
+        with listener.accept()[0] as connection, contextlib.suppress(TimeoutError):
+            connection.settimeout(15)
+            while data := connection.recv(1 << 20):
+                received_size += len(data)
+    assert received_size == 2_000_000
+    wait_for_release(fabric, 0)
+
+
+def test_namespace_outlasts_the_main_thread_of_its_process(fabric: Fabric) -> None:
+    with start_container(THREADED_CONTAINER) as container:
+        attach_container(fabric, 0, container)
+        container.stdin.close()
+        time.sleep(TWO_CHECKS_S)
+        ping(fabric, 0, "198.18.0.1")
+    wait_for_release(fabric, 0)
+
+
+def test_namespace_lasts_while_any_mount_names_it(fabric: Fabric, tmp_path: Path) -> None:
+    mount_point = tmp_path / "other name"
+    mount_point.touch()
+    with start_container(option=f"--net={mount_point}") as container:
+        try:
+            attach_container(fabric, 0, container)
+            container.communicate()
+            time.sleep(TWO_CHECKS_S)
+            ping(fabric, 0, "198.18.0.1")
+        finally:
+            subprocess.run(["umount", mount_point], check=True)
+    wait_for_release(fabric, 0)
+
+
+def test_tor_keeps_a_namespace_whose_process_it_cannot_see(make_fabric) -> None:
+    fabric = make_fabric()
+    fabric.generate()
+    # Other mount namespaces see only the names that are added once /run/netns is a shared mount.
+    with create_namespace():
+        fabric.start(prefix=["unshare", "--mount", "--propagation=slave", "sh", "-c",
+                             'mount -t proc -o hidepid=2,gid=4242 proc /proc && exec "$@"', "sh",
+                             *UNIT_CAPABILITIES])
+    for _ in range(2):
+        with start_container() as container:
+            attach_container(fabric, 0, container)
+            time.sleep(TWO_CHECKS_S / 2)
+            ping(fabric, 0, "198.18.0.1")
+
+
+def test_down_in_a_slave_mount_namespace_removes_the_names(make_fabric) -> None:
+    fabric = make_fabric()
+    fabric.generate()
+    # As under systemd, /run is shared before `ip netns` makes /run/netns a mount point.
+    script = """
+        mount -t tmpfs tmpfs /run && mount --make-shared /run && "$0" up "$@" >&2 &&
+        "$0" netns add 0 >&2 && unshare --mount --propagation=slave "$0" down >&2 && ls /run/netns
+    """
+    result = subprocess.run(
+        ["unshare", "--mount", "sh", "-c", script, SUVI, fabric.topology, *format_settings()],
+        env=fabric.environment, capture_output=True, text=True, timeout=TIMEOUT_S)
+    assert (result.returncode, result.stdout) == (0, ""), result.stderr
+
+
+def test_renamed_device_of_a_namespace_remains_the_port(fabric: Fabric) -> None:
+    with start_container() as container:
+        namespace = attach_container(fabric, 0, container)
+        run_ip(namespace, "link set dev eth0 down", "link set dev eth0 name fabric0 up")
+        fabric.run("fault", "restart", "tor-0-0")
+        assert "eth0" not in run_ip(namespace, "link show")
+        _, address = add_namespaces(fabric, 0, 7)
+        ping(fabric, 0, address)
+        run_ip(namespace, "link set dev fabric0 down", "link set dev fabric0 name fabric1")
+        fabric.run("netns", "delete", 0)
+        assert "fabric1" not in Path(f"/proc/{container.pid}/net/dev").read_text()
+
+
+def test_renamed_device_of_the_topology_remains_the_port(make_fabric) -> None:
+    fabric = make_fabric()
+    fabric.generate()
+    with fabric.topology.open("a") as topology:
+        topology.write("taps: [{host: 0, device: port0}]\n")
+    with create_namespace() as namespace:
+        prefix = ["nsenter", f"--net=/run/netns/{namespace}"]
+        run_ip(namespace, "link set dev lo up")
+        fabric.start(prefix=prefix)
+        run_ip(namespace, "link set dev port0 down", "link set dev port0 name fabric0 up")
+        fabric.run("fault", "restart", "tor-0-0", prefix=prefix)
+        assert "port0" not in run_ip(namespace, "link show")
+        assert "LOWER_UP" in run_ip(namespace, "link show dev fabric0")
+        fabric.run("down", prefix=prefix)
+        assert "fabric0" not in run_ip(namespace, "link show")
