@@ -29,7 +29,13 @@ Packet* Egress::RestoreStagedPacket(HostPortIndex port, const HostConnectionStat
   packet->owner = connection.owner;
   packet->sequence = connection.sequence;
   ActiveChannel& active = Activate(connection.source_rack, port);
-  if (packet->owner == active.channel->owner) active.window.RestoreReleased(packet->sequence);
+  if (packet->owner == active.channel->owner) {
+    // The log follows `base` only with a write, so it can lag by any number of sequences. The
+    // packet's own record had a `base` within a window of its sequence.
+    active.window.AdvanceBase(packet->sequence - std::min(packet->sequence, kSequenceWindow - 1));
+    active.window.RestoreReleased(packet->sequence);
+    ReserveLogSpace();
+  }
   ++active.channel->queued_count;
   ++ports_[port].packet_count;
   return packet;

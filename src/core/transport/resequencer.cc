@@ -1,9 +1,14 @@
 #include "core/transport/resequencer.h"
 
+#include <stdexcept>
+
 namespace suvi {
 
 Resequencer::Entry& Resequencer::AddEntry(uint64_t sequence) {
   if (sequence - cumulative_ >= ring_.size()) {
+    if (sequence - cumulative_ >= kSequenceWindow) {
+      throw std::logic_error("a sequence is kSequenceWindow or more above the cumulative one");
+    }
     std::pmr::vector<Entry> ring(std::bit_ceil(sequence - cumulative_ + 1),
                                  large_ring_.get_allocator());
     for (uint64_t old = cumulative_; old < end_; ++old) ring[old - cumulative_] = GetEntry(old);
