@@ -121,7 +121,17 @@ void IngressChannel::UpdateTarget() {
   const Incarnation advertised = router_.GetIncarnation(destination_.rack);
   if (!sent_.empty() || advertised == identity_.advertised) return;
   identity_.advertised = advertised;
-  identity_.target = advertised;
+  SetTarget(advertised);
+}
+
+// Nothing that one incarnation has reported applies to another.
+void IngressChannel::SetTarget(Incarnation target) {
+  const Incarnation old_target = std::exchange(identity_.target, target);
+  if (old_target == target || old_target == 0) return;
+  identity_.replaced_owner = 0;
+  grant_ = reported_grant_ = kSequenceWindow;
+  egress_mtu_ = kMaxHostMtu;
+  give_up_timer_.Reset(context_.now);
 }
 
 void IngressChannel::SendNewPacket() {

@@ -69,7 +69,7 @@ class IngressChannel {
   // Call when the rack may have become reachable or unreachable.
   void HandleRouteChange();
   // Pacing and the loss timers go on during this switch's stall, as the fabric does.
-  void HandleStall(Duration duration) { give_up_timer_.HandleStall(duration); }
+  void HandleStall(Duration duration) { give_up_timer_.HandleStall(duration, context_.now); }
   // Call before an idle channel is destroyed.
   void SaveWindow() {
     identity_.window = window_.Save(context_.now, path_.delay.mean_round_trip());
@@ -110,6 +110,7 @@ class IngressChannel {
   [[nodiscard]] DataHeader MakeHeader() const;
 
   void UpdateTarget();
+  void SetTarget(Incarnation target);
   void SendNewPacket();
   void AddSentPacket(Packet* packet, uint64_t sequence);
   void ResendLostPackets();

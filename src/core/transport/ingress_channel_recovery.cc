@@ -96,11 +96,7 @@ void IngressChannel::HandleRefusal(const Ack& ack) {
     GiveUpSentPackets(LossReason::kEgressRestart);
     // A delayed refusal can name an incarnation that has died since, so `advertised` stays as it
     // is, and UpdateTarget still follows probes that report a later one.
-    identity_.target = ack.correct_incarnation;
-    identity_.replaced_owner = 0;
-    grant_ = reported_grant_ = kSequenceWindow;
-    egress_mtu_ = kMaxHostMtu;
-    give_up_timer_.Reset(context_.now);
+    SetTarget(ack.correct_incarnation);
   } else if (identity_.replaced_owner != ack.correct_incarnation) {
     identity_.replaced_owner = ack.correct_incarnation;
     unreceived_.ForEach([&](Packet& packet) { SetSendState(packet, SendState::kLost); });
