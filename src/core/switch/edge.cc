@@ -93,6 +93,8 @@ TimePoint Edge::DeliverFrames() {
 TimePoint Edge::Poll() {
   for (HostPort& port : host_ports_) port.RenewInputBudget();
   echo_.SendRequests();
+  const uint32_t change_count = forwarder_.routes().change_count();
+  if (std::exchange(route_change_count_, change_count) != change_count) ingress_.UpdatePaths();
   ingress_.Poll();
   TimePoint deadline = DeliverFrames();
   const size_t ready_count = ingress_.ready_count();

@@ -33,8 +33,7 @@ class FairQueue {
   Packet* Pop() {
     --size_;
     if (active_count_ == 0) return PopFragment();
-    const uint16_t bucket = active_buckets_[active_start_];
-    active_start_ = --active_count_ == 0 ? 0 : (active_start_ + 1) % kBucketCount;
+    const uint16_t bucket = TakeActiveBucket();
     List& list = lists_[bucket];
     Packet* front = list.front;
     list.front = front->next;
@@ -54,10 +53,25 @@ class FairQueue {
                               : lists_[active_buckets_[active_start_]].front;
   }
 
+  // Whether some packet has a queue_time up to `time`. Those times must ascend with each Push.
+  [[nodiscard]] bool HasPacketQueuedBy(TimePoint time) const {
+    if (active_count_ == 0) return !empty() && front()->queue_time <= time;
+    for (size_t index = 0; index < active_count_; ++index) {
+      if (GetActiveList(index).front->queue_time <= time) return true;
+    }
+    return false;
+  }
+
+  // As Pop, but the buckets without such a packet lose their turn. HasPacketQueuedBy must be true.
+  Packet* PopPacketQueuedBy(TimePoint time) {
+    while (front()->queue_time > time) Activate(TakeActiveBucket());
+    return Pop();
+  }
+
   template <typename Visitor>
   void ForEach(Visitor visit) const {
     for (size_t index = 0; index < active_count_; ++index) {
-      const List& list = lists_[active_buckets_[(active_start_ + index) % kBucketCount]];
+      const List& list = GetActiveList(index);
       for (Packet* packet = list.front; packet != nullptr; packet = packet->next) visit(*packet);
     }
     behind_fragment_.ForEach(visit);
@@ -82,6 +96,17 @@ class FairQueue {
     }
     packet->next = nullptr;
     list.back = packet;
+  }
+
+  // `index` counts in service order.
+  [[nodiscard]] const List& GetActiveList(size_t index) const {
+    return lists_[active_buckets_[(active_start_ + index) % kBucketCount]];
+  }
+
+  uint16_t TakeActiveBucket() {
+    const uint16_t bucket = active_buckets_[active_start_];
+    active_start_ = --active_count_ == 0 ? 0 : (active_start_ + 1) % kBucketCount;
+    return bucket;
   }
 
   void Activate(size_t bucket) {

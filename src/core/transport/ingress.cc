@@ -5,6 +5,8 @@ namespace {
 
 // The constructor of an IngressChannel leaves the arrays at its end untouched.
 constexpr size_t kNewChannelFootprint = 9 * kCacheLineSize;
+// Spreads the requests that follow an outage of all uplinks.
+constexpr size_t kPolledRacksPerPeriod = 4;
 
 }  // namespace
 
@@ -75,11 +77,22 @@ void Ingress::HandleAck(RackId source_rack, const Ack& ack) {
     return;
   }
   RackPath& path = paths_[source_rack];
-  path.answer_deadline = context_.now + context_.limits.dead_interval;
-  path.is_silent = false;
+  const auto& [identity, channel] = GetDestination({source_rack, ack.host_port});
+  if (ack.kind == AckKind::kReport) {
+    // Without an echo, a report can be of any age.
+    if (ack.arrival_count > 0 && ack.egress_incarnation == identity.target) {
+      path.RecordAnswer(identity.target, context_.DecodeChannelTimestamp(ack.echoed_timestamp),
+                        context_);
+    }
+  } else if (ack.kind == AckKind::kWrongEgress &&
+             ack.egress_incarnation == path.answered_incarnation) {
+    path.ForgetIncarnation(context_.now);
+  }
   if (ack.max_lag_us > 0)
     path.reorder_window.RecordLag(std::chrono::microseconds(ack.max_lag_us), context_.now);
-  if (IngressChannel* channel = GetDestination({source_rack, ack.host_port}).channel) {
+  // The channel of RequestAnswer is gone by the time of its refusal.
+  if (ack.kind != AckKind::kReport) GetChannel({source_rack, ack.host_port});
+  if (channel != nullptr) {
     channel->HandleAck(ack);
     Schedule(*channel);
   }
@@ -92,7 +105,44 @@ void Ingress::HandleRouteChange() {
   });
 }
 
+void Ingress::UpdatePaths() {
+  for (size_t rack = 0; rack < paths_.size(); ++rack) {
+    if (rack != context_.config.id &&
+        paths_[rack].RecordRoute(router_.GetRouteStatus(rack), router_.GetIncarnation(rack),
+                                 context_.now)) {
+      RequestAnswer(rack);
+    }
+  }
+}
+
+void Ingress::EndPeriod() {
+  for (size_t count = 0; count < kPolledRacksPerPeriod; ++count) {
+    polled_rack_ = (polled_rack_ + 1) % paths_.size();
+    RackPath& path = paths_[polled_rack_];
+    // A route that keeps flapping would void each answer.
+    if (path.is_silent && path.is_trusted &&
+        context_.now >= path.required_echo_time + context_.limits.stall_timeout &&
+        std::exchange(path.is_request_due, false)) {
+      RequestAnswer(polled_rack_);
+    }
+  }
+}
+
+void Ingress::RequestAnswer(RackId rack) {
+  IngressChannel& channel = GetChannel({rack, 0});
+  channel.RequestAck();
+  Schedule(channel);
+  // RunTimers destroys the channel if it is idle.
+  deadline_ = std::min(deadline_, context_.now + context_.limits.probe_period);
+}
+
 void Ingress::HandleStall(Duration duration) {
+  // A route may have been withdrawn and restored meanwhile.
+  if (duration >= context_.limits.dead_interval) {
+    for (size_t rack = 0; rack < paths_.size(); ++rack) {
+      if (rack != context_.config.id) paths_[rack].RequireAnswer(context_.now);
+    }
+  }
   channels_.ForEach([&](IngressChannel& channel) { channel.HandleStall(duration); });
 }
 

@@ -30,7 +30,11 @@ class Ingress {
   void PrefetchChannel(HostLocation destination);
   void PrefetchActiveChannels() const { channels_.PrefetchLiveObjects(6 * kCacheLineSize); }
   void HandleRouteChange();
+  // Call before Poll if the route status or the incarnation of any rack may have changed.
+  void UpdatePaths();
   void HandleStall(Duration duration);
+  // Asks some silent racks for an answer, so that a later packet need not wait for one.
+  void EndPeriod();
 
   // Runs the timers and sends what windows and uplinks allow.
   void Poll();
@@ -55,6 +59,7 @@ class Ingress {
   }
   // Creates the channel if it is idle.
   IngressChannel& GetChannel(HostLocation destination);
+  void RequestAnswer(RackId rack);
   void RestorePacket(const PacketRecord& record, Slot slot);
   // Call after anything that changes a channel.
   void Schedule(IngressChannel& channel);
@@ -70,6 +75,8 @@ class Ingress {
   uint64_t first_sequence_ = 1;
   ReorderWindow::Common common_reorder_window_;
   std::vector<RackPath> paths_;
+  // The rack that EndPeriod has examined last.
+  size_t polled_rack_ = 0;
   SenderQueue::SenderPool sender_pool_;
   ObjectPool<IngressChannel> channels_;
   // By index in channels_: when each needs RunTimers. An idle one is destroyed by the next call.

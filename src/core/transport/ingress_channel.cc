@@ -61,17 +61,21 @@ void IngressChannel::HoldPackets() {
 
 TimePoint IngressChannel::GetSendTime() const {
   if ((queue_.empty() && !has_packets_to_resend_) || !give_up_timer_.CanSendToHost()) return kNever;
-  const Incarnation advertised = router_.GetIncarnation(destination_.rack);
-  if (advertised == 0 || !(has_packets_to_resend_ || CanSendNewPacket(advertised))) return kNever;
+  if (router_.GetIncarnation(destination_.rack) == 0) return kNever;
+  if (!has_packets_to_resend_ && !CanSendNewPacket()) return kNever;
   return has_packets_to_resend_ ? std::max(window_.GetSendTime(), loss_timer_.resend_time())
                                 : window_.GetSendTime();
 }
 
-// What is sent to a dead ToR must be given up when it restarts, since it might have been delivered.
-// So without a trusted route, and after an outage, a first transmission needs a recent answer.
+// See RackPath.
+bool IngressChannel::NeedsAnswer() const {
+  return context_.now >= path_.answer_deadline &&
+         (path_.is_silent || router_.GetRouteStatus(destination_.rack) != RouteStatus::kTrusted);
+}
+
 bool IngressChannel::IsRackSilent() const {
-  return path_.is_silent || (context_.now >= path_.answer_deadline &&
-                             router_.GetRouteStatus(destination_.rack) != RouteStatus::kTrusted);
+  return NeedsAnswer() && !(context_.now < path_.late_answer_deadline &&
+                            queue_.HasPacketQueuedBy(path_.answer_deadline));
 }
 
 // A short flow must not wait until the egress port has served the channel's elephants, so a small
@@ -86,11 +90,12 @@ bool IngressChannel::HasGrant() const {
           }));
 }
 
-bool IngressChannel::CanSendNewPacket(Incarnation advertised) const {
+bool IngressChannel::CanSendNewPacket() const {
   if (IsRackSilent()) return false;
   if (sent_.empty()) return true;
-  // If the egress ToR seems to have restarted, more packets for the old target would be lost too.
-  return (advertised == identity_.advertised || advertised == identity_.target) && HasGrant() &&
+  // If the egress ToR has restarted, more packets for the old target would be lost too.
+  const Incarnation answered = path_.answered_incarnation;
+  return (answered == 0 || answered == identity_.target) && HasGrant() &&
          identity_.next_sequence - GetBase() < kSequenceWindow;
 }
 
@@ -116,12 +121,17 @@ void IngressChannel::Send() {
 }
 
 // A packet that was sent to one egress incarnation may have been delivered, so it must never reach
-// another. Probes, which can be stale, therefore change the target only while none is outstanding.
+// another. So the target changes only while none is outstanding. The map can be stale, and decides
+// only if no incarnation has answered.
 void IngressChannel::UpdateTarget() {
+  if (!sent_.empty()) return;
   const Incarnation advertised = router_.GetIncarnation(destination_.rack);
-  if (!sent_.empty() || advertised == identity_.advertised) return;
-  identity_.advertised = advertised;
-  SetTarget(advertised);
+  const bool has_changed = std::exchange(identity_.advertised, advertised) != advertised;
+  if (path_.answered_incarnation != 0) {
+    SetTarget(path_.answered_incarnation);
+  } else if (has_changed) {
+    SetTarget(advertised);
+  }
 }
 
 // Nothing that one incarnation has reported applies to another.
@@ -136,7 +146,7 @@ void IngressChannel::SetTarget(Incarnation target) {
 
 void IngressChannel::SendNewPacket() {
   UpdateTarget();
-  Packet* packet = queue_.Pop();
+  Packet* packet = NeedsAnswer() ? queue_.PopPacketQueuedBy(path_.answer_deadline) : queue_.Pop();
   --accounts_[packet->source_port].queued_count;
   AddSentPacket(packet, identity_.next_sequence++);
   CommitSequence(*context_.custody, *packet, identity_.target,

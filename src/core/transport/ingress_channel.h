@@ -64,6 +64,7 @@ class IngressChannel {
   void HoldPackets();
   // Resends what is lost, or else sends one new packet. IsReadyToSend must be true.
   void Send();
+  void RequestAck();
   void HandleAck(const Ack& ack);
   void HandleTimers();
   // Call when the rack may have become reachable or unreachable.
@@ -102,9 +103,12 @@ class IngressChannel {
     return context_.now < std::max(identity_.hold_end_time, path_.hold_end_time);
   }
   [[nodiscard]] size_t GetMaxHeldSize() const;
+  // The first is true if a packet that is accepted now must wait for an answer from the rack, and
+  // the second if all queued ones must.
+  [[nodiscard]] bool NeedsAnswer() const;
   [[nodiscard]] bool IsRackSilent() const;
   [[nodiscard]] bool HasGrant() const;
-  [[nodiscard]] bool CanSendNewPacket(Incarnation advertised) const;
+  [[nodiscard]] bool CanSendNewPacket() const;
   // kNever unless the channel waits for a report.
   [[nodiscard]] TimePoint GetProbeTime() const;
   [[nodiscard]] DataHeader MakeHeader() const;
@@ -115,7 +119,6 @@ class IngressChannel {
   void AddSentPacket(Packet* packet, uint64_t sequence);
   void ResendLostPackets();
   void Transmit(Packet& packet);
-  void RequestAck();
 
   void HandleRefusal(const Ack& ack);
   TimePoint RecordEcho(const Ack& ack);
@@ -131,6 +134,7 @@ class IngressChannel {
     ledger_.Release(accounts_[packet->source_port], packet, outcome);
   }
   void RecordRoute(RouteStatus route);
+  [[nodiscard]] bool IsReportOverdue() const;
   void CheckDestination();
   void RecordOutage(RouteStatus route);
   void GiveUpSentPackets(LossReason reason);

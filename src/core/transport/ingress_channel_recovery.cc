@@ -78,7 +78,6 @@ void IngressChannel::HandleAck(const Ack& ack) {
 TimePoint IngressChannel::RecordEcho(const Ack& ack) {
   const TimePoint send_time = context_.DecodeChannelTimestamp(ack.echoed_timestamp);
   path_.delay.RecordEcho(send_time, context_.now, ack.mean_queue_delay);
-  path_.answer_deadline += context_.now - send_time;
   loss_timer_.RecordArrival(send_time);
   if (!is_remote()) return send_time;
   const Duration mean_round_trip = path_.delay.mean_round_trip();
@@ -100,7 +99,10 @@ void IngressChannel::HandleRefusal(const Ack& ack) {
   } else if (identity_.replaced_owner != ack.correct_incarnation) {
     identity_.replaced_owner = ack.correct_incarnation;
     unreceived_.ForEach([&](Packet& packet) { SetSendState(packet, SendState::kLost); });
+  } else {
+    return;
   }
+  if (IsRackSilent()) RequestAck();
 }
 
 // Returns whether there were any. A packet from `timed_end` on gives no round trip: it may have
@@ -237,6 +239,13 @@ void IngressChannel::RecordRoute(RouteStatus route) {
   give_up_timer_.RecordRoute(route, context_.now);
 }
 
+bool IngressChannel::IsReportOverdue() const {
+  const TimePoint progress_time = give_up_timer_.progress_time();
+  return sent_.empty()
+             ? IsRackSilent() && loss_timer_.IsReportOverdue(progress_time)
+             : loss_timer_.IsReportOverdue(std::max(progress_time, sent_.front()->state_time));
+}
+
 void IngressChannel::CheckDestination() {
   const State old_state = give_up_timer_.state();
   const RouteStatus route = router_.GetRouteStatus(destination_.rack);
@@ -244,8 +253,7 @@ void IngressChannel::CheckDestination() {
   give_up_timer_.Check(context_.now);
   if (is_stalled()) {
     RecordOutage(route);
-  } else if (!sent_.empty() && loss_timer_.IsReportOverdue(std::max(give_up_timer_.progress_time(),
-                                                                    sent_.front()->state_time))) {
+  } else if (IsReportOverdue()) {
     HoldPackets();
   }
   if (give_up_timer_.state() != State::kExpired) return;
@@ -266,8 +274,8 @@ void IngressChannel::RecordOutage(RouteStatus route) {
   const bool is_rack_outage = route != RouteStatus::kTrusted;
   TimePoint& end_time = is_rack_outage ? path_.hold_end_time : identity_.hold_end_time;
   end_time = std::max(end_time, context_.now + kDrainTimeFactor * duration);
-  path_.is_silent = IsRackSilent();
-  if (!path_.is_silent) return;
+  if (!IsRackSilent()) return;
+  path_.is_silent = true;
   silence_time_ = context_.now;
   // The flight has grown for a round trip without reports, and a paused ToR will acknowledge all of
   // it at once. Keeping it would make the burst larger after each pause in a series.

@@ -49,6 +49,10 @@ class PathDelay {
                ? 1
                : ToSeconds(2 * unqueued_) / ToSeconds(limits.repair_time);
   }
+  // Limits `round_trip` to a few times the estimate.
+  [[nodiscard]] Duration LimitSample(Duration round_trip) const {
+    return std::min(round_trip, max_sample_);
+  }
 
   // A report's echoed timestamp samples the fastest path. `queue_delay` is as in the report.
   void RecordEcho(TimePoint send_time, TimePoint now, uint8_t queue_delay) {
@@ -84,9 +88,6 @@ class PathDelay {
   }
 
   [[nodiscard]] Duration ComputeMaxSample() const { return 4 * smoothed_ + GetMinDifference(); }
-  [[nodiscard]] Duration LimitSample(Duration round_trip) const {
-    return std::min(round_trip, max_sample_);
-  }
 
   const SwitchLimits* limits_;
   Duration smoothed_;

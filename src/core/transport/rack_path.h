@@ -1,22 +1,56 @@
 #pragma once
 
+#include "core/runtime/route_status.h"
 #include "core/transport/path_delay.h"
 #include "core/transport/reorder_window.h"
 
 namespace suvi {
 
-// What an ingress ToR has learned about the paths to one rack.
+// What an ingress ToR has learned about the paths to one rack, and about the ToR at their end.
+//
+// A first transmission is irrevocable: if its target is dead, the packet must be given up when the
+// rack starts empty. Routing cannot tell, since a restarted rack's flags can arrive before its new
+// incarnation, and a healed partition floods the old one. So after anything that can hide a
+// restart, first transmissions need an answer, and go to the incarnation that sent it.
 struct RackPath {
   RackPath(const SwitchLimits& limits, ReorderWindow::Common& common_window)
       : delay(limits), reorder_window(limits, common_window) {}
 
+  // Call whenever either argument may have changed; they are as RecordRouter returns them. Returns
+  // true once for each new incarnation that has a trusted route and has not answered.
+  bool RecordRoute(RouteStatus route, Incarnation advertised, TimePoint now);
+  // The ToR may have restarted unnoticed before `now`.
+  void RequireAnswer(TimePoint now) {
+    is_silent = is_request_due = true;
+    required_echo_time = now;
+  }
+  // The map or a refusal names another incarnation than the one that has answered.
+  void ForgetIncarnation(TimePoint now);
+  // `incarnation` has answered a record that was sent at `send_time`.
+  void RecordAnswer(Incarnation incarnation, TimePoint send_time, const SwitchContext& context);
+
   PathDelay delay;
-  // A dead interval and its own round trip after the rack's latest acknowledgment.
+  // Until then, the latest answer allows first transmissions whatever the route and `is_silent`.
   TimePoint answer_deadline = TimePoint::min();
+  // Until then, it allows those of packets that were accepted by answer_deadline. The two differ if
+  // the answer was late: it may have waited out a pause, or the path may be that slow from now on.
+  TimePoint late_answer_deadline = TimePoint::min();
   // Until then, packets for the rack go to the hold buffer.
   TimePoint hold_end_time = TimePoint::min();
-  // A channel has stalled without a trusted route since that acknowledgment.
+  // Only an answer to a record from this time on clears `is_silent`.
+  TimePoint required_echo_time = TimePoint::min();
+  // Answers to earlier records are ignored.
+  TimePoint min_echo_time = TimePoint::min();
+  // Zero until the first answer after ForgetIncarnation.
+  Incarnation answered_incarnation = 0;
+  // The latest from RecordRoute that was not zero.
+  Incarnation advertised_incarnation = 0;
   bool is_silent = false;
+  bool is_trusted = false;
+  // Ingress::EndPeriod has sent no request since RequireAnswer.
+  bool is_request_due = false;
+  // The route has not been trusted since advertised_incarnation changed.
+  bool is_incarnation_new = false;
   ReorderWindow reorder_window;
 };
 

@@ -41,6 +41,28 @@ Packet* SenderQueue::PopClassified() {
   return packet;
 }
 
+bool SenderQueue::HasPacketQueuedBy(TimePoint time) const {
+  if (!short_queue_.empty()) return short_queue_.front()->queue_time <= time;
+  for (const Sender* sender = senders_.front(); sender != nullptr; sender = sender->next) {
+    if (sender->flows.HasPacketQueuedBy(time)) return true;
+  }
+  return false;
+}
+
+Packet* SenderQueue::PopPacketQueuedBy(TimePoint time) {
+  if (!HasPacketQueuedBy(time)) return nullptr;
+  if (!short_queue_.empty()) return short_queue_.PopFront();
+  while (!senders_.front()->flows.HasPacketQueuedBy(time)) senders_.PushBack(senders_.PopFront());
+  Sender* sender = senders_.PopFront();
+  senders_.PushBack(sender);
+  Packet* packet = sender->flows.PopPacketQueuedBy(time);
+  if (sender->flows.empty()) {
+    eligible_.ExtractIf([&](const Sender& other) { return &other == sender; });
+  }
+  if (--classified_count_ == 0) RemoveAllSenders();
+  return packet;
+}
+
 // No sender is eligible.
 void SenderQueue::RefillNextSender() {
   Sender* sender = senders_.PopFront();

@@ -59,6 +59,17 @@ TEST(IncarnationTest, ProbesOverruleARefusalFromAnEgressThatHasDiedSince) {
   EXPECT_EQ(egress.counters->delivered.Get(), 1);
 }
 
+// The map behind a partition has the old entry, and floods it when the partition heals.
+TEST(IncarnationTest, MapThatRevivesADeadEgressCostsNoPacket) {
+  EgressTor egress(1);
+  IngressTor ingress(2, egress);
+  ingress.Receive(egress.Receive(ingress.SendPacket()));
+  ingress.SetRoute(EgressTor(3).context.incarnation);
+  ingress.SendPacket();
+  ingress.RunFor(ingress.limits.stall_timeout, egress);
+  EXPECT_EQ(ingress.counters->confirmed.Get(), 2);
+}
+
 TEST(IncarnationTest, HeldCopiesOfARestartedIngressAreDiscardedBeforeHoldTimeout) {
   EgressTor egress(1);
   IngressTor ingress(2, egress);

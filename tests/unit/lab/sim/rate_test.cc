@@ -80,7 +80,8 @@ TEST(LinkDelayTest, AddsAtMostTwoBatchIntervals) {
   constexpr Duration kDelay = 2ms;
   TestFabric fabric(BuildLine(1e9, 1e9, kDelay));
   FlowTable flows;
-  flows.AddFlow({.start = 5ms, .size_bytes = 100, .source = 0, .destination = 1});
+  // By then the ToRs have answered each other, which takes a round trip.
+  flows.AddFlow({.start = 15ms, .size_bytes = 100, .source = 0, .destination = 1});
   const SimulationResult result = fabric.Simulate(flows);
   ASSERT_TRUE(IsLossless(result));
   // The packet crosses two links, and so does the completion notice.

@@ -1,0 +1,36 @@
+#include "core/transport/rack_path.h"
+
+#include <utility>
+
+namespace suvi {
+
+bool RackPath::RecordRoute(RouteStatus route, Incarnation advertised, TimePoint now) {
+  const bool was_trusted = std::exchange(is_trusted, route == RouteStatus::kTrusted);
+  if (is_trusted && !was_trusted) RequireAnswer(now);
+  if (advertised != 0 && advertised != advertised_incarnation) {
+    advertised_incarnation = advertised;
+    is_incarnation_new = true;
+    if (advertised != answered_incarnation) ForgetIncarnation(now);
+  }
+  return is_trusted && std::exchange(is_incarnation_new, false) && is_silent;
+}
+
+void RackPath::ForgetIncarnation(TimePoint now) {
+  RequireAnswer(now);
+  answered_incarnation = 0;
+  answer_deadline = TimePoint::min();
+  min_echo_time = now;
+}
+
+void RackPath::RecordAnswer(Incarnation incarnation, TimePoint send_time,
+                            const SwitchContext& context) {
+  if (send_time < min_echo_time) return;
+  min_echo_time = send_time;
+  answered_incarnation = incarnation;
+  if (send_time >= required_echo_time) is_silent = false;
+  const Duration round_trip = context.now - send_time;
+  answer_deadline = send_time + 2 * delay.LimitSample(round_trip) + context.limits.dead_interval;
+  late_answer_deadline = send_time + 2 * round_trip + context.limits.dead_interval;
+}
+
+}  // namespace suvi
