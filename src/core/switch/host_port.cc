@@ -20,12 +20,21 @@ constexpr int kErrorBurstCount = 16;
 constexpr int kRepairTimesToResume = 3;
 constexpr size_t kTcpFlagsOffset = 13;
 
+bool IsMulticast(Bytes mac) { return (mac[0] & 1) != 0; }
+
 bool IsPureTcpAck(Ipv4Packet packet) {
   const Bytes segment = packet.payload();
   return packet.protocol() == IPPROTO_TCP && !packet.is_fragment() &&
          segment.size() >= sizeof(tcphdr) &&
          segment.size() == size_t{4} * (segment[kTcpFlagsOffset - 1] >> 4) &&
          (segment[kTcpFlagsOffset] & (TH_ACK | TH_SYN | TH_FIN | TH_RST)) == TH_ACK;
+}
+
+// A bridge floods such frames to the port when it does not know where their destination is.
+bool IsForOtherStation(Bytes frame, const MacAddress& own_mac) {
+  MacAddress destination;
+  std::copy_n(frame.begin(), destination.size(), destination.begin());
+  return destination != own_mac && !IsMulticast(destination) && destination != MacAddress{};
 }
 
 }  // namespace
@@ -110,6 +119,7 @@ void HostPort::HandleFrame(Bytes frame) {
 
 void HostPort::DispatchFrame(Bytes frame) {
   if (frame.size() < kEthernetHeaderSize) return Refuse(RefusalReason::kMalformed);
+  if (IsForOtherStation(frame, gateway_.mac())) return Refuse(RefusalReason::kUnsupportedType);
   const auto ether_type = LoadInteger<uint16_t>(&frame[12]);
   const Bytes payload = frame.subspan(kEthernetHeaderSize);
   if (ether_type == kIpv4EtherType) {
@@ -132,8 +142,7 @@ void HostPort::HandleArp(Bytes arp) {
 }
 
 void HostPort::ConfirmNeighbor(Bytes mac) {
-  const bool is_multicast = (mac[0] & 1) != 0;
-  if (is_multicast || is_input_stale_) return;
+  if (IsMulticast(mac) || is_input_stale_) return;
   MacAddress address;
   std::copy_n(mac.begin(), address.size(), address.begin());
   if (address != neighbor_.mac()) {
@@ -213,7 +222,10 @@ void HostPort::SendIcmpError(IcmpError error, Ipv4Packet cause, Bytes destinatio
 
 void HostPort::SendHostUnreachable(const Packet& packet) {
   if (!is_connected_) return;
-  if (const auto cause = Ipv4Packet::Parse(Bytes(packet.ip_packet(), packet.ip_size))) {
+  const auto cause = Ipv4Packet::Parse(Bytes(packet.ip_packet(), packet.ip_size));
+  // The last port inherits the packets of ports that were removed.
+  if (cause && context_.config.addresses.FindOwner(cause->source()) ==
+                   HostLocation{context_.config.id, index_}) {
     SendIcmpError(IcmpError::kHostUnreachable, *cause, neighbor_.mac());
   }
 }

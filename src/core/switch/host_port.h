@@ -29,7 +29,8 @@ class HostPort {
   // Call at the end of a batch. An overloaded ToR limits what a host delivers in the next.
   void RenewInputBudget();
   [[nodiscard]] bool CanAcceptFrame() const {
-    return input_budget_ > 0 && ingress_.ledger().GetIngressSize(index_) < max_ingress_size_ &&
+    return input_budget_ > 0 && !MustWriteReplies() &&
+           ingress_.ledger().GetIngressSize(index_) < max_ingress_size_ &&
            ingress_.ledger().HasCapacity(index_) && context_.custody->HasPacketSlot();
   }
   // For a port that can keep one destination's frames back.
@@ -53,6 +54,11 @@ class HostPort {
   void RestoreConnection(const HostConnectionState& state);
 
  private:
+  // True while a further reply would be discarded, although the host takes what is written.
+  [[nodiscard]] bool MustWriteReplies() const {
+    return staged_gateway_count_ == SwitchLimits::kGatewayBuffer && is_connected_ &&
+           !may_have_partial_write_ && !resume_time_;
+  }
   void DispatchFrame(Bytes frame);
   void Refuse(RefusalReason reason) { transaction_.Count(context_.counters.refused[reason]); }
   void HandleArp(Bytes arp);

@@ -305,6 +305,14 @@ TEST_F(GatewayTest, ErrorsLeaveTheHostLinkToOtherTraffic) {
   EXPECT_LT(error_size, 0.02 * kLinkBps / 8 * 0.1);
 }
 
+TEST_F(GatewayTest, RefusesAFrameForAnotherStation) {
+  Frame frame = BuildPing(near_, far_);
+  std::ranges::copy(kOtherMac, frame.begin());
+  Send(kNear, frame);
+  EXPECT_THAT(Receive(kFar, 500ms), testing::IsEmpty());
+  EXPECT_EQ(counters_.refused[RefusalReason::kUnsupportedType].Get(), 1);
+}
+
 TEST_F(GatewayTest, CountsRepliesThatAHostDoesNotTake) {
   constexpr size_t kPingCount = 300;
   for (size_t index = 0; index < kPingCount; ++index) {
