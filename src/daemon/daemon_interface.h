@@ -15,6 +15,9 @@
 //   {"command": "inspect"}
 //     The SwitchView of core/switch/inspection.h, with the same field names. A Rate field gains the
 //     suffix _bps, a Duration field gains _s, and an empty optional is null.
+//   {"command": "inspect_map"}
+//     The FabricMap: {"switches": [{"label": N, "is_drained": B, "links": [{"neighbor": LABEL,
+//     "grade": N}, ...]}, ...]}. A grade is the LinkGrade that this end of the link has flooded.
 //   {"command": "explain_hop", "flow_hash": N, "rack": N}
 //     The HopExplanation, in the same form.
 //   {"command": "echo", "targets": [[rack, port, source_port], ...], "start_time_ns": N}

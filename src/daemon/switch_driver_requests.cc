@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/errors.h"
+#include "core/routing/route_table.h"
 #include "daemon/control/inspection_json.h"
 #include "daemon/handover/handover_channel.h"
 #include "daemon/switch_driver.h"
@@ -21,12 +22,28 @@ size_t GetIndexField(const nlohmann::json& request, const char* field, size_t co
   return value.get<size_t>();
 }
 
+nlohmann::json FormatMapJson(const FabricMap& map) {
+  nlohmann::json switches = nlohmann::json::array();
+  for (const FabricMap::Node& node : map.nodes()) {
+    if (!node.is_known) continue;
+    nlohmann::json links = nlohmann::json::array();
+    for (const FabricMap::Edge& edge : node.edges) {
+      links.push_back({{"neighbor", map.nodes()[edge.node].label}, {"grade", edge.own_grade}});
+    }
+    switches.push_back(
+        {{"label", node.label}, {"is_drained", node.is_transit_drained}, {"links", std::move(links)}});
+  }
+  return {{"switches", std::move(switches)}};
+}
+
 }  // namespace
 
 void SwitchDriver::HandleRequest(const nlohmann::json& request, ControlConnection& connection) {
   const auto command = request.at("command").get<std::string>();
   if (command == "inspect") {
     connection.Respond(ConvertToJson(core_.Inspect()));
+  } else if (command == "inspect_map") {
+    connection.Respond(FormatMapJson(core_.routes().map()));
   } else if (command == "explain_hop") {
     const size_t flow_hash = GetIndexField(request, "flow_hash", size_t{1} << 32);
     const size_t rack = GetIndexField(request, "rack", config_.addresses.rack_count());

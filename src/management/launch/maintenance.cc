@@ -5,6 +5,7 @@
 #include "base/system_time.h"
 #include "core/config/values.h"
 #include "management/launch/handover.h"
+#include "management/launch/last_path.h"
 #include "management/launch/machine.h"
 #include "management/topology/name_index.h"
 
@@ -51,27 +52,22 @@ bool IsLinkIntact(const Fabric& fabric, uint32_t index) {
   const std::vector<LinkEnd> ends = ListLocalEnds(fabric, {index});
   return std::all_of(ends.begin(), ends.end(), [&](LinkEnd end) {
     const SharedState state = fabric.GetSharedState(end.id);
-    const WireControl& control = state.GetWireControl(end.port);
-    return !control.is_outgoing_cut.Get() && !control.is_incoming_cut.Get() &&
-           control.loss_fraction.Get() < 1 &&
+    return !IsLinkCut(state.GetWireControl(end.port)) &&
            (ends.size() == 2 || state.counters().links[end.port].is_up.Get() != 0);
   });
 }
 
-void RequireAlternatePaths(const Fabric& fabric, const DrainTarget& target) {
-  const Topology& topology = fabric.topology();
-  const UsableGraph before = ReadUsableGraph(fabric);
-  UsableGraph after = before;
+void RequireAlternatePaths(Transaction& transaction, const DrainTarget& target, bool is_permanent) {
+  const Fabric& fabric = transaction.fabric();
+  Withdrawal withdrawal = {.is_permanent = is_permanent};
   if (target.peer) {
-    after.is_link_usable[ListLinks(topology, target).front()] = false;
+    withdrawal.links = ListLinks(fabric.topology(), target);
   } else {
-    after.can_forward[target.id] = false;
+    withdrawal.transit_switch = target.id;
   }
-  if (const auto racks = FindDisconnectedRacks(topology, before, after)) {
-    throw OperationError(
-        fmt::format("refusing to drain {}: it is on the last path between {} and {}",
-                    FormatTarget(topology, target), topology.switches[(*racks)[0]].name,
-                    topology.switches[(*racks)[1]].name));
+  if (const auto racks = FindDependentRacks(transaction, fabric, withdrawal)) {
+    throw OperationError(fmt::format("refusing to drain {}: it is on the last path between {}",
+                                     FormatTarget(fabric.topology(), target), *racks));
   }
 }
 
@@ -111,8 +107,8 @@ Duration GetSettleTime(const Fabric& fabric, const std::vector<uint32_t>& links)
 }
 
 // Waits until the target's links have carried no data for the settle time. A ToR's own hosts keep
-// using its links, so for a ToR it waits only for the settle time.
-bool WaitForTrafficToLeave(Transaction& transaction, const DrainTarget& target) {
+// using its links, so for a ToR it waits only for the settle time. Throws if the other paths fail.
+bool WaitForTrafficToLeave(Transaction& transaction, const DrainTarget& target, bool is_permanent) {
   const Fabric& fabric = transaction.fabric();
   const std::vector<uint32_t> links = ListLinks(fabric.topology(), target);
   std::vector<LinkEnd> ends = ListLocalEnds(fabric, links);
@@ -120,6 +116,7 @@ bool WaitForTrafficToLeave(Transaction& transaction, const DrainTarget& target) 
   if (!target.peer && target.id < fabric.topology().addresses.rack_count()) ends.clear();
   uint64_t previous_packet_count = 0;
   TimePoint last_activity_time = GetMonotonicTime();
+  TimePoint path_check_time = last_activity_time;
   const auto has_left = [&] {
     const TimePoint now = GetMonotonicTime();
     uint64_t packet_count = 0;
@@ -132,23 +129,28 @@ bool WaitForTrafficToLeave(Transaction& transaction, const DrainTarget& target) 
     }
     if (std::exchange(previous_packet_count, packet_count) != packet_count)
       last_activity_time = now;
-    return now - last_activity_time >= settle_time;
+    const bool is_idle = now - last_activity_time >= settle_time;
+    if (is_idle || now - path_check_time >= GetPathCheckInterval(fabric.topology().settings)) {
+      RequireAlternatePaths(transaction, target, is_permanent);
+      path_check_time = GetMonotonicTime();
+    }
+    return is_idle;
   };
   return transaction.WaitUntil(has_left, settle_time);
 }
 
 // Calls `action` while `target` is drained and carries no transit traffic.
-void RunDrained(Transaction& transaction, const DrainTarget& target,
+void RunDrained(Transaction& transaction, const DrainTarget& target, bool is_permanent,
                 const std::function<void()>& action) {
   const Fabric& fabric = transaction.fabric();
-  RequireAlternatePaths(fabric, target);
+  RequireAlternatePaths(transaction, target, is_permanent);
   ChangeDrain(fabric, target, [&] {
     if (!target.peer) return transaction.LeaseDrain(fabric.GetSharedState(target.id));
     LeaseLinkDrains(transaction, ListLinks(fabric.topology(), target));
   });
   std::exception_ptr error;
   try {
-    if (!WaitForTrafficToLeave(transaction, target)) {
+    if (!WaitForTrafficToLeave(transaction, target, is_permanent)) {
       throw OperationError(fmt::format("{} still carries traffic after {}",
                                        FormatTarget(fabric.topology(), target),
                                        FormatDuration(transaction.timeout())));
@@ -209,25 +211,6 @@ void ReplaceProcess(Transaction& transaction, SwitchId id) {
 
 }  // namespace
 
-UsableGraph ReadUsableGraph(const Fabric& fabric) {
-  const Topology& topology = fabric.topology();
-  UsableGraph graph = {std::vector(topology.switches.size(), true),
-                       std::vector(topology.links.size(), true)};
-  for (const SwitchId id : fabric.local_switches()) {
-    const SharedState state = fabric.GetSharedState(id);
-    graph.can_forward[id] = IsRunning(fabric, id) && !state.is_drained().Get();
-    const std::vector<uint32_t>& links = topology.switches[id].links;
-    for (size_t index = 0; index < links.size(); ++index) {
-      const std::optional<PortIndex> port = fabric.FindPort(id, GetNeighbor(topology, id, index));
-      if (!port || state.GetWireControl(*port).is_drained.Get() ||
-          !IsLinkIntact(fabric, links[index])) {
-        graph.is_link_usable[links[index]] = false;
-      }
-    }
-  }
-  return graph;
-}
-
 DrainTarget ParseDrainTarget(const Fabric& fabric, std::string_view name) {
   const NameIndex names(fabric.topology());
   DrainTarget target;
@@ -254,7 +237,7 @@ Duration LeaseLinkDrains(Transaction& transaction, const std::vector<uint32_t>& 
 }
 
 void DrainTraffic(Transaction& transaction, const DrainTarget& target) {
-  RunDrained(transaction, target, [&] {
+  RunDrained(transaction, target, /*is_permanent=*/true, [&] {
     for (Drain* drain : ListDrains(transaction.fabric(), target)) drain->Set(true);
   });
 }
@@ -276,7 +259,11 @@ void RestartGracefully(Transaction& transaction, std::span<const SwitchId> ids,
   }
   PrepareHandovers(transaction, ids.front(), CountRequiredDescriptors(fabric.topology(), ids));
   for (const SwitchId id : ids) {
-    RunDrained(transaction, {id}, [&] { ReplaceProcess(transaction, id); });
+    if (fabric.GetProcess(id).IsAlive()) {
+      RunDrained(transaction, {id}, /*is_permanent=*/false, [&] { ReplaceProcess(transaction, id); });
+    } else {
+      ReplaceProcess(transaction, id);
+    }
     transaction.SleepFor(GetSettleTime(fabric, fabric.topology().switches[id].links));
     on_restarted(id);
   }

@@ -4,7 +4,6 @@
 
 #include <string_view>
 
-#include "management/launch/reachability.h"
 #include "management/launch/transaction.h"
 
 namespace suvi {
@@ -14,9 +13,6 @@ struct DrainTarget {
   SwitchId id = 0;
   std::optional<SwitchId> peer;
 };
-
-// Returns the switches and links that can carry traffic now, as far as this machine knows.
-UsableGraph ReadUsableGraph(const Fabric& fabric);
 
 // Accepts a switch's name or "A:B". Throws InputError if it is unknown or no part of it is local.
 DrainTarget ParseDrainTarget(const Fabric& fabric, std::string_view name);

@@ -9,6 +9,8 @@
 namespace suvi {
 
 struct UsableGraph {
+  bool operator==(const UsableGraph&) const = default;
+
   // Indexed by SwitchId. A ToR that cannot forward can still be a path's first or last switch.
   std::vector<bool> can_forward;
   // Indexed like Topology::links.

@@ -40,7 +40,7 @@ Reconfiguration::Reconfiguration(Transaction& transaction, const Topology& file,
       CountRequiredDescriptors(change_.target, SelectLocalSwitches(change_.target, address)));
   RequireFreeEndpoints();
   RequireUnusedHosts();
-  RequireRemainingPaths();
+  rollout_.RequireRemainingPaths(fabric_);
 }
 
 size_t Reconfiguration::CountOutdatedSwitches() const {
@@ -79,25 +79,8 @@ void Reconfiguration::RequireUnusedHosts() const {
   }
 }
 
-// A new link carries nothing until both its machines have applied the file, so it does not count.
-void Reconfiguration::RequireRemainingPaths() const {
-  const std::vector<uint32_t> removed_links = ListMissingLinks(fabric_.topology(), change_.target);
-  if (removed_links.empty()) return;
-  Topology topology = fabric_.topology();
-  topology.addresses.first_hosts.resize(
-      std::min(topology.addresses.rack_count(), change_.target.addresses.rack_count()) + 1);
-  const UsableGraph before = ReadUsableGraph(fabric_);
-  UsableGraph after = before;
-  for (const uint32_t index : removed_links) after.is_link_usable[index] = false;
-  if (const auto racks = FindDisconnectedRacks(topology, before, after)) {
-    throw OperationError(fmt::format(
-        "refusing to remove the last working path between {} and {}; add or repair another first",
-        topology.switches[(*racks)[0]].name, topology.switches[(*racks)[1]].name));
-  }
-}
-
 void Reconfiguration::Apply(const Rollout::ProgressHandler& on_progress) {
-  Rollout rollback(transaction_, fabric_.topology(), fabric_.ReadAppliedFile());
+  Rollout rollback(transaction_, fabric_.topology(), fabric_.ReadAppliedFile(), &rollout_);
   std::string cause;
   try {
     return rollout_.Run(on_progress);

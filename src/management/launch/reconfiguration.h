@@ -22,7 +22,6 @@ class Reconfiguration {
  private:
   void RequireFreeEndpoints() const;
   void RequireUnusedHosts() const;
-  void RequireRemainingPaths() const;
 
   Transaction& transaction_;
   // With the previous topology.

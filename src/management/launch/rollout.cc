@@ -10,6 +10,7 @@
 #include "management/client/control_client.h"
 #include "management/launch/handover.h"
 #include "management/launch/host_namespace.h"
+#include "management/launch/last_path.h"
 #include "management/launch/maintenance.h"
 #include "management/topology/config_json.h"
 #include "management/topology/resolve.h"
@@ -83,8 +84,8 @@ std::vector<SwitchConfig> ListRunningConfigs(const Fabric& fabric) {
   return configs;
 }
 
-Rollout::Rollout(Transaction& transaction, Topology target, Topology file)
-    : transaction_(transaction), target_(std::move(target)), file_(std::move(file)) {
+Rollout::Rollout(Transaction& transaction, Topology target, Topology file, const Rollout* undone)
+    : transaction_(transaction), target_(std::move(target)), file_(std::move(file)), undone_(undone) {
   const SwitchConfig running = ReadFirstConfig(fabric());
   configs_ = MakeSwitchConfigs(target_, running.key);
   std::erase_if(configs_, [&](const SwitchConfig& config) {
@@ -102,13 +103,24 @@ bool Rollout::IsOutdated(const SwitchConfig& config) const {
              FormatSwitchConfigJson(config);
 }
 
+// A new link carries nothing until both its machines have applied the file, so it does not count.
+void Rollout::RequireRemainingPaths(const Fabric& previous) const {
+  const Withdrawal withdrawal = {.links = ListMissingLinks(previous.topology(), target_),
+                                 .kept_rack_count = target_.addresses.rack_count()};
+  if (withdrawal.links.empty()) return;
+  if (const auto racks = FindDependentRacks(transaction_, previous, withdrawal)) {
+    throw OperationError(fmt::format(
+        "refusing to remove the last working path between {}; add or repair another first", *racks));
+  }
+}
+
 void Rollout::Run(const ProgressHandler& on_progress) {
   WaitForRemovedHosts();
   const DirectoryLock lock = transaction_.LockDirectory();
   RemoveUnlistedSwitches(on_progress);
   if (!IsTargetStored()) {
     const Fabric& previous = fabric();
-    StoreTarget();
+    WaitForRemovedLinks(previous, StoreTarget());
     RemoveUnlistedSwitches(on_progress);
     ReportLossesOfRemovedRacks(previous, target_);
   }
@@ -189,7 +201,7 @@ void Rollout::RemoveUnlistedSwitches(const ProgressHandler& on_progress) const {
   }
 }
 
-void Rollout::StoreTarget() {
+Duration Rollout::StoreTarget() {
   for (const TapPort& tap : target_.taps) {
     const Endpoint endpoint = target_.switches[GetHostLocation(target_, tap.host).rack].endpoint;
     if (tap.host >= fabric().topology().addresses.host_count() &&
@@ -201,8 +213,17 @@ void Rollout::StoreTarget() {
   const Duration settle_time =
       LeaseLinkDrains(transaction_, ListMissingLinks(fabric().topology(), target_));
   transaction_.SetFabric(fabric().StoreTopology(target_, file_, configs_));
-  // In this time, `suvi run` also notices the change.
-  transaction_.SleepFor(settle_time);
+  return settle_time;
+}
+
+// In this time, `suvi run` also notices the change.
+void Rollout::WaitForRemovedLinks(const Fabric& previous, Duration settle_time) {
+  const TimePoint end_time = GetMonotonicTime() + std::min(settle_time, transaction_.timeout());
+  do {
+    transaction_.SleepFor(
+        std::min(end_time - GetMonotonicTime(), GetPathCheckInterval(previous.topology().settings)));
+    if (undone_ == nullptr) RequireRemainingPaths(previous);
+  } while (GetMonotonicTime() < end_time);
 }
 
 void Rollout::ReconfigureSwitch(const SwitchConfig& config) {

@@ -14,14 +14,17 @@ class Rollout {
   using ProgressHandler =
       std::function<void(const std::string& switch_name, std::string_view action)>;
 
-  // `file` is what `target` was derived from. Changes nothing.
-  Rollout(Transaction& transaction, Topology target, Topology file);
+  // `file` is what `target` was derived from. A rollback has the rollout that it undoes as
+  // `undone`. Changes nothing.
+  Rollout(Transaction& transaction, Topology target, Topology file, const Rollout* undone = nullptr);
 
   // Of the target's local switches.
   [[nodiscard]] const std::vector<SwitchConfig>& configs() const { return configs_; }
   [[nodiscard]] bool IsTargetStored() const;
   // Whether the stored topology has the switch, and it runs another configuration than `config`.
   [[nodiscard]] bool IsOutdated(const SwitchConfig& config) const;
+  // Throws OperationError if the target lacks the last path between two racks of `previous`.
+  void RequireRemainingPaths(const Fabric& previous) const;
 
   // Waits for the packets of the hosts that the target lacks, stores it as the fabric's topology,
   // drains the links that it lacks, stops and starts switches, and hands each outdated one over to
@@ -36,13 +39,16 @@ class Rollout {
   // Ends the switches that neither the stored topology nor the target has. For this and for
   // StoreTarget, the caller holds the DirectoryLock.
   void RemoveUnlistedSwitches(const ProgressHandler& on_progress) const;
-  void StoreTarget();
+  // Returns the time in which the traffic leaves the links that the target lacks.
+  Duration StoreTarget();
+  void WaitForRemovedLinks(const Fabric& previous, Duration settle_time);
   void ReconfigureSwitch(const SwitchConfig& config);
   void WaitForLinks(const SwitchConfig& config, std::vector<PortIndex> ports);
 
   Transaction& transaction_;
   Topology target_;
   Topology file_;
+  const Rollout* undone_;
   std::vector<SwitchConfig> configs_;
 };
 

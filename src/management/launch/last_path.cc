@@ -1,0 +1,164 @@
+#include "management/launch/last_path.h"
+
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "base/errors.h"
+#include "core/link/link_state.h"
+#include "management/launch/reachability.h"
+
+namespace suvi {
+namespace {
+
+// Longer than a stall of the machine.
+constexpr Duration kResponseTimeout = std::chrono::seconds(1);
+constexpr int kCheckIntervalPeriods = 10;
+
+enum class Condition : uint8_t {
+  kWorking,
+  kLossy,
+  // Only the link's ToR reports it up, so it worked until that ToR stopped.
+  kAwaitingTor,
+  kFailed,
+  kDrained,
+};
+
+struct SwitchConditions {
+  Condition transit = Condition::kFailed;
+  // Indexed like TopologySwitch::links.
+  std::vector<Condition> link_ends;
+};
+
+Condition ConvertGrade(LinkGrade grade) {
+  if (grade < LinkGrade::kLossy) return Condition::kWorking;
+  if (grade == LinkGrade::kLossy) return Condition::kLossy;
+  return grade == LinkGrade::kRemoved ? Condition::kDrained : Condition::kFailed;
+}
+
+// Asks the switch that reaches the most racks, because one that is cut off has a stale map.
+std::optional<nlohmann::json> RequestMap(const Fabric& fabric) {
+  std::set<std::pair<uint64_t, SwitchId>, std::greater<>> candidates;
+  for (const SwitchId id : fabric.local_switches()) {
+    candidates.emplace(fabric.GetSharedState(id).counters().reachable_rack_count.Get(), id);
+  }
+  for (const auto& [rack_count, id] : candidates) {
+    try {
+      return fabric.SendRequest(id, {{"command", "inspect_map"}}, kResponseTimeout).at("switches");
+    } catch (const OperationError&) {
+      continue;
+    }
+  }
+  return std::nullopt;
+}
+
+// The result is indexed by SwitchId. What `map` does not list has failed.
+std::vector<SwitchConditions> ParseMap(const Fabric& fabric, const nlohmann::json& map) {
+  const Topology& topology = fabric.topology();
+  std::vector<SwitchConditions> switches(topology.switches.size());
+  for (size_t id = 0; id < switches.size(); ++id) {
+    switches[id].link_ends.resize(topology.switches[id].links.size(), Condition::kFailed);
+  }
+  for (const nlohmann::json& entry : map) {
+    const std::optional<SwitchId> id = fabric.labels().FindSwitch(entry.at("label"));
+    if (!id) continue;
+    switches[*id].transit = entry.at("is_drained") ? Condition::kDrained : Condition::kWorking;
+    for (const nlohmann::json& end : entry.at("links")) {
+      const std::optional<SwitchId> neighbor = fabric.labels().FindSwitch(end.at("neighbor"));
+      if (const auto link = neighbor ? FindLink(topology, *id, *neighbor) : std::nullopt) {
+        switches[*id].link_ends[topology.links[*link].GetPort(*id)] = ConvertGrade(end.at("grade"));
+      }
+    }
+  }
+  return switches;
+}
+
+// Of `flooded`, only the losses count: the counters are more recent, and tell a lease from a drain.
+Condition ReadLocalLinkEnd(const Fabric& fabric, SwitchId id, SwitchId neighbor,
+                           Condition flooded) {
+  const SharedState state = fabric.GetSharedState(id);
+  const std::optional<PortIndex> port = fabric.FindPort(id, neighbor);
+  if (!port || state.GetWireControl(*port).is_drained.Get(kNever)) return Condition::kDrained;
+  if (IsLinkCut(state.GetWireControl(*port)) || state.counters().links[*port].is_up.Get() == 0) {
+    return Condition::kFailed;
+  }
+  return flooded == Condition::kLossy ? Condition::kLossy : Condition::kWorking;
+}
+
+void ReadLocalSwitch(const Fabric& fabric, SwitchId id, SwitchConditions& conditions) {
+  const bool is_running = fabric.GetProcessStatus(id).state == SwitchState::kRunning;
+  conditions.transit = is_running ? Condition::kWorking : Condition::kFailed;
+  if (fabric.GetSharedState(id).is_drained().Get(kNever)) conditions.transit = Condition::kDrained;
+  for (size_t port = 0; Condition & end : conditions.link_ends) {
+    end = ReadLocalLinkEnd(fabric, id, GetNeighbor(fabric.topology(), id, port++), end);
+  }
+}
+
+Condition GetLinkCondition(const Topology& topology, std::span<const SwitchConditions> switches,
+                           const TopologyLink& link) {
+  const auto get_end = [&](SwitchId id) { return switches[id].link_ends[link.GetPort(id)]; };
+  const Condition worst = std::max(get_end(link.switches[0]), get_end(link.switches[1]));
+  const bool is_up_at_tor = std::ranges::any_of(link.switches, [&](SwitchId id) {
+    return id < topology.addresses.rack_count() && get_end(id) <= Condition::kLossy;
+  });
+  return worst == Condition::kFailed && is_up_at_tor ? Condition::kAwaitingTor : worst;
+}
+
+std::optional<std::array<RackId, 2>> FindRacksWithWorsePath(
+    const Topology& topology, std::span<const SwitchConditions> switches,
+    const Withdrawal& withdrawal) {
+  UsableGraph previous;
+  for (const Condition limit :
+       {Condition::kWorking, Condition::kLossy, Condition::kAwaitingTor, Condition::kFailed}) {
+    if (limit == Condition::kFailed && !withdrawal.is_permanent) break;
+    UsableGraph before;
+    for (const SwitchConditions& node : switches) before.can_forward.push_back(node.transit <= limit);
+    for (const TopologyLink& link : topology.links) {
+      before.is_link_usable.push_back(GetLinkCondition(topology, switches, link) <= limit);
+    }
+    if (std::exchange(previous, before) == before) continue;
+    UsableGraph after = before;
+    if (withdrawal.transit_switch) after.can_forward[*withdrawal.transit_switch] = false;
+    for (const uint32_t index : withdrawal.links) after.is_link_usable[index] = false;
+    if (const auto racks = FindDisconnectedRacks(topology, before, after)) return racks;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Duration GetPathCheckInterval(const Settings& settings) {
+  return std::min(std::max(kResponseTimeout, kCheckIntervalPeriods * settings.probe_period.value()),
+                  settings.hold_timeout / 4);
+}
+
+std::optional<std::string> FindDependentRacks(Transaction& transaction, const Fabric& fabric,
+                                              const Withdrawal& withdrawal) {
+  Topology topology = fabric.topology();
+  topology.addresses.first_hosts.resize(
+      std::min(topology.addresses.rack_count(), withdrawal.kept_rack_count) + 1);
+  // Links are briefly down after a stall or a restart. A short --timeout does not end this wait.
+  const Duration extra_time = GetPathCheckInterval(topology.settings) - transaction.timeout();
+  std::optional<std::array<RackId, 2>> racks;
+  const auto has_other_paths = [&] {
+    const std::optional<nlohmann::json> map = RequestMap(fabric);
+    if (!map && fabric.local_switches().size() < topology.switches.size()) return false;
+    std::vector<SwitchConditions> switches = ParseMap(fabric, map.value_or(nlohmann::json()));
+    for (const SwitchId id : fabric.local_switches()) ReadLocalSwitch(fabric, id, switches[id]);
+    racks = FindRacksWithWorsePath(topology, switches, withdrawal);
+    return !racks;
+  };
+  if (transaction.WaitUntil(has_other_paths, extra_time)) return std::nullopt;
+  if (!racks) {
+    throw OperationError(
+        "cannot check for a last path: no local switch answers, so the state of the other machines "
+        "is unknown");
+  }
+  return topology.switches[(*racks)[0]].name + " and " + topology.switches[(*racks)[1]].name;
+}
+
+bool IsLinkCut(const WireControl& control) {
+  return control.is_outgoing_cut.Get() || control.is_incoming_cut.Get() ||
+         control.loss_fraction.Get() >= 1;
+}
+
+}  // namespace suvi

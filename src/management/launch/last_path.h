@@ -1,0 +1,35 @@
+// The check that taking switches or links out of service cuts no rack off.
+//
+// Each link and switch has a condition, from working to drained, and a path has the worst one of
+// its parts. A withdrawal is refused if it makes the best path between any two racks worse. Each
+// end of a link is judged by its own switch: a local one by its counters, and a remote one by its
+// entry in a local switch's map.
+#pragma once
+
+#include "management/launch/transaction.h"
+
+namespace suvi {
+
+struct Withdrawal {
+  // It stops forwarding.
+  std::optional<SwitchId> transit_switch;
+  // Indexes into Topology::links.
+  std::vector<uint32_t> links;
+  // The racks from this index on need no path.
+  size_t kept_rack_count = kMaxRackCount;
+  // A permanent withdrawal must also leave a path that has failed and may be repaired.
+  bool is_permanent = true;
+};
+
+// How long a lost path may go unnoticed, and how long FindDependentRacks waits for its return.
+Duration GetPathCheckInterval(const Settings& settings);
+
+// Returns "A and B", the names of two ToRs whose last path `withdrawal` takes. Ignores the drains
+// that `transaction` has leased. Throws OperationError if the state of remote switches is unknown.
+std::optional<std::string> FindDependentRacks(Transaction& transaction, const Fabric& fabric,
+                                              const Withdrawal& withdrawal);
+
+// Whether an injected fault lets no datagram cross the link of this end.
+bool IsLinkCut(const WireControl& control);
+
+}  // namespace suvi

@@ -1,0 +1,46 @@
+"""Small fabrics that a test describes switch by switch, and changes with `suvi apply`."""
+
+import json
+import subprocess
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+from harness import DEFAULT_SETTINGS, Fabric
+
+# The host count of each switch.
+SWITCHES = {"tor-0": 1, "tor-1": 1, "agg-0": 0, "agg-1": 0}
+LINKS = ["tor-0:agg-0", "tor-0:agg-1", "tor-1:agg-0", "tor-1:agg-1"]
+THREE_RACKS = {"switches": SWITCHES | {"tor-2": 1}, "links": [*LINKS, "tor-2:agg-0", "tor-2:agg-1"]}
+# No stall of the machine makes a ToR give packets up.
+SETTINGS = DEFAULT_SETTINGS | {"hold_timeout": "60s"}
+
+
+def write_graph(fabric: Fabric, switches: Mapping[str, int] = SWITCHES,
+                links: Sequence[object] = LINKS, machines: Mapping[str, str] | None = None,
+                settings: Mapping[str, str] | None = None, **sections: object) -> None:
+    """Writes the topology file. `machines` has the address of each switch that is not local."""
+    fabric.topology.write_text(json.dumps({
+        "base_port": fabric.base_port, "defaults": {"link_rate": "10Mbit"},
+        "settings": {**SETTINGS, **(settings or {})}, "links": links,
+        "switches": [{"name": name, "machine": (machines or {}).get(name, fabric.address)}
+                     | ({"hosts": host_count} if host_count else {})
+                     for name, host_count in switches.items()], **sections}))
+
+
+def start_graph(fabric: Fabric, *options: str, **graph: Any) -> Fabric:
+    write_graph(fabric, **graph)
+    fabric.run("up", fabric.topology, *options)
+    return fabric
+
+
+def apply_graph(fabric: Fabric, *options: str, expected_status: int | None = 0,
+                **graph: Any) -> subprocess.CompletedProcess[str]:
+    write_graph(fabric, **graph)
+    return fabric.run("apply", fabric.topology, *options, expected_status=expected_status)
+
+
+def spawn_apply(fabric: Fabric, *options: str, **graph: Any) -> subprocess.Popen[str]:
+    """Both output streams of the result are in its `stdout`."""
+    write_graph(fabric, **graph)
+    return fabric.spawn("apply", fabric.topology, *options, stdout=subprocess.PIPE,
+                        stderr=subprocess.STDOUT)
