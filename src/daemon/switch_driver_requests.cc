@@ -91,7 +91,10 @@ nlohmann::json SwitchDriver::ExchangeEchoes(const nlohmann::json& request) {
 
 void SwitchDriver::HandOver(ControlConnection& connection) {
   ProcessState state{.endpoint = config_.endpoint, .connections = core_.ListConnections()};
-  for (const HostAttachment& host : hosts_) state.host_ports.push_back(host.port->ExportState());
+  for (size_t port = 0; port < hosts_.size(); ++port) {
+    state.host_ports.push_back(hosts_[port].port->ExportState());
+    if (hosts_[port].port->IsInUse()) state.used_ports.push_back(port);
+  }
   // No destructor may run after the commit, because some write to the counters.
   if (OfferState(connection.socket(), state)) std::_Exit(0);
   connection.Close();

@@ -3,9 +3,11 @@
 import json
 import subprocess
 from collections.abc import Mapping, Sequence
+from pathlib import Path
 from typing import Any
 
-from harness import DEFAULT_SETTINGS, Fabric
+from harness import DEFAULT_SETTINGS, TIMEOUT_S, Fabric
+from installation import install_programs
 
 # The host count of each switch.
 SWITCHES = {"tor-0": 1, "tor-1": 1, "agg-0": 0, "agg-1": 0}
@@ -31,6 +33,19 @@ def start_graph(fabric: Fabric, *options: str, **graph: Any) -> Fabric:
     write_graph(fabric, **graph)
     fabric.run("up", fabric.topology, *options)
     return fabric
+
+
+def start_installed_graph(fabric: Fabric, **graph: Any) -> tuple[Fabric, Path]:
+    """Also returns the copy of suvi that has started `fabric`."""
+    write_graph(fabric, **graph)
+    suvi = install_programs(fabric.directory)
+    subprocess.run([suvi, "up", fabric.topology], check=True, env=fabric.environment,
+                   timeout=TIMEOUT_S)
+    return fabric, suvi
+
+
+def wait_for_line(process: subprocess.Popen[str], text: str) -> None:
+    assert process.stdout and any(text in line for line in process.stdout)
 
 
 def apply_graph(fabric: Fabric, *options: str, expected_status: int | None = 0,

@@ -14,7 +14,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostConnectionState, is_connected, first_fram
                                    owner, sequence, max_packet_size)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostIoState, is_tap, is_connected, descriptors, socket_path,
                                    output_offset, kernel_drop_total)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessState, endpoint, connections, host_ports)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessState, endpoint, connections, host_ports, used_ports)
 
 FileDescriptor WriteStateFile(const ProcessState& state) {
   Json node = state;

@@ -9,12 +9,14 @@
 
 namespace suvi {
 
-inline constexpr int kHandoverVersion = 3;
+inline constexpr int kHandoverVersion = 4;
 
 struct ProcessState {
   Endpoint endpoint;
   std::vector<HostConnectionState> connections;
   std::vector<HostIoState> host_ports;
+  // Those with a client or unread frames, which the successor must keep.
+  std::vector<HostPortIndex> used_ports;
 };
 
 // Returns an anonymous file.

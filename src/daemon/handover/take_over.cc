@@ -22,6 +22,11 @@ constexpr int kAttemptCount = 3;
 
 // Tries what could fail after the commit.
 void CheckState(const SwitchConfig& config, CustodyMemory* memory, const ProcessState& state) {
+  for (const HostPortIndex port : state.used_ports) {
+    if (port < config.host_ports.size()) continue;
+    throw OperationError(fmt::format(
+        "refusing to remove hosts: host port {} of {} has a client or unread frames", port, config.name));
+  }
   EmulatedSwitch::CheckInheritedState(config, {.memory = memory, .connections = state.connections});
   if (state.endpoint.address != config.endpoint.address ||
       state.endpoint.port != config.endpoint.port) {

@@ -112,7 +112,8 @@ Fabric Fabric::StoreTopology(const Topology& topology, const Topology& file,
     const SwitchConfig& config = local_configs[index];
     const std::optional<SwitchId> id = labels_.FindSwitch(config.label);
     if (id) cpus[index] = cpus_[*id];
-    if (const SwitchProcess process(directory_, config.name); id || process.IsAlive()) {
+    const SwitchProcess process(directory_, config.name);
+    if (id || process.IsAlive() || fs::exists(directory_ / GetCustodyFileName(config.name))) {
       const fs::path path = directory_ / GetStateFileName(config.name);
       MemoryMap::GrowFile(path,
                           SharedState(MemoryMap::OpenFile(path).bytes()).GetRequiredSize(config));

@@ -6,6 +6,7 @@
 #include "base/text_file.h"
 #include "core/config/values.h"
 #include "daemon/control/switch_config_json.h"
+#include "daemon/io/port_storage.h"
 #include "daemon/io/tap_device.h"
 #include "management/client/control_client.h"
 #include "management/launch/handover.h"
@@ -26,6 +27,37 @@ constexpr int kRecoveryPeriods = 3;
 
 SwitchConfig ReadConfig(const Fabric& fabric, const std::string& name) {
   return ParseSwitchConfigJson(ReadTextFile(fabric.directory() / GetConfigFileName(name)));
+}
+
+// Counts what removing the host ports from `kept_port_count` on would delete from the files of the
+// dead switch `name`: their input, and with the last port also the packets in custody.
+uint64_t CountStoredPackets(const fs::path& directory, const std::string& name,
+                            size_t kept_port_count) {
+  if (!fs::exists(directory / GetCustodyFileName(name))) return 0;
+  const MemoryMap map = MemoryMap::OpenFile(directory / GetStateFileName(name));
+  const SharedState state(map.bytes());
+  // These copies complete the commits that the death has interrupted, as the next process would.
+  SwitchCounters counters = state.counters();
+  ProcessCommits commits = state.process_commits();
+  counters.RedoLastCommit();
+  commits.RedoRefusals(counters);
+  counters.refused[RefusalReason::kInputLost].Set(0);
+  for (size_t port = kept_port_count; port < kMaxHostsPerRack; ++port) {
+    const PortStorage storage{{}, commits, counters, static_cast<HostPortIndex>(port)};
+    storage.DiscardStreamInput();
+    storage.DiscardTapInput();
+  }
+  return counters.refused[RefusalReason::kInputLost].Get() +
+         (kept_port_count == 0 ? counters.GetInCustody() : 0);
+}
+
+void RequireNoStoredPackets(const fs::path& directory, const std::string& name,
+                            size_t kept_port_count) {
+  const uint64_t packet_count = CountStoredPackets(directory, name, kept_port_count);
+  if (packet_count == 0) return;
+  throw OperationError(fmt::format(
+      "refusing to remove hosts: {0} is dead and stores {1} of their packets; run "
+      "`suvi restart {0}` first", name, packet_count));
 }
 
 // The counters of a rack go with it, so its losses would leave no record.
@@ -155,13 +187,20 @@ const SwitchConfig* Rollout::FindNextConfig(const SwitchConfig& running) const {
 
 void Rollout::WaitForRemovedHosts() {
   const fs::path& directory = fabric().directory();
-  for (const SwitchConfig& config : ListRunningConfigs(fabric())) {
+  for (const std::string& name : SwitchProcess::ListNames(directory)) {
+    const SwitchProcess process(directory, name);
+    if (!process.IsAlive() && CountStoredPackets(directory, name, 0) == 0) continue;
+    const SwitchConfig config = ReadConfig(fabric(), name);
     const SwitchConfig* next = FindNextConfig(config);
     const size_t kept_port_count = next != nullptr ? next->host_ports.size() : 0;
     if (kept_port_count >= config.host_ports.size()) continue;
     std::string obstacle;
     const bool is_removable = transaction_.WaitUntil([&] {
-      RequireUnpaused(directory, config.name);
+      if (!process.IsAlive()) {
+        RequireNoStoredPackets(directory, name, kept_port_count);
+        return true;
+      }
+      RequireUnpaused(directory, name);
       ControlClient(directory, config.label)
           .SendRequest({{"command", "check_removal"}, {"kept_port_count", kept_port_count}})
           .at("obstacle")
@@ -181,10 +220,13 @@ void Rollout::RemoveUnlistedSwitches(const ProgressHandler& on_progress) const {
     std::erase(names, fabric().topology().switches[id].name);
   }
   for (const std::string& name : std::vector(names)) {
-    if (!SwitchProcess(directory, name).IsAlive()) continue;
+    const bool is_alive = SwitchProcess(directory, name).IsAlive();
+    if (!is_alive && CountStoredPackets(directory, name, 0) == 0) continue;
     const SwitchConfig config = ReadConfig(fabric(), name);
     if (FindNextConfig(config) != nullptr) {
       std::erase(names, name);
+    } else if (!is_alive) {
+      RequireNoStoredPackets(directory, name, 0);
     } else if (config.is_tor()) {
       // It refuses if a host has connected since the check, and then still needs the others.
       ControlClient(directory, config.label).SendRequest({{"command", "stop"}});
@@ -237,6 +279,7 @@ void Rollout::ReconfigureSwitch(const SwitchConfig& config) {
     if (process.HasSuccessor()) throw OperationError(config.name + " is still in a handover");
     WriteTextFile(next_file, FormatSwitchConfigJson(next));
     if (process.IsAlive()) return false;
+    RequireNoStoredPackets(fabric().directory(), config.name, next.host_ports.size());
     fs::rename(next_file, fabric().directory() / GetConfigFileName(config.name));
     state.Reconfigure(next);
     return true;
