@@ -68,6 +68,11 @@ inline std::string GetStateFileName(const std::string& switch_name) {
 inline std::string GetCustodyFileName(const std::string& switch_name) {
   return switch_name + ".custody";
 }
+// A tool creates this empty file to permit one handover. The owner deletes it to commit, and the
+// tool to cancel, so exactly one of the two succeeds.
+inline std::string GetPermitFileName(const std::string& switch_name) {
+  return switch_name + ".permit";
+}
 inline std::string GetInputFileName(const std::string& switch_name, size_t port) {
   return switch_name + "." + std::to_string(port) + ".input";
 }

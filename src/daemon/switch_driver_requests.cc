@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "core/routing/route_table.h"
 #include "daemon/control/inspection_json.h"
+#include "daemon/daemon_interface.h"
 #include "daemon/handover/handover_channel.h"
 #include "daemon/switch_driver.h"
 
@@ -30,8 +31,9 @@ nlohmann::json FormatMapJson(const FabricMap& map) {
     for (const FabricMap::Edge& edge : node.edges) {
       links.push_back({{"neighbor", map.nodes()[edge.node].label}, {"grade", edge.own_grade}});
     }
-    switches.push_back(
-        {{"label", node.label}, {"is_drained", node.is_transit_drained}, {"links", std::move(links)}});
+    switches.push_back({{"label", node.label},
+                        {"is_drained", node.is_transit_drained},
+                        {"links", std::move(links)}});
   }
   return {{"switches", std::move(switches)}};
 }
@@ -96,7 +98,7 @@ void SwitchDriver::HandOver(ControlConnection& connection) {
     if (hosts_[port].port->IsInUse()) state.used_ports.push_back(port);
   }
   // No destructor may run after the commit, because some write to the counters.
-  if (OfferState(connection.socket(), state)) std::_Exit(0);
+  if (OfferState(connection.socket(), state, GetPermitFileName(config_.name))) std::_Exit(0);
   connection.Close();
 }
 

@@ -85,7 +85,8 @@ FileDescriptor OpenPeerProcess(const FileDescriptor& socket) {
 
 }  // namespace
 
-bool OfferState(const FileDescriptor& socket, const ProcessState& state) {
+bool OfferState(const FileDescriptor& socket, const ProcessState& state,
+                const std::string& permit_path) {
   if (!SendMessage(socket, kStateMessage, std::array{WriteStateFile(state).get()})) return false;
   WaitForInput(socket, kReadyTimeout / std::chrono::milliseconds(1));
   std::deque<FileDescriptor> unexpected_descriptors;
@@ -101,7 +102,7 @@ bool OfferState(const FileDescriptor& socket, const ProcessState& state) {
     if (!SendMessage(socket, kDescriptorMessage, rest.first(count))) return false;
     rest = rest.subspan(count);
   }
-  return SendMessage(socket, kCommitMessage);
+  return unlink(permit_path.c_str()) == 0 && SendMessage(socket, kCommitMessage);
 }
 
 std::optional<ProcessState> RequestState(

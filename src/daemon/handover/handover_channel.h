@@ -5,7 +5,7 @@
 //                                <-    'S' with the state file
 //   tries the import, 'R'        ->    without it in kReadyTimeout: closes, and goes on
 //                                <-    'D' with host descriptors, as often as needed
-//                                <-    'C', and exits
+//                                <-    deletes the permit, sends 'C', and exits
 //   ends the owner, and starts
 //
 // The one commit is the sending of 'C', which either queues the byte or fails. Until then the
@@ -22,8 +22,10 @@ namespace suvi {
 // Keeps the gap that hosts see under 0.5 s, even if the successor hangs.
 inline constexpr Duration kReadyTimeout = std::chrono::milliseconds(300);
 
-// The owner's side, on the nonblocking `socket`. Returns whether it has committed.
-bool OfferState(const FileDescriptor& socket, const ProcessState& state);
+// The owner's side, on the nonblocking `socket`. Returns whether it has committed, which it does
+// only after it has deleted the file `permit_path`.
+bool OfferState(const FileDescriptor& socket, const ProcessState& state,
+                const std::string& permit_path);
 
 // The successor's side. `check_state` throws to refuse. Returns after the commit, once the owner
 // has exited, or nothing if the owner has timed out or died.

@@ -24,8 +24,9 @@ constexpr int kAttemptCount = 3;
 void CheckState(const SwitchConfig& config, CustodyMemory* memory, const ProcessState& state) {
   for (const HostPortIndex port : state.used_ports) {
     if (port < config.host_ports.size()) continue;
-    throw OperationError(fmt::format(
-        "refusing to remove hosts: host port {} of {} has a client or unread frames", port, config.name));
+    throw OperationError(
+        fmt::format("refusing to remove hosts: host port {} of {} has a client or unread frames",
+                    port, config.name));
   }
   EmulatedSwitch::CheckInheritedState(config, {.memory = memory, .connections = state.connections});
   if (state.endpoint.address != config.endpoint.address ||

@@ -45,7 +45,8 @@ class Fabric {
 
   // Makes `topology` that of the fabric in one atomic step, and returns the new handle. `file` is
   // what it was derived from. It creates the files of new local switches and enlarges the state
-  // files of the others, but touches no process. A switch that still runs or has its custody file is not new. The caller must hold the DirectoryLock.
+  // files of the others, but touches no process. A switch that still runs or has its custody file
+  // is not new. The caller must hold the DirectoryLock.
   [[nodiscard]] Fabric StoreTopology(const Topology& topology, const Topology& file,
                                      std::span<const SwitchConfig> local_configs) const;
   // Returns the `file` of the last StoreTopology, or else topology().

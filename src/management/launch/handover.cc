@@ -3,9 +3,9 @@
 #include <fmt/core.h>
 
 #include <csignal>
-#include <nlohmann/json.hpp>
 
 #include "base/errors.h"
+#include "base/text_file.h"
 #include "core/config/values.h"
 #include "daemon/daemon_interface.h"
 #include "management/launch/switch_program.h"
@@ -17,26 +17,25 @@ WaitFunction MakeWaitFunction(Transaction& transaction) {
   return [&](const auto& condition) { return transaction.WaitUntil(condition); };
 }
 
-// Killing a successor just after the commit would crash the switch. So it is stopped first, and
-// killed only if the owner then answers a request, which proves that it has not committed.
-void CancelHandover(const Fabric& fabric, SwitchId id) {
-  const SwitchProcess process = fabric.GetProcess(id);
-  if (process.GetStatus().state == SwitchState::kPaused) return;
-  process.SignalSuccessor(SIGSTOP);
-  try {
-    fabric.SendRequest(id, {{"command", "inspect"}});
-    WaitForExit(process.SignalSuccessor(SIGKILL));
-  } catch (const OperationError&) {
-    process.SendSignal(SIGCONT);
-  }
+// Ends the successor, unless the owner has committed. Returns whether it has not.
+bool CancelHandover(const Fabric& fabric, SwitchId id) {
+  const std::string& name = fabric.topology().switches[id].name;
+  if (!std::filesystem::remove(fabric.directory() / GetPermitFileName(name))) return false;
+  WaitForExit(fabric.GetProcess(id).SignalSuccessor(SIGKILL));
+  return true;
 }
 
-// Returns false if the switch still had a successor at the timeout.
+void RequireNoSuccessor(const Fabric& fabric, SwitchId id) {
+  if (!fabric.GetProcess(id).HasSuccessor()) return;
+  throw OperationError(fabric.topology().switches[id].name + " is still in a handover");
+}
+
+// Returns false if the switch still had a successor at the timeout. No commit begins afterwards.
 bool WaitForHandover(Transaction& transaction, SwitchId id) {
   const SwitchProcess process = transaction.fabric().GetProcess(id);
-  if (transaction.WaitUntil([&] { return !process.HasSuccessor(); })) return true;
+  const bool has_ended = transaction.WaitUntil([&] { return !process.HasSuccessor(); });
   CancelHandover(transaction.fabric(), id);
-  return false;
+  return has_ended;
 }
 
 }  // namespace
@@ -47,18 +46,22 @@ void RequireUnpaused(const std::filesystem::path& directory, const std::string& 
       fmt::format("{0} is paused; run `suvi fault resume {0}` first", switch_name));
 }
 
-void PrepareHandovers(Transaction& transaction, SwitchId id, size_t descriptor_count) {
+void PrepareHandovers(Transaction& transaction, std::span<const SwitchId> ids,
+                      size_t descriptor_count) {
   const Fabric& fabric = transaction.fabric();
   const DirectoryLock lock = transaction.LockDirectory();
   Launcher(fabric.directory()).RequireReady(descriptor_count);
   lock.Release();
-  CheckSwitchProgram(fabric.directory(), fabric.topology().switches[id].name,
+  CheckSwitchProgram(fabric.directory(), fabric.topology().switches[ids.front()].name,
                      MakeWaitFunction(transaction));
-  WaitForHandovers(transaction);
+  WaitForHandovers(transaction, ids);
 }
 
-void WaitForHandovers(Transaction& transaction) {
-  for (const SwitchId id : transaction.fabric().local_switches()) WaitForHandover(transaction, id);
+void WaitForHandovers(Transaction& transaction, std::span<const SwitchId> ids) {
+  for (const SwitchId id : ids) {
+    WaitForHandover(transaction, id);
+    RequireNoSuccessor(transaction.fabric(), id);
+  }
 }
 
 void HandOverSwitch(Transaction& transaction, SwitchId id, SwitchProgram program,
@@ -77,10 +80,17 @@ void HandOverSwitch(Transaction& transaction, SwitchId id, SwitchProgram program
   SpawnOptions options = fabric.MakeSpawnOptions(id);
   options.successor_config_file =
       config_file.empty() ? GetConfigFileName(name) : config_file.string();
-  Launcher(fabric.directory()).SpawnSwitch(name, options, program);
-  lock.Release();
-
-  const bool has_ended = WaitForHandover(transaction, id);
+  RequireNoSuccessor(fabric, id);
+  WriteTextFile(fabric.directory() / GetPermitFileName(name), "");
+  bool has_ended = false;
+  try {
+    Launcher(fabric.directory()).SpawnSwitch(name, options, program);
+    lock.Release();
+    has_ended = WaitForHandover(transaction, id);
+  } catch (const std::exception&) {
+    CancelHandover(fabric, id);
+    throw;
+  }
   if (start_count.Get() != previous_start_count && process.IsAlive()) {
     return fabric.LogAction(
         {.time = start_time, .action = std::string(kHandoverAction), .target = id});

@@ -10,12 +10,15 @@ inline constexpr std::string_view kHandoverAction = "handover";
 // Throws OperationError if the switch is paused.
 void RequireUnpaused(const std::filesystem::path& directory, const std::string& switch_name);
 
-// Throws OperationError unless the launcher and the installed program can start the local switch
-// `id` with `descriptor_count` descriptors. Also waits for a handover that an earlier command left.
-void PrepareHandovers(Transaction& transaction, SwitchId id, size_t descriptor_count);
+// Throws OperationError unless the launcher and the installed program can start the first of the
+// local switches `ids` with `descriptor_count` descriptors. Also calls WaitForHandovers, for those
+// that an earlier command left.
+void PrepareHandovers(Transaction& transaction, std::span<const SwitchId> ids,
+                      size_t descriptor_count);
 
-// Returns once no local switch has a successor. One that does not start in time is cancelled.
-void WaitForHandovers(Transaction& transaction);
+// Returns once none of `ids` has a successor. One that does not start in time is cancelled. Throws
+// OperationError if its owner has already committed.
+void WaitForHandovers(Transaction& transaction, std::span<const SwitchId> ids);
 
 // Replaces the process of the running switch `id` by `program`, which takes over its hosts and its
 // packets. Returns when that has started, before it has sessions or routes. `config_file`, in the

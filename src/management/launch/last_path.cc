@@ -111,7 +111,8 @@ std::optional<std::array<RackId, 2>> FindRacksWithWorsePath(
        {Condition::kWorking, Condition::kLossy, Condition::kAwaitingTor, Condition::kFailed}) {
     if (limit == Condition::kFailed && !withdrawal.is_permanent) break;
     UsableGraph before;
-    for (const SwitchConditions& node : switches) before.can_forward.push_back(node.transit <= limit);
+    for (const SwitchConditions& node : switches)
+      before.can_forward.push_back(node.transit <= limit);
     for (const TopologyLink& link : topology.links) {
       before.is_link_usable.push_back(GetLinkCondition(topology, switches, link) <= limit);
     }

@@ -257,10 +257,11 @@ void RestartGracefully(Transaction& transaction, std::span<const SwitchId> ids,
   for (const SwitchId id : ids) {
     RequireUnpaused(fabric.directory(), fabric.topology().switches[id].name);
   }
-  PrepareHandovers(transaction, ids.front(), CountRequiredDescriptors(fabric.topology(), ids));
+  PrepareHandovers(transaction, ids, CountRequiredDescriptors(fabric.topology(), ids));
   for (const SwitchId id : ids) {
     if (fabric.GetProcess(id).IsAlive()) {
-      RunDrained(transaction, {id}, /*is_permanent=*/false, [&] { ReplaceProcess(transaction, id); });
+      RunDrained(transaction, {id}, /*is_permanent=*/false,
+                 [&] { ReplaceProcess(transaction, id); });
     } else {
       ReplaceProcess(transaction, id);
     }

@@ -36,7 +36,7 @@ Reconfiguration::Reconfiguration(Transaction& transaction, const Topology& file,
     if (rollout_.IsOutdated(config)) RequireUnpaused(fabric_.directory(), config.name);
   }
   PrepareHandovers(
-      transaction, fabric_.local_switches().front(),
+      transaction, fabric_.local_switches(),
       CountRequiredDescriptors(change_.target, SelectLocalSwitches(change_.target, address)));
   RequireFreeEndpoints();
   RequireUnusedHosts();
@@ -92,7 +92,7 @@ void Reconfiguration::Apply(const Rollout::ProgressHandler& on_progress) {
   PrintWarning(cause + "; rolling back");
   try {
     transaction_.BeginRollback();
-    WaitForHandovers(transaction_);
+    WaitForHandovers(transaction_, transaction_.fabric().local_switches());
     transaction_.EndDrains();
     rollback.Run(on_progress);
   } catch (const std::exception& error) {

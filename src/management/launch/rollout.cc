@@ -55,9 +55,10 @@ void RequireNoStoredPackets(const fs::path& directory, const std::string& name,
                             size_t kept_port_count) {
   const uint64_t packet_count = CountStoredPackets(directory, name, kept_port_count);
   if (packet_count == 0) return;
-  throw OperationError(fmt::format(
-      "refusing to remove hosts: {0} is dead and stores {1} of their packets; run "
-      "`suvi restart {0}` first", name, packet_count));
+  throw OperationError(
+      fmt::format("refusing to remove hosts: {0} is dead and stores {1} of their packets; run "
+                  "`suvi restart {0}` first",
+                  name, packet_count));
 }
 
 // The counters of a rack go with it, so its losses would leave no record.
@@ -117,7 +118,10 @@ std::vector<SwitchConfig> ListRunningConfigs(const Fabric& fabric) {
 }
 
 Rollout::Rollout(Transaction& transaction, Topology target, Topology file, const Rollout* undone)
-    : transaction_(transaction), target_(std::move(target)), file_(std::move(file)), undone_(undone) {
+    : transaction_(transaction),
+      target_(std::move(target)),
+      file_(std::move(file)),
+      undone_(undone) {
   const SwitchConfig running = ReadFirstConfig(fabric());
   configs_ = MakeSwitchConfigs(target_, running.key);
   std::erase_if(configs_, [&](const SwitchConfig& config) {
@@ -142,7 +146,8 @@ void Rollout::RequireRemainingPaths(const Fabric& previous) const {
   if (withdrawal.links.empty()) return;
   if (const auto racks = FindDependentRacks(transaction_, previous, withdrawal)) {
     throw OperationError(fmt::format(
-        "refusing to remove the last working path between {}; add or repair another first", *racks));
+        "refusing to remove the last working path between {}; add or repair another first",
+        *racks));
   }
 }
 
@@ -262,8 +267,8 @@ Duration Rollout::StoreTarget() {
 void Rollout::WaitForRemovedLinks(const Fabric& previous, Duration settle_time) {
   const TimePoint end_time = GetMonotonicTime() + std::min(settle_time, transaction_.timeout());
   do {
-    transaction_.SleepFor(
-        std::min(end_time - GetMonotonicTime(), GetPathCheckInterval(previous.topology().settings)));
+    transaction_.SleepFor(std::min(end_time - GetMonotonicTime(),
+                                   GetPathCheckInterval(previous.topology().settings)));
     if (undone_ == nullptr) RequireRemainingPaths(previous);
   } while (GetMonotonicTime() < end_time);
 }

@@ -16,7 +16,8 @@ class Rollout {
 
   // `file` is what `target` was derived from. A rollback has the rollout that it undoes as
   // `undone`. Changes nothing.
-  Rollout(Transaction& transaction, Topology target, Topology file, const Rollout* undone = nullptr);
+  Rollout(Transaction& transaction, Topology target, Topology file,
+          const Rollout* undone = nullptr);
 
   // Of the target's local switches.
   [[nodiscard]] const std::vector<SwitchConfig>& configs() const { return configs_; }
