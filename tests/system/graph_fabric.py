@@ -35,11 +35,11 @@ def start_graph(fabric: Fabric, *options: str, **graph: Any) -> Fabric:
     return fabric
 
 
-def start_installed_graph(fabric: Fabric, **graph: Any) -> tuple[Fabric, Path]:
+def start_installed_graph(fabric: Fabric, *options: str, **graph: Any) -> tuple[Fabric, Path]:
     """Also returns the copy of suvi that has started `fabric`."""
     write_graph(fabric, **graph)
     suvi = install_programs(fabric.directory)
-    subprocess.run([suvi, "up", fabric.topology], check=True, env=fabric.environment,
+    subprocess.run([suvi, "up", fabric.topology, *options], check=True, env=fabric.environment,
                    timeout=TIMEOUT_S)
     return fabric, suvi
 

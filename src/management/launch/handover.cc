@@ -17,10 +17,13 @@ WaitFunction MakeWaitFunction(Transaction& transaction) {
   return [&](const auto& condition) { return transaction.WaitUntil(condition); };
 }
 
+std::filesystem::path GetPermitPath(const Fabric& fabric, SwitchId id) {
+  return fabric.directory() / GetPermitFileName(fabric.topology().switches[id].name);
+}
+
 // Ends the successor, unless the owner has committed. Returns whether it has not.
 bool CancelHandover(const Fabric& fabric, SwitchId id) {
-  const std::string& name = fabric.topology().switches[id].name;
-  if (!std::filesystem::remove(fabric.directory() / GetPermitFileName(name))) return false;
+  if (!std::filesystem::remove(GetPermitPath(fabric, id))) return false;
   WaitForExit(fabric.GetProcess(id).SignalSuccessor(SIGKILL));
   return true;
 }
@@ -28,14 +31,6 @@ bool CancelHandover(const Fabric& fabric, SwitchId id) {
 void RequireNoSuccessor(const Fabric& fabric, SwitchId id) {
   if (!fabric.GetProcess(id).HasSuccessor()) return;
   throw OperationError(fabric.topology().switches[id].name + " is still in a handover");
-}
-
-// Returns false if the switch still had a successor at the timeout. No commit begins afterwards.
-bool WaitForHandover(Transaction& transaction, SwitchId id) {
-  const SwitchProcess process = transaction.fabric().GetProcess(id);
-  const bool has_ended = transaction.WaitUntil([&] { return !process.HasSuccessor(); });
-  CancelHandover(transaction.fabric(), id);
-  return has_ended;
 }
 
 }  // namespace
@@ -59,13 +54,15 @@ void PrepareHandovers(Transaction& transaction, std::span<const SwitchId> ids,
 
 void WaitForHandovers(Transaction& transaction, std::span<const SwitchId> ids) {
   for (const SwitchId id : ids) {
-    WaitForHandover(transaction, id);
+    const SwitchProcess process = transaction.fabric().GetProcess(id);
+    static_cast<void>(transaction.WaitUntil([&] { return !process.HasSuccessor(); }));
+    CancelHandover(transaction.fabric(), id);
     RequireNoSuccessor(transaction.fabric(), id);
   }
 }
 
 void HandOverSwitch(Transaction& transaction, SwitchId id, SwitchProgram program,
-                    const std::filesystem::path& config_file) {
+                    const std::filesystem::path& config_file, const WaitFunction& wait_for_start) {
   const Fabric& fabric = transaction.fabric();
   const std::string& name = fabric.topology().switches[id].name;
   const SwitchProcess process = fabric.GetProcess(id);
@@ -81,17 +78,21 @@ void HandOverSwitch(Transaction& transaction, SwitchId id, SwitchProgram program
   options.successor_config_file =
       config_file.empty() ? GetConfigFileName(name) : config_file.string();
   RequireNoSuccessor(fabric, id);
-  WriteTextFile(fabric.directory() / GetPermitFileName(name), "");
+  const std::filesystem::path permit_path = GetPermitPath(fabric, id);
+  WriteTextFile(permit_path, "");
   bool has_ended = false;
   try {
     Launcher(fabric.directory()).SpawnSwitch(name, options, program);
     lock.Release();
-    has_ended = WaitForHandover(transaction, id);
+    has_ended = transaction.WaitUntil(
+        [&] { return !process.HasSuccessor() || !std::filesystem::exists(permit_path); });
   } catch (const std::exception&) {
     CancelHandover(fabric, id);
     throw;
   }
-  if (start_count.Get() != previous_start_count && process.IsAlive()) {
+  const bool is_committed = !CancelHandover(fabric, id);
+  if (is_committed) has_ended = wait_for_start([&] { return !process.HasSuccessor(); });
+  if (is_committed && start_count.Get() != previous_start_count && process.IsAlive()) {
     return fabric.LogAction(
         {.time = start_time, .action = std::string(kHandoverAction), .target = id});
   }

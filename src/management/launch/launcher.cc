@@ -7,6 +7,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "base/errors.h"
@@ -56,9 +57,26 @@ FileDescriptor LockContextFile(const fs::path& directory) {
   return file;
 }
 
-void SendRequest(const fs::path& directory, const nlohmann::json& request) {
-  ControlClient(directory, kSocketName, "the fabric's launcher", kResponseTimeout)
+nlohmann::json SendRequest(const fs::path& directory, const nlohmann::json& request) {
+  return ControlClient(directory, kSocketName, "the fabric's launcher", kResponseTimeout)
       .SendRequest(request);
+}
+
+// By switch name. Switches with the same program share a descriptor.
+using PreviousPrograms = std::map<std::string, std::shared_ptr<FileDescriptor>>;
+
+fs::path GetDescriptorPath(const FileDescriptor& file) {
+  return fmt::format("/proc/{}/fd/{}", getpid(), file.get());
+}
+
+void RecordProgram(PreviousPrograms& programs, const std::string& name, FileDescriptor program) {
+  programs.erase(name);
+  if (!program.is_open()) return;
+  const auto same = std::ranges::find_if(programs, [&](const auto& entry) {
+    return fs::equivalent(GetDescriptorPath(*entry.second), GetDescriptorPath(program));
+  });
+  programs[name] =
+      same != programs.end() ? same->second : std::make_shared<FileDescriptor>(std::move(program));
 }
 
 }  // namespace
@@ -75,17 +93,21 @@ void RunLauncher(const fs::path& directory) {
   ControlServer server(temporary_name);
   fs::rename(temporary_name, kSocketName);
 
-  FileDescriptor previous_program;
+  PreviousPrograms previous_programs;
   const auto handle_request = [&](const nlohmann::json& request, ControlConnection& connection) {
     if (request.at("command") == "check") {
       RaiseDescriptorLimit(request.at("descriptor_count"));
+    } else if (request.at("command") == "find_previous_program") {
+      return connection.Respond({{"is_found", previous_programs.contains(request.at("name"))}});
     } else {
-      const SwitchProcess process(directory, request.at("name"));
-      if (request.at("program") == SwitchProgram::kPrevious && previous_program.is_open()) {
+      const std::string name = request.at("name");
+      const SwitchProcess process(directory, name);
+      if (request.at("program") == SwitchProgram::kPrevious) {
+        const auto entry = previous_programs.find(name);
         process.Spawn(request.at("options"),
-                      fmt::format("/proc/{}/fd/{}", getpid(), previous_program.get()));
+                      entry != previous_programs.end() ? GetDescriptorPath(*entry->second) : "");
       } else {
-        if (process.IsAlive()) previous_program = process.OpenProgram();
+        RecordProgram(previous_programs, name, process.OpenProgram());
         process.Spawn(request.at("options"));
       }
     }
@@ -139,8 +161,14 @@ void Launcher::RequireReady(size_t descriptor_count) const {
 
 void Launcher::SpawnSwitch(const std::string& name, const SpawnOptions& options,
                            SwitchProgram program) const {
+  RequireReady(0);
   SendRequest(directory_,
               {{"command", "spawn"}, {"name", name}, {"options", options}, {"program", program}});
+}
+
+bool Launcher::HasPreviousProgram(const std::string& name) const {
+  return SendRequest(directory_, {{"command", "find_previous_program"}, {"name", name}})
+      .at("is_found");
 }
 
 std::string Launcher::FindNetworkNamespace() const try {

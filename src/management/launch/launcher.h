@@ -14,10 +14,10 @@ namespace suvi {
 inline constexpr const char* kLauncherOption = "--launcher";
 [[noreturn]] void RunLauncher(const std::filesystem::path& directory);
 
-// The previous program is the one that ran before the last handover to the installed one.
+// A switch's previous program is the one that ran before its last handover to the installed one.
 enum class SwitchProgram : uint8_t { kInstalled, kPrevious };
 
-// A handle. The caller must hold the DirectoryLock, except for FindNetworkNamespace.
+// A handle. The caller must hold the DirectoryLock, except for the last two methods.
 class Launcher {
  public:
   explicit Launcher(const std::filesystem::path& directory);
@@ -34,9 +34,11 @@ class Launcher {
   // Calls Start, and returns once all earlier requests are served. Throws OperationError if the
   // launcher does not answer, or if a switch may not open `descriptor_count` descriptors.
   void RequireReady(size_t descriptor_count) const;
-  // As SwitchProcess::Spawn.
+  // As SwitchProcess::Spawn. Starts the launcher again if it has died.
   void SpawnSwitch(const std::string& name, const SpawnOptions& options,
                    SwitchProgram program) const;
+  // A launcher that has started again knows none, and spawns the installed program instead.
+  [[nodiscard]] bool HasPreviousProgram(const std::string& name) const;
   // Returns the file of the fabric's network namespace; empty if the caller is in it, or may not
   // enter it.
   [[nodiscard]] std::string FindNetworkNamespace() const;

@@ -7,6 +7,7 @@
 #include "management/launch/handover.h"
 #include "management/launch/last_path.h"
 #include "management/launch/machine.h"
+#include "management/launch/process_replacement.h"
 #include "management/topology/name_index.h"
 
 namespace suvi {
@@ -47,16 +48,6 @@ bool IsRunning(const Fabric& fabric, SwitchId id) {
   return fabric.GetProcessStatus(id).state == SwitchState::kRunning;
 }
 
-// Whether a session can exist on the link. Of a remote end, only the local end's view is known.
-bool IsLinkIntact(const Fabric& fabric, uint32_t index) {
-  const std::vector<LinkEnd> ends = ListLocalEnds(fabric, {index});
-  return std::all_of(ends.begin(), ends.end(), [&](LinkEnd end) {
-    const SharedState state = fabric.GetSharedState(end.id);
-    return !IsLinkCut(state.GetWireControl(end.port)) &&
-           (ends.size() == 2 || state.counters().links[end.port].is_up.Get() != 0);
-  });
-}
-
 void RequireAlternatePaths(Transaction& transaction, const DrainTarget& target, bool is_permanent) {
   const Fabric& fabric = transaction.fabric();
   Withdrawal withdrawal = {.is_permanent = is_permanent};
@@ -94,16 +85,6 @@ void ChangeDrain(const Fabric& fabric, const DrainTarget& target,
                     .action = was_drained ? "undrain" : "drain",
                     .target = target.id,
                     .peer = target.peer});
-}
-
-// The time in which a withdrawal reaches the neighbors and their last packets cross the links.
-Duration GetSettleTime(const Fabric& fabric, const std::vector<uint32_t>& links) {
-  Duration delay{};
-  for (const LinkEnd end : ListLocalEnds(fabric, links)) {
-    const WireControl& control = fabric.GetSharedState(end.id).GetWireControl(end.port);
-    delay = std::max(delay, Duration(control.delay_ns.Get()));
-  }
-  return kSettlePeriods * fabric.topology().settings.probe_period.value() + 2 * delay;
 }
 
 // Waits until the target's links have carried no data for the settle time. A ToR's own hosts keep
@@ -163,53 +144,46 @@ void RunDrained(Transaction& transaction, const DrainTarget& target, bool is_per
   if (error) std::rethrow_exception(error);
 }
 
-// Whether the switch has left restart fallback, with a session to each running local neighbor.
-bool IsReady(const Fabric& fabric, SwitchId id) {
-  fabric.RequireAlive(id);
-  const SwitchCounters& counters = fabric.GetSharedState(id).counters();
-  const std::vector<uint32_t>& links = fabric.topology().switches[id].links;
-  for (size_t port = 0; port < links.size(); ++port) {
-    const SwitchId neighbor = GetNeighbor(fabric.topology(), id, port);
-    if (counters.links[port].is_up.Get() == 0 && fabric.IsLocal(neighbor) &&
-        IsRunning(fabric, neighbor) && IsLinkIntact(fabric, links[port])) {
-      return false;
-    }
-  }
-  return counters.is_in_restart_fallback.Get() == 0;
-}
-
-void StartProcess(Transaction& transaction, SwitchId id, SwitchProgram program) {
-  const Fabric& fabric = transaction.fabric();
-  if (fabric.GetProcess(id).IsAlive()) {
-    HandOverSwitch(transaction, id, program);
-  } else {
-    StartDeadSwitch(transaction, id, program);
-  }
-  if (transaction.WaitUntil([&] { return IsReady(fabric, id); })) return;
-  throw OperationError(fmt::format("{} is not ready {} after its restart",
-                                   fabric.topology().switches[id].name,
-                                   FormatDuration(transaction.timeout())));
-}
-
 // If the installed program fails after it has taken over, the previous one runs again.
 void ReplaceProcess(Transaction& transaction, SwitchId id) {
-  const SwitchProcess process = transaction.fabric().GetProcess(id);
-  const FileDescriptor maintenance_lock = process.BeginMaintenance();
-  const pid_t previous_pid = process.GetPid();
-  try {
-    StartProcess(transaction, id, SwitchProgram::kInstalled);
-  } catch (const std::exception& error) {
-    const ProcessStatus status = process.GetStatus();
-    if (previous_pid == 0 || status.pid == previous_pid || status.state == SwitchState::kPaused ||
-        process.IsKeptDead()) {
-      throw;
+  const Fabric& fabric = transaction.fabric();
+  std::optional<ProcessReplacement> replacement;
+  const auto run_or_restore = [&](const std::function<void()>& step) {
+    try {
+      step();
+    } catch (const std::exception& error) {
+      throw OperationError(error.what() + replacement->RestorePreviousProgram());
     }
-    StartProcess(transaction, id, SwitchProgram::kPrevious);
-    throw OperationError(fmt::format("{}; it now runs its previous program again", error.what()));
+  };
+  const auto start_process = [&] {
+    replacement.emplace(transaction, id);
+    run_or_restore([&] {
+      replacement->StartProcess(SwitchProgram::kInstalled);
+      replacement->WaitForLinks();
+      replacement->WaitForEndOfFallback();
+    });
+  };
+  if (fabric.GetProcess(id).IsAlive()) {
+    RunDrained(transaction, {id}, /*is_permanent=*/false, start_process);
+  } else {
+    start_process();
   }
+  // A transit switch gets its first packet only after its drain.
+  run_or_restore([&] {
+    replacement->WatchProcess(GetSettleTime(fabric, fabric.topology().switches[id].links));
+  });
 }
 
 }  // namespace
+
+Duration GetSettleTime(const Fabric& fabric, const std::vector<uint32_t>& links) {
+  Duration delay{};
+  for (const LinkEnd end : ListLocalEnds(fabric, links)) {
+    const WireControl& control = fabric.GetSharedState(end.id).GetWireControl(end.port);
+    delay = std::max(delay, Duration(control.delay_ns.Get()));
+  }
+  return kSettlePeriods * fabric.topology().settings.probe_period.value() + 2 * delay;
+}
 
 DrainTarget ParseDrainTarget(const Fabric& fabric, std::string_view name) {
   const NameIndex names(fabric.topology());
@@ -259,13 +233,7 @@ void RestartGracefully(Transaction& transaction, std::span<const SwitchId> ids,
   }
   PrepareHandovers(transaction, ids, CountRequiredDescriptors(fabric.topology(), ids));
   for (const SwitchId id : ids) {
-    if (fabric.GetProcess(id).IsAlive()) {
-      RunDrained(transaction, {id}, /*is_permanent=*/false,
-                 [&] { ReplaceProcess(transaction, id); });
-    } else {
-      ReplaceProcess(transaction, id);
-    }
-    transaction.SleepFor(GetSettleTime(fabric, fabric.topology().switches[id].links));
+    ReplaceProcess(transaction, id);
     on_restarted(id);
   }
 }

@@ -14,6 +14,9 @@ struct DrainTarget {
   std::optional<SwitchId> peer;
 };
 
+// The time in which a withdrawal reaches the neighbors and their last packets cross the links.
+Duration GetSettleTime(const Fabric& fabric, const std::vector<uint32_t>& links);
+
 // Accepts a switch's name or "A:B". Throws InputError if it is unknown or no part of it is local.
 DrainTarget ParseDrainTarget(const Fabric& fabric, std::string_view name);
 
@@ -28,7 +31,7 @@ void DrainTraffic(Transaction& transaction, const DrainTarget& target);
 void UndrainTraffic(const Fabric& fabric, const DrainTarget& target);
 
 // For one switch after another: drains it, hands it over to a new process, waits until that is
-// ready, and restores the previous drain state.
+// ready, restores the previous drain state, and checks that it survives its first traffic.
 void RestartGracefully(Transaction& transaction, std::span<const SwitchId> ids,
                        const std::function<void(SwitchId)>& on_restarted);
 

@@ -13,6 +13,7 @@
 #include "management/launch/host_namespace.h"
 #include "management/launch/last_path.h"
 #include "management/launch/maintenance.h"
+#include "management/launch/process_replacement.h"
 #include "management/topology/config_json.h"
 #include "management/topology/resolve.h"
 #include "management/topology/topology_change.h"
@@ -87,21 +88,6 @@ std::vector<SwitchId> SpawnNewSwitches(const Fabric& fabric) {
   return ids;
 }
 
-// Returns the ports in `config` of the links that are up under `previous`.
-std::vector<PortIndex> ListUpPorts(const SwitchCounters& counters, const SwitchConfig& previous,
-                                   const SwitchConfig& config) {
-  std::vector<PortIndex> ports;
-  for (size_t port = 0; port < config.ports.size(); ++port) {
-    const auto link = std::ranges::find(previous.ports, config.ports[port].neighbor_label,
-                                        &PortConfig::neighbor_label);
-    if (link != previous.ports.end() &&
-        counters.links[link - previous.ports.begin()].is_up.Get() != 0) {
-      ports.push_back(port);
-    }
-  }
-  return ports;
-}
-
 }  // namespace
 
 SwitchConfig ReadFirstConfig(const Fabric& fabric) {
@@ -127,6 +113,10 @@ Rollout::Rollout(Transaction& transaction, Topology target, Topology file, const
   std::erase_if(configs_, [&](const SwitchConfig& config) {
     return config.endpoint.address != running.endpoint.address;
   });
+  if (undone_ == nullptr) return;
+  for (const SwitchId id : fabric().local_switches()) {
+    previous_neighbors_[id] = ListUpNeighbors(fabric(), id);
+  }
 }
 
 bool Rollout::IsTargetStored() const {
@@ -181,6 +171,7 @@ void Rollout::Run(const ProgressHandler& on_progress) {
     ReconfigureSwitch(config);
     on_progress(config.name, "reconfigured");
   }
+  if (undone_ != nullptr) WaitForRestoredLinks();
 }
 
 const SwitchConfig* Rollout::FindNextConfig(const SwitchConfig& running) const {
@@ -274,54 +265,46 @@ void Rollout::WaitForRemovedLinks(const Fabric& previous, Duration settle_time) 
 }
 
 void Rollout::ReconfigureSwitch(const SwitchConfig& config) {
+  ProcessReplacement replacement(transaction_, config.id);
   const SwitchProcess process = fabric().GetProcess(config.id);
-  const SharedState state = fabric().GetSharedState(config.id);
-  const SwitchConfig previous = ReadConfig(fabric(), config.name);
-  const fs::path next_file = fabric().directory() / (config.name + ".next");
-  // Returns false, and changes nothing but `next_file`, if the switch runs.
-  const auto configure_if_dead = [&](const SwitchConfig& next) {
-    const DirectoryLock lock = transaction_.LockDirectory();
-    if (process.HasSuccessor()) throw OperationError(config.name + " is still in a handover");
-    WriteTextFile(next_file, FormatSwitchConfigJson(next));
-    if (process.IsAlive()) return false;
-    RequireNoStoredPackets(fabric().directory(), config.name, next.host_ports.size());
-    fs::rename(next_file, fabric().directory() / GetConfigFileName(config.name));
-    state.Reconfigure(next);
-    return true;
-  };
-  const FileDescriptor maintenance_lock = process.BeginMaintenance();
-  if (configure_if_dead(config)) return;
-
-  const std::vector<PortIndex> up_ports = ListUpPorts(state.counters(), previous, config);
-  try {
-    HandOverSwitch(transaction_, config.id, SwitchProgram::kInstalled, next_file);
-    WaitForLinks(config, up_ports);
-  } catch (const std::exception&) {
-    transaction_.BeginRollback();
-    if (!process.IsAlive() && !process.IsKeptDead() && configure_if_dead(previous)) {
-      StartDeadSwitch(transaction_, config.id, SwitchProgram::kPrevious);
-    }
-    throw;
+  const bool restores_program =
+      undone_ != nullptr && undone_->replaced_names_.contains(config.name);
+  if (!process.IsAlive()) {
+    RequireNoStoredPackets(fabric().directory(), config.name, config.host_ports.size());
+    if (!restores_program || process.IsKeptDead()) return replacement.ConfigureDeadSwitch(config);
   }
-  transaction_.SleepFor(kRecoveryPeriods * config.probe_period() + config.probe_round_trip);
+  const SwitchConfig previous = ReadConfig(fabric(), config.name);
+  replaced_names_.insert(config.name);
+  try {
+    replacement.StartProcess(
+        restores_program ? SwitchProgram::kPrevious : SwitchProgram::kInstalled, &config);
+    replacement.WaitForLinks();
+    replacement.WatchProcess(kRecoveryPeriods * config.probe_period() + config.probe_round_trip);
+  } catch (const std::exception& error) {
+    // A rollback only starts a dead switch again, and never returns to the rejected configuration.
+    if (undone_ != nullptr && process.IsAlive()) throw;
+    throw OperationError(error.what() + replacement.RestorePreviousProgram(
+                                            undone_ != nullptr ? &config : &previous));
+  }
+  if (restores_program && !Launcher(fabric().directory()).HasPreviousProgram(config.name)) {
+    PrintWarning(config.name + " runs the installed program, because the launcher has died");
+  }
 }
 
-void Rollout::WaitForLinks(const SwitchConfig& config, std::vector<PortIndex> ports) {
-  const SwitchCounters& counters = fabric().GetSharedState(config.id).counters();
-  const bool are_up = transaction_.WaitUntil([&] {
-    fabric().RequireAlive(config.id);
-    std::erase_if(ports, [&](PortIndex port) {
-      const SwitchId neighbor = config.ports[port].neighbor;
-      return counters.links[port].is_up.Get() != 0 ||
-             (fabric().IsLocal(neighbor) &&
-              fabric().GetProcessStatus(neighbor).state != SwitchState::kRunning);
-    });
-    return ports.empty();
-  });
-  if (are_up) return;
-  throw OperationError(fmt::format("with its new configuration, {} has no link to {} after {}",
-                                   config.name, config.ports[ports.front()].neighbor_name,
-                                   FormatDuration(transaction_.timeout())));
+void Rollout::WaitForRestoredLinks() {
+  for (const SwitchId id : fabric().local_switches()) {
+    const std::string& name = target_.switches[id].name;
+    if (!undone_->replaced_names_.contains(name)) continue;
+    std::vector<SwitchId> neighbors = previous_neighbors_.at(id);
+    const auto are_links_up = [&] {
+      neighbors = ListLostNeighbors(fabric(), id, neighbors);
+      return neighbors.empty();
+    };
+    if (transaction_.WaitUntil(are_links_up)) continue;
+    throw OperationError(fmt::format("{} has no link to {} after {}", name,
+                                     target_.switches[neighbors.front()].name,
+                                     FormatDuration(transaction_.timeout())));
+  }
 }
 
 }  // namespace suvi

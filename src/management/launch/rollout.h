@@ -4,6 +4,9 @@
 // target. So a rollout that stopped anywhere is completed, or undone, by the next one.
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "management/launch/transaction.h"
 
 namespace suvi {
@@ -15,7 +18,7 @@ class Rollout {
       std::function<void(const std::string& switch_name, std::string_view action)>;
 
   // `file` is what `target` was derived from. A rollback has the rollout that it undoes as
-  // `undone`. Changes nothing.
+  // `undone`, and is constructed before that runs. Changes nothing.
   Rollout(Transaction& transaction, Topology target, Topology file,
           const Rollout* undone = nullptr);
 
@@ -44,13 +47,17 @@ class Rollout {
   Duration StoreTarget();
   void WaitForRemovedLinks(const Fabric& previous, Duration settle_time);
   void ReconfigureSwitch(const SwitchConfig& config);
-  void WaitForLinks(const SwitchConfig& config, std::vector<PortIndex> ports);
+  void WaitForRestoredLinks();
 
   Transaction& transaction_;
   Topology target_;
   Topology file_;
   const Rollout* undone_;
   std::vector<SwitchConfig> configs_;
+  // The switches on which this rollout has started a new process.
+  std::set<std::string> replaced_names_;
+  // Only for a rollback: the links that were up before `undone_` ran.
+  std::map<SwitchId, std::vector<SwitchId>> previous_neighbors_;
 };
 
 // Returns the running configuration of a local switch. All have the same address and key.

@@ -1,0 +1,63 @@
+// Replaces one switch's process, watches the new one, and returns to the previous program if it
+// fails. A supervisor leaves the switch alone meanwhile.
+//
+// A new process is killed only on evidence that it hangs or is isolated, and never for a short
+// --timeout alone: a kill closes the connections of a ToR's hosts.
+#pragma once
+
+#include "management/launch/transaction.h"
+
+namespace suvi {
+
+// Returns the neighbors whose links the last process of the local switch `id` has reported up.
+std::vector<SwitchId> ListUpNeighbors(const Fabric& fabric, SwitchId id);
+// Returns those of `neighbors` whose link is down, unless a local fault explains that.
+std::vector<SwitchId> ListLostNeighbors(const Fabric& fabric, SwitchId id,
+                                        std::vector<SwitchId> neighbors);
+
+// Each wait throws OperationError if the new process dies, and kills it first if it hangs.
+class ProcessReplacement {
+ public:
+  ProcessReplacement(Transaction& transaction, SwitchId id);
+
+  // Changes the configuration of the dead switch, and starts nothing.
+  void ConfigureDeadSwitch(const SwitchConfig& config) const;
+  // Returns when `program` has opened its sockets, after a handover unless the switch is dead. A
+  // null `config` keeps the configuration.
+  void StartProcess(SwitchProgram program, const SwitchConfig* config = nullptr);
+  // Waits for the links that the previous process had, of those that the stored topology has.
+  void WaitForLinks();
+  void WaitForEndOfFallback();
+  // Returns when the process has run a batch after `duration`, or is paused.
+  void WatchProcess(Duration duration);
+  // Call it after a failure; it begins the transaction's rollback. Returns a clause for the error
+  // message that says what the switch now runs, or an empty text if its process was not replaced.
+  std::string RestorePreviousProgram(const SwitchConfig* config = nullptr);
+
+ private:
+  [[nodiscard]] std::filesystem::path WriteNextConfig(const SwitchConfig& config) const;
+  [[nodiscard]] bool IsPaused() const;
+  // Whether the switch has no link, although it had one that should still work.
+  [[nodiscard]] bool IsIsolated() const;
+  [[nodiscard]] bool WaitUntil(const std::function<bool()>& condition, Duration extra_time = {});
+  void KillIfHung();
+  void StartPreviousProgram(const SwitchConfig* config);
+
+  Transaction& transaction_;
+  const Fabric& fabric_;
+  SwitchId id_;
+  const std::string& name_;
+  SwitchProcess process_;
+  SharedState state_;
+  FileDescriptor maintenance_lock_;
+  pid_t previous_pid_;
+  std::vector<SwitchId> previous_neighbors_;
+
+  Duration hang_timeout_;
+  // How long the process was seen to run since `batch_time_`.
+  Duration time_without_batch_{};
+  TimePoint batch_time_;
+  TimePoint poll_time_;
+};
+
+}  // namespace suvi
