@@ -44,6 +44,9 @@ struct SwitchLimits {
   // The buffers let a host keep sending for this long, while a failure is detected and repaired.
   Duration repair_time;
 
+  // A ToR is silent while it recovers its packets, so it accepts only what takes this long.
+  Duration max_recovery_time{};
+
   // Of the fastest host link.
   Rate host_rate;
 

@@ -14,6 +14,9 @@ namespace suvi {
 // what waits for another reason, such as an outage, so that the host's other traffic goes on. No
 // port takes room from another.
 //
+// The ports share one more limit, max_recovery_time. A quarter as much again is divided equally
+// among them, so that a port with few packets goes on when others have exhausted it.
+//
 // Release never adds to the ingress buffer: a backlog leaves the hold buffer by throttling its host
 // slightly, and never by pausing it. The accounts refer to no packet, and can be rebuilt by
 // charging those in custody.
@@ -32,6 +35,7 @@ class AdmissionLedger {
       : context_(context),
         limits_(context.limits),
         ports_(context.config.host_ports.size()),
+        reserved_recovery_time_(limits_.max_recovery_time / 4 / std::ssize(ports_)),
         accounts_(MemoryMap::CreateOnHeap(context.config.addresses.host_count() * ports_.size() *
                                           sizeof(Account))) {}
 
@@ -53,7 +57,9 @@ class AdmissionLedger {
 
   [[nodiscard]] bool HasCapacity(HostPortIndex index) const {
     return GetIngressSize(index) < limits_.ingress_buffer_size &&
-           ports_[index].memory_size < limits_.custody_memory_size;
+           ports_[index].memory_size < limits_.custody_memory_size &&
+           (recovery_time_ < limits_.max_recovery_time ||
+            ports_[index].recovery_time < reserved_recovery_time_);
   }
 
   // For a port that can keep one destination's frames back. By a dynamic threshold, congested
@@ -71,6 +77,7 @@ class AdmissionLedger {
     port.size += packet.charge;
     port.memory_size += PacketPool::GetSlotSize(packet.slot);
     ++port.packet_count;
+    AddRecoveryTime(port, EstimateRecoveryTime(packet));
   }
   static void ChargeAccount(Account& account, const Packet& packet) {
     account.size += packet.charge;
@@ -128,7 +135,20 @@ class AdmissionLedger {
     size_t held_size = 0;
     size_t memory_size = 0;
     size_t packet_count = 0;
+    Duration recovery_time{};
   };
+
+  // See journal/bugs/recovery-outlasts-hold-timeout.md for the measurements.
+  static Duration EstimateRecoveryTime(const Packet& packet) {
+    constexpr size_t kPacketTimeNs = 400;
+    constexpr size_t kBytesPerNs = 2;
+    return std::chrono::nanoseconds(kPacketTimeNs +
+                                    PacketPool::GetSlotSize(packet.slot) / kBytesPerNs);
+  }
+  void AddRecoveryTime(Port& port, Duration duration) {
+    port.recovery_time += duration;
+    recovery_time_ += duration;
+  }
 
   static void SetHeldSize(Port& port, Account& account, size_t held_size) {
     port.held_size += held_size - std::exchange(account.held_size, held_size);
@@ -140,6 +160,7 @@ class AdmissionLedger {
     port.size -= packet.charge;
     port.memory_size -= PacketPool::GetSlotSize(packet.slot);
     --port.packet_count;
+    AddRecoveryTime(port, -EstimateRecoveryTime(packet));
     if (account.held_size == 0) return;
     const size_t decay = std::min(packet.charge / kDecayDivisor + 1, account.held_size);
     SetHeldSize(port, account, std::min(account.held_size - decay, account.size));
@@ -148,6 +169,9 @@ class AdmissionLedger {
   SwitchContext& context_;
   const SwitchLimits& limits_;
   std::vector<Port> ports_;
+  // For each port.
+  Duration reserved_recovery_time_;
+  Duration recovery_time_{};
   MemoryMap accounts_;
   SentQueue confirmed_;
 };
