@@ -28,6 +28,9 @@ std::vector<RackId> ListPeers(const Evidence& evidence, RackId rack) {
     if (load.source == rack) peers.push_back(load.destination);
     if (load.destination == rack) peers.push_back(load.source);
   }
+  if (rack < evidence.hosts.notified_racks.size()) {
+    std::ranges::copy(evidence.hosts.notified_racks[rack], std::back_inserter(peers));
+  }
   // The flows of other machines' racks are unknown.
   const std::vector<bool> is_covered = ListCoveredSwitches(evidence.topology, evidence.fabric);
   for (size_t other = 0; other < evidence.topology.addresses.rack_count(); ++other) {

@@ -142,6 +142,11 @@ void MergeHosts(HostEvidence& hosts, const HostEvidence& other) {
   AddSeries(hosts.sent_packets, other.sent_packets);
   AddSeries(hosts.data_packets_to, other.data_packets_to);
   AddSeries(hosts.data_packets_from, other.data_packets_from);
+  hosts.notified_racks.resize(std::max(hosts.notified_racks.size(), other.notified_racks.size()));
+  for (size_t rack = 0; rack < other.notified_racks.size(); ++rack) {
+    Append(hosts.notified_racks[rack], other.notified_racks[rack]);
+  }
+  hosts.presumed_dependency_count += other.presumed_dependency_count;
   hosts.flow_count += other.flow_count;
   hosts.offer_end = std::max(hosts.offer_end, other.offer_end);
   Append(hosts.host_loads, other.host_loads);

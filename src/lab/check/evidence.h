@@ -313,6 +313,9 @@ struct HostEvidence {
   std::vector<uint64_t> sent_packets;
   std::vector<uint64_t> data_packets_to;
   std::vector<uint64_t> data_packets_from;
+  // See HostRecords.
+  std::vector<std::vector<RackId>> notified_racks;
+  uint64_t presumed_dependency_count = 0;
   // Flows whose source is covered: the rows of flows.csv. It is 0 in a file that lacks the field.
   uint64_t flow_count = 0;
   // ComputeFlowResultDigest of those rows, and ComputeOfferEnd; 0 in a file that lacks the field.

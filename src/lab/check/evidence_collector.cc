@@ -37,13 +37,6 @@ FabricState MakeInitialState(const Topology& topology, const std::vector<Fault>&
   return state;
 }
 
-// A repair is assumed from just before it is applied, and a failure from when it is in effect.
-bool IsRepair(const Fault& fault) {
-  return IsStart(fault.action) || fault.action == FaultAction::kResume ||
-         fault.action == FaultAction::kHeal ||
-         (fault.action == FaultAction::kSetLoss && fault.value < 1);
-}
-
 bool IsWellFormed(const WatchedFabric& fabric, SwitchId sender, const HeaderSample& sample) {
   const Topology& topology = fabric.topology;
   const size_t rack_count = topology.addresses.rack_count();
@@ -117,6 +110,7 @@ class EvidenceCollector::Implementation {
     const Duration now = GetRunTime(time);
     pending_faults_.push_back({.fault = fault, .begin = now});
     if (IsStart(fault.action)) ++cursors_[fault.target].expected_start_count;
+    // A repair is assumed from just before it is applied, and a failure from when it is in effect.
     if (IsRepair(fault)) ApplyFault(fault, now);
   }
 

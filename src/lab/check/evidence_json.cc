@@ -65,7 +65,7 @@ SUVI_FIELDS(HostLoad, host, sent, received)
 SUVI_FIELDS(HostEvidence, flow_digest, offer_end, host_loads, packets, port_failures,
             order_violations, flow_losses, sent_packets, data_packets_to, data_packets_from,
             flow_count, excused_flow_count, longest_delivery_gap, lateness, offered_bytes,
-            received_bytes, pair_loads)
+            received_bytes, pair_loads, notified_racks, presumed_dependency_count)
 SUVI_FIELDS(RunInfo, is_simulated, run_id, workload_digest)
 SUVI_FIELDS(Evidence, info, fabric, hosts)
 SUVI_FIELDS(JobResult, name, flow_count, completed_count, start, finish, lower_bound)
@@ -219,6 +219,10 @@ bool IsConsistent(const Evidence& evidence) {
          are_below(fabric.failovers, &FailoverRecord::rack, rack_count) &&
          are_below(fabric.losses, &LossRecord::rack, rack_count) &&
          are_below(fabric.input_loss_racks, std::identity(), rack_count) &&
+         std::ranges::all_of(evidence.hosts.notified_racks,
+                             [&](const std::vector<RackId>& racks) {
+                               return are_below(racks, std::identity(), rack_count);
+                             }) &&
          std::ranges::all_of(evidence.hosts.host_loads, is_valid_load) &&
          std::ranges::all_of(fabric.faults, is_valid_fault) &&
          std::ranges::all_of(fabric.hot_windows, is_valid_window);

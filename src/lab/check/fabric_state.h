@@ -35,6 +35,12 @@ inline bool IsStart(FaultAction action) {
   return action == FaultAction::kRestart || action == FaultAction::kWipe;
 }
 
+inline bool IsRepair(const Fault& fault) {
+  return IsStart(fault.action) || fault.action == FaultAction::kResume ||
+         fault.action == FaultAction::kHeal ||
+         (fault.action == FaultAction::kSetLoss && fault.value < 1);
+}
+
 enum class SwitchStatus : uint8_t { kRunning, kPaused, kDead };
 
 struct LinkStatus {

@@ -140,6 +140,10 @@ HostEvidence CollectHostEvidence(const Topology& topology, const FlowTable& flow
       return fmt::format("host {} received {} corrupted packets of no known flow", host, count);
     });
   }
+  for (const std::set<RackId>& racks : records.notified_racks) {
+    evidence.notified_racks.emplace_back(racks.begin(), racks.end());
+  }
+  evidence.presumed_dependency_count = records.presumed_dependency_count;
   SumLoad(topology, records, evidence);
   return evidence;
 }

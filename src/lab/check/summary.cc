@@ -61,7 +61,8 @@ void AddFlows(const RunResult& result, Json& summary) {
   summary["flows"] = {{"total", result.flows.size()},
                       {"completed", figures.completed_count},
                       {"peak_concurrent", figures.peak_concurrent_count},
-                      {"peak_sending", figures.peak_sending_count}};
+                      {"peak_sending", figures.peak_sending_count},
+                      {"presumed_dependencies", result.evidence.hosts.presumed_dependency_count}};
   summary["fct_s"] = ToJson(figures.completion_seconds);
   summary["slowdown"] = ToJson(figures.slowdown);
   summary["jobs"] = Json::array();

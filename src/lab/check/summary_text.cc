@@ -232,6 +232,12 @@ std::vector<std::string> FormatSummaryNotes(const Json& summary) {
         fmt::format("no result from {} machine{}, whose hosts and counters are left out: {}",
                     machines.size(), machines.size() == 1 ? "" : "s", fmt::join(machines, ", ")));
   }
+  if (const uint64_t count = summary["flows"]["presumed_dependencies"]; count > 0) {
+    notes.push_back(
+        fmt::format("{} dependencies on silent machines were presumed to have ended, so flows may "
+                    "have started before their `after` flows ended",
+                    count));
+  }
   if (summary["underlay_limited"]) {
     notes.push_back(fmt::format(
         "Underlay-limited: the network between machines set the pace, not the link rates. At the "

@@ -16,8 +16,10 @@ DrainMonitor::Totals DrainMonitor::ReadTotals() const {
     const SharedState state = fabric_.GetSharedState(id);
     totals.accepted += state.counters().accepted.Get();
     totals.delivered += state.counters().delivered.Get();
+    totals.resequenced += state.counters().resequenced.Get();
     if (state.counters().GetInCustody() != 0 && fabric_.GetProcess(id).IsAlive()) {
       totals.in_custody += fabric_.ReadCounters(id).GetInCustody();
+      totals.has_running_tor_packets |= fabric_.GetProcessStatus(id).state == SwitchState::kRunning;
     }
     for (size_t port = 0; port < state.port_count(); ++port) {
       totals.forwarded += state.GetWireCounters(port).tx_data_packets.Get();
@@ -51,10 +53,22 @@ bool DrainMonitor::IsDrained(TimePoint now) {
   }
 
   const Duration idle_timeout = GetIdleTimeout(totals);
-  if (has_hosts && deadline_ == kNever) {
-    deadline_ = now + 2 * fabric_.topology().settings.hold_timeout + 2 * idle_timeout;
+  // No kind of progress can go on for ever, whatever other clients send.
+  const uint64_t received_count = hosts_.GetReceivedCount();
+  const bool is_resequencing = totals.resequenced != resequenced_count_ &&
+                               totals.delivered - initial_totals_.delivered <= received_count;
+  if (has_hosts && (received_count != received_count_ || is_resequencing ||
+                    totals.in_custody < min_in_custody_)) {
+    received_count_ = received_count;
+    resequenced_count_ = totals.resequenced;
+    min_in_custody_ = totals.in_custody;
+    progress_time_ = now;
   }
-  return now - last_activity_time_ >= idle_timeout || now >= deadline_;
+  const Duration drain_timeout =
+      GetDrainTimeout(fabric_.topology().settings, totals.has_running_tor_packets) +
+      2 * idle_timeout;
+  return now - last_activity_time_ >= idle_timeout ||
+         (has_hosts && now - progress_time_ >= drain_timeout);
 }
 
 }  // namespace suvi

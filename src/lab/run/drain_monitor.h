@@ -11,8 +11,9 @@ class DrainMonitor {
   // Create it before the first packet. `fabric` and `hosts` must outlive it.
   DrainMonitor(const Fabric& fabric, const HostRunner& hosts);
 
-  // Call repeatedly once the flows have ended. Also returns true when the fabric has had time to
-  // give up every packet, because a paused ToR or another client can keep it from emptying.
+  // Call repeatedly once the flows have ended. Also returns true when the fabric has made no
+  // progress for long enough to give up every packet, because a paused ToR or another client can
+  // keep it from emptying.
   bool IsDrained(TimePoint now);
   // When IsDrained last saw traffic or packets in custody.
   [[nodiscard]] TimePoint last_activity_time() const { return last_activity_time_; }
@@ -21,8 +22,10 @@ class DrainMonitor {
   struct Totals {
     uint64_t accepted = 0;
     uint64_t delivered = 0;
+    uint64_t resequenced = 0;
     uint64_t in_custody = 0;
     uint64_t forwarded = 0;
+    bool has_running_tor_packets = false;
   };
 
   [[nodiscard]] Totals ReadTotals() const;
@@ -33,9 +36,13 @@ class DrainMonitor {
   const HostRunner& hosts_;
   const Totals initial_totals_;
   const Duration round_trip_;
-  TimePoint deadline_ = kNever;
+  TimePoint progress_time_;
   TimePoint last_activity_time_;
   uint64_t activity_count_ = UINT64_MAX;
+  // At `progress_time_`.
+  uint64_t received_count_ = UINT64_MAX;
+  uint64_t resequenced_count_ = 0;
+  uint64_t min_in_custody_ = 0;
 };
 
 }  // namespace suvi

@@ -48,8 +48,9 @@ int64_t GetLeadBatchCount(const Topology& topology) {
 
 }  // namespace
 
-HostRunner::HostRunner(const Fabric& fabric, const FlowTable& flows, uint64_t run_id)
-    : session_(fabric.topology(), flows, MakeTrafficOptions(fabric, run_id)),
+HostRunner::HostRunner(const Fabric& fabric, const FlowTable& flows, uint64_t run_id,
+                       Duration last_repair_time)
+    : session_(fabric.topology(), flows, MakeTrafficOptions(fabric, run_id, last_repair_time)),
       host_loops_(fabric.topology().addresses.host_count()) {
   const Topology& topology = fabric.topology();
   const Duration batch_interval = topology.settings.batch_interval.value();
@@ -78,7 +79,8 @@ HostRunner::HostRunner(const Fabric& fabric, const FlowTable& flows, uint64_t ru
   }
 }
 
-TrafficOptions HostRunner::MakeTrafficOptions(const Fabric& fabric, uint64_t run_id) {
+TrafficOptions HostRunner::MakeTrafficOptions(const Fabric& fabric, uint64_t run_id,
+                                              Duration last_repair_time) {
   const Topology& topology = fabric.topology();
   const std::vector<Ipv4Address> machines = ListMachines(topology);
   const auto get_machine = [&](SwitchId id) -> uint32_t {
@@ -88,6 +90,7 @@ TrafficOptions HostRunner::MakeTrafficOptions(const Fabric& fabric, uint64_t run
   TrafficOptions options{.run_id = run_id,
                          .local_machine = get_machine(fabric.local_switches().front()),
                          .lead_batch_count = GetLeadBatchCount(topology),
+                         .last_repair_time = last_repair_time,
                          .wake_host = [this](HostIndex host) { host_loops_[host]->Wake(); }};
   for (size_t rack = 0; rack < topology.addresses.rack_count(); ++rack) {
     options.rack_machines.push_back(get_machine(rack));

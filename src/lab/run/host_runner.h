@@ -13,7 +13,8 @@ class HostRunner {
  public:
   // `fabric` and `flows` must outlive the runner. Throws InputError if a flow uses a TAP port, and
   // OperationError if the descriptor limit is too low.
-  HostRunner(const Fabric& fabric, const FlowTable& flows, uint64_t run_id);
+  HostRunner(const Fabric& fabric, const FlowTable& flows, uint64_t run_id,
+             Duration last_repair_time);
 
   // Connects the hosts at once. Their flows count from `start_time`.
   void Start(TimePoint start_time);
@@ -27,7 +28,8 @@ class HostRunner {
   [[nodiscard]] uint64_t GetReceivedCount() const;
 
  private:
-  TrafficOptions MakeTrafficOptions(const Fabric& fabric, uint64_t run_id);
+  TrafficOptions MakeTrafficOptions(const Fabric& fabric, uint64_t run_id,
+                                    Duration last_repair_time);
 
   TrafficSession session_;
   std::vector<std::unique_ptr<HostLoop>> loops_;

@@ -125,6 +125,11 @@ Duration GetLastStart(const FlowTable& flows) {
   return last_start;
 }
 
+Duration GetLastRepairTime(std::span<const Fault> faults) {
+  const auto repair = std::find_if(faults.rbegin(), faults.rend(), IsRepair);
+  return repair == faults.rend() ? Duration::zero() : repair->time;
+}
+
 std::string FormatStatus(Duration elapsed, const TrafficProgress& progress,
                          std::string_view activity) {
   std::string status =
@@ -146,7 +151,7 @@ Observations RunTraffic(const Fabric& fabric, const FlowTable& flows, const RunO
   constexpr Duration kCheckInterval = std::chrono::milliseconds(20);
   // Keeps one short stall from deciding cpu_limited in a very short run.
   constexpr Duration kActivityMargin = std::chrono::seconds(1);
-  HostRunner hosts(fabric, flows, run_id);
+  HostRunner hosts(fabric, flows, run_id, GetLastRepairTime(options.faults));
   DrainMonitor drain_monitor(fabric, hosts);
   const TimePoint start_time = ChooseStartTime(fabric, options);
   const TimePoint earliest_end_time = start_time + GetLastStart(flows);

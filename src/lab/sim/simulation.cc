@@ -31,6 +31,16 @@ bool IsDrained(const SimulatedFabric& fabric) {
                       });
 }
 
+// Grows whenever a new packet reaches its host, or waits for an earlier one at its last ToR.
+uint64_t CountArrivals(const SimulatedFabric& fabric) {
+  uint64_t count = 0;
+  for (const SimulatedSwitch& process : fabric.switches()) {
+    const SwitchCounters& counters = process.shared_state().counters();
+    count += counters.delivered.Get() + counters.resequenced.Get();
+  }
+  return count;
+}
+
 // Advances a fabric, and stops at each time at which a fault or a poll of the collector is due.
 class RunClock {
  public:
@@ -42,6 +52,7 @@ class RunClock {
         poll_time_(fabric.now()) {}
 
   [[nodiscard]] Duration GetElapsedTime() const { return fabric_.now() - start_time_; }
+  [[nodiscard]] size_t pending_fault_count() const { return faults_.size(); }
 
   void Advance() {
     const TimePoint now = fabric_.now();
@@ -88,11 +99,19 @@ SimulationResult SimulateRun(SimulatedFabric& fabric, const FlowTable& flows,
   };
 
   while (!traffic.session().IsFinished()) advance();
-  // A ToR that runs gives up its packets after hold_timeout without progress.
-  const Duration drain_deadline = clock.GetElapsedTime() +
-                                  2 * fabric.topology().settings.hold_timeout +
-                                  100 * fabric.probe_period();
-  while (!IsDrained(fabric) && clock.GetElapsedTime() < drain_deadline) advance();
+  const auto get_drain_timeout = [&] {
+    return GetDrainTimeout(fabric.topology().settings, !fabric.IsIdle()) +
+           100 * fabric.probe_period();
+  };
+  Duration progress_time = clock.GetElapsedTime();
+  const auto get_progress = [&] {
+    return std::pair(CountArrivals(fabric), clock.pending_fault_count());
+  };
+  while (!IsDrained(fabric) && clock.GetElapsedTime() < progress_time + get_drain_timeout()) {
+    const auto progress = get_progress();
+    advance();
+    if (get_progress() != progress) progress_time = clock.GetElapsedTime();
+  }
 
   HostRecords records = traffic.session().TakeRecords(fabric.now());
   RunResult run = EvaluateRun(fabric.topology(), flows, records, collector.Finish(fabric.now()),

@@ -20,8 +20,9 @@ DependencyGraph::DependencyGraph(const FlowTable& flows) : flows_(flows) {
   }
 }
 
-// Kahn's algorithm. Returns, for each event, the number of its prerequisites that never occur.
-std::vector<uint32_t> DependencyGraph::CountUnreachablePrerequisites() const {
+// Kahn's algorithm.
+std::vector<uint32_t> DependencyGraph::VisitInOrder(
+    const std::function<void(EventIndex)>& visit) const {
   std::vector<uint32_t> counts(event_count());
   std::vector<EventIndex> reached;
   for (FlowIndex flow = 0; flow < flows_.size(); ++flow) {
@@ -35,6 +36,7 @@ std::vector<uint32_t> DependencyGraph::CountUnreachablePrerequisites() const {
   while (!reached.empty()) {
     const EventIndex event = reached.back();
     reached.pop_back();
+    visit(event);
     for (const FlowIndex dependent : GetDependents(event)) decrement_count(dependent);
     if (event < flows_.size() && flows_[event].job != kNoJob) {
       decrement_count(GetJobEvent(flows_[event].job));
@@ -45,7 +47,7 @@ std::vector<uint32_t> DependencyGraph::CountUnreachablePrerequisites() const {
 
 std::optional<FlowIndex> DependencyGraph::FindFlowInCycle() const {
   if (dependents_.empty()) return std::nullopt;
-  const std::vector<uint32_t> counts = CountUnreachablePrerequisites();
+  const std::vector<uint32_t> counts = VisitInOrder([](EventIndex) {});
   std::optional<FlowIndex> current;
   std::vector<FlowIndex> blocked_members(flows_.job_names().size());
   for (FlowIndex flow = flows_.size(); flow-- > 0;) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "lab/workload/flow_table.h"
@@ -29,9 +30,11 @@ class DependencyGraph {
   // Returns a flow that waits for itself, directly or not.
   [[nodiscard]] std::optional<FlowIndex> FindFlowInCycle() const;
 
- private:
-  [[nodiscard]] std::vector<uint32_t> CountUnreachablePrerequisites() const;
+  // Calls `visit` for each event after all of its prerequisites. Returns, for each event, the
+  // number of its prerequisites that never occur.
+  std::vector<uint32_t> VisitInOrder(const std::function<void(EventIndex)>& visit) const;
 
+ private:
   const FlowTable& flows_;
   std::vector<uint32_t> offsets_;
   std::vector<FlowIndex> dependents_;

@@ -8,9 +8,11 @@ constexpr size_t kMaxEntriesPerPoll = 1024;
 
 }  // namespace
 
-DependencyTracker::DependencyTracker(const FlowTable& flows, const HostPlacement& placement,
-                                     Duration silence_timeout, ReleaseFunction release)
-    : flows_(flows),
+DependencyTracker::DependencyTracker(const Topology& topology, const FlowTable& flows,
+                                     const HostPlacement& placement, Duration silence_timeout,
+                                     Duration last_repair_time, ReleaseFunction release)
+    : topology_(topology),
+      flows_(flows),
       placement_(placement),
       graph_(flows),
       silence_timeout_(silence_timeout),
@@ -18,7 +20,8 @@ DependencyTracker::DependencyTracker(const FlowTable& flows, const HostPlacement
       open_dependency_counts_(flows.has_dependencies() ? flows.size() : 0),
       open_member_counts_(flows.job_names().size()),
       open_part_counts_(flows.job_names().size()),
-      peers_(placement.active_hosts.size()) {
+      peers_(placement.active_hosts.size()),
+      earliest_silence_time_(last_repair_time) {
   if (placement.active_hosts[placement.local_machine].empty()) return;
   for (uint32_t machine = 0; machine < peers_.size(); ++machine) {
     if (machine == placement.local_machine || placement.active_hosts[machine].empty()) continue;
@@ -45,6 +48,14 @@ DependencyTracker::DependencyTracker(const FlowTable& flows, const HostPlacement
         peers_[GetMachine(flow)].awaited_events.insert(graph_.GetJobEvent(job)).second) {
       ++open_part_counts_[job];
     }
+  }
+  for (const Peer& peer : peers_) {
+    for (const EventIndex event : peer.awaited_events) known_ends_[event] = kPendingEnd;
+  }
+  for (EventIndex event = 0; has_peers_ && event < graph_.event_count(); ++event) {
+    const bool is_local = event < flows.size() ? GetMachine(event) == placement.local_machine
+                                               : open_member_counts_[event - flows.size()] > 0;
+    if (is_local && !graph_.GetDependents(event).empty()) known_ends_[event] = kPendingEnd;
   }
 }
 
@@ -86,6 +97,7 @@ void DependencyTracker::EndLocalEvent(EventIndex event, Duration now, NoticeQueu
 void DependencyTracker::ApplyEvent(EventIndex event, Duration now) {
   if (event == finish_event()) return;
   if (event >= flows_.size() && --open_part_counts_[event - flows_.size()] != 0) return;
+  if (has_peers_) known_ends_[event] = now;
   std::vector<FlowIndex> released_flows;
   for (const FlowIndex dependent : graph_.GetDependents(event)) {
     if (GetMachine(dependent) == placement_.local_machine &&
@@ -118,6 +130,22 @@ HostIndex DependencyTracker::DrawHost(uint32_t machine) {
   return hosts[random_.DrawBelow(hosts.size())];
 }
 
+void DependencyTracker::RecordArrival(HostIndex source, Duration now) {
+  // Rarely written, so that the threads keep its cache line shared.
+  SharedValue<Duration>& time = peers_[placement_.host_machines[source]].last_arrival_time;
+  if (now - time.Get() > silence_timeout_ / 16) time.Set(now);
+}
+
+void DependencyTracker::ReportBacklog(Duration now, NoticeQueue& output) {
+  const std::scoped_lock lock(mutex_);
+  earliest_silence_time_ = std::max(earliest_silence_time_, now);
+  for (uint32_t machine = 0; machine < peers_.size(); ++machine) {
+    if (machine != placement_.local_machine && !placement_.active_hosts[machine].empty()) {
+      output.push_back({NoticeKind::kBacklog, DrawHost(machine)});
+    }
+  }
+}
+
 void DependencyTracker::HandleNotice(const Notice& notice, Duration now, NoticeQueue& output) {
   const std::scoped_lock lock(mutex_);
   Peer& peer = peers_[placement_.host_machines[notice.peer]];
@@ -132,6 +160,8 @@ void DependencyTracker::HandleNotice(const Notice& notice, Duration now, NoticeQ
       output.push_back({NoticeKind::kEvent, notice.peer, peer.log[entry], entry});
     }
     output.push_back({NoticeKind::kPollReply, notice.peer});
+  } else if (notice.kind == NoticeKind::kBacklog) {
+    earliest_silence_time_ = std::max(earliest_silence_time_, now);
   }
 }
 
@@ -149,19 +179,42 @@ void DependencyTracker::PollMachines(HostIndex host, uint64_t round_index, Durat
     }
     if (local_hosts[MixBits(round_index << 32 | machine) % local_hosts.size()] != host) continue;
     if (!peer.first_unanswered_poll) peer.first_unanswered_poll = now;
-    if (now - *peer.first_unanswered_poll < silence_timeout_) {
-      output.push_back({NoticeKind::kPoll, DrawHost(machine), 0, peer.contiguous_count});
-      continue;
+    const Duration silence = now - std::max({*peer.first_unanswered_poll,
+                                             peer.last_arrival_time.Get(), earliest_silence_time_});
+    if (silence < silence_timeout_) {
+      peer.is_presumed_finished = false;
+    } else if (!peer.is_presumed_finished) {
+      PresumeOverdueEvents(machine, round_index, now);
     }
-    for (const EventIndex event : std::exchange(peer.awaited_events, {})) ApplyEvent(event, now);
+    if (!peer.is_presumed_finished) {
+      output.push_back({NoticeKind::kPoll, DrawHost(machine), 0, peer.contiguous_count});
+    }
   }
+}
+
+void DependencyTracker::PresumeOverdueEvents(uint32_t machine, uint64_t round_index, Duration now) {
+  if (std::exchange(earliest_ends_round_, round_index) != round_index) {
+    earliest_ends_ =
+        ComputeEarliestEnds(topology_, flows_, graph_, placement_.host_machines, known_ends_);
+  }
+  const auto is_overdue = [&](EventIndex event) {
+    return now - earliest_ends_[{machine, event}] >= silence_timeout_;
+  };
+  Peer& peer = peers_[machine];
+  absl::erase_if(peer.awaited_events, [&](EventIndex event) {
+    if (event == finish_event() || !is_overdue(event)) return false;
+    ApplyEvent(event, now);
+    ++presumed_event_count_;
+    return true;
+  });
+  peer.is_presumed_finished = is_overdue(finish_event());
 }
 
 bool DependencyTracker::IsFinished() const {
   if (open_flow_count_ != 0) return false;
   const std::scoped_lock lock(mutex_);
   return !has_peers_ || (is_finish_published_ && std::ranges::all_of(peers_, [](const Peer& peer) {
-                           return peer.awaited_events.empty();
+                           return peer.awaited_events.empty() || peer.is_presumed_finished;
                          }));
 }
 

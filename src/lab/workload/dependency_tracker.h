@@ -2,8 +2,9 @@
 //
 // On one machine that takes no packet. For each other machine the tracker keeps a log of the local
 // events that concern it: the end of a flow, of the local part of a job, and of all local flows. It
-// sends each entry once as a notice. A machine that still waits polls for the entries it lacks, and
-// treats all of a silent machine's events as ended, so a lost notice only costs time.
+// sends each entry once as a notice. A machine that still waits polls for the entries it lacks, so
+// a lost notice only costs time. While a machine is silent, each of its events is presumed once it
+// is overdue by the silence timeout.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -14,7 +15,7 @@
 #include <mutex>
 
 #include "base/random.h"
-#include "lab/workload/dependency_graph.h"
+#include "lab/workload/earliest_ends.h"
 #include "lab/workload/host_frames.h"
 
 namespace suvi {
@@ -36,13 +37,19 @@ class DependencyTracker {
  public:
   using ReleaseFunction = std::function<void(std::span<const FlowIndex> flows, Duration now)>;
 
-  // `flows` and `placement` must outlive the tracker.
-  DependencyTracker(const FlowTable& flows, const HostPlacement& placement,
-                    Duration silence_timeout, ReleaseFunction release);
+  // `topology`, `flows` and `placement` must outlive the tracker. No silence counts before
+  // `last_repair_time`.
+  DependencyTracker(const Topology& topology, const FlowTable& flows,
+                    const HostPlacement& placement, Duration silence_timeout,
+                    Duration last_repair_time, ReleaseFunction release);
 
   // Call once for each flow with a local source.
   void EndFlow(FlowIndex flow, Duration now, NoticeQueue& output);
-  // Takes a notice of kind kEvent, kPoll or kPollReply.
+  // Any packet from `source` shows that its machine is alive.
+  void RecordArrival(HostIndex source, Duration now);
+  // Sends kBacklog to every other machine.
+  void ReportBacklog(Duration now, NoticeQueue& output);
+  // Takes a notice of kind kEvent, kPoll, kPollReply or kBacklog.
   void HandleNotice(const Notice& notice, Duration now, NoticeQueue& output);
   // Polls the machines that `host` is responsible for in poll round `round_index`. That varies, so
   // that a dead rack does not hide its machine.
@@ -50,6 +57,8 @@ class DependencyTracker {
 
   [[nodiscard]] bool has_peers() const { return has_peers_; }
   [[nodiscard]] bool IsFinished() const;
+  // No host may be running.
+  [[nodiscard]] uint64_t presumed_event_count() const { return presumed_event_count_; }
 
  private:
   struct Peer {
@@ -59,6 +68,9 @@ class DependencyTracker {
     absl::flat_hash_set<uint32_t> later_entries;
     absl::flat_hash_set<EventIndex> awaited_events;
     std::optional<Duration> first_unanswered_poll;
+    SharedValue<Duration> last_arrival_time;
+    // Only until it is heard again.
+    bool is_presumed_finished = false;
   };
 
   [[nodiscard]] EventIndex finish_event() const { return graph_.event_count(); }
@@ -71,7 +83,9 @@ class DependencyTracker {
   void Publish(uint32_t machine, EventIndex event, NoticeQueue& output);
   void PublishFinish(NoticeQueue& output);
   HostIndex DrawHost(uint32_t machine);
+  void PresumeOverdueEvents(uint32_t machine, uint64_t round_index, Duration now);
 
+  const Topology& topology_;
   const FlowTable& flows_;
   const HostPlacement& placement_;
   const DependencyGraph graph_;
@@ -87,6 +101,14 @@ class DependencyTracker {
   std::vector<uint32_t> open_member_counts_;
   std::vector<uint32_t> open_part_counts_;
   std::vector<Peer> peers_;
+  // When the events that are local or awaited ended, or kPendingEnd. Empty without peers.
+  absl::flat_hash_map<EventIndex, Duration> known_ends_;
+  // Computed once in a poll round.
+  EarliestEnds earliest_ends_;
+  std::optional<uint64_t> earliest_ends_round_;
+  // Until then, a fault or a backlog can have held up every answer.
+  Duration earliest_silence_time_;
+  uint64_t presumed_event_count_ = 0;
   bool is_finish_published_ = false;
   Random random_{0};
 };

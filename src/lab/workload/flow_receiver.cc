@@ -48,7 +48,7 @@ void FlowReceiver::HandleData(const DataPacket& packet, Duration now) {
 
 void FlowReceiver::AnswerQuery(FlowIndex flow) {
   notices_.push_back({IsComplete(flow) ? NoticeKind::kCompleted : NoticeKind::kIncomplete,
-                      context_.flows[flow].source, flow});
+                      context_.flows[flow].source, flow, 1});
 }
 
 void FlowReceiver::RecordGap(const DataPacket& packet, Duration now) {

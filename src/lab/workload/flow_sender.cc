@@ -9,6 +9,8 @@ namespace {
 
 // Queries back off exponentially, up to this many query intervals.
 constexpr uint32_t kMaxQueryBackoff = 8;
+// To one destination in a query interval. Flows that wait in a backlog would otherwise multiply it.
+constexpr uint32_t kMaxQueryCount = 4;
 
 }  // namespace
 
@@ -87,15 +89,28 @@ void FlowSender::HandleOverdueFlows(Duration now) {
     awaited_outcomes_.pop_front();
     if (CheckLiveness(flow, now)) {
       const uint32_t attempt = timeout_count + 1;
-      if (std::has_single_bit(attempt) || attempt % kMaxQueryBackoff == 0) {
-        notices_.push_back({NoticeKind::kQuery, context_.flows[flow].destination, flow});
-      }
-      awaited_outcomes_.push_back({now + context_.query_interval, flow, attempt});
+      const bool is_query_due = std::has_single_bit(attempt) || attempt % kMaxQueryBackoff == 0;
+      const bool is_deferred = is_query_due && !TrySendQuery(flow, now);
+      awaited_outcomes_.push_back(
+          {now + context_.query_interval, flow, is_deferred ? timeout_count : attempt});
     } else {
       EndFlow(flow, FlowState::kIncomplete, now);
     }
     DiscardEndedOutcomes();
   }
+}
+
+bool FlowSender::TrySendQuery(FlowIndex flow, Duration now) {
+  const HostIndex destination = context_.flows[flow].destination;
+  Liveness& liveness = destinations_[destination];
+  if (now >= liveness.next_query_time || now < liveness.unlimited_query_time) {
+    liveness.query_credit = kMaxQueryCount;
+    liveness.next_query_time = now + context_.query_interval;
+  }
+  if (liveness.query_credit == 0) return false;
+  --liveness.query_credit;
+  notices_.push_back({NoticeKind::kQuery, destination, flow});
+  return true;
 }
 
 bool FlowSender::CheckLiveness(FlowIndex flow, Duration now) {
@@ -122,6 +137,9 @@ void FlowSender::HandleNotice(const Notice& notice, Duration now) {
       context_.flows[flow].source != host_ ||
       GetRecord(flow).sent_packets != context_.flows[flow].GetPacketCount()) {
     return;
+  }
+  if (notice.value != 0 && GetRecord(flow).state == FlowState::kStarted) {
+    destinations_[notice.peer].unlimited_query_time = now + 2 * context_.query_interval;
   }
   if (notice.kind == NoticeKind::kIncomplete) {
     const std::scoped_lock lock(context_.gap_mutex);

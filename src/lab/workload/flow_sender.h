@@ -54,6 +54,11 @@ class FlowSender {
   struct Liveness {
     Duration last_notice_time{};
     Duration next_ping_time{};
+    // Queries that may still be sent before `next_query_time`.
+    uint32_t query_credit = 0;
+    Duration next_query_time{};
+    // Until then, answers have shown that queries are needed, so they need no credit.
+    Duration unlimited_query_time{};
   };
 
   void TakeReleasedFlows();
@@ -62,6 +67,8 @@ class FlowSender {
   // Returns false if the destination counts as dead. Pings it if nothing has arrived from it
   // recently.
   bool CheckLiveness(FlowIndex flow, Duration now);
+  // Returns false if the destination of `flow` has had its queries for this query interval.
+  bool TrySendQuery(FlowIndex flow, Duration now);
   void EndFlow(FlowIndex flow, FlowState state, Duration now);
   void DiscardEndedOutcomes();
   [[nodiscard]] SenderRecord& GetRecord(FlowIndex flow) const {

@@ -241,7 +241,7 @@ ReceivedFrame FrameCodec::ParseNotice(HostIndex receiver, Bytes packet) const {
   const uint16_t kind = Load16(&payload[12]);
   const Notice notice{static_cast<NoticeKind>(kind), addresses_.GetHostIndex(*source),
                       Load32(&payload[4]), Load32(&payload[8])};
-  if (notice.kind == NoticeKind::kQuery || kind > static_cast<uint16_t>(NoticeKind::kPollReply) ||
+  if (notice.kind == NoticeKind::kQuery || kind > static_cast<uint16_t>(NoticeKind::kBacklog) ||
       Load16(&payload[14]) != ComputeNoticeCheck(notice) || !HasIntactUdpHeader(packet) ||
       Load32(&packet[kDestinationOffset]) != hosts_[receiver].address) {
     return UnusableFrame::kCorrupted;

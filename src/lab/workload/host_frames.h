@@ -23,13 +23,15 @@ namespace suvi {
 
 enum class NoticeKind : uint8_t {
   kQuery,       // Asks for the outcome of flow `subject`, in order behind that flow's data.
-  kCompleted,   // All packets of flow `subject` arrived.
+  kCompleted,   // All packets of flow `subject` arrived. `value` is 1 in answer to a query.
   kIncomplete,  // A query arrived, and packets of flow `subject` did not.
   kPing,
   kPong,
+  // The kinds from here on go to any host of another machine.
   kEvent,  // Event `subject` occurred; it is entry `value` of the sending machine's log.
   kPoll,   // Asks for the log from entry `value` on.
   kPollReply,
+  kBacklog,  // Data has had to wait for the sending host, and still arrives there.
 };
 
 struct Notice {

@@ -53,6 +53,12 @@ void HostRecords::Merge(const HostRecords& other) {
     AddRecords(other.rack_load[rack], rack_load[rack]);
   }
   gaps.insert(gaps.end(), other.gaps.begin(), other.gaps.end());
+  notified_racks.resize(std::max(notified_racks.size(), other.notified_racks.size()));
+  for (size_t rack = 0; rack < other.notified_racks.size(); ++rack) {
+    notified_racks[rack].insert(other.notified_racks[rack].begin(),
+                                other.notified_racks[rack].end());
+  }
+  presumed_dependency_count += other.presumed_dependency_count;
   loss_notice_times.insert(other.loss_notice_times.begin(), other.loss_notice_times.end());
   pair_loads.insert(pair_loads.end(), other.pair_loads.begin(), other.pair_loads.end());
   port_failures.insert(port_failures.end(), other.port_failures.begin(), other.port_failures.end());

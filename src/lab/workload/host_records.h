@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/switch_counters.h"
@@ -134,6 +135,10 @@ struct HostRecords {
   std::vector<SequenceGap> gaps;
   // When each flow's sender first had the receiver's answer that packets were missing.
   std::map<FlowIndex, Duration> loss_notice_times;
+  // Indexed by RackId: the racks to which its hosts sent notices for another machine.
+  std::vector<std::set<RackId>> notified_racks;
+  // Flows and jobs of silent machines that were taken for ended, to release their dependents.
+  uint64_t presumed_dependency_count = 0;
 
   Duration bin_width{};
   // Indexed by RackId, then by time / bin_width. All racks have the same number of bins.

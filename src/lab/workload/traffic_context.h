@@ -57,7 +57,7 @@ struct TrafficContext {
   // By HostIndex: its flows without dependencies, until the host takes them.
   std::vector<std::vector<FlowIndex>> independent_flows;
   std::vector<HostSharedState> shared_states;
-  // When any local host last received data, to within query_interval.
+  // When any local host last received data, to within query_interval, or a kBacklog notice.
   SharedValue<Duration> last_delivery_time;
   std::mutex port_failure_mutex;
   // Also guards HostRecords::loss_notice_times.

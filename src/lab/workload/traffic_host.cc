@@ -67,6 +67,7 @@ class TrafficHost::Implementation {
     if (const auto* packet = std::get_if<DataPacket>(&parsed)) {
       ++totals_.received_packets;
       receiver_.HandleData(*packet, now);
+      if (context_.tracker.has_peers()) ReportProgress(*packet, now);
     } else if (const auto* notice = std::get_if<Notice>(&parsed)) {
       ++totals_.received_packets;
       ++totals_.received_notices;
@@ -126,6 +127,8 @@ class TrafficHost::Implementation {
   }
 
  private:
+  static constexpr int kReportsPerSilenceTimeout = 4;
+
   [[nodiscard]] bool HasFrame() const {
     return must_announce_ || arp_request_ || !notices_.empty() || sender_.has_ready_flow();
   }
@@ -150,14 +153,36 @@ class TrafficHost::Implementation {
     ++totals_.sent_packets;
     if (notices_.empty()) return sender_.WriteFrame(now, buffer);
     ++totals_.sent_notices;
+    if (notices_.front().kind >= NoticeKind::kEvent) {
+      context_.records.notified_racks[context_.codec.GetRack(index_)].insert(
+          context_.codec.GetRack(notices_.front().peer));
+    }
     const size_t frame_size = context_.codec.WriteNotice(index_, notices_.front(), buffer);
     notices_.pop_front();
     return frame_size;
   }
 
+  // Senders and notices wait behind a backlog for any time, and only its receiver sees that it
+  // moves.
+  void ReportProgress(const DataPacket& packet, Duration now) {
+    context_.tracker.RecordArrival(context_.flows[packet.flow].source, now);
+    if (packet.send_time_us) {
+      const auto delay_us =
+          static_cast<int32_t>(now / std::chrono::microseconds(1) - *packet.send_time_us);
+      if (std::chrono::microseconds(delay_us) >= context_.query_interval) last_delay_time_ = now;
+    } else if (packet.sequence + 1 < context_.flows[packet.flow].GetPacketCount()) {
+      last_delay_time_ = now;  // No packet of this flow is long enough to show its delay.
+    }
+    if (now < next_report_time_ || now - context_.silence_timeout > last_delay_time_) return;
+    next_report_time_ = now + context_.silence_timeout / kReportsPerSilenceTimeout;
+    context_.tracker.ReportBacklog(now, notices_);
+  }
+
   void HandleNotice(const Notice& notice, Duration now) {
+    if (context_.tracker.has_peers()) context_.tracker.RecordArrival(notice.peer, now);
     switch (notice.kind) {
       case NoticeKind::kQuery:
+        last_delay_time_ = now;
         receiver_.AnswerQuery(notice.subject);
         break;
       case NoticeKind::kPing:
@@ -168,6 +193,10 @@ class TrafficHost::Implementation {
       case NoticeKind::kPong:
         sender_.HandleNotice(notice, now);
         break;
+      case NoticeKind::kBacklog:
+        context_.last_delivery_time.Set(now);
+        context_.shared_states[notice.peer].last_delivery_time.Set(now);
+        [[fallthrough]];
       case NoticeKind::kEvent:
       case NoticeKind::kPoll:
       case NoticeKind::kPollReply:
@@ -195,6 +224,9 @@ class TrafficHost::Implementation {
   // Since when a flow has been ready with no call of PollFrame.
   Duration blocked_since_ = Duration::max();
   Duration next_poll_time_ = Duration::max();
+  // When a late packet or a query last showed that data waits for this host.
+  Duration last_delay_time_ = Duration::min();
+  Duration next_report_time_{};
 };
 
 TrafficHost::TrafficHost(TrafficContext& context, HostIndex index)

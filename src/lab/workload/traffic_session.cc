@@ -62,7 +62,7 @@ TrafficContext::TrafficContext(const Topology& fabric_topology, const FlowTable&
       query_interval(GetQueryInterval(topology.settings)),
       // A packet and its answer can each be held for hold_timeout and still arrive.
       silence_timeout(2 * topology.settings.hold_timeout + 4 * query_interval),
-      tracker(flows, placement, silence_timeout,
+      tracker(topology, flows, placement, silence_timeout, options.last_repair_time,
               [this](std::span<const FlowIndex> released_flows, Duration now) {
                 ReleaseFlows(*this, released_flows, now);
               }),
@@ -75,6 +75,7 @@ TrafficContext::TrafficContext(const Topology& fabric_topology, const FlowTable&
     records.host_loads.push_back({.host = host});
   }
   records.rack_load.resize(topology.addresses.rack_count());
+  records.notified_racks.resize(topology.addresses.rack_count());
   records.bin_width = kProbePeriodsPerBin * topology.settings.probe_period.value();
 }
 
@@ -122,6 +123,7 @@ bool TrafficSession::IsFinished() const { return context_->tracker.IsFinished();
 HostRecords TrafficSession::TakeRecords(TimePoint now) {
   HostRecords records = std::move(context_->records);
   records.duration = std::max(now - context_->options.start_time, Duration::zero());
+  records.presumed_dependency_count = context_->tracker.presumed_event_count();
   for (HostIndex host = 0; host < hosts_.size(); ++host) {
     if (hosts_[host]) records.hosts[host] = std::exchange(hosts_[host], nullptr)->totals();
   }

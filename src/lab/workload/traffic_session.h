@@ -22,10 +22,18 @@ struct TrafficOptions {
   uint32_t local_machine = 0;
   // Hosts run this many configured batch intervals ahead of their links.
   int64_t lead_batch_count = 1;
+  // The last scheduled repair. Until then, a silent machine may only be cut off.
+  Duration last_repair_time{};
   // Called when a dependency ends, with a host whose deadline may have moved earlier. It runs
   // inside a call to any host, on that host's thread, and must not call a host itself.
   std::function<void(HostIndex)> wake_host = [](HostIndex) {};
 };
+
+// Returns how long a driver drains without progress. A running ToR can hold a packet for several
+// hold_timeouts, as for a rack that is restarting; a paused one holds its packets for any time.
+inline Duration GetDrainTimeout(const Settings& settings, bool has_running_tor_packets) {
+  return (has_running_tor_packets ? 8 : 2) * settings.hold_timeout;
+}
 
 struct TrafficProgress {
   // Flows whose source is local.

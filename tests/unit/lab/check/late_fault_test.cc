@@ -77,5 +77,17 @@ TEST_F(LateFaultTest, WipeExcusesNoLossThatWasKnownBefore) {
   ExpectOutcome(Outcome::kFail);
 }
 
+TEST_F(LateFaultTest, OutageExplainsOnlyRacksThatWereSentTo) {
+  run.Inject("kill", "tor-1-1");
+  run.Advance(600);
+  run.LosePacket(0, LossReason::kHoldTimeout);
+  Evidence evidence = run.Finish().evidence;
+  evidence.hosts.notified_racks = {{run.GetId("tor-1-0")}, {run.GetId("tor-1-1")}};
+  EXPECT_THAT(JudgeAccounting(evidence), FailsWith("hold_timeout"));
+  evidence.hosts.notified_racks = {{run.GetId("tor-1-1")}};
+  EXPECT_THAT(JudgeAccounting(evidence), Passes());
+  EXPECT_THAT(JudgeOrder(evidence), FailsWith("lost 1"));
+}
+
 }  // namespace
 }  // namespace suvi

@@ -1,0 +1,10 @@
+# One partition cancelled every later dependency between two machines
+
+- **Found by:** a model's independent test of verdicts, results and input files.
+- **Symptom:** After a partition from 0.5 s to 18 s, a flow started at 16 s although its `after` flow started at 22 s. Nothing said so.
+- **Cause:** A silence of 14 s applied all awaited events of that machine, for good.
+- **Fix:** Silence counts from the last scheduled repair. An event is presumed only when it is overdue by the silence timeout, from its earliest end
+  by the flow file and the known ends. Polls go on, so the waiting resumes after a partition. The result counts and notes presumed dependencies.
+- **Cost:** After a machine is destroyed, each step that depends on it takes a silence timeout. An unscheduled partition that outlasts an overdue flow
+  still releases its dependents, since it cannot be told from a destroyed machine.
+- **Test:** `RemoteProgressTest`, `test_dependency_waits_for_a_scheduled_repair`.

@@ -1,0 +1,86 @@
+// Hosts tell a backlog or a partition from a dead machine, and do not add to a backlog.
+#include <fmt/format.h>
+
+#include "ideal_network.h"
+
+namespace suvi {
+namespace {
+
+using std::chrono::seconds;
+using Packet = IdealNetwork::Packet;
+
+// Delivers the frames of host 0 in order, one in every two seconds.
+void ThrottleFirstHost(IdealNetwork& network) {
+  network.on_send = [&network, free_time = Duration()](Packet& packet) mutable {
+    if (packet.source != 0) return;
+    if (!packet.is_notice()) free_time += seconds(2);
+    packet.delays = {std::max(free_time - network.elapsed(), IdealNetwork::kDelay)};
+  };
+}
+
+void PartitionUntil(IdealNetwork& network, Duration end) {
+  network.on_send = [&network, end](Packet& packet) {
+    const bool is_remote = (packet.source < 32) != (packet.frame[32] < 8);
+    if (is_remote && network.elapsed() < end) packet.delays.clear();
+  };
+}
+
+std::string FormatSmallFlows(int flow_count) {
+  std::string rows;
+  for (int index = 0; index < flow_count; ++index)
+    rows += fmt::format("{},0,0,40,100,,,,,\n", index);
+  return rows;
+}
+
+TEST(RemoteProgressTest, MachineWhoseDataArrivesIsNotSilent) {
+  IdealNetwork network(ParseRows("a,0,0,40,42000,,,,,\nb,0,41,42,1400,,,,a,\n"), 2);
+  ThrottleFirstHost(network);
+  const HostRecords records = network.Run();
+  EXPECT_GE(records.senders[0].finish, seconds(60));
+  EXPECT_GE(records.senders[1].first_send, records.senders[0].finish);
+}
+
+TEST(RemoteProgressTest, BlockedSenderWaitsWhileARemoteBacklogMoves) {
+  IdealNetwork network(ParseRows("a,0,0,40,42000,,,,,\nb,0,1,40,1400,,,,,\nc,0,2,3,1,,,,b,\n"), 2);
+  ThrottleFirstHost(network);
+  network.blocked_host = 1;
+  EXPECT_GE(network.Run().senders[2].first_send, seconds(60));
+}
+
+TEST(RemoteProgressTest, PartitionReleasesNoDependencyThatIsNotOverdue) {
+  IdealNetwork network(ParseRows("a,22,0,40,1400,,,,,\nb,0,41,42,1400,,,,a,\n"), 2);
+  PartitionUntil(network, seconds(18));
+  const HostRecords records = network.Run();
+  EXPECT_GE(records.senders[1].first_send, seconds(22));
+}
+
+TEST(RemoteProgressTest, LaterStepsWaitAgainAfterAPartition) {
+  IdealNetwork network(ParseRows("a0,0,0,1,1400,,,s0,,\nb0,0,40,41,1400,,,s0,,\n"
+                                 "a1,8,0,1,1400,,,s1,@s0,\nb1,0,40,41,1400,,,s1,@s0,\n"
+                                 "b2,0,40,41,1400,,,s2,@s1,\n"),
+                       2);
+  PartitionUntil(network, seconds(18));
+  const HostRecords records = network.Run();
+  EXPECT_GE(records.senders[4].first_send, records.senders[2].finish);
+  EXPECT_EQ(records.presumed_dependency_count, 2);
+}
+
+TEST(RemoteProgressTest, QueriesDoNotMultiplyABacklog) {
+  IdealNetwork network(ParseRows(FormatSmallFlows(1000)));
+  network.on_send = [](Packet& packet) {
+    if (packet.source == 0) packet.delays = {seconds(10)};
+  };
+  EXPECT_LT(network.Run().hosts[0].sent_notices, 100);
+}
+
+TEST(RemoteProgressTest, ManyLostFlowsEndWithinThreeQueryIntervals) {
+  IdealNetwork network(ParseRows(FormatSmallFlows(1000)));
+  network.on_send = [](Packet& packet) {
+    if (!packet.is_notice()) packet.delays.clear();
+  };
+  EXPECT_EQ(network.Run().loss_notice_times.size(), 1000);
+  EXPECT_LT(network.elapsed(), seconds(3));
+}
+
+}  // namespace
+}  // namespace suvi
