@@ -129,9 +129,12 @@ TimePoint SwitchDriver::RunBatch(TimePoint now) {
     if (hosts_[port].port->PollReadProgress(now)) core_.RecordHostProgress(port);
   }
   // Datagrams come first, because their acknowledgments free ingress buffer space.
-  links_.ReceiveDatagrams(now, [this](PortIndex port, Bytes datagram, TimePoint arrival_time) {
-    core_.HandleDatagram(port, datagram, arrival_time);
-  });
+  links_.ReceiveDatagrams(
+      now,
+      [this](PortIndex port, Bytes datagram, TimePoint arrival_time) {
+        core_.HandleDatagram(port, datagram, arrival_time);
+      },
+      [this](TimePoint time) { core_.SendKeepalivesIfDue(time); });
   core_.DeliverFrames();
   if (ReadHostPorts()) core_.scheduler().AllowNextBatch();
   const TimePoint deadline = core_.FinishBatch();
@@ -176,6 +179,7 @@ size_t SwitchDriver::ReadFrames(HostPortIndex port) {
     footprint += GetCacheFootprint(frame->size());
   }
   host_port.FinishReading();
+  if (footprint > 0) core_.SendKeepalivesIfDue(GetMonotonicTime());
   return footprint;
 }
 
@@ -190,6 +194,7 @@ bool SwitchDriver::HasPendingHostWork() const {
 
 void SwitchDriver::SendDatagrams(PortIndex port, const DatagramBatch& batch) {
   links_.SendDatagrams(port, batch);
+  core_.SendKeepalivesIfDue(GetMonotonicTime());
 }
 
 void SwitchDriver::CaptureRecord(PortIndex port, bool is_outgoing, Bytes record) {
@@ -198,6 +203,7 @@ void SwitchDriver::CaptureRecord(PortIndex port, bool is_outgoing, Bytes record)
 
 size_t SwitchDriver::WriteFrames(HostPortIndex port, std::span<const iovec> frames) {
   const size_t frame_count = hosts_[port].port->WriteFrames(frames);
+  core_.SendKeepalivesIfDue(GetMonotonicTime());
   if (!control_.is_capturing()) return frame_count;
   for (const iovec& frame : frames.first(frame_count)) {
     const Bytes bytes(static_cast<const uint8_t*>(frame.iov_base), frame.iov_len);

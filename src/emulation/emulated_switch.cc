@@ -10,6 +10,9 @@ namespace {
 // The last part of a link's delay is not waited for, which saves a wake-up and a copy at each hop.
 // Ready times still include it, so only probes take effect early, by at most this part of a period.
 constexpr int kLookaheadsPerProbePeriod = 10;
+// With the period before a batch, this is within the dead interval that a session outlasts
+// hold_timeout by. So a switch that runs once in hold_timeout keeps its sessions.
+constexpr int kKeepalivePeriods = kDeadIntervalPeriods - 2;
 
 }  // namespace
 
@@ -24,7 +27,8 @@ struct EmulatedSwitch::Parts {
         last_due_times(config.ports.size()),
         host_input_sizes(config.host_ports.size()),
         lookahead(config.probe_period() / kLookaheadsPerProbePeriod),
-        now(start_time) {}
+        now(start_time),
+        output_time(start_time) {}
 
   const SwitchConfig config;
   SharedState state;
@@ -39,6 +43,8 @@ struct EmulatedSwitch::Parts {
   std::vector<size_t> host_input_sizes;
   Duration lookahead;
   TimePoint now;
+  // When the last finished batch began, or the last keepalives were sent if that is later.
+  TimePoint output_time;
   // Of the next batch.
   TimePoint earliest_time;
 };
@@ -115,10 +121,20 @@ void EmulatedSwitch::HandleFrame(HostPortIndex port, Bytes frame, TimePoint read
                            parts_->wires.timing().ScheduleHostInput(port, size, read_time));
 }
 
+void EmulatedSwitch::SendKeepalivesIfDue(TimePoint time) {
+  Parts& parts = *parts_;
+  if (time - kKeepalivePeriods * parts.core.limits().probe_period < parts.output_time) return;
+  // The output calls this function again for each keepalive.
+  parts.output_time = kNever;
+  parts.core.SendKeepalives();
+  parts.output_time = time;
+}
+
 TimePoint EmulatedSwitch::FinishBatch() {
   Parts& parts = *parts_;
   parts.core.SetTransitDrained(parts.state.is_drained().Get(parts.now));
   TimePoint deadline = parts.core.FinishBatch();
+  parts.output_time = std::max(parts.output_time, parts.now);
   deadline = std::min(deadline, parts.wires.deferred_records().deadline());
   if (!parts.datagrams.empty()) {
     deadline = std::min(deadline, parts.datagrams.deadline() - parts.lookahead);

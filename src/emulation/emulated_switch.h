@@ -64,6 +64,11 @@ class EmulatedSwitch {
   // `is_stale` tells that the frame's sender is no longer the port's host.
   void HandleFrame(HostPortIndex port, Bytes frame, TimePoint read_time, bool is_stale = false);
 
+  // Probes leave only in FinishBatch, and a starved switch can take any time to get there. So a
+  // driver whose batches take time calls this after each bounded piece of work, also from its
+  // SwitchOutput, with the current time. It keeps the neighbors from ending their sessions.
+  void SendKeepalivesIfDue(TimePoint time);
+
   // Runs timers, sends the output, and returns the next deadline.
   TimePoint FinishBatch();
 

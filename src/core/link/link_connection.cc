@@ -152,9 +152,7 @@ void LinkConnection::ReportUnderlayMtu() {
 size_t LinkConnection::SendControlDatagrams(bool is_period_start) {
   size_t byte_count = 0;
   if (const std::optional<HelloNonces> nonces = session_.PollHello(is_period_start)) {
-    std::vector<uint8_t> hello =
-        terms_.BuildHello(*nonces, size_discovery_.is_blocked() ? SizeDiscovery::kMinSize : 0);
-    byte_count += SendDatagram(hello);
+    byte_count += SendHello(*nonces);
   }
   // Within one machine, only the kernel's refusal can stop a datagram that is too large.
   const bool may_query =
@@ -163,6 +161,20 @@ size_t LinkConnection::SendControlDatagrams(bool is_period_start) {
        context_.counters.ignored_datagrams[IgnoreReason::kSendRefused].Get() > 0);
   if (session_id_ != 0) byte_count += SendSizeMessages(may_query);
   return byte_count;
+}
+
+size_t LinkConnection::SendKeepalive() {
+  if (!session_.is_confirmed()) return SendHello(session_.GetHelloNonces());
+  const bool was_deferrable = std::exchange(is_deferrable_, true);
+  const size_t byte_count = SendSizeMessage({}, 0);
+  is_deferrable_ = was_deferrable;
+  return byte_count;
+}
+
+size_t LinkConnection::SendHello(const HelloNonces& nonces) {
+  std::vector<uint8_t> hello =
+      terms_.BuildHello(nonces, size_discovery_.is_blocked() ? SizeDiscovery::kMinSize : 0);
+  return SendDatagram(hello);
 }
 
 size_t LinkConnection::SendSizeMessages(bool may_query) {

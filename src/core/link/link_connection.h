@@ -42,6 +42,9 @@ class LinkConnection {
   void SetDeferrable(bool is_deferrable) { is_deferrable_ = is_deferrable; }
   // Sends what the connection itself has due, and returns its size. Call it in every batch.
   size_t SendControlDatagrams(bool is_period_start);
+  // Sends a datagram that shows only that this switch runs, and returns its size: an empty size
+  // message, or a hello during the handshake. It may be called while a writer is in use.
+  size_t SendKeepalive();
   // Enclose the calls that add records to `writer`. Only within a session.
   void BeginRecords(DatagramWriter& writer);
   void FinishRecords(DatagramWriter& writer);
@@ -78,6 +81,7 @@ class LinkConnection {
   void HandleSizeMessage(Bytes payload);
   void ReportUnderlayMtu();
   // These return the number of bytes sent.
+  size_t SendHello(const HelloNonces& nonces);
   size_t SendSizeMessages(bool may_query);
   size_t SendSizeMessage(const SizeMessage& message, size_t min_size);
   size_t SendDatagram(MutableBytes datagram);

@@ -60,7 +60,7 @@ std::optional<HelloNonces> Session::PollHello(bool is_period_start) {
   if (!is_hello_due_ || period_hello_count_ == kMaxHellosPerPeriod) return std::nullopt;
   is_hello_due_ = false;
   ++period_hello_count_;
-  return HelloNonces{id_ == 0, offer_, neighbor_offer_, nonce_, neighbor_nonce_};
+  return GetHelloNonces();
 }
 
 // The index is predictable, but never repeats. The entropy makes the result secret.

@@ -28,6 +28,11 @@ class Session {
 
   // Zero while there is no session, and different for each session.
   [[nodiscard]] uint32_t id() const { return id_; }
+  // The neighbor is known to have joined the session.
+  [[nodiscard]] bool is_confirmed() const { return is_confirmed_; }
+  [[nodiscard]] HelloNonces GetHelloNonces() const {
+    return {id_ == 0, offer_, neighbor_offer_, nonce_, neighbor_nonce_};
+  }
   [[nodiscard]] SessionSecret DeriveSecret(bool is_outgoing) const;
 
   // Returns true if the hello is part of the handshake of the current session.

@@ -231,24 +231,27 @@ bool LinkSockets::HasInput() const {
                      [](const Socket& socket) { return socket.events != 0; });
 }
 
-void LinkSockets::ReceiveDatagrams(TimePoint now, const DatagramHandler& handler) {
+void LinkSockets::ReceiveDatagrams(TimePoint now, const DatagramHandler& handler,
+                                   const ProgressHandler& on_progress) {
   // In this order, a stall between the two readings makes datagrams seem older, so none is skipped.
   const Duration elapsed = GetMonotonicTime() - now;
   const Duration unix_now = get_unix_time_() - elapsed;
   // The sockets take turns, so that records of one age arrive together.
   for (size_t call = 0; call < max_receive_call_count_ && HasInput(); ++call) {
     for (Socket& socket : std::span(sockets_).first(1 + receive_socket_count_)) {
-      if (socket.events != 0 && !ReadSocket(socket, now, unix_now, handler)) socket.events = 0;
+      if (socket.events != 0 && !ReadSocket(socket, now, unix_now, handler, on_progress))
+        socket.events = 0;
     }
   }
   previous_receive_time_ = now;
 }
 
 bool LinkSockets::ReadSocket(Socket& socket, TimePoint now, Duration unix_now,
-                             const DatagramHandler& handler) {
+                             const DatagramHandler& handler, const ProgressHandler& on_progress) {
   const int count =
       recvmmsg(socket.descriptor.get(), messages_.data(), kReceiveSlotCount, 0, nullptr);
   const TimePoint read_time = std::max(now, GetMonotonicTime());
+  on_progress(read_time);
   Duration age{};
   for (int index = 0; index < count; ++index) {
     const ReceiveMetadata metadata = ParseControlMessages(messages_[index].msg_hdr);

@@ -30,6 +30,7 @@ namespace suvi {
 class LinkSockets {
  public:
   using DatagramHandler = std::function<void(PortIndex, Bytes, TimePoint arrival_time)>;
+  using ProgressHandler = std::function<void(TimePoint)>;
   using UnixClock = Duration (*)();
 
   // `config` and `ignored_datagrams` must outlive the object. `max_buffer_size` limits SO_RCVBUF
@@ -46,8 +47,10 @@ class LinkSockets {
   // True if the last poll found a datagram.
   [[nodiscard]] bool HasInput() const;
   // Passes every neighbor's datagram that arrived before `now` to `handler`. The poll set must have
-  // been polled at or after `now`.
-  void ReceiveDatagrams(TimePoint now, const DatagramHandler& handler);
+  // been polled at or after `now`. `on_progress` gets the time of each receive call.
+  void ReceiveDatagrams(
+      TimePoint now, const DatagramHandler& handler,
+      const ProgressHandler& on_progress = [](TimePoint) {});
   // Datagrams that the kernel refuses are counted and lost, as on a wire.
   void SendDatagrams(PortIndex port, const DatagramBatch& batch);
 
@@ -73,7 +76,8 @@ class LinkSockets {
   void OpenSockets(int max_buffer_size);
   void ResetMessage(size_t index);
   // Makes one receive call. Returns true if more datagrams from before `now` may be waiting.
-  bool ReadSocket(Socket& socket, TimePoint now, Duration unix_now, const DatagramHandler& handler);
+  bool ReadSocket(Socket& socket, TimePoint now, Duration unix_now, const DatagramHandler& handler,
+                  const ProgressHandler& on_progress);
   void DispatchDatagram(Bytes datagram, const sockaddr_in& source, TimePoint arrival_time,
                         const DatagramHandler& handler);
 
