@@ -240,6 +240,8 @@ struct SwitchCounters {
   Counter flowlets;
   ReasonCounters<FallbackReason> hashed_packets;
   Counter peak_flowlet_entries;
+  Counter flowlet_entries;  // Gauge: at flowlet_sample_time.
+  SharedValue<TimePoint> flowlet_sample_time;
   ReasonCounters<DiscardReason> discarded;
   ReasonCounters<IgnoreReason> ignored_datagrams;
   DurationHistogram lateness;  // One sample for each wake-up.

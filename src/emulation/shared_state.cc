@@ -7,7 +7,7 @@
 namespace suvi {
 namespace {
 
-constexpr uint64_t kLayoutVersion = 0x05'69'76'75'73;  // "suvi", then 5.
+constexpr uint64_t kLayoutVersion = 0x06'69'76'75'73;  // "suvi", then 6.
 constexpr const char* kLayoutError = "the switch's state file has another layout version or size";
 
 // Whether the low byte of the event's subject is a PortIndex.

@@ -43,6 +43,7 @@ struct WireCounters {
   Counter tx_bytes;  // UDP payload: headers, probes and acknowledgments included.
   Counter tx_datagrams;
   Counter tx_data_packets;
+  Counter rx_datagrams;
   SharedValue<TimePoint> last_arrival_time;
   SharedValue<TimePoint> last_echo_time;
   // Echoes, and the sum of what their round trips took beyond the link's delay and both switches.

@@ -17,7 +17,9 @@ class WireRecorder {
   void FinishBatch(TimePoint deadline) { state_.service().due_time.Set(deadline); }
   // `due_time` is when the datagram leaves the wire.
   void RecordArrival(PortIndex port, TimePoint due_time) {
-    state_.GetWireCounters(port).last_arrival_time.Set(due_time);
+    WireCounters& counters = state_.GetWireCounters(port);
+    counters.rx_datagrams.Add();
+    counters.last_arrival_time.Set(due_time);
   }
   // `timestamp` is in microseconds from any origin.
   void RecordProbe(PortIndex port, uint64_t timestamp) { last_probes_[port] = {timestamp, now_}; }
