@@ -44,18 +44,6 @@ FileDescriptor OpenFile(const std::filesystem::path& path, int flags) {
   return FileDescriptor(CheckSystemCall(open(path.c_str(), flags | O_CLOEXEC), path.c_str()));
 }
 
-// Returns a closed descriptor if the record's name is not that of its namespace.
-FileDescriptor OpenNamespace(const TapRecord& record) {
-  if (!IsNamespaceMounted(record.namespace_name)) return {};
-  const std::filesystem::path path = GetNamespacePath(record.namespace_name);
-  FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  // The name was unmounted meanwhile.
-  if (!file.is_open() && (errno == ENOENT || errno == EACCES)) return {};
-  CheckSystemCall(file.get(), path.c_str());
-  if (!record.namespace_id.empty() && record.namespace_id != ReadNamespaceId(file)) return {};
-  return file;
-}
-
 // A slave mount namespace, as under systemd, has a second mount of each name, which its bind mount
 // of /run/netns covers. Only the caller's own mounts prevent an unlink, which removes all others.
 // This changes the calling thread's mount namespace.
@@ -179,7 +167,20 @@ std::string ReadNamespaceId(const FileDescriptor& namespace_file) {
   return fmt::format("{}-{}.{:09}", status.st_ino, status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
 }
 
-bool HasNamespace(const TapRecord& record) { return OpenNamespace(record).is_open(); }
+FileDescriptor OpenNamespace(const TapRecord& record) {
+  if (!IsNamespaceMounted(record.namespace_name)) return {};
+  const std::filesystem::path path = GetNamespacePath(record.namespace_name);
+  FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  // The name was unmounted meanwhile.
+  if (!file.is_open() && (errno == ENOENT || errno == EACCES)) return {};
+  CheckSystemCall(file.get(), path.c_str());
+  if (!record.namespace_id.empty() && record.namespace_id != ReadNamespaceId(file)) return {};
+  return file;
+}
+
+FileDescriptor OpenDeviceNamespace(const FileDescriptor& device) {
+  return FileDescriptor(ioctl(device.get(), TUNGETDEVNETNS));
+}
 
 void ReleaseNamespaceName(const TapRecord& record) {
   if (HasNamespace(record) || !IsNamespaceMounted(record.namespace_name)) {
@@ -200,6 +201,10 @@ NamespaceScope::NamespaceScope(const TapRecord& record) {
                             "network namespace " + record.namespace_name);
   }
   EnterNamespace(file, record.namespace_name);
+}
+
+NamespaceScope::NamespaceScope(const FileDescriptor& namespace_file) {
+  if (namespace_file.is_open()) EnterNamespace(namespace_file, "of the host");
 }
 
 void NamespaceScope::EnterNamespace(const FileDescriptor& namespace_file,
@@ -249,6 +254,10 @@ void RemoveTapDevice(const TapRecord& record) {
   ReleaseNamespaceName(record);
 }
 
+void ReleaseTapDevice(const TapRecord& record) {
+  record.is_owned ? RemoveTapDevice(record) : DisableOffloads(record);
+}
+
 void RecordTapPort(const std::filesystem::path& run_directory, HostIndex host,
                    const std::string& device_name) {
   WriteTapRecord(
@@ -268,7 +277,7 @@ void RemoveTapPorts(const std::filesystem::path& run_directory) {
     removals.push_back(
         std::async(std::launch::async | std::launch::deferred, [path = entry.path()] {
           const std::optional<TapRecord> record = ReadRecordFile(path);
-          if (record) record->is_owned ? RemoveTapDevice(*record) : DisableOffloads(*record);
+          if (record) ReleaseTapDevice(*record);
         }));
   }
   for (std::future<void>& removal : removals) removal.get();

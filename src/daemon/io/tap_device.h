@@ -45,8 +45,11 @@ void RemoveNamespaceName(const std::string& namespace_name);
 
 // Returns a value that no other namespace has, and that lasts while the file is open or mounted.
 std::string ReadNamespaceId(const FileDescriptor& namespace_file);
-// False if the record's namespace has lost its name, even if another namespace now has that.
-bool HasNamespace(const TapRecord& record);
+// Returns a closed descriptor if the record's namespace has no name, even if another now has that.
+FileDescriptor OpenNamespace(const TapRecord& record);
+inline bool HasNamespace(const TapRecord& record) { return OpenNamespace(record).is_open(); }
+// Returns the namespace of an open TAP device, or a closed descriptor if the device is gone.
+FileDescriptor OpenDeviceNamespace(const FileDescriptor& device);
 // Removes the name of the record's namespace, unless another namespace has it.
 void ReleaseNamespaceName(const TapRecord& record);
 
@@ -57,6 +60,8 @@ class NamespaceScope {
   explicit NamespaceScope(const std::string& namespace_name);
   // Throws std::system_error with ENOENT if the record has a namespace_name, but not HasNamespace.
   explicit NamespaceScope(const TapRecord& record);
+  // A closed `namespace_file` changes nothing.
+  explicit NamespaceScope(const FileDescriptor& namespace_file);
   NamespaceScope(const NamespaceScope&) = delete;
   NamespaceScope& operator=(const NamespaceScope&) = delete;
   ~NamespaceScope();
@@ -80,5 +85,7 @@ FileDescriptor OpenTapDevice(const std::string& device_name, uint32_t mtu);
 
 // Deletes the device, which no switch may have open, and its namespace, if they exist.
 void RemoveTapDevice(const TapRecord& record);
+// Deletes the device if the fabric created it, and otherwise turns its offloads off.
+void ReleaseTapDevice(const TapRecord& record);
 
 }  // namespace suvi
