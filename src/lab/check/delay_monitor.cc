@@ -47,13 +47,32 @@ void DelayMonitor::HandleFault(const FabricState& state, const Fault& fault, Dur
   }
 }
 
+void DelayMonitor::PollGaps() {
+  for (const SwitchId id : fabric_.switches) {
+    uint64_t& cursor = cursors_[id].gap;
+    cursor = fabric_.states[id]->service().gaps.ReadFrom(cursor, [&](const WireWait& gap) {
+      gaps_[id].push_back(GetRunInterval(gap.begin, gap.end));
+    });
+  }
+}
+
+Duration DelayMonitor::FindLastService(SwitchId id, Duration time) const {
+  const Duration period = fabric_.probe_period();
+  // Shorter gaps are not recorded.
+  Duration begin = time - 2 * period;
+  for (const Interval& gap : gaps_[id]) {
+    if (gap.end >= time) begin = std::min(begin, gap.begin);
+  }
+  // A gap leaves out the sleep of a switch that probes less often.
+  begin -= std::max(fabric_.topology.settings.max_probe_period.value_or(period), period) - period;
+  return std::min(begin, fabric_.states[id]->service().last_time.Get() - fabric_.start_time);
+}
+
 void DelayMonitor::Poll(std::span<const FaultRecord> faults) {
+  PollGaps();
   for (const SwitchId id : fabric_.switches) {
     const WireService& service = fabric_.states[id]->service();
     Cursors& cursors = cursors_[id];
-    cursors.gap = service.gaps.ReadFrom(cursors.gap, [&](const WireWait& gap) {
-      gaps_[id].push_back(GetRunInterval(gap.begin, gap.end));
-    });
     cursors.late_echo = service.late_echoes.ReadFrom(cursors.late_echo, [&](const WireWait& wait) {
       HandleEcho(GetWire(fabric_.topology, id, wait.port), wait, faults);
     });

@@ -13,6 +13,10 @@ class DelayMonitor {
   void HandleFault(const FabricState& state, const Fault& fault, Duration time);
   // `faults` is the log so far.
   void Poll(std::span<const FaultRecord> faults);
+  // The part of Poll that FindLastService needs.
+  void PollGaps();
+  // Returns a time no later than the last batch that switch `id` began before `time`.
+  [[nodiscard]] Duration FindLastService(SwitchId id, Duration time) const;
   // Needs the faults and the duration of `evidence`.
   void Finish(FabricEvidence& evidence);
 

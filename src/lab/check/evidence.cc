@@ -79,6 +79,7 @@ void MergeFaults(std::vector<FaultRecord>& records, const std::vector<FaultRecor
     } else {
       match->begin = std::min(match->begin, other.begin);
       match->end = std::max(match->end, other.end);
+      match->prior_silence = std::max(match->prior_silence, other.prior_silence);
     }
   }
   std::ranges::stable_sort(records, {}, [](const FaultRecord& record) {

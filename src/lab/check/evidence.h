@@ -74,6 +74,8 @@ struct FaultRecord {
   bool is_handover = false;
   // A start whose ToR must recover its packets. False for a wipe, and in results before 0.3.0.
   bool has_kept_state = false;
+  // With `preceded_run`: for how long its switch or link had been silent at the start.
+  Duration prior_silence{};
 };
 
 // A switch did not serve its wires for over kLatePeriods, and the fault log does not say why.
@@ -128,6 +130,8 @@ struct DrainChange {
   Duration time{};
   WireIndex wire = 0;
   bool is_drained = false;
+  // Without this, only the sender is drained, and its own rack still uses the wire.
+  bool is_link_drained = false;
 };
 
 // A wire that led to a dead hop, or to one that could not reach `rack`, while its sender could.

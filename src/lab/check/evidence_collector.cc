@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <mutex>
+#include <set>
 #include <utility>
 
 #include "lab/check/counter_monitor.h"
@@ -12,6 +13,7 @@
 #include "lab/check/fallback_monitor.h"
 #include "lab/check/load_monitor.h"
 #include "lab/check/loop_monitor.h"
+#include "lab/check/process_faults.h"
 #include "lab/check/silence_monitor.h"
 #include "lab/check/underlay_monitor.h"
 
@@ -57,7 +59,7 @@ class EvidenceCollector::Implementation {
       : fabric_(MakeWatchedFabric(topology, std::move(states), options.start_time)),
         state_(MakeInitialState(topology, options.initial_faults)),
         cursors_(topology.switches.size()),
-        is_drained_(2 * topology.links.size()),
+        drains_(2 * topology.links.size()),
         counters_(fabric_, state_),
         delays_(fabric_),
         failover_(fabric_),
@@ -73,7 +75,10 @@ class EvidenceCollector::Implementation {
     }
     for (const Fault& fault : options.initial_faults) evidence_.faults.push_back({fault});
     ReadWireControls(Duration::zero());
-    for (FaultRecord& record : evidence_.faults) record.preceded_run = true;
+    for (FaultRecord& record : evidence_.faults) {
+      record.preceded_run = true;
+      record.prior_silence = GetPriorSilence(record.fault);
+    }
     if (!evidence_.faults.empty()) failover_.Update(state_, Duration::zero(), Duration::zero());
   }
 
@@ -83,6 +88,7 @@ class EvidenceCollector::Implementation {
     counters_.PollLosses(now);
     if (!is_watching_wires_) {
       ReadRings(now);
+      delays_.PollGaps();
       return time + kBinPeriods * fabric_.probe_period();
     }
     if (pending_faults_.empty()) {
@@ -153,10 +159,11 @@ class EvidenceCollector::Implementation {
     loops_.Finish(evidence_);
   }
 
-  FabricEvidence Finish(TimePoint time) {
+  FabricEvidence Finish(TimePoint time, std::span<const FaultRecord> process_faults) {
     StopWatchingWires(time);
     const std::scoped_lock lock(mutex_);
     evidence_.duration = GetRunTime(time);
+    AddProcessFaults(process_faults);
     counters_.Finish(state_, evidence_);
     underlay_.Finish(evidence_);
     return std::move(evidence_);
@@ -172,6 +179,19 @@ class EvidenceCollector::Implementation {
 
   [[nodiscard]] Duration GetRunTime(TimePoint time) const {
     return std::max(time - fabric_.start_time, Duration::zero());
+  }
+
+  [[nodiscard]] Duration GetPriorSilence(const Fault& fault) const {
+    const std::optional<SharedState>& state = fabric_.states[fault.target];
+    if (!state) return {};
+    TimePoint last_time = state->service().last_time.Get();
+    for (size_t port = 0;
+         fault.is_link_fault() && port < fabric_.topology.switches[fault.target].links.size();
+         ++port) {
+      if (GetNeighbor(fabric_.topology, fault.target, port) != fault.peer) continue;
+      last_time = state->GetWireCounters(port).last_echo_time.Get();
+    }
+    return std::max(fabric_.start_time - last_time, Duration::zero());
   }
 
   void ApplyFault(const Fault& fault, Duration now) {
@@ -190,15 +210,46 @@ class EvidenceCollector::Implementation {
     evidence_.faults.push_back({fault, begin, end});
   }
 
+  // The wires' monitors have finished, so they have judged these faults as silences.
+  void AddProcessFaults(std::span<const FaultRecord> process_faults) {
+    for (const FaultRecord& record : process_faults) {
+      const size_t fault_count = evidence_.faults.size();
+      AddProcessFault(fabric_.topology, record, evidence_.faults);
+      if (evidence_.faults.size() > fault_count && record.fault.action == FaultAction::kKill) {
+        unannounced_deaths_.emplace(record.fault.target, record.end);
+      }
+    }
+    state_ = FabricState(fabric_.topology);
+    // By SwitchId: when the switch's previous record ended.
+    std::vector<Duration> previous_ends(cursors_.size(), Duration::min());
+    for (FaultRecord& record : evidence_.faults) {
+      const SwitchId id = record.fault.target;
+      // A death is noticed late, so it is dated by the switch's last batch.
+      if (state_.GetStatus(id) != SwitchStatus::kDead &&
+          unannounced_deaths_.contains({id, record.end})) {
+        record.begin = std::min(
+            record.begin, std::max(delays_.FindLastService(id, record.begin), previous_ends[id]));
+      }
+      if (!record.fault.is_link_fault()) previous_ends[id] = record.end;
+      state_.Apply(record.fault);
+      // A run with --start-at can wait long for its start.
+      record.preceded_run |= record.end < Duration::zero();
+      for (Duration* time : {&record.fault.time, &record.begin, &record.end}) {
+        *time = std::max(*time, Duration::zero());
+      }
+    }
+  }
+
   void ReadWireControls(Duration now) {
     const Topology& topology = fabric_.topology;
     for (const WireIndex wire : fabric_.wires) {
       const WireControl& control = fabric_.GetControl(wire);
-      const bool is_drained =
-          control.is_drained.Get() || fabric_.GetSenderState(wire).is_drained().Get();
-      if (is_drained != is_drained_[wire]) {
-        is_drained_[wire] = is_drained;
-        evidence_.drains.push_back({now, wire, is_drained});
+      const bool is_link_drained = control.is_drained.Get();
+      const bool is_drained = is_link_drained || fabric_.GetSenderState(wire).is_drained().Get();
+      if (DrainChange& drain = drains_[wire];
+          is_drained != drain.is_drained || is_link_drained != drain.is_link_drained) {
+        drain = {now, wire, is_drained, is_link_drained};
+        evidence_.drains.push_back(drain);
       }
 
       // Only one end of a link is read, since the two are not written at the same instant.
@@ -240,7 +291,7 @@ class EvidenceCollector::Implementation {
   void HandleEvent(SwitchId id, const Event& event, Duration now) {
     counters_.HandleEvent(id, event);
     if (is_watching_wires_) fallback_.HandleEvent(id, event);
-    if (event.kind != EventKind::kStarted || event.time <= fabric_.start_time) return;
+    if (event.kind != EventKind::kStarted) return;
     if (cursors_[id].expected_start_count > 0) {
       --cursors_[id].expected_start_count;
       return;
@@ -249,7 +300,8 @@ class EvidenceCollector::Implementation {
     RecordNoticedFault({.action = FaultAction::kRestart, .target = id}, time, time);
     evidence_.faults.back().is_handover = StartKind(event.subject) == StartKind::kHandover;
     evidence_.faults.back().has_kept_state = true;
-    if (is_watching_wires_) failover_.Update(state_, time, now);
+    if (!evidence_.faults.back().is_handover) unannounced_deaths_.emplace(id, time);
+    if (is_watching_wires_) failover_.Update(state_, GetRunTime(event.time), now);
   }
 
   void HandleSample(SwitchId sender, const HeaderSample& sample) {
@@ -271,10 +323,12 @@ class EvidenceCollector::Implementation {
   bool is_watching_wires_ = true;
   WatchedFabric fabric_;
   FabricState state_;
-  std::vector<Cursors> cursors_;  // Indexed by SwitchId.
-  std::vector<bool> is_drained_;  // Indexed by WireIndex.
+  std::vector<Cursors> cursors_;     // Indexed by SwitchId.
+  std::vector<DrainChange> drains_;  // Indexed by WireIndex.
   // Begun and not yet ended.
   std::vector<FaultRecord> pending_faults_;
+  // The switch and the `end` of each kill or restart that the driver did not announce.
+  std::set<std::pair<SwitchId, Duration>> unannounced_deaths_;
   // When the wires' controls were last read.
   Duration control_time_{};
   int64_t polled_bin_ = 0;
@@ -314,6 +368,9 @@ void EvidenceCollector::StopWatchingWires(TimePoint now) {
   implementation_->StopWatchingWires(now);
 }
 
-FabricEvidence EvidenceCollector::Finish(TimePoint now) { return implementation_->Finish(now); }
+FabricEvidence EvidenceCollector::Finish(TimePoint now,
+                                         std::span<const FaultRecord> process_faults) {
+  return implementation_->Finish(now, process_faults);
+}
 
 }  // namespace suvi

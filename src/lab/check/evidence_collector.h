@@ -51,8 +51,9 @@ class EvidenceCollector {
   // From now on only the switches' totals and restarts are collected. Later calls do nothing.
   void StopWatchingWires(TimePoint now);
 
-  // Ends the collection.
-  FabricEvidence Finish(TimePoint now);
+  // Ends the collection. `process_faults` are the kills, pauses, resumes and starts that the driver
+  // knows of, in order of time. They may repeat each other and the announced ones.
+  FabricEvidence Finish(TimePoint now, std::span<const FaultRecord> process_faults = {});
 
  private:
   class Implementation;

@@ -28,14 +28,15 @@ using Json = nlohmann::json;
 
 SUVI_FIELDS(Violations, count, examples)
 SUVI_FIELDS(Fault, time, action, target, peer, value)
-SUVI_FIELDS(FaultRecord, fault, begin, end, preceded_run, is_inferred, is_handover, has_kept_state)
+SUVI_FIELDS(FaultRecord, fault, begin, end, preceded_run, is_inferred, is_handover, has_kept_state,
+            prior_silence)
 SUVI_FIELDS(UnplannedPause, switch_id, begin, end)
 SUVI_FIELDS(WireInterval, wire, begin, end)
 SUVI_FIELDS(RemoteSilence, wire, begin, end, has_kept_session)
 SUVI_FIELDS(UnderlayPeer, address, round_trip, loss_fraction, silent_share)
 SUVI_FIELDS(MachineEvidence, address, mean_late_share, max_late_share, switch_lateness,
             host_lateness, peers)
-SUVI_FIELDS(DrainChange, time, wire, is_drained)
+SUVI_FIELDS(DrainChange, time, wire, is_drained, is_link_drained)
 SUVI_FIELDS(FailoverRecord, wire, rack, is_hop_dead, since, until, last_send, is_unplanned)
 SUVI_FIELDS(LinkDelay, wire, begin, end, round_trip)
 SUVI_FIELDS(HotWindow, wire, first_bin, fallback_share, traffic)

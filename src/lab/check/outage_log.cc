@@ -1,6 +1,7 @@
 #include "lab/check/outage_log.h"
 
 #include <algorithm>
+#include <variant>
 
 #include "lab/check/fabric_state.h"
 
@@ -18,6 +19,31 @@ bool IsOpen(const std::vector<Interval>& intervals) {
 void OpenInterval(std::vector<Interval>& intervals, Duration time) {
   if (intervals.empty() || intervals.back().end < time) intervals.push_back({time});
   intervals.back().end = kOpenEnd;
+}
+
+// A fault or a change of a drain, which took effect within `interval`.
+struct PathChange {
+  Interval interval;
+  std::variant<Fault, DrainChange> cause;
+};
+
+// Returns them in order of time. Those that preceded the run have negative times.
+std::vector<PathChange> ListPathChanges(const Evidence& evidence) {
+  std::vector<PathChange> changes;
+  for (const FaultRecord& record : evidence.fabric.faults) {
+    changes.push_back({{record.begin - record.prior_silence, record.end}, record.fault});
+  }
+  std::ranges::stable_sort(changes, {}, [](const PathChange& change) {
+    return std::min(change.interval.begin, Duration::zero());
+  });
+  for (const DrainChange& drain : evidence.fabric.drains) {
+    // A drain is noticed up to one bin late. One that preceded the run has no date, and comes
+    // first.
+    const auto next = std::ranges::find_if(
+        changes, [&](const PathChange& change) { return change.interval.end >= drain.time; });
+    changes.insert(next, {{drain.time - evidence.bin_width(), drain.time}, drain});
+  }
+  return changes;
 }
 
 }  // namespace
@@ -120,14 +146,23 @@ const OutageLog::Outages& OutageLog::GetLongOutages(RackId source) {
   // An outage lasts until the routes are back, which takes no longer than a failover.
   const Duration convergence_time = kFailoverPeriods * evidence_.probe_period();
   FabricState state(evidence_.topology);
-  for (const FaultRecord& record : evidence_.fabric.faults) {
-    state.Apply(record.fault);
-    const std::vector<uint8_t> distances = state.ComputeDistances(source);
+  std::vector<DrainChange> drains(2 * evidence_.topology.links.size());
+  const auto is_usable = [&](WireIndex wire) {
+    return !drains[wire].is_link_drained && !drains[wire ^ 1].is_link_drained &&
+           (!drains[wire].is_drained || GetSender(evidence_.topology, wire) == source);
+  };
+  for (const auto& [interval, cause] : ListPathChanges(evidence_)) {
+    if (const auto* drain = std::get_if<DrainChange>(&cause)) {
+      drains[drain->wire] = *drain;
+    } else {
+      state.Apply(std::get<Fault>(cause));
+    }
+    const std::vector<uint8_t> distances = state.ComputeDistances(source, is_usable);
     for (size_t rack = 0; rack < outages.size(); ++rack) {
       if (distances[rack] == FabricState::kUnreachable) {
-        OpenInterval(outages[rack], record.begin);
+        OpenInterval(outages[rack], interval.begin);
       } else if (IsOpen(outages[rack])) {
-        outages[rack].back().end = record.end + convergence_time;
+        outages[rack].back().end = interval.end + convergence_time;
       }
     }
   }

@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "base/system_time.h"
+#include "daemon/io/tap_device.h"
 #include "lab/workload/load_meter.h"
 #include "management/launch/machine.h"
 #include "management/topology/core_count.h"
@@ -66,7 +67,9 @@ HostRunner::HostRunner(const Fabric& fabric, const FlowTable& flows, uint64_t ru
     const HostIndex host = hosts[index];
     const HostLocation location = GetHostLocation(topology, host);
     const HostPortConfig& port = topology.switches[location.rack].host_ports[location.port];
-    if (port.is_tap) throw InputError(fmt::format("a flow uses host {}, a TAP port", host));
+    if (port.is_tap || ReadTapRecord(fabric.directory(), host)) {
+      throw InputError(fmt::format("a flow uses host {}, a TAP port", host));
+    }
     // The hosts of a rack share a thread.
     if (location.rack != previous_rack && index * thread_count >= loops_.size() * hosts.size()) {
       loops_.push_back(std::make_unique<HostLoop>(batch_interval, phases.GetHostCycle()));

@@ -15,6 +15,7 @@
 #include "lab/check/fabric_state.h"
 #include "lab/check/result_files.h"
 #include "lab/run/drain_monitor.h"
+#include "lab/run/process_monitor.h"
 
 namespace suvi {
 namespace {
@@ -103,21 +104,6 @@ void ApplyFaults(const Fabric& fabric, std::span<const Fault> faults, TimePoint 
   }
 }
 
-// The collector takes every start that it was not told of for a restart. Only the log shows a wipe
-// by another process; a ToR that drops its state by itself has no excuse.
-void MarkLoggedWipes(const Fabric& fabric, TimePoint start_time, std::vector<FaultRecord>& faults) {
-  for (const LoggedAction& action : fabric.ReadActionLog()) {
-    if (action.action != GetName(FaultAction::kWipe) || action.time < start_time) continue;
-    const auto start = std::ranges::find_if(faults, [&](const FaultRecord& record) {
-      return IsStart(record.fault.action) && record.fault.target == action.target &&
-             start_time + record.end >= action.time;
-    });
-    if (start == faults.end()) continue;
-    start->fault.action = FaultAction::kWipe;
-    start->has_kept_state = false;
-  }
-}
-
 // A machine without hosts must not mistake an idle period before this time for the end.
 Duration GetLastStart(const FlowTable& flows) {
   Duration last_start{};
@@ -155,6 +141,7 @@ Observations RunTraffic(const Fabric& fabric, const FlowTable& flows, const RunO
   DrainMonitor drain_monitor(fabric, hosts);
   const TimePoint start_time = ChooseStartTime(fabric, options);
   const TimePoint earliest_end_time = start_time + GetLastStart(flows);
+  ProcessMonitor process_monitor(fabric, start_time);
   EvidenceCollector collector = CreateCollector(fabric, start_time);
   hosts.Start(start_time);
 
@@ -172,6 +159,7 @@ Observations RunTraffic(const Fabric& fabric, const FlowTable& flows, const RunO
     std::this_thread::sleep_for(kCheckInterval);
     const TimePoint now = GetMonotonicTime();
     hosts.CheckThreads();
+    process_monitor.Poll();
     if (!has_topology_changed && fabric.IsOutdated()) {
       has_topology_changed = true;
       collector.StopWatchingWires(GetMonotonicTime());
@@ -192,9 +180,9 @@ Observations RunTraffic(const Fabric& fabric, const FlowTable& flows, const RunO
 
   threads.Stop();
   // Before the hosts leave, because a disconnection can make a ToR give up packets.
-  FabricEvidence evidence = collector.Finish(GetMonotonicTime());
+  const std::vector<FaultRecord> process_faults = process_monitor.ListFaults();
+  FabricEvidence evidence = collector.Finish(GetMonotonicTime(), process_faults);
   HostRecords records = hosts.Stop();
-  MarkLoggedWipes(fabric, start_time, evidence.faults);
   return {std::move(evidence), std::move(records)};
 }
 

@@ -74,6 +74,12 @@ class ScriptedRun {
   [[nodiscard]] WireControl& GetControl(std::string_view from, std::string_view to) const {
     return GetControl(GetId(from), GetId(to));
   }
+  [[nodiscard]] Drain& GetSwitchDrain(std::string_view name) const {
+    return states_[GetId(name)]->is_drained();
+  }
+  [[nodiscard]] WireService& GetService(std::string_view name) const {
+    return states_[GetId(name)]->service();
+  }
   [[nodiscard]] TimePoint now() const { return kStartTime + period_count_ * kPeriod; }
 
   // Starts to collect, on the machine that has the switches for which `is_local` holds.
@@ -218,8 +224,8 @@ class ScriptedRun {
     load->offered_bytes[bin] += byte_count;
   }
 
-  RunResult Finish() {
-    return EvaluateRun(topology, flows, records, collector_->Finish(now()), {});
+  RunResult Finish(const std::vector<FaultRecord>& process_faults = {}) {
+    return EvaluateRun(topology, flows, records, collector_->Finish(now(), process_faults), {});
   }
 
   Topology topology;
