@@ -98,6 +98,8 @@ class Fabric {
                     const std::function<void(const Fault&)>& on_signaled) const;
 
   void LogAction(const LoggedAction& action) const;
+  // For a step that must go on in a full file system.
+  void LogActionOrWarn(const LoggedAction& action) const;
   // Returns what any process has logged since the fabric started, about switches that it still has.
   [[nodiscard]] std::vector<LoggedAction> ReadActionLog() const;
 

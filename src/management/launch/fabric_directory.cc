@@ -116,8 +116,12 @@ bool DirectoryLock::TryAcquire() const {
   return !descriptor_.is_open() || flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0;
 }
 
-void DirectoryLock::Acquire() const {
-  while (descriptor_.is_open() && flock(descriptor_.get(), LOCK_EX) < 0) {
+void DirectoryLock::Acquire() const { WaitForLock(LOCK_EX); }
+
+void DirectoryLock::AcquireShared() const { WaitForLock(LOCK_SH); }
+
+void DirectoryLock::WaitForLock(int operation) const {
+  while (descriptor_.is_open() && flock(descriptor_.get(), operation) < 0) {
     if (errno != EINTR) CheckSystemCall(-1, "flock");
   }
 }

@@ -37,6 +37,8 @@ class DirectoryLock {
   DirectoryLock(const std::filesystem::path& directory, std::defer_lock_t);
 
   void Acquire() const;
+  // Excludes only the holders of Acquire and TryAcquire. It releases a held lock first.
+  void AcquireShared() const;
   [[nodiscard]] bool TryAcquire() const;
   void Release() const;
   // True even if a later fabric has a directory of the same name.
@@ -45,6 +47,8 @@ class DirectoryLock {
   void RequireDirectory() const;
 
  private:
+  void WaitForLock(int operation) const;
+
   FileDescriptor descriptor_;
 };
 

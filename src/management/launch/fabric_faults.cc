@@ -96,8 +96,10 @@ TimePoint Fabric::RestartSwitch(const Fault& fault, SwitchProgram program,
   const SwitchId id = fault.target;
   const Launcher launcher(directory_);
   launcher.RequireReady(CountRequiredDescriptors(topology_, {&id, 1}));
-  // The log comes first, so that a full file system does not leave the switch dead.
-  const TimePoint time = LogFault(fault);
+  // The log comes first, so that a full file system ends no process. It must keep none dead either.
+  const TimePoint time = GetMonotonicTime();
+  const LoggedAction action = {.time = time, .action = std::string(GetName(fault.action)), .target = id};
+  GetProcess(id).IsAlive() ? LogAction(action) : LogActionOrWarn(action);
   WaitForExit(GetProcess(id).SendSignal(SIGKILL));
   if (fault.action == FaultAction::kWipe)
     RemoveCustodyFile(directory_, topology_.switches[id].name);
@@ -144,6 +146,12 @@ void Fabric::LogAction(const LoggedAction& action) const {
         fmt::format("{}: only {} of {} bytes were written; is the file system full?", path.string(),
                     written_size, line.size()));
   }
+}
+
+void Fabric::LogActionOrWarn(const LoggedAction& action) const try {
+  LogAction(action);
+} catch (const std::exception& error) {
+  PrintWarning(fmt::format("cannot log the action {}: {}", action.action, error.what()));
 }
 
 std::vector<LoggedAction> Fabric::ReadActionLog() const {

@@ -93,7 +93,7 @@ void HandOverSwitch(Transaction& transaction, SwitchId id, SwitchProgram program
   const bool is_committed = !CancelHandover(fabric, id);
   if (is_committed) has_ended = wait_for_start([&] { return !process.HasSuccessor(); });
   if (is_committed && start_count.Get() != previous_start_count && process.IsAlive()) {
-    return fabric.LogAction(
+    return fabric.LogActionOrWarn(
         {.time = start_time, .action = std::string(kHandoverAction), .target = id});
   }
   const std::string cause = has_ended ? process.ReadLastLogLine()

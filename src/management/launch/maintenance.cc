@@ -81,7 +81,7 @@ void ChangeDrain(const Fabric& fabric, const DrainTarget& target,
   const bool was_drained = is_drained();
   change();
   if (is_drained() == was_drained) return;
-  fabric.LogAction({.time = GetMonotonicTime(),
+  fabric.LogActionOrWarn({.time = GetMonotonicTime(),
                     .action = was_drained ? "undrain" : "drain",
                     .target = target.id,
                     .peer = target.peer});

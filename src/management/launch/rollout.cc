@@ -143,7 +143,6 @@ void Rollout::RequireRemainingPaths(const Fabric& previous) const {
 
 void Rollout::Run(const ProgressHandler& on_progress) {
   WaitForRemovedHosts();
-  const DirectoryLock lock = transaction_.LockDirectory();
   RemoveUnlistedSwitches(on_progress);
   if (!IsTargetStored()) {
     const Fabric& previous = fabric();
@@ -151,7 +150,11 @@ void Rollout::Run(const ProgressHandler& on_progress) {
     RemoveUnlistedSwitches(on_progress);
     ReportLossesOfRemovedRacks(previous, target_);
   }
+  const DirectoryLock lock = transaction_.LockDirectory();
   const std::vector<SwitchId> new_switches = SpawnNewSwitches(fabric());
+  // Many namespaces take seconds, for which a supervisor must not wait.
+  lock.AcquireShared();
+  lock.RequireDirectory();
   ReconcileHostNamespaces(fabric());
   lock.Release();
 
@@ -229,17 +232,20 @@ void Rollout::RemoveUnlistedSwitches(const ProgressHandler& on_progress) const {
     }
   }
   for (const std::string& name : names) {
+    const DirectoryLock lock = transaction_.LockDirectory();
     const SwitchProcess process(directory, name);
     WaitForExit(process.SendSignal(SIGKILL));
     process.RemoveFiles();
     RemoveCustodyFile(directory, name);
     fs::remove(directory / GetConfigFileName(name));
     fs::remove(directory / GetStateFileName(name));
+    lock.Release();
     on_progress(name, "stopped");
   }
 }
 
 Duration Rollout::StoreTarget() {
+  const DirectoryLock lock = transaction_.LockDirectory();
   for (const TapPort& tap : target_.taps) {
     const Endpoint endpoint = target_.switches[GetHostLocation(target_, tap.host).rack].endpoint;
     if (tap.host >= fabric().topology().addresses.host_count() &&

@@ -40,8 +40,7 @@ class Rollout {
   // Returns null unless the target has the switch, with the same label and endpoint.
   [[nodiscard]] const SwitchConfig* FindNextConfig(const SwitchConfig& running) const;
   void WaitForRemovedHosts();
-  // Ends the switches that neither the stored topology nor the target has. For this and for
-  // StoreTarget, the caller holds the DirectoryLock.
+  // Ends the switches that neither the stored topology nor the target has.
   void RemoveUnlistedSwitches(const ProgressHandler& on_progress) const;
   // Returns the time in which the traffic leaves the links that the target lacks.
   Duration StoreTarget();

@@ -47,6 +47,8 @@ std::optional<Fabric> SupervisionRecord::ResumeFabric(const fs::path& run_direct
         "resuming the fabric of a supervisor that died, whose topology differs from this file; "
         "change it with `suvi apply`, or with `suvi down` and `suvi up`");
   }
+  // The previous supervisor may have died before it had spawned all switches.
+  for (const SwitchId id : fabric->local_switches()) fabric->GetProcess(id).MarkSpawned();
   Launcher(*directory).ReplaceContext();
   return fabric;
 }

@@ -24,8 +24,9 @@ Duration GetNextBackoff(Duration backoff, const Settings& settings) {
   return std::min(std::clamp(2 * backoff, kMinBackoff, kMaxBackoff), settings.hold_timeout / 4);
 }
 
+// `suvi apply` spawns a new switch itself, once the removed ones have freed their ports.
 bool NeedsRespawn(const SwitchProcess& process) {
-  return !process.IsAlive() && !process.IsKeptDead() && !process.IsUnderMaintenance();
+  return !process.IsAlive() && process.WasSpawned() && !process.IsKeptDead() && !process.IsUnderMaintenance();
 }
 
 // A reader of standard error that has stopped must not delay a respawn.
@@ -57,7 +58,7 @@ void Supervisor::RespawnIf(const std::function<bool()>& is_dead,
   try {
     if (!is_dead()) return;
     // `suvi down` and `suvi fault restart` hold the lock while a process is dead on purpose.
-    lock_.Acquire();
+    lock_.AcquireShared();
     if (!lock_.IsDirectoryRemoved() && !fabric_.IsOutdated() && is_dead()) respawn();
   } catch (const std::exception& error) {
     PrintWarningUnlessBlocked(error.what());

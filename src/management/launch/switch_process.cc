@@ -215,15 +215,22 @@ bool SwitchProcess::IsKeptDead() const {
   return std::filesystem::exists(GetPath(kKeptDeadExtension));
 }
 
+void SwitchProcess::MarkSpawned() const { OpenOrCreate(GetPath(kLockExtension)); }
+
+bool SwitchProcess::WasSpawned() const { return std::filesystem::exists(GetPath(kLockExtension)); }
+
 FileDescriptor SwitchProcess::BeginMaintenance() const {
   FileDescriptor file = OpenOrCreate(GetPath(kMaintenanceExtension));
-  CheckSystemCall(static_cast<int>(TEMP_FAILURE_RETRY(flock(file.get(), LOCK_SH))), "flock");
+  struct flock lock = {.l_type = F_RDLCK};
+  CheckSystemCall(fcntl(file.get(), F_SETLK, &lock), "lock the maintenance file");
   return file;
 }
 
 bool SwitchProcess::IsUnderMaintenance() const {
   const FileDescriptor file(open(GetPath(kMaintenanceExtension).c_str(), O_RDONLY | O_CLOEXEC));
-  return file.is_open() && flock(file.get(), LOCK_EX | LOCK_NB) < 0;
+  struct flock lock = {.l_type = F_WRLCK};
+  return file.is_open() && fcntl(file.get(), F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK &&
+         ReadProcessStat(lock.l_pid).state != 'T';
 }
 
 void SwitchProcess::RemoveFiles() const {

@@ -66,8 +66,10 @@ class SwitchProcess {
   // is not open if the switch is dead.
   [[nodiscard]] FileDescriptor OpenProgram() const;
 
-  // A supervisor leaves the switch dead while it is kept dead, and while any process holds the
-  // descriptor that BeginMaintenance returns.
+  // A supervisor leaves the switch dead until its first spawn, while it is kept dead, and while a
+  // process that is not suspended holds the descriptor that BeginMaintenance returns.
+  void MarkSpawned() const;
+  [[nodiscard]] bool WasSpawned() const;
   void SetKeptDead(bool is_kept_dead) const;
   [[nodiscard]] bool IsKeptDead() const;
   [[nodiscard]] FileDescriptor BeginMaintenance() const;

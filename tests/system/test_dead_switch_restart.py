@@ -1,0 +1,83 @@
+"""Neither a waiting command nor a full file system keeps a dead switch from starting."""
+
+import os
+import resource
+import signal
+import subprocess
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+
+from graph_fabric import LINKS, SWITCHES, spawn_apply, start_graph, write_graph
+from harness import Fabric, wait_until
+from installation import install_programs, install_switch_script
+
+MakeFabric = Callable[[], Fabric]
+
+
+@pytest.fixture
+def supervised_fabric(make_fabric: MakeFabric) -> Iterator[Fabric]:
+    fabric = make_fabric()
+    write_graph(fabric)
+    with subprocess.Popen([install_programs(fabric.directory), "up", fabric.topology,
+                           "--foreground"], env=fabric.environment,
+                          stdout=subprocess.PIPE) as supervisor:
+        assert supervisor.stdout and supervisor.stdout.readline()
+        yield fabric
+        supervisor.terminate()
+
+
+def assert_respawn(fabric: Fabric, pid: int) -> None:
+    os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: "respawn" in fabric.run("events", "tor-0").stdout)
+
+
+def test_supervisor_works_while_apply_waits_for_a_link(supervised_fabric: Fabric) -> None:
+    fabric = supervised_fabric
+    # `apply` then waits for 20 s, until the last packets have crossed this link.
+    fabric.run("fault", "set-delay", LINKS[-1], "10s")
+    with spawn_apply(fabric, switches=SWITCHES | {"agg-2": 0},
+                     links=[*LINKS[:-1], "tor-1:agg-2"]) as process:
+        try:
+            wait_until(lambda: len(fabric.query("status")["switches"]) == 5)
+            assert_respawn(fabric, fabric.get_switch("tor-0")["pid"])
+            assert fabric.get_switch("agg-2")["state"] == "dead"
+        finally:
+            process.kill()
+
+
+def test_supervisor_works_while_restart_is_suspended(supervised_fabric: Fabric) -> None:
+    fabric = supervised_fabric
+    pid_path = fabric.directory / "suvi-switch.pid"
+    install_switch_script(fabric.directory / "suvi", """
+[ "$3" = --take-over ] && echo $$ >"$0.pid" && exec sleep 60
+exec "$0.real" "$@"
+""")
+    owner_pid = fabric.get_switch("tor-0")["pid"]
+    with fabric.spawn("restart", "tor-0") as process:
+        try:
+            successor_pid = int(wait_until(lambda: pid_path.exists() and pid_path.read_text()))
+            # `top` returns once the spawn has released the directory's lock.
+            fabric.run("top", "--interval=1ms")
+            process.send_signal(signal.SIGSTOP)
+            wait_until(lambda: ") T " in Path(f"/proc/{process.pid}/stat").read_text())
+            os.kill(successor_pid, signal.SIGKILL)
+            assert_respawn(fabric, owner_pid)
+        finally:
+            process.kill()
+
+
+def forbid_file_growth() -> None:
+    signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (64, 64))
+
+
+@pytest.mark.parametrize("command", ["restart", "fault restart"])
+def test_dead_switch_starts_if_the_action_log_cannot_grow(make_fabric: MakeFabric,
+                                                          command: str) -> None:
+    fabric = start_graph(make_fabric())
+    fabric.run("fault", "kill", "tor-0")
+    assert "actions.jsonl" in fabric.run(*command.split(), "tor-0",
+                                         preexec_fn=forbid_file_growth).stderr
+    assert fabric.get_switch("tor-0")["state"] == "running"
