@@ -54,6 +54,9 @@ void RunSwitch(const std::filesystem::path& run_directory, const std::string& sw
                                 : nullptr;
   ProcessState inherited_state;
   if (is_successor) {
+    // The owner still counts, so a torn reading can be negative.
+    const auto packet_count = static_cast<int64_t>(state.counters().GetInCustody());
+    RequireAddressSpace(config, std::max<int64_t>(packet_count, 0));
     inherited_state = TakeOverSwitch(config, successor_config_file, lock_file, custody_file.get());
   }
   if (custody_file && heap_size > 0 && config.batch_interval() > kColdCacheGap) {

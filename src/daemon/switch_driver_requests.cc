@@ -1,5 +1,6 @@
 // The methods of SwitchDriver that serve the control requests of daemon_interface.h.
 #include <fmt/core.h>
+#include <sys/ioctl.h>
 
 #include <cstdlib>
 #include <nlohmann/json.hpp>
@@ -9,6 +10,7 @@
 #include "daemon/control/inspection_json.h"
 #include "daemon/daemon_interface.h"
 #include "daemon/handover/handover_channel.h"
+#include "daemon/io/failed_host_port.h"
 #include "daemon/switch_driver.h"
 
 namespace suvi {
@@ -38,6 +40,25 @@ nlohmann::json FormatMapJson(const FabricMap& map) {
   return {{"switches", std::move(switches)}};
 }
 
+nlohmann::json FormatPortJson(const HostPortIo& host_port, SharedState state, size_t port) {
+  ProcessCommits& commits = state.process_commits();
+  size_t unread_size = 0;
+  if (host_port.is_tap()) {
+    unread_size = commits.ports[port].tap.Get().frame_count * kMaxFrameSize;
+  } else {
+    if (host_port.HasBufferedFrame()) unread_size = commits.ports[port].stream.Get().size;
+    // The call fails for the listener.
+    for (const FileDescriptor& socket : host_port.ExportState().descriptors) {
+      if (int size = 0; ioctl(socket.get(), FIONREAD, &size) == 0) unread_size += size;
+    }
+  }
+  const HostPortCounters& counters = state.counters().host_ports[port];
+  return {{"is_open", dynamic_cast<const FailedHostPort*>(&host_port) == nullptr},
+          {"is_tap", host_port.is_tap()},
+          {"read_size", counters.rx_bytes.Get() + kLengthPrefixSize * counters.rx_frames.Get()},
+          {"max_unread_size", unread_size}};
+}
+
 }  // namespace
 
 void SwitchDriver::HandleRequest(const nlohmann::json& request, ControlConnection& connection) {
@@ -46,6 +67,9 @@ void SwitchDriver::HandleRequest(const nlohmann::json& request, ControlConnectio
     connection.Respond(ConvertToJson(core_.Inspect()));
   } else if (command == "inspect_map") {
     connection.Respond(FormatMapJson(core_.routes().map()));
+  } else if (command == "inspect_port") {
+    const size_t port = GetIndexField(request, "host_port", hosts_.size());
+    connection.Respond(FormatPortJson(*hosts_[port].port, state_, port));
   } else if (command == "explain_hop") {
     const size_t flow_hash = GetIndexField(request, "flow_hash", size_t{1} << 32);
     const size_t rack = GetIndexField(request, "rack", config_.addresses.rack_count());

@@ -6,8 +6,8 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
-from harness import DEFAULT_SETTINGS, TIMEOUT_S, Fabric
-from installation import install_programs
+from harness import DEFAULT_SETTINGS, TIMEOUT_S, Fabric, wait_until
+from installation import install_programs, install_switch_script
 
 # The host count of each switch.
 SWITCHES = {"tor-0": 1, "tor-1": 1, "agg-0": 0, "agg-1": 0}
@@ -42,6 +42,23 @@ def start_installed_graph(fabric: Fabric, *options: str, **graph: Any) -> tuple[
     subprocess.run([suvi, "up", fabric.topology, *options], check=True, env=fabric.environment,
                    timeout=TIMEOUT_S)
     return fabric, suvi
+
+
+def delay_successor(suvi: Path) -> Path:
+    """Makes the successor of tor-0 write its pid to the returned file, and wait for its removal."""
+    install_switch_script(suvi, """
+if [ "$2 $3" = "tor-0 --take-over" ]; then
+  echo $$ >"$0.new" && mv "$0.new" "$0.pid"
+  while [ -e "$0.pid" ]; do sleep 0.02; done
+fi
+exec "$0.real" "$@"
+""")
+    return suvi.with_name("suvi-switch.pid")
+
+
+def read_pid(path: Path) -> int:
+    wait_until(path.exists)
+    return int(path.read_text())
 
 
 def wait_for_line(process: subprocess.Popen[str], text: str) -> None:

@@ -6,28 +6,10 @@ import subprocess
 from collections.abc import Callable
 from pathlib import Path
 
-from graph_fabric import spawn_apply, start_installed_graph
+from graph_fabric import delay_successor, read_pid, spawn_apply, start_installed_graph
 from harness import Fabric, assert_delivery, wait_until
-from installation import install_switch_script
 
 MakeFabric = Callable[[], Fabric]
-
-
-def delay_successor(suvi: Path) -> Path:
-    """Makes the successor of tor-0 write its pid to the returned file, and wait for its removal."""
-    install_switch_script(suvi, """
-if [ "$2 $3" = "tor-0 --take-over" ]; then
-  echo $$ >"$0.new" && mv "$0.new" "$0.pid"
-  while [ -e "$0.pid" ]; do sleep 0.02; done
-fi
-exec "$0.real" "$@"
-""")
-    return suvi.with_name("suvi-switch.pid")
-
-
-def read_pid(path: Path) -> int:
-    wait_until(path.exists)
-    return int(path.read_text())
 
 
 def test_paused_switch_keeps_its_configuration_after_a_rollback(make_fabric: MakeFabric) -> None:

@@ -8,6 +8,8 @@
 #include "base/errors.h"
 #include "base/system_time.h"
 #include "base/text_file.h"
+#include "core/custody/anonymous_custody_memory.h"
+#include "core/runtime/switch_context.h"
 #include "core/wire/ipv4.h"
 #include "daemon/daemon_interface.h"
 #include "daemon/handover/handover_channel.h"
@@ -51,6 +53,16 @@ void LockAsOwner(int lock_file) {
   SetLock(lock_file, {.l_type = F_WRLCK, .l_start = kOwnerLockOffset, .l_len = 1});
   const pid_t pid = getpid();
   CheckSystemCall(static_cast<int>(pwrite(lock_file, &pid, sizeof pid, 0)), "write the lock file");
+}
+
+void RequireAddressSpace(const SwitchConfig& config, size_t stored_packet_count) try {
+  // The packet pools take nearly all. The margin is for the tables, and for the heap.
+  constexpr size_t kMarginSize = 16 << 20;
+  AnonymousCustodyMemory memory(kMarginSize + stored_packet_count * sizeof(Packet));
+  SwitchCounters counters{};
+  const SwitchContext context(config, counters, /*seed=*/0, &memory, GetMonotonicTime());
+} catch (const std::exception& error) {
+  throw OperationError(fmt::format("cannot map the buffers of {}: {}", config.name, error.what()));
 }
 
 ProcessState TakeOverSwitch(const SwitchConfig& config, const std::string& config_file,

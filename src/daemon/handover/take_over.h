@@ -11,6 +11,10 @@ int OpenLockFile(const std::string& switch_name);
 // Throws if another process owns the switch. Only the owner may write to its files.
 void LockAsOwner(int lock_file);
 
+// Throws OperationError if this process could not map the pools for `config`, as under `ulimit -v`.
+// A successor calls it first, because a failure after the commit is a crash of the switch.
+void RequireAddressSpace(const SwitchConfig& config, size_t stored_packet_count);
+
 // Makes this process the owner of the running switch `config.name`, and `config_file` its config
 // file. Throws, and leaves the owner running, if the state does not fit `config`. The working
 // directory must be the run directory.

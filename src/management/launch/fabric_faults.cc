@@ -98,7 +98,8 @@ TimePoint Fabric::RestartSwitch(const Fault& fault, SwitchProgram program,
   launcher.RequireReady(CountRequiredDescriptors(topology_, {&id, 1}));
   // The log comes first, so that a full file system ends no process. It must keep none dead either.
   const TimePoint time = GetMonotonicTime();
-  const LoggedAction action = {.time = time, .action = std::string(GetName(fault.action)), .target = id};
+  const LoggedAction action = {
+      .time = time, .action = std::string(GetName(fault.action)), .target = id};
   GetProcess(id).IsAlive() ? LogAction(action) : LogActionOrWarn(action);
   WaitForExit(GetProcess(id).SendSignal(SIGKILL));
   if (fault.action == FaultAction::kWipe)

@@ -82,9 +82,9 @@ void ChangeDrain(const Fabric& fabric, const DrainTarget& target,
   change();
   if (is_drained() == was_drained) return;
   fabric.LogActionOrWarn({.time = GetMonotonicTime(),
-                    .action = was_drained ? "undrain" : "drain",
-                    .target = target.id,
-                    .peer = target.peer});
+                          .action = was_drained ? "undrain" : "drain",
+                          .target = target.id,
+                          .peer = target.peer});
 }
 
 // Waits until the target's links have carried no data for the settle time. A ToR's own hosts keep

@@ -1,5 +1,7 @@
 #include "management/launch/reconfiguration.h"
 
+#include <fcntl.h>
+
 #include <set>
 
 #include "core/config/values.h"
@@ -70,7 +72,9 @@ void Reconfiguration::RequireFreeEndpoints() const {
 }
 
 void Reconfiguration::RequireUnusedHosts() const {
+  const std::vector<HostIndex> unfinished_hosts = rollout_.ListUnfinishedTapHosts();
   for (const HostIndex host : fabric_.ListLocalHosts()) {
+    if (std::ranges::count(unfinished_hosts, host) > 0) continue;
     if (host >= change_.target.addresses.host_count() &&
         (fabric_.IsHostConnected(host) || ReadTapRecord(fabric_.directory(), host))) {
       throw OperationError(fmt::format(
@@ -79,8 +83,26 @@ void Reconfiguration::RequireUnusedHosts() const {
   }
 }
 
+FileDescriptor Reconfiguration::ReserveSpace(size_t rollback_size) const {
+  const std::filesystem::path& directory = fabric_.directory();
+  const size_t required_size =
+      rollout_.EstimateGrowth() + rollout_.EstimateTemporarySize() + rollback_size;
+  if (const size_t free_size = std::filesystem::space(directory).available;
+      free_size < required_size) {
+    throw OperationError(
+        fmt::format("refusing to apply the file: it needs {} KiB in {}, but only {} KiB are free",
+                    (required_size >> 10) + 1, directory.string(), free_size >> 10));
+  }
+  const std::filesystem::path path = directory / "fabric.reserve";
+  MemoryMap::GrowFile(path, rollback_size);
+  FileDescriptor file(CheckSystemCall(open(path.c_str(), O_RDONLY | O_CLOEXEC), path.c_str()));
+  std::filesystem::remove(path);
+  return file;
+}
+
 void Reconfiguration::Apply(const Rollout::ProgressHandler& on_progress) {
   Rollout rollback(transaction_, fabric_.topology(), fabric_.ReadAppliedFile(), &rollout_);
+  FileDescriptor reserve = ReserveSpace(rollback.EstimateTemporarySize());
   std::string cause;
   try {
     return rollout_.Run(on_progress);
@@ -89,6 +111,7 @@ void Reconfiguration::Apply(const Rollout::ProgressHandler& on_progress) {
     if (rollback.IsTargetStored()) throw;
     cause = error.what();
   }
+  reserve = {};
   PrintWarning(cause + "; rolling back");
   try {
     transaction_.BeginRollback();

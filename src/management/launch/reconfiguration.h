@@ -22,6 +22,9 @@ class Reconfiguration {
  private:
   void RequireFreeEndpoints() const;
   void RequireUnusedHosts() const;
+  // Returns a file that occupies `rollback_size` bytes until it is closed. Throws OperationError
+  // unless the rollout has space beside it.
+  [[nodiscard]] FileDescriptor ReserveSpace(size_t rollback_size) const;
 
   Transaction& transaction_;
   // With the previous topology.

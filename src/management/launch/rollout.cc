@@ -5,14 +5,14 @@
 
 #include "base/text_file.h"
 #include "core/config/values.h"
+#include "core/custody/custody_layout.h"
 #include "daemon/control/switch_config_json.h"
-#include "daemon/io/port_storage.h"
-#include "daemon/io/tap_device.h"
 #include "management/client/control_client.h"
 #include "management/launch/handover.h"
 #include "management/launch/host_namespace.h"
 #include "management/launch/last_path.h"
 #include "management/launch/maintenance.h"
+#include "management/launch/port_changes.h"
 #include "management/launch/process_replacement.h"
 #include "management/topology/config_json.h"
 #include "management/topology/resolve.h"
@@ -25,41 +25,20 @@ namespace fs = std::filesystem;
 
 // A neighbor trusts a link again, and the copies that a handover lost are resent, within this time.
 constexpr int kRecoveryPeriods = 3;
+// Above the smallest input file of a host port, and above the custody file of an idle ToR.
+constexpr size_t kInitialFileSize = 192 << 10;
+// For a switch's log and lock file, and the unused ends of its files' last pages.
+constexpr size_t kSmallFilesSize = 16 << 10;
 
 SwitchConfig ReadConfig(const Fabric& fabric, const std::string& name) {
   return ParseSwitchConfigJson(ReadTextFile(fabric.directory() / GetConfigFileName(name)));
 }
 
-// Counts what removing the host ports from `kept_port_count` on would delete from the files of the
-// dead switch `name`: their input, and with the last port also the packets in custody.
-uint64_t CountStoredPackets(const fs::path& directory, const std::string& name,
-                            size_t kept_port_count) {
-  if (!fs::exists(directory / GetCustodyFileName(name))) return 0;
-  const MemoryMap map = MemoryMap::OpenFile(directory / GetStateFileName(name));
-  const SharedState state(map.bytes());
-  // These copies complete the commits that the death has interrupted, as the next process would.
-  SwitchCounters counters = state.counters();
-  ProcessCommits commits = state.process_commits();
-  counters.RedoLastCommit();
-  commits.RedoRefusals(counters);
-  counters.refused[RefusalReason::kInputLost].Set(0);
-  for (size_t port = kept_port_count; port < kMaxHostsPerRack; ++port) {
-    const PortStorage storage{{}, commits, counters, static_cast<HostPortIndex>(port)};
-    storage.DiscardStreamInput();
-    storage.DiscardTapInput();
-  }
-  return counters.refused[RefusalReason::kInputLost].Get() +
-         (kept_port_count == 0 ? counters.GetInCustody() : 0);
-}
-
-void RequireNoStoredPackets(const fs::path& directory, const std::string& name,
-                            size_t kept_port_count) {
-  const uint64_t packet_count = CountStoredPackets(directory, name, kept_port_count);
-  if (packet_count == 0) return;
-  throw OperationError(
-      fmt::format("refusing to remove hosts: {0} is dead and stores {1} of their packets; run "
-                  "`suvi restart {0}` first",
-                  name, packet_count));
+// Returns nothing if the ToR of `host` is remote.
+std::optional<SwitchConfig> ReadTorConfig(const Fabric& fabric, HostIndex host) {
+  const RackId rack = GetHostLocation(fabric.topology(), host).rack;
+  if (!fabric.IsLocal(rack)) return std::nullopt;
+  return ReadConfig(fabric, fabric.topology().switches[rack].name);
 }
 
 // The counters of a rack go with it, so its losses would leave no record.
@@ -141,7 +120,57 @@ void Rollout::RequireRemainingPaths(const Fabric& previous) const {
   }
 }
 
+std::vector<HostIndex> Rollout::ListUnfinishedTapHosts() const {
+  std::vector<HostIndex> hosts;
+  for (const TapPort& tap : fabric().topology().taps) {
+    if (tap.host >= target_.addresses.host_count()) hosts.push_back(tap.host);
+  }
+  if (undone_ != nullptr || hosts.empty()) return hosts;
+  size_t finished_host_count = SIZE_MAX;
+  for (const SwitchId id : fabric().local_switches()) {
+    const SwitchConfig config = ReadConfig(fabric(), fabric().topology().switches[id].name);
+    finished_host_count = std::min(finished_host_count, config.addresses.host_count());
+  }
+  std::erase_if(hosts, [&](HostIndex host) { return host < finished_host_count; });
+  return hosts;
+}
+
+size_t Rollout::EstimateTemporarySize() const {
+  size_t config_size = 0;
+  for (const SwitchConfig& config : configs_) {
+    config_size = std::max(config_size, FormatSwitchConfigJson(config).size());
+  }
+  // The manifest has both topologies, with their quotation marks escaped.
+  return 2 * (FormatTopologyJson(target_).size() + FormatTopologyJson(file_).size()) + config_size +
+         kSmallFilesSize;
+}
+
+size_t Rollout::EstimateGrowth() const {
+  const auto get_size = [](const SwitchConfig& config) {
+    const size_t port_count = config.host_ports.size();
+    const size_t delivery_log_size = config.addresses.rack_count() * port_count * sizeof(RawRecord);
+    return SharedState::GetSize(config) + FormatSwitchConfigJson(config).size() + kSmallFilesSize +
+           (config.is_tor() ? (port_count + 1) * kInitialFileSize + delivery_log_size : 0);
+  };
+  size_t growth = 0;
+  for (const SwitchConfig& config : configs_) {
+    std::optional<SwitchConfig> previous;
+    if (fabric().labels().FindSwitch(config.label)) previous = ReadConfig(fabric(), config.name);
+    const size_t size = get_size(config);
+    growth += size - std::min(size, previous ? get_size(*previous) : 0);
+    // The delivery log grows by whole chunks.
+    const bool has_new_host =
+        !previous || config.addresses.host_count() > previous->addresses.host_count();
+    if (config.is_tor() && has_new_host) growth += kChunkSize;
+  }
+  return growth;
+}
+
 void Rollout::Run(const ProgressHandler& on_progress) {
+  for (const HostIndex host : ListUnfinishedTapHosts()) {
+    if (const auto config = ReadTorConfig(fabric(), host))
+      RemoveListedTap(transaction_, *config, host);
+  }
   WaitForRemovedHosts();
   RemoveUnlistedSwitches(on_progress);
   if (!IsTargetStored()) {
@@ -151,6 +180,9 @@ void Rollout::Run(const ProgressHandler& on_progress) {
     ReportLossesOfRemovedRacks(previous, target_);
   }
   const DirectoryLock lock = transaction_.LockDirectory();
+  for (const TapPort& tap : target_.taps) {
+    if (const auto config = ReadTorConfig(fabric(), tap.host)) AddListedTap(fabric(), *config, tap);
+  }
   const std::vector<SwitchId> new_switches = SpawnNewSwitches(fabric());
   // Many namespaces take seconds, for which a supervisor must not wait.
   lock.AcquireShared();
@@ -192,23 +224,10 @@ void Rollout::WaitForRemovedHosts() {
     const SwitchConfig config = ReadConfig(fabric(), name);
     const SwitchConfig* next = FindNextConfig(config);
     const size_t kept_port_count = next != nullptr ? next->host_ports.size() : 0;
-    if (kept_port_count >= config.host_ports.size()) continue;
-    std::string obstacle;
-    const bool is_removable = transaction_.WaitUntil([&] {
-      if (!process.IsAlive()) {
-        RequireNoStoredPackets(directory, name, kept_port_count);
-        return true;
-      }
-      RequireUnpaused(directory, name);
-      ControlClient(directory, config.label)
-          .SendRequest({{"command", "check_removal"}, {"kept_port_count", kept_port_count}})
-          .at("obstacle")
-          .get_to(obstacle);
-      return obstacle.empty();
-    });
-    if (is_removable) continue;
-    throw OperationError(fmt::format("refusing to remove hosts: after {}, {}",
-                                     FormatDuration(transaction_.timeout()), obstacle));
+    if (kept_port_count < config.host_ports.size()) {
+      WaitForUnusedPorts(transaction_, config, kept_port_count);
+    }
+    WaitForPrefixInput(transaction_, config, target_.addresses);
   }
 }
 
@@ -246,14 +265,6 @@ void Rollout::RemoveUnlistedSwitches(const ProgressHandler& on_progress) const {
 
 Duration Rollout::StoreTarget() {
   const DirectoryLock lock = transaction_.LockDirectory();
-  for (const TapPort& tap : target_.taps) {
-    const Endpoint endpoint = target_.switches[GetHostLocation(target_, tap.host).rack].endpoint;
-    if (tap.host >= fabric().topology().addresses.host_count() &&
-        endpoint.address == configs_.front().endpoint.address) {
-      const NamespaceScope scope(Launcher(fabric().directory()).FindNetworkNamespace());
-      RecordTapPort(fabric().directory(), tap.host, tap.device);
-    }
-  }
   const Duration settle_time =
       LeaseLinkDrains(transaction_, ListMissingLinks(fabric().topology(), target_));
   transaction_.SetFabric(fabric().StoreTopology(target_, file_, configs_));
@@ -284,6 +295,7 @@ void Rollout::ReconfigureSwitch(const SwitchConfig& config) {
   try {
     replacement.StartProcess(
         restores_program ? SwitchProgram::kPrevious : SwitchProgram::kInstalled, &config);
+    RequireOpenPorts(fabric(), config.id, previous.host_ports.size());
     replacement.WaitForLinks();
     replacement.WatchProcess(kRecoveryPeriods * config.probe_period() + config.probe_round_trip);
   } catch (const std::exception& error) {

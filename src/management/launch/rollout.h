@@ -29,6 +29,13 @@ class Rollout {
   [[nodiscard]] bool IsOutdated(const SwitchConfig& config) const;
   // Throws OperationError if the target lacks the last path between two racks of `previous`.
   void RequireRemainingPaths(const Fabric& previous) const;
+  // Returns the TAP hosts that the target lacks, and that an unfinished rollout has added. Only
+  // these are removed with their devices.
+  [[nodiscard]] std::vector<HostIndex> ListUnfinishedTapHosts() const;
+  // Upper bounds, in bytes, of the files that Run writes beside those that they replace, and of
+  // what it adds to the fabric's directory.
+  [[nodiscard]] size_t EstimateTemporarySize() const;
+  [[nodiscard]] size_t EstimateGrowth() const;
 
   // Waits for the packets of the hosts that the target lacks, stores it as the fabric's topology,
   // drains the links that it lacks, stops and starts switches, and hands each outdated one over to

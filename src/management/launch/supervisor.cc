@@ -26,7 +26,8 @@ Duration GetNextBackoff(Duration backoff, const Settings& settings) {
 
 // `suvi apply` spawns a new switch itself, once the removed ones have freed their ports.
 bool NeedsRespawn(const SwitchProcess& process) {
-  return !process.IsAlive() && process.WasSpawned() && !process.IsKeptDead() && !process.IsUnderMaintenance();
+  return !process.IsAlive() && process.WasSpawned() && !process.IsKeptDead() &&
+         !process.IsUnderMaintenance();
 }
 
 // A reader of standard error that has stopped must not delay a respawn.

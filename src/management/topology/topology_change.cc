@@ -6,6 +6,7 @@
 #include "core/config/settings_table.h"
 #include "core/config/values.h"
 #include "management/topology/name_index.h"
+#include "management/topology/resolve.h"
 #include "management/topology/switch_labels.h"
 
 namespace suvi {
@@ -141,6 +142,16 @@ void ResolveChangedSettings(const Topology& running, const Topology* previous_fi
                             TopologyChange& change) {
   Settings& settings = change.target.settings;
   const Settings& current = running.settings;
+  // A machine that starts from the file resolves `auto` anew, and must agree with the others.
+  if (!settings.probe_period && ListMachines(change.target).size() > 1) {
+    const Duration period =
+        ResolveSettings(change.target, kAssumedCoresPerMachine).probe_period.value();
+    if (period != current.probe_period) {
+      change.kept_values.push_back(fmt::format("probe_period stays {}, although auto now gives {}",
+                                               FormatDuration(current.probe_period.value()),
+                                               FormatDuration(period)));
+    }
+  }
   if (settings.probe_period && settings.probe_period != current.probe_period &&
       (previous_file == nullptr || settings.probe_period == previous_file->settings.probe_period)) {
     change.kept_values.push_back(fmt::format("probe_period stays {}, not {}, and batch_interval {}",

@@ -1,0 +1,178 @@
+#include "management/launch/port_changes.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "base/errors.h"
+#include "core/config/values.h"
+#include "daemon/io/port_storage.h"
+#include "daemon/io/tap_device.h"
+#include "management/client/control_client.h"
+#include "management/launch/handover.h"
+
+namespace suvi {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Polls `find_obstacle` until it returns an empty text or the switch `name` is dead, and returns
+// its last result. A failed request is an obstacle too, because the switch may be starting.
+std::string WaitForNoObstacle(Transaction& transaction, const std::string& name,
+                              const std::function<std::string()>& find_obstacle) {
+  const fs::path& directory = transaction.fabric().directory();
+  std::string obstacle;
+  const bool has_ended = transaction.WaitUntil([&] {
+    if (!SwitchProcess(directory, name).IsAlive()) return true;
+    RequireUnpaused(directory, name);
+    try {
+      obstacle = find_obstacle();
+    } catch (const OperationError& error) {
+      obstacle = name + ": " + error.what();
+    }
+    return obstacle.empty();
+  });
+  return has_ended ? "" : obstacle;
+}
+
+nlohmann::json InspectPort(const Fabric& fabric, SwitchLabel label, size_t port) {
+  return ControlClient(fabric.directory(), label)
+      .SendRequest({{"command", "inspect_port"}, {"host_port", port}});
+}
+
+// A stream port is read in order, so its host may go on sending. A TAP port must become empty once.
+void WaitForInput(Transaction& transaction, const SwitchConfig& config, size_t port) {
+  std::optional<uint64_t> end_offset;
+  const std::string obstacle = WaitForNoObstacle(transaction, config.name, [&]() -> std::string {
+    const nlohmann::json input = InspectPort(transaction.fabric(), config.label, port);
+    const uint64_t offset = input.at("read_size");
+    const uint64_t unread_size = input.at("max_unread_size");
+    if (!end_offset) end_offset = offset + unread_size;
+    if (unread_size == 0 || (!input.at("is_tap") && offset >= *end_offset)) return "";
+    return fmt::format("host port {} of {} has unread frames", port, config.name);
+  });
+  if (obstacle.empty()) return;
+  throw OperationError(fmt::format("refusing to change a host port: after {}, {}",
+                                   FormatDuration(transaction.timeout()), obstacle));
+}
+
+bool LosesAddress(const HostPrefix& prefix, const AddressPlan& previous, const AddressPlan& next) {
+  const auto is_new_part = [&](const HostPrefix& other) {
+    return other.host != prefix.host && other.length > prefix.length &&
+           (other.address & GetNetmask(prefix.length)) == prefix.address &&
+           std::ranges::count(previous.prefixes, other) == 0;
+  };
+  return std::ranges::count(next.prefixes, prefix) == 0 ||
+         std::ranges::any_of(next.prefixes, is_new_part);
+}
+
+// Whether a process runs `config`, and has `port`.
+bool HasRunningPort(const Fabric& fabric, const SwitchConfig& config, HostPortIndex port) {
+  return port < config.host_ports.size() && fabric.GetProcess(config.id).IsAlive();
+}
+
+void ReloadRunningPort(const Fabric& fabric, const SwitchConfig& config, HostPortIndex port) {
+  if (!HasRunningPort(fabric, config, port)) return;
+  fabric.SendRequest(config.id, {{"command", "reload_tap"}, {"host_port", port}});
+}
+
+}  // namespace
+
+uint64_t CountStoredPackets(const fs::path& directory, const std::string& name,
+                            size_t kept_port_count) {
+  if (!fs::exists(directory / GetCustodyFileName(name))) return 0;
+  const MemoryMap map = MemoryMap::OpenFile(directory / GetStateFileName(name));
+  const SharedState state(map.bytes());
+  // These copies complete the commits that the death has interrupted, as the next process would.
+  SwitchCounters counters = state.counters();
+  ProcessCommits commits = state.process_commits();
+  counters.RedoLastCommit();
+  commits.RedoRefusals(counters);
+  counters.refused[RefusalReason::kInputLost].Set(0);
+  for (size_t port = kept_port_count; port < kMaxHostsPerRack; ++port) {
+    const PortStorage storage{{}, commits, counters, static_cast<HostPortIndex>(port)};
+    storage.DiscardStreamInput();
+    storage.DiscardTapInput();
+  }
+  return counters.refused[RefusalReason::kInputLost].Get() +
+         (kept_port_count == 0 ? counters.GetInCustody() : 0);
+}
+
+void RequireNoStoredPackets(const fs::path& directory, const std::string& name,
+                            size_t kept_port_count) {
+  const uint64_t packet_count = CountStoredPackets(directory, name, kept_port_count);
+  if (packet_count == 0) return;
+  throw OperationError(
+      fmt::format("refusing to remove hosts: {0} is dead and stores {1} of their packets; run "
+                  "`suvi restart {0}` first",
+                  name, packet_count));
+}
+
+void WaitForUnusedPorts(Transaction& transaction, const SwitchConfig& config,
+                        size_t kept_port_count) {
+  const fs::path& directory = transaction.fabric().directory();
+  const std::string obstacle = WaitForNoObstacle(transaction, config.name, [&]() -> std::string {
+    return ControlClient(directory, config.label)
+        .SendRequest({{"command", "check_removal"}, {"kept_port_count", kept_port_count}})
+        .at("obstacle");
+  });
+  if (!SwitchProcess(directory, config.name).IsAlive()) {
+    return RequireNoStoredPackets(directory, config.name, kept_port_count);
+  }
+  if (obstacle.empty()) return;
+  throw OperationError(fmt::format("refusing to remove hosts: after {}, {}",
+                                   FormatDuration(transaction.timeout()), obstacle));
+}
+
+void WaitForPrefixInput(Transaction& transaction, const SwitchConfig& config,
+                        const AddressPlan& next) {
+  if (config.addresses.prefixes == next.prefixes) return;
+  std::set<HostPortIndex> ports;
+  for (const HostPrefix& prefix : config.addresses.prefixes) {
+    if (prefix.host.rack == config.id && LosesAddress(prefix, config.addresses, next)) {
+      ports.insert(prefix.host.port);
+    }
+  }
+  for (const HostPortIndex port : ports) WaitForInput(transaction, config, port);
+}
+
+void AddListedTap(const Fabric& fabric, const SwitchConfig& config, const TapPort& tap) {
+  if (ReadTapRecord(fabric.directory(), tap.host)) return;
+  const NamespaceScope scope(Launcher(fabric.directory()).FindNetworkNamespace());
+  RecordTapPort(fabric.directory(), tap.host, tap.device);
+  try {
+    ReloadRunningPort(fabric, config, GetHostLocation(fabric.topology(), tap.host).port);
+  } catch (const OperationError&) {
+    RemoveTapRecord(fabric.directory(), tap.host);
+    throw;
+  }
+}
+
+void RemoveListedTap(Transaction& transaction, const SwitchConfig& config, HostIndex host) {
+  const Fabric& fabric = transaction.fabric();
+  const HostPortIndex port = GetHostLocation(fabric.topology(), host).port;
+  if (HasRunningPort(fabric, config, port)) WaitForInput(transaction, config, port);
+  const std::optional<TapRecord> record = ReadTapRecord(fabric.directory(), host);
+  if (!record) return;
+  RemoveTapRecord(fabric.directory(), host);
+  try {
+    ReloadRunningPort(fabric, config, port);
+    const NamespaceScope scope(Launcher(fabric.directory()).FindNetworkNamespace());
+    ReleaseTapDevice(*record);
+  } catch (const std::exception&) {
+    WriteTapRecord(fabric.directory(), host, *record);
+    throw;
+  }
+}
+
+void RequireOpenPorts(const Fabric& fabric, SwitchId id, size_t first_port) {
+  const TopologySwitch& tor = fabric.topology().switches[id];
+  for (size_t port = first_port; port < tor.host_ports.size(); ++port) {
+    if (InspectPort(fabric, fabric.labels().GetLabel(id), port).at("is_open")) continue;
+    throw OperationError(fmt::format("{} cannot open its new host port {}; its log ends with: {}",
+                                     tor.name, port, fabric.GetProcess(id).ReadLastLogLine()));
+  }
+}
+
+}  // namespace suvi
