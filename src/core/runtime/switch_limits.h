@@ -58,6 +58,8 @@ struct SwitchLimits {
   size_t ingress_buffer_size = 0;
   size_t hold_buffer_size = 0;
   size_t custody_memory_size = 0;
+  // The hold buffer for stalled destinations, which includes hold_buffer_size.
+  size_t stalled_hold_buffer_size = 0;
   // The least that a packet counts in those buffers.
   size_t min_charge = 0;
 

@@ -84,11 +84,14 @@ class AdmissionLedger {
   }
 
   // Moves bytes to the hold buffer while it has room, until `account` has `max_held_size` there.
-  void Hold(HostPortIndex index, Account& account, size_t max_held_size = SIZE_MAX) {
+  void Hold(HostPortIndex index, Account& account, bool is_stalled = false,
+            size_t max_held_size = SIZE_MAX) {
     Port& port = ports_[index];
+    const size_t buffer_size =
+        is_stalled ? limits_.stalled_hold_buffer_size : limits_.hold_buffer_size;
     // An overloaded ToR admits a part of the link rate, so that part of the buffer lasts as long.
     const auto capacity =
-        static_cast<size_t>(context_.overload.GetAdmittedFraction() * limits_.hold_buffer_size);
+        static_cast<size_t>(context_.overload.GetAdmittedFraction() * buffer_size);
     const size_t room = capacity - std::min(capacity, port.held_size);
     const size_t held_size = std::min({account.size, max_held_size, account.held_size + room});
     if (held_size > account.held_size) SetHeldSize(port, account, held_size);

@@ -248,6 +248,7 @@ void Egress::HandleWritten(HostPortIndex port, Packet* packet) {
   --channel.queued_count;
   --ports_[port].packet_count;
   ++ports_[port].progress_count;
+  ++ports_[port].write_count;
   context_.pool.Release(packet);
 }
 
@@ -288,6 +289,7 @@ void Egress::SendReport(ActiveChannel& active) {
   ack.is_host_connected = port.is_connected;
   ack.is_host_blocked = port.is_blocked;
   ack.progress_count = port.progress_count;
+  ack.write_count = port.write_count;
   ack.max_lag_us = std::exchange(active.max_lag_us, 0);
   ack.host_mtu = context_.limits.host_mtu;
   ack.grant = GetGrant(port);

@@ -117,6 +117,7 @@ class Egress {
     size_t packet_count = 0;
     size_t active_channel_count = 0;
     uint32_t progress_count = 0;
+    uint32_t write_count = 0;
     SenderQueue queue;
   };
 

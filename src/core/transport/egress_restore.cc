@@ -17,7 +17,7 @@ void Egress::Restore(const WriteProgress& write_progress) {
     }
   }
   // A count that an earlier process reported would deny a host's progress since then.
-  for (Port& port : ports_) port.progress_count = context_.random();
+  for (Port& port : ports_) port.progress_count = port.write_count = context_.random();
 }
 
 Packet* Egress::RestoreStagedPacket(HostPortIndex port, const HostConnectionState& connection,

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <bitset>
+#include <utility>
 
 #include "core/runtime/packet.h"
 
@@ -62,10 +63,21 @@ class FairQueue {
     return false;
   }
 
-  // As Pop, but the buckets without such a packet lose their turn. HasPacketQueuedBy must be true.
-  Packet* PopPacketQueuedBy(TimePoint time) {
-    while (front()->queue_time > time) Activate(TakeActiveBucket());
-    return Pop();
+  // Moves such packets to `output` until that has `max_size`. The order rules of Pop apply.
+  void ExtractPacketsQueuedBy(TimePoint time, size_t max_size, PacketQueue& output) {
+    while (output.size() < max_size && HasPacketQueuedBy(time)) {
+      if (active_count_ == 0) {
+        output.PushBack(Pop());
+        continue;
+      }
+      const uint16_t bucket = TakeActiveBucket();
+      Packet*& packet = lists_[bucket].front;
+      for (; packet != nullptr && packet->queue_time <= time && output.size() < max_size; --size_) {
+        output.PushBack(std::exchange(packet, packet->next));
+      }
+      is_active_[bucket] = packet != nullptr;
+      if (packet != nullptr) Activate(bucket);
+    }
   }
 
   template <typename Visitor>

@@ -5,6 +5,8 @@ namespace {
 
 // The constructor of an IngressChannel leaves the arrays at its end untouched.
 constexpr size_t kNewChannelFootprint = 9 * kCacheLineSize;
+// A batch drops one packet for each such part of a probe period, and a drop takes about a fifth.
+constexpr Duration kDropInterval = std::chrono::microseconds(1);
 // Spreads the requests that follow an outage of all uplinks.
 constexpr size_t kPolledRacksPerPeriod = 4;
 
@@ -48,8 +50,9 @@ IngressChannel& Ingress::GetChannel(HostLocation destination) {
   auto& [identity, channel] = GetDestination(destination);
   if (channel == nullptr) {
     channel = channels_.Create(
-        IngressChannel::Environment{context_, router_, ledger_, sender_pool_}, destination,
-        identity, paths_[destination.rack], ledger_.GetAccounts(channels_.GetNextIndex()));
+        IngressChannel::Environment{context_, router_, ledger_, sender_pool_, drop_budget_},
+        destination, identity, paths_[destination.rack],
+        ledger_.GetAccounts(channels_.GetNextIndex()));
     channels_.PrefetchNextSlot(kNewChannelFootprint);
     PrefetchElements(ledger_.GetAccounts(channels_.GetNextIndex()));
     timer_deadlines_.resize(std::max(timer_deadlines_.size(), channels_.GetIndex(channel) + 1));
@@ -160,6 +163,7 @@ void Ingress::Schedule(IngressChannel& channel) {
 }
 
 void Ingress::RunTimers() {
+  drop_budget_ = context_.limits.probe_period / kDropInterval;
   deadline_ = kNever;
   channels_.ForEach([&](IngressChannel& channel) {
     const TimePoint deadline = timer_deadlines_[channels_.GetIndex(&channel)];

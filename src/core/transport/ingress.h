@@ -78,6 +78,7 @@ class Ingress {
   // The rack that EndPeriod has examined last.
   size_t polled_rack_ = 0;
   SenderQueue::SenderPool sender_pool_;
+  size_t drop_budget_ = 0;
   ObjectPool<IngressChannel> channels_;
   // By index in channels_: when each needs RunTimers. An idle one is destroyed by the next call.
   std::vector<TimePoint> timer_deadlines_;

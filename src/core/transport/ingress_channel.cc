@@ -18,6 +18,7 @@ IngressChannel::IngressChannel(const Environment& environment, HostLocation dest
     : context_(environment.context),
       router_(environment.router),
       ledger_(environment.ledger),
+      drop_budget_(environment.drop_budget),
       accounts_(accounts),
       identity_(identity),
       path_(path),
@@ -39,7 +40,8 @@ void IngressChannel::Enqueue(Packet* packet) {
   packet->queue_time = context_.now;
   Account& account = accounts_[packet->source_port];
   AdmissionLedger::ChargeAccount(account, *packet);
-  if (const size_t size = GetMaxHeldSize()) ledger_.Hold(packet->source_port, account, size);
+  if (const size_t size = GetMaxHeldSize())
+    ledger_.Hold(packet->source_port, account, is_stalled(), size);
   ++account.queued_count;
   queue_.Push(packet);
 }
@@ -56,7 +58,8 @@ size_t IngressChannel::GetMaxHeldSize() const {
 }
 
 void IngressChannel::HoldPackets() {
-  for (size_t port = 0; port < accounts_.size(); ++port) ledger_.Hold(port, accounts_[port]);
+  for (size_t port = 0; port < accounts_.size(); ++port)
+    ledger_.Hold(port, accounts_[port], is_stalled());
 }
 
 TimePoint IngressChannel::GetSendTime() const {
@@ -146,7 +149,9 @@ void IngressChannel::SetTarget(Incarnation target) {
 
 void IngressChannel::SendNewPacket() {
   UpdateTarget();
-  Packet* packet = NeedsAnswer() ? queue_.PopPacketQueuedBy(path_.answer_deadline) : queue_.Pop();
+  Packet* packet = NeedsAnswer() ? queue_.ExtractPacketsQueuedBy(path_.answer_deadline, 1).front()
+                                 : queue_.Pop();
+  newest_accept_time_ = std::max(newest_accept_time_, packet->queue_time);
   --accounts_[packet->source_port].queued_count;
   AddSentPacket(packet, identity_.next_sequence++);
   CommitSequence(*context_.custody, *packet, identity_.target,

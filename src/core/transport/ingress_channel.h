@@ -38,6 +38,8 @@ class IngressChannel {
     RecordRouter& router;
     AdmissionLedger& ledger;
     SenderQueue::SenderPool& sender_pool;
+    // How many more queued packets the channels may drop in this batch.
+    size_t& drop_budget;
   };
 
   IngressChannel(const Environment& environment, HostLocation destination,
@@ -143,6 +145,7 @@ class IngressChannel {
   SwitchContext& context_;
   RecordRouter& router_;
   AdmissionLedger& ledger_;
+  size_t& drop_budget_;
   std::span<Account> accounts_;
   ChannelIdentity& identity_;
   RackPath& path_;
@@ -157,6 +160,8 @@ class IngressChannel {
   uint64_t described_end_ = UINT64_MAX;
   // When the channel last found its rack silent.
   TimePoint silence_time_ = TimePoint::min();
+  // No packet of sent_ was accepted later.
+  TimePoint newest_accept_time_ = TimePoint::min();
   CongestionWindow window_;
   LossTimer loss_timer_;
   GiveUpTimer give_up_timer_;

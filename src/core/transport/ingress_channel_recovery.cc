@@ -258,13 +258,18 @@ void IngressChannel::CheckDestination() {
   }
   if (give_up_timer_.state() != State::kExpired) return;
   const LossReason reason = give_up_timer_.GetLossReason();
-  GiveUpSentPackets(reason);
-  DropQueuedPackets(give_up_timer_.GetCutoffTime(context_.now), reason);
-  if (old_state == State::kExpired) return;
-  context_.RecordEvent(EventKind::kHoldTimeout,
-                       context_.config.addresses.GetHostIndex(destination_));
+  const TimePoint cutoff_time = give_up_timer_.GetCutoffTime(context_.now);
+  const uint64_t old_base = GetBase();
+  if (newest_accept_time_ <= cutoff_time) {
+    GiveUpSentPackets(reason);
+  }
+  DropQueuedPackets(cutoff_time, reason);
+  if (old_state != State::kExpired) {
+    context_.RecordEvent(EventKind::kHoldTimeout,
+                         context_.config.addresses.GetHostIndex(destination_));
+  }
   // The new `base` lets the egress ToR discard its copies.
-  RequestAck();
+  if (old_state != State::kExpired || GetBase() != old_base) RequestAck();
 }
 
 void IngressChannel::RecordOutage(RouteStatus route) {
@@ -292,18 +297,14 @@ void IngressChannel::GiveUpSentPackets(LossReason reason) {
 }
 
 void IngressChannel::DropQueuedPackets(TimePoint cutoff_time, LossReason reason) {
-  PacketQueue kept;
-  while (!queue_.empty()) {
-    Packet* packet = queue_.Pop();
-    if (packet->queue_time > cutoff_time) {
-      kept.PushBack(packet);
-    } else {
-      --accounts_[packet->source_port].queued_count;
-      router_.HandleUndeliverablePacket(*packet);
-      Release(packet, context_.counters.dropped[reason]);
-    }
-  }
-  kept.Drain([&](Packet* packet) { queue_.Push(packet); });
+  PacketQueue packets = queue_.ExtractPacketsQueuedBy(cutoff_time, drop_budget_);
+  drop_budget_ -= packets.size();
+  if (drop_budget_ == 0) give_up_timer_.ScheduleCheck(context_.now);
+  packets.Drain([&](Packet* packet) {
+    --accounts_[packet->source_port].queued_count;
+    router_.HandleUndeliverablePacket(*packet);
+    Release(packet, context_.counters.dropped[reason]);
+  });
 }
 
 }  // namespace suvi

@@ -49,18 +49,21 @@ bool SenderQueue::HasPacketQueuedBy(TimePoint time) const {
   return false;
 }
 
-Packet* SenderQueue::PopPacketQueuedBy(TimePoint time) {
-  if (!HasPacketQueuedBy(time)) return nullptr;
-  if (!short_queue_.empty()) return short_queue_.PopFront();
-  while (!senders_.front()->flows.HasPacketQueuedBy(time)) senders_.PushBack(senders_.PopFront());
-  Sender* sender = senders_.PopFront();
-  senders_.PushBack(sender);
-  Packet* packet = sender->flows.PopPacketQueuedBy(time);
-  if (sender->flows.empty()) {
-    eligible_.ExtractIf([&](const Sender& other) { return &other == sender; });
+PacketQueue SenderQueue::ExtractPacketsQueuedBy(TimePoint time, size_t max_count) {
+  PacketQueue packets;
+  while (!short_queue_.empty()) {
+    if (packets.size() == max_count || short_queue_.front()->queue_time > time) return packets;
+    packets.PushBack(short_queue_.PopFront());
   }
-  if (--classified_count_ == 0) RemoveAllSenders();
-  return packet;
+  const size_t short_count = packets.size();
+  for (size_t count = senders_.size(); count > 0 && packets.size() < max_count; --count) {
+    senders_.front()->flows.ExtractPacketsQueuedBy(time, max_count, packets);
+    senders_.PushBack(senders_.PopFront());
+  }
+  eligible_.ExtractIf([](const Sender& sender) { return sender.flows.empty(); });
+  classified_count_ -= packets.size() - short_count;
+  if (classified_count_ == 0) RemoveAllSenders();
+  return packets;
 }
 
 // No sender is eligible.

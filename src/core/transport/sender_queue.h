@@ -47,10 +47,9 @@ class SenderQueue {
   // The queue must not be empty.
   Packet* Pop() { return short_queue_.empty() ? PopClassified() : short_queue_.PopFront(); }
 
-  // As in FairQueue. Their cost does not depend on the number of packets. The second returns null
-  // if there is no such packet, and ignores the senders' credit.
+  // As in FairQueue. The packets that remain cost no time. Extraction takes no credit.
   [[nodiscard]] bool HasPacketQueuedBy(TimePoint time) const;
-  Packet* PopPacketQueuedBy(TimePoint time);
+  PacketQueue ExtractPacketsQueuedBy(TimePoint time, size_t max_count);
 
   // For prefetching: the packet that a long queue most likely returns next, or null.
   [[nodiscard]] const Packet* PredictNextPacket() const {

@@ -29,6 +29,7 @@ size_t WriteAckRecord(RackId destination, const Ack& ack, uint8_t* record) {
   writer.WriteVarint(ack.host_mtu);
   writer.WriteVarint(ack.max_lag_us);
   if (!ack.is_host_ready()) writer.Write<uint32_t>(ack.progress_count);
+  if (!ack.is_host_connected) writer.Write<uint32_t>(ack.write_count);
   writer.WriteVarint(ack.arrival_count);
   if (ack.arrival_count != 0) {
     writer.Write<uint8_t>(ack.mean_queue_delay);
@@ -58,6 +59,7 @@ bool ParseAckRecord(RoutedRecord record, Ack& ack) {
   ack.host_mtu = reader.ReadVarint();
   ack.max_lag_us = reader.ReadVarint();
   if (!ack.is_host_ready()) ack.progress_count = reader.Read<uint32_t>();
+  if (!ack.is_host_connected) ack.write_count = reader.Read<uint32_t>();
   ack.arrival_count = reader.ReadVarint();
   if (ack.arrival_count != 0) {
     ack.mean_queue_delay = reader.Read<uint8_t>();

@@ -1,4 +1,6 @@
 // The size of a backlog, and the work that it causes in one batch.
+#include <ctime>
+
 #include "core/transport/test_tors.h"
 
 namespace suvi {
@@ -20,6 +22,97 @@ TEST(BacklogTest, TorAcceptsNoMoreThanItRecoversWithinHoldTimeout) {
     while (tor.ingress.ledger().HasCapacity(port)) tor.SendPacket(kMinIpv4HeaderSize, port);
     ASSERT_LT(tor.counters->GetInCustody(), config.settings.hold_timeout / 3 / kPacketRecoveryTime);
   }
+}
+
+TEST(BacklogTest, LargeBacklogIsGivenUpOverSeveralBatches) {
+  constexpr size_t kPacketCount = 100'000;
+  IngressTor tor(2, EgressTor(1));
+  tor.SetRoute(0);
+  for (size_t index = 0; index < kPacketCount; ++index) {
+    tor.SendPacket(kMinIpv4HeaderSize, /*source_port=*/0, /*destination_port=*/index % 2);
+  }
+  while (tor.GetLostCount() == 0) tor.RunFor(tor.limits.probe_period / 10);
+  EXPECT_LT(tor.GetLostCount(), kPacketCount / 15);
+  tor.RunFor(tor.limits.dead_interval);
+  EXPECT_EQ(tor.GetLostCount(), kPacketCount);
+}
+
+// In CPU time. A walk of the queue in each period would cost many times more.
+TEST(BacklogTest, BacklogThatWaitsForAReportCostsLessThanItsAcceptance) {
+  EgressTor egress(1);
+  egress.egress.SetHostConnected(0, false);
+  IngressTor tor(2, egress);
+  tor.SendPacket();
+  tor.RunFor(2 * tor.limits.give_up_timeout, egress);
+  const std::clock_t start_time = std::clock();
+  for (int index = 0; index < 200'000; ++index) tor.SendPacket();
+  const std::clock_t accepted_time = std::clock();
+  tor.RunFor(500 * tor.limits.probe_period);
+  EXPECT_EQ(tor.GetLostCount(), 1);
+  EXPECT_LT(std::clock() - accepted_time, accepted_time - start_time);
+}
+
+class OutageBacklogTest : public testing::Test {
+ protected:
+  static SwitchConfig MakeConfig() {
+    SwitchConfig config = MakeTestConfig(0);
+    config.host_ports.assign(2, {Rate::FromBitsPerSecond(10e6)});
+    return config;
+  }
+
+  // Returns false if the port is paused. `egress` answers, unless it is null.
+  bool SendAtLineRate(size_t ip_size, Duration duration, EgressTor* egress = nullptr) {
+    const Duration interval =
+        tor_.limits.host_rate.GetTransferTime(static_cast<double>(kEthernetHeaderSize + ip_size));
+    const TimePoint end_time = tor_.context.now + duration;
+    for (TimePoint time = tor_.context.now; time < end_time; time += interval) {
+      tor_.RunFor(time - tor_.context.now, [&](const Record& record) {
+        return egress != nullptr ? egress->Receive(record) : Record();
+      });
+      if (!tor_.ingress.ledger().HasCapacity(0)) return false;
+      const Record record = tor_.SendPacket(ip_size);
+      if (egress != nullptr && !record.empty()) tor_.Receive(egress->Receive(record));
+    }
+    return true;
+  }
+
+  EgressTor egress_{1};
+  IngressTor tor_{2, egress_, MakeConfig()};
+  const Duration timeout_ = tor_.context.config.settings.hold_timeout;
+};
+
+TEST_F(OutageBacklogTest, SmallPacketsForADeadRackDoNotPauseTheirPort) {
+  tor_.SetRoute(0);
+  EXPECT_TRUE(SendAtLineRate(40, 2 * timeout_));
+}
+
+TEST_F(OutageBacklogTest, RackThatReturnsWithoutItsHostDoesNotPauseThePort) {
+  tor_.SetRoute(0);
+  ASSERT_TRUE(SendAtLineRate(1500, 9 * timeout_ / 10));
+  egress_.egress.SetHostConnected(0, false);
+  tor_.SetRoute(egress_.context.incarnation);
+  EXPECT_TRUE(SendAtLineRate(1500, 9 * timeout_ / 10, &egress_));
+  EXPECT_EQ(tor_.GetLostCount(), 0);
+  EXPECT_TRUE(SendAtLineRate(1500, timeout_, &egress_));
+}
+
+TEST_F(OutageBacklogTest, HostThatConnectsButTakesNothingLosesOnlyPacketsOlderThanTheTimeout) {
+  // As while the host's MAC address is unresolved, nothing is written and the port is not blocked.
+  const auto answer_without_writing = [&](const Record& record) {
+    egress_.egress.HandleRecord(ParseRecord(record));
+    egress_.context.now += tor_.limits.ack_delay;
+    egress_.egress.SendAcks();
+    return std::exchange(egress_.router.last_record, {});
+  };
+  for (int cycle = 0; cycle < 8; ++cycle) {
+    egress_.egress.SetHostConnected(0, true);
+    tor_.RunFor(10 * tor_.limits.probe_period, answer_without_writing);
+    egress_.egress.SetHostConnected(0, false);
+    ASSERT_TRUE(SendAtLineRate(1500, timeout_ / 2, &egress_)) << cycle;
+  }
+  // The packets of the last two cycles.
+  EXPECT_GT(tor_.counters->GetInCustody(), tor_.counters->accepted.Get() * 24 / 100);
+  EXPECT_GT(tor_.counters->dropped[LossReason::kHostDisconnected].Get(), 0);
 }
 
 }  // namespace
