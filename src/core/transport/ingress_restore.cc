@@ -1,4 +1,6 @@
 // How Ingress and IngressChannel rebuild their queues and accounts from the stored packets.
+#include <netinet/ip.h>
+
 #include "core/transport/ingress.h"
 
 namespace suvi {
@@ -32,7 +34,15 @@ void Ingress::Restore(bool is_expired) {
     return std::pair(!packet.first.is_sent(), packet.first.number);
   });
   const AddressPlan& addresses = context_.config.addresses;
-  for (const auto& [record, slot] : packets) {
+  for (auto& [record, slot] : packets) {
+    // The configuration may have given the address to another host.
+    if (!record.is_sent() && !addresses.prefixes.empty()) {
+      const uint8_t* address = custody.slots().GetPacket(slot) + offsetof(iphdr, daddr);
+      if (const auto owner = addresses.FindOwner(LoadInteger<uint32_t>(address))) {
+        record.destination_rack = owner->rack;
+        record.destination_port = owner->port;
+      }
+    }
     const bool has_destination =
         record.destination_rack < addresses.rack_count() &&
         record.destination_port < addresses.GetHostCount(record.destination_rack);

@@ -29,6 +29,8 @@ inline void CommitSequence(Custody& custody, const Packet& packet, Incarnation t
   uint8_t* address = custody.slots().GetRecord(packet.slot);
   auto record = LoadRecord<PacketRecord>(address);
   record.number = packet.sequence;
+  record.destination_rack = packet.destination.rack;
+  record.destination_port = packet.destination.port;
   record.target = target;
   if (is_congested && IsEcnCapable(packet.ip_packet())) {
     transaction.SaveBytes(packet.ip_packet());
