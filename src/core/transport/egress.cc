@@ -78,6 +78,9 @@ bool Egress::CheckIncarnations(RackId source_rack, const DataHeader& header) {
   const bool is_for_this_tor = header.egress_incarnation == context_.incarnation;
   if (is_for_this_tor && channel.owner == header.ingress_incarnation) return true;
   if (is_for_this_tor && (channel.owner == 0 || channel.owner == header.replaced_owner)) {
+    if (channel.queued_count > 0) {
+      replaced_cumulatives_[{header.host_port, channel.owner}] = channel.GetCumulative();
+    }
     if (ActiveChannel* active = channel.active) {
       DiscardHeld(header.host_port, active->window.AdvanceBase(UINT64_MAX));
       active->window.Restart(header.base);
@@ -218,9 +221,17 @@ Packet* Egress::PopPacket(HostPortIndex port) {
   return nullptr;
 }
 
+uint64_t Egress::GetReplacedCumulative(HostPortIndex port, Incarnation owner) const {
+  const auto entry = replaced_cumulatives_.find({port, owner});
+  return entry == replaced_cumulatives_.end() ? 0 : entry->second;
+}
+
 bool Egress::DiscardIfAbandoned(HostPortIndex port, Packet* packet) {
   Channel& channel = GetChannel(packet->source_rack, port);
-  if (packet->owner != channel.owner || packet->sequence >= channel.GetCumulative()) return false;
+  const uint64_t cumulative = packet->owner == channel.owner
+                                  ? channel.GetCumulative()
+                                  : GetReplacedCumulative(port, packet->owner);
+  if (packet->sequence >= cumulative) return false;
   --channel.queued_count;
   --ports_[port].packet_count;
   context_.Discard(packet, DiscardReason::kAbandoned);
@@ -313,6 +324,8 @@ void Egress::SendAck(RackId destination, const Ack& ack) {
 }
 
 void Egress::EndPeriod() {
+  std::erase_if(replaced_cumulatives_,
+                [&](const auto& entry) { return ports_[entry.first.first].packet_count == 0; });
   log_.Reserve(CountPackets() + spare_log_count_);
   active_.ForEach([&](ActiveChannel& active) {
     if (!active.window.has_held_packets()) return;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "core/custody/delivery_log.h"
@@ -125,6 +126,7 @@ class Egress {
     return channels_[source_rack * ports_.size() + port];
   }
   [[nodiscard]] size_t CountPackets() const;
+  [[nodiscard]] uint64_t GetReplacedCumulative(HostPortIndex port, Incarnation owner) const;
   bool ReserveLogSpace();
   bool CheckIncarnations(RackId source_rack, const DataHeader& header);
   ActiveChannel& Activate(RackId source_rack, HostPortIndex port);
@@ -147,6 +149,9 @@ class Egress {
   SenderQueue::SenderPool sender_pool_;
   std::vector<Port> ports_;
   std::vector<Channel> channels_;
+  // By host port and owner: the last cumulative sequence of an owner that was replaced while its
+  // packets waited for the host.
+  std::map<std::pair<HostPortIndex, Incarnation>, uint64_t> replaced_cumulatives_;
   ObjectPool<ActiveChannel> active_;
   TimePoint ack_deadline_ = kNever;
 };

@@ -101,5 +101,21 @@ TEST(BaseTest, CopyThatTheIngressGaveUpIsNotDeliveredAfterALaterPacket) {
   EXPECT_EQ(egress.counters->delivered.Get(), 2);
 }
 
+TEST(BaseTest, QueuedCopyThatAnEarlierIngressGaveUpIsNotDeliveredAfterATakeover) {
+  EgressTor egress(1);
+  egress.is_host_blocked = true;
+  IngressTor old_ingress(2, egress);
+  old_ingress.Receive(egress.Receive(old_ingress.SendPacket()));
+  old_ingress.RunFor(2 * old_ingress.limits.give_up_timeout, egress);
+  ASSERT_EQ(old_ingress.GetLostCount(), 1);
+  IngressTor ingress(3, egress);
+  ingress.SendPacket();
+  ingress.RunFor(ingress.limits.stall_timeout, egress);
+  egress.is_host_blocked = false;
+  ingress.RunFor(ingress.limits.stall_timeout, egress);
+  EXPECT_EQ(ingress.counters->confirmed.Get(), 1);
+  EXPECT_EQ(egress.counters->delivered.Get(), 1);
+}
+
 }  // namespace
 }  // namespace suvi
