@@ -20,12 +20,13 @@ namespace suvi {
 // Custody memory in a sparse file, which it creates if it is missing.
 class CustodyFile final : public CustodyMemory {
  public:
+  // `size` is in addition to the file's contents, which larger buffers may have left.
   CustodyFile(const std::filesystem::path& path, size_t size)
       : path_(path),
         file_(
             CheckSystemCall(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), path.c_str())),
-        map_(MemoryMap::OpenFile(path, size)),
-        size_(std::max(size, map_.bytes().size())) {}
+        size_(size + std::filesystem::file_size(path)),
+        map_(MemoryMap::OpenFile(path, size_)) {}
 
   // Keeps the lowest chunks on one huge page from now on, if the file is on a tmpfs with ample
   // space for `file_count` such files. It can take 10 ms, so call it before the switch runs.
@@ -82,8 +83,8 @@ class CustodyFile final : public CustodyMemory {
 
   std::filesystem::path path_;
   FileDescriptor file_;
-  MemoryMap map_;
   size_t size_;
+  MemoryMap map_;
   size_t pinned_size_ = 0;
   bool has_warned_ = false;
 };

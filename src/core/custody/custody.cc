@@ -25,6 +25,35 @@ std::string FindIncompatibility(const SwitchConfig& config, const IdentityRecord
                      max_packet_size, config.settings.host_mtu);
 }
 
+// Adds the racks and host ports of `config`, and returns the number of egress channels.
+size_t ExtendIdentity(IdentityRecord& identity, const SwitchConfig& config) {
+  identity.rack_count = std::max<size_t>(identity.rack_count, config.addresses.rack_count());
+  identity.host_port_count = std::max<size_t>(identity.host_port_count, config.host_ports.size());
+  return size_t{identity.rack_count} * identity.host_port_count;
+}
+
+// Allocates the free chunks that the delivery log of a start with `config` takes.
+void AllocateDeliveryChunks(const SwitchConfig& config, CustodyMemory& memory,
+                            const CustodyContents& contents) {
+  constexpr size_t kRecordsPerChunk = kSlotsPerChunk[kDeliverySizeClass];
+  IdentityRecord identity = GetHeader(memory).identity;
+  const size_t record_count = ExtendIdentity(identity, config) + contents.delivery_block_count;
+  const size_t capacity = contents.chunk_indexes[kDeliverySizeClass].size() * kRecordsPerChunk;
+  if (record_count <= capacity) return;
+  std::vector<bool> is_used(memory.bytes().size() / kChunkSize);
+  for (const std::vector<uint32_t>& indexes : contents.chunk_indexes) {
+    for (const size_t index : indexes) is_used[index] = true;
+  }
+  // SlotPool takes the lowest free chunks, and one of them may go to packets.
+  size_t missing_count = (record_count - capacity + kRecordsPerChunk - 1) / kRecordsPerChunk + 1;
+  for (size_t index = 1; index < is_used.size() && missing_count > 0; ++index) {
+    if (is_used[index]) continue;
+    if (!memory.Allocate(index * kChunkSize)) break;
+    --missing_count;
+  }
+  if (missing_count > 0) throw OperationError(Custody::kNoSpaceMessage);
+}
+
 }  // namespace
 
 Custody::Custody(const SwitchConfig& config, SwitchCounters& counters, CustodyMemory& memory,
@@ -48,8 +77,11 @@ Custody::Custody(const SwitchConfig& config, SwitchCounters& counters, CustodyMe
     StartEmpty();
     transaction_.Count(counters.unconfirmed[LossReason::kIngressCrash], counters.GetInCustody());
   }
-  identity.rack_count = std::max<size_t>(identity.rack_count, config.addresses.rack_count());
-  identity.host_port_count = std::max<size_t>(identity.host_port_count, config.host_ports.size());
+  // The identity never shrinks, so every later start would need this space too.
+  const size_t channel_count = ExtendIdentity(identity, config);
+  if (is_recovered_ && !slots_.Reserve(kDeliverySizeClass, channel_count)) {
+    throw OperationError(kNoSpaceMessage);
+  }
   transaction_.Write(&header_.identity, identity);
   transaction_.Commit();
   // Without it, the ToR still delivers, and accepts packets once there is space.
@@ -97,7 +129,9 @@ void Custody::CheckHandover(const SwitchConfig& config, const InheritedState& st
   }
   size_t max_packet_size = 0;
   try {
-    max_packet_size = ScanCustody(*state.memory, std::nullopt).max_packet_size;
+    const CustodyContents contents = ScanCustody(*state.memory, std::nullopt);
+    max_packet_size = contents.max_packet_size;
+    AllocateDeliveryChunks(config, *state.memory, contents);
   } catch (const CustodyError& error) {
     throw OperationError(
         fmt::format("cannot read the stored state of {}: {}", config.name, error.what()));

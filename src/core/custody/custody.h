@@ -19,8 +19,8 @@ class Custody {
   Custody(const SwitchConfig& config, SwitchCounters& counters, CustodyMemory& memory,
           Incarnation new_incarnation, TimePoint now);
 
-  // Throws OperationError if a handover of `state` to `config` would lose packets. It
-  // changes nothing, so the state's owner can go on.
+  // Throws OperationError if a handover of `state` to `config` would lose packets, or lack space.
+  // It changes no contents, so the state's owner can go on.
   static void CheckHandover(const SwitchConfig& config, const InheritedState& state);
 
   [[nodiscard]] bool is_recovered() const { return is_recovered_; }

@@ -33,6 +33,7 @@ uint64_t ScanSlots(const uint8_t* base, uint32_t size_class, CustodyContents& co
       digest += HashRecord(base, offset);
       if (size_class == kDeliverySizeClass) {
         contents.delivery_slots.push_back(slot);
+        if (LoadRecord<DeliveryRecord>(base + offset).bits != 0) ++contents.delivery_block_count;
         continue;
       }
       contents.packet_slots.push_back(slot);

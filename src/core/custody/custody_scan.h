@@ -17,6 +17,8 @@ struct CustodyContents {
   // In ascending order.
   std::vector<Slot> delivery_slots;
   std::vector<Slot> packet_slots;
+  // The delivery records that have bits.
+  size_t delivery_block_count = 0;
   size_t max_packet_size = 0;
 };
 

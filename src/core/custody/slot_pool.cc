@@ -58,31 +58,57 @@ bool SlotPool::AddChunk(size_t size_class) {
   if (is_exhausted_) return false;
   // No digest has covered the chunk so far.
   std::fill_n(base_ + offset, GetRecordOffset(kSlotsPerChunk[size_class]), 0);
-  slots.chunk_indexes.push_back(chunks_.Allocate());
+  std::vector<uint32_t>& indexes = slots.chunk_indexes;
+  const size_t position = slots.capacity / kSlotsPerChunk[size_class];
+  indexes.resize(std::max(indexes.size(), position + 1));
+  indexes[position] = chunks_.Allocate();
   // The chunk counts as used, or a reserve that comes and goes would cost system calls each time.
-  slots.used_end = slots.capacity += kSlotsPerChunk[size_class];
-  transaction_.Write(base_ + offset, *GetTopRecord(size_class));
-  transaction_.Write(GetTopRecord(size_class), ChunkRecord{slots.chunk_indexes.back()});
+  slots.used_end = slots.capacity + kSlotsPerChunk[size_class];
+  for (size_t next = position; next < indexes.size() && indexes[next] != 0; ++next) {
+    slots.capacity += kSlotsPerChunk[size_class];
+  }
+  ChunkRecord* link = FindLink(size_class, position);
+  transaction_.Write(base_ + offset, *link);
+  transaction_.Write(link, ChunkRecord{indexes[position]});
   return true;
 }
 
-void SlotPool::PopChunk(size_t size_class) {
+ChunkRecord* SlotPool::FindLink(size_t size_class, size_t position) const {
+  for (const size_t index : std::span(classes_[size_class].chunk_indexes).subspan(position + 1)) {
+    if (index != 0) return reinterpret_cast<ChunkRecord*>(base_ + index * kChunkSize);
+  }
+  return &reinterpret_cast<CustodyHeader*>(base_)->top_chunks[size_class];
+}
+
+void SlotPool::RemoveChunk(size_t size_class, size_t position) {
   SizeClass& slots = classes_[size_class];
-  const size_t index = slots.chunk_indexes.back();
+  const size_t index = std::exchange(slots.chunk_indexes[position], 0);
   uint8_t* chunk = base_ + index * kChunkSize;
-  transaction_.Write(GetTopRecord(size_class), LoadRecord<ChunkRecord>(chunk));
+  transaction_.Write(FindLink(size_class, position), LoadRecord<ChunkRecord>(chunk));
   transaction_.Erase(chunk);
   transaction_.Commit();
   memory_.Release(index * kChunkSize, kChunkSize);
   chunks_.Free(index);
-  slots.chunk_indexes.pop_back();
-  slots.capacity -= kSlotsPerChunk[size_class];
+  while (!slots.chunk_indexes.empty() && slots.chunk_indexes.back() == 0) {
+    slots.chunk_indexes.pop_back();
+  }
+  slots.capacity = std::min(slots.capacity, position * kSlotsPerChunk[size_class]);
 }
 
 void SlotPool::EndUsageInterval() {
-  for (SizeClass& slots : classes_) {
+  for (size_t size_class = 0; size_class < kSizeClassCount; ++size_class) {
+    SizeClass& slots = classes_[size_class];
     slots.previous_used_end = std::exchange(slots.used_end, 0);
-    slots.indexes.ForEachBelow(slots.capacity, [&](size_t index) { slots.used_end = index + 1; });
+    const uint32_t slot_count = kSlotsPerChunk[size_class];
+    std::vector<bool> is_used(slots.chunk_indexes.size());
+    slots.indexes.ForEachBelow(is_used.size() * slot_count,
+                               [&](uint32_t index) { is_used[index / slot_count] = true; });
+    slots.empty_positions.clear();
+    for (size_t position = 0; position < is_used.size(); ++position) {
+      if (!is_used[position] && slots.chunk_indexes[position] != 0) {
+        slots.empty_positions.push_back(position);
+      }
+    }
   }
 }
 
@@ -90,12 +116,14 @@ void SlotPool::ReleaseUnusedMemory() {
   is_exhausted_ = is_low_on_space_ = false;
   size_t released_count = 0;
   for (size_t size_class = 0; size_class < kSizeClassCount; ++size_class) {
-    const SizeClass& slots = classes_[size_class];
+    SizeClass& slots = classes_[size_class];
     const size_t kept_count =
         std::max({slots.used_end, slots.previous_used_end, slots.reserved_count});
-    while (slots.capacity >= kept_count + kSlotsPerChunk[size_class] &&
+    std::vector<size_t>& positions = slots.empty_positions;
+    while (!positions.empty() && positions.back() * kSlotsPerChunk[size_class] >= kept_count &&
            released_count++ < kMaxReleasedChunkCount) {
-      PopChunk(size_class);
+      RemoveChunk(size_class, positions.back());
+      positions.pop_back();
     }
   }
 }

@@ -6,9 +6,9 @@
 
 namespace suvi {
 
-// Hands out the slots of custody memory, lowest index first, so that each size class can grow and
-// shrink at the top of its stack of chunks. Which slots are free is not stored: it follows from
-// their records. Growing can fail, so callers reserve before they allocate.
+// Hands out the slots of custody memory, lowest index first, so that the chunks of higher ones
+// become empty and can leave their stack. Which slots are free is not stored: it follows from their
+// records. Growing can fail, so callers reserve before they allocate.
 //
 // Reserve and ReleaseUnusedMemory commit, and must not be called in a transaction.
 class SlotPool {
@@ -53,17 +53,21 @@ class SlotPool {
   }
 
   void EndUsageInterval();
-  // Returns some of the chunks that no slot has needed in this usage interval or the previous one,
-  // and lets Reserve try again after a failure.
+  // Returns some of the chunks that are empty, and above all allocations of this usage interval and
+  // the previous one, and lets Reserve try again after a failure.
   void ReleaseUnusedMemory();
 
  private:
   struct SizeClass {
     IndexAllocator indexes;
+    // By position in the stack. Zero where a chunk has been released.
     std::vector<uint32_t> chunk_indexes;
+    // Of the chunks that were empty at the end of the last usage interval, ascending.
+    std::vector<size_t> empty_positions;
+    // The slots below the first position without a chunk.
     size_t capacity = 0;
     size_t reserved_count = 0;
-    // No slot with this index or a higher one was in use in the current usage interval.
+    // No slot with this index or a higher one was allocated in the current usage interval.
     size_t used_end = 0;
     size_t previous_used_end = 0;
   };
@@ -72,11 +76,10 @@ class SlotPool {
     const size_t position = slot.index / kSlotsPerChunk[slot.size_class];
     return base_ + classes_[slot.size_class].chunk_indexes[position] * kChunkSize;
   }
-  [[nodiscard]] ChunkRecord* GetTopRecord(size_t size_class) const {
-    return &reinterpret_cast<CustodyHeader*>(base_)->top_chunks[size_class];
-  }
+  // The record that links to the highest chunk at or below `position`.
+  [[nodiscard]] ChunkRecord* FindLink(size_t size_class, size_t position) const;
   bool Grow(size_t size_class);
-  void PopChunk(size_t size_class);
+  void RemoveChunk(size_t size_class, size_t position);
 
   CustodyMemory& memory_;
   uint8_t* base_;

@@ -22,5 +22,16 @@ TEST(CustodyFileTest, HugePageKeepsContentsAndReleasedChunksBecomeZero) {
             2 * kChunkSize);
 }
 
+TEST(CustodyFileTest, BacklogOfLargerBuffersLeavesTheConfiguredSizeFree) {
+  constexpr size_t kChunkSize = CustodyMemory::kChunkSize;
+  const std::string path = "/dev/shm/custody-file-test-" + std::to_string(getpid());
+  ASSERT_TRUE(CustodyFile(path, 100 * kChunkSize).Allocate(99 * kChunkSize));
+  CustodyFile file(path, 10 * kChunkSize);
+  std::filesystem::remove(path);
+  ASSERT_EQ(file.bytes().size(), 110 * kChunkSize);
+  ASSERT_TRUE(file.Allocate(109 * kChunkSize));
+  EXPECT_EQ(file.bytes().back(), 0);
+}
+
 }  // namespace
 }  // namespace suvi

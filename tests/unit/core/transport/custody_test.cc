@@ -190,5 +190,54 @@ TEST_F(CustodyTest, PacketDoesNotOvertakeOneThatTheCrashTookFromTheQueue) {
   EXPECT_EQ(ReceiveCopy(1).size(), 2);
 }
 
+TEST_F(CustodyTest, MoreRacksWithoutSpaceAreRefusedAndLeaveTheStateUsable) {
+  memory_.chunk_limit = 3;
+  Start();
+  AcceptPacket(1500);
+  SwitchConfig config = MakeTestConfig();
+  for (HostIndex host = 5; host < 1100; ++host) config.addresses.first_hosts.push_back(host);
+  InheritedState state;
+  state.memory = &memory_;
+  state.connections.emplace(2);
+  EXPECT_NO_THROW(Custody::CheckHandover(MakeTestConfig(), state));
+  EXPECT_THROW(Custody::CheckHandover(config, state), OperationError);
+  const auto start_with_more_racks = [&] {
+    const SwitchContext context(config, *counters_, 1, &memory_);
+    const DeliveryLog log(*context.custody, *counters_);
+  };
+  EXPECT_THROW(start_with_more_racks(), OperationError);
+  Start();
+  EXPECT_EQ(tor_->custody.recovered_contents().packet_slots.size(), 1);
+
+  // The check takes the space, so that nothing else can before the commit.
+  memory_.chunk_limit = SIZE_MAX;
+  Custody::CheckHandover(config, state);
+  memory_.chunk_limit = 0;
+  EXPECT_NO_THROW(start_with_more_racks());
+}
+
+TEST_F(CustodyTest, EmptyChunksBelowAPacketAreReturnedAndReused) {
+  const size_t packet_count = size_t{10} * kSlotsPerChunk[GetSizeClass(1500)];
+  Start();
+  for (size_t round = 1; round <= 3; ++round) {
+    Custody& custody = tor_->custody;
+    std::vector<Slot> slots;
+    for (size_t index = 0; index < round * packet_count; ++index) {
+      slots.push_back(custody.AllocatePacketSlot(1500));
+      custody.transaction().Commit();
+    }
+    AcceptPacket(1500);
+    for (const Slot slot : slots) custody.slots().Free(slot);
+    for (int interval = 0; interval < 5; ++interval) {
+      custody.slots().EndUsageInterval();
+      custody.ReleaseUnusedMemory();
+    }
+    // The header, delivery records, the next free slot, and one chunk for each packet.
+    EXPECT_LE(memory_.chunks.size(), 3 + round);
+  }
+  Start();
+  EXPECT_EQ(tor_->custody.recovered_contents().packet_slots.size(), 3);
+}
+
 }  // namespace
 }  // namespace suvi
