@@ -321,8 +321,10 @@ TimePoint HostPort::Transmit() {
            static_cast<double>(staged_byte_count_) < std::min(budget, kMaxStagedSize) &&
            staged_.size() < DatagramBatch::kMaxPieceCount &&
            (staged_.empty() || HasCrossedLink(*staged_.back()))) {
-      Packet* packet = unstaged_.empty() ? egress_.PopPacket(index_) : unstaged_.PopFront();
+      const bool was_staged = !unstaged_.empty();
+      Packet* packet = was_staged ? unstaged_.PopFront() : egress_.PopPacket(index_);
       if (packet == nullptr) break;
+      if (was_staged && egress_.DiscardIfAbandoned(index_, packet)) continue;
       Stage(packet, neighbor_.mac(), kIpv4EtherType);
     }
     if (staged_.empty()) return send_time <= context_.now ? kNever : send_time;
