@@ -57,7 +57,8 @@ class AdmissionLedger {
 
   [[nodiscard]] bool HasCapacity(HostPortIndex index) const {
     return GetIngressSize(index) < limits_.ingress_buffer_size &&
-           ports_[index].memory_size < limits_.custody_memory_size &&
+           ports_[index].memory_size <
+               std::max(limits_.custody_memory_size, ports_[index].inherited_memory_limit) &&
            (recovery_time_ < limits_.max_recovery_time ||
             ports_[index].recovery_time < reserved_recovery_time_);
   }
@@ -97,12 +98,24 @@ class AdmissionLedger {
     if (held_size > account.held_size) SetHeldSize(port, account, held_size);
   }
 
-  // A successor's buffers can be smaller than what it restores. The excess overfills the hold
-  // buffer, so that it does not pause the host.
+  // A successor's buffers can be smaller than what it restores. The excess, and in that case half
+  // of the ingress buffer, overfills the hold buffer, so that it does not pause the host.
   void HoldExcess(HostPortIndex index, Account& account) {
+    const bool has_excess = ports_[index].size >= limits_.ingress_buffer_size +
+                                                      limits_.stalled_hold_buffer_size +
+                                                      limits_.host_mtu;
     const size_t size = GetIngressSize(index);
-    const size_t excess = size - std::min(size, limits_.ingress_buffer_size);
+    const size_t excess = size - std::min(size, limits_.ingress_buffer_size / (has_excess ? 2 : 1));
     SetHeldSize(ports_[index], account, std::min(account.size, account.held_size + excess));
+  }
+
+  // After HoldExcess, does the same for custody_memory_size, until the excess has left.
+  void AllowExcessMemory() {
+    for (Port& port : ports_) {
+      if (port.held_size > limits_.stalled_hold_buffer_size) {
+        port.inherited_memory_limit = port.memory_size + limits_.custody_memory_size;
+      }
+    }
   }
 
   // Ends custody of the packet, and adds it to `outcome`.
@@ -137,6 +150,8 @@ class AdmissionLedger {
     size_t size = 0;
     size_t held_size = 0;
     size_t memory_size = 0;
+    // See AllowExcessMemory.
+    size_t inherited_memory_limit = 0;
     size_t packet_count = 0;
     Duration recovery_time{};
   };
@@ -167,6 +182,7 @@ class AdmissionLedger {
     if (account.held_size == 0) return;
     const size_t decay = std::min(packet.charge / kDecayDivisor + 1, account.held_size);
     SetHeldSize(port, account, std::min(account.held_size - decay, account.size));
+    if (port.held_size <= limits_.stalled_hold_buffer_size) port.inherited_memory_limit = 0;
   }
 
   SwitchContext& context_;

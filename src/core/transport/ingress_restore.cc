@@ -64,6 +64,7 @@ void Ingress::Restore(bool is_expired) {
       ledger_.HoldExcess(port++, account);
     }
   });
+  ledger_.AllowExcessMemory();
 }
 
 void Ingress::RestorePacket(const PacketRecord& record, Slot slot) {

@@ -104,8 +104,10 @@ TEST_F(OutageBacklogTest, HostThatConnectsButTakesNothingLosesOnlyPacketsOlderTh
     egress_.egress.SendAcks();
     return std::exchange(egress_.router.last_record, {});
   };
+  egress_.is_host_blocked = true;
   for (int cycle = 0; cycle < 8; ++cycle) {
     egress_.egress.SetHostConnected(0, true);
+    egress_.egress.SetHostBlocked(0, false);
     tor_.RunFor(10 * tor_.limits.probe_period, answer_without_writing);
     egress_.egress.SetHostConnected(0, false);
     ASSERT_TRUE(SendAtLineRate(1500, timeout_ / 2, &egress_)) << cycle;
@@ -113,6 +115,27 @@ TEST_F(OutageBacklogTest, HostThatConnectsButTakesNothingLosesOnlyPacketsOlderTh
   // The packets of the last two cycles.
   EXPECT_GT(tor_.counters->GetInCustody(), tor_.counters->accepted.Get() * 24 / 100);
   EXPECT_GT(tor_.counters->dropped[LossReason::kHostDisconnected].Get(), 0);
+}
+
+TEST(BacklogTest, BacklogOfLargerBuffersDoesNotPauseItsPort) {
+  const auto counters = std::make_unique<SwitchCounters>();
+  SwitchConfig config = MakeTestConfig();
+  AnonymousCustodyMemory memory(GetMaxCustodySize(config));
+  std::vector<uint8_t> packet(1500, 0x45);
+  SetIpv4Size(packet.data(), packet.size());
+  for (const size_t packet_count : {20'000, 100}) {
+    SwitchContext context(config, *counters, 1, &memory);
+    RecordingRouter router(context);
+    Ingress ingress(context, router);
+    ingress.Restore(/*is_expired=*/false);
+    for (size_t index = 0; index < packet_count; ++index) {
+      ASSERT_TRUE(ingress.ledger().HasCapacity(0)) << index << " of " << packet_count;
+      ingress.Accept(0, Ipv4Packet::Parse(packet).value(), /*flow_hash=*/1, {1, 0});
+      context.now += std::chrono::microseconds(100);
+      ingress.Poll();
+    }
+    config.host_ports.assign(2, {Rate::FromBitsPerSecond(1e6)});
+  }
 }
 
 }  // namespace
