@@ -17,6 +17,14 @@ constexpr size_t kLogReserveCount = 64;
 constexpr size_t kActiveChannelFootprint = 3 * kCacheLineSize;
 constexpr size_t kPortFootprint = 2 * kCacheLineSize;
 
+Ack MakeAnswer(const DataHeader& header) {
+  Ack ack;
+  ack.host_port = header.host_port;
+  ack.ingress_incarnation = header.ingress_incarnation;
+  ack.egress_incarnation = header.egress_incarnation;
+  return ack;
+}
+
 }  // namespace
 
 Egress::Egress(SwitchContext& context, RecordRouter& router)
@@ -42,8 +50,12 @@ void Egress::PrefetchActiveChannels() const {
 
 bool Egress::HandleRecord(RoutedRecord record, Packet* storage) {
   const std::optional<DataRecord> data = ParseDataRecord(record);
-  if (!data || data->header.host_port >= ports_.size()) return false;
+  if (!data) return false;
   const DataHeader& header = data->header;
+  if (header.host_port >= ports_.size()) {
+    ReportUnknownPort(record.source_rack(), header);
+    return true;
+  }
   const size_t ip_size = data->ip_packet.size();
   if (ip_size != 0 && (ip_size < kMinIpv4HeaderSize || ip_size > context_.limits.host_mtu)) {
     return false;
@@ -93,15 +105,29 @@ bool Egress::CheckIncarnations(RackId source_rack, const DataHeader& header) {
     channel.newest_timestamp.reset();
     return true;
   }
-  if (!header.is_ack_request) context_.counters.discarded[DiscardReason::kWrongIncarnation].Add();
-  Ack refusal;
-  refusal.host_port = header.host_port;
-  refusal.ingress_incarnation = header.ingress_incarnation;
-  refusal.egress_incarnation = header.egress_incarnation;
-  refusal.kind = is_for_this_tor ? AckKind::kWrongOwner : AckKind::kWrongEgress;
-  refusal.correct_incarnation = is_for_this_tor ? channel.owner : context_.incarnation;
-  SendAck(source_rack, refusal);
+  SendRefusal(source_rack, header, channel.owner);
   return false;
+}
+
+void Egress::SendRefusal(RackId source_rack, const DataHeader& header, Incarnation owner) {
+  if (!header.is_ack_request) context_.counters.discarded[DiscardReason::kWrongIncarnation].Add();
+  const bool is_for_this_tor = header.egress_incarnation == context_.incarnation;
+  Ack refusal = MakeAnswer(header);
+  refusal.kind = is_for_this_tor ? AckKind::kWrongOwner : AckKind::kWrongEgress;
+  refusal.correct_incarnation = is_for_this_tor ? owner : context_.incarnation;
+  SendAck(source_rack, refusal);
+}
+
+// The sender has a newer configuration. Without a report, it would keep the packets for good.
+void Egress::ReportUnknownPort(RackId source_rack, const DataHeader& header) {
+  if (header.egress_incarnation != context_.incarnation) return SendRefusal(source_rack, header, 0);
+  if (!header.is_ack_request) context_.counters.discarded[DiscardReason::kHostDisconnected].Add();
+  Ack report = MakeAnswer(header);
+  report.host_mtu = context_.limits.host_mtu;
+  report.cumulative = header.base;
+  report.arrival_count = 1;
+  report.echoed_timestamp = header.timestamp;
+  SendAck(source_rack, report);
 }
 
 Egress::ActiveChannel& Egress::Activate(RackId source_rack, HostPortIndex port) {

@@ -129,6 +129,8 @@ class Egress {
   [[nodiscard]] uint64_t GetReplacedCumulative(HostPortIndex port, Incarnation owner) const;
   bool ReserveLogSpace();
   bool CheckIncarnations(RackId source_rack, const DataHeader& header);
+  void SendRefusal(RackId source_rack, const DataHeader& header, Incarnation owner);
+  void ReportUnknownPort(RackId source_rack, const DataHeader& header);
   ActiveChannel& Activate(RackId source_rack, HostPortIndex port);
   void MeasureLag(ActiveChannel& active, const DataHeader& header);
   void HandleCopy(ActiveChannel& active, const DataRecord& data, Packet* storage);

@@ -53,7 +53,7 @@ TEST_F(GiveUpEvidenceTest, RepeatedStallsDoNotKeepPacketsForADeadRack) {
   ingress_.SendPacket();
   ingress_.RunFor(timeout_ + 2 * limits_.stall_timeout);
   ingress_.SendPacket();
-  for (Duration time{}; time < 3 * limits_.stall_timeout; time += limits_.probe_period) {
+  for (Duration time{}; time < 100 * limits_.probe_period; time += limits_.probe_period) {
     ingress_.context.now += limits_.probe_period;
     StallIngress(timeout_ / 10);
     ingress_.Poll();
@@ -70,6 +70,28 @@ TEST_F(GiveUpEvidenceTest, HostOfANewIncarnationGetsTheWholeTimeout) {
   ingress_.RunFor(timeout_ / 2, new_egress);
   new_egress.egress.SetHostConnected(0, true);
   ingress_.RunFor(timeout_ / 10, new_egress);
+  EXPECT_EQ(ingress_.counters->confirmed.Get(), 1);
+}
+
+TEST_F(GiveUpEvidenceTest, HostThatItsTorDoesNotKnowCountsAsDisconnected) {
+  SwitchConfig config = MakeTestConfig(1);
+  config.host_ports.pop_back();
+  EgressTor outdated_egress(1, config);
+  ingress_.SendPacket(kMinIpv4HeaderSize, /*source_port=*/0, /*destination_port=*/1);
+  ingress_.RunFor(timeout_, outdated_egress);
+  EXPECT_EQ(ingress_.GetLostCount(), 0);
+  ingress_.RunFor(3 * limits_.stall_timeout, outdated_egress);
+  EXPECT_EQ(ingress_.counters->unconfirmed[LossReason::kHostDisconnected].Get(), 1);
+}
+
+TEST_F(GiveUpEvidenceTest, PacketForAReturnedRackOutlastsAHandshakeWithLostHellos) {
+  ingress_.SetRoute(0);
+  ingress_.SendPacket();
+  ingress_.RunFor(2 * timeout_);
+  ingress_.SendPacket();
+  ingress_.RunFor(32 * limits_.probe_period);
+  ingress_.SetRoute(egress_.context.incarnation);
+  ingress_.RunFor(timeout_ / 10, egress_);
   EXPECT_EQ(ingress_.counters->confirmed.Get(), 1);
 }
 

@@ -191,7 +191,7 @@ TEST_F(GatewayTest, ReportsARackThatWasGivenUpWithinARateLimit) {
   Send(kNear, BuildPing(near_, far_));
   fabric_.RunFor(fabric_.topology().settings.hold_timeout + 100ms);
   for (int index = 0; index < 100; ++index) Send(kNear, BuildPing(near_, far_));
-  const std::vector<Frame> frames = Receive(kNear, 30ms);
+  const std::vector<Frame> frames = Receive(kNear, 30ms + 32 * kProbePeriod);
   EXPECT_EQ(counters_.dropped[LossReason::kHoldTimeout].Get(), 100);
   EXPECT_THAT(frames.size(), testing::AllOf(testing::Gt(0), testing::Lt(25)));
   for (const Frame& frame : frames) {
