@@ -80,9 +80,12 @@ void HostPort::SetConnected(bool is_connected) {
 
 void HostPort::RenewInputBudget() {
   const OverloadControl& overload = context_.overload;
-  input_budget_ = overload.GetInputBudget(context_.config.host_ports[index_].rate);
+  // A TAP host cannot be paused, so it would lose what the ToR does not take.
+  const bool is_throttled = overload.is_overloaded() && !is_coalescing_;
+  input_budget_ = is_throttled ? overload.GetInputBudget(context_.config.host_ports[index_].rate)
+                               : std::numeric_limits<double>::infinity();
   // Half of the buffer is a reserve for failures, and would only be a standing queue.
-  const double fraction = overload.is_overloaded() ? overload.GetAdmittedFraction() / 2 : 1;
+  const double fraction = is_throttled ? overload.GetAdmittedFraction() / 2 : 1;
   max_ingress_size_ = static_cast<size_t>(fraction * context_.limits.ingress_buffer_size);
 }
 
