@@ -72,13 +72,19 @@ TEST(UnderlayLimitsTest, EveryTierLeavesAnInfeasibleProbePeriodAndReturnsToIt) {
 }
 
 TEST(UnderlayLimitsTest, FlowsStartAsFastAfterAFallbackAsWithTheLongPeriodConfigured) {
+  // The phases of the batches change one run's time by over a batch interval, so this is a mean.
   const auto run_flow = [](const std::vector<std::string>& settings) {
-    TestFabric fabric(BuildDistributedClos(settings));
-    fabric.model().underlay_delay = {{6ms, 7ms, 8ms}, {6ms, 7ms, 8ms}};
-    fabric.RunFor(1s);
-    FlowTable flows;
-    flows.AddFlow(MakeFlow(0, 4, kLinkBps, 200ms));
-    return fabric.Simulate(flows).run.flows.front().finish;
+    constexpr int kSeedCount = 10;
+    Duration total{};
+    for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+      TestFabric fabric(BuildDistributedClos(settings), {}, seed);
+      fabric.model().underlay_delay = {{6ms, 7ms, 8ms}, {6ms, 7ms, 8ms}};
+      fabric.RunFor(1s);
+      FlowTable flows;
+      flows.AddFlow(MakeFlow(0, 4, kLinkBps, 200ms));
+      total += fabric.Simulate(flows).run.flows.front().finish;
+    }
+    return total / kSeedCount;
   };
   EXPECT_LT(run_flow({"batch_interval=500us", "max_probe_period=24ms"}),
             run_flow({"batch_interval=12ms", "probe_period=24ms"}) + 12ms);
