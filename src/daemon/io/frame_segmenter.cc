@@ -14,6 +14,17 @@ void CompleteChecksum(const VirtioHeader& header, MutableBytes frame) {
   StoreInteger<uint16_t>(&frame[offset], checksum != 0 ? checksum : 0xffff);
 }
 
+// Under a source route option, the pseudo-header has the final destination instead of that in the
+// IP header. The kernel's partial checksum includes it.
+uint32_t SumPseudoHeaderWithoutLength(const VirtioHeader& header, Bytes frame, TcpLayout layout) {
+  const bool has_options = layout.tcp_offset > kEthernetHeaderSize + kMinIpv4HeaderSize;
+  if (!has_options || (header.flags & VirtioHeader::kNeedsChecksum) == 0) {
+    return layout.SumPseudoHeader(frame.data(), layout.tcp_offset);
+  }
+  return LoadInteger<uint16_t>(&frame[layout.tcp_offset + kTcpChecksumOffset]) +
+         (UINT16_MAX - (frame.size() - layout.tcp_offset));
+}
+
 template <typename Integer>
 void AddToField(uint8_t* field, size_t increment) {
   StoreInteger<Integer>(field, LoadInteger<Integer>(field) + increment);
@@ -28,6 +39,7 @@ FrameSegmenter::FrameSegmenter(const VirtioHeader& header, MutableBytes buffer) 
       rest_ = buffer.first(kEthernetHeaderSize + packet->bytes().size());
       layout_ = *layout;
       payload_size_ = header.gso_size;
+      pseudo_header_sum_ = SumPseudoHeaderWithoutLength(header, rest_, layout_);
       last_tcp_flags_ = LoadInteger<uint16_t>(&buffer[layout_.tcp_offset + kTcpFlagsOffset]);
       return;
     }
@@ -61,7 +73,9 @@ MutableBytes FrameSegmenter::TakeFrame() {
   StoreInteger<uint16_t>(tcp + kTcpFlagsOffset,
                          has_frame_ ? last_tcp_flags_ & ~(kTcpFin | kTcpPush) : last_tcp_flags_);
   StoreInteger<uint16_t>(tcp + kTcpChecksumOffset, 0);
-  StoreInteger<uint16_t>(tcp + kTcpChecksumOffset, layout_.ComputeTcpChecksum(frame));
+  const Bytes segment = frame.subspan(layout_.tcp_offset);
+  StoreInteger<uint16_t>(tcp + kTcpChecksumOffset,
+                         ComputeChecksum(segment, pseudo_header_sum_ + segment.size()));
   return frame;
 }
 

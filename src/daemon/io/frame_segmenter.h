@@ -26,6 +26,8 @@ class FrameSegmenter {
   // Zero if the buffer is one frame.
   size_t payload_size_ = 0;
   uint16_t last_tcp_flags_ = 0;
+  // Of the TCP pseudo-header without its length.
+  uint32_t pseudo_header_sum_ = 0;
   bool is_first_ = true;
   bool has_frame_ = true;
 };
