@@ -1,5 +1,7 @@
 #include "daemon/io/tap_input_queue.h"
 
+#include <netinet/ip.h>
+
 #include <algorithm>
 #include <cmath>
 #include <utility>
@@ -13,20 +15,50 @@ constexpr Duration kSignalInterval = std::chrono::milliseconds(25);
 constexpr size_t kMaxSlotOverhead = 6;
 // A full queue drops this fraction of its capacity at once, to pay for the search over all flows.
 constexpr size_t kOverflowDivisor = 64;
-// Beyond this many flows, a new one has no priority. That bounds the number of empty flows.
+// Beyond this many flows, a new one has no priority, unless it is that of ARP. That bounds the
+// number of empty flows.
 constexpr size_t kMaxPriorityFlowCount = 1024;
+// The shaper guarantees each flow 1/64 of the link. Only TCP slows down if it gets less here, so
+// other flows keep that share beside up to about 250 TCP flows.
+constexpr int kShapedFlowWeight = 4;
 // Bounds the work of FindEarlierFlow. Nearly every flow in old_flows_ has a backlog.
 constexpr size_t kMaxSearchedFlowCount = 8;
+
+FlowKey RemovePorts(FlowKey key) {
+  key.source_port = key.destination_port = 0;
+  return key;
+}
+
+bool IsJoinedKey(const FlowKey& key) { return key == RemovePorts(key) && HasPorts(key.protocol); }
+
+// Unlike GetFlowKey, reads the ports of a first fragment.
+FlowKey ReadFlowKey(Ipv4Packet packet) {
+  FlowKey key = GetFlowKey(packet);
+  if (HasPorts(key.protocol) && packet.is_fragment() && !packet.is_later_fragment()) {
+    ByteReader reader(packet.payload());
+    key.source_port = reader.Read<uint16_t>();
+    key.destination_port = reader.Read<uint16_t>();
+  }
+  return key;
+}
 
 }  // namespace
 
 TapInputQueue::TapInputQueue(const Limits& limits, FlowFilter can_accept_flow,
-                             const PortStorage& storage)
+                             const PortStorage& storage, DestinationFunction get_destination)
     : limits_(limits),
       can_accept_flow_(std::move(can_accept_flow)),
+      get_destination_(std::move(get_destination)),
       store_(storage, limits.max_frame_size, limits.capacity / GetCharge(0)) {
-  for (const Entry entry : store_.Recover())
+  for (const Entry entry : store_.Recover()) {
     AppendEntry(ClassifyFrame(store_.GetFrame(*entry)), entry);
+    last_push_time_ = entry->push_time;
+  }
+}
+
+void TapInputQueue::HandleStall(Duration duration) {
+  stall_time_ =
+      duration > limits_.timeout ? Duration() : std::min(stall_time_ + duration, limits_.timeout);
 }
 
 size_t TapInputQueue::GetCharge(size_t frame_size) const {
@@ -35,28 +67,35 @@ size_t TapInputQueue::GetCharge(size_t frame_size) const {
 
 bool TapInputQueue::HasAcceptedFlow() const {
   const auto is_accepted = [&](const Flow& flow) {
-    return !flow.entries.empty() && can_accept_flow_(flow.key);
+    return (!flow.entries.empty() || flow.role == Role::kRepresentative) &&
+           can_accept_flow_(flow.key);
   };
   return !empty() && (std::any_of(new_flows_.begin(), new_flows_.end(), is_accepted) ||
                       std::any_of(old_flows_.begin(), old_flows_.end(), is_accepted));
 }
 
-// A later fragment has no ports, so it may belong to any flow with its addresses and protocol. The
-// first fragment therefore joins those flows under the key without ports, for as long as that has a
-// backlog. Frames that are not IPv4 share the empty key.
-TapInputQueue::Flow& TapInputQueue::GetFlow(FlowKey key) {
-  const auto remove_ports = [](FlowKey full_key) {
-    full_key.source_port = full_key.destination_port = 0;
-    return full_key;
-  };
-  const auto joined = flows_.find(remove_ports(key));
-  if (joined != flows_.end() && !joined->second->entries.empty()) return *joined->second;
+FlowKey TapInputQueue::ResolveFlowKey(Ipv4Packet packet) {
+  FlowKey key = ReadFlowKey(packet);
+  if (!packet.is_fragment()) return key;
+  const auto id = LoadInteger<uint16_t>(&packet.bytes()[kIpv4IdOffset]);
+  std::optional<OpenDatagram>& datagram = open_datagrams_[id % open_datagrams_.size()];
+  if (!packet.is_later_fragment()) {
+    datagram = {key, id};
+  } else if (datagram && datagram->id == id && RemovePorts(datagram->key) == key) {
+    key = datagram->key;
+    const auto flags = LoadInteger<uint16_t>(&packet.bytes()[offsetof(iphdr, frag_off)]);
+    if ((flags & IP_MF) == 0) datagram.reset();
+  }
+  return key;
+}
 
+TapInputQueue::Flow& TapInputQueue::GetFlow(FlowKey key) {
   const auto [entry, is_inserted] = flows_.try_emplace(key);
   FlowList::iterator& flow = entry->second;
   if (is_inserted) {
     if (free_flows_.empty()) free_flows_.push_back({.entries = std::pmr::list<Entry>(&memory_)});
-    FlowList& list = flows_.size() <= kMaxPriorityFlowCount ? new_flows_ : old_flows_;
+    FlowList& list =
+        flows_.size() <= kMaxPriorityFlowCount || key == FlowKey() ? new_flows_ : old_flows_;
     list.splice(list.end(), free_flows_, free_flows_.begin());
     flow = std::prev(list.end());
     flow->is_new = &list == &new_flows_;
@@ -67,30 +106,61 @@ TapInputQueue::Flow& TapInputQueue::GetFlow(FlowKey key) {
     new_flows_.splice(new_flows_.end(), old_flows_, flow);
     flow->is_new = true;
   }
-  if (HasPorts(key.protocol) && key == remove_ports(key)) {
-    for (const auto& [other_key, other] : flows_) {
-      if (other == flow || remove_ports(other_key) != key) continue;
-      flow->entries.splice(flow->entries.end(), other->entries);
-      flow->byte_count += std::exchange(other->byte_count, 0);
-    }
-  }
   return *flow;
 }
 
+void TapInputQueue::JoinFlows(Flow& joined) {
+  for (const auto& [key, flow] : flows_) {
+    if (key == joined.key || RemovePorts(key) != joined.key) continue;
+    joined.entries.splice(joined.entries.end(), flow->entries);
+    joined.byte_count += std::exchange(flow->byte_count, 0);
+    UnparkIfEmpty(flow);
+  }
+}
+
+void TapInputQueue::SplitJoinedFlow(FlowList::iterator joined) {
+  while (!joined->entries.empty()) {
+    const Entry entry = joined->entries.front();
+    Flow& flow = GetFlow(ReadFlowKey(ParseIpv4Frame(store_.GetFrame(*entry)).value()));
+    flow.entries.splice(flow.entries.end(), joined->entries, joined->entries.begin());
+    flow.byte_count += GetCharge(entry->frame_size);
+  }
+  joined->byte_count = 0;
+  UnparkIfEmpty(joined);
+}
+
+// A later fragment of an unknown datagram may belong to any flow with its addresses and protocol.
+// It therefore joins those flows under the key without ports, until every frame there has ports
+// again. Frames that are not IPv4 share the empty key.
 TapInputQueue::Flow& TapInputQueue::ClassifyFrame(Bytes frame) {
   const std::optional<Ipv4Packet> packet = ParseIpv4Frame(frame);
-  Flow& flow = GetFlow(packet ? GetFlowKey(*packet) : FlowKey());
+  FlowKey key = packet ? ResolveFlowKey(*packet) : FlowKey();
+  const auto joined = flows_.find(RemovePorts(key));
+  if (joined != flows_.end() && joined->first != key && !joined->second->entries.empty()) {
+    if (joined->second->last_portless_entry != nullptr) {
+      key = joined->first;
+    } else {
+      SplitJoinedFlow(joined->second);
+    }
+  }
+  Flow& flow = GetFlow(key);
+  if (IsJoinedKey(key) && flow.entries.empty()) JoinFlows(flow);
   flow.uses_ecn |= packet && packet->is_ecn_capable();
   return flow;
 }
 
 void TapInputQueue::AppendEntry(Flow& flow, Entry entry) {
+  if (IsJoinedKey(flow.key) &&
+      ReadFlowKey(ParseIpv4Frame(store_.GetFrame(*entry)).value()) == flow.key) {
+    flow.last_portless_entry = entry;
+  }
   flow.entries.push_back(entry);
   flow.byte_count += GetCharge(entry->frame_size);
   byte_count_ += GetCharge(entry->frame_size);
 }
 
 size_t TapInputQueue::Push(const VirtioHeader& header, MutableBytes buffer, TimePoint now) {
+  if (empty()) stall_time_ = {};
   FrameSegmenter segmenter(header, buffer);
   const size_t frame_count = segmenter.CountFrames();
   const size_t charged_size = std::max(buffer.size(), frame_count * GetCharge(0));
@@ -108,10 +178,43 @@ size_t TapInputQueue::Push(const VirtioHeader& header, MutableBytes buffer, Time
   return charged_size;
 }
 
+bool TapInputQueue::ParkFlow(FlowList& list) {
+  Flow& flow = list.front();
+  if (flow.role == Role::kRepresentative) return false;
+  flow.destination = get_destination_(flow.key);
+  const auto [entry, is_first] = parked_flows_.try_emplace(flow.destination);
+  flow.role = is_first ? Role::kRepresentative : Role::kParked;
+  if (!is_first) entry->second.splice(entry->second.end(), list, list.begin());
+  return !is_first;
+}
+
+void TapInputQueue::UnparkIfEmpty(FlowList::iterator flow) {
+  if (flow->role != Role::kParked || !flow->entries.empty()) return;
+  old_flows_.splice(old_flows_.end(), parked_flows_.at(flow->destination), flow);
+  flow->role = Role::kOrdinary;
+  flow->is_new = false;
+}
+
+void TapInputQueue::UnparkNextFlow(FlowList& list) {
+  Flow& flow = list.front();
+  if (std::exchange(flow.role, Role::kOrdinary) != Role::kRepresentative) return;
+  const auto entry = parked_flows_.find(flow.destination);
+  FlowList& parked = entry->second;
+  if (parked.empty()) {
+    parked_flows_.erase(entry);
+    return;
+  }
+  parked.front().role = Role::kRepresentative;
+  parked.front().is_new = flow.is_new;
+  list.splice(std::next(list.begin()), parked, parked.begin());
+}
+
 TapInputQueue::FlowList* TapInputQueue::SelectFlow() {
-  for (size_t rejected_count = 0; rejected_count < flows_.size();) {
+  for (size_t rejected_count = 0; rejected_count < new_flows_.size() + old_flows_.size();) {
     FlowList& list = new_flows_.empty() ? old_flows_ : new_flows_;
     Flow& flow = list.front();
+    const bool is_rejected = !flow.entries.empty() && !can_accept_flow_(flow.key);
+    if (!is_rejected) UnparkNextFlow(list);
     if (flow.entries.empty()) {
       if (&list == &old_flows_) {
         flows_.erase(flow.key);
@@ -119,13 +222,17 @@ TapInputQueue::FlowList* TapInputQueue::SelectFlow() {
         rejected_count = 0;
         continue;
       }
-    } else if (!can_accept_flow_(flow.key)) {
+    } else if (is_rejected) {
       flow.was_rejected = true;
+      if (ParkFlow(list)) continue;
       rejected_count += &list == &old_flows_ ? 1 : 0;
     } else if (flow.deficit > 0) {
       return &list;
     } else {
-      flow.deficit += static_cast<ptrdiff_t>(limits_.quantum);
+      const bool is_weighted =
+          flow.key.source == limits_.shaped_source && flow.key.protocol != IPPROTO_TCP;
+      flow.deficit +=
+          static_cast<ptrdiff_t>(limits_.quantum) * (is_weighted ? kShapedFlowWeight : 1);
       rejected_count = 0;
     }
     flow.is_new = false;
@@ -169,11 +276,12 @@ void TapInputQueue::RemoveFirstEntry(Flow& flow, bool is_taken) {
   flow.byte_count -= GetCharge(entry->frame_size);
   byte_count_ -= GetCharge(entry->frame_size);
   flow.entries.pop_front();
+  if (entry == flow.last_portless_entry) flow.last_portless_entry = nullptr;
   store_.Remove(*entry, is_taken);
 }
 
 bool TapInputQueue::SignalCongestion(Flow& flow, Bytes& frame, Duration delay, TimePoint now) {
-  if (delay > limits_.timeout) return true;
+  if (delay > limits_.timeout + stall_time_) return true;
   // The wait of a flow's only frame is due to other flows.
   if (delay <= limits_.target || flow.entries.size() == 1) {
     flow.signal_time = kNever;
@@ -198,24 +306,26 @@ bool TapInputQueue::SignalCongestion(Flow& flow, Bytes& frame, Duration delay, T
 }
 
 void TapInputQueue::DropFromLargestFlows() {
-  const auto is_smaller = [](const Flow* first, const Flow* second) {
+  const auto is_smaller = [](FlowList::iterator first, FlowList::iterator second) {
     return first->byte_count < second->byte_count;
   };
-  std::vector<Flow*> heap;
+  std::vector<FlowList::iterator> heap;
   heap.reserve(flows_.size());
-  for (const auto& [key, flow] : flows_) heap.push_back(&*flow);
+  for (const auto& [key, flow] : flows_) heap.push_back(flow);
   std::ranges::make_heap(heap, is_smaller);
   const size_t kept_size =
       byte_count_ - std::min(byte_count_, limits_.capacity / kOverflowDivisor + 1);
   while (byte_count_ > kept_size) {
     std::ranges::pop_heap(heap, is_smaller);
     RemoveFirstEntry(*heap.back(), /*is_taken=*/false);
+    UnparkIfEmpty(heap.back());
     std::ranges::push_heap(heap, is_smaller);
   }
 }
 
 void TapInputQueue::ReleaseMemory() {
   flows_.clear();
+  parked_flows_.clear();
   for (FlowList* list : {&new_flows_, &old_flows_, &free_flows_}) list->clear();
   store_.ReleaseMemory();
   memory_.release();

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <list>
+#include <map>
 #include <memory_resource>
 
 #include "core/wire/flow_hash.h"
@@ -14,6 +15,8 @@ namespace suvi {
 
 // Whether the switch can take a packet of the flow now.
 using FlowFilter = std::function<bool(const FlowKey& flow)>;
+// Flows with the same result get the same answer from the FlowFilter.
+using DestinationFunction = std::function<size_t(const FlowKey& flow)>;
 
 // What a TAP host has sent and its link has yet to carry: the transmit queue of its NIC.
 //
@@ -32,12 +35,15 @@ class TapInputQueue {
     // While a flow's frames keep waiting this long, CoDel (RFC 8289) marks some with ECN, or drops
     // them if they are data of TCP without ECN that the FlowFilter has rejected.
     Duration target{};
-    // Any frame that has waited this long is dropped.
+    // Any frame that has waited this long is dropped; see HandleStall.
     Duration timeout{};
+    // The host's address, if it has the shaper of `suvi netns add`.
+    std::optional<Ipv4Address> shaped_source;
   };
 
   // Starts with the frames that the previous queue left in `storage`.
-  TapInputQueue(const Limits& limits, FlowFilter can_accept_flow, const PortStorage& storage);
+  TapInputQueue(const Limits& limits, FlowFilter can_accept_flow, const PortStorage& storage,
+                DestinationFunction get_destination = HashFlow);
   TapInputQueue(const TapInputQueue&) = delete;
   TapInputQueue& operator=(const TapInputQueue&) = delete;
   ~TapInputQueue() = default;
@@ -55,13 +61,19 @@ class TapInputQueue {
   // `link_time` is when the link became free for it. A frame that was pushed later gives way to an
   // earlier one, so that a late batch leaves the link no idle time.
   std::optional<Bytes> Pop(TimePoint now, TimePoint link_time = kNever);
-  // When the frame that Pop returned last was pushed.
+  // When the frame that Pop returned last was pushed; at first, the newest recovered frame.
   [[nodiscard]] TimePoint last_push_time() const { return last_push_time_; }
+  // Extends the timeout, to at most twice its length and until the queue is empty, by a time in
+  // which the switch did not run. A stall that alone exceeds the timeout extends nothing.
+  void HandleStall(Duration duration);
   // Returns the memory of earlier backlogs to the system. The queue must be empty.
   void ReleaseMemory();
 
  private:
   using Entry = TapFrameStore::Slot*;
+
+  // See parked_flows_.
+  enum class Role : uint8_t { kOrdinary, kRepresentative, kParked };
 
   struct Flow {
     FlowKey key;
@@ -76,13 +88,33 @@ class TapInputQueue {
     uint32_t signal_count = 0;
     // The FlowFilter has rejected it during that time, so the wait is not only for the link.
     bool was_rejected = false;
+    Role role = Role::kOrdinary;
+    // Its key in parked_flows_, unless the role is kOrdinary.
+    size_t destination = 0;
+    // In a joined flow, the last queued frame that has no ports.
+    Entry last_portless_entry = nullptr;
   };
   using FlowList = std::list<Flow>;
 
+  // An IP datagram whose first fragment was pushed, and whose last was not.
+  struct OpenDatagram {
+    FlowKey key;
+    uint16_t id = 0;
+  };
+
   [[nodiscard]] size_t GetCharge(size_t frame_size) const;
+  // The ports are zero for a later fragment of an unknown datagram.
+  FlowKey ResolveFlowKey(Ipv4Packet packet);
   Flow& GetFlow(FlowKey key);
+  void JoinFlows(Flow& joined);
+  void SplitJoinedFlow(FlowList::iterator joined);
   Flow& ClassifyFrame(Bytes frame);
   void AppendEntry(Flow& flow, Entry entry);
+  // Returns false if the rejected front of `list` must stay in the rotation.
+  bool ParkFlow(FlowList& list);
+  void UnparkIfEmpty(FlowList::iterator flow);
+  // If the front of `list` is a representative, the first parked flow takes that role behind it.
+  void UnparkNextFlow(FlowList& list);
   // Returns the list whose front is the flow to serve, or null.
   FlowList* SelectFlow();
   // Returns an accepted flow whose next frame was pushed before that of `flow`, or else `flow`.
@@ -94,12 +126,19 @@ class TapInputQueue {
 
   Limits limits_;
   FlowFilter can_accept_flow_;
+  DestinationFunction get_destination_;
   TapFrameStore store_;
   std::pmr::unsynchronized_pool_resource memory_;
   // A flow stays listed, though empty, until it reaches the front of old_flows_, so that it cannot
   // starve the others by becoming new again. It has priority only for the rest of its deficit.
   FlowList new_flows_;
   FlowList old_flows_;
+  // Of the rejected flows of one destination, one stays in the lists above as their representative.
+  // The others wait here in turn, so that their number adds no work. None of them is empty.
+  std::map<size_t, FlowList> parked_flows_;
+  // By IP identification.
+  std::array<std::optional<OpenDatagram>, 64> open_datagrams_;
+  Duration stall_time_{};
   // Nodes for reuse.
   FlowList free_flows_;
   absl::flat_hash_map<FlowKey, FlowList::iterator> flows_;

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "daemon/io/frame_buffer.h"
 #include "daemon/socket_test_support.h"
 #include "offload_test_support.h"
@@ -122,6 +124,114 @@ TEST_F(TapInputQueueTest, FragmentsKeepTheirOrderWithinTheirFlow) {
   Push({.port = 77, .id = 5, .protocol = IPPROTO_UDP, .fragment_field = 130});
   Push({.id = 6, .protocol = IPPROTO_UDP});
   EXPECT_THAT(PopIds(), ElementsAre(1, 2, 3, 4, 5, 6));
+}
+
+TEST_F(TapInputQueueTest, SmallFlowPassesTheFragmentsOfAnother) {
+  for (uint16_t id = 1; id <= 20; ++id) {
+    Push({.id = id, .protocol = IPPROTO_UDP, .fragment_field = 0x2000});
+    Push({.port = 77, .id = id, .protocol = IPPROTO_UDP, .fragment_field = 130});
+  }
+  EXPECT_THAT(PopIds(4), ElementsAre(1, 1, 2, 2));
+  Push({.port = 2, .id = 500, .payload_size = 1, .protocol = IPPROTO_UDP});
+  EXPECT_THAT(PopIds(3), ElementsAre(500, 3, 3));
+}
+
+TEST_F(TapInputQueueTest, FlowsAreJoinedOnlyWhileAFragmentOfAnUnknownDatagramWaits) {
+  Push({.port = 77, .id = 1, .protocol = IPPROTO_UDP, .fragment_field = 130});
+  for (uint16_t id = 2; id <= 20; ++id) Push({.id = id, .protocol = IPPROTO_UDP});
+  EXPECT_THAT(PopIds(2), ElementsAre(1, 2));
+  Push({.port = 2, .id = 500, .payload_size = 1, .protocol = IPPROTO_UDP});
+  EXPECT_THAT(PopIds(3), ElementsAre(3, 500, 4));
+}
+
+TEST_F(TapInputQueueTest, ArpHasPriorityAmongAnyNumberOfFlows) {
+  TapInputQueue::Limits limits = kLimits;
+  limits.capacity = 1 << 20;
+  TapInputQueue queue(
+      limits, [](const FlowKey&) { return true; }, storage_.Get());
+  for (uint16_t port = 1; port <= 3000; ++port) {
+    Frame frame = BuildFrame({.port = port, .payload_size = 1});
+    queue.Push({}, frame, now_);
+  }
+  for (int count = 0; count < 1100; ++count) ASSERT_TRUE(queue.Pop(now_));
+  Frame arp(42);
+  StoreInteger<uint16_t>(&arp[12], kArpEtherType);
+  queue.Push({}, arp, now_);
+  EXPECT_EQ(queue.Pop(now_).value().size(), arp.size());
+}
+
+TEST_F(TapInputQueueTest, StallOfTheSwitchDoesNotCountTowardTheTimeout) {
+  for (const uint16_t id : {1, 2}) Push({.id = id, .protocol = IPPROTO_UDP});
+  now_ += 500ms + 900ms;
+  queue_.HandleStall(900ms);
+  EXPECT_THAT(PopIds(1), ElementsAre(1));
+  now_ += 501ms;
+  EXPECT_THAT(PopIds(), testing::IsEmpty());
+}
+
+TEST_F(TapInputQueueTest, FlowsOfABlockedDestinationAddNoWork) {
+  size_t filter_call_count = 0;
+  const auto get_destination = [](const FlowKey& flow) -> size_t { return flow.protocol; };
+  const auto accept_tcp = [&](const FlowKey& flow) {
+    ++filter_call_count;
+    return flow.protocol == IPPROTO_TCP;
+  };
+  TapInputQueue queue(kLimits, accept_tcp, storage_.Get(), get_destination);
+  for (uint16_t port = 1; port <= 500; ++port) {
+    Frame frame = BuildFrame({.port = port, .payload_size = 1, .protocol = IPPROTO_UDP});
+    queue.Push({}, frame, now_);
+  }
+  EXPECT_FALSE(queue.Pop(now_));
+  filter_call_count = 0;
+  Frame frame = BuildFrame({});
+  queue.Push({}, frame, now_);
+  EXPECT_TRUE(queue.Pop(now_));
+  EXPECT_FALSE(queue.Pop(now_));
+  EXPECT_FALSE(queue.HasAcceptedFlow());
+  EXPECT_LT(filter_call_count, 10);
+}
+
+TEST_F(TapInputQueueTest, EachFrameLeavesInOrderOrIsCountedAmidFragmentsAndRejections) {
+  constexpr uint16_t kFlowCount = 12;
+  constexpr uint32_t kFrameCount = 30'000;
+  std::mt19937 random(1);
+  std::bitset<3> blocked_destinations;
+  const auto get_destination = [](const FlowKey& flow) -> size_t { return flow.source_port % 3; };
+  TapInputQueue queue(
+      kLimits, [&](const FlowKey& flow) { return !blocked_destinations[get_destination(flow)]; },
+      storage_.Get(), get_destination);
+  // A frame's sequence number, modulo kFlowCount, is its flow.
+  std::array<uint32_t, kFlowCount> last_sequences{};
+  size_t popped_count = 0;
+  const auto pop_frame = [&] {
+    const bool has_accepted_flow = queue.HasAcceptedFlow();
+    const std::optional<Bytes> frame = queue.Pop(now_);
+    if (!frame) return false;
+    EXPECT_TRUE(has_accepted_flow);
+    const auto sequence = LoadInteger<uint32_t>(&(*frame)[kTestTcpOffset + kTcpSequenceOffset]);
+    EXPECT_LT(std::exchange(last_sequences[sequence % kFlowCount], sequence), sequence);
+    ++popped_count;
+    return true;
+  };
+  for (uint32_t index = 1; index <= kFrameCount; ++index) {
+    const auto flow = static_cast<uint16_t>(random() % kFlowCount);
+    const std::array<uint16_t, 3> fragment_fields = {0x2000, 0x2000 | 130, 260};
+    const size_t kind = random() % 200;
+    Frame frame = BuildFrame({.port = flow,
+                              .sequence = index * kFlowCount + flow,
+                              .id = flow,
+                              .protocol = IPPROTO_UDP,
+                              .fragment_field = kind < 3 ? fragment_fields[kind] : uint16_t{0}});
+    queue.Push({}, frame, now_);
+    if (random() % 150 == 0) blocked_destinations = random();
+    for (size_t count = random() % 4; count > 0; --count) pop_frame();
+  }
+  blocked_destinations = {};
+  while (pop_frame()) {
+  }
+  EXPECT_TRUE(queue.empty());
+  EXPECT_GT(drop_count_.Get(), 0);
+  EXPECT_EQ(popped_count + drop_count_.Get(), kFrameCount);
 }
 
 TEST_F(TapInputQueueTest, OverflowIsCountedAndHitsOnlyTheLargestFlow) {
