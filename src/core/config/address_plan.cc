@@ -21,8 +21,10 @@ bool AddressPlan::AddPrefix(HostPrefix prefix) {
 
 std::optional<HostLocation> AddressPlan::FindPrefixOwner(Ipv4Address address) const {
   if (!IsUnicast(address) || IsLoopback(address)) return std::nullopt;
+  const int fabric_length = GetFabricPrefixLength();
+  const int min_length = (address & GetNetmask(fabric_length)) == network ? fabric_length : 0;
   // Two binary searches for each prefix length that is in use.
-  for (auto begin = prefixes.begin(); begin != prefixes.end();) {
+  for (auto begin = prefixes.begin(); begin != prefixes.end() && begin->length >= min_length;) {
     const HostPrefix key{address & GetNetmask(begin->length), begin->length};
     const auto end = std::partition_point(
         begin, prefixes.end(), [&](const HostPrefix& entry) { return entry.length == key.length; });

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <optional>
 #include <vector>
 
@@ -62,11 +63,16 @@ struct AddressPlan {
   [[nodiscard]] bool IsInRackSubnet(Ipv4Address address) const {
     return (address - network) >> (32 - rack_prefix_length) < rack_count();
   }
+  // Of the smallest network that holds all rack subnets, which hosts route into the fabric.
+  [[nodiscard]] int GetFabricPrefixLength() const {
+    return rack_prefix_length - static_cast<int>(std::bit_width(rack_count() - 1));
+  }
   // Returns the host to which `address` is routed, and from which it is accepted as a source.
   [[nodiscard]] std::optional<HostLocation> FindOwner(Ipv4Address address) const {
     return IsInRackSubnet(address) ? FindHost(address) : FindPrefixOwner(address);
   }
   // No prefix holds an address of 0.0.0.0/8, 127.0.0.0/8 or 224.0.0.0/3 (RFC 1812, section 5.3.7).
+  // None that is shorter than the fabric's network holds an address of that.
   [[nodiscard]] std::optional<HostLocation> FindPrefixOwner(Ipv4Address address) const;
   // Returns false, and changes nothing, if a host has that prefix already.
   bool AddPrefix(HostPrefix prefix);

@@ -80,8 +80,7 @@ std::string FormatIpv4Network(Ipv4Network network) {
 }
 
 Ipv4Network GetFabricNetwork(const AddressPlan& addresses) {
-  const int rack_bit_count = std::bit_width(addresses.rack_count() - 1);
-  return {addresses.network, addresses.rack_prefix_length - rack_bit_count};
+  return {addresses.network, addresses.GetFabricPrefixLength()};
 }
 
 SwitchId AddSwitch(Topology& topology, std::string name, size_t host_count, Rate host_rate,
