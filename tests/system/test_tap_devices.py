@@ -92,8 +92,12 @@ def test_every_datagram_of_a_forwarded_flood_is_counted(make_fabric, ttl, source
         run_ip(outside, "address add 198.18.0.2/32 dev eth0")
         run_in_host(fabric, 0, "sh", "-c", "cd /proc/sys/net/ipv4/conf && echo 1 >all/accept_local "
                     "&& echo 0 | tee all/rp_filter >uplink/rp_filter")
+        # Short queues in the classes of UDP make the flood overflow the shaper.
+        run_in_host(fabric, 0, "tc", "-batch", "-", input="".join(
+            f"qdisc replace dev eth0 parent 1:10{index:x} pfifo limit 1000\n"
+            for index in range(16)))
         with start_python(outside, FLOOD_SENDER, address, ttl, source):
-            [shaper] = json.loads(
+            shaper, *_ = json.loads(
                 run_in_host(fabric, 0, "tc", "-s", "-json", "qdisc", "show", "dev", "eth0").stdout)
     assert (shaper["qlen"] + shaper["drops"] == 0) == skips_shaper
 

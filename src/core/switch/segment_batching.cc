@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 namespace suvi {
 namespace {
@@ -17,6 +18,7 @@ constexpr int kMinSegmentFrameCount = 4;
 constexpr size_t kMaxSegmentSize = 64 << 10;
 constexpr size_t kMaxWaitingSize = 2 * kMaxSegmentSize;
 constexpr size_t kFlowBucketCount = 64;
+constexpr size_t kGroupBucketCount = 128;
 
 // Linux sets PSH in the last frame of each large segment and of each write.
 bool IsFollowedByMoreData(const Packet& packet, size_t host_mtu) {
@@ -26,9 +28,30 @@ bool IsFollowedByMoreData(const Packet& packet, size_t host_mtu) {
           (TH_PUSH | TH_FIN)) == 0;
 }
 
+// Moves each ready TCP frame behind the previous frame of its flow, but past no fragment.
+void GroupTcpFrames(PacketQueue& frames, TimePoint now) {
+  std::array<Packet*, kGroupBucketCount> last_frames{};
+  Packet* previous = nullptr;
+  for (Packet* frame = frames.front(); frame != nullptr && frame->ready_time <= now;
+       frame = previous->next) {
+    Packet* flow_predecessor = nullptr;
+    if (frame->owner != 0 && frame->is_fragment) {
+      last_frames = {};
+    } else if (frame->owner != 0 && frame->ip_packet()[9] == IPPROTO_TCP) {
+      flow_predecessor = std::exchange(last_frames[frame->flow_hash % kGroupBucketCount], frame);
+    }
+    if (flow_predecessor == nullptr || flow_predecessor == previous) {
+      previous = frame;
+    } else {
+      frames.InsertAfter(flow_predecessor, frames.RemoveAfter(previous));
+    }
+  }
+}
+
 }  // namespace
 
 size_t MoveCompleteSegmentsToFront(PacketQueue& frames, TimePoint now, size_t host_mtu) {
+  GroupTcpFrames(frames, now);
   // By flow hash: the position, from 1, of the last frame that ends a segment.
   std::array<uint16_t, kFlowBucketCount> end_positions{};
   uint16_t position = 0;

@@ -9,7 +9,7 @@ namespace suvi {
 
 // Among the leading `frames` that are ready at `now`, moves those that await no later frame to the
 // front, and returns their number. Each flow keeps its order, and nothing passes or is passed by a
-// fragment.
+// fragment. The frames of a TCP flow become adjacent, so that the port can join them.
 size_t MoveCompleteSegmentsToFront(PacketQueue& frames, TimePoint now, size_t host_mtu);
 
 // Returns how long the first of `waiting_size` bytes of incomplete segments may wait.

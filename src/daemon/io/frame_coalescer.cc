@@ -1,9 +1,7 @@
 #include "daemon/io/frame_coalescer.h"
 
 #include <algorithm>
-#include <utility>
-
-#include "core/wire/flow_hash.h"
+#include <array>
 
 namespace suvi {
 namespace {
@@ -12,10 +10,15 @@ uint16_t GetTcpFlags(Bytes frame, TcpLayout layout) {
   return LoadInteger<uint16_t>(&frame[layout.tcp_offset + kTcpFlagsOffset]);
 }
 
-bool IsPlainData(Bytes frame, Ipv4Packet packet, TcpLayout layout) {
-  return frame.size() == kEthernetHeaderSize + packet.bytes().size() &&
-         frame.size() > layout.payload_offset &&
-         (GetTcpFlags(frame, layout) & 0x0fff & ~(kTcpPush | kTcpEcnEcho)) == kTcpAck;
+// Returns nothing unless `frame` is a TCP segment with data, and without padding or unusual flags.
+std::optional<TcpLayout> ParsePlainData(Bytes frame) {
+  const std::optional<Ipv4Packet> packet = ParseIpv4Frame(frame);
+  if (!packet || frame.size() != kEthernetHeaderSize + packet->bytes().size()) return std::nullopt;
+  const std::optional<TcpLayout> layout = TcpLayout::Parse(*packet);
+  const bool is_plain =
+      layout && frame.size() > layout->payload_offset &&
+      (GetTcpFlags(frame, *layout) & 0x0fff & ~(kTcpPush | kTcpEcnEcho)) == kTcpAck;
+  return is_plain ? layout : std::nullopt;
 }
 
 // True if the headers of `next` are those of the frame that follows the full-size `previous` when a
@@ -51,63 +54,41 @@ Bytes FrameCoalescer::GetFrame(size_t index) const {
 }
 
 size_t FrameCoalescer::WriteFrames(std::span<const iovec> frames, const Writer& write) {
-  for (const VirtioHeader header; !deferred_frames_.empty();) {
-    const Bytes frame = deferred_frames_.front();
-    if (!write(
-            std::array{MakePiece(&header, sizeof header), MakePiece(frame.data(), frame.size())}))
-      return 0;
-    deferred_frames_.pop_front();
-    storage_.port_commits().deferred_output_count.Set(deferred_count());
-  }
   frames_ = frames;
-  groups_.clear();
-  next_indexes_.resize(frames.size());
-  open_groups_ = {};
-  for (size_t index = 0; index < frames.size(); ++index) AddFrame(index);
-  has_join_failed_ = false;
-
   ProcessCommits& commits = storage_.commits;
   commits.started_frames = commits.finished_frames = {};
   commits.output.Set({.commit_count = storage_.counters.commits.count.Get(), .is_tap = true});
-  for (const Group& group : groups_) {
+  for (size_t index = 0; index < frames.size();) {
+    const Group group = BuildGroup(index);
     MarkFrames(group, commits.started_frames);
     if (!WriteGroup(group, write)) {
       commits.started_frames = commits.finished_frames;
       has_join_failed_ = group.frame_count > 1;
-      return DeferSkippedFrames();
+      return index;
     }
     MarkFrames(group, commits.finished_frames);
+    index = group.end_index();
   }
+  has_join_failed_ = false;
   return frames.size();
 }
 
-void FrameCoalescer::AddFrame(size_t index) {
-  const Bytes frame = GetFrame(index);
-  const std::optional<Ipv4Packet> packet = ParseIpv4Frame(frame);
-  Group group{.first_index = index, .last_index = index, .size = frame.size()};
-  if (packet && packet->is_fragment()) {
-    // A fragment can belong to any flow.
-    open_groups_ = {};
-  } else if (packet && packet->protocol() == IPPROTO_TCP) {
-    uint16_t& slot = open_groups_[HashFlow(GetFlowKey(*packet)) % open_groups_.size()];
-    const std::optional<TcpLayout> layout = TcpLayout::Parse(*packet);
-    const bool is_plain_data = layout && IsPlainData(frame, *packet, *layout);
-    if (is_plain_data && slot != 0 && CanAppend(groups_[slot - 1], frame)) {
-      Group& open_group = groups_[slot - 1];
-      next_indexes_[std::exchange(open_group.last_index, index)] = index;
-      ++open_group.frame_count;
-      open_group.size += frame.size() - layout->payload_offset;
-      return;
-    }
-    slot = is_plain_data ? groups_.size() + 1 : 0;
-    group.layout = layout.value_or(TcpLayout());
+FrameCoalescer::Group FrameCoalescer::BuildGroup(size_t first_index) const {
+  Group group{.first_index = first_index, .size = GetFrame(first_index).size()};
+  const std::optional<TcpLayout> layout = ParsePlainData(GetFrame(first_index));
+  if (!layout) return group;
+  group.layout = *layout;
+  for (; group.end_index() < frames_.size(); ++group.frame_count) {
+    const Bytes frame = GetFrame(group.end_index());
+    if (!ParsePlainData(frame) || !CanAppend(group, frame)) break;
+    group.size += frame.size() - layout->payload_offset;
   }
-  groups_.push_back(group);
+  return group;
 }
 
 bool FrameCoalescer::CanAppend(const Group& group, Bytes frame) const {
   const Bytes first = GetFrame(group.first_index);
-  const Bytes last = GetFrame(group.last_index);
+  const Bytes last = GetFrame(group.end_index() - 1);
   const TcpLayout layout = group.layout;
   return !has_join_failed_ && group.frame_count < kMaxGroupFrameCount &&
          last.size() == first.size() && frame.size() <= first.size() &&
@@ -138,36 +119,20 @@ bool FrameCoalescer::WriteGroup(const Group& group, const Writer& write) const {
   std::copy_n(first.begin(), layout.payload_offset, headers.begin());
   SetIpv4Size(&headers[kEthernetHeaderSize], group.size - kEthernetHeaderSize);
   StoreInteger<uint16_t>(&headers[layout.tcp_offset + kTcpFlagsOffset],
-                         GetTcpFlags(GetFrame(group.last_index), layout));
+                         GetTcpFlags(GetFrame(group.end_index() - 1), layout));
   StoreInteger<uint16_t>(&headers[layout.tcp_offset + kTcpChecksumOffset],
                          ~ComputeChecksum({}, layout.SumPseudoHeader(headers.data(), group.size)));
   pieces[1] = MakePiece(headers.data(), layout.payload_offset);
-  for (size_t count = 0, index = group.first_index; count < group.frame_count; ++count) {
-    const Bytes payload = GetFrame(index).subspan(layout.payload_offset);
+  for (size_t count = 0; count < group.frame_count; ++count) {
+    const Bytes payload = GetFrame(group.first_index + count).subspan(layout.payload_offset);
     pieces[2 + count] = MakePiece(payload.data(), payload.size());
-    index = next_indexes_[index];
   }
   return write(std::span(pieces).first(2 + group.frame_count));
 }
 
-void FrameCoalescer::MarkFrames(const Group& group, FrameSet& frames) const {
-  for (size_t count = 0, index = group.first_index; count < group.frame_count; ++count) {
-    frames.set(index);
-    index = next_indexes_[index];
-  }
+void FrameCoalescer::MarkFrames(const Group& group, FrameSet& frames) {
+  for (size_t index = group.first_index; index < group.end_index(); ++index) frames.set(index);
   OrderStores();
-}
-
-size_t FrameCoalescer::DeferSkippedFrames() {
-  const auto& finished_frames = storage_.commits.finished_frames;
-  size_t end = frames_.size();
-  while (end > 0 && !finished_frames[end - 1]) --end;
-  for (size_t index = 0; index < end; ++index) {
-    const Bytes frame = GetFrame(index);
-    if (!finished_frames[index]) deferred_frames_.emplace_back(frame.begin(), frame.end());
-  }
-  storage_.port_commits().deferred_output_count.Set(deferred_count());
-  return end;
 }
 
 }  // namespace suvi

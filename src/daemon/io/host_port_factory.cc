@@ -10,13 +10,17 @@ std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortS
                                          FlowFilter can_accept_flow, HostIoState inherited_state) {
   const HostIndex host = config.addresses.GetHostIndex({config.id, storage.port});
   std::optional<TapRecord> record = ReadTapRecord(".", host);
-  // The port of a deleted namespace takes stream clients again.
-  if (record && !record->namespace_name.empty() && !HasNamespace(*record)) {
+  if (inherited_state.is_tap) {
+    // An inherited port keeps its kind. A command that changes the record also asks for a reload.
+    if (!record) record.emplace();
+  } else if (!inherited_state.descriptors.empty()) {
+    record.reset();
+  } else if (record && !record->namespace_name.empty() && !HasNamespace(*record)) {
+    // The port of a deleted namespace takes stream clients again.
     ReleaseNamespaceName(*record);
     RemoveTapRecord(".", host);
     record.reset();
   }
-  if (inherited_state.is_tap != record.has_value()) inherited_state = {};
   if (!record) {
     return std::make_unique<StreamHostPort>(
         GetHostSocketName(host),

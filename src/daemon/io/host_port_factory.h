@@ -8,8 +8,8 @@
 
 namespace suvi {
 
-// Opens a TAP port if the port has a TAP record, and a stream port
-// otherwise. The working directory must be the run directory.
+// Opens a port of the inherited kind, or else a TAP port if the port has a TAP record, and a stream
+// port otherwise. The working directory must be the run directory.
 std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortStorage& storage,
                                          FlowFilter can_accept_flow,
                                          HostIoState inherited_state = {});

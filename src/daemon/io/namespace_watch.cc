@@ -19,8 +19,8 @@ namespace fs = std::filesystem;
 constexpr Duration kCheckInterval = std::chrono::seconds(1);
 
 // Linux goes on sending the data of a socket whose process has exited.
-bool HasClosingTcpData(const TapRecord& record) try {
-  const NamespaceScope scope(record);
+bool HasClosingTcpData(const FileDescriptor& namespace_file) try {
+  const NamespaceScope scope(namespace_file);
   for (const char* path : {"/proc/thread-self/net/tcp", "/proc/thread-self/net/tcp6"}) {
     std::ifstream table(path);
     for (std::string line; std::getline(table, line);) {
@@ -36,10 +36,10 @@ bool HasClosingTcpData(const TapRecord& record) try {
   return false;
 }
 
-bool HasShaperBacklog(const TapRecord& record) try {
-  const NamespaceScope scope(record);
+bool HasShaperBacklog(const FileDescriptor& namespace_file, int device_index) try {
+  const NamespaceScope scope(namespace_file);
   RouteSocket socket;
-  const auto statistics = QueryTransmitStatistics(socket, record.device_index);
+  const auto statistics = QueryTransmitStatistics(socket, device_index);
   return statistics && statistics->queued_count > 0;
 } catch (const std::system_error&) {
   return false;
@@ -48,16 +48,19 @@ bool HasShaperBacklog(const TapRecord& record) try {
 }  // namespace
 
 bool HasUnsentPackets(const TapRecord& record) {
-  return HasClosingTcpData(record) || HasShaperBacklog(record);
+  const FileDescriptor file = OpenNamespace(record);
+  return file.is_open() && (HasClosingTcpData(file) || HasShaperBacklog(file, record.device_index));
 }
 
-NamespaceWatch::NamespaceWatch(const TapRecord& record, Duration drain_timeout)
+NamespaceWatch::NamespaceWatch(const TapRecord& record, FileDescriptor namespace_file,
+                               Duration drain_timeout)
     : record_(record),
       own_path_(GetNamespacePath(record.namespace_name)),
       reference_path_(record.attached_path),
       remaining_drain_time_(drain_timeout) {
-  if (!record.is_attached()) return;
-  const NamespaceScope scope(record);
+  if (!record.is_attached() || !namespace_file.is_open()) return;
+  namespace_file_ = std::move(namespace_file);
+  const NamespaceScope scope(namespace_file_);
   file_ids_ = {ReadFileId("/proc/thread-self/ns/net"), ReadFileId("/proc/thread-self/net/dev")};
 }
 
@@ -73,7 +76,7 @@ bool NamespaceWatch::IsReference(const fs::path& path) const {
 }
 
 bool NamespaceWatch::IsAbandoned() {
-  if (reference_path_.empty() || IsReference(reference_path_)) return false;
+  if (!namespace_file_.is_open() || IsReference(reference_path_)) return false;
   // The mount option hidepid hides every process that this one may not trace.
   const bool are_processes_hidden = !ReadFileId("/proc/1/stat");
   if (are_processes_hidden || HasOtherMount() || FindThread()) return false;
@@ -119,8 +122,9 @@ bool NamespaceWatch::ReleaseIfAbandoned(TimePoint now,
   if (now < next_check_time_) return false;
   next_check_time_ = now + kCheckInterval;
   // The kernel limits the life of an orphaned socket. The checks follow a packet's path.
-  if (!IsAbandoned() || HasClosingTcpData(record_)) return false;
-  if (remaining_drain_time_ > Duration::zero() && (HasShaperBacklog(record_) || has_port_input())) {
+  if (!IsAbandoned() || HasClosingTcpData(namespace_file_)) return false;
+  if (remaining_drain_time_ > Duration::zero() &&
+      (HasShaperBacklog(namespace_file_, record_.device_index) || has_port_input())) {
     remaining_drain_time_ -= kCheckInterval;
     return false;
   }
@@ -129,7 +133,7 @@ bool NamespaceWatch::ReleaseIfAbandoned(TimePoint now,
   } catch (const std::system_error& error) {
     PrintWarning(error.what());
   }
-  next_check_time_ = kNever;
+  namespace_file_ = {};
   return true;
 }
 

@@ -16,8 +16,10 @@ bool HasUnsentPackets(const TapRecord& record);
 // fabric's. The kernel would then destroy it, but for that name and the open TAP device.
 class NamespaceWatch {
  public:
-  // An abandoned namespace is kept for up to `drain_timeout` while its queues hold packets.
-  explicit NamespaceWatch(const TapRecord& record, Duration drain_timeout = {});
+  // `namespace_file` is closed if the namespace is gone. An abandoned one is kept for up to
+  // `drain_timeout` while its queues hold packets.
+  NamespaceWatch(const TapRecord& record, FileDescriptor namespace_file,
+                 Duration drain_timeout = {});
 
   // Always false for a namespace that the fabric has created, and if /proc hides processes.
   bool IsAbandoned();
@@ -35,6 +37,8 @@ class NamespaceWatch {
   bool FindThread();
 
   TapRecord record_;
+  // Open until an attached namespace is released.
+  FileDescriptor namespace_file_;
   std::filesystem::path own_path_;
   // The process or name that held the namespace at the last check, so that most need no search.
   std::filesystem::path reference_path_;

@@ -19,19 +19,35 @@ namespace {
 constexpr int kMaxReadsPerBatch = 1024;
 constexpr size_t kMaxReadSizePerBatch = 2 << 20;
 constexpr Duration kMemoryReleaseDelay = std::chrono::seconds(10);
+// Covers a scheduler's time slices and a control group's CPU period.
+constexpr Duration kMaxLateness = std::chrono::milliseconds(500);
 constexpr int kMaxFinalCountAttempts = 8;
 constexpr Duration kDropCheckInterval = std::chrono::milliseconds(100);
 
-TapInputQueue::Limits GetQueueLimits(const SwitchConfig& config, Rate rate) {
+TapInputQueue::Limits GetQueueLimits(const SwitchConfig& config, HostPortIndex port,
+                                     bool has_shaper) {
+  const Rate rate = config.host_ports[port].rate;
   using std::chrono_literals::operator""us;
   const size_t frame_size = kEthernetHeaderSize + config.settings.host_mtu;
   // The capacity takes all that the device has queued during a pause of the switch. The quantum is
   // a whole large segment on a fast link, so that the destination can join the frames again.
-  return {.capacity = std::min<size_t>(kTapQueueLength * frame_size, 16 << 20),
+  return {.capacity = kTapQueueLength * frame_size,
           .quantum = std::clamp<size_t>(rate.GetBytesIn(100us), frame_size, kMaxFrameSize),
           .max_frame_size = frame_size,
           .target = 5000us + 2 * config.batch_interval() + 2 * rate.GetTransferTime(frame_size),
-          .timeout = config.settings.hold_timeout};
+          .timeout = config.settings.hold_timeout,
+          .shaped_source = has_shaper
+                               ? std::optional(config.addresses.GetHostAddress({config.id, port}))
+                               : std::nullopt};
+}
+
+// An inherited device goes on working after its namespace has lost its name.
+FileDescriptor OpenPortNamespace(const TapRecord& record, const HostIoState& inherited_state) {
+  FileDescriptor file = OpenNamespace(record);
+  if (file.is_open() || record.namespace_name.empty() || inherited_state.descriptors.empty()) {
+    return file;
+  }
+  return OpenDeviceNamespace(inherited_state.descriptors[0]);
 }
 
 // Opens the device in the thread's namespace, and stores its index in the record of `host`. Only
@@ -72,37 +88,39 @@ size_t DiscardDeviceFrames(const FileDescriptor& device) {
 TapHostPort::TapHostPort(const TapRecord& record, const SwitchConfig& config,
                          const PortStorage& storage, FlowFilter can_accept_flow,
                          HostIoState inherited_state)
-    : device_name_(record.device_name),
-      namespace_watch_(record, config.settings.hold_timeout),
-      max_lateness_(config.probe_period()),
+    : namespace_watch_(record, OpenPortNamespace(record, inherited_state),
+                       config.settings.hold_timeout),
+      connection_time_(GetMonotonicTime()),
+      probe_period_(config.probe_period()),
       rate_(config.host_ports[storage.port].rate),
       output_(storage),
       kernel_drop_count_(storage.counters.refused[RefusalReason::kTapKernelDrop]) {
-  const NamespaceScope scope(record);
+  const NamespaceScope scope = inherited_state.is_tap
+                                   ? NamespaceScope(OpenPortNamespace(record, inherited_state))
+                                   : NamespaceScope(record);
   TapRecord current_record = record;
   if (!inherited_state.is_tap) {
     device_ =
         OpenRecordedDevice(current_record, config.addresses.GetHostIndex({config.id, storage.port}),
                            config.settings.host_mtu);
   }
-  qdisc_drops_.emplace(current_record.device_index);
-  if (inherited_state.is_tap) {
-    if (!inherited_state.descriptors.empty()) device_ = std::move(inherited_state.descriptors[0]);
-    kernel_drop_total_ = inherited_state.kernel_drop_total;
-    has_read_since_drop_check_ = true;
-  } else {
-    // Earlier drops were counted by an earlier process, or happened on a dead link.
-    kernel_drop_total_ = qdisc_drops_->PollTotal(false);
+  if (!inherited_state.descriptors.empty()) device_ = std::move(inherited_state.descriptors[0]);
+  if (device_.is_open()) {
+    qdisc_drops_.emplace(current_record.device_index);
+    // Without a handover, earlier drops were counted already, or happened on a dead link.
+    kernel_drop_total_ =
+        inherited_state.is_tap ? inherited_state.kernel_drop_total : qdisc_drops_->PollTotal(false);
+    has_read_since_drop_check_ = inherited_state.is_tap;
   }
-  input_ = std::make_unique<TapInputQueue>(GetQueueLimits(config, rate_),
-                                           std::move(can_accept_flow), storage);
+  input_ = std::make_unique<TapInputQueue>(
+      GetQueueLimits(config, storage.port, record.shaper_rate_bps != 0), std::move(can_accept_flow),
+      storage, [&addresses = config.addresses](const FlowKey& flow) -> size_t {
+        const std::optional<HostLocation> owner = addresses.FindOwner(flow.destination);
+        return owner ? addresses.GetHostIndex(*owner) : addresses.host_count();
+      });
 }
 
 HostIoState TapHostPort::ExportState() const {
-  if (output_.deferred_count() > 0) {
-    throw OperationError("interface " + device_name_ +
-                         " went down during a write; set it up first");
-  }
   HostIoState state{.is_tap = true, .kernel_drop_total = kernel_drop_total_};
   if (device_.is_open()) state.descriptors.push_back(DuplicateDescriptor(device_));
   return state;
@@ -149,11 +167,17 @@ void TapHostPort::BeginBatch(TimePoint now) {
   if ((events_ & POLLOUT) != 0) {
     is_output_blocked_ = false;
     // The host may have changed its MAC address meanwhile.
-    if (std::exchange(is_interface_down_, false)) ++connection_id_;
-    WriteFrames({});
+    if (std::exchange(is_interface_down_, false)) {
+      ++connection_id_;
+      connection_time_ = now;
+    }
   }
   should_read_device_ = !is_input_polled_ || (events_ & POLLIN) != 0;
-  earliest_input_time_ = std::max(std::exchange(batch_time_, now), now - max_lateness_);
+  // Before the first batch, the last sign of a running switch is the newest recovered frame.
+  const Duration gap = now - std::max(batch_time_, input_->last_push_time());
+  if (gap > 2 * probe_period_) input_->HandleStall(gap);
+  earliest_input_time_ = std::max({std::exchange(batch_time_, now), connection_time_,
+                                   now - std::max(probe_period_, kMaxLateness)});
   if (now >= memory_release_time_ && input_->empty()) {
     input_->ReleaseMemory();
     memory_release_time_ = kNever;
@@ -199,7 +223,7 @@ size_t TapHostPort::WriteFrames(std::span<const iovec> frames) {
     is_interface_down_ = errno == EIO;
     return false;
   });
-  is_output_blocked_ = frame_count < frames.size() || output_.deferred_count() > 0;
+  is_output_blocked_ = frame_count < frames.size();
   // The host's kernel has acknowledged or answered the frames within the writes.
   should_read_device_ = true;
   return frame_count;

@@ -16,6 +16,7 @@ namespace suvi {
 // host sets down and up again is a new connection.
 class TapHostPort final : public HostPortIo {
  public:
+  // `config` must outlive the port.
   TapHostPort(const TapRecord& record, const SwitchConfig& config, const PortStorage& storage,
               FlowFilter can_accept_flow, HostIoState inherited_state = {});
   TapHostPort(const TapHostPort&) = delete;
@@ -33,6 +34,9 @@ class TapHostPort final : public HostPortIo {
   [[nodiscard]] TimePoint input_time() const override {
     return std::max(input_->last_push_time(), earliest_input_time_);
   }
+  [[nodiscard]] bool IsInputStale() const override {
+    return input_->last_push_time() < connection_time_;
+  }
   size_t WriteFrames(std::span<const iovec> frames) override;
   [[nodiscard]] bool IsInUse() const override { return device_.is_open() || !input_->empty(); }
   [[nodiscard]] HostIoState ExportState() const override;
@@ -44,19 +48,21 @@ class TapHostPort final : public HostPortIo {
   // Counts what the device and its shaper still hold.
   void CloseDevice();
 
-  std::string device_name_;
   FileDescriptor device_;
   NamespaceWatch namespace_watch_;
   PollEvents events_ = 0;
   uint64_t connection_id_ = 1;
+  // Frames that were read before it may have an earlier device's MAC address.
+  TimePoint connection_time_;
 
   // Constructed last: if a reload fails, the earlier port goes on with the same storage.
   std::unique_ptr<TapInputQueue> input_;
   TimePoint batch_time_;
   // The link carries queued frames while a batch is late, but not while backpressure holds them or
-  // the switch is paused: this is the previous batch's time, at most max_lateness_ ago.
+  // the switch is paused: this is the previous batch's time, at most kMaxLateness or one probe
+  // period ago.
   TimePoint earliest_input_time_;
-  Duration max_lateness_;
+  Duration probe_period_;
   Rate rate_;
   // When the frames that ReadFrame has returned will have crossed the link.
   TimePoint link_time_;

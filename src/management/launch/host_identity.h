@@ -9,4 +9,7 @@ namespace suvi {
 // the machine changes.
 void AssumeHostIdentity(const Fabric& fabric, HostIndex host);
 
+// Gives the /etc/hosts of all such processes the names of fabric.topology().
+void UpdateHostsFiles(const Fabric& fabric);
+
 }  // namespace suvi

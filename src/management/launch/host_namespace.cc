@@ -6,10 +6,13 @@
 #include <sched.h>
 #include <unistd.h>
 
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "base/text_file.h"
 #include "core/config/values.h"
+#include "daemon/control/switch_config_json.h"
+#include "daemon/daemon_interface.h"
 #include "daemon/io/namespace_watch.h"
 #include "management/launch/fabric_directory.h"
 #include "management/launch/host_identity.h"
@@ -118,22 +121,29 @@ void CreateNamespace(const Fabric& fabric, HostIndex host, TapRecord& record) {
   RunIprouteCommand({"ip", "netns", "attach", record.namespace_name, std::to_string(getpid())});
 }
 
-bool HasNamespaceEnded(const TapRecord& record) try {
-  return !HasNamespace(record) || NamespaceWatch(record).IsAbandoned();
-} catch (const std::system_error& error) {
-  // The ToR has just released it.
-  if (error.code().value() != ENOENT) throw;
-  return true;
+bool HasNamespaceEnded(const TapRecord& record) {
+  FileDescriptor file = OpenNamespace(record);
+  return !file.is_open() || NamespaceWatch(record, std::move(file)).IsAbandoned();
 }
 
-uint64_t GetHostRateBps(const Topology& topology, HostLocation location) {
-  return topology.switches[location.rack].host_ports[location.port].rate.bits_per_second();
+// During `suvi apply`, it can be older than the topology.
+SwitchConfig ReadTorConfig(const Fabric& fabric, RackId rack) {
+  return ParseSwitchConfigJson(
+      ReadTextFile(fabric.directory() / GetConfigFileName(fabric.topology().switches[rack].name)));
+}
+
+// A shaper is never faster than the link, before or after the ToR takes the topology's rate.
+Rate GetShaperRate(const Topology& topology, const SwitchConfig& tor, HostLocation location) {
+  const Rate rate = topology.switches[location.rack].host_ports[location.port].rate;
+  return location.port < tor.host_ports.size() ? std::min(rate, tor.host_ports[location.port].rate)
+                                               : rate;
 }
 
 // Creates and configures whatever the namespace of `record` lacks.
 void ConfigureDevice(const Fabric& fabric, HostIndex host, TapRecord& record) {
   const Topology& topology = fabric.topology();
   const HostLocation location = GetHostLocation(topology, host);
+  const SwitchConfig tor = ReadTorConfig(fabric, location.rack);
   bool is_new_device = false;
   {
     const NamespaceScope scope(record);
@@ -148,14 +158,15 @@ void ConfigureDevice(const Fabric& fabric, HostIndex host, TapRecord& record) {
     if (!IsHostAddressActive(topology, location, record)) {
       // A new shaper would discard the packets and the drop count of the old one.
       if (!HasHostShaper(record.device_index)) {
-        AddHostShaper(topology, location, record.device_name);
-        record.shaper_rate_bps = GetHostRateBps(topology, location);
+        const Rate rate = GetShaperRate(topology, tor, location);
+        AddHostShaper(topology, location, rate, record.device_name);
+        record.shaper_rate_bps = rate.bits_per_second();
         record.device_index = static_cast<int>(if_nametoindex(record.device_name.c_str()));
         WriteTapRecord(fabric.directory(), host, record);
       }
       ActivateHostAddress(topology, location, record);
     }
-    ReconcileHostRoutes(topology, location, record);
+    ReconcileHostRoutes(topology, tor.addresses, location, record);
   }
   const bool is_tor_running = fabric.GetProcessStatus(location.rack).state == SwitchState::kRunning;
   if (is_new_device || (is_tor_running && !fabric.IsHostConnected(host))) {
@@ -163,20 +174,23 @@ void ConfigureDevice(const Fabric& fabric, HostIndex host, TapRecord& record) {
   }
 }
 
-void ReconcileNamespace(const Fabric& fabric, HostIndex host, TapRecord record) {
+bool ReconcileNamespace(const Fabric& fabric, HostIndex host, TapRecord record) {
   const Topology& topology = fabric.topology();
   const HostLocation location = GetHostLocation(topology, host);
   const NamespaceScope scope(record);
   const std::optional<std::string> device_name = FindDeviceName(record);
-  if (!device_name) return;
+  if (!device_name) return true;
   record.device_name = *device_name;
-  if (IsHostAddressActive(topology, location, record)) {
-    ReconcileHostRoutes(topology, location, record);
+  const SwitchConfig tor = ReadTorConfig(fabric, location.rack);
+  const Rate rate = GetShaperRate(topology, tor, location);
+  const uint64_t rate_bps = rate.bits_per_second();
+  const bool has_all_routes = !IsHostAddressActive(topology, location, record) ||
+                              ReconcileHostRoutes(topology, tor.addresses, location, record);
+  if (std::exchange(record.shaper_rate_bps, rate_bps) != rate_bps) {
+    ChangeHostShaper(topology, rate, record.device_name);
+    WriteTapRecord(fabric.directory(), host, record);
   }
-  const uint64_t rate_bps = GetHostRateBps(topology, location);
-  if (std::exchange(record.shaper_rate_bps, rate_bps) == rate_bps) return;
-  ChangeHostShaper(topology, location, record.device_name);
-  WriteTapRecord(fabric.directory(), host, record);
+  return has_all_routes && rate == topology.switches[location.rack].host_ports[location.port].rate;
 }
 
 // Waits for up to hold_timeout until the ToR has accepted what the host has sent. When it closes
@@ -258,16 +272,37 @@ void AddHostNamespace(const Fabric& fabric, HostIndex host, const NamespaceOptio
   }
 }
 
-void ReconcileHostNamespaces(const Fabric& fabric) {
+void WaitForAcceptedPackets(const Fabric& fabric) {
+  std::map<SwitchId, uint64_t> accepted_counts;
+  for (const SwitchId id : fabric.local_switches()) {
+    accepted_counts[id] = fabric.ReadCounters(id).accepted.Get();
+  }
+  WaitUntil(fabric.topology().settings.hold_timeout, [&] {
+    std::erase_if(accepted_counts, [&](const auto& entry) {
+      const SwitchCounters counters = fabric.ReadCounters(entry.first);
+      return counters.accepted.Get() - counters.GetInCustody() >= entry.second;
+    });
+    return accepted_counts.empty();
+  });
+}
+
+bool ReconcileHostNamespaces(const Fabric& fabric) {
+  try {
+    UpdateHostsFiles(fabric);
+  } catch (const std::exception& error) {
+    PrintWarning(fmt::format("cannot update the host names of programs: {}", error.what()));
+  }
+  bool is_complete = true;
   for (const HostIndex host : fabric.ListLocalHosts()) {
     const std::optional<TapRecord> record = ReadTapRecord(fabric.directory(), host);
     if (!record || !HasNamespace(*record)) continue;
     try {
-      ReconcileNamespace(fabric, host, *record);
+      is_complete &= ReconcileNamespace(fabric, host, *record);
     } catch (const std::exception& error) {
       PrintWarning(fmt::format("cannot update the namespace of host {}: {}", host, error.what()));
     }
   }
+  return is_complete;
 }
 
 void DeleteHostNamespace(const Fabric& fabric, HostIndex host) {

@@ -26,8 +26,13 @@ void AddHostNamespace(const Fabric& fabric, HostIndex host, const NamespaceOptio
 void DeleteHostNamespace(const Fabric& fabric, HostIndex host);
 
 // Brings the routes and shaper rates of the local hosts' namespaces to fabric.topology(). A failure
-// is only a warning, because the namespace's user may have changed its device.
-void ReconcileHostNamespaces(const Fabric& fabric);
+// is only a warning, because the namespace's user may have changed its device. Returns false if a
+// higher rate, or the route for a prefix that a host loses, must wait for the ToRs. The caller then
+// reconfigures them, calls WaitForAcceptedPackets, and calls this again.
+bool ReconcileHostNamespaces(const Fabric& fabric);
+// Waits for up to hold_timeout until each local ToR has confirmed or given up as many packets as it
+// has accepted so far.
+void WaitForAcceptedPackets(const Fabric& fabric);
 
 std::optional<std::string> FindHostNamespace(const Fabric& fabric, HostIndex host);
 

@@ -4,6 +4,7 @@
 #include <net/if.h>
 #include <netinet/in.h>
 
+#include <algorithm>
 #include <bit>
 #include <fstream>
 #include <set>
@@ -53,6 +54,25 @@ std::set<std::string> ListRoutedNetworks(const AddressPlan& addresses, HostLocat
   return networks;
 }
 
+// Returns the networks of `addresses` that overlap a prefix that `host` is about to lose.
+std::set<std::string> ListDeferredNetworks(const AddressPlan& addresses,
+                                           const AddressPlan& running_addresses,
+                                           HostLocation host) {
+  std::set<std::string> networks;
+  for (const HostPrefix& lost : running_addresses.prefixes) {
+    if (lost.host != host || std::ranges::count(addresses.prefixes, lost) != 0) continue;
+    // The default route follows the removal of 0.0.0.0/0.
+    networks.insert(FormatIpv4Network({lost.address, lost.length}));
+    for (const HostPrefix& prefix : addresses.prefixes) {
+      if (((prefix.address ^ lost.address) & GetNetmask(std::min(prefix.length, lost.length))) ==
+          0) {
+        networks.insert(FormatIpv4Network({prefix.address, prefix.length}));
+      }
+    }
+  }
+  return networks;
+}
+
 // The ToR answers ARP for every address of its rack with its own MAC address. While it resolves an
 // entry, Linux keeps packets in a queue that drops them uncounted, and that later packets overtake.
 std::string FormatNeighborCommands(const AddressPlan& addresses, HostLocation host,
@@ -94,7 +114,8 @@ void ActivateHostAddress(const Topology& topology, HostLocation host, const TapR
                   FormatNeighborCommands(topology.addresses, host, record.device_name)));
 }
 
-void ReconcileHostRoutes(const Topology& topology, HostLocation host, const TapRecord& record) {
+bool ReconcileHostRoutes(const Topology& topology, const AddressPlan& running_addresses,
+                         HostLocation host, const TapRecord& record) {
   const auto format_command = [&](std::string_view verb, const std::string& network) {
     return fmt::format("route {} {} via {} dev {} metric {}\n", verb, network,
                        FormatIpv4Address(topology.addresses.GetGatewayAddress(host.rack)),
@@ -114,11 +135,17 @@ void ReconcileHostRoutes(const Topology& topology, HostLocation host, const TapR
           route.network, route.device_name));
     }
   }
+  size_t deferred_count = 0;
+  for (const std::string& network :
+       ListDeferredNetworks(topology.addresses, running_addresses, host)) {
+    deferred_count += missing_networks.erase(network);
+  }
   std::string commands = FormatNeighborCommands(topology.addresses, host, record.device_name);
   // Additions come first, so that no address is without a route while its prefix changes length.
   for (const std::string& network : missing_networks) commands += format_command("add", network);
   commands += deletions;
   RunIprouteCommand({"ip", "-batch", "-"}, commands);
+  return deferred_count == 0;
 }
 
 }  // namespace suvi

@@ -13,6 +13,9 @@ void ActivateHostAddress(const Topology& topology, HostLocation host, const TapR
 // Adds and deletes routes, so that exactly the racks and other hosts' prefixes lead to the device.
 // The namespace's own routes stay, and take precedence. Throws OperationError if another host port
 // has one of these routes. Also gives the gateway and the rack's hosts permanent neighbor entries.
-void ReconcileHostRoutes(const Topology& topology, HostLocation host, const TapRecord& record);
+// A prefix that the host has in `running_addresses`, its ToR's, gets no route yet, since the host
+// would send its packets back. Returns false in that case.
+bool ReconcileHostRoutes(const Topology& topology, const AddressPlan& running_addresses,
+                         HostLocation host, const TapRecord& record);
 
 }  // namespace suvi

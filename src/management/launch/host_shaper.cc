@@ -26,9 +26,11 @@ constexpr Duration kLargeSegmentTime = std::chrono::milliseconds(2);
 constexpr uint32_t kTcpHashBits = 8;
 constexpr uint32_t kOtherHashBits = 4;
 constexpr uint32_t kClassCount = (1 << kTcpHashBits) + (1 << kOtherHashBits);
-// A TCP flow under this share of the link never waits for another flow's large segment. More bulk
+// A flow under this share of the link never waits for another flow's large segment. More bulk
 // flows than it allows exceed the shaper's rate together, and the ToR's fair queue marks them.
-constexpr double kGuaranteedTcpShare = 1.0 / 64;
+constexpr double kGuaranteedShare = 1.0 / 64;
+// All UDP sockets with one destination share a class. This holds the default send buffers of 256.
+constexpr int kOtherQueueLength = 65536;
 // 1:100, the first of kClassCount leaves under the root class 1:1.
 constexpr uint32_t kFirstClass = 0x10100;
 
@@ -78,9 +80,8 @@ std::string FormatClassifier() {
 
 // Returns the commands of tc that add or change the shaper's classes, as `verb` says. It also
 // limits the size of the device's segments.
-std::string PrepareShaperClasses(const Topology& topology, HostLocation host,
+std::string PrepareShaperClasses(const Topology& topology, Rate rate,
                                  const std::string& device_name, std::string_view verb) {
-  const Rate rate = topology.switches[host.rack].host_ports[host.port].rate;
   const size_t frame_size = kEthernetHeaderSize + topology.settings.host_mtu;
   const auto segment_count = static_cast<size_t>(
       std::clamp(rate.GetBytesIn(kLargeSegmentTime) / frame_size, 1.0, double{UINT16_MAX}));
@@ -97,8 +98,7 @@ std::string PrepareShaperClasses(const Topology& topology, HostLocation host,
       fmt::format("class {} dev {} parent 1: classid 1:1 htb rate {:.0f}bit burst {} {}\n", verb,
                   device_name, shaper_bps, burst_size, limits);
   for (uint32_t index = 0; index < kClassCount; ++index) {
-    const double share = index >= (1 << kOtherHashBits) ? kGuaranteedTcpShare : 1.0 / kClassCount;
-    const double class_bps = std::max(share * shaper_bps, 8.0);
+    const double class_bps = std::max(kGuaranteedShare * shaper_bps, 8.0);
     commands +=
         fmt::format("class {} dev {} parent 1:1 classid 1:{:x} htb rate {:.0f}bit burst {} {}\n",
                     verb, device_name, (kFirstClass + index) & 0xffff, class_bps,
@@ -113,14 +113,19 @@ std::string PrepareShaperClasses(const Topology& topology, HostLocation host,
 // can hold a socket back. HTB stands in for fq_codel, which small kernels lack and which would drop
 // packets; see journal/host-queues.md. A flow below its class's guaranteed rate is sent at once,
 // and the others take turns.
-void AddHostShaper(const Topology& topology, HostLocation host, const std::string& device_name) {
+void AddHostShaper(const Topology& topology, HostLocation host, Rate rate,
+                   const std::string& device_name) {
+  std::string class_commands = PrepareShaperClasses(topology, rate, device_name, "add");
+  for (uint32_t index = 0; index < 1 << kOtherHashBits; ++index) {
+    class_commands += fmt::format("qdisc add dev {} parent 1:{:x} pfifo limit {}\n", device_name,
+                                  (kFirstClass + index) & 0xffff, kOtherQueueLength);
+  }
   RunIprouteCommand(
       {"tc", "-batch", "-"},
       fmt::format("qdisc replace dev {0} root handle 2: pfifo\n"
                   "qdisc replace dev {0} root handle 1: htb default 0\n"
                   "{1}filter add dev {0} parent 1: protocol ip prio 2 bpf bytecode \"{2}\"\n",
-                  device_name, PrepareShaperClasses(topology, host, device_name, "add"),
-                  FormatClassifier()));
+                  device_name, class_commands, FormatClassifier()));
   try {
     AddOriginFilter(device_name, topology.addresses.GetHostAddress(host), kFirstClass);
   } catch (const std::system_error& error) {
@@ -135,9 +140,9 @@ bool HasHostShaper(int device_index) {
   return statistics && statistics->qdisc_handle == kShaperHandle;
 }
 
-void ChangeHostShaper(const Topology& topology, HostLocation host, const std::string& device_name) {
+void ChangeHostShaper(const Topology& topology, Rate rate, const std::string& device_name) {
   RunIprouteCommand({"tc", "-batch", "-"},
-                    PrepareShaperClasses(topology, host, device_name, "change"));
+                    PrepareShaperClasses(topology, rate, device_name, "change"));
 }
 
 }  // namespace suvi

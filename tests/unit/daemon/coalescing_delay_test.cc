@@ -33,6 +33,9 @@ class CoalescingDelayTest : public testing::Test, private SwitchOutput {
     return std::exchange(frame_counts_, {});
   }
 
+  // The source port of each frame that host 1 has got.
+  std::vector<uint16_t> written_ports_;
+
  private:
   static Frame Readdress(Frame frame, uint8_t source, uint8_t destination) {
     frame[sizeof(MacAddress)] = 2;
@@ -55,7 +58,12 @@ class CoalescingDelayTest : public testing::Test, private SwitchOutput {
 
   void SendDatagrams(PortIndex /*port*/, const DatagramBatch& /*batch*/) override {}
   size_t WriteFrames(HostPortIndex port, std::span<const iovec> frames) override {
-    if (port == 1) frame_counts_.push_back(frames.size());
+    if (port != 1) return frames.size();
+    frame_counts_.push_back(frames.size());
+    for (const iovec& frame : frames) {
+      written_ports_.push_back(LoadInteger<uint16_t>(static_cast<const uint8_t*>(frame.iov_base) +
+                                                     kLengthPrefixSize + kTestTcpOffset));
+    }
     return frames.size();
   }
 
@@ -79,6 +87,16 @@ TEST_F(CoalescingDelayTest, WaitEndsAfterTheTimeout) {
 TEST_F(CoalescingDelayTest, OtherFlowPassesAnIncompleteSegment) {
   EXPECT_THAT(Transfer({{}, {}, {.protocol = IPPROTO_UDP}}, 600us), ElementsAre(1));
   EXPECT_THAT(Transfer({{.flags = kTcpAck | kTcpPush}}, 300us), ElementsAre(3));
+}
+
+TEST_F(CoalescingDelayTest, FramesOfInterleavedFlowsBecomeAdjacent) {
+  Transfer({{}, {.port = 2}, {}, {.port = 2}, {}}, 3000us);
+  EXPECT_THAT(written_ports_, ElementsAre(1, 1, 1, 2, 2));
+}
+
+TEST_F(CoalescingDelayTest, NoFramePassesAFragmentToJoinItsFlow) {
+  Transfer({{}, {.port = 2}, {.port = 9, .fragment_field = 100}, {}}, 4000us);
+  EXPECT_THAT(written_ports_, ElementsAre(1, 2, 9, 1));
 }
 
 TEST_F(CoalescingDelayTest, OtherFramesNeverWait) {

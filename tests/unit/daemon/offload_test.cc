@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <netinet/ip.h>
 #include <rapidcheck/gtest.h>
 
 #include <map>
@@ -54,8 +55,9 @@ Delivery DeliverFrames(std::vector<Frame> frames, size_t failure_interval = SIZE
   };
   const TestStorage storage;
   FrameCoalescer coalescer(storage.Get());
-  for (std::span rest(pending); !rest.empty() || coalescer.deferred_count() > 0;) {
+  for (std::span rest(pending); !rest.empty();) {
     rest = rest.subspan(coalescer.WriteFrames(rest, write));
+    EXPECT_EQ(delivery.frames.size() + rest.size(), pending.size());
   }
   return delivery;
 }
@@ -88,20 +90,44 @@ TEST(FrameSegmenterTest, CompletesAPartialChecksum) {
   EXPECT_THAT(CutFrames(header, buffer), testing::ElementsAre(expected));
 }
 
+TEST(FrameSegmenterTest, ChecksumHasTheFinalDestinationOfASourceRoute) {
+  const auto add_source_route = [](Frame frame) {
+    frame.insert(frame.begin() + 30, {198, 18, 9, 9, IPOPT_NOP, IPOPT_LSRR, 7, 4});
+    frame[kEthernetHeaderSize] += 2;
+    SetIpv4Size(&frame[kEthernetHeaderSize], frame.size() - kEthernetHeaderSize);
+    return frame;
+  };
+  Frame buffer = BuildFrame({.payload_size = 1500});
+  StoreInteger<uint16_t>(
+      &buffer[kTestTcpOffset + kTcpChecksumOffset],
+      SumWords(buffer, 26, kTestTcpOffset, IPPROTO_TCP + buffer.size() - kTestTcpOffset));
+  EXPECT_THAT(CutFrames(MakeGsoHeader(1000), add_source_route(buffer)),
+              testing::ElementsAre(
+                  add_source_route(BuildFrame({})),
+                  add_source_route(BuildFrame({.sequence = 1000, .id = 1, .payload_size = 500}))));
+}
+
 TEST(FrameSegmenterTest, PassesOnABufferThatItsHeaderDoesNotFit) {
   Frame buffer = BuildFrame({});
   buffer.resize(kTestTcpOffset + 10);
   EXPECT_THAT(CutFrames(MakeGsoHeader(5), buffer), testing::ElementsAre(buffer));
 }
 
-TEST(FrameCoalescerTest, JoinsInterleavedFlowsUpToTheLargestPacket) {
+TEST(FrameCoalescerTest, JoinsEachFlowUpToTheLargestPacket) {
   std::vector<Frame> frames;
-  for (uint16_t index = 0; index < 130; ++index) {
-    for (const uint16_t port : {1, 2}) {
+  for (const uint16_t port : {1, 2}) {
+    for (uint16_t index = 0; index < 130; ++index) {
       frames.push_back(BuildFrame({.port = port, .sequence = 1000U * index, .id = index}));
     }
   }
   EXPECT_EQ(DeliverFrames(frames).write_count, 4);
+}
+
+TEST(FrameCoalescerTest, ReportsOnlyFramesThatTheDeviceTook) {
+  const std::vector<Frame> frames = {BuildFrame({}), BuildFrame({.port = 2}),
+                                     BuildFrame({.sequence = 1000, .id = 1})};
+  EXPECT_THAT(DeliverFrames(frames, /*failure_interval=*/2).frames,
+              testing::UnorderedElementsAreArray(frames));
 }
 
 TEST(FrameCoalescerTest, WritesFramesSeparatelyIfTheKernelRefusesTheJoinedOne) {

@@ -204,8 +204,8 @@ TEST_F(PortKillTest, TapQueueReturnsFramesInOrderOrCountsThem) {
 }
 
 TEST_F(PortKillTest, OnlyTheFramesOfOneTapWriteAreInDoubt) {
-  std::array frames = {BuildFrame({}), BuildFrame({.port = 2}), BuildFrame({.port = 3}),
-                       BuildFrame({.sequence = 1000, .id = 1})};
+  std::array frames = {BuildFrame({}), BuildFrame({.sequence = 1000, .id = 1}),
+                       BuildFrame({.port = 2}), BuildFrame({.port = 3})};
   std::vector<iovec> pieces;
   for (Frame& frame : frames) {
     frame.insert(frame.begin(), kLengthPrefixSize, 0);
@@ -217,7 +217,7 @@ TEST_F(PortKillTest, OnlyTheFramesOfOneTapWriteAreInDoubt) {
     states.emplace_back(progress.started_frames, progress.finished_frames);
     return true;
   });
-  EXPECT_EQ(states, (decltype(states){{0b1001, 0}, {0b1011, 0b1001}, {0b1111, 0b1011}}));
+  EXPECT_EQ(states, (decltype(states){{0b0011, 0}, {0b0111, 0b0011}, {0b1111, 0b0111}}));
 }
 
 TEST_F(PortKillTest, StreamInputOfAnOlderOrAlteredFileIsDiscardedAndCounted) {

@@ -1,0 +1,8 @@
+# The shaper starved UDP beside 64 TCP flows
+
+- **Found by:** a model's independent test of host ports.
+- **Symptom:** a UDP flow of 1% of the link waited 1.2 s.
+- **Cause:** each TCP class was guaranteed 1/64 of the link and each other class 1/272, so little remained to borrow.
+- **Fix:** all classes have 1/64. The guarantees can exceed the link, and only TCP slows down in the ToR's queue, so a shaped host's other flows get four quanta there in each round.
+- **Cost:** beside more than about 250 bulk TCP flows, UDP above its share can overflow the ToR's queue instead of blocking.
+- **Test:** `test_shaper_guarantees_every_class_the_same_rate`.

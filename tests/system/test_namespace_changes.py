@@ -1,0 +1,122 @@
+"""Namespace hosts across `suvi apply` and `suvi restart`."""
+
+import subprocess
+import sys
+
+from harness import TIMEOUT_S, Fabric, assert_delivery, format_settings
+from namespace_hosts import REQUIRES_ROOT, add_namespaces, get_namespace, run_in_host, run_ip
+from namespace_sockets import open_udp_socket, receive_numbers
+
+pytestmark = REQUIRES_ROOT
+
+RESOLVER = """
+import socket, sys
+print(socket.gethostbyname("store"), flush=True)
+sys.stdin.read()
+print(socket.gethostbyname("store"))
+"""
+
+
+def write_hosts(fabric: Fabric, hosts: str, **shape: object) -> None:
+    fabric.generate(**shape)
+    with fabric.topology.open("a") as topology:
+        topology.write(f"hosts: {hosts}\n")
+
+
+def apply_topology(fabric: Fabric) -> None:
+    fabric.run("apply", fabric.topology, *format_settings())
+
+
+def read_shaper_class(namespace: str) -> str:
+    return subprocess.check_output(
+        ["tc", "-netns", namespace, "class", "show", "dev", "eth0", "classid", "1:1"], text=True)
+
+
+def test_running_program_resolves_the_applied_names(make_fabric) -> None:
+    fabric = make_fabric()
+    write_hosts(fabric, "[{host: 7, name: store}]")
+    fabric.start()
+    add_namespaces(fabric, 0)
+    with fabric.spawn("netns", "exec", 0, sys.executable, "-c", RESOLVER, stdin=subprocess.PIPE,
+                      stdout=subprocess.PIPE) as program:
+        assert program.stdout.readline() == "198.18.3.3\n"
+        write_hosts(fabric, "[{host: 1, name: store}]")
+        apply_topology(fabric)
+        assert program.communicate(timeout=TIMEOUT_S)[0] == "198.18.0.3\n"
+
+
+def test_higher_rate_and_route_of_a_lost_prefix_follow_the_tor(make_fabric) -> None:
+    fabric = make_fabric()
+    write_hosts(fabric, "[{host: 0, prefixes: [192.0.2.0/24]}]", host_link_rate="5Mbit")
+    fabric.start()
+    add_namespaces(fabric, 0)
+    namespace, old_pid = get_namespace(fabric, 0), fabric.get_switch("tor-0-0")["pid"]
+
+    def list_changes() -> list[bool]:
+        return ["9900Kbit" in read_shaper_class(namespace),
+                "192.0.2.0/24" in run_ip(namespace, "route")]
+
+    write_hosts(fabric, "[{host: 7, prefixes: [192.0.2.0/24]}]", host_link_rate="10Mbit")
+    with fabric.spawn("apply", fabric.topology, *format_settings()) as command:
+        while command.poll() is None:
+            changes = list_changes()
+            assert not any(changes) or fabric.get_switch("tor-0-0")["pid"] != old_pid, changes
+    assert command.returncode == 0
+    assert list_changes() == [True, True]
+
+
+def test_restored_device_follows_a_later_rate(fabric: Fabric) -> None:
+    add_namespaces(fabric, 0)
+    run_in_host(fabric, 0, "ip", "link", "delete", "eth0")
+    fabric.generate(host_link_rate="20Mbit")
+    apply_topology(fabric)
+    add_namespaces(fabric, 0)
+    fabric.generate()
+    apply_topology(fabric)
+    assert "9900Kbit" in read_shaper_class(get_namespace(fabric, 0))
+
+
+def test_packets_wait_for_a_device_that_was_deleted_before_a_tor_crash(start_fabric) -> None:
+    fabric = start_fabric(settings={"hold_timeout": "30s"})
+    [address] = add_namespaces(fabric, 0)
+    run_in_host(fabric, 0, "ip", "link", "delete", "eth0")
+    fabric.run("fault", "restart", "tor-0-0")
+    with open_udp_socket(get_namespace(fabric, 0)) as receiver:
+        fabric.connect_host(1).send_udp(address, b"\x05")
+        assert not fabric.query("status")["hosts"][0]["is_connected"]
+        add_namespaces(fabric, 0)
+        assert receive_numbers(receiver, 1) == [5]
+
+
+def test_restart_keeps_the_client_of_a_port_that_add_has_just_recorded(fabric: Fabric) -> None:
+    sender, receiver = fabric.connect_host(0), fabric.connect_host(7)
+    add_namespaces(fabric, 1)
+    # As `suvi netns add 0` leaves it until the ToR has refused.
+    record_path = fabric.run_directory / "fabric/h0.tap"
+    record_path.write_text(record_path.with_name("h1.tap").read_text())
+    try:
+        fabric.run("restart", "tor-0-0")
+    finally:
+        record_path.unlink()
+    assert_delivery(sender, receiver)
+
+
+def test_restart_keeps_the_port_of_a_namespace_without_a_name(fabric: Fabric) -> None:
+    [address] = add_namespaces(fabric, 0)
+    with open_udp_socket(get_namespace(fabric, 0)) as receiver:
+        subprocess.run(["ip", "netns", "delete", get_namespace(fabric, 0)], check=True)
+        fabric.run("restart", "tor-0-0")
+        fabric.connect_host(7).send_udp(address, b"\x05")
+        assert receive_numbers(receiver, 1) == [5]
+
+
+def test_packet_to_an_absent_rack_does_not_go_to_the_gateway_host(make_fabric) -> None:
+    fabric = make_fabric()
+    write_hosts(fabric, "[{host: 0, prefixes: [0.0.0.0/0, 198.18.3.128/25]}]", pods=1,
+                tors_per_pod=3)
+    fabric.start()
+    gateway, sender = fabric.connect_host(0), fabric.connect_host(1)
+    for address in ("198.18.3.2", "198.18.3.130", "198.18.4.2"):
+        sender.send_udp(address, address.encode())
+    assert {gateway.receive_udp() for _ in range(2)} == {b"198.18.3.130", b"198.18.4.2"}
+    assert fabric.get_totals()["dropped"]["no_such_host"] == 1

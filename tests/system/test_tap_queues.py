@@ -1,0 +1,45 @@
+"""The capacity and the shares of the queues between a namespace's sockets and its ToR."""
+
+import json
+import re
+
+from harness import Fabric, wait_until
+from namespace_hosts import REQUIRES_ROOT, add_namespaces, get_namespace, ping, run_in_host
+from namespace_sockets import open_socket, open_udp_socket, receive_numbers, send_numbers
+
+pytestmark = REQUIRES_ROOT
+
+
+def read_shaper(fabric: Fabric, host: int) -> dict:
+    output = run_in_host(fabric, host, "tc", "-s", "-json", "qdisc", "show", "dev", "eth0").stdout
+    return next(qdisc for qdisc in json.loads(output) if qdisc.get("root"))
+
+
+def test_jumbo_frames_that_the_device_holds_during_a_pause_arrive(start_fabric) -> None:
+    fabric = start_fabric(link_rate="200Mbit", settings={"host_mtu": 9000, "hold_timeout": "30s"})
+    _, address = add_namespaces(fabric, 0, 1)
+    with (open_udp_socket(get_namespace(fabric, 0)) as sender,
+          open_udp_socket(get_namespace(fabric, 1)) as receiver):
+        ping(fabric, 0, address)
+        fabric.run("fault", "pause", "tor-0-0")
+        send_numbers(sender, address, range(3500), size=8900)
+        wait_until(lambda: read_shaper(fabric, 0)["qlen"] == 0)
+        fabric.run("fault", "resume", "tor-0-0")
+        assert receive_numbers(receiver, 3500) == list(range(3500))
+
+
+def test_shaper_holds_the_send_buffers_of_many_udp_sockets(fabric: Fabric) -> None:
+    _, address = add_namespaces(fabric, 0, 1)
+    namespace = get_namespace(fabric, 0)
+    with open_udp_socket(get_namespace(fabric, 1)) as receiver:
+        for first_number in range(0, 10_000, 200):
+            with open_socket(namespace) as sender:
+                send_numbers(sender, address, range(first_number, first_number + 200), size=100)
+        assert read_shaper(fabric, 0)["drops"] == 0
+        assert sorted(receive_numbers(receiver, 10_000)) == list(range(10_000))
+
+
+def test_shaper_guarantees_every_class_the_same_rate(fabric: Fabric) -> None:
+    add_namespaces(fabric, 0)
+    classes = run_in_host(fabric, 0, "tc", "class", "show", "dev", "eth0").stdout
+    assert len(set(re.findall(r"parent 1:1 .* rate (\w+)", classes))) == 1
