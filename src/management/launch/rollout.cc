@@ -187,7 +187,7 @@ void Rollout::Run(const ProgressHandler& on_progress) {
   // Many namespaces take seconds, for which a supervisor must not wait.
   lock.AcquireShared();
   lock.RequireDirectory();
-  ReconcileHostNamespaces(fabric());
+  const bool are_namespaces_complete = ReconcileHostNamespaces(fabric());
   lock.Release();
 
   for (const SwitchId id : new_switches) {
@@ -205,6 +205,13 @@ void Rollout::Run(const ProgressHandler& on_progress) {
     if (!IsOutdated(config)) continue;
     ReconfigureSwitch(config);
     on_progress(config.name, "reconfigured");
+  }
+  if (!are_namespaces_complete) {
+    WaitForAcceptedPackets(fabric());
+    const DirectoryLock namespace_lock = transaction_.LockDirectory();
+    namespace_lock.AcquireShared();
+    namespace_lock.RequireDirectory();
+    ReconcileHostNamespaces(fabric());
   }
   if (undone_ != nullptr) WaitForRestoredLinks();
 }
