@@ -80,6 +80,10 @@ TapFrameStore::Slot* TapFrameStore::Add(Bytes frame, TimePoint now) {
   slot = {.serial = next.next_serial++, .push_time = now, .frame_size = frame.size()};
   std::copy_n(frame.begin(), std::min(frame.size(), max_frame_size_),
               reinterpret_cast<uint8_t*>(&slot + 1));
+  if (frame.size() > max_frame_size_) {
+    const Bytes tail = frame.subspan(max_frame_size_);
+    frame_tails_[&slot].assign(tail.begin(), tail.end());
+  }
   slot.checksum = HashSlot(slot);
   next.checksum += slot.checksum;
   commit().Set(next);
@@ -96,6 +100,9 @@ Bytes TapFrameStore::GetFrame(const Slot& slot) {
   const auto* data = reinterpret_cast<const uint8_t*>(&slot + 1);
   if (slot.frame_size <= max_frame_size_) return {data, slot.frame_size};
   oversized_frame_.assign(data, data + max_frame_size_);
+  if (const auto tail = frame_tails_.find(&slot); tail != frame_tails_.end()) {
+    oversized_frame_.insert(oversized_frame_.end(), tail->second.begin(), tail->second.end());
+  }
   oversized_frame_.resize(slot.frame_size);
   return oversized_frame_;
 }
@@ -113,6 +120,7 @@ void TapFrameStore::Remove(Slot& slot, bool is_taken) {
 
 void TapFrameStore::FreeSlot(Slot& slot) {
   slot.serial = 0;
+  if (slot.frame_size > max_frame_size_) frame_tails_.erase(&slot);
   indexes_.Free((reinterpret_cast<uint8_t*>(&slot) - file_.bytes().data()) / slot_size_);
 }
 
@@ -120,6 +128,7 @@ void TapFrameStore::ReleaseMemory() {
   file_.Shrink();
   std::ranges::fill(file_.bytes(), 0);
   indexes_ = {};
+  frame_tails_.clear();
   removed_slot_ = nullptr;
 }
 

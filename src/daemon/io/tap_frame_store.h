@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "base/index_allocator.h"
@@ -28,7 +29,8 @@ class TapFrameStore {
     MutableBytes frame;
   };
 
-  // Of a frame above `max_frame_size`, whose packet the core drops, only that many bytes are kept.
+  // Of a frame above `max_frame_size`, whose packet the core drops, only that many bytes outlive
+  // the process.
   TapFrameStore(const PortStorage& storage, size_t max_frame_size, size_t max_frame_count);
 
   // Call it first. Returns the frames of the previous store, in the order of reading.
@@ -64,6 +66,8 @@ class TapFrameStore {
   // It stays unchanged until the next removal, since its own may be void.
   Slot* removed_slot_ = nullptr;
   std::vector<uint8_t> oversized_frame_;
+  // The bytes beyond max_frame_size_.
+  std::map<const Slot*, std::vector<uint8_t>> frame_tails_;
 };
 
 }  // namespace suvi

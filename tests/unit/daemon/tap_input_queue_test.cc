@@ -253,6 +253,11 @@ TEST_F(TapInputQueueTest, OneOverflowFreesCapacityForSeveralFramesOfDistinctFlow
   EXPECT_EQ(PopIds().size() + dropped_count, port);
 }
 
+TEST_F(TapInputQueueTest, OversizedFrameKeepsItsBytes) {
+  Push({.payload_size = 4000});
+  EXPECT_TRUE(std::ranges::equal(queue_.Pop(now_).value(), BuildFrame({.payload_size = 4000})));
+}
+
 TEST_F(TapInputQueueTest, TinyGsoSizeDoesNotMultiplyTheQueuedFrames) {
   for (int index = 0; index < 100; ++index) Push({.payload_size = 500}, MakeGsoHeader(1));
   const size_t frame_count = PopIds().size();
