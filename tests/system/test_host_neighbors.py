@@ -1,9 +1,9 @@
-"""A namespace's packets never wait for the ToR to answer ARP."""
+"""A namespace and its ToR lose no packet over each other's MAC addresses."""
 
 import pytest
 
-from harness import Fabric, format_settings
-from namespace_hosts import REQUIRES_ROOT, add_namespaces, get_namespace
+from harness import Fabric, format_settings, wait_until
+from namespace_hosts import REQUIRES_ROOT, add_namespaces, get_namespace, ping, run_ip
 from namespace_sockets import open_udp_socket, receive_numbers, send_numbers
 
 pytestmark = REQUIRES_ROOT
@@ -17,7 +17,8 @@ def assert_delivery_after_pause(fabric: Fabric, tor: str, source: int, destinati
         # The default unres_qlen_bytes holds about 90 of them.
         send_numbers(sender, address, range(300))
         fabric.run("fault", "resume", tor)
-        assert receive_numbers(receiver, 300) == list(range(300))
+        for number in range(300):
+            assert receive_numbers(receiver, 1) == [number]
 
 
 @pytest.mark.parametrize("destination", [1, 7])
@@ -33,3 +34,30 @@ def test_first_datagrams_to_an_applied_host_survive_a_tor_pause(start_fabric) ->
     fabric.generate(hosts_per_rack=3, **shape)
     fabric.run("apply", fabric.topology, *format_settings())
     assert_delivery_after_pause(fabric, "tor-0-0", 0, 2)
+
+
+@pytest.mark.parametrize("backlog_count", [0, 500])
+def test_host_that_changes_its_mac_address_keeps_receiving(fabric: Fabric,
+                                                           backlog_count: int) -> None:
+    sender_address, address = add_namespaces(fabric, 0, 7)
+    namespace = get_namespace(fabric, 7)
+    with (open_udp_socket(get_namespace(fabric, 0)) as sender,
+          open_udp_socket(namespace) as receiver):
+        ping(fabric, 0, address)
+        # Those that wait in the shaper keep the old source address.
+        send_numbers(receiver, sender_address, range(backlog_count))
+        run_ip(namespace, "link set dev eth0 address 02:00:00:00:00:22")
+        assert receive_numbers(sender, backlog_count) == list(range(backlog_count))
+        send_numbers(sender, address, range(20))
+        assert receive_numbers(receiver, 20) == list(range(20))
+
+
+@pytest.mark.parametrize("changes", [["address 02:00:00:00:00:22"], ["down", "up"]],
+                         ids=["address", "down"])
+def test_neighbor_entries_return_after_a_change_of_the_device(fabric: Fabric,
+                                                              changes: list[str]) -> None:
+    add_namespaces(fabric, 0)
+    namespace = get_namespace(fabric, 0)
+    run_ip(namespace, *(f"link set dev eth0 {change}" for change in changes))
+    wait_until(lambda: run_ip(namespace, "neighbor").count("PERMANENT") == 2)
+    assert_delivery_after_pause(fabric, "tor-0-0", 0, 1)

@@ -64,6 +64,14 @@ def test_down_disables_the_offloads_of_a_device_that_stays(make_fabric):
         assert not has_checksum_offload(device_name)
 
 
+def test_existing_device_gets_the_documented_queue_length(make_fabric) -> None:
+    fabric = make_fabric()
+    with create_tap_port(fabric) as device_name:
+        fabric.start()
+        [device] = json.loads(subprocess.check_output(["ip", "-json", "link", "show", device_name]))
+        assert device["txqlen"] == 4096
+
+
 def test_multi_queue_device_is_refused_with_that_cause(make_fabric):
     fabric = make_fabric()
     with create_tap_port(fabric, "multi_queue"):

@@ -2,12 +2,17 @@
 
 import json
 import re
+import socket
+
+import pytest
 
 from harness import Fabric, wait_until
 from namespace_hosts import REQUIRES_ROOT, add_namespaces, get_namespace, ping, run_in_host
 from namespace_sockets import open_socket, open_udp_socket, receive_numbers, send_numbers
 
 pytestmark = REQUIRES_ROOT
+
+UDP_SEGMENT = 103
 
 
 def read_shaper(fabric: Fabric, host: int) -> dict:
@@ -43,3 +48,18 @@ def test_shaper_guarantees_every_class_the_same_rate(fabric: Fabric) -> None:
     add_namespaces(fabric, 0)
     classes = run_in_host(fabric, 0, "tc", "class", "show", "dev", "eth0").stdout
     assert len(set(re.findall(r"parent 1:1 .* rate (\w+)", classes))) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="Linux counts a qdisc's drop of a segmented UDP send as one packet")
+def test_each_datagram_of_a_dropped_segmented_send_is_counted(fabric: Fabric) -> None:
+    _, address = add_namespaces(fabric, 0, 1)
+    run_in_host(fabric, 0, "tc", "-batch", "-", input="".join(
+        f"qdisc replace dev eth0 parent 1:10{index:x} pfifo limit 0\n" for index in range(16)))
+    with open_socket(get_namespace(fabric, 0)) as sender:
+        sender.setsockopt(socket.IPPROTO_UDP, UDP_SEGMENT, 100)
+        send_numbers(sender, address, [0], size=1000)
+    # The ToR reads the drop counters after any input.
+    with open_socket(get_namespace(fabric, 0), socket.SOCK_STREAM) as client:
+        client.connect_ex((address, 9))
+    assert wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"]) == 10

@@ -80,9 +80,12 @@ FileDescriptor AttachTapDevice(const std::string& device_name) {
                           fmt::format("open TAP device {}{}", device_name, cause));
 }
 
-void ConfigureNewDevice(const std::string& device_name, uint32_t mtu) {
-  // The fabric carries IPv4 only, and would count the host's neighbor discovery as refused.
-  std::ofstream(fmt::format("/proc/sys/net/ipv6/conf/{}/disable_ipv6", device_name)) << 1;
+FileDescriptor OpenControlSocket() {
+  return FileDescriptor(CheckSystemCall(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
+}
+
+// Makes a device keep the host's packets while the ToR is paused. Its owner may lack the right to.
+void ConfigureDeviceQueues(const std::string& device_name) {
   // While the ToR is down, an ARP request would be lost, and the host would repeat it only after 1
   // s.
   std::ofstream(fmt::format("/proc/sys/net/ipv4/conf/{}/arp_evict_nocarrier", device_name)) << 0;
@@ -90,13 +93,22 @@ void ConfigureNewDevice(const std::string& device_name, uint32_t mtu) {
   // unanswered.
   std::ofstream(fmt::format("/proc/sys/net/ipv4/neigh/{}/ucast_solicit", device_name)) << INT16_MAX;
 
-  const FileDescriptor control(
-      CheckSystemCall(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
+  const FileDescriptor control = OpenControlSocket();
+  ifreq request = MakeDeviceRequest(device_name);
+  CheckSystemCall(ioctl(control.get(), SIOCGIFTXQLEN, &request), "SIOCGIFTXQLEN");
+  if (std::exchange(request.ifr_qlen, kTapQueueLength) < kTapQueueLength &&
+      ioctl(control.get(), SIOCSIFTXQLEN, &request) != 0) {
+    PrintWarning(fmt::format("cannot raise txqueuelen of {} to {}", device_name, kTapQueueLength));
+  }
+}
+
+void ConfigureNewDevice(const std::string& device_name, uint32_t mtu) {
+  // The fabric carries IPv4 only, and would count the host's neighbor discovery as refused.
+  std::ofstream(fmt::format("/proc/sys/net/ipv6/conf/{}/disable_ipv6", device_name)) << 1;
+  const FileDescriptor control = OpenControlSocket();
   ifreq request = MakeDeviceRequest(device_name);
   request.ifr_mtu = static_cast<int>(mtu);
   CheckSystemCall(ioctl(control.get(), SIOCSIFMTU, &request), "SIOCSIFMTU");
-  request.ifr_qlen = kTapQueueLength;
-  CheckSystemCall(ioctl(control.get(), SIOCSIFTXQLEN, &request), "SIOCSIFTXQLEN");
   CheckSystemCall(ioctl(control.get(), SIOCGIFFLAGS, &request), "SIOCGIFFLAGS");
   request.ifr_flags |= IFF_UP;
   CheckSystemCall(ioctl(control.get(), SIOCSIFFLAGS, &request), "SIOCSIFFLAGS");
@@ -231,6 +243,7 @@ std::optional<std::string> FindDeviceName(const TapRecord& record) {
 FileDescriptor OpenTapDevice(const std::string& device_name, uint32_t mtu) {
   const bool is_new = if_nametoindex(device_name.c_str()) == 0;
   FileDescriptor device = AttachTapDevice(device_name);
+  ConfigureDeviceQueues(device_name);
   if (is_new) ConfigureNewDevice(device_name, mtu);
   // A persistent device keeps the header size and the offloads of its previous user.
   const int header_size = sizeof(VirtioHeader);

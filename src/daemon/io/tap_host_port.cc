@@ -106,6 +106,12 @@ TapHostPort::TapHostPort(const TapRecord& record, const SwitchConfig& config,
   }
   if (!inherited_state.descriptors.empty()) device_ = std::move(inherited_state.descriptors[0]);
   if (device_.is_open()) {
+    mac_watch_.emplace(current_record.device_index);
+    if (!record.namespace_name.empty()) {
+      neighbors_.emplace(config.addresses, HostLocation{config.id, storage.port},
+                         current_record.device_index);
+    }
+    if (!inherited_state.is_tap) RestoreNeighbors();
     qdisc_drops_.emplace(current_record.device_index);
     // Without a handover, earlier drops were counted already, or happened on a dead link.
     kernel_drop_total_ =
@@ -145,6 +151,8 @@ void TapHostPort::CloseDevice() {
   }
   device_ = {};
   qdisc_drops_.reset();
+  mac_watch_.reset();
+  neighbors_.reset();
 }
 
 void TapHostPort::CountKernelDrops(uint64_t total) {
@@ -159,6 +167,20 @@ void TapHostPort::AddToPoll(PollSet& poll_set, bool can_read) {
   if (!device_.is_open()) return;
   const int events = (is_input_polled_ ? POLLIN : 0) | (is_output_blocked_ ? POLLOUT : 0);
   poll_set.Add(device_, static_cast<PollEvents>(events), events_);
+  mac_watch_->AddToPoll(poll_set);
+}
+
+// Linux deletes the entries when the device goes down or gets another MAC address.
+void TapHostPort::RestoreNeighbors() try {
+  if (neighbors_) neighbors_->AddEntries();
+} catch (const std::system_error& error) {
+  if (error.code().value() != ENODEV)
+    PrintWarning(fmt::format("cannot restore a host's neighbor entries: {}", error.what()));
+}
+
+void TapHostPort::BeginConnection(TimePoint now) {
+  ++connection_id_;
+  connection_time_ = now;
 }
 
 void TapHostPort::BeginBatch(TimePoint now) {
@@ -167,10 +189,11 @@ void TapHostPort::BeginBatch(TimePoint now) {
   if ((events_ & POLLOUT) != 0) {
     is_output_blocked_ = false;
     // The host may have changed its MAC address meanwhile.
-    if (std::exchange(is_interface_down_, false)) {
-      ++connection_id_;
-      connection_time_ = now;
-    }
+    if (std::exchange(is_interface_down_, false)) BeginConnection(now);
+  }
+  if (mac_watch_ && mac_watch_->PollDeviceEvent()) {
+    if (mac_watch_->UpdateAddress()) BeginConnection(now);
+    RestoreNeighbors();
   }
   should_read_device_ = !is_input_polled_ || (events_ & POLLIN) != 0;
   // Before the first batch, the last sign of a running switch is the newest recovered frame.
@@ -212,7 +235,10 @@ std::optional<Bytes> TapHostPort::ReadFrame() {
   if (std::exchange(should_read_device_, false) && device_.is_open()) ReadDevice();
   const std::optional<Bytes> frame =
       input_->Pop(batch_time_, std::max(link_time_, earliest_input_time_));
-  if (frame) link_time_ = std::max(link_time_, input_time()) + rate_.GetTransferTime(frame->size());
+  if (!frame) return std::nullopt;
+  is_input_stale_ = input_->last_push_time() < connection_time_ ||
+                    (mac_watch_ && mac_watch_->HasFormerSource(*frame));
+  link_time_ = std::max(link_time_, input_time()) + rate_.GetTransferTime(frame->size());
   return frame;
 }
 

@@ -4,7 +4,9 @@
 #include "core/config/switch_config.h"
 #include "daemon/io/frame_coalescer.h"
 #include "daemon/io/host_port_io.h"
+#include "daemon/io/mac_address_watch.h"
 #include "daemon/io/namespace_watch.h"
+#include "daemon/io/permanent_neighbors.h"
 #include "daemon/io/qdisc_drop_reader.h"
 #include "daemon/io/tap_input_queue.h"
 
@@ -13,7 +15,7 @@ namespace suvi {
 // A host port on a persistent TAP device. It is the host's NIC: it exchanges large TCP segments
 // with the kernel, and ordinary frames with the switch. It is connected until the device is
 // deleted or its container exits. An interface that the
-// host sets down and up again is a new connection.
+// host sets down and up again, or gives another MAC address, is a new connection.
 class TapHostPort final : public HostPortIo {
  public:
   // `config` must outlive the port.
@@ -34,14 +36,14 @@ class TapHostPort final : public HostPortIo {
   [[nodiscard]] TimePoint input_time() const override {
     return std::max(input_->last_push_time(), earliest_input_time_);
   }
-  [[nodiscard]] bool IsInputStale() const override {
-    return input_->last_push_time() < connection_time_;
-  }
+  [[nodiscard]] bool IsInputStale() const override { return is_input_stale_; }
   size_t WriteFrames(std::span<const iovec> frames) override;
   [[nodiscard]] bool IsInUse() const override { return device_.is_open() || !input_->empty(); }
   [[nodiscard]] HostIoState ExportState() const override;
 
  private:
+  void BeginConnection(TimePoint now);
+  void RestoreNeighbors();
   void ReadDevice();
   [[nodiscard]] bool HasInput() const;
   void CountKernelDrops(uint64_t total);
@@ -54,6 +56,9 @@ class TapHostPort final : public HostPortIo {
   uint64_t connection_id_ = 1;
   // Frames that were read before it may have an earlier device's MAC address.
   TimePoint connection_time_;
+  std::optional<MacAddressWatch> mac_watch_;
+  std::optional<PermanentNeighbors> neighbors_;
+  bool is_input_stale_ = false;
 
   // Constructed last: if a reload fails, the earlier port goes on with the same storage.
   std::unique_ptr<TapInputQueue> input_;

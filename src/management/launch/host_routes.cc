@@ -10,6 +10,7 @@
 #include <set>
 
 #include "core/config/values.h"
+#include "daemon/io/permanent_neighbors.h"
 #include "management/launch/iproute.h"
 
 namespace suvi {
@@ -73,22 +74,6 @@ std::set<std::string> ListDeferredNetworks(const AddressPlan& addresses,
   return networks;
 }
 
-// The ToR answers ARP for every address of its rack with its own MAC address. While it resolves an
-// entry, Linux keeps packets in a queue that drops them uncounted, and that later packets overtake.
-std::string FormatNeighborCommands(const AddressPlan& addresses, HostLocation host,
-                                   const std::string& device_name) {
-  const Ipv4Address gateway = addresses.GetGatewayAddress(host.rack);
-  std::string commands;
-  for (Ipv4Address address = gateway; address <= gateway + addresses.GetHostCount(host.rack);
-       ++address) {
-    if (address == addresses.GetHostAddress(host)) continue;
-    commands += fmt::format("neighbor replace {} lladdr {:02x} dev {} nud permanent\n",
-                            FormatIpv4Address(address),
-                            fmt::join(AddressPlan::GetGatewayMac(host.rack), ":"), device_name);
-  }
-  return commands;
-}
-
 }  // namespace
 
 bool IsHostAddressActive(const Topology& topology, HostLocation host, const TapRecord& record) {
@@ -106,12 +91,12 @@ bool IsHostAddressActive(const Topology& topology, HostLocation host, const TapR
 }
 
 void ActivateHostAddress(const Topology& topology, HostLocation host, const TapRecord& record) {
+  PermanentNeighbors(topology.addresses, host, record.device_index).AddEntries();
   RunIprouteCommand(
       {"ip", "-batch", "-"},
-      fmt::format("link set dev lo up\nlink set dev {0} up\n{3}address replace {1}/{2} dev {0}\n",
+      fmt::format("link set dev lo up\nlink set dev {0} up\naddress replace {1}/{2} dev {0}\n",
                   record.device_name, FormatIpv4Address(topology.addresses.GetHostAddress(host)),
-                  topology.addresses.rack_prefix_length,
-                  FormatNeighborCommands(topology.addresses, host, record.device_name)));
+                  topology.addresses.rack_prefix_length));
 }
 
 bool ReconcileHostRoutes(const Topology& topology, const AddressPlan& running_addresses,
@@ -140,11 +125,12 @@ bool ReconcileHostRoutes(const Topology& topology, const AddressPlan& running_ad
        ListDeferredNetworks(topology.addresses, running_addresses, host)) {
     deferred_count += missing_networks.erase(network);
   }
-  std::string commands = FormatNeighborCommands(topology.addresses, host, record.device_name);
+  PermanentNeighbors(topology.addresses, host, record.device_index).AddEntries();
+  std::string commands;
   // Additions come first, so that no address is without a route while its prefix changes length.
   for (const std::string& network : missing_networks) commands += format_command("add", network);
   commands += deletions;
-  RunIprouteCommand({"ip", "-batch", "-"}, commands);
+  if (!commands.empty()) RunIprouteCommand({"ip", "-batch", "-"}, commands);
   return deferred_count == 0;
 }
 

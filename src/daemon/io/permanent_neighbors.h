@@ -1,0 +1,27 @@
+#pragma once
+
+#include "core/config/address_plan.h"
+#include "daemon/io/route_socket.h"
+
+namespace suvi {
+
+// A host's neighbor entries for its gateway and its rack's other hosts, which all have the ToR's
+// MAC address. While Linux resolves a missing entry, it keeps packets in a queue that drops them
+// uncounted, and that later packets overtake.
+class PermanentNeighbors {
+ public:
+  // The device is in the calling thread's network namespace. `addresses` must outlive the object.
+  PermanentNeighbors(const AddressPlan& addresses, HostLocation host, int device_index)
+      : addresses_(addresses), host_(host), device_index_(device_index) {}
+
+  // Replaces existing entries. Throws std::system_error.
+  void AddEntries();
+
+ private:
+  RouteSocket socket_;
+  const AddressPlan& addresses_;
+  HostLocation host_;
+  int device_index_;
+};
+
+}  // namespace suvi
