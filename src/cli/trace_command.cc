@@ -1,5 +1,6 @@
 #include <netinet/in.h>
 
+#include <deque>
 #include <map>
 
 #include "cli/fabric_command.h"
@@ -25,6 +26,17 @@ Ipv4Address ResolveAddress(const Topology& topology, const std::string& name) {
   throw InputError(fmt::format("no host or prefix has the address {}", Quote(name)));
 }
 
+// A switch follows a source route whatever its own `candidates`, which may lack that hop.
+OrderedJson SelectCandidate(const OrderedJson& candidates, const std::string& next_hop) {
+  OrderedJson selected = {
+      {"next_hop", next_hop}, {"load_fraction", nullptr}, {"capacity_bps", nullptr}};
+  for (const OrderedJson& candidate : candidates) {
+    if (candidate["next_hop"] == next_hop) selected = candidate;
+  }
+  selected["share_fraction"] = 1.0;
+  return OrderedJson::array({selected});
+}
+
 // Asks each switch on the way, from `id` on, where it would send the flow's next packet.
 OrderedJson TraceFlow(const Fabric& fabric, SwitchId id, RackId rack, uint32_t flow_hash) {
   const Topology& topology = fabric.topology();
@@ -32,6 +44,7 @@ OrderedJson TraceFlow(const Fabric& fabric, SwitchId id, RackId rack, uint32_t f
   const auto finish = [&](std::string_view result) -> OrderedJson {
     return {{"hops", hops}, {"last_switch", topology.switches[id].name}, {"result", result}};
   };
+  std::deque<SwitchLabel> source_route;
   for (;;) {
     if (!fabric.IsLocal(id)) return finish("remote");
     const SwitchState state = fabric.GetProcessStatus(id).state;
@@ -40,6 +53,21 @@ OrderedJson TraceFlow(const Fabric& fabric, SwitchId id, RackId rack, uint32_t f
     if (hops.size() == kMaxHopCount) return finish("too_many_hops");
     const nlohmann::json answer = fabric.SendRequest(
         id, {{"command", "explain_hop"}, {"flow_hash", flow_hash}, {"rack", rack}});
+    if (!source_route.empty()) source_route.pop_front();
+    if (const auto next_id = source_route.empty()
+                                 ? std::nullopt
+                                 : fabric.labels().FindSwitch(source_route.front())) {
+      const std::string& next_hop = topology.switches[*next_id].name;
+      hops.push_back({{"switch", topology.switches[id].name},
+                      {"next_hop", next_hop},
+                      {"reason", "source route"},
+                      {"distance", source_route.size() + 1},
+                      {"candidates",
+                       SelectCandidate(ListNextHops(topology, id, answer.at("route")), next_hop)}});
+      id = *next_id;
+      continue;
+    }
+    answer.at("source_route").get_to(source_route);
     if (answer.at("port").is_null()) return finish("no_route");
     const SwitchId next_id = GetNeighbor(topology, id, answer.at("port"));
     hops.push_back({{"switch", topology.switches[id].name},

@@ -32,6 +32,8 @@ class HopSelector {
   // The hop that the flow's next packet would most likely take, and why.
   [[nodiscard]] std::pair<PortIndex, std::string_view> ExplainHop(uint32_t flow_hash, RackId rack,
                                                                   PortSet candidates) const;
+  // That of the flow's latest packet; zero without a live flowlet.
+  [[nodiscard]] uint8_t GetFlowletId(uint32_t flow_hash) const;
 
  private:
   enum class FlowletStart : uint8_t { kNone, kAfterIdleGap, kWithoutGap };

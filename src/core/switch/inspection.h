@@ -67,6 +67,8 @@ struct HopExplanation {
   std::optional<PortIndex> port;  // Empty if there is no route, or the rack is local.
   std::string_view reason;
   RouteView route;
+  // On a detour, the switches from the next hop to the last before the rack.
+  std::vector<SwitchLabel> source_route;
 };
 
 }  // namespace suvi

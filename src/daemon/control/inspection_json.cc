@@ -73,6 +73,7 @@ json ConvertToJson(const SwitchView& view) {
 json ConvertToJson(const HopExplanation& explanation) {
   return {{"port", ConvertOptional(explanation.port)},
           {"reason", explanation.reason},
+          {"source_route", explanation.source_route},
           {"route", ConvertRoute(explanation.route)}};
 }
 
