@@ -193,7 +193,7 @@ bool SwitchDriver::HasPendingHostWork() const {
 }
 
 void SwitchDriver::SendDatagrams(PortIndex port, const DatagramBatch& batch) {
-  links_.SendDatagrams(port, batch);
+  links_.SendDatagrams(port, batch, state_.counters().links[port].is_up.Get() != 0);
   core_.SendKeepalivesIfDue(GetMonotonicTime());
 }
 

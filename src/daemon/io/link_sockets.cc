@@ -130,7 +130,7 @@ msghdr MakeMessage(sockaddr_in& destination, std::span<const iovec> pieces) {
 // Returns how many datagrams the kernel accepted, or nothing if the route cannot segment: its MTU
 // is smaller, or it has no checksum offload.
 std::optional<size_t> SendSegmented(int udp_socket, sockaddr_in& destination,
-                                    const DatagramBatch& batch) {
+                                    const DatagramBatch& batch, int flags) {
   const auto segment_size = static_cast<uint16_t>(batch.datagram_size);
   alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(segment_size))> storage{};
   msghdr message = MakeMessage(destination, JoinSmallPieces(batch.pieces));
@@ -141,20 +141,21 @@ std::optional<size_t> SendSegmented(int udp_socket, sockaddr_in& destination,
   control->cmsg_level = SOL_UDP;
   control->cmsg_type = UDP_SEGMENT;
   std::memcpy(CMSG_DATA(control), &segment_size, sizeof(segment_size));
-  if (sendmsg(udp_socket, &message, 0) >= 0) return batch.GetDatagramCount();
+  if (sendmsg(udp_socket, &message, flags) >= 0) return batch.GetDatagramCount();
   if (errno == EIO || errno == EINVAL || errno == EMSGSIZE) return std::nullopt;
   return 0;
 }
 
 // Returns how many datagrams the kernel accepted.
-size_t SendSeparately(int udp_socket, sockaddr_in& destination, const DatagramBatch& batch) {
+size_t SendSeparately(int udp_socket, sockaddr_in& destination, const DatagramBatch& batch,
+                      int flags) {
   std::array<mmsghdr, DatagramBatch::kMaxDatagramCount> messages;
   unsigned message_count = 0;
   ForEachDatagram(batch, [&](const DatagramBatch& datagram) {
     messages.at(message_count++).msg_hdr = MakeMessage(destination, datagram.pieces);
   });
   // sendmmsg stops at the first error. A retry would meet the same full buffer or missing route.
-  return std::max(sendmmsg(udp_socket, messages.data(), message_count, 0), 0);
+  return std::max(sendmmsg(udp_socket, messages.data(), message_count, flags), 0);
 }
 
 }  // namespace
@@ -304,7 +305,8 @@ void LinkSockets::DispatchDatagram(Bytes datagram, const sockaddr_in& source,
   }
 }
 
-void LinkSockets::SendDatagrams(PortIndex port, const DatagramBatch& batch) {
+void LinkSockets::SendDatagrams(PortIndex port, const DatagramBatch& batch, bool is_link_up) {
+  const int flags = is_link_up ? MSG_CONFIRM : 0;
   const int udp_socket = sockets_[1 + port % socket_count()].descriptor.get();
   sockaddr_in& destination = neighbor_addresses_[port];
   std::optional<size_t> sent_count;
@@ -314,12 +316,12 @@ void LinkSockets::SendDatagrams(PortIndex port, const DatagramBatch& batch) {
     const iovec probe = is_probe ? CopyAndMarkProbe(batch, probe_buffer_) : iovec{};
     const msghdr message =
         MakeMessage(destination, is_probe ? std::span(&probe, 1) : JoinSmallPieces(batch.pieces));
-    if (sendmsg(udp_socket, &message, 0) >= 0) return;
+    if (sendmsg(udp_socket, &message, flags) >= 0) return;
     sent_count = 0;
   } else if (config_.settings.udp_offload) {
-    sent_count = SendSegmented(udp_socket, destination, batch);
+    sent_count = SendSegmented(udp_socket, destination, batch, flags);
   }
-  if (!sent_count) sent_count = SendSeparately(udp_socket, destination, batch);
+  if (!sent_count) sent_count = SendSeparately(udp_socket, destination, batch, flags);
   ignored_datagrams_[IgnoreReason::kSendRefused].Add(batch.GetDatagramCount() - *sent_count);
 }
 

@@ -52,7 +52,9 @@ class LinkSockets {
       TimePoint now, const DatagramHandler& handler,
       const ProgressHandler& on_progress = [](TimePoint) {});
   // Datagrams that the kernel refuses are counted and lost, as on a wire.
-  void SendDatagrams(PortIndex port, const DatagramBatch& batch);
+  // `is_link_up` confirms the next hop's ARP entry. Otherwise the kernel's periodic check can fall
+  // into an outage, and its retries, one a second, then lengthen that outage.
+  void SendDatagrams(PortIndex port, const DatagramBatch& batch, bool is_link_up = false);
 
  private:
   // Few enough that the buffers stay in the cache and small in resident memory.
