@@ -160,6 +160,9 @@ struct LinkCounters {
   Counter session_reset_count;  // Sessions that ended.
   // Gauge: smoothed, and without the time that probes wait at either end.
   SharedValue<Duration> round_trip;
+  // Gauges that the next process continues from; see LinkExpiry.
+  SharedValue<Duration> silence;
+  Counter unanswered_period_count;
 };
 
 // One host port of a ToR. Bytes are those of Ethernet frames.
@@ -200,6 +203,14 @@ struct SwitchCounters {
     for (const auto& [offset, value] : std::span(entry.updates).first(entry.update_count)) {
       auto& counter = *reinterpret_cast<Counter*>(reinterpret_cast<uint8_t*>(this) + offset);
       counter.Set(std::max(counter.Get(), value));
+    }
+  }
+
+  // For a start without stored state, while no process runs.
+  void ResetLinkSilences() {
+    for (LinkCounters& link : links) {
+      link.silence.Set({});
+      link.unanswered_period_count.Set(0);
     }
   }
 

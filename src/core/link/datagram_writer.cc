@@ -15,6 +15,7 @@ void DatagramWriter::Begin(PortIndex port, uint64_t next_sequence, size_t datagr
   max_header_count_ =
       std::min(DatagramBatch::kMaxSize / datagram_size, DatagramBatch::kMaxDatagramCount);
   is_deferrable_ = is_deferrable;
+  transmission_count_ = 1;
   next_sequence_ = next_sequence;
   largest_datagram_size_ = 0;
   byte_count_ = 0;
@@ -62,11 +63,18 @@ void DatagramWriter::AddPiece(Bytes piece) {
   byte_count_ += piece.size();
 }
 
+void DatagramWriter::MarkHeadersRepeated() {
+  for (auto& header : std::span(headers_).first(header_count_)) MarkRepeated(header);
+}
+
 void DatagramWriter::SendBatch() {
   const DatagramBatch batch{std::span(pieces_).first(piece_count_), batch_size_, datagram_size_,
                             is_deferrable_};
-  ports_.SendDatagrams(
-      port_, protector_->protection() == Protection::kToken ? batch : ProtectBatch(batch));
+  for (size_t index = 0; index < transmission_count_; ++index) {
+    if (index == 1) MarkHeadersRepeated();
+    ports_.SendDatagrams(
+        port_, protector_->protection() == Protection::kToken ? batch : ProtectBatch(batch));
+  }
   largest_datagram_size_ = std::max(largest_datagram_size_, std::min(batch_size_, datagram_size_));
   gathered_packets_.Drain([&](Packet* packet) { context_.pool.Release(packet); });
   batch_size_ = 0;

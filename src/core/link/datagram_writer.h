@@ -17,14 +17,16 @@ class DatagramWriter {
   // until the first AddPacket.
   void Begin(PortIndex port, uint64_t next_sequence, size_t datagram_size,
              DatagramProtector& protector, bool is_deferrable = false);
+  // Each datagram is sent `count` times, until the next Begin. Call it before the first record.
+  void SetTransmissionCount(int count) { transmission_count_ = count; }
   // `record` must stay valid until Finish.
   void AddRecord(Bytes record);
   // Sends the packet's output, and then releases the packet.
   void AddPacket(Packet* packet);
   void Finish();
 
-  // All since Begin.
-  [[nodiscard]] size_t byte_count() const { return byte_count_; }
+  // All since Begin. Only the first includes repetitions.
+  [[nodiscard]] size_t byte_count() const { return byte_count_ * transmission_count_; }
   [[nodiscard]] size_t datagram_count() const { return datagram_count_; }
   [[nodiscard]] size_t largest_datagram_size() const { return largest_datagram_size_; }
 
@@ -32,6 +34,7 @@ class DatagramWriter {
   void StartDatagram(size_t continuation_size);
   void AddPiece(Bytes piece);
   void SendBatch();
+  void MarkHeadersRepeated();
   // Returns a copy of `batch` with its authenticators, encrypted if the link is sealed.
   DatagramBatch ProtectBatch(const DatagramBatch& batch);
 
@@ -43,6 +46,7 @@ class DatagramWriter {
   size_t datagram_size_ = 0;
   size_t max_header_count_ = 0;
   bool is_deferrable_ = false;
+  size_t transmission_count_ = 1;
   uint64_t next_sequence_ = 0;
   size_t byte_count_ = 0;
   size_t datagram_count_ = 0;

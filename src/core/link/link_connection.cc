@@ -32,6 +32,7 @@ void LinkConnection::UpdateSessionState() {
   reader_.Reset();
   largest_received_size_ = 0;
   pending_size_reply_ = {};
+  repaired_count_ = 0;
   suspected_lost_count_ = 0;
   reported_lost_count_ = 0;
   outgoing_lost_count_ = 0;
@@ -50,12 +51,18 @@ bool LinkConnection::OpenDatagram(Bytes datagram) {
   const auto* header = std::get_if<RecordsHeader>(&parsed);
   const std::optional<IgnoreReason> reason =
       header != nullptr ? OpenSessionDatagram(*header, datagram) : std::get<IgnoreReason>(parsed);
-  if (reason) context_.counters.ignored_datagrams[*reason].Add();
+  const bool is_redundant = reason == IgnoreReason::kReplay && header != nullptr &&
+                            header->kind == DatagramKind::kRepeatedRecords;
+  if (reason && !is_redundant) context_.counters.ignored_datagrams[*reason].Add();
+  is_from_compatible_neighbor_ =
+      !reason || (reason == IgnoreReason::kSession && !is_mismatch_current_);
   return !reason && session_id_ != 0;
 }
 
 bool LinkConnection::HandleHello(const Hello& hello) {
-  if (const std::optional<LinkTerms::Refusal> refusal = terms_.CheckHello(hello)) {
+  const std::optional<LinkTerms::Refusal> refusal = terms_.CheckHello(hello);
+  is_from_compatible_neighbor_ = !refusal;
+  if (refusal) {
     context_.counters.ignored_datagrams[refusal->reason].Add();
     ReportMismatch(refusal->mismatch);
     session_.HandleRefusedHello();
@@ -87,13 +94,14 @@ std::optional<IgnoreReason> LinkConnection::OpenSessionDatagram(RecordsHeader he
   if (session_id_ == 0 || header.session_hint != incoming_protector_.session_hint()) {
     return IgnoreReason::kSession;
   }
-  const bool has_records = header.kind == DatagramKind::kRecords;
+  const bool has_records = header.kind != DatagramKind::kSizeMessage;
   ReplayWindow& window = (has_records ? records_ : size_messages_).incoming_window;
   header.sequence = window.ExpandSequence(header.sequence);
   const std::optional<Bytes> payload =
       incoming_protector_.Open(header.sequence, datagram, context_.plaintext_buffer);
   if (!payload) return incoming_protector_.GetFailureReason();
   if (!window.RegisterSequence(header.sequence)) return IgnoreReason::kReplay;
+  if (header.kind == DatagramKind::kRepeatedRecords) ++repaired_count_;
 
   session_.HandleSessionDatagram();
   if (is_mismatch_current_) ClearMismatch();
@@ -221,7 +229,8 @@ void LinkConnection::FinishRecords(DatagramWriter& writer) {
 
 void LinkConnection::EndPeriod() {
   // A datagram that is missing for less than a period may only have been overtaken.
-  const auto lost_count = static_cast<uint16_t>(records_.incoming_window.missing_count());
+  const auto lost_count =
+      static_cast<uint16_t>(records_.incoming_window.missing_count() + repaired_count_);
   const bool has_decreased = static_cast<int16_t>(lost_count - suspected_lost_count_) < 0;
   reported_lost_count_ = has_decreased ? lost_count : suspected_lost_count_;
   suspected_lost_count_ = lost_count;

@@ -32,10 +32,14 @@ class LinkConnection {
   void EndSession();
   // The bytes that each datagram adds to its records.
   [[nodiscard]] size_t header_size() const { return outgoing_protector_.header_size(); }
+  [[nodiscard]] size_t max_payload_size() const { return size_discovery_.size() - header_size(); }
 
   // Returns true if the datagram is the neighbor's and belongs to the current session. The caller
   // then reacts to a change of session_id, and calls ReadRecords while `datagram` is still valid.
   bool OpenDatagram(Bytes datagram);
+  // Whether the last datagram may be from a neighbor that agrees on the terms. That includes one of
+  // an earlier session, which is all that a restarted switch hears at first.
+  [[nodiscard]] bool is_from_compatible_neighbor() const { return is_from_compatible_neighbor_; }
   void ReadRecords(RecordListener& listener);
 
   // Sets DatagramBatch::is_deferrable for all later output that has no routed record.
@@ -96,6 +100,7 @@ class LinkConnection {
   // 1 + the index in SwitchCounters::mismatches of the last entry during this session_id_, or 0.
   uint64_t mismatch_number_ = 0;
   bool is_mismatch_current_ = false;
+  bool is_from_compatible_neighbor_ = false;
   DatagramProtector outgoing_protector_;
   DatagramProtector incoming_protector_;
   Stream records_;
@@ -108,6 +113,8 @@ class LinkConnection {
   // Since the neighbor's last query.
   uint16_t largest_received_size_ = 0;
   SizeMessage pending_size_reply_;
+  // Incoming losses that a repetition has replaced.
+  uint16_t repaired_count_ = 0;
   // Incoming losses at the end of the last period, and those of them that have not arrived since.
   uint16_t suspected_lost_count_ = 0;
   uint16_t reported_lost_count_ = 0;

@@ -21,6 +21,16 @@ class LinkQueue {
   [[nodiscard]] size_t packet_count() const { return data_.size() + acks_.size(); }
   [[nodiscard]] size_t data_count() const { return data_count_; }
   [[nodiscard]] bool has_acks() const { return !acks_.empty(); }
+  // Among the data records that begin within the first `budget` bytes.
+  [[nodiscard]] size_t GetLargestRecordSize(double budget) const {
+    size_t size = 0;
+    for (const Packet* packet = data_.front(); packet != nullptr && budget > 0;
+         packet = packet->next) {
+      size = std::max<size_t>(size, packet->output_size);
+      budget -= packet->output_size;
+    }
+    return size;
+  }
 
   // Takes the packet, and discards it if its queue is full.
   void Push(Packet* packet) { Push(packet, context_.now); }

@@ -91,9 +91,7 @@ std::variant<IgnoreReason, Hello, RecordsHeader> ParseDatagram(Bytes datagram) {
   if (IsHello(datagram)) return ParseHello(datagram);
   if (datagram[0] != kWireVersion) return IgnoreReason::kVersion;
   const auto kind = static_cast<DatagramKind>(datagram[1] & ((1 << kKindBitCount) - 1));
-  if (kind != DatagramKind::kRecords && kind != DatagramKind::kSizeMessage) {
-    return IgnoreReason::kMalformed;
-  }
+  if (kind == DatagramKind::kHello) return IgnoreReason::kMalformed;
   ByteReader reader(datagram.subspan(kPrefixSize));
   return RecordsHeader{kind, static_cast<uint8_t>(datagram[1] >> kKindBitCount),
                        reader.Read<uint32_t>(), reader.Read<uint16_t>()};

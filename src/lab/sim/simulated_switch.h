@@ -46,7 +46,10 @@ class SimulatedSwitch : private SwitchOutput {
 
   // For both, the process must be dead.
   void Start(TimePoint now);
-  void Wipe() { custody_memory_.reset(); }
+  void Wipe() {
+    custody_memory_.reset();
+    shared_state_.counters().ResetLinkSilences();
+  }
   void Kill();
   // Lets a ToR die within a batch or a start, at the `step_count`th point from now at which the
   // order of its stores matters. Zero cancels that, and so does the death of the process.

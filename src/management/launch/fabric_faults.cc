@@ -102,8 +102,10 @@ TimePoint Fabric::RestartSwitch(const Fault& fault, SwitchProgram program,
       .time = time, .action = std::string(GetName(fault.action)), .target = id};
   GetProcess(id).IsAlive() ? LogAction(action) : LogActionOrWarn(action);
   WaitForExit(GetProcess(id).SendSignal(SIGKILL));
-  if (fault.action == FaultAction::kWipe)
+  if (fault.action == FaultAction::kWipe) {
     RemoveCustodyFile(directory_, topology_.switches[id].name);
+    GetSharedState(id).counters().ResetLinkSilences();
+  }
   const Counter& start_count = GetSharedState(id).counters().start_count;
   const uint64_t previous_start_count = start_count.Get();
   GetProcess(id).SetKeptDead(false);

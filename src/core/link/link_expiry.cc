@@ -1,0 +1,70 @@
+#include "core/link/link_expiry.h"
+
+#include <utility>
+
+namespace suvi {
+namespace {
+
+// A handshake takes six messages in turn, and each may be all that a slow neighbor sends in a run.
+constexpr uint64_t kMaxUnansweredPeriods = 8;
+// Keeps any value from the wire from overflowing a Duration.
+constexpr Duration kMaxNeighborPeriod = std::chrono::hours(24);
+
+}  // namespace
+
+LinkExpiry::LinkExpiry(SwitchContext& context, PortIndex port)
+    : context_(context),
+      counters_(context.counters.links[port]),
+      input_time_(context.now - counters_.silence.Get()),
+      session_time_(context.now),
+      unanswered_period_count_(counters_.unanswered_period_count.Get()) {}
+
+bool LinkExpiry::IsRemoved() const {
+  const SwitchLimits& limits = context_.limits;
+  const Duration timeout = GetTimeout();
+  // The limits are those of the configured probe period.
+  const Duration restart_timeout =
+      limits.restart_timeout / limits.give_up_timeout * std::max(limits.give_up_timeout, timeout);
+  return is_session_closed_ || context_.now - input_time_ > timeout ||
+         context_.now - session_time_ > restart_timeout;
+}
+
+void LinkExpiry::RecordInput() {
+  if (context_.now - std::exchange(arrival_time_, context_.now) > GetTimeout() &&
+      context_.now - input_time_ > GetTimeout()) {
+    RestartHandshakeTimers();
+  }
+  has_unanswered_input_ = true;
+  if (unanswered_period_count_ < kMaxUnansweredPeriods) input_time_ = context_.now;
+}
+
+void LinkExpiry::RestartHandshakeTimers() {
+  if (IsRemoved()) session_time_ = context_.now;
+  unanswered_period_count_ = 0;
+  is_session_closed_ = false;
+}
+
+void LinkExpiry::RecordSessionChange(bool has_session) {
+  if (has_session) RestartHandshakeTimers();
+  is_session_closed_ = !has_session;
+}
+
+void LinkExpiry::RecordNeighborScale(uint64_t period_scale) {
+  const Duration period = context_.config.probe_period();
+  const auto scale =
+      static_cast<int64_t>(std::min<uint64_t>(period_scale, kMaxNeighborPeriod / period));
+  neighbor_dead_interval_ = kDeadIntervalPeriods * scale * period;
+}
+
+void LinkExpiry::HandleStall(Duration duration) {
+  for (TimePoint* time : {&receive_time_, &input_time_, &arrival_time_, &session_time_})
+    *time += duration;
+}
+
+void LinkExpiry::EndPeriod() {
+  if (std::exchange(has_unanswered_input_, false)) ++unanswered_period_count_;
+  counters_.silence.Set(context_.now - input_time_);
+  counters_.unanswered_period_count.Set(unanswered_period_count_);
+}
+
+}  // namespace suvi

@@ -1,0 +1,71 @@
+#pragma once
+
+#include "core/runtime/switch_context.h"
+
+namespace suvi {
+
+// Decides when a link leaves the topology, which lets the packets behind it be given up.
+//
+// A session with an echo lasts until none of its datagrams has arrived for the *timeout*; if only
+// the outgoing direction fails, the neighbor ends it. Without an echo, the link is removed once the
+// neighbor has been silent for the timeout, or the handshake has taken restart_timeout.
+//
+// A slow neighbor advances the handshake whenever it runs. One that keeps sending without an answer
+// to this switch does not hear it, and counts as silent.
+//
+// This switch's own stalls and restarts neither add to a silence nor end it.
+class LinkExpiry {
+ public:
+  LinkExpiry(SwitchContext& context, PortIndex port);
+
+  [[nodiscard]] bool IsSessionExpired() const {
+    return context_.now - receive_time_ > GetTimeout();
+  }
+  // Only while the link has no session with an echo.
+  [[nodiscard]] bool IsRemoved() const;
+
+  // A datagram came from a neighbor with which a session is possible.
+  void RecordInput();
+  void RecordSessionDatagram(bool has_echo) {
+    receive_time_ = context_.now;
+    if (!has_echo) return RecordInput();
+    input_time_ = context_.now;
+    unanswered_period_count_ = 0;
+  }
+  // A datagram started a session, or ended one, which a restart of the neighbor would not.
+  void RecordSessionChange(bool has_session);
+  void RecordNeighborScale(uint64_t period_scale);
+  void HandleStall(Duration duration);
+  // Call it in every batch.
+  void Update(bool has_echo) {
+    if (has_echo) session_time_ = context_.now;
+  }
+  void EndPeriod();
+
+ private:
+  // It has a margin for a pause that is just shorter than hold_timeout, in the longer of the two
+  // ends' probe periods.
+  [[nodiscard]] Duration GetTimeout() const {
+    return context_.config.settings.hold_timeout +
+           std::max(context_.limits.dead_interval, neighbor_dead_interval_);
+  }
+  // The neighbor has returned from a silence, or has answered.
+  void RestartHandshakeTimers();
+
+  SwitchContext& context_;
+  LinkCounters& counters_;
+  Duration neighbor_dead_interval_{};
+  // When the last datagram of the session arrived, and the last of any kind that counts.
+  TimePoint receive_time_;
+  TimePoint input_time_;
+  // Of the last RecordInput.
+  TimePoint arrival_time_ = context_.now;
+  // When the link last had a session with an echo, or returned from its removal.
+  TimePoint session_time_;
+  // Periods with input since the neighbor last showed that it hears this switch.
+  uint64_t unanswered_period_count_;
+  bool has_unanswered_input_ = false;
+  bool is_session_closed_ = false;
+};
+
+}  // namespace suvi

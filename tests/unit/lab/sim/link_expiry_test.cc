@@ -1,0 +1,183 @@
+// A link is removed if, and only if, its neighbor has been unreachable for hold_timeout.
+#include <gtest/gtest-spi.h>
+
+#include "core/routing/route_table.h"
+#include "lab/sim/scripted_hosts.h"
+#include "lab/sim/test_fabric.h"
+#include "management/topology/clos.h"
+
+namespace suvi {
+namespace {
+
+constexpr Duration kHoldTimeout = 100ms;
+constexpr std::string_view kUplink = "agg-0-0:tor-0-1";
+
+// One pod with one host in each rack.
+Topology BuildPod(size_t tor_count, size_t agg_count, std::vector<std::string> settings = {},
+                  double link_bps = kLinkBps) {
+  Topology topology = BuildClos({.pods = 1,
+                                 .tors_per_pod = static_cast<uint32_t>(tor_count),
+                                 .aggs_per_pod = static_cast<uint32_t>(agg_count),
+                                 .spines_per_plane = 0,
+                                 .hosts_per_rack = 1,
+                                 .link_rate = Rate::FromBitsPerSecond(link_bps)});
+  settings.insert(settings.begin(), "hold_timeout=100ms");
+  ApplyTestSettings(topology, settings);
+  return topology;
+}
+
+// Whether tor-0-0 takes the rack of tor-0-1 for cut off.
+bool IsCutOff(const TestFabric& fabric) {
+  return fabric.GetSwitch("tor-0-0").core().routes().GetStatus(1) == RouteStatus::kNone;
+}
+
+bool WaitForCutOff(TestFabric& fabric, bool is_cut_off, Duration timeout) {
+  return fabric.WaitUntil([&] { return IsCutOff(fabric) == is_cut_off; }, timeout);
+}
+
+TEST(LinkExpiryTest, OwnStallIsNotSilence) {
+  TestFabric fabric(BuildPod(2, 1));
+  fabric.Inject("pause", "tor-0-1");
+  fabric.RunFor(5ms);
+  fabric.Inject("pause", "agg-0-0");
+  fabric.RunFor(90ms);
+  fabric.Inject("resume", "agg-0-0");
+  EXPECT_FALSE(WaitForCutOff(fabric, true, 80ms));
+  EXPECT_TRUE(WaitForCutOff(fabric, true, 40ms));
+}
+
+TEST(LinkExpiryTest, RefusedNeighborIsRemovedLikeADeadOne) {
+  TestFabric fabric(BuildPod(2, 1));
+  SwitchConfig config = fabric.GetSwitch("tor-0-1").config();
+  config.key[0] ^= 1;
+  fabric.Reconfigure(config);
+  EXPECT_TRUE(WaitForCutOff(fabric, true, kHoldTimeout + 10ms));
+}
+
+TEST(LinkExpiryTest, RestartDoesNotDeferTheRemovalOfALinkCutOneWay) {
+  for (const char* direction : {"agg-0-0:tor-0-1", "tor-0-1:agg-0-0"}) {
+    for (const char* name : {"tor-0-1", "agg-0-0"}) {
+      SCOPED_TRACE(testing::Message() << direction << ", " << name);
+      TestFabric fabric(BuildPod(2, 1));
+      fabric.Inject("cut-one-way", direction);
+      fabric.RunFor(10ms);
+      fabric.Inject("restart", name);
+      EXPECT_TRUE(WaitForCutOff(fabric, true, kHoldTimeout + 20ms));
+      EXPECT_FALSE(WaitForCutOff(fabric, false, 8 * kHoldTimeout));
+      fabric.Inject("heal", direction);
+      EXPECT_TRUE(WaitForCutOff(fabric, false, 10ms));
+    }
+  }
+}
+
+TEST(LinkExpiryTest, SilenceOutlastsRestarts) {
+  TestFabric fabric(BuildPod(2, 2));
+  fabric.Inject("kill", "tor-0-1");
+  for (int index = 0; index < 10; ++index) {
+    fabric.Inject("restart", "agg-0-0");
+    fabric.RunFor(30ms);
+    EXPECT_EQ(IsCutOff(fabric), index >= 3) << index;
+  }
+}
+
+TEST(LinkExpiryTest, FirstHelloEndsARemovalOfAnyLength) {
+  TestFabric fabric(BuildPod(2, 1));
+  fabric.Inject("cut", kUplink);
+  fabric.RunFor(8 * kHoldTimeout);
+  fabric.Inject("heal", kUplink);
+  // The replies are lost, as on a lossy link.
+  fabric.Inject("cut-one-way", kUplink);
+  EXPECT_TRUE(WaitForCutOff(fabric, false, 10ms));
+}
+
+TEST(LinkExpiryTest, VeryLossyLinkIsNotRemoved) {
+  TestFabric fabric(BuildPod(2, 1));
+  fabric.Inject("set-loss", kUplink, "99%");
+  EXPECT_FALSE(WaitForCutOff(fabric, true, 30 * kHoldTimeout));
+  EXPECT_EQ(fabric.CountSessionResets(), 0);
+}
+
+TEST(LinkExpiryTest, RestartBehindALossyLinkDoesNotRemoveIt) {
+  TestFabric fabric(BuildPod(2, 1));
+  fabric.Inject("set-loss", kUplink, "95%");
+  for (int index = 0; index < 20; ++index) {
+    fabric.Inject("restart", "tor-0-1");
+    ASSERT_FALSE(WaitForCutOff(fabric, true, 4 * kHoldTimeout)) << index;
+  }
+}
+
+TEST(LinkExpiryTest, FallbackToAPeriodAboveHoldTimeoutKeepsSessions) {
+  TestFabric fabric(BuildPod(2, 1, {"hold_timeout=40ms", "max_probe_period=80ms"}));
+  for (const char* delay : {"8ms", "100us"}) {
+    for (const char* link : {"agg-0-0:tor-0-0", "agg-0-0:tor-0-1"})
+      fabric.Inject("set-delay", link, delay);
+    fabric.RunFor(200ms);
+  }
+  fabric.RunFor(4s);
+  EXPECT_EQ(fabric.CountSessionResets(), 0);
+}
+
+TEST(LinkExpiryTest, ReturnOvertakesABacklogOfGrades) {
+  TestFabric fabric(BuildPod(64, 4, {}, /*link_bps=*/24e6));
+  fabric.Inject("kill", "tor-0-1");
+  ASSERT_TRUE(WaitForCutOff(fabric, true, 2 * kHoldTimeout));
+  for (const char* name : {"agg-0-1", "agg-0-2", "agg-0-3"}) fabric.Inject("kill", name);
+  fabric.RunFor(44ms);
+  fabric.Inject("restart", "tor-0-1");
+  EXPECT_TRUE(WaitForCutOff(fabric, false, 4ms));
+}
+
+TEST(DrainedRestartTest, SwitchGetsNoData) {
+  TestFabric fabric(BuildPod(3, 2));
+  fabric.GetSwitch("agg-0-0").shared_state().is_drained().Set(true);
+  fabric.Inject("cut", "agg-0-0:tor-0-2");
+  ScriptedHosts hosts(fabric);
+  hosts.Send(0, 1, 300);
+  fabric.RunFor(5ms);
+  fabric.Inject("restart", "agg-0-0");
+  fabric.RunFor(60ms);
+  EXPECT_EQ(hosts.CountMissingPackets(), 0);
+  EXPECT_EQ(fabric.GetWire("tor-0-0:agg-0-0").tx_data_packets.Get(), 0);
+}
+
+TEST(ImpairedLinkTest, UplinkThatItsProbesFillIsAvoided) {
+  for (const char* policy : {"policy=suvi", "policy=ecmp", "policy=letflow"}) {
+    for (const char* link : {"tor-0-0:agg-0-0", "tor-0-0:agg-0-1"}) {
+      TestFabric fabric(BuildPod(2, 2, {policy}));
+      ScriptedHosts hosts(fabric);
+      hosts.Send(0, 1, 500);
+      hosts.Send(1, 0, 500);
+      fabric.RunFor(5ms);
+      fabric.Inject("set-rate", link, "100kbit");
+      fabric.RunFor(400ms);
+      EXPECT_EQ(hosts.CountMissingPackets(), 0) << policy << ", " << link;
+    }
+  }
+}
+
+TEST(KnownIssueTest, OnlyUplinkThatItsProbesFillStillDelivers) {
+  TestFabric fabric(BuildPod(2, 1));
+  ScriptedHosts hosts(fabric);
+  fabric.Inject("set-rate", kUplink, "100kbit");
+  hosts.Send(0, 1, 10);
+  hosts.Send(1, 0, 10);
+  fabric.RunFor(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(hosts.CountMissingPackets(), 0), "CountMissingPackets");
+}
+
+TEST(ImpairedLinkTest, RecordsOfManyDatagramsCrossALossyLink) {
+  for (const size_t machine_count : {1, 3}) {
+    Topology topology = BuildPod(2, 1, {"host_mtu=9000", "underlay_mtu=576"});
+    if (machine_count > 1) PlaceOnMachines(topology, machine_count);
+    TestFabric fabric(topology);
+    Flow flow = MakeFlow(0, 1, 10e6, 150ms, /*start=*/50ms);
+    flow.packet_bytes = 8900;
+    FlowTable flows;
+    flows.AddFlow(flow);
+    EXPECT_TRUE(IsLossless(fabric.Simulate(flows, "0,set-loss,agg-0-0:tor-0-1,30%\n")));
+    EXPECT_EQ(fabric.GetCounters("tor-0-1").ignored_datagrams[IgnoreReason::kReplay].Get(), 0);
+  }
+}
+
+}  // namespace
+}  // namespace suvi
