@@ -81,3 +81,4 @@ def test_packets_to_a_host_that_its_tor_lacks_are_counted(
     assert_delivery(sender, receiver)
     sender.send_udp(str(ipaddress.ip_address(receiver.ip) + 1), b"packet")
     wait_for_problem(first, "topology_mismatch", "3 racks and 4 hosts here, 3 and 3 there")
+    wait_until(lambda: count_given_up(first, "host_disconnected") == 1)
