@@ -172,6 +172,29 @@ bool IsComment(std::string_view line, char delimiter) {
   return !(field == "#N/A" || (is_one_word && (field.ends_with('!') || field.ends_with('?'))));
 }
 
+// Returns the first line above the header whose fields `read_row` accepts.
+std::optional<size_t> FindRowAboveHeader(
+    std::string_view text, Header header, std::span<const CsvColumn> columns,
+    const std::function<void(std::span<std::string_view>, size_t)>& read_row) {
+  std::vector<std::string_view> fields(columns.size());
+  for (size_t line = 1; line < header.line; ++line) {
+    const std::string_view line_text = TakeLine(text);
+    RowSplitter splitter(header.delimiter);
+    if (IsComment(line_text, header.delimiter) ||
+        splitter.AddLine(line_text) != RowSplitter::Result::kRow) {
+      continue;
+    }
+    try {
+      if (!ArrangeFields(splitter, header, columns, fields)) continue;
+      read_row(fields, line);
+      return line;
+    } catch (const InputError&) {
+      continue;  // A title row.
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 template <typename Parser>
@@ -222,6 +245,14 @@ std::optional<std::string> ParseCsv(std::string_view text, std::string_view file
   size_t row_line = header->line;
   try {
     CheckHeader(*header, columns);
+    const auto read_row = [&](std::span<std::string_view> row_fields, size_t line) {
+      visit(CsvRow(columns, row_fields, header->delimiter, line));
+    };
+    if (const std::optional<size_t> line = FindRowAboveHeader(text, *header, columns, read_row)) {
+      row_line = *line;
+      throw InputError(fmt::format(
+          "this row is above the header in line {}; move the header to the top", header->line));
+    }
     RowSplitter splitter(header->delimiter);
     std::vector<std::string_view> fields(columns.size());
     RowSplitter::Result result = RowSplitter::Result::kRow;
@@ -237,7 +268,7 @@ std::optional<std::string> ParseCsv(std::string_view text, std::string_view file
       if (result == RowSplitter::Result::kMisplacedQuote) break;
       if (result == RowSplitter::Result::kRow &&
           ArrangeFields(splitter, *header, columns, fields)) {
-        visit(CsvRow(columns, fields, header->delimiter, row_line));
+        read_row(fields, row_line);
       }
     }
     if (result != RowSplitter::Result::kRow) {

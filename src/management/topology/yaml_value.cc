@@ -1,7 +1,10 @@
 #include "management/topology/yaml_value.h"
 
+#include <yaml-cpp/eventhandler.h>
+
 #include <algorithm>
 #include <set>
+#include <sstream>
 
 #include "base/text_file.h"
 #include "core/config/values.h"
@@ -24,6 +27,41 @@ size_t FindTabIndentation(std::string_view text) {
   return std::string::npos;
 }
 
+// Notes where the latest document began, and whether it is empty.
+struct DocumentScanner : YAML::EventHandler {
+  void OnDocumentStart(const YAML::Mark& mark) override {
+    line = GetLine(mark);
+    is_empty = true;
+  }
+  void OnDocumentEnd() override {}
+  void OnNull(const YAML::Mark&, YAML::anchor_t) override {}
+  void OnAlias(const YAML::Mark&, YAML::anchor_t) override {}
+  void OnScalar(const YAML::Mark&, const std::string&, YAML::anchor_t,
+                const std::string&) override {
+    is_empty = false;
+  }
+  void OnSequenceStart(const YAML::Mark&, const std::string&, YAML::anchor_t,
+                       YAML::EmitterStyle::value) override {}
+  void OnSequenceEnd() override {}
+  void OnMapStart(const YAML::Mark&, const std::string&, YAML::anchor_t,
+                  YAML::EmitterStyle::value) override {}
+  void OnMapEnd() override {}
+
+  size_t line = 0;
+  bool is_empty = true;
+};
+
+// Returns its line. YAML::LoadAll is no alternative: after a stray comma it finds empty documents
+// without end.
+std::optional<size_t> FindSecondDocument(const std::string& text) {
+  std::istringstream stream(text);
+  YAML::Parser parser(stream);
+  DocumentScanner scanner;
+  parser.HandleNextDocument(scanner);
+  if (!parser.HandleNextDocument(scanner) || (scanner.is_empty && !parser)) return std::nullopt;
+  return scanner.line;
+}
+
 }  // namespace
 
 YamlValue YamlValue::ParseDocument(std::string_view original_text, std::string_view file_name) {
@@ -36,13 +74,10 @@ YamlValue YamlValue::ParseDocument(std::string_view original_text, std::string_v
   try {
     const YAML::Node root = YAML::Load(text);
     // YAML::Load would silently ignore a second document.
-    for (const std::string_view marker : {"\n---", "\n..."}) {
-      const size_t offset = text.find(marker, std::max(root.Mark().pos, 0));
-      if (offset == std::string_view::npos || Trim(text.substr(offset + marker.size())).empty()) {
-        continue;
-      }
-      ThrowFileError(file_name, GetLineAt(text, offset + 1),
-                     "expected one YAML document, but more follows this marker");
+    if (const std::optional<size_t> line = FindSecondDocument(text)) {
+      ThrowFileError(file_name, *line,
+                     "expected one YAML document, but another begins here, with a marker or with "
+                     "less indentation than the first line");
     }
     return {root, file_name, GetLine(root.Mark()), ""};
   } catch (const YAML::Exception& error) {
