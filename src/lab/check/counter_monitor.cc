@@ -65,6 +65,19 @@ void CounterMonitor::PollLosses(Duration now) {
   }
 }
 
+void CounterMonitor::PollFlowletTables() {
+  for (size_t index = 0; index < fabric_.switches.size(); ++index) {
+    const SwitchCounters& counters = fabric_.states[fabric_.switches[index]]->counters();
+    // The switch's peak is of its whole life, so it is this run's only if it has risen.
+    if (const uint64_t peak = counters.peak_flowlet_entries.Get();
+        peak > initial_totals_[index].peak_flowlet_entries) {
+      peak_flowlet_entries_ = std::max(peak_flowlet_entries_, peak);
+    } else if (counters.flowlet_sample_time.Get() > fabric_.start_time) {
+      peak_flowlet_entries_ = std::max(peak_flowlet_entries_, counters.flowlet_entries.Get());
+    }
+  }
+}
+
 void CounterMonitor::RecordActivity(Duration now) {
   // Delays of more than one period are stalls.
   const auto sum_delays = [&](const DurationHistogram& lateness) {
@@ -88,6 +101,7 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
   const Duration threshold = GetLatenessThreshold(fabric_.topology.settings);
 
   evidence.accepted_packets.resize(fabric_.topology.addresses.rack_count());
+  evidence.delivered_packets.resize(evidence.accepted_packets.size());
   std::vector<Duration> stall_times(fabric_.states.size());
   for (const UnplannedPause& reported : stalls_) {
     const UnplannedPause stall = RemovePlannedPauses(reported, evidence.faults);
@@ -126,7 +140,10 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
         ToSeconds(late_time) / ToSeconds(std::max(evidence.active_duration, period));
     evidence.totals.Merge(totals);
     machines[GetMachine(fabric_.topology, id)].push_back(totals);
-    if (id < evidence.accepted_packets.size()) evidence.accepted_packets[id] = totals.accepted;
+    if (id < evidence.accepted_packets.size()) {
+      evidence.accepted_packets[id] = totals.accepted;
+      evidence.delivered_packets[id] = totals.delivered;
+    }
     if (totals.refused[RefusalReason::kInputLost].Get() > 0)
       evidence.input_loss_racks.push_back(id);
 
@@ -142,6 +159,7 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
       evidence.losses.push_back(loss);
     }
   }
+  evidence.totals.peak_flowlet_entries = peak_flowlet_entries_;
   for (const auto& [address, switches] : machines) {
     evidence.machines.push_back(SummarizeMachine(address, switches));
   }

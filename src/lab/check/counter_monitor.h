@@ -15,6 +15,7 @@ class CounterMonitor {
   void HandleEvent(SwitchId id, const Event& event);
   // Dates the first packet that each ToR gives up for each reason.
   void PollLosses(Duration now);
+  void PollFlowletTables();
   // See EvidenceCollector::RecordActivity.
   void RecordActivity(Duration now);
   // Adds the probes on each wire until the duration of `evidence`.
@@ -30,6 +31,7 @@ class CounterMonitor {
   // In the order of WatchedFabric::switches and WatchedFabric::wires.
   std::vector<SwitchTotals> initial_totals_;
   std::vector<uint64_t> initial_probe_bytes_;
+  uint64_t peak_flowlet_entries_ = 0;
   std::optional<Duration> activity_time_;
   // Each switch's wake-up delays of up to a period, from the start until activity_time_.
   std::vector<Duration> wake_up_delays_;

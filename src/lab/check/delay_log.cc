@@ -49,10 +49,17 @@ DelayLog::OtherPath DelayLog::FindOtherPath(const FailoverRecord& record, Durati
 
 std::optional<Duration> DelayLog::ComputeExcessDelay(const FailoverRecord& record) const {
   const Topology& topology = evidence_.topology;
+  FabricState state = GetState(record.since);
+  for (const UnplannedPause& pause : evidence_.fabric.unplanned_pauses) {
+    // Such a pause is the failure, and no delay of its news.
+    if (record.is_behind_pause && pause.begin <= record.since && pause.end >= record.last_send) {
+      state.Apply({pause.begin, FaultAction::kPause, pause.switch_id});
+    }
+  }
   // Any switch that the hop still reaches can hold the last stale route.
   const SwitchId sender = GetSender(topology, record.wire);
   const std::vector<Duration> sums = SumExcesses(
-      GetState(record.since), sender, {record.since, record.last_send},
+      state, sender, {record.since, record.last_send},
       [&](WireIndex wire) { return wire == record.wire || GetSender(topology, wire) != sender; });
   for (size_t id = 0; id < sums.size(); ++id) {
     if (sums[id] != kNoTime && !evidence_.IsCovered(id)) return std::nullopt;

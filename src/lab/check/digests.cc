@@ -13,24 +13,56 @@ uint64_t HashFields(Fields... fields) {
   return XXH3_64bits(values.data(), sizeof(values));
 }
 
+uint64_t HashFlow(const FlowTable& flows, FlowIndex index) {
+  const Flow& flow = flows[index];
+  return HashFields(flow.source, flow.destination, flow.size_bytes, flow.start.count(),
+                    std::llround(flow.rate_bps), flow.packet_bytes, flow.burst_packets,
+                    flows.GetDependencies(index).size());
+}
+
+uint64_t HashOutcome(const FlowResult& flow) {
+  return HashFields(flow.source, flow.destination, flow.size_bytes, flow.start.count(),
+                    flow.finish.count());
+}
+
 }  // namespace
 
 uint64_t ComputeWorkloadDigest(const FlowTable& flows) {
   uint64_t sum = 0;
+  for (FlowIndex index = 0; index < flows.size(); ++index) sum += HashFlow(flows, index);
+  return sum | 1;
+}
+
+uint64_t ComputeDependencyDigest(const FlowTable& flows) {
+  std::vector<uint64_t> job_hashes(flows.job_names().size());
   for (FlowIndex index = 0; index < flows.size(); ++index) {
-    const Flow& flow = flows[index];
-    sum += HashFields(flow.source, flow.destination, flow.size_bytes, flow.start.count(),
-                      std::llround(flow.rate_bps), flow.packet_bytes, flow.burst_packets,
-                      flows.GetDependencies(index).size());
+    if (flows[index].job != kNoJob) job_hashes[flows[index].job] += HashFlow(flows, index);
+  }
+  uint64_t sum = 0;
+  for (const uint64_t hash : job_hashes) sum += HashFields(hash);
+  for (FlowIndex index = 0; index < flows.size(); ++index) {
+    for (const Dependency dependency : flows.GetDependencies(index)) {
+      sum +=
+          HashFields(HashFlow(flows, index), dependency.is_job ? job_hashes[dependency.index]
+                                                               : HashFlow(flows, dependency.index));
+    }
   }
   return sum | 1;
 }
 
 uint64_t ComputeFlowResultDigest(std::span<const FlowResult> flows) {
   uint64_t sum = 0;
+  for (const FlowResult& flow : flows) sum += HashOutcome(flow);
+  return sum | 1;
+}
+
+uint64_t ComputeRowDigest(std::span<const FlowResult> flows, std::string_view flow_ids) {
+  uint64_t sum = 0;
   for (const FlowResult& flow : flows) {
-    sum += HashFields(flow.source, flow.destination, flow.size_bytes, flow.start.count(),
-                      flow.finish.count());
+    const size_t id_size = flow_ids.find('\0');
+    sum += HashFields(HashOutcome(flow), XXH3_64bits(flow_ids.data(), id_size), flow.sent_packets,
+                      flow.ideal_time.count(), flow.first_send.count(), flow.last_send.count());
+    flow_ids.remove_prefix(id_size + 1);
   }
   return sum | 1;
 }

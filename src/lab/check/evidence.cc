@@ -128,6 +128,8 @@ void MergeFabric(FabricEvidence& fabric, FabricEvidence other) {
   Append(fabric.lossy_intervals, other.lossy_intervals);
   Append(fabric.machines, other.machines);
   std::ranges::stable_sort(fabric.machines, {}, &MachineEvidence::address);
+  Append(fabric.arrival_logs, other.arrival_logs);
+  AddSeries(fabric.delivered_packets, other.delivered_packets);
   AddSeries(fabric.accepted_packets, other.accepted_packets);
 }
 
@@ -140,6 +142,7 @@ void MergeHosts(HostEvidence& hosts, const HostEvidence& other) {
   Append(hosts.port_failures, other.port_failures);
   hosts.order_violations.Merge(other.order_violations);
   Append(hosts.flow_losses, other.flow_losses);
+  AddSeries(hosts.arrived_packets, other.arrived_packets);
   AddSeries(hosts.sent_packets, other.sent_packets);
   AddSeries(hosts.data_packets_to, other.data_packets_to);
   AddSeries(hosts.data_packets_from, other.data_packets_from);
@@ -236,6 +239,8 @@ void Evidence::Merge(Evidence other) {
       topology.addresses.rack_count() != other.topology.addresses.rack_count()) {
     throw InputError("the results belong to different runs or topologies");
   }
+  parts = ListParts();
+  Append(parts, other.ListParts());
   Append(fabric.switches, other.fabric.switches);
   std::ranges::sort(fabric.switches);
   if (const auto repeated = std::ranges::adjacent_find(fabric.switches);
@@ -245,6 +250,18 @@ void Evidence::Merge(Evidence other) {
   MergeFabric(fabric, std::move(other.fabric));
   MergeHosts(hosts, other.hosts);
   is_merged = true;
+}
+
+std::vector<EvidencePart> Evidence::ListParts() const {
+  if (!parts.empty()) return parts;
+  const SwitchId first = fabric.switches.empty() ? 0 : fabric.switches.front();
+  return {{topology.switches[first].endpoint.address, topology.settings,
+           fabric.totals.peak_flowlet_entries}};
+}
+
+const Settings& Evidence::GetSettings(Ipv4Address machine) const {
+  const auto part = std::ranges::find(parts, machine, &EvidencePart::address);
+  return part == parts.end() ? topology.settings : part->settings;
 }
 
 Duration Evidence::GetObservationEnd(WireIndex wire) const {

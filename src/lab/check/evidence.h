@@ -46,6 +46,24 @@ struct WireInterval {
   Duration end{};
 };
 
+// The far end of `wire` reported this much loss.
+struct LossyInterval {
+  WireIndex wire = 0;
+  Duration begin{};
+  Duration end{};
+  uint64_t sent_datagrams = 0;
+  uint64_t lost_datagrams = 0;
+};
+
+// The datagrams that one machine received from the others.
+struct ArrivalLog {
+  // Of the polls, in order.
+  std::vector<Duration> times;
+  std::vector<WireIndex> wires;
+  // Indexed like `wires`, and then like `times`: those since the previous poll.
+  std::vector<std::vector<uint32_t>> datagram_counts;
+};
+
 // A number of violations, and descriptions of the first kMaxExampleCount.
 struct Violations {
   static constexpr size_t kMaxExampleCount = 10'000;
@@ -145,6 +163,8 @@ struct FailoverRecord {
   Duration last_send{};
   // The hop fell silent, and the fault log does not say why. Its sender may have had no other path.
   bool is_unplanned = false;
+  // The live hop lost its paths to the unplanned pauses of other switches.
+  bool is_behind_pause = false;
 };
 
 struct SampledTraffic {
@@ -215,9 +235,9 @@ struct SwitchTotals {
   uint64_t late_time_ns = 0;
 
   // Maxima over the switches or the wires.
-  uint64_t peak_flowlet_entries = 0;  // Since the fabric started.
-  double max_probe_share = 0;         // Of a wire's configured rate.
-  double max_late_share = 0;          // Of FabricEvidence::active_duration.
+  uint64_t peak_flowlet_entries = 0;
+  double max_probe_share = 0;  // Of a wire's configured rate.
+  double max_late_share = 0;   // Of FabricEvidence::active_duration.
 };
 
 // Packets that one ingress ToR gave up for one reason.
@@ -251,7 +271,8 @@ struct FabricEvidence {
   std::vector<LinkDelay> link_delays;
   std::vector<RemoteSilence> remote_silences;
   // The balance windows in which a wire to another machine lost over kMaxUsableLossFraction.
-  std::vector<WireInterval> lossy_intervals;
+  std::vector<LossyInterval> lossy_intervals;
+  std::vector<ArrivalLog> arrival_logs;
   // In ascending order of address.
   std::vector<MachineEvidence> machines;
   // The round trip and the loss of UnderlayPeer, over all peers of the worst machine.
@@ -280,8 +301,9 @@ struct FabricEvidence {
   std::vector<LossRecord> losses;
   // Those whose ToR has refused frames as input_lost.
   std::vector<RackId> input_loss_racks;
-  // SwitchTotals::accepted by RackId.
+  // SwitchTotals::accepted and SwitchTotals::delivered by RackId.
   std::vector<uint64_t> accepted_packets;
+  std::vector<uint64_t> delivered_packets;
 };
 
 // Consecutive packets of one flow that never arrived, or a flow that did not complete.
@@ -317,13 +339,16 @@ struct HostEvidence {
   std::vector<uint64_t> sent_packets;
   std::vector<uint64_t> data_packets_to;
   std::vector<uint64_t> data_packets_from;
+  // Indexed by RackId: every packet that arrived at its hosts, in any state.
+  std::vector<uint64_t> arrived_packets;
   // See HostRecords.
   std::vector<std::vector<RackId>> notified_racks;
   uint64_t presumed_dependency_count = 0;
   // Flows whose source is covered: the rows of flows.csv. It is 0 in a file that lacks the field.
   uint64_t flow_count = 0;
-  // ComputeFlowResultDigest of those rows, and ComputeOfferEnd; 0 in a file that lacks the field.
+  // The digests of those rows, and ComputeOfferEnd; 0 in a file that lacks the field.
   uint64_t flow_digest = 0;
+  uint64_t row_digest = 0;
   Duration offer_end{};
   // One entry for each host that carried data.
   std::vector<HostLoad> host_loads;
@@ -346,11 +371,25 @@ Duration GetLatenessThreshold(const Settings& settings);
 Duration SumDurations(const DurationHistogram& histogram, Duration minimum, Duration maximum);
 
 struct RunInfo {
+  [[nodiscard]] bool HasSameDigests(const RunInfo& other) const {
+    return workload_digest == other.workload_digest &&
+           (dependency_digest == other.dependency_digest || dependency_digest == 0 ||
+            other.dependency_digest == 0);
+  }
+
   bool is_simulated = false;
   // Equal on all machines of one run, and different between runs.
   uint64_t run_id = 0;
-  // ComputeWorkloadDigest of the flow file; 0 in a file that lacks the field.
+  // Of the flow file; see digests.h. Each is 0 in a file that lacks the field.
   uint64_t workload_digest = 0;
+  uint64_t dependency_digest = 0;
+};
+
+// What a merge keeps of one machine's result.
+struct EvidencePart {
+  Ipv4Address address = 0;
+  Settings settings;
+  uint64_t peak_flowlet_entries = 0;
 };
 
 struct Evidence {
@@ -365,6 +404,13 @@ struct Evidence {
   }
   // Returns until when the load of `wire` was recorded; zero if its sender is not covered.
   [[nodiscard]] Duration GetObservationEnd(WireIndex wire) const;
+  // Evidence that is not merged is its own only part.
+  [[nodiscard]] std::vector<EvidencePart> ListParts() const;
+  // A machine without a result is taken to have the settings of `topology`.
+  [[nodiscard]] const Settings& GetSettings(Ipv4Address machine) const;
+  [[nodiscard]] Duration GetHoldTimeout(RackId rack) const {
+    return GetSettings(topology.switches[rack].endpoint.address).hold_timeout;
+  }
   [[nodiscard]] Duration probe_period() const { return topology.settings.probe_period.value(); }
   [[nodiscard]] Duration bin_width() const { return kBinPeriods * probe_period(); }
 
@@ -374,6 +420,8 @@ struct Evidence {
   HostEvidence hosts;
   // It has the parts of several machines, so a machine without one left no result. Not stored.
   bool is_merged = false;
+  // Empty unless `is_merged`. Not stored.
+  std::vector<EvidencePart> parts;
 };
 
 }  // namespace suvi

@@ -13,6 +13,7 @@
 #include "lab/check/fallback_monitor.h"
 #include "lab/check/load_monitor.h"
 #include "lab/check/loop_monitor.h"
+#include "lab/check/pause_monitor.h"
 #include "lab/check/process_faults.h"
 #include "lab/check/silence_monitor.h"
 #include "lab/check/underlay_monitor.h"
@@ -63,6 +64,7 @@ class EvidenceCollector::Implementation {
         counters_(fabric_, state_),
         delays_(fabric_),
         failover_(fabric_),
+        pauses_(fabric_),
         silences_(fabric_),
         underlay_(fabric_),
         fallback_(fabric_),
@@ -79,7 +81,7 @@ class EvidenceCollector::Implementation {
       record.preceded_run = true;
       record.prior_silence = GetPriorSilence(record.fault);
     }
-    if (!evidence_.faults.empty()) failover_.Update(state_, Duration::zero(), Duration::zero());
+    if (!evidence_.faults.empty()) UpdateFailovers(Duration::zero(), Duration::zero());
   }
 
   TimePoint Poll(TimePoint time) {
@@ -95,12 +97,14 @@ class EvidenceCollector::Implementation {
       const size_t fault_count = evidence_.faults.size();
       ReadWireControls(now);
       if (evidence_.faults.size() > fault_count) {
-        failover_.Update(state_, control_time_ - Duration(1), now);
+        UpdateFailovers(control_time_ - Duration(1), now);
       }
       control_time_ = now;
     }
     ReadRings(now);
     delays_.Poll(evidence_.faults);
+    counters_.PollFlowletTables();
+    pauses_.Poll(state_, now);
     silences_.Poll(state_, now);
     if (const int64_t bin = now / (kBinPeriods * fabric_.probe_period()); bin > polled_bin_) {
       polled_bin_ = bin;
@@ -153,6 +157,7 @@ class EvidenceCollector::Implementation {
     counters_.FinishWires(evidence_);
     delays_.Finish(evidence_);
     evidence_.failovers = failover_.Finish(evidence_.duration);
+    pauses_.Finish(evidence_);
     silences_.Finish(evidence_);
     fallback_.Finish(evidence_);
     load_.Finish(evidence_);
@@ -194,12 +199,17 @@ class EvidenceCollector::Implementation {
     return std::max(fabric_.start_time - last_time, Duration::zero());
   }
 
+  void UpdateFailovers(Duration earliest_time, Duration now) {
+    failover_.Update(state_, earliest_time, now);
+    pauses_.Update(state_, earliest_time, now);
+  }
+
   void ApplyFault(const Fault& fault, Duration now) {
     const bool is_local =
         fabric_.states[fault.target] && (!fault.is_link_fault() || fabric_.states[fault.peer]);
     delays_.HandleFault(state_, fault, now);
     state_.Apply(fault);
-    if (is_watching_wires_) failover_.Update(state_, is_local ? now : now - kClockSkewBound, now);
+    if (is_watching_wires_) UpdateFailovers(is_local ? now : now - kClockSkewBound, now);
   }
 
   // Logs a fault that the driver did not announce, which happened between `begin` and `end`.
@@ -301,7 +311,7 @@ class EvidenceCollector::Implementation {
     evidence_.faults.back().is_handover = StartKind(event.subject) == StartKind::kHandover;
     evidence_.faults.back().has_kept_state = true;
     if (!evidence_.faults.back().is_handover) unannounced_deaths_.emplace(id, time);
-    if (is_watching_wires_) failover_.Update(state_, GetRunTime(event.time), now);
+    if (is_watching_wires_) UpdateFailovers(GetRunTime(event.time), now);
   }
 
   void HandleSample(SwitchId sender, const HeaderSample& sample) {
@@ -338,6 +348,7 @@ class EvidenceCollector::Implementation {
   CounterMonitor counters_;
   DelayMonitor delays_;
   FailoverMonitor failover_;
+  PauseMonitor pauses_;
   SilenceMonitor silences_;
   UnderlayMonitor underlay_;
   FallbackMonitor fallback_;

@@ -31,13 +31,15 @@ SUVI_FIELDS(Fault, time, action, target, peer, value)
 SUVI_FIELDS(FaultRecord, fault, begin, end, preceded_run, is_inferred, is_handover, has_kept_state,
             prior_silence)
 SUVI_FIELDS(UnplannedPause, switch_id, begin, end)
-SUVI_FIELDS(WireInterval, wire, begin, end)
+SUVI_FIELDS(LossyInterval, wire, begin, end, sent_datagrams, lost_datagrams)
+SUVI_FIELDS(ArrivalLog, times, wires, datagram_counts)
 SUVI_FIELDS(RemoteSilence, wire, begin, end, has_kept_session)
 SUVI_FIELDS(UnderlayPeer, address, round_trip, loss_fraction, silent_share)
 SUVI_FIELDS(MachineEvidence, address, mean_late_share, max_late_share, switch_lateness,
             host_lateness, peers)
 SUVI_FIELDS(DrainChange, time, wire, is_drained, is_link_drained)
-SUVI_FIELDS(FailoverRecord, wire, rack, is_hop_dead, since, until, last_send, is_unplanned)
+SUVI_FIELDS(FailoverRecord, wire, rack, is_hop_dead, since, until, last_send, is_unplanned,
+            is_behind_pause)
 SUVI_FIELDS(LinkDelay, wire, begin, end, round_trip)
 SUVI_FIELDS(HotWindow, wire, first_bin, fallback_share, traffic)
 SUVI_FIELDS(LinkLoad, bin_periods, bytes)
@@ -55,7 +57,7 @@ SUVI_FIELDS(FabricEvidence, duration, active_duration, switches, faults, unplann
             fallback_comparison_count, longest_restart_fallback, fallback_violations, link_load,
             hot_windows, totals, link_delays, remote_silences, underlay_delay,
             underlay_loss_fraction, accepted_packets, losses, input_loss_racks, lossy_intervals,
-            machines)
+            machines, delivered_packets, arrival_logs)
 SUVI_FIELDS(PacketTotals, sent, received, reordered, duplicated, corrupted, foreign)
 SUVI_FIELDS(PairLoad, source, destination, first_bin, offered_bytes)
 SUVI_FIELDS(FlowLoss, flow, source, destination, packet_count, first_send, last_send, end,
@@ -66,8 +68,9 @@ SUVI_FIELDS(HostLoad, host, sent, received)
 SUVI_FIELDS(HostEvidence, flow_digest, offer_end, host_loads, packets, port_failures,
             order_violations, flow_losses, sent_packets, data_packets_to, data_packets_from,
             flow_count, excused_flow_count, longest_delivery_gap, lateness, offered_bytes,
-            received_bytes, pair_loads, notified_racks, presumed_dependency_count)
-SUVI_FIELDS(RunInfo, is_simulated, run_id, workload_digest)
+            received_bytes, pair_loads, notified_racks, presumed_dependency_count, row_digest,
+            arrived_packets)
+SUVI_FIELDS(RunInfo, is_simulated, run_id, workload_digest, dependency_digest)
 SUVI_FIELDS(Evidence, info, fabric, hosts)
 SUVI_FIELDS(JobResult, name, flow_count, completed_count, start, finish, lower_bound)
 
@@ -203,13 +206,14 @@ bool IsConsistent(const Evidence& evidence) {
          fabric.duration / evidence.probe_period() < UINT32_MAX &&
          (fabric.link_load.bin_periods == 1 || fabric.link_load.bin_periods == kBinPeriods) &&
          fabric.link_load.bytes.size() == wire_count &&
+         fabric.delivered_packets.size() <= rack_count &&
          evidence.hosts.offered_bytes.size() == rack_count &&
          are_below(evidence.hosts.pair_loads, &PairLoad::source, rack_count) &&
          are_below(evidence.hosts.pair_loads, &PairLoad::destination, rack_count) &&
          are_below(fabric.switches, std::identity(), switch_count) &&
          are_below(fabric.unplanned_pauses, &UnplannedPause::switch_id, switch_count) &&
          are_below(fabric.link_delays, &LinkDelay::wire, wire_count) &&
-         are_below(fabric.lossy_intervals, &WireInterval::wire, wire_count) &&
+         are_below(fabric.lossy_intervals, &LossyInterval::wire, wire_count) &&
          are_below(fabric.remote_silences, &RemoteSilence::wire, wire_count) &&
          are_below(evidence.hosts.flow_losses, &FlowLoss::source, rack_count) &&
          are_below(evidence.hosts.flow_losses, &FlowLoss::destination, rack_count) &&

@@ -115,6 +115,11 @@ int64_t CountUnreadPackets(const Evidence& evidence, RackId rack) {
          GetEntry(evidence.fabric.accepted_packets, rack);
 }
 
+int64_t CountUnreceivedDeliveries(const Evidence& evidence, RackId rack) {
+  return GetEntry(evidence.fabric.delivered_packets, rack) -
+         GetEntry(evidence.hosts.arrived_packets, rack);
+}
+
 int64_t CountMissingDataPackets(const Evidence& evidence) {
   int64_t count = 0;
   for (const SwitchId id : evidence.fabric.switches) {
@@ -132,8 +137,12 @@ HostEvidence CollectHostEvidence(const Topology& topology, const FlowTable& flow
                         .lateness = records.lateness};
   CheckFlows(topology, flows, records, fabric, evidence);
   evidence.sent_packets.resize(topology.addresses.rack_count());
+  evidence.arrived_packets.resize(topology.addresses.rack_count());
   for (size_t host = 0; host < records.hosts.size(); ++host) {
-    evidence.sent_packets[GetHostLocation(topology, host).rack] += records.hosts[host].sent_packets;
+    const RackId rack = GetHostLocation(topology, host).rack;
+    evidence.sent_packets[rack] += records.hosts[host].sent_packets;
+    evidence.arrived_packets[rack] +=
+        records.hosts[host].received_packets + records.hosts[host].foreign_packets;
     const uint64_t count = records.hosts[host].corrupted_packets;
     if (count == 0) continue;
     evidence.order_violations.Add([&] {

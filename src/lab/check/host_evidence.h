@@ -9,6 +9,8 @@ std::vector<bool> ListCoveredSwitches(const Topology& topology, const FabricEvid
 
 // Returns how many more packets the hosts of `rack` sent than its ToR accepted.
 int64_t CountUnreadPackets(const Evidence& evidence, RackId rack);
+// Returns the packets that the ToR of `rack` delivered, less those that arrived at its hosts.
+int64_t CountUnreceivedDeliveries(const Evidence& evidence, RackId rack);
 // Returns how many more data packets were sent than received, between the covered racks.
 int64_t CountMissingDataPackets(const Evidence& evidence);
 

@@ -1,7 +1,6 @@
 #include "lab/check/ideal_time.h"
 
 #include <algorithm>
-#include <numeric>
 #include <optional>
 
 #include "lab/check/fabric_state.h"
@@ -22,15 +21,28 @@ Duration GetTransferTime(const Flow& flow, Rate rate) {
 
 }  // namespace
 
-IdealTimeModel::IdealTimeModel(const Topology& topology)
-    : topology_(topology),
-      host_racks_(ListHostRacks(topology)),
-      paths_(topology.addresses.rack_count()) {
-  for (size_t rack = 0; rack < topology.addresses.rack_count(); ++rack) {
-    const TopologySwitch& tor = topology.switches[rack];
+IdealTimeModel::IdealTimeModel(const Evidence& evidence)
+    : topology_(evidence.topology),
+      links_(topology_.links),
+      has_detours_(!evidence.fabric.faults.empty() || !evidence.fabric.drains.empty() ||
+                   !evidence.fabric.remote_silences.empty()),
+      host_racks_(ListHostRacks(topology_)),
+      paths_(topology_.addresses.rack_count()) {
+  for (const FaultRecord& record : evidence.fabric.faults) {
+    const Fault& fault = record.fault;
+    if (!fault.is_link_fault()) continue;
+    TopologyLink& link = links_[FindLink(topology_, fault.target, fault.peer).value()];
+    if (fault.action == FaultAction::kSetRate) {
+      link.rate = std::max(link.rate, Rate::FromBitsPerSecond(fault.value));
+    } else if (fault.action == FaultAction::kSetDelay) {
+      link.delay = std::min(link.delay, FromSeconds(fault.value));
+    }
+  }
+  for (size_t rack = 0; rack < topology_.addresses.rack_count(); ++rack) {
+    const TopologySwitch& tor = topology_.switches[rack];
     for (const HostPortConfig& port : tor.host_ports) host_rates_.push_back(port.rate);
     double rate_bps = 0;
-    for (const uint32_t link : tor.links) rate_bps += topology.links[link].rate.bits_per_second();
+    for (const uint32_t link : tor.links) rate_bps += links_[link].rate.bits_per_second();
     rack_rates_.push_back(Rate::FromBitsPerSecond(rate_bps));
   }
 }
@@ -75,19 +87,24 @@ const IdealTimeModel::Path& IdealTimeModel::GetPath(RackId source, RackId destin
   if (!paths.empty()) return paths[destination];
 
   const std::vector<uint8_t> distances = FabricState(topology_).ComputeDistances(source);
-  std::vector<SwitchId> order(distances.size());
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, {}, [&](SwitchId id) { return distances[id]; });
   std::vector<std::optional<Path>> best_paths(distances.size());
-  for (const SwitchId id : order) {
+  best_paths[source] = Path();
+  // A switch is queued again whenever its path improves.
+  std::vector<SwitchId> queue = {source};
+  for (size_t head = 0; head < queue.size(); ++head) {
+    const SwitchId id = queue[head];
     const Path prefix = best_paths[id].value_or(Path());
     for (size_t port = 0; port < topology_.switches[id].links.size(); ++port) {
       const SwitchId neighbor = GetNeighbor(topology_, id, port);
-      if (distances[neighbor] != distances[id] + 1) continue;
-      const TopologyLink& link = topology_.links[topology_.switches[id].links[port]];
+      if (!has_detours_ && distances[neighbor] != distances[id] + 1) continue;
+      const TopologyLink& link = links_[topology_.switches[id].links[port]];
       const Path path{prefix.delay + link.delay,
                       prefix.seconds_per_byte + 1 / link.rate.bytes_per_second()};
       const Path best = best_paths[neighbor].value_or(path);
+      if (!best_paths[neighbor] || path.delay < best.delay ||
+          path.seconds_per_byte < best.seconds_per_byte) {
+        queue.push_back(neighbor);
+      }
       best_paths[neighbor] = {std::min(best.delay, path.delay),
                               std::min(best.seconds_per_byte, path.seconds_per_byte)};
     }

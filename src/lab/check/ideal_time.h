@@ -2,16 +2,16 @@
 
 #include <vector>
 
-#include "lab/workload/flow_table.h"
-#include "management/topology/topology.h"
+#include "lab/check/evidence.h"
 
 namespace suvi {
 
-// Computes a flow's completion time alone on the idle fabric without faults.
+// Computes a flow's completion time alone on the idle fabric, with each link at its best rate and
+// delay of the run.
 class IdealTimeModel {
  public:
-  // `topology` must outlive the model.
-  explicit IdealTimeModel(const Topology& topology);
+  // The topology of `evidence` must outlive the model.
+  explicit IdealTimeModel(const Evidence& evidence);
 
   // From the flow's start until its last frame has left the source host.
   [[nodiscard]] Duration GetSendTime(const Flow& flow) const;
@@ -25,10 +25,13 @@ class IdealTimeModel {
     double seconds_per_byte = 0;
   };
 
-  // Returns the least delay and the least cost among the shortest paths.
+  // Returns the least delay and the least cost among the paths that traffic can take.
   const Path& GetPath(RackId source, RackId destination);
 
   const Topology& topology_;
+  std::vector<TopologyLink> links_;
+  // Traffic can have left the shortest paths.
+  bool has_detours_;
   // Indexed by HostIndex.
   std::vector<RackId> host_racks_;
   std::vector<Rate> host_rates_;

@@ -23,10 +23,12 @@ class CutTable {
     }
     steps_.resize(first_pod + pod_cuts_.size());
     FabricState state(topology);
-    AddSteps(state, Duration::zero());
+    Duration time{};
+    AddSteps(state, time);
     for (const FaultRecord& record : faults) {
       state.Apply(record.fault);
-      AddSteps(state, record.end);
+      time = std::max(time, IsRepair(record.fault) ? record.begin : record.end);
+      AddSteps(state, time);
     }
   }
 
@@ -114,8 +116,8 @@ class CutTable {
 };
 
 // Raises each job's bound to its longest chain of flows.
-void AddChainBounds(const Topology& topology, const FlowTable& flows, std::span<JobResult> jobs) {
-  const IdealTimeModel model(topology);
+void AddChainBounds(const Evidence& evidence, const FlowTable& flows, std::span<JobResult> jobs) {
+  const IdealTimeModel model(evidence);
   // Each flow's earliest finish, from its job's start.
   std::vector<Duration> finishes(flows.size(), kNoTime);
   std::vector<FlowIndex> stack;
@@ -143,16 +145,15 @@ void AddChainBounds(const Topology& topology, const FlowTable& flows, std::span<
 
 }  // namespace
 
-void ComputeJobBounds(const Topology& topology, const FlowTable& flows,
-                      std::span<const FaultRecord> faults, std::span<JobResult> jobs) {
+void ComputeJobBounds(const Evidence& evidence, const FlowTable& flows, std::span<JobResult> jobs) {
   if (jobs.empty()) return;
-  AddChainBounds(topology, flows, jobs);
+  AddChainBounds(evidence, flows, jobs);
 
   std::vector<std::vector<FlowIndex>> members(jobs.size());
   for (FlowIndex index = 0; index < flows.size(); ++index) {
     if (flows[index].job != kNoJob) members[flows[index].job].push_back(index);
   }
-  const CutTable cuts(topology, faults);
+  const CutTable cuts(evidence.topology, evidence.fabric.faults);
   std::vector<uint64_t> crossing_bytes(2 * cuts.size());
   std::vector<size_t> crossings;
   for (size_t job_index = 0; job_index < jobs.size(); ++job_index) {

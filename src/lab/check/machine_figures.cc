@@ -16,7 +16,7 @@ constexpr double kSilentShareLimit = kMeanLateShareLimit;
 
 bool IsStarved(const Evidence& evidence, const MachineEvidence& machine) {
   const bool are_hosts_late = machine.host_lateness.GetQuantile(1 - kLateHostWakeUpLimit) >
-                              2 * GetLatenessThreshold(evidence.topology.settings);
+                              2 * GetLatenessThreshold(evidence.GetSettings(machine.address));
   return machine.mean_late_share > kMeanLateShareLimit ||
          machine.max_late_share > kMaxLateShareLimit || are_hosts_late;
 }

@@ -91,7 +91,7 @@ bool IsDecidedLocally(const Evidence& evidence, const FlowLoss& loss) {
     }
   }
   return has_source_survived && loss.has_resumed &&
-         loss.end - loss.first_send < evidence.topology.settings.hold_timeout;
+         loss.end - loss.first_send < evidence.GetHoldTimeout(loss.source);
 }
 
 struct LossFindings {

@@ -105,7 +105,7 @@ LossCauses OutageLog::FindCauses(const FlowLoss& loss) {
   const Duration recovery_time = kSettlingPeriods * evidence_.probe_period() + clock_error_;
   // A ToR holds a packet for longer only on a starved machine, and then gives up none.
   const Duration hold_time = has_timeout_loss_[loss.source]
-                                 ? evidence_.topology.settings.hold_timeout + kMaxQueueTime
+                                 ? evidence_.GetHoldTimeout(loss.source) + kMaxQueueTime
                                  : kOpenEnd;
   const Duration held_until =
       std::min(loss.end + (loss.has_resumed ? Duration() : hold_time), loss.notice_time) +
@@ -172,7 +172,7 @@ const OutageLog::Outages& OutageLog::GetLongOutages(RackId source) {
     std::erase_if(intervals, [&](const Interval& interval) {
       const Duration duration_without_path =
           std::min(interval.end - convergence_time, run_end) - interval.begin;
-      return duration_without_path < evidence_.topology.settings.hold_timeout;
+      return duration_without_path < evidence_.GetHoldTimeout(source);
     });
   }
   return outages;

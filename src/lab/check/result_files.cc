@@ -131,6 +131,9 @@ void ReadFlows(const std::filesystem::path& path, RunResult& result) {
 
 // Evidence without a digest leaves the mean completion time in summary.json to compare with.
 bool AreFlowsOfRun(const RunResult& result, const std::filesystem::path& directory) {
+  if (const uint64_t digest = result.evidence.hosts.row_digest; digest != 0) {
+    return digest == ComputeRowDigest(result.flows, result.flow_ids);
+  }
   if (const uint64_t digest = result.evidence.hosts.flow_digest; digest != 0) {
     return digest == ComputeFlowResultDigest(result.flows);
   }

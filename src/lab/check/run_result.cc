@@ -28,7 +28,7 @@ std::vector<JobResult> EvaluateJobs(const Evidence& evidence, const FlowTable& f
                .start = sender.scheduled_start,
                .finish = sender.finish});
   }
-  ComputeJobBounds(evidence.topology, flows, evidence.fabric.faults, jobs);
+  ComputeJobBounds(evidence, flows, jobs);
   return jobs;
 }
 
@@ -37,7 +37,7 @@ std::vector<FlowResult> EvaluateFlows(const Evidence& evidence, const FlowTable&
   const Topology& topology = evidence.topology;
   const std::vector<RackId> racks = ListHostRacks(topology);
   const std::vector<bool> is_local = ListCoveredSwitches(topology, evidence.fabric);
-  IdealTimeModel model(topology);
+  IdealTimeModel model(evidence);
   std::vector<FlowResult> results;
   if (evidence.is_complete()) results.reserve(flows.size());
   for (FlowIndex index = 0; index < flows.size(); ++index) {
@@ -76,7 +76,7 @@ RunResult MergeRunResults(std::vector<RunResult> parts) {
   for (parts.pop_back(); !parts.empty(); parts.pop_back()) {
     RunResult& part = parts.back();
     if (merged.jobs.size() != part.jobs.size() ||
-        merged.evidence.info.workload_digest != part.evidence.info.workload_digest) {
+        !merged.evidence.info.HasSameDigests(part.evidence.info)) {
       throw InputError("the results have different flow files");
     }
     merged.flow_ids += part.flow_ids;
@@ -104,7 +104,8 @@ RunResult EvaluateRun(const Topology& topology, const FlowTable& flows, HostReco
                 {[&] { hosts = CollectHostEvidence(topology, flows, records, evidence.fabric); },
                  [&] { result.jobs = EvaluateJobs(evidence, flows, records.senders); },
                  [&] { offer_end = ComputeOfferEnd(topology, flows, records); },
-                 [&] { evidence.info.workload_digest = ComputeWorkloadDigest(flows); }});
+                 [&] { evidence.info.workload_digest = ComputeWorkloadDigest(flows); },
+                 [&] { evidence.info.dependency_digest = ComputeDependencyDigest(flows); }});
   hosts.offer_end = offer_end;
   hosts.pair_loads = std::move(records.pair_loads);
   hosts.host_loads = std::move(records.host_loads);
@@ -119,6 +120,7 @@ RunResult EvaluateRun(const Topology& topology, const FlowTable& flows, HostReco
     for (const FlowResult& flow : result.flows) {
       result.flow_ids.append(flows.GetId(flow.index)).push_back('\0');
     }
+    hosts.row_digest = ComputeRowDigest(result.flows, result.flow_ids);
   };
   RunInParallel(flows.size(), {copy_flow_ids,
                                [&] { hosts.flow_digest = ComputeFlowResultDigest(result.flows); }});

@@ -200,6 +200,15 @@ void AddUnderlay(const RunResult& result, Json& summary) {
                          {"loss_share", fabric.underlay_loss_fraction}};
 }
 
+double ComputePeakOccupancy(const Evidence& evidence) {
+  double peak = 0;
+  for (const EvidencePart& part : evidence.ListParts()) {
+    peak = std::max(peak, static_cast<double>(part.peak_flowlet_entries) /
+                              std::max(part.settings.flowlet_table_size, 1U));
+  }
+  return peak;
+}
+
 Json SummarizeSwitches(const Evidence& evidence) {
   const FabricEvidence& fabric = evidence.fabric;
   const SwitchTotals& totals = fabric.totals;
@@ -232,8 +241,7 @@ Json SummarizeSwitches(const Evidence& evidence) {
                ? Json()
                : Json(Divide(totals.flowlet_packets, totals.first_hop_choices))},
           {"peak_flowlet_entries", totals.peak_flowlet_entries},
-          {"peak_table_occupancy",
-           Divide(totals.peak_flowlet_entries, evidence.topology.settings.flowlet_table_size)},
+          {"peak_table_occupancy", ComputePeakOccupancy(evidence)},
           {"max_probe_share", totals.max_probe_share},
           {"probe_bytes_per_period", Divide(totals.probe_bytes, period_count)},
           {"link_down_count", totals.link_down_count},
@@ -248,7 +256,7 @@ void AddRunDescription(const Evidence& evidence, Json& summary) {
   const Topology& topology = evidence.topology;
   summary["format_version"] = kResultFormatVersion;
   summary["simulated"] = evidence.info.is_simulated;
-  summary["policy"] = GetName(topology.settings.policy);
+  summary["policy"] = FormatPolicy(evidence);
   summary["duration_s"] = ToSeconds(evidence.fabric.duration);
   summary["probe_period_s"] = ToSeconds(evidence.probe_period());
   summary["batch_interval_s"] = ToSeconds(topology.settings.batch_interval.value());
@@ -264,7 +272,31 @@ void AddRunDescription(const Evidence& evidence, Json& summary) {
   }
 }
 
+// Returns each key with the machines' distinct values.
+std::vector<std::pair<std::string, std::vector<std::string>>> ListSettingValues(
+    const Evidence& evidence) {
+  std::vector<std::pair<std::string, std::vector<std::string>>> entries;
+  for (const EvidencePart& part : evidence.ListParts()) {
+    const auto settings = FormatSettings(part.settings);
+    entries.resize(settings.size());
+    for (size_t index = 0; index < settings.size(); ++index) {
+      auto& [key, values] = entries[index];
+      key = settings[index].first;
+      if (std::ranges::count(values, settings[index].second) == 0)
+        values.push_back(settings[index].second);
+    }
+  }
+  return entries;
+}
+
 }  // namespace
+
+std::string FormatPolicy(const Evidence& evidence) {
+  const auto entries = ListSettingValues(evidence);
+  const auto entry =
+      std::ranges::find_if(entries, [](const auto& other) { return other.first == "policy"; });
+  return fmt::to_string(fmt::join(entry->second, " / "));
+}
 
 Json BuildSummary(const RunResult& result) {
   const Evidence& evidence = result.evidence;
@@ -284,8 +316,10 @@ Json BuildSummary(const RunResult& result) {
                                  {"preceded_run", record.preceded_run},
                                  {"inferred", record.is_inferred}});
   }
-  for (const auto& [key, value] : FormatSettings(evidence.topology.settings)) {
-    summary["settings"][key] = value;
+  summary["differing_settings"] = Json::array();
+  for (const auto& [key, values] : ListSettingValues(evidence)) {
+    summary["settings"][key] = fmt::to_string(fmt::join(values, " / "));
+    if (values.size() > 1) summary["differing_settings"].push_back(key);
   }
   return summary;
 }

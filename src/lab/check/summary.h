@@ -12,6 +12,9 @@ inline constexpr int kResultFormatVersion = 1;
 
 nlohmann::ordered_json BuildSummary(const RunResult& result);
 
+// Returns the policy's name, or "suvi / hula" for machines that differ.
+std::string FormatPolicy(const Evidence& evidence);
+
 struct SummaryRow {
   std::string label;
   std::string value;

@@ -232,6 +232,9 @@ std::vector<std::string> FormatSummaryNotes(const Json& summary) {
         fmt::format("no result from {} machine{}, whose hosts and counters are left out: {}",
                     machines.size(), machines.size() == 1 ? "" : "s", fmt::join(machines, ", ")));
   }
+  if (const std::vector<std::string> keys = summary["differing_settings"]; !keys.empty()) {
+    notes.push_back(fmt::format("Warning: the machines differ in {}", fmt::join(keys, ", ")));
+  }
   if (const uint64_t count = summary["flows"]["presumed_dependencies"]; count > 0) {
     notes.push_back(
         fmt::format("{} dependencies on silent machines were presumed to have ended, so flows may "

@@ -1,6 +1,7 @@
 #include "lab/check/underlay_monitor.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace suvi {
 
@@ -18,13 +19,23 @@ UnderlayPeer UnderlayMonitor::Totals::ComputeMeans() const {
 
 UnderlayMonitor::UnderlayMonitor(const WatchedFabric& fabric) : fabric_(fabric) {
   for (const WireIndex wire : fabric.wires) {
-    if (IsBetweenMachines(fabric.topology, wire)) wires_.push_back({wire, {ReadTotals(wire, {})}});
+    if (!IsBetweenMachines(fabric.topology, wire)) continue;
+    wires_.push_back({.wire = wire,
+                      .readings = {ReadTotals(wire, {})},
+                      .arrival_count = fabric.GetCounters(wire).rx_datagrams.Get()});
+    arrivals_.wires.push_back(wire ^ 1);
   }
+  arrivals_.datagram_counts.resize(wires_.size());
 }
 
 void UnderlayMonitor::Poll(const FabricState& state, Duration now) {
   sums_.end = now;
-  for (auto& [wire, readings, fault_end, lossy_intervals] : wires_) {
+  arrivals_.times.push_back(now);
+  auto arrival_counts = arrivals_.datagram_counts.begin();
+  for (auto& [wire, readings, fault_end, lossy_intervals, first_lossy_reading, arrival_count] :
+       wires_) {
+    const uint64_t count = fabric_.GetCounters(wire).rx_datagrams.Get();
+    (arrival_counts++)->push_back(count - std::exchange(arrival_count, count));
     if (!state.IsAlive(wire) || state.GetLink(wire).loss_fraction > 0) {
       fault_end = now + kSettlingPeriods * fabric_.probe_period();
     }
@@ -36,13 +47,21 @@ void UnderlayMonitor::Poll(const FabricState& state, Duration now) {
     readings.push_back(reading);
     if (readings.size() <= kWindowBinCount) continue;
     Totals window = reading;
-    window.Add(readings.front(), -1);
+    const Totals first_reading = readings.front();
+    window.Add(first_reading, -1);
     readings.erase(readings.begin());
     if (window.ComputeMeans().loss_fraction <= kMaxUsableLossFraction) continue;
     const Duration begin = now - FromSeconds(window.wire_seconds);
     if (lossy_intervals.empty() || lossy_intervals.back().end < begin) {
       lossy_intervals.push_back({wire, begin});
+      first_lossy_reading = first_reading;
     }
+    Totals sum = reading;
+    sum.Add(first_lossy_reading, -1);
+    lossy_intervals.back().sent_datagrams =
+        static_cast<uint64_t>(std::max(sum.sent_datagrams, 0.0));
+    lossy_intervals.back().lost_datagrams =
+        static_cast<uint64_t>(std::max(sum.lost_datagrams, 0.0));
     lossy_intervals.back().end = now;
   }
 }
@@ -51,6 +70,7 @@ void UnderlayMonitor::Finish(FabricEvidence& evidence) const {
   for (const RemoteWire& remote : wires_) {
     std::ranges::copy(remote.lossy_intervals, std::back_inserter(evidence.lossy_intervals));
   }
+  if (!wires_.empty()) evidence.arrival_logs.push_back(arrivals_);
   const Sums& sums = active_sums_ ? *active_sums_ : sums_;
   std::map<MachinePair, Duration> silent_times;
   for (const RemoteSilence& silence : evidence.remote_silences) {

@@ -37,7 +37,11 @@ class UnderlayMonitor {
     std::vector<Totals> readings;
     // Until then, the reported losses can be those of a logged fault.
     Duration fault_end{};
-    std::vector<WireInterval> lossy_intervals;
+    std::vector<LossyInterval> lossy_intervals;
+    // At the beginning of the last of them.
+    Totals first_lossy_reading;
+    // On the opposite wire, until the last poll.
+    uint64_t arrival_count = 0;
   };
   using MachinePair = std::pair<Ipv4Address, Ipv4Address>;
   struct Sums {
@@ -50,6 +54,7 @@ class UnderlayMonitor {
 
   const WatchedFabric& fabric_;
   std::vector<RemoteWire> wires_;
+  ArrivalLog arrivals_;
   Sums sums_;
   std::optional<Sums> active_sums_;
 };

@@ -6,12 +6,41 @@
 #include "lab/check/link_outages.h"
 
 namespace suvi {
+namespace {
+
+// Whether more datagrams arrived at the far end's wire than the switch there has admitted.
+bool IsRefuted(const Evidence& evidence, const LossyInterval& interval) {
+  // Reports lag, so some are of datagrams that were sent before the interval.
+  constexpr double kMinTimelyShare = 0.75;
+  const Duration clock_error = evidence.info.is_simulated ? Duration::zero() : kClockSkewBound;
+  auto max_lost_count = static_cast<double>(interval.sent_datagrams);
+  for (const ArrivalLog& log : evidence.fabric.arrival_logs) {
+    const size_t index = std::ranges::find(log.wires, interval.wire) - log.wires.begin();
+    if (index >= std::min(log.wires.size(), log.datagram_counts.size())) continue;
+    const std::vector<uint32_t>& counts = log.datagram_counts[index];
+    for (size_t poll = 1; poll < std::min(log.times.size(), counts.size()); ++poll) {
+      if (log.times[poll - 1] >= interval.begin + clock_error &&
+          log.times[poll] <= interval.end - clock_error) {
+        max_lost_count -= counts[poll];
+      }
+    }
+    return interval.sent_datagrams > 0 &&
+           max_lost_count <
+               std::min(kMinTimelyShare * static_cast<double>(interval.lost_datagrams),
+                        kMaxUsableLossFraction * static_cast<double>(interval.sent_datagrams));
+  }
+  return false;
+}
+
+}  // namespace
 
 std::vector<WireInterval> ListUnusableIntervals(const Evidence& evidence) {
   std::vector<WireInterval> intervals = ListUnplannedOutages(evidence);
   for (WireInterval& outage : intervals) outage.begin += kFailoverPeriods * evidence.probe_period();
   std::ranges::copy(ListDrains(evidence), std::back_inserter(intervals));
-  std::ranges::copy(evidence.fabric.lossy_intervals, std::back_inserter(intervals));
+  for (const LossyInterval& lossy : evidence.fabric.lossy_intervals) {
+    if (!IsRefuted(evidence, lossy)) intervals.push_back({lossy.wire, lossy.begin, lossy.end});
+  }
 
   FabricState state(evidence.topology);
   std::vector<std::optional<size_t>> open_indexes(evidence.topology.links.size());

@@ -27,11 +27,11 @@ Verdict JudgeFallback(const Evidence& evidence) {
                          evidence.hosts.packets.reordered);
     });
   }
-  if (const uint32_t size = evidence.topology.settings.flowlet_table_size;
-      fabric.totals.peak_flowlet_entries > size) {
+  for (const EvidencePart& part : evidence.ListParts()) {
+    if (part.peak_flowlet_entries <= part.settings.flowlet_table_size) continue;
     verdict.violations.Add([&] {
       return fmt::format("a flowlet table held {} entries; flowlet_table_size is {}",
-                         fabric.totals.peak_flowlet_entries, size);
+                         part.peak_flowlet_entries, part.settings.flowlet_table_size);
     });
   }
   verdict.Decide(has_fallback && fabric.fallback_comparison_count > 0);

@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "lab/check/result_files.h"
+#include "lab/check/summary.h"
 #include "lab/report/report.h"
 #include "management/topology/core_count.h"
 
@@ -86,9 +87,7 @@ std::vector<LabeledRun> ReadRuns(std::span<const fs::path> directories) {
     runs[run].result = MergeRunResults(std::move(parts[run]));
   }
 
-  const auto get_policy = [](const LabeledRun& run) {
-    return std::string(GetName(run.result.evidence.topology.settings.policy));
-  };
+  const auto get_policy = [](const LabeledRun& run) { return FormatPolicy(run.result.evidence); };
   if (TryRelabel(runs, get_policy)) return runs;
   TryRelabel(runs,
              [](const LabeledRun& run) { return fs::canonical(run.label).filename().string(); });

@@ -26,7 +26,9 @@ uint64_t SumFlowBytes(const RunResult& result) {
 bool HaveSameWorkload(const RunResult& first, const RunResult& second) {
   const uint64_t first_digest = first.evidence.info.workload_digest;
   const uint64_t second_digest = second.evidence.info.workload_digest;
-  if (first_digest != 0 && second_digest != 0) return first_digest == second_digest;
+  if (first_digest != 0 && second_digest != 0) {
+    return first.evidence.info.HasSameDigests(second.evidence.info);
+  }
   return first.flows.size() == second.flows.size() && SumFlowBytes(first) == SumFlowBytes(second);
 }
 

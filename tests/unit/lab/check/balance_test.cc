@@ -195,6 +195,16 @@ TEST(UnderlayBalanceTest, OnlyMeasuredLossOfOverAQuarterOnThePathRemovesAnAltern
   }
 }
 
+TEST(UnderlayBalanceTest, ReportedLossThatTheArrivalsRefuteRemovesNoAlternative) {
+  for (const int arrival_count : {7, 10}) {
+    const Verdict verdict = JudgeWithUnderlay([&](ScriptedRun& run, int) {
+      run.GetLinkCounters("agg-1-1", "tor-1-0").lost_datagrams.Add(3);
+      run.GetWireCounters("tor-1-0", "agg-1-1").rx_datagrams.Add(arrival_count);
+    });
+    EXPECT_EQ(verdict.outcome, arrival_count == 7 ? Outcome::kPass : Outcome::kFail);
+  }
+}
+
 TEST(UnderlayBalanceTest, OnlyALinkThatFailoverForbidsForOverAQuarterIsNoAlternative) {
   for (const std::string_view rack : {"tor-1-0", "tor-1-1"}) {
     for (const int period_count : {35, 40}) {

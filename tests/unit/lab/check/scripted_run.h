@@ -74,6 +74,9 @@ class ScriptedRun {
   [[nodiscard]] WireControl& GetControl(std::string_view from, std::string_view to) const {
     return GetControl(GetId(from), GetId(to));
   }
+  [[nodiscard]] WireCounters& GetWireCounters(std::string_view from, std::string_view to) const {
+    return states_[GetId(from)]->GetWireCounters(GetPort(GetId(from), GetId(to)));
+  }
   [[nodiscard]] Drain& GetSwitchDrain(std::string_view name) const {
     return states_[GetId(name)]->is_drained();
   }

@@ -1,0 +1,53 @@
+// One event hides no violation that it cannot have caused.
+#include <gtest/gtest-spi.h>
+
+#include "lab/check/scripted_run.h"
+#include "lab/check/verdict_matchers.h"
+
+namespace suvi {
+namespace {
+
+TEST(HiddenViolationTest, SendsToAHopBehindUnplannedPausesAreJudged) {
+  for (const int period_count : {10, 15}) {
+    ScriptedRun run;
+    run.Start();
+    run.Stall("spine-0-0", 40);
+    run.Stall("tor-0-1", 40);
+    const auto send_packet = [&] { run.Send({"tor-0-0"}, "agg-0-0", "tor-1-0"); };
+    run.Advance(period_count, send_packet);
+    run.Advance(40 - period_count);
+    run.Advance(20, send_packet);
+    EXPECT_EQ(run.Finish().verdicts[Promise::kFailover].outcome,
+              period_count == 10 ? Outcome::kPass : Outcome::kFail);
+  }
+}
+
+TEST(HiddenViolationTest, WipeHidesNoLossOnTheHostLinkOfAnotherRack) {
+  ScriptedRun run;
+  run.Start();
+  run.LosePacket(run.AddCompletedFlow(kInterPodFlow), LossReason::kIngressCrash);
+  run.GetCounters("tor-1-0").delivered.Add();
+  run.Inject("wipe", "tor-0-0");
+  EXPECT_THAT(run.Finish().verdicts[Promise::kAccounting], FailsWith("deliveries of tor-1-0"));
+}
+
+// No counter names a packet, so this evidence equals that of a run which lost the unconfirmed one.
+TEST(KnownIssueTest, WipeHidesNoLossOfAConfirmedPacket) {
+  ScriptedRun run;
+  run.Start();
+  // The last packet of the first flow is confirmed, but never written to its host.
+  run.AddCompletedFlow(kInterPodFlow);
+  --run.records.receivers[0].received_packets;
+  --run.records.hosts[kInterPodFlow.destination].received_packets;
+  run.GetCounters("tor-1-0").delivered.Add(-1);
+  // One of the second flow arrives, but the wipe comes before its confirmation.
+  run.AddCompletedFlow(kInterPodFlow);
+  run.GetCounters("tor-0-0").confirmed.Add(-1);
+  run.GetCounters("tor-0-0").unconfirmed[LossReason::kIngressCrash].Add();
+  run.Inject("wipe", "tor-0-0");
+  const bool has_broken_promise = run.Finish().HasBrokenPromise();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_broken_promise), "has_broken_promise");
+}
+
+}  // namespace
+}  // namespace suvi
