@@ -48,6 +48,7 @@ void DatagramWriter::Finish() {
 
 void DatagramWriter::StartDatagram(size_t continuation_size) {
   if (header_count_ == max_header_count_) SendBatch();
+  continuation_sizes_[header_count_] = continuation_size;
   auto& header = headers_[header_count_++];
   protector_->WriteHeader(DatagramKind::kRecords, next_sequence_++, continuation_size,
                           header.data());
@@ -63,17 +64,26 @@ void DatagramWriter::AddPiece(Bytes piece) {
   byte_count_ += piece.size();
 }
 
-void DatagramWriter::MarkHeadersRepeated() {
-  for (auto& header : std::span(headers_).first(header_count_)) MarkRepeated(header);
+uint64_t DatagramWriter::GetSequence(size_t index, size_t repetition) const {
+  const uint64_t sequence = next_sequence_ - header_count_ + index;
+  return repetition == 0 ? sequence : sequence * kRepeatStride + repetition;
+}
+
+void DatagramWriter::WriteRepeatedHeaders(size_t repetition) {
+  for (size_t index = 0; index < header_count_; ++index) {
+    protector_->WriteHeader(DatagramKind::kRepeatedRecords, GetSequence(index, repetition),
+                            continuation_sizes_[index], headers_[index].data());
+  }
 }
 
 void DatagramWriter::SendBatch() {
   const DatagramBatch batch{std::span(pieces_).first(piece_count_), batch_size_, datagram_size_,
                             is_deferrable_};
-  for (size_t index = 0; index < transmission_count_; ++index) {
-    if (index == 1) MarkHeadersRepeated();
-    ports_.SendDatagrams(
-        port_, protector_->protection() == Protection::kToken ? batch : ProtectBatch(batch));
+  for (size_t repetition = 0; repetition < transmission_count_; ++repetition) {
+    if (repetition > 0) WriteRepeatedHeaders(repetition);
+    ports_.SendDatagrams(port_, protector_->protection() == Protection::kToken
+                                    ? batch
+                                    : ProtectBatch(batch, repetition));
   }
   largest_datagram_size_ = std::max(largest_datagram_size_, std::min(batch_size_, datagram_size_));
   gathered_packets_.Drain([&](Packet* packet) { context_.pool.Release(packet); });
@@ -83,17 +93,16 @@ void DatagramWriter::SendBatch() {
   piece_count_ = 0;
 }
 
-DatagramBatch DatagramWriter::ProtectBatch(const DatagramBatch& batch) {
+DatagramBatch DatagramWriter::ProtectBatch(const DatagramBatch& batch, size_t repetition) {
   if (protected_bytes_.size() < batch.size) protected_bytes_.resize(batch.size);
   protected_pieces_.clear();
   uint8_t* end = protected_bytes_.data();
-  uint64_t sequence = next_sequence_ - header_count_;
   ForEachDatagram(batch, [&](const DatagramBatch& datagram) {
     const MutableBytes copy(end, datagram.size);
     for (const iovec& piece : datagram.pieces) {
       end = std::copy_n(static_cast<const uint8_t*>(piece.iov_base), piece.iov_len, end);
     }
-    protector_->Protect(sequence++, copy);
+    protector_->Protect(GetSequence(protected_pieces_.size(), repetition), copy);
     protected_pieces_.push_back({copy.data(), copy.size()});
   });
   return {protected_pieces_, batch.size, batch.datagram_size};

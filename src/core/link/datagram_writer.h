@@ -17,7 +17,8 @@ class DatagramWriter {
   // until the first AddPacket.
   void Begin(PortIndex port, uint64_t next_sequence, size_t datagram_size,
              DatagramProtector& protector, bool is_deferrable = false);
-  // Each datagram is sent `count` times, until the next Begin. Call it before the first record.
+  // Each datagram is sent `count` times, at most kRepeatStride, until the next Begin. Call it
+  // before the first record.
   void SetTransmissionCount(int count) { transmission_count_ = count; }
   // `record` must stay valid until Finish.
   void AddRecord(Bytes record);
@@ -34,9 +35,11 @@ class DatagramWriter {
   void StartDatagram(size_t continuation_size);
   void AddPiece(Bytes piece);
   void SendBatch();
-  void MarkHeadersRepeated();
+  // Of the batch's datagram `index`, in its first transmission if `repetition` is zero.
+  [[nodiscard]] uint64_t GetSequence(size_t index, size_t repetition) const;
+  void WriteRepeatedHeaders(size_t repetition);
   // Returns a copy of `batch` with its authenticators, encrypted if the link is sealed.
-  DatagramBatch ProtectBatch(const DatagramBatch& batch);
+  DatagramBatch ProtectBatch(const DatagramBatch& batch, size_t repetition);
 
   SwitchContext& context_;
   LinkPorts& ports_;
@@ -59,6 +62,7 @@ class DatagramWriter {
   size_t piece_count_ = 0;
   PacketQueue gathered_packets_;
   std::array<std::array<uint8_t, kSealedHeaderSize>, DatagramBatch::kMaxDatagramCount> headers_{};
+  std::array<uint16_t, DatagramBatch::kMaxDatagramCount> continuation_sizes_{};
   std::array<iovec, DatagramBatch::kMaxPieceCount> pieces_{};
   // The result of ProtectBatch, with one piece for each datagram.
   std::vector<uint8_t> protected_bytes_;

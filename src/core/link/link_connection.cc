@@ -29,6 +29,7 @@ void LinkConnection::UpdateSessionState() {
   mismatch_number_ = 0;
   records_ = {};
   size_messages_ = {};
+  repetition_window_ = {};
   reader_.Reset();
   largest_received_size_ = 0;
   pending_size_reply_ = {};
@@ -51,9 +52,7 @@ bool LinkConnection::OpenDatagram(Bytes datagram) {
   const auto* header = std::get_if<RecordsHeader>(&parsed);
   const std::optional<IgnoreReason> reason =
       header != nullptr ? OpenSessionDatagram(*header, datagram) : std::get<IgnoreReason>(parsed);
-  const bool is_redundant = reason == IgnoreReason::kReplay && header != nullptr &&
-                            header->kind == DatagramKind::kRepeatedRecords;
-  if (reason && !is_redundant) context_.counters.ignored_datagrams[*reason].Add();
+  if (reason) context_.counters.ignored_datagrams[*reason].Add();
   is_from_compatible_neighbor_ =
       !reason || (reason == IgnoreReason::kSession && !is_mismatch_current_);
   return !reason && session_id_ != 0;
@@ -96,12 +95,19 @@ std::optional<IgnoreReason> LinkConnection::OpenSessionDatagram(RecordsHeader he
   }
   const bool has_records = header.kind != DatagramKind::kSizeMessage;
   ReplayWindow& window = (has_records ? records_ : size_messages_).incoming_window;
-  header.sequence = window.ExpandSequence(header.sequence);
+  const bool is_repeated = header.kind == DatagramKind::kRepeatedRecords;
+  header.sequence = window.ExpandSequence(header.sequence, is_repeated ? kRepeatStride : 1);
   const std::optional<Bytes> payload =
       incoming_protector_.Open(header.sequence, datagram, context_.plaintext_buffer);
   if (!payload) return incoming_protector_.GetFailureReason();
-  if (!window.RegisterSequence(header.sequence)) return IgnoreReason::kReplay;
-  if (header.kind == DatagramKind::kRepeatedRecords) ++repaired_count_;
+  if (!(is_repeated ? repetition_window_ : window).RegisterSequence(header.sequence)) {
+    return IgnoreReason::kReplay;
+  }
+  if (is_repeated) {
+    header.sequence /= kRepeatStride;
+    if (!window.RegisterSequence(header.sequence)) return std::nullopt;
+    ++repaired_count_;
+  }
 
   session_.HandleSessionDatagram();
   if (is_mismatch_current_) ClearMismatch();

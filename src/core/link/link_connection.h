@@ -105,6 +105,7 @@ class LinkConnection {
   DatagramProtector incoming_protector_;
   Stream records_;
   Stream size_messages_;
+  ReplayWindow repetition_window_;
   RecordReader reader_;
   // The records between OpenDatagram and ReadRecords.
   RecordsHeader open_header_;

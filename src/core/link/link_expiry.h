@@ -27,9 +27,8 @@ class LinkExpiry {
   // A datagram came from a neighbor with which a session is possible.
   void RecordInput();
   void RecordSessionDatagram(bool has_echo) {
-    receive_time_ = context_.now;
-    if (!has_echo) return RecordInput();
-    input_time_ = context_.now;
+    if (!has_echo) RecordInput();
+    receive_time_ = input_time_ = context_.now;
     unanswered_period_count_ = 0;
   }
   // A datagram started a session, or ended one, which a restart of the neighbor would not.
@@ -62,7 +61,7 @@ class LinkExpiry {
   TimePoint arrival_time_ = context_.now;
   // When the link last had a session with an echo, or returned from its removal.
   TimePoint session_time_;
-  // Periods with input since the neighbor last showed that it hears this switch.
+  // Periods with input since the last datagram of a current session.
   uint64_t unanswered_period_count_;
   bool has_unanswered_input_ = false;
   bool is_session_closed_ = false;

@@ -22,11 +22,12 @@ class ReplayWindow {
   [[nodiscard]] uint64_t missing_count() const { return end_ - begin_ - registered_count_; }
 
   // Returns the sequence with these low bits that is nearest to the newest. It is wrong, and fails
-  // authentication, only after 2^31 consecutive losses.
-  [[nodiscard]] uint64_t ExpandSequence(uint32_t low_bits) const {
-    const int64_t distance = static_cast<int32_t>(low_bits - static_cast<uint32_t>(end_));
-    const bool is_before_zero = distance < 0 && static_cast<uint64_t>(-distance) > end_;
-    return is_before_zero ? low_bits : end_ + distance;
+  // authentication, only after 2^31 consecutive losses. `stride` scales the newest.
+  [[nodiscard]] uint64_t ExpandSequence(uint32_t low_bits, uint64_t stride = 1) const {
+    const uint64_t end = end_ * stride;
+    const int64_t distance = static_cast<int32_t>(low_bits - static_cast<uint32_t>(end));
+    const bool is_before_zero = distance < 0 && static_cast<uint64_t>(-distance) > end;
+    return is_before_zero ? low_bits : end + distance;
   }
 
   // Returns false for a sequence that was registered before, or is too old to tell.

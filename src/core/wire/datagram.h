@@ -33,8 +33,9 @@ inline constexpr size_t kHelloMacSize = 16;
 inline constexpr size_t kUnderlayHeaderSize = 28;
 inline constexpr uint8_t kSessionHintCount = 64;
 
-// A kRepeatedRecords datagram has the sequence and the payload of an earlier kRecords one.
 enum class DatagramKind : uint8_t { kHello, kRecords, kSizeMessage, kRepeatedRecords };
+// Repetition N of the kRecords datagram S has its payload, and the sequence S * kRepeatStride + N.
+inline constexpr uint64_t kRepeatStride = 64;
 
 // All zero if absent.
 using Nonce = std::array<uint8_t, 16>;
@@ -106,10 +107,6 @@ std::vector<uint8_t> StartHello(PortIndex receiver_port, const HelloNonces& nonc
 // Appends `mac` and the checksum.
 void FinishHello(Bytes mac, std::vector<uint8_t>& hello);
 void WriteRecordsHeader(PortIndex receiver_port, const RecordsHeader& header, uint8_t* destination);
-// Changes the kind in a kRecords `header` to kRepeatedRecords.
-inline void MarkRepeated(MutableBytes header) {
-  header[1] |= static_cast<uint8_t>(DatagramKind::kRepeatedRecords);
-}
 
 // XXH3-64, which detects accidental changes only.
 uint64_t ComputeChecksum(Bytes bytes, uint64_t seed);
