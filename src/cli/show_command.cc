@@ -8,11 +8,15 @@ namespace suvi {
 namespace {
 
 // Each of the following converts a part of `view`, the SwitchView of switch `id`, to rows.
+// During `suvi apply`, the view can still have switches and hosts that the topology lacks.
 
-OrderedJson ListNeighbors(const Topology& topology, SwitchId id, const nlohmann::json& view) {
+OrderedJson ListNeighbors(const Fabric& fabric, SwitchId id, const nlohmann::json& view) {
+  const Topology& topology = fabric.topology();
   OrderedJson rows = OrderedJson::array();
   for (const nlohmann::json& neighbor : view.at("neighbors")) {
-    const TopologySwitch& node = topology.switches[GetNeighbor(topology, id, neighbor.at("port"))];
+    const std::optional<SwitchId> neighbor_id = fabric.FindNeighbor(id, neighbor.at("port"));
+    if (!neighbor_id) continue;
+    const TopologySwitch& node = topology.switches[*neighbor_id];
     rows.push_back({{"port", neighbor.at("port")},
                     {"neighbor", node.name},
                     {"address", FormatEndpoint(node.endpoint)},
@@ -26,12 +30,14 @@ OrderedJson ListNeighbors(const Topology& topology, SwitchId id, const nlohmann:
   return rows;
 }
 
-OrderedJson ListRoutes(const Topology& topology, SwitchId id, const nlohmann::json& view) {
+OrderedJson ListRoutes(const Fabric& fabric, SwitchId id, const nlohmann::json& view) {
+  const Topology& topology = fabric.topology();
   OrderedJson rows = OrderedJson::array();
   for (const nlohmann::json& route : view.at("routes")) {
+    if (route.at("rack") >= topology.addresses.rack_count()) continue;
     const OrderedJson destination = {{"rack", topology.switches.at(route.at("rack")).name},
                                      {"distance", route.at("distance")}};
-    OrderedJson hops = ListNextHops(topology, id, route);
+    OrderedJson hops = ListNextHops(fabric, id, route);
     if (hops.empty()) {
       hops.push_back({{"next_hop", nullptr},
                       {"load_fraction", nullptr},
@@ -46,14 +52,15 @@ OrderedJson ListRoutes(const Topology& topology, SwitchId id, const nlohmann::js
   return rows;
 }
 
-OrderedJson ListQueues(const Topology& topology, SwitchId id, const nlohmann::json& view) {
+OrderedJson ListQueues(const Fabric& fabric, SwitchId id, const nlohmann::json& view) {
+  const Topology& topology = fabric.topology();
   OrderedJson rows = OrderedJson::array();
   const auto add_row = [&rows](const char* queue, const nlohmann::json& peer,
                                const nlohmann::json& packets, const nlohmann::json& bytes) {
     rows.push_back({{"queue", queue}, {"peer", peer}, {"packets", packets}, {"size_bytes", bytes}});
   };
   for (const nlohmann::json& neighbor : view.at("neighbors")) {
-    add_row("link", topology.switches[GetNeighbor(topology, id, neighbor.at("port"))].name,
+    add_row("link", fabric.GetNeighborName(id, neighbor.at("port")),
             neighbor.at("queue_packets"), neighbor.at("queue_bytes"));
   }
   // A packet in custody is charged either to its host port or to the hold buffer.
@@ -73,9 +80,11 @@ OrderedJson ListQueues(const Topology& topology, SwitchId id, const nlohmann::js
   return rows;
 }
 
-OrderedJson ListChannels(const Topology& topology, SwitchId /*id*/, const nlohmann::json& view) {
+OrderedJson ListChannels(const Fabric& fabric, SwitchId /*id*/, const nlohmann::json& view) {
+  const Topology& topology = fabric.topology();
   OrderedJson rows = OrderedJson::array();
   for (const nlohmann::json& channel : view.at("channels")) {
+    if (channel.at("destination") >= topology.addresses.host_count()) continue;
     const HostLocation host = GetHostLocation(topology, channel.at("destination"));
     rows.push_back({{"destination", channel.at("destination")},
                     {"ip", FormatIpv4Address(topology.addresses.GetHostAddress(host))}});
@@ -103,7 +112,7 @@ class ShowCommand : public FabricCommand {
   void RunOnFabric(const Fabric& fabric) override {
     const SwitchId id = NameIndex(fabric.topology()).GetSwitch(switch_name_);
     const nlohmann::json view = fabric.SendRequest(id, {{"command", "inspect"}});
-    PrintRows(table_name_, kTables.at(table_name_)(fabric.topology(), id, view), is_json_);
+    PrintRows(table_name_, kTables.at(table_name_)(fabric, id, view), is_json_);
   }
 
   std::string table_name_;

@@ -14,9 +14,8 @@ OrderedJson DescribeSwitch(const Fabric& fabric, SwitchId id) {
   size_t up_link_count = 0;
   for (const LinkCounters& link : counters.links) up_link_count += link.is_up.Get();
   OrderedJson link_problems = OrderedJson::array();
-  for (size_t port = 0; port < node.links.size(); ++port) {
-    const Topology& topology = fabric.topology();
-    const std::string& neighbor = topology.switches[GetNeighbor(topology, id, port)].name;
+  for (size_t port = 0; port < fabric.GetSharedState(id).port_count(); ++port) {
+    const std::string neighbor = fabric.GetNeighborName(id, port);
     const std::string problem = DescribeLinkRefusal(counters, port, neighbor);
     if (!problem.empty()) link_problems.push_back({{"neighbor", neighbor}, {"problem", problem}});
   }

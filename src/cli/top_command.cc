@@ -1,3 +1,4 @@
+#include <map>
 #include <thread>
 
 #include "base/system_time.h"
@@ -10,12 +11,9 @@ namespace {
 
 constexpr std::string_view kClearScreen = "\x1b[H\x1b[2J";
 
-struct LinkSample {
+struct LinkSample : LinkEndSnapshot {
   SwitchId id;
-  PortIndex port;
   TimePoint time;
-  WireCounters wire;
-  LinkCounters link;
 };
 
 struct HostSample {
@@ -24,24 +22,25 @@ struct HostSample {
   HostPortCounters port;
 };
 
+// By switch, and by its neighbor or host port.
+template <typename Sample>
+using SampleMap = std::map<std::pair<SwitchId, size_t>, Sample>;
+
 struct FabricSample {
-  std::vector<LinkSample> links;
-  std::vector<HostSample> hosts;
+  SampleMap<LinkSample> links;
+  SampleMap<HostSample> hosts;
 };
 
 FabricSample SampleFabric(const Fabric& fabric) {
   FabricSample sample;
   for (const SwitchId id : fabric.local_switches()) {
-    const SharedState state = fabric.GetSharedState(id);
     const SwitchCounters counters = fabric.ReadCounters(id);
     const TimePoint time = GetMonotonicTime();
-    for (size_t port = 0; port < state.port_count(); ++port) {
-      sample.links.push_back({id, static_cast<PortIndex>(port), time, state.GetWireCounters(port),
-                              counters.links[port]});
+    for (const LinkEndSnapshot& end : fabric.ReadLinkEnds(id)) {
+      sample.links[{id, end.neighbor}] = {end, id, time};
     }
     for (size_t port = 0; port < fabric.topology().switches[id].host_ports.size(); ++port) {
-      sample.hosts.push_back(
-          {{id, static_cast<HostPortIndex>(port)}, time, counters.host_ports[port]});
+      sample.hosts[{id, port}] = {{id, static_cast<HostPortIndex>(port)}, time, counters.host_ports[port]};
     }
   }
   return sample;
@@ -68,11 +67,11 @@ OrderedJson DescribeInterval(const Fabric& fabric, const HostSample& first,
 OrderedJson DescribeInterval(const Fabric& fabric, const LinkSample& first,
                              const LinkSample& last) {
   const Topology& topology = fabric.topology();
-  const double rate_bps = fabric.GetSharedState(last.id).GetWireControl(last.port).rate_bps.Get();
+  const double rate_bps = last.control.rate_bps.Get();
   const double tx_bps = 8.0 * (last.wire.tx_bytes.Get() - first.wire.tx_bytes.Get()) /
                         ToSeconds(last.time - first.time);
   return {{"from", topology.switches[last.id].name},
-          {"to", topology.switches[GetNeighbor(topology, last.id, last.port)].name},
+          {"to", topology.switches[last.neighbor].name},
           {"load_fraction", tx_bps / rate_bps},
           {"tx_bps", tx_bps},
           {"rate_bps", rate_bps},
@@ -85,12 +84,12 @@ OrderedJson DescribeInterval(const Fabric& fabric, const LinkSample& first,
 }
 
 template <typename Sample>
-OrderedJson ListBusiest(const Fabric& fabric, const std::vector<Sample>& first,
-                        const std::vector<Sample>& last, size_t row_count) {
+OrderedJson ListBusiest(const Fabric& fabric, const SampleMap<Sample>& first,
+                        const SampleMap<Sample>& last, size_t row_count) {
   std::vector<OrderedJson> rows;
   rows.reserve(last.size());
-  for (size_t index = 0; index < last.size(); ++index) {
-    rows.push_back(DescribeInterval(fabric, first[index], last[index]));
+  for (const auto& [key, sample] : last) {
+    if (first.contains(key)) rows.push_back(DescribeInterval(fabric, first.at(key), sample));
   }
   std::stable_sort(rows.begin(), rows.end(), [](const auto& left, const auto& right) {
     return left["load_fraction"] > right["load_fraction"];

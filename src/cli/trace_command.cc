@@ -63,19 +63,22 @@ OrderedJson TraceFlow(const Fabric& fabric, SwitchId id, RackId rack, uint32_t f
                       {"reason", "source route"},
                       {"distance", source_route.size() + 1},
                       {"candidates",
-                       SelectCandidate(ListNextHops(topology, id, answer.at("route")), next_hop)}});
+                       SelectCandidate(ListNextHops(fabric, id, answer.at("route")), next_hop)}});
       id = *next_id;
       continue;
     }
     answer.at("source_route").get_to(source_route);
     if (answer.at("port").is_null()) return finish("no_route");
-    const SwitchId next_id = GetNeighbor(topology, id, answer.at("port"));
+    const std::optional<SwitchId> next_id = fabric.FindNeighbor(id, answer.at("port"));
+    if (!next_id) {
+      throw OperationError(topology.switches[id].name + " sends the flow to a switch that `suvi apply` is removing");
+    }
     hops.push_back({{"switch", topology.switches[id].name},
-                    {"next_hop", topology.switches[next_id].name},
+                    {"next_hop", topology.switches[*next_id].name},
                     {"reason", answer.at("reason")},
                     {"distance", answer.at("route").at("distance")},
-                    {"candidates", ListNextHops(topology, id, answer.at("route"))}});
-    id = next_id;
+                    {"candidates", ListNextHops(fabric, id, answer.at("route"))}});
+    id = *next_id;
   }
 }
 

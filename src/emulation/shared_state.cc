@@ -1,13 +1,14 @@
 #include "emulation/shared_state.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "base/errors.h"
 
 namespace suvi {
 namespace {
 
-constexpr uint64_t kLayoutVersion = 0x06'69'76'75'73;  // "suvi", then 6.
+constexpr uint64_t kLayoutVersion = 0x07'69'76'75'73;  // "suvi", then 7.
 constexpr const char* kLayoutError = "the switch's state file has another layout version or size";
 
 // Whether the low byte of the event's subject is a PortIndex.
@@ -56,6 +57,11 @@ size_t SharedState::GetRequiredSize(const SwitchConfig& config) const {
 
 void SharedState::Reconfigure(const SwitchConfig& config) const {
   if (size_ < GetRequiredSize(config)) throw OperationError(kLayoutError);
+  Counter& generation = header_->port_generation;
+  if (generation.Get() % 2 == 0 && HasPorts(config)) return;
+  generation.Set(generation.Get() | 1);
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  const std::vector<PortState> removed_links = CopyRemovedLinks(config);
   std::array<PortIndex, UINT8_MAX + 1> new_ports;
   new_ports.fill(kRemovedPort);
   // Empty for the ports that stay as they are.
@@ -63,7 +69,7 @@ void SharedState::Reconfigure(const SwitchConfig& config) const {
   const bool has_more_racks = config.addresses.rack_count() > header_->rack_count;
   for (size_t port = 0; port < config.ports.size(); ++port) {
     const PortConfig& link = config.ports[port];
-    const std::optional<PortIndex> previous_port = FindPort(link.neighbor_label);
+    const std::optional<PortIndex> previous_port = FindLink(link.neighbor_label, kMaxLinksPerSwitch);
     if (!previous_port) {
       sources[port].emplace(PortState());
       continue;
@@ -80,19 +86,81 @@ void SharedState::Reconfigure(const SwitchConfig& config) const {
   for (size_t port = 0; port < sources.size(); ++port) {
     if (sources[port]) WritePort(port, config.ports[port], *sources[port]);
   }
-  for (size_t port = sources.size(); port < header_->port_count; ++port)
-    counters().links[port] = {};
   header_->port_count = config.ports.size();
+  ForgetRemovedLinks();
+  for (size_t port = sources.size(); const PortState& removed : removed_links) {
+    if (port == kMaxLinksPerSwitch) break;
+    const ConfiguredLink& link = removed.link;
+    WritePort(port++, {.neighbor_label = link.neighbor_label, .rate = link.rate, .delay = link.delay}, removed);
+  }
   for (Event& event : counters().events.entries()) {
     if (HasPortSubject(event.kind))
       event.subject = (event.subject & ~0xffU) | new_ports[event.subject & 0xff];
   }
   for (LinkMismatch& mismatch : counters().mismatches.entries())
     mismatch.port = new_ports[mismatch.port];
+  generation.Add();
+}
+
+void SharedState::ForgetRemovedLinks() const {
+  for (size_t port = header_->port_count; port < kMaxLinksPerSwitch; ++port) {
+    if (!header_->links[port].is_valid.Get()) continue;
+    counters().links[port] = {};
+    header_->links[port].is_valid.Set(false);
+  }
+}
+
+void SharedState::AccessPorts(const std::function<void()>& access) const {
+  // Reconfigure takes microseconds, unless its process has died or is paused.
+  constexpr int kMaxAttemptCount = 500;
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    if (const uint64_t generation = header_->port_generation.Get(); generation % 2 == 0) {
+      access();
+      std::atomic_thread_fence(std::memory_order_seq_cst);
+      if (header_->port_generation.Get() == generation) return;
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  access();
+}
+
+bool SharedState::HasPorts(const SwitchConfig& config) const {
+  const auto is_same_link = [](const ConfiguredLink& link, const PortConfig& port) {
+    return link.neighbor_label == port.neighbor_label && link.rate == port.rate && link.delay == port.delay;
+  };
+  return config.addresses.rack_count() <= header_->rack_count &&
+         std::ranges::equal(std::span(header_->links).first(header_->port_count), config.ports, is_same_link);
+}
+
+std::vector<SharedState::PortState> SharedState::CopyRemovedLinks(const SwitchConfig& config) const {
+  std::vector<PortState> links;
+  for (size_t port = 0; port < kMaxLinksPerSwitch; ++port) {
+    const ConfiguredLink& link = header_->links[port];
+    if (!link.is_valid.Get() ||
+        std::ranges::count(config.ports, link.neighbor_label, &PortConfig::neighbor_label) > 0) {
+      continue;
+    }
+    PortState& removed = links.emplace_back(CopyPort(port));
+    // An unused port may have no memory for it.
+    removed.traffic.clear();
+    removed.control.is_drained.SetLeaseEnd({});
+    LinkCounters& gauges = removed.link_counters;
+    gauges.is_up = gauges.is_degraded = gauges.queue_bytes = gauges.mismatch_number = {};
+  }
+  return links;
+}
+
+std::optional<SwitchLabel> SharedState::FindNeighbor(size_t port) const {
+  if (port >= header_->port_count || !header_->links[port].is_valid.Get()) return std::nullopt;
+  return header_->links[port].neighbor_label;
 }
 
 std::optional<PortIndex> SharedState::FindPort(SwitchLabel neighbor) const {
-  for (size_t port = 0; port < header_->port_count; ++port) {
+  return FindLink(neighbor, header_->port_count);
+}
+
+std::optional<PortIndex> SharedState::FindLink(SwitchLabel neighbor, size_t end) const {
+  for (size_t port = 0; port < end; ++port) {
     const ConfiguredLink& link = header_->links[port];
     if (link.is_valid.Get() && link.neighbor_label == neighbor) return port;
   }
@@ -100,7 +168,7 @@ std::optional<PortIndex> SharedState::FindPort(SwitchLabel neighbor) const {
 }
 
 SharedState::PortState SharedState::CopyPort(PortIndex port) const {
-  const std::span<RackTraffic> traffic = GetRackTraffic(port);
+  const std::span<RackTraffic> traffic = port < header_->max_port_count ? GetRackTraffic(port) : std::span<RackTraffic>();
   return {header_->links[port],
           GetWireControl(port),
           GetWireCounters(port),
@@ -114,12 +182,16 @@ void SharedState::WritePort(PortIndex port, const PortConfig& link,
   ConfiguredLink& configured = header_->links[port];
   configured.is_valid.Set(false);
   WireControl control = previous.control;
-  if (link.rate != previous.link.rate) control.rate_bps.Set(link.rate.bits_per_second());
-  if (link.delay != previous.link.delay) control.delay_ns.Set(link.delay.count());
+  if (control.rate_bps.Get() == previous.link.rate.bits_per_second()) {
+    control.rate_bps.Set(link.rate.bits_per_second());
+  }
+  if (control.delay_ns.Get() == previous.link.delay.count()) {
+    control.delay_ns.Set(link.delay.count());
+  }
   GetWireControl(port) = control;
   GetWireCounters(port) = previous.wire_counters;
   counters().links[port] = previous.link_counters;
-  const std::span<RackTraffic> traffic = GetRackTraffic(port);
+  const std::span<RackTraffic> traffic = port < header_->max_port_count ? GetRackTraffic(port) : std::span<RackTraffic>();
   std::fill(std::ranges::copy(previous.traffic, traffic.begin()).out, traffic.end(), RackTraffic());
   configured = {{}, link.neighbor_label, link.rate, link.delay};
   configured.is_valid.Set(true);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <optional>
 
 #include "base/switch_counters.h"
@@ -121,12 +122,18 @@ class SharedState {
   // an earlier topology stays within it.
   [[nodiscard]] size_t GetRequiredSize(const SwitchConfig& config) const;
   // Moves each link's counters, faults and drain to its port in `config`. A rate or delay that a
-  // fault has set stays, unless the configured one changes. The switch must not run meanwhile.
+  // fault has set stays. A link that `config` lacks moves to an unused port, from which a later call
+  // restores it. The switch must not run meanwhile.
   void Reconfigure(const SwitchConfig& config) const;
+  // Makes each link that Reconfigure has removed a new one if it returns.
+  void ForgetRemovedLinks() const;
+  // Calls `access` again if a Reconfigure has changed the ports meanwhile.
+  void AccessPorts(const std::function<void()>& access) const;
 
   // The port of the link to `neighbor`. While a change of topology is being applied, it can differ
   // from the one in the stored topology.
   [[nodiscard]] std::optional<PortIndex> FindPort(SwitchLabel neighbor) const;
+  [[nodiscard]] std::optional<SwitchLabel> FindNeighbor(size_t port) const;
   [[nodiscard]] size_t port_count() const { return header_->port_count; }
   [[nodiscard]] SwitchCounters& counters() const { return header_->counters; }
   [[nodiscard]] ProcessCommits& process_commits() const { return header_->process_commits; }
@@ -161,6 +168,8 @@ class SharedState {
     // The largest counts that the switch has had.
     uint32_t max_port_count;
     uint32_t rack_count;
+    // Odd while Reconfigure changes the ports.
+    Counter port_generation;
     std::array<ConfiguredLink, kMaxLinksPerSwitch> links;
     Drain is_drained;
     std::array<WireControl, kMaxLinksPerSwitch> wire_controls;
@@ -173,6 +182,10 @@ class SharedState {
 
   static size_t GetSize(size_t port_count, size_t rack_count);
 
+  // Searches the ports below `end`.
+  [[nodiscard]] std::optional<PortIndex> FindLink(SwitchLabel neighbor, size_t end) const;
+  [[nodiscard]] bool HasPorts(const SwitchConfig& config) const;
+  [[nodiscard]] std::vector<PortState> CopyRemovedLinks(const SwitchConfig& config) const;
   [[nodiscard]] PortState CopyPort(PortIndex port) const;
   void WritePort(PortIndex port, const PortConfig& link, const PortState& previous) const;
 

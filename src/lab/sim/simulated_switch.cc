@@ -89,6 +89,7 @@ void SimulatedSwitch::Reconfigure(TimePoint now, SwitchConfig config) {
   while (!inbox_.empty()) PopTrain();
   config_ = std::move(config);
   shared_state_.Reconfigure(config_);
+  shared_state_.ForgetRemovedLinks();
   ResetHostPorts(config_.host_ports.size());
   host_ports_.resize(config_.host_ports.size());
   CreateCore(now, state);

@@ -141,6 +141,32 @@ SharedState Fabric::GetSharedState(SwitchId id) const {
   return SharedState(state_maps_[id].value().bytes());
 }
 
+std::optional<SwitchId> Fabric::FindNeighbor(SwitchId id, size_t port) const {
+  const std::optional<SwitchLabel> label = GetSharedState(id).FindNeighbor(port);
+  return label ? labels_.FindSwitch(*label) : std::nullopt;
+}
+
+std::string Fabric::GetNeighborName(SwitchId id, size_t port) const {
+  const std::optional<SwitchId> neighbor = FindNeighbor(id, port);
+  return neighbor ? topology_.switches[*neighbor].name : "(removed)";
+}
+
+std::vector<LinkEndSnapshot> Fabric::ReadLinkEnds(SwitchId id) const {
+  const SharedState state = GetSharedState(id);
+  std::vector<LinkEndSnapshot> ends;
+  state.AccessPorts([&] {
+    ends.clear();
+    const SwitchCounters counters = ReadCounters(id);
+    for (size_t index = 0; index < topology_.switches[id].links.size(); ++index) {
+      const SwitchId neighbor = GetNeighbor(topology_, id, index);
+      const std::optional<PortIndex> port = FindPort(id, neighbor);
+      if (!port) continue;
+      ends.push_back({neighbor, state.GetWireControl(*port), state.GetWireCounters(*port), counters.links[*port]});
+    }
+  });
+  return ends;
+}
+
 SwitchCounters Fabric::ReadCounters(SwitchId id) const {
   const SwitchCounters& live_counters = GetSharedState(id).counters();
   SwitchCounters counters = live_counters;

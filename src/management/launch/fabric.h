@@ -27,6 +27,13 @@ struct LoggedAction {
   double value = 0;
 };
 
+struct LinkEndSnapshot {
+  SwitchId neighbor = 0;
+  WireControl control;
+  WireCounters wire;
+  LinkCounters link;
+};
+
 // For a dead switch. Before its next start, the gauges would show the new process as ready.
 void ClearGauges(SwitchCounters& counters);
 
@@ -71,6 +78,12 @@ class Fabric {
   [[nodiscard]] std::optional<PortIndex> FindPort(SwitchId id, SwitchId neighbor) const {
     return GetSharedState(id).FindPort(labels_.GetLabel(neighbor));
   }
+  // The neighbor that `id` now has at `port`; nothing if `suvi apply` has removed that switch.
+  [[nodiscard]] std::optional<SwitchId> FindNeighbor(SwitchId id, size_t port) const;
+  // Its name, or "(removed)".
+  [[nodiscard]] std::string GetNeighborName(SwitchId id, size_t port) const;
+  // Those of the topology's links that the switch already has. A dead switch's gauges are zero.
+  [[nodiscard]] std::vector<LinkEndSnapshot> ReadLinkEnds(SwitchId id) const;
   // A snapshot of the counters. A dead switch's gauges are zero, but its packets stay in custody.
   [[nodiscard]] SwitchCounters ReadCounters(SwitchId id) const;
   [[nodiscard]] SwitchProcess GetProcess(SwitchId id) const;

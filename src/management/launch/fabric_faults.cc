@@ -47,12 +47,15 @@ std::optional<TimePoint> Fabric::ApplyFault(const Fault& fault) const {
 
 void Fabric::ApplyLinkEndFault(const Fault& fault, bool is_target_end) const {
   const SwitchId id = is_target_end ? fault.target : fault.peer;
-  const std::optional<PortIndex> port = FindPort(id, is_target_end ? fault.peer : fault.target);
+  std::optional<PortIndex> port;
+  GetSharedState(id).AccessPorts([&] {
+    port = FindPort(id, is_target_end ? fault.peer : fault.target);
+    if (port) ApplyLinkFault(fault, is_target_end, GetSharedState(id).GetWireControl(*port));
+  });
   if (!port) {
     throw OperationError(fmt::format("{} does not have that link while `suvi apply` is unfinished",
                                      topology_.switches[id].name));
   }
-  ApplyLinkFault(fault, is_target_end, GetSharedState(id).GetWireControl(*port));
 }
 
 void Fabric::StopSwitches(std::span<const Fault> faults,

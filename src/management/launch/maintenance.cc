@@ -218,7 +218,15 @@ void DrainTraffic(Transaction& transaction, const DrainTarget& target) {
 
 void UndrainTraffic(const Fabric& fabric, const DrainTarget& target) {
   ChangeDrain(fabric, target, [&] {
-    for (Drain* drain : ListDrains(fabric, target)) drain->Set(false);
+    if (!target.peer) return fabric.GetSharedState(target.id).is_drained().Set(false);
+    for (const auto& end : {std::pair(target.id, *target.peer), {*target.peer, target.id}}) {
+      if (!fabric.IsLocal(end.first)) continue;
+      const SharedState state = fabric.GetSharedState(end.first);
+      state.AccessPorts([&] {
+        const std::optional<PortIndex> port = fabric.FindPort(end.first, end.second);
+        if (port) state.GetWireControl(*port).is_drained.Set(false);
+      });
+    }
   });
   // The routes must converge before a script's next drain.
   std::this_thread::sleep_for(GetSettleTime(fabric, ListLinks(fabric.topology(), target)));

@@ -85,11 +85,8 @@ void VisitSwitchMetrics(const Fabric& fabric, SwitchId id, const SwitchCounters&
 }
 
 template <typename Visitor>
-void VisitLinkMetrics(SharedState state, const SwitchCounters& counters, PortIndex port,
-                      Visitor visit) {
-  const WireControl& control = state.GetWireControl(port);
-  const WireCounters& wire = state.GetWireCounters(port);
-  const LinkCounters& link = counters.links[port];
+void VisitLinkMetrics(const LinkEndSnapshot& end, Visitor visit) {
+  const auto& [neighbor, control, wire, link] = end;
   visit("rate_bps", kGauge, control.rate_bps.Get(), "Emulated rate");
   visit("delay_s", kGauge, ToSeconds(Duration(control.delay_ns.Get())), "Emulated delay");
   visit("loss_fraction", kGauge, control.loss_fraction.Get(), "Emulated loss");
@@ -209,10 +206,9 @@ Json CollectStats(const Fabric& fabric) {
     });
     switches.push_back({{"name", node.name}});
     VisitSwitchMetrics(fabric, id, counters, MakeFieldWriter(switches.back()));
-    for (size_t port = 0; port < node.links.size(); ++port) {
-      const std::string& neighbor = topology.switches[GetNeighbor(topology, id, port)].name;
-      links.push_back({{"from", node.name}, {"to", neighbor}});
-      VisitLinkMetrics(fabric.GetSharedState(id), counters, port, MakeFieldWriter(links.back()));
+    for (const LinkEndSnapshot& end : fabric.ReadLinkEnds(id)) {
+      links.push_back({{"from", node.name}, {"to", topology.switches[end.neighbor].name}});
+      VisitLinkMetrics(end, MakeFieldWriter(links.back()));
     }
     for (size_t port = 0; port < node.host_ports.size(); ++port) {
       const HostIndex host =
@@ -242,10 +238,9 @@ std::string FormatPrometheusMetrics(const Fabric& fabric) {
     const SwitchCounters counters = fabric.ReadCounters(id);
     const std::string name = quote_name(id);
     VisitSwitchMetrics(fabric, id, counters, switch_families.MakeVisitor("switch=" + name));
-    for (size_t port = 0; port < topology.switches[id].links.size(); ++port) {
-      const std::string neighbor = quote_name(GetNeighbor(topology, id, port));
-      VisitLinkMetrics(fabric.GetSharedState(id), counters, port,
-                       link_families.MakeVisitor(fmt::format("from={},to={}", name, neighbor)));
+    for (const LinkEndSnapshot& end : fabric.ReadLinkEnds(id)) {
+      const std::string neighbor = quote_name(end.neighbor);
+      VisitLinkMetrics(end, link_families.MakeVisitor(fmt::format("from={},to={}", name, neighbor)));
     }
     for (size_t port = 0; port < topology.switches[id].host_ports.size(); ++port) {
       const HostIndex host =

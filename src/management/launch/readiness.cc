@@ -76,11 +76,13 @@ std::string FindReadinessProblem(const Fabric& fabric, SwitchId id) {
   const SwitchCounters& counters = fabric.GetSharedState(id).counters();
   std::vector<std::string> neighbors;
   std::string cause;
-  for (size_t port = 0; port < topology.switches[id].links.size(); ++port) {
-    if (counters.links[port].is_up.Get() != 0) continue;
-    const TopologySwitch& neighbor = topology.switches[GetNeighbor(topology, id, port)];
+  for (size_t index = 0; index < topology.switches[id].links.size(); ++index) {
+    const SwitchId neighbor_id = GetNeighbor(topology, id, index);
+    const std::optional<PortIndex> port = fabric.FindPort(id, neighbor_id);
+    if (port && counters.links[*port].is_up.Get() != 0) continue;
+    const TopologySwitch& neighbor = topology.switches[neighbor_id];
     neighbors.push_back(fmt::format("{} ({})", neighbor.name, FormatEndpoint(neighbor.endpoint)));
-    if (cause.empty()) cause = DescribeLinkRefusal(counters, port, neighbor.name);
+    if (port && cause.empty()) cause = DescribeLinkRefusal(counters, *port, neighbor.name);
   }
   if (!neighbors.empty()) {
     return fmt::format("has no link to {}{}{}", fmt::join(neighbors, ", "),

@@ -214,6 +214,7 @@ void Rollout::Run(const ProgressHandler& on_progress) {
     ReconcileHostNamespaces(fabric());
   }
   if (undone_ != nullptr) WaitForRestoredLinks();
+  for (const SwitchId id : fabric().local_switches()) fabric().GetSharedState(id).ForgetRemovedLinks();
 }
 
 const SwitchConfig* Rollout::FindNextConfig(const SwitchConfig& running) const {

@@ -20,7 +20,7 @@ TEST(SharedStateTest, CountersAndFaultsFollowTheirLinks) {
   const SharedState state = SharedState::Initialize(memory.bytes(), config);
   state.counters().accepted.Set(7);
   for (PortIndex port = 0; port < 3; ++port) {
-    state.GetWireControl(port).rate_bps.Set(1e6);
+    if (port < 2) state.GetWireControl(port).rate_bps.Set(1e6);
     state.GetWireControl(port).is_drained.Set(true);
     state.GetWireCounters(port).tx_bytes.Set(10 + port);
     state.GetRackTraffic(port)[1].bytes.Set(20 + port);
@@ -46,6 +46,20 @@ TEST(SharedStateTest, CountersAndFaultsFollowTheirLinks) {
     EXPECT_EQ(state.counters().events.Find(0)->subject, SharedState::kRemovedPort);
     EXPECT_EQ(state.counters().events.Find(2)->subject, 1);
   }
+}
+
+TEST(SharedStateTest, AccessThatOverlapsAChangeOfPortsIsRepeated) {
+  SwitchConfig config = MakeTestConfig();
+  config.ports = {MakePort(5000), MakePort(5001)};
+  const MemoryMap memory = MemoryMap::CreateAnonymous(SharedState::GetMaxSize());
+  const SharedState state = SharedState::Initialize(memory.bytes(), config);
+  config.ports = {MakePort(5001)};
+  state.AccessPorts([&] {
+    WireControl& control = state.GetWireControl(state.FindPort(5001).value());
+    state.Reconfigure(config);
+    control.is_outgoing_cut.Set(true);
+  });
+  EXPECT_TRUE(state.GetWireControl(0).is_outgoing_cut.Get());
 }
 
 TEST(SharedStateTest, RefusesAConfigurationThatDoesNotFit) {

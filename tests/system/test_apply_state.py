@@ -1,0 +1,55 @@
+"""The state of links and prefixes while `suvi apply` runs, and after its rollback."""
+
+from collections.abc import Callable
+
+from graph_fabric import (LINKS, SWITCHES, apply_graph, delay_successor, read_pid, spawn_apply,
+                          start_installed_graph)
+from harness import Fabric, wait_until
+from installation import restore_switch_program
+
+MakeFabric = Callable[[], Fabric]
+
+
+def test_rollback_restores_drains_faults_and_counters(make_fabric: MakeFabric) -> None:
+    fabric, suvi = start_installed_graph(make_fabric())
+    fabric.run("drain", "tor-1:agg-1")
+    fabric.run("fault", "set-loss", "tor-1:agg-1", "1%")
+    fabric.run("fault", "set-rate", "tor-1:agg-0", "5Mbit")
+    fabric.run("fault", "set-delay", "tor-1:agg-0", "1ms")
+    before = fabric.query("stats")["links"]
+    pid_path = delay_successor(suvi)
+    links = [{"link": link, "rate": "20Mbit", "delay": "200us"} for link in LINKS[:-1]]
+    with spawn_apply(fabric, links=links) as process:
+        read_pid(pid_path)
+        process.terminate()
+        assert "previous topology again" in process.communicate()[0]
+    for previous, link in zip(before, fabric.query("stats")["links"], strict=True):
+        for field in ("to", "drained", "loss_fraction", "rate_bps", "delay_s"):
+            assert link[field] == previous[field]
+        assert link["tx_bytes"] > previous["tx_bytes"]
+
+    # After a finished removal, the link is a new one.
+    restore_switch_program(suvi)
+    apply_graph(fabric, links=LINKS[:-1])
+    apply_graph(fabric)
+    assert not fabric.get_link("tor-1", "agg-1")["drained"]
+
+
+def test_commands_name_the_right_links_during_apply(make_fabric: MakeFabric) -> None:
+    links = [{"link": link, "rate": f"1{link[-1]}Mbit"} for link in LINKS]
+    fabric, suvi = start_installed_graph(make_fabric(), links=links)
+    pid_path = delay_successor(suvi)
+    with spawn_apply(fabric, switches={name: SWITCHES[name] for name in SWITCHES if name != "agg-0"},
+                     links=links[1::2]) as process:
+        try:
+            read_pid(pid_path)
+            # tor-0 still has agg-0 at its first port.
+            assert fabric.get_link("tor-0", "agg-1")["rate_bps"] == 11e6
+            assert {row["rate_bps"] for row in fabric.query("top", "--interval=10ms")["links"]
+                    } == {11e6}
+            assert [(row["neighbor"], row["port"]) for row in
+                    fabric.query("show", "neighbors", "tor-0")["neighbors"]] == [("agg-1", 1)]
+            wait_until(lambda: fabric.run("health", expected_status=None).returncode == 0)
+            wait_until(lambda: "reached" in fabric.run("trace", 0, 1, expected_status=None).stdout)
+        finally:
+            process.terminate()
