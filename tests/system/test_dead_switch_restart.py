@@ -1,5 +1,6 @@
 """Neither a waiting command nor a full file system keeps a dead switch from starting."""
 
+import json
 import os
 import resource
 import signal
@@ -66,6 +67,19 @@ exec "$0.real" "$@"
             assert_respawn(fabric, owner_pid)
         finally:
             process.kill()
+
+
+def test_supervisor_outlasts_a_setting_of_a_later_release(supervised_fabric: Fabric) -> None:
+    fabric = supervised_fabric
+    directory, pid = Path(fabric.query("status")["directory"]), fabric.get_switch("tor-0")["pid"]
+    manifest = json.loads((directory / "fabric.manifest").read_text())
+    topology = json.loads(manifest["topology"])
+    topology["settings"]["later_setting"] = "1"
+    (directory / "new").write_text(json.dumps(manifest | {"topology": json.dumps(topology)}))
+    (directory / "new").rename(directory / "fabric.manifest")
+    os.kill(pid, signal.SIGKILL)
+    log_path = directory / "actions.jsonl"
+    wait_until(lambda: log_path.exists() and "respawn" in log_path.read_text())
 
 
 def forbid_file_growth() -> None:

@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "base/text_file.h"
 #include "base/version.h"
+#include "core/config/settings_table.h"
 #include "core/config/values.h"
 #include "daemon/control/switch_config_json.h"
 #include "management/client/control_client.h"
@@ -40,6 +41,20 @@ void WriteManifest(const fs::path& directory, const Topology& topology,
   const fs::path temporary_path = directory / "fabric.partial";
   WriteTextFile(temporary_path, manifest.dump());
   fs::rename(temporary_path, directory / kManifestFileName);
+}
+
+std::string RemoveUnknownSettings(const std::string& topology_json) {
+  nlohmann::json topology = nlohmann::json::parse(topology_json);
+  const nlohmann::json stored_settings = topology.at("settings");
+  for (const auto& [key, value] : stored_settings.items()) {
+    try {
+      Settings settings;
+      ApplySetting(settings, key, value.get<std::string>());
+    } catch (const InputError&) {
+      topology["settings"].erase(key);
+    }
+  }
+  return topology.dump();
 }
 
 }  // namespace
@@ -83,10 +98,12 @@ Fabric Fabric::Open(const fs::path& run_directory) {
   return ReadManifest(*directory);
 }
 
-Fabric Fabric::ReadManifest(const fs::path& directory) {
+Fabric Fabric::ReadManifest(const fs::path& directory, bool skips_unknown_settings) {
   const fs::file_time_type time = fs::last_write_time(directory / kManifestFileName);
   const auto manifest = nlohmann::json::parse(ReadTextFile(directory / kManifestFileName));
-  Fabric fabric(directory, ParseTopologyJson(manifest.at("topology").get<std::string>()),
+  std::string topology = manifest.at("topology");
+  if (skips_unknown_settings) topology = RemoveUnknownSettings(topology);
+  Fabric fabric(directory, ParseTopologyJson(topology),
                 manifest.at("switches"), manifest.at("cpus"));
   fabric.manifest_time_ = time;
   return fabric;
@@ -130,6 +147,11 @@ Topology Fabric::ReadAppliedFile() const {
   const auto manifest = nlohmann::json::parse(ReadTextFile(directory_ / kManifestFileName));
   return ParseTopologyJson(
       manifest.value("applied_file", manifest.at("topology").get<std::string>()));
+}
+
+void Fabric::Reopen() {
+  manifest_time_ = fs::last_write_time(directory_ / kManifestFileName);
+  *this = ReadManifest(directory_, /*skips_unknown_settings=*/true);
 }
 
 bool Fabric::IsOutdated() const {

@@ -58,6 +58,9 @@ class Fabric {
                                      std::span<const SwitchConfig> local_configs) const;
   // Returns the `file` of the last StoreTopology, or else topology().
   [[nodiscard]] Topology ReadAppliedFile() const;
+  // For a supervisor, which outlasts upgrades: opens the current topology without the settings that
+  // this release does not know. If it throws, the handle is unchanged, but no longer outdated.
+  void Reopen();
   // Whether the fabric has got another topology since this handle was opened.
   [[nodiscard]] bool IsOutdated() const;
 
@@ -135,7 +138,7 @@ class Fabric {
   Fabric(std::filesystem::path directory, Topology topology, std::vector<SwitchId> local_switches,
          const std::vector<std::vector<int>>& cpus);
 
-  static Fabric ReadManifest(const std::filesystem::path& directory);
+  static Fabric ReadManifest(const std::filesystem::path& directory, bool skips_unknown_settings = false);
 
   // The processors that `suvi up` was allowed to use.
   [[nodiscard]] std::vector<int> ListCpus() const;

@@ -202,8 +202,8 @@ void SuperviseFabric(Fabric fabric, const fs::path& run_directory,
   std::optional<Supervisor> supervisor(std::in_place, fabric, lock);
   while (!lock.IsDirectoryRemoved() && !should_stop()) {
     if (fabric.IsOutdated()) {
-      lock.Acquire();
-      if (!lock.IsDirectoryRemoved()) fabric = Fabric::Open(run_directory);
+      lock.AcquireShared();
+      if (!lock.IsDirectoryRemoved()) ReopenFabric(fabric);
       lock.Release();
       supervisor.emplace(fabric, lock);
     }

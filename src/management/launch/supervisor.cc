@@ -38,6 +38,13 @@ void PrintWarningUnlessBlocked(const std::string& message) {
 
 }  // namespace
 
+void ReopenFabric(Fabric& fabric) try {
+  fabric.Reopen();
+} catch (const std::exception& error) {
+  PrintWarningUnlessBlocked(fmt::format(
+      "cannot read the applied topology, so its new switches are not supervised: {}", error.what()));
+}
+
 Supervisor::Supervisor(const Fabric& fabric, const DirectoryLock& lock)
     : fabric_(fabric), lock_(lock), records_(fabric.topology().switches.size()) {}
 

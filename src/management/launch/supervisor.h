@@ -8,6 +8,9 @@
 
 namespace suvi {
 
+// Follows `suvi apply`. If the new topology cannot be read, it warns and keeps the previous one.
+void ReopenFabric(Fabric& fabric);
+
 class Supervisor {
  public:
   // The names of its entries in the action log.
