@@ -4,6 +4,7 @@
 
 #include "base/counter.h"
 #include "base/ids.h"
+#include "base/source_permits.h"
 #include "base/units.h"
 
 namespace suvi {
@@ -268,6 +269,9 @@ struct SwitchCounters {
   std::array<HostPortCounters, kMaxHostsPerRack> host_ports;
   SharedRing<Event, 1024> events;
   SharedRing<LinkMismatch, kMaxLinksPerSwitch + 1> mismatches;
+
+  // Tools write these, and the switch only reads them.
+  SourcePermits source_permits;
 };
 
 }  // namespace suvi

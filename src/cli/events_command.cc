@@ -15,9 +15,7 @@ using Timeline = std::multimap<TimePoint, OrderedJson>;
 
 OrderedJson DescribeEvent(const Fabric& fabric, SwitchId id, const Event& event) {
   const Topology& topology = fabric.topology();
-  const auto get_neighbor_name = [&](size_t port) {
-    return fabric.GetNeighborName(id, port);
-  };
+  const auto get_neighbor_name = [&](size_t port) { return fabric.GetNeighborName(id, port); };
   OrderedJson details = OrderedJson::object();
   switch (event.kind) {
     case EventKind::kLinkUp:

@@ -57,7 +57,9 @@ std::optional<OrderedJson> FindProblem(const Fabric& fabric, SwitchId id) {
   }
   const SwitchCounters& counters = fabric.GetSharedState(id).counters();
   const bool has_all_links =
-      std::ranges::count_if(fabric.ReadLinkEnds(id), [](const LinkEndSnapshot& end) { return end.link.is_up.Get() != 0; }) == std::ssize(node.links);
+      std::ranges::count_if(fabric.ReadLinkEnds(id), [](const LinkEndSnapshot& end) {
+        return end.link.is_up.Get() != 0;
+      }) == std::ssize(node.links);
   if (const TopologyMismatch mismatch = counters.topology_mismatch.Get();
       has_all_links && mismatch.rack_count != 0) {
     return describe("topology_mismatch", DescribeTopologyMismatch(fabric, mismatch));

@@ -6,8 +6,7 @@
 namespace suvi {
 
 // Converts the next hops of `route`, a RouteView from switch `id`, to rows that name the neighbors.
-inline OrderedJson ListNextHops(const Fabric& fabric, SwitchId id,
-                                const nlohmann::json& route) {
+inline OrderedJson ListNextHops(const Fabric& fabric, SwitchId id, const nlohmann::json& route) {
   OrderedJson rows = OrderedJson::array();
   for (const nlohmann::json& hop : route.at("next_hops")) {
     rows.push_back({{"next_hop", fabric.GetNeighborName(id, hop.at("port"))},

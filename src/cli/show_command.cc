@@ -60,8 +60,8 @@ OrderedJson ListQueues(const Fabric& fabric, SwitchId id, const nlohmann::json& 
     rows.push_back({{"queue", queue}, {"peer", peer}, {"packets", packets}, {"size_bytes", bytes}});
   };
   for (const nlohmann::json& neighbor : view.at("neighbors")) {
-    add_row("link", fabric.GetNeighborName(id, neighbor.at("port")),
-            neighbor.at("queue_packets"), neighbor.at("queue_bytes"));
+    add_row("link", fabric.GetNeighborName(id, neighbor.at("port")), neighbor.at("queue_packets"),
+            neighbor.at("queue_bytes"));
   }
   // A packet in custody is charged either to its host port or to the hold buffer.
   int64_t held_count = 0;

@@ -40,7 +40,8 @@ FabricSample SampleFabric(const Fabric& fabric) {
       sample.links[{id, end.neighbor}] = {end, id, time};
     }
     for (size_t port = 0; port < fabric.topology().switches[id].host_ports.size(); ++port) {
-      sample.hosts[{id, port}] = {{id, static_cast<HostPortIndex>(port)}, time, counters.host_ports[port]};
+      sample.hosts[{id, port}] = {
+          {id, static_cast<HostPortIndex>(port)}, time, counters.host_ports[port]};
     }
   }
   return sample;

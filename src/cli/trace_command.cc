@@ -71,7 +71,8 @@ OrderedJson TraceFlow(const Fabric& fabric, SwitchId id, RackId rack, uint32_t f
     if (answer.at("port").is_null()) return finish("no_route");
     const std::optional<SwitchId> next_id = fabric.FindNeighbor(id, answer.at("port"));
     if (!next_id) {
-      throw OperationError(topology.switches[id].name + " sends the flow to a switch that `suvi apply` is removing");
+      throw OperationError(topology.switches[id].name +
+                           " sends the flow to a switch that `suvi apply` is removing");
     }
     hops.push_back({{"switch", topology.switches[id].name},
                     {"next_hop", topology.switches[*next_id].name},

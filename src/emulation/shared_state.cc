@@ -69,7 +69,8 @@ void SharedState::Reconfigure(const SwitchConfig& config) const {
   const bool has_more_racks = config.addresses.rack_count() > header_->rack_count;
   for (size_t port = 0; port < config.ports.size(); ++port) {
     const PortConfig& link = config.ports[port];
-    const std::optional<PortIndex> previous_port = FindLink(link.neighbor_label, kMaxLinksPerSwitch);
+    const std::optional<PortIndex> previous_port =
+        FindLink(link.neighbor_label, kMaxLinksPerSwitch);
     if (!previous_port) {
       sources[port].emplace(PortState());
       continue;
@@ -91,7 +92,9 @@ void SharedState::Reconfigure(const SwitchConfig& config) const {
   for (size_t port = sources.size(); const PortState& removed : removed_links) {
     if (port == kMaxLinksPerSwitch) break;
     const ConfiguredLink& link = removed.link;
-    WritePort(port++, {.neighbor_label = link.neighbor_label, .rate = link.rate, .delay = link.delay}, removed);
+    WritePort(port++,
+              {.neighbor_label = link.neighbor_label, .rate = link.rate, .delay = link.delay},
+              removed);
   }
   for (Event& event : counters().events.entries()) {
     if (HasPortSubject(event.kind))
@@ -126,13 +129,16 @@ void SharedState::AccessPorts(const std::function<void()>& access) const {
 
 bool SharedState::HasPorts(const SwitchConfig& config) const {
   const auto is_same_link = [](const ConfiguredLink& link, const PortConfig& port) {
-    return link.neighbor_label == port.neighbor_label && link.rate == port.rate && link.delay == port.delay;
+    return link.neighbor_label == port.neighbor_label && link.rate == port.rate &&
+           link.delay == port.delay;
   };
   return config.addresses.rack_count() <= header_->rack_count &&
-         std::ranges::equal(std::span(header_->links).first(header_->port_count), config.ports, is_same_link);
+         std::ranges::equal(std::span(header_->links).first(header_->port_count), config.ports,
+                            is_same_link);
 }
 
-std::vector<SharedState::PortState> SharedState::CopyRemovedLinks(const SwitchConfig& config) const {
+std::vector<SharedState::PortState> SharedState::CopyRemovedLinks(
+    const SwitchConfig& config) const {
   std::vector<PortState> links;
   for (size_t port = 0; port < kMaxLinksPerSwitch; ++port) {
     const ConfiguredLink& link = header_->links[port];
@@ -168,7 +174,8 @@ std::optional<PortIndex> SharedState::FindLink(SwitchLabel neighbor, size_t end)
 }
 
 SharedState::PortState SharedState::CopyPort(PortIndex port) const {
-  const std::span<RackTraffic> traffic = port < header_->max_port_count ? GetRackTraffic(port) : std::span<RackTraffic>();
+  const std::span<RackTraffic> traffic =
+      port < header_->max_port_count ? GetRackTraffic(port) : std::span<RackTraffic>();
   return {header_->links[port],
           GetWireControl(port),
           GetWireCounters(port),
@@ -191,7 +198,8 @@ void SharedState::WritePort(PortIndex port, const PortConfig& link,
   GetWireControl(port) = control;
   GetWireCounters(port) = previous.wire_counters;
   counters().links[port] = previous.link_counters;
-  const std::span<RackTraffic> traffic = port < header_->max_port_count ? GetRackTraffic(port) : std::span<RackTraffic>();
+  const std::span<RackTraffic> traffic =
+      port < header_->max_port_count ? GetRackTraffic(port) : std::span<RackTraffic>();
   std::fill(std::ranges::copy(previous.traffic, traffic.begin()).out, traffic.end(), RackTraffic());
   configured = {{}, link.neighbor_label, link.rate, link.delay};
   configured.is_valid.Set(true);

@@ -122,8 +122,8 @@ class SharedState {
   // an earlier topology stays within it.
   [[nodiscard]] size_t GetRequiredSize(const SwitchConfig& config) const;
   // Moves each link's counters, faults and drain to its port in `config`. A rate or delay that a
-  // fault has set stays. A link that `config` lacks moves to an unused port, from which a later call
-  // restores it. The switch must not run meanwhile.
+  // fault has set stays. A link that `config` lacks moves to an unused port, from which a later
+  // call restores it. The switch must not run meanwhile.
   void Reconfigure(const SwitchConfig& config) const;
   // Makes each link that Reconfigure has removed a new one if it returns.
   void ForgetRemovedLinks() const;

@@ -39,8 +39,8 @@ def test_commands_name_the_right_links_during_apply(make_fabric: MakeFabric) -> 
     links = [{"link": link, "rate": f"1{link[-1]}Mbit"} for link in LINKS]
     fabric, suvi = start_installed_graph(make_fabric(), links=links)
     pid_path = delay_successor(suvi)
-    with spawn_apply(fabric, switches={name: SWITCHES[name] for name in SWITCHES if name != "agg-0"},
-                     links=links[1::2]) as process:
+    switches = {name: SWITCHES[name] for name in SWITCHES if name != "agg-0"}
+    with spawn_apply(fabric, switches=switches, links=links[1::2]) as process:
         try:
             read_pid(pid_path)
             # tor-0 still has agg-0 at its first port.
@@ -53,3 +53,22 @@ def test_commands_name_the_right_links_during_apply(make_fabric: MakeFabric) -> 
             wait_until(lambda: "reached" in fabric.run("trace", 0, 1, expected_status=None).stdout)
         finally:
             process.terminate()
+
+
+def test_both_owners_may_send_from_a_prefix_while_it_moves(make_fabric: MakeFabric) -> None:
+    previous, moved = ([{"host": host, "prefixes": ["10.1.0.0/16"]}] for host in (1, 0))
+    fabric, suvi = start_installed_graph(make_fabric(), hosts=previous)
+    hosts = [fabric.connect_host(0), fabric.connect_host(1)]
+    pid_path = delay_successor(suvi)
+    with spawn_apply(fabric, hosts=moved):
+        read_pid(pid_path)
+        # Each ToR now takes the other's host for the owner.
+        for sender, receiver in (hosts, hosts[::-1]):
+            for sender.ip in ("10.2.0.1", "10.1.0.1", sender.host["ip"]):
+                sender.send_udp(receiver.host["ip"], sender.ip.encode())
+        sources = [host.receive_udp() for host in hosts]
+        pid_path.unlink()
+    assert sources == [b"10.1.0.1"] * 2
+    hosts[1].ip = "10.1.0.1"
+    hosts[1].send_udp(hosts[0].ip, b"after the move")
+    wait_until(lambda: fabric.get_totals()["refused"]["invalid_source"] == 3)

@@ -174,7 +174,8 @@ void HostPort::HandleIpPacket(Ipv4Packet packet, Bytes source_mac) {
   const AddressPlan& addresses = context_.config.addresses;
   if (packet.source() == gateway_.host_address()) {
     ConfirmNeighbor(source_mac);
-  } else if (addresses.FindOwner(packet.source()) != HostLocation{context_.config.id, index_}) {
+  } else if (addresses.FindOwner(packet.source()) != HostLocation{context_.config.id, index_} &&
+             !counters.source_permits.Contains(index_, packet.source(), context_.now)) {
     return Refuse(RefusalReason::kInvalidSource);
   }
   if (packet.destination() == gateway_.address()) return HandleGatewayPacket(packet, source_mac);

@@ -293,7 +293,8 @@ void SimulatedSwitch::ReadHostPort(HostPortIndex port) {
       const std::optional<Bytes> frame = connection.to_switch.PeekFrame();
       if (!frame) break;
       frame_index = shared_state_.counters().host_ports[port].rx_frames.Get();
-      core_->HandleFrame(port, *frame, now_ + clock_offset_, /*is_stale=*/&connection != host_ports_[port].output.get());
+      core_->HandleFrame(port, *frame, now_ + clock_offset_,
+                         /*is_stale=*/&connection != host_ports_[port].output.get());
       frame_index.reset();
       connection.to_switch.ReadFrame();
     }

@@ -103,8 +103,8 @@ Fabric Fabric::ReadManifest(const fs::path& directory, bool skips_unknown_settin
   const auto manifest = nlohmann::json::parse(ReadTextFile(directory / kManifestFileName));
   std::string topology = manifest.at("topology");
   if (skips_unknown_settings) topology = RemoveUnknownSettings(topology);
-  Fabric fabric(directory, ParseTopologyJson(topology),
-                manifest.at("switches"), manifest.at("cpus"));
+  Fabric fabric(directory, ParseTopologyJson(topology), manifest.at("switches"),
+                manifest.at("cpus"));
   fabric.manifest_time_ = time;
   return fabric;
 }
@@ -183,7 +183,8 @@ std::vector<LinkEndSnapshot> Fabric::ReadLinkEnds(SwitchId id) const {
       const SwitchId neighbor = GetNeighbor(topology_, id, index);
       const std::optional<PortIndex> port = FindPort(id, neighbor);
       if (!port) continue;
-      ends.push_back({neighbor, state.GetWireControl(*port), state.GetWireCounters(*port), counters.links[*port]});
+      ends.push_back({neighbor, state.GetWireControl(*port), state.GetWireCounters(*port),
+                      counters.links[*port]});
     }
   });
   return ends;

@@ -138,7 +138,8 @@ class Fabric {
   Fabric(std::filesystem::path directory, Topology topology, std::vector<SwitchId> local_switches,
          const std::vector<std::vector<int>>& cpus);
 
-  static Fabric ReadManifest(const std::filesystem::path& directory, bool skips_unknown_settings = false);
+  static Fabric ReadManifest(const std::filesystem::path& directory,
+                             bool skips_unknown_settings = false);
 
   // The processors that `suvi up` was allowed to use.
   [[nodiscard]] std::vector<int> ListCpus() const;

@@ -240,7 +240,8 @@ std::string FormatPrometheusMetrics(const Fabric& fabric) {
     VisitSwitchMetrics(fabric, id, counters, switch_families.MakeVisitor("switch=" + name));
     for (const LinkEndSnapshot& end : fabric.ReadLinkEnds(id)) {
       const std::string neighbor = quote_name(end.neighbor);
-      VisitLinkMetrics(end, link_families.MakeVisitor(fmt::format("from={},to={}", name, neighbor)));
+      VisitLinkMetrics(end,
+                       link_families.MakeVisitor(fmt::format("from={},to={}", name, neighbor)));
     }
     for (size_t port = 0; port < topology.switches[id].host_ports.size(); ++port) {
       const HostIndex host =

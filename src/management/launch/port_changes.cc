@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <map>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -57,14 +58,43 @@ void WaitForInput(Transaction& transaction, const SwitchConfig& config, size_t p
                                    FormatDuration(transaction.timeout()), obstacle));
 }
 
-bool LosesAddress(const HostPrefix& prefix, const AddressPlan& previous, const AddressPlan& next) {
-  const auto is_new_part = [&](const HostPrefix& other) {
-    return other.host != prefix.host && other.length > prefix.length &&
-           (other.address & GetNetmask(prefix.length)) == prefix.address &&
-           std::ranges::count(previous.prefixes, other) == 0;
-  };
-  return std::ranges::count(next.prefixes, prefix) == 0 ||
-         std::ranges::any_of(next.prefixes, is_new_part);
+// Returns prefixes, each with its host in `plan`, that cover what has another owner or none in
+// `other`.
+std::vector<HostPrefix> ListLostPrefixes(const AddressPlan& plan, const AddressPlan& other) {
+  if (plan.prefixes == other.prefixes) return {};
+  std::map<std::pair<int, Ipv4Address>, HostLocation> owners;
+  for (const HostPrefix& prefix : plan.prefixes)
+    owners[{prefix.length, prefix.address}] = prefix.host;
+  auto removed_owners = owners;
+  std::vector<HostPrefix> prefixes;
+  for (const HostPrefix& prefix : other.prefixes) {
+    removed_owners.erase({prefix.length, prefix.address});
+    auto owner = owners.end();
+    for (int length = prefix.length; length >= 0 && owner == owners.end(); --length) {
+      owner = owners.find({length, prefix.address & GetNetmask(length)});
+    }
+    if (owner == owners.end() || owner->second == prefix.host) continue;
+    prefixes.push_back({prefix.address, prefix.length, owner->second});
+  }
+  for (const auto& [key, host] : removed_owners) prefixes.push_back({key.second, key.first, host});
+  return prefixes;
+}
+
+// If the prefixes of `rack` do not fit, shorter ones that cover them are written.
+void WritePermits(std::span<const HostPrefix> prefixes, RackId rack, SourcePermits& permits) {
+  std::set<SourcePermits::Entry> entries;
+  for (int max_length = 32; max_length == 32 || entries.size() > permits.entries.size();
+       --max_length) {
+    entries.clear();
+    for (const HostPrefix& prefix : prefixes) {
+      if (prefix.host.rack != rack) continue;
+      const auto length = static_cast<uint16_t>(std::min(prefix.length, max_length));
+      entries.insert({prefix.address & GetNetmask(length), length, prefix.host.port});
+    }
+  }
+  for (size_t index = 0; const SourcePermits::Entry& entry : entries)
+    permits.entries[index++].Set(entry);
+  permits.entry_count.Set(entries.size());
 }
 
 // Whether a process runs `config`, and has `port`.
@@ -127,14 +157,38 @@ void WaitForUnusedPorts(Transaction& transaction, const SwitchConfig& config,
 
 void WaitForPrefixInput(Transaction& transaction, const SwitchConfig& config,
                         const AddressPlan& next) {
-  if (config.addresses.prefixes == next.prefixes) return;
   std::set<HostPortIndex> ports;
-  for (const HostPrefix& prefix : config.addresses.prefixes) {
-    if (prefix.host.rack == config.id && LosesAddress(prefix, config.addresses, next)) {
-      ports.insert(prefix.host.port);
-    }
+  for (const HostPrefix& prefix : ListLostPrefixes(config.addresses, next)) {
+    const auto [rack, port] = prefix.host;
+    if (rack == config.id && rack < next.rack_count() && port < next.GetHostCount(rack))
+      ports.insert(port);
   }
   for (const HostPortIndex port : ports) WaitForInput(transaction, config, port);
+}
+
+bool LeaseSourcePermits(Transaction& transaction, std::span<const SwitchConfig> configs,
+                        const AddressPlan& next) {
+  const Fabric& fabric = transaction.fabric();
+  std::vector<const AddressPlan*> plans = {&fabric.topology().addresses};
+  for (const SwitchConfig& config : configs) {
+    const auto is_same = [&](const AddressPlan* plan) {
+      return plan->prefixes == config.addresses.prefixes;
+    };
+    if (std::ranges::none_of(plans, is_same)) plans.push_back(&config.addresses);
+  }
+  std::vector<HostPrefix> prefixes;
+  for (const AddressPlan* plan : plans) {
+    std::ranges::copy(ListLostPrefixes(*plan, next), std::back_inserter(prefixes));
+    std::ranges::copy(ListLostPrefixes(next, *plan), std::back_inserter(prefixes));
+  }
+  if (prefixes.empty()) return false;
+  for (const SwitchId id : fabric.local_switches()) {
+    if (id >= fabric.topology().addresses.rack_count()) break;
+    SourcePermits& permits = fabric.GetSharedState(id).counters().source_permits;
+    WritePermits(prefixes, id, permits);
+    transaction.HoldLease(permits.lease_end);
+  }
+  return true;
 }
 
 void AddListedTap(const Fabric& fabric, const SwitchConfig& config, const TapPort& tap) {

@@ -25,6 +25,8 @@ namespace fs = std::filesystem;
 
 // A neighbor trusts a link again, and the copies that a handover lost are resent, within this time.
 constexpr int kRecoveryPeriods = 3;
+// The previous owner of a prefix has this long to answer the last packets that were sent to it.
+constexpr int kReplyPeriods = 10;
 // Above the smallest input file of a host port, and above the custody file of an idle ToR.
 constexpr size_t kInitialFileSize = 192 << 10;
 // For a switch's log and lock file, and the unused ends of its files' last pages.
@@ -172,6 +174,8 @@ void Rollout::Run(const ProgressHandler& on_progress) {
       RemoveListedTap(transaction_, *config, host);
   }
   WaitForRemovedHosts();
+  const std::vector<SwitchConfig> previous_configs = ListRunningConfigs(fabric());
+  const bool moves_prefixes = LeaseSourcePermits(transaction_, previous_configs, target_.addresses);
   RemoveUnlistedSwitches(on_progress);
   if (!IsTargetStored()) {
     const Fabric& previous = fabric();
@@ -206,6 +210,13 @@ void Rollout::Run(const ProgressHandler& on_progress) {
     ReconfigureSwitch(config);
     on_progress(config.name, "reconfigured");
   }
+  if (moves_prefixes) {
+    transaction_.SleepFor(kReplyPeriods * configs_.front().probe_period() +
+                          configs_.front().round_trip);
+    for (const SwitchConfig& config : previous_configs) {
+      WaitForPrefixInput(transaction_, config, target_.addresses);
+    }
+  }
   if (!are_namespaces_complete) {
     WaitForAcceptedPackets(fabric());
     const DirectoryLock namespace_lock = transaction_.LockDirectory();
@@ -214,7 +225,8 @@ void Rollout::Run(const ProgressHandler& on_progress) {
     ReconcileHostNamespaces(fabric());
   }
   if (undone_ != nullptr) WaitForRestoredLinks();
-  for (const SwitchId id : fabric().local_switches()) fabric().GetSharedState(id).ForgetRemovedLinks();
+  for (const SwitchId id : fabric().local_switches())
+    fabric().GetSharedState(id).ForgetRemovedLinks();
 }
 
 const SwitchConfig* Rollout::FindNextConfig(const SwitchConfig& running) const {

@@ -38,11 +38,10 @@ void PrintWarningUnlessBlocked(const std::string& message) {
 
 }  // namespace
 
-void ReopenFabric(Fabric& fabric) try {
-  fabric.Reopen();
-} catch (const std::exception& error) {
-  PrintWarningUnlessBlocked(fmt::format(
-      "cannot read the applied topology, so its new switches are not supervised: {}", error.what()));
+void ReopenFabric(Fabric& fabric) try { fabric.Reopen(); } catch (const std::exception& error) {
+  PrintWarningUnlessBlocked(
+      fmt::format("cannot read the applied topology, so its new switches are not supervised: {}",
+                  error.what()));
 }
 
 Supervisor::Supervisor(const Fabric& fabric, const DirectoryLock& lock)

@@ -45,6 +45,11 @@ Transaction::Transaction(const std::filesystem::path& run_directory, Duration ti
   }
 }
 
+Transaction::~Transaction() {
+  EndDrains();
+  for (SharedValue<TimePoint>* lease_end : held_lease_ends_) lease_end->Set({});
+}
+
 bool Transaction::WaitUntil(const std::function<bool()>& condition, Duration extra_time) {
   return Poll(timeout_ + extra_time, condition);
 }
@@ -64,7 +69,9 @@ bool Transaction::Poll(Duration duration, const std::function<bool()>& condition
   return suvi::WaitUntil(duration, [&] {
     ThrowIfStopRequested();
     RequireFabricUp();
-    SetLeaseEnds(GetMonotonicTime() + kLeaseDuration);
+    const TimePoint end_time = GetMonotonicTime() + kLeaseDuration;
+    SetLeaseEnds(end_time);
+    for (SharedValue<TimePoint>* lease_end : held_lease_ends_) lease_end->Set(end_time);
     return condition();
   });
 }
@@ -87,6 +94,11 @@ void Transaction::LeaseDrain(SharedState state, std::optional<SwitchLabel> neigh
 void Transaction::EndDrains() {
   SetLeaseEnds({});
   leases_.clear();
+}
+
+void Transaction::HoldLease(SharedValue<TimePoint>& lease_end) {
+  held_lease_ends_.push_back(&lease_end);
+  lease_end.Set(GetMonotonicTime() + kLeaseDuration);
 }
 
 void Transaction::SetLeaseEnds(TimePoint time) const {

@@ -17,7 +17,7 @@ class Transaction {
               std::function<int()> count_stop_requests);
   Transaction(const Transaction&) = delete;
   Transaction& operator=(const Transaction&) = delete;
-  ~Transaction() { EndDrains(); }
+  ~Transaction();
 
   // The result stays valid after SetFabric.
   [[nodiscard]] const Fabric& fabric() const { return fabrics_.back(); }
@@ -39,6 +39,8 @@ class Transaction {
   // Drains a switch, or its link to `neighbor`, until EndDrains.
   void LeaseDrain(SharedState state, std::optional<SwitchLabel> neighbor = std::nullopt);
   void EndDrains();
+  // Keeps `lease_end` in the future until the transaction ends.
+  void HoldLease(SharedValue<TimePoint>& lease_end);
 
  private:
   struct Lease {
@@ -61,6 +63,7 @@ class Transaction {
   FileDescriptor lock_;
   std::deque<Fabric> fabrics_;
   std::vector<Lease> leases_;
+  std::vector<SharedValue<TimePoint>*> held_lease_ends_;
 };
 
 }  // namespace suvi

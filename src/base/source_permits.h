@@ -1,0 +1,36 @@
+#pragma once
+
+#include "base/counter.h"
+#include "base/ids.h"
+#include "base/units.h"
+
+namespace suvi {
+
+// Source addresses that a ToR accepts from host ports that do not own them. While `suvi apply`
+// moves a prefix, some ToRs deliver to its old owner and some to its new one, so it leases a permit
+// to both.
+struct SourcePermits {
+  struct Entry {
+    auto operator<=>(const Entry&) const = default;
+
+    Ipv4Address address = 0;
+    uint16_t prefix_length = 0;
+    uint16_t port = 0;
+  };
+
+  [[nodiscard]] bool Contains(HostPortIndex port, Ipv4Address source, TimePoint now) const {
+    if (now >= lease_end.Get()) return false;
+    return std::ranges::any_of(
+        std::span(entries).first(entry_count.Get()), [&](const auto& shared_entry) {
+          const Entry entry = shared_entry.Get();
+          return entry.port == port &&
+                 uint64_t{entry.address ^ source} >> (32 - entry.prefix_length) == 0;
+        });
+  }
+
+  SharedValue<TimePoint> lease_end;
+  Counter entry_count;
+  std::array<SharedValue<Entry>, 2 * kMaxHostsPerRack> entries;
+};
+
+}  // namespace suvi
