@@ -264,7 +264,8 @@ struct SwitchCounters {
   // Gauge.
   SharedValue<TopologyMismatch> topology_mismatch;
 
-  std::array<SharedValue<bool>, kMaxHostsPerRack> is_host_connected;  // Gauges.
+  std::array<SharedValue<bool>, kMaxHostsPerRack> is_host_connected;    // Gauges.
+  std::array<SharedValue<bool>, kMaxHostsPerRack> is_host_port_failed;  // Gauges.
   std::array<LinkCounters, kMaxLinksPerSwitch> links;
   std::array<HostPortCounters, kMaxHostsPerRack> host_ports;
   SharedRing<Event, 1024> events;

@@ -56,6 +56,11 @@ std::optional<OrderedJson> FindProblem(const Fabric& fabric, SwitchId id) {
                     fmt::format("has run no batch for {:.1f} s", ToSeconds(*duration)));
   }
   const SwitchCounters& counters = fabric.GetSharedState(id).counters();
+  for (size_t port = 0; port < node.host_ports.size(); ++port) {
+    if (!counters.is_host_port_failed[port].Get()) continue;
+    return describe("port_failed",
+                    fmt::format("cannot open host port {}; its log has the cause", port));
+  }
   const bool has_all_links =
       std::ranges::count_if(fabric.ReadLinkEnds(id), [](const LinkEndSnapshot& end) {
         return end.link.is_up.Get() != 0;

@@ -31,15 +31,15 @@ class UpCommand : public Command {
     // The fabric outlasts the reader of this output.
     if (is_foreground_) static_cast<void>(signal(SIGPIPE, SIG_IGN));
     StopSignals signals;
-    SupervisionRecord record(topology);
+    std::optional<SupervisionRecord> record;
     std::optional<Fabric> fabric;
     if (is_foreground_) {
       // The kernel then reaps the switches that the supervisor starts.
       static_cast<void>(signal(SIGCHLD, SIG_IGN));
       options_.on_created = [&](const std::filesystem::path& directory) {
-        record.Create(directory);
+        record->Create(directory);
       };
-      fabric = record.ResumeFabric(options_.run_directory);
+      fabric = record.emplace(topology, options_.machine).ResumeFabric(options_.run_directory);
     }
     if (!fabric) fabric = StartWithProgress("up", std::move(topology), options_, signals);
     PrintSummary(*fabric, GetMonotonicTime() - start_time);

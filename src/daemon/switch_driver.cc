@@ -68,11 +68,13 @@ std::vector<SwitchDriver::HostAttachment> SwitchDriver::OpenHostPorts(
     state_.counters().in_doubt.Add(std::exchange(deferred_count, {}).Get());
     try {
       hosts[port].port = OpenPort(port, std::move(inherited_state.host_ports[port]));
+      state_.counters().is_host_port_failed[port].Set(false);
     } catch (const std::exception& error) {
       // At the first start, no host depends on the switch yet, and a command reports the error.
       if (state_.counters().start_count.Get() == 0) throw;
       PrintWarning(fmt::format("host port {} is out of service: {}", port, error.what()));
       hosts[port].port = std::make_unique<FailedHostPort>();
+      state_.counters().is_host_port_failed[port].Set(true);
     }
   }
   return hosts;
@@ -127,6 +129,7 @@ TimePoint SwitchDriver::RunBatch(TimePoint now) {
     hosts_[port].port->BeginBatch(now);
     ReportConnection(port, hosts_[port].port->connection_id());
     if (hosts_[port].port->PollReadProgress(now)) core_.RecordHostProgress(port);
+    hosts_[port].port->PeekFrames(now, [&](Bytes frame) { core_.LearnMacAddress(port, frame); });
   }
   // Datagrams come first, because their acknowledgments free ingress buffer space.
   links_.ReceiveDatagrams(

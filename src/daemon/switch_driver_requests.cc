@@ -143,6 +143,7 @@ void SwitchDriver::ReloadHostPort(HostPortIndex port) {
         fmt::format("a stream client is attached to host port {} of {}", port, config_.name));
   }
   host.port = OpenPort(port);
+  state_.counters().is_host_port_failed[port].Set(false);
   ReportConnection(port, 0);
   ReportConnection(port, host.port->connection_id());
 }

@@ -103,6 +103,10 @@ void EmulatedSwitch::RecordHostProgress(HostPortIndex port) {
   parts_->core.GetHostPort(port).RecordProgress();
 }
 
+void EmulatedSwitch::LearnMacAddress(HostPortIndex port, Bytes frame) {
+  parts_->core.GetHostPort(port).LearnMacAddress(frame);
+}
+
 bool EmulatedSwitch::CanReadFrame(HostPortIndex port) const {
   return parts_->wires.timing().GetHostInputTime(port) <= parts_->now &&
          parts_->core.GetHostPort(port).CanAcceptFrame();

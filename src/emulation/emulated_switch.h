@@ -63,6 +63,8 @@ class EmulatedSwitch {
   // precede the host's write. After a kill, the port's rx_frames shows whether it was taken.
   // `is_stale` tells that the frame's sender is no longer the port's host.
   void HandleFrame(HostPortIndex port, Bytes frame, TimePoint read_time, bool is_stale = false);
+  // See HostPort::LearnMacAddress.
+  void LearnMacAddress(HostPortIndex port, Bytes frame);
 
   // Probes leave only in FinishBatch, and a starved switch can take any time to get there. So a
   // driver whose batches take time calls this after each bounded piece of work, also from its

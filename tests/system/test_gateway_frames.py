@@ -17,6 +17,27 @@ def test_burst_of_arp_requests_is_answered(start_fabric):
     assert [client.receive_frame() for _ in range(127)] == [reply] * 127
 
 
+def test_address_of_a_client_under_backpressure_is_learned(start_fabric):
+    settings = {"hold_timeout": "600s", "ingress_buffer": 2, "hold_buffer": 1}
+    fabric = start_fabric(settings=settings, pods=1)
+    client, peer = fabric.connect_host(0), fabric.connect_host(2)
+    frame = client.build_udp_frame(fabric.query("status")["hosts"][3]["ip"], bytes(1400))
+    for _ in range(20):
+        client.send_frame(frame)
+    client.close()
+    fabric.run("fault", "pause", "tor-0-0")
+    client.socket = socket.socket(socket.AF_UNIX)
+    client.socket.settimeout(30)
+    client.socket.connect(client.host["socket"])
+    new_mac = bytes.fromhex("020000000001")
+    client.send_frame(frame[:6] + new_mac + frame[12:])
+    fabric.run("fault", "resume", "tor-0-0")
+    peer.send_udp(client.ip, b"payload")
+    while not (frame := client.receive_frame()).endswith(b"payload"):
+        pass
+    assert frame[:6] == new_mac
+
+
 def test_errors_for_a_removed_host_reach_no_other(start_fabric):
     fabric = start_fabric(settings={"hold_timeout": "600s"}, pods=1)
     sender, neighbor = fabric.connect_host(3), fabric.connect_host(2)

@@ -1,6 +1,7 @@
 """`suvi ping` tests racks and hosts without attaching to a host port."""
 
 import json
+import os
 import subprocess
 
 from harness import wait_until
@@ -44,6 +45,19 @@ def test_named_host_in_use_must_answer_by_itself(fabric):
                                   + frame[26:30] + b"\0" + frame[35:])
     assert process.returncode == 0
     assert fabric.get_totals()["accepted"] == 0
+
+
+def test_ping_and_health_fail_for_a_port_that_is_out_of_service(fabric):
+    path = fabric.query("status")["hosts"][2]["socket"]
+    os.unlink(path)
+    os.mkdir(path)
+    fabric.run("fault", "restart", "tor-0-1")
+    fabric.run("ping", 0, 3, "--timeout=30s")
+    fabric.run("ping", 0, 2, "--timeout=1s", expected_status=3)
+    assert "port_failed" in fabric.run("health", "--json", expected_status=3).stdout
+    os.rmdir(path)
+    fabric.run("restart", "tor-0-1")
+    fabric.run("ping", 0, 2, "--timeout=30s")
 
 
 def test_ping_of_all_hosts_of_large_racks(start_fabric):

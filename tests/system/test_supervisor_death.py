@@ -2,19 +2,22 @@
 
 import contextlib
 import os
+import shutil
 import signal
 import subprocess
 
 import pytest
 
-from harness import REPOSITORY, format_settings, wait_until
+from harness import REPOSITORY, SUVI, format_settings, wait_until
+from installation import install_programs
 from test_custody_file import SETTINGS, SHAPE, hold_packets
 
 
 @contextlib.contextmanager
-def start_supervisor(fabric, settings):
-    with fabric.spawn("up", fabric.topology, "--foreground", *format_settings(settings),
-                      stdout=subprocess.PIPE) as process:
+def start_supervisor(fabric, settings, program=SUVI):
+    command = [program, "up", fabric.topology, "--foreground", *format_settings(settings)]
+    with subprocess.Popen(command, env=fabric.environment, stdout=subprocess.PIPE,
+                          text=True) as process:
         try:
             assert "switches" in process.stdout.readline()
             yield process
@@ -47,6 +50,53 @@ def test_next_supervisor_resumes_the_fabric(make_fabric, kills_switches, changed
         fabric.run("restart", "tor-0-0")
     assert supervisor.returncode == 0
     fabric.run("status", expected_status=3)
+
+
+def test_next_supervisor_uses_its_own_installation(make_fabric, tmp_path):
+    fabric = make_fabric()
+    fabric.generate(**SHAPE)
+    (tmp_path / "old").mkdir()
+    with start_supervisor(fabric, SETTINGS, install_programs(tmp_path / "old")) as supervisor:
+        supervisor.kill()
+    kill_switches(fabric)
+    shutil.rmtree(tmp_path / "old")
+    with start_supervisor(fabric, SETTINGS):
+        wait_until(lambda: fabric.run("health", expected_status=None).returncode == 0)
+
+
+def test_dead_fabric_without_packets_gets_the_new_key(make_fabric):
+    fabric = make_fabric()
+    fabric.generate(**SHAPE)
+    key_file = fabric.directory / "other.key"
+    key_file.touch(0o600)
+    fabric.topology.write_text(fabric.topology.read_text() + f"key_file: {key_file}\n")
+    configs = set()
+    for digit in "12":
+        key_file.write_text(digit * 64)
+        with start_supervisor(fabric, SETTINGS) as supervisor:
+            supervisor.kill()
+        kill_switches(fabric)
+        configs.add((fabric.run_directory / "fabric/tor-0-0.json").read_text())
+    assert len(configs) == 2
+
+
+def test_fabric_whose_stop_was_interrupted_is_not_resumed(make_fabric):
+    fabric = make_fabric()
+    fabric.generate(**SHAPE)
+    with start_supervisor(fabric, SETTINGS) as supervisor:
+        supervisor.kill()
+    # The launcher gets the first signal, and a switch the second.
+    injection = "inject=pidfd_send_signal:signal=KILL:when=3"
+    fabric.run("down", prefix=("strace", "-o", os.devnull, "-e", injection), expected_status=None)
+    assert "already up" in fabric.start("--foreground", expected_status=3, timeout=30).stderr
+
+
+def test_up_replaces_a_dead_fabric_with_another_state_layout(start_fabric):
+    fabric = start_fabric(**SHAPE)
+    kill_switches(fabric)
+    with open(fabric.run_directory / "fabric/tor-0-0.state", "r+b") as state_file:
+        state_file.write(b"suvi\4")
+    fabric.start()
 
 
 def test_up_keeps_the_packets_of_dead_switches(start_fabric):

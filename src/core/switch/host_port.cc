@@ -34,7 +34,13 @@ bool IsPureTcpAck(Ipv4Packet packet) {
 bool IsForOtherStation(Bytes frame, const MacAddress& own_mac) {
   MacAddress destination;
   std::copy_n(frame.begin(), destination.size(), destination.begin());
-  return destination != own_mac && !IsMulticast(destination) && destination != MacAddress{};
+  return destination != own_mac && destination != MacAddress{};
+}
+
+// A bridge with two ports returns a ToR's broadcast frames to the fabric.
+bool IsFromGateway(Bytes frame) {
+  const Bytes source = frame.subspan(sizeof(MacAddress), sizeof(MacAddress));
+  return std::ranges::equal(source, AddressPlan::GetGatewayMac(LoadInteger<uint16_t>(&source[4])));
 }
 
 }  // namespace
@@ -120,9 +126,25 @@ void HostPort::HandleFrame(Bytes frame) {
   transaction_.Commit();
 }
 
+void HostPort::LearnMacAddress(Bytes frame) {
+  if (frame.size() < kEthernetHeaderSize || IsFromGateway(frame)) return;
+  is_input_stale_ = false;
+  const auto ether_type = LoadInteger<uint16_t>(&frame[12]);
+  const Bytes payload = frame.subspan(kEthernetHeaderSize);
+  const auto packet = ether_type == kIpv4EtherType ? Ipv4Packet::Parse(payload) : std::nullopt;
+  if (packet && packet->source() == gateway_.host_address()) {
+    ConfirmNeighbor(frame.subspan(sizeof(MacAddress), sizeof(MacAddress)));
+  } else if (ether_type == kArpEtherType && Gateway::IsValidArp(payload) &&
+             Gateway::GetArpSender(payload) == gateway_.host_address()) {
+    ConfirmNeighbor(Gateway::GetArpSenderMac(payload));
+  }
+  transaction_.Commit();
+}
+
 void HostPort::DispatchFrame(Bytes frame) {
   if (frame.size() < kEthernetHeaderSize) return Refuse(RefusalReason::kMalformed);
-  if (IsForOtherStation(frame, gateway_.mac())) return Refuse(RefusalReason::kUnsupportedType);
+  if (IsMulticast(frame) ? IsFromGateway(frame) : IsForOtherStation(frame, gateway_.mac()))
+    return Refuse(RefusalReason::kUnsupportedType);
   const auto ether_type = LoadInteger<uint16_t>(&frame[12]);
   const Bytes payload = frame.subspan(kEthernetHeaderSize);
   if (ether_type == kIpv4EtherType) {
@@ -164,9 +186,7 @@ void HostPort::HandleGatewayPacket(Ipv4Packet packet, Bytes source_mac) {
     return;
   }
   Refuse(RefusalReason::kUnsupportedType);
-  if (!TakeErrorToken(IcmpError::kPortUnreachable)) return;
-  SendGatewayFrame(source_mac, kIpv4EtherType,
-                   [&](uint8_t* output) { return gateway_.WritePortUnreachable(packet, output); });
+  SendIcmpError(IcmpError::kPortUnreachable, packet, source_mac);
 }
 
 void HostPort::HandleIpPacket(Ipv4Packet packet, Bytes source_mac) {
@@ -209,19 +229,17 @@ void HostPort::HandleIpPacket(Ipv4Packet packet, Bytes source_mac) {
   ingress_.Accept(index_, packet, flow_hash, *destination);
 }
 
-bool HostPort::TakeErrorToken(IcmpError error) {
+void HostPort::SendIcmpError(IcmpError error, Ipv4Packet cause, Bytes destination_mac) {
   TimePoint& next_time = next_error_times_.try_emplace(error, TimePoint::min()).first->second;
-  if (context_.now < next_time) return false;
+  const auto write_error = [&](uint8_t* output) {
+    return error == IcmpError::kPortUnreachable ? gateway_.WritePortUnreachable(cause, output)
+                                                : gateway_.WriteIcmpError(error, cause, output);
+  };
+  if (context_.now < next_time || !SendGatewayFrame(destination_mac, kIpv4EtherType, write_error))
+    return;
   const Duration interval =
       context_.config.host_ports[index_].rate.GetTransferTime(kLinkBytesPerError);
   next_time = std::max(next_time, context_.now - kErrorBurstCount * interval) + interval;
-  return true;
-}
-
-void HostPort::SendIcmpError(IcmpError error, Ipv4Packet cause, Bytes destination_mac) {
-  if (!TakeErrorToken(error)) return;
-  SendGatewayFrame(destination_mac, kIpv4EtherType,
-                   [&](uint8_t* output) { return gateway_.WriteIcmpError(error, cause, output); });
 }
 
 void HostPort::SendHostUnreachable(const Packet& packet) {

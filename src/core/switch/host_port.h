@@ -42,6 +42,8 @@ class HostPort {
   void SetInputStale(bool is_stale) { is_input_stale_ = is_stale; }
   // One commit counts the frame in rx_frames and rx_bytes, and accepts or refuses it.
   void HandleFrame(Bytes frame);
+  // For a frame of the connected host that HandleFrame cannot take yet.
+  void LearnMacAddress(Bytes frame);
   // Answers a packet of this host with an ICMP error, within a rate limit.
   void SendHostUnreachable(const Packet& packet);
   // Sends the host an ICMP echo request from the address of `source`. RackEcho gets the reply.
@@ -64,8 +66,6 @@ class HostPort {
   void HandleArp(Bytes arp);
   void HandleIpPacket(Ipv4Packet packet, Bytes source_mac);
   void HandleGatewayPacket(Ipv4Packet packet, Bytes source_mac);
-  // Returns false if the rate limit allows no such error now.
-  bool TakeErrorToken(IcmpError error);
   void SendIcmpError(IcmpError error, Ipv4Packet cause, Bytes destination_mac);
   void HandleEchoReply(Ipv4Address destination, TimePoint send_time);
   void ConfirmNeighbor(Bytes mac);

@@ -2,6 +2,7 @@
 
 #include <sys/uio.h>
 
+#include <functional>
 #include <optional>
 #include <span>
 
@@ -39,6 +40,8 @@ class HostPortIo {
   [[nodiscard]] virtual TimePoint input_time() const = 0;
   // True if that frame may be of an earlier host than the connected one.
   [[nodiscard]] virtual bool IsInputStale() const { return false; }
+  // While ReadFrame cannot get to a new host's first frames, shows them to `visit` now and then.
+  virtual void PeekFrames(TimePoint /*now*/, const std::function<void(Bytes)>& /*visit*/) {}
   // As SwitchOutput::WriteFrames.
   virtual size_t WriteFrames(std::span<const iovec> frames) = 0;
   // True if the host has read since the last such result, although WriteFrames takes no frame.

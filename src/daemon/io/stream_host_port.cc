@@ -143,6 +143,18 @@ std::optional<Bytes> StreamHostPort::ReadFrame() {
   return input_.TakeFrame();
 }
 
+void StreamHostPort::PeekFrames(TimePoint now, const std::function<void(Bytes)>& visit) {
+  // Only a connection that no process has read is known to be at the start of a frame.
+  const bool is_unread = is_connected_ && accept_count_ > 1 && IsInputStale();
+  if (!is_unread || (is_input_polled_ && connections_.size() == 1) || now < next_peek_time_) return;
+  next_peek_time_ = now + progress_interval_;
+  std::vector<uint8_t> buffer(kReadSize);
+  const ssize_t size =
+      recv(connections_.back().socket.get(), buffer.data(), buffer.size(), MSG_PEEK);
+  FrameCursor cursor{Bytes(buffer).first(std::max<ssize_t>(size, 0))};
+  for (cursor.FindFrame(); cursor.HasFrame(); cursor.FindFrame()) visit(cursor.TakeFrame());
+}
+
 void StreamHostPort::ReadInput() {
   mmsghdr& message = input_.PrepareInput();
   const int error =

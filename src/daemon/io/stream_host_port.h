@@ -31,6 +31,7 @@ class StreamHostPort final : public HostPortIo {
   [[nodiscard]] bool IsInputStale() const override {
     return !is_connected_ || input_connection_id_ != accept_count_;
   }
+  void PeekFrames(TimePoint now, const std::function<void(Bytes)>& visit) override;
   size_t WriteFrames(std::span<const iovec> frames) override;
   bool PollReadProgress(TimePoint now) override;
   [[nodiscard]] bool IsInUse() const override {
@@ -70,6 +71,7 @@ class StreamHostPort final : public HostPortIo {
 
   FrameBuffer input_;
   TimePoint input_time_;
+  TimePoint next_peek_time_;
   bool is_input_polled_ = false;
   size_t remaining_read_size_ = 0;
 

@@ -15,6 +15,7 @@
 #include "management/launch/fabric_directory.h"
 #include "management/launch/machine.h"
 #include "management/launch/readiness.h"
+#include "management/launch/supervision_record.h"
 #include "management/launch/supervisor.h"
 #include "management/launch/switch_program.h"
 #include "management/topology/core_count.h"
@@ -56,6 +57,7 @@ size_t KillSwitches(const fs::path& directory) {
 
 // The caller holds the directory's lock.
 size_t RemoveFabric(const fs::path& run_directory, const fs::path& directory) {
+  SupervisionRecord::Remove(directory);
   const Launcher launcher(directory);
   // The names of TAP devices are those of the fabric's namespace.
   const NamespaceScope scope(launcher.FindNetworkNamespace());
@@ -122,7 +124,10 @@ void NotifyServiceManager() {
 }  // namespace
 
 std::optional<Fabric> FindIntactFabric(const fs::path& run_directory) try {
-  return Fabric::Open(run_directory);
+  Fabric fabric = Fabric::Open(run_directory);
+  // This throws if a state file has another layout.
+  CountHeldPackets(fabric);
+  return fabric;
 } catch (const std::exception&) {
   return std::nullopt;
 }

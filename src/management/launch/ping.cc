@@ -48,8 +48,9 @@ void PollRack(const Fabric& fabric, RackId source, TimePoint start_time, Pending
 std::vector<HostIndex> ListFreeHosts(const Fabric& fabric) {
   std::vector<HostIndex> hosts = fabric.ListLocalHosts();
   std::erase_if(hosts, [&](HostIndex host) {
-    const RackId rack = GetHostLocation(fabric.topology(), host).rack;
+    const auto [rack, port] = GetHostLocation(fabric.topology(), host);
     return fabric.IsHostConnected(host) ||
+           fabric.GetSharedState(rack).counters().is_host_port_failed[port].Get() ||
            fabric.GetProcessStatus(rack).state != SwitchState::kRunning ||
            ReadTapRecord(fabric.directory(), host);
   });

@@ -6,7 +6,11 @@
 #include "base/errors.h"
 #include "base/text_file.h"
 #include "management/launch/lifecycle.h"
+#include "management/launch/machine.h"
+#include "management/launch/rollout.h"
+#include "management/launch/switch_program.h"
 #include "management/topology/config_json.h"
+#include "management/topology/fabric_key.h"
 
 namespace suvi {
 namespace {
@@ -18,8 +22,10 @@ constexpr const char* kRecordFileName = "fabric.supervisor";
 
 }  // namespace
 
-SupervisionRecord::SupervisionRecord(const Topology& file)
-    : topology_json_(FormatTopologyJson(file)) {}
+SupervisionRecord::SupervisionRecord(const Topology& file, std::optional<Ipv4Address> machine)
+    : topology_json_(FormatTopologyJson(file)),
+      address_(file.switches[SelectLocalSwitches(file, machine).front()].endpoint.address),
+      key_(ComputeFabricKey(file)) {}
 
 bool SupervisionRecord::TryLock(const fs::path& path) {
   record_ = FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
@@ -31,6 +37,10 @@ void SupervisionRecord::Create(const fs::path& directory) {
   if (!TryLock(directory / kRecordFileName)) CheckSystemCall(-1, kRecordFileName);
 }
 
+void SupervisionRecord::Remove(const fs::path& directory) {
+  fs::remove(directory / kRecordFileName);
+}
+
 std::optional<Fabric> SupervisionRecord::ResumeFabric(const fs::path& run_directory) {
   const std::optional<fs::path> directory = FindFabricDirectory(run_directory);
   if (!directory) return std::nullopt;
@@ -40,15 +50,18 @@ std::optional<Fabric> SupervisionRecord::ResumeFabric(const fs::path& run_direct
 
   std::optional<Fabric> fabric = FindIntactFabric(run_directory);
   if (!fabric) return std::nullopt;
-  if (topology_json_ != ReadTextFile(path) &&
-      topology_json_ != FormatTopologyJson(fabric->ReadAppliedFile())) {
+  const SwitchConfig config = ReadFirstConfig(*fabric);
+  const bool has_same_topology = topology_json_ == ReadTextFile(path) ||
+                                 topology_json_ == FormatTopologyJson(fabric->ReadAppliedFile());
+  if (!has_same_topology || config.key != key_ || config.endpoint.address != address_) {
     if (!HasLiveSwitch(*directory) && CountHeldPackets(*fabric) == 0) return std::nullopt;
     PrintWarning(
-        "resuming the fabric of a supervisor that died, whose topology differs from this file; "
+        "resuming the fabric of a supervisor that died, whose topology, key or machine differs; "
         "change it with `suvi apply`, or with `suvi down` and `suvi up`");
   }
   // The previous supervisor may have died before it had spawned all switches.
   for (const SwitchId id : fabric->local_switches()) fabric->GetProcess(id).MarkSpawned();
+  RecordInstallation(*directory);
   Launcher(*directory).ReplaceContext();
   return fabric;
 }

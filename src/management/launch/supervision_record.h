@@ -9,21 +9,25 @@ namespace suvi {
 class SupervisionRecord {
  public:
   // `file` is the topology that `suvi up` has read.
-  explicit SupervisionRecord(const Topology& file);
+  SupervisionRecord(const Topology& file, std::optional<Ipv4Address> machine);
 
   // For a new fabric, before its first switch starts. The caller must hold the DirectoryLock.
   void Create(const std::filesystem::path& directory);
+  // The first step of a stop, so that an interrupted one is not resumed.
+  static void Remove(const std::filesystem::path& directory);
 
   // If the supervisor of the fabric in `run_directory` has died, takes its lock, and returns the
-  // fabric with its processes and stored state as they are. If `file` is neither the started nor
-  // the applied topology, it warns, or returns nothing if the fabric has no live switch and no
-  // packet.
+  // fabric with its processes and stored state as they are. If the key or machine differs, or
+  // `file` is neither the started nor the applied topology, it warns, or returns nothing if the
+  // fabric has no live switch and no packet.
   std::optional<Fabric> ResumeFabric(const std::filesystem::path& run_directory);
 
  private:
   bool TryLock(const std::filesystem::path& path);
 
   std::string topology_json_;
+  Ipv4Address address_;
+  FabricKey key_;
   FileDescriptor record_;
 };
 

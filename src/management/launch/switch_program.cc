@@ -63,6 +63,7 @@ void RecordInstallation(const fs::path& directory) {
   const std::unique_ptr<char, void (*)(void*)> working_directory(get_current_dir_name(), std::free);
   // NOLINTNEXTLINE(performance-no-int-to-ptr)
   const fs::path program = reinterpret_cast<const char*>(getauxval(AT_EXECFN));
+  fs::remove(directory / kInstallationLinkName);
   fs::create_symlink(working_directory ? working_directory.get() / program : program,
                      directory / kInstallationLinkName);
 }

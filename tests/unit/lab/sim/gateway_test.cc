@@ -313,6 +313,19 @@ TEST_F(GatewayTest, RefusesAFrameForAnotherStation) {
   EXPECT_EQ(counters_.refused[RefusalReason::kUnsupportedType].Get(), 1);
 }
 
+TEST_F(GatewayTest, RefusesAFrameThatAnotherTorHasSent) {
+  Frame frame = BuildPing(near_, far_);
+  std::ranges::copy(AddressPlan::GetGatewayMac(2), &frame[sizeof(MacAddress)]);
+  Send(kNear, frame);
+  EXPECT_THAT(Receive(kFar, 500ms), testing::IsEmpty());
+}
+
+TEST_F(GatewayTest, PacketsWithoutAnErrorLeaveTheRateLimitUnused) {
+  for (int index = 0; index < 50; ++index) Send(kNear, BuildPing(near_, INADDR_ALLHOSTS_GROUP));
+  EXPECT_EQ(GetIcmpAnswer(BuildPing(near_, far_ + 100)),
+            ICMP_DEST_UNREACH << 8 | ICMP_HOST_UNREACH);
+}
+
 TEST_F(GatewayTest, CountsRepliesThatAHostDoesNotTake) {
   constexpr size_t kPingCount = 300;
   for (size_t index = 0; index < kPingCount; ++index) {
