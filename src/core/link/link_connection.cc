@@ -178,7 +178,7 @@ size_t LinkConnection::SendControlDatagrams(bool is_period_start) {
 }
 
 size_t LinkConnection::SendKeepalive() {
-  if (!session_.is_confirmed()) return SendHello(session_.GetHelloNonces());
+  if (!session_.IsEstablished()) return SendHello(session_.GetHelloNonces());
   const bool was_deferrable = std::exchange(is_deferrable_, true);
   const size_t byte_count = SendSizeMessage({}, 0);
   is_deferrable_ = was_deferrable;

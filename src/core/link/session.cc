@@ -25,6 +25,7 @@ bool Session::HandleHello(const HelloNonces& hello) {
   }
   if (hello.echoed_offer == offer_) Start(hello.offer);
   neighbor_offer_ = hello.offer;
+  has_foreign_hello_ = true;
   is_hello_due_ = true;
   return id_ != 0 && !is_confirmed_ && hello.offer == neighbor_nonce_;
 }

@@ -28,8 +28,8 @@ class Session {
 
   // Zero while there is no session, and different for each session.
   [[nodiscard]] uint32_t id() const { return id_; }
-  // The neighbor is known to have joined the session.
-  [[nodiscard]] bool is_confirmed() const { return is_confirmed_; }
+  // The neighbor has joined the session, and has not asked for another since its last datagram.
+  [[nodiscard]] bool IsEstablished() const { return is_confirmed_ && !has_foreign_hello_; }
   [[nodiscard]] HelloNonces GetHelloNonces() const {
     return {id_ == 0, offer_, neighbor_offer_, nonce_, neighbor_nonce_};
   }
@@ -40,7 +40,10 @@ class Session {
   // The neighbor's hello was refused. It gets one in return, so that it can name the cause too.
   void HandleRefusedHello() { is_refusal_due_ = id_ != 0; }
   // A datagram of this session has arrived, so the neighbor needs no more hellos.
-  void HandleSessionDatagram() { is_confirmed_ = true; }
+  void HandleSessionDatagram() {
+    is_confirmed_ = true;
+    has_foreign_hello_ = false;
+  }
   // The following hellos tell the neighbor. Without a session it does nothing.
   void End();
 
@@ -57,6 +60,7 @@ class Session {
   uint32_t id_ = 0;
   uint32_t session_count_ = 0;
   bool is_confirmed_ = false;
+  bool has_foreign_hello_ = false;
   bool is_hello_due_ = true;
   bool is_refusal_due_ = false;
   int period_hello_count_ = 0;
