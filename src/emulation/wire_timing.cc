@@ -1,6 +1,14 @@
 #include "emulation/wire_timing.h"
 
 namespace suvi {
+namespace {
+
+// A record leaves at once, with its transfer time in its stamp, so a later change of the rate
+// cannot shorten that time, and its flow and the following links wait for it. On a link that can
+// carry its probes, a standard packet takes less than this.
+constexpr int kMaxTransferPeriods = 64;
+
+}  // namespace
 
 WireTiming::WireTiming(const SwitchConfig& config, SharedState state)
     : config_(config),
@@ -28,7 +36,8 @@ void WireTiming::BeginBatch(TimePoint now, Duration elapsed, const SwitchLimits&
 
 void WireTiming::ScheduleRecord(PortIndex port, Packet& packet) {
   LinkOutput& link = links_[port];
-  const Duration duration = GetLinkRate(port).GetTransferTime(packet.output_size);
+  const Duration duration = std::min(GetLinkRate(port).GetTransferTime(packet.output_size),
+                                     kMaxTransferPeriods * config_.probe_period());
   const RecordType type = GetRecordType(packet.output());
   // A request for an acknowledgment must not overtake the copies that it asks about.
   const TimePoint ready_time = type == RecordType::kAckRequest

@@ -100,7 +100,7 @@ TEST(LinkExpiryTest, VeryLossyLinkIsNotRemoved) {
 TEST(LinkExpiryTest, RestartBehindALossyLinkDoesNotRemoveIt) {
   TestFabric fabric(BuildPod(2, 1));
   fabric.Inject("set-loss", kUplink, "95%");
-  for (int index = 0; index < 20; ++index) {
+  for (int index = 0; index < 100; ++index) {
     fabric.Inject("restart", "tor-0-1");
     ASSERT_FALSE(WaitForCutOff(fabric, true, 4 * kHoldTimeout)) << index;
   }
@@ -153,6 +153,35 @@ TEST(ImpairedLinkTest, UplinkThatItsProbesFillIsAvoided) {
       EXPECT_EQ(hosts.CountMissingPackets(), 0) << policy << ", " << link;
     }
   }
+}
+
+TEST(ImpairedLinkTest, BrieflySlowedLinkDoesNotStopItsFlowForLong) {
+  TestFabric fabric(BuildPod(2, 1));
+  ScriptedHosts hosts(fabric);
+  // The link has budget at the change in only some phases of the period.
+  for (int index = 0; index < 10; ++index) {
+    fabric.Inject("set-rate", "tor-0-0:agg-0-0", "1kbit");
+    hosts.Send(0, 1, 10);
+    fabric.RunFor(3100us);
+    fabric.Inject("set-rate", "tor-0-0:agg-0-0", "100Mbit");
+    fabric.RunFor(150ms);
+    ASSERT_EQ(hosts.CountMissingPackets(), 0) << index;
+  }
+}
+
+TEST(KnownIssueTest, ResumedSwitchAttractsNoDataToALinkCutOneWay) {
+  TestFabric fabric(BuildPod(2, 2, {"hold_timeout=5s"}));
+  ScriptedHosts hosts(fabric);
+  hosts.Send(0, 1, 3000);
+  fabric.Inject("pause", "agg-0-0");
+  fabric.RunFor(20ms);
+  fabric.Inject("cut-one-way", kUplink);
+  fabric.RunFor(100ms);
+  const Counter& packet_count = fabric.GetWire("tor-0-0:agg-0-0").tx_data_packets;
+  const uint64_t expected_count = packet_count.Get();
+  fabric.Inject("resume", "agg-0-0");
+  fabric.RunFor(50ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(packet_count.Get(), expected_count), "expected_count");
 }
 
 TEST(KnownIssueTest, OnlyUplinkThatItsProbesFillStillDelivers) {
