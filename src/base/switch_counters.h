@@ -197,6 +197,21 @@ struct CommitLog {
   std::array<Entry, 2> entries{};
 };
 
+// The latest write to a host, so that a start without the custody file can still count it.
+struct HostWriteSummary {
+  struct Frame {
+    uint16_t size;
+    uint16_t is_packet;
+  };
+
+  // The commit that began the write, and the port's tx_frames plus in_doubt at that time.
+  uint64_t commit_count = 0;
+  uint64_t counted_frame_count = 0;
+  uint32_t port = 0;
+  uint32_t frame_count = 0;
+  std::array<Frame, 1024> frames{};
+};
+
 struct SwitchCounters {
   // Completes the counter updates of the last commit. Only for the process that owns the switch.
   void RedoLastCommit() {
@@ -270,6 +285,7 @@ struct SwitchCounters {
   std::array<HostPortCounters, kMaxHostsPerRack> host_ports;
   SharedRing<Event, 1024> events;
   SharedRing<LinkMismatch, kMaxLinksPerSwitch + 1> mismatches;
+  HostWriteSummary last_host_write;
 
   // Tools write these, and the switch only reads them.
   SourcePermits source_permits;

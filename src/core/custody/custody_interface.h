@@ -12,7 +12,7 @@
 namespace suvi {
 
 // Memory that outlives the process, such as a mapped file. Its layout does not depend on the
-// configuration. The core touches a chunk only after Allocate has succeeded for it in this process.
+// configuration. The core touches a chunk only after this process has allocated or reopened it.
 class CustodyMemory {
  public:
   static constexpr size_t kChunkSize = 64 << 10;
@@ -25,6 +25,8 @@ class CustodyMemory {
   // Makes the kChunkSize bytes at `offset` safe to access, and keeps their contents; bytes that
   // did not exist are zero. Returns false if there is no space.
   virtual bool Allocate(size_t offset) = 0;
+  // The same for a chunk that an earlier process has allocated. False only if the chunk is gone.
+  virtual bool Reopen(size_t offset) { return Allocate(offset); }
   // False if the little space that is left should not go to further packets.
   virtual bool HasSpareSpace() { return true; }
   // Returns whole chunks to the system, whether they are allocated or not. They become zero.

@@ -110,8 +110,27 @@ void DeliveryLog::EraseBlock(Slot slot) {
   custody_.slots().Free(slot);
 }
 
+uint64_t DeliveryLog::GetCountedFrameCount(HostPortIndex port) const {
+  return counters_.host_ports[port].tx_frames.Get() + counters_.in_doubt.Get();
+}
+
+void DeliveryLog::StoreWriteSummary(HostPortIndex port, std::span<const FrameEntry> frames) {
+  HostWriteSummary& summary = counters_.last_host_write;
+  static_assert(std::tuple_size_v<decltype(summary.frames)> == WriteProgress::kMaxFrameCount);
+  // From here on, the previous write's progress no longer matches.
+  summary.commit_count = transaction_.number();
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  summary.counted_frame_count = GetCountedFrameCount(port);
+  summary.port = port;
+  summary.frame_count = frames.size();
+  std::ranges::transform(frames, summary.frames.begin(), [](const FrameEntry& frame) {
+    return HostWriteSummary::Frame{frame.size, frame.is_packet};
+  });
+}
+
 void DeliveryLog::BeginWrite(HostPortIndex port, std::span<const FrameEntry> frames) {
   std::ranges::copy(frames, custody_.header().frames.begin());
+  StoreWriteSummary(port, frames);
   transaction_.Write(
       &custody_.header().write,
       WriteRecord{transaction_.number(), HashStoredBytes(frames.data(), frames.size_bytes()),
@@ -152,12 +171,29 @@ void DeliveryLog::FinishWrite(HostPortIndex port, std::span<const FrameEntry> fr
 
 void DeliveryLog::FinishInterruptedWrite(const WriteProgress& progress) {
   const WriteRecord write = custody_.header().write;
-  if (write.frame_count == 0) return;
-  const bool has_begun = progress.commit_count == write.commit_count;
+  const HostWriteSummary& summary = counters_.last_host_write;
+  if (write.frame_count > 0) {
+    const bool has_begun = progress.commit_count == write.commit_count;
+    ApplyProgress(write.port,
+                  std::span(custody_.header().frames).first(has_begun ? write.frame_count : 0),
+                  progress);
+  } else if (progress.commit_count == summary.commit_count && summary.frame_count > 0 &&
+             summary.counted_frame_count == GetCountedFrameCount(summary.port)) {
+    // The sequences are lost with the memory, and only the counters remain to be updated.
+    std::vector<FrameEntry> frames;
+    for (const auto [size, is_packet] : std::span(summary.frames).first(summary.frame_count)) {
+      frames.push_back({.size = size, .is_packet = is_packet});
+    }
+    ApplyProgress(summary.port, frames, progress);
+  }
+}
+
+void DeliveryLog::ApplyProgress(HostPortIndex port, std::span<const FrameEntry> listed_frames,
+                                const WriteProgress& progress) {
   std::vector<FrameEntry> frames;
   std::vector<FrameEntry> frames_in_doubt;
-  for (size_t index = 0, end = 0; has_begun && index < write.frame_count; ++index) {
-    const FrameEntry& frame = custody_.header().frames[index];
+  for (size_t index = 0, end = 0; index < listed_frames.size(); ++index) {
+    const FrameEntry& frame = listed_frames[index];
     end += frame.size;
     if (end <= progress.written_size || progress.finished_frames[index]) {
       frames.push_back(frame);
@@ -166,7 +202,7 @@ void DeliveryLog::FinishInterruptedWrite(const WriteProgress& progress) {
     }
   }
   frames.insert(frames.end(), frames_in_doubt.begin(), frames_in_doubt.end());
-  FinishWrite(write.port, frames, frames_in_doubt.size());
+  FinishWrite(port, frames, frames_in_doubt.size());
 }
 
 std::vector<DeliveryRecord> DeliveryLog::ListRecords() const {

@@ -61,6 +61,10 @@ class DeliveryLog {
   [[nodiscard]] DeliveryRecord* GetRecord(Slot slot) const {
     return reinterpret_cast<DeliveryRecord*>(custody_.slots().GetRecord(slot));
   }
+  [[nodiscard]] uint64_t GetCountedFrameCount(HostPortIndex port) const;
+  void StoreWriteSummary(HostPortIndex port, std::span<const FrameEntry> frames);
+  void ApplyProgress(HostPortIndex port, std::span<const FrameEntry> listed_frames,
+                     const WriteProgress& progress);
   void SetBit(size_t index, uint64_t sequence);
   // Returns the first sequence from `sequence` on whose bit is not set.
   [[nodiscard]] uint64_t SkipResolved(size_t index, uint64_t sequence) const;

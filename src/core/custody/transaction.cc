@@ -13,7 +13,7 @@ uint64_t HashRecord(const uint8_t* memory, size_t offset) {
 
 void OpenChunk(CustodyMemory& memory, size_t offset) {
   if (offset / kChunkSize >= memory.bytes().size() / kChunkSize ||
-      !memory.Allocate(offset - offset % kChunkSize)) {
+      !memory.Reopen(offset - offset % kChunkSize)) {
     throw CustodyError("a chunk is missing");
   }
 }

@@ -53,6 +53,8 @@ void Edge::Restore(const InheritedState& state) {
     egress_.Restore(state.write_progress);
     const Duration downtime = context_.now - context_.counters.commits.batch_time.Get();
     ingress_.Restore(!state.connections && downtime > context_.limits.give_up_timeout);
+  } else {
+    egress_.log().FinishInterruptedWrite(state.write_progress);
   }
   for (size_t port = 0; port < kMaxHostsPerRack; ++port) {
     if (state.connections && port < std::min(state.connections->size(), host_ports_.size())) {

@@ -239,5 +239,33 @@ TEST_F(CustodyTest, EmptyChunksBelowAPacketAreReturnedAndReused) {
   EXPECT_EQ(tor_->custody.recovered_contents().packet_slots.size(), 3);
 }
 
+TEST_F(CustodyTest, InterruptedWriteIsCountedOnceThoughTheMemoryIsLost) {
+  Start();
+  const std::array frames = {ReceiveCopy(1).at(0), ReceiveCopy(2).at(0), ReceiveCopy(3).at(0)};
+  tor_->egress.log().BeginWrite(0, frames);
+  const WriteProgress progress{counters_->commits.count.Get(), uint64_t{2} * frames[0].size + 1};
+  for (int wipe = 0; wipe < 2; ++wipe) {
+    memory_.Release(0, memory_.bytes().size());
+    Start(progress);
+    ASSERT_FALSE(tor_->custody.is_recovered());
+    EXPECT_EQ(counters_->delivered.Get(), 2);
+  }
+}
+
+// On a full disk, fallocate can fail even for a range that is allocated.
+TEST_F(CustodyTest, RecoveryNeedsNoAllocation) {
+  class FullMemory : public AnonymousCustodyMemory {
+   public:
+    using AnonymousCustodyMemory::AnonymousCustodyMemory;
+    bool Allocate(size_t offset) override { return !is_full && Reopen(offset); }
+    bool Reopen(size_t offset) override { return AnonymousCustodyMemory::Allocate(offset); }
+
+    bool is_full = false;
+  } memory(8 * kChunkSize);
+  const Incarnation incarnation = Process(*counters_, memory).context.incarnation;
+  memory.is_full = true;
+  EXPECT_EQ(Process(*counters_, memory).context.incarnation, incarnation);
+}
+
 }  // namespace
 }  // namespace suvi

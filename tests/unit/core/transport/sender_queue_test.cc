@@ -93,5 +93,36 @@ TEST_F(SenderQueueTest, KeepsOrderWithinFlowsAndAroundASendersFragments) {
   }
 }
 
+TEST_F(SenderQueueTest, ExtractsExactlyTheOldPacketsInTheOrderOfTheirFlows) {
+  Random random(1);
+  std::map<uint64_t, const Packet*> queued;
+  const auto remove_packet = [&](const Packet* packet) {
+    for (auto older = queued.begin(); older->second != packet; ++older) {
+      const Packet& other = *older->second;
+      ASSERT_TRUE(other.sender != packet->sender || !(other.is_fragment || packet->is_fragment ||
+                                                      other.flow_hash == packet->flow_hash));
+    }
+    queued.erase(packet->sequence);
+  };
+  for (int index = 0; index < 20'000; ++index) {
+    Packet* packet =
+        Push(random.DrawBelow(5), random.DrawBelow(4), kMtu, random.DrawBelow(20) == 0);
+    packet->queue_time = TimePoint(Duration(index));
+    queued[packet->sequence] = packet;
+    if (random.DrawBelow(2) == 0) remove_packet(queue_.Pop());
+    if (random.DrawBelow(20) != 0) continue;
+    const TimePoint time = packet->queue_time - Duration(random.DrawBelow(100));
+    const size_t old_count = std::ranges::count_if(
+        queued, [&](const auto& entry) { return entry.second->queue_time <= time; });
+    ASSERT_EQ(queue_.HasPacketQueuedBy(time), old_count > 0);
+    const size_t max_count = random.DrawBelow(60);
+    PacketQueue extracted = queue_.ExtractPacketsQueuedBy(time, max_count);
+    ASSERT_EQ(extracted.size(), std::min(old_count, max_count));
+    extracted.ForEach([&](const Packet& old_packet) { EXPECT_LE(old_packet.queue_time, time); });
+    extracted.Drain(remove_packet);
+    ASSERT_EQ(queue_.size(), queued.size());
+  }
+}
+
 }  // namespace
 }  // namespace suvi
