@@ -57,11 +57,26 @@ void LinkExpiry::RecordNeighborScale(uint64_t period_scale) {
 }
 
 void LinkExpiry::HandleStall(Duration duration) {
-  for (TimePoint* time : {&receive_time_, &input_time_, &arrival_time_, &session_time_})
-    *time += duration;
+  stall_durations_ = {stall_durations_[1], duration};
+  session_time_ += duration;
+  const TimePoint min_time =
+      context_.now - std::max(GetTimeout() - 2 * context_.limits.dead_interval, Duration::zero());
+  for (TimePoint* time : {&receive_time_, &input_time_, &arrival_time_}) {
+    *time = std::clamp(min_time, *time, *time + duration);
+  }
+}
+
+void LinkExpiry::DiscountStallsAfterOverflow() {
+  const uint64_t count = context_.counters.ignored_datagrams[IgnoreReason::kSocketOverflow].Get();
+  if (std::exchange(overflow_count_, count) == count) return;
+  const auto [first, second] = std::exchange(stall_durations_, {});
+  for (TimePoint* time : {&receive_time_, &input_time_}) {
+    *time = std::min(*time + first + second, context_.now);
+  }
 }
 
 void LinkExpiry::EndPeriod() {
+  DiscountStallsAfterOverflow();
   if (std::exchange(has_unanswered_input_, false)) ++unanswered_period_count_;
   counters_.silence.Set(context_.now - input_time_);
   counters_.unanswered_period_count.Set(unanswered_period_count_);

@@ -13,7 +13,8 @@ namespace suvi {
 // A slow neighbor advances the handshake whenever it runs. One that keeps sending without an answer
 // to this switch does not hear it, and counts as silent.
 //
-// This switch's own stalls and restarts neither add to a silence nor end it.
+// This switch's own restart neither adds to a silence nor ends it. Its stall counts, since the
+// socket keeps what arrives meanwhile, unless that socket overflowed.
 class LinkExpiry {
  public:
   LinkExpiry(SwitchContext& context, PortIndex port);
@@ -34,6 +35,7 @@ class LinkExpiry {
   // A datagram started a session, or ended one, which a restart of the neighbor would not.
   void RecordSessionChange(bool has_session);
   void RecordNeighborScale(uint64_t period_scale);
+  // The neighbor may have stalled too, so the link gets two dead intervals after the stall.
   void HandleStall(Duration duration);
   // Call it in every batch.
   void Update(bool has_echo) {
@@ -48,6 +50,7 @@ class LinkExpiry {
     return context_.config.settings.hold_timeout +
            std::max(context_.limits.dead_interval, neighbor_dead_interval_);
   }
+  void DiscountStallsAfterOverflow();
   // The neighbor has returned from a silence, or has answered.
   void RestartHandshakeTimers();
 
@@ -61,6 +64,10 @@ class LinkExpiry {
   TimePoint arrival_time_ = context_.now;
   // When the link last had a session with an echo, or returned from its removal.
   TimePoint session_time_;
+  // The last two stalls, until they are discounted: the kernel reports an overflow only with the
+  // next datagram, which a starved switch reads after another stall.
+  std::array<Duration, 2> stall_durations_{};
+  uint64_t overflow_count_ = 0;
   // Periods with input since the last datagram of a current session.
   uint64_t unanswered_period_count_;
   bool has_unanswered_input_ = false;

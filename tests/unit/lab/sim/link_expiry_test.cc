@@ -35,13 +35,34 @@ bool WaitForCutOff(TestFabric& fabric, bool is_cut_off, Duration timeout) {
   return fabric.WaitUntil([&] { return IsCutOff(fabric) == is_cut_off; }, timeout);
 }
 
-TEST(LinkExpiryTest, OwnStallIsNotSilence) {
+TEST(LinkExpiryTest, SlowSwitchRemovesADeadNeighborInTime) {
+  TestFabric fabric(BuildPod(2, 2));
+  fabric.SetSlow("agg-0-0", 20ms, 5ms);
+  fabric.Inject("kill", "tor-0-1");
+  EXPECT_TRUE(WaitForCutOff(fabric, true, kHoldTimeout + 50ms));
+}
+
+TEST(LinkExpiryTest, StallOfBothEndsKeepsTheSession) {
+  TestFabric fabric(BuildPod(2, 1));
+  for (const char* name : {"agg-0-0", "tor-0-0", "tor-0-1"}) fabric.Inject("pause", name);
+  fabric.RunFor(2 * kHoldTimeout);
+  for (const char* name : {"agg-0-0", "tor-0-0", "tor-0-1"}) {
+    fabric.Inject("resume", name);
+    fabric.RunFor(2ms);
+  }
+  EXPECT_EQ(fabric.CountSessionResets(), 0);
+}
+
+TEST(LinkExpiryTest, OwnStallWithASocketOverflowIsNotSilence) {
   TestFabric fabric(BuildPod(2, 1));
   fabric.Inject("pause", "tor-0-1");
   fabric.RunFor(5ms);
   fabric.Inject("pause", "agg-0-0");
   fabric.RunFor(90ms);
   fabric.Inject("resume", "agg-0-0");
+  fabric.RunFor(2ms);
+  SwitchCounters& counters = fabric.GetSwitch("agg-0-0").shared_state().counters();
+  counters.ignored_datagrams[IgnoreReason::kSocketOverflow].Add();
   EXPECT_FALSE(WaitForCutOff(fabric, true, 80ms));
   EXPECT_TRUE(WaitForCutOff(fabric, true, 40ms));
 }
