@@ -71,3 +71,15 @@ exec "$0.real" "$@"
     assert process.returncode == 3
     assert_delivery(client, fabric.connect_host(0))
     client.close()
+
+
+def test_rollback_waits_for_a_new_tor_that_is_still_starting(make_fabric: MakeFabric) -> None:
+    fabric, suvi = start_installed_graph(make_fabric())
+    install_switch_script(suvi, """
+[ "$2" = tor-2 ] && touch "$0.spawned" && sleep 2
+exec "$0.real" "$@"
+""")
+    with spawn_apply(fabric, **THREE_RACKS) as process:
+        wait_until(suvi.with_name("suvi-switch.spawned").exists)
+        process.terminate()
+        assert "previous topology again" in process.communicate()[0]
