@@ -1,6 +1,8 @@
 """Small fabrics that a test describes switch by switch, and changes with `suvi apply`."""
 
 import json
+import socket
+import struct
 import subprocess
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -54,6 +56,15 @@ fi
 exec "$0.real" "$@"
 """)
     return suvi.with_name("suvi-switch.pid")
+
+
+def get_launcher_pid(fabric: Fabric) -> int:
+    path = Path(fabric.query("status")["directory"], "launcher.sock")
+    wait_until(path.exists)
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.connect(str(path))
+        credentials = connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12)
+    return struct.unpack("3i", credentials)[0]
 
 
 def read_pid(path: Path) -> int:

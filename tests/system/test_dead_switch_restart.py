@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from graph_fabric import LINKS, SWITCHES, spawn_apply, start_graph, write_graph
+from graph_fabric import LINKS, SWITCHES, get_launcher_pid, spawn_apply, start_graph, write_graph
 from harness import Fabric, wait_until
 from installation import install_programs, install_switch_script
 
@@ -65,6 +65,22 @@ exec "$0.real" "$@"
             wait_until(lambda: ") T " in Path(f"/proc/{process.pid}/stat").read_text())
             os.kill(successor_pid, signal.SIGKILL)
             assert_respawn(fabric, owner_pid)
+        finally:
+            process.kill()
+
+
+def test_supervisor_works_while_restart_waits_for_the_launcher(supervised_fabric: Fabric) -> None:
+    fabric = supervised_fabric
+    # This shows that the supervision has begun.
+    os.kill(fabric.get_switch("agg-1")["pid"], signal.SIGKILL)
+    wait_until(lambda: "respawn" in fabric.run("events", "agg-1").stdout)
+    os.kill(get_launcher_pid(fabric), signal.SIGSTOP)
+    with fabric.spawn("restart", "agg-0") as process:
+        try:
+            wait_until(lambda: any(path.is_socket() and int(path.name) > 2
+                                   for path in Path(f"/proc/{process.pid}/fd").iterdir()))
+            process.send_signal(signal.SIGSTOP)
+            assert_respawn(fabric, fabric.get_switch("tor-0")["pid"])
         finally:
             process.kill()
 

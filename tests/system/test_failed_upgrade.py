@@ -3,16 +3,14 @@
 import os
 import shutil
 import signal
-import socket
-import struct
 import subprocess
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 
-from graph_fabric import (SWITCHES, apply_graph, spawn_apply, start_graph, start_installed_graph,
-                          wait_for_line)
+from graph_fabric import (SWITCHES, apply_graph, get_launcher_pid, spawn_apply, start_graph,
+                          start_installed_graph, wait_for_line)
 from harness import LOOPBACK_ADDRESSES, Fabric, assert_delivery, wait_until
 from installation import install_switch_script
 
@@ -129,10 +127,7 @@ def test_restart_stops_at_a_program_that_dies_when_its_drain_ends(make_fabric: M
 
 def test_apply_starts_a_launcher_that_dies_meanwhile(make_fabric: MakeFabric) -> None:
     fabric, _ = start_installed_graph(make_fabric())
-    with socket.socket(socket.AF_UNIX) as connection:
-        connection.connect(fabric.query("status")["directory"] + "/launcher.sock")
-        pid, _, _ = struct.unpack(
-            "3i", connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12))
+    pid = get_launcher_pid(fabric)
     with spawn_apply(fabric, settings=CHANGED_SETTINGS) as process:
         wait_for_line(process, "reconfigured")
         os.kill(pid, signal.SIGKILL)

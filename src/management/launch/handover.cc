@@ -17,6 +17,15 @@ WaitFunction MakeWaitFunction(Transaction& transaction) {
   return [&](const auto& condition) { return transaction.WaitUntil(condition); };
 }
 
+// A supervisor shares the lock, so it does not wait for a launcher that is slow to answer.
+DirectoryLock LockForLauncherRequest(Transaction& transaction) {
+  DirectoryLock lock = transaction.LockDirectory();
+  Launcher(transaction.fabric().directory()).Start();
+  lock.AcquireShared();
+  lock.RequireDirectory();
+  return lock;
+}
+
 std::filesystem::path GetPermitPath(const Fabric& fabric, SwitchId id) {
   return fabric.directory() / GetPermitFileName(fabric.topology().switches[id].name);
 }
@@ -44,7 +53,7 @@ void RequireUnpaused(const std::filesystem::path& directory, const std::string& 
 void PrepareHandovers(Transaction& transaction, std::span<const SwitchId> ids,
                       size_t descriptor_count) {
   const Fabric& fabric = transaction.fabric();
-  const DirectoryLock lock = transaction.LockDirectory();
+  const DirectoryLock lock = LockForLauncherRequest(transaction);
   Launcher(fabric.directory()).RequireReady(descriptor_count);
   lock.Release();
   CheckSwitchProgram(fabric.directory(), fabric.topology().switches[ids.front()].name,
@@ -66,7 +75,7 @@ void HandOverSwitch(Transaction& transaction, SwitchId id, SwitchProgram program
   const Fabric& fabric = transaction.fabric();
   const std::string& name = fabric.topology().switches[id].name;
   const SwitchProcess process = fabric.GetProcess(id);
-  const DirectoryLock lock = transaction.LockDirectory();
+  const DirectoryLock lock = LockForLauncherRequest(transaction);
   const ProcessStatus owner = process.GetStatus();
   if (owner.state != SwitchState::kRunning) {
     throw OperationError(fmt::format("{} is {}", name, GetName(owner.state)));
