@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import signal
 import socket
 import subprocess
 import sys
@@ -28,6 +29,15 @@ threading.Thread(target=threading.Event().wait).start()
 print(flush=True)
 sys.stdin.read()
 ctypes.CDLL(None).pthread_exit(0)
+"""
+# Only its second thread is in the new namespace.
+WORKER_CONTAINER = """
+import ctypes, os, sys, threading
+threading.Thread(target=threading.Event().wait).start()
+with open(f"/proc/{os.getppid()}/ns/net") as namespace:
+    print(flush=True)
+    sys.stdin.read()
+    assert ctypes.CDLL(None).setns(namespace.fileno(), 0) == 0
 """
 
 
@@ -128,13 +138,35 @@ def test_last_tcp_data_of_a_container_arrives(fabric: Fabric) -> None:
     wait_for_release(fabric, 0)
 
 
-def test_namespace_outlasts_the_main_thread_of_its_process(fabric: Fabric) -> None:
-    with start_container(THREADED_CONTAINER) as container:
+@pytest.mark.parametrize("program", [THREADED_CONTAINER, WORKER_CONTAINER], ids=["exit", "setns"])
+def test_namespace_outlasts_the_main_thread_of_its_process(fabric: Fabric, program: str) -> None:
+    with start_container(program) as container:
         attach_container(fabric, 0, container)
         container.stdin.close()
         time.sleep(TWO_CHECKS_S)
         ping(fabric, 0, "198.18.0.1")
     wait_for_release(fabric, 0)
+
+
+@pytest.mark.parametrize("is_on_fabric, size", [(True, 0), (False, 1000)])
+def test_closed_socket_without_data_for_the_fabric_does_not_delay_the_release(
+        start_fabric, is_on_fabric: bool, size: int) -> None:
+    fabric = start_fabric(settings={"hold_timeout": "60s"})
+    [address] = add_namespaces(fabric, 7)
+    peer = get_namespace(fabric, 7)
+    with open_socket(peer, socket.SOCK_STREAM) as listener, start_container() as container:
+        namespace = attach_container(fabric, 0, container)
+        run_ip(peer, f"link add veth0 up type veth peer name veth0 netns {namespace}",
+               "address add 192.0.2.1/24 dev veth0")
+        run_ip(namespace, "link set dev veth0 up", "address add 192.0.2.2/24 dev veth0")
+        listener.bind((address if is_on_fabric else "192.0.2.1", 0))
+        listener.listen()
+        with open_socket(namespace, socket.SOCK_STREAM) as sender:
+            sender.connect(listener.getsockname())
+            run_ip(peer, "address flush dev eth0", "address flush dev veth0")
+            sender.sendall(bytes(size))
+        container.communicate()
+        wait_for_release(fabric, 0)
 
 
 def test_namespace_lasts_while_any_mount_names_it(fabric: Fabric, tmp_path: Path) -> None:
@@ -208,3 +240,23 @@ def test_renamed_device_of_the_topology_remains_the_port(make_fabric) -> None:
         assert "LOWER_UP" in run_ip(namespace, "link show dev fabric0")
         fabric.run("down", prefix=prefix)
         assert "fabric0" not in run_ip(namespace, "link show")
+
+
+def test_other_device_with_the_index_of_a_listed_one_is_left_alone(make_fabric) -> None:
+    fabric = make_fabric()
+    fabric.generate()
+    with fabric.topology.open("a") as topology:
+        topology.write("taps: [{host: 0, device: port0}]\n")
+    with create_namespace() as namespace, create_namespace() as later_namespace:
+        run_ip(namespace, "link set dev lo up")
+        fabric.start(prefix=["nsenter", f"--net=/run/netns/{namespace}"])
+
+        def list_processes() -> list[bytes]:
+            return subprocess.check_output(["ip", "netns", "pids", namespace]).split()
+
+        for pid in list_processes():
+            os.kill(int(pid), signal.SIGKILL)
+        wait_until(lambda: not list_processes())
+        run_ip(later_namespace, "tuntap add unrelated0 mode tap")
+        fabric.run("down", prefix=["nsenter", f"--net=/run/netns/{later_namespace}"])
+        assert "unrelated0" in run_ip(later_namespace, "link show")

@@ -8,7 +8,8 @@ import pytest
 
 from harness import Fabric, wait_until
 from namespace_hosts import REQUIRES_ROOT, add_namespaces, get_namespace, ping, run_in_host
-from namespace_sockets import open_socket, open_udp_socket, receive_numbers, send_numbers
+from namespace_sockets import (UDP_PORT, open_socket, open_udp_socket, receive_numbers,
+                               send_numbers)
 
 pytestmark = REQUIRES_ROOT
 
@@ -63,3 +64,15 @@ def test_each_datagram_of_a_dropped_segmented_send_is_counted(fabric: Fabric) ->
     with open_socket(get_namespace(fabric, 0), socket.SOCK_STREAM) as client:
         client.connect_ex((address, 9))
     assert wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"]) == 10
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="all UDP between two addresses shares one queue of the shaper")
+def test_udp_flows_with_one_destination_use_several_shaper_queues(fabric: Fabric) -> None:
+    _, address = add_namespaces(fabric, 0, 1)
+    for _ in range(10):
+        with open_socket(get_namespace(fabric, 0)) as sender:
+            sender.connect((address, UDP_PORT))
+            send_numbers(sender, address, [0])
+    classes = run_in_host(fabric, 0, "tc", "-s", "class", "show", "dev", "eth0").stdout
+    assert len(re.findall(r"parent 1:1 .*\n Sent [1-9]", classes)) > 1

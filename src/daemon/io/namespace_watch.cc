@@ -1,6 +1,7 @@
 #include "daemon/io/namespace_watch.h"
 
 #include <fmt/core.h>
+#include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -18,22 +19,56 @@ namespace fs = std::filesystem;
 
 constexpr Duration kCheckInterval = std::chrono::seconds(1);
 
-// Linux goes on sending the data of a socket whose process has exited.
-bool HasClosingTcpData(const FileDescriptor& namespace_file) try {
-  const NamespaceScope scope(namespace_file);
-  for (const char* path : {"/proc/thread-self/net/tcp", "/proc/thread-self/net/tcp6"}) {
-    std::ifstream table(path);
-    for (std::string line; std::getline(table, line);) {
-      unsigned state = 0;
-      if (std::sscanf(line.c_str(), "%*s %*s %*s %x", &state) == 1 &&
-          (state == TCP_FIN_WAIT1 || state == TCP_CLOSING || state == TCP_LAST_ACK)) {
-        return true;
-      }
-    }
+// `destination` is in network byte order. Returns zero if it has no route.
+int FindOutputDevice(RouteSocket& socket, in_addr_t destination) try {
+  struct Request {
+    rtmsg route = {.rtm_family = AF_INET, .rtm_dst_len = 32};
+    rtattr destination_header = {RTA_LENGTH(sizeof destination), RTA_DST};
+    in_addr_t destination;
+  };
+  return ReadAttribute<rtmsg, int>(
+      socket.SendRequest(RTM_GETROUTE, 0, Request{.destination = destination}), RTA_OIF);
+} catch (const std::system_error&) {
+  return 0;
+}
+
+bool HasTcpSockets(const std::string& statistics_path) {
+  std::ifstream statistics(statistics_path);
+  for (std::string line; std::getline(statistics, line);) {
+    if (line.starts_with("TCP")) return line.find(": inuse 0") == std::string::npos;
   }
   return false;
+}
+
+// Returns the bytes that closed sockets have yet to deliver through the device. Linux goes on
+// sending them after their process has exited.
+uint64_t CountClosingTcpBytes(const FileDescriptor& namespace_file, int device_index) try {
+  const NamespaceScope scope(namespace_file);
+  RouteSocket socket;
+  uint64_t byte_count = 0;
+  for (const std::string suffix : {"", "6"}) {
+    // Listing the sockets scans the whole machine's hash table.
+    if (!HasTcpSockets("/proc/thread-self/net/sockstat" + suffix)) continue;
+    std::ifstream table("/proc/thread-self/net/tcp" + suffix);
+    for (std::string line; std::getline(table, line);) {
+      std::array<char, 33> peer{};
+      unsigned state = 0;
+      // The FIN counts as one byte.
+      unsigned queue_size = 0;
+      if (std::sscanf(line.c_str(), "%*s %*s %32[0-9A-F]:%*x %x %x", peer.data(), &state,
+                      &queue_size) != 3 ||
+          queue_size <= 1 ||
+          (state != TCP_FIN_WAIT1 && state != TCP_CLOSING && state != TCP_LAST_ACK)) {
+        continue;
+      }
+      // An IPv6 socket has its peer's IPv4 address in the last word.
+      const in_addr_t address = std::stoul(&peer[std::strlen(peer.data()) - 8], nullptr, 16);
+      if (FindOutputDevice(socket, address) == device_index) byte_count += queue_size - 1;
+    }
+  }
+  return byte_count;
 } catch (const std::system_error&) {
-  return false;
+  return 0;
 }
 
 bool HasShaperBacklog(const FileDescriptor& namespace_file, int device_index) try {
@@ -49,7 +84,8 @@ bool HasShaperBacklog(const FileDescriptor& namespace_file, int device_index) tr
 
 bool HasUnsentPackets(const TapRecord& record) {
   const FileDescriptor file = OpenNamespace(record);
-  return file.is_open() && (HasClosingTcpData(file) || HasShaperBacklog(file, record.device_index));
+  return file.is_open() && (CountClosingTcpBytes(file, record.device_index) > 0 ||
+                            HasShaperBacklog(file, record.device_index));
 }
 
 NamespaceWatch::NamespaceWatch(const TapRecord& record, FileDescriptor namespace_file,
@@ -100,32 +136,44 @@ bool NamespaceWatch::HasOtherMount() const {
 }
 
 bool NamespaceWatch::FindThread() {
-  std::vector<fs::path> directories = {"/proc"};
-  for (size_t index = 0; index < directories.size(); ++index) {
-    std::error_code error;
-    for (fs::directory_iterator entry(directories[index], error); entry != fs::end(entry);
-         entry.increment(error)) {
-      const fs::path path = entry->path() / "net/dev";
-      if (IsReference(path)) {
-        reference_path_ = path;
-        return true;
-      }
-      // A main thread that has exited has no namespace, but the process's other threads do.
-      if (!ReadFileId(path)) directories.push_back(entry->path() / "task");
+  std::error_code error;
+  const fs::directory_iterator end;
+  for (fs::directory_iterator process("/proc", error); process != end; process.increment(error)) {
+    for (fs::directory_iterator thread(process->path() / "task", error); thread != end;
+         thread.increment(error)) {
+      const fs::path path = thread->path() / "net/dev";
+      if (!IsReference(path)) continue;
+      reference_path_ = path;
+      return true;
     }
   }
   return false;
 }
 
+// The checks follow a packet's path, which continues in the port.
+NamespaceWatch::Status NamespaceWatch::ReadStatus() {
+  if (!IsAbandoned()) return {};
+  return {.is_abandoned = true,
+          .closing_tcp_size = CountClosingTcpBytes(namespace_file_, record_.device_index),
+          .has_shaper_backlog = HasShaperBacklog(namespace_file_, record_.device_index)};
+}
+
 bool NamespaceWatch::ReleaseIfAbandoned(TimePoint now,
                                         const std::function<bool()>& has_port_input) {
-  if (now < next_check_time_) return false;
-  next_check_time_ = now + kCheckInterval;
-  // The kernel limits the life of an orphaned socket. The checks follow a packet's path.
-  if (!IsAbandoned() || HasClosingTcpData(namespace_file_)) return false;
+  if (!status_.valid()) {
+    if (now < next_check_time_ || !namespace_file_.is_open()) return false;
+    next_check_time_ = now + kCheckInterval;
+    if (IsReference(reference_path_)) return false;
+    status_ =
+        std::async(std::launch::async | std::launch::deferred, [this] { return ReadStatus(); });
+  }
+  if (status_.wait_for(Duration::zero()) == std::future_status::timeout) return false;
+  const Status status = status_.get();
+  if (!status.is_abandoned) return false;
+  const uint64_t previous_tcp_size = std::exchange(closing_tcp_size_, status.closing_tcp_size);
   if (remaining_drain_time_ > Duration::zero() &&
-      (HasShaperBacklog(namespace_file_, record_.device_index) || has_port_input())) {
-    remaining_drain_time_ -= kCheckInterval;
+      (closing_tcp_size_ > 0 || status.has_shaper_backlog || has_port_input())) {
+    if (closing_tcp_size_ >= previous_tcp_size) remaining_drain_time_ -= kCheckInterval;
     return false;
   }
   try {

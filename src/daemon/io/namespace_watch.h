@@ -2,6 +2,7 @@
 
 #include <array>
 #include <functional>
+#include <future>
 
 #include "base/units.h"
 #include "daemon/io/tap_device.h"
@@ -9,7 +10,7 @@
 namespace suvi {
 
 // Whether the shaper in the namespace of `record` holds packets, or a closed TCP socket there has
-// unacknowledged data. False if the namespace is gone.
+// unacknowledged data for the fabric. False if the namespace is gone.
 bool HasUnsentPackets(const TapRecord& record);
 
 // Finds out when an attached namespace has lost its last process and its last name other than the
@@ -28,6 +29,12 @@ class NamespaceWatch {
   bool ReleaseIfAbandoned(TimePoint now, const std::function<bool()>& has_port_input);
 
  private:
+  struct Status {
+    bool is_abandoned = false;
+    uint64_t closing_tcp_size = 0;
+    bool has_shaper_backlog = false;
+  };
+
   // A device and an inode.
   using FileId = std::pair<dev_t, ino_t>;
 
@@ -35,6 +42,8 @@ class NamespaceWatch {
   [[nodiscard]] bool IsReference(const std::filesystem::path& path) const;
   [[nodiscard]] bool HasOtherMount() const;
   bool FindThread();
+  // Takes tens of milliseconds, so it runs on a thread.
+  Status ReadStatus();
 
   TapRecord record_;
   // Open until an attached namespace is released.
@@ -46,8 +55,12 @@ class NamespaceWatch {
   // a process's namespace without CAP_SYS_PTRACE.
   std::array<std::optional<FileId>, 2> file_ids_;
   TimePoint next_check_time_;
-  // It falls by one interval with each check, so a pause of the switch does not use it up.
+  // It falls by one interval with each check in which TCP has made no progress, so a pause of the
+  // switch does not use it up.
   Duration remaining_drain_time_;
+  uint64_t closing_tcp_size_ = 0;
+  // While it is valid, its thread owns reference_path_.
+  std::future<Status> status_;
 };
 
 }  // namespace suvi

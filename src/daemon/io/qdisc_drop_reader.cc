@@ -3,27 +3,9 @@
 #include <linux/pkt_sched.h>
 #include <linux/rtnetlink.h>
 
-#include <algorithm>
-#include <cstring>
 #include <system_error>
 
 namespace suvi {
-namespace {
-
-// Returns zeros if `response`, which begins with a Header, has no attribute of `type`.
-template <typename Header, typename Value>
-Value ReadAttribute(std::vector<std::byte> response, uint16_t type) {
-  Value value{};
-  ssize_t size = std::ssize(response) - ssize_t{sizeof(Header)};
-  for (auto* attribute = reinterpret_cast<rtattr*>(response.data() + sizeof(Header));
-       RTA_OK(attribute, size); attribute = RTA_NEXT(attribute, size)) {
-    if (attribute->rta_type != type) continue;
-    std::memcpy(&value, RTA_DATA(attribute), std::min(sizeof value, RTA_PAYLOAD(attribute)));
-  }
-  return value;
-}
-
-}  // namespace
 
 std::optional<TransmitStatistics> QueryTransmitStatistics(RouteSocket& socket, int device_index) {
   std::optional<TransmitStatistics> statistics;

@@ -1,6 +1,10 @@
 #pragma once
 
+#include <linux/rtnetlink.h>
+
+#include <algorithm>
 #include <cstdint>
+#include <cstring>
 #include <span>
 #include <vector>
 
@@ -27,5 +31,18 @@ class RouteSocket {
 
   FileDescriptor socket_;
 };
+
+// Returns zeros if `response`, which begins with a Header, has no attribute of `type`.
+template <typename Header, typename Value>
+Value ReadAttribute(std::vector<std::byte> response, uint16_t type) {
+  Value value{};
+  ssize_t size = std::ssize(response) - ssize_t{sizeof(Header)};
+  for (auto* attribute = reinterpret_cast<rtattr*>(response.data() + sizeof(Header));
+       RTA_OK(attribute, size); attribute = RTA_NEXT(attribute, size)) {
+    if (attribute->rta_type != type) continue;
+    std::memcpy(&value, RTA_DATA(attribute), std::min(sizeof value, RTA_PAYLOAD(attribute)));
+  }
+  return value;
+}
 
 }  // namespace suvi

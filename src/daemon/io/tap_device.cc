@@ -16,11 +16,14 @@
 
 #include <fstream>
 #include <future>
+#include <iomanip>
+#include <random>
 #include <vector>
 
 #include "base/errors.h"
 #include "daemon/daemon_interface.h"
 #include "daemon/io/offload_headers.h"
+#include "daemon/io/route_socket.h"
 
 namespace suvi {
 namespace {
@@ -36,7 +39,8 @@ std::optional<TapRecord> ReadRecordFile(const std::filesystem::path& path) {
   TapRecord record;
   if (!std::getline(file, record.device_name)) return std::nullopt;
   std::getline(file, record.namespace_name) >> record.is_owned >> record.attached_path >>
-      record.shaper_rate_bps >> record.device_index >> record.namespace_id;
+      record.shaper_rate_bps >> record.device_index >> std::quoted(record.namespace_id) >>
+      record.device_alias;
   return record;
 }
 
@@ -114,6 +118,19 @@ void ConfigureNewDevice(const std::string& device_name, uint32_t mtu) {
   CheckSystemCall(ioctl(control.get(), SIOCSIFFLAGS, &request), "SIOCSIFFLAGS");
 }
 
+// `type` is RTM_NEWLINKPROP or RTM_DELLINKPROP.
+void ChangeDeviceAlias(uint16_t type, int device_index, const std::string& alias) {
+  struct Request {
+    ifinfomsg device;
+    rtattr list_header = {RTA_LENGTH(RTA_LENGTH(sizeof name)), IFLA_PROP_LIST | NLA_F_NESTED};
+    rtattr name_header = {RTA_LENGTH(sizeof name), IFLA_ALT_IFNAME};
+    std::array<char, IF_NAMESIZE> name{};
+  };
+  Request request{.device = {.ifi_index = device_index}};
+  alias.copy(request.name.data(), IF_NAMESIZE - 1);
+  RouteSocket().SendRequest(type, NLM_F_ACK, request);
+}
+
 void DeleteDevice(const TapRecord& record) {
   const std::optional<std::string> name = FindDeviceName(record);
   if (name) CheckSystemCall(ioctl(AttachTapDevice(*name).get(), TUNSETPERSIST, 0), "TUNSETPERSIST");
@@ -145,7 +162,8 @@ void WriteTapRecord(const std::filesystem::path& run_directory, HostIndex host,
        << record.attached_path << '\n'
        << record.shaper_rate_bps << '\n'
        << record.device_index << '\n'
-       << record.namespace_id << std::endl;
+       << std::quoted(record.namespace_id) << '\n'
+       << record.device_alias << std::endl;
   CheckSystemCall(file ? 0 : -1, path.c_str());
   std::filesystem::rename(new_path, path);
 }
@@ -232,12 +250,20 @@ NamespaceScope::~NamespaceScope() {
 
 std::optional<std::string> FindDeviceName(const TapRecord& record) {
   std::array<char, IF_NAMESIZE> name{};
-  if (if_indextoname(record.device_index, name.data()) != nullptr) return name.data();
+  const unsigned index = record.namespace_name.empty() ? if_nametoindex(record.device_alias.c_str())
+                                                       : record.device_index;
+  if (if_indextoname(index, name.data()) != nullptr) return name.data();
   // The topology names a device in the switch's own namespace, so the user may create it again.
   const bool is_known_by_name = record.device_index == 0 || record.namespace_name.empty();
   if (is_known_by_name && if_nametoindex(record.device_name.c_str()) != 0)
     return record.device_name;
   return std::nullopt;
+}
+
+std::string AddDeviceAlias(int device_index) {
+  std::string alias = fmt::format("suvi-{:08x}", std::random_device()());
+  ChangeDeviceAlias(RTM_NEWLINKPROP, device_index, alias);
+  return alias;
 }
 
 FileDescriptor OpenTapDevice(const std::string& device_name, uint32_t mtu) {
@@ -268,7 +294,10 @@ void RemoveTapDevice(const TapRecord& record) {
 }
 
 void ReleaseTapDevice(const TapRecord& record) {
-  record.is_owned ? RemoveTapDevice(record) : DisableOffloads(record);
+  if (record.is_owned) return RemoveTapDevice(record);
+  DisableOffloads(record);
+  const auto index = static_cast<int>(if_nametoindex(record.device_alias.c_str()));
+  if (index != 0) ChangeDeviceAlias(RTM_DELLINKPROP, index, record.device_alias);
 }
 
 void RecordTapPort(const std::filesystem::path& run_directory, HostIndex host,

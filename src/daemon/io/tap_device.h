@@ -25,10 +25,13 @@ struct TapRecord {
   std::filesystem::path attached_path;
   // The rate to which the device's shaper was last set.
   uint64_t shaper_rate_bps = 0;
-  // Zero until the device exists.
+  // In a named namespace, once the device exists.
   int device_index = 0;
   // See ReadNamespaceId.
   std::string namespace_id;
+  // In the switch's own namespace, which may be created again with the same indexes: a unique
+  // alternative name that the ToR has given the device.
+  std::string device_alias;
 };
 
 std::optional<TapRecord> ReadTapRecord(const std::filesystem::path& run_directory, HostIndex host);
@@ -74,6 +77,9 @@ class NamespaceScope {
 
 // Returns the current name of the record's device in the thread's namespace, if it is there.
 std::optional<std::string> FindDeviceName(const TapRecord& record);
+
+// Gives a device in the thread's namespace a new TapRecord::device_alias, and returns that.
+std::string AddDeviceAlias(int device_index);
 
 // A TAP host cannot be paused. This is 50 ms of full-size frames at 1 Gbit/s.
 inline constexpr int kTapQueueLength = 4096;

@@ -50,20 +50,21 @@ FileDescriptor OpenPortNamespace(const TapRecord& record, const HostIoState& inh
   return OpenDeviceNamespace(inherited_state.descriptors[0]);
 }
 
-// Opens the device in the thread's namespace, and stores its index in the record of `host`. Only
-// `suvi netns add` creates and records a namespace's device, because it needs an address.
-FileDescriptor OpenRecordedDevice(TapRecord& record, HostIndex host, uint32_t mtu) {
+// Opens the device in the thread's namespace. Only `suvi netns add` creates and records that of a
+// named namespace, because it needs an address.
+FileDescriptor OpenRecordedDevice(TapRecord record, HostIndex host, uint32_t mtu) {
   const std::optional<std::string> current_name = FindDeviceName(record);
   if (!current_name && !record.namespace_name.empty()) return {};
   const std::string name = current_name.value_or(record.device_name);
   FileDescriptor device = OpenTapDevice(name, mtu);
-  const auto index = static_cast<int>(if_nametoindex(name.c_str()));
-  if (std::exchange(record.device_index, index) == index || !record.namespace_name.empty())
+  if (!record.namespace_name.empty() || if_nametoindex(record.device_alias.c_str()) != 0)
     return device;
   try {
+    record.device_alias = AddDeviceAlias(static_cast<int>(if_nametoindex(name.c_str())));
     WriteTapRecord(".", host, record);
   } catch (const std::system_error& error) {
-    PrintWarning(fmt::format("cannot record the index of device {}: {}", name, error.what()));
+    PrintWarning(fmt::format("device {} must keep its name; cannot record an alias: {}", name,
+                             error.what()));
   }
   return device;
 }
@@ -98,21 +99,20 @@ TapHostPort::TapHostPort(const TapRecord& record, const SwitchConfig& config,
   const NamespaceScope scope = inherited_state.is_tap
                                    ? NamespaceScope(OpenPortNamespace(record, inherited_state))
                                    : NamespaceScope(record);
-  TapRecord current_record = record;
   if (!inherited_state.is_tap) {
-    device_ =
-        OpenRecordedDevice(current_record, config.addresses.GetHostIndex({config.id, storage.port}),
-                           config.settings.host_mtu);
+    device_ = OpenRecordedDevice(record, config.addresses.GetHostIndex({config.id, storage.port}),
+                                 config.settings.host_mtu);
   }
   if (!inherited_state.descriptors.empty()) device_ = std::move(inherited_state.descriptors[0]);
   if (device_.is_open()) {
-    mac_watch_.emplace(current_record.device_index);
+    const auto device_index =
+        static_cast<int>(if_nametoindex(FindDeviceName(record).value_or("").c_str()));
+    mac_watch_.emplace(device_index);
     if (!record.namespace_name.empty()) {
-      neighbors_.emplace(config.addresses, HostLocation{config.id, storage.port},
-                         current_record.device_index);
+      neighbors_.emplace(config.addresses, HostLocation{config.id, storage.port}, device_index);
     }
     if (!inherited_state.is_tap) RestoreNeighbors();
-    qdisc_drops_.emplace(current_record.device_index);
+    qdisc_drops_.emplace(device_index);
     // Without a handover, earlier drops were counted already, or happened on a dead link.
     kernel_drop_total_ =
         inherited_state.is_tap ? inherited_state.kernel_drop_total : qdisc_drops_->PollTotal(false);
