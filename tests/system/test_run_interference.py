@@ -54,6 +54,26 @@ def test_cut_before_the_run_counts_toward_its_outage(start_fabric: Callable[...,
     assert summary["promises"]["order"] == summary["promises"]["accounting"] == "pass"
 
 
+def test_switch_that_another_process_resumes_may_carry_data(fabric: Fabric) -> None:
+    fabric.run("fault", "pause", "agg-1-0")
+    run = spawn_run(fabric)
+    fabric.run("fault", "resume", "agg-1-0")
+    fabric.run("fault", "set-rate", "tor-1-0:agg-1-1", "400kbit")
+    run.wait(TIMEOUT_S)
+    assert fabric.get_link("tor-1-0", "agg-1-0")["tx_data_packets"] > 0
+    assert read_summary(fabric.directory)["promises"]["failover"] != "fail"
+
+
+def test_crash_while_the_run_waits_for_its_start_is_a_fault(fabric: Fabric) -> None:
+    flows = write_file(fabric, "input.csv", HEADER + "a,0,4,0,1,,,,\n")
+    run = fabric.spawn("run", "--flows", flows, "--output-dir", fabric.directory,
+                       "--start-at", time.time() + 4)
+    wait_until(lambda: fabric.query("status")["hosts"][0]["is_connected"])
+    fabric.run("fault", "restart", "tor-0-0")
+    assert run.wait(TIMEOUT_S) == 0
+    assert read_summary(fabric.directory)["faults"][-1]["action"] == "restart"
+
+
 def test_stopped_fabric_ends_the_run_without_a_result(fabric: Fabric) -> None:
     run = spawn_run(fabric)
     fabric.stop()

@@ -80,10 +80,12 @@ void CheckReasons(const Evidence& evidence, OutageLog& outages, Violations& viol
   for (const PortFailure& failure : evidence.hosts.port_failures) {
     // A host also gives up on the port of a ToR that stays paused.
     const RackId rack = GetHostLocation(topology, failure.host).rack;
-    const FlowLoss loss{{}, rack, rack, 0, failure.time, failure.time, failure.time, true};
-    Require(outages.StaysStoppedFrom(rack, failure.time) || !outages.FindCauses(loss).empty(),
-            violations, "the port of host {} failed at {:.6f} s without a fault of {}",
-            failure.host, ToSeconds(failure.time), topology.switches[rack].name);
+    // Faults before the start have time zero.
+    const Duration time = std::max(failure.time, Duration::zero());
+    const FlowLoss loss{{}, rack, rack, 0, time, time, time, true};
+    Require(outages.StaysStoppedFrom(rack, time) || !outages.FindCauses(loss).empty(), violations,
+            "the port of host {} failed at {:.6f} s without a fault of {}", failure.host,
+            ToSeconds(failure.time), topology.switches[rack].name);
   }
   for (const RackId rack : fabric.input_loss_racks) {
     Require(outages.HasLostState(rack), violations, "{} counts input_lost without a loss of state",

@@ -143,6 +143,14 @@ class EvidenceCollector::Implementation {
     if (!IsRepair(fault)) ApplyFault(fault, now);
   }
 
+  void RecordResume(SwitchId id, TimePoint earliest_time, TimePoint time) {
+    const std::scoped_lock lock(mutex_);
+    if (state_.GetStatus(id) != SwitchStatus::kPaused) return;
+    RecordNoticedFault({.action = FaultAction::kResume, .target = id},
+                       earliest_time - fabric_.start_time, time - fabric_.start_time);
+    if (is_watching_wires_) UpdateFailovers(GetRunTime(earliest_time), GetRunTime(time));
+  }
+
   void RecordActivity(TimePoint time) {
     const std::scoped_lock lock(mutex_);
     counters_.RecordActivity(GetRunTime(time));
@@ -371,6 +379,10 @@ void EvidenceCollector::BeginFault(const Fault& fault, TimePoint now) {
 
 void EvidenceCollector::EndFault(const Fault& fault, TimePoint now) {
   implementation_->EndFault(fault, now);
+}
+
+void EvidenceCollector::RecordResume(SwitchId id, TimePoint earliest_time, TimePoint now) {
+  implementation_->RecordResume(id, earliest_time, now);
 }
 
 void EvidenceCollector::RecordActivity(TimePoint now) { implementation_->RecordActivity(now); }

@@ -42,6 +42,8 @@ class EvidenceCollector {
   // target is on another machine, call both at its scheduled time.
   void BeginFault(const Fault& fault, TimePoint now);
   void EndFault(const Fault& fault, TimePoint now);
+  // Switch `id` has begun to run since `earliest_time`. Ends its logged pause, if it has one.
+  void RecordResume(SwitchId id, TimePoint earliest_time, TimePoint now);
 
   // The switches' late time and the underlay are measured until the last call, so that an idle end
   // of the run does not dilute them. Without a call they are measured until Finish.

@@ -40,6 +40,26 @@ Duration FindFailureTime(const FailoverRecord& record, std::span<const Interval>
   return time;
 }
 
+// Whether a repair that only another machine has logged made the wire valid before the send.
+bool WasRepairedRemotely(const Evidence& evidence, const FailoverRecord& record) {
+  if (!evidence.is_merged || record.is_unplanned || record.is_behind_pause) return false;
+  const Topology& topology = evidence.topology;
+  const SwitchId sender = GetSender(topology, record.wire);
+  FabricState state(topology);
+  for (const FaultRecord& entry : evidence.fabric.faults) {
+    const bool is_remote_repair =
+        IsRepair(entry.fault) &&
+        GetMachine(topology, entry.fault.target) != GetMachine(topology, sender);
+    if (entry.begin - (is_remote_repair ? kClockSkewBound : Duration::zero()) < record.last_send) {
+      state.Apply(entry.fault);
+    }
+  }
+  const auto is_allowed = [&](WireIndex wire) {
+    return wire == record.wire || GetSender(topology, wire) != sender;
+  };
+  return state.ComputeDistances(sender, is_allowed)[record.rack] != FabricState::kUnreachable;
+}
+
 std::vector<WireFailover> TimeFailovers(const Evidence& evidence, FailoverFigures& figures) {
   const Duration limit = kFailoverPeriods * evidence.probe_period();
   const PauseLog pauses(evidence);
@@ -54,6 +74,7 @@ std::vector<WireFailover> TimeFailovers(const Evidence& evidence, FailoverFigure
       continue;
     }
     Duration time = std::max(record.last_send - failure_time, Duration::zero());
+    if (time > limit && WasRepairedRemotely(evidence, record)) continue;
     const auto path = delays.FindOtherPath(record, failure_time + std::max(time, limit));
     if (path == DelayLog::OtherPath::kNone) continue;
     figures.longest_without_excuse = std::max(figures.longest_without_excuse, time);

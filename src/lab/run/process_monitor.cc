@@ -29,18 +29,31 @@ void ProcessMonitor::Poll() {
   }
   const Duration period = fabric_.topology().settings.probe_period.value();
   for (const SwitchId id : fabric_.local_switches()) {
-    SwitchState& known_state = states_.try_emplace(id, SwitchState::kRunning).first->second;
-    const TimePoint now = GetMonotonicTime();
-    const Duration silence = now - fabric_.GetSharedState(id).service().GetGapBegin(period);
-    if (known_state == SwitchState::kRunning && silence <= 2 * period) continue;
-    const SwitchState state = fabric_.GetProcessStatus(id).state;
-    if (std::exchange(known_state, state) == state) continue;
-    const Duration end = GetMonotonicTime() - start_time_;
-    observed_faults_.push_back({{end, GetActionInto(state), id}, now - start_time_, end});
+    const std::scoped_lock lock(mutex_);
+    const Duration silence =
+        GetMonotonicTime() - fabric_.GetSharedState(id).service().GetGapBegin(period);
+    if (observations_[id].state != SwitchState::kRunning || silence > 2 * period) ReadState(id);
   }
 }
 
+void ProcessMonitor::PollSwitch(SwitchId id) {
+  const std::scoped_lock lock(mutex_);
+  if (fabric_.IsLocal(id)) ReadState(id);
+}
+
+void ProcessMonitor::ReadState(SwitchId id) {
+  const TimePoint begin = GetMonotonicTime();
+  const SwitchState state = fabric_.GetProcessStatus(id).state;
+  const TimePoint end = GetMonotonicTime();
+  const Observation previous = std::exchange(observations_[id], {state, begin});
+  if (previous.state == state) return;
+  observed_faults_.push_back(
+      {{end - start_time_, GetActionInto(state), id}, begin - start_time_, end - start_time_});
+  if (state == SwitchState::kRunning) collector_.RecordResume(id, previous.time, end);
+}
+
 std::vector<FaultRecord> ProcessMonitor::ListFaults() const {
+  const std::scoped_lock lock(mutex_);
   std::vector<FaultRecord> faults = observed_faults_;
   for (const LoggedAction& entry : fabric_.ReadActionLog()) {
     const std::optional<FaultAction> action = FindProcessAction(entry.action);

@@ -1,30 +1,43 @@
 #pragma once
 
 #include <map>
+#include <mutex>
 
-#include "lab/check/evidence.h"
+#include "lab/check/evidence_collector.h"
 #include "management/launch/fabric.h"
 
 namespace suvi {
 
 // Finds the faults of switch processes, whoever causes them: from the action log, and from the
-// kernel's state of each switch that has stopped serving its wires.
+// kernel's state of each switch that has stopped serving its wires. Thread-safe.
 class ProcessMonitor {
  public:
-  // Create it just before the collector. `fabric` must outlive it.
-  ProcessMonitor(const Fabric& fabric, TimePoint start_time)
-      : fabric_(fabric), start_time_(start_time) {}
+  // `fabric` and `collector` must outlive the monitor.
+  ProcessMonitor(const Fabric& fabric, EvidenceCollector& collector, TimePoint start_time)
+      : fabric_(fabric), collector_(collector), start_time_(start_time) {}
 
   // Throws OperationError if the fabric is down.
   void Poll();
+  // Reads the state of a local switch at once. Call it just before and after a scheduled fault.
+  void PollSwitch(SwitchId id);
   // Returns the `process_faults` of EvidenceCollector::Finish.
   [[nodiscard]] std::vector<FaultRecord> ListFaults() const;
 
  private:
+  struct Observation {
+    SwitchState state = SwitchState::kRunning;
+    TimePoint time;
+  };
+
+  // The caller holds `mutex_`.
+  void ReadState(SwitchId id);
+
   const Fabric& fabric_;
+  EvidenceCollector& collector_;
   const TimePoint start_time_;
   const TimePoint creation_time_ = GetMonotonicTime();
-  std::map<SwitchId, SwitchState> states_;
+  mutable std::mutex mutex_;
+  std::map<SwitchId, Observation> observations_;
   std::vector<FaultRecord> observed_faults_;
 };
 

@@ -84,14 +84,20 @@ std::span<const Fault> GetSimultaneousStops(std::span<const Fault> faults) {
 }
 
 void ApplyFaults(const Fabric& fabric, std::span<const Fault> faults, TimePoint start_time,
-                 EvidenceCollector& collector, const std::stop_token& stop_token) {
+                 EvidenceCollector& collector, ProcessMonitor& process_monitor,
+                 const std::stop_token& stop_token) {
   const auto begin_fault = [&](const Fault& fault) {
     collector.BeginFault(fault, GetMonotonicTime());
   };
   const auto end_fault = [&](const Fault& fault) { collector.EndFault(fault, GetMonotonicTime()); };
+  const auto poll_target = [&](const Fault& fault) {
+    if (!fault.is_link_fault()) process_monitor.PollSwitch(fault.target);
+  };
   while (!faults.empty() && SleepUntil(start_time + faults.front().time, stop_token)) {
     // Other machines date a fault by its row, so it must not wait for the exits of earlier rows.
     const std::span<const Fault> stops = GetSimultaneousStops(faults);
+    const std::span<const Fault> batch = faults.first(std::max<size_t>(stops.size(), 1));
+    std::ranges::for_each(batch, poll_target);
     if (stops.empty()) {
       begin_fault(faults.front());
       fabric.ApplyFault(faults.front());
@@ -100,7 +106,8 @@ void ApplyFaults(const Fabric& fabric, std::span<const Fault> faults, TimePoint 
       std::ranges::for_each(stops, begin_fault);
       fabric.StopSwitches(stops, end_fault);
     }
-    faults = faults.subspan(std::max<size_t>(stops.size(), 1));
+    std::ranges::for_each(batch, poll_target);
+    faults = faults.subspan(batch.size());
   }
 }
 
@@ -141,13 +148,13 @@ Observations RunTraffic(const Fabric& fabric, const FlowTable& flows, const RunO
   DrainMonitor drain_monitor(fabric, hosts);
   const TimePoint start_time = ChooseStartTime(fabric, options);
   const TimePoint earliest_end_time = start_time + GetLastStart(flows);
-  ProcessMonitor process_monitor(fabric, start_time);
   EvidenceCollector collector = CreateCollector(fabric, start_time);
+  ProcessMonitor process_monitor(fabric, collector, start_time);
   hosts.Start(start_time);
 
   WorkerThreads threads;
   threads.Start([&](const std::stop_token& stop_token) {
-    ApplyFaults(fabric, options.faults, start_time, collector, stop_token);
+    ApplyFaults(fabric, options.faults, start_time, collector, process_monitor, stop_token);
   });
   threads.Start([&](const std::stop_token& stop_token) {
     TimePoint poll_time = start_time;

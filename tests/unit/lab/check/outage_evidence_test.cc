@@ -1,4 +1,6 @@
 // Outages that the run's fault file does not have excuse a loss only from hold_timeout on.
+#include <gtest/gtest-spi.h>
+
 #include "lab/check/scripted_run.h"
 #include "lab/check/verdict_matchers.h"
 
@@ -95,6 +97,30 @@ TEST_P(OutageEvidenceTest, OutageBeforeTheRunCounts) {
   run.Advance(100);
   run.Inject("restart", "tor-1-0");
   ExpectOutcome();
+}
+
+// tor-0-0 sends to a killed switch of another machine for `period_count` periods, and again after
+// an unscheduled restart.
+std::vector<RunResult> RunRemoteRepair(int period_count) {
+  return RunOnMachines(MakeTestTopology({{"agg-0-0"}}), [&](ScriptedRun& run) {
+    const auto send_packet = [&] { run.Send({"tor-0-0"}, "agg-0-0", "tor-1-0"); };
+    run.Inject("kill", "agg-0-0");
+    run.Advance(period_count, send_packet);
+    run.Advance(100);
+    run.GetCounters("agg-0-0").events.Append({run.now(), {}, 0, EventKind::kStarted});
+    run.Advance(50, send_packet);
+  });
+}
+
+TEST(RemoteRepairTest, MergeJudgesOnlyTheSendsBeforeAnUnscheduledRestart) {
+  EXPECT_FALSE(MergeRunResults(RunRemoteRepair(5)).HasBrokenPromise());
+  EXPECT_THAT(MergeRunResults(RunRemoteRepair(15)).verdicts[Promise::kFailover],
+              FailsWith("14.0 periods"));
+}
+
+TEST(KnownIssueTest, OneMachineAcceptsSendsAfterAnUnscheduledRemoteRestart) {
+  const bool has_broken_promise = RunRemoteRepair(5).front().HasBrokenPromise();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_broken_promise), "has_broken_promise");
 }
 
 INSTANTIATE_TEST_SUITE_P(IsLossJustified, OutageEvidenceTest, testing::Bool());
