@@ -106,6 +106,8 @@ TapInputQueue::Flow& TapInputQueue::GetFlow(FlowKey key) {
     new_flows_.splice(new_flows_.end(), old_flows_, flow);
     flow->is_new = true;
   }
+  // The ToR waits only briefly for an ARP reply.
+  if (key == FlowKey() && flow->is_new) new_flows_.splice(new_flows_.begin(), new_flows_, flow);
   return *flow;
 }
 

@@ -153,11 +153,29 @@ TEST_F(TapInputQueueTest, ArpHasPriorityAmongAnyNumberOfFlows) {
     Frame frame = BuildFrame({.port = port, .payload_size = 1});
     queue.Push({}, frame, now_);
   }
-  for (int count = 0; count < 1100; ++count) ASSERT_TRUE(queue.Pop(now_));
+  for (int count = 0; count < 10; ++count) ASSERT_TRUE(queue.Pop(now_));
   Frame arp(42);
   StoreInteger<uint16_t>(&arp[12], kArpEtherType);
   queue.Push({}, arp, now_);
   EXPECT_EQ(queue.Pop(now_).value().size(), arp.size());
+}
+
+TEST_F(TapInputQueueTest, ShapedUdpGetsFourQuantaForEachOfTcp) {
+  TapInputQueue::Limits limits = kLimits;
+  limits.shaped_source = ParseIpv4Frame(BuildFrame({})).value().source();
+  TapInputQueue queue(
+      limits, [](const FlowKey&) { return true; }, storage_.Get());
+  for (int index = 0; index < 100; ++index) {
+    Frame frame =
+        BuildFrame({.protocol = index % 2 == 0 ? uint8_t{IPPROTO_TCP} : uint8_t{IPPROTO_UDP}});
+    queue.Push({}, frame, now_);
+  }
+  // One frame of each new flow, and then ten rounds.
+  int udp_count = 0;
+  for (int index = 0; index < 2 + 10 * 5; ++index) {
+    udp_count += ParseIpv4Frame(queue.Pop(now_).value()).value().protocol() == IPPROTO_UDP ? 1 : 0;
+  }
+  EXPECT_EQ(udp_count, 1 + 10 * 4);
 }
 
 TEST_F(TapInputQueueTest, StallOfTheSwitchDoesNotCountTowardTheTimeout) {
