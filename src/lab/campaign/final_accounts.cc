@@ -1,18 +1,11 @@
 #include "lab/campaign/final_accounts.h"
 
 #include <algorithm>
-#include <map>
 
 #include "lab/campaign/violation.h"
 
 namespace suvi {
 namespace {
-
-// The reasons for which a valid packet may be lost.
-constexpr std::array kExceptions = {LossReason::kIngressCrash, LossReason::kEgressRestart,
-                                    LossReason::kHostDisconnected, LossReason::kHoldTimeout};
-// For each of kExceptions, the last send time that it excuses.
-using ExcusedTimes = std::array<Duration, kExceptions.size()>;
 
 // What the ledger says about one ToR.
 struct RackAccount {
@@ -27,10 +20,6 @@ struct RackAccount {
 
 RackId GetRack(const Scenario& scenario, HostIndex host) {
   return GetHostLocation(scenario.topology, host).rack;
-}
-
-uint64_t GetLossCount(const SwitchCounters& counters, LossReason reason) {
-  return counters.dropped[reason].Get() + counters.unconfirmed[reason].Get();
 }
 
 std::vector<RackAccount> SumLedger(const Scenario& scenario, const PacketLedger& ledger) {
@@ -77,68 +66,7 @@ void CheckRackCounters(const SimulatedSwitch& process, const RackAccount& accoun
           confirmed, unconfirmed, account.arrived_count);
 }
 
-// Every subset of the reasons must count at least the packets that only those reasons excuse.
-void CheckRackLosses(const SimulatedSwitch& process, const Scenario& scenario,
-                     const OutageHistory& history, const PacketLedger& ledger) {
-  const RackId rack = process.config().id;
-  const SwitchCounters& counters = process.shared_state().counters();
-  std::map<HostIndex, ExcusedTimes> excused_times;
-  const auto get_excuses = [&](const LedgerEntry& entry) {
-    const HostIndex host = ledger.flows()[entry.flow].destination;
-    const auto [times, is_new] = excused_times.try_emplace(host);
-    if (is_new) {
-      times->second = {
-          history.GetLastWipeTime(rack), history.GetLastEgressRestartTime(GetRack(scenario, host)),
-          history.GetLastDisconnectionTime(rack, host), history.GetLastTimeoutTime(rack, host)};
-    }
-    unsigned excuses = 0;
-    for (size_t index = 0; index < kExceptions.size(); ++index) {
-      if (entry.send_time - history.time_zero() <= times->second[index]) excuses |= 1U << index;
-    }
-    return excuses;
-  };
-
-  std::array<int64_t, 1U << kExceptions.size()> spare_counts{};
-  for (unsigned subset = 0; subset < spare_counts.size(); ++subset) {
-    for (size_t index = 0; index < kExceptions.size(); ++index) {
-      if ((subset >> index & 1U) != 0)
-        spare_counts[subset] += GetLossCount(counters, kExceptions[index]);
-    }
-  }
-  const bool has_losses = spare_counts.back() > 0;
-  unsigned possible_excuses = 0;
-  for (const LedgerEntry& entry : ledger.entries()) {
-    if (entry.packet.defect != FrameDefect::kNone ||
-        GetRack(scenario, ledger.flows()[entry.flow].source) != rack ||
-        (!has_losses && entry.state != PacketState::kWritten)) {
-      continue;
-    }
-    const unsigned excuses = get_excuses(entry);
-    possible_excuses |= excuses;
-    if (entry.state != PacketState::kWritten) continue;
-    for (unsigned subset = 0; subset < spare_counts.size(); ++subset) {
-      if ((excuses & ~subset) != 0 || --spare_counts[subset] >= 0) continue;
-      throw Violation(fmt::format("lost without an exception: {}, sent at {:.6f} s",
-                                  ledger.DescribePacket(entry.packet.id),
-                                  ToSeconds(entry.send_time - history.time_zero())));
-    }
-  }
-  for (size_t index = 0; index < kExceptions.size(); ++index) {
-    const uint64_t count = GetLossCount(counters, kExceptions[index]);
-    Require(count == 0 || (possible_excuses >> index & 1U) != 0,
-            "{} lost {} packets to {}, which did not occur", process.config().name, count,
-            GetName(kExceptions[index]));
-  }
-}
-
 }  // namespace
-
-void CheckLosses(const SimulatedFabric& fabric, const Scenario& scenario,
-                 const OutageHistory& history, const PacketLedger& ledger) {
-  for (size_t rack = 0; rack < scenario.topology.addresses.rack_count(); ++rack) {
-    CheckRackLosses(fabric.switches()[rack], scenario, history, ledger);
-  }
-}
 
 void CheckCounters(const SimulatedFabric& fabric, const Scenario& scenario,
                    const PacketLedger& ledger) {

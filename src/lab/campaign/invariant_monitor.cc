@@ -57,8 +57,10 @@ void CheckHostPortBounds(const SimulatedSwitch& process, size_t rack_count) {
 
 }  // namespace
 
-InvariantMonitor::InvariantMonitor(SimulatedFabric& fabric)
-    : fabric_(fabric), sample_cursors_(fabric.switches().size()) {
+InvariantMonitor::InvariantMonitor(SimulatedFabric& fabric, BatchObserver next_observer)
+    : fabric_(fabric),
+      next_observer_(std::move(next_observer)),
+      sample_cursors_(fabric.switches().size()) {
   fabric.SetBatchObserver([this](const SimulatedSwitch& process) {
     uint64_t& cursor = sample_cursors_[process.config().id];
     uint64_t read_end = cursor;
@@ -73,6 +75,7 @@ InvariantMonitor::InvariantMonitor(SimulatedFabric& fabric)
     if (++batch_count_ % kBatchesPerInspection == 0) {
       CheckHostPortBounds(process, fabric_.topology().addresses.rack_count());
     }
+    if (next_observer_) next_observer_(process);
   });
 }
 

@@ -13,7 +13,10 @@ namespace suvi {
 // Throws a Violation otherwise. The fabric must sample every packet on its wires.
 class InvariantMonitor {
  public:
-  explicit InvariantMonitor(SimulatedFabric& fabric);
+  using BatchObserver = std::function<void(const SimulatedSwitch&)>;
+
+  // Becomes the batch observer of `fabric`, and calls `next_observer` unless that is empty.
+  explicit InvariantMonitor(SimulatedFabric& fabric, BatchObserver next_observer = {});
   InvariantMonitor(const InvariantMonitor&) = delete;
   InvariantMonitor& operator=(const InvariantMonitor&) = delete;
 
@@ -29,6 +32,7 @@ class InvariantMonitor {
   void CheckPath(const SwitchConfig& config, const HeaderSample& sample);
 
   const SimulatedFabric& fabric_;
+  BatchObserver next_observer_;
   std::deque<WireCopy> recent_copies_;
   uint64_t batch_count_ = 0;
   std::vector<uint64_t> sample_cursors_;  // By SwitchId.

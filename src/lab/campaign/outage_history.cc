@@ -8,18 +8,25 @@
 namespace suvi {
 namespace {
 
+// An ingress ToR has this long, and the excess delay, to learn of a death or a repair.
+constexpr int kNewsPeriods = 50;
+
 bool IsCrash(const Fault& fault) { return fault.action <= FaultAction::kWipe; }
 
-bool IsWipe(const Fault& fault) { return fault.action == FaultAction::kWipe; }
+// Returns the latest of the ascending `times` that precedes `end`, or else the first.
+TimePoint GetLastTimeBefore(const std::vector<TimePoint>& times, TimePoint end) {
+  return *std::prev(std::lower_bound(times.begin() + 1, times.end(), end));
+}
 
-// Returns Duration::min() if the switch `id` has no fault for which `is_counted` is true.
-Duration GetLastCrashTime(const Scenario& scenario, SwitchId id,
-                          bool (*is_counted)(const Fault&) = IsCrash) {
-  Duration time = Duration::min();
+// Returns the longest time for which a machine, the underlay and a link together delay a datagram.
+Duration GetExcessDelay(const Scenario& scenario) {
+  const MachineModel& model = scenario.model;
+  Duration delay{};
   for (const Fault& fault : scenario.faults) {
-    if (is_counted(fault) && fault.target == id) time = fault.time;
+    if (fault.action == FaultAction::kSetDelay) delay = std::max(delay, FromSeconds(fault.value));
   }
-  return time;
+  if (model.delay_probability + model.duplication_probability > 0) delay += model.max_delay;
+  return delay + GetLongestLateness(model);
 }
 
 // True if `scenario` can delay a handshake or a probe for as long as its faults last.
@@ -41,9 +48,11 @@ OutageHistory::OutageHistory(SimulatedFabric& fabric, const Scenario& scenario)
     : fabric_(fabric),
       scenario_(scenario),
       topology_(fabric.topology()),
-      arrival_times_(topology_.links.size()),
-      last_due_times_(topology_.links.size()) {
-  for (auto& ends : arrival_times_) ends = {{{fabric.now()}, {fabric.now()}}};
+      arrivals_(topology_.links.size()),
+      last_due_times_(topology_.links.size()),
+      batch_times_(topology_.addresses.rack_count(), {fabric.now()}),
+      killed_batch_times_(batch_times_) {
+  for (auto& ends : arrivals_) ends.fill({Arrival{fabric.now(), fabric.now()}});
   fabric.SetReceptionObserver(
       [this](SwitchId id, const Reception& reception) { RecordReception(id, reception); });
 }
@@ -57,27 +66,59 @@ void OutageHistory::RecordReception(SwitchId id, const Reception& reception) {
   // The emulated wire keeps all its datagrams in order.
   TimePoint& due_time = last_due_times_[link][end];
   due_time = std::max(due_time, reception.arrival_time + Duration(control.delay_ns.Get()));
-  if (reception.proves_liveness) arrival_times_[link][end].push_back(due_time);
+  if (!reception.proves_liveness) return;
+  arrivals_[link][end].push_back({due_time, std::max(due_time, fabric_.now())});
+}
+
+void OutageHistory::RecordBatch(const SimulatedSwitch& process) {
+  if (!process.config().is_tor()) return;
+  auto& times = process.state() == ProcessState::kDead ? killed_batch_times_ : batch_times_;
+  times[process.config().id].push_back(fabric_.now());
+}
+
+OutageHistory::Intervals OutageHistory::MergeIntervals(Intervals intervals) {
+  std::ranges::sort(intervals, {}, &Interval::begin);
+  Intervals merged;
+  for (const Interval& interval : intervals) {
+    if (merged.empty() || interval.begin > merged.back().end) merged.push_back(interval);
+    merged.back().end = std::max(merged.back().end, interval.end);
+  }
+  return merged;
 }
 
 Duration OutageHistory::GetRecoveryTime(Duration time) const {
   // A handshake waits for its next hello, and then probes and a report cross the fabric.
   const Duration hop_time = GetLongestLinkDelay(topology_) + fabric_.probe_period();
   if (CanDelayRecovery(scenario_)) {
-    time = std::max(time, scenario_.duration + GetLongestLateness(scenario_.model));
+    time = std::clamp(scenario_.duration + GetLongestLateness(scenario_.model), time,
+                      time + kNewsPeriods * fabric_.probe_period() + GetExcessDelay(scenario_));
   }
   return time + 10 * fabric_.probe_period() + 2 * topology_.switches.size() * hop_time;
 }
 
-OutageHistory::Intervals OutageHistory::ListSilences(size_t link) const {
-  Intervals silences;
-  for (const std::vector<TimePoint>& times : arrival_times_[link]) {
-    for (size_t index = 1; index < times.size(); ++index) {
-      if (times[index] - times[index - 1] <= topology_.settings.hold_timeout) continue;
-      silences.push_back({times[index - 1] - time_zero_, times[index] - time_zero_});
+OutageHistory::Intervals OutageHistory::ListGaps(size_t link, TimePoint Arrival::*field,
+                                                 Duration min_duration) const {
+  Intervals gaps;
+  for (const std::vector<Arrival>& arrivals : arrivals_[link]) {
+    for (size_t index = 1; index < arrivals.size(); ++index) {
+      const Interval gap{arrivals[index - 1].*field - time_zero_,
+                         arrivals[index].*field - time_zero_};
+      if (gap.end - gap.begin > min_duration) gaps.push_back(gap);
     }
   }
-  return silences;
+  return gaps;
+}
+
+OutageHistory::Intervals OutageHistory::ListSilences(size_t link) const {
+  return ListGaps(link, &Arrival::due_time, topology_.settings.hold_timeout);
+}
+
+OutageHistory::Intervals OutageHistory::ListHostOutages(HostIndex host) const {
+  Intervals outages;
+  for (const HostOutage& outage : scenario_.outages) {
+    if (outage.host == host) outages.push_back({outage.begin, outage.end});
+  }
+  return outages;
 }
 
 OutageHistory::Intervals OutageHistory::ListSwitchOutages(SwitchId id) const {
@@ -89,20 +130,9 @@ OutageHistory::Intervals OutageHistory::ListSwitchOutages(SwitchId id) const {
     is_dead = fault.action == FaultAction::kKill;
     begin = begin.value_or(fault.time);
     if (is_dead || fault.action == FaultAction::kPause) continue;
-    outages.push_back({*begin, IsCrash(fault) ? GetRecoveryTime(fault.time) : fault.time});
+    outages.push_back({*begin, fault.time});
     begin.reset();
   }
-  return outages;
-}
-
-OutageHistory::Intervals OutageHistory::ListCrashOutages(SwitchId id) const {
-  Intervals outages = ListSwitchOutages(id);
-  std::erase_if(outages, [&](const Interval& outage) {
-    return std::ranges::none_of(scenario_.faults, [&](const Fault& fault) {
-      return IsCrash(fault) && fault.target == id && outage.begin <= fault.time &&
-             fault.time <= outage.end;
-    });
-  });
   return outages;
 }
 
@@ -127,11 +157,20 @@ OutageHistory::Intervals OutageHistory::ListLinkOutages(size_t link) const {
   return outages;
 }
 
-OutageHistory::Intervals OutageHistory::ListPartitions(RackId source, RackId destination) const {
+OutageHistory::Intervals OutageHistory::ListLinkInterruptions(size_t link) const {
+  Intervals intervals =
+      ListGaps(link, &Arrival::read_time, kDeadIntervalPeriods * fabric_.probe_period());
+  std::ranges::copy(ListLinkOutages(link), std::back_inserter(intervals));
+  return MergeIntervals(std::move(intervals));
+}
+
+OutageHistory::Intervals OutageHistory::ListPartitions(
+    RackId source, RackId destination,
+    Intervals (OutageHistory::*list_intervals)(size_t) const) const {
   std::vector<Intervals> outages;
   std::vector<Duration> times;
   for (size_t link = 0; link < topology_.links.size(); ++link) {
-    for (const Interval& outage : outages.emplace_back(ListLinkOutages(link))) {
+    for (const Interval& outage : outages.emplace_back((this->*list_intervals)(link))) {
       times.insert(times.end(), {outage.begin, outage.end});
     }
   }
@@ -147,7 +186,7 @@ OutageHistory::Intervals OutageHistory::ListPartitions(RackId source, RackId des
         });
     if (!distances[destination]) partitions.push_back({time, times[index]});
   }
-  return partitions;
+  return MergeIntervals(std::move(partitions));
 }
 
 void OutageHistory::CheckSessions() const {
@@ -174,54 +213,114 @@ void OutageHistory::CheckSessions() const {
   }
 }
 
-Duration OutageHistory::GetLastWipeTime(RackId source) const {
-  return GetLastCrashTime(scenario_, source, IsWipe);
-}
-
-Duration OutageHistory::GetNewsTime(Duration time) const {
-  if (time == Duration::min()) return time;
-  Intervals outages;
-  for (size_t link = 0; link < topology_.links.size(); ++link) {
-    std::ranges::copy(ListLinkOutages(link), std::back_inserter(outages));
-  }
-  std::ranges::sort(outages, {}, &Interval::begin);
+Duration OutageHistory::GetNewsTime(Duration time, const Intervals& interruptions) const {
   Duration news_time = GetRecoveryTime(time);
-  for (const Interval& outage : outages) {
-    if (outage.begin > news_time) break;
-    news_time = std::max(news_time, GetRecoveryTime(outage.end));
+  for (const Interval& interruption : interruptions) {
+    if (interruption.begin > news_time) break;
+    news_time = std::max(news_time, GetRecoveryTime(interruption.end));
   }
   return news_time;
 }
 
-Duration OutageHistory::GetLastEgressRestartTime(RackId destination) const {
-  return GetNewsTime(GetLastWipeTime(destination));
-}
-
-Duration OutageHistory::GetLastDisconnectionTime(RackId source, HostIndex destination) const {
-  Duration time = GetLastCrashTime(scenario_, GetHostLocation(topology_, destination).rack);
-  for (const HostOutage& outage : scenario_.outages) {
-    if (outage.host == destination && outage.is_disconnected) time = std::max(time, outage.end);
+std::vector<Excuse> OutageHistory::ListCrashExcuses(RackId source, RackId destination,
+                                                    const Intervals& interruptions) const {
+  std::vector<Excuse> excuses;
+  for (const Fault& fault : scenario_.faults) {
+    if (!IsCrash(fault) || fault.action == FaultAction::kKill) continue;
+    const bool is_wipe = fault.action == FaultAction::kWipe;
+    const auto get_last_time = [&](const std::vector<TimePoint>& times) {
+      return GetLastTimeBefore(times, time_zero_ + fault.time) - time_zero_;
+    };
+    if (fault.target == source) {
+      // A start that is killed leaves the counting to the next.
+      const Duration start_time =
+          *std::ranges::lower_bound(batch_times_[source], time_zero_ + fault.time) - time_zero_;
+      if (is_wipe) excuses.push_back({LossReason::kIngressCrash, fault.time, start_time});
+      if (fault.time - get_last_time(batch_times_[source]) >= topology_.settings.hold_timeout) {
+        excuses.push_back({LossReason::kHoldTimeout, fault.time, fault.time});
+      }
+    }
+    if (fault.target != destination || destination == source || !is_wipe) continue;
+    const Duration death_time = std::max(get_last_time(batch_times_[destination]),
+                                         get_last_time(killed_batch_times_[destination]));
+    excuses.push_back(
+        {LossReason::kEgressRestart, fault.time, Duration::max(),
+         std::min(death_time + kNewsPeriods * fabric_.probe_period() + GetExcessDelay(scenario_),
+                  GetNewsTime(fault.time, interruptions))});
   }
-  // A disconnection alone excuses nothing: an outage must have lasted for hold_timeout.
-  return std::min(GetNewsTime(time), GetLastTimeoutTime(source, destination));
+  return excuses;
 }
 
-Duration OutageHistory::GetLastTimeoutTime(RackId source, HostIndex destination) const {
+std::vector<Excuse> OutageHistory::ListTimeoutExcuses(RackId source, HostIndex destination,
+                                                      const Intervals& interruptions) const {
+  const Duration hold_timeout = topology_.settings.hold_timeout;
+  std::vector<Excuse> excuses;
+  Intervals outages = ListPartitions(source, GetHostLocation(topology_, destination).rack,
+                                     &OutageHistory::ListLinkOutages);
+  for (const Interval& partition : outages) {
+    if (partition.end - partition.begin < hold_timeout) continue;
+    excuses.push_back({LossReason::kHoldTimeout, partition.begin + hold_timeout,
+                       GetNewsTime(partition.end, interruptions)});
+  }
+  const Intervals host_outages = ListHostOutages(destination);
+  // A host takes nothing during a partition either. A report of its outage can arrive at any time,
+  // but says nothing about the packets that follow its return.
+  std::ranges::copy(host_outages, std::back_inserter(outages));
+  for (const Interval& merged : MergeIntervals(std::move(outages))) {
+    const Duration expiry_time = merged.begin + hold_timeout;
+    for (const Interval& outage : host_outages) {
+      if (outage.end < expiry_time || outage.end > merged.end) continue;
+      excuses.push_back({LossReason::kHoldTimeout, expiry_time, Duration::max(), outage.end});
+    }
+  }
+  return excuses;
+}
+
+std::vector<Excuse> OutageHistory::ListAbsenceExcuses(HostIndex destination,
+                                                      std::span<const TimePoint> receipt_times,
+                                                      const Intervals& interruptions) const {
+  const Duration hold_timeout = topology_.settings.hold_timeout;
+  std::vector<Excuse> excuses;
+  std::optional<Interval> absence;
+  for (const Interval& outage : MergeIntervals(ListHostOutages(destination))) {
+    const auto is_in_gap = [&](TimePoint time) {
+      return absence->end <= time - time_zero_ && time - time_zero_ <= outage.begin;
+    };
+    if (!absence || std::ranges::any_of(receipt_times, is_in_gap) ||
+        outage.begin >
+            GetNewsTime(absence->end + kNewsPeriods * fabric_.probe_period(), interruptions)) {
+      absence = outage;
+    }
+    absence->end = outage.end;
+    if (absence->end - absence->begin < hold_timeout) continue;
+    excuses.push_back({LossReason::kHostDisconnected, absence->begin + hold_timeout,
+                       Duration::max(), absence->end - hold_timeout});
+  }
+  return excuses;
+}
+
+std::vector<Excuse> OutageHistory::ListExcuses(RackId source, HostIndex destination,
+                                               std::span<const TimePoint> receipt_times) const {
   const RackId rack = GetHostLocation(topology_, destination).rack;
-  // No partition separates a rack from itself, but a ToR that was dead gives all its packets up.
-  Intervals outages = rack == source ? ListCrashOutages(rack) : ListPartitions(source, rack);
+  const Intervals interruptions =
+      ListPartitions(source, rack, &OutageHistory::ListLinkInterruptions);
+  Intervals disconnections;
   for (const HostOutage& outage : scenario_.outages) {
-    if (outage.host == destination) outages.push_back({outage.begin, outage.end});
+    if (outage.host != destination || !outage.is_disconnected) continue;
+    disconnections.push_back({outage.begin, GetNewsTime(outage.end, interruptions)});
   }
-  std::ranges::sort(outages, {}, &Interval::begin);
-  Duration time = Duration::min();
-  Interval merged{Duration::min(), Duration::min()};
-  for (const Interval& outage : outages) {
-    if (outage.begin > merged.end) merged = outage;
-    merged.end = std::max(merged.end, outage.end);
-    if (merged.end - merged.begin >= topology_.settings.hold_timeout) time = merged.end;
+  std::vector<Excuse> excuses = ListCrashExcuses(source, rack, interruptions);
+  std::ranges::copy(ListAbsenceExcuses(destination, receipt_times, interruptions),
+                    std::back_inserter(excuses));
+  for (const Excuse& excuse : ListTimeoutExcuses(source, destination, interruptions)) {
+    excuses.push_back(excuse);
+    // A disconnection alone excuses nothing. It only changes the reason of a timeout.
+    for (const Interval& interval : disconnections) {
+      excuses.push_back({LossReason::kHostDisconnected, std::max(excuse.begin, interval.begin),
+                         excuse.end, std::min(excuse.last_send_time, interval.end)});
+    }
   }
-  return GetNewsTime(time);
+  return excuses;
 }
 
 }  // namespace suvi

@@ -7,6 +7,21 @@
 
 namespace suvi {
 
+// Allows an ingress ToR to give a packet up under `reason` from `begin` to `end`, if its host sent
+// it by `last_send_time`. Times count from the scenario's time zero.
+struct Excuse {
+  [[nodiscard]] bool CoversLoss(LossReason loss_reason, Duration send_time,
+                                Duration loss_time) const {
+    return loss_reason == reason && begin <= loss_time && loss_time <= end &&
+           send_time <= std::min(loss_time, last_send_time);
+  }
+
+  LossReason reason{};
+  Duration begin{};
+  Duration end{};
+  Duration last_send_time = Duration::max();
+};
+
 // When links and hosts were out of service, from the scenario and from the datagrams that really
 // arrived. Loss, delay and slow machines are no outage, unless they silence a link for longer than
 // hold_timeout. Times count from the scenario's time zero.
@@ -19,16 +34,16 @@ class OutageHistory {
 
   [[nodiscard]] TimePoint time_zero() const { return time_zero_; }
   void SetTimeZero(TimePoint time) { time_zero_ = time; }
+  // Call after each batch of each switch.
+  void RecordBatch(const SimulatedSwitch& process);
 
   // Throws a Violation if a link has ended more sessions than restarts and silences explain.
   void CheckSessions() const;
 
-  // Each returns the last time at which a packet could be sent and then be lost to the named cause,
-  // or Duration::min() if that cause never occurred.
-  [[nodiscard]] Duration GetLastWipeTime(RackId source) const;
-  [[nodiscard]] Duration GetLastEgressRestartTime(RackId destination) const;
-  [[nodiscard]] Duration GetLastDisconnectionTime(RackId source, HostIndex destination) const;
-  [[nodiscard]] Duration GetLastTimeoutTime(RackId source, HostIndex destination) const;
+  // For the packets that the ToR `source` accepts for the host `destination`, which has received
+  // some of them at `receipt_times`.
+  [[nodiscard]] std::vector<Excuse> ListExcuses(RackId source, HostIndex destination,
+                                                std::span<const TimePoint> receipt_times) const;
 
  private:
   struct Interval {
@@ -37,26 +52,53 @@ class OutageHistory {
   };
   using Intervals = std::vector<Interval>;
 
+  struct Arrival {
+    TimePoint due_time;
+    TimePoint read_time;
+  };
+
+  // Returns the union of `intervals`, in order of time.
+  static Intervals MergeIntervals(Intervals intervals);
+
   void RecordReception(SwitchId id, const Reception& reception);
   // Returns by when every switch can know of a repair at `time`, if no link is out of service.
   [[nodiscard]] Duration GetRecoveryTime(Duration time) const;
-  // The same with the outages that intervene. Returns Duration::min() for Duration::min().
-  [[nodiscard]] Duration GetNewsTime(Duration time) const;
+  // The same for news that must wait for a long enough gap between the sorted `interruptions`.
+  [[nodiscard]] Duration GetNewsTime(Duration time, const Intervals& interruptions) const;
+  // The gaps of over `min_duration` between the times `field` of arrivals at either end.
+  [[nodiscard]] Intervals ListGaps(size_t link, TimePoint Arrival::*field,
+                                   Duration min_duration) const;
   [[nodiscard]] Intervals ListSilences(size_t link) const;
+  [[nodiscard]] Intervals ListHostOutages(HostIndex host) const;
   [[nodiscard]] Intervals ListSwitchOutages(SwitchId id) const;
-  // Those of them in which the switch crashed.
-  [[nodiscard]] Intervals ListCrashOutages(SwitchId id) const;
   [[nodiscard]] Intervals ListLinkOutages(size_t link) const;
-  // The intervals in which no path joins the racks.
-  [[nodiscard]] Intervals ListPartitions(RackId source, RackId destination) const;
+  // Those outages, and the gaps after which the link is down.
+  [[nodiscard]] Intervals ListLinkInterruptions(size_t link) const;
+  // The sorted intervals in which each path between the racks has a link that `list_intervals`
+  // excludes.
+  [[nodiscard]] Intervals ListPartitions(RackId source, RackId destination,
+                                         Intervals (OutageHistory::*list_intervals)(size_t)
+                                             const) const;
+  [[nodiscard]] std::vector<Excuse> ListCrashExcuses(RackId source, RackId destination,
+                                                     const Intervals& interruptions) const;
+  // All have the reason kHoldTimeout.
+  [[nodiscard]] std::vector<Excuse> ListTimeoutExcuses(RackId source, HostIndex destination,
+                                                       const Intervals& interruptions) const;
+  // For a host that connects only briefly between disconnections, and receives nothing.
+  [[nodiscard]] std::vector<Excuse> ListAbsenceExcuses(HostIndex destination,
+                                                       std::span<const TimePoint> receipt_times,
+                                                       const Intervals& interruptions) const;
 
   const SimulatedFabric& fabric_;
   const Scenario& scenario_;
   const Topology& topology_;
   TimePoint time_zero_;
   // By link and receiving end.
-  std::vector<std::array<std::vector<TimePoint>, 2>> arrival_times_;
+  std::vector<std::array<std::vector<Arrival>, 2>> arrivals_;
   std::vector<std::array<TimePoint, 2>> last_due_times_;
+  // By RackId: the times of the complete batches, and of those that a kill ended.
+  std::vector<std::vector<TimePoint>> batch_times_;
+  std::vector<std::vector<TimePoint>> killed_batch_times_;
 };
 
 }  // namespace suvi

@@ -17,7 +17,7 @@ Bytes PacketLedger::RecordSend(uint32_t flow, TestPacket packet, TimePoint now) 
   return frame_;
 }
 
-void PacketLedger::RecordReceipt(HostIndex host, Bytes frame) {
+void PacketLedger::RecordReceipt(HostIndex host, Bytes frame, TimePoint now) {
   const std::optional<uint32_t> id = ParseTestPacketId(frame);
   if (!id) return;
   Require(*id < entries_.size(), "host {} received packet {}, which was never sent", host, *id);
@@ -34,6 +34,7 @@ void PacketLedger::RecordReceipt(HostIndex host, Bytes frame) {
   BuildTestFrame(flow, entry.packet, frame_);
   require(IsForwardedIntact(frame_, frame), "corrupted");
   entry.state = PacketState::kReceived;
+  entry.receipt_time = now;
   next_ids_[entry.flow] = *id + 1;
 }
 
@@ -43,6 +44,16 @@ std::string PacketLedger::DescribePacket(uint32_t id) const {
   return fmt::format("{} {} of flow {} from host {} to host {}",
                      entry.packet.fragment == FragmentKind::kWhole ? "packet" : "fragment", id,
                      entry.flow, flow.source, flow.destination);
+}
+
+std::string PacketLedger::FormatMissingPackets(TimePoint time_zero) const {
+  std::string text;
+  for (const LedgerEntry& entry : entries_) {
+    if (entry.state != PacketState::kWritten || entry.packet.defect != FrameDefect::kNone) continue;
+    text += fmt::format("missing: {}, sent at {:.6f} s\n", DescribePacket(entry.packet.id),
+                        ToSeconds(entry.send_time - time_zero));
+  }
+  return text;
 }
 
 }  // namespace suvi

@@ -17,6 +17,7 @@ struct LedgerEntry {
   uint32_t flow = 0;
   PacketState state = PacketState::kWritten;
   TimePoint send_time;
+  TimePoint receipt_time = kNever;
 };
 
 // Every frame that the campaign's hosts sent, and its fate. It throws a Violation as soon as a host
@@ -28,13 +29,15 @@ class PacketLedger {
   // Gives `packet` the next id, and returns its frame, which is valid until the next call.
   Bytes RecordSend(uint32_t flow, TestPacket packet, TimePoint now);
   void RecordUnread(uint32_t id) { entries_[id].state = PacketState::kUnread; }
-  void RecordReceipt(HostIndex host, Bytes frame);
+  void RecordReceipt(HostIndex host, Bytes frame, TimePoint now);
 
   [[nodiscard]] const std::vector<TestFlow>& flows() const { return flows_; }
   // Indexed by TestPacket::id.
   [[nodiscard]] const std::vector<LedgerEntry>& entries() const { return entries_; }
   // Names the packet for a Violation's message.
   [[nodiscard]] std::string DescribePacket(uint32_t id) const;
+  // Returns a line for each valid packet that its ToR may have read and that has not arrived.
+  [[nodiscard]] std::string FormatMissingPackets(TimePoint time_zero) const;
 
  private:
   std::vector<TestFlow> flows_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/config/values.h"
+#include "lab/campaign/stale_state.h"
 #include "management/topology/clos.h"
 #include "management/topology/fault_file.h"
 #include "management/topology/topology_file.h"
@@ -332,6 +333,8 @@ Scenario GenerateScenario(uint64_t seed, ScenarioVariant variant) {
   const bool has_short_hold = variant == ScenarioVariant::kShortHold;
   Scenario scenario = GenerateBaseScenario(seed);
   Choices choices(MixBits(~seed));
+  const bool has_stale_state = variant == ScenarioVariant::kStaleState;
+  if (has_stale_state) AddStaleStateFaults(choices, scenario);
   if (variant == ScenarioVariant::kSlowChecks) scenario.slow_check_count = 3;
   if (has_short_hold) scenario.topology.settings.hold_timeout = kPeriod * choices.Pick({15, 40});
   if (choices.DrawChance(0.25) || has_short_hold) {
@@ -343,7 +346,7 @@ Scenario GenerateScenario(uint64_t seed, ScenarioVariant variant) {
     scenario.impairments.lost_report_class =
         static_cast<ReportClass>(choices.DrawBelow(kEnumNames<ReportClass>.size()));
   }
-  if (choices.DrawChance(0.1) && !has_short_hold) AddWraps(choices, scenario);
+  if (choices.DrawChance(0.1) && !has_short_hold && !has_stale_state) AddWraps(choices, scenario);
   if (choices.DrawChance(0.3)) AddHandovers(choices, scenario);
   scenario.has_topology_changes = choices.DrawChance(0.2) || variant == ScenarioVariant::kApply;
   if (choices.DrawChance(0.25) || variant == ScenarioVariant::kCrashes) {
@@ -392,6 +395,11 @@ std::string FormatScenario(const Scenario& scenario) {
     text += fmt::format("host {} {} from {} to {}\n", outage.host,
                         outage.is_disconnected ? "is disconnected" : "does not read",
                         FormatDuration(outage.begin), FormatDuration(outage.end));
+  }
+  for (const PacketSeries& series : scenario.packet_series) {
+    text += fmt::format("host {} sends {} packets to host {} from {} to {}\n", series.source,
+                        series.packet_count, series.destination, FormatDuration(series.begin),
+                        FormatDuration(series.begin + series.duration));
   }
   for (const Handover& handover : scenario.handovers) {
     text +=

@@ -26,6 +26,15 @@ struct Handover {
   bool is_committed = true;
 };
 
+// Packets of a flow of their own, at equal intervals from `begin` on, beside the TrafficMix.
+struct PacketSeries {
+  HostIndex source = 0;
+  HostIndex destination = 0;
+  Duration begin{};
+  Duration duration{};
+  uint32_t packet_count = 1;
+};
+
 struct TrafficMix {
   // Sent by all hosts together during Scenario::duration, in bursts of one flow each.
   uint32_t packet_count = 0;
@@ -80,10 +89,12 @@ enum class ScenarioVariant : uint8_t {
   kApply,
   // ToRs are killed many times.
   kCrashes,
+  // Sequences of faults that leave a ToR with outdated knowledge of another; see stale_state.h.
+  kStaleState,
 };
 template <>
-inline constexpr auto kEnumNames<ScenarioVariant> =
-    std::to_array<std::string_view>({"default", "short-hold", "slow-checks", "apply", "crashes"});
+inline constexpr auto kEnumNames<ScenarioVariant> = std::to_array<std::string_view>(
+    {"default", "short-hold", "slow-checks", "apply", "crashes", "stale-state"});
 
 struct Scenario {
   uint64_t seed = 0;
@@ -91,6 +102,7 @@ struct Scenario {
   MachineModel model;
   DatagramImpairments impairments;
   TrafficMix traffic;
+  std::vector<PacketSeries> packet_series;
   // If not zero, all switches pause first, so that their uptime reaches this during the faults.
   Duration uptime_wrap{};
   // If not zero, all switches pause for this long after healing, with packets in flight.

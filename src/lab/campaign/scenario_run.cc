@@ -9,6 +9,7 @@
 #include "lab/campaign/final_accounts.h"
 #include "lab/campaign/invariant_monitor.h"
 #include "lab/campaign/lasting_faults.h"
+#include "lab/campaign/loss_log.h"
 #include "lab/campaign/test_hosts.h"
 #include "lab/campaign/topology_changes.h"
 #include "lab/campaign/violation.h"
@@ -41,8 +42,12 @@ class ScenarioRun {
   explicit ScenarioRun(const Scenario& scenario)
       : scenario_(scenario),
         fabric_(scenario.topology, GetHealedModel(), scenario.seed),
-        monitor_(fabric_),
         history_(fabric_, scenario),
+        monitor_(fabric_,
+                 [this](const SimulatedSwitch& process) {
+                   history_.RecordBatch(process);
+                   losses_.RecordLosses(process, fabric_.now());
+                 }),
         impairer_(fabric_, scenario),
         hosts_(fabric_, scenario, ledger_) {}
 
@@ -69,7 +74,7 @@ class ScenarioRun {
       RunSlowChecks(HasAnyPath, /*traversal_count=*/1);
     }
     history_.CheckSessions();
-    CheckLosses(fabric_, scenario_, history_, ledger_);
+    losses_.CheckLosses(scenario_.topology, history_, ledger_);
     CheckCounters(fabric_, scenario_, ledger_);
     if (scenario_.has_topology_changes) CheckTopologyChanges();
   }
@@ -106,6 +111,7 @@ class ScenarioRun {
     for (const Fault& fault : scenario_.faults) {
       run_until(fault.time);
       crashes_.ApplyFault(fault);
+      losses_.RecordLosses(fabric_.switches()[fault.target], fabric_.now());
     }
     run_until(scenario_.duration);
     fabric_.model() = GetHealedModel();
@@ -328,8 +334,9 @@ class ScenarioRun {
 
   const Scenario& scenario_;
   SimulatedFabric fabric_;
-  InvariantMonitor monitor_;
   OutageHistory history_;
+  LossLog losses_{scenario_.topology.addresses.rack_count()};
+  InvariantMonitor monitor_;
   DatagramImpairer impairer_;
   PacketLedger ledger_;
   TestHosts hosts_;
@@ -375,7 +382,8 @@ std::string ScenarioRun::FormatSwitches() const {
                           channel.window_bytes);
     }
   }
-  return text + monitor_.FormatRecentCopies(start_time_);
+  return text + losses_.FormatEvents(scenario_.topology, start_time_) +
+         ledger_.FormatMissingPackets(start_time_) + monitor_.FormatRecentCopies(start_time_);
 }
 
 }  // namespace

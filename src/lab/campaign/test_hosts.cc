@@ -11,6 +11,18 @@ constexpr uint8_t kTcp = 6;
 constexpr uint8_t kUdp = 17;
 // Protocols from here on are unassigned, so they have no ports.
 constexpr uint8_t kFirstUnassignedProtocol = 200;
+// The low byte of the ports of a PacketSeries. That of any other flow is its index at its host.
+constexpr uint8_t kSeriesPortByte = 0xff;
+
+TestFlow MakeFlow(const Topology& topology, HostIndex source, HostIndex destination) {
+  const HostLocation location = GetHostLocation(topology, source);
+  return {.source = source,
+          .destination = destination,
+          .source_address = topology.addresses.GetHostAddress(location),
+          .destination_address =
+              topology.addresses.GetHostAddress(GetHostLocation(topology, destination)),
+          .gateway_mac = AddressPlan::GetGatewayMac(location.rack)};
+}
 
 }  // namespace
 
@@ -25,20 +37,13 @@ TestHosts::TestHosts(SimulatedFabric& fabric, const Scenario& scenario, PacketLe
 }
 
 void TestHosts::AddFlows(HostIndex source) {
-  const Topology& topology = fabric_.topology();
-  const HostLocation location = GetHostLocation(topology, source);
   for (uint32_t index = 0; index < scenario_.traffic.flows_per_host; ++index) {
-    TestFlow flow;
-    flow.source = source;
     const bool is_incast = choices_.DrawChance(scenario_.traffic.incast_fraction);
-    flow.destination = is_incast ? 0 : choices_.DrawBelow(hosts_.size());
-    flow.source_address = topology.addresses.GetHostAddress(location);
-    flow.destination_address =
-        topology.addresses.GetHostAddress(GetHostLocation(topology, flow.destination));
+    TestFlow flow =
+        MakeFlow(fabric_.topology(), source, is_incast ? 0 : choices_.DrawBelow(hosts_.size()));
     flow.protocol = choices_.Pick<uint8_t>(
         {kTcp, kUdp, kUdp, static_cast<uint8_t>(kFirstUnassignedProtocol + index)});
     if (flow.protocol < kFirstUnassignedProtocol) flow.ports = choices_.DrawBits() << 8 | index;
-    flow.gateway_mac = AddressPlan::GetGatewayMac(location.rack);
     ledger_.AddFlow(flow);
   }
 }
@@ -78,9 +83,21 @@ void TestHosts::ScheduleBurst(uint32_t& remaining_count) {
   }
 }
 
+void TestHosts::ScheduleSeries(const PacketSeries& series) {
+  TestFlow flow = MakeFlow(fabric_.topology(), series.source, series.destination);
+  flow.protocol = kUdp;
+  flow.ports = ledger_.flows().size() << 8 | kSeriesPortByte;
+  const uint32_t flow_index = ledger_.AddFlow(flow);
+  for (uint32_t index = 0; index < series.packet_count; ++index) {
+    const Duration time = series.begin + series.duration * index / series.packet_count;
+    hosts_[series.source].backlog.push_back({*start_time_ + time, flow_index, DrawPacket()});
+  }
+}
+
 void TestHosts::StartTraffic() {
   start_time_ = fabric_.now();
   for (uint32_t count = scenario_.traffic.packet_count; count > 0;) ScheduleBurst(count);
+  for (const PacketSeries& series : scenario_.packet_series) ScheduleSeries(series);
   for (HostIndex index = 0; index < hosts_.size(); ++index) {
     auto& backlog = hosts_[index].backlog;
     std::stable_sort(backlog.begin(), backlog.end(),
@@ -139,7 +156,7 @@ TimePoint TestHosts::Read(HostIndex index, TimePoint now) {
   StreamPipe& pipe = host.connection->to_host;
   while (pipe.PeekFrame()) {
     if (now < host.next_read_time) return host.next_read_time;
-    ledger_.RecordReceipt(index, *pipe.ReadFrame());
+    ledger_.RecordReceipt(index, *pipe.ReadFrame(), now);
     const uint32_t limit = scenario_.traffic.read_limit;
     if (limit > 0) host.next_read_time = now + fabric_.probe_period() / limit;
   }
@@ -162,7 +179,9 @@ TimePoint TestHosts::Write(Host& host, TimePoint now) {
 // The host reads what its ToR wrote before it closes, so that every delivered packet is checked.
 void TestHosts::Disconnect(HostIndex index) {
   const std::shared_ptr<SimulatedConnection> connection = std::move(hosts_[index].connection);
-  while (const auto frame = connection->to_host.ReadFrame()) ledger_.RecordReceipt(index, *frame);
+  while (const auto frame = connection->to_host.ReadFrame()) {
+    ledger_.RecordReceipt(index, *frame, fabric_.now());
+  }
   connection->is_closed = true;
 }
 

@@ -43,6 +43,7 @@ class TestHosts : public HostDriver {
   void AddFlows(HostIndex source);
   TestPacket DrawPacket();
   void ScheduleBurst(uint32_t& remaining_count);
+  void ScheduleSeries(const PacketSeries& series);
   TimePoint Read(HostIndex index, TimePoint now);
   TimePoint Write(Host& host, TimePoint now);
   void Disconnect(HostIndex index);

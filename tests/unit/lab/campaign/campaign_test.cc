@@ -22,6 +22,14 @@ TEST_P(CampaignTest, FindsNoViolation) {
 INSTANTIATE_TEST_SUITE_P(Seeds, CampaignTest,
                          testing::Range<uint64_t>(1, 6 * kSeedsPerTest, kSeedsPerTest));
 
+TEST(StaleStateCampaignTest, FindsNoViolation) {
+  const CampaignTotals totals = RunCampaign({.seed_count = 2 * kSeedsPerTest,
+                                             .variant = ScenarioVariant::kStaleState,
+                                             .max_failure_count = 1});
+  EXPECT_EQ(totals.failure_count, 0);
+  EXPECT_GT(totals.received_count, totals.sent_count / 2);
+}
+
 // A full queue that discards every retransmission of the oldest packet; a pacing pause that
 // outlasts its queue; a batch that overruns the ring of header samples; more gaps than a report has
 // runs.

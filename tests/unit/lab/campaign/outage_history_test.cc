@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
+#include "lab/campaign/loss_log.h"
 #include "lab/campaign/violation.h"
 #include "management/topology/clos.h"
 #include "management/topology/fault_file.h"
@@ -10,8 +13,6 @@ namespace suvi {
 namespace {
 
 using std::chrono_literals::operator""ms;
-
-constexpr Duration kNeverOccurred = Duration::min();
 
 // Three racks of one host under two aggregation switches, with a hold_timeout of 40 periods.
 Scenario MakeScenario(std::string_view fault_rows) {
@@ -31,6 +32,8 @@ Scenario MakeScenario(std::string_view fault_rows) {
 
 struct RecordedRun {
   explicit RecordedRun(std::string_view fault_rows) : scenario(MakeScenario(fault_rows)) {
+    fabric.SetBatchObserver(
+        [this](const SimulatedSwitch& process) { history.RecordBatch(process); });
     fabric.WaitUntilConverged();
     history.SetTimeZero(fabric.now());
     for (const Fault& fault : scenario.faults) {
@@ -40,7 +43,19 @@ struct RecordedRun {
     fabric.RunUntil(history.time_zero() + scenario.duration);
   }
 
+  [[nodiscard]] bool HasExcuse(RackId source, HostIndex destination) const {
+    return !history.ListExcuses(source, destination, {}).empty();
+  }
+
+  // For a packet from rack 0 to host 1.
+  [[nodiscard]] bool IsExcused(LossReason reason, Duration send_time, Duration loss_time) const {
+    return std::ranges::any_of(history.ListExcuses(0, 1, receipt_times), [&](const Excuse& excuse) {
+      return excuse.CoversLoss(reason, send_time, loss_time);
+    });
+  }
+
   Scenario scenario;
+  std::vector<TimePoint> receipt_times;
   SimulatedFabric fabric{scenario.topology, MachineModel{}, /*seed=*/1};
   OutageHistory history{fabric, scenario};
 };
@@ -50,7 +65,7 @@ TEST(OutageHistoryTest, ShortPausesLossAndFaultsBesideAPathExcuseNoTimeout) {
        {"0,pause,tor-0-1,\n0.035,resume,tor-0-1,",
         "0,set-loss,tor-0-1:agg-0-0,0.5\n0,set-loss,tor-0-1:agg-0-1,0.5",
         "0,kill,agg-0-0,\n0.1,restart,agg-0-0,", "0,pause,tor-0-2,\n0.1,resume,tor-0-2,"}) {
-    EXPECT_EQ(RecordedRun(rows).history.GetLastTimeoutTime(0, 1), kNeverOccurred) << rows;
+    EXPECT_FALSE(RecordedRun(rows).HasExcuse(0, 1)) << rows;
   }
 }
 
@@ -58,26 +73,79 @@ TEST(OutageHistoryTest, LongPartitionExcusesOnlyPacketsSentUntilItsEndIsKnown) {
   const RecordedRun run(
       "0,cut,tor-0-1:agg-0-0,\n0.01,pause,agg-0-1,\n0.06,resume,agg-0-1,\n"
       "0.06,heal,tor-0-1:agg-0-0,");
-  EXPECT_GT(run.history.GetLastTimeoutTime(0, 1), 60ms);
-  EXPECT_LT(run.history.GetLastTimeoutTime(0, 1), 140ms);
-  EXPECT_EQ(run.history.GetLastTimeoutTime(0, 2), kNeverOccurred);
+  EXPECT_TRUE(run.IsExcused(LossReason::kHoldTimeout, 61ms, 61ms));
+  EXPECT_FALSE(run.IsExcused(LossReason::kHoldTimeout, 139ms, 139ms));
+  EXPECT_FALSE(run.IsExcused(LossReason::kHoldTimeout, 20ms, 139ms));
+  EXPECT_FALSE(run.IsExcused(LossReason::kHoldTimeout, 20ms, 45ms)) << "before hold_timeout";
+  EXPECT_FALSE(run.HasExcuse(0, 2));
 }
 
 TEST(OutageHistoryTest, CrashThatKeepsTheStateExcusesNothing) {
-  const RecordedRun run("0.01,restart,tor-0-1,");
-  EXPECT_EQ(run.history.GetLastWipeTime(1), kNeverOccurred);
-  EXPECT_EQ(run.history.GetLastEgressRestartTime(1), kNeverOccurred);
-  EXPECT_EQ(run.history.GetLastDisconnectionTime(0, 1), kNeverOccurred);
-  EXPECT_EQ(run.history.GetLastTimeoutTime(0, 1), kNeverOccurred);
+  const RecordedRun run("0,set-loss,tor-0-2:agg-0-0,0.1\n0.01,restart,tor-0-1,");
+  EXPECT_FALSE(run.HasExcuse(0, 1));
+  EXPECT_FALSE(run.HasExcuse(1, 0));
 }
 
-TEST(OutageHistoryTest, WipeExcusesOnlyItsOwnRack) {
-  const RecordedRun run("0.01,wipe,tor-0-1,");
-  EXPECT_EQ(run.history.GetLastWipeTime(1), 10ms);
-  EXPECT_LT(run.history.GetLastEgressRestartTime(1), 60ms);
-  EXPECT_EQ(run.history.GetLastWipeTime(0), kNeverOccurred);
-  EXPECT_EQ(run.history.GetLastEgressRestartTime(0), kNeverOccurred);
-  EXPECT_EQ(run.history.GetLastDisconnectionTime(1, 0), kNeverOccurred);
+TEST(OutageHistoryTest, WipeOfTheSourceExcusesOnlyWhatItsStartCounts) {
+  const RecordedRun run("0.01,wipe,tor-0-0,");
+  EXPECT_TRUE(run.IsExcused(LossReason::kIngressCrash, 5ms, 10ms));
+  EXPECT_FALSE(run.IsExcused(LossReason::kIngressCrash, 5ms, 9ms));
+  EXPECT_FALSE(run.IsExcused(LossReason::kIngressCrash, 5ms, 11ms));
+  EXPECT_EQ(run.history.ListExcuses(0, 1, {}).size(), 1);
+  EXPECT_EQ(run.history.ListExcuses(1, 0, {}).size(), 1);
+  EXPECT_FALSE(run.HasExcuse(1, 2));
+}
+
+TEST(OutageHistoryTest, WipeOfTheDestinationExcusesOnlyPacketsSentUntilItsDeathIsKnown) {
+  const RecordedRun run("0.01,kill,tor-0-1,\n0.1,wipe,tor-0-1,");
+  EXPECT_TRUE(run.IsExcused(LossReason::kEgressRestart, 12ms, 105ms));
+  EXPECT_FALSE(run.IsExcused(LossReason::kEgressRestart, 12ms, 95ms));
+  EXPECT_FALSE(run.IsExcused(LossReason::kEgressRestart, 61ms, 105ms));
+  EXPECT_FALSE(RecordedRun("0.01,wipe,tor-0-1,").IsExcused(LossReason::kEgressRestart, 50ms, 50ms));
+}
+
+TEST(OutageHistoryTest, HostOutageExcusesNoPacketSentAfterItsEnd) {
+  RecordedRun run("0.061,pause,tor-0-0,\n0.09,resume,tor-0-0,");
+  run.scenario.outages = {{1, 10ms, 60ms, /*is_disconnected=*/true}};
+  EXPECT_TRUE(run.IsExcused(LossReason::kHostDisconnected, 59ms, 90ms));
+  EXPECT_FALSE(run.IsExcused(LossReason::kHostDisconnected, 61ms, 90ms));
+  EXPECT_FALSE(run.IsExcused(LossReason::kHostDisconnected, 5ms, 49ms));
+}
+
+TEST(OutageHistoryTest, ShortDisconnectionsExcuseOnlyOldPacketsOfAHostThatReceivesNone) {
+  RecordedRun run("");
+  run.scenario.outages = {{1, 0ms, 30ms, /*is_disconnected=*/true},
+                          {1, 32ms, 60ms, /*is_disconnected=*/true}};
+  EXPECT_TRUE(run.IsExcused(LossReason::kHostDisconnected, 19ms, 60ms));
+  EXPECT_FALSE(run.IsExcused(LossReason::kHostDisconnected, 21ms, 70ms));
+  run.receipt_times = {run.history.time_zero() + 31ms};
+  EXPECT_FALSE(run.IsExcused(LossReason::kHostDisconnected, 19ms, 60ms));
+}
+
+// Host 1 reads nothing from 100 ms to 150 ms, and none of the packets from host 0 arrives.
+void CheckDrops(std::initializer_list<Duration> send_times,
+                std::initializer_list<Duration> drop_times) {
+  RecordedRun run("");
+  run.scenario.outages = {{1, 100ms, 150ms}};
+  const TimePoint time_zero = run.history.time_zero();
+  PacketLedger ledger;
+  const uint32_t flow = ledger.AddFlow({.source = 0, .destination = 1});
+  for (const Duration time : send_times) ledger.RecordSend(flow, {}, time_zero + time);
+  LossLog log(run.scenario.topology.addresses.rack_count());
+  const SimulatedSwitch& tor = run.fabric.switches()[0];
+  for (const Duration time : drop_times) {
+    tor.shared_state().counters().dropped[LossReason::kHoldTimeout].Add();
+    log.RecordLosses(tor, time_zero + time);
+  }
+  log.CheckLosses(run.scenario.topology, run.history, ledger);
+}
+
+TEST(LossLogTest, EachMissingPacketNeedsItsOwnCountWithinAnExcuse) {
+  EXPECT_NO_THROW(CheckDrops({110ms, 145ms}, {142ms, 148ms}));
+  EXPECT_THROW(CheckDrops({10ms}, {20ms}), Violation) << "before the outage";
+  EXPECT_THROW(CheckDrops({144ms, 145ms}, {142ms, 148ms}), Violation) << "before both packets";
+  EXPECT_THROW(CheckDrops({110ms, 111ms}, {148ms}), Violation) << "an uncounted packet";
+  EXPECT_THROW(CheckDrops({110ms}, {142ms, 148ms}), Violation) << "a drop without a packet";
 }
 
 TEST(OutageHistoryTest, DetectsASessionResetOnALinkWithoutACause) {
