@@ -161,6 +161,8 @@ Fabric StartFabric(Topology topology, const StartOptions& options) {
   const auto [directory, lock] = ClaimDirectory(options.run_directory, size);
   try {
     CreateFabricLink(options.run_directory, directory);
+    // Otherwise a switch could take the port of another fabric's dead switch, and join that fabric.
+    std::ranges::for_each(configs, RequireFreeEndpoint);
     RecordInstallation(directory);
     Launcher(directory).Start();
     Fabric fabric = Fabric::Create(directory, topology, configs, cpus);

@@ -89,6 +89,17 @@ void RaiseDescriptorLimit(size_t required_count) {
   CheckSystemCall(setrlimit(RLIMIT_NOFILE, &limit), "setrlimit");
 }
 
+void RequireFreeEndpoint(const SwitchConfig& config) {
+  const FileDescriptor udp_socket(
+      CheckSystemCall(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
+  const sockaddr_in address = ToSocketAddress(config.endpoint);
+  const std::string operation =
+      fmt::format("{} cannot bind UDP {}", config.name, FormatEndpoint(config.endpoint));
+  CheckSystemCall(
+      bind(udp_socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)),
+      operation.c_str());
+}
+
 uint32_t GetRouteMtu(const Topology& topology, std::span<const SwitchId> switches) {
   uint32_t mtu = kLoopbackMtu;
   std::set<Ipv4Address> visited_addresses;

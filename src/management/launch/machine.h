@@ -20,6 +20,9 @@ size_t CountRequiredDescriptors(const Topology& topology, std::span<const Switch
 // OperationError if that is below `required_count`.
 void RaiseDescriptorLimit(size_t required_count);
 
+// Throws std::system_error if the switch could not bind its UDP endpoint now. Sends nothing.
+void RequireFreeEndpoint(const SwitchConfig& config);
+
 // Returns the smallest MTU of the routes from `switches` to their neighbors. Sends nothing.
 uint32_t GetRouteMtu(const Topology& topology, std::span<const SwitchId> switches);
 
