@@ -1,6 +1,8 @@
 #include "cli/command.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <csignal>
@@ -22,6 +24,16 @@ constexpr auto kGroupTitles =
 std::vector<CommandDefinition>& GetDefinitions() {
   static std::vector<CommandDefinition> definitions;
   return definitions;
+}
+
+// The next file would take the number of a closed descriptor, and get the messages. Reading a closed
+// standard input and writing a closed standard output remain errors.
+void ReserveStandardDescriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) >= 0) continue;
+    CheckSystemCall(open("/dev/null", descriptor == STDOUT_FILENO ? O_RDONLY : O_WRONLY),
+                    "/dev/null");
+  }
 }
 
 ExitStatus ParseAndRun(int argument_count, const char* const* arguments) {
@@ -63,7 +75,10 @@ void RegisterCommand(const CommandDefinition& definition) {
 ExitStatus RunCommandLine(int argument_count, const char* const* arguments) {
   // SIG_IGN is inherited across exec, and would make waitpid fail with ECHILD.
   static_cast<void>(signal(SIGCHLD, SIG_DFL));
+  // Later commands must be able to use and remove the fabric's files.
+  umask(umask(0) & ~S_IRWXU);
   try {
+    ReserveStandardDescriptors();
     const ExitStatus status = ParseAndRun(argument_count, arguments);
     if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
       throw OperationError("cannot write to standard output");

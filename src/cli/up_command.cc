@@ -1,3 +1,4 @@
+#include "base/errors.h"
 #include "base/system_time.h"
 #include "cli/command.h"
 #include "cli/experiment.h"
@@ -51,15 +52,20 @@ class UpCommand : public Command {
   }
 
  private:
+  // The exit status says whether the fabric is up, so a write error is only a warning.
   void PrintSummary(const Fabric& fabric, Duration elapsed) const {
     const Settings& settings = fabric.topology().settings;
-    fmt::print("{} switches with {} host ports {} in {:.2f} s\n", fabric.local_switches().size(),
-               fabric.ListLocalHosts().size(), options_.ready_timeout ? "ready" : "started",
-               ToSeconds(elapsed));
-    fmt::print("policy {}, probe_period {}, batch_interval {}, underlay_mtu {}\n",
-               GetName(settings.policy), FormatDuration(settings.probe_period.value()),
-               FormatDuration(settings.batch_interval.value()), settings.underlay_mtu.value());
-    static_cast<void>(std::fflush(stdout));
+    const std::string summary = fmt::format(
+        "{} switches with {} host ports {} in {:.2f} s\n"
+        "policy {}, probe_period {}, batch_interval {}, underlay_mtu {}\n",
+        fabric.local_switches().size(), fabric.ListLocalHosts().size(),
+        options_.ready_timeout ? "ready" : "started", ToSeconds(elapsed), GetName(settings.policy),
+        FormatDuration(settings.probe_period.value()),
+        FormatDuration(settings.batch_interval.value()), settings.underlay_mtu.value());
+    static_cast<void>(signal(SIGPIPE, SIG_IGN));
+    if (write(STDOUT_FILENO, summary.data(), summary.size()) < 0) {
+      PrintWarning("the fabric is up, but its summary cannot be written to standard output");
+    }
   }
 
   std::filesystem::path topology_path_;

@@ -1,11 +1,13 @@
 """`suvi up` under unusual conditions either starts a working fabric or has no effect."""
 
+import os
 import socket
+import stat
 from collections.abc import Callable
 
 import pytest
 
-from harness import Fabric
+from harness import TIMEOUT_S, Fabric, format_settings
 
 
 def test_up_that_fails_on_used_ports_sends_no_datagram(make_fabric: Callable[[], Fabric]) -> None:
@@ -20,3 +22,37 @@ def test_up_that_fails_on_used_ports_sends_no_datagram(make_fabric: Callable[[],
     for occupant in occupants:
         with occupant, pytest.raises(BlockingIOError):
             occupant.recv(65536, socket.MSG_DONTWAIT)
+
+
+@pytest.mark.parametrize("redirection", [">&- 2>&-", "<&- >&- 2>&-", ">/dev/full 2>&1"])
+def test_up_succeeds_without_usable_output(make_fabric: Callable[[], Fabric],
+                                           redirection: str) -> None:
+    fabric = make_fabric()
+    fabric.generate()
+    fabric.start(prefix=("sh", "-c", f'exec "$@" {redirection}', "sh"))
+    assert fabric.get_switch("tor-0-0")["state"] == "running"
+
+
+def test_up_succeeds_if_its_output_pipe_has_no_reader(make_fabric: Callable[[], Fabric]) -> None:
+    fabric = make_fabric()
+    fabric.generate()
+    read_end, write_end = os.pipe()
+    os.close(read_end)
+    process = fabric.spawn("up", fabric.topology, *format_settings(), stdout=write_end)
+    os.close(write_end)
+    assert process.wait(TIMEOUT_S) == 0
+
+
+def test_closed_standard_descriptors_put_no_message_into_a_file(fabric: Fabric) -> None:
+    prefix = ("sh", "-c", 'exec "$@" >&- 2>&-', "sh")
+    path = fabric.directory / "idle.pcap"
+    fabric.run("capture", 0, "--duration=10ms", "--output", path, prefix=prefix)
+    assert path.read_bytes()[24:] == b""
+    fabric.run("status", prefix=prefix, expected_status=3)
+
+
+def test_umask_does_not_restrict_the_owner(make_fabric: Callable[[], Fabric]) -> None:
+    fabric = make_fabric()
+    fabric.generate()
+    fabric.start(umask=0o177)
+    assert stat.S_IMODE((fabric.run_directory / "fabric").stat().st_mode) == 0o700
