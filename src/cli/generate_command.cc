@@ -81,6 +81,12 @@ class GenerateCommand : public Command {
       file_.settings = topology.settings =
           ResolveIntervals(topology, cores_per_machine_.value_or(kAssumedCoresPerMachine));
     }
+    if (const auto machines = ListSeparatingMachines(topology); !machines.empty()) {
+      PrintWarning(fmt::format(
+          "the failure of machine {} would separate racks of the other machines; choose more "
+          "--aggs-per-pod or --spines-per-plane",
+          FormatIpv4Address(machines.front())));
+    }
     topology.key_file = file_.key_file;
     fmt::print("{}", is_explicit_ ? FormatTopology(topology) : FormatClosFile(file_));
     return ExitStatus::kSuccess;

@@ -68,7 +68,52 @@ void PlaceConsecutiveRuns(std::span<const Group> groups, std::span<const Ipv4Add
   }
 }
 
+bool AreRacksConnectedWithout(const Topology& topology, Ipv4Address machine) {
+  std::vector<bool> is_unreached;
+  is_unreached.reserve(topology.switches.size());
+  for (const TopologySwitch& entry : topology.switches) {
+    is_unreached.push_back(entry.endpoint.address != machine);
+  }
+  const auto find_unreached = [&]() -> size_t {
+    return std::find(is_unreached.begin(), is_unreached.end(), true) - is_unreached.begin();
+  };
+  if (find_unreached() >= topology.addresses.rack_count()) return true;
+  std::vector<size_t> reached = {find_unreached()};
+  is_unreached[reached.front()] = false;
+  for (size_t index = 0; index < reached.size(); ++index) {
+    for (size_t port = 0; port < topology.switches[reached[index]].links.size(); ++port) {
+      const SwitchId neighbor = GetNeighbor(topology, reached[index], port);
+      if (is_unreached[neighbor]) reached.push_back(neighbor);
+      is_unreached[neighbor] = false;
+    }
+  }
+  return find_unreached() >= topology.addresses.rack_count();
+}
+
 }  // namespace
+
+std::vector<Ipv4Address> ListSeparatingMachines(const Topology& topology) {
+  std::vector<Ipv4Address> machines = ListMachines(topology);
+  std::erase_if(machines,
+                [&](Ipv4Address machine) { return AreRacksConnectedWithout(topology, machine); });
+  return machines;
+}
+
+void SpreadSpinesIfSeparating(Topology& topology) {
+  const size_t separating_count = ListSeparatingMachines(topology).size();
+  if (separating_count == 0) return;
+  const std::vector<Ipv4Address> machines = ListMachines(topology);
+  Topology candidate = topology;
+  size_t spine_count = 0;
+  for (const Group& group : CollectGroups(candidate)) {
+    if (group.switches.size() > 1 || !group.switches.front()->host_ports.empty()) continue;
+    group.switches.front()->endpoint.address = machines[spine_count++ % machines.size()];
+  }
+  if (ListMachines(candidate) == machines &&
+      ListSeparatingMachines(candidate).size() < separating_count) {
+    topology = std::move(candidate);
+  }
+}
 
 void PlaceSwitches(Topology& topology, std::span<const Ipv4Address> machines, uint16_t base_port) {
   if (machines.empty()) throw InputError("the list of machines is empty");
@@ -82,6 +127,7 @@ void PlaceSwitches(Topology& topology, std::span<const Ipv4Address> machines, ui
   } else {
     PlaceConsecutiveRuns(groups, machines, topology.switches.size(), port_share);
   }
+  SpreadSpinesIfSeparating(topology);
   AssignUdpPorts(topology, base_port);
 }
 

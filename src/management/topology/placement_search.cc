@@ -5,6 +5,8 @@
 #include <map>
 #include <set>
 
+#include "management/topology/placement.h"
+
 namespace suvi {
 namespace {
 
@@ -199,12 +201,19 @@ class Assignment {
 
 void BalancePlacement(Topology& topology, double cores_per_machine) {
   const std::vector<Ipv4Address> addresses = ListMachines(topology);
-  const Assignment whole(topology, addresses.size(), cores_per_machine, addresses.size());
-  const Assignment spread(topology, addresses.size(), cores_per_machine, topology.switches.size());
-  const Assignment& best = whole.GetHighestCost() <= spread.GetHighestCost() ? whole : spread;
-  for (size_t id = 0; id < topology.switches.size(); ++id) {
-    topology.switches[id].endpoint.address = addresses[best.machine_indexes()[id]];
-  }
+  const auto build_candidate = [&](size_t min_unit_count) {
+    const Assignment assignment(topology, addresses.size(), cores_per_machine, min_unit_count);
+    Topology candidate = topology;
+    for (size_t id = 0; id < candidate.switches.size(); ++id) {
+      candidate.switches[id].endpoint.address = addresses[assignment.machine_indexes()[id]];
+    }
+    SpreadSpinesIfSeparating(candidate);
+    const std::pair rank(!ListSeparatingMachines(candidate).empty(), assignment.GetHighestCost());
+    return std::pair(rank, std::move(candidate));
+  };
+  auto [whole_rank, whole] = build_candidate(addresses.size());
+  auto [spread_rank, spread] = build_candidate(topology.switches.size());
+  topology = std::move(whole_rank <= spread_rank ? whole : spread);
 }
 
 }  // namespace suvi

@@ -13,8 +13,9 @@ namespace suvi {
 // by many links, and makes some of a switch's equal paths much faster than the others.
 //
 // Two placements are built, one with as many whole groups as leave no machine empty and one with
-// none. The one whose busiest machine costs less is used; see journal/placement.md. The result
-// depends only on the arguments. UDP ports must be assigned afterwards.
+// none. One without a separating machine is preferred, and then the one whose busiest machine costs
+// less; see journal/placement.md. The result depends only on the arguments. UDP ports must be
+// assigned afterwards.
 void BalancePlacement(Topology& topology, double cores_per_machine);
 
 }  // namespace suvi
