@@ -1,5 +1,4 @@
-#include <httplib.h>
-
+#include "cli/bounded_http_server.h"
 #include "cli/command.h"
 #include "cli/options.h"
 #include "management/launch/metrics.h"
@@ -8,7 +7,6 @@ namespace suvi {
 namespace {
 
 constexpr uint16_t kDefaultPort = 9464;
-constexpr size_t kWorkerThreadCount = 4;
 
 class ExporterCommand : public Command {
  public:
@@ -22,27 +20,11 @@ class ExporterCommand : public Command {
   }
 
   ExitStatus Run() override {
-    httplib::Server server;
-    server.new_task_queue = [] { return new httplib::ThreadPool(kWorkerThreadCount); };
-    server.set_payload_max_length(0);
-    // The default, SO_REUSEPORT, would let two exporters answer each other's scrapes.
-    server.set_socket_options([](int descriptor) {
-      const int is_enabled = 1;
-      setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
-    });
+    BoundedHttpServer server(endpoint_);
     server.Get("/metrics", [this](const auto&, httplib::Response& response) { Respond(response); });
-
-    const std::string address = FormatIpv4Address(endpoint_.address);
-    const std::string operation = "cannot listen on " + FormatEndpoint(endpoint_);
-    int port = endpoint_.port;
-    if (port == 0) {
-      port = server.bind_to_any_port(address);
-    } else if (!server.bind_to_port(address, port)) {
-      port = -1;
-    }
-    fmt::print("http://{}:{}/metrics\n", address, CheckSystemCall(port, operation.c_str()));
+    fmt::print("http://{}/metrics\n", FormatEndpoint({endpoint_.address, server.GetPort()}));
     static_cast<void>(std::fflush(stdout));
-    return server.listen_after_bind() ? ExitStatus::kSuccess : ExitStatus::kOperationFailed;
+    server.ServeRequests();
   }
 
  private:
