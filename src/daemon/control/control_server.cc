@@ -5,6 +5,7 @@
 #include <cerrno>
 #include <nlohmann/json.hpp>
 
+#include "base/ids.h"
 #include "base/system_time.h"
 #include "daemon/control/capture_record.h"
 #include "daemon/io/socket_calls.h"
@@ -14,6 +15,13 @@ namespace {
 
 constexpr size_t kMaxRequestSize = 4096;
 constexpr int kMaxCaptureBacklogSize = 4 << 20;
+// One for each port of the largest switch.
+constexpr size_t kMaxCaptureCount = kMaxHostsPerRack + kMaxLinksPerSwitch;
+constexpr size_t kMaxCaptureCountAtLowLimit = 12;
+// Holds kMaxCaptureCount beside the 603 descriptors of the largest switch.
+constexpr int64_t kAmpleDescriptorLimit = 1024;
+
+bool HasCaptureDescriptors() { return sysconf(_SC_OPEN_MAX) >= kAmpleDescriptorLimit; }
 
 }  // namespace
 
@@ -60,15 +68,28 @@ void ControlServer::AcceptConnections() {
     FileDescriptor socket = AcceptConnection(listener_);
     if (!socket.is_open()) return;
     SetSocketOption(socket, SOL_SOCKET, SO_SNDBUF, kMaxCaptureBacklogSize);
-    if (connections_.size() == kMaxConnectionCount) {
-      // Unresponsive clients must not block new ones: close the oldest, and captures last.
-      connections_.erase(std::min_element(
-          connections_.begin(), connections_.end(), [](const auto& left, const auto& right) {
-            return left.capture_point_.has_value() < right.capture_point_.has_value();
-          }));
+    const size_t uncounted_count = HasCaptureDescriptors() ? CountCaptures() : 0;
+    if (connections_.size() - uncounted_count >= kMaxConnectionCount) {
+      // Unresponsive clients must not block new ones: close the oldest, but never a capture.
+      const auto oldest = std::ranges::find_if(
+          connections_, [](const auto& connection) { return !connection.capture_point_; });
+      if (oldest != connections_.end()) connections_.erase(oldest);
     }
     connections_.emplace_back(std::move(socket)).events_ = POLLIN;
   }
+}
+
+size_t ControlServer::CountCaptures() const {
+  return std::ranges::count_if(
+      connections_, [](const auto& connection) { return connection.capture_point_.has_value(); });
+}
+
+void ControlServer::RefuseExcessCapture(ControlConnection& connection) const {
+  const size_t max_count = HasCaptureDescriptors() ? kMaxCaptureCount : kMaxCaptureCountAtLowLimit;
+  if (CountCaptures() <= max_count) return;
+  connection.capture_point_.reset();
+  connection.Respond(
+      {{"error", "the switch already has its maximum of " + std::to_string(max_count) + " captures"}});
 }
 
 void ControlServer::HandleRequests(const RequestHandler& handler) {
@@ -84,6 +105,7 @@ void ControlServer::HandleRequests(const RequestHandler& handler) {
     if (!request) continue;
     try {
       handler(nlohmann::json::parse(*request), connection);
+      if (connection.capture_point_) RefuseExcessCapture(connection);
     } catch (const std::exception& error) {
       connection.Respond({{"error", error.what()}});
     }
@@ -95,9 +117,7 @@ void ControlServer::WriteOutput() {
   connections_.remove_if([](const ControlConnection& connection) {
     return connection.state_ == ControlConnection::State::kClosed;
   });
-  is_capturing_ = std::any_of(connections_.begin(), connections_.end(), [](const auto& connection) {
-    return connection.capture_point_.has_value();
-  });
+  is_capturing_ = CountCaptures() > 0;
 }
 
 void ControlServer::CaptureRecord(CapturePoint point, bool is_outgoing,

@@ -50,7 +50,8 @@ class ControlServer {
   // It must respond or close. If it throws, the message becomes an error response.
   using RequestHandler = std::function<void(const nlohmann::json& request, ControlConnection&)>;
 
-  // One more descriptor is open briefly, while a new client replaces the oldest.
+  // One more descriptor is open briefly, while a new client replaces the oldest. Captures count
+  // only if the descriptor limit is too low for them to have their own descriptors.
   static constexpr size_t kMaxConnectionCount = 16;
 
   explicit ControlServer(const std::string& path);
@@ -66,6 +67,8 @@ class ControlServer {
 
  private:
   void AcceptConnections();
+  [[nodiscard]] size_t CountCaptures() const;
+  void RefuseExcessCapture(ControlConnection& connection) const;
 
   FileDescriptor listener_;
   PollEvents listener_events_ = 0;
