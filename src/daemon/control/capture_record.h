@@ -20,7 +20,10 @@ struct CaptureRecordHeader {
   uint64_t missed_count;
   uint32_t size;
   // Nonzero if the switch sent the record.
-  uint32_t is_outgoing;
+  uint16_t is_outgoing;
+  // Nonzero in the last header, which has no record. The switch sends it once the client has shut
+  // down its sending side.
+  uint16_t is_final;
 };
 
 }  // namespace suvi

@@ -52,12 +52,18 @@ void ControlConnection::WriteOutput() {
   }
 }
 
+void ControlConnection::AppendCaptureHeader(CaptureRecordHeader header) {
+  header.missed_count = std::exchange(missed_record_count_, 0);
+  output_.append(reinterpret_cast<const char*>(&header), sizeof(header));
+}
+
 ControlServer::ControlServer(const std::string& path) : listener_(ListenOnUnixSocket(path)) {}
 
 void ControlServer::AddToPoll(PollSet& poll_set) {
   poll_set.Add(listener_, POLLIN, listener_events_);
   for (ControlConnection& connection : connections_) {
     const int events = (connection.state_ == ControlConnection::State::kReading ? POLLIN : 0) |
+                       (connection.capture_point_ ? POLLRDHUP : 0) |
                        (connection.output_.empty() ? 0 : POLLOUT);
     poll_set.Add(connection.socket_, static_cast<PollEvents>(events), connection.events_);
   }
@@ -98,6 +104,9 @@ void ControlServer::HandleRequests(const RequestHandler& handler) {
     if (connection.state_ != ControlConnection::State::kReading) {
       if ((connection.events_ & (POLLHUP | POLLERR)) != 0) {
         connection.state_ = ControlConnection::State::kClosed;
+      } else if (connection.capture_point_ && (connection.events_ & POLLRDHUP) != 0) {
+        connection.capture_point_.reset();
+        connection.AppendCaptureHeader({.is_final = 1});
       }
       continue;
     }
@@ -129,10 +138,9 @@ void ControlServer::CaptureRecord(CapturePoint point, bool is_outgoing,
       continue;
     }
     CaptureRecordHeader header{.unix_time_ns = GetUnixTime().count(),
-                               .missed_count = std::exchange(connection.missed_record_count_, 0),
-                               .is_outgoing = is_outgoing ? 1U : 0U};
+                               .is_outgoing = static_cast<uint16_t>(is_outgoing)};
     for (const iovec& piece : pieces) header.size += piece.iov_len;
-    connection.output_.append(reinterpret_cast<const char*>(&header), sizeof(header));
+    connection.AppendCaptureHeader(header);
     for (const iovec& piece : pieces) {
       connection.output_.append(static_cast<const char*>(piece.iov_base), piece.iov_len);
     }

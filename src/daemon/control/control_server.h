@@ -33,6 +33,7 @@ class ControlConnection {
   // Returns the request once its line is complete.
   std::optional<std::string> ReadRequest();
   void WriteOutput();
+  void AppendCaptureHeader(CaptureRecordHeader header);
 
   FileDescriptor socket_;
   PollEvents events_ = 0;

@@ -31,11 +31,23 @@ CaptureClient::CaptureClient(const std::filesystem::path& run_directory, SwitchL
       {{"command", "capture"}, {is_host_port_ ? "host_port" : "link_port", point.port}});
 }
 
-bool CaptureClient::ReadPackets(Duration timeout, const PacketHandler& handler) {
+bool CaptureClient::WaitForInput(Duration timeout) {
   PollSet poll_set;
   PollEvents events = 0;
   poll_set.Add(control_.connection(), POLLIN, events);
-  if (!poll_set.Wait(timeout)) return true;
+  return poll_set.Wait(timeout);
+}
+
+bool CaptureClient::ReadRemainingPackets(Duration timeout, const PacketHandler& handler) {
+  shutdown(control_.connection().get(), SHUT_WR);
+  while (!has_final_header_) {
+    if (!WaitForInput(timeout) || !ReadPackets(timeout, handler)) return false;
+  }
+  return true;
+}
+
+bool CaptureClient::ReadPackets(Duration timeout, const PacketHandler& handler) {
+  if (!WaitForInput(timeout)) return true;
   const ssize_t size =
       recv(control_.connection().get(), &input_[input_size_], input_.size() - input_size_, 0);
   if (size <= 0) return false;
@@ -47,6 +59,8 @@ bool CaptureClient::ReadPackets(Duration timeout, const PacketHandler& handler) 
     const Bytes record = rest.subspan(sizeof(header), header.size);
     rest = rest.subspan(sizeof(header) + header.size);
     missed_count_ += header.missed_count;
+    has_final_header_ = header.is_final != 0;
+    if (has_final_header_) break;
     const Bytes packet = is_host_port_ ? record : ExtractIpPacket(record);
     if (is_host_port_ || !packet.empty()) handler(Duration(header.unix_time_ns), packet);
   }
