@@ -39,11 +39,18 @@ struct TapPort {
   std::string device;
 };
 
+struct Ipv4Network {
+  Ipv4Address address = 0xc6120000;  // 198.18.0.0/15, which RFC 2544 reserves for benchmarks.
+  int prefix_length = 15;
+};
+
 struct Topology {
   // Indexed by SwitchId: the switches with host ports come first, in the file's order.
   std::vector<TopologySwitch> switches;
   std::vector<TopologyLink> links;
   AddressPlan addresses;
+  // The `network` of a topology file, which has room for more racks. It is not stored as JSON.
+  std::optional<Ipv4Network> file_network;
   Settings settings;
   // One for each host port with is_tap.
   std::vector<TapPort> taps;
@@ -56,11 +63,6 @@ struct Topology {
 inline constexpr uint16_t kDefaultBasePort = 11000;
 inline constexpr Ipv4Address kLoopbackAddress = 0x7f000001;
 inline constexpr Duration kDefaultLinkDelay = std::chrono::microseconds(100);
-
-struct Ipv4Network {
-  Ipv4Address address = 0xc6120000;  // 198.18.0.0/15, which RFC 2544 reserves for benchmarks.
-  int prefix_length = 15;
-};
 
 // Accepts any prefix length.
 Ipv4Network ParseIpv4Prefix(std::string_view text);

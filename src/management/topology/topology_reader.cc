@@ -159,13 +159,14 @@ Topology ReadGraph(const YamlMap& root, std::span<const YamlMap> switch_entries)
     }
     const ClosShape shape = ReadClosShape(*clos);
     Topology topology = clos->Attribute([&] { return BuildClos(shape, network); });
+    topology.file_network = network;
     OverrideLinks(topology, root);
     return topology;
   }
   if (switch_entries.empty()) root.value().Fail("expected clos, or switches and links");
   const Defaults defaults = ReadDefaults(root.Find("defaults"));
   const YamlValue& switches = root.Get("switches");
-  Topology topology;
+  Topology topology{.file_network = network};
   AddListedSwitches(topology, switch_entries, defaults);
   switches.Attribute([&] { AssignHostAddresses(topology, network); });
   AddListedLinks(topology, root, defaults);

@@ -105,9 +105,10 @@ std::string FormatClosFile(const ClosFile& file) {
 }
 
 std::string FormatTopology(const Topology& topology) {
+  const Ipv4Network network = topology.file_network.value_or(GetFabricNetwork(topology.addresses));
   std::string text =
       fmt::format("version: {}\nnetwork: {}\nkey_file: {}\n", kTopologyFormatVersion,
-                  FormatIpv4Network(GetFabricNetwork(topology.addresses)),
+                  FormatIpv4Network(network),
                   topology.key_file.empty() ? "none" : FormatScalar(topology.key_file));
   text += FormatSettingsSection(topology.settings) + FormatSwitchesSection(topology) +
           FormatLinksSections(topology) + FormatHostsSection(topology);
