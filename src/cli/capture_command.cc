@@ -15,6 +15,8 @@ namespace {
 
 constexpr int kSnapshotLength = 262144;
 constexpr Duration kPollInterval = std::chrono::milliseconds(100);
+// Bounds the wait for the backlog of a switch that is paused.
+constexpr Duration kEndTimeout = std::chrono::seconds(5);
 
 class PcapWriter {
  public:
@@ -54,9 +56,12 @@ std::pair<SwitchId, CapturePoint> FindCapturePoint(const Fabric& fabric,
     if (fabric.IsLocal(host.rack)) return {host.rack, {.is_host_port = true, .port = host.port}};
   } else {
     const LinkReference reference = names.GetLink(target);
-    const TopologyLink& link = fabric.topology().links[reference.index];
     for (const SwitchId id : {reference.from, reference.to}) {
-      if (fabric.IsLocal(id)) return {id, {.port = link.GetPort(id)}};
+      if (!fabric.IsLocal(id)) continue;
+      const auto port = fabric.FindPort(id, id == reference.from ? reference.to : reference.from);
+      if (port) return {id, {.port = *port}};
+      throw OperationError(fmt::format("{} does not have that link while `suvi apply` is unfinished",
+                                       fabric.topology().switches[id].name));
     }
   }
   throw InputError(fmt::format("{} is on another machine", Quote(target)));
@@ -92,18 +97,23 @@ class CaptureCommand : public FabricCommand {
 
     const TimePoint end_time = duration_ ? GetMonotonicTime() + *duration_ : kNever;
     uint64_t packet_count = 0;
+    const auto write_packet = [&](Duration unix_time, Bytes packet) {
+      if (packet_count == max_packet_count_) return;
+      writer.WritePacket(unix_time, packet);
+      ++packet_count;
+    };
     bool is_open = true;
     while (is_open && !stop_signals.IsStopRequested() && packet_count < max_packet_count_ &&
            GetMonotonicTime() < end_time) {
-      is_open = client.ReadPackets(std::min(kPollInterval, end_time - GetMonotonicTime()),
-                                   [&](Duration unix_time, Bytes packet) {
-                                     if (packet_count == max_packet_count_) return;
-                                     writer.WritePacket(unix_time, packet);
-                                     ++packet_count;
-                                   });
+      is_open =
+          client.ReadPackets(std::min(kPollInterval, end_time - GetMonotonicTime()), write_packet);
       writer.Flush();
     }
-    fmt::print(stderr, "{} packets captured, {} {} missed\n", packet_count, client.missed_count(),
+    const bool is_complete = packet_count == max_packet_count_ ||
+                             (is_open && client.ReadRemainingPackets(kEndTimeout, write_packet));
+    writer.Flush();
+    fmt::print(stderr, "{} packets captured, {}{} {} missed\n", packet_count,
+               is_complete ? "" : "at least ", client.missed_count(),
                point.is_host_port ? "frames" : "records");
     if (!is_open) throw OperationError("the switch ended the capture");
   }

@@ -1,12 +1,13 @@
 """`suvi capture` at its limits: the number of captures, and the backlog of each."""
 
 import contextlib
+import re
 import subprocess
 from collections.abc import Callable, Iterator
 
 import pytest
 
-from harness import TIMEOUT_S, Fabric
+from harness import TIMEOUT_S, Fabric, wait_until
 
 
 @contextlib.contextmanager
@@ -36,3 +37,17 @@ def test_no_command_ends_a_capture(make_fabric: Callable[[], Fabric], descriptor
         for capture in captures:
             capture.terminate()
         assert [capture.wait(TIMEOUT_S) for capture in captures] == [0] * capture_count
+
+
+def test_slow_reader_gets_or_is_told_of_every_frame(start_fabric: Callable[..., Fabric]) -> None:
+    frame_count = 15000
+    fabric = start_fabric(link_rate="1Gbit")
+    host = fabric.connect_host(0)
+    with start_capture(fabric) as capture:
+        for _ in range(frame_count):
+            host.send_frame(bytes(1400))
+        wait_until(lambda: fabric.query("stats")["hosts"][0]["sent_frames"] > frame_count)
+        capture.terminate()
+        summary = capture.communicate(timeout=TIMEOUT_S)[1]
+    captured_count, missed_count = map(int, re.findall(r"\d+", summary))
+    assert missed_count > 0 and captured_count + missed_count == frame_count
