@@ -60,8 +60,9 @@ std::pair<SwitchId, CapturePoint> FindCapturePoint(const Fabric& fabric,
       if (!fabric.IsLocal(id)) continue;
       const auto port = fabric.FindPort(id, id == reference.from ? reference.to : reference.from);
       if (port) return {id, {.port = *port}};
-      throw OperationError(fmt::format("{} does not have that link while `suvi apply` is unfinished",
-                                       fabric.topology().switches[id].name));
+      throw OperationError(
+          fmt::format("{} does not have that link while `suvi apply` is unfinished",
+                      fabric.topology().switches[id].name));
     }
   }
   throw InputError(fmt::format("{} is on another machine", Quote(target)));

@@ -26,8 +26,8 @@ std::vector<CommandDefinition>& GetDefinitions() {
   return definitions;
 }
 
-// The next file would take the number of a closed descriptor, and get the messages. Reading a closed
-// standard input and writing a closed standard output remain errors.
+// The next file would take the number of a closed descriptor, and get the messages. Reading a
+// closed standard input and writing a closed standard output remain errors.
 void ReserveStandardDescriptors() {
   for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
     if (fcntl(descriptor, F_GETFD) >= 0) continue;

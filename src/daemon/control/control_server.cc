@@ -94,8 +94,8 @@ void ControlServer::RefuseExcessCapture(ControlConnection& connection) const {
   const size_t max_count = HasCaptureDescriptors() ? kMaxCaptureCount : kMaxCaptureCountAtLowLimit;
   if (CountCaptures() <= max_count) return;
   connection.capture_point_.reset();
-  connection.Respond(
-      {{"error", "the switch already has its maximum of " + std::to_string(max_count) + " captures"}});
+  connection.Respond({{"error", "the switch already has its maximum of " +
+                                    std::to_string(max_count) + " captures"}});
 }
 
 void ControlServer::HandleRequests(const RequestHandler& handler) {
