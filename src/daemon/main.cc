@@ -2,6 +2,7 @@
 #include <sodium.h>
 #include <sys/prctl.h>
 
+#include <csignal>
 #include <cstdio>
 
 #include "base/cgroup_limits.h"
@@ -29,6 +30,8 @@ void RunSwitch(const std::filesystem::path& run_directory, const std::string& sw
                bool is_check, const char* successor_config_file) {
   // Relative names keep socket addresses short.
   std::filesystem::current_path(run_directory);
+  // A file that reaches RLIMIT_FSIZE then causes backpressure, as a full file system does.
+  static_cast<void>(signal(SIGXFSZ, SIG_IGN));
   prctl(PR_SET_TIMERSLACK, kTimerSlack.count());
   if (sodium_init() < 0) throw OperationError("sodium_init failed");
   SwitchConfig config = ParseSwitchConfigJson(ReadTextFile(

@@ -3,11 +3,12 @@
 import os
 import socket
 import stat
+import threading
 from collections.abc import Callable
 
 import pytest
 
-from harness import TIMEOUT_S, Fabric, format_settings
+from harness import TIMEOUT_S, Fabric, format_settings, wait_until
 
 
 def test_up_that_fails_on_used_ports_sends_no_datagram(make_fabric: Callable[[], Fabric]) -> None:
@@ -56,3 +57,31 @@ def test_umask_does_not_restrict_the_owner(make_fabric: Callable[[], Fabric]) ->
     fabric.generate()
     fabric.start(umask=0o177)
     assert stat.S_IMODE((fabric.run_directory / "fabric").stat().st_mode) == 0o700
+
+
+def test_up_under_a_tiny_file_size_limit_leaves_nothing(make_fabric: Callable[[], Fabric]) -> None:
+    fabric = make_fabric()
+    fabric.generate()
+    assert "too large" in fabric.start(prefix=("prlimit", "--fsize=8192"), expected_status=3).stderr
+    assert not list(fabric.run_directory.iterdir())
+
+
+def test_backlog_at_the_file_size_limit_is_delivered(make_fabric: Callable[[], Fabric]) -> None:
+    size_limit = 1 << 20
+    fabric = make_fabric()
+    fabric.generate(link_rate="100Mbit")
+    fabric.start(prefix=("prlimit", f"--fsize={size_limit}"), settings={"hold_timeout": "60s"})
+    sender, receiver = fabric.connect_host(0), fabric.connect_host(2)
+    payloads = [b"%1400d" % index for index in range(2000)]
+
+    def send_payloads() -> None:
+        for payload in payloads:
+            sender.send_udp(receiver.ip, payload)
+
+    fabric.run("fault", "pause", "tor-0-1")
+    threading.Thread(target=send_payloads, daemon=True).start()
+    custody_file = fabric.run_directory / "fabric/tor-0-0.custody"
+    wait_until(lambda: custody_file.stat().st_size == size_limit)
+    assert fabric.get_switch("tor-0-0")["state"] == "running"
+    fabric.run("fault", "resume", "tor-0-1")
+    assert [receiver.receive_udp() for _ in payloads] == payloads
