@@ -33,6 +33,8 @@ class UpCommand : public Command {
     if (is_foreground_) static_cast<void>(signal(SIGPIPE, SIG_IGN));
     StopSignals signals;
     std::optional<SupervisionRecord> record;
+    // The supervisor may outlast the working directory.
+    const auto canonical_run_directory = weakly_canonical(absolute(options_.run_directory));
     std::optional<Fabric> fabric;
     if (is_foreground_) {
       // The kernel then reaps the switches that the supervisor starts.
@@ -45,7 +47,7 @@ class UpCommand : public Command {
     if (!fabric) fabric = StartWithProgress("up", std::move(topology), options_, signals);
     PrintSummary(*fabric, GetMonotonicTime() - start_time);
     if (is_foreground_) {
-      SuperviseFabric(std::move(*fabric), options_.run_directory,
+      SuperviseFabric(std::move(*fabric), canonical_run_directory,
                       [&] { return signals.IsStopRequested(); });
     }
     return ExitStatus::kSuccess;

@@ -6,9 +6,13 @@
 #include <sys/stat.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <array>
+#include <fstream>
+#include <sstream>
 
 #include "base/errors.h"
+#include "base/text_file.h"
 
 namespace suvi {
 namespace {
@@ -19,10 +23,103 @@ constexpr const char* kTmpfsDirectory = "/dev/shm";
 // Containers often limit /dev/shm to 64 MB.
 constexpr const char* kOverflowDirectory = "/tmp";
 constexpr const char* kLinkName = "fabric";
+constexpr const char* kOwnerFileName = "fabric.owner";
 
-std::string GetDirectoryName(const fs::path& run_directory) {
-  const std::string path = fs::weakly_canonical(fs::absolute(run_directory)) / "";
-  return fmt::format("suvi-{}-{:016x}", geteuid(), XXH3_64bits(path.data(), path.size()));
+// Returns the device and the inode, or zeros if the file is missing.
+std::string GetFileId(const fs::path& path) {
+  struct stat status = {};
+  stat(path.c_str(), &status);
+  return fmt::format("{}:{}", status.st_dev, status.st_ino);
+}
+
+struct RunDirectoryIdentity {
+  std::string file_id;
+  std::string parent_id;
+  // The mount namespace and the root directory, which give `path` its meaning.
+  std::string view_id;
+  // Canonical, with a trailing slash.
+  fs::path path;
+};
+
+RunDirectoryIdentity GetIdentity(const fs::path& run_directory) {
+  const fs::path path = fs::weakly_canonical(fs::absolute(run_directory)) / "";
+  return {GetFileId(path), GetFileId(path.parent_path().parent_path()),
+          GetFileId("/proc/self/ns/mnt") + ":" + GetFileId("/"), path};
+}
+
+// Returns nothing before CreateFabricLink.
+std::optional<RunDirectoryIdentity> ReadOwner(const fs::path& directory) {
+  RunDirectoryIdentity owner;
+  std::ifstream file(directory / kOwnerFileName);
+  file >> owner.file_id >> owner.parent_id >> owner.view_id >> owner.path;
+  return file ? std::optional(owner) : std::nullopt;
+}
+
+std::string GetNamePrefix() { return fmt::format("suvi-{}-", geteuid()); }
+
+// The second name serves if the first belongs to another directory with the same path.
+std::array<std::string, 2> ListDirectoryNames(const RunDirectoryIdentity& identity) {
+  const auto format_name = [](const std::string& key) {
+    return fmt::format("{}{:016x}", GetNamePrefix(), XXH3_64bits(key.data(), key.size()));
+  };
+  return {format_name(identity.path), format_name(identity.path / identity.parent_id)};
+}
+
+// Returns false if it is missing, and throws OperationError if it is anything else.
+bool IsPrivateDirectory(const fs::path& directory) {
+  struct stat status = {};
+  if (lstat(directory.c_str(), &status) < 0) return false;
+  if (S_ISDIR(status.st_mode) && status.st_uid == geteuid() && (status.st_mode & 077) == 0) {
+    return true;
+  }
+  throw OperationError(
+      directory.string() +
+      " is not a private directory of this user; remove it, or choose another --run-dir");
+}
+
+std::optional<fs::path> FindDirectory(const std::string& name) {
+  for (const char* parent : {kTmpfsDirectory, kOverflowDirectory}) {
+    if (fs::path path = fs::path(parent) / name; IsPrivateDirectory(path)) return path;
+  }
+  return std::nullopt;
+}
+
+// Returns nothing unless the run directory's link has the form that CreateFabricLink gives it.
+std::optional<std::string> ReadLinkedName(const fs::path& run_directory) {
+  std::error_code error;
+  for (const fs::path& name : fs::read_symlink(run_directory / kLinkName, error)) {
+    if (name.native().starts_with(GetNamePrefix())) return name;
+  }
+  return std::nullopt;
+}
+
+// A copy of a run directory has the link too, but not the fabric, unless it replaced the original,
+// as in a move to another file system.
+std::optional<fs::path> FindDirectoryByLink(const RunDirectoryIdentity& identity) {
+  const auto name = ReadLinkedName(identity.path);
+  const auto directory = name ? FindDirectory(*name) : std::nullopt;
+  const auto owner = directory ? ReadOwner(*directory) : std::nullopt;
+  const bool is_own =
+      owner && (owner->file_id == identity.file_id ||
+                (owner->view_id == identity.view_id && ReadLinkedName(owner->path) != name));
+  return is_own ? directory : std::nullopt;
+}
+
+// Finds the fabric of a run directory that was deleted, and perhaps created again.
+std::optional<fs::path> FindDirectoryByPath(const RunDirectoryIdentity& identity) {
+  for (const std::string& name : ListDirectoryNames(identity)) {
+    auto directory = FindDirectory(name);
+    if (!directory) continue;
+    const auto owner = ReadOwner(*directory);
+    if (!owner || owner->view_id == identity.view_id || owner->parent_id == identity.parent_id) {
+      return directory;
+    }
+  }
+  return std::nullopt;
+}
+
+void CreatePrivateDirectory(const fs::path& directory) {
+  if (mkdir(directory.c_str(), 0700) < 0 && errno != EEXIST) CheckSystemCall(-1, directory.c_str());
 }
 
 // Its owner could redirect the link through which clients find the host ports, and this user's
@@ -44,18 +141,9 @@ void RequireOwnRunDirectory(const fs::path& run_directory) {
 
 std::optional<fs::path> FindFabricDirectory(const fs::path& run_directory) {
   RequireOwnRunDirectory(run_directory);
-  for (const char* parent : {kTmpfsDirectory, kOverflowDirectory}) {
-    fs::path directory = fs::path(parent) / GetDirectoryName(run_directory);
-    struct stat status = {};
-    if (lstat(directory.c_str(), &status) < 0) continue;
-    if (!S_ISDIR(status.st_mode) || status.st_uid != geteuid() || (status.st_mode & 077) != 0) {
-      throw OperationError(
-          directory.string() +
-          " is not a private directory of this user; remove it, or choose another --run-dir");
-    }
-    return directory;
-  }
-  return std::nullopt;
+  const RunDirectoryIdentity identity = GetIdentity(run_directory);
+  const auto directory = FindDirectoryByLink(identity);
+  return directory ? directory : FindDirectoryByPath(identity);
 }
 
 fs::path CreateFabricDirectory(const fs::path& run_directory, size_t size) {
@@ -72,23 +160,38 @@ fs::path CreateFabricDirectory(const fs::path& run_directory, size_t size) {
   for (;;) {
     if (auto directory = FindFabricDirectory(run_directory)) return *directory;
     const bool fits_tmpfs = fs::space(kTmpfsDirectory).available >= size;
-    const auto directory = fs::path(fits_tmpfs ? kTmpfsDirectory : kOverflowDirectory) /
-                           GetDirectoryName(run_directory);
-    if (mkdir(directory.c_str(), 0700) < 0 && errno != EEXIST) {
-      CheckSystemCall(-1, directory.c_str());
+    const auto names = ListDirectoryNames(GetIdentity(run_directory));
+    const auto name = std::ranges::find(names, std::optional<fs::path>(), FindDirectory);
+    // Another `suvi up` in this run directory may just have taken a name.
+    if (FindFabricDirectory(run_directory)) continue;
+    if (name == names.end()) {
+      throw OperationError(
+          fmt::format("other mount namespaces use the path {}; choose another --run-dir",
+                      run_directory.string()));
     }
+    CreatePrivateDirectory(fs::path(fits_tmpfs ? kTmpfsDirectory : kOverflowDirectory) / *name);
   }
 }
 
 void CreateFabricLink(const fs::path& run_directory, const fs::path& directory) {
+  const RunDirectoryIdentity owner = GetIdentity(run_directory);
+  std::ostringstream record;
+  record << owner.file_id << ' ' << owner.parent_id << ' ' << owner.view_id << ' ' << owner.path;
+  WriteTextFile(directory / kOwnerFileName, record.str());
   RemoveFabricLink(run_directory);
   fs::create_directory_symlink(directory, run_directory / kLinkName);
 }
 
 void RemoveFabricLink(const fs::path& run_directory) {
+  if (ReadLinkedName(run_directory)) fs::remove(run_directory / kLinkName);
+}
+
+void RemoveFabricDirectory(const fs::path& run_directory, const fs::path& directory) {
   std::error_code error;
-  const auto target = fs::read_symlink(run_directory / kLinkName, error);
-  if (target.filename() == GetDirectoryName(run_directory)) fs::remove(run_directory / kLinkName);
+  if (fs::read_symlink(run_directory / kLinkName, error) == directory) {
+    RemoveFabricLink(run_directory);
+  }
+  fs::remove_all(directory);
 }
 
 void WriteRunDirectoryFile(const fs::path& path, std::string_view text) {

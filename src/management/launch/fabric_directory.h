@@ -2,7 +2,8 @@
 //
 // It is not inside the run directory, whose path may be too long for a socket address and whose
 // file system may stall a switch while it writes mapped pages back. Its name derives from the user
-// and the run directory's path, and the run directory holds only a symbolic link to it.
+// and the run directory's path, and the run directory holds only a symbolic link to it. It records
+// which run directory that is, because one can be renamed, and two can have the same path.
 #pragma once
 
 #include <filesystem>
@@ -24,6 +25,9 @@ std::filesystem::path CreateFabricDirectory(const std::filesystem::path& run_dir
 void CreateFabricLink(const std::filesystem::path& run_directory,
                       const std::filesystem::path& directory);
 void RemoveFabricLink(const std::filesystem::path& run_directory);
+// Removes the link too.
+void RemoveFabricDirectory(const std::filesystem::path& run_directory,
+                           const std::filesystem::path& directory);
 // Replaces the entry `path` of a run directory with a new file. It never follows a link there.
 void WriteRunDirectoryFile(const std::filesystem::path& path, std::string_view text);
 

@@ -64,8 +64,7 @@ size_t RemoveFabric(const fs::path& run_directory, const fs::path& directory) {
   launcher.Stop();
   const size_t process_count = KillSwitches(directory);
   RemoveTapPorts(directory);
-  RemoveFabricLink(run_directory);
-  fs::remove_all(directory);
+  RemoveFabricDirectory(run_directory, directory);
   return process_count;
 }
 
