@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import TIMEOUT_S, Fabric, format_settings, wait_until
+from harness import SUVI, TIMEOUT_S, Fabric, format_settings, start_two_machines, wait_until
 
 Prefix = tuple[str, ...]
 
@@ -71,3 +71,44 @@ def test_supervisor_outlasts_its_working_directory(make_fabric: Callable[[], Fab
         finally:
             supervisor.terminate()
         assert supervisor.wait(TIMEOUT_S) == 0
+
+
+Shell = Callable[[str], str]
+
+
+@pytest.fixture
+def run_in_container(make_fabric: Callable[[], Fabric]) -> Iterator[Shell]:
+    """Returns a function that runs a script where /dev/shm is too small and /tmp is private, and
+    returns its output. The script has the command `suvi`, and the arguments $UP that start it."""
+    fabric = make_fabric()
+    fabric.generate()
+    setup = ('mount -t tmpfs tmpfs /run && mkdir /run/bin && mount --bind "$1" /run/bin && '
+             'cp "$2" /run && mount -t tmpfs -o size=64k tmpfs /dev/shm && '
+             'mount -t tmpfs -o size=32m tmpfs /tmp')
+    environment = os.environ | {"PATH": "/run/bin:" + os.environ["PATH"],
+                                "SUVI_RUN_DIR": "/tmp/run",
+                                "UP": " ".join(["up", "/run/topology.yaml", *format_settings()])}
+    with create_mount_namespace(setup, SUVI.parent, fabric.topology) as prefix:
+        def run_script(script: str) -> str:
+            return subprocess.check_output([*prefix, "sh", "-ec", script], env=environment,
+                                           text=True, timeout=TIMEOUT_S)
+
+        yield run_script
+        run_script("suvi down")
+
+
+@pytest.mark.skipif(not shutil.which("systemd-tmpfiles"), reason="needs systemd-tmpfiles")
+def test_cleaner_deletes_no_file_of_a_running_fabric(run_in_container: Shell) -> None:
+    run_in_container("suvi $UP; mkdir /tmp/old; echo 'd /tmp - - - 0' >/run/tmp.conf")
+    run_in_container("until test -e /tmp/run/fabric/launcher.sock; do sleep 0.1; done")
+    run_in_container("systemd-tmpfiles --clean /run/tmp.conf; test ! -e /tmp/old")
+    run_in_container("test -S /tmp/run/fabric/h0.sock")
+    assert run_in_container("suvi down; ls /tmp") == "12 switches stopped\nrun\n"
+
+
+def test_apply_succeeds_after_the_run_directory_is_deleted(
+        make_fabric: Callable[[], Fabric]) -> None:
+    machine, _ = start_two_machines(make_fabric)
+    shutil.rmtree(machine.run_directory)
+    machine.run("apply", machine.topology, *format_settings())
+    assert (machine.run_directory / "applied.yaml").exists()

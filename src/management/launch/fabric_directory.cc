@@ -77,10 +77,17 @@ bool IsPrivateDirectory(const fs::path& directory) {
       " is not a private directory of this user; remove it, or choose another --run-dir");
 }
 
+// The parent takes the lock of ProtectFromCleaners, because the DirectoryLock is on the directory.
+fs::path GetOverflowPath(const std::string& name) {
+  return fs::path(kOverflowDirectory) / name / kLinkName;
+}
+
+bool IsOverflowPath(const fs::path& directory) { return directory.filename() == kLinkName; }
+
 std::optional<fs::path> FindDirectory(const std::string& name) {
-  for (const char* parent : {kTmpfsDirectory, kOverflowDirectory}) {
-    if (fs::path path = fs::path(parent) / name; IsPrivateDirectory(path)) return path;
-  }
+  if (fs::path path = fs::path(kTmpfsDirectory) / name; IsPrivateDirectory(path)) return path;
+  fs::path path = GetOverflowPath(name);
+  if (IsPrivateDirectory(path.parent_path()) && IsPrivateDirectory(path)) return path;
   return std::nullopt;
 }
 
@@ -122,6 +129,12 @@ void CreatePrivateDirectory(const fs::path& directory) {
   if (mkdir(directory.c_str(), 0700) < 0 && errno != EEXIST) CheckSystemCall(-1, directory.c_str());
 }
 
+void CreateOverflowDirectory(const std::string& name) {
+  const fs::path directory = GetOverflowPath(name);
+  CreatePrivateDirectory(directory.parent_path());
+  if (IsPrivateDirectory(directory.parent_path())) CreatePrivateDirectory(directory);
+}
+
 // Its owner could redirect the link through which clients find the host ports, and this user's
 // commands would not see a fabric that the owner runs there.
 void RequireOwnRunDirectory(const fs::path& run_directory) {
@@ -137,6 +150,11 @@ void RequireOwnRunDirectory(const fs::path& run_directory) {
       run_directory.string(), owner, geteuid()));
 }
 
+void CreateRunDirectory(const fs::path& run_directory) {
+  if (fs::create_directories(run_directory)) fs::permissions(run_directory, fs::perms::owner_all);
+  RequireOwnRunDirectory(run_directory);
+}
+
 }  // namespace
 
 std::optional<fs::path> FindFabricDirectory(const fs::path& run_directory) {
@@ -147,8 +165,7 @@ std::optional<fs::path> FindFabricDirectory(const fs::path& run_directory) {
 }
 
 fs::path CreateFabricDirectory(const fs::path& run_directory, size_t size) {
-  if (fs::create_directories(run_directory)) fs::permissions(run_directory, fs::perms::owner_all);
-  RequireOwnRunDirectory(run_directory);
+  CreateRunDirectory(run_directory);
   // Another user could replace the link to the host ports, or the files that commands write here.
   if ((fs::status(run_directory).permissions() &
        (fs::perms::group_write | fs::perms::others_write)) != fs::perms::none) {
@@ -169,7 +186,11 @@ fs::path CreateFabricDirectory(const fs::path& run_directory, size_t size) {
           fmt::format("other mount namespaces use the path {}; choose another --run-dir",
                       run_directory.string()));
     }
-    CreatePrivateDirectory(fs::path(fits_tmpfs ? kTmpfsDirectory : kOverflowDirectory) / *name);
+    if (fits_tmpfs) {
+      CreatePrivateDirectory(fs::path(kTmpfsDirectory) / *name);
+    } else {
+      CreateOverflowDirectory(*name);
+    }
   }
 }
 
@@ -192,10 +213,25 @@ void RemoveFabricDirectory(const fs::path& run_directory, const fs::path& direct
     RemoveFabricLink(run_directory);
   }
   fs::remove_all(directory);
+  if (IsOverflowPath(directory)) fs::remove(directory.parent_path(), error);
+}
+
+std::vector<FileDescriptor> ProtectFromCleaners(const fs::path& directory) {
+  std::vector<FileDescriptor> locks;
+  const auto lock_directory = [&](const fs::path& path) {
+    locks.emplace_back(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    flock(locks.back().get(), LOCK_SH | LOCK_NB);
+  };
+  if (IsOverflowPath(directory)) lock_directory(directory.parent_path());
+  // Elsewhere, the descriptor would only keep the file system from being unmounted.
+  const fs::path run_directory = ReadOwner(directory).value_or(RunDirectoryIdentity()).path;
+  if (std::ranges::count(run_directory, fs::path("tmp")) > 0) lock_directory(run_directory);
+  return locks;
 }
 
 void WriteRunDirectoryFile(const fs::path& path, std::string_view text) {
   const std::string operation = "cannot write " + path.string();
+  CreateRunDirectory(path.parent_path());
   unlink(path.c_str());
   const FileDescriptor file(CheckSystemCall(
       open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644), operation.c_str()));

@@ -9,6 +9,7 @@
 #include <filesystem>
 #include <mutex>
 #include <optional>
+#include <vector>
 
 #include "base/file_descriptor.h"
 
@@ -28,7 +29,11 @@ void RemoveFabricLink(const std::filesystem::path& run_directory);
 // Removes the link too.
 void RemoveFabricDirectory(const std::filesystem::path& run_directory,
                            const std::filesystem::path& directory);
-// Replaces the entry `path` of a run directory with a new file. It never follows a link there.
+// While the returned locks are open, systemd-tmpfiles deletes no old file of the fabric or of its
+// run directory; see tmpfiles.d(5).
+std::vector<FileDescriptor> ProtectFromCleaners(const std::filesystem::path& directory);
+// Replaces the entry `path` of a run directory with a new file, and creates the directory if it was
+// deleted. It never follows a link there.
 void WriteRunDirectoryFile(const std::filesystem::path& path, std::string_view text);
 
 // Serializes the operations that start or stop processes. A child inherits the

@@ -15,6 +15,7 @@
 #include "daemon/control/control_server.h"
 #include "daemon/io/tap_device.h"
 #include "management/client/control_client.h"
+#include "management/launch/fabric_directory.h"
 #include "management/launch/machine.h"
 #include "management/launch/switch_program.h"
 #include "management/launch/wait_until.h"
@@ -86,6 +87,7 @@ void RunLauncher(const fs::path& directory) {
   // The kernel then reaps the switches.
   static_cast<void>(signal(SIGCHLD, SIG_IGN));
   fs::current_path(directory);
+  const std::vector<FileDescriptor> cleaner_locks = ProtectFromCleaners(directory);
   // A child shares this lock until it holds its own.
   const FileDescriptor lock = LockContextFile(directory);
   // The socket appears under its name only when it accepts connections.
