@@ -112,3 +112,18 @@ def test_apply_succeeds_after_the_run_directory_is_deleted(
     shutil.rmtree(machine.run_directory)
     machine.run("apply", machine.topology, *format_settings())
     assert (machine.run_directory / "applied.yaml").exists()
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+def test_up_maps_no_file_on_btrfs(run_in_container: Shell) -> None:
+    # strace replaces f_type. LeakSanitizer does not work under ptrace.
+    output = run_in_container(
+        "strace --env=ASAN_OPTIONS=detect_leaks=0 --trace=statfs --trace-path=/tmp "
+        "--inject=statfs:poke_exit=@arg2=3e682391 suvi $UP 2>&1 || echo status $?")
+    assert "copy-on-write" in output and "status 3" in output
+    assert run_in_container("ls /tmp") == "run\n"
+
+
+def test_up_uses_tmp_if_dev_shm_is_read_only(run_in_container: Shell) -> None:
+    run_in_container("mount -t tmpfs -o ro tmpfs /dev/shm; suvi $UP")
+    assert run_in_container("readlink /tmp/run/fabric").startswith("/tmp/")

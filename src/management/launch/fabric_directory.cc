@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -129,7 +131,24 @@ void CreatePrivateDirectory(const fs::path& directory) {
   if (mkdir(directory.c_str(), 0700) < 0 && errno != EEXIST) CheckSystemCall(-1, directory.c_str());
 }
 
-void CreateOverflowDirectory(const std::string& name) {
+// There, each overwrite of a mapped page needs free space, and raises SIGBUS without it. On Btrfs,
+// FS_NOCOW_FL does not prevent that in Linux 6.1, or after a snapshot.
+bool IsCopyOnWrite(const char* path) {
+  constexpr uint32_t kZfsMagic = 0x2fc12fc1;
+  constexpr uint32_t kBcachefsMagic = 0xca451a4e;
+  struct statfs status = {};
+  statfs(path, &status);
+  const auto type = static_cast<uint32_t>(status.f_type);
+  return type == BTRFS_SUPER_MAGIC || type == kZfsMagic || type == kBcachefsMagic;
+}
+
+void CreateOverflowDirectory(const std::string& name, size_t size) {
+  if (IsCopyOnWrite(kOverflowDirectory)) {
+    throw OperationError(fmt::format(
+        "{0} needs {1} KB of writable space, because {2} is on a copy-on-write file system, where a "
+        "full disk would kill the switches; enlarge {0}, as with `docker run --shm-size`",
+        kTmpfsDirectory, size / 1024 + 1, kOverflowDirectory));
+  }
   const fs::path directory = GetOverflowPath(name);
   CreatePrivateDirectory(directory.parent_path());
   if (IsPrivateDirectory(directory.parent_path())) CreatePrivateDirectory(directory);
@@ -176,7 +195,7 @@ fs::path CreateFabricDirectory(const fs::path& run_directory, size_t size) {
   }
   for (;;) {
     if (auto directory = FindFabricDirectory(run_directory)) return *directory;
-    const bool fits_tmpfs = fs::space(kTmpfsDirectory).available >= size;
+    const bool fits_tmpfs = access(kTmpfsDirectory, W_OK) == 0 && fs::space(kTmpfsDirectory).available >= size;
     const auto names = ListDirectoryNames(GetIdentity(run_directory));
     const auto name = std::ranges::find(names, std::optional<fs::path>(), FindDirectory);
     // Another `suvi up` in this run directory may just have taken a name.
@@ -189,7 +208,7 @@ fs::path CreateFabricDirectory(const fs::path& run_directory, size_t size) {
     if (fits_tmpfs) {
       CreatePrivateDirectory(fs::path(kTmpfsDirectory) / *name);
     } else {
-      CreateOverflowDirectory(*name);
+      CreateOverflowDirectory(*name, size);
     }
   }
 }
