@@ -42,6 +42,7 @@ struct ChildContext {
 struct ProcessStat {
   char state = 0;
   uint32_t flags = 0;
+  std::string name;
 };
 
 ProcessStat ReadProcessStat(pid_t pid) {
@@ -51,6 +52,8 @@ ProcessStat ReadProcessStat(pid_t pid) {
   const size_t name_end = line.rfind(") ");
   if (name_end == std::string::npos) return {};
   ProcessStat stat;
+  const size_t name_begin = line.find('(') + 1;
+  stat.name = line.substr(name_begin, name_end - name_begin);
   int64_t skipped = 0;
   std::istringstream(line.substr(name_end + 2)) >> stat.state >> skipped >> skipped >> skipped >>
       skipped >> skipped >> stat.flags;
@@ -270,9 +273,11 @@ FileDescriptor SwitchProcess::SignalLockHolder(off_t offset, int signal_number) 
 void SwitchProcess::WaitForExitingOwner() const {
   pid_t pid = 0;
   std::ifstream(GetPath(kLockExtension)).read(reinterpret_cast<char*>(&pid), sizeof pid);
-  // If the pid was reused, this waits at most for the end of another exit.
+  // Another program that has reused the pid can be exiting for good, if only its main thread has
+  // ended. Another switch cannot.
   const FileDescriptor pidfd = OpenPidfd(pid);
-  if ((ReadProcessStat(pid).flags & kExitingFlag) != 0) WaitForExit(pidfd);
+  const ProcessStat stat = ReadProcessStat(pid);
+  if (stat.name == kSwitchProgramName && (stat.flags & kExitingFlag) != 0) WaitForExit(pidfd);
 }
 
 pid_t SwitchProcess::GetPid() const {
