@@ -16,6 +16,7 @@
 #include "daemon/daemon_interface.h"
 #include "daemon/handover/take_over.h"
 #include "daemon/huge_page_heap.h"
+#include "daemon/space_reserve.h"
 #include "daemon/state_trust.h"
 #include "daemon/switch_driver.h"
 
@@ -46,6 +47,7 @@ void RunSwitch(const std::filesystem::path& run_directory, const std::string& sw
   // A process that was started through /proc/PID/fd would be named after the descriptor.
   prctl(PR_SET_NAME, kSwitchProgramName);
   const bool is_successor = successor_config_file != nullptr;
+  SpaceReserve space_reserve;
   const int lock_file = OpenLockFile(switch_name);
   if (!is_successor) {
     LockAsOwner(lock_file);
@@ -71,6 +73,7 @@ void RunSwitch(const std::filesystem::path& run_directory, const std::string& sw
   try {
     SwitchDriver driver(config, state, custody_file.get(), std::move(inherited_state));
     if (is_successor) FinishTakeOver(lock_file);
+    space_reserve.Refill();
     driver.Run();
   } catch (const std::logic_error&) {
     state.process_commits().fault_time.Set(GetMonotonicTime());

@@ -127,3 +127,12 @@ def test_up_maps_no_file_on_btrfs(run_in_container: Shell) -> None:
 def test_up_uses_tmp_if_dev_shm_is_read_only(run_in_container: Shell) -> None:
     run_in_container("mount -t tmpfs -o ro tmpfs /dev/shm; suvi $UP")
     assert run_in_container("readlink /tmp/run/fabric").startswith("/tmp/")
+
+
+def test_switch_whose_start_needs_space_starts_in_a_full_tmp(run_in_container: Shell) -> None:
+    run_in_container("suvi $UP")
+    for _ in range(2):
+        # With an empty lock file, a start on tmpfs needs space, as each one on XFS does.
+        run_in_container("suvi fault kill tor-0-0; : >/tmp/run/fabric/tor-0-0.lock")
+        run_in_container("cat /dev/zero >>/tmp/filler || suvi fault restart tor-0-0")
+        assert "agg-0-0" in run_in_container("suvi show neighbors tor-0-0")

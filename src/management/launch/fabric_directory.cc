@@ -84,8 +84,6 @@ fs::path GetOverflowPath(const std::string& name) {
   return fs::path(kOverflowDirectory) / name / kLinkName;
 }
 
-bool IsOverflowPath(const fs::path& directory) { return directory.filename() == kLinkName; }
-
 std::optional<fs::path> FindDirectory(const std::string& name) {
   if (fs::path path = fs::path(kTmpfsDirectory) / name; IsPrivateDirectory(path)) return path;
   fs::path path = GetOverflowPath(name);
@@ -212,6 +210,8 @@ fs::path CreateFabricDirectory(const fs::path& run_directory, size_t size) {
     }
   }
 }
+
+bool IsOverflowPath(const fs::path& directory) { return directory.filename() == kLinkName; }
 
 void CreateFabricLink(const fs::path& run_directory, const fs::path& directory) {
   const RunDirectoryIdentity owner = GetIdentity(run_directory);

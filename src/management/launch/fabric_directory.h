@@ -23,6 +23,8 @@ std::optional<std::filesystem::path> FindFabricDirectory(
 // free. Throws OperationError if other users can write to `run_directory`.
 std::filesystem::path CreateFabricDirectory(const std::filesystem::path& run_directory,
                                             size_t size);
+// Whether a fabric's directory is in /tmp, because tmpfs had no room.
+bool IsOverflowPath(const std::filesystem::path& directory);
 void CreateFabricLink(const std::filesystem::path& run_directory,
                       const std::filesystem::path& directory);
 void RemoveFabricLink(const std::filesystem::path& run_directory);

@@ -7,10 +7,12 @@
 #include <thread>
 
 #include "base/errors.h"
+#include "base/text_file.h"
 #include "core/config/settings_table.h"
 #include "daemon/daemon_interface.h"
 #include "daemon/io/socket_calls.h"
 #include "daemon/io/tap_device.h"
+#include "daemon/space_reserve.h"
 #include "management/launch/cpu_assignment.h"
 #include "management/launch/fabric_directory.h"
 #include "management/launch/machine.h"
@@ -162,6 +164,7 @@ Fabric StartFabric(Topology topology, const StartOptions& options) {
     CreateFabricLink(options.run_directory, directory);
     // Otherwise a switch could take the port of another fabric's dead switch, and join that fabric.
     std::ranges::for_each(configs, RequireFreeEndpoint);
+    if (IsOverflowPath(directory)) WriteTextFile(directory / kReserveFileName, "");
     RecordInstallation(directory);
     Launcher(directory).Start();
     Fabric fabric = Fabric::Create(directory, topology, configs, cpus);
