@@ -91,6 +91,37 @@ void RequireSameLabels(const Topology& running, const Topology& file,
   }
 }
 
+// The file's machine for a new switch assumes that running switches move. If a machine of the file
+// would stay empty because they do not, it takes new placement groups from the others, for as long
+// as that evens out their port counts.
+void FillEmptyMachines(const Topology& running, const SwitchMatches& matches, Topology& target) {
+  struct NewGroup {
+    std::vector<TopologySwitch*> switches;
+    size_t port_count = 0;
+  };
+  std::map<Ipv4Address, size_t> port_counts;
+  std::map<std::pair<Ipv4Address, uint32_t>, NewGroup> groups;
+  for (size_t id = 0; id < matches.size(); ++id) {
+    TopologySwitch& entry = target.switches[id];
+    const Ipv4Address machine = (matches[id] ? running.switches[*matches[id]] : entry).endpoint.address;
+    port_counts[machine] += entry.port_count();
+    if (matches[id]) continue;
+    NewGroup& group = groups[{machine, entry.placement_group}];
+    group.switches.push_back(&entry);
+    group.port_count += entry.port_count();
+  }
+  for (const Ipv4Address machine : ListMachines(target)) {
+    if (port_counts[machine] > 0) continue;
+    for (auto& [key, group] : groups) {
+      if (port_counts[machine] + group.port_count >= port_counts[key.first]) continue;
+      port_counts[key.first] -= group.port_count;
+      port_counts[machine] += group.port_count;
+      for (TopologySwitch* entry : group.switches) entry->endpoint.address = machine;
+      group = {};
+    }
+  }
+}
+
 // A new switch takes the port that the file gives it, or else the one after its machine's highest.
 void AssignNewPorts(const Topology& running, const SwitchMatches& matches, Topology& target) {
   std::map<Ipv4Address, std::set<uint16_t>> used_ports;
@@ -117,6 +148,7 @@ void AssignNewPorts(const Topology& running, const SwitchMatches& matches, Topol
 void KeepEndpoints(const Topology& running, const Topology* previous_file,
                    const SwitchMatches& matches, TopologyChange& change) {
   const std::vector<TopologySwitch> listed_switches = change.target.switches;
+  FillEmptyMachines(running, matches, change.target);
   AssignNewPorts(running, matches, change.target);
   std::vector<std::string> kept_endpoints;
   for (size_t id = 0; id < matches.size(); ++id) {

@@ -70,7 +70,10 @@ TEST(TopologyFileTest, WrittenFilesReadBack) {
         ParseTopology(FormatClosFile({.shape = GetPreset("medium")}), "t.yaml")}) {
     const std::string json = FormatTopologyJson(topology);
     EXPECT_EQ(FormatTopologyJson(ParseTopology(FormatTopology(topology), "t.yaml")), json);
-    EXPECT_EQ(FormatTopology(ParseTopologyJson(json)), FormatTopology(topology));
+    Topology stored_part = topology;
+    stored_part.file_network.reset();
+    EXPECT_EQ(FormatTopology(ParseTopologyJson(json)), FormatTopology(stored_part));
+    EXPECT_EQ(FormatTopologyJson(ParseTopology(FormatTopology(stored_part), "t.yaml")), json);
   }
 }
 
