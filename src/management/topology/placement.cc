@@ -68,26 +68,67 @@ void PlaceConsecutiveRuns(std::span<const Group> groups, std::span<const Ipv4Add
   }
 }
 
-bool AreRacksConnectedWithout(const Topology& topology, Ipv4Address machine) {
-  std::vector<bool> is_unreached;
-  is_unreached.reserve(topology.switches.size());
-  for (const TopologySwitch& entry : topology.switches) {
-    is_unreached.push_back(entry.endpoint.address != machine);
-  }
-  const auto find_unreached = [&]() -> size_t {
-    return std::find(is_unreached.begin(), is_unreached.end(), true) - is_unreached.begin();
-  };
-  if (find_unreached() >= topology.addresses.rack_count()) return true;
-  std::vector<size_t> reached = {find_unreached()};
-  is_unreached[reached.front()] = false;
-  for (size_t index = 0; index < reached.size(); ++index) {
-    for (size_t port = 0; port < topology.switches[reached[index]].links.size(); ++port) {
-      const SwitchId neighbor = GetNeighbor(topology, reached[index], port);
-      if (is_unreached[neighbor]) reached.push_back(neighbor);
-      is_unreached[neighbor] = false;
+// Removes the connected component of `first` from `is_member`, and returns it.
+std::vector<size_t> TakeComponent(const Topology& topology, size_t first,
+                                  std::vector<bool>& is_member) {
+  std::vector<size_t> component = {first};
+  is_member[first] = false;
+  for (size_t index = 0; index < component.size(); ++index) {
+    for (size_t port = 0; port < topology.switches[component[index]].links.size(); ++port) {
+      const SwitchId neighbor = GetNeighbor(topology, component[index], port);
+      if (is_member[neighbor]) component.push_back(neighbor);
+      is_member[neighbor] = false;
     }
   }
-  return find_unreached() >= topology.addresses.rack_count();
+  return component;
+}
+
+bool AreRacksConnectedWithout(const Topology& topology, Ipv4Address machine) {
+  std::vector<bool> is_member;
+  is_member.reserve(topology.switches.size());
+  for (const TopologySwitch& entry : topology.switches) {
+    is_member.push_back(entry.endpoint.address != machine);
+  }
+  size_t component_count = 0;
+  for (size_t rack = 0; rack < topology.addresses.rack_count(); ++rack) {
+    if (!is_member[rack]) continue;
+    TakeComponent(topology, rack, is_member);
+    ++component_count;
+  }
+  return component_count <= 1;
+}
+
+// Assigns the groups of one switch without hosts in round robin.
+void SpreadSpines(Topology& topology, std::span<const Ipv4Address> machines) {
+  size_t spine_count = 0;
+  for (const Group& group : CollectGroups(topology)) {
+    if (group.switches.size() > 1 || !group.switches.front()->host_ports.empty()) continue;
+    group.switches.front()->endpoint.address = machines[spine_count++ % machines.size()];
+  }
+}
+
+// Puts the even planes on the even machines and the odd planes on the odd ones, so that a machine's
+// failure leaves half of the planes whole. Each switch goes to the machine with the fewest ports.
+void SeparatePlanes(Topology& topology, std::span<const Ipv4Address> machines) {
+  std::map<Ipv4Address, size_t> port_counts;
+  std::vector<bool> is_unplaced(topology.switches.size(), true);
+  for (size_t rack = 0; rack < topology.addresses.rack_count(); ++rack) {
+    port_counts[topology.switches[rack].endpoint.address] += topology.switches[rack].port_count();
+    is_unplaced[rack] = false;
+  }
+  size_t plane_count = 0;
+  for (size_t first = 0; first < is_unplaced.size(); ++first) {
+    if (!is_unplaced[first]) continue;
+    for (const size_t id : TakeComponent(topology, first, is_unplaced)) {
+      Ipv4Address lightest = machines[plane_count % 2];
+      for (size_t index = plane_count % 2; index < machines.size(); index += 2) {
+        if (port_counts[machines[index]] < port_counts[lightest]) lightest = machines[index];
+      }
+      topology.switches[id].endpoint.address = lightest;
+      port_counts[lightest] += topology.switches[id].port_count();
+    }
+    ++plane_count;
+  }
 }
 
 }  // namespace
@@ -99,19 +140,16 @@ std::vector<Ipv4Address> ListSeparatingMachines(const Topology& topology) {
   return machines;
 }
 
-void SpreadSpinesIfSeparating(Topology& topology) {
-  const size_t separating_count = ListSeparatingMachines(topology).size();
-  if (separating_count == 0) return;
+void AvoidSeparatingMachines(Topology& topology) {
+  if (ListSeparatingMachines(topology).empty()) return;
   const std::vector<Ipv4Address> machines = ListMachines(topology);
-  Topology candidate = topology;
-  size_t spine_count = 0;
-  for (const Group& group : CollectGroups(candidate)) {
-    if (group.switches.size() > 1 || !group.switches.front()->host_ports.empty()) continue;
-    group.switches.front()->endpoint.address = machines[spine_count++ % machines.size()];
-  }
-  if (ListMachines(candidate) == machines &&
-      ListSeparatingMachines(candidate).size() < separating_count) {
-    topology = std::move(candidate);
+  for (const auto move_switches : {SpreadSpines, SeparatePlanes}) {
+    Topology candidate = topology;
+    move_switches(candidate, machines);
+    if (ListMachines(candidate) == machines && ListSeparatingMachines(candidate).empty()) {
+      topology = std::move(candidate);
+      return;
+    }
   }
 }
 
@@ -127,7 +165,7 @@ void PlaceSwitches(Topology& topology, std::span<const Ipv4Address> machines, ui
   } else {
     PlaceConsecutiveRuns(groups, machines, topology.switches.size(), port_share);
   }
-  SpreadSpinesIfSeparating(topology);
+  AvoidSeparatingMachines(topology);
   AssignUdpPorts(topology, base_port);
 }
 

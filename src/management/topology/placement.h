@@ -16,9 +16,9 @@ void PlaceSwitches(Topology& topology, std::span<const Ipv4Address> machines,
 // Returns the machines whose failure leaves no path between some racks of the other machines.
 std::vector<Ipv4Address> ListSeparatingMachines(const Topology& topology);
 
-// Assigns the spines, which are the groups of one switch without hosts, to the machines in round
-// robin, if that leaves fewer separating machines and none empty. UDP ports must be assigned after.
-void SpreadSpinesIfSeparating(Topology& topology);
+// Moves the spines, or else all switches without hosts, if that leaves no separating machine and no
+// empty one. UDP ports must be assigned afterwards.
+void AvoidSeparatingMachines(Topology& topology);
 
 // Sets only the ports, as PlaceSwitches does. Throws InputError if one would exceed 65535.
 void AssignUdpPorts(Topology& topology, uint16_t base_port);

@@ -207,7 +207,7 @@ void BalancePlacement(Topology& topology, double cores_per_machine) {
     for (size_t id = 0; id < candidate.switches.size(); ++id) {
       candidate.switches[id].endpoint.address = addresses[assignment.machine_indexes()[id]];
     }
-    SpreadSpinesIfSeparating(candidate);
+    AvoidSeparatingMachines(candidate);
     const std::pair rank(!ListSeparatingMachines(candidate).empty(), assignment.GetHighestCost());
     return std::pair(rank, std::move(candidate));
   };
