@@ -10,8 +10,9 @@ namespace suvi {
 
 inline constexpr const char* kReserveFileName = "fabric.reserve";
 
-// Space that a fabric on a disk keeps allocated, and frees while a switch starts. A full XFS refuses
-// to create a socket or to allocate a range again, although neither takes more space in the end.
+// Space that a fabric on a disk keeps allocated, and frees while a switch starts. A full XFS
+// refuses to create a socket or to allocate a range again, although neither takes more space in the
+// end.
 class SpaceReserve {
  public:
   // Frees the reserve, if the fabric has one and the file system is nearly full.

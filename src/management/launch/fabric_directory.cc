@@ -143,7 +143,8 @@ bool IsCopyOnWrite(const char* path) {
 void CreateOverflowDirectory(const std::string& name, size_t size) {
   if (IsCopyOnWrite(kOverflowDirectory)) {
     throw OperationError(fmt::format(
-        "{0} needs {1} KB of writable space, because {2} is on a copy-on-write file system, where a "
+        "{0} needs {1} KB of writable space, because {2} is on a copy-on-write file system, where "
+        "a "
         "full disk would kill the switches; enlarge {0}, as with `docker run --shm-size`",
         kTmpfsDirectory, size / 1024 + 1, kOverflowDirectory));
   }
@@ -193,7 +194,8 @@ fs::path CreateFabricDirectory(const fs::path& run_directory, size_t size) {
   }
   for (;;) {
     if (auto directory = FindFabricDirectory(run_directory)) return *directory;
-    const bool fits_tmpfs = access(kTmpfsDirectory, W_OK) == 0 && fs::space(kTmpfsDirectory).available >= size;
+    const bool fits_tmpfs =
+        access(kTmpfsDirectory, W_OK) == 0 && fs::space(kTmpfsDirectory).available >= size;
     const auto names = ListDirectoryNames(GetIdentity(run_directory));
     const auto name = std::ranges::find(names, std::optional<fs::path>(), FindDirectory);
     // Another `suvi up` in this run directory may just have taken a name.

@@ -103,7 +103,8 @@ void FillEmptyMachines(const Topology& running, const SwitchMatches& matches, To
   std::map<std::pair<Ipv4Address, uint32_t>, NewGroup> groups;
   for (size_t id = 0; id < matches.size(); ++id) {
     TopologySwitch& entry = target.switches[id];
-    const Ipv4Address machine = (matches[id] ? running.switches[*matches[id]] : entry).endpoint.address;
+    const Ipv4Address machine =
+        (matches[id] ? running.switches[*matches[id]] : entry).endpoint.address;
     port_counts[machine] += entry.port_count();
     if (matches[id]) continue;
     NewGroup& group = groups[{machine, entry.placement_group}];
