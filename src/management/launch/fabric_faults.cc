@@ -13,6 +13,7 @@
 #include "management/launch/fabric_directory.h"
 #include "management/launch/machine.h"
 #include "management/launch/wait_until.h"
+#include "management/topology/name_index.h"
 
 namespace suvi {
 namespace {
@@ -137,9 +138,9 @@ TimePoint Fabric::LogFault(const Fault& fault) const {
 void Fabric::LogAction(const LoggedAction& action) const {
   nlohmann::json entry = {{"time_ns", action.time.time_since_epoch().count()},
                           {"action", action.action},
-                          {"target", labels_.GetLabel(action.target)},
+                          {"target", topology_.switches[action.target].name},
                           {"value", action.value}};
-  if (action.peer) entry["peer"] = labels_.GetLabel(*action.peer);
+  if (action.peer) entry["peer"] = topology_.switches[*action.peer].name;
   const std::string line = entry.dump() + '\n';
   const auto path = directory_ / kActionLogFileName;
   // One write with O_APPEND, so that concurrent writers do not interleave.
@@ -161,15 +162,18 @@ void Fabric::LogActionOrWarn(const LoggedAction& action) const try {
 }
 
 std::vector<LoggedAction> Fabric::ReadActionLog() const {
+  // Not labels, because a new rack takes that of a removed one.
+  const NameIndex names(topology_);
   std::vector<LoggedAction> actions;
   std::ifstream file(directory_ / kActionLogFileName);
   // A line without its newline is still being written.
   for (std::string line; std::getline(file, line) && !file.eof();) {
     // Entries do not nest, so anything before the last brace is the remainder of a short write.
     const auto entry = nlohmann::json::parse(line.substr(line.rfind('{')));
-    const std::optional<SwitchId> target = labels_.FindSwitch(entry.at("target"));
-    const std::optional<SwitchId> peer =
-        entry.contains("peer") ? labels_.FindSwitch(entry.at("peer")) : std::nullopt;
+    const std::optional<SwitchId> target = names.FindSwitch(entry.at("target").get<std::string>());
+    const std::optional<SwitchId> peer = entry.contains("peer")
+                                             ? names.FindSwitch(entry.at("peer").get<std::string>())
+                                             : std::nullopt;
     if (!target || peer.has_value() != entry.contains("peer")) continue;
     actions.push_back({.time = TimePoint(Duration(entry.at("time_ns").get<int64_t>())),
                        .action = entry.at("action"),
