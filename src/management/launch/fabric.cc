@@ -34,10 +34,10 @@ void CreateSwitchFiles(const fs::path& directory, const SwitchConfig& config) {
 // The manifest appears last and whole, so Open never sees a partial fabric.
 void WriteManifest(const fs::path& directory, const Topology& topology,
                    std::span<const SwitchConfig> local_configs,
-                   const std::vector<std::vector<int>>& cpus, const Topology* applied_file) {
+                   const std::vector<std::vector<int>>& cpus, const Topology& applied_file) {
   nlohmann::json manifest = {{"topology", FormatTopologyJson(topology)}, {"cpus", cpus}};
   for (const SwitchConfig& config : local_configs) manifest["switches"].push_back(config.id);
-  if (applied_file != nullptr) manifest["applied_file"] = FormatTopologyJson(*applied_file);
+  manifest["applied_file"] = FormatTopologyJson(applied_file);
   const fs::path temporary_path = directory / "fabric.partial";
   WriteTextFile(temporary_path, manifest.dump());
   fs::rename(temporary_path, directory / kManifestFileName);
@@ -109,11 +109,11 @@ Fabric Fabric::ReadManifest(const fs::path& directory, bool skips_unknown_settin
   return fabric;
 }
 
-Fabric Fabric::Create(const fs::path& directory, const Topology& topology,
+Fabric Fabric::Create(const fs::path& directory, const Topology& topology, const Topology& file,
                       std::span<const SwitchConfig> local_configs,
                       const std::vector<std::vector<int>>& cpus) {
   for (const SwitchConfig& config : local_configs) CreateSwitchFiles(directory, config);
-  WriteManifest(directory, topology, local_configs, cpus, nullptr);
+  WriteManifest(directory, topology, local_configs, cpus, file);
   return ReadManifest(directory);
 }
 
@@ -139,7 +139,7 @@ Fabric Fabric::StoreTopology(const Topology& topology, const Topology& file,
       CreateSwitchFiles(directory_, config);
     }
   }
-  WriteManifest(directory_, topology, local_configs, cpus, &file);
+  WriteManifest(directory_, topology, local_configs, cpus, file);
   return ReadManifest(directory_);
 }
 

@@ -45,9 +45,10 @@ class Fabric {
   static Fabric Open(const std::filesystem::path& run_directory);
 
   // Writes the files of a new fabric into the empty `directory`, and starts no process. `cpus`
-  // lists the processors of each local switch.
+  // lists the processors of each local switch. `file` is `topology` with its `auto` settings
+  // unresolved.
   static Fabric Create(const std::filesystem::path& directory, const Topology& topology,
-                       std::span<const SwitchConfig> local_configs,
+                       const Topology& file, std::span<const SwitchConfig> local_configs,
                        const std::vector<std::vector<int>>& cpus);
 
   // Makes `topology` that of the fabric in one atomic step, and returns the new handle. `file` is
@@ -56,7 +57,7 @@ class Fabric {
   // is not new. The caller must hold the DirectoryLock.
   [[nodiscard]] Fabric StoreTopology(const Topology& topology, const Topology& file,
                                      std::span<const SwitchConfig> local_configs) const;
-  // Returns the `file` of the last StoreTopology, or else topology().
+  // Returns the `file` of the last StoreTopology, or else that of Create.
   [[nodiscard]] Topology ReadAppliedFile() const;
   // For a supervisor, which outlasts upgrades: opens the current topology without the settings that
   // this release does not know. If it throws, the handle is unchanged, but no longer outdated.

@@ -150,6 +150,7 @@ uint64_t CountHeldPackets(const Fabric& fabric) {
 Fabric StartFabric(Topology topology, const StartOptions& options) {
   const std::vector<SwitchId> switches = SelectLocalSwitches(topology, options.machine);
   RaiseDescriptorLimit(CountRequiredDescriptors(topology, switches));
+  const Topology file = topology;
   const std::vector<SwitchConfig> configs = ConfigureSwitches(topology, switches);
   const auto cpus = options.allows_pinning ? AssignCpus(topology, switches, ListAllowedCpus())
                                            : std::vector(switches.size(), ListAllowedCpus());
@@ -167,7 +168,7 @@ Fabric StartFabric(Topology topology, const StartOptions& options) {
     if (IsOverflowPath(directory)) WriteTextFile(directory / kReserveFileName, "");
     RecordInstallation(directory);
     Launcher(directory).Start();
-    Fabric fabric = Fabric::Create(directory, topology, configs, cpus);
+    Fabric fabric = Fabric::Create(directory, topology, file, configs, cpus);
     for (const TapPort& tap : fabric.topology().taps) {
       const bool is_local = fabric.IsLocal(GetHostLocation(fabric.topology(), tap.host).rack);
       if (is_local) RecordTapPort(directory, tap.host, tap.device);

@@ -5,11 +5,11 @@
 #include <set>
 
 #include "core/config/values.h"
-#include "daemon/io/socket_calls.h"
 #include "daemon/io/tap_device.h"
 #include "management/launch/handover.h"
 #include "management/launch/machine.h"
 #include "management/launch/maintenance.h"
+#include "management/topology/core_count.h"
 #include "management/topology/fabric_key.h"
 
 namespace suvi {
@@ -18,7 +18,8 @@ Reconfiguration::Reconfiguration(Transaction& transaction, const Topology& file,
                                  std::optional<Ipv4Address> machine)
     : transaction_(transaction),
       fabric_(transaction.fabric()),
-      change_(PlanTopologyChange(fabric_.topology(), fabric_.ReadAppliedFile(), file)),
+      change_(
+          PlanTopologyChange(fabric_.topology(), fabric_.ReadAppliedFile(), file, GetCoreCount())),
       rollout_(transaction, change_.target, file) {
   const SwitchConfig running = ReadFirstConfig(fabric_);
   const Ipv4Address address = running.endpoint.address;
@@ -60,14 +61,7 @@ void Reconfiguration::RequireFreeEndpoints() const {
     if (fabric_.labels().FindSwitch(config.label) || own_ports.contains(config.endpoint.port)) {
       continue;
     }
-    const FileDescriptor udp_socket(
-        CheckSystemCall(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
-    const sockaddr_in address = ToSocketAddress(config.endpoint);
-    const std::string operation =
-        fmt::format("{} cannot bind UDP {}", config.name, FormatEndpoint(config.endpoint));
-    CheckSystemCall(
-        bind(udp_socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)),
-        operation.c_str());
+    RequireFreeEndpoint(config);
   }
 }
 

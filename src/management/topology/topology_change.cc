@@ -254,7 +254,7 @@ void ListDifferences(const Topology& running, TopologyChange& change) {
 }  // namespace
 
 TopologyChange PlanTopologyChange(const Topology& running, const Topology& previous_file,
-                                  const Topology& file) {
+                                  const Topology& file, double core_count) {
   RequireSameHosts(running, file);
   const SwitchMatches matches = MatchSwitches(file, running);
   RequireSameLabels(running, file, matches);
@@ -267,6 +267,14 @@ TopologyChange PlanTopologyChange(const Topology& running, const Topology& previ
   TopologyChange change{.target = file};
   KeepEndpoints(running, has_same_switches ? &previous_file : nullptr, matches, change);
   ListDifferences(running, change);
+  if (!file.settings.max_probe_period && previous_file.settings.max_probe_period) {
+    // The running value is the previous file's, and `auto` depends on no other setting.
+    Topology automatic = change.target;
+    automatic.settings = running.settings;
+    automatic.settings.max_probe_period.reset();
+    change.target.settings.max_probe_period =
+        ResolveSettings(automatic, core_count).max_probe_period;
+  }
   ResolveChangedSettings(running, has_same_switches ? &previous_file : nullptr, change);
   return change;
 }

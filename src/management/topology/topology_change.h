@@ -1,7 +1,7 @@
 // What a changed topology file means for a fabric that is running.
 #pragma once
 
-#include "management/topology/topology.h"
+#include "management/topology/resolve.h"
 
 namespace suvi {
 
@@ -17,11 +17,12 @@ struct TopologyChange {
 // Endpoints and probe_period cannot change while a fabric runs, but `suvi generate` derives them
 // from the set of switches. So if `file` has another set, the running values are kept, as they are
 // while later files repeat the values of `previous_file`. The result depends only on the arguments,
-// so machines that apply the same files agree on it.
+// so machines that apply the same files agree on it. `core_count` is as for ResolveSettings.
 //
 // Throws OperationError, with the reason, if the change renumbers a host or needs `suvi down`.
 TopologyChange PlanTopologyChange(const Topology& running, const Topology& previous_file,
-                                  const Topology& file);
+                                  const Topology& file,
+                                  double core_count = kAssumedCoresPerMachine);
 
 // Returns the indexes of the links of `topology` whose ends `other` does not join.
 std::vector<uint32_t> ListMissingLinks(const Topology& topology, const Topology& other);
