@@ -168,8 +168,11 @@ struct LinkCounters {
 
 // One host port of a ToR. Bytes are those of Ethernet frames.
 struct HostPortCounters {
-  Counter rx_frames;  // From the host, refused ones included.
+  Counter rx_frames;  // From the host to the core, including those that the core refused.
   Counter rx_bytes;
+  // Read from the host, but refused by the port itself. Only an overflow has a known size.
+  Counter port_refused_frames;
+  Counter port_refused_bytes;
   Counter tx_frames;
   Counter tx_bytes;
   Counter blocked_writes;  // Writes that the host did not take whole, because it reads too slowly.
@@ -185,7 +188,7 @@ struct CommitLog {
   struct Entry {
     uint64_t digest;
     uint64_t update_count;
-    std::array<CounterUpdate, 4> updates;
+    std::array<CounterUpdate, 5> updates;
   };
 
   [[nodiscard]] const Entry& GetLastEntry() const { return entries[count.Get() % 2]; }

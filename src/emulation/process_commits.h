@@ -46,13 +46,22 @@ struct OutputCommit {
   bool is_tap = false;
 };
 
-// The value that a counter of refused frames has once a commit is complete.
+// The values that the counters of refused frames have once a commit is complete.
 struct RefusalUpdate {
   void Apply(SwitchCounters& counters) const {
-    counters.refused[reason].Set(std::max(counters.refused[reason].Get(), value));
+    const auto raise_counter = [](Counter& counter, uint64_t new_value) {
+      counter.Set(std::max(counter.Get(), new_value));
+    };
+    if (value == 0) return;
+    raise_counter(counters.refused[reason], value);
+    raise_counter(counters.host_ports[port].port_refused_frames, port_frame_count);
+    raise_counter(counters.host_ports[port].port_refused_bytes, port_byte_count);
   }
 
   uint64_t value = 0;
+  uint64_t port_frame_count = 0;
+  uint64_t port_byte_count = 0;
+  HostPortIndex port = 0;
   RefusalReason reason{};
 };
 

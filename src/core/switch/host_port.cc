@@ -203,8 +203,9 @@ void HostPort::HandleIpPacket(Ipv4Packet packet, Bytes source_mac) {
     return HandleEchoReply(packet.destination(), TimePoint(Duration(*token)));
   }
 
+  transaction_.Count(counters.accepted);
+  transaction_.Count(counters.accepted_bytes, packet.bytes().size());
   const auto drop_packet = [&](LossReason reason, IcmpError error) {
-    transaction_.Count(counters.accepted);
     transaction_.Count(counters.dropped[reason]);
     SendIcmpError(error, packet, source_mac);
   };
@@ -219,13 +220,10 @@ void HostPort::HandleIpPacket(Ipv4Packet packet, Bytes source_mac) {
   // rack, nothing was.
   if (context_.now == stall_end_time_ && destination->rack != context_.config.id &&
       IsPureTcpAck(packet)) {
-    transaction_.Count(counters.accepted);
     return transaction_.Count(counters.dropped[LossReason::kHoldTimeout]);
   }
 
   const uint32_t flow_hash = HashFlow(GetFlowKey(packet));
-  transaction_.Count(counters.accepted);
-  transaction_.Count(counters.accepted_bytes, packet.bytes().size());
   ingress_.Accept(index_, packet, flow_hash, *destination);
 }
 

@@ -16,8 +16,11 @@ struct PortStorage {
   // Stores `next` and counts `frame_count` refusals, atomically given RedoRefusals.
   template <typename Commit>
   void CommitRefusals(DoubleBuffer<Commit>& commit, Commit next, RefusalReason reason,
-                      size_t frame_count) const {
-    next.refusals = {counters.refused[reason].Get() + frame_count, reason};
+                      size_t frame_count, size_t byte_count = 0) const {
+    const HostPortCounters& host = counters.host_ports[port];
+    next.refusals = {counters.refused[reason].Get() + frame_count,
+                     host.port_refused_frames.Get() + frame_count,
+                     host.port_refused_bytes.Get() + byte_count, port, reason};
     commit.Set(next).refusals.Apply(counters);
   }
 

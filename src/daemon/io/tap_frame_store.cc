@@ -72,7 +72,7 @@ void TapFrameStore::FinishRead(size_t frame_count) {
 
 TapFrameStore::Slot* TapFrameStore::Add(Bytes frame, TimePoint now) {
   if (!file_.Reserve((indexes_.lowest_free_index() + 1) * slot_size_)) {
-    Refuse(1);
+    Refuse(1, frame.size());
     return nullptr;
   }
   TapInputCommit next = commit().Get();
@@ -90,10 +90,10 @@ TapFrameStore::Slot* TapFrameStore::Add(Bytes frame, TimePoint now) {
   return &slot;
 }
 
-void TapFrameStore::Refuse(size_t frame_count) {
+void TapFrameStore::Refuse(size_t frame_count, size_t byte_count) {
   TapInputCommit next = commit().Get();
   next.frame_count -= frame_count;
-  storage_.CommitRefusals(commit(), next, RefusalReason::kTapOverflow, frame_count);
+  storage_.CommitRefusals(commit(), next, RefusalReason::kTapOverflow, frame_count, byte_count);
 }
 
 Bytes TapFrameStore::GetFrame(const Slot& slot) {
@@ -115,7 +115,8 @@ void TapFrameStore::Remove(Slot& slot, bool is_taken) {
   next.checksum -= slot.checksum;
   next.removed_serial = slot.serial;
   --next.frame_count;
-  storage_.CommitRefusals(commit(), next, RefusalReason::kTapOverflow, is_taken ? 0 : 1);
+  storage_.CommitRefusals(commit(), next, RefusalReason::kTapOverflow, is_taken ? 0 : 1,
+                          is_taken ? 0 : slot.frame_size);
 }
 
 void TapFrameStore::FreeSlot(Slot& slot) {

@@ -42,7 +42,7 @@ class TapFrameStore {
   void FinishRead(size_t frame_count);
   // Refuses the frame and returns null if there is no space.
   Slot* Add(Bytes frame, TimePoint now);
-  void Refuse(size_t frame_count);
+  void Refuse(size_t frame_count, size_t byte_count = 0);
 
   // Valid until the next call of GetFrame or Add, also if the slot is removed.
   Bytes GetFrame(const Slot& slot);

@@ -121,8 +121,10 @@ void VisitHostMetrics(const TopologySwitch& tor, const SwitchCounters& counters,
   const HostPortCounters& host = counters.host_ports[port];
   visit("rate_bps", kGauge, tor.host_ports[port].rate.bits_per_second(), "Emulated rate");
   visit("connected", kGauge, counters.is_host_connected[port].Get(), "Whether a host is attached");
-  visit("sent_frames", kCounter, host.rx_frames.Get(), "Frames that the ToR read from the host");
-  visit("sent_bytes", kCounter, host.rx_bytes.Get(), "Bytes that the ToR read from the host");
+  visit("sent_frames", kCounter, host.rx_frames.Get() + host.port_refused_frames.Get(),
+        "Frames that the ToR read from the host");
+  visit("sent_bytes", kCounter, host.rx_bytes.Get() + host.port_refused_bytes.Get(),
+        "Bytes that the ToR read from the host");
   visit("received_frames", kCounter, host.tx_frames.Get(), "Frames written to the host");
   visit("received_bytes", kCounter, host.tx_bytes.Get(), "Bytes written to the host");
   visit("blocked_writes", kCounter, host.blocked_writes.Get(),
