@@ -22,6 +22,17 @@ TEST(HiddenViolationTest, SendsToAHopBehindUnplannedPausesAreJudged) {
   }
 }
 
+TEST(KnownIssueTest, SendsToAHopBehindPausesOnAnotherMachineAreJudged) {
+  const auto parts =
+      RunOnMachines(MakeTestTopology({{"spine-0-0", "tor-0-1"}}), [](ScriptedRun& run) {
+        run.Stall("spine-0-0", 100);
+        run.Stall("tor-0-1", 100);
+        run.Advance(90, [&] { run.Send({"tor-0-0"}, "agg-0-0", "tor-1-0"); });
+      });
+  const bool has_broken_promise = MergeRunResults(parts).HasBrokenPromise();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_broken_promise), "has_broken_promise");
+}
+
 TEST(HiddenViolationTest, WipeHidesNoLossOnTheHostLinkOfAnotherRack) {
   ScriptedRun run;
   run.Start();

@@ -1,5 +1,6 @@
 // Hosts tell a backlog or a partition from a dead machine, and do not add to a backlog.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "ideal_network.h"
 
@@ -63,6 +64,19 @@ TEST(RemoteProgressTest, LaterStepsWaitAgainAfterAPartition) {
   const HostRecords records = network.Run();
   EXPECT_GE(records.senders[4].first_send, records.senders[2].finish);
   EXPECT_EQ(records.presumed_dependency_count, 2);
+}
+
+// Nothing tells this partition from a destroyed machine.
+TEST(KnownIssueTest, DependencyOutlastsALongUnscheduledPartition) {
+  IdealNetwork network(ParseRows("a,0,0,1,1400,,,,,\nb,0,41,42,1400,,,,a,\n"), 2);
+  network.on_send = [](Packet& packet) {
+    if (packet.source == 0 && packet.frame.size() != kNoticeFrameBytes)
+      packet.delays = {seconds(30)};
+    if ((packet.source < 32) != (packet.frame[32] < 8)) packet.delays.clear();
+  };
+  const HostRecords records = network.Run();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(records.senders[1].first_send, records.senders[0].finish),
+                          "first_send");
 }
 
 TEST(RemoteProgressTest, QueriesDoNotMultiplyABacklog) {
