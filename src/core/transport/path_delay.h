@@ -49,6 +49,8 @@ class PathDelay {
                ? 1
                : ToSeconds(2 * unqueued_) / ToSeconds(limits.repair_time);
   }
+  // About round_trip() before the latest flight, which may have sat out a pause.
+  [[nodiscard]] Duration GetUsualRoundTrip() const { return max_sample_ / kMaxSampleFactor; }
   // Limits `round_trip` to a few times the estimate.
   [[nodiscard]] Duration LimitSample(Duration round_trip) const {
     return std::min(round_trip, max_sample_);
@@ -77,6 +79,7 @@ class PathDelay {
  private:
   // The weight of each estimate's history, in samples.
   static constexpr int kHistoryWeight = 16;
+  static constexpr int kMaxSampleFactor = 4;
 
   // Batching alone can shift two packets against each other by this much.
   [[nodiscard]] Duration GetMinDifference() const { return 2 * limits_->batch_interval; }
@@ -87,7 +90,9 @@ class PathDelay {
     smoothed_ += (round_trip - smoothed_) / kHistoryWeight;
   }
 
-  [[nodiscard]] Duration ComputeMaxSample() const { return 4 * smoothed_ + GetMinDifference(); }
+  [[nodiscard]] Duration ComputeMaxSample() const {
+    return kMaxSampleFactor * smoothed_ + GetMinDifference();
+  }
 
   const SwitchLimits* limits_;
   Duration smoothed_;

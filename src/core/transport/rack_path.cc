@@ -1,8 +1,16 @@
 #include "core/transport/rack_path.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace suvi {
+namespace {
+
+// An answer that is later than usual thus covers at most 45 periods. A packet that is sent 50 after
+// its destination's death must arrive, even after a wipe.
+constexpr int kMaxLateRoundTripPeriods = 20;
+
+}  // namespace
 
 bool RackPath::RecordRoute(RouteStatus route, Incarnation advertised, TimePoint now) {
   const bool was_trusted = std::exchange(is_trusted, route == RouteStatus::kTrusted);
@@ -29,7 +37,10 @@ void RackPath::RecordAnswer(Incarnation incarnation, TimePoint send_time,
   answered_incarnation = incarnation;
   if (send_time >= required_echo_time) is_silent = false;
   const Duration round_trip = context.now - send_time;
-  answer_deadline = send_time + 2 * delay.LimitSample(round_trip) + context.limits.dead_interval;
+  const Duration max_round_trip =
+      std::max(kMaxLateRoundTripPeriods * context.limits.probe_period, delay.GetUsualRoundTrip());
+  answer_deadline = send_time + 2 * std::min(delay.LimitSample(round_trip), max_round_trip) +
+                    context.limits.dead_interval;
   late_answer_deadline = send_time + 2 * round_trip + context.limits.dead_interval;
 }
 
