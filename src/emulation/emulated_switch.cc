@@ -129,8 +129,7 @@ void EmulatedSwitch::SendKeepalivesIfDue(TimePoint time) {
   Parts& parts = *parts_;
   if (time - kKeepalivePeriods * parts.core.limits().probe_period < parts.output_time) return;
   // The output calls this function again for each keepalive.
-  parts.output_time = kNever;
-  parts.core.SendKeepalives();
+  parts.core.SendKeepalives(time - std::exchange(parts.output_time, kNever));
   parts.output_time = time;
 }
 

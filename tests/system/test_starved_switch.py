@@ -43,5 +43,7 @@ def test_sessions_outlast_a_batch_longer_than_hold_timeout(
             time.sleep(0.01)
     finally:
         call_ptrace(PTRACE_DETACH, pid)
+    # Bursts of keepalives would be over 1,500 datagrams.
+    assert fabric.get_link("agg-0-0", "tor-0-0")["tx_datagrams"] < 750
     assert_delivery(fabric.connect_host(0), fabric.connect_host(4))
     assert sum(link["session_resets"] for link in fabric.query("stats")["links"]) == 0

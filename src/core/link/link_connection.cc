@@ -67,6 +67,7 @@ bool LinkConnection::HandleHello(const Hello& hello) {
     session_.HandleRefusedHello();
     return false;
   }
+  RecordNeighborStall(hello.stall_periods);
   const bool is_of_session = session_.HandleHello(hello.nonces);
   UpdateSessionState();
   return is_of_session;
@@ -141,7 +142,8 @@ void LinkConnection::ReadRecords(RecordListener& listener) {
 void LinkConnection::HandleSizeMessage(Bytes payload) {
   ByteReader reader(payload);
   const SizeMessage message{reader.Read<uint16_t>(), reader.Read<uint16_t>(),
-                            reader.Read<uint16_t>()};
+                            reader.Read<uint16_t>(), reader.Read<uint16_t>()};
+  RecordNeighborStall(message.stall_periods);
   if (message.queried_size != 0) {
     const SizeMessage reply{.echoed_size = message.queried_size,
                             .received_size = std::exchange(largest_received_size_, 0)};
@@ -152,6 +154,14 @@ void LinkConnection::HandleSizeMessage(Bytes payload) {
   size_discovery_.HandleReply(message.echoed_size, message.received_size);
   if (size_discovery_.is_blocked()) EndSession();
   ReportUnderlayMtu();
+}
+
+void LinkConnection::RecordNeighborStall(uint16_t stall_periods) {
+  // The next stall may be longer, by up to this factor.
+  constexpr int kStallFactor = 4;
+  const Duration duration = std::min(kStallFactor * stall_periods * context_.config.probe_period(),
+                                     context_.config.settings.hold_timeout);
+  neighbor_stall_end_ = std::max(neighbor_stall_end_, context_.now + duration);
 }
 
 void LinkConnection::ReportUnderlayMtu() {
@@ -177,17 +187,19 @@ size_t LinkConnection::SendControlDatagrams(bool is_period_start) {
   return byte_count;
 }
 
-size_t LinkConnection::SendKeepalive() {
-  if (!session_.IsEstablished()) return SendHello(session_.GetHelloNonces());
+size_t LinkConnection::SendKeepalive(Duration stall) {
+  const auto stall_periods =
+      static_cast<uint16_t>(std::min<int64_t>(stall / context_.config.probe_period(), UINT16_MAX));
+  if (!session_.IsEstablished()) return SendHello(session_.GetHelloNonces(), stall_periods);
   const bool was_deferrable = std::exchange(is_deferrable_, true);
-  const size_t byte_count = SendSizeMessage({}, 0);
+  const size_t byte_count = SendSizeMessage({.stall_periods = stall_periods}, 0);
   is_deferrable_ = was_deferrable;
   return byte_count;
 }
 
-size_t LinkConnection::SendHello(const HelloNonces& nonces) {
-  std::vector<uint8_t> hello =
-      terms_.BuildHello(nonces, size_discovery_.is_blocked() ? SizeDiscovery::kMinSize : 0);
+size_t LinkConnection::SendHello(const HelloNonces& nonces, uint16_t stall_periods) {
+  const size_t min_size = size_discovery_.is_blocked() ? SizeDiscovery::kMinSize : 0;
+  std::vector<uint8_t> hello = terms_.BuildHello(nonces, min_size, stall_periods);
   return SendDatagram(hello);
 }
 
@@ -205,13 +217,16 @@ size_t LinkConnection::SendSizeMessages(bool may_query) {
 }
 
 size_t LinkConnection::SendSizeMessage(const SizeMessage& message, size_t min_size) {
-  std::vector<uint8_t> datagram(std::max(header_size() + sizeof message, min_size));
+  const size_t size =
+      sizeof message - (message.stall_periods == 0 ? sizeof message.stall_periods : 0);
+  std::vector<uint8_t> datagram(std::max(header_size() + size, min_size));
   const uint64_t sequence = size_messages_.next_outgoing_sequence++;
   outgoing_protector_.WriteHeader(DatagramKind::kSizeMessage, sequence, 0, datagram.data());
   ByteWriter writer(&datagram[header_size()]);
   writer.Write<uint16_t>(message.queried_size);
   writer.Write<uint16_t>(message.echoed_size);
   writer.Write<uint16_t>(message.received_size);
+  if (message.stall_periods != 0) writer.Write<uint16_t>(message.stall_periods);
   outgoing_protector_.Protect(sequence, datagram);
   return SendDatagram(datagram);
 }

@@ -48,7 +48,10 @@ class LinkConnection {
   size_t SendControlDatagrams(bool is_period_start);
   // Sends a datagram that shows only that this switch runs, and returns its size: an empty size
   // message, or a hello during the handshake. It may be called while a writer is in use.
-  size_t SendKeepalive();
+  // `stall` is how long this switch has been unable to send, or zero.
+  size_t SendKeepalive(Duration stall = {});
+  // The neighbor has reported a stall so recently that another one explains its silence.
+  [[nodiscard]] bool IsNeighborStarved() const { return context_.now < neighbor_stall_end_; }
   // Enclose the calls that add records to `writer`. Only within a session.
   void BeginRecords(DatagramWriter& writer);
   void FinishRecords(DatagramWriter& writer);
@@ -67,6 +70,8 @@ class LinkConnection {
     // The reply to a query.
     uint16_t echoed_size = 0;
     uint16_t received_size = 0;
+    // In a keepalive. It is sent only if it is not zero.
+    uint16_t stall_periods = 0;
   };
 
   // The datagrams of one kind. Size messages have their own sequences, so that a probe which is
@@ -83,9 +88,10 @@ class LinkConnection {
   // Returns why the datagram is ignored, if it is.
   std::optional<IgnoreReason> OpenSessionDatagram(RecordsHeader header, Bytes datagram);
   void HandleSizeMessage(Bytes payload);
+  void RecordNeighborStall(uint16_t stall_periods);
   void ReportUnderlayMtu();
   // These return the number of bytes sent.
-  size_t SendHello(const HelloNonces& nonces);
+  size_t SendHello(const HelloNonces& nonces, uint16_t stall_periods = 0);
   size_t SendSizeMessages(bool may_query);
   size_t SendSizeMessage(const SizeMessage& message, size_t min_size);
   size_t SendDatagram(MutableBytes datagram);
@@ -101,6 +107,7 @@ class LinkConnection {
   uint64_t mismatch_number_ = 0;
   bool is_mismatch_current_ = false;
   bool is_from_compatible_neighbor_ = false;
+  TimePoint neighbor_stall_end_ = TimePoint::min();
   DatagramProtector outgoing_protector_;
   DatagramProtector incoming_protector_;
   Stream records_;

@@ -60,7 +60,8 @@ std::string FormatWireVersion(uint8_t version) {
 
 }  // namespace
 
-std::vector<uint8_t> LinkTerms::BuildHello(const HelloNonces& nonces, size_t min_size) const {
+std::vector<uint8_t> LinkTerms::BuildHello(const HelloNonces& nonces, size_t min_size,
+                                           uint16_t stall_periods) const {
   std::vector<uint8_t> values;
   for (const Term& term : ListTerms(config_, port_, /*is_outgoing=*/true)) {
     values.insert(values.end(), term.value.begin(), term.value.end());
@@ -74,7 +75,7 @@ std::vector<uint8_t> LinkTerms::BuildHello(const HelloNonces& nonces, size_t min
     values.insert(values.end(), field.begin(), field.end());
   }
   std::vector<uint8_t> hello =
-      StartHello(config_.ports[port_].neighbor_port, nonces, values, min_size);
+      StartHello(config_.ports[port_].neighbor_port, nonces, values, min_size, stall_periods);
   FinishHello(ComputeKeyedHash<kHelloMacSize>(config_.key, HashPurpose::kHelloMac, {hello}), hello);
   return hello;
 }

@@ -27,7 +27,8 @@ class LinkTerms {
   LinkTerms(const SwitchConfig& config, PortIndex port) : config_(config), port_(port) {}
 
   // Returns an authenticated hello of at least `min_size` bytes.
-  [[nodiscard]] std::vector<uint8_t> BuildHello(const HelloNonces& nonces, size_t min_size) const;
+  [[nodiscard]] std::vector<uint8_t> BuildHello(const HelloNonces& nonces, size_t min_size,
+                                                uint16_t stall_periods = 0) const;
   // Returns the first disagreement, or nothing if `hello` is authentic and acceptable.
   [[nodiscard]] std::optional<Refusal> CheckHello(const Hello& hello);
 

@@ -27,8 +27,8 @@ class SwitchCore : private LinkListener {
   void DeliverFrames() {
     if (edge_) edge_->DeliverFrames();
   }
-  void SendKeepalives() {
-    for (Link& link : links_) link.SendKeepalive();
+  void SendKeepalives(Duration stall) {
+    for (Link& link : links_) link.SendKeepalive(stall);
   }
   // While set, the operator wants no traffic through this switch.
   void SetTransitDrained(bool is_drained) { is_transit_drained_ = is_drained; }

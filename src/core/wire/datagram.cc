@@ -13,7 +13,7 @@ namespace {
 constexpr size_t kPrefixSize = 4;
 constexpr int kKindBitCount = 2;
 constexpr size_t kChecksumSize = 8;
-constexpr size_t kTermsOffset = kPrefixSize + 1 + 4 * sizeof(Nonce);
+constexpr size_t kTermsOffset = kPrefixSize + 1 + 4 * sizeof(Nonce) + sizeof(uint16_t);
 // The hello of wire version 1 has no checksum, and always this size.
 constexpr size_t kVersion1HelloSize = 36;
 
@@ -45,6 +45,7 @@ std::variant<IgnoreReason, Hello, RecordsHeader> ParseHello(Bytes datagram) {
     std::copy_n(rest.begin(), nonce->size(), nonce->begin());
     rest = rest.subspan(nonce->size());
   }
+  hello.stall_periods = LoadInteger<uint16_t>(rest.data());
   return hello;
 }
 
@@ -55,7 +56,7 @@ uint64_t ComputeChecksum(Bytes bytes, uint64_t seed) {
 }
 
 std::vector<uint8_t> StartHello(PortIndex receiver_port, const HelloNonces& nonces, Bytes terms,
-                                size_t min_size) {
+                                size_t min_size, uint16_t stall_periods) {
   constexpr size_t kTrailerSize = kHelloMacSize + kChecksumSize;
   std::vector<uint8_t> hello(std::max(kTermsOffset + terms.size() + kTrailerSize, min_size) -
                              kTrailerSize);
@@ -66,6 +67,7 @@ std::vector<uint8_t> StartHello(PortIndex receiver_port, const HelloNonces& nonc
        {nonces.offer, nonces.echoed_offer, nonces.sender_nonce, nonces.receiver_nonce}) {
     writer.WriteBytes(nonce);
   }
+  writer.Write<uint16_t>(stall_periods);
   writer.WriteBytes(terms);
   return hello;
 }
