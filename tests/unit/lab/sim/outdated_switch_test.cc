@@ -21,6 +21,7 @@ TEST(OutdatedSwitchTest, TakesADetourThroughATorThatItLacks) {
   fabric.Reconfigure(config);
   fabric.Inject("cut", "tor-0-0:agg-0-1");
   fabric.Inject("cut", "tor-0-1:agg-0-0");
+  fabric.RunFor(150ms);
   ScriptedHosts hosts(fabric);
   hosts.Send(0, 1, 10);
   hosts.Send(1, 0, 10);
