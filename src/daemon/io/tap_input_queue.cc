@@ -168,7 +168,7 @@ size_t TapInputQueue::Push(const VirtioHeader& header, MutableBytes buffer, Time
   const size_t charged_size = std::max(buffer.size(), frame_count * GetCharge(0));
   store_.FinishRead(frame_count);
   if (charged_size > limits_.capacity) {
-    store_.Refuse(frame_count);
+    while (segmenter.HasFrame()) store_.Refuse(1, segmenter.TakeFrame().size());
     return charged_size;
   }
   Flow& flow = ClassifyFrame(buffer);
