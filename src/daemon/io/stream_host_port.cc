@@ -8,6 +8,7 @@
 
 #include "base/prefetch.h"
 #include "base/system_time.h"
+#include "core/config/read_progress.h"
 #include "daemon/io/peer_queue.h"
 #include "daemon/io/socket_calls.h"
 
@@ -23,10 +24,6 @@ constexpr double kMaxBufferSize = 256 << 10;
 constexpr size_t kReadSize = 44 << 10;
 // Longer writes come from fast links, whose frames are still in the cache.
 constexpr size_t kMaxPrefetchedFrameCount = 20;
-// Long enough that the queries cost nothing.
-constexpr Duration kProgressInterval = std::chrono::milliseconds(50);
-// A shorter hold_timeout still has this many queries.
-constexpr int kQueriesPerHoldTimeout = 16;
 
 // Two batches: one read then empties the socket even after a late wake-up, and a host that reads
 // once per batch interval never blocks the output. A deeper buffer would only queue frames where
@@ -42,7 +39,7 @@ StreamHostPort::StreamHostPort(const std::string& path, double batch_size, Durat
     : storage_(storage),
       buffer_size_(GetBufferSize(batch_size)),
       max_read_size_(static_cast<size_t>(std::max(2 * batch_size, kMaxBufferSize))),
-      progress_interval_(std::min(kProgressInterval, hold_timeout / kQueriesPerHoldTimeout)),
+      progress_interval_(GetReadProgressInterval(hold_timeout)),
       path_(path),
       listener_(inherited_state.socket_path == path ? std::move(inherited_state.descriptors.at(0))
                                                     : ListenOnUnixSocket(path)),

@@ -273,6 +273,9 @@ void SimulatedSwitch::ReadDatagrams() {
 
 void SimulatedSwitch::UpdateOutputConnection(HostPortIndex port) {
   HostPort& host_port = host_ports_[port];
+  if (host_port.is_write_blocked && host_port.output->to_host.GetFreeSpace() > 0) {
+    core_->RecordHostProgress(port);
+  }
   // The core retries a blocked write in this batch, if it still has the frame.
   host_port.is_write_blocked = false;
   std::shared_ptr<SimulatedConnection> connection = host_port.FindOpenConnection();
