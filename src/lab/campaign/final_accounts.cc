@@ -1,7 +1,5 @@
 #include "lab/campaign/final_accounts.h"
 
-#include <algorithm>
-
 #include "lab/campaign/violation.h"
 
 namespace suvi {
@@ -36,7 +34,7 @@ std::vector<RackAccount> SumLedger(const Scenario& scenario, const PacketLedger&
   return accounts;
 }
 
-void CheckRackCounters(const SimulatedSwitch& process, const RackAccount& account, bool is_wiped) {
+void CheckRackCounters(const SimulatedSwitch& process, const RackAccount& account) {
   const SwitchCounters& counters = process.shared_state().counters();
   const auto require_equal = [&](std::string_view name, uint64_t actual, uint64_t expected) {
     Require(actual == expected, "{} counts {} {}; the hosts' records give {}",
@@ -51,10 +49,7 @@ void CheckRackCounters(const SimulatedSwitch& process, const RackAccount& accoun
   }
   require_equal("accepted", counters.accepted.Get(), accepted_count);
   require_equal("in_custody", counters.GetInCustody(), 0);
-  const uint64_t uncounted_count = std::min(
-      account.delivered_count - std::min(account.delivered_count, counters.delivered.Get()),
-      is_wiped ? process.uncounted_frame_count() : 0);
-  require_equal("delivered", counters.delivered.Get() + uncounted_count, account.delivered_count);
+  require_equal("delivered", counters.delivered.Get(), account.delivered_count);
   require_equal("refused", counters.refused.GetTotal(),
                 account.GetReadCount(FrameDefect::kTruncatedEthernet) +
                     account.GetReadCount(FrameDefect::kTruncatedPacket) +
@@ -72,10 +67,7 @@ void CheckCounters(const SimulatedFabric& fabric, const Scenario& scenario,
                    const PacketLedger& ledger) {
   const std::vector<RackAccount> accounts = SumLedger(scenario, ledger);
   for (size_t rack = 0; rack < accounts.size(); ++rack) {
-    const bool is_wiped = std::ranges::any_of(scenario.faults, [&](const Fault& fault) {
-      return fault.action == FaultAction::kWipe && fault.target == rack;
-    });
-    CheckRackCounters(fabric.switches()[rack], accounts[rack], is_wiped);
+    CheckRackCounters(fabric.switches()[rack], accounts[rack]);
   }
 }
 

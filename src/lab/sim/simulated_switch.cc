@@ -59,17 +59,6 @@ void SimulatedSwitch::Start(TimePoint now) {
   if (!custody_memory_) clock_offset_ = Scale(model_.max_clock_offset, random_.DrawFraction());
   state_ = ProcessState::kRunning;
   CreateCore(now, {.write_progress = write_progress_});
-  if (state_ == ProcessState::kDead || !config_.is_tor()) return;
-  uint64_t deficit = written_frame_count_;
-  for (const HostPortCounters& port : shared_state_.counters().host_ports) {
-    deficit -= port.tx_frames.Get();
-  }
-  // An earlier start can have discarded the state, and then have been killed.
-  const Incarnation incarnation =
-      reinterpret_cast<const CustodyHeader*>(GetCustodyBytes().data())->identity.incarnation;
-  if (incarnation != last_incarnation_) uncounted_frame_count_ += deficit - last_frame_deficit_;
-  last_incarnation_ = incarnation;
-  last_frame_deficit_ = deficit;
 }
 
 InheritedState SimulatedSwitch::PrepareHandover(const SwitchConfig& config) {
@@ -250,7 +239,6 @@ size_t SimulatedSwitch::WriteFrames(HostPortIndex port, std::span<const iovec> f
     const size_t size = pipe.Write(GetBytes(frame).subspan(offset));
     offset += size;
     write_progress_.written_size += size;
-    if (offset == frame.iov_len) ++written_frame_count_;
     CountStep();
     if (offset < frame.iov_len) break;
     offset = 0;

@@ -54,8 +54,6 @@ class SimulatedSwitch : private SwitchOutput {
   // Lets a ToR die within a batch or a start, at the `step_count`th point from now at which the
   // order of its stores matters. Zero cancels that, and so does the death of the process.
   void ScheduleKill(size_t step_count) { steps_until_kill_ = step_count; }
-  // Frames of writes that a kill interrupted, and whose list was lost with the ToR's state.
-  [[nodiscard]] uint64_t uncounted_frame_count() const { return uncounted_frame_count_; }
   // For a ToR that has started since its last wipe.
   [[nodiscard]] MutableBytes GetCustodyBytes() const { return custody_memory_->GetUsedBytes(); }
   // Checks the state and, if `is_committed`, replaces the process by a successor.
@@ -123,11 +121,6 @@ class SimulatedSwitch : private SwitchOutput {
   SharedState shared_state_;
   std::unique_ptr<AnonymousCustodyMemory> custody_memory_;
   WriteProgress write_progress_;
-  uint64_t written_frame_count_ = 0;
-  uint64_t uncounted_frame_count_ = 0;
-  // At the last start that finished. The deficit is written_frame_count_ minus the counted frames.
-  Incarnation last_incarnation_ = 0;
-  uint64_t last_frame_deficit_ = 0;
   size_t steps_until_kill_ = 0;
   std::unique_ptr<EmulatedSwitch> core_;
   ProcessState state_ = ProcessState::kDead;
