@@ -9,8 +9,9 @@ namespace {
 
 TEST(TapOverflowCountersTest, CountsTheFramesAndBytesOfAnOverflow) {
   TestStorage storage;
-  TapInputQueue queue({.capacity = 200'000, .quantum = 1066, .max_frame_size = 1514},
-                      [](const FlowKey& /*flow*/) { return true; }, storage.Get());
+  TapInputQueue queue(
+      {.capacity = 200'000, .quantum = 1066, .max_frame_size = 1514},
+      [](const FlowKey& /*flow*/) { return true; }, storage.Get());
   Frame frame = BuildFrame({.payload_size = 1000});
   for (int index = 0; index < 300; ++index) queue.Push({}, frame, TimePoint());
   const SwitchCounters& counters = storage.Get().counters;
