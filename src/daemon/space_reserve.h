@@ -8,7 +8,7 @@
 
 namespace suvi {
 
-inline constexpr const char* kReserveFileName = "fabric.reserve";
+inline constexpr const char* kReserveFileName = "fabric.start-reserve";
 
 // Space that a fabric on a disk keeps allocated, and frees while a switch starts. A full XFS
 // refuses to create a socket or to allocate a range again, although neither takes more space in the

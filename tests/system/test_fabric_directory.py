@@ -130,7 +130,7 @@ def test_up_uses_tmp_if_dev_shm_is_read_only(run_in_container: Shell) -> None:
 
 
 def test_switch_whose_start_needs_space_starts_in_a_full_tmp(run_in_container: Shell) -> None:
-    run_in_container("suvi $UP")
+    run_in_container("suvi $UP; suvi apply ${UP#up}")
     for _ in range(2):
         # With an empty lock file, a start on tmpfs needs space, as each one on XFS does.
         run_in_container("suvi fault kill tor-0-0; : >/tmp/run/fabric/tor-0-0.lock")
