@@ -93,6 +93,15 @@ void ReadLocalSwitch(const Fabric& fabric, SwitchId id, SwitchConditions& condit
   }
 }
 
+// Returns nothing if the state of remote switches is unknown.
+std::optional<std::vector<SwitchConditions>> ReadConditions(const Fabric& fabric) {
+  const std::optional<nlohmann::json> map = RequestMap(fabric);
+  if (!map && fabric.local_switches().size() < fabric.topology().switches.size()) return {};
+  std::vector<SwitchConditions> switches = ParseMap(fabric, map.value_or(nlohmann::json()));
+  for (const SwitchId id : fabric.local_switches()) ReadLocalSwitch(fabric, id, switches[id]);
+  return switches;
+}
+
 Condition GetLinkCondition(const Topology& topology, std::span<const SwitchConditions> switches,
                            const TopologyLink& link) {
   const auto get_end = [&](SwitchId id) { return switches[id].link_ends[link.GetPort(id)]; };
@@ -141,11 +150,9 @@ std::optional<std::string> FindDependentRacks(Transaction& transaction, const Fa
   const Duration extra_time = GetPathCheckInterval(topology.settings) - transaction.timeout();
   std::optional<std::array<RackId, 2>> racks;
   const auto has_other_paths = [&] {
-    const std::optional<nlohmann::json> map = RequestMap(fabric);
-    if (!map && fabric.local_switches().size() < topology.switches.size()) return false;
-    std::vector<SwitchConditions> switches = ParseMap(fabric, map.value_or(nlohmann::json()));
-    for (const SwitchId id : fabric.local_switches()) ReadLocalSwitch(fabric, id, switches[id]);
-    racks = FindRacksWithWorsePath(topology, switches, withdrawal);
+    const auto switches = ReadConditions(fabric);
+    if (!switches) return false;
+    racks = FindRacksWithWorsePath(topology, *switches, withdrawal);
     return !racks;
   };
   if (transaction.WaitUntil(has_other_paths, extra_time)) return std::nullopt;
@@ -155,6 +162,26 @@ std::optional<std::string> FindDependentRacks(Transaction& transaction, const Fa
         "is unknown");
   }
   return topology.switches[(*racks)[0]].name + " and " + topology.switches[(*racks)[1]].name;
+}
+
+void EraseUnreachableSwitches(const Fabric& fabric, SwitchId id, std::vector<SwitchId>& neighbors) {
+  const auto switches = ReadConditions(fabric);
+  if (!switches) return;
+  const Topology& topology = fabric.topology();
+  std::set<SwitchId> reached = {id};
+  for (std::vector<SwitchId> pending = {id}; !pending.empty();) {
+    const SwitchId next = pending.back();
+    pending.pop_back();
+    for (const uint32_t index : topology.switches[next].links) {
+      const TopologyLink& link = topology.links[index];
+      if (GetLinkCondition(topology, *switches, link) > Condition::kLossy) continue;
+      for (const SwitchId end : link.switches) {
+        if (reached.insert(end).second) pending.push_back(end);
+      }
+    }
+  }
+  std::erase_if(neighbors,
+                [&](SwitchId peer) { return !fabric.IsLocal(peer) && !reached.contains(peer); });
 }
 
 bool IsLinkCut(const WireControl& control) {

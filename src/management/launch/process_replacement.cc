@@ -119,8 +119,16 @@ void ProcessReplacement::WaitForLinks() {
   const TimePoint start_time = GetMonotonicTime();
   std::vector<SwitchId> neighbors = previous_neighbors_;
   TimePoint isolation_time = start_time;
+  TimePoint check_time = start_time;
   static_cast<void>(WaitUntil([&] {
     neighbors = ListLostNeighbors(fabric_, id_, neighbors);
+    // Only a process that has a link can tell another machine's failure from its own.
+    if (GetMonotonicTime() - check_time >= GetPathCheckInterval(topology.settings) &&
+        !ListUpNeighbors(fabric_, id_).empty()) {
+      EraseUnreachableSwitches(fabric_, id_, neighbors);
+      if (!neighbors.empty()) EndDrainOfLastPath();
+      check_time = GetMonotonicTime();
+    }
     if (!IsIsolated()) isolation_time = GetMonotonicTime();
     return neighbors.empty() || GetMonotonicTime() - isolation_time > isolation_timeout;
   }));
@@ -128,6 +136,15 @@ void ProcessReplacement::WaitForLinks() {
   throw OperationError(fmt::format(
       "{} is not ready: its new process has no link to {} after {:.1f} s", name_,
       topology.switches[neighbors.front()].name, ToSeconds(GetMonotonicTime() - start_time)));
+}
+
+void ProcessReplacement::EndDrainOfLastPath() {
+  const bool is_leased = state_.is_drained().Get() && !state_.is_drained().Get(kNever);
+  if (is_leased &&
+      FindDependentRacks(transaction_, fabric_, {.transit_switch = id_, .is_permanent = false})) {
+    transaction_.EndDrains();
+    fabric_.LogActionOrWarn({.time = GetMonotonicTime(), .action = "undrain", .target = id_});
+  }
 }
 
 void ProcessReplacement::WaitForEndOfFallback() {

@@ -41,6 +41,9 @@ class ProcessReplacement {
   [[nodiscard]] bool IsIsolated() const;
   [[nodiscard]] bool WaitUntil(const std::function<bool()>& condition, Duration extra_time = {});
   void KillIfHung();
+  // Returns the switch to service if the transaction has drained it, and the other paths have
+  // failed.
+  void EndDrainOfLastPath();
   void StartPreviousProgram(const SwitchConfig* config);
 
   Transaction& transaction_;

@@ -336,6 +336,9 @@ void Rollout::WaitForRestoredLinks() {
     std::vector<SwitchId> neighbors = previous_neighbors_.at(id);
     const auto are_links_up = [&] {
       neighbors = ListLostNeighbors(fabric(), id, neighbors);
+      if (!neighbors.empty() && !ListUpNeighbors(fabric(), id).empty()) {
+        EraseUnreachableSwitches(fabric(), id, neighbors);
+      }
       return neighbors.empty();
     };
     if (transaction_.WaitUntil(are_links_up)) continue;

@@ -1,0 +1,55 @@
+"""`restart`, `drain` and `apply` beside failures of other machines and of earlier commands."""
+
+import subprocess
+from collections.abc import Callable
+from pathlib import Path
+
+from graph_fabric import (THREE_RACKS, apply_graph, read_pid, spawn_apply, start_graph,
+                          start_installed_graph)
+from harness import LOOPBACK_ADDRESSES, TIMEOUT_S, Fabric, assert_delivery, wait_until
+from installation import install_switch_script
+
+MakeFabric = Callable[[], Fabric]
+
+
+def start_machines(make_fabric: MakeFabric, **settings: str) -> tuple[Fabric, Fabric, Path]:
+    """The second machine has agg-1 and tor-2. The path is that of the first one's suvi."""
+    local, remote = make_fabric(), make_fabric()
+    remote.address, remote.base_port = LOOPBACK_ADDRESSES[1], local.base_port
+    machines = (dict.fromkeys(THREE_RACKS["switches"], local.address)
+                | dict.fromkeys(["agg-1", "tor-2"], remote.address))
+    graph = {"machines": machines, "settings": settings, **THREE_RACKS}
+    start_graph(remote, "--machine", remote.address, "--no-wait", **graph)
+    return local, remote, start_installed_graph(local, "--machine", local.address, **graph)[1]
+
+
+def spawn_restart(fabric: Fabric, suvi: Path,
+                  inject_faults: Callable[[], object]) -> subprocess.Popen[str]:
+    """Restarts agg-0, and calls `inject_faults` between its drain and its handover."""
+    install_switch_script(suvi, """
+if [ "$3" = --take-over ]; then
+  echo $$ >"$0.new" && mv "$0.new" "$0.pid"
+  while [ -e "$0.pid" ]; do sleep 0.02; done
+fi
+exec "$0.real" "$@"
+""")
+    process = fabric.spawn("restart", "agg-0", "--timeout=40s")
+    read_pid(suvi.with_name("suvi-switch.pid"))
+    inject_faults()
+    suvi.with_name("suvi-switch.pid").unlink()
+    return process
+
+
+def test_restart_does_not_wait_for_a_failed_machine(make_fabric: MakeFabric) -> None:
+    local, remote, suvi = start_machines(make_fabric)
+    assert spawn_restart(local, suvi, remote.stop).wait(TIMEOUT_S) == 0
+    assert_delivery(local.connect_host(0), local.connect_host(1))
+
+
+def test_restart_that_waits_for_a_link_releases_the_last_path(make_fabric: MakeFabric) -> None:
+    local, remote, suvi = start_machines(make_fabric)
+    process = spawn_restart(local, suvi, lambda: [remote.run("fault", "cut", link)
+                                                  for link in ("tor-2:agg-0", "agg-1:tor-0")])
+    assert_delivery(local.connect_host(0), local.connect_host(1))
+    remote.run("fault", "heal", "tor-2:agg-0")
+    assert process.wait(TIMEOUT_S) == 0
