@@ -53,3 +53,20 @@ def test_restart_that_waits_for_a_link_releases_the_last_path(make_fabric: MakeF
     assert_delivery(local.connect_host(0), local.connect_host(1))
     remote.run("fault", "heal", "tor-2:agg-0")
     assert process.wait(TIMEOUT_S) == 0
+
+
+def test_repeated_apply_keeps_the_last_path(make_fabric: MakeFabric) -> None:
+    # The drain lasts 2 s.
+    settings = {"probe_period": "200ms"}
+    fabric = start_graph(make_fabric(), settings=settings)
+    graph = {"switches": {"tor-0": 1, "tor-1": 1, "agg-0": 0}, "settings": settings,
+             "links": ["tor-0:agg-0", "tor-1:agg-0"]}
+    manifest = fabric.run_directory / "fabric/fabric.manifest"
+    with spawn_apply(fabric, **graph) as process:
+        wait_until(lambda: "agg-1" not in manifest.read_text())
+        process.kill()
+    fabric.run("fault", "cut", "tor-0:agg-0")
+    assert "last working path" in apply_graph(fabric, expected_status=3, **graph).stderr
+    assert_delivery(fabric.connect_host(0), fabric.connect_host(1))
+    fabric.run("fault", "heal", "tor-0:agg-0")
+    wait_until(lambda: "agg-1 stopped" in apply_graph(fabric, expected_status=None, **graph).stdout)

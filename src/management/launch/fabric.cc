@@ -23,6 +23,7 @@ namespace fs = std::filesystem;
 
 // No switch's file has this extension.
 constexpr const char* kManifestFileName = "fabric.manifest";
+constexpr const char* kPreviousManifestFileName = "fabric.previous";
 
 void CreateSwitchFiles(const fs::path& directory, const SwitchConfig& config) {
   WriteTextFile(directory / GetConfigFileName(config.name), FormatSwitchConfigJson(config));
@@ -139,9 +140,25 @@ Fabric Fabric::StoreTopology(const Topology& topology, const Topology& file,
       CreateSwitchFiles(directory_, config);
     }
   }
+  if (!fs::exists(directory_ / kPreviousManifestFileName)) {
+    fs::create_hard_link(directory_ / kManifestFileName, directory_ / kPreviousManifestFileName);
+  }
   WriteManifest(directory_, topology, local_configs, cpus, file);
   return ReadManifest(directory_);
 }
+
+std::optional<Fabric> Fabric::FindPreviousFabric() const {
+  if (!fs::exists(directory_ / kPreviousManifestFileName)) return std::nullopt;
+  const auto manifest = nlohmann::json::parse(ReadTextFile(directory_ / kPreviousManifestFileName));
+  const Topology topology = ParseTopologyJson(manifest.at("topology").get<std::string>());
+  std::vector<SwitchId> ids = manifest.at("switches");
+  std::erase_if(ids, [&](SwitchId id) {
+    return !fs::exists(directory_ / GetStateFileName(topology.switches[id].name));
+  });
+  return Fabric(directory_, topology, ids, std::vector<std::vector<int>>(ids.size()));
+}
+
+void Fabric::ForgetPreviousTopology() const { fs::remove(directory_ / kPreviousManifestFileName); }
 
 Topology Fabric::ReadAppliedFile() const {
   const auto manifest = nlohmann::json::parse(ReadTextFile(directory_ / kManifestFileName));

@@ -62,6 +62,10 @@ class Fabric {
   // For a supervisor, which outlasts upgrades: opens the current topology without the settings that
   // this release does not know. If it throws, the handle is unchanged, but no longer outdated.
   void Reopen();
+  // Returns the fabric as it was before StoreTopology, until ForgetPreviousTopology: its links may
+  // still carry traffic. A switch whose files are gone is not local in the result.
+  [[nodiscard]] std::optional<Fabric> FindPreviousFabric() const;
+  void ForgetPreviousTopology() const;
   // Whether the fabric has got another topology since this handle was opened.
   [[nodiscard]] bool IsOutdated() const;
 

@@ -127,7 +127,7 @@ void RunDrained(Transaction& transaction, const DrainTarget& target, bool is_per
   RequireAlternatePaths(transaction, target, is_permanent);
   ChangeDrain(fabric, target, [&] {
     if (!target.peer) return transaction.LeaseDrain(fabric.GetSharedState(target.id));
-    LeaseLinkDrains(transaction, ListLinks(fabric.topology(), target));
+    LeaseLinkDrains(transaction, fabric, ListLinks(fabric.topology(), target));
   });
   std::exception_ptr error;
   try {
@@ -198,8 +198,8 @@ DrainTarget ParseDrainTarget(const Fabric& fabric, std::string_view name) {
   return target;
 }
 
-Duration LeaseLinkDrains(Transaction& transaction, const std::vector<uint32_t>& links) {
-  const Fabric& fabric = transaction.fabric();
+Duration LeaseLinkDrains(Transaction& transaction, const Fabric& fabric,
+                         const std::vector<uint32_t>& links) {
   for (const uint32_t index : links) {
     const auto [first, second] = fabric.topology().links[index].switches;
     for (const auto& [id, neighbor] : {std::pair(first, second), {second, first}}) {

@@ -22,7 +22,8 @@ DrainTarget ParseDrainTarget(const Fabric& fabric, std::string_view name);
 
 // Drains the local ends of `links` until the transaction's EndDrains. Returns the time in which the
 // traffic leaves them.
-Duration LeaseLinkDrains(Transaction& transaction, const std::vector<uint32_t>& links);
+Duration LeaseLinkDrains(Transaction& transaction, const Fabric& fabric,
+                         const std::vector<uint32_t>& links);
 
 // Withdraws the routes through `target`, and returns when transit traffic has left it. Throws
 // OperationError, and changes nothing, if that would disconnect two racks or times out.

@@ -174,6 +174,7 @@ void Rollout::Run(const ProgressHandler& on_progress) {
       RemoveListedTap(transaction_, *config, host);
   }
   WaitForRemovedHosts();
+  if (undone_ == nullptr) DrainUnfinishedLinks();
   const std::vector<SwitchConfig> previous_configs = ListRunningConfigs(fabric());
   const bool moves_prefixes = LeaseSourcePermits(transaction_, previous_configs, target_.addresses);
   RemoveUnlistedSwitches(on_progress);
@@ -227,6 +228,17 @@ void Rollout::Run(const ProgressHandler& on_progress) {
   if (undone_ != nullptr) WaitForRestoredLinks();
   for (const SwitchId id : fabric().local_switches())
     fabric().GetSharedState(id).ForgetRemovedLinks();
+  fabric().ForgetPreviousTopology();
+}
+
+void Rollout::DrainUnfinishedLinks() {
+  std::optional<Fabric> found = fabric().FindPreviousFabric();
+  if (!found) return;
+  const Fabric& previous = transaction_.RetainFabric(std::move(*found));
+  const std::vector<uint32_t> links = ListMissingLinks(previous.topology(), target_);
+  if (links.empty()) return;
+  RequireRemainingPaths(previous);
+  WaitForRemovedLinks(previous, LeaseLinkDrains(transaction_, previous, links));
 }
 
 const SwitchConfig* Rollout::FindNextConfig(const SwitchConfig& running) const {
@@ -286,7 +298,7 @@ void Rollout::RemoveUnlistedSwitches(const ProgressHandler& on_progress) const {
 Duration Rollout::StoreTarget() {
   const DirectoryLock lock = transaction_.LockDirectory();
   const Duration settle_time =
-      LeaseLinkDrains(transaction_, ListMissingLinks(fabric().topology(), target_));
+      LeaseLinkDrains(transaction_, fabric(), ListMissingLinks(fabric().topology(), target_));
   transaction_.SetFabric(fabric().StoreTopology(target_, file_, configs_));
   return settle_time;
 }

@@ -46,6 +46,9 @@ class Rollout {
   [[nodiscard]] const Fabric& fabric() const { return transaction_.fabric(); }
   // Returns null unless the target has the switch, with the same label and endpoint.
   [[nodiscard]] const SwitchConfig* FindNextConfig(const SwitchConfig& running) const;
+  // Checks and drains the links that the target lacks, and an unfinished rollout has left in
+  // service.
+  void DrainUnfinishedLinks();
   void WaitForRemovedHosts();
   // Ends the switches that neither the stored topology nor the target has.
   void RemoveUnlistedSwitches(const ProgressHandler& on_progress) const;

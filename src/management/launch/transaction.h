@@ -22,6 +22,8 @@ class Transaction {
   // The result stays valid after SetFabric.
   [[nodiscard]] const Fabric& fabric() const { return fabrics_.back(); }
   void SetFabric(Fabric fabric) { fabrics_.push_back(std::move(fabric)); }
+  // Keeps another handle valid for as long as a lease can refer to it.
+  const Fabric& RetainFabric(Fabric fabric) { return fabrics_.emplace_front(std::move(fabric)); }
   [[nodiscard]] Duration timeout() const { return timeout_; }
 
   // Returns false after timeout() + `extra_time`. Like all waits here, it throws OperationError
