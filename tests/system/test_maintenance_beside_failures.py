@@ -1,6 +1,7 @@
 """`restart`, `drain` and `apply` beside failures of other machines and of earlier commands."""
 
 import subprocess
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -70,3 +71,18 @@ def test_repeated_apply_keeps_the_last_path(make_fabric: MakeFabric) -> None:
     assert_delivery(fabric.connect_host(0), fabric.connect_host(1))
     fabric.run("fault", "heal", "tor-0:agg-0")
     wait_until(lambda: "agg-1 stopped" in apply_graph(fabric, expected_status=None, **graph).stdout)
+
+
+def test_long_dead_rack_prevents_no_drain(make_fabric: MakeFabric) -> None:
+    local, _, _ = start_machines(make_fabric, hold_timeout="2s")
+    local.run("fault", "kill", "tor-1")
+    time.sleep(3)
+    wait_until(lambda: local.run("drain", "agg-0", expected_status=None).returncode == 0)
+
+
+def test_long_cut_link_to_another_machine_is_a_last_path(make_fabric: MakeFabric) -> None:
+    local, _, _ = start_machines(make_fabric, hold_timeout="2s")
+    wait_until(lambda: local.run("drain", "agg-0", expected_status=None).returncode == 0)
+    local.run("fault", "cut", "tor-0:agg-1")
+    time.sleep(3)
+    assert "last path" in local.run("drain", "tor-0:agg-1", expected_status=3).stderr

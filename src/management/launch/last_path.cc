@@ -32,7 +32,7 @@ struct SwitchConditions {
 Condition ConvertGrade(LinkGrade grade) {
   if (grade < LinkGrade::kLossy) return Condition::kWorking;
   if (grade == LinkGrade::kLossy) return Condition::kLossy;
-  return grade == LinkGrade::kRemoved ? Condition::kDrained : Condition::kFailed;
+  return grade == LinkGrade::kDrained ? Condition::kDrained : Condition::kFailed;
 }
 
 // Asks the switch that reaches the most racks, because one that is cut off has a stale map.
