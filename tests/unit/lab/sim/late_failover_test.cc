@@ -1,0 +1,125 @@
+// Cases in which traffic still takes a failed hop after the 10 probe periods of `failover`.
+#include <gtest/gtest-spi.h>
+
+#include "core/routing/route_table.h"
+#include "lab/sim/steady_fabric.h"
+
+namespace suvi {
+namespace {
+
+// Cuts `cut_link`, and returns the data packets that `abandoned_link` carries after the deadline.
+uint64_t CountLatePackets(SteadyFabric& fabric, std::string_view cut_link,
+                          std::string_view abandoned_link) {
+  fabric.Inject("cut", cut_link);
+  fabric.RunFor(10 * kProbePeriod);
+  return fabric.CountPackets(abandoned_link, 100 * kProbePeriod);
+}
+
+// None of these flows from tor-0-0 fills its window while it gets no acknowledgment.
+std::vector<SteadyFlow> MakeSparseFlows() {
+  std::vector<SteadyFlow> flows;
+  for (HostIndex host = 2; host < 12; ++host) flows.push_back({0, host, 0.0005 * host});
+  return flows;
+}
+
+void InjectDelaySpike(SteadyFabric& fabric, std::string_view link) {
+  for (const char* delay : {"2ms", "100us"}) {
+    fabric.Inject("set-delay", link, delay);
+    fabric.RunFor(8 * kProbePeriod);
+  }
+}
+
+TEST(KnownIssueTest, FailoverIsTimelyAfterTheProbePeriodFallsBack) {
+  Topology topology = BuildTestClos({"max_probe_period=20ms"});
+  PlaceOnMachines(topology, 8);
+  SteadyFabric fabric(topology, {{0, 4, 0.3}});
+  fabric.model().underlay_delay = {{6ms, 7ms, 8ms}, {6ms, 7ms, 8ms}};
+  fabric.RunFor(1s);
+  const uint64_t late_count = CountLatePackets(fabric, "tor-0-0:agg-0-0", "tor-0-0:agg-0-0");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
+}
+
+TEST(KnownIssueTest, FailoverIsTimelyOnLinksWithADelayOfNinePeriods) {
+  SteadyFabric fabric(BuildTestGraph(R"(
+switches: [{name: a, hosts: 1}, {name: b, hosts: 1}, {name: m0}, {name: m1}]
+links: [{link: "a:m0", delay: 9ms}, {link: "a:m1", delay: 9ms}, "m0:b", "m1:b"])"),
+                      {{0, 1, 0.5}});
+  fabric.RunFor(500ms);
+  const uint64_t late_count = CountLatePackets(fabric, "m0:b", "a:m0");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
+}
+
+// The slow links' probe budgets carry as few floods as those of a large fabric.
+TEST(KnownIssueTest, FailedDetourIsLeftInTimeAfterADelaySpike) {
+  SteadyFabric fabric(BuildTestGraph(R"(
+switches: [{name: a, hosts: 1}, {name: b, hosts: 1}, {name: c}, {name: d}, {name: x}, {name: y},
+           {name: z}]
+links: ["a:b", "a:c", "c:d", "d:b", "a:x", "x:y", "y:z", "z:b"])"),
+                      {{0, 1, 0.5}});
+  fabric.Inject("cut", "a:b");
+  fabric.RunFor(50ms);
+  InjectDelaySpike(fabric, "d:b");
+  for (const char* link : {"a:b", "c:d"}) fabric.Inject("set-rate", link, "5Mbit");
+  const uint64_t late_count = CountLatePackets(fabric, "d:b", "c:d");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
+}
+
+TEST(KnownIssueTest, ShortCutAfterADelaySpikeRevivesNoFailedPath) {
+  int revival_count = 0;
+  for (int period_count = 16; period_count < 24; ++period_count) {
+    SteadyFabric fabric(BuildTestClos(), {{0, 2, 0.01}});
+    fabric.Inject("set-rate", "agg-0-0:tor-0-0", "5Mbit");
+    fabric.RunFor(50ms);
+    InjectDelaySpike(fabric, "agg-0-0:tor-0-0");
+    for (const char* neighbor : {"tor-0-0", "tor-0-1", "spine-0-0", "spine-0-1"}) {
+      fabric.Inject("cut", fmt::format("agg-0-0:{}", neighbor));
+    }
+    fabric.RunFor(period_count * kProbePeriod);
+    fabric.Inject("heal", "agg-0-0:tor-0-0");
+    const RouteTable& routes = fabric.GetSwitch("tor-0-0").core().routes();
+    if (fabric.WaitUntil(
+            [&] { return (routes.proven_ports() & routes.GetRoute(1).live_hops).contains(0); },
+            20ms))
+      ++revival_count;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(revival_count, 0), "revival_count");
+}
+
+// About one seed in ten fails, and the first such seed ends the search.
+TEST(KnownIssueTest, CutLinkStaysUnusedBesideALinkThatHasJustBecomeVeryLossy) {
+  uint64_t late_count = 0;
+  for (uint64_t seed = 1; seed <= 200 && late_count == 0; ++seed) {
+    SteadyFabric fabric(BuildTestClos(), MakeSparseFlows(), seed);
+    fabric.Inject("set-loss", "tor-0-0:agg-0-1", "95%");
+    fabric.RunFor(100ms);
+    late_count += CountLatePackets(fabric, "tor-0-0:agg-0-0", "tor-0-0:agg-0-0");
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
+}
+
+TEST(KnownIssueTest, CutLinkStaysUnusedBesideAStarvedSwitch) {
+  uint64_t late_count = 0;
+  for (Duration cut_time = 100ms; cut_time < 300ms && late_count == 0; cut_time += 5ms) {
+    SteadyFabric fabric(BuildTestClos(), MakeSparseFlows());
+    fabric.SetSlow("[as]*", 100ms);
+    fabric.RunFor(cut_time);
+    late_count += CountLatePackets(fabric, "tor-0-0:agg-0-0", "tor-0-0:agg-0-0");
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
+}
+
+TEST(KnownIssueTest, OnlyPathOfSixteenHopsIsUsed) {
+  std::string switches = "{name: a, hosts: 1}, {name: b, hosts: 1}, {name: m1}";
+  std::string links = R"("a:b", "a:m1", "m15:b")";
+  for (int index = 2; index <= 15; ++index) {
+    switches += fmt::format(", {{name: m{}}}", index);
+    links += fmt::format(R"(, "m{}:m{}")", index - 1, index);
+  }
+  SteadyFabric fabric(BuildTestGraph(fmt::format("switches: [{}]\nlinks: [{}]", switches, links)),
+                      {{0, 1, 0.1}});
+  fabric.Inject("cut", "a:b");
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(fabric.CountPackets("m15:b", 200ms), 0), "CountPackets");
+}
+
+}  // namespace
+}  // namespace suvi

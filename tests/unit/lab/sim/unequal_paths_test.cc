@@ -1,0 +1,153 @@
+// The balance promise on paths that differ in delay, loss or rate, and on detours.
+#include <gtest/gtest-spi.h>
+
+#include <numeric>
+
+#include "lab/check/verdict_matchers.h"
+#include "lab/sim/steady_fabric.h"
+#include "management/topology/clos.h"
+
+namespace suvi {
+namespace {
+
+// Each of `links` is the busiest one of a path. This judges the mean of three windows.
+testing::AssertionResult IsBalanced(SteadyFabric& fabric, const std::vector<std::string>& links) {
+  fabric.RunFor(100 * kProbePeriod);
+  const std::vector<double> loads = fabric.MeasureLoads(links, 300 * kProbePeriod);
+  if (std::ranges::max(loads) <= 0.9 || std::ranges::min(loads) >= 0.5) {
+    return testing::AssertionSuccess();
+  }
+  return testing::AssertionFailure() << "unbalanced loads " << testing::PrintToString(loads);
+}
+
+uint64_t CountBalanceViolations(TestFabric& fabric, const FlowTable& flows,
+                                std::string_view fault_rows) {
+  const Verdict verdict = fabric.Simulate(flows, fault_rows).run.verdicts[Promise::kBalance];
+  return verdict.violations.count;
+}
+
+TEST(KnownIssueTest, SlowHopsAreBalancedAmongThemselves) {
+  SteadyFabric fabric(BuildTestGraph(R"(
+switches: [{name: a, hosts: 2}, {name: b, hosts: 3}, {name: c, hosts: 1}, {name: m0}, {name: m1},
+           {name: m2}]
+links: ["a:m0", {link: "a:m1", delay: 800us}, {link: "a:m2", delay: 800us}, "m0:b", "m1:b", "m2:b",
+        "c:m1"])"),
+                      {{0, 2, 0.6}, {1, 3, 0.6}, {5, 4, 0.75}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(IsBalanced(fabric, {"m0:b", "m1:b", "m2:b"})), "unbalanced");
+}
+
+TEST(KnownIssueTest, SlowHopRelievesADegradedFastHop) {
+  SteadyFabric fabric(BuildTestGraph(R"(
+switches: [{name: a, hosts: 2}, {name: b, hosts: 2}, {name: m0}, {name: m1}]
+links: ["a:m0", {link: "a:m1", delay: 800us}, "m0:b", "m1:b"])"),
+                      {{0, 2, 0.58}, {1, 3, 0.58}});
+  fabric.Inject("set-loss", "a:m0", "5%");
+  fabric.RunFor(100 * kProbePeriod);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(IsBalanced(fabric, {"a:m0", "a:m1"})), "unbalanced");
+}
+
+TEST(KnownIssueTest, DetoursAreBalancedBeyondTheirFirstHop) {
+  SteadyFabric fabric(BuildTestGraph(R"(
+switches: [{name: a, hosts: 1}, {name: b, hosts: 2}, {name: c, hosts: 1}, {name: d}, {name: m}]
+links: ["a:b", "a:m", "m:c", "m:d", "c:b", "d:b"])"),
+                      {{0, 1, 0.4}, {3, 2, 0.75}});
+  fabric.Inject("cut", "a:b");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(IsBalanced(fabric, {"c:b", "d:b"})), "unbalanced");
+}
+
+TEST(KnownIssueTest, DegradedLinkCarriesWhatItsDetourCannot) {
+  SteadyFabric fabric(BuildTestGraph(R"(
+switches: [{name: a, hosts: 1}, {name: b, hosts: 1}, {name: c}]
+links: ["a:b", {link: "a:c", rate: 10Mbit}, {link: "c:b", rate: 10Mbit}])"),
+                      {{0, 1, 0.5}});
+  const uint64_t offered_count = fabric.CountPackets("a:b", 300ms);
+  fabric.Inject("set-loss", "a:b", "10%");
+  fabric.RunFor(200ms);
+  const Counter& delivered = fabric.GetCounters("b").delivered;
+  const uint64_t old_count = delivered.Get();
+  fabric.RunFor(300ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(delivered.Get() - old_count, offered_count * 3 / 4),
+                          "offered_count");
+}
+
+TEST(KnownIssueTest, AcknowledgmentsDoNotFillASlowUplink) {
+  std::vector<SteadyFlow> flows;
+  for (HostIndex host = 0; host < 16; ++host) flows.push_back({host, 16 + host, 0.035});
+  SteadyFabric fabric(BuildTestGraph(R"(
+switches: [{name: a, hosts: 16}, {name: b, hosts: 16}, {name: m0}, {name: m1}]
+links: ["a:m0", "a:m1", "m0:b", "m1:b"])",
+                                     {"probe_period=5ms", "batch_interval=500us"}),
+                      flows);
+  fabric.Inject("set-rate", "b:m0", "300kbit");
+  fabric.RunFor(1s);
+  const double utilization = fabric.MeasureLoads({"b:m0"}, 1s)[0] * kLinkBps / 300e3;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(utilization, 0.9), "utilization");
+}
+
+TEST(KnownIssueTest, UndrainedSwitchGetsNoMoreThanItsShare) {
+  Topology topology = BuildClos({.pods = 1,
+                                 .tors_per_pod = 10,
+                                 .aggs_per_pod = 8,
+                                 .spines_per_plane = 0,
+                                 .hosts_per_rack = 8,
+                                 .link_rate = Rate::FromBitsPerSecond(2e6)});
+  ApplyTestSettings(topology, {"probe_period=30ms", "batch_interval=3ms"});
+  std::vector<SteadyFlow> flows;
+  std::vector<std::string> uplinks;
+  for (HostIndex host = 0; host < 80; ++host) {
+    flows.push_back({host, (host + 8 * (1 + host % 8)) % 80, 0.014});
+    uplinks.push_back(fmt::format("tor-0-{}:agg-0-{}", host % 10, host / 10));
+  }
+  SteadyFabric fabric(topology, flows);
+  Drain& drain = fabric.GetSwitch("agg-0-0").shared_state().is_drained();
+  drain.Set(true);
+  fabric.RunFor(2500ms);
+  drain.Set(false);
+  double peak_share = 0;
+  for (int window = 0; window < 8; ++window) {
+    const std::vector<double> loads = fabric.MeasureLoads(uplinks, 5 * fabric.probe_period());
+    peak_share = std::max(peak_share, std::reduce(loads.begin(), loads.begin() + 10) /
+                                          std::reduce(loads.begin(), loads.end()));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(peak_share, 1.2 / 8), "peak_share");
+}
+
+// Racks a and b have one path each, and fill both links to d. The backlog of a ends first, so its
+// link averages under 50% in a window in which c has used the other one.
+TEST(KnownIssueTest, BalanceHoldsInTheWindowInWhichABacklogEnds) {
+  const Topology topology = BuildTestGraph(R"(
+switches: [{name: a, hosts: 2}, {name: b, hosts: 2}, {name: c, hosts: 1}, {name: d, hosts: 5},
+           {name: m0}, {name: m1}]
+links: ["a:m0", "b:m1", "c:m0", "c:m1", "m0:d", "m1:d"])");
+  uint64_t violation_count = 0;
+  for (const Duration duration : {200ms, 215ms, 230ms}) {
+    FlowTable flows;
+    for (HostIndex host = 0; host < 4; ++host) {
+      flows.AddFlow(MakeFlow(host, 5 + host, 0.9 * kLinkBps, host < 2 ? duration : 320ms));
+    }
+    flows.AddFlow(MakeFlow(4, 9, 0.05 * kLinkBps, 600ms));
+    TestFabric fabric(topology);
+    violation_count += CountBalanceViolations(fabric, flows, "");
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation_count, 0), "violation_count");
+}
+
+// About four seeds in ten fail, and the first such seed ends the search.
+TEST(KnownIssueTest, BalanceHoldsAmongDelaySpikesThatCauseAProbeFallback) {
+  Topology topology = BuildTestClos({"batch_interval=500us", "max_probe_period=24ms"});
+  PlaceOnMachines(topology, 8);
+  FlowTable flows;
+  for (HostIndex host = 0; host < 12; ++host) {
+    flows.AddFlow(MakeFlow(host, (host + 4) % 12, 0.6 * kLinkBps, 1s));
+  }
+  uint64_t violation_count = 0;
+  for (uint64_t seed = 1; seed <= 30 && violation_count == 0; ++seed) {
+    TestFabric fabric(topology, {}, seed);
+    fabric.model().underlay_delay = kHeavyTailedDelays;
+    violation_count += CountBalanceViolations(fabric, flows, "");
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation_count, 0), "violation_count");
+}
+
+}  // namespace
+}  // namespace suvi
