@@ -1,4 +1,6 @@
 // The size of a backlog, and the work that it causes in one batch.
+#include <gtest/gtest-spi.h>
+
 #include <ctime>
 
 #include "core/transport/test_tors.h"
@@ -136,6 +138,62 @@ TEST(BacklogTest, BacklogOfLargerBuffersDoesNotPauseItsPort) {
     }
     config.host_ports.assign(2, {Rate::FromBitsPerSecond(1e6)});
   }
+}
+
+TEST_F(OutageBacklogTest, TimeWithoutReportsIsNoAbsence) {
+  egress_.egress.SetHostConnected(0, false);
+  tor_.SendPacket();
+  tor_.RunFor(timeout_ / 10, egress_);
+  egress_.egress.SetHostConnected(0, true);
+  tor_.RunFor(9 * timeout_ / 10);
+  egress_.egress.SetHostConnected(0, false);
+  tor_.RunFor(timeout_ / 5, egress_);
+  EXPECT_EQ(tor_.GetLostCount(), 0);
+}
+
+// Returns how many packets for a disconnected host are given up, with `event` at short intervals.
+uint64_t CountGivenUpPackets(const std::function<void(IngressTor&, EgressTor&)>& event) {
+  EgressTor egress(1);
+  egress.is_host_blocked = true;
+  IngressTor tor(2, egress);
+  for (int index = 0; index < 100; ++index) tor.SendPacket();
+  for (int cycle = 0; cycle < 6; ++cycle) {
+    egress.egress.SetHostConnected(0, false);
+    tor.RunFor(tor.limits.give_up_timeout / 2, egress);
+    event(tor, egress);
+  }
+  return tor.GetLostCount();
+}
+
+// Once a client has closed, nothing shows whether it has read any of the frames in its socket.
+TEST(KnownIssueTest, HostThatKeepsClosingWithUnreadFramesIsGivenUp) {
+  const uint64_t lost_count = CountGivenUpPackets([](IngressTor& /*tor*/, EgressTor& egress) {
+    egress.egress.SetHostConnected(0, true);
+    Packet* packet = egress.context.pool.Allocate();
+    packet->source_rack = 1;
+    egress.egress.HandleWritten(0, packet);
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(lost_count, 0), "lost_count");
+}
+
+TEST(KnownIssueTest, AbsentHostOfATorThatKeepsRestartingIsGivenUp) {
+  const uint64_t lost_count = CountGivenUpPackets(
+      [](IngressTor& /*tor*/, EgressTor& egress) { egress.egress.Restore({}); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(lost_count, 0), "lost_count");
+}
+
+// max_recovery_time pauses the ports long before their hold buffers are full.
+TEST(KnownIssueTest, SmallPacketsOfAWholeRackForADeadRackPauseNoPort) {
+  SwitchConfig config = MakeTestConfig(0);
+  config.host_ports.resize(16, config.host_ports[0]);
+  config.addresses.first_hosts = {0, 16, 18};
+  config.settings.hold_timeout = std::chrono::seconds(1);
+  IngressTor tor(2, EgressTor(1), config);
+  tor.SetRoute(0);
+  tor.SendPacket();
+  tor.RunFor(2 * tor.limits.stall_timeout);
+  for (int index = 0; index < 500'000; ++index) tor.SendPacket(100, index % 16);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(tor.ingress.ledger().HasCapacity(0)), "HasCapacity");
 }
 
 }  // namespace
