@@ -40,6 +40,7 @@ SwitchDriver::SwitchDriver(const SwitchConfig& config, SharedState state,
              .connections = inherited_state.connections.empty()
                                 ? std::nullopt
                                 : std::optional(inherited_state.connections)}) {
+  recovery_keepalive_.Stop();
   if (const std::string reason = core_.discard_reason(); !reason.empty()) {
     PrintWarning("starting without the stored state: " + reason);
   }

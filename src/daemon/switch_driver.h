@@ -8,6 +8,7 @@
 #include "daemon/handover/process_state.h"
 #include "daemon/io/host_port_io.h"
 #include "daemon/io/link_sockets.h"
+#include "daemon/recovery_keepalive.h"
 #include "emulation/emulated_switch.h"
 
 namespace suvi {
@@ -69,6 +70,10 @@ class SwitchDriver final : private SwitchOutput {
   LinkSockets links_;
   std::vector<HostAttachment> hosts_;
   ControlServer control_;
+  // Until the constructor stops it, only its thread uses links_.
+  RecoveryKeepalive recovery_keepalive_{
+      config_, state_,
+      [this](PortIndex port, const DatagramBatch& batch) { links_.SendDatagrams(port, batch); }};
   // Last, because its constructor increments start_count, which signals readiness.
   EmulatedSwitch core_;
 

@@ -1,0 +1,49 @@
+#include "daemon/recovery_keepalive.h"
+
+#include "base/errors.h"
+#include "core/link/link_terms.h"
+
+namespace suvi {
+namespace {
+
+// Fewer take a few milliseconds to recover.
+constexpr uint64_t kMinPacketCount = 10'000;
+// One may be lost.
+constexpr int kHellosPerHoldTimeout = 3;
+
+}  // namespace
+
+RecoveryKeepalive::RecoveryKeepalive(const SwitchConfig& config, SharedState state, Sender send)
+    : state_(state), send_(std::move(send)) {
+  if (state.counters().GetInCustody() < kMinPacketCount) return;
+  for (size_t port = 0; port < config.ports.size(); ++port) {
+    // Without nonces, a hello neither starts a session nor ends one.
+    hellos_.push_back(LinkTerms(config, port).BuildHello({}, 0));
+  }
+  const Duration interval = config.settings.hold_timeout / kHellosPerHoldTimeout;
+  try {
+    thread_ = std::thread([this, interval, stop = stop_promise_.get_future()] {
+      SendHellos();
+      while (stop.wait_for(interval) == std::future_status::timeout) SendHellos();
+    });
+  } catch (const std::system_error& error) {
+    PrintWarning(std::string("recovering without a keepalive thread: ") + error.what());
+  }
+}
+
+void RecoveryKeepalive::SendHellos() {
+  for (size_t port = 0; port < hellos_.size(); ++port) {
+    const WireControl& control = state_.GetWireControl(port);
+    if (control.is_outgoing_cut.Get() || control.loss_fraction.Get() >= 1) continue;
+    const iovec piece{hellos_[port].data(), hellos_[port].size()};
+    send_(port, {{&piece, 1}, piece.iov_len, piece.iov_len, false});
+  }
+}
+
+void RecoveryKeepalive::Stop() {
+  if (!thread_.joinable()) return;
+  stop_promise_.set_value();
+  thread_.join();
+}
+
+}  // namespace suvi

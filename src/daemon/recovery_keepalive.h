@@ -1,0 +1,39 @@
+#pragma once
+
+#include <functional>
+#include <future>
+#include <thread>
+
+#include "core/config/switch_config.h"
+#include "core/wire/datagram.h"
+#include "emulation/shared_state.h"
+
+namespace suvi {
+
+// Sends hellos from a thread while a ToR recovers many packets, so that its neighbors do not remove
+// its links if it gets only a part of a core. A neighbor counts eight hellos without a handshake,
+// which together cover over three times hold_timeout.
+class RecoveryKeepalive {
+ public:
+  using Sender = std::function<void(PortIndex, const DatagramBatch&)>;
+
+  RecoveryKeepalive(const SwitchConfig& config, SharedState state, Sender send);
+  RecoveryKeepalive(const RecoveryKeepalive&) = delete;
+  RecoveryKeepalive& operator=(const RecoveryKeepalive&) = delete;
+  ~RecoveryKeepalive() { Stop(); }
+
+  // `send` is not called after this returns.
+  void Stop();
+
+ private:
+  void SendHellos();
+
+  SharedState state_;
+  Sender send_;
+  // By port.
+  std::vector<std::vector<uint8_t>> hellos_;
+  std::promise<void> stop_promise_;
+  std::thread thread_;
+};
+
+}  // namespace suvi
