@@ -86,3 +86,13 @@ def test_long_cut_link_to_another_machine_is_a_last_path(make_fabric: MakeFabric
     local.run("fault", "cut", "tor-0:agg-1")
     time.sleep(3)
     assert "last path" in local.run("drain", "tor-0:agg-1", expected_status=3).stderr
+
+
+def test_restart_that_waits_for_a_successor_releases_the_last_path(make_fabric: MakeFabric) -> None:
+    fabric, suvi = start_installed_graph(make_fabric())
+
+    def fail_other_path() -> None:
+        fabric.run("fault", "kill", "agg-1")
+        assert_delivery(fabric.connect_host(0), fabric.connect_host(1))
+
+    assert spawn_restart(fabric, suvi, fail_other_path).wait(TIMEOUT_S) == 0

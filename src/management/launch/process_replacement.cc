@@ -126,7 +126,6 @@ void ProcessReplacement::WaitForLinks() {
     if (GetMonotonicTime() - check_time >= GetPathCheckInterval(topology.settings) &&
         !ListUpNeighbors(fabric_, id_).empty()) {
       EraseUnreachableSwitches(fabric_, id_, neighbors);
-      if (!neighbors.empty()) EndDrainOfLastPath();
       check_time = GetMonotonicTime();
     }
     if (!IsIsolated()) isolation_time = GetMonotonicTime();
@@ -139,12 +138,22 @@ void ProcessReplacement::WaitForLinks() {
 }
 
 void ProcessReplacement::EndDrainOfLastPath() {
+  const Topology& topology = fabric_.topology();
   const bool is_leased = state_.is_drained().Get() && !state_.is_drained().Get(kNever);
-  if (is_leased &&
-      FindDependentRacks(transaction_, fabric_, {.transit_switch = id_, .is_permanent = false})) {
-    transaction_.EndDrains();
-    fabric_.LogActionOrWarn({.time = GetMonotonicTime(), .action = "undrain", .target = id_});
+  // A ToR's hosts are not drained, and the check would delay the detection of its hang.
+  if (!is_leased || id_ < topology.addresses.rack_count() ||
+      GetMonotonicTime() - path_check_time_ < GetPathCheckInterval(topology.settings)) {
+    return;
   }
+  try {
+    if (FindDependentRacks(transaction_, fabric_, {.transit_switch = id_, .is_permanent = false})) {
+      transaction_.EndDrains();
+      fabric_.LogActionOrWarn({.time = GetMonotonicTime(), .action = "undrain", .target = id_});
+    }
+  } catch (const OperationError&) {
+    // The only local switch may be starting. The caller's next poll repeats a stop request.
+  }
+  path_check_time_ = GetMonotonicTime();
 }
 
 void ProcessReplacement::WaitForEndOfFallback() {
@@ -213,6 +222,7 @@ bool ProcessReplacement::WaitUntil(const std::function<bool()>& condition, Durat
       [&] {
         fabric_.RequireAlive(id_);
         KillIfHung();
+        EndDrainOfLastPath();
         return condition();
       },
       extra_time);

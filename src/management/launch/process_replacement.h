@@ -61,6 +61,7 @@ class ProcessReplacement {
   Duration time_without_batch_{};
   TimePoint batch_time_;
   TimePoint poll_time_;
+  TimePoint path_check_time_ = GetMonotonicTime();
 };
 
 }  // namespace suvi
