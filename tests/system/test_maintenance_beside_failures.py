@@ -96,3 +96,19 @@ def test_restart_that_waits_for_a_successor_releases_the_last_path(make_fabric: 
         assert_delivery(fabric.connect_host(0), fabric.connect_host(1))
 
     assert spawn_restart(fabric, suvi, fail_other_path).wait(TIMEOUT_S) == 0
+
+
+def test_link_that_loses_nearly_everything_is_no_path(make_fabric: MakeFabric) -> None:
+    fabric = start_graph(make_fabric(), settings={"probe_period": "10ms"})
+    fabric.run("fault", "set-loss", "tor-0:agg-1", "95%")
+    time.sleep(2)
+    for _ in range(6):
+        assert "last path" in fabric.run("drain", "agg-0", expected_status=3).stderr
+
+
+def test_one_of_two_equally_lossy_links_can_be_drained(make_fabric: MakeFabric) -> None:
+    fabric = start_graph(make_fabric(), settings={"probe_period": "10ms"})
+    for link in ("tor-0:agg-0", "tor-0:agg-1"):
+        fabric.run("fault", "set-loss", link, "45%")
+    time.sleep(3)
+    wait_until(lambda: fabric.run("drain", "tor-0:agg-0", expected_status=None).returncode == 0)

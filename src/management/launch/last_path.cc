@@ -81,7 +81,12 @@ Condition ReadLocalLinkEnd(const Fabric& fabric, SwitchId id, SwitchId neighbor,
   if (IsLinkCut(state.GetWireControl(*port)) || state.counters().links[*port].is_up.Get() == 0) {
     return Condition::kFailed;
   }
-  return flooded == Condition::kLossy ? Condition::kLossy : Condition::kWorking;
+  // A link that loses nearly everything is up at times, with the grade of a failed one. A lease
+  // hides the grade.
+  const bool is_lossy = flooded == Condition::kDrained
+                            ? state.counters().links[*port].is_degraded.Get() != 0
+                            : flooded != Condition::kWorking;
+  return is_lossy ? Condition::kLossy : Condition::kWorking;
 }
 
 void ReadLocalSwitch(const Fabric& fabric, SwitchId id, SwitchConditions& conditions) {
@@ -147,21 +152,28 @@ std::optional<std::string> FindDependentRacks(Transaction& transaction, const Fa
   topology.addresses.first_hosts.resize(
       std::min(topology.addresses.rack_count(), withdrawal.kept_rack_count) + 1);
   // Links are briefly down after a stall or a restart. A short --timeout does not end this wait.
-  const Duration extra_time = GetPathCheckInterval(topology.settings) - transaction.timeout();
-  std::optional<std::array<RackId, 2>> racks;
+  const Duration dead_interval = kDeadIntervalPeriods * topology.settings.probe_period.value();
+  const Duration extra_time =
+      GetPathCheckInterval(topology.settings) + dead_interval - transaction.timeout();
+  std::optional<std::array<RackId, 2>> dependent_racks;
+  // A path that was missing counts only once it has lasted, because a flapping link is up at times.
+  TimePoint stable_time;
   const auto has_other_paths = [&] {
     const auto switches = ReadConditions(fabric);
     if (!switches) return false;
-    racks = FindRacksWithWorsePath(topology, *switches, withdrawal);
-    return !racks;
+    const auto racks = FindRacksWithWorsePath(topology, *switches, withdrawal);
+    if (racks) stable_time = GetMonotonicTime() + dead_interval;
+    if (racks) dependent_racks = racks;
+    return !racks && GetMonotonicTime() >= stable_time;
   };
   if (transaction.WaitUntil(has_other_paths, extra_time)) return std::nullopt;
-  if (!racks) {
+  if (!dependent_racks) {
     throw OperationError(
         "cannot check for a last path: no local switch answers, so the state of the other machines "
         "is unknown");
   }
-  return topology.switches[(*racks)[0]].name + " and " + topology.switches[(*racks)[1]].name;
+  return topology.switches[(*dependent_racks)[0]].name + " and " +
+         topology.switches[(*dependent_racks)[1]].name;
 }
 
 void EraseUnreachableSwitches(const Fabric& fabric, SwitchId id, std::vector<SwitchId>& neighbors) {
