@@ -112,3 +112,9 @@ def test_one_of_two_equally_lossy_links_can_be_drained(make_fabric: MakeFabric) 
         fabric.run("fault", "set-loss", link, "45%")
     time.sleep(3)
     wait_until(lambda: fabric.run("drain", "tor-0:agg-0", expected_status=None).returncode == 0)
+
+
+def test_paused_tor_drains_no_link_to_another_machine(make_fabric: MakeFabric) -> None:
+    local, _, _ = start_machines(make_fabric)
+    local.run("fault", "pause", "tor-0")
+    assert "not running" in local.run("drain", "tor-0:agg-1", expected_status=3).stderr

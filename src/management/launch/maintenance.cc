@@ -48,10 +48,25 @@ bool IsRunning(const Fabric& fabric, SwitchId id) {
   return fabric.GetProcessStatus(id).state == SwitchState::kRunning;
 }
 
+// Other machines count on the links of a stopped ToR, and learn of a drain only from a running end.
+void RequireRunningEnd(const Fabric& fabric, const DrainTarget& target) {
+  const Topology& topology = fabric.topology();
+  if (fabric.local_switches().size() == topology.switches.size()) return;
+  for (const SwitchId id : {target.id, *target.peer}) {
+    if (fabric.IsLocal(id) && (id >= topology.addresses.rack_count() || IsRunning(fabric, id)))
+      return;
+  }
+  throw OperationError(
+      fmt::format("refusing to drain {}: its ToR is not running, and cannot tell the other "
+                  "machines; drain it on the machine of its other end",
+                  FormatTarget(topology, target)));
+}
+
 void RequireAlternatePaths(Transaction& transaction, const DrainTarget& target, bool is_permanent) {
   const Fabric& fabric = transaction.fabric();
   Withdrawal withdrawal = {.is_permanent = is_permanent};
   if (target.peer) {
+    RequireRunningEnd(fabric, target);
     withdrawal.links = ListLinks(fabric.topology(), target);
   } else {
     withdrawal.transit_switch = target.id;
