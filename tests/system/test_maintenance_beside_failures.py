@@ -5,6 +5,8 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+import pytest
+
 from graph_fabric import (THREE_RACKS, apply_graph, read_pid, spawn_apply, start_graph,
                           start_installed_graph)
 from harness import LOOPBACK_ADDRESSES, TIMEOUT_S, Fabric, assert_delivery, wait_until
@@ -118,3 +120,19 @@ def test_paused_tor_drains_no_link_to_another_machine(make_fabric: MakeFabric) -
     local, _, _ = start_machines(make_fabric)
     local.run("fault", "pause", "tor-0")
     assert "not running" in local.run("drain", "tor-0:agg-1", expected_status=3).stderr
+
+
+@pytest.mark.parametrize("command", ["apply", "restart"])
+def test_upgrade_stops_when_a_replaced_switch_dies(make_fabric: MakeFabric, command: str) -> None:
+    fabric, suvi = start_installed_graph(make_fabric())
+    # The new process of agg-1 dies when the command has gone on to agg-0.
+    install_switch_script(suvi, """
+[ "$2 $3" = "agg-1 --take-over" ] && echo $$ >"$0.pid"
+[ "$2 $3" = "agg-0 --take-over" ] && kill -KILL "$(cat "$0.pid")"
+exec "$0.real" "$@"
+""")
+    result = (fabric.run("restart", "agg-1", "agg-0", "tor-0", expected_status=3)
+              if command == "restart"
+              else apply_graph(fabric, settings={"hold_timeout": "50s"}, expected_status=3))
+    assert "agg-1 is not running" in result.stderr and "tor-0 re" not in result.stdout
+    assert fabric.get_switch("agg-1")["state"] == "running"

@@ -189,6 +189,23 @@ void ReplaceProcess(Transaction& transaction, SwitchId id) {
   });
 }
 
+// If one of the replaced switches `ids` has died, throws, and the dead ones run their previous
+// program again.
+void RestoreIfAnyDied(Transaction& transaction, std::span<const SwitchId> ids) try {
+  for (const SwitchId id : ids) RequireSurvival(transaction, id);
+} catch (const OperationError& error) {
+  transaction.BeginRollback();
+  std::string message = error.what();
+  for (const SwitchId id : ids) {
+    const SwitchProcess process = transaction.fabric().GetProcess(id);
+    if (process.IsAlive() || process.IsKeptDead()) continue;
+    StartDeadSwitch(transaction, id, SwitchProgram::kPrevious);
+    message += fmt::format("; {} now runs its previous program again",
+                           transaction.fabric().topology().switches[id].name);
+  }
+  throw OperationError(message);
+}
+
 }  // namespace
 
 Duration GetSettleTime(const Fabric& fabric, const std::vector<uint32_t>& links) {
@@ -255,9 +272,10 @@ void RestartGracefully(Transaction& transaction, std::span<const SwitchId> ids,
     RequireUnpaused(fabric.directory(), fabric.topology().switches[id].name);
   }
   PrepareHandovers(transaction, ids, CountRequiredDescriptors(fabric.topology(), ids));
-  for (const SwitchId id : ids) {
-    ReplaceProcess(transaction, id);
-    on_restarted(id);
+  for (size_t index = 0; index < ids.size(); ++index) {
+    ReplaceProcess(transaction, ids[index]);
+    on_restarted(ids[index]);
+    RestoreIfAnyDied(transaction, ids.first(index + 1));
   }
 }
 

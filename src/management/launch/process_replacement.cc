@@ -69,6 +69,14 @@ std::vector<SwitchId> ListLostNeighbors(const Fabric& fabric, SwitchId id,
   return neighbors;
 }
 
+void RequireSurvival(Transaction& transaction, SwitchId id) {
+  const SwitchProcess process = transaction.fabric().GetProcess(id);
+  if (process.IsAlive()) return;
+  // `suvi fault restart` holds the lock while the switch is dead.
+  const DirectoryLock lock = transaction.LockDirectory();
+  if (!process.IsKeptDead()) transaction.fabric().RequireAlive(id);
+}
+
 ProcessReplacement::ProcessReplacement(Transaction& transaction, SwitchId id)
     : transaction_(transaction),
       fabric_(transaction.fabric()),

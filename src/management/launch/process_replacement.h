@@ -64,4 +64,8 @@ class ProcessReplacement {
   TimePoint path_check_time_ = GetMonotonicTime();
 };
 
+// Throws OperationError if the replaced switch `id` has died since, other than by `suvi fault`: a
+// faulty program can outlast the watch of its replacement.
+void RequireSurvival(Transaction& transaction, SwitchId id);
+
 }  // namespace suvi

@@ -204,12 +204,16 @@ void Rollout::Run(const ProgressHandler& on_progress) {
     if (!has_started) throw OperationError(name + " did not start");
     on_progress(name, "started");
   }
+  std::vector<SwitchId> replaced_switches;
   // ToRs come last, so that a new rack is reachable when they begin to accept packets for it.
   for (size_t index = configs_.size(); index-- > 0;) {
     const SwitchConfig& config = configs_[index];
     if (!IsOutdated(config)) continue;
     ReconfigureSwitch(config);
     on_progress(config.name, "reconfigured");
+    if (undone_ == nullptr && replaced_names_.contains(config.name))
+      replaced_switches.push_back(config.id);
+    for (const SwitchId id : replaced_switches) RequireSurvival(transaction_, id);
   }
   if (moves_prefixes) {
     transaction_.SleepFor(kReplyPeriods * configs_.front().probe_period() +
