@@ -42,15 +42,19 @@ nlohmann::json InspectPort(const Fabric& fabric, SwitchLabel label, size_t port)
       .SendRequest({{"command", "inspect_port"}, {"host_port", port}});
 }
 
-// A stream port is read in order, so its host may go on sending. A TAP port must become empty once.
-void WaitForInput(Transaction& transaction, const SwitchConfig& config, size_t port) {
+// A stream port is read in order, so its host may go on sending. A TAP port must become empty once,
+// unless all of its present frames are known to be gone at `expiry_time`.
+void WaitForInput(Transaction& transaction, const SwitchConfig& config, size_t port,
+                  TimePoint expiry_time = kNever) {
   std::optional<uint64_t> end_offset;
   const std::string obstacle = WaitForNoObstacle(transaction, config.name, [&]() -> std::string {
     const nlohmann::json input = InspectPort(transaction.fabric(), config.label, port);
     const uint64_t offset = input.at("read_size");
     const uint64_t unread_size = input.at("max_unread_size");
     if (!end_offset) end_offset = offset + unread_size;
-    if (unread_size == 0 || (!input.at("is_tap") && offset >= *end_offset)) return "";
+    const bool has_passed =
+        input.at("is_tap") ? GetMonotonicTime() >= expiry_time : offset >= *end_offset;
+    if (unread_size == 0 || has_passed) return "";
     return fmt::format("host port {} of {} has unread frames", port, config.name);
   });
   if (obstacle.empty()) return;
@@ -163,7 +167,9 @@ void WaitForPrefixInput(Transaction& transaction, const SwitchConfig& config,
     if (rack == config.id && rack < next.rack_count() && port < next.GetHostCount(rack))
       ports.insert(port);
   }
-  for (const HostPortIndex port : ports) WaitForInput(transaction, config, port);
+  // No frame waits longer in a TAP port; see TapInputQueue::HandleStall.
+  const TimePoint expiry_time = GetMonotonicTime() + 2 * config.settings.hold_timeout;
+  for (const HostPortIndex port : ports) WaitForInput(transaction, config, port, expiry_time);
 }
 
 bool LeaseSourcePermits(Transaction& transaction, std::span<const SwitchConfig> configs,
