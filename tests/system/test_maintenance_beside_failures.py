@@ -1,5 +1,8 @@
 """`restart`, `drain` and `apply` beside failures of other machines and of earlier commands."""
 
+import os
+import signal
+import socket
 import subprocess
 import time
 from collections.abc import Callable
@@ -7,8 +10,8 @@ from pathlib import Path
 
 import pytest
 
-from graph_fabric import (THREE_RACKS, apply_graph, read_pid, spawn_apply, start_graph,
-                          start_installed_graph)
+from graph_fabric import (THREE_RACKS, apply_graph, delay_successor, read_pid, spawn_apply,
+                          start_graph, start_installed_graph)
 from harness import LOOPBACK_ADDRESSES, TIMEOUT_S, Fabric, assert_delivery, wait_until
 from installation import install_switch_script
 
@@ -136,3 +139,13 @@ exec "$0.real" "$@"
               else apply_graph(fabric, settings={"hold_timeout": "50s"}, expected_status=3))
     assert "agg-1 is not running" in result.stderr and "tor-0 re" not in result.stdout
     assert fabric.get_switch("agg-1")["state"] == "running"
+
+
+def test_hung_successor_keeps_no_crashed_tor_dead(make_fabric: MakeFabric) -> None:
+    fabric, suvi = start_installed_graph(make_fabric())
+    pid_file, pid = delay_successor(suvi), fabric.get_switch("tor-0")["pid"]
+    with fabric.spawn("restart", "tor-0", "--timeout=60s") as process:
+        read_pid(pid_file)
+        os.kill(pid, signal.SIGKILL)
+        assert process.wait(30) == 3
+    assert_delivery(fabric.connect_host(0), fabric.connect_host(1))

@@ -71,7 +71,8 @@ void WaitForHandovers(Transaction& transaction, std::span<const SwitchId> ids) {
 }
 
 void HandOverSwitch(Transaction& transaction, SwitchId id, SwitchProgram program,
-                    const std::filesystem::path& config_file, const WaitFunction& wait_for_start) {
+                    const std::filesystem::path& config_file, const std::function<void()>& on_poll,
+                    const WaitFunction& wait_for_start) {
   const Fabric& fabric = transaction.fabric();
   const std::string& name = fabric.topology().switches[id].name;
   const SwitchProcess process = fabric.GetProcess(id);
@@ -93,8 +94,12 @@ void HandOverSwitch(Transaction& transaction, SwitchId id, SwitchProgram program
   try {
     Launcher(fabric.directory()).SpawnSwitch(name, options, program);
     lock.Release();
-    has_ended = transaction.WaitUntil(
-        [&] { return !process.HasSuccessor() || !std::filesystem::exists(permit_path); });
+    has_ended = transaction.WaitUntil([&] {
+      on_poll();
+      // A successor that hangs must not keep a switch dead whose owner has died.
+      return !process.HasSuccessor() || !std::filesystem::exists(permit_path) ||
+             process.GetPid() != owner.pid;
+    });
   } catch (const std::exception&) {
     CancelHandover(fabric, id);
     throw;

@@ -23,10 +23,11 @@ void WaitForHandovers(Transaction& transaction, std::span<const SwitchId> ids);
 // Replaces the process of the running switch `id` by `program`, which takes over its hosts and its
 // packets. Returns when that has started, before it has sessions or routes. `config_file`, in the
 // fabric's directory, replaces the switch's config file at the commit; an empty path keeps that.
-// `wait_for_start` waits from the commit on. Throws OperationError if the successor does not start
-// in time. No commit begins after it has thrown.
+// It calls `on_poll` until the commit, and `wait_for_start` waits from then on. Throws
+// OperationError if the successor does not start in time. No commit begins after it has thrown.
 void HandOverSwitch(Transaction& transaction, SwitchId id, SwitchProgram program,
-                    const std::filesystem::path& config_file, const WaitFunction& wait_for_start);
+                    const std::filesystem::path& config_file, const std::function<void()>& on_poll,
+                    const WaitFunction& wait_for_start);
 
 // Starts `program` as the dead switch `id`, and returns when it has opened its sockets. It kills a
 // process that still runs.

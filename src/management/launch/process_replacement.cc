@@ -114,8 +114,10 @@ void ProcessReplacement::StartProcess(SwitchProgram program, const SwitchConfig*
     if (config != nullptr) ConfigureDeadSwitch(*config);
     return StartDeadSwitch(transaction_, id_, program);
   }
-  HandOverSwitch(transaction_, id_, program, config != nullptr ? WriteNextConfig(*config) : "",
-                 [&](const auto& has_started) { return WaitUntil(has_started); });
+  HandOverSwitch(
+      transaction_, id_, program, config != nullptr ? WriteNextConfig(*config) : "",
+      [&] { EndDrainOfLastPath(); },
+      [&](const auto& has_started) { return WaitUntil(has_started); });
 }
 
 void ProcessReplacement::WaitForLinks() {
