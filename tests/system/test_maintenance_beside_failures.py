@@ -149,3 +149,18 @@ def test_hung_successor_keeps_no_crashed_tor_dead(make_fabric: MakeFabric) -> No
         os.kill(pid, signal.SIGKILL)
         assert process.wait(30) == 3
     assert_delivery(fabric.connect_host(0), fabric.connect_host(1))
+
+
+def test_rollback_keeps_a_new_switch_that_is_the_last_path(make_fabric: MakeFabric) -> None:
+    fabric, suvi = start_installed_graph(make_fabric(), **THREE_RACKS)
+    pid_file = delay_successor(suvi)
+    links = [*THREE_RACKS["links"], *(f"tor-{rack}:agg-2" for rack in range(3))]
+    with spawn_apply(fabric, switches=THREE_RACKS["switches"] | {"agg-2": 0},
+                     links=links) as process:
+        read_pid(pid_file)
+        for name in ("agg-0", "agg-1"):
+            fabric.run("fault", "kill", name)
+        wait_until(lambda: fabric.get_link("agg-2", "tor-1")["up"])
+        process.terminate()
+        assert "last working path" in process.stdout.read()
+    assert_delivery(fabric.connect_host(1), fabric.connect_host(2))

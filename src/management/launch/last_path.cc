@@ -176,6 +176,8 @@ std::optional<std::string> FindDependentRacks(Transaction& transaction, const Fa
          topology.switches[(*dependent_racks)[1]].name;
 }
 
+bool CanCheckPaths(const Fabric& fabric) { return ReadConditions(fabric).has_value(); }
+
 void EraseUnreachableSwitches(const Fabric& fabric, SwitchId id, std::vector<SwitchId>& neighbors) {
   const auto switches = ReadConditions(fabric);
   if (!switches) return;

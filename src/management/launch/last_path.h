@@ -29,6 +29,9 @@ Duration GetPathCheckInterval(const Settings& settings);
 std::optional<std::string> FindDependentRacks(Transaction& transaction, const Fabric& fabric,
                                               const Withdrawal& withdrawal);
 
+// Whether the state of all switches is known.
+bool CanCheckPaths(const Fabric& fabric);
+
 // Removes the remote switches from `neighbors` that no working links join to the local switch `id`,
 // as after their machine has failed. Removes none if no local switch answers.
 void EraseUnreachableSwitches(const Fabric& fabric, SwitchId id, std::vector<SwitchId>& neighbors);

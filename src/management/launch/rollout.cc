@@ -174,7 +174,11 @@ void Rollout::Run(const ProgressHandler& on_progress) {
       RemoveListedTap(transaction_, *config, host);
   }
   WaitForRemovedHosts();
-  if (undone_ == nullptr) DrainUnfinishedLinks();
+  if (undone_ == nullptr) {
+    DrainUnfinishedLinks();
+  } else if (CanCheckPaths(fabric())) {
+    RequireRemainingPaths(fabric());
+  }
   const std::vector<SwitchConfig> previous_configs = ListRunningConfigs(fabric());
   const bool moves_prefixes = LeaseSourcePermits(transaction_, previous_configs, target_.addresses);
   RemoveUnlistedSwitches(on_progress);
