@@ -91,6 +91,8 @@ void SwitchDriver::HandleRequest(const nlohmann::json& request, ControlConnectio
     const size_t kept_port_count = GetIndexField(request, "kept_port_count", hosts_.size());
     connection.Respond({{"obstacle", FindRemovalObstacle(kept_port_count)}});
   } else if (command == "stop") {
+    // The command may have rolled back while this process was paused.
+    if (connection.IsAbandoned()) return connection.Close();
     const std::string obstacle = FindRemovalObstacle(0);
     if (!obstacle.empty()) throw OperationError(obstacle);
     connection.Respond(nlohmann::json::object());

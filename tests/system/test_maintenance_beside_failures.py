@@ -164,3 +164,14 @@ def test_rollback_keeps_a_new_switch_that_is_the_last_path(make_fabric: MakeFabr
         process.terminate()
         assert "last working path" in process.stdout.read()
     assert_delivery(fabric.connect_host(1), fabric.connect_host(2))
+
+
+def test_abandoned_stop_request_ends_no_tor(make_fabric: MakeFabric) -> None:
+    fabric = start_graph(make_fabric())
+    fabric.run("fault", "pause", "tor-0")
+    with socket.socket(socket.AF_UNIX) as client:
+        client.connect(fabric.query("status")["directory"] + "/c0.sock")
+        client.sendall(b'{"command": "stop"}\n')
+    fabric.run("fault", "resume", "tor-0")
+    for _ in range(2):
+        fabric.run("show", "routes", "tor-0")

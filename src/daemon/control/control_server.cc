@@ -31,6 +31,11 @@ void ControlConnection::Respond(const nlohmann::json& response) {
   state_ = State::kResponding;
 }
 
+bool ControlConnection::IsAbandoned() const {
+  pollfd request{.fd = socket_.get()};
+  return poll(&request, 1, 0) > 0;
+}
+
 std::optional<std::string> ControlConnection::ReadRequest() {
   std::array<char, kMaxRequestSize> buffer;
   const ssize_t size = recv(socket_.get(), buffer.data(), buffer.size() - input_.size(), 0);

@@ -24,6 +24,8 @@ class ControlConnection {
   void StartCapture(CapturePoint point) { capture_point_ = point; }
   // For a request whose handler talks to the client itself, and then calls Close.
   [[nodiscard]] const FileDescriptor& socket() const { return socket_; }
+  // Whether the client has closed its socket, as it does after its timeout.
+  [[nodiscard]] bool IsAbandoned() const;
   void Close() { state_ = State::kClosed; }
 
  private:
