@@ -66,9 +66,9 @@ def test_both_owners_may_send_from_a_prefix_while_it_moves(make_fabric: MakeFabr
         for sender, receiver in (hosts, hosts[::-1]):
             for sender.ip in ("10.2.0.1", "10.1.0.1", sender.host["ip"]):
                 sender.send_udp(receiver.host["ip"], sender.ip.encode())
-        sources = [host.receive_udp() for host in hosts]
+        sources = [{host.receive_udp(), host.receive_udp()} for host in hosts]
         pid_path.unlink()
-    assert sources == [b"10.1.0.1"] * 2
+    assert sources == [{b"10.1.0.1", host.ip.encode()} for host in hosts[::-1]]
     hosts[1].ip = "10.1.0.1"
     hosts[1].send_udp(hosts[0].ip, b"after the move")
     wait_until(lambda: fabric.get_totals()["refused"]["invalid_source"] == 3)
