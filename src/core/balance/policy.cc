@@ -91,6 +91,22 @@ std::unique_ptr<Policy> CreatePolicy(SwitchContext& context, const RouteTable& r
   return std::make_unique<SuviPolicy>(context, routes, links);
 }
 
+PortIndex DrawHopByCapacity(Random& random, const RouteTable& routes, RackId rack,
+                            PortSet candidates) {
+  const double fraction = random.DrawFraction();
+  if (!candidates.has_several()) return candidates.front();
+  std::array<double, kMaxLinksPerSwitch> cumulative_bps;
+  double total_bps = 0;
+  for (const PortIndex port : candidates) {
+    total_bps += routes.GetPathCapacity(rack, port);
+    cumulative_bps[port] = total_bps;
+  }
+  for (const PortIndex port : candidates) {
+    if (fraction * total_bps < cumulative_bps[port]) return port;
+  }
+  return candidates.front();
+}
+
 PortIndex HashToHop(SwitchId switch_id, uint32_t flow_hash, PortSet candidates) {
   PortIndex best = 0;
   uint64_t best_weight = 0;

@@ -55,4 +55,8 @@ inline PortIndex DrawHop(Random& random, PortSet candidates) {
   return candidates.GetNth(random.DrawBelow(candidates.size()));
 }
 
+// Draws each of `candidates` in proportion to the capacity of its paths to `rack`.
+PortIndex DrawHopByCapacity(Random& random, const RouteTable& routes, RackId rack,
+                            PortSet candidates);
+
 }  // namespace suvi

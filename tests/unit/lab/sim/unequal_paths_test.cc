@@ -26,24 +26,26 @@ uint64_t CountBalanceViolations(TestFabric& fabric, const FlowTable& flows,
   return verdict.violations.count;
 }
 
-TEST(KnownIssueTest, SlowHopsAreBalancedAmongThemselves) {
-  SteadyFabric fabric(BuildTestGraph(R"(
+TEST(UnequalPathsTest, SlowHopsAreBalancedAmongThemselves) {
+  for (const double load : {0.5, 0.55, 0.6, 0.65}) {
+    SteadyFabric fabric(BuildTestGraph(R"(
 switches: [{name: a, hosts: 2}, {name: b, hosts: 3}, {name: c, hosts: 1}, {name: m0}, {name: m1},
            {name: m2}]
 links: ["a:m0", {link: "a:m1", delay: 800us}, {link: "a:m2", delay: 800us}, "m0:b", "m1:b", "m2:b",
         "c:m1"])"),
-                      {{0, 2, 0.6}, {1, 3, 0.6}, {5, 4, 0.75}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(IsBalanced(fabric, {"m0:b", "m1:b", "m2:b"})), "unbalanced");
+                        {{0, 2, load}, {1, 3, load}, {5, 4, 0.75}});
+    EXPECT_TRUE(IsBalanced(fabric, {"m0:b", "m1:b", "m2:b"})) << load;
+  }
 }
 
-TEST(KnownIssueTest, SlowHopRelievesADegradedFastHop) {
+TEST(UnequalPathsTest, SlowHopRelievesADegradedFastHop) {
   SteadyFabric fabric(BuildTestGraph(R"(
 switches: [{name: a, hosts: 2}, {name: b, hosts: 2}, {name: m0}, {name: m1}]
 links: ["a:m0", {link: "a:m1", delay: 800us}, "m0:b", "m1:b"])"),
                       {{0, 2, 0.58}, {1, 3, 0.58}});
   fabric.Inject("set-loss", "a:m0", "5%");
   fabric.RunFor(100 * kProbePeriod);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(IsBalanced(fabric, {"a:m0", "a:m1"})), "unbalanced");
+  EXPECT_TRUE(IsBalanced(fabric, {"a:m0", "a:m1"}));
 }
 
 TEST(KnownIssueTest, DetoursAreBalancedBeyondTheirFirstHop) {
@@ -55,7 +57,7 @@ links: ["a:b", "a:m", "m:c", "m:d", "c:b", "d:b"])"),
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(IsBalanced(fabric, {"c:b", "d:b"})), "unbalanced");
 }
 
-TEST(KnownIssueTest, DegradedLinkCarriesWhatItsDetourCannot) {
+TEST(UnequalPathsTest, DegradedLinkCarriesWhatItsDetourCannot) {
   SteadyFabric fabric(BuildTestGraph(R"(
 switches: [{name: a, hosts: 1}, {name: b, hosts: 1}, {name: c}]
 links: ["a:b", {link: "a:c", rate: 10Mbit}, {link: "c:b", rate: 10Mbit}])"),
@@ -66,11 +68,34 @@ links: ["a:b", {link: "a:c", rate: 10Mbit}, {link: "c:b", rate: 10Mbit}])"),
   const Counter& delivered = fabric.GetCounters("b").delivered;
   const uint64_t old_count = delivered.Get();
   fabric.RunFor(300ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(delivered.Get() - old_count, offered_count * 3 / 4),
-                          "offered_count");
+  EXPECT_GT(delivered.Get() - old_count, offered_count * 3 / 4);
 }
 
-TEST(KnownIssueTest, AcknowledgmentsDoNotFillASlowUplink) {
+// Degrades a:b, and returns the fraction of its rate that a flow on the detour's last link keeps.
+double MeasureBystanderFraction(std::string_view action, std::string_view value) {
+  SteadyFabric fabric(BuildTestGraph(R"(
+switches: [{name: a, hosts: 1}, {name: b, hosts: 2}, {name: c, hosts: 1}]
+links: ["a:b", "a:c", "c:b"])"),
+                      {{0, 1, 0.7}, {3, 2, 0.75}});
+  const uint64_t offered_count = fabric.CountPackets("c:b", 300ms);
+  fabric.Inject(action, "a:b", value);
+  fabric.RunFor(200ms);
+  const Counter& confirmed = fabric.GetCounters("c").confirmed;
+  const uint64_t old_count = confirmed.Get();
+  fabric.RunFor(300ms);
+  return static_cast<double>(confirmed.Get() - old_count) / static_cast<double>(offered_count);
+}
+
+TEST(UnequalPathsTest, DetourAroundALinkWithLossDoesNotDisplaceAnotherFlow) {
+  EXPECT_GT(MeasureBystanderFraction("set-loss", "5%"), 0.9);
+}
+
+TEST(KnownIssueTest, DetourAroundALinkWithALongDelayDoesNotDisplaceAnotherFlow) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(MeasureBystanderFraction("set-delay", "5ms"), 0.9),
+                          "MeasureBystanderFraction");
+}
+
+TEST(UnequalPathsTest, AcknowledgmentsDoNotFillASlowUplink) {
   std::vector<SteadyFlow> flows;
   for (HostIndex host = 0; host < 16; ++host) flows.push_back({host, 16 + host, 0.035});
   SteadyFabric fabric(BuildTestGraph(R"(
@@ -81,7 +106,7 @@ links: ["a:m0", "a:m1", "m0:b", "m1:b"])",
   fabric.Inject("set-rate", "b:m0", "300kbit");
   fabric.RunFor(1s);
   const double utilization = fabric.MeasureLoads({"b:m0"}, 1s)[0] * kLinkBps / 300e3;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(utilization, 0.9), "utilization");
+  EXPECT_LT(utilization, 0.9);
 }
 
 TEST(KnownIssueTest, UndrainedSwitchGetsNoMoreThanItsShare) {
