@@ -10,6 +10,7 @@ namespace {
 
 // An ingress ToR has this long, and the excess delay, to learn of a death or a repair.
 constexpr int kNewsPeriods = 50;
+constexpr Duration kMaxArpWait = std::chrono::milliseconds(200);
 
 bool IsCrash(const Fault& fault) { return fault.action <= FaultAction::kWipe; }
 
@@ -276,6 +277,20 @@ std::vector<Excuse> OutageHistory::ListTimeoutExcuses(RackId source, HostIndex d
   return excuses;
 }
 
+Duration OutageHistory::GetFirstWriteDelay(Interval connection,
+                                           const Intervals& interruptions) const {
+  // The ingress ToR asks for a report, and the egress ToR awaits an ARP reply that no host sends.
+  Duration delay = GetRecoveryTime(connection.begin) - connection.begin +
+                   kNewsPeriods * fabric_.probe_period() +
+                   std::min(kMaxArpWait, topology_.settings.hold_timeout / 2);
+  for (const Interval& interruption : interruptions) {
+    delay += std::max(std::min(GetRecoveryTime(interruption.end), connection.end) -
+                          std::max(interruption.begin, connection.begin),
+                      Duration::zero());
+  }
+  return delay;
+}
+
 std::vector<Excuse> OutageHistory::ListAbsenceExcuses(HostIndex destination,
                                                       std::span<const TimePoint> receipt_times,
                                                       const Intervals& interruptions) const {
@@ -286,10 +301,12 @@ std::vector<Excuse> OutageHistory::ListAbsenceExcuses(HostIndex destination,
     const auto is_in_gap = [&](TimePoint time) {
       return absence->end <= time - time_zero_ && time - time_zero_ <= outage.begin;
     };
-    if (!absence || std::ranges::any_of(receipt_times, is_in_gap) ||
-        outage.begin >
-            GetNewsTime(absence->end + kNewsPeriods * fabric_.probe_period(), interruptions)) {
+    if (!absence || std::ranges::any_of(receipt_times, is_in_gap)) {
       absence = outage;
+    } else if (const Duration delay =
+                   GetFirstWriteDelay({absence->end, outage.begin}, interruptions);
+               outage.begin - absence->end > delay) {
+      absence->begin = outage.begin - delay;
     }
     absence->end = outage.end;
     if (absence->end - absence->begin < hold_timeout) continue;
@@ -303,7 +320,8 @@ std::vector<Excuse> OutageHistory::ListExcuses(RackId source, HostIndex destinat
                                                std::span<const TimePoint> receipt_times) const {
   const RackId rack = GetHostLocation(topology_, destination).rack;
   const Intervals interruptions =
-      ListPartitions(source, rack, &OutageHistory::ListLinkInterruptions);
+      rack == source ? ListSwitchOutages(rack)
+                     : ListPartitions(source, rack, &OutageHistory::ListLinkInterruptions);
   Intervals disconnections;
   for (const HostOutage& outage : scenario_.outages) {
     if (outage.host != destination || !outage.is_disconnected) continue;

@@ -65,6 +65,9 @@ class OutageHistory {
   [[nodiscard]] Duration GetRecoveryTime(Duration time) const;
   // The same for news that must wait for a long enough gap between the sorted `interruptions`.
   [[nodiscard]] Duration GetNewsTime(Duration time, const Intervals& interruptions) const;
+  // Returns how long the first packet for a host that has just returned can take in `connection`.
+  [[nodiscard]] Duration GetFirstWriteDelay(Interval connection,
+                                            const Intervals& interruptions) const;
   // The gaps of over `min_duration` between the times `field` of arrivals at either end.
   [[nodiscard]] Intervals ListGaps(size_t link, TimePoint Arrival::*field,
                                    Duration min_duration) const;
