@@ -77,7 +77,7 @@ class GenerateCommand : public Command {
     ChoosePlacement();
     Topology topology = BuildTopology();
     if (!IsOnLoopback(topology) && file_.key_file.empty()) file_.key_file = kDefaultKeyFile;
-    if (cores_per_machine_ || (ListMachines(topology).size() > 1 && !IsOnLoopback(topology))) {
+    if (cores_per_machine_ || ListMachines(topology).size() > 1) {
       file_.settings = topology.settings =
           ResolveIntervals(topology, cores_per_machine_.value_or(kAssumedCoresPerMachine));
     }

@@ -228,8 +228,8 @@ Settings ResolveIntervals(const Topology& topology, double cores_per_machine) {
 }
 
 Settings ResolveSettings(const Topology& topology, double core_count) {
-  Settings settings =
-      ResolveIntervals(topology, IsDistributed(topology) ? kAssumedCoresPerMachine : core_count);
+  Settings settings = ResolveIntervals(
+      topology, ListMachines(topology).size() > 1 ? kAssumedCoresPerMachine : core_count);
   if (!settings.underlay_mtu && IsOnLoopback(topology)) settings.underlay_mtu = kLoopbackMtu;
   return settings;
 }

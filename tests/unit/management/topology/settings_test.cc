@@ -62,5 +62,12 @@ TEST(SettingsTest, MachinesWithDifferentCoreCountsResolveAlike) {
             FormatSettings(ResolveSettings(topology, 64)));
 }
 
+TEST(SettingsTest, LoopbackMachinesWithDifferentCoreCountsResolveAlike) {
+  Topology topology = BuildClos(GetPreset("small"));
+  PlaceSwitches(topology, std::array<Ipv4Address, 2>{0x7f000001, 0x7f000002});
+  EXPECT_EQ(FormatSettings(ResolveSettings(topology, 1)),
+            FormatSettings(ResolveSettings(topology, 2)));
+}
+
 }  // namespace
 }  // namespace suvi
