@@ -94,8 +94,13 @@ void CheckReasons(const Evidence& evidence, OutageLog& outages, Violations& viol
   const uint64_t refused_count =
       fabric.totals.refused.GetTotal() - fabric.totals.refused[RefusalReason::kInputLost].Get();
   Require(refused_count == 0, violations, "the ToRs refused {} frames", refused_count);
+  std::string tor_names;
+  for (const RackId rack : fabric.custody_racks) {
+    tor_names += (tor_names.empty() ? ", at " : ", ") + topology.switches[rack].name;
+  }
   Require(fabric.totals.final_in_custody == 0, violations,
-          "{} packets are still in custody after draining", fabric.totals.final_in_custody);
+          "{} packets are still in custody after draining{}", fabric.totals.final_in_custody,
+          tor_names);
 }
 
 // Only a crash, a failed port or a pause that outlasts the run leaves frames unread, and only those

@@ -143,6 +143,7 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
     if (id < evidence.accepted_packets.size()) {
       evidence.accepted_packets[id] = totals.accepted;
       evidence.delivered_packets[id] = totals.delivered;
+      if (totals.final_in_custody != 0) evidence.custody_racks.push_back(id);
     }
     if (totals.refused[RefusalReason::kInputLost].Get() > 0)
       evidence.input_loss_racks.push_back(id);

@@ -121,6 +121,7 @@ void MergeFabric(FabricEvidence& fabric, FabricEvidence other) {
   fabric.totals.Merge(other.totals);
   Append(fabric.losses, other.losses);
   Append(fabric.input_loss_racks, other.input_loss_racks);
+  Append(fabric.custody_racks, other.custody_racks);
   fabric.underlay_delay = std::max(fabric.underlay_delay, other.underlay_delay);
   fabric.underlay_loss_fraction =
       std::max(fabric.underlay_loss_fraction, other.underlay_loss_fraction);

@@ -301,6 +301,8 @@ struct FabricEvidence {
   std::vector<LossRecord> losses;
   // Those whose ToR has refused frames as input_lost.
   std::vector<RackId> input_loss_racks;
+  // Those whose running ToR holds packets at the end.
+  std::vector<RackId> custody_racks;
   // SwitchTotals::accepted and SwitchTotals::delivered by RackId.
   std::vector<uint64_t> accepted_packets;
   std::vector<uint64_t> delivered_packets;

@@ -57,7 +57,7 @@ SUVI_FIELDS(FabricEvidence, duration, active_duration, switches, faults, unplann
             fallback_comparison_count, longest_restart_fallback, fallback_violations, link_load,
             hot_windows, totals, link_delays, remote_silences, underlay_delay,
             underlay_loss_fraction, accepted_packets, losses, input_loss_racks, lossy_intervals,
-            machines, delivered_packets, arrival_logs)
+            machines, delivered_packets, arrival_logs, custody_racks)
 SUVI_FIELDS(PacketTotals, sent, received, reordered, duplicated, corrupted, foreign)
 SUVI_FIELDS(PairLoad, source, destination, first_bin, offered_bytes)
 SUVI_FIELDS(FlowLoss, flow, source, destination, packet_count, first_send, last_send, end,
@@ -223,6 +223,7 @@ bool IsConsistent(const Evidence& evidence) {
          are_below(fabric.failovers, &FailoverRecord::wire, wire_count) &&
          are_below(fabric.failovers, &FailoverRecord::rack, rack_count) &&
          are_below(fabric.losses, &LossRecord::rack, rack_count) &&
+         are_below(fabric.custody_racks, std::identity(), rack_count) &&
          are_below(fabric.input_loss_racks, std::identity(), rack_count) &&
          std::ranges::all_of(evidence.hosts.notified_racks,
                              [&](const std::vector<RackId>& racks) {

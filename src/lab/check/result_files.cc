@@ -89,7 +89,8 @@ void WriteFile(const std::filesystem::path& path, const std::function<void(std::
   }
 }
 
-void ReadFlows(const std::filesystem::path& path, RunResult& result) {
+// Returns whether fct_s and status agree with the columns that they are derived from.
+bool ReadFlows(const std::filesystem::path& path, RunResult& result) {
   enum Column : uint8_t {
     kId,
     kSource,
@@ -100,7 +101,9 @@ void ReadFlows(const std::filesystem::path& path, RunResult& result) {
     kStart,
     kFinish,
     kFirstSend,
-    kLastSend
+    kLastSend,
+    kCompletionTime,
+    kStatus
   };
   constexpr auto kColumns = std::to_array<CsvColumn>({{"flow_id", true},
                                                       {"src_host", true},
@@ -111,8 +114,11 @@ void ReadFlows(const std::filesystem::path& path, RunResult& result) {
                                                       {"start_s"},
                                                       {"finish_s"},
                                                       {"first_send_s"},
-                                                      {"last_send_s"}});
+                                                      {"last_send_s"},
+                                                      {"fct_s"},
+                                                      {"status"}});
   const size_t last_host = result.evidence.topology.addresses.host_count() - 1;
+  bool is_consistent = true;
   ParseCsv(ReadTextFile(path, SIZE_MAX), path.string(), kColumns, [&](const CsvRow& row) {
     const auto get_time = [&](Column column) {
       return row.HasValue(column) ? row.GetDuration(column) : kNoTime;
@@ -126,7 +132,12 @@ void ReadFlows(const std::filesystem::path& path, RunResult& result) {
                             get_time(kIdeal), get_time(kFirstSend), get_time(kLastSend),
                             get_host(kSource), get_host(kDestination)});
     result.flow_ids.append(row.GetText(kId)).push_back('\0');
+    const FlowResult& flow = result.flows.back();
+    is_consistent &=
+        get_time(kCompletionTime) == (flow.is_completed() ? flow.GetCompletionTime() : kNoTime) &&
+        (row.GetText(kStatus) == "completed") == flow.is_completed();
   });
+  return is_consistent;
 }
 
 // Evidence without a digest leaves the mean completion time in summary.json to compare with.
@@ -221,7 +232,7 @@ RunResult ReadRunResult(const std::filesystem::path& directory) {
     throw InputError(fmt::format("{}: {}", path.string(), error.what()));
   }
   const std::filesystem::path flow_path = FindResultFile(directory, kFlowsFileName);
-  ReadFlows(flow_path, result);
+  const bool is_consistent = ReadFlows(flow_path, result);
   if (const uint64_t count = result.evidence.hosts.flow_count;
       count != 0 && count != result.flows.size()) {
     throw InputError(
@@ -230,7 +241,7 @@ RunResult ReadRunResult(const std::filesystem::path& directory) {
                     flow_path.string(), result.flows.size(), count));
   }
   result.Evaluate();
-  if (!AreFlowsOfRun(result, directory)) {
+  if (!is_consistent || !AreFlowsOfRun(result, directory)) {
     throw InputError(fmt::format(
         "{} does not match the other files of {}; it was edited or belongs to another run",
         flow_path.string(), directory.string()));

@@ -63,7 +63,7 @@ void AddCompletionRows(const Json& summary, std::vector<SummaryRow>& rows) {
     bound_sum_s += job["lower_bound_s"].get<double>();
   }
   rows.push_back({"Longest job", "-"});
-  rows.push_back({"Job time / lower bound", "-"});
+  rows.push_back({"All jobs: time / bound", "-"});
   if (incomplete_count > 0) {
     // A job's other flows may have completed on the machines that are missing.
     if (!summary["missing_machines"].empty()) return;
@@ -124,9 +124,9 @@ void AddWorstNotes(const RankedNotes& ranked, std::vector<std::string>& notes) {
 
 std::string DescribeCpuLimit(const std::string& address, const Json& lateness) {
   return fmt::format(
-      "CPU-limited: machine {} set the pace, not the link rates. Its switches ran late for {} of "
-      "the time (the worst one for {}), and its hosts by {} at p99. Use lower rates or a longer "
-      "batch_interval",
+      "CPU-limited: machine {} set the pace of its flows, except those that full links held back. "
+      "Its switches ran late for {} of the time (the worst one for {}), and its hosts by {} at "
+      "p99. It needs more cores, less traffic or a longer batch_interval",
       address, FormatShare(lateness["mean_late_share"]), FormatShare(lateness["max_late_share"]),
       FormatSeconds(lateness["hosts_s"]["p99"]));
 }

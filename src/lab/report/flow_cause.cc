@@ -21,6 +21,10 @@ constexpr double kMaxSlowdownOfSize = 1.1;
 constexpr double kSaturatedUtilization = 0.85;
 // The share of a flow's delay that a cause must be able to explain.
 constexpr double kMinExplainedShare = 0.5;
+// A link that was not saturated sends an outage's backlog within this multiple of its length.
+constexpr double kMaxBacklogRatio = kSaturatedUtilization / (1 - kSaturatedUtilization);
+// The number of times at which the end of a backlog is tested.
+constexpr int kBacklogStepCount = 8;
 
 // The wires on the shortest paths of the intact fabric between two racks.
 std::vector<WireIndex> ListPathWires(const Topology& topology, RackId source, RackId destination) {
@@ -69,26 +73,35 @@ class FlowAnalysis {
     for (const Incident& incident : incidents) {
       const bool is_harmful =
           incident.kind == IncidentKind::kFailure || incident.kind == IncidentKind::kUnplannedPause;
-      if (is_harmful && GetOverlap(incident.begin, GetRecoveryTime(incident)) > Duration::zero() &&
-          IsOnPath(incident)) {
+      if (!is_harmful || incident.begin >= life_.end || !IsOnPath(incident)) continue;
+      path_incidents_.push_back(&incident);
+      if (GetOverlap(incident.begin, GetRecoveryTime(incident)) > Duration::zero()) {
         incidents_.push_back(&incident);
       }
     }
   }
 
   [[nodiscard]] FlowCause ExplainIncompleteFlow() const {
-    const Candidate outage = FindOutage(topology_.settings.hold_timeout);
-    if (outage.delay > Duration::zero()) return outage.cause;
-    return {CauseKind::kUnknown, "no fault separated its racks"};
+    // The first loss decides the outcome, and the flow's life lasts to the end of the run.
+    for (const Incident* incident : incidents_) {
+      if (CanLosePackets(*incident)) return DescribeIncident(*incident);
+    }
+    const Candidate lossy_link = FindLossyLastPath();
+    if (lossy_link.delay > Duration::zero()) return lossy_link.cause;
+    return {CauseKind::kUnknown, "no logged fault on its shortest paths explains a loss"};
   }
 
   [[nodiscard]] FlowCause ExplainSlowFlow(bool is_underlay_limited) const {
     const Duration delay = flow_.GetCompletionTime() - flow_.ideal_time;
     const Duration min_delay = FromSeconds(kMinExplainedShare * ToSeconds(delay));
+    // If every path ran at its link rate, more CPU time would have gained nothing.
+    const bool is_link_limited = AreAllPathsFull(life_);
     // From the causes that certainly delayed the flow to those that only may have.
     for (const Candidate& candidate :
-         {FindOutage(min_delay), FindHostLink(kSaturatedUtilization), FindStarvedMachine(scope_),
-          FindLostCapacity(), FindFabricLink(), FindHostLink(0), FindTransitFault(),
+         {FindOutage(min_delay), FindHostLink(kSaturatedUtilization),
+          is_link_limited ? Candidate() : FindStarvedMachine(scope_), FindLossyLastPath(),
+          FindLostCapacity(), FindSlowedLink(/*is_reverse=*/false), FindFabricLink(),
+          FindSlowedLink(/*is_reverse=*/true), FindHostLink(0), FindTransitFault(),
           FindUnderlayPair(scope_, is_underlay_limited), FindStall(scope_)}) {
       if (candidate.delay >= min_delay) return candidate.cause;
     }
@@ -128,7 +141,7 @@ class FlowAnalysis {
 
   [[nodiscard]] FabricState GetState(Duration time) const {
     FabricState state(topology_);
-    for (const Incident* incident : incidents_) {
+    for (const Incident* incident : path_incidents_) {
       if (incident->begin <= time && time < incident->end) state.Apply(incident->fault);
     }
     return state;
@@ -152,23 +165,135 @@ class FlowAnalysis {
             text + ", on machine " + FormatIpv4Address(GetMachine(topology_, incident.target))};
   }
 
-  // Finds the longest incident that stopped one of the flow's ToRs, or took its last shortest path
-  // for `min_delay`.
+  // Returns until when `incident` stopped one of the flow's ToRs, or left it no shortest path.
+  [[nodiscard]] std::optional<Duration> FindOutageEnd(const Incident& incident) const {
+    if (IsAtOwnTor(incident)) return incident.end;
+    if (HasPath(GetState(incident.begin))) return std::nullopt;
+    // The outage lasts until the first repair that restores a path.
+    Duration end = incident.end;
+    for (const Incident* other : path_incidents_) {
+      if (other->end > incident.begin && other->end < end && HasPath(GetState(other->end))) {
+        end = other->end;
+      }
+    }
+    return end;
+  }
+
+  [[nodiscard]] bool CanLosePackets(const Incident& incident) const {
+    // A crash of the source's ToR closes the host's port, with the frames that it has not read.
+    if (incident.is_crash && incident.target == scope_.source_rack) return true;
+    if (incident.has_lost_state && IsAtOwnTor(incident)) return true;
+    const auto is_long = [&](Duration end) {
+      return end >= life_.end ||
+             end + failover_time_ - incident.begin >= evidence_.GetHoldTimeout(scope_.source_rack);
+    };
+    if (!is_long(incident.end)) return false;
+    const std::optional<Duration> end = FindOutageEnd(incident);
+    return end && is_long(*end);
+  }
+
+  // Of the bytes that the flows of `is_on_link` moved in `interval`, returns the share of those
+  // that started from `time` on.
+  template <typename Predicate>
+  [[nodiscard]] double ComputeNewShare(Duration time, Interval interval,
+                                       Predicate is_on_link) const {
+    double new_bytes = 0;
+    double total_bytes = 0;
+    for (const FlowResult& other : result_.flows) {
+      if (!other.is_completed() || !is_on_link(other)) continue;
+      const double bytes =
+          CountFrameBytes(other) *
+          GetOverlapShare({std::clamp(time, other.start, other.finish), other.finish}, interval);
+      total_bytes += bytes;
+      if (other.start >= time) new_bytes += bytes;
+    }
+    return total_bytes > 0 ? new_bytes / total_bytes : 1;
+  }
+
+  // Looks for a link of the flow's hosts, or a set of all its paths, that was full in `after` only
+  // with the traffic that `outage` held back. Returns the share of newer flows in its load. Both
+  // directions of a host's link count, since acknowledgments and the notice travel back.
+  [[nodiscard]] std::optional<double> FindBacklog(Interval outage, Interval after) const {
+    const Interval before{std::max(2 * outage.begin - outage.end, Duration::zero()), outage.begin};
+    if (before.end <= before.begin) return std::nullopt;
+    for (const HostLoad& load : evidence_.hosts.host_loads) {
+      if (load.host != flow_.source && load.host != flow_.destination) continue;
+      const Rate rate = GetHostLinkRate(topology_, load.host);
+      for (const bool is_source : {true, false}) {
+        const auto is_full = [&](Interval interval) {
+          return (is_source ? load.sent : load.received).SumBytes(interval.begin, interval.end) >=
+                 kSaturatedUtilization * rate.GetBytesIn(interval.end - interval.begin);
+        };
+        if (!is_full(after) || is_full(before)) continue;
+        const double share = ComputeNewShare(outage.end, after, [&](const FlowResult& other) {
+          return (is_source ? other.source : other.destination) == load.host;
+        });
+        if (share < kSaturatedUtilization) return share;
+      }
+    }
+    if (!AreAllPathsFull(after) || AreAllPathsFull(before)) return std::nullopt;
+    const std::vector<RackId> racks = ListHostRacks(topology_);
+    const double share = ComputeNewShare(outage.end, after, [&](const FlowResult& other) {
+      return racks[other.source] == scope_.source_rack ||
+             racks[other.destination] == scope_.destination_rack;
+    });
+    return share < kSaturatedUtilization ? std::optional(share) : std::nullopt;
+  }
+
+  // A flow that `outage` held back loses the time of the newer flows, which it would have preceded.
+  // A newer flow waits for as long as the backlog lasts.
+  [[nodiscard]] Duration ComputeBacklogDelay(Interval outage) const {
+    const Duration begin = std::max(life_.begin, outage.end + failover_time_);
+    const Duration max_end =
+        std::min(life_.end,
+                 outage.end + FromSeconds(kMaxBacklogRatio * ToSeconds(outage.end - outage.begin)));
+    for (int step = kBacklogStepCount; step > 0 && begin < max_end; --step) {
+      const Duration time = (max_end - begin) * step / kBacklogStepCount;
+      if (const std::optional<double> new_share = FindBacklog(outage, {begin, begin + time})) {
+        return life_.begin < outage.end ? FromSeconds(*new_share * ToSeconds(time)) : time;
+      }
+    }
+    return {};
+  }
+
+  // Finds the outage that, with its backlog, covers most of the flow's life.
   [[nodiscard]] Candidate FindOutage(Duration min_delay) const {
     Candidate longest;
-    for (const Incident* incident : incidents_) {
-      Duration delay = GetOverlap(incident->begin, GetRecoveryTime(*incident));
-      if (delay > longest.delay && !IsAtOwnTor(*incident)) {
-        if (delay < min_delay || HasPath(GetState(incident->begin))) continue;
-        // The outage lasts until the first repair that restores a path.
-        for (const Incident* other : incidents_) {
-          const Duration time = GetOverlap(incident->begin, GetRecoveryTime(*other));
-          if (other->end > incident->begin && time < delay && HasPath(GetState(other->end))) {
-            delay = time;
-          }
+    for (const Incident* incident : path_incidents_) {
+      const Duration begin = incident->begin;
+      const Duration max_length = std::min(incident->end, life_.end) - begin;
+      const Duration max_delay =
+          GetOverlap(begin, begin + failover_time_ +
+                                FromSeconds((1 + kMaxBacklogRatio) * ToSeconds(max_length)));
+      if (max_delay < min_delay || max_delay <= longest.delay) continue;
+      const std::optional<Duration> outage_end = FindOutageEnd(*incident);
+      if (!outage_end) continue;
+      const Duration end = std::min(*outage_end, life_.end);
+      KeepLonger(longest,
+                 {GetOverlap(begin, end + failover_time_) + ComputeBacklogDelay({begin, end}),
+                  DescribeIncident(*incident)});
+    }
+    return longest;
+  }
+
+  // Traffic cannot leave a link that loses too much to be usable while no better path exists.
+  [[nodiscard]] Candidate FindLossyLastPath() const {
+    Candidate longest;
+    for (const Incident* lossy : incidents_) {
+      if (lossy->fault.action != FaultAction::kSetLoss || lossy->severity < 1) continue;
+      const WireIndex lossy_wire =
+          2 * FindLink(topology_, lossy->target, lossy->fault.peer).value();
+      for (const Incident* other : incidents_) {
+        if (other->begin < lossy->begin || other->begin >= lossy->end) continue;
+        FabricState state = GetState(other->begin);
+        if (!state.IsAlive(lossy_wire) || !HasPath(state)) continue;
+        for (const WireIndex wire : scope_.wires) {
+          if (state.GetLink(wire).loss_fraction >= kMaxUsableLossFraction) state.CutLink(wire);
         }
+        if (HasPath(state)) continue;
+        KeepLonger(longest, {GetOverlap(other->begin, std::min(other->end, lossy->end)),
+                             DescribeIncident(*lossy, "; every shortest path left was lossy")});
       }
-      KeepLonger(longest, {delay, DescribeIncident(*incident)});
     }
     return longest;
   }
@@ -185,9 +310,11 @@ class FlowAnalysis {
       if (fault.action == FaultAction::kSetLoss) {
         delay = scope_.GetLossDelay(fault.value);
       } else if (fault.action == FaultAction::kSetDelay) {
-        delay = 2 * FromSeconds(fault.value);
+        const size_t link = FindLink(topology_, fault.target, fault.peer).value();
+        delay = 2 * (FromSeconds(fault.value) - topology_.links[link].delay);
       } else if (fault.action == FaultAction::kSetRate) {
-        delay = GetQueueDelay(Rate::FromBitsPerSecond(fault.value));
+        delay = FromSeconds(incident->severity *
+                            ToSeconds(GetQueueDelay(Rate::FromBitsPerSecond(fault.value))));
       }
       KeepLonger(longest, {delay, DescribeIncident(*incident)});
     }
@@ -240,22 +367,32 @@ class FlowAnalysis {
     return longest;
   }
 
-  [[nodiscard]] FullWires FindFullWires(Duration begin, Duration end) const {
+  [[nodiscard]] FullWires FindFullWires(Interval interval, std::span<const WireIndex> wires) const {
     const LinkLoad& load = evidence_.fabric.link_load;
     const Duration bin_width = load.bin_periods * evidence_.probe_period();
-    const int64_t first_bin = std::max(begin, life_.begin) / bin_width;
-    const int64_t bin_count =
-        std::max<int64_t>(std::min(end, life_.end) / bin_width - first_bin, 1);
+    const int64_t first_bin = interval.begin / bin_width;
+    const int64_t bin_count = std::max<int64_t>(interval.end / bin_width - first_bin, 1);
     const UsablePaths paths(evidence_, {},
                             {first_bin * bin_width, (first_bin + bin_count) * bin_width});
     FullWires full;
-    for (const WireIndex wire : scope_.wires) {
+    for (const WireIndex wire : wires) {
       const uint64_t bytes =
           load.SumBytes(wire, first_bin * load.bin_periods, bin_count * load.bin_periods);
       const double utilization = static_cast<double>(bytes) / paths.GetCapacity(wire);
       if (utilization >= kSaturatedUtilization) full[wire] = utilization;
     }
     return full;
+  }
+
+  [[nodiscard]] bool AreAllPathsFull(Interval interval) const {
+    const FullWires full = FindFullWires(interval, scope_.wires);
+    if (full.empty()) return false;
+    const FabricState state = GetState((interval.begin + interval.end) / 2);
+    return HasPath(state) && !HasPath(state, full);
+  }
+
+  [[nodiscard]] Interval ClipToLife(const Incident& incident) const {
+    return {std::max(incident.begin, life_.begin), std::min(incident.end, life_.end)};
   }
 
   [[nodiscard]] std::string DescribeBusiest(const FullWires& full) const {
@@ -287,10 +424,10 @@ class FlowAnalysis {
     Duration total{};
     for (const Incident* incident : incidents_) {
       if (incident->kind != IncidentKind::kFailure) continue;
-      FullWires full = FindFullWires(incident->begin, incident->end);
+      FullWires full = FindFullWires(ClipToLife(*incident), scope_.wires);
       std::erase_if(full, [&](const auto& entry) { return AffectsWire(*incident, entry.first); });
       if (full.empty()) continue;
-      const Duration delay = FromSeconds(ComputePathShare(*incident) *
+      const Duration delay = FromSeconds(incident->severity * ComputePathShare(*incident) *
                                          ToSeconds(GetOverlap(incident->begin, incident->end)));
       total += delay;
       KeepLonger(longest, {delay, DescribeIncident(*incident, "; " + DescribeBusiest(full))});
@@ -298,21 +435,47 @@ class FlowAnalysis {
     return {total, longest.cause};
   }
 
+  [[nodiscard]] bool CanAvoid(const FullWires& full) const {
+    return topology_.settings.policy == PolicyKind::kSuvi && HasPath(GetState(life_.end), full);
+  }
+
+  // Under ecmp a flow has one path, so a slowed link on it carries all of its bytes at that time.
+  [[nodiscard]] bool CanHaveCrossed(const Incident& slowed) const {
+    if (topology_.settings.policy != PolicyKind::kEcmp) return true;
+    const Duration time = GetOverlap(slowed.begin, slowed.end);
+    const Rate host_rate = GetHostLinkRate(topology_, flow_.source);
+    return Rate::FromBitsPerSecond(slowed.fault.value).GetBytesIn(time) +
+               host_rate.GetBytesIn(flow_.GetCompletionTime() - time) >=
+           static_cast<double>(flow_.size_bytes);
+  }
+
+  // A slowed link that is full delays the flow's data in one direction, and its acknowledgments in
+  // the other.
+  [[nodiscard]] Candidate FindSlowedLink(bool is_reverse) const {
+    Candidate longest;
+    for (const Incident* incident : incidents_) {
+      if (incident->fault.action != FaultAction::kSetRate) continue;
+      const WireIndex wire = *std::ranges::find_if(
+          scope_.wires, [&](WireIndex other) { return AffectsWire(*incident, other); });
+      if (!is_reverse && !CanHaveCrossed(*incident)) continue;
+      const WireIndex tested_wire = is_reverse ? wire ^ 1 : wire;
+      const FullWires full = FindFullWires(ClipToLife(*incident), {&tested_wire, 1});
+      if (full.empty()) continue;
+      FullWires avoided = FindFullWires(life_, scope_.wires);
+      avoided.try_emplace(wire);
+      Duration time = GetOverlap(incident->begin, incident->end);
+      if (CanAvoid(avoided)) time = std::min(time, evidence_.probe_period());
+      KeepLonger(longest, {FromSeconds(incident->severity * ToSeconds(time)),
+                           DescribeIncident(*incident, "; " + DescribeBusiest(full))});
+    }
+    return longest;
+  }
+
   // A full link can hold the flow back for all its life, unless the policy moves it to a free path.
   [[nodiscard]] Candidate FindFabricLink() const {
-    const FullWires full = FindFullWires(life_.begin, life_.end);
+    const FullWires full = FindFullWires(life_, scope_.wires);
     if (full.empty()) return {};
-    const bool can_move =
-        topology_.settings.policy == PolicyKind::kSuvi && HasPath(GetState(life_.end), full);
-    const Duration delay = can_move ? evidence_.probe_period() : flow_.GetCompletionTime();
-    for (const Incident* incident : incidents_) {
-      for (const auto& entry : full) {
-        if (incident->fault.action == FaultAction::kSetRate &&
-            AffectsWire(*incident, entry.first)) {
-          return {delay, DescribeIncident(*incident, "; " + DescribeBusiest({entry}))};
-        }
-      }
-    }
+    const Duration delay = CanAvoid(full) ? evidence_.probe_period() : flow_.GetCompletionTime();
     return {delay, {CauseKind::kFabricLink, DescribeBusiest(full)}};
   }
 
@@ -323,7 +486,9 @@ class FlowAnalysis {
   Interval life_;
   Duration failover_time_;
   FlowScope scope_;
-  // The failures and unplanned pauses within `scope_` during `life_`.
+  // The failures and unplanned pauses within `scope_` that began before the end of `life_`.
+  std::vector<const Incident*> path_incidents_;
+  // Those of them that overlap `life_`.
   std::vector<const Incident*> incidents_;
 };
 

@@ -64,10 +64,13 @@ Json BuildDistributions(const std::vector<FlowResult>& flows) {
   return distributions;
 }
 
-// Returns the end of the time axis: shortly after the last flow and the last incident.
+// Returns the end of the time axis: shortly after the last flow, fault and drain.
 Duration FindAxisEnd(const RunResult& result, std::span<const Incident> incidents) {
   const FabricEvidence& fabric = result.evidence.fabric;
-  Duration end = incidents.empty() ? Duration::zero() : incidents.back().begin;
+  Duration end{};
+  for (const Incident& incident : incidents) {
+    if (incident.kind != IncidentKind::kUnplannedPause) end = incident.begin;
+  }
   for (const FlowResult& flow : result.flows) {
     end = std::max(end, flow.is_completed() ? flow.finish : fabric.active_duration);
   }

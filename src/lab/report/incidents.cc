@@ -70,6 +70,22 @@ Effect DescribeLinkFault(const Fault& fault, const LinkStatus& before,
   return {previous == nominal || is_worse_than(previous) ? kChange : kRepair, text};
 }
 
+// Returns Incident::severity of a failure of a link.
+double ComputeLinkSeverity(const Fault& fault, const LinkStatus& configured,
+                           const Settings& settings) {
+  if (fault.action == FaultAction::kSetRate) return 1 - fault.value / configured.rate_bps;
+  if (fault.action == FaultAction::kSetLoss) {
+    return std::min(fault.value / kMaxUsableLossFraction, 1.0);
+  }
+  if (fault.action != FaultAction::kSetDelay) return 1;
+  // A delay costs capacity only if the policy avoids the link for it.
+  if (settings.policy == PolicyKind::kEcmp) return 0;
+  const Duration hop_time =
+      configured.delay +
+      Rate::FromBitsPerSecond(configured.rate_bps).GetTransferTime(settings.host_mtu);
+  return std::min((fault.value - ToSeconds(configured.delay)) / ToSeconds(hop_time), 1.0);
+}
+
 // Equal for the faults that replace each other's effect.
 std::tuple<SwitchId, SwitchId, FaultAction> GetStateKey(const Fault& fault) {
   if (!fault.is_link_fault()) return {fault.target, fault.target, FaultAction::kKill};
@@ -90,11 +106,20 @@ void AddFaults(const Evidence& evidence, std::vector<Incident>& incidents) {
       const WireIndex wire = 2 * FindLink(topology, fault.target, fault.peer).value();
       effect = DescribeLinkFault(fault, state.GetLink(wire), configured.GetLink(wire));
       incident.peer = fault.peer;
+      incident.severity = ComputeLinkSeverity(fault, configured.GetLink(wire), topology.settings);
     }
+    const bool is_start = IsStart(fault.action) && !record.is_handover;
+    incident.is_crash = is_start || fault.action == FaultAction::kKill;
+    incident.has_lost_state = is_start && !record.has_kept_state;
     state.Apply(fault);
     if (effect.has_changed_state) {
       const auto entry = open_indexes.extract(GetStateKey(fault));
-      if (entry) incidents[entry.mapped()].end = record.end;
+      if (entry) {
+        Incident& previous = incidents[entry.mapped()];
+        previous.end = record.end;
+        previous.is_crash |= incident.is_crash;
+        previous.has_lost_state = incident.has_lost_state;
+      }
     }
     if (effect.kind == kFailure && !IsStart(fault.action)) {
       open_indexes[GetStateKey(fault)] = incidents.size();

@@ -25,6 +25,12 @@ struct Incident {
   std::string effect;
   // The logged fault, or a kPause for an unplanned pause. A drain has none.
   Fault fault;
+  // The share of its switch's or link's capacity that a failure can take away.
+  double severity = 1;
+  // It ended the switch's process without a handover.
+  bool is_crash = false;
+  // The switch's next process did not recover the packets of that one.
+  bool has_lost_state = false;
 };
 
 // In order of `begin`.

@@ -45,9 +45,10 @@ function drawDistribution(name) {
 function makeIncidentPlugin(run) {
   const drawIncidents = ({ctx, chartArea, scales}) => {
     ctx.save();
-    const isDense = run.incidents.length > MAX_INCIDENT_LINE_COUNT;
+    const incidents = listChartIncidents(run);
+    const isDense = incidents.length > MAX_INCIDENT_LINE_COUNT;
     ctx.setLineDash(isDense ? [] : [4, 3]);
-    for (const incident of run.incidents) {
+    for (const incident of incidents) {
       const x = scales.x.getPixelForValue(incident.at_s);
       ctx.strokeStyle = INCIDENT_COLORS[incident.kind];
       ctx.beginPath();

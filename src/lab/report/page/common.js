@@ -77,6 +77,11 @@ function addTooltip(element, describe) {
   };
 }
 
+// Unplanned pauses after the traffic lie beyond the time axis.
+function listChartIncidents(run) {
+  return run.incidents.filter((incident) => incident.at_s <= run.duration_s);
+}
+
 // Returns a line for each of the first incidents within `margin` seconds of `time`.
 function describeIncidents(run, time, margin) {
   return run.incidents.filter((incident) => Math.abs(incident.at_s - time) < margin).slice(0, 8)

@@ -51,7 +51,8 @@ function drawRows(block, run, tier, rows) {
   const toWidth = (seconds) => `${100 * seconds / longestDuration}%`;
   const canvas = drawCells(addElement(plot, "canvas"), rows.map((row) => row.cells));
   canvas.style.width = toWidth(canvas.width * tier.column_s);
-  for (const incident of run.incidents.length > MAX_INCIDENT_LINE_COUNT ? [] : run.incidents) {
+  const incidents = listChartIncidents(run);
+  for (const incident of incidents.length > MAX_INCIDENT_LINE_COUNT ? [] : incidents) {
     Object.assign(addElement(plot, "i").style,
                   {left: toWidth(incident.at_s), borderColor: INCIDENT_COLORS[incident.kind]});
   }
