@@ -176,7 +176,8 @@ void LinkConnection::ReportUnderlayMtu() {
 size_t LinkConnection::SendControlDatagrams(bool is_period_start) {
   size_t byte_count = 0;
   if (const std::optional<HelloNonces> nonces = session_.PollHello(is_period_start)) {
-    byte_count += SendHello(*nonces);
+    std::vector<uint8_t> hello = BuildHello(*nonces);
+    byte_count += SendDatagram(hello);
   }
   // Within one machine, only the kernel's refusal can stop a datagram that is too large.
   const bool may_query =
@@ -188,19 +189,37 @@ size_t LinkConnection::SendControlDatagrams(bool is_period_start) {
 }
 
 size_t LinkConnection::SendKeepalive(Duration stall) {
-  const auto stall_periods =
-      static_cast<uint16_t>(std::min<int64_t>(stall / context_.config.probe_period(), UINT16_MAX));
-  if (!session_.IsEstablished()) return SendHello(session_.GetHelloNonces(), stall_periods);
-  const bool was_deferrable = std::exchange(is_deferrable_, true);
-  const size_t byte_count = SendSizeMessage({.stall_periods = stall_periods}, 0);
-  is_deferrable_ = was_deferrable;
-  return byte_count;
+  std::vector<uint8_t> datagram =
+      BuildKeepalive(std::min<int64_t>(stall / context_.config.probe_period(), UINT16_MAX));
+  const iovec piece{datagram.data(), datagram.size()};
+  ports_.SendDatagrams(port_,
+                       {{&piece, 1}, datagram.size(), datagram.size(), /*is_deferrable=*/true});
+  return datagram.size();
 }
 
-size_t LinkConnection::SendHello(const HelloNonces& nonces, uint16_t stall_periods) {
+size_t LinkConnection::SendKeepaliveBurst(size_t max_count, double budget) {
+  std::vector<std::vector<uint8_t>> datagrams(max_count);
+  std::vector<iovec> pieces;
+  size_t size = 0;
+  for (std::vector<uint8_t>& datagram : datagrams) {
+    if (static_cast<double>(size) >= budget) break;
+    datagram = BuildKeepalive(/*stall_periods=*/0);
+    pieces.push_back({datagram.data(), datagram.size()});
+    size += datagram.size();
+  }
+  if (size > 0) ports_.SendDatagrams(port_, {pieces, size, pieces.front().iov_len});
+  return size;
+}
+
+std::vector<uint8_t> LinkConnection::BuildKeepalive(uint16_t stall_periods) {
+  return session_.IsEstablished() ? BuildSizeMessage({.stall_periods = stall_periods}, 0)
+                                  : BuildHello(session_.GetHelloNonces(), stall_periods);
+}
+
+std::vector<uint8_t> LinkConnection::BuildHello(const HelloNonces& nonces,
+                                                uint16_t stall_periods) const {
   const size_t min_size = size_discovery_.is_blocked() ? SizeDiscovery::kMinSize : 0;
-  std::vector<uint8_t> hello = terms_.BuildHello(nonces, min_size, stall_periods);
-  return SendDatagram(hello);
+  return terms_.BuildHello(nonces, min_size, stall_periods);
 }
 
 size_t LinkConnection::SendSizeMessages(bool may_query) {
@@ -217,6 +236,11 @@ size_t LinkConnection::SendSizeMessages(bool may_query) {
 }
 
 size_t LinkConnection::SendSizeMessage(const SizeMessage& message, size_t min_size) {
+  std::vector<uint8_t> datagram = BuildSizeMessage(message, min_size);
+  return SendDatagram(datagram);
+}
+
+std::vector<uint8_t> LinkConnection::BuildSizeMessage(const SizeMessage& message, size_t min_size) {
   const size_t size =
       sizeof message - (message.stall_periods == 0 ? sizeof message.stall_periods : 0);
   std::vector<uint8_t> datagram(std::max(header_size() + size, min_size));
@@ -228,7 +252,7 @@ size_t LinkConnection::SendSizeMessage(const SizeMessage& message, size_t min_si
   writer.Write<uint16_t>(message.received_size);
   if (message.stall_periods != 0) writer.Write<uint16_t>(message.stall_periods);
   outgoing_protector_.Protect(sequence, datagram);
-  return SendDatagram(datagram);
+  return datagram;
 }
 
 size_t LinkConnection::SendDatagram(MutableBytes datagram) {

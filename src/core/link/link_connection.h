@@ -48,8 +48,10 @@ class LinkConnection {
   size_t SendControlDatagrams(bool is_period_start);
   // Sends a datagram that shows only that this switch runs, and returns its size: an empty size
   // message, or a hello during the handshake. It may be called while a writer is in use.
-  // `stall` is how long this switch has been unable to send, or zero.
-  size_t SendKeepalive(Duration stall = {});
+  // `stall` is how long this switch has been unable to send.
+  size_t SendKeepalive(Duration stall);
+  // Sends up to `max_count` keepalives within `budget` bytes as one batch, and returns its size.
+  size_t SendKeepaliveBurst(size_t max_count, double budget);
   // The neighbor has reported a stall so recently that another one explains its silence.
   [[nodiscard]] bool IsNeighborStarved() const { return context_.now < neighbor_stall_end_; }
   // Enclose the calls that add records to `writer`. Only within a session.
@@ -90,8 +92,11 @@ class LinkConnection {
   void HandleSizeMessage(Bytes payload);
   void RecordNeighborStall(uint16_t stall_periods);
   void ReportUnderlayMtu();
+  [[nodiscard]] std::vector<uint8_t> BuildHello(const HelloNonces& nonces,
+                                                uint16_t stall_periods = 0) const;
+  std::vector<uint8_t> BuildSizeMessage(const SizeMessage& message, size_t min_size);
+  std::vector<uint8_t> BuildKeepalive(uint16_t stall_periods);
   // These return the number of bytes sent.
-  size_t SendHello(const HelloNonces& nonces, uint16_t stall_periods = 0);
   size_t SendSizeMessages(bool may_query);
   size_t SendSizeMessage(const SizeMessage& message, size_t min_size);
   size_t SendDatagram(MutableBytes datagram);
