@@ -4,6 +4,7 @@
 #include "core/routing/route_table.h"
 #include "lab/sim/scripted_hosts.h"
 #include "lab/sim/test_fabric.h"
+#include "lab/sim/traffic_driver.h"
 #include "management/topology/clos.h"
 
 namespace suvi {
@@ -203,6 +204,23 @@ TEST(KnownIssueTest, ResumedSwitchAttractsNoDataToALinkCutOneWay) {
   fabric.Inject("resume", "agg-0-0");
   fabric.RunFor(50ms);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(packet_count.Get(), expected_count), "expected_count");
+}
+
+TEST(KnownIssueTest, SmallFlowKeepsUpBesideRepeatedPiecesOfJumboPackets) {
+  TestFabric fabric(BuildTestClos({"host_mtu=9000", "underlay_mtu=1500"}));
+  fabric.Inject("cut", "tor-0-0:agg-0-1");
+  fabric.Inject("set-loss", "tor-0-0:agg-0-0", "60%");
+  Flow jumbo_flow = MakeFlow(0, 2, 16e6, 4s);
+  jumbo_flow.packet_bytes = 8900;
+  Flow small_flow = MakeFlow(1, 4, 400e3, 3s);
+  small_flow.packet_bytes = 100;
+  FlowTable flows;
+  flows.AddFlow(jumbo_flow);
+  flows.AddFlow(small_flow);
+  TrafficDriver hosts(fabric, flows, 1);
+  fabric.RunFor(3150ms);
+  const uint64_t delivered_count = fabric.GetCounters("tor-1-0").delivered.Get();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(delivered_count, 1500), "delivered_count");
 }
 
 TEST(KnownIssueTest, OnlyUplinkThatItsProbesFillStillDelivers) {
