@@ -17,7 +17,11 @@ void Egress::Restore(const WriteProgress& write_progress) {
     }
   }
   // A count that an earlier process reported would deny a host's progress since then.
-  for (Port& port : ports_) port.progress_count = port.write_count = context_.random();
+  for (size_t index = 0; index < ports_.size(); ++index) {
+    ports_[index].progress_count = context_.random();
+    // No earlier write_count is above it, or equal to it if a packet has been written since.
+    ports_[index].write_count = context_.counters.host_ports[index].tx_frames.Get();
+  }
 }
 
 Packet* Egress::RestoreStagedPacket(HostPortIndex port, const HostConnectionState& connection,

@@ -176,10 +176,9 @@ TEST(KnownIssueTest, HostThatKeepsClosingWithUnreadFramesIsGivenUp) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(lost_count, 0), "lost_count");
 }
 
-TEST(KnownIssueTest, AbsentHostOfATorThatKeepsRestartingIsGivenUp) {
-  const uint64_t lost_count = CountGivenUpPackets(
-      [](IngressTor& /*tor*/, EgressTor& egress) { egress.egress.Restore({}); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(lost_count, 0), "lost_count");
+TEST(BacklogTest, AbsentHostOfATorThatKeepsRestartingIsGivenUp) {
+  const auto restart = [](IngressTor& /*tor*/, EgressTor& egress) { egress.egress.Restore({}); };
+  EXPECT_EQ(CountGivenUpPackets(restart), 100);
 }
 
 // max_recovery_time pauses the ports long before their hold buffers are full.
