@@ -8,8 +8,8 @@ namespace {
 
 // Fewer take a few milliseconds to recover.
 constexpr uint64_t kMinPacketCount = 10'000;
-// One may be lost.
-constexpr int kHellosPerHoldTimeout = 3;
+// A link that loses 30% loses one such burst in 1,400.
+constexpr int kHellosPerBurst = 6;
 
 }  // namespace
 
@@ -20,7 +20,7 @@ RecoveryKeepalive::RecoveryKeepalive(const SwitchConfig& config, SharedState sta
     // Without nonces, a hello neither starts a session nor ends one.
     hellos_.push_back(LinkTerms(config, port).BuildHello({}, 0));
   }
-  const Duration interval = config.settings.hold_timeout / kHellosPerHoldTimeout;
+  const Duration interval = 2 * config.settings.hold_timeout / 3;
   try {
     thread_ = std::thread([this, interval, stop = stop_promise_.get_future()] {
       SendHellos();
@@ -36,7 +36,9 @@ void RecoveryKeepalive::SendHellos() {
     const WireControl& control = state_.GetWireControl(port);
     if (control.is_outgoing_cut.Get() || control.loss_fraction.Get() >= 1) continue;
     const iovec piece{hellos_[port].data(), hellos_[port].size()};
-    send_(port, {{&piece, 1}, piece.iov_len, piece.iov_len, false});
+    for (int count = 0; count < kHellosPerBurst; ++count) {
+      send_(port, {{&piece, 1}, piece.iov_len, piece.iov_len, false});
+    }
   }
 }
 

@@ -11,8 +11,8 @@
 namespace suvi {
 
 // Sends hellos from a thread while a ToR recovers many packets, so that its neighbors do not remove
-// its links if it gets only a part of a core. A neighbor counts eight hellos without a handshake,
-// which together cover over three times hold_timeout.
+// its links if it gets only a part of a core. A neighbor counts eight bursts without a handshake,
+// which together cover over five times hold_timeout.
 class RecoveryKeepalive {
  public:
   using Sender = std::function<void(PortIndex, const DatagramBatch&)>;

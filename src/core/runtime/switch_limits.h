@@ -44,7 +44,7 @@ struct SwitchLimits {
   // The buffers let a host keep sending for this long, while a failure is detected and repaired.
   Duration repair_time;
 
-  // A ToR is silent while it recovers its packets, so it accepts only what takes this long.
+  // A ToR forwards nothing during its recovery, so it accepts only what takes this long.
   Duration max_recovery_time{};
 
   // Of the fastest host link.

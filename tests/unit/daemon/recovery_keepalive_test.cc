@@ -18,14 +18,14 @@ TEST(RecoveryKeepaliveTest, NeighborGetsAcceptableHellosWhileTheMainThreadIsBusy
   const SharedState state = SharedState::Initialize(memory.bytes(), config);
   state.counters().accepted.Add(1'000'000);
   int hello_count = 0;
-  std::promise<void> third_hello;
+  std::promise<void> last_hello;
   const RecoveryKeepalive keepalive(config, state, [&](PortIndex port, const DatagramBatch& batch) {
     const auto parsed =
         ParseDatagram({static_cast<uint8_t*>(batch.pieces[0].iov_base), batch.size});
     EXPECT_FALSE(LinkTerms(neighbor_config, port).CheckHello(std::get<Hello>(parsed)));
-    if (++hello_count == 3) third_hello.set_value();
+    if (++hello_count == 20) last_hello.set_value();
   });
-  EXPECT_EQ(third_hello.get_future().wait_for(std::chrono::seconds(30)), std::future_status::ready);
+  EXPECT_EQ(last_hello.get_future().wait_for(std::chrono::seconds(30)), std::future_status::ready);
 }
 
 }  // namespace

@@ -22,7 +22,8 @@ TEST(BacklogTest, TorAcceptsNoMoreThanItRecoversWithinHoldTimeout) {
   for (HostPortIndex port = 0; port < 16; ++port) {
     ASSERT_TRUE(tor.ingress.ledger().HasCapacity(port)) << "other ports have taken its share";
     while (tor.ingress.ledger().HasCapacity(port)) tor.SendPacket(kMinIpv4HeaderSize, port);
-    ASSERT_LT(tor.counters->GetInCustody(), config.settings.hold_timeout / 3 / kPacketRecoveryTime);
+    ASSERT_LT(tor.counters->GetInCustody(),
+              2 * config.settings.hold_timeout / 3 / kPacketRecoveryTime);
   }
 }
 
@@ -191,7 +192,7 @@ TEST(KnownIssueTest, SmallPacketsOfAWholeRackForADeadRackPauseNoPort) {
   tor.SetRoute(0);
   tor.SendPacket();
   tor.RunFor(2 * tor.limits.stall_timeout);
-  for (int index = 0; index < 500'000; ++index) tor.SendPacket(100, index % 16);
+  for (int index = 0; index < 1'000'000; ++index) tor.SendPacket(100, index % 16);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(tor.ingress.ledger().HasCapacity(0)), "HasCapacity");
 }
 
