@@ -4,7 +4,9 @@ import subprocess
 import time
 from collections.abc import Callable
 
-from harness import Fabric, assert_delivery, create_machines
+import pytest
+
+from harness import Fabric, assert_delivery, create_machines, wait_until
 from test_machines import NAMESPACE_ADDRESSES, namespace_prefixes, write_key  # noqa: F401
 
 
@@ -30,3 +32,25 @@ def test_working_link_needs_no_arp_reply(
     assert "lladdr" in subprocess.check_output(
         [*namespace_prefixes[0], "ip", "neighbor", "show", second.address], text=True)
     assert_delivery(first.connect_host(0), second.connect_host(7))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the kernel's ARP retries lengthen an outage by up to 1 s")
+def test_short_outage_that_evicts_arp_entries_ends_no_session(
+        make_fabric: Callable[[], Fabric],
+        namespace_prefixes: list[tuple[str, ...]]) -> None:  # noqa: F811
+    machines = create_machines(make_fabric, NAMESPACE_ADDRESSES)
+    for machine, prefix, options in zip(machines, namespace_prefixes, (["--no-wait"], [])):
+        write_key(machine, "0123456789abcdef")
+        machine.start("--machine", machine.address, *options, prefix=prefix,
+                      settings={"hold_timeout": "300ms", "probe_period": "10ms"})
+    # As in a loss of the carrier, the entries are evicted and the first request has no reply.
+    for prefix in namespace_prefixes:
+        set_sysctls(prefix, "conf", arp_ignore=8)
+    for prefix in namespace_prefixes:
+        subprocess.run([*prefix, "ip", "neighbor", "flush", "dev", "eth0"], check=True)
+        wait_until(lambda: b"INCOMPLETE" in subprocess.check_output([*prefix, "ip", "neighbor"]))
+    for prefix in namespace_prefixes:
+        set_sysctls(prefix, "conf", arp_ignore=0)
+    time.sleep(1.5)
+    assert sum(link["session_resets"] for link in machines[0].query("stats")["links"]) == 0
