@@ -72,13 +72,14 @@ links: ["a:b", {link: "a:c", rate: 10Mbit}, {link: "c:b", rate: 10Mbit}])"),
 }
 
 // Degrades a:b, and returns the fraction of its rate that a flow on the detour's last link keeps.
-double MeasureBystanderFraction(std::string_view action, std::string_view value) {
+double MeasureBystanderFraction(std::string_view delay, std::string_view loss) {
   SteadyFabric fabric(BuildTestGraph(R"(
 switches: [{name: a, hosts: 1}, {name: b, hosts: 2}, {name: c, hosts: 1}]
 links: ["a:b", "a:c", "c:b"])"),
                       {{0, 1, 0.7}, {3, 2, 0.75}});
   const uint64_t offered_count = fabric.CountPackets("c:b", 300ms);
-  fabric.Inject(action, "a:b", value);
+  fabric.Inject("set-delay", "a:b", delay);
+  fabric.Inject("set-loss", "a:b", loss);
   fabric.RunFor(200ms);
   const Counter& confirmed = fabric.GetCounters("c").confirmed;
   const uint64_t old_count = confirmed.Get();
@@ -87,11 +88,12 @@ links: ["a:b", "a:c", "c:b"])"),
 }
 
 TEST(UnequalPathsTest, DetourAroundALinkWithLossDoesNotDisplaceAnotherFlow) {
-  EXPECT_GT(MeasureBystanderFraction("set-loss", "5%"), 0.9);
+  EXPECT_GT(MeasureBystanderFraction("100us", "5%"), 0.9);
+  EXPECT_GT(MeasureBystanderFraction("800us", "5%"), 0.9);
 }
 
 TEST(KnownIssueTest, DetourAroundALinkWithALongDelayDoesNotDisplaceAnotherFlow) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(MeasureBystanderFraction("set-delay", "5ms"), 0.9),
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(MeasureBystanderFraction("5ms", "0%"), 0.9),
                           "MeasureBystanderFraction");
 }
 
