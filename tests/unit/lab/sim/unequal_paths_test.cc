@@ -111,7 +111,7 @@ links: ["a:m0", "a:m1", "m0:b", "m1:b"])",
   EXPECT_LT(utilization, 0.9);
 }
 
-TEST(KnownIssueTest, UndrainedSwitchGetsNoMoreThanItsShare) {
+TEST(UndrainTest, UndrainedSwitchGetsNoMoreThanItsShare) {
   Topology topology = BuildClos({.pods = 1,
                                  .tors_per_pod = 10,
                                  .aggs_per_pod = 8,
@@ -136,7 +136,7 @@ TEST(KnownIssueTest, UndrainedSwitchGetsNoMoreThanItsShare) {
     peak_share = std::max(peak_share, std::reduce(loads.begin(), loads.begin() + 10) /
                                           std::reduce(loads.begin(), loads.end()));
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(peak_share, 1.2 / 8), "peak_share");
+  EXPECT_LT(peak_share, 1.2 / 8);
 }
 
 // Racks a and b have one path each, and fill both links to d. The backlog of a ends first, so its
