@@ -175,3 +175,16 @@ def test_abandoned_stop_request_ends_no_tor(make_fabric: MakeFabric) -> None:
     fabric.run("fault", "resume", "tor-0")
     for _ in range(2):
         fabric.run("show", "routes", "tor-0")
+
+
+def test_stalled_queue_blocks_no_drain(make_fabric: MakeFabric) -> None:
+    fabric = start_graph(make_fabric())
+    sender, receiver = fabric.connect_host(0), fabric.connect_host(1)
+    fabric.run("drain", "agg-0")
+    # Below the rate of the probes.
+    fabric.run("fault", "set-rate", "tor-0:agg-1", "4kbit")
+    for _ in range(5):
+        sender.send_udp(receiver.ip, bytes(1000))
+    fabric.run("undrain", "agg-0")
+    assert [receiver.receive_udp() for _ in range(5)] == [bytes(1000)] * 5
+    fabric.run("drain", "agg-1", "--timeout=15s")

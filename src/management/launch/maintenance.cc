@@ -119,7 +119,9 @@ bool WaitForTrafficToLeave(Transaction& transaction, const DrainTarget& target, 
     for (const LinkEnd end : ends) {
       const SharedState state = fabric.GetSharedState(end.id);
       packet_count += state.GetWireCounters(end.port).tx_data_packets.Get();
-      if (state.counters().links[end.port].queue_bytes.Get() > 0 && IsRunning(fabric, end.id)) {
+      // The queue of a degraded link may never empty, and the ingress ToRs resend its packets.
+      const LinkCounters& link = state.counters().links[end.port];
+      if (link.queue_bytes.Get() > 0 && link.is_degraded.Get() == 0 && IsRunning(fabric, end.id)) {
         last_activity_time = now;
       }
     }
