@@ -83,6 +83,8 @@ void PrepareReplacement(const std::filesystem::path& new_path, const std::filesy
       CheckSystemCall(open(new_path.c_str(), O_RDONLY | O_CLOEXEC), operation.c_str()));
   // Some file systems have no permissions, so a failure of fchmod is no error.
   if (struct stat status = {}; stat(path.c_str(), &status) == 0) {
+    // A rename ignores the write protection of the file that it replaces.
+    CheckSystemCall(faccessat(AT_FDCWD, path.c_str(), W_OK, AT_EACCESS), operation.c_str());
     fchmod(file.get(), status.st_mode & ACCESSPERMS);
   }
   CheckSystemCall(fsync(file.get()), operation.c_str());

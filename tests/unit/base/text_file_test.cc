@@ -1,0 +1,28 @@
+#include "base/text_file.h"
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include "base/errors.h"
+
+namespace suvi {
+namespace {
+
+namespace fs = std::filesystem;
+
+TEST(TextFileTest, WriteProtectedFileIsNotReplaced) {
+  constexpr uid_t kUnprivilegedUserId = 65534;
+  const uid_t user_id = geteuid();
+  if (user_id == 0 && seteuid(kUnprivilegedUserId) != 0) GTEST_SKIP() << "no unprivileged user";
+  // The test's own temporary directory can be private to root.
+  const fs::path path = "/tmp/suvi-protected-" + std::to_string(getpid());
+  WriteTextFile(path, "first");
+  fs::permissions(path, fs::perms::owner_read);
+  EXPECT_THROW(ReplaceTextFile(path, "second"), OperationError);
+  EXPECT_EQ(ReadTextFile(path), "first");
+  fs::remove(path);
+  ASSERT_EQ(seteuid(user_id), 0);
+}
+
+}  // namespace
+}  // namespace suvi
