@@ -69,3 +69,12 @@ def test_new_result_keeps_permissions_and_the_page_of_another_program(directory:
     simulate_flows(directory)
     assert (directory / "result/report.html").exists()
     assert (directory / "result/flows.csv").stat().st_mode & 0o777 == 0o600
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a result removes only the page in its own directory")
+def test_page_of_the_parent_directory_does_not_outlive_a_result(directory: Path) -> None:
+    shutil.copytree(directory / "result", directory / "runs/first")
+    run_suvi("report", "runs", cwd=directory)
+    simulate_flows(directory, "runs/first")
+    assert not (directory / "runs/report.html").exists()

@@ -82,7 +82,7 @@ void CheckReasons(const Evidence& evidence, OutageLog& outages, Violations& viol
     const RackId rack = GetHostLocation(topology, failure.host).rack;
     // Faults before the start have time zero.
     const Duration time = std::max(failure.time, Duration::zero());
-    const FlowLoss loss{{}, rack, rack, 0, time, time, time, true};
+    const FlowLoss loss{{}, rack, rack, 0, failure.time, failure.time, time, true};
     Require(outages.StaysStoppedFrom(rack, time) || !outages.FindCauses(loss).empty(), violations,
             "the port of host {} failed at {:.6f} s without a fault of {}", failure.host,
             ToSeconds(failure.time), topology.switches[rack].name);

@@ -29,6 +29,7 @@ DelayMonitor::DelayMonitor(const WatchedFabric& fabric)
     : fabric_(fabric),
       cursors_(fabric.states.size()),
       gaps_(fabric.states.size()),
+      longest_sleeps_(fabric.states.size()),
       delays_(2 * fabric.topology.links.size()),
       repair_times_(delays_.size()) {
   for (const SwitchId id : fabric.switches) {
@@ -49,8 +50,12 @@ void DelayMonitor::HandleFault(const FabricState& state, const Fault& fault, Dur
 
 void DelayMonitor::PollGaps() {
   for (const SwitchId id : fabric_.switches) {
+    const WireService& service = fabric_.states[id]->service();
+    // In this order, a batch between the two reads cannot lengthen the sleep.
+    const TimePoint due_time = service.due_time.Get();
+    longest_sleeps_[id] = std::max(longest_sleeps_[id], due_time - service.last_time.Get());
     uint64_t& cursor = cursors_[id].gap;
-    cursor = fabric_.states[id]->service().gaps.ReadFrom(cursor, [&](const WireWait& gap) {
+    cursor = service.gaps.ReadFrom(cursor, [&](const WireWait& gap) {
       gaps_[id].push_back(GetRunInterval(gap.begin, gap.end));
     });
   }
@@ -64,7 +69,7 @@ Duration DelayMonitor::FindLastService(SwitchId id, Duration time) const {
     if (gap.end >= time) begin = std::min(begin, gap.begin);
   }
   // A gap leaves out the sleep of a switch that probes less often.
-  begin -= std::max(fabric_.topology.settings.max_probe_period.value_or(period), period) - period;
+  begin -= std::max(longest_sleeps_[id], period) - period;
   return std::min(begin, fabric_.states[id]->service().last_time.Get() - fabric_.start_time);
 }
 

@@ -33,6 +33,7 @@ class DelayMonitor {
   std::vector<Cursors> cursors_;  // Indexed by SwitchId.
   // Indexed by SwitchId: the gaps in the service of its wires, planned ones included.
   std::vector<std::vector<Interval>> gaps_;
+  std::vector<Duration> longest_sleeps_;
   std::vector<std::vector<LinkDelay>> delays_;  // Indexed by WireIndex.
   // Indexed by WireIndex: when the last logged failure of its link ended.
   std::vector<Duration> repair_times_;

@@ -80,6 +80,7 @@ void MergeFaults(std::vector<FaultRecord>& records, const std::vector<FaultRecor
       match->begin = std::min(match->begin, other.begin);
       match->end = std::max(match->end, other.end);
       match->prior_silence = std::max(match->prior_silence, other.prior_silence);
+      match->lead_time = std::min(match->lead_time, other.lead_time);
     }
   }
   std::ranges::stable_sort(records, {}, [](const FaultRecord& record) {
@@ -122,6 +123,7 @@ void MergeFabric(FabricEvidence& fabric, FabricEvidence other) {
   Append(fabric.losses, other.losses);
   Append(fabric.input_loss_racks, other.input_loss_racks);
   Append(fabric.custody_racks, other.custody_racks);
+  fabric.topology_change_time = std::min(fabric.topology_change_time, other.topology_change_time);
   fabric.underlay_delay = std::max(fabric.underlay_delay, other.underlay_delay);
   fabric.underlay_loss_fraction =
       std::max(fabric.underlay_loss_fraction, other.underlay_loss_fraction);

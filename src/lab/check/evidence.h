@@ -92,8 +92,10 @@ struct FaultRecord {
   bool is_handover = false;
   // A start whose ToR must recover its packets. False for a wipe, and in results before 0.3.0.
   bool has_kept_state = false;
-  // With `preceded_run`: for how long its switch or link had been silent at the start.
+  // `begin` and `end` are never negative. These are how long before time zero its switch or link
+  // fell silent, and the fault had taken effect.
   Duration prior_silence{};
+  Duration lead_time{};
 };
 
 // A switch did not serve its wires for over kLatePeriods, and the fault log does not say why.
@@ -306,6 +308,8 @@ struct FabricEvidence {
   // SwitchTotals::accepted and SwitchTotals::delivered by RackId.
   std::vector<uint64_t> accepted_packets;
   std::vector<uint64_t> delivered_packets;
+  // From then on, the fabric's links and their states are unknown.
+  Duration topology_change_time = kOpenEnd;
 };
 
 // Consecutive packets of one flow that never arrived, or a flow that did not complete.

@@ -97,7 +97,7 @@ class EvidenceCollector::Implementation {
       const size_t fault_count = evidence_.faults.size();
       ReadWireControls(now);
       if (evidence_.faults.size() > fault_count) {
-        UpdateFailovers(control_time_ - Duration(1), now);
+        UpdateFailovers(std::max(control_time_, Duration::zero()) - Duration(1), now);
       }
       control_time_ = now;
     }
@@ -113,6 +113,20 @@ class EvidenceCollector::Implementation {
       underlay_.Poll(state_, now);
     }
     return fabric_.start_time + load_.Poll(now);
+  }
+
+  void PollBeforeStart(TimePoint time) {
+    const std::scoped_lock lock(mutex_);
+    const Duration now = time - fabric_.start_time;
+    if (now >= Duration::zero() || control_time_ > Duration::zero() || !is_watching_wires_ ||
+        !pending_faults_.empty()) {
+      return;
+    }
+    const size_t fault_count = evidence_.faults.size();
+    control_time_ = std::min(control_time_, now);
+    ReadWireControls(now);
+    control_time_ = now;
+    if (evidence_.faults.size() > fault_count) UpdateFailovers(Duration::zero(), Duration::zero());
   }
 
   void BeginFault(const Fault& fault, TimePoint time) {
@@ -155,6 +169,11 @@ class EvidenceCollector::Implementation {
     const std::scoped_lock lock(mutex_);
     counters_.RecordActivity(GetRunTime(time));
     underlay_.RecordActivity();
+  }
+
+  void RecordTopologyChange(TimePoint time) {
+    const std::scoped_lock lock(mutex_);
+    evidence_.topology_change_time = std::min(evidence_.topology_change_time, GetRunTime(time));
   }
 
   void StopWatchingWires(TimePoint time) {
@@ -252,6 +271,8 @@ class EvidenceCollector::Implementation {
       state_.Apply(record.fault);
       // A run with --start-at can wait long for its start.
       record.preceded_run |= record.end < Duration::zero();
+      record.prior_silence = std::max(record.prior_silence, -record.begin);
+      record.lead_time = std::max(-record.end, Duration::zero());
       for (Duration* time : {&record.fault.time, &record.begin, &record.end}) {
         *time = std::max(*time, Duration::zero());
       }
@@ -265,7 +286,8 @@ class EvidenceCollector::Implementation {
       const bool is_link_drained = control.is_drained.Get();
       const bool is_drained = is_link_drained || fabric_.GetSenderState(wire).is_drained().Get();
       if (DrainChange& drain = drains_[wire];
-          is_drained != drain.is_drained || is_link_drained != drain.is_link_drained) {
+          now >= Duration::zero() &&
+          (is_drained != drain.is_drained || is_link_drained != drain.is_link_drained)) {
         drain = {now, wire, is_drained, is_link_drained};
         evidence_.drains.push_back(drain);
       }
@@ -373,6 +395,8 @@ EvidenceCollector::~EvidenceCollector() = default;
 
 TimePoint EvidenceCollector::Poll(TimePoint now) { return implementation_->Poll(now); }
 
+void EvidenceCollector::PollBeforeStart(TimePoint now) { implementation_->PollBeforeStart(now); }
+
 void EvidenceCollector::BeginFault(const Fault& fault, TimePoint now) {
   implementation_->BeginFault(fault, now);
 }
@@ -388,6 +412,7 @@ void EvidenceCollector::RecordResume(SwitchId id, TimePoint earliest_time, TimeP
 void EvidenceCollector::RecordActivity(TimePoint now) { implementation_->RecordActivity(now); }
 
 void EvidenceCollector::StopWatchingWires(TimePoint now) {
+  implementation_->RecordTopologyChange(now);
   implementation_->StopWatchingWires(now);
 }
 

@@ -49,6 +49,9 @@ class EvidenceCollector {
   // of the run does not dilute them. Without a call they are measured until Finish.
   void RecordActivity(TimePoint now);
 
+  // Dates the link faults of other processes while the run waits for its start.
+  void PollBeforeStart(TimePoint now);
+
   // The fabric has got another topology, so its ports and headers can no longer be interpreted.
   // From now on only the switches' totals and restarts are collected. Later calls do nothing.
   void StopWatchingWires(TimePoint now);

@@ -29,7 +29,7 @@ using Json = nlohmann::json;
 SUVI_FIELDS(Violations, count, examples)
 SUVI_FIELDS(Fault, time, action, target, peer, value)
 SUVI_FIELDS(FaultRecord, fault, begin, end, preceded_run, is_inferred, is_handover, has_kept_state,
-            prior_silence)
+            prior_silence, lead_time)
 SUVI_FIELDS(UnplannedPause, switch_id, begin, end)
 SUVI_FIELDS(LossyInterval, wire, begin, end, sent_datagrams, lost_datagrams)
 SUVI_FIELDS(ArrivalLog, times, wires, datagram_counts)
@@ -57,7 +57,7 @@ SUVI_FIELDS(FabricEvidence, duration, active_duration, switches, faults, unplann
             fallback_comparison_count, longest_restart_fallback, fallback_violations, link_load,
             hot_windows, totals, link_delays, remote_silences, underlay_delay,
             underlay_loss_fraction, accepted_packets, losses, input_loss_racks, lossy_intervals,
-            machines, delivered_packets, arrival_logs, custody_racks)
+            machines, delivered_packets, arrival_logs, custody_racks, topology_change_time)
 SUVI_FIELDS(PacketTotals, sent, received, reordered, duplicated, corrupted, foreign)
 SUVI_FIELDS(PairLoad, source, destination, first_bin, offered_bytes)
 SUVI_FIELDS(FlowLoss, flow, source, destination, packet_count, first_send, last_send, end,

@@ -21,17 +21,23 @@ void OpenInterval(std::vector<Interval>& intervals, Duration time) {
   intervals.back().end = kOpenEnd;
 }
 
+// Returns when the fault took effect, with negative times before the run.
+Interval GetFaultInterval(const FaultRecord& record) {
+  return {record.begin - record.prior_silence, record.end - record.lead_time};
+}
+
 // A fault or a change of a drain, which took effect within `interval`.
 struct PathChange {
   Interval interval;
-  std::variant<Fault, DrainChange> cause;
+  // Empty for a change of the topology.
+  std::variant<std::monostate, Fault, DrainChange> cause;
 };
 
 // Returns them in order of time. Those that preceded the run have negative times.
 std::vector<PathChange> ListPathChanges(const Evidence& evidence) {
   std::vector<PathChange> changes;
   for (const FaultRecord& record : evidence.fabric.faults) {
-    changes.push_back({{record.begin - record.prior_silence, record.end}, record.fault});
+    changes.push_back({GetFaultInterval(record), record.fault});
   }
   std::ranges::stable_sort(changes, {}, [](const PathChange& change) {
     return std::min(change.interval.begin, Duration::zero());
@@ -39,9 +45,15 @@ std::vector<PathChange> ListPathChanges(const Evidence& evidence) {
   for (const DrainChange& drain : evidence.fabric.drains) {
     // A drain is noticed up to one bin late. One that preceded the run has no date, and comes
     // first.
-    const auto next = std::ranges::find_if(
-        changes, [&](const PathChange& change) { return change.interval.end >= drain.time; });
+    const auto next = std::ranges::find_if(changes, [&](const PathChange& change) {
+      return std::max(change.interval.end, Duration::zero()) >= drain.time;
+    });
     changes.insert(next, {{drain.time - evidence.bin_width(), drain.time}, drain});
+  }
+  if (const Duration time = evidence.fabric.topology_change_time; time != kOpenEnd) {
+    const auto next = std::ranges::find_if(
+        changes, [&](const PathChange& change) { return change.interval.end > time; });
+    changes.insert(next, PathChange{{time, time}});
   }
   return changes;
 }
@@ -84,9 +96,10 @@ void OutageLog::AddCrashes() {
     }
     std::vector<Interval>& crashes = crashes_[rack];
     std::vector<Interval>& state_losses = state_losses_[rack];
+    const Interval interval = GetFaultInterval(record);
     if (!IsOpen(crashes)) {
-      crashes.push_back({record.begin, kOpenEnd});
-      last_deaths[rack] = {record.begin, record.end};
+      crashes.push_back({interval.begin, kOpenEnd});
+      last_deaths[rack] = interval;
     }
     // A killed ToR keeps its files, unless its machine is destroyed.
     const bool is_state_lost = IsStart(fault.action) ? !record.has_kept_state : record.is_inferred;
@@ -95,9 +108,17 @@ void OutageLog::AddCrashes() {
       deaths_[rack].push_back(last_deaths[rack]);
     }
     if (!IsStart(fault.action)) continue;
-    crashes.back().end = record.end;
-    if (IsOpen(state_losses)) state_losses.back().end = record.end;
+    crashes.back().end = interval.end;
+    if (IsOpen(state_losses)) state_losses.back().end = interval.end;
   }
+}
+
+bool OutageLog::HasBegun(const std::vector<Interval>& events, Duration time) const {
+  const Duration settling_time = kSettlingPeriods * evidence_.probe_period() + clock_error_;
+  const bool is_at_start = std::min(time, evidence_.fabric.duration) <= settling_time;
+  return std::ranges::any_of(events, [&](const Interval& event) {
+    return event.begin <= time + clock_error_ && (is_at_start || event.end >= -settling_time);
+  });
 }
 
 LossCauses OutageLog::FindCauses(const FlowLoss& loss) {
@@ -151,15 +172,19 @@ const OutageLog::Outages& OutageLog::GetLongOutages(RackId source) {
     return !drains[wire].is_link_drained && !drains[wire ^ 1].is_link_drained &&
            (!drains[wire].is_drained || GetSender(evidence_.topology, wire) == source);
   };
+  bool are_paths_known = true;
   for (const auto& [interval, cause] : ListPathChanges(evidence_)) {
     if (const auto* drain = std::get_if<DrainChange>(&cause)) {
       drains[drain->wire] = *drain;
+    } else if (const auto* fault = std::get_if<Fault>(&cause)) {
+      state.Apply(*fault);
     } else {
-      state.Apply(std::get<Fault>(cause));
+      are_paths_known = false;
     }
     const std::vector<uint8_t> distances = state.ComputeDistances(source, is_usable);
     for (size_t rack = 0; rack < outages.size(); ++rack) {
-      if (distances[rack] == FabricState::kUnreachable) {
+      if (!state.IsRunning(source) || !state.IsRunning(rack) ||
+          (are_paths_known && distances[rack] == FabricState::kUnreachable)) {
         OpenInterval(outages[rack], interval.begin);
       } else if (IsOpen(outages[rack])) {
         outages[rack].back().end = interval.end + convergence_time;

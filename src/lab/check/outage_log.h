@@ -35,8 +35,9 @@ class OutageLog {
   [[nodiscard]] bool StaysStoppedFrom(RackId rack, Duration time) const {
     return final_stop_times_[rack] <= time + clock_error_;
   }
+  [[nodiscard]] bool HasLostState(RackId rack) const { return !state_losses_[rack].empty(); }
   // Whether the ToR had crashed by `time`, and then started without its state.
-  [[nodiscard]] bool HasLostState(RackId rack, Duration time = kOpenEnd) const {
+  [[nodiscard]] bool HasLostState(RackId rack, Duration time) const {
     return HasBegun(state_losses_[rack], time);
   }
   // Whether `source` had no path to `destination`, which may be itself, for hold_timeout, in an
@@ -54,9 +55,8 @@ class OutageLog {
   using Outages = std::vector<std::vector<Interval>>;
 
   void AddCrashes();
-  [[nodiscard]] bool HasBegun(const std::vector<Interval>& events, Duration time) const {
-    return !events.empty() && events.front().begin <= time + clock_error_;
-  }
+  // An event that was over before the run counts only for a `time` of the run's first polls.
+  [[nodiscard]] bool HasBegun(const std::vector<Interval>& events, Duration time) const;
   const Outages& GetLongOutages(RackId source);
   // Returns the deaths of the destination's ToR, each extended by the excess delay of its news.
   [[nodiscard]] std::vector<Interval> ListDeathsSeenBySource(const FlowLoss& loss) const;

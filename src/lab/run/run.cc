@@ -175,6 +175,7 @@ Observations RunTraffic(const Fabric& fabric, const FlowTable& flows, const RunO
                       "the switches' totals are judged",
                       ToSeconds(now - start_time)));
     }
+    collector.PollBeforeStart(GetMonotonicTime());
     const bool has_pending_faults = threads.CountRunning() > 1;
     std::string_view activity;
     if (hosts.session().IsFinished() && now >= earliest_end_time) {

@@ -130,6 +130,7 @@ class ScriptedRun {
         {now() - gap, now(), GetPort(GetId(from), GetId(to)), round_trip});
   }
 
+  void PollBeforeStart(Duration lead_time) { collector_->PollBeforeStart(kStartTime - lead_time); }
   void StopWatchingWires() { collector_->StopWatchingWires(now()); }
   void RecordActivity() { collector_->RecordActivity(now()); }
 
