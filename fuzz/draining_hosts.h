@@ -21,9 +21,9 @@ class DrainingHosts : public HostDriver {
     fabric_.WakeHost(host);
   }
 
-  TimePoint RunHost(HostIndex host, TimePoint /*now*/) override {
+  TimePoint RunHost(HostIndex host, TimePoint now) override {
     while (const auto frame = connections_[host]->to_host.ReadFrame()) {
-      if (ledger_ != nullptr) ledger_->RecordReceipt(host, *frame);
+      if (ledger_ != nullptr) ledger_->RecordReceipt(host, *frame, now);
     }
     return kNever;
   }
