@@ -65,8 +65,6 @@ std::vector<SwitchDriver::HostAttachment> SwitchDriver::OpenHostPorts(
   const std::vector<HostConnectionState>& core_ports = inherited_state.connections;
   for (size_t port = 0; port < hosts.size(); ++port) {
     hosts[port].connection_id = port < core_ports.size() && core_ports[port].is_connected ? 1 : 0;
-    Counter& deferred_count = state_.process_commits().ports[port].deferred_output_count;
-    state_.counters().in_doubt.Add(std::exchange(deferred_count, {}).Get());
     try {
       hosts[port].port = OpenPort(port, std::move(inherited_state.host_ports[port]));
       state_.counters().is_host_port_failed[port].Set(false);

@@ -103,8 +103,6 @@ struct TapInputCommit {
 struct PortCommits {
   DoubleBuffer<StreamInputCommit> stream;
   DoubleBuffer<TapInputCommit> tap;
-  // See FrameCoalescer::deferred_count.
-  Counter deferred_output_count;
 };
 
 struct ProcessCommits {
