@@ -277,9 +277,11 @@ std::vector<int> Fabric::ListCpus() const {
 }
 
 SpawnOptions Fabric::MakeSpawnOptions(SwitchId id) const {
+  // A session is a scheduler autogroup, and one for all switches would weigh as much as one busy
+  // neighbor. Packed switches must share one, because nice values count only within it.
   return {.cpus = cpus_[id],
           .nice_increment = GetNiceIncrement(topology_, local_switches_, id, ListCpus().size()),
-          .creates_session = true};
+          .creates_session = !ArePacked(local_switches_.size(), ListCpus().size())};
 }
 
 }  // namespace suvi

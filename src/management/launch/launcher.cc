@@ -126,7 +126,7 @@ void RunLauncher(const fs::path& directory) {
 Launcher::Launcher(const fs::path& directory)
     : directory_(directory), process_(directory, kProcessName) {}
 
-void Launcher::Start() const {
+void Launcher::Start(bool creates_session) const {
   if (IsAlive()) return;
   // The soft limit is part of the context, and each command may raise it.
   RaiseDescriptorLimit(0);
@@ -141,7 +141,7 @@ void Launcher::Start() const {
   fs::remove(directory_ / kSocketName);
   const fs::path program = GetSwitchProgramPath(directory_).replace_filename("suvi");
   process_.SpawnProgram(program, {program.c_str(), kLauncherOption, directory_.c_str()},
-                        {.creates_session = true});
+                        {.creates_session = creates_session});
 }
 
 void Launcher::ReplaceContext() const {

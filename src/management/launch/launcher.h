@@ -24,7 +24,8 @@ class Launcher {
 
   // Does nothing if the launcher runs. The first call defines the fabric's context, and a later one
   // throws OperationError if the caller has another.
-  void Start() const;
+  // `creates_session` is as in SpawnOptions.
+  void Start(bool creates_session = true) const;
   // Starts the launcher anew, and makes the caller's context that of the fabric.
   void ReplaceContext() const;
   // When it returns, each switch that the launcher has spawned holds its lock.

@@ -167,21 +167,17 @@ Fabric StartFabric(Topology topology, const StartOptions& options) {
     std::ranges::for_each(configs, RequireFreeEndpoint);
     if (IsOverflowPath(directory)) WriteTextFile(directory / kReserveFileName, "");
     RecordInstallation(directory);
-    Launcher(directory).Start();
+    // Packed switches share this session, and their replacements inherit it from the launcher.
+    Launcher(directory).Start(!ArePacked(switches.size(), ListAllowedCpus().size()));
     Fabric fabric = Fabric::Create(directory, topology, file, configs, cpus);
     for (const TapPort& tap : fabric.topology().taps) {
       const bool is_local = fabric.IsLocal(GetHostLocation(fabric.topology(), tap.host).rack);
       if (is_local) RecordTapPort(directory, tap.host, tap.device);
     }
     if (options.on_created) options.on_created(directory);
-    // A session is a scheduler autogroup, and one for all switches would weigh as much as one busy
-    // neighbor. Packed switches must share one, because nice values count only within it.
-    const bool creates_sessions = !ArePacked(switches.size(), ListAllowedCpus().size());
     for (size_t index = 0; index < switches.size(); ++index) {
       if (options.on_progress) options.on_progress("spawning switches", index, switches.size());
-      SpawnOptions spawn_options = fabric.MakeSpawnOptions(switches[index]);
-      spawn_options.creates_session = creates_sessions;
-      fabric.GetProcess(switches[index]).Spawn(spawn_options);
+      fabric.GetProcess(switches[index]).Spawn(fabric.MakeSpawnOptions(switches[index]));
     }
     lock.Release();
     WaitUntilReady(fabric, options);
