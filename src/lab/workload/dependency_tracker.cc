@@ -184,7 +184,7 @@ void DependencyTracker::PollMachines(HostIndex host, uint64_t round_index, Durat
     if (silence < silence_timeout_) {
       peer.is_presumed_finished = false;
     } else if (!peer.is_presumed_finished) {
-      PresumeOverdueEvents(machine, round_index, now);
+      PresumeOverdueEvents(machine, round_index, now, silence);
     }
     if (!peer.is_presumed_finished) {
       output.push_back({NoticeKind::kPoll, DrawHost(machine), 0, peer.contiguous_count});
@@ -192,13 +192,20 @@ void DependencyTracker::PollMachines(HostIndex host, uint64_t round_index, Durat
   }
 }
 
-void DependencyTracker::PresumeOverdueEvents(uint32_t machine, uint64_t round_index, Duration now) {
-  if (std::exchange(earliest_ends_round_, round_index) != round_index) {
+void DependencyTracker::PresumeOverdueEvents(uint32_t machine, uint64_t round_index, Duration now,
+                                             Duration silence) {
+  // Each presumed end delays the next earliest end, so the timeouts would add up along a chain.
+  const bool is_long_silence = silence >= 2 * silence_timeout_;
+  if (is_long_silence && !scheduled_ends_) {
+    scheduled_ends_ = ComputeEarliestEnds(topology_, flows_, graph_, placement_.host_machines, {});
+  }
+  if (!is_long_silence && std::exchange(earliest_ends_round_, round_index) != round_index) {
     earliest_ends_ =
         ComputeEarliestEnds(topology_, flows_, graph_, placement_.host_machines, known_ends_);
   }
+  EarliestEnds& ends = is_long_silence ? scheduled_ends_.value() : earliest_ends_;
   const auto is_overdue = [&](EventIndex event) {
-    return now - earliest_ends_[{machine, event}] >= silence_timeout_;
+    return now - ends[{machine, event}] >= silence_timeout_;
   };
   Peer& peer = peers_[machine];
   absl::erase_if(peer.awaited_events, [&](EventIndex event) {

@@ -83,7 +83,7 @@ class DependencyTracker {
   void Publish(uint32_t machine, EventIndex event, NoticeQueue& output);
   void PublishFinish(NoticeQueue& output);
   HostIndex DrawHost(uint32_t machine);
-  void PresumeOverdueEvents(uint32_t machine, uint64_t round_index, Duration now);
+  void PresumeOverdueEvents(uint32_t machine, uint64_t round_index, Duration now, Duration silence);
 
   const Topology& topology_;
   const FlowTable& flows_;
@@ -106,6 +106,8 @@ class DependencyTracker {
   // Computed once in a poll round.
   EarliestEnds earliest_ends_;
   std::optional<uint64_t> earliest_ends_round_;
+  // From the flow file alone. Computed when first needed.
+  std::optional<EarliestEnds> scheduled_ends_;
   // Until then, a fault or a backlog can have held up every answer.
   Duration earliest_silence_time_;
   uint64_t presumed_event_count_ = 0;

@@ -66,6 +66,18 @@ TEST(RemoteProgressTest, LaterStepsWaitAgainAfterAPartition) {
   EXPECT_EQ(records.presumed_dependency_count, 2);
 }
 
+TEST(RemoteProgressTest, SilenceTimeoutsOfDependentStepsDoNotAddUp) {
+  std::string rows = "a0,0,0,1,1400,,,s0,,\nb0,0,40,41,1400,,,s0,,\n";
+  for (int step = 1; step < 200; ++step) {
+    rows += fmt::format("a{0},0,0,1,1400,,,s{0},@s{1},\nb{0},0,40,41,1400,,,s{0},@s{1},\n", step,
+                        step - 1);
+  }
+  IdealNetwork network(ParseRows(rows), 2);
+  PartitionUntil(network, Duration::max());
+  EXPECT_EQ(network.Run().senders.back().state, FlowState::kCompleted);
+  EXPECT_LT(network.elapsed(), seconds(45));
+}
+
 // Nothing tells this partition from a destroyed machine.
 TEST(KnownIssueTest, DependencyOutlastsALongUnscheduledPartition) {
   IdealNetwork network(ParseRows("a,0,0,1,1400,,,,,\nb,0,41,42,1400,,,,a,\n"), 2);
