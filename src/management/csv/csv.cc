@@ -172,7 +172,18 @@ bool IsComment(std::string_view line, char delimiter) {
   return !(field == "#N/A" || (is_one_word && (field.ends_with('!') || field.ends_with('?'))));
 }
 
-// Returns the first line above the header whose fields `read_row` accepts.
+// Whether a required field is a plain number. ArrangeFields has checked that none is empty.
+bool LooksLikeData(std::span<const std::string_view> fields, std::span<const CsvColumn> columns) {
+  for (size_t column = 0; column < columns.size(); ++column) {
+    if (columns[column].is_required &&
+        fields[column].find_first_not_of("0123456789.,") == std::string_view::npos) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Returns the first line above the header that looks like data, or whose fields `read_row` accepts.
 std::optional<size_t> FindRowAboveHeader(
     std::string_view text, Header header, std::span<const CsvColumn> columns,
     const std::function<void(std::span<std::string_view>, size_t)>& read_row) {
@@ -186,7 +197,7 @@ std::optional<size_t> FindRowAboveHeader(
     }
     try {
       if (!ArrangeFields(splitter, header, columns, fields)) continue;
-      read_row(fields, line);
+      if (!LooksLikeData(fields, columns)) read_row(fields, line);
       return line;
     } catch (const InputError&) {
       continue;  // A title row.
