@@ -147,3 +147,11 @@ def test_fault_that_displaces_traffic_onto_the_paths_is_named(tmp_path: Path) ->
                               [f"1,cut,tor-0-0:agg-0-{plane}," for plane in range(3)])
     for flow, fault_share in flows:
         assert (flow["cause"] == "fault") == (fault_share > 0.5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="an outage is named even if other flows would have taken its time")
+def test_pause_that_adds_little_delay_is_not_named(tmp_path: Path) -> None:
+    flows = simulate_workload(tmp_path, ["storage", "--duration=4s", "--seed=2"],
+                              ["2,pause,tor-2-1,", "3,resume,tor-2-1,"])
+    assert all(fault_share > 0.4 for flow, fault_share in flows if flow["cause"] == "fault")
