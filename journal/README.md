@@ -1,7 +1,7 @@
 # Journal
 
 One file for each design decision: the problem, the options with their numbers, the failures, the choice.
-Figures here are from the code of that moment; `docs/` has the current ones.
+Figures here are from the code of that moment; `docs/` has the current ones. [bugs/](bugs/) has one file for each bug.
 
 | File | Decision |
 |---|---|
