@@ -38,6 +38,7 @@ void RunSwitch(const std::filesystem::path& run_directory, const std::string& sw
   SwitchConfig config = ParseSwitchConfigJson(ReadTextFile(
       successor_config_file != nullptr ? successor_config_file : GetConfigFileName(switch_name)));
   randombytes_buf(config.entropy.data(), config.entropy.size());
+  if (!IsLoopback(config.endpoint.address)) config.arp_retry_interval = kArpRetryInterval;
   const MemoryMap state_map = MemoryMap::OpenFile(GetStateFileName(switch_name));
   const SharedState state(state_map.bytes());
   if (is_check) return static_cast<void>(std::fputs(kCheckResponse, stdout));

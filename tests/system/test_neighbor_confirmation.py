@@ -34,8 +34,6 @@ def test_working_link_needs_no_arp_reply(
     assert_delivery(first.connect_host(0), second.connect_host(7))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the kernel's ARP retries lengthen an outage by up to 1 s")
 def test_short_outage_that_evicts_arp_entries_ends_no_session(
         make_fabric: Callable[[], Fabric],
         namespace_prefixes: list[tuple[str, ...]]) -> None:  # noqa: F811
@@ -47,10 +45,13 @@ def test_short_outage_that_evicts_arp_entries_ends_no_session(
     # As in a loss of the carrier, the entries are evicted and the first request has no reply.
     for prefix in namespace_prefixes:
         set_sysctls(prefix, "conf", arp_ignore=8)
+    start_s = time.monotonic()
     for prefix in namespace_prefixes:
         subprocess.run([*prefix, "ip", "neighbor", "flush", "dev", "eth0"], check=True)
         wait_until(lambda: b"INCOMPLETE" in subprocess.check_output([*prefix, "ip", "neighbor"]))
     for prefix in namespace_prefixes:
         set_sysctls(prefix, "conf", arp_ignore=0)
+    if (outage_s := time.monotonic() - start_s) > 1:
+        pytest.skip(f"the outage lasted {outage_s:.1f} s, so the second ARP request was lost too")
     time.sleep(1.5)
     assert sum(link["session_resets"] for link in machines[0].query("stats")["links"]) == 0

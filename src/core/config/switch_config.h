@@ -38,6 +38,10 @@ struct HostPortConfig {
   bool is_tap = false;
 };
 
+// A loss of the carrier evicts Linux's ARP entries. It then sends one request in each
+// retrans_time_ms, by default 1 s, which its timer wheel rounds up by at most 80 ms.
+inline constexpr Duration kArpRetryInterval = std::chrono::milliseconds(1100);
+
 // All zero without a key file.
 using FabricKey = std::array<uint8_t, 32>;
 
@@ -75,6 +79,9 @@ struct SwitchConfig {
   // Keys the nonces of sessions. A real driver fills it from the kernel for each start, and never
   // stores it. The simulator leaves it zero, so that a seed replays a run.
   std::array<uint8_t, 32> entropy{};
+  // How long the underlay can prolong an outage between machines. A real driver sets it for each
+  // start; the simulator has no ARP.
+  Duration arp_retry_interval{};
 };
 
 }  // namespace suvi

@@ -15,6 +15,7 @@ constexpr Duration kMaxNeighborPeriod = std::chrono::hours(24);
 LinkExpiry::LinkExpiry(SwitchContext& context, PortIndex port)
     : context_(context),
       counters_(context.counters.links[port]),
+      arp_margin_(context.config.IsRemote(port) ? context.config.arp_retry_interval : Duration()),
       input_time_(context.now - counters_.silence.Get()),
       session_time_(context.now),
       unanswered_period_count_(counters_.unanswered_period_count.Get()) {}

@@ -45,9 +45,9 @@ class LinkExpiry {
 
  private:
   // It has a margin for a pause that is just shorter than hold_timeout, in the longer of the two
-  // ends' probe periods.
+  // ends' probe periods, and one for the ARP resolution that follows such an outage.
   [[nodiscard]] Duration GetTimeout() const {
-    return context_.config.settings.hold_timeout +
+    return context_.config.settings.hold_timeout + arp_margin_ +
            std::max(context_.limits.dead_interval, neighbor_dead_interval_);
   }
   void DiscountStallsAfterOverflow();
@@ -56,6 +56,7 @@ class LinkExpiry {
 
   SwitchContext& context_;
   LinkCounters& counters_;
+  Duration arp_margin_;
   Duration neighbor_dead_interval_{};
   // When the last datagram of the session arrived, and the last of any kind that counts.
   TimePoint receive_time_;

@@ -112,6 +112,23 @@ TEST(LinkExpiryTest, FirstHelloEndsARemovalOfAnyLength) {
   EXPECT_TRUE(WaitForCutOff(fabric, false, 10ms));
 }
 
+TEST(LinkExpiryTest, OnlyALinkBetweenMachinesWaitsForAnArpRetry) {
+  for (const bool is_remote : {false, true}) {
+    SCOPED_TRACE(is_remote);
+    Topology topology = BuildPod(2, 1);
+    PlaceOnMachines(topology, 1);
+    if (is_remote) ++topology.switches[1].endpoint.address;
+    TestFabric fabric(topology);
+    SwitchConfig config = fabric.GetSwitch("agg-0-0").config();
+    config.arp_retry_interval = kArpRetryInterval;
+    fabric.Reconfigure(config);
+    fabric.RunFor(kHoldTimeout);
+    fabric.Inject("cut", kUplink);
+    EXPECT_FALSE(WaitForCutOff(fabric, true, kHoldTimeout + (is_remote ? kArpRetryInterval : 0s)));
+    EXPECT_TRUE(WaitForCutOff(fabric, true, 20ms));
+  }
+}
+
 TEST(LinkExpiryTest, VeryLossyLinkIsNotRemoved) {
   TestFabric fabric(BuildPod(2, 1));
   fabric.Inject("set-loss", kUplink, "99%");
@@ -189,6 +206,13 @@ TEST(ImpairedLinkTest, BrieflySlowedLinkDoesNotStopItsFlowForLong) {
     fabric.RunFor(150ms);
     ASSERT_EQ(hosts.CountMissingPackets(), 0) << index;
   }
+}
+
+TEST(KnownIssueTest, OnlyLinkThatLosesAlmostAllDatagramsIsNotRemoved) {
+  TestFabric fabric(BuildPod(2, 1));
+  fabric.Inject("set-loss", kUplink, "99.9%");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(WaitForCutOff(fabric, true, 30 * kHoldTimeout)),
+                          "WaitForCutOff");
 }
 
 TEST(KnownIssueTest, ResumedSwitchAttractsNoDataToALinkCutOneWay) {

@@ -1,0 +1,7 @@
+# A link that loses over 99% is taken for a cut (open)
+
+- **Found by:** a model's reading of the link's keepalives.
+- **Symptom:** With 99.9% loss, a rack's only link is removed and the rack counts as cut off (simulated).
+- **Cause:** All of about 1,500 [keepalives](lossy-link-is-removed.md) are then lost in one silence of five.
+- **Fix:** None. More keepalives only move the limit.
+- **Test:** `KnownIssueTest.OnlyLinkThatLosesAlmostAllDatagramsIsNotRemoved`.
