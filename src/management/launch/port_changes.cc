@@ -111,10 +111,20 @@ void ReloadRunningPort(const Fabric& fabric, const SwitchConfig& config, HostPor
   fabric.SendRequest(config.id, {{"command", "reload_tap"}, {"host_port", port}});
 }
 
-}  // namespace
+// Returns the host ports of `config` that remain in `next`, and lose a source address.
+std::set<size_t> ListPortsWithLostPrefixes(const SwitchConfig& config, const AddressPlan& next) {
+  std::set<size_t> ports;
+  for (const HostPrefix& prefix : ListLostPrefixes(config.addresses, next)) {
+    const auto [rack, port] = prefix.host;
+    if (rack == config.id && rack < next.rack_count() && port < next.GetHostCount(rack))
+      ports.insert(port);
+  }
+  return ports;
+}
 
-uint64_t CountStoredPackets(const fs::path& directory, const std::string& name,
-                            size_t kept_port_count) {
+// Counts the unread frames of `ports` in the files of the dead switch `name`.
+uint64_t CountStoredInput(const fs::path& directory, const std::string& name,
+                          const std::set<size_t>& ports, bool includes_custody) {
   if (!fs::exists(directory / GetCustodyFileName(name))) return 0;
   const MemoryMap map = MemoryMap::OpenFile(directory / GetStateFileName(name));
   const SharedState state(map.bytes());
@@ -124,13 +134,22 @@ uint64_t CountStoredPackets(const fs::path& directory, const std::string& name,
   counters.RedoLastCommit();
   commits.RedoRefusals(counters);
   counters.refused[RefusalReason::kInputLost].Set(0);
-  for (size_t port = kept_port_count; port < kMaxHostsPerRack; ++port) {
+  for (const size_t port : ports) {
     const PortStorage storage{{}, commits, counters, static_cast<HostPortIndex>(port)};
     storage.DiscardStreamInput();
     storage.DiscardTapInput();
   }
   return counters.refused[RefusalReason::kInputLost].Get() +
-         (kept_port_count == 0 ? counters.GetInCustody() : 0);
+         (includes_custody ? counters.GetInCustody() : 0);
+}
+
+}  // namespace
+
+uint64_t CountStoredPackets(const fs::path& directory, const std::string& name,
+                            size_t kept_port_count) {
+  std::set<size_t> ports;
+  for (size_t port = kept_port_count; port < kMaxHostsPerRack; ++port) ports.insert(port);
+  return CountStoredInput(directory, name, ports, /*includes_custody=*/kept_port_count == 0);
 }
 
 void RequireNoStoredPackets(const fs::path& directory, const std::string& name,
@@ -161,15 +180,22 @@ void WaitForUnusedPorts(Transaction& transaction, const SwitchConfig& config,
 
 void WaitForPrefixInput(Transaction& transaction, const SwitchConfig& config,
                         const AddressPlan& next) {
-  std::set<HostPortIndex> ports;
-  for (const HostPrefix& prefix : ListLostPrefixes(config.addresses, next)) {
-    const auto [rack, port] = prefix.host;
-    if (rack == config.id && rack < next.rack_count() && port < next.GetHostCount(rack))
-      ports.insert(port);
-  }
   // No frame waits longer in a TAP port; see TapInputQueue::HandleStall.
   const TimePoint expiry_time = GetMonotonicTime() + 2 * config.settings.hold_timeout;
-  for (const HostPortIndex port : ports) WaitForInput(transaction, config, port, expiry_time);
+  for (const size_t port : ListPortsWithLostPrefixes(config, next)) {
+    WaitForInput(transaction, config, port, expiry_time);
+  }
+}
+
+void RequireNoStoredPrefixInput(const fs::path& directory, const SwitchConfig& config,
+                                const AddressPlan& next) {
+  const uint64_t frame_count = CountStoredInput(
+      directory, config.name, ListPortsWithLostPrefixes(config, next), /*includes_custody=*/false);
+  if (frame_count == 0) return;
+  throw OperationError(
+      fmt::format("refusing to move a prefix: {0} is dead and stores {1} unread frames of its "
+                  "owner; run `suvi restart {0}` first",
+                  config.name, frame_count));
 }
 
 bool LeaseSourcePermits(Transaction& transaction, std::span<const SwitchConfig> configs,

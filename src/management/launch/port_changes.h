@@ -22,6 +22,9 @@ void WaitForUnusedPorts(Transaction& transaction, const SwitchConfig& config,
 // each port that loses a source address in `next`. Throws OperationError at the timeout.
 void WaitForPrefixInput(Transaction& transaction, const SwitchConfig& config,
                         const AddressPlan& next);
+// Throws OperationError if the dead switch that ran `config` stores frames of such a port.
+void RequireNoStoredPrefixInput(const std::filesystem::path& directory, const SwitchConfig& config,
+                                const AddressPlan& next);
 
 // Until the transaction ends, lets both owners send from each prefix whose owner in `next` differs
 // from that in the stored topology or in one of `configs`. Returns false if there is none.

@@ -268,6 +268,9 @@ void Rollout::WaitForRemovedHosts() {
       WaitForUnusedPorts(transaction_, config, kept_port_count);
     }
     WaitForPrefixInput(transaction_, config, target_.addresses);
+    // A rollback must go on, because the ToR may be unable to run with `config`.
+    if (undone_ == nullptr && !process.IsAlive())
+      RequireNoStoredPrefixInput(directory, config, target_.addresses);
   }
 }
 
