@@ -4,6 +4,8 @@ import ipaddress
 import json
 from collections.abc import Callable
 
+import pytest
+
 from harness import LOOPBACK_ADDRESSES, Fabric, assert_delivery, wait_until
 
 # A ToR's name, machine index and host count.
@@ -82,3 +84,17 @@ def test_packets_to_a_host_that_its_tor_lacks_are_counted(
     sender.send_udp(str(ipaddress.ip_address(receiver.ip) + 1), b"packet")
     wait_for_problem(first, "topology_mismatch", "3 racks and 4 hosts here, 3 and 3 there")
     wait_until(lambda: count_given_up(first, "host_disconnected") == 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="machines compare the names of their ToRs, but not where those run")
+def test_tor_that_runs_on_two_machines_is_reported(make_fabric: Callable[[], Fabric]) -> None:
+    new_racks = [*COMMON_RACKS, ("tor-moved", 0, 1)]
+    _, second, _ = start_machines(
+        make_fabric, new_racks, new_racks, [*COMMON_RACKS, ("tor-moved", 2, 1)])
+
+    def has_mismatch() -> bool:
+        health = json.loads(second.run("health", "--json", expected_status=None).stdout)
+        return any(problem["cause"] == "topology_mismatch" or "differs" in problem["detail"]
+                   for problem in health["problems"])
+    wait_until(has_mismatch, timeout_s=3)

@@ -1,0 +1,7 @@
+# A stream client's unannounced MAC address is not used (open)
+
+- **Found by:** a model's reading of the gateway.
+- **Symptom:** Frames keep the old destination address, although the client would answer ARP. A client that filters by address loses them.
+- **Cause:** A ToR trusts an address for 10 s after the host's last frame. Unlike a TAP device, a stream socket reports no change.
+- **Fix:** None. It would take an ARP exchange before each frame. Any frame from the host's IP address ends the loss.
+- **Test:** `test_stream_client_that_changes_its_mac_address_silently_keeps_receiving`, an expected failure.

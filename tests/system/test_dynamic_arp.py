@@ -1,0 +1,51 @@
+"""Hosts whose MAC address, or whose gateway's, is known only through ARP."""
+
+import contextlib
+from collections.abc import Callable
+
+import pytest
+
+from graph_fabric import start_graph, write_graph
+from harness import Fabric
+from namespace_hosts import REQUIRES_ROOT, create_namespace, run_ip
+from namespace_sockets import open_udp_socket, send_numbers
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a ToR uses a MAC address until a frame from the host has another")
+def test_stream_client_that_changes_its_mac_address_silently_keeps_receiving(
+        make_fabric: Callable[[], Fabric]) -> None:
+    fabric = start_graph(make_fabric())
+    sender, receiver = fabric.connect_host(0), fabric.connect_host(1)
+    receiver.mac = bytes.fromhex("020000000022")
+    sender.send_udp(receiver.ip, b"packet")
+    while (frame := receiver.receive_frame())[12:14] == b"\x08\x06":
+        if frame[21] == 1:  # An ARP request, which gets a reply.
+            receiver.send_frame(frame[6:12] + receiver.mac + frame[12:21] + b"\x02"
+                                + receiver.mac + frame[38:42] + frame[22:32])
+    assert frame[:6] == receiver.mac
+
+
+@REQUIRES_ROOT
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="Linux holds only unres_qlen_bytes for an unresolved gateway")
+def test_first_datagrams_of_a_listed_tap_device_survive_a_tor_pause(
+        make_fabric: Callable[[], Fabric]) -> None:
+    fabric = make_fabric()
+    write_graph(fabric, taps=[{"host": 0, "device": "tap0"}])
+    with create_namespace() as namespace, open_udp_socket(namespace) as sender:
+        run_ip(namespace, "link set dev lo up")
+        fabric.run("up", fabric.topology, prefix=("nsenter", f"--net=/run/netns/{namespace}"))
+        host, receiver = fabric.query("status")["hosts"][0], fabric.connect_host(1)
+        run_ip(namespace, "link set dev tap0 up",
+               f"address add {host['ip']} peer {host['gateway_ip']} dev tap0",
+               f"route add default via {host['gateway_ip']}")
+        fabric.run("fault", "pause", "tor-0")
+        # The default unres_qlen_bytes holds the last 90 or so.
+        send_numbers(sender, receiver.ip, range(300))
+        fabric.run("fault", "resume", "tor-0")
+        first_number = None
+        # None arrives if the resolution has failed, which takes a pause of 3 s.
+        with contextlib.suppress(TimeoutError):
+            first_number = int.from_bytes(receiver.receive_udp(), "big")
+    assert first_number == 0

@@ -1,0 +1,54 @@
+"""A command or the launcher stops in the middle of a maintenance step."""
+
+import os
+import select
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from graph_fabric import get_launcher_pid, start_installed_graph
+from harness import SUVI, Fabric, wait_until
+from test_dead_switch_restart import supervised_fabric  # noqa: F401
+from test_failed_upgrade import REQUIRES_STRACE, MakeFabric, install_upgrade
+
+pytestmark = REQUIRES_STRACE
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the supervisor waits for the directory's lock")
+def test_supervisor_works_while_a_suspended_command_holds_the_directory_lock(
+        supervised_fabric: Fabric) -> None:  # noqa: F811
+    fabric = supervised_fabric
+    directory, pid = Path(fabric.query("status")["directory"]), fabric.get_switch("tor-0")["pid"]
+    trace_path, log_path = fabric.directory / "trace", directory / "actions.jsonl"
+    # SIGSTOP takes effect when the first flock on the directory has returned.
+    with subprocess.Popen(["strace", "-DD", "-o", trace_path, "-P", directory, "-e", "trace=flock",
+                           "-e", "inject=flock:signal=SIGSTOP", SUVI, "fault", "restart", "agg-0"],
+                          env=fabric.environment) as process:
+        try:
+            wait_until(lambda: trace_path.exists() and "stopped by" in trace_path.read_text())
+            os.kill(pid, signal.SIGKILL)
+            wait_until(lambda: log_path.exists() and "respawn" in log_path.read_text(), timeout_s=3)
+        finally:
+            process.kill()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="only the launcher has the previous program")
+def test_previous_program_returns_after_the_launcher_died(make_fabric: MakeFabric) -> None:
+    # Only SIGTERM ends the wait for the links of the upgrade, which receives no datagram.
+    fabric, suvi = start_installed_graph(make_fabric(), settings={"hold_timeout": "1200s"})
+    install_upgrade(suvi, "recvmmsg:error=EAGAIN")
+    with (open(os.pidfd_open(get_launcher_pid(fabric)), "rb") as launcher,
+          fabric.spawn("restart", "tor-0", "--timeout=600s") as process):
+        try:
+            wait_until(lambda: "handover" in fabric.run("events", "tor-0").stdout)
+            signal.pidfd_send_signal(launcher.fileno(), signal.SIGKILL)
+            select.select([launcher], [], [])
+            # The next start of the upgrade works, so that the rollback ends with either program.
+            suvi.with_name("suvi-switch").write_text('#!/bin/sh\nexec "$0.upgrade" "$@"\n')
+        finally:
+            process.terminate()
+    assert Path(f"/proc/{fabric.get_switch('tor-0')['pid']}/exe").resolve().suffix == ".real"
