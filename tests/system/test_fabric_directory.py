@@ -136,3 +136,14 @@ def test_switch_whose_start_needs_space_starts_in_a_full_tmp(run_in_container: S
         run_in_container("suvi fault kill tor-0-0; : >/tmp/run/fabric/tor-0-0.lock")
         run_in_container("cat /dev/zero >>/tmp/filler || suvi fault restart tor-0-0")
         assert "agg-0-0" in run_in_container("suvi show neighbors tor-0-0")
+
+
+def test_result_can_be_written_to_the_run_directory(run_in_container: Shell) -> None:
+    run_in_container("suvi $UP; until test -e /tmp/run/fabric/launcher.sock; do sleep 0.1; done")
+    run_in_container("suvi workload permutation --topology /run/topology.yaml --duration 100ms "
+                     "--load 0.1 >/run/flows.csv")
+    # A stall of the machine can fail a promise, which gives exit status 1.
+    run_in_container("timeout -s KILL 25 suvi run --flows /run/flows.csv --output-dir /tmp/run "
+                     "|| test $? = 1")
+    names = run_in_container("ls -A /tmp/run").split()
+    assert "summary.json" in names and ".suvi-lock" not in names

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <fmt/compile.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <cmath>
 #include <cstring>
@@ -173,6 +174,17 @@ void MoveCommittedFiles(const std::filesystem::path& directory) {
   std::filesystem::remove_all(committed_directory);
 }
 
+// Serializes writers, on file systems that have locks. The holder unlinks `path` before it unlocks.
+FileDescriptor AcquireLockFile(const std::filesystem::path& path) {
+  for (;;) {
+    FileDescriptor file(open(path.c_str(), O_RDONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0666));
+    struct stat status = {};
+    if (flock(file.get(), LOCK_EX) < 0 || fstat(file.get(), &status) < 0 || status.st_nlink > 0) {
+      return file;
+    }
+  }
+}
+
 std::string FormatSummary(const RunResult& result) {
   return BuildSummary(result).dump(2, ' ', false, nlohmann::json::error_handler_t::replace) + '\n';
 }
@@ -182,9 +194,10 @@ std::string FormatSummary(const RunResult& result) {
 void WriteRunResult(const RunResult& result, const FlowTable& flows,
                     const std::filesystem::path& output_directory) {
   std::filesystem::create_directories(output_directory);
-  // Writers take turns, on file systems that can lock a directory.
-  const FileDescriptor lock(open(output_directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  flock(lock.get(), LOCK_EX);
+  // The lock is not on the directory, because a running fabric holds one on its run directory.
+  const std::filesystem::path lock_path = output_directory / ".suvi-lock";
+  const FileDescriptor lock = AcquireLockFile(lock_path);
+  const absl::Cleanup remove_lock_file = [&] { unlink(lock_path.c_str()); };
   MoveCommittedFiles(output_directory);
 
   const std::filesystem::path staging_directory = output_directory / kStagingDirectoryName;
