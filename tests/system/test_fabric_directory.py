@@ -147,3 +147,15 @@ def test_result_can_be_written_to_the_run_directory(run_in_container: Shell) -> 
                      "|| test $? = 1")
     names = run_in_container("ls -A /tmp/run").split()
     assert "summary.json" in names and ".suvi-lock" not in names
+
+
+def test_down_stops_a_fabric_with_the_earlier_layout_in_tmp(run_in_container: Shell) -> None:
+    parent = Path(run_in_container("suvi $UP >/dev/null; readlink /tmp/run/fabric").strip()).parent
+    run_in_container(f"mv {parent} /tmp/old; mv /tmp/old/fabric {parent}; "
+                     f"rm {parent}/fabric.owner; ln -sfn {parent} /tmp/run/fabric")
+    try:
+        assert run_in_container("suvi down; ls /tmp") == "12 switches stopped\nold\nrun\n"
+    finally:
+        # After a failure, the fixture must find the switches.
+        run_in_container(f"if test -e {parent}; then mv {parent} /tmp/old/fabric; "
+                         f"mv /tmp/old {parent}; fi")

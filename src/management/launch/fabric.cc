@@ -22,7 +22,6 @@ namespace {
 namespace fs = std::filesystem;
 
 // No switch's file has this extension.
-constexpr const char* kManifestFileName = "fabric.manifest";
 constexpr const char* kPreviousManifestFileName = "fabric.previous";
 
 void CreateSwitchFiles(const fs::path& directory, const SwitchConfig& config) {

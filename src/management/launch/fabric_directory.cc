@@ -87,7 +87,10 @@ fs::path GetOverflowPath(const std::string& name) {
 std::optional<fs::path> FindDirectory(const std::string& name) {
   if (fs::path path = fs::path(kTmpfsDirectory) / name; IsPrivateDirectory(path)) return path;
   fs::path path = GetOverflowPath(name);
-  if (IsPrivateDirectory(path.parent_path()) && IsPrivateDirectory(path)) return path;
+  if (!IsPrivateDirectory(path.parent_path())) return std::nullopt;
+  if (IsPrivateDirectory(path)) return path;
+  // Release 0.3.0 has its files in the parent, and `suvi down` must stop its switches too.
+  if (fs::exists(path.parent_path() / kManifestFileName)) return path.parent_path();
   return std::nullopt;
 }
 

@@ -15,6 +15,8 @@
 
 namespace suvi {
 
+inline constexpr const char* kManifestFileName = "fabric.manifest";
+
 // Throws OperationError if `run_directory` belongs to another user, or if the fabric's directory
 // exists but is not private to this user.
 std::optional<std::filesystem::path> FindFabricDirectory(
