@@ -72,11 +72,17 @@ void RegisterCommand(const CommandDefinition& definition) {
   GetDefinitions().push_back(definition);
 }
 
+mode_t GetInheritedUmask() {
+  // RunCommandLine makes the first call, and sets the mask again.
+  static const mode_t inherited_umask = umask(0);
+  return inherited_umask;
+}
+
 ExitStatus RunCommandLine(int argument_count, const char* const* arguments) {
   // SIG_IGN is inherited across exec, and would make waitpid fail with ECHILD.
   static_cast<void>(signal(SIGCHLD, SIG_DFL));
   // Later commands must be able to use and remove the fabric's files.
-  umask(umask(0) & ~S_IRWXU);
+  umask(GetInheritedUmask() & ~S_IRWXU);
   try {
     ReserveStandardDescriptors();
     const ExitStatus status = ParseAndRun(argument_count, arguments);

@@ -11,6 +11,8 @@
 //   const CommandRegistration<DownCommand> kRegistration(CommandGroup::kFabric, "down", "...");
 #pragma once
 
+#include <sys/types.h>
+
 #include <CLI/CLI.hpp>
 #include <memory>
 #include <string_view>
@@ -51,6 +53,9 @@ struct CommandRegistration {
                      }});
   }
 };
+
+// Returns the umask that the process had before RunCommandLine.
+mode_t GetInheritedUmask();
 
 // Parses the arguments, runs the subcommand that they name, and prints any error to stderr.
 ExitStatus RunCommandLine(int argument_count, const char* const* arguments);

@@ -50,7 +50,8 @@ class NetnsCommand : public Command {
       if (program_arguments_.size() > 1 && program_arguments_[0] == "--") {
         program_arguments_.erase(program_arguments_.begin());
       }
-      ExecuteInHostNamespace(fabric, names.GetHost(exec_host_name_), program_arguments_);
+      ExecuteInHostNamespace(fabric, names.GetHost(exec_host_name_), program_arguments_,
+                             GetInheritedUmask());
     } else {
       for (HostIndex host = 0; host < fabric.topology().addresses.host_count(); ++host) {
         if (FindHostNamespace(fabric, host)) hosts.push_back(host);

@@ -260,3 +260,12 @@ def test_other_device_with_the_index_of_a_listed_one_is_left_alone(make_fabric) 
         run_ip(later_namespace, "tuntap add unrelated0 mode tap")
         fabric.run("down", prefix=["nsenter", f"--net=/run/netns/{later_namespace}"])
         assert "unrelated0" in run_ip(later_namespace, "link show")
+
+
+@pytest.mark.parametrize("setup", ["umask 277", "trap '' XFSZ"])
+def test_exec_passes_on_the_umask_and_ignored_signals(fabric: Fabric, setup: str) -> None:
+    add_namespaces(fabric, 0)
+    prefix = ["sh", "-c", f'{setup}; exec "$@"', "sh"]
+    program = ["grep", "-E", "Umask|SigIgn", "/proc/self/status"]
+    expected = subprocess.check_output([*prefix, *program], text=True)
+    assert fabric.run("netns", "exec", 0, "--", *program, prefix=prefix).stdout == expected

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <net/if.h>
 #include <sched.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <map>
@@ -313,7 +314,8 @@ void DeleteHostNamespace(const Fabric& fabric, HostIndex host) {
 }
 
 void ExecuteInHostNamespace(const Fabric& fabric, HostIndex host,
-                            const std::vector<std::string>& program_arguments) {
+                            const std::vector<std::string>& program_arguments,
+                            mode_t program_umask) {
   GetLocalHost(fabric, host);
   const TapRecord record = GetNamespaceRecord(fabric, host);
   if (!HasNamespace(record)) {
@@ -324,6 +326,7 @@ void ExecuteInHostNamespace(const Fabric& fabric, HostIndex host,
   std::vector<std::string> command = {"ip", "netns", "exec", record.namespace_name};
   command.insert(command.end(), program_arguments.begin(), program_arguments.end());
   AssumeHostIdentity(fabric, host);
+  umask(program_umask);
   ExecuteIprouteCommand(command);
 }
 

@@ -38,6 +38,7 @@ std::optional<std::string> FindHostNamespace(const Fabric& fabric, HostIndex hos
 
 // Replaces this process with a program in the namespace of `host`, under its host name.
 void ExecuteInHostNamespace(const Fabric& fabric, HostIndex host,
-                            const std::vector<std::string>& program_arguments);
+                            const std::vector<std::string>& program_arguments,
+                            mode_t program_umask);
 
 }  // namespace suvi
