@@ -10,8 +10,8 @@ from pathlib import Path
 
 import pytest
 
-from graph_fabric import (THREE_RACKS, apply_graph, delay_successor, read_pid, spawn_apply,
-                          start_graph, start_installed_graph)
+from graph_fabric import (LINKS, SWITCHES, THREE_RACKS, apply_graph, delay_successor, read_pid,
+                          spawn_apply, start_graph, start_installed_graph)
 from harness import LOOPBACK_ADDRESSES, TIMEOUT_S, Fabric, assert_delivery, wait_until
 from installation import install_switch_script
 
@@ -188,3 +188,15 @@ def test_stalled_queue_blocks_no_drain(make_fabric: MakeFabric) -> None:
     fabric.run("undrain", "agg-0")
     assert [receiver.receive_udp() for _ in range(5)] == [bytes(1000)] * 5
     fabric.run("drain", "agg-1", "--timeout=15s")
+
+
+def test_links_that_a_killed_apply_has_added_count_as_paths(make_fabric: MakeFabric) -> None:
+    fabric = start_graph(make_fabric())
+    directory = fabric.run_directory / "fabric"
+    manifest = (directory / "fabric.manifest").read_text()
+    switches, new_links = SWITCHES | {"agg-2": 0}, ["tor-0:agg-2", "tor-1:agg-2"]
+    apply_graph(fabric, switches=switches, links=[*LINKS, *new_links])
+    # A command that is killed after its last handover leaves this file.
+    (directory / "fabric.previous").write_text(manifest)
+    apply_graph(fabric, switches=switches, links=["tor-0:agg-0", "tor-1:agg-1", *new_links])
+    assert_delivery(fabric.connect_host(0), fabric.connect_host(1))

@@ -112,8 +112,12 @@ bool Rollout::IsOutdated(const SwitchConfig& config) const {
 
 // A new link carries nothing until both its machines have applied the file, so it does not count.
 void Rollout::RequireRemainingPaths(const Fabric& previous) const {
-  const Withdrawal withdrawal = {.links = ListMissingLinks(previous.topology(), target_),
-                                 .kept_rack_count = target_.addresses.rack_count()};
+  RequirePathsWithoutLinks(previous, ListMissingLinks(previous.topology(), target_));
+}
+
+void Rollout::RequirePathsWithoutLinks(const Fabric& previous,
+                                       const std::vector<uint32_t>& links) const {
+  const Withdrawal withdrawal = {.links = links, .kept_rack_count = target_.addresses.rack_count()};
   if (withdrawal.links.empty()) return;
   if (const auto racks = FindDependentRacks(transaction_, previous, withdrawal)) {
     throw OperationError(fmt::format(
@@ -184,7 +188,8 @@ void Rollout::Run(const ProgressHandler& on_progress) {
   RemoveUnlistedSwitches(on_progress);
   if (!IsTargetStored()) {
     const Fabric& previous = fabric();
-    WaitForRemovedLinks(previous, StoreTarget());
+    const std::vector<uint32_t> links = ListMissingLinks(previous.topology(), target_);
+    WaitForRemovedLinks(previous, links, StoreTarget());
     RemoveUnlistedSwitches(on_progress);
     ReportLossesOfRemovedRacks(previous, target_);
   }
@@ -243,10 +248,15 @@ void Rollout::DrainUnfinishedLinks() {
   std::optional<Fabric> found = fabric().FindPreviousFabric();
   if (!found) return;
   const Fabric& previous = transaction_.RetainFabric(std::move(*found));
-  const std::vector<uint32_t> links = ListMissingLinks(previous.topology(), target_);
+  std::vector<uint32_t> links = ListMissingLinks(previous.topology(), target_);
+  // Unless the target restores an unfinished link, its other removals are checked in the stored
+  // topology, which also has the links that were added since `previous`.
+  const std::vector<uint32_t> unfinished_links =
+      ListMissingLinks(previous.topology(), fabric().topology());
+  if (std::ranges::includes(links, unfinished_links)) links = unfinished_links;
   if (links.empty()) return;
-  RequireRemainingPaths(previous);
-  WaitForRemovedLinks(previous, LeaseLinkDrains(transaction_, previous, links));
+  RequirePathsWithoutLinks(previous, links);
+  WaitForRemovedLinks(previous, links, LeaseLinkDrains(transaction_, previous, links));
 }
 
 const SwitchConfig* Rollout::FindNextConfig(const SwitchConfig& running) const {
@@ -315,12 +325,13 @@ Duration Rollout::StoreTarget() {
 }
 
 // In this time, `suvi run` also notices the change.
-void Rollout::WaitForRemovedLinks(const Fabric& previous, Duration settle_time) {
+void Rollout::WaitForRemovedLinks(const Fabric& previous, const std::vector<uint32_t>& links,
+                                  Duration settle_time) {
   const TimePoint end_time = GetMonotonicTime() + std::min(settle_time, transaction_.timeout());
   do {
     transaction_.SleepFor(std::min(end_time - GetMonotonicTime(),
                                    GetPathCheckInterval(previous.topology().settings)));
-    if (undone_ == nullptr) RequireRemainingPaths(previous);
+    if (undone_ == nullptr) RequirePathsWithoutLinks(previous, links);
   } while (GetMonotonicTime() < end_time);
 }
 

@@ -43,6 +43,7 @@ class Rollout {
   void Run(const ProgressHandler& on_progress);
 
  private:
+  void RequirePathsWithoutLinks(const Fabric& previous, const std::vector<uint32_t>& links) const;
   [[nodiscard]] const Fabric& fabric() const { return transaction_.fabric(); }
   // Returns null unless the target has the switch, with the same label and endpoint.
   [[nodiscard]] const SwitchConfig* FindNextConfig(const SwitchConfig& running) const;
@@ -54,7 +55,8 @@ class Rollout {
   void RemoveUnlistedSwitches(const ProgressHandler& on_progress) const;
   // Returns the time in which the traffic leaves the links that the target lacks.
   Duration StoreTarget();
-  void WaitForRemovedLinks(const Fabric& previous, Duration settle_time);
+  void WaitForRemovedLinks(const Fabric& previous, const std::vector<uint32_t>& links,
+                           Duration settle_time);
   void ReconfigureSwitch(const SwitchConfig& config);
   void WaitForRestoredLinks();
 
