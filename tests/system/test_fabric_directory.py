@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+import tempfile
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -38,10 +39,29 @@ def test_run_directories_with_one_path_are_independent(
         assert fabric.run("down", prefix=prefix).stdout == "12 switches stopped\n"
 
 
+@pytest.fixture
+def other_file_system(fabric: Fabric) -> Iterator[Path]:
+    """Yields a directory on another file system than the run directory's."""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        if os.stat(directory).st_dev == fabric.directory.stat().st_dev:
+            pytest.skip("needs a second file system")
+        yield Path(directory)
+
+
+@pytest.mark.parametrize("is_same_file_system", [True, pytest.param(False, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it looks like a move to that file system"))])
+def test_copy_of_a_moved_run_directory_names_no_fabric(fabric: Fabric, other_file_system: Path,
+                                                       is_same_file_system: bool) -> None:
+    moved = fabric.run_directory.rename(fabric.directory / "moved")
+    copy = (fabric.directory if is_same_file_system else other_file_system) / "copy"
+    shutil.copytree(moved, copy, symlinks=True)
+    assert fabric.run("down", "--run-dir", copy).stdout == "0 switches stopped\n"
+
+
 @pytest.mark.parametrize("keeps_inode", [True, False])
-def test_fabric_follows_a_moved_run_directory_but_no_copy(fabric: Fabric,
+def test_fabric_follows_a_moved_run_directory_but_no_copy(fabric: Fabric, other_file_system: Path,
                                                           keeps_inode: bool) -> None:
-    moved = fabric.directory / "moved"
+    moved = (fabric.directory if keeps_inode else other_file_system) / "moved"
     if keeps_inode:
         fabric.run_directory.rename(moved)
     else:

@@ -49,6 +49,10 @@ RunDirectoryIdentity GetIdentity(const fs::path& run_directory) {
           GetFileId("/proc/self/ns/mnt") + ":" + GetFileId("/"), path};
 }
 
+std::string GetDeviceId(const RunDirectoryIdentity& identity) {
+  return identity.file_id.substr(0, identity.file_id.find(':'));
+}
+
 // Returns nothing before CreateFabricLink.
 std::optional<RunDirectoryIdentity> ReadOwner(const fs::path& directory) {
   RunDirectoryIdentity owner;
@@ -103,15 +107,16 @@ std::optional<std::string> ReadLinkedName(const fs::path& run_directory) {
   return std::nullopt;
 }
 
-// A copy of a run directory has the link too, but not the fabric, unless it replaced the original,
-// as in a move to another file system.
+// A copy of a run directory has the link too, but not the fabric, unless it replaced the original
+// in a move to another file system. A move within one keeps the inode.
 std::optional<fs::path> FindDirectoryByLink(const RunDirectoryIdentity& identity) {
   const auto name = ReadLinkedName(identity.path);
   const auto directory = name ? FindDirectory(*name) : std::nullopt;
   const auto owner = directory ? ReadOwner(*directory) : std::nullopt;
-  const bool is_own =
-      owner && (owner->file_id == identity.file_id ||
-                (owner->view_id == identity.view_id && ReadLinkedName(owner->path) != name));
+  const bool is_own = owner && (owner->file_id == identity.file_id ||
+                                (owner->view_id == identity.view_id &&
+                                 GetDeviceId(*owner) != GetDeviceId(identity) &&
+                                 ReadLinkedName(owner->path) != name));
   return is_own ? directory : std::nullopt;
 }
 
