@@ -179,3 +179,10 @@ def test_down_stops_a_fabric_with_the_earlier_layout_in_tmp(run_in_container: Sh
         # After a failure, the fixture must find the switches.
         run_in_container(f"if test -e {parent}; then mv {parent} /tmp/old/fabric; "
                          f"mv /tmp/old {parent}; fi")
+
+
+def test_new_mount_namespace_finds_the_fabric_of_a_deleted_parent(run_in_container: Shell) -> None:
+    option = "--run-dir /tmp/experiment/run"
+    run_in_container(f"suvi $UP {option}; rm -r /tmp/experiment")
+    output = run_in_container(f"unshare --mount suvi down {option}; suvi down {option}")
+    assert output == "12 switches stopped\n0 switches stopped\n"

@@ -34,11 +34,23 @@ std::string GetFileId(const fs::path& path) {
   return fmt::format("{}:{}", status.st_dev, status.st_ino);
 }
 
+// Returns the root of the mount that holds `path`, or would hold it if it existed.
+fs::path FindMountRoot(fs::path path) {
+  for (; path.has_relative_path(); path = path.parent_path()) {
+    struct statx status = {};
+    statx(AT_FDCWD, path.c_str(), 0, 0, &status);
+    if ((status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) break;
+  }
+  return path;
+}
+
 struct RunDirectoryIdentity {
   std::string file_id;
   std::string parent_id;
   // The mount namespace and the root directory, which give `path` its meaning.
   std::string view_id;
+  // It outlasts the parent, and is the same in a copy of the mount namespace.
+  std::string mount_root_id;
   // Canonical, with a trailing slash.
   fs::path path;
 };
@@ -46,7 +58,8 @@ struct RunDirectoryIdentity {
 RunDirectoryIdentity GetIdentity(const fs::path& run_directory) {
   const fs::path path = fs::weakly_canonical(fs::absolute(run_directory)) / "";
   return {GetFileId(path), GetFileId(path.parent_path().parent_path()),
-          GetFileId("/proc/self/ns/mnt") + ":" + GetFileId("/"), path};
+          GetFileId("/proc/self/ns/mnt") + ":" + GetFileId("/"), GetFileId(FindMountRoot(path)),
+          path};
 }
 
 std::string GetDeviceId(const RunDirectoryIdentity& identity) {
@@ -57,7 +70,7 @@ std::string GetDeviceId(const RunDirectoryIdentity& identity) {
 std::optional<RunDirectoryIdentity> ReadOwner(const fs::path& directory) {
   RunDirectoryIdentity owner;
   std::ifstream file(directory / kOwnerFileName);
-  file >> owner.file_id >> owner.parent_id >> owner.view_id >> owner.path;
+  file >> owner.file_id >> owner.parent_id >> owner.view_id >> owner.mount_root_id >> owner.path;
   return file ? std::optional(owner) : std::nullopt;
 }
 
@@ -126,7 +139,8 @@ std::optional<fs::path> FindDirectoryByPath(const RunDirectoryIdentity& identity
     auto directory = FindDirectory(name);
     if (!directory) continue;
     const auto owner = ReadOwner(*directory);
-    if (!owner || owner->view_id == identity.view_id || owner->parent_id == identity.parent_id) {
+    if (!owner || owner->view_id == identity.view_id || owner->parent_id == identity.parent_id ||
+        owner->mount_root_id == identity.mount_root_id) {
       return directory;
     }
   }
@@ -226,7 +240,8 @@ bool IsOverflowPath(const fs::path& directory) { return directory.filename() == 
 void CreateFabricLink(const fs::path& run_directory, const fs::path& directory) {
   const RunDirectoryIdentity owner = GetIdentity(run_directory);
   std::ostringstream record;
-  record << owner.file_id << ' ' << owner.parent_id << ' ' << owner.view_id << ' ' << owner.path;
+  record << owner.file_id << ' ' << owner.parent_id << ' ' << owner.view_id << ' '
+         << owner.mount_root_id << ' ' << owner.path;
   WriteTextFile(directory / kOwnerFileName, record.str());
   RemoveFabricLink(run_directory);
   fs::create_directory_symlink(directory, run_directory / kLinkName);
