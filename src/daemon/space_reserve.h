@@ -21,8 +21,11 @@ class SpaceReserve {
     // A paused switch must not block this one, so neither lock is awaited.
     flock(file_.get(), LOCK_SH | LOCK_NB);
     std::error_code error;
-    if (!HasSpareFileSpace(kReserveFileName)) {
+    const off_t size = lseek(file_.get(), 0, SEEK_END);
+    if (size > 0 && !HasSpareFileSpace(kReserveFileName)) {
       std::filesystem::resize_file(kReserveFileName, 0, error);
+      // The size of the sparse file tells Refill how much was freed.
+      std::filesystem::resize_file(kReserveFileName, size, error);
     }
   }
 
@@ -30,12 +33,19 @@ class SpaceReserve {
   void Refill() {
     const FileDescriptor file = std::move(file_);
     if (!file.is_open() || flock(file.get(), LOCK_EX | LOCK_NB) < 0) return;
-    off_t size = lseek(file.get(), 0, SEEK_END);
+    // The first allocation must not take the space that packets and commands need.
+    std::error_code error;
+    if (lseek(file.get(), 0, SEEK_END) == 0 &&
+        std::filesystem::space(kReserveFileName, error).available < kMinAvailableSize) {
+      return;
+    }
+    off_t size = 0;
     while (size < kReserveSize && fallocate(file.get(), 0, size, kStepSize) == 0) size += kStepSize;
   }
 
  private:
   static constexpr off_t kReserveSize = 2 << 20;
+  static constexpr uintmax_t kMinAvailableSize = 8 << 20;
   static constexpr off_t kStepSize = 64 << 10;
 
   FileDescriptor file_;

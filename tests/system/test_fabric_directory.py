@@ -186,3 +186,10 @@ def test_new_mount_namespace_finds_the_fabric_of_a_deleted_parent(run_in_contain
     run_in_container(f"suvi $UP {option}; rm -r /tmp/experiment")
     output = run_in_container(f"unshare --mount suvi down {option}; suvi down {option}")
     assert output == "12 switches stopped\n0 switches stopped\n"
+
+
+def test_start_reserve_does_not_fill_a_small_tmp(run_in_container: Shell) -> None:
+    run_in_container("suvi $UP; : >/tmp/run/fabric/fabric.start-reserve")
+    used_kb = int(run_in_container("df -k --output=used /tmp").split()[1])
+    run_in_container(f"suvi down; mount -t tmpfs -o size={used_kb + 1500}k tmpfs /tmp; suvi $UP")
+    assert int(run_in_container("df -k --output=avail /tmp").split()[1]) > 1000
