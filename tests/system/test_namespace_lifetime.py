@@ -269,3 +269,33 @@ def test_exec_passes_on_the_umask_and_ignored_signals(fabric: Fabric, setup: str
     program = ["grep", "-E", "Umask|SigIgn", "/proc/self/status"]
     expected = subprocess.check_output([*prefix, *program], text=True)
     assert fabric.run("netns", "exec", 0, "--", *program, prefix=prefix).stdout == expected
+
+
+def receive_from_exited_container(listener: socket.socket, namespace: str,
+                                  container: subprocess.Popen, pause_count: int) -> int:
+    """The container sends 1 MB and exits. Returns the size that arrives at a reader that pauses for
+    two checks before each of its first `pause_count` reads of 200 KB."""
+    listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 32768)
+    listener.listen()
+    with open_socket(namespace, socket.SOCK_STREAM) as sender:
+        sender.connect(listener.getsockname())
+        sender.sendall(bytes(1_000_000))
+    container.communicate()
+    received_size = 0
+    with listener.accept()[0] as connection, contextlib.suppress(TimeoutError):
+        connection.settimeout(15)
+        with connection.makefile("rb") as stream:
+            for index in range(5):
+                time.sleep(TWO_CHECKS_S if index < pause_count else 0)
+                received_size += len(stream.read(200_000))
+    return received_size
+
+
+def test_slow_reader_gets_the_last_tcp_data_of_a_container(start_fabric) -> None:
+    fabric = start_fabric(settings={"hold_timeout": "5s"})
+    [address] = add_namespaces(fabric, 7)
+    with (open_socket(get_namespace(fabric, 7), socket.SOCK_STREAM) as listener,
+          start_container() as container):
+        listener.bind((address, 0))
+        namespace = attach_container(fabric, 0, container)
+        assert receive_from_exited_container(listener, namespace, container, 5) == 1_000_000

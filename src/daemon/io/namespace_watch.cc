@@ -93,6 +93,7 @@ NamespaceWatch::NamespaceWatch(const TapRecord& record, FileDescriptor namespace
     : record_(record),
       own_path_(GetNamespacePath(record.namespace_name)),
       reference_path_(record.attached_path),
+      drain_timeout_(drain_timeout),
       remaining_drain_time_(drain_timeout) {
   if (!record.is_attached() || !namespace_file.is_open()) return;
   namespace_file_ = std::move(namespace_file);
@@ -171,6 +172,7 @@ bool NamespaceWatch::ReleaseIfAbandoned(TimePoint now,
   const Status status = status_.get();
   if (!status.is_abandoned) return false;
   const uint64_t previous_tcp_size = std::exchange(closing_tcp_size_, status.closing_tcp_size);
+  if (closing_tcp_size_ < previous_tcp_size) remaining_drain_time_ = drain_timeout_;
   if (remaining_drain_time_ > Duration::zero() &&
       (closing_tcp_size_ > 0 || status.has_shaper_backlog || has_port_input())) {
     if (closing_tcp_size_ >= previous_tcp_size) remaining_drain_time_ -= kCheckInterval;

@@ -55,8 +55,9 @@ class NamespaceWatch {
   // a process's namespace without CAP_SYS_PTRACE.
   std::array<std::optional<FileId>, 2> file_ids_;
   TimePoint next_check_time_;
+  Duration drain_timeout_;
   // It falls by one interval with each check in which TCP has made no progress, so a pause of the
-  // switch does not use it up.
+  // switch does not use it up. Progress restores it.
   Duration remaining_drain_time_;
   uint64_t closing_tcp_size_ = 0;
   // While it is valid, its thread owns reference_path_.
