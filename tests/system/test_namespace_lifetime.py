@@ -299,3 +299,20 @@ def test_slow_reader_gets_the_last_tcp_data_of_a_container(start_fabric) -> None
         listener.bind((address, 0))
         namespace = attach_container(fabric, 0, container)
         assert receive_from_exited_container(listener, namespace, container, 5) == 1_000_000
+
+
+@pytest.mark.parametrize("has_source_rule", [False, True])
+def test_last_tcp_data_in_a_tunnel_arrives(start_fabric, has_source_rule: bool) -> None:
+    fabric = start_fabric(settings={"hold_timeout": "60s"})
+    [address] = add_namespaces(fabric, 7)
+    peer = get_namespace(fabric, 7)
+    with open_socket(peer, socket.SOCK_STREAM) as listener, start_container() as container:
+        namespace = attach_container(fabric, 0, container)
+        for name, remote, number in (peer, "198.18.0.2", 1), (namespace, address, 2):
+            run_ip(name, f"link add vx0 up mtu 1400 type vxlan id 1 dstport 4789 remote {remote}",
+                   f"address add 192.0.2.{number}/24 dev vx0")
+        if has_source_rule:
+            run_ip(namespace, "route add 192.0.2.1 dev lo src 192.0.2.2",
+                   "route add 192.0.2.1 dev vx0 table 5", "rule add from 192.0.2.2 table 5")
+        listener.bind(("192.0.2.1", 0))
+        assert receive_from_exited_container(listener, namespace, container, 1) == 1_000_000

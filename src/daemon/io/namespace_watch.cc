@@ -19,17 +19,35 @@ namespace fs = std::filesystem;
 
 constexpr Duration kCheckInterval = std::chrono::seconds(1);
 
-// `destination` is in network byte order. Returns zero if it has no route.
-int FindOutputDevice(RouteSocket& socket, in_addr_t destination) try {
+// The addresses are in network byte order. Returns zero if there is no route.
+int FindOutputDevice(RouteSocket& socket, in_addr_t source, in_addr_t destination) try {
   struct Request {
-    rtmsg route = {.rtm_family = AF_INET, .rtm_dst_len = 32};
+    rtmsg route = {.rtm_family = AF_INET, .rtm_dst_len = 32, .rtm_src_len = 32};
+    rtattr source_header = {RTA_LENGTH(sizeof source), RTA_SRC};
+    in_addr_t source;
     rtattr destination_header = {RTA_LENGTH(sizeof destination), RTA_DST};
     in_addr_t destination;
   };
   return ReadAttribute<rtmsg, int>(
-      socket.SendRequest(RTM_GETROUTE, 0, Request{.destination = destination}), RTA_OIF);
+      socket.SendRequest(RTM_GETROUTE, 0, Request{.source = source, .destination = destination}),
+      RTA_OIF);
 } catch (const std::system_error&) {
   return 0;
+}
+
+// Whether the device may send through another one in its namespace, as a tunnel or a bridge does.
+// That excludes physical devices, loopback, and devices whose link is in another namespace.
+bool IsStackedDevice(RouteSocket& socket, int device_index) try {
+  const auto response = socket.SendRequest(RTM_GETLINK, 0, ifinfomsg{.ifi_index = device_index});
+  return ReadAttribute<ifinfomsg, rtattr>(response, IFLA_LINKINFO).rta_type == IFLA_INFO_KIND &&
+         ReadAttribute<ifinfomsg, int>(response, IFLA_LINK_NETNSID, -1) < 0;
+} catch (const std::system_error&) {
+  return false;
+}
+
+// `text` is from /proc/net/tcp or tcp6. An IPv6 socket has an IPv4 address in the last word.
+in_addr_t ParseSocketAddress(const std::string& text) {
+  return std::stoul(text.substr(text.size() - 8), nullptr, 16);
 }
 
 bool HasTcpSockets(const std::string& statistics_path) {
@@ -51,19 +69,24 @@ uint64_t CountClosingTcpBytes(const FileDescriptor& namespace_file, int device_i
     if (!HasTcpSockets("/proc/thread-self/net/sockstat" + suffix)) continue;
     std::ifstream table("/proc/thread-self/net/tcp" + suffix);
     for (std::string line; std::getline(table, line);) {
+      std::array<char, 33> local{};
       std::array<char, 33> peer{};
       unsigned state = 0;
       // The FIN counts as one byte.
       unsigned queue_size = 0;
-      if (std::sscanf(line.c_str(), "%*s %*s %32[0-9A-F]:%*x %x %x", peer.data(), &state,
-                      &queue_size) != 3 ||
+      if (std::sscanf(line.c_str(), "%*s %32[0-9A-F]:%*x %32[0-9A-F]:%*x %x %x", local.data(),
+                      peer.data(), &state, &queue_size) != 4 ||
           queue_size <= 1 ||
           (state != TCP_FIN_WAIT1 && state != TCP_CLOSING && state != TCP_LAST_ACK)) {
         continue;
       }
-      // An IPv6 socket has its peer's IPv4 address in the last word.
-      const in_addr_t address = std::stoul(&peer[std::strlen(peer.data()) - 8], nullptr, 16);
-      if (FindOutputDevice(socket, address) == device_index) byte_count += queue_size - 1;
+      const in_addr_t destination = ParseSocketAddress(peer.data());
+      int output_index = FindOutputDevice(socket, ParseSocketAddress(local.data()), destination);
+      // Linux refuses the query if the source is not a local address.
+      if (output_index == 0) output_index = FindOutputDevice(socket, INADDR_ANY, destination);
+      if (output_index == device_index || IsStackedDevice(socket, output_index)) {
+        byte_count += queue_size - 1;
+      }
     }
   }
   return byte_count;

@@ -32,10 +32,9 @@ class RouteSocket {
   FileDescriptor socket_;
 };
 
-// Returns zeros if `response`, which begins with a Header, has no attribute of `type`.
+// Returns `value` if `response`, which begins with a Header, has no attribute of `type`.
 template <typename Header, typename Value>
-Value ReadAttribute(std::vector<std::byte> response, uint16_t type) {
-  Value value{};
+Value ReadAttribute(std::vector<std::byte> response, uint16_t type, Value value = {}) {
   ssize_t size = std::ssize(response) - ssize_t{sizeof(Header)};
   for (auto* attribute = reinterpret_cast<rtattr*>(response.data() + sizeof(Header));
        RTA_OK(attribute, size); attribute = RTA_NEXT(attribute, size)) {
