@@ -191,16 +191,17 @@ void ReplaceProcess(Transaction& transaction, SwitchId id) {
   });
 }
 
-// If one of the replaced switches `ids` has died, throws, and the dead ones run their previous
+// If one of the replaced switches has died, throws, and the dead ones run their previous
 // program again.
-void RestoreIfAnyDied(Transaction& transaction, std::span<const SwitchId> ids) try {
-  for (const SwitchId id : ids) RequireSurvival(transaction, id);
+void RestoreIfAnyDied(Transaction& transaction, const ReplacementTimes& times) try {
+  RequireSurvival(transaction, times);
 } catch (const OperationError& error) {
   transaction.BeginRollback();
   std::string message = error.what();
-  for (const SwitchId id : ids) {
+  const std::set<SwitchId> logged_deaths = ListLoggedDeaths(transaction.fabric(), times);
+  for (const auto& [id, time] : times) {
     const SwitchProcess process = transaction.fabric().GetProcess(id);
-    if (process.IsAlive() || process.IsKeptDead()) continue;
+    if ((process.IsAlive() && !logged_deaths.contains(id)) || process.IsKeptDead()) continue;
     StartDeadSwitch(transaction, id, SwitchProgram::kPrevious);
     message += fmt::format("; {} now runs its previous program again",
                            transaction.fabric().topology().switches[id].name);
@@ -274,10 +275,12 @@ void RestartGracefully(Transaction& transaction, std::span<const SwitchId> ids,
     RequireUnpaused(fabric.directory(), fabric.topology().switches[id].name);
   }
   PrepareHandovers(transaction, ids, CountRequiredDescriptors(fabric.topology(), ids));
-  for (size_t index = 0; index < ids.size(); ++index) {
-    ReplaceProcess(transaction, ids[index]);
-    on_restarted(ids[index]);
-    RestoreIfAnyDied(transaction, ids.first(index + 1));
+  ReplacementTimes replacement_times;
+  for (const SwitchId id : ids) {
+    ReplaceProcess(transaction, id);
+    replacement_times[id] = GetMonotonicTime();
+    on_restarted(id);
+    RestoreIfAnyDied(transaction, replacement_times);
   }
 }
 

@@ -12,6 +12,7 @@
 #include "management/launch/handover.h"
 #include "management/launch/last_path.h"
 #include "management/launch/maintenance.h"
+#include "management/launch/supervisor.h"
 
 namespace suvi {
 namespace {
@@ -69,12 +70,29 @@ std::vector<SwitchId> ListLostNeighbors(const Fabric& fabric, SwitchId id,
   return neighbors;
 }
 
-void RequireSurvival(Transaction& transaction, SwitchId id) {
-  const SwitchProcess process = transaction.fabric().GetProcess(id);
-  if (process.IsAlive()) return;
-  // `suvi fault restart` holds the lock while the switch is dead.
-  const DirectoryLock lock = transaction.LockDirectory();
-  if (!process.IsKeptDead()) transaction.fabric().RequireAlive(id);
+std::set<SwitchId> ListLoggedDeaths(const Fabric& fabric, const ReplacementTimes& times) {
+  std::set<SwitchId> ids;
+  for (const LoggedAction& entry : fabric.ReadActionLog()) {
+    if (entry.action == Supervisor::kDiedAction && times.contains(entry.target) &&
+        entry.time >= times.at(entry.target)) {
+      ids.insert(entry.target);
+    }
+  }
+  return ids;
+}
+
+void RequireSurvival(Transaction& transaction, const ReplacementTimes& times) {
+  const Fabric& fabric = transaction.fabric();
+  for (const auto& [id, time] : times) {
+    const SwitchProcess process = fabric.GetProcess(id);
+    if (process.IsAlive()) continue;
+    // `suvi fault restart` holds the lock while the switch is dead.
+    const DirectoryLock lock = transaction.LockDirectory();
+    if (!process.IsKeptDead()) fabric.RequireAlive(id);
+  }
+  if (const std::set<SwitchId> ids = ListLoggedDeaths(fabric, times); !ids.empty()) {
+    throw OperationError(fabric.topology().switches[*ids.begin()].name + " died after its restart");
+  }
 }
 
 ProcessReplacement::ProcessReplacement(Transaction& transaction, SwitchId id)

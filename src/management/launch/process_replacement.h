@@ -5,6 +5,9 @@
 // --timeout alone: a kill closes the connections of a ToR's hosts.
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "management/launch/transaction.h"
 
 namespace suvi {
@@ -64,8 +67,13 @@ class ProcessReplacement {
   TimePoint path_check_time_ = GetMonotonicTime();
 };
 
-// Throws OperationError if the replaced switch `id` has died since, other than by `suvi fault`: a
+// When each switch's process was replaced.
+using ReplacementTimes = std::map<SwitchId, TimePoint>;
+
+// Returns the switches that a supervisor has found dead since their replacement.
+std::set<SwitchId> ListLoggedDeaths(const Fabric& fabric, const ReplacementTimes& times);
+// Throws OperationError if a replaced switch has died since, other than by `suvi fault`: a
 // faulty program can outlast the watch of its replacement.
-void RequireSurvival(Transaction& transaction, SwitchId id);
+void RequireSurvival(Transaction& transaction, const ReplacementTimes& times);
 
 }  // namespace suvi

@@ -213,7 +213,7 @@ void Rollout::Run(const ProgressHandler& on_progress) {
     if (!has_started) throw OperationError(name + " did not start");
     on_progress(name, "started");
   }
-  std::vector<SwitchId> replaced_switches;
+  ReplacementTimes replacement_times;
   // ToRs come last, so that a new rack is reachable when they begin to accept packets for it.
   for (size_t index = configs_.size(); index-- > 0;) {
     const SwitchConfig& config = configs_[index];
@@ -221,8 +221,8 @@ void Rollout::Run(const ProgressHandler& on_progress) {
     ReconfigureSwitch(config);
     on_progress(config.name, "reconfigured");
     if (undone_ == nullptr && replaced_names_.contains(config.name))
-      replaced_switches.push_back(config.id);
-    for (const SwitchId id : replaced_switches) RequireSurvival(transaction_, id);
+      replacement_times[config.id] = GetMonotonicTime();
+    RequireSurvival(transaction_, replacement_times);
   }
   if (moves_prefixes) {
     transaction_.SleepFor(kReplyPeriods * configs_.front().probe_period() +

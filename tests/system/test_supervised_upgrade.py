@@ -1,0 +1,43 @@
+"""An upgrade of a fabric whose supervisor restarts dead switches."""
+
+import os
+import subprocess
+from collections.abc import Callable
+
+import pytest
+
+from graph_fabric import apply_graph, write_graph
+from harness import Fabric
+from installation import install_programs, install_switch_script
+
+# The successor of agg-0 kills the new process of agg-1, and waits until the supervisor restarts it.
+SCRIPT = """
+[ "$2" = agg-1 ] && echo $$ >"$0.pid"
+if [ "$2 $3" = "agg-0 --take-over" ]; then
+  pid=$(cat "$0.pid") && rm "$0.pid" && kill -KILL "$pid"
+  until [ -e "$0.pid" ]; do sleep 0.02; done
+fi
+exec "${0%/*}/new/suvi-switch" "$@"
+"""
+
+
+@pytest.mark.parametrize("command", ["apply", "restart"])
+def test_upgrade_stops_when_a_supervisor_restarts_a_replaced_switch(
+        make_fabric: Callable[[], Fabric], command: str) -> None:
+    fabric = make_fabric()
+    write_graph(fabric)
+    suvi = install_programs(fabric.directory)
+    install_programs(fabric.directory / "new")
+    with subprocess.Popen([suvi, "up", fabric.topology, "--foreground"], env=fabric.environment,
+                          stdout=subprocess.PIPE) as supervisor:
+        try:
+            supervisor.stdout.readline()
+            install_switch_script(suvi, SCRIPT)
+            result = (fabric.run("restart", "agg-1", "agg-0", "tor-0", expected_status=3)
+                      if command == "restart"
+                      else apply_graph(fabric, settings={"hold_timeout": "50s"}, expected_status=3))
+            assert "agg-1 died" in result.stderr and "tor-0 re" not in result.stdout
+            program = os.readlink(f"/proc/{fabric.get_switch('agg-1')['pid']}/exe")
+            assert not program.endswith("/new/suvi-switch")
+        finally:
+            supervisor.terminate()
