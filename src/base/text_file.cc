@@ -84,7 +84,9 @@ void PrepareReplacement(const std::filesystem::path& new_path, const std::filesy
   // Some file systems have no permissions, so a failure of fchmod is no error.
   if (struct stat status = {}; stat(path.c_str(), &status) == 0) {
     // A rename ignores the write protection of the file that it replaces.
-    CheckSystemCall(faccessat(AT_FDCWD, path.c_str(), W_OK, AT_EACCESS), operation.c_str());
+    if (faccessat(AT_FDCWD, path.c_str(), W_OK, AT_EACCESS) != 0) {
+      throw OperationError(fmt::format("{}: {}", operation, std::strerror(errno)));
+    }
     fchmod(file.get(), status.st_mode & ACCESSPERMS);
   }
   CheckSystemCall(fsync(file.get()), operation.c_str());
