@@ -398,7 +398,7 @@ size_t HostPort::WriteStagedFrames(size_t max_frame_count) {
       egress_.HandleWritten(index_, packet);
     } else {
       --staged_gateway_count_;
-      RecordProgress();
+      egress_.RecordHostProgress(index_);
       context_.pool.Release(packet);
     }
   }

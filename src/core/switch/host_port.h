@@ -22,7 +22,7 @@ class HostPort {
   [[nodiscard]] bool is_connected() const { return is_connected_; }
   void SetConnected(bool is_connected);
   void HandleStall(Duration duration);
-  void RecordProgress() { egress_.RecordHostProgress(index_); }
+  void RecordProgress() { egress_.RecordHostRead(index_); }
   // For a port that joins the TCP segments of one write: lets frames wait for the rest of theirs.
   void SetCoalescing(bool is_coalescing) { is_coalescing_ = is_coalescing; }
 

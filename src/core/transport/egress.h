@@ -41,6 +41,11 @@ class Egress {
     if (is_connected) ++ports_[port].progress_count;
   }
   void RecordHostProgress(HostPortIndex port) { ++ports_[port].progress_count; }
+  // A read also ends the host's absence, even if it was offered only an ARP request.
+  void RecordHostRead(HostPortIndex port) {
+    RecordHostProgress(port);
+    ports_[port].write_count = context_.counters.host_ports[port].tx_frames.Get();
+  }
   void SetHostBlocked(HostPortIndex port, bool is_blocked) { ports_[port].is_blocked = is_blocked; }
   [[nodiscard]] bool HasPackets(HostPortIndex port) const { return !ports_[port].queue.empty(); }
   [[nodiscard]] size_t GetPacketCount(HostPortIndex port) const {

@@ -47,7 +47,7 @@ struct Ack {
   bool is_host_blocked = false;
   // Counts the host port's connections and its written frames, of any channel. It wraps around.
   uint32_t progress_count = 0;
-  // The same for written packets only.
+  // The same for written packets and reads only.
   uint32_t write_count = 0;
   // Since the previous report, a record has arrived after one that was sent this much later.
   uint32_t max_lag_us = 0;

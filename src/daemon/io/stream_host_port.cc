@@ -102,6 +102,8 @@ void StreamHostPort::BeginBatch(TimePoint /*now*/) {
     const PollEvents events = connections_.back().events;
     if ((events & POLLOUT) != 0) is_output_blocked_ = false;
     if ((events & (POLLHUP | POLLERR)) != 0) is_connected_ = false;
+    // A close with unread data sets ECONNRESET.
+    has_read_to_end_ = (events & (POLLHUP | POLLERR)) == POLLHUP;
   }
   if (listener_status_.may_have_connection) AcceptConnections();
   CloseFinishedConnections();
@@ -201,6 +203,7 @@ size_t StreamHostPort::WriteFrames(std::span<const iovec> frames) {
 
 bool StreamHostPort::PollReadProgress(TimePoint now) {
   poll_time_ = now;
+  if (std::exchange(has_read_to_end_, false)) return true;
   if (!is_connected_ || !is_output_blocked_ || now < next_progress_time_) return false;
   next_progress_time_ = now + progress_interval_;
   const std::optional<uint32_t> unread_size =

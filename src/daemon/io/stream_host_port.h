@@ -79,6 +79,8 @@ class StreamHostPort final : public HostPortIo {
   // Otherwise only whole writes show that the host reads, so each frame gets a write of its own.
   bool is_peer_visible_ = false;
   bool is_output_blocked_ = false;
+  // Since the last PollReadProgress, a client has closed with nothing unread.
+  bool has_read_to_end_ = false;
   // Bytes of the next frame that the newest connection has already taken.
   size_t output_offset_ = 0;
   // Of the latest PollReadProgress.

@@ -10,7 +10,6 @@ namespace {
 
 // An ingress ToR has this long, and the excess delay, to learn of a death or a repair.
 constexpr int kNewsPeriods = 50;
-constexpr Duration kMaxArpWait = std::chrono::milliseconds(200);
 
 bool IsCrash(const Fault& fault) { return fault.action <= FaultAction::kWipe; }
 
@@ -279,10 +278,9 @@ std::vector<Excuse> OutageHistory::ListTimeoutExcuses(RackId source, HostIndex d
 
 Duration OutageHistory::GetFirstWriteDelay(Interval connection,
                                            const Intervals& interruptions) const {
-  // The ingress ToR asks for a report, and the egress ToR awaits an ARP reply that no host sends.
-  Duration delay = GetRecoveryTime(connection.begin) - connection.begin +
-                   kNewsPeriods * fabric_.probe_period() +
-                   std::min(kMaxArpWait, topology_.settings.hold_timeout / 2);
+  // The ingress ToR asks for a report before it resends.
+  Duration delay =
+      GetRecoveryTime(connection.begin) - connection.begin + kNewsPeriods * fabric_.probe_period();
   for (const Interval& interruption : interruptions) {
     delay += std::max(std::min(GetRecoveryTime(interruption.end), connection.end) -
                           std::max(interruption.begin, connection.begin),

@@ -268,6 +268,7 @@ void SimulatedSwitch::UpdateOutputConnection(HostPortIndex port) {
   host_port.is_write_blocked = false;
   std::shared_ptr<SimulatedConnection> connection = host_port.FindOpenConnection();
   if (connection == host_port.output) return;
+  if (host_port.output && !host_port.output->to_host.PeekFrame()) core_->RecordHostProgress(port);
   if (host_port.output) core_->SetHostConnected(port, false);
   if (connection) core_->SetHostConnected(port, true);
   host_port.output = std::move(connection);

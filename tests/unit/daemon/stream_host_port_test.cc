@@ -140,6 +140,20 @@ TEST_F(StreamHostPortTest, WritesToANewClientWhileManyOldConnectionsAreUnread) {
   EXPECT_EQ(ReadUntilIdle().size(), 100);
 }
 
+TEST_F(StreamHostPortTest, CloseIsProgressOnlyIfTheClientHasReadEverything) {
+  for (const bool is_reading : {true, false}) {
+    {
+      const FileDescriptor client = ConnectClient(path);
+      ReadUntilIdle();
+      ASSERT_EQ(WriteFrame("request"), 1);
+      if (is_reading) ReceiveWaitingText(client);
+    }
+    BeginBatch(true);
+    EXPECT_EQ(port.PollReadProgress({}), is_reading);
+    EXPECT_FALSE(port.PollReadProgress({}));
+  }
+}
+
 TEST_F(StreamHostPortTest, KeepsWritingAfterAHalfClose) {
   FileDescriptor client = ConnectClient(path);
   SendText(client, EncodeFrame("request"));

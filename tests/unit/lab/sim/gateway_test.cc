@@ -99,6 +99,11 @@ class GatewayTest : public testing::Test, private HostDriver {
     connections_[host] = fabric_.ConnectHost(host);
   }
 
+  void CloseClient(HostIndex host) {
+    connections_[host]->is_closed = true;
+    fabric_.WakeHost(host);
+  }
+
   void Send(HostIndex host, const Frame& frame) {
     connections_[host]->to_switch.WriteFrame(frame);
     fabric_.WakeHost(host);
@@ -324,6 +329,19 @@ TEST_F(GatewayTest, PacketsWithoutAnErrorLeaveTheRateLimitUnused) {
   for (int index = 0; index < 50; ++index) Send(kNear, BuildPing(near_, INADDR_ALLHOSTS_GROUP));
   EXPECT_EQ(GetIcmpAnswer(BuildPing(near_, far_ + 100)),
             ICMP_DEST_UNREACH << 8 | ICMP_HOST_UNREACH);
+}
+
+TEST_F(GatewayTest, ClientThatReadsDuringTheArpWaitEndsItsAbsence) {
+  CloseClient(kFar);
+  Send(kNear, BuildPing(near_, far_));
+  fabric_.RunFor(3s);
+  ReplaceClient(kFar);
+  EXPECT_THAT(Receive(kFar, 150ms), testing::ElementsAre(testing::Truly(IsArp)));
+  CloseClient(kFar);
+  fabric_.RunFor(3s);
+  ReplaceClient(kFar);
+  EXPECT_THAT(Receive(kFar, 500ms), testing::SizeIs(2));
+  EXPECT_EQ(counters_.confirmed.Get(), 1);
 }
 
 TEST_F(GatewayTest, CountsRepliesThatAHostDoesNotTake) {
