@@ -2,8 +2,10 @@
 #include <netinet/ip.h>
 #include <rapidcheck/gtest.h>
 
+#include <deque>
 #include <map>
 
+#include "core/switch/segment_batching.h"
 #include "daemon/io/frame_coalescer.h"
 #include "daemon/io/frame_segmenter.h"
 #include "daemon/socket_test_support.h"
@@ -120,6 +122,33 @@ TEST(FrameCoalescerTest, JoinsEachFlowUpToTheLargestPacket) {
       frames.push_back(BuildFrame({.port = port, .sequence = 1000U * index, .id = index}));
     }
   }
+  EXPECT_EQ(DeliverFrames(frames).write_count, 4);
+}
+
+TEST(FrameCoalescerTest, JoinsInterleavedFlowsUpToTheLargestPacket) {
+  std::deque<Frame> buffers;
+  std::deque<Packet> packets;
+  PacketQueue staged;
+  for (uint16_t index = 0; index < 130; ++index) {
+    for (const uint16_t port : {1, 2}) {
+      Frame& buffer =
+          buffers.emplace_back(BuildFrame({.port = port, .sequence = 1000U * index, .id = index}));
+      Packet& packet = packets.emplace_back();
+      packet.ip_size = buffer.size() - kEthernetHeaderSize;
+      buffer.insert(buffer.begin(), Packet::kHeadroom - kEthernetHeaderSize, 0);
+      packet.buffer = buffer.data();
+      packet.SetOutputWithHeader(kEthernetHeaderSize);
+      packet.flow_hash = port;
+      packet.owner = 1;
+      staged.PushBack(&packet);
+    }
+  }
+  MoveCompleteSegmentsToFront(staged, /*now=*/{}, /*host_mtu=*/1500);
+  std::vector<Frame> frames;
+  staged.Drain([&](const Packet* packet) {
+    frames.emplace_back(packet->output().begin(), packet->output().end());
+  });
+  ASSERT_EQ(frames.size(), packets.size());
   EXPECT_EQ(DeliverFrames(frames).write_count, 4);
 }
 

@@ -145,19 +145,22 @@ TEST_F(TapInputQueueTest, FlowsAreJoinedOnlyWhileAFragmentOfAnUnknownDatagramWai
 }
 
 TEST_F(TapInputQueueTest, ArpHasPriorityAmongAnyNumberOfFlows) {
-  TapInputQueue::Limits limits = kLimits;
-  limits.capacity = 1 << 20;
-  TapInputQueue queue(
-      limits, [](const FlowKey&) { return true; }, storage_.Get());
-  for (uint16_t port = 1; port <= 3000; ++port) {
-    Frame frame = BuildFrame({.port = port, .payload_size = 1});
-    queue.Push({}, frame, now_);
+  for (const int pop_count : {10, 1100}) {
+    SCOPED_TRACE(pop_count);
+    TapInputQueue::Limits limits = kLimits;
+    limits.capacity = 1 << 20;
+    TapInputQueue queue(
+        limits, [](const FlowKey&) { return true; }, storage_.Get());
+    for (uint16_t port = 1; port <= 3000; ++port) {
+      Frame frame = BuildFrame({.port = port, .payload_size = 1});
+      queue.Push({}, frame, now_);
+    }
+    for (int count = 0; count < pop_count; ++count) ASSERT_TRUE(queue.Pop(now_));
+    Frame arp(42);
+    StoreInteger<uint16_t>(&arp[12], kArpEtherType);
+    queue.Push({}, arp, now_);
+    EXPECT_EQ(queue.Pop(now_).value().size(), arp.size());
   }
-  for (int count = 0; count < 10; ++count) ASSERT_TRUE(queue.Pop(now_));
-  Frame arp(42);
-  StoreInteger<uint16_t>(&arp[12], kArpEtherType);
-  queue.Push({}, arp, now_);
-  EXPECT_EQ(queue.Pop(now_).value().size(), arp.size());
 }
 
 TEST_F(TapInputQueueTest, ShapedUdpGetsFourQuantaForEachOfTcp) {

@@ -53,7 +53,8 @@ TEST_F(GiveUpEvidenceTest, RepeatedStallsDoNotKeepPacketsForADeadRack) {
   ingress_.SendPacket();
   ingress_.RunFor(timeout_ + 2 * limits_.stall_timeout);
   ingress_.SendPacket();
-  for (Duration time{}; time < 100 * limits_.probe_period; time += limits_.probe_period) {
+  const Duration deadline = 3 * limits_.stall_timeout + 32 * limits_.probe_period;
+  for (Duration time{}; time < deadline; time += limits_.probe_period) {
     ingress_.context.now += limits_.probe_period;
     StallIngress(timeout_ / 10);
     ingress_.Poll();

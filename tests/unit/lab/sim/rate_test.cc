@@ -78,15 +78,19 @@ TEST(LinkRateTest, ResumedSwitchReportsTheStallAndSendsNoBurst) {
 
 TEST(LinkDelayTest, AddsAtMostTwoBatchIntervals) {
   constexpr Duration kDelay = 2ms;
-  TestFabric fabric(BuildLine(1e9, 1e9, kDelay));
-  FlowTable flows;
-  // By then the ToRs have answered each other, which takes a round trip.
-  flows.AddFlow({.start = 15ms, .size_bytes = 100, .source = 0, .destination = 1});
-  const SimulationResult result = fabric.Simulate(flows);
-  ASSERT_TRUE(IsLossless(result));
-  // The packet crosses two links, and so does the completion notice.
-  EXPECT_GE(result.run.flows[0].GetCompletionTime(), 4 * kDelay);
-  EXPECT_LE(result.run.flows[0].GetCompletionTime(), 4 * (kDelay + 2 * kBatchInterval));
+  // The ToRs' first answers take a round trip, for which only a flow that starts at 5 ms waits.
+  for (const auto& [start, round_trip_count] : {std::pair{5ms, 2}, std::pair{15ms, 1}}) {
+    SCOPED_TRACE(start.count());
+    TestFabric fabric(BuildLine(1e9, 1e9, kDelay));
+    FlowTable flows;
+    flows.AddFlow({.start = start, .size_bytes = 100, .source = 0, .destination = 1});
+    const SimulationResult result = fabric.Simulate(flows);
+    ASSERT_TRUE(IsLossless(result));
+    // The packet crosses two links, and so does the completion notice.
+    EXPECT_GE(result.run.flows[0].GetCompletionTime(), 4 * kDelay);
+    EXPECT_LE(result.run.flows[0].GetCompletionTime(),
+              round_trip_count * 4 * (kDelay + 2 * kBatchInterval));
+  }
 }
 
 }  // namespace
