@@ -182,6 +182,14 @@ TEST(BacklogTest, AbsentHostOfATorThatKeepsRestartingIsGivenUp) {
   EXPECT_EQ(CountGivenUpPackets(restart), 100);
 }
 
+TEST(BacklogTest, AbsentHostOfATorWithRepeatedDowntimeIsGivenUp) {
+  const auto restart = [](IngressTor& tor, EgressTor& egress) {
+    tor.RunFor(tor.limits.give_up_timeout / 5);
+    egress.egress.Restore({});
+  };
+  EXPECT_EQ(CountGivenUpPackets(restart), 100);
+}
+
 // max_recovery_time pauses the ports long before their hold buffers are full.
 TEST(KnownIssueTest, SmallPacketsOfAWholeRackForADeadRackPauseNoPort) {
   SwitchConfig config = MakeTestConfig(0);
