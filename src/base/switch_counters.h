@@ -125,6 +125,9 @@ struct LinkMismatch {
 
 // A reachable switch whose topology file has other numbers of racks or hosts. All zero if none has.
 struct alignas(uint64_t) TopologyMismatch {
+  // As rack_count: the ToR `label` runs on two machines.
+  static constexpr uint16_t kDuplicateTor = UINT16_MAX;
+
   SwitchLabel label;
   uint16_t rack_count;
   uint32_t host_count;

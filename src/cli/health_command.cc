@@ -30,6 +30,9 @@ std::string DescribeTopologyMismatch(const Fabric& fabric, TopologyMismatch mism
     const TopologySwitch& other = topology.switches[*id];
     name = fmt::format("{} ({})", other.name, FormatEndpoint(other.endpoint));
   }
+  if (mismatch.rack_count == TopologyMismatch::kDuplicateTor) {
+    return fmt::format("reaches two running instances of {}; stop one", name);
+  }
   return fmt::format("has another topology than {}: {} racks and {} hosts here, {} and {} there",
                      name, topology.addresses.rack_count(), topology.addresses.host_count(),
                      mismatch.rack_count, mismatch.host_count);

@@ -86,15 +86,32 @@ def test_packets_to_a_host_that_its_tor_lacks_are_counted(
     wait_until(lambda: count_given_up(first, "host_disconnected") == 1)
 
 
+def wait_for_given_up(machine: Fabric, expected_count: int) -> None:
+    wait_until(lambda: count_given_up(machine, "hold_timeout") == expected_count, timeout_s=3)
+
+
+def start_tor_on_two_machines(make_fabric: Callable[[], Fabric]) -> list[Fabric]:
+    new_racks = [*COMMON_RACKS, ("tor-moved", 0, 1)]
+    return start_machines(make_fabric, new_racks, new_racks, [*COMMON_RACKS, ("tor-moved", 2, 1)])
+
+
+def test_tor_that_runs_on_two_machines_is_reported(make_fabric: Callable[[], Fabric]) -> None:
+    first, second, outdated = start_tor_on_two_machines(make_fabric)
+    for machine in (first, second, outdated):
+        wait_for_problem(machine, "topology_mismatch", "two running instances of tor-moved")
+    outdated.run("fault", "kill", "tor-moved")
+    wait_until(lambda: second.run("health", expected_status=None).returncode == 0)
+    assert_delivery(second.connect_host(1), first.connect_host(3))
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="machines compare the names of their ToRs, but not where those run")
-def test_tor_that_runs_on_two_machines_is_reported(make_fabric: Callable[[], Fabric]) -> None:
-    new_racks = [*COMMON_RACKS, ("tor-moved", 0, 1)]
-    _, second, _ = start_machines(
-        make_fabric, new_racks, new_racks, [*COMMON_RACKS, ("tor-moved", 2, 1)])
-
-    def has_mismatch() -> bool:
-        health = json.loads(second.run("health", "--json", expected_status=None).stdout)
-        return any(problem["cause"] == "topology_mismatch" or "differs" in problem["detail"]
-                   for problem in health["problems"])
-    wait_until(has_mismatch, timeout_s=3)
+def test_tor_on_another_machine_than_in_the_senders_file_gets_no_packet(
+        make_fabric: Callable[[], Fabric]) -> None:
+    first, second, outdated = start_tor_on_two_machines(make_fabric)
+    first.run("fault", "kill", "tor-moved")
+    sender, receiver = second.connect_host(1), outdated.connect_host(3)
+    for _ in range(5):
+        expected_count = count_given_up(second, "hold_timeout") + 1
+        sender.send_udp(receiver.ip, b"packet")
+        wait_for_given_up(second, expected_count)

@@ -13,6 +13,8 @@ constexpr uint32_t kMaxLagUs = 60'000'000;
 constexpr int kMaxQueueLagPeriods = 1;
 // Space in the delivery log is reserved for this many packets at a time.
 constexpr size_t kLogReserveCount = 64;
+// For each channel. Bounds the memory for a ToR that keeps starting without its state.
+constexpr size_t kMaxSavedWindowCount = 4;
 // The bytes in use while a channel or a port has few packets.
 constexpr size_t kActiveChannelFootprint = 3 * kCacheLineSize;
 constexpr size_t kPortFootprint = 2 * kCacheLineSize;
@@ -90,23 +92,54 @@ bool Egress::CheckIncarnations(RackId source_rack, const DataHeader& header) {
   const bool is_for_this_tor = header.egress_incarnation == context_.incarnation;
   if (is_for_this_tor && channel.owner == header.ingress_incarnation) return true;
   if (is_for_this_tor && (channel.owner == 0 || channel.owner == header.replaced_owner)) {
-    if (channel.queued_count > 0) {
-      replaced_cumulatives_[{header.host_port, channel.owner}] = channel.GetCumulative();
-    }
-    if (ActiveChannel* active = channel.active) {
-      DiscardHeld(header.host_port, active->window.AdvanceBase(UINT64_MAX));
-      active->window.Restart(header.base);
-      active->arrival_count = active->queue_delay_sum = 0;
-    }
-    if (channel.owner != 0) context_.counters.channel_takeovers.Add();
-    log_.SetOwner(source_rack, header.host_port, header.ingress_incarnation, header.base);
-    channel.owner = header.ingress_incarnation;
-    channel.cumulative = header.base;
-    channel.newest_timestamp.reset();
-    return true;
+    return ChangeOwner(source_rack, header);
   }
   SendRefusal(source_rack, header, channel.owner);
   return false;
+}
+
+// Returns false, and changes nothing, if the log has no space for a returning owner's window.
+bool Egress::ChangeOwner(RackId source_rack, const DataHeader& header) {
+  Channel& channel = GetChannel(source_rack, header.host_port);
+  SavedWindow next{header.ingress_incarnation, header.base, {}};
+  if (channel.owner != 0) {
+    std::vector<SavedWindow>& windows = saved_windows_[&channel];
+    const auto saved = std::ranges::find(windows, next.owner, &SavedWindow::owner);
+    if (saved != windows.end()) {
+      if (!log_.Reserve(CountPackets() + spare_log_count_ + saved->released.size())) return false;
+      next = std::move(*saved);
+      windows.erase(saved);
+    }
+    if (windows.size() == kMaxSavedWindowCount) windows.erase(windows.begin());
+    windows.push_back({channel.owner, channel.GetCumulative(), {}});
+    if (channel.active != nullptr) windows.back().released = channel.active->window.ListReleased();
+    context_.counters.channel_takeovers.Add();
+  }
+  if (channel.queued_count > 0) {
+    replaced_cumulatives_[{header.host_port, channel.owner}] = channel.GetCumulative();
+  }
+  channel.owner = next.owner;
+  channel.cumulative = std::max(next.cumulative, header.base);
+  channel.newest_timestamp.reset();
+  if (ActiveChannel* active = channel.active) {
+    DiscardHeld(header.host_port, active->window.AdvanceBase(UINT64_MAX));
+    active->window.Restart(channel.cumulative);
+    active->arrival_count = active->queue_delay_sum = 0;
+  }
+  log_.SetOwner(source_rack, header.host_port, channel.owner, channel.cumulative);
+  for (const auto& [sequence, is_resolved] : next.released) {
+    if (sequence < channel.cumulative) continue;
+    Resequencer& window = Activate(source_rack, header.host_port).window;
+    window.RestoreReleased(sequence);
+    if (!is_resolved) continue;
+    window.MarkResolved(sequence);
+    FrameEntry frame{};
+    frame.source_rack = source_rack;
+    frame.cumulative = channel.cumulative;
+    frame.distance = sequence - channel.cumulative;
+    log_.Resolve(header.host_port, frame);
+  }
+  return true;
 }
 
 void Egress::SendRefusal(RackId source_rack, const DataHeader& header, Incarnation owner) {
@@ -276,11 +309,20 @@ FrameEntry Egress::DescribeFrame(HostPortIndex port, const Packet& packet) {
   return frame;
 }
 
+void Egress::ResolveInSavedWindow(const Channel& channel, const Packet& packet) {
+  for (SavedWindow& saved : saved_windows_[&channel]) {
+    const auto entry = saved.released.find(packet.sequence);
+    if (saved.owner == packet.owner && entry != saved.released.end()) entry->second = true;
+  }
+}
+
 void Egress::HandleWritten(HostPortIndex port, Packet* packet) {
   Channel& channel = GetChannel(packet->source_rack, port);
   if (channel.active != nullptr && packet->owner == channel.owner) {
     channel.active->window.MarkResolved(packet->sequence);
     RecordChange(*channel.active);
+  } else if (packet->owner != 0) {
+    ResolveInSavedWindow(channel, *packet);
   }
   --channel.queued_count;
   --ports_[port].packet_count;

@@ -114,6 +114,14 @@ class Egress {
     Resequencer window;
   };
 
+  // An owner's window since it lost the channel. It can return if its ToR runs on two machines.
+  struct SavedWindow {
+    Incarnation owner;
+    uint64_t cumulative;
+    // See Resequencer::ListReleased.
+    std::map<uint64_t, bool> released;
+  };
+
   struct Port {
     Port(size_t host_mtu, SenderQueue::SenderPool* pool) : queue(host_mtu, pool) {}
 
@@ -134,6 +142,8 @@ class Egress {
   [[nodiscard]] uint64_t GetReplacedCumulative(HostPortIndex port, Incarnation owner) const;
   bool ReserveLogSpace();
   bool CheckIncarnations(RackId source_rack, const DataHeader& header);
+  bool ChangeOwner(RackId source_rack, const DataHeader& header);
+  void ResolveInSavedWindow(const Channel& channel, const Packet& packet);
   void SendRefusal(RackId source_rack, const DataHeader& header, Incarnation owner);
   void ReportUnknownPort(RackId source_rack, const DataHeader& header);
   ActiveChannel& Activate(RackId source_rack, HostPortIndex port);
@@ -161,6 +171,8 @@ class Egress {
   std::map<std::pair<HostPortIndex, Incarnation>, uint64_t> replaced_cumulatives_;
   ObjectPool<ActiveChannel> active_;
   TimePoint ack_deadline_ = kNever;
+  // Oldest first.
+  std::map<const Channel*, std::vector<SavedWindow>> saved_windows_;
 };
 
 }  // namespace suvi

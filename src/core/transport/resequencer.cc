@@ -106,6 +106,15 @@ PacketQueue Resequencer::TakeHeldPackets() {
   return held;
 }
 
+std::map<uint64_t, bool> Resequencer::ListReleased() const {
+  std::map<uint64_t, bool> released;
+  for (uint64_t sequence = cumulative_; sequence < end_; ++sequence) {
+    const State state = GetEntry(sequence).state;
+    if (state >= State::kReleased) released.emplace(sequence, state == State::kResolved);
+  }
+  return released;
+}
+
 void Resequencer::FillReport(Ack& ack) const {
   constexpr std::array kReportedStates = {CopyState::kMissing, CopyState::kReceived,
                                           CopyState::kReceived, CopyState::kResolved};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory_resource>
 
 #include "core/runtime/switch_context.h"
@@ -61,6 +62,8 @@ class Resequencer {
   PacketQueue AdvanceBase(uint64_t base);
   PacketQueue TakeHeldPackets();
 
+  // Maps each released sequence from cumulative() on to whether it is also resolved.
+  [[nodiscard]] std::map<uint64_t, bool> ListReleased() const;
   // Sets `cumulative` and the runs.
   void FillReport(Ack& ack) const;
 
