@@ -172,15 +172,16 @@ bool IsComment(std::string_view line, char delimiter) {
   return !(field == "#N/A" || (is_one_word && (field.ends_with('!') || field.ends_with('?'))));
 }
 
-// Whether a required field is a plain number. ArrangeFields has checked that none is empty.
+// Whether most required fields begin with a digit.
 bool LooksLikeData(std::span<const std::string_view> fields, std::span<const CsvColumn> columns) {
+  size_t required_count = 0;
+  size_t number_count = 0;
   for (size_t column = 0; column < columns.size(); ++column) {
-    if (columns[column].is_required &&
-        fields[column].find_first_not_of("0123456789.,") == std::string_view::npos) {
-      return true;
-    }
+    if (!columns[column].is_required) continue;
+    ++required_count;
+    if (fields[column].find_first_of("0123456789") == 0) ++number_count;
   }
-  return false;
+  return 2 * number_count > required_count;
 }
 
 // Returns the first line above the header that looks like data, or whose fields `read_row` accepts.
