@@ -39,5 +39,7 @@ def test_upgrade_stops_when_a_supervisor_restarts_a_replaced_switch(
             assert "agg-1 died" in result.stderr and "tor-0 re" not in result.stdout
             program = os.readlink(f"/proc/{fabric.get_switch('agg-1')['pid']}/exe")
             assert not program.endswith("/new/suvi-switch")
+            events = fabric.query("events", "agg-1")["events"]
+            assert "restart" not in [row["event"] for row in events], "the live process was killed"
         finally:
             supervisor.terminate()

@@ -97,6 +97,19 @@ TEST(KnownIssueTest, DetourAroundALinkWithALongDelayDoesNotDisplaceAnotherFlow) 
                           "MeasureBystanderFraction");
 }
 
+TEST(KnownIssueTest, LightTrafficLeavesADegradedLinkForASlowerDetour) {
+  SteadyFabric fabric(BuildTestGraph(R"(
+switches: [{name: a, hosts: 1}, {name: b, hosts: 1}, {name: c}]
+links: ["a:b", "a:c", "c:b"])"),
+                      {{0, 1, 0.2}});
+  fabric.Inject("set-rate", "a:c", "40Mbit");
+  fabric.Inject("set-loss", "a:b", "15%");
+  fabric.RunFor(300ms);
+  const uint64_t direct_count = fabric.CountPackets("a:b", 300ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(fabric.CountPackets("a:c", 300ms), direct_count),
+                          "direct_count");
+}
+
 TEST(UnequalPathsTest, AcknowledgmentsDoNotFillASlowUplink) {
   std::vector<SteadyFlow> flows;
   for (HostIndex host = 0; host < 16; ++host) flows.push_back({host, 16 + host, 0.035});
