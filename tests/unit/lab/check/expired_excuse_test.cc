@@ -50,6 +50,20 @@ TEST_P(ExpiredExcuseTest, WipeBeforeTheStartExplainsOnlyThePortFailuresOfItsTime
   EXPECT_EQ(run.Finish(process_faults).HasBrokenPromise(), !GetParam());
 }
 
+TEST(KnownIssueTest, WipeBeforeTheStartExcusesNoLaterInputLoss) {
+  ScriptedRun run;
+  run.Start();
+  const Duration time = -700 * kPeriod;
+  const std::vector<FaultRecord> faults = {
+      {{time, FaultAction::kWipe, run.GetId("tor-0-0")}, time, time}};
+  run.GetCounters("tor-0-0").events.Append({run.now() + time, {}, 0, EventKind::kStarted});
+  run.AddCompletedFlow(kInterPodFlow);
+  run.Advance(100);
+  run.GetCounters("tor-0-0").refused[RefusalReason::kInputLost].Add();
+  run.Advance(100);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(run.Finish(faults).HasBrokenPromise()), "HasBrokenPromise");
+}
+
 TEST_P(ExpiredExcuseTest, PauseThatEndedBeforeTheStart) {
   run.GetService("tor-0-0").last_time.Set(run.now() - 800 * kPeriod);
   run.Stall("tor-0-0", 1);
