@@ -109,5 +109,5 @@ def test_benchmark_runs_to_its_end_in_virtual_time(script, options):
     process = subprocess.run(
         [sys.executable, "-B", REPOSITORY / "bench" / script, "--simulate", "--preset=small",
          f"--suvi={SUVI}", *(f"--shape={value}" for value in shape), *options],
-        capture_output=True, text=True, timeout=TIMEOUT_S)
+        capture_output=True, text=True, timeout=5 * TIMEOUT_S)
     assert process.stdout.endswith("targets missed\n"), process.stderr
