@@ -39,6 +39,22 @@ with open(f"/proc/{os.getppid()}/ns/net") as namespace:
     sys.stdin.read()
     assert ctypes.CDLL(None).setns(namespace.fileno(), 0) == 0
 """
+# Its namespace's only process is replaced by a child every millisecond, until the input ends.
+FORKING_CONTAINER = """
+import ctypes, os, select, signal, sys
+libc = ctypes.CDLL(None)
+PR_SET_CHILD_SUBREAPER, CLONE_NEWNET = 36, 0x40000000
+libc.prctl(PR_SET_CHILD_SUBREAPER, 1)
+signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+if os.fork():
+    os.wait()
+assert libc.unshare(CLONE_NEWNET) == 0
+print(os.getpid(), flush=True)
+os.read(0, 1)
+while not select.select([0], [], [], 0.001)[0] and not os.fork():
+    pass
+os._exit(0)
+"""
 
 
 @contextlib.contextmanager
@@ -316,3 +332,13 @@ def test_last_tcp_data_in_a_tunnel_arrives(start_fabric, has_source_rule: bool) 
                    "route add 192.0.2.1 dev vx0 table 5", "rule add from 192.0.2.2 table 5")
         listener.bind(("192.0.2.1", 0))
         assert receive_from_exited_container(listener, namespace, container, 1) == 1_000_000
+
+
+def test_namespace_whose_processes_replace_each_other_keeps_its_port(fabric: Fabric) -> None:
+    with subprocess.Popen([sys.executable, "-c", FORKING_CONTAINER], stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as container:
+        fabric.run("netns", "add", 0, "--attach", int(container.stdout.readline()))
+        os.write(container.stdin.fileno(), b"1")
+        time.sleep(2 * TWO_CHECKS_S)
+        assert fabric.query("status")["hosts"][0]["is_connected"]
+    wait_for_release(fabric, 0)

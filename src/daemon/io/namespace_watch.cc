@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <set>
 #include <sstream>
 
 #include "base/errors.h"
@@ -18,6 +19,18 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kCheckInterval = std::chrono::seconds(1);
+constexpr int kMaxSearchPassCount = 64;
+
+// Omits what it cannot read, such as the threads of a process that has exited.
+std::vector<fs::path> ListDirectory(const fs::path& directory) {
+  std::vector<fs::path> paths;
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error); entry != fs::directory_iterator();
+       entry.increment(error)) {
+    paths.push_back(entry->path());
+  }
+  return paths;
+}
 
 // The addresses are in network byte order. Returns zero if there is no route.
 int FindOutputDevice(RouteSocket& socket, in_addr_t source, in_addr_t destination) try {
@@ -139,7 +152,7 @@ bool NamespaceWatch::IsAbandoned() {
   if (!namespace_file_.is_open() || IsReference(reference_path_)) return false;
   // The mount option hidepid hides every process that this one may not trace.
   const bool are_processes_hidden = !ReadFileId("/proc/1/stat");
-  if (are_processes_hidden || HasOtherMount() || FindThread()) return false;
+  if (are_processes_hidden || HasOtherMount() || MayHaveThread()) return false;
   // A name in a directory that this process may not read can still exist.
   return access(reference_path_.c_str(), F_OK) == 0 || errno != EACCES;
 }
@@ -159,19 +172,37 @@ bool NamespaceWatch::HasOtherMount() const {
   return false;
 }
 
-bool NamespaceWatch::FindThread() {
-  std::error_code error;
-  const fs::directory_iterator end;
-  for (fs::directory_iterator process("/proc", error); process != end; process.increment(error)) {
-    for (fs::directory_iterator thread(process->path() / "task", error); thread != end;
-         thread.increment(error)) {
-      const fs::path path = thread->path() / "net/dev";
-      if (!IsReference(path)) continue;
-      reference_path_ = path;
-      return true;
+// A listing of /proc is a snapshot, and a thread that exits before it is examined may have left a
+// child that the listing lacks. So the search repeats for new processes until none has exited. It
+// then runs again in full, for a child whose ID has wrapped or a process that has entered since.
+bool NamespaceWatch::MayHaveThread() {
+  std::set<fs::path> examined_processes;
+  std::set<fs::path> exited_tasks;
+  int stable_pass_count = 0;
+  for (int pass = 0; pass < kMaxSearchPassCount && stable_pass_count < 2; ++pass) {
+    const size_t previous_exit_count = exited_tasks.size();
+    for (const fs::path& process : ListDirectory("/proc")) {
+      if (examined_processes.contains(process)) continue;
+      const size_t exit_count = exited_tasks.size();
+      const std::vector<fs::path> threads = ListDirectory(process / "task");
+      if (threads.empty()) exited_tasks.insert(process);
+      for (const fs::path& thread : threads) {
+        const std::optional<FileId> id = ReadFileId(thread / "net/dev");
+        if (!id) {
+          exited_tasks.insert(thread);
+        } else if (id == file_ids_[1]) {
+          reference_path_ = thread / "net/dev";
+          return true;
+        }
+      }
+      if (exited_tasks.size() == exit_count) examined_processes.insert(process);
+    }
+    if (exited_tasks.size() == previous_exit_count) {
+      ++stable_pass_count;
+      examined_processes.clear();
     }
   }
-  return false;
+  return stable_pass_count < 2;
 }
 
 // The checks follow a packet's path, which continues in the port.

@@ -41,7 +41,8 @@ class NamespaceWatch {
   static std::optional<FileId> ReadFileId(const std::filesystem::path& path);
   [[nodiscard]] bool IsReference(const std::filesystem::path& path) const;
   [[nodiscard]] bool HasOtherMount() const;
-  bool FindThread();
+  // Also true if processes exit too often for a conclusive search.
+  bool MayHaveThread();
   // Takes tens of milliseconds, so it runs on a thread.
   Status ReadStatus();
 
