@@ -16,21 +16,23 @@ from test_failed_upgrade import REQUIRES_STRACE, MakeFabric, install_upgrade
 pytestmark = REQUIRES_STRACE
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the supervisor waits for the directory's lock")
+@pytest.mark.parametrize("signal_name", ["SIGTSTP", pytest.param("SIGSTOP", marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the supervisor waits for the directory's lock"))])
 def test_supervisor_works_while_a_suspended_command_holds_the_directory_lock(
-        supervised_fabric: Fabric) -> None:  # noqa: F811
+        supervised_fabric: Fabric, signal_name: str) -> None:  # noqa: F811
     fabric = supervised_fabric
     directory, pid = Path(fabric.query("status")["directory"]), fabric.get_switch("tor-0")["pid"]
     trace_path, log_path = fabric.directory / "trace", directory / "actions.jsonl"
-    # SIGSTOP takes effect when the first flock on the directory has returned.
+    # The signal takes effect when the first flock on the directory has returned. Linux discards
+    # SIGTSTP in an orphaned process group, so the command gets its own.
     with subprocess.Popen(["strace", "-DD", "-o", trace_path, "-P", directory, "-e", "trace=flock",
-                           "-e", "inject=flock:signal=SIGSTOP", SUVI, "fault", "restart", "agg-0"],
-                          env=fabric.environment) as process:
+                           "-e", f"inject=flock:signal={signal_name}:when=1", SUVI, "fault",
+                           "restart", "agg-0"], env=fabric.environment, process_group=0) as process:
         try:
-            wait_until(lambda: trace_path.exists() and "stopped by" in trace_path.read_text())
+            wait_until(lambda: trace_path.exists() and signal_name in trace_path.read_text())
             os.kill(pid, signal.SIGKILL)
-            wait_until(lambda: log_path.exists() and "respawn" in log_path.read_text(), timeout_s=3)
+            wait_until(lambda: log_path.exists() and "respawn" in log_path.read_text(),
+                       timeout_s=3 if signal_name == "SIGSTOP" else 30)
         finally:
             process.kill()
 

@@ -15,7 +15,7 @@ SCRIPT = """
 [ "$2" = agg-1 ] && echo $$ >"$0.pid"
 if [ "$2 $3" = "agg-0 --take-over" ]; then
   pid=$(cat "$0.pid") && rm "$0.pid" && kill -KILL "$pid"
-  until [ -e "$0.pid" ]; do sleep 0.02; done
+  until grep -q respawn "$1/actions.jsonl"; do sleep 0.02; done
 fi
 exec "${0%/*}/new/suvi-switch" "$@"
 """

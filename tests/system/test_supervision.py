@@ -33,7 +33,7 @@ def supervise(fabric, command=(SUVI,), stderr=None):
         try:
             process.stdout.readline()
             wait_until(lambda: all(link["up"] for link in fabric.query("stats")["links"]))
-            yield
+            yield process
         finally:
             process.terminate()
     assert process.returncode == 0
@@ -95,13 +95,14 @@ def test_only_a_switch_that_dies_by_itself_is_started_again(make_fabric):
 def test_backoff_doubles_while_a_switch_cannot_start(make_fabric, installed_suvi):
     fabric = make_fabric()
     with supervise(fabric, [installed_suvi]):
-        install_switch_script(installed_suvi, "echo broken build; exit 3")
+        config_path = Path(fabric.query("status")["directory"], "agg-0-0.json")
+        config_path.rename(config_path.with_suffix(".moved"))
         os.kill(fabric.get_switch("agg-0-0")["pid"], signal.SIGKILL)
         wait_until(lambda: len(list_supervisor_events(fabric, "agg-0-0")) >= 7)
         assert [row["details"]["backoff_s"] for row in list_supervisor_events(fabric, "agg-0-0")
                 if row["event"] == "died"][:4] == [0, 0.1, 0.2, 0.4]
-        wait_until(lambda: "broken build" in read_health(fabric)["problems"][0]["detail"])
-        restore_switch_program(installed_suvi)
+        wait_until(lambda: config_path.name in read_health(fabric)["problems"][0]["detail"])
+        config_path.with_suffix(".moved").rename(config_path)
         wait_until(lambda: read_health(fabric)["healthy"])
 
 
@@ -164,20 +165,41 @@ def test_supervisor_respawns_if_its_output_pipe_is_closed_or_full(make_fabric, i
             kill_and_wait_for_respawn(fabric, "spine-0-0")
 
 
-def test_switches_run_the_fabrics_program_after_an_upgrade_by_symbolic_link(make_fabric, tmp_path):
+def wait_for_retained_program(supervisor, path):
+    """Waits until `supervisor` has noticed a switch that runs the program `path`."""
+
+    def has_descriptor():
+        # The supervisor keeps opening and closing other files.
+        with contextlib.suppress(FileNotFoundError):
+            return any(map(path.samefile, Path(f"/proc/{supervisor.pid}/fd").iterdir()))
+
+    wait_until(has_descriptor)
+
+
+def test_only_a_command_upgrades_a_switch_after_its_symbolic_link_moves(make_fabric, tmp_path):
     fabric = make_fabric()
-    old_suvi, new_suvi = (install_programs(tmp_path / name) for name in ("old", "new"))
+    old_program, new_program = (install_programs(tmp_path / name).with_name("suvi-switch")
+                                for name in ("old", "new"))
     link = tmp_path / "current"
     link.symlink_to("old")
-    with supervise(fabric, [link / "suvi"]):
+
+    def read_program():
+        return os.readlink(f"/proc/{fabric.get_switch('tor-0-0')['pid']}/exe")
+
+    with supervise(fabric, [link / "suvi"]) as supervisor:
+        wait_for_retained_program(supervisor, old_program)
         link.unlink()
         link.symlink_to("new")
-        shutil.rmtree(old_suvi.parent)
+        shutil.rmtree(old_program.parent)
+        for _ in range(2):
+            kill_and_wait_for_respawn(fabric, "tor-0-0")
+            assert read_program() == f"{old_program} (deleted)"
+        assert "their fabric's" in fabric.run("restart", "tor-0-0").stderr
+        assert read_program() == str(new_program)
+        wait_for_retained_program(supervisor, new_program)
+        link.unlink()
         kill_and_wait_for_respawn(fabric, "tor-0-0")
-        assert "their fabric's" in fabric.run("restart", "tor-0-1").stderr
-        for name in ("tor-0-0", "tor-0-1"):
-            assert Path(f"/proc/{fabric.get_switch(name)['pid']}/exe").samefile(
-                new_suvi.with_name("suvi-switch"))
+        assert read_program() == str(new_program)
 
 
 def read_context(fabric, name):

@@ -296,7 +296,10 @@ DirectoryLock::DirectoryLock(const fs::path& directory, std::defer_lock_t /*tag*
 }
 
 bool DirectoryLock::TryAcquire() const {
-  return !descriptor_.is_open() || flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0;
+  suspension_guard_ = std::make_unique<SuspensionGuard>();
+  if (!descriptor_.is_open() || flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0) return true;
+  suspension_guard_.reset();
+  return false;
 }
 
 void DirectoryLock::Acquire() const { WaitForLock(LOCK_EX); }
@@ -304,12 +307,16 @@ void DirectoryLock::Acquire() const { WaitForLock(LOCK_EX); }
 void DirectoryLock::AcquireShared() const { WaitForLock(LOCK_SH); }
 
 void DirectoryLock::WaitForLock(int operation) const {
+  suspension_guard_ = std::make_unique<SuspensionGuard>();
   while (descriptor_.is_open() && flock(descriptor_.get(), operation) < 0) {
     if (errno != EINTR) CheckSystemCall(-1, "flock");
   }
 }
 
-void DirectoryLock::Release() const { flock(descriptor_.get(), LOCK_UN); }
+void DirectoryLock::Release() const {
+  flock(descriptor_.get(), LOCK_UN);
+  suspension_guard_.reset();
+}
 
 bool DirectoryLock::IsDirectoryRemoved() const {
   struct stat status = {};

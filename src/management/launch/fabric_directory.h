@@ -7,11 +7,13 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <vector>
 
 #include "base/file_descriptor.h"
+#include "management/launch/suspension_guard.h"
 
 namespace suvi {
 
@@ -42,7 +44,8 @@ void WriteRunDirectoryFile(const std::filesystem::path& path, std::string_view t
 
 // Serializes the operations that start or stop processes. A child inherits the
 // lock until it holds its own, so whoever takes it next finds every switch, even if the parent is
-// killed.
+// killed. While a process holds it, the terminal cannot suspend that process, because a supervisor
+// would then start no switch.
 class DirectoryLock {
  public:
   // Blocks until the lock is held or the directory is known to be removed.
@@ -62,6 +65,8 @@ class DirectoryLock {
  private:
   void WaitForLock(int operation) const;
 
+  // Before descriptor_, so that it outlasts the lock.
+  mutable std::unique_ptr<SuspensionGuard> suspension_guard_;
   FileDescriptor descriptor_;
 };
 

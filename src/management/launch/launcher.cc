@@ -7,7 +7,6 @@
 
 #include <csignal>
 #include <fstream>
-#include <map>
 #include <nlohmann/json.hpp>
 
 #include "base/errors.h"
@@ -63,23 +62,6 @@ nlohmann::json SendRequest(const fs::path& directory, const nlohmann::json& requ
       .SendRequest(request);
 }
 
-// By switch name. Switches with the same program share a descriptor.
-using PreviousPrograms = std::map<std::string, std::shared_ptr<FileDescriptor>>;
-
-fs::path GetDescriptorPath(const FileDescriptor& file) {
-  return fmt::format("/proc/{}/fd/{}", getpid(), file.get());
-}
-
-void RecordProgram(PreviousPrograms& programs, const std::string& name, FileDescriptor program) {
-  programs.erase(name);
-  if (!program.is_open()) return;
-  const auto same = std::ranges::find_if(programs, [&](const auto& entry) {
-    return fs::equivalent(GetDescriptorPath(*entry.second), GetDescriptorPath(program));
-  });
-  programs[name] =
-      same != programs.end() ? same->second : std::make_shared<FileDescriptor>(std::move(program));
-}
-
 }  // namespace
 
 void RunLauncher(const fs::path& directory) {
@@ -95,21 +77,20 @@ void RunLauncher(const fs::path& directory) {
   ControlServer server(temporary_name);
   fs::rename(temporary_name, kSocketName);
 
-  PreviousPrograms previous_programs;
+  RetainedPrograms previous_programs;
   const auto handle_request = [&](const nlohmann::json& request, ControlConnection& connection) {
     if (request.at("command") == "check") {
       RaiseDescriptorLimit(request.at("descriptor_count"));
     } else if (request.at("command") == "find_previous_program") {
-      return connection.Respond({{"is_found", previous_programs.contains(request.at("name"))}});
+      return connection.Respond(
+          {{"is_found", !previous_programs.FindPath(request.at("name")).empty()}});
     } else {
       const std::string name = request.at("name");
       const SwitchProcess process(directory, name);
       if (request.at("program") == SwitchProgram::kPrevious) {
-        const auto entry = previous_programs.find(name);
-        process.Spawn(request.at("options"),
-                      entry != previous_programs.end() ? GetDescriptorPath(*entry->second) : "");
+        process.Spawn(request.at("options"), previous_programs.FindPath(name));
       } else {
-        RecordProgram(previous_programs, name, process.OpenProgram());
+        previous_programs.Record(name, process.OpenProgram());
         process.Spawn(request.at("options"));
       }
     }

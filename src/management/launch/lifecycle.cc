@@ -205,13 +205,14 @@ void SuperviseFabric(Fabric fabric, const fs::path& run_directory,
   const DirectoryLock lock(fabric.directory());
   lock.Release();
   NotifyServiceManager();
-  std::optional<Supervisor> supervisor(std::in_place, fabric, lock);
+  RunningPrograms programs;
+  std::optional<Supervisor> supervisor(std::in_place, fabric, lock, programs);
   while (!lock.IsDirectoryRemoved() && !should_stop()) {
     if (fabric.IsOutdated()) {
       lock.AcquireShared();
       if (!lock.IsDirectoryRemoved()) ReopenFabric(fabric);
       lock.Release();
-      supervisor.emplace(fabric, lock);
+      supervisor.emplace(fabric, lock, programs);
     }
     supervisor->RespawnDeadProcesses();
     std::this_thread::sleep_for(std::max<Duration>(

@@ -25,9 +25,8 @@ Duration GetNextBackoff(Duration backoff, const Settings& settings) {
 }
 
 // `suvi apply` spawns a new switch itself, once the removed ones have freed their ports.
-bool NeedsRespawn(const SwitchProcess& process) {
-  return !process.IsAlive() && process.WasSpawned() && !process.IsKeptDead() &&
-         !process.IsUnderMaintenance();
+bool MayRespawn(const SwitchProcess& process) {
+  return process.WasSpawned() && !process.IsKeptDead() && !process.IsUnderMaintenance();
 }
 
 // A reader of standard error that has stopped must not delay a respawn.
@@ -44,15 +43,20 @@ void ReopenFabric(Fabric& fabric) try { fabric.Reopen(); } catch (const std::exc
                   error.what()));
 }
 
-Supervisor::Supervisor(const Fabric& fabric, const DirectoryLock& lock)
-    : fabric_(fabric), lock_(lock), records_(fabric.topology().switches.size()) {}
+Supervisor::Supervisor(const Fabric& fabric, const DirectoryLock& lock, RunningPrograms& programs)
+    : fabric_(fabric),
+      lock_(lock),
+      programs_(programs),
+      records_(fabric.topology().switches.size()) {}
 
 void Supervisor::RespawnDeadProcesses() {
   const Launcher launcher(fabric_.directory());
   RespawnIf([&] { return !launcher.IsAlive(); }, [&] { launcher.Start(); });
   for (const SwitchId id : fabric_.local_switches()) {
     const auto is_dead = [&] {
-      if (NeedsRespawn(fabric_.GetProcess(id))) return true;
+      const SwitchProcess process = fabric_.GetProcess(id);
+      const bool is_alive = programs_.Update(fabric_.topology().switches[id].name, process);
+      if (!is_alive && MayRespawn(process)) return true;
       records_[id].respawn_time.reset();
       return false;
     };
@@ -92,7 +96,7 @@ void Supervisor::HandleDeadSwitch(SwitchId id, SwitchRecord& record) const {
   record.spawn_time = now;
   LogEvent(id, kRespawnAction);
   ClearGauges(fabric_.GetSharedState(id).counters());
-  process.Spawn(fabric_.MakeSpawnOptions(id));
+  programs_.Spawn(fabric_.topology().switches[id].name, process, fabric_.MakeSpawnOptions(id));
   // `suvi fault kill` takes no lock, so it may have found no process just before this start.
   if (process.IsKeptDead()) process.SendSignal(SIGKILL);
 }

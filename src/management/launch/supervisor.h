@@ -5,6 +5,7 @@
 
 #include "management/launch/fabric.h"
 #include "management/launch/fabric_directory.h"
+#include "management/launch/running_programs.h"
 
 namespace suvi {
 
@@ -17,8 +18,8 @@ class Supervisor {
   static constexpr std::string_view kDiedAction = "died";
   static constexpr std::string_view kRespawnAction = "respawn";
 
-  // Both must outlive the supervisor. `lock` is that of the fabric's directory, and is not held.
-  Supervisor(const Fabric& fabric, const DirectoryLock& lock);
+  // All must outlive the supervisor. `lock` is that of the fabric's directory, and is not held.
+  Supervisor(const Fabric& fabric, const DirectoryLock& lock, RunningPrograms& programs);
 
   // Checks the launcher and each local switch once, and starts the dead ones whose backoff has
   // passed. A failure is written to standard error, and the start is tried again later.
@@ -40,6 +41,7 @@ class Supervisor {
 
   const Fabric& fabric_;
   const DirectoryLock& lock_;
+  RunningPrograms& programs_;
   // Indexed by SwitchId.
   std::vector<SwitchRecord> records_;
 };

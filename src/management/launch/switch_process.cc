@@ -270,9 +270,14 @@ FileDescriptor SwitchProcess::SignalLockHolder(off_t offset, int signal_number) 
   return pidfd;
 }
 
-void SwitchProcess::WaitForExitingOwner() const {
+pid_t SwitchProcess::ReadOwnerPid() const {
   pid_t pid = 0;
   std::ifstream(GetPath(kLockExtension)).read(reinterpret_cast<char*>(&pid), sizeof pid);
+  return pid;
+}
+
+void SwitchProcess::WaitForExitingOwner() const {
+  const pid_t pid = ReadOwnerPid();
   // Another program that has reused the pid can be exiting for good, if only its main thread has
   // ended. Another switch cannot.
   const FileDescriptor pidfd = OpenPidfd(pid);

@@ -65,6 +65,9 @@ class SwitchProcess {
   // Returns a descriptor of the file that the process executes, even if that has been replaced. It
   // is not open if the switch is dead.
   [[nodiscard]] FileDescriptor OpenProgram() const;
+  // Returns the pid of the last process that has run the switch program as the owner, or 0. Unlike
+  // GetPid, it is never that of a process before its exec, or of a script that wraps the program.
+  [[nodiscard]] pid_t ReadOwnerPid() const;
 
   // A supervisor leaves the switch dead until its first spawn, while it is kept dead, and while a
   // process that is not suspended holds the descriptor that BeginMaintenance returns.

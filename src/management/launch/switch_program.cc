@@ -8,6 +8,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <cstring>
@@ -23,6 +24,10 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kInstallationLinkName = "fabric.program";
+
+fs::path GetDescriptorPath(const FileDescriptor& file) {
+  return fmt::format("/proc/{}/fd/{}", getpid(), file.get());
+}
 
 // Returns why the command did not print kCheckResponse and exit with status 0; empty if it did.
 std::string FindCheckFailure(const std::array<const char*, 5>& command,
@@ -81,6 +86,21 @@ void CheckSwitchProgram(const fs::path& directory, const std::string& switch_nam
   if (failure.empty()) return;
   throw OperationError(fmt::format("{} is left as it is, because {} cannot start: {}", switch_name,
                                    program.string(), failure));
+}
+
+void RetainedPrograms::Record(const std::string& switch_name, FileDescriptor program) {
+  programs_.erase(switch_name);
+  if (!program.is_open()) return;
+  const auto same = std::ranges::find_if(programs_, [&](const auto& entry) {
+    return fs::equivalent(GetDescriptorPath(*entry.second), GetDescriptorPath(program));
+  });
+  programs_[switch_name] =
+      same != programs_.end() ? same->second : std::make_shared<FileDescriptor>(std::move(program));
+}
+
+fs::path RetainedPrograms::FindPath(const std::string& switch_name) const {
+  const auto entry = programs_.find(switch_name);
+  return entry != programs_.end() ? GetDescriptorPath(*entry->second) : "";
 }
 
 }  // namespace suvi

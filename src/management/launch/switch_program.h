@@ -2,8 +2,11 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
+#include <memory>
 #include <string>
 
+#include "base/file_descriptor.h"
 #include "management/launch/wait_until.h"
 
 namespace suvi {
@@ -20,5 +23,18 @@ std::filesystem::path GetSwitchProgramPath(const std::filesystem::path& director
 // time.
 void CheckSwitchProgram(const std::filesystem::path& directory, const std::string& switch_name,
                         const WaitFunction& wait_until);
+
+// Keeps a program of each switch executable, even after an installation has replaced its file.
+// Switches with the same program share a descriptor.
+class RetainedPrograms {
+ public:
+  // Forgets the program of `switch_name` if `program` is not open.
+  void Record(const std::string& switch_name, FileDescriptor program);
+  // Returns a path that this process and its children can execute; empty if there is none.
+  [[nodiscard]] std::filesystem::path FindPath(const std::string& switch_name) const;
+
+ private:
+  std::map<std::string, std::shared_ptr<FileDescriptor>> programs_;
+};
 
 }  // namespace suvi
