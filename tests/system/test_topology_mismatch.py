@@ -12,17 +12,20 @@ from harness import LOOPBACK_ADDRESSES, Fabric, assert_delivery, wait_until
 Rack = tuple[str, int, int]
 
 COMMON_RACKS = [("tor-a", 0, 1), ("tor-b", 1, 1), ("tor-c", 2, 1)]
+MACHINE_ADDRESSES = [str(ipaddress.ip_address(LOOPBACK_ADDRESSES[0]) - (1 << 22)),
+                     *LOOPBACK_ADDRESSES]
 
 
 def start_machines(make_fabric: Callable[[], Fabric], *rack_lists: list[Rack]) -> list[Fabric]:
-    """Starts machine N with rack_lists[N]. Its ToRs link to agg-N, and agg-1 to the other aggs."""
+    """Starts machine N with rack_lists[N]. Its ToRs link to agg-N, and that to agg-(N + 1)."""
     machines = [make_fabric() for _ in rack_lists]
-    for machine, address, racks in zip(machines, LOOPBACK_ADDRESSES, rack_lists):
-        aggs = [(f"agg-{index}", index, 0) for index in range(3)]
-        switches = [{"name": name, "machine": LOOPBACK_ADDRESSES[index],
+    for machine, address, racks in zip(machines, MACHINE_ADDRESSES, rack_lists):
+        aggs = [(f"agg-{index}", index, 0) for index in range(len(machines))]
+        switches = [{"name": name, "machine": MACHINE_ADDRESSES[index],
                      "port": machines[0].base_port + offset} | ({"hosts": count} if count else {})
                     for offset, (name, index, count) in enumerate(aggs + racks)]
-        links = ["agg-0:agg-1", "agg-1:agg-2", *(f"{name}:agg-{index}" for name, index, _ in racks)]
+        links = [*(f"agg-{index - 1}:agg-{index}" for index in range(1, len(machines))),
+                 *(f"{name}:agg-{index}" for name, index, _ in racks)]
         machine.topology.write_text(json.dumps({
             "version": 1, "defaults": {"link_rate": "10Mbit", "host_link_rate": "10Mbit"},
             "switches": switches, "links": links}))
@@ -86,18 +89,50 @@ def test_packets_to_a_host_that_its_tor_lacks_are_counted(
     wait_until(lambda: count_given_up(first, "host_disconnected") == 1)
 
 
-def wait_for_given_up(machine: Fabric, expected_count: int) -> None:
-    wait_until(lambda: count_given_up(machine, "hold_timeout") == expected_count, timeout_s=3)
+def assert_packets_are_given_up(source: Fabric, destination: Fabric) -> None:
+    """Sends from host 1 of `source` to host 3, which `destination` must not deliver to."""
+    sender, receiver = source.connect_host(1), destination.connect_host(3)
+    for expected_count in range(1, 6):
+        sender.send_udp(receiver.ip, b"packet")
+        wait_until(lambda: count_given_up(source, "hold_timeout") == expected_count
+                   or destination.get_totals()["delivered"])
+        assert destination.get_totals()["delivered"] == 0
+
+
+@pytest.mark.parametrize("other_racks", [COMMON_RACKS, [("tor-a", 1, 1), ("tor-b", 1, 1),
+                                                        ("tor-c", 1, 1)]],
+                         ids=["beside_other_racks", "alone_on_its_machine"])
+def test_tor_on_another_machine_than_in_the_senders_file_gets_no_packet(
+        make_fabric: Callable[[], Fabric], other_racks: list[Rack]) -> None:
+    new_racks = [*other_racks, ("tor-moved", 0, 1)]
+    first, second, outdated = start_machines(make_fabric, new_racks, new_racks,
+                                             [*other_racks, ("tor-moved", 2, 1)])
+    first.run("fault", "kill", "tor-moved")
+    assert_packets_are_given_up(second, outdated)
+    for machine in (second, outdated):
+        wait_for_problem(machine, "link_down", "the first 4 racks' names and machines")
+
+
+def test_tors_on_distant_machines_with_other_racks_do_not_meet(
+        make_fabric: Callable[[], Fabric]) -> None:
+    racks = [*COMMON_RACKS, ("tor-d", 3, 1)]
+    machines = start_machines(make_fabric, *([*racks, ("tor-moved", index, 1)]
+                                             for index in (0, 0, 3, 3)))
+    wait_for_problem(machines[1], "link_down", "the first 5 racks' names and machines")
+    assert_delivery(machines[1].connect_host(1), machines[0].connect_host(4), packet_count=200)
+    assert_delivery(machines[2].connect_host(2), machines[3].connect_host(4), packet_count=200)
 
 
 def start_tor_on_two_machines(make_fabric: Callable[[], Fabric]) -> list[Fabric]:
-    new_racks = [*COMMON_RACKS, ("tor-moved", 0, 1)]
-    return start_machines(make_fabric, new_racks, new_racks, [*COMMON_RACKS, ("tor-moved", 2, 1)])
+    """Machines 0 and 3 both run tor-moved and no other rack, as their neighbors' files say."""
+    racks = [("tor-a", 1, 1), ("tor-b", 1, 1), ("tor-c", 2, 1)]
+    return start_machines(make_fabric, *([*racks, ("tor-moved", index, 1)]
+                                         for index in (0, 0, 3, 3)))
 
 
 def test_tor_that_runs_on_two_machines_is_reported(make_fabric: Callable[[], Fabric]) -> None:
-    first, second, outdated = start_tor_on_two_machines(make_fabric)
-    for machine in (first, second, outdated):
+    first, second, _, outdated = machines = start_tor_on_two_machines(make_fabric)
+    for machine in machines:
         wait_for_problem(machine, "topology_mismatch", "two running instances of tor-moved")
     outdated.run("fault", "kill", "tor-moved")
     wait_until(lambda: second.run("health", expected_status=None).returncode == 0)
@@ -105,13 +140,9 @@ def test_tor_that_runs_on_two_machines_is_reported(make_fabric: Callable[[], Fab
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="machines compare the names of their ToRs, but not where those run")
-def test_tor_on_another_machine_than_in_the_senders_file_gets_no_packet(
+                   reason="a machine is identified by its racks, and not by its address")
+def test_second_machine_with_the_same_racks_gets_no_packet(
         make_fabric: Callable[[], Fabric]) -> None:
-    first, second, outdated = start_tor_on_two_machines(make_fabric)
+    first, second, _, outdated = start_tor_on_two_machines(make_fabric)
     first.run("fault", "kill", "tor-moved")
-    sender, receiver = second.connect_host(1), outdated.connect_host(3)
-    for _ in range(5):
-        expected_count = count_given_up(second, "hold_timeout") + 1
-        sender.send_udp(receiver.ip, b"packet")
-        wait_for_given_up(second, expected_count)
+    assert_packets_are_given_up(second, outdated)

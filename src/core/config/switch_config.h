@@ -30,6 +30,8 @@ struct PortConfig {
   bool is_uplink = false;
   // That of the link's end which is no ToR, or 0 if both are.
   int send_group = 0;
+  // The neighbor's SwitchConfig::machine_first_rack, according to this switch's topology file.
+  RackId neighbor_first_rack = 0;
 };
 
 struct HostPortConfig {
@@ -66,8 +68,10 @@ struct SwitchConfig {
   std::vector<PortConfig> ports;
   std::vector<HostPortConfig> host_ports;
   AddressPlan addresses;
-  // Element N is a hash of the names of the ToRs 0 to N, in order.
+  // Element N is a hash of the names of the ToRs 0 to N, in order, and of which share a machine.
   std::vector<uint32_t> rack_list_hashes;
+  // The lowest rack on this switch's machine, or the rack count if it has none.
+  RackId machine_first_rack = 0;
   Settings settings;
   // Expected round trip between the two most distant racks: twice the sum, over the links between
   // them, of delay + batch_interval / 2 + the transfer time of one host_mtu packet.

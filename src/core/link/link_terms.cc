@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/random.h"
 #include "core/config/values.h"
 #include "core/link/keyed_hash.h"
 #include "core/wire/byte_io.h"
@@ -35,8 +36,17 @@ std::vector<Term> ListTerms(const SwitchConfig& config, PortIndex port, bool is_
   };
 }
 
-uint32_t GetRackListHash(const SwitchConfig& config, size_t rack_count) {
-  return rack_count == 0 ? 0 : config.rack_list_hashes[rack_count - 1];
+// Covers the first `rack_count` racks, and which of them each end's machine runs.
+uint32_t GetRackListHash(const SwitchConfig& config, PortIndex port, size_t rack_count) {
+  if (rack_count == 0) return 0;
+  const PortConfig& link = config.ports[port];
+  const auto hash_end = [rack_count](SwitchLabel label, RackId first_rack) {
+    return static_cast<uint32_t>(
+        MixBits(MixBits(label) + std::min<size_t>(first_rack, rack_count)));
+  };
+  return config.rack_list_hashes[rack_count - 1] +
+         hash_end(config.label, config.machine_first_rack) +
+         hash_end(link.neighbor_label, link.neighbor_first_rack);
 }
 
 // Removes the first value from `terms`.
@@ -71,7 +81,7 @@ std::vector<uint8_t> LinkTerms::BuildHello(const HelloNonces& nonces, size_t min
     std::array<uint8_t, sizeof(uint16_t) + sizeof(uint32_t)> field;
     ByteWriter writer(field.data());
     writer.Write<uint16_t>(rack_count);
-    writer.Write<uint32_t>(GetRackListHash(config_, rack_count));
+    writer.Write<uint32_t>(GetRackListHash(config_, port_, rack_count));
     values.insert(values.end(), field.begin(), field.end());
   }
   std::vector<uint8_t> hello =
@@ -113,13 +123,13 @@ std::optional<LinkTerms::Refusal> LinkTerms::CheckHello(const Hello& hello) {
     const size_t rack_count = reader.Read<uint16_t>();
     const auto hash = reader.Read<uint32_t>();
     if (rack_count > config_.rack_list_hashes.size()) continue;
-    const uint32_t own_hash = GetRackListHash(config_, rack_count);
+    const uint32_t own_hash = GetRackListHash(config_, port_, rack_count);
     if (hash == own_hash) continue;
     refused_rack_count_ = rack_count;
-    return create_refusal(
-        IgnoreReason::kMismatch, "switch_labels",
-        fmt::format("the first {} racks' names have hash {:08x}", rack_count, own_hash),
-        fmt::format("{:08x}", hash));
+    return create_refusal(IgnoreReason::kMismatch, "switch_labels",
+                          fmt::format("the first {} racks' names and machines have hash {:08x}",
+                                      rack_count, own_hash),
+                          fmt::format("{:08x}", hash));
   }
   return std::nullopt;
 }

@@ -12,7 +12,8 @@ namespace suvi {
 // values as text, each followed by a zero byte. Everything else may differ, so that a fabric can be
 // reconfigured one machine at a time.
 //
-// Records name a rack by its position, so one end's list of racks must be a prefix of the other's.
+// Records name a rack by its position, so one end's list of racks must be a prefix of the other's,
+// with the same machine for each rack.
 // Two pairs of rack_count:2 hash:4 follow the text. The first covers the sender's whole list, and
 // the end with the longer list checks it. The second covers the count that the sender last refused,
 // so that the other end can name the mismatch too.

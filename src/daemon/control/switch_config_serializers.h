@@ -59,15 +59,17 @@ inline void from_json(const Json& node, Settings& settings) {
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Endpoint, address, port)
-SUVI_DEFINE_JSON_WITH_OPTIONAL(PortConfig, (send_group), neighbor, neighbor_label, neighbor_port,
-                               neighbor_endpoint, rate, delay, neighbor_name, is_uplink)
+SUVI_DEFINE_JSON_WITH_OPTIONAL(PortConfig, (send_group, neighbor_first_rack), neighbor,
+                               neighbor_label, neighbor_port, neighbor_endpoint, rate, delay,
+                               neighbor_name, is_uplink)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostPortConfig, rate, is_tap)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostLocation, rack, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostPrefix, address, length, host)
 SUVI_DEFINE_JSON_WITH_OPTIONAL(AddressPlan, (prefixes), network, rack_prefix_length, first_hosts)
-SUVI_DEFINE_JSON_WITH_OPTIONAL(SwitchConfig, (send_group_count, rack_list_hashes), id, label, name,
-                               endpoint, tier, top_tier, ports, host_ports, addresses, settings,
-                               round_trip, probe_round_trip, key)
+SUVI_DEFINE_JSON_WITH_OPTIONAL(SwitchConfig,
+                               (send_group_count, rack_list_hashes, machine_first_rack), id, label,
+                               name, endpoint, tier, top_tier, ports, host_ports, addresses,
+                               settings, round_trip, probe_round_trip, key)
 
 // `kind` names the text in the InputError.
 template <typename Value>

@@ -164,6 +164,14 @@ void AssignSendGroups(const Topology& topology, std::vector<SwitchConfig>& confi
   }
 }
 
+void AssignFirstRacks(const Topology& topology, std::vector<SwitchConfig>& configs) {
+  const std::vector<RackId> first_racks = ListMachineFirstRacks(topology);
+  for (SwitchConfig& config : configs) {
+    config.machine_first_rack = first_racks[config.id];
+    for (PortConfig& port : config.ports) port.neighbor_first_rack = first_racks[port.neighbor];
+  }
+}
+
 SwitchConfig BuildSwitchConfig(const Topology& topology, const SwitchLabels& labels, SwitchId id,
                                const FabricKey& key, Duration round_trip) {
   const TopologySwitch& entry = topology.switches.at(id);
@@ -262,6 +270,7 @@ std::vector<SwitchConfig> MakeSwitchConfigs(const Topology& topology, const Fabr
   }
   AssignTiers(topology, configs);
   AssignSendGroups(topology, configs);
+  AssignFirstRacks(topology, configs);
   return configs;
 }
 
