@@ -1,6 +1,7 @@
 #include "daemon/recovery_keepalive.h"
 
 #include "base/errors.h"
+#include "base/system_time.h"
 #include "core/link/link_terms.h"
 
 namespace suvi {
@@ -20,12 +21,24 @@ RecoveryKeepalive::RecoveryKeepalive(const SwitchConfig& config, SharedState sta
     // Without nonces, a hello neither starts a session nor ends one.
     hellos_.push_back(LinkTerms(config, port).BuildHello({}, 0));
   }
-  const Duration interval = 2 * config.settings.hold_timeout / 3;
+  const Duration hold_timeout = config.settings.hold_timeout;
+  // Otherwise the recovery must find the old time, and give the packets up.
+  const bool is_downtime_short =
+      GetMonotonicTime() - state.counters().commits.batch_time.Get() <= hold_timeout;
+  const Duration interval = 2 * hold_timeout / 3;
+  const Duration tick = std::min(config.probe_period(), interval / 8);
   try {
-    thread_ = std::thread([this, interval, stop = stop_promise_.get_future()] {
-      SendHellos();
-      while (stop.wait_for(interval) == std::future_status::timeout) SendHellos();
-    });
+    thread_ =
+        std::thread([this, is_downtime_short, interval, tick, stop = stop_promise_.get_future()] {
+          TimePoint hello_time = TimePoint::min();
+          do {
+            const TimePoint now = GetMonotonicTime();
+            if (is_downtime_short) state_.counters().commits.batch_time.Set(now);
+            if (now < hello_time) continue;
+            SendHellos();
+            hello_time = now + interval;
+          } while (stop.wait_for(tick) == std::future_status::timeout);
+        });
   } catch (const std::system_error& error) {
     PrintWarning(std::string("recovering without a keepalive thread: ") + error.what());
   }

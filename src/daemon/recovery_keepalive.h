@@ -13,6 +13,9 @@ namespace suvi {
 // Sends hellos from a thread while a ToR recovers many packets, so that its neighbors do not remove
 // its links if it gets only a part of a core. A neighbor counts eight bursts without a handshake,
 // which together cover over five times hold_timeout.
+//
+// The thread also advances `batch_time`, so that a recovery that is killed is no downtime for the
+// next one.
 class RecoveryKeepalive {
  public:
   using Sender = std::function<void(PortIndex, const DatagramBatch&)>;
