@@ -20,6 +20,10 @@ namespace suvi {
 // Release never adds to the ingress buffer: a backlog leaves the hold buffer by throttling its host
 // slightly, and never by pausing it. The accounts refer to no packet, and can be rebuilt by
 // charging those in custody.
+//
+// A destination that had paused the port before its outage has no spare rate for a backlog. Its
+// account is *congested*: it holds nothing more once the outage ends, and throttles its host
+// harder.
 class AdmissionLedger {
  public:
   // All zero without packets.
@@ -29,6 +33,7 @@ class AdmissionLedger {
     size_t held_size;
     // Packets before their first transmission, as the channel counts them.
     size_t queued_count;
+    bool is_congested;
   };
 
   explicit AdmissionLedger(SwitchContext& context)
@@ -144,6 +149,7 @@ class AdmissionLedger {
   static constexpr size_t kThresholdFactor = 3;
   // A backlog shrinks by at least 3% of what is delivered, which a load of 95% leaves spare.
   static constexpr size_t kDecayDivisor = 32;
+  static constexpr size_t kCongestedDecayDivisor = 4;
 
   // Sums over the port's packets and accounts.
   struct Port {
@@ -172,15 +178,27 @@ class AdmissionLedger {
     port.held_size += held_size - std::exchange(account.held_size, held_size);
   }
 
+  // Only a delivery without a backlog shows congestion. Acknowledgments come in bursts, so the
+  // threshold that ends it is much lower. The dynamic threshold keeps a TAP port below the first.
+  void UpdateCongestion(Account& account) const {
+    if (account.size < limits_.ingress_buffer_size / 2) {
+      account.is_congested = false;
+    } else if (account.held_size == 0 && account.size >= 7 * limits_.ingress_buffer_size / 8) {
+      account.is_congested = true;
+    }
+  }
+
   void Discharge(Account& account, const Packet& packet) {
     Port& port = ports_[packet.source_port];
     account.size -= packet.charge;
+    UpdateCongestion(account);
     port.size -= packet.charge;
     port.memory_size -= PacketPool::GetSlotSize(packet.slot);
     --port.packet_count;
     AddRecoveryTime(port, -EstimateRecoveryTime(packet));
     if (account.held_size == 0) return;
-    const size_t decay = std::min(packet.charge / kDecayDivisor + 1, account.held_size);
+    const size_t divisor = account.is_congested ? kCongestedDecayDivisor : kDecayDivisor;
+    const size_t decay = std::min(packet.charge / divisor + 1, account.held_size);
     SetHeldSize(port, account, std::min(account.held_size - decay, account.size));
     if (port.held_size <= limits_.stalled_hold_buffer_size) port.inherited_memory_limit = 0;
   }

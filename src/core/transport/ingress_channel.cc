@@ -40,15 +40,15 @@ void IngressChannel::Enqueue(Packet* packet) {
   packet->queue_time = context_.now;
   Account& account = accounts_[packet->source_port];
   AdmissionLedger::ChargeAccount(account, *packet);
-  if (const size_t size = GetMaxHeldSize())
+  if (const size_t size = GetMaxHeldSize(account))
     ledger_.Hold(packet->source_port, account, is_stalled(), size);
   ++account.queued_count;
   queue_.Push(packet);
 }
 
 // Apart from an outage, the hold buffer takes what a long path needs beyond the ingress buffer.
-size_t IngressChannel::GetMaxHeldSize() const {
-  if (is_stalled() || IsDraining()) return SIZE_MAX;
+size_t IngressChannel::GetMaxHeldSize(const Account& account) const {
+  if (is_stalled() || (IsDraining() && !account.is_congested)) return SIZE_MAX;
   const SwitchLimits& limits = context_.limits;
   const double scale = path_.delay.GetBufferScale(limits);
   if (scale == 1) return 0;

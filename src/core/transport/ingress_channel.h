@@ -104,7 +104,7 @@ class IngressChannel {
   [[nodiscard]] bool IsDraining() const {
     return context_.now < std::max(identity_.hold_end_time, path_.hold_end_time);
   }
-  [[nodiscard]] size_t GetMaxHeldSize() const;
+  [[nodiscard]] size_t GetMaxHeldSize(const Account& account) const;
   // The first is true if a packet that is accepted now must wait for an answer from the rack, and
   // the second if all queued ones must.
   [[nodiscard]] bool NeedsAnswer() const;
