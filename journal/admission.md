@@ -50,6 +50,8 @@ Eight flows on `small` at 20 Mbit/s, outages of 7 to 13 s; seconds from the rack
 
 The third row broke a promise, in 180 of 800,000 campaign seeds: it also dropped what a host sent after the pause. The fourth misses ACKs that the first batch does not reach, which is the probable cause of its one slow run.
 
+That rule was [later removed](bugs/pause-drops-tcp-acknowledgments.md), since it dropped accepted packets.
+
 One long sample remains, after a kill too: the answer to a duplicate segment echoes an old timestamp. A flow with data in both directions keeps its stale ACKs.
 Dropping every stale packet would cover that, but would make a stall of a slow machine lose data.
 

@@ -1,8 +1,5 @@
 #include "core/switch/host_port.h"
 
-#include <netinet/in.h>
-#include <netinet/tcp.h>
-
 #include "core/switch/segment_batching.h"
 #include "core/wire/flow_hash.h"
 
@@ -18,17 +15,8 @@ constexpr double kLinkBytesPerError = 30'000;
 constexpr int kErrorBurstCount = 16;
 // One each for new sessions, their routes, and a request.
 constexpr int kRepairTimesToResume = 3;
-constexpr size_t kTcpFlagsOffset = 13;
 
 bool IsMulticast(Bytes mac) { return (mac[0] & 1) != 0; }
-
-bool IsPureTcpAck(Ipv4Packet packet) {
-  const Bytes segment = packet.payload();
-  return packet.protocol() == IPPROTO_TCP && !packet.is_fragment() &&
-         segment.size() >= sizeof(tcphdr) &&
-         segment.size() == size_t{4} * (segment[kTcpFlagsOffset - 1] >> 4) &&
-         (segment[kTcpFlagsOffset] & (TH_ACK | TH_SYN | TH_FIN | TH_RST)) == TH_ACK;
-}
 
 // A bridge floods such frames to the port when it does not know where their destination is.
 bool IsForOtherStation(Bytes frame, const MacAddress& own_mac) {
@@ -102,8 +90,7 @@ void HostPort::HandleStall(Duration duration) {
   // A blocked port may have written part of a frame, and must go on showing its host's progress.
   if (duration > context_.config.settings.hold_timeout && !resume_time_ &&
       !may_have_partial_write_) {
-    resume_time_ = context_.now + kRepairTimesToResume * context_.limits.repair_time;
-    stall_end_time_ = context_.now;
+    resume_time_ = context_.now + kRepairTimesToResume * context_.limits.control_repair_time;
   }
 }
 
@@ -215,13 +202,6 @@ void HostPort::HandleIpPacket(Ipv4Packet packet, Bytes source_mac) {
     return drop_packet(LossReason::kTooBig, IcmpError::kFragmentationNeeded);
   }
   if (packet.ttl() < 2) return drop_packet(LossReason::kHostTtl, IcmpError::kTimeExceeded);
-  // It has waited out the stall. A series of these makes TCP take the stall for the
-  // round trip, and wait for twice as long before it resends what was given up. Within the
-  // rack, nothing was.
-  if (context_.now == stall_end_time_ && destination->rack != context_.config.id &&
-      IsPureTcpAck(packet)) {
-    return transaction_.Count(counters.dropped[LossReason::kHoldTimeout]);
-  }
 
   const uint32_t flow_hash = HashFlow(GetFlowKey(packet));
   ingress_.Accept(index_, packet, flow_hash, *destination);

@@ -102,8 +102,6 @@ class HostPort {
   size_t max_ingress_size_ = SIZE_MAX;
   // Nothing is written before this time; see HandleStall.
   std::optional<TimePoint> resume_time_;
-  // Of the first batch after that stall.
-  TimePoint stall_end_time_ = TimePoint::min();
   // The host may have a part of the first staged frame, from this process or its predecessor.
   bool may_have_partial_write_ = false;
   Neighbor neighbor_;

@@ -166,7 +166,7 @@ TEST_F(GatewayTest, ReportsAndCountsUndeliverablePackets) {
   }
 }
 
-TEST_F(GatewayTest, DropsOnlyPureTcpAcksThatWaitedOutAPauseBeyondHoldTimeout) {
+TEST_F(GatewayTest, DeliversPureTcpAcksThatWaitedOutAPause) {
   const auto send_segment = [&](size_t payload_size, uint8_t flags) {
     Frame frame = BuildPing(near_, far_, kMinIpv4HeaderSize + sizeof(tcphdr) + payload_size);
     frame[kEthernetHeaderSize + 9] = IPPROTO_TCP;
@@ -185,9 +185,8 @@ TEST_F(GatewayTest, DropsOnlyPureTcpAcksThatWaitedOutAPauseBeyondHoldTimeout) {
     fabric_.RunFor(kProbePeriod);
     send_segment(0, TH_ACK);
     fabric_.RunFor(500ms);
-    const size_t dropped_count = pause > hold_timeout ? 1 : 0;
-    EXPECT_EQ(std::ranges::count_if(Receive(kFar), std::not_fn(IsArp)), 4 - dropped_count);
-    EXPECT_EQ(counters_.dropped[LossReason::kHoldTimeout].Get(), dropped_count);
+    EXPECT_EQ(std::ranges::count_if(Receive(kFar), std::not_fn(IsArp)), 4);
+    EXPECT_EQ(counters_.dropped[LossReason::kHoldTimeout].Get(), 0);
   }
 }
 

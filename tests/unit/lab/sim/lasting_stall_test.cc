@@ -7,7 +7,7 @@
 namespace suvi {
 namespace {
 
-TEST(KnownIssueTest, IncastBacklogReturnsToItsSizeAfterAStall) {
+TEST(LastingStallTest, IncastBacklogReturnsToItsSizeAfterAStall) {
   SteadyFabric fabric(BuildTestGraph(R"(
 switches: [{name: a, hosts: 1}, {name: b, hosts: 1}, {name: c, hosts: 1}, {name: d, hosts: 1},
            {name: m}]
@@ -19,8 +19,7 @@ links: ["a:m", "b:m", "c:m", "d:m"])"),
   fabric.RunFor(200ms);
   fabric.Inject("resume", "m");
   fabric.RunFor(3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(fabric.GetCounters("a").GetInCustody(), 2 * initial_count),
-                          "initial_count");
+  EXPECT_LE(fabric.GetCounters("a").GetInCustody(), 2 * initial_count);
 }
 
 TEST(KnownIssueTest, SlowDestinationDoesNotStopItsSendersOtherFlows) {
@@ -36,7 +35,7 @@ links: ["a:m", "b:m", "c:m"])",
                           "offered_count");
 }
 
-TEST(KnownIssueTest, TorWithJumboFramesDeliversSoonAfterALongPause) {
+TEST(LastingStallTest, TorWithJumboFramesDeliversSoonAfterALongPause) {
   TestFabric fabric(BuildTestGraph(R"(
 switches: [{name: a, hosts: 1}, {name: b, hosts: 1}, {name: m}]
 links: [{link: "a:m", rate: 10Mbit}, {link: "b:m", rate: 10Mbit}])",
@@ -52,7 +51,7 @@ links: [{link: "a:m", rate: 10Mbit}, {link: "b:m", rate: 10Mbit}])",
   const TimePoint send_time = fabric.now();
   ASSERT_TRUE(fabric.WaitUntil([&] { return hosts.CountMissingPackets() == 0; }, 1s));
   const int64_t period_count = (fabric.now() - send_time) / kProbePeriod;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(period_count, 30), "period_count");
+  EXPECT_LE(period_count, 30);
 }
 
 }  // namespace

@@ -1,0 +1,8 @@
+# A ToR with jumbo frames wrote nothing for long after a pause
+
+- **Found by:** a model's independent test of results.
+- **Symptom:** After a pause of over `hold_timeout` on 5 Mbit/s links, a new packet took 218 P.
+- **Cause:** The wait in which the ToR learns what was given up counted 12 round trips of full packets. Only hellos, probes and requests carry that news.
+- **Fix:** It counts the round trips of a probe.
+- **Cost:** None.
+- **Test:** `LastingStallTest.TorWithJumboFramesDeliversSoonAfterALongPause`.
