@@ -179,6 +179,7 @@ struct HostPortCounters {
   Counter tx_frames;
   Counter tx_bytes;
   Counter blocked_writes;  // Writes that the host did not take whole, because it reads too slowly.
+  Counter connection_count;  // Of all processes. A connection that is handed over counts again.
 };
 
 // The part of a ToR's custody that lies outside its memory; see core/custody/transaction.h.
@@ -197,7 +198,7 @@ struct CommitLog {
   [[nodiscard]] const Entry& GetLastEntry() const { return entries[count.Get() % 2]; }
 
   Counter count;
-  // When the latest batch began.
+  // When the latest batch began, or a long recovery was last running.
   SharedValue<TimePoint> batch_time;
   // Of the last commit and the next.
   std::array<Entry, 2> entries{};

@@ -368,7 +368,10 @@ void Egress::SendReport(ActiveChannel& active) {
   ack.is_host_connected = port.is_connected;
   ack.is_host_blocked = port.is_blocked;
   ack.progress_count = port.progress_count;
-  ack.write_count = port.write_count;
+  if (!port.is_connected) {
+    ack.write_count = port.write_count;
+    ack.connection_count = context_.counters.host_ports[active.port].connection_count.Get();
+  }
   ack.max_lag_us = std::exchange(active.max_lag_us, 0);
   ack.host_mtu = context_.limits.host_mtu;
   ack.grant = GetGrant(port);

@@ -38,7 +38,11 @@ class Egress {
 
   void SetHostConnected(HostPortIndex port, bool is_connected) {
     ports_[port].is_connected = is_connected;
-    if (is_connected) ++ports_[port].progress_count;
+    if (is_connected) RecordHostConnection(port);
+  }
+  void RecordHostConnection(HostPortIndex port) {
+    RecordHostProgress(port);
+    context_.counters.host_ports[port].connection_count.Add();
   }
   void RecordHostProgress(HostPortIndex port) { ++ports_[port].progress_count; }
   // A read also ends the host's absence, even if it was offered only an ARP request.

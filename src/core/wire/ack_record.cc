@@ -8,6 +8,7 @@ namespace {
 constexpr uint8_t kKindMask = 0x03;
 constexpr uint8_t kConnectedFlag = 0x04;
 constexpr uint8_t kBlockedFlag = 0x08;
+constexpr uint8_t kConnectionCountFlag = 0x10;
 
 }  // namespace
 
@@ -19,7 +20,8 @@ size_t WriteAckRecord(RackId destination, const Ack& ack, uint8_t* record) {
   writer.Write<uint32_t>(ack.egress_incarnation);
   writer.Write<uint8_t>(static_cast<uint8_t>(ack.kind) |
                         (ack.is_host_connected ? kConnectedFlag : 0) |
-                        (ack.is_host_blocked ? kBlockedFlag : 0));
+                        (ack.is_host_blocked ? kBlockedFlag : 0) |
+                        (ack.connection_count != 0 ? kConnectionCountFlag : 0));
   if (ack.kind != AckKind::kReport) {
     writer.Write<uint32_t>(ack.correct_incarnation);
     return writer.size();
@@ -30,6 +32,7 @@ size_t WriteAckRecord(RackId destination, const Ack& ack, uint8_t* record) {
   writer.WriteVarint(ack.max_lag_us);
   if (!ack.is_host_ready()) writer.Write<uint32_t>(ack.progress_count);
   if (!ack.is_host_connected) writer.Write<uint32_t>(ack.write_count);
+  if (ack.connection_count != 0) writer.WriteVarint(ack.connection_count);
   writer.WriteVarint(ack.arrival_count);
   if (ack.arrival_count != 0) {
     writer.Write<uint8_t>(ack.mean_queue_delay);
@@ -60,6 +63,7 @@ bool ParseAckRecord(RoutedRecord record, Ack& ack) {
   ack.max_lag_us = reader.ReadVarint();
   if (!ack.is_host_ready()) ack.progress_count = reader.Read<uint32_t>();
   if (!ack.is_host_connected) ack.write_count = reader.Read<uint32_t>();
+  ack.connection_count = (status & kConnectionCountFlag) != 0 ? reader.ReadVarint() : 0;
   ack.arrival_count = reader.ReadVarint();
   if (ack.arrival_count != 0) {
     ack.mean_queue_delay = reader.Read<uint8_t>();

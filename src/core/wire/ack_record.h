@@ -3,12 +3,12 @@
 //   host_port:1 ingress_incarnation:4 egress_incarnation:4 status:1, then
 //   refusal  correct_incarnation:4
 //   report   cumulative:v grant:v host_mtu:v max_lag_us:v [progress_count:4] [write_count:4]
-//            arrival_count:v [mean_queue_delay:1 echoed_timestamp:4] run:v...
+//            [connection_count:v] arrival_count:v [mean_queue_delay:1 echoed_timestamp:4] run:v...
 //
 // progress_count is present if the host is not ready, write_count if it is not connected, and the
-// two fields after arrival_count if that is not zero. The runs describe the sequences from
-// `cumulative` on; each is length * 4 + CopyState. Apart from its delay samples, a report repeats
-// everything that earlier ones said.
+// two fields after arrival_count if that is not zero. A flag in `status` marks connection_count.
+// The runs describe the sequences from `cumulative` on; each is length * 4 + CopyState. Apart from
+// its delay samples, a report repeats everything that earlier ones said.
 #pragma once
 
 #include <array>
@@ -49,6 +49,9 @@ struct Ack {
   uint32_t progress_count = 0;
   // The same for written packets and reads only.
   uint32_t write_count = 0;
+  // The same for connections only. It continues across restarts of the egress ToR, and is
+  // reported as zero for a connected host.
+  uint32_t connection_count = 0;
   // Since the previous report, a record has arrived after one that was sent this much later.
   uint32_t max_lag_us = 0;
   // The largest IP packet that the egress ToR accepts.
@@ -68,7 +71,7 @@ struct Ack {
 };
 
 inline constexpr size_t kMaxAckSize =
-    kRoutedHeaderSize + 10 + 9 + 4 * 5 + 2 + 5 + 8 + 3 * Ack::kMaxRunCount;
+    kRoutedHeaderSize + 10 + 9 + 4 * 5 + 2 + 5 + 13 + 3 * Ack::kMaxRunCount;
 
 // Returns the record's size.
 size_t WriteAckRecord(RackId destination, const Ack& ack, uint8_t* record);

@@ -163,6 +163,16 @@ TEST_F(OutageBacklogTest, AbsencesAroundATimeWithoutReportsAreNotAdded) {
   EXPECT_EQ(tor_.GetLostCount(), 0);
 }
 
+TEST_F(OutageBacklogTest, DowntimeOfItsTorIsNoAbsence) {
+  egress_.egress.SetHostConnected(0, false);
+  tor_.SendPacket();
+  tor_.RunFor(2 * timeout_ / 5, egress_);
+  tor_.RunFor(4 * timeout_ / 5);
+  egress_.egress.Restore({});
+  tor_.RunFor(2 * timeout_ / 5, egress_);
+  EXPECT_EQ(tor_.GetLostCount(), 0);
+}
+
 // Returns how many packets for a disconnected host are given up, with `event` at short intervals.
 uint64_t CountGivenUpPackets(const std::function<void(IngressTor&, EgressTor&)>& event) {
   EgressTor egress(1);
@@ -193,12 +203,12 @@ TEST(BacklogTest, AbsentHostOfATorThatKeepsRestartingIsGivenUp) {
   EXPECT_EQ(CountGivenUpPackets(restart), 100);
 }
 
-TEST(KnownIssueTest, AbsentHostOfATorWithRepeatedDowntimeIsGivenUp) {
+TEST(BacklogTest, AbsentHostOfATorWithRepeatedDowntimeIsGivenUp) {
   const auto restart = [](IngressTor& tor, EgressTor& egress) {
     tor.RunFor(tor.limits.give_up_timeout / 5);
     egress.egress.Restore({});
   };
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountGivenUpPackets(restart), 100), "CountGivenUpPackets");
+  EXPECT_EQ(CountGivenUpPackets(restart), 100);
 }
 
 // max_recovery_time pauses the ports long before their hold buffers are full.
