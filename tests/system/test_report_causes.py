@@ -140,18 +140,28 @@ def test_unplanned_pause_after_the_traffic_does_not_extend_the_axis(tmp_path: Pa
     assert finish_s <= run["duration_s"] < 1.1 * finish_s
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a fault that acts only through other traffic is not attributed")
-def test_fault_that_displaces_traffic_onto_the_paths_is_named(tmp_path: Path) -> None:
-    flows = simulate_workload(tmp_path, ["permutation", "--size=1MB", "--steps=3"],
-                              [f"1,cut,tor-0-0:agg-0-{plane}," for plane in range(3)])
-    for flow, fault_share in flows:
+def simulate_with_control(directory: Path, flows: Sequence[str],
+                          faults: Sequence[str]) -> dict[str, tuple[dict[str, Any], float]]:
+    """Returns each flow by its id, with the share of its delay that `faults` made."""
+    control_directory = simulate(directory / "control", flows)
+    return {flow["id"]: (flow, compute_fault_share(flow, control_directory))
+            for flow in read_run(simulate(directory / "run", flows, faults))["longest_flows"]}
+
+
+def test_fault_that_delays_a_flow_through_other_traffic_is_named(tmp_path: Path) -> None:
+    flows = simulate_with_control(
+        tmp_path, ["held,0,4,0,1000000", "indirect,0,6,4,1000000", "other,0,7,2,1000000",
+                   "competing,0,3,2,1000000"],
+        [f"0,set-rate,tor-0-0:agg-0-{plane},1Mbit" for plane in (0, 1)])
+    for flow, fault_share in flows.values():
         assert (flow["cause"] == "fault") == (fault_share > 0.5)
+    assert "completion notice" in flows["indirect"][0]["detail"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="an outage is named even if other flows would have taken its time")
-def test_pause_that_adds_little_delay_is_not_named(tmp_path: Path) -> None:
-    flows = simulate_workload(tmp_path, ["storage", "--duration=4s", "--seed=2"],
-                              ["2,pause,tor-2-1,", "3,resume,tor-2-1,"])
-    assert all(fault_share > 0.4 for flow, fault_share in flows if flow["cause"] == "fault")
+@pytest.mark.parametrize("has_other_flows", [True, False])
+def test_pause_is_named_only_if_it_adds_delay(tmp_path: Path, has_other_flows: bool) -> None:
+    rows = ["a,0,0,4,500000"] + ["b,0,0,2,500000", "c,0,0,6,500000"] * has_other_flows
+    flow, fault_share = simulate_with_control(
+        tmp_path, rows, ["0.1,pause,tor-1-0,", "0.9,resume,tor-1-0,"])["a"]
+    assert fault_share < 0.4 if has_other_flows else fault_share > 0.5
+    assert (flow["cause"] == "fault") == (not has_other_flows)

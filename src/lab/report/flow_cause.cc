@@ -64,6 +64,7 @@ class FlowAnalysis {
  public:
   FlowAnalysis(const RunResult& result, std::span<const Incident> incidents, const FlowResult& flow)
       : result_(result),
+        all_incidents_(incidents),
         evidence_(result.evidence),
         topology_(evidence_.topology),
         flow_(flow),
@@ -92,8 +93,22 @@ class FlowAnalysis {
   }
 
   [[nodiscard]] FlowCause ExplainSlowFlow(bool is_underlay_limited) const {
-    const Duration delay = flow_.GetCompletionTime() - flow_.ideal_time;
-    const Duration min_delay = FromSeconds(kMinExplainedShare * ToSeconds(delay));
+    if (const auto cause = FindDirectCause(is_underlay_limited)) return *cause;
+    if (const auto cause = FindDelayedNotice(is_underlay_limited)) return *cause;
+    return {CauseKind::kUnknown,
+            fmt::format("no single fault, link or machine explains half of its delay of {:.1f} ms",
+                        1e3 * ToSeconds(flow_.GetCompletionTime() - flow_.ideal_time))};
+  }
+
+ private:
+  // Returns the part of the flow's delay that a cause must be able to explain.
+  [[nodiscard]] Duration GetMinDelay() const {
+    return FromSeconds(kMinExplainedShare *
+                       ToSeconds(flow_.GetCompletionTime() - flow_.ideal_time));
+  }
+
+  [[nodiscard]] std::optional<FlowCause> FindDirectCause(bool is_underlay_limited) const {
+    const Duration min_delay = GetMinDelay();
     // If every path ran at its link rate, more CPU time would have gained nothing.
     const bool is_link_limited = AreAllPathsFull(life_);
     // From the causes that certainly delayed the flow to those that only may have.
@@ -105,12 +120,50 @@ class FlowAnalysis {
           FindUnderlayPair(scope_, is_underlay_limited), FindStall(scope_)}) {
       if (candidate.delay >= min_delay) return candidate.cause;
     }
-    return {CauseKind::kUnknown,
-            fmt::format("no single fault, link or machine explains half of its delay of {:.1f} ms",
-                        1e3 * ToSeconds(delay))};
+    return std::nullopt;
   }
 
- private:
+  // Returns the bytes that `host` sent or received in `interval`; nothing if they were not
+  // recorded.
+  [[nodiscard]] std::optional<double> FindHostBytes(HostIndex host, ByteSeries HostLoad::*series,
+                                                    Interval interval) const {
+    const auto load = std::ranges::find(evidence_.hosts.host_loads, host, &HostLoad::host);
+    if (load == evidence_.hosts.host_loads.end()) return std::nullopt;
+    return ((*load).*series).SumBytes(interval.begin, interval.end);
+  }
+
+  [[nodiscard]] bool WasSendingAtLinkRate(HostIndex host, Interval interval) const {
+    return FindHostBytes(host, &HostLoad::sent, interval).value_or(0) >=
+           kSaturatedUtilization *
+               GetHostLinkRate(topology_, host).GetBytesIn(interval.end - interval.begin);
+  }
+
+  // The completion notice shares the receiver's port with the receiver's own flows. If the data
+  // arrived in time while a fault held one of those back, the notice waited behind it.
+  [[nodiscard]] std::optional<FlowCause> FindDelayedNotice(bool is_underlay_limited) const {
+    const Interval wait{flow_.last_send + failover_time_, flow_.finish};
+    if (wait.end - wait.begin < GetMinDelay() || WasSendingAtLinkRate(flow_.destination, wait) ||
+        FindHostBytes(flow_.destination, &HostLoad::received, {flow_.first_send, wait.begin})
+                .value_or(0) < kSaturatedUtilization * CountFrameBytes(flow_)) {
+      return std::nullopt;
+    }
+    for (const FlowResult& other : result_.flows) {
+      if (other.source != flow_.destination || !other.is_completed() ||
+          other.first_send > flow_.last_send || other.finish < flow_.finish) {
+        continue;
+      }
+      std::optional<FlowCause> cause =
+          FlowAnalysis(result_, all_incidents_, other).FindDirectCause(is_underlay_limited);
+      if (!cause || cause->kind != CauseKind::kFault) continue;
+      cause->detail = fmt::format(
+          "{}; it delayed a flow from host {} to host {}, behind which the completion notice "
+          "waited",
+          cause->detail.substr(0, cause->detail.find(';')), other.source, other.destination);
+      return cause;
+    }
+    return std::nullopt;
+  }
+
   [[nodiscard]] Duration GetOverlap(Duration begin, Duration end) const {
     return std::max(std::min(end, life_.end) - std::max(begin, life_.begin), Duration::zero());
   }
@@ -185,7 +238,8 @@ class FlowAnalysis {
     if (incident.has_lost_state && IsAtOwnTor(incident)) return true;
     const auto is_long = [&](Duration end) {
       return end >= life_.end ||
-             end + failover_time_ - incident.begin >= evidence_.GetHoldTimeout(scope_.source_rack);
+             end + failover_time_ - incident.begin >=
+                 evidence_.GetHoldTimeout(scope_.source_rack, {incident.begin, end});
     };
     if (!is_long(incident.end)) return false;
     const std::optional<Duration> end = FindOutageEnd(incident);
@@ -269,9 +323,14 @@ class FlowAnalysis {
       const std::optional<Duration> outage_end = FindOutageEnd(*incident);
       if (!outage_end) continue;
       const Duration end = std::min(*outage_end, life_.end);
-      KeepLonger(longest,
-                 {GetOverlap(begin, end + failover_time_) + ComputeBacklogDelay({begin, end}),
-                  DescribeIncident(*incident)});
+      Duration delay = GetOverlap(begin, end + failover_time_) + ComputeBacklogDelay({begin, end});
+      // A source that kept its link full lost only its idle time, and that after its last send.
+      const Interval sends{std::max(begin, flow_.start), std::min(end, flow_.last_send)};
+      if (sends.begin < sends.end && WasSendingAtLinkRate(flow_.source, sends)) {
+        const double idle_s = (1 - kSaturatedUtilization) * ToSeconds(sends.end - sends.begin);
+        delay = std::min(delay, FromSeconds(idle_s) + flow_.finish - flow_.last_send);
+      }
+      KeepLonger(longest, {delay, DescribeIncident(*incident)});
     }
     return longest;
   }
@@ -480,6 +539,7 @@ class FlowAnalysis {
   }
 
   const RunResult& result_;
+  std::span<const Incident> all_incidents_;
   const Evidence& evidence_;
   const Topology& topology_;
   const FlowResult& flow_;
