@@ -43,18 +43,20 @@ class CompareCommand : public Command {
 
     StopSignals signals;
     std::vector<LabeledRun> runs;
+    std::vector<std::filesystem::path> result_directories;
     bool has_broken_promise = false;
     for (const PolicyKind policy : policies) {
       const std::string label(GetName(policy));
       topology.settings.policy = policy;
       options.output_directory = output_directory_ / label;
+      result_directories.push_back(options.output_directory);
       const ScopedFabric fabric(topology, run_directory_, signals);
       runs.push_back({label, RunWithProgress(label, fabric.get(), flows, options, signals)});
       // The page must not outlive a result that it shows, even if a later run fails.
       RemoveReportPage(output_directory_);
       has_broken_promise |= runs.back().result.HasBrokenPromise();
     }
-    WriteHtmlReport(runs, page_path);
+    WriteHtmlReport(runs, page_path, result_directories);
     fmt::print("{}", FormatComparison(runs));
     return has_broken_promise ? ExitStatus::kPromiseBroken : ExitStatus::kSuccess;
   }

@@ -51,7 +51,7 @@ class ReportCommand : public Command {
     fmt::print("{}",
                runs.size() == 1 ? FormatRunResult(runs.front().result) : FormatComparison(runs));
     for (const std::string& warning : ListSetupWarnings(runs)) fmt::print("Warning: {}\n", warning);
-    WriteHtmlReport(runs, page_path_);
+    WriteHtmlReport(runs, page_path_, results);
     fmt::print("\nWrote {}\n", page_path_.string());
 
     const bool has_broken_promise = std::ranges::any_of(

@@ -71,10 +71,16 @@ def test_new_result_keeps_permissions_and_the_page_of_another_program(directory:
     assert (directory / "result/flows.csv").stat().st_mode & 0o777 == 0o600
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a result removes only the page in its own directory")
 def test_page_of_the_parent_directory_does_not_outlive_a_result(directory: Path) -> None:
     shutil.copytree(directory / "result", directory / "runs/first")
     run_suvi("report", "runs", cwd=directory)
     simulate_flows(directory, "runs/first")
     assert not (directory / "runs/report.html").exists()
+
+
+def test_new_result_keeps_a_parent_page_that_does_not_show_it(directory: Path) -> None:
+    for name in ("first", "second"):
+        shutil.copytree(directory / "result", directory / "runs" / name)
+    run_suvi("report", "runs/first", "-o", "runs/report.html", cwd=directory)
+    simulate_flows(directory, "runs/second")
+    assert (directory / "runs/report.html").exists()

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <fmt/compile.h>
+#include <fmt/format.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 
@@ -164,10 +165,27 @@ std::filesystem::path FindResultFile(const std::filesystem::path& directory,
   return std::filesystem::exists(path) ? path : directory / name;
 }
 
+void RemoveParentPage(const std::filesystem::path& directory) {
+  const std::filesystem::path path =
+      std::filesystem::canonical(directory).parent_path() / kPageFileName;
+  std::error_code error;
+  if (!std::filesystem::is_regular_file(path, error)) return;
+  const std::string marker = FormatPageMarker(directory);
+  std::ifstream page(path);
+  std::string line;
+  while (std::getline(page, line) && line != marker && line != "</head>") {
+  }
+  if (line == marker && !std::filesystem::remove(path, error) && error) {
+    PrintWarning(fmt::format("cannot remove {}, which shows the replaced result: {}", path.string(),
+                             error.message()));
+  }
+}
+
 void MoveCommittedFiles(const std::filesystem::path& directory) {
   const std::filesystem::path committed_directory = directory / kCommittedDirectoryName;
   if (!std::filesystem::is_directory(std::filesystem::symlink_status(committed_directory))) return;
   RemoveReportPage(directory);
+  RemoveParentPage(directory);
   for (const std::filesystem::path& path : ListResultFiles(committed_directory)) {
     if (std::filesystem::exists(path)) std::filesystem::rename(path, directory / path.filename());
   }
@@ -229,6 +247,12 @@ void RemoveReportPage(const std::filesystem::path& directory) {
   std::string head(1024, '\0');
   std::ifstream(path).read(head.data(), std::ssize(head));
   if (head.find("<title>Suvi report</title>") != std::string::npos) std::filesystem::remove(path);
+}
+
+std::string FormatPageMarker(const std::filesystem::path& result_directory) {
+  const std::string text = std::filesystem::canonical(result_directory).filename().string();
+  const std::vector<unsigned char> name(text.begin(), text.end());
+  return fmt::format(R"(<meta name="suvi-subdirectory" content="{:02x}">)", fmt::join(name, ""));
 }
 
 void WriteSummary(const RunResult& result, const std::filesystem::path& path) {

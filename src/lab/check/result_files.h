@@ -29,6 +29,9 @@ void WriteRunResult(const RunResult& result, const FlowTable& flows,
 
 // Removes report.html from `directory`, unless another program wrote it.
 void RemoveReportPage(const std::filesystem::path& directory);
+// Returns the line with which the page of the parent directory says that it shows the result in
+// `result_directory`. Replacing that result removes such a page.
+std::string FormatPageMarker(const std::filesystem::path& result_directory);
 
 // Writes summary.json alone.
 void WriteSummary(const RunResult& result, const std::filesystem::path& path);

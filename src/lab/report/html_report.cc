@@ -9,6 +9,7 @@
 #include "base/text_file.h"
 #include "core/config/settings_table.h"
 #include "lab/check/load_figures.h"
+#include "lab/check/result_files.h"
 #include "lab/check/summary.h"
 #include "lab/report/flow_lists.h"
 #include "lab/report/heat_map.h"
@@ -218,13 +219,21 @@ Json BuildRunData(const LabeledRun& run) {
 
 }  // namespace
 
-void WriteHtmlReport(std::span<const LabeledRun> runs, const std::filesystem::path& path) {
+void WriteHtmlReport(std::span<const LabeledRun> runs, const std::filesystem::path& path,
+                     std::span<const std::filesystem::path> result_directories) {
   Json data = {{"warnings", ListSetupWarnings(runs)}};
   for (const LabeledRun& run : runs) data["runs"].push_back(BuildRunData(run));
   // Without '<', no text can end the script element or open a comment in it.
   const std::string text = absl::StrReplaceAll(
       data.dump(-1, ' ', false, Json::error_handler_t::replace), {{"<", "\\u003c"}});
   std::string page = kPageTemplate;
+  for (const std::filesystem::path& directory : result_directories) {
+    std::error_code error;
+    if (std::filesystem::equivalent(directory / "..", std::filesystem::absolute(path).parent_path(),
+                                    error)) {
+      page.insert(page.find("</head>"), FormatPageMarker(directory) + '\n');
+    }
+  }
   page.replace(page.find(kDataMarker), kDataMarker.size(), text);
   ReplaceTextFile(path, page);
 }

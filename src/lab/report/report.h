@@ -29,7 +29,9 @@ std::vector<std::string> ListSetupWarnings(std::span<const LabeledRun> runs);
 // Returns a table with one column for each run, followed by the runs' violations and warnings.
 std::string FormatComparison(std::span<const LabeledRun> runs);
 
-// Writes one self-contained page. Throws OperationError if the write fails.
-void WriteHtmlReport(std::span<const LabeledRun> runs, const std::filesystem::path& path);
+// Writes one self-contained page. `result_directories` hold the runs; see FormatPageMarker. Throws
+// OperationError if the write fails.
+void WriteHtmlReport(std::span<const LabeledRun> runs, const std::filesystem::path& path,
+                     std::span<const std::filesystem::path> result_directories = {});
 
 }  // namespace suvi
