@@ -8,3 +8,6 @@
 - **Cost:** After a machine is destroyed, each step that depends on it takes a silence timeout. An unscheduled partition that outlasts an overdue flow
   still releases its dependents, since it cannot be told from a destroyed machine.
 - **Test:** `RemoteProgressTest`, `test_dependency_waits_for_a_scheduled_repair`.
+- **Why the rest stays:** Up to any deadline, a partition and a destroyed machine give the survivors the same input. Waiting hangs every run that loses a
+  machine, and not starting the dependents drops their traffic, which the docs promise. A timeout of one flow is the same choice, so a flow that completes
+  after it now counts as presumed: `FlowThatCompletesAfterItsTimeoutCountsAsPresumed`.

@@ -236,10 +236,10 @@ std::vector<std::string> FormatSummaryNotes(const Json& summary) {
     notes.push_back(fmt::format("Warning: the machines differ in {}", fmt::join(keys, ", ")));
   }
   if (const uint64_t count = summary["flows"]["presumed_dependencies"]; count > 0) {
-    notes.push_back(
-        fmt::format("{} dependencies on silent machines were presumed to have ended, so flows may "
-                    "have started before their `after` flows ended",
-                    count));
+    notes.push_back(fmt::format(
+        "{} dependencies on silent machines or hosts were presumed to have ended, so flows may "
+        "have started before their `after` flows ended",
+        count));
   }
   if (summary["underlay_limited"]) {
     notes.push_back(fmt::format(

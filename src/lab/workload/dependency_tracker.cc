@@ -84,6 +84,14 @@ void DependencyTracker::EndFlow(FlowIndex flow, Duration now, NoticeQueue& outpu
   }
 }
 
+void DependencyTracker::RecordLateCompletion(FlowIndex flow) {
+  const JobIndex job = flows_[flow].job;
+  const std::scoped_lock lock(mutex_);
+  const bool has_ended_awaited_job = job != kNoJob && open_member_counts_[job] == 0 &&
+                                     !graph_.GetDependents(graph_.GetJobEvent(job)).empty();
+  if (has_ended_awaited_job || !graph_.GetDependents(flow).empty()) ++presumed_event_count_;
+}
+
 void DependencyTracker::EndLocalEvent(EventIndex event, Duration now, NoticeQueue& output) {
   ApplyEvent(event, now);
   if (!has_peers_) return;

@@ -45,6 +45,8 @@ class DependencyTracker {
 
   // Call once for each flow with a local source.
   void EndFlow(FlowIndex flow, Duration now, NoticeQueue& output);
+  // `flow` has completed after a timeout had ended it. Its end then counts as presumed.
+  void RecordLateCompletion(FlowIndex flow);
   // Any packet from `source` shows that its machine is alive.
   void RecordArrival(HostIndex source, Duration now);
   // Sends kBacklog to every other machine.

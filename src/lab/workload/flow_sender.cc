@@ -164,6 +164,7 @@ void FlowSender::EndFlow(FlowIndex flow, FlowState state, Duration now) {
   if (previous_state == FlowState::kIncomplete) {
     // The notice came after the timeout.
     shared_state_.incomplete_count.Set(shared_state_.incomplete_count.Get() - 1);
+    context_.tracker.RecordLateCompletion(flow);
   } else {
     context_.tracker.EndFlow(flow, now, notices_);
   }

@@ -91,6 +91,18 @@ TEST(KnownIssueTest, DependencyOutlastsALongUnscheduledPartition) {
                           "first_send");
 }
 
+TEST(RemoteProgressTest, FlowThatCompletesAfterItsTimeoutCountsAsPresumed) {
+  for (const int delay_s : {10, 20}) {
+    IdealNetwork network(ParseRows("a,0,0,1,1400,,,,,\nb,10,2,3,1400,,,,a,\n"));
+    network.on_send = [&](Packet& packet) {
+      if (packet.source == 0) packet.delays = {seconds(delay_s)};
+    };
+    const HostRecords records = network.Run();
+    EXPECT_EQ(records.senders[0].state, FlowState::kCompleted);
+    EXPECT_EQ(records.presumed_dependency_count, delay_s == 20 ? 1 : 0);
+  }
+}
+
 TEST(RemoteProgressTest, QueriesDoNotMultiplyABacklog) {
   IdealNetwork network(ParseRows(FormatSmallFlows(1000)));
   network.on_send = [](Packet& packet) {
