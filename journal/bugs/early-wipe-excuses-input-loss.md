@@ -2,6 +2,7 @@
 
 - **Found by:** a model's independent test of recent fixes.
 - **Symptom:** `accounting` passed with 20 frames lost, 7 s after the wipe.
-- **Cause:** The evidence does not date that counter.
-- **Fix:** None; open.
-- **Test:** `KnownIssueTest.WipeBeforeTheStartExcusesNoLaterInputLoss`.
+- **Cause:** The evidence did not date that counter.
+- **Fix:** Its rises are dated like those of the loss counters. A wipe explains only those within 1 s of the ToR's start, plus its stalls.
+- **Cost:** One optional field in evidence.json.
+- **Test:** `InputLossTest`, `ExpiredExcuseTest.WipeExplainsOnlyTheCountsOfItsStart`.

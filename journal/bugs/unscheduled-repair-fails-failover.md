@@ -5,6 +5,6 @@
   that was restarted by hand on another machine.
 - **Cause:** The collector noticed local starts only.
 - **Fix:** The run tells it of each resume that the kernel shows. A merge checks each late send against all machines' repairs; one machine's own
-  result cannot.
+  result leaves to the merge those sends that follow a datagram from the stopped switch, and still fails the earlier ones.
 - **Cost:** Two reads of the process state for each scheduled fault of a switch.
 - **Test:** `test_switch_that_another_process_resumes_may_carry_data`, `RemoteRepairTest`.

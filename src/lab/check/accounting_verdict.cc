@@ -39,26 +39,44 @@ std::vector<RackId> ListPeers(const Evidence& evidence, RackId rack) {
   return peers;
 }
 
-// Also true if the fault can be in the result of another machine.
-bool IsExplained(const Evidence& evidence, const LossRecord& loss, OutageLog& outages) {
+// Whether the traffic hosts of `rack` can have left by `time`, because their machine's run was
+// over.
+bool HasRunEnded(const Evidence& evidence, RackId rack, Duration time) {
+  const Topology& topology = evidence.topology;
+  return evidence.is_merged && !topology.switches[rack].links.empty() &&
+         evidence.GetObservationEnd(GetWire(topology, rack, 0)) <= time + kClockSkewBound;
+}
+
+// Whether a fault explains what `loss` gained within `count_time`. Also true if the fault can be in
+// the result of another machine.
+bool IsExplained(const Evidence& evidence, const LossRecord& loss, std::span<const RackId> peers,
+                 Interval count_time, OutageLog& outages) {
   switch (loss.reason) {
     case LossReason::kIngressCrash:
-      return loss.packet_count == loss.held_count ||
-             outages.HasLostState(loss.rack, loss.first_time);
+      return loss.packet_count == loss.held_count || outages.HasLostState(loss.rack, count_time);
     case LossReason::kEgressRestart:
-      return !HasAllSurvivors(evidence) ||
-             std::ranges::any_of(ListPeers(evidence, loss.rack), [&](RackId peer) {
-               return outages.HasLostState(peer, loss.first_time);
-             });
+      return !HasAllSurvivors(evidence) || std::ranges::any_of(peers, [&](RackId peer) {
+        return outages.HasPeerLostState(loss.rack, peer, count_time);
+      });
     case LossReason::kHostDisconnected:
     case LossReason::kHoldTimeout:
-      return !HasAllSurvivors(evidence) ||
-             std::ranges::any_of(ListPeers(evidence, loss.rack), [&](RackId peer) {
-               return outages.HasLongOutage(loss.rack, peer, loss.first_time);
-             });
+      return !HasAllSurvivors(evidence) || std::ranges::any_of(peers, [&](RackId peer) {
+        // A machine that ends its run in an outage stays without hosts after it.
+        const bool has_left = loss.reason == LossReason::kHostDisconnected &&
+                              HasRunEnded(evidence, peer, count_time.begin);
+        return outages.HasLongOutage(loss.rack, peer,
+                                     {has_left ? -kOpenEnd : count_time.begin, count_time.end});
+      });
     default:  // Traffic hosts send only valid packets.
       return false;
   }
+}
+
+// A count without dates can have risen at any time.
+template <typename Predicate>
+bool AreAllExplained(std::span<const Interval> count_times, Predicate is_explained) {
+  return count_times.empty() ? is_explained(Interval{-kOpenEnd, kOpenEnd})
+                             : std::ranges::all_of(count_times, is_explained);
 }
 
 // Also true if a ToR is dead at the end.
@@ -73,7 +91,11 @@ void CheckReasons(const Evidence& evidence, OutageLog& outages, Violations& viol
   const Topology& topology = evidence.topology;
   const FabricEvidence& fabric = evidence.fabric;
   for (const LossRecord& loss : fabric.losses) {
-    Require(IsExplained(evidence, loss, outages), violations,
+    const std::vector<RackId> peers = ListPeers(evidence, loss.rack);
+    const bool is_explained = AreAllExplained(loss.count_times, [&](Interval time) {
+      return IsExplained(evidence, loss, peers, time, outages);
+    });
+    Require(is_explained, violations,
             "{} gave up {} packets for the reason {}, which no fault explains",
             topology.switches[loss.rack].name, loss.packet_count, GetName(loss.reason));
   }
@@ -88,7 +110,13 @@ void CheckReasons(const Evidence& evidence, OutageLog& outages, Violations& viol
             ToSeconds(failure.time), topology.switches[rack].name);
   }
   for (const RackId rack : fabric.input_loss_racks) {
-    Require(outages.HasLostState(rack), violations, "{} counts input_lost without a loss of state",
+    const auto loss = std::ranges::find(fabric.input_losses, rack, &InputLoss::rack);
+    const bool is_explained = loss == fabric.input_losses.end()
+                                  ? outages.HasLostState(rack)
+                                  : AreAllExplained(loss->count_times, [&](Interval time) {
+                                      return outages.HasLostState(rack, time);
+                                    });
+    Require(is_explained, violations, "{} counts input_lost without a loss of state",
             topology.switches[rack].name);
   }
   const uint64_t refused_count =

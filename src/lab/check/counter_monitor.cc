@@ -37,7 +37,9 @@ uint64_t CountLosses(const Counters& counters, LossReason reason) {
 }  // namespace
 
 CounterMonitor::CounterMonitor(const WatchedFabric& fabric, const FabricState& state)
-    : fabric_(fabric), overload_times_(fabric.states.size()) {
+    : fabric_(fabric),
+      overload_times_(fabric.states.size()),
+      count_logs_(fabric.topology.addresses.rack_count()) {
   for (const SwitchId id : fabric.switches) initial_totals_.push_back(ReadTotals(id, state));
   for (const WireIndex wire : fabric.wires) initial_probe_bytes_.push_back(ReadProbeBytes(wire));
 }
@@ -50,18 +52,30 @@ void CounterMonitor::HandleEvent(SwitchId id, const Event& event) {
 }
 
 void CounterMonitor::PollLosses(Duration now) {
-  // A counter is read after `now`, so only the next poll's time is an upper bound.
-  for (auto& [key, time] : first_loss_times_) time = std::min(time, now);
   for (size_t index = 0; index < fabric_.switches.size(); ++index) {
     const SwitchId id = fabric_.switches[index];
-    if (id >= fabric_.topology.addresses.rack_count()) break;
+    if (id >= count_logs_.size()) break;
+    const SwitchCounters& counters = fabric_.states[id]->counters();
+    const SwitchTotals& initial = initial_totals_[index];
     for (size_t number = 0; number < kEnumNames<LossReason>.size(); ++number) {
       const auto reason = static_cast<LossReason>(number);
-      if (CountLosses(fabric_.states[id]->counters(), reason) >
-          CountLosses(initial_totals_[index], reason)) {
-        first_loss_times_.try_emplace({id, reason}, kOpenEnd);
-      }
+      UpdateCountLog(count_logs_[id].losses[number],
+                     CountLosses(counters, reason) - CountLosses(initial, reason), now);
     }
+    UpdateCountLog(count_logs_[id].input_losses,
+                   counters.refused[RefusalReason::kInputLost].Get() -
+                       initial.refused[RefusalReason::kInputLost].Get(),
+                   now);
+  }
+  loss_poll_time_ = now;
+}
+
+void CounterMonitor::UpdateCountLog(CountLog& log, uint64_t count, Duration now) const {
+  // A counter is read after `now`, so only the next poll's time is an upper bound.
+  if (!log.times.empty()) log.times.back().end = std::min(log.times.back().end, now);
+  if (count <= std::exchange(log.count, count)) return;
+  if (log.times.empty() || now - log.times.back().end > kSettlingPeriods * fabric_.probe_period()) {
+    log.times.push_back({loss_poll_time_, kOpenEnd});
   }
 }
 
@@ -145,18 +159,17 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
       evidence.delivered_packets[id] = totals.delivered;
       if (totals.final_in_custody != 0) evidence.custody_racks.push_back(id);
     }
-    if (totals.refused[RefusalReason::kInputLost].Get() > 0)
+    if (id < count_logs_.size() && totals.refused[RefusalReason::kInputLost].Get() > 0) {
       evidence.input_loss_racks.push_back(id);
+      evidence.input_losses.push_back({id, count_logs_[id].input_losses.times});
+    }
 
     for (size_t number = 0; number < kEnumNames<LossReason>.size(); ++number) {
       const auto reason = static_cast<LossReason>(number);
       LossRecord loss{id, reason, CountLosses(totals, reason)};
       if (loss.packet_count == 0) continue;
       if (reason == LossReason::kIngressCrash) loss.held_count = held_count;
-      if (const auto entry = first_loss_times_.find({id, reason});
-          entry != first_loss_times_.end()) {
-        loss.first_time = entry->second;
-      }
+      if (id < count_logs_.size()) loss.count_times = count_logs_[id].losses[number].times;
       evidence.losses.push_back(loss);
     }
   }

@@ -1,7 +1,7 @@
 // Measures what the switches' counters gain during a run, and how late the switches run.
 #pragma once
 
-#include <map>
+#include <array>
 
 #include "lab/check/watched_fabric.h"
 
@@ -13,7 +13,8 @@ class CounterMonitor {
   CounterMonitor(const WatchedFabric& fabric, const FabricState& state);
 
   void HandleEvent(SwitchId id, const Event& event);
-  // Dates the first packet that each ToR gives up for each reason.
+  // Dates the rises of each ToR's loss counters. It skips those within kSettlingPeriods of the last
+  // one that it dated.
   void PollLosses(Duration now);
   void PollFlowletTables();
   // See EvidenceCollector::RecordActivity.
@@ -24,6 +25,17 @@ class CounterMonitor {
   void Finish(const FabricState& state, FabricEvidence& evidence);
 
  private:
+  struct CountLog {
+    uint64_t count = 0;
+    // The last one's end is kOpenEnd from the poll that sees the rise until the next poll.
+    std::vector<Interval> times;
+  };
+  struct TorCountLogs {
+    std::array<CountLog, kEnumNames<LossReason>.size()> losses;
+    CountLog input_losses;
+  };
+
+  void UpdateCountLog(CountLog& log, uint64_t count, Duration now) const;
   [[nodiscard]] SwitchTotals ReadTotals(SwitchId id, const FabricState& state) const;
   [[nodiscard]] uint64_t ReadProbeBytes(WireIndex wire) const;
 
@@ -40,8 +52,9 @@ class CounterMonitor {
   std::vector<Duration> active_overload_times_;
   // Every stall that a switch reports, planned pauses included.
   std::vector<UnplannedPause> stalls_;
-  // LossRecord::first_time. It is kOpenEnd from the poll that sees the count until the next one.
-  std::map<std::pair<RackId, LossReason>, Duration> first_loss_times_;
+  // Indexed by RackId.
+  std::vector<TorCountLogs> count_logs_;
+  Duration loss_poll_time_ = -kOpenEnd;
 };
 
 }  // namespace suvi

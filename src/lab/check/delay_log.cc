@@ -7,7 +7,10 @@
 namespace suvi {
 
 DelayLog::DelayLog(const Evidence& evidence)
-    : evidence_(evidence), delays_(evidence.fabric.link_delays), downtimes_(ListDrains(evidence)) {
+    : evidence_(evidence),
+      pauses_(evidence),
+      delays_(evidence.fabric.link_delays),
+      downtimes_(ListDrains(evidence)) {
   for (const auto& [wire, begin, end] : ListUnplannedOutages(evidence)) {
     delays_.push_back({wire, begin, end, end - begin});
     if (end - begin > kFailurePeriods * evidence.probe_period()) {
@@ -47,15 +50,53 @@ DelayLog::OtherPath DelayLog::FindOtherPath(const FailoverRecord& record, Durati
   return record.is_unplanned && needs_hop ? OtherPath::kNone : OtherPath::kLate;
 }
 
-std::optional<Duration> DelayLog::ComputeExcessDelay(const FailoverRecord& record) const {
-  const Topology& topology = evidence_.topology;
+FabricState DelayLog::GetFailureState(const FailoverRecord& record,
+                                      std::vector<WireIndex>& silent_wires) const {
   FabricState state = GetState(record.since);
+  if (!record.is_behind_pause) return state;
+  const Topology& topology = evidence_.topology;
+  const Ipv4Address machine = GetMachine(topology, GetSender(topology, record.wire));
+  const auto spans_record = [&](Duration begin, Duration end, Duration error) {
+    return begin - error <= record.since && end + error >= record.last_send;
+  };
+  // Such a pause is the failure, and no delay of its news.
   for (const UnplannedPause& pause : evidence_.fabric.unplanned_pauses) {
-    // Such a pause is the failure, and no delay of its news.
-    if (record.is_behind_pause && pause.begin <= record.since && pause.end >= record.last_send) {
+    if (GetMachine(topology, pause.switch_id) == machine &&
+        spans_record(pause.begin, pause.end, {})) {
       state.Apply({pause.begin, FaultAction::kPause, pause.switch_id});
     }
   }
+  // The sender's own clock dates a pause on another machine.
+  const Duration period = evidence_.probe_period();
+  const Duration clock_error = evidence_.info.is_simulated ? period : kClockSkewBound;
+  for (const RemoteSilence& silence : evidence_.fabric.remote_silences) {
+    if (GetMachine(topology, GetSender(topology, silence.wire)) != machine ||
+        !spans_record(silence.begin, silence.end == kNoTime ? kOpenEnd : silence.end, period)) {
+      continue;
+    }
+    const SwitchId neighbor = GetReceiver(topology, silence.wire);
+    if (!evidence_.IsCovered(neighbor)) {
+      silent_wires.push_back(silence.wire);
+    } else if (std::ranges::any_of(pauses_.GetPauses(neighbor), [&](const Interval& pause) {
+                 return spans_record(pause.begin, pause.end, clock_error);
+               })) {
+      state.CutLink(silence.wire);
+    }
+  }
+  return state;
+}
+
+bool DelayLog::IsHopIsolated(const FailoverRecord& record) const {
+  std::vector<WireIndex> silent_wires;
+  FabricState state = GetFailureState(record, silent_wires);
+  for (const WireIndex wire : silent_wires) state.CutLink(wire);
+  return !state.HasPath(record.wire, record.rack);
+}
+
+std::optional<Duration> DelayLog::ComputeExcessDelay(const FailoverRecord& record) const {
+  const Topology& topology = evidence_.topology;
+  std::vector<WireIndex> silent_wires;
+  const FabricState state = GetFailureState(record, silent_wires);
   // Any switch that the hop still reaches can hold the last stale route.
   const SwitchId sender = GetSender(topology, record.wire);
   const std::vector<Duration> sums = SumExcesses(

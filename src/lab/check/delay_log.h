@@ -5,6 +5,7 @@
 #include <map>
 #include <vector>
 
+#include "lab/check/link_outages.h"
 #include "lab/check/separation.h"
 
 namespace suvi {
@@ -29,6 +30,9 @@ class DelayLog {
   // Looks for a path from the sender of `record` to its rack, in the kFailoverPeriods before
   // `time`.
   OtherPath FindOtherPath(const FailoverRecord& record, Duration time);
+  // Whether the pauses behind the hop of `record` left it no path to the rack until the last send.
+  // A silence counts if its switch was paused, or is on a machine that the evidence does not cover.
+  [[nodiscard]] bool IsHopIsolated(const FailoverRecord& record) const;
   // Returns how much longer than the topology's delays the news of a failure behind the live hop of
   // `record` can have taken to reach its sender. Empty if it crosses an uncovered machine.
   [[nodiscard]] std::optional<Duration> ComputeExcessDelay(const FailoverRecord& record) const;
@@ -44,6 +48,9 @@ class DelayLog {
   };
 
   [[nodiscard]] FabricState GetState(Duration time) const;
+  // Adds to that the pauses behind the hop. `silent_wires` gets those to uncovered switches.
+  [[nodiscard]] FabricState GetFailureState(const FailoverRecord& record,
+                                            std::vector<WireIndex>& silent_wires) const;
   [[nodiscard]] Connectivity ComputeConnectivity(Interval interval) const;
   // Returns, by SwitchId, the sum of the links' excess delays within `interval` on a shortest path
   // from `origin`, over the wires that `is_allowed` accepts; kNoTime for a switch without a path.
@@ -52,6 +59,7 @@ class DelayLog {
       const std::function<bool(WireIndex)>& is_allowed) const;
 
   const Evidence& evidence_;
+  PauseLog pauses_;
   // The measured ones, and those that pauses and silences imply.
   std::vector<LinkDelay> delays_;
   // Drains, restarts, and outages of over kFailurePeriods.

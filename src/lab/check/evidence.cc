@@ -122,6 +122,11 @@ void MergeFabric(FabricEvidence& fabric, FabricEvidence other) {
   fabric.totals.Merge(other.totals);
   Append(fabric.losses, other.losses);
   Append(fabric.input_loss_racks, other.input_loss_racks);
+  Append(fabric.input_losses, other.input_losses);
+  Append(fabric.unexpected_arrivals, other.unexpected_arrivals);
+  Append(fabric.switch_snapshots, other.switch_snapshots);
+  std::ranges::stable_sort(fabric.switch_snapshots, {},
+                           [](const SwitchSnapshot& snapshot) { return snapshot.time.end; });
   Append(fabric.custody_racks, other.custody_racks);
   fabric.topology_change_time = std::min(fabric.topology_change_time, other.topology_change_time);
   fabric.underlay_delay = std::max(fabric.underlay_delay, other.underlay_delay);
@@ -265,6 +270,18 @@ std::vector<EvidencePart> Evidence::ListParts() const {
 const Settings& Evidence::GetSettings(Ipv4Address machine) const {
   const auto part = std::ranges::find(parts, machine, &EvidencePart::address);
   return part == parts.end() ? topology.settings : part->settings;
+}
+
+std::pair<Duration, Duration> Evidence::GetHoldTimeoutRange(RackId rack, Interval interval) const {
+  const Duration initial = GetSettings(topology.switches[rack].endpoint.address).hold_timeout;
+  std::pair range(initial, initial);
+  for (const SwitchSnapshot& snapshot : fabric.switch_snapshots) {
+    if (snapshot.label != rack || snapshot.time.begin > interval.end) continue;
+    if (snapshot.time.end <= interval.begin) range = {kOpenEnd, Duration::zero()};
+    range = {std::min(range.first, snapshot.min_hold_timeout),
+             std::max(range.second, snapshot.max_hold_timeout)};
+  }
+  return range;
 }
 
 Duration Evidence::GetObservationEnd(WireIndex wire) const {

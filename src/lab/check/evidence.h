@@ -165,7 +165,7 @@ struct FailoverRecord {
   Duration last_send{};
   // The hop fell silent, and the fault log does not say why. Its sender may have had no other path.
   bool is_unplanned = false;
-  // The live hop lost its paths to the unplanned pauses of other switches.
+  // The live hop lost its paths to unplanned pauses, or to the silence of other machines' switches.
   bool is_behind_pause = false;
 };
 
@@ -249,8 +249,28 @@ struct LossRecord {
   uint64_t packet_count = 0;
   // The part that the ToR had not given up, but still held when it was dead at the end.
   uint64_t held_count = 0;
-  // The ToR had counted the first packet by this time.
-  Duration first_time = kOpenEnd;
+  // The counter rose within each of these; see CounterMonitor::PollLosses. Empty if it is unknown.
+  std::vector<Interval> count_times;
+};
+
+// As LossRecord::count_times, for the frames that a ToR refused as input_lost.
+struct InputLoss {
+  RackId rack = 0;
+  std::vector<Interval> count_times;
+};
+
+// What a switch could send to from `time` on. These follow a change of the topology, so they name
+// switches by label.
+struct SwitchSnapshot {
+  // The change from the switch's previous snapshot happened within this interval.
+  Interval time;
+  SwitchLabel label = 0;
+  // On links that are not cut, drained or set to lose everything. Empty unless the switch runs.
+  std::vector<SwitchLabel> neighbors;
+  bool is_drained = false;
+  // The two differ while `suvi apply` changes the setting.
+  Duration min_hold_timeout{};
+  Duration max_hold_timeout{};
 };
 
 // From the wires, the fault log and the switches' counters.
@@ -272,6 +292,9 @@ struct FabricEvidence {
   // All round trips of kLatePeriods or more, and those of over one period after a logged fault.
   std::vector<LinkDelay> link_delays;
   std::vector<RemoteSilence> remote_silences;
+  // Datagrams came back on the wire from another machine's switch, over kFailoverPeriods after the
+  // fault log had stopped that switch.
+  std::vector<WireInterval> unexpected_arrivals;
   // The balance windows in which a wire to another machine lost over kMaxUsableLossFraction.
   std::vector<LossyInterval> lossy_intervals;
   std::vector<ArrivalLog> arrival_logs;
@@ -303,13 +326,16 @@ struct FabricEvidence {
   std::vector<LossRecord> losses;
   // Those whose ToR has refused frames as input_lost.
   std::vector<RackId> input_loss_racks;
+  std::vector<InputLoss> input_losses;
   // Those whose running ToR holds packets at the end.
   std::vector<RackId> custody_racks;
   // SwitchTotals::accepted and SwitchTotals::delivered by RackId.
   std::vector<uint64_t> accepted_packets;
   std::vector<uint64_t> delivered_packets;
-  // From then on, the fabric's links and their states are unknown.
+  // From then on, only `switch_snapshots` show the fabric's links and their states.
   Duration topology_change_time = kOpenEnd;
+  // In order of time.
+  std::vector<SwitchSnapshot> switch_snapshots;
 };
 
 // Consecutive packets of one flow that never arrived, or a flow that did not complete.
@@ -414,8 +440,12 @@ struct Evidence {
   [[nodiscard]] std::vector<EvidencePart> ListParts() const;
   // A machine without a result is taken to have the settings of `topology`.
   [[nodiscard]] const Settings& GetSettings(Ipv4Address machine) const;
-  [[nodiscard]] Duration GetHoldTimeout(RackId rack) const {
-    return GetSettings(topology.switches[rack].endpoint.address).hold_timeout;
+  // Returns the least and the greatest hold_timeout that the ToR of `rack` had during `interval`.
+  [[nodiscard]] std::pair<Duration, Duration> GetHoldTimeoutRange(RackId rack,
+                                                                  Interval interval = {
+                                                                      -kOpenEnd, kOpenEnd}) const;
+  [[nodiscard]] Duration GetHoldTimeout(RackId rack, Interval interval) const {
+    return GetHoldTimeoutRange(rack, interval).first;
   }
   [[nodiscard]] Duration probe_period() const { return topology.settings.probe_period.value(); }
   [[nodiscard]] Duration bin_width() const { return kBinPeriods * probe_period(); }

@@ -51,6 +51,19 @@ bool IsWellFormed(const WatchedFabric& fabric, SwitchId sender, const HeaderSamp
              [&](SwitchLabel label) { return fabric.labels.FindSwitch(label).has_value(); });
 }
 
+std::vector<SwitchLabel> ListUsableNeighbors(const SharedState& state) {
+  std::vector<SwitchLabel> neighbors;
+  for (size_t port = 0; port < state.port_count(); ++port) {
+    const std::optional<SwitchLabel> neighbor = state.FindNeighbor(port);
+    const WireControl& control = state.GetWireControl(port);
+    if (neighbor && !control.is_outgoing_cut.Get() && !control.is_incoming_cut.Get() &&
+        control.loss_fraction.Get() < 1 && !control.is_drained.Get()) {
+      neighbors.push_back(*neighbor);
+    }
+  }
+  return neighbors;
+}
+
 }  // namespace
 
 class EvidenceCollector::Implementation {
@@ -104,8 +117,8 @@ class EvidenceCollector::Implementation {
     ReadRings(now);
     delays_.Poll(evidence_.faults);
     counters_.PollFlowletTables();
-    pauses_.Poll(state_, now);
     silences_.Poll(state_, now);
+    pauses_.Poll(state_, silences_.ListRemoteSilences(), now);
     if (const int64_t bin = now / (kBinPeriods * fabric_.probe_period()); bin > polled_bin_) {
       polled_bin_ = bin;
       failover_.Poll();
@@ -189,6 +202,19 @@ class EvidenceCollector::Implementation {
     fallback_.Finish(evidence_);
     load_.Finish(evidence_);
     loops_.Finish(evidence_);
+  }
+
+  void RecordSnapshot(SwitchSnapshot snapshot) {
+    const auto get_key = [](const SwitchSnapshot& value) {
+      return std::tie(value.neighbors, value.is_drained, value.min_hold_timeout,
+                      value.max_hold_timeout);
+    };
+    const std::scoped_lock lock(mutex_);
+    std::vector<SwitchSnapshot>& snapshots = evidence_.switch_snapshots;
+    const auto [entry, is_new] = snapshot_indexes_.try_emplace(snapshot.label);
+    if (!is_new && get_key(snapshots[entry->second]) == get_key(snapshot)) return;
+    entry->second = snapshots.size();
+    snapshots.push_back(std::move(snapshot));
   }
 
   FabricEvidence Finish(TimePoint time, std::span<const FaultRecord> process_faults) {
@@ -369,6 +395,8 @@ class EvidenceCollector::Implementation {
   std::vector<FaultRecord> pending_faults_;
   // The switch and the `end` of each kill or restart that the driver did not announce.
   std::set<std::pair<SwitchId, Duration>> unannounced_deaths_;
+  // Of each switch's latest entry in FabricEvidence::switch_snapshots.
+  std::map<SwitchLabel, size_t> snapshot_indexes_;
   // When the wires' controls were last read.
   Duration control_time_{};
   int64_t polled_bin_ = 0;
@@ -414,6 +442,13 @@ void EvidenceCollector::RecordActivity(TimePoint now) { implementation_->RecordA
 void EvidenceCollector::StopWatchingWires(TimePoint now) {
   implementation_->RecordTopologyChange(now);
   implementation_->StopWatchingWires(now);
+}
+
+void EvidenceCollector::RecordSwitch(SwitchLabel label, const SharedState& state, bool is_running,
+                                     std::pair<Duration, Duration> hold_timeouts, Interval time) {
+  implementation_->RecordSnapshot(
+      {time, label, is_running ? ListUsableNeighbors(state) : std::vector<SwitchLabel>(),
+       is_running && state.is_drained().Get(), hold_timeouts.first, hold_timeouts.second});
 }
 
 FabricEvidence EvidenceCollector::Finish(TimePoint now,

@@ -55,6 +55,12 @@ class EvidenceCollector {
   // The fabric has got another topology, so its ports and headers can no longer be interpreted.
   // From now on only the switches' totals and restarts are collected. Later calls do nothing.
   void StopWatchingWires(TimePoint now);
+  // After StopWatchingWires, the driver reports each local switch that the fabric has or had, in
+  // every poll. `state` is read only if `is_running`. `time` spans from the previous poll, or from
+  // the switch's last batch if it has stopped. `hold_timeouts` are the least and the greatest value
+  // that the switch can have.
+  void RecordSwitch(SwitchLabel label, const SharedState& state, bool is_running,
+                    std::pair<Duration, Duration> hold_timeouts, Interval time);
 
   // Ends the collection. `process_faults` are the kills, pauses, resumes and starts that the driver
   // knows of, in order of time. They may repeat each other and the announced ones.

@@ -26,6 +26,8 @@ using Json = nlohmann::json;
     NLOHMANN_JSON_EXPAND(NLOHMANN_JSON_PASTE(SUVI_FIELD, __VA_ARGS__)) \
   }
 
+SUVI_FIELDS(Interval, begin, end)
+SUVI_FIELDS(WireInterval, wire, begin, end)
 SUVI_FIELDS(Violations, count, examples)
 SUVI_FIELDS(Fault, time, action, target, peer, value)
 SUVI_FIELDS(FaultRecord, fault, begin, end, preceded_run, is_inferred, is_handover, has_kept_state,
@@ -51,13 +53,16 @@ SUVI_FIELDS(SwitchTotals, accepted, accepted_bytes, confirmed, delivered, initia
             peak_flowlet_entries, max_probe_share, max_late_share, suspicion_count,
             session_reset_count, flowlet_packets, flowlet_bytes, split_flowlet_bytes,
             first_hop_choices)
-SUVI_FIELDS(LossRecord, rack, reason, packet_count, held_count, first_time)
+SUVI_FIELDS(LossRecord, rack, reason, packet_count, held_count, count_times)
+SUVI_FIELDS(InputLoss, rack, count_times)
+SUVI_FIELDS(SwitchSnapshot, time, label, neighbors, is_drained, min_hold_timeout, max_hold_timeout)
 SUVI_FIELDS(FabricEvidence, duration, active_duration, switches, faults, unplanned_pauses, drains,
             longest_silence, sample_count, missed_sample_count, max_hop_count, loops, failovers,
             fallback_comparison_count, longest_restart_fallback, fallback_violations, link_load,
             hot_windows, totals, link_delays, remote_silences, underlay_delay,
             underlay_loss_fraction, accepted_packets, losses, input_loss_racks, lossy_intervals,
-            machines, delivered_packets, arrival_logs, custody_racks, topology_change_time)
+            machines, delivered_packets, arrival_logs, custody_racks, topology_change_time,
+            input_losses, switch_snapshots, unexpected_arrivals)
 SUVI_FIELDS(PacketTotals, sent, received, reordered, duplicated, corrupted, foreign)
 SUVI_FIELDS(PairLoad, source, destination, first_bin, offered_bytes)
 SUVI_FIELDS(FlowLoss, flow, source, destination, packet_count, first_send, last_send, end,
@@ -223,6 +228,7 @@ bool IsConsistent(const Evidence& evidence) {
          are_below(fabric.failovers, &FailoverRecord::wire, wire_count) &&
          are_below(fabric.failovers, &FailoverRecord::rack, rack_count) &&
          are_below(fabric.losses, &LossRecord::rack, rack_count) &&
+         are_below(fabric.unexpected_arrivals, &WireInterval::wire, wire_count) &&
          are_below(fabric.custody_racks, std::identity(), rack_count) &&
          are_below(fabric.input_loss_racks, std::identity(), rack_count) &&
          std::ranges::all_of(evidence.hosts.notified_racks,

@@ -52,6 +52,14 @@ void FabricState::Apply(const Fault& fault) {
   }
 }
 
+bool FabricState::HasPath(WireIndex wire, RackId rack) const {
+  const SwitchId sender = GetSender(*topology_, wire);
+  const auto is_allowed = [&](WireIndex other) {
+    return other == wire || GetSender(*topology_, other) != sender;
+  };
+  return ComputeDistances(sender, is_allowed)[rack] != kUnreachable;
+}
+
 std::vector<FaultRecord> ListEffectiveFaults(const Topology& topology,
                                              std::span<const FaultRecord> faults) {
   std::vector<FaultRecord> effective;

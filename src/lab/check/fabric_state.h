@@ -101,6 +101,8 @@ class FabricState {
   [[nodiscard]] std::vector<uint8_t> ComputeDistances(SwitchId source) const {
     return ComputeDistances(source, [](WireIndex) { return true; });
   }
+  // Whether a path to `rack` begins with `wire`, and does not return to its sender.
+  [[nodiscard]] bool HasPath(WireIndex wire, RackId rack) const;
 
  private:
   const Topology* topology_;

@@ -54,13 +54,34 @@ bool WasRepairedRemotely(const Evidence& evidence, const FailoverRecord& record)
       state.Apply(entry.fault);
     }
   }
-  const auto is_allowed = [&](WireIndex wire) {
-    return wire == record.wire || GetSender(topology, wire) != sender;
-  };
-  return state.ComputeDistances(sender, is_allowed)[record.rack] != FabricState::kUnreachable;
+  return state.HasPath(record.wire, record.rack);
 }
 
-std::vector<WireFailover> TimeFailovers(const Evidence& evidence, FailoverFigures& figures) {
+// Whether the wire was valid at the send, if the stopped switches of uncovered machines that were
+// heard again are taken for running. Only their machines have logged the repair.
+bool WasRepairHeard(const Evidence& evidence, const FailoverRecord& record) {
+  if (record.is_unplanned) return false;
+  const Topology& topology = evidence.topology;
+  const Duration limit = kFailoverPeriods * evidence.probe_period();
+  FabricState state(topology);
+  for (const FaultRecord& entry : evidence.fabric.faults) {
+    if (entry.begin < record.last_send) state.Apply(entry.fault);
+  }
+  bool is_any_heard = false;
+  for (const auto& [wire, begin, end] : evidence.fabric.unexpected_arrivals) {
+    const SwitchId neighbor = GetReceiver(topology, wire);
+    if (evidence.IsCovered(neighbor) || begin > record.last_send ||
+        end + limit < record.last_send) {
+      continue;
+    }
+    is_any_heard = true;
+    state.Apply({.action = FaultAction::kRestart, .target = neighbor});
+  }
+  return is_any_heard && state.HasPath(record.wire, record.rack);
+}
+
+std::vector<WireFailover> TimeFailovers(const Evidence& evidence, FailoverFigures& figures,
+                                        bool& has_unlogged_repair) {
   const Duration limit = kFailoverPeriods * evidence.probe_period();
   const PauseLog pauses(evidence);
   DelayLog delays(evidence);
@@ -73,8 +94,13 @@ std::vector<WireFailover> TimeFailovers(const Evidence& evidence, FailoverFigure
          pauses.WasNeighborIdle({record.wire, record.since, record.until}))) {
       continue;
     }
+    if (record.is_behind_pause && !delays.IsHopIsolated(record)) continue;
     Duration time = std::max(record.last_send - failure_time, Duration::zero());
     if (time > limit && WasRepairedRemotely(evidence, record)) continue;
+    if (time > limit && WasRepairHeard(evidence, record)) {
+      has_unlogged_repair = true;
+      continue;
+    }
     const auto path = delays.FindOtherPath(record, failure_time + std::max(time, limit));
     if (path == DelayLog::OtherPath::kNone) continue;
     figures.longest_without_excuse = std::max(figures.longest_without_excuse, time);
@@ -178,7 +204,8 @@ std::string DescribeFailovers(const Evidence& evidence, size_t invalid_wire_coun
 }  // namespace
 
 Verdict JudgeFailover(const Evidence& evidence, FailoverFigures& figures) {
-  const std::vector<WireFailover> failovers = TimeFailovers(evidence, figures);
+  bool has_unlogged_repair = false;
+  const std::vector<WireFailover> failovers = TimeFailovers(evidence, figures, has_unlogged_repair);
   CountFaults(evidence, failovers, figures);
   Verdict verdict;
   std::vector<Duration> times;
@@ -196,7 +223,7 @@ Verdict JudgeFailover(const Evidence& evidence, FailoverFigures& figures) {
   }
   verdict.detail = DescribeFailovers(evidence, failovers.size(), figures);
   const bool lacks_evidence =
-      std::ranges::any_of(failovers, &WireFailover::is_undecided) ||
+      has_unlogged_repair || std::ranges::any_of(failovers, &WireFailover::is_undecided) ||
       (!times.empty() && std::ranges::none_of(failovers, &WireFailover::has_observed_path));
   // With all survivors, no further evidence can come.
   verdict.Decide(!times.empty(), lacks_evidence && !HasAllSurvivors(evidence));

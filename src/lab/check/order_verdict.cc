@@ -91,7 +91,8 @@ bool IsDecidedLocally(const Evidence& evidence, const FlowLoss& loss) {
     }
   }
   return has_source_survived && loss.has_resumed &&
-         loss.end - loss.first_send < evidence.GetHoldTimeout(loss.source);
+         loss.end - loss.first_send <
+             evidence.GetHoldTimeout(loss.source, {loss.first_send, loss.end});
 }
 
 struct LossFindings {

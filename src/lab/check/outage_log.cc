@@ -1,15 +1,16 @@
 #include "lab/check/outage_log.h"
 
 #include <algorithm>
-#include <variant>
 
-#include "lab/check/fabric_state.h"
+#include "lab/check/rack_paths.h"
 
 namespace suvi {
 namespace {
 
 // A packet waits in its host's socket and its ToR's queue for at most this long without an outage.
 constexpr Duration kMaxQueueTime = std::chrono::seconds(5);
+// A ToR counts what it could not recover within this time of its start, unless it stalls.
+constexpr Duration kMaxStartTime = std::chrono::seconds(1);
 
 bool IsOpen(const std::vector<Interval>& intervals) {
   return !intervals.empty() && intervals.back().end == kOpenEnd;
@@ -21,48 +22,12 @@ void OpenInterval(std::vector<Interval>& intervals, Duration time) {
   intervals.back().end = kOpenEnd;
 }
 
-// Returns when the fault took effect, with negative times before the run.
-Interval GetFaultInterval(const FaultRecord& record) {
-  return {record.begin - record.prior_silence, record.end - record.lead_time};
-}
-
-// A fault or a change of a drain, which took effect within `interval`.
-struct PathChange {
-  Interval interval;
-  // Empty for a change of the topology.
-  std::variant<std::monostate, Fault, DrainChange> cause;
-};
-
-// Returns them in order of time. Those that preceded the run have negative times.
-std::vector<PathChange> ListPathChanges(const Evidence& evidence) {
-  std::vector<PathChange> changes;
-  for (const FaultRecord& record : evidence.fabric.faults) {
-    changes.push_back({GetFaultInterval(record), record.fault});
-  }
-  std::ranges::stable_sort(changes, {}, [](const PathChange& change) {
-    return std::min(change.interval.begin, Duration::zero());
-  });
-  for (const DrainChange& drain : evidence.fabric.drains) {
-    // A drain is noticed up to one bin late. One that preceded the run has no date, and comes
-    // first.
-    const auto next = std::ranges::find_if(changes, [&](const PathChange& change) {
-      return std::max(change.interval.end, Duration::zero()) >= drain.time;
-    });
-    changes.insert(next, {{drain.time - evidence.bin_width(), drain.time}, drain});
-  }
-  if (const Duration time = evidence.fabric.topology_change_time; time != kOpenEnd) {
-    const auto next = std::ranges::find_if(
-        changes, [&](const PathChange& change) { return change.interval.end > time; });
-    changes.insert(next, PathChange{{time, time}});
-  }
-  return changes;
-}
-
 }  // namespace
 
 OutageLog::OutageLog(const Evidence& evidence)
     : evidence_(evidence),
       delays_(evidence),
+      pauses_(evidence),
       crashes_(evidence.topology.addresses.rack_count()),
       state_losses_(crashes_.size()),
       deaths_(crashes_.size()),
@@ -113,11 +78,52 @@ void OutageLog::AddCrashes() {
   }
 }
 
-bool OutageLog::HasBegun(const std::vector<Interval>& events, Duration time) const {
+bool OutageLog::HasLostState(RackId rack, Interval count_time) const {
+  const std::span<const Interval> pauses = pauses_.GetPauses(rack);
+  return IsInEffect(state_losses_[rack], count_time, kMaxStartTime, {pauses.begin(), pauses.end()});
+}
+
+bool OutageLog::HasPeerLostState(RackId source, RackId destination, Interval count_time) {
+  return IsInEffect(state_losses_[destination], count_time, source, destination);
+}
+
+bool OutageLog::HasLongOutage(RackId source, RackId destination, Interval count_time) {
+  return IsInEffect(GetLongOutages(source)[destination], count_time, source, destination);
+}
+
+bool OutageLog::IsInEffect(std::span<const Interval> events, Interval count_time, RackId source,
+                           RackId destination) {
+  if (events.empty()) return false;
+  std::vector<Interval> interruptions = GetOutages(source).outages[destination];
+  for (const RackId rack : {source, destination}) {
+    std::ranges::copy(pauses_.GetPauses(rack), std::back_inserter(interruptions));
+  }
+  return IsInEffect(events, count_time,
+                    evidence_.GetHoldTimeoutRange(source).second + kMaxQueueTime,
+                    std::move(interruptions));
+}
+
+bool OutageLog::IsInEffect(std::span<const Interval> events, Interval count_time, Duration delay,
+                           std::vector<Interval> interruptions) const {
   const Duration settling_time = kSettlingPeriods * evidence_.probe_period() + clock_error_;
-  const bool is_at_start = std::min(time, evidence_.fabric.duration) <= settling_time;
+  const bool is_at_start = std::min(count_time.end, evidence_.fabric.duration) <= settling_time;
+  std::ranges::sort(interruptions, {}, &Interval::begin);
   return std::ranges::any_of(events, [&](const Interval& event) {
-    return event.begin <= time + clock_error_ && (is_at_start || event.end >= -settling_time);
+    // An event that was over before the run counts only for the run's first polls.
+    if (event.begin > count_time.end + clock_error_ ||
+        (!is_at_start && event.end < -settling_time)) {
+      return false;
+    }
+    Duration expiry_time = event.end + settling_time + delay;
+    Duration counted_until = event.end;
+    for (const Interval& interruption : interruptions) {
+      if (interruption.begin > expiry_time) break;
+      if (interruption.end <= counted_until) continue;
+      if (interruption.end >= count_time.begin) return true;
+      expiry_time += interruption.end - std::max(interruption.begin, counted_until);
+      counted_until = interruption.end;
+    }
+    return count_time.begin <= expiry_time;
   });
 }
 
@@ -126,7 +132,7 @@ LossCauses OutageLog::FindCauses(const FlowLoss& loss) {
   const Duration recovery_time = kSettlingPeriods * evidence_.probe_period() + clock_error_;
   // A ToR holds a packet for longer only on a starved machine, and then gives up none.
   const Duration hold_time = has_timeout_loss_[loss.source]
-                                 ? evidence_.GetHoldTimeout(loss.source) + kMaxQueueTime
+                                 ? evidence_.GetHoldTimeoutRange(loss.source).second + kMaxQueueTime
                                  : kOpenEnd;
   const Duration held_until =
       std::min(loss.end + (loss.has_resumed ? Duration() : hold_time), loss.notice_time) +
@@ -159,48 +165,37 @@ std::vector<Interval> OutageLog::ListDeathsSeenBySource(const FlowLoss& loss) co
   return intervals;
 }
 
-const OutageLog::Outages& OutageLog::GetLongOutages(RackId source) {
-  const auto [entry, is_new] = long_outages_.try_emplace(source, crashes_.size());
-  Outages& outages = entry->second;
-  if (!is_new) return outages;
+const OutageLog::SourceOutages& OutageLog::GetOutages(RackId source) {
+  const auto [entry, is_new] = source_outages_.try_emplace(source);
+  auto& [outages, long_outages] = entry->second;
+  if (!is_new) return entry->second;
 
   // An outage lasts until the routes are back, which takes no longer than a failover.
   const Duration convergence_time = kFailoverPeriods * evidence_.probe_period();
-  FabricState state(evidence_.topology);
-  std::vector<DrainChange> drains(2 * evidence_.topology.links.size());
-  const auto is_usable = [&](WireIndex wire) {
-    return !drains[wire].is_link_drained && !drains[wire ^ 1].is_link_drained &&
-           (!drains[wire].is_drained || GetSender(evidence_.topology, wire) == source);
-  };
-  bool are_paths_known = true;
-  for (const auto& [interval, cause] : ListPathChanges(evidence_)) {
-    if (const auto* drain = std::get_if<DrainChange>(&cause)) {
-      drains[drain->wire] = *drain;
-    } else if (const auto* fault = std::get_if<Fault>(&cause)) {
-      state.Apply(*fault);
-    } else {
-      are_paths_known = false;
-    }
-    const std::vector<uint8_t> distances = state.ComputeDistances(source, is_usable);
+  outages.resize(crashes_.size());
+  RackPaths paths(evidence_);
+  for (const PathChange& change : ListPathChanges(evidence_)) {
+    paths.Apply(change);
+    const std::vector<bool> is_unreachable = paths.ListUnreachableRacks(source);
     for (size_t rack = 0; rack < outages.size(); ++rack) {
-      if (!state.IsRunning(source) || !state.IsRunning(rack) ||
-          (are_paths_known && distances[rack] == FabricState::kUnreachable)) {
-        OpenInterval(outages[rack], interval.begin);
+      if (is_unreachable[rack]) {
+        OpenInterval(outages[rack], change.interval.begin);
       } else if (IsOpen(outages[rack])) {
-        outages[rack].back().end = interval.end + convergence_time;
+        outages[rack].back().end = change.interval.end + convergence_time;
       }
     }
   }
   // A ToR dates an outage from the last datagram before it, and a run can end as the ToR gives up.
   const Duration run_end = evidence_.fabric.duration + convergence_time + clock_error_;
-  for (std::vector<Interval>& intervals : outages) {
+  long_outages = outages;
+  for (std::vector<Interval>& intervals : long_outages) {
     std::erase_if(intervals, [&](const Interval& interval) {
       const Duration duration_without_path =
           std::min(interval.end - convergence_time, run_end) - interval.begin;
-      return duration_without_path < evidence_.GetHoldTimeout(source);
+      return duration_without_path < evidence_.GetHoldTimeout(source, interval);
     });
   }
-  return outages;
+  return entry->second;
 }
 
 }  // namespace suvi

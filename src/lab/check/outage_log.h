@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "lab/check/delay_log.h"
+#include "lab/check/link_outages.h"
 
 namespace suvi {
 
@@ -36,15 +37,12 @@ class OutageLog {
     return final_stop_times_[rack] <= time + clock_error_;
   }
   [[nodiscard]] bool HasLostState(RackId rack) const { return !state_losses_[rack].empty(); }
-  // Whether the ToR had crashed by `time`, and then started without its state.
-  [[nodiscard]] bool HasLostState(RackId rack, Duration time) const {
-    return HasBegun(state_losses_[rack], time);
-  }
-  // Whether `source` had no path to `destination`, which may be itself, for hold_timeout, in an
-  // outage that had begun by `time`.
-  bool HasLongOutage(RackId source, RackId destination, Duration time) {
-    return HasBegun(GetLongOutages(source)[destination], time);
-  }
+  // Each of these three tells whether an event can have made a loss counter of the first rack's ToR
+  // rise within `count_time`. The events are its own start without its state, that of the ToR of
+  // `destination`, and hold_timeout without a path to `destination`, which may be itself.
+  [[nodiscard]] bool HasLostState(RackId rack, Interval count_time) const;
+  bool HasPeerLostState(RackId source, RackId destination, Interval count_time);
+  bool HasLongOutage(RackId source, RackId destination, Interval count_time);
   // An event is a cause if the packets were sent before its end, and could still be held at its
   // start. There is none unless one covers the last packet. For the destination's ToR the event is
   // its death alone, since the source must hold what its hosts send afterwards.
@@ -53,16 +51,28 @@ class OutageLog {
  private:
   // Indexed by RackId.
   using Outages = std::vector<std::vector<Interval>>;
+  struct SourceOutages {
+    // Those of any length.
+    Outages outages;
+    Outages long_outages;
+  };
 
   void AddCrashes();
-  // An event that was over before the run counts only for a `time` of the run's first polls.
-  [[nodiscard]] bool HasBegun(const std::vector<Interval>& events, Duration time) const;
-  const Outages& GetLongOutages(RackId source);
+  // Whether one of `events` had begun by the end of `count_time`, and had not expired at its
+  // beginning. It expires `delay` after its end, not counting `interruptions`.
+  [[nodiscard]] bool IsInEffect(std::span<const Interval> events, Interval count_time,
+                                Duration delay, std::vector<Interval> interruptions) const;
+  // The same for events between two racks, whose packets the source can hold for a while.
+  bool IsInEffect(std::span<const Interval> events, Interval count_time, RackId source,
+                  RackId destination);
+  const SourceOutages& GetOutages(RackId source);
+  const Outages& GetLongOutages(RackId source) { return GetOutages(source).long_outages; }
   // Returns the deaths of the destination's ToR, each extended by the excess delay of its news.
   [[nodiscard]] std::vector<Interval> ListDeathsSeenBySource(const FlowLoss& loss) const;
 
   const Evidence& evidence_;
   DelayLog delays_;
+  PauseLog pauses_;
   // How far the times of different machines can disagree.
   Duration clock_error_{};
   // From each crash of a ToR to its next start.
@@ -75,7 +85,7 @@ class OutageLog {
   // Indexed by RackId: whether its ToR gave up packets after hold_timeout.
   std::vector<bool> has_timeout_loss_;
   // Keyed by the source.
-  std::map<RackId, Outages> long_outages_;
+  std::map<RackId, SourceOutages> source_outages_;
 };
 
 }  // namespace suvi

@@ -4,14 +4,16 @@ namespace suvi {
 
 void PauseMonitor::Update(const FabricState& state, Duration earliest_time, Duration now) {
   update_time_ = std::max(update_time_, now);
-  if (pause_times_.empty()) return CloseRecords(earliest_time);
+  if (pause_times_.empty() && silence_times_.empty()) return CloseRecords(earliest_time);
   FabricState actual_state = state;
   for (const auto& [id, time] : pause_times_) actual_state.Apply({time, FaultAction::kPause, id});
+  for (const auto& [wire, time] : silence_times_) actual_state.CutLink(wire);
   if (!failover_) failover_.emplace(fabric_);
   failover_->Update(actual_state, earliest_time, update_time_);
 }
 
-void PauseMonitor::Poll(const FabricState& state, Duration now) {
+void PauseMonitor::Poll(const FabricState& state, std::map<WireIndex, Duration> silence_times,
+                        Duration now) {
   const Duration period = fabric_.probe_period();
   // Spans all changes since the last poll.
   Interval changes{kOpenEnd, Duration::zero()};
@@ -30,6 +32,15 @@ void PauseMonitor::Poll(const FabricState& state, Duration now) {
       add_change(begin, begin + period);
     }
   }
+  for (const auto& [wire, begin] : silence_times_) {
+    const auto entry = silence_times.find(wire);
+    if (entry == silence_times.end() || entry->second != begin) add_change(poll_time_, now);
+  }
+  for (const auto& [wire, begin] : silence_times) {
+    const auto entry = silence_times_.find(wire);
+    if (entry == silence_times_.end() || entry->second != begin) add_change(begin, begin);
+  }
+  silence_times_ = std::move(silence_times);
   poll_time_ = now;
   if (changes.begin != kOpenEnd) Update(state, changes.begin, changes.end);
   if (failover_) failover_->Poll();

@@ -1,5 +1,6 @@
 // Finds the data that a switch sent to a live hop whose own paths all led to switches in unplanned
-// pauses. SilenceMonitor has the data sent to those switches themselves.
+// pauses, or to silent ones of other machines. SilenceMonitor has the data sent to those switches
+// themselves.
 #pragma once
 
 #include "lab/check/failover_monitor.h"
@@ -12,7 +13,8 @@ class PauseMonitor {
 
   // As FailoverMonitor::Update. `state` has only the logged faults.
   void Update(const FabricState& state, Duration earliest_time, Duration now);
-  void Poll(const FabricState& state, Duration now);
+  // `silence_times` are those of SilenceMonitor::ListRemoteSilences.
+  void Poll(const FabricState& state, std::map<WireIndex, Duration> silence_times, Duration now);
   // Adds to the `failovers` of `evidence`, which must have those of the logged faults.
   void Finish(FabricEvidence& evidence);
 
@@ -22,7 +24,8 @@ class PauseMonitor {
   const WatchedFabric& fabric_;
   // When each paused switch stopped.
   std::map<SwitchId, Duration> pause_times_;
-  // Exists while a switch is paused.
+  std::map<WireIndex, Duration> silence_times_;
+  // Exists while a switch is paused or silent.
   std::optional<FailoverMonitor> failover_;
   Duration poll_time_{};
   Duration update_time_{};

@@ -10,6 +10,7 @@ SilenceMonitor::SilenceMonitor(const WatchedFabric& fabric)
 
 void SilenceMonitor::Poll(const FabricState& state, Duration now) {
   for (const WireIndex wire : fabric_.wires) {
+    PollStoppedNeighbor(state, wire, now);
     if (!state.IsAlive(wire) || state.GetLink(wire).loss_fraction > 0) faulty_times_[wire] = now;
     // A switch that does not run does not read its wires.
     const Duration end =
@@ -28,7 +29,42 @@ void SilenceMonitor::Poll(const FabricState& state, Duration now) {
   }
 }
 
+void SilenceMonitor::PollStoppedNeighbor(const FabricState& state, WireIndex wire, Duration now) {
+  const SwitchId neighbor = GetReceiver(fabric_.topology, wire);
+  if (fabric_.states[neighbor]) return;
+  if (state.IsRunning(neighbor)) {
+    stop_times_.erase(wire);
+    return;
+  }
+  const Duration limit = kFailoverPeriods * fabric_.probe_period();
+  const Duration stop_time = stop_times_.try_emplace(wire, now).first->second;
+  const Duration time = fabric_.GetCounters(wire).last_arrival_time.Get() - fabric_.start_time;
+  if (time <= stop_time + limit) return;
+  std::vector<Interval>& arrivals = unexpected_arrivals_[wire];
+  // The first of them followed the previous poll.
+  const Duration begin = std::min(faulty_times_[wire], time);
+  if (arrivals.empty() || arrivals.back().end + limit < begin) arrivals.push_back({begin});
+  arrivals.back().end = time;
+}
+
+std::map<WireIndex, Duration> SilenceMonitor::ListRemoteSilences() const {
+  std::map<WireIndex, Duration> times;
+  for (const auto& [wire, silence] : silences_) {
+    const auto [begin, end] = silence.interval;
+    if (!fabric_.states[GetReceiver(fabric_.topology, wire)] &&
+        end - begin > kFailoverPeriods * fabric_.probe_period()) {
+      times.emplace(wire, begin);
+    }
+  }
+  return times;
+}
+
 void SilenceMonitor::Finish(FabricEvidence& evidence) {
+  for (const auto& [wire, arrivals] : unexpected_arrivals_) {
+    for (const auto& [begin, end] : arrivals) {
+      evidence.unexpected_arrivals.push_back({wire, begin, end});
+    }
+  }
   while (!silences_.empty()) EndSilence(silences_.begin()->first, /*outlasts_run=*/true);
   for (auto& [silence, reset_count] : remote_silences_) {
     silence.has_kept_session =

@@ -14,7 +14,10 @@ class SilenceMonitor {
   explicit SilenceMonitor(const WatchedFabric& fabric);
 
   void Poll(const FabricState& state, Duration now);
-  // Needs the unplanned pauses of `evidence`, and adds to its `failovers` and `remote_silences`.
+  // Returns when each wire to another machine fell silent, if that is over kFailoverPeriods ago.
+  [[nodiscard]] std::map<WireIndex, Duration> ListRemoteSilences() const;
+  // Needs the unplanned pauses of `evidence`, and adds to its `failovers`, `remote_silences` and
+  // `unexpected_arrivals`.
   void Finish(FabricEvidence& evidence);
 
  private:
@@ -32,6 +35,7 @@ class SilenceMonitor {
 
   [[nodiscard]] Duration GetSilenceBegin(WireIndex wire) const;
   [[nodiscard]] uint64_t CountSessionResets(WireIndex wire) const;
+  void PollStoppedNeighbor(const FabricState& state, WireIndex wire, Duration now);
   void ReadSends(WireIndex wire, Silence& silence);
   void EndSilence(WireIndex wire, bool outlasts_run);
 
@@ -40,6 +44,9 @@ class SilenceMonitor {
   std::vector<Duration> faulty_times_;
   std::map<WireIndex, Silence> silences_;
   std::vector<FailoverRecord> records_;
+  // For each wire to another machine's switch that the log has stopped: the first poll since then.
+  std::map<WireIndex, Duration> stop_times_;
+  std::map<WireIndex, std::vector<Interval>> unexpected_arrivals_;
   // Each with its Silence::session_reset_count.
   std::vector<std::pair<RemoteSilence, uint64_t>> remote_silences_;
 };

@@ -1,6 +1,7 @@
 #include "lab/check/usable_paths.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "lab/check/link_outages.h"
@@ -8,22 +9,41 @@
 namespace suvi {
 namespace {
 
+// Returns the fewest datagrams that arrived in `interval`, at any clock offset up to `clock_error`.
+uint64_t CountMinArrivals(std::span<const Duration> times, std::span<const uint32_t> counts,
+                          Interval interval, Duration clock_error) {
+  times = times.first(std::min(times.size(), counts.size()));
+  std::vector<uint64_t> sums(times.size());
+  std::inclusive_scan(counts.begin(), counts.begin() + std::ssize(times), sums.begin(), std::plus(),
+                      uint64_t{0});
+  const auto count_from = [&](Duration begin) -> uint64_t {
+    const auto first = std::ranges::lower_bound(times, begin) - times.begin();
+    const auto end =
+        std::ranges::upper_bound(times, begin + interval.end - interval.begin) - times.begin();
+    return first < end ? sums[end - 1] - sums[first] : 0;
+  };
+  uint64_t count = count_from(interval.begin - clock_error);
+  // The count falls only when the beginning passes a poll.
+  for (const Duration time : times) {
+    if (time >= interval.begin - clock_error && time < interval.begin + clock_error) {
+      count = std::min(count, count_from(time + Duration(1)));
+    }
+  }
+  return count;
+}
+
 // Whether more datagrams arrived at the far end's wire than the switch there has admitted.
 bool IsRefuted(const Evidence& evidence, const LossyInterval& interval) {
   // Reports lag, so some are of datagrams that were sent before the interval.
   constexpr double kMinTimelyShare = 0.75;
   const Duration clock_error = evidence.info.is_simulated ? Duration::zero() : kClockSkewBound;
-  auto max_lost_count = static_cast<double>(interval.sent_datagrams);
   for (const ArrivalLog& log : evidence.fabric.arrival_logs) {
     const size_t index = std::ranges::find(log.wires, interval.wire) - log.wires.begin();
     if (index >= std::min(log.wires.size(), log.datagram_counts.size())) continue;
-    const std::vector<uint32_t>& counts = log.datagram_counts[index];
-    for (size_t poll = 1; poll < std::min(log.times.size(), counts.size()); ++poll) {
-      if (log.times[poll - 1] >= interval.begin + clock_error &&
-          log.times[poll] <= interval.end - clock_error) {
-        max_lost_count -= counts[poll];
-      }
-    }
+    const double max_lost_count =
+        static_cast<double>(interval.sent_datagrams) -
+        static_cast<double>(CountMinArrivals(log.times, log.datagram_counts[index],
+                                             {interval.begin, interval.end}, clock_error));
     return interval.sent_datagrams > 0 &&
            max_lost_count <
                std::min(kMinTimelyShare * static_cast<double>(interval.lost_datagrams),

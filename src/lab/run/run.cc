@@ -16,6 +16,8 @@
 #include "lab/check/result_files.h"
 #include "lab/run/drain_monitor.h"
 #include "lab/run/process_monitor.h"
+#include "lab/run/topology_monitor.h"
+#include "management/topology/fault_file.h"
 
 namespace suvi {
 namespace {
@@ -83,6 +85,27 @@ std::span<const Fault> GetSimultaneousStops(std::span<const Fault> faults) {
   return {faults.begin(), end};
 }
 
+// Leaves out, with a warning, the faults whose switch or link `suvi apply` has removed.
+std::vector<Fault> ListApplicableFaults(const Fabric& fabric, std::span<const Fault> faults) {
+  std::vector<Fault> applicable(faults.begin(), faults.end());
+  if (!fabric.IsOutdated()) return applicable;
+  const Fabric current = fabric.OpenCurrent();
+  const auto find_switch = [&](SwitchId id) {
+    return current.labels().FindSwitch(fabric.labels().GetLabel(id));
+  };
+  std::erase_if(applicable, [&](const Fault& fault) {
+    const std::optional<SwitchId> target = find_switch(fault.target);
+    if (target && !fault.is_link_fault()) return false;
+    const std::optional<SwitchId> peer = find_switch(fault.peer);
+    if (target && peer && FindLink(current.topology(), *target, *peer)) return false;
+    PrintWarning(fmt::format(
+        "skipped the fault `{} {}` at {:.3f} s: `suvi apply` removed its target",
+        GetName(fault.action), FormatFaultTarget(fault, fabric.topology()), ToSeconds(fault.time)));
+    return true;
+  });
+  return applicable;
+}
+
 void ApplyFaults(const Fabric& fabric, std::span<const Fault> faults, TimePoint start_time,
                  EvidenceCollector& collector, ProcessMonitor& process_monitor,
                  const std::stop_token& stop_token) {
@@ -96,18 +119,18 @@ void ApplyFaults(const Fabric& fabric, std::span<const Fault> faults, TimePoint 
   while (!faults.empty() && SleepUntil(start_time + faults.front().time, stop_token)) {
     // Other machines date a fault by its row, so it must not wait for the exits of earlier rows.
     const std::span<const Fault> stops = GetSimultaneousStops(faults);
-    const std::span<const Fault> batch = faults.first(std::max<size_t>(stops.size(), 1));
+    const size_t row_count = std::max<size_t>(stops.size(), 1);
+    const std::vector<Fault> batch = ListApplicableFaults(fabric, faults.first(row_count));
     std::ranges::for_each(batch, poll_target);
-    if (stops.empty()) {
-      begin_fault(faults.front());
-      fabric.ApplyFault(faults.front());
-      end_fault(faults.front());
-    } else {
-      std::ranges::for_each(stops, begin_fault);
-      fabric.StopSwitches(stops, end_fault);
+    std::ranges::for_each(batch, begin_fault);
+    if (!stops.empty()) {
+      fabric.StopSwitches(batch, end_fault);
+    } else if (!batch.empty()) {
+      fabric.ApplyFault(batch.front());
+      end_fault(batch.front());
     }
     std::ranges::for_each(batch, poll_target);
-    faults = faults.subspan(batch.size());
+    faults = faults.subspan(row_count);
   }
 }
 
@@ -150,6 +173,7 @@ Observations RunTraffic(const Fabric& fabric, const FlowTable& flows, const RunO
   const TimePoint earliest_end_time = start_time + GetLastStart(flows);
   EvidenceCollector collector = CreateCollector(fabric, start_time);
   ProcessMonitor process_monitor(fabric, collector, start_time);
+  TopologyMonitor topology_monitor(fabric, collector, start_time);
   hosts.Start(start_time);
 
   WorkerThreads threads;
@@ -161,20 +185,12 @@ Observations RunTraffic(const Fabric& fabric, const FlowTable& flows, const RunO
     while (SleepUntil(poll_time, stop_token)) poll_time = collector.Poll(GetMonotonicTime());
   });
 
-  bool has_topology_changed = false;
   for (bool is_drained = false; !is_drained;) {
     std::this_thread::sleep_for(kCheckInterval);
     const TimePoint now = GetMonotonicTime();
     hosts.CheckThreads();
     process_monitor.Poll();
-    if (!has_topology_changed && fabric.IsOutdated()) {
-      has_topology_changed = true;
-      collector.StopWatchingWires(GetMonotonicTime());
-      PrintWarning(
-          fmt::format("the topology changed at {:.3f} s; after that, only the hosts' packets and "
-                      "the switches' totals are judged",
-                      ToSeconds(now - start_time)));
-    }
+    topology_monitor.Poll();
     collector.PollBeforeStart(GetMonotonicTime());
     const bool has_pending_faults = threads.CountRunning() > 1;
     std::string_view activity;

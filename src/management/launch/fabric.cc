@@ -146,8 +146,12 @@ Fabric Fabric::StoreTopology(const Topology& topology, const Topology& file,
   return ReadManifest(directory_);
 }
 
+bool Fabric::HasPreviousTopology() const {
+  return fs::exists(directory_ / kPreviousManifestFileName);
+}
+
 std::optional<Fabric> Fabric::FindPreviousFabric() const {
-  if (!fs::exists(directory_ / kPreviousManifestFileName)) return std::nullopt;
+  if (!HasPreviousTopology()) return std::nullopt;
   const auto manifest = nlohmann::json::parse(ReadTextFile(directory_ / kPreviousManifestFileName));
   const Topology topology = ParseTopologyJson(manifest.at("topology").get<std::string>());
   std::vector<SwitchId> ids = manifest.at("switches");
@@ -167,7 +171,7 @@ Topology Fabric::ReadAppliedFile() const {
 
 void Fabric::Reopen() {
   manifest_time_ = fs::last_write_time(directory_ / kManifestFileName);
-  *this = ReadManifest(directory_, /*skips_unknown_settings=*/true);
+  *this = OpenCurrent();
 }
 
 bool Fabric::IsOutdated() const {

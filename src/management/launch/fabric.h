@@ -62,9 +62,14 @@ class Fabric {
   // For a supervisor, which outlasts upgrades: opens the current topology without the settings that
   // this release does not know. If it throws, the handle is unchanged, but no longer outdated.
   void Reopen();
+  // Returns another handle, with the topology that Reopen would read.
+  [[nodiscard]] Fabric OpenCurrent() const {
+    return ReadManifest(directory_, /*skips_unknown_settings=*/true);
+  }
   // Returns the fabric as it was before StoreTopology, until ForgetPreviousTopology: its links may
   // still carry traffic. A switch whose files are gone is not local in the result.
   [[nodiscard]] std::optional<Fabric> FindPreviousFabric() const;
+  [[nodiscard]] bool HasPreviousTopology() const;
   void ForgetPreviousTopology() const;
   // Whether the fabric has got another topology since this handle was opened.
   [[nodiscard]] bool IsOutdated() const;

@@ -4,6 +4,7 @@
 #include "lab/check/evidence_json.h"
 #include "lab/check/fabric_state.h"
 #include "lab/check/scripted_run.h"
+#include "lab/check/usable_paths.h"
 #include "lab/check/verdict_matchers.h"
 
 namespace suvi {
@@ -202,6 +203,23 @@ TEST(UnderlayBalanceTest, ReportedLossThatTheArrivalsRefuteRemovesNoAlternative)
       run.GetWireCounters("tor-1-0", "agg-1-1").rx_datagrams.Add(arrival_count);
     });
     EXPECT_EQ(verdict.outcome, arrival_count == 7 ? Outcome::kPass : Outcome::kFail);
+  }
+}
+
+TEST(UnderlayBalanceTest, ArrivalsRefuteAReportOfOneSecond) {
+  for (const int arrival_count : {7, 10}) {
+    const auto parts = RunOnMachines(MakeTestTopology({{"agg-1-1"}}), [&](ScriptedRun& run) {
+      for (int bin = 0; bin < 40; ++bin) {
+        const bool is_reported = bin >= 15 && bin < 25;
+        if (is_reported) run.GetLinkCounters("agg-1-1", "tor-1-0").lost_datagrams.Add(3);
+        run.GetWireCounters("tor-1-0", "agg-1-1")
+            .rx_datagrams.Add(is_reported ? arrival_count : 10);
+        run.Advance(kBinPeriods);
+      }
+    });
+    const Evidence evidence = MergeRunResults(parts).evidence;
+    ASSERT_EQ(evidence.fabric.lossy_intervals.size(), 1);
+    EXPECT_EQ(ListUnusableIntervals(evidence).size(), arrival_count == 7 ? 1 : 0);
   }
 }
 

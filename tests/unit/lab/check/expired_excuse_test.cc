@@ -1,6 +1,4 @@
 // A fault excuses no loss outside the interval for which there is evidence of it.
-#include <gtest/gtest-spi.h>
-
 #include "lab/check/scripted_run.h"
 #include "lab/check/verdict_matchers.h"
 
@@ -50,7 +48,7 @@ TEST_P(ExpiredExcuseTest, WipeBeforeTheStartExplainsOnlyThePortFailuresOfItsTime
   EXPECT_EQ(run.Finish(process_faults).HasBrokenPromise(), !GetParam());
 }
 
-TEST(KnownIssueTest, WipeBeforeTheStartExcusesNoLaterInputLoss) {
+TEST(InputLossTest, WipeBeforeTheStartExcusesNoLaterInputLoss) {
   ScriptedRun run;
   run.Start();
   const Duration time = -700 * kPeriod;
@@ -61,7 +59,53 @@ TEST(KnownIssueTest, WipeBeforeTheStartExcusesNoLaterInputLoss) {
   run.Advance(100);
   run.GetCounters("tor-0-0").refused[RefusalReason::kInputLost].Add();
   run.Advance(100);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(run.Finish(faults).HasBrokenPromise()), "HasBrokenPromise");
+  EXPECT_THAT(run.Finish(faults).verdicts[Promise::kAccounting], FailsWith("input_lost"));
+}
+
+TEST_P(ExpiredExcuseTest, WipeExplainsOnlyTheCountsOfItsStart) {
+  for (const bool is_input : {true, false}) {
+    ScriptedRun script;
+    script.Start();
+    SwitchCounters& counters = script.GetCounters("tor-0-0");
+    const auto add_count = [&] {
+      if (is_input) return counters.refused[RefusalReason::kInputLost].Add();
+      script.AddCompletedFlow(kInterPodFlow);
+      counters.confirmed.Add(-1);
+      counters.unconfirmed[LossReason::kIngressCrash].Add();
+    };
+    script.AddCompletedFlow(kInterPodFlow);
+    script.Inject("wipe", "tor-0-0");
+    add_count();
+    script.Advance(300);
+    if (GetParam()) script.Inject("wipe", "tor-0-0");
+    add_count();
+    script.Advance(100);
+    EXPECT_EQ(script.Finish().HasBrokenPromise(), !GetParam());
+  }
+}
+
+// The packets arrive, so only the counter shows that the ToR gave them up.
+TEST_P(ExpiredExcuseTest, EarlyFaultExplainsNoLateCount) {
+  for (const LossReason reason : {LossReason::kHoldTimeout, LossReason::kEgressRestart}) {
+    ScriptedRun script;
+    script.Start();
+    const auto add_count = [&] {
+      script.AddCompletedFlow(kInterPodFlow);
+      script.Offer("tor-0-0", "tor-1-0", 1);
+      script.GetCounters("tor-0-0").confirmed.Add(-1);
+      script.GetCounters("tor-0-0").unconfirmed[reason].Add();
+    };
+    script.Inject("kill", "tor-1-0");
+    script.Advance(520);
+    script.Inject("wipe", "tor-1-0");
+    add_count();
+    // The source counts nothing while it is paused.
+    if (GetParam()) script.Stall("tor-0-0", 400);
+    script.Advance(1200);
+    add_count();
+    script.Advance(10);
+    EXPECT_EQ(script.Finish().HasBrokenPromise(), !GetParam());
+  }
 }
 
 TEST_P(ExpiredExcuseTest, PauseThatEndedBeforeTheStart) {
@@ -110,19 +154,61 @@ TEST_P(ExpiredExcuseTest, CrashIsBackdatedOnlyByAnObservedSleep) {
   ExpectOutcome();
 }
 
-INSTANTIATE_TEST_SUITE_P(IsLossJustified, ExpiredExcuseTest, testing::Bool());
-
-TEST(KnownIssueTest, LongPartitionAfterATopologyChangeExcusesItsLosses) {
-  ScriptedRun run;
+TEST_P(ExpiredExcuseTest, LongPartitionAfterATopologyChangeExcusesItsLosses) {
   run.Start();
   run.StopWatchingWires();
+  run.RecordSwitches(500 * kPeriod);
   run.Advance(10);
   for (const char* link : {"tor-0-0:agg-0-0", "tor-0-0:agg-0-1"}) run.Inject("cut", link);
-  run.LosePacket(run.AddCompletedFlow(kInterPodFlow), LossReason::kHoldTimeout);
-  run.Advance(600);
-  const bool has_broken_promise = run.Finish().HasBrokenPromise();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_broken_promise), "has_broken_promise");
+  run.RecordSwitches(500 * kPeriod);
+  LosePacket(LossReason::kHoldTimeout);
+  run.Advance(GetParam() ? 520 : 480);
+  run.ApplySilently("heal", "tor-0-0:agg-0-0");
+  run.RecordSwitches(500 * kPeriod);
+  run.Advance(100);
+  ExpectOutcome();
 }
+
+TEST_P(ExpiredExcuseTest, RemovedSwitchIsAnOutageOnlyWithoutAnotherPath) {
+  run.Start();
+  run.StopWatchingWires();
+  run.GetSwitchDrain("spine-1-0").Set(GetParam());
+  run.RecordSwitches(500 * kPeriod, {"spine-0-0"});
+  LosePacket(LossReason::kHoldTimeout);
+  run.Advance(600);
+  ExpectOutcome();
+}
+
+TEST_P(ExpiredExcuseTest, OutageIsJudgedByTheHoldTimeoutOfItsTime) {
+  const auto lower_hold_timeout = [&] {
+    run.StopWatchingWires();
+    run.RecordSwitches(100 * kPeriod);
+  };
+  run.Start();
+  if (GetParam()) lower_hold_timeout();
+  run.Advance(10);
+  run.Inject("pause", "tor-1-0");
+  LosePacket(LossReason::kHoldTimeout);
+  run.Advance(150);
+  run.Inject("resume", "tor-1-0");
+  run.Advance(100);
+  lower_hold_timeout();
+  ExpectOutcome();
+}
+
+TEST_P(ExpiredExcuseTest, RaisedHoldTimeoutNeedsALongerOutage) {
+  run.Start();
+  run.StopWatchingWires();
+  run.RecordSwitches(700 * kPeriod);
+  run.Advance(10);
+  run.Inject("pause", "tor-1-0");
+  LosePacket(LossReason::kHoldTimeout);
+  run.Advance(GetParam() ? 720 : 600);
+  run.Inject("resume", "tor-1-0");
+  ExpectOutcome();
+}
+
+INSTANTIATE_TEST_SUITE_P(IsLossJustified, ExpiredExcuseTest, testing::Bool());
 
 }  // namespace
 }  // namespace suvi

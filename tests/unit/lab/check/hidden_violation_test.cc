@@ -22,14 +22,38 @@ TEST(HiddenViolationTest, SendsToAHopBehindUnplannedPausesAreJudged) {
   }
 }
 
-TEST(KnownIssueTest, SendsToAHopBehindPausesOnAnotherMachineAreJudged) {
-  const auto parts =
-      RunOnMachines(MakeTestTopology({{"spine-0-0", "tor-0-1"}}), [](ScriptedRun& run) {
-        run.Stall("spine-0-0", 100);
-        run.Stall("tor-0-1", 100);
-        run.Advance(90, [&] { run.Send({"tor-0-0"}, "agg-0-0", "tor-1-0"); });
-      });
-  const bool has_broken_promise = MergeRunResults(parts).HasBrokenPromise();
+// tor-0-0 sends to agg-0-0 for `period_count` periods after `silence` has stopped both switches
+// behind it.
+RunResult RunBehindSilentSwitches(const Topology& topology, int period_count,
+                                  void (ScriptedRun::*silence)(std::string_view, int)) {
+  return MergeRunResults(RunOnMachines(topology, [&](ScriptedRun& run) {
+    run.Advance(10);
+    for (const char* name : {"spine-0-0", "tor-0-1"}) (run.*silence)(name, 100);
+    run.Advance(period_count, [&] { run.Send({"tor-0-0"}, "agg-0-0", "tor-1-0"); });
+    run.Advance(120 - period_count);
+  }));
+}
+
+TEST(HiddenViolationTest, SendsToAHopBehindPausesOnAnotherMachineAreJudged) {
+  const Topology topology = MakeTestTopology({{"spine-0-0", "tor-0-1"}});
+  EXPECT_THAT(
+      RunBehindSilentSwitches(topology, 90, &ScriptedRun::Stall).verdicts[Promise::kFailover],
+      FailsWith("tor-0-0:agg-0-0"));
+  EXPECT_THAT(
+      RunBehindSilentSwitches(topology, 10, &ScriptedRun::Stall).verdicts[Promise::kFailover],
+      Passes());
+  // A switch that runs and sends no probe has not failed.
+  EXPECT_THAT(
+      RunBehindSilentSwitches(topology, 90, &ScriptedRun::SkipProbes).verdicts[Promise::kFailover],
+      IsNotExercised());
+}
+
+// Only the sender's machine has the send times, and none of its wires shows the pauses.
+TEST(KnownIssueTest, SendsToARemoteHopBehindPausesAreJudged) {
+  const bool has_broken_promise =
+      RunBehindSilentSwitches(MakeTestTopology({{"agg-0-0", "spine-0-0", "tor-0-1", "agg-1-0"}}),
+                              90, &ScriptedRun::Stall)
+          .HasBrokenPromise();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_broken_promise), "has_broken_promise");
 }
 

@@ -1,6 +1,4 @@
 // Outages that the run's fault file does not have excuse a loss only from hold_timeout on.
-#include <gtest/gtest-spi.h>
-
 #include "lab/check/scripted_run.h"
 #include "lab/check/verdict_matchers.h"
 
@@ -118,9 +116,17 @@ TEST(RemoteRepairTest, MergeJudgesOnlyTheSendsBeforeAnUnscheduledRestart) {
               FailsWith("14.0 periods"));
 }
 
-TEST(KnownIssueTest, OneMachineAcceptsSendsAfterAnUnscheduledRemoteRestart) {
-  const bool has_broken_promise = RunRemoteRepair(5).front().HasBrokenPromise();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_broken_promise), "has_broken_promise");
+TEST(RemoteRepairTest, OneMachineAcceptsSendsAfterAnUnscheduledRemoteRestart) {
+  EXPECT_FALSE(RunRemoteRepair(5).front().HasBrokenPromise());
+}
+
+TEST(RemoteRepairTest, OneMachineFailsSendsBeforeTheRemoteSwitchIsHeardAgain) {
+  const auto parts = RunOnMachines(MakeTestTopology({{"agg-0-0"}}), [](ScriptedRun& run) {
+    run.Inject("kill", "agg-0-0");
+    run.Stall("agg-0-0", 100);
+    run.Advance(150, [&] { run.Send({"tor-0-0"}, "agg-0-0", "tor-1-0"); });
+  });
+  EXPECT_THAT(parts.front().verdicts[Promise::kFailover], FailsWith("tor-0-0:agg-0-0"));
 }
 
 INSTANTIATE_TEST_SUITE_P(IsLossJustified, OutageEvidenceTest, testing::Bool());

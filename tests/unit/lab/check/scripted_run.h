@@ -132,6 +132,16 @@ class ScriptedRun {
 
   void PollBeforeStart(Duration lead_time) { collector_->PollBeforeStart(kStartTime - lead_time); }
   void StopWatchingWires() { collector_->StopWatchingWires(now()); }
+  // What the driver reports in each poll after a change of the topology.
+  void RecordSwitches(Duration hold_timeout, const std::vector<std::string_view>& removed = {}) {
+    const SwitchLabels labels(topology);
+    const Duration time = now() - kStartTime;
+    for (size_t id = 0; id < states_.size(); ++id) {
+      collector_->RecordSwitch(labels.GetLabel(id), *states_[id],
+                               std::ranges::count(removed, topology.switches[id].name) == 0,
+                               {hold_timeout, hold_timeout}, {time, time});
+    }
+  }
   void RecordActivity() { collector_->RecordActivity(now()); }
 
   // Changes the wires without telling the collector.

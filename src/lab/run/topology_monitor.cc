@@ -1,0 +1,67 @@
+#include "lab/run/topology_monitor.h"
+
+#include <fmt/format.h>
+
+#include <system_error>
+
+#include "base/errors.h"
+
+namespace suvi {
+
+void TopologyMonitor::Poll() {
+  const TimePoint now = GetMonotonicTime();
+  if (!current_fabric_ && fabric_.IsOutdated()) {
+    collector_.StopWatchingWires(now);
+    PrintWarning(
+        fmt::format("the topology changed at {:.3f} s; after that, only the hosts' packets and "
+                    "the switches' totals are judged",
+                    ToSeconds(now - start_time_)));
+    AddSwitches({std::shared_ptr<void>(), &fabric_});
+  }
+  if (current_fabric_) {
+    Reopen();
+    RecordSwitches(now);
+  }
+  poll_time_ = now;
+}
+
+void TopologyMonitor::AddSwitches(std::shared_ptr<const Fabric> fabric) {
+  for (const SwitchId id : fabric->local_switches()) {
+    switches_[fabric->labels().GetLabel(id)] = {fabric, id};
+  }
+  current_fabric_ = std::move(fabric);
+}
+
+void TopologyMonitor::Reopen() {
+  // In this order, a finished `suvi apply` has stored its topology before that is read.
+  const bool is_apply_finished = !fabric_.HasPreviousTopology();
+  if (current_fabric_->IsOutdated()) {
+    try {
+      AddSwitches(std::make_shared<Fabric>(fabric_.OpenCurrent()));
+    } catch (const std::system_error&) {
+      return;  // A rollback has removed a switch's files. The next poll reads its topology.
+    }
+  }
+  const Duration timeout = current_fabric_->topology().settings.hold_timeout;
+  if (is_apply_finished && !fabric_.HasPreviousTopology()) hold_timeouts_ = {timeout, timeout};
+  hold_timeouts_ = {std::min(hold_timeouts_.first, timeout),
+                    std::max(hold_timeouts_.second, timeout)};
+}
+
+void TopologyMonitor::RecordSwitches(TimePoint now) {
+  const Duration period = fabric_.topology().settings.probe_period.value();
+  for (auto& [label, local_switch] : switches_) {
+    const auto& [fabric, id] = local_switch;
+    const SharedState state = fabric->GetSharedState(id);
+    const TimePoint gap_begin = state.service().GetGapBegin(period);
+    const bool is_running = now - gap_begin <= 2 * period ||
+                            fabric->GetProcessStatus(id).state == SwitchState::kRunning;
+    // A stop is noticed within two periods and a poll. A longer gap began as a stall.
+    const TimePoint begin =
+        is_running ? poll_time_ : std::clamp(gap_begin, poll_time_ - 2 * period, poll_time_);
+    collector_.RecordSwitch(label, state, is_running, hold_timeouts_,
+                            {begin - start_time_, now - start_time_});
+  }
+}
+
+}  // namespace suvi

@@ -1,0 +1,42 @@
+"""A run that `suvi apply` interrupts is judged by the fabric that it then has."""
+
+import signal
+
+from flow_runs import HEADER, assert_clean_delivery, read_summary, write_file
+from harness import TIMEOUT_S, format_settings, wait_until
+
+SHAPE = {"tors_per_pod": 1, "aggs_per_pod": 1, "hosts_per_rack": 1, "link_rate": "4Mbit"}
+
+
+def spawn_run(fabric, fault_rows=""):
+    """Returns the process once a ToR has accepted its traffic."""
+    process = fabric.spawn(
+        "run", "--flows", write_file(fabric, "input.csv", HEADER + "a,0,0,1,1000,,,,\n"),
+        "--faults", write_file(fabric, "faults.csv", "at_s,action,target\n" + fault_rows),
+        "--output-dir", fabric.directory)
+    wait_until(lambda: fabric.get_totals()["accepted"] > 0)
+    return process
+
+
+def test_partition_after_apply_excuses_losses_by_the_new_hold_timeout(start_fabric):
+    fabric = start_fabric(spines_per_plane=1, settings={"hold_timeout": "60s"}, **SHAPE)
+    fabric.run("fault", "cut", "agg-0-0:spine-0-0")
+    process = spawn_run(fabric)
+    fabric.run("apply", fabric.topology, *format_settings({"hold_timeout": "1s"}))
+    wait_until(lambda: (totals := fabric.get_totals())["accepted"] > totals["in_custody"])
+    fabric.run("fault", "heal", "agg-0-0:spine-0-0")
+    assert process.wait(TIMEOUT_S) == 0
+    assert read_summary(fabric.directory)["promises"]["accounting"] == "pass"
+
+
+def test_faults_of_a_removed_switch_are_skipped(start_fabric):
+    fabric = start_fabric(spines_per_plane=2, **SHAPE)
+    process = spawn_run(fabric, "2,heal,agg-0-0:spine-0-1\n2,restart,spine-0-1\n")
+    fabric.generate(spines_per_plane=1, **SHAPE)
+    process.send_signal(signal.SIGSTOP)
+    try:
+        fabric.run("apply", fabric.topology, *format_settings())
+    finally:
+        process.send_signal(signal.SIGCONT)
+    assert process.wait(TIMEOUT_S) == 0
+    assert_clean_delivery(read_summary(fabric.directory))
