@@ -4,11 +4,11 @@ import json
 import socket
 import struct
 import subprocess
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
-from harness import DEFAULT_SETTINGS, TIMEOUT_S, Fabric, wait_until
+from harness import DEFAULT_SETTINGS, LOOPBACK_ADDRESSES, TIMEOUT_S, Fabric, wait_until
 from installation import install_programs, install_switch_script
 
 # The host count of each switch.
@@ -35,6 +35,19 @@ def start_graph(fabric: Fabric, *options: str, **graph: Any) -> Fabric:
     write_graph(fabric, **graph)
     fabric.run("up", fabric.topology, *options)
     return fabric
+
+
+def start_graph_on_two_machines(make_fabric: Callable[[], Fabric], *first_names: str,
+                                **sections: Any) -> tuple[Fabric, Fabric, dict[str, Any]]:
+    """Starts THREE_RACKS, with `first_names` on the first machine. Also returns the graph."""
+    first, second = make_fabric(), make_fabric()
+    second.address, second.base_port = LOOPBACK_ADDRESSES[1], first.base_port
+    machines = (dict.fromkeys(THREE_RACKS["switches"], second.address)
+                | dict.fromkeys(first_names, first.address))
+    graph: dict[str, Any] = {**THREE_RACKS, "machines": machines}
+    start_graph(first, "--machine", first.address, "--no-wait", **sections, **graph)
+    start_graph(second, "--machine", second.address, **sections, **graph)
+    return first, second, graph
 
 
 def start_installed_graph(fabric: Fabric, *options: str, **graph: Any) -> tuple[Fabric, Path]:

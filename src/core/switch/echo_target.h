@@ -9,12 +9,14 @@ namespace suvi {
 // What answers an echo request: the ToR of `rack`, or one of its hosts.
 struct EchoTarget {
   static constexpr HostPortIndex kNoPort = UINT8_MAX;
+  // As kNoPort, but the ToR answers only while it has no connected host and no packet in custody.
+  static constexpr HostPortIndex kUnusedRack = kNoPort - 1;
 
   auto operator<=>(const EchoTarget&) const = default;
 
   RackId rack = 0;
-  // Unless it is kNoPort, the host on this port gets an ICMP echo request, with the source address
-  // of the host on `source_port` of the requesting ToR.
+  // Unless it is one of those, the host on this port gets an ICMP echo request, with the source
+  // address of the host on `source_port` of the requesting ToR.
   HostPortIndex port = kNoPort;
   HostPortIndex source_port = 0;
 };

@@ -11,7 +11,10 @@ bool RackEcho::HandleRecord(RoutedRecord record, std::span<HostPort> host_ports)
   const EchoTarget target{record.source_rack(), reader.Read<uint8_t>(), reader.Read<uint8_t>()};
   if (reader.failed()) return false;
   if (!is_reply) {
-    if (target.port == EchoTarget::kNoPort) {
+    const bool is_unused = context_.counters.GetInCustody() == 0 &&
+                           std::ranges::none_of(host_ports, &HostPort::is_connected);
+    if (target.port == EchoTarget::kNoPort ||
+        (target.port == EchoTarget::kUnusedRack && is_unused)) {
       SendRecord(target, /*is_reply=*/true, send_time);
     } else if (target.port < host_ports.size()) {
       host_ports[target.port].SendEchoRequest({target.rack, target.source_port}, send_time);

@@ -57,6 +57,17 @@ std::vector<HostIndex> ListFreeHosts(const Fabric& fabric) {
   return hosts;
 }
 
+std::vector<RackId> PollUsedRacks(const Fabric& fabric, RackId source,
+                                  std::span<const RackId> racks, TimePoint start_time) {
+  PendingPairs pending;
+  for (const RackId rack : racks) pending.try_emplace({rack, EchoTarget::kUnusedRack});
+  PingResult result;
+  PollRack(fabric, source, start_time, pending, result);
+  std::vector<RackId> used_racks;
+  for (const auto& [target, pairs] : pending) used_racks.push_back(target.rack);
+  return used_racks;
+}
+
 PingResult PingHosts(const Fabric& fabric, std::span<const PingRequest> requests, Duration timeout,
                      const std::function<void(size_t)>& on_progress) {
   const Topology& topology = fabric.topology();

@@ -7,8 +7,10 @@
 #include "core/config/values.h"
 #include "daemon/io/tap_device.h"
 #include "management/launch/handover.h"
+#include "management/launch/last_path.h"
 #include "management/launch/machine.h"
 #include "management/launch/maintenance.h"
+#include "management/launch/ping.h"
 #include "management/topology/core_count.h"
 #include "management/topology/fabric_key.h"
 
@@ -43,6 +45,7 @@ Reconfiguration::Reconfiguration(Transaction& transaction, const Topology& file,
       CountRequiredDescriptors(change_.target, SelectLocalSwitches(change_.target, address)));
   RequireFreeEndpoints();
   RequireUnusedHosts();
+  WaitForUnusedRemoteRacks();
   rollout_.RequireRemainingPaths(fabric_);
 }
 
@@ -75,6 +78,47 @@ void Reconfiguration::RequireUnusedHosts() const {
           "refusing to remove host {}: it has a client, a namespace or a TAP device", host));
     }
   }
+}
+
+void Reconfiguration::WaitForUnusedRemoteRacks() const {
+  const size_t rack_count = fabric_.topology().addresses.rack_count();
+  std::vector<RackId> racks;
+  for (size_t rack = change_.target.addresses.rack_count(); rack < rack_count; ++rack) {
+    if (!fabric_.IsLocal(rack)) racks.push_back(rack);
+  }
+  if (racks.empty()) return;
+  const TimePoint start_time = GetMonotonicTime();
+  // Links are briefly down after a stall or a restart, so a rack must stay unreachable this long.
+  const Duration outage_duration = GetPathCheckInterval(fabric_.topology().settings);
+  TimePoint reachable_time = start_time;
+  RackId used_rack = racks.front();
+  const auto are_racks_unused = [&] {
+    std::vector<SwitchId> ids = fabric_.local_switches();
+    std::erase_if(ids, [&](SwitchId id) {
+      return fabric_.GetProcessStatus(id).state != SwitchState::kRunning;
+    });
+    for (const SwitchId id : ids) {
+      if (id < rack_count) racks = PollUsedRacks(fabric_, id, racks, start_time);
+    }
+    if (racks.empty() || ids.empty()) return true;
+    std::vector<RackId> reachable_racks = racks;
+    const SwitchId source = std::ranges::max(ids, {}, [&](SwitchId id) {
+      return fabric_.GetSharedState(id).counters().reachable_rack_count.Get();
+    });
+    EraseUnreachableSwitches(fabric_, source, reachable_racks);
+    if (reachable_racks.empty()) return GetMonotonicTime() >= reachable_time + outage_duration;
+    reachable_time = GetMonotonicTime();
+    used_rack = reachable_racks.front();
+    return false;
+  };
+  const Duration timeout = std::max(transaction_.timeout(), 2 * outage_duration);
+  if (transaction_.WaitUntil(are_racks_unused, timeout - transaction_.timeout())) return;
+  const TopologySwitch& tor = fabric_.topology().switches[used_rack];
+  throw OperationError(fmt::format(
+      "refusing to remove {}: after {}, it still runs and may have hosts or packets; apply the "
+      "file "
+      "on machine {} first, or stop that with `suvi down`",
+      tor.name, FormatDuration(timeout), FormatIpv4Address(tor.endpoint.address)));
 }
 
 FileDescriptor Reconfiguration::ReserveSpace(size_t rollback_size) const {

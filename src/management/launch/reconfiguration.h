@@ -22,6 +22,10 @@ class Reconfiguration {
  private:
   void RequireFreeEndpoints() const;
   void RequireUnusedHosts() const;
+  // Waits until each removed rack of another machine is unused or unreachable: once this machine
+  // has forgotten it, its packets have no path. Only a running ToR can ask whether a rack is
+  // unused.
+  void WaitForUnusedRemoteRacks() const;
   // Returns a file that occupies `rollback_size` bytes until it is closed. Throws OperationError
   // unless the rollout has space beside it.
   [[nodiscard]] FileDescriptor ReserveSpace(size_t rollback_size) const;
