@@ -19,7 +19,15 @@ struct SourcePermits {
   };
 
   [[nodiscard]] bool Contains(HostPortIndex port, Ipv4Address source, TimePoint now) const {
-    if (now >= lease_end.Get()) return false;
+    return now < lease_end.Get() && HasEntry(port, source);
+  }
+  // For a frame of a connection that has ended. Returns false unless it may have `source`.
+  bool ConsumeStoredFramePermit(HostPortIndex port, Ipv4Address source) {
+    if (stored_frame_count.Get() == 0 || !HasEntry(port, source)) return false;
+    stored_frame_count.Set(stored_frame_count.Get() - 1);
+    return true;
+  }
+  [[nodiscard]] bool HasEntry(HostPortIndex port, Ipv4Address source) const {
     return std::ranges::any_of(
         std::span(entries).first(entry_count.Get()), [&](const auto& shared_entry) {
           const Entry entry = shared_entry.Get();
@@ -29,6 +37,9 @@ struct SourcePermits {
   }
 
   SharedValue<TimePoint> lease_end;
+  // The frames that the ToR stored while it was dead and its prefixes changed, less those that it
+  // has accepted since. The entries cover that many after lease_end too.
+  Counter stored_frame_count;
   Counter entry_count;
   std::array<SharedValue<Entry>, 2 * kMaxHostsPerRack> entries;
 };

@@ -2,12 +2,10 @@
 
 import select
 from collections.abc import Callable
-from typing import Any
 
-import pytest
-
-from graph_fabric import THREE_RACKS, apply_graph, start_graph
-from harness import LOOPBACK_ADDRESSES, Fabric, wait_until
+from graph_fabric import (apply_graph, delay_successor, read_pid, spawn_apply, start_graph,
+                          start_graph_on_two_machines, start_installed_graph)
+from harness import Fabric, wait_until
 
 PREFIX_ADDRESS = "10.1.0.1"
 PREVIOUS_HOSTS, MOVED_HOSTS = ([{"host": host, "prefixes": ["10.1.0.0/16"]}] for host in (0, 1))
@@ -17,17 +15,24 @@ def count_invalid_sources(fabric: Fabric) -> int:
     return fabric.get_totals()["refused"]["invalid_source"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the source permit ends with the `apply` of its own machine")
+def test_new_owner_can_reply_before_its_machine_applies(make_fabric: Callable[[], Fabric]) -> None:
+    first, second, graph = start_graph_on_two_machines(
+        make_fabric, "tor-0", "tor-2", "agg-0", hosts=PREVIOUS_HOSTS)
+    apply_graph(first, hosts=MOVED_HOSTS, **graph)
+    client, owner = first.connect_host(2), second.connect_host(1)
+    client.send_udp(PREFIX_ADDRESS, b"request")
+    assert owner.receive_udp() == b"request"
+    for owner.ip in ("10.1.0.2", PREFIX_ADDRESS):
+        owner.send_udp(client.ip, owner.ip.encode())
+    wait_until(lambda: count_invalid_sources(second) + second.get_totals()["accepted"] == 2)
+    assert count_invalid_sources(second) == 1
+    assert client.receive_udp() == PREFIX_ADDRESS.encode()
+
+
 def test_prefix_can_reply_between_the_applies_of_two_machines(
         make_fabric: Callable[[], Fabric]) -> None:
-    first, second = make_fabric(), make_fabric()
-    second.address, second.base_port = LOOPBACK_ADDRESSES[1], first.base_port
-    machines = (dict.fromkeys(["tor-0", "agg-0"], first.address)
-                | dict.fromkeys(["tor-1", "tor-2", "agg-1"], second.address))
-    graph: dict[str, Any] = {**THREE_RACKS, "machines": machines}
-    start_graph(first, "--machine", first.address, "--no-wait", hosts=PREVIOUS_HOSTS, **graph)
-    start_graph(second, "--machine", second.address, hosts=PREVIOUS_HOSTS, **graph)
+    first, second, graph = start_graph_on_two_machines(
+        make_fabric, "tor-0", "agg-0", hosts=PREVIOUS_HOSTS)
     apply_graph(first, hosts=MOVED_HOSTS, **graph)
     owners = {host.socket: host for host in (first.connect_host(0), second.connect_host(1))}
     client = second.connect_host(2)
@@ -60,3 +65,28 @@ def test_stored_input_of_a_dead_tor_outlasts_the_move_of_its_prefix(
     fabric.run("fault", "kill", "tor-0")
     apply_graph(fabric, settings=settings, hosts=MOVED_HOSTS)
     assert count_invalid_sources(fabric) == 0
+
+
+def test_stored_input_of_a_dead_tor_outlasts_a_rollback(make_fabric: Callable[[], Fabric]) -> None:
+    settings = {"ingress_buffer": "16", "hold_buffer": "16"}
+    fabric, suvi = start_installed_graph(make_fabric(), settings=settings, hosts=PREVIOUS_HOSTS)
+    sender, receiver_ip = fabric.connect_host(1), fabric.query("status")["hosts"][0]["ip"]
+    sender.ip = PREFIX_ADDRESS
+    pid_path = delay_successor(suvi)
+    with spawn_apply(fabric, settings=settings, hosts=MOVED_HOSTS) as process:
+        # tor-1 has the new file.
+        read_pid(pid_path)
+        frame = sender.build_udp_frame(receiver_ip, b"packet")
+        sender.socket.sendall(100 * (len(frame).to_bytes(4, "big") + frame))
+        wait_until(lambda: fabric.get_totals()["accepted"] > 0)
+        fabric.run("fault", "kill", "tor-1")
+        process.terminate()
+        assert "previous topology again" in process.communicate()[0]
+    fabric.run("restart", "tor-1")
+    receiver = fabric.connect_host(0)
+    wait_until(lambda: count_invalid_sources(fabric) + fabric.get_totals()["accepted"] == 100)
+    assert count_invalid_sources(fabric) == 0
+    assert [receiver.receive_udp() for _ in range(100)] == 100 * [b"packet"]
+    sender = fabric.connect_host(1)
+    sender.send_frame(frame)
+    wait_until(lambda: count_invalid_sources(fabric) == 1)

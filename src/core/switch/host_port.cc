@@ -1,5 +1,7 @@
 #include "core/switch/host_port.h"
 
+#include <netinet/ip.h>
+
 #include "core/switch/segment_batching.h"
 #include "core/wire/flow_hash.h"
 
@@ -176,13 +178,31 @@ void HostPort::HandleGatewayPacket(Ipv4Packet packet, Bytes source_mac) {
   SendIcmpError(IcmpError::kPortUnreachable, packet, source_mac);
 }
 
+bool HostPort::AcceptSource(Ipv4Address source) {
+  SourcePermits& permits = context_.counters.source_permits;
+  return context_.config.addresses.FindOwner(source) == HostLocation{context_.config.id, index_} ||
+         permits.Contains(index_, source, context_.now) ||
+         reply_permits_.ContainsAddress(source, context_.now) ||
+         (is_input_stale_ && permits.ConsumeStoredFramePermit(index_, source));
+}
+
+inline void HostPort::PermitReplies(const Packet& packet) {
+  const auto address = LoadInteger<uint32_t>(packet.ip_packet() + offsetof(iphdr, daddr));
+  if (address == gateway_.host_address()) return;
+  const AddressPlan& addresses = context_.config.addresses;
+  if (addresses.IsInRackSubnet(address) ||
+      addresses.FindPrefixOwner(address) == HostLocation{context_.config.id, index_}) {
+    return;
+  }
+  reply_permits_.AddAddress(address, context_.now);
+}
+
 void HostPort::HandleIpPacket(Ipv4Packet packet, Bytes source_mac) {
   SwitchCounters& counters = context_.counters;
   const AddressPlan& addresses = context_.config.addresses;
   if (packet.source() == gateway_.host_address()) {
     ConfirmNeighbor(source_mac);
-  } else if (addresses.FindOwner(packet.source()) != HostLocation{context_.config.id, index_} &&
-             !counters.source_permits.Contains(index_, packet.source(), context_.now)) {
+  } else if (!AcceptSource(packet.source())) {
     return Refuse(RefusalReason::kInvalidSource);
   }
   if (packet.destination() == gateway_.address()) return HandleGatewayPacket(packet, source_mac);
@@ -325,6 +345,7 @@ TimePoint HostPort::Transmit() {
       Packet* packet = was_staged ? unstaged_.PopFront() : egress_.PopPacket(index_);
       if (packet == nullptr) break;
       if (was_staged && egress_.DiscardIfAbandoned(index_, packet)) continue;
+      PermitReplies(*packet);
       Stage(packet, neighbor_.mac(), kIpv4EtherType);
     }
     if (staged_.empty()) return send_time <= context_.now ? kNever : send_time;

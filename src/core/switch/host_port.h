@@ -5,6 +5,7 @@
 
 #include "core/gateway/gateway.h"
 #include "core/gateway/neighbor.h"
+#include "core/gateway/reply_permits.h"
 #include "core/switch/host_links.h"
 #include "core/switch/rack_echo.h"
 #include "core/transport/egress.h"
@@ -65,6 +66,9 @@ class HostPort {
   void Refuse(RefusalReason reason) { transaction_.Count(context_.counters.refused[reason]); }
   void HandleArp(Bytes arp);
   void HandleIpPacket(Ipv4Packet packet, Bytes source_mac);
+  // For a `source` other than the host's own address. It may use up the permit of a stored frame.
+  bool AcceptSource(Ipv4Address source);
+  void PermitReplies(const Packet& packet);
   void HandleGatewayPacket(Ipv4Packet packet, Bytes source_mac);
   void SendIcmpError(IcmpError error, Ipv4Packet cause, Bytes destination_mac);
   void HandleEchoReply(Ipv4Address destination, TimePoint send_time);
@@ -115,6 +119,7 @@ class HostPort {
   size_t staged_gateway_count_ = 0;
   // Echo requests without a reply. It bounds the control records that the host can cause.
   size_t pending_echo_count_ = 0;
+  ReplyPermits reply_permits_{context_.config.settings.hold_timeout};
 };
 
 }  // namespace suvi

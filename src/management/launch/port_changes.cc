@@ -84,8 +84,14 @@ std::vector<HostPrefix> ListLostPrefixes(const AddressPlan& plan, const AddressP
   return prefixes;
 }
 
-// If the prefixes of `rack` do not fit, shorter ones that cover them are written.
-void WritePermits(std::span<const HostPrefix> prefixes, RackId rack, SourcePermits& permits) {
+// If the prefixes of `rack` do not fit, shorter ones that cover them are written. The present
+// entries stay if `keeps_entries`.
+void WritePermits(std::vector<HostPrefix> prefixes, RackId rack, bool keeps_entries,
+                  SourcePermits& permits) {
+  for (size_t index = 0; keeps_entries && index < permits.entry_count.Get(); ++index) {
+    const auto [address, length, port] = permits.entries[index].Get();
+    prefixes.push_back({address, length, {rack, static_cast<HostPortIndex>(port)}});
+  }
   std::set<SourcePermits::Entry> entries;
   for (int max_length = 32; max_length == 32 || entries.size() > permits.entries.size();
        --max_length) {
@@ -187,10 +193,15 @@ void WaitForPrefixInput(Transaction& transaction, const SwitchConfig& config,
   }
 }
 
+uint64_t CountStoredPrefixInput(const fs::path& directory, const SwitchConfig& config,
+                                const AddressPlan& next) {
+  return CountStoredInput(directory, config.name, ListPortsWithLostPrefixes(config, next),
+                          /*includes_custody=*/false);
+}
+
 void RequireNoStoredPrefixInput(const fs::path& directory, const SwitchConfig& config,
                                 const AddressPlan& next) {
-  const uint64_t frame_count = CountStoredInput(
-      directory, config.name, ListPortsWithLostPrefixes(config, next), /*includes_custody=*/false);
+  const uint64_t frame_count = CountStoredPrefixInput(directory, config, next);
   if (frame_count == 0) return;
   throw OperationError(
       fmt::format("refusing to move a prefix: {0} is dead and stores {1} unread frames of its "
@@ -217,7 +228,9 @@ bool LeaseSourcePermits(Transaction& transaction, std::span<const SwitchConfig> 
   for (const SwitchId id : fabric.local_switches()) {
     if (id >= fabric.topology().addresses.rack_count()) break;
     SourcePermits& permits = fabric.GetSharedState(id).counters().source_permits;
-    WritePermits(prefixes, id, permits);
+    const bool has_stored_frames =
+        permits.stored_frame_count.Get() > 0 && !fabric.GetProcess(id).IsAlive();
+    WritePermits(prefixes, id, /*keeps_entries=*/has_stored_frames, permits);
     transaction.HoldLease(permits.lease_end);
   }
   return true;

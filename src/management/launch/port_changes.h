@@ -22,7 +22,10 @@ void WaitForUnusedPorts(Transaction& transaction, const SwitchConfig& config,
 // each port that loses a source address in `next`. Throws OperationError at the timeout.
 void WaitForPrefixInput(Transaction& transaction, const SwitchConfig& config,
                         const AddressPlan& next);
-// Throws OperationError if the dead switch that ran `config` stores frames of such a port.
+// Counts the frames of such ports that the dead switch which ran `config` stores.
+uint64_t CountStoredPrefixInput(const std::filesystem::path& directory, const SwitchConfig& config,
+                                const AddressPlan& next);
+// Throws OperationError unless that count is zero.
 void RequireNoStoredPrefixInput(const std::filesystem::path& directory, const SwitchConfig& config,
                                 const AddressPlan& next);
 

@@ -12,6 +12,7 @@
 #include "management/launch/handover.h"
 #include "management/launch/last_path.h"
 #include "management/launch/maintenance.h"
+#include "management/launch/port_changes.h"
 #include "management/launch/supervisor.h"
 
 namespace suvi {
@@ -122,7 +123,10 @@ void ProcessReplacement::ConfigureDeadSwitch(const SwitchConfig& config) const {
   const DirectoryLock lock = transaction_.LockDirectory();
   if (process_.IsAlive()) throw OperationError(name_ + " was started by another command");
   const std::filesystem::path path = fabric_.directory() / GetConfigFileName(name_);
-  if (ReadTextFile(path) == FormatSwitchConfigJson(config)) return;
+  const std::string previous = ReadTextFile(path);
+  if (previous == FormatSwitchConfigJson(config)) return;
+  state_.counters().source_permits.stored_frame_count.Add(CountStoredPrefixInput(
+      fabric_.directory(), ParseSwitchConfigJson(previous), config.addresses));
   std::filesystem::rename(WriteNextConfig(config), path);
   state_.Reconfigure(config);
 }

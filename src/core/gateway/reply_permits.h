@@ -1,0 +1,40 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "base/ids.h"
+#include "base/units.h"
+
+namespace suvi {
+
+// The addresses for which a host port has recently received packets, although this ToR's topology
+// file does not give them to it. The sender's file does, as between the `suvi apply` of two
+// machines, so the host may reply from them.
+class ReplyPermits {
+ public:
+  // Bounds the memory. Further addresses get no permit until others have expired.
+  static constexpr size_t kMaxAddressCount = 1 << 16;
+
+  explicit ReplyPermits(Duration lifetime) : lifetime_(lifetime) {}
+
+  void AddAddress(Ipv4Address address, TimePoint now) {
+    if (now >= purge_time_) {
+      std::erase_if(expiry_times_, [now](const auto& entry) { return entry.second <= now; });
+      purge_time_ = now + lifetime_;
+    }
+    if (expiry_times_.size() < kMaxAddressCount || expiry_times_.contains(address)) {
+      expiry_times_[address] = now + lifetime_;
+    }
+  }
+  [[nodiscard]] bool ContainsAddress(Ipv4Address address, TimePoint now) const {
+    const auto entry = expiry_times_.find(address);
+    return entry != expiry_times_.end() && now < entry->second;
+  }
+
+ private:
+  Duration lifetime_;
+  TimePoint purge_time_ = TimePoint::min();
+  std::unordered_map<Ipv4Address, TimePoint> expiry_times_;
+};
+
+}  // namespace suvi

@@ -1,0 +1,34 @@
+#include "core/gateway/reply_permits.h"
+
+#include <gtest/gtest.h>
+
+namespace suvi {
+namespace {
+
+constexpr Duration kLifetime = std::chrono::seconds(5);
+constexpr TimePoint kStartTime{std::chrono::seconds(100)};
+
+TEST(ReplyPermitsTest, PermitExpiresAfterTheLastPacketForItsAddress) {
+  ReplyPermits permits(kLifetime);
+  permits.AddAddress(1, kStartTime);
+  permits.AddAddress(2, kStartTime);
+  permits.AddAddress(2, kStartTime + kLifetime / 2);
+  EXPECT_TRUE(permits.ContainsAddress(1, kStartTime + kLifetime / 2));
+  EXPECT_FALSE(permits.ContainsAddress(1, kStartTime + kLifetime));
+  EXPECT_TRUE(permits.ContainsAddress(2, kStartTime + kLifetime));
+  EXPECT_FALSE(permits.ContainsAddress(3, kStartTime));
+}
+
+TEST(ReplyPermitsTest, FullTableTakesNewAddressesOnceOthersHaveExpired) {
+  constexpr auto kNewAddress = Ipv4Address{ReplyPermits::kMaxAddressCount};
+  ReplyPermits permits(kLifetime);
+  for (Ipv4Address address = 0; address <= kNewAddress; ++address) {
+    permits.AddAddress(address, kStartTime);
+  }
+  EXPECT_FALSE(permits.ContainsAddress(kNewAddress, kStartTime));
+  permits.AddAddress(kNewAddress, kStartTime + kLifetime);
+  EXPECT_TRUE(permits.ContainsAddress(kNewAddress, kStartTime + kLifetime));
+}
+
+}  // namespace
+}  // namespace suvi
