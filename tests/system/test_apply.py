@@ -194,9 +194,12 @@ def test_machine_removes_and_restores_a_remote_rack_beside_a_blocked_host(make_f
     sender, receiver = second.connect_host(2), first.connect_host(0)
     payloads = send_backlog(sender, receiver)
     wait_until(lambda: first.query("stats")["hosts"][0]["blocked_writes"] > 0)
+    # A rack that is in use is removed only while it is unreachable.
+    second.run("fault", "pause", "tor-1-0")
     for pod_count in (1, 2):
         first.generate(machines=",".join(addresses), pods=pod_count, **LINE_SHAPE)
         apply_file(first, settings=LONG_HOLD)
+        second.run("fault", "resume", "tor-1-0")
         # The ToR then delivers packets that it cannot acknowledge until the rack returns.
         for _ in range(first.get_totals()["delivered"] if pod_count == 1 else len(payloads)):
             assert receiver.receive_udp() == payloads.pop(0)
