@@ -1,4 +1,5 @@
 #include "cli/transaction_command.h"
+#include "management/launch/fabric_directory.h"
 #include "management/launch/reconfiguration.h"
 #include "management/topology/topology_file.h"
 
@@ -29,20 +30,22 @@ class ApplyCommand : public TransactionCommand {
     static_cast<void>(std::fflush(stdout));
     if (is_dry_run_) return;
 
+    // A machine that starts later must agree with the others on the values that they kept.
+    const std::filesystem::path applied_path = run_directory() / kAppliedFileName;
+    std::optional<PendingRunDirectoryFile> applied_file;
+    if (ListMachines(change.target).size() > 1) {
+      applied_file.emplace(applied_path, FormatTopology(change.target));
+    }
     reconfiguration.Apply([&](const std::string& switch_name, std::string_view action) {
       fmt::print("{} {}\n", switch_name, action);
       static_cast<void>(std::fflush(stdout));
     });
-    WriteAppliedFile(change);
-  }
-
-  // A machine that starts later must agree with the others on the values that they kept.
-  void WriteAppliedFile(const TopologyChange& change) const {
-    const std::filesystem::path path = run_directory() / kAppliedFileName;
-    if (ListMachines(change.target).size() == 1) return;
-    WriteRunDirectoryFile(path, FormatTopology(change.target));
-    if (change.kept_values.empty()) return;
-    fmt::print("to start a machine of this fabric, give `suvi up` a copy of {}\n", path.string());
+    if (applied_file) applied_file->Commit();
+    if (applied_file && !change.kept_values.empty()) {
+      fmt::print("to start a machine of this fabric, give `suvi up` a copy of {}\n",
+                 applied_path.string());
+    }
+    FlushOutputOrWarn();
   }
 
   std::filesystem::path topology_path_;

@@ -66,7 +66,14 @@ ExitStatus ParseAndRun(int argument_count, const char* const* arguments) {
   return ExitStatus::kBadInput;
 }
 
+bool FlushOutput() { return std::fflush(stdout) == 0 && std::ferror(stdout) == 0; }
+
 }  // namespace
+
+void FlushOutputOrWarn() {
+  if (!FlushOutput()) PrintWarning("the command succeeded, but cannot write to standard output");
+  std::clearerr(stdout);
+}
 
 void RegisterCommand(const CommandDefinition& definition) {
   GetDefinitions().push_back(definition);
@@ -86,9 +93,7 @@ ExitStatus RunCommandLine(int argument_count, const char* const* arguments) {
   try {
     ReserveStandardDescriptors();
     const ExitStatus status = ParseAndRun(argument_count, arguments);
-    if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
-      throw OperationError("cannot write to standard output");
-    }
+    if (!FlushOutput()) throw OperationError("cannot write to standard output");
     return status;
   } catch (const InputError& error) {
     std::cerr << error.what() << '\n';

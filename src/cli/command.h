@@ -57,6 +57,10 @@ struct CommandRegistration {
 // Returns the umask that the process had before RunCommandLine.
 mode_t GetInheritedUmask();
 
+// For a command that has changed the fabric, whose exit status must say so even if its output is
+// lost.
+void FlushOutputOrWarn();
+
 // Parses the arguments, runs the subcommand that they name, and prints any error to stderr.
 ExitStatus RunCommandLine(int argument_count, const char* const* arguments);
 

@@ -11,6 +11,7 @@ class DownCommand : public Command {
 
   ExitStatus Run() override {
     fmt::print("{} switches stopped\n", StopFabric(run_directory_));
+    FlushOutputOrWarn();
     return ExitStatus::kSuccess;
   }
 

@@ -68,6 +68,7 @@ class RestartCommand : public TransactionCommand {
                  is_drained ? ", and is still drained" : "");
       static_cast<void>(std::fflush(stdout));
     });
+    FlushOutputOrWarn();
   }
 
   std::vector<std::string> names_;

@@ -26,7 +26,17 @@ class CustodyFile final : public CustodyMemory {
         file_(
             CheckSystemCall(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), path.c_str())),
         size_(size + std::filesystem::file_size(path)),
-        map_(MemoryMap::OpenFile(path, size_)) {}
+        map_(MemoryMap::OpenFile(path, size_)) {
+    struct flock lock = {.l_type = F_RDLCK};
+    CheckSystemCall(fcntl(file_.get(), F_OFD_SETLK, &lock), path.c_str());
+  }
+
+  // Whether another CustodyFile, in any process, has the same file open.
+  [[nodiscard]] bool IsOpenElsewhere() const {
+    struct flock lock = {.l_type = F_WRLCK};
+    CheckSystemCall(fcntl(file_.get(), F_OFD_GETLK, &lock), path_.c_str());
+    return lock.l_type != F_UNLCK;
+  }
 
   // Keeps the lowest chunks on one huge page from now on, if the file is on a tmpfs with ample
   // space for `file_count` such files. It can take 10 ms, so call it before the switch runs.

@@ -169,3 +169,14 @@ def test_jumbo_and_oversized_frames_pass_a_full_tmpfs(make_fabric):
                 sender.send_udp(receiver.ip, bytes(payload_size))
             assert receiver.receive_udp() == bytes(8972)
         assert query_in_namespace(fabric, prefix, "stats")["totals"]["dropped"]["too_big"] == 1
+
+
+def test_restart_refuses_a_custody_file_that_was_replaced(start_fabric):
+    fabric = start_fabric(settings=SETTINGS, **SHAPE)
+    path = fabric.run_directory / f"fabric/{TOR}.custody"
+    backup_path = Path(shutil.copy(path, path.with_suffix(".backup")))
+    hold_packets(fabric)
+    backup_path.rename(path)
+    assert "was replaced" in fabric.run("restart", TOR, expected_status=3).stderr
+    receiver = fabric.connect_host(2)
+    assert [receiver.receive_udp() for _ in range(5)] == [b"held"] * 5

@@ -1,13 +1,14 @@
 """`drain`, `restart` and `apply` leave each rack a path that works."""
 
 import json
+import shutil
 import subprocess
 from collections.abc import Callable
 
 import pytest
 
 from graph_fabric import LINKS, SWITCHES, apply_graph, spawn_apply, start_graph
-from harness import LOOPBACK_ADDRESSES, Fabric, assert_delivery, wait_until
+from harness import LOOPBACK_ADDRESSES, SUVI, Fabric, assert_delivery, wait_until
 
 MakeFabric = Callable[[], Fabric]
 
@@ -84,3 +85,34 @@ def test_path_that_ends_on_another_machine_is_no_path(make_fabric: MakeFabric,
         wait_for_link_down(remote, "agg-0", "tor-1")
     wait_until(lambda: "agg-0" not in local.run("show", "routes", "tor-0").stdout)
     assert_last_path_is_kept(local, machines=machines)
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+def test_last_path_is_kept_if_it_fails_during_the_check(make_fabric: MakeFabric) -> None:
+    fabric = start_graph(make_fabric(), settings={"probe_period": "100ms"})
+    fabric.run("fault", "cut", "tor-0:agg-0")
+    trace_path = fabric.directory / "trace"
+    with subprocess.Popen(["strace", "--env=ASAN_OPTIONS=detect_leaks=0", "-DD", "-o", trace_path,
+                           "-e", "trace=sendto", SUVI, "drain", "tor-0:agg-1"],
+                          env=fabric.environment, stderr=subprocess.PIPE, text=True) as process:
+        # The second request for the map follows a complete check.
+        wait_until(lambda: trace_path.exists() and trace_path.read_text().count("inspect_map") > 1)
+        fabric.run("fault", "cut", "tor-1:agg-1")
+        assert "last path" in process.communicate()[1]
+
+
+def test_machine_that_is_cut_off_drains_nothing(make_fabric: MakeFabric) -> None:
+    machines = [make_fabric() for _ in LOOPBACK_ADDRESSES]
+    addresses = dict(zip(SWITCHES, LOOPBACK_ADDRESSES[:1] + LOOPBACK_ADDRESSES))
+    for machine, address in reversed(list(zip(machines, LOOPBACK_ADDRESSES))):
+        machine.base_port = machines[0].base_port
+        start_graph(machine, "--machine", address, "--no-wait", machines=addresses)
+    wait_until(lambda: all(machine.run("health", expected_status=None).returncode == 0
+                           for machine in machines))
+    for name in ("tor-0", "tor-1"):
+        machines[0].run("fault", "pause", name)
+        wait_for_link_down(machines[1], "agg-0", name)
+    assert "reaches too few" in machines[1].run("drain", "agg-0", expected_status=3).stderr
+    for name in ("tor-0", "tor-1"):
+        machines[0].run("fault", "resume", name)
+    wait_until(lambda: machines[1].run("drain", "agg-0", expected_status=None).returncode == 0)

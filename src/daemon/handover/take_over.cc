@@ -23,12 +23,18 @@ namespace {
 constexpr int kAttemptCount = 3;
 
 // Tries what could fail after the commit.
-void CheckState(const SwitchConfig& config, CustodyMemory* memory, const ProcessState& state) {
+void CheckState(const SwitchConfig& config, CustodyFile* memory, const ProcessState& state) {
   for (const HostPortIndex port : state.used_ports) {
     if (port < config.host_ports.size()) continue;
     throw OperationError(
         fmt::format("refusing to remove hosts: host port {} of {} has a client or unread frames",
                     port, config.name));
+  }
+  if (memory != nullptr && !state.connections.empty() && !memory->IsOpenElsewhere()) {
+    throw OperationError(
+        fmt::format("{} was replaced or deleted, so only the running process has the stored "
+                    "packets; `suvi fault restart` discards them",
+                    GetCustodyFileName(config.name)));
   }
   EmulatedSwitch::CheckInheritedState(config, {.memory = memory, .connections = state.connections});
   if (state.endpoint.address != config.endpoint.address ||
@@ -66,7 +72,7 @@ void RequireAddressSpace(const SwitchConfig& config, size_t stored_packet_count)
 }
 
 ProcessState TakeOverSwitch(const SwitchConfig& config, const std::string& config_file,
-                            int lock_file, CustodyMemory* memory) {
+                            int lock_file, CustodyFile* memory) {
   const std::string owner_config_file = GetConfigFileName(config.name);
   const SwitchLabel owner_label =
       nlohmann::json::parse(ReadTextFile(owner_config_file)).at("label");

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "daemon/custody_file.h"
 #include "daemon/handover/process_state.h"
 
 namespace suvi {
@@ -19,7 +20,7 @@ void RequireAddressSpace(const SwitchConfig& config, size_t stored_packet_count)
 // file. Throws, and leaves the owner running, if the state does not fit `config`. The working
 // directory must be the run directory.
 ProcessState TakeOverSwitch(const SwitchConfig& config, const std::string& config_file,
-                            int lock_file, CustodyMemory* memory);
+                            int lock_file, CustodyFile* memory);
 // Lets the next handover begin. Call it once the switch has opened its sockets.
 void FinishTakeOver(int lock_file);
 

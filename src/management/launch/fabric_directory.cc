@@ -1,5 +1,6 @@
 #include "management/launch/fabric_directory.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <linux/magic.h>
@@ -273,17 +274,25 @@ std::vector<FileDescriptor> ProtectFromCleaners(const fs::path& directory) {
   return locks;
 }
 
-void WriteRunDirectoryFile(const fs::path& path, std::string_view text) {
-  const std::string operation = "cannot write " + path.string();
-  CreateRunDirectory(path.parent_path());
-  unlink(path.c_str());
-  const FileDescriptor file(CheckSystemCall(
-      open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644), operation.c_str()));
+PendingRunDirectoryFile::PendingRunDirectoryFile(fs::path path, std::string_view text)
+    : path_(std::move(path)), temporary_path_(path_.string() + ".partial") {
+  const std::string operation = "cannot write " + path_.string();
+  CreateRunDirectory(path_.parent_path());
+  unlink(temporary_path_.c_str());
+  const FileDescriptor file(
+      CheckSystemCall(open(temporary_path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644),
+                      operation.c_str()));
+  absl::Cleanup remove_file = [this] { unlink(temporary_path_.c_str()); };
   while (!text.empty()) {
     text.remove_prefix(CheckSystemCall(
         static_cast<int>(write(file.get(), text.data(), text.size())), operation.c_str()));
   }
+  std::move(remove_file).Cancel();
 }
+
+PendingRunDirectoryFile::~PendingRunDirectoryFile() { unlink(temporary_path_.c_str()); }
+
+void PendingRunDirectoryFile::Commit() const { fs::rename(temporary_path_, path_); }
 
 DirectoryLock::DirectoryLock(const fs::path& directory)
     : DirectoryLock(directory, std::defer_lock) {

@@ -40,7 +40,20 @@ void RemoveFabricDirectory(const std::filesystem::path& run_directory,
 std::vector<FileDescriptor> ProtectFromCleaners(const std::filesystem::path& directory);
 // Replaces the entry `path` of a run directory with a new file, and creates the directory if it was
 // deleted. It never follows a link there.
-void WriteRunDirectoryFile(const std::filesystem::path& path, std::string_view text);
+class PendingRunDirectoryFile {
+ public:
+  // Takes the space, and leaves `path` as it is until Commit.
+  PendingRunDirectoryFile(std::filesystem::path path, std::string_view text);
+  ~PendingRunDirectoryFile();
+  PendingRunDirectoryFile(const PendingRunDirectoryFile&) = delete;
+  PendingRunDirectoryFile& operator=(const PendingRunDirectoryFile&) = delete;
+
+  void Commit() const;
+
+ private:
+  std::filesystem::path path_;
+  std::filesystem::path temporary_path_;
+};
 
 // Serializes the operations that start or stop processes. A child inherits the
 // lock until it holds its own, so whoever takes it next finds every switch, even if the parent is

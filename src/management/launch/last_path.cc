@@ -1,5 +1,6 @@
 #include "management/launch/last_path.h"
 
+#include <map>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -117,27 +118,84 @@ Condition GetLinkCondition(const Topology& topology, std::span<const SwitchCondi
   return worst == Condition::kFailed && is_up_at_tor ? Condition::kAwaitingTor : worst;
 }
 
-std::optional<std::array<RackId, 2>> FindRacksWithWorsePath(
-    const Topology& topology, std::span<const SwitchConditions> switches,
-    const Withdrawal& withdrawal) {
-  UsableGraph previous;
-  for (const Condition limit :
-       {Condition::kWorking, Condition::kLossy, Condition::kAwaitingTor, Condition::kFailed}) {
-    if (limit == Condition::kFailed && !withdrawal.is_permanent) break;
-    UsableGraph before;
-    for (const SwitchConditions& node : switches)
-      before.can_forward.push_back(node.transit <= limit);
-    for (const TopologyLink& link : topology.links) {
-      before.is_link_usable.push_back(GetLinkCondition(topology, switches, link) <= limit);
+// Returns `origins`, and the switches that links which are up join to them.
+std::set<SwitchId> FindJoinedSwitches(const Topology& topology,
+                                      std::span<const SwitchConditions> switches,
+                                      std::vector<SwitchId> origins) {
+  std::set<SwitchId> reached(origins.begin(), origins.end());
+  for (std::vector<SwitchId> pending = std::move(origins); !pending.empty();) {
+    const SwitchId next = pending.back();
+    pending.pop_back();
+    for (const uint32_t index : topology.switches[next].links) {
+      const TopologyLink& link = topology.links[index];
+      if (GetLinkCondition(topology, switches, link) > Condition::kLossy) continue;
+      for (const SwitchId end : link.switches) {
+        if (reached.insert(end).second) pending.push_back(end);
+      }
     }
-    if (std::exchange(previous, before) == before) continue;
-    UsableGraph after = before;
-    if (withdrawal.transit_switch) after.can_forward[*withdrawal.transit_switch] = false;
-    for (const uint32_t index : withdrawal.links) after.is_link_usable[index] = false;
-    if (const auto racks = FindDisconnectedRacks(topology, before, after)) return racks;
   }
-  return std::nullopt;
+  return reached;
 }
+
+// The sides of a partition do not see each other's drains, so only one side may withdraw a path:
+// the one with most racks, or with half of them and the first.
+bool ReachesMostRacks(const Topology& topology, std::span<const SwitchConditions> switches,
+                      std::vector<SwitchId> local_switches) {
+  const std::set<SwitchId> reached =
+      FindJoinedSwitches(topology, switches, std::move(local_switches));
+  const auto rack_count = static_cast<SwitchId>(topology.addresses.rack_count());
+  const auto reached_count = std::distance(reached.begin(), reached.lower_bound(rack_count));
+  return 2 * reached_count + (reached.contains(0) ? 1 : 0) > rack_count;
+}
+
+// The paths of each condition that a withdrawal must leave.
+class PathRequirement {
+ public:
+  PathRequirement(const Topology& topology, const Withdrawal& withdrawal)
+      : topology_(topology), withdrawal_(withdrawal) {}
+
+  // Racks that have once depended on the withdrawn part need another path of that condition, even
+  // if the one through that part has failed since.
+  std::optional<std::array<RackId, 2>> FindRacksWithWorsePath(
+      std::span<const SwitchConditions> switches) {
+    UsableGraph previous;
+    for (const Condition limit :
+         {Condition::kWorking, Condition::kLossy, Condition::kAwaitingTor, Condition::kFailed}) {
+      if (limit == Condition::kFailed && !withdrawal_.is_permanent) break;
+      const UsableGraph before = BuildGraph(switches, limit);
+      UsableGraph after = before;
+      if (withdrawal_.transit_switch) after.can_forward[*withdrawal_.transit_switch] = false;
+      for (const uint32_t index : withdrawal_.links) after.is_link_usable[index] = false;
+      if (const auto earlier = dependent_graphs_.find(limit); earlier != dependent_graphs_.end()) {
+        if (const auto racks = FindDisconnectedRacks(topology_, earlier->second, after))
+          return racks;
+      }
+      if (std::exchange(previous, before) == before) continue;
+      if (const auto racks = FindDisconnectedRacks(topology_, before, after)) {
+        dependent_graphs_[limit] = before;
+        return racks;
+      }
+    }
+    return std::nullopt;
+  }
+
+ private:
+  [[nodiscard]] UsableGraph BuildGraph(std::span<const SwitchConditions> switches,
+                                       Condition limit) const {
+    UsableGraph graph;
+    for (const SwitchConditions& node : switches)
+      graph.can_forward.push_back(node.transit <= limit);
+    for (const TopologyLink& link : topology_.links) {
+      graph.is_link_usable.push_back(GetLinkCondition(topology_, switches, link) <= limit);
+    }
+    return graph;
+  }
+
+  const Topology& topology_;
+  const Withdrawal& withdrawal_;
+  // The last graph of each condition in which two racks depended on the withdrawn part.
+  std::map<Condition, UsableGraph> dependent_graphs_;
+};
 
 }  // namespace
 
@@ -158,19 +216,25 @@ std::optional<std::string> FindDependentRacks(Transaction& transaction, const Fa
   std::optional<std::array<RackId, 2>> dependent_racks;
   // A path that was missing counts only once it has lasted, because a flapping link is up at times.
   TimePoint stable_time;
+  PathRequirement requirement(topology, withdrawal);
+  std::string unknown_state_cause = "no local switch answers";
   const auto has_other_paths = [&] {
     const auto switches = ReadConditions(fabric);
     if (!switches) return false;
-    const auto racks = FindRacksWithWorsePath(topology, *switches, withdrawal);
+    const auto racks = requirement.FindRacksWithWorsePath(*switches);
+    if (!racks && withdrawal.is_permanent &&
+        !ReachesMostRacks(topology, *switches, fabric.local_switches())) {
+      unknown_state_cause = "this machine reaches too few of the racks";
+      return false;
+    }
     if (racks) stable_time = GetMonotonicTime() + dead_interval;
     if (racks) dependent_racks = racks;
     return !racks && GetMonotonicTime() >= stable_time;
   };
   if (transaction.WaitUntil(has_other_paths, extra_time)) return std::nullopt;
   if (!dependent_racks) {
-    throw OperationError(
-        "cannot check for a last path: no local switch answers, so the state of the other machines "
-        "is unknown");
+    throw OperationError("cannot check for a last path: " + unknown_state_cause +
+                         ", so the state of the other machines is unknown");
   }
   return topology.switches[(*dependent_racks)[0]].name + " and " +
          topology.switches[(*dependent_racks)[1]].name;
@@ -181,19 +245,7 @@ bool CanCheckPaths(const Fabric& fabric) { return ReadConditions(fabric).has_val
 void EraseUnreachableSwitches(const Fabric& fabric, SwitchId id, std::vector<SwitchId>& neighbors) {
   const auto switches = ReadConditions(fabric);
   if (!switches) return;
-  const Topology& topology = fabric.topology();
-  std::set<SwitchId> reached = {id};
-  for (std::vector<SwitchId> pending = {id}; !pending.empty();) {
-    const SwitchId next = pending.back();
-    pending.pop_back();
-    for (const uint32_t index : topology.switches[next].links) {
-      const TopologyLink& link = topology.links[index];
-      if (GetLinkCondition(topology, *switches, link) > Condition::kLossy) continue;
-      for (const SwitchId end : link.switches) {
-        if (reached.insert(end).second) pending.push_back(end);
-      }
-    }
-  }
+  const std::set<SwitchId> reached = FindJoinedSwitches(fabric.topology(), *switches, {id});
   std::erase_if(neighbors,
                 [&](SwitchId peer) { return !fabric.IsLocal(peer) && !reached.contains(peer); });
 }

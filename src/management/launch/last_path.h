@@ -25,7 +25,8 @@ struct Withdrawal {
 Duration GetPathCheckInterval(const Settings& settings);
 
 // Returns "A and B", the names of two ToRs whose last path `withdrawal` takes. Ignores the drains
-// that `transaction` has leased. Throws OperationError if the state of remote switches is unknown.
+// that `transaction` has leased. Throws OperationError if the state of remote switches is unknown,
+// as it is for a permanent withdrawal on the smaller side of a partition.
 std::optional<std::string> FindDependentRacks(Transaction& transaction, const Fabric& fabric,
                                               const Withdrawal& withdrawal);
 
