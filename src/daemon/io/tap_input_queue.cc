@@ -19,8 +19,10 @@ constexpr size_t kOverflowDivisor = 64;
 // number of empty flows.
 constexpr size_t kMaxPriorityFlowCount = 1024;
 // The shaper guarantees each flow 1/64 of the link. Only TCP slows down if it gets less here, so
-// other flows keep that share beside up to about 250 TCP flows.
+// other flows have a weight, which grows with the TCP flows so that the shaper's 16 other classes
+// keep that share together: 4 / (128 + 16 * 4) is above 1/64.
 constexpr int kShapedFlowWeight = 4;
+constexpr size_t kTcpFlowsPerWeightStep = 128;
 // Bounds the work of FindEarlierFlow. Nearly every flow in old_flows_ has a backlog.
 constexpr size_t kMaxSearchedFlowCount = 8;
 
@@ -77,6 +79,7 @@ bool TapInputQueue::HasAcceptedFlow() const {
 FlowKey TapInputQueue::ResolveFlowKey(Ipv4Packet packet) {
   FlowKey key = ReadFlowKey(packet);
   if (!packet.is_fragment()) return key;
+  has_fragments_ = true;
   const auto id = LoadInteger<uint16_t>(&packet.bytes()[kIpv4IdOffset]);
   std::optional<OpenDatagram>& datagram = open_datagrams_[id % open_datagrams_.size()];
   if (!packet.is_later_fragment()) {
@@ -100,6 +103,7 @@ TapInputQueue::Flow& TapInputQueue::GetFlow(FlowKey key) {
     flow = std::prev(list.end());
     flow->is_new = &list == &new_flows_;
     flow->key = key;
+    tcp_flow_count_ += key.protocol == IPPROTO_TCP ? 1 : 0;
     flow->uses_ecn = false;
     flow->deficit = static_cast<ptrdiff_t>(limits_.quantum);
   } else if (!flow->is_new && flow->entries.empty() && flow->deficit > 0) {
@@ -211,6 +215,14 @@ void TapInputQueue::UnparkNextFlow(FlowList& list) {
   list.splice(std::next(list.begin()), parked, parked.begin());
 }
 
+bool TapInputQueue::IsWeighted(const Flow& flow) const {
+  return flow.key.source == limits_.shaped_source && flow.key.protocol != IPPROTO_TCP;
+}
+
+size_t TapInputQueue::GetWeightFactor(const Flow& flow) const {
+  return IsWeighted(flow) ? 1 + tcp_flow_count_ / kTcpFlowsPerWeightStep : 1;
+}
+
 TapInputQueue::FlowList* TapInputQueue::SelectFlow() {
   for (size_t rejected_count = 0; rejected_count < new_flows_.size() + old_flows_.size();) {
     FlowList& list = new_flows_.empty() ? old_flows_ : new_flows_;
@@ -220,6 +232,7 @@ TapInputQueue::FlowList* TapInputQueue::SelectFlow() {
     if (flow.entries.empty()) {
       if (&list == &old_flows_) {
         flows_.erase(flow.key);
+        tcp_flow_count_ -= flow.key.protocol == IPPROTO_TCP ? 1 : 0;
         free_flows_.splice(free_flows_.begin(), list, list.begin());
         rejected_count = 0;
         continue;
@@ -231,10 +244,8 @@ TapInputQueue::FlowList* TapInputQueue::SelectFlow() {
     } else if (flow.deficit > 0) {
       return &list;
     } else {
-      const bool is_weighted =
-          flow.key.source == limits_.shaped_source && flow.key.protocol != IPPROTO_TCP;
-      flow.deficit +=
-          static_cast<ptrdiff_t>(limits_.quantum) * (is_weighted ? kShapedFlowWeight : 1);
+      flow.deficit += static_cast<ptrdiff_t>(limits_.quantum * GetWeightFactor(flow)) *
+                      (IsWeighted(flow) ? kShapedFlowWeight : 1);
       rejected_count = 0;
     }
     flow.is_new = false;
@@ -256,16 +267,34 @@ TapInputQueue::Flow& TapInputQueue::FindEarlierFlow(Flow& flow) {
   return flow;
 }
 
+TapInputQueue::Flow& TapInputQueue::FindUnfinishedDatagram(Flow& flow) {
+  const auto get_next_packet = [&](const Flow& candidate) {
+    return ParseIpv4Frame(store_.GetFrame(*candidate.entries.front()));
+  };
+  if (!has_fragments_) return flow;
+  const std::optional<Ipv4Packet> packet = get_next_packet(flow);
+  if (!packet || !packet->is_fragment()) return flow;
+  FlowKey& key = fragment_flows_.try_emplace(get_destination_(flow.key), flow.key).first->second;
+  const auto entry = flows_.find(key);
+  if (entry != flows_.end() && !entry->second->entries.empty()) {
+    const std::optional<Ipv4Packet> earlier = get_next_packet(*entry->second);
+    if (earlier && earlier->is_later_fragment()) return *entry->second;
+  }
+  key = flow.key;
+  return flow;
+}
+
 std::optional<Bytes> TapInputQueue::Pop(TimePoint now, TimePoint link_time) {
   while (FlowList* list = SelectFlow()) {
     Flow& selected = list->front();
     // A flow that is served out of turn repays that from its deficit.
-    Flow& flow =
-        selected.entries.front()->push_time > link_time ? FindEarlierFlow(selected) : selected;
+    Flow& flow = FindUnfinishedDatagram(
+        selected.entries.front()->push_time > link_time ? FindEarlierFlow(selected) : selected);
     last_push_time_ = flow.entries.front()->push_time;
     Bytes frame = store_.GetFrame(*flow.entries.front());
     const bool is_taken = !SignalCongestion(flow, frame, now - last_push_time_, now);
     RemoveFirstEntry(flow, is_taken);
+    if (flow.role == Role::kParked) UnparkIfEmpty(flows_.at(flow.key));
     if (!is_taken) continue;
     flow.deficit -= static_cast<ptrdiff_t>(frame.size());
     return frame;
@@ -308,8 +337,9 @@ bool TapInputQueue::SignalCongestion(Flow& flow, Bytes& frame, Duration delay, T
 }
 
 void TapInputQueue::DropFromLargestFlows() {
-  const auto is_smaller = [](FlowList::iterator first, FlowList::iterator second) {
-    return first->byte_count < second->byte_count;
+  const auto is_smaller = [this](FlowList::iterator first, FlowList::iterator second) {
+    return first->byte_count * GetWeightFactor(*second) <
+           second->byte_count * GetWeightFactor(*first);
   };
   std::vector<FlowList::iterator> heap;
   heap.reserve(flows_.size());
@@ -327,7 +357,10 @@ void TapInputQueue::DropFromLargestFlows() {
 
 void TapInputQueue::ReleaseMemory() {
   flows_.clear();
+  tcp_flow_count_ = 0;
   parked_flows_.clear();
+  fragment_flows_.clear();
+  has_fragments_ = false;
   for (FlowList* list : {&new_flows_, &old_flows_, &free_flows_}) list->clear();
   store_.ReleaseMemory();
   memory_.release();

@@ -115,10 +115,15 @@ class TapInputQueue {
   void UnparkIfEmpty(FlowList::iterator flow);
   // If the front of `list` is a representative, the first parked flow takes that role behind it.
   void UnparkNextFlow(FlowList& list);
+  [[nodiscard]] bool IsWeighted(const Flow& flow) const;
+  // How much the number of TCP flows raises a flow's quantum, and so its backlog in one round.
+  [[nodiscard]] size_t GetWeightFactor(const Flow& flow) const;
   // Returns the list whose front is the flow to serve, or null.
   FlowList* SelectFlow();
   // Returns an accepted flow whose next frame was pushed before that of `flow`, or else `flow`.
   Flow& FindEarlierFlow(Flow& flow);
+  // Returns the flow that must complete a datagram before the next frame of `flow`, or else `flow`.
+  Flow& FindUnfinishedDatagram(Flow& flow);
   // Replaces `frame`, which has waited for `delay`, by a marked copy, or returns true to drop it.
   bool SignalCongestion(Flow& flow, Bytes& frame, Duration delay, TimePoint now);
   void DropFromLargestFlows();
@@ -138,10 +143,17 @@ class TapInputQueue {
   std::map<size_t, FlowList> parked_flows_;
   // By IP identification.
   std::array<std::optional<OpenDatagram>, 64> open_datagrams_;
+  // For each destination, the flow of the last fragment that was popped. Linux silently discards a
+  // datagram if over 64 other fragments of its source come between two of its own
+  // (ipfrag_max_dist).
+  std::map<size_t, FlowKey> fragment_flows_;
+  // Since ReleaseMemory. Otherwise Pop parses no frame.
+  bool has_fragments_ = false;
   Duration stall_time_{};
   // Nodes for reuse.
   FlowList free_flows_;
   absl::flat_hash_map<FlowKey, FlowList::iterator> flows_;
+  size_t tcp_flow_count_ = 0;
   size_t byte_count_ = 0;
   TimePoint last_push_time_;
   std::vector<uint8_t> marked_frame_;

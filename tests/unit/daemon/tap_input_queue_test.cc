@@ -136,6 +136,29 @@ TEST_F(TapInputQueueTest, SmallFlowPassesTheFragmentsOfAnother) {
   EXPECT_THAT(PopIds(3), ElementsAre(500, 3, 3));
 }
 
+TEST_F(TapInputQueueTest, OnlyUnfragmentedPacketsComeBetweenTheFragmentsOfADatagram) {
+  TapInputQueue queue(
+      kLimits, [](const FlowKey&) { return true; }, storage_.Get(),
+      [](const FlowKey& flow) -> size_t { return flow.destination; });
+  const auto push_frame = [&](const TestSegment& segment) {
+    Frame frame = BuildFrame(segment);
+    queue.Push({}, frame, now_);
+  };
+  for (uint16_t id = 1; id <= 3; ++id) {
+    for (const uint16_t fragment_field : {0x2000, 0x2000 + 130, 0x2000 + 260, 390})
+      push_frame({.port = id, .id = id, .protocol = IPPROTO_UDP, .fragment_field = fragment_field});
+  }
+  push_frame({.port = 4, .id = 500, .payload_size = 1, .protocol = IPPROTO_UDP});
+  std::vector<uint16_t> ids;
+  while (const std::optional<Bytes> frame = queue.Pop(now_)) {
+    storage_.CountFrame();
+    ids.push_back(LoadInteger<uint16_t>(&(*frame)[kEthernetHeaderSize + kIpv4IdOffset]));
+  }
+  EXPECT_NE(ids.back(), 500);
+  std::erase(ids, 500);
+  EXPECT_THAT(ids, ElementsAre(1, 1, 1, 1, 2, 2, 2, 2, 3, 3, 3, 3));
+}
+
 TEST_F(TapInputQueueTest, FlowsAreJoinedOnlyWhileAFragmentOfAnUnknownDatagramWaits) {
   Push({.port = 77, .id = 1, .protocol = IPPROTO_UDP, .fragment_field = 130});
   for (uint16_t id = 2; id <= 20; ++id) Push({.id = id, .protocol = IPPROTO_UDP});
@@ -179,6 +202,36 @@ TEST_F(TapInputQueueTest, ShapedUdpGetsFourQuantaForEachOfTcp) {
     udp_count += ParseIpv4Frame(queue.Pop(now_).value()).value().protocol() == IPPROTO_UDP ? 1 : 0;
   }
   EXPECT_EQ(udp_count, 1 + 10 * 4);
+}
+
+TEST_F(TapInputQueueTest, ShapedUdpKeepsItsGuaranteedShareBesideManyTcpFlows) {
+  constexpr uint16_t kTcpFlowCount = 1000;
+  TapInputQueue::Limits limits = kLimits;
+  limits.capacity = size_t{4096} * limits.quantum;
+  limits.shaped_source = ParseIpv4Frame(BuildFrame({})).value().source();
+  TapInputQueue queue(
+      limits, [](const FlowKey&) { return true; }, storage_.Get());
+  uint16_t next_port = 0;
+  uint32_t sent_count = 0;
+  uint32_t received_count = 0;
+  const auto pop_frame = [&] {
+    const Bytes frame = queue.Pop(now_).value();
+    storage_.CountFrame();
+    received_count += ParseIpv4Frame(frame).value().protocol() == IPPROTO_UDP ? 1 : 0;
+  };
+  // UDP sends 1/64 of what the link carries, and TCP 1.25 times that link's rate.
+  for (; sent_count < 500; ++sent_count) {
+    Frame datagram = BuildFrame({.protocol = IPPROTO_UDP});
+    queue.Push({}, datagram, now_);
+    for (int index = 0; index < 80; ++index) {
+      Frame segment = BuildFrame({.port = static_cast<uint16_t>(1 + next_port++ % kTcpFlowCount)});
+      queue.Push({}, segment, now_);
+    }
+    for (int index = 0; index < 64; ++index) pop_frame();
+  }
+  while (!queue.empty()) pop_frame();
+  EXPECT_GT(drop_count_.Get(), 0);
+  EXPECT_EQ(received_count, sent_count);
 }
 
 TEST_F(TapInputQueueTest, StallOfTheSwitchDoesNotCountTowardTheTimeout) {
