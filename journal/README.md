@@ -43,6 +43,7 @@ Figures here are from the code of that moment; `docs/` has the current ones. [bu
 | [host-queues.md](host-queues.md) | Fair queues and ECN for Linux hosts, and where an MPI ring step's time goes |
 | [tap-timing.md](tap-timing.md) | Link time, lookahead and acknowledgments on TAP ports: MPI, TCP and Redis |
 | [host-reconciliation.md](host-reconciliation.md) | Routes, exited containers, and forwarded traffic in the shaper |
+| [loss-exceptions.md](loss-exceptions.md) | Which losses at host ports are removed, counted, or neither, and why |
 | [segmentation-offload.md](segmentation-offload.md) | Where large TCP segments are cut and joined |
 | [neighbor-resolution.md](neighbor-resolution.md) | Learning a host's MAC address |
 | [traffic-hosts.md](traffic-hosts.md) | Traffic hosts |

@@ -3,5 +3,5 @@
 - **Found by:** a model's reading of the gateway.
 - **Symptom:** Frames keep the old destination address, although the client would answer ARP. A client that filters by address loses them.
 - **Cause:** A ToR trusts an address for 10 s after the host's last frame. Unlike a TAP device, a stream socket reports no change.
-- **Fix:** None. It would take an ARP exchange before each frame. Any frame from the host's IP address ends the loss.
+- **Fix:** None is possible. The ToR's inputs are the same whether or not the client has changed its address, and it can change it between an ARP reply and the next frame. Only the broadcast address is always right, and Linux ignores TCP that is sent to it. Any frame from the host's IP address ends the loss.
 - **Test:** `test_stream_client_that_changes_its_mac_address_silently_keeps_receiving`, an expected failure.

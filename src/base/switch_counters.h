@@ -267,6 +267,8 @@ struct SwitchCounters {
   Counter delivered;
   // Packets of a TAP write that a kill interrupted. They are confirmed, and not written again.
   Counter in_doubt;
+  // Delivered packets that the host may not have taken; see UnreadPacketLog and TapLossAccount.
+  Counter unread;
   Counter resequenced;
   Counter channel_takeovers;  // By another start of an ingress ToR.
   DurationHistogram resequencing_wait;

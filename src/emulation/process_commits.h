@@ -100,9 +100,25 @@ struct TapInputCommit {
   RefusalUpdate refusals;
 };
 
+// See TapLossAccount.
+struct TapLossCommit {
+  uint64_t device_id = 0;
+  // The kernel's counters, as far as they have been counted.
+  uint64_t drop_total = 0;
+  uint64_t misaddressed_total = 0;
+  // The frames that the port had read before it had this device.
+  uint64_t earlier_read_count = 0;
+  // This device's part of tap_kernel_drop.
+  uint64_t lost_count = 0;
+  // The kernel has dropped a frame, or the device has been closed.
+  bool has_lost_frames = false;
+  RefusalUpdate refusals;
+};
+
 struct PortCommits {
   DoubleBuffer<StreamInputCommit> stream;
   DoubleBuffer<TapInputCommit> tap;
+  DoubleBuffer<TapLossCommit> tap_loss;
 };
 
 struct ProcessCommits {
@@ -117,6 +133,7 @@ struct ProcessCommits {
     for (PortCommits& port : ports) {
       port.stream.Get().refusals.Apply(counters);
       port.tap.Get().refusals.Apply(counters);
+      port.tap_loss.Get().refusals.Apply(counters);
     }
   }
   // Takes read_buffer from whichever port had it, and returns the new read's number.

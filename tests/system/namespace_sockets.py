@@ -12,14 +12,15 @@ SO_RCVBUFFORCE = 33
 UDP_PORT = 2000
 
 
-def open_socket(namespace: str, kind: int = socket.SOCK_DGRAM, protocol: int = 0) -> socket.socket:
-    """Returns an IPv4 socket whose buffers are too large to block or overflow in a test."""
+def open_socket(namespace: str, kind: int = socket.SOCK_DGRAM, protocol: int = 0,
+                family: int = socket.AF_INET) -> socket.socket:
+    """Returns a socket whose buffers are too large to block or overflow in a test."""
 
     def open_in_thread() -> socket.socket:
         with open(f"/run/netns/{namespace}") as namespace_file:
             if ctypes.CDLL(None, use_errno=True).setns(namespace_file.fileno(), CLONE_NEWNET):
                 raise OSError(ctypes.get_errno(), f"setns to {namespace} failed")
-        return socket.socket(socket.AF_INET, kind, protocol)
+        return socket.socket(family, kind, protocol)
 
     with concurrent.futures.ThreadPoolExecutor(1) as pool:
         result = pool.submit(open_in_thread).result()

@@ -1,6 +1,5 @@
 """Hosts whose MAC address, or whose gateway's, is known only through ARP."""
 
-import contextlib
 from collections.abc import Callable
 
 import pytest
@@ -27,8 +26,6 @@ def test_stream_client_that_changes_its_mac_address_silently_keeps_receiving(
 
 
 @REQUIRES_ROOT
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="Linux holds only unres_qlen_bytes for an unresolved gateway")
 def test_first_datagrams_of_a_listed_tap_device_survive_a_tor_pause(
         make_fabric: Callable[[], Fabric]) -> None:
     fabric = make_fabric()
@@ -43,9 +40,22 @@ def test_first_datagrams_of_a_listed_tap_device_survive_a_tor_pause(
         fabric.run("fault", "pause", "tor-0")
         # The default unres_qlen_bytes holds the last 90 or so.
         send_numbers(sender, receiver.ip, range(300))
+        assert "PERMANENT" in run_ip(namespace, "neighbor")
         fabric.run("fault", "resume", "tor-0")
-        first_number = None
-        # None arrives if the resolution has failed, which takes a pause of 3 s.
-        with contextlib.suppress(TimeoutError):
-            first_number = int.from_bytes(receiver.receive_udp(), "big")
-    assert first_number == 0
+        for number in range(300):
+            assert int.from_bytes(receiver.receive_udp(), "big") == number
+
+
+@REQUIRES_ROOT
+def test_down_deletes_only_the_fabrics_neighbor_entries_of_an_existing_device(
+        make_fabric: Callable[[], Fabric]) -> None:
+    fabric = make_fabric()
+    write_graph(fabric, taps=[{"host": 0, "device": "tap0"}])
+    with create_namespace() as namespace:
+        prefix = ("nsenter", f"--net=/run/netns/{namespace}")
+        run_ip(namespace, "link set dev lo up", "tuntap add tap0 mode tap", "link set dev tap0 up",
+               "neighbor add 192.0.2.1 lladdr 02:00:00:00:00:22 dev tap0")
+        fabric.run("up", fabric.topology, prefix=prefix)
+        assert run_ip(namespace, "neighbor").count("PERMANENT") == 2
+        fabric.run("down", prefix=prefix)
+        assert run_ip(namespace, "neighbor").split()[::6] == ["192.0.2.1"]

@@ -52,12 +52,28 @@ def test_host_that_changes_its_mac_address_keeps_receiving(fabric: Fabric,
         assert receive_numbers(receiver, 20) == list(range(20))
 
 
-@pytest.mark.parametrize("changes", [["address 02:00:00:00:00:22"], ["down", "up"]],
-                         ids=["address", "down"])
+@pytest.mark.parametrize("changes", [
+    ["link set dev eth0 address 02:00:00:00:00:22"],
+    ["link set dev eth0 down", "link set dev eth0 up"],
+    ["address flush dev eth0", "address add 198.18.0.2/24 dev eth0"],
+], ids=["address", "down", "flush"])
 def test_neighbor_entries_return_after_a_change_of_the_device(fabric: Fabric,
                                                               changes: list[str]) -> None:
     add_namespaces(fabric, 0)
     namespace = get_namespace(fabric, 0)
-    run_ip(namespace, *(f"link set dev eth0 {change}" for change in changes))
+    run_ip(namespace, *changes)
     wait_until(lambda: run_ip(namespace, "neighbor").count("PERMANENT") == 2)
     assert_delivery_after_pause(fabric, "tor-0-0", 0, 1)
+
+
+def test_datagrams_wait_for_a_paused_tor_without_neighbor_entries(fabric: Fabric) -> None:
+    _, address = add_namespaces(fabric, 0, 1)
+    namespace = get_namespace(fabric, 0)
+    with open_udp_socket(namespace) as sender:
+        fabric.run("fault", "pause", "tor-0-0")
+        # The resolution cannot fail, however long the machine stalls.
+        run_ip(namespace, "neighbor flush dev eth0 nud permanent",
+               "ntable change name arp_cache dev eth0 mcast_probes 1000")
+        send_numbers(sender, address, range(300))
+        fabric.run("fault", "resume", "tor-0-0")
+        wait_until(lambda: fabric.get_totals()["delivered"] >= 300)

@@ -1,5 +1,6 @@
 """The capacity and the shares of the queues between a namespace's sockets and its ToR."""
 
+import contextlib
 import json
 import re
 import socket
@@ -45,14 +46,31 @@ def test_shaper_holds_the_send_buffers_of_many_udp_sockets(fabric: Fabric) -> No
         assert sorted(receive_numbers(receiver, 10_000)) == list(range(10_000))
 
 
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_fragmented_datagrams_of_many_sockets_are_reassembled(start_fabric,
+                                                              is_paused: bool) -> None:
+    fabric = start_fabric(link_rate="100Mbit", settings={"hold_timeout": "30s"})
+    _, address = add_namespaces(fabric, 0, 1)
+    with open_udp_socket(get_namespace(fabric, 1)) as receiver, contextlib.ExitStack() as stack:
+        senders = [stack.enter_context(open_socket(get_namespace(fabric, 0))) for _ in range(40)]
+        for sender in senders:
+            sender.connect((address, UDP_PORT))
+        if is_paused:
+            fabric.run("fault", "pause", "tor-0-0")
+        for number in range(160):
+            send_numbers(senders[number % len(senders)], address, [number], size=8000)
+        if is_paused:
+            wait_until(lambda: read_shaper(fabric, 0)["qlen"] == 0)
+            fabric.run("fault", "resume", "tor-0-0")
+        assert sorted(receive_numbers(receiver, 160)) == list(range(160))
+
+
 def test_shaper_guarantees_every_class_the_same_rate(fabric: Fabric) -> None:
     add_namespaces(fabric, 0)
     classes = run_in_host(fabric, 0, "tc", "class", "show", "dev", "eth0").stdout
     assert len(set(re.findall(r"parent 1:1 .* rate (\w+)", classes))) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="Linux counts a qdisc's drop of a segmented UDP send as one packet")
 def test_each_datagram_of_a_dropped_segmented_send_is_counted(fabric: Fabric) -> None:
     _, address = add_namespaces(fabric, 0, 1)
     run_in_host(fabric, 0, "tc", "-batch", "-", input="".join(
@@ -63,7 +81,8 @@ def test_each_datagram_of_a_dropped_segmented_send_is_counted(fabric: Fabric) ->
     # The ToR reads the drop counters after any input.
     with open_socket(get_namespace(fabric, 0), socket.SOCK_STREAM) as client:
         client.connect_ex((address, 9))
-    assert wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"]) == 10
+    wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"] >= 10)
+    assert fabric.get_totals()["refused"]["tap_kernel_drop"] == 10
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,

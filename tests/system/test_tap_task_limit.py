@@ -27,7 +27,7 @@ def test_tor_at_its_task_limit_forwards_and_counts_kernel_drops(make_fabric) -> 
                              f"--nproc={TASK_LIMIT}", *unprivileged])
         receiver = fabric.connect_host(1)
         run_ip(namespace, "address add 198.18.0.2/24 dev port0",
-               f"neighbor add {receiver.ip} dev port0 lladdr {receiver.host['gateway_mac']}")
+               f"neighbor replace {receiver.ip} dev port0 lladdr {receiver.host['gateway_mac']}")
         for _ in range(TASK_LIMIT):
             other_tasks.enter_context(subprocess.Popen(
                 [*unprivileged, "sh", "-c", "echo; read line"], stdin=subprocess.PIPE,

@@ -25,7 +25,8 @@ void HostPort::RestoreConnection(const HostConnectionState& state) {
   is_connected_ = state.is_connected;
   egress_.SetHostConnected(index_, is_connected_);
   if (neighbor_.mac() != kBroadcastMac && is_connected_) {
-    neighbor_.Confirm(neighbor_.mac(), context_.now);
+    // The address may be old, or the host may have changed it during the handover.
+    neighbor_.Confirm(neighbor_.mac(), context_.now - Neighbor::kReachableTime);
   }
   if (state.first_frame.empty()) return;
   const Bytes frame = Bytes(state.first_frame).subspan(kLengthPrefixSize);

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/file_descriptor.h"
+#include "core/config/address_plan.h"
 
 namespace suvi {
 
@@ -18,9 +19,11 @@ struct HostIoState {
   std::string socket_path;
   // Bytes of the first staged frame that the host has already taken.
   size_t output_offset = 0;
+  // Of the newest connection; see UnreadPacketLog.
+  uint64_t unread_packet_count = 0;
 
-  // Only for a TAP port.
-  uint64_t kernel_drop_total = 0;
+  // Only for a TAP port: MacAddressWatch::address.
+  MacAddress device_mac{};
 };
 
 }  // namespace suvi

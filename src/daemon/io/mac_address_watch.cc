@@ -18,14 +18,15 @@ constexpr int kMaxReadsPerPoll = 64;
 
 }  // namespace
 
-MacAddressWatch::MacAddressWatch(int device_index)
+MacAddressWatch::MacAddressWatch(int device_index, const MacAddress& known_address)
     : socket_(CheckSystemCall(
           socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC | SOCK_NONBLOCK, NETLINK_ROUTE), "socket")),
-      device_index_(device_index) {
-  const sockaddr_nl groups{.nl_family = AF_NETLINK, .nl_groups = RTMGRP_LINK};
+      device_index_(device_index),
+      address_(known_address) {
+  const sockaddr_nl groups{.nl_family = AF_NETLINK, .nl_groups = RTMGRP_LINK | RTMGRP_IPV4_IFADDR};
   CheckSystemCall(bind(socket_.get(), reinterpret_cast<const sockaddr*>(&groups), sizeof groups),
                   "subscribe to device changes");
-  address_ = ReadAddress().value_or(address_);
+  if (address_ == MacAddress{}) address_ = ReadAddress().value_or(address_);
 }
 
 // Unlike an rtnetlink request, these calls do not take the RTNL lock.
@@ -43,6 +44,7 @@ std::optional<MacAddress> MacAddressWatch::ReadAddress() const {
 
 bool MacAddressWatch::PollDeviceEvent() {
   if (std::exchange(events_, 0) == 0) return false;
+  static_assert(offsetof(ifinfomsg, ifi_index) == offsetof(ifaddrmsg, ifa_index));
   struct Notification {
     nlmsghdr header;
     ifinfomsg device;

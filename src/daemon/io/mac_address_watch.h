@@ -12,11 +12,15 @@ namespace suvi {
 // Finds out when a device's MAC address changes, which Linux does not announce on the link.
 class MacAddressWatch {
  public:
-  // The device is in the calling thread's network namespace.
-  explicit MacAddressWatch(int device_index);
+  // The device is in the calling thread's network namespace. `known_address`, unless it is zero,
+  // is the address() of an earlier watch.
+  MacAddressWatch(int device_index, const MacAddress& known_address);
+
+  // As of the last UpdateAddress.
+  [[nodiscard]] const MacAddress& address() const { return address_; }
 
   void AddToPoll(PollSet& poll_set) { poll_set.Add(socket_, POLLIN, events_); }
-  // Call it after the poll. Returns true if anything about the device may have changed.
+  // Call it after the poll. Returns true if the device or its IPv4 addresses may have changed.
   bool PollDeviceEvent();
   // Returns true if the address has changed since the previous call.
   bool UpdateAddress();
@@ -31,7 +35,7 @@ class MacAddressWatch {
   FileDescriptor socket_;
   PollEvents events_ = 0;
   int device_index_;
-  MacAddress address_{};
+  MacAddress address_;
   std::deque<MacAddress> former_addresses_;
 };
 

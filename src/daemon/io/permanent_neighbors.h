@@ -1,5 +1,7 @@
 #pragma once
 
+#include <string>
+
 #include "core/config/address_plan.h"
 #include "daemon/io/route_socket.h"
 
@@ -23,5 +25,9 @@ class PermanentNeighbors {
   HostLocation host_;
   int device_index_;
 };
+
+// Deletes the permanent entries with a ToR's MAC address from a device in the calling thread's
+// network namespace, if the caller has the right to.
+void RemovePermanentNeighbors(const std::string& device_name);
 
 }  // namespace suvi

@@ -5,6 +5,8 @@
 
 #include <system_error>
 
+#include "daemon/io/sent_frame_counter.h"
+
 namespace suvi {
 
 std::optional<TransmitStatistics> QueryTransmitStatistics(RouteSocket& socket, int device_index) {
@@ -12,7 +14,8 @@ std::optional<TransmitStatistics> QueryTransmitStatistics(RouteSocket& socket, i
   try {
     const auto device = ReadAttribute<ifinfomsg, rtnl_link_stats64>(
         socket.SendRequest(RTM_GETLINK, 0, ifinfomsg{.ifi_index = device_index}), IFLA_STATS64);
-    statistics = {.drop_count = device.tx_dropped};
+    statistics = {.drop_count = device.tx_dropped,
+                  .misaddressed_count = device.rx_otherhost_dropped};
     // Without NLM_F_ECHO, the kernel sends the answer only to its multicast group.
     const std::vector<std::byte> response = socket.SendRequest(
         RTM_GETQDISC, NLM_F_ECHO, tcmsg{.tcm_ifindex = device_index, .tcm_parent = TC_H_ROOT});
@@ -26,31 +29,30 @@ std::optional<TransmitStatistics> QueryTransmitStatistics(RouteSocket& socket, i
   return statistics;
 }
 
-QdiscDropReader::QdiscDropReader(int device_index) : device_index_(device_index) {
-  UpdateTotal(QueryTransmitStatistics(socket_, device_index_));
+std::optional<TransmitStatistics> QdiscDropReader::QueryStatistics() {
+  const std::optional<uint64_t> sent_count = ReadSentFrameCount(sent_counter_id_);
+  std::optional<TransmitStatistics> statistics = QueryTransmitStatistics(socket_, device_index_);
+  if (statistics) statistics->sent_count = sent_count;
+  return statistics;
 }
 
-void QdiscDropReader::UpdateTotal(const std::optional<TransmitStatistics>& statistics) {
-  if (statistics) total_ = statistics->drop_count;
-}
-
-uint64_t QdiscDropReader::PollTotal(bool needs_update) {
+std::optional<TransmitStatistics> QdiscDropReader::PollStatistics(bool needs_update) {
   needs_update_ |= needs_update;
+  std::optional<TransmitStatistics> statistics;
   if (query_.valid() && query_.wait_for(std::chrono::seconds(0)) != std::future_status::timeout) {
-    UpdateTotal(query_.get());
+    statistics = query_.get();
   }
   if (!query_.valid() && std::exchange(needs_update_, false)) {
     // If no thread can be created, the query is deferred, and the next call runs it.
     query_ = std::async(std::launch::async | std::launch::deferred,
-                        [this] { return QueryTransmitStatistics(socket_, device_index_); });
+                        [this] { return QueryStatistics(); });
   }
-  return total_;
+  return statistics;
 }
 
-uint64_t QdiscDropReader::ReadFinalTotal() {
+std::optional<TransmitStatistics> QdiscDropReader::ReadStatistics() {
   query_ = {};
-  const auto statistics = QueryTransmitStatistics(socket_, device_index_);
-  return statistics ? statistics->drop_count + statistics->queued_count : total_;
+  return QueryStatistics();
 }
 
 }  // namespace suvi

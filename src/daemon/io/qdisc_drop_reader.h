@@ -14,32 +14,36 @@ struct TransmitStatistics {
   // In the root qdisc.
   uint64_t queued_count = 0;
   uint32_t qdisc_handle = 0;
+  // Of the receive path: dropped because they were for another MAC address.
+  uint64_t misaddressed_count = 0;
+  // Only from a QdiscDropReader: the result of ReadSentFrameCount, read before the other fields.
+  std::optional<uint64_t> sent_count;
 };
 
 // Returns nothing if the socket's namespace has no device with `device_index`.
 std::optional<TransmitStatistics> QueryTransmitStatistics(RouteSocket& socket, int device_index);
 
 // Reads how many packets a device and its root qdisc have dropped. A query can wait for the
-// kernel's RTNL lock, so those of PollTotal run on a thread.
+// kernel's RTNL lock, so those of PollStatistics run on a thread.
 class QdiscDropReader {
  public:
   // The device is in the calling thread's network namespace.
-  explicit QdiscDropReader(int device_index);
+  QdiscDropReader(int device_index, uint32_t sent_counter_id)
+      : device_index_(device_index), sent_counter_id_(sent_counter_id) {}
 
-  // Returns the result of the latest finished query. With `needs_update`, a later call returns one
-  // that is no older than this call.
-  uint64_t PollTotal(bool needs_update);
+  // Returns the result of a query that has finished since the last call. With `needs_update`, a
+  // later call returns one that is no older than this call.
+  std::optional<TransmitStatistics> PollStatistics(bool needs_update);
   [[nodiscard]] bool is_updating() const { return query_.valid(); }
-  // Returns the current total, plus the packets that closing the device would discard from its
-  // qdisc.
-  uint64_t ReadFinalTotal();
+  // Returns the current statistics, and discards the result of a running query.
+  std::optional<TransmitStatistics> ReadStatistics();
 
  private:
-  void UpdateTotal(const std::optional<TransmitStatistics>& statistics);
+  std::optional<TransmitStatistics> QueryStatistics();
 
   RouteSocket socket_;
   int device_index_;
-  uint64_t total_ = 0;
+  uint32_t sent_counter_id_;
   bool needs_update_ = false;
   std::future<std::optional<TransmitStatistics>> query_;
 };

@@ -24,6 +24,8 @@ constexpr double kMaxBufferSize = 256 << 10;
 constexpr size_t kReadSize = 44 << 10;
 // Longer writes come from fast links, whose frames are still in the cache.
 constexpr size_t kMaxPrefetchedFrameCount = 20;
+// The counter `unread` can include what a client has read for this long before it closed.
+constexpr Duration kUnreadCheckInterval = std::chrono::milliseconds(10);
 
 // Two batches: one read then empties the socket even after a late wake-up, and a host that reads
 // once per batch interval never blocks the output. A deeper buffer would only queue frames where
@@ -53,6 +55,9 @@ StreamHostPort::StreamHostPort(const std::string& path, double batch_size, Durat
     SetSocketOption(socket, SOL_SOCKET, SO_SNDBUF, buffer_size_);
     connections_.push_back({std::move(socket)});
   }
+  if (!connections_.empty()) {
+    connections_.back().unread_packets = UnreadPacketLog(inherited_state.unread_packet_count);
+  }
   if (input_.has_lost_framing() && HasOpenInput())
     shutdown(connections_.front().socket.get(), SHUT_RDWR);
   if (is_connected_) is_peer_visible_ = QueryPeerUnreadSize(connections_.back().socket).has_value();
@@ -64,6 +69,7 @@ HostIoState StreamHostPort::ExportState() const {
   state.descriptors.push_back(DuplicateDescriptor(listener_));
   for (const Connection& connection : connections_) {
     state.descriptors.push_back(DuplicateDescriptor(connection.socket));
+    state.unread_packet_count = connection.unread_packets.packet_count();
   }
   return state;
 }
@@ -95,7 +101,7 @@ void StreamHostPort::AddToPoll(PollSet& poll_set, bool can_read) {
   }
 }
 
-void StreamHostPort::BeginBatch(TimePoint /*now*/) {
+void StreamHostPort::BeginBatch(TimePoint now) {
   const bool is_input_empty = is_input_polled_ && (connections_.front().events & ~POLLOUT) == 0;
   remaining_read_size_ = is_input_empty ? 0 : max_read_size_;
   if (is_connected_) {
@@ -104,6 +110,10 @@ void StreamHostPort::BeginBatch(TimePoint /*now*/) {
     if ((events & (POLLHUP | POLLERR)) != 0) is_connected_ = false;
     // A close with unread data sets ECONNRESET.
     has_read_to_end_ = (events & (POLLHUP | POLLERR)) == POLLHUP;
+  }
+  if (is_connected_ && now >= next_unread_check_time_) {
+    next_unread_check_time_ = now + kUnreadCheckInterval;
+    connections_.back().unread_packets.RemoveReadWrites(connections_.back().socket);
   }
   if (listener_status_.may_have_connection) AcceptConnections();
   CloseFinishedConnections();
@@ -130,8 +140,17 @@ void StreamHostPort::CloseFinishedConnections() {
   // A client that has closed only its sending side still receives.
   const size_t kept_count = is_connected_ ? 1 : 0;
   while (connections_.size() > kept_count && connections_.front().is_input_finished) {
+    int error = 0;
+    socklen_t error_size = sizeof error;
+    getsockopt(connections_.front().socket.get(), SOL_SOCKET, SO_ERROR, &error, &error_size);
+    if (error == ECONNRESET) CountUnreadPackets(connections_.front());
     connections_.pop_front();
   }
+}
+
+void StreamHostPort::CountUnreadPackets(Connection& connection) {
+  storage_.counters.unread.Add(
+      std::exchange(connection.unread_packets, UnreadPacketLog()).packet_count());
 }
 
 std::optional<Bytes> StreamHostPort::ReadFrame() {
@@ -167,8 +186,10 @@ void StreamHostPort::ReadInput() {
         is_socket_empty ? remaining_read_size_ : std::min(size, remaining_read_size_);
   } else if (error == EAGAIN) {
     remaining_read_size_ = 0;
-  } else if (error != ECONNRESET) {
-    // recvmmsg reports ECONNRESET once, and before the data that preceded it.
+  } else if (error == ECONNRESET) {
+    // recvmmsg reports it once, and before the data that preceded it.
+    CountUnreadPackets(connections_.front());
+  } else {
     input_.FinishStream();
     connections_.front().is_input_finished = true;
     CloseFinishedConnections();
@@ -177,7 +198,8 @@ void StreamHostPort::ReadInput() {
 
 size_t StreamHostPort::WriteFrames(std::span<const iovec> frames) {
   size_t frame_count = 0;
-  size_t written_size = output_offset_;
+  const size_t earlier_size = output_offset_;
+  size_t written_size = earlier_size;
   if (output_offset_ > 0 && !frames.empty()) {
     const iovec rest{static_cast<uint8_t*>(frames[0].iov_base) + output_offset_,
                      frames[0].iov_len - output_offset_};
@@ -195,6 +217,11 @@ size_t StreamHostPort::WriteFrames(std::span<const iovec> frames) {
       output_offset_ -= frames[frame_count++].iov_len;
     }
   }
+  if (written_size > earlier_size) {
+    connections_.back().unread_packets.RecordWrite(frames.first(frame_count),
+                                                   written_size - earlier_size);
+  }
+  if (std::exchange(is_reset_, false)) CountUnreadPackets(connections_.back());
   is_output_blocked_ = frame_count < frames.size();
   // A written frame shows progress without a query, for which the kernel walks all Unix sockets.
   if (frame_count > 0) next_progress_time_ = poll_time_ + progress_interval_;
@@ -227,7 +254,8 @@ size_t StreamHostPort::WriteBytes(std::span<const iovec> pieces, size_t& written
     written_size += commit.message.msg_len;
     return commit.message.msg_len;
   }
-  if (errno == EPIPE || errno == ECONNRESET) is_connected_ = false;
+  is_reset_ = errno == ECONNRESET;
+  if (errno == EPIPE || is_reset_) is_connected_ = false;
   return 0;
 }
 

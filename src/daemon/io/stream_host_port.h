@@ -5,6 +5,7 @@
 
 #include "daemon/io/frame_buffer.h"
 #include "daemon/io/host_port_io.h"
+#include "daemon/io/unread_packet_log.h"
 
 namespace suvi {
 
@@ -44,6 +45,7 @@ class StreamHostPort final : public HostPortIo {
     FileDescriptor socket;
     PollEvents events = 0;
     bool is_input_finished = false;
+    UnreadPacketLog unread_packets;
   };
 
   [[nodiscard]] bool HasOpenInput() const;
@@ -51,6 +53,8 @@ class StreamHostPort final : public HostPortIo {
   void AcceptConnections();
   void ReadInput();
   void CloseFinishedConnections();
+  // For a connection whose socket has reported ECONNRESET.
+  void CountUnreadPackets(Connection& connection);
   // Returns the number of bytes written, and adds it to the `written_size` of the WriteFrames call.
   size_t WriteBytes(std::span<const iovec> pieces, size_t& written_size);
 
@@ -79,6 +83,8 @@ class StreamHostPort final : public HostPortIo {
   // Otherwise only whole writes show that the host reads, so each frame gets a write of its own.
   bool is_peer_visible_ = false;
   bool is_output_blocked_ = false;
+  // The running WriteFrames has taken the socket's ECONNRESET.
+  bool is_reset_ = false;
   // Since the last PollReadProgress, a client has closed with nothing unread.
   bool has_read_to_end_ = false;
   // Bytes of the next frame that the newest connection has already taken.
@@ -87,6 +93,7 @@ class StreamHostPort final : public HostPortIo {
   TimePoint poll_time_;
   TimePoint next_progress_time_;
   std::optional<uint32_t> unread_size_;
+  TimePoint next_unread_check_time_;
 };
 
 }  // namespace suvi

@@ -23,6 +23,7 @@
 #include "base/errors.h"
 #include "daemon/daemon_interface.h"
 #include "daemon/io/offload_headers.h"
+#include "daemon/io/permanent_neighbors.h"
 #include "daemon/io/route_socket.h"
 
 namespace suvi {
@@ -40,7 +41,7 @@ std::optional<TapRecord> ReadRecordFile(const std::filesystem::path& path) {
   if (!std::getline(file, record.device_name)) return std::nullopt;
   std::getline(file, record.namespace_name) >> record.is_owned >> record.attached_path >>
       record.shaper_rate_bps >> record.device_index >> std::quoted(record.namespace_id) >>
-      record.device_alias;
+      std::quoted(record.device_alias) >> record.sent_counter_id;
   return record;
 }
 
@@ -96,6 +97,10 @@ void ConfigureDeviceQueues(const std::string& device_name) {
   // By default, Linux gives up a resolved entry after three probes that a paused ToR leaves
   // unanswered.
   std::ofstream(fmt::format("/proc/sys/net/ipv4/neigh/{}/ucast_solicit", device_name)) << INT16_MAX;
+  // A paused ToR cannot restore deleted PermanentNeighbors, and the default holds about 90 frames.
+  constexpr int kFrameMemorySize = 4096;
+  std::ofstream(fmt::format("/proc/sys/net/ipv4/neigh/{}/unres_qlen_bytes", device_name))
+      << kTapQueueLength * kFrameMemorySize;
 
   const FileDescriptor control = OpenControlSocket();
   ifreq request = MakeDeviceRequest(device_name);
@@ -163,7 +168,8 @@ void WriteTapRecord(const std::filesystem::path& run_directory, HostIndex host,
        << record.shaper_rate_bps << '\n'
        << record.device_index << '\n'
        << std::quoted(record.namespace_id) << '\n'
-       << record.device_alias << std::endl;
+       << std::quoted(record.device_alias) << '\n'
+       << record.sent_counter_id << std::endl;
   CheckSystemCall(file ? 0 : -1, path.c_str());
   std::filesystem::rename(new_path, path);
 }
@@ -296,6 +302,8 @@ void RemoveTapDevice(const TapRecord& record) {
 void ReleaseTapDevice(const TapRecord& record) {
   if (record.is_owned) return RemoveTapDevice(record);
   DisableOffloads(record);
+  if (const std::optional<std::string> name = FindDeviceName(record))
+    RemovePermanentNeighbors(*name);
   const auto index = static_cast<int>(if_nametoindex(record.device_alias.c_str()));
   if (index != 0) ChangeDeviceAlias(RTM_DELLINKPROP, index, record.device_alias);
 }

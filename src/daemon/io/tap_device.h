@@ -32,6 +32,8 @@ struct TapRecord {
   // In the switch's own namespace, which may be created again with the same indexes: a unique
   // alternative name that the ToR has given the device.
   std::string device_alias;
+  // In a named namespace, if the kernel has allowed it: see AddSentFrameCounter.
+  uint32_t sent_counter_id = 0;
 };
 
 std::optional<TapRecord> ReadTapRecord(const std::filesystem::path& run_directory, HostIndex host);
@@ -91,7 +93,8 @@ FileDescriptor OpenTapDevice(const std::string& device_name, uint32_t mtu);
 
 // Deletes the device, which no switch may have open, and its namespace, if they exist.
 void RemoveTapDevice(const TapRecord& record);
-// Deletes the device if the fabric created it, and otherwise turns its offloads off.
+// Deletes the device if the fabric created it, and otherwise turns its offloads off and deletes
+// its PermanentNeighbors.
 void ReleaseTapDevice(const TapRecord& record);
 
 }  // namespace suvi

@@ -10,6 +10,7 @@
 
 #include "base/errors.h"
 #include "base/system_time.h"
+#include "core/custody/custody_checksum.h"
 #include "daemon/io/socket_calls.h"
 
 namespace suvi {
@@ -69,6 +70,11 @@ FileDescriptor OpenRecordedDevice(TapRecord record, HostIndex host, uint32_t mtu
   return device;
 }
 
+uint64_t GetDeviceId(const TapRecord& record, int device_index) {
+  const std::string identity = fmt::format("{} {}", record.namespace_id, device_index);
+  return HashStoredBytes(identity.data(), identity.size());
+}
+
 // Empties the device's queue, and returns the number of frames that it held.
 size_t DiscardDeviceFrames(const FileDescriptor& device) {
   VirtioHeader header;
@@ -94,8 +100,7 @@ TapHostPort::TapHostPort(const TapRecord& record, const SwitchConfig& config,
       connection_time_(GetMonotonicTime()),
       probe_period_(config.probe_period()),
       rate_(config.host_ports[storage.port].rate),
-      output_(storage),
-      kernel_drop_count_(storage.counters.refused[RefusalReason::kTapKernelDrop]) {
+      output_(storage) {
   const NamespaceScope scope = inherited_state.is_tap
                                    ? NamespaceScope(OpenPortNamespace(record, inherited_state))
                                    : NamespaceScope(record);
@@ -104,19 +109,17 @@ TapHostPort::TapHostPort(const TapRecord& record, const SwitchConfig& config,
                                  config.settings.host_mtu);
   }
   if (!inherited_state.descriptors.empty()) device_ = std::move(inherited_state.descriptors[0]);
+  const auto device_index =
+      static_cast<int>(if_nametoindex(FindDeviceName(record).value_or("").c_str()));
   if (device_.is_open()) {
-    const auto device_index =
-        static_cast<int>(if_nametoindex(FindDeviceName(record).value_or("").c_str()));
-    mac_watch_.emplace(device_index);
-    if (!record.namespace_name.empty()) {
+    mac_watch_.emplace(device_index, inherited_state.device_mac);
+    // Neither process gets a notification of a change during the handover.
+    if (mac_watch_->UpdateAddress()) BeginConnection(connection_time_);
+    if (device_index != 0) {
       neighbors_.emplace(config.addresses, HostLocation{config.id, storage.port}, device_index);
     }
-    if (!inherited_state.is_tap) RestoreNeighbors();
-    qdisc_drops_.emplace(device_index);
-    // Without a handover, earlier drops were counted already, or happened on a dead link.
-    kernel_drop_total_ =
-        inherited_state.is_tap ? inherited_state.kernel_drop_total : qdisc_drops_->PollTotal(false);
-    has_read_since_drop_check_ = inherited_state.is_tap;
+    RestoreNeighbors();
+    qdisc_drops_.emplace(device_index, record.sent_counter_id);
   }
   input_ = std::make_unique<TapInputQueue>(
       GetQueueLimits(config, storage.port, record.shaper_rate_bps != 0), std::move(can_accept_flow),
@@ -124,30 +127,39 @@ TapHostPort::TapHostPort(const TapRecord& record, const SwitchConfig& config,
         const std::optional<HostLocation> owner = addresses.FindOwner(flow.destination);
         return owner ? addresses.GetHostIndex(*owner) : addresses.host_count();
       });
+  if (!device_.is_open()) return;
+  // A named namespace's device has belonged to this port since its creation.
+  const std::optional<TransmitStatistics> baseline =
+      record.namespace_name.empty() ? qdisc_drops_->ReadStatistics() : std::nullopt;
+  loss_account_.emplace(storage, GetDeviceId(record, device_index), inherited_state.is_tap,
+                        baseline.value_or(TransmitStatistics()));
 }
 
 HostIoState TapHostPort::ExportState() const {
-  HostIoState state{.is_tap = true, .kernel_drop_total = kernel_drop_total_};
+  HostIoState state{.is_tap = true};
   if (device_.is_open()) state.descriptors.push_back(DuplicateDescriptor(device_));
+  if (mac_watch_) state.device_mac = mac_watch_->address();
   return state;
 }
 
-bool TapHostPort::HasInput() const {
+bool TapHostPort::HasDeviceInput() const {
   pollfd entry{.fd = device_.get(), .events = POLLIN};
-  return (poll(&entry, 1, 0) > 0 && (entry.revents & POLLIN) != 0) || !input_->empty();
+  return poll(&entry, 1, 0) > 0 && (entry.revents & POLLIN) != 0;
 }
 
 void TapHostPort::CloseDevice() {
   if (device_.is_open()) {
     // The shaper goes on sending. Its backlog is exact if no frame has left it since the reading.
-    uint64_t total = 0;
+    std::optional<TransmitStatistics> statistics;
+    uint64_t discarded_count = 0;
     for (int attempt = 0; attempt < kMaxFinalCountAttempts; ++attempt) {
-      total = qdisc_drops_->ReadFinalTotal();
+      statistics = qdisc_drops_->ReadStatistics();
       const size_t frame_count = DiscardDeviceFrames(device_);
-      kernel_drop_count_.Add(frame_count);
+      discarded_count += frame_count;
       if (frame_count == 0) break;
     }
-    CountKernelDrops(total);
+    const TransmitStatistics last = statistics.value_or(TransmitStatistics());
+    loss_account_->Finish(last, discarded_count + last.queued_count);
   }
   device_ = {};
   qdisc_drops_.reset();
@@ -155,10 +167,9 @@ void TapHostPort::CloseDevice() {
   neighbors_.reset();
 }
 
-void TapHostPort::CountKernelDrops(uint64_t total) {
-  // A qdisc that the host replaces starts from zero.
-  kernel_drop_count_.Add(total - std::min(std::exchange(kernel_drop_total_, total), total));
-  has_read_since_drop_check_ = false;
+void TapHostPort::CountKernelDrops() {
+  const auto statistics = qdisc_drops_->PollStatistics(std::exchange(needs_drop_check_, false));
+  if (statistics) loss_account_->Update(*statistics, device_.is_open() && !HasDeviceInput());
 }
 
 void TapHostPort::AddToPoll(PollSet& poll_set, bool can_read) {
@@ -170,10 +181,13 @@ void TapHostPort::AddToPoll(PollSet& poll_set, bool can_read) {
   mac_watch_->AddToPoll(poll_set);
 }
 
-// Linux deletes the entries when the device goes down or gets another MAC address.
+// Linux deletes the entries when the device goes down, gets another MAC address, or loses its
+// last IPv4 address.
 void TapHostPort::RestoreNeighbors() try {
   if (neighbors_) neighbors_->AddEntries();
 } catch (const std::system_error& error) {
+  // The owner of a listed device may lack CAP_NET_ADMIN.
+  if (error.code().value() == EPERM) neighbors_.reset();
   if (error.code().value() != ENODEV)
     PrintWarning(fmt::format("cannot restore a host's neighbor entries: {}", error.what()));
 }
@@ -194,6 +208,7 @@ void TapHostPort::BeginBatch(TimePoint now) {
   if (mac_watch_ && mac_watch_->PollDeviceEvent()) {
     if (mac_watch_->UpdateAddress()) BeginConnection(now);
     RestoreNeighbors();
+    needs_drop_check_ = true;
   }
   should_read_device_ = !is_input_polled_ || (events_ & POLLIN) != 0;
   // Before the first batch, the last sign of a running switch is the newest recovered frame.
@@ -205,9 +220,9 @@ void TapHostPort::BeginBatch(TimePoint now) {
     input_->ReleaseMemory();
     memory_release_time_ = kNever;
   }
-  if (qdisc_drops_ && (has_read_since_drop_check_ || qdisc_drops_->is_updating()) &&
+  if (qdisc_drops_ && (needs_drop_check_ || qdisc_drops_->is_updating()) &&
       now >= next_drop_check_time_) {
-    CountKernelDrops(qdisc_drops_->PollTotal(has_read_since_drop_check_));
+    CountKernelDrops();
     next_drop_check_time_ = now + kDropCheckInterval;
   }
 }
@@ -226,7 +241,7 @@ void TapHostPort::ReadDevice() {
     total_size += input_->Push(header, buffer.first(size - sizeof header), GetMonotonicTime());
   }
   if (total_size > 0) {
-    has_read_since_drop_check_ = true;
+    needs_drop_check_ = true;
     memory_release_time_ = batch_time_ + kMemoryReleaseDelay;
   }
 }

@@ -9,6 +9,7 @@
 #include "daemon/io/permanent_neighbors.h"
 #include "daemon/io/qdisc_drop_reader.h"
 #include "daemon/io/tap_input_queue.h"
+#include "daemon/io/tap_loss_account.h"
 
 namespace suvi {
 
@@ -45,8 +46,9 @@ class TapHostPort final : public HostPortIo {
   void BeginConnection(TimePoint now);
   void RestoreNeighbors();
   void ReadDevice();
-  [[nodiscard]] bool HasInput() const;
-  void CountKernelDrops(uint64_t total);
+  [[nodiscard]] bool HasDeviceInput() const;
+  [[nodiscard]] bool HasInput() const { return HasDeviceInput() || !input_->empty(); }
+  void CountKernelDrops();
   // Counts what the device and its shaper still hold.
   void CloseDevice();
 
@@ -81,9 +83,8 @@ class TapHostPort final : public HostPortIo {
   bool is_interface_down_ = false;
 
   std::optional<QdiscDropReader> qdisc_drops_;
-  Counter& kernel_drop_count_;
-  uint64_t kernel_drop_total_ = 0;
-  bool has_read_since_drop_check_ = false;
+  std::optional<TapLossAccount> loss_account_;
+  bool needs_drop_check_ = true;
   TimePoint next_drop_check_time_;
 };
 

@@ -15,6 +15,7 @@
 #include "daemon/control/switch_config_json.h"
 #include "daemon/daemon_interface.h"
 #include "daemon/io/namespace_watch.h"
+#include "daemon/io/sent_frame_counter.h"
 #include "management/launch/fabric_directory.h"
 #include "management/launch/host_identity.h"
 #include "management/launch/host_routes.h"
@@ -140,6 +141,14 @@ Rate GetShaperRate(const Topology& topology, const SwitchConfig& tor, HostLocati
                                                : rate;
 }
 
+// Returns zero if the kernel refuses the counter.
+uint32_t AddHostFrameCounter(HostIndex host, const std::string& device_name) try {
+  return AddSentFrameCounter(static_cast<int>(if_nametoindex(device_name.c_str())));
+} catch (const std::system_error& error) {
+  PrintWarning(fmt::format("tap_kernel_drop may omit frames of host {}: {}", host, error.what()));
+  return 0;
+}
+
 // Creates and configures whatever the namespace of `record` lacks.
 void ConfigureDevice(const Fabric& fabric, HostIndex host, TapRecord& record) {
   const Topology& topology = fabric.topology();
@@ -153,8 +162,10 @@ void ConfigureDevice(const Fabric& fabric, HostIndex host, TapRecord& record) {
     record.device_name = device_name ? *device_name : ChooseDeviceName();
     if (is_new_device) {
       record.device_index = 0;
+      record.sent_counter_id = 0;
       WriteTapRecord(fabric.directory(), host, record);
       OpenTapDevice(record.device_name, topology.settings.host_mtu);
+      record.sent_counter_id = AddHostFrameCounter(host, record.device_name);
     }
     if (!IsHostAddressActive(topology, location, record)) {
       // A new shaper would discard the packets and the drop count of the old one.

@@ -5,13 +5,11 @@
 #include <linux/rtnetlink.h>
 #include <net/if.h>
 #include <netinet/ip.h>
-#include <sys/syscall.h>
 
 #include <array>
-#include <cstring>
 
-#include "base/errors.h"
 #include "core/wire/ipv4.h"
+#include "daemon/io/bpf_objects.h"
 #include "daemon/io/route_socket.h"
 
 namespace suvi {
@@ -59,15 +57,7 @@ FileDescriptor LoadFilterProgram(Ipv4Address host_address, int32_t raw_tcp_class
       {.code = BPF_ALU | BPF_MOV, .imm = 0},
       {.code = BPF_JMP | BPF_EXIT},
   });
-  bpf_attr request;
-  std::memset(&request, 0, sizeof request);
-  request.prog_type = BPF_PROG_TYPE_SCHED_CLS;
-  request.insn_cnt = program.size();
-  request.insns = reinterpret_cast<uintptr_t>(program.data());
-  request.license = reinterpret_cast<uintptr_t>("");
-  return FileDescriptor(
-      CheckSystemCall(static_cast<int>(syscall(SYS_bpf, BPF_PROG_LOAD, &request, sizeof request)),
-                      "load an eBPF program"));
+  return LoadClassifierProgram(program);
 }
 
 }  // namespace

@@ -33,6 +33,8 @@ void VisitSummedMetrics(const SwitchCounters& counters, Visitor visit) {
   visit("delivered", kCounter, counters.delivered.Get(), "Packets written to host ports");
   visit("in_doubt", kCounter, counters.in_doubt.Get(),
         "Confirmed packets whose write to a TAP port a crash interrupted");
+  visit("unread", kCounter, counters.unread.Get(),
+        "Delivered packets that a host may have discarded by closing or changing its MAC address");
   visit("in_custody", kGauge, counters.GetInCustody(), "Packets neither confirmed nor given up");
   visit("dropped", kCounter, ConvertReasons(counters.dropped), "Packets given up unsent");
   visit("unconfirmed", kCounter, ConvertReasons(counters.unconfirmed),

@@ -260,6 +260,16 @@ TEST_F(GatewayTest, FindsTheChangedMacAddressOfASilentHost) {
   EXPECT_EQ(destination, kOtherMac);
 }
 
+TEST_F(GatewayTest, HandoverDoesNotConfirmAMacAddress) {
+  Send(kFar, BuildArp(2, far_, far_ - 1));
+  fabric_.RunFor(10ms);
+  fabric_.HandOver(GetHostLocation(fabric_.topology(), kFar).rack);
+  Send(kNear, BuildPing(near_, far_));
+  const std::vector<Frame> frames = Receive(kFar, 500ms);
+  ASSERT_THAT(frames, testing::ElementsAre(testing::Truly(IsArp), testing::_));
+  EXPECT_EQ(GetMac(frames[1], 0), kHostMac);
+}
+
 TEST_F(GatewayTest, AddressesWaitingFramesToTheClientThatReplacesAnother) {
   Send(kFar, BuildArp(2, far_, far_ - 1));
   // More than the connection's buffer holds.

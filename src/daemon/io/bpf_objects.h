@@ -1,0 +1,21 @@
+// Calls of bpf(2). All throw std::system_error.
+#pragma once
+
+#include <linux/bpf.h>
+
+#include <cstdint>
+#include <span>
+
+#include "base/file_descriptor.h"
+
+namespace suvi {
+
+// The kernel refuses a request whose unused bytes are not zero.
+bpf_attr MakeBpfRequest();
+int CallBpf(bpf_cmd command, bpf_attr& request, const char* operation);
+
+FileDescriptor CreateBpfMap(bpf_map_type type, uint32_t key_size, uint32_t value_size,
+                            uint32_t entry_count);
+FileDescriptor LoadClassifierProgram(std::span<const bpf_insn> program);
+
+}  // namespace suvi

@@ -1,0 +1,66 @@
+#include "daemon/io/sent_frame_counter.h"
+
+#include <array>
+#include <cstddef>
+#include <system_error>
+
+#include "daemon/io/bpf_objects.h"
+
+namespace suvi {
+namespace {
+
+// BPF_TCX_EGRESS and TCX_NEXT, which headers before Linux 6.6 lack. Unlike a clsact filter, this
+// hook leaves the device's ingress qdisc to the host.
+constexpr uint32_t kTcxEgress = 47;
+constexpr int32_t kTcxNext = -1;
+
+}  // namespace
+
+uint32_t AddSentFrameCounter(int device_index) {
+  const FileDescriptor map =
+      CreateBpfMap(BPF_MAP_TYPE_ARRAY, sizeof(uint32_t), sizeof(uint64_t), /*entry_count=*/1);
+  const FileDescriptor program = LoadClassifierProgram(std::to_array<bpf_insn>({
+      {BPF_LDX | BPF_MEM | BPF_W, BPF_REG_0, BPF_REG_1, offsetof(__sk_buff, gso_segs)},
+      // gso_segs is zero for an ordinary frame.
+      {.code = BPF_JMP | BPF_JNE, .off = 1, .imm = 0},
+      {.code = BPF_ALU | BPF_MOV, .imm = 1},
+      // The address of the map's value takes two instructions.
+      {BPF_LD | BPF_DW, BPF_REG_1, BPF_PSEUDO_MAP_VALUE, 0, map.get()},
+      {},
+      {BPF_STX | BPF_XADD | BPF_DW, BPF_REG_1, BPF_REG_0},
+      {.code = BPF_ALU | BPF_MOV, .imm = kTcxNext},
+      {.code = BPF_JMP | BPF_EXIT},
+  }));
+  bpf_attr request = MakeBpfRequest();
+  request.target_fd = device_index;
+  request.attach_bpf_fd = program.get();
+  request.attach_type = kTcxEgress;
+  CallBpf(BPF_PROG_ATTACH, request, "attach an eBPF program to the egress hook");
+
+  bpf_map_info information{};
+  request = MakeBpfRequest();
+  request.info.bpf_fd = map.get();
+  request.info.info_len = sizeof information;
+  request.info.info = reinterpret_cast<uintptr_t>(&information);
+  CallBpf(BPF_OBJ_GET_INFO_BY_FD, request, "query an eBPF map");
+  return information.id;
+}
+
+std::optional<uint64_t> ReadSentFrameCount(uint32_t counter_id) try {
+  if (counter_id == 0) return std::nullopt;
+  bpf_attr request = MakeBpfRequest();
+  request.map_id = counter_id;
+  const FileDescriptor map(CallBpf(BPF_MAP_GET_FD_BY_ID, request, "open an eBPF map"));
+  const uint32_t key = 0;
+  uint64_t frame_count = 0;
+  request = MakeBpfRequest();
+  request.map_fd = map.get();
+  request.key = reinterpret_cast<uintptr_t>(&key);
+  request.value = reinterpret_cast<uintptr_t>(&frame_count);
+  CallBpf(BPF_MAP_LOOKUP_ELEM, request, "read an eBPF map");
+  return frame_count;
+} catch (const std::system_error&) {
+  return std::nullopt;
+}
+
+}  // namespace suvi

@@ -1,0 +1,17 @@
+// An eBPF program that counts the frames that a host sends on a device, before any queue and also
+// without a carrier. Unlike the kernel's drop counters, it counts each segment of a large packet.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+namespace suvi {
+
+// Returns the counter's id, which is not zero. The counter lasts as long as the device, which is in
+// the calling thread's network namespace. Throws std::system_error, for example before Linux 6.6.
+uint32_t AddSentFrameCounter(int device_index);
+
+// Returns nothing if no counter has `counter_id`, or the kernel refuses access.
+std::optional<uint64_t> ReadSentFrameCount(uint32_t counter_id);
+
+}  // namespace suvi

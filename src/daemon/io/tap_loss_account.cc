@@ -1,0 +1,71 @@
+#include "daemon/io/tap_loss_account.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace suvi {
+namespace {
+
+// A total decreases if the host replaces its qdisc, which starts from zero.
+uint64_t AdvanceTotal(uint64_t& stored_total, uint64_t total) {
+  return total - std::min(std::exchange(stored_total, total), total);
+}
+
+}  // namespace
+
+TapLossAccount::TapLossAccount(const PortStorage& storage, uint64_t device_id, bool is_inherited,
+                               const TransmitStatistics& baseline)
+    : storage_(storage), state_(storage.port_commits().tap_loss.Get()) {
+  if (state_.device_id == device_id) {
+    state_.has_lost_frames |= !is_inherited;
+  } else {
+    state_ = {.device_id = device_id,
+              .drop_total = baseline.drop_count,
+              .misaddressed_total = baseline.misaddressed_count,
+              .earlier_read_count = GetReadFrameCount()};
+  }
+  storage_.port_commits().tap_loss.Set(state_);
+}
+
+uint64_t TapLossAccount::GetReadFrameCount() const {
+  return storage_.rx_frames() +
+         storage_.counters.host_ports[storage_.port].port_refused_frames.Get() +
+         storage_.port_commits().tap.Get().frame_count;
+}
+
+void TapLossAccount::Update(const TransmitStatistics& statistics, bool is_device_empty) {
+  state_.has_lost_frames |= statistics.drop_count > 0;
+  // A frame whose sender is preempted between two queues would count as lost, so a port settles
+  // only if it has a known loss.
+  CountLosses(statistics, 0,
+              state_.has_lost_frames && statistics.queued_count == 0 && is_device_empty);
+}
+
+void TapLossAccount::Finish(const TransmitStatistics& statistics, uint64_t frame_count) {
+  CountLosses(statistics, frame_count, /*should_settle=*/true);
+}
+
+void TapLossAccount::CountLosses(const TransmitStatistics& statistics, uint64_t frame_count,
+                                 bool should_settle) {
+  const uint64_t previous_lost_count = state_.lost_count;
+  state_.lost_count += frame_count + AdvanceTotal(state_.drop_total, statistics.drop_count);
+  if (should_settle && statistics.sent_count) {
+    const uint64_t read_count = GetReadFrameCount() - state_.earlier_read_count;
+    state_.lost_count = std::max(
+        state_.lost_count, *statistics.sent_count - std::min(*statistics.sent_count, read_count));
+  }
+  SwitchCounters& counters = storage_.counters;
+  state_.refusals = {.value = counters.refused[RefusalReason::kTapKernelDrop].Get() +
+                              state_.lost_count - previous_lost_count,
+                     .port = storage_.port,
+                     .reason = RefusalReason::kTapKernelDrop};
+  const uint64_t misaddressed_count =
+      AdvanceTotal(state_.misaddressed_total, statistics.misaddressed_count);
+  // A port that replaces this one is constructed before this one closes.
+  DoubleBuffer<TapLossCommit>& commit = storage_.port_commits().tap_loss;
+  if (commit.Get().device_id == state_.device_id) commit.Set(state_);
+  state_.refusals.Apply(counters);
+  counters.unread.Add(misaddressed_count);
+}
+
+}  // namespace suvi

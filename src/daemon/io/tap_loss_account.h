@@ -1,0 +1,35 @@
+#pragma once
+
+#include "daemon/io/port_storage.h"
+#include "daemon/io/qdisc_drop_reader.h"
+
+namespace suvi {
+
+// Counts the frames that the kernel loses between a TAP host and its ToR, also while no process
+// has the device open.
+//
+// The kernel's drop counters are prompt, but count a large segment once, and omit the queues that
+// it empties when a ToR dies. Whenever those queues are empty, the device's sent-frame counter
+// therefore settles the account: each frame that was sent and not read is lost.
+class TapLossAccount {
+ public:
+  // Continues the port's stored account if that has `device_id`. Otherwise the frames that the
+  // port has read are not of this device, and the losses in `baseline` are not of this port. Call
+  // it after the port's input has been recovered.
+  TapLossAccount(const PortStorage& storage, uint64_t device_id, bool is_inherited,
+                 const TransmitStatistics& baseline);
+
+  // `is_device_empty` must have been determined after `statistics`.
+  void Update(const TransmitStatistics& statistics, bool is_device_empty);
+  // For a device that is closed. `frame_count` frames were in its queues.
+  void Finish(const TransmitStatistics& statistics, uint64_t frame_count);
+
+ private:
+  [[nodiscard]] uint64_t GetReadFrameCount() const;
+  void CountLosses(const TransmitStatistics& statistics, uint64_t frame_count, bool should_settle);
+
+  PortStorage storage_;
+  TapLossCommit state_;
+};
+
+}  // namespace suvi

@@ -1,0 +1,51 @@
+#include "daemon/io/unread_packet_log.h"
+
+#include <poll.h>
+
+#include <algorithm>
+
+#include "core/config/address_plan.h"
+#include "core/wire/ipv4.h"
+#include "daemon/io/frame_cursor.h"
+#include "daemon/io/peer_queue.h"
+
+namespace suvi {
+namespace {
+
+// Less than struct sk_buff and struct skb_shared_info, which the kernel charges for each write.
+constexpr size_t kMinWriteOverhead = 256;
+
+bool HasIpPacket(const iovec& frame) {
+  constexpr size_t kEtherTypeOffset = kLengthPrefixSize + 2 * sizeof(MacAddress);
+  return frame.iov_len >= kLengthPrefixSize + kEthernetHeaderSize &&
+         LoadInteger<uint16_t>(static_cast<const uint8_t*>(frame.iov_base) + kEtherTypeOffset) ==
+             kIpv4EtherType;
+}
+
+}  // namespace
+
+UnreadPacketLog::UnreadPacketLog(uint64_t inherited_count) : packet_count_(inherited_count) {
+  if (inherited_count > 0) writes_.push_back({0, inherited_count});
+}
+
+void UnreadPacketLog::RecordWrite(std::span<const iovec> frames, size_t written_size) {
+  writes_.push_back({written_size + kMinWriteOverhead,
+                     static_cast<uint64_t>(std::ranges::count_if(frames, HasIpPacket))});
+  memory_size_ += writes_.back().memory_size;
+  packet_count_ += writes_.back().packet_count;
+}
+
+void UnreadPacketLog::RemoveReadWrites(const FileDescriptor& socket) {
+  if (writes_.empty()) return;
+  const std::optional<uint32_t> unread_size = QueryUnfinishedWriteSize(socket);
+  // A peer that closes sets the error before it frees what it has not read.
+  pollfd entry{.fd = socket.get()};
+  if (!unread_size || poll(&entry, 1, 0) < 0 || (entry.revents & POLLERR) != 0) return;
+  while (!writes_.empty() && memory_size_ - writes_.front().memory_size >= *unread_size) {
+    memory_size_ -= writes_.front().memory_size;
+    packet_count_ -= writes_.front().packet_count;
+    writes_.pop_front();
+  }
+}
+
+}  // namespace suvi

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <sys/uio.h>
+
+#include <cstdint>
+#include <deque>
+#include <span>
+
+#include "base/file_descriptor.h"
+
+namespace suvi {
+
+// An upper bound on the IP packets in a Unix stream socket that its peer has not read. The kernel
+// frees them when the peer closes, and then reports only that there were some.
+class UnreadPacketLog {
+ public:
+  UnreadPacketLog() = default;
+  explicit UnreadPacketLog(uint64_t inherited_count);
+
+  [[nodiscard]] uint64_t packet_count() const { return packet_count_; }
+  // `frames`, each behind its length, were completed by a write of `written_size` bytes.
+  void RecordWrite(std::span<const iovec> frames, size_t written_size);
+  // Forgets the writes that the peer of `socket` has certainly read.
+  void RemoveReadWrites(const FileDescriptor& socket);
+
+ private:
+  struct Write {
+    // A lower bound on what it adds to SIOCOUTQ until the peer begins to read it.
+    size_t memory_size;
+    uint64_t packet_count;
+  };
+
+  std::deque<Write> writes_;
+  size_t memory_size_ = 0;
+  uint64_t packet_count_ = 0;
+};
+
+}  // namespace suvi

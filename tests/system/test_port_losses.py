@@ -1,0 +1,108 @@
+"""Frames that the kernel loses between a host and its ToR are counted."""
+
+import socket
+import time
+
+import pytest
+
+from graph_fabric import start_graph, write_graph
+from harness import Fabric, wait_until
+from namespace_hosts import REQUIRES_ROOT, add_namespaces, create_namespace, get_namespace, run_ip
+from namespace_sockets import open_socket, open_udp_socket, send_numbers
+
+
+def assert_counted_frames(fabric: Fabric, frame_count: int) -> None:
+    def count_frames() -> int:
+        totals = fabric.get_totals()
+        return totals["accepted"] + totals["refused"]["tap_kernel_drop"]
+
+    wait_until(lambda: count_frames() >= frame_count)
+    assert count_frames() == frame_count
+
+
+@REQUIRES_ROOT
+def test_frames_in_the_queues_of_a_killed_tor_and_those_sent_later_are_counted(make_fabric) -> None:
+    fabric = start_graph(make_fabric())
+    _, address = add_namespaces(fabric, 0, 1)
+    # Without a socket, the destination would send ICMP errors.
+    with (open_udp_socket(get_namespace(fabric, 0)) as sender,
+          open_udp_socket(get_namespace(fabric, 1))):
+        for cycle_count in (1, 2):
+            fabric.run("fault", "pause", "tor-0")
+            # The shaper needs 0.5 s for them, so the kill finds some there and some in the device.
+            send_numbers(sender, address, range(400))
+            fabric.run("fault", "kill", "tor-0")
+            send_numbers(sender, address, range(100))
+            fabric.run("fault", "restart", "tor-0")
+            send_numbers(sender, address, range(10))
+            assert_counted_frames(fabric, 510 * cycle_count)
+        fabric.run("restart", "tor-0")
+        send_numbers(sender, address, range(10))
+        assert_counted_frames(fabric, 1030)
+
+
+@REQUIRES_ROOT
+def test_frames_of_a_listed_device_during_a_crash_are_counted(make_fabric) -> None:
+    fabric = make_fabric()
+    write_graph(fabric, taps=[{"host": 0, "device": "tap0"}])
+    with create_namespace() as namespace, open_udp_socket(namespace) as sender:
+        prefix = ("nsenter", f"--net=/run/netns/{namespace}")
+        run_ip(namespace, "link set dev lo up")
+        fabric.run("up", fabric.topology, prefix=prefix)
+        host, destination = fabric.query("status")["hosts"]
+        run_ip(namespace, f"address add {host['ip']} peer {host['gateway_ip']} dev tap0",
+               f"route add default via {host['gateway_ip']}")
+        fabric.run("fault", "kill", "tor-0", prefix=prefix)
+        wait_until(lambda: "state DOWN" in run_ip(namespace, "link show dev tap0"))
+        send_numbers(sender, destination["ip"], range(100))
+        fabric.run("fault", "restart", "tor-0", prefix=prefix)
+        assert_counted_frames(fabric, 100)
+
+
+@REQUIRES_ROOT
+def test_frames_that_a_tap_host_discards_for_their_mac_address_are_counted(make_fabric) -> None:
+    fabric = start_graph(make_fabric())
+    [address] = add_namespaces(fabric, 0)
+    sender = fabric.connect_host(1)
+    # The ToR learns an address that the device does not have, as if it had just been changed.
+    sender.mac, sender.ip, sender_ip = bytes.fromhex("020000000022"), address, sender.ip
+    frame = sender.build_udp_frame(sender_ip, b"packet")
+    sender.ip = sender_ip
+    with open_socket(get_namespace(fabric, 0), socket.SOCK_RAW, family=socket.AF_PACKET) as device:
+        device.sendto(bytes(6) + frame[6:], ("eth0", 0))
+        assert sender.receive_udp() == b"packet"
+        for _ in range(20):
+            sender.send_udp(address, b"packet")
+        wait_until(lambda: fabric.get_totals()["delivered"] == 21)
+        run_ip(get_namespace(fabric, 0), "link set dev eth0 address 02:00:00:00:00:33")
+    wait_until(lambda: fabric.get_totals()["unread"] == 20)
+
+
+@pytest.mark.parametrize("step", ["none", "shutdown", "restart"])
+def test_packets_that_a_closing_client_leaves_unread_are_counted(make_fabric, step: str) -> None:
+    fabric = start_graph(make_fabric())
+    sender, receiver = fabric.connect_host(0), fabric.connect_host(1)
+    for _ in range(20):
+        sender.send_udp(receiver.ip, b"read")
+        receiver.receive_udp()
+    if step == "shutdown":
+        receiver.socket.shutdown(socket.SHUT_WR)
+    # A batch after kUnreadCheckInterval sees that those were read, before it writes the next.
+    time.sleep(0.05)
+    for _ in range(7):
+        sender.send_udp(receiver.ip, b"unread")
+    wait_until(lambda: fabric.get_totals()["delivered"] == 27)
+    if step == "restart":
+        fabric.run("restart", "tor-1")
+    receiver.close()
+    assert wait_until(lambda: fabric.get_totals()["unread"]) == 7
+
+
+def test_client_that_reads_everything_and_closes_leaves_nothing_unread(make_fabric) -> None:
+    fabric = start_graph(make_fabric())
+    sender, receiver = fabric.connect_host(0), fabric.connect_host(1)
+    sender.send_udp(receiver.ip, b"packet")
+    receiver.receive_udp()
+    receiver.close()
+    fabric.connect_host(1)
+    assert fabric.get_totals()["unread"] == 0
