@@ -20,12 +20,13 @@ namespace suvi {
 // Custody memory in a sparse file, which it creates if it is missing.
 class CustodyFile final : public CustodyMemory {
  public:
-  // `size` is in addition to the file's contents, which larger buffers may have left.
-  CustodyFile(const std::filesystem::path& path, size_t size)
+  // `size` is in addition to the file's contents if larger buffers have left them, or may have by
+  // `may_have_shrunk`. Otherwise a start maps no more than the first did, so it fits RLIMIT_AS.
+  CustodyFile(const std::filesystem::path& path, size_t size, bool may_have_shrunk = false)
       : path_(path),
         file_(
             CheckSystemCall(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), path.c_str())),
-        size_(size + std::filesystem::file_size(path)),
+        size_(ChooseSize(size, std::filesystem::file_size(path), may_have_shrunk)),
         map_(MemoryMap::OpenFile(path, size_)) {
     struct flock lock = {.l_type = F_RDLCK};
     CheckSystemCall(fcntl(file_.get(), F_OFD_SETLK, &lock), path.c_str());
@@ -90,6 +91,10 @@ class CustodyFile final : public CustodyMemory {
   static constexpr int kMadviseCollapse = 25;
   static constexpr size_t kMinSpareSize = 1 << 30;
   static constexpr size_t kSpaceFactor = 8;
+
+  static size_t ChooseSize(size_t size, size_t file_size, bool may_have_shrunk) {
+    return may_have_shrunk || file_size > size ? size + file_size : size;
+  }
 
   bool ChangeRange(int mode, size_t offset, size_t size) {
     while (fallocate(file_.get(), mode, static_cast<off_t>(offset), static_cast<off_t>(size)) !=

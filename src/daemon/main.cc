@@ -54,10 +54,10 @@ void RunSwitch(const std::filesystem::path& run_directory, const std::string& sw
     LockAsOwner(lock_file);
     if (config.is_tor()) RemoveUntrustedState(switch_name, state.process_commits());
   }
-  const auto custody_file = config.is_tor()
-                                ? std::make_unique<CustodyFile>(GetCustodyFileName(switch_name),
-                                                                GetMaxCustodySize(config))
-                                : nullptr;
+  const auto custody_file =
+      config.is_tor() ? std::make_unique<CustodyFile>(GetCustodyFileName(switch_name),
+                                                      GetMaxCustodySize(config), is_successor)
+                      : nullptr;
   ProcessState inherited_state;
   if (is_successor) {
     // The owner still counts, so a torn reading can be negative.

@@ -58,6 +58,14 @@ def test_copy_of_a_moved_run_directory_names_no_fabric(fabric: Fabric, other_fil
     assert fabric.run("down", "--run-dir", copy).stdout == "0 switches stopped\n"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a copy")
+def test_fabric_follows_a_restored_run_directory_that_is_moved(fabric: Fabric) -> None:
+    backup = shutil.copytree(fabric.run_directory, fabric.directory / "backup", symlinks=True)
+    shutil.rmtree(fabric.run_directory)
+    moved = backup.rename(fabric.run_directory).rename(fabric.directory / "moved")
+    assert fabric.run("down", "--run-dir", moved).stdout == "12 switches stopped\n"
+
+
 @pytest.mark.parametrize("keeps_inode", [True, False])
 def test_fabric_follows_a_moved_run_directory_but_no_copy(fabric: Fabric, other_file_system: Path,
                                                           keeps_inode: bool) -> None:

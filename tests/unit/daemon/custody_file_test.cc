@@ -22,6 +22,14 @@ TEST(CustodyFileTest, HugePageKeepsContentsAndReleasedChunksBecomeZero) {
             2 * kChunkSize);
 }
 
+TEST(CustodyFileTest, StartAfterABacklogMapsNoMoreThanTheFirst) {
+  constexpr size_t kChunkSize = CustodyMemory::kChunkSize;
+  const std::filesystem::path path = ::testing::TempDir() + "backlog-" + std::to_string(getpid());
+  ASSERT_TRUE(CustodyFile(path, 100 * kChunkSize).Allocate(99 * kChunkSize));
+  EXPECT_EQ(CustodyFile(path, 100 * kChunkSize).bytes().size(), 100 * kChunkSize);
+  std::filesystem::remove(path);
+}
+
 TEST(CustodyFileTest, BacklogOfLargerBuffersLeavesTheConfiguredSizeFree) {
   constexpr size_t kChunkSize = CustodyMemory::kChunkSize;
   const std::string path = "/dev/shm/custody-file-test-" + std::to_string(getpid());
