@@ -22,7 +22,7 @@ Flooding every outage at once exceeded the probe budget under spikes, so outages
 
 ## The last resort
 
-A silent link may carry data when every path is down, or each slow switch would cost two gaps. Each violation of `failover` came from a path that only *looked* down.
+A silent link could carry data when every path was down, or each slow switch would cost two gaps; data [now waits for an echo](bugs/last-resort-takes-cut-link.md). Each violation of `failover` came from a path that only *looked* down.
 
 | The other path | Symptom | Rule, and its result |
 |---|---|---|
@@ -45,14 +45,14 @@ search took 45% of the CPU, and the run was stopped at twice its usual time. The
 dead ends are likely, and 30 P on the reference one. Jitter of P/2 was enough to defer a flood, although it never makes a link silent. A switch now defers only within 256 P of a round trip that varied by 3 P.
 With the measured spikes, the probes' share stays at 1.95%. A memory for each link would, by estimate, flood about 20 times as many spikes.
 
-**Left open:** among such spikes, a large fabric can send a detour into a dead end for 30 P. Three fixes were considered and not built. Marks from the traffic miss a sparse flow. A notice to the neighbors alone covers only a dead end of
+Among such spikes, a large fabric could send a detour into a dead end for 30 P, until [outages that can make one](bugs/deferred-flood-hides-dead-end.md) were exempted. Three other fixes were considered and not built. Marks from the traffic miss a sparse flow. A notice to the neighbors alone covers only a dead end of
 one switch. Flags for detours are a distance vector again.
 
 ## Old flags on a healed link
 
 In balance sweep seed 2008024, a switch lost all its paths while its link to a ToR was cut. Its withdrawal was repeated only on credit, so the probe that ended the outage lacked it, and the ToR sent data by the old flags.
 Sparse probes on silent links had mostly hidden this. Each probe on a silent link now has the unconfirmed flags. Skipping the probes without credit could end a slow switch's sessions, and was not built.
-A silence that a delay spike can explain is exempt, since its repetitions would exceed the budget. So a cut of under 32 P among spikes can still revive a flag.
+A silence that a delay spike can explain is exempt, since its repetitions would exceed the budget. There, [only the probes that can end it](bugs/short-cut-among-spikes-revives-flags.md) have them.
 
 ## Path hunting
 

@@ -27,7 +27,10 @@ inline constexpr size_t kMaxSwitchCount = 8192;
 inline constexpr size_t kMaxRackCount = 4096;
 inline constexpr size_t kMaxLinksPerSwitch = 64;
 inline constexpr size_t kMaxHostsPerRack = 128;
-inline constexpr size_t kMaxHopCount = 15;
+// Of the shortest paths in a topology file.
+inline constexpr size_t kMaxTopologyHopCount = 15;
+// Of any path. The failure of one link can at most double a graph's diameter.
+inline constexpr size_t kMaxHopCount = 2 * kMaxTopologyHopCount + 1;
 inline constexpr size_t kMaxHostMtu = 9216;
 
 }  // namespace suvi

@@ -54,6 +54,8 @@ OrderedJson TraceFlow(const Fabric& fabric, SwitchId id, RackId rack, uint32_t f
     const nlohmann::json answer = fabric.SendRequest(
         id, {{"command", "explain_hop"}, {"flow_hash", flow_hash}, {"rack", rack}});
     if (!source_route.empty()) source_route.pop_front();
+    // A switch with an equally long route of its own replaces the source route.
+    if (answer.at("route").at("distance") == source_route.size() + 1) source_route.clear();
     if (const auto next_id = source_route.empty()
                                  ? std::nullopt
                                  : fabric.labels().FindSwitch(source_route.front())) {
@@ -74,9 +76,10 @@ OrderedJson TraceFlow(const Fabric& fabric, SwitchId id, RackId rack, uint32_t f
       throw OperationError(topology.switches[id].name +
                            " sends the flow to a switch that `suvi apply` is removing");
     }
+    const std::string reason = answer.at("reason");
     hops.push_back({{"switch", topology.switches[id].name},
                     {"next_hop", topology.switches[*next_id].name},
-                    {"reason", answer.at("reason")},
+                    {"reason", source_route.empty() ? reason : "source route: " + reason},
                     {"distance", answer.at("route").at("distance")},
                     {"candidates", ListNextHops(fabric, id, answer.at("route"))}});
     id = *next_id;

@@ -46,7 +46,7 @@ Duration LastingFaults::GetConvergenceBound() const {
   const Duration hop_time = GetLongestLinkDelay(topology) + 2 * fabric_.model().datagram_latency +
                             2 * topology.settings.batch_interval.value();
   // One more hop for the last probe, and one for the notice of a one-way cut.
-  return kDeadIntervalPeriods * fabric_.probe_period() + (kMaxHopCount + 3) * hop_time;
+  return kDeadIntervalPeriods * fabric_.probe_period() + (kMaxTopologyHopCount + 3) * hop_time;
 }
 
 void LastingFaults::CheckFailover() const {

@@ -41,9 +41,9 @@ Duration ComputeWorstPathCostFrom(const Topology& topology, std::span<const Dura
     }
   }
   const auto farthest = std::max_element(hop_counts.begin(), hop_counts.end());
-  if (*farthest > kMaxHopCount) {
-    throw InputError(fmt::format("no path of at most {} links joins {} and {}", kMaxHopCount,
-                                 topology.switches[source].name,
+  if (*farthest > kMaxTopologyHopCount) {
+    throw InputError(fmt::format("no path of at most {} links joins {} and {}",
+                                 kMaxTopologyHopCount, topology.switches[source].name,
                                  topology.switches[farthest - hop_counts.begin()].name));
   }
   return *std::max_element(costs.data(), costs.data() + topology.addresses.rack_count());

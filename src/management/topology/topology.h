@@ -81,8 +81,8 @@ void AddLink(Topology& topology, SwitchId first, SwitchId second, Rate rate, Dur
 void AssignHostAddresses(Topology& topology, Ipv4Network network = {});
 
 // Returns the largest sum of `link_costs`, indexed like Topology::links, along any minimum-hop path
-// between two racks. Throws InputError unless each rack reaches each switch within kMaxHopCount
-// links.
+// between two racks. Throws InputError unless each rack reaches each switch within
+// kMaxTopologyHopCount links.
 Duration ComputeWorstPathCost(const Topology& topology, std::span<const Duration> link_costs);
 // Makes only the checks of ComputeWorstPathCost.
 void ValidateConnectivity(const Topology& topology);

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "core/routing/dead_end_search.h"
 #include "core/routing/map_network.h"
 
 namespace suvi {
@@ -44,7 +45,7 @@ class TestRecord {
 
 // A ring with a few chords has paths on both sides of the hop limit.
 MapNetwork BuildImpairedRing(uint64_t seed) {
-  constexpr SwitchLabel kSwitchCount = 23;
+  constexpr SwitchLabel kSwitchCount = 47;
   MapNetwork network(seed);
   Random& random = network.random;
   const uint32_t stride = 1 + random.DrawBelow(kSwitchCount - 1);
@@ -82,8 +83,10 @@ TEST(DetourPlannerTest, FindsALoopFreePathOfTheBestGradeWithinTheHopLimit) {
     for (const PortIndex port : first_hops) {
       std::vector<SwitchLabel> path(hop_count - 1);
       ASSERT_TRUE(planner.DrawPath(TestRecord({0}, {}).Parse(), port, seed, path));
-      EXPECT_EQ(planner.IsSourceRouteTrusted(TestRecord({0}, path).Parse()),
-                grade <= LinkGrade::kLossy);
+      if (path.size() <= kMaxPlannedCount) {
+        EXPECT_EQ(planner.IsSourceRouteTrusted(TestRecord({0}, path).Parse()),
+                  grade <= LinkGrade::kLossy);
+      }
       path.push_back(kDestination);
       EXPECT_EQ(network.switches[0].FindPort(path[0]), port);
       std::set<SwitchLabel> visited = {0, path[0]};
@@ -94,6 +97,24 @@ TEST(DetourPlannerTest, FindsALoopFreePathOfTheBestGradeWithinTheHopLimit) {
     }
   }
   EXPECT_EQ(found_grades.size(), 4);
+}
+
+TEST(DeadEndSearchTest, FindsTheLinksWhoseFailureLeavesOneWayOut) {
+  // A ring of six has two ways out of each switch, and three with its diagonals.
+  for (const bool has_diagonals : {false, true}) {
+    MapNetwork network;
+    for (SwitchLabel label = 0; label < 6; ++label) {
+      network.AddLink(label, (label + 1) % 6);
+      if (has_diagonals) network.AddLink(label, (label + 3) % 6);
+    }
+    network.StartAllSwitches();
+    network.RunPeriods(10);
+    const FabricMap& map = *network.switches[0].map;
+    EXPECT_EQ(CanFailureCreateDeadEnd(map, /*port=*/0), !has_diagonals);
+    if (!has_diagonals) continue;
+    network.SetGrade(0, /*port=*/1, LinkGrade::kDown);
+    EXPECT_TRUE(CanFailureCreateDeadEnd(map, /*port=*/0));
+  }
 }
 
 TEST(DetourPlannerTest, TrustsNoLinkIntoASwitchUntilItConfirmsAnOutage) {

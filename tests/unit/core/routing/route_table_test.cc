@@ -172,6 +172,9 @@ TEST_F(RouteTableTest, HealthyDetourOfAnyLengthReplacesLossyAndSilentPaths) {
 
 TEST_F(RouteTableTest, LastResortTakesTheShortestSilenceUnlessAPathIsUncertain) {
   for (const PortIndex port : {0, 1, 2, 3}) SetDown(port, /*level=*/4 - port);
+  EXPECT_EQ(ComputeHopBits(), 0);
+  EXPECT_EQ(table().GetForwardingHops(kRack, RecordType::kAck).bits(), 0b1000);
+  for (LinkState& link : links_) link.is_up = true;
   EXPECT_EQ(ComputeHopBits(), 0b1000);
   EXPECT_EQ(table().GetStatus(kRack), RouteStatus::kSuspect);
   links_[2].grade = LinkGrade::kUncertain;

@@ -46,6 +46,26 @@ TEST(DataRecordTest, RejectsSequenceBeyondWindow) {
   EXPECT_FALSE(ParseDataRecord(RoutedRecord(BuildDataRecord(header, 40, buffer))));
 }
 
+TEST(RoutedRecordTest, HoldsTheLongestListsAndRejectsLongerOnes) {
+  std::array<uint8_t, kRoutedHeaderSize + kMaxLabelsSize + sizeof(SwitchLabel)> bytes{};
+  ByteWriter writer(bytes.data());
+  WriteRoutedHeader(writer, static_cast<uint8_t>(RecordType::kAck), kMaxRackCount - 1);
+  size_t size = kRoutedHeaderSize;
+  for (size_t index = 0; index < kMaxHopCount - kMaxPlannedCount; ++index) {
+    size = AppendVisited(bytes.data(), size, index);
+  }
+  size = WritePlanned(bytes.data(), size, std::array<SwitchLabel, kMaxPlannedCount>{});
+  for (size_t count = kMaxPlannedCount; count > 0; --count) {
+    const RoutedRecord record = RoutedRecord::Parse(Bytes(bytes).first(size)).value();
+    EXPECT_EQ(record.destination_rack(), kMaxRackCount - 1);
+    EXPECT_EQ(record.planned_count(), count);
+    EXPECT_EQ(record.visited_count(), kMaxHopCount - count);
+    size = AppendVisited(bytes.data(), size, 100 + count);
+  }
+  EXPECT_TRUE(RoutedRecord::Parse(Bytes(bytes).first(size)));
+  EXPECT_FALSE(RoutedRecord::Parse(Bytes(bytes).first(AppendVisited(bytes.data(), size, 200))));
+}
+
 TEST(WireStampTest, RoundsUpByAtMostAMicrosecondAndAThousandth) {
   std::array<uint8_t, kRoutedHeaderSize> record{};
   for (int64_t magnitude_ns = 1; magnitude_ns < 60e9; magnitude_ns += 1 + magnitude_ns / 97) {

@@ -1,4 +1,4 @@
-// Cases in which traffic still takes a failed hop after the 10 probe periods of `failover`.
+// Cases in which traffic can still take a failed hop after the 10 probe periods of `failover`.
 #include <gtest/gtest-spi.h>
 
 #include "core/routing/route_table.h"
@@ -50,7 +50,7 @@ links: [{link: "a:m0", delay: 9ms}, {link: "a:m1", delay: 9ms}, "m0:b", "m1:b"])
 }
 
 // The slow links' probe budgets carry as few floods as those of a large fabric.
-TEST(KnownIssueTest, FailedDetourIsLeftInTimeAfterADelaySpike) {
+TEST(LateFailoverTest, FailedDetourIsLeftInTimeAfterADelaySpike) {
   SteadyFabric fabric(BuildTestGraph(R"(
 switches: [{name: a, hosts: 1}, {name: b, hosts: 1}, {name: c}, {name: d}, {name: x}, {name: y},
            {name: z}]
@@ -61,10 +61,10 @@ links: ["a:b", "a:c", "c:d", "d:b", "a:x", "x:y", "y:z", "z:b"])"),
   InjectDelaySpike(fabric, "d:b");
   for (const char* link : {"a:b", "c:d"}) fabric.Inject("set-rate", link, "5Mbit");
   const uint64_t late_count = CountLatePackets(fabric, "d:b", "c:d");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
+  EXPECT_EQ(late_count, 0);
 }
 
-TEST(KnownIssueTest, ShortCutAfterADelaySpikeRevivesNoFailedPath) {
+TEST(LateFailoverTest, ShortCutAfterADelaySpikeRevivesNoFailedPath) {
   int revival_count = 0;
   for (int period_count = 16; period_count < 24; ++period_count) {
     SteadyFabric fabric(BuildTestClos(), {{0, 2, 0.01}});
@@ -82,11 +82,11 @@ TEST(KnownIssueTest, ShortCutAfterADelaySpikeRevivesNoFailedPath) {
             20ms))
       ++revival_count;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(revival_count, 0), "revival_count");
+  EXPECT_EQ(revival_count, 0);
 }
 
-// About one seed in ten fails, and the first such seed ends the search.
-TEST(KnownIssueTest, CutLinkStaysUnusedBesideALinkThatHasJustBecomeVeryLossy) {
+// In about one seed of ten, the lossy link is silent for longer than the cut one.
+TEST(LateFailoverTest, CutLinkStaysUnusedBesideALinkThatHasJustBecomeVeryLossy) {
   uint64_t late_count = 0;
   for (uint64_t seed = 1; seed <= 200 && late_count == 0; ++seed) {
     SteadyFabric fabric(BuildTestClos(), MakeSparseFlows(), seed);
@@ -94,10 +94,10 @@ TEST(KnownIssueTest, CutLinkStaysUnusedBesideALinkThatHasJustBecomeVeryLossy) {
     fabric.RunFor(100ms);
     late_count += CountLatePackets(fabric, "tor-0-0:agg-0-0", "tor-0-0:agg-0-0");
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
+  EXPECT_EQ(late_count, 0);
 }
 
-TEST(KnownIssueTest, CutLinkStaysUnusedBesideAStarvedSwitch) {
+TEST(LateFailoverTest, CutLinkStaysUnusedBesideAStarvedSwitch) {
   uint64_t late_count = 0;
   for (Duration cut_time = 100ms; cut_time < 300ms && late_count == 0; cut_time += 5ms) {
     SteadyFabric fabric(BuildTestClos(), MakeSparseFlows());
@@ -105,20 +105,36 @@ TEST(KnownIssueTest, CutLinkStaysUnusedBesideAStarvedSwitch) {
     fabric.RunFor(cut_time);
     late_count += CountLatePackets(fabric, "tor-0-0:agg-0-0", "tor-0-0:agg-0-0");
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
+  EXPECT_EQ(late_count, 0);
 }
 
-TEST(KnownIssueTest, OnlyPathOfSixteenHopsIsUsed) {
+// Cuts the link between two racks, whose other path has `hop_count` links, and returns the packets
+// that are confirmed afterward. A chord keeps the topology within its limit, and is cut too.
+uint64_t CountPacketsOverLongPath(size_t hop_count) {
   std::string switches = "{name: a, hosts: 1}, {name: b, hosts: 1}, {name: m1}";
-  std::string links = R"("a:b", "a:m1", "m15:b")";
-  for (int index = 2; index <= 15; ++index) {
+  std::string links = fmt::format(R"("a:b", "a:m1", "a:m12", "m{}:b")", hop_count - 1);
+  for (size_t index = 2; index < hop_count; ++index) {
     switches += fmt::format(", {{name: m{}}}", index);
     links += fmt::format(R"(, "m{}:m{}")", index - 1, index);
   }
   SteadyFabric fabric(BuildTestGraph(fmt::format("switches: [{}]\nlinks: [{}]", switches, links)),
                       {{0, 1, 0.1}});
-  fabric.Inject("cut", "a:b");
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(fabric.CountPackets("m15:b", 200ms), 0), "CountPackets");
+  for (const char* link : {"a:m12", "a:b"}) fabric.Inject("cut", link);
+  fabric.RunFor(50ms);
+  const Counter& confirmed = fabric.GetCounters("a").confirmed;
+  const uint64_t old_count = confirmed.Get();
+  fabric.RunFor(150ms);
+  return confirmed.Get() - old_count;
+}
+
+TEST(LateFailoverTest, OnlyPathOfSixteenHopsIsUsed) { EXPECT_GT(CountPacketsOverLongPath(16), 0); }
+
+TEST(LateFailoverTest, OnlyPathOfThirtyOneHopsIsUsed) {
+  EXPECT_GT(CountPacketsOverLongPath(31), 0);
+}
+
+TEST(KnownIssueTest, OnlyPathOfThirtyTwoHopsIsUsed) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(CountPacketsOverLongPath(32), 0), "CountPacketsOverLongPath");
 }
 
 }  // namespace

@@ -215,7 +215,7 @@ TEST(KnownIssueTest, OnlyLinkThatLosesAlmostAllDatagramsIsNotRemoved) {
                           "WaitForCutOff");
 }
 
-TEST(KnownIssueTest, ResumedSwitchAttractsNoDataToALinkCutOneWay) {
+TEST(LinkExpiryTest, ResumedSwitchAttractsNoDataToALinkCutOneWay) {
   TestFabric fabric(BuildPod(2, 2, {"hold_timeout=5s"}));
   ScriptedHosts hosts(fabric);
   hosts.Send(0, 1, 3000);
@@ -227,7 +227,7 @@ TEST(KnownIssueTest, ResumedSwitchAttractsNoDataToALinkCutOneWay) {
   const uint64_t expected_count = packet_count.Get();
   fabric.Inject("resume", "agg-0-0");
   fabric.RunFor(50ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(packet_count.Get(), expected_count), "expected_count");
+  EXPECT_EQ(packet_count.Get(), expected_count);
 }
 
 TEST(KnownIssueTest, SmallFlowKeepsUpBesideRepeatedPiecesOfJumboPackets) {

@@ -48,13 +48,24 @@ links: ["a:m0", {link: "a:m1", delay: 800us}, "m0:b", "m1:b"])"),
   EXPECT_TRUE(IsBalanced(fabric, {"a:m0", "a:m1"}));
 }
 
-TEST(KnownIssueTest, DetoursAreBalancedBeyondTheirFirstHop) {
+TEST(UnequalPathsTest, DetoursAreBalancedBeyondTheirFirstHop) {
   SteadyFabric fabric(BuildTestGraph(R"(
 switches: [{name: a, hosts: 1}, {name: b, hosts: 2}, {name: c, hosts: 1}, {name: d}, {name: m}]
 links: ["a:b", "a:m", "m:c", "m:d", "c:b", "d:b"])"),
                       {{0, 1, 0.4}, {3, 2, 0.75}});
   fabric.Inject("cut", "a:b");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(IsBalanced(fabric, {"c:b", "d:b"})), "unbalanced");
+  EXPECT_TRUE(IsBalanced(fabric, {"c:b", "d:b"}));
+}
+
+// Both c and d have m as a shortest hop to b, and must still tell it their loads.
+TEST(UnequalPathsTest, DetoursThroughOtherRacksAreBalanced) {
+  SteadyFabric fabric(BuildTestGraph(R"(
+switches: [{name: a, hosts: 1}, {name: b, hosts: 1}, {name: c, hosts: 1}, {name: e, hosts: 1},
+           {name: d}, {name: m}, {name: n}]
+links: ["a:m", "m:b", "m:c", "m:d", "c:n", "d:n", "n:b", "n:e"])"),
+                      {{0, 1, 0.4}, {2, 3, 0.75}});
+  fabric.Inject("cut", "m:b");
+  EXPECT_TRUE(IsBalanced(fabric, {"c:n", "d:n"}));
 }
 
 TEST(UnequalPathsTest, DegradedLinkCarriesWhatItsDetourCannot) {
@@ -92,12 +103,11 @@ TEST(UnequalPathsTest, DetourAroundALinkWithLossDoesNotDisplaceAnotherFlow) {
   EXPECT_GT(MeasureBystanderFraction("800us", "5%"), 0.9);
 }
 
-TEST(KnownIssueTest, DetourAroundALinkWithALongDelayDoesNotDisplaceAnotherFlow) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(MeasureBystanderFraction("5ms", "0%"), 0.9),
-                          "MeasureBystanderFraction");
+TEST(UnequalPathsTest, DetourAroundALinkWithALongDelayDoesNotDisplaceAnotherFlow) {
+  EXPECT_GT(MeasureBystanderFraction("5ms", "0%"), 0.9);
 }
 
-TEST(KnownIssueTest, LightTrafficLeavesADegradedLinkForASlowerDetour) {
+TEST(UnequalPathsTest, LightTrafficLeavesADegradedLinkForASlowerDetour) {
   SteadyFabric fabric(BuildTestGraph(R"(
 switches: [{name: a, hosts: 1}, {name: b, hosts: 1}, {name: c}]
 links: ["a:b", "a:c", "c:b"])"),
@@ -106,8 +116,7 @@ links: ["a:b", "a:c", "c:b"])"),
   fabric.Inject("set-loss", "a:b", "15%");
   fabric.RunFor(300ms);
   const uint64_t direct_count = fabric.CountPackets("a:b", 300ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(fabric.CountPackets("a:c", 300ms), direct_count),
-                          "direct_count");
+  EXPECT_GT(fabric.CountPackets("a:c", 300ms), direct_count);
 }
 
 TEST(UnequalPathsTest, AcknowledgmentsDoNotFillASlowUplink) {

@@ -158,8 +158,8 @@ TEST(TopologyFileTest, RefusesRacksThatAreTooManyHopsApart) {
     }
     return ParseTopology(switches + links, "t.yaml");
   };
-  EXPECT_EQ(parse_chain(kMaxHopCount).links.size(), kMaxHopCount);
-  EXPECT_THAT([&] { parse_chain(kMaxHopCount + 1); }, ThrowsInputError("joins s0 and s16"));
+  EXPECT_EQ(parse_chain(kMaxTopologyHopCount).links.size(), kMaxTopologyHopCount);
+  EXPECT_THAT([&] { parse_chain(kMaxTopologyHopCount + 1); }, ThrowsInputError("joins s0 and s16"));
 }
 
 }  // namespace
