@@ -21,6 +21,7 @@
 #include "management/launch/host_routes.h"
 #include "management/launch/host_shaper.h"
 #include "management/launch/iproute.h"
+#include "management/launch/port_changes.h"
 
 namespace suvi {
 namespace {
@@ -205,11 +206,25 @@ bool ReconcileNamespace(const Fabric& fabric, HostIndex host, TapRecord record) 
   return has_all_routes && rate == topology.switches[location.rack].host_ports[location.port].rate;
 }
 
+// Whether the ToR is dead, and its next start would forward packets of the host.
+bool HasPacketsForDeadTor(const Fabric& fabric, HostLocation location, const TapRecord& record) {
+  const std::string& name = fabric.topology().switches[location.rack].name;
+  return fabric.GetProcessStatus(location.rack).state == SwitchState::kDead &&
+         (HasUnsentPackets(record) ||
+          CountStoredFrames(fabric.directory(), name, location.port) > 0);
+}
+
 // Waits for up to hold_timeout until the ToR has accepted what the host has sent. When it closes
 // the port, it counts the rest. The caller must not hold the DirectoryLock, which a restart needs.
 void WaitForSentPackets(const Fabric& fabric, HostLocation location, const TapRecord& record) {
-  WaitUntil(fabric.topology().settings.hold_timeout, [&] {
-    if (fabric.GetProcessStatus(location.rack).state != SwitchState::kRunning) return true;
+  const Duration timeout = fabric.topology().settings.hold_timeout;
+  // The time until a dead ToR returns does not count.
+  if (!WaitUntil(timeout, [&] { return !HasPacketsForDeadTor(fabric, location, record); })) return;
+  WaitUntil(timeout, [&] {
+    const SwitchState state = fabric.GetProcessStatus(location.rack).state;
+    if (state != SwitchState::kRunning) {
+      return state == SwitchState::kPaused || !HasPacketsForDeadTor(fabric, location, record);
+    }
     if (HasUnsentPackets(record)) return false;
     // The ToR responds at the end of a batch, which has moved the device's frames to the port.
     fabric.SendRequest(location.rack, {{"command", "inspect"}});
@@ -220,6 +235,12 @@ void WaitForSentPackets(const Fabric& fabric, HostLocation location, const TapRe
 
 void RemoveNamespace(const Fabric& fabric, HostIndex host, const TapRecord& record) {
   const HostLocation location = GetHostLocation(fabric.topology(), host);
+  if (HasPacketsForDeadTor(fabric, location, record)) {
+    throw OperationError(fmt::format(
+        "refusing to remove the namespace of host {0}: {1} is dead and has yet to forward its "
+        "packets; run `suvi restart {1}` first",
+        host, fabric.topology().switches[location.rack].name));
+  }
   RemoveTapRecord(fabric.directory(), host);
   try {
     if (fabric.GetProcessStatus(location.rack).state != SwitchState::kDead) {

@@ -151,6 +151,10 @@ uint64_t CountStoredInput(const fs::path& directory, const std::string& name,
 
 }  // namespace
 
+uint64_t CountStoredFrames(const fs::path& directory, const std::string& name, size_t port) {
+  return CountStoredInput(directory, name, {port}, /*includes_custody=*/false);
+}
+
 uint64_t CountStoredPackets(const fs::path& directory, const std::string& name,
                             size_t kept_port_count) {
   std::set<size_t> ports;

@@ -5,6 +5,10 @@
 
 namespace suvi {
 
+// Counts the frames that the dead switch `name` has read from `port`, and not yet accepted.
+uint64_t CountStoredFrames(const std::filesystem::path& directory, const std::string& name,
+                           size_t port);
+
 // Counts what removing the host ports from `kept_port_count` on would delete from the files of the
 // dead switch `name`: their input, and with the last port also the packets in custody.
 uint64_t CountStoredPackets(const std::filesystem::path& directory, const std::string& name,
