@@ -24,6 +24,7 @@ A process that held a copy of each host's socket and device would turn a crash i
 |---|---|
 | The port's queue drops by age during a ToR's own stall | [Fixed](bugs/tor-pause-expires-tap-frames.md) |
 | A handover confirms a stale MAC address | [Fixed](bugs/handover-confirms-mac-address.md) |
+| A bridge with STP drops held packets after a crash | [Fixed](bugs/stp-bridge-discards-packets.md) |
 | TCP fragments are classed by their payload | [Fixed](bugs/shaper-reorders-flows.md) |
 | A reconnection during a handover reuses the connection's id | [Fixed](bugs/closed-client-mac-address.md) |
 | Only 64 of 127 ARP requests are answered; `accepted_bytes` omits early drops | Fixed: [the first](bugs/arp-burst-replies-discarded.md), [the second](bugs/port-counters-omit-frames.md) |

@@ -18,6 +18,8 @@ class PermanentNeighbors {
 
   // Replaces existing entries. Throws std::system_error.
   void AddEntries();
+  // For other requests in the namespace, which then need no descriptor of their own.
+  RouteSocket& socket() { return socket_; }
 
  private:
   RouteSocket socket_;

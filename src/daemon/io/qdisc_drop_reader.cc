@@ -37,21 +37,11 @@ std::optional<TransmitStatistics> QdiscDropReader::QueryStatistics() {
 }
 
 std::optional<TransmitStatistics> QdiscDropReader::PollStatistics(bool needs_update) {
-  needs_update_ |= needs_update;
-  std::optional<TransmitStatistics> statistics;
-  if (query_.valid() && query_.wait_for(std::chrono::seconds(0)) != std::future_status::timeout) {
-    statistics = query_.get();
-  }
-  if (!query_.valid() && std::exchange(needs_update_, false)) {
-    // If no thread can be created, the query is deferred, and the next call runs it.
-    query_ = std::async(std::launch::async | std::launch::deferred,
-                        [this] { return QueryStatistics(); });
-  }
-  return statistics;
+  return query_.Poll(needs_update, [this] { return QueryStatistics(); }).value_or(std::nullopt);
 }
 
 std::optional<TransmitStatistics> QdiscDropReader::ReadStatistics() {
-  query_ = {};
+  query_.Discard();
   return QueryStatistics();
 }
 

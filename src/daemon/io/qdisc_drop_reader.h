@@ -1,8 +1,8 @@
 #pragma once
 
-#include <future>
 #include <optional>
 
+#include "daemon/io/background_task.h"
 #include "daemon/io/route_socket.h"
 
 namespace suvi {
@@ -34,7 +34,7 @@ class QdiscDropReader {
   // Returns the result of a query that has finished since the last call. With `needs_update`, a
   // later call returns one that is no older than this call.
   std::optional<TransmitStatistics> PollStatistics(bool needs_update);
-  [[nodiscard]] bool is_updating() const { return query_.valid(); }
+  [[nodiscard]] bool is_updating() const { return query_.is_running(); }
   // Returns the current statistics, and discards the result of a running query.
   std::optional<TransmitStatistics> ReadStatistics();
 
@@ -44,8 +44,7 @@ class QdiscDropReader {
   RouteSocket socket_;
   int device_index_;
   uint32_t sent_counter_id_;
-  bool needs_update_ = false;
-  std::future<std::optional<TransmitStatistics>> query_;
+  BackgroundTask<std::optional<TransmitStatistics>> query_;
 };
 
 }  // namespace suvi

@@ -39,4 +39,14 @@ std::vector<std::byte> RouteSocket::SendBytes(uint16_t type, uint16_t flags,
   return {message.payload.begin(), message.payload.begin() + (size - NLMSG_HDRLEN)};
 }
 
+std::span<const std::byte> FindAttribute(std::span<const std::byte> attributes, uint16_t type) {
+  ssize_t size = std::ssize(attributes);
+  for (const auto* attribute = reinterpret_cast<const rtattr*>(attributes.data());
+       RTA_OK(attribute, size); attribute = RTA_NEXT(attribute, size)) {
+    if ((attribute->rta_type & NLA_TYPE_MASK) != type) continue;
+    return {static_cast<const std::byte*>(RTA_DATA(attribute)), RTA_PAYLOAD(attribute)};
+  }
+  return {};
+}
+
 }  // namespace suvi

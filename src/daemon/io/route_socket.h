@@ -32,15 +32,15 @@ class RouteSocket {
   FileDescriptor socket_;
 };
 
+// Returns the payload of the attribute of `type`, or nothing.
+std::span<const std::byte> FindAttribute(std::span<const std::byte> attributes, uint16_t type);
+
 // Returns `value` if `response`, which begins with a Header, has no attribute of `type`.
 template <typename Header, typename Value>
-Value ReadAttribute(std::vector<std::byte> response, uint16_t type, Value value = {}) {
-  ssize_t size = std::ssize(response) - ssize_t{sizeof(Header)};
-  for (auto* attribute = reinterpret_cast<rtattr*>(response.data() + sizeof(Header));
-       RTA_OK(attribute, size); attribute = RTA_NEXT(attribute, size)) {
-    if (attribute->rta_type != type) continue;
-    std::memcpy(&value, RTA_DATA(attribute), std::min(sizeof value, RTA_PAYLOAD(attribute)));
-  }
+Value ReadAttribute(const std::vector<std::byte>& response, uint16_t type, Value value = {}) {
+  const auto payload =
+      FindAttribute(std::span(response).subspan(std::min(sizeof(Header), response.size())), type);
+  if (!payload.empty()) std::memcpy(&value, payload.data(), std::min(sizeof value, payload.size()));
   return value;
 }
 

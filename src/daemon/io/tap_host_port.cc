@@ -116,10 +116,12 @@ TapHostPort::TapHostPort(const TapRecord& record, const SwitchConfig& config,
     // Neither process gets a notification of a change during the handover.
     if (mac_watch_->UpdateAddress()) BeginConnection(connection_time_);
     if (device_index != 0) {
-      neighbors_.emplace(config.addresses, HostLocation{config.id, storage.port}, device_index);
+      refresher_ = std::make_unique<DeviceRefresher>(
+          config.addresses, HostLocation{config.id, storage.port}, device_index);
+      needs_refresh_ = inherited_state.is_tap;
+      is_forwarding_ = needs_refresh_ ? inherited_state.is_connected : refresher_->RefreshDevice();
     }
-    RestoreNeighbors();
-    qdisc_drops_.emplace(device_index, record.sent_counter_id);
+    qdisc_drops_ = std::make_unique<QdiscDropReader>(device_index, record.sent_counter_id);
   }
   input_ = std::make_unique<TapInputQueue>(
       GetQueueLimits(config, storage.port, record.shaper_rate_bps != 0), std::move(can_accept_flow),
@@ -135,8 +137,13 @@ TapHostPort::TapHostPort(const TapRecord& record, const SwitchConfig& config,
                         baseline.value_or(TransmitStatistics()));
 }
 
+TapHostPort::~TapHostPort() {
+  BeginClose();
+  if (final_counts_.valid()) FinishClose();
+}
+
 HostIoState TapHostPort::ExportState() const {
-  HostIoState state{.is_tap = true};
+  HostIoState state{.is_tap = true, .is_connected = is_connected()};
   if (device_.is_open()) state.descriptors.push_back(DuplicateDescriptor(device_));
   if (mac_watch_) state.device_mac = mac_watch_->address();
   return state;
@@ -147,29 +154,41 @@ bool TapHostPort::HasDeviceInput() const {
   return poll(&entry, 1, 0) > 0 && (entry.revents & POLLIN) != 0;
 }
 
-void TapHostPort::CloseDevice() {
-  if (device_.is_open()) {
+void TapHostPort::BeginClose() {
+  if (!device_.is_open()) return;
+  struct Resources {
+    FileDescriptor device;
+    std::unique_ptr<QdiscDropReader> qdisc_drops;
+    std::unique_ptr<DeviceRefresher> refresher;
+  };
+  // If std::async cannot create a thread, it needs the function a second time.
+  const auto shared_resources = std::make_shared<Resources>(
+      Resources{std::exchange(device_, {}), std::move(qdisc_drops_), std::move(refresher_)});
+  mac_watch_.reset();
+  const auto close_device = [shared_resources] {
+    const Resources resources = std::move(*shared_resources);
     // The shaper goes on sending. Its backlog is exact if no frame has left it since the reading.
-    std::optional<TransmitStatistics> statistics;
-    uint64_t discarded_count = 0;
+    FinalCounts counts;
     for (int attempt = 0; attempt < kMaxFinalCountAttempts; ++attempt) {
-      statistics = qdisc_drops_->ReadStatistics();
-      const size_t frame_count = DiscardDeviceFrames(device_);
-      discarded_count += frame_count;
+      counts.statistics = resources.qdisc_drops->ReadStatistics().value_or(TransmitStatistics());
+      const size_t frame_count = DiscardDeviceFrames(resources.device);
+      counts.frame_count += frame_count;
       if (frame_count == 0) break;
     }
-    const TransmitStatistics last = statistics.value_or(TransmitStatistics());
-    loss_account_->Finish(last, discarded_count + last.queued_count);
-  }
-  device_ = {};
-  qdisc_drops_.reset();
-  mac_watch_.reset();
-  neighbors_.reset();
+    counts.frame_count += counts.statistics.queued_count;
+    return counts;
+  };
+  final_counts_ = std::async(std::launch::async | std::launch::deferred, close_device);
+}
+
+void TapHostPort::FinishClose() {
+  const FinalCounts counts = final_counts_.get();
+  loss_account_->Finish(counts.statistics, counts.frame_count);
 }
 
 void TapHostPort::CountKernelDrops() {
   const auto statistics = qdisc_drops_->PollStatistics(std::exchange(needs_drop_check_, false));
-  if (statistics) loss_account_->Update(*statistics, device_.is_open() && !HasDeviceInput());
+  if (statistics) loss_account_->Update(*statistics, !HasDeviceInput());
 }
 
 void TapHostPort::AddToPoll(PollSet& poll_set, bool can_read) {
@@ -181,35 +200,34 @@ void TapHostPort::AddToPoll(PollSet& poll_set, bool can_read) {
   mac_watch_->AddToPoll(poll_set);
 }
 
-// Linux deletes the entries when the device goes down, gets another MAC address, or loses its
-// last IPv4 address.
-void TapHostPort::RestoreNeighbors() try {
-  if (neighbors_) neighbors_->AddEntries();
-} catch (const std::system_error& error) {
-  // The owner of a listed device may lack CAP_NET_ADMIN.
-  if (error.code().value() == EPERM) neighbors_.reset();
-  if (error.code().value() != ENODEV)
-    PrintWarning(fmt::format("cannot restore a host's neighbor entries: {}", error.what()));
-}
-
 void TapHostPort::BeginConnection(TimePoint now) {
   ++connection_id_;
   connection_time_ = now;
 }
 
+void TapHostPort::HandleDeviceChanges(TimePoint now) {
+  if (mac_watch_ && mac_watch_->PollDeviceEvent()) {
+    if (mac_watch_->UpdateAddress()) BeginConnection(now);
+    needs_refresh_ = needs_drop_check_ = true;
+  }
+  if (!refresher_) return;
+  is_forwarding_ =
+      refresher_->PollRefresh(std::exchange(needs_refresh_, false)).value_or(is_forwarding_);
+}
+
 void TapHostPort::BeginBatch(TimePoint now) {
-  if ((events_ & POLLERR) != 0) device_ = {};
-  if (namespace_watch_.ReleaseIfAbandoned(now, [this] { return HasInput(); })) CloseDevice();
+  if ((events_ & POLLERR) != 0) BeginClose();
+  if (namespace_watch_.ReleaseIfAbandoned(now, [this] { return HasInput(); })) BeginClose();
+  if (final_counts_.valid() &&
+      final_counts_.wait_for(Duration::zero()) != std::future_status::timeout) {
+    FinishClose();
+  }
   if ((events_ & POLLOUT) != 0) {
     is_output_blocked_ = false;
     // The host may have changed its MAC address meanwhile.
     if (std::exchange(is_interface_down_, false)) BeginConnection(now);
   }
-  if (mac_watch_ && mac_watch_->PollDeviceEvent()) {
-    if (mac_watch_->UpdateAddress()) BeginConnection(now);
-    RestoreNeighbors();
-    needs_drop_check_ = true;
-  }
+  HandleDeviceChanges(now);
   should_read_device_ = !is_input_polled_ || (events_ & POLLIN) != 0;
   // Before the first batch, the last sign of a running switch is the newest recovered frame.
   const Duration gap = now - std::max(batch_time_, input_->last_push_time());

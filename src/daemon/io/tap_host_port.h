@@ -2,11 +2,11 @@
 
 #include "base/switch_counters.h"
 #include "core/config/switch_config.h"
+#include "daemon/io/device_refresher.h"
 #include "daemon/io/frame_coalescer.h"
 #include "daemon/io/host_port_io.h"
 #include "daemon/io/mac_address_watch.h"
 #include "daemon/io/namespace_watch.h"
-#include "daemon/io/permanent_neighbors.h"
 #include "daemon/io/qdisc_drop_reader.h"
 #include "daemon/io/tap_input_queue.h"
 #include "daemon/io/tap_loss_account.h"
@@ -15,7 +15,7 @@ namespace suvi {
 
 // A host port on a persistent TAP device. It is the host's NIC: it exchanges large TCP segments
 // with the kernel, and ordinary frames with the switch. It is connected until the device is
-// deleted or its container exits. An interface that the
+// deleted or its container exits, except while its bridge does not forward. An interface that the
 // host sets down and up again, or gives another MAC address, is a new connection.
 class TapHostPort final : public HostPortIo {
  public:
@@ -24,13 +24,13 @@ class TapHostPort final : public HostPortIo {
               FlowFilter can_accept_flow, HostIoState inherited_state = {});
   TapHostPort(const TapHostPort&) = delete;
   TapHostPort& operator=(const TapHostPort&) = delete;
-  ~TapHostPort() override { CloseDevice(); }
+  ~TapHostPort() override;
 
   void AddToPoll(PollSet& poll_set, bool can_read) override;
   void BeginBatch(TimePoint now) override;
   [[nodiscard]] bool is_tap() const override { return true; }
   [[nodiscard]] uint64_t connection_id() const override {
-    return device_.is_open() ? connection_id_ : 0;
+    return device_.is_open() && is_forwarding_ ? connection_id_ : 0;
   }
   [[nodiscard]] bool HasBufferedFrame() const override { return input_->HasAcceptedFlow(); }
   std::optional<Bytes> ReadFrame() override;
@@ -43,14 +43,21 @@ class TapHostPort final : public HostPortIo {
   [[nodiscard]] HostIoState ExportState() const override;
 
  private:
+  // What a device and its shaper held when they were closed.
+  struct FinalCounts {
+    TransmitStatistics statistics;
+    uint64_t frame_count = 0;
+  };
+
   void BeginConnection(TimePoint now);
-  void RestoreNeighbors();
+  void HandleDeviceChanges(TimePoint now);
   void ReadDevice();
   [[nodiscard]] bool HasDeviceInput() const;
   [[nodiscard]] bool HasInput() const { return HasDeviceInput() || !input_->empty(); }
   void CountKernelDrops();
-  // Counts what the device and its shaper still hold.
-  void CloseDevice();
+  // Closing waits for the kernel's RTNL lock, which the end of a namespace holds for up to seconds.
+  void BeginClose();
+  void FinishClose();
 
   FileDescriptor device_;
   NamespaceWatch namespace_watch_;
@@ -59,7 +66,9 @@ class TapHostPort final : public HostPortIo {
   // Frames that were read before it may have an earlier device's MAC address.
   TimePoint connection_time_;
   std::optional<MacAddressWatch> mac_watch_;
-  std::optional<PermanentNeighbors> neighbors_;
+  std::unique_ptr<DeviceRefresher> refresher_;
+  bool needs_refresh_ = false;
+  bool is_forwarding_ = true;
   bool is_input_stale_ = false;
 
   // Constructed last: if a reload fails, the earlier port goes on with the same storage.
@@ -82,10 +91,11 @@ class TapHostPort final : public HostPortIo {
   bool is_output_blocked_ = false;
   bool is_interface_down_ = false;
 
-  std::optional<QdiscDropReader> qdisc_drops_;
+  std::unique_ptr<QdiscDropReader> qdisc_drops_;
   std::optional<TapLossAccount> loss_account_;
   bool needs_drop_check_ = true;
   TimePoint next_drop_check_time_;
+  std::future<FinalCounts> final_counts_;
 };
 
 }  // namespace suvi
