@@ -38,6 +38,8 @@ class Neighbor {
     next_request_time_ = now + kReachableTime;
   }
 
+  void DivideResolutionTimeout(int divisor) { resolution_timeout_ /= divisor; }
+
   // Call while there are packets for the host. Returns true if a request must be sent now.
   bool PollRequest(TimePoint now) {
     if (now < next_request_time_) return false;

@@ -67,11 +67,27 @@ void HostPort::SetConnected(bool is_connected) {
   unstaged_ = std::exchange(staged_, {});
   staged_byte_count_ = staged_gateway_count_ = 0;
   may_have_partial_write_ = false;
-  egress_.SetHostConnected(index_, is_connected);
+  is_awaiting_read_ = is_connected && !is_coalescing_ && history_.IsReadRequired();
+  if (is_connected) {
+    history_.RecordConnection();
+    neighbor_.DivideResolutionTimeout(history_.GetResolutionDivisor());
+  }
+  if (is_awaiting_read_) {
+    egress_.RecordHostConnection(index_);
+    RequestNeighborIfDue();
+  } else {
+    egress_.SetHostConnected(index_, is_connected);
+  }
   egress_.SetHostBlocked(index_, false);
   context_.counters.is_host_connected[index_].Set(is_connected);
   context_.RecordEvent(is_connected ? EventKind::kHostConnected : EventKind::kHostDisconnected,
                        index_);
+}
+
+void HostPort::RecordProgress() {
+  history_.RecordRead();
+  if (std::exchange(is_awaiting_read_, false)) egress_.SetHostConnected(index_, true);
+  egress_.RecordHostRead(index_);
 }
 
 void HostPort::RenewInputBudget() {
@@ -303,6 +319,7 @@ void HostPort::Stage(Packet* packet, Bytes destination_mac, uint16_t ether_type)
 
 void HostPort::RequestNeighborIfDue() {
   if (!neighbor_.PollRequest(context_.now)) return;
+  history_.RecordArpRequest();
   // A request that began to cross the link only now would delay the packets by a whole batch.
   context_.pool.SetReadyTime(context_.previous_batch_time);
   SendGatewayFrame(kBroadcastMac, kArpEtherType,
@@ -331,6 +348,8 @@ TimePoint HostPort::Transmit() {
     resume_time_.reset();
     DiscardAbandonedFrames();
   }
+  if (is_awaiting_read_ && staged_.empty() && !host_links_.HasUnreadFrames(index_))
+    RecordProgress();
   if (!is_connected_ || (staged_.empty() && !HasPackets())) return kNever;
   const TimePoint send_time = ResolveNeighbor();
   const PortStatus status = host_links_.GetHostPortStatus(index_);
@@ -396,6 +415,7 @@ size_t HostPort::WriteStagedFrames(size_t max_frame_count) {
     Packet* packet = staged_.PopFront();
     staged_byte_count_ -= packet->output_size - kLengthPrefixSize;
     if (packet->owner != 0) {
+      history_.RecordPacketWrite();
       egress_.HandleWritten(index_, packet);
     } else {
       --staged_gateway_count_;

@@ -6,6 +6,7 @@
 #include "core/gateway/gateway.h"
 #include "core/gateway/neighbor.h"
 #include "core/gateway/reply_permits.h"
+#include "core/switch/client_history.h"
 #include "core/switch/host_links.h"
 #include "core/switch/rack_echo.h"
 #include "core/transport/egress.h"
@@ -23,7 +24,7 @@ class HostPort {
   [[nodiscard]] bool is_connected() const { return is_connected_; }
   void SetConnected(bool is_connected);
   void HandleStall(Duration duration);
-  void RecordProgress() { egress_.RecordHostRead(index_); }
+  void RecordProgress();
   // For a port that joins the TCP segments of one write: lets frames wait for the rest of theirs.
   void SetCoalescing(bool is_coalescing) { is_coalescing_ = is_coalescing; }
 
@@ -78,7 +79,9 @@ class HostPort {
   template <typename Writer>
   bool SendGatewayFrame(Bytes destination_mac, uint16_t ether_type, Writer write);
   void Stage(Packet* packet, Bytes destination_mac, uint16_t ether_type);
-  [[nodiscard]] bool HasPackets() const { return !unstaged_.empty() || egress_.HasPackets(index_); }
+  [[nodiscard]] bool HasPackets() const {
+    return !is_awaiting_read_ && (!unstaged_.empty() || egress_.HasPackets(index_));
+  }
   void RequestNeighborIfDue();
   // Sends an ARP request if one is due. Returns the time from which packets may be staged.
   TimePoint ResolveNeighbor();
@@ -108,6 +111,9 @@ class HostPort {
   std::optional<TimePoint> resume_time_;
   // The host may have a part of the first staged frame, from this process or its predecessor.
   bool may_have_partial_write_ = false;
+  // The client is connected, but not yet for `egress_`; see ClientHistory::IsReadRequired.
+  bool is_awaiting_read_ = false;
+  ClientHistory history_;
   Neighbor neighbor_;
   // No error of a kind is sent before its time.
   std::map<IcmpError, TimePoint> next_error_times_;

@@ -353,6 +353,53 @@ TEST_F(GatewayTest, ClientThatReadsDuringTheArpWaitEndsItsAbsence) {
   EXPECT_EQ(counters_.confirmed.Get(), 1);
 }
 
+TEST_F(GatewayTest, HostThatKeepsClosingWithUnreadFramesIsGivenUp) {
+  for (const Duration absence : {Duration(0s), Duration(1s)}) {
+    const uint64_t old_confirmed_count = counters_.confirmed.Get();
+    const uint64_t old_dropped_count = counters_.dropped.GetTotal();
+    for (const TimePoint end = fabric_.now() + 9s; fabric_.now() < end;) {
+      ReplaceClient(kFar);
+      Send(kFar, BuildArp(1, far_, far_ - 1));
+      Send(kNear, BuildPing(near_, far_));
+      fabric_.RunFor(300ms);
+      if (absence > 0s) CloseClient(kFar);
+      fabric_.RunFor(absence);
+    }
+    EXPECT_LE(counters_.confirmed.Get(), old_confirmed_count + 2);
+    EXPECT_GT(counters_.dropped.GetTotal(), old_dropped_count);
+
+    ReplaceClient(kFar);
+    Receive(kFar);
+    EXPECT_GE(std::ranges::count_if(Receive(kFar, 500ms), std::not_fn(IsArp)), 3);
+    EXPECT_EQ(counters_.GetInCustody(), 0);
+  }
+}
+
+TEST_F(GatewayTest, HostThatReadsButKeepsClosingWithUnreadFramesLosesNoOtherPacket) {
+  for (int cycle = 0; cycle < 12; ++cycle) {
+    ReplaceClient(kFar);
+    Receive(kFar);
+    Send(kNear, BuildPing(near_, far_));
+    fabric_.RunFor(300ms);
+    CloseClient(kFar);
+    fabric_.RunFor(1s);
+  }
+  EXPECT_EQ(counters_.confirmed.Get(), 12);
+}
+
+TEST_F(GatewayTest, HostThatKeepsLeavingDuringTheArpWaitGetsItsPackets) {
+  CloseClient(kFar);
+  Send(kNear, BuildPing(near_, far_));
+  size_t packet_count = 0;
+  for (int cycle = 0; cycle < 6; ++cycle) {
+    ReplaceClient(kFar);
+    packet_count += std::ranges::count_if(Receive(kFar, 50ms), std::not_fn(IsArp));
+    CloseClient(kFar);
+    fabric_.RunFor(2s);
+  }
+  EXPECT_EQ(packet_count, 1);
+}
+
 TEST_F(GatewayTest, CountsRepliesThatAHostDoesNotTake) {
   constexpr size_t kPingCount = 300;
   for (size_t index = 0; index < kPingCount; ++index) {

@@ -1,0 +1,12 @@
+# Suspected losses in the transport that needed no change
+
+- **Found by:** a model's review of the code. Each was examined by reading, and none has been reproduced.
+
+| Suspicion | Finding |
+|---|---|
+| Time on a suspect route counts toward giving up | It does, but packets are given up only while the route is also cut off. That takes the removal of a link on every path, after its own silence of `hold_timeout`. Any report restarts the wait. Counting only from the cut would double each outage's wait |
+| A stall uses up the wait for a returned rack | [Fixed](stall-drops-packets-for-returned-host.md) |
+| A successor fails for lack of space after the commit | `Custody::CheckHandover` allocates the delivery log's chunks before it. It checks no packet's checksum, but only a write to a running ToR's files can break one |
+| A full disk is taken for damage | [Fixed](full-disk-taken-for-damage.md) |
+| A second kill during a recovery drops the backlog | [Fixed](killed-recovery-counts-as-downtime.md) |
+| Packets are lost after rapid reconnections | Two causes are fixed: [gaps between reports](crash-looping-host-blocks-senders.md) and [reads during the ARP wait](reading-host-counted-as-absent.md). A host whose connections are all shorter than the interval of its senders' requests takes nothing, and loses what has waited for `hold_timeout` |
