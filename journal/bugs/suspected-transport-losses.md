@@ -10,3 +10,5 @@
 | A full disk is taken for damage | [Fixed](full-disk-taken-for-damage.md) |
 | A second kill during a recovery drops the backlog | [Fixed](killed-recovery-counts-as-downtime.md) |
 | Packets are lost after rapid reconnections | Two causes are fixed: [gaps between reports](crash-looping-host-blocks-senders.md) and [reads during the ARP wait](reading-host-counted-as-absent.md). A host whose connections are all shorter than the interval of its senders' requests takes nothing, and loses what has waited for `hold_timeout` |
+
+The campaign's excuse for that last rule stays. Without it, one of 48,000 seeds fails (`short-hold` 114748), in which the host's only connection in a `hold_timeout` of 15 P lasts 5 P and its ToR never sees it.

@@ -34,6 +34,8 @@ struct SwitchLimits {
   Duration give_up_timeout;
   // The longest that a restarted switch can take to have its sessions and routes again.
   Duration restart_timeout;
+  // How long a path between machines can stay unusable after it has healed.
+  Duration arp_retry_interval;
 
   // A switch measures its links' loads and updates its shares this often: with each probe, and in
   // between where probes are much slower than the round trip.

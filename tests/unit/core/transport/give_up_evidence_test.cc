@@ -96,5 +96,24 @@ TEST_F(GiveUpEvidenceTest, PacketForAReturnedRackOutlastsAHandshakeWithLostHello
   EXPECT_EQ(ingress_.counters->confirmed.Get(), 1);
 }
 
+TEST_F(GiveUpEvidenceTest, PacketForAReturnedMachineOutlastsTheArpRetry) {
+  for (const Duration hold_timeout : {timeout_, timeout_ / 10}) {
+    SwitchConfig config = MakeTestConfig(0);
+    config.settings.hold_timeout = hold_timeout;
+    config.arp_retry_interval = std::chrono::seconds(1);
+    EgressTor egress(1);
+    IngressTor ingress(2, egress, config);
+    ingress.SetRoute(0);
+    ingress.SendPacket();
+    ingress.RunFor(2 * timeout_);
+    ASSERT_EQ(ingress.GetLostCount(), 1);
+    ingress.SendPacket();
+    ingress.RunFor(config.arp_retry_interval + 32 * limits_.probe_period);
+    ingress.SetRoute(egress.context.incarnation);
+    ingress.RunFor(timeout_ / 10, egress);
+    EXPECT_EQ(ingress.counters->confirmed.Get(), 1);
+  }
+}
+
 }  // namespace
 }  // namespace suvi
