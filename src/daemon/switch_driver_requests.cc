@@ -35,6 +35,7 @@ nlohmann::json FormatMapJson(const FabricMap& map) {
     }
     switches.push_back({{"label", node.label},
                         {"is_drained", node.is_transit_drained},
+                        {"rack_count", node.rack_count},
                         {"links", std::move(links)}});
   }
   return {{"switches", std::move(switches)}};

@@ -116,3 +116,17 @@ def test_machine_that_is_cut_off_drains_nothing(make_fabric: MakeFabric) -> None
     for name in ("tor-0", "tor-1"):
         machines[0].run("fault", "resume", name)
     wait_until(lambda: machines[1].run("drain", "agg-0", expected_status=None).returncode == 0)
+
+
+def test_switch_whose_file_lacks_a_rack_is_no_path_to_it(make_fabric: MakeFabric) -> None:
+    local, remote = make_fabric(), make_fabric()
+    remote.address, remote.base_port = LOOPBACK_ADDRESSES[1], local.base_port
+    machines = dict.fromkeys([*SWITCHES, "tor-2"], local.address) | {"agg-1": remote.address}
+    start_graph(remote, "--machine", remote.address, "--no-wait", machines=machines)
+    start_graph(local, "--machine", local.address, machines=machines)
+    graph = {"switches": SWITCHES | {"tor-2": 1}, "links": [*LINKS, "tor-2:tor-1"],
+             "machines": machines}
+    apply_graph(local, **graph)
+    assert "tor-0 and tor-2" in local.run("drain", "agg-0", expected_status=3).stderr
+    apply_graph(remote, **graph)
+    wait_until(lambda: local.run("drain", "agg-0", expected_status=None).returncode == 0)

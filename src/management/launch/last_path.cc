@@ -28,6 +28,8 @@ struct SwitchConditions {
   Condition transit = Condition::kFailed;
   // Indexed like TopologySwitch::links.
   std::vector<Condition> link_ends;
+  // Of a remote switch's topology file.
+  size_t rack_count = kMaxRackCount;
 };
 
 Condition ConvertGrade(LinkGrade grade) {
@@ -63,6 +65,7 @@ std::vector<SwitchConditions> ParseMap(const Fabric& fabric, const nlohmann::jso
     const std::optional<SwitchId> id = fabric.labels().FindSwitch(entry.at("label"));
     if (!id) continue;
     switches[*id].transit = entry.at("is_drained") ? Condition::kDrained : Condition::kWorking;
+    if (!fabric.IsLocal(*id)) switches[*id].rack_count = entry.at("rack_count");
     for (const nlohmann::json& end : entry.at("links")) {
       const std::optional<SwitchId> neighbor = fabric.labels().FindSwitch(end.at("neighbor"));
       if (const auto link = neighbor ? FindLink(topology, *id, *neighbor) : std::nullopt) {
@@ -183,8 +186,13 @@ class PathRequirement {
   [[nodiscard]] UsableGraph BuildGraph(std::span<const SwitchConditions> switches,
                                        Condition limit) const {
     UsableGraph graph;
-    for (const SwitchConditions& node : switches)
+    for (SwitchId id = 0; const SwitchConditions& node : switches) {
       graph.can_forward.push_back(node.transit <= limit);
+      if (node.rack_count < topology_.addresses.rack_count()) {
+        graph.outdated_rack_counts[id] = node.rack_count;
+      }
+      ++id;
+    }
     for (const TopologyLink& link : topology_.links) {
       graph.is_link_usable.push_back(GetLinkCondition(topology_, switches, link) <= limit);
     }

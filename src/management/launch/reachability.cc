@@ -16,6 +16,8 @@ std::vector<bool> FindReachableSwitches(const Topology& topology, const UsableGr
       for (size_t port = 0; port < links.size(); ++port) {
         const SwitchId neighbor = GetNeighbor(topology, id, port);
         if (is_reachable[neighbor] || !graph.is_link_usable[links[port]]) continue;
+        const auto outdated = graph.outdated_rack_counts.find(neighbor);
+        if (outdated != graph.outdated_rack_counts.end() && outdated->second <= source) continue;
         is_reachable[neighbor] = true;
         if (graph.can_forward[neighbor]) next_frontier.push_back(neighbor);
       }
@@ -31,11 +33,12 @@ std::optional<std::array<RackId, 2>> FindDisconnectedRacks(const Topology& topol
                                                            const UsableGraph& before,
                                                            const UsableGraph& after) {
   const auto rack_count = static_cast<RackId>(topology.addresses.rack_count());
-  for (RackId source = 0; source < rack_count; ++source) {
+  // The later rack of a pair is the source, because a file that has it has the other too.
+  for (RackId source = 1; source < rack_count; ++source) {
     const std::vector<bool> was_reachable = FindReachableSwitches(topology, before, source);
     const std::vector<bool> is_reachable = FindReachableSwitches(topology, after, source);
-    for (RackId destination = source + 1; destination < rack_count; ++destination) {
-      if (was_reachable[destination] && !is_reachable[destination]) return {{source, destination}};
+    for (RackId destination = 0; destination < source; ++destination) {
+      if (was_reachable[destination] && !is_reachable[destination]) return {{destination, source}};
     }
   }
   return std::nullopt;

@@ -1,6 +1,7 @@
 // Which racks can reach each other, for the decision whether a drain is safe.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -15,6 +16,9 @@ struct UsableGraph {
   std::vector<bool> can_forward;
   // Indexed like Topology::links.
   std::vector<bool> is_link_usable;
+  // The switches whose topology file has only this many racks. They carry no packet from or to a
+  // later rack.
+  std::map<SwitchId, size_t> outdated_rack_counts;
 };
 
 // Returns two racks that a path of at most kMaxHopCount links joins in `before` but not in `after`.
