@@ -55,3 +55,30 @@ def test_short_outage_that_evicts_arp_entries_ends_no_session(
         pytest.skip(f"the outage lasted {outage_s:.1f} s, so the second ARP request was lost too")
     time.sleep(1.5)
     assert sum(link["session_resets"] for link in machines[0].query("stats")["links"]) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="Linux sends no ARP request when the carrier returns")
+def test_repeated_short_carrier_losses_end_no_session(
+        make_fabric: Callable[[], Fabric],
+        namespace_prefixes: list[tuple[str, ...]]) -> None:  # noqa: F811
+    def run_ip(arguments: str) -> None:
+        subprocess.run([*namespace_prefixes[1], "ip", *arguments.split()], check=True)
+
+    # Behind a bridge with a second port, the second machine keeps its carrier and its ARP entry.
+    for arguments in ("link add bridge0 up type bridge", "address flush dev eth0",
+                      "link add veth0 up master bridge0 type veth peer name veth1",
+                      "link set veth1 up", "link set eth0 master bridge0",
+                      f"address add {NAMESPACE_ADDRESSES[1]}/24 dev bridge0"):
+        run_ip(arguments)
+    machines = create_machines(make_fabric, NAMESPACE_ADDRESSES)
+    for machine, prefix, options in zip(machines, namespace_prefixes, (["--no-wait"], [])):
+        write_key(machine, "0123456789abcdef")
+        machine.start("--machine", machine.address, *options, prefix=prefix,
+                      settings={"hold_timeout": "300ms", "probe_period": "10ms"})
+    # Each outage evicts the entry, loses the first request, and restarts the retry timer of 1 s.
+    for state in 6 * ["down", "up"]:
+        run_ip(f"link set eth0 {state}")
+        time.sleep(0.2)
+    time.sleep(1)
+    assert sum(link["session_resets"] for link in machines[1].query("stats")["links"]) == 0

@@ -75,7 +75,13 @@ bool LinkConnection::HandleHello(const Hello& hello) {
 
 void LinkConnection::ReportMismatch(const LinkMismatch& mismatch) {
   SwitchCounters& counters = context_.counters;
-  if (mismatch_number_ == 0 || counters.mismatches.Find(mismatch_number_ - 1) != mismatch) {
+  // A refused hello may be forged, and must not displace other events. A real cause repeats.
+  constexpr int kMismatchBurstCount = 4;
+  const Duration interval = context_.config.settings.hold_timeout;
+  if (mismatch_number_ == 0 || (context_.now >= next_mismatch_time_ &&
+                                counters.mismatches.Find(mismatch_number_ - 1) != mismatch)) {
+    next_mismatch_time_ =
+        std::max(next_mismatch_time_, context_.now - kMismatchBurstCount * interval) + interval;
     counters.mismatches.Append(mismatch);
     mismatch_number_ = counters.mismatches.count();
     context_.RecordEvent(EventKind::kLinkMismatch, mismatch_number_ - 1);

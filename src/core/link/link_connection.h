@@ -110,6 +110,8 @@ class LinkConnection {
   LinkTerms terms_;
   // 1 + the index in SwitchCounters::mismatches of the last entry during this session_id_, or 0.
   uint64_t mismatch_number_ = 0;
+  // No other entry replaces that one before this time.
+  TimePoint next_mismatch_time_ = TimePoint::min();
   bool is_mismatch_current_ = false;
   bool is_from_compatible_neighbor_ = false;
   TimePoint neighbor_stall_end_ = TimePoint::min();

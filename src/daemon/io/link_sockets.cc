@@ -9,6 +9,7 @@
 #include <cmath>
 #include <cstring>
 
+#include "core/link/size_discovery.h"
 #include "daemon/io/socket_calls.h"
 
 namespace suvi {
@@ -156,6 +157,16 @@ size_t SendSeparately(int udp_socket, sockaddr_in& destination, const DatagramBa
   });
   // sendmmsg stops at the first error. A retry would meet the same full buffer or missing route.
   return std::max(sendmmsg(udp_socket, messages.data(), message_count, flags), 0);
+}
+
+// As SendSeparately, but limited only by the interface's MTU. The kernel keeps a path MTU for 10
+// minutes, and one below 576 would block the link for that long after the path has recovered.
+size_t SendIgnoringPathMtu(const FileDescriptor& udp_socket, sockaddr_in& destination,
+                           const DatagramBatch& batch, int flags) {
+  SetSocketOption(udp_socket, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
+  const size_t sent_count = SendSeparately(udp_socket.get(), destination, batch, flags);
+  SetSocketOption(udp_socket, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
+  return sent_count;
 }
 
 }  // namespace
@@ -307,7 +318,8 @@ void LinkSockets::DispatchDatagram(Bytes datagram, const sockaddr_in& source,
 
 void LinkSockets::SendDatagrams(PortIndex port, const DatagramBatch& batch, bool is_link_up) {
   const int flags = is_link_up ? MSG_CONFIRM : 0;
-  const int udp_socket = sockets_[1 + port % socket_count()].descriptor.get();
+  const FileDescriptor& descriptor = sockets_[1 + port % socket_count()].descriptor;
+  const int udp_socket = descriptor.get();
   sockaddr_in& destination = neighbor_addresses_[port];
   std::optional<size_t> sent_count;
   if (batch.size <= batch.datagram_size) {
@@ -322,6 +334,9 @@ void LinkSockets::SendDatagrams(PortIndex port, const DatagramBatch& batch, bool
     sent_count = SendSegmented(udp_socket, destination, batch, flags);
   }
   if (!sent_count) sent_count = SendSeparately(udp_socket, destination, batch, flags);
+  if (sent_count == 0 && errno == EMSGSIZE && batch.datagram_size <= SizeDiscovery::kMinSize) {
+    sent_count = SendIgnoringPathMtu(descriptor, destination, batch, flags);
+  }
   ignored_datagrams_[IgnoreReason::kSendRefused].Add(batch.GetDatagramCount() - *sent_count);
 }
 

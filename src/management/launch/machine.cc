@@ -4,10 +4,13 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <cstring>
 #include <set>
 
 #include "base/file_descriptor.h"
 #include "core/config/values.h"
+#include "core/link/size_discovery.h"
+#include "core/wire/datagram.h"
 #include "daemon/control/control_server.h"
 #include "daemon/io/socket_calls.h"
 #include "management/topology/resolve.h"
@@ -27,7 +30,10 @@ constexpr size_t kBaseDescriptorCount =
 // A listener and its connection, and either the duplicates that a handover sends, or what replaces
 // them: the next connection, or a TAP device and its statistics file.
 constexpr size_t kDescriptorsPerHostPort = 4;
+constexpr int kMinMtu = SizeDiscovery::kMinSize + kUnderlayHeaderSize;
 
+// Without a usable route, it warns and returns the largest MTU: the route may return, and the link
+// then finds its own size.
 uint32_t GetRouteMtu(Ipv4Address source, Endpoint destination) {
   const FileDescriptor udp_socket(
       CheckSystemCall(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
@@ -36,13 +42,17 @@ uint32_t GetRouteMtu(Ipv4Address source, Endpoint destination) {
   const std::string bind_operation = FormatIpv4Address(source) + " is not this machine's address";
   CheckSystemCall(bind(udp_socket.get(), generic_address, sizeof(address)), bind_operation.c_str());
   address = ToSocketAddress(destination);
-  const std::string connect_operation = "no route to " + FormatIpv4Address(destination.address);
-  CheckSystemCall(connect(udp_socket.get(), generic_address, sizeof(address)),
-                  connect_operation.c_str());
+  const std::string neighbor = FormatIpv4Address(destination.address);
+  if (connect(udp_socket.get(), generic_address, sizeof(address)) != 0) {
+    PrintWarning(fmt::format("no route to {}: {}", neighbor, std::strerror(errno)));
+    return kLoopbackMtu;
+  }
   int mtu = 0;
   socklen_t option_size = sizeof(mtu);
   CheckSystemCall(getsockopt(udp_socket.get(), IPPROTO_IP, IP_MTU, &mtu, &option_size), "IP_MTU");
-  return mtu;
+  if (mtu >= kMinMtu) return mtu;
+  PrintWarning(fmt::format("the route to {} has an MTU of {}, below {}", neighbor, mtu, kMinMtu));
+  return kLoopbackMtu;
 }
 
 }  // namespace

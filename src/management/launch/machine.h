@@ -23,7 +23,7 @@ void RaiseDescriptorLimit(size_t required_count);
 // Throws std::system_error if the switch could not bind its UDP endpoint now. Sends nothing.
 void RequireFreeEndpoint(const SwitchConfig& config);
 
-// Returns the smallest MTU of the routes from `switches` to their neighbors. Sends nothing.
+// Returns the smallest MTU of the usable routes from `switches` to their neighbors. Sends nothing.
 uint32_t GetRouteMtu(const Topology& topology, std::span<const SwitchId> switches);
 
 }  // namespace suvi
