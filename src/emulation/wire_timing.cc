@@ -58,7 +58,13 @@ void WireTiming::RecordLinkOutput(PortIndex port, size_t byte_count) {
   const size_t record_size = std::min(byte_count, link.scheduled_size);
   link.scheduled_size -= record_size;
   const double overhead_size = charged_size - static_cast<double>(record_size);
-  if (overhead_size > 0) link.schedule.Reserve(now_, link.rate.GetTransferTime(overhead_size));
+  if (overhead_size <= 0) return;
+  // A record that follows probes which fill the link must not inherit their whole debt.
+  const Duration max_duration = now_ + kMaxTransferPeriods * config_.probe_period() -
+                                std::max(link.schedule.end_time(), now_);
+  if (max_duration > Duration::zero()) {
+    link.schedule.Reserve(now_, std::min(link.rate.GetTransferTime(overhead_size), max_duration));
+  }
 }
 
 TimePoint WireTiming::ScheduleHostOutput(HostPortIndex port, size_t frame_size,

@@ -247,14 +247,27 @@ TEST(KnownIssueTest, SmallFlowKeepsUpBesideRepeatedPiecesOfJumboPackets) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(delivered_count, 1500), "delivered_count");
 }
 
-TEST(KnownIssueTest, OnlyUplinkThatItsProbesFillStillDelivers) {
+TEST(ImpairedLinkTest, OnlyUplinkThatItsProbesFillStillDelivers) {
   TestFabric fabric(BuildPod(2, 1));
   ScriptedHosts hosts(fabric);
   fabric.Inject("set-rate", kUplink, "100kbit");
   hosts.Send(0, 1, 10);
   hosts.Send(1, 0, 10);
   fabric.RunFor(30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(hosts.CountMissingPackets(), 0), "CountMissingPackets");
+  EXPECT_EQ(hosts.CountMissingPackets(), 0);
+}
+
+TEST(ImpairedLinkTest, LinkThatItsProbesFilledDelaysNothingOnceItIsFast) {
+  TestFabric fabric(BuildPod(2, 1));
+  ScriptedHosts hosts(fabric);
+  fabric.Inject("set-rate", kUplink, "20kbit");
+  fabric.RunFor(3s);
+  hosts.Send(0, 1, 10);
+  hosts.Send(1, 0, 10);
+  fabric.RunFor(3s);
+  fabric.Inject("set-rate", kUplink, "100Mbit");
+  fabric.RunFor(500ms);
+  EXPECT_EQ(hosts.CountMissingPackets(), 0);
 }
 
 TEST(ImpairedLinkTest, RecordsOfManyDatagramsCrossALossyLink) {
