@@ -5,5 +5,5 @@
 - **Cause:** A record needs all 18 of its datagrams, and only whole packets were resent.
 - **Fix:** A link that loses datagrams repeats those of a send with a record of three or more, as often as its measured loss needs. Repetitions have their own kind and sequences, so the receiver still reports the loss.
 - **Failed attempts:** With the sequence of the original, a replayed repetition could not be counted.
-- **Cost:** Up to three times the bytes at 30% loss, and a new kind of datagram. At 60% loss the repetitions fill the link, and a small flow beside them falls seconds behind; repeating its records too did not help.
+- **Cost:** Up to three times the bytes at 30% loss, and a new kind of datagram. At 60% loss the repetitions fill the link, which exposed [unequal turns](small-packets-starve-at-full-uplink.md).
 - **Test:** `ImpairedLinkTest.RecordsOfManyDatagramsCrossALossyLink`.

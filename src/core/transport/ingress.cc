@@ -193,7 +193,7 @@ void Ingress::Poll() {
       Schedule(*channel);
     } else if (router_.CanSend(channel->destination().rack)) {
       channel->Send();
-      ready_.PushBack(channel);
+      ready_.InsertAfter(channel->FinishTurn() ? ready_.back() : nullptr, channel);
       if (channel->destination().rack != context_.config.id) overtaken_count = blocked.size();
     } else {
       UpdateDeadline(*channel);

@@ -200,6 +200,7 @@ void IngressChannel::Transmit(Packet& packet) {
   packet.state_time = context_.now;
   // The egress ToR has accepted no copy and never will, so a placeholder takes the sequence.
   if (packet.ip_size > egress_mtu_) CommitPlaceholder(*context_.custody, packet);
+  turn_size_ += packet.ip_size;
   loss_timer_.RestartProbeTimer();
   window_.RecordSent(packet.ip_size, context_.now, path_.delay.round_trip());
   // The previous copy has not left this switch yet, and stands in for a new one.

@@ -66,6 +66,13 @@ class IngressChannel {
   void HoldPackets();
   // Resends what is lost, or else sends one new packet. IsReadyToSend must be true.
   void Send();
+  // Returns false while the channel has sent less than half a full packet in its turn. With one
+  // packet in each turn, small packets would get a tiny part of a full uplink.
+  bool FinishTurn() {
+    if (2 * turn_size_ < context_.limits.host_mtu) return false;
+    turn_size_ = 0;
+    return true;
+  }
   void RequestAck();
   void HandleAck(const Ack& ack);
   void HandleTimers();
@@ -153,6 +160,7 @@ class IngressChannel {
   // Some lost packet lies within the grant.
   bool has_packets_to_resend_ = false;
   uint16_t egress_mtu_ = kMaxHostMtu;
+  uint32_t turn_size_ = 0;
   // The limit on sent_, and the grant in the latest report, from which it is scaled.
   uint32_t grant_ = kSequenceWindow;
   uint32_t reported_grant_ = kSequenceWindow;

@@ -230,7 +230,7 @@ TEST(LinkExpiryTest, ResumedSwitchAttractsNoDataToALinkCutOneWay) {
   EXPECT_EQ(packet_count.Get(), expected_count);
 }
 
-TEST(KnownIssueTest, SmallFlowKeepsUpBesideRepeatedPiecesOfJumboPackets) {
+TEST(ImpairedLinkTest, SmallFlowKeepsUpBesideRepeatedPiecesOfJumboPackets) {
   TestFabric fabric(BuildTestClos({"host_mtu=9000", "underlay_mtu=1500"}));
   fabric.Inject("cut", "tor-0-0:agg-0-1");
   fabric.Inject("set-loss", "tor-0-0:agg-0-0", "60%");
@@ -244,7 +244,7 @@ TEST(KnownIssueTest, SmallFlowKeepsUpBesideRepeatedPiecesOfJumboPackets) {
   TrafficDriver hosts(fabric, flows, 1);
   fabric.RunFor(3150ms);
   const uint64_t delivered_count = fabric.GetCounters("tor-1-0").delivered.Get();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(delivered_count, 1500), "delivered_count");
+  EXPECT_GE(delivered_count, 1500);
 }
 
 TEST(ImpairedLinkTest, OnlyUplinkThatItsProbesFillStillDelivers) {
