@@ -31,6 +31,22 @@ void AppendPhases(const WorkloadBuilder& builder, Duration start, Duration end, 
   }
 }
 
+// Returns WorkloadBuilder::FitFlowSize for `phase`. Only a phase that the duration cuts short may
+// have no room for a flow.
+std::optional<double> FitPhaseSize(const WorkloadBuilder& builder, std::span<const Phase> phases,
+                                   const Phase& phase, std::span<const Flow> pattern,
+                                   double fluid_bytes) {
+  const std::optional<double> size_bytes = builder.FitFlowSize(pattern, fluid_bytes);
+  const Duration length = phase.end - phase.start;
+  if (!size_bytes && length >= phases.front().end - phases.front().start) {
+    throw InputError(
+        fmt::format("flows of one byte in {} exceed a load of {}; use a longer --period or "
+                    "--duration, or fewer flows",
+                    FormatDuration(length), phase.load));
+  }
+  return size_bytes;
+}
+
 // Adds open_flow_count slow flows that carry at most `load`, and returns their meter. Each sends at
 // least three evenly spaced bursts, so it has one before and one after the middle of the run.
 // Their packets are made smaller if that many do not fit.
@@ -92,15 +108,18 @@ void AddPhases(WorkloadBuilder& builder, const std::vector<HostIndex>& hosts,
         background.GetHeadroom(builder.MeasurePattern(pattern), phase.load * ToSeconds(duration)) /
         ToSeconds(duration);
     if (bytes_per_second <= 0) continue;
-    const JobIndex job = builder.flows.AddJob(phase.job_name);
     const double phase_seconds = ToSeconds(phase.end - phase.start);
+    const auto size_bytes =
+        FitPhaseSize(builder, phases, phase, pattern, bytes_per_second * phase_seconds);
+    if (!size_bytes) continue;
+    const JobIndex job = builder.flows.AddJob(phase.job_name);
     for (Flow flow : pattern) {
       // A random offset within one packet interval keeps the flows out of lockstep.
       const double packet_seconds = std::min(flow.packet_bytes / bytes_per_second, phase_seconds);
       flow.start = phase.start + FromSeconds(builder.random.DrawFraction() * packet_seconds);
       flow.rate_bps = 8 * bytes_per_second;
       flow.job = job;
-      builder.AddFlow(flow, bytes_per_second * phase_seconds);
+      builder.AddFlow(flow, *size_bytes);
     }
   }
 }
@@ -175,12 +194,14 @@ void AddBursts(WorkloadBuilder& builder) {
   const JobIndex job = builder.flows.AddJob("bursts");
   for (const Phase& phase : phases) {
     const std::vector<Flow> pattern = builder.DrawPermutation(builder.ListHosts());
-    const double size_bytes = phase.load * ToSeconds(phase.end - phase.start) /
-                              builder.MeasurePattern(pattern).busy_seconds();
+    const double fluid_bytes = phase.load * ToSeconds(phase.end - phase.start) /
+                               builder.MeasurePattern(pattern).busy_seconds();
+    const auto size_bytes = FitPhaseSize(builder, phases, phase, pattern, fluid_bytes);
+    if (!size_bytes) continue;
     for (Flow flow : pattern) {
       flow.start = phase.start;
       flow.job = job;
-      builder.AddFlow(flow, size_bytes);
+      builder.AddFlow(flow, *size_bytes);
     }
   }
 }

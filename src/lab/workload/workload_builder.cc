@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <bit>
 #include <cmath>
 #include <map>
 #include <numeric>
@@ -80,6 +81,30 @@ LoadMeter WorkloadBuilder::MeasurePattern(std::span<const Flow> pattern) const {
   LoadMeter meter = idle_meter;
   for (const Flow& flow : pattern) meter.AddPayload(flow, 1);
   return meter;
+}
+
+std::optional<double> WorkloadBuilder::FitFlowSize(std::span<const Flow> pattern,
+                                                   double fluid_bytes) const {
+  constexpr double kTolerance = 1.01;
+  // From this many packets on, the overhead of a flow is within the tolerance.
+  constexpr double kMaxFittedPacketCount = 1000;
+  if (fluid_bytes >= kMaxFittedPacketCount * packet_bytes_) return fluid_bytes;
+  const double limit_seconds = fluid_bytes * MeasurePattern(pattern).busy_seconds();
+  const auto measure_seconds = [&](uint64_t size_bytes) {
+    LoadMeter meter = idle_meter;
+    for (Flow flow : pattern) {
+      flow.size_bytes = size_bytes;
+      meter.AddFlow(flow);
+    }
+    return meter.busy_seconds();
+  };
+  const auto max_size = static_cast<uint64_t>(std::max(fluid_bytes, 1.0));
+  if (measure_seconds(max_size) <= kTolerance * limit_seconds) return fluid_bytes;
+  uint64_t size = 0;
+  for (uint64_t step = std::bit_floor(max_size); step > 0; step /= 2) {
+    if (measure_seconds(size + step) <= limit_seconds) size += step;
+  }
+  return size == 0 ? std::nullopt : std::optional(static_cast<double>(size));
 }
 
 void WorkloadBuilder::AddFlow(Flow flow, double size_bytes, std::span<const Dependency> after) {

@@ -32,6 +32,10 @@ class WorkloadBuilder {
   std::vector<Flow> DrawPermutation(std::vector<HostIndex> hosts);
   // Returns the load of one payload byte in each of `pattern`'s flows.
   [[nodiscard]] LoadMeter MeasurePattern(std::span<const Flow> pattern) const;
+  // Returns the size at which `pattern`'s flows, with their last packets and notices, make the load
+  // of a fluid of `fluid_bytes` each, to within 1%. Nothing if even one byte makes more.
+  [[nodiscard]] std::optional<double> FitFlowSize(std::span<const Flow> pattern,
+                                                  double fluid_bytes) const;
 
   // Rounds `size_bytes` down, but not to zero.
   void AddFlow(Flow flow, double size_bytes, std::span<const Dependency> after = {});

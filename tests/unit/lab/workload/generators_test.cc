@@ -76,6 +76,21 @@ TEST_F(Generators, TheBusiestResourceHasTheRequestedLoad) {
   }
 }
 
+TEST_F(Generators, ShortPeriodsHaveTheRequestedLoad) {
+  using std::chrono::microseconds;
+  for (const WorkloadKind kind : {WorkloadKind::kUniform, WorkloadKind::kBursts}) {
+    const auto generate_flows = [&](Duration period) {
+      return GenerateWorkload(
+          kind, topology_, {.load = 0.7, .duration = 10 * period + Duration(1), .period = period});
+    };
+    for (const Duration period : {microseconds(30), microseconds(200)}) {
+      EXPECT_NEAR(MeasureFlows(topology_, generate_flows(period)) / ToSeconds(10 * period), 0.7,
+                  0.007);
+    }
+    EXPECT_THAT([&] { generate_flows(microseconds(10)); }, ThrowsInputError("a longer --period"));
+  }
+}
+
 TEST_F(Generators, AnInterPodPermutationUsesEachHostOnceInEachDirection) {
   const FlowTable flows = GenerateWorkload(WorkloadKind::kPermutation, topology_,
                                            {.is_inter_pod = true, .step_count = 2});
