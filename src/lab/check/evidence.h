@@ -144,6 +144,8 @@ struct MachineEvidence {
   DurationHistogram switch_lateness;
   DurationHistogram host_lateness;
   std::vector<UnderlayPeer> peers;
+  // The sum of its worst host thread's late wake-up delays, as a share.
+  double host_late_share = 0;
 };
 
 struct DrainChange {

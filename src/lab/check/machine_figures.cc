@@ -18,7 +18,8 @@ bool IsStarved(const Evidence& evidence, const MachineEvidence& machine) {
   const bool are_hosts_late = machine.host_lateness.GetQuantile(1 - kLateHostWakeUpLimit) >
                               2 * GetLatenessThreshold(evidence.GetSettings(machine.address));
   return machine.mean_late_share > kMeanLateShareLimit ||
-         machine.max_late_share > kMaxLateShareLimit || are_hosts_late;
+         machine.max_late_share > kMaxLateShareLimit ||
+         machine.host_late_share > kMaxLateShareLimit || are_hosts_late;
 }
 
 double ComputeSeverity(const Evidence& evidence, const UnderlayPeer& peer) {

@@ -15,6 +15,9 @@
 namespace suvi {
 namespace {
 
+// Keeps one short stall from deciding cpu_limited in a very short run.
+constexpr Duration kMinHostLatenessTime = std::chrono::seconds(1);
+
 std::vector<JobResult> EvaluateJobs(const Evidence& evidence, const FlowTable& flows,
                                     std::span<const SenderRecord> senders) {
   std::vector<JobResult> jobs;
@@ -112,6 +115,14 @@ RunResult EvaluateRun(const Topology& topology, const FlowTable& flows, HostReco
   // Only a simulation covers several machines, and its hosts are never late.
   for (MachineEvidence& machine : evidence.fabric.machines) {
     machine.host_lateness = records.lateness;
+    for (const DurationHistogram& lateness : records.thread_lateness) {
+      const Duration late_time =
+          SumDurations(lateness, 2 * GetLatenessThreshold(topology.settings), Duration::max());
+      machine.host_late_share =
+          std::max(machine.host_late_share,
+                   ToSeconds(late_time) /
+                       ToSeconds(std::max(evidence.fabric.active_duration, kMinHostLatenessTime)));
+    }
   }
   // Memory peaks here, so each table of `records` is freed after its last use.
   records.receivers = std::vector<ReceiverRecord>();

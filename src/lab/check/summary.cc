@@ -148,6 +148,7 @@ Json SummarizeLateness(const Evidence& evidence, const MachineEvidence& machine)
           {"hosts_s", ToJson(machine.host_lateness)},
           {"mean_late_share", machine.mean_late_share},
           {"max_late_share", machine.max_late_share},
+          {"host_late_share", machine.host_late_share},
           {"unplanned_pauses", pause_count},
           {"longest_unplanned_pause_s", ToSeconds(longest_pause)}};
 }
@@ -164,8 +165,11 @@ Json SummarizeWorstPeer(const Evidence& evidence, const MachineEvidence& machine
 
 void AddMachineLoad(const Evidence& evidence, Json& summary) {
   const FabricEvidence& fabric = evidence.fabric;
-  const MachineEvidence total{0, fabric.GetMeanLateShare(), fabric.totals.max_late_share,
-                              fabric.totals.lateness, evidence.hosts.lateness};
+  MachineEvidence total{0, fabric.GetMeanLateShare(), fabric.totals.max_late_share,
+                        fabric.totals.lateness, evidence.hosts.lateness};
+  for (const MachineEvidence& machine : fabric.machines) {
+    total.host_late_share = std::max(total.host_late_share, machine.host_late_share);
+  }
   summary["cpu_limited"] = IsCpuLimited(evidence, total);
   summary["load"] = SummarizeLoad(evidence);
   summary["lateness"] = SummarizeLateness(evidence, total);

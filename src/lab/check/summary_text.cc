@@ -126,9 +126,12 @@ std::string DescribeCpuLimit(const std::string& address, const Json& lateness) {
   return fmt::format(
       "CPU-limited: machine {} set the pace of its flows, except those that full links held back. "
       "Its switches ran late for {} of the time (the worst one for {}), and its hosts by {} at "
-      "p99. It needs more cores, less traffic or a longer batch_interval",
+      "p99{}. It needs more cores, less traffic or a longer batch_interval",
       address, FormatShare(lateness["mean_late_share"]), FormatShare(lateness["max_late_share"]),
-      FormatSeconds(lateness["hosts_s"]["p99"]));
+      FormatSeconds(lateness["hosts_s"]["p99"]),
+      lateness["host_late_share"] == 0
+          ? ""
+          : " and for " + FormatShare(lateness["host_late_share"]) + " of the time");
 }
 
 std::string DescribePeer(const std::string& address, const Json& peer) {

@@ -111,7 +111,10 @@ void HostRunner::Start(TimePoint start_time) {
 HostRecords HostRunner::Stop() {
   threads_.Stop();
   HostRecords records = session_.TakeRecords(GetMonotonicTime());
-  for (const std::unique_ptr<HostLoop>& loop : loops_) records.AddLateness(loop->lateness());
+  for (const std::unique_ptr<HostLoop>& loop : loops_) {
+    records.AddLateness(loop->lateness());
+    records.thread_lateness.push_back(loop->lateness());
+  }
   return records;
 }
 

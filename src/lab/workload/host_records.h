@@ -148,6 +148,8 @@ struct HostRecords {
 
   // How late the hosts' threads woke up. Empty in the simulator.
   DurationHistogram lateness;
+  // The same for each thread.
+  std::vector<DurationHistogram> thread_lateness;
   // From the start of the run until the hosts stopped.
   Duration duration{};
 };

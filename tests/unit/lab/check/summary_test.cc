@@ -113,6 +113,17 @@ TEST_F(SummaryTest, LateHostsAreCpuLimited) {
   EXPECT_EQ(BuildSummary(run.Finish())["cpu_limited"], true);
 }
 
+TEST(HostLatenessTest, TimelyWakeUpsDoNotHideLongStalls) {
+  for (const int stall_count : {1, 5}) {
+    ScriptedRun run;
+    run.Start();
+    run.Advance(200, [&] { run.records.lateness.Record({}); });
+    for (int stall = 0; stall < stall_count; ++stall) run.records.lateness.Record(20 * kPeriod);
+    run.records.thread_lateness = {run.records.lateness};
+    EXPECT_EQ(BuildSummary(run.Finish())["cpu_limited"], stall_count == 5);
+  }
+}
+
 TEST_F(SummaryTest, EvidenceSurvivesItsFile) {
   run.LosePacket(run.AddCompletedFlow(MakeOneSecondFlow(0, 4)), LossReason::kHoldTimeout);
   run.Inject("cut", "tor-0-0:agg-0-0");
