@@ -22,6 +22,26 @@ void OpenInterval(std::vector<Interval>& intervals, Duration time) {
   intervals.back().end = kOpenEnd;
 }
 
+// Returns when `source` first had a path to `destination` from `time` on, if a switch in an
+// unplanned pause is no path. Routes need `convergence_time` to cross a switch.
+Duration FindPathReturn(const Evidence& evidence, const RackPaths& paths, RackId source,
+                        RackId destination, Duration time, Duration convergence_time) {
+  // Each switch only needs to run once, so a later pause of the same one does not count.
+  const Duration last_begin = time + convergence_time;
+  for (;;) {
+    std::optional<RackPaths> paused_paths;
+    Duration resume_time = kOpenEnd;
+    for (const auto& [id, begin, end] : evidence.fabric.unplanned_pauses) {
+      if (begin > last_begin || end <= time) continue;
+      if (!paused_paths) paused_paths.emplace(paths);
+      paused_paths->Apply({{begin, begin}, Fault{begin, FaultAction::kPause, id}});
+      resume_time = std::min(resume_time, end);
+    }
+    if (!paused_paths || !paused_paths->ListUnreachableRacks(source)[destination]) return time;
+    time = resume_time;
+  }
+}
+
 }  // namespace
 
 OutageLog::OutageLog(const Evidence& evidence)
@@ -174,14 +194,23 @@ const OutageLog::SourceOutages& OutageLog::GetOutages(RackId source) {
   const Duration convergence_time = kFailoverPeriods * evidence_.probe_period();
   outages.resize(crashes_.size());
   RackPaths paths(evidence_);
+  // Indexed by RackId: until when unplanned pauses extend the last outage.
+  std::vector<Duration> return_times(outages.size(), Duration::min());
   for (const PathChange& change : ListPathChanges(evidence_)) {
     paths.Apply(change);
     const std::vector<bool> is_unreachable = paths.ListUnreachableRacks(source);
     for (size_t rack = 0; rack < outages.size(); ++rack) {
       if (is_unreachable[rack]) {
         OpenInterval(outages[rack], change.interval.begin);
-      } else if (IsOpen(outages[rack])) {
-        outages[rack].back().end = change.interval.end + convergence_time;
+      } else if (IsOpen(outages[rack]) || change.interval.end < return_times[rack]) {
+        Interval& outage = outages[rack].back();
+        Duration end = change.interval.end;
+        // A source that has given the rack up learns of the repair only through running switches.
+        if (end - outage.begin >= evidence_.GetHoldTimeout(source, {outage.begin, end})) {
+          end = FindPathReturn(evidence_, paths, source, rack, end, convergence_time);
+        }
+        return_times[rack] = end > change.interval.end ? end : Duration::min();
+        outage.end = end + convergence_time;
       }
     }
   }

@@ -87,6 +87,30 @@ TEST_P(OutageEvidenceTest, DrainedLinkIsNoPathButADrainedTorKeepsItsOwn) {
   ExpectOutcome();
 }
 
+TEST_P(OutageEvidenceTest, LongOutageLastsWhileEveryRepairedPathIsStalled) {
+  run.Start();
+  run.Inject("pause", "tor-1-0");
+  run.Advance(520);
+  run.Stall("agg-1-0", 200);
+  if (GetParam()) run.Stall("agg-1-1", 200);
+  run.Inject("resume", "tor-1-0");
+  run.Advance(150);
+  LosePacket();
+  run.Advance(100);
+  EXPECT_EQ(run.Finish().HasBrokenPromise(), !GetParam());
+}
+
+TEST_P(OutageEvidenceTest, StallMakesNoShortOutageLong) {
+  run.Start();
+  run.Inject("pause", "tor-1-0");
+  LosePacket();
+  run.Advance(GetOutagePeriods());
+  for (const char* name : {"agg-1-0", "agg-1-1"}) run.Stall(name, 200);
+  run.Inject("resume", "tor-1-0");
+  run.Advance(250);
+  ExpectOutcome();
+}
+
 TEST_P(OutageEvidenceTest, OutageBeforeTheRunCounts) {
   run.GetService("tor-1-0").last_time.Set(run.now() - (GetOutagePeriods() - 100) * kPeriod);
   run.Stall("tor-1-0", 100);
