@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+import re
 import subprocess
 import sys
 
@@ -15,6 +16,9 @@ def can_create_namespaces():
 
 
 REQUIRES_ROOT = pytest.mark.skipif(not can_create_namespaces(), reason="TAP ports need root")
+REQUIRES_DROP_COUNTERS = pytest.mark.skipif(
+    tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 13),
+    reason="older kernels may lack the tcx hook, or count no drop without a carrier")
 NAMESPACE_INDEXES = itertools.count()
 
 DATAGRAM_COUNTER = """

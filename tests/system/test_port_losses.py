@@ -7,7 +7,8 @@ import pytest
 
 from graph_fabric import start_graph, write_graph
 from harness import Fabric, wait_until
-from namespace_hosts import REQUIRES_ROOT, add_namespaces, create_namespace, get_namespace, run_ip
+from namespace_hosts import (REQUIRES_DROP_COUNTERS, REQUIRES_ROOT, add_namespaces,
+                             create_namespace, get_namespace, run_ip)
 from namespace_sockets import open_socket, open_udp_socket, send_numbers
 
 
@@ -21,6 +22,7 @@ def assert_counted_frames(fabric: Fabric, frame_count: int) -> None:
 
 
 @REQUIRES_ROOT
+@REQUIRES_DROP_COUNTERS
 def test_frames_in_the_queues_of_a_killed_tor_and_those_sent_later_are_counted(make_fabric) -> None:
     fabric = start_graph(make_fabric())
     _, address = add_namespaces(fabric, 0, 1)
@@ -42,6 +44,7 @@ def test_frames_in_the_queues_of_a_killed_tor_and_those_sent_later_are_counted(m
 
 
 @REQUIRES_ROOT
+@REQUIRES_DROP_COUNTERS
 def test_frames_of_a_listed_device_during_a_crash_are_counted(make_fabric) -> None:
     fabric = make_fabric()
     write_graph(fabric, taps=[{"host": 0, "device": "tap0"}])

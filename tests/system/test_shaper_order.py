@@ -1,7 +1,10 @@
 """The shaper of a namespace keeps each flow in order."""
 
 import collections
+import re
 import socket
+import struct
+import subprocess
 
 import pytest
 
@@ -12,6 +15,13 @@ from namespace_sockets import (UDP_PORT, open_socket, open_udp_socket, receive_n
 pytestmark = REQUIRES_ROOT
 
 SOURCE, PREFIX_SOURCE, DESTINATION = "198.18.0.2", "192.0.2.1", "198.18.3.3"
+IP_MTU_DISCOVER, IP_PMTUDISC_DO = 10, 2
+
+
+def list_used_classes(namespace: str) -> list[str]:
+    output = subprocess.check_output(
+        ["tc", "-netns", namespace, "-s", "class", "show", "dev", "eth0"], text=True)
+    return re.findall(r"htb (\S+) parent 1:1 .*\n Sent [1-9]", output)
 
 
 @pytest.fixture
@@ -74,3 +84,18 @@ def test_tcp_of_a_raw_socket_stays_in_order(namespaces: tuple[str, str],
             payload = number.to_bytes(4, "big") * (sizes[number % 2] // 4)
             sender.sendto(b"\x00\x01\x00\x02" + bytes(16) + payload, (DESTINATION, 0))
         assert receive_numbers(receiver, 100) == list(range(100))
+
+
+def test_reset_of_the_kernels_raw_socket_follows_its_connection(
+        namespaces: tuple[str, str]) -> None:
+    with (open_socket(namespaces[1], socket.SOCK_STREAM) as listener,
+          open_socket(namespaces[0], socket.SOCK_STREAM) as client,
+          open_socket(namespaces[0], socket.SOCK_RAW, socket.IPPROTO_TCP) as control):
+        listener.bind(("", 7))
+        listener.listen()
+        client.connect((DESTINATION, 7))
+        used_classes = list_used_classes(namespaces[0])
+        # Linux 6.1 sends its resets from such a socket.
+        control.setsockopt(socket.IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO)
+        control.sendto(struct.pack("!HH16x", client.getsockname()[1], 7), (DESTINATION, 0))
+        assert list_used_classes(namespaces[0]) == used_classes

@@ -8,7 +8,8 @@ import socket
 import pytest
 
 from harness import Fabric, wait_until
-from namespace_hosts import REQUIRES_ROOT, add_namespaces, get_namespace, ping, run_in_host
+from namespace_hosts import (REQUIRES_DROP_COUNTERS, REQUIRES_ROOT, add_namespaces, get_namespace,
+                             ping, run_in_host)
 from namespace_sockets import (UDP_PORT, open_socket, open_udp_socket, receive_numbers,
                                send_numbers)
 
@@ -71,6 +72,7 @@ def test_shaper_guarantees_every_class_the_same_rate(fabric: Fabric) -> None:
     assert len(set(re.findall(r"parent 1:1 .* rate (\w+)", classes))) == 1
 
 
+@REQUIRES_DROP_COUNTERS
 def test_each_datagram_of_a_dropped_segmented_send_is_counted(fabric: Fabric) -> None:
     _, address = add_namespaces(fabric, 0, 1)
     run_in_host(fabric, 0, "tc", "-batch", "-", input="".join(
