@@ -1,0 +1,13 @@
+# Suspected wrong results that were left as they are
+
+- **Found by:** a model's reading of the journal, and its tests of the input readers.
+
+| Lead | Tried | Why it stays |
+|---|---|---|
+| Six graphs failed `failover` by over 100 periods | About 4,000 simulated random graphs with cuts, one-way cuts, kills, wipes, pauses, loss and a slow switch; the six seeds were not kept | None failed `failover` |
+| A merge passes a loss after a pause of 1 s | Real processes, one machine with a `hold_timeout` of 200 ms | The pass is right: that machine's outage was long. With 3 s written into its evidence, the merge fails |
+| An 8 MB topology file takes 1.9 GB and 9.5 s to be refused | Reproduced, with a list of 4 million items | The answer is right, and the size limit bounds the cost. A valid file can have nearly half as many YAML nodes |
+| Files as spreadsheets and editors save them are misread | 172 variants of topology, flow and fault files, through `simulate` | Each gave the expected result, or an error with its line |
+| Clock skew fails `balance` | Not rerun: one machine has one real-time clock | docs/machines.md requires agreement within a period |
+| Other programs' traffic fails `accounting` | Read | `confirmed` and the loss counters are not kept per port. docs/results.md says so |
+| Quantiles of lateness are up to 41% too high | Read | They are bucket bounds, as documented; stored results must keep their figures |
