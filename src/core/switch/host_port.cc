@@ -99,6 +99,7 @@ void HostPort::RenewInputBudget() {
   // Half of the buffer is a reserve for failures, and would only be a standing queue.
   const double fraction = is_throttled ? overload.GetAdmittedFraction() / 2 : 1;
   max_ingress_size_ = static_cast<size_t>(fraction * context_.limits.ingress_buffer_size);
+  ingress_.SetPauseSize(index_, is_coalescing_ ? SIZE_MAX : max_ingress_size_);
 }
 
 // After a stall that long, other ToRs have probably given up what waits here, and TCP would take

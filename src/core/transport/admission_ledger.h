@@ -21,9 +21,8 @@ namespace suvi {
 // slightly, and never by pausing it. The accounts refer to no packet, and can be rebuilt by
 // charging those in custody.
 //
-// A destination that had paused the port before its outage has no spare rate for a backlog. Its
-// account is *congested*: it holds nothing more once the outage ends, and throttles its host
-// harder.
+// A host that was being paused before an outage has no spare rate for a backlog. Its accounts are
+// *congested*: they hold nothing more once the outage ends, and throttle the host harder.
 class AdmissionLedger {
  public:
   // All zero without packets.
@@ -75,6 +74,9 @@ class AdmissionLedger {
            account.size - account.held_size <
                kThresholdFactor * (limits_.ingress_buffer_size - GetIngressSize(index));
   }
+
+  // The size in the ingress buffer at which the host is paused; SIZE_MAX if it cannot be.
+  void SetPauseSize(HostPortIndex index, size_t size) { ports_[index].pause_size = size; }
 
   // A new packet is charged to its port at once, and to its account when it joins its channel.
   void ChargePort(Packet& packet) {
@@ -158,6 +160,8 @@ class AdmissionLedger {
     size_t memory_size = 0;
     // See AllowExcessMemory.
     size_t inherited_memory_limit = 0;
+    // See SetPauseSize.
+    size_t pause_size = SIZE_MAX;
     size_t packet_count = 0;
     Duration recovery_time{};
   };
@@ -179,19 +183,20 @@ class AdmissionLedger {
   }
 
   // Only a delivery without a backlog shows congestion. Acknowledgments come in bursts, so the
-  // threshold that ends it is much lower. The dynamic threshold keeps a TAP port below the first.
-  void UpdateCongestion(Account& account) const {
-    if (account.size < limits_.ingress_buffer_size / 2) {
+  // threshold that ends it is much lower.
+  static void UpdateCongestion(const Port& port, Account& account) {
+    const size_t ingress_size = port.size - port.held_size;
+    if (account.size == 0) {
       account.is_congested = false;
-    } else if (account.held_size == 0 && account.size >= 7 * limits_.ingress_buffer_size / 8) {
-      account.is_congested = true;
+    } else if (account.held_size == 0) {
+      account.is_congested = ingress_size >= port.pause_size / 8 * (account.is_congested ? 4 : 7);
     }
   }
 
   void Discharge(Account& account, const Packet& packet) {
     Port& port = ports_[packet.source_port];
     account.size -= packet.charge;
-    UpdateCongestion(account);
+    UpdateCongestion(port, account);
     port.size -= packet.charge;
     port.memory_size -= PacketPool::GetSlotSize(packet.slot);
     --port.packet_count;

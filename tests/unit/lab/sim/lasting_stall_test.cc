@@ -22,6 +22,21 @@ links: ["a:m", "b:m", "c:m", "d:m"])"),
   EXPECT_LE(fabric.GetCounters("a").GetInCustody(), 2 * initial_count);
 }
 
+TEST(LastingStallTest, BacklogForSeveralDestinationsBehindAFullUplinkReturnsToItsSize) {
+  SteadyFabric fabric(BuildTestGraph(R"(
+switches: [{name: a, hosts: 1}, {name: b, hosts: 1}, {name: c, hosts: 1}, {name: d, hosts: 1},
+           {name: m}]
+links: [{link: "a:m", rate: 40Mbit}, "b:m", "c:m", "d:m"])"),
+                      {{0, 1, 0.3}, {0, 2, 0.3}, {0, 3, 0.3}});
+  fabric.RunFor(500ms);
+  const uint64_t initial_count = fabric.GetCounters("a").GetInCustody();
+  fabric.Inject("pause", "m");
+  fabric.RunFor(200ms);
+  fabric.Inject("resume", "m");
+  fabric.RunFor(3s);
+  EXPECT_LE(fabric.GetCounters("a").GetInCustody(), 2 * initial_count);
+}
+
 TEST(KnownIssueTest, SlowDestinationDoesNotStopItsSendersOtherFlows) {
   SteadyFabric fabric(BuildTestGraph(R"(
 switches: [{name: a, hosts: 1}, {name: b, hosts: 1}, {name: c, hosts: 1}, {name: m}]
