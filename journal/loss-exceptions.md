@@ -9,7 +9,7 @@ The fabric may lose only what is in flight on a link when that fails, and must c
 |---|---|---|
 | A stream host's frames that a killed ToR had not read | Lost, uncounted | They are in flight on the link that fails. The kernel frees them with the socket and counts nothing. A sample of `SIOCINQ` would miss all that the host wrote after it, which is everything if the ToR was paused first |
 | One TAP read, and one write, that a kill interrupts | `input_lost`, `in_doubt` | A TAP device has no call that stores its result before a signal acts. Repeating the write could duplicate it |
-| The device's and the shaper's queue at a kill, and what a TAP host sends until the next start | [`tap_kernel_drop`](bugs/tap-kernel-losses-uncounted.md) | The link has failed, and the host sees that it has no carrier. On a `taps` device the queued frames stay uncounted: the eBPF counter would outlast the fabric on a user's device |
+| The device's and the shaper's queue at a kill, and what a TAP host sends until the next start | [`tap_kernel_drop`](bugs/tap-kernel-losses-uncounted.md) | The link has failed, and the host sees that it has no carrier. The queued frames stay uncounted before Linux 6.6, and on a device that the user created, where the eBPF counter would outlast the fabric |
 | What a stream client leaves unread when it closes | [`unread`](bugs/unread-frames-uncounted.md), an upper bound | The close frees the queue and reports only that it was not empty. Nothing is reported for a client that closes after it was replaced, or after its ToR died |
 | Frames that are written while a TAP host changes its MAC address | `unread`; a coalesced TCP segment counts once | No call writes on condition of the address |
 | A TAP host's excess | `tap_overflow`, `tap_kernel_drop` | The driver releases the sender's memory when it queues a frame. Only a qdisc can block a socket, and it knows only the link's rate, not that the ToR is paused or the destination slow. Any finite queue then overflows |

@@ -45,21 +45,34 @@ def test_frames_in_the_queues_of_a_killed_tor_and_those_sent_later_are_counted(m
 
 @REQUIRES_ROOT
 @REQUIRES_DROP_COUNTERS
-def test_frames_of_a_listed_device_during_a_crash_are_counted(make_fabric) -> None:
+@pytest.mark.parametrize("is_created_by_user, queued_count", [
+    (False, 50), (True, 0),
+    pytest.param(True, 50, marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError,
+        reason="the kernel counts no frame that it frees when a device is closed"))])
+def test_frames_of_a_listed_device_during_a_crash_are_counted(
+        make_fabric, is_created_by_user: bool, queued_count: int) -> None:
     fabric = make_fabric()
     write_graph(fabric, taps=[{"host": 0, "device": "tap0"}])
     with create_namespace() as namespace, open_udp_socket(namespace) as sender:
         prefix = ("nsenter", f"--net=/run/netns/{namespace}")
         run_ip(namespace, "link set dev lo up")
+        if is_created_by_user:
+            run_ip(namespace, "tuntap add tap0 mode tap", "link set dev tap0 addrgenmode none",
+                   "link set dev tap0 up")
         fabric.run("up", fabric.topology, prefix=prefix)
         host, destination = fabric.query("status")["hosts"]
         run_ip(namespace, f"address add {host['ip']} peer {host['gateway_ip']} dev tap0",
                f"route add default via {host['gateway_ip']}")
+        fabric.run("fault", "pause", "tor-0", prefix=prefix)
+        send_numbers(sender, destination["ip"], range(queued_count))
         fabric.run("fault", "kill", "tor-0", prefix=prefix)
         wait_until(lambda: "state DOWN" in run_ip(namespace, "link show dev tap0"))
         send_numbers(sender, destination["ip"], range(100))
         fabric.run("fault", "restart", "tor-0", prefix=prefix)
-        assert_counted_frames(fabric, 100)
+        drop_count = wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"])
+        fabric.run("down", prefix=prefix)
+    assert drop_count == queued_count + 100
 
 
 @REQUIRES_ROOT

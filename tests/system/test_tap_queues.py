@@ -53,7 +53,8 @@ def test_fragmented_datagrams_of_many_sockets_are_reassembled(start_fabric,
     fabric = start_fabric(link_rate="100Mbit", settings={"hold_timeout": "30s"})
     _, address = add_namespaces(fabric, 0, 1)
     with open_udp_socket(get_namespace(fabric, 1)) as receiver, contextlib.ExitStack() as stack:
-        senders = [stack.enter_context(open_socket(get_namespace(fabric, 0))) for _ in range(40)]
+        namespace = get_namespace(fabric, 0)
+        senders = [stack.enter_context(open_socket(namespace)) for _ in range(40)]
         for sender in senders:
             sender.connect((address, UDP_PORT))
         if is_paused:

@@ -1,9 +1,13 @@
 #include "daemon/io/sent_frame_counter.h"
 
+#include <fmt/core.h>
+#include <net/if.h>
+
 #include <array>
 #include <cstddef>
 #include <system_error>
 
+#include "base/errors.h"
 #include "daemon/io/bpf_objects.h"
 
 namespace suvi {
@@ -16,7 +20,7 @@ constexpr int32_t kTcxNext = -1;
 
 }  // namespace
 
-uint32_t AddSentFrameCounter(int device_index) {
+uint32_t AddSentFrameCounter(const std::string& device_name) try {
   const FileDescriptor map =
       CreateBpfMap(BPF_MAP_TYPE_ARRAY, sizeof(uint32_t), sizeof(uint64_t), /*entry_count=*/1);
   const FileDescriptor program = LoadClassifierProgram(std::to_array<bpf_insn>({
@@ -32,7 +36,7 @@ uint32_t AddSentFrameCounter(int device_index) {
       {.code = BPF_JMP | BPF_EXIT},
   }));
   bpf_attr request = MakeBpfRequest();
-  request.target_fd = device_index;
+  request.target_fd = if_nametoindex(device_name.c_str());
   request.attach_bpf_fd = program.get();
   request.attach_type = kTcxEgress;
   CallBpf(BPF_PROG_ATTACH, request, "attach an eBPF program to the egress hook");
@@ -44,6 +48,9 @@ uint32_t AddSentFrameCounter(int device_index) {
   request.info.info = reinterpret_cast<uintptr_t>(&information);
   CallBpf(BPF_OBJ_GET_INFO_BY_FD, request, "query an eBPF map");
   return information.id;
+} catch (const std::system_error& error) {
+  PrintWarning(fmt::format("tap_kernel_drop may omit frames of {}: {}", device_name, error.what()));
+  return 0;
 }
 
 std::optional<uint64_t> ReadSentFrameCount(uint32_t counter_id) try {

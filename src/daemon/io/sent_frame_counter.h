@@ -4,12 +4,14 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 
 namespace suvi {
 
-// Returns the counter's id, which is not zero. The counter lasts as long as the device, which is in
-// the calling thread's network namespace. Throws std::system_error, for example before Linux 6.6.
-uint32_t AddSentFrameCounter(int device_index);
+// Returns the counter's id. The counter lasts as long as the device, which is in
+// the calling thread's network namespace. Warns and returns zero if the kernel refuses it, as
+// before Linux 6.6.
+uint32_t AddSentFrameCounter(const std::string& device_name);
 
 // Returns nothing if no counter has `counter_id`, or the kernel refuses access.
 std::optional<uint64_t> ReadSentFrameCount(uint32_t counter_id);

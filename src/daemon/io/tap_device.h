@@ -32,7 +32,7 @@ struct TapRecord {
   // In the switch's own namespace, which may be created again with the same indexes: a unique
   // alternative name that the ToR has given the device.
   std::string device_alias;
-  // In a named namespace, if the kernel has allowed it: see AddSentFrameCounter.
+  // If is_owned, and the kernel has allowed it: see AddSentFrameCounter.
   uint32_t sent_counter_id = 0;
 };
 

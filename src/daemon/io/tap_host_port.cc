@@ -11,6 +11,7 @@
 #include "base/errors.h"
 #include "base/system_time.h"
 #include "core/custody/custody_checksum.h"
+#include "daemon/io/sent_frame_counter.h"
 #include "daemon/io/socket_calls.h"
 
 namespace suvi {
@@ -53,13 +54,15 @@ FileDescriptor OpenPortNamespace(const TapRecord& record, const HostIoState& inh
 
 // Opens the device in the thread's namespace. Only `suvi netns add` creates and records that of a
 // named namespace, because it needs an address.
-FileDescriptor OpenRecordedDevice(TapRecord record, HostIndex host, uint32_t mtu) {
+FileDescriptor OpenRecordedDevice(TapRecord& record, HostIndex host, uint32_t mtu) {
   const std::optional<std::string> current_name = FindDeviceName(record);
   if (!current_name && !record.namespace_name.empty()) return {};
   const std::string name = current_name.value_or(record.device_name);
   FileDescriptor device = OpenTapDevice(name, mtu);
   if (!record.namespace_name.empty() || if_nametoindex(record.device_alias.c_str()) != 0)
     return device;
+  // On a device that outlasts the fabric, the counter would too.
+  if (record.is_owned) record.sent_counter_id = AddSentFrameCounter(name);
   try {
     record.device_alias = AddDeviceAlias(static_cast<int>(if_nametoindex(name.c_str())));
     WriteTapRecord(".", host, record);
@@ -92,9 +95,8 @@ size_t DiscardDeviceFrames(const FileDescriptor& device) {
 
 }  // namespace
 
-TapHostPort::TapHostPort(const TapRecord& record, const SwitchConfig& config,
-                         const PortStorage& storage, FlowFilter can_accept_flow,
-                         HostIoState inherited_state)
+TapHostPort::TapHostPort(TapRecord record, const SwitchConfig& config, const PortStorage& storage,
+                         FlowFilter can_accept_flow, HostIoState inherited_state)
     : namespace_watch_(record, OpenPortNamespace(record, inherited_state),
                        config.settings.hold_timeout),
       connection_time_(GetMonotonicTime()),

@@ -20,7 +20,7 @@ namespace suvi {
 class TapHostPort final : public HostPortIo {
  public:
   // `config` must outlive the port.
-  TapHostPort(const TapRecord& record, const SwitchConfig& config, const PortStorage& storage,
+  TapHostPort(TapRecord record, const SwitchConfig& config, const PortStorage& storage,
               FlowFilter can_accept_flow, HostIoState inherited_state = {});
   TapHostPort(const TapHostPort&) = delete;
   TapHostPort& operator=(const TapHostPort&) = delete;

@@ -142,14 +142,6 @@ Rate GetShaperRate(const Topology& topology, const SwitchConfig& tor, HostLocati
                                                : rate;
 }
 
-// Returns zero if the kernel refuses the counter.
-uint32_t AddHostFrameCounter(HostIndex host, const std::string& device_name) try {
-  return AddSentFrameCounter(static_cast<int>(if_nametoindex(device_name.c_str())));
-} catch (const std::system_error& error) {
-  PrintWarning(fmt::format("tap_kernel_drop may omit frames of host {}: {}", host, error.what()));
-  return 0;
-}
-
 // Creates and configures whatever the namespace of `record` lacks.
 void ConfigureDevice(const Fabric& fabric, HostIndex host, TapRecord& record) {
   const Topology& topology = fabric.topology();
@@ -166,7 +158,7 @@ void ConfigureDevice(const Fabric& fabric, HostIndex host, TapRecord& record) {
       record.sent_counter_id = 0;
       WriteTapRecord(fabric.directory(), host, record);
       OpenTapDevice(record.device_name, topology.settings.host_mtu);
-      record.sent_counter_id = AddHostFrameCounter(host, record.device_name);
+      record.sent_counter_id = AddSentFrameCounter(record.device_name);
     }
     if (!IsHostAddressActive(topology, location, record)) {
       // A new shaper would discard the packets and the drop count of the old one.
@@ -227,7 +219,12 @@ void WaitForSentPackets(const Fabric& fabric, HostLocation location, const TapRe
     }
     if (HasUnsentPackets(record)) return false;
     // The ToR responds at the end of a batch, which has moved the device's frames to the port.
-    fabric.SendRequest(location.rack, {{"command", "inspect"}});
+    try {
+      fabric.SendRequest(location.rack, {{"command", "inspect"}});
+    } catch (const OperationError&) {
+      // The ToR is still starting, or has just died.
+      return false;
+    }
     ProcessCommits& commits = fabric.GetSharedState(location.rack).process_commits();
     return commits.ports[location.port].tap.Get().frame_count == 0;
   });
