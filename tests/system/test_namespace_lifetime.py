@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -342,3 +343,28 @@ def test_namespace_whose_processes_replace_each_other_keeps_its_port(fabric: Fab
         time.sleep(2 * TWO_CHECKS_S)
         assert fabric.query("status")["hosts"][0]["is_connected"]
     wait_for_release(fabric, 0)
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+def test_thread_of_the_tor_does_not_keep_a_container(fabric: Fabric) -> None:
+    pid = fabric.get_switch("tor-0-0")["pid"]
+    with start_container() as container, start_container() as successor:
+        name_path = Path("/run/netns", attach_container(fabric, 0, container))
+        namespace = os.readlink(f"/proc/{container.pid}/ns/net")
+
+        def has_tor_entered() -> bool:
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError, PermissionError):
+                return namespace in map(os.readlink, Path(f"/proc/{pid}/task").glob("*/ns/net"))
+            return False
+
+        # The thread that examines the abandoned namespace stays there, as behind the RTNL lock.
+        with subprocess.Popen(["strace", "-f", "-o", "/dev/null", "-e", "trace=setns", "-e",
+                               "inject=setns:delay_exit=1s:when=1", "-p", str(pid)],
+                              stderr=subprocess.PIPE) as tracer:
+            try:
+                tracer.stderr.readline()
+                container.communicate()
+                wait_until(lambda: has_tor_entered() or not name_path.exists())
+                attach_container(fabric, 0, successor)
+            finally:
+                tracer.terminate()

@@ -11,6 +11,7 @@
 #include <sstream>
 
 #include "base/errors.h"
+#include "daemon/daemon_interface.h"
 #include "daemon/io/qdisc_drop_reader.h"
 
 namespace suvi {
@@ -30,6 +31,13 @@ std::vector<fs::path> ListDirectory(const fs::path& directory) {
     paths.push_back(entry->path());
   }
   return paths;
+}
+
+// A ToR enters its hosts' namespaces to query their devices.
+bool IsSwitchThread(const fs::path& task_directory) {
+  std::string name;
+  std::getline(std::ifstream(task_directory / "comm"), name);
+  return name == kSwitchProgramName;
 }
 
 // The addresses are in network byte order. Returns zero if there is no route.
@@ -190,7 +198,7 @@ bool NamespaceWatch::MayHaveThread() {
         const std::optional<FileId> id = ReadFileId(thread / "net/dev");
         if (!id) {
           exited_tasks.insert(thread);
-        } else if (id == file_ids_[1]) {
+        } else if (id == file_ids_[1] && !IsSwitchThread(thread)) {
           reference_path_ = thread / "net/dev";
           return true;
         }

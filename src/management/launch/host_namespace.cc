@@ -264,17 +264,18 @@ void AddHostNamespace(const Fabric& fabric, HostIndex host, const NamespaceOptio
   const std::filesystem::path attached_file =
       options.attached_namespace ? FindNamespaceFile(*options.attached_namespace) : "";
   const HostLocation location = GetLocalHost(fabric, host);
-  if (const std::optional<TapRecord> record = ReadTapRecord(fabric.directory(), host);
-      record && !record->namespace_name.empty() && HasNamespaceEnded(*record)) {
-    WaitForSentPackets(fabric, location, *record);
-  }
+  const std::optional<TapRecord> first_record = ReadTapRecord(fabric.directory(), host);
+  const bool has_ended =
+      first_record && !first_record->namespace_name.empty() && HasNamespaceEnded(*first_record);
+  if (has_ended) WaitForSentPackets(fabric, location, *first_record);
   const DirectoryLock lock = LockUnchangedFabric(fabric);
   std::optional<TapRecord> old_record = ReadTapRecord(fabric.directory(), host);
   if (old_record && old_record->namespace_name.empty()) {
     throw OperationError(
         fmt::format("host {} already has TAP device {}", host, old_record->device_name));
   }
-  if (old_record && HasNamespaceEnded(*old_record)) {
+  // A namespace that has ended since the first check may still have packets to send.
+  if (old_record && (has_ended || !HasNamespace(*old_record)) && HasNamespaceEnded(*old_record)) {
     RemoveNamespace(fabric, host, *old_record);
   } else if (old_record) {
     if (old_record->namespace_name == name &&
