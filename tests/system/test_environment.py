@@ -92,7 +92,8 @@ def test_partly_written_action_does_not_hide_later_ones(fabric):
     fabric.run("fault", "pause", "spine-0-0")
     events = fabric.run("events").stdout
     assert "cut" in events and "pause" in events
-    assert result.returncode == 3 and "actions.jsonl" in result.stderr
+    assert not fabric.get_link("tor-0-0", "agg-0-0")["cut"]
+    assert result.returncode == 0 and "actions.jsonl" in result.stderr
 
 
 @pytest.mark.parametrize("is_abstract", [False, True])

@@ -127,11 +127,12 @@ TimePoint Fabric::RestartSwitch(const Fault& fault, SwitchProgram program,
 
 TimePoint Fabric::LogFault(const Fault& fault) const {
   const TimePoint time = GetMonotonicTime();
-  LogAction({.time = time,
-             .action = std::string(GetName(fault.action)),
-             .target = fault.target,
-             .peer = fault.is_link_fault() ? std::optional(fault.peer) : std::nullopt,
-             .value = fault.value});
+  // The fault has taken effect, and the exit status must say so.
+  LogActionOrWarn({.time = time,
+                   .action = std::string(GetName(fault.action)),
+                   .target = fault.target,
+                   .peer = fault.is_link_fault() ? std::optional(fault.peer) : std::nullopt,
+                   .value = fault.value});
   return time;
 }
 

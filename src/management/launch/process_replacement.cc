@@ -216,7 +216,8 @@ std::string ProcessReplacement::RestorePreviousProgram(const SwitchConfig* confi
     if (Launcher(fabric_.directory()).HasPreviousProgram(name_)) {
       return fmt::format("; {} now runs its previous program again", name_);
     }
-    return fmt::format("; {} runs the installed program, because the launcher has died", name_);
+    return fmt::format(
+        "; {} runs the installed program, because it or the launcher has died meanwhile", name_);
   } catch (const std::exception& error) {
     return fmt::format("; the return to its previous program did not finish ({})", error.what());
   }

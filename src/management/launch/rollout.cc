@@ -359,7 +359,8 @@ void Rollout::ReconfigureSwitch(const SwitchConfig& config) {
                                             undone_ != nullptr ? &config : &previous));
   }
   if (restores_program && !Launcher(fabric().directory()).HasPreviousProgram(config.name)) {
-    PrintWarning(config.name + " runs the installed program, because the launcher has died");
+    PrintWarning(config.name +
+                 " runs the installed program, because it or the launcher has died meanwhile");
   }
 }
 
