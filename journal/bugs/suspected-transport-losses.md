@@ -1,6 +1,6 @@
-# Suspected losses in the transport that needed no change
+# Suspected losses in the transport
 
-- **Found by:** a model's review of the code. Each was examined by reading, and none has been reproduced.
+- **Found by:** a model's review of the code. Those without a fix were examined only by reading.
 
 | Suspicion | Finding |
 |---|---|

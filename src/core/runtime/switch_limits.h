@@ -45,8 +45,6 @@ struct SwitchLimits {
 
   // The buffers let a host keep sending for this long, while a failure is detected and repaired.
   Duration repair_time;
-  // The same for records without a packet, which a slow link carries much sooner.
-  Duration control_repair_time;
 
   // A ToR forwards nothing during its recovery, so it accepts only what takes this long.
   Duration max_recovery_time{};

@@ -15,8 +15,9 @@ constexpr double kMaxStagedSize = 256 << 10;
 // one for each time that it could carry this many bytes, after a burst.
 constexpr double kLinkBytesPerError = 30'000;
 constexpr int kErrorBurstCount = 16;
-// One each for new sessions, their routes, and a request.
-constexpr int kRepairTimesToResume = 3;
+// For new sessions, their routes, and a request, none of which has a full packet's size.
+constexpr int kPeriodsToResume = 30;
+constexpr int kRoundTripsToResume = 4;
 
 bool IsMulticast(Bytes mac) { return (mac[0] & 1) != 0; }
 
@@ -109,7 +110,8 @@ void HostPort::HandleStall(Duration duration) {
   // A blocked port may have written part of a frame, and must go on showing its host's progress.
   if (duration > context_.config.settings.hold_timeout && !resume_time_ &&
       !may_have_partial_write_) {
-    resume_time_ = context_.now + kRepairTimesToResume * context_.limits.control_repair_time;
+    resume_time_ = context_.now + std::max(kPeriodsToResume * context_.config.probe_period(),
+                                           kRoundTripsToResume * context_.config.probe_round_trip);
   }
 }
 

@@ -50,11 +50,12 @@ links: ["a:m", "b:m", "c:m"])",
                           "offered_count");
 }
 
-TEST(LastingStallTest, TorWithJumboFramesDeliversSoonAfterALongPause) {
+// Of a packet that is sent 30 periods after a pause of its destination beyond hold_timeout.
+int64_t MeasureDelayPeriodsAfterLongPause(const std::string& setting) {
   TestFabric fabric(BuildTestGraph(R"(
 switches: [{name: a, hosts: 1}, {name: b, hosts: 1}, {name: m}]
 links: [{link: "a:m", rate: 10Mbit}, {link: "b:m", rate: 10Mbit}])",
-                                   {"host_mtu=9000", "hold_timeout=1s"}));
+                                   {setting, "hold_timeout=1s"}));
   ScriptedHosts hosts(fabric);
   hosts.Send(0, 1, 1);
   fabric.RunFor(100ms);
@@ -64,9 +65,17 @@ links: [{link: "a:m", rate: 10Mbit}, {link: "b:m", rate: 10Mbit}])",
   fabric.RunFor(30 * kProbePeriod);
   hosts.Send(0, 1, 1);
   const TimePoint send_time = fabric.now();
-  ASSERT_TRUE(fabric.WaitUntil([&] { return hosts.CountMissingPackets() == 0; }, 1s));
-  const int64_t period_count = (fabric.now() - send_time) / kProbePeriod;
-  EXPECT_LE(period_count, 30);
+  EXPECT_TRUE(fabric.WaitUntil([&] { return hosts.CountMissingPackets() == 0; }, 1s));
+  return (fabric.now() - send_time) / kProbePeriod;
+}
+
+TEST(LastingStallTest, TorWithJumboFramesDeliversSoonAfterALongPause) {
+  EXPECT_LE(MeasureDelayPeriodsAfterLongPause("host_mtu=9000"), 30);
+}
+
+TEST(LastingStallTest, TorWithLongBatchesDeliversSoonAfterALongPause) {
+  // The packet itself takes 2.4 periods on the links, and waits for five batches.
+  EXPECT_LE(MeasureDelayPeriodsAfterLongPause("batch_interval=500us"), 8);
 }
 
 }  // namespace
