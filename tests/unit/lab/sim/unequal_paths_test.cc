@@ -38,6 +38,53 @@ links: ["a:m0", {link: "a:m1", delay: 800us}, {link: "a:m2", delay: 800us}, "m0:
   }
 }
 
+// The first backlog moves all of a's traffic to the slow hop, from where it must return gradually.
+TEST(UnequalPathsTest, FastHopWithOtherTrafficIsNotFilledAgain) {
+  SteadyFabric fabric(BuildTestGraph(R"(
+switches: [{name: a, hosts: 1}, {name: b, hosts: 2}, {name: c, hosts: 1}, {name: m}]
+links: ["a:c", {link: "c:b", delay: 200us}, {link: "a:m", delay: 500us}, "m:b"])"),
+                      {{0, 1, 0.59}, {3, 2, 0.68}});
+  fabric.RunFor(150 * kProbePeriod);
+  for (int window = 0; window < 20; ++window) {
+    const std::vector<double> loads = fabric.MeasureLoads({"c:b", "m:b"}, 50 * kProbePeriod);
+    EXPECT_TRUE(loads[0] <= 0.9 || loads[1] >= 0.5) << window << testing::PrintToString(loads);
+  }
+}
+
+// The slow hop m has a fast hop into the same full link, and an idle slow one.
+TEST(UnequalPathsTest, IdlePathBehindTwoSlowHopsIsUsed) {
+  SteadyFabric fabric(BuildTestGraph(R"(
+switches: [{name: a, hosts: 1}, {name: b, hosts: 2}, {name: c, hosts: 1}, {name: d}, {name: m},
+           {name: n}]
+links: ["a:d", "d:c", "c:b", {link: "a:m", delay: 900us}, "m:c", {link: "m:n", delay: 900us},
+        "n:b"])"),
+                      {{0, 1, 0.25}, {3, 2, 0.64}});
+  // Meanwhile m gets no traffic, and gives its slow hop the full weight.
+  fabric.Inject("cut", "a:m");
+  fabric.RunFor(200 * kProbePeriod);
+  fabric.Inject("heal", "a:m");
+  EXPECT_TRUE(IsBalanced(fabric, {"c:b", "n:b"}));
+}
+
+TEST(UnequalPathsTest, LinkWithALongDelayRelievesItsFullDetour) {
+  SteadyFabric fabric(BuildTestGraph(R"(
+switches: [{name: a, hosts: 1}, {name: b, hosts: 1}, {name: c}]
+links: ["a:b", "a:c", "c:b"])"),
+                      {{0, 1, 0.9}});
+  fabric.Inject("set-delay", "a:b", "3ms");
+  EXPECT_TRUE(IsBalanced(fabric, {"a:c", "a:b"}));
+}
+
+TEST(UnequalPathsTest, SlowHopSoonRelievesAFastHopThatOtherTrafficFills) {
+  SteadyFabric fabric(BuildTestGraph(R"(
+switches: [{name: a, hosts: 1}, {name: b, hosts: 2}, {name: c, hosts: 1}, {name: m}]
+links: ["a:c", "c:b", {link: "a:m", delay: 900us}, "m:b"])"),
+                      {{0, 1, 0.52}, {3, 2, 0.9}});
+  fabric.RunFor(30 * kProbePeriod);
+  // Most of the flow has moved by the end of the 50 periods that the balance promise allows.
+  EXPECT_GT(fabric.MeasureLoads({"m:b"}, 20 * kProbePeriod)[0], 0.75 * 0.52);
+}
+
 TEST(UnequalPathsTest, SlowHopRelievesADegradedFastHop) {
   SteadyFabric fabric(BuildTestGraph(R"(
 switches: [{name: a, hosts: 2}, {name: b, hosts: 2}, {name: m0}, {name: m1}]

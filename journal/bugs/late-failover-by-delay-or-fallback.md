@@ -1,0 +1,8 @@
+# Failover is late on long links and after a probe fallback (open)
+
+- **Found by:** a model's reading of the promises.
+- **Symptom:** With a link delay of 9 P, or once the probe period has fallen back, traffic takes a failed hop for over 10 configured periods (simulated).
+- **Cause, on long links:** A cut behind the next hop is detected after the dead interval of 5 P, and the withdrawal then crosses the link in 9 P. A deadline of 10 P leaves 1 P to detect it, less than the gap between two probes, so every late probe would be a failure. From a delay of 10 P, no signal can arrive in time.
+- **Cause, after a fallback:** The period falls back only once most round trips exceed 10 configured periods. A cut link and a working one then look alike for longer than the deadline.
+- **Fix:** None is possible. Only a sender that uses no link without a proof younger than 10 P keeps the deadline, and on such links it would never send. Delivery outranks that.
+- **Test:** `KnownIssueTest.FailoverIsTimelyOnLinksWithADelayOfNinePeriods` and `FailoverIsTimelyAfterTheProbePeriodFallsBack`.
