@@ -99,6 +99,6 @@ The run of 44 s, without the bound on retries, broke `failover` by up to 18 peri
 
 **This is not cured.** With 12 busy loops on each of 2 cores, the run exceeded 56 s with all four changes, as it did before them and before custody. An eighth of the hold buffer under any overload, with or without a smaller
 park buffer, finished just within that time in one run each, and still took 6.5 GB. The hosts' queries for overdue flows add up to 88% more packets, which are small, while the buffers count bytes.
-Charging each packet as a full one under overload finished in 42 and 47 s, and is not adopted yet. **These four runs all broke `failover`**, with gaps of 25 to 36 s; the cause was not traced.
+Charging each packet as a full one under overload finished in 42 and 47 s, and is not adopted yet. **These four runs all broke `failover`**, with gaps of 25 to 36 s; [the last resort](bugs/last-resort-takes-cut-link.md) is the likely cause.
 
 One cause of the lasting backlog was [fixed later](bugs/stall-suspends-backpressure.md). The reference swing has not been starved since.

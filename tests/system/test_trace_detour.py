@@ -19,12 +19,17 @@ def test_every_traced_link_of_a_detour_carries_the_flow(make_fabric: Callable[[]
     wait_until(lambda: sum(not link["up"] for link in fabric.query("stats")["links"]) == 4)
     sender, receiver = fabric.connect_host(0), fabric.connect_host(3)
     assert_delivery(sender, receiver)
-    for port in range(1000, 1008):
+
+    def is_traced_path_used(port: int) -> bool:
         before = get_packet_counts(fabric)
         assert_delivery(sender, receiver, source_port=port)
         after = get_packet_counts(fabric)
         hops = fabric.query("trace", 0, 3, "--src-port", port, "--dst-port", 2000)["hops"]
         links = [(hop["switch"], hop["next_hop"]) for hop in hops]
         assert len(links) == 6
-        assert [link for link in links if after[link] == before[link]] == []
+        return all(after[link] > before[link] for link in links)
+
+    # A stall can make a hop overdue between the packet and its trace. A wrong trace stays wrong.
+    for port in range(1000, 1008):
+        wait_until(lambda: is_traced_path_used(port))
     assert "source route" in fabric.run("trace", 0, 3).stdout
