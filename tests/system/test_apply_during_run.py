@@ -1,6 +1,7 @@
 """A run that `suvi apply` interrupts is judged by the fabric that it then has."""
 
 import signal
+import time
 
 from flow_runs import HEADER, assert_clean_delivery, read_summary, write_file
 from harness import TIMEOUT_S, format_settings, wait_until
@@ -40,3 +41,19 @@ def test_faults_of_a_removed_switch_are_skipped(start_fabric):
         process.send_signal(signal.SIGCONT)
     assert process.wait(TIMEOUT_S) == 0
     assert_clean_delivery(read_summary(fabric.directory))
+
+
+def test_hosts_wait_for_the_raised_hold_timeout(start_fabric):
+    settings = {"probe_period": "20ms", "hold_timeout": "1s"}
+    fabric = start_fabric(spines_per_plane=1, settings=settings, **SHAPE)
+    process = fabric.spawn(
+        "run", "--flows", write_file(fabric, "input.csv", HEADER + "a,0,0,1,1500000,,,,\n"),
+        "--output-dir", fabric.directory)
+    wait_until(lambda: fabric.get_totals()["accepted"] > 0)
+    fabric.run("apply", fabric.topology, *format_settings(settings | {"hold_timeout": "60s"}))
+    fabric.run("fault", "pause", "tor-0-0")
+    # The first silence timeout is 2 hold_timeouts and 80 probe periods.
+    time.sleep(4.5)
+    fabric.run("fault", "resume", "tor-0-0")
+    process.wait(TIMEOUT_S)
+    assert read_summary(fabric.directory)["promises"]["order"] == "pass"

@@ -119,14 +119,53 @@ def test_machine_that_is_cut_off_drains_nothing(make_fabric: MakeFabric) -> None
 
 
 def test_switch_whose_file_lacks_a_rack_is_no_path_to_it(make_fabric: MakeFabric) -> None:
-    local, remote = make_fabric(), make_fabric()
-    remote.address, remote.base_port = LOOPBACK_ADDRESSES[1], local.base_port
-    machines = dict.fromkeys([*SWITCHES, "tor-2"], local.address) | {"agg-1": remote.address}
-    start_graph(remote, "--machine", remote.address, "--no-wait", machines=machines)
-    start_graph(local, "--machine", local.address, machines=machines)
+    local, remote, machines = start_two_graph_machines(make_fabric)
+    machines["tor-2"] = local.address
     graph = {"switches": SWITCHES | {"tor-2": 1}, "links": [*LINKS, "tor-2:tor-1"],
              "machines": machines}
     apply_graph(local, **graph)
     assert "tor-0 and tor-2" in local.run("drain", "agg-0", expected_status=3).stderr
     apply_graph(remote, **graph)
     wait_until(lambda: local.run("drain", "agg-0", expected_status=None).returncode == 0)
+
+
+def start_two_graph_machines(make_fabric: MakeFabric) -> tuple[Fabric, Fabric, dict[str, str]]:
+    """The second has agg-1. Also returns the address of each switch, and of agg-2 there."""
+    local, remote = make_fabric(), make_fabric()
+    remote.address, remote.base_port = LOOPBACK_ADDRESSES[1], local.base_port
+    machines = (dict.fromkeys(SWITCHES, local.address)
+                | dict.fromkeys(["agg-1", "agg-2"], remote.address))
+    start_graph(remote, "--machine", remote.address, "--no-wait", machines=machines)
+    start_graph(local, "--machine", local.address, machines=machines)
+    wait_until(lambda: remote.run("health", expected_status=None).returncode == 0)
+    return local, remote, machines
+
+
+def test_machine_without_links_applies_the_file_that_removed_them(make_fabric: MakeFabric) -> None:
+    local, remote, machines = start_two_graph_machines(make_fabric)
+    graph = {"switches": {"tor-0": 1, "tor-1": 1, "agg-0": 0, "agg-2": 0}, "machines": machines,
+             "links": [link.replace("agg-1", "agg-2") for link in LINKS]}
+    apply_graph(local, **graph)
+    wait_for_link_down(remote, "agg-1", "tor-0")
+    assert "agg-2 started" in apply_graph(remote, **graph).stdout
+
+
+def test_drained_links_are_no_partition(make_fabric: MakeFabric) -> None:
+    _, remote, _ = start_two_graph_machines(make_fabric)
+    for target in ("tor-0:agg-1", "tor-1:agg-1", "agg-1"):
+        remote.run("drain", target)
+
+
+def test_rack_that_a_transit_machine_has_forgotten_is_removed(make_fabric: MakeFabric) -> None:
+    fabrics = [make_fabric() for _ in LOOPBACK_ADDRESSES]
+    machines = dict(zip(["tor-0", "tor-1", "tor-2"], LOOPBACK_ADDRESSES))
+    machines |= {"agg-0": machines["tor-1"], "agg-1": machines["tor-2"]}
+    links = ["tor-0:agg-0", "tor-1:agg-0", "agg-0:agg-1"]
+    for fabric, address in zip(fabrics, LOOPBACK_ADDRESSES):
+        fabric.base_port = fabrics[0].base_port
+        start_graph(fabric, "--machine", address, "--no-wait", machines=machines,
+                    switches=SWITCHES | {"tor-2": 1}, links=[*links, "tor-2:agg-1"])
+    wait_until(lambda: all(fabric.run("health", expected_status=None).returncode == 0
+                           for fabric in fabrics))
+    for index in (1, 0):
+        apply_graph(fabrics[index], "--timeout=10s", machines=machines, links=links)

@@ -65,8 +65,8 @@ bool DrainMonitor::IsDrained(TimePoint now) {
     progress_time_ = now;
   }
   const Duration drain_timeout =
-      GetDrainTimeout(fabric_.topology().settings, totals.has_running_tor_packets) +
-      2 * idle_timeout + (IsOnLoopback(fabric_.topology()) ? Duration() : kArpRetryInterval);
+      hosts_.session().GetDrainTimeout(totals.has_running_tor_packets) + 2 * idle_timeout +
+      (IsOnLoopback(fabric_.topology()) ? Duration() : kArpRetryInterval);
   return now - last_activity_time_ >= idle_timeout ||
          (has_hosts && now - progress_time_ >= drain_timeout);
 }

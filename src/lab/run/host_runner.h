@@ -23,6 +23,7 @@ class HostRunner {
   HostRecords Stop();
 
   [[nodiscard]] const TrafficSession& session() const { return session_; }
+  void RecordHoldTimeout(Duration hold_timeout) { session_.RecordHoldTimeout(hold_timeout); }
   // IP packets of all hosts.
   [[nodiscard]] uint64_t GetSentCount() const;
   [[nodiscard]] uint64_t GetReceivedCount() const;

@@ -191,6 +191,7 @@ Observations RunTraffic(const Fabric& fabric, const FlowTable& flows, const RunO
     hosts.CheckThreads();
     process_monitor.Poll();
     topology_monitor.Poll();
+    hosts.RecordHoldTimeout(topology_monitor.max_hold_timeout());
     collector.PollBeforeStart(GetMonotonicTime());
     const bool has_pending_faults = threads.CountRunning() > 1;
     std::string_view activity;

@@ -17,6 +17,7 @@ class TopologyMonitor {
       : fabric_(fabric), collector_(collector), start_time_(start_time) {}
 
   void Poll();
+  [[nodiscard]] Duration max_hold_timeout() const { return hold_timeouts_.second; }
 
  private:
   struct LocalSwitch {

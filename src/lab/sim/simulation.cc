@@ -100,8 +100,7 @@ SimulationResult SimulateRun(SimulatedFabric& fabric, const FlowTable& flows,
 
   while (!traffic.session().IsFinished()) advance();
   const auto get_drain_timeout = [&] {
-    return GetDrainTimeout(fabric.topology().settings, !fabric.IsIdle()) +
-           100 * fabric.probe_period();
+    return traffic.session().GetDrainTimeout(!fabric.IsIdle()) + 100 * fabric.probe_period();
   };
   Duration progress_time = clock.GetElapsedTime();
   const auto get_progress = [&] {

@@ -15,13 +15,13 @@ DependencyTracker::DependencyTracker(const Topology& topology, const FlowTable& 
       flows_(flows),
       placement_(placement),
       graph_(flows),
-      silence_timeout_(silence_timeout),
       release_(std::move(release)),
       open_dependency_counts_(flows.has_dependencies() ? flows.size() : 0),
       open_member_counts_(flows.job_names().size()),
       open_part_counts_(flows.job_names().size()),
       peers_(placement.active_hosts.size()),
       earliest_silence_time_(last_repair_time) {
+  SetSilenceTimeout(silence_timeout);
   if (placement.active_hosts[placement.local_machine].empty()) return;
   for (uint32_t machine = 0; machine < peers_.size(); ++machine) {
     if (machine == placement.local_machine || placement.active_hosts[machine].empty()) continue;
@@ -141,7 +141,7 @@ HostIndex DependencyTracker::DrawHost(uint32_t machine) {
 void DependencyTracker::RecordArrival(HostIndex source, Duration now) {
   // Rarely written, so that the threads keep its cache line shared.
   SharedValue<Duration>& time = peers_[placement_.host_machines[source]].last_arrival_time;
-  if (now - time.Get() > silence_timeout_ / 16) time.Set(now);
+  if (now - time.Get() > silence_timeout() / 16) time.Set(now);
 }
 
 void DependencyTracker::ReportBacklog(Duration now, NoticeQueue& output) {
@@ -189,7 +189,7 @@ void DependencyTracker::PollMachines(HostIndex host, uint64_t round_index, Durat
     if (!peer.first_unanswered_poll) peer.first_unanswered_poll = now;
     const Duration silence = now - std::max({*peer.first_unanswered_poll,
                                              peer.last_arrival_time.Get(), earliest_silence_time_});
-    if (silence < silence_timeout_) {
+    if (silence < silence_timeout()) {
       peer.is_presumed_finished = false;
     } else if (!peer.is_presumed_finished) {
       PresumeOverdueEvents(machine, round_index, now, silence);
@@ -203,7 +203,7 @@ void DependencyTracker::PollMachines(HostIndex host, uint64_t round_index, Durat
 void DependencyTracker::PresumeOverdueEvents(uint32_t machine, uint64_t round_index, Duration now,
                                              Duration silence) {
   // Each presumed end delays the next earliest end, so the timeouts would add up along a chain.
-  const bool is_long_silence = silence >= 2 * silence_timeout_;
+  const bool is_long_silence = silence >= 2 * silence_timeout();
   if (is_long_silence && !scheduled_ends_) {
     scheduled_ends_ = ComputeEarliestEnds(topology_, flows_, graph_, placement_.host_machines, {});
   }
@@ -213,7 +213,7 @@ void DependencyTracker::PresumeOverdueEvents(uint32_t machine, uint64_t round_in
   }
   EarliestEnds& ends = is_long_silence ? scheduled_ends_.value() : earliest_ends_;
   const auto is_overdue = [&](EventIndex event) {
-    return now - ends[{machine, event}] >= silence_timeout_;
+    return now - ends[{machine, event}] >= silence_timeout();
   };
   Peer& peer = peers_[machine];
   absl::erase_if(peer.awaited_events, [&](EventIndex event) {

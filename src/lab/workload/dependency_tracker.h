@@ -45,6 +45,9 @@ class DependencyTracker {
 
   // Call once for each flow with a local source.
   void EndFlow(FlowIndex flow, Duration now, NoticeQueue& output);
+  // How long a destination, a machine or a host's own port may be silent before it counts as dead.
+  [[nodiscard]] Duration silence_timeout() const { return silence_timeout_.Get(); }
+  void SetSilenceTimeout(Duration timeout) { silence_timeout_.Set(timeout); }
   // `flow` has completed after a timeout had ended it. Its end then counts as presumed.
   void RecordLateCompletion(FlowIndex flow);
   // Any packet from `source` shows that its machine is alive.
@@ -91,7 +94,7 @@ class DependencyTracker {
   const FlowTable& flows_;
   const HostPlacement& placement_;
   const DependencyGraph graph_;
-  const Duration silence_timeout_;
+  SharedValue<Duration> silence_timeout_;
   const ReleaseFunction release_;
   bool has_peers_ = false;
   std::atomic<uint64_t> open_flow_count_ = 0;

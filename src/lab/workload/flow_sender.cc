@@ -120,7 +120,7 @@ bool FlowSender::CheckLiveness(FlowIndex flow, Duration now) {
   const Duration silence =
       now - std::max({GetRecord(flow).last_send, liveness.last_notice_time,
                       context_.shared_states[destination].last_delivery_time.Get()});
-  if (silence >= context_.silence_timeout) return false;
+  if (silence >= context_.tracker.silence_timeout()) return false;
   if (silence >= context_.query_interval && now >= liveness.next_ping_time) {
     notices_.push_back({NoticeKind::kPing, destination});
     liveness.next_ping_time = now + context_.query_interval;

@@ -47,8 +47,8 @@ struct TrafficContext {
   const FrameCodec codec;
   // How long a host waits for a notice before it asks, and the period of later attempts.
   const Duration query_interval;
-  // How long a destination, a machine or a host's own port may be silent before it counts as dead.
-  const Duration silence_timeout;
+  // The greatest that the fabric has had during the run. Only the driver's main thread uses it.
+  Duration max_hold_timeout;
 
   DependencyTracker tracker;
   HostRecords records;

@@ -143,7 +143,7 @@ class TrafficHost::Implementation {
         is_connected_ && !is_port_dead_
             ? std::max(blocked_since_, context_.last_delivery_time.Get())
             : blocked_since_;
-    return last_progress_time + context_.silence_timeout;
+    return last_progress_time + context_.tracker.silence_timeout();
   }
 
   size_t WriteFrame(Duration now, MutableBytes buffer) {
@@ -173,8 +173,9 @@ class TrafficHost::Implementation {
     } else if (packet.sequence + 1 < context_.flows[packet.flow].GetPacketCount()) {
       last_delay_time_ = now;  // No packet of this flow is long enough to show its delay.
     }
-    if (now < next_report_time_ || now - context_.silence_timeout > last_delay_time_) return;
-    next_report_time_ = now + context_.silence_timeout / kReportsPerSilenceTimeout;
+    if (now < next_report_time_ || now - context_.tracker.silence_timeout() > last_delay_time_)
+      return;
+    next_report_time_ = now + context_.tracker.silence_timeout() / kReportsPerSilenceTimeout;
     context_.tracker.ReportBacklog(now, notices_);
   }
 

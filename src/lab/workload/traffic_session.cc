@@ -50,6 +50,11 @@ void ReleaseFlows(TrafficContext& context, std::span<const FlowIndex> flows, Dur
   for (const HostIndex host : hosts_to_wake) context.options.wake_host(host);
 }
 
+// A packet and its answer can each be held for hold_timeout and still arrive.
+Duration ComputeSilenceTimeout(Duration hold_timeout, Duration query_interval) {
+  return 2 * hold_timeout + 4 * query_interval;
+}
+
 }  // namespace
 
 TrafficContext::TrafficContext(const Topology& fabric_topology, const FlowTable& flow_table,
@@ -60,9 +65,9 @@ TrafficContext::TrafficContext(const Topology& fabric_topology, const FlowTable&
       placement(PlaceHosts(topology.addresses, flows, options)),
       codec(topology.addresses, flows, options.run_id),
       query_interval(GetQueryInterval(topology.settings)),
-      // A packet and its answer can each be held for hold_timeout and still arrive.
-      silence_timeout(2 * topology.settings.hold_timeout + 4 * query_interval),
-      tracker(topology, flows, placement, silence_timeout, options.last_repair_time,
+      max_hold_timeout(topology.settings.hold_timeout),
+      tracker(topology, flows, placement, ComputeSilenceTimeout(max_hold_timeout, query_interval),
+              options.last_repair_time,
               [this](std::span<const FlowIndex> released_flows, Duration now) {
                 ReleaseFlows(*this, released_flows, now);
               }),
@@ -107,7 +112,17 @@ const std::vector<HostIndex>& TrafficSession::GetActiveHosts() const {
   return context_->placement.active_hosts[context_->placement.local_machine];
 }
 
-Duration TrafficSession::GetSilenceTimeout() const { return context_->silence_timeout; }
+Duration TrafficSession::GetSilenceTimeout() const { return context_->tracker.silence_timeout(); }
+
+Duration TrafficSession::GetDrainTimeout(bool has_running_tor_packets) const {
+  return (has_running_tor_packets ? 8 : 2) * context_->max_hold_timeout;
+}
+
+void TrafficSession::RecordHoldTimeout(Duration hold_timeout) {
+  context_->max_hold_timeout = std::max(context_->max_hold_timeout, hold_timeout);
+  context_->tracker.SetSilenceTimeout(
+      ComputeSilenceTimeout(context_->max_hold_timeout, context_->query_interval));
+}
 
 TrafficProgress TrafficSession::GetProgress() const {
   TrafficProgress progress{.flow_count = local_flow_count_};

@@ -29,12 +29,6 @@ struct TrafficOptions {
   std::function<void(HostIndex)> wake_host = [](HostIndex) {};
 };
 
-// Returns how long a driver drains without progress. A running ToR can hold a packet for several
-// hold_timeouts, as for a rack that is restarting; a paused one holds its packets for any time.
-inline Duration GetDrainTimeout(const Settings& settings, bool has_running_tor_packets) {
-  return (has_running_tor_packets ? 8 : 2) * settings.hold_timeout;
-}
-
 struct TrafficProgress {
   // Flows whose source is local.
   uint64_t flow_count = 0;
@@ -61,6 +55,11 @@ class TrafficSession {
   [[nodiscard]] const std::vector<HostIndex>& GetActiveHosts() const;
   // Returns how long a destination or another machine may be silent before it counts as dead.
   [[nodiscard]] Duration GetSilenceTimeout() const;
+  // Returns how long a driver drains without progress. A running ToR can hold a packet for several
+  // hold_timeouts, as for a rack that is restarting; a paused one holds its packets for any time.
+  [[nodiscard]] Duration GetDrainTimeout(bool has_running_tor_packets) const;
+  // Both timeouts follow the greatest hold_timeout of the run, which `suvi apply` can raise.
+  void RecordHoldTimeout(Duration hold_timeout);
   // Thread-safe.
   [[nodiscard]] TrafficProgress GetProgress() const;
   // True once every local flow is completed or incomplete, and every other machine has reported the

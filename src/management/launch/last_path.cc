@@ -121,10 +121,11 @@ Condition GetLinkCondition(const Topology& topology, std::span<const SwitchCondi
   return worst == Condition::kFailed && is_up_at_tor ? Condition::kAwaitingTor : worst;
 }
 
-// Returns `origins`, and the switches that links which are up join to them.
+// Returns `origins`, and the switches that links which are up join to them. It leaves out those
+// whose files have fewer racks than `min_rack_count`.
 std::set<SwitchId> FindJoinedSwitches(const Topology& topology,
                                       std::span<const SwitchConditions> switches,
-                                      std::vector<SwitchId> origins) {
+                                      std::vector<SwitchId> origins, size_t min_rack_count = 0) {
   std::set<SwitchId> reached(origins.begin(), origins.end());
   for (std::vector<SwitchId> pending = std::move(origins); !pending.empty();) {
     const SwitchId next = pending.back();
@@ -133,19 +134,27 @@ std::set<SwitchId> FindJoinedSwitches(const Topology& topology,
       const TopologyLink& link = topology.links[index];
       if (GetLinkCondition(topology, switches, link) > Condition::kLossy) continue;
       for (const SwitchId end : link.switches) {
-        if (reached.insert(end).second) pending.push_back(end);
+        if (switches[end].rack_count >= min_rack_count && reached.insert(end).second)
+          pending.push_back(end);
       }
     }
   }
   return reached;
 }
 
-// The sides of a partition do not see each other's drains, so only one side may withdraw a path:
-// the one with most racks, or with half of them and the first.
-bool ReachesMostRacks(const Topology& topology, std::span<const SwitchConditions> switches,
-                      std::vector<SwitchId> local_switches) {
-  const std::set<SwitchId> reached =
-      FindJoinedSwitches(topology, switches, std::move(local_switches));
+// The sides of a partition do not see each other's drains, so only one side may drain: the one with
+// most racks, or with half of them and the first.
+bool ReachesMostRacks(const Fabric& fabric, std::span<const SwitchConditions> switches) {
+  const Topology& topology = fabric.topology();
+  std::vector<SwitchId> origins = fabric.local_switches();
+  // A drained link still carries the map, but only its own ends know whether it is up.
+  for (const SwitchId id : fabric.local_switches()) {
+    if (fabric.GetProcessStatus(id).state != SwitchState::kRunning) continue;
+    for (const LinkEndSnapshot& end : fabric.ReadLinkEnds(id)) {
+      if (end.link.is_up.Get() != 0) origins.push_back(end.neighbor);
+    }
+  }
+  const std::set<SwitchId> reached = FindJoinedSwitches(topology, switches, std::move(origins));
   const auto rack_count = static_cast<SwitchId>(topology.addresses.rack_count());
   const auto reached_count = std::distance(reached.begin(), reached.lower_bound(rack_count));
   return 2 * reached_count + (reached.contains(0) ? 1 : 0) > rack_count;
@@ -230,8 +239,7 @@ std::optional<std::string> FindDependentRacks(Transaction& transaction, const Fa
     const auto switches = ReadConditions(fabric);
     if (!switches) return false;
     const auto racks = requirement.FindRacksWithWorsePath(*switches);
-    if (!racks && withdrawal.is_permanent &&
-        !ReachesMostRacks(topology, *switches, fabric.local_switches())) {
+    if (!racks && withdrawal.needs_most_racks && !ReachesMostRacks(fabric, *switches)) {
       unknown_state_cause = "this machine reaches too few of the racks";
       return false;
     }
@@ -253,9 +261,12 @@ bool CanCheckPaths(const Fabric& fabric) { return ReadConditions(fabric).has_val
 void EraseUnreachableSwitches(const Fabric& fabric, SwitchId id, std::vector<SwitchId>& neighbors) {
   const auto switches = ReadConditions(fabric);
   if (!switches) return;
-  const std::set<SwitchId> reached = FindJoinedSwitches(fabric.topology(), *switches, {id});
-  std::erase_if(neighbors,
-                [&](SwitchId peer) { return !fabric.IsLocal(peer) && !reached.contains(peer); });
+  const Topology& topology = fabric.topology();
+  std::erase_if(neighbors, [&](SwitchId peer) {
+    const size_t min_rack_count = peer < topology.addresses.rack_count() ? peer + 1 : 0;
+    return !fabric.IsLocal(peer) &&
+           !FindJoinedSwitches(topology, *switches, {id}, min_rack_count).contains(peer);
+  });
 }
 
 bool IsLinkCut(const WireControl& control) {

@@ -19,6 +19,8 @@ struct Withdrawal {
   size_t kept_rack_count = kMaxRackCount;
   // A permanent withdrawal must also leave a path that has failed and may be repaired.
   bool is_permanent = true;
+  // For a lasting decision of this machine alone. A topology file is the same for all machines.
+  bool needs_most_racks = false;
 };
 
 // How long a lost path may go unnoticed, and how long FindDependentRacks waits for its return.
@@ -26,7 +28,7 @@ Duration GetPathCheckInterval(const Settings& settings);
 
 // Returns "A and B", the names of two ToRs whose last path `withdrawal` takes. Ignores the drains
 // that `transaction` has leased. Throws OperationError if the state of remote switches is unknown,
-// as it is for a permanent withdrawal on the smaller side of a partition.
+// as it is with `needs_most_racks` on the smaller side of a partition.
 std::optional<std::string> FindDependentRacks(Transaction& transaction, const Fabric& fabric,
                                               const Withdrawal& withdrawal);
 
@@ -34,7 +36,8 @@ std::optional<std::string> FindDependentRacks(Transaction& transaction, const Fa
 bool CanCheckPaths(const Fabric& fabric);
 
 // Removes the remote switches from `neighbors` that no working links join to the local switch `id`,
-// as after their machine has failed. Removes none if no local switch answers.
+// as after their machine has failed, and the ToRs that the switches on the way have forgotten.
+// Removes none if no local switch answers.
 void EraseUnreachableSwitches(const Fabric& fabric, SwitchId id, std::vector<SwitchId>& neighbors);
 
 // Whether an injected fault lets no datagram cross the link of this end.
