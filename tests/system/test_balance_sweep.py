@@ -4,6 +4,8 @@ import shlex
 import subprocess
 import sys
 
+import pytest
+
 from harness import REPOSITORY, SUVI, TIMEOUT_S
 
 
@@ -46,3 +48,10 @@ def test_simulation_without_a_result_is_a_failure(tmp_path):
     process = run_sweep(write_program(tmp_path / "suvi", "exit 3"), tmp_path, "--seeds=2")
     assert process.returncode == 1 and "exit status 3" in process.stdout
     assert process.stdout.endswith("2 of 2 seeds failed\n")
+
+
+@pytest.mark.xfail(strict=True, reason="a link among unequal delays averages over 90%")
+def test_balance_holds_among_unequal_delays(tmp_path):
+    for seed in (20049, 30319, 10117):
+        process = run_sweep(SUVI, tmp_path, "--family=delays", "--seeds=1", f"--first-seed={seed}")
+        assert "balance failed" not in process.stdout
