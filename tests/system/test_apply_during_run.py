@@ -4,6 +4,8 @@ import signal
 import time
 
 from flow_runs import HEADER, assert_clean_delivery, read_summary, write_file
+from graph_fabric import (LINKS, apply_graph, delay_successor, read_pid, spawn_apply,
+                          start_installed_graph)
 from harness import TIMEOUT_S, format_settings, wait_until
 
 SHAPE = {"tors_per_pod": 1, "aggs_per_pod": 1, "hosts_per_rack": 1, "link_rate": "4Mbit"}
@@ -44,10 +46,10 @@ def test_faults_of_a_removed_switch_are_skipped(start_fabric):
 
 
 def test_hosts_wait_for_the_raised_hold_timeout(start_fabric):
-    settings = {"probe_period": "20ms", "hold_timeout": "1s"}
+    settings = {"probe_period": "20ms", "hold_timeout": "1s", "ingress_buffer": 64}
     fabric = start_fabric(spines_per_plane=1, settings=settings, **SHAPE)
     process = fabric.spawn(
-        "run", "--flows", write_file(fabric, "input.csv", HEADER + "a,0,0,1,1500000,,,,\n"),
+        "run", "--flows", write_file(fabric, "input.csv", HEADER + "a,0,0,1,2000000,,,,\n"),
         "--output-dir", fabric.directory)
     wait_until(lambda: fabric.get_totals()["accepted"] > 0)
     fabric.run("apply", fabric.topology, *format_settings(settings | {"hold_timeout": "60s"}))
@@ -57,3 +59,20 @@ def test_hosts_wait_for_the_raised_hold_timeout(start_fabric):
     fabric.run("fault", "resume", "tor-0-0")
     process.wait(TIMEOUT_S)
     assert read_summary(fabric.directory)["promises"]["order"] == "pass"
+
+
+def test_fault_of_a_link_that_apply_has_yet_to_restore_is_skipped(make_fabric):
+    fabric, suvi = start_installed_graph(make_fabric())
+    process = spawn_run(fabric, "2,heal,tor-0:agg-1\n")
+    process.send_signal(signal.SIGSTOP)
+    try:
+        apply_graph(fabric, links=[link for link in LINKS if link != "tor-0:agg-1"])
+        pid_path = delay_successor(suvi)
+        with spawn_apply(fabric, "--timeout=100s"):
+            read_pid(pid_path)
+            process.send_signal(signal.SIGCONT)
+            process.wait(TIMEOUT_S)
+            pid_path.unlink()
+    finally:
+        process.send_signal(signal.SIGCONT)
+    assert_clean_delivery(read_summary(fabric.directory))

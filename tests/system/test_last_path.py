@@ -7,8 +7,10 @@ from collections.abc import Callable
 
 import pytest
 
-from graph_fabric import LINKS, SWITCHES, apply_graph, spawn_apply, start_graph
+from graph_fabric import (LINKS, SWITCHES, apply_graph, spawn_apply, start_graph,
+                          start_installed_graph)
 from harness import LOOPBACK_ADDRESSES, SUVI, Fabric, assert_delivery, wait_until
+from installation import install_switch_script
 
 MakeFabric = Callable[[], Fabric]
 
@@ -169,3 +171,36 @@ def test_rack_that_a_transit_machine_has_forgotten_is_removed(make_fabric: MakeF
                            for fabric in fabrics))
     for index in (1, 0):
         apply_graph(fabrics[index], "--timeout=10s", machines=machines, links=links)
+
+
+def test_rack_that_another_machine_lacks_keeps_a_link(make_fabric: MakeFabric) -> None:
+    _, remote, machines = start_two_graph_machines(make_fabric)
+    apply_graph(remote, switches=SWITCHES | {"tor-2": 1}, links=[*LINKS, "tor-2:agg-1"],
+                machines=machines | {"tor-2": remote.address})
+    assert "last path" in remote.run("drain", "tor-2:agg-1", expected_status=3).stderr
+
+
+def test_local_switch_that_missed_a_new_rack_is_no_path_to_it(make_fabric: MakeFabric) -> None:
+    local, remote = make_fabric(), make_fabric()
+    remote.address, remote.base_port = LOOPBACK_ADDRESSES[1], local.base_port
+    machines = {name: (local if "agg" in name else remote).address for name in [*SWITCHES, "tor-2"]}
+    start_graph(remote, "--machine", remote.address, "--no-wait", machines=machines)
+    _, suvi = start_installed_graph(local, "--machine", local.address, machines=machines)
+    graph = {"switches": SWITCHES | {"tor-2": 1}, "links": [*LINKS, "tor-2:tor-1"],
+             "machines": machines}
+    apply_graph(remote, **graph)
+    install_switch_script(suvi, """
+[ "$2 $3" = "agg-0 --take-over" ] && touch "$0.reached" && exec sleep 60
+exec "$0.real" "$@"
+""")
+    with spawn_apply(local, **graph) as process:
+        wait_until(suvi.with_name("suvi-switch.reached").exists)
+        process.kill()
+    assert "tor-0 and tor-2" in local.run("drain", "agg-1", expected_status=3).stderr
+
+
+def test_switch_that_the_map_has_never_had_may_be_drained(make_fabric: MakeFabric) -> None:
+    fabric = make_fabric()
+    start_graph(fabric, "--machine", fabric.address, "--no-wait",
+                machines=dict.fromkeys(["tor-1", "agg-1"], LOOPBACK_ADDRESSES[1]))
+    assert "last path" in fabric.run("drain", "agg-0", expected_status=3).stderr

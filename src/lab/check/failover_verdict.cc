@@ -30,9 +30,8 @@ std::string FormatPeriods(const Evidence& evidence, Duration time) {
 
 // A paused switch sends nothing, so its time to react starts again when it resumes, as after a
 // planned pause. `pauses` are the sender's, in order of time.
-Duration FindFailureTime(const FailoverRecord& record, std::span<const Interval> pauses,
-                         Duration limit) {
-  Duration time = record.since;
+Duration FindFailureTime(const FailoverRecord& record, Duration time,
+                         std::span<const Interval> pauses, Duration limit) {
   for (const Interval& pause : pauses) {
     if (pause.begin > std::min(time + limit, record.last_send)) break;
     time = std::max(time, pause.end);
@@ -55,6 +54,21 @@ bool WasRepairedRemotely(const Evidence& evidence, const FailoverRecord& record)
     }
   }
   return state.HasPath(record.wire, record.rack);
+}
+
+// The sender's machine sees one failure where another machine has logged a repair and a further
+// fault. Returns the time of the last fault before the send that made the valid wire invalid.
+Duration FindLastInvalidation(const Evidence& evidence, const FailoverRecord& record) {
+  if (!evidence.is_merged || record.is_unplanned || record.is_behind_pause) return record.since;
+  Duration time = record.since;
+  FabricState state(evidence.topology);
+  for (const FaultRecord& entry : evidence.fabric.faults) {
+    if (entry.begin >= record.last_send) continue;
+    const bool was_valid = entry.begin > record.since && state.HasPath(record.wire, record.rack);
+    state.Apply(entry.fault);
+    if (was_valid && !state.HasPath(record.wire, record.rack)) time = std::max(time, entry.end);
+  }
+  return time;
 }
 
 // Whether the wire was valid at the send, if the stopped switches of uncovered machines that were
@@ -87,8 +101,11 @@ std::vector<WireFailover> TimeFailovers(const Evidence& evidence, FailoverFigure
   DelayLog delays(evidence);
   std::map<std::pair<Duration, WireIndex>, WireFailover> failovers;
   for (const FailoverRecord& record : evidence.fabric.failovers) {
-    const Duration failure_time =
-        FindFailureTime(record, pauses.GetPauses(GetSender(evidence.topology, record.wire)), limit);
+    const Duration fault_time = record.last_send - record.since > limit
+                                    ? FindLastInvalidation(evidence, record)
+                                    : record.since;
+    const Duration failure_time = FindFailureTime(
+        record, fault_time, pauses.GetPauses(GetSender(evidence.topology, record.wire)), limit);
     if (record.until - failure_time <= limit ||
         (record.is_unplanned &&
          pauses.WasNeighborIdle({record.wire, record.since, record.until}))) {

@@ -97,7 +97,13 @@ std::vector<Fault> ListApplicableFaults(const Fabric& fabric, std::span<const Fa
     const std::optional<SwitchId> target = find_switch(fault.target);
     if (target && !fault.is_link_fault()) return false;
     const std::optional<SwitchId> peer = find_switch(fault.peer);
-    if (target && peer && FindLink(current.topology(), *target, *peer)) return false;
+    // An unfinished `suvi apply` has stored a link before the switches have it.
+    const auto has_end = [&](SwitchId id, SwitchId neighbor) {
+      return !current.IsLocal(id) || current.FindPort(id, neighbor);
+    };
+    if (target && peer && FindLink(current.topology(), *target, *peer) && has_end(*target, *peer) &&
+        has_end(*peer, *target))
+      return false;
     PrintWarning(fmt::format(
         "skipped the fault `{} {}` at {:.3f} s: `suvi apply` removed its target",
         GetName(fault.action), FormatFaultTarget(fault, fabric.topology()), ToSeconds(fault.time)));

@@ -21,14 +21,16 @@ enum class Condition : uint8_t {
   // Only the link's ToR reports it up, so it worked until that ToR stopped.
   kAwaitingTor,
   kFailed,
+  // A remote switch that the map lacks, so it may also be drained.
+  kUnknown,
   kDrained,
 };
 
 struct SwitchConditions {
-  Condition transit = Condition::kFailed;
+  Condition transit = Condition::kUnknown;
   // Indexed like TopologySwitch::links.
   std::vector<Condition> link_ends;
-  // Of a remote switch's topology file.
+  // Of the topology file that the switch runs.
   size_t rack_count = kMaxRackCount;
 };
 
@@ -54,7 +56,7 @@ std::optional<nlohmann::json> RequestMap(const Fabric& fabric) {
   return std::nullopt;
 }
 
-// The result is indexed by SwitchId. What `map` does not list has failed.
+// The result is indexed by SwitchId. The link ends that `map` does not list have failed.
 std::vector<SwitchConditions> ParseMap(const Fabric& fabric, const nlohmann::json& map) {
   const Topology& topology = fabric.topology();
   std::vector<SwitchConditions> switches(topology.switches.size());
@@ -65,7 +67,7 @@ std::vector<SwitchConditions> ParseMap(const Fabric& fabric, const nlohmann::jso
     const std::optional<SwitchId> id = fabric.labels().FindSwitch(entry.at("label"));
     if (!id) continue;
     switches[*id].transit = entry.at("is_drained") ? Condition::kDrained : Condition::kWorking;
-    if (!fabric.IsLocal(*id)) switches[*id].rack_count = entry.at("rack_count");
+    switches[*id].rack_count = entry.at("rack_count");
     for (const nlohmann::json& end : entry.at("links")) {
       const std::optional<SwitchId> neighbor = fabric.labels().FindSwitch(end.at("neighbor"));
       if (const auto link = neighbor ? FindLink(topology, *id, *neighbor) : std::nullopt) {
@@ -171,9 +173,10 @@ class PathRequirement {
   std::optional<std::array<RackId, 2>> FindRacksWithWorsePath(
       std::span<const SwitchConditions> switches) {
     UsableGraph previous;
-    for (const Condition limit :
-         {Condition::kWorking, Condition::kLossy, Condition::kAwaitingTor, Condition::kFailed}) {
+    for (const Condition limit : {Condition::kWorking, Condition::kLossy, Condition::kAwaitingTor,
+                                  Condition::kFailed, Condition::kUnknown}) {
       if (limit == Condition::kFailed && !withdrawal_.is_permanent) break;
+      if (limit == Condition::kFailed && !withdrawal_.needs_most_racks) continue;
       const UsableGraph before = BuildGraph(switches, limit);
       UsableGraph after = before;
       if (withdrawal_.transit_switch) after.can_forward[*withdrawal_.transit_switch] = false;
@@ -197,7 +200,8 @@ class PathRequirement {
     UsableGraph graph;
     for (SwitchId id = 0; const SwitchConditions& node : switches) {
       graph.can_forward.push_back(node.transit <= limit);
-      if (node.rack_count < topology_.addresses.rack_count()) {
+      // Like a failed switch, an outdated one may be repaired.
+      if (limit < Condition::kFailed && node.rack_count < topology_.addresses.rack_count()) {
         graph.outdated_rack_counts[id] = node.rack_count;
       }
       ++id;

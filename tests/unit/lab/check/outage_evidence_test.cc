@@ -123,7 +123,8 @@ TEST_P(OutageEvidenceTest, OutageBeforeTheRunCounts) {
 
 // tor-0-0 sends to a killed switch of another machine for `period_count` periods, and again after
 // an unscheduled restart.
-std::vector<RunResult> RunRemoteRepair(int period_count) {
+// With `later_period_count`, it also sends for that long after a second kill.
+std::vector<RunResult> RunRemoteRepair(int period_count, int later_period_count = 0) {
   return RunOnMachines(MakeTestTopology({{"agg-0-0"}}), [&](ScriptedRun& run) {
     const auto send_packet = [&] { run.Send({"tor-0-0"}, "agg-0-0", "tor-1-0"); };
     run.Inject("kill", "agg-0-0");
@@ -131,12 +132,24 @@ std::vector<RunResult> RunRemoteRepair(int period_count) {
     run.Advance(100);
     run.GetCounters("agg-0-0").events.Append({run.now(), {}, 0, EventKind::kStarted});
     run.Advance(50, send_packet);
+    if (later_period_count == 0) return;
+    run.Inject("kill", "agg-0-0");
+    run.Advance(later_period_count, send_packet);
+    run.Advance(100);
   });
 }
 
 TEST(RemoteRepairTest, MergeJudgesOnlyTheSendsBeforeAnUnscheduledRestart) {
   EXPECT_FALSE(MergeRunResults(RunRemoteRepair(5)).HasBrokenPromise());
   EXPECT_THAT(MergeRunResults(RunRemoteRepair(15)).verdicts[Promise::kFailover],
+              FailsWith("14.0 periods"));
+}
+
+TEST(RemoteRepairTest, MergeTimesASecondFaultFromThatFault) {
+  EXPECT_FALSE(MergeRunResults(RunRemoteRepair(5, 5)).HasBrokenPromise());
+  EXPECT_THAT(MergeRunResults(RunRemoteRepair(5, 15)).verdicts[Promise::kFailover],
+              FailsWith("14.0 periods"));
+  EXPECT_THAT(MergeRunResults(RunRemoteRepair(15, 5)).verdicts[Promise::kFailover],
               FailsWith("14.0 periods"));
 }
 
