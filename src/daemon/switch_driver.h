@@ -62,9 +62,6 @@ class SwitchDriver final : private SwitchOutput {
   [[nodiscard]] bool IsCapturing() const override { return control_.is_capturing(); }
   void CaptureRecord(PortIndex port, bool is_outgoing, Bytes record) override;
   size_t WriteFrames(HostPortIndex port, std::span<const iovec> frames) override;
-  [[nodiscard]] bool HasUnreadFrames(HostPortIndex port) const override {
-    return hosts_[port].port->HasUnreadFrames();
-  }
   void CaptureBytes(CapturePoint point, bool is_outgoing, Bytes bytes);
 
   const SwitchConfig& config_;

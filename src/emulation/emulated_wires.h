@@ -37,9 +37,6 @@ class EmulatedWires final : public LinkPorts, public HostLinks {
   }
   [[nodiscard]] PortStatus GetHostPortStatus(HostPortIndex port) const override;
   size_t WriteFrames(HostPortIndex port, std::span<const iovec> frames) override;
-  [[nodiscard]] bool HasUnreadFrames(HostPortIndex port) const override {
-    return output_.HasUnreadFrames(port);
-  }
 
  private:
   void CountDataRecord(PortIndex port, const Packet& packet);

@@ -68,17 +68,11 @@ void HostPort::SetConnected(bool is_connected) {
   unstaged_ = std::exchange(staged_, {});
   staged_byte_count_ = staged_gateway_count_ = 0;
   may_have_partial_write_ = false;
-  is_awaiting_read_ = is_connected && !is_coalescing_ && history_.IsReadRequired();
   if (is_connected) {
     history_.RecordConnection();
     neighbor_.DivideResolutionTimeout(history_.GetResolutionDivisor());
   }
-  if (is_awaiting_read_) {
-    egress_.RecordHostConnection(index_);
-    RequestNeighborIfDue();
-  } else {
-    egress_.SetHostConnected(index_, is_connected);
-  }
+  egress_.SetHostConnected(index_, is_connected);
   egress_.SetHostBlocked(index_, false);
   context_.counters.is_host_connected[index_].Set(is_connected);
   context_.RecordEvent(is_connected ? EventKind::kHostConnected : EventKind::kHostDisconnected,
@@ -87,7 +81,6 @@ void HostPort::SetConnected(bool is_connected) {
 
 void HostPort::RecordProgress() {
   history_.RecordRead();
-  if (std::exchange(is_awaiting_read_, false)) egress_.SetHostConnected(index_, true);
   egress_.RecordHostRead(index_);
 }
 
@@ -351,8 +344,6 @@ TimePoint HostPort::Transmit() {
     resume_time_.reset();
     DiscardAbandonedFrames();
   }
-  if (is_awaiting_read_ && staged_.empty() && !host_links_.HasUnreadFrames(index_))
-    RecordProgress();
   if (!is_connected_ || (staged_.empty() && !HasPackets())) return kNever;
   const TimePoint send_time = ResolveNeighbor();
   const PortStatus status = host_links_.GetHostPortStatus(index_);

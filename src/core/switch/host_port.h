@@ -79,9 +79,7 @@ class HostPort {
   template <typename Writer>
   bool SendGatewayFrame(Bytes destination_mac, uint16_t ether_type, Writer write);
   void Stage(Packet* packet, Bytes destination_mac, uint16_t ether_type);
-  [[nodiscard]] bool HasPackets() const {
-    return !is_awaiting_read_ && (!unstaged_.empty() || egress_.HasPackets(index_));
-  }
+  [[nodiscard]] bool HasPackets() const { return !unstaged_.empty() || egress_.HasPackets(index_); }
   void RequestNeighborIfDue();
   // Sends an ARP request if one is due. Returns the time from which packets may be staged.
   TimePoint ResolveNeighbor();
@@ -111,8 +109,6 @@ class HostPort {
   std::optional<TimePoint> resume_time_;
   // The host may have a part of the first staged frame, from this process or its predecessor.
   bool may_have_partial_write_ = false;
-  // The client is connected, but not yet for `egress_`; see ClientHistory::IsReadRequired.
-  bool is_awaiting_read_ = false;
   ClientHistory history_;
   Neighbor neighbor_;
   // No error of a kind is sent before its time.

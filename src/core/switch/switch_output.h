@@ -26,8 +26,6 @@ class SwitchOutput {
   // that was not, so a driver that wrote part of it only has to remember the offset. The driver
   // must not call into the switch from here.
   virtual size_t WriteFrames(HostPortIndex port, std::span<const iovec> frames) = 0;
-  // False only if the connected host has read all that was written to it.
-  [[nodiscard]] virtual bool HasUnreadFrames(HostPortIndex /*port*/) const { return false; }
 };
 
 }  // namespace suvi

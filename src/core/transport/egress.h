@@ -38,9 +38,7 @@ class Egress {
 
   void SetHostConnected(HostPortIndex port, bool is_connected) {
     ports_[port].is_connected = is_connected;
-    if (is_connected) RecordHostConnection(port);
-  }
-  void RecordHostConnection(HostPortIndex port) {
+    if (!is_connected) return;
     RecordHostProgress(port);
     context_.counters.host_ports[port].connection_count.Add();
   }

@@ -228,13 +228,6 @@ size_t StreamHostPort::WriteFrames(std::span<const iovec> frames) {
   return frame_count;
 }
 
-bool StreamHostPort::HasUnreadFrames() const {
-  if (!is_connected_ || QueryUnfinishedWriteSize(connections_.back().socket) != 0) return true;
-  // A close also empties the queue, but sets POLLHUP first.
-  pollfd status{.fd = connections_.back().socket.get()};
-  return poll(&status, 1, 0) != 0;
-}
-
 bool StreamHostPort::PollReadProgress(TimePoint now) {
   poll_time_ = now;
   if (std::exchange(has_read_to_end_, false)) return true;

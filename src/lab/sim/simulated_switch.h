@@ -97,9 +97,6 @@ class SimulatedSwitch : private SwitchOutput {
 
   void SendDatagrams(PortIndex port, const DatagramBatch& batch) override;
   size_t WriteFrames(HostPortIndex port, std::span<const iovec> frames) override;
-  [[nodiscard]] bool HasUnreadFrames(HostPortIndex port) const override {
-    return host_ports_[port].output->to_host.PeekFrame().has_value();
-  }
 
   InheritedState PrepareHandover(const SwitchConfig& config);
   void PrepareCustodyMemory();

@@ -154,18 +154,6 @@ TEST_F(StreamHostPortTest, CloseIsProgressOnlyIfTheClientHasReadEverything) {
   }
 }
 
-TEST_F(StreamHostPortTest, OnlyAReadClearsUnreadFrames) {
-  FileDescriptor client = ConnectClient(path);
-  ReadUntilIdle();
-  ASSERT_EQ(WriteFrame("first"), 1);
-  EXPECT_TRUE(port.HasUnreadFrames());
-  ReceiveWaitingText(client);
-  EXPECT_FALSE(port.HasUnreadFrames());
-  ASSERT_EQ(WriteFrame("second"), 1);
-  client = {};
-  EXPECT_TRUE(port.HasUnreadFrames());
-}
-
 TEST_F(StreamHostPortTest, KeepsWritingAfterAHalfClose) {
   FileDescriptor client = ConnectClient(path);
   SendText(client, EncodeFrame("request"));

@@ -187,6 +187,17 @@ uint64_t CountGivenUpPackets(const std::function<void(IngressTor&, EgressTor&)>&
   return tor.GetLostCount();
 }
 
+// Once a client has closed, nothing shows whether it has read any of the frames in its socket.
+TEST(KnownIssueTest, HostThatKeepsClosingWithUnreadFramesIsGivenUp) {
+  const uint64_t lost_count = CountGivenUpPackets([](IngressTor& /*tor*/, EgressTor& egress) {
+    egress.egress.SetHostConnected(0, true);
+    Packet* packet = egress.context.pool.Allocate();
+    packet->source_rack = 1;
+    egress.egress.HandleWritten(0, packet);
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(lost_count, 0), "lost_count");
+}
+
 TEST(BacklogTest, AbsentHostOfATorThatKeepsRestartingIsGivenUp) {
   const auto restart = [](IngressTor& /*tor*/, EgressTor& egress) { egress.egress.Restore({}); };
   EXPECT_EQ(CountGivenUpPackets(restart), 100);

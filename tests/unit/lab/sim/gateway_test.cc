@@ -353,26 +353,19 @@ TEST_F(GatewayTest, ClientThatReadsDuringTheArpWaitEndsItsAbsence) {
   EXPECT_EQ(counters_.confirmed.Get(), 1);
 }
 
-TEST_F(GatewayTest, HostThatKeepsClosingWithUnreadFramesIsGivenUp) {
-  for (const Duration absence : {Duration(0s), Duration(1s)}) {
-    const uint64_t old_confirmed_count = counters_.confirmed.Get();
-    const uint64_t old_dropped_count = counters_.dropped.GetTotal();
-    for (const TimePoint end = fabric_.now() + 9s; fabric_.now() < end;) {
-      ReplaceClient(kFar);
-      Send(kFar, BuildArp(1, far_, far_ - 1));
-      Send(kNear, BuildPing(near_, far_));
-      fabric_.RunFor(300ms);
-      if (absence > 0s) CloseClient(kFar);
-      fabric_.RunFor(absence);
-    }
-    EXPECT_LE(counters_.confirmed.Get(), old_confirmed_count + 2);
-    EXPECT_GT(counters_.dropped.GetTotal(), old_dropped_count);
-
+TEST_F(GatewayTest, ConnectionEndsAnAbsenceAfterClientsLeftUnreadFrames) {
+  for (int cycle = 0; cycle < 3; ++cycle) {
     ReplaceClient(kFar);
-    Receive(kFar);
-    EXPECT_GE(std::ranges::count_if(Receive(kFar, 500ms), std::not_fn(IsArp)), 3);
-    EXPECT_EQ(counters_.GetInCustody(), 0);
+    Send(kNear, BuildPing(near_, far_));
+    fabric_.RunFor(300ms);
   }
+  CloseClient(kFar);
+  fabric_.RunFor(10ms);
+  Send(kNear, BuildPing(near_, far_));
+  fabric_.RunFor(3200ms);
+  ReplaceClient(kFar);
+  EXPECT_EQ(std::ranges::count_if(Receive(kFar, 3200ms), std::not_fn(IsArp)), 1);
+  EXPECT_EQ(counters_.dropped.GetTotal(), 0);
 }
 
 TEST_F(GatewayTest, HostThatReadsButKeepsClosingWithUnreadFramesLosesNoOtherPacket) {
