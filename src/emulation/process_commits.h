@@ -119,6 +119,10 @@ struct PortCommits {
   DoubleBuffer<StreamInputCommit> stream;
   DoubleBuffer<TapInputCommit> tap;
   DoubleBuffer<TapLossCommit> tap_loss;
+  // From a command that has removed the TAP device of a dead ToR: the frames that were sent on it.
+  Counter removed_tap_sent_count;
+  // An upper bound on the packets that the connected stream client has yet to read.
+  Counter unread_packet_count;
 };
 
 struct ProcessCommits {

@@ -8,7 +8,7 @@ import pytest
 from graph_fabric import start_graph, write_graph
 from harness import Fabric, wait_until
 from namespace_hosts import (REQUIRES_DROP_COUNTERS, REQUIRES_ROOT, add_namespaces,
-                             create_namespace, get_namespace, run_ip)
+                             create_namespace, get_namespace, run_in_host, run_ip)
 from namespace_sockets import open_socket, open_udp_socket, send_numbers
 
 
@@ -41,6 +41,38 @@ def test_frames_in_the_queues_of_a_killed_tor_and_those_sent_later_are_counted(m
         fabric.run("restart", "tor-0")
         send_numbers(sender, address, range(10))
         assert_counted_frames(fabric, 1030)
+
+
+@REQUIRES_ROOT
+@REQUIRES_DROP_COUNTERS
+@pytest.mark.parametrize("command", ["ip link set eth0 down", "ip link delete eth0",
+                                     "tc qdisc replace dev eth0 root pfifo"])
+def test_shaper_backlog_that_the_host_discards_is_counted(make_fabric, command: str) -> None:
+    fabric = start_graph(make_fabric())
+    _, address = add_namespaces(fabric, 0, 1)
+    with (open_udp_socket(get_namespace(fabric, 0)) as sender,
+          open_udp_socket(get_namespace(fabric, 1))):
+        # The shaper needs 1.2 s for them.
+        send_numbers(sender, address, range(1000))
+        run_in_host(fabric, 0, *command.split())
+        assert_counted_frames(fabric, 1000)
+
+
+@REQUIRES_ROOT
+@REQUIRES_DROP_COUNTERS
+def test_frames_of_a_namespace_that_is_deleted_beside_a_dead_tor_are_counted(make_fabric) -> None:
+    fabric = start_graph(make_fabric())
+    _, address = add_namespaces(fabric, 0, 1)
+    with (open_udp_socket(get_namespace(fabric, 0)) as sender,
+          open_udp_socket(get_namespace(fabric, 1))):
+        send_numbers(sender, address, range(10))
+        assert_counted_frames(fabric, 10)
+        fabric.run("fault", "kill", "tor-0")
+        send_numbers(sender, address, range(100))
+        fabric.run("netns", "delete", 0)
+        for _ in range(2):
+            fabric.run("fault", "restart", "tor-0")
+            assert_counted_frames(fabric, 110)
 
 
 @REQUIRES_ROOT
@@ -94,7 +126,8 @@ def test_frames_that_a_tap_host_discards_for_their_mac_address_are_counted(make_
     wait_until(lambda: fabric.get_totals()["unread"] == 20)
 
 
-@pytest.mark.parametrize("step", ["none", "shutdown", "restart"])
+@pytest.mark.parametrize("step", ["none", "shutdown", "restart", "crash", "replacement",
+                                  "full_shutdown"])
 def test_packets_that_a_closing_client_leaves_unread_are_counted(make_fabric, step: str) -> None:
     fabric = start_graph(make_fabric())
     sender, receiver = fabric.connect_host(0), fabric.connect_host(1)
@@ -110,15 +143,25 @@ def test_packets_that_a_closing_client_leaves_unread_are_counted(make_fabric, st
     wait_until(lambda: fabric.get_totals()["delivered"] == 27)
     if step == "restart":
         fabric.run("restart", "tor-1")
+    elif step == "crash":
+        fabric.run("fault", "restart", "tor-1")
+    elif step == "replacement":
+        fabric.connect_host(1)
+    elif step == "full_shutdown":
+        receiver.socket.shutdown(socket.SHUT_RDWR)
+        wait_until(lambda: not fabric.query("status")["hosts"][1]["is_connected"])
     receiver.close()
     assert wait_until(lambda: fabric.get_totals()["unread"]) == 7
 
 
-def test_client_that_reads_everything_and_closes_leaves_nothing_unread(make_fabric) -> None:
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_client_that_reads_everything_and_closes_leaves_nothing_unread(make_fabric,
+                                                                       is_replaced: bool) -> None:
     fabric = start_graph(make_fabric())
     sender, receiver = fabric.connect_host(0), fabric.connect_host(1)
     sender.send_udp(receiver.ip, b"packet")
     receiver.receive_udp()
-    receiver.close()
+    if not is_replaced:
+        receiver.close()
     fabric.connect_host(1)
     assert fabric.get_totals()["unread"] == 0

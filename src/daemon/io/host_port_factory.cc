@@ -3,11 +3,13 @@
 #include "daemon/daemon_interface.h"
 #include "daemon/io/stream_host_port.h"
 #include "daemon/io/tap_host_port.h"
+#include "daemon/io/tap_loss_account.h"
 
 namespace suvi {
 
 std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortStorage& storage,
                                          FlowFilter can_accept_flow, HostIoState inherited_state) {
+  TapLossAccount::FinishRemovedDevice(storage);
   const HostIndex host = config.addresses.GetHostIndex({config.id, storage.port});
   std::optional<TapRecord> record = ReadTapRecord(".", host);
   if (inherited_state.is_tap) {

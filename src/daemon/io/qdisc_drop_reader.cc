@@ -5,8 +5,6 @@
 
 #include <system_error>
 
-#include "daemon/io/sent_frame_counter.h"
-
 namespace suvi {
 
 std::optional<TransmitStatistics> QueryTransmitStatistics(RouteSocket& socket, int device_index) {
@@ -30,7 +28,7 @@ std::optional<TransmitStatistics> QueryTransmitStatistics(RouteSocket& socket, i
 }
 
 std::optional<TransmitStatistics> QdiscDropReader::QueryStatistics() {
-  const std::optional<uint64_t> sent_count = ReadSentFrameCount(sent_counter_id_);
+  const std::optional<uint64_t> sent_count = ReadSentFrameCount(sent_counter_);
   std::optional<TransmitStatistics> statistics = QueryTransmitStatistics(socket_, device_index_);
   if (statistics) statistics->sent_count = sent_count;
   return statistics;
@@ -40,9 +38,10 @@ std::optional<TransmitStatistics> QdiscDropReader::PollStatistics(bool needs_upd
   return query_.Poll(needs_update, [this] { return QueryStatistics(); }).value_or(std::nullopt);
 }
 
-std::optional<TransmitStatistics> QdiscDropReader::ReadStatistics() {
+TransmitStatistics QdiscDropReader::ReadStatistics() {
   query_.Discard();
-  return QueryStatistics();
+  return QueryStatistics().value_or(
+      TransmitStatistics{.sent_count = ReadSentFrameCount(sent_counter_)});
 }
 
 }  // namespace suvi

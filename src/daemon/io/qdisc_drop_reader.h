@@ -4,6 +4,7 @@
 
 #include "daemon/io/background_task.h"
 #include "daemon/io/route_socket.h"
+#include "daemon/io/sent_frame_counter.h"
 
 namespace suvi {
 
@@ -29,21 +30,22 @@ class QdiscDropReader {
  public:
   // The device is in the calling thread's network namespace.
   QdiscDropReader(int device_index, uint32_t sent_counter_id)
-      : device_index_(device_index), sent_counter_id_(sent_counter_id) {}
+      : device_index_(device_index), sent_counter_(OpenSentFrameCounter(sent_counter_id)) {}
 
   // Returns the result of a query that has finished since the last call. With `needs_update`, a
   // later call returns one that is no older than this call.
   std::optional<TransmitStatistics> PollStatistics(bool needs_update);
   [[nodiscard]] bool is_updating() const { return query_.is_running(); }
-  // Returns the current statistics, and discards the result of a running query.
-  std::optional<TransmitStatistics> ReadStatistics();
+  // Returns the current statistics, and discards the result of a running query. Of a device that is
+  // gone, they have only `sent_count`.
+  TransmitStatistics ReadStatistics();
 
  private:
   std::optional<TransmitStatistics> QueryStatistics();
 
   RouteSocket socket_;
   int device_index_;
-  uint32_t sent_counter_id_;
+  FileDescriptor sent_counter_;
   BackgroundTask<std::optional<TransmitStatistics>> query_;
 };
 

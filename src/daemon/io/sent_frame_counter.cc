@@ -53,15 +53,21 @@ uint32_t AddSentFrameCounter(const std::string& device_name) try {
   return 0;
 }
 
-std::optional<uint64_t> ReadSentFrameCount(uint32_t counter_id) try {
-  if (counter_id == 0) return std::nullopt;
+FileDescriptor OpenSentFrameCounter(uint32_t counter_id) try {
+  if (counter_id == 0) return {};
   bpf_attr request = MakeBpfRequest();
   request.map_id = counter_id;
-  const FileDescriptor map(CallBpf(BPF_MAP_GET_FD_BY_ID, request, "open an eBPF map"));
+  return FileDescriptor(CallBpf(BPF_MAP_GET_FD_BY_ID, request, "open an eBPF map"));
+} catch (const std::system_error&) {
+  return {};
+}
+
+std::optional<uint64_t> ReadSentFrameCount(const FileDescriptor& counter) try {
+  if (!counter.is_open()) return std::nullopt;
   const uint32_t key = 0;
   uint64_t frame_count = 0;
-  request = MakeBpfRequest();
-  request.map_fd = map.get();
+  bpf_attr request = MakeBpfRequest();
+  request.map_fd = counter.get();
   request.key = reinterpret_cast<uintptr_t>(&key);
   request.value = reinterpret_cast<uintptr_t>(&frame_count);
   CallBpf(BPF_MAP_LOOKUP_ELEM, request, "read an eBPF map");

@@ -6,6 +6,8 @@
 #include <optional>
 #include <string>
 
+#include "base/file_descriptor.h"
+
 namespace suvi {
 
 // Returns the counter's id. The counter lasts as long as the device, which is in
@@ -13,7 +15,11 @@ namespace suvi {
 // before Linux 6.6.
 uint32_t AddSentFrameCounter(const std::string& device_name);
 
-// Returns nothing if no counter has `counter_id`, or the kernel refuses access.
-std::optional<uint64_t> ReadSentFrameCount(uint32_t counter_id);
+// The descriptor keeps the counter readable after its device is gone. It is not open if no counter
+// has `counter_id`, or the kernel refuses access.
+FileDescriptor OpenSentFrameCounter(uint32_t counter_id);
+
+// Returns nothing if `counter` is not open.
+std::optional<uint64_t> ReadSentFrameCount(const FileDescriptor& counter);
 
 }  // namespace suvi

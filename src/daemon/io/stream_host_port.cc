@@ -57,6 +57,10 @@ StreamHostPort::StreamHostPort(const std::string& path, double batch_size, Durat
   }
   if (!connections_.empty()) {
     connections_.back().unread_packets = UnreadPacketLog(inherited_state.unread_packet_count);
+  } else {
+    // A client that the death of its ToR disconnects need not read the rest.
+    storage_.counters.unread.Add(storage_.port_commits().unread_packet_count.Get());
+    StoreUnreadCount();
   }
   if (input_.has_lost_framing() && HasOpenInput())
     shutdown(connections_.front().socket.get(), SHUT_RDWR);
@@ -114,6 +118,7 @@ void StreamHostPort::BeginBatch(TimePoint now) {
   if (is_connected_ && now >= next_unread_check_time_) {
     next_unread_check_time_ = now + kUnreadCheckInterval;
     connections_.back().unread_packets.RemoveReadWrites(connections_.back().socket);
+    StoreUnreadCount();
   }
   if (listener_status_.may_have_connection) AcceptConnections();
   CloseFinishedConnections();
@@ -125,7 +130,10 @@ void StreamHostPort::AcceptConnections() {
     if (!socket.is_open()) return;
     SetSocketOption(socket, SOL_SOCKET, SO_SNDBUF, buffer_size_);
     // What the old connection has queued stays readable.
-    if (!connections_.empty()) shutdown(connections_.back().socket.get(), SHUT_RDWR);
+    if (!connections_.empty()) {
+      shutdown(connections_.back().socket.get(), SHUT_RDWR);
+      FinishOutput(connections_.back());
+    }
     is_peer_visible_ = QueryPeerUnreadSize(socket).has_value();
     connections_.push_back({std::move(socket)});
     ++accept_count_;
@@ -140,10 +148,7 @@ void StreamHostPort::CloseFinishedConnections() {
   // A client that has closed only its sending side still receives.
   const size_t kept_count = is_connected_ ? 1 : 0;
   while (connections_.size() > kept_count && connections_.front().is_input_finished) {
-    int error = 0;
-    socklen_t error_size = sizeof error;
-    getsockopt(connections_.front().socket.get(), SOL_SOCKET, SO_ERROR, &error, &error_size);
-    if (error == ECONNRESET) CountUnreadPackets(connections_.front());
+    FinishOutput(connections_.front());
     connections_.pop_front();
   }
 }
@@ -151,6 +156,18 @@ void StreamHostPort::CloseFinishedConnections() {
 void StreamHostPort::CountUnreadPackets(Connection& connection) {
   storage_.counters.unread.Add(
       std::exchange(connection.unread_packets, UnreadPacketLog()).packet_count());
+  StoreUnreadCount();
+}
+
+// After a shutdown the client could still read, but nothing would show whether it did.
+void StreamHostPort::FinishOutput(Connection& connection) {
+  connection.unread_packets.RemoveReadWrites(connection.socket);
+  CountUnreadPackets(connection);
+}
+
+void StreamHostPort::StoreUnreadCount(size_t offered_count) {
+  storage_.port_commits().unread_packet_count.Set(
+      connections_.empty() ? 0 : connections_.back().unread_packets.packet_count() + offered_count);
 }
 
 std::optional<Bytes> StreamHostPort::ReadFrame() {
@@ -197,6 +214,7 @@ void StreamHostPort::ReadInput() {
 }
 
 size_t StreamHostPort::WriteFrames(std::span<const iovec> frames) {
+  StoreUnreadCount(frames.size());
   size_t frame_count = 0;
   const size_t earlier_size = output_offset_;
   size_t written_size = earlier_size;
@@ -221,6 +239,7 @@ size_t StreamHostPort::WriteFrames(std::span<const iovec> frames) {
     connections_.back().unread_packets.RecordWrite(frames.first(frame_count),
                                                    written_size - earlier_size);
   }
+  StoreUnreadCount();
   if (std::exchange(is_reset_, false)) CountUnreadPackets(connections_.back());
   is_output_blocked_ = frame_count < frames.size();
   // A written frame shows progress without a query, for which the kernel walks all Unix sockets.

@@ -53,8 +53,12 @@ class StreamHostPort final : public HostPortIo {
   void AcceptConnections();
   void ReadInput();
   void CloseFinishedConnections();
-  // For a connection whose socket has reported ECONNRESET.
+  // For a connection that takes no more output. Only the newest can have uncounted packets.
   void CountUnreadPackets(Connection& connection);
+  // The same, if the socket's ECONNRESET has not been taken.
+  void FinishOutput(Connection& connection);
+  // For the next start after a crash. `offered_count` frames are about to be written.
+  void StoreUnreadCount(size_t offered_count = 0);
   // Returns the number of bytes written, and adds it to the `written_size` of the WriteFrames call.
   size_t WriteBytes(std::span<const iovec> pieces, size_t& written_size);
 

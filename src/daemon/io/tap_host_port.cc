@@ -133,10 +133,10 @@ TapHostPort::TapHostPort(TapRecord record, const SwitchConfig& config, const Por
       });
   if (!device_.is_open()) return;
   // A named namespace's device has belonged to this port since its creation.
-  const std::optional<TransmitStatistics> baseline =
-      record.namespace_name.empty() ? qdisc_drops_->ReadStatistics() : std::nullopt;
+  const TransmitStatistics baseline =
+      record.namespace_name.empty() ? qdisc_drops_->ReadStatistics() : TransmitStatistics();
   loss_account_.emplace(storage, GetDeviceId(record, device_index), inherited_state.is_tap,
-                        baseline.value_or(TransmitStatistics()));
+                        baseline);
 }
 
 TapHostPort::~TapHostPort() {
@@ -172,7 +172,7 @@ void TapHostPort::BeginClose() {
     // The shaper goes on sending. Its backlog is exact if no frame has left it since the reading.
     FinalCounts counts;
     for (int attempt = 0; attempt < kMaxFinalCountAttempts; ++attempt) {
-      counts.statistics = resources.qdisc_drops->ReadStatistics().value_or(TransmitStatistics());
+      counts.statistics = resources.qdisc_drops->ReadStatistics();
       const size_t frame_count = DiscardDeviceFrames(resources.device);
       counts.frame_count += frame_count;
       if (frame_count == 0) break;
@@ -190,7 +190,7 @@ void TapHostPort::FinishClose() {
 
 void TapHostPort::CountKernelDrops() {
   const auto statistics = qdisc_drops_->PollStatistics(std::exchange(needs_drop_check_, false));
-  if (statistics) loss_account_->Update(*statistics, !HasDeviceInput());
+  if (statistics) needs_drop_check_ = loss_account_->Update(*statistics, !HasDeviceInput());
 }
 
 void TapHostPort::AddToPoll(PollSet& poll_set, bool can_read) {

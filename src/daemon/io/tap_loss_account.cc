@@ -33,12 +33,31 @@ uint64_t TapLossAccount::GetReadFrameCount() const {
          storage_.port_commits().tap.Get().frame_count;
 }
 
-void TapLossAccount::Update(const TransmitStatistics& statistics, bool is_device_empty) {
-  state_.has_lost_frames |= statistics.drop_count > 0;
+uint64_t TapLossAccount::CountMissingFrames(const TransmitStatistics& statistics) const {
+  const uint64_t sent_count = statistics.sent_count.value_or(0);
+  return sent_count - std::min(sent_count, GetReadFrameCount() - state_.earlier_read_count);
+}
+
+bool TapLossAccount::Update(const TransmitStatistics& statistics, bool is_device_empty) {
+  const bool is_idle = statistics.queued_count == 0 && is_device_empty;
+  const bool has_uncounted_frames = is_idle && CountMissingFrames(statistics) > state_.lost_count;
   // A frame whose sender is preempted between two queues would count as lost, so a port settles
-  // only if it has a known loss.
-  CountLosses(statistics, 0,
-              state_.has_lost_frames && statistics.queued_count == 0 && is_device_empty);
+  // only if it has a known loss, or frames are missing in two updates in a row.
+  state_.has_lost_frames |=
+      statistics.drop_count > 0 || (has_uncounted_frames && is_loss_suspected_);
+  is_loss_suspected_ = has_uncounted_frames && !state_.has_lost_frames;
+  CountLosses(statistics, 0, state_.has_lost_frames && is_idle);
+  // The host can discard its qdisc's backlog, which causes no input.
+  return is_loss_suspected_ || statistics.queued_count > 0;
+}
+
+void TapLossAccount::FinishRemovedDevice(const PortStorage& storage) {
+  PortCommits& commits = storage.port_commits();
+  const uint64_t sent_count = commits.removed_tap_sent_count.Get();
+  if (sent_count == 0) return;
+  TapLossAccount(storage, commits.tap_loss.Get().device_id, /*is_inherited=*/false, {})
+      .Finish({.sent_count = sent_count}, /*frame_count=*/0);
+  commits.removed_tap_sent_count.Set(0);
 }
 
 void TapLossAccount::Finish(const TransmitStatistics& statistics, uint64_t frame_count) {
@@ -49,11 +68,8 @@ void TapLossAccount::CountLosses(const TransmitStatistics& statistics, uint64_t 
                                  bool should_settle) {
   const uint64_t previous_lost_count = state_.lost_count;
   state_.lost_count += frame_count + AdvanceTotal(state_.drop_total, statistics.drop_count);
-  if (should_settle && statistics.sent_count) {
-    const uint64_t read_count = GetReadFrameCount() - state_.earlier_read_count;
-    state_.lost_count = std::max(
-        state_.lost_count, *statistics.sent_count - std::min(*statistics.sent_count, read_count));
-  }
+  if (should_settle)
+    state_.lost_count = std::max(state_.lost_count, CountMissingFrames(statistics));
   SwitchCounters& counters = storage_.counters;
   state_.refusals = {.value = counters.refused[RefusalReason::kTapKernelDrop].Get() +
                               state_.lost_count - previous_lost_count,

@@ -9,8 +9,9 @@ namespace suvi {
 // has the device open.
 //
 // The kernel's drop counters are prompt, but count a large segment once, and omit the queues that
-// it empties when a ToR dies. Whenever those queues are empty, the device's sent-frame counter
-// therefore settles the account: each frame that was sent and not read is lost.
+// it empties when a ToR dies or the host sets its device down. Whenever those queues are empty, the
+// device's sent-frame counter therefore settles the account: each frame that was sent and not read
+// is lost.
 class TapLossAccount {
  public:
   // Continues the port's stored account if that has `device_id`. Otherwise the frames that the
@@ -19,17 +20,25 @@ class TapLossAccount {
   TapLossAccount(const PortStorage& storage, uint64_t device_id, bool is_inherited,
                  const TransmitStatistics& baseline);
 
-  // `is_device_empty` must have been determined after `statistics`.
-  void Update(const TransmitStatistics& statistics, bool is_device_empty);
+  // `is_device_empty` must have been determined after `statistics`. Returns true if another update
+  // must follow, even without further input.
+  [[nodiscard]] bool Update(const TransmitStatistics& statistics, bool is_device_empty);
   // For a device that is closed. `frame_count` frames were in its queues.
   void Finish(const TransmitStatistics& statistics, uint64_t frame_count);
+  // Finishes the stored account of a device that was removed while the ToR was dead, if there is
+  // one.
+  static void FinishRemovedDevice(const PortStorage& storage);
 
  private:
   [[nodiscard]] uint64_t GetReadFrameCount() const;
+  // Returns the number of frames that the host has sent and the port has not read, or 0 if unknown.
+  [[nodiscard]] uint64_t CountMissingFrames(const TransmitStatistics& statistics) const;
   void CountLosses(const TransmitStatistics& statistics, uint64_t frame_count, bool should_settle);
 
   PortStorage storage_;
   TapLossCommit state_;
+  // The previous update found empty queues, and missing frames that were not counted.
+  bool is_loss_suspected_ = false;
 };
 
 }  // namespace suvi

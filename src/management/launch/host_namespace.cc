@@ -239,15 +239,23 @@ void RemoveNamespace(const Fabric& fabric, HostIndex host, const TapRecord& reco
         host, fabric.topology().switches[location.rack].name));
   }
   RemoveTapRecord(fabric.directory(), host);
+  bool is_tor_dead = false;
   try {
-    if (fabric.GetProcessStatus(location.rack).state != SwitchState::kDead) {
-      ReloadHostPort(fabric, location);
-    }
+    is_tor_dead = fabric.GetProcessStatus(location.rack).state == SwitchState::kDead;
+    if (!is_tor_dead) ReloadHostPort(fabric, location);
   } catch (...) {
     WriteTapRecord(fabric.directory(), host, record);
     throw;
   }
+  const FileDescriptor sent_counter = OpenSentFrameCounter(record.sent_counter_id);
   RemoveTapDevice(record);
+  if (!is_tor_dead) return;
+  // The ToR's next start counts what the host has sent since its death.
+  PortCommits& commits =
+      fabric.GetSharedState(location.rack).process_commits().ports[location.port];
+  if (const std::optional<uint64_t> sent_count = ReadSentFrameCount(sent_counter)) {
+    commits.removed_tap_sent_count.Set(*sent_count);
+  }
 }
 
 }  // namespace
