@@ -187,17 +187,17 @@ void CheckCopies(const Evidence& evidence, const OutageLog& outages, Violations&
   const PacketTotals& packets = evidence.hosts.packets;
   const uint64_t arrived =
       packets.received + packets.duplicated + packets.corrupted + packets.foreign;
-  // A crash can fall between the write of a frame and its count, which only a recovery corrects.
+  // After a loss of state or a final death, each rack is compared separately.
   const bool has_lost_state = HasTorLostState(evidence, outages);
   Require(has_lost_state || totals.initial_in_custody > 0 || totals.delivered == arrived,
           violations, "the ToRs delivered {} packets, but {} arrived at hosts", totals.delivered,
           arrived);
-  // That excuses no other rack.
   for (size_t rack = 0;
        has_lost_state && totals.initial_in_custody == 0 && rack < fabric.delivered_packets.size();
        ++rack) {
     const int64_t count = CountUnreceivedDeliveries(evidence, rack);
-    Require(count == 0 || outages.HasLostState(rack) || outages.IsDeadAtEnd(rack), violations,
+    // A crash can fall between the write of a frame and its count, which the next start corrects.
+    Require(count == 0 || (count < 0 && outages.IsDeadAtEnd(rack)), violations,
             "the deliveries of {} differ by {} from the arrivals at its hosts",
             evidence.topology.switches[rack].name, count);
   }

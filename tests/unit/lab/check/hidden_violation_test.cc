@@ -66,6 +66,25 @@ TEST(HiddenViolationTest, WipeHidesNoLossOnTheHostLinkOfAnotherRack) {
   EXPECT_THAT(run.Finish().verdicts[Promise::kAccounting], FailsWith("deliveries of tor-1-0"));
 }
 
+TEST(HiddenViolationTest, DeliveriesMayBeShortOnlyAtATorThatStaysDead) {
+  for (const std::string_view action : {"wipe", "kill"}) {
+    for (const int excess_count : {-1, 0, 1}) {
+      SCOPED_TRACE(testing::Message() << action << " " << excess_count);
+      ScriptedRun run;
+      run.Start();
+      run.AddCompletedFlow(kInterPodFlow);
+      run.GetCounters("tor-1-0").delivered.Add(excess_count);
+      run.Inject(action, "tor-1-0");
+      const Verdict verdict = run.Finish().verdicts[Promise::kAccounting];
+      if (excess_count == 0 || (excess_count < 0 && action == "kill")) {
+        EXPECT_THAT(verdict, Passes());
+      } else {
+        EXPECT_THAT(verdict, FailsWith("deliveries of tor-1-0"));
+      }
+    }
+  }
+}
+
 // No counter names a packet, so this evidence equals that of a run which lost the unconfirmed one.
 TEST(KnownIssueTest, WipeHidesNoLossOfAConfirmedPacket) {
   ScriptedRun run;
