@@ -18,7 +18,6 @@ import argparse
 import contextlib
 import json
 import math
-import subprocess
 import sys
 import tempfile
 import time
@@ -32,7 +31,6 @@ from experiment import Fault, FlowRow, Testbed, create_parser
 from figures import Figure, FigureTable
 from mesh_traffic import (BIN_S, FRAME_OVERHEAD, GroupRecord, MeshRecord, generate_mesh_flows,
                           run_mesh_client)
-from outside_client import HostEntry
 
 FAULT_TIME_S = 2.0
 # Groups of flows. Those to host N of a failed rack are in FIRST_FAILED_HOST_GROUP + N.
@@ -97,15 +95,6 @@ def read_allocated_size(path: Path) -> int:
     return 0
 
 
-def resolve_neighbors(namespace: str, host: HostEntry, hosts: list[HostEntry]) -> None:
-    """Fill the ARP cache. Linux reorders or drops the packets that wait for an ARP reply."""
-    addresses = [host["gateway_ip"], *(peer["ip"] for peer in hosts
-                                       if peer["switch"] == host["switch"])]
-    subprocess.run(["ip", "-n", namespace, "-batch", "-"], check=True, text=True, input="".join(
-        f"neighbor replace {address} lladdr {host['gateway_mac']} dev eth0 nud reachable\n"
-        for address in addresses))
-
-
 class ScenarioRun:
     """Runs one scenario on a new fabric."""
 
@@ -155,7 +144,6 @@ class ScenarioRun:
             added = self.run_suvi("netns", "add", "--json", *range(0, len(hosts), step))
             for entry in json.loads(added)["namespaces"]:
                 hosts[entry["host"]]["namespace_path"] = f"/run/netns/{entry['namespace']}"
-                resolve_neighbors(entry["namespace"], hosts[entry["host"]], hosts)
         client_load = self.line_packets_per_s * sum(
             TAP_HOST_COST if "namespace_path" in host else 1 for host in hosts)
         start_unix_s = time.time() + 0.5 + len(hosts) / 1000

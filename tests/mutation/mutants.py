@@ -93,7 +93,11 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit(CHANNEL, "if (IsRackSilent()) return false;", ""),
     ],
     "backlog_is_held_while_it_drains": [
-        Edit(CHANNEL, "is_stalled() || IsDraining()", "is_stalled()"),
+        Edit(CHANNEL, "is_stalled() || (IsDraining() && !account.is_congested)", "is_stalled()"),
+    ],
+    "only_a_successful_retry_ends_the_random_delay": [
+        Edit(RECOVERY, "    if (packet->is_retransmitted) {\n",
+             "    loss_timer_.RecordSuccessfulRetry();\n    if (packet->is_retransmitted) {\n"),
     ],
     "window_outlives_its_idle_channel": [
         Edit("core/transport/ingress.cc", "channel.SaveWindow();", ""),

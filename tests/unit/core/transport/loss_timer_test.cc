@@ -171,6 +171,20 @@ TEST(LossTimerTest, RepeatedlyFailedRetriesGetARandomDelayUntilOneArrives) {
   EXPECT_LE(timer.resend_time(), test.context.now);
 }
 
+TEST_F(LossTest, NewPacketsThatArriveDoNotCancelTheRandomDelayOfFailedRetries) {
+  ingress_.SendPacket();
+  // Each retry of that packet is lost too, and is overtaken by a first transmission.
+  std::vector<Duration> intervals;
+  for (uint64_t retry_count = 0; retry_count < 12; ++retry_count) {
+    const TimePoint start = ingress_.context.now;
+    ingress_.Receive(egress_.Receive(ingress_.SendPacket()));
+    while (GetResentCount() == retry_count) ingress_.RunFor(period_ / 10);
+    intervals.push_back(ingress_.context.now - start);
+  }
+  // The delay is uniform between zero and the time to detect a loss.
+  EXPECT_GT(std::ranges::max(intervals), intervals.front() * 3 / 2);
+}
+
 TEST_F(LossTest, EachFailedRetryHalvesAWideReorderWindow) {
   SwitchContext& context = ingress_.context;
   const PathDelay delay(limits_);

@@ -60,9 +60,11 @@ TEST_P(SlowTierTest, SteadyFlowsLoseNothingAndNeverStop) {
     flows.AddFlow(MakeFlow(source, (source + 5) % 12, rate_bps, 2 * GetRoundTripBound()));
   }
   const SimulationResult result = Simulate(flows, /*seed=*/1);
-  // A sender whose window is full waits for one round trip, and one whose paths have all fallen
-  // silent for another.
-  EXPECT_LE(ToSeconds(result.records.GetLongestDeliveryGap()), ToSeconds(2 * GetRoundTripBound()));
+  // A sender whose window is full waits for one round trip. If it and its silent paths are all
+  // slow, its request for an answer can add another.
+  const int round_trip_count = std::string_view(tier_.name_pattern) == "*" ? 2 : 1;
+  EXPECT_LE(ToSeconds(result.records.GetLongestDeliveryGap()),
+            ToSeconds(round_trip_count * GetRoundTripBound()));
 }
 
 std::string FormatSlowTier(const testing::TestParamInfo<SlowTierTest::ParamType>& info) {
