@@ -267,8 +267,7 @@ class ScenarioRun {
   }
 
   void CheckDetours() {
-    // A datagram that the underlay still holds can extend a dead session, or restart a live one, so
-    // the deadline counts from the last of them. In half the seeds the faults begin before it.
+    // In half the seeds, the faults begin while the underlay can still hold datagrams.
     const MachineModel& model = scenario_.model;
     const bool has_late_datagrams = model.delay_probability + model.duplication_probability > 0;
     const TimePoint last_arrival_time =
@@ -278,15 +277,8 @@ class ScenarioRun {
       WaitUntilConverged();
     }
     LastingFaults faults(fabric_, choices_);
-    if (has_late_datagrams) fabric_.RunUntil(last_arrival_time);
     fabric_.RunFor(faults.GetConvergenceBound());
     faults.CheckFailover();
-    // No promise bounds the wait for a detour. A switch that has seen its round trips vary delays
-    // one by up to two dead intervals, and a detour can turn thrice.
-    if (has_late_datagrams || model.underlay_delay ||
-        std::ranges::count(scenario_.faults, FaultAction::kSetDelay, &Fault::action) > 0) {
-      fabric_.RunFor(3 * 2 * kDeadIntervalPeriods * fabric_.probe_period());
-    }
     // A link that the earlier faults have left degraded may rightly be avoided by a longer path.
     if (HasDegradedLink()) {
       Require(fabric_.WaitUntil([this] { return !HasDegradedLink(); },
