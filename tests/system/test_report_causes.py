@@ -140,6 +140,19 @@ def test_unplanned_pause_after_the_traffic_does_not_extend_the_axis(tmp_path: Pa
     assert finish_s <= run["duration_s"] < 1.1 * finish_s
 
 
+def test_fault_that_displaces_traffic_onto_the_paths_is_named(tmp_path: Path) -> None:
+    flows = simulate_workload(tmp_path, ["permutation", "--size=1MB", "--steps=3"],
+                              [f"1,cut,tor-0-0:agg-0-{plane}," for plane in range(3)])
+    for flow, fault_share in flows:
+        assert (flow["cause"] == "fault") == (fault_share > 0.5)
+
+
+def test_pause_that_adds_little_delay_is_not_named(tmp_path: Path) -> None:
+    flows = simulate_workload(tmp_path, ["storage", "--duration=4s", "--seed=2"],
+                              ["2,pause,tor-2-1,", "3,resume,tor-2-1,"])
+    assert all(fault_share > 0.4 for flow, fault_share in flows if flow["cause"] == "fault")
+
+
 def simulate_with_control(directory: Path, flows: Sequence[str],
                           faults: Sequence[str]) -> dict[str, tuple[dict[str, Any], float]]:
     """Returns each flow by its id, with the share of its delay that `faults` made."""

@@ -169,6 +169,18 @@ TEST_P(ExpiredExcuseTest, LongPartitionAfterATopologyChangeExcusesItsLosses) {
   ExpectOutcome();
 }
 
+TEST_P(ExpiredExcuseTest, PartitionAfterATopologyChangeCanLastUntilTheEnd) {
+  run.Start();
+  run.StopWatchingWires();
+  run.RecordSwitches(500 * kPeriod);
+  run.Advance(10);
+  for (const char* link : {"tor-0-0:agg-0-0", "tor-0-0:agg-0-1"}) run.Inject("cut", link);
+  run.RecordSwitches(500 * kPeriod);
+  LosePacket(LossReason::kHoldTimeout);
+  run.Advance(GetParam() ? 600 : 400);
+  ExpectOutcome();
+}
+
 TEST_P(ExpiredExcuseTest, RemovedSwitchIsAnOutageOnlyWithoutAnotherPath) {
   run.Start();
   run.StopWatchingWires();

@@ -22,6 +22,16 @@ TEST(HiddenViolationTest, SendsToAHopBehindUnplannedPausesAreJudged) {
   }
 }
 
+TEST(HiddenViolationTest, SendsToAHopBehindRemotePausesFromTheStartAreJudged) {
+  const auto parts =
+      RunOnMachines(MakeTestTopology({{"spine-0-0", "tor-0-1"}}), [](ScriptedRun& run) {
+        run.Stall("spine-0-0", 100);
+        run.Stall("tor-0-1", 100);
+        run.Advance(90, [&] { run.Send({"tor-0-0"}, "agg-0-0", "tor-1-0"); });
+      });
+  EXPECT_TRUE(MergeRunResults(parts).HasBrokenPromise());
+}
+
 // tor-0-0 sends to agg-0-0 for `period_count` periods after `silence` has stopped both switches
 // behind it.
 RunResult RunBehindSilentSwitches(const Topology& topology, int period_count,
