@@ -1,7 +1,24 @@
 #include "connection_pair.h"
+#include "core/link/link.h"
 
 namespace suvi {
 namespace {
+
+// Routing waits for an uncertain link before it takes a last resort.
+TEST(SessionTest, LinkIsUncertainForThirtyPeriodsOfItsHandshake) {
+  struct NullListener : LinkListener {
+    bool HandleRecord(PortIndex /*port*/, Bytes /*record*/) override { return true; }
+    void HandleSessionChange(PortIndex /*port*/) override {}
+  } listener;
+  TestContext test(MakeLinkConfig(0));
+  DatagramRecorder wire;
+  Link link(test.context, 0, wire, listener);
+  for (const LinkGrade expected : {LinkGrade::kUncertain, LinkGrade::kMaxDown}) {
+    test.context.now += 29 * test.context.limits.probe_period;
+    link.CheckLiveness(/*spike_periods=*/0);
+    EXPECT_EQ(link.GetState().grade, expected);
+  }
+}
 
 TEST(SessionTest, OneDirectionIsNotEnough) {
   ConnectionPair pair;

@@ -145,6 +145,19 @@ TEST_F(DetourTest, QueuedCopiesLeaveASourceRouteThatFailsFurtherOn) {
   ExpectFailoverToTheLongerDetour("c:d");
 }
 
+// c has a shortest path through d, and so drops the source route. x has none through y.
+TEST_F(DetourTest, QueuedCopiesLeaveASourceRouteThatIsNoShortestPath) {
+  fabric_.Inject("cut", "a:c");
+  EXPECT_GT(fabric_.CountPackets("x:y", 50ms), 0);
+  fabric_.Inject("set-rate", "x:y", "10Mbit");
+  fabric_.RunFor(3 * kProbePeriod);
+  fabric_.Inject("heal", "a:c");
+  fabric_.Inject("cut", "z:b");
+  fabric_.RunFor(10 * kProbePeriod);
+  EXPECT_EQ(fabric_.CountPackets("x:y", 50ms), 0);
+  EXPECT_GT(fabric_.CountPackets("d:b", 10ms), 0);
+}
+
 TEST_F(DetourTest, FailsOverInTimeUnderJitter) {
   for (const char* delay : {"800us", "100us"}) {
     fabric_.Inject("set-delay", "d:b", delay);
