@@ -51,6 +51,7 @@ Figures here are from the code of that moment; `docs/` has the current ones. [bu
 | [checker.md](checker.md) | Judging the promises from outside |
 | [observed-verdicts.md](observed-verdicts.md) | Verdicts that rest only on what was observed, and each changed excuse |
 | [test-review.md](test-review.md) | Whether each changed verdict and fault test is as strict |
+| [loosened-checks.md](loosened-checks.md) | For each loosened check and each added limit, whether the check or the system was wrong |
 | [independent-check.md](independent-check.md) | What a black-box client found on real processes |
 | [simulator.md](simulator.md), [campaign.md](campaign.md) | The simulator, and the bugs that it found |
 | [slow-machines.md](slow-machines.md) | Simulating starved processes and heavy-tailed delays |
