@@ -249,6 +249,26 @@ TEST_F(LossTest, ReportWithoutRoomForAllRunsStillShowsLosses) {
   EXPECT_EQ(GetResentCount(), Ack::kMaxRunCount / 2);
 }
 
+TEST_F(LossTest, CopyThatAReportHadNoRoomForGivesNoRoundTrip) {
+  std::vector<Record> late_copies;
+  Record report;
+  for (size_t index = 0; index < Ack::kMaxRunCount; ++index) {
+    late_copies.push_back(ingress_.SendPacket());
+    report = egress_.Receive(ingress_.SendPacket());
+  }
+  ingress_.Receive(report);
+  for (const Record& copy : late_copies) report = egress_.Receive(copy);
+  Ack ack;
+  ASSERT_TRUE(ParseAckRecord(ParseRecord(report), ack));
+  // The router gets no round trip from the report of a single arrival.
+  ack.arrival_count = late_copies.size();
+  ingress_.ingress.HandleAck(1, ack);
+  ingress_.Poll();
+  EXPECT_EQ(ingress_.counters->confirmed.Get(), 2 * Ack::kMaxRunCount);
+  // Only the late copies that the first report showed as missing.
+  EXPECT_EQ(ingress_.router.round_trip_count, Ack::kMaxRunCount / 2);
+}
+
 TEST_F(LossTest, CopiesThatReportsCannotDescribeDoNotOccupyTheWindow) {
   for (size_t index = 0; index < Ack::kMaxRunCount; ++index) {
     ingress_.SendPacket();

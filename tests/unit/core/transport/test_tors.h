@@ -38,11 +38,15 @@ class RecordingRouter : public RecordRouter {
                        record + AppendVisited(record, packet->output_size, context_.config.id));
     context_.pool.Release(packet);
   }
+  void RecordRoundTrip(RackId /*rack*/, PortIndex /*port*/, Duration /*round_trip*/) override {
+    ++round_trip_count;
+  }
 
   Incarnation advertised = 0;
   bool is_suspect = false;
   bool can_send = true;
   Record last_record;
+  size_t round_trip_count = 0;
 
  private:
   SwitchContext& context_;
