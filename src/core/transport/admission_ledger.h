@@ -22,7 +22,8 @@ namespace suvi {
 // charging those in custody.
 //
 // A host that was being paused before an outage has no spare rate for a backlog. Its accounts are
-// *congested*: they hold nothing more once the outage ends, and throttle the host harder.
+// *congested*: they hold nothing more once the outage ends, and throttle the host harder. That
+// would also delay its uncongested traffic, so it applies only to a port that has none.
 class AdmissionLedger {
  public:
   // All zero without packets.
@@ -152,6 +153,7 @@ class AdmissionLedger {
   // A backlog shrinks by at least 3% of what is delivered, which a load of 95% leaves spare.
   static constexpr size_t kDecayDivisor = 32;
   static constexpr size_t kCongestedDecayDivisor = 4;
+  static constexpr Duration kBystanderTimeout = std::chrono::milliseconds(250);
 
   // Sums over the port's packets and accounts.
   struct Port {
@@ -162,6 +164,8 @@ class AdmissionLedger {
     size_t inherited_memory_limit = 0;
     // See SetPauseSize.
     size_t pause_size = SIZE_MAX;
+    // Until then, the port counts as having traffic that is neither congested nor held.
+    TimePoint bystander_end_time = TimePoint::min();
     size_t packet_count = 0;
     Duration recovery_time{};
   };
@@ -201,8 +205,13 @@ class AdmissionLedger {
     port.memory_size -= PacketPool::GetSlotSize(packet.slot);
     --port.packet_count;
     AddRecoveryTime(port, -EstimateRecoveryTime(packet));
-    if (account.held_size == 0) return;
-    const size_t divisor = account.is_congested ? kCongestedDecayDivisor : kDecayDivisor;
+    if (account.held_size == 0) {
+      if (!account.is_congested) port.bystander_end_time = context_.now + kBystanderTimeout;
+      return;
+    }
+    const size_t divisor = account.is_congested && context_.now >= port.bystander_end_time
+                               ? kCongestedDecayDivisor
+                               : kDecayDivisor;
     const size_t decay = std::min(packet.charge / divisor + 1, account.held_size);
     SetHeldSize(port, account, std::min(account.held_size - decay, account.size));
     if (port.held_size <= limits_.stalled_hold_buffer_size) port.inherited_memory_limit = 0;

@@ -37,6 +37,23 @@ links: [{link: "a:m", rate: 40Mbit}, "b:m", "c:m", "d:m"])"),
   EXPECT_LE(fabric.GetCounters("a").GetInCustody(), 2 * initial_count);
 }
 
+TEST(LastingStallTest, BacklogOfAnEndedCongestionDoesNotThrottleOtherRacks) {
+  SteadyFabric fabric(BuildTestGraph(R"(
+switches: [{name: a, hosts: 1}, {name: b, hosts: 1}, {name: c, hosts: 1}, {name: d, hosts: 1},
+           {name: m}]
+links: ["a:m", "b:m", "c:m", "d:m"])"),
+                      {{0, 1, 0.35}, {0, 2, 0.42}, {3, 1, 0.35}});
+  const uint64_t offered_count = fabric.CountPackets("m:c", 500ms);
+  fabric.Inject("set-rate", "b:m", "20Mbit");
+  fabric.RunFor(1s);
+  fabric.Inject("pause", "b");
+  fabric.Inject("set-rate", "b:m", "100Mbit");
+  fabric.RunFor(1s);
+  fabric.Inject("resume", "b");
+  fabric.RunFor(500ms);
+  EXPECT_GT(fabric.CountPackets("m:c", 500ms), offered_count * 95 / 100);
+}
+
 TEST(KnownIssueTest, SlowDestinationDoesNotStopItsSendersOtherFlows) {
   SteadyFabric fabric(BuildTestGraph(R"(
 switches: [{name: a, hosts: 1}, {name: b, hosts: 1}, {name: c, hosts: 1}, {name: m}]
