@@ -20,9 +20,9 @@
 //     [{"neighbor": LABEL, "grade": N}, ...]}, ...]}. A grade is the LinkGrade that this end of the
 //     link has flooded.
 //   {"command": "inspect_port", "host_port": N}
-//     {"is_open": B, "is_tap": B, "read_size": N, "max_unread_size": N}. The sizes are of the
-//     host's frames with their length prefixes: those that the core has taken, and a bound on the
-//     rest.
+//     {"is_open": B, "is_tap": B, "has_tap_device": B, "read_size": N, "max_unread_size": N}. The
+//     sizes are of the host's frames with their length prefixes: those that the core has taken, and
+//     a bound on the rest.
 //   {"command": "explain_hop", "flow_hash": N, "rack": N}
 //     The HopExplanation, in the same form.
 //   {"command": "echo", "targets": [[rack, port, source_port], ...], "start_time_ns": N}

@@ -56,6 +56,7 @@ nlohmann::json FormatPortJson(const HostPortIo& host_port, SharedState state, si
   const HostPortCounters& counters = state.counters().host_ports[port];
   return {{"is_open", dynamic_cast<const FailedHostPort*>(&host_port) == nullptr},
           {"is_tap", host_port.is_tap()},
+          {"has_tap_device", host_port.is_tap() && !host_port.ExportState().descriptors.empty()},
           {"read_size", counters.rx_bytes.Get() + kLengthPrefixSize * counters.rx_frames.Get()},
           {"max_unread_size", unread_size}};
 }

@@ -36,6 +36,15 @@ def test_packets_wait_while_a_bridge_does_not_forward(make_fabric) -> None:
         assert receive_numbers(receiver, 20) == list(range(20))
 
 
+def test_add_runs_again_while_a_bridge_does_not_forward(make_fabric) -> None:
+    fabric = start_graph(make_fabric())
+    add_namespaces(fabric, 0)
+    run_ip(get_namespace(fabric, 0), "link add br0 up type bridge stp_state 1 forward_delay 3000",
+           "link set dev eth0 master br0")
+    wait_until(lambda: not fabric.query("status")["hosts"][0]["is_connected"])
+    fabric.run("netns", "add", 0, expected_status=0)
+
+
 def test_namespace_stays_while_its_dead_tor_stores_its_packets(make_fabric) -> None:
     fabric = start_graph(make_fabric())
     _, address = add_namespaces(fabric, 0, 1)

@@ -24,6 +24,8 @@ class MacAddressWatch {
   bool PollDeviceEvent();
   // Returns true if the address has changed since the previous call.
   bool UpdateAddress();
+  // Whether UpdateAddress would return true.
+  [[nodiscard]] bool IsOutdated() const { return ReadAddress().value_or(address_) != address_; }
   // Whether `frame` is IPv4 from an address that the device no longer has. ARP waits in no shaper,
   // and so tells whether another device behind the port has taken that address.
   [[nodiscard]] bool HasFormerSource(Bytes frame) const;

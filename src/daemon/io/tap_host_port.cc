@@ -74,7 +74,10 @@ FileDescriptor OpenRecordedDevice(TapRecord& record, HostIndex host, uint32_t mt
 }
 
 uint64_t GetDeviceId(const TapRecord& record, int device_index) {
-  const std::string identity = fmt::format("{} {}", record.namespace_id, device_index);
+  // Unlike its index, a device's counter stays the same while it is in another namespace.
+  const std::string identity = record.sent_counter_id != 0
+                                   ? fmt::format("counter {}", record.sent_counter_id)
+                                   : fmt::format("{} {}", record.namespace_id, device_index);
   return HashStoredBytes(identity.data(), identity.size());
 }
 
@@ -102,7 +105,8 @@ TapHostPort::TapHostPort(TapRecord record, const SwitchConfig& config, const Por
       connection_time_(GetMonotonicTime()),
       probe_period_(config.probe_period()),
       rate_(config.host_ports[storage.port].rate),
-      output_(storage) {
+      output_(storage),
+      unread_count_(storage.counters.unread) {
   const NamespaceScope scope = inherited_state.is_tap
                                    ? NamespaceScope(OpenPortNamespace(record, inherited_state))
                                    : NamespaceScope(record);
@@ -278,12 +282,19 @@ std::optional<Bytes> TapHostPort::ReadFrame() {
 }
 
 size_t TapHostPort::WriteFrames(std::span<const iovec> frames) {
-  const size_t frame_count = output_.WriteFrames(frames, [this](std::span<const iovec> pieces) {
-    if (writev(device_.get(), pieces.data(), static_cast<int>(pieces.size())) >= 0) return true;
+  size_t write_count = 0;
+  const size_t frame_count = output_.WriteFrames(frames, [&](std::span<const iovec> pieces) {
+    if (writev(device_.get(), pieces.data(), static_cast<int>(pieces.size())) >= 0) {
+      ++write_count;
+      return true;
+    }
     // POLLOUT reports that the interface is up again.
     is_interface_down_ = errno == EIO;
     return false;
   });
+  // The kernel counts a write to a former address as one frame, however many it joins.
+  if (frame_count > write_count && mac_watch_->IsOutdated())
+    unread_count_.Add(frame_count - write_count);
   is_output_blocked_ = frame_count < frames.size();
   // The host's kernel has acknowledged or answered the frames within the writes.
   should_read_device_ = true;

@@ -88,6 +88,7 @@ class TapHostPort final : public HostPortIo {
   bool should_read_device_ = false;
 
   FrameCoalescer output_;
+  Counter& unread_count_;
   bool is_output_blocked_ = false;
   bool is_interface_down_ = false;
 

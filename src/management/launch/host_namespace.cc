@@ -82,6 +82,13 @@ void ReloadHostPort(const Fabric& fabric, HostLocation location) {
   fabric.SendRequest(location.rack, {{"command", "reload_tap"}, {"host_port", location.port}});
 }
 
+// Also true for a host that is disconnected because its bridge does not forward.
+bool HasOpenDevice(const Fabric& fabric, HostLocation location) {
+  return fabric
+      .SendRequest(location.rack, {{"command", "inspect_port"}, {"host_port", location.port}})
+      .at("has_tap_device");
+}
+
 std::filesystem::path FindNamespaceFile(const std::string& reference) {
   const bool is_pid = reference.find_first_not_of("0123456789") == std::string::npos;
   std::filesystem::path path = reference.find('/') != std::string::npos
@@ -174,7 +181,8 @@ void ConfigureDevice(const Fabric& fabric, HostIndex host, TapRecord& record) {
     ReconcileHostRoutes(topology, tor.addresses, location, record);
   }
   const bool is_tor_running = fabric.GetProcessStatus(location.rack).state == SwitchState::kRunning;
-  if (is_new_device || (is_tor_running && !fabric.IsHostConnected(host))) {
+  if (is_new_device ||
+      (is_tor_running && !fabric.IsHostConnected(host) && !HasOpenDevice(fabric, location))) {
     ReloadHostPort(fabric, location);
   }
 }
