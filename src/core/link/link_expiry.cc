@@ -7,6 +7,8 @@ namespace {
 
 // A handshake takes six messages in turn, and each may be all that a slow neighbor sends in a run.
 constexpr uint64_t kMaxUnansweredPeriods = 8;
+// Meanwhile its hellos cannot be answers. Another restart of either end begins the handshake again.
+constexpr int kMaxUnansweredRoundTrips = 2;
 // Keeps any value from the wire from overflowing a Duration.
 constexpr Duration kMaxNeighborPeriod = std::chrono::hours(24);
 
@@ -36,7 +38,10 @@ void LinkExpiry::RecordInput() {
     RestartHandshakeTimers();
   }
   has_unanswered_input_ = true;
-  if (unanswered_period_count_ < kMaxUnansweredPeriods) input_time_ = context_.now;
+  const uint64_t transit_periods =
+      kMaxUnansweredRoundTrips * counters_.round_trip.Get() / context_.limits.probe_period;
+  if (unanswered_period_count_ < kMaxUnansweredPeriods + transit_periods)
+    input_time_ = context_.now;
 }
 
 void LinkExpiry::RestartHandshakeTimers() {

@@ -11,7 +11,7 @@ namespace suvi {
 // neighbor has been silent for the timeout, or the handshake has taken restart_timeout.
 //
 // A slow neighbor advances the handshake whenever it runs. One that keeps sending without an answer
-// to this switch does not hear it, and counts as silent.
+// to this switch, beyond the link's last round trips, does not hear it, and counts as silent.
 //
 // This switch's own restart neither adds to a silence nor ends it. Its stall counts, since the
 // socket keeps what arrives meanwhile, unless that socket overflowed.
