@@ -38,12 +38,9 @@ std::optional<SizeDiscovery::Query> SizeDiscovery::PollQuery() {
 void SizeDiscovery::HandleReply(size_t queried_size, size_t received_size) {
   is_awaiting_reply_ = false;
   const bool has_passed = received_size >= queried_size;
+  if (has_passed) checked_size_ = std::max(checked_size_, queried_size);
   if (!is_probing()) {
-    if (has_passed) {
-      checked_size_ = std::max(checked_size_, queried_size);
-    } else if (queried_size <= size_) {
-      probe_size_ = std::max(queried_size, kMinSize);
-    }
+    if (!has_passed && queried_size <= size_) probe_size_ = std::max(queried_size, kMinSize);
     return;
   }
   // The reply to an earlier query.
@@ -58,7 +55,13 @@ void SizeDiscovery::HandleReply(size_t queried_size, size_t received_size) {
 
 void SizeDiscovery::HandleFailedProbe() {
   search_end_ = probe_size_;
-  if (probe_size_ > size_) return SelectNextProbe();
+  if (probe_size_ > size_) {
+    if (size_ == kMinSize) return SelectNextProbe();
+    // The limit may have fallen below size_ too, which no check shows during a search.
+    probe_size_ = size_;
+    loss_count_ = 0;
+    return;
+  }
   // A size in use has stopped passing (RFC 8899, section 4.3).
   is_blocked_ = probe_size_ == kMinSize;
   size_ = kMinSize;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -35,8 +36,12 @@ class SizeDiscovery {
 
   explicit SizeDiscovery(size_t max_size) : max_size_(max_size), size_(max_size) {}
 
-  // The largest datagram to send.
-  [[nodiscard]] size_t size() const { return size_; }
+  // The largest datagram to send. A size that was lost and has never passed is not used while it is
+  // probed, which on a slow switch takes longer than a retransmission.
+  [[nodiscard]] size_t size() const {
+    const bool is_suspect = checked_size_ < probe_size_ && probe_size_ <= size_;
+    return is_suspect ? std::max(checked_size_, kMinSize) : size_;
+  }
   [[nodiscard]] bool is_probing() const { return probe_size_ != 0; }
   [[nodiscard]] bool is_blocked() const { return is_blocked_; }
 
@@ -61,7 +66,7 @@ class SizeDiscovery {
   int period_count_ = 0;
   bool is_awaiting_reply_ = false;
   bool is_blocked_ = false;
-  // The largest that a check has confirmed.
+  // The largest that a check or a probe has confirmed.
   size_t checked_size_ = 0;
   // The size under test, or zero, and its consecutive losses.
   size_t probe_size_ = 0;

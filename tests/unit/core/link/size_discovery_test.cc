@@ -1,3 +1,5 @@
+#include <deque>
+
 #include "connection_pair.h"
 
 namespace suvi {
@@ -86,6 +88,42 @@ TEST_F(SizeDiscoveryTest, FindsTheLimitThoughTheNeighborReadsSeveralQueriesAtOnc
     pair_.Carry(pair_.right->Transmit(true), *pair_.left);
   }
   EXPECT_EQ(pair_.left->underlay_mtu(), 1400);
+}
+
+TEST_F(SizeDiscoveryTest, LostSizeThatNeverPassedIsNotUsedWhileItIsProbed) {
+  pair_.RunPeriods(10, 1000);
+  path_mtu_ = 1400;
+  EXPECT_FALSE(pair_.CarriesRecords(1400));
+  // The query follows in the next period.
+  pair_.RunPeriods(1);
+  for (int period = 0; period < kSearchPeriods; ++period) {
+    ASSERT_TRUE(pair_.CarriesRecords(1400)) << period;
+  }
+}
+
+TEST_F(SizeDiscoveryTest, LimitThatFallsDuringASearchBehindALongQueueIsFoundInTwoRoundTrips) {
+  // This is 5 s with 50 ms probes.
+  constexpr int kQueuePeriods = 100;
+  std::deque<std::vector<Buffer>> queue(kQueuePeriods);
+  const auto run_queued_periods = [&](int period_count) {
+    for (int period = 0; period < period_count; ++period) {
+      queue.push_back(pair_.left->Transmit(true, MakeRecord(3000)));
+      pair_.Carry(queue.front(), *pair_.right);
+      queue.pop_front();
+      pair_.Carry(pair_.right->Transmit(true), *pair_.left);
+    }
+  };
+  pair_.RunPeriods(10, 3000);
+  path_mtu_ = 1400;
+  run_queued_periods(5 * kQueuePeriods);
+  ASSERT_GT(pair_.left->connection.max_payload_size(), 1000);
+  path_mtu_ = 628;
+  pair_.right->records.clear();
+  // A step of the search fails, then a probe of the size in use, and then a record is queued.
+  constexpr int kFailurePeriods =
+      kQueuePeriods + SizeDiscovery::kMaxLossCount * SizeDiscovery::kCheckPeriods;
+  run_queued_periods(2 * kFailurePeriods + kQueuePeriods);
+  EXPECT_FALSE(pair_.right->records.empty());
 }
 
 TEST_F(SizeDiscoveryTest, SilenceChangesNothing) {
