@@ -116,18 +116,16 @@ void Ingress::UpdatePaths() {
       RequestAnswer(rack);
     }
   }
+  channels_.ForEach([&](IngressChannel& channel) {
+    if (channel.has_unused_answer()) Schedule(channel);
+  });
 }
 
 void Ingress::EndPeriod() {
   for (size_t count = 0; count < kPolledRacksPerPeriod; ++count) {
     polled_rack_ = (polled_rack_ + 1) % paths_.size();
-    RackPath& path = paths_[polled_rack_];
-    // A route that keeps flapping would void each answer.
-    if (path.is_silent && path.is_trusted &&
-        context_.now >= path.required_echo_time + context_.limits.stall_timeout &&
-        std::exchange(path.is_request_due, false)) {
+    if (paths_[polled_rack_].PollRequest(context_.now, context_.limits))
       RequestAnswer(polled_rack_);
-    }
   }
 }
 
@@ -196,6 +194,7 @@ void Ingress::Poll() {
       ready_.InsertAfter(channel->FinishTurn() ? ready_.back() : nullptr, channel);
       if (channel->destination().rack != context_.config.id) overtaken_count = blocked.size();
     } else {
+      channel->HandleBlockedSend();
       UpdateDeadline(*channel);
       blocked.PushBack(channel);
     }

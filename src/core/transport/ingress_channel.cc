@@ -81,6 +81,12 @@ bool IngressChannel::IsRackSilent() const {
                             queue_.HasPacketQueuedBy(path_.answer_deadline));
 }
 
+// A slow switch may have a next hop only between answers, so one packet can use an answer late.
+void IngressChannel::HandleBlockedSend() {
+  if (!path_.is_trusted && sent_.empty() && queue_.HasPacketQueuedBy(silence_time_))
+    has_unused_answer_ = true;
+}
+
 // A short flow must not wait until the egress port has served the channel's elephants, so a small
 // account may use the channel's whole share of the egress buffer.
 bool IngressChannel::HasGrant() const {
@@ -94,7 +100,10 @@ bool IngressChannel::HasGrant() const {
 }
 
 bool IngressChannel::CanSendNewPacket() const {
-  if (IsRackSilent()) return false;
+  if (IsRackSilent()) {
+    return has_unused_answer_ && queue_.HasPacketQueuedBy(path_.answer_deadline) &&
+           router_.CanSend(destination_.rack);
+  }
   if (sent_.empty()) return true;
   // If the egress ToR has restarted, more packets for the old target would be lost too.
   const Incarnation answered = path_.answered_incarnation;
@@ -148,6 +157,7 @@ void IngressChannel::SetTarget(Incarnation target) {
 }
 
 void IngressChannel::SendNewPacket() {
+  has_unused_answer_ = false;
   UpdateTarget();
   Packet* packet = NeedsAnswer() ? queue_.ExtractPacketsQueuedBy(path_.answer_deadline, 1).front()
                                  : queue_.Pop();

@@ -52,6 +52,7 @@ class IngressChannel {
   [[nodiscard]] size_t sent_count() const { return sent_.size(); }
   [[nodiscard]] double window_size() const { return window_.size(); }
   [[nodiscard]] bool is_stalled() const { return give_up_timer_.state() != State::kFlowing; }
+  [[nodiscard]] bool has_unused_answer() const { return has_unused_answer_; }
   // Nothing but the identity needs to be kept.
   [[nodiscard]] bool IsIdle() const {
     return !has_packets() && give_up_timer_.state() != State::kExpired;
@@ -66,6 +67,8 @@ class IngressChannel {
   void HoldPackets();
   // Resends what is lost, or else sends one new packet. IsReadyToSend must be true.
   void Send();
+  // Call instead of Send if the router cannot take a packet.
+  void HandleBlockedSend();
   // Returns false while the channel has sent less than half a full packet in its turn. With one
   // packet in each turn, small packets would get a tiny part of a full uplink.
   bool FinishTurn() {
@@ -159,6 +162,8 @@ class IngressChannel {
   HostLocation destination_;
   // Some lost packet lies within the grant.
   bool has_packets_to_resend_ = false;
+  // An answer ended a silence while there was no next hop, and nothing has been sent since.
+  bool has_unused_answer_ = false;
   uint16_t egress_mtu_ = kMaxHostMtu;
   uint32_t turn_size_ = 0;
   // The limit on sent_, and the grant in the latest report, from which it is scaled.

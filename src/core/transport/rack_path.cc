@@ -9,6 +9,8 @@ namespace {
 // An answer that is later than usual thus covers at most 45 periods. A packet that is sent 50 after
 // its destination's death must arrive, even after a wipe.
 constexpr int kMaxLateRoundTripPeriods = 20;
+// After this long without a request, the next one has no delay.
+constexpr int kRequestBackoffPeriods = 256;
 
 }  // namespace
 
@@ -21,6 +23,17 @@ bool RackPath::RecordRoute(RouteStatus route, Incarnation advertised, TimePoint 
     if (advertised != answered_incarnation) ForgetIncarnation(now);
   }
   return is_trusted && std::exchange(is_incarnation_new, false) && is_silent;
+}
+
+// A route that keeps flapping voids each answer, so the delay doubles until it outlasts the flaps.
+bool RackPath::PollRequest(TimePoint now, const SwitchLimits& limits) {
+  if (!is_silent || !is_trusted || !is_request_due) return false;
+  if (now >= request_time + kRequestBackoffPeriods * limits.probe_period) request_delay = {};
+  if (now < required_echo_time + request_delay) return false;
+  is_request_due = false;
+  request_time = now;
+  request_delay = 2 * request_delay + limits.probe_period;
+  return true;
 }
 
 void RackPath::ForgetIncarnation(TimePoint now) {

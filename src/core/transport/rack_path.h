@@ -24,6 +24,8 @@ struct RackPath {
     is_silent = is_request_due = true;
     required_echo_time = now;
   }
+  // Returns true at most once after each RequireAnswer: when to ask without waiting for a packet.
+  bool PollRequest(TimePoint now, const SwitchLimits& limits);
   // The map or a refusal names another incarnation than the one that has answered.
   void ForgetIncarnation(TimePoint now);
   // `incarnation` has answered a record that was sent at `send_time`.
@@ -39,6 +41,9 @@ struct RackPath {
   TimePoint hold_end_time = TimePoint::min();
   // Only an answer to a record from this time on clears `is_silent`.
   TimePoint required_echo_time = TimePoint::min();
+  // When PollRequest last returned true, and how long after RequireAnswer it does so next.
+  TimePoint request_time = TimePoint::min();
+  Duration request_delay{};
   // Answers to earlier records are ignored.
   TimePoint min_echo_time = TimePoint::min();
   // Zero until the first answer after ForgetIncarnation.
@@ -47,7 +52,7 @@ struct RackPath {
   Incarnation advertised_incarnation = 0;
   bool is_silent = false;
   bool is_trusted = false;
-  // Ingress::EndPeriod has sent no request since RequireAnswer.
+  // PollRequest has not returned true since RequireAnswer.
   bool is_request_due = false;
   // The route has not been trusted since advertised_incarnation changed.
   bool is_incarnation_new = false;

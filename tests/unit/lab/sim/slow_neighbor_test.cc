@@ -1,0 +1,54 @@
+// Switches that run at fixed intervals can repeat one unlucky order of events for good.
+#include "lab/sim/scripted_hosts.h"
+#include "lab/sim/test_fabric.h"
+#include "management/topology/topology_file.h"
+
+namespace suvi {
+namespace {
+
+Topology BuildGraph(const std::string& text) {
+  Topology topology = ParseTopology(
+      "defaults: {link_rate: 100Mbit, host_link_rate: 100Mbit}\n" + text, "graph.yaml");
+  ApplyTestSettings(topology, {});
+  return topology;
+}
+
+// Whether packets from host 0 reach host 1, with a duty cycle for each switch.
+bool DeliversPackets(const Topology& topology, const std::vector<DutyCycle>& duty_cycles,
+                     const std::vector<std::string>& cut_links = {}) {
+  TestFabric fabric(topology);
+  ScriptedHosts hosts(fabric);
+  fabric.WaitUntilConverged();
+  for (const std::string& link : cut_links) fabric.Inject("cut", link);
+  fabric.model().duty_cycles = duty_cycles;
+  fabric.RunFor(200ms);
+  hosts.Send(0, 1, 3);
+  return fabric.WaitUntil([&] { return hosts.CountMissingPackets() == 0; }, 1500ms);
+}
+
+// The source reads each answer after a gap, when the link is silent again and takes no data.
+TEST(SlowNeighborTest, PacketLeavesThoughAnswersAndNextHopsNeverCoincide) {
+  const Topology topology = BuildGraph(R"(
+switches: [{name: a, hosts: 1}, {name: b, hosts: 1}]
+links: ["a:b"])");
+  for (const Duration period : {30ms, 60ms}) {
+    for (Duration phase{}; phase < 3ms; phase += 250us) {
+      EXPECT_TRUE(DeliversPackets(topology, {{12ms, 600us}, {period, {}, phase}}))
+          << ToSeconds(period) << ", " << ToSeconds(phase);
+    }
+  }
+}
+
+// Each copy reaches m while x is silent. The other shortest hop, y, is a dead end.
+TEST(SlowNeighborTest, CopyWaitsForASilentHopInsteadOfEnteringADeadEnd) {
+  const Topology topology = BuildGraph(R"(
+switches: [{name: a, hosts: 1}, {name: b, hosts: 1}, {name: m}, {name: x}, {name: y}]
+links: ["a:m", "m:x", "m:y", "x:b", "y:b"])");
+  for (Duration phase{}; phase < 12ms; phase += 1ms) {
+    EXPECT_TRUE(DeliversPackets(topology, {{12ms}, {}, {12ms, 6ms}, {12ms, {}, phase}, {}}, {"y:b"}))
+        << ToSeconds(phase);
+  }
+}
+
+}  // namespace
+}  // namespace suvi
