@@ -85,6 +85,8 @@ class SwitchCore : private LinkListener {
   std::unique_ptr<Edge> edge_;
   // The ports that have not sent since the probe period began.
   PortSet ports_due_to_probe_;
+  // Those that can take data again since the current batch.
+  PortSet returned_ports_;
   bool is_transit_drained_ = false;
   // In the current datagram so far.
   bool has_routed_record_ = false;

@@ -1,4 +1,4 @@
-// The campaign seeds that docs/testing.md lists as missing a deadline.
+// The campaign seeds that have missed a deadline. docs/testing.md lists those that still do.
 #include <gtest/gtest-spi.h>
 
 #include "lab/campaign/campaign.h"
@@ -15,10 +15,14 @@ bool HasSlowChecksViolation(uint64_t seed) {
   return RunScenario(GenerateScenario(seed, ScenarioVariant::kSlowChecks)).violation.has_value();
 }
 
+// A slow switch's link returns after its turn to send, and is silent again by the next one.
+TEST(CampaignSeedTest, DataLeavesInTheBatchInWhichItsLinkReturns) {
+  EXPECT_FALSE(HasSlowChecksViolation(6'200'003'269));
+}
+
 // A small change of the core can make any one seed pass, so the issue is open until all do.
 TEST(KnownIssueTest, ListedCampaignSeedsMeetTheirDeadlines) {
-  const std::vector<uint64_t> slow_checks_seeds = {10'893, 5'002'010'397, 5'002'012'710,
-                                                   1'200'099'173, 2'020'089'313};
+  const std::vector<uint64_t> slow_checks_seeds = {10'893, 1'200'099'173, 2'020'089'313};
   const std::vector<uint64_t> default_seeds = {2'000'067'025, 3'000'512'808, 4'000'393'388};
   const bool has_violation = std::ranges::any_of(slow_checks_seeds, HasSlowChecksViolation) ||
                              std::ranges::any_of(default_seeds, HasViolation);

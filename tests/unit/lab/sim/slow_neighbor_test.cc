@@ -45,7 +45,8 @@ TEST(SlowNeighborTest, CopyWaitsForASilentHopInsteadOfEnteringADeadEnd) {
 switches: [{name: a, hosts: 1}, {name: b, hosts: 1}, {name: m}, {name: x}, {name: y}]
 links: ["a:m", "m:x", "m:y", "x:b", "y:b"])");
   for (Duration phase{}; phase < 12ms; phase += 1ms) {
-    EXPECT_TRUE(DeliversPackets(topology, {{12ms}, {}, {12ms, 6ms}, {12ms, {}, phase}, {}}, {"y:b"}))
+    EXPECT_TRUE(
+        DeliversPackets(topology, {{12ms}, {}, {12ms, 6ms}, {12ms, {}, phase}, {}}, {"y:b"}))
         << ToSeconds(phase);
   }
 }
