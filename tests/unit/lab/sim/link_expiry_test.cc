@@ -92,19 +92,6 @@ TEST(LinkExpiryTest, RestartDoesNotDeferTheRemovalOfALinkCutOneWay) {
   }
 }
 
-// Each restart begins a new handshake, and no answer can come before a round trip.
-TEST(LinkExpiryTest, RestartsOnALinkWithALongRoundTripDoNotRemoveIt) {
-  for (const char* second_name : {"tor-0-1", "agg-0-0"}) {
-    TestFabric fabric(BuildPod(2, 1));
-    fabric.Inject("set-delay", kUplink, "40ms");
-    fabric.RunFor(300ms);
-    fabric.Inject("restart", "tor-0-1");
-    EXPECT_FALSE(WaitForCutOff(fabric, true, 100ms)) << second_name;
-    fabric.Inject("restart", second_name);
-    EXPECT_FALSE(WaitForCutOff(fabric, true, 5 * kHoldTimeout)) << second_name;
-  }
-}
-
 TEST(LinkExpiryTest, SilenceOutlastsRestarts) {
   TestFabric fabric(BuildPod(2, 2));
   fabric.Inject("kill", "tor-0-1");

@@ -1,4 +1,5 @@
-// Switches that run at fixed intervals can repeat one unlucky order of events for good.
+// A neighbor that runs rarely, or is far away, must not stop a flow or cost its packets.
+#include "core/routing/route_table.h"
 #include "lab/sim/scripted_hosts.h"
 #include "lab/sim/test_fabric.h"
 #include "management/topology/topology_file.h"
@@ -6,10 +7,10 @@
 namespace suvi {
 namespace {
 
-Topology BuildGraph(const std::string& text) {
+Topology BuildGraph(const std::string& text, const std::vector<std::string>& settings = {}) {
   Topology topology = ParseTopology(
       "defaults: {link_rate: 100Mbit, host_link_rate: 100Mbit}\n" + text, "graph.yaml");
-  ApplyTestSettings(topology, {});
+  ApplyTestSettings(topology, settings);
   return topology;
 }
 
@@ -48,6 +49,27 @@ links: ["a:m", "m:x", "m:y", "x:b", "y:b"])");
     EXPECT_TRUE(
         DeliversPackets(topology, {{12ms}, {}, {12ms, 6ms}, {12ms, {}, phase}, {}}, {"y:b"}))
         << ToSeconds(phase);
+  }
+}
+
+// Each restart begins a new handshake, and no answer can come before a round trip.
+TEST(SlowNeighborTest, RestartsOnALinkWithALongRoundTripDoNotRemoveIt) {
+  const Topology topology = BuildGraph(R"(
+switches: [{name: a, hosts: 1}, {name: b, hosts: 1}, {name: m}]
+links: ["a:m", "m:b"])",
+                                       {"hold_timeout=100ms"});
+  for (const char* second_name : {"b", "m"}) {
+    TestFabric fabric(topology);
+    const auto is_cut_off = [&] {
+      return fabric.GetSwitch("a").core().routes().GetStatus(1) == RouteStatus::kNone;
+    };
+    fabric.WaitUntilConverged();
+    fabric.Inject("set-delay", "m:b", "40ms");
+    fabric.RunFor(300ms);
+    fabric.Inject("restart", "b");
+    EXPECT_FALSE(fabric.WaitUntil(is_cut_off, 100ms)) << second_name;
+    fabric.Inject("restart", second_name);
+    EXPECT_FALSE(fabric.WaitUntil(is_cut_off, 500ms)) << second_name;
   }
 }
 
