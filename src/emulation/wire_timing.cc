@@ -36,8 +36,12 @@ void WireTiming::BeginBatch(TimePoint now, Duration elapsed, const SwitchLimits&
 
 void WireTiming::ScheduleRecord(PortIndex port, Packet& packet) {
   LinkOutput& link = links_[port];
-  const Duration duration = std::min(GetLinkRate(port).GetTransferTime(packet.output_size),
-                                     kMaxTransferPeriods * config_.probe_period());
+  // The same holds for the wait behind earlier records, of which one batch can send dozens.
+  const Duration max_duration = kMaxTransferPeriods * config_.probe_period();
+  const Duration wait = link.schedule.end_time() - std::max(packet.ready_time, now_);
+  const Duration duration =
+      std::min(GetLinkRate(port).GetTransferTime(packet.output_size),
+               std::clamp(2 * max_duration - wait, Duration::zero(), max_duration));
   const RecordType type = GetRecordType(packet.output());
   // A request for an acknowledgment must not overtake the copies that it asks about.
   const TimePoint ready_time = type == RecordType::kAckRequest
