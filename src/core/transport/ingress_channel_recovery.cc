@@ -276,7 +276,7 @@ void IngressChannel::RecordOutage(RouteStatus route) {
   HoldPackets();
   const Duration duration =
       std::min(context_.now - give_up_timer_.progress_time(), context_.limits.give_up_timeout);
-  const bool is_rack_outage = route != RouteStatus::kTrusted;
+  const bool is_rack_outage = !IsRouteUsable(route);
   TimePoint& end_time = is_rack_outage ? path_.hold_end_time : identity_.hold_end_time;
   end_time = std::max(end_time, context_.now + kDrainTimeFactor * duration);
   if (!IsRackSilent()) return;

@@ -167,7 +167,7 @@ TEST_F(RouteTableTest, HealthyDetourOfAnyLengthReplacesLossyAndSilentPaths) {
   EXPECT_EQ(ComputeHopBits(), 0b1000);
   SetDown(3);
   EXPECT_EQ(ComputeHopBits(), 0b0001);
-  EXPECT_EQ(table().GetStatus(kRack), RouteStatus::kTrusted);
+  EXPECT_EQ(table().GetStatus(kRack), RouteStatus::kUnverified);
 }
 
 TEST_F(RouteTableTest, LastResortTakesTheShortestSilenceUnlessAPathIsUncertain) {

@@ -64,6 +64,59 @@ links: ["a:b", "a:c", "c:d", "d:b", "a:x", "x:y", "y:z", "z:b"])"),
   EXPECT_EQ(late_count, 0);
 }
 
+// Neither cut alone can make a dead end of d, so the floods of both are deferred.
+TEST(KnownIssueTest, DetourIsLeftInTimeAfterTwoOutagesAmongDelaySpikes) {
+  SteadyFabric fabric(BuildTestGraph(R"(
+switches: [{name: a, hosts: 1}, {name: b, hosts: 1}, {name: d}, {name: x}, {name: y}, {name: p},
+           {name: q}, {name: r}]
+links: ["a:b", "a:d", "a:x", "a:y", "d:p", "d:q", "x:p", "x:q", "x:r", "y:p", "y:q", "y:r", "p:b",
+        "q:b", "r:b"])"),
+                      std::vector<SteadyFlow>(16, {0, 1, 0.05}));
+  fabric.Inject("cut", "a:b");
+  fabric.RunFor(50ms);
+  for (const char* link : {"d:p", "d:q"}) InjectDelaySpike(fabric, link);
+  for (const char* link : {"d:p", "d:q"}) fabric.Inject("set-rate", link, "5Mbit");
+  fabric.Inject("cut", "d:p");
+  const uint64_t late_count = CountLatePackets(fabric, "d:q", "a:d");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
+}
+
+// Cuts the detour a-c-d-b after stalls of a switch whose neighbors flood more changes than the slow
+// links of a may carry. The other detour, through x, has `other_links` beyond y. Returns the data
+// packets that a sends to c after the deadline.
+uint64_t CountLatePacketsWhileMapLags(std::string_view other_links) {
+  std::string switches = R"({name: a, hosts: 1}, {name: b, hosts: 1}, {name: c}, {name: d},
+                            {name: x}, {name: y}, {name: z}, {name: hub})";
+  std::string links = fmt::format(R"("a:b", "a:c", "c:d", "d:b", "a:x", "x:y", {})", other_links);
+  for (int index = 0; index < 32; ++index) {
+    switches += fmt::format(", {{name: m{}}}", index);
+    links += fmt::format(R"(, "b:m{0}", "m{0}:hub")", index);
+  }
+  SteadyFabric fabric(BuildTestGraph(fmt::format("switches: [{}]\nlinks: [{}]", switches, links)),
+                      std::vector<SteadyFlow>(8, {0, 1, 0.008}));
+  fabric.Inject("cut", "a:b");
+  for (const char* link : {"a:c", "a:x"}) fabric.Inject("set-rate", link, "10Mbit");
+  for (int round = 0; round < 10; ++round) {
+    for (const char* action : {"pause", "resume"}) {
+      fabric.Inject(action, "hub");
+      fabric.RunFor(45 * kProbePeriod);
+    }
+  }
+  fabric.Inject("pause", "hub");
+  fabric.RunFor(10 * kProbePeriod);
+  return CountLatePackets(fabric, "d:b", "a:c");
+}
+
+TEST(LateFailoverTest, OnlyShortestDetourIsLeftInTimeWhileTheMapLags) {
+  EXPECT_EQ(CountLatePacketsWhileMapLags(R"("y:z", "z:b")"), 0);
+}
+
+// The answers that arrive by the other detour keep the source sending.
+TEST(KnownIssueTest, OneOfTwoDetoursIsLeftInTimeWhileTheMapLags) {
+  const uint64_t late_count = CountLatePacketsWhileMapLags(R"("y:z", "y:b")");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
+}
+
 TEST(LateFailoverTest, ShortCutAfterADelaySpikeRevivesNoFailedPath) {
   int revival_count = 0;
   for (int period_count = 16; period_count < 24; ++period_count) {

@@ -40,6 +40,43 @@ TEST_F(StaleIncarnationTest, PodThatStartsEmptyGetsEveryPacketSentAfterItsStart)
   }
 }
 
+// The links that are cut first.
+class LaggingMapTest : public StaleIncarnationTest,
+                       public testing::WithParamInterface<std::vector<std::string>> {
+ protected:
+  // Floods more changes than the slow uplinks of tor-0-0 may carry.
+  void ExhaustFloodBudget() {
+    for (const char* link : {"tor-0-0:agg-0-0", "tor-0-0:agg-0-1"}) {
+      fabric_.Inject("set-rate", link, "1Mbit");
+    }
+    for (int round = 0; round < 20; ++round) {
+      for (const char* action : {"pause", "resume"}) {
+        for (const char* name : {"spine-0-0", "spine-1-0", "agg-2-0", "agg-2-1"}) {
+          fabric_.Inject(action, name);
+        }
+        fabric_.RunFor(45 * kProbePeriod);
+      }
+    }
+  }
+};
+
+TEST_P(LaggingMapTest, ReleasesNoPacketForADeadRack) {
+  fabric_.WaitUntilConverged();
+  for (const std::string& link : GetParam()) fabric_.Inject("cut", link);
+  ExhaustFloodBudget();
+  InjectInPod("kill");
+  fabric_.RunFor(51 * kProbePeriod);
+  hosts_.Send(0, 4, 3);
+  fabric_.RunFor(100 * kProbePeriod);
+  InjectInPod("wipe");
+  ExpectNoLoss();
+}
+
+INSTANTIATE_TEST_SUITE_P(Cuts, LaggingMapTest,
+                         testing::Values(std::vector<std::string>{},
+                                         std::vector<std::string>{"tor-0-0:agg-0-0",
+                                                                  "tor-1-0:agg-1-1"}));
+
 // The switches that are paused while a report for tor-0-0 is on its way.
 class DelayedReportTest : public StaleIncarnationTest,
                           public testing::WithParamInterface<std::vector<std::string>> {};
