@@ -1,5 +1,7 @@
 #include "core/link/link_connection.h"
 
+#include <limits>
+
 namespace suvi {
 
 LinkConnection::LinkConnection(SwitchContext& context, PortIndex port, LinkPorts& ports)
@@ -195,25 +197,36 @@ size_t LinkConnection::SendControlDatagrams(bool is_period_start) {
 }
 
 size_t LinkConnection::SendKeepalive(Duration stall) {
-  std::vector<uint8_t> datagram =
-      BuildKeepalive(std::min<int64_t>(stall / context_.config.probe_period(), UINT16_MAX));
-  const iovec piece{datagram.data(), datagram.size()};
-  ports_.SendDatagrams(port_,
-                       {{&piece, 1}, datagram.size(), datagram.size(), /*is_deferrable=*/true});
-  return datagram.size();
+  // A loss of 70% takes half of this number in a row once in 300 times, and all once in 90,000.
+  constexpr int64_t kCountPerHoldTimeout = 32;
+  const SwitchConfig& config = context_.config;
+  const Duration hold_timeout = config.settings.hold_timeout;
+  // A short run must reach all links, so it sends no more than a switch with the most links does.
+  const auto count =
+      std::clamp<int64_t>(kCountPerHoldTimeout * std::min(stall, hold_timeout) / hold_timeout, 1,
+                          std::max<size_t>(kMaxLinksPerSwitch / config.ports.size(), 1));
+  return SendKeepalives(session_.IsEstablished() ? count : 1,
+                        std::numeric_limits<double>::infinity(),
+                        std::min<int64_t>(stall / config.probe_period(), UINT16_MAX),
+                        /*is_deferrable=*/true);
 }
 
 size_t LinkConnection::SendKeepaliveBurst(size_t max_count, double budget) {
+  return SendKeepalives(max_count, budget, /*stall_periods=*/0, /*is_deferrable=*/false);
+}
+
+size_t LinkConnection::SendKeepalives(size_t max_count, double budget, uint16_t stall_periods,
+                                      bool is_deferrable) {
   std::vector<std::vector<uint8_t>> datagrams(max_count);
   std::vector<iovec> pieces;
   size_t size = 0;
   for (std::vector<uint8_t>& datagram : datagrams) {
     if (static_cast<double>(size) >= budget) break;
-    datagram = BuildKeepalive(/*stall_periods=*/0);
+    datagram = BuildKeepalive(stall_periods);
     pieces.push_back({datagram.data(), datagram.size()});
     size += datagram.size();
   }
-  if (size > 0) ports_.SendDatagrams(port_, {pieces, size, pieces.front().iov_len});
+  if (size > 0) ports_.SendDatagrams(port_, {pieces, size, pieces.front().iov_len, is_deferrable});
   return size;
 }
 

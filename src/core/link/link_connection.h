@@ -48,7 +48,8 @@ class LinkConnection {
   size_t SendControlDatagrams(bool is_period_start);
   // Sends a datagram that shows only that this switch runs, and returns its size: an empty size
   // message, or a hello during the handshake. It may be called while a writer is in use.
-  // `stall` is how long this switch has been unable to send.
+  // `stall` is how long this switch has been unable to send. After a long one the datagram is
+  // repeated, since it may be the only one before the neighbor's timeout.
   size_t SendKeepalive(Duration stall);
   // Sends up to `max_count` keepalives within `budget` bytes as one batch, and returns its size.
   size_t SendKeepaliveBurst(size_t max_count, double budget);
@@ -99,6 +100,8 @@ class LinkConnection {
   // These return the number of bytes sent.
   size_t SendSizeMessages(bool may_query);
   size_t SendSizeMessage(const SizeMessage& message, size_t min_size);
+  size_t SendKeepalives(size_t max_count, double budget, uint16_t stall_periods,
+                        bool is_deferrable);
   size_t SendDatagram(MutableBytes datagram);
 
   SwitchContext& context_;
