@@ -20,7 +20,7 @@ This is a model's review. Runs are simulated unless they say real, and the real 
 | `order` limits the age of held packets only at a ToR that timed out | The check | No promise bounds that age, and the count still bounds the loss. The old rule passes 7 seeds of `tor-faults`, but blames a starved ToR | Kept |
 | `NewPacketsDoNotDisplaceEveryRetry` | The test | It still passes without its fix | `NewPacketsThatArriveDoNotCancelTheRandomDelayOfFailedRetries` and a mutant |
 | Half of the campaign's seeds set `send_groups=2` | Neither | 2,000 seeds pass with the default alone | Kept |
-| Mutants that were only matched against the source | The tests | One no longer matched, which stopped the run. Of the 32 newer ones, 3 survived | A test for each survivor |
+| Mutants that were only matched against the source | The tests | One no longer matched, which stopped the run. Of all 88, 4 survived | A test for each survivor |
 | `tor_crash.py` leaves `no_such_host` out of `given_up` | The check | By reading: the hosts' DNS queries have no destination. The campaign checks that counter exactly | Kept |
 | The campaign sends on every flow before it requires an idle fabric after a rollback | The check | The old one fails 3 of 1,000 seeds of `apply`. An egress ToR keeps copies of a removed channel until their timeout; each packet is still accounted for | Kept |
 | The campaign counts only new datagrams as signs of life | The check | A replay must not keep a session. The old rule fails 3 of 1,000 seeds of `short-hold` | Kept |
