@@ -178,3 +178,18 @@ def test_pause_is_named_only_if_it_adds_delay(tmp_path: Path, has_other_flows: b
         tmp_path, rows, ["0.1,pause,tor-1-0,", "0.9,resume,tor-1-0,"])["a"]
     assert fault_share < 0.4 if has_other_flows else fault_share > 0.5
     assert (flow["cause"] == "fault") == (not has_other_flows)
+
+
+def test_pause_is_named_after_its_backlog_has_drained(tmp_path: Path) -> None:
+    topology = tmp_path / "topology.yaml"
+    topology.write_text(
+        "defaults: {link_rate: 20Mbit, host_link_rate: 10Mbit}\n"
+        "switches: [{name: t0, hosts: 1, host_link_rate: 20Mbit}, {name: t1, hosts: 1},"
+        " {name: a}, {name: b}]\n"
+        "links: [t0:a, t0:b, t1:a, t1:b]\nsettings: {probe_period: 20ms}\n")
+    directory, control_directory = (
+        simulate(tmp_path / name, ["a,0,0,1,22800000"], faults, topology=topology)
+        for name, faults in (("run", ["1,pause,t1,", "3,resume,t1,"]), ("control", [])))
+    flow = get_listed_flow(directory, "a")
+    assert compute_fault_share(flow, control_directory) > 0.5
+    assert flow["detail"].startswith("pause t1")

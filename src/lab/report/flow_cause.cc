@@ -138,6 +138,13 @@ class FlowAnalysis {
                GetHostLinkRate(topology_, host).GetBytesIn(interval.end - interval.begin);
   }
 
+  [[nodiscard]] Duration ComputeSourceIdleTime(Interval interval) const {
+    const double bytes = FindHostBytes(flow_.source, &HostLoad::sent, interval).value_or(0);
+    const double busy_s =
+        bytes / GetHostLinkRate(topology_, flow_.source).GetBytesIn(std::chrono::seconds(1));
+    return std::max(interval.end - interval.begin - FromSeconds(busy_s), Duration::zero());
+  }
+
   // The completion notice shares the receiver's port with the receiver's own flows. If the data
   // arrived in time while a fault held one of those back, the notice waited behind it.
   [[nodiscard]] std::optional<FlowCause> FindDelayedNotice(bool is_underlay_limited) const {
@@ -324,11 +331,14 @@ class FlowAnalysis {
       if (!outage_end) continue;
       const Duration end = std::min(*outage_end, life_.end);
       Duration delay = GetOverlap(begin, end + failover_time_) + ComputeBacklogDelay({begin, end});
-      // A source that kept its link full lost only its idle time, and that after its last send.
+      // A source that kept its link full lost only its idle time, and that after its last send. A
+      // ToR drains its backlog by pausing the host, so the idle time can follow the outage.
       const Interval sends{std::max(begin, flow_.start), std::min(end, flow_.last_send)};
       if (sends.begin < sends.end && WasSendingAtLinkRate(flow_.source, sends)) {
         const double idle_s = (1 - kSaturatedUtilization) * ToSeconds(sends.end - sends.begin);
-        delay = std::min(delay, FromSeconds(idle_s) + flow_.finish - flow_.last_send);
+        delay = std::min(delay, FromSeconds(idle_s) +
+                                    ComputeSourceIdleTime({sends.end, flow_.last_send}) +
+                                    flow_.finish - flow_.last_send);
       }
       KeepLonger(longest, {delay, DescribeIncident(*incident)});
     }
