@@ -7,5 +7,8 @@
   as one that the wipe lost. Telling them apart needs a record of each confirmation that survives the wipe. Counts per pair of racks do not
   suffice: one packet that arrived unconfirmed and one that was confirmed unwritten give the counts of one lost, unconfirmed packet. The loss is hidden
   only if no later packet of its flow, and no answer to a query, came before the wipe.
-- **Cost:** None.
+- **Second attempt:** A bound in time. A ToR counts a delivery before it acknowledges it, so `confirmed` ≤ `delivered` holds at every instant, and each poll
+  now checks that. It finds the packet if a poll falls between its confirmation and the wipe while no other confirmation is in flight. Steady traffic
+  always has some in flight, and the clocks of several machines cannot order the two reads, so those cases stay open.
+- **Cost:** Two counters of each ToR are read in each poll.
 - **Test:** `HiddenViolationTest`; `KnownIssueTest.WipeHidesNoLossOfAConfirmedPacket` shows the rest.

@@ -21,6 +21,46 @@ void Require(bool condition, Violations& violations, fmt::format_string<const Ar
   if (!condition) violations.Add([&] { return fmt::format(format, arguments...); });
 }
 
+// A ToR's totals include the ports of other programs. A difference that their frames can explain
+// proves nothing.
+struct Findings {
+  Violations& Select(bool can_be_other_traffic) {
+    return can_be_other_traffic ? undecided : violations;
+  }
+
+  Violations violations;
+  Violations undecided;
+};
+
+// Returns the most frames that other programs can have added to the ingress counts of `rack`, or of
+// all racks.
+uint64_t CountOtherInput(const Evidence& evidence, std::optional<RackId> rack = std::nullopt) {
+  uint64_t count = 0;
+  for (const OtherTraffic& traffic : evidence.fabric.other_traffic) {
+    if (traffic.rx_frame_count == 0 || rack.value_or(traffic.rack) != traffic.rack) continue;
+    // The first read can fall between the port's count of a frame and the ToR's.
+    count += traffic.rx_frame_count + 1;
+  }
+  return count;
+}
+
+// Whether `packet_count` packets of `rack`, or of all racks, can be those of other programs.
+bool CanBeOtherPackets(const Evidence& evidence, uint64_t packet_count,
+                       std::optional<RackId> rack = std::nullopt) {
+  const uint64_t input_count = CountOtherInput(evidence, rack);
+  return input_count > 0 && packet_count <= input_count + evidence.fabric.totals.initial_in_custody;
+}
+
+// Whether other programs' packets can be in only one of the deliveries and the arrivals of `rack`.
+// The run's hosts still receive them after the last read of the counters.
+bool CanHaveOtherDeliveries(const Evidence& evidence, RackId rack) {
+  return std::ranges::any_of(evidence.fabric.other_traffic, [&](const OtherTraffic& traffic) {
+    return (traffic.rack == rack && traffic.tx_frame_count > 0 &&
+            CountUnreceivedDeliveries(evidence, rack) > 0) ||
+           (traffic.rx_frame_count > 0 && evidence.hosts.packets.foreign > 0);
+  });
+}
+
 // Returns the racks to which `rack` can have sent data or notices, itself included.
 std::vector<RackId> ListPeers(const Evidence& evidence, RackId rack) {
   std::vector<RackId> peers = {rack};
@@ -42,9 +82,10 @@ std::vector<RackId> ListPeers(const Evidence& evidence, RackId rack) {
 // Whether the traffic hosts of `rack` can have left by `time`, because their machine's run was
 // over.
 bool HasRunEnded(const Evidence& evidence, RackId rack, Duration time) {
-  const Topology& topology = evidence.topology;
-  return evidence.is_merged && !topology.switches[rack].links.empty() &&
-         evidence.GetObservationEnd(GetWire(topology, rack, 0)) <= time + kClockSkewBound;
+  const auto part = std::ranges::find(evidence.parts, GetMachine(evidence.topology, rack),
+                                      &EvidencePart::address);
+  return evidence.is_merged &&
+         (part == evidence.parts.end() || part->duration <= time + kClockSkewBound);
 }
 
 // Whether a fault explains what `loss` gained within `count_time`. Also true if the fault can be in
@@ -87,7 +128,8 @@ bool HasTorLostState(const Evidence& evidence, const OutageLog& outages) {
   });
 }
 
-void CheckReasons(const Evidence& evidence, OutageLog& outages, Violations& violations) {
+void CheckReasons(const Evidence& evidence, OutageLog& outages, Findings& findings) {
+  Violations& violations = findings.violations;
   const Topology& topology = evidence.topology;
   const FabricEvidence& fabric = evidence.fabric;
   for (const LossRecord& loss : fabric.losses) {
@@ -95,7 +137,9 @@ void CheckReasons(const Evidence& evidence, OutageLog& outages, Violations& viol
     const bool is_explained = AreAllExplained(loss.count_times, [&](Interval time) {
       return IsExplained(evidence, loss, peers, time, outages);
     });
-    Require(is_explained, violations,
+    Require(is_explained,
+            findings.Select(loss.reason != LossReason::kIngressCrash &&
+                            CanBeOtherPackets(evidence, loss.packet_count, loss.rack)),
             "{} gave up {} packets for the reason {}, which no fault explains",
             topology.switches[loss.rack].name, loss.packet_count, GetName(loss.reason));
   }
@@ -121,19 +165,24 @@ void CheckReasons(const Evidence& evidence, OutageLog& outages, Violations& viol
   }
   const uint64_t refused_count =
       fabric.totals.refused.GetTotal() - fabric.totals.refused[RefusalReason::kInputLost].Get();
-  Require(refused_count == 0, violations, "the ToRs refused {} frames", refused_count);
+  Require(refused_count == 0, findings.Select(refused_count <= CountOtherInput(evidence)),
+          "the ToRs refused {} frames", refused_count);
   std::string tor_names;
   for (const RackId rack : fabric.custody_racks) {
     tor_names += (tor_names.empty() ? ", at " : ", ") + topology.switches[rack].name;
   }
-  Require(fabric.totals.final_in_custody == 0, violations,
+  const bool can_be_other_custody = CanBeOtherPackets(evidence, fabric.totals.final_in_custody) &&
+                                    std::ranges::all_of(fabric.custody_racks, [&](RackId rack) {
+                                      return CountOtherInput(evidence, rack) > 0;
+                                    });
+  Require(fabric.totals.final_in_custody == 0, findings.Select(can_be_other_custody),
           "{} packets are still in custody after draining{}", fabric.totals.final_in_custody,
           tor_names);
 }
 
 // Only a crash, a failed port or a pause that outlasts the run leaves frames unread, and only those
 // of its own rack.
-void CheckAccepted(const Evidence& evidence, const OutageLog& outages, Violations& violations) {
+void CheckAccepted(const Evidence& evidence, const OutageLog& outages, Findings& findings) {
   const Topology& topology = evidence.topology;
   FabricState state(topology);
   for (const FaultRecord& record : evidence.fabric.faults) state.Apply(record.fault);
@@ -144,18 +193,19 @@ void CheckAccepted(const Evidence& evidence, const OutageLog& outages, Violation
   for (size_t rack = 0; rack < can_leave_unread.size(); ++rack) {
     if (outages.HasCrashed(rack) || !state.IsRunning(rack)) can_leave_unread[rack] = true;
     const int64_t count = CountUnreadPackets(evidence, rack);
-    Require(count <= 0 || can_leave_unread[rack], violations,
+    Require(count <= 0 || can_leave_unread[rack], findings.violations,
             "{} never accepted {} packets of its hosts", topology.switches[rack].name, count);
   }
   const uint64_t accepted = evidence.fabric.totals.accepted;
   const uint64_t sent = evidence.hosts.packets.sent;
   Require(accepted == sent || (accepted < sent && std::ranges::count(can_leave_unread, true) > 0),
-          violations, "hosts sent {} packets, but the ToRs accepted {}", sent, accepted);
+          findings.Select(accepted > sent && accepted - sent <= CountOtherInput(evidence)),
+          "hosts sent {} packets, but the ToRs accepted {}", sent, accepted);
 }
 
 // With a destroyed machine's ToRs, the totals include packets to and from hosts that left no
 // record. The data packets between the other racks can still be compared.
-void CheckSurvivors(const Evidence& evidence, OutageLog& outages, Violations& violations) {
+void CheckSurvivors(const Evidence& evidence, OutageLog& outages, Findings& findings) {
   const std::vector<bool> is_covered = ListCoveredSwitches(evidence.topology, evidence.fabric);
   const bool has_cause = std::ranges::any_of(evidence.hosts.flow_losses, [&](const FlowLoss& loss) {
     return is_covered[loss.source] && is_covered[loss.destination] &&
@@ -166,22 +216,31 @@ void CheckSurvivors(const Evidence& evidence, OutageLog& outages, Violations& vi
                            totals.paused_in_custody + evidence.hosts.packets.sent - totals.accepted;
   const int64_t missing = CountMissingDataPackets(evidence);
   Require(missing == 0 || (has_cause && missing > 0 && std::cmp_less_equal(missing, counted)),
-          violations, "{} data packets between the surviving racks are not accounted for", missing);
+          findings.Select(has_cause && missing > 0 &&
+                          std::cmp_less_equal(missing, counted + CountOtherInput(evidence))),
+          "{} data packets between the surviving racks are not accounted for", missing);
 }
 
-void CheckReceived(const Evidence& evidence, Violations& violations) {
+void CheckReceived(const Evidence& evidence, Findings& findings) {
   const SwitchTotals& totals = evidence.fabric.totals;
   const PacketTotals& packets = evidence.hosts.packets;
-  Require(packets.received + packets.corrupted + totals.initial_in_custody >= totals.confirmed,
-          violations, "the ToRs confirmed {} packets, but hosts received only {}", totals.confirmed,
+  const uint64_t max_confirmed = packets.received + packets.corrupted + totals.initial_in_custody;
+  Require(totals.confirmed <= max_confirmed,
+          findings.Select(totals.confirmed <= max_confirmed + CountOtherInput(evidence)),
+          "the ToRs confirmed {} packets, but hosts received only {}", totals.confirmed,
           packets.received);
+  // In the final totals, packets that arrived but stay unconfirmed offset such a difference.
+  const uint64_t peak_count = evidence.fabric.peak_undelivered_confirmations;
+  Require(peak_count <= totals.initial_in_custody,
+          findings.Select(CanBeOtherPackets(evidence, peak_count)),
+          "the ToRs once had confirmed {} more packets than they had delivered", peak_count);
   Require(
       packets.received + totals.dropped.GetTotal() <= totals.accepted + totals.initial_in_custody,
-      violations, "hosts received {} packets, but the ToRs accepted {} and dropped {}",
+      findings.violations, "hosts received {} packets, but the ToRs accepted {} and dropped {}",
       packets.received, totals.accepted, totals.dropped.GetTotal());
 }
 
-void CheckCopies(const Evidence& evidence, const OutageLog& outages, Violations& violations) {
+void CheckCopies(const Evidence& evidence, const OutageLog& outages, Findings& findings) {
   const FabricEvidence& fabric = evidence.fabric;
   const SwitchTotals& totals = fabric.totals;
   const PacketTotals& packets = evidence.hosts.packets;
@@ -189,15 +248,21 @@ void CheckCopies(const Evidence& evidence, const OutageLog& outages, Violations&
       packets.received + packets.duplicated + packets.corrupted + packets.foreign;
   // After a loss of state or a final death, each rack is compared separately.
   const bool has_lost_state = HasTorLostState(evidence, outages);
+  bool can_be_other_traffic = !fabric.other_traffic.empty();
+  for (size_t rack = 0; can_be_other_traffic && rack < fabric.delivered_packets.size(); ++rack) {
+    can_be_other_traffic =
+        CountUnreceivedDeliveries(evidence, rack) == 0 || CanHaveOtherDeliveries(evidence, rack);
+  }
   Require(has_lost_state || totals.initial_in_custody > 0 || totals.delivered == arrived,
-          violations, "the ToRs delivered {} packets, but {} arrived at hosts", totals.delivered,
-          arrived);
+          findings.Select(can_be_other_traffic),
+          "the ToRs delivered {} packets, but {} arrived at hosts", totals.delivered, arrived);
   for (size_t rack = 0;
        has_lost_state && totals.initial_in_custody == 0 && rack < fabric.delivered_packets.size();
        ++rack) {
     const int64_t count = CountUnreceivedDeliveries(evidence, rack);
     // A crash can fall between the write of a frame and its count, which the next start corrects.
-    Require(count == 0 || (count < 0 && outages.IsDeadAtEnd(rack)), violations,
+    Require(count == 0 || (count < 0 && outages.IsDeadAtEnd(rack)),
+            findings.Select(CanHaveOtherDeliveries(evidence, rack)),
             "the deliveries of {} differ by {} from the arrivals at its hosts",
             evidence.topology.switches[rack].name, count);
   }
@@ -205,7 +270,7 @@ void CheckCopies(const Evidence& evidence, const OutageLog& outages, Violations&
   const uint64_t discarded = totals.discarded[DiscardReason::kNoNextHop].Get();
   const bool has_fault = !ListEffectiveFaults(evidence.topology, fabric.faults).empty() ||
                          !fabric.drains.empty() || !ListUnplannedOutages(evidence).empty();
-  Require(discarded == 0 || has_fault, violations,
+  Require(discarded == 0 || has_fault, findings.violations,
           "{} copies were discarded for lack of a next hop, without any fault", discarded);
 }
 
@@ -215,25 +280,28 @@ Verdict JudgeAccounting(const Evidence& evidence) {
   const SwitchTotals& totals = evidence.fabric.totals;
   const PacketTotals& packets = evidence.hosts.packets;
   OutageLog outages(evidence);
-  Verdict verdict{.violations = evidence.fabric.loops};
-  CheckReasons(evidence, outages, verdict.violations);
+  Findings findings{.violations = evidence.fabric.loops};
+  CheckReasons(evidence, outages, findings);
   if (!HasAllSurvivors(evidence)) {
-    verdict.detail = "checked for loops and for packets left in custody";
+    Verdict verdict{.detail = "checked for loops and for packets left in custody",
+                    .violations = std::move(findings.violations)};
     verdict.Decide(false, /*needs_merge=*/true);
     return verdict;
   }
-  CheckAccepted(evidence, outages, verdict.violations);
-  CheckCopies(evidence, outages, verdict.violations);
+  CheckAccepted(evidence, outages, findings);
+  CheckCopies(evidence, outages, findings);
   const size_t rack_count = evidence.topology.addresses.rack_count();
   const bool has_all_racks = std::cmp_equal(
       std::ranges::count_if(evidence.fabric.switches, [&](SwitchId id) { return id < rack_count; }),
       rack_count);
   if (has_all_racks) {
-    CheckReceived(evidence, verdict.violations);
+    CheckReceived(evidence, findings);
   } else {
-    CheckSurvivors(evidence, outages, verdict.violations);
+    CheckSurvivors(evidence, outages, findings);
   }
-  verdict.Decide(packets.sent > 0 && (has_all_racks || !evidence.hosts.data_packets_to.empty()));
+  Verdict verdict{.violations = std::move(findings.violations)};
+  verdict.Decide(packets.sent > 0 && findings.undecided.count == 0 &&
+                 (has_all_racks || !evidence.hosts.data_packets_to.empty()));
   verdict.detail = fmt::format(
       "{} sent, {} received, {} dropped, {} unconfirmed, {} unread on failed ports; {} loops in {} "
       "sampled headers",
@@ -241,6 +309,10 @@ Verdict JudgeAccounting(const Evidence& evidence) {
       packets.sent - std::min(packets.sent, totals.accepted), evidence.fabric.loops.count,
       evidence.fabric.sample_count);
   if (!has_all_racks) verdict.detail += "; judged between the surviving racks";
+  if (findings.undecided.count > 0) {
+    verdict.detail += "; undecided because other programs used the fabric: " +
+                      findings.undecided.examples.front();
+  }
   return verdict;
 }
 

@@ -1,6 +1,7 @@
 #include "lab/check/counter_monitor.h"
 
 #include <algorithm>
+#include <atomic>
 #include <map>
 #include <utility>
 
@@ -77,6 +78,26 @@ void CounterMonitor::UpdateCountLog(CountLog& log, uint64_t count, Duration now)
   if (log.times.empty() || now - log.times.back().end > kSettlingPeriods * fabric_.probe_period()) {
     log.times.push_back({loss_poll_time_, kOpenEnd});
   }
+}
+
+void CounterMonitor::PollConfirmations() {
+  // The ToRs have the lowest ids.
+  const size_t rack_count = count_logs_.size();
+  if (fabric_.switches.size() < rack_count || fabric_.switches[rack_count - 1] != rack_count - 1)
+    return;
+  const auto sum_gains = [&](Counter SwitchCounters::*counter, uint64_t SwitchTotals::*initial) {
+    uint64_t sum = 0;
+    for (size_t rack = 0; rack < rack_count; ++rack) {
+      sum += (fabric_.states[rack]->counters().*counter).Get() - initial_totals_[rack].*initial;
+    }
+    return static_cast<int64_t>(sum);
+  };
+  // A ToR counts a delivery before it acknowledges it, so the deliveries are read last.
+  const int64_t confirmed = sum_gains(&SwitchCounters::confirmed, &SwitchTotals::confirmed);
+  std::atomic_thread_fence(std::memory_order_acquire);
+  const int64_t delivered = sum_gains(&SwitchCounters::delivered, &SwitchTotals::delivered);
+  peak_undelivered_confirmations_ =
+      std::max(peak_undelivered_confirmations_, confirmed - delivered);
 }
 
 void CounterMonitor::PollFlowletTables() {
@@ -173,6 +194,7 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
       evidence.losses.push_back(loss);
     }
   }
+  evidence.peak_undelivered_confirmations = peak_undelivered_confirmations_;
   evidence.totals.peak_flowlet_entries = peak_flowlet_entries_;
   for (const auto& [address, switches] : machines) {
     evidence.machines.push_back(SummarizeMachine(address, switches));

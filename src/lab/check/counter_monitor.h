@@ -16,6 +16,8 @@ class CounterMonitor {
   // Dates the rises of each ToR's loss counters. It skips those within kSettlingPeriods of the last
   // one that it dated.
   void PollLosses(Duration now);
+  // See FabricEvidence::peak_undelivered_confirmations.
+  void PollConfirmations();
   void PollFlowletTables();
   // See EvidenceCollector::RecordActivity.
   void RecordActivity(Duration now);
@@ -44,6 +46,7 @@ class CounterMonitor {
   std::vector<SwitchTotals> initial_totals_;
   std::vector<uint64_t> initial_probe_bytes_;
   uint64_t peak_flowlet_entries_ = 0;
+  int64_t peak_undelivered_confirmations_ = 0;
   std::optional<Duration> activity_time_;
   // Each switch's wake-up delays of up to a period, from the start until activity_time_.
   std::vector<Duration> wake_up_delays_;

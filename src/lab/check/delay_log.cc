@@ -86,10 +86,11 @@ FabricState DelayLog::GetFailureState(const FailoverRecord& record,
   return state;
 }
 
-bool DelayLog::IsHopIsolated(const FailoverRecord& record) const {
+bool DelayLog::IsHopIsolated(const FailoverRecord& record, std::span<const Fault> repairs) const {
   std::vector<WireIndex> silent_wires;
   FabricState state = GetFailureState(record, silent_wires);
   for (const WireIndex wire : silent_wires) state.CutLink(wire);
+  for (const Fault& repair : repairs) state.Apply(repair);
   return !state.HasPath(record.wire, record.rack);
 }
 

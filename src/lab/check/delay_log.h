@@ -32,7 +32,9 @@ class DelayLog {
   OtherPath FindOtherPath(const FailoverRecord& record, Duration time);
   // Whether the pauses behind the hop of `record` left it no path to the rack until the last send.
   // A silence counts if its switch was paused, or is on a machine that the evidence does not cover.
-  [[nodiscard]] bool IsHopIsolated(const FailoverRecord& record) const;
+  // `repairs` are those that the fault log lacks.
+  [[nodiscard]] bool IsHopIsolated(const FailoverRecord& record,
+                                   std::span<const Fault> repairs = {}) const;
   // Returns how much longer than the topology's delays the news of a failure behind the live hop of
   // `record` can have taken to reach its sender. Empty if it crosses an uncovered machine.
   [[nodiscard]] std::optional<Duration> ComputeExcessDelay(const FailoverRecord& record) const;

@@ -91,7 +91,21 @@ void DelayMonitor::Finish(FabricEvidence& evidence) {
     if (gap_begin != TimePoint() && gap_begin < now) {
       gaps_[id].push_back(GetRunInterval(gap_begin, now));
     }
-    for (const Interval& gap : gaps_[id]) {
+  }
+  AddUnplannedPauses(Duration::zero(), evidence);
+
+  for (const WireIndex wire : fabric_.wires) {
+    const TimePoint last_echo_time = fabric_.GetCounters(wire).last_echo_time.Get();
+    HandleEcho(wire, {last_echo_time, now}, evidence.faults);
+    std::ranges::move(delays_[wire], std::back_inserter(evidence.link_delays));
+  }
+}
+
+void DelayMonitor::AddUnplannedPauses(Duration start_time, FabricEvidence& evidence) const {
+  for (const SwitchId id : fabric_.switches) {
+    for (Interval gap : gaps_[id]) {
+      if (gap.end <= start_time) continue;
+      gap.begin = std::max(gap.begin, start_time);
       for (const auto [begin, end] : RemovePlannedOutages(gap, id, evidence.faults)) {
         evidence.longest_silence = std::max(evidence.longest_silence, end - begin);
         if (end - begin > kLatePeriods * fabric_.probe_period()) {
@@ -101,12 +115,6 @@ void DelayMonitor::Finish(FabricEvidence& evidence) {
     }
   }
   std::ranges::stable_sort(evidence.unplanned_pauses, {}, &UnplannedPause::begin);
-
-  for (const WireIndex wire : fabric_.wires) {
-    const TimePoint last_echo_time = fabric_.GetCounters(wire).last_echo_time.Get();
-    HandleEcho(wire, {last_echo_time, now}, evidence.faults);
-    std::ranges::move(delays_[wire], std::back_inserter(evidence.link_delays));
-  }
 }
 
 Interval DelayMonitor::GetRunInterval(TimePoint begin, TimePoint end) const {

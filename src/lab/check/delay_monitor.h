@@ -19,6 +19,9 @@ class DelayMonitor {
   [[nodiscard]] Duration FindLastService(SwitchId id, Duration time) const;
   // Needs the faults and the duration of `evidence`.
   void Finish(FabricEvidence& evidence);
+  // Adds the parts from `start_time` on of the gaps that have ended. Needs the faults of
+  // `evidence`.
+  void AddUnplannedPauses(Duration start_time, FabricEvidence& evidence) const;
 
  private:
   struct Cursors {

@@ -127,6 +127,9 @@ void MergeFabric(FabricEvidence& fabric, FabricEvidence other) {
   Append(fabric.switch_snapshots, other.switch_snapshots);
   std::ranges::stable_sort(fabric.switch_snapshots, {},
                            [](const SwitchSnapshot& snapshot) { return snapshot.time.end; });
+  fabric.peak_undelivered_confirmations =
+      std::max(fabric.peak_undelivered_confirmations, other.peak_undelivered_confirmations);
+  Append(fabric.other_traffic, other.other_traffic);
   Append(fabric.custody_racks, other.custody_racks);
   fabric.topology_change_time = std::min(fabric.topology_change_time, other.topology_change_time);
   fabric.underlay_delay = std::max(fabric.underlay_delay, other.underlay_delay);
@@ -264,7 +267,7 @@ std::vector<EvidencePart> Evidence::ListParts() const {
   if (!parts.empty()) return parts;
   const SwitchId first = fabric.switches.empty() ? 0 : fabric.switches.front();
   return {{topology.switches[first].endpoint.address, topology.settings,
-           fabric.totals.peak_flowlet_entries}};
+           fabric.totals.peak_flowlet_entries, fabric.duration}};
 }
 
 const Settings& Evidence::GetSettings(Ipv4Address machine) const {

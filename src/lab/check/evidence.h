@@ -261,6 +261,14 @@ struct InputLoss {
   std::vector<Interval> count_times;
 };
 
+// The frames on those host ports of `rack` that the run does not use.
+struct OtherTraffic {
+  RackId rack = 0;
+  // Those that a port refused included.
+  uint64_t rx_frame_count = 0;
+  uint64_t tx_frame_count = 0;
+};
+
 // What a switch could send to from `time` on. These follow a change of the topology, so they name
 // switches by label.
 struct SwitchSnapshot {
@@ -331,6 +339,11 @@ struct FabricEvidence {
   std::vector<InputLoss> input_losses;
   // Those whose running ToR holds packets at the end.
   std::vector<RackId> custody_racks;
+  // The most by which `confirmed` exceeded `delivered` in a poll. Zero unless one machine has every
+  // ToR.
+  uint64_t peak_undelivered_confirmations = 0;
+  // One entry for each rack that had any.
+  std::vector<OtherTraffic> other_traffic;
   // SwitchTotals::accepted and SwitchTotals::delivered by RackId.
   std::vector<uint64_t> accepted_packets;
   std::vector<uint64_t> delivered_packets;
@@ -424,6 +437,7 @@ struct EvidencePart {
   Ipv4Address address = 0;
   Settings settings;
   uint64_t peak_flowlet_entries = 0;
+  Duration duration{};
 };
 
 struct Evidence {

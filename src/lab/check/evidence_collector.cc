@@ -13,6 +13,7 @@
 #include "lab/check/fallback_monitor.h"
 #include "lab/check/load_monitor.h"
 #include "lab/check/loop_monitor.h"
+#include "lab/check/other_traffic_monitor.h"
 #include "lab/check/pause_monitor.h"
 #include "lab/check/process_faults.h"
 #include "lab/check/silence_monitor.h"
@@ -74,6 +75,7 @@ class EvidenceCollector::Implementation {
         state_(MakeInitialState(topology, options.initial_faults)),
         cursors_(topology.switches.size()),
         drains_(2 * topology.links.size()),
+        other_traffic_(fabric_, options.attached_hosts),
         counters_(fabric_, state_),
         delays_(fabric_),
         failover_(fabric_),
@@ -126,6 +128,12 @@ class EvidenceCollector::Implementation {
       underlay_.Poll(state_, now);
     }
     return fabric_.start_time + load_.Poll(now);
+  }
+
+  // Not part of Poll, whose last call can follow a change of the topology that adds ToRs.
+  void PollConfirmations() {
+    const std::scoped_lock lock(mutex_);
+    if (is_watching_wires_) counters_.PollConfirmations();
   }
 
   void PollBeforeStart(TimePoint time) {
@@ -220,9 +228,11 @@ class EvidenceCollector::Implementation {
   FabricEvidence Finish(TimePoint time, std::span<const FaultRecord> process_faults) {
     StopWatchingWires(time);
     const std::scoped_lock lock(mutex_);
-    evidence_.duration = GetRunTime(time);
+    const Duration wire_end_time = std::exchange(evidence_.duration, GetRunTime(time));
+    if (wire_end_time < evidence_.duration) delays_.AddUnplannedPauses(wire_end_time, evidence_);
     AddProcessFaults(process_faults);
     counters_.Finish(state_, evidence_);
+    other_traffic_.Finish(evidence_);
     underlay_.Finish(evidence_);
     return std::move(evidence_);
   }
@@ -403,6 +413,8 @@ class EvidenceCollector::Implementation {
   std::vector<HeaderSample> samples_;
   FabricEvidence evidence_;
 
+  // Its first read precedes that of `counters_`, and its last one follows.
+  OtherTrafficMonitor other_traffic_;
   CounterMonitor counters_;
   DelayMonitor delays_;
   FailoverMonitor failover_;
@@ -421,7 +433,10 @@ EvidenceCollector::EvidenceCollector(const Topology& topology,
 
 EvidenceCollector::~EvidenceCollector() = default;
 
-TimePoint EvidenceCollector::Poll(TimePoint now) { return implementation_->Poll(now); }
+TimePoint EvidenceCollector::Poll(TimePoint now) {
+  implementation_->PollConfirmations();
+  return implementation_->Poll(now);
+}
 
 void EvidenceCollector::PollBeforeStart(TimePoint now) { implementation_->PollBeforeStart(now); }
 

@@ -18,6 +18,8 @@ struct CollectorOptions {
   // Set if the underlay can duplicate datagrams. A copy may then leave a switch twice without a
   // loop, so only the sampled headers are checked for loops.
   bool can_duplicate_datagrams = false;
+  // The hosts whose ports the run uses. Empty if no other program can use a port.
+  std::optional<std::vector<HostIndex>> attached_hosts;
 };
 
 // Watches the wires and counters of this machine's switches during a run. It does no I/O, reads no
@@ -53,7 +55,8 @@ class EvidenceCollector {
   void PollBeforeStart(TimePoint now);
 
   // The fabric has got another topology, so its ports and headers can no longer be interpreted.
-  // From now on only the switches' totals and restarts are collected. Later calls do nothing.
+  // From now on only the switches' totals, restarts and unplanned pauses are collected. Later calls
+  // do nothing.
   void StopWatchingWires(TimePoint now);
   // After StopWatchingWires, the driver reports each local switch that the fabric has or had, in
   // every poll. `state` is read only if `is_running`. `time` spans from the previous poll, or from

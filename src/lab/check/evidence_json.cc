@@ -55,6 +55,7 @@ SUVI_FIELDS(SwitchTotals, accepted, accepted_bytes, confirmed, delivered, initia
             first_hop_choices)
 SUVI_FIELDS(LossRecord, rack, reason, packet_count, held_count, count_times)
 SUVI_FIELDS(InputLoss, rack, count_times)
+SUVI_FIELDS(OtherTraffic, rack, rx_frame_count, tx_frame_count)
 SUVI_FIELDS(SwitchSnapshot, time, label, neighbors, is_drained, min_hold_timeout, max_hold_timeout)
 SUVI_FIELDS(FabricEvidence, duration, active_duration, switches, faults, unplanned_pauses, drains,
             longest_silence, sample_count, missed_sample_count, max_hop_count, loops, failovers,
@@ -62,7 +63,8 @@ SUVI_FIELDS(FabricEvidence, duration, active_duration, switches, faults, unplann
             hot_windows, totals, link_delays, remote_silences, underlay_delay,
             underlay_loss_fraction, accepted_packets, losses, input_loss_racks, lossy_intervals,
             machines, delivered_packets, arrival_logs, custody_racks, topology_change_time,
-            input_losses, switch_snapshots, unexpected_arrivals)
+            input_losses, switch_snapshots, unexpected_arrivals, other_traffic,
+            peak_undelivered_confirmations)
 SUVI_FIELDS(PacketTotals, sent, received, reordered, duplicated, corrupted, foreign)
 SUVI_FIELDS(PairLoad, source, destination, first_bin, offered_bytes)
 SUVI_FIELDS(FlowLoss, flow, source, destination, packet_count, first_send, last_send, end,
@@ -229,6 +231,7 @@ bool IsConsistent(const Evidence& evidence) {
          are_below(fabric.failovers, &FailoverRecord::rack, rack_count) &&
          are_below(fabric.losses, &LossRecord::rack, rack_count) &&
          are_below(fabric.unexpected_arrivals, &WireInterval::wire, wire_count) &&
+         are_below(fabric.other_traffic, &OtherTraffic::rack, rack_count) &&
          are_below(fabric.custody_racks, std::identity(), rack_count) &&
          are_below(fabric.input_loss_racks, std::identity(), rack_count) &&
          std::ranges::all_of(evidence.hosts.notified_racks,

@@ -73,25 +73,30 @@ Duration FindLastInvalidation(const Evidence& evidence, const FailoverRecord& re
 
 // Whether the wire was valid at the send, if the stopped switches of uncovered machines that were
 // heard again are taken for running. Only their machines have logged the repair.
-bool WasRepairHeard(const Evidence& evidence, const FailoverRecord& record) {
+bool WasRepairHeard(const Evidence& evidence, const DelayLog& delays,
+                    const FailoverRecord& record) {
   if (record.is_unplanned) return false;
   const Topology& topology = evidence.topology;
   const Duration limit = kFailoverPeriods * evidence.probe_period();
+  std::vector<Fault> repairs;
+  for (const auto& [wire, begin, end] : evidence.fabric.unexpected_arrivals) {
+    const SwitchId neighbor = GetReceiver(topology, wire);
+    // The next hop itself must have been heard on the wire of the send.
+    if (evidence.IsCovered(neighbor) || begin > record.last_send ||
+        end + limit < record.last_send ||
+        (neighbor == GetReceiver(topology, record.wire) && wire != record.wire)) {
+      continue;
+    }
+    repairs.push_back({.action = FaultAction::kRestart, .target = neighbor});
+  }
+  if (repairs.empty()) return false;
+  if (record.is_behind_pause) return !delays.IsHopIsolated(record, repairs);
   FabricState state(topology);
   for (const FaultRecord& entry : evidence.fabric.faults) {
     if (entry.begin < record.last_send) state.Apply(entry.fault);
   }
-  bool is_any_heard = false;
-  for (const auto& [wire, begin, end] : evidence.fabric.unexpected_arrivals) {
-    const SwitchId neighbor = GetReceiver(topology, wire);
-    if (evidence.IsCovered(neighbor) || begin > record.last_send ||
-        end + limit < record.last_send) {
-      continue;
-    }
-    is_any_heard = true;
-    state.Apply({.action = FaultAction::kRestart, .target = neighbor});
-  }
-  return is_any_heard && state.HasPath(record.wire, record.rack);
+  for (const Fault& repair : repairs) state.Apply(repair);
+  return state.HasPath(record.wire, record.rack);
 }
 
 std::vector<WireFailover> TimeFailovers(const Evidence& evidence, FailoverFigures& figures,
@@ -114,7 +119,7 @@ std::vector<WireFailover> TimeFailovers(const Evidence& evidence, FailoverFigure
     if (record.is_behind_pause && !delays.IsHopIsolated(record)) continue;
     Duration time = std::max(record.last_send - failure_time, Duration::zero());
     if (time > limit && WasRepairedRemotely(evidence, record)) continue;
-    if (time > limit && WasRepairHeard(evidence, record)) {
+    if (time > limit && WasRepairHeard(evidence, delays, record)) {
       has_unlogged_repair = true;
       continue;
     }

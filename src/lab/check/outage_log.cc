@@ -34,7 +34,7 @@ Duration FindPathReturn(const Evidence& evidence, const RackPaths& paths, RackId
     for (const auto& [id, begin, end] : evidence.fabric.unplanned_pauses) {
       if (begin > last_begin || end <= time) continue;
       if (!paused_paths) paused_paths.emplace(paths);
-      paused_paths->Apply({{begin, begin}, Fault{begin, FaultAction::kPause, id}});
+      paused_paths->AddUnplannedPause(id);
       resume_time = std::min(resume_time, end);
     }
     if (!paused_paths || !paused_paths->ListUnreachableRacks(source)[destination]) return time;

@@ -65,6 +65,14 @@ void RackPaths::Apply(const PathChange& change) {
   }
 }
 
+void RackPaths::AddUnplannedPause(SwitchId id) {
+  state_.Apply({.action = FaultAction::kPause, .target = id});
+  static const SwitchSnapshot stopped_snapshot;
+  if (const auto entry = snapshots_.find(labels_.GetLabel(id)); entry != snapshots_.end()) {
+    entry->second = &stopped_snapshot;
+  }
+}
+
 std::vector<bool> RackPaths::ListUnreachableRacks(RackId source) const {
   std::vector<bool> is_unreachable(topology_.addresses.rack_count());
   if (are_paths_known_ && snapshots_.empty()) {

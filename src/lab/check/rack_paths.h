@@ -31,6 +31,8 @@ class RackPaths {
   explicit RackPaths(const Evidence& evidence);
 
   void Apply(const PathChange& change);
+  // Takes switch `id` for paused, whatever its snapshot shows.
+  void AddUnplannedPause(SwitchId id);
   // Indexed by RackId. While the paths are unknown, only a ToR that does not run is unreachable.
   [[nodiscard]] std::vector<bool> ListUnreachableRacks(RackId source) const;
 

@@ -23,6 +23,16 @@ FaultAction GetActionInto(SwitchState state) {
 
 }  // namespace
 
+ProcessMonitor::ProcessMonitor(const Fabric& fabric, EvidenceCollector& collector,
+                               const CollectorOptions& options, TimePoint read_time)
+    : fabric_(fabric), collector_(collector), start_time_(options.start_time) {
+  for (const Fault& fault : options.initial_faults) {
+    if (fault.action == FaultAction::kPause) {
+      observations_[fault.target] = {SwitchState::kPaused, read_time};
+    }
+  }
+}
+
 void ProcessMonitor::Poll() {
   if (!std::filesystem::exists(fabric_.directory())) {
     throw OperationError("the fabric was stopped during the run");
@@ -43,9 +53,19 @@ void ProcessMonitor::PollSwitch(SwitchId id) {
 
 void ProcessMonitor::ReadState(SwitchId id) {
   const TimePoint begin = GetMonotonicTime();
+  const TimePoint batch_time = fabric_.GetSharedState(id).service().last_time.Get();
   const SwitchState state = fabric_.GetProcessStatus(id).state;
   const TimePoint end = GetMonotonicTime();
   const Observation previous = std::exchange(observations_[id], {state, begin});
+  if (previous.state == SwitchState::kPaused && state == SwitchState::kPaused &&
+      batch_time > previous.time) {
+    // It ran between the two reads, and has stopped again.
+    collector_.RecordResume(id, previous.time, batch_time);
+    const Duration time = batch_time - start_time_;
+    observed_faults_.push_back({{time, FaultAction::kResume, id}, time, time});
+    observed_faults_.push_back(
+        {{end - start_time_, FaultAction::kPause, id}, time + Duration(1), end - start_time_});
+  }
   if (previous.state == state) return;
   observed_faults_.push_back(
       {{end - start_time_, GetActionInto(state), id}, begin - start_time_, end - start_time_});

@@ -12,9 +12,10 @@ namespace suvi {
 // kernel's state of each switch that has stopped serving its wires. Thread-safe.
 class ProcessMonitor {
  public:
-  // `fabric` and `collector` must outlive the monitor.
-  ProcessMonitor(const Fabric& fabric, EvidenceCollector& collector, TimePoint start_time)
-      : fabric_(fabric), collector_(collector), start_time_(start_time) {}
+  // `fabric` and `collector` must outlive the monitor. `options` are the collector's, and their
+  // initial faults were read from `read_time` on.
+  ProcessMonitor(const Fabric& fabric, EvidenceCollector& collector,
+                 const CollectorOptions& options, TimePoint read_time);
 
   // Throws OperationError if the fabric is down.
   void Poll();

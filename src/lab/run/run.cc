@@ -54,17 +54,21 @@ TimePoint ChooseStartTime(const Fabric& fabric, const RunOptions& options) {
   return now + delay;
 }
 
-EvidenceCollector CreateCollector(const Fabric& fabric, TimePoint start_time) {
-  std::vector<std::optional<SharedState>> states(fabric.topology().switches.size());
+CollectorOptions ReadCollectorOptions(const Fabric& fabric, TimePoint start_time) {
   CollectorOptions options{.start_time = start_time};
   for (const SwitchId id : fabric.local_switches()) {
-    states[id] = fabric.GetSharedState(id);
     const SwitchState state = fabric.GetProcessStatus(id).state;
     if (state == SwitchState::kRunning) continue;
     options.initial_faults.push_back(
         {.action = state == SwitchState::kDead ? FaultAction::kKill : FaultAction::kPause,
          .target = id});
   }
+  return options;
+}
+
+EvidenceCollector CreateCollector(const Fabric& fabric, const CollectorOptions& options) {
+  std::vector<std::optional<SharedState>> states(fabric.topology().switches.size());
+  for (const SwitchId id : fabric.local_switches()) states[id] = fabric.GetSharedState(id);
   return {fabric.topology(), std::move(states), options};
 }
 
@@ -177,8 +181,11 @@ Observations RunTraffic(const Fabric& fabric, const FlowTable& flows, const RunO
   DrainMonitor drain_monitor(fabric, hosts);
   const TimePoint start_time = ChooseStartTime(fabric, options);
   const TimePoint earliest_end_time = start_time + GetLastStart(flows);
-  EvidenceCollector collector = CreateCollector(fabric, start_time);
-  ProcessMonitor process_monitor(fabric, collector, start_time);
+  const TimePoint read_time = GetMonotonicTime();
+  CollectorOptions collector_options = ReadCollectorOptions(fabric, start_time);
+  collector_options.attached_hosts = hosts.session().GetActiveHosts();
+  EvidenceCollector collector = CreateCollector(fabric, collector_options);
+  ProcessMonitor process_monitor(fabric, collector, collector_options, read_time);
   TopologyMonitor topology_monitor(fabric, collector, start_time);
   hosts.Start(start_time);
 

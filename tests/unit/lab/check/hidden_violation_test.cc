@@ -95,7 +95,24 @@ TEST(HiddenViolationTest, DeliveriesMayBeShortOnlyAtATorThatStaysDead) {
   }
 }
 
-// No counter names a packet, so this evidence equals that of a run which lost the unconfirmed one.
+TEST(HiddenViolationTest, WipeHidesNoConfirmationThatAPollSawWithoutItsDelivery) {
+  for (const bool is_confirmed : {false, true}) {
+    ScriptedRun run;
+    run.Start();
+    SwitchCounters& counters = run.GetCounters("tor-0-0");
+    run.LosePacket(run.AddCompletedFlow(kInterPodFlow), LossReason::kIngressCrash);
+    counters.confirmed.Add(is_confirmed ? 1 : 0);
+    run.Advance(1);
+    // Both runs end with the same totals, since one of this flow then arrives unconfirmed.
+    run.AddCompletedFlow(kInterPodFlow);
+    counters.confirmed.Add(is_confirmed ? -1 : 0);
+    run.Inject("wipe", "tor-0-0");
+    EXPECT_EQ(run.Finish().HasBrokenPromise(), is_confirmed);
+  }
+}
+
+// No counter names a packet, and no poll falls between the two flows. So this evidence equals that
+// of a run which lost the unconfirmed one.
 TEST(KnownIssueTest, WipeHidesNoLossOfAConfirmedPacket) {
   ScriptedRun run;
   run.Start();

@@ -100,6 +100,42 @@ TEST_P(OutageEvidenceTest, LongOutageLastsWhileEveryRepairedPathIsStalled) {
   EXPECT_EQ(run.Finish().HasBrokenPromise(), !GetParam());
 }
 
+TEST_P(OutageEvidenceTest, StallsAfterATopologyChangeExtendALongOutage) {
+  run.Start();
+  run.StopWatchingWires();
+  run.Inject("pause", "tor-1-0");
+  run.RecordSwitches(500 * kPeriod);
+  run.Advance(520);
+  run.Stall("agg-1-0", 200);
+  if (GetParam()) run.Stall("agg-1-1", 200);
+  run.Inject("resume", "tor-1-0");
+  run.Advance(150);
+  LosePacket();
+  run.Advance(100);
+  EXPECT_EQ(run.Finish().HasBrokenPromise(), !GetParam());
+}
+
+// The count follows the outage by 2,000 periods. Only hosts that have left can explain it.
+TEST_P(OutageEvidenceTest, TopologyChangeDoesNotEndTheRunOfAMachine) {
+  int machine_count = 0;
+  const auto parts = RunOnMachines(MakeTestTopology({{"tor-1-0"}}), [&](ScriptedRun& script) {
+    const bool is_destination = ++machine_count == 2;
+    script.StopWatchingWires();
+    script.AddCompletedFlow(kInterPodFlow);
+    script.Offer("tor-0-0", "tor-1-0", 1);
+    script.Inject("pause", "tor-1-0");
+    script.Advance(520);
+    script.Inject("resume", "tor-1-0");
+    if (is_destination && GetParam()) return;
+    script.Advance(2000);
+    script.GetCounters("tor-0-0").confirmed.Add(-1);
+    script.GetCounters("tor-0-0").unconfirmed[LossReason::kHostDisconnected].Add();
+    script.Advance(100);
+  });
+  EXPECT_EQ(MergeRunResults(parts).verdicts[Promise::kAccounting].outcome,
+            GetParam() ? Outcome::kPass : Outcome::kFail);
+}
+
 TEST_P(OutageEvidenceTest, StallMakesNoShortOutageLong) {
   run.Start();
   run.Inject("pause", "tor-1-0");
@@ -164,6 +200,46 @@ TEST(RemoteRepairTest, OneMachineFailsSendsBeforeTheRemoteSwitchIsHeardAgain) {
     run.Advance(150, [&] { run.Send({"tor-0-0"}, "agg-0-0", "tor-1-0"); });
   });
   EXPECT_THAT(parts.front().verdicts[Promise::kFailover], FailsWith("tor-0-0:agg-0-0"));
+}
+
+// Returns the merge's verdict after `script`. The machine of switch `name` leaves no result, and
+// that switch is heard again after its scheduled kill. One timely failover exercises the promise.
+Verdict JudgeAfterUnloggedRepair(std::string_view name,
+                                 const std::function<void(ScriptedRun&)>& script) {
+  auto parts = RunOnMachines(MakeTestTopology({{"spine-1-0"}, {name}}), [&](ScriptedRun& run) {
+    run.Inject("cut", "tor-1-0:agg-1-0");
+    run.Advance(5, [&] { run.Send({"tor-1-0"}, "agg-1-0", "tor-0-0"); });
+    run.Advance(20);
+    run.Inject("heal", "tor-1-0:agg-1-0");
+    run.Inject("kill", name);
+    run.Advance(50);
+    script(run);
+    run.Advance(120);
+  });
+  parts.pop_back();
+  return MergeRunResults(parts).verdicts[Promise::kFailover];
+}
+
+TEST(RemoteRepairTest, UnloggedRepairExcusesOnlyTheWiresThatHearTheSwitch) {
+  const auto judge_sends = [](int silent_period_count) {
+    return JudgeAfterUnloggedRepair("agg-0-1", [&](ScriptedRun& run) {
+      run.DropDatagrams("tor-0-0", "agg-0-1", silent_period_count);
+      run.Advance(90, [&] { run.Send({"tor-0-0"}, "agg-0-1", "tor-1-0"); });
+    });
+  };
+  EXPECT_THAT(judge_sends(0), Passes());
+  EXPECT_THAT(judge_sends(100), FailsWith("tor-0-0:agg-0-1"));
+}
+
+TEST(RemoteRepairTest, UnloggedRepairExcusesNoSendBehindUnrelatedPauses) {
+  const auto judge_sends = [](int period_count) {
+    return JudgeAfterUnloggedRepair("tor-1-1", [&](ScriptedRun& run) {
+      for (const char* name : {"spine-0-0", "tor-0-1"}) run.Stall(name, 100);
+      run.Advance(period_count, [&] { run.Send({"tor-0-0"}, "agg-0-0", "tor-1-0"); });
+    });
+  };
+  EXPECT_THAT(judge_sends(5), Passes());
+  EXPECT_THAT(judge_sends(90), FailsWith("tor-0-0:agg-0-0"));
 }
 
 INSTANTIATE_TEST_SUITE_P(IsLossJustified, OutageEvidenceTest, testing::Bool());
