@@ -85,11 +85,13 @@ class LinkQueue {
   void WriteAcks(double budget, DatagramWriter& writer) {
     while (!acks_.empty() && HasBudget(budget, writer)) writer.AddPacket(Pop(acks_));
   }
-  void WriteData(double budget, Rate rate, DatagramWriter& writer) {
+  // Returns whether it wrote a data record.
+  bool WriteData(double budget, Rate rate, DatagramWriter& writer) {
     const double units_per_ns =
         kDelayUnitsPerTarget / static_cast<double>(context_.limits.queue_target.count());
     const Duration backlog_time = GetBacklogTime(budget, rate);
     PrefetchWaitingRecords(budget);
+    bool has_written_data = false;
     while (!data_.empty() && HasBudget(budget, writer)) {
       Packet* packet = Pop(data_);
       PrefetchNextRecords();
@@ -107,8 +109,10 @@ class LinkQueue {
       uint8_t& longest_delay = packet->output()[kQueueDelayOffset];
       longest_delay = std::max(longest_delay, delay);
       if (IsData(*packet) && delay > kDelayUnitsPerTarget) counters_.marked_packets.Add();
+      has_written_data |= IsData(*packet);
       writer.AddPacket(packet);
     }
+    return has_written_data;
   }
 
  private:

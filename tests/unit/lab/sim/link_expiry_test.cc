@@ -6,6 +6,7 @@
 #include "lab/sim/test_fabric.h"
 #include "lab/sim/traffic_driver.h"
 #include "management/topology/clos.h"
+#include "management/topology/topology_file.h"
 
 namespace suvi {
 namespace {
@@ -284,6 +285,36 @@ TEST(ImpairedLinkTest, LinkThatItsProbesFilledDelaysNothingOnceItIsFast) {
   fabric.Inject("set-rate", kUplink, "100Mbit");
   fabric.RunFor(500ms);
   EXPECT_EQ(hosts.CountMissingPackets(), 0);
+}
+
+TEST(ImpairedLinkTest, LinkThatItsAcknowledgmentsFillIsAvoidedUntilItIsFast) {
+  Topology topology = ParseTopology(R"(
+defaults: {link_rate: 10Mbit, host_link_rate: 10Mbit}
+switches: [{name: a, hosts: 1}, {name: b, hosts: 1}, {name: s}, {name: y}, {name: z}]
+links: ["a:s", "s:b", "a:y", "y:z", "z:b"])",
+                                    "detour.yaml");
+  ApplyTestSettings(topology, {"probe_period=20ms"});
+  Flow small_flow = MakeFlow(1, 0, 4e3, 30s);
+  small_flow.packet_bytes = 100;
+  FlowTable flows;
+  flows.AddFlow(MakeFlow(0, 1, 240e3, 30s));
+  flows.AddFlow(small_flow);
+  // Probes take about 15 kbit/s.
+  for (const char* rate : {"16kbit", "18kbit", "20kbit", "22kbit"}) {
+    SCOPED_TRACE(rate);
+    TestFabric fabric(topology);
+    TrafficDriver hosts(fabric, flows, 1);
+    fabric.RunFor(500ms);
+    fabric.Inject("set-rate", "a:s", rate);
+    fabric.RunFor(9500ms);
+    // The flows have sent 50 and 200 packets.
+    EXPECT_GE(fabric.GetCounters("a").delivered.Get(), 45);
+    EXPECT_GE(fabric.GetCounters("b").delivered.Get(), 180);
+
+    fabric.Inject("set-rate", "a:s", "10Mbit");
+    fabric.RunFor(1s);
+    for (const char* link : {"a:s", "s:a"}) EXPECT_EQ(fabric.GetLink(link).is_degraded.Get(), 0);
+  }
 }
 
 TEST(ImpairedLinkTest, RecordsOfManyDatagramsCrossALossyLink) {
