@@ -90,7 +90,7 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit(EGRESS, "header.has_waited_in_stall", "false"),
     ],
     "silent_rack_gets_no_first_transmission": [
-        Edit(CHANNEL, "if (IsRackSilent()) return false;", ""),
+        Edit(CHANNEL, "if (IsRackSilent()) {", "if (false) {"),
     ],
     "backlog_is_held_while_it_drains": [
         Edit(CHANNEL, "is_stalled() || (IsDraining() && !account.is_congested)", "is_stalled()"),

@@ -20,6 +20,12 @@ TEST(CampaignSeedTest, DataLeavesInTheBatchInWhichItsLinkReturns) {
   EXPECT_FALSE(HasSlowChecksViolation(6'200'003'269));
 }
 
+TEST(CampaignSeedTest, SlowMachinesDrainInTime) {
+  for (const uint64_t seed : {5'002'010'397, 5'002'012'710}) {
+    EXPECT_FALSE(HasSlowChecksViolation(seed)) << "seed " << seed;
+  }
+}
+
 // A small change of the core can make any one seed pass, so the issue is open until all do.
 TEST(KnownIssueTest, ListedCampaignSeedsMeetTheirDeadlines) {
   const std::vector<uint64_t> slow_checks_seeds = {10'893, 1'200'099'173, 2'020'089'313};
