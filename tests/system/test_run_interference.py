@@ -1,58 +1,89 @@
-"""A run is judged correctly while other programs signal its switches or use its fabric."""
+"""A run knows what other processes do to its fabric."""
 
-import contextlib
-import json
 import os
 import signal
+import subprocess
+import time
+from collections.abc import Callable
 
-from flow_runs import HEADER, read_summary, write_file
-from harness import TIMEOUT_S, assert_delivery, wait_until
+import pytest
 
-SHAPE = {"tors_per_pod": 1, "aggs_per_pod": 2, "spines_per_plane": 1, "hosts_per_rack": 3,
-         "link_rate": "4Mbit", "settings": {"hold_timeout": "60s"}}
+from flow_runs import HEADER, read_summary, run_flows, write_file
+from harness import TIMEOUT_S, Fabric, wait_until
+from namespace_hosts import REQUIRES_ROOT
 
-
-@contextlib.contextmanager
-def suspend_run(fabric):
-    """Pauses agg-0-0, and runs the body while a run from host 0 to host 3 is stopped."""
-    fabric.run("fault", "pause", "agg-0-0")
-    # Without a path, the run cannot end before the signal.
-    fabric.run("fault", "cut", "tor-0-0:agg-0-1")
-    process = fabric.spawn(
-        "run", "--flows", write_file(fabric, "input.csv", HEADER + "a,0,0,3,1000,,,,\n"),
-        "--output-dir", fabric.directory)
-    wait_until(lambda: fabric.get_totals()["accepted"] > 0)
-    process.send_signal(signal.SIGSTOP)
-    try:
-        os.waitid(os.P_PID, process.pid, os.WSTOPPED)
-        yield
-    finally:
-        process.send_signal(signal.SIGCONT)
-    fabric.run("fault", "heal", "tor-0-0:agg-0-1")
-    assert process.wait(TIMEOUT_S) == 0
+SETTINGS = {"probe_period": "20ms", "hold_timeout": "1s"}
+FLOWS = HEADER + "a,0,4,0,200000,400000,,,\n"
 
 
-def test_switch_that_runs_between_two_polls_is_logged_as_resumed(start_fabric):
-    fabric = start_fabric(**SHAPE)
-    pid = fabric.get_switch("agg-0-0")["pid"]
-    with suspend_run(fabric):
-        # The action log has neither signal. The second rise is of a batch that began after SIGCONT.
-        os.kill(pid, signal.SIGCONT)
-        for _ in range(2):
-            byte_count = fabric.get_link("agg-0-0", "tor-0-0")["tx_bytes"]
-            wait_until(lambda: fabric.get_link("agg-0-0", "tor-0-0")["tx_bytes"] > byte_count)
-        os.kill(pid, signal.SIGSTOP)
-        wait_until(lambda: fabric.get_switch("agg-0-0")["state"] == "paused")
-    faults = json.loads((fabric.directory / "evidence.json").read_text())["fabric"]["faults"]
-    actions = [record["fault"]["action"] for record in faults]
-    assert [action for action in actions if action not in ("cut", "heal")] == [
-        "pause", "resume", "pause"]
+def spawn_run(fabric: Fabric) -> subprocess.Popen:
+    """Returns once a flow of 4 s to host 0 has begun."""
+    run = fabric.spawn("run", "--flows", write_file(fabric, "input.csv", FLOWS),
+                       "--output-dir", fabric.directory)
+    wait_until(lambda: fabric.get_totals().get("confirmed"))
+    return run
 
 
-def test_traffic_of_other_programs_leaves_accounting_undecided(start_fabric):
-    fabric = start_fabric(**SHAPE)
-    sender, receiver = fabric.connect_host(1), fabric.connect_host(2)
-    with suspend_run(fabric):
-        assert_delivery(sender, receiver)
-    promises = read_summary(fabric.directory)["promises"]
-    assert [promises["order"], promises["accounting"]] == ["pass", "not_exercised"]
+@pytest.mark.parametrize("actions, uses_signal", [
+    (["pause", "resume"], False), (["pause", "resume"], True),
+    (["kill", "restart"], False), (["kill", "wipe"], True)])
+def test_long_outage_from_another_process_is_a_fault(start_fabric: Callable[..., Fabric],
+                                                     actions: list[str], uses_signal: bool) -> None:
+    fabric = start_fabric(settings=SETTINGS)
+    pid = fabric.get_switch("tor-0-0")["pid"]
+    run = spawn_run(fabric)
+    if uses_signal:
+        os.kill(pid, signal.SIGSTOP if actions[0] == "pause" else signal.SIGKILL)
+    else:
+        fabric.run("fault", actions[0], "tor-0-0")
+    time.sleep(2)
+    fabric.run("fault", actions[1], "tor-0-0")
+    assert run.wait(TIMEOUT_S) == 0
+    summary = read_summary(fabric.directory)
+    assert summary["packets"]["missing"] > 0
+    assert [fault["action"] for fault in summary["faults"]] == actions
+
+
+def test_cut_before_the_run_counts_toward_its_outage(start_fabric: Callable[..., Fabric]) -> None:
+    fabric = start_fabric(settings=SETTINGS)
+    for link in ("tor-0-0:agg-0-0", "tor-0-0:agg-0-1"):
+        fabric.run("fault", "cut", link)
+    run_flows(fabric, write_file(fabric, "input.csv", HEADER + "a,0,4,0,1,,,,\n"))
+    faults = write_file(fabric, "faults.csv", "at_s,action,target\n0.8,heal,tor-0-0:agg-0-0\n")
+    summary = run_flows(fabric, write_file(fabric, "input.csv", FLOWS), "--faults", faults)
+    assert summary["promises"]["order"] == summary["promises"]["accounting"] == "pass"
+
+
+def test_switch_that_another_process_resumes_may_carry_data(fabric: Fabric) -> None:
+    fabric.run("fault", "pause", "agg-1-0")
+    run = spawn_run(fabric)
+    fabric.run("fault", "resume", "agg-1-0")
+    fabric.run("fault", "set-rate", "tor-1-0:agg-1-1", "400kbit")
+    run.wait(TIMEOUT_S)
+    assert fabric.get_link("tor-1-0", "agg-1-0")["tx_data_packets"] > 0
+    assert read_summary(fabric.directory)["promises"]["failover"] != "fail"
+
+
+def test_crash_while_the_run_waits_for_its_start_is_a_fault(fabric: Fabric) -> None:
+    flows = write_file(fabric, "input.csv", HEADER + "a,0,4,0,1,,,,\n")
+    run = fabric.spawn("run", "--flows", flows, "--output-dir", fabric.directory,
+                       "--start-at", time.time() + 4)
+    wait_until(lambda: fabric.query("status")["hosts"][0]["is_connected"])
+    fabric.run("fault", "restart", "tor-0-0")
+    assert run.wait(TIMEOUT_S) == 0
+    assert read_summary(fabric.directory)["faults"][-1]["action"] == "restart"
+
+
+def test_stopped_fabric_ends_the_run_without_a_result(fabric: Fabric) -> None:
+    run = spawn_run(fabric)
+    fabric.stop()
+    assert run.wait(TIMEOUT_S) == 3
+    assert not (fabric.directory / "summary.json").exists()
+
+
+@REQUIRES_ROOT
+def test_host_of_a_namespace_is_refused(fabric: Fabric) -> None:
+    fabric.run("netns", "add", 0)
+    result = fabric.run("run", "--flows", write_file(fabric, "input.csv", FLOWS),
+                        "--output-dir", fabric.directory, expected_status=2)
+    assert "host 0, a TAP port" in result.stderr
