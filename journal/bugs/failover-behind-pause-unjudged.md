@@ -5,7 +5,10 @@
 - **Cause:** Only logged faults made a live hop invalid.
 - **Fix:** A second failover monitor runs on the logged faults plus the switches of its machine that have not served their wires for 10 periods. Such
   a pause is no excuse of delay for its own news. It also cuts the wires that have been silent from other machines for 10 periods; the merge
-  judges such a send if that machine recorded the pause. Still open: if neither the paused switch nor a neighbor is on the sender's machine, nothing there
-  shows the pause. Judging that needs the time of every send on every wire between machines.
-- **Cost:** One search of the graph whenever the set of stalled switches changes.
-- **Test:** `HiddenViolationTest.SendsToAHopBehind*`; `KnownIssueTest.SendsToARemoteHopBehindPausesAreJudged` shows the rest.
+  judges such a send if that machine recorded the pause. If neither the paused switch nor a neighbor is on the sender's machine, nothing there
+  shows the pause. So each machine stores when its wires to other machines carried data for each rack, and the merge compares that with the pauses.
+  Still open: two clocks may differ by 250 ms, so this misses the first and last 250 ms of a pause. It also misses bursts of under 250 ms, which are not
+  stored because their number has no bound.
+- **Cost:** One search of the graph whenever the set of stalled switches changes. Each rack's last send on each wire to another machine is read every 10
+  periods, and takes about 70 bytes of evidence for each burst.
+- **Test:** `HiddenViolationTest.SendsToA*Behind*`; `KnownIssueTest.BrieflyLateSendsToARemoteHopBehindPausesAreJudged` shows the rest.

@@ -61,7 +61,7 @@ FabricState DelayLog::GetFailureState(const FailoverRecord& record,
   };
   // Such a pause is the failure, and no delay of its news.
   for (const UnplannedPause& pause : evidence_.fabric.unplanned_pauses) {
-    if (GetMachine(topology, pause.switch_id) == machine &&
+    if ((record.is_derived || GetMachine(topology, pause.switch_id) == machine) &&
         spans_record(pause.begin, pause.end, {})) {
       state.Apply({pause.begin, FaultAction::kPause, pause.switch_id});
     }

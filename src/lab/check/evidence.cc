@@ -113,6 +113,7 @@ void MergeFabric(FabricEvidence& fabric, FabricEvidence other) {
   fabric.max_hop_count = std::max(fabric.max_hop_count, other.max_hop_count);
   fabric.loops.Merge(other.loops);
   Append(fabric.failovers, other.failovers);
+  Append(fabric.remote_sends, other.remote_sends);
   fabric.fallback_comparison_count += other.fallback_comparison_count;
   fabric.longest_restart_fallback =
       std::max(fabric.longest_restart_fallback, other.longest_restart_fallback);

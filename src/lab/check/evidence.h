@@ -169,7 +169,23 @@ struct FailoverRecord {
   bool is_unplanned = false;
   // The live hop lost its paths to unplanned pauses, or to the silence of other machines' switches.
   bool is_behind_pause = false;
+  // See DeriveRemoteFailovers. Not stored.
+  bool is_derived = false;
 };
+
+// A wire to another machine carried data for `rack` at `begin`, at `end`, and in between at least
+// once in every GetMaxSendGap.
+struct RemoteSends {
+  WireIndex wire = 0;
+  RackId rack = 0;
+  Duration begin{};
+  Duration end{};
+};
+
+inline Duration GetMaxSendGap(Duration probe_period) {
+  // The sends are polled once in each bin.
+  return std::max(2 * kBinPeriods * probe_period, kClockSkewBound);
+}
 
 struct SampledTraffic {
   bool operator==(const SampledTraffic&) const = default;
@@ -321,6 +337,8 @@ struct FabricEvidence {
   Violations loops;
 
   std::vector<FailoverRecord> failovers;
+  // Only those that last for over GetMaxSendGap, which bounds their number.
+  std::vector<RemoteSends> remote_sends;
 
   // Hashed samples that were compared with an earlier one of the same flow and usable hops.
   uint64_t fallback_comparison_count = 0;

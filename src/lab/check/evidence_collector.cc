@@ -16,6 +16,7 @@
 #include "lab/check/other_traffic_monitor.h"
 #include "lab/check/pause_monitor.h"
 #include "lab/check/process_faults.h"
+#include "lab/check/remote_send_monitor.h"
 #include "lab/check/silence_monitor.h"
 #include "lab/check/underlay_monitor.h"
 
@@ -80,6 +81,7 @@ class EvidenceCollector::Implementation {
         delays_(fabric_),
         failover_(fabric_),
         pauses_(fabric_),
+        remote_sends_(fabric_),
         silences_(fabric_),
         underlay_(fabric_),
         fallback_(fabric_),
@@ -124,6 +126,7 @@ class EvidenceCollector::Implementation {
     if (const int64_t bin = now / (kBinPeriods * fabric_.probe_period()); bin > polled_bin_) {
       polled_bin_ = bin;
       failover_.Poll();
+      remote_sends_.Poll();
       fallback_.Poll(now);
       underlay_.Poll(state_, now);
     }
@@ -206,6 +209,7 @@ class EvidenceCollector::Implementation {
     delays_.Finish(evidence_);
     evidence_.failovers = failover_.Finish(evidence_.duration);
     pauses_.Finish(evidence_);
+    evidence_.remote_sends = remote_sends_.Finish();
     silences_.Finish(evidence_);
     fallback_.Finish(evidence_);
     load_.Finish(evidence_);
@@ -419,6 +423,7 @@ class EvidenceCollector::Implementation {
   DelayMonitor delays_;
   FailoverMonitor failover_;
   PauseMonitor pauses_;
+  RemoteSendMonitor remote_sends_;
   SilenceMonitor silences_;
   UnderlayMonitor underlay_;
   FallbackMonitor fallback_;

@@ -42,6 +42,7 @@ SUVI_FIELDS(MachineEvidence, address, mean_late_share, max_late_share, switch_la
 SUVI_FIELDS(DrainChange, time, wire, is_drained, is_link_drained)
 SUVI_FIELDS(FailoverRecord, wire, rack, is_hop_dead, since, until, last_send, is_unplanned,
             is_behind_pause)
+SUVI_FIELDS(RemoteSends, wire, rack, begin, end)
 SUVI_FIELDS(LinkDelay, wire, begin, end, round_trip)
 SUVI_FIELDS(HotWindow, wire, first_bin, fallback_share, traffic)
 SUVI_FIELDS(LinkLoad, bin_periods, bytes)
@@ -64,7 +65,7 @@ SUVI_FIELDS(FabricEvidence, duration, active_duration, switches, faults, unplann
             underlay_loss_fraction, accepted_packets, losses, input_loss_racks, lossy_intervals,
             machines, delivered_packets, arrival_logs, custody_racks, topology_change_time,
             input_losses, switch_snapshots, unexpected_arrivals, other_traffic,
-            peak_undelivered_confirmations)
+            peak_undelivered_confirmations, remote_sends)
 SUVI_FIELDS(PacketTotals, sent, received, reordered, duplicated, corrupted, foreign)
 SUVI_FIELDS(PairLoad, source, destination, first_bin, offered_bytes)
 SUVI_FIELDS(FlowLoss, flow, source, destination, packet_count, first_send, last_send, end,
@@ -229,6 +230,8 @@ bool IsConsistent(const Evidence& evidence) {
          are_below(fabric.drains, &DrainChange::wire, wire_count) &&
          are_below(fabric.failovers, &FailoverRecord::wire, wire_count) &&
          are_below(fabric.failovers, &FailoverRecord::rack, rack_count) &&
+         are_below(fabric.remote_sends, &RemoteSends::wire, wire_count) &&
+         are_below(fabric.remote_sends, &RemoteSends::rack, rack_count) &&
          are_below(fabric.losses, &LossRecord::rack, rack_count) &&
          are_below(fabric.unexpected_arrivals, &WireInterval::wire, wire_count) &&
          are_below(fabric.other_traffic, &OtherTraffic::rack, rack_count) &&

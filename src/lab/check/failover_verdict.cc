@@ -7,6 +7,7 @@
 #include "lab/check/delay_log.h"
 #include "lab/check/link_outages.h"
 #include "lab/check/machine_faults.h"
+#include "lab/check/remote_failovers.h"
 #include "lab/check/verdicts.h"
 
 namespace suvi {
@@ -99,13 +100,13 @@ bool WasRepairHeard(const Evidence& evidence, const DelayLog& delays,
   return state.HasPath(record.wire, record.rack);
 }
 
-std::vector<WireFailover> TimeFailovers(const Evidence& evidence, FailoverFigures& figures,
-                                        bool& has_unlogged_repair) {
+std::vector<WireFailover> TimeFailovers(const Evidence& evidence,
+                                        std::span<const FailoverRecord> records, DelayLog& delays,
+                                        FailoverFigures& figures, bool& has_unlogged_repair) {
   const Duration limit = kFailoverPeriods * evidence.probe_period();
   const PauseLog pauses(evidence);
-  DelayLog delays(evidence);
   std::map<std::pair<Duration, WireIndex>, WireFailover> failovers;
-  for (const FailoverRecord& record : evidence.fabric.failovers) {
+  for (const FailoverRecord& record : records) {
     const Duration fault_time = record.last_send - record.since > limit
                                     ? FindLastInvalidation(evidence, record)
                                     : record.since;
@@ -227,7 +228,11 @@ std::string DescribeFailovers(const Evidence& evidence, size_t invalid_wire_coun
 
 Verdict JudgeFailover(const Evidence& evidence, FailoverFigures& figures) {
   bool has_unlogged_repair = false;
-  const std::vector<WireFailover> failovers = TimeFailovers(evidence, figures, has_unlogged_repair);
+  DelayLog delays(evidence);
+  std::vector<FailoverRecord> records = evidence.fabric.failovers;
+  std::ranges::copy(DeriveRemoteFailovers(evidence, delays), std::back_inserter(records));
+  const std::vector<WireFailover> failovers =
+      TimeFailovers(evidence, records, delays, figures, has_unlogged_repair);
   CountFaults(evidence, failovers, figures);
   Verdict verdict;
   std::vector<Duration> times;

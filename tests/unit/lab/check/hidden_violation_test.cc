@@ -59,10 +59,25 @@ TEST(HiddenViolationTest, SendsToAHopBehindPausesOnAnotherMachineAreJudged) {
 }
 
 // Only the sender's machine has the send times, and none of its wires shows the pauses.
-TEST(KnownIssueTest, SendsToARemoteHopBehindPausesAreJudged) {
+TEST(HiddenViolationTest, SendsToARemoteHopBehindPausesAreJudged) {
+  const auto judge_sends = [](int period_count,
+                              void (ScriptedRun::*silence)(std::string_view, int)) {
+    return RunBehindSilentSwitches(
+               MakeTestTopology({{"agg-0-0", "spine-0-0", "tor-0-1", "agg-1-0"}}), period_count,
+               silence)
+        .verdicts[Promise::kFailover];
+  };
+  EXPECT_THAT(judge_sends(90, &ScriptedRun::Stall), FailsWith("tor-0-0:agg-0-0"));
+  EXPECT_THAT(judge_sends(50, &ScriptedRun::Stall), FailsWith("tor-0-0:agg-0-0"));
+  EXPECT_THAT(judge_sends(10, &ScriptedRun::Stall), IsNotExercised());
+  EXPECT_THAT(judge_sends(90, &ScriptedRun::SkipProbes), IsNotExercised());
+}
+
+// The sends are late by less than kClockSkewBound, and only the other machine dates the pauses.
+TEST(KnownIssueTest, BrieflyLateSendsToARemoteHopBehindPausesAreJudged) {
   const bool has_broken_promise =
       RunBehindSilentSwitches(MakeTestTopology({{"agg-0-0", "spine-0-0", "tor-0-1", "agg-1-0"}}),
-                              90, &ScriptedRun::Stall)
+                              30, &ScriptedRun::Stall)
           .HasBrokenPromise();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_broken_promise), "has_broken_promise");
 }
