@@ -5,7 +5,7 @@ import time
 
 from flow_runs import HEADER, assert_clean_delivery, read_summary, write_file
 from graph_fabric import (LINKS, apply_graph, delay_successor, read_pid, spawn_apply,
-                          start_installed_graph)
+                          start_graph, start_installed_graph)
 from harness import TIMEOUT_S, format_settings, wait_until
 
 SHAPE = {"tors_per_pod": 1, "aggs_per_pod": 1, "hosts_per_rack": 1, "link_rate": "4Mbit"}
@@ -75,4 +75,18 @@ def test_fault_of_a_link_that_apply_has_yet_to_restore_is_skipped(make_fabric):
             pid_path.unlink()
     finally:
         process.send_signal(signal.SIGCONT)
+    assert_clean_delivery(read_summary(fabric.directory))
+
+
+def test_scheduled_restart_reaches_a_switch_that_was_added_again(make_fabric):
+    fabric = start_graph(make_fabric())
+    process = spawn_run(fabric, "2,restart,agg-1\n")
+    process.send_signal(signal.SIGSTOP)
+    try:
+        apply_graph(fabric, switches={"tor-0": 1, "tor-1": 1, "agg-0": 0},
+                    links=["tor-0:agg-0", "tor-1:agg-0"])
+        apply_graph(fabric)
+    finally:
+        process.send_signal(signal.SIGCONT)
+    process.wait(TIMEOUT_S)
     assert_clean_delivery(read_summary(fabric.directory))

@@ -203,4 +203,39 @@ def test_switch_that_the_map_has_never_had_may_be_drained(make_fabric: MakeFabri
     fabric = make_fabric()
     start_graph(fabric, "--machine", fabric.address, "--no-wait",
                 machines=dict.fromkeys(["tor-1", "agg-1"], LOOPBACK_ADDRESSES[1]))
-    assert "last path" in fabric.run("drain", "agg-0", expected_status=3).stderr
+    assert "on the last path" in fabric.run("drain", "agg-0", expected_status=3).stderr
+
+
+def test_smaller_side_of_a_partition_removes_no_link(make_fabric: MakeFabric) -> None:
+    local, remote = make_fabric(), make_fabric()
+    remote.address, remote.base_port = LOOPBACK_ADDRESSES[1], local.base_port
+    machines = dict.fromkeys(SWITCHES, remote.address) | {"tor-1": local.address}
+    start_graph(remote, "--machine", remote.address, "--no-wait", machines=machines)
+    start_graph(local, "--machine", local.address, machines=machines)
+    for name in ("agg-0", "agg-1"):
+        local.run("fault", "cut", f"tor-1:{name}")
+        wait_for_link_down(local, "tor-1", name)
+    assert "reaches too few" in apply_graph(local, links=LINKS[:-1], machines=machines,
+                                            expected_status=3).stderr
+
+
+def test_link_to_a_tor_that_the_map_lacks_is_kept(make_fabric: MakeFabric) -> None:
+    fabric = make_fabric()
+    start_graph(fabric, "--machine", fabric.address, "--no-wait",
+                machines=dict.fromkeys(SWITCHES, fabric.address) | {"tor-1": LOOPBACK_ADDRESSES[1]})
+    assert "not heard of tor-1" in fabric.run("drain", "agg-0", expected_status=3).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the map does not show whether a drained link is up")
+def test_drained_links_of_another_machine_are_no_partition(make_fabric: MakeFabric) -> None:
+    local, remote = make_fabric(), make_fabric()
+    remote.address, remote.base_port = LOOPBACK_ADDRESSES[1], local.base_port
+    graph = {"switches": SWITCHES | {"spine": 0}, "links": [*LINKS, "agg-1:spine"],
+             "machines": dict.fromkeys(SWITCHES, remote.address) | {"spine": local.address}}
+    start_graph(remote, "--machine", remote.address, "--no-wait", **graph)
+    start_graph(local, "--machine", local.address, **graph)
+    for link in ("tor-0:agg-1", "tor-1:agg-1"):
+        remote.run("drain", link)
+    wait_until(lambda: local.run("health", expected_status=None).returncode != 0)
+    local.run("drain", "spine")

@@ -44,11 +44,12 @@ uint64_t CountOtherInput(const Evidence& evidence, std::optional<RackId> rack = 
   return count;
 }
 
-// Whether `packet_count` packets of `rack`, or of all racks, can be those of other programs.
+// Whether `packet_count` packets of `rack`, or of all racks, can be those of other programs or
+// from before the run.
 bool CanBeOtherPackets(const Evidence& evidence, uint64_t packet_count,
                        std::optional<RackId> rack = std::nullopt) {
-  const uint64_t input_count = CountOtherInput(evidence, rack);
-  return input_count > 0 && packet_count <= input_count + evidence.fabric.totals.initial_in_custody;
+  return packet_count <=
+         CountOtherInput(evidence, rack) + evidence.fabric.totals.initial_in_custody;
 }
 
 // Whether other programs' packets can be in only one of the deliveries and the arrivals of `rack`.

@@ -116,6 +116,20 @@ std::vector<Fault> ListApplicableFaults(const Fabric& fabric, std::span<const Fa
   return applicable;
 }
 
+// A switch that `suvi apply` has removed and added again has new files, which `fabric` lacks.
+void ApplyCurrentFault(const Fabric& fabric, Fault fault) {
+  if (!fabric.IsOutdated()) return static_cast<void>(fabric.ApplyFault(fault));
+  const Fabric current = fabric.OpenCurrent();
+  const auto target = current.labels().FindSwitch(fabric.labels().GetLabel(fault.target));
+  const auto peer = fault.is_link_fault()
+                        ? current.labels().FindSwitch(fabric.labels().GetLabel(fault.peer))
+                        : target;
+  if (!target || !peer) return;
+  fault.target = *target;
+  fault.peer = *peer;
+  current.ApplyFault(fault);
+}
+
 void ApplyFaults(const Fabric& fabric, std::span<const Fault> faults, TimePoint start_time,
                  EvidenceCollector& collector, ProcessMonitor& process_monitor,
                  const std::stop_token& stop_token) {
@@ -136,7 +150,7 @@ void ApplyFaults(const Fabric& fabric, std::span<const Fault> faults, TimePoint 
     if (!stops.empty()) {
       fabric.StopSwitches(batch, end_fault);
     } else if (!batch.empty()) {
-      fabric.ApplyFault(batch.front());
+      ApplyCurrentFault(fabric, batch.front());
       end_fault(batch.front());
     }
     std::ranges::for_each(batch, poll_target);

@@ -144,10 +144,10 @@ std::set<SwitchId> FindJoinedSwitches(const Topology& topology,
   return reached;
 }
 
-// The sides of a partition do not see each other's drains, so only one side may drain: the one with
-// most racks, or with half of them and the first.
-bool ReachesMostRacks(const Fabric& fabric, std::span<const SwitchConditions> switches) {
-  const Topology& topology = fabric.topology();
+// The sides of a partition do not see each other's drains, so only one side may take a path away:
+// the one with most racks of `topology`, or with half of them and the first.
+bool ReachesMostRacks(const Fabric& fabric, const Topology& topology,
+                      std::span<const SwitchConditions> switches) {
   std::vector<SwitchId> origins = fabric.local_switches();
   // A drained link still carries the map, but only its own ends know whether it is up.
   for (const SwitchId id : fabric.local_switches()) {
@@ -160,6 +160,24 @@ bool ReachesMostRacks(const Fabric& fabric, std::span<const SwitchConditions> sw
   const auto rack_count = static_cast<SwitchId>(topology.addresses.rack_count());
   const auto reached_count = std::distance(reached.begin(), reached.lower_bound(rack_count));
   return 2 * reached_count + (reached.contains(0) ? 1 : 0) > rack_count;
+}
+
+// Returns why `withdrawal` may take a last path that `switches` do not show; empty if it cannot.
+std::string FindUncertainty(const Fabric& fabric, const Topology& topology,
+                            std::span<const SwitchConditions> switches,
+                            const Withdrawal& withdrawal) {
+  if (!ReachesMostRacks(fabric, topology, switches))
+    return "this machine reaches too few of the racks";
+  // Such a ToR may have drained its other links.
+  for (const uint32_t index : withdrawal.transit_switch
+                                  ? topology.switches[*withdrawal.transit_switch].links
+                                  : withdrawal.links) {
+    for (const SwitchId id : topology.links[index].switches) {
+      if (id < topology.addresses.rack_count() && switches[id].transit == Condition::kUnknown)
+        return "this machine's switches have not heard of " + topology.switches[id].name;
+    }
+  }
+  return "";
 }
 
 // The paths of each condition that a withdrawal must leave.
@@ -243,9 +261,12 @@ std::optional<std::string> FindDependentRacks(Transaction& transaction, const Fa
     const auto switches = ReadConditions(fabric);
     if (!switches) return false;
     const auto racks = requirement.FindRacksWithWorsePath(*switches);
-    if (!racks && withdrawal.needs_most_racks && !ReachesMostRacks(fabric, *switches)) {
-      unknown_state_cause = "this machine reaches too few of the racks";
-      return false;
+    if (!racks && withdrawal.needs_most_racks) {
+      if (const std::string cause = FindUncertainty(fabric, topology, *switches, withdrawal);
+          !cause.empty()) {
+        unknown_state_cause = cause;
+        return false;
+      }
     }
     if (racks) stable_time = GetMonotonicTime() + dead_interval;
     if (racks) dependent_racks = racks;

@@ -19,7 +19,7 @@ struct Withdrawal {
   size_t kept_rack_count = kMaxRackCount;
   // A permanent withdrawal must also leave a path that has failed and may be repaired.
   bool is_permanent = true;
-  // For a lasting decision of this machine alone. A topology file is the same for all machines.
+  // Refuses if other machines may have drains that this one does not know.
   bool needs_most_racks = false;
 };
 

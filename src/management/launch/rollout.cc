@@ -117,7 +117,11 @@ void Rollout::RequireRemainingPaths(const Fabric& previous) const {
 
 void Rollout::RequirePathsWithoutLinks(const Fabric& previous,
                                        const std::vector<uint32_t>& links) const {
-  const Withdrawal withdrawal = {.links = links, .kept_rack_count = target_.addresses.rack_count()};
+  // A machine without a ToR is cut off once the others have removed its links.
+  const bool has_tor = std::ranges::any_of(configs_, &SwitchConfig::is_tor);
+  const Withdrawal withdrawal = {.links = links,
+                                 .kept_rack_count = target_.addresses.rack_count(),
+                                 .needs_most_racks = has_tor && undone_ == nullptr};
   if (withdrawal.links.empty()) return;
   if (const auto racks = FindDependentRacks(transaction_, previous, withdrawal)) {
     throw OperationError(fmt::format(

@@ -68,6 +68,21 @@ TEST(OtherTrafficTest, LossOfARackWithoutOtherInputFails) {
               FailsWith("tor-1-0 gave up"));
 }
 
+TEST(OtherTrafficTest, LossesAreUndecidedOnlyUpToThePacketsHeldAtTheStart) {
+  for (const int loss_count : {5, 6}) {
+    ScriptedRun run;
+    SwitchCounters& counters = run.GetCounters("tor-0-0");
+    counters.accepted.Add(5);
+    run.Start({.attached_hosts = {{kInterPodFlow.source, kInterPodFlow.destination}}});
+    const FlowIndex flow = run.AddCompletedFlow(kInterPodFlow);
+    counters.dropped[LossReason::kHostDisconnected].Add(5);
+    if (loss_count == 6) run.LosePacket(flow, LossReason::kHostDisconnected);
+    run.Advance(10);
+    EXPECT_EQ(run.Finish().verdicts[Promise::kAccounting].outcome,
+              loss_count == 5 ? Outcome::kNotExercised : Outcome::kFail);
+  }
+}
+
 // A ToR counts the outcomes of its packets for all ports together.
 TEST(KnownIssueTest, AccountingPassesBesideOtherTraffic) {
   const bool has_passed = JudgeWithOtherTraffic(DeliverOtherPackets).outcome == Outcome::kPass;
