@@ -44,7 +44,7 @@ One mistake of the check: 2 frames that a TAP device had sent were neither accep
 | `damaged_sealed_links` with the relay starved of CPU time | Round trips of 25 to 44 s, and then the same loss at a handover | The windows do not see a queue in the underlay, and grew to 2 MB. Without a restart, `congested_underlay` loses nothing, with delivery gaps of 39 s | The gaps remain |
 | A killed `suvi apply` that removes a plane, and then `apply` of the original file | 16 links stay drained; no loss | The second `apply` takes the first one's drains for the operator's | Fixed |
 | `long_pause` passed with no packet missing | With 5 ms probes, packets for a dead rack waited 7 `hold_timeout`s and blocked their senders | A session expires on the driver's clock, but `is_connecting` used the clock without stalls. One stall made the expiry look like a restart, and neighbors repeated that until `restart_timeout` | Fixed: 5.8 s. The scenario now requires the expiry. By reading, a ToR that dies during its handshake still costs the long wait |
-| `size_limits` on `medium`, with a starved relay | No drain within 60 s in 2 of 11 runs; round trips stay at 25 s. `small` finds each size within about 3 s | Probably: a stale reply also permits the next query, so the search is not clocked by the network | Open |
+| `size_limits` on `medium`, with a starved relay | No drain within 60 s in 2 of 11 runs; round trips stay at 25 s. `small` finds each size within about 3 s | A search hid a second fall of the limit, and the relay cannot carry the small datagrams | [The first is fixed](bugs/lost-datagram-size-stays-in-use.md); the scenario still fails |
 | `wire_bound` on 0.1.0 | A packet arrives 1.9 ms too soon | Token buckets allow a burst | Shows that the check can fail |
 
 ### A slow reader looked stuck

@@ -2,14 +2,19 @@
 
 - **Found by:** the simulated campaign.
 - **Symptom:** A packet is late, or the fabric is not idle in time. Nothing is lost.
-- **Fix:** None; open.
 
-| Seeds | Cause | Why it stays |
+| Fixed seeds | Cause | Fix | Test |
+|---|---|---|---|
+| `slow-checks` 5002010397 | A route flapped every 12 P, and each return caused a request 10 P later, so the fabric was never idle | The delay doubles with each request, until there was none for 256 P | `IdleRequestTest.BacksOffWhileARouteKeepsFlapping` |
+| `default` 56840 | A packet came 12 P after a route's return, and the request had not left yet | The first request has no delay | `IdleRequestTest.FollowsTheReturnOfARouteAtOnce` |
+| `slow-checks` 5002012710 | The packets shared a datagram of one byte over the limit, which two slow links each lost twice | [Traffic leaves such a size at once](lost-datagram-size-stays-in-use.md) | There |
+
+The earlier request only shortens the time in which the first open row applies. Of 33,583 lone packets in 6,000 `slow-checks` seeds, 203 take over 80% of their deadline, against 204 before.
+
+| Open seeds | Cause | Why it stays |
 |---|---|---|
-| `slow-checks` 10893, and probably 2020089313, 1200099173 and `default` 56840 | A packet closely follows the return of a trusted route, and waits a round trip for the rack's answer | Without the answer, it could [go to a dead incarnation](packets-sent-to-dead-incarnation.md) |
-| 3000512808, 4000393388 | Each of 12 links learns of a size limit by losing the packet | Passing the suspicion to neighbors would probe lossy links too. At 90% loss, 8% of the probe series of the smallest size end the session |
-| `slow-checks` 5002010397 | All packets are confirmed. Probably, requests after each flap of a route keep some switch busy | Fewer requests would make the first row more frequent |
-| `slow-checks` 5002012710 | Three packets vanish at least twice at a switch that runs once in 100 P, and each retry takes 1,000 P. Probably its 20 KB socket overflows | Not traced further |
-| 2000067025 | See [the campaign](../campaign.md#open-failures) | |
+| `slow-checks` 10893 and 2020089313. 1200099173 had the same cause, and passes only by its timing | A packet comes just as a trusted route returns, or the ToR's own stall ends. The rack's answer takes 24 P and the packet 12, against a deadline of 35 | Without the answer, it could [go to a dead incarnation](packets-sent-to-dead-incarnation.md). A flap of 3 P can hide a restart too |
+| 3000512808, 4000393388 | Each of 12 links learns of a size limit by losing the packet | Only flooding the suspicion would help. Lossy links raise false ones, and each would send padded probes through the fabric. Not tried |
+| 2000067025 | Three links of a switch go down together, and one is still a next hop 1.4 P later, probably as the last resort | The campaign checks 6.4 P after the cut; the promise allows 10 |
 
 - **Test:** `KnownIssueTest.ListedCampaignSeedsMeetTheirDeadlines`.

@@ -5,7 +5,7 @@
 | Suspicion | Tried | Result |
 |---|---|---|
 | `medium` on one core loses packets under transit faults | `transit_faults` with 10 ms probes and 2 ms batches, seeds 1363 to 1368 | 204,800 packets, none missing; the longest gap was 6.5 s. Six runs do not exclude a rare loss |
-| `size_limits` on `medium` stalls behind a starved relay | Two runs on three cores; three on one core, where no link came up | **Open.** In both, nothing arrived for 60 s after the size fell to 600 bytes, with 370,000 packets in custody and none given up. By reading, a size fails only after two round trips, which the relay's queue lengthens. That relay does not carry the links' rates. `small` passes. No fix was tried |
+| `size_limits` on `medium` stalls behind a starved relay | Runs on three cores, with and without a size limit | Two faults of size discovery are [fixed](lost-datagram-size-stays-in-use.md). **Open:** the scenario still fails, because the relay cannot carry the small datagrams |
 | A ToR that dies in its handshake is given up only after 6 times `hold_timeout` | 12 kills, 0 to 220 ms after a start, on links of 20 to 75 ms, half of them cut one way | Given up after 1.14 to 1.26 s, with a `hold_timeout` of 1 s |
 | Size discovery ends a session at 90% loss | 100 s of 1,400-byte packets between two addresses, with 5 ms probes | No reset, change of size or loss. A reply covers all probes since the last query that arrived, so it reports a loss with a probability below 1/2 at any loss rate, and 24 in a row below 2^-24 |
 | The last-path check passes beside a dead remote switch | | Fixed before: `test_path_that_ends_on_another_machine_is_no_path` |
