@@ -202,6 +202,8 @@ A sweep of 800,000 seeds and 10,000 of the balance sweep then found:
 
 ## Open failures
 
+[late-campaign-seeds.md](bugs/late-campaign-seeds.md) has the seeds that still fail; those below are of earlier code.
+
 Simulated, on the final code, with fresh seeds. The campaign injected 17 million faults and sent 1.2 billion frames.
 
 | Variant | Seeds | Failures |

@@ -16,7 +16,7 @@ The scenario waits 60 s for the whole backlog of one flow. On three cores of a b
 |---|---|
 | No size limit | Passes. Datagrams of up to 64 KB carry 17,000 packets a second through the relay |
 | 1 Mbit/s links | Passes, before and after the fix |
-| 5 Mbit/s links, after the fix, with another fabric on the same cores | Fails. Round trips are 28 s before the first limit takes effect |
+| 5 Mbit/s links, with other work on the same cores | Fails, before and after the fix. Round trips reach 30 s and more |
 | As it is, before the fix | Fails |
 | As it is, after the fix | Fails. Most links find the size of 600 bytes within 35 s, but only 130 of the flow's 2,695 packets arrive |
 
