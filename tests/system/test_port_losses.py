@@ -165,3 +165,19 @@ def test_client_that_reads_everything_and_closes_leaves_nothing_unread(make_fabr
         receiver.close()
     fabric.connect_host(1)
     assert fabric.get_totals()["unread"] == 0
+
+
+@REQUIRES_ROOT
+@REQUIRES_DROP_COUNTERS
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the counter ends with its device")
+def test_frames_of_a_device_that_its_host_deletes_beside_a_dead_tor_are_counted(
+        make_fabric) -> None:
+    fabric = start_graph(make_fabric())
+    _, address = add_namespaces(fabric, 0, 1)
+    namespace = get_namespace(fabric, 0)
+    with open_udp_socket(namespace) as sender:
+        fabric.run("fault", "kill", "tor-0")
+        send_numbers(sender, address, range(100))
+    run_ip(namespace, "link delete eth0")
+    fabric.run("fault", "restart", "tor-0")
+    wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"] == 100, timeout_s=2)

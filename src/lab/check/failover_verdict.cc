@@ -120,7 +120,10 @@ std::vector<WireFailover> TimeFailovers(const Evidence& evidence,
     if (record.is_behind_pause && !delays.IsHopIsolated(record)) continue;
     Duration time = std::max(record.last_send - failure_time, Duration::zero());
     if (time > limit && WasRepairedRemotely(evidence, record)) continue;
-    if (time > limit && WasRepairHeard(evidence, delays, record)) {
+    // Another machine's `suvi apply` can have given the hop a new path.
+    const bool follows_change =
+        evidence.is_merged && record.last_send > evidence.fabric.topology_change_time;
+    if (time > limit && (follows_change || WasRepairHeard(evidence, delays, record))) {
       has_unlogged_repair = true;
       continue;
     }

@@ -73,6 +73,21 @@ TEST(HiddenViolationTest, SendsToARemoteHopBehindPausesAreJudged) {
   EXPECT_THAT(judge_sends(90, &ScriptedRun::SkipProbes), IsNotExercised());
 }
 
+TEST(HiddenViolationTest, SendsAreJudgedOnlyUntilAnotherMachineChangesTheTopology) {
+  const auto judge_sends = [](int change_period) {
+    auto parts = RunOnMachines(MakeTestTopology({{"spine-0-0", "tor-0-1"}}), [](ScriptedRun& run) {
+      run.Advance(10);
+      for (const char* name : {"spine-0-0", "tor-0-1"}) run.Stall(name, 100);
+      run.Advance(90, [&] { run.Send({"tor-0-0"}, "agg-0-0", "tor-1-0"); });
+      run.Advance(30);
+    });
+    parts.back().evidence.fabric.topology_change_time = change_period * kPeriod;
+    return MergeRunResults(std::move(parts)).verdicts[Promise::kFailover];
+  };
+  EXPECT_THAT(judge_sends(5), IsNotExercised());
+  EXPECT_THAT(judge_sends(120), FailsWith("tor-0-0:agg-0-0"));
+}
+
 // The sends are late by less than kClockSkewBound, and only the other machine dates the pauses.
 TEST(KnownIssueTest, BrieflyLateSendsToARemoteHopBehindPausesAreJudged) {
   const bool has_broken_promise =
