@@ -143,10 +143,16 @@ def start_two_graph_machines(make_fabric: MakeFabric) -> tuple[Fabric, Fabric, d
     return local, remote, machines
 
 
-def test_machine_without_links_applies_the_file_that_removed_them(make_fabric: MakeFabric) -> None:
+@pytest.mark.parametrize("adds_tor", [False, True])
+def test_machine_without_links_applies_the_file_that_removed_them(make_fabric: MakeFabric,
+                                                                  adds_tor: bool) -> None:
     local, remote, machines = start_two_graph_machines(make_fabric)
     graph = {"switches": {"tor-0": 1, "tor-1": 1, "agg-0": 0, "agg-2": 0}, "machines": machines,
              "links": [link.replace("agg-1", "agg-2") for link in LINKS]}
+    if adds_tor:
+        machines["tor-2"] = remote.address
+        graph["switches"]["tor-2"] = 1
+        graph["links"].append("tor-2:agg-2")
     apply_graph(local, **graph)
     wait_for_link_down(remote, "agg-1", "tor-0")
     assert "agg-2 started" in apply_graph(remote, **graph).stdout
@@ -239,3 +245,29 @@ def test_drained_links_of_another_machine_are_no_partition(make_fabric: MakeFabr
         remote.run("drain", link)
     wait_until(lambda: local.run("health", expected_status=None).returncode != 0)
     local.run("drain", "spine")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a machine without a ToR cannot tell a partition from removed links")
+def test_partitioned_machine_without_a_tor_keeps_the_last_path(make_fabric: MakeFabric) -> None:
+    fabrics = [make_fabric() for _ in LOOPBACK_ADDRESSES]
+    switches = SWITCHES | {"spine-0": 0, "spine-1": 0}
+    machines = {name: LOOPBACK_ADDRESSES[2 if name == "tor-1" else "spine" in name]
+                for name in switches}
+    uplinks = ["agg-0:spine-0", "agg-1:spine-1"]
+    links = ["tor-0:agg-0", "tor-0:agg-1", *uplinks, "spine-0:tor-1", "spine-1:tor-1"]
+    for fabric, address in zip(fabrics, LOOPBACK_ADDRESSES):
+        fabric.base_port = fabrics[0].base_port
+        start_graph(fabric, "--machine", address, "--no-wait", switches=switches, links=links,
+                    machines=machines)
+    # Each map must have every switch before the partition.
+    for fabric, name in ((fabrics[0], "agg-0"), (fabrics[1], "spine-0")):
+        wait_until(lambda: fabric.run("drain", name, expected_status=None).returncode == 0)
+        fabric.run("undrain", name)
+    for link in uplinks:
+        fabrics[0].run("fault", "cut", link)
+        wait_for_link_down(fabrics[1], *reversed(link.split(":")))
+    results = [fabrics[0].run("drain", "agg-0", expected_status=None),
+               apply_graph(fabrics[1], switches=switches, links=links[:-1], machines=machines,
+                           expected_status=None)]
+    assert any(result.returncode != 0 for result in results)

@@ -117,8 +117,11 @@ void Rollout::RequireRemainingPaths(const Fabric& previous) const {
 
 void Rollout::RequirePathsWithoutLinks(const Fabric& previous,
                                        const std::vector<uint32_t>& links) const {
-  // A machine without a ToR is cut off once the others have removed its links.
-  const bool has_tor = std::ranges::any_of(configs_, &SwitchConfig::is_tor);
+  // The ToRs have the lowest ids. A machine on which none stays is cut off once the others have
+  // removed its links.
+  const bool has_tor =
+      previous.local_switches().front() <
+      std::min(previous.topology().addresses.rack_count(), target_.addresses.rack_count());
   const Withdrawal withdrawal = {.links = links,
                                  .kept_rack_count = target_.addresses.rack_count(),
                                  .needs_most_racks = has_tor && undone_ == nullptr};
