@@ -22,5 +22,7 @@ Each rise needs a row with its reason.
 | 24,865 | [Custody that outlives the process](custody-commits.md#cost): 23,342 before and 25,419 after, so 2,077 for a checksum and about five record changes for each packet |
 | 26,016 | The fixes in [bugs/](bugs/). Weighting acknowledgments by capacity and the other balance fixes take 265; the other 886 were not attributed |
 
+With the later fixes of 0.4.0 the count is 26,329, within the 3%.
+
 [The prefetches](core-cost.md) trade instructions for cache misses. With them and one send group the count was 25,721, which failed the check. About 190 of those cleared the pools' slots at the start, needlessly.
 Without that it passes, so the recorded figure stays, although the packet path is no shorter.
