@@ -26,7 +26,7 @@ class AgeTracker {
       : fabric_(fabric), rack_(rack), measurement_times_(fabric.switches().size()) {}
 
   void AddSamples(std::vector<Duration>& ages) {
-    for (size_t distance = 1; distance <= kMaxHopCount; ++distance) {
+    for (size_t distance = 1; distance <= kMaxTopologyHopCount; ++distance) {
       for (const SimulatedSwitch& process : fabric_.switches()) {
         if (process.core().routes().GetRoute(rack_).distance == distance) Visit(process, ages);
       }

@@ -1,9 +1,8 @@
-# A path of over 15 links was not used
+# A long path was not used
 
 - **Found by:** a model's reading of the brief's "any path".
-- **Symptom:** One cut in a ring of 17 switches separated two racks, and their packets were given up.
+- **Symptom:** One cut in a ring of 17 switches separated two racks, and their packets were given up. With room for 31 links, several failures could do the same.
 - **Cause:** A record had four bits for its list of switches, and topologies may have shortest paths of 15 links.
-- **Fix:** The list holds 31 switches, which is more than twice that, and a link's failure at most doubles a diameter. A plan still has at most 14, so that a stored packet needs no more room. While the rest of a path is longer, each switch chooses only the next hop.
-- **Remains:** Several failures can leave only a longer path. The list is what excludes loops, and a path through 8,192 switches would need 16 KB of it in each packet, buffer and sample.
-- **Cost:** 32 more bytes in each transit buffer and header sample. The wire format changed, but no record is longer.
-- **Test:** `LateFailoverTest.OnlyPathOfSixteenHopsIsUsed` and `OnlyPathOfThirtyOneHopsIsUsed`. Open: `KnownIssueTest.OnlyPathOfThirtyTwoHopsIsUsed`.
+- **Fix:** The list, which is what excludes loops, grows to any length that a topology allows. From 255 switches on, its length follows it. A record that outgrows the pool's buffers gets one from the heap, so no other record pays for it. A plan still has at most 14 switches, so that a stored packet needs no more room. While the rest of a path is longer, each switch chooses only the next hop. The verdicts and `drain` count a path of any length too.
+- **Cost:** Two bytes for each hop, and work at each switch of a detour that is quadratic in its length. Path costs have 128 bits. A header sample keeps the first switch and the last 30; a longer loop shows as a copy that leaves a switch twice.
+- **Test:** `LateFailoverTest.OnlyPathOfThirtyTwoHopsIsUsed`, `OnlyPathOf260HopsLosesNothing`, and `RoutedRecordTest.PlansKeepTheVisitedListAtEachLength`.

@@ -29,8 +29,8 @@ inline constexpr size_t kMaxLinksPerSwitch = 64;
 inline constexpr size_t kMaxHostsPerRack = 128;
 // Of the shortest paths in a topology file.
 inline constexpr size_t kMaxTopologyHopCount = 15;
-// Of any path. The failure of one link can at most double a graph's diameter.
-inline constexpr size_t kMaxHopCount = 2 * kMaxTopologyHopCount + 1;
+// Of a path through all switches, which may be the only one that failures leave.
+inline constexpr size_t kMaxHopCount = kMaxSwitchCount - 1;
 inline constexpr size_t kMaxHostMtu = 9216;
 
 }  // namespace suvi

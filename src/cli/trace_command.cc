@@ -50,7 +50,7 @@ OrderedJson TraceFlow(const Fabric& fabric, SwitchId id, RackId rack, uint32_t f
     const SwitchState state = fabric.GetProcessStatus(id).state;
     if (state != SwitchState::kRunning) return finish(GetName(state));
     if (id == rack) return finish("reached");
-    if (hops.size() == kMaxHopCount) return finish("too_many_hops");
+    if (hops.size() == topology.switches.size()) return finish("too_many_hops");
     const nlohmann::json answer = fabric.SendRequest(
         id, {{"command", "explain_hop"}, {"flow_hash", flow_hash}, {"rack", rack}});
     if (!source_route.empty()) source_route.pop_front();

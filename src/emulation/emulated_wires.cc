@@ -76,6 +76,7 @@ void EmulatedWires::ObserveRecord(PortIndex port, bool is_outgoing, Bytes record
 void EmulatedWires::SampleHeader(const Packet& packet, RoutedRecord record) {
   const std::optional<DataRecord> data = ParseDataRecord(record);
   if (!data) return;
+  const size_t count = std::min(record.visited_count(), HeaderSample::kMaxVisitedCount);
   HeaderSample sample{.time = now_,
                       .sequence = data->header.sequence,
                       .transmit_timestamp = data->header.timestamp,
@@ -85,10 +86,11 @@ void EmulatedWires::SampleHeader(const Packet& packet, RoutedRecord record) {
                       .destination_port = data->header.host_port,
                       .port = packet.hop.port,
                       .fallback = packet.hop.fallback,
+                      .omitted_count = static_cast<uint16_t>(record.visited_count() - count),
                       .usable_ports = packet.usable_ports.bits(),
-                      .visited_count = static_cast<uint8_t>(record.visited_count())};
+                      .visited_count = static_cast<uint8_t>(count)};
   for (size_t index = 0; index < sample.visited_count; ++index) {
-    sample.visited[index] = record.GetVisited(index);
+    sample.visited[index] = record.GetVisited(index == 0 ? 0 : index + sample.omitted_count);
   }
   state_.samples().Append(sample);
 }

@@ -84,6 +84,8 @@ struct RackTraffic {
 // The header of a data record as it entered a wire. Sampling depends only on flow_hash and
 // sequence, so a sampled copy is recorded on every wire that it crosses.
 struct HeaderSample {
+  static constexpr size_t kMaxVisitedCount = 31;
+
   TimePoint time;
   // A copy is identified by visited[0], destination_rack, destination_port, ingress_incarnation,
   // sequence and transmit_timestamp.
@@ -96,11 +98,13 @@ struct HeaderSample {
   PortIndex port;  // The wire.
   // Set if the sending switch chose `port` by stable hashing.
   std::optional<FallbackReason> fallback;
+  // The switches that follow visited[0] in the header, and for which `visited` has no room.
+  uint16_t omitted_count;
   // Bit N is set if the sending switch considered port N usable for this copy.
   uint64_t usable_ports;
   // The switches that the header lists, from the ingress ToR to the sending switch.
   uint8_t visited_count;
-  std::array<SwitchLabel, kMaxHopCount> visited;
+  std::array<SwitchLabel, kMaxVisitedCount> visited;
 };
 
 // A view; the caller keeps the memory alive.

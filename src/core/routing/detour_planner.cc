@@ -5,25 +5,25 @@
 namespace suvi {
 namespace {
 
-constexpr uint64_t kHealthyCost = 2;
+constexpr PathCost kHealthyCost = 2;
 // A degraded link is left for a detour of one more link, but not for one through the neighbors that
 // send to it, which need it once their other paths are full.
-constexpr uint64_t kDegradedCost = 5;
+constexpr PathCost kDegradedCost = 5;
 // Each exceeds the cost of any path of better links.
-constexpr uint64_t kLossyCost = kUnreachable * kDegradedCost;
-constexpr uint64_t kUncertainCost = kUnreachable * kLossyCost;
-constexpr uint64_t kDownCost = kUnreachable * kUncertainCost;
+constexpr PathCost kLossyCost = kUnreachable * kDegradedCost;
+constexpr PathCost kUncertainCost = kUnreachable * kLossyCost;
+constexpr PathCost kDownCost = kUnreachable * kUncertainCost;
 
 // A link that is down costs in proportion to its silence, so a dead one soon costs more than any
 // path of slow switches.
-uint64_t GetLinkCost(LinkGrade grade) {
+PathCost GetLinkCost(LinkGrade grade) {
   static constexpr std::array kCosts = {kHealthyCost, kDegradedCost, kLossyCost, kUncertainCost};
   if (grade < LinkGrade::kDown) return kCosts[static_cast<size_t>(grade)];
   if (grade > LinkGrade::kMaxDown) return 0;
   return kDownCost << (static_cast<int>(grade) - static_cast<int>(LinkGrade::kDown));
 }
 
-LinkGrade GetPathGrade(uint64_t cost) {
+LinkGrade GetPathGrade(PathCost cost) {
   for (const LinkGrade grade : {LinkGrade::kDown, LinkGrade::kUncertain, LinkGrade::kLossy}) {
     if (cost >= GetLinkCost(grade)) return grade;
   }

@@ -12,7 +12,7 @@ class DetourPlanner {
   struct Detour {
     // That of their worst link: kHealthy for kDegraded too, and kDown for any silence or no path.
     LinkGrade grade;
-    uint8_t hop_count;
+    uint16_t hop_count;
     PortSet first_hops;
   };
 

@@ -30,8 +30,7 @@ SwitchContext::SwitchContext(SwitchConfig switch_config, SwitchCounters& switch_
                                     own_custody_memory ? *own_custody_memory : *custody_memory,
                                     DrawIncarnation(random), process_start_time)
                               : nullptr),
-      pool(limits.packet_pool_capacity,
-           limits.max_record_size - kMaxVisitedSize + kMaxLabelsSize + sizeof(SwitchId),
+      pool(limits.packet_pool_capacity, limits.max_record_size + kMaxAddedSize + sizeof(SwitchId),
            custody ? &custody->slots() : nullptr, custody ? GetMaxSlotCount(*this) : 0),
       incarnation(custody ? custody->header().identity.incarnation : DrawIncarnation(random)),
       start_time(process_start_time) {}

@@ -11,7 +11,7 @@ Distances ComputeDistances(const Topology& topology, SwitchId origin,
     const SwitchId id = reached[index];
     for (size_t port = 0; port < topology.switches[id].links.size(); ++port) {
       const SwitchId neighbor = GetNeighbor(topology, id, port);
-      if (distances[neighbor] || !is_usable(id, port) || distances[id] == kMaxHopCount) continue;
+      if (distances[neighbor] || !is_usable(id, port)) continue;
       distances[neighbor] = *distances[id] + 1;
       reached.push_back(neighbor);
     }

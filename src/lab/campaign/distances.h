@@ -8,7 +8,7 @@
 
 namespace suvi {
 
-// Hop counts by SwitchId; empty for a switch that no path of kMaxHopCount links reaches.
+// Hop counts by SwitchId; empty for a switch that no path reaches.
 using Distances = std::vector<std::optional<int>>;
 
 // A breadth-first search from `origin` over the ports for which `is_usable` returns true.

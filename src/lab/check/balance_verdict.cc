@@ -150,7 +150,7 @@ class WindowJudge {
 
   // Whether a shortest path of `traffic` has only cold wires.
   bool HasColdPath(const SampledTraffic& traffic, ColdWires allowed) {
-    std::vector<uint8_t>& distances = cold_distances_[{traffic.source, allowed}];
+    std::vector<uint16_t>& distances = cold_distances_[{traffic.source, allowed}];
     if (distances.empty()) {
       distances = paths_.ComputeDistances(traffic.source, [&](WireIndex wire) {
         if (!IsObserved(wire)) return allowed == ColdWires::kAlsoUnobserved;
@@ -158,7 +158,7 @@ class WindowJudge {
                !(allowed == ColdWires::kObservedWithoutStep && HasStep(wire));
       });
     }
-    const uint8_t distance = distances[traffic.destination];
+    const uint16_t distance = distances[traffic.destination];
     return distance != FabricState::kUnreachable &&
            distance == paths_.GetDistances(traffic.source)[traffic.destination];
   }
@@ -188,8 +188,8 @@ class WindowJudge {
     const int length = paths_.GetDistances(source)[destination];
     // Without a usable path, any repair can have joined the racks.
     if (length == FabricState::kUnreachable) return true;
-    const std::vector<uint8_t>& from_source = context_.intact_paths.GetDistances(source);
-    const std::vector<uint8_t>& to_destination = context_.intact_paths.GetDistances(destination);
+    const std::vector<uint16_t>& from_source = context_.intact_paths.GetDistances(source);
+    const std::vector<uint16_t>& to_destination = context_.intact_paths.GetDistances(destination);
     return std::ranges::any_of(disturbances_, [&](const Disturbance& disturbance) {
       if (disturbance.moved_bytes < min_moved_bytes) return false;
       const auto [first, second] = disturbance.switches;
@@ -210,7 +210,7 @@ class WindowJudge {
   // Indexed by WireIndex; empty until needed.
   std::vector<bool> has_step_;
   // Keyed by the arguments of HasColdPath.
-  std::map<std::pair<RackId, ColdWires>, std::vector<uint8_t>> cold_distances_;
+  std::map<std::pair<RackId, ColdWires>, std::vector<uint16_t>> cold_distances_;
 };
 
 // Counts the link-windows, and applies the rule of kLastingPeriods to each wire's sequence of them.

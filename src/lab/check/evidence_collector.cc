@@ -47,7 +47,7 @@ bool IsWellFormed(const WatchedFabric& fabric, SwitchId sender, const HeaderSamp
   const size_t rack_count = topology.addresses.rack_count();
   return sample.port < topology.switches[sender].links.size() &&
          sample.destination_rack < rack_count && sample.visited_count >= 1 &&
-         sample.visited_count <= kMaxHopCount && sample.visited[0] < rack_count &&
+         sample.visited_count <= sample.visited.size() && sample.visited[0] < rack_count &&
          std::ranges::all_of(
              std::span(sample.visited).first(sample.visited_count),
              [&](SwitchLabel label) { return fabric.labels.FindSwitch(label).has_value(); });

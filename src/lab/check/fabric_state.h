@@ -55,7 +55,7 @@ struct LinkStatus {
 
 class FabricState {
  public:
-  static constexpr uint8_t kUnreachable = 255;
+  static constexpr uint16_t kUnreachable = UINT16_MAX;
 
   // Starts without faults. `topology` must outlive the state.
   explicit FabricState(const Topology& topology);
@@ -78,15 +78,15 @@ class FabricState {
            IsRunning(GetReceiver(*topology_, wire));
   }
 
-  // Returns each switch's hop count from `source`, up to kMaxHopCount, over the live wires that
-  // `is_allowed` accepts.
+  // Returns each switch's hop count from `source`, over the live wires that `is_allowed` accepts.
   template <typename Predicate>
-  [[nodiscard]] std::vector<uint8_t> ComputeDistances(SwitchId source, Predicate is_allowed) const {
-    std::vector<uint8_t> distances(switches_.size(), kUnreachable);
+  [[nodiscard]] std::vector<uint16_t> ComputeDistances(SwitchId source,
+                                                       Predicate is_allowed) const {
+    std::vector<uint16_t> distances(switches_.size(), kUnreachable);
     if (!IsRunning(source)) return distances;
     std::vector<SwitchId> queue = {source};
     distances[source] = 0;
-    for (size_t head = 0; head < queue.size() && distances[queue[head]] < kMaxHopCount; ++head) {
+    for (size_t head = 0; head < queue.size(); ++head) {
       const SwitchId id = queue[head];
       for (size_t port = 0; port < topology_->switches[id].links.size(); ++port) {
         const WireIndex wire = GetWire(*topology_, id, port);
@@ -98,7 +98,7 @@ class FabricState {
     }
     return distances;
   }
-  [[nodiscard]] std::vector<uint8_t> ComputeDistances(SwitchId source) const {
+  [[nodiscard]] std::vector<uint16_t> ComputeDistances(SwitchId source) const {
     return ComputeDistances(source, [](WireIndex) { return true; });
   }
   // Whether a path to `rack` begins with `wire`, and does not return to its sender.

@@ -86,7 +86,7 @@ const IdealTimeModel::Path& IdealTimeModel::GetPath(RackId source, RackId destin
   std::vector<Path>& paths = paths_[source];
   if (!paths.empty()) return paths[destination];
 
-  const std::vector<uint8_t> distances = FabricState(topology_).ComputeDistances(source);
+  const std::vector<uint16_t> distances = FabricState(topology_).ComputeDistances(source);
   std::vector<std::optional<Path>> best_paths(distances.size());
   best_paths[source] = Path();
   // A switch is queued again whenever its path improves.

@@ -26,7 +26,7 @@ LoopMonitor::LoopMonitor(const WatchedFabric& fabric, bool can_duplicate_datagra
       departures_(fabric.states.size(), RecentMap<bool>(kRememberedCopyCount)) {}
 
 void LoopMonitor::HandleSample(SwitchId sender, const HeaderSample& sample) {
-  max_hop_count_ = std::max<uint32_t>(max_hop_count_, sample.visited_count);
+  max_hop_count_ = std::max<uint32_t>(max_hop_count_, sample.visited_count + sample.omitted_count);
   const char* violation = FindViolation(sender, sample);
   if (violation == nullptr) return;
   violations_.Add([&] {

@@ -76,7 +76,7 @@ void RackPaths::AddUnplannedPause(SwitchId id) {
 std::vector<bool> RackPaths::ListUnreachableRacks(RackId source) const {
   std::vector<bool> is_unreachable(topology_.addresses.rack_count());
   if (are_paths_known_ && snapshots_.empty()) {
-    const std::vector<uint8_t> distances =
+    const std::vector<uint16_t> distances =
         state_.ComputeDistances(source, [&](WireIndex wire) { return IsUsable(wire, source); });
     for (size_t rack = 0; rack < is_unreachable.size(); ++rack) {
       is_unreachable[rack] = distances[rack] == FabricState::kUnreachable;
@@ -128,16 +128,16 @@ std::vector<bool> RackPaths::SearchSnapshots(RackId source) const {
   std::vector<bool> is_unreachable(topology_.addresses.rack_count(), true);
   // The label of a ToR is its RackId.
   std::vector<SwitchLabel> queue = {source};
-  std::map<SwitchLabel, size_t> distances = {{source, 0}};
+  std::set<SwitchLabel> reached = {source};
   for (size_t head = 0; head < queue.size(); ++head) {
     const SwitchLabel label = queue[head];
     if (label < is_unreachable.size()) is_unreachable[label] = false;
-    if (distances[label] == kMaxHopCount || (label != source && is_drained(label))) continue;
+    if (label != source && is_drained(label)) continue;
     for (const SwitchLabel neighbor : ListNeighbors(label)) {
-      if (distances.contains(neighbor) || std::ranges::count(ListNeighbors(neighbor), label) == 0) {
+      if (reached.contains(neighbor) || std::ranges::count(ListNeighbors(neighbor), label) == 0) {
         continue;
       }
-      distances[neighbor] = distances[label] + 1;
+      reached.insert(neighbor);
       queue.push_back(neighbor);
     }
   }

@@ -118,8 +118,8 @@ UsablePaths::UsablePaths(const Evidence& evidence, std::span<const WireInterval>
   }
 }
 
-const std::vector<uint8_t>& UsablePaths::GetDistances(RackId source) {
-  std::vector<uint8_t>& distances = distances_[source];
+const std::vector<uint16_t>& UsablePaths::GetDistances(RackId source) {
+  std::vector<uint16_t>& distances = distances_[source];
   if (distances.empty()) distances = ComputeDistances(source, [](WireIndex) { return true; });
   return distances;
 }
@@ -128,7 +128,7 @@ void UsablePaths::MarkShortestPaths(RackId source, std::span<const RackId> desti
                                     std::vector<bool>& is_marked) {
   if (destinations.empty()) return;
   const Topology& topology = intact_.topology();
-  const std::vector<uint8_t>& distances = GetDistances(source);
+  const std::vector<uint16_t>& distances = GetDistances(source);
   std::vector<bool> is_visited(distances.size());
   std::vector<SwitchId> stack(destinations.begin(), destinations.end());
   while (!stack.empty()) {

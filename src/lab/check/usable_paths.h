@@ -21,10 +21,10 @@ class UsablePaths {
   // Returns the bytes that `wire` could carry in the interval, at the rates that it had.
   [[nodiscard]] double GetCapacity(WireIndex wire) const { return capacities_[wire / 2]; }
   // Returns each switch's hop count from `source` over usable wires.
-  const std::vector<uint8_t>& GetDistances(RackId source);
+  const std::vector<uint16_t>& GetDistances(RackId source);
   // The same over the usable wires that `is_allowed` accepts.
   template <typename Predicate>
-  [[nodiscard]] std::vector<uint8_t> ComputeDistances(RackId source, Predicate is_allowed) const {
+  [[nodiscard]] std::vector<uint16_t> ComputeDistances(RackId source, Predicate is_allowed) const {
     return intact_.ComputeDistances(
         source, [&](WireIndex wire) { return is_usable_[wire / 2] && is_allowed(wire); });
   }
@@ -38,7 +38,7 @@ class UsablePaths {
   std::vector<bool> is_usable_;
   std::vector<double> capacities_;
   // Indexed by the source; empty until needed.
-  std::vector<std::vector<uint8_t>> distances_;
+  std::vector<std::vector<uint16_t>> distances_;
 };
 
 }  // namespace suvi

@@ -29,8 +29,8 @@ constexpr int kBacklogStepCount = 8;
 // The wires on the shortest paths of the intact fabric between two racks.
 std::vector<WireIndex> ListPathWires(const Topology& topology, RackId source, RackId destination) {
   const FabricState state(topology);
-  const std::vector<uint8_t> from_source = state.ComputeDistances(source);
-  const std::vector<uint8_t> to_destination = state.ComputeDistances(destination);
+  const std::vector<uint16_t> from_source = state.ComputeDistances(source);
+  const std::vector<uint16_t> to_destination = state.ComputeDistances(destination);
   std::vector<WireIndex> wires;
   for (WireIndex wire = 0; wire < 2 * topology.links.size(); ++wire) {
     const int length =
@@ -473,9 +473,9 @@ class FlowAnalysis {
 
   // Returns the share of the flow's parallel wires that `incident` affects.
   [[nodiscard]] double ComputePathShare(const Incident& incident) const {
-    const std::vector<uint8_t> distances =
+    const std::vector<uint16_t> distances =
         FabricState(topology_).ComputeDistances(scope_.source_rack);
-    const uint8_t distance =
+    const uint16_t distance =
         std::min(distances[incident.target], distances[incident.peer.value_or(incident.target)]);
     double parallel_count = 0;
     double affected_count = 0;

@@ -9,7 +9,7 @@ std::vector<bool> FindReachableSwitches(const Topology& topology, const UsableGr
   std::vector<bool> is_reachable(topology.switches.size());
   is_reachable[source] = true;
   std::vector<SwitchId> frontier = {source};
-  for (size_t hop_count = 0; hop_count < kMaxHopCount && !frontier.empty(); ++hop_count) {
+  while (!frontier.empty()) {
     std::vector<SwitchId> next_frontier;
     for (const SwitchId id : frontier) {
       const std::vector<uint32_t>& links = topology.switches[id].links;

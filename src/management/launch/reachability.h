@@ -21,7 +21,7 @@ struct UsableGraph {
   std::map<SwitchId, size_t> outdated_rack_counts;
 };
 
-// Returns two racks that a path of at most kMaxHopCount links joins in `before` but not in `after`.
+// Returns two racks that a path joins in `before` but not in `after`.
 std::optional<std::array<RackId, 2>> FindDisconnectedRacks(const Topology& topology,
                                                            const UsableGraph& before,
                                                            const UsableGraph& after);

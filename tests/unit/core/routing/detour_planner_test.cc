@@ -14,7 +14,8 @@ constexpr RackId kDestination = 1;
 size_t ComputeDistance(const FabricMap& map, LinkGrade grade) {
   std::set<FabricMap::NodeIndex> reached = {0};
   size_t distance = 0;
-  for (; distance < kUnreachable && !reached.contains(kDestination); ++distance) {
+  for (; !reached.contains(kDestination); ++distance) {
+    if (distance == map.nodes().size()) return kUnreachable;
     for (const FabricMap::NodeIndex node : std::set(reached)) {
       for (const FabricMap::Edge& edge : map.nodes()[node].edges) {
         if (edge.grade() <= grade) reached.insert(edge.node);
@@ -43,7 +44,7 @@ class TestRecord {
   size_t size_ = kRoutedHeaderSize;
 };
 
-// A ring with a few chords has paths on both sides of the hop limit.
+// A ring with a few chords has paths that fit a plan, and longer ones.
 MapNetwork BuildImpairedRing(uint64_t seed) {
   constexpr SwitchLabel kSwitchCount = 47;
   MapNetwork network(seed);
@@ -65,7 +66,7 @@ MapNetwork BuildImpairedRing(uint64_t seed) {
   return network;
 }
 
-TEST(DetourPlannerTest, FindsALoopFreePathOfTheBestGradeWithinTheHopLimit) {
+TEST(DetourPlannerTest, FindsALoopFreePathOfTheBestGrade) {
   std::set<LinkGrade> found_grades;
   for (uint64_t seed = 1; seed <= 200; ++seed) {
     SCOPED_TRACE(seed);

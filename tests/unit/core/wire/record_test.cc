@@ -66,6 +66,30 @@ TEST(RoutedRecordTest, HoldsTheLongestListsAndRejectsLongerOnes) {
   EXPECT_FALSE(RoutedRecord::Parse(Bytes(bytes).first(AppendVisited(bytes.data(), size, 200))));
 }
 
+TEST(RoutedRecordTest, PlansKeepTheVisitedListAtEachLength) {
+  std::array<uint8_t, kRoutedHeaderSize + kMaxLabelsSize> bytes{};
+  ByteWriter writer(bytes.data());
+  WriteRoutedHeader(writer, static_cast<uint8_t>(RecordType::kAck), 1);
+  size_t size = kRoutedHeaderSize;
+  for (size_t count = 1; count < 2 * kLongLabelCount; ++count) {
+    const size_t received_size = size;
+    size = AppendVisited(bytes.data(), size, count);
+    for (const size_t planned_count : {kMaxPlannedCount, size_t{0}, count % 3}) {
+      size = WritePlanned(bytes.data(), size, std::vector<SwitchLabel>(planned_count, 9999));
+      const RoutedRecord record = RoutedRecord::Parse(Bytes(bytes).first(size)).value();
+      ASSERT_LE(size, received_size + kMaxAddedSize);
+      ASSERT_EQ(GetRecordSize(bytes), size);
+      ASSERT_TRUE(record.body().empty());
+      ASSERT_EQ(record.visited_count(), count);
+      ASSERT_EQ(record.GetVisited(0), 1);
+      ASSERT_EQ(record.GetVisited(count - 1), count);
+      ASSERT_TRUE(planned_count == 0 || record.GetPlanned(planned_count - 1) == 9999);
+    }
+  }
+  StoreInteger<uint16_t>(&bytes[size - 2], ReadLabelCount(bytes.data(), size) + 1);
+  EXPECT_FALSE(RoutedRecord::Parse(Bytes(bytes).first(size)));
+}
+
 TEST(WireStampTest, RoundsUpByAtMostAMicrosecondAndAThousandth) {
   std::array<uint8_t, kRoutedHeaderSize> record{};
   for (int64_t magnitude_ns = 1; magnitude_ns < 60e9; magnitude_ns += 1 + magnitude_ns / 97) {

@@ -186,8 +186,27 @@ TEST(LateFailoverTest, OnlyPathOfThirtyOneHopsIsUsed) {
   EXPECT_GT(CountPacketsOverLongPath(31), 0);
 }
 
-TEST(KnownIssueTest, OnlyPathOfThirtyTwoHopsIsUsed) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(CountPacketsOverLongPath(32), 0), "CountPacketsOverLongPath");
+TEST(LateFailoverTest, OnlyPathOfThirtyTwoHopsIsUsed) {
+  EXPECT_GT(CountPacketsOverLongPath(32), 0);
+}
+
+// The path outgrows a record's one-byte count, a pooled buffer and a header sample. The second flow
+// starts after the hub has left the topology, when the path is no longer a detour.
+TEST(LateFailoverTest, OnlyPathOf260HopsLosesNothing) {
+  constexpr size_t kHopCount = 260;
+  std::string switches = "{name: m0, hosts: 1}, {name: hub}";
+  std::string links = R"("m0:hub")";
+  for (size_t index = 1; index <= kHopCount; ++index) {
+    switches += fmt::format(", {{name: m{}{}}}", index, index == kHopCount ? ", hosts: 1" : "");
+    links += fmt::format(R"(, "m{}:m{}")", index - 1, index);
+    if (index % 10 == 0) links += fmt::format(R"(, "m{}:hub")", index);
+  }
+  TestFabric fabric(BuildTestGraph(fmt::format("switches: [{}]\nlinks: [{}]", switches, links),
+                                   {"probe_period=20ms", "hold_timeout=300ms"}));
+  FlowTable flows;
+  for (const Duration start : {0ms, 600ms}) flows.AddFlow(MakeFlow(0, 1, 1e6, 100ms, start));
+  const SimulationResult result = fabric.Simulate(flows, "0.05,kill,hub,\n");
+  EXPECT_TRUE(IsLossless(result));
 }
 
 }  // namespace

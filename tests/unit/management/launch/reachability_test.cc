@@ -23,13 +23,14 @@ UsableGraph MakeIntactGraph(const Topology& topology) {
   return {std::vector(topology.switches.size(), true), std::vector(topology.links.size(), true)};
 }
 
-TEST(ReachabilityTest, DetourCountsOnlyWithinTheHopLimit) {
-  for (const size_t detour_length : {kMaxHopCount, kMaxHopCount + 1}) {
+TEST(ReachabilityTest, DetourOfAnyLengthCounts) {
+  for (const size_t detour_length : {size_t{31}, size_t{32}, kMaxHopCount}) {
     const Topology topology = BuildRing(detour_length);
     UsableGraph after = MakeIntactGraph(topology);
     after.is_link_usable[0] = false;
-    EXPECT_EQ(FindDisconnectedRacks(topology, MakeIntactGraph(topology), after).has_value(),
-              detour_length > kMaxHopCount);
+    EXPECT_FALSE(FindDisconnectedRacks(topology, MakeIntactGraph(topology), after));
+    after.is_link_usable.back() = false;
+    EXPECT_TRUE(FindDisconnectedRacks(topology, MakeIntactGraph(topology), after));
   }
 }
 
