@@ -16,6 +16,7 @@ pytestmark = REQUIRES_ROOT
 
 SOURCE, PREFIX_SOURCE, DESTINATION = "198.18.0.2", "192.0.2.1", "198.18.3.3"
 IP_MTU_DISCOVER, IP_PMTUDISC_DO = 10, 2
+IP_DF, IP_MF = 0x4000, 0x2000
 
 
 def list_used_classes(namespace: str) -> list[str]:
@@ -84,6 +85,35 @@ def test_tcp_of_a_raw_socket_stays_in_order(namespaces: tuple[str, str],
             payload = number.to_bytes(4, "big") * (sizes[number % 2] // 4)
             sender.sendto(b"\x00\x01\x00\x02" + bytes(16) + payload, (DESTINATION, 0))
         assert receive_numbers(receiver, 100) == list(range(100))
+
+
+def build_tcp_packets(number: int, port: int, is_fragmented: bool) -> list[bytes]:
+    """Returns the IP packets of a segment that ends with `number`."""
+    segment = struct.pack("!HH16x", port, 2) + number.to_bytes(1380, "big")
+    parts = ([(number + 1, IP_MF, segment[:800]), (number + 1, 800 // 8, segment[800:])]
+             if is_fragmented else [(0, IP_DF, segment)])
+    return [struct.pack("!BxxxHHBBxx4s4s", 0x45, identification, flags, 64, socket.IPPROTO_TCP,
+                        socket.inet_aton(SOURCE), socket.inet_aton(DESTINATION)) + payload
+            for identification, flags, payload in parts]
+
+
+@pytest.mark.parametrize("flow_count, is_reversed", [(1, False), (1, True), (3, False)])
+def test_fragments_of_a_raw_socket_that_began_like_the_kernels_stay_in_order(
+        namespaces: tuple[str, str], flow_count: int, is_reversed: bool) -> None:
+    with (open_socket(namespaces[0], socket.SOCK_RAW, socket.IPPROTO_TCP) as sender,
+          open_socket(namespaces[1], socket.SOCK_RAW, socket.IPPROTO_TCP) as receiver):
+        sender.setsockopt(socket.IPPROTO_IP, socket.IP_HDRINCL, 1)
+        for number in range(100):
+            datagrams = [build_tcp_packets(number * flow_count + port, port, number % 4 == 1)
+                         for port in range(flow_count)]
+            # The fragments of the flows alternate.
+            for packets in list(zip(*datagrams))[::-1 if is_reversed else 1]:
+                for packet in packets:
+                    sender.sendto(packet, (DESTINATION, 0))
+        numbers = receive_numbers(receiver, 100 * flow_count)
+    for port in range(flow_count):
+        assert [number // flow_count for number in numbers
+                if number % flow_count == port] == list(range(100))
 
 
 def test_reset_of_the_kernels_raw_socket_follows_its_connection(

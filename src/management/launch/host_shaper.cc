@@ -33,6 +33,8 @@ constexpr double kGuaranteedShare = 1.0 / 64;
 constexpr int kOtherQueueLength = 65536;
 // 1:100, the first of kClassCount leaves under the root class 1:1.
 constexpr uint32_t kFirstClass = 0x10100;
+constexpr ClassHash kOtherHash{kOtherHashBits, kFirstClass};
+constexpr ClassHash kTcpHash{kTcpHashBits, kFirstClass + (1 << kOtherHashBits)};
 
 // Returns a classic BPF program, in the syntax of tc-bpf(8), that maps a frame to a leaf class.
 // Classes take turns, so it reads only fields that are equal in all packets of a flow. Ports are
@@ -43,18 +45,17 @@ std::string FormatClassifier() {
   constexpr uint32_t kProtocolOffset = kEthernetHeaderSize + 9;
   constexpr uint32_t kSourceOffset = kEthernetHeaderSize + 12;
   constexpr uint32_t kDestinationOffset = kEthernetHeaderSize + 16;
-  const auto build_hash = [](uint32_t bit_count, uint32_t first_class) {
-    return std::vector<sock_filter>{
-        BPF_STMT(BPF_MISC | BPF_TAX, 0),
-        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kDestinationOffset),
-        BPF_STMT(BPF_ALU | BPF_MUL | BPF_K, 0x10001),
-        BPF_STMT(BPF_ALU | BPF_ADD | BPF_X, 0),
-        BPF_STMT(BPF_ALU | BPF_MUL | BPF_K, 0x9e3779b1),  // Fibonacci hashing.
-        BPF_STMT(BPF_ALU | BPF_RSH | BPF_K, 32 - bit_count),
-        BPF_STMT(BPF_ALU | BPF_ADD | BPF_K, first_class),
-        BPF_STMT(BPF_RET | BPF_A, 0)};
+  const auto build_hash = [](ClassHash hash) {
+    return std::vector<sock_filter>{BPF_STMT(BPF_MISC | BPF_TAX, 0),
+                                    BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kDestinationOffset),
+                                    BPF_STMT(BPF_ALU | BPF_MUL | BPF_K, ClassHash::kAddressFactor),
+                                    BPF_STMT(BPF_ALU | BPF_ADD | BPF_X, 0),
+                                    BPF_STMT(BPF_ALU | BPF_MUL | BPF_K, ClassHash::kHashFactor),
+                                    BPF_STMT(BPF_ALU | BPF_RSH | BPF_K, 32 - hash.bit_count),
+                                    BPF_STMT(BPF_ALU | BPF_ADD | BPF_K, hash.first_class),
+                                    BPF_STMT(BPF_RET | BPF_A, 0)};
   };
-  std::vector<sock_filter> other_hash = build_hash(kOtherHashBits, kFirstClass);
+  std::vector<sock_filter> other_hash = build_hash(kOtherHash);
   other_hash.insert(
       other_hash.begin(),
       {BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kProtocolOffset), BPF_STMT(BPF_MISC | BPF_TAX, 0),
@@ -68,7 +69,7 @@ std::string FormatClassifier() {
       other_hash,
       {BPF_STMT(BPF_LDX | BPF_B | BPF_MSH, kEthernetHeaderSize),
        BPF_STMT(BPF_LD | BPF_W | BPF_IND, kEthernetHeaderSize)},
-      build_hash(kTcpHashBits, kFirstClass + (1 << kOtherHashBits))};
+      build_hash(kTcpHash)};
   std::vector<std::string> instructions;
   for (const std::vector<sock_filter>& part : parts) {
     for (const sock_filter& step : part) {
@@ -127,7 +128,7 @@ void AddHostShaper(const Topology& topology, HostLocation host, Rate rate,
                   "{1}filter add dev {0} parent 1: protocol ip prio 2 bpf bytecode \"{2}\"\n",
                   device_name, class_commands, FormatClassifier()));
   try {
-    AddOriginFilter(device_name, topology.addresses.GetHostAddress(host), kFirstClass);
+    AddOriginFilter(device_name, topology.addresses.GetHostAddress(host), kFirstClass, kTcpHash);
   } catch (const std::system_error& error) {
     PrintWarning(fmt::format("packets that host {} forwards will wait in its shaper: {}",
                              topology.addresses.GetHostIndex(host), error.what()));

@@ -1,0 +1,9 @@
+# The shaper reordered the fragments of a raw TCP socket
+
+- **Found by:** a model's review of [an earlier fix](reset-overtakes-data.md).
+- **Symptom:** a raw socket began with DF and the identification 0, and then sent fragments that it had built. Its datagrams arrived out of order.
+- **Cause:** such a socket is classed by ports, like the kernel's own, but its fragments went to the class of packets without ports.
+- **Fix:** its first fragments are classed by ports too. A later one follows its first, or the socket's previous packet if it is sent before that.
+- **Failed attempts:** none was built. One class for the socket needs a field that tells it from the kernel's, and eBPF can read none.
+- **Cost:** a second map for each namespace. A fragment that is sent before its first has no known flow, so it keeps its order only if the socket's previous packet is of that flow. The fragments of such a socket's flows take turns, which [a receiver limits](interleaved-fragments-discarded.md).
+- **Test:** `test_fragments_of_a_raw_socket_that_began_like_the_kernels_stay_in_order`.
