@@ -33,6 +33,7 @@ void RemoveUntrustedState(const std::string& switch_name, ProcessCommits& commit
   if (commits.boot_id_hash.Get() != 0 && commits.boot_id_hash.Get() != boot_id_hash) {
     remove_state("it is from another boot");
     commits.BeginRead();
+    for (PortCommits& port : commits.ports) port.tap_loss.Set({});
     commits.fault_time = commits.retry_time = {};
   }
   commits.boot_id_hash.Set(boot_id_hash);

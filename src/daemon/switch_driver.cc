@@ -46,11 +46,14 @@ SwitchDriver::SwitchDriver(const SwitchConfig& config, SharedState state,
   }
 }
 
+PortStorage SwitchDriver::GetPortStorage(HostPortIndex port) const {
+  return {GetInputFileName(config_.name, port), state_.process_commits(), state_.counters(), port};
+}
+
 std::unique_ptr<HostPortIo> SwitchDriver::OpenPort(HostPortIndex port,
                                                    HostIoState inherited_state) {
   return OpenHostPort(
-      config_,
-      {GetInputFileName(config_.name, port), state_.process_commits(), state_.counters(), port},
+      config_, GetPortStorage(port),
       [this, port](const FlowKey& flow) { return core_.CanReadFrameFor(port, flow.destination); },
       std::move(inherited_state));
 }
@@ -66,6 +69,9 @@ std::vector<SwitchDriver::HostAttachment> SwitchDriver::OpenHostPorts(
   for (size_t port = 0; port < hosts.size(); ++port) {
     hosts[port].connection_id = port < core_ports.size() && core_ports[port].is_connected ? 1 : 0;
     try {
+      if (inherited_state.host_ports[port].descriptors.empty()) {
+        CountFramesOfMissingDevice(config_, GetPortStorage(port));
+      }
       hosts[port].port = OpenPort(port, std::move(inherited_state.host_ports[port]));
       state_.counters().is_host_port_failed[port].Set(false);
     } catch (const std::exception& error) {

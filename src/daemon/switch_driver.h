@@ -8,6 +8,7 @@
 #include "daemon/handover/process_state.h"
 #include "daemon/io/host_port_io.h"
 #include "daemon/io/link_sockets.h"
+#include "daemon/io/port_storage.h"
 #include "daemon/recovery_keepalive.h"
 #include "emulation/emulated_switch.h"
 
@@ -37,6 +38,7 @@ class SwitchDriver final : private SwitchOutput {
     std::optional<Duration> delay;
   };
 
+  [[nodiscard]] PortStorage GetPortStorage(HostPortIndex port) const;
   std::unique_ptr<HostPortIo> OpenPort(HostPortIndex port, HostIoState inherited_state = {});
   std::vector<HostAttachment> OpenHostPorts(ProcessState& inherited_state);
 

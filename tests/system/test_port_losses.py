@@ -1,6 +1,9 @@
 """Frames that the kernel loses between a host and its ToR are counted."""
 
+import ctypes
+import os
 import socket
+import struct
 import time
 
 import pytest
@@ -11,6 +14,8 @@ from namespace_hosts import (REQUIRES_DROP_COUNTERS, REQUIRES_ROOT, add_namespac
                              create_namespace, get_namespace, run_in_host, run_ip)
 from namespace_sockets import open_socket, open_udp_socket, send_numbers
 
+BPF_MAP_GET_NEXT_ID = 12
+
 
 def assert_counted_frames(fabric: Fabric, frame_count: int) -> None:
     def count_frames() -> int:
@@ -19,6 +24,18 @@ def assert_counted_frames(fabric: Fabric, frame_count: int) -> None:
 
     wait_until(lambda: count_frames() >= frame_count)
     assert count_frames() == frame_count
+
+
+def read_counter_id(fabric: Fabric) -> int:
+    return int((fabric.run_directory / "fabric" / "h0.tap").read_text().split()[-1])
+
+
+def has_bpf_map(map_id: int) -> bool:
+    request = struct.pack("III", map_id - 1, 0, 0)
+    buffer = ctypes.create_string_buffer(request, len(request))
+    call_number = {"x86_64": 321, "aarch64": 280}[os.uname().machine]
+    return (ctypes.CDLL(None).syscall(call_number, BPF_MAP_GET_NEXT_ID, buffer, len(request)) == 0
+            and struct.unpack("III", buffer.raw)[1] == map_id)
 
 
 @REQUIRES_ROOT
@@ -77,11 +94,7 @@ def test_frames_of_a_namespace_that_is_deleted_beside_a_dead_tor_are_counted(mak
 
 @REQUIRES_ROOT
 @REQUIRES_DROP_COUNTERS
-@pytest.mark.parametrize("is_created_by_user, queued_count", [
-    (False, 50), (True, 0),
-    pytest.param(True, 50, marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError,
-        reason="the kernel counts no frame that it frees when a device is closed"))])
+@pytest.mark.parametrize("is_created_by_user, queued_count", [(False, 50), (True, 0), (True, 50)])
 def test_frames_of_a_listed_device_during_a_crash_are_counted(
         make_fabric, is_created_by_user: bool, queued_count: int) -> None:
     fabric = make_fabric()
@@ -103,7 +116,10 @@ def test_frames_of_a_listed_device_during_a_crash_are_counted(
         send_numbers(sender, destination["ip"], range(100))
         fabric.run("fault", "restart", "tor-0", prefix=prefix)
         drop_count = wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"])
+        counter_id = read_counter_id(fabric)
         fabric.run("down", prefix=prefix)
+        # It would outlast the fabric on a user's device.
+        wait_until(lambda: not has_bpf_map(counter_id))
     assert drop_count == queued_count + 100
 
 
@@ -169,7 +185,6 @@ def test_client_that_reads_everything_and_closes_leaves_nothing_unread(make_fabr
 
 @REQUIRES_ROOT
 @REQUIRES_DROP_COUNTERS
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the counter ends with its device")
 def test_frames_of_a_device_that_its_host_deletes_beside_a_dead_tor_are_counted(
         make_fabric) -> None:
     fabric = start_graph(make_fabric())
@@ -181,3 +196,30 @@ def test_frames_of_a_device_that_its_host_deletes_beside_a_dead_tor_are_counted(
     run_ip(namespace, "link delete eth0")
     fabric.run("fault", "restart", "tor-0")
     wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"] == 100, timeout_s=2)
+
+
+@REQUIRES_ROOT
+@REQUIRES_DROP_COUNTERS
+@pytest.mark.parametrize("step", ["none", "add", "delete", "namespace_deletion"])
+def test_frames_of_a_deleted_device_are_counted_once(make_fabric, step: str) -> None:
+    fabric = start_graph(make_fabric())
+    _, address = add_namespaces(fabric, 0, 1)
+    namespace = get_namespace(fabric, 0)
+    with open_udp_socket(get_namespace(fabric, 1)):
+        with open_udp_socket(namespace) as sender:
+            send_numbers(sender, address, range(10))
+            assert_counted_frames(fabric, 10)
+            fabric.run("fault", "kill", "tor-0")
+            send_numbers(sender, address, range(100))
+        run_ip(namespace, "link delete eth0")
+        if step == "namespace_deletion":
+            run_ip(namespace, f"netns delete {namespace}")
+        elif step != "none":
+            fabric.run("netns", step, 0, expected_status=None)
+        for _ in range(2):
+            fabric.run("fault", "restart", "tor-0")
+            assert_counted_frames(fabric, 110)
+        add_namespaces(fabric, 0)
+        with open_udp_socket(get_namespace(fabric, 0)) as sender:
+            send_numbers(sender, address, range(10))
+        assert_counted_frames(fabric, 120)

@@ -21,12 +21,13 @@ int CallBpf(bpf_cmd command, bpf_attr& request, const char* operation) {
 }
 
 FileDescriptor CreateBpfMap(bpf_map_type type, uint32_t key_size, uint32_t value_size,
-                            uint32_t entry_count) {
+                            uint32_t entry_count, uint32_t flags) {
   bpf_attr request = MakeBpfRequest();
   request.map_type = type;
   request.key_size = key_size;
   request.value_size = value_size;
   request.max_entries = entry_count;
+  request.map_flags = flags;
   return FileDescriptor(CallBpf(BPF_MAP_CREATE, request, "create an eBPF map"));
 }
 

@@ -15,7 +15,7 @@ bpf_attr MakeBpfRequest();
 int CallBpf(bpf_cmd command, bpf_attr& request, const char* operation);
 
 FileDescriptor CreateBpfMap(bpf_map_type type, uint32_t key_size, uint32_t value_size,
-                            uint32_t entry_count);
+                            uint32_t entry_count, uint32_t flags = 0);
 FileDescriptor LoadClassifierProgram(std::span<const bpf_insn> program);
 
 }  // namespace suvi

@@ -1,11 +1,33 @@
 #include "daemon/io/host_port_factory.h"
 
+#include <net/if.h>
+
 #include "daemon/daemon_interface.h"
 #include "daemon/io/stream_host_port.h"
 #include "daemon/io/tap_host_port.h"
 #include "daemon/io/tap_loss_account.h"
 
 namespace suvi {
+namespace {
+
+bool HasRecordedDevice(const TapRecord& record) {
+  if (record.namespace_name.empty()) return if_nametoindex(record.device_alias.c_str()) != 0;
+  const FileDescriptor namespace_file = OpenNamespace(record);
+  const NamespaceScope scope(namespace_file);
+  return namespace_file.is_open() && FindDeviceName(record);
+}
+
+}  // namespace
+
+void CountFramesOfMissingDevice(const SwitchConfig& config, const PortStorage& storage) {
+  // Without an account, the record's counter id can be of another boot.
+  if (storage.port_commits().tap_loss.Get().device_id == 0) return;
+  const std::optional<TapRecord> record =
+      ReadTapRecord(".", config.addresses.GetHostIndex({config.id, storage.port}));
+  if (!record || HasRecordedDevice(*record)) return;
+  TapLossAccount::FinishRemovedDevice(
+      storage, ReadSentFrameCount(OpenSentFrameCounter(record->sent_counter_id)).value_or(0));
+}
 
 std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortStorage& storage,
                                          FlowFilter can_accept_flow, HostIoState inherited_state) {

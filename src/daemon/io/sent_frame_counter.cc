@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <net/if.h>
+#include <sys/mman.h>
 
 #include <array>
 #include <cstddef>
@@ -17,12 +18,33 @@ namespace {
 // hook leaves the device's ingress qdisc to the host.
 constexpr uint32_t kTcxEgress = 47;
 constexpr int32_t kTcxNext = -1;
+// Of one hook.
+constexpr uint32_t kMaxProgramCount = 64;
+
+template <typename Information>
+Information QueryBpfObject(const FileDescriptor& object, Information information = {}) {
+  bpf_attr request = MakeBpfRequest();
+  request.info.bpf_fd = object.get();
+  request.info.info_len = sizeof information;
+  request.info.info = reinterpret_cast<uintptr_t>(&information);
+  CallBpf(BPF_OBJ_GET_INFO_BY_FD, request, "query an eBPF object");
+  return information;
+}
+
+// `command` is BPF_PROG_ATTACH or BPF_PROG_DETACH.
+void ChangeEgressHook(bpf_cmd command, uint32_t device_index, const FileDescriptor& program) {
+  bpf_attr request = MakeBpfRequest();
+  request.target_fd = device_index;
+  request.attach_bpf_fd = program.get();
+  request.attach_type = kTcxEgress;
+  CallBpf(command, request, "change the eBPF programs of the egress hook");
+}
 
 }  // namespace
 
 uint32_t AddSentFrameCounter(const std::string& device_name) try {
-  const FileDescriptor map =
-      CreateBpfMap(BPF_MAP_TYPE_ARRAY, sizeof(uint32_t), sizeof(uint64_t), /*entry_count=*/1);
+  const FileDescriptor map = CreateBpfMap(BPF_MAP_TYPE_ARRAY, sizeof(uint32_t), sizeof(uint64_t),
+                                          /*entry_count=*/1, BPF_F_MMAPABLE);
   const FileDescriptor program = LoadClassifierProgram(std::to_array<bpf_insn>({
       {BPF_LDX | BPF_MEM | BPF_W, BPF_REG_0, BPF_REG_1, offsetof(__sk_buff, gso_segs)},
       // gso_segs is zero for an ordinary frame.
@@ -35,22 +57,33 @@ uint32_t AddSentFrameCounter(const std::string& device_name) try {
       {.code = BPF_ALU | BPF_MOV, .imm = kTcxNext},
       {.code = BPF_JMP | BPF_EXIT},
   }));
-  bpf_attr request = MakeBpfRequest();
-  request.target_fd = if_nametoindex(device_name.c_str());
-  request.attach_bpf_fd = program.get();
-  request.attach_type = kTcxEgress;
-  CallBpf(BPF_PROG_ATTACH, request, "attach an eBPF program to the egress hook");
-
-  bpf_map_info information{};
-  request = MakeBpfRequest();
-  request.info.bpf_fd = map.get();
-  request.info.info_len = sizeof information;
-  request.info.info = reinterpret_cast<uintptr_t>(&information);
-  CallBpf(BPF_OBJ_GET_INFO_BY_FD, request, "query an eBPF map");
-  return information.id;
+  ChangeEgressHook(BPF_PROG_ATTACH, if_nametoindex(device_name.c_str()), program);
+  return QueryBpfObject<bpf_map_info>(map).id;
 } catch (const std::system_error& error) {
   PrintWarning(fmt::format("tap_kernel_drop may omit frames of {}: {}", device_name, error.what()));
   return 0;
+}
+
+void RemoveSentFrameCounter(int device_index, uint32_t counter_id) try {
+  if (counter_id == 0) return;
+  std::array<uint32_t, kMaxProgramCount> program_ids{};
+  bpf_attr query = MakeBpfRequest();
+  query.query.target_fd = device_index;
+  query.query.attach_type = kTcxEgress;
+  query.query.prog_ids = reinterpret_cast<uintptr_t>(program_ids.data());
+  query.query.prog_cnt = program_ids.size();
+  CallBpf(BPF_PROG_QUERY, query, "list the eBPF programs of the egress hook");
+  for (const uint32_t program_id : std::span(program_ids).first(query.query.prog_cnt)) {
+    bpf_attr request = MakeBpfRequest();
+    request.prog_id = program_id;
+    const FileDescriptor program(CallBpf(BPF_PROG_GET_FD_BY_ID, request, "open an eBPF program"));
+    uint32_t map_id = 0;
+    QueryBpfObject<bpf_prog_info>(
+        program, {.nr_map_ids = 1, .map_ids = reinterpret_cast<uintptr_t>(&map_id)});
+    if (map_id == counter_id) ChangeEgressHook(BPF_PROG_DETACH, device_index, program);
+  }
+} catch (const std::system_error& error) {
+  PrintWarning(fmt::format("a TAP device keeps its eBPF frame counter: {}", error.what()));
 }
 
 FileDescriptor OpenSentFrameCounter(uint32_t counter_id) try {
@@ -60,6 +93,13 @@ FileDescriptor OpenSentFrameCounter(uint32_t counter_id) try {
   return FileDescriptor(CallBpf(BPF_MAP_GET_FD_BY_ID, request, "open an eBPF map"));
 } catch (const std::system_error&) {
   return {};
+}
+
+std::shared_ptr<void> RetainSentFrameCounter(uint32_t counter_id) {
+  const FileDescriptor counter = OpenSentFrameCounter(counter_id);
+  void* address = mmap(nullptr, sizeof(uint64_t), PROT_READ, MAP_SHARED, counter.get(), 0);
+  if (address == MAP_FAILED) return nullptr;
+  return {address, [](void* mapping) { munmap(mapping, sizeof(uint64_t)); }};
 }
 
 std::optional<uint64_t> ReadSentFrameCount(const FileDescriptor& counter) try {

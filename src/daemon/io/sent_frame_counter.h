@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -14,10 +15,16 @@ namespace suvi {
 // the calling thread's network namespace. Warns and returns zero if the kernel refuses it, as
 // before Linux 6.6.
 uint32_t AddSentFrameCounter(const std::string& device_name);
+// Detaches the counter from a device in the calling thread's network namespace, if that has it.
+void RemoveSentFrameCounter(int device_index, uint32_t counter_id);
 
 // The descriptor keeps the counter readable after its device is gone. It is not open if no counter
 // has `counter_id`, or the kernel refuses access.
 FileDescriptor OpenSentFrameCounter(uint32_t counter_id);
+
+// The result keeps the counter in existence, and takes no descriptor. It is null if the counter
+// cannot be opened.
+std::shared_ptr<void> RetainSentFrameCounter(uint32_t counter_id);
 
 // Returns nothing if `counter` is not open.
 std::optional<uint64_t> ReadSentFrameCount(const FileDescriptor& counter);

@@ -25,6 +25,7 @@
 #include "daemon/io/offload_headers.h"
 #include "daemon/io/permanent_neighbors.h"
 #include "daemon/io/route_socket.h"
+#include "daemon/io/sent_frame_counter.h"
 
 namespace suvi {
 namespace {
@@ -33,16 +34,6 @@ constexpr const char* kRecordExtension = ".tap";
 
 std::filesystem::path GetRecordPath(const std::filesystem::path& run_directory, HostIndex host) {
   return run_directory / fmt::format("h{}{}", host, kRecordExtension);
-}
-
-std::optional<TapRecord> ReadRecordFile(const std::filesystem::path& path) {
-  std::ifstream file(path);
-  TapRecord record;
-  if (!std::getline(file, record.device_name)) return std::nullopt;
-  std::getline(file, record.namespace_name) >> record.is_owned >> record.attached_path >>
-      record.shaper_rate_bps >> record.device_index >> std::quoted(record.namespace_id) >>
-      std::quoted(record.device_alias) >> record.sent_counter_id;
-  return record;
 }
 
 FileDescriptor OpenFile(const std::filesystem::path& path, int flags) {
@@ -151,8 +142,19 @@ void DisableOffloads(const TapRecord& record) try {
 
 }  // namespace
 
+std::optional<TapRecord> ReadTapRecordFile(const std::filesystem::path& path) {
+  if (path.extension() != kRecordExtension) return std::nullopt;
+  std::ifstream file(path);
+  TapRecord record;
+  if (!std::getline(file, record.device_name)) return std::nullopt;
+  std::getline(file, record.namespace_name) >> record.is_owned >> record.attached_path >>
+      record.shaper_rate_bps >> record.device_index >> std::quoted(record.namespace_id) >>
+      std::quoted(record.device_alias) >> record.sent_counter_id;
+  return record;
+}
+
 std::optional<TapRecord> ReadTapRecord(const std::filesystem::path& run_directory, HostIndex host) {
-  return ReadRecordFile(GetRecordPath(run_directory, host));
+  return ReadTapRecordFile(GetRecordPath(run_directory, host));
 }
 
 void WriteTapRecord(const std::filesystem::path& run_directory, HostIndex host,
@@ -305,7 +307,9 @@ void ReleaseTapDevice(const TapRecord& record) {
   if (const std::optional<std::string> name = FindDeviceName(record))
     RemovePermanentNeighbors(*name);
   const auto index = static_cast<int>(if_nametoindex(record.device_alias.c_str()));
-  if (index != 0) ChangeDeviceAlias(RTM_DELLINKPROP, index, record.device_alias);
+  if (index == 0) return;
+  RemoveSentFrameCounter(index, record.sent_counter_id);
+  ChangeDeviceAlias(RTM_DELLINKPROP, index, record.device_alias);
 }
 
 void RecordTapPort(const std::filesystem::path& run_directory, HostIndex host,
@@ -326,7 +330,7 @@ void RemoveTapPorts(const std::filesystem::path& run_directory) {
     if (removals.size() >= kMaxThreadCount) removals[removals.size() - kMaxThreadCount].wait();
     removals.push_back(
         std::async(std::launch::async | std::launch::deferred, [path = entry.path()] {
-          const std::optional<TapRecord> record = ReadRecordFile(path);
+          const std::optional<TapRecord> record = ReadTapRecordFile(path);
           if (record) ReleaseTapDevice(*record);
         }));
   }

@@ -32,11 +32,13 @@ struct TapRecord {
   // In the switch's own namespace, which may be created again with the same indexes: a unique
   // alternative name that the ToR has given the device.
   std::string device_alias;
-  // If is_owned, and the kernel has allowed it: see AddSentFrameCounter.
+  // If the kernel has allowed it: see AddSentFrameCounter.
   uint32_t sent_counter_id = 0;
 };
 
 std::optional<TapRecord> ReadTapRecord(const std::filesystem::path& run_directory, HostIndex host);
+// `path` is any file in the run directory. Returns nothing unless it is a record.
+std::optional<TapRecord> ReadTapRecordFile(const std::filesystem::path& path);
 void WriteTapRecord(const std::filesystem::path& run_directory, HostIndex host,
                     const TapRecord& record);
 void RemoveTapRecord(const std::filesystem::path& run_directory, HostIndex host);
@@ -94,7 +96,7 @@ FileDescriptor OpenTapDevice(const std::string& device_name, uint32_t mtu);
 // Deletes the device, which no switch may have open, and its namespace, if they exist.
 void RemoveTapDevice(const TapRecord& record);
 // Deletes the device if the fabric created it, and otherwise turns its offloads off and deletes
-// its PermanentNeighbors.
+// its PermanentNeighbors and its sent-frame counter.
 void ReleaseTapDevice(const TapRecord& record);
 
 }  // namespace suvi

@@ -61,12 +61,15 @@ FileDescriptor OpenRecordedDevice(TapRecord& record, HostIndex host, uint32_t mt
   FileDescriptor device = OpenTapDevice(name, mtu);
   if (!record.namespace_name.empty() || if_nametoindex(record.device_alias.c_str()) != 0)
     return device;
-  // On a device that outlasts the fabric, the counter would too.
-  if (record.is_owned) record.sent_counter_id = AddSentFrameCounter(name);
+  record.sent_counter_id = AddSentFrameCounter(name);
+  const auto device_index = static_cast<int>(if_nametoindex(name.c_str()));
   try {
-    record.device_alias = AddDeviceAlias(static_cast<int>(if_nametoindex(name.c_str())));
+    record.device_alias = AddDeviceAlias(device_index);
     WriteTapRecord(".", host, record);
   } catch (const std::system_error& error) {
+    // Without the record, the counter would stay on a device that outlasts the fabric.
+    if (!record.is_owned)
+      RemoveSentFrameCounter(device_index, std::exchange(record.sent_counter_id, 0));
     PrintWarning(fmt::format("device {} must keep its name; cannot record an alias: {}", name,
                              error.what()));
   }

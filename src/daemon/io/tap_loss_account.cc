@@ -51,10 +51,13 @@ bool TapLossAccount::Update(const TransmitStatistics& statistics, bool is_device
   return is_loss_suspected_ || statistics.queued_count > 0;
 }
 
-void TapLossAccount::FinishRemovedDevice(const PortStorage& storage) {
+void TapLossAccount::FinishRemovedDevice(const PortStorage& storage, uint64_t sent_count) {
   PortCommits& commits = storage.port_commits();
-  const uint64_t sent_count = commits.removed_tap_sent_count.Get();
+  sent_count += commits.removed_tap_sent_count.Get();
   if (sent_count == 0) return;
+  // The port will recover or count the frames of a read that the kill has interrupted.
+  const uint32_t queued_count = storage.RecoverTapCommit().frame_count;
+  sent_count -= std::min<uint64_t>(sent_count, queued_count - commits.tap.Get().frame_count);
   TapLossAccount(storage, commits.tap_loss.Get().device_id, /*is_inherited=*/false, {})
       .Finish({.sent_count = sent_count}, /*frame_count=*/0);
   commits.removed_tap_sent_count.Set(0);

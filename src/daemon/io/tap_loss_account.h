@@ -26,8 +26,8 @@ class TapLossAccount {
   // For a device that is closed. `frame_count` frames were in its queues.
   void Finish(const TransmitStatistics& statistics, uint64_t frame_count);
   // Finishes the stored account of a device that was removed while the ToR was dead, if there is
-  // one.
-  static void FinishRemovedDevice(const PortStorage& storage);
+  // one. `sent_count` is of such a device that no command has reported.
+  static void FinishRemovedDevice(const PortStorage& storage, uint64_t sent_count = 0);
 
  private:
   [[nodiscard]] uint64_t GetReadFrameCount() const;

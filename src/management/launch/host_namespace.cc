@@ -149,6 +149,14 @@ Rate GetShaperRate(const Topology& topology, const SwitchConfig& tor, HostLocati
                                                : rate;
 }
 
+// The next start of the dead ToR counts what the host has sent on a device that is gone.
+void ReportRemovedDevice(const Fabric& fabric, HostLocation location,
+                         const FileDescriptor& sent_counter) {
+  PortCommits& commits =
+      fabric.GetSharedState(location.rack).process_commits().ports[location.port];
+  commits.removed_tap_sent_count.Add(ReadSentFrameCount(sent_counter).value_or(0));
+}
+
 // Creates and configures whatever the namespace of `record` lacks.
 void ConfigureDevice(const Fabric& fabric, HostIndex host, TapRecord& record) {
   const Topology& topology = fabric.topology();
@@ -162,8 +170,12 @@ void ConfigureDevice(const Fabric& fabric, HostIndex host, TapRecord& record) {
     record.device_name = device_name ? *device_name : ChooseDeviceName();
     if (is_new_device) {
       record.device_index = 0;
-      record.sent_counter_id = 0;
+      const FileDescriptor old_counter =
+          OpenSentFrameCounter(std::exchange(record.sent_counter_id, 0));
       WriteTapRecord(fabric.directory(), host, record);
+      if (fabric.GetProcessStatus(location.rack).state == SwitchState::kDead) {
+        ReportRemovedDevice(fabric, location, old_counter);
+      }
       OpenTapDevice(record.device_name, topology.settings.host_mtu);
       record.sent_counter_id = AddSentFrameCounter(record.device_name);
     }
@@ -246,6 +258,8 @@ void RemoveNamespace(const Fabric& fabric, HostIndex host, const TapRecord& reco
         "packets; run `suvi restart {1}` first",
         host, fabric.topology().switches[location.rack].name));
   }
+  // The launcher retains the counter only while a record has it.
+  const FileDescriptor sent_counter = OpenSentFrameCounter(record.sent_counter_id);
   RemoveTapRecord(fabric.directory(), host);
   bool is_tor_dead = false;
   try {
@@ -255,15 +269,8 @@ void RemoveNamespace(const Fabric& fabric, HostIndex host, const TapRecord& reco
     WriteTapRecord(fabric.directory(), host, record);
     throw;
   }
-  const FileDescriptor sent_counter = OpenSentFrameCounter(record.sent_counter_id);
   RemoveTapDevice(record);
-  if (!is_tor_dead) return;
-  // The ToR's next start counts what the host has sent since its death.
-  PortCommits& commits =
-      fabric.GetSharedState(location.rack).process_commits().ports[location.port];
-  if (const std::optional<uint64_t> sent_count = ReadSentFrameCount(sent_counter)) {
-    commits.removed_tap_sent_count.Set(*sent_count);
-  }
+  if (is_tor_dead) ReportRemovedDevice(fabric, location, sent_counter);
 }
 
 }  // namespace

@@ -77,17 +77,18 @@ Program StoreValue(const FileDescriptor& map, int16_t key_offset) {
 
 // Loads the class of a TCP packet that has ports into register 7.
 Program BuildPortHash(ClassHash hash) {
-  return {LoadIpField(BPF_B, 0),
-          {.code = BPF_ALU | BPF_AND, .imm = 0xf},
-          {.code = BPF_ALU | BPF_LSH, .imm = 2},
-          {.code = BPF_LD | BPF_IND | BPF_W, .src_reg = BPF_REG_0, .imm = kEthernetHeaderSize},
-          {.code = BPF_ALU | BPF_MOV | BPF_X, .dst_reg = BPF_REG_7},
-          LoadIpField(BPF_W, offsetof(iphdr, daddr)),
-          {.code = BPF_ALU | BPF_MUL, .imm = ClassHash::kAddressFactor},
-          {.code = BPF_ALU | BPF_X, .dst_reg = BPF_REG_7},
-          {BPF_ALU | BPF_MUL, BPF_REG_7, 0, 0, static_cast<int32_t>(ClassHash::kHashFactor)},
-          {BPF_ALU | BPF_RSH, BPF_REG_7, 0, 0, static_cast<int32_t>(32 - hash.bit_count)},
-          {BPF_ALU, BPF_REG_7, 0, 0, static_cast<int32_t>(hash.first_class)}};
+  return {
+      LoadIpField(BPF_B, 0),
+      {.code = BPF_ALU | BPF_AND, .imm = 0xf},
+      {.code = BPF_ALU | BPF_LSH, .imm = 2},
+      {.code = BPF_IND, .src_reg = BPF_REG_0, .imm = kEthernetHeaderSize},  // BPF_LD | BPF_W is 0.
+      {.code = BPF_ALU | BPF_MOV | BPF_X, .dst_reg = BPF_REG_7},
+      LoadIpField(BPF_W, offsetof(iphdr, daddr)),
+      {.code = BPF_ALU | BPF_MUL, .imm = ClassHash::kAddressFactor},
+      {.code = BPF_ALU | BPF_X, .dst_reg = BPF_REG_7},
+      {BPF_ALU | BPF_MUL, BPF_REG_7, 0, 0, static_cast<int32_t>(ClassHash::kHashFactor)},
+      {BPF_ALU | BPF_RSH, BPF_REG_7, 0, 0, static_cast<int32_t>(32 - hash.bit_count)},
+      {BPF_ALU, BPF_REG_7, 0, 0, static_cast<int32_t>(hash.first_class)}};
 }
 
 // Returns the class of a raw socket's packet by its ports. A later fragment has none, and follows

@@ -16,6 +16,7 @@
 #include "management/client/control_client.h"
 #include "management/launch/fabric_directory.h"
 #include "management/launch/machine.h"
+#include "management/launch/retained_counters.h"
 #include "management/launch/switch_program.h"
 #include "management/launch/wait_until.h"
 
@@ -72,6 +73,7 @@ void RunLauncher(const fs::path& directory) {
   const std::vector<FileDescriptor> cleaner_locks = ProtectFromCleaners(directory);
   // A child shares this lock until it holds its own.
   const FileDescriptor lock = LockContextFile(directory);
+  RetainedCounters counters;
   // The socket appears under its name only when it accepts connections.
   const std::string temporary_name = std::string(kSocketName) + ".partial";
   ControlServer server(temporary_name);
@@ -98,7 +100,9 @@ void RunLauncher(const fs::path& directory) {
   };
   for (PollSet poll_set;; poll_set.Clear()) {
     server.AddToPoll(poll_set);
+    counters.AddToPoll(poll_set);
     poll_set.Wait(std::chrono::hours(1));
+    counters.HandleChanges();
     server.HandleRequests(handle_request);
     server.WriteOutput();
   }
