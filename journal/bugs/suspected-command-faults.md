@@ -6,4 +6,3 @@
   - Held packets ignore a cgroup's memory limit. Not tried; `ulimit -v` and `-d` were.
   - `drain` counts all racks for its majority, and `apply` only those that stay, so both sides of a partition can have one. By reading.
   - A manual `wipe` within milliseconds of a scheduled `kill` was once logged as a restart, and a `suvi restart` during a scheduled `wipe` ended three runs with status 3.
-  - After a host had moved its device to another namespace, and `netns add` had failed beside a paused ToR, a second `add` succeeded but the host's packets went nowhere. Seen once.

@@ -14,9 +14,11 @@ constexpr int kHellosPerBurst = 6;
 
 }  // namespace
 
-RecoveryKeepalive::RecoveryKeepalive(const SwitchConfig& config, SharedState state, Sender send)
+RecoveryKeepalive::RecoveryKeepalive(const SwitchConfig& config, SharedState state, Sender send,
+                                     bool has_tap_ports)
     : state_(state), send_(std::move(send)) {
-  if (state.counters().GetInCustody() < kMinPacketCount) return;
+  const bool has_few_packets = state.counters().GetInCustody() < kMinPacketCount;
+  if (has_few_packets && !has_tap_ports) return;
   for (size_t port = 0; port < config.ports.size(); ++port) {
     // Without nonces, a hello neither starts a session nor ends one.
     hellos_.push_back(LinkTerms(config, port).BuildHello({}, 0));
@@ -27,9 +29,11 @@ RecoveryKeepalive::RecoveryKeepalive(const SwitchConfig& config, SharedState sta
       GetMonotonicTime() - state.counters().commits.batch_time.Get() <= hold_timeout;
   const Duration interval = 2 * hold_timeout / 3;
   const Duration tick = std::min(config.probe_period(), interval / 8);
+  const Duration delay = has_few_packets ? hold_timeout / 8 : Duration();
   try {
-    thread_ =
-        std::thread([this, is_downtime_short, interval, tick, stop = stop_promise_.get_future()] {
+    thread_ = std::thread(
+        [this, is_downtime_short, interval, tick, delay, stop = stop_promise_.get_future()] {
+          if (delay > Duration() && stop.wait_for(delay) != std::future_status::timeout) return;
           TimePoint hello_time = TimePoint::min();
           do {
             const TimePoint now = GetMonotonicTime();

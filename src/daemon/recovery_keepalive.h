@@ -20,7 +20,10 @@ class RecoveryKeepalive {
  public:
   using Sender = std::function<void(PortIndex, const DatagramBatch&)>;
 
-  RecoveryKeepalive(const SwitchConfig& config, SharedState state, Sender send);
+  // With `has_tap_ports`, whose opening waits for the kernel's RTNL lock, a start that recovers few
+  // packets gets the same once it has taken an eighth of hold_timeout.
+  RecoveryKeepalive(const SwitchConfig& config, SharedState state, Sender send,
+                    bool has_tap_ports = false);
   RecoveryKeepalive(const RecoveryKeepalive&) = delete;
   RecoveryKeepalive& operator=(const RecoveryKeepalive&) = delete;
   ~RecoveryKeepalive() { Stop(); }

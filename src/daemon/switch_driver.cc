@@ -19,6 +19,7 @@ namespace {
 // A batch stops reading from the hosts at kMaxBatchFootprint, and the next follows at once. Each
 // port gets one quantum at a time.
 constexpr size_t kPortQuantum = 48 << 10;
+constexpr Duration kReloadPollInterval = std::chrono::milliseconds(1);
 
 uint64_t DrawSeed() {
   std::random_device device;
@@ -147,11 +148,12 @@ TimePoint SwitchDriver::RunBatch(TimePoint now) {
   if (ReadHostPorts()) core_.scheduler().AllowNextBatch();
   const TimePoint deadline = core_.FinishBatch();
 
+  if (reload_count_ > 0) AdvanceReloads();
   control_.HandleRequests([this](const nlohmann::json& request, ControlConnection& connection) {
     HandleRequest(request, connection);
   });
   control_.WriteOutput();
-  return deadline;
+  return reload_count_ > 0 ? std::min(deadline, now + kReloadPollInterval) : deadline;
 }
 
 void SwitchDriver::ReportConnection(HostPortIndex port, uint64_t connection_id) {

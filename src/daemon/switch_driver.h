@@ -6,9 +6,11 @@
 
 #include "daemon/control/control_server.h"
 #include "daemon/handover/process_state.h"
+#include "daemon/io/host_port_factory.h"
 #include "daemon/io/host_port_io.h"
 #include "daemon/io/link_sockets.h"
 #include "daemon/io/port_storage.h"
+#include "daemon/port_reload.h"
 #include "daemon/recovery_keepalive.h"
 #include "emulation/emulated_switch.h"
 
@@ -30,6 +32,8 @@ class SwitchDriver final : private SwitchOutput {
     std::unique_ptr<HostPortIo> port;
     // What the core was last told.
     uint64_t connection_id = 0;
+    // Until it is finished. A control connection shares it.
+    std::shared_ptr<PortReload> reload;
   };
 
   struct WakeUp {
@@ -56,7 +60,11 @@ class SwitchDriver final : private SwitchOutput {
   void HandleRequest(const nlohmann::json& request, ControlConnection& connection);
   nlohmann::json ExchangeEchoes(const nlohmann::json& request);
   [[nodiscard]] std::string FindRemovalObstacle(size_t kept_port_count) const;
-  void ReloadHostPort(HostPortIndex port);
+  void ReloadHostPort(HostPortIndex port, ControlConnection& connection);
+  void RequireNoStreamClient(HostPortIndex port) const;
+  // As PortReload::Replacer.
+  std::unique_ptr<HostPortIo> ReplaceHostPort(HostPortIndex port, HostIoState state);
+  void AdvanceReloads();
   // Returns only if the successor on `connection` does not take over.
   void HandOver(ControlConnection& connection);
 
@@ -70,16 +78,19 @@ class SwitchDriver final : private SwitchOutput {
   SharedState state_;
   // The UDP endpoint is bound first: if another process has it, its Unix sockets stay intact.
   LinkSockets links_;
-  std::vector<HostAttachment> hosts_;
-  ControlServer control_;
   // Until the constructor stops it, only its thread uses links_.
   RecoveryKeepalive recovery_keepalive_{
       config_, state_,
-      [this](PortIndex port, const DatagramBatch& batch) { links_.SendDatagrams(port, batch); }};
+      [this](PortIndex port, const DatagramBatch& batch) { links_.SendDatagrams(port, batch); },
+      HasTapRecords(config_)};
+  std::vector<HostAttachment> hosts_;
+  ControlServer control_;
   // Last, because its constructor increments start_count, which signals readiness.
   EmulatedSwitch core_;
 
   PollSet poll_set_;
+  // The hosts that have a reload.
+  size_t reload_count_ = 0;
 };
 
 }  // namespace suvi

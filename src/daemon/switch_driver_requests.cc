@@ -71,7 +71,10 @@ void SwitchDriver::HandleRequest(const nlohmann::json& request, ControlConnectio
     connection.Respond(FormatMapJson(core_.routes().map()));
   } else if (command == "inspect_port") {
     const size_t port = GetIndexField(request, "host_port", hosts_.size());
-    connection.Respond(FormatPortJson(*hosts_[port].port, state_, port));
+    connection.Defer([this, port, &connection] {
+      if (!hosts_[port].reload)
+        connection.Respond(FormatPortJson(*hosts_[port].port, state_, port));
+    });
   } else if (command == "explain_hop") {
     const size_t flow_hash = GetIndexField(request, "flow_hash", size_t{1} << 32);
     const size_t rack = GetIndexField(request, "rack", config_.addresses.rack_count());
@@ -87,8 +90,7 @@ void SwitchDriver::HandleRequest(const nlohmann::json& request, ControlConnectio
                                     : GetIndexField(request, "link_port", config_.ports.size())});
     connection.Respond(nlohmann::json::object());
   } else if (command == "reload_tap") {
-    ReloadHostPort(GetIndexField(request, "host_port", hosts_.size()));
-    connection.Respond(nlohmann::json::object());
+    ReloadHostPort(GetIndexField(request, "host_port", hosts_.size()), connection);
   } else if (command == "check_removal") {
     const size_t kept_port_count = GetIndexField(request, "kept_port_count", hosts_.size());
     connection.Respond({{"obstacle", FindRemovalObstacle(kept_port_count)}});
@@ -140,16 +142,48 @@ std::string SwitchDriver::FindRemovalObstacle(size_t kept_port_count) const {
   return fmt::format("{} has yet to deliver {} packets", config_.name, packet_count);
 }
 
-void SwitchDriver::ReloadHostPort(HostPortIndex port) {
-  HostAttachment& host = hosts_[port];
-  if (!host.port->is_tap() && host.port->IsInUse()) {
+void SwitchDriver::ReloadHostPort(HostPortIndex port, ControlConnection& connection) {
+  RequireNoStreamClient(port);
+  const auto reload = std::make_shared<PortReload>(config_, port, [this, port](HostIoState state) {
+    return ReplaceHostPort(port, std::move(state));
+  });
+  connection.Defer([this, port, reload, &connection] {
+    // It waits for the reload of an earlier command that has been interrupted.
+    if (!reload->is_finished() && !hosts_[port].reload) {
+      hosts_[port].reload = reload;
+      ++reload_count_;
+      AdvanceReloads();
+    }
+    reload->RethrowError();
+    if (reload->is_finished()) connection.Respond(nlohmann::json::object());
+  });
+}
+
+void SwitchDriver::RequireNoStreamClient(HostPortIndex port) const {
+  if (!hosts_[port].port->is_tap() && hosts_[port].port->IsInUse()) {
     throw OperationError(
         fmt::format("a stream client is attached to host port {} of {}", port, config_.name));
   }
-  host.port = OpenPort(port);
+}
+
+std::unique_ptr<HostPortIo> SwitchDriver::ReplaceHostPort(HostPortIndex port, HostIoState state) {
+  RequireNoStreamClient(port);
+  HostAttachment& host = hosts_[port];
+  std::unique_ptr<HostPortIo> old_port = std::exchange(host.port, OpenPort(port, std::move(state)));
   state_.counters().is_host_port_failed[port].Set(false);
   ReportConnection(port, 0);
   ReportConnection(port, host.port->connection_id());
+  return old_port;
+}
+
+void SwitchDriver::AdvanceReloads() {
+  for (HostAttachment& host : hosts_) {
+    if (!host.reload) continue;
+    host.reload->Advance();
+    if (!host.reload->is_finished()) continue;
+    host.reload.reset();
+    --reload_count_;
+  }
 }
 
 }  // namespace suvi

@@ -48,6 +48,12 @@ std::optional<std::string> ControlConnection::ReadRequest() {
   return input_.substr(0, line_end);
 }
 
+void ControlConnection::RunDeferredHandler() try {
+  if (state_ == State::kDeferred) deferred_handler_();
+} catch (const std::exception& error) {
+  Respond({{"error", error.what()}});
+}
+
 void ControlConnection::WriteOutput() {
   if (state_ != State::kResponding || output_.empty()) return;
   const ssize_t size = send(socket_.get(), output_.data(), output_.size(), MSG_NOSIGNAL);
@@ -124,6 +130,7 @@ void ControlServer::HandleRequests(const RequestHandler& handler) {
       connection.Respond({{"error", error.what()}});
     }
   }
+  for (ControlConnection& connection : connections_) connection.RunDeferredHandler();
 }
 
 void ControlServer::WriteOutput() {

@@ -21,6 +21,11 @@ class ControlConnection {
 
   // Queues the response. The connection closes once it is written, unless it captures.
   void Respond(const nlohmann::json& response);
+  // Calls `handler` in this and each later HandleRequests, until it responds or throws.
+  void Defer(std::function<void()> handler) {
+    deferred_handler_ = std::move(handler);
+    state_ = State::kDeferred;
+  }
   void StartCapture(CapturePoint point) { capture_point_ = point; }
   // For a request whose handler talks to the client itself, and then calls Close.
   [[nodiscard]] const FileDescriptor& socket() const { return socket_; }
@@ -30,16 +35,18 @@ class ControlConnection {
 
  private:
   friend class ControlServer;
-  enum class State : uint8_t { kReading, kResponding, kClosed };
+  enum class State : uint8_t { kReading, kDeferred, kResponding, kClosed };
 
   // Returns the request once its line is complete.
   std::optional<std::string> ReadRequest();
+  void RunDeferredHandler();
   void WriteOutput();
   void AppendCaptureHeader(CaptureRecordHeader header);
 
   FileDescriptor socket_;
   PollEvents events_ = 0;
   State state_ = State::kReading;
+  std::function<void()> deferred_handler_;
   std::string input_;
   std::string output_;
   std::optional<CapturePoint> capture_point_;
@@ -50,7 +57,7 @@ class ControlConnection {
 // clients and the memory of each.
 class ControlServer {
  public:
-  // It must respond or close. If it throws, the message becomes an error response.
+  // It must respond, defer or close. If it throws, the message becomes an error response.
   using RequestHandler = std::function<void(const nlohmann::json& request, ControlConnection&)>;
 
   // One more descriptor is open briefly, while a new client replaces the oldest. Captures count

@@ -5,6 +5,7 @@
 
 #include "base/file_descriptor.h"
 #include "core/config/address_plan.h"
+#include "daemon/io/qdisc_drop_reader.h"
 
 namespace suvi {
 
@@ -24,6 +25,8 @@ struct HostIoState {
 
   // Only for a TAP port: MacAddressWatch::address.
   MacAddress device_mac{};
+  // Only from TapHostPort::OpenDevice: the device's losses that precede the port.
+  std::optional<TransmitStatistics> device_baseline;
 };
 
 }  // namespace suvi

@@ -19,6 +19,14 @@ bool HasRecordedDevice(const TapRecord& record) {
 
 }  // namespace
 
+bool HasTapRecords(const SwitchConfig& config) {
+  for (size_t port = 0; port < config.host_ports.size(); ++port) {
+    const HostLocation host{config.id, static_cast<HostPortIndex>(port)};
+    if (ReadTapRecord(".", config.addresses.GetHostIndex(host))) return true;
+  }
+  return false;
+}
+
 void CountFramesOfMissingDevice(const SwitchConfig& config, const PortStorage& storage) {
   // Without an account, the record's counter id can be of another boot.
   if (storage.port_commits().tap_loss.Get().device_id == 0) return;

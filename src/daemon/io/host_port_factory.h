@@ -14,6 +14,9 @@ std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortS
                                          FlowFilter can_accept_flow,
                                          HostIoState inherited_state = {});
 
+// Whether OpenHostPort may open a TAP port for the switch.
+bool HasTapRecords(const SwitchConfig& config);
+
 // Counts the frames of a TAP device that has disappeared while no process had it open. Call it at
 // the start of a process, before OpenHostPort.
 void CountFramesOfMissingDevice(const SwitchConfig& config, const PortStorage& storage);

@@ -47,6 +47,10 @@ class HostPortIo {
   // True if the host has read since the last such result, although WriteFrames takes no frame.
   virtual bool PollReadProgress(TimePoint /*now*/) { return false; }
 
+  // For a port that another has replaced, and that gets no other call from then on. Returns true
+  // once its destructor will not block.
+  virtual bool PollClose() { return true; }
+
   // True if a host is connected, or ReadFrame has input of an earlier one to return.
   [[nodiscard]] virtual bool IsInUse() const = 0;
   // Changes nothing. A port that is constructed from the result has connection_id 1 or 0.

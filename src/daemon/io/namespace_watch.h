@@ -27,6 +27,10 @@ class NamespaceWatch {
   // Checks at most once a second. Returns true when it has removed the fabric's name.
   // `has_port_input` tells whether frames that have left the shaper still wait.
   bool ReleaseIfAbandoned(TimePoint now, const std::function<bool()>& has_port_input);
+  // While it is true, the destructor blocks.
+  [[nodiscard]] bool IsChecking() const {
+    return status_.valid() && status_.wait_for(Duration::zero()) == std::future_status::timeout;
+  }
 
  private:
   struct Status {

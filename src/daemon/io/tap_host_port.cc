@@ -76,6 +76,11 @@ FileDescriptor OpenRecordedDevice(TapRecord& record, HostIndex host, uint32_t mt
   return device;
 }
 
+// Returns zero unless the device is in the thread's namespace.
+int FindDeviceIndex(const TapRecord& record) {
+  return static_cast<int>(if_nametoindex(FindDeviceName(record).value_or("").c_str()));
+}
+
 uint64_t GetDeviceId(const TapRecord& record, int device_index) {
   // Unlike its index, a device's counter stays the same while it is in another namespace.
   const std::string identity = record.sent_counter_id != 0
@@ -118,8 +123,7 @@ TapHostPort::TapHostPort(TapRecord record, const SwitchConfig& config, const Por
                                  config.settings.host_mtu);
   }
   if (!inherited_state.descriptors.empty()) device_ = std::move(inherited_state.descriptors[0]);
-  const auto device_index =
-      static_cast<int>(if_nametoindex(FindDeviceName(record).value_or("").c_str()));
+  const int device_index = FindDeviceIndex(record);
   if (device_.is_open()) {
     mac_watch_.emplace(device_index, inherited_state.device_mac);
     // Neither process gets a notification of a change during the handover.
@@ -139,11 +143,32 @@ TapHostPort::TapHostPort(TapRecord record, const SwitchConfig& config, const Por
         return owner ? addresses.GetHostIndex(*owner) : addresses.host_count();
       });
   if (!device_.is_open()) return;
-  // A named namespace's device has belonged to this port since its creation.
-  const TransmitStatistics baseline =
-      record.namespace_name.empty() ? qdisc_drops_->ReadStatistics() : TransmitStatistics();
-  loss_account_.emplace(storage, GetDeviceId(record, device_index), inherited_state.is_tap,
-                        baseline);
+  // A named namespace's device has belonged to this port since its creation, and a stored account
+  // has its own baseline.
+  const uint64_t device_id = GetDeviceId(record, device_index);
+  if (!inherited_state.device_baseline && record.namespace_name.empty() &&
+      storage.port_commits().tap_loss.Get().device_id != device_id) {
+    inherited_state.device_baseline = qdisc_drops_->ReadStatistics();
+  }
+  loss_account_.emplace(storage, device_id, inherited_state.is_tap,
+                        inherited_state.device_baseline.value_or(TransmitStatistics()));
+}
+
+HostIoState TapHostPort::OpenDevice(TapRecord record, const SwitchConfig& config,
+                                    HostPortIndex port) {
+  const HostLocation host{config.id, port};
+  const NamespaceScope scope(record);
+  FileDescriptor device =
+      OpenRecordedDevice(record, config.addresses.GetHostIndex(host), config.settings.host_mtu);
+  HostIoState state{.is_tap = true};
+  if (!device.is_open()) return state;
+  state.descriptors.push_back(std::move(device));
+  const int device_index = FindDeviceIndex(record);
+  state.is_connected = DeviceRefresher(config.addresses, host, device_index).RefreshDevice();
+  if (record.namespace_name.empty()) {
+    state.device_baseline = QdiscDropReader(device_index, 0).ReadStatistics();
+  }
+  return state;
 }
 
 TapHostPort::~TapHostPort() {
@@ -195,6 +220,20 @@ void TapHostPort::FinishClose() {
   loss_account_->Finish(counts.statistics, counts.frame_count);
 }
 
+void TapHostPort::FinishCloseIfReady() {
+  if (final_counts_.valid() &&
+      final_counts_.wait_for(Duration::zero()) != std::future_status::timeout) {
+    FinishClose();
+  }
+}
+
+bool TapHostPort::PollClose() {
+  if (loss_account_) loss_account_->EndReads();
+  BeginClose();
+  FinishCloseIfReady();
+  return !final_counts_.valid() && !namespace_watch_.IsChecking();
+}
+
 void TapHostPort::CountKernelDrops() {
   const auto statistics = qdisc_drops_->PollStatistics(std::exchange(needs_drop_check_, false));
   if (statistics) needs_drop_check_ = loss_account_->Update(*statistics, !HasDeviceInput());
@@ -227,10 +266,7 @@ void TapHostPort::HandleDeviceChanges(TimePoint now) {
 void TapHostPort::BeginBatch(TimePoint now) {
   if ((events_ & POLLERR) != 0) BeginClose();
   if (namespace_watch_.ReleaseIfAbandoned(now, [this] { return HasInput(); })) BeginClose();
-  if (final_counts_.valid() &&
-      final_counts_.wait_for(Duration::zero()) != std::future_status::timeout) {
-    FinishClose();
-  }
+  FinishCloseIfReady();
   if ((events_ & POLLOUT) != 0) {
     is_output_blocked_ = false;
     // The host may have changed its MAC address meanwhile.

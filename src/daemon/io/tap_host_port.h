@@ -26,6 +26,10 @@ class TapHostPort final : public HostPortIo {
   TapHostPort& operator=(const TapHostPort&) = delete;
   ~TapHostPort() override;
 
+  // Makes the constructor's calls that wait for the kernel's RTNL lock, on any thread. Returns the
+  // constructor's `inherited_state`.
+  static HostIoState OpenDevice(TapRecord record, const SwitchConfig& config, HostPortIndex port);
+
   void AddToPoll(PollSet& poll_set, bool can_read) override;
   void BeginBatch(TimePoint now) override;
   [[nodiscard]] bool is_tap() const override { return true; }
@@ -39,6 +43,7 @@ class TapHostPort final : public HostPortIo {
   }
   [[nodiscard]] bool IsInputStale() const override { return is_input_stale_; }
   size_t WriteFrames(std::span<const iovec> frames) override;
+  bool PollClose() override;
   [[nodiscard]] bool IsInUse() const override { return device_.is_open() || !input_->empty(); }
   [[nodiscard]] HostIoState ExportState() const override;
 
@@ -58,6 +63,7 @@ class TapHostPort final : public HostPortIo {
   // Closing waits for the kernel's RTNL lock, which the end of a namespace holds for up to seconds.
   void BeginClose();
   void FinishClose();
+  void FinishCloseIfReady();
 
   FileDescriptor device_;
   NamespaceWatch namespace_watch_;

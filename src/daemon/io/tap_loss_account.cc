@@ -28,6 +28,7 @@ TapLossAccount::TapLossAccount(const PortStorage& storage, uint64_t device_id, b
 }
 
 uint64_t TapLossAccount::GetReadFrameCount() const {
+  if (final_read_count_) return *final_read_count_;
   return storage_.rx_frames() +
          storage_.counters.host_ports[storage_.port].port_refused_frames.Get() +
          storage_.port_commits().tap.Get().frame_count;

@@ -23,6 +23,8 @@ class TapLossAccount {
   // `is_device_empty` must have been determined after `statistics`. Returns true if another update
   // must follow, even without further input.
   [[nodiscard]] bool Update(const TransmitStatistics& statistics, bool is_device_empty);
+  // Call it when another port has replaced this one, whose reads are not of this device.
+  void EndReads() { final_read_count_ = GetReadFrameCount(); }
   // For a device that is closed. `frame_count` frames were in its queues.
   void Finish(const TransmitStatistics& statistics, uint64_t frame_count);
   // Finishes the stored account of a device that was removed while the ToR was dead, if there is
@@ -37,6 +39,7 @@ class TapLossAccount {
 
   PortStorage storage_;
   TapLossCommit state_;
+  std::optional<uint64_t> final_read_count_;
   // The previous update found empty queues, and missing frames that were not counted.
   bool is_loss_suspected_ = false;
 };

@@ -15,6 +15,7 @@
 #include "daemon/control/switch_config_json.h"
 #include "daemon/daemon_interface.h"
 #include "daemon/io/namespace_watch.h"
+#include "daemon/io/route_socket.h"
 #include "daemon/io/sent_frame_counter.h"
 #include "management/launch/fabric_directory.h"
 #include "management/launch/host_identity.h"
@@ -87,6 +88,22 @@ bool HasOpenDevice(const Fabric& fabric, HostLocation location) {
   return fabric
       .SendRequest(location.rack, {{"command", "inspect_port"}, {"host_port", location.port}})
       .at("has_tap_device");
+}
+
+// A TAP device has a carrier while a process has it open.
+bool HasCarrier(const TapRecord& record) {
+  const NamespaceScope scope(record);
+  return ReadAttribute<ifinfomsg, uint8_t>(
+             RouteSocket().SendRequest(RTM_GETLINK, 0, ifinfomsg{.ifi_index = record.device_index}),
+             IFLA_CARRIER) != 0;
+}
+
+// After a failed command, the running ToR can still have an earlier device that the host has moved
+// away, so only the carrier tells that it has that of `record`.
+bool UsesRecordedDevice(const Fabric& fabric, HostIndex host, const TapRecord& record) {
+  if (fabric.IsHostConnected(host) && HasCarrier(record)) return true;
+  // The request waits for a ToR that is opening its ports.
+  return HasOpenDevice(fabric, GetHostLocation(fabric.topology(), host)) && HasCarrier(record);
 }
 
 std::filesystem::path FindNamespaceFile(const std::string& reference) {
@@ -193,8 +210,7 @@ void ConfigureDevice(const Fabric& fabric, HostIndex host, TapRecord& record) {
     ReconcileHostRoutes(topology, tor.addresses, location, record);
   }
   const bool is_tor_running = fabric.GetProcessStatus(location.rack).state == SwitchState::kRunning;
-  if (is_new_device ||
-      (is_tor_running && !fabric.IsHostConnected(host) && !HasOpenDevice(fabric, location))) {
+  if (is_new_device || (is_tor_running && !UsesRecordedDevice(fabric, host, record))) {
     ReloadHostPort(fabric, location);
   }
 }
