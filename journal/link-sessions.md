@@ -33,7 +33,7 @@ with a new nonce and 10 bytes of associated data, on a shared AMD EPYC with VAES
 The first guess was OpenSSL's GCM. It misses the budget before any copy, and 460 ns of each call do not depend on the size.
 libcrypto also has 398 KB of relocated data, against libgcrypt's 19 KB, which each of 832 processes on one machine would
 pay although they seal nothing. OCB (RFC 7253) needs one pass and no carry-less multiplication, and libgcrypt runs it on VAES.
-libsodium stays for BLAKE2b and for entropy.
+libsodium stays for BLAKE2b and for entropy. GCM-SIV has since [replaced OCB](bugs/snapshot-repeats-nonces.md); the figures here are for OCB.
 
 The writer gathers records without copying. For another machine it copies each datagram once and encrypts in place, so the
 cipher gets one call for each datagram. On real processes at 2 Gbit/s and an MTU of 1,500, in three rounds:

@@ -14,5 +14,5 @@
 | A socket overflow during a pause counts as silence | | Fixed before: `LinkExpiryTest.OwnStallWithASocketOverflowIsNotSilence` |
 | Packets are lost just after a heal at 30% loss | | [Fixed before](quick-drop-precedes-handshake.md) |
 | Replayed hellos are not counted | Read | One cannot be told from a delayed hello. It starts no session, and causes at most three replies in a period. [Refused hellos](refused-hellos-displace-events.md) did harm |
-| One memory snapshot, restored twice, repeats the cipher's nonces | Read | True, and not fixed: the copies share all state, so the process cannot tell them apart. An eavesdropper could compare their datagrams. The neighbor accepts each sequence once |
+| One memory snapshot, restored twice, repeats the cipher's nonces | Read | True, and [now harmless](snapshot-repeats-nonces.md) |
 | The deferrable flag is not authenticated | Read | It only selects a socket, and so can delay a datagram until the next batch. Whoever can change it can also drop the datagram |

@@ -17,7 +17,8 @@ constexpr size_t kTagSize = kSealedHeaderSize - kFixedHeaderSize;
 
 // No datagram can cause such an error, and to continue could send plaintext.
 void CheckCipherCall(gcry_error_t error) {
-  if (error != 0) throw OperationError(std::string("AES-256-OCB failed: ") + gcry_strerror(error));
+  if (error != 0)
+    throw OperationError(std::string("AES-256-GCM-SIV failed: ") + gcry_strerror(error));
 }
 
 gcry_cipher_hd_t CreateCipher() {
@@ -27,7 +28,7 @@ gcry_cipher_hd_t CreateCipher() {
   }();
   CheckCipherCall(initialization_error);
   gcry_cipher_hd_t cipher = nullptr;
-  CheckCipherCall(gcry_cipher_open(&cipher, GCRY_CIPHER_AES256, GCRY_CIPHER_MODE_OCB, 0));
+  CheckCipherCall(gcry_cipher_open(&cipher, GCRY_CIPHER_AES256, GCRY_CIPHER_MODE_GCM_SIV, 0));
   return cipher;
 }
 
@@ -81,9 +82,10 @@ std::optional<Bytes> DatagramProtector::Open(uint64_t sequence, Bytes datagram,
   } else {
     if (buffer.size() < payload.size()) buffer.resize(payload.size());
     gcry_cipher_hd_t cipher = PrepareCipher(sequence, datagram);
-    CheckCipherCall(
-        gcry_cipher_decrypt(cipher, buffer.data(), buffer.size(), payload.data(), payload.size()));
-    is_valid = gcry_cipher_checktag(cipher, authenticator, kTagSize) == 0;
+    CheckCipherCall(gcry_cipher_ctl(cipher, GCRYCTL_SET_DECRYPTION_TAG,
+                                    const_cast<uint8_t*>(authenticator), kTagSize));
+    is_valid = gcry_cipher_decrypt(cipher, buffer.data(), buffer.size(), payload.data(),
+                                   payload.size()) == 0;
     payload = Bytes(buffer).first(payload.size());
   }
   return is_valid ? std::optional(payload) : std::nullopt;
@@ -110,13 +112,13 @@ gcry_cipher_handle* DatagramProtector::PrepareCipher(uint64_t sequence, Bytes da
     CheckCipherCall(gcry_cipher_setkey(cipher_.get(), key.data(), key.size()));
     key_index_ = key_index;
   }
+  // Each nonce replaces the handle's key by a derived one, which the reset undoes.
+  CheckCipherCall(gcry_cipher_reset(cipher_.get()));
   // Byte 1 of a datagram holds its kind.
   std::array<uint8_t, 12> nonce{datagram[1]};
   StoreInteger<uint64_t>(&nonce[4], sequence);
   CheckCipherCall(gcry_cipher_setiv(cipher_.get(), nonce.data(), nonce.size()));
   CheckCipherCall(gcry_cipher_authenticate(cipher_.get(), datagram.data(), kFixedHeaderSize));
-  // OCB must be told that the next call has the end of the payload.
-  CheckCipherCall(gcry_cipher_final(cipher_.get()));
   return cipher_.get();
 }
 

@@ -14,7 +14,7 @@ namespace suvi {
 enum class Protection : uint8_t {
   kToken,     // Within one machine: 6 bytes that identify the session and cover nothing.
   kChecksum,  // Between machines without a key: XXH3-64 of the datagram, seeded by the session.
-  kSealed,    // Between machines: the tag of AES-256-OCB (RFC 7253), which encrypts the payload.
+  kSealed,    // Between machines: the tag of AES-256-GCM-SIV (RFC 8452), which also encrypts.
 };
 
 Protection SelectProtection(const SwitchConfig& config, PortIndex port);
@@ -25,8 +25,8 @@ using SessionSecret = std::array<uint8_t, 32>;
 // Writes or checks the headers of one direction of a link; see journal/link-sessions.md.
 class DatagramProtector {
  public:
-  // A cipher key serves this many sequences of each kind: at most 2^35 blocks, where RFC 7253
-  // allows 2^48. Both ends derive it from the sequence, so a key change needs no message.
+  // A cipher key serves this many sequences of each kind: Both ends derive it from the sequence,
+  // so a key change needs no message.
   static constexpr uint64_t kSequencesPerKey = 1 << 22;
 
   DatagramProtector(Protection protection, PortIndex receiver_port)
@@ -45,8 +45,9 @@ class DatagramProtector {
   // Writes header_size() bytes. Under kToken the datagram is then complete.
   void WriteHeader(DatagramKind kind, uint64_t sequence, uint16_t continuation_size,
                    uint8_t* destination) const;
-  // Fills in the authenticator, and encrypts in place. A sequence must be used only once for each
-  // kind, because the two form the cipher's nonce.
+  // Fills in the authenticator, and encrypts in place. The kind and the sequence form the cipher's
+  // nonce. If it repeats, as in two copies of a memory snapshot, an observer learns only whether
+  // the two datagrams are identical.
   void Protect(uint64_t sequence, MutableBytes datagram);
   // Returns the payload if the authenticator is valid. It lies in `datagram` or in `buffer`.
   std::optional<Bytes> Open(uint64_t sequence, Bytes datagram, std::vector<uint8_t>& buffer);

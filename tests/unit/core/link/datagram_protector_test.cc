@@ -109,6 +109,25 @@ TEST(SealingTest, KindsWithEqualSequencesHaveDifferentNonces) {
   EXPECT_EQ(ciphertexts.size(), 2);
 }
 
+// Two processes that are restored from one memory snapshot use the same key and sequences.
+TEST(SealingTest, RepeatedSequenceRevealsNoCommonPartOfTwoPayloads) {
+  constexpr size_t kSize = 1000;
+  std::array<Buffer, 2> datagrams = {Buffer(kSize), Buffer(kSize)};
+  datagrams[1].back() = 1;
+  for (Buffer& datagram : datagrams) {
+    DatagramProtector protector(Protection::kSealed, 0);
+    protector.StartSession({1});
+    protector.WriteHeader(DatagramKind::kRecords, 5, 0, datagram.data());
+    protector.Protect(5, datagram);
+  }
+  size_t equal_count = 0;
+  for (size_t offset = kSealedHeaderSize; offset < kSize; ++offset) {
+    if (datagrams[0][offset] == datagrams[1][offset]) ++equal_count;
+  }
+  // One in 256 bytes is equal by chance.
+  EXPECT_LT(equal_count, kSize / 50);
+}
+
 TEST(SealingTest, LinkWithinOneMachineSendsNothingExtra) {
   SwitchConfig left = MakeLinkConfig(0, Protection::kToken);
   SwitchConfig right = MakeLinkConfig(1, Protection::kToken);

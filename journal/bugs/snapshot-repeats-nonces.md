@@ -1,0 +1,9 @@
+# A memory snapshot that was restored twice revealed plaintext
+
+- **Found by:** a model's reading of the code.
+- **Symptom:** Two copies of a switch seal different payloads under one key and nonce. With OCB, equal plaintext blocks then give equal ciphertext blocks, and the mode's security claims end.
+- **Cause:** The copies share all state, including the session's key and next sequence.
+- **Fix:** The cipher is AES-256-GCM-SIV, which resists a repeated nonce: an observer learns only whether two datagrams are identical.
+- **Rejected design:** New keys after a clock jump or a stall. The guest's monotonic clock need not show a restore, and a snapshot can fall between the check and the encryption.
+- **Cost:** Sealing takes 413, 768 and 2,493 ns for 64, 1,446 and 8,946 bytes, against 135, 275 and 830 ns with OCB (one run of the library alone). It needs libgcrypt 1.10.
+- **Test:** `SealingTest.RepeatedSequenceRevealsNoCommonPartOfTwoPayloads`.
