@@ -186,6 +186,8 @@ LinkSockets::LinkSockets(const SwitchConfig& config,
     ResetMessage(index);
   }
   OpenSockets(max_buffer_size);
+  if (config.arp_retry_interval > Duration::zero() && HasRemoteNeighbor(config))
+    carrier_watch_.emplace(config);
 }
 
 void LinkSockets::OpenSockets(int max_buffer_size) {
@@ -317,6 +319,10 @@ void LinkSockets::DispatchDatagram(Bytes datagram, const sockaddr_in& source,
 }
 
 void LinkSockets::SendDatagrams(PortIndex port, const DatagramBatch& batch, bool is_link_up) {
+  if (carrier_watch_ && config_.IsRemote(port) &&
+      !carrier_watch_->CanSend(port, GetMonotonicTime())) {
+    return ignored_datagrams_[IgnoreReason::kSendRefused].Add(batch.GetDatagramCount());
+  }
   const int flags = is_link_up ? MSG_CONFIRM : 0;
   const FileDescriptor& descriptor = sockets_[1 + port % socket_count()].descriptor;
   const int udp_socket = descriptor.get();

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "base/memory_map.h"
@@ -11,6 +12,7 @@
 #include "base/system_time.h"
 #include "core/config/switch_config.h"
 #include "core/switch/switch_output.h"
+#include "daemon/io/carrier_watch.h"
 #include "daemon/io/poll_set.h"
 
 namespace suvi {
@@ -51,7 +53,7 @@ class LinkSockets {
   void ReceiveDatagrams(
       TimePoint now, const DatagramHandler& handler,
       const ProgressHandler& on_progress = [](TimePoint) {});
-  // Datagrams that the kernel refuses are counted and lost, as on a wire.
+  // Datagrams that the kernel refuses, or that have no carrier, are counted and lost, as on a wire.
   // `is_link_up` confirms the next hop's ARP entry. Otherwise the kernel's periodic check can fall
   // into an outage, and its retries, one a second, then lengthen that outage.
   void SendDatagrams(PortIndex port, const DatagramBatch& batch, bool is_link_up = false);
@@ -87,6 +89,8 @@ class LinkSockets {
   ReasonCounters<IgnoreReason>& ignored_datagrams_;
   UnixClock get_unix_time_;
   std::vector<sockaddr_in> neighbor_addresses_;
+  // Only if the underlay has ARP.
+  std::optional<CarrierWatch> carrier_watch_;
   // The first is the probe socket, and the next receive_socket_count_ also receive.
   std::vector<Socket> sockets_;
   size_t receive_socket_count_ = 1;

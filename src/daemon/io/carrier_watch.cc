@@ -1,0 +1,85 @@
+#include "daemon/io/carrier_watch.h"
+
+#include <arpa/inet.h>
+#include <sys/ioctl.h>
+
+#include <system_error>
+
+#include "base/errors.h"
+
+namespace suvi {
+namespace {
+
+// While the interface is running. Otherwise the route is looked up in each probe period, since it
+// may move to another interface.
+constexpr Duration kRouteLookupInterval = std::chrono::seconds(1);
+// IFF_RUNNING is set just before the interface's queue and its peer can take the ARP request.
+constexpr Duration kCarrierSettleTime = std::chrono::milliseconds(5);
+
+template <uint16_t kType, typename Value>
+struct alignas(RTA_ALIGNTO) Attribute {
+  explicit Attribute(Value payload) : value(payload) {}
+
+  rtattr header{RTA_LENGTH(sizeof(Value)), kType};
+  Value value;
+};
+
+// Policy rules and multipath routes can depend on all of these fields.
+struct RouteRequest {
+  RouteRequest(Endpoint source, Endpoint destination)
+      : source_address(htonl(source.address)),
+        source_port(htons(source.port)),
+        destination_address(htonl(destination.address)),
+        destination_port(htons(destination.port)) {}
+
+  rtmsg header{.rtm_family = AF_INET, .rtm_dst_len = 32, .rtm_src_len = 32};
+  Attribute<RTA_IP_PROTO, uint8_t> protocol{IPPROTO_UDP};
+  Attribute<RTA_SRC, uint32_t> source_address;
+  Attribute<RTA_SPORT, uint16_t> source_port;
+  Attribute<RTA_DST, uint32_t> destination_address;
+  Attribute<RTA_DPORT, uint16_t> destination_port;
+};
+
+}  // namespace
+
+CarrierWatch::CarrierWatch(const SwitchConfig& config)
+    : config_(config),
+      ioctl_socket_(CheckSystemCall(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket")),
+      paths_(config.ports.size()) {}
+
+// Neither call takes the RTNL lock.
+ifreq CarrierWatch::FindInterface(PortIndex port) {
+  const RouteRequest request(config_.endpoint, config_.ports[port].neighbor_endpoint);
+  ifreq interface {};
+  try {
+    interface.ifr_ifindex =
+        ReadAttribute<rtmsg, int>(route_socket_.SendRequest(RTM_GETROUTE, 0, request), RTA_OIF);
+  } catch (const std::system_error&) {
+    return {};
+  }
+  return ioctl(ioctl_socket_.get(), SIOCGIFNAME, &interface) == 0 ? interface : ifreq {};
+}
+
+bool CarrierWatch::CanSend(PortIndex port, TimePoint now) {
+  Path& path = paths_[port];
+  const bool was_down = path.down_time > path.running_time;
+  if (now >= path.lookup_time + (was_down ? config_.probe_period() : kRouteLookupInterval)) {
+    path.interface = FindInterface(port);
+    path.lookup_time = now;
+  }
+  if (path.interface.ifr_name[0] == '\0') return true;
+  if (ioctl(ioctl_socket_.get(), SIOCGIFFLAGS, &path.interface) != 0) {
+    path.interface = {};
+    return true;
+  }
+  if ((path.interface.ifr_flags & IFF_RUNNING) == 0) {
+    path.down_time = now;
+    // A longer outage ends the sessions anyway, and a dormant interface may carry traffic.
+    return now > path.running_time + config_.settings.hold_timeout + config_.arp_retry_interval;
+  }
+  if (was_down) path.resume_time = now + kCarrierSettleTime;
+  path.running_time = now;
+  return now >= path.resume_time;
+}
+
+}  // namespace suvi

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <net/if.h>
+
+#include "base/units.h"
+#include "core/config/switch_config.h"
+#include "daemon/io/route_socket.h"
+
+namespace suvi {
+
+// Says when not to send to a neighbor on another machine, because the route's interface has lost
+// its carrier.
+//
+// Linux evicts its ARP entries with the carrier. A datagram during the outage creates an unresolved
+// one, whose request is lost and repeated only a second later, so the next loss of the carrier can
+// come first. Without that entry, the first datagram after the outage causes a request at once.
+// The kernel clears IFF_RUNNING before the eviction, so a check before each send sees it in time.
+class CarrierWatch {
+ public:
+  // `config` must outlive the object.
+  explicit CarrierWatch(const SwitchConfig& config);
+
+  [[nodiscard]] bool CanSend(PortIndex port, TimePoint now);
+
+ private:
+  struct Path {
+    // Its name is empty if there is no route.
+    ifreq interface {};
+    TimePoint lookup_time = TimePoint::min();
+    // When an interface of this path was last found running, and last found not running.
+    TimePoint running_time = TimePoint::min();
+    TimePoint down_time = TimePoint::min();
+    // No datagram is sent before this time.
+    TimePoint resume_time = TimePoint::min();
+  };
+
+  [[nodiscard]] ifreq FindInterface(PortIndex port);
+
+  const SwitchConfig& config_;
+  RouteSocket route_socket_;
+  FileDescriptor ioctl_socket_;
+  // By port.
+  std::vector<Path> paths_;
+};
+
+}  // namespace suvi
