@@ -44,4 +44,19 @@ struct SourcePermits {
   std::array<SharedValue<Entry>, 2 * kMaxHostsPerRack> entries;
 };
 
+// Covers all addresses in one host port's ReplyPermits, which end with their process, so that the
+// next process of the ToR can accept the outstanding replies.
+struct ReplyRange {
+  void AddAddress(Ipv4Address address, TimePoint now, Duration lifetime) {
+    const bool is_empty = now >= expiry_time.Get();
+    first.Set(is_empty ? address : std::min(first.Get(), address));
+    last.Set(is_empty ? address : std::max(last.Get(), address));
+    expiry_time.Set(now + lifetime);
+  }
+
+  SharedValue<Ipv4Address> first;
+  SharedValue<Ipv4Address> last;
+  SharedValue<TimePoint> expiry_time;
+};
+
 }  // namespace suvi

@@ -127,6 +127,8 @@ struct LinkMismatch {
 struct alignas(uint64_t) TopologyMismatch {
   // As rack_count: the ToR `label` runs on two machines.
   static constexpr uint16_t kDuplicateTor = UINT16_MAX;
+  // As rack_count: the ToR `label` runs elsewhere than on the running machine that the file names.
+  static constexpr uint16_t kMisplacedTor = UINT16_MAX - 1;
 
   SwitchLabel label;
   uint16_t rack_count;
@@ -295,6 +297,7 @@ struct SwitchCounters {
   SharedRing<Event, 1024> events;
   SharedRing<LinkMismatch, kMaxLinksPerSwitch + 1> mismatches;
   HostWriteSummary last_host_write;
+  std::array<ReplyRange, kMaxHostsPerRack> reply_ranges;
 
   // Tools write these, and the switch only reads them.
   SourcePermits source_permits;

@@ -3,6 +3,8 @@
 import select
 from collections.abc import Callable
 
+import pytest
+
 from graph_fabric import (apply_graph, delay_successor, read_pid, spawn_apply, start_graph,
                           start_graph_on_two_machines, start_installed_graph)
 from harness import Fabric, wait_until
@@ -15,13 +17,17 @@ def count_invalid_sources(fabric: Fabric) -> int:
     return fabric.get_totals()["refused"]["invalid_source"]
 
 
-def test_new_owner_can_reply_before_its_machine_applies(make_fabric: Callable[[], Fabric]) -> None:
+@pytest.mark.parametrize("restart_count", [0, 2])
+def test_new_owner_can_reply_before_its_machine_applies(make_fabric: Callable[[], Fabric],
+                                                        restart_count: int) -> None:
     first, second, graph = start_graph_on_two_machines(
         make_fabric, "tor-0", "tor-2", "agg-0", hosts=PREVIOUS_HOSTS)
     apply_graph(first, hosts=MOVED_HOSTS, **graph)
     client, owner = first.connect_host(2), second.connect_host(1)
     client.send_udp(PREFIX_ADDRESS, b"request")
     assert owner.receive_udp() == b"request"
+    for _ in range(restart_count):
+        second.run("restart", "tor-1")
     for owner.ip in ("10.1.0.2", PREFIX_ADDRESS):
         owner.send_udp(client.ip, owner.ip.encode())
     wait_until(lambda: count_invalid_sources(second) + second.get_totals()["accepted"] == 2)

@@ -3,6 +3,7 @@
 #include <unordered_map>
 
 #include "base/ids.h"
+#include "base/source_permits.h"
 #include "base/units.h"
 
 namespace suvi {
@@ -17,6 +18,12 @@ class ReplyPermits {
 
   explicit ReplyPermits(Duration lifetime) : lifetime_(lifetime) {}
 
+  // Permits all addresses of `range`, which an earlier process has left, until it expires.
+  void InheritRange(const ReplyRange& range, TimePoint now) {
+    inherited_first_ = range.first.Get();
+    inherited_last_ = range.last.Get();
+    inherited_expiry_time_ = std::min(range.expiry_time.Get(), now + lifetime_);
+  }
   void AddAddress(Ipv4Address address, TimePoint now) {
     if (now >= purge_time_) {
       std::erase_if(expiry_times_, [now](const auto& entry) { return entry.second <= now; });
@@ -27,12 +34,17 @@ class ReplyPermits {
     }
   }
   [[nodiscard]] bool ContainsAddress(Ipv4Address address, TimePoint now) const {
+    if (now < inherited_expiry_time_ && address >= inherited_first_ && address <= inherited_last_)
+      return true;
     const auto entry = expiry_times_.find(address);
     return entry != expiry_times_.end() && now < entry->second;
   }
 
  private:
   Duration lifetime_;
+  Ipv4Address inherited_first_ = 0;
+  Ipv4Address inherited_last_ = 0;
+  TimePoint inherited_expiry_time_ = TimePoint::min();
   TimePoint purge_time_ = TimePoint::min();
   std::unordered_map<Ipv4Address, TimePoint> expiry_times_;
 };

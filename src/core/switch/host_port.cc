@@ -49,6 +49,7 @@ HostPort::HostPort(SwitchContext& context, HostPortIndex index, HostLinks& host_
       neighbor_(context.config.settings.hold_timeout) {
   const HostRecord& host = context.custody->header().hosts[index];
   if (host.is_valid) neighbor_ = Neighbor(context.config.settings.hold_timeout, host.mac);
+  reply_permits_.InheritRange(context.counters.reply_ranges[index], context.now);
 }
 
 void HostPort::ResetNeighbor() {
@@ -194,7 +195,8 @@ bool HostPort::AcceptSource(Ipv4Address source) {
   SourcePermits& permits = context_.counters.source_permits;
   return context_.config.addresses.FindOwner(source) == HostLocation{context_.config.id, index_} ||
          permits.Contains(index_, source, context_.now) ||
-         reply_permits_.ContainsAddress(source, context_.now) ||
+         (reply_permits_.ContainsAddress(source, context_.now) &&
+          !context_.config.addresses.IsInRackSubnet(source)) ||
          (is_input_stale_ && permits.ConsumeStoredFramePermit(index_, source));
 }
 
@@ -207,6 +209,8 @@ inline void HostPort::PermitReplies(const Packet& packet) {
     return;
   }
   reply_permits_.AddAddress(address, context_.now);
+  context_.counters.reply_ranges[index_].AddAddress(address, context_.now,
+                                                    context_.config.settings.hold_timeout);
 }
 
 void HostPort::HandleIpPacket(Ipv4Packet packet, Bytes source_mac) {
