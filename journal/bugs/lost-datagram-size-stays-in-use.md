@@ -22,3 +22,13 @@ The scenario waits 60 s for the whole backlog of one flow. On three cores of a b
 
 At 600 bytes a full packet takes three datagrams, and crosses the relay twice. The relay does not even keep up with the 20,000 datagrams a second that the switches then send, of which 10,000 are routine probes.
 Its queues grow to 30 s, and deliveries between racks fall to about 20 a second. Nothing is given up. The windows do not see a queue in the underlay, and the probes do not slow down without `max_probe_period`.
+
+`KnownIssueTest.SaturatedUnderlayCarriesDataBesideTheProbes` shows the stall in virtual time: no packet arrives in a second. One attempt was to let the period fall back, with a `max_probe_period` of 20 P.
+These are simulated packets a second from other pods to one rack, of 3,570 offered, with an MTU of 576 and probes that need 4,000 datagrams a second:
+
+| A machine's datagrams a second | 3,000 | 5,000 | 12,000 | 20,000 |
+|---|---|---|---|---|
+| No fallback | 6 | 40 | 1,100 | 2,600 |
+| With it | 420 | 430 | 530 | 830 |
+
+It helps only where the probes alone fill the underlay, and delays failover, so it is no default. A fix needs the windows to see the underlay's queue.

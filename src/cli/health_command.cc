@@ -33,6 +33,10 @@ std::string DescribeTopologyMismatch(const Fabric& fabric, TopologyMismatch mism
   if (mismatch.rack_count == TopologyMismatch::kDuplicateTor) {
     return fmt::format("reaches two running instances of {}; stop one", name);
   }
+  if (mismatch.rack_count == TopologyMismatch::kMisplacedTor) {
+    return fmt::format("reaches {} on another machine than its file names; stop one of the two",
+                       name);
+  }
   return fmt::format("has another topology than {}: {} racks and {} hosts here, {} and {} there",
                      name, topology.addresses.rack_count(), topology.addresses.host_count(),
                      mismatch.rack_count, mismatch.host_count);

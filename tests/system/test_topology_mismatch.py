@@ -139,10 +139,48 @@ def test_tor_that_runs_on_two_machines_is_reported(make_fabric: Callable[[], Fab
     assert_delivery(second.connect_host(1), first.connect_host(3))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a machine is identified by its racks, and not by its address")
 def test_second_machine_with_the_same_racks_gets_no_packet(
         make_fabric: Callable[[], Fabric]) -> None:
     first, second, _, outdated = start_tor_on_two_machines(make_fabric)
     first.run("fault", "kill", "tor-moved")
     assert_packets_are_given_up(second, outdated)
+    wait_for_problem(second, "topology_mismatch", "on another machine than its file names")
+
+
+def start_moved_machine(make_fabric: Callable[[], Fabric]) -> list[Fabric]:
+    """Machines 0 and 3 both run tor-moved and agg-moved. Machine 1 names 0, and 2 names 3."""
+    machines = [make_fabric() for _ in range(4)]
+    for machine, address, moved_index in zip(machines, MACHINE_ADDRESSES, (0, 0, 3, 3)):
+        placements = {"tor-a": 1, "tor-b": 2, "tor-moved": moved_index,
+                      "agg-a": 1, "agg-b": 2, "agg-moved": moved_index}
+        switches = [{"name": name, "machine": MACHINE_ADDRESSES[index],
+                     "port": machines[0].base_port + offset} | ({"hosts": 1} if offset < 3 else {})
+                    for offset, (name, index) in enumerate(placements.items())]
+        links = ["tor-a:agg-a", "tor-b:agg-b", "tor-moved:agg-moved", "agg-a:agg-b",
+                 "agg-a:agg-moved", "agg-b:agg-moved"]
+        machine.topology.write_text(json.dumps({
+            "version": 1, "defaults": {"link_rate": "10Mbit", "host_link_rate": "10Mbit"},
+            "switches": switches, "links": links}))
+        machine.start("--machine", address, "--no-wait",
+                      settings={"hold_timeout": "1s", "probe_period": "20ms"})
+    return machines
+
+
+def test_machine_that_runs_at_two_addresses_gets_no_packet_until_one_stops(
+        make_fabric: Callable[[], Fabric]) -> None:
+    old, first, second, new = machines = start_moved_machine(make_fabric)
+    for machine in (first, second):
+        wait_for_problem(machine, "topology_mismatch", "two running instances of tor-moved")
+    hosts = [machine.connect_host(host) for machine, host in zip(machines, (2, 0, 1, 2))]
+    for pairs in ([(1, 0), (2, 0)], [(0, 1), (3, 1)]):
+        for sender, receiver in 20 * pairs:
+            hosts[sender].send_udp(hosts[receiver].ip, b"packet")
+        for sender, _ in pairs:
+            wait_until(lambda: count_given_up(machines[sender], "hold_timeout") == 20)
+    assert [machine.get_totals()["delivered"] for machine in machines] == 4 * [0]
+    assert_delivery(hosts[1], hosts[2])
+
+    old.run("down")
+    wait_until(lambda: second.run("health", expected_status=None).returncode == 0
+               and first.run("ping", "0", "2", expected_status=None).returncode == 0)
+    assert_delivery(hosts[1], hosts[3], packet_count=100)

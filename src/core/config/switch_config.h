@@ -1,11 +1,14 @@
 // Everything that one switch knows when it starts. It holds no map of the fabric.
 #pragma once
 
+#include <netinet/in.h>
+
 #include <array>
 #include <string>
 #include <vector>
 
 #include "base/ids.h"
+#include "base/random.h"
 #include "base/units.h"
 #include "core/config/address_plan.h"
 #include "core/config/settings.h"
@@ -44,6 +47,14 @@ struct HostPortConfig {
 // retrans_time_ms, by default 1 s, which its timer wheel rounds up by at most 80 ms.
 inline constexpr Duration kArpRetryInterval = std::chrono::milliseconds(1100);
 
+// Differs between two machines that run the same racks, and between two that use one address behind
+// NAT. `first_rack` is SwitchConfig::machine_first_rack. Zero is the machine of a file that names
+// none.
+inline uint32_t HashMachine(Ipv4Address address, RackId first_rack) {
+  if (address == INADDR_LOOPBACK && first_rack == 0) return 0;
+  return static_cast<uint32_t>(MixBits(uint64_t{address} << 32 | first_rack));
+}
+
 // All zero without a key file.
 using FabricKey = std::array<uint8_t, 32>;
 
@@ -72,6 +83,8 @@ struct SwitchConfig {
   std::vector<uint32_t> rack_list_hashes;
   // The lowest rack on this switch's machine, or the rack count if it has none.
   RackId machine_first_rack = 0;
+  // HashMachine of each rack's machine, according to this switch's file. Only a ToR has them.
+  std::vector<uint32_t> rack_machine_hashes;
   Settings settings;
   // Expected round trip between the two most distant racks: twice the sum, over the links between
   // them, of delay + batch_interval / 2 + the transfer time of one host_mtu packet.

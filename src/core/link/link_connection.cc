@@ -196,15 +196,15 @@ size_t LinkConnection::SendControlDatagrams(bool is_period_start) {
   return byte_count;
 }
 
-size_t LinkConnection::SendKeepalive(Duration stall) {
+size_t LinkConnection::SendKeepalive(Duration stall, std::optional<size_t> link_count) {
   // A loss of 70% takes half of this number in a row once in 300 times, and all once in 90,000.
   constexpr int64_t kCountPerHoldTimeout = 32;
   const SwitchConfig& config = context_.config;
   const Duration hold_timeout = config.settings.hold_timeout;
   // A short run must reach all links, so it sends no more than a switch with the most links does.
-  const auto count =
-      std::clamp<int64_t>(kCountPerHoldTimeout * std::min(stall, hold_timeout) / hold_timeout, 1,
-                          std::max<size_t>(kMaxLinksPerSwitch / config.ports.size(), 1));
+  const auto count = std::clamp<int64_t>(
+      kCountPerHoldTimeout * std::min(stall, hold_timeout) / hold_timeout, 1,
+      std::max<size_t>(kMaxLinksPerSwitch / link_count.value_or(config.ports.size()), 1));
   return SendKeepalives(session_.IsEstablished() ? count : 1,
                         std::numeric_limits<double>::infinity(),
                         std::min<int64_t>(stall / config.probe_period(), UINT16_MAX),

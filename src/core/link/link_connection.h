@@ -49,8 +49,9 @@ class LinkConnection {
   // Sends a datagram that shows only that this switch runs, and returns its size: an empty size
   // message, or a hello during the handshake. It may be called while a writer is in use.
   // `stall` is how long this switch has been unable to send. After a long one the datagram is
-  // repeated, since it may be the only one before the neighbor's timeout.
-  size_t SendKeepalive(Duration stall);
+  // repeated, since it may be the only one before the neighbor's timeout. `link_count` links share
+  // one limit on the repetitions; without it, all of the switch's links do.
+  size_t SendKeepalive(Duration stall, std::optional<size_t> link_count = std::nullopt);
   // Sends up to `max_count` keepalives within `budget` bytes as one batch, and returns its size.
   size_t SendKeepaliveBurst(size_t max_count, double budget);
   // The neighbor has reported a stall so recently that another one explains its silence.

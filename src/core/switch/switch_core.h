@@ -27,9 +27,7 @@ class SwitchCore : private LinkListener {
   void DeliverFrames() {
     if (edge_) edge_->DeliverFrames();
   }
-  void SendKeepalives(Duration stall) {
-    for (Link& link : links_) link.SendKeepalive(stall);
-  }
+  void SendKeepalives(Duration stall);
   // While set, the operator wants no traffic through this switch.
   void SetTransitDrained(bool is_drained) { is_transit_drained_ = is_drained; }
   // Returns the next deadline.

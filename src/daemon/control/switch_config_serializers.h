@@ -67,9 +67,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostLocation, rack, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostPrefix, address, length, host)
 SUVI_DEFINE_JSON_WITH_OPTIONAL(AddressPlan, (prefixes), network, rack_prefix_length, first_hosts)
 SUVI_DEFINE_JSON_WITH_OPTIONAL(SwitchConfig,
-                               (send_group_count, rack_list_hashes, machine_first_rack), id, label,
-                               name, endpoint, tier, top_tier, ports, host_ports, addresses,
-                               settings, round_trip, probe_round_trip, key)
+                               (send_group_count, rack_list_hashes, machine_first_rack,
+                                rack_machine_hashes),
+                               id, label, name, endpoint, tier, top_tier, ports, host_ports,
+                               addresses, settings, round_trip, probe_round_trip, key)
 
 // `kind` names the text in the InputError.
 template <typename Value>

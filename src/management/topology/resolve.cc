@@ -166,7 +166,12 @@ void AssignSendGroups(const Topology& topology, std::vector<SwitchConfig>& confi
 
 void AssignFirstRacks(const Topology& topology, std::vector<SwitchConfig>& configs) {
   const std::vector<RackId> first_racks = ListMachineFirstRacks(topology);
+  std::vector<uint32_t> machine_hashes(topology.addresses.rack_count());
+  for (size_t rack = 0; rack < machine_hashes.size(); ++rack) {
+    machine_hashes[rack] = HashMachine(topology.switches[rack].endpoint.address, first_racks[rack]);
+  }
   for (SwitchConfig& config : configs) {
+    if (config.is_tor()) config.rack_machine_hashes = machine_hashes;
     config.machine_first_rack = first_racks[config.id];
     for (PortConfig& port : config.ports) port.neighbor_first_rack = first_racks[port.neighbor];
   }

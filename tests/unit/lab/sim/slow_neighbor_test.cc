@@ -1,4 +1,7 @@
 // A neighbor that runs rarely, or is far away, must not stop a flow or cost its packets.
+#include <fmt/format.h>
+#include <gtest/gtest-spi.h>
+
 #include "core/routing/route_table.h"
 #include "lab/sim/scripted_hosts.h"
 #include "lab/sim/test_fabric.h"
@@ -71,6 +74,40 @@ links: ["a:m", "m:b"])",
     fabric.Inject("restart", second_name);
     EXPECT_FALSE(fabric.WaitUntil(is_cut_off, 500ms)) << second_name;
   }
+}
+
+// The ToR b has 64 links, of which only one leads to a. Returns whether a takes b for cut off.
+bool IsStarvedTorRemoved(std::string_view loss, bool is_loss_first) {
+  std::string switches = "{name: a, hosts: 1}, {name: b, hosts: 1}";
+  std::string links = "'a:b'";
+  for (size_t index = 1; index < kMaxLinksPerSwitch; ++index) {
+    switches += fmt::format(", {{name: s{}}}", index);
+    links += fmt::format(", 'b:s{}'", index);
+  }
+  TestFabric fabric(BuildGraph(fmt::format("switches: [{}]\nlinks: [{}]", switches, links),
+                               {"hold_timeout=100ms"}));
+  fabric.WaitUntilConverged();
+  fabric.Inject("set-loss", "a:b", loss);
+  if (is_loss_first) fabric.RunFor(100ms);
+  fabric.SetSlow("b", 90ms);
+  // Only the real driver asks for keepalives.
+  fabric.SetBatchObserver([&](const SimulatedSwitch& process) {
+    if (process.config().name != "b") return;
+    const_cast<EmulatedSwitch&>(process.core())
+        .SendKeepalivesIfDue(fabric.now() + process.clock_offset() + 90ms);
+  });
+  return fabric.WaitUntil(
+      [&] { return fabric.GetSwitch("a").core().routes().GetStatus(1) == RouteStatus::kNone; }, 3s);
+}
+
+TEST(SlowNeighborTest, StarvedSwitchWithManyLinksIsHeardOnItsLossyOne) {
+  EXPECT_FALSE(IsStarvedTorRemoved("80%", /*is_loss_first=*/true));
+}
+
+// It has not measured the loss, so the link gets one keepalive in each run.
+TEST(KnownIssueTest, StarvedSwitchIsHeardOnALinkThatHasJustBecomeLossy) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(IsStarvedTorRemoved("90%", /*is_loss_first=*/false)),
+                          "IsStarvedTorRemoved");
 }
 
 }  // namespace

@@ -1,6 +1,9 @@
 // Fabrics on a network that limits each machine's datagrams and each pair's rate.
+#include <gtest/gtest-spi.h>
+
 #include "base/errors.h"
 #include "lab/sim/test_fabric.h"
+#include "lab/sim/traffic_driver.h"
 #include "lab/sim/underlay_queues.h"
 
 namespace suvi {
@@ -99,6 +102,25 @@ TEST(UnderlayLimitsTest, StallsDiscardNoCopyForLackOfANextHop) {
       fabric.Simulate(MakeRackMesh(fabric.topology(), 0.1 * kLinkBps, 4s));
   EXPECT_TRUE(IsLossless(result));
   EXPECT_EQ(result.run.evidence.fabric.totals.discarded[DiscardReason::kNoNextHop].Get(), 0);
+}
+
+// A pod's probes need 4,000 datagrams a second, and get 3,000. At half their rate, the rest would
+// carry 333 full packets, of which half are for each rack.
+TEST(KnownIssueTest, SaturatedUnderlayCarriesDataBesideTheProbes) {
+  TestFabric fabric(BuildDistributedClos({"underlay_mtu=576", "max_probe_period=1ms"}));
+  FlowTable flows;
+  for (HostIndex host = 0; host < 12; host += 2) {
+    flows.AddFlow(MakeFlow(host, (host + 5) % 12, 0.4 * kLinkBps, 3s));
+  }
+  TrafficDriver hosts(fabric, flows, 1);
+  fabric.RunFor(50ms);
+  fabric.model().underlay_limits = ParseUnderlayLimits("10Gbit,3000,10Gbit");
+  fabric.RunFor(1s);
+  const Counter& counter = fabric.GetCounters("tor-0-0").delivered;
+  const uint64_t initial_count = counter.Get();
+  fabric.RunFor(1s);
+  const uint64_t delivered_count = counter.Get() - initial_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(delivered_count, 333 / 2 / 2), "delivered_count");
 }
 
 }  // namespace
