@@ -4,6 +4,7 @@
 - **Symptom:** A carrier was down for 3.3 s, up for 0.5 s and down for 3 s, and 2,676 packets were given up. Six losses of 0.2 s, 0.2 s apart, end every session at a `hold_timeout` of 300 ms.
 - **Cause:** Each loss evicts the machine's ARP entries, and its first request is lost. Linux sends none when the carrier returns, and the next loss restarts the retry timer of 1 s. So no datagram leaves in between. The other machine keeps its entry and asks nothing. With `arp_evict_nocarrier=0` the same test passes.
 - **Fix:** A switch checks `IFF_RUNNING` of the route's interface before each send to another machine, and sends nothing without it. No unresolved entry then exists, so the first datagram after the outage causes a request at once. The kernel's `linkwatch_do_dev` changes that flag before it announces the event that evicts the entries.
+- **Result:** With two outages of 3.3 s, 0.5 s apart, 2,799 of 4,000 packets were given up before, and none in two runs after.
 - **Remains:** Another program's packet to the same next hop creates that entry, and so does a switch that starts during the outage. Only a privileged process can delete it.
 - **Cost:** One `ioctl` for each send off loopback, a route lookup for each link and second, and 5 ms after each outage.
 - **Rejected designs:** Deleting or pinning the entry, and that sysctl, need `CAP_NET_ADMIN`, which a fabric without TAP ports lacks. A longer margin before a removal is exceeded by one more loss. A netlink notification comes after the eviction, too late for a busy switch.
