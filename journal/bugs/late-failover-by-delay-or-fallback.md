@@ -3,6 +3,7 @@
 - **Found by:** a model's reading of the promises.
 - **Symptom:** With a link delay of 9 P, or once the probe period has fallen back, traffic takes a failed hop for over 10 configured periods (simulated).
 - **Cause, on long links:** A cut behind the next hop is detected after the dead interval of 5 P, and the withdrawal then crosses the link in 9 P. A deadline of 10 P leaves 1 P to detect it, less than the gap between two probes, so every late probe would be a failure. From a delay of 10 P, no signal can arrive in time.
-- **Cause, after a fallback:** The period falls back only once most round trips exceed 10 configured periods. A cut link and a working one then look alike for longer than the deadline.
-- **Fix:** None is possible. Only a sender that uses no link without a proof younger than 10 P keeps the deadline, and on such links it would never send. Delivery outranks that.
+- **Cause, after a fallback:** The period falls back only once most round trips exceed 10 configured periods. On such a link, no sign of a cut in the outgoing direction can return by the deadline.
+- **Fix:** None is possible on those links. Only a sender that uses no link without a proof younger than 10 P keeps the deadline, and there it would never send. Delivery outranks that.
+- **Not proven impossible:** The longer period also applies to the switch's links that have short round trips, to neighbors that inherit it, and for 16 medians or more after the delay has ended. There the lateness is the price of [not renewing the overload](../overload.md), whose delay to all traffic ranks higher. A delay of under 9 P could be met with a shorter dead interval, at the price of false outages.
 - **Test:** `KnownIssueTest.FailoverIsTimelyOnLinksWithADelayOfNinePeriods` and `FailoverIsTimelyAfterTheProbePeriodFallsBack`.

@@ -53,7 +53,58 @@ std::vector<bool> FindBiconnectedNodes(const FabricMap& map, NodeIndex excluded)
   return is_biconnected;
 }
 
+// Adds one to the paths from this switch to `target` that share no switch and avoid the direct
+// link, and returns false if there is no further one. `predecessors` has, by node, the previous
+// switch on its path. This is an augmenting search of Ford and Fulkerson, with each node split into
+// an entry and an exit.
+bool AddDisjointPath(const FabricMap& map, NodeIndex target,
+                     std::vector<std::optional<NodeIndex>>& predecessors) {
+  const NodeIndex root = map.own_index();
+  // By node: the exit from which the search reached its entry, and the entry for its exit.
+  std::vector<std::optional<NodeIndex>> entry_parents(predecessors.size());
+  std::vector<std::optional<NodeIndex>> exit_parents(predecessors.size());
+  entry_parents[root] = exit_parents[root] = root;
+  std::vector<NodeIndex> exits = {root};
+  const auto visit_entry = [&](NodeIndex node, NodeIndex parent) {
+    if (entry_parents[node]) return;
+    entry_parents[node] = parent;
+    // A switch that is on a path can be left only by displacing that path.
+    const NodeIndex next = predecessors[node].value_or(node);
+    if (exit_parents[next]) return;
+    exit_parents[next] = node;
+    exits.push_back(next);
+  };
+  for (size_t index = 0; index < exits.size(); ++index) {
+    NodeIndex node = exits[index];
+    if (predecessors[node]) visit_entry(node, node);
+    for (const FabricMap::Edge& edge : map.nodes()[node].edges) {
+      if (edge.node != target) {
+        if (IsUsableForTransit(map, edge)) visit_entry(edge.node, node);
+      } else if (node != root && edge.grade() <= LinkGrade::kDegraded) {
+        while (node != root) {
+          const NodeIndex entry = exit_parents[node].value_or(root);
+          node = entry_parents[entry].value_or(root);
+          predecessors[entry] = node == entry ? std::nullopt : std::optional(node);
+        }
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 }  // namespace
+
+bool CanTwoFailuresCreateDeadEnd(const FabricMap& map, PortIndex port) {
+  // One for the further failure, and two so that no single switch separates the ends afterward.
+  constexpr int kMinPathCount = 3;
+  const NodeIndex neighbor = map.nodes()[map.own_index()].edges[port].node;
+  std::vector<std::optional<NodeIndex>> predecessors(map.nodes().size());
+  for (int count = 0; count < kMinPathCount; ++count) {
+    if (!AddDisjointPath(map, neighbor, predecessors)) return true;
+  }
+  return false;
+}
 
 bool CanFailureCreateDeadEnd(const FabricMap& map, PortIndex port) {
   const NodeIndex neighbor = map.nodes()[map.own_index()].edges[port].node;

@@ -11,4 +11,10 @@ namespace suvi {
 // separates this one from the far end of any of them.
 bool CanFailureCreateDeadEnd(const FabricMap& map, PortIndex port);
 
+// Whether a failure of the link at `port` can do so together with one further failure, which the
+// map does not show yet.
+//
+// It cannot if three other trusted paths without a common switch join the link's ends.
+bool CanTwoFailuresCreateDeadEnd(const FabricMap& map, PortIndex port);
+
 }  // namespace suvi

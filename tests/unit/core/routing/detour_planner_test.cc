@@ -118,6 +118,48 @@ TEST(DeadEndSearchTest, FindsTheLinksWhoseFailureLeavesOneWayOut) {
   }
 }
 
+// Whether no path joins switch 0 to `target` without their link, and without `removed_labels`.
+bool IsSeparated(const MapNetwork& network, SwitchLabel target,
+                 const std::set<SwitchLabel>& removed_labels) {
+  std::set<SwitchLabel> reached = {0};
+  for (size_t round = 0; round < network.neighbors.size(); ++round) {
+    for (const SwitchLabel label : std::set(reached)) {
+      for (const SwitchLabel next : network.neighbors.at(label)) {
+        if (next == target ? label != 0 : !removed_labels.contains(next)) reached.insert(next);
+      }
+    }
+  }
+  return !reached.contains(target);
+}
+
+// By Menger's theorem, three disjoint paths exist unless two switches separate the ends.
+TEST(DeadEndSearchTest, FindsTheLinksWhoseEndsTwoOtherSwitchesSeparate) {
+  constexpr SwitchLabel kSwitchCount = 14;
+  std::set<bool> results;
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    MapNetwork network(seed);
+    for (SwitchLabel label = 0; label < kSwitchCount; ++label) {
+      network.AddLink(label, (label + 1) % kSwitchCount);
+      network.AddLink(label, network.random.DrawBelow(kSwitchCount));
+    }
+    network.StartAllSwitches();
+    network.RunPeriods(kSwitchCount);
+    for (const SwitchLabel target : network.neighbors[0]) {
+      bool is_separable = false;
+      for (SwitchLabel first = 1; first < kSwitchCount && !is_separable; ++first) {
+        for (SwitchLabel second = 1; second < first; ++second) {
+          is_separable |= IsSeparated(network, target, {first, second});
+        }
+      }
+      const MapNetwork::Switch& root = network.switches[0];
+      ASSERT_EQ(CanTwoFailuresCreateDeadEnd(*root.map, root.FindPort(target)), is_separable)
+          << seed;
+      results.insert(is_separable);
+    }
+  }
+  EXPECT_EQ(results.size(), 2);
+}
+
 TEST(DetourPlannerTest, TrustsNoLinkIntoASwitchUntilItConfirmsAnOutage) {
   MapNetwork network;
   for (const SwitchLabel label : {0, 1, 2}) network.AddLink(label, (label + 1) % 3);

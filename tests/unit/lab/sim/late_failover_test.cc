@@ -64,8 +64,8 @@ links: ["a:b", "a:c", "c:d", "d:b", "a:x", "x:y", "y:z", "z:b"])"),
   EXPECT_EQ(late_count, 0);
 }
 
-// Neither cut alone can make a dead end of d, so the floods of both are deferred.
-TEST(KnownIssueTest, DetourIsLeftInTimeAfterTwoOutagesAmongDelaySpikes) {
+// Neither cut alone can make a dead end of d, and each is judged by a map that lacks the other.
+TEST(LateFailoverTest, DetourIsLeftInTimeAfterTwoOutagesAmongDelaySpikes) {
   SteadyFabric fabric(BuildTestGraph(R"(
 switches: [{name: a, hosts: 1}, {name: b, hosts: 1}, {name: d}, {name: x}, {name: y}, {name: p},
            {name: q}, {name: r}]
@@ -78,6 +78,43 @@ links: ["a:b", "a:d", "a:x", "a:y", "d:p", "d:q", "x:p", "x:q", "x:r", "y:p", "y
   for (const char* link : {"d:p", "d:q"}) fabric.Inject("set-rate", link, "5Mbit");
   fabric.Inject("cut", "d:p");
   const uint64_t late_count = CountLatePackets(fabric, "d:q", "a:d");
+  EXPECT_EQ(late_count, 0);
+}
+
+// The switches d0, d1, ... have links to a, to each other, and one each to p0, p1, ... Cuts those
+// last links together among delay spikes, and returns the data packets from a to d0 after the
+// deadline.
+uint64_t CountLatePacketsAfterOutagesAmongSpikes(int outage_count) {
+  std::string switches =
+      "{name: a, hosts: 1}, {name: b, hosts: 1}, {name: x}, {name: y}, {name: r}";
+  std::string links = R"("a:b", "a:x", "a:y", "x:r", "y:r", "r:b")";
+  std::vector<std::string> exits;
+  for (int index = 0; index < outage_count; ++index) {
+    switches += fmt::format(", {{name: d{0}}}, {{name: p{0}}}", index);
+    links += fmt::format(R"(, "a:d{0}", "d{0}:p{0}", "x:p{0}", "y:p{0}", "p{0}:b")", index);
+    for (int other = 0; other < index; ++other)
+      links += fmt::format(R"(, "d{}:d{}")", other, index);
+    exits.push_back(fmt::format("d{0}:p{0}", index));
+  }
+  SteadyFabric fabric(BuildTestGraph(fmt::format("switches: [{}]\nlinks: [{}]", switches, links)),
+                      std::vector<SteadyFlow>(16, {0, 1, 0.05}));
+  fabric.Inject("cut", "a:b");
+  fabric.RunFor(50ms);
+  for (const char* delay : {"2ms", "100us"}) {
+    for (const std::string& link : exits) fabric.Inject("set-delay", link, delay);
+    fabric.RunFor(8 * kProbePeriod);
+  }
+  for (const std::string& link : exits) fabric.Inject("set-rate", link, "5Mbit");
+  for (const std::string& link : std::span(exits).subspan(1)) fabric.Inject("cut", link);
+  return CountLatePackets(fabric, exits[0], "a:d0");
+}
+
+TEST(LateFailoverTest, DetourIsLeftInTimeAfterOutagesAtTwoSwitchesAmongDelaySpikes) {
+  EXPECT_EQ(CountLatePacketsAfterOutagesAmongSpikes(2), 0);
+}
+
+TEST(KnownIssueTest, DetourIsLeftInTimeAfterThreeOutagesAmongDelaySpikes) {
+  const uint64_t late_count = CountLatePacketsAfterOutagesAmongSpikes(3);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
 }
 
@@ -112,9 +149,8 @@ TEST(LateFailoverTest, OnlyShortestDetourIsLeftInTimeWhileTheMapLags) {
 }
 
 // The answers that arrive by the other detour keep the source sending.
-TEST(KnownIssueTest, OneOfTwoDetoursIsLeftInTimeWhileTheMapLags) {
-  const uint64_t late_count = CountLatePacketsWhileMapLags(R"("y:z", "y:b")");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
+TEST(LateFailoverTest, OneOfTwoDetoursIsLeftInTimeWhileTheMapLags) {
+  EXPECT_EQ(CountLatePacketsWhileMapLags(R"("y:z", "y:b")"), 0);
 }
 
 TEST(LateFailoverTest, ShortCutAfterADelaySpikeRevivesNoFailedPath) {

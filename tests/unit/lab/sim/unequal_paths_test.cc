@@ -166,6 +166,17 @@ links: ["a:b", "a:c", "c:b"])"),
   EXPECT_GT(fabric.CountPackets("a:c", 300ms), direct_count);
 }
 
+// So few datagrams cannot tell this loss from 25%, at which a link must stay in use.
+TEST(KnownIssueTest, LinkThatLosesOverAQuarterIsLeftWithinFiveHundredDatagrams) {
+  SteadyFabric fabric(BuildTestGraph(R"(
+switches: [{name: a, hosts: 1}, {name: b, hosts: 1}, {name: c}, {name: d}]
+links: ["a:b", "a:c", "c:d", "d:b"])"),
+                      {{0, 1, 0.1}});
+  fabric.Inject("set-loss", "a:b", "27%");
+  const uint64_t lossy_packet_count = fabric.CountPackets("a:b", 2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lossy_packet_count, 500), "lossy_packet_count");
+}
+
 TEST(UnequalPathsTest, AcknowledgmentsDoNotFillASlowUplink) {
   std::vector<SteadyFlow> flows;
   for (HostIndex host = 0; host < 16; ++host) flows.push_back({host, 16 + host, 0.035});
