@@ -15,9 +15,13 @@ namespace suvi {
 class LinkQueue {
  public:
   LinkQueue(SwitchContext& context, PortIndex port)
-      : context_(context), counters_(context.counters.links[port]) {}
+      : context_(context),
+        counters_(context.counters.links[port]),
+        is_tor_(context.config.is_tor()) {}
 
   [[nodiscard]] size_t byte_count() const { return byte_count_; }
+  // The part of byte_count that a ToR forwards as other racks' data. Zero at other switches.
+  [[nodiscard]] size_t transit_byte_count() const { return transit_byte_count_; }
   [[nodiscard]] size_t packet_count() const { return data_.size() + acks_.size(); }
   [[nodiscard]] size_t data_count() const { return data_count_; }
   [[nodiscard]] bool has_acks() const { return !acks_.empty(); }
@@ -45,6 +49,7 @@ class LinkQueue {
     ++count;
     packet->queue_time = queue_time;
     byte_count_ += packet->output_size;
+    if (IsTransitData(*packet)) transit_byte_count_ += packet->output_size;
     (GetRecordType(packet->output()) == RecordType::kAck ? acks_ : data_).PushBack(packet);
   }
 
@@ -124,6 +129,10 @@ class LinkQueue {
     return GetRecordType(packet.output()) == RecordType::kData;
   }
 
+  [[nodiscard]] bool IsTransitData(const Packet& packet) const {
+    return is_tor_ && IsData(packet) && RoutedRecord(packet.output()).visited_count() > 1;
+  }
+
   size_t& GetCount(const Packet& packet) { return IsData(packet) ? data_count_ : control_count_; }
 
   // How long the records that remain after this batch will take. While the queue grows, that is
@@ -165,6 +174,7 @@ class LinkQueue {
 
   Packet* DecrementOccupancy(Packet* packet) {
     byte_count_ -= packet->output_size;
+    if (IsTransitData(*packet)) transit_byte_count_ -= packet->output_size;
     --GetCount(*packet);
     return packet;
   }
@@ -173,9 +183,11 @@ class LinkQueue {
 
   SwitchContext& context_;
   LinkCounters& counters_;
+  bool is_tor_;
   PacketQueue acks_;
   PacketQueue data_;
   size_t byte_count_ = 0;
+  size_t transit_byte_count_ = 0;
   // Data records, and acknowledgments with requests.
   size_t data_count_ = 0;
   size_t control_count_ = 0;

@@ -1,5 +1,7 @@
 #include "core/routing/dead_end_search.h"
 
+#include <deque>
+
 namespace suvi {
 namespace {
 
@@ -64,7 +66,7 @@ bool AddDisjointPath(const FabricMap& map, NodeIndex target,
   std::vector<std::optional<NodeIndex>> entry_parents(predecessors.size());
   std::vector<std::optional<NodeIndex>> exit_parents(predecessors.size());
   entry_parents[root] = exit_parents[root] = root;
-  std::vector<NodeIndex> exits = {root};
+  std::deque<NodeIndex> exits = {root};
   const auto visit_entry = [&](NodeIndex node, NodeIndex parent) {
     if (entry_parents[node]) return;
     entry_parents[node] = parent;
@@ -74,8 +76,8 @@ bool AddDisjointPath(const FabricMap& map, NodeIndex target,
     exit_parents[next] = node;
     exits.push_back(next);
   };
-  for (size_t index = 0; index < exits.size(); ++index) {
-    NodeIndex node = exits[index];
+  for (; !exits.empty(); exits.pop_front()) {
+    NodeIndex node = exits.front();
     if (predecessors[node]) visit_entry(node, node);
     for (const FabricMap::Edge& edge : map.nodes()[node].edges) {
       if (edge.node != target) {
