@@ -10,6 +10,8 @@ class DetourPlanner {
  public:
   // The best paths to a rack.
   struct Detour {
+    bool operator==(const Detour&) const = default;
+
     // That of their worst link: kHealthy for kDegraded too, and kDown for any silence or no path.
     LinkGrade grade;
     uint16_t hop_count;
@@ -19,6 +21,8 @@ class DetourPlanner {
   explicit DetourPlanner(const FabricMap& map);
 
   [[nodiscard]] Detour FindDetour(RackId rack) const;
+  // The best paths to all switches, among those that can forward to `rack`.
+  [[nodiscard]] const PathSearch& GetSearch(RackId rack) const;
   // See PathSearch::DrawPath.
   bool DrawPath(RoutedRecord record, PortIndex port, uint64_t seed,
                 std::span<SwitchLabel> labels) const {
@@ -32,8 +36,6 @@ class DetourPlanner {
     PathSearch paths;
     uint64_t map_version = 0;
   };
-
-  [[nodiscard]] const PathSearch& GetSearch(RackId rack) const;
 
   const FabricMap& map_;
   // By FabricMap::GetMinRackCount.

@@ -118,16 +118,35 @@ TEST(KnownIssueTest, DetourIsLeftInTimeAfterThreeOutagesAmongDelaySpikes) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
 }
 
+struct MapLagOptions {
+  // Further switches on both detours, after c and x.
+  int added_hop_count = 0;
+  // The other neighbor of the switches that report the stalls.
+  std::string_view reporters_neighbor = "b";
+  // From the start of the last stall to the cut.
+  int lead_periods = 10;
+};
+
 // Cuts the detour a-c-d-b after stalls of a switch whose neighbors flood more changes than the slow
 // links of a may carry. The other detour, through x, has `other_links` beyond y. Returns the data
 // packets that a sends to c after the deadline.
-uint64_t CountLatePacketsWhileMapLags(std::string_view other_links) {
+uint64_t CountLatePacketsWhileMapLags(std::string_view other_links,
+                                      const MapLagOptions& options = {}) {
   std::string switches = R"({name: a, hosts: 1}, {name: b, hosts: 1}, {name: c}, {name: d},
                             {name: x}, {name: y}, {name: z}, {name: hub})";
-  std::string links = fmt::format(R"("a:b", "a:c", "c:d", "d:b", "a:x", "x:y", {})", other_links);
+  std::string links = fmt::format(R"("a:b", "a:c", "d:b", "a:x", {})", other_links);
+  for (const auto& [first, last] : {std::pair("c", "d"), std::pair("x", "y")}) {
+    std::string previous = first;
+    for (int index = 0; index < options.added_hop_count; ++index) {
+      const std::string name = fmt::format("{}{}", first, index);
+      switches += fmt::format(", {{name: {}}}", name);
+      links += fmt::format(R"(, "{}:{}")", std::exchange(previous, name), name);
+    }
+    links += fmt::format(R"(, "{}:{}")", previous, last);
+  }
   for (int index = 0; index < 32; ++index) {
     switches += fmt::format(", {{name: m{}}}", index);
-    links += fmt::format(R"(, "b:m{0}", "m{0}:hub")", index);
+    links += fmt::format(R"(, "{1}:m{0}", "m{0}:hub")", index, options.reporters_neighbor);
   }
   SteadyFabric fabric(BuildTestGraph(fmt::format("switches: [{}]\nlinks: [{}]", switches, links)),
                       std::vector<SteadyFlow>(8, {0, 1, 0.008}));
@@ -140,7 +159,7 @@ uint64_t CountLatePacketsWhileMapLags(std::string_view other_links) {
     }
   }
   fabric.Inject("pause", "hub");
-  fabric.RunFor(10 * kProbePeriod);
+  fabric.RunFor(options.lead_periods * kProbePeriod);
   return CountLatePackets(fabric, "d:b", "a:c");
 }
 
@@ -151,6 +170,22 @@ TEST(LateFailoverTest, OnlyShortestDetourIsLeftInTimeWhileTheMapLags) {
 // The answers that arrive by the other detour keep the source sending.
 TEST(LateFailoverTest, OneOfTwoDetoursIsLeftInTimeWhileTheMapLags) {
   EXPECT_EQ(CountLatePacketsWhileMapLags(R"("y:z", "y:b")"), 0);
+}
+
+TEST(LateFailoverTest, LongDetourIsLeftInTimeWhileTheMapLags) {
+  EXPECT_EQ(CountLatePacketsWhileMapLags(R"("y:z", "y:b")", {.added_hop_count = 6}), 0);
+}
+
+TEST(LateFailoverTest, DetourIsLeftInTimeBehindOlderChangesOfNearerSwitches) {
+  const MapLagOptions options{.added_hop_count = 2, .reporters_neighbor = "c"};
+  EXPECT_EQ(CountLatePacketsWhileMapLags(R"("y:z", "y:b")", options), 0);
+}
+
+// The reporters raise their grades 20 periods into the stall, just as d reports the cut.
+TEST(KnownIssueTest, DetourIsLeftInTimeAmongSimultaneousChangesOfNearerSwitches) {
+  const MapLagOptions options{.added_hop_count = 2, .reporters_neighbor = "c", .lead_periods = 15};
+  const uint64_t late_count = CountLatePacketsWhileMapLags(R"("y:z", "y:b")", options);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
 }
 
 TEST(LateFailoverTest, ShortCutAfterADelaySpikeRevivesNoFailedPath) {
