@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import os
+import resource
 import shutil
 import signal
 import socket
@@ -216,6 +217,20 @@ def test_successor_that_hangs_is_killed_at_the_timeout(installed_fabric):
           pause_successor(fabric, "recvmsg", "--timeout=2s") as (pid, command)):
         assert "is left as it is" in command.stderr.read()
     wait_until(lambda: not Path(f"/proc/{pid}").exists())
+    assert_exact_counters(fabric)
+
+
+@REQUIRES_STRACE
+def test_successor_that_is_denied_the_descriptors_leaves_the_owner_running(installed_fabric):
+    fabric = installed_fabric
+    owner_pid = fabric.get_switch(TORS[0])["pid"]
+    trace_path = fabric.directory / "trace"
+    # The successor stops once it has sent its first 'R', and before it reads a descriptor.
+    with check_traffic(fabric), pause_successor(fabric, "sendmsg") as (pid, command):
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, (0, 0))
+        os.kill(pid, signal.SIGCONT)
+        assert "is left as it is" in command.stderr.read(), trace_path.read_text()
+    assert fabric.get_switch(TORS[0])["pid"] == owner_pid
     assert_exact_counters(fabric)
 
 

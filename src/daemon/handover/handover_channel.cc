@@ -51,6 +51,11 @@ bool SendMessage(const FileDescriptor& socket, char kind, std::span<const int> d
 char ReceiveMessage(const FileDescriptor& socket, std::deque<FileDescriptor>& descriptors) {
   Message message;
   if (TEMP_FAILURE_RETRY(recvmsg(socket.get(), &message.header, MSG_CMSG_CLOEXEC)) != 1) return 0;
+  if (message.kind != kReadyMessage && (message.header.msg_flags & MSG_CTRUNC) != 0) {
+    throw OperationError(
+        "cannot receive the descriptors of the running switch: RLIMIT_NOFILE or a security module "
+        "denies them");
+  }
   if (const cmsghdr* control = CMSG_FIRSTHDR(&message.header)) {
     for (size_t offset = 0; CMSG_LEN(offset) < control->cmsg_len; offset += sizeof(int)) {
       int descriptor = -1;
@@ -64,6 +69,12 @@ char ReceiveMessage(const FileDescriptor& socket, std::deque<FileDescriptor>& de
 void WaitForInput(const FileDescriptor& descriptor, int timeout_ms) {
   pollfd request{.fd = descriptor.get(), .events = POLLIN};
   TEMP_FAILURE_RETRY(poll(&request, 1, timeout_ms));
+}
+
+bool WaitForReadyMessage(const FileDescriptor& socket, Duration timeout) {
+  WaitForInput(socket, static_cast<int>(timeout / std::chrono::milliseconds(1)));
+  std::deque<FileDescriptor> unexpected_descriptors;
+  return ReceiveMessage(socket, unexpected_descriptors) == kReadyMessage;
 }
 
 // The first byte of the error response has been read.
@@ -88,9 +99,7 @@ FileDescriptor OpenPeerProcess(const FileDescriptor& socket) {
 bool OfferState(const FileDescriptor& socket, const ProcessState& state,
                 const std::string& permit_path) {
   if (!SendMessage(socket, kStateMessage, std::array{WriteStateFile(state).get()})) return false;
-  WaitForInput(socket, kReadyTimeout / std::chrono::milliseconds(1));
-  std::deque<FileDescriptor> unexpected_descriptors;
-  if (ReceiveMessage(socket, unexpected_descriptors) != kReadyMessage) return false;
+  if (!WaitForReadyMessage(socket, kReadyTimeout)) return false;
 
   std::vector<int> descriptors;
   for (const HostIoState& port : state.host_ports) {
@@ -102,6 +111,8 @@ bool OfferState(const FileDescriptor& socket, const ProcessState& state,
     if (!SendMessage(socket, kDescriptorMessage, rest.first(count))) return false;
     rest = rest.subspan(count);
   }
+  // The kernel discards the descriptors that a limit or a security module denies the successor.
+  if (!descriptors.empty() && !WaitForReadyMessage(socket, kReadyTimeout / 2)) return false;
   return unlink(permit_path.c_str()) == 0 && SendMessage(socket, kCommitMessage);
 }
 
@@ -129,10 +140,12 @@ std::optional<ProcessState> RequestState(
       descriptors.push_back(DuplicateDescriptor(socket));
     }
   }
+  const size_t expected_count = descriptors.size();
   descriptors.clear();
 
   SendMessage(socket, kReadyMessage);
   while ((kind = ReceiveMessage(socket, descriptors)) == kDescriptorMessage) {
+    if (descriptors.size() == expected_count) SendMessage(socket, kReadyMessage);
   }
   if (kind != kCommitMessage) return std::nullopt;
   size_t index = 0;

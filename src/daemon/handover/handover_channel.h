@@ -5,6 +5,7 @@
 //                                <-    'S' with the state file
 //   tries the import, 'R'        ->    without it in kReadyTimeout: closes, and goes on
 //                                <-    'D' with host descriptors, as often as needed
+//   after any 'D', has all, 'R'  ->    without it in kReadyTimeout / 2: closes, and goes on
 //                                <-    deletes the permit, sends 'C', and exits
 //   ends the owner, and starts
 //
