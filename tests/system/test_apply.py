@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 
+from graph_fabric import apply_graph, start_graph
 from harness import (LOOPBACK_ADDRESSES, assert_delivery, create_machines, format_settings,
                      wait_until)
 from installation import install_switch_script, start_installed_fabric
@@ -187,21 +188,25 @@ def test_rack_is_removed_only_after_its_packets_are_delivered(start_fabric):
 
 
 def test_machine_removes_and_restores_a_remote_rack_beside_a_blocked_host(make_fabric):
-    addresses = LOOPBACK_ADDRESSES[:2]
-    first, second = create_machines(make_fabric, addresses, **LINE_SHAPE)
-    first.start("--machine", first.address, "--no-wait", settings=LONG_HOLD)
-    second.start("--machine", second.address, settings=LONG_HOLD)
-    sender, receiver = second.connect_host(2), first.connect_host(0)
+    first, transit, second = fabrics = [make_fabric() for _ in LOOPBACK_ADDRESSES]
+    machines = dict(zip(["tor-0", "agg-0", "tor-1"], LOOPBACK_ADDRESSES))
+    graphs = {1: {"switches": {"tor-0": 1, "agg-0": 0}, "links": ["tor-0:agg-0"]},
+              2: {"switches": {"tor-0": 1, "tor-1": 1, "agg-0": 0},
+                  "links": ["tor-0:agg-0", "tor-1:agg-0"]}}
+    for fabric, address in zip(fabrics, LOOPBACK_ADDRESSES):
+        fabric.address, fabric.base_port = address, first.base_port
+        start_graph(fabric, "--machine", address, "--no-wait", machines=machines, **graphs[2])
+    wait_until(lambda: second.run("health", expected_status=None).returncode == 0)
+    sender, receiver = second.connect_host(1), first.connect_host(0)
     payloads = send_backlog(sender, receiver)
     wait_until(lambda: first.query("stats")["hosts"][0]["blocked_writes"] > 0)
-    # A rack that is in use is removed only while it is unreachable.
-    second.run("fault", "pause", "tor-1-0")
-    for pod_count in (1, 2):
-        first.generate(machines=",".join(addresses), pods=pod_count, **LINE_SHAPE)
-        apply_file(first, settings=LONG_HOLD)
-        second.run("fault", "resume", "tor-1-0")
+    for rack_count, graph in graphs.items():
+        # A rack that is in use is removed at once only if the switches on the way lack it.
+        transit.run("down")
+        start_graph(transit, "--machine", transit.address, "--no-wait", machines=machines, **graph)
+        apply_graph(first, machines=machines, **graph)
         # The ToR then delivers packets that it cannot acknowledge until the rack returns.
-        for _ in range(first.get_totals()["delivered"] if pod_count == 1 else len(payloads)):
+        for _ in range(first.get_totals()["delivered"] if rack_count == 1 else len(payloads)):
             assert receiver.receive_udp() == payloads.pop(0)
     assert_delivery(sender, receiver)
 

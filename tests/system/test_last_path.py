@@ -8,7 +8,7 @@ from collections.abc import Callable
 import pytest
 
 from graph_fabric import (LINKS, SWITCHES, apply_graph, spawn_apply, start_graph,
-                          start_installed_graph)
+                          start_graph_on_two_machines, start_installed_graph)
 from harness import LOOPBACK_ADDRESSES, SUVI, Fabric, assert_delivery, wait_until
 from installation import install_switch_script
 
@@ -232,8 +232,6 @@ def test_link_to_a_tor_that_the_map_lacks_is_kept(make_fabric: MakeFabric) -> No
     assert "not heard of tor-1" in fabric.run("drain", "agg-0", expected_status=3).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the map does not show whether a drained link is up")
 def test_drained_links_of_another_machine_are_no_partition(make_fabric: MakeFabric) -> None:
     local, remote = make_fabric(), make_fabric()
     remote.address, remote.base_port = LOOPBACK_ADDRESSES[1], local.base_port
@@ -247,8 +245,6 @@ def test_drained_links_of_another_machine_are_no_partition(make_fabric: MakeFabr
     local.run("drain", "spine")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a machine without a ToR cannot tell a partition from removed links")
 def test_partitioned_machine_without_a_tor_keeps_the_last_path(make_fabric: MakeFabric) -> None:
     fabrics = [make_fabric() for _ in LOOPBACK_ADDRESSES]
     switches = SWITCHES | {"spine-0": 0, "spine-1": 0}
@@ -271,3 +267,33 @@ def test_partitioned_machine_without_a_tor_keeps_the_last_path(make_fabric: Make
                apply_graph(fabrics[1], switches=switches, links=links[:-1], machines=machines,
                            expected_status=None)]
     assert any(result.returncode != 0 for result in results)
+
+
+def test_apply_that_removes_racks_needs_the_same_majority_as_drain(make_fabric: MakeFabric) -> None:
+    first, second, graph = start_graph_on_two_machines(make_fabric, "tor-0",
+                                                       settings={"hold_timeout": "2s"})
+    wait_until(lambda: first.run("drain", "tor-0:agg-0", expected_status=None).returncode == 0)
+    first.run("undrain", "tor-0:agg-0")
+    for name in ("agg-0", "agg-1"):
+        second.run("fault", "cut", f"tor-0:{name}")
+        wait_for_link_down(first, "tor-0", name)
+    second.run("drain", "agg-0")
+    result = apply_graph(first, links=[link for link in LINKS if link != "tor-0:agg-1"],
+                         machines=graph["machines"], settings={"hold_timeout": "2s"},
+                         expected_status=3)
+    assert "reaches too few" in result.stderr
+
+
+def test_drained_link_that_is_cut_is_a_partition(make_fabric: MakeFabric) -> None:
+    local, remote = make_fabric(), make_fabric()
+    remote.address, remote.base_port = LOOPBACK_ADDRESSES[1], local.base_port
+    graph = {"switches": SWITCHES | {"spine": 0}, "links": [*LINKS, "agg-1:spine"],
+             "machines": dict.fromkeys(SWITCHES, remote.address) | {"spine": local.address}}
+    start_graph(remote, "--machine", remote.address, "--no-wait", **graph)
+    start_graph(local, "--machine", local.address, **graph)
+    for name in ("tor-0", "tor-1"):
+        remote.run("drain", f"{name}:agg-1")
+        remote.run("fault", "cut", f"{name}:agg-1")
+        wait_for_link_down(remote, "agg-1", name)
+    wait_until(lambda: "reaches too few" in local.run("drain", "spine",
+                                                      expected_status=None).stderr)

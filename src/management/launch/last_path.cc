@@ -1,5 +1,7 @@
 #include "management/launch/last_path.h"
 
+#include <fmt/core.h>
+
 #include <map>
 #include <nlohmann/json.hpp>
 #include <set>
@@ -30,6 +32,7 @@ struct SwitchConditions {
   Condition transit = Condition::kUnknown;
   // Indexed like TopologySwitch::links.
   std::vector<Condition> link_ends;
+  std::vector<LinkGrade> flooded_grades;
   // Of the topology file that the switch runs.
   size_t rack_count = kMaxRackCount;
 };
@@ -37,7 +40,7 @@ struct SwitchConditions {
 Condition ConvertGrade(LinkGrade grade) {
   if (grade < LinkGrade::kLossy) return Condition::kWorking;
   if (grade == LinkGrade::kLossy) return Condition::kLossy;
-  return grade == LinkGrade::kDrained ? Condition::kDrained : Condition::kFailed;
+  return grade > LinkGrade::kRemoved ? Condition::kDrained : Condition::kFailed;
 }
 
 // Asks the switch that reaches the most racks, because one that is cut off has a stale map.
@@ -62,6 +65,7 @@ std::vector<SwitchConditions> ParseMap(const Fabric& fabric, const nlohmann::jso
   std::vector<SwitchConditions> switches(topology.switches.size());
   for (size_t id = 0; id < switches.size(); ++id) {
     switches[id].link_ends.resize(topology.switches[id].links.size(), Condition::kFailed);
+    switches[id].flooded_grades.resize(topology.switches[id].links.size(), LinkGrade::kUnlisted);
   }
   for (const nlohmann::json& entry : map) {
     const std::optional<SwitchId> id = fabric.labels().FindSwitch(entry.at("label"));
@@ -71,7 +75,9 @@ std::vector<SwitchConditions> ParseMap(const Fabric& fabric, const nlohmann::jso
     for (const nlohmann::json& end : entry.at("links")) {
       const std::optional<SwitchId> neighbor = fabric.labels().FindSwitch(end.at("neighbor"));
       if (const auto link = neighbor ? FindLink(topology, *id, *neighbor) : std::nullopt) {
-        switches[*id].link_ends[topology.links[*link].GetPort(*id)] = ConvertGrade(end.at("grade"));
+        const size_t port = topology.links[*link].GetPort(*id);
+        switches[*id].flooded_grades[port] = end.at("grade");
+        switches[*id].link_ends[port] = ConvertGrade(end.at("grade"));
       }
     }
   }
@@ -123,18 +129,37 @@ Condition GetLinkCondition(const Topology& topology, std::span<const SwitchCondi
   return worst == Condition::kFailed && is_up_at_tor ? Condition::kAwaitingTor : worst;
 }
 
-// Returns `origins`, and the switches that links which are up join to them. It leaves out those
-// whose files have fewer racks than `min_rack_count`.
+using LinkEndPredicate = bool (*)(const SwitchConditions& conditions, size_t port);
+
+bool CarriesData(const SwitchConditions& conditions, size_t port) {
+  return conditions.link_ends[port] <= Condition::kLossy;
+}
+
+bool CarriesMap(const SwitchConditions& conditions, size_t port) {
+  return CarriesData(conditions, port) || conditions.flooded_grades[port] == LinkGrade::kDrained;
+}
+
+// A link that is down stays in the topology for hold_timeout.
+bool IsInTopology(const SwitchConditions& conditions, size_t port) {
+  return conditions.flooded_grades[port] < LinkGrade::kRemoved;
+}
+
+// Returns `origins`, and the switches joined to them by links whose ends both satisfy `is_usable`.
+// It leaves out those whose files have fewer racks than `min_rack_count`.
 std::set<SwitchId> FindJoinedSwitches(const Topology& topology,
                                       std::span<const SwitchConditions> switches,
-                                      std::vector<SwitchId> origins, size_t min_rack_count = 0) {
+                                      LinkEndPredicate is_usable, std::vector<SwitchId> origins,
+                                      size_t min_rack_count = 0) {
   std::set<SwitchId> reached(origins.begin(), origins.end());
   for (std::vector<SwitchId> pending = std::move(origins); !pending.empty();) {
     const SwitchId next = pending.back();
     pending.pop_back();
     for (const uint32_t index : topology.switches[next].links) {
       const TopologyLink& link = topology.links[index];
-      if (GetLinkCondition(topology, switches, link) > Condition::kLossy) continue;
+      const auto is_end_usable = [&](SwitchId id) {
+        return is_usable(switches[id], link.GetPort(id));
+      };
+      if (!std::ranges::all_of(link.switches, is_end_usable)) continue;
       for (const SwitchId end : link.switches) {
         if (switches[end].rack_count >= min_rack_count && reached.insert(end).second)
           pending.push_back(end);
@@ -144,40 +169,47 @@ std::set<SwitchId> FindJoinedSwitches(const Topology& topology,
   return reached;
 }
 
-// The sides of a partition do not see each other's drains, so only one side may take a path away:
-// the one with most racks of `topology`, or with half of them and the first.
-bool ReachesMostRacks(const Fabric& fabric, const Topology& topology,
-                      std::span<const SwitchConditions> switches) {
+// Returns the switches on this machine's side of any partition.
+std::set<SwitchId> FindReachedSwitches(const Fabric& fabric,
+                                       std::span<const SwitchConditions> switches) {
   std::vector<SwitchId> origins = fabric.local_switches();
-  // A drained link still carries the map, but only its own ends know whether it is up.
+  // The map does not show whether a drained link is up unless it is healthy.
   for (const SwitchId id : fabric.local_switches()) {
     if (fabric.GetProcessStatus(id).state != SwitchState::kRunning) continue;
     for (const LinkEndSnapshot& end : fabric.ReadLinkEnds(id)) {
       if (end.link.is_up.Get() != 0) origins.push_back(end.neighbor);
     }
   }
-  const std::set<SwitchId> reached = FindJoinedSwitches(topology, switches, std::move(origins));
-  const auto rack_count = static_cast<SwitchId>(topology.addresses.rack_count());
-  const auto reached_count = std::distance(reached.begin(), reached.lower_bound(rack_count));
-  return 2 * reached_count + (reached.contains(0) ? 1 : 0) > rack_count;
+  return FindJoinedSwitches(fabric.topology(), switches, CarriesMap, std::move(origins));
 }
 
-// Returns why `withdrawal` may take a last path that `switches` do not show; empty if it cannot.
-std::string FindUncertainty(const Fabric& fabric, const Topology& topology,
-                            std::span<const SwitchConditions> switches,
-                            const Withdrawal& withdrawal) {
-  if (!ReachesMostRacks(fabric, topology, switches))
-    return "this machine reaches too few of the racks";
-  // Such a ToR may have drained its other links.
-  for (const uint32_t index : withdrawal.transit_switch
-                                  ? topology.switches[*withdrawal.transit_switch].links
-                                  : withdrawal.links) {
-    for (const SwitchId id : topology.links[index].switches) {
-      if (id < topology.addresses.rack_count() && switches[id].transit == Condition::kUnknown)
-        return "this machine's switches have not heard of " + topology.switches[id].name;
-    }
+// The sides of a partition do not see each other's drains, so only one side may take a path away:
+// the one with most racks, or with half of them and the first. A side with all `kept_rack_count`
+// racks that stay needs no path through the other.
+bool ReachesMostRacks(const std::set<SwitchId>& reached, size_t rack_count,
+                      size_t kept_rack_count) {
+  const auto count_reached = [&](size_t end) -> size_t {
+    return std::distance(reached.begin(), reached.lower_bound(end));
+  };
+  return count_reached(kept_rack_count) == kept_rack_count ||
+         2 * count_reached(rack_count) + (reached.contains(0) ? 1 : 0) > rack_count;
+}
+
+// A machine on which no ToR stays removes links on either side of a partition. Returns two racks
+// that would have only paths through such machines outside `reached`.
+std::optional<std::array<RackId, 2>> FindRacksWithRemovablePaths(const Topology& topology,
+                                                                 const std::set<SwitchId>& reached,
+                                                                 const UsableGraph& before,
+                                                                 UsableGraph after) {
+  // A file that keeps a rack also keeps all earlier ones, and the ToRs have the lowest ids.
+  std::map<Ipv4Address, SwitchId> first_ids;
+  for (size_t id = 0; id < topology.switches.size(); ++id) {
+    const SwitchId first_id =
+        first_ids.try_emplace(topology.switches[id].endpoint.address, id).first->second;
+    if (!reached.contains(id)) after.first_served_racks[id] = first_id;
   }
-  return "";
+  if (after.first_served_racks.empty()) return std::nullopt;
+  return FindDisconnectedRacks(topology, before, after);
 }
 
 // The paths of each condition that a withdrawal must leave.
@@ -196,9 +228,7 @@ class PathRequirement {
       if (limit == Condition::kFailed && !withdrawal_.is_permanent) break;
       if (limit == Condition::kFailed && !withdrawal_.needs_most_racks) continue;
       const UsableGraph before = BuildGraph(switches, limit);
-      UsableGraph after = before;
-      if (withdrawal_.transit_switch) after.can_forward[*withdrawal_.transit_switch] = false;
-      for (const uint32_t index : withdrawal_.links) after.is_link_usable[index] = false;
+      const UsableGraph after = ApplyWithdrawal(before);
       if (const auto earlier = dependent_graphs_.find(limit); earlier != dependent_graphs_.end()) {
         if (const auto racks = FindDisconnectedRacks(topology_, earlier->second, after))
           return racks;
@@ -212,7 +242,12 @@ class PathRequirement {
     return std::nullopt;
   }
 
- private:
+  [[nodiscard]] UsableGraph ApplyWithdrawal(UsableGraph graph) const {
+    if (withdrawal_.transit_switch) graph.can_forward[*withdrawal_.transit_switch] = false;
+    for (const uint32_t index : withdrawal_.links) graph.is_link_usable[index] = false;
+    return graph;
+  }
+
   [[nodiscard]] UsableGraph BuildGraph(std::span<const SwitchConditions> switches,
                                        Condition limit) const {
     UsableGraph graph;
@@ -230,11 +265,40 @@ class PathRequirement {
     return graph;
   }
 
+ private:
   const Topology& topology_;
   const Withdrawal& withdrawal_;
   // The last graph of each condition in which two racks depended on the withdrawn part.
   std::map<Condition, UsableGraph> dependent_graphs_;
 };
+
+// Returns why `withdrawal` may take a last path that `switches` do not show; empty if it cannot.
+std::string FindUncertainty(const Fabric& fabric, const Topology& topology,
+                            std::span<const SwitchConditions> switches,
+                            const Withdrawal& withdrawal, const PathRequirement& requirement) {
+  const std::set<SwitchId> reached = FindReachedSwitches(fabric, switches);
+  if (!ReachesMostRacks(reached, fabric.topology().addresses.rack_count(),
+                        topology.addresses.rack_count()))
+    return "this machine reaches too few of the racks";
+  // Such a ToR may have drained its other links.
+  for (const uint32_t index : withdrawal.transit_switch
+                                  ? topology.switches[*withdrawal.transit_switch].links
+                                  : withdrawal.links) {
+    for (const SwitchId id : topology.links[index].switches) {
+      if (id < topology.addresses.rack_count() && switches[id].transit == Condition::kUnknown)
+        return "this machine's switches have not heard of " + topology.switches[id].name;
+    }
+  }
+  if (!withdrawal.is_drain) return "";
+  const UsableGraph graph = requirement.BuildGraph(switches, Condition::kUnknown);
+  if (const auto racks = FindRacksWithRemovablePaths(topology, reached, graph,
+                                                     requirement.ApplyWithdrawal(graph))) {
+    return fmt::format(
+        "the other paths between {} and {} cross machines that this one does not reach",
+        topology.switches[(*racks)[0]].name, topology.switches[(*racks)[1]].name);
+  }
+  return "";
+}
 
 }  // namespace
 
@@ -262,7 +326,8 @@ std::optional<std::string> FindDependentRacks(Transaction& transaction, const Fa
     if (!switches) return false;
     const auto racks = requirement.FindRacksWithWorsePath(*switches);
     if (!racks && withdrawal.needs_most_racks) {
-      if (const std::string cause = FindUncertainty(fabric, topology, *switches, withdrawal);
+      if (const std::string cause =
+              FindUncertainty(fabric, topology, *switches, withdrawal, requirement);
           !cause.empty()) {
         unknown_state_cause = cause;
         return false;
@@ -290,7 +355,28 @@ void EraseUnreachableSwitches(const Fabric& fabric, SwitchId id, std::vector<Swi
   std::erase_if(neighbors, [&](SwitchId peer) {
     const size_t min_rack_count = peer < topology.addresses.rack_count() ? peer + 1 : 0;
     return !fabric.IsLocal(peer) &&
-           !FindJoinedSwitches(topology, *switches, {id}, min_rack_count).contains(peer);
+           !FindJoinedSwitches(topology, *switches, CarriesData, {id}, min_rack_count)
+                .contains(peer);
+  });
+}
+
+void EraseDepartedRacks(const Fabric& fabric, SwitchId id, std::vector<RackId>& racks) {
+  const auto switches = ReadConditions(fabric);
+  if (!switches) return;
+  const Topology& topology = fabric.topology();
+  std::erase_if(racks, [&](RackId rack) {
+    const auto is_joined = [&](LinkEndPredicate is_usable) {
+      return FindJoinedSwitches(topology, *switches, is_usable, {id}, rack + 1).contains(rack);
+    };
+    if (is_joined(CarriesData)) return false;
+    // A machine reconfigures its switches only after it has stopped the removed ToRs.
+    for (size_t other = 0; other < switches->size(); ++other) {
+      if ((*switches)[other].rack_count <= rack &&
+          topology.switches[other].endpoint.address == topology.switches[rack].endpoint.address) {
+        return true;
+      }
+    }
+    return !is_joined(IsInTopology);
   });
 }
 

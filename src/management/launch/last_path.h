@@ -21,6 +21,9 @@ struct Withdrawal {
   bool is_permanent = true;
   // Refuses if other machines may have drains that this one does not know.
   bool needs_most_racks = false;
+  // With `needs_most_racks`, also refuses if an `apply` on the other side of a partition may remove
+  // the remaining paths.
+  bool is_drain = false;
 };
 
 // How long a lost path may go unnoticed, and how long FindDependentRacks waits for its return.
@@ -39,6 +42,11 @@ bool CanCheckPaths(const Fabric& fabric);
 // as after their machine has failed, and the ToRs that the switches on the way have forgotten.
 // Removes none if no local switch answers.
 void EraseUnreachableSwitches(const Fabric& fabric, SwitchId id, std::vector<SwitchId>& neighbors);
+
+// Removes those of the remote `racks` that can deliver no more packets to the local switch `id`:
+// their machine or the switches on the way have removed them, or they have been unreachable for
+// hold_timeout. Removes none if no local switch answers.
+void EraseDepartedRacks(const Fabric& fabric, SwitchId id, std::vector<RackId>& racks);
 
 // Whether an injected fault lets no datagram cross the link of this end.
 bool IsLinkCut(const WireControl& control);

@@ -64,7 +64,8 @@ void RequireRunningEnd(const Fabric& fabric, const DrainTarget& target) {
 
 void RequireAlternatePaths(Transaction& transaction, const DrainTarget& target, bool is_permanent) {
   const Fabric& fabric = transaction.fabric();
-  Withdrawal withdrawal = {.is_permanent = is_permanent, .needs_most_racks = is_permanent};
+  Withdrawal withdrawal = {
+      .is_permanent = is_permanent, .needs_most_racks = is_permanent, .is_drain = true};
   if (target.peer) {
     RequireRunningEnd(fabric, target);
     withdrawal.links = ListLinks(fabric.topology(), target);

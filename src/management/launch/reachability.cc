@@ -18,6 +18,8 @@ std::vector<bool> FindReachableSwitches(const Topology& topology, const UsableGr
         if (is_reachable[neighbor] || !graph.is_link_usable[links[port]]) continue;
         const auto outdated = graph.outdated_rack_counts.find(neighbor);
         if (outdated != graph.outdated_rack_counts.end() && outdated->second <= source) continue;
+        const auto first_rack = graph.first_served_racks.find(neighbor);
+        if (first_rack != graph.first_served_racks.end() && first_rack->second > source) continue;
         is_reachable[neighbor] = true;
         if (graph.can_forward[neighbor]) next_frontier.push_back(neighbor);
       }

@@ -19,6 +19,8 @@ struct UsableGraph {
   // The switches whose topology file has only this many racks. They carry no packet from or to a
   // later rack.
   std::map<SwitchId, size_t> outdated_rack_counts;
+  // The switches that carry no packet between two racks which are both before this one.
+  std::map<SwitchId, size_t> first_served_racks;
 };
 
 // Returns two racks that a path joins in `before` but not in `after`.

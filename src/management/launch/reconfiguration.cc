@@ -105,7 +105,7 @@ void Reconfiguration::WaitForUnusedRemoteRacks() const {
     const SwitchId source = std::ranges::max(ids, {}, [&](SwitchId id) {
       return fabric_.GetSharedState(id).counters().reachable_rack_count.Get();
     });
-    EraseUnreachableSwitches(fabric_, source, reachable_racks);
+    EraseDepartedRacks(fabric_, source, reachable_racks);
     if (reachable_racks.empty()) return GetMonotonicTime() >= reachable_time + outage_duration;
     reachable_time = GetMonotonicTime();
     used_rack = reachable_racks.front();
@@ -115,10 +115,10 @@ void Reconfiguration::WaitForUnusedRemoteRacks() const {
   if (transaction_.WaitUntil(are_racks_unused, timeout - transaction_.timeout())) return;
   const TopologySwitch& tor = fabric_.topology().switches[used_rack];
   throw OperationError(fmt::format(
-      "refusing to remove {}: after {}, it still runs and may have hosts or packets; apply the "
-      "file "
-      "on machine {} first, or stop that with `suvi down`",
-      tor.name, FormatDuration(timeout), FormatIpv4Address(tor.endpoint.address)));
+      "refusing to remove {}: after {}, it may still have hosts or packets; apply the file on "
+      "machine {} first, or once that has been stopped for hold_timeout ({})",
+      tor.name, FormatDuration(timeout), FormatIpv4Address(tor.endpoint.address),
+      FormatDuration(fabric_.topology().settings.hold_timeout)));
 }
 
 FileDescriptor Reconfiguration::ReserveSpace(size_t rollback_size) const {
