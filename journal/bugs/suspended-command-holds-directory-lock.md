@@ -1,9 +1,9 @@
-# A suspended command that holds the directory's lock blocks the supervisor (open for SIGSTOP)
+# A suspended command that holds the directory's lock blocks the supervisor
 
 - **Found by:** a model's reading of the supervisor.
 - **Symptom:** while a command is suspended within its lock, a ToR that dies stays dead.
 - **Cause:** the supervisor takes that lock for each start, without a timeout.
-- **Fix:** a process ignores the terminal's stop signals while it holds the lock, so Ctrl-Z cannot suspend it there.
-- **Failed attempts:** SIGSTOP cannot be ignored. Without the lock, the supervisor could start a switch from files that the command is changing, or one that `down` has just ended. A lock for each switch would still block the switch that the command works on.
-- **Cost:** Ctrl-Z has no effect within the lock, which `netns add` holds for most of its time.
-- **Test:** `test_supervisor_works_while_a_suspended_command_holds_the_directory_lock`; its SIGSTOP case is an expected failure.
+- **Fix:** a process ignores the terminal's stop signals while it holds the lock, so Ctrl-Z cannot suspend it there. SIGSTOP cannot be ignored, so a supervisor that has waited for 0.1 s sends SIGCONT to the holders that `/proc/locks` lists.
+- **Rejected designs:** Without the lock, the supervisor could start a switch from files that the command is changing, or one that `down` has just ended. A lock for each switch would still block the switch that the command works on.
+- **Cost:** Ctrl-Z has no effect within the lock, which `netns add` holds for most of its time. A command that is stopped there may continue unasked. One that a debugger or the cgroup freezer holds cannot be resumed.
+- **Test:** `test_supervisor_works_while_a_suspended_command_holds_the_directory_lock`.

@@ -48,8 +48,7 @@ def other_file_system(fabric: Fabric) -> Iterator[Path]:
         yield Path(directory)
 
 
-@pytest.mark.parametrize("is_same_file_system", [True, pytest.param(False, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it looks like a move to that file system"))])
+@pytest.mark.parametrize("is_same_file_system", [True, False])
 def test_copy_of_a_moved_run_directory_names_no_fabric(fabric: Fabric, other_file_system: Path,
                                                        is_same_file_system: bool) -> None:
     moved = fabric.run_directory.rename(fabric.directory / "moved")
@@ -58,7 +57,6 @@ def test_copy_of_a_moved_run_directory_names_no_fabric(fabric: Fabric, other_fil
     assert fabric.run("down", "--run-dir", copy).stdout == "0 switches stopped\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a copy")
 def test_fabric_follows_a_restored_run_directory_that_is_moved(fabric: Fabric) -> None:
     backup = shutil.copytree(fabric.run_directory, fabric.directory / "backup", symlinks=True)
     shutil.rmtree(fabric.run_directory)

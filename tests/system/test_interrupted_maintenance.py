@@ -10,14 +10,14 @@ import pytest
 
 from graph_fabric import get_launcher_pid, start_installed_graph
 from harness import SUVI, Fabric, wait_until
+from installation import install_switch_script
 from test_dead_switch_restart import supervised_fabric  # noqa: F401
 from test_failed_upgrade import REQUIRES_STRACE, MakeFabric, install_upgrade
 
 pytestmark = REQUIRES_STRACE
 
 
-@pytest.mark.parametrize("signal_name", ["SIGTSTP", pytest.param("SIGSTOP", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the supervisor waits for the directory's lock"))])
+@pytest.mark.parametrize("signal_name", ["SIGTSTP", "SIGSTOP"])
 def test_supervisor_works_while_a_suspended_command_holds_the_directory_lock(
         supervised_fabric: Fabric, signal_name: str) -> None:  # noqa: F811
     fabric = supervised_fabric
@@ -31,14 +31,11 @@ def test_supervisor_works_while_a_suspended_command_holds_the_directory_lock(
         try:
             wait_until(lambda: trace_path.exists() and signal_name in trace_path.read_text())
             os.kill(pid, signal.SIGKILL)
-            wait_until(lambda: log_path.exists() and "respawn" in log_path.read_text(),
-                       timeout_s=3 if signal_name == "SIGSTOP" else 30)
+            wait_until(lambda: log_path.exists() and "respawn" in log_path.read_text())
         finally:
             process.kill()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="only the launcher has the previous program")
 def test_previous_program_returns_after_the_launcher_died(make_fabric: MakeFabric) -> None:
     # Only SIGTERM ends the wait for the links of the upgrade, which receives no datagram.
     fabric, suvi = start_installed_graph(make_fabric(), settings={"hold_timeout": "1200s"})
@@ -54,3 +51,24 @@ def test_previous_program_returns_after_the_launcher_died(make_fabric: MakeFabri
         finally:
             process.terminate()
     assert Path(f"/proc/{fabric.get_switch('tor-0')['pid']}/exe").resolve().suffix == ".real"
+
+
+def test_restart_succeeds_if_a_kill_ends_its_new_process(make_fabric: MakeFabric) -> None:
+    fabric, suvi = start_installed_graph(make_fabric())
+    install_switch_script(suvi, 'touch "$0.reached"; exec sleep 60')
+    with fabric.spawn("fault", "wipe", "tor-0") as process:
+        wait_until(suvi.with_name("suvi-switch.reached").exists)
+        fabric.run("fault", "kill", "tor-0")
+    assert process.returncode == 0 and fabric.get_switch("tor-0")["state"] == "dead"
+
+
+def test_restart_succeeds_if_another_replaces_its_new_process(make_fabric: MakeFabric) -> None:
+    fabric, suvi = start_installed_graph(make_fabric())
+    install_switch_script(suvi, 'mkdir "$0.reached" && exec sleep 60; exec "$0.real" "$@"')
+    with fabric.spawn("fault", "wipe", "tor-0") as process:
+        wait_until(suvi.with_name("suvi-switch.reached").exists)
+        # The delay keeps the switch dead for several polls of the first command.
+        fabric.run("fault", "restart", "tor-0", prefix=(
+            "strace", "--env=ASAN_OPTIONS=detect_leaks=0", "-o", os.devnull, "-e", "trace=waitid",
+            "-e", "inject=waitid:delay_exit=300ms"))
+    assert process.returncode == 0 and fabric.get_switch("tor-0")["state"] == "running"

@@ -140,9 +140,10 @@ class Fabric {
   void RequireAlive(SwitchId id) const;
   [[nodiscard]] SpawnOptions MakeSpawnOptions(SwitchId id) const;
   // The fault `restart` or `wipe`, with `program` as the new process. It releases `lock`, which
-  // must be held, before it waits for the start.
+  // must be held, before it waits for the start. `previous_program` is as in Launcher::SpawnSwitch.
   TimePoint RestartSwitch(const Fault& fault, SwitchProgram program, const DirectoryLock& lock,
-                          const WaitFunction& wait_until) const;
+                          const WaitFunction& wait_until,
+                          const std::filesystem::path& previous_program = {}) const;
 
  private:
   Fabric(std::filesystem::path directory, Topology topology, std::vector<SwitchId> local_switches,

@@ -5,17 +5,23 @@
 #include <fmt/core.h>
 #include <linux/magic.h>
 #include <sys/file.h>
+#include <sys/inotify.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <sys/vfs.h>
 #include <xxhash.h>
 
 #include <algorithm>
 #include <array>
+#include <csignal>
 #include <fstream>
 #include <sstream>
 
 #include "base/errors.h"
 #include "base/text_file.h"
+#include "management/launch/launcher.h"
+#include "management/launch/wait_until.h"
 
 namespace suvi {
 namespace {
@@ -27,6 +33,8 @@ constexpr const char* kTmpfsDirectory = "/dev/shm";
 constexpr const char* kOverflowDirectory = "/tmp";
 constexpr const char* kLinkName = "fabric";
 constexpr const char* kOwnerFileName = "fabric.owner";
+// Most commands hold the DirectoryLock for less time.
+constexpr std::chrono::milliseconds kResumptionInterval{100};
 
 // Returns the device and the inode, or zeros if the file is missing.
 std::string GetFileId(const fs::path& path) {
@@ -121,17 +129,19 @@ std::optional<std::string> ReadLinkedName(const fs::path& run_directory) {
   return std::nullopt;
 }
 
-// A copy of a run directory has the link too, but not the fabric, unless it replaced the original
-// in a move to another file system. A move within one keeps the inode.
+// A copy of a run directory has the link too, but not the fabric, unless it replaced the original,
+// as in a move to another file system or a restore. A move within one file system keeps the inode.
 std::optional<fs::path> FindDirectoryByLink(const RunDirectoryIdentity& identity) {
   const auto name = ReadLinkedName(identity.path);
-  const auto directory = name ? FindDirectory(*name) : std::nullopt;
+  auto directory = name ? FindDirectory(*name) : std::nullopt;
   const auto owner = directory ? ReadOwner(*directory) : std::nullopt;
-  const bool is_own = owner && (owner->file_id == identity.file_id ||
-                                (owner->view_id == identity.view_id &&
-                                 GetDeviceId(*owner) != GetDeviceId(identity) &&
-                                 ReadLinkedName(owner->path) != name));
-  return is_own ? directory : std::nullopt;
+  if (!owner) return std::nullopt;
+  if (owner->file_id == identity.file_id) return directory;
+  if (owner->view_id != identity.view_id || ReadLinkedName(owner->path) == name)
+    return std::nullopt;
+  const bool is_copy =
+      Launcher(*directory).HasOriginalLink().value_or(GetDeviceId(*owner) == GetDeviceId(identity));
+  return is_copy ? std::nullopt : directory;
 }
 
 // Finds the fabric of a run directory that was deleted, and perhaps created again.
@@ -194,6 +204,24 @@ void RequireOwnRunDirectory(const fs::path& run_directory) {
 void CreateRunDirectory(const fs::path& run_directory) {
   if (fs::create_directories(run_directory)) fs::permissions(run_directory, fs::perms::owner_all);
   RequireOwnRunDirectory(run_directory);
+}
+
+// Sends SIGCONT to the processes that hold a flock on `file`; see proc_locks(5).
+void ResumeLockHolders(const FileDescriptor& file) {
+  struct stat status = {};
+  CheckSystemCall(fstat(file.get(), &status), "fstat");
+  const std::string file_id =
+      fmt::format("{:02x}:{:02x}:{}", major(status.st_dev), minor(status.st_dev), status.st_ino);
+  std::ifstream locks("/proc/locks");
+  for (std::string line; std::getline(locks, line);) {
+    std::string skipped;
+    std::string type;
+    std::string locked_file_id;
+    pid_t pid = 0;
+    // The line of a waiting process has "->" as its second field.
+    std::istringstream(line) >> skipped >> type >> skipped >> skipped >> pid >> locked_file_id;
+    if (type == "FLOCK" && locked_file_id == file_id && pid > 0) kill(pid, SIGCONT);
+  }
 }
 
 }  // namespace
@@ -274,6 +302,24 @@ std::vector<FileDescriptor> ProtectFromCleaners(const fs::path& directory) {
   return locks;
 }
 
+FabricLinkWatch::FabricLinkWatch(const fs::path& directory) {
+  const std::optional<RunDirectoryIdentity> owner = ReadOwner(directory);
+  if (!owner || GetFileId(owner->path) != owner->file_id) return;
+  inotify_ = FileDescriptor(inotify_init1(IN_CLOEXEC));
+  const fs::path link = owner->path / kLinkName;
+  if (inotify_add_watch(inotify_.get(), link.c_str(), IN_DELETE_SELF | IN_DONT_FOLLOW) < 0)
+    inotify_ = {};
+}
+
+bool FabricLinkWatch::HasLink() const {
+  // The only events are the deletion and an unmount, and they stay queued.
+  int queued_size = 0;
+  if (ioctl(inotify_.get(), FIONREAD, &queued_size) < 0) {
+    throw OperationError("the link in the run directory is not watched");
+  }
+  return queued_size == 0;
+}
+
 PendingRunDirectoryFile::PendingRunDirectoryFile(fs::path path, std::string_view text)
     : path_(std::move(path)), temporary_path_(path_.string() + ".partial") {
   const std::string operation = "cannot write " + path_.string();
@@ -317,6 +363,11 @@ void DirectoryLock::AcquireShared() const { WaitForLock(LOCK_SH); }
 
 void DirectoryLock::WaitForLock(int operation) const {
   suspension_guard_ = std::make_unique<SuspensionGuard>();
+  const auto try_lock = [&] {
+    return flock(descriptor_.get(), operation | LOCK_NB) == 0 || errno != EWOULDBLOCK;
+  };
+  while (resumes_holders_ && !WaitUntil(kResumptionInterval, try_lock))
+    ResumeLockHolders(descriptor_);
   while (descriptor_.is_open() && flock(descriptor_.get(), operation) < 0) {
     if (errno != EINTR) CheckSystemCall(-1, "flock");
   }

@@ -38,6 +38,19 @@ void RemoveFabricDirectory(const std::filesystem::path& run_directory,
 // While the returned locks are open, systemd-tmpfiles deletes no old file of the fabric or of its
 // run directory; see tmpfiles.d(5).
 std::vector<FileDescriptor> ProtectFromCleaners(const std::filesystem::path& directory);
+// Watches the inode of the link in a fabric's run directory. Unlike a descriptor of it, this does
+// not keep its file system from being unmounted.
+class FabricLinkWatch {
+ public:
+  explicit FabricLinkWatch(const std::filesystem::path& directory);
+
+  // Returns false once the link is deleted. Throws OperationError if it could not be watched.
+  [[nodiscard]] bool HasLink() const;
+
+ private:
+  FileDescriptor inotify_;
+};
+
 // Replaces the entry `path` of a run directory with a new file, and creates the directory if it was
 // deleted. It never follows a link there.
 class PendingRunDirectoryFile {
@@ -65,6 +78,9 @@ class DirectoryLock {
   explicit DirectoryLock(const std::filesystem::path& directory);
   DirectoryLock(const std::filesystem::path& directory, std::defer_lock_t);
 
+  // For a supervisor: from now on, a long wait for the lock sends SIGCONT to its holders, because
+  // they cannot ignore SIGSTOP.
+  void EnableHolderResumption() { resumes_holders_ = true; }
   void Acquire() const;
   // Excludes only the holders of Acquire and TryAcquire. It releases a held lock first.
   void AcquireShared() const;
@@ -81,6 +97,7 @@ class DirectoryLock {
   // Before descriptor_, so that it outlasts the lock.
   mutable std::unique_ptr<SuspensionGuard> suspension_guard_;
   FileDescriptor descriptor_;
+  bool resumes_holders_ = false;
 };
 
 }  // namespace suvi

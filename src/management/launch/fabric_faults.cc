@@ -1,4 +1,5 @@
 // The methods of Fabric that inject faults and log them.
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 
@@ -95,7 +96,8 @@ void Fabric::WaitForStop(const Fault& fault, const FileDescriptor& pidfd) const 
 }
 
 TimePoint Fabric::RestartSwitch(const Fault& fault, SwitchProgram program,
-                                const DirectoryLock& lock, const WaitFunction& wait_until) const {
+                                const DirectoryLock& lock, const WaitFunction& wait_until,
+                                const std::filesystem::path& previous_program) const {
   lock.RequireDirectory();
   const SwitchId id = fault.target;
   const Launcher launcher(directory_);
@@ -114,10 +116,18 @@ TimePoint Fabric::RestartSwitch(const Fault& fault, SwitchProgram program,
   const uint64_t previous_start_count = start_count.Get();
   GetProcess(id).SetKeptDead(false);
   ClearGauges(GetSharedState(id).counters());
-  launcher.SpawnSwitch(topology_.switches[id].name, MakeSpawnOptions(id), program);
+  launcher.SpawnSwitch(topology_.switches[id].name, MakeSpawnOptions(id), program,
+                       previous_program);
+  // `suvi fault kill` takes no lock, so it may have found no process just before this start.
+  if (GetProcess(id).IsKeptDead()) WaitForExit(GetProcess(id).SendSignal(SIGKILL));
   lock.Release();
   const bool has_started = wait_until([&] {
     if (start_count.Get() != previous_start_count) return true;
+    // Another restart holds the lock while the switch is dead.
+    if (GetProcess(id).IsAlive() || !lock.TryAcquire()) return false;
+    const absl::Cleanup release_lock = [&] { lock.Release(); };
+    // A later kill has superseded this restart.
+    if (GetProcess(id).IsKeptDead()) return true;
     RequireAlive(id);
     return false;
   });

@@ -92,7 +92,8 @@ void HandOverSwitch(Transaction& transaction, SwitchId id, SwitchProgram program
   WriteTextFile(permit_path, "");
   bool has_ended = false;
   try {
-    Launcher(fabric.directory()).SpawnSwitch(name, options, program);
+    Launcher(fabric.directory())
+        .SpawnSwitch(name, options, program, transaction.previous_programs().FindPath(name));
     lock.Release();
     has_ended = transaction.WaitUntil([&] {
       on_poll();
@@ -119,8 +120,10 @@ void HandOverSwitch(Transaction& transaction, SwitchId id, SwitchProgram program
 }
 
 void StartDeadSwitch(Transaction& transaction, SwitchId id, SwitchProgram program) {
+  const std::string& name = transaction.fabric().topology().switches[id].name;
   transaction.fabric().RestartSwitch({.action = FaultAction::kRestart, .target = id}, program,
-                                     transaction.LockDirectory(), MakeWaitFunction(transaction));
+                                     transaction.LockDirectory(), MakeWaitFunction(transaction),
+                                     transaction.previous_programs().FindPath(name));
 }
 
 }  // namespace suvi

@@ -71,6 +71,7 @@ void RunLauncher(const fs::path& directory) {
   static_cast<void>(signal(SIGCHLD, SIG_IGN));
   fs::current_path(directory);
   const std::vector<FileDescriptor> cleaner_locks = ProtectFromCleaners(directory);
+  const FabricLinkWatch link_watch(directory);
   // A child shares this lock until it holds its own.
   const FileDescriptor lock = LockContextFile(directory);
   RetainedCounters counters;
@@ -83,6 +84,8 @@ void RunLauncher(const fs::path& directory) {
   const auto handle_request = [&](const nlohmann::json& request, ControlConnection& connection) {
     if (request.at("command") == "check") {
       RaiseDescriptorLimit(request.at("descriptor_count"));
+    } else if (request.at("command") == "find_original_link") {
+      return connection.Respond({{"is_found", link_watch.HasLink()}});
     } else if (request.at("command") == "find_previous_program") {
       return connection.Respond(
           {{"is_found", !previous_programs.FindPath(request.at("name")).empty()}});
@@ -90,6 +93,9 @@ void RunLauncher(const fs::path& directory) {
       const std::string name = request.at("name");
       const SwitchProcess process(directory, name);
       if (request.at("program") == SwitchProgram::kPrevious) {
+        FileDescriptor program(
+            open(request.value("previous_program", "").c_str(), O_PATH | O_CLOEXEC));
+        if (program.is_open()) previous_programs.Record(name, std::move(program));
         process.Spawn(request.at("options"), previous_programs.FindPath(name));
       } else {
         previous_programs.Record(name, process.OpenProgram());
@@ -147,15 +153,24 @@ void Launcher::RequireReady(size_t descriptor_count) const {
 }
 
 void Launcher::SpawnSwitch(const std::string& name, const SpawnOptions& options,
-                           SwitchProgram program) const {
+                           SwitchProgram program, const fs::path& previous_program) const {
   RequireReady(0);
-  SendRequest(directory_,
-              {{"command", "spawn"}, {"name", name}, {"options", options}, {"program", program}});
+  SendRequest(directory_, {{"command", "spawn"},
+                           {"name", name},
+                           {"options", options},
+                           {"program", program},
+                           {"previous_program", previous_program.string()}});
 }
 
 bool Launcher::HasPreviousProgram(const std::string& name) const {
   return SendRequest(directory_, {{"command", "find_previous_program"}, {"name", name}})
       .at("is_found");
+}
+
+std::optional<bool> Launcher::HasOriginalLink() const try {
+  return SendRequest(directory_, {{"command", "find_original_link"}}).at("is_found").get<bool>();
+} catch (const OperationError&) {
+  return std::nullopt;
 }
 
 std::string Launcher::FindNetworkNamespace() const try {

@@ -17,7 +17,7 @@ inline constexpr const char* kLauncherOption = "--launcher";
 // A switch's previous program is the one that ran before its last handover to the installed one.
 enum class SwitchProgram : uint8_t { kInstalled, kPrevious };
 
-// A handle. The caller must hold the DirectoryLock, except for the last two methods.
+// A handle. The caller must hold the DirectoryLock, except for the last three methods.
 class Launcher {
  public:
   explicit Launcher(const std::filesystem::path& directory);
@@ -35,11 +35,15 @@ class Launcher {
   // Calls Start, and returns once all earlier requests are served. Throws OperationError if the
   // launcher does not answer, or if a switch may not open `descriptor_count` descriptors.
   void RequireReady(size_t descriptor_count) const;
-  // As SwitchProcess::Spawn. Starts the launcher again if it has died.
-  void SpawnSwitch(const std::string& name, const SpawnOptions& options,
-                   SwitchProgram program) const;
-  // A launcher that has started again knows none, and spawns the installed program instead.
+  // As SwitchProcess::Spawn. Starts the launcher again if it has died. For kPrevious, the launcher
+  // prefers `previous_program` to its own record, if it may open that path.
+  void SpawnSwitch(const std::string& name, const SpawnOptions& options, SwitchProgram program,
+                   const std::filesystem::path& previous_program = {}) const;
+  // Without one, the launcher spawns the installed program instead.
   [[nodiscard]] bool HasPreviousProgram(const std::string& name) const;
+  // Whether the link that `suvi up` has put in the run directory still exists, under any path.
+  // Returns nothing if the launcher does not answer, or has started after the link was moved.
+  [[nodiscard]] std::optional<bool> HasOriginalLink() const;
   // Returns the file of the fabric's network namespace; empty if the caller is in it, or may not
   // enter it.
   [[nodiscard]] std::string FindNetworkNamespace() const;

@@ -202,7 +202,9 @@ size_t StopFabric(const fs::path& run_directory) {
 
 void SuperviseFabric(Fabric fabric, const fs::path& run_directory,
                      const std::function<bool()>& should_stop) {
-  const DirectoryLock lock(fabric.directory());
+  DirectoryLock lock(fabric.directory(), std::defer_lock);
+  lock.EnableHolderResumption();
+  lock.Acquire();
   lock.Release();
   NotifyServiceManager();
   RunningPrograms programs;

@@ -132,6 +132,9 @@ void ProcessReplacement::ConfigureDeadSwitch(const SwitchConfig& config) const {
 }
 
 void ProcessReplacement::StartProcess(SwitchProgram program, const SwitchConfig* config) {
+  if (program == SwitchProgram::kInstalled) {
+    transaction_.previous_programs().Record(name_, process_.OpenProgram());
+  }
   if (!process_.IsAlive()) {
     if (config != nullptr) ConfigureDeadSwitch(*config);
     return StartDeadSwitch(transaction_, id_, program);

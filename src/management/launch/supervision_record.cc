@@ -44,7 +44,9 @@ void SupervisionRecord::Remove(const fs::path& directory) {
 std::optional<Fabric> SupervisionRecord::ResumeFabric(const fs::path& run_directory) {
   const std::optional<fs::path> directory = FindFabricDirectory(run_directory);
   if (!directory) return std::nullopt;
-  const DirectoryLock lock(*directory);
+  DirectoryLock lock(*directory, std::defer_lock);
+  lock.EnableHolderResumption();
+  lock.Acquire();
   const fs::path path = *directory / kRecordFileName;
   if (lock.IsDirectoryRemoved() || !TryLock(path)) return std::nullopt;
 

@@ -6,6 +6,7 @@
 
 #include "management/launch/fabric.h"
 #include "management/launch/fabric_directory.h"
+#include "management/launch/switch_program.h"
 
 namespace suvi {
 
@@ -25,6 +26,9 @@ class Transaction {
   // Keeps another handle valid for as long as a lease can refer to it.
   const Fabric& RetainFabric(Fabric fabric) { return fabrics_.emplace_front(std::move(fabric)); }
   [[nodiscard]] Duration timeout() const { return timeout_; }
+  // What the switches ran before this command upgraded them. The launcher loses its copy if it
+  // dies.
+  [[nodiscard]] RetainedPrograms& previous_programs() { return previous_programs_; }
 
   // Returns false after timeout() + `extra_time`. Like all waits here, it throws OperationError
   // after a stop request.
@@ -64,6 +68,7 @@ class Transaction {
   TimePoint stop_deadline_ = kNever;
   FileDescriptor lock_;
   std::deque<Fabric> fabrics_;
+  RetainedPrograms previous_programs_;
   std::vector<Lease> leases_;
   std::vector<SharedValue<TimePoint>*> held_lease_ends_;
 };
