@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shutil
 import signal
 import socket
@@ -227,6 +228,29 @@ def test_down_in_a_slave_mount_namespace_removes_the_names(make_fabric) -> None:
         ["unshare", "--mount", "sh", "-c", script, SUVI, fabric.topology, *format_settings()],
         env=fabric.environment, capture_output=True, text=True, timeout=TIMEOUT_S)
     assert (result.returncode, result.stdout) == (0, ""), result.stderr
+
+
+def test_fabric_starts_again_after_a_down_that_cannot_remove_a_name(make_fabric) -> None:
+    fabric = make_fabric()
+    fabric.generate()
+    # As systemd does for ProtectSystem, this leaves the original mounts below a new root.
+    script = """
+        mount -t tmpfs tmpfs /run && mkdir /run/root && "$0" up "$@" >&2 &&
+        "$0" netns add 0 >&2 && unshare --mount sh -c '
+            mount --rbind / /run/root && cd /run/root && mount --no-mtab --move . / &&
+            chroot . "$0" down' "$0" >&2 && "$0" up "$@" >&2
+    """
+    result = subprocess.run(
+        ["unshare", "--mount", "sh", "-c", script, SUVI, fabric.topology, *format_settings()],
+        env=fabric.environment, capture_output=True, text=True, timeout=TIMEOUT_S)
+    assert result.returncode == 0, result.stderr
+    assert "`ip netns delete` removes the name" in result.stderr
+
+
+def test_unit_has_no_mount_namespace() -> None:
+    unit = (Path(__file__).parents[2] / "packaging" / "suvi@.service.in").read_text()
+    assert not re.findall(r"^(?:Protect(?!Clock|Hostname)|Private|Bind|Mount|Root|\w+Paths)\w*=",
+                          unit, re.MULTILINE)
 
 
 def test_renamed_device_of_a_namespace_remains_the_port(fabric: Fabric) -> None:

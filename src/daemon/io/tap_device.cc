@@ -132,6 +132,15 @@ void DeleteDevice(const TapRecord& record) {
   if (name) CheckSystemCall(ioctl(AttachTapDevice(*name).get(), TUNSETPERSIST, 0), "TUNSETPERSIST");
 }
 
+// A program that still runs in the namespace would keep it, and the device, alive.
+void DeleteNamespaceDevice(const TapRecord& record) try {
+  const NamespaceScope scope(record);
+  DeleteDevice(record);
+} catch (const std::system_error& error) {
+  // The namespace was deleted, or the device is no TAP device.
+  if (error.code().value() != ENOENT && error.code().value() != EINVAL) throw;
+}
+
 // A later user that reads frames without a VirtioHeader would get unfinished checksums.
 void DisableOffloads(const TapRecord& record) try {
   const std::optional<std::string> name = FindDeviceName(record);
@@ -290,19 +299,22 @@ FileDescriptor OpenTapDevice(const std::string& device_name, uint32_t mtu) {
 
 void RemoveTapDevice(const TapRecord& record) {
   if (record.namespace_name.empty()) return DeleteDevice(record);
-  try {
-    // A program that still runs in the namespace would keep it, and the device, alive.
-    const NamespaceScope scope(record);
-    DeleteDevice(record);
-  } catch (const std::system_error& error) {
-    // The namespace was deleted, or the device is no TAP device.
-    if (error.code().value() != ENOENT && error.code().value() != EINVAL) throw;
-  }
+  DeleteNamespaceDevice(record);
   ReleaseNamespaceName(record);
 }
 
 void ReleaseTapDevice(const TapRecord& record) {
-  if (record.is_owned) return RemoveTapDevice(record);
+  if (!record.namespace_name.empty()) {
+    DeleteNamespaceDevice(record);
+    try {
+      ReleaseNamespaceName(record);
+    } catch (const std::system_error& error) {
+      // A fabric that cannot be removed could not be started again either.
+      PrintWarning(fmt::format("{}; `ip netns delete` removes the name", error.what()));
+    }
+    return;
+  }
+  if (record.is_owned) return DeleteDevice(record);
   DisableOffloads(record);
   if (const std::optional<std::string> name = FindDeviceName(record))
     RemovePermanentNeighbors(*name);
