@@ -67,6 +67,21 @@ def test_fragmented_datagrams_of_many_sockets_are_reassembled(start_fabric,
         assert sorted(receive_numbers(receiver, 160)) == list(range(160))
 
 
+def test_fragmented_datagrams_of_three_protocols_are_reassembled(start_fabric) -> None:
+    fabric = start_fabric(link_rate="200Mbit", settings={"hold_timeout": "30s"})
+    _, address = add_namespaces(fabric, 0, 1)
+    with contextlib.ExitStack() as stack:
+        senders, receivers = [
+            [stack.enter_context(open_socket(get_namespace(fabric, host), socket.SOCK_RAW, protocol))
+             for protocol in (200, 201, 202)] for host in (0, 1)]
+        # The ToR's queue holds all their fragments.
+        for number in range(30):
+            for sender in senders:
+                send_numbers(sender, address, [number], size=60_000)
+        for receiver in receivers:
+            assert receive_numbers(receiver, 30) == list(range(30))
+
+
 def test_shaper_guarantees_every_class_the_same_rate(fabric: Fabric) -> None:
     add_namespaces(fabric, 0)
     classes = run_in_host(fabric, 0, "tc", "class", "show", "dev", "eth0").stdout
@@ -98,3 +113,14 @@ def test_udp_flows_with_one_destination_use_several_shaper_queues(fabric: Fabric
             send_numbers(sender, address, [0])
     classes = run_in_host(fabric, 0, "tc", "-s", "class", "show", "dev", "eth0").stdout
     assert len(re.findall(r"parent 1:1 .*\n Sent [1-9]", classes)) > 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="protocols other than TCP share 16 queues of the shaper")
+def test_udp_flows_with_different_destinations_use_different_shaper_queues(fabric: Fabric) -> None:
+    add_namespaces(fabric, 0)
+    with open_socket(get_namespace(fabric, 0)) as sender:
+        for index in range(17):
+            send_numbers(sender, f"198.18.1.{2 + index}", [0])
+    classes = run_in_host(fabric, 0, "tc", "-s", "class", "show", "dev", "eth0").stdout
+    assert len(re.findall(r"parent 1:1 .*\n Sent [1-9]", classes)) == 17

@@ -25,6 +25,13 @@ constexpr int kShapedFlowWeight = 4;
 constexpr size_t kTcpFlowsPerWeightStep = 128;
 // Bounds the work of FindEarlierFlow. Nearly every flow in old_flows_ has a backlog.
 constexpr size_t kMaxSearchedFlowCount = 8;
+// The default of ipfrag_max_dist.
+constexpr size_t kMaxFragmentFlowCount = 64;
+constexpr size_t kMaxOpenDatagramCount = 64;
+
+bool HasMoreFragments(Ipv4Packet packet) {
+  return (LoadInteger<uint16_t>(&packet.bytes()[offsetof(iphdr, frag_off)]) & IP_MF) != 0;
+}
 
 FlowKey RemovePorts(FlowKey key) {
   key.source_port = key.destination_port = 0;
@@ -81,13 +88,17 @@ FlowKey TapInputQueue::ResolveFlowKey(Ipv4Packet packet) {
   if (!packet.is_fragment()) return key;
   has_fragments_ = true;
   const auto id = LoadInteger<uint16_t>(&packet.bytes()[kIpv4IdOffset]);
-  std::optional<OpenDatagram>& datagram = open_datagrams_[id % open_datagrams_.size()];
+  const auto datagram = std::ranges::find_if(open_datagrams_, [&](const OpenDatagram& open) {
+    return open.id == id && RemovePorts(open.key) == RemovePorts(key);
+  });
+  if (datagram != open_datagrams_.end()) {
+    if (packet.is_later_fragment()) key = datagram->key;
+    if (!packet.is_later_fragment() || !HasMoreFragments(packet)) open_datagrams_.erase(datagram);
+  }
   if (!packet.is_later_fragment()) {
-    datagram = {key, id};
-  } else if (datagram && datagram->id == id && RemovePorts(datagram->key) == key) {
-    key = datagram->key;
-    const auto flags = LoadInteger<uint16_t>(&packet.bytes()[offsetof(iphdr, frag_off)]);
-    if ((flags & IP_MF) == 0) datagram.reset();
+    if (open_datagrams_.size() == kMaxOpenDatagramCount)
+      open_datagrams_.erase(open_datagrams_.begin());
+    open_datagrams_.push_back({key, id});
   }
   return key;
 }
@@ -267,21 +278,56 @@ TapInputQueue::Flow& TapInputQueue::FindEarlierFlow(Flow& flow) {
   return flow;
 }
 
-TapInputQueue::Flow& TapInputQueue::FindUnfinishedDatagram(Flow& flow) {
-  const auto get_next_packet = [&](const Flow& candidate) {
-    return ParseIpv4Frame(store_.GetFrame(*candidate.entries.front()));
-  };
-  if (!has_fragments_) return flow;
-  const std::optional<Ipv4Packet> packet = get_next_packet(flow);
-  if (!packet || !packet->is_fragment()) return flow;
-  FlowKey& key = fragment_flows_.try_emplace(get_destination_(flow.key), flow.key).first->second;
-  const auto entry = flows_.find(key);
-  if (entry != flows_.end() && !entry->second->entries.empty()) {
-    const std::optional<Ipv4Packet> earlier = get_next_packet(*entry->second);
-    if (earlier && earlier->is_later_fragment()) return *entry->second;
+std::optional<Ipv4Packet> TapInputQueue::GetNextFragment(const Flow& flow) {
+  if (flow.entries.empty()) return std::nullopt;
+  const std::optional<Ipv4Packet> packet = ParseIpv4Frame(store_.GetFrame(*flow.entries.front()));
+  return packet && packet->is_fragment() ? packet : std::nullopt;
+}
+
+bool TapInputQueue::IsNextDatagramOpen(const Flow& flow) {
+  const auto id = LoadInteger<uint16_t>(&GetNextFragment(flow).value().bytes()[kIpv4IdOffset]);
+  return std::ranges::find(open_datagrams_, OpenDatagram{flow.key, id}) != open_datagrams_.end();
+}
+
+// A host's queues take turns in the middle of a datagram, so several can be unfinished. Those take
+// turns here too. An open datagram must not pass older fragments, which would then all come before
+// its rest, so while one is to be served, fragments keep the host's order.
+TapInputQueue::Flow& TapInputQueue::SelectFragmentFlow(
+    Flow& flow, const std::vector<FragmentFlow>& recent_flows) {
+  Flow* unfinished = nullptr;
+  bool has_open_datagram = false;
+  for (const FragmentFlow& recent : recent_flows) {
+    const auto entry = recent.is_unfinished ? flows_.find(recent.key) : flows_.end();
+    if (entry == flows_.end()) continue;
+    const std::optional<Ipv4Packet> fragment = GetNextFragment(*entry->second);
+    if (!fragment || !fragment->is_later_fragment()) continue;
+    if (unfinished == nullptr) unfinished = &*entry->second;
+    has_open_datagram |= IsNextDatagramOpen(*entry->second);
   }
-  key = flow.key;
-  return flow;
+  if (unfinished != nullptr && !has_open_datagram) return *unfinished;
+  if (unfinished == nullptr && !IsNextDatagramOpen(flow)) return flow;
+  Flow* oldest = &flow;
+  for (const FragmentFlow& recent : recent_flows) {
+    const auto entry = flows_.find(recent.key);
+    if (entry != flows_.end() && GetNextFragment(*entry->second) &&
+        entry->second->entries.front()->serial < oldest->entries.front()->serial) {
+      oldest = &*entry->second;
+    }
+  }
+  // Its turn ends, so that unfragmented packets do not wait for the backlog.
+  if (oldest != &flow) flow.deficit = std::min<ptrdiff_t>(flow.deficit, 0);
+  return *oldest;
+}
+
+TapInputQueue::Flow& TapInputQueue::FindUnfinishedDatagram(Flow& flow) {
+  if (!has_fragments_ || !GetNextFragment(flow)) return flow;
+  std::vector<FragmentFlow>& recent_flows = fragment_flows_[get_destination_(flow.key)];
+  Flow& selected = SelectFragmentFlow(flow, recent_flows);
+  std::erase_if(recent_flows,
+                [&](const FragmentFlow& recent) { return recent.key == selected.key; });
+  if (recent_flows.size() == kMaxFragmentFlowCount) recent_flows.erase(recent_flows.begin());
+  recent_flows.push_back({selected.key, HasMoreFragments(GetNextFragment(selected).value())});
+  return selected;
 }
 
 std::optional<Bytes> TapInputQueue::Pop(TimePoint now, TimePoint link_time) {

@@ -100,6 +100,14 @@ class TapInputQueue {
   struct OpenDatagram {
     FlowKey key;
     uint16_t id = 0;
+
+    bool operator==(const OpenDatagram&) const = default;
+  };
+
+  struct FragmentFlow {
+    FlowKey key;
+    // Its last popped fragment was not the last of its datagram.
+    bool is_unfinished = false;
   };
 
   [[nodiscard]] size_t GetCharge(size_t frame_size) const;
@@ -122,7 +130,13 @@ class TapInputQueue {
   FlowList* SelectFlow();
   // Returns an accepted flow whose next frame was pushed before that of `flow`, or else `flow`.
   Flow& FindEarlierFlow(Flow& flow);
-  // Returns the flow that must complete a datagram before the next frame of `flow`, or else `flow`.
+  // Returns the flow's next packet if that is a fragment.
+  [[nodiscard]] std::optional<Ipv4Packet> GetNextFragment(const Flow& flow);
+  // Whether the flow's next frame, a fragment, is of an OpenDatagram.
+  bool IsNextDatagramOpen(const Flow& flow);
+  // Returns the flow whose fragment must precede the next frame of `flow`, or else `flow`.
+  Flow& SelectFragmentFlow(Flow& flow, const std::vector<FragmentFlow>& recent_flows);
+  // The same, and records the result in fragment_flows_.
   Flow& FindUnfinishedDatagram(Flow& flow);
   // Replaces `frame`, which has waited for `delay`, by a marked copy, or returns true to drop it.
   bool SignalCongestion(Flow& flow, Bytes& frame, Duration delay, TimePoint now);
@@ -141,12 +155,12 @@ class TapInputQueue {
   // Of the rejected flows of one destination, one stays in the lists above as their representative.
   // The others wait here in turn, so that their number adds no work. None of them is empty.
   std::map<size_t, FlowList> parked_flows_;
-  // By IP identification.
-  std::array<std::optional<OpenDatagram>, 64> open_datagrams_;
-  // For each destination, the flow of the last fragment that was popped. Linux silently discards a
-  // datagram if over 64 other fragments of its source come between two of its own
-  // (ipfrag_max_dist).
-  std::map<size_t, FlowKey> fragment_flows_;
+  // Oldest first.
+  std::vector<OpenDatagram> open_datagrams_;
+  // For each destination, the flows of the last fragments that were popped, oldest first. Linux
+  // silently discards a datagram if over 64 other fragments of its source come between two of its
+  // own (ipfrag_max_dist).
+  std::map<size_t, std::vector<FragmentFlow>> fragment_flows_;
   // Since ReleaseMemory. Otherwise Pop parses no frame.
   bool has_fragments_ = false;
   Duration stall_time_{};

@@ -31,6 +31,9 @@ constexpr uint32_t kClassCount = (1 << kTcpHashBits) + (1 << kOtherHashBits);
 constexpr double kGuaranteedShare = 1.0 / 64;
 // All UDP sockets with one destination share a class. This holds the default send buffers of 256.
 constexpr int kOtherQueueLength = 65536;
+// A turn can end within a datagram, and Linux discards that if over 64 other fragments come before
+// its next. This allows for the turns of two other protocols.
+constexpr size_t kMaxOtherQuantumFrameCount = 28;
 // 1:100, the first of kClassCount leaves under the root class 1:1.
 constexpr uint32_t kFirstClass = 0x10100;
 constexpr ClassHash kOtherHash{kOtherHashBits, kFirstClass};
@@ -92,9 +95,13 @@ std::string PrepareShaperClasses(const Topology& topology, Rate rate,
   // HTB takes whole bytes per second.
   const double shaper_bps = std::max(kShaperRateFraction * rate.bits_per_second(), 8.0);
   const auto burst_size = std::clamp<size_t>(rate.GetBytesIn(kShaperBurstTime), 1, INT32_MAX);
-  const std::string limits =
-      fmt::format("ceil {:.0f}bit cburst {} quantum {}", shaper_bps, burst_size,
-                  std::min<size_t>(segment_count * frame_size, UINT16_MAX));
+  const auto format_limits = [&](size_t frame_count) {
+    return fmt::format("ceil {:.0f}bit cburst {} quantum {}", shaper_bps, burst_size,
+                       std::min<size_t>(frame_count * frame_size, UINT16_MAX));
+  };
+  const std::string limits = format_limits(segment_count);
+  const std::string other_limits =
+      format_limits(std::min(segment_count, kMaxOtherQuantumFrameCount));
   std::string commands =
       fmt::format("class {} dev {} parent 1: classid 1:1 htb rate {:.0f}bit burst {} {}\n", verb,
                   device_name, shaper_bps, burst_size, limits);
@@ -103,7 +110,8 @@ std::string PrepareShaperClasses(const Topology& topology, Rate rate,
     commands +=
         fmt::format("class {} dev {} parent 1:1 classid 1:{:x} htb rate {:.0f}bit burst {} {}\n",
                     verb, device_name, (kFirstClass + index) & 0xffff, class_bps,
-                    std::min(burst_size / 4 + 1, frame_size), limits);
+                    std::min(burst_size / 4 + 1, frame_size),
+                    index < (1 << kOtherHashBits) ? other_limits : limits);
   }
   return commands;
 }

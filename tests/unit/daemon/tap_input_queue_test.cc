@@ -159,6 +159,63 @@ TEST_F(TapInputQueueTest, OnlyUnfragmentedPacketsComeBetweenTheFragmentsOfADatag
   EXPECT_THAT(ids, ElementsAre(1, 1, 1, 1, 2, 2, 2, 2, 3, 3, 3, 3));
 }
 
+// The host sends datagrams of 41 fragments in turns of `quantum` frames for each protocol, UDP from
+// four sockets. The ToR takes up to `max_burst_size` frames at random times. Returns the most
+// positions between two fragments of a datagram.
+int MeasureFragmentDistance(TapInputQueue::Limits limits, int protocol_count, int quantum,
+                            int max_burst_size) {
+  constexpr int kFragmentCount = 41;
+  constexpr int kFramesPerProtocol = 150 * kFragmentCount;
+  limits.capacity = 40'000'000;
+  TestStorage storage;
+  TapInputQueue queue(
+      limits, [](const FlowKey&) { return true; }, storage.Get(),
+      [](const FlowKey& flow) -> size_t { return flow.destination; });
+  // By protocol and IP identification.
+  std::map<std::pair<uint8_t, uint16_t>, int> last_positions;
+  int position = 0;
+  int max_distance = 0;
+  const auto pop_frames = [&](int count) {
+    for (std::optional<Bytes> frame; count-- > 0 && (frame = queue.Pop({})); ++position) {
+      storage.CountFrame();
+      const std::pair key(GetFlowKey(ParseIpv4Frame(*frame).value()).protocol,
+                          LoadInteger<uint16_t>(&(*frame)[kEthernetHeaderSize + kIpv4IdOffset]));
+      int& last_position = last_positions.try_emplace(key, position).first->second;
+      max_distance = std::max(max_distance, position - std::exchange(last_position, position));
+    }
+  };
+  std::mt19937 random(quantum);
+  for (int first = 0; first < kFramesPerProtocol; first += quantum) {
+    for (int protocol = IPPROTO_UDP; protocol < IPPROTO_UDP + protocol_count; ++protocol) {
+      for (int number = first; number < std::min(first + quantum, kFramesPerProtocol); ++number) {
+        const int index = number % kFragmentCount;
+        const auto id = static_cast<uint16_t>(number / kFragmentCount);
+        const int flags = index + 1 < kFragmentCount ? 0x2000 : 0;
+        Frame frame = BuildFrame({.port = static_cast<uint16_t>(1 + id % 4),
+                                  .id = id,
+                                  .payload_size = 100,
+                                  .protocol = static_cast<uint8_t>(protocol),
+                                  .fragment_field = static_cast<uint16_t>(flags + index)});
+        queue.Push({}, frame, {});
+        if (random() % (max_burst_size / 2) == 0)
+          pop_frames(static_cast<int>(random() % max_burst_size));
+      }
+    }
+  }
+  pop_frames(INT_MAX);
+  EXPECT_EQ(position, protocol_count * kFramesPerProtocol);
+  return max_distance;
+}
+
+TEST_F(TapInputQueueTest, DatagramsThatArriveInTurnsStayWithinTheReassemblyDistance) {
+  for (const auto& [protocol_count, quantum] : {std::pair(2, 8), {2, 28}, {3, 28}, {6, 4}}) {
+    for (const int max_burst_size : {10, 100, 500}) {
+      EXPECT_LE(MeasureFragmentDistance(kLimits, protocol_count, quantum, max_burst_size), 64)
+          << protocol_count << " " << quantum << " " << max_burst_size;
+    }
+  }
+}
+
 TEST_F(TapInputQueueTest, FlowsAreJoinedOnlyWhileAFragmentOfAnUnknownDatagramWaits) {
   Push({.port = 77, .id = 1, .protocol = IPPROTO_UDP, .fragment_field = 130});
   for (uint16_t id = 2; id <= 20; ++id) Push({.id = id, .protocol = IPPROTO_UDP});
