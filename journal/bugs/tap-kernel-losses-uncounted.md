@@ -3,7 +3,9 @@
 - **Found by:** a model's review of the exceptions in the guarantees, and a model's independent test of host ports.
 - **Symptom:** a kill lost the frames in the device and in its shaper, and all that the host sent until the next start, uncounted. A dropped `UDP_SEGMENT` send counted as one packet.
 - **Cause:** a start took the kernel's drop counters as its baseline. Those count socket buffers, not segments, and omit the queues that a close and the loss of the carrier empty.
-- **Fix:** the baseline is in `SWITCH.state`. Each device also gets an eBPF counter of sent segments on its tcx hook, which `suvi down` removes from a user's own device. When the queues are empty, what was sent and not read is lost. The port keeps the counter open, so that it outlasts a deleted device. Beside a dead ToR, `netns delete` stores its last value for the next start.
+- **Fix:** the baseline is in `SWITCH.state`. Each device also gets an eBPF counter of sent segments on its tcx hook, which `suvi down` removes from a user's own device. Before Linux 6.6, a device that Suvi creates gets the same program as a `clsact` filter: on 6.1, a kill's 600 lost frames were counted, against none before. When the queues are empty, what was sent and not read is lost. The port keeps the counter open, so that it outlasts a deleted device. Beside a dead ToR, `netns delete` stores its last value for the next start.
 - **Failed attempts:** The first version settled only after a drop that the kernel had counted. A model's independent test set a port down with a backlog in its shaper: 843 frames were missing, and counted only at a later crash. Now two readings in a row that miss frames suffice. Not built: the statistics of a `clsact` qdisc count segments too, but it would take the host's ingress handle and mix in received packets. A counter in the shaper's filter does not run without a carrier.
-- **Cost:** one atomic addition for each sent packet. The counter needs Linux 6.6.
-- **Test:** `tests/system/test_port_losses.py` and `test_each_datagram_of_a_dropped_segmented_send_is_counted`. In one run of the independent check's `tap_kills`, 227 kills left 70,660 packets missing: 64,395 were counted, and the other 6,265 were sends that had failed with `EAGAIN`.
+- **Cost:** one atomic addition for each sent packet. Before Linux 6.6, the host cannot add an `ingress` qdisc beside `clsact`. A user's own device may need one, as for libvirt's rate limits, so it has no counter there, which stays open.
+- **Test:** `tests/system/test_port_losses.py` and `test_each_datagram_of_a_dropped_segmented_send_is_counted`; `test_frames_of_a_users_device_are_counted_without_the_tcx_hook` is an expected failure. In one run of the independent check's `tap_kills`, 227 kills left 70,660 packets missing: 64,395 were counted, and the other 6,265 were sends that had failed with `EAGAIN`.
+
+A count of fragmented UDP seemed short during kills, but is exact. Without a carrier, Linux gives a datagram up after its first fragment: 100 datagrams of six fragments added 100 to `tap_kernel_drop` and to `IpFragFails`, and none to `IpFragCreates`.

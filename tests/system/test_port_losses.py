@@ -2,14 +2,17 @@
 
 import ctypes
 import os
+import shutil
 import socket
 import struct
+import subprocess
 import time
 
 import pytest
 
 from graph_fabric import start_graph, write_graph
-from harness import Fabric, wait_until
+from harness import TIMEOUT_S, Fabric, wait_until
+from installation import install_programs, install_switch_script
 from namespace_hosts import (REQUIRES_DROP_COUNTERS, REQUIRES_ROOT, add_namespaces,
                              create_namespace, get_namespace, run_in_host, run_ip)
 from namespace_sockets import open_socket, open_udp_socket, send_numbers
@@ -223,3 +226,50 @@ def test_frames_of_a_deleted_device_are_counted_once(make_fabric, step: str) -> 
         with open_udp_socket(get_namespace(fabric, 0)) as sender:
             send_numbers(sender, address, range(10))
         assert_counted_frames(fabric, 120)
+
+
+@REQUIRES_ROOT
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+def test_frames_of_a_killed_tor_are_counted_without_the_tcx_hook(make_fabric) -> None:
+    fabric = start_graph(make_fabric())
+    # The third call attaches the counter, which Linux refuses before 6.6.
+    trace = fabric.run("netns", "add", 0, prefix=(
+        "strace", "--env=ASAN_OPTIONS=detect_leaks=0", "--trace=bpf",
+        "--inject=bpf:error=EINVAL:when=3")).stderr
+    assert any("BPF_PROG_ATTACH" in line and "INJECTED" in line for line in trace.splitlines())
+    [address] = add_namespaces(fabric, 1)
+    with (open_udp_socket(get_namespace(fabric, 0)) as sender,
+          open_udp_socket(get_namespace(fabric, 1))):
+        fabric.run("fault", "pause", "tor-0")
+        send_numbers(sender, address, range(400))
+        fabric.run("fault", "kill", "tor-0")
+        send_numbers(sender, address, range(100))
+        fabric.run("fault", "restart", "tor-0")
+        send_numbers(sender, address, range(10))
+        assert_counted_frames(fabric, 510)
+
+
+@REQUIRES_ROOT
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it gets no clsact qdisc")
+def test_frames_of_a_users_device_are_counted_without_the_tcx_hook(make_fabric) -> None:
+    fabric = make_fabric()
+    write_graph(fabric, taps=[{"host": 0, "device": "tap0"}])
+    suvi = install_programs(fabric.directory)
+    install_switch_script(suvi, """
+[ "$2 $3" = "tor-0 " ] && [ ! -e "$0.trace" ] || exec "$0.real" "$@"
+exec strace -DD -o "$0.trace" --trace=bpf --inject=bpf:error=EINVAL:when=3 "$0.real" "$@"
+""")
+    with create_namespace() as namespace, open_udp_socket(namespace) as sender:
+        prefix = ("nsenter", f"--net=/run/netns/{namespace}")
+        run_ip(namespace, "link set dev lo up", "tuntap add tap0 mode tap",
+               "link set dev tap0 addrgenmode none", "link set dev tap0 up")
+        subprocess.run([*prefix, suvi, "up", fabric.topology], check=True, env=fabric.environment,
+                       timeout=TIMEOUT_S)
+        host, destination = fabric.query("status")["hosts"]
+        run_ip(namespace, f"address add {host['ip']} peer {host['gateway_ip']} dev tap0",
+               f"route add default via {host['gateway_ip']}")
+        fabric.run("fault", "pause", "tor-0", prefix=prefix)
+        send_numbers(sender, destination["ip"], range(50))
+        fabric.run("fault", "restart", "tor-0", prefix=prefix)
+        wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"] == 50, timeout_s=1)

@@ -16,6 +16,7 @@ from namespace_sockets import (UDP_PORT, open_socket, open_udp_socket, receive_n
 pytestmark = REQUIRES_ROOT
 
 UDP_SEGMENT = 103
+IP_MTU_DISCOVER, IP_PMTUDISC_DO = 10, 2
 
 
 def read_shaper(fabric: Fabric, host: int) -> dict:
@@ -72,8 +73,9 @@ def test_fragmented_datagrams_of_three_protocols_are_reassembled(start_fabric) -
     _, address = add_namespaces(fabric, 0, 1)
     with contextlib.ExitStack() as stack:
         senders, receivers = [
-            [stack.enter_context(open_socket(get_namespace(fabric, host), socket.SOCK_RAW, protocol))
-             for protocol in (200, 201, 202)] for host in (0, 1)]
+            [stack.enter_context(open_socket(namespace, socket.SOCK_RAW, protocol))
+             for protocol in (200, 201, 202)]
+            for namespace in (get_namespace(fabric, 0), get_namespace(fabric, 1))]
         # The ToR's queue holds all their fragments.
         for number in range(30):
             for sender in senders:
@@ -124,3 +126,18 @@ def test_udp_flows_with_different_destinations_use_different_shaper_queues(fabri
             send_numbers(sender, f"198.18.1.{2 + index}", [0])
     classes = run_in_host(fabric, 0, "tc", "-s", "class", "show", "dev", "eth0").stdout
     assert len(re.findall(r"parent 1:1 .*\n Sent [1-9]", classes)) == 17
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="HTB charges the excess of the guaranteed rates to the root class")
+def test_shaper_has_no_debt_after_many_tcp_flows(start_fabric) -> None:
+    fabric = start_fabric(link_rate="100Kbit", settings={"probe_period": "200ms"})
+    add_namespaces(fabric, 0)
+    with open_socket(get_namespace(fabric, 0), socket.SOCK_RAW, socket.IPPROTO_TCP) as sender:
+        # A socket that cannot fragment is classed by ports.
+        sender.setsockopt(socket.IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO)
+        for port in range(256):
+            sender.sendto(port.to_bytes(2, "big") + bytes(1400), ("198.18.1.2", 0))
+    root_class = run_in_host(fabric, 0, *"tc -s class show dev eth0 classid 1:1".split()).stdout
+    # One tick is 64 ns.
+    assert int(re.findall(r" tokens: (\S+)", root_class)[0]) * 64e-9 > -1

@@ -1,7 +1,10 @@
 #include "daemon/io/sent_frame_counter.h"
 
 #include <fmt/core.h>
+#include <linux/if_ether.h>
+#include <linux/pkt_cls.h>
 #include <net/if.h>
+#include <netinet/in.h>
 #include <sys/mman.h>
 
 #include <array>
@@ -10,6 +13,7 @@
 
 #include "base/errors.h"
 #include "daemon/io/bpf_objects.h"
+#include "daemon/io/route_socket.h"
 
 namespace suvi {
 namespace {
@@ -40,9 +44,27 @@ void ChangeEgressHook(bpf_cmd command, uint32_t device_index, const FileDescript
   CallBpf(command, request, "change the eBPF programs of the egress hook");
 }
 
+// kTcxNext is also TC_ACT_UNSPEC. The filter comes last, so that every priority before it is free.
+void AddClsactFilter(int device_index, const FileDescriptor& program) {
+  constexpr uint32_t kLastPriority = 0xffff0000;
+  struct Request {
+    tcmsg qdisc;
+    rtattr kind_header = {RTA_LENGTH(sizeof kind), TCA_KIND};
+    std::array<char, 8> kind = {"clsact"};
+  };
+  RouteSocket().SendRequest(RTM_NEWQDISC, NLM_F_CREATE | NLM_F_EXCL | NLM_F_ACK,
+                            Request{.qdisc = {.tcm_ifindex = device_index,
+                                              .tcm_handle = TC_H_MAJ(TC_H_CLSACT),
+                                              .tcm_parent = TC_H_CLSACT}});
+  AddBpfFilter({.tcm_ifindex = device_index,
+                .tcm_parent = TC_H_MAKE(TC_H_CLSACT, TC_H_MIN_EGRESS),
+                .tcm_info = kLastPriority | htons(ETH_P_ALL)},
+               program, TCA_BPF_FLAG_ACT_DIRECT);
+}
+
 }  // namespace
 
-uint32_t AddSentFrameCounter(const std::string& device_name) try {
+uint32_t AddSentFrameCounter(const std::string& device_name, bool is_owned) try {
   const FileDescriptor map = CreateBpfMap(BPF_MAP_TYPE_ARRAY, sizeof(uint32_t), sizeof(uint64_t),
                                           /*entry_count=*/1, BPF_F_MMAPABLE);
   const FileDescriptor program = LoadClassifierProgram(std::to_array<bpf_insn>({
@@ -57,7 +79,13 @@ uint32_t AddSentFrameCounter(const std::string& device_name) try {
       {.code = BPF_ALU | BPF_MOV, .imm = kTcxNext},
       {.code = BPF_JMP | BPF_EXIT},
   }));
-  ChangeEgressHook(BPF_PROG_ATTACH, if_nametoindex(device_name.c_str()), program);
+  const uint32_t device_index = if_nametoindex(device_name.c_str());
+  try {
+    ChangeEgressHook(BPF_PROG_ATTACH, device_index, program);
+  } catch (const std::system_error&) {
+    if (!is_owned) throw;
+    AddClsactFilter(static_cast<int>(device_index), program);
+  }
   return QueryBpfObject<bpf_map_info>(map).id;
 } catch (const std::system_error& error) {
   PrintWarning(fmt::format("tap_kernel_drop may omit frames of {}: {}", device_name, error.what()));

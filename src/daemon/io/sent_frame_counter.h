@@ -11,10 +11,10 @@
 
 namespace suvi {
 
-// Returns the counter's id. The counter lasts as long as the device, which is in
-// the calling thread's network namespace. Warns and returns zero if the kernel refuses it, as
-// before Linux 6.6.
-uint32_t AddSentFrameCounter(const std::string& device_name);
+// Returns the counter's id. The counter lasts as long as the device, which is in the calling
+// thread's network namespace. Before Linux 6.6 it needs a clsact qdisc, which only a device that
+// `is_owned` by the fabric gets. Warns and returns zero if the kernel refuses it.
+uint32_t AddSentFrameCounter(const std::string& device_name, bool is_owned);
 // Detaches the counter from a device in the calling thread's network namespace, if that has it.
 void RemoveSentFrameCounter(int device_index, uint32_t counter_id);
 

@@ -61,7 +61,7 @@ FileDescriptor OpenRecordedDevice(TapRecord& record, HostIndex host, uint32_t mt
   FileDescriptor device = OpenTapDevice(name, mtu);
   if (!record.namespace_name.empty() || if_nametoindex(record.device_alias.c_str()) != 0)
     return device;
-  record.sent_counter_id = AddSentFrameCounter(name);
+  record.sent_counter_id = AddSentFrameCounter(name, record.is_owned);
   const auto device_index = static_cast<int>(if_nametoindex(name.c_str()));
   try {
     record.device_alias = AddDeviceAlias(device_index);

@@ -194,7 +194,7 @@ void ConfigureDevice(const Fabric& fabric, HostIndex host, TapRecord& record) {
         ReportRemovedDevice(fabric, location, old_counter);
       }
       OpenTapDevice(record.device_name, topology.settings.host_mtu);
-      record.sent_counter_id = AddSentFrameCounter(record.device_name);
+      record.sent_counter_id = AddSentFrameCounter(record.device_name, record.is_owned);
     }
     if (!IsHostAddressActive(topology, location, record)) {
       // A new shaper would discard the packets and the drop count of the old one.

@@ -1,17 +1,14 @@
 #include "management/launch/host_origin_filter.h"
 
 #include <linux/bpf.h>
-#include <linux/pkt_cls.h>
 #include <linux/rtnetlink.h>
 #include <net/if.h>
 #include <netinet/ip.h>
 
-#include <array>
 #include <vector>
 
 #include "core/wire/ipv4.h"
 #include "daemon/io/bpf_objects.h"
-#include "daemon/io/route_socket.h"
 
 namespace suvi {
 namespace {
@@ -194,25 +191,13 @@ FileDescriptor LoadFilterProgram(Ipv4Address host_address, int32_t raw_tcp_class
 
 }  // namespace
 
-// tc takes an eBPF program only from an ELF file or a BPF file system.
 void AddOriginFilter(const std::string& device_name, Ipv4Address host_address,
                      int32_t raw_tcp_class, ClassHash tcp_hash) {
   constexpr uint32_t kFirstPriority = 1 << 16;
-  struct Request {
-    tcmsg filter;
-    rtattr kind_header = {RTA_LENGTH(sizeof kind), TCA_KIND};
-    std::array<char, 4> kind = {"bpf"};
-    rtattr options_header = {RTA_LENGTH(RTA_LENGTH(sizeof program)), TCA_OPTIONS};
-    rtattr program_header = {RTA_LENGTH(sizeof program), TCA_BPF_FD};
-    int program;
-  };
-  const FileDescriptor program = LoadFilterProgram(host_address, raw_tcp_class, tcp_hash);
-  RouteSocket().SendRequest(
-      RTM_NEWTFILTER, NLM_F_CREATE | NLM_F_ACK,
-      Request{.filter = {.tcm_ifindex = static_cast<int>(if_nametoindex(device_name.c_str())),
-                         .tcm_parent = kShaperHandle,
-                         .tcm_info = kFirstPriority | htons(kIpv4EtherType)},
-              .program = program.get()});
+  AddBpfFilter({.tcm_ifindex = static_cast<int>(if_nametoindex(device_name.c_str())),
+                .tcm_parent = kShaperHandle,
+                .tcm_info = kFirstPriority | htons(kIpv4EtherType)},
+               LoadFilterProgram(host_address, raw_tcp_class, tcp_hash));
 }
 
 }  // namespace suvi

@@ -1,5 +1,6 @@
 #include "daemon/io/tap_host_port.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <net/if.h>
 #include <sched.h>
@@ -48,13 +49,25 @@ uint64_t CountUnreadSegments(bool changes_address) {
   return storage.Get().counters.unread.Get();
 }
 
+// Returns nothing if the caller may not create a TAP device.
+std::optional<uint64_t> CountUnreadSegmentsInNewNamespace(bool changes_address) {
+  std::optional<uint64_t> unread_count;
+  std::thread([&] {
+    if (unshare(CLONE_NEWNET) == 0 && access("/dev/net/tun", W_OK) == 0)
+      unread_count = CountUnreadSegments(changes_address);
+  }).join();
+  return unread_count;
+}
+
+TEST(KnownIssueTest, FramesThatAreWrittenDuringAChangeOfTheMacAddressArrive) {
+  const std::optional<uint64_t> unread_count = CountUnreadSegmentsInNewNamespace(true);
+  if (!unread_count) GTEST_SKIP() << "a TAP device needs CAP_SYS_ADMIN and /dev/net/tun";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(*unread_count, 0), "unread_count");
+}
+
 TEST(TapHostPortTest, EachJoinedSegmentForAFormerMacAddressCountsAsUnread) {
   for (const bool changes_address : {false, true}) {
-    std::optional<uint64_t> unread_count;
-    std::thread([&] {
-      if (unshare(CLONE_NEWNET) == 0 && access("/dev/net/tun", W_OK) == 0)
-        unread_count = CountUnreadSegments(changes_address);
-    }).join();
+    const std::optional<uint64_t> unread_count = CountUnreadSegmentsInNewNamespace(changes_address);
     if (!unread_count) GTEST_SKIP() << "a TAP device needs CAP_SYS_ADMIN and /dev/net/tun";
     // Before Linux 5.19, the kernel does not count the write itself.
     EXPECT_GE(*unread_count, changes_address ? 9 : 0);

@@ -54,6 +54,22 @@ links: ["a:m", "b:m", "c:m", "d:m"])"),
   EXPECT_GT(fabric.CountPackets("m:c", 500ms), offered_count * 95 / 100);
 }
 
+TEST(KnownIssueTest, IncastBacklogReturnsToItsSizeBesideAnUncongestedFlow) {
+  SteadyFabric fabric(BuildTestGraph(R"(
+switches: [{name: a, hosts: 1}, {name: b, hosts: 1}, {name: c, hosts: 1}, {name: d, hosts: 1},
+           {name: m}]
+links: ["a:m", "b:m", "c:m", "d:m"])"),
+                      {{0, 3, 0.85}, {0, 1, 0.1}, {1, 3, 0.95}, {2, 3, 0.95}});
+  fabric.RunFor(500ms);
+  const uint64_t initial_count = fabric.GetCounters("a").GetInCustody();
+  fabric.Inject("pause", "d");
+  fabric.RunFor(200ms);
+  fabric.Inject("resume", "d");
+  fabric.RunFor(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(fabric.GetCounters("a").GetInCustody(), 2 * initial_count),
+                          "initial_count");
+}
+
 TEST(KnownIssueTest, SlowDestinationDoesNotStopItsSendersOtherFlows) {
   SteadyFabric fabric(BuildTestGraph(R"(
 switches: [{name: a, hosts: 1}, {name: b, hosts: 1}, {name: c, hosts: 1}, {name: m}]
