@@ -176,7 +176,10 @@ def test_machine_that_runs_at_two_addresses_gets_no_packet_until_one_stops(
         for sender, receiver in 20 * pairs:
             hosts[sender].send_udp(hosts[receiver].ip, b"packet")
         for sender, _ in pairs:
-            wait_until(lambda: count_given_up(machines[sender], "hold_timeout") == 20)
+            wait_until(lambda: (totals := machines[sender].get_totals())["accepted"] == 20
+                       and totals["in_custody"] == 0)
+            assert count_given_up(machines[sender], "hold_timeout") == 20, [
+                machine.get_totals() for machine in machines]
     assert [machine.get_totals()["delivered"] for machine in machines] == 4 * [0]
     assert_delivery(hosts[1], hosts[2])
 
