@@ -7,11 +7,22 @@ namespace suvi {
 
 using CgroupDirectories = std::vector<std::filesystem::path>;
 
-// Returns this process's cgroup (version 2) and its ancestors.
-CgroupDirectories ListCgroups();
+// In bytes. Swap space does not count.
+struct MemoryStatus {
+  // The machine's RAM, capped by the limits of the cgroups.
+  size_t limit = 0;
+  // What can still be allocated on the machine and in each cgroup, once their caches are reclaimed.
+  size_t available_size = 0;
+};
+
+// Returns this process's cgroup and its ancestors: those of version 2, and those of the cpu and
+// memory controllers of version 1. Some of the directories may not exist.
+CgroupDirectories ListCgroups(const std::filesystem::path& root = "/sys/fs/cgroup",
+                              const std::filesystem::path& membership_file = "/proc/self/cgroup");
 
 // Returns the smallest CPU quota of `cgroups` in cores, or infinity.
 double GetCpuQuota(const CgroupDirectories& cgroups = ListCgroups());
+MemoryStatus GetMemoryStatus(const CgroupDirectories& cgroups = ListCgroups());
 // Returns the bytes of the machine's RAM, capped by the limits of `cgroups`.
 size_t GetMemoryLimit(const CgroupDirectories& cgroups = ListCgroups());
 

@@ -13,6 +13,7 @@
 #include "base/file_descriptor.h"
 #include "base/memory_map.h"
 #include "core/custody/custody_interface.h"
+#include "daemon/io/memory_budget.h"
 #include "daemon/io/spare_space.h"
 
 namespace suvi {
@@ -67,7 +68,7 @@ class CustodyFile final : public CustodyMemory {
             std::cmp_less_equal(offset + kChunkSize, lseek(file_.get(), 0, SEEK_END)));
   }
   bool HasSpareSpace() override {
-    if (HasSpareFileSpace(path_)) return true;
+    if (HasSpareFileSpace(path_)) return GetProcessMemoryBudget().Reserve(kChunkSize);
     if (!std::exchange(has_warned_, true)) {
       PrintWarning("the fabric's directory has no space for more packets; hosts get backpressure");
     }

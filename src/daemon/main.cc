@@ -16,6 +16,7 @@
 #include "daemon/daemon_interface.h"
 #include "daemon/handover/take_over.h"
 #include "daemon/huge_page_heap.h"
+#include "daemon/io/memory_budget.h"
 #include "daemon/space_reserve.h"
 #include "daemon/state_trust.h"
 #include "daemon/switch_driver.h"
@@ -42,6 +43,7 @@ void RunSwitch(const std::filesystem::path& run_directory, const std::string& sw
   const MemoryMap state_map = MemoryMap::OpenFile(GetStateFileName(switch_name));
   const SharedState state(state_map.bytes());
   if (is_check) return static_cast<void>(std::fputs(kCheckResponse, stdout));
+  GetProcessMemoryBudget() = MemoryBudget(config.addresses.rack_count());
   const size_t heap_size =
       ChooseHugePageHeapSize(config.is_tor(), config.addresses.rack_count(), GetMemoryLimit());
   ReserveHugePageHeap(heap_size);

@@ -156,6 +156,41 @@ def test_packets_leave_space_for_restarts(make_fabric):
 
 
 @REQUIRES_ROOT
+def test_memory_limit_is_backpressure_and_page_cache_is_not(make_fabric):
+    fabric = make_fabric()
+    fabric.generate(**SHAPE)
+    payloads = [index.to_bytes(1400, "big") for index in range(2000)]
+    limit = 1 << 30
+    cgroup = fabric.directory / "cgroup"
+    cgroup.mkdir()
+    (cgroup / "memory.max").write_text(f"{limit}\n")
+    (cgroup / "memory.current").write_text(f"{limit}\n")
+    (cgroup / "memory.stat").write_text("inactive_file 0\n")
+    # The memory controller of version 1 has a subdirectory.
+    (cgroup / "memory").symlink_to(".")
+    with create_mount_namespace(fabric, "64M") as (prefix, root):
+        subprocess.run([*prefix, "mount", "--bind", cgroup, "/sys/fs/cgroup"], check=True)
+        fabric.start(prefix=prefix, settings=SETTINGS)
+        status = query_in_namespace(fabric, prefix, "status")
+        log = Path(root + status["directory"], f"{TOR}.log")
+
+        def count_accepted():
+            return query_in_namespace(fabric, prefix, "stats")["totals"]["accepted"]
+
+        with (concurrent.futures.ThreadPoolExecutor(1) as pool,
+              connect_in_namespace(fabric, prefix, root, 0) as sender):
+            for payload in payloads:
+                pool.submit(sender.send_udp, status["hosts"][2]["ip"], payload)
+            wait_until(lambda: "no memory for more packets" in log.read_text())
+            fabric.run("restart", TOR, prefix=prefix)
+            assert 0 < count_accepted() < 100
+            (cgroup / "memory.stat").write_text(f"inactive_file {limit}\n")
+            wait_until(lambda: count_accepted() == len(payloads))
+        with connect_in_namespace(fabric, prefix, root, 2) as receiver:
+            assert [receiver.receive_udp() for _ in payloads] == payloads
+
+
+@REQUIRES_ROOT
 def test_jumbo_and_oversized_frames_pass_a_full_tmpfs(make_fabric):
     fabric = make_fabric()
     fabric.generate(**SHAPE)

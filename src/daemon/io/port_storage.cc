@@ -6,6 +6,7 @@
 #include "base/system_time.h"
 #include "daemon/io/frame_cursor.h"
 #include "daemon/io/frame_segmenter.h"
+#include "daemon/io/memory_budget.h"
 #include "daemon/io/spare_space.h"
 
 namespace suvi {
@@ -74,6 +75,9 @@ bool InputFile::Grow(size_t size) try {
   retry_time_ = now + kRetryInterval;
   if (!HasSpareFileSpace(path_)) throw std::system_error(ENOSPC, std::generic_category());
   size = std::clamp(size_ + std::min(size_, kMaxGrowthSize), size, max_size_);
+  if (!GetProcessMemoryBudget().Reserve(size - size_)) {
+    throw std::system_error(ENOMEM, std::generic_category());
+  }
   MemoryMap::GrowFile(path_, size, size_);
   size_ = size;
   retry_time_ = {};

@@ -1,0 +1,9 @@
+# A backlog under a memory limit killed its ToR, and each successor
+
+- **Found by:** a model's independent test of operations, in a guest with systemd.
+- **Symptom:** With `MemoryMax=64M`, an 11 s pause of one ToR had the sending ToR killed for memory, 17 times in a row. Its rack stayed cut off, and 27,497 accepted packets undelivered.
+- **Cause:** The custody file's growth checked only the file system's free space. A file on a tmpfs stays charged to the cgroup when its process dies, so no recovery had room.
+- **Fix:** `MemoryBudget` lets the custody and input files grow only while the machine and each cgroup keep [a reserve](../../docs/custody.md#memory-limits) that grows with the ToR. One measurement gives a credit for up to 1 s. The cgroups of version 1 are read too, also for the CPU quota. In the guest, all accepted packets arrived and nothing was killed: at 28, 64 and 128 MB, with small packets, with the cgroup full of page cache, across a `restart` and a kill, under version 1, and with 85 MB left on the machine.
+- **Failed attempts:** None was built. A fixed reserve stops every ToR once one has a backlog, and is too small for the recovery of many small packets. A share of the limit alone stops a fabric on a large, busy machine.
+- **Cost:** One ToR's backlog takes at most about 40% of the memory that was available. Then all its hosts get backpressure, and a TAP host's excess is refused. Other programs can still exhaust the memory.
+- **Test:** `test_memory_limit_is_backpressure_and_page_cache_is_not`, `MemoryBudgetTest` and `FakeCgroupTest`.
