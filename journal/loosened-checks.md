@@ -71,7 +71,7 @@ This is a model's review. Runs are simulated unless they say real, and the real 
 | 30 P to leave a failed detour | The system | Fixed: `FailedDetourIsLeftInTimeAfterADelaySpike` | Known issue for two outages at once |
 | A healed link carries traffic into a dead end | The system | Fixed: `ShortCutAfterADelaySpikeRevivesNoFailedPath` | Limit removed |
 | Beside 90% loss, traffic returns to a dead hop | The system | Fixed: `CutLinkStaysUnusedBesideALinkThatHasJustBecomeVeryLossy` | Limit removed |
-| `order` fails if the only path loses over 95% | The system | At 98%, 2 of 12 seeds end the run while packets are held. No timeout can tell that from a hang, since the gaps have no bound | Known issue: `RunOutlastsTheGapsOfAVeryLossyOnlyPath` |
+| `order` fails if the only path loses over 95% | The system | At 98%, 2 of 12 seeds end the run while packets are held. No timeout can tell that from a hang, since the gaps have no bound | [Fixed](bugs/run-ends-while-tors-hold-packets.md) |
 | A drained link is no path | The promise | Using it would undo the drain, and `drain` refuses the last path | Kept |
 | A link that `failover` forbids is no alternative | The promise | Otherwise the two promises contradict each other | Kept |
 | A slow destination slows its sender's other traffic | The system | `SlowDestinationDoesNotStopItsSendersOtherFlows`; [the alternative is loss](bugs/slow-destination-stops-sender.md) | Known issue |

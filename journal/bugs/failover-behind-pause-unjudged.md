@@ -9,6 +9,9 @@
   shows the pause. So each machine stores when its wires to other machines carried data for each rack, and the merge compares that with the pauses.
   Still open: two clocks may differ by 250 ms, so this misses the first and last 250 ms of a pause. It also misses bursts of under 250 ms, which are not
   stored because their number has no bound.
+- **Second attempt:** Those cases no longer pass. One entry for each wire and rack spans all short bursts, and the merge searches again as if the clocks
+  agreed. A send that can be late then makes the verdict `not_exercised`. A `fail` needs the offset between the clocks, which no evidence has.
+  A late send that only the delays at a destroyed machine could excuse passed too, and is now `not_exercised` (`DestroyedMachineTest`).
 - **Cost:** One search of the graph whenever the set of stalled switches changes. Each rack's last send on each wire to another machine is read every 10
   periods, and takes about 70 bytes of evidence for each burst.
-- **Test:** `HiddenViolationTest.SendsToA*Behind*`; `KnownIssueTest.BrieflyLateSendsToARemoteHopBehindPausesAreJudged` shows the rest.
+- **Test:** `HiddenViolationTest.Sends*Behind*`; `KnownIssueTest.BrieflyLateSendsToARemoteHopBehindPausesAreJudged` shows the rest.

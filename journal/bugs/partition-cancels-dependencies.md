@@ -11,3 +11,5 @@
 - **Why the rest stays:** Up to any deadline, a partition and a destroyed machine give the survivors the same input. Waiting hangs every run that loses a
   machine, and not starting the dependents drops their traffic, which the docs promise. A timeout of one flow is the same choice, so a flow that completes
   after it now counts as presumed: `FlowThatCompletesAfterItsTimeoutCountsAsPresumed`.
+  [Asking the ToRs](run-ends-while-tors-hold-packets.md) covers every delay in which they hold the packets. In a partition they give them up after
+  `hold_timeout`, exactly as for a destroyed machine.

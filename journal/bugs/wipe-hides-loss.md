@@ -10,5 +10,8 @@
 - **Second attempt:** A bound in time. A ToR counts a delivery before it acknowledges it, so `confirmed` ≤ `delivered` holds at every instant, and each poll
   now checks that. It finds the packet if a poll falls between its confirmation and the wipe while no other confirmation is in flight. Steady traffic
   always has some in flight, and the clocks of several machines cannot order the two reads, so those cases stay open.
-- **Cost:** Two counters of each ToR are read in each poll.
-- **Test:** `HiddenViolationTest`; `KnownIssueTest.WipeHidesNoLossOfAConfirmedPacket` shows the rest.
+- **Third attempt:** A ToR counts its confirmations in 1,024 buckets by UDP source port, in `SWITCH.state`, and the hosts count their arrivals likewise. A
+  lost packet is now hidden only if an unconfirmed arrival shares its bucket. Flows with consecutive indexes do not. An exact record would take a counter for
+  each flow, and calling every such wipe undecided would leave no run with a wipe that passes.
+- **Cost:** Two counters of each port are read in each poll. Each confirmation reads the packet's header and adds to one counter; 8 KB for each switch.
+- **Test:** `HiddenViolationTest`, `PortCountsTest`; `KnownIssueTest.WipeHidesNoLossOfAConfirmedPacketInASharedBucket` shows the rest.

@@ -173,6 +173,11 @@ struct LinkCounters {
 
 // One host port of a ToR. Bytes are those of Ethernet frames.
 struct HostPortCounters {
+  [[nodiscard]] uint64_t GetInCustody() const {
+    const uint64_t released = confirmed.Get() + given_up.Get();
+    return accepted.Get() - released;
+  }
+
   Counter rx_frames;  // From the host to the core, including those that the core refused.
   Counter rx_bytes;
   // Read from the host, but refused by the port itself. Only an overflow has a known size.
@@ -182,6 +187,13 @@ struct HostPortCounters {
   Counter tx_bytes;
   Counter blocked_writes;  // Writes that the host did not take whole, because it reads too slowly.
   Counter connection_count;  // Of all processes. A connection that is handed over counts again.
+  // The port's parts of the SwitchCounters with these names. `refused` excludes
+  // port_refused_frames, and `given_up` is of both `dropped` and `unconfirmed`.
+  Counter refused;
+  Counter accepted;
+  Counter confirmed;
+  Counter given_up;
+  Counter delivered;
 };
 
 // The part of a ToR's custody that lies outside its memory; see core/custody/transaction.h.
@@ -194,7 +206,7 @@ struct CommitLog {
   struct Entry {
     uint64_t digest;
     uint64_t update_count;
-    std::array<CounterUpdate, 5> updates;
+    std::array<CounterUpdate, 7> updates;
   };
 
   [[nodiscard]] const Entry& GetLastEntry() const { return entries[count.Get() % 2]; }
@@ -220,6 +232,18 @@ struct HostWriteSummary {
   uint32_t frame_count = 0;
   std::array<Frame, 1024> frames{};
 };
+
+// Packets are counted by the low bits of their UDP source port, so that a loss in one flow cannot
+// be offset by an unconfirmed arrival in another.
+inline constexpr size_t kCounterBucketCount = 1024;
+inline constexpr size_t kFlowBucketOffset = 20;
+
+// Reads two bytes at kFlowBucketOffset. The result has no meaning for other packets than UDP or TCP
+// without IP options.
+inline size_t GetFlowBucket(const uint8_t* ip_packet) {
+  return (ip_packet[kFlowBucketOffset] << 8 | ip_packet[kFlowBucketOffset + 1]) %
+         kCounterBucketCount;
+}
 
 struct SwitchCounters {
   // Completes the counter updates of the last commit. Only for the process that owns the switch.
@@ -294,6 +318,8 @@ struct SwitchCounters {
   std::array<SharedValue<bool>, kMaxHostsPerRack> is_host_port_failed;  // Gauges.
   std::array<LinkCounters, kMaxLinksPerSwitch> links;
   std::array<HostPortCounters, kMaxHostsPerRack> host_ports;
+  // `confirmed` by GetFlowBucket. A crash can leave out the packets of one commit.
+  std::array<Counter, kCounterBucketCount> bucket_confirmations;
   SharedRing<Event, 1024> events;
   SharedRing<LinkMismatch, kMaxLinksPerSwitch + 1> mismatches;
   HostWriteSummary last_host_write;

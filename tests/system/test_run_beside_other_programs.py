@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import signal
+import threading
 
 from flow_runs import HEADER, read_summary, write_file
 from harness import TIMEOUT_S, assert_delivery, wait_until
@@ -49,10 +50,32 @@ def test_switch_that_runs_between_two_polls_is_logged_as_resumed(start_fabric):
         "pause", "resume", "pause"]
 
 
-def test_traffic_of_other_programs_leaves_accounting_undecided(start_fabric):
+def test_accounting_passes_beside_traffic_of_other_programs(start_fabric):
     fabric = start_fabric(**SHAPE)
     sender, receiver = fabric.connect_host(1), fabric.connect_host(2)
     with suspend_run(fabric):
         assert_delivery(sender, receiver)
     promises = read_summary(fabric.directory)["promises"]
-    assert [promises["order"], promises["accounting"]] == ["pass", "not_exercised"]
+    assert [promises["order"], promises["accounting"]] == ["pass", "pass"]
+
+
+def test_run_passes_while_another_program_keeps_sending(start_fabric):
+    fabric = start_fabric(**SHAPE)
+    sender, receiver = fabric.connect_host(1), fabric.connect_host(4)
+    is_finished = threading.Event()
+
+    def send_packets():
+        while not is_finished.is_set():
+            assert_delivery(sender, receiver)
+
+    thread = threading.Thread(target=send_packets)
+    thread.start()
+    try:
+        flow_file = write_file(fabric, "input.csv", HEADER + "a,0,0,3,100000,,,,\n")
+        fabric.run("run", "--flows", flow_file, "--output-dir", fabric.directory)
+    finally:
+        is_finished.set()
+        thread.join()
+    evidence = json.loads((fabric.directory / "evidence.json").read_text())
+    assert evidence["fabric"]["other_traffic"]
+    assert read_summary(fabric.directory)["promises"]["accounting"] == "pass"

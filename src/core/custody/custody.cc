@@ -75,6 +75,12 @@ Custody::Custody(const SwitchConfig& config, SwitchCounters& counters, CustodyMe
   } catch (const CustodyError& error) {
     if (counters.commits.count.Get() > 0) discard_reason_ = error.what();
     StartEmpty();
+    // Until the identity is committed, a further start repeats what is left of this.
+    for (HostPortCounters& port : counters.host_ports) {
+      if (port.GetInCustody() == 0) continue;
+      transaction_.Count(port.given_up, port.GetInCustody());
+      transaction_.Commit();
+    }
     transaction_.Count(counters.unconfirmed[LossReason::kIngressCrash], counters.GetInCustody());
   }
   // The identity never shrinks, so every later start would need this space too.

@@ -159,7 +159,9 @@ void DeliveryLog::FinishWrite(HostPortIndex port, std::span<const FrameEntry> fr
   const std::span<const FrameEntry> written = frames.first(frames.size() - in_doubt_count);
   size_t written_size = 0;
   for (const FrameEntry& frame : written) written_size += frame.size - kLengthPrefixSize;
-  transaction_.Count(counters_.delivered, count_packets(written));
+  const size_t packet_count = count_packets(written);
+  transaction_.Count(counters_.delivered, packet_count);
+  transaction_.Count(counters_.host_ports[port].delivered, packet_count);
   if (in_doubt_count > 0) {
     transaction_.Count(counters_.in_doubt, count_packets(frames.last(in_doubt_count)));
   }

@@ -227,9 +227,11 @@ void HostPort::HandleIpPacket(Ipv4Packet packet, Bytes source_mac) {
   }
 
   transaction_.Count(counters.accepted);
+  transaction_.Count(counters.host_ports[index_].accepted);
   transaction_.Count(counters.accepted_bytes, packet.bytes().size());
   const auto drop_packet = [&](LossReason reason, IcmpError error) {
     transaction_.Count(counters.dropped[reason]);
+    transaction_.Count(counters.host_ports[index_].given_up);
     SendIcmpError(error, packet, source_mac);
   };
   const std::optional<HostLocation> destination = addresses.FindOwner(packet.destination());

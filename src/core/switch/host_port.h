@@ -64,7 +64,10 @@ class HostPort {
            !may_have_partial_write_ && !resume_time_;
   }
   void DispatchFrame(Bytes frame);
-  void Refuse(RefusalReason reason) { transaction_.Count(context_.counters.refused[reason]); }
+  void Refuse(RefusalReason reason) {
+    transaction_.Count(context_.counters.refused[reason]);
+    transaction_.Count(context_.counters.host_ports[index_].refused);
+  }
   void HandleArp(Bytes arp);
   void HandleIpPacket(Ipv4Packet packet, Bytes source_mac);
   // For a `source` other than the host's own address. It may use up the permit of a stored frame.

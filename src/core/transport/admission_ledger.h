@@ -129,7 +129,7 @@ class AdmissionLedger {
   // Ends custody of the packet, and adds it to `outcome`.
   void Release(Account& account, Packet* packet, Counter& outcome) {
     Discharge(account, *packet);
-    CommitOutcome(*context_.custody, packet->slot, outcome);
+    CommitLoss(*context_.custody, packet->slot, context_.counters, outcome);
     context_.pool.Release(packet);
   }
 
@@ -138,11 +138,12 @@ class AdmissionLedger {
   void Confirm(Account& account, Packet* packet) {
     Discharge(account, *packet);
     PrefetchLine(context_.custody->slots().GetRecord(packet->slot));
+    PrefetchLine(packet->ip_packet() + kFlowBucketOffset);
     confirmed_.PushBack(packet);
   }
   void CommitConfirmations() {
     while (!confirmed_.empty()) {
-      size_t count = CommitOutcomes(*context_.custody, confirmed_, context_.counters.confirmed);
+      size_t count = suvi::CommitConfirmations(*context_.custody, confirmed_, context_.counters);
       while (count-- > 0) context_.pool.Release(confirmed_.PopFront());
     }
   }

@@ -51,8 +51,8 @@ void Ingress::Restore(bool is_expired) {
       continue;
     }
     auto& losses = record.is_sent() ? context_.counters.unconfirmed : context_.counters.dropped;
-    CommitOutcome(custody, slot,
-                  losses[has_destination ? LossReason::kHoldTimeout : LossReason::kNoSuchHost]);
+    CommitLoss(custody, slot, context_.counters,
+               losses[has_destination ? LossReason::kHoldTimeout : LossReason::kNoSuchHost]);
     custody.slots().Free(slot);
   }
   channels_.ForEach([&](IngressChannel& channel) {

@@ -53,22 +53,37 @@ inline void CommitPlaceholder(Custody& custody, Packet& packet) {
   custody.transaction().Commit();
 }
 
-// Ends custody of the packet in `slot`, and adds it to `outcome`.
-inline void CommitOutcome(Custody& custody, Slot slot, Counter& outcome) {
-  custody.transaction().Erase(custody.slots().GetRecord(slot));
-  custody.transaction().Count(outcome);
+// Ends custody of the packet in `slot`, and adds it to `losses`, which is one of `counters`.
+inline void CommitLoss(Custody& custody, Slot slot, SwitchCounters& counters, Counter& losses) {
+  uint8_t* address = custody.slots().GetRecord(slot);
+  const HostPortIndex port = LoadRecord<PacketRecord>(address).source_port;
+  custody.transaction().Erase(address);
+  custody.transaction().Count(losses);
+  custody.transaction().Count(counters.host_ports[port].given_up);
   custody.transaction().Commit();
 }
 
-// The same for as many of the first `packets` as one transaction takes. Returns their number.
-inline size_t CommitOutcomes(Custody& custody, const SentQueue& packets, Counter& outcome) {
-  const size_t count = std::min(packets.size(), UndoLog::kCapacity);
+// Confirms as many of the first `packets` as one transaction takes. Returns their number.
+inline size_t CommitConfirmations(Custody& custody, const SentQueue& packets,
+                                  SwitchCounters& counters) {
+  const auto get_port = [&](const Packet* packet) {
+    return LoadRecord<PacketRecord>(custody.slots().GetRecord(packet->slot)).source_port;
+  };
+  const size_t max_count = std::min(packets.size(), UndoLog::kCapacity);
   const Packet* packet = packets.front();
-  for (size_t index = 0; index < count; ++index, packet = packet->next_sent) {
+  const HostPortIndex port = get_port(packet);
+  size_t count = 0;
+  for (; count < max_count && get_port(packet) == port; ++count, packet = packet->next_sent) {
     custody.transaction().Erase(custody.slots().GetRecord(packet->slot));
   }
-  custody.transaction().Count(outcome, count);
+  custody.transaction().Count(counters.confirmed, count);
+  custody.transaction().Count(counters.host_ports[port].confirmed, count);
   custody.transaction().Commit();
+  // After the commit, so that no crash makes a packet count twice.
+  packet = packets.front();
+  for (size_t index = 0; index < count; ++index, packet = packet->next_sent) {
+    counters.bucket_confirmations[GetFlowBucket(packet->ip_packet())].Add();
+  }
   return count;
 }
 

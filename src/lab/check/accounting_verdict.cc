@@ -21,8 +21,8 @@ void Require(bool condition, Violations& violations, fmt::format_string<const Ar
   if (!condition) violations.Add([&] { return fmt::format(format, arguments...); });
 }
 
-// A ToR's totals include the ports of other programs. A difference that their frames can explain
-// proves nothing.
+// Some counts include packets of other programs or from before the run. A difference that those can
+// explain proves nothing.
 struct Findings {
   Violations& Select(bool can_be_other_traffic) {
     return can_be_other_traffic ? undecided : violations;
@@ -32,34 +32,24 @@ struct Findings {
   Violations undecided;
 };
 
-// Returns the most frames that other programs can have added to the ingress counts of `rack`, or of
-// all racks.
-uint64_t CountOtherInput(const Evidence& evidence, std::optional<RackId> rack = std::nullopt) {
-  uint64_t count = 0;
-  for (const OtherTraffic& traffic : evidence.fabric.other_traffic) {
-    if (traffic.rx_frame_count == 0 || rack.value_or(traffic.rack) != traffic.rack) continue;
-    // The first read can fall between the port's count of a frame and the ToR's.
-    count += traffic.rx_frame_count + 1;
-  }
-  return count;
+// Returns the totals of the run's ports. Only the counts by reason stay those of all ports.
+SwitchTotals GetRunTotals(const Evidence& evidence) {
+  SwitchTotals totals = evidence.fabric.totals;
+  totals.accepted -= CountOtherTraffic(evidence, &OtherTraffic::accepted);
+  totals.confirmed -= CountOtherTraffic(evidence, &OtherTraffic::confirmed);
+  totals.delivered -= CountOtherTraffic(evidence, &OtherTraffic::delivered);
+  return totals;
 }
 
-// Whether `packet_count` packets of `rack`, or of all racks, can be those of other programs or
-// from before the run.
-bool CanBeOtherPackets(const Evidence& evidence, uint64_t packet_count,
-                       std::optional<RackId> rack = std::nullopt) {
-  return packet_count <=
-         CountOtherInput(evidence, rack) + evidence.fabric.totals.initial_in_custody;
-}
-
-// Whether other programs' packets can be in only one of the deliveries and the arrivals of `rack`.
-// The run's hosts still receive them after the last read of the counters.
+// Whether packets that other programs sent to the run's hosts can be in only one of
+// the deliveries and the arrivals of `rack`. The hosts still receive them after the last read of
+// the counters, and can stop before they have read all.
 bool CanHaveOtherDeliveries(const Evidence& evidence, RackId rack) {
-  return std::ranges::any_of(evidence.fabric.other_traffic, [&](const OtherTraffic& traffic) {
-    return (traffic.rack == rack && traffic.tx_frame_count > 0 &&
-            CountUnreceivedDeliveries(evidence, rack) > 0) ||
-           (traffic.rx_frame_count > 0 && evidence.hosts.packets.foreign > 0);
-  });
+  const int64_t count = CountUnreceivedDeliveries(evidence, rack);
+  const int64_t foreign_count = GetEntry(evidence.hosts.foreign_packets, rack);
+  const uint64_t other_count = CountOtherTraffic(evidence, &OtherTraffic::accepted);
+  return other_count > 0 && foreign_count > 0 && count >= -foreign_count &&
+         std::cmp_less_equal(count, other_count);
 }
 
 // Returns the racks to which `rack` can have sent data or notices, itself included.
@@ -133,14 +123,19 @@ void CheckReasons(const Evidence& evidence, OutageLog& outages, Findings& findin
   Violations& violations = findings.violations;
   const Topology& topology = evidence.topology;
   const FabricEvidence& fabric = evidence.fabric;
+  std::vector<uint64_t> unexplained_counts(topology.addresses.rack_count());
   for (const LossRecord& loss : fabric.losses) {
+    const bool is_crash = loss.reason == LossReason::kIngressCrash;
+    if (!is_crash && CountRunLosses(evidence, loss.rack) == 0) continue;
     const std::vector<RackId> peers = ListPeers(evidence, loss.rack);
     const bool is_explained = AreAllExplained(loss.count_times, [&](Interval time) {
       return IsExplained(evidence, loss, peers, time, outages);
     });
+    if (!is_explained) unexplained_counts[loss.rack] += loss.packet_count;
+    const uint64_t other_count = CountOtherTraffic(evidence, &OtherTraffic::given_up, loss.rack) +
+                                 GetEntry(fabric.initial_custody_packets, loss.rack);
     Require(is_explained,
-            findings.Select(loss.reason != LossReason::kIngressCrash &&
-                            CanBeOtherPackets(evidence, loss.packet_count, loss.rack)),
+            findings.Select(!is_crash && unexplained_counts[loss.rack] <= other_count),
             "{} gave up {} packets for the reason {}, which no fault explains",
             topology.switches[loss.rack].name, loss.packet_count, GetName(loss.reason));
   }
@@ -164,19 +159,23 @@ void CheckReasons(const Evidence& evidence, OutageLog& outages, Findings& findin
     Require(is_explained, violations, "{} counts input_lost without a loss of state",
             topology.switches[rack].name);
   }
-  const uint64_t refused_count =
-      fabric.totals.refused.GetTotal() - fabric.totals.refused[RefusalReason::kInputLost].Get();
-  Require(refused_count == 0, findings.Select(refused_count <= CountOtherInput(evidence)),
+  const ReasonCounters<RefusalReason>& refused = fabric.totals.refused;
+  uint64_t refused_count = refused.GetTotal() - refused[RefusalReason::kInputLost].Get() -
+                           CountOtherTraffic(evidence, &OtherTraffic::refused);
+  const uint64_t port_refused_count =
+      CountOtherTraffic(evidence, &OtherTraffic::port_refused_frames);
+  // A run uses no TAP port.
+  if (port_refused_count > 0) {
+    refused_count -=
+        refused[RefusalReason::kTapOverflow].Get() + refused[RefusalReason::kTapKernelDrop].Get();
+  }
+  Require(refused_count == 0, findings.Select(refused_count <= port_refused_count),
           "the ToRs refused {} frames", refused_count);
   std::string tor_names;
   for (const RackId rack : fabric.custody_racks) {
     tor_names += (tor_names.empty() ? ", at " : ", ") + topology.switches[rack].name;
   }
-  const bool can_be_other_custody = CanBeOtherPackets(evidence, fabric.totals.final_in_custody) &&
-                                    std::ranges::all_of(fabric.custody_racks, [&](RackId rack) {
-                                      return CountOtherInput(evidence, rack) > 0;
-                                    });
-  Require(fabric.totals.final_in_custody == 0, findings.Select(can_be_other_custody),
+  Require(fabric.totals.final_in_custody == 0, violations,
           "{} packets are still in custody after draining{}", fabric.totals.final_in_custody,
           tor_names);
 }
@@ -197,11 +196,10 @@ void CheckAccepted(const Evidence& evidence, const OutageLog& outages, Findings&
     Require(count <= 0 || can_leave_unread[rack], findings.violations,
             "{} never accepted {} packets of its hosts", topology.switches[rack].name, count);
   }
-  const uint64_t accepted = evidence.fabric.totals.accepted;
+  const uint64_t accepted = GetRunTotals(evidence).accepted;
   const uint64_t sent = evidence.hosts.packets.sent;
   Require(accepted == sent || (accepted < sent && std::ranges::count(can_leave_unread, true) > 0),
-          findings.Select(accepted > sent && accepted - sent <= CountOtherInput(evidence)),
-          "hosts sent {} packets, but the ToRs accepted {}", sent, accepted);
+          findings.violations, "hosts sent {} packets, but the ToRs accepted {}", sent, accepted);
 }
 
 // With a destroyed machine's ToRs, the totals include packets to and from hosts that left no
@@ -212,38 +210,56 @@ void CheckSurvivors(const Evidence& evidence, OutageLog& outages, Findings& find
     return is_covered[loss.source] && is_covered[loss.destination] &&
            !outages.FindCauses(loss).empty();
   });
-  const SwitchTotals& totals = evidence.fabric.totals;
-  const uint64_t counted = totals.dropped.GetTotal() + totals.unconfirmed.GetTotal() +
+  const SwitchTotals totals = GetRunTotals(evidence);
+  const uint64_t counted = totals.dropped.GetTotal() + totals.unconfirmed.GetTotal() -
+                           CountOtherTraffic(evidence, &OtherTraffic::given_up) +
                            totals.paused_in_custody + evidence.hosts.packets.sent - totals.accepted;
   const int64_t missing = CountMissingDataPackets(evidence);
   Require(missing == 0 || (has_cause && missing > 0 && std::cmp_less_equal(missing, counted)),
-          findings.Select(has_cause && missing > 0 &&
-                          std::cmp_less_equal(missing, counted + CountOtherInput(evidence))),
-          "{} data packets between the surviving racks are not accounted for", missing);
+          findings.violations, "{} data packets between the surviving racks are not accounted for",
+          missing);
+}
+
+// In the totals, a packet that arrived unconfirmed offsets one that was confirmed and never
+// arrived.
+void CheckBuckets(const Evidence& evidence, Findings& findings) {
+  const FabricEvidence& fabric = evidence.fabric;
+  if (fabric.totals.unconfirmed.GetTotal() + fabric.totals.paused_in_custody == 0) return;
+  uint64_t count = 0;
+  for (size_t bucket = 0; bucket < kCounterBucketCount; ++bucket) {
+    count += std::max<int64_t>(GetEntry(fabric.bucket_confirmations, bucket) -
+                                   GetEntry(evidence.hosts.bucket_arrivals, bucket),
+                               0);
+  }
+  // The buckets are of all ports, and their first read can lag one commit.
+  const bool has_other_traffic = std::ranges::any_of(fabric.other_traffic, [](const auto& traffic) {
+    return traffic.accepted + traffic.confirmed > 0;
+  });
+  Require(count <= fabric.totals.initial_in_custody, findings.Select(has_other_traffic),
+          "the ToRs confirmed {} packets that never arrived", count);
 }
 
 void CheckReceived(const Evidence& evidence, Findings& findings) {
-  const SwitchTotals& totals = evidence.fabric.totals;
+  const SwitchTotals totals = GetRunTotals(evidence);
   const PacketTotals& packets = evidence.hosts.packets;
   const uint64_t max_confirmed = packets.received + packets.corrupted + totals.initial_in_custody;
-  Require(totals.confirmed <= max_confirmed,
-          findings.Select(totals.confirmed <= max_confirmed + CountOtherInput(evidence)),
+  Require(totals.confirmed <= max_confirmed, findings.violations,
           "the ToRs confirmed {} packets, but hosts received only {}", totals.confirmed,
           packets.received);
   // In the final totals, packets that arrived but stay unconfirmed offset such a difference.
   const uint64_t peak_count = evidence.fabric.peak_undelivered_confirmations;
-  Require(peak_count <= totals.initial_in_custody,
-          findings.Select(CanBeOtherPackets(evidence, peak_count)),
+  Require(peak_count <= totals.initial_in_custody, findings.violations,
           "the ToRs once had confirmed {} more packets than they had delivered", peak_count);
-  Require(
-      packets.received + totals.dropped.GetTotal() <= totals.accepted + totals.initial_in_custody,
-      findings.violations, "hosts received {} packets, but the ToRs accepted {} and dropped {}",
-      packets.received, totals.accepted, totals.dropped.GetTotal());
+  const uint64_t other_loss_count = CountOtherTraffic(evidence, &OtherTraffic::given_up);
+  Require(packets.received + totals.dropped.GetTotal() <=
+              totals.accepted + totals.initial_in_custody + other_loss_count,
+          findings.violations, "hosts received {} packets, but the ToRs accepted {} and dropped {}",
+          packets.received, totals.accepted, totals.dropped.GetTotal());
 }
 
 void CheckCopies(const Evidence& evidence, const OutageLog& outages, Findings& findings) {
   const FabricEvidence& fabric = evidence.fabric;
-  const SwitchTotals& totals = fabric.totals;
+  const SwitchTotals totals = GetRunTotals(evidence);
   const PacketTotals& packets = evidence.hosts.packets;
   const uint64_t arrived =
       packets.received + packets.duplicated + packets.corrupted + packets.foreign;
@@ -254,15 +270,18 @@ void CheckCopies(const Evidence& evidence, const OutageLog& outages, Findings& f
     can_be_other_traffic =
         CountUnreceivedDeliveries(evidence, rack) == 0 || CanHaveOtherDeliveries(evidence, rack);
   }
-  Require(has_lost_state || totals.initial_in_custody > 0 || totals.delivered == arrived,
-          findings.Select(can_be_other_traffic),
-          "the ToRs delivered {} packets, but {} arrived at hosts", totals.delivered, arrived);
-  for (size_t rack = 0;
-       has_lost_state && totals.initial_in_custody == 0 && rack < fabric.delivered_packets.size();
-       ++rack) {
+  // A packet from before the run can have been written before the first read, or to another port.
+  const auto is_within_initial_custody = [&](int64_t difference) {
+    return std::cmp_less_equal(std::abs(difference), totals.initial_in_custody);
+  };
+  Require(
+      has_lost_state || is_within_initial_custody(static_cast<int64_t>(totals.delivered - arrived)),
+      findings.Select(can_be_other_traffic),
+      "the ToRs delivered {} packets, but {} arrived at hosts", totals.delivered, arrived);
+  for (size_t rack = 0; has_lost_state && rack < fabric.delivered_packets.size(); ++rack) {
     const int64_t count = CountUnreceivedDeliveries(evidence, rack);
     // A crash can fall between the write of a frame and its count, which the next start corrects.
-    Require(count == 0 || (count < 0 && outages.IsDeadAtEnd(rack)),
+    Require(is_within_initial_custody(count) || (count < 0 && outages.IsDeadAtEnd(rack)),
             findings.Select(CanHaveOtherDeliveries(evidence, rack)),
             "the deliveries of {} differ by {} from the arrivals at its hosts",
             evidence.topology.switches[rack].name, count);
@@ -278,7 +297,7 @@ void CheckCopies(const Evidence& evidence, const OutageLog& outages, Findings& f
 }  // namespace
 
 Verdict JudgeAccounting(const Evidence& evidence) {
-  const SwitchTotals& totals = evidence.fabric.totals;
+  const SwitchTotals totals = GetRunTotals(evidence);
   const PacketTotals& packets = evidence.hosts.packets;
   OutageLog outages(evidence);
   Findings findings{.violations = evidence.fabric.loops};
@@ -297,6 +316,7 @@ Verdict JudgeAccounting(const Evidence& evidence) {
       rack_count);
   if (has_all_racks) {
     CheckReceived(evidence, findings);
+    CheckBuckets(evidence, findings);
   } else {
     CheckSurvivors(evidence, outages, findings);
   }
@@ -310,6 +330,9 @@ Verdict JudgeAccounting(const Evidence& evidence) {
       packets.sent - std::min(packets.sent, totals.accepted), evidence.fabric.loops.count,
       evidence.fabric.sample_count);
   if (!has_all_racks) verdict.detail += "; judged between the surviving racks";
+  if (const uint64_t count = CountOtherTraffic(evidence, &OtherTraffic::given_up); count > 0) {
+    verdict.detail += fmt::format("; {} of the lost packets were other programs'", count);
+  }
   if (findings.undecided.count > 0) {
     verdict.detail += "; undecided because other programs used the fabric: " +
                       findings.undecided.examples.front();

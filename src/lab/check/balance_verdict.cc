@@ -22,6 +22,8 @@ constexpr double kFallbackShare = 0.5;
 constexpr int kLastingPeriods = 200;
 constexpr size_t kLastingWindowCount = (kLastingPeriods - kWindowPeriods) / kBinPeriods + 1;
 constexpr double kMinJudgedShare = 0.5;
+// Probes alone use less of a wire.
+constexpr double kMinDataUtilization = 0.1;
 
 // What all windows share.
 struct BalanceContext {
@@ -51,6 +53,8 @@ struct LinkWindowResult {
   double utilization = 0;
   // The traffic behind `finding`.
   SampledTraffic traffic;
+  // See BalanceFigures::undecided_count.
+  bool is_undecided = false;
 };
 
 struct WindowResult {
@@ -90,7 +94,12 @@ class WindowJudge {
     LinkWindowResult result{.window = window_, .utilization = GetUtilization(hot.wire)};
     for (const SampledTraffic& traffic : hot.traffic) {
       const bool is_hashed = traffic.is_hashed || hot.fallback_share >= kFallbackShare;
-      const Finding finding = JudgeTraffic(hot.wire, traffic, is_hashed);
+      Finding finding = JudgeTraffic(hot.wire, traffic, is_hashed);
+      if (finding >= Finding::kExcusedByStep && CanHaveShorterPath(hot.wire, traffic)) {
+        result.is_undecided |=
+            finding == Finding::kViolation && IsOnShortestPath(hot.wire, traffic);
+        finding = Finding::kNotJudged;
+      }
       if (finding <= result.finding) continue;
       result.finding = finding;
       result.traffic = traffic;
@@ -146,6 +155,31 @@ class WindowJudge {
     return HasStep(wire) || !HasColdPath(traffic, ColdWires::kObservedWithoutStep)
                ? Finding::kExcusedByStep
                : Finding::kViolation;
+  }
+
+  // Returns the hop count of the shortest path of `traffic` that has `wire`, and otherwise only
+  // wires that `is_allowed` accepts.
+  template <typename Predicate>
+  int MeasurePathThrough(WireIndex wire, const SampledTraffic& traffic, Predicate is_allowed) {
+    const Topology& topology = context_.evidence.topology;
+    const UsablePaths& paths = context_.intact_paths;
+    return paths.ComputeDistances(traffic.source, is_allowed)[GetSender(topology, wire)] + 1 +
+           paths.ComputeDistances(GetReceiver(topology, wire), is_allowed)[traffic.destination];
+  }
+
+  bool IsOnShortestPath(WireIndex wire, const SampledTraffic& traffic) {
+    return MeasurePathThrough(wire, traffic, [&](WireIndex other) {
+             return paths_.IsUsable(other);
+           }) == paths_.GetDistances(traffic.source)[traffic.destination];
+  }
+
+  // Whether the `traffic` on `wire` can have crossed a link that counts as unusable, on a shorter
+  // path than any usable one. The cold path is then not equally long.
+  bool CanHaveShorterPath(WireIndex wire, const SampledTraffic& traffic) {
+    return paths_.has_unusable_link() &&
+           MeasurePathThrough(wire, traffic, [&](WireIndex other) {
+             return paths_.IsUsable(other) || GetUtilization(other) >= kMinDataUtilization;
+           }) < paths_.GetDistances(traffic.source)[traffic.destination];
   }
 
   // Whether a shortest path of `traffic` has only cold wires.
@@ -240,6 +274,7 @@ class BalanceTally {
 
   void AddHotWire(WireIndex wire, const LinkWindowResult& result) {
     ++figures_.loaded_count;
+    if (result.is_undecided) ++figures_.undecided_count;
     if (result.finding < Finding::kExcusedByFault) {
       if (result.finding == Finding::kUnobserved) ++figures_.unobserved_count;
       if (result.finding == Finding::kLoadedByFallback) ++figures_.fallback_window_count;
@@ -293,7 +328,8 @@ class BalanceTally {
   BalanceFigures& figures_;
 };
 
-void JudgeWindows(const Evidence& evidence, Verdict& verdict, BalanceFigures& figures) {
+void JudgeWindows(const Evidence& evidence, Refutation refutation, Verdict& verdict,
+                  BalanceFigures& figures) {
   const size_t window_count =
       std::max<int64_t>(evidence.fabric.duration / evidence.bin_width() - kWindowBinCount + 1, 0);
   std::vector<std::vector<const HotWindow*>> hot_windows(window_count);
@@ -301,7 +337,8 @@ void JudgeWindows(const Evidence& evidence, Verdict& verdict, BalanceFigures& fi
     if (hot.first_bin < window_count) hot_windows[hot.first_bin].push_back(&hot);
   }
   BalanceContext context{evidence, LoadSteps(evidence, window_count), ListDisturbances(evidence),
-                         ListUnusableIntervals(evidence), UsablePaths(evidence, {}, {})};
+                         ListUnusableIntervals(evidence, refutation),
+                         UsablePaths(evidence, {}, {})};
   // The threads then only read `context`.
   const size_t rack_count = evidence.topology.addresses.rack_count();
   for (size_t rack = 0; rack < rack_count; ++rack) context.intact_paths.GetDistances(rack);
@@ -325,6 +362,19 @@ void JudgeWindows(const Evidence& evidence, Verdict& verdict, BalanceFigures& fi
   }
 }
 
+// Whether a window breaks the rule unless a report of loss is true that the arrivals refute at some
+// offsets between the clocks.
+bool DependsOnClockOffset(const Evidence& evidence) {
+  if (ListUnusableIntervals(evidence, Refutation::kAtAnyOffset).size() ==
+      ListUnusableIntervals(evidence, Refutation::kAtEveryOffset).size()) {
+    return false;
+  }
+  Verdict verdict;
+  BalanceFigures figures;
+  JudgeWindows(evidence, Refutation::kAtAnyOffset, verdict, figures);
+  return verdict.violations.count > 0;
+}
+
 }  // namespace
 
 Verdict JudgeBalance(const Evidence& evidence, BalanceFigures& figures) {
@@ -340,12 +390,14 @@ Verdict JudgeBalance(const Evidence& evidence, BalanceFigures& figures) {
     verdict.detail = "no traffic had a choice of paths";
     return verdict;
   }
-  JudgeWindows(evidence, verdict, figures);
+  JudgeWindows(evidence, Refutation::kAtEveryOffset, verdict, figures);
+  const bool is_undecided = verdict.violations.count == 0 &&
+                            (figures.undecided_count > 0 || DependsOnClockOffset(evidence));
   // A run that needs no excuse is judged wherever it was observed.
   const bool needs_excuse =
       figures.violation_count_without_excuses + figures.fallback_window_count > 0;
-  verdict.Decide((needs_excuse ? figures.GetJudgedShare() : figures.GetObservedShare()) >=
-                 kMinJudgedShare);
+  verdict.Decide(!is_undecided && (needs_excuse ? figures.GetJudgedShare()
+                                                : figures.GetObservedShare()) >= kMinJudgedShare);
   if (figures.loaded_count == 0) {
     verdict.detail = fmt::format("no load could fill a link for {} periods", kWindowPeriods);
     return verdict;
@@ -361,6 +413,10 @@ Verdict JudgeBalance(const Evidence& evidence, BalanceFigures& figures) {
   }
   if (figures.unobserved_count > 0) {
     verdict.detail += fmt::format("; {} link-windows were not observed", figures.unobserved_count);
+  }
+  if (is_undecided) {
+    verdict.detail +=
+        "; undecided because a link that counts as lossy or down may have been usable";
   }
   return verdict;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <map>
+#include <memory>
 #include <utility>
 
 namespace suvi {
@@ -35,13 +36,62 @@ uint64_t CountLosses(const Counters& counters, LossReason reason) {
   return counters.dropped[reason].Get() + counters.unconfirmed[reason].Get();
 }
 
+// Returns a copy in which the counters of each commit have all been updated, or none. A ToR commits
+// nothing while it is in a system call or asleep.
+std::unique_ptr<SwitchCounters> CopyCounters(const SwitchCounters& counters) {
+  constexpr int kMaxAttemptCount = 10'000;
+  auto copy = std::make_unique<SwitchCounters>();
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    const uint64_t commit_count = counters.commits.count.Get();
+    std::atomic_thread_fence(std::memory_order_acquire);
+    *copy = counters;
+    std::atomic_thread_fence(std::memory_order_acquire);
+    if (counters.commits.count.Get() != commit_count) continue;
+    copy->RedoLastCommit();
+    return copy;
+  }
+  // Read last, so that a running switch cannot make the custody negative.
+  copy->accepted = counters.accepted;
+  return copy;
+}
+
+void AddBucketConfirmations(const SwitchCounters& counters, std::vector<uint64_t>& sums) {
+  sums.resize(kCounterBucketCount);
+  for (size_t bucket = 0; bucket < kCounterBucketCount; ++bucket) {
+    sums[bucket] += counters.bucket_confirmations[bucket].Get();
+  }
+}
+
+OtherTraffic SubtractTraffic(OtherTraffic traffic, const OtherTraffic& earlier) {
+  for (const auto count :
+       {&OtherTraffic::port_refused_frames, &OtherTraffic::refused, &OtherTraffic::accepted,
+        &OtherTraffic::confirmed, &OtherTraffic::given_up, &OtherTraffic::delivered}) {
+    traffic.*count -= earlier.*count;
+  }
+  return traffic;
+}
+
+bool HasAllTors(const WatchedFabric& fabric) {
+  // The ToRs have the lowest ids.
+  const size_t rack_count = fabric.topology.addresses.rack_count();
+  return fabric.switches.size() >= rack_count && fabric.switches[rack_count - 1] == rack_count - 1;
+}
+
 }  // namespace
 
-CounterMonitor::CounterMonitor(const WatchedFabric& fabric, const FabricState& state)
+CounterMonitor::CounterMonitor(const WatchedFabric& fabric, const FabricState& state,
+                               const std::optional<std::vector<HostIndex>>& attached_hosts)
     : fabric_(fabric),
+      other_traffic_(fabric, attached_hosts),
       overload_times_(fabric.states.size()),
       count_logs_(fabric.topology.addresses.rack_count()) {
-  for (const SwitchId id : fabric.switches) initial_totals_.push_back(ReadTotals(id, state));
+  if (HasAllTors(fabric)) initial_undelivered_count_ = ReadUndeliveredCount();
+  for (const SwitchId id : fabric.switches) {
+    const auto counters = CopyCounters(fabric.states[id]->counters());
+    initial_totals_.push_back(ReadTotals(id, *counters, state));
+    initial_other_traffic_.push_back(other_traffic_.ReadTotals(id, *counters));
+    AddBucketConfirmations(*counters, initial_bucket_confirmations_);
+  }
   for (const WireIndex wire : fabric.wires) initial_probe_bytes_.push_back(ReadProbeBytes(wire));
 }
 
@@ -80,24 +130,25 @@ void CounterMonitor::UpdateCountLog(CountLog& log, uint64_t count, Duration now)
   }
 }
 
-void CounterMonitor::PollConfirmations() {
-  // The ToRs have the lowest ids.
-  const size_t rack_count = count_logs_.size();
-  if (fabric_.switches.size() < rack_count || fabric_.switches[rack_count - 1] != rack_count - 1)
-    return;
-  const auto sum_gains = [&](Counter SwitchCounters::*counter, uint64_t SwitchTotals::*initial) {
+int64_t CounterMonitor::ReadUndeliveredCount() const {
+  const auto sum_counts = [&](Counter SwitchCounters::*total, Counter HostPortCounters::*part) {
     uint64_t sum = 0;
-    for (size_t rack = 0; rack < rack_count; ++rack) {
-      sum += (fabric_.states[rack]->counters().*counter).Get() - initial_totals_[rack].*initial;
+    for (size_t rack = 0; rack < fabric_.topology.addresses.rack_count(); ++rack) {
+      sum += other_traffic_.ReadRunCount(rack, fabric_.states[rack]->counters(), total, part);
     }
-    return static_cast<int64_t>(sum);
+    return sum;
   };
   // A ToR counts a delivery before it acknowledges it, so the deliveries are read last.
-  const int64_t confirmed = sum_gains(&SwitchCounters::confirmed, &SwitchTotals::confirmed);
+  const uint64_t confirmed = sum_counts(&SwitchCounters::confirmed, &HostPortCounters::confirmed);
   std::atomic_thread_fence(std::memory_order_acquire);
-  const int64_t delivered = sum_gains(&SwitchCounters::delivered, &SwitchTotals::delivered);
-  peak_undelivered_confirmations_ =
-      std::max(peak_undelivered_confirmations_, confirmed - delivered);
+  return static_cast<int64_t>(confirmed -
+                              sum_counts(&SwitchCounters::delivered, &HostPortCounters::delivered));
+}
+
+void CounterMonitor::PollConfirmations() {
+  if (!HasAllTors(fabric_)) return;
+  peak_undelivered_confirmations_ = std::max(peak_undelivered_confirmations_,
+                                             ReadUndeliveredCount() - initial_undelivered_count_);
 }
 
 void CounterMonitor::PollFlowletTables() {
@@ -136,7 +187,7 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
   const Duration threshold = GetLatenessThreshold(fabric_.topology.settings);
 
   evidence.accepted_packets.resize(fabric_.topology.addresses.rack_count());
-  evidence.delivered_packets.resize(evidence.accepted_packets.size());
+  evidence.delivered_packets = evidence.initial_custody_packets = evidence.accepted_packets;
   std::vector<Duration> stall_times(fabric_.states.size());
   for (const UnplannedPause& reported : stalls_) {
     const UnplannedPause stall = RemovePlannedPauses(reported, evidence.faults);
@@ -152,7 +203,12 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
   for (size_t index = 0; index < fabric_.switches.size(); ++index) {
     const SwitchId id = fabric_.switches[index];
     const SwitchTotals& initial = initial_totals_[index];
-    SwitchTotals totals = ReadTotals(id, state);
+    const auto counters = CopyCounters(fabric_.states[id]->counters());
+    SwitchTotals totals = ReadTotals(id, *counters, state);
+    AddBucketConfirmations(*counters, evidence.bucket_confirmations);
+    const OtherTraffic other_traffic =
+        SubtractTraffic(other_traffic_.ReadTotals(id, *counters), initial_other_traffic_[index]);
+    if (other_traffic != OtherTraffic{id}) evidence.other_traffic.push_back(other_traffic);
     // A link that is removed takes its counters with it.
     for (const auto count : {&SwitchTotals::link_down_count, &SwitchTotals::suspicion_count,
                              &SwitchTotals::session_reset_count}) {
@@ -165,7 +221,8 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
     uint64_t held_count = 0;
     if (state.GetStatus(id) == SwitchStatus::kDead) {
       // This run cannot know what becomes of them.
-      held_count = std::min(std::exchange(totals.paused_in_custody, 0), totals.accepted);
+      held_count = std::min(std::exchange(totals.paused_in_custody, 0),
+                            totals.accepted - other_traffic.accepted);
       totals.unconfirmed[LossReason::kIngressCrash].Add(held_count);
     }
     const Duration late_time =
@@ -176,6 +233,7 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
     evidence.totals.Merge(totals);
     machines[GetMachine(fabric_.topology, id)].push_back(totals);
     if (id < evidence.accepted_packets.size()) {
+      evidence.initial_custody_packets[id] = totals.initial_in_custody;
       evidence.accepted_packets[id] = totals.accepted;
       evidence.delivered_packets[id] = totals.delivered;
       if (totals.final_in_custody != 0) evidence.custody_racks.push_back(id);
@@ -193,6 +251,9 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
       if (id < count_logs_.size()) loss.count_times = count_logs_[id].losses[number].times;
       evidence.losses.push_back(loss);
     }
+  }
+  for (size_t bucket = 0; bucket < initial_bucket_confirmations_.size(); ++bucket) {
+    evidence.bucket_confirmations[bucket] -= initial_bucket_confirmations_[bucket];
   }
   evidence.peak_undelivered_confirmations = peak_undelivered_confirmations_;
   evidence.totals.peak_flowlet_entries = peak_flowlet_entries_;
@@ -213,10 +274,12 @@ void CounterMonitor::FinishWires(FabricEvidence& evidence) const {
   }
 }
 
-SwitchTotals CounterMonitor::ReadTotals(SwitchId id, const FabricState& state) const {
-  const SwitchCounters& counters = fabric_.states[id]->counters();
+SwitchTotals CounterMonitor::ReadTotals(SwitchId id, const SwitchCounters& counters,
+                                        const FabricState& state) const {
   const bool is_tor = id < fabric_.topology.addresses.rack_count();
   SwitchTotals totals{
+      .accepted = counters.accepted.Get(),
+      .accepted_bytes = counters.accepted_bytes.Get(),
       .confirmed = counters.confirmed.Get(),
       .delivered = counters.delivered.Get(),
       .dropped = counters.dropped,
@@ -237,17 +300,15 @@ SwitchTotals CounterMonitor::ReadTotals(SwitchId id, const FabricState& state) c
       .lateness = counters.lateness,
       .peak_flowlet_entries = counters.peak_flowlet_entries.Get(),
   };
-  // Read last, so that a running switch cannot make the custody negative.
-  totals.accepted = counters.accepted.Get();
-  totals.accepted_bytes = counters.accepted_bytes.Get();
   for (size_t port = 0; port < fabric_.states[id]->port_count(); ++port) {
     totals.link_down_count += counters.links[port].down_count.Get();
     totals.suspicion_count += counters.links[port].suspicion_count.Get();
     totals.session_reset_count += counters.links[port].session_reset_count.Get();
   }
 
-  const uint64_t in_custody = totals.accepted - totals.confirmed - totals.dropped.GetTotal() -
-                              totals.unconfirmed.GetTotal();
+  const OtherTraffic other = other_traffic_.ReadTotals(id, counters);
+  const uint64_t in_custody =
+      counters.GetInCustody() - (other.accepted - other.confirmed - other.given_up);
   (state.IsRunning(id) ? totals.final_in_custody : totals.paused_in_custody) = in_custody;
   return totals;
 }

@@ -3,14 +3,16 @@
 
 #include <array>
 
-#include "lab/check/watched_fabric.h"
+#include "lab/check/other_traffic_monitor.h"
 
 namespace suvi {
 
 class CounterMonitor {
  public:
-  // `state` has the switches that are dead or paused at the start.
-  CounterMonitor(const WatchedFabric& fabric, const FabricState& state);
+  // `state` has the switches that are dead or paused at the start. See
+  // CollectorOptions::attached_hosts.
+  CounterMonitor(const WatchedFabric& fabric, const FabricState& state,
+                 const std::optional<std::vector<HostIndex>>& attached_hosts);
 
   void HandleEvent(SwitchId id, const Event& event);
   // Dates the rises of each ToR's loss counters. It skips those within kSettlingPeriods of the last
@@ -38,13 +40,21 @@ class CounterMonitor {
   };
 
   void UpdateCountLog(CountLog& log, uint64_t count, Duration now) const;
-  [[nodiscard]] SwitchTotals ReadTotals(SwitchId id, const FabricState& state) const;
+  [[nodiscard]] SwitchTotals ReadTotals(SwitchId id, const SwitchCounters& counters,
+                                        const FabricState& state) const;
+  // Returns `confirmed` less `delivered`, over the run's ports of all ToRs, which must be local.
+  [[nodiscard]] int64_t ReadUndeliveredCount() const;
   [[nodiscard]] uint64_t ReadProbeBytes(WireIndex wire) const;
 
   const WatchedFabric& fabric_;
   // In the order of WatchedFabric::switches and WatchedFabric::wires.
   std::vector<SwitchTotals> initial_totals_;
   std::vector<uint64_t> initial_probe_bytes_;
+  OtherTrafficMonitor other_traffic_;
+  // In the order of WatchedFabric::switches.
+  std::vector<OtherTraffic> initial_other_traffic_;
+  std::vector<uint64_t> initial_bucket_confirmations_;
+  int64_t initial_undelivered_count_ = 0;
   uint64_t peak_flowlet_entries_ = 0;
   int64_t peak_undelivered_confirmations_ = 0;
   std::optional<Duration> activity_time_;

@@ -114,6 +114,7 @@ void MergeFabric(FabricEvidence& fabric, FabricEvidence other) {
   fabric.loops.Merge(other.loops);
   Append(fabric.failovers, other.failovers);
   Append(fabric.remote_sends, other.remote_sends);
+  Append(fabric.sparse_remote_sends, other.sparse_remote_sends);
   fabric.fallback_comparison_count += other.fallback_comparison_count;
   fabric.longest_restart_fallback =
       std::max(fabric.longest_restart_fallback, other.longest_restart_fallback);
@@ -143,6 +144,8 @@ void MergeFabric(FabricEvidence& fabric, FabricEvidence other) {
   Append(fabric.arrival_logs, other.arrival_logs);
   AddSeries(fabric.delivered_packets, other.delivered_packets);
   AddSeries(fabric.accepted_packets, other.accepted_packets);
+  AddSeries(fabric.initial_custody_packets, other.initial_custody_packets);
+  AddSeries(fabric.bucket_confirmations, other.bucket_confirmations);
 }
 
 void MergeHosts(HostEvidence& hosts, const HostEvidence& other) {
@@ -155,6 +158,8 @@ void MergeHosts(HostEvidence& hosts, const HostEvidence& other) {
   hosts.order_violations.Merge(other.order_violations);
   Append(hosts.flow_losses, other.flow_losses);
   AddSeries(hosts.arrived_packets, other.arrived_packets);
+  AddSeries(hosts.foreign_packets, other.foreign_packets);
+  AddSeries(hosts.bucket_arrivals, other.bucket_arrivals);
   AddSeries(hosts.sent_packets, other.sent_packets);
   AddSeries(hosts.data_packets_to, other.data_packets_to);
   AddSeries(hosts.data_packets_from, other.data_packets_from);

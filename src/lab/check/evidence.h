@@ -227,6 +227,7 @@ struct SwitchTotals {
   uint64_t accepted_bytes = 0;
   uint64_t confirmed = 0;
   uint64_t delivered = 0;
+  // The three counts of custody leave out the ports that the run does not use.
   uint64_t initial_in_custody = 0;
   // At running ToRs. What a dead ToR held counts as unconfirmed; see LossRecord::held_count.
   uint64_t final_in_custody = 0;
@@ -277,12 +278,18 @@ struct InputLoss {
   std::vector<Interval> count_times;
 };
 
-// The frames on those host ports of `rack` that the run does not use.
+// What the counters gained on those host ports of `rack` that the run does not use; see
+// HostPortCounters.
 struct OtherTraffic {
+  bool operator==(const OtherTraffic&) const = default;
+
   RackId rack = 0;
-  // Those that a port refused included.
-  uint64_t rx_frame_count = 0;
-  uint64_t tx_frame_count = 0;
+  uint64_t port_refused_frames = 0;
+  uint64_t refused = 0;
+  uint64_t accepted = 0;
+  uint64_t confirmed = 0;
+  uint64_t given_up = 0;
+  uint64_t delivered = 0;
 };
 
 // What a switch could send to from `time` on. These follow a change of the topology, so they name
@@ -339,6 +346,8 @@ struct FabricEvidence {
   std::vector<FailoverRecord> failovers;
   // Only those that last for over GetMaxSendGap, which bounds their number.
   std::vector<RemoteSends> remote_sends;
+  // For each wire and rack, one entry that spans all shorter ones. It can have gaps of any length.
+  std::vector<RemoteSends> sparse_remote_sends;
 
   // Hashed samples that were compared with an earlier one of the same flow and usable hops.
   uint64_t fallback_comparison_count = 0;
@@ -362,7 +371,10 @@ struct FabricEvidence {
   uint64_t peak_undelivered_confirmations = 0;
   // One entry for each rack that had any.
   std::vector<OtherTraffic> other_traffic;
-  // SwitchTotals::accepted and SwitchTotals::delivered by RackId.
+  // SwitchTotals::confirmed by GetFlowBucket.
+  std::vector<uint64_t> bucket_confirmations;
+  // SwitchTotals::initial_in_custody, SwitchTotals::accepted and SwitchTotals::delivered by RackId.
+  std::vector<uint64_t> initial_custody_packets;
   std::vector<uint64_t> accepted_packets;
   std::vector<uint64_t> delivered_packets;
   // From then on, only `switch_snapshots` show the fabric's links and their states.
@@ -406,6 +418,10 @@ struct HostEvidence {
   std::vector<uint64_t> data_packets_from;
   // Indexed by RackId: every packet that arrived at its hosts, in any state.
   std::vector<uint64_t> arrived_packets;
+  // The part of those that belonged to another run or program.
+  std::vector<uint64_t> foreign_packets;
+  // The run's packets that arrived, by GetFlowBucket.
+  std::vector<uint64_t> bucket_arrivals;
   // See HostRecords.
   std::vector<std::vector<RackId>> notified_racks;
   uint64_t presumed_dependency_count = 0;

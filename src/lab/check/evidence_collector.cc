@@ -13,7 +13,6 @@
 #include "lab/check/fallback_monitor.h"
 #include "lab/check/load_monitor.h"
 #include "lab/check/loop_monitor.h"
-#include "lab/check/other_traffic_monitor.h"
 #include "lab/check/pause_monitor.h"
 #include "lab/check/process_faults.h"
 #include "lab/check/remote_send_monitor.h"
@@ -76,8 +75,7 @@ class EvidenceCollector::Implementation {
         state_(MakeInitialState(topology, options.initial_faults)),
         cursors_(topology.switches.size()),
         drains_(2 * topology.links.size()),
-        other_traffic_(fabric_, options.attached_hosts),
-        counters_(fabric_, state_),
+        counters_(fabric_, state_, options.attached_hosts),
         delays_(fabric_),
         failover_(fabric_),
         pauses_(fabric_),
@@ -209,7 +207,7 @@ class EvidenceCollector::Implementation {
     delays_.Finish(evidence_);
     evidence_.failovers = failover_.Finish(evidence_.duration);
     pauses_.Finish(evidence_);
-    evidence_.remote_sends = remote_sends_.Finish();
+    remote_sends_.Finish(evidence_);
     silences_.Finish(evidence_);
     fallback_.Finish(evidence_);
     load_.Finish(evidence_);
@@ -236,7 +234,6 @@ class EvidenceCollector::Implementation {
     if (wire_end_time < evidence_.duration) delays_.AddUnplannedPauses(wire_end_time, evidence_);
     AddProcessFaults(process_faults);
     counters_.Finish(state_, evidence_);
-    other_traffic_.Finish(evidence_);
     underlay_.Finish(evidence_);
     return std::move(evidence_);
   }
@@ -417,8 +414,6 @@ class EvidenceCollector::Implementation {
   std::vector<HeaderSample> samples_;
   FabricEvidence evidence_;
 
-  // Its first read precedes that of `counters_`, and its last one follows.
-  OtherTrafficMonitor other_traffic_;
   CounterMonitor counters_;
   DelayMonitor delays_;
   FailoverMonitor failover_;

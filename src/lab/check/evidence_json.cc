@@ -56,7 +56,8 @@ SUVI_FIELDS(SwitchTotals, accepted, accepted_bytes, confirmed, delivered, initia
             first_hop_choices)
 SUVI_FIELDS(LossRecord, rack, reason, packet_count, held_count, count_times)
 SUVI_FIELDS(InputLoss, rack, count_times)
-SUVI_FIELDS(OtherTraffic, rack, rx_frame_count, tx_frame_count)
+SUVI_FIELDS(OtherTraffic, rack, port_refused_frames, refused, accepted, confirmed, given_up,
+            delivered)
 SUVI_FIELDS(SwitchSnapshot, time, label, neighbors, is_drained, min_hold_timeout, max_hold_timeout)
 SUVI_FIELDS(FabricEvidence, duration, active_duration, switches, faults, unplanned_pauses, drains,
             longest_silence, sample_count, missed_sample_count, max_hop_count, loops, failovers,
@@ -65,7 +66,8 @@ SUVI_FIELDS(FabricEvidence, duration, active_duration, switches, faults, unplann
             underlay_loss_fraction, accepted_packets, losses, input_loss_racks, lossy_intervals,
             machines, delivered_packets, arrival_logs, custody_racks, topology_change_time,
             input_losses, switch_snapshots, unexpected_arrivals, other_traffic,
-            peak_undelivered_confirmations, remote_sends)
+            peak_undelivered_confirmations, remote_sends, sparse_remote_sends, bucket_confirmations,
+            initial_custody_packets)
 SUVI_FIELDS(PacketTotals, sent, received, reordered, duplicated, corrupted, foreign)
 SUVI_FIELDS(PairLoad, source, destination, first_bin, offered_bytes)
 SUVI_FIELDS(FlowLoss, flow, source, destination, packet_count, first_send, last_send, end,
@@ -77,7 +79,7 @@ SUVI_FIELDS(HostEvidence, flow_digest, offer_end, host_loads, packets, port_fail
             order_violations, flow_losses, sent_packets, data_packets_to, data_packets_from,
             flow_count, excused_flow_count, longest_delivery_gap, lateness, offered_bytes,
             received_bytes, pair_loads, notified_racks, presumed_dependency_count, row_digest,
-            arrived_packets)
+            arrived_packets, foreign_packets, bucket_arrivals)
 SUVI_FIELDS(RunInfo, is_simulated, run_id, workload_digest, dependency_digest)
 SUVI_FIELDS(Evidence, info, fabric, hosts)
 SUVI_FIELDS(JobResult, name, flow_count, completed_count, start, finish, lower_bound)
@@ -232,6 +234,8 @@ bool IsConsistent(const Evidence& evidence) {
          are_below(fabric.failovers, &FailoverRecord::rack, rack_count) &&
          are_below(fabric.remote_sends, &RemoteSends::wire, wire_count) &&
          are_below(fabric.remote_sends, &RemoteSends::rack, rack_count) &&
+         are_below(fabric.sparse_remote_sends, &RemoteSends::wire, wire_count) &&
+         are_below(fabric.sparse_remote_sends, &RemoteSends::rack, rack_count) &&
          are_below(fabric.losses, &LossRecord::rack, rack_count) &&
          are_below(fabric.unexpected_arrivals, &WireInterval::wire, wire_count) &&
          are_below(fabric.other_traffic, &OtherTraffic::rack, rack_count) &&

@@ -252,11 +252,24 @@ Verdict JudgeFailover(const Evidence& evidence, FailoverFigures& figures) {
     figures.longest = times.back();
   }
   verdict.detail = DescribeFailovers(evidence, failovers.size(), figures);
+  const bool has_undecided_send = std::ranges::any_of(failovers, &WireFailover::is_undecided);
+  if (has_undecided_send && HasAllSurvivors(evidence)) {
+    verdict.detail += "; undecided because only a missing record could excuse a late send";
+  }
   const bool lacks_evidence =
-      has_unlogged_repair || std::ranges::any_of(failovers, &WireFailover::is_undecided) ||
+      has_unlogged_repair || has_undecided_send ||
       (!times.empty() && std::ranges::none_of(failovers, &WireFailover::has_observed_path));
+  const auto undecided_send =
+      verdict.violations.count == 0 ? FindUndecidedSend(evidence, delays) : std::nullopt;
+  if (undecided_send) {
+    verdict.detail += fmt::format(
+        "; undecided because {} may have carried data late, after the switches behind its next hop "
+        "stalled at {:.6f} s",
+        FormatWire(evidence.topology, undecided_send->wire), ToSeconds(undecided_send->since));
+  }
   // With all survivors, no further evidence can come.
-  verdict.Decide(!times.empty(), lacks_evidence && !HasAllSurvivors(evidence));
+  verdict.Decide(!times.empty() && !undecided_send && !has_undecided_send,
+                 lacks_evidence && !HasAllSurvivors(evidence));
   return verdict;
 }
 

@@ -10,11 +10,6 @@
 namespace suvi {
 namespace {
 
-// Stored evidence may lack a series.
-int64_t GetEntry(std::span<const uint64_t> series, size_t index) {
-  return index < series.size() ? static_cast<int64_t>(series[index]) : 0;
-}
-
 std::string FormatFlow(const FlowTable& flows, FlowIndex index) {
   return fmt::format("flow {} from host {} to host {}", Quote(flows.GetId(index)),
                      flows[index].source, flows[index].destination);
@@ -104,19 +99,42 @@ void SumLoad(const Topology& topology, const HostRecords& records, HostEvidence&
 
 }  // namespace
 
+int64_t GetEntry(std::span<const uint64_t> series, size_t index) {
+  return index < series.size() ? static_cast<int64_t>(series[index]) : 0;
+}
+
 std::vector<bool> ListCoveredSwitches(const Topology& topology, const FabricEvidence& fabric) {
   std::vector<bool> is_covered(topology.switches.size());
   for (const SwitchId id : fabric.switches) is_covered[id] = true;
   return is_covered;
 }
 
+uint64_t CountOtherTraffic(const Evidence& evidence, uint64_t OtherTraffic::*count,
+                           std::optional<RackId> rack) {
+  uint64_t sum = 0;
+  for (const OtherTraffic& traffic : evidence.fabric.other_traffic) {
+    if (rack.value_or(traffic.rack) == traffic.rack) sum += traffic.*count;
+  }
+  return sum;
+}
+
+uint64_t CountRunLosses(const Evidence& evidence, RackId rack) {
+  uint64_t count = 0;
+  for (const LossRecord& loss : evidence.fabric.losses) {
+    if (loss.rack == rack) count += loss.packet_count;
+  }
+  return count - std::min(count, CountOtherTraffic(evidence, &OtherTraffic::given_up, rack));
+}
+
 int64_t CountUnreadPackets(const Evidence& evidence, RackId rack) {
-  return GetEntry(evidence.hosts.sent_packets, rack) -
+  return GetEntry(evidence.hosts.sent_packets, rack) +
+         static_cast<int64_t>(CountOtherTraffic(evidence, &OtherTraffic::accepted, rack)) -
          GetEntry(evidence.fabric.accepted_packets, rack);
 }
 
 int64_t CountUnreceivedDeliveries(const Evidence& evidence, RackId rack) {
   return GetEntry(evidence.fabric.delivered_packets, rack) -
+         static_cast<int64_t>(CountOtherTraffic(evidence, &OtherTraffic::delivered, rack)) -
          GetEntry(evidence.hosts.arrived_packets, rack);
 }
 
@@ -138,11 +156,18 @@ HostEvidence CollectHostEvidence(const Topology& topology, const FlowTable& flow
   CheckFlows(topology, flows, records, fabric, evidence);
   evidence.sent_packets.resize(topology.addresses.rack_count());
   evidence.arrived_packets.resize(topology.addresses.rack_count());
+  evidence.foreign_packets.resize(topology.addresses.rack_count());
+  evidence.bucket_arrivals.resize(kCounterBucketCount);
+  for (const BucketCounts& counts : records.bucket_arrivals) {
+    std::ranges::transform(evidence.bucket_arrivals, counts, evidence.bucket_arrivals.begin(),
+                           std::plus());
+  }
   for (size_t host = 0; host < records.hosts.size(); ++host) {
     const RackId rack = GetHostLocation(topology, host).rack;
     evidence.sent_packets[rack] += records.hosts[host].sent_packets;
     evidence.arrived_packets[rack] +=
         records.hosts[host].received_packets + records.hosts[host].foreign_packets;
+    evidence.foreign_packets[rack] += records.hosts[host].foreign_packets;
     const uint64_t count = records.hosts[host].corrupted_packets;
     if (count == 0) continue;
     evidence.order_violations.Add([&] {

@@ -4,6 +4,15 @@
 
 namespace suvi {
 
+// Returns 0 beyond the end of `series`, which stored evidence may lack.
+int64_t GetEntry(std::span<const uint64_t> series, size_t index);
+
+// Returns the sum of `count` over the ports that the run does not use, in `rack` or in all racks.
+uint64_t CountOtherTraffic(const Evidence& evidence, uint64_t OtherTraffic::*count,
+                           std::optional<RackId> rack = std::nullopt);
+// Returns the packets from the run's ports that the ToR of `rack` has counted as lost.
+uint64_t CountRunLosses(const Evidence& evidence, RackId rack);
+
 // Returns whether `fabric` covers each switch, indexed by SwitchId.
 std::vector<bool> ListCoveredSwitches(const Topology& topology, const FabricEvidence& fabric);
 

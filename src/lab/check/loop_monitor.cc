@@ -11,6 +11,8 @@ namespace {
 
 // A looping copy is found if it returns within this many samples of its switch.
 constexpr size_t kRememberedCopyCount = 1500;
+// Half the range of a transmit timestamp. A retransmission repeats one after the whole range.
+constexpr Duration kMaxLoopTime = std::chrono::microseconds(int64_t{1} << 31);
 
 }  // namespace
 
@@ -23,7 +25,7 @@ uint64_t HashValues(std::initializer_list<uint64_t> values) {
 LoopMonitor::LoopMonitor(const WatchedFabric& fabric, bool can_duplicate_datagrams)
     : fabric_(fabric),
       can_duplicate_datagrams_(can_duplicate_datagrams),
-      departures_(fabric.states.size(), RecentMap<bool>(kRememberedCopyCount)) {}
+      departures_(fabric.states.size(), RecentMap<TimePoint>(kRememberedCopyCount)) {}
 
 void LoopMonitor::HandleSample(SwitchId sender, const HeaderSample& sample) {
   max_hop_count_ = std::max<uint32_t>(max_hop_count_, sample.visited_count + sample.omitted_count);
@@ -62,8 +64,11 @@ const char* LoopMonitor::FindViolation(SwitchId sender, const HeaderSample& samp
   const uint64_t copy =
       HashValues({visited.front(), sample.destination_rack, sample.destination_port,
                   sample.ingress_incarnation, sample.sequence, sample.transmit_timestamp});
-  if (departures_[sender].Find(copy) != nullptr) return "leaves this switch a second time";
-  departures_[sender].Store(copy, true);
+  if (const TimePoint* time = departures_[sender].Find(copy)) {
+    if (sample.time - *time >= kMaxLoopTime) wrapped_copies_.insert(copy);
+    if (!wrapped_copies_.contains(copy)) return "leaves this switch a second time";
+  }
+  departures_[sender].Store(copy, sample.time);
   return nullptr;
 }
 

@@ -1,6 +1,8 @@
 // Finds loops in sampled headers, and without trusting them: as a copy that leaves a switch twice.
 #pragma once
 
+#include <set>
+
 #include "lab/check/recent_map.h"
 #include "lab/check/watched_fabric.h"
 
@@ -23,7 +25,9 @@ class LoopMonitor {
   const WatchedFabric& fabric_;
   bool can_duplicate_datagrams_;
   // Indexed by SwitchId: the copies that left it. The values are unused.
-  std::vector<RecentMap<bool>> departures_;
+  std::vector<RecentMap<TimePoint>> departures_;
+  // Each of these stands for two transmissions, and a paused switch can still have the first.
+  std::set<uint64_t> wrapped_copies_;
   uint32_t max_hop_count_ = 0;
   Violations violations_;
 };

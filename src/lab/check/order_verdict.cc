@@ -38,12 +38,15 @@ std::vector<CrashCounts> ListCountedLosses(const Evidence& evidence, const Outag
     if (loss.reason == LossReason::kEgressRestart) counts[loss.rack].egress += loss.packet_count;
   }
   for (size_t rack = 0; rack < counts.size(); ++rack) {
+    // The reasons are counted for all ports together.
+    const uint64_t max_count = CountRunLosses(evidence, rack);
+    counts[rack].total = std::min(counts[rack].ingress + counts[rack].egress, max_count);
     if (outages.HasCrashed(rack)) {
       counts[rack].unread = std::max<int64_t>(CountUnreadPackets(evidence, rack), 0);
       counts[rack].held += counts[rack].unread;
       counts[rack].ingress += counts[rack].unread;
+      counts[rack].total += counts[rack].unread;
     }
-    counts[rack].total = counts[rack].ingress + counts[rack].egress;
   }
   return counts;
 }

@@ -1,41 +1,44 @@
 #include "lab/check/other_traffic_monitor.h"
 
+#include <algorithm>
+
 namespace suvi {
 
 OtherTrafficMonitor::OtherTrafficMonitor(
-    const WatchedFabric& fabric, const std::optional<std::vector<HostIndex>>& attached_hosts)
-    : fabric_(fabric), attached_ports_(fabric.topology.addresses.rack_count()) {
+    const WatchedFabric& fabric, const std::optional<std::vector<HostIndex>>& attached_hosts) {
   if (!attached_hosts) return;
+  attached_ports_.resize(fabric.topology.addresses.rack_count());
   for (const HostIndex host : *attached_hosts) {
     const auto [rack, port] = GetHostLocation(fabric.topology, host);
-    attached_ports_[rack].set(port);
-  }
-  for (const SwitchId id : fabric.switches) {
-    if (id < attached_ports_.size()) initial_totals_.push_back(ReadTotals(id));
+    attached_ports_[rack].push_back(port);
   }
 }
 
-void OtherTrafficMonitor::Finish(FabricEvidence& evidence) const {
-  for (const OtherTraffic& initial : initial_totals_) {
-    OtherTraffic totals = ReadTotals(initial.rack);
-    totals.rx_frame_count -= initial.rx_frame_count;
-    totals.tx_frame_count -= initial.tx_frame_count;
-    if (totals.rx_frame_count > 0 || totals.tx_frame_count > 0) {
-      evidence.other_traffic.push_back(totals);
-    }
-  }
-}
-
-OtherTraffic OtherTrafficMonitor::ReadTotals(RackId rack) const {
+OtherTraffic OtherTrafficMonitor::ReadTotals(RackId rack, const SwitchCounters& counters) const {
   OtherTraffic totals{rack};
   // `suvi apply` can add ports, so this includes those that the topology lacks.
-  for (size_t port = 0; port < kMaxHostsPerRack; ++port) {
-    if (attached_ports_[rack][port]) continue;
-    const HostPortCounters& counters = fabric_.states[rack]->counters().host_ports[port];
-    totals.rx_frame_count += counters.rx_frames.Get() + counters.port_refused_frames.Get();
-    totals.tx_frame_count += counters.tx_frames.Get();
+  for (size_t port = 0; rack < attached_ports_.size() && port < kMaxHostsPerRack; ++port) {
+    if (std::ranges::count(attached_ports_[rack], port) > 0) continue;
+    const HostPortCounters& port_counters = counters.host_ports[port];
+    totals.port_refused_frames += port_counters.port_refused_frames.Get();
+    totals.refused += port_counters.refused.Get();
+    totals.accepted += port_counters.accepted.Get();
+    totals.confirmed += port_counters.confirmed.Get();
+    totals.given_up += port_counters.given_up.Get();
+    totals.delivered += port_counters.delivered.Get();
   }
   return totals;
+}
+
+uint64_t OtherTrafficMonitor::ReadRunCount(RackId rack, const SwitchCounters& counters,
+                                           Counter SwitchCounters::*total,
+                                           Counter HostPortCounters::*part) const {
+  if (attached_ports_.empty()) return (counters.*total).Get();
+  uint64_t sum = 0;
+  for (const HostPortIndex port : attached_ports_[rack]) {
+    sum += (counters.host_ports[port].*part).Get();
+  }
+  return sum;
 }
 
 }  // namespace suvi

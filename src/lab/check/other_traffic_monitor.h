@@ -1,7 +1,5 @@
-// Counts the frames on the host ports that the run leaves to other programs.
+// Tells the run's counts from those of the host ports that it leaves to other programs.
 #pragma once
-
-#include <bitset>
 
 #include "lab/check/watched_fabric.h"
 
@@ -13,15 +11,16 @@ class OtherTrafficMonitor {
   OtherTrafficMonitor(const WatchedFabric& fabric,
                       const std::optional<std::vector<HostIndex>>& attached_hosts);
 
-  void Finish(FabricEvidence& evidence) const;
+  // Each of these takes the counters of the ToR of `rack`.
+  [[nodiscard]] OtherTraffic ReadTotals(RackId rack, const SwitchCounters& counters) const;
+  // Returns `total`, or the sum of `part` over the run's ports if the run leaves any to others.
+  [[nodiscard]] uint64_t ReadRunCount(RackId rack, const SwitchCounters& counters,
+                                      Counter SwitchCounters::*total,
+                                      Counter HostPortCounters::*part) const;
 
  private:
-  [[nodiscard]] OtherTraffic ReadTotals(RackId rack) const;
-
-  const WatchedFabric& fabric_;
-  // Indexed by RackId, and then by HostPortIndex.
-  std::vector<std::bitset<kMaxHostsPerRack>> attached_ports_;
-  std::vector<OtherTraffic> initial_totals_;
+  // Indexed by RackId. Empty if every port is the run's.
+  std::vector<std::vector<HostPortIndex>> attached_ports_;
 };
 
 }  // namespace suvi

@@ -1,21 +1,83 @@
 #include "lab/check/remote_failovers.h"
 
 #include <algorithm>
+#include <set>
 
 #include "lab/check/separation.h"
 
 namespace suvi {
 namespace {
 
-// Returns the unplanned pauses that can contain a late send, as every machine's clock has them.
-std::vector<UnplannedPause> ListCertainPauses(const Evidence& evidence) {
+// Returns the unplanned pauses that can contain a late send, less `margin` at each end.
+std::vector<UnplannedPause> ListLongPauses(const Evidence& evidence, Duration margin) {
   std::vector<UnplannedPause> pauses;
   for (const auto& [id, begin, end] : evidence.fabric.unplanned_pauses) {
-    if (end - begin > 2 * kClockSkewBound + kFailoverPeriods * evidence.probe_period()) {
-      pauses.push_back({id, begin + kClockSkewBound, end - kClockSkewBound});
+    if (end - begin > 2 * margin + kFailoverPeriods * evidence.probe_period()) {
+      pauses.push_back({id, begin + margin, end - margin});
     }
   }
   return pauses;
+}
+
+// Calls `visit` with a record without `last_send` and its entry of `sends`, for each entry that
+// overlaps the time in which a send on its wire was late because of pauses behind the live hop.
+// Events count only without `margin` at each end.
+template <typename Visitor>
+void VisitSendsBehindPauses(const Evidence& evidence, std::span<const RemoteSends> sends,
+                            Duration margin, Visitor visit) {
+  if (!evidence.is_merged || sends.empty()) return;
+  const Topology& topology = evidence.topology;
+  const Duration limit = kFailoverPeriods * evidence.probe_period();
+  const std::vector<UnplannedPause> pauses = ListLongPauses(evidence, margin);
+  std::set<SwitchId> senders;
+  for (const RemoteSends& entry : sends) senders.insert(GetSender(topology, entry.wire));
+  for (const UnplannedPause& latest : pauses) {
+    // The state holds from the last logged fault, such as the pause itself, to the next fault or
+    // resume.
+    Duration since = latest.begin;
+    Duration until = latest.end;
+    FabricState state(topology);
+    for (const FaultRecord& entry : evidence.fabric.faults) {
+      if (entry.begin - margin <= since + limit) {
+        state.Apply(entry.fault);
+        since = std::max(since, entry.end + margin);
+      } else {
+        until = std::min(until, entry.begin - margin);
+      }
+    }
+    for (const auto& [id, begin, end] : pauses) {
+      if (begin > since || end <= since + limit) continue;
+      state.Apply({begin, FaultAction::kPause, id});
+      until = std::min(until, end);
+    }
+    if (until <= since + limit) continue;
+    const Separation separation(state);
+    if (std::ranges::none_of(senders,
+                             [&](SwitchId id) { return separation.IsArticulationPoint(id); })) {
+      continue;
+    }
+    for (const RemoteSends& entry : sends) {
+      const SwitchId sender = GetSender(topology, entry.wire);
+      if (entry.begin > until || entry.end <= since + limit || !state.IsAlive(entry.wire) ||
+          sender == entry.rack || !separation.AreConnected(sender, entry.rack) ||
+          separation.GetSide(sender, entry.rack) ==
+              separation.GetSide(sender, GetReceiver(topology, entry.wire))) {
+        continue;
+      }
+      const bool is_recorded =
+          std::ranges::any_of(evidence.fabric.failovers, [&](const FailoverRecord& other) {
+            return other.wire == entry.wire && other.since < until && since < other.until;
+          });
+      if (is_recorded) continue;
+      visit(FailoverRecord{.wire = entry.wire,
+                           .rack = entry.rack,
+                           .since = since,
+                           .until = until,
+                           .is_behind_pause = true,
+                           .is_derived = true},
+            entry);
+    }
+  }
 }
 
 // Whether the sender of `record` had a timely path for any send until `last_time`.
@@ -32,59 +94,40 @@ bool HasOtherPathUntil(const Evidence& evidence, DelayLog& delays, const Failove
 
 std::vector<FailoverRecord> DeriveRemoteFailovers(const Evidence& evidence, DelayLog& delays) {
   std::vector<FailoverRecord> records;
-  if (!evidence.is_merged || evidence.fabric.remote_sends.empty()) return records;
-  const Topology& topology = evidence.topology;
   const Duration limit = kFailoverPeriods * evidence.probe_period();
   const Duration max_gap = GetMaxSendGap(evidence.probe_period());
-  const std::vector<UnplannedPause> pauses = ListCertainPauses(evidence);
-  for (const UnplannedPause& latest : pauses) {
-    // The state holds from the last logged fault, such as the pause itself, to the next fault or
-    // resume.
-    Duration since = latest.begin;
-    Duration until = latest.end;
-    FabricState state(topology);
-    for (const FaultRecord& entry : evidence.fabric.faults) {
-      if (entry.begin - kClockSkewBound <= since + limit) {
-        state.Apply(entry.fault);
-        since = std::max(since, entry.end + kClockSkewBound);
-      } else {
-        until = std::min(until, entry.begin - kClockSkewBound);
-      }
-    }
-    for (const auto& [id, begin, end] : pauses) {
-      if (begin > since || end <= since + limit) continue;
-      state.Apply({begin, FaultAction::kPause, id});
-      until = std::min(until, end);
-    }
-    if (until <= since + limit) continue;
-    const Separation separation(state);
-    for (const auto& [wire, rack, begin, end] : evidence.fabric.remote_sends) {
-      // A send lies between these two times.
-      const Duration last_time = std::min(end, until);
-      const Duration first_time = end <= until ? end : std::max(begin, until - max_gap);
-      const SwitchId sender = GetSender(topology, wire);
-      if (first_time > last_time || first_time <= since + limit || !state.IsAlive(wire) ||
-          sender == rack || !separation.AreConnected(sender, rack) ||
-          separation.GetSide(sender, rack) ==
-              separation.GetSide(sender, GetReceiver(topology, wire))) {
-        continue;
-      }
-      const FailoverRecord record{.wire = wire,
-                                  .rack = rack,
-                                  .since = since,
-                                  .until = until,
-                                  .last_send = first_time,
-                                  .is_behind_pause = true,
-                                  .is_derived = true};
-      const bool is_recorded =
-          std::ranges::any_of(evidence.fabric.failovers, [&](const FailoverRecord& other) {
-            return other.wire == record.wire && other.since < until && since < other.until;
-          });
-      if (!is_recorded && HasOtherPathUntil(evidence, delays, record, last_time))
-        records.push_back(record);
-    }
-  }
+  VisitSendsBehindPauses(evidence, evidence.fabric.remote_sends, kClockSkewBound,
+                         [&](FailoverRecord record, const RemoteSends& sends) {
+                           // A send lies between these two times.
+                           const Duration last_time = std::min(sends.end, record.until);
+                           record.last_send = sends.end <= record.until
+                                                  ? sends.end
+                                                  : std::max(sends.begin, record.until - max_gap);
+                           if (record.last_send > record.since + limit &&
+                               HasOtherPathUntil(evidence, delays, record, last_time)) {
+                             records.push_back(record);
+                           }
+                         });
   return records;
+}
+
+std::optional<FailoverRecord> FindUndecidedSend(const Evidence& evidence, DelayLog& delays) {
+  const Duration limit = kFailoverPeriods * evidence.probe_period();
+  std::optional<FailoverRecord> result;
+  const auto check_sends = [&](FailoverRecord record, const RemoteSends& sends) {
+    const Duration last_time = std::min(sends.end, record.until);
+    for (Duration time = std::max(sends.begin, record.since + limit); !result;
+         time += kLatePeriods * evidence.probe_period()) {
+      record.last_send = std::min(time, last_time);
+      if (delays.FindOtherPath(record, record.last_send) == DelayLog::OtherPath::kTimely) {
+        result = record;
+      }
+      if (time >= last_time) return;
+    }
+  };
+  VisitSendsBehindPauses(evidence, evidence.fabric.remote_sends, {}, check_sends);
+  VisitSendsBehindPauses(evidence, evidence.fabric.sparse_remote_sends, {}, check_sends);
+  return result;
 }
 
 }  // namespace suvi

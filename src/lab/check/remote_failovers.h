@@ -9,4 +9,7 @@ namespace suvi {
 // kClockSkewBound after its beginning until that long before its end. `last_send` is a lower bound.
 std::vector<FailoverRecord> DeriveRemoteFailovers(const Evidence& evidence, DelayLog& delays);
 
+// Returns such a send that can be late if the clocks agree. The evidence need not prove it.
+std::optional<FailoverRecord> FindUndecidedSend(const Evidence& evidence, DelayLog& delays);
+
 }  // namespace suvi

@@ -26,18 +26,22 @@ void RemoteSendMonitor::Poll() {
   }
 }
 
-std::vector<RemoteSends> RemoteSendMonitor::Finish() {
+void RemoteSendMonitor::Finish(FabricEvidence& evidence) {
   Poll();
   for (const WatchedWire& entry : wires_) {
     for (size_t rack = 0; rack < entry.sends.size(); ++rack)
       CloseSends(entry.wire, rack, entry.sends[rack]);
   }
-  return std::move(records_);
+  evidence.remote_sends = std::move(records_);
+  for (const auto& [key, sends] : sparse_records_) evidence.sparse_remote_sends.push_back(sends);
 }
 
 void RemoteSendMonitor::CloseSends(WireIndex wire, RackId rack, Interval sends) {
   if (sends.end - sends.begin > GetMaxSendGap(fabric_.probe_period())) {
     records_.push_back({wire, rack, sends.begin, sends.end});
+  } else if (sends.end >= Duration::zero()) {
+    sparse_records_.try_emplace({wire, rack}, RemoteSends{wire, rack, sends.begin})
+        .first->second.end = sends.end;
   }
 }
 

@@ -2,6 +2,8 @@
 // whether the switches behind that hop were paused then.
 #pragma once
 
+#include <map>
+
 #include "lab/check/watched_fabric.h"
 
 namespace suvi {
@@ -11,7 +13,7 @@ class RemoteSendMonitor {
   explicit RemoteSendMonitor(const WatchedFabric& fabric);
 
   void Poll();
-  std::vector<RemoteSends> Finish();
+  void Finish(FabricEvidence& evidence);
 
  private:
   struct WatchedWire {
@@ -26,6 +28,7 @@ class RemoteSendMonitor {
   const WatchedFabric& fabric_;
   std::vector<WatchedWire> wires_;
   std::vector<RemoteSends> records_;
+  std::map<std::pair<WireIndex, RackId>, RemoteSends> sparse_records_;
 };
 
 }  // namespace suvi

@@ -160,8 +160,12 @@ void AddMachineNotes(const Json& summary, std::vector<std::string>& notes) {
     }
     if (const double stall_s = lateness["hosts_s"]["max"];
         stall_s > kLatePeriods * summary["probe_period_s"].get<double>()) {
-      stall_notes.emplace(stall_s, fmt::format("the hosts on machine {} stalled for up to {}",
-                                               address, FormatSeconds(stall_s)));
+      // The histogram's last bucket has no upper bound.
+      const double last_bound_s =
+          ToSeconds(DurationHistogram::GetUpperBound(DurationHistogram::kBucketCount - 2));
+      stall_notes.emplace(stall_s, fmt::format("the hosts on machine {} stalled for {} {}", address,
+                                               stall_s > 1.1 * last_bound_s ? "over" : "up to",
+                                               FormatSeconds(std::min(stall_s, last_bound_s))));
     }
     if (const Json& peer = machine["worst_peer"]; !peer.is_null() && peer["severity"] > 1) {
       pair_notes.emplace(peer["severity"], DescribePeer(address, peer));

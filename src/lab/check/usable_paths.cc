@@ -9,9 +9,11 @@
 namespace suvi {
 namespace {
 
-// Returns the fewest datagrams that arrived in `interval`, at any clock offset up to `clock_error`.
-uint64_t CountMinArrivals(std::span<const Duration> times, std::span<const uint32_t> counts,
-                          Interval interval, Duration clock_error) {
+// Returns the fewest and the most datagrams that arrived in `interval`, over the clock offsets up
+// to `clock_error`.
+std::pair<uint64_t, uint64_t> CountArrivals(std::span<const Duration> times,
+                                            std::span<const uint32_t> counts, Interval interval,
+                                            Duration clock_error) {
   times = times.first(std::min(times.size(), counts.size()));
   std::vector<uint64_t> sums(times.size());
   std::inclusive_scan(counts.begin(), counts.begin() + std::ssize(times), sums.begin(), std::plus(),
@@ -22,28 +24,31 @@ uint64_t CountMinArrivals(std::span<const Duration> times, std::span<const uint3
         std::ranges::upper_bound(times, begin + interval.end - interval.begin) - times.begin();
     return first < end ? sums[end - 1] - sums[first] : 0;
   };
-  uint64_t count = count_from(interval.begin - clock_error);
+  uint64_t min_count = count_from(interval.begin - clock_error);
+  uint64_t max_count = std::max(min_count, count_from(interval.begin + clock_error));
   // The count falls only when the beginning passes a poll.
   for (const Duration time : times) {
     if (time >= interval.begin - clock_error && time < interval.begin + clock_error) {
-      count = std::min(count, count_from(time + Duration(1)));
+      min_count = std::min(min_count, count_from(time + Duration(1)));
+      max_count = std::max(max_count, count_from(time));
     }
   }
-  return count;
+  return {min_count, max_count};
 }
 
 // Whether more datagrams arrived at the far end's wire than the switch there has admitted.
-bool IsRefuted(const Evidence& evidence, const LossyInterval& interval) {
+bool IsRefuted(const Evidence& evidence, const LossyInterval& interval, Refutation refutation) {
   // Reports lag, so some are of datagrams that were sent before the interval.
   constexpr double kMinTimelyShare = 0.75;
   const Duration clock_error = evidence.info.is_simulated ? Duration::zero() : kClockSkewBound;
   for (const ArrivalLog& log : evidence.fabric.arrival_logs) {
     const size_t index = std::ranges::find(log.wires, interval.wire) - log.wires.begin();
     if (index >= std::min(log.wires.size(), log.datagram_counts.size())) continue;
+    const auto [min_count, max_count] = CountArrivals(log.times, log.datagram_counts[index],
+                                                      {interval.begin, interval.end}, clock_error);
     const double max_lost_count =
         static_cast<double>(interval.sent_datagrams) -
-        static_cast<double>(CountMinArrivals(log.times, log.datagram_counts[index],
-                                             {interval.begin, interval.end}, clock_error));
+        static_cast<double>(refutation == Refutation::kAtEveryOffset ? min_count : max_count);
     return interval.sent_datagrams > 0 &&
            max_lost_count <
                std::min(kMinTimelyShare * static_cast<double>(interval.lost_datagrams),
@@ -54,12 +59,13 @@ bool IsRefuted(const Evidence& evidence, const LossyInterval& interval) {
 
 }  // namespace
 
-std::vector<WireInterval> ListUnusableIntervals(const Evidence& evidence) {
+std::vector<WireInterval> ListUnusableIntervals(const Evidence& evidence, Refutation refutation) {
   std::vector<WireInterval> intervals = ListUnplannedOutages(evidence);
   for (WireInterval& outage : intervals) outage.begin += kFailoverPeriods * evidence.probe_period();
   std::ranges::copy(ListDrains(evidence), std::back_inserter(intervals));
   for (const LossyInterval& lossy : evidence.fabric.lossy_intervals) {
-    if (!IsRefuted(evidence, lossy)) intervals.push_back({lossy.wire, lossy.begin, lossy.end});
+    if (!IsRefuted(evidence, lossy, refutation))
+      intervals.push_back({lossy.wire, lossy.begin, lossy.end});
   }
 
   FabricState state(evidence.topology);

@@ -8,9 +8,13 @@
 
 namespace suvi {
 
+// At which offsets between two machines' clocks the arrivals must refute a report of loss.
+enum class Refutation : uint8_t { kAtEveryOffset, kAtAnyOffset };
+
 // Returns, in order of `begin`, when links were dead, drained, lost over kMaxUsableLossFraction of
 // their datagrams, or had been silent for so long that `failover` forbade them.
-std::vector<WireInterval> ListUnusableIntervals(const Evidence& evidence);
+std::vector<WireInterval> ListUnusableIntervals(const Evidence& evidence,
+                                                Refutation refutation = Refutation::kAtEveryOffset);
 
 // A link is usable unless ListUnusableIntervals covers over a quarter of the interval.
 class UsablePaths {
@@ -18,6 +22,8 @@ class UsablePaths {
   // `evidence` must outlive the object.
   UsablePaths(const Evidence& evidence, std::span<const WireInterval> unusable, Interval interval);
 
+  [[nodiscard]] bool IsUsable(WireIndex wire) const { return is_usable_[wire / 2]; }
+  [[nodiscard]] bool has_unusable_link() const { return std::ranges::count(is_usable_, false) > 0; }
   // Returns the bytes that `wire` could carry in the interval, at the rates that it had.
   [[nodiscard]] double GetCapacity(WireIndex wire) const { return capacities_[wire / 2]; }
   // Returns each switch's hop count from `source` over usable wires.

@@ -65,6 +65,8 @@ struct BalanceFigures {
   uint64_t violation_count_without_excuses = 0;
   // Link-windows that break the rule through flows in fallback.
   uint64_t fallback_window_count = 0;
+  // Those that break the rule unless their traffic took a shorter path than the usable ones.
+  uint64_t undecided_count = 0;
 };
 
 struct Verdicts {

@@ -12,13 +12,21 @@ DrainMonitor::DrainMonitor(const Fabric& fabric, const HostRunner& hosts)
 
 DrainMonitor::Totals DrainMonitor::ReadTotals() const {
   Totals totals;
+  // Only the run's ports count. Indexed by SwitchId.
+  std::vector<uint64_t> custody_counts(fabric_.topology().switches.size());
+  for (const HostIndex host : hosts_.session().GetActiveHosts()) {
+    const auto [rack, port] = GetHostLocation(fabric_.topology(), host);
+    const HostPortCounters& counters = fabric_.GetSharedState(rack).counters().host_ports[port];
+    totals.accepted += counters.accepted.Get();
+    totals.delivered += counters.delivered.Get();
+    custody_counts[rack] += counters.GetInCustody();
+  }
   for (const SwitchId id : fabric_.local_switches()) {
     const SharedState state = fabric_.GetSharedState(id);
-    totals.accepted += state.counters().accepted.Get();
-    totals.delivered += state.counters().delivered.Get();
+    totals.all_delivered += state.counters().delivered.Get();
     totals.resequenced += state.counters().resequenced.Get();
-    if (state.counters().GetInCustody() != 0 && fabric_.GetProcess(id).IsAlive()) {
-      totals.in_custody += fabric_.ReadCounters(id).GetInCustody();
+    if (custody_counts[id] != 0 && fabric_.GetProcess(id).IsAlive()) {
+      totals.in_custody += custody_counts[id];
       totals.has_running_tor_packets |= fabric_.GetProcessStatus(id).state == SwitchState::kRunning;
     }
     for (size_t port = 0; port < state.port_count(); ++port) {
@@ -55,8 +63,9 @@ bool DrainMonitor::IsDrained(TimePoint now) {
   const Duration idle_timeout = GetIdleTimeout(totals);
   // No kind of progress can go on for ever, whatever other clients send.
   const uint64_t received_count = hosts_.GetReceivedCount();
-  const bool is_resequencing = totals.resequenced != resequenced_count_ &&
-                               totals.delivered - initial_totals_.delivered <= received_count;
+  const bool is_resequencing =
+      totals.resequenced != resequenced_count_ &&
+      totals.all_delivered - initial_totals_.all_delivered <= received_count;
   if (has_hosts && (received_count != received_count_ || is_resequencing ||
                     totals.in_custody < min_in_custody_)) {
     received_count_ = received_count;
@@ -64,8 +73,12 @@ bool DrainMonitor::IsDrained(TimePoint now) {
     min_in_custody_ = totals.in_custody;
     progress_time_ = now;
   }
+  // A starved ToR is stopped at most instants.
+  if (totals.has_running_tor_packets) running_time_ = now;
+  const bool has_running_tor_packets =
+      running_time_ >= now - hosts_.session().GetDrainTimeout(/*has_running_tor_packets=*/false);
   const Duration drain_timeout =
-      hosts_.session().GetDrainTimeout(totals.has_running_tor_packets) + 2 * idle_timeout +
+      hosts_.session().GetDrainTimeout(has_running_tor_packets) + 2 * idle_timeout +
       (IsOnLoopback(fabric_.topology()) ? Duration() : kArpRetryInterval);
   return now - last_activity_time_ >= idle_timeout ||
          (has_hosts && now - progress_time_ >= drain_timeout);

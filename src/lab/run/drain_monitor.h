@@ -12,7 +12,7 @@ class DrainMonitor {
   DrainMonitor(const Fabric& fabric, const HostRunner& hosts);
 
   // Call repeatedly once the flows have ended. Also returns true when the fabric has made no
-  // progress for long enough to give up every packet, because a paused ToR or another client can
+  // progress for long enough to give up every packet, because a paused or faulty ToR can
   // keep it from emptying.
   bool IsDrained(TimePoint now);
   // When IsDrained last saw traffic or packets in custody.
@@ -22,6 +22,8 @@ class DrainMonitor {
   struct Totals {
     uint64_t accepted = 0;
     uint64_t delivered = 0;
+    // On the ports of other programs too.
+    uint64_t all_delivered = 0;
     uint64_t resequenced = 0;
     uint64_t in_custody = 0;
     uint64_t forwarded = 0;
@@ -38,6 +40,8 @@ class DrainMonitor {
   const Duration round_trip_;
   TimePoint progress_time_;
   TimePoint last_activity_time_;
+  // When a ToR with packets of the run was last seen running.
+  TimePoint running_time_ = TimePoint::min();
   uint64_t activity_count_ = UINT64_MAX;
   // At `progress_time_`.
   uint64_t received_count_ = UINT64_MAX;

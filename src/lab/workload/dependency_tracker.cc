@@ -187,8 +187,10 @@ void DependencyTracker::PollMachines(HostIndex host, uint64_t round_index, Durat
     }
     if (local_hosts[MixBits(round_index << 32 | machine) % local_hosts.size()] != host) continue;
     if (!peer.first_unanswered_poll) peer.first_unanswered_poll = now;
-    const Duration silence = now - std::max({*peer.first_unanswered_poll,
-                                             peer.last_arrival_time.Get(), earliest_silence_time_});
+    const Duration silence =
+        now - ExtendByCustody(std::max({*peer.first_unanswered_poll, peer.last_arrival_time.Get(),
+                                        earliest_silence_time_}),
+                              custody_time_.Get());
     if (silence < silence_timeout()) {
       peer.is_presumed_finished = false;
     } else if (!peer.is_presumed_finished) {

@@ -9,6 +9,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <algorithm>
 #include <atomic>
 #include <deque>
 #include <functional>
@@ -48,6 +49,16 @@ class DependencyTracker {
   // How long a destination, a machine or a host's own port may be silent before it counts as dead.
   [[nodiscard]] Duration silence_timeout() const { return silence_timeout_.Get(); }
   void SetSilenceTimeout(Duration timeout) { silence_timeout_.Set(timeout); }
+  // How long a run waits without progress for packets that a running ToR neither delivers nor gives
+  // up. On a lossy path that time has no bound, so this only keeps a faulty ToR from hanging a run.
+  [[nodiscard]] Duration GetCustodyTimeout() const { return 64 * silence_timeout(); }
+  // Returns from when a silence counts that began at `progress_time`, if a ToR still held the
+  // packets at `custody_time`.
+  [[nodiscard]] Duration ExtendByCustody(Duration progress_time, Duration custody_time) const {
+    return std::clamp(custody_time, progress_time, progress_time + GetCustodyTimeout());
+  }
+  // For the polls of other machines; see CustodyWatcher.
+  void SetCustodyTime(Duration time) { custody_time_.Set(time); }
   // `flow` has completed after a timeout had ended it. Its end then counts as presumed.
   void RecordLateCompletion(FlowIndex flow);
   // Any packet from `source` shows that its machine is alive.
@@ -95,6 +106,7 @@ class DependencyTracker {
   const HostPlacement& placement_;
   const DependencyGraph graph_;
   SharedValue<Duration> silence_timeout_;
+  SharedValue<Duration> custody_time_;
   const ReleaseFunction release_;
   bool has_peers_ = false;
   std::atomic<uint64_t> open_flow_count_ = 0;

@@ -117,13 +117,22 @@ bool FlowSender::CheckLiveness(FlowIndex flow, Duration now) {
   const HostIndex destination = context_.flows[flow].destination;
   Liveness& liveness = destinations_[destination];
   // In a large incast even a ping takes long, so deliveries at a local destination count too.
-  const Duration silence =
-      now - std::max({GetRecord(flow).last_send, liveness.last_notice_time,
-                      context_.shared_states[destination].last_delivery_time.Get()});
-  if (silence >= context_.tracker.silence_timeout()) return false;
-  if (silence >= context_.query_interval && now >= liveness.next_ping_time) {
+  const HostSharedState& destination_state = context_.shared_states[destination];
+  const Duration progress_time = std::max({GetRecord(flow).last_send, liveness.last_notice_time,
+                                           destination_state.last_delivery_time.Get()});
+  const Duration custody_time =
+      std::max(shared_state_.custody_time.Get(), destination_state.custody_time.Get());
+  if (now - context_.tracker.ExtendByCustody(progress_time, custody_time) >=
+      context_.tracker.silence_timeout()) {
+    return false;
+  }
+  if (now - progress_time >= context_.query_interval && now >= liveness.next_ping_time) {
     notices_.push_back({NoticeKind::kPing, destination});
-    liveness.next_ping_time = now + context_.query_interval;
+    // Further pings would only add to what the ToRs hold.
+    const bool is_held =
+        custody_time > Duration::zero() && now - custody_time < context_.query_interval;
+    liveness.next_ping_time =
+        now + (is_held ? context_.tracker.silence_timeout() / 2 : context_.query_interval);
   }
   return true;
 }

@@ -58,6 +58,8 @@ void HostRecords::Merge(const HostRecords& other) {
     notified_racks[rack].insert(other.notified_racks[rack].begin(),
                                 other.notified_racks[rack].end());
   }
+  bucket_arrivals.insert(bucket_arrivals.end(), other.bucket_arrivals.begin(),
+                         other.bucket_arrivals.end());
   presumed_dependency_count += other.presumed_dependency_count;
   loss_notice_times.insert(other.loss_notice_times.begin(), other.loss_notice_times.end());
   pair_loads.insert(pair_loads.end(), other.pair_loads.begin(), other.pair_loads.end());

@@ -114,6 +114,9 @@ struct PacketTotals {
   uint64_t foreign = 0;
 };
 
+// Indexed by GetFlowBucket.
+using BucketCounts = std::array<uint64_t, kCounterBucketCount>;
+
 struct HostRecords {
   // Adds the records of other machines' hosts in the same run. Throws InputError if their sizes or
   // bin widths differ.
@@ -137,6 +140,8 @@ struct HostRecords {
   std::map<FlowIndex, Duration> loss_notice_times;
   // Indexed by RackId: the racks to which its hosts sent notices for another machine.
   std::vector<std::set<RackId>> notified_racks;
+  // The run's packets that arrived. During the run it is indexed by RackId.
+  std::vector<BucketCounts> bucket_arrivals;
   // Flows and jobs of silent machines that were taken for ended, to release their dependents.
   uint64_t presumed_dependency_count = 0;
 

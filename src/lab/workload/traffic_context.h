@@ -24,6 +24,8 @@ struct alignas(64) HostSharedState {
   std::vector<FlowIndex> released_flows;
   std::atomic<bool> has_released_flows = false;
   SharedValue<Duration> last_delivery_time;
+  // See CustodyWatcher.
+  SharedValue<Duration> custody_time;
   Counter completed_count;
   Counter incomplete_count;
 };

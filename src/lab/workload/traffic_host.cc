@@ -1,6 +1,7 @@
 #include "lab/workload/traffic_host.h"
 
 #include "base/prefetch.h"
+#include "core/wire/ipv4.h"
 #include "lab/workload/flow_receiver.h"
 #include "lab/workload/flow_sender.h"
 #include "lab/workload/load_meter.h"
@@ -17,6 +18,7 @@ class TrafficHost::Implementation {
         link_rate_(GetHostLinkRate(context.topology, index)),
         lead_time_(context.options.lead_batch_count *
                    context.topology.settings.batch_interval.value()),
+        bucket_arrivals_(context.records.bucket_arrivals[context.codec.GetRack(index)]),
         sender_(context, index, notices_),
         receiver_(context, index, notices_) {
     const HostPlacement& placement = context.placement;
@@ -65,11 +67,11 @@ class TrafficHost::Implementation {
   void HandleFrame(Duration now, Bytes frame) {
     const ReceivedFrame parsed = context_.codec.Parse(index_, frame);
     if (const auto* packet = std::get_if<DataPacket>(&parsed)) {
-      ++totals_.received_packets;
+      CountArrival(frame);
       receiver_.HandleData(*packet, now);
       if (context_.tracker.has_peers()) ReportProgress(*packet, now);
     } else if (const auto* notice = std::get_if<Notice>(&parsed)) {
-      ++totals_.received_packets;
+      CountArrival(frame);
       ++totals_.received_notices;
       HandleNotice(*notice, now);
     } else if (const auto* request = std::get_if<ArpRequest>(&parsed)) {
@@ -129,6 +131,11 @@ class TrafficHost::Implementation {
  private:
   static constexpr int kReportsPerSilenceTimeout = 4;
 
+  void CountArrival(Bytes frame) {
+    ++totals_.received_packets;
+    ++bucket_arrivals_[GetFlowBucket(&frame[kEthernetHeaderSize])];
+  }
+
   [[nodiscard]] bool HasFrame() const {
     return must_announce_ || arp_request_ || !notices_.empty() || sender_.has_ready_flow();
   }
@@ -136,12 +143,15 @@ class TrafficHost::Implementation {
   // The ToR reads once per batch interval, so the host runs that far ahead of its link.
   [[nodiscard]] Duration GetSendTime() const { return link_free_time_ - lead_time_; }
 
-  // A connected port that takes nothing may be backpressure, as long as any data still arrives.
+  // A connected port that takes nothing may be backpressure, as long as any data still arrives or
+  // its ToR holds packets.
   [[nodiscard]] Duration GetAbandonTime() const {
     if (!sender_.has_ready_flow() || blocked_since_ == Duration::max()) return Duration::max();
     const Duration last_progress_time =
         is_connected_ && !is_port_dead_
-            ? std::max(blocked_since_, context_.last_delivery_time.Get())
+            ? context_.tracker.ExtendByCustody(
+                  std::max(blocked_since_, context_.last_delivery_time.Get()),
+                  context_.shared_states[index_].custody_time.Get())
             : blocked_since_;
     return last_progress_time + context_.tracker.silence_timeout();
   }
@@ -210,6 +220,7 @@ class TrafficHost::Implementation {
   const HostIndex index_;
   const Rate link_rate_;
   const Duration lead_time_;
+  BucketCounts& bucket_arrivals_;
   NoticeQueue notices_;
   FlowSender sender_;
   FlowReceiver receiver_;

@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 
+#include "lab/workload/custody_watcher.h"
 #include "lab/workload/offered_load.h"
 #include "lab/workload/traffic_context.h"
 
@@ -80,6 +81,7 @@ TrafficContext::TrafficContext(const Topology& fabric_topology, const FlowTable&
     records.host_loads.push_back({.host = host});
   }
   records.rack_load.resize(topology.addresses.rack_count());
+  records.bucket_arrivals.resize(topology.addresses.rack_count());
   records.notified_racks.resize(topology.addresses.rack_count());
   records.bin_width = kProbePeriodsPerBin * topology.settings.probe_period.value();
 }
@@ -87,6 +89,7 @@ TrafficContext::TrafficContext(const Topology& fabric_topology, const FlowTable&
 TrafficSession::TrafficSession(const Topology& topology, const FlowTable& flows,
                                TrafficOptions options)
     : context_(std::make_unique<TrafficContext>(topology, flows, std::move(options))),
+      custody_watcher_(std::make_unique<CustodyWatcher>(*context_)),
       hosts_(topology.addresses.host_count()) {
   const HostPlacement& placement = context_->placement;
   for (FlowIndex flow = 0; flow < flows.size(); ++flow) {
@@ -115,7 +118,12 @@ const std::vector<HostIndex>& TrafficSession::GetActiveHosts() const {
 Duration TrafficSession::GetSilenceTimeout() const { return context_->tracker.silence_timeout(); }
 
 Duration TrafficSession::GetDrainTimeout(bool has_running_tor_packets) const {
-  return (has_running_tor_packets ? 8 : 2) * context_->max_hold_timeout;
+  return has_running_tor_packets ? context_->tracker.GetCustodyTimeout()
+                                 : 2 * context_->max_hold_timeout;
+}
+
+void TrafficSession::PollCustody(TimePoint now, const TorCounterFinder& find_counters) {
+  custody_watcher_->Poll(now - context_->options.start_time, find_counters);
 }
 
 void TrafficSession::RecordHoldTimeout(Duration hold_timeout) {

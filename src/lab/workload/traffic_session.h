@@ -29,6 +29,11 @@ struct TrafficOptions {
   std::function<void(HostIndex)> wake_host = [](HostIndex) {};
 };
 
+class CustodyWatcher;
+
+// Returns the counters of the local ToR of `rack`, or null unless it runs.
+using TorCounterFinder = std::function<const SwitchCounters*(RackId rack)>;
+
 struct TrafficProgress {
   // Flows whose source is local.
   uint64_t flow_count = 0;
@@ -55,11 +60,14 @@ class TrafficSession {
   [[nodiscard]] const std::vector<HostIndex>& GetActiveHosts() const;
   // Returns how long a destination or another machine may be silent before it counts as dead.
   [[nodiscard]] Duration GetSilenceTimeout() const;
-  // Returns how long a driver drains without progress. A running ToR can hold a packet for several
-  // hold_timeouts, as for a rack that is restarting; a paused one holds its packets for any time.
+  // Returns how long a driver drains without progress. A running ToR delivers a packet or gives it
+  // up in the end; a paused one holds its packets for any time.
   [[nodiscard]] Duration GetDrainTimeout(bool has_running_tor_packets) const;
   // Both timeouts follow the greatest hold_timeout of the run, which `suvi apply` can raise.
   void RecordHoldTimeout(Duration hold_timeout);
+  // Call at least once in a query interval, from one thread. No silence counts while a ToR holds
+  // the packets.
+  void PollCustody(TimePoint now, const TorCounterFinder& find_counters);
   // Thread-safe.
   [[nodiscard]] TrafficProgress GetProgress() const;
   // True once every local flow is completed or incomplete, and every other machine has reported the
@@ -71,6 +79,7 @@ class TrafficSession {
 
  private:
   std::unique_ptr<TrafficContext> context_;
+  std::unique_ptr<CustodyWatcher> custody_watcher_;
   std::vector<std::unique_ptr<TrafficHost>> hosts_;
   uint64_t local_flow_count_ = 0;
 };

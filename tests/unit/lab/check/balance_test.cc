@@ -223,6 +223,62 @@ TEST(UnderlayBalanceTest, ArrivalsRefuteAReportOfOneSecond) {
   }
 }
 
+// The idle plane's link reports loss for one second, and its datagrams were rare before that.
+TEST(UnderlayBalanceTest, ReportThatOnlyAClockOffsetExplainsDoesNotPass) {
+  for (const bool is_report_true : {false, true}) {
+    const auto parts = RunOnMachines(MakeTestTopology({{"agg-1-1"}}), [&](ScriptedRun& run) {
+      for (int bin = 0; bin < 60; ++bin) {
+        const int sent_count = bin >= 20 && bin < 26 ? 1000 : 0;
+        const int lost_count = sent_count * 2 / 5;
+        run.GetWireCounters("agg-1-1", "tor-1-0").tx_datagrams.Add(sent_count);
+        run.GetLinkCounters("agg-1-1", "tor-1-0").lost_datagrams.Add(lost_count);
+        run.GetWireCounters("tor-1-0", "agg-1-1")
+            .rx_datagrams.Add(10 + sent_count - (is_report_true ? lost_count : 0));
+        const bool is_imbalanced = bin >= 16 && bin < 26;
+        LoadPlanes(run, kBinPeriods, is_imbalanced ? 1 : 0.6, is_imbalanced ? 0.2 : 0.6);
+      }
+    });
+    Evidence evidence = MergeRunResults(parts).evidence;
+    ASSERT_EQ(evidence.fabric.lossy_intervals.size(), 1);
+    // The report ends with the burst, so a shift moves arrivals out of it.
+    evidence.fabric.lossy_intervals[0].end = 260 * kPeriod;
+    EXPECT_EQ(JudgePromises(evidence)[Promise::kBalance].outcome,
+              is_report_true ? Outcome::kPass : Outcome::kNotExercised);
+  }
+}
+
+// The only path of two links from tor-0-0 to tor-0-1 is through agg-0-0, and its second link counts
+// as lossy. The other paths have four links or more.
+Verdict JudgeBesideALossyShortestPath(const std::function<void(ScriptedRun&)>& send_packets) {
+  ScriptedRun run(MakeTestTopology());
+  run.Start();
+  run.Inject("set-loss", "agg-0-0:tor-0-1", "0.3");
+  run.Inject("cut", "agg-0-1:tor-0-0");
+  run.Inject("set-rate", "agg-0-0:tor-0-1", "1Mbit");
+  run.Advance(300, [&] {
+    run.Offer("tor-0-0", "tor-0-1", GetPeriodBytes(1));
+    send_packets(run);
+  });
+  return run.Finish().verdicts[Promise::kBalance];
+}
+
+TEST(LongerPathTest, HotLinkOnAShorterPathIsNotComparedWithALongerOne) {
+  const Verdict verdict = JudgeBesideALossyShortestPath([](ScriptedRun& run) {
+    run.Send({"tor-0-0"}, "agg-0-0", "tor-0-1", GetPeriodBytes(0.125));
+    run.Send({"tor-0-0", "agg-0-0"}, "tor-0-1", "tor-0-1", GetPeriodBytes(0.125));
+  });
+  EXPECT_EQ(verdict.violations.count, 0);
+}
+
+TEST(LongerPathTest, ImbalanceAmongTheLongerPathsFails) {
+  EXPECT_THAT(JudgeBesideALossyShortestPath([](ScriptedRun& run) {
+                run.Send({"tor-0-0", "agg-0-0"}, "tor-0-1", "tor-0-1", GetPeriodBytes(0.125));
+                run.Send({"tor-0-0", "agg-0-0", "spine-0-0", "agg-1-0"}, "tor-1-0", "tor-0-1",
+                         GetPeriodBytes(1));
+              }),
+              FailsWith("agg-1-0:tor-1-0 averaged 100%"));
+}
+
 TEST(UnderlayBalanceTest, OnlyALinkThatFailoverForbidsForOverAQuarterIsNoAlternative) {
   for (const std::string_view rack : {"tor-1-0", "tor-1-1"}) {
     for (const int period_count : {35, 40}) {

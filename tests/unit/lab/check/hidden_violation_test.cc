@@ -88,6 +88,34 @@ TEST(HiddenViolationTest, SendsAreJudgedOnlyUntilAnotherMachineChangesTheTopolog
   EXPECT_THAT(judge_sends(120), FailsWith("tor-0-0:agg-0-0"));
 }
 
+// A judged cut exercises the promise. Then tor-0-0 sends to agg-0-0 from `first_period` to
+// `end_period` after the switches behind that hop have stalled.
+Verdict JudgeSendsBesideACut(int first_period, int end_period) {
+  const Topology topology = MakeTestTopology({{"agg-0-0", "spine-0-0", "tor-0-1", "agg-1-0"}});
+  const auto parts = RunOnMachines(topology, [&](ScriptedRun& run) {
+    run.Advance(5, [&] { run.Send({"tor-1-1"}, "agg-1-1", "tor-0-0"); });
+    run.Inject("cut", "tor-1-1:agg-1-1");
+    run.Advance(60);
+    run.Inject("heal", "tor-1-1:agg-1-1");
+    run.Advance(60);
+    for (const char* name : {"spine-0-0", "tor-0-1"}) run.Stall(name, 100);
+    run.Advance(first_period);
+    run.Advance(end_period - first_period, [&] { run.Send({"tor-0-0"}, "agg-0-0", "tor-1-0"); });
+    run.Advance(120 - end_period);
+  });
+  return MergeRunResults(parts).verdicts[Promise::kFailover];
+}
+
+TEST(HiddenViolationTest, SendsThatMayBeLateToARemoteHopBehindPausesDoNotPass) {
+  EXPECT_THAT(JudgeSendsBesideACut(0, 10), Passes());
+  EXPECT_THAT(JudgeSendsBesideACut(105, 115), Passes());
+  EXPECT_THAT(JudgeSendsBesideACut(0, 90), FailsWith("tor-0-0:agg-0-0"));
+  // At the beginning of the stall, in a short burst, and at its end.
+  for (const auto& [first_period, end_period] : {std::pair(0, 30), {50, 52}, {85, 115}}) {
+    EXPECT_THAT(JudgeSendsBesideACut(first_period, end_period), IsNotExercised()) << first_period;
+  }
+}
+
 // The sends are late by less than kClockSkewBound, and only the other machine dates the pauses.
 TEST(KnownIssueTest, BrieflyLateSendsToARemoteHopBehindPausesAreJudged) {
   const bool has_broken_promise =
@@ -141,23 +169,44 @@ TEST(HiddenViolationTest, WipeHidesNoConfirmationThatAPollSawWithoutItsDelivery)
   }
 }
 
-// No counter names a packet, and no poll falls between the two flows. So this evidence equals that
-// of a run which lost the unconfirmed one.
-TEST(KnownIssueTest, WipeHidesNoLossOfAConfirmedPacket) {
+// A packet of the first flow never reaches its host, and one of flow `other_flow` arrives, but the
+// wipe comes before its confirmation. No poll falls between the two.
+bool HasBrokenPromiseAfterWipe(bool is_lost_packet_confirmed, FlowIndex other_flow) {
   ScriptedRun run;
   run.Start();
-  // The last packet of the first flow is confirmed, but never written to its host.
-  run.AddCompletedFlow(kInterPodFlow);
+  while (run.flows.size() <= other_flow) run.AddCompletedFlow(kInterPodFlow);
   --run.records.receivers[0].received_packets;
   --run.records.hosts[kInterPodFlow.destination].received_packets;
-  run.GetCounters("tor-1-0").delivered.Add(-1);
-  // One of the second flow arrives, but the wipe comes before its confirmation.
-  run.AddCompletedFlow(kInterPodFlow);
-  run.GetCounters("tor-0-0").confirmed.Add(-1);
-  run.GetCounters("tor-0-0").unconfirmed[LossReason::kIngressCrash].Add();
+  run.AddDeliveries(0, -1);
+  for (const FlowIndex flow : {other_flow, FlowIndex{0}}) {
+    if (flow == 0 && is_lost_packet_confirmed) continue;
+    run.AddConfirmations(flow, -1);
+    run.GetCounters("tor-0-0").unconfirmed[LossReason::kIngressCrash].Add();
+  }
   run.Inject("wipe", "tor-0-0");
-  const bool has_broken_promise = run.Finish().HasBrokenPromise();
+  return run.Finish().HasBrokenPromise();
+}
+
+TEST(HiddenViolationTest, WipeHidesNoLossOfAConfirmedPacket) {
+  EXPECT_TRUE(HasBrokenPromiseAfterWipe(true, 1));
+  EXPECT_FALSE(HasBrokenPromiseAfterWipe(false, 1));
+}
+
+TEST(KnownIssueTest, WipeHidesNoLossOfAConfirmedPacketInASharedBucket) {
+  const bool has_broken_promise = HasBrokenPromiseAfterWipe(true, kCounterBucketCount);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_broken_promise), "has_broken_promise");
+}
+
+TEST(HiddenViolationTest, PacketsHeldAtTheStartHideOnlyAsManyDeliveries) {
+  for (const int excess_count : {2, 3}) {
+    ScriptedRun run;
+    run.GetCounters("tor-0-1").accepted.Add(2);
+    run.Start();
+    run.GetCounters("tor-0-1").confirmed.Add(2);
+    run.AddCompletedFlow(kInterPodFlow);
+    run.GetCounters("tor-1-0").delivered.Add(excess_count);
+    EXPECT_EQ(run.Finish().HasBrokenPromise(), excess_count == 3);
+  }
 }
 
 }  // namespace

@@ -1,6 +1,4 @@
 // Other programs' frames fail no run, and hide only the differences that they can have made.
-#include <gtest/gtest-spi.h>
-
 #include "lab/check/scripted_run.h"
 #include "lab/check/verdict_matchers.h"
 
@@ -9,7 +7,8 @@ namespace {
 
 // The run uses port 0 of tor-0-0 and of tor-1-0. Another program sends 5 frames on port 1 of
 // tor-0-0, and `count_packets` counts them.
-Verdict JudgeWithOtherTraffic(const std::function<void(ScriptedRun&)>& count_packets) {
+Verdict JudgeWithOtherTraffic(const std::function<void(ScriptedRun&)>& count_packets,
+                              Promise promise = Promise::kAccounting) {
   ScriptedRun run;
   run.Start({.attached_hosts = {{kInterPodFlow.source, kInterPodFlow.destination}}});
   run.AddCompletedFlow(kInterPodFlow);
@@ -17,45 +16,105 @@ Verdict JudgeWithOtherTraffic(const std::function<void(ScriptedRun&)>& count_pac
   run.GetCounters("tor-0-0").host_ports[1].rx_frames.Add(5);
   count_packets(run);
   run.Advance(10);
-  return run.Finish().verdicts[Promise::kAccounting];
+  return run.Finish().verdicts[promise];
 }
 
-void DeliverOtherPackets(ScriptedRun& run) {
-  run.GetCounters("tor-0-0").accepted.Add(5);
-  run.GetCounters("tor-0-0").confirmed.Add(5);
-  run.GetCounters("tor-0-1").delivered.Add(5);
-  run.GetCounters("tor-0-1").host_ports[0].tx_frames.Add(5);
+SwitchCounters& AcceptOtherPackets(ScriptedRun& run) {
+  SwitchCounters& counters = run.GetCounters("tor-0-0");
+  counters.accepted.Add(5);
+  counters.host_ports[1].accepted.Add(5);
+  return counters;
+}
+
+// They go to port 0 of `tor`.
+void DeliverOtherPacketsTo(ScriptedRun& run, std::string_view tor) {
+  SwitchCounters& counters = AcceptOtherPackets(run);
+  counters.confirmed.Add(5);
+  counters.host_ports[1].confirmed.Add(5);
+  run.GetCounters(tor).delivered.Add(5);
+  run.GetCounters(tor).host_ports[0].delivered.Add(5);
+}
+
+void DeliverOtherPackets(ScriptedRun& run) { DeliverOtherPacketsTo(run, "tor-0-1"); }
+
+void DropOtherPackets(ScriptedRun& run) {
+  SwitchCounters& counters = AcceptOtherPackets(run);
+  counters.dropped[LossReason::kNoSuchHost].Add(5);
+  counters.host_ports[1].given_up.Add(5);
+}
+
+void RefuseOtherFrames(ScriptedRun& run) {
+  run.GetCounters("tor-0-0").refused[RefusalReason::kUnsupportedType].Add(5);
+  run.GetCounters("tor-0-0").host_ports[1].refused.Add(5);
 }
 
 TEST(OtherTrafficTest, FramesThatChangeNoTotalPass) {
   EXPECT_THAT(JudgeWithOtherTraffic([](ScriptedRun&) {}), Passes());
 }
 
-TEST(OtherTrafficTest, DeliveriesAreUndecidedOnlyInRacksThatHadOtherTraffic) {
-  EXPECT_THAT(JudgeWithOtherTraffic(DeliverOtherPackets), IsNotExercised());
-  EXPECT_THAT(JudgeWithOtherTraffic([](ScriptedRun& run) {
-                DeliverOtherPackets(run);
-                run.GetCounters("tor-1-0").delivered.Add();
-              }),
-              FailsWith("the ToRs delivered"));
+TEST(OtherTrafficTest, AccountingPassesBesideOtherTraffic) {
+  for (const auto add_traffic : {DeliverOtherPackets, DropOtherPackets, RefuseOtherFrames}) {
+    EXPECT_THAT(JudgeWithOtherTraffic(add_traffic), Passes());
+  }
+  EXPECT_THAT(JudgeWithOtherTraffic(AcceptOtherPackets), Passes());
 }
 
-TEST(OtherTrafficTest, CountsAreUndecidedOnlyUpToTheOtherFrames) {
-  using AddCount = void (*)(SwitchCounters&, int);
-  for (const AddCount add_count : std::initializer_list<AddCount>{
-           [](SwitchCounters&counters, int count) { counters.accepted.Add(count); },
-           [](SwitchCounters&counters, int count) {
-             counters.refused[RefusalReason::kUnsupportedType].Add(count);
-           },
-           [](SwitchCounters&counters, int count) {
-             counters.accepted.Add(count);
-             counters.dropped[LossReason::kNoSuchHost].Add(count);
-           }}) {
-    for (const int count : {5, 7}) {
-      const Verdict verdict = JudgeWithOtherTraffic(
-          [&](ScriptedRun& run) { add_count(run.GetCounters("tor-0-0"), count); });
-      EXPECT_EQ(verdict.outcome, count == 5 ? Outcome::kNotExercised : Outcome::kFail);
+TEST(OtherTrafficTest, OtherTrafficHidesNoSingleWrongCount) {
+  using AddCount = void (*)(SwitchCounters&);
+  for (const auto add_traffic : {DeliverOtherPackets, DropOtherPackets, RefuseOtherFrames}) {
+    for (const char* tor : {"tor-0-0", "tor-0-1", "tor-1-0"}) {
+      for (const AddCount add_count : std::initializer_list<AddCount>{
+               [](SwitchCounters& counters) { counters.accepted.Add(); },
+               [](SwitchCounters& counters) { counters.confirmed.Add(); },
+               [](SwitchCounters& counters) { counters.delivered.Add(); },
+               [](SwitchCounters& counters) {
+                 counters.refused[RefusalReason::kUnsupportedType].Add();
+               },
+               [](SwitchCounters& counters) {
+                 counters.confirmed.Add(-1);
+                 counters.unconfirmed[LossReason::kHoldTimeout].Add();
+               }}) {
+        const Verdict verdict = JudgeWithOtherTraffic([&](ScriptedRun& run) {
+          add_traffic(run);
+          add_count(run.GetCounters(tor));
+        });
+        EXPECT_EQ(verdict.outcome, Outcome::kFail) << tor << ": " << verdict.detail;
+      }
     }
+  }
+}
+
+TEST(OtherTrafficTest, PacketsForARunsHostLeaveOnlyAsManyDeliveriesOfItsRackUndecided) {
+  const auto judge_deliveries = [](std::string_view tor, int excess_count) {
+    return JudgeWithOtherTraffic([&](ScriptedRun& run) {
+      DeliverOtherPacketsTo(run, "tor-1-0");
+      run.records.hosts[kInterPodFlow.destination].foreign_packets = 5;
+      run.GetCounters(tor).delivered.Add(excess_count);
+    });
+  };
+  EXPECT_THAT(judge_deliveries("tor-1-0", 0), Passes());
+  EXPECT_THAT(judge_deliveries("tor-1-0", -5), IsNotExercised());
+  EXPECT_THAT(judge_deliveries("tor-1-0", -6), FailsWith("the ToRs delivered"));
+  EXPECT_THAT(judge_deliveries("tor-1-0", 6), FailsWith("the ToRs delivered"));
+  EXPECT_THAT(judge_deliveries("tor-0-0", 1), FailsWith("the ToRs delivered"));
+}
+
+TEST(OtherTrafficTest, OtherPacketsThatAWipeLostExcuseNoLossOfTheRun) {
+  for (const bool is_counted : {false, true}) {
+    const auto lose_packets = [&](ScriptedRun& run) {
+      SwitchCounters& counters = AcceptOtherPackets(run);
+      counters.unconfirmed[LossReason::kIngressCrash].Add(5);
+      counters.host_ports[1].given_up.Add(5);
+      run.LosePacket(0, LossReason::kIngressCrash);
+      if (!is_counted) {
+        counters.unconfirmed[LossReason::kIngressCrash].Add(-1);
+        counters.host_ports[0].given_up.Add(-1);
+        run.AddConfirmations(0, 1);
+      }
+      run.Inject("wipe", "tor-0-0");
+    };
+    EXPECT_EQ(JudgeWithOtherTraffic(lose_packets, Promise::kOrder).outcome,
+              is_counted ? Outcome::kPass : Outcome::kFail);
   }
 }
 
@@ -83,10 +142,13 @@ TEST(OtherTrafficTest, LossesAreUndecidedOnlyUpToThePacketsHeldAtTheStart) {
   }
 }
 
-// A ToR counts the outcomes of its packets for all ports together.
-TEST(KnownIssueTest, AccountingPassesBesideOtherTraffic) {
-  const bool has_passed = JudgeWithOtherTraffic(DeliverOtherPackets).outcome == Outcome::kPass;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_passed), "has_passed");
+TEST(OtherTrafficTest, PacketsHeldAtTheStartExplainNoLossOfAnotherRack) {
+  ScriptedRun run;
+  run.GetCounters("tor-1-0").accepted.Add(5);
+  run.Start({.attached_hosts = {{kInterPodFlow.source, kInterPodFlow.destination}}});
+  run.GetCounters("tor-1-0").confirmed.Add(5);
+  run.LosePacket(run.AddCompletedFlow(kInterPodFlow), LossReason::kHoldTimeout);
+  EXPECT_THAT(run.Finish().verdicts[Promise::kAccounting], FailsWith("tor-0-0 gave up"));
 }
 
 }  // namespace

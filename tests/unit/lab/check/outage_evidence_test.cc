@@ -242,6 +242,28 @@ TEST(RemoteRepairTest, UnloggedRepairExcusesNoSendBehindUnrelatedPauses) {
   EXPECT_THAT(judge_sends(90), FailsWith("tor-0-0:agg-0-0"));
 }
 
+// Only the delays that spine-0-0 measured could excuse the sends, and its result is lost.
+TEST(DestroyedMachineTest, LateSendThatOnlyALostResultCouldExcuseDoesNotPass) {
+  for (const int period_count : {5, 40}) {
+    auto parts =
+        RunOnMachines(MakeTestTopology({{"spine-1-0"}, {"spine-0-0"}}), [&](ScriptedRun& run) {
+          run.Inject("cut", "tor-1-0:agg-1-0");
+          run.Advance(5, [&] { run.Send({"tor-1-0"}, "agg-1-0", "tor-0-0"); });
+          run.Advance(60);
+          run.Inject("cut", "spine-0-0:agg-1-0");
+          run.Inject("cut", "tor-0-1:agg-0-0");
+          run.Advance(period_count, [&] { run.Send({"tor-0-0"}, "agg-0-0", "tor-1-0"); });
+          run.Advance(100);
+          run.Inject("kill", "spine-0-0");
+          run.Stall("spine-0-0", 1000);
+          run.Advance(100);
+        });
+    parts.pop_back();
+    EXPECT_EQ(MergeRunResults(parts).verdicts[Promise::kFailover].outcome,
+              period_count == 5 ? Outcome::kPass : Outcome::kNotExercised);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(IsLossJustified, OutageEvidenceTest, testing::Bool());
 
 }  // namespace

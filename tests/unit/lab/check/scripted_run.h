@@ -59,6 +59,7 @@ class ScriptedRun {
     }
     records.hosts.resize(topology.addresses.host_count());
     records.rack_load.resize(topology.addresses.rack_count());
+    records.bucket_arrivals.resize(topology.addresses.rack_count());
     records.bin_width = kBinPeriods * kPeriod;
   }
 
@@ -195,9 +196,26 @@ class ScriptedRun {
     records.hosts[flow.source].sent_packets += count;
     records.hosts[flow.destination].received_packets += count;
     GetTorCounters(flow.source).accepted.Add(count);
-    GetTorCounters(flow.source).confirmed.Add(count);
-    GetTorCounters(flow.destination).delivered.Add(count);
-    return flows.AddFlow(flow, after, id);
+    GetPortCounters(flow.source).accepted.Add(count);
+    const FlowIndex index = flows.AddFlow(flow, after, id);
+    AddConfirmations(index, count);
+    AddDeliveries(index, count);
+    return index;
+  }
+
+  // Each of these two changes the counts of a flow that have a part for its port or its bucket.
+  void AddConfirmations(FlowIndex index, int64_t count) {
+    const HostIndex host = flows[index].source;
+    GetTorCounters(host).confirmed.Add(count);
+    GetTorCounters(host).bucket_confirmations[index % kCounterBucketCount].Add(count);
+    GetPortCounters(host).confirmed.Add(count);
+  }
+  void AddDeliveries(FlowIndex index, int64_t count) {
+    const HostIndex host = flows[index].destination;
+    GetTorCounters(host).delivered.Add(count);
+    GetPortCounters(host).delivered.Add(count);
+    records.bucket_arrivals[GetHostLocation(topology, host).rack][index % kCounterBucketCount] +=
+        count;
   }
 
   // Turns the last packet of a completed flow into one that its ToR gave up for `reason`.
@@ -211,9 +229,10 @@ class ScriptedRun {
     records.senders[index].finish = kNoTime;
     --records.receivers[index].received_packets;
     --records.hosts[flow.destination].received_packets;
-    GetTorCounters(flow.source).confirmed.Add(-1);
+    AddConfirmations(index, -1);
     GetTorCounters(flow.source).unconfirmed[reason].Add();
-    GetTorCounters(flow.destination).delivered.Add(-1);
+    GetPortCounters(flow.source).given_up.Add();
+    AddDeliveries(index, -1);
   }
 
   // Turns the one packet that `tor` has lost into a frame that it never read.
@@ -287,6 +306,9 @@ class ScriptedRun {
   [[nodiscard]] SwitchCounters& GetTorCounters(HostIndex host) const {
     return states_[GetHostLocation(topology, host).rack]->counters();
   }
+  [[nodiscard]] HostPortCounters& GetPortCounters(HostIndex host) const {
+    return GetTorCounters(host).host_ports[GetHostLocation(topology, host).port];
+  }
 
   std::deque<std::vector<uint8_t>> memories_;
   std::vector<std::optional<SharedState>> states_;
@@ -313,6 +335,9 @@ inline std::vector<RunResult> RunOnMachines(const Topology& topology,
     HostRecords& records = run.records;
     for (HostIndex host = 0; host < records.hosts.size(); ++host) {
       if (is_remote(host)) records.hosts[host] = {};
+    }
+    for (size_t rack = 0; rack < records.bucket_arrivals.size(); ++rack) {
+      if (!is_local(rack)) records.bucket_arrivals[rack] = {};
     }
     for (FlowIndex flow = 0; flow < run.flows.size(); ++flow) {
       if (is_remote(run.flows[flow].source)) records.senders[flow] = {};

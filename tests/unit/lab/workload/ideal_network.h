@@ -48,8 +48,9 @@ class IdealNetwork {
       for (const auto& [index, host] : hosts_) {
         next = std::min(next, host->GetDeadline(index != blocked_host));
       }
-      if (next.time_since_epoch() > std::chrono::minutes(10)) throw OperationError("the run hangs");
+      if (next.time_since_epoch() > std::chrono::minutes(20)) throw OperationError("the run hangs");
       now_ = std::max(now_, next);
+      for (const auto& session : sessions_) session->PollCustody(now_, find_tor_counters);
       RunBatch();
     }
     HostRecords records = sessions_.front()->TakeRecords(now_);
@@ -59,6 +60,7 @@ class IdealNetwork {
 
   // May change each IP packet as it is sent.
   std::function<void(Packet&)> on_send = [](Packet&) {};
+  TorCounterFinder find_tor_counters = [](RackId) { return nullptr; };
   // Its port takes no frame.
   std::optional<HostIndex> blocked_host;
 

@@ -103,6 +103,47 @@ TEST(RemoteProgressTest, FlowThatCompletesAfterItsTimeoutCountsAsPresumed) {
   }
 }
 
+// The ToRs have one packet from each of their first ports in custody until `end`. If `has_losses`,
+// they give up a further one in each second.
+void HoldPacketsUntil(IdealNetwork& network, Duration end, bool has_losses = false) {
+  network.find_tor_counters = [&network, end, has_losses,
+                               counters = std::make_shared<SwitchCounters>()](RackId) {
+    HostPortCounters& port = counters->host_ports[0];
+    port.given_up.Set(has_losses ? network.elapsed() / seconds(1) : 0);
+    port.accepted.Set(port.given_up.Get() + 1);
+    port.confirmed.Set(network.elapsed() < end ? 0 : 1);
+    return counters.get();
+  };
+}
+
+void DelayUntil(IdealNetwork& network, Duration end) {
+  network.on_send = [&network, end](Packet& packet) {
+    packet.delays = {std::max(end - network.elapsed(), IdealNetwork::kDelay)};
+  };
+}
+
+TEST(RemoteProgressTest, DependencyWaitsWhileTheTorsHoldItsPackets) {
+  for (const uint32_t machine_count : {1, 2}) {
+    IdealNetwork network(ParseRows("a,0,0,4,1400,,,,,\nb,0,40,41,1400,,,,a,\n"), machine_count);
+    DelayUntil(network, seconds(100));
+    HoldPacketsUntil(network, seconds(100));
+    const HostRecords records = network.Run();
+    EXPECT_GE(records.senders[0].finish, seconds(100));
+    EXPECT_GE(records.senders[1].first_send, records.senders[0].finish);
+    EXPECT_EQ(records.presumed_dependency_count, 0);
+  }
+}
+
+TEST(RemoteProgressTest, FlowEndsIncompleteIfItsTorGivesUpOrHoldsPacketsForEver) {
+  for (const bool has_losses : {false, true}) {
+    IdealNetwork network(ParseRows("a,0,0,4,1400,,,,,\n"));
+    network.on_send = [](Packet& packet) { packet.delays.clear(); };
+    HoldPacketsUntil(network, Duration::max(), has_losses);
+    EXPECT_EQ(network.Run().senders[0].state, FlowState::kIncomplete);
+    EXPECT_EQ(network.elapsed(), (has_losses ? 1 : 65) * seconds(14));
+  }
+}
+
 TEST(RemoteProgressTest, QueriesDoNotMultiplyABacklog) {
   IdealNetwork network(ParseRows(FormatSmallFlows(1000)));
   network.on_send = [](Packet& packet) {
