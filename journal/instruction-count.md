@@ -21,6 +21,7 @@ Each rise needs a row with its reason.
 | 22,788 | Flooding the map once after the start. A run with one packet takes 350 million instructions against 226, which is 871 for each packet of the swing. The measured count is 23,357: source routes, the ledger and the lag measurement use 2.5 of the 3% |
 | 24,865 | [Custody that outlives the process](custody-commits.md#cost): 23,342 before and 25,419 after, so 2,077 for a checksum and about five record changes for each packet |
 | 26,016 | The fixes in [bugs/](bugs/). Weighting acknowledgments by capacity and the other balance fixes take 265; the other 886 were not attributed |
+| 27,036 | Counts [by port](bugs/other-traffic-fails-accounting.md) and [by flow bucket](bugs/wipe-hides-loss.md), together with other fixes: 26,328 before |
 
 With the later fixes of 0.4.0 the count is 26,329, within the 3%.
 
