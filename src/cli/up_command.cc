@@ -26,13 +26,23 @@ class UpCommand : public Command {
 
   ExitStatus Run() override {
     const TimePoint start_time = GetMonotonicTime();
-    Topology topology = LoadTopologyWithSettings(topology_path_, assignments_);
+    std::optional<Topology> topology;
+    std::optional<SupervisionRecord> record;
+    std::exception_ptr input_error;
+    try {
+      topology = LoadTopologyWithSettings(topology_path_, assignments_);
+      if (is_foreground_) record.emplace(*topology, options_.machine);
+    } catch (const std::exception&) {
+      if (!is_foreground_) throw;
+      // A fabric whose supervisor has died needs neither the topology file nor the key file.
+      input_error = std::current_exception();
+      record.emplace();
+    }
     if (skips_wait_ || is_foreground_) options_.ready_timeout.reset();
 
     // The fabric outlasts the reader of this output.
     if (is_foreground_) static_cast<void>(signal(SIGPIPE, SIG_IGN));
     StopSignals signals;
-    std::optional<SupervisionRecord> record;
     // The supervisor may outlast the working directory.
     const auto canonical_run_directory = weakly_canonical(absolute(options_.run_directory));
     std::optional<Fabric> fabric;
@@ -42,9 +52,15 @@ class UpCommand : public Command {
       options_.on_created = [&](const std::filesystem::path& directory) {
         record->Create(directory);
       };
-      fabric = record.emplace(topology, options_.machine).ResumeFabric(options_.run_directory);
+      fabric = record->ResumeFabric(options_.run_directory);
     }
-    if (!fabric) fabric = StartWithProgress("up", std::move(topology), options_, signals);
+    try {
+      if (input_error) std::rethrow_exception(input_error);
+    } catch (const std::exception& error) {
+      if (!fabric) throw;
+      PrintWarning(error.what());
+    }
+    if (!fabric) fabric = StartWithProgress("up", std::move(topology).value(), options_, signals);
     PrintSummary(*fabric, GetMonotonicTime() - start_time);
     if (is_foreground_) {
       SuperviseFabric(std::move(*fabric), canonical_run_directory,

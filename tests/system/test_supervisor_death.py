@@ -80,6 +80,31 @@ def test_dead_fabric_without_packets_gets_the_new_key(make_fabric):
     assert len(configs) == 2
 
 
+@pytest.mark.parametrize("damage", ["invalid_file", "missing_file", "missing_key"])
+def test_next_supervisor_resumes_despite_unusable_input(make_fabric, damage):
+    fabric = make_fabric()
+    fabric.generate(**SHAPE)
+    key_file = fabric.directory / "other.key"
+    key_file.touch(0o600)
+    key_file.write_text("1" * 64)
+    fabric.topology.write_text(fabric.topology.read_text() + f"key_file: {key_file}\n")
+    with start_supervisor(fabric, SETTINGS) as supervisor:
+        hold_packets(fabric)
+        supervisor.kill()
+    if damage == "invalid_file":
+        fabric.topology.write_text("switches: [")
+    else:
+        (key_file if damage == "missing_key" else fabric.topology).unlink()
+    kill_switches(fabric)
+    with start_supervisor(fabric, SETTINGS):
+        wait_until(lambda: fabric.run("health", expected_status=None).returncode == 0)
+        receiver = fabric.connect_host(2)
+        assert [receiver.receive_udp() for _ in range(5)] == [b"held"] * 5
+        # The fabric has a supervisor, so the error is fatal.
+        fabric.start("--foreground", expected_status=2, timeout=30)
+    fabric.start("--foreground", expected_status=2, timeout=30)
+
+
 def test_fabric_whose_stop_was_interrupted_is_not_resumed(make_fabric):
     fabric = make_fabric()
     fabric.generate(**SHAPE)

@@ -10,6 +10,8 @@ class SupervisionRecord {
  public:
   // `file` is the topology that `suvi up` has read.
   SupervisionRecord(const Topology& file, std::optional<Ipv4Address> machine);
+  // If that file or its key is unusable. It differs from every fabric's, and allows no Create.
+  SupervisionRecord() = default;
 
   // For a new fabric, before its first switch starts. The caller must hold the DirectoryLock.
   void Create(const std::filesystem::path& directory);
@@ -26,8 +28,8 @@ class SupervisionRecord {
   bool TryLock(const std::filesystem::path& path);
 
   std::string topology_json_;
-  Ipv4Address address_;
-  FabricKey key_;
+  Ipv4Address address_ = 0;
+  FabricKey key_{};
   FileDescriptor record_;
 };
 
