@@ -163,6 +163,22 @@ TEST_F(OutageBacklogTest, AbsencesAroundATimeWithoutReportsAreNotAdded) {
   EXPECT_EQ(tor_.GetLostCount(), 0);
 }
 
+TEST_F(OutageBacklogTest, TimeInWhichOnlyThePathDeliversNothingIsNoAbsence) {
+  const auto deliver_requests = [&](const Record& record) {
+    return ParseRecord(record).is_data() ? Record() : egress_.Receive(record);
+  };
+  for (int index = 0; index < 10; ++index) tor_.SendPacket();
+  for (int cycle = 0; cycle < 10; ++cycle) {
+    egress_.egress.SetHostConnected(0, false);
+    tor_.RunFor(timeout_ / 20, deliver_requests);
+    egress_.egress.SetHostConnected(0, true);
+    tor_.RunFor(timeout_ / 5, deliver_requests);
+  }
+  tor_.RunFor(timeout_, egress_);
+  EXPECT_EQ(tor_.GetLostCount(), 0);
+  EXPECT_EQ(tor_.counters->confirmed.Get(), 10);
+}
+
 TEST_F(OutageBacklogTest, DowntimeOfItsTorIsNoAbsence) {
   egress_.egress.SetHostConnected(0, false);
   tor_.SendPacket();
