@@ -90,3 +90,18 @@ def test_scheduled_restart_reaches_a_switch_that_was_added_again(make_fabric):
         process.send_signal(signal.SIGCONT)
     process.wait(TIMEOUT_S)
     assert_clean_delivery(read_summary(fabric.directory))
+
+
+def test_bounds_hold_after_apply_raises_link_rates(start_fabric):
+    shape = SHAPE | {"spines_per_plane": 1, "host_link_rate": "20Mbit"}
+    fabric = start_fabric(**shape | {"link_rate": "500kbit"})
+    flows = write_file(fabric, "input.csv",
+                       "flow_id,start_s,src_host,dst_host,size_bytes,job\na,0,0,1,4000000,step\n")
+    process = fabric.spawn("run", "--flows", flows, "--output-dir", fabric.directory)
+    wait_until(lambda: fabric.get_totals()["accepted"] > 0)
+    fabric.generate(**shape | {"link_rate": "20Mbit"})
+    fabric.run("apply", fabric.topology, *format_settings())
+    process.wait(TIMEOUT_S)
+    summary = read_summary(fabric.directory)
+    assert summary["slowdown"]["max"] >= 1
+    assert summary["jobs"][0]["lower_bound_s"] is None

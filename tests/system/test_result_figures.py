@@ -54,3 +54,14 @@ def test_workloads_differ_by_their_dependencies_and_jobs(tmp_path: Path, last_ro
     first = simulate_rows(tmp_path / "first", ROWS + "c,0,0,1,1,,,x,a")
     second = simulate_rows(tmp_path / "second", ROWS + last_row)
     assert ("differ in workload" in run_suvi("report", first, second).stdout) == is_different
+
+
+@pytest.mark.parametrize("size", ["20KB", "30KB"])
+def test_achieved_load_of_an_incast_is_at_most_its_link_rate(tmp_path: Path, size: str) -> None:
+    (tmp_path / "t.yaml").write_text(run_suvi(
+        "generate", "--preset=small", "--pods=2", "--hosts-per-rack=32").stdout)
+    (tmp_path / "input.csv").write_text(run_suvi(
+        "workload", "incast", "--topology=t.yaml", f"--size={size}", "--senders=255",
+        cwd=tmp_path).stdout)
+    run_suvi("simulate", "t.yaml", "--flows=input.csv", "--output-dir=.", cwd=tmp_path)
+    assert 50e6 < read_summary(tmp_path)["load"]["achieved_bps"] <= 100e6

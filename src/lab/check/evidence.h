@@ -306,6 +306,13 @@ struct SwitchSnapshot {
   Duration max_hold_timeout{};
 };
 
+// From `time` on, `suvi apply` may have added a link, or made a link or a host port faster.
+struct CapacityIncrease {
+  Duration time = kOpenEnd;
+  // The highest rate that it raised a host port to.
+  Rate max_raised_host_rate;
+};
+
 // From the wires, the fault log and the switches' counters.
 struct FabricEvidence {
   [[nodiscard]] double GetMeanLateShare() const;
@@ -379,6 +386,8 @@ struct FabricEvidence {
   std::vector<uint64_t> delivered_packets;
   // From then on, only `switch_snapshots` show the fabric's links and their states.
   Duration topology_change_time = kOpenEnd;
+  // Not stored, unlike the bounds that depend on it.
+  CapacityIncrease capacity_increase;
   // In order of time.
   std::vector<SwitchSnapshot> switch_snapshots;
 };

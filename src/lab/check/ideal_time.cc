@@ -25,7 +25,9 @@ IdealTimeModel::IdealTimeModel(const Evidence& evidence)
     : topology_(evidence.topology),
       links_(topology_.links),
       has_detours_(!evidence.fabric.faults.empty() || !evidence.fabric.drains.empty() ||
-                   !evidence.fabric.remote_silences.empty()),
+                   !evidence.fabric.remote_silences.empty() ||
+                   evidence.fabric.topology_change_time != kOpenEnd),
+      capacity_increase_(evidence.fabric.capacity_increase),
       host_racks_(ListHostRacks(topology_)),
       paths_(topology_.addresses.rack_count()) {
   for (const FaultRecord& record : evidence.fabric.faults) {
@@ -54,6 +56,12 @@ Duration IdealTimeModel::GetSendTime(const Flow& flow) const {
   return GetTransferTime(flow, source == destination ? rate
                                                      : std::min({rate, rack_rates_[source],
                                                                  rack_rates_[destination]}));
+}
+
+Duration IdealTimeModel::GetHostLinkTime(const Flow& flow) const {
+  return GetTransferTime(flow,
+                         std::max(std::min(host_rates_[flow.source], host_rates_[flow.destination]),
+                                  capacity_increase_.max_raised_host_rate));
 }
 
 Duration IdealTimeModel::GetCompletionTime(const Flow& flow) {

@@ -18,6 +18,14 @@ class IdealTimeModel {
   // Adds the last frame's way to the destination and the completion notice's way back.
   Duration GetCompletionTime(const Flow& flow);
 
+  // Whether the starting topology bounds what ended at `finish`, which is kNoTime if it never did.
+  [[nodiscard]] bool IsTopologyValid(Duration finish) const {
+    return capacity_increase_.time == kOpenEnd ||
+           (finish != kNoTime && finish <= capacity_increase_.time);
+  }
+  // A bound on both times that holds for every topology of the run.
+  [[nodiscard]] Duration GetHostLinkTime(const Flow& flow) const;
+
  private:
   // Sums over the links between two racks.
   struct Path {
@@ -32,6 +40,7 @@ class IdealTimeModel {
   std::vector<TopologyLink> links_;
   // Traffic can have left the shortest paths.
   bool has_detours_;
+  CapacityIncrease capacity_increase_;
   // Indexed by HostIndex.
   std::vector<RackId> host_racks_;
   std::vector<Rate> host_rates_;

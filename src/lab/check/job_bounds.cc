@@ -116,8 +116,8 @@ class CutTable {
 };
 
 // Raises each job's bound to its longest chain of flows.
-void AddChainBounds(const Evidence& evidence, const FlowTable& flows, std::span<JobResult> jobs) {
-  const IdealTimeModel model(evidence);
+void AddChainBounds(const IdealTimeModel& model, const FlowTable& flows,
+                    std::span<JobResult> jobs) {
   // Each flow's earliest finish, from its job's start.
   std::vector<Duration> finishes(flows.size(), kNoTime);
   std::vector<FlowIndex> stack;
@@ -147,7 +147,8 @@ void AddChainBounds(const Evidence& evidence, const FlowTable& flows, std::span<
 
 void ComputeJobBounds(const Evidence& evidence, const FlowTable& flows, std::span<JobResult> jobs) {
   if (jobs.empty()) return;
-  AddChainBounds(evidence, flows, jobs);
+  const IdealTimeModel model(evidence);
+  AddChainBounds(model, flows, jobs);
 
   std::vector<std::vector<FlowIndex>> members(jobs.size());
   for (FlowIndex index = 0; index < flows.size(); ++index) {
@@ -159,6 +160,10 @@ void ComputeJobBounds(const Evidence& evidence, const FlowTable& flows, std::spa
   for (size_t job_index = 0; job_index < jobs.size(); ++job_index) {
     JobResult& job = jobs[job_index];
     if (job.start == kNoTime) continue;
+    if (!model.IsTopologyValid(job.finish)) {
+      job.lower_bound = kNoTime;
+      continue;
+    }
     crossings.clear();
     for (const FlowIndex index : members[job_index]) {
       const uint64_t bytes = flows[index].GetFrameBytes();

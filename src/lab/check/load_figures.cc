@@ -17,6 +17,19 @@ void AddSeries(ByteSeries& sum, Duration part_width, std::span<const uint64_t> p
   }
 }
 
+// Returns the bytes that arrived by `end`. The bin of `end` counts whole, because its bytes are not
+// evenly spread. But if a long backlog has made the bins wide, the rate that continues in the next
+// bin is subtracted for the time after `end`.
+double SumBytesUntil(const ByteSeries& series, Duration end) {
+  constexpr int64_t kMinFineBinCount = 32;
+  const int64_t bin_count = (end - Duration(1)) / series.bin_width + 1;
+  const Duration bin_end = bin_count * series.bin_width;
+  const double byte_count = series.SumBytes({}, bin_end);
+  if (bin_count >= kMinFineBinCount) return byte_count;
+  return byte_count -
+         std::min(series.SumBytes(end, bin_end), series.SumBytes(bin_end, 2 * bin_end - end));
+}
+
 }  // namespace
 
 Duration ComputeOfferEnd(const Topology& topology, const FlowTable& flows,
@@ -73,15 +86,12 @@ LoadFigures ComputeLoadFigures(const Evidence& evidence) {
   const Duration end = GetOfferEnd(evidence);
   if (end <= Duration::zero()) return {};
   const std::vector<uint64_t> offered = SumOfferedBytes(evidence).bytes;
-  const ByteSeries received = SumReceivedBytes(evidence);
-  // The bin in which the offers end counts whole, because its bytes are not evenly spread.
-  const Duration received_end = ((end - Duration(1)) / received.bin_width + 1) * received.bin_width;
   const auto get_peak = [&](const std::vector<uint64_t>& bins, double mean_bps) {
     const double bytes = bins.empty() ? 0 : static_cast<double>(std::ranges::max(bins));
     return std::max(8 * bytes / ToSeconds(evidence.bin_width()), mean_bps);
   };
   const double offered_bps = 8 * std::reduce(offered.begin(), offered.end(), 0.0) / ToSeconds(end);
-  const double achieved_bps = 8 * received.SumBytes({}, received_end) / ToSeconds(end);
+  const double achieved_bps = 8 * SumBytesUntil(SumReceivedBytes(evidence), end) / ToSeconds(end);
   return {offered_bps, achieved_bps, get_peak(offered, offered_bps),
           get_peak(evidence.hosts.received_bytes, achieved_bps)};
 }

@@ -47,9 +47,11 @@ std::vector<FlowResult> EvaluateFlows(const Evidence& evidence, const FlowTable&
     const Flow& flow = flows[index];
     const SenderRecord& sender = senders[index];
     if (!is_local[racks[flow.source]]) continue;
+    const Duration ideal_time = model.IsTopologyValid(sender.finish) ? model.GetCompletionTime(flow)
+                                                                     : model.GetHostLinkTime(flow);
     results.push_back({index, sender.sent_packets, flow.size_bytes, sender.scheduled_start,
-                       sender.finish, model.GetCompletionTime(flow), sender.first_send,
-                       sender.last_send, flow.source, flow.destination, sender.state});
+                       sender.finish, ideal_time, sender.first_send, sender.last_send, flow.source,
+                       flow.destination, sender.state});
   }
   return results;
 }

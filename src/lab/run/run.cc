@@ -238,6 +238,7 @@ Observations RunTraffic(const Fabric& fabric, const FlowTable& flows, const RunO
   // Before the hosts leave, because a disconnection can make a ToR give up packets.
   const std::vector<FaultRecord> process_faults = process_monitor.ListFaults();
   FabricEvidence evidence = collector.Finish(GetMonotonicTime(), process_faults);
+  evidence.capacity_increase = topology_monitor.capacity_increase();
   HostRecords records = hosts.Stop();
   return {std::move(evidence), std::move(records)};
 }

@@ -41,11 +41,41 @@ void TopologyMonitor::Reopen() {
     } catch (const std::system_error&) {
       return;  // A rollback has removed a switch's files. The next poll reads its topology.
     }
+    RecordCapacity(*current_fabric_);
   }
   const Duration timeout = current_fabric_->topology().settings.hold_timeout;
   if (is_apply_finished && !fabric_.HasPreviousTopology()) hold_timeouts_ = {timeout, timeout};
   hold_timeouts_ = {std::min(hold_timeouts_.first, timeout),
                     std::max(hold_timeouts_.second, timeout)};
+}
+
+void TopologyMonitor::RecordCapacity(const Fabric& current) {
+  const Topology& initial = fabric_.topology();
+  const auto find_initial = [&](SwitchId id) {
+    return fabric_.labels().FindSwitch(current.labels().GetLabel(id));
+  };
+  bool has_increase = std::ranges::any_of(current.topology().links, [&](const TopologyLink& link) {
+    const std::optional<SwitchId> first = find_initial(link.switches[0]);
+    const std::optional<SwitchId> second = find_initial(link.switches[1]);
+    const auto index = first && second ? FindLink(initial, *first, *second) : std::nullopt;
+    return !index || link.rate > initial.links[*index].rate ||
+           link.delay < initial.links[*index].delay;
+  });
+  const size_t rack_count =
+      std::min(initial.addresses.rack_count(), current.topology().addresses.rack_count());
+  for (size_t rack = 0; rack < rack_count; ++rack) {
+    const std::vector<HostPortConfig>& initial_ports = initial.switches[rack].host_ports;
+    const std::vector<HostPortConfig>& ports = current.topology().switches[rack].host_ports;
+    for (size_t port = 0; port < std::min(initial_ports.size(), ports.size()); ++port) {
+      if (ports[port].rate <= initial_ports[port].rate) continue;
+      has_increase = true;
+      capacity_increase_.max_raised_host_rate =
+          std::max(capacity_increase_.max_raised_host_rate, ports[port].rate);
+    }
+  }
+  if (has_increase) {
+    capacity_increase_.time = std::min(capacity_increase_.time, poll_time_ - start_time_);
+  }
 }
 
 void TopologyMonitor::RecordSwitches(TimePoint now) {

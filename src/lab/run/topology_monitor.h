@@ -18,6 +18,7 @@ class TopologyMonitor {
 
   void Poll();
   [[nodiscard]] Duration max_hold_timeout() const { return hold_timeouts_.second; }
+  [[nodiscard]] CapacityIncrease capacity_increase() const { return capacity_increase_; }
 
  private:
   struct LocalSwitch {
@@ -28,6 +29,7 @@ class TopologyMonitor {
 
   void AddSwitches(std::shared_ptr<const Fabric> fabric);
   void Reopen();
+  void RecordCapacity(const Fabric& current);
   void RecordSwitches(TimePoint now);
 
   const Fabric& fabric_;
@@ -37,6 +39,7 @@ class TopologyMonitor {
   // Empty until the first change.
   std::shared_ptr<const Fabric> current_fabric_;
   std::map<SwitchLabel, LocalSwitch> switches_;
+  CapacityIncrease capacity_increase_;
   // The least and the greatest value since the last `suvi apply` finished.
   std::pair<Duration, Duration> hold_timeouts_{fabric_.topology().settings.hold_timeout,
                                                fabric_.topology().settings.hold_timeout};
