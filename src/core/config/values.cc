@@ -154,7 +154,11 @@ bool ParseBoolean(std::string_view text) {
 Rate ParseRate(std::string_view text, UnitRule rule) {
   constexpr std::string_view kExpected = "a rate in bits per second, such as 100Mbit or 2.5Gbit";
   const auto [number, unit] = SplitQuantity(text, kExpected);
-  const bool is_byte_rate = unit.ends_with("Bps") || unit.ends_with("B/s");
+  // In a unit such as MBPS, the capital B can mean bytes.
+  const size_t byte_index = unit.rfind('B');
+  const std::string time_unit =
+      byte_index == std::string::npos ? "" : ToLower(unit.substr(byte_index + 1));
+  const bool is_byte_rate = time_unit == "ps" || time_unit == "/s";
   if (is_byte_rate || (unit.empty() && rule == UnitRule::kRequired)) ThrowBadValue(text, kExpected);
 
   std::string prefix = ToLower(unit);

@@ -10,15 +10,16 @@ namespace {
 using std::chrono::microseconds;
 
 TEST(ValuesTest, ParsesRatesAsPeopleTypeThem) {
-  for (const char* text : {"100Mbit", " 100 mbit/s ", "100Mbps", "0.1Gbit", "1e8bit", "100M"}) {
+  for (const char* text :
+       {"100Mbit", " 100 mbit/s ", "100Mbps", "100MBit/s", "0.1Gbit", "1e8bit", "100M"}) {
     EXPECT_EQ(ParseRate(text).bits_per_second(), 1e8) << text;
   }
   EXPECT_EQ(ParseRate("1e8", UnitRule::kOptional).bits_per_second(), 1e8);
 }
 
 TEST(ValuesTest, RefusesAmbiguousAndImpossibleRates) {
-  for (const char* text :
-       {"100", "100MB/s", "100MBps", "100MB", "0Mbit", "-1Mbit", "nanbit", "1e99bit", "", "fast"}) {
+  for (const char* text : {"100", "100MB/s", "100MBps", "100MBPS", "100 MB/S", "100MB", "0Mbit",
+                           "-1Mbit", "nanbit", "1e99bit", "", "fast"}) {
     EXPECT_THROW(ParseRate(text), InputError) << text;
   }
 }
