@@ -1,0 +1,33 @@
+"""A rack offers more than its two slowed uplinks carry, in virtual time."""
+
+import json
+import subprocess
+
+import pytest
+
+from harness import SUVI, TIMEOUT_S
+
+TOPOLOGY = """version: 1
+clos: {pods: 2, tors_per_pod: 2, aggs_per_pod: 2, spines_per_plane: 1, hosts_per_rack: 2,
+       link_rate: 2Mbit}
+settings: {probe_period: 10ms, batch_interval: 1ms}
+"""
+SLOWED_LINKS = ["tor-1-1:agg-1-0", "tor-1-1:agg-1-1", "agg-0-1:spine-1-0"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="the load alternates between the slowed uplinks")
+def test_balance_holds_on_uplinks_that_are_slowed_tenfold(tmp_path):
+    (tmp_path / "topology.yaml").write_text(TOPOLOGY)
+    (tmp_path / "input.csv").write_text(
+        "flow_id,start_s,src_host,dst_host,size_bytes,rate_bps,packet_bytes\n" + "".join(
+            f"{index},{0.002 * index:.3f},{2 + index // 2},{index % 2},96000,128000,400\n"
+            for index in range(12)))
+    (tmp_path / "faults.csv").write_text("at_s,action,target,value\n" + "".join(
+        f"0.5,set-rate,{link},0.2Mbit\n" for link in SLOWED_LINKS))
+    for seed in range(1, 5):
+        subprocess.run([SUVI, "simulate", "topology.yaml", "--flows=input.csv",
+                        "--faults=faults.csv", f"--output-dir={seed}", f"--seed={seed}"],
+                       cwd=tmp_path, capture_output=True, timeout=TIMEOUT_S)
+        summary = json.loads((tmp_path / f"{seed}/summary.json").read_text())
+        assert summary["promises"]["balance"] != "fail"
