@@ -3,4 +3,3 @@
 - **Found by:** a model's reading of the code, and its independent tests of operator commands.
 - **Symptom:** none has a script yet.
   - Held packets ignore a cgroup's memory limit. Not tried; `ulimit -v` and `-d` were.
-  - A manual `wipe` within milliseconds of a scheduled `kill` was once logged as a restart.

@@ -2,8 +2,10 @@
 
 import contextlib
 import os
+import select
 import shutil
 import signal
+import struct
 import subprocess
 import tempfile
 from collections.abc import Callable, Iterator
@@ -148,6 +150,36 @@ def test_up_maps_no_file_on_btrfs(run_in_container: Shell) -> None:
         "--inject=statfs:poke_exit=@arg2=3e682391 suvi $UP 2>&1 || echo status $?")
     assert "copy-on-write" in output and "status 3" in output
     assert run_in_container("ls /tmp") == "run\n"
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+@pytest.mark.parametrize("inode_count, expected_status", [(0, 3), (1000, 0)])
+def test_up_maps_no_file_on_an_overlay_of_btrfs(run_in_container: Shell, inode_count: int,
+                                                expected_status: int) -> None:
+    # f_type, f_bsize, f_blocks, f_bfree, f_bavail and f_files. strace traces only the command.
+    status = struct.pack("6q", 0x794C7630, 4096, 8192, 8192, 8192, inode_count)
+    output = run_in_container(
+        "strace --env=ASAN_OPTIONS=detect_leaks=0 --trace=statfs --trace-path=/tmp "
+        f"--inject=statfs:poke_exit=@arg2={status.hex()} suvi $UP 2>&1 && echo status 0 "
+        "|| echo status $?")
+    assert f"status {expected_status}" in output
+    assert ("copy-on-write" in output) == (expected_status == 3)
+
+
+def test_launcher_renews_the_access_times_in_tmp(run_in_container: Shell) -> None:
+    run_in_container("suvi $UP; touch -a -h -d '30 days ago' /tmp/run/fabric/*")
+    run_in_container("until test -e /tmp/run/fabric/launcher.sock; do sleep 0.1; done")
+    pid = run_in_container("""/usr/bin/python3 -c "
+import socket
+connection = socket.socket(socket.AF_UNIX)
+connection.connect('/tmp/run/fabric/launcher.sock')
+print(connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED))" """)
+    with open(os.pidfd_open(int(pid)), "rb") as launcher:
+        signal.pidfd_send_signal(launcher.fileno(), signal.SIGKILL)
+        select.select([launcher], [], [])
+    # A launcher renews them at its start, and then hourly.
+    run_in_container("suvi fault restart agg-0-0")
+    assert run_in_container("find /tmp/run/fabric/ -atime +10") == ""
 
 
 def test_up_uses_tmp_if_dev_shm_is_read_only(run_in_container: Shell) -> None:

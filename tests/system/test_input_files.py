@@ -86,3 +86,11 @@ def test_import_needs_the_unit_of_start_times_that_would_merge():
 def test_total_row_of_a_spreadsheet_is_not_a_flow():
     error = validate_text(FLOWS + "Total,0.5,1,65,2000\n", expected_status=2).stderr
     assert error.startswith("/dev/stdin:4: ") and "sum of the rows above" in error
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="yaml-cpp takes about 470 bytes for each value")
+def test_invalid_topology_of_8_mb_is_refused_within_256_mb():
+    result = validate_text("links:\n" + 2_000_000 * "- a\n", expected_status=None,
+                           prefix=("prlimit", f"--as={256 << 20}"))
+    assert result.returncode == 2 and "expected clos, or switches and links" in result.stderr

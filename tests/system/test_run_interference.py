@@ -87,3 +87,19 @@ def test_host_of_a_namespace_is_refused(fabric: Fabric) -> None:
     result = fabric.run("run", "--flows", write_file(fabric, "input.csv", FLOWS),
                         "--output-dir", fabric.directory, expected_status=2)
     assert "host 0, a TAP port" in result.stderr
+
+
+def test_restart_of_a_paused_tor_by_another_process_is_no_resume(fabric: Fabric) -> None:
+    faults = write_file(fabric, "faults.csv", "at_s,action,target\n0.2,pause,tor-0-0\n")
+    flows = write_file(fabric, "input.csv", HEADER + "a,0,4,0,100000,400000,,,\n")
+    run = fabric.spawn("run", "--flows", flows, "--faults", faults,
+                       "--output-dir", fabric.directory)
+    wait_until(lambda: fabric.get_switch("tor-0-0")["state"] == "paused")
+    # The run must see the pause before it ends.
+    time.sleep(0.3)
+    fabric.run("fault", "restart", "tor-0-0")
+    run.wait(TIMEOUT_S)
+    summary = read_summary(fabric.directory)
+    assert summary["promises"]["order"] == summary["promises"]["accounting"] == "pass"
+    actions = [fault["action"] for fault in summary["faults"]]
+    assert actions[-1] == "restart" and "resume" not in actions

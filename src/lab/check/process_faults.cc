@@ -20,8 +20,18 @@ void AddProcessFault(const Topology& topology, const FaultRecord& record,
   }
 
   if (IsStart(fault.action)) {
-    if (next == nullptr || !IsStart(next->fault.action) || next->is_handover) return;
-    next->begin = std::min(next->begin, record.begin);
+    if (next == nullptr || next->is_handover) return;
+    if (IsStart(next->fault.action)) {
+      next->begin = std::min(next->begin, record.begin);
+    } else {
+      // A kill or pause overlaps the command, so a later record has the start.
+      const auto start = std::find_if(
+          faults.begin() + (next - faults.data()), faults.end(), [&](const FaultRecord& other) {
+            return IsStart(other.fault.action) && other.fault.target == fault.target;
+          });
+      if (start == faults.end() || start->is_handover) return;
+      next = &*start;
+    }
     // Only the log shows a wipe; a ToR that drops its state by itself has no excuse.
     if (fault.action == FaultAction::kWipe) {
       next->fault.action = FaultAction::kWipe;

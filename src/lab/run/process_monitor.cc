@@ -28,7 +28,8 @@ ProcessMonitor::ProcessMonitor(const Fabric& fabric, EvidenceCollector& collecto
     : fabric_(fabric), collector_(collector), start_time_(options.start_time) {
   for (const Fault& fault : options.initial_faults) {
     if (fault.action == FaultAction::kPause) {
-      observations_[fault.target] = {SwitchState::kPaused, read_time};
+      observations_[fault.target] = {SwitchState::kPaused, read_time,
+                                     fabric.GetProcess(fault.target).GetPid()};
     }
   }
 }
@@ -54,9 +55,17 @@ void ProcessMonitor::PollSwitch(SwitchId id) {
 void ProcessMonitor::ReadState(SwitchId id) {
   const TimePoint begin = GetMonotonicTime();
   const TimePoint batch_time = fabric_.GetSharedState(id).service().last_time.Get();
-  const SwitchState state = fabric_.GetProcessStatus(id).state;
+  const auto [state, pid] = fabric_.GetProcessStatus(id);
   const TimePoint end = GetMonotonicTime();
-  const Observation previous = std::exchange(observations_[id], {state, begin});
+  const Observation previous = observations_[id];
+  // SIGKILL also makes a paused process runnable, so only a batch shows that it has resumed.
+  if (previous.state == SwitchState::kPaused && state == SwitchState::kRunning &&
+      batch_time <= previous.time) {
+    return;
+  }
+  observations_[id] = {state, begin, pid != 0 ? pid : previous.pid};
+  // A new process has not resumed, and announces its own start.
+  if (state == SwitchState::kRunning && pid != previous.pid) return;
   if (previous.state == SwitchState::kPaused && state == SwitchState::kPaused &&
       batch_time > previous.time) {
     // It ran between the two reads, and has stopped again.

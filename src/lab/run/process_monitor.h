@@ -28,6 +28,8 @@ class ProcessMonitor {
   struct Observation {
     SwitchState state = SwitchState::kRunning;
     TimePoint time;
+    // Of the last process that was seen.
+    pid_t pid = 0;
   };
 
   // The caller holds `mutex_`.

@@ -170,6 +170,8 @@ bool IsCopyOnWrite(const char* path) {
   struct statfs status = {};
   statfs(path, &status);
   const auto type = static_cast<uint32_t>(status.f_type);
+  // An overlay reports the figures of its upper file system, and Btrfs has no inode count.
+  if (type == OVERLAYFS_SUPER_MAGIC) return status.f_files == 0;
   return type == BTRFS_SUPER_MAGIC || type == kZfsMagic || type == kBcachefsMagic;
 }
 
@@ -300,6 +302,17 @@ std::vector<FileDescriptor> ProtectFromCleaners(const fs::path& directory) {
   const fs::path run_directory = ReadOwner(directory).value_or(RunDirectoryIdentity()).path;
   if (std::ranges::count(run_directory, fs::path("tmp")) > 0) lock_directory(run_directory);
   return locks;
+}
+
+void RefreshAccessTimes(const fs::path& directory) {
+  if (!IsOverflowPath(directory)) return;
+  // Fabric::IsOutdated depends on a modification time.
+  const std::array<timespec, 2> times = {{{.tv_nsec = UTIME_NOW}, {.tv_nsec = UTIME_OMIT}}};
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(directory.parent_path(), error); entry != end(entry);
+       entry.increment(error)) {
+    utimensat(AT_FDCWD, entry->path().c_str(), times.data(), AT_SYMLINK_NOFOLLOW);
+  }
 }
 
 FabricLinkWatch::FabricLinkWatch(const fs::path& directory) {

@@ -38,6 +38,9 @@ void RemoveFabricDirectory(const std::filesystem::path& run_directory,
 // While the returned locks are open, systemd-tmpfiles deletes no old file of the fabric or of its
 // run directory; see tmpfiles.d(5).
 std::vector<FileDescriptor> ProtectFromCleaners(const std::filesystem::path& directory);
+// For the cleaners of /tmp that ignore those locks: sets the access time, and so the change time,
+// of each file of a fabric there.
+void RefreshAccessTimes(const std::filesystem::path& directory);
 // Watches the inode of the link in a fabric's run directory. Unlike a descriptor of it, this does
 // not keep its file system from being unmounted.
 class FabricLinkWatch {

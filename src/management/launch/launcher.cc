@@ -35,6 +35,8 @@ constexpr const char* kSocketName = "launcher.sock";
 constexpr const char* kContextFileName = "fabric.context";
 // A request takes milliseconds, and signals cannot interrupt the wait for it.
 constexpr std::chrono::seconds kResponseTimeout{10};
+// Cleaners of /tmp usually keep files for days.
+constexpr std::chrono::hours kAccessTimeInterval{1};
 
 // Describes what a child of this process would inherit.
 std::string ReadContext() {
@@ -104,10 +106,15 @@ void RunLauncher(const fs::path& directory) {
     }
     connection.Respond(nlohmann::json::object());
   };
+  TimePoint refresh_time;
   for (PollSet poll_set;; poll_set.Clear()) {
+    if (GetMonotonicTime() >= refresh_time) {
+      RefreshAccessTimes(directory);
+      refresh_time = GetMonotonicTime() + kAccessTimeInterval;
+    }
     server.AddToPoll(poll_set);
     counters.AddToPoll(poll_set);
-    poll_set.Wait(std::chrono::hours(1));
+    poll_set.Wait(kAccessTimeInterval);
     counters.HandleChanges();
     server.HandleRequests(handle_request);
     server.WriteOutput();
