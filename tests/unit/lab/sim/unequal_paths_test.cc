@@ -85,6 +85,22 @@ links: ["a:c", "c:b", {link: "a:m", delay: 900us}, "m:b"])"),
   EXPECT_GT(fabric.MeasureLoads({"m:b"}, 20 * kProbePeriod)[0], 0.75 * 0.52);
 }
 
+// The fast hop m1 is full of other traffic, which is no reason to fill the slow hop m2 beside m0.
+TEST(UnequalPathsTest, SlowHopIsNotFilledWhileAFastHopHasRoom) {
+  for (const double load : {0.45, 0.55, 0.65}) {
+    SteadyFabric fabric(BuildTestGraph(R"(
+switches: [{name: a, hosts: 1}, {name: b, hosts: 3}, {name: c, hosts: 1}, {name: d, hosts: 1},
+           {name: m0}, {name: m1}, {name: m2}]
+links: ["a:m0", "a:m1", {link: "a:m2", delay: 800us}, "m0:b", "m1:b", "m2:b", "c:m1", "d:m2"])"),
+                        {{0, 1, load}, {4, 2, 0.95}, {5, 3, 0.7}});
+    // Meanwhile a needs its slow hop.
+    fabric.Inject("cut", "a:m0");
+    fabric.RunFor(100 * kProbePeriod);
+    fabric.Inject("heal", "a:m0");
+    EXPECT_TRUE(IsBalanced(fabric, {"m0:b", "m2:b"})) << load;
+  }
+}
+
 TEST(UnequalPathsTest, SlowHopRelievesADegradedFastHop) {
   SteadyFabric fabric(BuildTestGraph(R"(
 switches: [{name: a, hosts: 2}, {name: b, hosts: 2}, {name: m0}, {name: m1}]
