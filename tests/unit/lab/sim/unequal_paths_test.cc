@@ -111,6 +111,22 @@ links: ["a:m0", {link: "a:m1", delay: 800us}, "m0:b", "m1:b"])"),
   EXPECT_TRUE(IsBalanced(fabric, {"a:m0", "a:m1"}));
 }
 
+// Rack c keeps m0:b full, and the path by m1 loses a tenth of a's packets at either link.
+TEST(UnequalPathsTest, LightLossyPathIsLeftForAFullOneOnlyWhenItFails) {
+  for (const char* lossy_link : {"a:m1", "m1:b"}) {
+    SteadyFabric fabric(BuildTestGraph(R"(
+switches: [{name: a, hosts: 1}, {name: b, hosts: 3}, {name: c, hosts: 2}, {name: m0}, {name: m1}]
+links: ["a:m0", "a:m1", "m0:b", "m1:b", {link: "c:m0", rate: 200Mbit}])"),
+                        {{0, 1, 0.25}, {4, 2, 0.6}, {5, 3, 0.6}});
+    fabric.Inject("set-loss", lossy_link, "10%");
+    fabric.RunFor(200 * kProbePeriod);
+    EXPECT_EQ(fabric.CountPackets("a:m0", 300 * kProbePeriod), 0) << lossy_link;
+    fabric.Inject("cut", lossy_link);
+    fabric.RunFor(10 * kProbePeriod);
+    EXPECT_EQ(fabric.CountPackets("a:m1", 100 * kProbePeriod), 0) << lossy_link;
+  }
+}
+
 TEST(UnequalPathsTest, DetoursAreBalancedBeyondTheirFirstHop) {
   SteadyFabric fabric(BuildTestGraph(R"(
 switches: [{name: a, hosts: 1}, {name: b, hosts: 2}, {name: c, hosts: 1}, {name: d}, {name: m}]
