@@ -70,6 +70,8 @@ The queues that cause a fallback made some hops slow, and both the delay levels 
 That change alone took the middle column from 880 to 47 on an earlier build. Using degraded and overdue hops as well changed nothing. Five of the six permutations still fail: in the first 0.3 s, while the fallback begins, or
 behind stalls that are as long as a window. The price is that a link with a real delay gets its full share during a fallback.
 
+In the test of this case, 6 of 20 seeds fail. With `share_gain=0.01`, 2 do, so stale feedback is only a part of the cause. Splitting every flow leaves 8, and pieces of one packet 6.
+
 ## The sweep
 Of 10,000 fresh seeds from 5,000,000, with the default sampling, **two fail** on commit 2aa44d8. Twenty-one more timed out while the sweep was suspended, and passed when repeated.
 

@@ -2,6 +2,14 @@
 
 - **Found by:** the balance sweep, with `--family delays`.
 - **Symptom:** In 2 of 800 seeds, a link averages 90 to 96% under steady load beside a path under 50% (simulated).
-- **Cause:** Not traced to its end. A slow hop's share follows one weight for each rack, which reacts more slowly than the other shares and is the same for all slow hops.
-- **Fix:** None. Both seeds fail before and after [the fixes to that weight](slow-hops-leave-fast-hop-full.md), which ended most such failures on other graphs. Seed 10117, at 91%, fails only with them.
-- **Test:** `test_balance_holds_among_unequal_delays`, expected to fail.
+- **Causes:** Traces of the shares showed two. A fast hop that other traffic filled kept the slow hops' weight at 1, which overrode their multipliers, so they stayed full beside an idle fast hop. And a switch whose slow hops have room advertises 81%, whether its fast hop is at 94% or they are idle, so the ToR before it moves traffic the wrong way, or too slowly.
+- **Fix:** For the first, the weight falls while the lightest slow hop is 25 points above the lightest fast one. The second is open, and leaves links at 90 to 91%.
+- **Failed attempts:** Advertising 87.5% while the fast hop is over 90% repaired seed 10117, but broke 30319, and 4 of the 1,500 seeds below still failed.
+
+| Failing seeds (simulated) | Before | With this fix and [that for lossy paths](lossy-path-spills-onto-full-link.md) |
+|---|---|---|
+| `delays`, 1,500 from 50000, every packet sampled | 4 under steady load, 1 after it | 2 and 2 |
+| `graphs`, 1,500 from 70000, every packet sampled | 5 under steady load, 9 after it | 1 and 11 |
+| `clos`, 600 from 70000; `detours`, 250 | 0 | 0 |
+
+- **Test:** `UnequalPathsTest.SlowHopIsNotFilledWhileAFastHopHasRoom`. `test_balance_holds_among_unequal_delays` is expected to fail.
