@@ -123,3 +123,16 @@ def test_links_follow_their_route_off_an_interface_without_a_carrier(
             (1, f"route add {first.address} dev eth1")]:
         subprocess.run([*namespace_prefixes[index], "ip", *arguments.split()], check=True)
     assert_delivery(first.connect_host(0), second.connect_host(7))
+
+
+def test_dormant_interface_keeps_carrying_links(
+        make_fabric: Callable[[], Fabric],
+        namespace_prefixes: list[tuple[str, ...]]) -> None:  # noqa: F811
+    first, second = machines = create_machines(make_fabric, NAMESPACE_ADDRESSES)
+    for machine, prefix, options in zip(machines, namespace_prefixes, (["--no-wait"], [])):
+        write_key(machine, "0123456789abcdef")
+        machine.start("--machine", machine.address, *options, prefix=prefix,
+                      settings={"hold_timeout": "60s"})
+    subprocess.run([*namespace_prefixes[0], "ip", "link", "set", "eth0", "mode", "dormant",
+                    "state", "dormant"], check=True)
+    assert_delivery(first.connect_host(0), second.connect_host(7))

@@ -1,9 +1,12 @@
 #include "daemon/io/carrier_watch.h"
 
 #include <arpa/inet.h>
+#include <ifaddrs.h>
+#include <linux/if.h>
 #include <sys/ioctl.h>
 
 #include <system_error>
+#include <utility>
 
 #include "base/errors.h"
 
@@ -15,6 +18,8 @@ namespace {
 constexpr Duration kRouteLookupInterval = std::chrono::seconds(1);
 // IFF_RUNNING is set just before the interface's queue and its peer can take the ARP request.
 constexpr Duration kCarrierSettleTime = std::chrono::milliseconds(5);
+// Listing the interfaces can wait for the RTNL lock, so all links share a result for this long.
+constexpr Duration kCarrierListInterval = std::chrono::milliseconds(100);
 
 template <uint16_t kType, typename Value>
 struct alignas(RTA_ALIGNTO) Attribute {
@@ -60,6 +65,19 @@ ifreq CarrierWatch::FindInterface(PortIndex port) {
   return ioctl(ioctl_socket_.get(), SIOCGIFNAME, &interface) == 0 ? interface : ifreq {};
 }
 
+bool CarrierWatch::HasAnyCarrier(TimePoint now) {
+  if (now < carrier_expiry_time_) return has_any_carrier_;
+  carrier_expiry_time_ = now + kCarrierListInterval;
+  ifaddrs* list = nullptr;
+  has_any_carrier_ = getifaddrs(&list) != 0;
+  for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
+    has_any_carrier_ |=
+        (entry->ifa_flags & IFF_LOOPBACK) == 0 && (entry->ifa_flags & IFF_LOWER_UP) != 0;
+  }
+  freeifaddrs(list);
+  return has_any_carrier_;
+}
+
 bool CarrierWatch::CanSend(PortIndex port, TimePoint now) {
   Path& path = paths_[port];
   const bool was_down = path.down_time > path.running_time;
@@ -74,10 +92,14 @@ bool CarrierWatch::CanSend(PortIndex port, TimePoint now) {
   }
   if ((path.interface.ifr_flags & IFF_RUNNING) == 0) {
     path.down_time = now;
-    // A longer outage ends the sessions anyway, and a dormant interface may carry traffic.
-    return now > path.running_time + config_.settings.hold_timeout + config_.arp_retry_interval;
+    // A longer outage ends the sessions anyway.
+    if (now > path.running_time + config_.settings.hold_timeout + config_.arp_retry_interval)
+      return true;
+    path.has_other_carrier = path.has_other_carrier || HasAnyCarrier(now);
+    return path.has_other_carrier;
   }
-  if (was_down) path.resume_time = now + kCarrierSettleTime;
+  if (!std::exchange(path.has_other_carrier, false) && was_down)
+    path.resume_time = now + kCarrierSettleTime;
   path.running_time = now;
   return now >= path.resume_time;
 }

@@ -15,6 +15,9 @@ namespace suvi {
 // one, whose request is lost and repeated only a second later, so the next loss of the carrier can
 // come first. Without that entry, the first datagram after the outage causes a request at once.
 // The kernel clears IFF_RUNNING before the eviction, so a check before each send sees it in time.
+//
+// Nothing is withheld if any interface but loopback has a carrier. A firewall mark or a multipath
+// route may lead there, which no route lookup shows, and a dormant interface may carry traffic.
 class CarrierWatch {
  public:
   // `config` must outlive the object.
@@ -30,15 +33,21 @@ class CarrierWatch {
     // When an interface of this path was last found running, and last found not running.
     TimePoint running_time = TimePoint::min();
     TimePoint down_time = TimePoint::min();
+    // Some interface has had a carrier since running_time, or this one has never run.
+    bool has_other_carrier = true;
     // No datagram is sent before this time.
     TimePoint resume_time = TimePoint::min();
   };
 
   [[nodiscard]] ifreq FindInterface(PortIndex port);
+  [[nodiscard]] bool HasAnyCarrier(TimePoint now);
 
   const SwitchConfig& config_;
   RouteSocket route_socket_;
   FileDescriptor ioctl_socket_;
+  // The last result of HasAnyCarrier, and when it expires.
+  bool has_any_carrier_ = true;
+  TimePoint carrier_expiry_time_ = TimePoint::min();
   // By port.
   std::vector<Path> paths_;
 };
