@@ -46,17 +46,29 @@ struct SourcePermits {
 
 // Covers all addresses in one host port's ReplyPermits, which end with their process, so that the
 // next process of the ToR can accept the outstanding replies.
-struct ReplyRange {
+struct ReplyRanges {
+  struct Range {
+    SharedValue<Ipv4Address> first;
+    SharedValue<Ipv4Address> last;
+    SharedValue<TimePoint> expiry_time;
+  };
+
+  // The ranges take turns of one `lifetime`, so each has expired before its next turn.
   void AddAddress(Ipv4Address address, TimePoint now, Duration lifetime) {
-    const bool is_empty = now >= expiry_time.Get();
-    first.Set(is_empty ? address : std::min(first.Get(), address));
-    last.Set(is_empty ? address : std::max(last.Get(), address));
-    expiry_time.Set(now + lifetime);
+    Range& range = ranges[static_cast<size_t>(now.time_since_epoch() / lifetime) % ranges.size()];
+    const bool is_empty = now >= range.expiry_time.Get();
+    range.first.Set(is_empty ? address : std::min(range.first.Get(), address));
+    range.last.Set(is_empty ? address : std::max(range.last.Get(), address));
+    range.expiry_time.Set(now + lifetime);
+  }
+  [[nodiscard]] bool ContainsAddress(Ipv4Address address, TimePoint now) const {
+    return std::ranges::any_of(ranges, [&](const Range& range) {
+      return now < range.expiry_time.Get() && address >= range.first.Get() &&
+             address <= range.last.Get();
+    });
   }
 
-  SharedValue<Ipv4Address> first;
-  SharedValue<Ipv4Address> last;
-  SharedValue<TimePoint> expiry_time;
+  std::array<Range, 2> ranges;
 };
 
 }  // namespace suvi

@@ -323,7 +323,7 @@ struct SwitchCounters {
   SharedRing<Event, 1024> events;
   SharedRing<LinkMismatch, kMaxLinksPerSwitch + 1> mismatches;
   HostWriteSummary last_host_write;
-  std::array<ReplyRange, kMaxHostsPerRack> reply_ranges;
+  std::array<ReplyRanges, kMaxHostsPerRack> reply_ranges;
 
   // Tools write these, and the switch only reads them.
   SourcePermits source_permits;

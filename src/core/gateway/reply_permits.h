@@ -18,11 +18,10 @@ class ReplyPermits {
 
   explicit ReplyPermits(Duration lifetime) : lifetime_(lifetime) {}
 
-  // Permits all addresses of `range`, which an earlier process has left, until it expires.
-  void InheritRange(const ReplyRange& range, TimePoint now) {
-    inherited_first_ = range.first.Get();
-    inherited_last_ = range.last.Get();
-    inherited_expiry_time_ = std::min(range.expiry_time.Get(), now + lifetime_);
+  // Permits all addresses of `ranges`, which an earlier process has left, until they expire.
+  void InheritRange(const ReplyRanges& ranges, TimePoint now) {
+    inherited_ranges_ = ranges;
+    inherited_expiry_time_ = now + lifetime_;
   }
   void AddAddress(Ipv4Address address, TimePoint now) {
     if (now >= purge_time_) {
@@ -34,7 +33,7 @@ class ReplyPermits {
     }
   }
   [[nodiscard]] bool ContainsAddress(Ipv4Address address, TimePoint now) const {
-    if (now < inherited_expiry_time_ && address >= inherited_first_ && address <= inherited_last_)
+    if (now < inherited_expiry_time_ && inherited_ranges_.ContainsAddress(address, now))
       return true;
     const auto entry = expiry_times_.find(address);
     return entry != expiry_times_.end() && now < entry->second;
@@ -42,8 +41,7 @@ class ReplyPermits {
 
  private:
   Duration lifetime_;
-  Ipv4Address inherited_first_ = 0;
-  Ipv4Address inherited_last_ = 0;
+  ReplyRanges inherited_ranges_;
   TimePoint inherited_expiry_time_ = TimePoint::min();
   TimePoint purge_time_ = TimePoint::min();
   std::unordered_map<Ipv4Address, TimePoint> expiry_times_;

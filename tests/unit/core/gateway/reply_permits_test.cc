@@ -30,5 +30,18 @@ TEST(ReplyPermitsTest, FullTableTakesNewAddressesOnceOthersHaveExpired) {
   EXPECT_TRUE(permits.ContainsAddress(kNewAddress, kStartTime + kLifetime));
 }
 
+TEST(ReplyPermitsTest, SuccessorInheritsNoAddressThatIsTwoLifetimesOld) {
+  ReplyRanges ranges;
+  ranges.AddAddress(1, kStartTime, kLifetime);
+  for (int index = 0; index <= 4; ++index)
+    ranges.AddAddress(9, kStartTime + index * kLifetime / 2, kLifetime);
+  const TimePoint now = kStartTime + 2 * kLifetime;
+  ReplyPermits permits(kLifetime);
+  permits.InheritRange(ranges, now);
+  EXPECT_TRUE(permits.ContainsAddress(9, now));
+  EXPECT_FALSE(permits.ContainsAddress(1, now));
+  EXPECT_FALSE(permits.ContainsAddress(9, now + kLifetime));
+}
+
 }  // namespace
 }  // namespace suvi
