@@ -1,4 +1,5 @@
-// Switches whose topology lacks the last rack.
+// Switches whose topology lacks the last rack, or names a former machine.
+#include "core/routing/route_table.h"
 #include "lab/sim/scripted_hosts.h"
 #include "lab/sim/test_fabric.h"
 #include "management/topology/clos.h"
@@ -30,6 +31,33 @@ TEST(OutdatedSwitchTest, TakesADetourThroughATorThatItLacks) {
     hosts.Send(1, 0, 10);
     fabric.RunFor(300ms);
     EXPECT_EQ(hosts.CountMissingPackets(), 0);
+  }
+}
+
+// The file of tor-0-0 places tor-0-1 on the machine of agg-0-1, as before a move.
+TEST(OutdatedSwitchTest, OnlyALiveSwitchOnTheExpectedMachineCutsARackOff) {
+  for (const bool is_dead_first : {true, false}) {
+    SCOPED_TRACE(is_dead_first);
+    Topology topology = BuildTestClos({"hold_timeout=100ms"});
+    PlaceOnMachines(topology, topology.switches.size());
+    TestFabric fabric(topology);
+    const auto get_status = [&] {
+      return fabric.GetSwitch("tor-0-0").core().routes().GetStatus(1);
+    };
+    if (is_dead_first) fabric.Inject("kill", "agg-0-1");
+    fabric.RunFor(10ms);
+    SwitchConfig config = fabric.GetSwitch("tor-0-0").config();
+    const SwitchConfig& other = fabric.GetSwitch("agg-0-1").config();
+    config.rack_machine_hashes[1] = HashMachine(other.endpoint.address, other.machine_first_rack);
+    fabric.Reconfigure(config);
+    fabric.RunFor(20ms);
+    EXPECT_EQ(get_status(), is_dead_first ? RouteStatus::kTrusted : RouteStatus::kNone);
+    if (is_dead_first) continue;
+    fabric.Inject("kill", "agg-0-1");
+    fabric.RunFor(20ms);
+    EXPECT_EQ(get_status(), RouteStatus::kSuspect);
+    fabric.RunFor(100ms);
+    EXPECT_EQ(get_status(), RouteStatus::kTrusted);
   }
 }
 
