@@ -5,4 +5,4 @@
 - **Cause:** The session's timeout had a margin of five configured periods.
 - **Fix:** The margin follows the longer of the two ends' current periods.
 - **Cost:** After a fallback, a dead link is removed that much later.
-- **Test:** `LinkExpiryTest.FallbackToAPeriodAboveHoldTimeoutKeepsSessions`.
+- **Test:** `LinkExpiryTest.FallbackToAPeriodAboveHoldTimeoutKeepsSessions`. The campaign could not see the bug, since no scenario set `max_probe_period`; `CheckProbeFallback` now does.

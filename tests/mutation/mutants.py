@@ -44,6 +44,14 @@ MUTANTS: dict[str, list[Edit]] = {
     "only_a_fresh_report_ends_the_hold_timeout": [
         Edit(GIVE_UP, "host_failure_end_, echoed_send_time", "now, echoed_send_time"),
     ],
+    "slow_path_is_no_absence_of_the_host": [
+        Edit(GIVE_UP, "!HasPacketForHost(report)", "false"),
+    ],
+    "session_timeout_follows_the_probe_period": [
+        Edit("core/link/link_expiry.h",
+             "std::max(context_.limits.dead_interval, neighbor_dead_interval_)",
+             "kDeadIntervalPeriods * context_.config.probe_period()"),
+    ],
     "share_can_reach_zero": [
         Edit(SHARES, "kMultiplierOffset = 0.15F", "kMultiplierOffset = 0"),
     ],

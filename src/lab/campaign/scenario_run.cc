@@ -10,6 +10,7 @@
 #include "lab/campaign/invariant_monitor.h"
 #include "lab/campaign/lasting_faults.h"
 #include "lab/campaign/loss_log.h"
+#include "lab/campaign/probe_fallback_check.h"
 #include "lab/campaign/test_hosts.h"
 #include "lab/campaign/topology_changes.h"
 #include "lab/campaign/violation.h"
@@ -386,6 +387,7 @@ ScenarioResult RunScenario(const Scenario& scenario, bool with_details) {
   try {
     run.Run();
     CheckBystanders(scenario);
+    CheckProbeFallback(scenario);
   } catch (const Violation& violation) {
     result.violation = fmt::format("{} (at {:.6f} s)", violation.what(), run.GetElapsedSeconds());
   }
