@@ -270,6 +270,32 @@ TEST(LongerPathTest, HotLinkOnAShorterPathIsNotComparedWithALongerOne) {
   EXPECT_EQ(verdict.violations.count, 0);
 }
 
+// One of two spines is full. Its traffic came over a lossy uplink, or around that through tor-0-1.
+TEST(LongerPathTest, HotLinkOnPathsOfBothLengthsFailsUnlessTheShorterIsUsed) {
+  for (const bool is_lossy_link_used : {false, true}) {
+    Topology topology = BuildClos({.pods = 2,
+                                   .tors_per_pod = 2,
+                                   .aggs_per_pod = 2,
+                                   .spines_per_plane = 2,
+                                   .hosts_per_rack = 2,
+                                   .link_rate = kLinkRate,
+                                   .spine_link_rate = kLinkRate});
+    topology.settings = MakeTestTopology().settings;
+    ScriptedRun run(std::move(topology));
+    run.Start();
+    run.Inject("set-loss", "tor-0-0:agg-0-0", "0.3");
+    run.Inject("kill", "agg-1-1");
+    run.Advance(300, [&] {
+      run.Offer("tor-0-0", "tor-1-0", GetPeriodBytes(1));
+      if (is_lossy_link_used) run.Send({"tor-0-0"}, "agg-0-0", "tor-1-0", GetPeriodBytes(0.6));
+      run.Send({"tor-0-0", "agg-0-0"}, "spine-0-0", "tor-1-0", GetPeriodBytes(1));
+    });
+    const Verdict verdict = run.Finish().verdicts[Promise::kBalance];
+    EXPECT_EQ(verdict.outcome, is_lossy_link_used ? Outcome::kNotExercised : Outcome::kFail);
+    EXPECT_EQ(verdict.detail.find("undecided") != std::string::npos, is_lossy_link_used);
+  }
+}
+
 TEST(LongerPathTest, ImbalanceAmongTheLongerPathsFails) {
   EXPECT_THAT(JudgeBesideALossyShortestPath([](ScriptedRun& run) {
                 run.Send({"tor-0-0", "agg-0-0"}, "tor-0-1", "tor-0-1", GetPeriodBytes(0.125));

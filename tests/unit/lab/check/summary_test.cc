@@ -113,6 +113,13 @@ TEST_F(SummaryTest, LateHostsAreCpuLimited) {
   EXPECT_EQ(BuildSummary(run.Finish())["cpu_limited"], true);
 }
 
+TEST_F(SummaryTest, StallBeyondTheHistogramIsNotedAsALowerBound) {
+  run.Advance(100);
+  run.records.lateness.Record(std::chrono::seconds(20));
+  EXPECT_THAT(FormatSummaryNotes(BuildSummary(run.Finish())),
+              testing::Contains(testing::HasSubstr("stalled for over 8.39 s")));
+}
+
 TEST(HostLatenessTest, TimelyWakeUpsDoNotHideLongStalls) {
   for (const int stall_count : {1, 5}) {
     ScriptedRun run;

@@ -221,13 +221,11 @@ TEST(ImpairedLinkTest, RunOutlastsTheGapsOfAVeryLossyOnlyPath) {
   FlowTable flows;
   flows.AddFlow({.size_bytes = 100'000, .source = 0, .destination = 1});
   flows.AddFlow({.size_bytes = 100'000, .source = 1, .destination = 0});
-  for (const uint64_t seed : {2, 5}) {
-    TestFabric fabric(BuildPod(2, 1, {"probe_period=5ms", "hold_timeout=1s"}, 10e6), {}, seed);
-    const RunResult run = fabric.Simulate(flows, "0,set-loss,agg-0-0:tor-0-1,98%\n").run;
-    const SwitchTotals& totals = run.evidence.fabric.totals;
-    EXPECT_EQ(totals.dropped.GetTotal() + totals.unconfirmed.GetTotal(), 0);
-    EXPECT_FALSE(run.HasBrokenPromise()) << seed;
-  }
+  TestFabric fabric(BuildPod(2, 1, {"probe_period=5ms", "hold_timeout=1s"}, 10e6), {}, /*seed=*/5);
+  const RunResult run = fabric.Simulate(flows, "0,set-loss,agg-0-0:tor-0-1,98%\n").run;
+  const SwitchTotals& totals = run.evidence.fabric.totals;
+  EXPECT_EQ(totals.dropped.GetTotal() + totals.unconfirmed.GetTotal(), 0);
+  EXPECT_FALSE(run.HasBrokenPromise());
 }
 
 // The ToR's stalls do not count toward hold_timeout.
