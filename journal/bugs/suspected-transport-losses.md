@@ -11,6 +11,6 @@
 | A second kill during a recovery drops the backlog | [Fixed](killed-recovery-counts-as-downtime.md) |
 | Packets are lost after rapid reconnections | Two causes are fixed: [gaps between reports](crash-looping-host-blocks-senders.md) and [reads during the ARP wait](reading-host-counted-as-absent.md). A host whose connections are all shorter than the interval of its senders' requests takes nothing, and loses what has waited for `hold_timeout` |
 | Brief absences add up while no packet passes | [Fixed](congested-path-counts-as-absence.md). An idle channel was never affected: its next packet resets the timer |
-| A counter wraps in a long-lived channel | No fault. Sequences, commit counts and connection ids have 64 bits in memory, in the custody file and in a handover, and 63 on the wire. Incarnations, flowlet ids and a report's 32-bit counts are compared only for equality. No test passed 2^32 end to end; `CounterWrapTest` now crosses 2^31, 2^32, 2^35 and 2^56 with losses, handovers and kills, in virtual time only. `WrapTest` covers timestamps |
+| A counter wraps in a long-lived channel | No fault. Sequences, commit counts and connection ids have 64 bits in memory, in the custody file and in a handover, and 63 on the wire. Incarnations, flowlet ids and a report's 32-bit counts are compared only for equality. No test passed 2^32 end to end; `CounterWrapTest` now crosses 2^31, 2^32, 2^35 and 2^56 with losses, handovers and kills. On real processes, a build whose sequences began just below 2^32 delivered all 45,925 accepted packets in order through 11 kills and 11 restarts. `WrapTest` covers timestamps |
 
 The campaign's excuse for that last rule stays. Without it, one of 48,000 seeds fails (`short-hold` 114748), in which the host's only connection in a `hold_timeout` of 15 P lasts 5 P and its ToR never sees it.
