@@ -97,9 +97,9 @@ A 12 s swing on 16 pods and 8 cores, with 30 busy loops on each of 3 cores. Equa
 
 The run of 44 s, without the bound on retries, broke `failover` by up to 18 periods; that was not traced.
 
-**This is not cured.** With 12 busy loops on each of 2 cores, the run exceeded 56 s with all four changes, as it did before them and before custody. An eighth of the hold buffer under any overload, with or without a smaller
+**These did not cure it.** With 12 busy loops on each of 2 cores, the run exceeded 56 s with all four changes, as it did before them and before custody. An eighth of the hold buffer under any overload, with or without a smaller
 park buffer, finished just within that time in one run each, and still took 6.5 GB. The hosts' queries for overdue flows add up to 88% more packets, which are small, while the buffers count bytes.
-Charging each packet as a full one under overload finished in 42 and 47 s, and is not adopted yet. **These four runs all broke `failover`**, with gaps of 25 to 36 s; [the last resort](bugs/last-resort-takes-cut-link.md) is the likely cause.
+Charging each packet as a full one under overload finished in 42 and 47 s, and was adopted only later. **These four runs all broke `failover`**, with gaps of 25 to 36 s; [the last resort](bugs/last-resort-takes-cut-link.md) is the likely cause.
 
 One cause of the lasting backlog was [fixed later](bugs/stall-suspends-backpressure.md). With that and the other fixes of 0.4.0, one run each, with the busy loops for 12 s:
 
@@ -108,4 +108,4 @@ One cause of the lasting backlog was [fixed later](bugs/stall-suspends-backpress
 | 30 on each of 3 cores | 28.4 million; 0 | 78 | 47 | 395; 11.6 | Pass |
 | 12 on each of 2 cores | 25.1 million; 0 | 87 | 52 | 469; 10.1 | Pass |
 
-Nothing is given up, and the backlog drains. But it outlasts the starvation by a minute, so the feedback remains.
+Nothing was given up, but the backlog outlasted the starvation by a minute. The remaining feedback was that [the limits counted bytes](bugs/small-packets-sustain-overload.md).

@@ -53,6 +53,14 @@ class OverloadControl {
     return std::clamp(1 + kToleratedPeriods - mean_lateness_periods_, kMinAdmittedFraction, 1.0);
   }
 
+  // The bytes that a small packet counts as. It takes as much CPU time as a full one, so a limit in
+  // bytes alone would still admit more of them than the switches can carry.
+  [[nodiscard]] size_t GetMinCharge() const {
+    if (!is_overloaded()) return 0;
+    const size_t full_size = std::min<size_t>(limits_.host_mtu, kStandardMtu);
+    return static_cast<size_t>((1 - GetAdmittedFraction()) * static_cast<double>(full_size));
+  }
+
   // What a host link of `rate` may deliver in one batch.
   [[nodiscard]] double GetInputBudget(Rate rate) const {
     if (!is_overloaded()) return std::numeric_limits<double>::infinity();
@@ -65,6 +73,7 @@ class OverloadControl {
   static constexpr double kGain = 1.0 / 8;
   static constexpr double kMaxSamplePeriods = 1.9;
   static constexpr double kMinAdmittedFraction = 0.125;
+  static constexpr size_t kStandardMtu = 1500;
   // The window law halves a rate after a wait of half a period, and leaves a twentieth at the most.
   static constexpr double kQueueTargetsPerPeriod = 12;
   static constexpr double kMaxQueueTargets = 9;

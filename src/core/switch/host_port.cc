@@ -121,7 +121,7 @@ void HostPort::DiscardAbandonedFrames() {
 }
 
 void HostPort::HandleFrame(Bytes frame) {
-  input_budget_ -= static_cast<double>(frame.size());
+  input_budget_ -= static_cast<double>(std::max(frame.size(), context_.overload.GetMinCharge()));
   transaction_.Count(context_.counters.host_ports[index_].rx_frames);
   transaction_.Count(context_.counters.host_ports[index_].rx_bytes, frame.size());
   DispatchFrame(frame);

@@ -83,6 +83,10 @@ class AdmissionLedger {
   void ChargePort(Packet& packet) {
     Port& port = ports_[packet.source_port];
     packet.charge = std::max<size_t>(packet.ip_size, limits_.min_charge);
+    // A host that cannot be paused would lose what the ToR does not take.
+    if (context_.overload.is_overloaded() && port.pause_size != SIZE_MAX) {
+      packet.charge = std::max<size_t>(packet.charge, context_.overload.GetMinCharge());
+    }
     port.size += packet.charge;
     port.memory_size += PacketPool::GetSlotSize(packet.slot);
     ++port.packet_count;

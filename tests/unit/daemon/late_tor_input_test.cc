@@ -16,7 +16,7 @@ class DiscardingOutput : public SwitchOutput {
 };
 
 // Returns the part of what port 0's link has carried since the previous batch that a batch takes.
-double MeasureAdmittedFraction(bool is_tap) {
+double MeasureAdmittedFraction(bool is_tap, size_t frame_size = 1000) {
   const SwitchConfig config = MakeTestConfig();
   const MemoryMap memory = MemoryMap::CreateAnonymous(SharedState::GetSize(config));
   DiscardingOutput output;
@@ -30,7 +30,7 @@ double MeasureAdmittedFraction(bool is_tap) {
     tor.FinishBatch();
   }
   tor.BeginBatch(now, lateness);
-  const std::vector<uint8_t> frame(1000);
+  const std::vector<uint8_t> frame(frame_size);
   const double link_size = config.host_ports[0].rate.GetBytesIn(lateness);
   double admitted_size = 0;
   while (admitted_size < link_size && tor.CanReadFrame(0)) {
@@ -43,6 +43,12 @@ double MeasureAdmittedFraction(bool is_tap) {
 TEST(LateTorInputTest, ThrottlesOnlyHostsThatCanBePaused) {
   EXPECT_LT(MeasureAdmittedFraction(/*is_tap=*/false), 0.5);
   EXPECT_GT(MeasureAdmittedFraction(/*is_tap=*/true), 0.99);
+}
+
+TEST(LateTorInputTest, TakesHardlyMoreSmallFramesThanFullOnes) {
+  EXPECT_LT(MeasureAdmittedFraction(/*is_tap=*/false, 60) / 60,
+            1.25 * MeasureAdmittedFraction(/*is_tap=*/false, 1500) / 1500);
+  EXPECT_GT(MeasureAdmittedFraction(/*is_tap=*/true, 60), 0.99);
 }
 
 }  // namespace

@@ -22,5 +22,25 @@ TEST(AdmissionLedgerTest, OverloadScalesTheHoldBufferLikeTheAdmittedRate) {
   EXPECT_NEAR(MeasureHeldSize(2) / MeasureHeldSize(0), 0.125, 0.001);
 }
 
+// Returns the bytes of the ingress buffer that a packet of 60 bytes takes.
+size_t MeasureSmallPacketCharge(double late_period_count, bool can_pause_host) {
+  const EgressTor egress(1);
+  IngressTor tor(2, egress);
+  for (int batch = 0; batch < 100; ++batch) {
+    tor.context.overload.BeginBatch(
+        std::chrono::duration_cast<Duration>(late_period_count * tor.limits.probe_period));
+  }
+  tor.ingress.SetPauseSize(0, can_pause_host ? tor.limits.ingress_buffer_size : SIZE_MAX);
+  tor.SendPacket(60);
+  return tor.ingress.ledger().GetIngressSize(0);
+}
+
+TEST(AdmissionLedgerTest, OverloadChargesSmallPacketsByCountIfTheirHostCanBePaused) {
+  EXPECT_EQ(MeasureSmallPacketCharge(0.2, /*can_pause_host=*/true), 60);
+  EXPECT_NEAR(MeasureSmallPacketCharge(0.5, /*can_pause_host=*/true), 0.25 * 1500, 1);
+  EXPECT_NEAR(MeasureSmallPacketCharge(2, /*can_pause_host=*/true), 0.875 * 1500, 1);
+  EXPECT_EQ(MeasureSmallPacketCharge(2, /*can_pause_host=*/false), 60);
+}
+
 }  // namespace
 }  // namespace suvi

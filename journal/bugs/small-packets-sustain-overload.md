@@ -1,0 +1,19 @@
+# Small packets sustained an overload after its cause had ended
+
+- **Found by:** the reference swing on a starved machine; see [overload.md](../overload.md#a-backlog-that-sustains-the-overload).
+- **Symptom:** After 12 s of busy loops, the packets in custody fell to 0.4 million, and then rose to 2.4 million with no other load. Links kept failing for another minute.
+- **Cause:** An overloaded ToR admits an eighth of the link rate, in bytes, but CPU time goes by packets. Delay makes hosts ask for their overdue flows, so the mean packet fell under 60 bytes. An eighth of the link rate was then over ten times the packets that the cores could carry, and the buffers took 25 times as many as full ones.
+- **Fix:** In the input budget and the buffers, a stream port's packet counts as at least a full one times the part of the rate that is not admitted. That is nothing on a healthy ToR, and 7/8 at most. TAP hosts are exempt, since they would lose the excess. A 12 s swing on 3 cores with `probe_period` 100 ms, one simultaneous pair for each row, as before / after:
+
+  | Pods | Busy loops for 12 s | Run, s | Longest gap, s | Bytes resent, % | Switches' memory, GB |
+  |---|---|---|---|---|---|
+  | 3, at 50 ms | None | 12.5 / 12.5 | 0.9 / 0.8 | 0.2 / 0.2 | 0.6 / 0.6 |
+  | 6 | 30 on one core | 22 / 21 | 5 / 3 | 0.3 / 0.2 | 1.6 / 1.5 |
+  | 6 | 100 on each core | 33 / 27 | 14 / 9 | 2.9 / 0.2 | 2.0 / 1.8 |
+  | 9 | 100 on each core | 74 / 48 | 48 / 12 | 1.9 / 0.2 | 3.2 / 2.2 |
+  | 12 | 100 on each core | 129 / 92 | 80 / 28 | 4.4 / 2.5 | 5.0 / 3.7 |
+
+  No packet was lost, and no ToR came near its [bound of memory](../../docs/transport.md#admission): in the last row the fullest held 18,610 packets before, and 6,302 after. There, custody fell to 0.2 million packets and stayed there; both of its runs broke `failover`, by up to 4.6 and 0.7 periods.
+- **Still open:** The hosts of `suvi run` keep querying while their ports are paused. That doubled the packets in the last row, and added about half in the one before, so the cores stay busy for longer. Deferring queries at a paused port was not built: a host that is paused for other reasons would learn late of an incomplete flow. The simulator charges no CPU time for a packet, so it cannot show the loop.
+- **Cost:** A ToR that is overloaded for another reason admits fewer small packets than before: at worst a seventh of its link's rate in full packets.
+- **Test:** `LateTorInputTest.TakesHardlyMoreSmallFramesThanFullOnes` and `AdmissionLedgerTest.OverloadChargesSmallPacketsByCountIfTheirHostCanBePaused`.
