@@ -12,6 +12,6 @@
 
 - **Symptom:** Each was linked only to machines whose files name it. `health` reported that, but packets reached either process.
 - **Fix:** A map entry carries a hash of its machine's own address and lowest rack, so no two files need equal addresses. A ToR that receives its own entry with another hash takes no record from other racks for 64 P. A running twin keeps outbidding it, which renews that, and after 64 P both flood their links as removed. A ToR also takes a rack for cut off if the rack's hash is not that of its own file, while a live switch has that one. If that switch falls silent, the packets wait until its links are removed.
-- **Failed attempts:** Taking any switch of the topology for live: after a move, a dead one's entry made senders drop a third of their packets in a model's independent test (`OnlyALiveSwitchOnTheExpectedMachineCutsARackOff`). Four more bytes in every entry shifted three simulated results on one machine beyond their margins. The hash of the default machine is zero now, and is not sent.
+- **Failed attempts:** Flooding the removal as an ordinary change: the urgent entries of a duplicate transit switch starved it, so packets were never given up, in 21 of 24 runs at 1 Mbit/s. It is urgent now, and 0 of 24 failed. Taking any switch of the topology for live: after a move, a dead one's entry made senders drop a third of their packets in a model's independent test (`OnlyALiveSwitchOnTheExpectedMachineCutsARackOff`). Four more bytes in every entry shifted three simulated results on one machine beyond their margins. The hash of the default machine is zero now, and is not sent.
 - **Cost:** Four bytes in the entry of each switch off 127.0.0.1. A ToR that has moved receives 64 P later. While both instances run, neither serves other racks. A paused or partitioned instance cannot be told from a dead one.
 - **Test:** `test_second_machine_with_the_same_racks_gets_no_packet`, `test_machine_that_runs_at_two_addresses_gets_no_packet_until_one_stops` and `FenceTest`.

@@ -158,8 +158,9 @@ def start_moved_machine(make_fabric: Callable[[], Fabric]) -> list[Fabric]:
                     for offset, (name, index) in enumerate(placements.items())]
         links = ["tor-a:agg-a", "tor-b:agg-b", "tor-moved:agg-moved", "agg-a:agg-b",
                  "agg-a:agg-moved", "agg-b:agg-moved"]
+        # On slow links, the two instances of agg-moved use up the map's budget.
         machine.topology.write_text(json.dumps({
-            "version": 1, "defaults": {"link_rate": "10Mbit", "host_link_rate": "10Mbit"},
+            "version": 1, "defaults": {"link_rate": "1Mbit", "host_link_rate": "10Mbit"},
             "switches": switches, "links": links}))
         machine.start("--machine", address, "--no-wait",
                       settings={"hold_timeout": "1s", "probe_period": "20ms"})
