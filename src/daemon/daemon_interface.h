@@ -16,9 +16,9 @@
 //     The SwitchView of core/switch/inspection.h, with the same field names. A Rate field gains the
 //     suffix _bps, a Duration field gains _s, and an empty optional is null.
 //   {"command": "inspect_map"}
-//     The FabricMap: {"switches": [{"label": N, "is_drained": B, "rack_count": N, "links":
-//     [{"neighbor": LABEL, "grade": N}, ...]}, ...]}. A grade is the LinkGrade that this end of the
-//     link has flooded.
+//     The FabricMap: {"switches": [{"label": N, "is_drained": B, "rack_count": N, "host_count": N,
+//     "links": [{"neighbor": LABEL, "grade": N}, ...]}, ...]}. A grade is the LinkGrade that this
+//     end of the link has flooded.
 //   {"command": "inspect_port", "host_port": N}
 //     {"is_open": B, "is_tap": B, "has_tap_device": B, "read_size": N, "max_unread_size": N}. The
 //     sizes are of the host's frames with their length prefixes: those that the core has taken, and

@@ -36,6 +36,7 @@ nlohmann::json FormatMapJson(const FabricMap& map) {
     switches.push_back({{"label", node.label},
                         {"is_drained", node.is_transit_drained},
                         {"rack_count", node.rack_count},
+                        {"host_count", node.host_count},
                         {"links", std::move(links)}});
   }
   return {{"switches", std::move(switches)}};

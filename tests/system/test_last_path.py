@@ -4,6 +4,7 @@ import json
 import shutil
 import subprocess
 from collections.abc import Callable
+from typing import Any
 
 import pytest
 
@@ -297,3 +298,53 @@ def test_drained_link_that_is_cut_is_a_partition(make_fabric: MakeFabric) -> Non
         wait_for_link_down(remote, "agg-1", name)
     wait_until(lambda: "reaches too few" in local.run("drain", "spine",
                                                       expected_status=None).stderr)
+
+
+def start_two_of_five_racks(make_fabric: MakeFabric) -> tuple[Fabric, Fabric, dict[str, Any]]:
+    """The first machine has only tor-0 and tor-1. Also returns the graph."""
+    local, remote = make_fabric(), make_fabric()
+    remote.address, remote.base_port = LOOPBACK_ADDRESSES[1], local.base_port
+    switches = SWITCHES | {"tor-2": 1, "tor-3": 1, "tor-4": 1}
+    graph: dict[str, Any] = {
+        "switches": switches, "settings": {"hold_timeout": "2s"},
+        "links": [f"tor-{rack}:agg-{index}" for rack in range(5) for index in range(2)],
+        "machines": (dict.fromkeys(switches, remote.address)
+                     | dict.fromkeys(["tor-0", "tor-1"], local.address))}
+    start_graph(local, "--machine", local.address, "--no-wait", **graph)
+    start_graph(remote, "--machine", remote.address, **graph)
+    wait_until(lambda: local.run("health", expected_status=None).returncode == 0)
+    return local, remote, graph
+
+
+def cut_links(fabric: Fabric, links: list[str]) -> None:
+    for link in links:
+        fabric.run("fault", "cut", link)
+    for link in links:
+        wait_for_link_down(fabric, *link.split(":"))
+
+
+def test_side_with_all_racks_that_stay_needs_its_own_path(make_fabric: MakeFabric) -> None:
+    local, remote, graph = start_two_of_five_racks(make_fabric)
+    cut_links(local, LINKS)
+    remote.run("drain", "agg-1")
+    result = apply_graph(local, expected_status=3, **graph | {
+        "switches": {"tor-0": 1, "tor-1": 1, "agg-1": 0}, "links": ["tor-0:agg-1", "tor-1:agg-1"]})
+    assert "reaches too few" in result.stderr
+    own_links = ["tor-0:agg-2", "tor-1:agg-2"]
+    apply_graph(local, **graph | {"switches": graph["switches"] | {"agg-2": 0},
+                                  "links": graph["links"] + own_links})
+    apply_graph(local, **graph | {"switches": {"tor-0": 1, "tor-1": 1, "agg-2": 0},
+                                  "links": own_links})
+
+
+@pytest.mark.parametrize("is_tor_dead", [False, True])
+def test_stale_entry_of_a_local_switch_hides_no_partition(make_fabric: MakeFabric,
+                                                          is_tor_dead: bool) -> None:
+    local, _, _ = start_two_of_five_racks(make_fabric)
+    local.run("drain", "tor-0:agg-1")
+    # The map of tor-1 keeps the drained link of tor-0 as healthy.
+    cut_links(local, LINKS[2:])
+    cut_links(local, LINKS[:2])
+    if is_tor_dead:
+        local.run("fault", "kill", "tor-0")
+    assert "reaches too few" in local.run("drain", "tor-1:agg-1", expected_status=3).stderr

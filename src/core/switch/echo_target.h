@@ -9,7 +9,8 @@ namespace suvi {
 // What answers an echo request: the ToR of `rack`, or one of its hosts.
 struct EchoTarget {
   static constexpr HostPortIndex kNoPort = UINT8_MAX;
-  // As kNoPort, but the ToR answers only while it has no connected host and no packet in custody.
+  // As kNoPort, but the ToR answers only while no host is connected from its port `source_port` on.
+  // If that is 0, it must also have no packet in custody.
   static constexpr HostPortIndex kUnusedRack = kNoPort - 1;
 
   auto operator<=>(const EchoTarget&) const = default;

@@ -11,8 +11,10 @@ bool RackEcho::HandleRecord(RoutedRecord record, std::span<HostPort> host_ports)
   const EchoTarget target{record.source_rack(), reader.Read<uint8_t>(), reader.Read<uint8_t>()};
   if (reader.failed()) return false;
   if (!is_reply) {
-    const bool is_unused = context_.counters.GetInCustody() == 0 &&
-                           std::ranges::none_of(host_ports, &HostPort::is_connected);
+    const size_t kept_port_count = std::min<size_t>(target.source_port, host_ports.size());
+    const bool is_unused =
+        (kept_port_count > 0 || context_.counters.GetInCustody() == 0) &&
+        std::ranges::none_of(host_ports.subspan(kept_port_count), &HostPort::is_connected);
     if (target.port == EchoTarget::kNoPort ||
         (target.port == EchoTarget::kUnusedRack && is_unused)) {
       SendRecord(target, /*is_reply=*/true, send_time);

@@ -35,28 +35,13 @@ struct SwitchConditions {
   std::vector<LinkGrade> flooded_grades;
   // Of the topology file that the switch runs.
   size_t rack_count = kMaxRackCount;
+  size_t host_count = SIZE_MAX;
 };
 
 Condition ConvertGrade(LinkGrade grade) {
   if (grade < LinkGrade::kLossy) return Condition::kWorking;
   if (grade == LinkGrade::kLossy) return Condition::kLossy;
   return grade > LinkGrade::kRemoved ? Condition::kDrained : Condition::kFailed;
-}
-
-// Asks the switch that reaches the most racks, because one that is cut off has a stale map.
-std::optional<nlohmann::json> RequestMap(const Fabric& fabric) {
-  std::set<std::pair<uint64_t, SwitchId>, std::greater<>> candidates;
-  for (const SwitchId id : fabric.local_switches()) {
-    candidates.emplace(fabric.GetSharedState(id).counters().reachable_rack_count.Get(), id);
-  }
-  for (const auto& [rack_count, id] : candidates) {
-    try {
-      return fabric.SendRequest(id, {{"command", "inspect_map"}}, kResponseTimeout).at("switches");
-    } catch (const OperationError&) {
-      continue;
-    }
-  }
-  return std::nullopt;
 }
 
 // The result is indexed by SwitchId. The link ends that `map` does not list have failed.
@@ -72,6 +57,7 @@ std::vector<SwitchConditions> ParseMap(const Fabric& fabric, const nlohmann::jso
     if (!id) continue;
     switches[*id].transit = entry.at("is_drained") ? Condition::kDrained : Condition::kWorking;
     switches[*id].rack_count = entry.at("rack_count");
+    switches[*id].host_count = entry.value("host_count", SIZE_MAX);
     for (const nlohmann::json& end : entry.at("links")) {
       const std::optional<SwitchId> neighbor = fabric.labels().FindSwitch(end.at("neighbor"));
       if (const auto link = neighbor ? FindLink(topology, *id, *neighbor) : std::nullopt) {
@@ -108,15 +94,6 @@ void ReadLocalSwitch(const Fabric& fabric, SwitchId id, SwitchConditions& condit
   for (size_t port = 0; Condition & end : conditions.link_ends) {
     end = ReadLocalLinkEnd(fabric, id, GetNeighbor(fabric.topology(), id, port++), end);
   }
-}
-
-// Returns nothing if the state of remote switches is unknown.
-std::optional<std::vector<SwitchConditions>> ReadConditions(const Fabric& fabric) {
-  const std::optional<nlohmann::json> map = RequestMap(fabric);
-  if (!map && fabric.local_switches().size() < fabric.topology().switches.size()) return {};
-  std::vector<SwitchConditions> switches = ParseMap(fabric, map.value_or(nlohmann::json()));
-  for (const SwitchId id : fabric.local_switches()) ReadLocalSwitch(fabric, id, switches[id]);
-  return switches;
 }
 
 Condition GetLinkCondition(const Topology& topology, std::span<const SwitchConditions> switches,
@@ -169,30 +146,82 @@ std::set<SwitchId> FindJoinedSwitches(const Topology& topology,
   return reached;
 }
 
+// Returns nothing if no local switch answers. A map is stale beyond the switches that its owner
+// reaches, so each running local switch that no earlier map's owner reaches is asked too. The
+// entries that stay stale are those of the switch that reaches the most racks.
+std::optional<std::vector<SwitchConditions>> RequestMaps(const Fabric& fabric) {
+  std::set<std::pair<uint64_t, SwitchId>, std::greater<>> candidates;
+  for (const SwitchId id : fabric.local_switches()) {
+    candidates.emplace(fabric.GetSharedState(id).counters().reachable_rack_count.Get(), id);
+  }
+  std::optional<std::vector<SwitchConditions>> switches;
+  std::set<SwitchId> current_ids;
+  for (const auto& [rack_count, id] : candidates) {
+    if (current_ids.contains(id)) continue;
+    if (switches && fabric.GetProcessStatus(id).state != SwitchState::kRunning) continue;
+    nlohmann::json response;
+    try {
+      response = fabric.SendRequest(id, {{"command", "inspect_map"}}, kResponseTimeout);
+    } catch (const OperationError&) {
+      continue;
+    }
+    const std::vector<SwitchConditions> map = ParseMap(fabric, response.at("switches"));
+    if (!switches) switches = map;
+    if (fabric.local_switches().size() == map.size()) break;
+    for (const SwitchId other : FindJoinedSwitches(fabric.topology(), map, CarriesMap, {id})) {
+      if (current_ids.insert(other).second) (*switches)[other] = map[other];
+    }
+  }
+  return switches;
+}
+
+// Returns nothing if the state of remote switches is unknown.
+std::optional<std::vector<SwitchConditions>> ReadConditions(const Fabric& fabric) {
+  std::optional<std::vector<SwitchConditions>> switches = RequestMaps(fabric);
+  if (!switches && fabric.local_switches().size() < fabric.topology().switches.size()) return {};
+  if (!switches) switches = ParseMap(fabric, nlohmann::json());
+  for (const SwitchId id : fabric.local_switches()) ReadLocalSwitch(fabric, id, (*switches)[id]);
+  return switches;
+}
+
 // Returns the switches on this machine's side of any partition.
 std::set<SwitchId> FindReachedSwitches(const Fabric& fabric,
                                        std::span<const SwitchConditions> switches) {
-  std::vector<SwitchId> origins = fabric.local_switches();
+  std::vector<SwitchId> origins;
   // The map does not show whether a drained link is up unless it is healthy.
   for (const SwitchId id : fabric.local_switches()) {
     if (fabric.GetProcessStatus(id).state != SwitchState::kRunning) continue;
+    origins.push_back(id);
     for (const LinkEndSnapshot& end : fabric.ReadLinkEnds(id)) {
       if (end.link.is_up.Get() != 0) origins.push_back(end.neighbor);
     }
   }
-  return FindJoinedSwitches(fabric.topology(), switches, CarriesMap, std::move(origins));
+  std::set<SwitchId> reached =
+      FindJoinedSwitches(fabric.topology(), switches, CarriesMap, std::move(origins));
+  // The other local switches are no origins, because the state of their links is stale.
+  reached.insert(fabric.local_switches().begin(), fabric.local_switches().end());
+  return reached;
+}
+
+size_t CountReachedRacks(const std::set<SwitchId>& reached, size_t rack_count) {
+  return std::distance(reached.begin(), reached.lower_bound(rack_count));
 }
 
 // The sides of a partition do not see each other's drains, so only one side may take a path away:
-// the one with most racks, or with half of them and the first. A side with all `kept_rack_count`
-// racks that stay needs no path through the other.
-bool ReachesMostRacks(const std::set<SwitchId>& reached, size_t rack_count,
-                      size_t kept_rack_count) {
-  const auto count_reached = [&](size_t end) -> size_t {
-    return std::distance(reached.begin(), reached.lower_bound(end));
-  };
-  return count_reached(kept_rack_count) == kept_rack_count ||
-         2 * count_reached(rack_count) + (reached.contains(0) ? 1 : 0) > rack_count;
+// the one with most racks, or with half of them and the first.
+bool ReachesMostRacks(const std::set<SwitchId>& reached, size_t rack_count) {
+  return 2 * CountReachedRacks(reached, rack_count) + (reached.contains(0) ? 1 : 0) > rack_count;
+}
+
+// Whether the racks of `topology` need no switch outside `reached`, whatever another side drains.
+bool KeepsOwnPaths(const Topology& topology, const std::set<SwitchId>& reached,
+                   const UsableGraph& before, UsableGraph after) {
+  const size_t rack_count = topology.addresses.rack_count();
+  if (CountReachedRacks(reached, rack_count) < rack_count) return false;
+  for (size_t id = 0; id < topology.switches.size(); ++id) {
+    if (!reached.contains(id)) after.can_forward[id] = false;
+  }
+  return !FindDisconnectedRacks(topology, before, after);
 }
 
 // A machine on which no ToR stays removes links on either side of a partition. Returns two racks
@@ -277,8 +306,10 @@ std::string FindUncertainty(const Fabric& fabric, const Topology& topology,
                             std::span<const SwitchConditions> switches,
                             const Withdrawal& withdrawal, const PathRequirement& requirement) {
   const std::set<SwitchId> reached = FindReachedSwitches(fabric, switches);
-  if (!ReachesMostRacks(reached, fabric.topology().addresses.rack_count(),
-                        topology.addresses.rack_count()))
+  const UsableGraph before = requirement.BuildGraph(switches, Condition::kUnknown);
+  const UsableGraph after = requirement.ApplyWithdrawal(before);
+  if (!ReachesMostRacks(reached, fabric.topology().addresses.rack_count()) &&
+      !KeepsOwnPaths(topology, reached, before, after))
     return "this machine reaches too few of the racks";
   // Such a ToR may have drained its other links.
   for (const uint32_t index : withdrawal.transit_switch
@@ -290,9 +321,7 @@ std::string FindUncertainty(const Fabric& fabric, const Topology& topology,
     }
   }
   if (!withdrawal.is_drain) return "";
-  const UsableGraph graph = requirement.BuildGraph(switches, Condition::kUnknown);
-  if (const auto racks = FindRacksWithRemovablePaths(topology, reached, graph,
-                                                     requirement.ApplyWithdrawal(graph))) {
+  if (const auto racks = FindRacksWithRemovablePaths(topology, reached, before, after)) {
     return fmt::format(
         "the other paths between {} and {} cross machines that this one does not reach",
         topology.switches[(*racks)[0]].name, topology.switches[(*racks)[1]].name);
@@ -360,23 +389,27 @@ void EraseUnreachableSwitches(const Fabric& fabric, SwitchId id, std::vector<Swi
   });
 }
 
-void EraseDepartedRacks(const Fabric& fabric, SwitchId id, std::vector<RackId>& racks) {
+void EraseDepartedRacks(const Fabric& fabric, const std::vector<SwitchId>& ids,
+                        size_t kept_host_count, std::vector<RackId>& racks) {
   const auto switches = ReadConditions(fabric);
   if (!switches) return;
   const Topology& topology = fabric.topology();
+  // The most hosts in a file of each machine. The entry of an unreachable switch may be outdated.
+  std::map<Ipv4Address, size_t> host_counts;
+  for (const SwitchId other : FindJoinedSwitches(topology, *switches, CarriesMap, ids)) {
+    size_t& host_count = host_counts[topology.switches[other].endpoint.address];
+    host_count = std::max(host_count, (*switches)[other].host_count);
+  }
   std::erase_if(racks, [&](RackId rack) {
     const auto is_joined = [&](LinkEndPredicate is_usable) {
-      return FindJoinedSwitches(topology, *switches, is_usable, {id}, rack + 1).contains(rack);
+      return FindJoinedSwitches(topology, *switches, is_usable, ids, rack + 1).contains(rack);
     };
-    if (is_joined(CarriesData)) return false;
     // A machine reconfigures its switches only after it has stopped the removed ToRs.
-    for (size_t other = 0; other < switches->size(); ++other) {
-      if ((*switches)[other].rack_count <= rack &&
-          topology.switches[other].endpoint.address == topology.switches[rack].endpoint.address) {
-        return true;
-      }
-    }
-    return !is_joined(IsInTopology);
+    const auto machine = host_counts.find(topology.switches[rack].endpoint.address);
+    const size_t first_removed_host =
+        std::max<size_t>(kept_host_count, topology.addresses.first_hosts[rack]);
+    if (machine != host_counts.end() && machine->second <= first_removed_host) return true;
+    return !is_joined(CarriesData) && !is_joined(IsInTopology);
   });
 }
 

@@ -43,10 +43,12 @@ bool CanCheckPaths(const Fabric& fabric);
 // Removes none if no local switch answers.
 void EraseUnreachableSwitches(const Fabric& fabric, SwitchId id, std::vector<SwitchId>& neighbors);
 
-// Removes those of the remote `racks` that can deliver no more packets to the local switch `id`:
-// their machine or the switches on the way have removed them, or they have been unreachable for
-// hold_timeout. Removes none if no local switch answers.
-void EraseDepartedRacks(const Fabric& fabric, SwitchId id, std::vector<RackId>& racks);
+// Removes those of the remote `racks` whose hosts from `kept_host_count` on can exchange no more
+// packets with the local switches `ids`: their machine has removed these hosts, the switches on the
+// way have removed the rack, or it has been unreachable for hold_timeout. Removes none if no local
+// switch answers.
+void EraseDepartedRacks(const Fabric& fabric, const std::vector<SwitchId>& ids,
+                        size_t kept_host_count, std::vector<RackId>& racks);
 
 // Whether an injected fault lets no datagram cross the link of this end.
 bool IsLinkCut(const WireControl& control);

@@ -58,9 +58,13 @@ std::vector<HostIndex> ListFreeHosts(const Fabric& fabric) {
 }
 
 std::vector<RackId> PollUsedRacks(const Fabric& fabric, RackId source,
-                                  std::span<const RackId> racks, TimePoint start_time) {
+                                  std::span<const RackId> racks, const AddressPlan& next,
+                                  TimePoint start_time) {
   PendingPairs pending;
-  for (const RackId rack : racks) pending.try_emplace({rack, EchoTarget::kUnusedRack});
+  for (const RackId rack : racks) {
+    const HostPortIndex kept_port_count = rack < next.rack_count() ? next.GetHostCount(rack) : 0;
+    pending.try_emplace({rack, EchoTarget::kUnusedRack, kept_port_count});
+  }
   PingResult result;
   PollRack(fabric, source, start_time, pending, result);
   std::vector<RackId> used_racks;

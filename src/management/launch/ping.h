@@ -29,10 +29,11 @@ struct PingResult {
 // Returns the local stream ports of running ToRs that have no client.
 std::vector<HostIndex> ListFreeHosts(const Fabric& fabric);
 
-// Returns those of `racks` that have not told the local ToR `source` since `start_time` that they
-// are unused, and asks them again.
+// Returns those of `racks` that have not told the local ToR `source` since `start_time` that all
+// of their parts that `next` lacks are unused, and asks them again.
 std::vector<RackId> PollUsedRacks(const Fabric& fabric, RackId source,
-                                  std::span<const RackId> racks, TimePoint start_time);
+                                  std::span<const RackId> racks, const AddressPlan& next,
+                                  TimePoint start_time);
 
 // Gives up when no reply has arrived for `timeout`. `on_progress` gets the number of replies so
 // far.

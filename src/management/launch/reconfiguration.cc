@@ -82,9 +82,15 @@ void Reconfiguration::RequireUnusedHosts() const {
 
 void Reconfiguration::WaitForUnusedRemoteRacks() const {
   const size_t rack_count = fabric_.topology().addresses.rack_count();
+  const AddressPlan& next = change_.target.addresses;
+  // The ToRs have the lowest ids, and no other switch routes by hosts.
+  const bool keeps_tor = fabric_.local_switches().front() < next.rack_count();
   std::vector<RackId> racks;
-  for (size_t rack = change_.target.addresses.rack_count(); rack < rack_count; ++rack) {
-    if (!fabric_.IsLocal(rack)) racks.push_back(rack);
+  for (size_t rack = next.rack_count() - 1; rack < rack_count; ++rack) {
+    const bool loses_hosts =
+        rack >= next.rack_count() ||
+        (keeps_tor && next.GetHostCount(rack) < fabric_.topology().addresses.GetHostCount(rack));
+    if (loses_hosts && !fabric_.IsLocal(rack)) racks.push_back(rack);
   }
   if (racks.empty()) return;
   const TimePoint start_time = GetMonotonicTime();
@@ -98,14 +104,16 @@ void Reconfiguration::WaitForUnusedRemoteRacks() const {
       return fabric_.GetProcessStatus(id).state != SwitchState::kRunning;
     });
     for (const SwitchId id : ids) {
-      if (id < rack_count) racks = PollUsedRacks(fabric_, id, racks, start_time);
+      if (id < rack_count) racks = PollUsedRacks(fabric_, id, racks, next, start_time);
     }
-    if (racks.empty() || ids.empty()) return true;
+    if (racks.empty()) return true;
+    if (ids.empty()) {
+      throw OperationError(
+          "cannot check that the removed hosts of other machines are unused: no local switch "
+          "answers");
+    }
     std::vector<RackId> reachable_racks = racks;
-    const SwitchId source = std::ranges::max(ids, {}, [&](SwitchId id) {
-      return fabric_.GetSharedState(id).counters().reachable_rack_count.Get();
-    });
-    EraseDepartedRacks(fabric_, source, reachable_racks);
+    EraseDepartedRacks(fabric_, ids, next.host_count(), reachable_racks);
     if (reachable_racks.empty()) return GetMonotonicTime() >= reachable_time + outage_duration;
     reachable_time = GetMonotonicTime();
     used_rack = reachable_racks.front();
@@ -114,10 +122,13 @@ void Reconfiguration::WaitForUnusedRemoteRacks() const {
   const Duration timeout = std::max(transaction_.timeout(), 2 * outage_duration);
   if (transaction_.WaitUntil(are_racks_unused, timeout - transaction_.timeout())) return;
   const TopologySwitch& tor = fabric_.topology().switches[used_rack];
+  const bool is_rack_kept = used_rack < next.rack_count();
   throw OperationError(fmt::format(
-      "refusing to remove {}: after {}, it may still have hosts or packets; apply the file on "
+      "refusing to remove {}{}: after {}, {}; apply the file on "
       "machine {} first, or once that has been stopped for hold_timeout ({})",
-      tor.name, FormatDuration(timeout), FormatIpv4Address(tor.endpoint.address),
+      is_rack_kept ? "hosts of " : "", tor.name, FormatDuration(timeout),
+      is_rack_kept ? "one of them may still be connected" : "it may still have hosts or packets",
+      FormatIpv4Address(tor.endpoint.address),
       FormatDuration(fabric_.topology().settings.hold_timeout)));
 }
 

@@ -24,7 +24,7 @@ class Reconfiguration {
   void RequireUnusedHosts() const;
   // Waits until each removed rack of another machine is unused or unreachable: once this machine
   // has forgotten it, its packets have no path. Only a running ToR can ask whether a rack is
-  // unused.
+  // unused. If a ToR stays here, the same holds for the removed hosts of a rack that stays.
   void WaitForUnusedRemoteRacks() const;
   // Returns a file that occupies `rollback_size` bytes until it is closed. Throws OperationError
   // unless the rollout has space beside it.
