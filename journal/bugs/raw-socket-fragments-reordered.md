@@ -5,5 +5,5 @@
 - **Cause:** such a socket is classed by ports, like the kernel's own, but its fragments went to the class of packets without ports.
 - **Fix:** its first fragments are classed by ports too. A later one follows its first, or the socket's previous packet if it is sent before that.
 - **Failed attempts:** none was built. One class for the socket needs a field that tells it from the kernel's, and eBPF can read none.
-- **Cost:** a second map for each namespace. A fragment that is sent before its first has no known flow, so it keeps its order only if the socket's previous packet is of that flow. The fragments of such a socket's flows take turns, which [a receiver limits](interleaved-fragments-discarded.md).
-- **Test:** `test_fragments_of_a_raw_socket_that_began_like_the_kernels_stay_in_order`.
+- **Cost:** a second map for each namespace. A fragment that is sent before its first has no known flow, so it keeps its order only if the socket's previous packet is of that flow. That stays open: the filter must choose a class before the ports are known, and cannot hold a packet. In the direct queue, the fragment would pass its flow's earlier packets. The fragments of such a socket's flows [take turns](shaper-classes-interleave-fragments.md).
+- **Test:** `test_fragments_of_a_raw_socket_that_began_like_the_kernels_stay_in_order`, and the expected failure `test_last_first_fragments_of_a_raw_socket_with_several_flows_stay_in_order`.

@@ -16,6 +16,7 @@ from installation import install_programs, install_switch_script
 from namespace_hosts import (REQUIRES_DROP_COUNTERS, REQUIRES_ROOT, add_namespaces,
                              create_namespace, get_namespace, run_in_host, run_ip)
 from namespace_sockets import open_socket, open_udp_socket, send_numbers
+from test_supervision import kill_launcher
 
 BPF_MAP_GET_NEXT_ID = 12
 
@@ -226,6 +227,79 @@ def test_frames_of_a_deleted_device_are_counted_once(make_fabric, step: str) -> 
         with open_udp_socket(get_namespace(fabric, 0)) as sender:
             send_numbers(sender, address, range(10))
         assert_counted_frames(fabric, 120)
+
+
+@REQUIRES_ROOT
+@REQUIRES_DROP_COUNTERS
+@pytest.mark.parametrize("action", ["restart", "resume"])
+def test_frames_of_a_device_that_is_replaced_beside_a_paused_tor_are_counted_once(
+        make_fabric, action: str) -> None:
+    fabric = start_graph(make_fabric())
+    _, address = add_namespaces(fabric, 0, 1)
+    namespace = get_namespace(fabric, 0)
+    with open_udp_socket(namespace) as sender, open_udp_socket(get_namespace(fabric, 1)):
+        fabric.run("fault", "pause", "tor-0")
+        send_numbers(sender, address, range(100))
+        run_ip(namespace, "link delete eth0")
+        fabric.run("netns", "add", 0, expected_status=None)
+        fabric.run("fault", action, "tor-0")
+        add_namespaces(fabric, 0)
+        send_numbers(sender, address, range(10))
+        assert_counted_frames(fabric, 110)
+        fabric.run("fault", "restart", "tor-0")
+        send_numbers(sender, address, range(10))
+        assert_counted_frames(fabric, 120)
+
+
+@REQUIRES_ROOT
+@REQUIRES_DROP_COUNTERS
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no process retains the counter")
+def test_frames_of_a_device_that_is_deleted_beside_a_dead_tor_and_launcher_are_counted(
+        fabric: Fabric) -> None:
+    _, address = add_namespaces(fabric, 0, 1)
+    namespace = get_namespace(fabric, 0)
+    counter_id = read_counter_id(fabric)
+    fabric.run("fault", "kill", "tor-0-0")
+    kill_launcher(fabric)
+    with open_udp_socket(namespace) as sender:
+        send_numbers(sender, address, range(100))
+    run_ip(namespace, "link delete eth0")
+    # Linux frees the counter after RCU grace periods.
+    wait_until(lambda: not has_bpf_map(counter_id))
+    fabric.run("fault", "restart", "tor-0-0")
+    wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"] == 100, timeout_s=1)
+
+
+@REQUIRES_ROOT
+@REQUIRES_DROP_COUNTERS
+@pytest.mark.parametrize("is_created_by_user", [True, pytest.param(False, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the counter precedes the filter"))])
+def test_frames_that_an_egress_filter_redirects_are_not_counted_as_lost(
+        make_fabric, is_created_by_user: bool) -> None:
+    fabric = make_fabric()
+    write_graph(fabric, taps=[{"host": 0, "device": "tap0"}])
+    with create_namespace() as namespace, open_udp_socket(namespace) as sender:
+        prefix = ("nsenter", f"--net=/run/netns/{namespace}")
+        run_ip(namespace, "link set dev lo up")
+        if is_created_by_user:
+            run_ip(namespace, "tuntap add tap0 mode tap", "link set dev tap0 addrgenmode none",
+                   "link set dev tap0 up")
+        fabric.run("up", fabric.topology, prefix=prefix)
+        host, destination = fabric.query("status")["hosts"]
+        run_ip(namespace, f"address add {host['ip']} peer {host['gateway_ip']} dev tap0",
+               f"route add default via {host['gateway_ip']}")
+        subprocess.run([*prefix, "tc", "-batch", "-"], check=True, text=True, input=(
+            "qdisc replace dev tap0 root pfifo limit 0\n"
+            "qdisc replace dev tap0 clsact\n"
+            "filter add dev tap0 egress prio 1 protocol ip u32 match ip dst 198.18.9.9"
+            " action mirred egress redirect dev lo\n"))
+        send_numbers(sender, "198.18.9.9", range(100))
+        # The root qdisc drops this one, and a ToR that starts settles its account.
+        send_numbers(sender, destination["ip"], [0])
+        fabric.run("fault", "restart", "tor-0", prefix=prefix)
+        drop_count = wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"])
+        fabric.run("down", prefix=prefix)
+    assert drop_count == 1
 
 
 @REQUIRES_ROOT

@@ -116,6 +116,20 @@ def test_fragments_of_a_raw_socket_that_began_like_the_kernels_stay_in_order(
                 if number % flow_count == port] == list(range(100))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a fragment before its first follows the socket's previous packet")
+def test_last_first_fragments_of_a_raw_socket_with_several_flows_stay_in_order(
+        namespaces: tuple[str, str]) -> None:
+    with (open_socket(namespaces[0], socket.SOCK_RAW, socket.IPPROTO_TCP) as sender,
+          open_socket(namespaces[1], socket.SOCK_RAW, socket.IPPROTO_TCP) as receiver):
+        sender.setsockopt(socket.IPPROTO_IP, socket.IP_HDRINCL, 1)
+        # The shaper needs 1.2 s for the backlog of port 0.
+        for packet in (build_tcp_packets(0, 0, False) * 1000 + build_tcp_packets(1, 1, True)[::-1]
+                       + build_tcp_packets(2, 1, False)):
+            sender.sendto(packet, (DESTINATION, 0))
+        assert [number for number in receive_numbers(receiver, 1002) if number > 0] == [1, 2]
+
+
 def test_reset_of_the_kernels_raw_socket_follows_its_connection(
         namespaces: tuple[str, str]) -> None:
     with (open_socket(namespaces[1], socket.SOCK_STREAM) as listener,

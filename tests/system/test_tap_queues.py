@@ -16,7 +16,7 @@ from namespace_sockets import (UDP_PORT, open_socket, open_udp_socket, receive_n
 pytestmark = REQUIRES_ROOT
 
 UDP_SEGMENT = 103
-IP_MTU_DISCOVER, IP_PMTUDISC_DO = 10, 2
+IP_MTU_DISCOVER, IP_PMTUDISC_DONT, IP_PMTUDISC_DO = 10, 0, 2
 
 
 def read_shaper(fabric: Fabric, host: int) -> dict:
@@ -82,6 +82,40 @@ def test_fragmented_datagrams_of_three_protocols_are_reassembled(start_fabric) -
                 send_numbers(sender, address, [number], size=60_000)
         for receiver in receivers:
             assert receive_numbers(receiver, 30) == list(range(30))
+
+
+@pytest.mark.parametrize("kind", ["protocols", "addresses", "raw_tcp_ports"])
+def test_fragmented_datagrams_of_many_shaper_classes_are_reassembled(make_fabric,
+                                                                     kind: str) -> None:
+    fabric = make_fabric()
+    fabric.generate(link_rate="100Mbit")
+    with fabric.topology.open("a") as topology:
+        topology.write("hosts: [{host: 1, prefixes: [192.0.2.0/24]}]\n")
+    fabric.start()
+    _, address = add_namespaces(fabric, 0, 1)
+    run_in_host(fabric, 1, *"ip route add local 192.0.2.0/24 dev lo".split())
+    protocols = {"protocols": range(200, 216), "addresses": [200],
+                 "raw_tcp_ports": [socket.IPPROTO_TCP]}[kind]
+    with contextlib.ExitStack() as stack:
+        senders, receivers = [
+            [stack.enter_context(open_socket(namespace, socket.SOCK_RAW, protocol))
+             for protocol in protocols]
+            for namespace in (get_namespace(fabric, 0), get_namespace(fabric, 1))]
+        if kind == "raw_tcp_ports":
+            # A socket whose first packet has DF is classed by ports.
+            senders[0].setsockopt(socket.IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO)
+            senders[0].sendto(bytes(20), (address, 0))
+            receivers[0].recv(100)
+            senders[0].setsockopt(socket.IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT)
+        for number in range(48):
+            flow = number % 16
+            senders[flow % len(senders)].sendto(
+                (1 + flow).to_bytes(2, "big") + number.to_bytes(60_000, "big"),
+                (f"192.0.2.{1 + flow}" if kind == "addresses" else address, 0))
+        numbers = [number for receiver in receivers
+                   for number in receive_numbers(receiver, 48 // len(receivers))]
+    assert sorted(numbers, key=lambda number: number % 16) == [
+        number for flow in range(16) for number in range(flow, 48, 16)]
 
 
 def test_shaper_guarantees_every_class_the_same_rate(fabric: Fabric) -> None:

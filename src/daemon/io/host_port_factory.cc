@@ -28,18 +28,21 @@ bool HasTapRecords(const SwitchConfig& config) {
 }
 
 void CountFramesOfMissingDevice(const SwitchConfig& config, const PortStorage& storage) {
-  // Without an account, the record's counter id can be of another boot.
-  if (storage.port_commits().tap_loss.Get().device_id == 0) return;
   const std::optional<TapRecord> record =
       ReadTapRecord(".", config.addresses.GetHostIndex({config.id, storage.port}));
-  if (!record || HasRecordedDevice(*record)) return;
+  // Without an account, the record's counter id can be of another boot.
+  const bool is_missing =
+      storage.port_commits().tap_loss.Get().device_id != 0 && record && !HasRecordedDevice(*record);
   TapLossAccount::FinishRemovedDevice(
-      storage, ReadSentFrameCount(OpenSentFrameCounter(record->sent_counter_id)).value_or(0));
+      storage, is_missing
+                   ? ReadSentFrameCount(OpenSentFrameCounter(record->sent_counter_id)).value_or(0)
+                   : 0);
 }
 
 std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortStorage& storage,
                                          FlowFilter can_accept_flow, HostIoState inherited_state) {
-  TapLossAccount::FinishRemovedDevice(storage);
+  // A report that CountFramesOfMissingDevice has left is of a device whose port does the counting.
+  storage.port_commits().removed_tap_sent_count.Set(0);
   const HostIndex host = config.addresses.GetHostIndex({config.id, storage.port});
   std::optional<TapRecord> record = ReadTapRecord(".", host);
   if (inherited_state.is_tap) {

@@ -6,6 +6,18 @@
 #include <system_error>
 
 namespace suvi {
+namespace {
+
+bool HasEgressFilter(int device_index) try {
+  // A dump has several responses, and so takes its own socket. That of an empty one has no tcmsg.
+  const tcmsg request{.tcm_ifindex = device_index,
+                      .tcm_parent = TC_H_MAKE(TC_H_CLSACT, TC_H_MIN_EGRESS)};
+  return RouteSocket().SendRequest(RTM_GETTFILTER, NLM_F_DUMP, request).size() >= sizeof request;
+} catch (const std::system_error&) {
+  return false;
+}
+
+}  // namespace
 
 std::optional<TransmitStatistics> QueryTransmitStatistics(RouteSocket& socket, int device_index) {
   std::optional<TransmitStatistics> statistics;
@@ -28,7 +40,11 @@ std::optional<TransmitStatistics> QueryTransmitStatistics(RouteSocket& socket, i
 }
 
 std::optional<TransmitStatistics> QdiscDropReader::QueryStatistics() {
-  const std::optional<uint64_t> sent_count = ReadSentFrameCount(sent_counter_);
+  std::optional<uint64_t> sent_count = ReadSentFrameCount(sent_counter_);
+  if (sent_count && !is_owned_ && HasEgressFilter(device_index_)) {
+    InvalidateSentFrameCounter(sent_counter_);
+    sent_count.reset();
+  }
   std::optional<TransmitStatistics> statistics = QueryTransmitStatistics(socket_, device_index_);
   if (statistics) statistics->sent_count = sent_count;
   return statistics;

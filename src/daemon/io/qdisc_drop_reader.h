@@ -28,9 +28,12 @@ std::optional<TransmitStatistics> QueryTransmitStatistics(RouteSocket& socket, i
 // kernel's RTNL lock, so those of PollStatistics run on a thread.
 class QdiscDropReader {
  public:
-  // The device is in the calling thread's network namespace.
-  QdiscDropReader(int device_index, uint32_t sent_counter_id)
-      : device_index_(device_index), sent_counter_(OpenSentFrameCounter(sent_counter_id)) {}
+  // The device is in the calling thread's network namespace. Unless it `is_owned` by the fabric,
+  // its first egress filter invalidates the counter, since a filter can divert counted frames.
+  QdiscDropReader(int device_index, uint32_t sent_counter_id, bool is_owned = true)
+      : device_index_(device_index),
+        is_owned_(is_owned),
+        sent_counter_(OpenSentFrameCounter(sent_counter_id)) {}
 
   // Returns the result of a query that has finished since the last call. With `needs_update`, a
   // later call returns one that is no older than this call.
@@ -45,6 +48,7 @@ class QdiscDropReader {
 
   RouteSocket socket_;
   int device_index_;
+  bool is_owned_;
   FileDescriptor sent_counter_;
   BackgroundTask<std::optional<TransmitStatistics>> query_;
 };

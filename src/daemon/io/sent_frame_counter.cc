@@ -24,6 +24,8 @@ constexpr uint32_t kTcxEgress = 47;
 constexpr int32_t kTcxNext = -1;
 // Of one hook.
 constexpr uint32_t kMaxProgramCount = 64;
+// No device sends this many frames.
+constexpr uint64_t kFirstInvalidCount = uint64_t{1} << 63;
 
 template <typename Information>
 Information QueryBpfObject(const FileDescriptor& object, Information information = {}) {
@@ -60,6 +62,17 @@ void AddClsactFilter(int device_index, const FileDescriptor& program) {
                 .tcm_parent = TC_H_MAKE(TC_H_CLSACT, TC_H_MIN_EGRESS),
                 .tcm_info = kLastPriority | htons(ETH_P_ALL)},
                program, TCA_BPF_FLAG_ACT_DIRECT);
+}
+
+// `command` is BPF_MAP_LOOKUP_ELEM or BPF_MAP_UPDATE_ELEM. Returns the counter's value.
+uint64_t AccessCounter(bpf_cmd command, const FileDescriptor& counter, uint64_t frame_count = 0) {
+  const uint32_t key = 0;
+  bpf_attr request = MakeBpfRequest();
+  request.map_fd = counter.get();
+  request.key = reinterpret_cast<uintptr_t>(&key);
+  request.value = reinterpret_cast<uintptr_t>(&frame_count);
+  CallBpf(command, request, "access an eBPF map");
+  return frame_count;
 }
 
 }  // namespace
@@ -130,15 +143,16 @@ std::shared_ptr<void> RetainSentFrameCounter(uint32_t counter_id) {
   return {address, [](void* mapping) { munmap(mapping, sizeof(uint64_t)); }};
 }
 
+void InvalidateSentFrameCounter(const FileDescriptor& counter) try {
+  AccessCounter(BPF_MAP_UPDATE_ELEM, counter, kFirstInvalidCount);
+} catch (const std::system_error& error) {
+  PrintWarning(fmt::format("tap_kernel_drop may count redirected frames: {}", error.what()));
+}
+
 std::optional<uint64_t> ReadSentFrameCount(const FileDescriptor& counter) try {
   if (!counter.is_open()) return std::nullopt;
-  const uint32_t key = 0;
-  uint64_t frame_count = 0;
-  bpf_attr request = MakeBpfRequest();
-  request.map_fd = counter.get();
-  request.key = reinterpret_cast<uintptr_t>(&key);
-  request.value = reinterpret_cast<uintptr_t>(&frame_count);
-  CallBpf(BPF_MAP_LOOKUP_ELEM, request, "read an eBPF map");
+  const uint64_t frame_count = AccessCounter(BPF_MAP_LOOKUP_ELEM, counter);
+  if (frame_count >= kFirstInvalidCount) return std::nullopt;
   return frame_count;
 } catch (const std::system_error&) {
   return std::nullopt;

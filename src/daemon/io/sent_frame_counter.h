@@ -26,7 +26,10 @@ FileDescriptor OpenSentFrameCounter(uint32_t counter_id);
 // cannot be opened.
 std::shared_ptr<void> RetainSentFrameCounter(uint32_t counter_id);
 
-// Returns nothing if `counter` is not open.
+// Lasts as long as the counter, in all processes.
+void InvalidateSentFrameCounter(const FileDescriptor& counter);
+
+// Returns nothing if `counter` is not open, or was invalidated.
 std::optional<uint64_t> ReadSentFrameCount(const FileDescriptor& counter);
 
 }  // namespace suvi

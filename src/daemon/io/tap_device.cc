@@ -36,6 +36,11 @@ std::filesystem::path GetRecordPath(const std::filesystem::path& run_directory, 
   return run_directory / fmt::format("h{}{}", host, kRecordExtension);
 }
 
+std::filesystem::path GetHiddenRecordPath(const std::filesystem::path& run_directory,
+                                          HostIndex host) {
+  return run_directory / fmt::format("h{}.hidden{}", host, kRecordExtension);
+}
+
 FileDescriptor OpenFile(const std::filesystem::path& path, int flags) {
   return FileDescriptor(CheckSystemCall(open(path.c_str(), flags | O_CLOEXEC), path.c_str()));
 }
@@ -189,6 +194,25 @@ void RemoveTapRecord(const std::filesystem::path& run_directory, HostIndex host)
   std::filesystem::remove(GetRecordPath(run_directory, host));
 }
 
+void HideTapRecord(const std::filesystem::path& run_directory, HostIndex host) {
+  std::filesystem::rename(GetRecordPath(run_directory, host),
+                          GetHiddenRecordPath(run_directory, host));
+}
+
+bool HasHiddenTapRecord(const std::filesystem::path& run_directory, HostIndex host) {
+  return std::filesystem::exists(GetHiddenRecordPath(run_directory, host));
+}
+
+void RestoreHiddenTapRecord(const std::filesystem::path& run_directory, HostIndex host) {
+  if (!HasHiddenTapRecord(run_directory, host) || ReadTapRecord(run_directory, host)) return;
+  std::filesystem::rename(GetHiddenRecordPath(run_directory, host),
+                          GetRecordPath(run_directory, host));
+}
+
+void RemoveHiddenTapRecord(const std::filesystem::path& run_directory, HostIndex host) {
+  std::filesystem::remove(GetHiddenRecordPath(run_directory, host));
+}
+
 std::filesystem::path GetNamespacePath(const std::string& namespace_name) {
   return std::filesystem::path("/run/netns") / namespace_name;
 }
@@ -340,11 +364,12 @@ void RemoveTapPorts(const std::filesystem::path& run_directory) {
   for (const auto& entry : std::filesystem::directory_iterator(run_directory, missing_directory)) {
     if (entry.path().extension() != kRecordExtension) continue;
     if (removals.size() >= kMaxThreadCount) removals[removals.size() - kMaxThreadCount].wait();
-    removals.push_back(
-        std::async(std::launch::async | std::launch::deferred, [path = entry.path()] {
-          const std::optional<TapRecord> record = ReadTapRecordFile(path);
-          if (record) ReleaseTapDevice(*record);
-        }));
+    // If std::async cannot create a thread, it needs the function a second time, so it gets a copy.
+    const auto release_device = [path = entry.path()] {
+      const std::optional<TapRecord> record = ReadTapRecordFile(path);
+      if (record) ReleaseTapDevice(*record);
+    };
+    removals.push_back(std::async(std::launch::async | std::launch::deferred, release_device));
   }
   for (std::future<void>& removal : removals) removal.get();
 }

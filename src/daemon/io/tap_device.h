@@ -43,6 +43,13 @@ void WriteTapRecord(const std::filesystem::path& run_directory, HostIndex host,
                     const TapRecord& record);
 void RemoveTapRecord(const std::filesystem::path& run_directory, HostIndex host);
 
+// A record is hidden from the ToR while a command removes its device. RemoveTapPorts still sees it.
+void HideTapRecord(const std::filesystem::path& run_directory, HostIndex host);
+bool HasHiddenTapRecord(const std::filesystem::path& run_directory, HostIndex host);
+// Does nothing unless the host has only a hidden record.
+void RestoreHiddenTapRecord(const std::filesystem::path& run_directory, HostIndex host);
+void RemoveHiddenTapRecord(const std::filesystem::path& run_directory, HostIndex host);
+
 // The file that iproute2 keeps for a named network namespace.
 std::filesystem::path GetNamespacePath(const std::string& namespace_name);
 // False also for the empty file that an interrupted `ip netns` leaves.

@@ -22,7 +22,7 @@ TapFrameStore::Slot& TapFrameStore::GetSlot(size_t index) const {
 
 uint64_t TapFrameStore::HashSlot(const Slot& slot) const {
   return HashStoredBytes(&slot.serial, sizeof slot - sizeof slot.checksum +
-                                           std::min(slot.frame_size, max_frame_size_));
+                                           std::min<size_t>(slot.frame_size, max_frame_size_));
 }
 
 std::vector<TapFrameStore::Slot*> TapFrameStore::Recover() {
@@ -70,14 +70,18 @@ void TapFrameStore::FinishRead(size_t frame_count) {
   commit().Set(next);
 }
 
-TapFrameStore::Slot* TapFrameStore::Add(Bytes frame, TimePoint now) {
+TapFrameStore::Slot* TapFrameStore::Add(Bytes frame, TimePoint now, const FlowKey& flow) {
   if (!file_.Reserve((indexes_.lowest_free_index() + 1) * slot_size_)) {
     Refuse(1, frame.size());
     return nullptr;
   }
   TapInputCommit next = commit().Get();
   Slot& slot = GetSlot(indexes_.Allocate());
-  slot = {.serial = next.next_serial++, .push_time = now, .frame_size = frame.size()};
+  slot = {.serial = next.next_serial++,
+          .push_time = now,
+          .frame_size = static_cast<uint32_t>(frame.size()),
+          .source_port = flow.source_port,
+          .destination_port = flow.destination_port};
   std::copy_n(frame.begin(), std::min(frame.size(), max_frame_size_),
               reinterpret_cast<uint8_t*>(&slot + 1));
   if (frame.size() > max_frame_size_) {

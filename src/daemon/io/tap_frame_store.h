@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/index_allocator.h"
+#include "core/wire/flow_hash.h"
 #include "daemon/io/port_storage.h"
 
 namespace suvi {
@@ -20,7 +21,10 @@ class TapFrameStore {
     // Ascends in the order of reading. Zero in a free slot.
     uint64_t serial;
     TimePoint push_time;
-    uint64_t frame_size;
+    uint32_t frame_size;
+    // Of the frame's flow in the queue, since a later fragment has none.
+    uint16_t source_port;
+    uint16_t destination_port;
   };
 
   struct ReadBuffers {
@@ -41,7 +45,7 @@ class TapFrameStore {
   // Each of the read's frames must then be added or refused.
   void FinishRead(size_t frame_count);
   // Refuses the frame and returns null if there is no space.
-  Slot* Add(Bytes frame, TimePoint now);
+  Slot* Add(Bytes frame, TimePoint now, const FlowKey& flow = {});
   void Refuse(size_t frame_count, size_t byte_count = 0);
 
   // Valid until the next call of GetFrame or Add, also if the slot is removed.

@@ -23,6 +23,9 @@ constexpr size_t kMaxReadSizePerBatch = 2 << 20;
 constexpr Duration kMemoryReleaseDelay = std::chrono::seconds(10);
 // Covers a scheduler's time slices and a control group's CPU period.
 constexpr Duration kMaxLateness = std::chrono::milliseconds(500);
+// A backlogged class of the shaper has 1/64 of the link. Its timer is late on a busy machine.
+constexpr int kMaxShaperGapFrameCount = 128;
+constexpr Duration kMaxShaperLateness = std::chrono::milliseconds(200);
 constexpr int kMaxFinalCountAttempts = 8;
 constexpr Duration kDropCheckInterval = std::chrono::milliseconds(100);
 
@@ -40,7 +43,10 @@ TapInputQueue::Limits GetQueueLimits(const SwitchConfig& config, HostPortIndex p
           .timeout = config.settings.hold_timeout,
           .shaped_source = has_shaper
                                ? std::optional(config.addresses.GetHostAddress({config.id, port}))
-                               : std::nullopt};
+                               : std::nullopt,
+          .fragment_timeout = has_shaper ? kMaxShaperLateness + kMaxShaperGapFrameCount *
+                                                                    rate.GetTransferTime(frame_size)
+                                         : Duration()};
 }
 
 // An inherited device goes on working after its namespace has lost its name.
@@ -134,7 +140,8 @@ TapHostPort::TapHostPort(TapRecord record, const SwitchConfig& config, const Por
       needs_refresh_ = inherited_state.is_tap;
       is_forwarding_ = needs_refresh_ ? inherited_state.is_connected : refresher_->RefreshDevice();
     }
-    qdisc_drops_ = std::make_unique<QdiscDropReader>(device_index, record.sent_counter_id);
+    qdisc_drops_ =
+        std::make_unique<QdiscDropReader>(device_index, record.sent_counter_id, record.is_owned);
   }
   input_ = std::make_unique<TapInputQueue>(
       GetQueueLimits(config, storage.port, record.shaper_rate_bps != 0), std::move(can_accept_flow),

@@ -27,7 +27,12 @@ constexpr size_t kTcpFlowsPerWeightStep = 128;
 constexpr size_t kMaxSearchedFlowCount = 8;
 // The default of ipfrag_max_dist.
 constexpr size_t kMaxFragmentFlowCount = 64;
-constexpr size_t kMaxOpenDatagramCount = 64;
+// Each of the shaper's 272 classes can have one.
+constexpr size_t kMaxOpenDatagramCount = 512;
+
+uint16_t GetDatagramId(Ipv4Packet packet) {
+  return LoadInteger<uint16_t>(&packet.bytes()[kIpv4IdOffset]);
+}
 
 bool HasMoreFragments(Ipv4Packet packet) {
   return (LoadInteger<uint16_t>(&packet.bytes()[offsetof(iphdr, frag_off)]) & IP_MF) != 0;
@@ -60,8 +65,16 @@ TapInputQueue::TapInputQueue(const Limits& limits, FlowFilter can_accept_flow,
       get_destination_(std::move(get_destination)),
       store_(storage, limits.max_frame_size, limits.capacity / GetCharge(0)) {
   for (const Entry entry : store_.Recover()) {
+    ReopenDatagram(entry);
     AppendEntry(ClassifyFrame(store_.GetFrame(*entry)), entry);
     last_push_time_ = entry->push_time;
+  }
+  for (const auto& [key, flow] : flows_) {
+    const std::optional<Ipv4Packet> fragment = GetNextFragment(*flow);
+    if (!fragment || !fragment->is_later_fragment()) continue;
+    std::vector<FragmentFlow>& recent_flows = fragment_flows_[get_destination_(key)];
+    if (recent_flows.size() < kMaxFragmentFlowCount)
+      recent_flows.push_back({.key = key, .is_unfinished = true});
   }
 }
 
@@ -87,7 +100,7 @@ FlowKey TapInputQueue::ResolveFlowKey(Ipv4Packet packet) {
   FlowKey key = ReadFlowKey(packet);
   if (!packet.is_fragment()) return key;
   has_fragments_ = true;
-  const auto id = LoadInteger<uint16_t>(&packet.bytes()[kIpv4IdOffset]);
+  const uint16_t id = GetDatagramId(packet);
   const auto datagram = std::ranges::find_if(open_datagrams_, [&](const OpenDatagram& open) {
     return open.id == id && RemovePorts(open.key) == RemovePorts(key);
   });
@@ -95,12 +108,26 @@ FlowKey TapInputQueue::ResolveFlowKey(Ipv4Packet packet) {
     if (packet.is_later_fragment()) key = datagram->key;
     if (!packet.is_later_fragment() || !HasMoreFragments(packet)) open_datagrams_.erase(datagram);
   }
-  if (!packet.is_later_fragment()) {
-    if (open_datagrams_.size() == kMaxOpenDatagramCount)
-      open_datagrams_.erase(open_datagrams_.begin());
-    open_datagrams_.push_back({key, id});
-  }
+  if (!packet.is_later_fragment()) AddOpenDatagram({key, id});
   return key;
+}
+
+void TapInputQueue::AddOpenDatagram(const OpenDatagram& datagram) {
+  if (open_datagrams_.size() == kMaxOpenDatagramCount)
+    open_datagrams_.erase(open_datagrams_.begin());
+  open_datagrams_.push_back(datagram);
+}
+
+void TapInputQueue::ReopenDatagram(Entry entry) {
+  const std::optional<Ipv4Packet> packet = ParseIpv4Frame(store_.GetFrame(*entry));
+  if (!packet || !packet->is_later_fragment()) return;
+  OpenDatagram datagram{GetFlowKey(*packet), GetDatagramId(*packet)};
+  datagram.key.source_port = entry->source_port;
+  datagram.key.destination_port = entry->destination_port;
+  if (!IsJoinedKey(datagram.key) &&
+      std::ranges::find(open_datagrams_, datagram) == open_datagrams_.end()) {
+    AddOpenDatagram(datagram);
+  }
 }
 
 TapInputQueue::Flow& TapInputQueue::GetFlow(FlowKey key) {
@@ -190,7 +217,7 @@ size_t TapInputQueue::Push(const VirtioHeader& header, MutableBytes buffer, Time
   while (segmenter.HasFrame()) {
     const Bytes frame = segmenter.TakeFrame();
     while (byte_count_ + GetCharge(frame.size()) > limits_.capacity) DropFromLargestFlows();
-    if (const Entry entry = store_.Add(frame, now)) AppendEntry(flow, entry);
+    if (const Entry entry = store_.Add(frame, now, flow.key)) AppendEntry(flow, entry);
   }
   return charged_size;
 }
@@ -234,7 +261,7 @@ size_t TapInputQueue::GetWeightFactor(const Flow& flow) const {
   return IsWeighted(flow) ? 1 + tcp_flow_count_ / kTcpFlowsPerWeightStep : 1;
 }
 
-TapInputQueue::FlowList* TapInputQueue::SelectFlow() {
+TapInputQueue::FlowList* TapInputQueue::SelectFlow(TimePoint now) {
   for (size_t rejected_count = 0; rejected_count < new_flows_.size() + old_flows_.size();) {
     FlowList& list = new_flows_.empty() ? old_flows_ : new_flows_;
     Flow& flow = list.front();
@@ -252,6 +279,8 @@ TapInputQueue::FlowList* TapInputQueue::SelectFlow() {
       flow.was_rejected = true;
       if (ParkFlow(list)) continue;
       rejected_count += &list == &old_flows_ ? 1 : 0;
+    } else if (IsWaitingForFragments(flow, now)) {
+      rejected_count += &list == &old_flows_ ? 1 : 0;
     } else if (flow.deficit > 0) {
       return &list;
     } else {
@@ -265,13 +294,13 @@ TapInputQueue::FlowList* TapInputQueue::SelectFlow() {
   return nullptr;
 }
 
-TapInputQueue::Flow& TapInputQueue::FindEarlierFlow(Flow& flow) {
+TapInputQueue::Flow& TapInputQueue::FindEarlierFlow(Flow& flow, TimePoint now) {
   size_t searched_count = 0;
   for (Flow& other : old_flows_) {
     if (++searched_count > kMaxSearchedFlowCount) break;
     if (!other.entries.empty() &&
         other.entries.front()->push_time < flow.entries.front()->push_time &&
-        can_accept_flow_(other.key)) {
+        can_accept_flow_(other.key) && !IsWaitingForFragments(other, now)) {
       return other;
     }
   }
@@ -284,8 +313,26 @@ std::optional<Ipv4Packet> TapInputQueue::GetNextFragment(const Flow& flow) {
   return packet && packet->is_fragment() ? packet : std::nullopt;
 }
 
+// The shaper keeps a flow in order, so any other frame at its end shows that the rest is not next.
+bool TapInputQueue::IsWaitingForFragments(const Flow& flow, TimePoint now) {
+  if (!has_fragments_ || limits_.fragment_timeout == Duration::zero() || now < wait_resume_time_ ||
+      now - flow.entries.back()->push_time >= limits_.fragment_timeout + stall_time_) {
+    return false;
+  }
+  const std::optional<Ipv4Packet> first = GetNextFragment(flow);
+  if (!first || first->is_later_fragment()) return false;
+  const uint16_t id = GetDatagramId(*first);
+  const std::optional<Ipv4Packet> last = ParseIpv4Frame(store_.GetFrame(*flow.entries.back()));
+  if (!last || !HasMoreFragments(*last) || GetDatagramId(*last) != id) return false;
+  if (now - flow.entries.front()->push_time < limits_.timeout / 2 + stall_time_) return true;
+  // The backlog needs the other half of the timeout. Whole datagrams would come between the
+  // fragments of this one, so for a time no flow waits, and fragments keep the host's order.
+  wait_resume_time_ = now + limits_.timeout;
+  return false;
+}
+
 bool TapInputQueue::IsNextDatagramOpen(const Flow& flow) {
-  const auto id = LoadInteger<uint16_t>(&GetNextFragment(flow).value().bytes()[kIpv4IdOffset]);
+  const uint16_t id = GetDatagramId(GetNextFragment(flow).value());
   return std::ranges::find(open_datagrams_, OpenDatagram{flow.key, id}) != open_datagrams_.end();
 }
 
@@ -293,7 +340,7 @@ bool TapInputQueue::IsNextDatagramOpen(const Flow& flow) {
 // turns here too. An open datagram must not pass older fragments, which would then all come before
 // its rest, so while one is to be served, fragments keep the host's order.
 TapInputQueue::Flow& TapInputQueue::SelectFragmentFlow(
-    Flow& flow, const std::vector<FragmentFlow>& recent_flows) {
+    Flow& flow, const std::vector<FragmentFlow>& recent_flows, TimePoint now) {
   Flow* unfinished = nullptr;
   bool has_open_datagram = false;
   for (const FragmentFlow& recent : recent_flows) {
@@ -310,7 +357,8 @@ TapInputQueue::Flow& TapInputQueue::SelectFragmentFlow(
   for (const FragmentFlow& recent : recent_flows) {
     const auto entry = flows_.find(recent.key);
     if (entry != flows_.end() && GetNextFragment(*entry->second) &&
-        entry->second->entries.front()->serial < oldest->entries.front()->serial) {
+        entry->second->entries.front()->serial < oldest->entries.front()->serial &&
+        !IsWaitingForFragments(*entry->second, now)) {
       oldest = &*entry->second;
     }
   }
@@ -319,10 +367,10 @@ TapInputQueue::Flow& TapInputQueue::SelectFragmentFlow(
   return *oldest;
 }
 
-TapInputQueue::Flow& TapInputQueue::FindUnfinishedDatagram(Flow& flow) {
+TapInputQueue::Flow& TapInputQueue::FindUnfinishedDatagram(Flow& flow, TimePoint now) {
   if (!has_fragments_ || !GetNextFragment(flow)) return flow;
   std::vector<FragmentFlow>& recent_flows = fragment_flows_[get_destination_(flow.key)];
-  Flow& selected = SelectFragmentFlow(flow, recent_flows);
+  Flow& selected = SelectFragmentFlow(flow, recent_flows, now);
   std::erase_if(recent_flows,
                 [&](const FragmentFlow& recent) { return recent.key == selected.key; });
   if (recent_flows.size() == kMaxFragmentFlowCount) recent_flows.erase(recent_flows.begin());
@@ -331,11 +379,12 @@ TapInputQueue::Flow& TapInputQueue::FindUnfinishedDatagram(Flow& flow) {
 }
 
 std::optional<Bytes> TapInputQueue::Pop(TimePoint now, TimePoint link_time) {
-  while (FlowList* list = SelectFlow()) {
+  while (FlowList* list = SelectFlow(now)) {
     Flow& selected = list->front();
     // A flow that is served out of turn repays that from its deficit.
     Flow& flow = FindUnfinishedDatagram(
-        selected.entries.front()->push_time > link_time ? FindEarlierFlow(selected) : selected);
+        selected.entries.front()->push_time > link_time ? FindEarlierFlow(selected, now) : selected,
+        now);
     last_push_time_ = flow.entries.front()->push_time;
     Bytes frame = store_.GetFrame(*flow.entries.front());
     const bool is_taken = !SignalCongestion(flow, frame, now - last_push_time_, now);

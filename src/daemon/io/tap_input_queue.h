@@ -24,6 +24,9 @@ using DestinationFunction = std::function<size_t(const FlowKey& flow)>;
 // serves one frame at a time, so a large segment delays another flow by one quantum at most. A flow
 // that the FlowFilter rejects waits, and the others pass it. Unlike in the RFC, flows have exact
 // keys, and only TCP loses a frame for delay alone. See journal/host-queues.md.
+//
+// The shaper's classes take turns within a datagram. A shaped host's datagram therefore begins only
+// once its last fragment is here, and then no other fragment for its destination passes it.
 class TapInputQueue {
  public:
   struct Limits {
@@ -39,6 +42,8 @@ class TapInputQueue {
     Duration timeout{};
     // The host's address, if it has the shaper of `suvi netns add`.
     std::optional<Ipv4Address> shaped_source;
+    // How long a datagram that has not begun waits for its next fragment. Zero begins it at once.
+    Duration fragment_timeout{};
   };
 
   // Starts with the frames that the previous queue left in `storage`.
@@ -49,7 +54,7 @@ class TapInputQueue {
   ~TapInputQueue() = default;
 
   [[nodiscard]] bool empty() const { return byte_count_ == 0; }
-  // False if Pop would return nothing.
+  // False if Pop would return nothing, now and after fragment_timeout.
   [[nodiscard]] bool HasAcceptedFlow() const;
 
   // Returns where the next read from the device must go.
@@ -113,6 +118,9 @@ class TapInputQueue {
   [[nodiscard]] size_t GetCharge(size_t frame_size) const;
   // The ports are zero for a later fragment of an unknown datagram.
   FlowKey ResolveFlowKey(Ipv4Packet packet);
+  // Lists the datagram of a recovered later fragment, whose first may have left, as open.
+  void ReopenDatagram(Entry entry);
+  void AddOpenDatagram(const OpenDatagram& datagram);
   Flow& GetFlow(FlowKey key);
   void JoinFlows(Flow& joined);
   void SplitJoinedFlow(FlowList::iterator joined);
@@ -127,17 +135,20 @@ class TapInputQueue {
   // How much the number of TCP flows raises a flow's quantum, and so its backlog in one round.
   [[nodiscard]] size_t GetWeightFactor(const Flow& flow) const;
   // Returns the list whose front is the flow to serve, or null.
-  FlowList* SelectFlow();
+  FlowList* SelectFlow(TimePoint now);
   // Returns an accepted flow whose next frame was pushed before that of `flow`, or else `flow`.
-  Flow& FindEarlierFlow(Flow& flow);
+  Flow& FindEarlierFlow(Flow& flow, TimePoint now);
   // Returns the flow's next packet if that is a fragment.
   [[nodiscard]] std::optional<Ipv4Packet> GetNextFragment(const Flow& flow);
+  // Whether the flow holds only the beginning of a datagram, and must wait for the rest.
+  bool IsWaitingForFragments(const Flow& flow, TimePoint now);
   // Whether the flow's next frame, a fragment, is of an OpenDatagram.
   bool IsNextDatagramOpen(const Flow& flow);
   // Returns the flow whose fragment must precede the next frame of `flow`, or else `flow`.
-  Flow& SelectFragmentFlow(Flow& flow, const std::vector<FragmentFlow>& recent_flows);
+  Flow& SelectFragmentFlow(Flow& flow, const std::vector<FragmentFlow>& recent_flows,
+                           TimePoint now);
   // The same, and records the result in fragment_flows_.
-  Flow& FindUnfinishedDatagram(Flow& flow);
+  Flow& FindUnfinishedDatagram(Flow& flow, TimePoint now);
   // Replaces `frame`, which has waited for `delay`, by a marked copy, or returns true to drop it.
   bool SignalCongestion(Flow& flow, Bytes& frame, Duration delay, TimePoint now);
   void DropFromLargestFlows();
@@ -163,6 +174,8 @@ class TapInputQueue {
   std::map<size_t, std::vector<FragmentFlow>> fragment_flows_;
   // Since ReleaseMemory. Otherwise Pop parses no frame.
   bool has_fragments_ = false;
+  // See IsWaitingForFragments.
+  TimePoint wait_resume_time_;
   Duration stall_time_{};
   // Nodes for reuse.
   FlowList free_flows_;

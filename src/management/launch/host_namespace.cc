@@ -166,7 +166,8 @@ Rate GetShaperRate(const Topology& topology, const SwitchConfig& tor, HostLocati
                                                : rate;
 }
 
-// The next start of the dead ToR counts what the host has sent on a device that is gone.
+// The ToR's next start counts what the host has sent on a device that is gone, unless the process
+// that had the device open reloads the port before that.
 void ReportRemovedDevice(const Fabric& fabric, HostLocation location,
                          const FileDescriptor& sent_counter) {
   PortCommits& commits =
@@ -190,9 +191,7 @@ void ConfigureDevice(const Fabric& fabric, HostIndex host, TapRecord& record) {
       const FileDescriptor old_counter =
           OpenSentFrameCounter(std::exchange(record.sent_counter_id, 0));
       WriteTapRecord(fabric.directory(), host, record);
-      if (fabric.GetProcessStatus(location.rack).state == SwitchState::kDead) {
-        ReportRemovedDevice(fabric, location, old_counter);
-      }
+      ReportRemovedDevice(fabric, location, old_counter);
       OpenTapDevice(record.device_name, topology.settings.host_mtu);
       record.sent_counter_id = AddSentFrameCounter(record.device_name, record.is_owned);
     }
@@ -276,17 +275,25 @@ void RemoveNamespace(const Fabric& fabric, HostIndex host, const TapRecord& reco
   }
   // The launcher retains the counter only while a record has it.
   const FileDescriptor sent_counter = OpenSentFrameCounter(record.sent_counter_id);
-  RemoveTapRecord(fabric.directory(), host);
+  HideTapRecord(fabric.directory(), host);
   bool is_tor_dead = false;
   try {
     is_tor_dead = fabric.GetProcessStatus(location.rack).state == SwitchState::kDead;
     if (!is_tor_dead) ReloadHostPort(fabric, location);
   } catch (...) {
-    WriteTapRecord(fabric.directory(), host, record);
+    RestoreHiddenTapRecord(fabric.directory(), host);
     throw;
   }
   RemoveTapDevice(record);
+  RemoveHiddenTapRecord(fabric.directory(), host);
   if (is_tor_dead) ReportRemovedDevice(fabric, location, sent_counter);
+}
+
+// After an interrupted RemoveNamespace, the host has whatever is left of its namespace again.
+void UndoInterruptedRemoval(const Fabric& fabric, HostIndex host) {
+  if (!HasHiddenTapRecord(fabric.directory(), host)) return;
+  const DirectoryLock lock = LockUnchangedFabric(fabric);
+  RestoreHiddenTapRecord(fabric.directory(), host);
 }
 
 }  // namespace
@@ -298,6 +305,7 @@ std::optional<std::string> FindHostNamespace(const Fabric& fabric, HostIndex hos
 }
 
 void AddHostNamespace(const Fabric& fabric, HostIndex host, const NamespaceOptions& options) {
+  UndoInterruptedRemoval(fabric, host);
   const std::string name = options.name ? *options.name : ChooseNamespaceName(fabric, host);
   ValidateNamespaceName(name);
   const std::filesystem::path attached_file =
@@ -377,6 +385,7 @@ bool ReconcileHostNamespaces(const Fabric& fabric) {
 
 void DeleteHostNamespace(const Fabric& fabric, HostIndex host) {
   const HostLocation location = GetLocalHost(fabric, host);
+  UndoInterruptedRemoval(fabric, host);
   WaitForSentPackets(fabric, location, GetNamespaceRecord(fabric, host));
   const DirectoryLock lock = LockUnchangedFabric(fabric);
   RemoveNamespace(fabric, host, GetNamespaceRecord(fabric, host));

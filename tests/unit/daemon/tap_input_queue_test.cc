@@ -1,6 +1,7 @@
 #include "daemon/io/tap_input_queue.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -214,6 +215,139 @@ TEST_F(TapInputQueueTest, DatagramsThatArriveInTurnsStayWithinTheReassemblyDista
           << protocol_count << " " << quantum << " " << max_burst_size;
     }
   }
+}
+
+TEST_F(TapInputQueueTest, ShapedDatagramsLeaveWholeAfterAnyTurns) {
+  TapInputQueue::Limits limits = kLimits;
+  limits.fragment_timeout = 100ms;
+  for (const auto& [protocol_count, quantum] : {std::pair(4, 28), {16, 8}}) {
+    for (const int max_burst_size : {10, 500}) {
+      EXPECT_EQ(MeasureFragmentDistance(limits, protocol_count, quantum, max_burst_size), 1)
+          << protocol_count << " " << quantum << " " << max_burst_size;
+    }
+  }
+}
+
+TEST(KnownIssueTest, DatagramsThatTakeHalfOfTheTimeoutStayWithinTheReassemblyDistance) {
+  TestStorage storage;
+  TapInputQueue queue(
+      {.capacity = 2'000'000,
+       .quantum = 1066,
+       .max_frame_size = 1514,
+       .timeout = 1000ms,
+       .fragment_timeout = 500ms},
+      [](const FlowKey&) { return true; }, storage.Get(),
+      [](const FlowKey& flow) -> size_t { return flow.destination; });
+  constexpr int kFragmentCount = 40;
+  constexpr int kTurnFrameCount = 8;
+  std::map<uint16_t, int> last_positions;
+  int position = 0;
+  int max_distance = 0;
+  TimePoint now;
+  // Each round has a turn of 16 flows, and takes 200 ms.
+  for (int first = 0; first < kFragmentCount; first += kTurnFrameCount, now += 200ms) {
+    for (uint16_t id = 1; id <= 16; ++id) {
+      for (int index = first; index < first + kTurnFrameCount; ++index) {
+        const int flags = index + 1 < kFragmentCount ? 0x2000 : 0;
+        Frame frame = BuildFrame({.port = id,
+                                  .id = id,
+                                  .protocol = IPPROTO_UDP,
+                                  .fragment_field = static_cast<uint16_t>(flags + index)});
+        queue.Push({}, frame, now);
+      }
+    }
+    for (std::optional<Bytes> frame; (frame = queue.Pop(now)); ++position) {
+      storage.CountFrame();
+      const auto id = LoadInteger<uint16_t>(&(*frame)[kEthernetHeaderSize + kIpv4IdOffset]);
+      int& last_position = last_positions.try_emplace(id, position).first->second;
+      max_distance = std::max(max_distance, position - std::exchange(last_position, position));
+    }
+  }
+  EXPECT_EQ(position, 16 * kFragmentCount);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_distance, 64), "max_distance");
+}
+
+class ShapedTapInputQueueTest : public testing::Test {
+ protected:
+  static constexpr uint16_t kFirst = 0x2000;
+  static constexpr uint16_t kMiddle = 0x2000 + 130;
+  static constexpr uint16_t kLast = 260;
+
+  ShapedTapInputQueueTest() { RestartQueue(); }
+
+  void RestartQueue() {
+    queue_.emplace(
+        TapInputQueue::Limits{.capacity = 200'000,
+                              .quantum = 1066,
+                              .max_frame_size = 1514,
+                              .target = 5ms,
+                              .timeout = 1000ms,
+                              .fragment_timeout = 100ms},
+        [](const FlowKey&) { return true; }, storage_.Get(),
+        [](const FlowKey& flow) -> size_t { return flow.destination; });
+  }
+
+  // The flow of a datagram is `id` / 10.
+  void PushFrames(uint16_t id, std::initializer_list<uint16_t> fragment_fields) {
+    for (const uint16_t fragment_field : fragment_fields) {
+      Frame frame = BuildFrame({.port = static_cast<uint16_t>(id / 10),
+                                .id = id,
+                                .protocol = IPPROTO_UDP,
+                                .fragment_field = fragment_field});
+      queue_->Push({}, frame, now_);
+    }
+  }
+
+  std::vector<uint16_t> PopIds(size_t count = SIZE_MAX) {
+    std::vector<uint16_t> ids;
+    for (std::optional<Bytes> frame; ids.size() < count && (frame = queue_->Pop(now_));) {
+      storage_.CountFrame();
+      ids.push_back(LoadInteger<uint16_t>(&(*frame)[kEthernetHeaderSize + kIpv4IdOffset]));
+    }
+    return ids;
+  }
+
+  TimePoint now_;
+  TestStorage storage_;
+  std::optional<TapInputQueue> queue_;
+};
+
+TEST_F(ShapedTapInputQueueTest, IncompleteDatagramWaitsForItsTimeoutOrItsFlowsNextPacket) {
+  PushFrames(10, {kFirst});
+  PushFrames(20, {kFirst});
+  PushFrames(30, {0});
+  EXPECT_THAT(PopIds(), ElementsAre(30));
+  PushFrames(21, {0});
+  EXPECT_THAT(PopIds(), ElementsAre(20, 21));
+  now_ += 100ms;
+  EXPECT_THAT(PopIds(), ElementsAre(10));
+}
+
+TEST_F(ShapedTapInputQueueTest, NoFlowWaitsAfterADatagramHasTakenHalfOfTheTimeout) {
+  PushFrames(10, {kFirst});
+  for (int count = 0; count < 10; ++count) {
+    EXPECT_THAT(PopIds(), testing::IsEmpty());
+    now_ += 50ms;
+    PushFrames(10, {kMiddle});
+  }
+  EXPECT_EQ(PopIds().size(), 11);
+  PushFrames(20, {kFirst});
+  EXPECT_THAT(PopIds(), ElementsAre(20));
+  now_ += 1000ms;
+  PushFrames(30, {kFirst});
+  EXPECT_THAT(PopIds(), testing::IsEmpty());
+}
+
+TEST_F(ShapedTapInputQueueTest, SuccessorFinishesAHalfSentDatagramFirst) {
+  for (const uint16_t id : {10, 11, 12, 20, 30}) PushFrames(id, {kFirst, kMiddle, kMiddle, kLast});
+  std::vector<uint16_t> ids;
+  for (int count = 0; count < 20; ++count) {
+    ids.push_back(PopIds(1).at(0));
+    if (count >= 4) RestartQueue();
+  }
+  for (size_t index = 0; index < ids.size(); ++index) EXPECT_EQ(ids[index], ids[index / 4 * 4]);
+  std::erase_if(ids, [](uint16_t id) { return id >= 20; });
+  EXPECT_TRUE(std::ranges::is_sorted(ids));
 }
 
 TEST_F(TapInputQueueTest, FlowsAreJoinedOnlyWhileAFragmentOfAnUnknownDatagramWaits) {
