@@ -6,7 +6,6 @@
 |---|---|---|
 | Six graphs failed `failover` by over 100 periods | About 4,000 simulated random graphs with cuts, one-way cuts, kills, wipes, pauses, loss and a slow switch; the six seeds were not kept | None failed `failover` |
 | A merge passes a loss after a pause of 1 s | Real processes, one machine with a `hold_timeout` of 200 ms | The pass is right: that machine's outage was long. With 3 s written into its evidence, the merge fails |
-| An 8 MB topology file takes 1.9 GB and 9.5 s to be refused | Reproduced, with a list of 4 million items | The answer is right, and the size limit bounds the cost. A valid file can have nearly half as many YAML nodes, so a limit on nodes would at most halve it. Other forms take 3.1 GB. `test_invalid_topology_of_8_mb_is_refused_within_256_mb` is an expected failure |
 | A BBR flow stalls after a ToR's pause | 15 pauses of 7 to 13 s between two namespaces: one flow stalled for 10.8 s, and the others for under 0.1 s | The cause is unknown; TCP's backed-off timeout is probable |
 | A new machine starts from the generated file after `apply` | Reproduced on three machines | `up` fails and names the missing links. `apply` says to use `applied.yaml` |
 | Files as spreadsheets and editors save them are misread | 172 variants of topology, flow and fault files, through `simulate` | Each gave the expected result, or an error with its line |

@@ -4,7 +4,7 @@ import re
 
 import pytest
 
-from harness import REPOSITORY, run_suvi
+from harness import REPOSITORY, SUVI, run_suvi
 
 FLOWS = "flow_id,start_s,src_host,dst_host,size_bytes\n1,0.5,0,63,1400\n2,0,1,2,600\n"
 FAULTS = "at_s,action,target,value\n0.5,kill,spine-0-0,\n1,set-loss,tor-0-0:agg-0-0,0.25\n"
@@ -88,9 +88,18 @@ def test_total_row_of_a_spreadsheet_is_not_a_flow():
     assert error.startswith("/dev/stdin:4: ") and "sum of the rows above" in error
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="yaml-cpp takes about 470 bytes for each value")
-def test_invalid_topology_of_8_mb_is_refused_within_256_mb():
-    result = validate_text("links:\n" + 2_000_000 * "- a\n", expected_status=None,
-                           prefix=("prlimit", f"--as={256 << 20}"))
+def assert_refusal_within_256_mb(topology: str) -> None:
+    result = validate_text(topology, expected_status=None, prefix=("prlimit", f"--as={256 << 20}"))
     assert result.returncode == 2 and "expected clos, or switches and links" in result.stderr
+
+
+@pytest.mark.skipif(b"__asan_init" in SUVI.read_bytes(),
+                    reason="AddressSanitizer needs an unlimited address space")
+def test_invalid_topology_of_8_mb_is_refused_within_256_mb() -> None:
+    assert_refusal_within_256_mb("links:\n" + 2_000_000 * "- a\n")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="yaml-cpp queues all tokens of a collection that could be a key")
+def test_invalid_topology_of_8_mb_in_braces_is_refused_within_256_mb() -> None:
+    assert_refusal_within_256_mb("{links: [" + 4_000_000 * "a," + "]}")

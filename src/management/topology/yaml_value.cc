@@ -1,6 +1,7 @@
 #include "management/topology/yaml_value.h"
 
-#include <yaml-cpp/eventhandler.h>
+#include <yaml-cpp/exceptions.h>
+#include <yaml-cpp/parser.h>
 
 #include <algorithm>
 #include <set>
@@ -11,8 +12,6 @@
 
 namespace suvi {
 namespace {
-
-size_t GetLine(const YAML::Mark& mark) { return std::max(mark.line, 0) + 1; }
 
 // Returns the offset of the first tab in the indentation of a line that has content.
 size_t FindTabIndentation(std::string_view text) {
@@ -27,41 +26,6 @@ size_t FindTabIndentation(std::string_view text) {
   return std::string::npos;
 }
 
-// Notes where the latest document began, and whether it is empty.
-struct DocumentScanner : YAML::EventHandler {
-  void OnDocumentStart(const YAML::Mark& mark) override {
-    line = GetLine(mark);
-    is_empty = true;
-  }
-  void OnDocumentEnd() override {}
-  void OnNull(const YAML::Mark&, YAML::anchor_t) override {}
-  void OnAlias(const YAML::Mark&, YAML::anchor_t) override {}
-  void OnScalar(const YAML::Mark&, const std::string&, YAML::anchor_t,
-                const std::string&) override {
-    is_empty = false;
-  }
-  void OnSequenceStart(const YAML::Mark&, const std::string&, YAML::anchor_t,
-                       YAML::EmitterStyle::value) override {}
-  void OnSequenceEnd() override {}
-  void OnMapStart(const YAML::Mark&, const std::string&, YAML::anchor_t,
-                  YAML::EmitterStyle::value) override {}
-  void OnMapEnd() override {}
-
-  size_t line = 0;
-  bool is_empty = true;
-};
-
-// Returns its line. YAML::LoadAll is no alternative: after a stray comma it finds empty documents
-// without end.
-std::optional<size_t> FindSecondDocument(const std::string& text) {
-  std::istringstream stream(text);
-  YAML::Parser parser(stream);
-  DocumentScanner scanner;
-  parser.HandleNextDocument(scanner);
-  if (!parser.HandleNextDocument(scanner) || (scanner.is_empty && !parser)) return std::nullopt;
-  return scanner.line;
-}
-
 }  // namespace
 
 YamlValue YamlValue::ParseDocument(std::string_view original_text, std::string_view file_name) {
@@ -72,16 +36,20 @@ YamlValue YamlValue::ParseDocument(std::string_view original_text, std::string_v
     ThrowFileError(file_name, GetLineAt(text, offset), "YAML is indented with spaces, not tabs");
   }
   try {
-    const YAML::Node root = YAML::Load(text);
-    // YAML::Load would silently ignore a second document.
-    if (const std::optional<size_t> line = FindSecondDocument(text)) {
-      ThrowFileError(file_name, *line,
+    std::istringstream stream(text);
+    YAML::Parser parser(stream);
+    const auto document = std::make_shared<YamlDocument>();
+    parser.HandleNextDocument(*document);
+    // A loop over all documents would not end: after a stray comma, each further one is empty.
+    if (YamlDocument next; parser.HandleNextDocument(next) && (next.HasScalar() || parser)) {
+      ThrowFileError(file_name, next.start_line(),
                      "expected one YAML document, but another begins here, with a marker or with "
                      "less indentation than the first line");
     }
-    return {root, file_name, GetLine(root.Mark()), ""};
+    return {document, document->root(), file_name, document->GetLine(document->root()), ""};
   } catch (const YAML::Exception& error) {
-    ThrowFileError(file_name, GetLine(error.mark), "invalid YAML: " + error.msg);
+    ThrowFileError(file_name, YamlDocument::ConvertToLine(error.mark),
+                   "invalid YAML: " + error.msg);
   }
 }
 
@@ -89,26 +57,29 @@ std::vector<YamlValue> YamlValue::GetMapEntries() const {
   if (!is_map()) Fail("expected entries of the form `key: value`");
   std::vector<YamlValue> entries;
   std::set<std::string> keys;
-  for (const auto& entry : node_) {
-    const size_t line = GetLine(entry.first.Mark());
-    const std::string key = NormalizeName(entry.first.Scalar());
+  const std::span children = document_->GetChildren(node_);
+  for (size_t index = 0; index + 1 < children.size(); index += 2) {
+    const size_t line = document_->GetLine(children[index]);
+    const std::string key = NormalizeName(document_->GetText(children[index]));
     if (!keys.insert(key).second) ThrowFileError(file_name_, line, "duplicate key " + Quote(key));
-    entries.push_back({entry.second, file_name_, line, key});
+    entries.push_back(MakeValue(children[index + 1], line, key));
   }
   return entries;
 }
 
 std::vector<YamlValue> YamlValue::GetListItems() const {
-  if (!node_.IsSequence()) return {*this};
+  if (kind() != Kind::kList) return {*this};
   std::vector<YamlValue> items;
-  items.reserve(node_.size());
-  for (const auto& item : node_) items.push_back({item, file_name_, GetLine(item.Mark()), key_});
+  const std::span children = document_->GetChildren(node_);
+  items.reserve(children.size());
+  for (const NodeIndex item : children)
+    items.push_back(MakeValue(item, document_->GetLine(item), key_));
   return items;
 }
 
-const std::string& YamlValue::GetText() const {
-  if (!node_.IsScalar()) Fail("expected a single value");
-  return node_.Scalar();
+std::string YamlValue::GetText() const {
+  if (kind() != Kind::kScalar) Fail("expected a single value");
+  return std::string(document_->GetText(node_));
 }
 
 void YamlValue::Fail(std::string_view message) const {

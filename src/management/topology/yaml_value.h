@@ -1,14 +1,14 @@
 #pragma once
 
-#include <yaml-cpp/yaml.h>
-
 #include <initializer_list>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/errors.h"
+#include "management/topology/yaml_document.h"
 
 namespace suvi {
 
@@ -20,14 +20,14 @@ class YamlValue {
   static YamlValue ParseDocument(std::string_view original_text, std::string_view file_name);
 
   [[nodiscard]] const std::string& key() const { return key_; }
-  [[nodiscard]] bool is_map() const { return node_.IsMap(); }
-  [[nodiscard]] bool is_null() const { return node_.IsNull(); }
+  [[nodiscard]] bool is_map() const { return kind() == Kind::kMap; }
+  [[nodiscard]] bool is_null() const { return kind() == Kind::kNull; }
 
   // Returns the values of a map. Fails on a duplicate key.
   [[nodiscard]] std::vector<YamlValue> GetMapEntries() const;
   // Returns the items of a list; any other node is a list of one.
   [[nodiscard]] std::vector<YamlValue> GetListItems() const;
-  [[nodiscard]] const std::string& GetText() const;
+  [[nodiscard]] std::string GetText() const;
 
   // Returns the result of `action`, and adds this node's file, line and key to its InputError.
   template <typename Action>
@@ -41,24 +41,33 @@ class YamlValue {
   // Returns parse(text, arguments...), likewise.
   template <typename Parser, typename... Arguments>
   auto Parse(Parser parse, Arguments... arguments) const {
-    const std::string& text = GetText();
+    const std::string text = GetText();
     return Attribute([&] { return parse(text, arguments...); });
   }
 
   [[noreturn]] void Fail(std::string_view message) const;
   // Returns a copy whose errors do not name the key.
-  [[nodiscard]] YamlValue WithoutKey() const { return {node_, file_name_, line_, ""}; }
-
-  YamlValue(const YamlValue&) = default;
-  // Assigning a YAML::Node would modify the document.
-  YamlValue& operator=(const YamlValue&) = delete;
-  ~YamlValue() = default;
+  [[nodiscard]] YamlValue WithoutKey() const { return MakeValue(node_, line_, ""); }
 
  private:
-  YamlValue(const YAML::Node& node, std::string_view file_name, size_t line, std::string key)
-      : node_(node), file_name_(file_name), line_(line), key_(std::move(key)) {}
+  using Kind = YamlDocument::Kind;
+  using NodeIndex = YamlDocument::NodeIndex;
 
-  YAML::Node node_;
+  YamlValue(std::shared_ptr<const YamlDocument> document, NodeIndex node,
+            std::string_view file_name, size_t line, std::string key)
+      : document_(std::move(document)),
+        node_(node),
+        file_name_(file_name),
+        line_(line),
+        key_(std::move(key)) {}
+
+  [[nodiscard]] Kind kind() const { return document_->GetKind(node_); }
+  [[nodiscard]] YamlValue MakeValue(NodeIndex node, size_t line, std::string key) const {
+    return {document_, node, file_name_, line, std::move(key)};
+  }
+
+  std::shared_ptr<const YamlDocument> document_;
+  NodeIndex node_;
   std::string_view file_name_;
   size_t line_;
   std::string key_;
