@@ -3,7 +3,8 @@
 - **Found by**: a model's independent test of recent fixes.
 - **Symptom**: after `mv run moved; cp -a moved copy`, `down --run-dir copy` stopped every switch.
 - **Cause**: once the first path had no link, any directory with the link counted as the result of a move.
-- **Fix**: the launcher watches the original link's inode with inotify, and another directory counts only once that is deleted. So a restored directory can be moved too. Without the watch, only the same inode counts on the original's file system.
+- **Fix**: the launcher watches the original directory with inotify, and another one counts only once its link is deleted. So a restored directory can be moved too. Without the watch, only the same inode counts on the original's file system.
+- **Failed attempts**: waiting for the deletion of an inode. A `cp -al` snapshot keeps the link's, and the lock against cleaners keeps the directory's.
 - **Rejected design**: a descriptor of the directory in the launcher keeps its file system from being unmounted.
 - **Cost**: one inotify instance for each fabric. After the original's deletion, every copy names the fabric, since each could be the restored one.
-- **Test**: `test_copy_of_a_moved_run_directory_names_no_fabric`, `test_fabric_follows_a_restored_run_directory_that_is_moved`.
+- **Test**: `test_copy_of_a_moved_run_directory_names_no_fabric`, `test_fabric_follows_a_restored_run_directory_that_is_moved`, `test_fabric_follows_a_move_beside_a_snapshot_of_hard_links`.

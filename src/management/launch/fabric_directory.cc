@@ -318,19 +318,30 @@ void RefreshAccessTimes(const fs::path& directory) {
 FabricLinkWatch::FabricLinkWatch(const fs::path& directory) {
   const std::optional<RunDirectoryIdentity> owner = ReadOwner(directory);
   if (!owner || GetFileId(owner->path) != owner->file_id) return;
-  inotify_ = FileDescriptor(inotify_init1(IN_CLOEXEC));
-  const fs::path link = owner->path / kLinkName;
-  if (inotify_add_watch(inotify_.get(), link.c_str(), IN_DELETE_SELF | IN_DONT_FOLLOW) < 0)
-    inotify_ = {};
+  inotify_ = FileDescriptor(inotify_init1(IN_CLOEXEC | IN_NONBLOCK));
+  // IN_DELETE_SELF would wait for the last hard link to the link, or descriptor of the directory.
+  if (inotify_add_watch(inotify_.get(), owner->path.c_str(), IN_DELETE) < 0) inotify_ = {};
 }
 
-bool FabricLinkWatch::HasLink() const {
-  // The only events are the deletion and an unmount, and they stay queued.
-  int queued_size = 0;
-  if (ioctl(inotify_.get(), FIONREAD, &queued_size) < 0) {
+bool FabricLinkWatch::HasLink() {
+  alignas(inotify_event) std::array<char, 4096> buffer;
+  for (ssize_t size = 0;
+       has_link_ && (size = read(inotify_.get(), buffer.data(), buffer.size())) > 0;) {
+    for (const char* next = buffer.data(); next < buffer.data() + size;) {
+      const auto& event = *reinterpret_cast<const inotify_event*>(next);
+      next += sizeof event + event.len;
+      if ((event.mask & IN_Q_OVERFLOW) != 0) {
+        inotify_ = {};
+      } else if (event.len == 0 || std::string_view(event.name) == kLinkName) {
+        // An event without a name ends the watch, as after an unmount.
+        has_link_ = false;
+      }
+    }
+  }
+  if (has_link_ && !inotify_.is_open()) {
     throw OperationError("the link in the run directory is not watched");
   }
-  return queued_size == 0;
+  return has_link_;
 }
 
 PendingRunDirectoryFile::PendingRunDirectoryFile(fs::path path, std::string_view text)

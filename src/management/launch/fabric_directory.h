@@ -41,17 +41,18 @@ std::vector<FileDescriptor> ProtectFromCleaners(const std::filesystem::path& dir
 // For the cleaners of /tmp that ignore those locks: sets the access time, and so the change time,
 // of each file of a fabric there.
 void RefreshAccessTimes(const std::filesystem::path& directory);
-// Watches the inode of the link in a fabric's run directory. Unlike a descriptor of it, this does
-// not keep its file system from being unmounted.
+// Watches a fabric's run directory, wherever it moves, for the deletion of its link. Unlike a
+// descriptor, this does not keep its file system from being unmounted.
 class FabricLinkWatch {
  public:
   explicit FabricLinkWatch(const std::filesystem::path& directory);
 
   // Returns false once the link is deleted. Throws OperationError if it could not be watched.
-  [[nodiscard]] bool HasLink() const;
+  [[nodiscard]] bool HasLink();
 
  private:
   FileDescriptor inotify_;
+  bool has_link_ = true;
 };
 
 // Replaces the entry `path` of a run directory with a new file, and creates the directory if it was

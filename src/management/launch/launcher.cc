@@ -73,7 +73,7 @@ void RunLauncher(const fs::path& directory) {
   static_cast<void>(signal(SIGCHLD, SIG_IGN));
   fs::current_path(directory);
   const std::vector<FileDescriptor> cleaner_locks = ProtectFromCleaners(directory);
-  const FabricLinkWatch link_watch(directory);
+  FabricLinkWatch link_watch(directory);
   // A child shares this lock until it holds its own.
   const FileDescriptor lock = LockContextFile(directory);
   RetainedCounters counters;
