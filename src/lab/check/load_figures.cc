@@ -18,16 +18,15 @@ void AddSeries(ByteSeries& sum, Duration part_width, std::span<const uint64_t> p
 }
 
 // Returns the bytes that arrived by `end`. The bin of `end` counts whole, because its bytes are not
-// evenly spread. But if a long backlog has made the bins wide, the rate that continues in the next
-// bin is subtracted for the time after `end`.
+// evenly spread. But a long backlog makes the bins wide, so the rate that continues in the next bin
+// is subtracted for the time after `end`, if that matters.
 double SumBytesUntil(const ByteSeries& series, Duration end) {
-  constexpr int64_t kMinFineBinCount = 32;
-  const int64_t bin_count = (end - Duration(1)) / series.bin_width + 1;
-  const Duration bin_end = bin_count * series.bin_width;
+  constexpr double kMaxExcessShare = 0.03;
+  const Duration bin_end = ((end - Duration(1)) / series.bin_width + 1) * series.bin_width;
   const double byte_count = series.SumBytes({}, bin_end);
-  if (bin_count >= kMinFineBinCount) return byte_count;
-  return byte_count -
-         std::min(series.SumBytes(end, bin_end), series.SumBytes(bin_end, 2 * bin_end - end));
+  const double excess_count =
+      std::min(series.SumBytes(end, bin_end), series.SumBytes(bin_end, 2 * bin_end - end));
+  return excess_count > kMaxExcessShare * byte_count ? byte_count - excess_count : byte_count;
 }
 
 }  // namespace
