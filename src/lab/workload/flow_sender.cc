@@ -103,12 +103,14 @@ void FlowSender::HandleOverdueFlows(Duration now) {
 bool FlowSender::TrySendQuery(FlowIndex flow, Duration now) {
   const HostIndex destination = context_.flows[flow].destination;
   Liveness& liveness = destinations_[destination];
-  if (now >= liveness.next_query_time || now < liveness.unlimited_query_time) {
+  if ((now >= liveness.next_query_time && liveness.queued_query_count == 0) ||
+      now < liveness.unlimited_query_time) {
     liveness.query_credit = kMaxQueryCount;
     liveness.next_query_time = now + context_.query_interval;
   }
   if (liveness.query_credit == 0) return false;
   --liveness.query_credit;
+  ++liveness.queued_query_count;
   notices_.push_back({NoticeKind::kQuery, destination, flow});
   return true;
 }
@@ -126,7 +128,9 @@ bool FlowSender::CheckLiveness(FlowIndex flow, Duration now) {
       context_.tracker.silence_timeout()) {
     return false;
   }
-  if (now - progress_time >= context_.query_interval && now >= liveness.next_ping_time) {
+  if (now - progress_time >= context_.query_interval && now >= liveness.next_ping_time &&
+      !liveness.has_queued_ping) {
+    liveness.has_queued_ping = true;
     notices_.push_back({NoticeKind::kPing, destination});
     // Further pings would only add to what the ToRs hold.
     const bool is_held =
@@ -158,6 +162,11 @@ void FlowSender::HandleNotice(const Notice& notice, Duration now) {
           notice.kind == NoticeKind::kCompleted ? FlowState::kCompleted : FlowState::kIncomplete,
           now);
   DiscardEndedOutcomes();
+}
+
+void FlowSender::HandleSentNotice(const Notice& notice) {
+  if (notice.kind == NoticeKind::kQuery) --destinations_[notice.peer].queued_query_count;
+  if (notice.kind == NoticeKind::kPing) destinations_[notice.peer].has_queued_ping = false;
 }
 
 void FlowSender::EndFlow(FlowIndex flow, FlowState state, Duration now) {

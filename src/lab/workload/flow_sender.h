@@ -24,6 +24,8 @@ class FlowSender {
   void HandleOverdueFlows(Duration now);
   // Takes a notice of kind kCompleted, kIncomplete or kPong.
   void HandleNotice(const Notice& notice, Duration now);
+  // Takes each notice as it leaves the queue for the port.
+  void HandleSentNotice(const Notice& notice);
 
   [[nodiscard]] bool has_ready_flow() const { return !ready_flows_.empty(); }
   // Requires has_ready_flow. Returns the frame's size.
@@ -59,6 +61,9 @@ class FlowSender {
     Duration next_query_time{};
     // Until then, answers have shown that queries are needed, so they need no credit.
     Duration unlimited_query_time{};
+    // In the notice queue, where they would accumulate while the port is paused.
+    uint32_t queued_query_count = 0;
+    bool has_queued_ping = false;
   };
 
   void TakeReleasedFlows();
@@ -67,7 +72,8 @@ class FlowSender {
   // Returns false if the destination counts as dead. Pings it if nothing has arrived from it
   // recently.
   bool CheckLiveness(FlowIndex flow, Duration now);
-  // Returns false if the destination of `flow` has had its queries for this query interval.
+  // Returns false if the destination of `flow` has had its queries for this query interval, or
+  // earlier ones still wait for the port.
   bool TrySendQuery(FlowIndex flow, Duration now);
   void EndFlow(FlowIndex flow, FlowState state, Duration now);
   void DiscardEndedOutcomes();

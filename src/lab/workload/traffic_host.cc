@@ -168,6 +168,7 @@ class TrafficHost::Implementation {
           context_.codec.GetRack(notices_.front().peer));
     }
     const size_t frame_size = context_.codec.WriteNotice(index_, notices_.front(), buffer);
+    sender_.HandleSentNotice(notices_.front());
     notices_.pop_front();
     return frame_size;
   }

@@ -63,9 +63,12 @@ class IdealNetwork {
   TorCounterFinder find_tor_counters = [](RackId) { return nullptr; };
   // Its port takes no frame.
   std::optional<HostIndex> blocked_host;
+  // The first batch from this time on clears `blocked_host`.
+  Duration unblock_time = Duration::max();
 
  private:
   void RunBatch() {
+    if (elapsed() >= unblock_time) blocked_host.reset();
     while (!in_flight_.empty() && in_flight_.begin()->first <= now_) {
       const std::vector<uint8_t> frame = std::move(in_flight_.extract(in_flight_.begin()).mapped());
       GetHost(4 * frame[32] + frame[33] - 2).HandleFrame(now_, frame);

@@ -152,6 +152,45 @@ TEST(RemoteProgressTest, QueriesDoNotMultiplyABacklog) {
   EXPECT_LT(network.Run().hosts[0].sent_notices, 100);
 }
 
+TEST(RemoteProgressTest, PausedPortAccumulatesNoQueriesOrPings) {
+  IdealNetwork network(ParseRows(FormatSmallFlows(100)));
+  int data_count = 0;
+  int ping_count = 0;
+  network.on_send = [&](Packet& packet) {
+    if (packet.source == 0 && packet.frame.size() == kNoticeFrameBytes) ++ping_count;
+    if (packet.is_notice()) return;
+    packet.delays.clear();
+    if (++data_count == 100) network.blocked_host = 0;
+  };
+  // The port resumes within the silence timeout.
+  network.unblock_time = seconds(12);
+  const HostRecords records = network.Run();
+  EXPECT_EQ(records.loss_notice_times.size(), 100);
+  EXPECT_LT(network.elapsed(), seconds(15));
+  // The ping that waited, and the next one, which is due before its answer arrives.
+  EXPECT_LE(ping_count, 2);
+  // One query for each flow.
+  EXPECT_EQ(records.hosts[0].sent_notices - ping_count, 100);
+}
+
+TEST(KnownIssueTest, QueriesTakeLessOfASlowPortThanData) {
+  std::string rows;
+  for (int index = 0; index < 1000; ++index) {
+    rows += fmt::format("{},0,0,{},1400,,,,,\n", index, 1 + index % 60);
+  }
+  IdealNetwork network(ParseRows(rows));
+  TrafficHost& host = network.GetHost(0);
+  std::array<uint8_t, kMaxHostFrameBytes> buffer{};
+  // The port takes 50 frames a second, and none arrives within 10 s.
+  for (TimePoint now; now.time_since_epoch() < seconds(10); now += std::chrono::milliseconds(20)) {
+    host.HandleTimers(now);
+    ASSERT_GT(host.PollFrame(now, buffer), 0);
+  }
+  const uint64_t notice_count = host.totals().sent_notices;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(notice_count, host.totals().sent_packets - notice_count),
+                          "notice_count");
+}
+
 TEST(RemoteProgressTest, ManyLostFlowsEndWithinThreeQueryIntervals) {
   IdealNetwork network(ParseRows(FormatSmallFlows(1000)));
   network.on_send = [](Packet& packet) {
