@@ -6,4 +6,4 @@
 - **Fix:** a process ignores the terminal's stop signals while it holds the lock, so Ctrl-Z cannot suspend it there. SIGSTOP cannot be ignored, so a supervisor that has waited for 0.1 s sends SIGCONT to the holders that `/proc/locks` lists.
 - **Rejected designs:** Without the lock, the supervisor could start a switch from files that the command is changing, or one that `down` has just ended. A lock for each switch would still block the switch that the command works on.
 - **Cost:** Ctrl-Z has no effect within the lock, which `netns add` holds for most of its time. A command that is stopped there may continue unasked. One that a debugger or the cgroup freezer holds cannot be resumed.
-- **Test:** `test_supervisor_works_while_a_suspended_command_holds_the_directory_lock`.
+- **Test:** `test_supervisor_works_while_a_suspended_command_holds_the_directory_lock`. `test_supervisor_works_while_a_traced_command_holds_the_directory_lock` is an expected failure: only killing the holder would free the lock, and that could leave its change half done.

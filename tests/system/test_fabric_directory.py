@@ -166,8 +166,18 @@ def test_up_maps_no_file_on_an_overlay_of_btrfs(run_in_container: Shell, inode_c
     assert ("copy-on-write" in output) == (expected_status == 3)
 
 
-def test_launcher_renews_the_access_times_in_tmp(run_in_container: Shell) -> None:
-    run_in_container("suvi $UP; touch -a -h -d '30 days ago' /tmp/run/fabric/*")
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an overlay hides ZFS and bcachefs")
+def test_up_maps_no_file_on_an_overlay_of_zfs(run_in_container: Shell) -> None:
+    # ZFS reports blocks of its record size, and a free inode for each 512 free bytes.
+    status = struct.pack("7q", 0x794C7630, 131072, 8192, 8192, 8192, 2097158, 2097152)
+    output = run_in_container(
+        "strace --env=ASAN_OPTIONS=detect_leaks=0 --trace=statfs --trace-path=/tmp "
+        f"--inject=statfs:poke_exit=@arg2={status.hex()} suvi $UP 2>&1 || true")
+    assert "copy-on-write" in output
+
+
+def replace_launcher(run_in_container: Shell) -> None:
     run_in_container("until test -e /tmp/run/fabric/launcher.sock; do sleep 0.1; done")
     pid = run_in_container("""/usr/bin/python3 -c "
 import socket
@@ -177,9 +187,21 @@ print(connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED))" """)
     with open(os.pidfd_open(int(pid)), "rb") as launcher:
         signal.pidfd_send_signal(launcher.fileno(), signal.SIGKILL)
         select.select([launcher], [], [])
-    # A launcher renews them at its start, and then hourly.
     run_in_container("suvi fault restart agg-0-0")
+
+
+def test_launcher_renews_the_access_times_in_tmp(run_in_container: Shell) -> None:
+    run_in_container("suvi $UP; touch -a -h -d '30 days ago' /tmp/run/fabric/*")
+    # A launcher renews them at its start, and then hourly.
+    replace_launcher(run_in_container)
     assert run_in_container("find /tmp/run/fabric/ -atime +10") == ""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only access times are renewed")
+def test_launcher_renews_the_modification_times_in_tmp(run_in_container: Shell) -> None:
+    run_in_container("suvi $UP; touch -h -d '30 days ago' /tmp/run/fabric/*")
+    replace_launcher(run_in_container)
+    assert run_in_container("find /tmp/run/fabric/ -mtime +10") == ""
 
 
 def test_up_uses_tmp_if_dev_shm_is_read_only(run_in_container: Shell) -> None:

@@ -36,6 +36,24 @@ def test_supervisor_works_while_a_suspended_command_holds_the_directory_lock(
             process.kill()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SIGCONT resumes no traced process")
+def test_supervisor_works_while_a_traced_command_holds_the_directory_lock(
+        supervised_fabric: Fabric) -> None:  # noqa: F811
+    fabric = supervised_fabric
+    directory, pid = Path(fabric.query("status")["directory"]), fabric.get_switch("tor-0")["pid"]
+    trace_path, log_path = fabric.directory / "trace", directory / "actions.jsonl"
+    # strace holds the command, as at a breakpoint, when its first flock on the directory returns.
+    with subprocess.Popen(["strace", "-o", trace_path, "-P", directory, "-e", "trace=flock",
+                           "-e", "inject=flock:delay_exit=600s:when=1", SUVI, "fault", "restart",
+                           "agg-0"], env=fabric.environment, process_group=0) as process:
+        try:
+            wait_until(lambda: trace_path.exists() and "DELAYED" in trace_path.read_text())
+            os.kill(pid, signal.SIGKILL)
+            wait_until(lambda: log_path.exists() and "respawn" in log_path.read_text(), timeout_s=3)
+        finally:
+            os.killpg(process.pid, signal.SIGKILL)
+
+
 def test_previous_program_returns_after_the_launcher_died(make_fabric: MakeFabric) -> None:
     # Only SIGTERM ends the wait for the links of the upgrade, which receives no datagram.
     fabric, suvi = start_installed_graph(make_fabric(), settings={"hold_timeout": "1200s"})
