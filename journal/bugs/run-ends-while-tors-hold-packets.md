@@ -9,5 +9,5 @@
 - **Failed attempts:** Waiting alone. The pings of each query interval arrived faster than such a path delivers, so the backlog grew; they now slow down while
   packets are held. With 16 timeouts, 1 of 12 simulated runs still failed: gaps reached 48 s at a `hold_timeout` of 1 s.
 - **Cost:** A ToR that neither delivers nor gives up a packet delays the failing verdict by 15 minutes or more at the default settings.
-- **Test:** `LinkExpiryTest.RunWaitsUntilAStarvedTorHasGivenUpItsPackets`, `ImpairedLinkTest.RunOutlastsTheGapsOfAVeryLossyOnlyPath`, `RemoteProgressTest.DependencyWaitsWhileTheTorsHoldItsPackets`,
+- **Test:** `LinkExpiryTest.RunWaitsUntilAStarvedTorHasGivenUpItsPackets`, `ImpairedLinkSeedTest.RunOutlastsTheGapsOfAVeryLossyOnlyPath`, `RemoteProgressTest.DependencyWaitsWhileTheTorsHoldItsPackets`,
   `FlowEndsIncompleteIfItsTorGivesUpOrHoldsPacketsForEver`.

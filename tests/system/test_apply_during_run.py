@@ -1,12 +1,14 @@
 """A run that `suvi apply` interrupts is judged by the fabric that it then has."""
 
+import json
+import re
 import signal
 import time
 
 from flow_runs import HEADER, assert_clean_delivery, read_summary, write_file
-from graph_fabric import (LINKS, apply_graph, delay_successor, read_pid, spawn_apply,
+from graph_fabric import (LINKS, SWITCHES, apply_graph, delay_successor, read_pid, spawn_apply,
                           start_graph, start_installed_graph)
-from harness import TIMEOUT_S, format_settings, wait_until
+from harness import TIMEOUT_S, assert_delivery, format_settings, wait_until
 
 SHAPE = {"tors_per_pod": 1, "aggs_per_pod": 1, "hosts_per_rack": 1, "link_rate": "4Mbit"}
 
@@ -105,3 +107,19 @@ def test_bounds_hold_after_apply_raises_link_rates(start_fabric):
     summary = read_summary(fabric.directory)
     assert summary["slowdown"]["max"] >= 1
     assert summary["jobs"][0]["lower_bound_s"] is None
+    assert re.search(r"Longest job +[0-9.]+ m?s\n", fabric.run("report", fabric.directory).stdout)
+
+
+def test_run_counts_the_packets_of_a_rack_that_apply_adds(make_fabric) -> None:
+    fabric = start_graph(make_fabric())
+    process = spawn_run(fabric, "2,heal,tor-0:agg-1\n")
+    process.send_signal(signal.SIGSTOP)
+    try:
+        apply_graph(fabric, switches=SWITCHES | {"tor-2": 2}, links=[*LINKS, "tor-2:agg-0"])
+        assert_delivery(fabric.connect_host(2), fabric.connect_host(3), packet_count=20)
+    finally:
+        process.send_signal(signal.SIGCONT)
+    process.wait(TIMEOUT_S)
+    evidence = json.loads((fabric.directory / "evidence.json").read_text())
+    assert evidence["fabric"]["added_rack_packets"] == 20
+    assert read_summary(fabric.directory)["promises"]["accounting"] == "pass"

@@ -59,6 +59,22 @@ def test_accounting_passes_beside_traffic_of_other_programs(start_fabric):
     assert [promises["order"], promises["accounting"]] == ["pass", "pass"]
 
 
+def test_accounting_passes_beside_a_ping_of_a_host_of_the_run(start_fabric) -> None:
+    fabric = start_fabric(**SHAPE)
+    # The ToR writes the requests, and the stopped run reads them later.
+    with suspend_run(fabric):
+        def get_frame_count() -> int:
+            return fabric.query("stats")["hosts"][0]["received_frames"]
+
+        def ping_host() -> bool:
+            fabric.run("ping", 1, 0, "--timeout=300ms", expected_status=None)
+            return get_frame_count() > initial_count + 1
+
+        initial_count = get_frame_count()
+        wait_until(ping_host)
+    assert read_summary(fabric.directory)["promises"]["accounting"] == "pass"
+
+
 def test_run_passes_while_another_program_keeps_sending(start_fabric):
     fabric = start_fabric(**SHAPE)
     sender, receiver = fabric.connect_host(1), fabric.connect_host(4)

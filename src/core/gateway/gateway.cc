@@ -37,6 +37,17 @@ bool IsIcmp(Ipv4Packet packet, uint8_t type) {
          packet.payload()[0] == type;
 }
 
+// Returns the token of a message of `suvi ping` with the ICMP type `type`.
+std::optional<uint64_t> ParsePingMessage(Ipv4Packet packet, uint8_t type) {
+  if (!IsIcmp(packet, type) || packet.is_fragment() ||
+      packet.payload().size() != kPingMessageSize) {
+    return std::nullopt;
+  }
+  ByteReader reader(packet.payload().subspan(kIcmpHeaderSize));
+  if (reader.Read<uint64_t>() != kPingSignature) return std::nullopt;
+  return reader.Read<uint64_t>();
+}
+
 // RFC 1812, section 4.3.2.7.
 bool MayCauseIcmpError(Ipv4Packet packet, Ipv4Address subnet_broadcast) {
   const auto is_single_host = [&](Ipv4Address address) {
@@ -95,14 +106,12 @@ size_t Gateway::WritePingRequest(Ipv4Address source, uint64_t token, uint8_t* ou
   return FinishIcmpPacket(source, host_address_, writer.size(), output);
 }
 
+bool Gateway::IsPingRequest(Ipv4Packet packet) {
+  return ParsePingMessage(packet, ICMP_ECHO).has_value();
+}
+
 std::optional<uint64_t> Gateway::ParsePingReply(Ipv4Packet packet) {
-  if (!IsIcmp(packet, ICMP_ECHOREPLY) || packet.is_fragment() ||
-      packet.payload().size() != kPingMessageSize) {
-    return std::nullopt;
-  }
-  ByteReader reader(packet.payload().subspan(kIcmpHeaderSize));
-  if (reader.Read<uint64_t>() != kPingSignature) return std::nullopt;
-  return reader.Read<uint64_t>();
+  return ParsePingMessage(packet, ICMP_ECHOREPLY);
 }
 
 size_t Gateway::WritePortUnreachable(Ipv4Packet datagram, uint8_t* output) const {

@@ -38,6 +38,7 @@ class Gateway {
   // A request to the host for `suvi ping`. Its body has a signature that marks it as such, and
   // `token`.
   size_t WritePingRequest(Ipv4Address source, uint64_t token, uint8_t* output) const;
+  static bool IsPingRequest(Ipv4Packet packet);
   // Returns the token if `packet` answers such a request.
   static std::optional<uint64_t> ParsePingReply(Ipv4Packet packet);
   // Answers a UDP datagram, such as the last probe of traceroute: the gateway has no open port.

@@ -47,7 +47,9 @@ SwitchTotals GetRunTotals(const Evidence& evidence) {
 bool CanHaveOtherDeliveries(const Evidence& evidence, RackId rack) {
   const int64_t count = CountUnreceivedDeliveries(evidence, rack);
   const int64_t foreign_count = GetEntry(evidence.hosts.foreign_packets, rack);
-  const uint64_t other_count = CountOtherTraffic(evidence, &OtherTraffic::accepted);
+  const uint64_t other_count = CountOtherTraffic(evidence, &OtherTraffic::accepted) +
+                               CountOtherTraffic(evidence, &OtherTraffic::initial_in_custody) +
+                               evidence.fabric.added_rack_packets;
   return other_count > 0 && foreign_count > 0 && count >= -foreign_count &&
          std::cmp_less_equal(count, other_count);
 }
@@ -119,26 +121,49 @@ bool HasTorLostState(const Evidence& evidence, const OutageLog& outages) {
   });
 }
 
-void CheckReasons(const Evidence& evidence, OutageLog& outages, Findings& findings) {
-  Violations& violations = findings.violations;
-  const Topology& topology = evidence.topology;
+void CheckLossReasons(const Evidence& evidence, OutageLog& outages, Findings& findings) {
   const FabricEvidence& fabric = evidence.fabric;
-  std::vector<uint64_t> unexplained_counts(topology.addresses.rack_count());
+  // By RackId: lower bounds on the losses that no fault explains, of all ports and of the run's.
+  std::vector<uint64_t> unexplained_counts(evidence.topology.addresses.rack_count());
+  std::vector<uint64_t> unexplained_run_counts = unexplained_counts;
   for (const LossRecord& loss : fabric.losses) {
     const bool is_crash = loss.reason == LossReason::kIngressCrash;
     if (!is_crash && CountRunLosses(evidence, loss.rack) == 0) continue;
     const std::vector<RackId> peers = ListPeers(evidence, loss.rack);
-    const bool is_explained = AreAllExplained(loss.count_times, [&](Interval time) {
+    const auto is_explained = [&](Interval time) {
       return IsExplained(evidence, loss, peers, time, outages);
-    });
-    if (!is_explained) unexplained_counts[loss.rack] += loss.packet_count;
-    const uint64_t other_count = CountOtherTraffic(evidence, &OtherTraffic::given_up, loss.rack) +
-                                 GetEntry(fabric.initial_custody_packets, loss.rack);
-    Require(is_explained,
-            findings.Select(!is_crash && unexplained_counts[loss.rack] <= other_count),
-            "{} gave up {} packets for the reason {}, which no fault explains",
-            topology.switches[loss.rack].name, loss.packet_count, GetName(loss.reason));
+    };
+    if (AreAllExplained(loss.count_times, is_explained)) continue;
+    bool is_partly_explained = std::ranges::any_of(loss.count_times, is_explained);
+    uint64_t run_count = 0;
+    for (const CountRise& rise : loss.run_rises) {
+      if (is_explained(rise.time)) {
+        is_partly_explained = true;
+      } else {
+        run_count += rise.packet_count;
+      }
+    }
+    unexplained_run_counts[loss.rack] += run_count;
+    unexplained_counts[loss.rack] +=
+        is_partly_explained ? std::max<uint64_t>(run_count, 1) : loss.packet_count;
+    const uint64_t initial_count = GetEntry(fabric.initial_custody_packets, loss.rack);
+    const uint64_t other_count = CountOtherTraffic(evidence, &OtherTraffic::given_up, loss.rack);
+    findings
+        .Select(!is_crash && unexplained_run_counts[loss.rack] <= initial_count &&
+                unexplained_counts[loss.rack] <= other_count + initial_count)
+        .Add([&] {
+          return fmt::format("{} gave up {} packets for the reason {}, which no fault explains",
+                             evidence.topology.switches[loss.rack].name, loss.packet_count,
+                             GetName(loss.reason));
+        });
   }
+}
+
+void CheckReasons(const Evidence& evidence, OutageLog& outages, Findings& findings) {
+  Violations& violations = findings.violations;
+  const Topology& topology = evidence.topology;
+  const FabricEvidence& fabric = evidence.fabric;
+  CheckLossReasons(evidence, outages, findings);
   for (const PortFailure& failure : evidence.hosts.port_failures) {
     // A host also gives up on the port of a ToR that stays paused.
     const RackId rack = GetHostLocation(topology, failure.host).rack;
@@ -160,16 +185,15 @@ void CheckReasons(const Evidence& evidence, OutageLog& outages, Findings& findin
             topology.switches[rack].name);
   }
   const ReasonCounters<RefusalReason>& refused = fabric.totals.refused;
-  uint64_t refused_count = refused.GetTotal() - refused[RefusalReason::kInputLost].Get() -
-                           CountOtherTraffic(evidence, &OtherTraffic::refused);
+  const uint64_t overflow_count = CountOtherTraffic(evidence, &OtherTraffic::tap_overflow);
+  const uint64_t refused_count = refused.GetTotal() - refused[RefusalReason::kInputLost].Get() -
+                                 CountOtherTraffic(evidence, &OtherTraffic::refused) -
+                                 CountOtherTraffic(evidence, &OtherTraffic::tap_kernel_drop) -
+                                 overflow_count;
+  // It includes `overflow_count`.
   const uint64_t port_refused_count =
       CountOtherTraffic(evidence, &OtherTraffic::port_refused_frames);
-  // A run uses no TAP port.
-  if (port_refused_count > 0) {
-    refused_count -=
-        refused[RefusalReason::kTapOverflow].Get() + refused[RefusalReason::kTapKernelDrop].Get();
-  }
-  Require(refused_count == 0, findings.Select(refused_count <= port_refused_count),
+  Require(refused_count == 0, findings.Select(refused_count + overflow_count <= port_refused_count),
           "the ToRs refused {} frames", refused_count);
   std::string tor_names;
   for (const RackId rack : fabric.custody_racks) {
@@ -265,7 +289,7 @@ void CheckCopies(const Evidence& evidence, const OutageLog& outages, Findings& f
       packets.received + packets.duplicated + packets.corrupted + packets.foreign;
   // After a loss of state or a final death, each rack is compared separately.
   const bool has_lost_state = HasTorLostState(evidence, outages);
-  bool can_be_other_traffic = !fabric.other_traffic.empty();
+  bool can_be_other_traffic = !fabric.other_traffic.empty() || fabric.added_rack_packets > 0;
   for (size_t rack = 0; can_be_other_traffic && rack < fabric.delivered_packets.size(); ++rack) {
     can_be_other_traffic =
         CountUnreceivedDeliveries(evidence, rack) == 0 || CanHaveOtherDeliveries(evidence, rack);

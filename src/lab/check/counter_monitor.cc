@@ -4,6 +4,7 @@
 #include <atomic>
 #include <map>
 #include <memory>
+#include <numeric>
 #include <utility>
 
 namespace suvi {
@@ -65,9 +66,11 @@ void AddBucketConfirmations(const SwitchCounters& counters, std::vector<uint64_t
 OtherTraffic SubtractTraffic(OtherTraffic traffic, const OtherTraffic& earlier) {
   for (const auto count :
        {&OtherTraffic::port_refused_frames, &OtherTraffic::refused, &OtherTraffic::accepted,
-        &OtherTraffic::confirmed, &OtherTraffic::given_up, &OtherTraffic::delivered}) {
+        &OtherTraffic::confirmed, &OtherTraffic::given_up, &OtherTraffic::delivered,
+        &OtherTraffic::tap_overflow, &OtherTraffic::tap_kernel_drop}) {
     traffic.*count -= earlier.*count;
   }
+  traffic.initial_in_custody = earlier.accepted - earlier.confirmed - earlier.given_up;
   return traffic;
 }
 
@@ -91,6 +94,9 @@ CounterMonitor::CounterMonitor(const WatchedFabric& fabric, const FabricState& s
     initial_totals_.push_back(ReadTotals(id, *counters, state));
     initial_other_traffic_.push_back(other_traffic_.ReadTotals(id, *counters));
     AddBucketConfirmations(*counters, initial_bucket_confirmations_);
+    if (id < count_logs_.size()) {
+      count_logs_[id].run_loss_count = other_traffic_.ReadRunLosses(id, *counters);
+    }
   }
   for (const WireIndex wire : fabric.wires) initial_probe_bytes_.push_back(ReadProbeBytes(wire));
 }
@@ -108,12 +114,25 @@ void CounterMonitor::PollLosses(Duration now) {
     if (id >= count_logs_.size()) break;
     const SwitchCounters& counters = fabric_.states[id]->counters();
     const SwitchTotals& initial = initial_totals_[index];
-    for (size_t number = 0; number < kEnumNames<LossReason>.size(); ++number) {
+    TorCountLogs& logs = count_logs_[id];
+    // The run's ports are read before and after the reasons, so `run_gain` is a lower bound.
+    const uint64_t run_gain = other_traffic_.ReadRunLosses(id, counters) - logs.run_loss_count;
+    std::atomic_thread_fence(std::memory_order_acquire);
+    std::array<uint64_t, kEnumNames<LossReason>.size()> gains{};
+    for (size_t number = 0; number < gains.size(); ++number) {
       const auto reason = static_cast<LossReason>(number);
-      UpdateCountLog(count_logs_[id].losses[number],
-                     CountLosses(counters, reason) - CountLosses(initial, reason), now);
+      gains[number] = UpdateCountLog(
+          logs.losses[number], CountLosses(counters, reason) - CountLosses(initial, reason), now);
     }
-    UpdateCountLog(count_logs_[id].input_losses,
+    std::atomic_thread_fence(std::memory_order_acquire);
+    logs.run_loss_count = other_traffic_.ReadRunLosses(id, counters);
+    const uint64_t total_gain = std::reduce(gains.begin(), gains.end());
+    const uint64_t other_gain = total_gain - std::min(total_gain, run_gain);
+    for (size_t number = 0; number < gains.size(); ++number) {
+      CountLog& log = logs.run_losses[number];
+      UpdateCountLog(log, log.count + gains[number] - std::min(gains[number], other_gain), now);
+    }
+    UpdateCountLog(logs.input_losses,
                    counters.refused[RefusalReason::kInputLost].Get() -
                        initial.refused[RefusalReason::kInputLost].Get(),
                    now);
@@ -121,13 +140,18 @@ void CounterMonitor::PollLosses(Duration now) {
   loss_poll_time_ = now;
 }
 
-void CounterMonitor::UpdateCountLog(CountLog& log, uint64_t count, Duration now) const {
+uint64_t CounterMonitor::UpdateCountLog(CountLog& log, uint64_t count, Duration now) const {
   // A counter is read after `now`, so only the next poll's time is an upper bound.
   if (!log.times.empty()) log.times.back().end = std::min(log.times.back().end, now);
-  if (count <= std::exchange(log.count, count)) return;
+  const uint64_t gain = count - std::min(count, log.count);
+  log.count = count;
+  if (gain == 0) return 0;
   if (log.times.empty() || now - log.times.back().end > kSettlingPeriods * fabric_.probe_period()) {
     log.times.push_back({loss_poll_time_, kOpenEnd});
+    log.gains.push_back(0);
   }
+  log.gains.back() += gain;
+  return gain;
 }
 
 int64_t CounterMonitor::ReadUndeliveredCount() const {
@@ -242,15 +266,7 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
       evidence.input_loss_racks.push_back(id);
       evidence.input_losses.push_back({id, count_logs_[id].input_losses.times});
     }
-
-    for (size_t number = 0; number < kEnumNames<LossReason>.size(); ++number) {
-      const auto reason = static_cast<LossReason>(number);
-      LossRecord loss{id, reason, CountLosses(totals, reason)};
-      if (loss.packet_count == 0) continue;
-      if (reason == LossReason::kIngressCrash) loss.held_count = held_count;
-      if (id < count_logs_.size()) loss.count_times = count_logs_[id].losses[number].times;
-      evidence.losses.push_back(loss);
-    }
+    AddLosses(id, totals, held_count, evidence.losses);
   }
   for (size_t bucket = 0; bucket < initial_bucket_confirmations_.size(); ++bucket) {
     evidence.bucket_confirmations[bucket] -= initial_bucket_confirmations_[bucket];
@@ -259,6 +275,24 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
   evidence.totals.peak_flowlet_entries = peak_flowlet_entries_;
   for (const auto& [address, switches] : machines) {
     evidence.machines.push_back(SummarizeMachine(address, switches));
+  }
+}
+
+void CounterMonitor::AddLosses(SwitchId id, const SwitchTotals& totals, uint64_t held_count,
+                               std::vector<LossRecord>& losses) const {
+  for (size_t number = 0; number < kEnumNames<LossReason>.size(); ++number) {
+    const auto reason = static_cast<LossReason>(number);
+    LossRecord loss{id, reason, CountLosses(totals, reason)};
+    if (loss.packet_count == 0) continue;
+    if (reason == LossReason::kIngressCrash) loss.held_count = held_count;
+    if (id < count_logs_.size()) {
+      loss.count_times = count_logs_[id].losses[number].times;
+      const CountLog& log = count_logs_[id].run_losses[number];
+      for (size_t rise = 0; rise < log.times.size(); ++rise) {
+        loss.run_rises.push_back({log.times[rise], log.gains[rise]});
+      }
+    }
+    losses.push_back(loss);
   }
 }
 

@@ -33,13 +33,23 @@ class CounterMonitor {
     uint64_t count = 0;
     // The last one's end is kOpenEnd from the poll that sees the rise until the next poll.
     std::vector<Interval> times;
+    // What the count gained from each of `times` until the next.
+    std::vector<uint64_t> gains;
   };
   struct TorCountLogs {
     std::array<CountLog, kEnumNames<LossReason>.size()> losses;
+    // See LossRecord::run_rises.
+    std::array<CountLog, kEnumNames<LossReason>.size()> run_losses;
+    // OtherTrafficMonitor::ReadRunLosses at the end of the last poll.
+    uint64_t run_loss_count = 0;
     CountLog input_losses;
   };
 
-  void UpdateCountLog(CountLog& log, uint64_t count, Duration now) const;
+  // Returns what the count has gained.
+  uint64_t UpdateCountLog(CountLog& log, uint64_t count, Duration now) const;
+  // See LossRecord::held_count.
+  void AddLosses(SwitchId id, const SwitchTotals& totals, uint64_t held_count,
+                 std::vector<LossRecord>& losses) const;
   [[nodiscard]] SwitchTotals ReadTotals(SwitchId id, const SwitchCounters& counters,
                                         const FabricState& state) const;
   // Returns `confirmed` less `delivered`, over the run's ports of all ToRs, which must be local.

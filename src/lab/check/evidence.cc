@@ -132,6 +132,7 @@ void MergeFabric(FabricEvidence& fabric, FabricEvidence other) {
   fabric.peak_undelivered_confirmations =
       std::max(fabric.peak_undelivered_confirmations, other.peak_undelivered_confirmations);
   Append(fabric.other_traffic, other.other_traffic);
+  fabric.added_rack_packets += other.added_rack_packets;
   Append(fabric.custody_racks, other.custody_racks);
   fabric.topology_change_time = std::min(fabric.topology_change_time, other.topology_change_time);
   fabric.underlay_delay = std::max(fabric.underlay_delay, other.underlay_delay);

@@ -261,6 +261,12 @@ struct SwitchTotals {
   double max_late_share = 0;   // Of FabricEvidence::active_duration.
 };
 
+// A counter began to rise within `time`, and gained `packet_count` until its next dated rise.
+struct CountRise {
+  Interval time;
+  uint64_t packet_count = 0;
+};
+
 // Packets that one ingress ToR gave up for one reason.
 struct LossRecord {
   RackId rack = 0;
@@ -270,6 +276,8 @@ struct LossRecord {
   uint64_t held_count = 0;
   // The counter rose within each of these; see CounterMonitor::PollLosses. Empty if it is unknown.
   std::vector<Interval> count_times;
+  // The part that the ports of other programs cannot have lost, dated on its own.
+  std::vector<CountRise> run_rises;
 };
 
 // As LossRecord::count_times, for the frames that a ToR refused as input_lost.
@@ -290,6 +298,11 @@ struct OtherTraffic {
   uint64_t confirmed = 0;
   uint64_t given_up = 0;
   uint64_t delivered = 0;
+  // The ToR's refusals for the two reasons of TAP ports, which no run uses.
+  uint64_t tap_overflow = 0;
+  uint64_t tap_kernel_drop = 0;
+  // No gain, but what the ToR held from those ports at the start.
+  uint64_t initial_in_custody = 0;
 };
 
 // What a switch could send to from `time` on. These follow a change of the topology, so they name
@@ -378,6 +391,8 @@ struct FabricEvidence {
   uint64_t peak_undelivered_confirmations = 0;
   // One entry for each rack that had any.
   std::vector<OtherTraffic> other_traffic;
+  // What the ToRs that `suvi apply` added during the run have accepted.
+  uint64_t added_rack_packets = 0;
   // SwitchTotals::confirmed by GetFlowBucket.
   std::vector<uint64_t> bucket_confirmations;
   // SwitchTotals::initial_in_custody, SwitchTotals::accepted and SwitchTotals::delivered by RackId.

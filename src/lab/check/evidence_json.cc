@@ -54,10 +54,11 @@ SUVI_FIELDS(SwitchTotals, accepted, accepted_bytes, confirmed, delivered, initia
             peak_flowlet_entries, max_probe_share, max_late_share, suspicion_count,
             session_reset_count, flowlet_packets, flowlet_bytes, split_flowlet_bytes,
             first_hop_choices)
-SUVI_FIELDS(LossRecord, rack, reason, packet_count, held_count, count_times)
+SUVI_FIELDS(CountRise, time, packet_count)
+SUVI_FIELDS(LossRecord, rack, reason, packet_count, held_count, count_times, run_rises)
 SUVI_FIELDS(InputLoss, rack, count_times)
 SUVI_FIELDS(OtherTraffic, rack, port_refused_frames, refused, accepted, confirmed, given_up,
-            delivered)
+            delivered, tap_overflow, tap_kernel_drop, initial_in_custody)
 SUVI_FIELDS(SwitchSnapshot, time, label, neighbors, is_drained, min_hold_timeout, max_hold_timeout)
 SUVI_FIELDS(FabricEvidence, duration, active_duration, switches, faults, unplanned_pauses, drains,
             longest_silence, sample_count, missed_sample_count, max_hop_count, loops, failovers,
@@ -67,7 +68,7 @@ SUVI_FIELDS(FabricEvidence, duration, active_duration, switches, faults, unplann
             machines, delivered_packets, arrival_logs, custody_racks, topology_change_time,
             input_losses, switch_snapshots, unexpected_arrivals, other_traffic,
             peak_undelivered_confirmations, remote_sends, sparse_remote_sends, bucket_confirmations,
-            initial_custody_packets)
+            initial_custody_packets, added_rack_packets)
 SUVI_FIELDS(PacketTotals, sent, received, reordered, duplicated, corrupted, foreign)
 SUVI_FIELDS(PairLoad, source, destination, first_bin, offered_bytes)
 SUVI_FIELDS(FlowLoss, flow, source, destination, packet_count, first_send, last_send, end,

@@ -16,8 +16,11 @@ OtherTrafficMonitor::OtherTrafficMonitor(
 
 OtherTraffic OtherTrafficMonitor::ReadTotals(RackId rack, const SwitchCounters& counters) const {
   OtherTraffic totals{rack};
+  if (rack >= attached_ports_.size()) return totals;
+  totals.tap_overflow = counters.refused[RefusalReason::kTapOverflow].Get();
+  totals.tap_kernel_drop = counters.refused[RefusalReason::kTapKernelDrop].Get();
   // `suvi apply` can add ports, so this includes those that the topology lacks.
-  for (size_t port = 0; rack < attached_ports_.size() && port < kMaxHostsPerRack; ++port) {
+  for (size_t port = 0; port < kMaxHostsPerRack; ++port) {
     if (std::ranges::count(attached_ports_[rack], port) > 0) continue;
     const HostPortCounters& port_counters = counters.host_ports[port];
     totals.port_refused_frames += port_counters.port_refused_frames.Get();
@@ -33,12 +36,21 @@ OtherTraffic OtherTrafficMonitor::ReadTotals(RackId rack, const SwitchCounters& 
 uint64_t OtherTrafficMonitor::ReadRunCount(RackId rack, const SwitchCounters& counters,
                                            Counter SwitchCounters::*total,
                                            Counter HostPortCounters::*part) const {
-  if (attached_ports_.empty()) return (counters.*total).Get();
+  return attached_ports_.empty() ? (counters.*total).Get() : SumRunPorts(rack, counters, part);
+}
+
+uint64_t OtherTrafficMonitor::SumRunPorts(RackId rack, const SwitchCounters& counters,
+                                          Counter HostPortCounters::*part) const {
   uint64_t sum = 0;
   for (const HostPortIndex port : attached_ports_[rack]) {
     sum += (counters.host_ports[port].*part).Get();
   }
   return sum;
+}
+
+uint64_t OtherTrafficMonitor::ReadRunLosses(RackId rack, const SwitchCounters& counters) const {
+  if (attached_ports_.empty()) return counters.dropped.GetTotal() + counters.unconfirmed.GetTotal();
+  return SumRunPorts(rack, counters, &HostPortCounters::given_up);
 }
 
 }  // namespace suvi

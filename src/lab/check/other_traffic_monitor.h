@@ -17,8 +17,13 @@ class OtherTrafficMonitor {
   [[nodiscard]] uint64_t ReadRunCount(RackId rack, const SwitchCounters& counters,
                                       Counter SwitchCounters::*total,
                                       Counter HostPortCounters::*part) const;
+  // Returns the packets from the run's ports that were given up, for any reason.
+  [[nodiscard]] uint64_t ReadRunLosses(RackId rack, const SwitchCounters& counters) const;
 
  private:
+  [[nodiscard]] uint64_t SumRunPorts(RackId rack, const SwitchCounters& counters,
+                                     Counter HostPortCounters::*part) const;
+
   // Indexed by RackId. Empty if every port is the run's.
   std::vector<std::vector<HostPortIndex>> attached_ports_;
 };

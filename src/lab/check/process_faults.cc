@@ -21,9 +21,15 @@ void AddProcessFault(const Topology& topology, const FaultRecord& record,
 
   if (IsStart(fault.action)) {
     if (next == nullptr || next->is_handover) return;
-    if (IsStart(next->fault.action)) {
+    // The command begins with a kill.
+    if (IsStart(next->fault.action) || next->fault.action == FaultAction::kKill) {
       next->begin = std::min(next->begin, record.begin);
-    } else {
+    } else if (next->fault.action == FaultAction::kPause && record.begin < next->begin) {
+      const FaultRecord kill{
+          {next->begin, FaultAction::kKill, fault.target}, record.begin, next->begin};
+      next = &*faults.insert(faults.begin() + (next - faults.data()), kill);
+    }
+    if (!IsStart(next->fault.action)) {
       // A kill or pause overlaps the command, so a later record has the start.
       const auto start = std::find_if(
           faults.begin() + (next - faults.data()), faults.end(), [&](const FaultRecord& other) {

@@ -53,14 +53,19 @@ void AddCompletionRows(const Json& summary, std::vector<SummaryRow>& rows) {
   double duration_sum_s = 0;
   double bound_sum_s = 0;
   size_t incomplete_count = 0;
+  bool has_all_bounds = true;
   for (const Json& job : summary["jobs"]) {
-    if (!ComputeJobRatio(job)) {
+    if (job["duration_s"].is_null()) {
       ++incomplete_count;
       continue;
     }
     longest_s = std::max<double>(longest_s, job["duration_s"]);
     duration_sum_s += job["duration_s"].get<double>();
-    bound_sum_s += job["lower_bound_s"].get<double>();
+    if (job["lower_bound_s"].is_null()) {
+      has_all_bounds = false;
+    } else {
+      bound_sum_s += job["lower_bound_s"].get<double>();
+    }
   }
   rows.push_back({"Longest job", "-"});
   rows.push_back({"All jobs: time / bound", "-"});
@@ -68,6 +73,8 @@ void AddCompletionRows(const Json& summary, std::vector<SummaryRow>& rows) {
     // A job's other flows may have completed on the machines that are missing.
     if (!summary["missing_machines"].empty()) return;
     rows.end()[-2].value = fmt::format("{} incomplete", incomplete_count);
+  } else if (!has_all_bounds) {
+    rows.end()[-2].value = FormatSeconds(longest_s);
   } else if (bound_sum_s > 0) {
     rows.end()[-2].value = FormatSeconds(longest_s);
     rows.back().value = fmt::format("{:.2f}", duration_sum_s / bound_sum_s);

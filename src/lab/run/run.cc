@@ -240,6 +240,7 @@ Observations RunTraffic(const Fabric& fabric, const FlowTable& flows, const RunO
   FabricEvidence evidence = collector.Finish(GetMonotonicTime(), process_faults);
   evidence.capacity_increase = topology_monitor.capacity_increase();
   HostRecords records = hosts.Stop();
+  evidence.added_rack_packets = topology_monitor.CountAddedRackPackets();
   return {std::move(evidence), std::move(records)};
 }
 

@@ -25,6 +25,15 @@ void TopologyMonitor::Poll() {
   poll_time_ = now;
 }
 
+uint64_t TopologyMonitor::CountAddedRackPackets() const {
+  uint64_t count = 0;
+  for (const auto& [label, local_switch] : switches_) {
+    if (fabric_.labels().FindSwitch(label)) continue;
+    count += local_switch.fabric->GetSharedState(local_switch.id).counters().accepted.Get();
+  }
+  return count;
+}
+
 void TopologyMonitor::AddSwitches(std::shared_ptr<const Fabric> fabric) {
   for (const SwitchId id : fabric->local_switches()) {
     switches_[fabric->labels().GetLabel(id)] = {fabric, id};

@@ -19,6 +19,8 @@ class TopologyMonitor {
   void Poll();
   [[nodiscard]] Duration max_hold_timeout() const { return hold_timeouts_.second; }
   [[nodiscard]] CapacityIncrease capacity_increase() const { return capacity_increase_; }
+  // See FabricEvidence::added_rack_packets.
+  [[nodiscard]] uint64_t CountAddedRackPackets() const;
 
  private:
   struct LocalSwitch {

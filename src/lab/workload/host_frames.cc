@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "base/random.h"
+#include "core/gateway/gateway.h"
 
 namespace suvi {
 namespace {
@@ -183,7 +184,6 @@ size_t FrameCodec::WriteNotice(HostIndex source, const Notice& notice, MutableBy
 
 size_t FrameCodec::WriteArp(HostIndex source, const std::optional<ArpRequest>& request,
                             MutableBytes buffer) const {
-  constexpr MacAddress kBroadcastMac = {0xff, 0xff, 0xff, 0xff, 0xff, 0xff};
   const ArpRequest target =
       request.value_or(ArpRequest{{}, addresses_.GetGatewayAddress(hosts_[source].rack)});
   WriteEthernet(request ? target.sender_mac : kBroadcastMac, source, kArpType, buffer.data());
@@ -213,7 +213,10 @@ ReceivedFrame FrameCodec::Parse(HostIndex receiver, Bytes frame) const {
   const bool is_fragment = (Load16(&packet[kFragmentOffset]) & 0x3fff) != 0;
   if (packet[kProtocolOffset] != IPPROTO_UDP || is_fragment || total_length < kPacketHeaderBytes) {
     const Ipv4Address gateway = addresses_.GetGatewayAddress(hosts_[receiver].rack);
-    return Load32(&packet[kSourceOffset]) == gateway ? UnusableFrame::kFromGateway
+    if (Load32(&packet[kSourceOffset]) == gateway) return UnusableFrame::kFromGateway;
+    // The ToR writes such a request itself, with the address of the source host.
+    const std::optional<Ipv4Packet> parsed = Ipv4Packet::Parse(packet);
+    return parsed && Gateway::IsPingRequest(*parsed) ? UnusableFrame::kFromGateway
                                                      : UnusableFrame::kForeign;
   }
   packet = packet.first(total_length);

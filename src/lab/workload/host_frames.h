@@ -57,7 +57,7 @@ struct ArpRequest {
 
 enum class UnusableFrame : uint8_t {
   kNotIp,
-  kFromGateway,  // An ICMP error, which no ToR counts as delivered.
+  kFromGateway,  // An ICMP error or a request of `suvi ping`, which no ToR counts as delivered.
   kForeign,      // An IP packet of another run or program.
   kCorrupted,    // A bad IP header, a bad notice, or a packet for another host.
 };

@@ -1,6 +1,7 @@
 // Other programs' frames fail no run, and hide only the differences that they can have made.
 #include "lab/check/scripted_run.h"
 #include "lab/check/verdict_matchers.h"
+#include "lab/check/verdicts.h"
 
 namespace suvi {
 namespace {
@@ -149,6 +150,87 @@ TEST(OtherTrafficTest, PacketsHeldAtTheStartExplainNoLossOfAnotherRack) {
   run.GetCounters("tor-1-0").confirmed.Add(5);
   run.LosePacket(run.AddCompletedFlow(kInterPodFlow), LossReason::kHoldTimeout);
   EXPECT_THAT(run.Finish().verdicts[Promise::kAccounting], FailsWith("tor-0-0 gave up"));
+}
+
+// The run loses 20 packets to a wipe of its peer's ToR. Another program on its own ToR loses 5 for
+// the same reason, at a time that no fault of the run's peers explains. So does the run, with
+// `unexplained_count` more.
+Verdict JudgeSharedReason(int unexplained_count, int period_count_before_wipe) {
+  return JudgeWithOtherTraffic([&](ScriptedRun& run) {
+    const auto lose_packets = [&](int count) {
+      for (int index = 0; index < count; ++index) {
+        run.LosePacket(run.AddCompletedFlow(kInterPodFlow), LossReason::kEgressRestart);
+      }
+    };
+    SwitchCounters& counters = AcceptOtherPackets(run);
+    counters.unconfirmed[LossReason::kEgressRestart].Add(5);
+    counters.host_ports[1].given_up.Add(5);
+    lose_packets(unexplained_count);
+    run.Advance(period_count_before_wipe);
+    run.Inject("wipe", "tor-1-0");
+    lose_packets(20);
+  });
+}
+
+TEST(OtherTrafficTest, ExplainedLossesOfTheRunDoNotCountAgainstOtherLossesOfTheSameReason) {
+  for (const int period_count : {5, 1000}) {
+    EXPECT_THAT(JudgeSharedReason(0, period_count), IsNotExercised());
+    EXPECT_THAT(JudgeSharedReason(1, period_count), FailsWith("tor-0-0 gave up"));
+  }
+}
+
+TEST(OtherTrafficTest, LossesOfTapPortsPassAndHideNoRefusalOfTheRun) {
+  for (const bool has_overflow : {false, true}) {
+    const auto judge_refusals = [&](int run_count) {
+      return JudgeWithOtherTraffic([&](ScriptedRun& run) {
+        SwitchCounters& counters = run.GetCounters("tor-0-0");
+        counters.refused[RefusalReason::kTapKernelDrop].Add(5);
+        counters.refused[RefusalReason::kTapOverflow].Add(has_overflow ? 5 : 0);
+        counters.host_ports[1].port_refused_frames.Add(has_overflow ? 5 : 0);
+        counters.refused[RefusalReason::kMalformed].Add(run_count);
+        counters.host_ports[0].refused.Add(run_count);
+      });
+    };
+    EXPECT_THAT(judge_refusals(0), Passes());
+    EXPECT_THAT(judge_refusals(1), FailsWith("the ToRs refused 1 frames"));
+  }
+}
+
+// The run's destination receives 5 packets of another program, of which the counters have 3.
+// `tor` also counts `excess_count` deliveries too many.
+Evidence ReceiveLateForeignPackets(uint64_t initial_count, std::string_view tor = "tor-1-0",
+                                   int excess_count = 0) {
+  ScriptedRun run;
+  run.GetCounters("tor-0-0").accepted.Add(initial_count);
+  run.GetCounters("tor-0-0").host_ports[1].accepted.Add(initial_count);
+  run.Start({.attached_hosts = {{kInterPodFlow.source, kInterPodFlow.destination}}});
+  run.AddCompletedFlow(kInterPodFlow);
+  run.GetCounters("tor-1-0").delivered.Add(3);
+  run.GetCounters("tor-1-0").host_ports[0].delivered.Add(3);
+  run.records.hosts[kInterPodFlow.destination].foreign_packets = 5;
+  run.GetCounters(tor).delivered.Add(excess_count);
+  run.Advance(10);
+  return run.Finish().evidence;
+}
+
+TEST(OtherTrafficTest, OtherPacketsFromBeforeTheRunLeaveOnlyTheirDeliveriesUndecided) {
+  EXPECT_THAT(JudgeAccounting(ReceiveLateForeignPackets(5)), IsNotExercised());
+  for (const Evidence& evidence :
+       {ReceiveLateForeignPackets(0), ReceiveLateForeignPackets(5, "tor-1-0", -4),
+        ReceiveLateForeignPackets(5, "tor-0-0", 1)}) {
+    EXPECT_THAT(JudgeAccounting(evidence), FailsWith("the ToRs delivered"));
+  }
+}
+
+TEST(OtherTrafficTest, PacketsOfAnAddedRackLeaveOnlyTheirDeliveriesUndecided) {
+  const auto judge_deliveries = [](std::string_view tor, int excess_count) {
+    Evidence evidence = ReceiveLateForeignPackets(0, tor, excess_count);
+    evidence.fabric.added_rack_packets = 5;
+    return JudgeAccounting(evidence);
+  };
+  EXPECT_THAT(judge_deliveries("tor-1-0", 0), IsNotExercised());
+  EXPECT_THAT(judge_deliveries("tor-1-0", -4), FailsWith("the ToRs delivered"));
+  EXPECT_THAT(judge_deliveries("tor-0-0", 1), FailsWith("the ToRs delivered"));
 }
 
 }  // namespace

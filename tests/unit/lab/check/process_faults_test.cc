@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "lab/check/scripted_run.h"
+#include "lab/check/verdict_matchers.h"
 #include "management/topology/topology_file.h"
 
 namespace suvi {
@@ -23,6 +25,27 @@ TEST(ProcessFaultsTest, WipeThatOverlapsAKillIsNoRestart) {
   ASSERT_EQ(faults.size(), 2);
   EXPECT_EQ(faults[0].fault.action, FaultAction::kKill);
   EXPECT_EQ(faults[1].fault.action, FaultAction::kWipe);
+}
+
+// The wipe is logged at 90 ms, and `action` hits the new process at 100 ms, before it has started.
+Verdict JudgePortFailureBesideWipe(std::string_view action, int failure_time_ms) {
+  ScriptedRun run;
+  run.Start();
+  run.AddCompletedFlow(kInterPodFlow);
+  run.Advance(10);
+  run.Inject(action, "tor-0-0");
+  run.Advance(30);
+  run.Inject("restart", "tor-0-0");
+  run.Advance(10);
+  run.records.port_failures.push_back({std::chrono::milliseconds(failure_time_ms), /*host=*/0});
+  return run.Finish({MakeRecord(FaultAction::kWipe, 90, 90)}).verdicts[Promise::kAccounting];
+}
+
+TEST(ProcessFaultsTest, WipeJustBeforeAKillOrPauseExplainsOnlyLaterPortFailures) {
+  for (const char* action : {"kill", "pause"}) {
+    EXPECT_THAT(JudgePortFailureBesideWipe(action, 91), Passes()) << action;
+    EXPECT_THAT(JudgePortFailureBesideWipe(action, 89), FailsWith("the port of host 0")) << action;
+  }
 }
 
 }  // namespace

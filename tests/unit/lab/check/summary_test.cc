@@ -120,6 +120,19 @@ TEST_F(SummaryTest, StallBeyondTheHistogramIsNotedAsALowerBound) {
               testing::Contains(testing::HasSubstr("stalled for over 8.39 s")));
 }
 
+TEST_F(SummaryTest, OnlyAJobWithoutADurationIsIncomplete) {
+  auto summary = BuildSummary(run.Finish());
+  const auto has_row = [](const char* name, const char* value) {
+    return testing::Contains(testing::FieldsAre(name, value));
+  };
+  summary["jobs"] = {{{"duration_s", 2.0}, {"lower_bound_s", 1.0}},
+                     {{"duration_s", 4.0}, {"lower_bound_s", nullptr}}};
+  EXPECT_THAT(FormatSummaryRows(summary), has_row("Longest job", "4.00 s"));
+  EXPECT_THAT(FormatSummaryRows(summary), has_row("All jobs: time / bound", "-"));
+  summary["jobs"][0]["duration_s"] = nullptr;
+  EXPECT_THAT(FormatSummaryRows(summary), has_row("Longest job", "1 incomplete"));
+}
+
 TEST(HostLatenessTest, TimelyWakeUpsDoNotHideLongStalls) {
   for (const int stall_count : {1, 5}) {
     ScriptedRun run;

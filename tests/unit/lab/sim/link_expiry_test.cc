@@ -216,12 +216,18 @@ TEST(KnownIssueTest, OnlyLinkThatLosesAlmostAllDatagramsIsNotRemoved) {
                           "WaitForCutOff");
 }
 
+// The parameter is the seed.
+class ImpairedLinkSeedTest : public testing::TestWithParam<uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ImpairedLinkSeedTest, testing::Range<uint64_t>(1, 21),
+                         testing::PrintToStringParamName());
+
 // Nothing is dropped, but a delivery gap exceeds the hosts' silence timeout.
-TEST(ImpairedLinkTest, RunOutlastsTheGapsOfAVeryLossyOnlyPath) {
+TEST_P(ImpairedLinkSeedTest, RunOutlastsTheGapsOfAVeryLossyOnlyPath) {
   FlowTable flows;
   flows.AddFlow({.size_bytes = 100'000, .source = 0, .destination = 1});
   flows.AddFlow({.size_bytes = 100'000, .source = 1, .destination = 0});
-  TestFabric fabric(BuildPod(2, 1, {"probe_period=5ms", "hold_timeout=1s"}, 10e6), {}, /*seed=*/5);
+  TestFabric fabric(BuildPod(2, 1, {"probe_period=5ms", "hold_timeout=1s"}, 10e6), {}, GetParam());
   const RunResult run = fabric.Simulate(flows, "0,set-loss,agg-0-0:tor-0-1,98%\n").run;
   const SwitchTotals& totals = run.evidence.fabric.totals;
   EXPECT_EQ(totals.dropped.GetTotal() + totals.unconfirmed.GetTotal(), 0);

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "core/gateway/gateway.h"
 #include "lab/workload/traffic_host.h"
 #include "workload_test_support.h"
 
@@ -78,6 +79,19 @@ TEST_F(HostFrames, PacketsOfAnotherRunAreForeign) {
   EXPECT_EQ(frame.size(), kNoticeFrameBytes);
   EXPECT_EQ(std::get<Notice>(codec_.Parse(9, frame)).peer, 1);
   EXPECT_EQ(std::get<UnusableFrame>(later_run.Parse(9, frame)), UnusableFrame::kForeign);
+}
+
+// Every other packet has crossed the fabric, so a ToR must have counted its delivery.
+TEST_F(HostFrames, OnlyEchoRequestsOfSuviPingAreFromTheGateway) {
+  const Gateway gateway(topology_.addresses, GetHostLocation(topology_, 9), /*host_mtu=*/1500);
+  const Ipv4Address source = topology_.addresses.GetHostAddress(GetHostLocation(topology_, 1));
+  std::vector<uint8_t> frame = WriteData(AddFlow(100, 1400), 0);
+  frame.resize(kEthernetHeaderSize +
+               gateway.WritePingRequest(source, /*token=*/7, &frame[kEthernetHeaderSize]));
+  EXPECT_EQ(std::get<UnusableFrame>(codec_.Parse(9, frame)), UnusableFrame::kFromGateway);
+  // The last byte of the signature, which the 8 bytes of the token follow.
+  frame.end()[-9] ^= 1;
+  EXPECT_EQ(std::get<UnusableFrame>(codec_.Parse(9, frame)), UnusableFrame::kForeign);
 }
 
 TEST_F(HostFrames, OnlyTheOwnerOfAnAddressAnswersArp) {
