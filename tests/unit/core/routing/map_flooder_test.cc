@@ -1,0 +1,80 @@
+#include "core/routing/map_flooder.h"
+
+#include <gtest/gtest.h>
+
+namespace suvi {
+namespace {
+
+constexpr SwitchLabel kOwnLabel = 1;
+constexpr SwitchLabel kOtherLabel = 2;
+constexpr std::array<uint8_t, 1> kOrdinaryBody = {0};
+constexpr std::array<uint8_t, 1> kUrgentBody = {1};
+
+// A switch whose only link has no budget left for ordinary changes.
+class ExhaustedFlooderTest : public testing::Test {
+ protected:
+  ExhaustedFlooderTest() {
+    flooder_.SetReferenced(kOwnLabel, true);
+    flooder_.SetReferenced(kOtherLabel, true);
+    ReceiveEntry(kOtherLabel, 1, kOrdinaryBody);
+    do {
+      flooder_.Originate(MapEntryKind::kGrades, kOrdinaryBody);
+      ++own_sequence_;
+    } while (SendUpdate());
+  }
+
+  // Returns whether the update had an entry. The neighbor confirms it.
+  bool SendUpdate() {
+    // Half of this size is the period's budget, and 0.3% of it is far less than an entry.
+    flooder_.AddBudget(0, 20);
+    if (flooder_.BuildUpdate(0, sent_count_ + 1).entries.empty()) return false;
+    ++sent_count_;
+    flooder_.HandleUpdate(0, {sent_count_}, sent_count_);
+    return true;
+  }
+
+  void ReceiveEntry(SwitchLabel origin, uint64_t sequence, Bytes body) {
+    std::array<uint8_t, kMaxMapEntryHeaderSize + 1> buffer;
+    ByteWriter writer(buffer.data());
+    WriteMapEntry({origin, MapEntryKind::kGrades, sequence, body}, writer);
+    flooder_.HandleUpdate(0, {sent_count_, Bytes(buffer).first(writer.size())}, sent_count_);
+  }
+
+  MapFlooder flooder_{kOwnLabel, 1,
+                      [this](SwitchLabel origin, MapEntryKind kind) {
+                        return std::ranges::equal(flooder_.GetBody(origin, kind), kUrgentBody);
+                      },
+                      [](const MapEntry&) { return false; }, [](const MapEntry&) {}};
+  uint64_t sent_count_ = 0;
+  uint64_t own_sequence_ = 0;
+};
+
+TEST_F(ExhaustedFlooderTest, AnswersAConflictingVersionOfAnUrgentEntryAtOnce) {
+  ReceiveEntry(kOtherLabel, 5, kUrgentBody);
+  EXPECT_FALSE(SendUpdate());
+  for (const uint64_t sequence : {5, 3}) {
+    ReceiveEntry(kOtherLabel, sequence, kOrdinaryBody);
+    EXPECT_TRUE(SendUpdate()) << sequence;
+    EXPECT_FALSE(SendUpdate()) << sequence;
+  }
+}
+
+TEST_F(ExhaustedFlooderTest, OutbidsAConflictingVersionOfItsUrgentEntryAtOnce) {
+  flooder_.Originate(MapEntryKind::kGrades, kUrgentBody);
+  EXPECT_TRUE(SendUpdate());
+  ReceiveEntry(kOwnLabel, own_sequence_ + 5, kOrdinaryBody);
+  EXPECT_TRUE(SendUpdate());
+}
+
+TEST_F(ExhaustedFlooderTest, OtherAnswersWaitForTheBudget) {
+  ReceiveEntry(kOtherLabel, 5, kUrgentBody);
+  EXPECT_FALSE(SendUpdate());
+  ReceiveEntry(kOtherLabel, 3, kUrgentBody);
+  EXPECT_FALSE(SendUpdate());
+  ReceiveEntry(kOtherLabel, 6, kOrdinaryBody);
+  ReceiveEntry(kOtherLabel, 5, kUrgentBody);
+  EXPECT_FALSE(SendUpdate());
+}
+
+}  // namespace
+}  // namespace suvi
