@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 namespace suvi {
 namespace {
 
@@ -27,7 +29,9 @@ class ExhaustedFlooderTest : public testing::Test {
   bool SendUpdate() {
     // Half of this size is the period's budget, and 0.3% of it is far less than an entry.
     flooder_.AddBudget(0, 20);
-    if (flooder_.BuildUpdate(0, sent_count_ + 1).entries.empty()) return false;
+    ByteReader reader(flooder_.BuildUpdate(0, sent_count_ + 1).entries);
+    if (reader.rest().empty()) return false;
+    while (const auto entry = ReadMapEntry(reader)) sent_origins_.insert(entry->origin);
     ++sent_count_;
     flooder_.HandleUpdate(0, {sent_count_}, sent_count_);
     return true;
@@ -45,6 +49,7 @@ class ExhaustedFlooderTest : public testing::Test {
                         return std::ranges::equal(flooder_.GetBody(origin, kind), kUrgentBody);
                       },
                       [](const MapEntry&) { return false; }, [](const MapEntry&) {}};
+  std::multiset<SwitchLabel> sent_origins_;
   uint64_t sent_count_ = 0;
   uint64_t own_sequence_ = 0;
 };
@@ -74,6 +79,20 @@ TEST_F(ExhaustedFlooderTest, OtherAnswersWaitForTheBudget) {
   ReceiveEntry(kOtherLabel, 6, kOrdinaryBody);
   ReceiveEntry(kOtherLabel, 5, kUrgentBody);
   EXPECT_FALSE(SendUpdate());
+}
+
+// Two instances of one switch outbid each other for as long as both run.
+TEST_F(ExhaustedFlooderTest, EndlessUrgentChangesStarveNoOrdinaryOne) {
+  constexpr size_t kUrgentCount = 40;
+  flooder_.Originate(MapEntryKind::kGrades, kOrdinaryBody);
+  ReceiveEntry(kOtherLabel, 5, kUrgentBody);
+  sent_origins_.clear();
+  for (size_t index = 0; index < kUrgentCount; ++index) {
+    ReceiveEntry(kOtherLabel, 4, kOrdinaryBody);
+    SendUpdate();
+  }
+  EXPECT_EQ(sent_origins_.count(kOwnLabel), 1U);
+  EXPECT_GE(sent_origins_.count(kOtherLabel), kUrgentCount - 1);
 }
 
 }  // namespace
