@@ -66,6 +66,10 @@ class OverloadControl {
     if (!is_overloaded()) return std::numeric_limits<double>::infinity();
     return GetAdmittedFraction() * rate.GetBytesIn(limits_.probe_period);
   }
+  // The bytes that a small packet takes from that `budget`.
+  [[nodiscard]] double GetMinInputCharge(double budget) const {
+    return std::min(static_cast<double>(GetMinCharge()), budget / kMinSmallPacketsPerBatch);
+  }
 
  private:
   static constexpr double kToleratedPeriods = 0.25;
@@ -74,6 +78,8 @@ class OverloadControl {
   static constexpr double kMaxSamplePeriods = 1.9;
   static constexpr double kMinAdmittedFraction = 0.125;
   static constexpr size_t kStandardMtu = 1500;
+  // A slow link's budget is one or two full packets. This many fill its smallest ingress buffer.
+  static constexpr double kMinSmallPacketsPerBatch = 24;
   // The window law halves a rate after a wait of half a period, and leaves a twentieth at the most.
   static constexpr double kQueueTargetsPerPeriod = 12;
   static constexpr double kMaxQueueTargets = 9;

@@ -91,6 +91,7 @@ void HostPort::RenewInputBudget() {
   const bool is_throttled = overload.is_overloaded() && !is_coalescing_;
   input_budget_ = is_throttled ? overload.GetInputBudget(context_.config.host_ports[index_].rate)
                                : std::numeric_limits<double>::infinity();
+  min_input_charge_ = overload.GetMinInputCharge(input_budget_);
   // Half of the buffer is a reserve for failures, and would only be a standing queue.
   const double fraction = is_throttled ? overload.GetAdmittedFraction() / 2 : 1;
   max_ingress_size_ = static_cast<size_t>(fraction * context_.limits.ingress_buffer_size);
@@ -121,7 +122,7 @@ void HostPort::DiscardAbandonedFrames() {
 }
 
 void HostPort::HandleFrame(Bytes frame) {
-  input_budget_ -= static_cast<double>(std::max(frame.size(), context_.overload.GetMinCharge()));
+  input_budget_ -= std::max(static_cast<double>(frame.size()), min_input_charge_);
   transaction_.Count(context_.counters.host_ports[index_].rx_frames);
   transaction_.Count(context_.counters.host_ports[index_].rx_bytes, frame.size());
   DispatchFrame(frame);

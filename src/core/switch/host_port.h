@@ -107,6 +107,7 @@ class HostPort {
   bool is_coalescing_ = false;
   bool is_input_stale_ = false;
   double input_budget_ = std::numeric_limits<double>::infinity();
+  double min_input_charge_ = 0;
   size_t max_ingress_size_ = SIZE_MAX;
   // Nothing is written before this time; see HandleStall.
   std::optional<TimePoint> resume_time_;

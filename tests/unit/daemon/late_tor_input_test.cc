@@ -16,8 +16,9 @@ class DiscardingOutput : public SwitchOutput {
 };
 
 // Returns the part of what port 0's link has carried since the previous batch that a batch takes.
-double MeasureAdmittedFraction(bool is_tap, size_t frame_size = 1000) {
-  const SwitchConfig config = MakeTestConfig();
+double MeasureAdmittedFraction(bool is_tap, size_t frame_size = 1000, double host_bps = 1e8) {
+  SwitchConfig config = MakeTestConfig();
+  config.host_ports[0].rate = Rate::FromBitsPerSecond(host_bps);
   const MemoryMap memory = MemoryMap::CreateAnonymous(SharedState::GetSize(config));
   DiscardingOutput output;
   TimePoint now(std::chrono::seconds(1));
@@ -46,9 +47,19 @@ TEST(LateTorInputTest, ThrottlesOnlyHostsThatCanBePaused) {
 }
 
 TEST(LateTorInputTest, TakesHardlyMoreSmallFramesThanFullOnes) {
-  EXPECT_LT(MeasureAdmittedFraction(/*is_tap=*/false, 60) / 60,
-            1.25 * MeasureAdmittedFraction(/*is_tap=*/false, 1500) / 1500);
+  EXPECT_LT(MeasureAdmittedFraction(/*is_tap=*/false, 60, 1e9) / 60,
+            1.25 * MeasureAdmittedFraction(/*is_tap=*/false, 1500, 1e9) / 1500);
   EXPECT_GT(MeasureAdmittedFraction(/*is_tap=*/true, 60), 0.99);
+}
+
+TEST(LateTorInputTest, Takes24SmallFramesIfItsBudgetHasFewerFullOnes) {
+  for (const double host_bps : {2e7, 1e8}) {
+    const double link_size =
+        Rate::FromBitsPerSecond(host_bps).GetBytesIn(4 * MakeTestConfig().probe_period());
+    const double frame_count =
+        MeasureAdmittedFraction(/*is_tap=*/false, 60, host_bps) * link_size / 60;
+    EXPECT_NEAR(frame_count, 24.5, 1) << host_bps;
+  }
 }
 
 }  // namespace

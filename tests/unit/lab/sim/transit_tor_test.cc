@@ -1,4 +1,6 @@
 // A ToR whose own hosts share a full link with the traffic that it forwards for other racks.
+#include <gtest/gtest-spi.h>
+
 #include "lab/sim/steady_fabric.h"
 
 namespace suvi {
@@ -40,6 +42,51 @@ TEST(TransitTorTest, EachSendingHostGetsAnEqualShare) {
                 0.05)
         << sender_count;
   }
+}
+
+// The hosts of middle start together, while a flow of left takes a quarter of middle:right.
+TEST(TransitTorTest, ManyLocalHostsDoNotQueueTheirWindows) {
+  constexpr HostIndex kSenderCount = 100;
+  const Topology topology = BuildTestGraph(R"(
+switches: [{name: left, hosts: 1}, {name: middle, hosts: 100}, {name: right, hosts: 101}]
+links: ["left:middle", "middle:right"])");
+  std::vector<SteadyFlow> flows = {{0, kSenderCount + 1, 0.25}};
+  for (HostIndex host = 1; host <= kSenderCount; ++host) {
+    flows.push_back({host, kSenderCount + 1 + host, 0.2});
+  }
+  SteadyFabric fabric(topology, flows);
+  uint64_t max_queue_size = 0;
+  for (int period = 0; period < 100; ++period) {
+    fabric.RunFor(kProbePeriod);
+    max_queue_size = std::max(max_queue_size, fabric.GetLink("middle:right").queue_bytes.Get());
+  }
+  EXPECT_GT(max_queue_size, 0);
+  EXPECT_LT(max_queue_size, Rate::FromBitsPerSecond(kLinkBps).GetBytesIn(10 * kProbePeriod));
+}
+
+// Each channel to the rack that returns takes a turn of one packet, which lasts 0.12 probe periods.
+TEST(KnownIssueTest, ManyBacklogsOnOneUplinkDelayOtherRacksAtMost10Periods) {
+  constexpr HostIndex kSenderCount = 120;
+  const Topology topology = BuildTestGraph(R"(
+switches: [{name: source, hosts: 121}, {name: live, hosts: 1}, {name: failing, hosts: 120},
+           {name: hub}]
+links: ["source:hub", "hub:live", "hub:failing"])");
+  std::vector<SteadyFlow> flows = {{kSenderCount, kSenderCount + 1, 0.06}};
+  for (HostIndex host = 0; host < kSenderCount; ++host) {
+    flows.push_back({host, kSenderCount + 2 + host, 0.005});
+  }
+  SteadyFabric fabric(topology, flows);
+  fabric.RunFor(50ms);
+  fabric.Inject("pause", "failing");
+  fabric.RunFor(150ms);
+  fabric.Inject("resume", "failing");
+  int gap_periods = 0;
+  int max_gap_periods = 0;
+  for (int period = 0; period < 100; ++period) {
+    gap_periods = fabric.CountPackets("hub:live", kProbePeriod) == 0 ? gap_periods + 1 : 0;
+    max_gap_periods = std::max(max_gap_periods, gap_periods);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_gap_periods, 10), "max_gap_periods");
 }
 
 }  // namespace
