@@ -161,6 +161,7 @@ class TrafficHost::Implementation {
       return context_.codec.WriteArp(index_, std::exchange(arp_request_, std::nullopt), buffer);
     }
     ++totals_.sent_packets;
+    if (now >= next_traffic_record_time_) RecordTraffic(now);
     if (notices_.empty()) return sender_.WriteFrame(now, buffer);
     ++totals_.sent_notices;
     if (notices_.front().kind >= NoticeKind::kEvent) {
@@ -171,6 +172,17 @@ class TrafficHost::Implementation {
     sender_.HandleSentNotice(notices_.front());
     notices_.pop_front();
     return frame_size;
+  }
+
+  // For the packet that is about to be written; see HostSharedState::last_traffic_time.
+  void RecordTraffic(Duration now) {
+    if (!notices_.empty()) {
+      const NoticeKind kind = notices_.front().kind;
+      if (kind == NoticeKind::kQuery || kind == NoticeKind::kPing || kind == NoticeKind::kPoll)
+        return;
+    }
+    context_.shared_states[index_].last_traffic_time.Set(now);
+    next_traffic_record_time_ = now + context_.query_interval;
   }
 
   // Senders and notices wait behind a backlog for any time, and only its receiver sees that it
@@ -240,6 +252,7 @@ class TrafficHost::Implementation {
   // When a late packet or a query last showed that data waits for this host.
   Duration last_delay_time_ = Duration::min();
   Duration next_report_time_{};
+  Duration next_traffic_record_time_{};
 };
 
 TrafficHost::TrafficHost(TrafficContext& context, HostIndex index)
