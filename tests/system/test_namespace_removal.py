@@ -5,8 +5,11 @@ from pathlib import Path
 
 import pytest
 
-from harness import Fabric
-from namespace_hosts import REQUIRES_ROOT, add_namespaces, get_namespace, ping
+from harness import Fabric, wait_until
+from namespace_hosts import (REQUIRES_DROP_COUNTERS, REQUIRES_ROOT, add_namespaces, get_namespace,
+                             ping)
+from namespace_sockets import open_udp_socket, receive_numbers, send_numbers
+from test_port_losses import assert_counted_frames
 
 pytestmark = [REQUIRES_ROOT, pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")]
 
@@ -38,3 +41,40 @@ def test_command_after_a_killed_delete_finds_the_namespace(fabric: Fabric, call:
     assert path.exists() == (command == "netns add 0")
     if path.exists():
         ping(fabric, 0, address)
+
+
+def kill_delete_before_reload(fabric: Fabric) -> None:
+    fabric.run("netns", "delete", 0, expected_status=-9,
+               prefix=build_injection_prefix("connect", "error=EINTR:signal=KILL:when=2"))
+
+
+@REQUIRES_DROP_COUNTERS
+def test_frames_are_counted_once_after_a_killed_delete_and_a_handover(fabric: Fabric) -> None:
+    _, address = add_namespaces(fabric, 0, 1)
+    with (open_udp_socket(get_namespace(fabric, 0)) as sender,
+          open_udp_socket(get_namespace(fabric, 1)) as receiver):
+        send_numbers(sender, address, range(100))
+        assert len(receive_numbers(receiver, 100)) == 100
+        kill_delete_before_reload(fabric)
+        fabric.run("restart", "tor-0-0")
+        send_numbers(sender, address, range(100))
+        assert len(receive_numbers(receiver, 100)) == 100
+        fabric.run("fault", "kill", "tor-0-0")
+        send_numbers(sender, address, range(20))
+        fabric.run("fault", "restart", "tor-0-0")
+        add_namespaces(fabric, 0)
+        send_numbers(sender, address, range(10))
+        assert_counted_frames(fabric, 230)
+
+
+@REQUIRES_DROP_COUNTERS
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the new ToR sees no record")
+def test_frames_are_counted_after_a_killed_delete_and_a_crash(fabric: Fabric) -> None:
+    _, address = add_namespaces(fabric, 0, 1)
+    with open_udp_socket(get_namespace(fabric, 0)) as sender:
+        kill_delete_before_reload(fabric)
+        fabric.run("fault", "kill", "tor-0-0")
+        send_numbers(sender, address, range(100))
+    fabric.run("fault", "restart", "tor-0-0")
+    fabric.run("netns", "delete", 0)
+    wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"] == 100, timeout_s=1)

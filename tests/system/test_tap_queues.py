@@ -4,6 +4,7 @@ import contextlib
 import json
 import re
 import socket
+import struct
 
 import pytest
 
@@ -15,6 +16,8 @@ from namespace_sockets import (UDP_PORT, open_socket, open_udp_socket, receive_n
 
 pytestmark = REQUIRES_ROOT
 
+ETH_P_IP = 0x0800
+IP_MF = 0x2000
 UDP_SEGMENT = 103
 IP_MTU_DISCOVER, IP_PMTUDISC_DONT, IP_PMTUDISC_DO = 10, 0, 2
 
@@ -116,6 +119,21 @@ def test_fragmented_datagrams_of_many_shaper_classes_are_reassembled(make_fabric
                    for number in receive_numbers(receiver, 48 // len(receivers))]
     assert sorted(numbers, key=lambda number: number % 16) == [
         number for flow in range(16) for number in range(flow, 48, 16)]
+
+
+def test_datagram_does_not_wait_for_its_last_fragment_on_a_slow_link(start_fabric) -> None:
+    fabric = start_fabric(link_rate="2Mbit")
+    _, address = add_namespaces(fabric, 0, 1)
+    ping(fabric, 0, address)
+    with (open_socket(get_namespace(fabric, 0), socket.SOCK_RAW, socket.IPPROTO_RAW) as sender,
+          open_socket(get_namespace(fabric, 1), protocol=socket.htons(ETH_P_IP),
+                      family=socket.AF_PACKET) as receiver):
+        # A first fragment, and a whole packet of another flow in the same class of the shaper.
+        for port, flags in ((1, IP_MF), (2, 0)):
+            sender.sendto(struct.pack("!BBHHHBBH4s4sHH4x", 0x45, 0, 0, port, flags, 64,
+                                      socket.IPPROTO_UDP, 0, bytes(4), socket.inet_aton(address),
+                                      port, UDP_PORT), (address, 0))
+        assert [struct.unpack_from("!H", receiver.recv(100), 20)[0] for _ in range(2)] == [1, 2]
 
 
 def test_shaper_guarantees_every_class_the_same_rate(fabric: Fabric) -> None:

@@ -47,7 +47,7 @@ std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortS
   std::optional<TapRecord> record = ReadTapRecord(".", host);
   if (inherited_state.is_tap) {
     // An inherited port keeps its kind. A command that changes the record also asks for a reload.
-    if (!record) record.emplace();
+    if (!record) record = ReadHiddenTapRecord(".", host).value_or(TapRecord());
   } else if (!inherited_state.descriptors.empty()) {
     record.reset();
   } else if (record && !record->namespace_name.empty() && !HasNamespace(*record)) {

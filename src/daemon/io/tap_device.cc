@@ -203,6 +203,11 @@ bool HasHiddenTapRecord(const std::filesystem::path& run_directory, HostIndex ho
   return std::filesystem::exists(GetHiddenRecordPath(run_directory, host));
 }
 
+std::optional<TapRecord> ReadHiddenTapRecord(const std::filesystem::path& run_directory,
+                                             HostIndex host) {
+  return ReadTapRecordFile(GetHiddenRecordPath(run_directory, host));
+}
+
 void RestoreHiddenTapRecord(const std::filesystem::path& run_directory, HostIndex host) {
   if (!HasHiddenTapRecord(run_directory, host) || ReadTapRecord(run_directory, host)) return;
   std::filesystem::rename(GetHiddenRecordPath(run_directory, host),

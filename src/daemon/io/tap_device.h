@@ -46,6 +46,8 @@ void RemoveTapRecord(const std::filesystem::path& run_directory, HostIndex host)
 // A record is hidden from the ToR while a command removes its device. RemoveTapPorts still sees it.
 void HideTapRecord(const std::filesystem::path& run_directory, HostIndex host);
 bool HasHiddenTapRecord(const std::filesystem::path& run_directory, HostIndex host);
+std::optional<TapRecord> ReadHiddenTapRecord(const std::filesystem::path& run_directory,
+                                             HostIndex host);
 // Does nothing unless the host has only a hidden record.
 void RestoreHiddenTapRecord(const std::filesystem::path& run_directory, HostIndex host);
 void RemoveHiddenTapRecord(const std::filesystem::path& run_directory, HostIndex host);

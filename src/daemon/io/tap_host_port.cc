@@ -24,8 +24,11 @@ constexpr Duration kMemoryReleaseDelay = std::chrono::seconds(10);
 // Covers a scheduler's time slices and a control group's CPU period.
 constexpr Duration kMaxLateness = std::chrono::milliseconds(500);
 // A backlogged class of the shaper has 1/64 of the link. Its timer is late on a busy machine.
+constexpr size_t kShaperShareDivisor = 64;
 constexpr int kMaxShaperGapFrameCount = 128;
 constexpr Duration kMaxShaperLateness = std::chrono::milliseconds(200);
+// On such a link, the turns of the shaper's 16 other classes stay within the reassembly distance.
+constexpr Duration kMinSlowLinkFrameTime = std::chrono::microseconds(600);
 constexpr int kMaxFinalCountAttempts = 8;
 constexpr Duration kDropCheckInterval = std::chrono::milliseconds(100);
 
@@ -34,6 +37,12 @@ TapInputQueue::Limits GetQueueLimits(const SwitchConfig& config, HostPortIndex p
   const Rate rate = config.host_ports[port].rate;
   using std::chrono_literals::operator""us;
   const size_t frame_size = kEthernetHeaderSize + config.settings.host_mtu;
+  // The wait makes a whole datagram the flow's backlog, which its share must carry in hold_timeout.
+  // Otherwise it is used only where the receiver would discard datagrams, which nothing counts.
+  const bool waits_for_fragments =
+      has_shaper &&
+      (rate.GetTransferTime(kShaperShareDivisor * kMaxFrameSize) <= config.settings.hold_timeout ||
+       rate.GetTransferTime(frame_size) < kMinSlowLinkFrameTime);
   // The capacity takes all that the device has queued during a pause of the switch. The quantum is
   // a whole large segment on a fast link, so that the destination can join the frames again.
   return {.capacity = kTapQueueLength * frame_size,
@@ -44,9 +53,10 @@ TapInputQueue::Limits GetQueueLimits(const SwitchConfig& config, HostPortIndex p
           .shaped_source = has_shaper
                                ? std::optional(config.addresses.GetHostAddress({config.id, port}))
                                : std::nullopt,
-          .fragment_timeout = has_shaper ? kMaxShaperLateness + kMaxShaperGapFrameCount *
-                                                                    rate.GetTransferTime(frame_size)
-                                         : Duration()};
+          .fragment_timeout =
+              waits_for_fragments
+                  ? kMaxShaperLateness + kMaxShaperGapFrameCount * rate.GetTransferTime(frame_size)
+                  : Duration()};
 }
 
 // An inherited device goes on working after its namespace has lost its name.

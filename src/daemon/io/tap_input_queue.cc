@@ -29,6 +29,8 @@ constexpr size_t kMaxSearchedFlowCount = 8;
 constexpr size_t kMaxFragmentFlowCount = 64;
 // Each of the shaper's 272 classes can have one.
 constexpr size_t kMaxOpenDatagramCount = 512;
+// The shaper has 16 classes for protocols other than TCP. SelectFlow visits each waiting flow.
+constexpr size_t kMaxWaitingFlowCount = 64;
 
 uint16_t GetDatagramId(Ipv4Packet packet) {
   return LoadInteger<uint16_t>(&packet.bytes()[kIpv4IdOffset]);
@@ -107,9 +109,18 @@ FlowKey TapInputQueue::ResolveFlowKey(Ipv4Packet packet) {
   if (datagram != open_datagrams_.end()) {
     if (packet.is_later_fragment()) key = datagram->key;
     if (!packet.is_later_fragment() || !HasMoreFragments(packet)) open_datagrams_.erase(datagram);
+  } else if (packet.is_later_fragment() && !IsReordered(key, id)) {
+    if (reordered_datagrams_.size() == kMaxFragmentFlowCount)
+      reordered_datagrams_.erase(reordered_datagrams_.begin());
+    reordered_datagrams_.push_back({RemovePorts(key), id});
   }
   if (!packet.is_later_fragment()) AddOpenDatagram({key, id});
   return key;
+}
+
+bool TapInputQueue::IsReordered(const FlowKey& key, uint16_t id) const {
+  return std::ranges::find(reordered_datagrams_, OpenDatagram{RemovePorts(key), id}) !=
+         reordered_datagrams_.end();
 }
 
 void TapInputQueue::AddOpenDatagram(const OpenDatagram& datagram) {
@@ -261,11 +272,28 @@ size_t TapInputQueue::GetWeightFactor(const Flow& flow) const {
   return IsWeighted(flow) ? 1 + tcp_flow_count_ / kTcpFlowsPerWeightStep : 1;
 }
 
+void TapInputQueue::UpdateWaitingSize(Flow& flow, size_t byte_count) {
+  if (byte_count == flow.waiting_byte_count) return;
+  if (flow.waiting_byte_count == 0) ++waiting_flow_count_;
+  if (byte_count == 0) --waiting_flow_count_;
+  waiting_byte_count_ -= std::exchange(flow.waiting_byte_count, byte_count);
+  waiting_byte_count_ += byte_count;
+}
+
 TapInputQueue::FlowList* TapInputQueue::SelectFlow(TimePoint now) {
   for (size_t rejected_count = 0; rejected_count < new_flows_.size() + old_flows_.size();) {
     FlowList& list = new_flows_.empty() ? old_flows_ : new_flows_;
     Flow& flow = list.front();
     const bool is_rejected = !flow.entries.empty() && !can_accept_flow_(flow.key);
+    const bool is_waiting =
+        !flow.entries.empty() && !is_rejected && IsWaitingForFragments(flow, now);
+    UpdateWaitingSize(flow, is_waiting ? flow.byte_count : 0);
+    if (is_waiting && (waiting_flow_count_ > kMaxWaitingFlowCount ||
+                       waiting_byte_count_ > limits_.capacity / 2)) {
+      wait_resume_time_ = now + limits_.timeout;
+      rejected_count = 0;
+      continue;
+    }
     if (!is_rejected) UnparkNextFlow(list);
     if (flow.entries.empty()) {
       if (&list == &old_flows_) {
@@ -279,7 +307,7 @@ TapInputQueue::FlowList* TapInputQueue::SelectFlow(TimePoint now) {
       flow.was_rejected = true;
       if (ParkFlow(list)) continue;
       rejected_count += &list == &old_flows_ ? 1 : 0;
-    } else if (IsWaitingForFragments(flow, now)) {
+    } else if (is_waiting) {
       rejected_count += &list == &old_flows_ ? 1 : 0;
     } else if (flow.deficit > 0) {
       return &list;
@@ -324,6 +352,8 @@ bool TapInputQueue::IsWaitingForFragments(const Flow& flow, TimePoint now) {
   const uint16_t id = GetDatagramId(*first);
   const std::optional<Ipv4Packet> last = ParseIpv4Frame(store_.GetFrame(*flow.entries.back()));
   if (!last || !HasMoreFragments(*last) || GetDatagramId(*last) != id) return false;
+  // Some of its fragments may have left, and those of other datagrams would come before the rest.
+  if (IsReordered(flow.key, id)) return false;
   if (now - flow.entries.front()->push_time < limits_.timeout / 2 + stall_time_) return true;
   // The backlog needs the other half of the timeout. Whole datagrams would come between the
   // fragments of this one, so for a time no flow waits, and fragments keep the host's order.
@@ -455,6 +485,8 @@ void TapInputQueue::ReleaseMemory() {
   tcp_flow_count_ = 0;
   parked_flows_.clear();
   fragment_flows_.clear();
+  reordered_datagrams_.clear();
+  waiting_flow_count_ = waiting_byte_count_ = 0;
   has_fragments_ = false;
   for (FlowList* list : {&new_flows_, &old_flows_, &free_flows_}) list->clear();
   store_.ReleaseMemory();

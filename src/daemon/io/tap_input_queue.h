@@ -84,6 +84,8 @@ class TapInputQueue {
     FlowKey key;
     std::pmr::list<Entry> entries;
     size_t byte_count = 0;
+    // Its byte_count if it was waiting for fragments when SelectFlow last visited it, or else zero.
+    size_t waiting_byte_count = 0;
     ptrdiff_t deficit = 0;
     bool uses_ecn = false;
     // It is in new_flows_.
@@ -120,6 +122,7 @@ class TapInputQueue {
   FlowKey ResolveFlowKey(Ipv4Packet packet);
   // Lists the datagram of a recovered later fragment, whose first may have left, as open.
   void ReopenDatagram(Entry entry);
+  [[nodiscard]] bool IsReordered(const FlowKey& key, uint16_t id) const;
   void AddOpenDatagram(const OpenDatagram& datagram);
   Flow& GetFlow(FlowKey key);
   void JoinFlows(Flow& joined);
@@ -134,7 +137,9 @@ class TapInputQueue {
   [[nodiscard]] bool IsWeighted(const Flow& flow) const;
   // How much the number of TCP flows raises a flow's quantum, and so its backlog in one round.
   [[nodiscard]] size_t GetWeightFactor(const Flow& flow) const;
-  // Returns the list whose front is the flow to serve, or null.
+  void UpdateWaitingSize(Flow& flow, size_t byte_count);
+  // Returns the list whose front is the flow to serve, or null. If too many flows or bytes wait for
+  // fragments, it suspends all such waits, so that they do not displace other flows.
   FlowList* SelectFlow(TimePoint now);
   // Returns an accepted flow whose next frame was pushed before that of `flow`, or else `flow`.
   Flow& FindEarlierFlow(Flow& flow, TimePoint now);
@@ -168,6 +173,8 @@ class TapInputQueue {
   std::map<size_t, FlowList> parked_flows_;
   // Oldest first.
   std::vector<OpenDatagram> open_datagrams_;
+  // The last datagrams of which a later fragment came while they were not open. Keys have no ports.
+  std::vector<OpenDatagram> reordered_datagrams_;
   // For each destination, the flows of the last fragments that were popped, oldest first. Linux
   // silently discards a datagram if over 64 other fragments of its source come between two of its
   // own (ipfrag_max_dist).
@@ -176,6 +183,9 @@ class TapInputQueue {
   bool has_fragments_ = false;
   // See IsWaitingForFragments.
   TimePoint wait_resume_time_;
+  // The number of flows with a waiting_byte_count, and its sum.
+  size_t waiting_flow_count_ = 0;
+  size_t waiting_byte_count_ = 0;
   Duration stall_time_{};
   // Nodes for reuse.
   FlowList free_flows_;

@@ -228,6 +228,13 @@ TEST_F(TapInputQueueTest, ShapedDatagramsLeaveWholeAfterAnyTurns) {
   }
 }
 
+TEST(KnownIssueTest, DatagramsThatDoNotWaitStayWithinTheReassemblyDistance) {
+  const int max_distance =
+      MeasureFragmentDistance({.quantum = 1066, .max_frame_size = 1514, .timeout = 1000ms},
+                              /*protocol_count=*/16, /*quantum=*/8, /*max_burst_size=*/10);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_distance, 64), "max_distance");
+}
+
 TEST(KnownIssueTest, DatagramsThatTakeHalfOfTheTimeoutStayWithinTheReassemblyDistance) {
   TestStorage storage;
   TapInputQueue queue(
@@ -264,6 +271,79 @@ TEST(KnownIssueTest, DatagramsThatTakeHalfOfTheTimeoutStayWithinTheReassemblyDis
     }
   }
   EXPECT_EQ(position, 16 * kFragmentCount);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_distance, 64), "max_distance");
+}
+
+// A shaped port whose link carries one frame for each that is pushed, every millisecond.
+class ShapedLink {
+ public:
+  void PushFragment(uint16_t port, uint16_t id, int index, int count) {
+    const int flags = index + 1 < count ? 0x2000 : 0;
+    PushFrame({.port = port,
+               .id = id,
+               .protocol = IPPROTO_UDP,
+               .fragment_field = static_cast<uint16_t>(flags + index)});
+  }
+
+  void PushFrame(const TestSegment& segment) {
+    Frame buffer = BuildFrame(segment);
+    queue_.Push({}, buffer, now_);
+    PopFrame();
+  }
+
+  // Drains the queue, and returns the IP identifications of all frames that have left it.
+  std::vector<uint16_t> DrainIds() {
+    while (!queue_.empty()) PopFrame();
+    return ids_;
+  }
+
+ private:
+  void PopFrame() {
+    if (const std::optional<Bytes> frame = queue_.Pop(now_ += 1ms)) {
+      storage_.CountFrame();
+      ids_.push_back(LoadInteger<uint16_t>(&(*frame)[kEthernetHeaderSize + kIpv4IdOffset]));
+    }
+  }
+
+  TimePoint now_;
+  std::vector<uint16_t> ids_;
+  TestStorage storage_;
+  TapInputQueue queue_{{.capacity = 2'000'000,
+                        .quantum = 1066,
+                        .max_frame_size = 1514,
+                        .timeout = 500ms,
+                        .fragment_timeout = 200ms},
+                       [](const FlowKey&) { return true; },
+                       storage_.Get(),
+                       [](const FlowKey& flow) -> size_t { return flow.destination; }};
+};
+
+TEST(KnownIssueTest, DatagramsThatHaveWaitedOutlastTheStartOfManyTcpFlows) {
+  ShapedLink link;
+  for (int index = 0; index < 40; ++index) {
+    for (uint16_t id = 1; id <= 4; ++id) link.PushFragment(id, id, index, 40);
+  }
+  for (int index = 0; index < 1000; ++index)
+    link.PushFrame({.port = static_cast<uint16_t>(100 + index % 100)});
+  const auto fragment_count =
+      std::ranges::count_if(link.DrainIds(), [](uint16_t id) { return id != 0; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fragment_count, 160), "fragment_count");
+}
+
+TEST(KnownIssueTest, InterleavedDatagramsOfOneFlowStayWithinTheReassemblyDistance) {
+  ShapedLink link;
+  for (int index = 0; index < 40; ++index) {
+    for (const uint16_t id : {3, 4}) link.PushFragment(id, id, index, 40);
+    for (const uint16_t id : {1, 2}) link.PushFragment(/*port=*/1, id, index, 40);
+  }
+  std::map<uint16_t, int> last_positions;
+  int position = 0;
+  int max_distance = 0;
+  for (const uint16_t id : link.DrainIds()) {
+    int& last_position = last_positions.try_emplace(id, ++position).first->second;
+    max_distance = std::max(max_distance, position - std::exchange(last_position, position));
+  }
+  EXPECT_EQ(position, 160);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_distance, 64), "max_distance");
 }
 
@@ -336,6 +416,40 @@ TEST_F(ShapedTapInputQueueTest, NoFlowWaitsAfterADatagramHasTakenHalfOfTheTimeou
   now_ += 1000ms;
   PushFrames(30, {kFirst});
   EXPECT_THAT(PopIds(), testing::IsEmpty());
+}
+
+TEST_F(ShapedTapInputQueueTest, ReorderedDatagramDoesNotWait) {
+  std::array fields{kLast, kFirst, kMiddle};
+  uint16_t id = 0;
+  do {
+    for (const size_t early_count : {0, 1}) {
+      id += 10;
+      size_t count = 0;
+      for (const uint16_t field : fields) {
+        PushFrames(id, {field});
+        count += PopIds(early_count).size();
+      }
+      EXPECT_EQ(count + PopIds().size(), 3) << id;
+    }
+  } while (std::ranges::next_permutation(fields).found);
+}
+
+TEST_F(ShapedTapInputQueueTest, WaitingDatagramsDisplaceNoFrame) {
+  // The first case exceeds the limit of flows, and the second that of bytes.
+  for (const auto& [flow_count, fragment_count] : {std::pair(65, 1), {20, 10}}) {
+    size_t count = 0;
+    for (int flow = 1; flow <= flow_count; ++flow) {
+      for (int index = 0; index < fragment_count; ++index)
+        PushFrames(static_cast<uint16_t>(10 * flow), {index == 0 ? kFirst : kMiddle});
+      count += PopIds().size();
+    }
+    EXPECT_EQ(count, flow_count * fragment_count);
+    now_ += 1000ms;
+    PushFrames(1000, {kFirst});
+    EXPECT_THAT(PopIds(), testing::IsEmpty());
+    PushFrames(1000, {kLast});
+    EXPECT_EQ(PopIds().size(), 2);
+  }
 }
 
 TEST_F(ShapedTapInputQueueTest, SuccessorFinishesAHalfSentDatagramFirst) {
