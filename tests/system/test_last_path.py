@@ -8,7 +8,7 @@ from typing import Any
 
 import pytest
 
-from graph_fabric import (LINKS, SWITCHES, apply_graph, spawn_apply, start_graph,
+from graph_fabric import (LINKS, SWITCHES, THREE_RACKS, apply_graph, spawn_apply, start_graph,
                           start_graph_on_two_machines, start_installed_graph)
 from harness import LOOPBACK_ADDRESSES, SUVI, Fabric, assert_delivery, wait_until
 from installation import install_switch_script
@@ -348,3 +348,59 @@ def test_stale_entry_of_a_local_switch_hides_no_partition(make_fabric: MakeFabri
     if is_tor_dead:
         local.run("fault", "kill", "tor-0")
     assert "reaches too few" in local.run("drain", "tor-1:agg-1", expected_status=3).stderr
+
+
+def start_with_stopped_remote_agg(make_fabric: MakeFabric,
+                                  is_dead: bool) -> tuple[Fabric, Fabric, dict[str, Any]]:
+    """agg-1, on the second machine with tor-0, is dead or cut off. tor-2:agg-0 is cut."""
+    first, second, graph = start_graph_on_two_machines(make_fabric, "tor-1", "tor-2", "agg-0")
+    # Each map must have every switch before the faults.
+    for fabric, name in ((first, "agg-0"), (second, "agg-1")):
+        wait_until(lambda: fabric.run("drain", name, expected_status=None).returncode == 0)
+        fabric.run("undrain", name)
+    wait_until(lambda: "agg-1" in first.run("show", "routes", "tor-2").stdout)
+    if is_dead:
+        second.run("fault", "kill", "agg-1")
+    else:
+        cut_links(second, [f"agg-1:tor-{rack}" for rack in range(3)])
+    for fabric, name in ((second, "tor-0"), (first, "tor-1"), (first, "tor-2")):
+        wait_for_link_down(fabric, name, "agg-1")
+    cut_links(first, ["tor-2:agg-0"])
+    return first, second, graph
+
+
+@pytest.mark.parametrize("is_dead", [False, True])
+def test_switch_that_cannot_flood_a_drain_is_not_drained(make_fabric: MakeFabric,
+                                                         is_dead: bool) -> None:
+    first, second, _ = start_with_stopped_remote_agg(make_fabric, is_dead)
+    for target in ("agg-1", "tor-2:agg-1"):
+        assert "announce the drain" in second.run("drain", target, expected_status=3).stderr
+    first.run("fault", "heal", "tor-2:agg-0")
+    wait_until(lambda: first.run("drain", "tor-2:agg-1", expected_status=None).returncode == 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a switch that is cut off cannot flood the removal of its link")
+def test_link_that_a_separated_switch_has_removed_is_no_path(make_fabric: MakeFabric) -> None:
+    first, second, graph = start_with_stopped_remote_agg(make_fabric, is_dead=False)
+    links = [link for link in graph["links"] if link != "tor-2:agg-1"]
+    results = [apply_graph(second, expected_status=None, **graph | {"links": links}),
+               first.run("drain", "tor-2:agg-0", expected_status=None)]
+    assert any(result.returncode != 0 for result in results)
+
+
+def test_smaller_side_removes_racks_whose_neighbors_it_joins(make_fabric: MakeFabric) -> None:
+    local, remote = make_fabric(), make_fabric()
+    remote.address, remote.base_port = LOOPBACK_ADDRESSES[1], local.base_port
+    graph: dict[str, Any] = {"settings": {"hold_timeout": "2s"},
+                             "machines": (dict.fromkeys(SWITCHES, local.address)
+                                          | dict.fromkeys(["tor-1", "tor-2"], remote.address))}
+    start_graph(remote, "--machine", remote.address, "--no-wait", **THREE_RACKS, **graph)
+    start_graph(local, "--machine", local.address, **THREE_RACKS, **graph)
+    wait_until(lambda: local.run("drain", "agg-0", expected_status=None).returncode == 0)
+    local.run("undrain", "agg-0")
+    remote.run("down")
+    # The other side may have drained tor-1:agg-0.
+    result = apply_graph(local, "--timeout=10s", links=LINKS[:-1], expected_status=3, **graph)
+    assert "reaches too few" in result.stderr
+    apply_graph(local, "--timeout=10s", **graph)

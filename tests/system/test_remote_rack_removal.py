@@ -5,8 +5,8 @@ from typing import Any
 
 import pytest
 
-from graph_fabric import THREE_RACKS, apply_graph, start_graph_on_two_machines
-from harness import Fabric, assert_delivery, wait_until
+from graph_fabric import THREE_RACKS, apply_graph, start_graph, start_graph_on_two_machines
+from harness import LOOPBACK_ADDRESSES, Fabric, assert_delivery, wait_until
 
 LARGER_LAST_RACK = THREE_RACKS["switches"] | {"tor-2": 2}
 
@@ -150,3 +150,25 @@ def test_stopped_machines_rack_is_removed_although_no_path_joins_the_local_switc
     wait_for_routes(first)
     second.run("down")
     apply_graph(first, "--timeout", "10s", machines=graph["machines"], settings=settings)
+
+
+@pytest.mark.parametrize("crashed_names", [["agg-1"], ["agg-0", "agg-1"]])
+def test_crash_of_a_local_switch_in_a_partition_proves_no_removal(
+        make_fabric: Callable[[], Fabric], crashed_names: list[str]) -> None:
+    first, second, graph = start_graph_on_two_machines(make_fabric, "agg-0", "agg-1")
+    wait_for_routes(first)
+    for link in graph["links"]:
+        second.run("fault", "cut", link)
+    for name in crashed_names:
+        first.run("fault", "kill", name)
+        first.run("fault", "restart", name)
+    assert_removal_is_refused(first, graph["machines"])
+
+
+def test_rack_that_has_never_run_is_removed_after_hold_timeout(
+        make_fabric: Callable[[], Fabric]) -> None:
+    fabric = make_fabric()
+    graph: dict[str, Any] = {"machines": {"tor-2": LOOPBACK_ADDRESSES[1]},
+                             "settings": {"hold_timeout": "2s"}}
+    start_graph(fabric, "--machine", fabric.address, "--no-wait", **THREE_RACKS, **graph)
+    apply_graph(fabric, "--timeout", "10s", **graph)

@@ -29,6 +29,7 @@ enum class Condition : uint8_t {
 };
 
 struct SwitchConditions {
+  bool is_in_map = false;
   Condition transit = Condition::kUnknown;
   // Indexed like TopologySwitch::links.
   std::vector<Condition> link_ends;
@@ -55,6 +56,7 @@ std::vector<SwitchConditions> ParseMap(const Fabric& fabric, const nlohmann::jso
   for (const nlohmann::json& entry : map) {
     const std::optional<SwitchId> id = fabric.labels().FindSwitch(entry.at("label"));
     if (!id) continue;
+    switches[*id].is_in_map = true;
     switches[*id].transit = entry.at("is_drained") ? Condition::kDrained : Condition::kWorking;
     switches[*id].rack_count = entry.at("rack_count");
     switches[*id].host_count = entry.value("host_count", SIZE_MAX);
@@ -116,9 +118,10 @@ bool CarriesMap(const SwitchConditions& conditions, size_t port) {
   return CarriesData(conditions, port) || conditions.flooded_grades[port] == LinkGrade::kDrained;
 }
 
-// A link that is down stays in the topology for hold_timeout.
+// A link that is down stays in the topology for hold_timeout. A crash empties the map, so a missing
+// entry proves no removal, and the link's other end decides.
 bool IsInTopology(const SwitchConditions& conditions, size_t port) {
-  return conditions.flooded_grades[port] < LinkGrade::kRemoved;
+  return !conditions.is_in_map || conditions.flooded_grades[port] < LinkGrade::kRemoved;
 }
 
 // Returns `origins`, and the switches joined to them by links whose ends both satisfy `is_usable`.
@@ -184,21 +187,27 @@ std::optional<std::vector<SwitchConditions>> ReadConditions(const Fabric& fabric
   return switches;
 }
 
-// Returns the switches on this machine's side of any partition.
-std::set<SwitchId> FindReachedSwitches(const Fabric& fabric,
-                                       std::span<const SwitchConditions> switches) {
+// Returns the switches that receive the map entries of the running ones of the local `ids`.
+std::set<SwitchId> FindFloodedSwitches(const Fabric& fabric,
+                                       std::span<const SwitchConditions> switches,
+                                       const std::vector<SwitchId>& ids) {
   std::vector<SwitchId> origins;
   // The map does not show whether a drained link is up unless it is healthy.
-  for (const SwitchId id : fabric.local_switches()) {
+  for (const SwitchId id : ids) {
     if (fabric.GetProcessStatus(id).state != SwitchState::kRunning) continue;
     origins.push_back(id);
     for (const LinkEndSnapshot& end : fabric.ReadLinkEnds(id)) {
       if (end.link.is_up.Get() != 0) origins.push_back(end.neighbor);
     }
   }
-  std::set<SwitchId> reached =
-      FindJoinedSwitches(fabric.topology(), switches, CarriesMap, std::move(origins));
-  // The other local switches are no origins, because the state of their links is stale.
+  return FindJoinedSwitches(fabric.topology(), switches, CarriesMap, std::move(origins));
+}
+
+// Returns the switches on this machine's side of any partition.
+std::set<SwitchId> FindReachedSwitches(const Fabric& fabric,
+                                       std::span<const SwitchConditions> switches) {
+  std::set<SwitchId> reached = FindFloodedSwitches(fabric, switches, fabric.local_switches());
+  // The stopped local switches are no origins, because the state of their links is stale.
   reached.insert(fabric.local_switches().begin(), fabric.local_switches().end());
   return reached;
 }
@@ -213,15 +222,56 @@ bool ReachesMostRacks(const std::set<SwitchId>& reached, size_t rack_count) {
   return 2 * CountReachedRacks(reached, rack_count) + (reached.contains(0) ? 1 : 0) > rack_count;
 }
 
+// Whether every other machine that may take a path away learns of a drain of the local `ids`.
+bool CanFloodDrain(const Fabric& fabric, std::span<const SwitchConditions> switches,
+                   const std::vector<SwitchId>& ids) {
+  const Topology& topology = fabric.topology();
+  const std::set<SwitchId> flooded = FindFloodedSwitches(fabric, switches, ids);
+  if (ReachesMostRacks(flooded, topology.addresses.rack_count())) return true;
+  std::set<Ipv4Address> informed_machines;
+  for (const SwitchId id : flooded)
+    informed_machines.insert(topology.switches[id].endpoint.address);
+  for (size_t id = 0; id < topology.switches.size(); ++id) {
+    if (!fabric.IsLocal(id) && !informed_machines.contains(topology.switches[id].endpoint.address))
+      return false;
+  }
+  return true;
+}
+
+UsableGraph RestrictForwarding(UsableGraph graph, const std::set<SwitchId>& ids) {
+  for (size_t id = 0; id < graph.can_forward.size(); ++id) {
+    if (!ids.contains(id)) graph.can_forward[id] = false;
+  }
+  return graph;
+}
+
 // Whether the racks of `topology` need no switch outside `reached`, whatever another side drains.
 bool KeepsOwnPaths(const Topology& topology, const std::set<SwitchId>& reached,
-                   const UsableGraph& before, UsableGraph after) {
+                   const UsableGraph& before, const UsableGraph& after) {
   const size_t rack_count = topology.addresses.rack_count();
   if (CountReachedRacks(reached, rack_count) < rack_count) return false;
-  for (size_t id = 0; id < topology.switches.size(); ++id) {
-    if (!reached.contains(id)) after.can_forward[id] = false;
+  return !FindDisconnectedRacks(topology, before, RestrictForwarding(after, reached));
+}
+
+// Whether each path through the removed `links` has a detour within `reached`, whatever another
+// side drains: the ends that stay in use all forward there, and are joined to each other.
+bool KeepsOwnDetours(const Topology& topology, const std::set<SwitchId>& reached,
+                     const std::vector<uint32_t>& links, const UsableGraph& after) {
+  const std::set<uint32_t> removed_links(links.begin(), links.end());
+  const auto is_removed = [&](uint32_t index) { return removed_links.contains(index); };
+  std::set<SwitchId> ends;
+  for (const uint32_t index : links) {
+    for (const SwitchId id : topology.links[index].switches) {
+      if (id < topology.addresses.rack_count() ||
+          !std::ranges::all_of(topology.switches[id].links, is_removed))
+        ends.insert(id);
+    }
   }
-  return !FindDisconnectedRacks(topology, before, after);
+  if (ends.empty()) return false;
+  const UsableGraph own = RestrictForwarding(after, reached);
+  const std::vector<bool> is_reachable = FindReachableSwitches(topology, own, *ends.begin());
+  return std::ranges::all_of(ends,
+                             [&](SwitchId id) { return own.can_forward[id] && is_reachable[id]; });
 }
 
 // A machine on which no ToR stays removes links on either side of a partition. Returns two racks
@@ -309,7 +359,8 @@ std::string FindUncertainty(const Fabric& fabric, const Topology& topology,
   const UsableGraph before = requirement.BuildGraph(switches, Condition::kUnknown);
   const UsableGraph after = requirement.ApplyWithdrawal(before);
   if (!ReachesMostRacks(reached, fabric.topology().addresses.rack_count()) &&
-      !KeepsOwnPaths(topology, reached, before, after))
+      !KeepsOwnPaths(topology, reached, before, after) &&
+      (withdrawal.is_drain || !KeepsOwnDetours(topology, reached, withdrawal.links, after)))
     return "this machine reaches too few of the racks";
   // Such a ToR may have drained its other links.
   for (const uint32_t index : withdrawal.transit_switch
@@ -325,6 +376,10 @@ std::string FindUncertainty(const Fabric& fabric, const Topology& topology,
     return fmt::format(
         "the other paths between {} and {} cross machines that this one does not reach",
         topology.switches[(*racks)[0]].name, topology.switches[(*racks)[1]].name);
+  }
+  if (!CanFloodDrain(fabric, switches, withdrawal.flooding_switches)) {
+    return "the switch to drain, or the link's local end, is not running or reaches too few of the "
+           "racks to announce the drain";
   }
   return "";
 }

@@ -22,8 +22,10 @@ struct Withdrawal {
   // Refuses if other machines may have drains that this one does not know.
   bool needs_most_racks = false;
   // With `needs_most_racks`, also refuses if an `apply` on the other side of a partition may remove
-  // the remaining paths.
+  // the remaining paths, or if `flooding_switches` cannot inform the other machines.
   bool is_drain = false;
+  // The local switches whose map entries will have the drain.
+  std::vector<SwitchId> flooding_switches;
 };
 
 // How long a lost path may go unnoticed, and how long FindDependentRacks waits for its return.

@@ -69,8 +69,12 @@ void RequireAlternatePaths(Transaction& transaction, const DrainTarget& target, 
   if (target.peer) {
     RequireRunningEnd(fabric, target);
     withdrawal.links = ListLinks(fabric.topology(), target);
+    for (const LinkEnd end : ListLocalEnds(fabric, withdrawal.links)) {
+      withdrawal.flooding_switches.push_back(end.id);
+    }
   } else {
     withdrawal.transit_switch = target.id;
+    withdrawal.flooding_switches = {target.id};
   }
   if (const auto racks = FindDependentRacks(transaction, fabric, withdrawal)) {
     throw OperationError(fmt::format("refusing to drain {}: it is on the last path between {}",

@@ -1,11 +1,9 @@
 #include "management/launch/reachability.h"
 
 namespace suvi {
-namespace {
 
-// The result is indexed by SwitchId.
 std::vector<bool> FindReachableSwitches(const Topology& topology, const UsableGraph& graph,
-                                        RackId source) {
+                                        SwitchId source) {
   std::vector<bool> is_reachable(topology.switches.size());
   is_reachable[source] = true;
   std::vector<SwitchId> frontier = {source};
@@ -28,8 +26,6 @@ std::vector<bool> FindReachableSwitches(const Topology& topology, const UsableGr
   }
   return is_reachable;
 }
-
-}  // namespace
 
 std::optional<std::array<RackId, 2>> FindDisconnectedRacks(const Topology& topology,
                                                            const UsableGraph& before,

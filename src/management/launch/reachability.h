@@ -23,6 +23,10 @@ struct UsableGraph {
   std::map<SwitchId, size_t> first_served_racks;
 };
 
+// The result is indexed by SwitchId.
+std::vector<bool> FindReachableSwitches(const Topology& topology, const UsableGraph& graph,
+                                        SwitchId source);
+
 // Returns two racks that a path joins in `before` but not in `after`.
 std::optional<std::array<RackId, 2>> FindDisconnectedRacks(const Topology& topology,
                                                            const UsableGraph& before,
