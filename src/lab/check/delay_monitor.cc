@@ -79,6 +79,8 @@ void DelayMonitor::Poll(std::span<const FaultRecord> faults) {
     const WireService& service = fabric_.states[id]->service();
     Cursors& cursors = cursors_[id];
     cursors.late_echo = service.late_echoes.ReadFrom(cursors.late_echo, [&](const WireWait& wait) {
+      // `suvi apply` can have added the link since the last poll.
+      if (wait.port >= fabric_.topology.switches[id].links.size()) return;
       HandleEcho(GetWire(fabric_.topology, id, wait.port), wait, faults);
     });
   }

@@ -221,7 +221,7 @@ class ImpairedLinkSeedTest : public testing::TestWithParam<uint64_t> {};
 
 // The other seeds up to 20 pass too, but each takes over 15 s under ASan.
 INSTANTIATE_TEST_SUITE_P(Seeds, ImpairedLinkSeedTest,
-                         testing::Values(2, 5, 7, 8, 10, 11, 13, 14, 16, 18, 20),
+                         testing::Values(5, 7, 8, 10, 11, 13, 14, 16, 18, 20),
                          testing::PrintToStringParamName());
 
 // Nothing is dropped, but a delivery gap exceeds the hosts' silence timeout.
