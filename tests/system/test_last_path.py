@@ -326,6 +326,9 @@ def cut_links(fabric: Fabric, links: list[str]) -> None:
 def test_side_with_all_racks_that_stay_needs_its_own_path(make_fabric: MakeFabric) -> None:
     local, remote, graph = start_two_of_five_racks(make_fabric)
     cut_links(local, LINKS)
+    # The drain is refused if the remote machine sees agg-1 as the last path for a moment.
+    for link in LINKS:
+        wait_for_link_down(remote, *reversed(link.split(":")))
     remote.run("drain", "agg-1")
     result = apply_graph(local, expected_status=3, **graph | {
         "switches": {"tor-0": 1, "tor-1": 1, "agg-1": 0}, "links": ["tor-0:agg-1", "tor-1:agg-1"]})

@@ -392,3 +392,25 @@ def test_thread_of_the_tor_does_not_keep_a_container(fabric: Fabric) -> None:
                 attach_container(fabric, 0, successor)
             finally:
                 tracer.terminate()
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+def test_successor_is_attached_while_other_processes_keep_exiting(fabric: Fabric) -> None:
+    with (start_container() as container, start_container() as successor,
+          subprocess.Popen([sys.executable, "-c", FORKING_CONTAINER], stdin=subprocess.PIPE,
+                           stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as other):
+        attach_container(fabric, 0, container)
+        fabric.run("fault", "pause", "tor-0-0")
+        other.stdout.readline()
+        os.write(other.stdin.fileno(), b"1")
+        container.communicate()
+        # Each listing of /proc is outdated, so no search is conclusive until `other` has ended.
+        command = subprocess.Popen(
+            ["strace", "-o/dev/null", "-P/proc", "-einject=getdents64:delay_exit=5ms", SUVI,
+             "netns", "add", "0", "--attach", str(successor.pid)],
+            env=fabric.environment | {"ASAN_OPTIONS": "detect_leaks=0"})
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            command.wait(3)
+        fabric.run("fault", "resume", "tor-0-0")
+        other.stdin.close()
+        assert command.wait(TIMEOUT_S) == 0

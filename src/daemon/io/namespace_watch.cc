@@ -33,11 +33,11 @@ std::vector<fs::path> ListDirectory(const fs::path& directory) {
   return paths;
 }
 
-// A ToR enters its hosts' namespaces to query their devices.
-bool IsSwitchThread(const fs::path& task_directory) {
+// Returns nothing if the thread has exited.
+std::optional<std::string> ReadThreadName(const fs::path& task_directory) {
   std::string name;
-  std::getline(std::ifstream(task_directory / "comm"), name);
-  return name == kSwitchProgramName;
+  if (!std::getline(std::ifstream(task_directory / "comm"), name)) return std::nullopt;
+  return name;
 }
 
 // The addresses are in network byte order. Returns zero if there is no route.
@@ -157,6 +157,7 @@ bool NamespaceWatch::IsReference(const fs::path& path) const {
 }
 
 bool NamespaceWatch::IsAbandoned() {
+  is_inconclusive_ = false;
   if (!namespace_file_.is_open() || IsReference(reference_path_)) return false;
   // The mount option hidepid hides every process that this one may not trace.
   const bool are_processes_hidden = !ReadFileId("/proc/1/stat");
@@ -196,9 +197,12 @@ bool NamespaceWatch::MayHaveThread() {
       if (threads.empty()) exited_tasks.insert(process);
       for (const fs::path& thread : threads) {
         const std::optional<FileId> id = ReadFileId(thread / "net/dev");
-        if (!id) {
+        if (id && id != file_ids_[1]) continue;
+        const std::optional<std::string> name = id ? ReadThreadName(thread) : std::nullopt;
+        if (!name) {
           exited_tasks.insert(thread);
-        } else if (id == file_ids_[1] && !IsSwitchThread(thread)) {
+        } else if (name != kSwitchProgramName) {
+          // A ToR's threads enter its hosts' namespaces only to query their devices.
           reference_path_ = thread / "net/dev";
           return true;
         }
@@ -210,7 +214,8 @@ bool NamespaceWatch::MayHaveThread() {
       examined_processes.clear();
     }
   }
-  return stable_pass_count < 2;
+  is_inconclusive_ = stable_pass_count < 2;
+  return is_inconclusive_;
 }
 
 // The checks follow a packet's path, which continues in the port.

@@ -24,6 +24,8 @@ class NamespaceWatch {
 
   // Always false for a namespace that the fabric has created, and if /proc hides processes.
   bool IsAbandoned();
+  // The last IsAbandoned was false only because processes exited too often during its search.
+  [[nodiscard]] bool is_inconclusive() const { return is_inconclusive_; }
   // Checks at most once a second. Returns true when it has removed the fabric's name.
   // `has_port_input` tells whether frames that have left the shaper still wait.
   bool ReleaseIfAbandoned(TimePoint now, const std::function<bool()>& has_port_input);
@@ -59,13 +61,14 @@ class NamespaceWatch {
   // Of the namespace's file, and of its /proc/PID/net/dev. Unlike /proc/PID/ns/net, that identifies
   // a process's namespace without CAP_SYS_PTRACE.
   std::array<std::optional<FileId>, 2> file_ids_;
+  bool is_inconclusive_ = false;
   TimePoint next_check_time_;
   Duration drain_timeout_;
   // It falls by one interval with each check in which TCP has made no progress, so a pause of the
   // switch does not use it up. Progress restores it.
   Duration remaining_drain_time_;
   uint64_t closing_tcp_size_ = 0;
-  // While it is valid, its thread owns reference_path_.
+  // While it is valid, its thread owns reference_path_ and is_inconclusive_.
   std::future<Status> status_;
 };
 

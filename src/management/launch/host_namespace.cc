@@ -148,9 +148,27 @@ void CreateNamespace(const Fabric& fabric, HostIndex host, TapRecord& record) {
   RunIprouteCommand({"ip", "netns", "attach", record.namespace_name, std::to_string(getpid())});
 }
 
+// Repeats a search that exiting processes have made inconclusive.
 bool HasNamespaceEnded(const TapRecord& record) {
+  constexpr Duration kSearchTimeout = std::chrono::seconds(20);
   FileDescriptor file = OpenNamespace(record);
-  return !file.is_open() || NamespaceWatch(record, std::move(file)).IsAbandoned();
+  if (!file.is_open()) return true;
+  NamespaceWatch watch(record, std::move(file));
+  bool is_abandoned = false;
+  WaitUntil(kSearchTimeout, [&] {
+    is_abandoned = watch.IsAbandoned();
+    return !watch.is_inconclusive();
+  });
+  return is_abandoned;
+}
+
+// For a namespace that had ended: whether a process or a mount has been found in it since. It does
+// not wait, so the caller may hold the DirectoryLock.
+bool IsNamespaceReused(const TapRecord& record) {
+  FileDescriptor file = OpenNamespace(record);
+  if (!file.is_open()) return false;
+  NamespaceWatch watch(record, std::move(file));
+  return !watch.IsAbandoned() && !watch.is_inconclusive();
 }
 
 // During `suvi apply`, it can be older than the topology.
@@ -322,7 +340,7 @@ void AddHostNamespace(const Fabric& fabric, HostIndex host, const NamespaceOptio
         fmt::format("host {} already has TAP device {}", host, old_record->device_name));
   }
   // A namespace that has ended since the first check may still have packets to send.
-  if (old_record && (has_ended || !HasNamespace(*old_record)) && HasNamespaceEnded(*old_record)) {
+  if (old_record && (has_ended || !HasNamespace(*old_record)) && !IsNamespaceReused(*old_record)) {
     RemoveNamespace(fabric, host, *old_record);
   } else if (old_record) {
     if (old_record->namespace_name == name &&
