@@ -325,8 +325,8 @@ def cut_links(fabric: Fabric, links: list[str]) -> None:
 
 def test_side_with_all_racks_that_stay_needs_its_own_path(make_fabric: MakeFabric) -> None:
     local, remote, graph = start_two_of_five_racks(make_fabric)
-    cut_links(local, LINKS)
-    # The drain is refused if the remote machine sees agg-1 as the last path for a moment.
+    # If agg-1 is cut last, a ToR can flood an entry in which it is the last path.
+    cut_links(local, sorted(LINKS, key=lambda link: link.endswith("agg-0")))
     for link in LINKS:
         wait_for_link_down(remote, *reversed(link.split(":")))
     remote.run("drain", "agg-1")

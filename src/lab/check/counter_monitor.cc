@@ -74,6 +74,15 @@ OtherTraffic SubtractTraffic(OtherTraffic traffic, const OtherTraffic& earlier) 
   return traffic;
 }
 
+// A commit stores a loss's reason before its port's count, and the ToR can be preempted in between.
+bool IsLossCommitPending(const SwitchCounters& counters) {
+  const uint64_t reason_count = counters.dropped.GetTotal() + counters.unconfirmed.GetTotal();
+  std::atomic_thread_fence(std::memory_order_acquire);
+  uint64_t port_count = 0;
+  for (const HostPortCounters& port : counters.host_ports) port_count += port.given_up.Get();
+  return port_count < reason_count;
+}
+
 bool HasAllTors(const WatchedFabric& fabric) {
   // The ToRs have the lowest ids.
   const size_t rack_count = fabric.topology.addresses.rack_count();
@@ -116,7 +125,8 @@ void CounterMonitor::PollLosses(Duration now) {
     const SwitchTotals& initial = initial_totals_[index];
     TorCountLogs& logs = count_logs_[id];
     // The run's ports are read before and after the reasons, so `run_gain` is a lower bound.
-    const uint64_t run_gain = other_traffic_.ReadRunLosses(id, counters) - logs.run_loss_count;
+    const uint64_t run_count = other_traffic_.ReadRunLosses(id, counters);
+    const uint64_t run_gain = run_count - std::min(run_count, logs.run_loss_count);
     std::atomic_thread_fence(std::memory_order_acquire);
     std::array<uint64_t, kEnumNames<LossReason>.size()> gains{};
     for (size_t number = 0; number < gains.size(); ++number) {
@@ -125,7 +135,9 @@ void CounterMonitor::PollLosses(Duration now) {
           logs.losses[number], CountLosses(counters, reason) - CountLosses(initial, reason), now);
     }
     std::atomic_thread_fence(std::memory_order_acquire);
-    logs.run_loss_count = other_traffic_.ReadRunLosses(id, counters);
+    const uint64_t pending_count = IsLossCommitPending(counters) ? 1 : 0;
+    std::atomic_thread_fence(std::memory_order_acquire);
+    logs.run_loss_count = other_traffic_.ReadRunLosses(id, counters) + pending_count;
     const uint64_t total_gain = std::reduce(gains.begin(), gains.end());
     const uint64_t other_gain = total_gain - std::min(total_gain, run_gain);
     for (size_t number = 0; number < gains.size(); ++number) {

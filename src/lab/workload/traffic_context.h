@@ -26,7 +26,8 @@ struct alignas(64) HostSharedState {
   SharedValue<Duration> last_delivery_time;
   // See CustodyWatcher.
   SharedValue<Duration> custody_time;
-  // When it last sent a packet other than a query, ping or poll, to within query_interval.
+  // When it last sent a packet other than a query, a ping, a poll or an answer to one of the last
+  // two, to within query_interval.
   SharedValue<Duration> last_traffic_time;
   Counter completed_count;
   Counter incomplete_count;

@@ -178,8 +178,10 @@ class TrafficHost::Implementation {
   void RecordTraffic(Duration now) {
     if (!notices_.empty()) {
       const NoticeKind kind = notices_.front().kind;
-      if (kind == NoticeKind::kQuery || kind == NoticeKind::kPing || kind == NoticeKind::kPoll)
+      if (kind == NoticeKind::kQuery || kind == NoticeKind::kPing || kind == NoticeKind::kPong ||
+          kind == NoticeKind::kPoll || kind == NoticeKind::kPollReply) {
         return;
+      }
     }
     context_.shared_states[index_].last_traffic_time.Set(now);
     next_traffic_record_time_ = now + context_.query_interval;

@@ -340,7 +340,12 @@ void AddHostNamespace(const Fabric& fabric, HostIndex host, const NamespaceOptio
         fmt::format("host {} already has TAP device {}", host, old_record->device_name));
   }
   // A namespace that has ended since the first check may still have packets to send.
-  if (old_record && (has_ended || !HasNamespace(*old_record)) && !IsNamespaceReused(*old_record)) {
+  // Another command may also have replaced it.
+  const bool is_same_ended = has_ended && old_record &&
+                             old_record->namespace_id == first_record->namespace_id &&
+                             old_record->device_name == first_record->device_name;
+  if (old_record && (is_same_ended || !HasNamespace(*old_record)) &&
+      !IsNamespaceReused(*old_record)) {
     RemoveNamespace(fabric, host, *old_record);
   } else if (old_record) {
     if (old_record->namespace_name == name &&

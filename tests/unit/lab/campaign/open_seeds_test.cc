@@ -36,5 +36,18 @@ TEST(KnownIssueTest, ListedCampaignSeedsMeetTheirDeadlines) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_violation), "has_violation");
 }
 
+TEST(KnownIssueTest, PacketForAPausedRackIsNotCountedUnderAnEarlierReason) {
+  const bool has_violation =
+      RunScenario(GenerateScenario(8'202'014'205, ScenarioVariant::kStaleState))
+          .violation.has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_violation), "has_violation");
+}
+
+TEST(KnownIssueTest, SlowMachinesAmongLongDelaySpikesMakeProgress) {
+  const bool has_violation =
+      RunScenario(GenerateScenario(8'204'004'202, ScenarioVariant::kCrashes)).violation.has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_violation), "has_violation");
+}
+
 }  // namespace
 }  // namespace suvi

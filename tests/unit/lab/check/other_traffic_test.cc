@@ -179,6 +179,22 @@ TEST(OtherTrafficTest, ExplainedLossesOfTheRunDoNotCountAgainstOtherLossesOfTheS
   }
 }
 
+TEST(OtherTrafficTest, PollWithinACommitGivesTheRunNoLossOfAnotherProgram) {
+  const Verdict verdict = JudgeWithOtherTraffic([](ScriptedRun& run) {
+    SwitchCounters& counters = AcceptOtherPackets(run);
+    run.Inject("wipe", "tor-1-0");
+    run.LosePacket(run.AddCompletedFlow(kInterPodFlow), LossReason::kEgressRestart);
+    // The ToR has stored the reason, but not yet the port's count.
+    counters.host_ports[0].given_up.Set(0);
+    run.Advance(kBinPeriods);
+    counters.host_ports[0].given_up.Set(1);
+    counters.dropped[LossReason::kNoSuchHost].Add(5);
+    counters.host_ports[1].given_up.Add(5);
+    run.Advance(kBinPeriods);
+  });
+  EXPECT_THAT(verdict, IsNotExercised());
+}
+
 TEST(OtherTrafficTest, LossesOfTapPortsPassAndHideNoRefusalOfTheRun) {
   for (const bool has_overflow : {false, true}) {
     const auto judge_refusals = [&](int run_count) {

@@ -1,0 +1,7 @@
+# Replies to a third machine's polls prolonged a run
+
+- **Found by:** a model's independent test of recent fixes.
+- **Symptom:** With one machine's `run` stopped and a third one healthy, a run took 76 to 80 s instead of 11.
+- **Cause:** A host's replies counted as traffic, beside which its overlapping pings [pass for a held packet](run-ends-while-tors-hold-packets.md).
+- **Fix:** Replies to polls and pings do not count.
+- **Test:** None in CI; only the original script was rerun.
