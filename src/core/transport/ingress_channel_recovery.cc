@@ -257,7 +257,7 @@ void IngressChannel::CheckDestination() {
     HoldPackets();
   }
   if (give_up_timer_.state() != State::kExpired) return;
-  const LossReason reason = give_up_timer_.GetLossReason();
+  const LossReason reason = give_up_timer_.GetLossReason(context_.now);
   const TimePoint cutoff_time = give_up_timer_.GetCutoffTime(context_.now);
   const uint64_t old_base = GetBase();
   if (newest_accept_time_ <= cutoff_time) {

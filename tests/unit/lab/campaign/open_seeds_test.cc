@@ -36,11 +36,9 @@ TEST(KnownIssueTest, ListedCampaignSeedsMeetTheirDeadlines) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_violation), "has_violation");
 }
 
-TEST(KnownIssueTest, PacketForAPausedRackIsNotCountedUnderAnEarlierReason) {
-  const bool has_violation =
-      RunScenario(GenerateScenario(8'202'014'205, ScenarioVariant::kStaleState))
-          .violation.has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_violation), "has_violation");
+TEST(CampaignSeedTest, PacketForAPausedRackIsNotCountedUnderAnEarlierReason) {
+  EXPECT_FALSE(
+      RunScenario(GenerateScenario(8'202'014'205, ScenarioVariant::kStaleState)).violation);
 }
 
 TEST(KnownIssueTest, SlowMachinesAmongLongDelaySpikesMakeProgress) {
