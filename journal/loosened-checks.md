@@ -62,13 +62,13 @@ This is a model's review. Runs are simulated unless they say real, and the real 
 | `NoPacketIsGivenUpWhileRoutesKeepReturning` needs 100 link failures, not 1,000 | The check | It only guards against a vacuous run, and there are 412 | Kept |
 | The TAP handover test has no loss probes, and an RTO of 5 s | The check | Real: 5 of 5 pass with Linux's defaults. But a stall of the machine then resends a segment that was not lost | Kept |
 | **Other limits** | | | |
-| Overload can drop packets | The system | Not rerun: it needs the whole machine. [One cause is fixed](overload.md) | Known issue, without a test |
-| Starved cores cause backlog and late `failover` | The system | [The lasting backlog is fixed](bugs/stall-suspends-backpressure.md) | The rest is a known issue, without a test |
+| Overload can drop packets | The system | Two causes are fixed: [a stall's backlog](bugs/stall-suspends-backpressure.md) and [small packets](bugs/small-packets-sustain-overload.md). [Two starved runs](overload.md#a-backlog-that-sustains-the-overload) then lost nothing. The first case, pinned hosts at 7.5 Mbit/s, was not repeated | Limit removed |
+| Starved cores cause backlog and late `failover` | The system | The same two fixes, and [the last resort](bugs/last-resort-takes-cut-link.md). The most overloaded run [still broke `failover`](bugs/small-packets-sustain-overload.md), by 0.7 periods | `failover` after a probe fallback and `QueriesTakeLessOfASlowPortThanData` are known issues |
 | `balance` fails as an overload ends | The system | `BalanceHoldsInTheWindowInWhichABacklogEnds` | Known issue |
-| `balance` fails after a tenfold slowdown | The system | [Seen rarely](balance-failures.md); not rerun | Known issue, without a test |
-| `balance` fails beside delayed or lossy links | The system | [Fixed for Clos fabrics](bugs/slow-hops-were-not-balanced.md) | Known issue on other graphs |
+| `balance` fails after a tenfold slowdown | The system | [The load alternates](bugs/load-alternates-between-slowed-links.md): `test_balance_holds_on_uplinks_that_are_slowed_tenfold` | Known issue |
+| `balance` fails beside delayed or lossy links | The system | [Fixed in part](bugs/slow-hops-were-not-balanced.md): `test_balance_holds_among_unequal_delays` | Known issue among [unequal delays](bugs/unequal-delays-leave-a-link-full.md) |
 | `balance` fails at a probe fallback | The system | `BalanceHoldsAmongDelaySpikesThatCauseAProbeFallback` | Known issue |
-| 30 P to leave a failed detour | The system | Fixed: `FailedDetourIsLeftInTimeAfterADelaySpike` | Known issue for two outages at once |
+| 30 P to leave a failed detour | The system | Fixed: `FailedDetourIsLeftInTimeAfterADelaySpike` | Known issue for [three outages at once](bugs/deferred-flood-hides-dead-end.md) |
 | A healed link carries traffic into a dead end | The system | Fixed: `ShortCutAfterADelaySpikeRevivesNoFailedPath` | Limit removed |
 | Beside 90% loss, traffic returns to a dead hop | The system | Fixed: `CutLinkStaysUnusedBesideALinkThatHasJustBecomeVeryLossy` | Limit removed |
 | `order` fails if the only path loses over 95% | The system | At 98%, 2 of 12 seeds end the run while packets are held. No timeout can tell that from a hang, since the gaps have no bound | [Fixed](bugs/run-ends-while-tors-hold-packets.md) |

@@ -4,4 +4,5 @@
 - **Symptom:** after Ctrl-C, `delete` found no namespace, `add` refused its name, and `down` left it.
 - **Cause:** the ToR closes a device when its record is gone, so the command removed the record first.
 - **Fix:** it renames the record, and removes it last. `add` and `delete` first rename such a record back, and `down` releases it like any other.
+- **Cost:** Not measured.
 - **Test:** `test_command_after_a_killed_delete_finds_the_namespace`.

@@ -4,4 +4,5 @@
 - **Symptom:** With one machine's `run` stopped and a third one healthy, a run took 76 to 80 s instead of 11.
 - **Cause:** A host's replies counted as traffic, beside which its overlapping pings [pass for a held packet](run-ends-while-tors-hold-packets.md).
 - **Fix:** Replies to polls and pings do not count.
+- **Cost:** Not measured.
 - **Test:** None in CI; only the original script was rerun.

@@ -14,4 +14,5 @@
   Six more runs of the relay are left out, since it passed no frame after the pause; that did not recur once the script ran under `setsid`.
 - **Fix:** None in Suvi, which gives packets up after `hold_timeout` as documented. docs/hosts.md describes the stall.
 - **Failed attempts:** [Dropping those acknowledgments](pause-drops-tcp-acknowledgments.md) loses accepted packets.
+- **Cost:** None, since nothing changed.
 - **Test:** None, since the behavior is the host's.

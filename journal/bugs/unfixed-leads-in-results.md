@@ -11,5 +11,4 @@
 | A new machine starts from the generated file after `apply` | Reproduced on three machines | `up` fails and names the missing links. `apply` says to use `applied.yaml` |
 | Files as spreadsheets and editors save them are misread | 172 variants of topology, flow and fault files, through `simulate` | Each gave the expected result, or an error with its line |
 | Clock skew fails `balance` | Two machines on loopback, `uniform` at 70% for 5 s, a period of 10 ms, and one `suvi run` under libfaketime. Seven runs with offsets of 10 ms to 1 s and two without passed `balance`, `order` and `accounting`. The first case, on eight machines, was not repeated | docs/machines.md requires agreement within a period |
-| Other programs' traffic fails `accounting` | Read | `confirmed` and the loss counters are not kept per port. docs/results.md says so |
 | Quantiles of lateness are up to 41% too high | Read | They are bucket bounds, as documented; stored results must keep their figures |
