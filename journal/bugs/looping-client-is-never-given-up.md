@@ -4,6 +4,6 @@
 - **Symptom:** A client connected for 50 ms every 3 s, announced its address and read nothing. Its sender's flow to a healthy host stopped for 3 s at a time. A client that read only the ARP request got no packet, and lost none, without end.
 - **Cause:** Each connection's socket took some packets, which counted as progress. The ARP wait of 200 ms began anew with each connection.
 - **Fix:** Each client that reads the request and leaves without a packet halves the next one's wait. The client that reads nothing stays open: each of its connections takes one socket buffer of packets.
-- **Failed attempts:** After two closes with unread frames, a client counted as connected only once it had read an ARP request. A model's independent test then lost 114 of 300 packets for a client that began to read after 3.2 s, and all 200 for one that stayed one gateway frame behind. It was undone: until a new client reads or leaves, nothing tells it from a looping one, so any rule that continues the absence drops packets of a connected host. Not built: taking a close with unread frames for no progress. Linux does not say how much was read, so a host that reads most of them would lose packets.
+- **Failed attempts:** After two closes with unread frames, a client counted as connected only once it had read an ARP request. A model's independent test then lost 114 of 300 packets for a client that began to read after 3.2 s, and all 200 for one that stayed one gateway frame behind. It was undone: until a new client reads or leaves, nothing tells it from a looping one, so any rule that continues the absence drops packets of a connected host. Not built: taking a close with unread frames for no progress. Linux does not say how much was read, so a host that reads most of them would lose packets. No other rule can avoid that: a host that reads on its next connection gives the ToR the same inputs until then, and gets every packet that has waited.
 - **Cost:** The history does not outlive the ToR's process. A looping client that reads is a [slow destination](slow-destination-stops-sender.md).
 - **Test:** `GatewayTest.ConnectionEndsAnAbsenceAfterClientsLeftUnreadFrames`, `HostThatReadsButKeepsClosingWithUnreadFramesLosesNoOtherPacket` and `HostThatKeepsLeavingDuringTheArpWaitGetsItsPackets`; `KnownIssueTest.HostThatKeepsClosingWithUnreadFramesIsGivenUp`.

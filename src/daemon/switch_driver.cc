@@ -51,12 +51,12 @@ PortStorage SwitchDriver::GetPortStorage(HostPortIndex port) const {
   return {GetInputFileName(config_.name, port), state_.process_commits(), state_.counters(), port};
 }
 
-std::unique_ptr<HostPortIo> SwitchDriver::OpenPort(HostPortIndex port,
+std::unique_ptr<HostPortIo> SwitchDriver::OpenPort(HostPortIndex port, bool is_start,
                                                    HostIoState inherited_state) {
   return OpenHostPort(
       config_, GetPortStorage(port),
       [this, port](const FlowKey& flow) { return core_.CanReadFrameFor(port, flow.destination); },
-      std::move(inherited_state));
+      is_start, std::move(inherited_state));
 }
 
 std::vector<SwitchDriver::HostAttachment> SwitchDriver::OpenHostPorts(
@@ -73,7 +73,8 @@ std::vector<SwitchDriver::HostAttachment> SwitchDriver::OpenHostPorts(
       if (inherited_state.host_ports[port].descriptors.empty()) {
         CountFramesOfMissingDevice(config_, GetPortStorage(port));
       }
-      hosts[port].port = OpenPort(port, std::move(inherited_state.host_ports[port]));
+      hosts[port].port =
+          OpenPort(port, /*is_start=*/true, std::move(inherited_state.host_ports[port]));
       state_.counters().is_host_port_failed[port].Set(false);
     } catch (const std::exception& error) {
       // At the first start, no host depends on the switch yet, and a command reports the error.

@@ -43,7 +43,8 @@ class SwitchDriver final : private SwitchOutput {
   };
 
   [[nodiscard]] PortStorage GetPortStorage(HostPortIndex port) const;
-  std::unique_ptr<HostPortIo> OpenPort(HostPortIndex port, HostIoState inherited_state = {});
+  std::unique_ptr<HostPortIo> OpenPort(HostPortIndex port, bool is_start,
+                                       HostIoState inherited_state = {});
   std::vector<HostAttachment> OpenHostPorts(ProcessState& inherited_state);
 
   // Returns at the start of the next batch, with the poll results for that time.

@@ -170,7 +170,8 @@ void SwitchDriver::RequireNoStreamClient(HostPortIndex port) const {
 std::unique_ptr<HostPortIo> SwitchDriver::ReplaceHostPort(HostPortIndex port, HostIoState state) {
   RequireNoStreamClient(port);
   HostAttachment& host = hosts_[port];
-  std::unique_ptr<HostPortIo> old_port = std::exchange(host.port, OpenPort(port, std::move(state)));
+  std::unique_ptr<HostPortIo> old_port =
+      std::exchange(host.port, OpenPort(port, /*is_start=*/false, std::move(state)));
   state_.counters().is_host_port_failed[port].Set(false);
   ReportConnection(port, 0);
   ReportConnection(port, host.port->connection_id());

@@ -4,7 +4,8 @@ import concurrent.futures
 import contextlib
 import ctypes
 import socket
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from typing import Any
 
 CLONE_NEWNET = 0x40000000
 SO_SNDBUFFORCE = 32
@@ -12,18 +13,23 @@ SO_RCVBUFFORCE = 33
 UDP_PORT = 2000
 
 
-def open_socket(namespace: str, kind: int = socket.SOCK_DGRAM, protocol: int = 0,
-                family: int = socket.AF_INET) -> socket.socket:
-    """Returns a socket whose buffers are too large to block or overflow in a test."""
+def call_in_namespace(namespace: str, function: Callable[[], Any]) -> Any:
+    """Returns the result of `function`, which runs on a thread in `namespace`."""
 
-    def open_in_thread() -> socket.socket:
+    def call_in_thread() -> Any:
         with open(f"/run/netns/{namespace}") as namespace_file:
             if ctypes.CDLL(None, use_errno=True).setns(namespace_file.fileno(), CLONE_NEWNET):
                 raise OSError(ctypes.get_errno(), f"setns to {namespace} failed")
-        return socket.socket(family, kind, protocol)
+        return function()
 
     with concurrent.futures.ThreadPoolExecutor(1) as pool:
-        result = pool.submit(open_in_thread).result()
+        return pool.submit(call_in_thread).result()
+
+
+def open_socket(namespace: str, kind: int = socket.SOCK_DGRAM, protocol: int = 0,
+                family: int = socket.AF_INET) -> socket.socket:
+    """Returns a socket whose buffers are too large to block or overflow in a test."""
+    result = call_in_namespace(namespace, lambda: socket.socket(family, kind, protocol))
     for option in (SO_SNDBUFFORCE, SO_RCVBUFFORCE):
         result.setsockopt(socket.SOL_SOCKET, option, 128 << 20)
     result.settimeout(15)

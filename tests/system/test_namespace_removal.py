@@ -7,7 +7,7 @@ import pytest
 
 from harness import Fabric, wait_until
 from namespace_hosts import (REQUIRES_DROP_COUNTERS, REQUIRES_ROOT, add_namespaces, get_namespace,
-                             ping)
+                             ping, run_ip)
 from namespace_sockets import open_udp_socket, receive_numbers, send_numbers
 from test_port_losses import assert_counted_frames
 
@@ -48,6 +48,12 @@ def kill_delete_before_reload(fabric: Fabric) -> None:
                prefix=build_injection_prefix("connect", "error=EINTR:signal=KILL:when=2"))
 
 
+def kill_tor(fabric: Fabric, namespace: str) -> None:
+    """Returns when the shaper of `namespace` keeps no frames for the ToR's next process."""
+    fabric.run("fault", "kill", "tor-0-0")
+    wait_until(lambda: "state DOWN" in run_ip(namespace, "link show dev eth0"))
+
+
 @REQUIRES_DROP_COUNTERS
 def test_frames_are_counted_once_after_a_killed_delete_and_a_handover(fabric: Fabric) -> None:
     _, address = add_namespaces(fabric, 0, 1)
@@ -68,13 +74,49 @@ def test_frames_are_counted_once_after_a_killed_delete_and_a_handover(fabric: Fa
 
 
 @REQUIRES_DROP_COUNTERS
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the new ToR sees no record")
 def test_frames_are_counted_after_a_killed_delete_and_a_crash(fabric: Fabric) -> None:
     _, address = add_namespaces(fabric, 0, 1)
-    with open_udp_socket(get_namespace(fabric, 0)) as sender:
+    namespace = get_namespace(fabric, 0)
+    with open_udp_socket(namespace) as sender:
         kill_delete_before_reload(fabric)
-        fabric.run("fault", "kill", "tor-0-0")
+        kill_tor(fabric, namespace)
         send_numbers(sender, address, range(100))
     fabric.run("fault", "restart", "tor-0-0")
     fabric.run("netns", "delete", 0)
     wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"] == 100, timeout_s=1)
+
+
+@REQUIRES_DROP_COUNTERS
+def test_host_keeps_its_port_after_a_killed_delete_and_a_crash(fabric: Fabric) -> None:
+    _, address = add_namespaces(fabric, 0, 1)
+    namespace = get_namespace(fabric, 0)
+    with (open_udp_socket(namespace) as sender,
+          open_udp_socket(get_namespace(fabric, 1)) as receiver):
+        kill_delete_before_reload(fabric)
+        for cycle_count in (1, 2):
+            kill_tor(fabric, namespace)
+            send_numbers(sender, address, range(20))
+            fabric.run("fault", "restart", "tor-0-0")
+            send_numbers(sender, address, range(100, 110))
+            assert_counted_frames(fabric, 30 * cycle_count)
+            assert receive_numbers(receiver, 10) == list(range(100, 110))
+    fabric.run("netns", "delete", 0)
+    assert_counted_frames(fabric, 60)
+    fabric.connect_host(0)
+
+
+@REQUIRES_DROP_COUNTERS
+def test_frames_are_counted_once_after_a_delete_that_is_killed_beside_a_dead_tor(
+        fabric: Fabric) -> None:
+    _, address = add_namespaces(fabric, 0, 1)
+    with open_udp_socket(get_namespace(fabric, 0)) as sender:
+        fabric.run("fault", "kill", "tor-0-0")
+        send_numbers(sender, address, range(100))
+    # The device is gone by then.
+    fabric.run("netns", "delete", 0, expected_status=-9,
+               prefix=build_injection_prefix("umount2", "error=EINTR:signal=KILL:when=1"))
+    for command in ("fault restart tor-0-0", "fault kill tor-0-0", "netns delete 0"):
+        fabric.run(*command.split())
+        assert_counted_frames(fabric, 100)
+    fabric.run("fault", "restart", "tor-0-0")
+    assert_counted_frames(fabric, 100)

@@ -1,5 +1,6 @@
 """Frames that the kernel loses between a host and its ToR are counted."""
 
+import contextlib
 import ctypes
 import os
 import shutil
@@ -7,6 +8,7 @@ import socket
 import struct
 import subprocess
 import time
+from collections.abc import Iterator
 
 import pytest
 
@@ -15,10 +17,12 @@ from harness import TIMEOUT_S, Fabric, wait_until
 from installation import install_programs, install_switch_script
 from namespace_hosts import (REQUIRES_DROP_COUNTERS, REQUIRES_ROOT, add_namespaces,
                              create_namespace, get_namespace, run_in_host, run_ip)
-from namespace_sockets import open_socket, open_udp_socket, send_numbers
+from namespace_sockets import call_in_namespace, open_socket, open_udp_socket, send_numbers
 from test_supervision import kill_launcher
 
-BPF_MAP_GET_NEXT_ID = 12
+BPF_PROG_LOAD, BPF_MAP_GET_NEXT_ID, BPF_LINK_CREATE = 5, 12, 28
+BPF_PROG_TYPE_SCHED_CLS = 3
+BPF_TCX_EGRESS = 47
 
 
 def assert_counted_frames(fabric: Fabric, frame_count: int) -> None:
@@ -30,16 +34,42 @@ def assert_counted_frames(fabric: Fabric, frame_count: int) -> None:
     assert count_frames() == frame_count
 
 
-def read_counter_id(fabric: Fabric) -> int:
-    return int((fabric.run_directory / "fabric" / "h0.tap").read_text().split()[-1])
+def read_counter_id(fabric: Fabric, host: int = 0) -> int:
+    return int((fabric.run_directory / "fabric" / f"h{host}.tap").read_text().split()[-1])
+
+
+def call_bpf(command: int, request: bytes) -> tuple[int, bytes]:
+    """Returns the result of bpf(2), and `request` as the call has left it."""
+    buffer = ctypes.create_string_buffer(request, len(request))
+    call_number = {"x86_64": 321, "aarch64": 280}[os.uname().machine]
+    return ctypes.CDLL(None).syscall(call_number, command, buffer, len(request)), buffer.raw
 
 
 def has_bpf_map(map_id: int) -> bool:
-    request = struct.pack("III", map_id - 1, 0, 0)
-    buffer = ctypes.create_string_buffer(request, len(request))
-    call_number = {"x86_64": 321, "aarch64": 280}[os.uname().machine]
-    return (ctypes.CDLL(None).syscall(call_number, BPF_MAP_GET_NEXT_ID, buffer, len(request)) == 0
-            and struct.unpack("III", buffer.raw)[1] == map_id)
+    result, response = call_bpf(BPF_MAP_GET_NEXT_ID, struct.pack("III", map_id - 1, 0, 0))
+    return result == 0 and struct.unpack("III", response)[1] == map_id
+
+
+@contextlib.contextmanager
+def redirect_with_tcx(namespace: str) -> Iterator[None]:
+    """Appends a program to the egress hook of tap0, which redirects all frames to lo."""
+    # return bpf_redirect(1, 0);
+    instructions = ctypes.create_string_buffer(
+        b"".join(struct.pack("BBhi", code, register, 0, value) for code, register, value
+                 in ((0xb7, 1, 1), (0xb7, 2, 0), (0x85, 0, 23), (0x95, 0, 0))))
+    license_name = ctypes.create_string_buffer(1)
+    program, _ = call_bpf(BPF_PROG_LOAD, struct.pack(
+        "IIQQ", BPF_PROG_TYPE_SCHED_CLS, 4, ctypes.addressof(instructions),
+        ctypes.addressof(license_name)))
+    link, _ = call_in_namespace(namespace, lambda: call_bpf(BPF_LINK_CREATE, struct.pack(
+        "iII", program, socket.if_nametoindex("tap0"), BPF_TCX_EGRESS)))
+    # Unlike an assertion, this raises no expected failure.
+    os.close(program)
+    os.fstat(link)
+    try:
+        yield
+    finally:
+        os.close(link)
 
 
 @REQUIRES_ROOT
@@ -253,21 +283,39 @@ def test_frames_of_a_device_that_is_replaced_beside_a_paused_tor_are_counted_onc
 
 @REQUIRES_ROOT
 @REQUIRES_DROP_COUNTERS
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no process retains the counter")
+@pytest.mark.parametrize("host", [0, pytest.param(1, id="attached", marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="nothing retains the counter"))])
 def test_frames_of_a_device_that_is_deleted_beside_a_dead_tor_and_launcher_are_counted(
+        fabric: Fabric, host: int) -> None:
+    with create_namespace() as attached_namespace:
+        addresses = add_namespaces(fabric, 0) + add_namespaces(fabric, 1, "--attach",
+                                                               attached_namespace)
+        namespaces = [get_namespace(fabric, 0), attached_namespace]
+        attached_counter_id = read_counter_id(fabric, 1)
+        fabric.run("fault", "kill", "tor-0-0")
+        kill_launcher(fabric)
+        with open_udp_socket(namespaces[host]) as sender:
+            send_numbers(sender, addresses[1 - host], range(100))
+        for namespace in namespaces:
+            run_ip(namespace, "link delete eth0")
+        # Linux frees a counter that nothing retains after RCU grace periods.
+        wait_until(lambda: not has_bpf_map(attached_counter_id))
+        fabric.run("fault", "restart", "tor-0-0")
+        wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"] == 100, timeout_s=1)
+
+
+@REQUIRES_ROOT
+@REQUIRES_DROP_COUNTERS
+def test_namespace_retains_no_counter_of_a_replaced_device_or_after_its_deletion(
         fabric: Fabric) -> None:
-    _, address = add_namespaces(fabric, 0, 1)
-    namespace = get_namespace(fabric, 0)
-    counter_id = read_counter_id(fabric)
-    fabric.run("fault", "kill", "tor-0-0")
-    kill_launcher(fabric)
-    with open_udp_socket(namespace) as sender:
-        send_numbers(sender, address, range(100))
-    run_ip(namespace, "link delete eth0")
-    # Linux frees the counter after RCU grace periods.
-    wait_until(lambda: not has_bpf_map(counter_id))
-    fabric.run("fault", "restart", "tor-0-0")
-    wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"] == 100, timeout_s=1)
+    add_namespaces(fabric, 0)
+    first_counter_id = read_counter_id(fabric)
+    run_ip(get_namespace(fabric, 0), "link delete eth0")
+    add_namespaces(fabric, 0)
+    wait_until(lambda: not has_bpf_map(first_counter_id))
+    second_counter_id = read_counter_id(fabric)
+    fabric.run("down")
+    wait_until(lambda: not has_bpf_map(second_counter_id))
 
 
 @REQUIRES_ROOT
@@ -296,6 +344,47 @@ def test_frames_that_an_egress_filter_redirects_are_not_counted_as_lost(
         send_numbers(sender, "198.18.9.9", range(100))
         # The root qdisc drops this one, and a ToR that starts settles its account.
         send_numbers(sender, destination["ip"], [0])
+        fabric.run("fault", "restart", "tor-0", prefix=prefix)
+        drop_count = wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"])
+        fabric.run("down", prefix=prefix)
+    assert drop_count == 1
+
+
+@REQUIRES_ROOT
+@REQUIRES_DROP_COUNTERS
+@pytest.mark.parametrize("kind", ["tcx_program", "removed_filter"])
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ToR sees no tc filter")
+def test_frames_that_are_redirected_unnoticed_on_a_users_device_are_not_counted_as_lost(
+        make_fabric, kind: str) -> None:
+    fabric = make_fabric()
+    write_graph(fabric, taps=[{"host": 0, "device": "tap0"}])
+    with (create_namespace() as namespace, open_udp_socket(namespace) as sender,
+          contextlib.ExitStack() as stack):
+        prefix = ("nsenter", f"--net=/run/netns/{namespace}")
+
+        def run_tc(*commands: str) -> None:
+            subprocess.run([*prefix, "tc", "-batch", "-"], check=True, text=True,
+                           input="\n".join(commands))
+
+        run_ip(namespace, "link set dev lo up", "tuntap add tap0 mode tap",
+               "link set dev tap0 addrgenmode none", "link set dev tap0 up")
+        fabric.run("up", fabric.topology, prefix=prefix)
+        host, destination = fabric.query("status")["hosts"]
+        run_ip(namespace, f"address add {host['ip']} peer {host['gateway_ip']} dev tap0",
+               f"route add default via {host['gateway_ip']}")
+        # A ToR that is not paused could take a reading at any time.
+        fabric.run("fault", "pause", "tor-0", prefix=prefix)
+        run_tc("qdisc replace dev tap0 root pfifo limit 0")
+        # The root qdisc drops this one.
+        send_numbers(sender, destination["ip"], [0])
+        if kind == "tcx_program":
+            stack.enter_context(redirect_with_tcx(namespace))
+            send_numbers(sender, destination["ip"], range(100))
+        else:
+            run_tc("qdisc add dev tap0 clsact", "filter add dev tap0 egress protocol ip u32"
+                   " match u32 0 0 action mirred egress redirect dev lo")
+            send_numbers(sender, destination["ip"], range(100))
+            run_tc("qdisc delete dev tap0 clsact")
         fabric.run("fault", "restart", "tor-0", prefix=prefix)
         drop_count = wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"])
         fabric.run("down", prefix=prefix)

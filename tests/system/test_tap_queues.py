@@ -27,6 +27,12 @@ def read_shaper(fabric: Fabric, host: int) -> dict:
     return next(qdisc for qdisc in json.loads(output) if qdisc.get("root"))
 
 
+def restore_default_reassembly_limits(fabric: Fabric, host: int) -> None:
+    """Makes `host` discard interleaved datagrams as early as a container or a guest does."""
+    for name, value in (("ipfrag_max_dist", 64), ("ipfrag_high_thresh", 4 << 20)):
+        run_in_host(fabric, host, "tee", f"/proc/sys/net/ipv4/{name}", input=str(value))
+
+
 def test_jumbo_frames_that_the_device_holds_during_a_pause_arrive(start_fabric) -> None:
     fabric = start_fabric(link_rate="200Mbit", settings={"host_mtu": 9000, "hold_timeout": "30s"})
     _, address = add_namespaces(fabric, 0, 1)
@@ -56,6 +62,7 @@ def test_fragmented_datagrams_of_many_sockets_are_reassembled(start_fabric,
                                                               is_paused: bool) -> None:
     fabric = start_fabric(link_rate="100Mbit", settings={"hold_timeout": "30s"})
     _, address = add_namespaces(fabric, 0, 1)
+    restore_default_reassembly_limits(fabric, 1)
     with open_udp_socket(get_namespace(fabric, 1)) as receiver, contextlib.ExitStack() as stack:
         namespace = get_namespace(fabric, 0)
         senders = [stack.enter_context(open_socket(namespace)) for _ in range(40)]
@@ -74,6 +81,7 @@ def test_fragmented_datagrams_of_many_sockets_are_reassembled(start_fabric,
 def test_fragmented_datagrams_of_three_protocols_are_reassembled(start_fabric) -> None:
     fabric = start_fabric(link_rate="200Mbit", settings={"hold_timeout": "30s"})
     _, address = add_namespaces(fabric, 0, 1)
+    restore_default_reassembly_limits(fabric, 1)
     with contextlib.ExitStack() as stack:
         senders, receivers = [
             [stack.enter_context(open_socket(namespace, socket.SOCK_RAW, protocol))
@@ -96,6 +104,7 @@ def test_fragmented_datagrams_of_many_shaper_classes_are_reassembled(make_fabric
         topology.write("hosts: [{host: 1, prefixes: [192.0.2.0/24]}]\n")
     fabric.start()
     _, address = add_namespaces(fabric, 0, 1)
+    restore_default_reassembly_limits(fabric, 1)
     run_in_host(fabric, 1, *"ip route add local 192.0.2.0/24 dev lo".split())
     protocols = {"protocols": range(200, 216), "addresses": [200],
                  "raw_tcp_ports": [socket.IPPROTO_TCP]}[kind]
@@ -119,6 +128,38 @@ def test_fragmented_datagrams_of_many_shaper_classes_are_reassembled(make_fabric
                    for number in receive_numbers(receiver, 48 // len(receivers))]
     assert sorted(numbers, key=lambda number: number % 16) == [
         number for flow in range(16) for number in range(flow, 48, 16)]
+
+
+@pytest.mark.parametrize("has_default_limits", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="joined flows keep the shaper's order"))])
+def test_raw_tcp_datagrams_beside_fragments_without_known_ports_are_reassembled(
+        start_fabric, has_default_limits: bool) -> None:
+    fabric = start_fabric(link_rate="100Mbit", settings={"hold_timeout": "30s"})
+    _, address = add_namespaces(fabric, 0, 1)
+    if has_default_limits:
+        restore_default_reassembly_limits(fabric, 1)
+    namespace = get_namespace(fabric, 0)
+    with (open_socket(namespace, socket.SOCK_RAW, socket.IPPROTO_TCP) as sender,
+          open_socket(namespace, socket.SOCK_RAW, socket.IPPROTO_RAW) as fragment_sender,
+          open_socket(get_namespace(fabric, 1), socket.SOCK_RAW, socket.IPPROTO_TCP) as receiver):
+        # A socket whose first packet has DF is classed by ports.
+        sender.setsockopt(socket.IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO)
+        sender.sendto(bytes(20), (address, 0))
+        receiver.recv(100)
+        sender.setsockopt(socket.IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT)
+        # The port then reads all fragments at once, in the shaper's order.
+        fabric.run("fault", "pause", "tor-0-0")
+        fragment_sender.sendto(struct.pack("!BxxxHHBB6x4s8x", 0x45, 1, 65_000 // 8, 64,
+                                           socket.IPPROTO_TCP, socket.inet_aton(address)),
+                               (address, 0))
+        for number in range(64):
+            sender.sendto((1 + number).to_bytes(2, "big") + number.to_bytes(60_000, "big"),
+                          (address, 0))
+        wait_until(lambda: read_shaper(fabric, 0)["qlen"] == 0)
+        fabric.run("fault", "resume", "tor-0-0")
+        wait_until(lambda: fabric.get_totals()["delivered"] >= 2 + 64 * 41)
+        receiver.settimeout(1)
+        assert sorted(receive_numbers(receiver, 64)) == list(range(64))
 
 
 def test_datagram_does_not_wait_for_its_last_fragment_on_a_slow_link(start_fabric) -> None:

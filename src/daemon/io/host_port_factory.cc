@@ -17,19 +17,25 @@ bool HasRecordedDevice(const TapRecord& record) {
   return namespace_file.is_open() && FindDeviceName(record);
 }
 
+// Includes the record that an interrupted `suvi netns delete` has left hidden.
+std::optional<TapRecord> ReadAnyTapRecord(HostIndex host) {
+  const std::optional<TapRecord> record = ReadTapRecord(".", host);
+  return record ? record : ReadHiddenTapRecord(".", host);
+}
+
 }  // namespace
 
 bool HasTapRecords(const SwitchConfig& config) {
   for (size_t port = 0; port < config.host_ports.size(); ++port) {
     const HostLocation host{config.id, static_cast<HostPortIndex>(port)};
-    if (ReadTapRecord(".", config.addresses.GetHostIndex(host))) return true;
+    if (ReadAnyTapRecord(config.addresses.GetHostIndex(host))) return true;
   }
   return false;
 }
 
 void CountFramesOfMissingDevice(const SwitchConfig& config, const PortStorage& storage) {
   const std::optional<TapRecord> record =
-      ReadTapRecord(".", config.addresses.GetHostIndex({config.id, storage.port}));
+      ReadAnyTapRecord(config.addresses.GetHostIndex({config.id, storage.port}));
   // Without an account, the record's counter id can be of another boot.
   const bool is_missing =
       storage.port_commits().tap_loss.Get().device_id != 0 && record && !HasRecordedDevice(*record);
@@ -40,7 +46,8 @@ void CountFramesOfMissingDevice(const SwitchConfig& config, const PortStorage& s
 }
 
 std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortStorage& storage,
-                                         FlowFilter can_accept_flow, HostIoState inherited_state) {
+                                         FlowFilter can_accept_flow, bool is_start,
+                                         HostIoState inherited_state) {
   // A report that CountFramesOfMissingDevice has left is of a device whose port does the counting.
   storage.port_commits().removed_tap_sent_count.Set(0);
   const HostIndex host = config.addresses.GetHostIndex({config.id, storage.port});
@@ -55,6 +62,11 @@ std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortS
     ReleaseNamespaceName(*record);
     RemoveTapRecord(".", host);
     record.reset();
+  } else if (!record && is_start) {
+    // No switch is spawned during a removal, so a command that still runs has seen this process,
+    // and will ask it for a reload before it deletes the device.
+    record = ReadHiddenTapRecord(".", host);
+    if (record && !HasRecordedDevice(*record)) record.reset();
   }
   if (!record) {
     return std::make_unique<StreamHostPort>(

@@ -9,9 +9,10 @@
 namespace suvi {
 
 // Opens a port of the inherited kind, or else a TAP port if the port has a TAP record, and a stream
-// port otherwise. The working directory must be the run directory.
+// port otherwise. With `is_start`, which is false for a reload, the hidden record of a device that
+// still exists counts too. The working directory must be the run directory.
 std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortStorage& storage,
-                                         FlowFilter can_accept_flow,
+                                         FlowFilter can_accept_flow, bool is_start,
                                          HostIoState inherited_state = {});
 
 // Whether OpenHostPort may open a TAP port for the switch.

@@ -143,6 +143,22 @@ std::shared_ptr<void> RetainSentFrameCounter(uint32_t counter_id) {
   return {address, [](void* mapping) { munmap(mapping, sizeof(uint64_t)); }};
 }
 
+void RetainCounterInNamespace(uint32_t counter_id, uint32_t old_counter_id) try {
+  constexpr int kLoopbackIndex = 1;
+  const FileDescriptor map = OpenSentFrameCounter(counter_id);
+  const FileDescriptor program = LoadClassifierProgram(std::to_array<bpf_insn>({
+      // A program holds each map whose address it loads.
+      {BPF_LD | BPF_DW, BPF_REG_1, BPF_PSEUDO_MAP_FD, 0, map.get()},
+      {},
+      {.code = BPF_ALU | BPF_MOV, .imm = kTcxNext},
+      {.code = BPF_JMP | BPF_EXIT},
+  }));
+  ChangeEgressHook(BPF_PROG_ATTACH, kLoopbackIndex, program);
+  RemoveSentFrameCounter(kLoopbackIndex, old_counter_id);
+} catch (const std::system_error&) {
+  // There is no counter, or no tcx hook. The launcher still retains a counter that exists.
+}
+
 void InvalidateSentFrameCounter(const FileDescriptor& counter) try {
   AccessCounter(BPF_MAP_UPDATE_ELEM, counter, kFirstInvalidCount);
 } catch (const std::system_error& error) {

@@ -26,6 +26,11 @@ FileDescriptor OpenSentFrameCounter(uint32_t counter_id);
 // cannot be opened.
 std::shared_ptr<void> RetainSentFrameCounter(uint32_t counter_id);
 
+// Makes the calling thread's network namespace retain the counter `counter_id` instead of
+// `old_counter_id`, so that it outlasts its device and all processes. This attaches a program
+// without effect to the loopback device. It does nothing before Linux 6.6.
+void RetainCounterInNamespace(uint32_t counter_id, uint32_t old_counter_id);
+
 // Lasts as long as the counter, in all processes.
 void InvalidateSentFrameCounter(const FileDescriptor& counter);
 

@@ -139,6 +139,13 @@ void CreateNamespace(const Fabric& fabric, HostIndex host, TapRecord& record) {
     // Without ECN, only a lost packet can tell CUBIC that the fabric is slower than its host's
     // link.
     WriteTextFile("/proc/sys/net/ipv4/tcp_ecn", "1");
+    // A sender's shaper interleaves datagrams by more than the default of 64 fragments, beyond
+    // which Linux discards them. A socket repeats an identification only after 64 times this
+    // distance.
+    WriteTextFile("/proc/sys/net/ipv4/ipfrag_max_dist", "2048");
+    // 32 MiB holds a partial datagram of each shaper class. A namespace that reaches this limit
+    // refuses all fragments until its partial datagrams expire.
+    WriteTextFile("/proc/sys/net/ipv4/ipfrag_high_thresh", "33554432");
   }
   const FileDescriptor file(
       CheckSystemCall(open(kOwnNamespacePath, O_RDONLY | O_CLOEXEC), kOwnNamespacePath));
@@ -206,12 +213,13 @@ void ConfigureDevice(const Fabric& fabric, HostIndex host, TapRecord& record) {
     record.device_name = device_name ? *device_name : ChooseDeviceName();
     if (is_new_device) {
       record.device_index = 0;
-      const FileDescriptor old_counter =
-          OpenSentFrameCounter(std::exchange(record.sent_counter_id, 0));
+      const uint32_t old_counter_id = std::exchange(record.sent_counter_id, 0);
+      const FileDescriptor old_counter = OpenSentFrameCounter(old_counter_id);
       WriteTapRecord(fabric.directory(), host, record);
       ReportRemovedDevice(fabric, location, old_counter);
       OpenTapDevice(record.device_name, topology.settings.host_mtu);
       record.sent_counter_id = AddSentFrameCounter(record.device_name, record.is_owned);
+      if (!record.is_attached()) RetainCounterInNamespace(record.sent_counter_id, old_counter_id);
     }
     if (!IsHostAddressActive(topology, location, record)) {
       // A new shaper would discard the packets and the drop count of the old one.
