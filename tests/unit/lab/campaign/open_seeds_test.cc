@@ -41,10 +41,8 @@ TEST(CampaignSeedTest, PacketForAPausedRackIsNotCountedUnderAnEarlierReason) {
       RunScenario(GenerateScenario(8'202'014'205, ScenarioVariant::kStaleState)).violation);
 }
 
-TEST(KnownIssueTest, SlowMachinesAmongLongDelaySpikesMakeProgress) {
-  const bool has_violation =
-      RunScenario(GenerateScenario(8'204'004'202, ScenarioVariant::kCrashes)).violation.has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_violation), "has_violation");
+TEST(CampaignSeedTest, SlowMachinesAmongLongDelaySpikesMakeProgress) {
+  EXPECT_FALSE(RunScenario(GenerateScenario(8'204'004'202, ScenarioVariant::kCrashes)).violation);
 }
 
 }  // namespace

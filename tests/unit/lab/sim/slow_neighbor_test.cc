@@ -55,6 +55,43 @@ links: ["a:m", "m:x", "m:y", "x:b", "y:b"])");
   }
 }
 
+// Data leaves m only in the one batch that follows each run of b, and that batch takes about ten
+// packets. Each of `sender_count` hosts of a sends `packet_count` packets to its own host of b.
+void CheckParkedBacklog(HostIndex sender_count, size_t packet_count,
+                        size_t max_retransmitted_count) {
+  const Topology topology = BuildGraph(fmt::format(R"(
+switches: [{{name: a, hosts: {0}}}, {{name: b, hosts: {0}}}, {{name: m}}]
+links: ["a:m", "m:b"])",
+                                                   sender_count));
+  for (Duration phase{}; phase < 12ms; phase += 3ms) {
+    SCOPED_TRACE(ToSeconds(phase));
+    TestFabric fabric(topology);
+    ScriptedHosts hosts(fabric);
+    fabric.WaitUntilConverged();
+    fabric.model().duty_cycles = {{}, {96ms, 5ms}, {12ms, {}, phase}};
+    fabric.RunFor(200ms);
+    for (HostIndex host = 0; host < sender_count; ++host) {
+      hosts.Send(host, sender_count + host, packet_count);
+    }
+    const size_t total_count = sender_count * packet_count;
+    // Allows for five packets in each run of b.
+    EXPECT_TRUE(
+        fabric.WaitUntil([&] { return hosts.CountMissingPackets() == 0; }, total_count / 5 * 96ms));
+    EXPECT_LE(fabric.GetCounters("a").retransmitted.Get(), max_retransmitted_count);
+  }
+}
+
+// A request that overtook the parked copies would cause more retransmissions than m can send.
+TEST(SlowNeighborTest, CopiesThatWaitForASilentHopAreNotRetransmitted) {
+  CheckParkedBacklog(/*sender_count=*/3, /*packet_count=*/100, /*max_retransmitted_count=*/30);
+}
+
+// The overloaded m has too many parked records to retry all of them in each batch. That reorders
+// them, so a packet may be retransmitted once on average.
+TEST(SlowNeighborTest, CopiesThatWaitForASilentHopAreRetriedWhenItReturns) {
+  CheckParkedBacklog(/*sender_count=*/20, /*packet_count=*/20, /*max_retransmitted_count=*/400);
+}
+
 // Each restart begins a new handshake, and no answer can come before a round trip.
 TEST(SlowNeighborTest, RestartsOnALinkWithALongRoundTripDoNotRemoveIt) {
   const Topology topology = BuildGraph(R"(
