@@ -15,9 +15,10 @@ namespace suvi {
 
 void ControlClient::CheckTransfer(ssize_t result) const {
   if (result > 0) return;
-  throw OperationError(server_name_ + (result < 0 && errno == EAGAIN
-                                           ? " did not respond before the timeout; it may be paused"
-                                           : " closed the control connection"));
+  if (result < 0 && errno == EAGAIN) {
+    throw OperationError(server_name_ + " did not respond before the timeout; it may be paused");
+  }
+  throw ControlConnectionError(server_name_ + " closed the control connection");
 }
 
 ControlClient::ControlClient(const std::filesystem::path& run_directory,
@@ -35,8 +36,9 @@ ControlClient::ControlClient(const std::filesystem::path& run_directory,
   if (ConnectUnixSocket(socket_, fmt::format("/proc/self/fd/{}/{}", directory.get(), socket_name)) <
       0) {
     const std::string cause = std::generic_category().message(errno);
-    throw OperationError(fmt::format("{} is not running: cannot connect to {}: {}", server_name_,
-                                     (run_directory / socket_name).string(), cause));
+    throw ControlConnectionError(fmt::format("{} is not running: cannot connect to {}: {}",
+                                             server_name_, (run_directory / socket_name).string(),
+                                             cause));
   }
 }
 

@@ -1,8 +1,15 @@
 #pragma once
 
+#include "base/errors.h"
 #include "daemon/daemon_interface.h"
 
 namespace suvi {
+
+// The server has refused or closed the connection. It may have executed the request.
+class ControlConnectionError : public OperationError {
+ public:
+  using OperationError::OperationError;
+};
 
 // One request to a running switch. `run_directory` may be longer than a socket address allows.
 class ControlClient {

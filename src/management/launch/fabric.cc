@@ -252,10 +252,27 @@ fs::path Fabric::GetHostSocketPath(HostIndex host) const {
 nlohmann::json Fabric::SendRequest(SwitchId id, const nlohmann::json& request,
                                    Duration timeout) const {
   RequireLocal(id);
-  if (const SwitchState state = GetProcessStatus(id).state; state != SwitchState::kRunning) {
-    throw OperationError(fmt::format("{} is {}", topology_.switches[id].name, GetName(state)));
-  }
-  return ControlClient(directory_, labels_.GetLabel(id), timeout).SendRequest(request);
+  const SwitchProcess process = GetProcess(id);
+  const std::string& name = topology_.switches[id].name;
+  nlohmann::json response;
+  const bool has_response = WaitUntil(timeout, [&] {
+    const auto [state, pid] = process.GetStatus();
+    if (state != SwitchState::kRunning) {
+      throw OperationError(fmt::format("{} is {}", name, GetName(state)));
+    }
+    // Read after `pid`: a handover that overlaps the request then sets this or changes the pid.
+    const bool had_successor = process.HasSuccessor();
+    try {
+      response = ControlClient(directory_, labels_.GetLabel(id), timeout).SendRequest(request);
+      return true;
+    } catch (const ControlConnectionError&) {
+      // The owner exits without a response, and its successor listens only once it has started.
+      if (had_successor || process.HasSuccessor() || process.GetPid() != pid) return false;
+      throw;
+    }
+  });
+  if (!has_response) throw OperationError(name + " is still in a handover");
+  return response;
 }
 
 void Fabric::RequireLocal(SwitchId id) const {

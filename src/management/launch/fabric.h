@@ -130,7 +130,8 @@ class Fabric {
   [[nodiscard]] std::vector<LoggedAction> ReadActionLog() const;
 
   // Returns the switch's response to a request of daemon/daemon_interface.h. Throws at once if the
-  // switch is remote, dead or paused.
+  // switch is remote, dead or paused. `request` must be idempotent: if a handover interrupts it,
+  // it is repeated for up to `timeout`.
   nlohmann::json SendRequest(SwitchId id, const nlohmann::json& request,
                              Duration timeout = std::chrono::seconds(5)) const;
 

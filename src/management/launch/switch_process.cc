@@ -190,7 +190,8 @@ ProcessStatus SwitchProcess::GetStatus() const {
     state = ReadProcessStat(pid).state;
     return state != 't';
   });
-  if (state == 0) return {};
+  // The process may just have exited at the end of a handover.
+  if (state == 0) return pid == 0 || GetPid() == pid ? ProcessStatus() : GetStatus();
   return {state == 'T' || state == 't' ? SwitchState::kPaused : SwitchState::kRunning, pid};
 }
 
