@@ -5,5 +5,5 @@
 - **Cause:** only a switch floods its drain. The other machine took its stale entry for a path that is down. The majority rule held for the machine, not for the switch.
 - **Fix:** on several machines, `drain` needs the switch, or a local end of the link, to run and to reach most racks or every other machine.
 - **Cost:** there, a dead or separated switch cannot be drained. Its links can, from their other ends.
-- **Open:** `apply` on such a switch's machine removes its link unseen too. The same rule cannot hold for `apply`: a switch whose links the other machines have removed is separated for good, and its machine could never apply the file. That was [tried for whole machines](partitioned-machines-drain-all-paths.md), as was counting on no unreachable switch, which refuses harmless drains beside any dead machine.
-- **Test:** `test_switch_that_cannot_flood_a_drain_is_not_drained`. Expected failure: `test_link_that_a_separated_switch_has_removed_is_no_path`.
+- **Related:** `apply` on such a switch's machine [removes its link unseen](removed-link-counts-as-path.md) too.
+- **Test:** `test_switch_that_cannot_flood_a_drain_is_not_drained`.

@@ -2,8 +2,10 @@
 
 import json
 import shutil
+import socket
 import subprocess
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -382,13 +384,76 @@ def test_switch_that_cannot_flood_a_drain_is_not_drained(make_fabric: MakeFabric
     wait_until(lambda: first.run("drain", "tor-2:agg-1", expected_status=None).returncode == 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a switch that is cut off cannot flood the removal of its link")
 def test_link_that_a_separated_switch_has_removed_is_no_path(make_fabric: MakeFabric) -> None:
     first, second, graph = start_with_stopped_remote_agg(make_fabric, is_dead=False)
     links = [link for link in graph["links"] if link != "tor-2:agg-1"]
     results = [apply_graph(second, expected_status=None, **graph | {"links": links}),
                first.run("drain", "tor-2:agg-0", expected_status=None)]
+    assert any(result.returncode != 0 for result in results)
+
+
+def remove_link(graph: dict[str, Any], link: str) -> dict[str, Any]:
+    return graph | {"links": [other for other in graph["links"] if other != link]}
+
+
+def test_link_that_another_machine_has_removed_is_no_path(make_fabric: MakeFabric) -> None:
+    first, second, graph = start_graph_on_two_machines(make_fabric, "tor-1", "tor-2", "agg-0")
+    wait_until(lambda: first.run("drain", "agg-0", expected_status=None).returncode == 0)
+    first.run("undrain", "agg-0")
+    apply_graph(second, **remove_link(graph, "tor-2:agg-1"))
+    wait_for_link_down(first, "tor-2", "agg-1")
+    cut_links(first, ["tor-2:agg-0"])
+    assert "may have removed" in first.run("drain", "tor-2:agg-0", expected_status=3).stderr
+    first.run("drain", "tor-1:agg-0")
+
+
+def is_down_in_map(fabric: Fabric, owner: str, rack: int) -> bool:
+    """Whether the map of the switch `owner` shows a link of the ToR of `rack` as down."""
+    down_grade = 4
+    directory = Path(fabric.query("status")["directory"])
+    label = json.loads((directory / f"{owner}.json").read_text())["label"]
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.connect(str(directory / f"c{label}.sock"))
+        connection.sendall(b'{"command": "inspect_map"}\n')
+        entries = json.loads(connection.makefile().readline())["switches"]
+    return any(link["grade"] >= down_grade
+               for entry in entries if entry["label"] == rack for link in entry["links"])
+
+
+def test_link_of_a_stopped_machine_is_drained(make_fabric: MakeFabric) -> None:
+    first, second, _ = start_graph_on_two_machines(make_fabric, "tor-1", "tor-2", "agg-0")
+    wait_until(lambda: first.run("drain", "agg-0", expected_status=None).returncode == 0)
+    first.run("undrain", "agg-0")
+    cut_links(second, ["tor-0:agg-0"])
+    for owner in ("tor-1", "tor-2", "agg-0"):
+        wait_until(lambda: is_down_in_map(first, owner, rack=0))
+    second.run("fault", "pause", "tor-0")
+    second.run("fault", "pause", "agg-1")
+    for source, destination in (("agg-0", "tor-0"), ("tor-1", "agg-1"), ("tor-2", "agg-1")):
+        wait_for_link_down(first, source, destination)
+    first.run("drain", "tor-0:agg-0")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a ToR that is cut off cannot flood the removal of its link")
+def test_link_that_a_separated_tor_has_removed_is_no_path(make_fabric: MakeFabric) -> None:
+    first, second, graph = start_graph_on_two_machines(make_fabric, "tor-0", "agg-0", "agg-1")
+    for fabric, name in ((first, "tor-0:agg-0"), (second, "tor-1:agg-0")):
+        wait_until(lambda: fabric.run("drain", name, expected_status=None).returncode == 0)
+        fabric.run("undrain", name)
+    cut_links(second, ["tor-2:agg-0", "tor-2:agg-1"])
+    for name in ("agg-0", "agg-1"):
+        wait_for_link_down(first, name, "tor-2")
+    results = [apply_graph(second, expected_status=None, **remove_link(graph, "tor-2:agg-1")),
+               first.run("drain", "tor-2:agg-0", expected_status=None)]
+    assert any(result.returncode != 0 for result in results)
+
+
+def test_apply_counts_on_no_link_that_a_separated_switch_has_removed(
+        make_fabric: MakeFabric) -> None:
+    first, second, graph = start_with_stopped_remote_agg(make_fabric, is_dead=False)
+    results = [apply_graph(fabric, expected_status=None, **remove_link(graph, link))
+               for fabric, link in ((second, "tor-2:agg-1"), (first, "tor-2:agg-0"))]
     assert any(result.returncode != 0 for result in results)
 
 

@@ -291,6 +291,29 @@ std::optional<std::array<RackId, 2>> FindRacksWithRemovablePaths(const Topology&
   return FindDisconnectedRacks(topology, before, after);
 }
 
+// Leaves out the links that an `apply` on another machine has removed, or may have removed unseen:
+// a switch outside `reached` floods no removal, although its machine can apply a file while other
+// switches there are reached.
+UsableGraph ExcludeRemovedLinks(const Fabric& fabric, std::span<const SwitchConditions> switches,
+                                const std::set<SwitchId>& reached, UsableGraph graph) {
+  const Topology& topology = fabric.topology();
+  std::set<Ipv4Address> reached_machines;
+  for (const SwitchId id : reached) reached_machines.insert(topology.switches[id].endpoint.address);
+  for (size_t id = 0; id < switches.size(); ++id) {
+    if (fabric.IsLocal(id)) continue;
+    const TopologySwitch& node = topology.switches[id];
+    if (!reached.contains(id) && reached_machines.contains(node.endpoint.address)) {
+      graph.can_forward[id] = false;
+    }
+    for (size_t port = 0; switches[id].is_in_map && port < node.links.size(); ++port) {
+      if (switches[id].flooded_grades[port] == LinkGrade::kUnlisted) {
+        graph.is_link_usable[node.links[port]] = false;
+      }
+    }
+  }
+  return graph;
+}
+
 // The paths of each condition that a withdrawal must leave.
 class PathRequirement {
  public:
@@ -370,6 +393,12 @@ std::string FindUncertainty(const Fabric& fabric, const Topology& topology,
       if (id < topology.addresses.rack_count() && switches[id].transit == Condition::kUnknown)
         return "this machine's switches have not heard of " + topology.switches[id].name;
     }
+  }
+  const UsableGraph certain = ExcludeRemovedLinks(fabric, switches, reached, before);
+  if (const auto racks =
+          FindDisconnectedRacks(topology, certain, requirement.ApplyWithdrawal(certain))) {
+    return fmt::format("another machine may have removed the other paths between {} and {}",
+                       topology.switches[(*racks)[0]].name, topology.switches[(*racks)[1]].name);
   }
   if (!withdrawal.is_drain) return "";
   if (const auto racks = FindRacksWithRemovablePaths(topology, reached, before, after)) {

@@ -19,7 +19,7 @@ struct Withdrawal {
   size_t kept_rack_count = kMaxRackCount;
   // A permanent withdrawal must also leave a path that has failed and may be repaired.
   bool is_permanent = true;
-  // Refuses if other machines may have drains that this one does not know.
+  // Refuses if other machines may have drains or removed links that this one does not know.
   bool needs_most_racks = false;
   // With `needs_most_racks`, also refuses if an `apply` on the other side of a partition may remove
   // the remaining paths, or if `flooding_switches` cannot inform the other machines.
