@@ -99,7 +99,13 @@ def test_invalid_topology_of_8_mb_is_refused_within_256_mb() -> None:
     assert_refusal_within_256_mb("links:\n" + 2_000_000 * "- a\n")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="yaml-cpp queues all tokens of a collection that could be a key")
+@pytest.mark.skipif(b"__asan_init" in SUVI.read_bytes(),
+                    reason="AddressSanitizer needs an unlimited address space")
 def test_invalid_topology_of_8_mb_in_braces_is_refused_within_256_mb() -> None:
     assert_refusal_within_256_mb("{links: [" + 4_000_000 * "a," + "]}")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="yaml-cpp queues all tokens of a collection that could be a key")
+def test_invalid_topology_of_8_mb_in_a_nested_list_is_refused_within_256_mb() -> None:
+    assert_refusal_within_256_mb("{links: [[" + 4_000_000 * "a," + "]]}")

@@ -36,7 +36,9 @@ YamlValue YamlValue::ParseDocument(std::string_view original_text, std::string_v
     ThrowFileError(file_name, GetLineAt(text, offset), "YAML is indented with spaces, not tabs");
   }
   try {
-    std::istringstream stream(text);
+    // yaml-cpp queues all tokens of a collection that could be a key. None can follow a marker.
+    const bool is_flow_style = text.starts_with('{') || text.starts_with('[');
+    std::istringstream stream(is_flow_style ? "--- " + text : text);
     YAML::Parser parser(stream);
     const auto document = std::make_shared<YamlDocument>();
     parser.HandleNextDocument(*document);
