@@ -59,6 +59,14 @@ def test_copy_of_a_moved_run_directory_names_no_fabric(fabric: Fabric, other_fil
     assert fabric.run("down", "--run-dir", copy).stdout == "0 switches stopped\n"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy could be a restored backup")
+def test_copy_names_no_fabric_after_a_move_to_another_file_system(fabric: Fabric,
+                                                                  other_file_system: Path) -> None:
+    moved = shutil.move(fabric.run_directory, other_file_system / "moved")
+    copy = shutil.copytree(moved, fabric.directory / "copy", symlinks=True)
+    assert fabric.run("down", "--run-dir", copy).stdout == "0 switches stopped\n"
+
+
 def test_fabric_follows_a_restored_run_directory_that_is_moved(fabric: Fabric) -> None:
     backup = shutil.copytree(fabric.run_directory, fabric.directory / "backup", symlinks=True)
     shutil.rmtree(fabric.run_directory)
@@ -91,7 +99,8 @@ def test_supervisor_outlasts_its_working_directory(make_fabric: Callable[[], Fab
             supervisor.stdout.readline()
             working_directory.rmdir()
             # The supervisor opens the fabric again, as after `suvi apply`.
-            (fabric.run_directory / "fabric/fabric.manifest").touch()
+            manifest = fabric.run_directory / "fabric/fabric.manifest"
+            shutil.copy(manifest, manifest.with_suffix(".partial")).rename(manifest)
             for _ in range(2):
                 pid = fabric.get_switch("agg-0-0")["pid"]
                 os.kill(pid, signal.SIGKILL)
@@ -167,7 +176,6 @@ def test_up_maps_no_file_on_an_overlay_of_btrfs(run_in_container: Shell, inode_c
 
 
 @pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an overlay hides ZFS and bcachefs")
 def test_up_maps_no_file_on_an_overlay_of_zfs(run_in_container: Shell) -> None:
     # ZFS reports blocks of its record size, and a free inode for each 512 free bytes.
     status = struct.pack("7q", 0x794C7630, 131072, 8192, 8192, 8192, 2097158, 2097152)
@@ -175,6 +183,20 @@ def test_up_maps_no_file_on_an_overlay_of_zfs(run_in_container: Shell) -> None:
         "strace --env=ASAN_OPTIONS=detect_leaks=0 --trace=statfs --trace-path=/tmp "
         f"--inject=statfs:poke_exit=@arg2={status.hex()} suvi $UP 2>&1 || true")
     assert "copy-on-write" in output
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+@pytest.mark.parametrize("block_size, free_inode_count, is_refused", [
+    (4096, 8192 * 64, True), (4096, 8192 * 8, False), (65536, 8192 * 32, False)],
+    ids=["bcachefs", "nearly_full_xfs", "large_blocks"])
+def test_up_tells_the_file_system_of_an_overlay_by_its_free_inodes(
+        run_in_container: Shell, block_size: int, free_inode_count: int, is_refused: bool) -> None:
+    status = struct.pack("7q", 0x794C7630, block_size, 81920, 8192, 8192, free_inode_count + 1000,
+                         free_inode_count)
+    output = run_in_container(
+        "strace --env=ASAN_OPTIONS=detect_leaks=0 --trace=statfs --trace-path=/tmp "
+        f"--inject=statfs:poke_exit=@arg2={status.hex()} suvi $UP 2>&1 && echo started || true")
+    assert ("copy-on-write" if is_refused else "started") in output
 
 
 def replace_launcher(run_in_container: Shell) -> None:
@@ -197,11 +219,24 @@ def test_launcher_renews_the_access_times_in_tmp(run_in_container: Shell) -> Non
     assert run_in_container("find /tmp/run/fabric/ -atime +10") == ""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only access times are renewed")
 def test_launcher_renews_the_modification_times_in_tmp(run_in_container: Shell) -> None:
     run_in_container("suvi $UP; touch -h -d '30 days ago' /tmp/run/fabric/*")
     replace_launcher(run_in_container)
     assert run_in_container("find /tmp/run/fabric/ -mtime +10") == ""
+
+
+def test_renewed_times_include_the_parent_and_change_no_topology(run_in_container: Shell) -> None:
+    run_in_container("suvi $UP; touch -d '30 days ago' /tmp/suvi-*")
+    run_in_container("suvi workload permutation --topology /run/topology.yaml --duration 2s "
+                     "--load 0.1 >/run/flows.csv")
+    run_in_container("{ suvi run --flows /run/flows.csv --output-dir /run/result || true; "
+                     "touch /run/finished; } >/run/output 2>&1 &")
+    run_in_container("until suvi status --json | grep -q 'is_connected\": *true' || "
+                     "test -e /run/finished; do sleep 0.05; done")
+    replace_launcher(run_in_container)
+    run_in_container("until test -e /run/finished; do sleep 0.1; done")
+    assert run_in_container("find /tmp -mtime +10") == ""
+    assert "topology changed" not in run_in_container("cat /run/result/summary.json /run/output")
 
 
 def test_up_uses_tmp_if_dev_shm_is_read_only(run_in_container: Shell) -> None:

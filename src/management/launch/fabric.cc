@@ -1,6 +1,8 @@
 #include "management/launch/fabric.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 
 #include <nlohmann/json.hpp>
 #include <set>
@@ -41,6 +43,16 @@ void WriteManifest(const fs::path& directory, const Topology& topology,
   const fs::path temporary_path = directory / "fabric.partial";
   WriteTextFile(temporary_path, manifest.dump());
   fs::rename(temporary_path, directory / kManifestFileName);
+}
+
+// Each WriteManifest creates a file, which may reuse an earlier one's inode. RefreshFileTimes
+// changes all times but that of the birth. Returns an empty text if the file is missing.
+std::string ReadManifestId(const fs::path& directory) {
+  struct statx status = {};
+  const fs::path path = directory / kManifestFileName;
+  if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status) < 0) return "";
+  return fmt::format("{}-{}.{:09}", status.stx_ino, status.stx_btime.tv_sec,
+                     status.stx_btime.tv_nsec);
 }
 
 std::string RemoveUnknownSettings(const std::string& topology_json) {
@@ -99,13 +111,13 @@ Fabric Fabric::Open(const fs::path& run_directory) {
 }
 
 Fabric Fabric::ReadManifest(const fs::path& directory, bool skips_unknown_settings) {
-  const fs::file_time_type time = fs::last_write_time(directory / kManifestFileName);
+  const std::string manifest_id = ReadManifestId(directory);
   const auto manifest = nlohmann::json::parse(ReadTextFile(directory / kManifestFileName));
   std::string topology = manifest.at("topology");
   if (skips_unknown_settings) topology = RemoveUnknownSettings(topology);
   Fabric fabric(directory, ParseTopologyJson(topology), manifest.at("switches"),
                 manifest.at("cpus"));
-  fabric.manifest_time_ = time;
+  fabric.manifest_id_ = manifest_id;
   return fabric;
 }
 
@@ -170,13 +182,13 @@ Topology Fabric::ReadAppliedFile() const {
 }
 
 void Fabric::Reopen() {
-  manifest_time_ = fs::last_write_time(directory_ / kManifestFileName);
+  manifest_id_ = ReadManifestId(directory_);
   *this = OpenCurrent();
 }
 
 bool Fabric::IsOutdated() const {
-  std::error_code error;
-  return fs::last_write_time(directory_ / kManifestFileName, error) != manifest_time_ && !error;
+  const std::string manifest_id = ReadManifestId(directory_);
+  return !manifest_id.empty() && manifest_id != manifest_id_;
 }
 
 SharedState Fabric::GetSharedState(SwitchId id) const {

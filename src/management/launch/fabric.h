@@ -168,7 +168,7 @@ class Fabric {
   // Both are indexed by SwitchId.
   std::vector<std::optional<MemoryMap>> state_maps_;
   std::vector<std::vector<int>> cpus_;
-  std::filesystem::file_time_type manifest_time_;
+  std::string manifest_id_;
 };
 
 }  // namespace suvi

@@ -162,6 +162,20 @@ void CreatePrivateDirectory(const fs::path& directory) {
   if (mkdir(directory.c_str(), 0700) < 0 && errno != EEXIST) CheckSystemCall(-1, directory.c_str());
 }
 
+// An overlay reports the figures of its upper file system. The copy-on-write ones have no inode
+// table: Btrfs reports no inodes, and ZFS and bcachefs derive the free ones from the free space.
+bool HasCopyOnWriteFigures(const struct statfs& status) {
+  constexpr uint64_t kZfsInodeSize = 512;
+  constexpr uint64_t kBcachefsInodeSize = 64;
+  // A nearly full XFS can have the ratio of ZFS, but not its blocks, which are whole records.
+  constexpr int64_t kXfsBlockSize = 4096;
+  const auto has_inode_size = [&](uint64_t size) {
+    return status.f_bfree > 0 && status.f_ffree * size / status.f_bsize == status.f_bfree;
+  };
+  return status.f_files == 0 || has_inode_size(kBcachefsInodeSize) ||
+         (status.f_bsize > kXfsBlockSize && has_inode_size(kZfsInodeSize));
+}
+
 // There, each overwrite of a mapped page needs free space, and raises SIGBUS without it. On Btrfs,
 // FS_NOCOW_FL does not prevent that in Linux 6.1, or after a snapshot.
 bool IsCopyOnWrite(const char* path) {
@@ -170,8 +184,7 @@ bool IsCopyOnWrite(const char* path) {
   struct statfs status = {};
   statfs(path, &status);
   const auto type = static_cast<uint32_t>(status.f_type);
-  // An overlay reports the figures of its upper file system, and Btrfs has no inode count.
-  if (type == OVERLAYFS_SUPER_MAGIC) return status.f_files == 0;
+  if (type == OVERLAYFS_SUPER_MAGIC) return HasCopyOnWriteFigures(status);
   return type == BTRFS_SUPER_MAGIC || type == kZfsMagic || type == kBcachefsMagic;
 }
 
@@ -304,14 +317,13 @@ std::vector<FileDescriptor> ProtectFromCleaners(const fs::path& directory) {
   return locks;
 }
 
-void RefreshAccessTimes(const fs::path& directory) {
+void RefreshFileTimes(const fs::path& directory) {
   if (!IsOverflowPath(directory)) return;
-  // Fabric::IsOutdated depends on a modification time.
-  const std::array<timespec, 2> times = {{{.tv_nsec = UTIME_NOW}, {.tv_nsec = UTIME_OMIT}}};
+  utimensat(AT_FDCWD, directory.parent_path().c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
   std::error_code error;
   for (fs::recursive_directory_iterator entry(directory.parent_path(), error); entry != end(entry);
        entry.increment(error)) {
-    utimensat(AT_FDCWD, entry->path().c_str(), times.data(), AT_SYMLINK_NOFOLLOW);
+    utimensat(AT_FDCWD, entry->path().c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
   }
 }
 

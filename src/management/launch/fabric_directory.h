@@ -38,9 +38,9 @@ void RemoveFabricDirectory(const std::filesystem::path& run_directory,
 // While the returned locks are open, systemd-tmpfiles deletes no old file of the fabric or of its
 // run directory; see tmpfiles.d(5).
 std::vector<FileDescriptor> ProtectFromCleaners(const std::filesystem::path& directory);
-// For the cleaners of /tmp that ignore those locks: sets the access time, and so the change time,
-// of each file of a fabric there.
-void RefreshAccessTimes(const std::filesystem::path& directory);
+// For the cleaners of /tmp that ignore those locks: sets the access, modification and change times
+// of each file and directory of a fabric there.
+void RefreshFileTimes(const std::filesystem::path& directory);
 // Watches a fabric's run directory, wherever it moves, for the deletion of its link. Unlike a
 // descriptor, this does not keep its file system from being unmounted.
 class FabricLinkWatch {

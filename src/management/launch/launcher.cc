@@ -36,7 +36,7 @@ constexpr const char* kContextFileName = "fabric.context";
 // A request takes milliseconds, and signals cannot interrupt the wait for it.
 constexpr std::chrono::seconds kResponseTimeout{10};
 // Cleaners of /tmp usually keep files for days.
-constexpr std::chrono::hours kAccessTimeInterval{1};
+constexpr std::chrono::hours kFileTimeInterval{1};
 
 // Describes what a child of this process would inherit.
 std::string ReadContext() {
@@ -109,12 +109,12 @@ void RunLauncher(const fs::path& directory) {
   TimePoint refresh_time;
   for (PollSet poll_set;; poll_set.Clear()) {
     if (GetMonotonicTime() >= refresh_time) {
-      RefreshAccessTimes(directory);
-      refresh_time = GetMonotonicTime() + kAccessTimeInterval;
+      RefreshFileTimes(directory);
+      refresh_time = GetMonotonicTime() + kFileTimeInterval;
     }
     server.AddToPoll(poll_set);
     counters.AddToPoll(poll_set);
-    poll_set.Wait(kAccessTimeInterval);
+    poll_set.Wait(kFileTimeInterval);
     counters.HandleChanges();
     server.HandleRequests(handle_request);
     server.WriteOutput();
