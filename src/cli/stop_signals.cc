@@ -18,6 +18,11 @@ StopSignals::StopSignals() {
 
 StopSignals::~StopSignals() { pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr); }
 
+void StopSignals::KeepBlockedUntilExit() {
+  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP})
+    sigaddset(&previous_mask_, signal_number);
+}
+
 int StopSignals::CountStopRequests() {
   const timespec no_wait = {};
   while (sigtimedwait(&signals_, nullptr, &no_wait) > 0) ++request_count_;

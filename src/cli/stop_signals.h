@@ -18,6 +18,9 @@ class StopSignals {
   bool IsStopRequested() { return CountStopRequests() > 0; }
   // Throws OperationError if IsStopRequested.
   void ThrowIfStopRequested();
+  // For a command whose change outlasts it. Otherwise, a signal after its last check would end it
+  // at destruction, and its exit status would deny the change. SIGPIPE is still unblocked.
+  void KeepBlockedUntilExit();
 
  private:
   sigset_t signals_{};

@@ -20,6 +20,7 @@ class TransactionCommand : public Command {
     static_cast<void>(signal(SIGPIPE, SIG_IGN));
     ReadInputs();
     StopSignals signals;
+    signals.KeepBlockedUntilExit();
     Transaction transaction(run_directory_, timeout_, [&] { return signals.CountStopRequests(); });
     try {
       RunTransaction(transaction);

@@ -43,6 +43,7 @@ class UpCommand : public Command {
     // The fabric outlasts the reader of this output.
     if (is_foreground_) static_cast<void>(signal(SIGPIPE, SIG_IGN));
     StopSignals signals;
+    signals.KeepBlockedUntilExit();
     // The supervisor may outlast the working directory.
     const auto canonical_run_directory = weakly_canonical(absolute(options_.run_directory));
     std::optional<Fabric> fabric;

@@ -94,6 +94,11 @@ void HandOverSwitch(Transaction& transaction, SwitchId id, SwitchProgram program
   try {
     Launcher(fabric.directory())
         .SpawnSwitch(name, options, program, transaction.previous_programs().FindPath(name));
+    // The successor would commit before the next wait has checked the paths again.
+    if (transaction.IsDrainCheckDue() && CancelHandover(fabric, id)) {
+      throw OperationError("the command stalled before the handover of " + name +
+                           ", and its drains expired");
+    }
     lock.Release();
     has_ended = transaction.WaitUntil([&] {
       on_poll();

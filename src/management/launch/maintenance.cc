@@ -153,11 +153,12 @@ void RunDrained(Transaction& transaction, const DrainTarget& target, bool is_per
   });
   std::exception_ptr error;
   try {
-    if (!WaitForTrafficToLeave(transaction, target, is_permanent)) {
+    transaction.RunDrainCheck([&] {
+      if (WaitForTrafficToLeave(transaction, target, is_permanent)) return;
       throw OperationError(fmt::format("{} still carries traffic after {}",
                                        FormatTarget(fabric.topology(), target),
                                        FormatDuration(transaction.timeout())));
-    }
+    });
     action();
   } catch (...) {
     error = std::current_exception();

@@ -231,6 +231,7 @@ void Rollout::Run(const ProgressHandler& on_progress) {
       replacement_times[config.id] = GetMonotonicTime();
     RequireSurvival(transaction_, replacement_times);
   }
+  transaction_.ClearDrainChecks();
   if (moves_prefixes) {
     transaction_.SleepFor(kReplyPeriods * configs_.front().probe_period() +
                           configs_.front().round_trip);
@@ -334,12 +335,20 @@ Duration Rollout::StoreTarget() {
 // In this time, `suvi run` also notices the change.
 void Rollout::WaitForRemovedLinks(const Fabric& previous, const std::vector<uint32_t>& links,
                                   Duration settle_time) {
-  const TimePoint end_time = GetMonotonicTime() + std::min(settle_time, transaction_.timeout());
-  do {
-    transaction_.SleepFor(std::min(end_time - GetMonotonicTime(),
-                                   GetPathCheckInterval(previous.topology().settings)));
-    if (undone_ == nullptr) RequirePathsWithoutLinks(previous, links);
-  } while (GetMonotonicTime() < end_time);
+  const auto wait = [this, &previous, links, settle_time] {
+    const TimePoint end_time = GetMonotonicTime() + std::min(settle_time, transaction_.timeout());
+    do {
+      transaction_.SleepFor(std::min(end_time - GetMonotonicTime(),
+                                     GetPathCheckInterval(previous.topology().settings)));
+      if (undone_ == nullptr) RequirePathsWithoutLinks(previous, links);
+    } while (GetMonotonicTime() < end_time);
+  };
+  if (links.empty()) return wait();
+  transaction_.AddDrainCheck([this, &previous, links, wait] {
+    wait();
+    if (undone_ != nullptr && CanCheckPaths(previous)) RequirePathsWithoutLinks(previous, links);
+  });
+  wait();
 }
 
 void Rollout::ReconfigureSwitch(const SwitchConfig& config) {

@@ -55,6 +55,7 @@ class Rollout {
   void RemoveUnlistedSwitches(const ProgressHandler& on_progress) const;
   // Returns the time in which the traffic leaves the links that the target lacks.
   Duration StoreTarget();
+  // Also makes the transaction repeat the wait and the path check if the links' drains expire.
   void WaitForRemovedLinks(const Fabric& previous, const std::vector<uint32_t>& links,
                            Duration settle_time);
   void ReconfigureSwitch(const SwitchConfig& config);

@@ -11,8 +11,8 @@ namespace suvi {
 namespace {
 
 constexpr const char* kLockFileName = "fabric.transaction";
-// Each wait renews the leases at least every 50 ms. One that expires during a stall of the command
-// costs only retransmissions.
+// Each wait renews the leases at least every 50 ms. A drain that expires during a stall of the
+// command is checked again.
 constexpr std::chrono::seconds kLeaseDuration{2};
 
 [[noreturn]] void ThrowLockTimeout(Duration timeout) {
@@ -27,7 +27,8 @@ Transaction::Transaction(const std::filesystem::path& run_directory, Duration ti
     : timeout_(timeout),
       count_stop_requests_(std::move(count_stop_requests)),
       directory_(Fabric::Open(run_directory).directory()),
-      directory_handle_(directory_, std::defer_lock) {
+      directory_handle_(directory_, std::defer_lock),
+      lease_duration_(kLeaseDuration) {
   const std::filesystem::path path = directory_ / kLockFileName;
   lock_ = FileDescriptor(
       CheckSystemCall(open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600), path.c_str()));
@@ -69,11 +70,50 @@ bool Transaction::Poll(Duration duration, const std::function<bool()>& condition
   return suvi::WaitUntil(duration, [&] {
     ThrowIfStopRequested();
     RequireFabricUp();
-    const TimePoint end_time = GetMonotonicTime() + kLeaseDuration;
-    SetLeaseEnds(end_time);
-    for (SharedValue<TimePoint>* lease_end : held_lease_ends_) lease_end->Set(end_time);
+    RenewLeases();
+    RunDueDrainChecks();
     return condition();
   });
+}
+
+void Transaction::RenewLeases() {
+  const TimePoint end_time = GetMonotonicTime() + lease_duration_;
+  SetLeaseEnds(end_time);
+  for (SharedValue<TimePoint>* lease_end : held_lease_ends_) lease_end->Set(end_time);
+  if (leases_.empty()) return;
+  // The clock is read after the stores, since a suspension can precede them.
+  if (GetMonotonicTime() >= std::exchange(lease_end_time_, end_time)) has_lease_expired_ = true;
+}
+
+bool Transaction::IsDrainCheckDue() const {
+  return !drain_checks_.empty() && (has_lease_expired_ || GetMonotonicTime() >= lease_end_time_);
+}
+
+void Transaction::RunDueDrainChecks() {
+  if (!IsDrainCheckDue()) return;
+  // The waits of a check must not start another. After a failure, none is left.
+  auto checks = std::exchange(drain_checks_, {});
+  RunDrainCheck([&] {
+    for (const auto& check : checks) check();
+  });
+  drain_checks_ = std::move(checks);
+}
+
+void Transaction::RunDrainCheck(const std::function<void()>& check) {
+  // A check can itself outlast kLeaseDuration, if several switches do not answer it.
+  for (lease_duration_ = kLeaseDuration;; lease_duration_ *= 2) {
+    RenewLeases();
+    has_lease_expired_ = false;
+    check();
+    RenewLeases();
+    if (!has_lease_expired_) break;
+  }
+  lease_duration_ = kLeaseDuration;
+}
+
+void Transaction::BeginRollback() {
+  is_rolling_back_ = true;
+  ClearDrainChecks();
 }
 
 void Transaction::ThrowIfStopRequested() {
@@ -88,12 +128,16 @@ void Transaction::ThrowIfStopRequested() {
 
 void Transaction::LeaseDrain(SharedState state, std::optional<SwitchLabel> neighbor) {
   leases_.push_back({state, neighbor});
-  SetLeaseEnds(GetMonotonicTime() + kLeaseDuration);
+  RenewLeases();
 }
 
 void Transaction::EndDrains() {
   SetLeaseEnds({});
   leases_.clear();
+  lease_duration_ = kLeaseDuration;
+  lease_end_time_ = kNever;
+  has_lease_expired_ = false;
+  ClearDrainChecks();
 }
 
 void Transaction::HoldLease(SharedValue<TimePoint>& lease_end) {

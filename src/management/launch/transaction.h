@@ -40,11 +40,20 @@ class Transaction {
   // Throws OperationError after `suvi down`, as every wait does.
   void RequireFabricUp() const { directory_handle_.RequireDirectory(); }
   // From now on, waits throw only at a second stop request, or timeout() after the first.
-  void BeginRollback() { is_rolling_back_ = true; }
+  void BeginRollback();
 
   // Drains a switch, or its link to `neighbor`, until EndDrains.
   void LeaseDrain(SharedState state, std::optional<SwitchLabel> neighbor = std::nullopt);
   void EndDrains();
+  // Calls `check` until the leased drains have not expired during a call. They expire while the
+  // command is suspended, and other machines then count on the drained parts again.
+  void RunDrainCheck(const std::function<void()>& check);
+  // Until EndDrains, ClearDrainChecks or BeginRollback, a wait that finds the drains expired renews
+  // them, and first runs `check` as RunDrainCheck does. The wait throws what `check` throws.
+  void AddDrainCheck(std::function<void()> check) { drain_checks_.push_back(std::move(check)); }
+  void ClearDrainChecks() { drain_checks_.clear(); }
+  // Whether the next wait will run the checks of AddDrainCheck.
+  [[nodiscard]] bool IsDrainCheckDue() const;
   // Keeps `lease_end` in the future until the transaction ends.
   void HoldLease(SharedValue<TimePoint>& lease_end);
 
@@ -57,6 +66,8 @@ class Transaction {
 
   bool Poll(Duration duration, const std::function<bool()>& condition);
   void ThrowIfStopRequested();
+  void RenewLeases();
+  void RunDueDrainChecks();
   void SetLeaseEnds(TimePoint time) const;
 
   Duration timeout_;
@@ -70,6 +81,12 @@ class Transaction {
   std::deque<Fabric> fabrics_;
   RetainedPrograms previous_programs_;
   std::vector<Lease> leases_;
+  Duration lease_duration_;
+  // Of `leases_`; kNever if there are none.
+  TimePoint lease_end_time_ = kNever;
+  // Since the last drain check began.
+  bool has_lease_expired_ = false;
+  std::vector<std::function<void()>> drain_checks_;
   std::vector<SharedValue<TimePoint>*> held_lease_ends_;
 };
 
