@@ -6,6 +6,7 @@
 - **Fix:** the baseline is in `SWITCH.state`. Each device also gets an eBPF counter of sent segments on its tcx hook, which `suvi down` removes from a user's own device. Before Linux 6.6, a device that Suvi creates gets the same program as a `clsact` filter: on 6.1, a kill's 600 lost frames were counted, against none before. When the queues are empty, what was sent and not read is lost. The port keeps the counter open, so that it outlasts a deleted device. Beside a dead ToR, `netns delete` stores its last value for the next start.
 - **Failed attempts:** The first version settled only after a drop that the kernel had counted. A model's independent test set a port down with a backlog in its shaper: 843 frames were missing, and counted only at a later crash. Now two readings in a row that miss frames suffice. Not built: the statistics of a `clsact` qdisc count segments too, but it would take the host's ingress handle and mix in received packets. A counter in the shaper's filter does not run without a carrier.
 - **Cost:** one atomic addition for each sent packet. Before Linux 6.6, the host cannot add an `ingress` qdisc beside `clsact`. A user's own device may need one, as for libvirt's rate limits, so it has no counter there, which stays open.
-- **Test:** `tests/system/test_port_losses.py` and `test_each_datagram_of_a_dropped_segmented_send_is_counted`; `test_frames_of_a_users_device_are_counted_without_the_tcx_hook` is an expected failure. In one run of the independent check's `tap_kills`, 227 kills left 70,660 packets missing: 64,395 were counted, and the other 6,265 were sends that had failed with `EAGAIN`.
+- **Also open, on any kernel:** A ToR without root cannot load the counter, and an egress filter on a user's device [invalidates it](redirected-frames-counted-as-lost.md). A kill then leaves the queued frames in no counter: 50 of 50 in the test. That is not proven impossible. The root qdisc's statistics would show what had reached the device's queue, though not the qdisc's own backlog, and nothing under `noqueue`. They need another baseline in `SWITCH.state`, and were not tried.
+- **Test:** `tests/system/test_port_losses.py` and `test_each_datagram_of_a_dropped_segmented_send_is_counted`; `test_frames_of_a_users_device_are_counted_without_the_tcx_hook` and `test_queued_frames_of_a_device_without_a_counter_are_counted_after_a_crash` are expected failures. In one run of the independent check's `tap_kills`, 227 kills left 70,660 packets missing: 64,395 were counted, and the other 6,265 were sends that had failed with `EAGAIN`.
 
 A count of fragmented UDP seemed short during kills, but is exact. Without a carrier, Linux gives a datagram up after its first fragment: 100 datagrams of six fragments added 100 to `tap_kernel_drop` and to `IpFragFails`, and none to `IpFragCreates`.

@@ -26,6 +26,7 @@ class PortReload {
   // Call it in each batch until is_finished.
   void Advance();
   [[nodiscard]] bool is_finished() const { return is_finished_; }
+  [[nodiscard]] bool IsClosing() const { return old_port_ && old_port_->IsClosing(); }
   void RethrowError() const {
     if (error_) std::rethrow_exception(error_);
   }

@@ -66,6 +66,7 @@ class SwitchDriver final : private SwitchOutput {
   // As PortReload::Replacer.
   std::unique_ptr<HostPortIo> ReplaceHostPort(HostPortIndex port, HostIoState state);
   void AdvanceReloads();
+  [[nodiscard]] bool HasClosingPort() const;
   // Returns only if the successor on `connection` does not take over.
   void HandOver(ControlConnection& connection);
 

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 #include <sys/ioctl.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <nlohmann/json.hpp>
 
@@ -83,7 +84,10 @@ void SwitchDriver::HandleRequest(const nlohmann::json& request, ControlConnectio
   } else if (command == "echo") {
     connection.Respond(ExchangeEchoes(request));
   } else if (command == "hand_over") {
-    HandOver(connection);
+    // The successor does not inherit a device that is closing, and so cannot count its losses.
+    connection.Defer([this, &connection] {
+      if (!HasClosingPort()) HandOver(connection);
+    });
   } else if (command == "capture") {
     const bool is_host_port = request.contains("host_port");
     connection.StartCapture(
@@ -120,6 +124,12 @@ nlohmann::json SwitchDriver::ExchangeEchoes(const nlohmann::json& request) {
     round_trips.push_back(round_trip ? nlohmann::json(ToSeconds(*round_trip)) : nlohmann::json());
   }
   return {{"round_trips_s", round_trips}};
+}
+
+bool SwitchDriver::HasClosingPort() const {
+  return std::ranges::any_of(hosts_, [](const HostAttachment& host) {
+    return host.port->IsClosing() || (host.reload && host.reload->IsClosing());
+  });
 }
 
 void SwitchDriver::HandOver(ControlConnection& connection) {

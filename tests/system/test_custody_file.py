@@ -6,13 +6,14 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import time
 from pathlib import Path
 
 import pytest
 
-from harness import SUVI, StreamClient, assert_delivery, wait_until
+from harness import SUVI, Fabric, StreamClient, assert_delivery, wait_until
 from namespace_hosts import REQUIRES_ROOT
 
 SHAPE = {"pods": 1, "aggs_per_pod": 1, "link_rate": "100Mbit"}
@@ -155,12 +156,8 @@ def test_packets_leave_space_for_restarts(make_fabric):
                 assert receiver.receive_udp() == payload
 
 
-@REQUIRES_ROOT
-def test_memory_limit_is_backpressure_and_page_cache_is_not(make_fabric):
-    fabric = make_fabric()
-    fabric.generate(**SHAPE)
-    payloads = [index.to_bytes(1400, "big") for index in range(2000)]
-    limit = 1 << 30
+def create_full_cgroup(fabric: Fabric, limit: int) -> Path:
+    """Returns a replacement for /sys/fs/cgroup, in which all `limit` bytes are in use."""
     cgroup = fabric.directory / "cgroup"
     cgroup.mkdir()
     (cgroup / "memory.max").write_text(f"{limit}\n")
@@ -168,6 +165,46 @@ def test_memory_limit_is_backpressure_and_page_cache_is_not(make_fabric):
     (cgroup / "memory.stat").write_text("inactive_file 0\n")
     # The memory controller of version 1 has a subdirectory.
     (cgroup / "memory").symlink_to(".")
+    return cgroup
+
+
+@REQUIRES_ROOT
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the ToR reads none of its hosts")
+def test_backlog_at_the_memory_limit_stops_no_other_host(make_fabric) -> None:
+    fabric = make_fabric()
+    fabric.generate(**SHAPE)
+    cgroup = create_full_cgroup(fabric, 1 << 30)
+    with create_mount_namespace(fabric, "64M") as (prefix, root):
+        subprocess.run([*prefix, "mount", "--bind", cgroup, "/sys/fs/cgroup"], check=True)
+        fabric.start(prefix=prefix, settings=SETTINGS)
+        status = query_in_namespace(fabric, prefix, "status")
+        log = Path(root + status["directory"], f"{TOR}.log")
+        with (concurrent.futures.ThreadPoolExecutor(1) as pool,
+              connect_in_namespace(fabric, prefix, root, 0) as sender,
+              connect_in_namespace(fabric, prefix, root, 1) as other_sender,
+              connect_in_namespace(fabric, prefix, root, 3) as receiver):
+            other_sender.send_udp(receiver.ip, bytes(1400))
+            assert receiver.receive_udp() == bytes(1400)
+            # Host 2 has no client.
+            for _ in range(2000):
+                pool.submit(sender.send_udp, status["hosts"][2]["ip"], bytes(1400))
+            wait_until(lambda: "no memory for more packets" in log.read_text())
+            other_sender.send_udp(receiver.ip, bytes(1400))
+            receiver.socket.settimeout(1)
+            try:
+                assert receiver.receive_udp() == bytes(1400)
+            finally:
+                # Ends the pool's blocked send.
+                sender.socket.shutdown(socket.SHUT_RDWR)
+
+
+@REQUIRES_ROOT
+def test_memory_limit_is_backpressure_and_page_cache_is_not(make_fabric):
+    fabric = make_fabric()
+    fabric.generate(**SHAPE)
+    payloads = [index.to_bytes(1400, "big") for index in range(2000)]
+    limit = 1 << 30
+    cgroup = create_full_cgroup(fabric, limit)
     with create_mount_namespace(fabric, "64M") as (prefix, root):
         subprocess.run([*prefix, "mount", "--bind", cgroup, "/sys/fs/cgroup"], check=True)
         fabric.start(prefix=prefix, settings=SETTINGS)

@@ -111,6 +111,32 @@ def test_shaper_backlog_that_the_host_discards_is_counted(make_fabric, command: 
 
 @REQUIRES_ROOT
 @REQUIRES_DROP_COUNTERS
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+@pytest.mark.parametrize("is_deleted_by_host", [False, True])
+def test_frames_of_a_device_that_closes_during_a_handover_are_counted(
+        make_fabric, is_deleted_by_host: bool) -> None:
+    fabric = start_graph(make_fabric())
+    _, address = add_namespaces(fabric, 0, 1)
+    run_in_host(fabric, 0, *"tc qdisc replace dev eth0 root pfifo limit 0".split())
+    # Each new thread of the ToR waits, as behind the RTNL lock.
+    with subprocess.Popen(["strace", "-f", "-o/dev/null", "--trace=set_robust_list",
+                           "--inject=set_robust_list:delay_exit=1s",
+                           f"--attach={fabric.get_switch('tor-0')['pid']}"],
+                          stderr=subprocess.PIPE) as tracer, contextlib.ExitStack() as stack:
+        stack.callback(tracer.terminate)
+        assert tracer.stderr and tracer.stderr.readline()
+        with open_udp_socket(get_namespace(fabric, 0)) as sender:
+            send_numbers(sender, address, range(100))
+        with (fabric.spawn("netns", "exec", 0, "ip", "link", "delete", "eth0") if is_deleted_by_host
+              else fabric.spawn("netns", "delete", 0)) as command:
+            wait_until(lambda: not fabric.query("status")["hosts"][0]["is_connected"])
+            command.kill()
+        fabric.run("restart", "tor-0")
+    assert_counted_frames(fabric, 100)
+
+
+@REQUIRES_ROOT
+@REQUIRES_DROP_COUNTERS
 def test_frames_of_a_namespace_that_is_deleted_beside_a_dead_tor_are_counted(make_fabric) -> None:
     fabric = start_graph(make_fabric())
     _, address = add_namespaces(fabric, 0, 1)
@@ -431,6 +457,34 @@ exec strace -DD -o "$0.trace" --trace=bpf --inject=bpf:error=EINVAL:when=3 "$0.r
                        timeout=TIMEOUT_S)
         host, destination = fabric.query("status")["hosts"]
         run_ip(namespace, f"address add {host['ip']} peer {host['gateway_ip']} dev tap0",
+               f"route add default via {host['gateway_ip']}")
+        fabric.run("fault", "pause", "tor-0", prefix=prefix)
+        send_numbers(sender, destination["ip"], range(50))
+        fabric.run("fault", "restart", "tor-0", prefix=prefix)
+        wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"] == 50, timeout_s=1)
+
+
+@REQUIRES_ROOT
+@pytest.mark.parametrize("cause", ["egress_filter", "no_capabilities"])
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the device has no eBPF counter")
+def test_queued_frames_of_a_device_without_a_counter_are_counted_after_a_crash(
+        make_fabric, cause: str) -> None:
+    fabric = make_fabric()
+    write_graph(fabric, taps=[{"host": 0, "device": "tap0"}])
+    with create_namespace() as namespace, open_udp_socket(namespace) as sender:
+        prefix = ["nsenter", f"--net=/run/netns/{namespace}"]
+        run_ip(namespace, "link set dev lo up", "tuntap add tap0 mode tap user 0",
+               "link set dev tap0 addrgenmode none txqueuelen 4096", "link set dev tap0 up")
+        if cause == "egress_filter":
+            subprocess.run([*prefix, "tc", "-batch", "-"], check=True, text=True, input=(
+                "qdisc add dev tap0 clsact\n"
+                "filter add dev tap0 egress protocol ip u32 match ip dst 198.18.9.9 flowid 1:1\n"))
+        else:
+            prefix += ["setpriv", "--bounding-set=-all"]
+        fabric.run("up", fabric.topology, prefix=prefix)
+        host, destination = fabric.query("status")["hosts"]
+        run_ip(namespace, f"address add {host['ip']} peer {host['gateway_ip']} dev tap0",
+               f"neighbor replace {host['gateway_ip']} dev tap0 lladdr {host['gateway_mac']}",
                f"route add default via {host['gateway_ip']}")
         fabric.run("fault", "pause", "tor-0", prefix=prefix)
         send_numbers(sender, destination["ip"], range(50))

@@ -21,6 +21,7 @@ class DeviceRefresher {
   std::optional<bool> PollRefresh(bool needs_refresh) {
     return task_.Poll(needs_refresh, [this] { return RefreshDevice(); });
   }
+  [[nodiscard]] bool is_refreshing() const { return task_.is_running(); }
 
  private:
   void RestoreNeighbors();

@@ -50,6 +50,8 @@ class HostPortIo {
   // For a port that another has replaced, and that gets no other call from then on. Returns true
   // once its destructor will not block.
   virtual bool PollClose() { return true; }
+  // True while the port has yet to count the losses of a device that it closes.
+  [[nodiscard]] virtual bool IsClosing() const { return false; }
 
   // True if a host is connected, or ReadFrame has input of an earlier one to return.
   [[nodiscard]] virtual bool IsInUse() const = 0;

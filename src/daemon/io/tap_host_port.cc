@@ -278,6 +278,12 @@ void TapHostPort::HandleDeviceChanges(TimePoint now) {
   if (!refresher_) return;
   is_forwarding_ =
       refresher_->PollRefresh(std::exchange(needs_refresh_, false)).value_or(is_forwarding_);
+  // A bridge does not count the frames that it discards, so this is an upper bound.
+  if (!is_forwarding_) {
+    unread_count_.Add(std::exchange(unverified_frame_count_, 0));
+  } else if (!refresher_->is_refreshing()) {
+    unverified_frame_count_ = 0;
+  }
 }
 
 void TapHostPort::BeginBatch(TimePoint now) {
@@ -351,6 +357,7 @@ size_t TapHostPort::WriteFrames(std::span<const iovec> frames) {
   // The kernel counts a write to a former address as one frame, however many it joins.
   if (frame_count > write_count && mac_watch_->IsOutdated())
     unread_count_.Add(frame_count - write_count);
+  unverified_frame_count_ += frame_count;
   is_output_blocked_ = frame_count < frames.size();
   // The host's kernel has acknowledged or answered the frames within the writes.
   should_read_device_ = true;

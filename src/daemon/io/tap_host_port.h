@@ -44,6 +44,7 @@ class TapHostPort final : public HostPortIo {
   [[nodiscard]] bool IsInputStale() const override { return is_input_stale_; }
   size_t WriteFrames(std::span<const iovec> frames) override;
   bool PollClose() override;
+  [[nodiscard]] bool IsClosing() const override { return final_counts_.valid(); }
   [[nodiscard]] bool IsInUse() const override { return device_.is_open() || !input_->empty(); }
   [[nodiscard]] HostIoState ExportState() const override;
 
@@ -75,6 +76,8 @@ class TapHostPort final : public HostPortIo {
   std::unique_ptr<DeviceRefresher> refresher_;
   bool needs_refresh_ = false;
   bool is_forwarding_ = true;
+  // Frames that were written since the device was last known to forward.
+  uint64_t unverified_frame_count_ = 0;
   bool is_input_stale_ = false;
 
   // Constructed last: if a reload fails, the earlier port goes on with the same storage.

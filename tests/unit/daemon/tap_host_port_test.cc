@@ -2,12 +2,15 @@
 
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+#include <linux/sockios.h>
 #include <net/if.h>
 #include <sched.h>
 #include <sys/ioctl.h>
+#include <sys/socket.h>
 
 #include <thread>
 
+#include "base/system_time.h"
 #include "daemon/socket_test_support.h"
 #include "offload_test_support.h"
 #include "test_context.h"
@@ -50,13 +53,69 @@ uint64_t CountUnreadSegments(bool changes_address) {
 }
 
 // Returns nothing if the caller may not create a TAP device.
-std::optional<uint64_t> CountUnreadSegmentsInNewNamespace(bool changes_address) {
-  std::optional<uint64_t> unread_count;
+std::optional<uint64_t> CountInNewNamespace(const std::function<uint64_t()>& count_frames) {
+  std::optional<uint64_t> frame_count;
   std::thread([&] {
     if (unshare(CLONE_NEWNET) == 0 && access("/dev/net/tun", W_OK) == 0)
-      unread_count = CountUnreadSegments(changes_address);
+      frame_count = count_frames();
   }).join();
-  return unread_count;
+  return frame_count;
+}
+
+std::optional<uint64_t> CountUnreadSegmentsInNewNamespace(bool changes_address) {
+  return CountInNewNamespace([&] { return CountUnreadSegments(changes_address); });
+}
+
+// The bridge is down, so it forwards on no port.
+void AddToDisabledBridge(const char* device_name) {
+  const FileDescriptor control(
+      CheckSystemCall(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
+  ifreq request{.ifr_ifrn = {"br0"}};
+  CheckSystemCall(ioctl(control.get(), SIOCBRADDBR, request.ifr_name), "SIOCBRADDBR");
+  request.ifr_ifindex = static_cast<int>(if_nametoindex(device_name));
+  CheckSystemCall(ioctl(control.get(), SIOCBRADDIF, &request), "SIOCBRADDIF");
+}
+
+// Returns `unread` after a write of 10 frames, just before which the device has stopped forwarding.
+// The thread needs a namespace of its own.
+uint64_t CountUnreadFramesOfDisabledBridge() {
+  const SwitchConfig config = MakeTestConfig();
+  const TestStorage storage;
+  TapRecord record;
+  record.device_name = "tap0";
+  HostIoState state{.is_tap = true, .is_connected = true};
+  state.descriptors.push_back(OpenTapDevice("tap0", config.settings.host_mtu));
+  TapHostPort port(
+      record, config, storage.Get(), [](const FlowKey& /*flow*/) { return true; },
+      std::move(state));
+  Frame frame = BuildFrame({});
+  std::ranges::copy(port.ExportState().device_mac, frame.begin());
+  frame.insert(frame.begin(), kLengthPrefixSize, 0);
+  const std::vector<iovec> pieces(10, {frame.data(), frame.size()});
+  AddToDisabledBridge("tap0");
+  EXPECT_EQ(port.WriteFrames(pieces), pieces.size());
+  for (int count = 0; count < 10'000 && port.is_connected(); ++count) {
+    PollSet poll_set;
+    port.AddToPoll(poll_set, /*can_read=*/false);
+    poll_set.Wait(std::chrono::milliseconds(1));
+    port.BeginBatch(GetMonotonicTime());
+  }
+  EXPECT_FALSE(port.is_connected());
+  return storage.Get().counters.unread.Get();
+}
+
+TEST(KnownIssueTest, FramesThatAreWrittenAsABridgeStopsForwardingArrive) {
+  const std::optional<uint64_t> unread_count =
+      CountInNewNamespace(CountUnreadFramesOfDisabledBridge);
+  if (!unread_count) GTEST_SKIP() << "a TAP device needs CAP_SYS_ADMIN and /dev/net/tun";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(*unread_count, 0), "unread_count");
+}
+
+TEST(TapHostPortTest, FramesThatAreWrittenAsABridgeStopsForwardingCountAsUnread) {
+  const std::optional<uint64_t> unread_count =
+      CountInNewNamespace(CountUnreadFramesOfDisabledBridge);
+  if (!unread_count) GTEST_SKIP() << "a TAP device needs CAP_SYS_ADMIN and /dev/net/tun";
+  EXPECT_EQ(*unread_count, 10);
 }
 
 TEST(KnownIssueTest, FramesThatAreWrittenDuringAChangeOfTheMacAddressArrive) {

@@ -1,5 +1,6 @@
 // A failure costs only the traffic that needs the failed part.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "lab/sim/test_fabric.h"
 #include "lab/sim/traffic_driver.h"
@@ -68,6 +69,36 @@ TEST(FaultIsolationTest, BacklogDelaysNoBystanderDuringOrAfterAnOutage) {
     // The link is full from the rack's return on. Frame headers add 3%.
     EXPECT_LT(result.run.flow_figures.completion_seconds.max, 0.5 + 1.45 * 0.8 * 1.03 + 0.02);
   }
+}
+
+// Each host sends and receives frames at `load` of its link rate. Returns the longest time for
+// which a flow between two other racks than tor-1-0 outlasts its offer.
+Duration MeasureBystanderDelay(double load, std::string_view fault_rows) {
+  constexpr Duration kOfferTime = 300ms;
+  constexpr HostIndex kHostCount = 12;
+  const double payload_bps = load * kLinkBps * 1472 / 1514;
+  FlowTable flows;
+  for (HostIndex source = 0; source < kHostCount; ++source) {
+    for (const auto& [offset, share] : {std::pair(2, 0.6), {5, 0.3}, {7, 0.1}}) {
+      flows.AddFlow(
+          MakeFlow(source, (source + offset) % kHostCount, share * payload_bps, kOfferTime));
+    }
+  }
+  const SimulationResult result = TestFabric(BuildTestClos()).Simulate(flows, fault_rows);
+  EXPECT_TRUE(IsLossless(result));
+  Duration longest{};
+  for (const FlowResult& flow : result.run.flows) {
+    if (flow.source / 2 == kFailedHost / 2 || flow.destination / 2 == kFailedHost / 2) continue;
+    longest = std::max(longest, flow.GetCompletionTime() - kOfferTime);
+  }
+  return longest;
+}
+
+TEST(KnownIssueTest, BacklogDelaysNoBystanderOnNearlyFullLinks) {
+  const double max_seconds = ToSeconds(MeasureBystanderDelay(0.95, "") + kMaxExtraDelay);
+  const double delay_seconds =
+      ToSeconds(MeasureBystanderDelay(0.95, "0.02,pause,tor-1-0,\n0.1,resume,tor-1-0,"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(delay_seconds, max_seconds), "delay_seconds");
 }
 
 // Only the cut loses copies.

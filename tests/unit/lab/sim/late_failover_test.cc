@@ -49,6 +49,34 @@ links: [{link: "a:m0", delay: 9ms}, {link: "a:m1", delay: 9ms}, "m0:b", "m1:b"])
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
 }
 
+// Cuts m0:b. After `lead_time`, the only other path gets `delay` on its last link. Returns the data
+// packets that a sends to m0 after the deadline.
+uint64_t CountLatePacketsBesideSlowPath(std::string_view delay, Duration lead_time) {
+  std::vector<SteadyFlow> flows;
+  for (HostIndex host = 1; host <= 10; ++host) flows.push_back({0, host, 0.03 + 0.0005 * host});
+  SteadyFabric fabric(BuildTestGraph(R"(
+switches: [{name: a, hosts: 1}, {name: b, hosts: 10}, {name: m0}, {name: m1}]
+links: ["a:m0", "a:m1", "m0:b", "m1:b"])"),
+                      flows);
+  fabric.RunFor(100ms);
+  fabric.Inject("cut", "m0:b");
+  fabric.RunFor(lead_time);
+  fabric.Inject("set-delay", "m1:b", delay);
+  fabric.RunFor(10 * kProbePeriod - lead_time);
+  return fabric.CountPackets("a:m0", 100 * kProbePeriod);
+}
+
+TEST(LateFailoverTest, FailoverIsTimelyAsTheOnlyOtherRoundTripRisesTo8Periods) {
+  for (const Duration lead_time : {0us, 500us, 1000us, 1500us}) {
+    EXPECT_EQ(CountLatePacketsBesideSlowPath("4ms", lead_time), 0);
+  }
+}
+
+TEST(KnownIssueTest, FailoverIsTimelyAsTheOnlyOtherRoundTripRisesToAlmost10Periods) {
+  const uint64_t late_count = CountLatePacketsBesideSlowPath("4700us", kProbePeriod);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
+}
+
 // The slow links' probe budgets carry as few floods as those of a large fabric.
 TEST(LateFailoverTest, FailedDetourIsLeftInTimeAfterADelaySpike) {
   SteadyFabric fabric(BuildTestGraph(R"(

@@ -289,6 +289,16 @@ TEST(ImpairedLinkTest, OnlyUplinkThatItsProbesFillStillDelivers) {
   EXPECT_EQ(hosts.CountMissingPackets(), 0);
 }
 
+// The link needs 600 periods for the packet, but a wire stamp covers at most 64 of them.
+TEST(KnownIssueTest, PacketCrossesAVerySlowLinkNoSoonerThanItsRateAllows) {
+  TestFabric fabric(BuildPod(2, 1));
+  ScriptedHosts hosts(fabric);
+  fabric.Inject("set-rate", kUplink, "20kbit");
+  hosts.Send(0, 1, 1);
+  fabric.RunFor(Rate::FromBitsPerSecond(20e3).GetTransferTime(1500));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(hosts.CountMissingPackets(), 1), "CountMissingPackets");
+}
+
 TEST(ImpairedLinkTest, LinkThatItsProbesFilledDelaysNothingOnceItIsFast) {
   TestFabric fabric(BuildPod(2, 1));
   ScriptedHosts hosts(fabric);
