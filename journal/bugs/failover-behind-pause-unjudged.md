@@ -12,6 +12,8 @@
 - **Second attempt:** Those cases no longer pass. One entry for each wire and rack spans all short bursts, and the merge searches again as if the clocks
   agreed. A send that can be late then makes the verdict `not_exercised`. A `fail` needs the offset between the clocks, which no evidence has.
   A late send that only the delays at a destroyed machine could excuse passed too, and is now `not_exercised` (`DestroyedMachineTest`).
+- **Failed attempts:** Dropping the margin changes nothing, since the 300 ms of the test's sends are stored as a short burst. Failing every undecided send finds
+  them, but also fails timely sends beside a clock that is 200 ms behind (`ClockOffsetMakesNoTimelySendLate`): the two runs leave the same times.
 - **Cost:** One search of the graph whenever the set of stalled switches changes. Each rack's last send on each wire to another machine is read every 10
   periods, and takes about 70 bytes of evidence for each burst.
 - **Test:** `HiddenViolationTest.Sends*Behind*`; `KnownIssueTest.BrieflyLateSendsToARemoteHopBehindPausesAreJudged` shows the rest.

@@ -13,3 +13,6 @@
   after it now counts as presumed: `FlowThatCompletesAfterItsTimeoutCountsAsPresumed`.
   [Asking the ToRs](run-ends-while-tors-hold-packets.md) covers every delay in which they hold the packets. In a partition they give them up after
   `hold_timeout`, exactly as for a destroyed machine.
+- **Failed attempts:** Never presuming an event passes `DependencyOutlastsALongUnscheduledPartition`, and hangs the run in `ASilentMachineDoesNotHangTheOthers`.
+  Presuming after 64 silence timeouts passes it too, but only moves the limit, and makes every run that loses a machine wait 15 minutes. That test and
+  `SilenceTimeoutsOfDependentStepsDoNotAddUp` then fail.

@@ -13,5 +13,8 @@
 - **Third attempt:** A ToR counts its confirmations in 1,024 buckets by UDP source port, in `SWITCH.state`, and the hosts count their arrivals likewise. A
   lost packet is now hidden only if an unconfirmed arrival shares its bucket. Flows with consecutive indexes do not. An exact record would take a counter for
   each flow, and calling every such wipe undecided would leave no run with a wipe that passes.
-- **Cost:** Two counters of each port are read in each poll. Each confirmation reads the packet's header and adds to one counter; 8 KB for each switch.
+- **Fourth attempt:** Each sender's machine counts, by bucket, the flows that were open at the death of a ToR of theirs that lost its state. Two in one
+  bucket, of which one is incomplete, make `accounting` `not_exercised`. It cannot fail, because a correct run has the same counts. Within one flow, or beside a
+  notice, the verdict still passes: every wipe that loses a packet has that doubt. Other machines do not count a manual wipe.
+- **Cost:** Of nine simulated workloads with a wiped ToR on `small`, `all-to-all` and `uniform --open-flows 20000` no longer pass. Two counters of each port are read in each poll. Each confirmation reads the packet's header and adds to one counter; 8 KB for each switch.
 - **Test:** `HiddenViolationTest`, `PortCountsTest`; `KnownIssueTest.WipeHidesNoLossOfAConfirmedPacketInASharedBucket` shows the rest.

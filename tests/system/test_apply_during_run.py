@@ -123,3 +123,17 @@ def test_run_counts_the_packets_of_a_rack_that_apply_adds(make_fabric) -> None:
     evidence = json.loads((fabric.directory / "evidence.json").read_text())
     assert evidence["fabric"]["added_rack_packets"] == 20
     assert read_summary(fabric.directory)["promises"]["accounting"] == "pass"
+
+
+def test_run_that_is_stopped_across_apply_reads_no_renumbered_port(make_fabric) -> None:
+    fabric = start_graph(make_fabric())
+    fabric.run("fault", "cut", LINKS[0])
+    process = spawn_run(fabric, "2,heal,tor-1:agg-1\n")
+    process.send_signal(signal.SIGSTOP)
+    try:
+        apply_graph(fabric, links=LINKS[::-1])
+    finally:
+        process.send_signal(signal.SIGCONT)
+    assert process.wait(TIMEOUT_S) == 0
+    faults = read_summary(fabric.directory)["faults"]
+    assert [fault["target"] for fault in faults if fault["action"] == "cut"] == [LINKS[0]]

@@ -140,6 +140,24 @@ def test_unplanned_pause_after_the_traffic_does_not_extend_the_axis(tmp_path: Pa
     assert finish_s <= run["duration_s"] < 1.1 * finish_s
 
 
+@pytest.mark.parametrize("is_scheduled", [False, True])
+def test_only_a_scheduled_pause_after_the_traffic_extends_the_axis(tmp_path: Path,
+                                                                   is_scheduled: bool) -> None:
+    directory = simulate(tmp_path / "run", ["a,0,0,4,100000"],
+                         ["0.01,pause,agg-0-0,", "0.02,resume,agg-0-0,"])
+    evidence = json.loads((directory / "evidence.json").read_text())
+    fabric = evidence["fabric"]
+    fabric["duration"] = 4 * 10**9
+    for record, time_ns in zip(fabric["faults"], (2 * 10**9, 3 * 10**9)):
+        record["begin"] = record["end"] = record["fault"]["time"] = time_ns
+    # A SIGSTOP from outside leaves both kinds of record.
+    fabric["unplanned_pauses"] = [] if is_scheduled else [
+        {"switch_id": fabric["faults"][0]["fault"]["target"], "begin": 2 * 10**9, "end": 3 * 10**9}]
+    (directory / "evidence.json").write_text(json.dumps(evidence))
+    end_s = 3 if is_scheduled else float(read_flows(directory)["a"]["finish_s"])
+    assert end_s <= read_run(directory)["duration_s"] < 1.1 * end_s
+
+
 def test_fault_that_displaces_traffic_onto_the_paths_is_named(tmp_path: Path) -> None:
     flows = simulate_workload(tmp_path, ["permutation", "--size=1MB", "--steps=3"],
                               [f"1,cut,tor-0-0:agg-0-{plane}," for plane in range(3)])

@@ -263,6 +263,19 @@ void CheckBuckets(const Evidence& evidence, Findings& findings) {
           "the ToRs confirmed {} packets that never arrived", count);
 }
 
+// Returns the buckets in which an unconfirmed arrival of one flow can offset a packet of another
+// that was confirmed and never arrived.
+size_t CountAmbiguousBuckets(const Evidence& evidence) {
+  size_t count = 0;
+  for (size_t bucket = 0; bucket < kCounterBucketCount; ++bucket) {
+    if (GetEntry(evidence.hosts.bucket_incomplete_flows, bucket) > 0 &&
+        GetEntry(evidence.hosts.bucket_wiped_flows, bucket) > 1) {
+      ++count;
+    }
+  }
+  return count;
+}
+
 void CheckReceived(const Evidence& evidence, Findings& findings) {
   const SwitchTotals totals = GetRunTotals(evidence);
   const PacketTotals& packets = evidence.hosts.packets;
@@ -318,6 +331,12 @@ void CheckCopies(const Evidence& evidence, const OutageLog& outages, Findings& f
           "{} copies were discarded for lack of a next hop, without any fault", discarded);
 }
 
+// Whether a header listed an unknown switch before any covered machine can have added one.
+bool HasUnexplainedSwitch(const FabricEvidence& fabric) {
+  return fabric.unknown_switch_time != kOpenEnd &&
+         fabric.unknown_switch_time + kClockSkewBound < fabric.topology_change_time;
+}
+
 }  // namespace
 
 Verdict JudgeAccounting(const Evidence& evidence) {
@@ -344,8 +363,15 @@ Verdict JudgeAccounting(const Evidence& evidence) {
   } else {
     CheckSurvivors(evidence, outages, findings);
   }
+  // A destroyed machine can have added the switch.
+  const bool has_unexplained_switch = HasUnexplainedSwitch(evidence.fabric);
+  Require(!has_unexplained_switch || !evidence.is_complete(), findings.violations,
+          "a header listed an unknown switch at {:.6f} s",
+          ToSeconds(evidence.fabric.unknown_switch_time));
+  const size_t ambiguous_count = has_all_racks ? CountAmbiguousBuckets(evidence) : 0;
   Verdict verdict{.violations = std::move(findings.violations)};
-  verdict.Decide(packets.sent > 0 && findings.undecided.count == 0 &&
+  verdict.Decide(packets.sent > 0 && ambiguous_count == 0 && findings.undecided.count == 0 &&
+                 !has_unexplained_switch &&
                  (has_all_racks || !evidence.hosts.data_packets_to.empty()));
   verdict.detail = fmt::format(
       "{} sent, {} received, {} dropped, {} unconfirmed, {} unread on failed ports; {} loops in {} "
@@ -354,6 +380,11 @@ Verdict JudgeAccounting(const Evidence& evidence) {
       packets.sent - std::min(packets.sent, totals.accepted), evidence.fabric.loops.count,
       evidence.fabric.sample_count);
   if (!has_all_racks) verdict.detail += "; judged between the surviving racks";
+  if (ambiguous_count > 0) {
+    verdict.detail +=
+        fmt::format("; undecided because flows that a wipe hit share {} buckets", ambiguous_count);
+  }
+  if (has_unexplained_switch) verdict.detail += "; a header listed an unknown switch";
   if (const uint64_t count = CountOtherTraffic(evidence, &OtherTraffic::given_up); count > 0) {
     verdict.detail += fmt::format("; {} of the lost packets were other programs'", count);
   }

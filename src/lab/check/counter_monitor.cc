@@ -107,7 +107,8 @@ CounterMonitor::CounterMonitor(const WatchedFabric& fabric, const FabricState& s
       count_logs_[id].run_loss_count = other_traffic_.ReadRunLosses(id, *counters);
     }
   }
-  for (const WireIndex wire : fabric.wires) initial_probe_bytes_.push_back(ReadProbeBytes(wire));
+  PollProbeBytes();
+  initial_probe_bytes_ = probe_bytes_;
 }
 
 void CounterMonitor::HandleEvent(SwitchId id, const Event& event) {
@@ -312,7 +313,7 @@ void CounterMonitor::FinishWires(FabricEvidence& evidence) const {
   const Duration duration = std::max(evidence.duration, fabric_.probe_period());
   for (size_t index = 0; index < fabric_.wires.size(); ++index) {
     const WireIndex wire = fabric_.wires[index];
-    const uint64_t bytes = ReadProbeBytes(wire) - initial_probe_bytes_[index];
+    const uint64_t bytes = probe_bytes_[index] - initial_probe_bytes_[index];
     const double capacity = fabric_.topology.links[wire / 2].rate.GetBytesIn(duration);
     evidence.totals.probe_bytes += bytes;
     evidence.totals.max_probe_share =
@@ -359,8 +360,11 @@ SwitchTotals CounterMonitor::ReadTotals(SwitchId id, const SwitchCounters& count
   return totals;
 }
 
-uint64_t CounterMonitor::ReadProbeBytes(WireIndex wire) const {
-  return fabric_.GetLinkCounters(wire).tx_probe_bytes.Get();
+void CounterMonitor::PollProbeBytes() {
+  probe_bytes_.clear();
+  for (const WireIndex wire : fabric_.wires) {
+    probe_bytes_.push_back(fabric_.GetLinkCounters(wire).tx_probe_bytes.Get());
+  }
 }
 
 }  // namespace suvi

@@ -21,9 +21,11 @@ class CounterMonitor {
   // See FabricEvidence::peak_undelivered_confirmations.
   void PollConfirmations();
   void PollFlowletTables();
+  void PollProbeBytes();
   // See EvidenceCollector::RecordActivity.
   void RecordActivity(Duration now);
-  // Adds the probes on each wire until the duration of `evidence`.
+  // Adds the probes on each wire until the last PollProbeBytes, which was at the duration of
+  // `evidence`.
   void FinishWires(FabricEvidence& evidence) const;
   // Needs the faults and the duration of `evidence`.
   void Finish(const FabricState& state, FabricEvidence& evidence);
@@ -54,12 +56,12 @@ class CounterMonitor {
                                         const FabricState& state) const;
   // Returns `confirmed` less `delivered`, over the run's ports of all ToRs, which must be local.
   [[nodiscard]] int64_t ReadUndeliveredCount() const;
-  [[nodiscard]] uint64_t ReadProbeBytes(WireIndex wire) const;
 
   const WatchedFabric& fabric_;
   // In the order of WatchedFabric::switches and WatchedFabric::wires.
   std::vector<SwitchTotals> initial_totals_;
   std::vector<uint64_t> initial_probe_bytes_;
+  std::vector<uint64_t> probe_bytes_;
   OtherTrafficMonitor other_traffic_;
   // In the order of WatchedFabric::switches.
   std::vector<OtherTraffic> initial_other_traffic_;

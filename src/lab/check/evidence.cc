@@ -135,6 +135,7 @@ void MergeFabric(FabricEvidence& fabric, FabricEvidence other) {
   fabric.added_rack_packets += other.added_rack_packets;
   Append(fabric.custody_racks, other.custody_racks);
   fabric.topology_change_time = std::min(fabric.topology_change_time, other.topology_change_time);
+  fabric.unknown_switch_time = std::min(fabric.unknown_switch_time, other.unknown_switch_time);
   fabric.underlay_delay = std::max(fabric.underlay_delay, other.underlay_delay);
   fabric.underlay_loss_fraction =
       std::max(fabric.underlay_loss_fraction, other.underlay_loss_fraction);
@@ -161,6 +162,8 @@ void MergeHosts(HostEvidence& hosts, const HostEvidence& other) {
   AddSeries(hosts.arrived_packets, other.arrived_packets);
   AddSeries(hosts.foreign_packets, other.foreign_packets);
   AddSeries(hosts.bucket_arrivals, other.bucket_arrivals);
+  AddSeries(hosts.bucket_wiped_flows, other.bucket_wiped_flows);
+  AddSeries(hosts.bucket_incomplete_flows, other.bucket_incomplete_flows);
   AddSeries(hosts.sent_packets, other.sent_packets);
   AddSeries(hosts.data_packets_to, other.data_packets_to);
   AddSeries(hosts.data_packets_from, other.data_packets_from);

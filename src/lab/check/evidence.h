@@ -401,6 +401,10 @@ struct FabricEvidence {
   std::vector<uint64_t> delivered_packets;
   // From then on, only `switch_snapshots` show the fabric's links and their states.
   Duration topology_change_time = kOpenEnd;
+  // When a sampled header first listed a switch that the topology lacks. Another machine can have
+  // added it, so only the merge decides. With a single machine, that is an entry of `loops`
+  // instead.
+  Duration unknown_switch_time = kOpenEnd;
   // Not stored, unlike the bounds that depend on it.
   CapacityIncrease capacity_increase;
   // In order of time.
@@ -446,6 +450,10 @@ struct HostEvidence {
   std::vector<uint64_t> foreign_packets;
   // The run's packets that arrived, by GetFlowBucket.
   std::vector<uint64_t> bucket_arrivals;
+  // By flow index modulo kCounterBucketCount: the flows from covered hosts that can have had a
+  // packet in custody when one of their ToRs lost its state, and the incomplete ones among them.
+  std::vector<uint64_t> bucket_wiped_flows;
+  std::vector<uint64_t> bucket_incomplete_flows;
   // See HostRecords.
   std::vector<std::vector<RackId>> notified_racks;
   uint64_t presumed_dependency_count = 0;

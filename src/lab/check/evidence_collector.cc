@@ -46,10 +46,13 @@ bool IsWellFormed(const WatchedFabric& fabric, SwitchId sender, const HeaderSamp
   const size_t rack_count = topology.addresses.rack_count();
   return sample.port < topology.switches[sender].links.size() &&
          sample.destination_rack < rack_count && sample.visited_count >= 1 &&
-         sample.visited_count <= sample.visited.size() && sample.visited[0] < rack_count &&
-         std::ranges::all_of(
-             std::span(sample.visited).first(sample.visited_count),
-             [&](SwitchLabel label) { return fabric.labels.FindSwitch(label).has_value(); });
+         sample.visited_count <= sample.visited.size() &&
+         (sample.visited[0] < rack_count || !fabric.labels.FindSwitch(sample.visited[0]));
+}
+
+bool HasUnknownSwitch(const WatchedFabric& fabric, const HeaderSample& sample) {
+  return std::ranges::any_of(std::span(sample.visited).first(sample.visited_count),
+                             [&](SwitchLabel label) { return !fabric.labels.FindSwitch(label); });
 }
 
 std::vector<SwitchLabel> ListUsableNeighbors(const SharedState& state) {
@@ -71,7 +74,8 @@ class EvidenceCollector::Implementation {
  public:
   Implementation(const Topology& topology, std::vector<std::optional<SharedState>> states,
                  const CollectorOptions& options)
-      : fabric_(MakeWatchedFabric(topology, std::move(states), options.start_time)),
+      : has_topology_changed_(options.has_topology_changed),
+        fabric_(MakeWatchedFabric(topology, std::move(states), options.start_time)),
         state_(MakeInitialState(topology, options.initial_faults)),
         cursors_(topology.switches.size()),
         drains_(2 * topology.links.size()),
@@ -103,12 +107,9 @@ class EvidenceCollector::Implementation {
     const std::scoped_lock lock(mutex_);
     const Duration now = GetRunTime(time);
     counters_.PollLosses(now);
-    if (!is_watching_wires_) {
-      ReadRings(now);
-      delays_.PollGaps();
-      return time + kBinPeriods * fabric_.probe_period();
-    }
-    if (pending_faults_.empty()) {
+    CheckTopology(now);
+    checked_time_ = time;
+    if (is_watching_wires_ && pending_faults_.empty()) {
       const size_t fault_count = evidence_.faults.size();
       ReadWireControls(now);
       if (evidence_.faults.size() > fault_count) {
@@ -117,12 +118,18 @@ class EvidenceCollector::Implementation {
       control_time_ = now;
     }
     ReadRings(now);
+    if (!is_watching_wires_) {
+      delays_.PollGaps();
+      return time + kBinPeriods * fabric_.probe_period();
+    }
     delays_.Poll(evidence_.faults);
     counters_.PollFlowletTables();
     silences_.Poll(state_, now);
     pauses_.Poll(state_, silences_.ListRemoteSilences(), now);
     if (const int64_t bin = now / (kBinPeriods * fabric_.probe_period()); bin > polled_bin_) {
       polled_bin_ = bin;
+      bin_poll_time_ = now;
+      counters_.PollProbeBytes();
       failover_.Poll();
       remote_sends_.Poll();
       fallback_.Poll(now);
@@ -140,6 +147,7 @@ class EvidenceCollector::Implementation {
   void PollBeforeStart(TimePoint time) {
     const std::scoped_lock lock(mutex_);
     const Duration now = time - fabric_.start_time;
+    CheckTopology(GetRunTime(time));
     if (now >= Duration::zero() || control_time_ > Duration::zero() || !is_watching_wires_ ||
         !pending_faults_.empty()) {
       return;
@@ -184,7 +192,7 @@ class EvidenceCollector::Implementation {
     if (state_.GetStatus(id) != SwitchStatus::kPaused) return;
     RecordNoticedFault({.action = FaultAction::kResume, .target = id},
                        earliest_time - fabric_.start_time, time - fabric_.start_time);
-    if (is_watching_wires_) UpdateFailovers(GetRunTime(earliest_time), GetRunTime(time));
+    UpdateFailovers(GetRunTime(earliest_time), GetRunTime(time));
   }
 
   void RecordActivity(TimePoint time) {
@@ -201,17 +209,9 @@ class EvidenceCollector::Implementation {
   void StopWatchingWires(TimePoint time) {
     Poll(time);
     const std::scoped_lock lock(mutex_);
-    if (!std::exchange(is_watching_wires_, false)) return;
-    evidence_.duration = GetRunTime(time);
-    counters_.FinishWires(evidence_);
-    delays_.Finish(evidence_);
-    evidence_.failovers = failover_.Finish(evidence_.duration);
-    pauses_.Finish(evidence_);
-    remote_sends_.Finish(evidence_);
-    silences_.Finish(evidence_);
-    fallback_.Finish(evidence_);
-    load_.Finish(evidence_);
-    loops_.Finish(evidence_);
+    if (!is_watching_wires_) return;
+    counters_.PollProbeBytes();
+    FinishWires(GetRunTime(time), GetRunTime(time));
   }
 
   void RecordSnapshot(SwitchSnapshot snapshot) {
@@ -263,7 +263,36 @@ class EvidenceCollector::Implementation {
     return std::max(fabric_.start_time - last_time, Duration::zero());
   }
 
+  // Sends are judged until `read_time`. The delays and pauses that can excuse them count until
+  // `now`.
+  void FinishWires(Duration read_time, Duration now) {
+    is_watching_wires_ = false;
+    evidence_.duration = read_time;
+    counters_.FinishWires(evidence_);
+    evidence_.failovers = failover_.Finish(evidence_.duration);
+    pauses_.Finish(evidence_);
+    evidence_.duration = now;
+    delays_.Finish(evidence_);
+    remote_sends_.Finish(evidence_);
+    silences_.Finish(evidence_);
+    fallback_.Finish(evidence_);
+    load_.Finish(evidence_);
+    loops_.Finish(evidence_);
+  }
+
+  // The change can lie at any time since the last check, so nothing that is unread can be
+  // interpreted.
+  void CheckTopology(Duration now) {
+    if (!is_watching_wires_ || !has_topology_changed_()) return;
+    fabric_.is_outdated = true;
+    evidence_.topology_change_time = bin_poll_time_;
+    delays_.Poll(evidence_.faults);
+    FinishWires(bin_poll_time_, now);
+  }
+
   void UpdateFailovers(Duration earliest_time, Duration now) {
+    CheckTopology(now);
+    if (!is_watching_wires_) return;
     failover_.Update(state_, earliest_time, now);
     pauses_.Update(state_, earliest_time, now);
   }
@@ -273,7 +302,7 @@ class EvidenceCollector::Implementation {
         fabric_.states[fault.target] && (!fault.is_link_fault() || fabric_.states[fault.peer]);
     delays_.HandleFault(state_, fault, now);
     state_.Apply(fault);
-    if (is_watching_wires_) UpdateFailovers(is_local ? now : now - kClockSkewBound, now);
+    UpdateFailovers(is_local ? now : now - kClockSkewBound, now);
   }
 
   // Logs a fault that the driver did not announce, which happened between `begin` and `end`.
@@ -360,6 +389,11 @@ class EvidenceCollector::Implementation {
       evidence_.missed_sample_count += end - std::exchange(cursors.sample, end) - samples_.size();
       cursors.event = state.counters().events.ReadFrom(
           cursors.event, [&](const Event& event) { HandleEvent(id, event, now); });
+      // The process can also have been stopped during this poll.
+      if (!samples_.empty() && samples_.back().time > checked_time_) {
+        checked_time_ = samples_.back().time;
+        CheckTopology(GetRunTime(checked_time_));
+      }
       if (!is_watching_wires_) continue;
       for (const HeaderSample& sample : samples_) HandleSample(id, sample);
     }
@@ -378,18 +412,24 @@ class EvidenceCollector::Implementation {
     evidence_.faults.back().is_handover = StartKind(event.subject) == StartKind::kHandover;
     evidence_.faults.back().has_kept_state = true;
     if (!evidence_.faults.back().is_handover) unannounced_deaths_.emplace(id, time);
-    if (is_watching_wires_) UpdateFailovers(GetRunTime(event.time), now);
+    UpdateFailovers(GetRunTime(event.time), now);
   }
 
   void HandleSample(SwitchId sender, const HeaderSample& sample) {
-    if (!IsWellFormed(fabric_, sender, sample)) {
-      evidence_.loops.Add([&] {
-        return fmt::format("{} sent a header with {} visited switches or an unknown switch",
-                           fabric_.topology.switches[sender].name, sample.visited_count);
-      });
+    const auto format_violation = [&] {
+      return fmt::format("{} sent a header with {} visited switches or an unknown switch",
+                         fabric_.topology.switches[sender].name, sample.visited_count);
+    };
+    if (!IsWellFormed(fabric_, sender, sample)) return evidence_.loops.Add(format_violation);
+    loops_.HandleSample(sender, sample);
+    if (HasUnknownSwitch(fabric_, sample)) {
+      if (fabric_.switches.size() == fabric_.states.size()) {
+        return evidence_.loops.Add(format_violation);
+      }
+      evidence_.unknown_switch_time =
+          std::min(evidence_.unknown_switch_time, GetRunTime(sample.time));
       return;
     }
-    loops_.HandleSample(sender, sample);
     const bool is_hashed = fallback_.HandleSample(sender, sample);
     load_.HandleSample(GetWire(fabric_.topology, sender, sample.port),
                        sample.time - fabric_.start_time,
@@ -397,6 +437,9 @@ class EvidenceCollector::Implementation {
   }
 
   std::mutex mutex_;
+  const std::function<bool()> has_topology_changed_;
+  // Samples until then precede the last call of `has_topology_changed_`.
+  TimePoint checked_time_;
   bool is_watching_wires_ = true;
   WatchedFabric fabric_;
   FabricState state_;
@@ -411,6 +454,8 @@ class EvidenceCollector::Implementation {
   // When the wires' controls were last read.
   Duration control_time_{};
   int64_t polled_bin_ = 0;
+  // When all monitors last read the wires.
+  Duration bin_poll_time_{};
   std::vector<HeaderSample> samples_;
   FabricEvidence evidence_;
 

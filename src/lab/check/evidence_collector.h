@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -20,6 +21,9 @@ struct CollectorOptions {
   bool can_duplicate_datagrams = false;
   // The hosts whose ports the run uses. Empty if no other program can use a port.
   std::optional<std::vector<HostIndex>> attached_hosts;
+  // Must return true from before any switch has another topology. The wires are then judged only
+  // until their last complete reading, since the collector's process can have been stopped.
+  std::function<bool()> has_topology_changed = [] { return false; };
 };
 
 // Watches the wires and counters of this machine's switches during a run. It does no I/O, reads no

@@ -68,7 +68,7 @@ SUVI_FIELDS(FabricEvidence, duration, active_duration, switches, faults, unplann
             machines, delivered_packets, arrival_logs, custody_racks, topology_change_time,
             input_losses, switch_snapshots, unexpected_arrivals, other_traffic,
             peak_undelivered_confirmations, remote_sends, sparse_remote_sends, bucket_confirmations,
-            initial_custody_packets, added_rack_packets)
+            initial_custody_packets, added_rack_packets, unknown_switch_time)
 SUVI_FIELDS(PacketTotals, sent, received, reordered, duplicated, corrupted, foreign)
 SUVI_FIELDS(PairLoad, source, destination, first_bin, offered_bytes)
 SUVI_FIELDS(FlowLoss, flow, source, destination, packet_count, first_send, last_send, end,
@@ -80,7 +80,8 @@ SUVI_FIELDS(HostEvidence, flow_digest, offer_end, host_loads, packets, port_fail
             order_violations, flow_losses, sent_packets, data_packets_to, data_packets_from,
             flow_count, excused_flow_count, longest_delivery_gap, lateness, offered_bytes,
             received_bytes, pair_loads, notified_racks, presumed_dependency_count, row_digest,
-            arrived_packets, foreign_packets, bucket_arrivals)
+            arrived_packets, foreign_packets, bucket_arrivals, bucket_wiped_flows,
+            bucket_incomplete_flows)
 SUVI_FIELDS(RunInfo, is_simulated, run_id, workload_digest, dependency_digest)
 SUVI_FIELDS(Evidence, info, fabric, hosts)
 SUVI_FIELDS(JobResult, name, flow_count, completed_count, start, finish, lower_bound)

@@ -35,7 +35,8 @@ void LoopMonitor::HandleSample(SwitchId sender, const HeaderSample& sample) {
     const Topology& topology = fabric_.topology;
     std::vector<std::string_view> names;
     for (const SwitchLabel label : std::span(sample.visited).first(sample.visited_count)) {
-      names.emplace_back(topology.switches[fabric_.labels.FindSwitch(label).value()].name);
+      const std::optional<SwitchId> id = fabric_.labels.FindSwitch(label);
+      names.push_back(id ? std::string_view(topology.switches[*id].name) : "an unknown switch");
     }
     return fmt::format("loop at {:.6f} s on {}: a copy for {} {} (its header lists {})",
                        ToSeconds(sample.time - fabric_.start_time),

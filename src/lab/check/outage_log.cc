@@ -103,6 +103,12 @@ bool OutageLog::HasLostState(RackId rack, Interval count_time) const {
   return IsInEffect(state_losses_[rack], count_time, kMaxStartTime, {pauses.begin(), pauses.end()});
 }
 
+bool OutageLog::HasFatalCrash(RackId rack, Interval time) const {
+  return std::ranges::any_of(deaths_[rack], [&](const Interval& death) {
+    return time.begin <= death.end && death.begin <= time.end + evidence_.probe_period();
+  });
+}
+
 bool OutageLog::HasPeerLostState(RackId source, RackId destination, Interval count_time) {
   return IsInEffect(state_losses_[destination], count_time, source, destination);
 }

@@ -37,6 +37,8 @@ class OutageLog {
     return final_stop_times_[rack] <= time + clock_error_;
   }
   [[nodiscard]] bool HasLostState(RackId rack) const { return !state_losses_[rack].empty(); }
+  // Whether a death in which the ToR lost its state lies within `time`, or a probe period after it.
+  [[nodiscard]] bool HasFatalCrash(RackId rack, Interval time) const;
   // Each of these three tells whether an event can have made a loss counter of the first rack's ToR
   // rise within `count_time`. The events are its own start without its state, that of the ToR of
   // `destination`, and hold_timeout without a path to `destination`, which may be itself.

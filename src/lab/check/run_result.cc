@@ -10,6 +10,7 @@
 #include "lab/check/job_bounds.h"
 #include "lab/check/load_figures.h"
 #include "lab/check/machine_faults.h"
+#include "lab/check/outage_log.h"
 #include "lab/workload/parallel_tasks.h"
 
 namespace suvi {
@@ -54,6 +55,25 @@ std::vector<FlowResult> EvaluateFlows(const Evidence& evidence, const FlowTable&
                        flow.destination, sender.state});
   }
   return results;
+}
+
+// See HostEvidence::bucket_wiped_flows.
+void CountWipedFlows(std::span<const FlowResult> flows, Evidence& evidence) {
+  const std::vector<RackId> racks = ListHostRacks(evidence.topology);
+  OutageLog outages(evidence);
+  HostEvidence& hosts = evidence.hosts;
+  for (const FlowResult& flow : flows) {
+    // A completion notice follows the acknowledgments of its flow.
+    const Interval lifetime{flow.first_send, flow.is_completed() ? flow.finish : kOpenEnd};
+    if (flow.sent_packets == 0 || (!outages.HasFatalCrash(racks[flow.source], lifetime) &&
+                                   !outages.HasFatalCrash(racks[flow.destination], lifetime))) {
+      continue;
+    }
+    hosts.bucket_wiped_flows.resize(kCounterBucketCount);
+    hosts.bucket_incomplete_flows.resize(kCounterBucketCount);
+    ++hosts.bucket_wiped_flows[flow.index % kCounterBucketCount];
+    if (!flow.is_completed()) ++hosts.bucket_incomplete_flows[flow.index % kCounterBucketCount];
+  }
 }
 
 }  // namespace
@@ -138,6 +158,7 @@ RunResult EvaluateRun(const Topology& topology, const FlowTable& flows, HostReco
   RunInParallel(flows.size(), {copy_flow_ids,
                                [&] { hosts.flow_digest = ComputeFlowResultDigest(result.flows); }});
   hosts.flow_count = result.flows.size();
+  CountWipedFlows(result.flows, evidence);
   result.Evaluate();
   return result;
 }

@@ -25,8 +25,10 @@ struct WatchedFabric {
   [[nodiscard]] const WireControl& GetControl(WireIndex wire) const {
     return GetSenderState(wire).GetWireControl(GetSenderPort(topology, wire));
   }
-  // Returns when `wire` last carried data for `rack`; negative if that was before the run.
+  // Returns when `wire` last carried data for `rack`; negative if that was before the run, or
+  // can no longer be read.
   [[nodiscard]] Duration GetLastSend(WireIndex wire, RackId rack) const {
+    if (is_outdated) return kNoTime;
     const RackTraffic& traffic =
         GetSenderState(wire).GetRackTraffic(GetSenderPort(topology, wire))[rack];
     if (traffic.bytes.Get() == 0) return kNoTime;
@@ -41,6 +43,8 @@ struct WatchedFabric {
   std::vector<SwitchId> switches;
   std::vector<WireIndex> wires;
   SwitchLabels labels{topology};
+  // The switches' ports can belong to other links than in `topology`.
+  bool is_outdated = false;
 };
 
 }  // namespace suvi

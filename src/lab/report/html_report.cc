@@ -65,12 +65,26 @@ Json BuildDistributions(const std::vector<FlowResult>& flows) {
   return distributions;
 }
 
+// The fault log also has the pause and resume of a switch that a signal from outside has stopped.
+bool IsPartOfUnplannedPause(const Evidence& evidence, const Incident& incident) {
+  const FaultAction action = incident.fault.action;
+  return (action == FaultAction::kPause || action == FaultAction::kResume) &&
+         std::ranges::any_of(evidence.fabric.unplanned_pauses, [&](const UnplannedPause& pause) {
+           return pause.switch_id == incident.target &&
+                  pause.begin <= incident.begin + evidence.bin_width() &&
+                  incident.begin <= pause.end + evidence.bin_width();
+         });
+}
+
 // Returns the end of the time axis: shortly after the last flow, fault and drain.
 Duration FindAxisEnd(const RunResult& result, std::span<const Incident> incidents) {
   const FabricEvidence& fabric = result.evidence.fabric;
   Duration end{};
   for (const Incident& incident : incidents) {
-    if (incident.kind != IncidentKind::kUnplannedPause) end = incident.begin;
+    if (incident.kind != IncidentKind::kUnplannedPause &&
+        !IsPartOfUnplannedPause(result.evidence, incident)) {
+      end = incident.begin;
+    }
   }
   for (const FlowResult& flow : result.flows) {
     end = std::max(end, flow.is_completed() ? flow.finish : fabric.active_duration);

@@ -198,6 +198,7 @@ Observations RunTraffic(const Fabric& fabric, const FlowTable& flows, const RunO
   const TimePoint read_time = GetMonotonicTime();
   CollectorOptions collector_options = ReadCollectorOptions(fabric, start_time);
   collector_options.attached_hosts = hosts.session().GetActiveHosts();
+  collector_options.has_topology_changed = [&] { return fabric.IsOutdated(); };
   EvidenceCollector collector = CreateCollector(fabric, collector_options);
   ProcessMonitor process_monitor(fabric, collector, collector_options, read_time);
   TopologyMonitor topology_monitor(fabric, collector, start_time);

@@ -116,6 +116,27 @@ TEST(HiddenViolationTest, SendsThatMayBeLateToARemoteHopBehindPausesDoNotPass) {
   }
 }
 
+// The sends last 30 periods, and end 10 periods into the stall. The other machine's clock is 20
+// periods behind, so the evidence is like that of
+// BrieflyLateSendsToARemoteHopBehindPausesAreJudged.
+TEST(HiddenViolationTest, ClockOffsetMakesNoTimelySendLate) {
+  const Topology topology = MakeTestTopology({{"agg-0-0", "spine-0-0", "tor-0-1", "agg-1-0"}});
+  auto parts = RunOnMachines(topology, [](ScriptedRun& run) {
+    const auto send_packet = [&] { run.Send({"tor-0-0"}, "agg-0-0", "tor-1-0"); };
+    run.Advance(10);
+    run.Advance(20, send_packet);
+    for (const char* name : {"spine-0-0", "tor-0-1"}) run.Stall(name, 100);
+    run.Advance(10, send_packet);
+    run.Advance(110);
+  });
+  ASSERT_EQ(parts.back().evidence.fabric.unplanned_pauses.size(), 2);
+  for (UnplannedPause& pause : parts.back().evidence.fabric.unplanned_pauses) {
+    pause.begin -= 20 * kPeriod;
+    pause.end -= 20 * kPeriod;
+  }
+  EXPECT_FALSE(MergeRunResults(std::move(parts)).HasBrokenPromise());
+}
+
 // The sends are late by less than kClockSkewBound, and only the other machine dates the pauses.
 TEST(KnownIssueTest, BrieflyLateSendsToARemoteHopBehindPausesAreJudged) {
   const bool has_broken_promise =
@@ -190,6 +211,28 @@ bool HasBrokenPromiseAfterWipe(bool is_lost_packet_confirmed, FlowIndex other_fl
 TEST(HiddenViolationTest, WipeHidesNoLossOfAConfirmedPacket) {
   EXPECT_TRUE(HasBrokenPromiseAfterWipe(true, 1));
   EXPECT_FALSE(HasBrokenPromiseAfterWipe(false, 1));
+}
+
+// The wipe of tor-0-0 loses a packet of flow 0, `lead_periods` after flow `other_flow` has arrived
+// from another machine. The ToR confirms `excess_count` packets too many in the bucket of flow 0.
+Verdict JudgeWipeBesideAnotherFlow(FlowIndex other_flow, int lead_periods, int excess_count = 0) {
+  const auto script = [&](ScriptedRun& run) {
+    while (run.flows.size() < other_flow) run.AddCompletedFlow(kInterPodFlow);
+    run.AddCompletedFlow({.size_bytes = 14'000, .source = 4, .destination = 0});
+    run.Advance(lead_periods);
+    run.LosePacket(0, LossReason::kIngressCrash);
+    run.GetCounters("tor-0-0").bucket_confirmations[0].Add(excess_count);
+    run.Inject("wipe", "tor-0-0");
+  };
+  const Topology topology = MakeTestTopology({{"tor-1-0", "tor-1-1"}});
+  return MergeRunResults(RunOnMachines(topology, script)).verdicts[Promise::kAccounting];
+}
+
+TEST(HiddenViolationTest, WipeOfTwoFlowsInOneBucketDoesNotPass) {
+  EXPECT_THAT(JudgeWipeBesideAnotherFlow(kCounterBucketCount, 0), IsNotExercised());
+  EXPECT_THAT(JudgeWipeBesideAnotherFlow(kCounterBucketCount, 0, 1), FailsWith("never arrived"));
+  EXPECT_THAT(JudgeWipeBesideAnotherFlow(kCounterBucketCount, 100), Passes());
+  EXPECT_THAT(JudgeWipeBesideAnotherFlow(kCounterBucketCount - 1, 0), Passes());
 }
 
 TEST(KnownIssueTest, WipeHidesNoLossOfAConfirmedPacketInASharedBucket) {

@@ -1,6 +1,8 @@
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "ideal_network.h"
+#include "lab/workload/host_frames.h"
 
 namespace suvi {
 namespace {
@@ -8,22 +10,39 @@ namespace {
 using std::chrono::milliseconds;
 using std::chrono::seconds;
 
+// What else host 0 does.
+struct Background {
+  // Host 8 sends it such a notice twice in each query interval, for 60 s.
+  std::optional<NoticeKind> request_kind;
+  // It sends 10 packets a second to host 5, for 60 s.
+  bool has_steady_flow = false;
+};
+
 // Host 0 sends staggered flows to 16 hosts that never answer, and the flow with index 16 to host 4,
 // on which flow 17 depends.
 // Its ToR confirms each packet after 300 ms, but holds those for host 4 until `release_time`.
-HostRecords RunWithSilentHosts(Duration release_time, Duration& elapsed) {
+HostRecords RunWithSilentHosts(Duration release_time, Duration& elapsed,
+                               Background background = {}) {
   std::string rows;
   for (int index = 0; index < 16; ++index) {
     rows += fmt::format("{},{},0,{},1400,,,,,\n", index, index / 16.0, 8 + index);
   }
-  IdealNetwork network(ParseRows(rows + "held,0,0,4,1400,,,,,\nnext,0,40,41,1400,,,,held,\n"));
+  rows += "held,0,0,4,1400,,,,,\nnext,0,40,41,1400,,,,held,\n";
+  if (background.has_steady_flow) rows += "steady,0,0,5,840000,112000,,,,\n";
+  IdealNetwork network(ParseRows(rows));
+  const Topology topology = MakeSmallTopology();
+  const FlowTable flows = ParseRows(rows);
+  const FrameCodec codec(topology.addresses, flows, TrafficOptions().run_id);
+  Duration request_time{};
   std::vector<Duration> confirmation_times;
   network.on_send = [&](IdealNetwork::Packet& packet) {
     if (packet.source != 0) return;
     packet.delays.clear();
     Duration delay = milliseconds(300);
     // The last two bytes of the destination address give the host index.
-    if (4 * packet.frame[32] + packet.frame[33] - 2 == 4) {
+    const int destination = 4 * packet.frame[32] + packet.frame[33] - 2;
+    if (destination == 5) packet.delays = {delay};
+    if (destination == 4) {
       delay = std::max(delay, release_time - network.elapsed());
       packet.delays = {delay};
     }
@@ -31,6 +50,13 @@ HostRecords RunWithSilentHosts(Duration release_time, Duration& elapsed) {
   };
   const auto counters = std::make_unique<SwitchCounters>();
   network.find_tor_counters = [&](RackId rack) {
+    if (background.request_kind && network.elapsed() >= request_time &&
+        request_time < seconds(60)) {
+      request_time += milliseconds(500);
+      std::array<uint8_t, kNoticeFrameBytes> frame{};
+      EXPECT_EQ(codec.WriteNotice(8, {*background.request_kind, 0}, frame), frame.size());
+      network.GetHost(0).HandleFrame(TimePoint(network.elapsed()), frame);
+    }
     counters->host_ports[0].accepted.Set(confirmation_times.size());
     counters->host_ports[0].confirmed.Set(std::ranges::count_if(
         confirmation_times, [&](Duration time) { return time <= network.elapsed(); }));
@@ -56,6 +82,35 @@ TEST(CustodyWatcherTest, OverlappingPingsHideNoPacketThatIsHeld) {
   EXPECT_GE(records.senders[17].first_send, seconds(100));
   EXPECT_EQ(records.presumed_dependency_count, 0);
   EXPECT_LT(elapsed, seconds(120));
+}
+
+TEST(CustodyWatcherTest, RepliesToPollsAndPingsDoNotProlongARun) {
+  for (const NoticeKind kind : {NoticeKind::kPoll, NoticeKind::kPing}) {
+    Duration elapsed{};
+    const HostRecords records = RunWithSilentHosts(Duration::zero(), elapsed, {kind});
+    EXPECT_GT(records.hosts[0].received_notices, 20);
+    EXPECT_EQ(records.senders[0].state, FlowState::kIncomplete);
+    EXPECT_LT(elapsed, seconds(20));
+  }
+}
+
+TEST(CustodyWatcherTest, RepliesAndSteadyTrafficHideNoPacketThatIsHeld) {
+  for (const Background background :
+       {Background{NoticeKind::kPoll}, {NoticeKind::kPing}, {.has_steady_flow = true}}) {
+    Duration elapsed{};
+    const HostRecords records = RunWithSilentHosts(seconds(50), elapsed, background);
+    EXPECT_GE(records.senders[17].first_send, seconds(50));
+    EXPECT_EQ(records.presumed_dependency_count, 0);
+  }
+}
+
+TEST(KnownIssueTest, SteadyTrafficDoesNotProlongTheSilenceTimeoutOfAnotherFlow) {
+  Duration elapsed{};
+  const HostRecords records =
+      RunWithSilentHosts(Duration::zero(), elapsed, {.has_steady_flow = true});
+  EXPECT_EQ(records.senders[18].state, FlowState::kCompleted);
+  // The flows to the silent hosts should end long before the steady one.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(elapsed, records.senders[18].finish + seconds(1)), "elapsed");
 }
 
 }  // namespace

@@ -1,0 +1,104 @@
+// A change of the topology that the collector notices late, or not at all, is no violation.
+#include "lab/check/scripted_run.h"
+#include "lab/check/verdict_matchers.h"
+
+namespace suvi {
+namespace {
+
+// Sends a copy from tor-0-0 through an unknown switch and agg-0-0 to `next_hop`.
+void SendThroughUnknownSwitch(ScriptedRun& run, std::string_view next_hop = "spine-0-0") {
+  run.Send({"tor-0-0", "agg-0-1", "agg-0-0"}, next_hop, "tor-1-0", 100,
+           [](HeaderSample& sample) { sample.visited[1] ^= 1; });
+}
+
+TEST(TopologyChangeTest, HeadersAreJudgedOnlyUntilTheChange) {
+  for (const bool is_sent_before_change : {false, true}) {
+    bool has_changed = false;
+    ScriptedRun run;
+    run.Start({.has_topology_changed = [&] { return has_changed; }});
+    run.AddCompletedFlow(kInterPodFlow);
+    if (is_sent_before_change) SendThroughUnknownSwitch(run);
+    run.Advance(15);
+    has_changed = true;
+    SendThroughUnknownSwitch(run);
+    run.Advance(15);
+    const Verdict verdict = run.Finish().verdicts[Promise::kAccounting];
+    EXPECT_EQ(verdict.outcome, is_sent_before_change ? Outcome::kFail : Outcome::kPass);
+    EXPECT_EQ(verdict.violations.count, is_sent_before_change ? 1 : 0);
+  }
+}
+
+TEST(TopologyChangeTest, ChangeWithinAPollIsNoticed) {
+  bool has_changed = false;
+  ScriptedRun run;
+  run.Start({.has_topology_changed = [&] {
+    if (std::exchange(has_changed, true)) return true;
+    run.Send({"tor-0-0"}, "agg-0-0", "tor-1-0", 100, [](HeaderSample& sample) {
+      sample.time += kPeriod;
+      sample.port = 2;
+    });
+    return false;
+  }});
+  run.AddCompletedFlow(kInterPodFlow);
+  run.Advance(1);
+  EXPECT_THAT(run.Finish().verdicts[Promise::kAccounting], Passes());
+}
+
+TEST(TopologyChangeTest, LossAfterTheChangeFails) {
+  ScriptedRun run;
+  run.Start({.has_topology_changed = [] { return true; }});
+  run.Advance(15);
+  run.LosePacket(run.AddCompletedFlow(kInterPodFlow), LossReason::kHoldTimeout);
+  run.RecordSwitches(run.topology.settings.hold_timeout);
+  run.Advance(15);
+  const Verdicts verdicts = run.Finish().verdicts;
+  EXPECT_THAT(verdicts[Promise::kOrder], FailsWith("lost 1 packets"));
+  EXPECT_THAT(verdicts[Promise::kAccounting], FailsWith("no fault explains"));
+}
+
+TEST(TopologyChangeTest, PortsThatChangedTheirLinksAreNotRead) {
+  for (const int late_periods : {0, 20}) {
+    bool has_changed = false;
+    ScriptedRun run;
+    run.GetLinkCounters("tor-0-0", "agg-0-0").tx_probe_bytes.Set(1000);
+    run.Start({.has_topology_changed = [&] { return has_changed; }});
+    const auto send_packet = [&] { run.Send({"tor-0-0"}, "agg-0-0", "tor-1-0"); };
+    run.Advance(5, send_packet);
+    run.Inject("cut", "tor-0-0:agg-0-0");
+    run.Advance(late_periods, send_packet);
+    run.Advance(30);
+    // The port now has a new link, which is intact and in use.
+    has_changed = true;
+    run.ApplySilently("heal", "tor-0-0:agg-0-0");
+    run.GetLinkCounters("tor-0-0", "agg-0-0").tx_probe_bytes.Set(0);
+    run.Advance(15, send_packet);
+    const RunResult result = run.Finish();
+    EXPECT_EQ(result.verdicts[Promise::kFailover].outcome,
+              late_periods == 0 ? Outcome::kPass : Outcome::kFail);
+    EXPECT_EQ(result.evidence.fabric.faults.size(), 1);
+    EXPECT_EQ(result.evidence.fabric.totals.probe_bytes, 0);
+  }
+}
+
+// agg-0-0 forwards that copy after 50 periods. The other machine changes its topology at
+// `change_time`.
+Verdict JudgeUnknownSwitch(Duration change_time, std::string_view next_hop = "spine-0-0") {
+  auto parts = RunOnMachines(MakeTestTopology({{"agg-0-0"}}), [&](ScriptedRun& run) {
+    run.AddCompletedFlow(kInterPodFlow);
+    run.Advance(50);
+    SendThroughUnknownSwitch(run, next_hop);
+    run.Advance(100);
+  });
+  parts.front().evidence.fabric.topology_change_time = change_time;
+  return MergeRunResults(std::move(parts)).verdicts[Promise::kAccounting];
+}
+
+TEST(TopologyChangeTest, OnlyAnEarlierChangeOnAnotherMachineExplainsAnUnknownSwitch) {
+  EXPECT_THAT(JudgeUnknownSwitch(40 * kPeriod), Passes());
+  EXPECT_THAT(JudgeUnknownSwitch(40 * kPeriod, "tor-0-0"), FailsWith("that it has visited"));
+  EXPECT_THAT(JudgeUnknownSwitch(100 * kPeriod), FailsWith("unknown switch"));
+  EXPECT_THAT(JudgeUnknownSwitch(kOpenEnd), FailsWith("unknown switch"));
+}
+
+}  // namespace
+}  // namespace suvi
