@@ -8,14 +8,16 @@ import subprocess
 
 import pytest
 
-from harness import REPOSITORY, SUVI, format_settings, wait_until
+from harness import (LOOPBACK_ADDRESSES, REPOSITORY, SUVI, assert_delivery, create_machines,
+                     format_settings, wait_until)
 from installation import install_programs
+from namespace_hosts import can_create_namespaces
 from test_custody_file import SETTINGS, SHAPE, hold_packets
 
 
 @contextlib.contextmanager
-def start_supervisor(fabric, settings, program=SUVI):
-    command = [program, "up", fabric.topology, "--foreground", *format_settings(settings)]
+def start_supervisor(fabric, settings, program=SUVI, options=()):
+    command = [program, "up", fabric.topology, "--foreground", *format_settings(settings), *options]
     with subprocess.Popen(command, env=fabric.environment, stdout=subprocess.PIPE,
                           text=True) as process:
         try:
@@ -78,6 +80,30 @@ def test_dead_fabric_without_packets_gets_the_new_key(make_fabric):
         kill_switches(fabric)
         configs.add((fabric.run_directory / "fabric/tor-0-0.json").read_text())
     assert len(configs) == 2
+
+
+@pytest.mark.parametrize("use", ["counters", "machines", pytest.param(
+    "namespace", marks=pytest.mark.skipif(not can_create_namespaces(), reason="needs root"))])
+def test_used_fabric_without_held_packets_is_resumed_despite_a_changed_setting(make_fabric, use):
+    if use == "machines":
+        fabric = create_machines(make_fabric, LOOPBACK_ADDRESSES[:2])[0]
+        options = ["--machine", fabric.address]
+    else:
+        fabric, options = make_fabric(), []
+        fabric.generate(**SHAPE)
+    with start_supervisor(fabric, SETTINGS, options=options) as supervisor:
+        if use == "counters":
+            assert_delivery(fabric.connect_host(0), fabric.connect_host(2))
+            wait_until(lambda: fabric.get_totals()["in_custody"] == 0)
+        elif use == "namespace":
+            wait_until(lambda: fabric.run("health", expected_status=None).returncode == 0)
+            fabric.run("netns", "add", 0)
+        supervisor.kill()
+    kill_switches(fabric)
+    config_path = fabric.run_directory / "fabric/tor-0-0.json"
+    config = config_path.read_text()
+    with start_supervisor(fabric, SETTINGS | {"policy": "ecmp"}, options=options):
+        assert config_path.read_text() == config
 
 
 @pytest.mark.parametrize("damage", ["invalid_file", "missing_file", "missing_key"])

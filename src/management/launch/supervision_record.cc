@@ -3,8 +3,11 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include <algorithm>
+
 #include "base/errors.h"
 #include "base/text_file.h"
+#include "daemon/io/tap_device.h"
 #include "management/launch/lifecycle.h"
 #include "management/launch/machine.h"
 #include "management/launch/rollout.h"
@@ -19,6 +22,21 @@ namespace fs = std::filesystem;
 
 // Holds the topology of the first `suvi up`.
 constexpr const char* kRecordFileName = "fabric.supervisor";
+
+// Whether nothing depends on the fabric's files. Another machine's unconfirmed packets can depend
+// on the incarnations of the local ToRs.
+bool IsUnused(const Fabric& fabric) {
+  const auto has_accepted_packets = [&](SwitchId id) {
+    return fabric.ReadCounters(id).accepted.Get() > 0;
+  };
+  const auto has_device = [&](HostIndex host) {
+    return ReadTapRecord(fabric.directory(), host).has_value();
+  };
+  return !HasLiveSwitch(fabric.directory()) &&
+         fabric.local_switches().size() == fabric.topology().switches.size() &&
+         std::ranges::none_of(fabric.local_switches(), has_accepted_packets) &&
+         std::ranges::none_of(fabric.ListLocalHosts(), has_device);
+}
 
 }  // namespace
 
@@ -56,7 +74,7 @@ std::optional<Fabric> SupervisionRecord::ResumeFabric(const fs::path& run_direct
   const bool has_same_topology = topology_json_ == ReadTextFile(path) ||
                                  topology_json_ == FormatTopologyJson(fabric->ReadAppliedFile());
   if (!has_same_topology || config.key != key_ || config.endpoint.address != address_) {
-    if (!HasLiveSwitch(*directory) && CountHeldPackets(*fabric) == 0) return std::nullopt;
+    if (IsUnused(*fabric)) return std::nullopt;
     PrintWarning(
         "resuming the fabric of a supervisor that died, whose topology, key or machine differs; "
         "change it with `suvi apply`, or with `suvi down` and `suvi up`");

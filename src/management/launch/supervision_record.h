@@ -21,7 +21,7 @@ class SupervisionRecord {
   // If the supervisor of the fabric in `run_directory` has died, takes its lock, and returns the
   // fabric with its processes and stored state as they are. If the key or machine differs, or
   // `file` is neither the started nor the applied topology, it warns, or returns nothing if the
-  // fabric has no live switch and no packet.
+  // fabric has no live switch, no other machine and no TAP port, and has never accepted a packet.
   std::optional<Fabric> ResumeFabric(const std::filesystem::path& run_directory);
 
  private:

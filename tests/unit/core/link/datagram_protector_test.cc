@@ -1,6 +1,10 @@
+#include <gcrypt.h>
+
 #include <set>
 
 #include "connection_pair.h"
+#include "core/link/keyed_hash.h"
+#include "core/wire/byte_io.h"
 
 namespace suvi {
 namespace {
@@ -107,6 +111,33 @@ TEST(SealingTest, KindsWithEqualSequencesHaveDifferentNonces) {
     ciphertexts.emplace(datagram.begin() + kSealedHeaderSize, datagram.end());
   }
   EXPECT_EQ(ciphertexts.size(), 2);
+}
+
+// The authenticated header alone makes the ciphertexts of two kinds differ, so this test decrypts.
+TEST(SealingTest, NonceIsTheKindAndTheSequence) {
+  const SessionSecret secret{1};
+  DatagramProtector protector(Protection::kSealed, 0);
+  protector.StartSession(secret);
+  const auto key =
+      ComputeKeyedHash<32>(secret, HashPurpose::kCipherKey, {Buffer(sizeof(uint64_t))});
+  for (const DatagramKind kind : {DatagramKind::kRecords, DatagramKind::kSizeMessage}) {
+    Buffer datagram(100);
+    protector.WriteHeader(kind, 5, 0, datagram.data());
+    protector.Protect(5, datagram);
+    std::array<uint8_t, 12> nonce{datagram[1]};
+    StoreInteger<uint64_t>(&nonce[4], 5);
+    gcry_cipher_hd_t cipher = nullptr;
+    ASSERT_EQ(gcry_cipher_open(&cipher, GCRY_CIPHER_AES256, GCRY_CIPHER_MODE_GCM_SIV, 0), 0);
+    gcry_cipher_setkey(cipher, key.data(), key.size());
+    gcry_cipher_setiv(cipher, nonce.data(), nonce.size());
+    gcry_cipher_authenticate(cipher, datagram.data(), kFixedHeaderSize);
+    gcry_cipher_ctl(cipher, GCRYCTL_SET_DECRYPTION_TAG, &datagram[kFixedHeaderSize],
+                    kSealedHeaderSize - kFixedHeaderSize);
+    EXPECT_EQ(gcry_cipher_decrypt(cipher, &datagram[kSealedHeaderSize],
+                                  datagram.size() - kSealedHeaderSize, nullptr, 0),
+              0);
+    gcry_cipher_close(cipher);
+  }
 }
 
 // Two processes that are restored from one memory snapshot use the same key and sequences.
