@@ -1,10 +1,28 @@
 // A ToR is fenced only by an entry of its own from another machine.
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include "core/routing/map_network.h"
 
 namespace suvi {
 namespace {
+
+// For each of `period_count` periods, a second instance of the ToR 0 on another machine outbids the
+// entry that the ToR has flooded.
+void RunBesideDuplicate(MapNetwork& network, uint32_t period_count, uint64_t& sequence) {
+  MapNetwork::Switch& tor = network.switches.at(0);
+  SwitchConfig config = tor.config;
+  config.endpoint.address = 1;
+  FabricMap duplicate(config, /*incarnation=*/1);
+  const Bytes body = duplicate.flooder().GetBody(0, MapEntryKind::kNeighbors);
+  for (uint32_t period = 0; period < period_count; ++period) {
+    std::array<uint8_t, kMaxMapEntryHeaderSize + kMaxMapBodySize> buffer;
+    ByteWriter writer(buffer.data());
+    sequence += 2;
+    WriteMapEntry({0, MapEntryKind::kNeighbors, sequence, body}, writer);
+    tor.map->flooder().HandleUpdate(0, {0, Bytes(buffer).first(writer.size())}, /*echo=*/0);
+    network.RunPeriods(1);
+  }
+}
 
 // The ToRs 0 and 1 are linked to the switch 10.
 class FenceTest : public testing::Test {
@@ -43,10 +61,42 @@ TEST_F(FenceTest, MovedTorIsFencedOnceAndNeverIsolated) {
   network_.RunPeriods(1);
   uint32_t period_count = 0;
   for (; GetTorMap().is_fenced() && !GetTorMap().is_isolated(); ++period_count) {
+    ASSERT_LT(period_count, 2 * FabricMap::kFencePeriods);
     network_.RunPeriods(1);
   }
   EXPECT_EQ(period_count, FabricMap::kFencePeriods);
   EXPECT_FALSE(GetTorMap().is_isolated());
+}
+
+TEST_F(FenceTest, TorIsIsolatedOnlyWhileADuplicateKeepsRunning) {
+  // The time before the first conflict does not count.
+  network_.RunPeriods(2 * FabricMap::kFencePeriods);
+  uint64_t sequence = 0;
+  RunBesideDuplicate(network_, FabricMap::kFencePeriods, sequence);
+  EXPECT_TRUE(GetTorMap().is_fenced());
+  EXPECT_FALSE(GetTorMap().is_isolated());
+  RunBesideDuplicate(network_, 1, sequence);
+  EXPECT_TRUE(GetTorMap().is_isolated());
+  network_.RunPeriods(FabricMap::kFencePeriods);
+  EXPECT_FALSE(GetTorMap().is_fenced());
+  EXPECT_FALSE(GetTorMap().is_isolated());
+}
+
+// Entries with neighbors are outside the map's budget, and two instances never stop sending them.
+TEST(KnownIssueTest, DuplicateTorStaysWithinTheProbeBudgetOfAnotherRacksLink) {
+  constexpr uint32_t kPeriodCount = 1000;
+  MapNetwork network;
+  // 200 kbit/s for 20 ms.
+  network.period_size = 500;
+  network.AddLink(0, 10);
+  network.AddLink(1, 10);
+  network.StartAllSwitches();
+  uint64_t sequence = 0;
+  RunBesideDuplicate(network, kPeriodCount, sequence);
+  const MapNetwork::Switch& transit = network.switches.at(10);
+  const size_t sent_size = transit.ports[transit.FindPort(1)].sent_size;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(sent_size, 0.02 * network.period_size * kPeriodCount),
+                          "sent_size");
 }
 
 }  // namespace

@@ -1,8 +1,10 @@
 #include "core/routing/map_flooder.h"
 
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
+
+#include "core/routing/map_network.h"
 
 namespace suvi {
 namespace {
@@ -93,6 +95,45 @@ TEST_F(ExhaustedFlooderTest, EndlessUrgentChangesStarveNoOrdinaryOne) {
   }
   EXPECT_EQ(sent_origins_.count(kOwnLabel), 1U);
   EXPECT_GE(sent_origins_.count(kOtherLabel), kUrgentCount - 1);
+}
+
+// Returns the periods after which the ToR 0 learns of an outage at the ToR 1, three links away.
+// Each of `duplicate_count` switches keeps removing and returning a link, as two instances do.
+size_t MeasureFloodPeriods(SwitchLabel duplicate_count) {
+  constexpr SwitchLabel kFirstDuplicate = 20;
+  constexpr size_t kMaxPeriodCount = 5000;
+  MapNetwork network;
+  // 200 kbit/s for 20 ms.
+  network.period_size = 500;
+  network.AddLink(0, 10);
+  network.AddLink(10, 11);
+  network.AddLink(11, 1);
+  for (SwitchLabel index = 0; index < duplicate_count; ++index) {
+    network.AddLink(kFirstDuplicate + index, 11);
+  }
+  network.StartAllSwitches();
+  const auto run_period = [&](size_t period) {
+    for (SwitchLabel index = 0; index < duplicate_count; ++index) {
+      network.SetGrade(kFirstDuplicate + index, 0,
+                       period % 2 == 0 ? LinkGrade::kRemoved : LinkGrade::kHealthy);
+    }
+    network.RunPeriods(1);
+  };
+  for (size_t period = 0; period < 1000; ++period) run_period(period);
+  network.SetGrade(1, 0, LinkGrade::kDown);
+  const FabricMap& map = *network.switches.at(0).map;
+  size_t period_count = 0;
+  while (period_count < kMaxPeriodCount && map.FindEdge(1, 11)->own_grade != LinkGrade::kDown) {
+    run_period(period_count++);
+  }
+  return period_count;
+}
+
+TEST(KnownIssueTest, OutageIsFloodedInTimeBesideDuplicateSwitchesOnSlowLinks) {
+  constexpr size_t kFailoverPeriods = 10;
+  EXPECT_LE(MeasureFloodPeriods(/*duplicate_count=*/0), kFailoverPeriods);
+  const size_t period_count = MeasureFloodPeriods(/*duplicate_count=*/3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(period_count, kFailoverPeriods), "period_count");
 }
 
 }  // namespace

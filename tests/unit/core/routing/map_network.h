@@ -77,6 +77,7 @@ class MapNetwork {
   }
 
   Random random;
+  double period_size = kPeriodSize;
   // The topology, which running switches may not have yet.
   std::map<SwitchLabel, std::set<SwitchLabel>> neighbors;
   std::map<SwitchLabel, Switch> switches;
@@ -96,7 +97,7 @@ class MapNetwork {
     entry.map->EndPeriod();
     entry.map->UpdateReferences();
     ForEachSession(entry, [&](PortIndex port, Switch& peer, PortIndex peer_port) {
-      entry.map->flooder().AddBudget(port, kPeriodSize);
+      entry.map->flooder().AddBudget(port, period_size);
       const MapUpdate update = entry.map->flooder().BuildUpdate(port, timestamp_);
       entry.ports[port].sent_size += update.entries.size();
       if (random.DrawFraction() < loss_probability) return;

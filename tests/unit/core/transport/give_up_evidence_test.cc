@@ -48,6 +48,21 @@ TEST_F(GiveUpEvidenceTest, OwnStallDoesNotShortenTheWaitForAReturnedRack) {
   EXPECT_EQ(ingress_.counters->confirmed.Get(), 1);
 }
 
+TEST_F(GiveUpEvidenceTest, SecondStallDoesNotShortenTheWaitForAReturnedRack) {
+  ingress_.SetRoute(0);
+  ingress_.SendPacket();
+  ingress_.RunFor(timeout_ + 2 * limits_.stall_timeout);
+  ASSERT_EQ(ingress_.GetLostCount(), 1);
+  ingress_.SendPacket();
+  for (int stall = 0; stall < 2; ++stall) {
+    StallIngress(timeout_ / 10);
+    ingress_.RunFor(limits_.stall_timeout / 2);
+  }
+  ingress_.SetRoute(egress_.context.incarnation);
+  ingress_.RunFor(timeout_ / 10, egress_);
+  EXPECT_EQ(ingress_.counters->confirmed.Get(), 1);
+}
+
 TEST_F(GiveUpEvidenceTest, RepeatedStallsDoNotKeepPacketsForADeadRack) {
   ingress_.SetRoute(0);
   ingress_.SendPacket();

@@ -64,6 +64,26 @@ links: ["left:middle", "middle:right"])");
   EXPECT_LT(max_queue_size, Rate::FromBitsPerSecond(kLinkBps).GetBytesIn(10 * kProbePeriod));
 }
 
+// The local hosts may queue only up to a delay at which a transit sender's window is still large.
+TEST(KnownIssueTest, TransitSenderBesideManyLocalHostsGetsAnEqualShare) {
+  constexpr HostIndex kSenderCount = 60;
+  const Topology topology = BuildTestGraph(R"(
+switches: [{name: left, hosts: 1}, {name: middle, hosts: 60}, {name: right, hosts: 61}]
+links: ["left:middle", "middle:right"])");
+  std::vector<SteadyFlow> flows;
+  for (HostIndex host = 0; host <= kSenderCount; ++host) {
+    flows.push_back({host, kSenderCount + 1 + host, host == 0 ? 0.9 : 0.1});
+  }
+  SteadyFabric fabric(topology, flows);
+  fabric.RunFor(200ms);
+  const Counter& confirmed = fabric.GetCounters("left").confirmed;
+  const uint64_t old_count = confirmed.Get();
+  const uint64_t equal_count = fabric.CountPackets("middle:right", 300ms) / flows.size();
+  const uint64_t transit_count = confirmed.Get() - old_count;
+  EXPECT_GT(transit_count, equal_count / 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(transit_count, 2 * equal_count), "transit_count");
+}
+
 // Each channel to the rack that returns takes a turn of one packet, which lasts 0.12 probe periods.
 TEST(KnownIssueTest, ManyBacklogsOnOneUplinkDelayOtherRacksAtMost10Periods) {
   constexpr HostIndex kSenderCount = 120;

@@ -1,0 +1,17 @@
+# A duplicate ToR fills slow links with map entries (open)
+
+- **Found by:** a model's independent test of recent fixes.
+- **Symptom:** A ToR and three transit switches run on two machines, links have 200 kbit/s, and P is 20 ms. A cut sends a third rack's flow onto a detour, where its packets wait 9 to 20 s. That is 0.3 s without the duplicate, and 0.2 s at 1 Mbit/s. Nothing is lost.
+- **Cause:** The instances [outbid each other](tor-on-two-machines.md) without end. Entries with neighbors are outside the map's budget, because a switch usually sends one for each start. So probes took 85 to 90% of the detour's links, and the flow congested the rest. The detour itself was found within 4 s.
+- **A second cause:** Urgent changes may overdraw the budget by 2 KB. Ordinary ones [get credit](urgent-map-changes-starve-others.md) only from further urgent ones, so where those are rare, they wait until the overdraft is repaid. That takes 1,100 P in a model of the flooders alone.
+- **Fix:** Open.
+- **Failed attempts:**
+
+| Change | Longest wait in each run | Why it was not kept |
+|---|---|---|
+| After 8 times, a switch outbids its own entry only once in 16 P | 0.28 s, 0.28 s | A slow instance then renews the other's fence too rarely. While one ran once in 10 P, the other's host got about 260 packets in 15 s, against none, in 2 of 2 runs |
+| The same, except at ToRs | 2.9 s, 3.2 s | It does not remove the bug, and its effect on the search for misplaced racks was not tested |
+| Ordinary changes get 16 times the credit | 7.6 to 15.5 s | The links stay full. The model takes 1,177 P |
+| They also get a quarter of the budget's rate as credit | 12.7 to 20.3 s | The links stay full. The model takes 111 P |
+
+- **Test:** `KnownIssueTest.DuplicateTorStaysWithinTheProbeBudgetOfAnotherRacksLink` and `OutageIsFloodedInTimeBesideDuplicateSwitchesOnSlowLinks`.
