@@ -5,8 +5,8 @@ import subprocess
 
 import pytest
 
-from harness import (LOOPBACK_ADDRESSES, assert_delivery, create_machines, start_two_machines,
-                     wait_until)
+from harness import (LOOPBACK_ADDRESSES, assert_delivery, create_machines, format_settings,
+                     start_two_machines, wait_until)
 
 NAMESPACE_ADDRESSES = ["192.0.2.1", "192.0.2.2"]
 
@@ -107,3 +107,16 @@ def test_namespaces_need_key_and_use_route_mtu(make_fabric, namespace_prefixes):
     payload = os.urandom(1500 - 28)
     sender.send_udp(receiver.ip, payload)
     assert receiver.receive_udp() == payload
+
+
+def test_copy_of_the_applied_file_uses_the_key_beside_it(make_fabric) -> None:
+    first, second = machines = create_machines(make_fabric, LOOPBACK_ADDRESSES[:2],
+                                               key_file="suvi.key")
+    for machine in machines:
+        write_key(machine, "1" * 64)
+    first.start("--machine", first.address, "--no-wait")
+    first.run("apply", first.topology, *format_settings())
+    (first.directory / "suvi.key").unlink()
+    second.topology.write_text((first.run_directory / "applied.yaml").read_text())
+    second.run("up", second.topology, "--machine", second.address)
+    assert_delivery(first.connect_host(0), second.connect_host(4))

@@ -58,6 +58,8 @@ struct Topology {
   std::map<HostIndex, std::string> host_names;
   // The secret that authenticates link sessions; empty if there is none.
   std::filesystem::path key_file;
+  // `key_file` as the topology file has it, which may be relative. It is not stored as JSON.
+  std::optional<std::string> key_file_text;
 };
 
 inline constexpr uint16_t kDefaultBasePort = 11000;

@@ -262,15 +262,16 @@ void ReadTaps(Topology& topology, const YamlMap& root) {
   }
 }
 
-std::filesystem::path ReadKeyPath(const Topology& topology, const YamlMap& root,
-                                  const std::filesystem::path& topology_path) {
+void ReadKeyPath(Topology& topology, const YamlMap& root,
+                 const std::filesystem::path& topology_path) {
   const YamlValue* entry = root.Find("key_file");
   const std::string name = entry != nullptr         ? entry->GetText()
                            : IsOnLoopback(topology) ? "none"
                                                     : std::string(kDefaultKeyFile);
-  if (NormalizeName(name) == "none") return {};
+  if (NormalizeName(name) == "none") return;
   if (name.empty()) root.Get("key_file").Fail("expected a path or none");
-  return std::filesystem::absolute(topology_path.parent_path() / name);
+  topology.key_file = std::filesystem::absolute(topology_path.parent_path() / name);
+  topology.key_file_text = name;
 }
 
 Settings ReadSettings(const YamlValue* value) {
@@ -304,7 +305,7 @@ Topology ParseTopology(std::string_view text, const std::filesystem::path& path)
   ReadPlacement(topology, root, switch_entries);
   ReadHosts(topology, root);
   ReadTaps(topology, root);
-  topology.key_file = ReadKeyPath(topology, root, path);
+  ReadKeyPath(topology, root, path);
   topology.settings = ReadSettings(root.Find("settings"));
   return topology;
 }
