@@ -6,9 +6,9 @@ import subprocess
 import pytest
 
 from graph_fabric import start_graph, write_graph
-from harness import wait_until
-from namespace_hosts import (REQUIRES_ROOT, add_namespaces, create_namespace, get_namespace,
-                             run_in_host, run_ip)
+from harness import TIMEOUT_S, wait_until
+from namespace_hosts import (REQUIRES_DROP_COUNTERS, REQUIRES_ROOT, add_namespaces,
+                             create_namespace, get_namespace, run_in_host, run_ip)
 from namespace_sockets import open_udp_socket, receive_numbers, send_numbers
 
 pytestmark = REQUIRES_ROOT
@@ -34,6 +34,35 @@ def test_packets_wait_while_a_bridge_does_not_forward(make_fabric) -> None:
         run_ip(namespace, "link set dev br0 type bridge stp_state 0", "link set dev br0 down",
                "link set dev br0 up")
         assert receive_numbers(receiver, 20) == list(range(20))
+
+
+@REQUIRES_DROP_COUNTERS
+@pytest.mark.parametrize("has_bridge", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a bridge discards them before the device"))])
+def test_frames_that_are_sent_to_a_dead_tor_are_counted_behind_a_bridge(make_fabric,
+                                                                        has_bridge: bool) -> None:
+    fabric = make_fabric()
+    write_graph(fabric, taps=[{"host": 0, "device": "tap0"}])
+    with create_namespace() as namespace, open_udp_socket(namespace) as sender:
+        prefix = ("nsenter", f"--net=/run/netns/{namespace}")
+        run_ip(namespace, "link set dev lo up")
+        fabric.run("up", fabric.topology, prefix=prefix)
+        host, destination = fabric.query("status")["hosts"]
+        device, gateway = "br0" if has_bridge else "tap0", host["gateway_ip"]
+        if has_bridge:
+            run_ip(namespace, "link add br0 type bridge mcast_snooping 0",
+                   "link set dev br0 addrgenmode none", "link set dev tap0 master br0",
+                   "link set dev br0 up")
+        run_ip(namespace, f"address add {host['ip']} peer {gateway} dev {device}",
+               f"route add default via {gateway}",
+               f"neighbor replace {gateway} lladdr {host['gateway_mac']} dev {device}")
+        fabric.run("fault", "kill", "tor-0", prefix=prefix)
+        wait_until(lambda: "state DOWN" in subprocess.check_output(
+            ["ip", "-netns", namespace, "link", "show", "tap0"], text=True))
+        send_numbers(sender, destination["ip"], range(50))
+        fabric.run("fault", "restart", "tor-0", prefix=prefix)
+        wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"] == 50,
+                   timeout_s=1 if has_bridge else TIMEOUT_S)
 
 
 def test_add_runs_again_while_a_bridge_does_not_forward(make_fabric) -> None:
