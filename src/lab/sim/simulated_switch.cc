@@ -158,6 +158,7 @@ void SimulatedSwitch::Receive(DatagramTrain train) {
 
 std::shared_ptr<SimulatedConnection> SimulatedSwitch::AcceptConnection(HostPortIndex port) {
   if (state_ == ProcessState::kDead || port >= host_ports_.size()) return nullptr;
+  host_ports_[port].has_new_connection = true;
   return host_ports_[port].connections.emplace_back(
       std::make_shared<SimulatedConnection>(model_.stream_buffer_bytes));
 }
@@ -267,10 +268,13 @@ void SimulatedSwitch::UpdateOutputConnection(HostPortIndex port) {
   // The core retries a blocked write in this batch, if it still has the frame.
   host_port.is_write_blocked = false;
   std::shared_ptr<SimulatedConnection> connection = host_port.FindOpenConnection();
-  if (connection == host_port.output) return;
+  const bool has_new_connection = std::exchange(host_port.has_new_connection, false);
+  if (connection == host_port.output && !has_new_connection) return;
   if (host_port.output && !host_port.output->to_host.PeekFrame()) core_->RecordHostProgress(port);
   if (host_port.output) core_->SetHostConnected(port, false);
-  if (connection) core_->SetHostConnected(port, true);
+  // SwitchDriver accepts a connection before it finds that the host has closed it.
+  if (connection || has_new_connection) core_->SetHostConnected(port, true);
+  if (!connection) core_->SetHostConnected(port, false);
   host_port.output = std::move(connection);
   host_port.partial_write_size = 0;
 }

@@ -83,6 +83,8 @@ class SimulatedSwitch : private SwitchOutput {
   struct HostPort {
     // The oldest is read to its end first, while output goes to the newest.
     std::deque<std::shared_ptr<SimulatedConnection>> connections;
+    // A host has connected since the last batch.
+    bool has_new_connection = false;
     // The connection that the core knows of; null while it considers the host disconnected.
     std::shared_ptr<SimulatedConnection> output;
     bool is_write_blocked = false;

@@ -41,6 +41,11 @@ TEST(CampaignSeedTest, PacketForAPausedRackIsNotCountedUnderAnEarlierReason) {
       RunScenario(GenerateScenario(8'202'014'205, ScenarioVariant::kStaleState)).violation);
 }
 
+// Host 0 is absent twice, and its connection in between lies within one stall of its ToR.
+TEST(CampaignSeedTest, ConnectionWithinAStallOfItsTorRestartsTheHoldTimeout) {
+  EXPECT_FALSE(HasSlowChecksViolation(9'100'002'050));
+}
+
 TEST(CampaignSeedTest, SlowMachinesAmongLongDelaySpikesMakeProgress) {
   EXPECT_FALSE(RunScenario(GenerateScenario(8'204'004'202, ScenarioVariant::kCrashes)).violation);
 }
