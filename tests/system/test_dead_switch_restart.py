@@ -1,5 +1,6 @@
 """Neither a waiting command nor a full file system keeps a dead switch from starting."""
 
+import fcntl
 import json
 import os
 import resource
@@ -111,3 +112,40 @@ def test_dead_switch_starts_if_the_action_log_cannot_grow(make_fabric: MakeFabri
     assert "actions.jsonl" in fabric.run(*command.split(), "tor-0",
                                          preexec_fn=forbid_file_growth).stderr
     assert fabric.get_switch("tor-0")["state"] == "running"
+
+
+def test_failed_restart_during_a_backoff_returns_to_the_previous_program(
+        supervised_fabric: Fabric) -> None:
+    fabric = supervised_fabric
+    directory = Path(fabric.query("status")["directory"])
+
+    def list_backoffs(name: str) -> list[float]:
+        return [event["details"]["backoff_s"] for event in fabric.query("events", name)["events"]
+                if event["event"] == "died"]
+
+    def crash_switch(name: str) -> float:
+        """Returns the supervisor's backoff."""
+        wait_until(lambda: fabric.get_switch(name)["state"] == "running")
+        death_count = len(list_backoffs(name))
+        os.kill(fabric.get_switch(name)["pid"], signal.SIGKILL)
+        wait_until(lambda: len(list_backoffs(name)) > death_count)
+        return list_backoffs(name)[-1]
+
+    def prolong_backoff() -> bool:
+        """Returns whether tor-0 is in a backoff, which then lasts as long as `maintenance_file`."""
+        fcntl.lockf(maintenance_file, fcntl.LOCK_UN)
+        backoff_s = crash_switch("tor-0")
+        fcntl.lockf(maintenance_file, fcntl.LOCK_SH)
+        # This waits for a respawn that is in progress.
+        subprocess.run(["flock", directory, "true"], check=True)
+        return backoff_s > 0 and fabric.get_switch("tor-0")["state"] == "dead"
+
+    # The supervisor has then also seen the first process of tor-0.
+    crash_switch("agg-1")
+    with open(directory / "tor-0.maintenance", "a+b") as maintenance_file:
+        wait_until(prolong_backoff)
+        install_switch_script(fabric.directory / "suvi",
+                              '[ "$2 $3" = "tor-0 " ] && exit 1; exec "$0.real" "$@"')
+        result = fabric.run("restart", "tor-0", expected_status=3)
+    assert "runs its previous program again" in result.stderr
+    assert Path(f"/proc/{fabric.get_switch('tor-0')['pid']}/exe").resolve().suffix == ".real"

@@ -133,7 +133,12 @@ void ProcessReplacement::ConfigureDeadSwitch(const SwitchConfig& config) const {
 
 void ProcessReplacement::StartProcess(SwitchProgram program, const SwitchConfig* config) {
   if (program == SwitchProgram::kInstalled) {
-    transaction_.previous_programs().Record(name_, process_.OpenProgram());
+    FileDescriptor previous_program = process_.OpenProgram();
+    if (previous_pid_ == 0 && !previous_program.is_open()) {
+      previous_program = process_.OpenLastProgram();
+      has_last_program_ = previous_program.is_open();
+    }
+    transaction_.previous_programs().Record(name_, std::move(previous_program));
   }
   if (!process_.IsAlive()) {
     if (config != nullptr) ConfigureDeadSwitch(*config);
@@ -210,7 +215,7 @@ void ProcessReplacement::WatchProcess(Duration duration) {
 std::string ProcessReplacement::RestorePreviousProgram(const SwitchConfig* config) {
   transaction_.BeginRollback();
   const bool is_unchanged = !process_.HasSuccessor() && process_.GetPid() == previous_pid_;
-  if (previous_pid_ == 0 || is_unchanged || process_.IsKeptDead()) return "";
+  if (process_.IsKeptDead() || (previous_pid_ == 0 ? !has_last_program_ : is_unchanged)) return "";
   if (IsPaused()) return "; it is paused, and continues with the installed program";
   try {
     StartPreviousProgram(config);

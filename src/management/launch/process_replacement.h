@@ -57,6 +57,8 @@ class ProcessReplacement {
   SharedState state_;
   FileDescriptor maintenance_lock_;
   pid_t previous_pid_;
+  // StartProcess has found the switch dead, and its supervisor had its last program.
+  bool has_last_program_ = false;
   std::vector<SwitchId> previous_neighbors_;
 
   Duration hang_timeout_;

@@ -14,13 +14,24 @@ bool RunningPrograms::Update(const std::string& name, const SwitchProcess& proce
   return pid != 0;
 }
 
-void RunningPrograms::Spawn(const std::string& name, const SwitchProcess& process,
-                            const SpawnOptions& options) {
-  Pids& pids = pids_[name];
+pid_t RunningPrograms::ForgetOutdatedProgram(const std::string& name,
+                                             const SwitchProcess& process) {
+  const Pids& pids = pids_[name];
   const pid_t owner = process.ReadOwnerPid();
   if (owner != pids.owner && owner != pids.spawned) programs_.Record(name, {});
+  return owner;
+}
+
+void RunningPrograms::Spawn(const std::string& name, const SwitchProcess& process,
+                            const SpawnOptions& options) {
+  const pid_t owner = ForgetOutdatedProgram(name, process);
   process.Spawn(options, programs_.FindPath(name));
-  pids = {.owner = owner, .spawned = process.GetPid()};
+  pids_[name] = {.owner = owner, .spawned = process.GetPid()};
+}
+
+void RunningPrograms::PublishProgram(const std::string& name, const SwitchProcess& process) {
+  ForgetOutdatedProgram(name, process);
+  process.PublishLastProgram(programs_.FindPath(name));
 }
 
 }  // namespace suvi

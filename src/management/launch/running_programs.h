@@ -14,8 +14,13 @@ class RunningPrograms {
   // Starts the dead switch with its last program, or with the installed one if Update has missed
   // its last process.
   void Spawn(const std::string& name, const SwitchProcess& process, const SpawnOptions& options);
+  // Lets a `suvi restart` of the dead switch return to the program that Spawn would start.
+  void PublishProgram(const std::string& name, const SwitchProcess& process);
 
  private:
+  // Forgets the program if Update has missed the last process. Returns the pid of that process.
+  pid_t ForgetOutdatedProgram(const std::string& name, const SwitchProcess& process);
+
   // The processes that are known to have run the retained program.
   struct Pids {
     pid_t owner = 0;

@@ -89,6 +89,7 @@ void Supervisor::HandleDeadSwitch(SwitchId id, SwitchRecord& record) const {
     PrintWarningUnlessBlocked(fmt::format(
         "{} died, and starts again in {}{}{}", fabric_.topology().switches[id].name,
         FormatDuration(record.backoff), log_line.empty() ? "" : "; its log ends with: ", log_line));
+    if (!was_stable) programs_.PublishProgram(fabric_.topology().switches[id].name, process);
     LogEvent(id, kDiedAction, record.backoff);
   }
   if (now < *record.respawn_time) return;

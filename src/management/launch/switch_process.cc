@@ -5,6 +5,7 @@
 #include <sched.h>
 #include <sys/file.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
@@ -23,6 +24,7 @@ namespace {
 constexpr const char* kLogExtension = ".log";
 constexpr const char* kKeptDeadExtension = ".killed";
 constexpr const char* kMaintenanceExtension = ".maintenance";
+constexpr const char* kLastProgramExtension = ".last-program";
 // PF_EXITING in ProcessStat::flags.
 constexpr uint32_t kExitingFlag = 4;
 
@@ -207,6 +209,29 @@ FileDescriptor SwitchProcess::OpenProgram() const {
   return FileDescriptor(open(path.c_str(), O_PATH | O_CLOEXEC));
 }
 
+void SwitchProcess::PublishLastProgram(const std::filesystem::path& program) const {
+  struct stat status = {};
+  if (stat(program.c_str(), &status) != 0) return;
+  std::ofstream(GetPath(kLastProgramExtension))
+      << ReadOwnerPid() << ' ' << program << ' ' << status.st_dev << ' ' << status.st_ino;
+}
+
+FileDescriptor SwitchProcess::OpenLastProgram() const {
+  pid_t owner = 0;
+  std::filesystem::path path;
+  dev_t device = 0;
+  ino_t inode = 0;
+  std::ifstream file(GetPath(kLastProgramExtension));
+  if (!(file >> owner >> path >> device >> inode) || owner != ReadOwnerPid()) return {};
+  FileDescriptor program(open(path.c_str(), O_PATH | O_CLOEXEC));
+  // Another process may have the pid in `path` by now.
+  struct stat status = {};
+  if (fstat(program.get(), &status) != 0 || status.st_dev != device || status.st_ino != inode) {
+    return {};
+  }
+  return program;
+}
+
 void SwitchProcess::SetKeptDead(bool is_kept_dead) const {
   if (is_kept_dead) {
     OpenOrCreate(GetPath(kKeptDeadExtension));
@@ -238,8 +263,8 @@ bool SwitchProcess::IsUnderMaintenance() const {
 }
 
 void SwitchProcess::RemoveFiles() const {
-  for (const char* extension :
-       {kLogExtension, kKeptDeadExtension, kMaintenanceExtension, kLockExtension}) {
+  for (const char* extension : {kLogExtension, kKeptDeadExtension, kMaintenanceExtension,
+                                kLastProgramExtension, kLockExtension}) {
     std::filesystem::remove(GetPath(extension));
   }
 }

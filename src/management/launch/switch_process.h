@@ -65,6 +65,12 @@ class SwitchProcess {
   // Returns a descriptor of the file that the process executes, even if that has been replaced. It
   // is not open if the switch is dead.
   [[nodiscard]] FileDescriptor OpenProgram() const;
+  // Tells commands that the dead switch last ran `program`, a descriptor's path in /proc. Ignores
+  // errors. The caller holds the DirectoryLock.
+  void PublishLastProgram(const std::filesystem::path& program) const;
+  // The result is not open if another process has been the owner since PublishLastProgram, or the
+  // descriptor is gone.
+  [[nodiscard]] FileDescriptor OpenLastProgram() const;
   // Returns the pid of the last process that has run the switch program as the owner, or 0. Unlike
   // GetPid, it is never that of a process before its exec, or of a script that wraps the program.
   [[nodiscard]] pid_t ReadOwnerPid() const;
