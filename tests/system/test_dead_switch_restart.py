@@ -6,6 +6,7 @@ import os
 import resource
 import signal
 import subprocess
+import sys
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -118,18 +119,25 @@ def test_failed_restart_during_a_backoff_returns_to_the_previous_program(
         supervised_fabric: Fabric) -> None:
     fabric = supervised_fabric
     directory = Path(fabric.query("status")["directory"])
+    log_path = directory / "actions.jsonl"
+    killed_pids: set[int] = set()
 
-    def list_backoffs(name: str) -> list[float]:
-        return [event["details"]["backoff_s"] for event in fabric.query("events", name)["events"]
-                if event["event"] == "died"]
+    # These read files, since slow commands would let the switch's uptime reset its backoff.
+    def list_backoffs() -> list[float]:
+        lines = log_path.read_text().split("\n")[:-1] if log_path.exists() else []
+        return [entry["value"] for entry in map(json.loads, lines) if entry["action"] == "died"]
+
+    def find_live_pid(name: str) -> int:
+        pid = int.from_bytes((directory / f"{name}.lock").read_bytes()[:4], sys.byteorder)
+        return 0 if pid in killed_pids else pid
 
     def crash_switch(name: str) -> float:
         """Returns the supervisor's backoff."""
-        wait_until(lambda: fabric.get_switch(name)["state"] == "running")
-        death_count = len(list_backoffs(name))
-        os.kill(fabric.get_switch(name)["pid"], signal.SIGKILL)
-        wait_until(lambda: len(list_backoffs(name)) > death_count)
-        return list_backoffs(name)[-1]
+        pid = wait_until(lambda: find_live_pid(name))
+        death_count = len(list_backoffs())
+        os.kill(pid, signal.SIGKILL)
+        killed_pids.add(pid)
+        return wait_until(lambda: list_backoffs()[death_count:])[0]
 
     def prolong_backoff() -> bool:
         """Returns whether tor-0 is in a backoff, which then lasts as long as `maintenance_file`."""
