@@ -27,12 +27,6 @@ def read_shaper(fabric: Fabric, host: int) -> dict:
     return next(qdisc for qdisc in json.loads(output) if qdisc.get("root"))
 
 
-def restore_default_reassembly_limits(fabric: Fabric, host: int) -> None:
-    """Makes `host` discard interleaved datagrams as early as a container or a guest does."""
-    for name, value in (("ipfrag_max_dist", 64), ("ipfrag_high_thresh", 4 << 20)):
-        run_in_host(fabric, host, "tee", f"/proc/sys/net/ipv4/{name}", input=str(value))
-
-
 def test_jumbo_frames_that_the_device_holds_during_a_pause_arrive(start_fabric) -> None:
     fabric = start_fabric(link_rate="200Mbit", settings={"host_mtu": 9000, "hold_timeout": "30s"})
     _, address = add_namespaces(fabric, 0, 1)
@@ -62,7 +56,6 @@ def test_fragmented_datagrams_of_many_sockets_are_reassembled(start_fabric,
                                                               is_paused: bool) -> None:
     fabric = start_fabric(link_rate="100Mbit", settings={"hold_timeout": "30s"})
     _, address = add_namespaces(fabric, 0, 1)
-    restore_default_reassembly_limits(fabric, 1)
     with open_udp_socket(get_namespace(fabric, 1)) as receiver, contextlib.ExitStack() as stack:
         namespace = get_namespace(fabric, 0)
         senders = [stack.enter_context(open_socket(namespace)) for _ in range(40)]
@@ -81,7 +74,6 @@ def test_fragmented_datagrams_of_many_sockets_are_reassembled(start_fabric,
 def test_fragmented_datagrams_of_three_protocols_are_reassembled(start_fabric) -> None:
     fabric = start_fabric(link_rate="200Mbit", settings={"hold_timeout": "30s"})
     _, address = add_namespaces(fabric, 0, 1)
-    restore_default_reassembly_limits(fabric, 1)
     with contextlib.ExitStack() as stack:
         senders, receivers = [
             [stack.enter_context(open_socket(namespace, socket.SOCK_RAW, protocol))
@@ -104,7 +96,6 @@ def test_fragmented_datagrams_of_many_shaper_classes_are_reassembled(make_fabric
         topology.write("hosts: [{host: 1, prefixes: [192.0.2.0/24]}]\n")
     fabric.start()
     _, address = add_namespaces(fabric, 0, 1)
-    restore_default_reassembly_limits(fabric, 1)
     run_in_host(fabric, 1, *"ip route add local 192.0.2.0/24 dev lo".split())
     protocols = {"protocols": range(200, 216), "addresses": [200],
                  "raw_tcp_ports": [socket.IPPROTO_TCP]}[kind]
@@ -130,14 +121,12 @@ def test_fragmented_datagrams_of_many_shaper_classes_are_reassembled(make_fabric
         number for flow in range(16) for number in range(flow, 48, 16)]
 
 
-@pytest.mark.parametrize("has_default_limits", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="joined flows keep the shaper's order"))])
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="joined flows keep the shaper's order")
 def test_raw_tcp_datagrams_beside_fragments_without_known_ports_are_reassembled(
-        start_fabric, has_default_limits: bool) -> None:
+        start_fabric) -> None:
     fabric = start_fabric(link_rate="100Mbit", settings={"hold_timeout": "30s"})
     _, address = add_namespaces(fabric, 0, 1)
-    if has_default_limits:
-        restore_default_reassembly_limits(fabric, 1)
     namespace = get_namespace(fabric, 0)
     with (open_socket(namespace, socket.SOCK_RAW, socket.IPPROTO_TCP) as sender,
           open_socket(namespace, socket.SOCK_RAW, socket.IPPROTO_RAW) as fragment_sender,

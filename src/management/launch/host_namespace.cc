@@ -139,13 +139,6 @@ void CreateNamespace(const Fabric& fabric, HostIndex host, TapRecord& record) {
     // Without ECN, only a lost packet can tell CUBIC that the fabric is slower than its host's
     // link.
     WriteTextFile("/proc/sys/net/ipv4/tcp_ecn", "1");
-    // A sender's shaper interleaves datagrams by more than the default of 64 fragments, beyond
-    // which Linux discards them. A socket repeats an identification only after 64 times this
-    // distance.
-    WriteTextFile("/proc/sys/net/ipv4/ipfrag_max_dist", "2048");
-    // 32 MiB holds a partial datagram of each shaper class. A namespace that reaches this limit
-    // refuses all fragments until its partial datagrams expire.
-    WriteTextFile("/proc/sys/net/ipv4/ipfrag_high_thresh", "33554432");
   }
   const FileDescriptor file(
       CheckSystemCall(open(kOwnNamespacePath, O_RDONLY | O_CLOEXEC), kOwnNamespacePath));
