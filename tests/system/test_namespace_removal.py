@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Fabric, wait_until
+from harness import Fabric, assert_delivery, wait_until
 from namespace_hosts import (REQUIRES_DROP_COUNTERS, REQUIRES_ROOT, add_namespaces, get_namespace,
                              ping, run_ip)
 from namespace_sockets import open_udp_socket, receive_numbers, send_numbers
@@ -103,6 +103,22 @@ def test_host_keeps_its_port_after_a_killed_delete_and_a_crash(fabric: Fabric) -
     fabric.run("netns", "delete", 0)
     assert_counted_frames(fabric, 60)
     fabric.connect_host(0)
+
+
+def test_stream_client_keeps_its_port_after_a_killed_delete_and_a_crash(fabric: Fabric) -> None:
+    add_namespaces(fabric, 0)
+    namespace = get_namespace(fabric, 0)
+    # The command opens this file to delete the device, after the ToR has closed it.
+    fabric.run("netns", "delete", 0, expected_status=-9,
+               prefix=(*build_injection_prefix("openat", "error=EINTR:signal=KILL:when=1"),
+                       "--trace-path=/dev/net/tun"))
+    assert "eth0" in run_ip(namespace, "link show")
+    receiver, sender = fabric.connect_host(0), fabric.connect_host(2)
+    assert_delivery(sender, receiver)
+    for _ in range(2):
+        fabric.run("fault", "kill", "tor-0-0")
+        fabric.run("fault", "restart", "tor-0-0")
+        assert_delivery(sender, fabric.connect_host(0))
 
 
 @REQUIRES_DROP_COUNTERS

@@ -1,6 +1,7 @@
 #include "daemon/io/host_port_factory.h"
 
 #include <net/if.h>
+#include <unistd.h>
 
 #include "daemon/daemon_interface.h"
 #include "daemon/io/stream_host_port.h"
@@ -51,6 +52,8 @@ std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortS
   // A report that CountFramesOfMissingDevice has left is of a device whose port does the counting.
   storage.port_commits().removed_tap_sent_count.Set(0);
   const HostIndex host = config.addresses.GetHostIndex({config.id, storage.port});
+  // The file exists if the port was last opened as a stream port.
+  const std::string socket_name = GetHostSocketName(host);
   std::optional<TapRecord> record = ReadTapRecord(".", host);
   if (inherited_state.is_tap) {
     // An inherited port keeps its kind. A command that changes the record also asks for a reload.
@@ -62,7 +65,7 @@ std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortS
     ReleaseNamespaceName(*record);
     RemoveTapRecord(".", host);
     record.reset();
-  } else if (!record && is_start) {
+  } else if (!record && is_start && !std::filesystem::exists(socket_name)) {
     // No switch is spawned during a removal, so a command that still runs has seen this process,
     // and will ask it for a reload before it deletes the device.
     record = ReadHiddenTapRecord(".", host);
@@ -70,12 +73,15 @@ std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortS
   }
   if (!record) {
     return std::make_unique<StreamHostPort>(
-        GetHostSocketName(host),
-        config.host_ports[storage.port].rate.GetBytesIn(config.batch_interval()),
+        socket_name, config.host_ports[storage.port].rate.GetBytesIn(config.batch_interval()),
         config.settings.hold_timeout, storage, std::move(inherited_state));
   }
-  return std::make_unique<TapHostPort>(*record, config, storage, std::move(can_accept_flow),
-                                       std::move(inherited_state));
+  // Until a handover is committed, the predecessor can resume and open a stream port.
+  const bool is_handover = is_start && inherited_state.is_tap;
+  auto port = std::make_unique<TapHostPort>(*record, config, storage, std::move(can_accept_flow),
+                                            std::move(inherited_state));
+  if (!is_handover) unlink(socket_name.c_str());
+  return port;
 }
 
 }  // namespace suvi
