@@ -59,10 +59,10 @@ def start_installed_graph(fabric: Fabric, *options: str, **graph: Any) -> tuple[
     return fabric, suvi
 
 
-def delay_successor(suvi: Path) -> Path:
-    """Makes the successor of tor-0 write its pid to the returned file, and wait for its removal."""
-    install_switch_script(suvi, """
-if [ "$2 $3" = "tor-0 --take-over" ]; then
+def delay_successor(suvi: Path, name: str = "tor-0") -> Path:
+    """Makes the successor of `name` write its pid to the returned file and await its removal."""
+    install_switch_script(suvi, f"""
+if [ "$2 $3" = "{name} --take-over" ]; then
   echo $$ >"$0.new" && mv "$0.new" "$0.pid"
   while [ -e "$0.pid" ]; do sleep 0.02; done
 fi

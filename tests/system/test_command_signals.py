@@ -10,7 +10,8 @@ from pathlib import Path
 
 import pytest
 
-from graph_fabric import LINKS, SWITCHES, start_graph, write_graph
+from graph_fabric import (LINKS, SWITCHES, delay_successor, read_pid, spawn_apply, start_graph,
+                          start_installed_graph, write_graph)
 from harness import LOOPBACK_ADDRESSES, SUVI, Fabric, assert_delivery, wait_until
 from test_failed_upgrade import REQUIRES_STRACE, MakeFabric
 
@@ -64,15 +65,59 @@ def test_suspended_apply_keeps_the_last_path(make_fabric: MakeFabric, file_name:
     assert_delivery(fabric.connect_host(0), fabric.connect_host(1))
 
 
-def test_suspended_apply_finishes_beside_another_path(make_fabric: MakeFabric) -> None:
+@pytest.mark.parametrize("file_name", ["agg-0.next", "agg-0.permit"])
+def test_suspended_apply_finishes_beside_another_path(make_fabric: MakeFabric,
+                                                      file_name: str) -> None:
     fabric = start_graph(make_fabric())
     write_graph(fabric, links=[link for link in LINKS if link != "tor-0:agg-0"])
-    with spawn_traced(fabric, list_stop_options(fabric, "agg-0.next"), "apply",
+    with spawn_traced(fabric, list_stop_options(fabric, file_name), "apply",
                       fabric.topology) as process:
         wait_for_lease_expiry(fabric)
         assert "tor-0 reconfigured" in resume_process(process)
     assert process.returncode == 0
     assert_delivery(fabric.connect_host(0), fabric.connect_host(1))
+
+
+@pytest.mark.parametrize("is_last_path", [False, True])
+def test_handover_after_lease_expiry_needs_another_check(make_fabric: MakeFabric,
+                                                         is_last_path: bool) -> None:
+    fabric, suvi = start_installed_graph(make_fabric())
+    owner_pid = fabric.get_switch("agg-0")["pid"]
+    pid_path = delay_successor(suvi, "agg-0")
+    with spawn_apply(fabric, links=[link for link in LINKS if link != "tor-0:agg-0"]) as process:
+        try:
+            successor_pid = read_pid(pid_path)
+            process.send_signal(signal.SIGSTOP)
+            os.waitid(os.P_PID, process.pid, os.WSTOPPED)
+            time.sleep(LEASE_DURATION_S)
+            if is_last_path:
+                fabric.run("fault", "kill", "agg-1")
+            pid_path.unlink()
+            wait_until(lambda: not all(Path(f"/proc/{pid}").exists()
+                                       for pid in (owner_pid, successor_pid)))
+            assert fabric.get_switch("agg-0")["pid"] == owner_pid
+            process.send_signal(signal.SIGCONT)
+            if not is_last_path:
+                read_pid(pid_path)
+                pid_path.unlink()
+            output = process.communicate()[0]
+        finally:
+            process.kill()
+    assert process.returncode == (3 if is_last_path else 0), output
+    assert ("last working path" if is_last_path else "tor-0 reconfigured") in output
+    assert_delivery(fabric.connect_host(0), fabric.connect_host(1))
+
+
+def test_suspended_restart_keeps_the_last_path(make_fabric: MakeFabric) -> None:
+    fabric = start_graph(make_fabric())
+    owner_pid = fabric.get_switch("agg-0")["pid"]
+    with spawn_traced(fabric, list_stop_options(fabric, "agg-0.permit"), "restart",
+                      "agg-0") as process:
+        wait_for_lease_expiry(fabric)
+        fabric.run("fault", "kill", "agg-1")
+        output = resume_process(process)
+    assert process.returncode == 3 and "last path" in output
+    assert fabric.get_switch("agg-0")["pid"] == owner_pid
 
 
 def test_suspended_drain_keeps_the_last_path(make_fabric: MakeFabric) -> None:

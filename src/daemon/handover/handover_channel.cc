@@ -1,6 +1,7 @@
 #include "daemon/handover/handover_channel.h"
 
 #include <poll.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <csignal>
@@ -8,6 +9,7 @@
 #include <deque>
 #include <nlohmann/json.hpp>
 
+#include "base/system_time.h"
 #include "daemon/io/socket_calls.h"
 
 namespace suvi {
@@ -94,6 +96,12 @@ FileDescriptor OpenPeerProcess(const FileDescriptor& socket) {
       CheckSystemCall(static_cast<int>(syscall(SYS_pidfd_open, credentials.pid, 0)), "pidfd_open"));
 }
 
+bool ConsumePermit(const std::string& path) {
+  struct stat status {};
+  return stat(path.c_str(), &status) == 0 &&
+         GetMonotonicTime() < TimePoint(ToDuration(status.st_mtim)) && unlink(path.c_str()) == 0;
+}
+
 }  // namespace
 
 bool OfferState(const FileDescriptor& socket, const ProcessState& state,
@@ -113,7 +121,7 @@ bool OfferState(const FileDescriptor& socket, const ProcessState& state,
   }
   // The kernel discards the descriptors that a limit or a security module denies the successor.
   if (!descriptors.empty() && !WaitForReadyMessage(socket, kReadyTimeout / 2)) return false;
-  return unlink(permit_path.c_str()) == 0 && SendMessage(socket, kCommitMessage);
+  return ConsumePermit(permit_path) && SendMessage(socket, kCommitMessage);
 }
 
 std::optional<ProcessState> RequestState(

@@ -24,7 +24,8 @@ namespace suvi {
 inline constexpr Duration kReadyTimeout = std::chrono::milliseconds(300);
 
 // The owner's side, on the nonblocking `socket`. Returns whether it has committed, which it does
-// only after it has deleted the file `permit_path`.
+// only after it has deleted the file `permit_path`. That file's modification time, read as a time
+// of CLOCK_MONOTONIC, is the deadline of the commit. A Unix time is decades beyond that clock.
 bool OfferState(const FileDescriptor& socket, const ProcessState& state,
                 const std::string& permit_path);
 

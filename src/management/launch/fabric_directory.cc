@@ -20,6 +20,7 @@
 
 #include "base/errors.h"
 #include "base/text_file.h"
+#include "daemon/daemon_interface.h"
 #include "management/launch/launcher.h"
 #include "management/launch/wait_until.h"
 
@@ -323,6 +324,8 @@ void RefreshFileTimes(const fs::path& directory) {
   std::error_code error;
   for (fs::recursive_directory_iterator entry(directory.parent_path(), error); entry != end(entry);
        entry.increment(error)) {
+    // A permit's modification time is the deadline of a handover.
+    if (entry->path().extension() == GetPermitFileName("")) continue;
     utimensat(AT_FDCWD, entry->path().c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
   }
 }

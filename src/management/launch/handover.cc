@@ -1,10 +1,13 @@
 #include "management/launch/handover.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 
 #include <csignal>
 
 #include "base/errors.h"
+#include "base/system_time.h"
 #include "base/text_file.h"
 #include "core/config/values.h"
 #include "daemon/daemon_interface.h"
@@ -12,6 +15,9 @@
 
 namespace suvi {
 namespace {
+
+// The lease doubles at each expiry, so the last attempt tolerates a stall of 32 s.
+constexpr int kMaxAttemptCount = 5;
 
 WaitFunction MakeWaitFunction(Transaction& transaction) {
   return [&](const auto& condition) { return transaction.WaitUntil(condition); };
@@ -40,6 +46,79 @@ bool CancelHandover(const Fabric& fabric, SwitchId id) {
 void RequireNoSuccessor(const Fabric& fabric, SwitchId id) {
   if (!fabric.GetProcess(id).HasSuccessor()) return;
   throw OperationError(fabric.topology().switches[id].name + " is still in a handover");
+}
+
+// Sets the deadline that OfferState checks, unless the permit is gone.
+void SetPermitDeadline(const std::filesystem::path& path, TimePoint deadline) {
+  const timespec time = ToTimespec(deadline.time_since_epoch());
+  if (utimensat(AT_FDCWD, path.c_str(), std::array{time, time}.data(), 0) < 0 && errno != ENOENT) {
+    CheckSystemCall(-1, path.c_str());
+  }
+}
+
+// Like HandOverSwitch, but returns false if the permit has expired and the owner still runs.
+bool TryHandover(Transaction& transaction, SwitchId id, SwitchProgram program,
+                 const std::filesystem::path& config_file, const std::function<void()>& on_poll,
+                 const WaitFunction& wait_for_start) {
+  const Fabric& fabric = transaction.fabric();
+  const std::string& name = fabric.topology().switches[id].name;
+  const SwitchProcess process = fabric.GetProcess(id);
+  const DirectoryLock lock = LockForLauncherRequest(transaction);
+  const ProcessStatus owner = process.GetStatus();
+  if (owner.state != SwitchState::kRunning) {
+    throw OperationError(fmt::format("{} is {}", name, GetName(owner.state)));
+  }
+  const Counter& start_count = fabric.GetSharedState(id).counters().start_count;
+  const uint64_t previous_start_count = start_count.Get();
+  const TimePoint start_time = GetMonotonicTime();
+  SpawnOptions options = fabric.MakeSpawnOptions(id);
+  options.successor_config_file =
+      config_file.empty() ? GetConfigFileName(name) : config_file.string();
+  RequireNoSuccessor(fabric, id);
+  const std::filesystem::path permit_path = GetPermitPath(fabric, id);
+  WriteTextFile(permit_path, "");
+  TimePoint deadline = transaction.GetDrainDeadline();
+  bool has_expired = false;
+  const auto renew_permit = [&] {
+    const TimePoint previous_deadline = std::exchange(deadline, transaction.GetDrainDeadline());
+    SetPermitDeadline(permit_path, deadline);
+    has_expired |= GetMonotonicTime() >= std::min(previous_deadline, deadline);
+  };
+  bool has_ended = false;
+  try {
+    renew_permit();
+    // An owner of an earlier release ignores the deadline.
+    if (!has_expired) {
+      Launcher(fabric.directory())
+          .SpawnSwitch(name, options, program, transaction.previous_programs().FindPath(name));
+    }
+    lock.Release();
+    has_ended = transaction.WaitUntil([&] {
+      on_poll();
+      renew_permit();
+      // A successor that hangs must not keep a switch dead whose owner has died.
+      return !process.HasSuccessor() || !std::filesystem::exists(permit_path) ||
+             process.GetPid() != owner.pid;
+    });
+  } catch (const std::exception&) {
+    CancelHandover(fabric, id);
+    throw;
+  }
+  const bool is_committed = !CancelHandover(fabric, id);
+  has_expired |= GetMonotonicTime() >= deadline;
+  if (!is_committed && has_expired && process.GetPid() == owner.pid) return false;
+  if (is_committed) has_ended = wait_for_start([&] { return !process.HasSuccessor(); });
+  if (is_committed && start_count.Get() != previous_start_count && process.IsAlive()) {
+    fabric.LogActionOrWarn(
+        {.time = start_time, .action = std::string(kHandoverAction), .target = id});
+    return true;
+  }
+  const std::string cause = has_ended ? process.ReadLastLogLine()
+                                      : "no answer within " + FormatDuration(transaction.timeout());
+  throw OperationError(
+      fmt::format("{}{} its new process did not start: {}", name,
+                  process.GetPid() == owner.pid ? " is left as it is, because" : ":",
+                  cause.empty() ? "it ended without a message" : cause));
 }
 
 }  // namespace
@@ -73,55 +152,12 @@ void WaitForHandovers(Transaction& transaction, std::span<const SwitchId> ids) {
 void HandOverSwitch(Transaction& transaction, SwitchId id, SwitchProgram program,
                     const std::filesystem::path& config_file, const std::function<void()>& on_poll,
                     const WaitFunction& wait_for_start) {
-  const Fabric& fabric = transaction.fabric();
-  const std::string& name = fabric.topology().switches[id].name;
-  const SwitchProcess process = fabric.GetProcess(id);
-  const DirectoryLock lock = LockForLauncherRequest(transaction);
-  const ProcessStatus owner = process.GetStatus();
-  if (owner.state != SwitchState::kRunning) {
-    throw OperationError(fmt::format("{} is {}", name, GetName(owner.state)));
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    if (TryHandover(transaction, id, program, config_file, on_poll, wait_for_start)) return;
   }
-  const Counter& start_count = fabric.GetSharedState(id).counters().start_count;
-  const uint64_t previous_start_count = start_count.Get();
-  const TimePoint start_time = GetMonotonicTime();
-  SpawnOptions options = fabric.MakeSpawnOptions(id);
-  options.successor_config_file =
-      config_file.empty() ? GetConfigFileName(name) : config_file.string();
-  RequireNoSuccessor(fabric, id);
-  const std::filesystem::path permit_path = GetPermitPath(fabric, id);
-  WriteTextFile(permit_path, "");
-  bool has_ended = false;
-  try {
-    Launcher(fabric.directory())
-        .SpawnSwitch(name, options, program, transaction.previous_programs().FindPath(name));
-    // The successor would commit before the next wait has checked the paths again.
-    if (transaction.IsDrainCheckDue() && CancelHandover(fabric, id)) {
-      throw OperationError("the command stalled before the handover of " + name +
-                           ", and its drains expired");
-    }
-    lock.Release();
-    has_ended = transaction.WaitUntil([&] {
-      on_poll();
-      // A successor that hangs must not keep a switch dead whose owner has died.
-      return !process.HasSuccessor() || !std::filesystem::exists(permit_path) ||
-             process.GetPid() != owner.pid;
-    });
-  } catch (const std::exception&) {
-    CancelHandover(fabric, id);
-    throw;
-  }
-  const bool is_committed = !CancelHandover(fabric, id);
-  if (is_committed) has_ended = wait_for_start([&] { return !process.HasSuccessor(); });
-  if (is_committed && start_count.Get() != previous_start_count && process.IsAlive()) {
-    return fabric.LogActionOrWarn(
-        {.time = start_time, .action = std::string(kHandoverAction), .target = id});
-  }
-  const std::string cause = has_ended ? process.ReadLastLogLine()
-                                      : "no answer within " + FormatDuration(transaction.timeout());
   throw OperationError(
-      fmt::format("{}{} its new process did not start: {}", name,
-                  process.GetPid() == owner.pid ? " is left as it is, because" : ":",
-                  cause.empty() ? "it ended without a message" : cause));
+      fmt::format("{} is left as it is, because the drains expired during {} handovers",
+                  transaction.fabric().topology().switches[id].name, kMaxAttemptCount));
 }
 
 void StartDeadSwitch(Transaction& transaction, SwitchId id, SwitchProgram program) {

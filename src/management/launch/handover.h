@@ -24,7 +24,9 @@ void WaitForHandovers(Transaction& transaction, std::span<const SwitchId> ids);
 // packets. Returns when that has started, before it has sessions or routes. `config_file`, in the
 // fabric's directory, replaces the switch's config file at the commit; an empty path keeps that.
 // It calls `on_poll` until the commit, and `wait_for_start` waits from then on. Throws
-// OperationError if the successor does not start in time. No commit begins after it has thrown.
+// OperationError if the successor does not start in time. No commit begins after it has thrown, or
+// after Transaction::GetDrainDeadline. If that passes, the drains are checked again, and another
+// successor is spawned.
 void HandOverSwitch(Transaction& transaction, SwitchId id, SwitchProgram program,
                     const std::filesystem::path& config_file, const std::function<void()>& on_poll,
                     const WaitFunction& wait_for_start);

@@ -142,6 +142,13 @@ bool WaitForTrafficToLeave(Transaction& transaction, const DrainTarget& target, 
   return transaction.WaitUntil(has_left, settle_time);
 }
 
+void RequireTrafficToLeave(Transaction& transaction, const DrainTarget& target, bool is_permanent) {
+  if (WaitForTrafficToLeave(transaction, target, is_permanent)) return;
+  throw OperationError(fmt::format("{} still carries traffic after {}",
+                                   FormatTarget(transaction.fabric().topology(), target),
+                                   FormatDuration(transaction.timeout())));
+}
+
 // Calls `action` while `target` is drained and carries no transit traffic.
 void RunDrained(Transaction& transaction, const DrainTarget& target, bool is_permanent,
                 const std::function<void()>& action) {
@@ -153,12 +160,7 @@ void RunDrained(Transaction& transaction, const DrainTarget& target, bool is_per
   });
   std::exception_ptr error;
   try {
-    transaction.RunDrainCheck([&] {
-      if (WaitForTrafficToLeave(transaction, target, is_permanent)) return;
-      throw OperationError(fmt::format("{} still carries traffic after {}",
-                                       FormatTarget(fabric.topology(), target),
-                                       FormatDuration(transaction.timeout())));
-    });
+    transaction.RunDrainCheck([&] { RequireTrafficToLeave(transaction, target, is_permanent); });
     action();
   } catch (...) {
     error = std::current_exception();
@@ -187,7 +189,14 @@ void ReplaceProcess(Transaction& transaction, SwitchId id) {
     });
   };
   if (fabric.GetProcess(id).IsAlive()) {
-    RunDrained(transaction, {id}, /*is_permanent=*/false, start_process);
+    RunDrained(transaction, {id}, /*is_permanent=*/false, [&] {
+      transaction.AddDrainCheck([&, owner_pid = fabric.GetProcess(id).GetPid()] {
+        // After the commit, a refusal would only cause a second handover.
+        if (fabric.GetProcess(id).GetPid() != owner_pid) return;
+        RequireTrafficToLeave(transaction, {id}, /*is_permanent=*/false);
+      });
+      start_process();
+    });
   } else {
     start_process();
   }

@@ -82,15 +82,18 @@ void Transaction::RenewLeases() {
   for (SharedValue<TimePoint>* lease_end : held_lease_ends_) lease_end->Set(end_time);
   if (leases_.empty()) return;
   // The clock is read after the stores, since a suspension can precede them.
-  if (GetMonotonicTime() >= std::exchange(lease_end_time_, end_time)) has_lease_expired_ = true;
+  if (GetMonotonicTime() < std::exchange(lease_end_time_, end_time)) return;
+  has_lease_expired_ = true;
+  lease_duration_ *= 2;
 }
 
-bool Transaction::IsDrainCheckDue() const {
-  return !drain_checks_.empty() && (has_lease_expired_ || GetMonotonicTime() >= lease_end_time_);
+TimePoint Transaction::GetDrainDeadline() const {
+  if (drain_checks_.empty()) return kNever;
+  return has_lease_expired_ ? TimePoint() : lease_end_time_;
 }
 
 void Transaction::RunDueDrainChecks() {
-  if (!IsDrainCheckDue()) return;
+  if (GetMonotonicTime() < GetDrainDeadline()) return;
   // The waits of a check must not start another. After a failure, none is left.
   auto checks = std::exchange(drain_checks_, {});
   RunDrainCheck([&] {
@@ -101,14 +104,12 @@ void Transaction::RunDueDrainChecks() {
 
 void Transaction::RunDrainCheck(const std::function<void()>& check) {
   // A check can itself outlast kLeaseDuration, if several switches do not answer it.
-  for (lease_duration_ = kLeaseDuration;; lease_duration_ *= 2) {
+  do {
     RenewLeases();
     has_lease_expired_ = false;
     check();
     RenewLeases();
-    if (!has_lease_expired_) break;
-  }
-  lease_duration_ = kLeaseDuration;
+  } while (has_lease_expired_);
 }
 
 void Transaction::BeginRollback() {

@@ -52,8 +52,9 @@ class Transaction {
   // them, and first runs `check` as RunDrainCheck does. The wait throws what `check` throws.
   void AddDrainCheck(std::function<void()> check) { drain_checks_.push_back(std::move(check)); }
   void ClearDrainChecks() { drain_checks_.clear(); }
-  // Whether the next wait will run the checks of AddDrainCheck.
-  [[nodiscard]] bool IsDrainCheckDue() const;
+  // Returns the time until which the drains are certain to have been in force since the checks of
+  // AddDrainCheck; kNever if there are no checks.
+  [[nodiscard]] TimePoint GetDrainDeadline() const;
   // Keeps `lease_end` in the future until the transaction ends.
   void HoldLease(SharedValue<TimePoint>& lease_end);
 
@@ -81,6 +82,7 @@ class Transaction {
   std::deque<Fabric> fabrics_;
   RetainedPrograms previous_programs_;
   std::vector<Lease> leases_;
+  // Doubles at each expiry, so that a slow step fits when it is repeated.
   Duration lease_duration_;
   // Of `leases_`; kNever if there are none.
   TimePoint lease_end_time_ = kNever;
