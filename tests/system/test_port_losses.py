@@ -2,7 +2,9 @@
 
 import contextlib
 import ctypes
+import fcntl
 import os
+import select
 import shutil
 import socket
 import struct
@@ -23,6 +25,8 @@ from test_supervision import kill_launcher
 BPF_PROG_LOAD, BPF_MAP_GET_NEXT_ID, BPF_LINK_CREATE = 5, 12, 28
 BPF_PROG_TYPE_SCHED_CLS = 3
 BPF_TCX_EGRESS = 47
+TUNSETIFF, IFF_TAP = 0x400454ca, 2
+UDP_SEGMENT = 103
 
 
 def assert_counted_frames(fabric: Fabric, frame_count: int) -> None:
@@ -440,7 +444,6 @@ def test_frames_of_a_killed_tor_are_counted_without_the_tcx_hook(make_fabric) ->
 
 @REQUIRES_ROOT
 @pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it gets no clsact qdisc")
 def test_frames_of_a_users_device_are_counted_without_the_tcx_hook(make_fabric) -> None:
     fabric = make_fabric()
     write_graph(fabric, taps=[{"host": 0, "device": "tap0"}])
@@ -466,7 +469,6 @@ exec strace -DD -o "$0.trace" --trace=bpf --inject=bpf:error=EINVAL:when=3 "$0.r
 
 @REQUIRES_ROOT
 @pytest.mark.parametrize("cause", ["egress_filter", "no_capabilities"])
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the device has no eBPF counter")
 def test_queued_frames_of_a_device_without_a_counter_are_counted_after_a_crash(
         make_fabric, cause: str) -> None:
     fabric = make_fabric()
@@ -490,3 +492,87 @@ def test_queued_frames_of_a_device_without_a_counter_are_counted_after_a_crash(
         send_numbers(sender, destination["ip"], range(50))
         fabric.run("fault", "restart", "tor-0", prefix=prefix)
         wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"] == 50, timeout_s=1)
+
+
+def send_to_other_reader(namespace: str, sender: socket.socket, address: str) -> None:
+    """Opens tap0 as another program would, and reads 20 datagrams from it."""
+    device = call_in_namespace(namespace, lambda: os.open("/dev/net/tun", os.O_RDWR))
+    try:
+        fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH22x", b"tap0", IFF_TAP))
+        wait_until(lambda: "state UP" in run_ip(namespace, "link show dev tap0"))
+        send_numbers(sender, address, range(20))
+        for _ in range(20):
+            assert select.select([device], [], [], TIMEOUT_S)[0]
+            os.read(device, 2048)
+    finally:
+        os.close(device)
+
+
+@REQUIRES_ROOT
+def test_device_without_a_counter_counts_only_its_own_losses_and_each_once(make_fabric) -> None:
+    fabric = make_fabric()
+    write_graph(fabric, taps=[{"host": 0, "device": "tap0"}])
+    with create_namespace() as namespace, open_udp_socket(namespace) as sender:
+        prefix = ["nsenter", f"--net=/run/netns/{namespace}", "setpriv", "--bounding-set=-all"]
+        run_ip(namespace, "link set dev lo up", "tuntap add tap0 mode tap user 0",
+               "link set dev tap0 addrgenmode none txqueuelen 4096", "link set dev tap0 up")
+        fabric.run("up", fabric.topology, prefix=prefix)
+        host, destination = fabric.query("status")["hosts"]
+        run_ip(namespace, f"address add {host['ip']} peer {host['gateway_ip']} dev tap0",
+               f"neighbor replace {host['gateway_ip']} dev tap0 lladdr {host['gateway_mac']}",
+               f"route add default via {host['gateway_ip']}")
+        fabric.run("down", prefix=prefix)
+        send_to_other_reader(namespace, sender, destination["ip"])
+        fabric.run("up", fabric.topology, prefix=prefix)
+        sender.setsockopt(socket.IPPROTO_UDP, UDP_SEGMENT, 100)
+        for cycle_count in (1, 2):
+            # Each send has 10 segments.
+            sender.sendto(bytes(1000), (destination["ip"], 9))
+            assert_counted_frames(fabric, 20 * cycle_count - 10)
+            fabric.run("restart", "tor-0", prefix=prefix)
+            fabric.run("fault", "pause", "tor-0", prefix=prefix)
+            sender.sendto(bytes(1000), (destination["ip"], 9))
+            fabric.run("fault", "restart", "tor-0", prefix=prefix)
+            assert_counted_frames(fabric, 20 * cycle_count)
+        assert fabric.get_totals()["refused"]["tap_kernel_drop"] == 20
+
+
+@REQUIRES_ROOT
+@REQUIRES_DROP_COUNTERS
+@pytest.mark.parametrize("cause", ["later_filter", "noqueue", "sends_without_carrier"])
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the qdisc gives only a lower bound")
+def test_frames_that_the_root_qdisc_does_not_show_are_counted_after_a_crash(
+        make_fabric, cause: str) -> None:
+    fabric = make_fabric()
+    write_graph(fabric, taps=[{"host": 0, "device": "tap0"}])
+    with create_namespace() as namespace, open_udp_socket(namespace) as sender:
+        prefix = ("nsenter", f"--net=/run/netns/{namespace}")
+
+        def run_tc(*commands: str) -> None:
+            subprocess.run([*prefix, "tc", "-batch", "-"], check=True, text=True,
+                           input="\n".join(commands))
+
+        filter_commands = ("qdisc add dev tap0 clsact", "filter add dev tap0 egress protocol ip"
+                           " u32 match ip dst 198.18.9.9 flowid 1:1")
+        run_ip(namespace, "link set dev lo up", "tuntap add tap0 mode tap",
+               "link set dev tap0 addrgenmode none", "link set dev tap0 up")
+        if cause == "noqueue":
+            run_tc("qdisc replace dev tap0 root noqueue")
+        if cause != "later_filter":
+            run_tc(*filter_commands)
+        fabric.run("up", fabric.topology, prefix=prefix)
+        if cause == "later_filter":
+            run_tc(*filter_commands)
+        host, destination = fabric.query("status")["hosts"]
+        run_ip(namespace, f"address add {host['ip']} peer {host['gateway_ip']} dev tap0",
+               f"neighbor replace {host['gateway_ip']} dev tap0 lladdr {host['gateway_mac']}",
+               f"route add default via {host['gateway_ip']}")
+        fabric.run("fault", "pause", "tor-0", prefix=prefix)
+        send_numbers(sender, destination["ip"], range(50))
+        fabric.run("fault", "kill", "tor-0", prefix=prefix)
+        later_count = 100 if cause == "sends_without_carrier" else 0
+        wait_until(lambda: "state DOWN" in run_ip(namespace, "link show dev tap0"))
+        send_numbers(sender, destination["ip"], range(later_count))
+        fabric.run("fault", "restart", "tor-0", prefix=prefix)
+        wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"] == 50 + later_count,
+                   timeout_s=1)

@@ -19,6 +19,9 @@ struct TransmitStatistics {
   uint64_t misaddressed_count = 0;
   // Only from a QdiscDropReader: the result of ReadSentFrameCount, read before the other fields.
   std::optional<uint64_t> sent_count;
+  // The segments that the root qdisc has passed to the device, modulo 2^32. A QdiscDropReader
+  // reads it before the other fields, and only if it has no `sent_count`.
+  std::optional<uint64_t> dequeued_count;
 };
 
 // Returns nothing if the socket's namespace has no device with `device_index`.

@@ -164,7 +164,7 @@ TapHostPort::TapHostPort(TapRecord record, const SwitchConfig& config, const Por
   // has its own baseline.
   const uint64_t device_id = GetDeviceId(record, device_index);
   if (!inherited_state.device_baseline && record.namespace_name.empty() &&
-      storage.port_commits().tap_loss.Get().device_id != device_id) {
+      !TapLossAccount::HasStoredAccount(storage, device_id)) {
     inherited_state.device_baseline = qdisc_drops_->ReadStatistics();
   }
   loss_account_.emplace(storage, device_id, inherited_state.is_tap,
@@ -183,7 +183,8 @@ HostIoState TapHostPort::OpenDevice(TapRecord record, const SwitchConfig& config
   const int device_index = FindDeviceIndex(record);
   state.is_connected = DeviceRefresher(config.addresses, host, device_index).RefreshDevice();
   if (record.namespace_name.empty()) {
-    state.device_baseline = QdiscDropReader(device_index, 0).ReadStatistics();
+    state.device_baseline =
+        QdiscDropReader(device_index, record.sent_counter_id, record.is_owned).ReadStatistics();
   }
   return state;
 }

@@ -11,20 +11,29 @@ uint64_t AdvanceTotal(uint64_t& stored_total, uint64_t total) {
   return total - std::min(std::exchange(stored_total, total), total);
 }
 
+// The stored id of an account whose earlier_read_count is less the baseline's dequeued_count.
+uint64_t GetQdiscAccountId(uint64_t device_id) { return ~device_id; }
+
 }  // namespace
 
 TapLossAccount::TapLossAccount(const PortStorage& storage, uint64_t device_id, bool is_inherited,
                                const TransmitStatistics& baseline)
     : storage_(storage), state_(storage.port_commits().tap_loss.Get()) {
-  if (state_.device_id == device_id) {
+  if (HasStoredAccount(storage, device_id)) {
     state_.has_lost_frames |= !is_inherited;
   } else {
-    state_ = {.device_id = device_id,
+    state_ = {.device_id = baseline.dequeued_count ? GetQdiscAccountId(device_id) : device_id,
               .drop_total = baseline.drop_count,
               .misaddressed_total = baseline.misaddressed_count,
-              .earlier_read_count = GetReadFrameCount()};
+              .earlier_read_count = GetReadFrameCount() - baseline.dequeued_count.value_or(0)};
   }
+  uses_dequeued_count_ = state_.device_id != device_id;
   storage_.port_commits().tap_loss.Set(state_);
+}
+
+bool TapLossAccount::HasStoredAccount(const PortStorage& storage, uint64_t device_id) {
+  const uint64_t stored_id = storage.port_commits().tap_loss.Get().device_id;
+  return stored_id == device_id || stored_id == GetQdiscAccountId(device_id);
 }
 
 uint64_t TapLossAccount::GetReadFrameCount() const {
@@ -35,7 +44,8 @@ uint64_t TapLossAccount::GetReadFrameCount() const {
 }
 
 uint64_t TapLossAccount::CountMissingFrames(const TransmitStatistics& statistics) const {
-  const uint64_t sent_count = statistics.sent_count.value_or(0);
+  const uint64_t sent_count =
+      (uses_dequeued_count_ ? statistics.dequeued_count : statistics.sent_count).value_or(0);
   return sent_count - std::min(sent_count, GetReadFrameCount() - state_.earlier_read_count);
 }
 

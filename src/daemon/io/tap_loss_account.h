@@ -11,7 +11,8 @@ namespace suvi {
 // The kernel's drop counters are prompt, but count a large segment once, and omit the queues that
 // it empties when a ToR dies or the host sets its device down. Whenever those queues are empty, the
 // device's sent-frame counter therefore settles the account: each frame that was sent and not read
-// is lost.
+// is lost. An account that begins without that counter uses the root qdisc's dequeued_count, which
+// is a lower bound on the sent frames.
 class TapLossAccount {
  public:
   // Continues the port's stored account if that has `device_id`. Otherwise the frames that the
@@ -19,6 +20,9 @@ class TapLossAccount {
   // it after the port's input has been recovered.
   TapLossAccount(const PortStorage& storage, uint64_t device_id, bool is_inherited,
                  const TransmitStatistics& baseline);
+
+  // Whether the constructor would continue the stored account, and so needs no baseline.
+  [[nodiscard]] static bool HasStoredAccount(const PortStorage& storage, uint64_t device_id);
 
   // `is_device_empty` must have been determined after `statistics`. Returns true if another update
   // must follow, even without further input.
@@ -39,6 +43,7 @@ class TapLossAccount {
 
   PortStorage storage_;
   TapLossCommit state_;
+  bool uses_dequeued_count_ = false;
   std::optional<uint64_t> final_read_count_;
   // The previous update found empty queues, and missing frames that were not counted.
   bool is_loss_suspected_ = false;
