@@ -22,7 +22,7 @@
 //   {"command": "inspect_port", "host_port": N}
 //     {"is_open": B, "is_tap": B, "has_tap_device": B, "read_size": N, "max_unread_size": N}. The
 //     sizes are of the host's frames with their length prefixes: those that the core has taken, and
-//     a bound on the rest.
+//     a bound on the rest, including the queue of a TAP device.
 //   {"command": "explain_hop", "flow_hash": N, "rack": N}
 //     The HopExplanation, in the same form.
 //   {"command": "echo", "targets": [[rack, port, source_port], ...], "start_time_ns": N}

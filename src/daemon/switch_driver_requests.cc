@@ -48,6 +48,8 @@ nlohmann::json FormatPortJson(const HostPortIo& host_port, SharedState state, si
   size_t unread_size = 0;
   if (host_port.is_tap()) {
     unread_size = commits.ports[port].tap.Get().frame_count * kMaxFrameSize;
+    // Linux does not report the length of the device's queue.
+    if (host_port.HasDeviceInput()) unread_size += kTapQueueLength * kMaxFrameSize;
   } else {
     if (host_port.HasBufferedFrame()) unread_size = commits.ports[port].stream.Get().size;
     // The call fails for the listener.
@@ -58,7 +60,7 @@ nlohmann::json FormatPortJson(const HostPortIo& host_port, SharedState state, si
   const HostPortCounters& counters = state.counters().host_ports[port];
   return {{"is_open", dynamic_cast<const FailedHostPort*>(&host_port) == nullptr},
           {"is_tap", host_port.is_tap()},
-          {"has_tap_device", host_port.is_tap() && !host_port.ExportState().descriptors.empty()},
+          {"has_tap_device", host_port.has_tap_device()},
           {"read_size", counters.rx_bytes.Get() + kLengthPrefixSize * counters.rx_frames.Get()},
           {"max_unread_size", unread_size}};
 }

@@ -121,6 +121,31 @@ def test_last_datagrams_of_a_container_arrive(start_fabric, ending: str) -> None
         assert receive_numbers(receiver, 1500) == list(range(1500))
 
 
+@pytest.mark.parametrize("ending", ["release", "successor", "delete"])
+def test_datagrams_in_the_device_of_a_container_arrive(start_fabric, ending: str) -> None:
+    fabric = start_fabric(settings={"hold_timeout": "20s", "ingress_buffer": 1, "hold_buffer": 1})
+    [address] = add_namespaces(fabric, 7)
+    with (open_udp_socket(get_namespace(fabric, 7)) as receiver, start_container() as container,
+          start_container() as successor):
+        namespace = attach_container(fabric, 0, container)
+        with open_udp_socket(namespace) as sender:
+            send_numbers(sender, address, [0])
+            assert receive_numbers(receiver, 1) == [0]
+            # With a full ingress buffer, the ToR does not read the device.
+            fabric.run("fault", "pause", "tor-1-1")
+            send_numbers(sender, address, [1])
+            wait_until(lambda: fabric.get_totals()["accepted"] == 2)
+            send_numbers(sender, address, range(2, 20))
+        container.communicate()
+        arguments = {"release": ["status"], "delete": ["netns", "delete", 0],
+                     "successor": ["netns", "add", 0, "--attach", successor.pid]}[ending]
+        with fabric.spawn(*arguments) as command:
+            time.sleep(TWO_CHECKS_S if ending == "release" else 1)
+            fabric.run("fault", "resume", "tor-1-1")
+            assert command.wait(TIMEOUT_S) == 0
+        assert receive_numbers(receiver, 19) == list(range(1, 20))
+
+
 def test_datagrams_that_outlast_hold_timeout_are_counted_at_the_release(start_fabric) -> None:
     fabric = start_fabric(host_link_rate="1Mbit", settings={"hold_timeout": "1s"})
     [address] = add_namespaces(fabric, 1)

@@ -26,12 +26,15 @@ class HostPortIo {
   virtual void BeginBatch(TimePoint now) = 0;
 
   [[nodiscard]] virtual bool is_tap() const = 0;
+  [[nodiscard]] virtual bool has_tap_device() const { return false; }
   // Differs for each host that connects, and is zero while none takes frames. Input can remain
   // after a host has disconnected.
   [[nodiscard]] virtual uint64_t connection_id() const = 0;
   [[nodiscard]] bool is_connected() const { return connection_id() != 0; }
   // True if ReadFrame has a frame that polling would not report.
   [[nodiscard]] virtual bool HasBufferedFrame() const = 0;
+  // True if the queue of a TAP device has frames. Only ReadFrame moves them to the port.
+  [[nodiscard]] virtual bool HasDeviceInput() const { return false; }
   // Returns the next frame, valid until the next call. The work in one batch is bounded.
   virtual std::optional<Bytes> ReadFrame() = 0;
   // Call it after ReadFrame, before that of another port. Invalidates the last frame.

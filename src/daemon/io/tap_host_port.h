@@ -33,10 +33,12 @@ class TapHostPort final : public HostPortIo {
   void AddToPoll(PollSet& poll_set, bool can_read) override;
   void BeginBatch(TimePoint now) override;
   [[nodiscard]] bool is_tap() const override { return true; }
+  [[nodiscard]] bool has_tap_device() const override { return device_.is_open(); }
   [[nodiscard]] uint64_t connection_id() const override {
     return device_.is_open() && is_forwarding_ ? connection_id_ : 0;
   }
   [[nodiscard]] bool HasBufferedFrame() const override { return input_->HasAcceptedFlow(); }
+  [[nodiscard]] bool HasDeviceInput() const override;
   std::optional<Bytes> ReadFrame() override;
   [[nodiscard]] TimePoint input_time() const override {
     return std::max(input_->last_push_time(), earliest_input_time_);
@@ -58,7 +60,6 @@ class TapHostPort final : public HostPortIo {
   void BeginConnection(TimePoint now);
   void HandleDeviceChanges(TimePoint now);
   void ReadDevice();
-  [[nodiscard]] bool HasDeviceInput() const;
   [[nodiscard]] bool HasInput() const { return HasDeviceInput() || !input_->empty(); }
   void CountKernelDrops();
   // Closing waits for the kernel's RTNL lock, which the end of a namespace holds for up to seconds.

@@ -83,11 +83,14 @@ void ReloadHostPort(const Fabric& fabric, HostLocation location) {
   fabric.SendRequest(location.rack, {{"command", "reload_tap"}, {"host_port", location.port}});
 }
 
+nlohmann::json InspectHostPort(const Fabric& fabric, HostLocation location) {
+  return fabric.SendRequest(location.rack,
+                            {{"command", "inspect_port"}, {"host_port", location.port}});
+}
+
 // Also true for a host that is disconnected because its bridge does not forward.
 bool HasOpenDevice(const Fabric& fabric, HostLocation location) {
-  return fabric
-      .SendRequest(location.rack, {{"command", "inspect_port"}, {"host_port", location.port}})
-      .at("has_tap_device");
+  return InspectHostPort(fabric, location).at("has_tap_device");
 }
 
 // A TAP device has a carrier while a process has it open.
@@ -271,14 +274,16 @@ void WaitForSentPackets(const Fabric& fabric, HostLocation location, const TapRe
     if (state != SwitchState::kRunning) {
       return state == SwitchState::kPaused || !HasPacketsForDeadTor(fabric, location, record);
     }
+    // The checks follow a packet's path: the shaper, and then the device and the port together.
     if (HasUnsentPackets(record)) return false;
-    // The ToR responds at the end of a batch, which has moved the device's frames to the port.
     try {
-      fabric.SendRequest(location.rack, {{"command", "inspect"}});
+      const nlohmann::json port = InspectHostPort(fabric, location);
+      if (port.at("is_tap")) return port.at("max_unread_size") == 0;
     } catch (const OperationError&) {
       // The ToR is still starting, or has just died.
       return false;
     }
+    // A port that has failed to open can still store frames.
     ProcessCommits& commits = fabric.GetSharedState(location.rack).process_commits();
     return commits.ports[location.port].tap.Get().frame_count == 0;
   });
