@@ -113,6 +113,53 @@ TEST(LinkExpiryTest, FirstHelloEndsARemovalOfAnyLength) {
   EXPECT_TRUE(WaitForCutOff(fabric, false, 10ms));
 }
 
+// tor-0-1 floods kUplink as removed. Its other uplink is then cut, `outage` before kUplink heals.
+void FloodRemovalAndHealUplink(TestFabric& fabric, Duration outage) {
+  fabric.Inject("cut", kUplink);
+  fabric.RunFor(2 * kHoldTimeout);
+  fabric.Inject("cut", "agg-0-1:tor-0-1");
+  fabric.RunFor(outage);
+  fabric.Inject("heal", kUplink);
+}
+
+TEST(LinkExpiryTest, FarEndsRemovalIsNoCutWhileTheNearEndHearsIt) {
+  TestFabric fabric(BuildPod(2, 2));
+  FloodRemovalAndHealUplink(fabric, kHoldTimeout / 2);
+  // Without a session, the newer map entry of tor-0-1 cannot arrive.
+  fabric.Inject("cut-one-way", kUplink);
+  EXPECT_FALSE(WaitForCutOff(fabric, true, kHoldTimeout));
+  EXPECT_EQ(fabric.GetSwitch("tor-0-0").core().routes().GetRoute(1).distance, kUnreachable);
+  // The near end removes a link whose hellos stay unanswered.
+  EXPECT_TRUE(WaitForCutOff(fabric, true, kHoldTimeout / 2));
+  EXPECT_FALSE(WaitForCutOff(fabric, false, 8 * kHoldTimeout));
+}
+
+TEST(LinkExpiryTest, ReturningLinkDoesNotDeferTheCutOffOfAnotherRack) {
+  TestFabric fabric(BuildPod(3, 2));
+  fabric.Inject("kill", "tor-0-2");
+  FloodRemovalAndHealUplink(fabric, kHoldTimeout / 2);
+  fabric.Inject("cut-one-way", kUplink);
+  const RouteTable& routes = fabric.GetSwitch("tor-0-0").core().routes();
+  EXPECT_FALSE(fabric.WaitUntil([&] { return routes.GetStatus(2) != RouteStatus::kNone; },
+                                2 * kHoldTimeout));
+}
+
+TEST(LinkExpiryTest, RemovedLinkThatHealsWithLossKeepsThePacketsOfBothRacks) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    TestFabric fabric(BuildPod(2, 2, {"hold_timeout=500ms"}), {}, seed);
+    ScriptedHosts hosts(fabric);
+    fabric.Inject("set-loss", kUplink, "90%");
+    fabric.Inject("cut", kUplink);
+    fabric.RunFor(600ms);
+    fabric.Inject("cut", "agg-0-1:tor-0-1");
+    hosts.Send(0, 1, 10);
+    hosts.Send(1, 0, 10);
+    fabric.RunFor(350ms);
+    fabric.Inject("heal", kUplink);
+    EXPECT_TRUE(fabric.WaitUntil([&] { return hosts.CountMissingPackets() == 0; }, 10s)) << seed;
+  }
+}
+
 TEST(LinkExpiryTest, OnlyALinkBetweenMachinesWaitsForAnArpRetry) {
   for (const bool is_remote : {false, true}) {
     SCOPED_TRACE(is_remote);
