@@ -160,6 +160,33 @@ TEST(LinkExpiryTest, RemovedLinkThatHealsWithLossKeepsThePacketsOfBothRacks) {
   }
 }
 
+TEST(LinkExpiryTest, RemovedLinkThatHealsWithLossIsHeardBeforeTheLastPathExpires) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    TestFabric fabric(BuildPod(2, 2), {}, seed);
+    fabric.Inject("set-loss", kUplink, "95%");
+    FloodRemovalAndHealUplink(fabric, kHoldTimeout - 10ms);
+    EXPECT_FALSE(WaitForCutOff(fabric, true, 2 * kHoldTimeout)) << seed;
+  }
+}
+
+TEST(LinkExpiryTest, RemovedLinkSendsKeepalivesOnlyWhileTheOtherPathsExpire) {
+  TestFabric fabric(BuildPod(2, 2));
+  const auto measure_probe_bytes = [&] {
+    const uint64_t start_count = fabric.GetLink(kUplink).tx_probe_bytes.Get();
+    fabric.RunFor(40ms);
+    return fabric.GetLink(kUplink).tx_probe_bytes.Get() - start_count;
+  };
+  fabric.Inject("cut", kUplink);
+  fabric.RunFor(2 * kHoldTimeout);
+  const uint64_t hello_bytes = measure_probe_bytes();
+  // One hello in four periods; a burst has 20 in each period.
+  EXPECT_LT(hello_bytes, 2000);
+  fabric.Inject("cut", "agg-0-1:tor-0-1");
+  EXPECT_GT(measure_probe_bytes(), 10 * hello_bytes);
+  fabric.RunFor(kHoldTimeout);
+  EXPECT_EQ(measure_probe_bytes(), hello_bytes);
+}
+
 TEST(LinkExpiryTest, OnlyALinkBetweenMachinesWaitsForAnArpRetry) {
   for (const bool is_remote : {false, true}) {
     SCOPED_TRACE(is_remote);
@@ -261,6 +288,26 @@ TEST(KnownIssueTest, OnlyLinkThatLosesAlmostAllDatagramsIsNotRemoved) {
   fabric.Inject("set-loss", kUplink, "99.9%");
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(WaitForCutOff(fabric, true, 30 * kHoldTimeout)),
                           "WaitForCutOff");
+}
+
+TEST(KnownIssueTest, PacketsSentAfterTheRepairOfAVeryLossyOnlyLinkArrive) {
+  size_t missing_count = 0;
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    TestFabric fabric(BuildPod(2, 1), {}, seed);
+    ScriptedHosts hosts(fabric);
+    fabric.Inject("set-loss", kUplink, "99%");
+    fabric.Inject("cut", kUplink);
+    hosts.Send(0, 1, 1);
+    fabric.RunFor(2 * kHoldTimeout);
+    ASSERT_EQ(hosts.CountMissingPackets(), 1);
+    fabric.Inject("heal", kUplink);
+    hosts.Send(0, 1, 10);
+    fabric.RunFor(2 * kHoldTimeout);
+    fabric.Inject("set-loss", kUplink, "0");
+    fabric.RunFor(2 * kHoldTimeout);
+    missing_count += hosts.CountMissingPackets() - 1;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missing_count, 0), "missing_count");
 }
 
 // The parameter is the seed.
