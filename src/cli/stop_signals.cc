@@ -1,5 +1,6 @@
 #include "cli/stop_signals.h"
 
+#include <exception>
 #include <initializer_list>
 
 #include "base/errors.h"
@@ -16,11 +17,12 @@ StopSignals::StopSignals() {
   pthread_sigmask(SIG_BLOCK, &signals_, &previous_mask_);
 }
 
-StopSignals::~StopSignals() { pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr); }
-
-void StopSignals::KeepBlockedUntilExit() {
-  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP})
-    sigaddset(&previous_mask_, signal_number);
+StopSignals::~StopSignals() {
+  if (keeps_blocked_ && std::uncaught_exceptions() == 0) {
+    for (const int signal_number : {SIGINT, SIGTERM, SIGHUP})
+      sigaddset(&previous_mask_, signal_number);
+  }
+  pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr);
 }
 
 int StopSignals::CountStopRequests() {

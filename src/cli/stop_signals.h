@@ -19,10 +19,12 @@ class StopSignals {
   // Throws OperationError if IsStopRequested.
   void ThrowIfStopRequested();
   // For a command whose change outlasts it. Otherwise, a signal after its last check would end it
-  // at destruction, and its exit status would deny the change. SIGPIPE is still unblocked.
-  void KeepBlockedUntilExit();
+  // at destruction, and its exit status would deny the change. SIGPIPE is still unblocked, and so
+  // are all after an exception, since the write of its message may block.
+  void KeepBlockedUntilExit() { keeps_blocked_ = true; }
 
  private:
+  bool keeps_blocked_ = false;
   sigset_t signals_{};
   sigset_t previous_mask_{};
   int request_count_ = 0;

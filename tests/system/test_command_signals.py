@@ -150,6 +150,14 @@ def test_drain_succeeds_despite_a_stop_signal_after_its_commit(make_fabric: Make
     assert process.returncode == 0 and fabric.get_switch("agg-0")["is_drained"]
 
 
+def test_failed_drain_unblocks_stop_signals(make_fabric: MakeFabric) -> None:
+    fabric = start_graph(make_fabric())
+    options: list[object] = ["-e", "trace=write,writev", "-e", "inject=write,writev:signal=SIGTERM"]
+    with spawn_traced(fabric, options, "drain", "unknown") as process:
+        process.communicate()
+    assert process.returncode == -signal.SIGTERM
+
+
 def test_up_succeeds_despite_a_stop_signal_during_its_summary(make_fabric: MakeFabric) -> None:
     fabric = make_fabric()
     write_graph(fabric)

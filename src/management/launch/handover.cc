@@ -16,7 +16,7 @@
 namespace suvi {
 namespace {
 
-// The lease doubles at each expiry, so the last attempt tolerates a stall of 32 s.
+// The last attempt has a lease of 16 s, which exceeds the timeout of a launcher's response.
 constexpr int kMaxAttemptCount = 5;
 
 WaitFunction MakeWaitFunction(Transaction& transaction) {

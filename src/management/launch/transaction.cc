@@ -84,7 +84,7 @@ void Transaction::RenewLeases() {
   // The clock is read after the stores, since a suspension can precede them.
   if (GetMonotonicTime() < std::exchange(lease_end_time_, end_time)) return;
   has_lease_expired_ = true;
-  lease_duration_ *= 2;
+  if (++expiry_count_ > 1) lease_duration_ *= 2;
 }
 
 TimePoint Transaction::GetDrainDeadline() const {
@@ -136,6 +136,7 @@ void Transaction::EndDrains() {
   SetLeaseEnds({});
   leases_.clear();
   lease_duration_ = kLeaseDuration;
+  expiry_count_ = 0;
   lease_end_time_ = kNever;
   has_lease_expired_ = false;
   ClearDrainChecks();

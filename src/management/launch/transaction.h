@@ -82,8 +82,9 @@ class Transaction {
   std::deque<Fabric> fabrics_;
   RetainedPrograms previous_programs_;
   std::vector<Lease> leases_;
-  // Doubles at each expiry, so that a slow step fits when it is repeated.
+  // Doubles at each expiry after the first, so that a slow step fits when it is repeated.
   Duration lease_duration_;
+  int expiry_count_ = 0;
   // Of `leases_`; kNever if there are none.
   TimePoint lease_end_time_ = kNever;
   // Since the last drain check began.
