@@ -43,9 +43,34 @@ def test_command_after_a_killed_delete_finds_the_namespace(fabric: Fabric, call:
         ping(fabric, 0, address)
 
 
+@pytest.mark.parametrize("command", ["netns delete 0", "netns add 0", "down"])
+def test_command_after_a_killed_rollback_of_add_finds_the_namespace(fabric: Fabric,
+                                                                    command: str) -> None:
+    _, address = add_namespaces(fabric, 0, 1)
+    path = Path("/run/netns", get_namespace(fabric, 0))
+    fabric.run("netns", "delete", 0)
+    fabric.run("fault", "kill", "tor-0-0")
+    # The first call precedes the namespace's creation, and the second removes its name.
+    fabric.run("netns", "add", 0, expected_status=-9,
+               prefix=build_injection_prefix("umount2", "error=EINTR:signal=KILL:when=2"))
+    assert path.exists()
+    fabric.run("fault", "restart", "tor-0-0")
+    fabric.run(*command.split())
+    assert path.exists() == (command == "netns add 0")
+    if path.exists():
+        ping(fabric, 0, address)
+
+
 def kill_delete_before_reload(fabric: Fabric) -> None:
     fabric.run("netns", "delete", 0, expected_status=-9,
                prefix=build_injection_prefix("connect", "error=EINTR:signal=KILL:when=2"))
+
+
+def kill_delete_before_device_deletion(fabric: Fabric) -> None:
+    # The command opens this file to delete the device, after a running ToR has closed it.
+    fabric.run("netns", "delete", 0, expected_status=-9,
+               prefix=(*build_injection_prefix("openat", "error=EINTR:signal=KILL:when=1"),
+                       "--trace-path=/dev/net/tun"))
 
 
 def kill_tor(fabric: Fabric, namespace: str) -> None:
@@ -108,10 +133,7 @@ def test_host_keeps_its_port_after_a_killed_delete_and_a_crash(fabric: Fabric) -
 def test_stream_client_keeps_its_port_after_a_killed_delete_and_a_crash(fabric: Fabric) -> None:
     add_namespaces(fabric, 0)
     namespace = get_namespace(fabric, 0)
-    # The command opens this file to delete the device, after the ToR has closed it.
-    fabric.run("netns", "delete", 0, expected_status=-9,
-               prefix=(*build_injection_prefix("openat", "error=EINTR:signal=KILL:when=1"),
-                       "--trace-path=/dev/net/tun"))
+    kill_delete_before_device_deletion(fabric)
     assert "eth0" in run_ip(namespace, "link show")
     receiver, sender = fabric.connect_host(0), fabric.connect_host(2)
     assert_delivery(sender, receiver)
@@ -119,6 +141,33 @@ def test_stream_client_keeps_its_port_after_a_killed_delete_and_a_crash(fabric: 
         fabric.run("fault", "kill", "tor-0-0")
         fabric.run("fault", "restart", "tor-0-0")
         assert_delivery(sender, fabric.connect_host(0))
+
+
+@REQUIRES_DROP_COUNTERS
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ToR has closed the device")
+def test_frames_between_a_killed_delete_and_the_next_are_counted(fabric: Fabric) -> None:
+    _, address = add_namespaces(fabric, 0, 1)
+    with open_udp_socket(get_namespace(fabric, 0)) as sender:
+        kill_delete_before_device_deletion(fabric)
+        send_numbers(sender, address, range(30))
+    fabric.run("netns", "delete", 0)
+    wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"] == 30, timeout_s=1)
+
+
+@REQUIRES_DROP_COUNTERS
+def test_frames_are_counted_after_an_add_between_two_killed_deletes(fabric: Fabric) -> None:
+    _, address = add_namespaces(fabric, 0, 1)
+    kill_delete_before_device_deletion(fabric)
+    fabric.run("fault", "kill", "tor-0-0")
+    fabric.run("netns", "add", 0)
+    namespace = get_namespace(fabric, 0)
+    wait_until(lambda: "state DOWN" in run_ip(namespace, "link show dev eth0"))
+    with open_udp_socket(namespace) as sender:
+        send_numbers(sender, address, range(100))
+    kill_delete_before_device_deletion(fabric)
+    fabric.run("fault", "restart", "tor-0-0")
+    fabric.run("netns", "delete", 0)
+    assert_counted_frames(fabric, 100)
 
 
 @REQUIRES_DROP_COUNTERS

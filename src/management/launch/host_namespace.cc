@@ -230,9 +230,13 @@ void ConfigureDevice(const Fabric& fabric, HostIndex host, TapRecord& record) {
     }
     ReconcileHostRoutes(topology, tor.addresses, location, record);
   }
-  const bool is_tor_running = fabric.GetProcessStatus(location.rack).state == SwitchState::kRunning;
-  if (is_new_device || (is_tor_running && !UsesRecordedDevice(fabric, host, record))) {
+  const SwitchState tor_state = fabric.GetProcessStatus(location.rack).state;
+  if (is_new_device ||
+      (tor_state == SwitchState::kRunning && !UsesRecordedDevice(fabric, host, record))) {
     ReloadHostPort(fabric, location);
+  } else if (tor_state == SwitchState::kDead) {
+    // The file would tell the ToR's next process that the port is a stream port.
+    std::filesystem::remove(fabric.GetHostSocketPath(host));
   }
 }
 
@@ -373,8 +377,9 @@ void AddHostNamespace(const Fabric& fabric, HostIndex host, const NamespaceOptio
     CreateNamespace(fabric, host, record);
     ConfigureDevice(fabric, host, record);
   } catch (...) {
-    RemoveTapRecord(fabric.directory(), host);
+    if (ReadTapRecord(fabric.directory(), host)) HideTapRecord(fabric.directory(), host);
     if (!record.namespace_id.empty()) RemoveTapDevice(record);
+    RemoveHiddenTapRecord(fabric.directory(), host);
     throw;
   }
 }
