@@ -137,3 +137,25 @@ def test_run_that_is_stopped_across_apply_reads_no_renumbered_port(make_fabric) 
     assert process.wait(TIMEOUT_S) == 0
     faults = read_summary(fabric.directory)["faults"]
     assert [fault["target"] for fault in faults if fault["action"] == "cut"] == [LINKS[0]]
+
+
+def test_run_that_is_stopped_across_a_cut_and_apply_logs_the_cut(make_fabric) -> None:
+    links = ["tor-0:agg-0", "tor-1:agg-0", "tor-1:agg-1", "agg-0:agg-1"]
+    graph = {"settings": {"hold_timeout": "1s"},
+             "defaults": {"link_rate": "1Mbit", "host_link_rate": "10Mbit"}}
+    fabric = start_graph(make_fabric(), links=links, **graph)
+    process = fabric.spawn(
+        "run", "--flows", write_file(fabric, "input.csv", HEADER + "a,0,0,1,300000,,,,\n"),
+        "--output-dir", fabric.directory)
+    wait_until(lambda: fabric.get_totals()["in_custody"] > 20)
+    process.send_signal(signal.SIGSTOP)
+    try:
+        fabric.run("fault", "cut", links[0])
+        wait_until(lambda: fabric.get_totals()["in_custody"] == 0)
+        apply_graph(fabric, links=["tor-0:agg-1", *links], **graph)
+    finally:
+        process.send_signal(signal.SIGCONT)
+    assert process.wait(TIMEOUT_S) == 0
+    summary = read_summary(fabric.directory)
+    assert summary["promises"]["accounting"] == "pass"
+    assert [fault["target"] for fault in summary["faults"] if fault["action"] == "cut"] == links[:1]

@@ -220,6 +220,8 @@ class EvidenceCollector::Implementation {
                       value.max_hold_timeout);
     };
     const std::scoped_lock lock(mutex_);
+    // Another thread can have read the controls since the caller read the clock.
+    snapshot.time.end = std::max(snapshot.time.end, control_time_);
     std::vector<SwitchSnapshot>& snapshots = evidence_.switch_snapshots;
     const auto [entry, is_new] = snapshot_indexes_.try_emplace(snapshot.label);
     if (!is_new && get_key(snapshots[entry->second]) == get_key(snapshot)) return;
@@ -280,12 +282,15 @@ class EvidenceCollector::Implementation {
     loops_.Finish(evidence_);
   }
 
-  // The change can lie at any time since the last check, so nothing that is unread can be
-  // interpreted.
+  // The change can lie at any time since the last check, so no unread sample or port counter can be
+  // interpreted. A link's controls move with it, and still show the faults since the last reading.
   void CheckTopology(Duration now) {
     if (!is_watching_wires_ || !has_topology_changed_()) return;
     fabric_.is_outdated = true;
     evidence_.topology_change_time = bin_poll_time_;
+    now = std::max(now, control_time_);
+    ReadWireControls(now);
+    control_time_ = now;
     delays_.Poll(evidence_.faults);
     FinishWires(bin_poll_time_, now);
   }
@@ -345,10 +350,32 @@ class EvidenceCollector::Implementation {
     }
   }
 
+  // Returns nothing if `wire` has been removed, or if a pending fault can be changing its control.
+  [[nodiscard]] std::optional<WireControl> FindControl(WireIndex wire) const {
+    const auto has_end = [&](SwitchId id) {
+      return std::ranges::count(fabric_.topology.links[wire / 2].switches, id) > 0;
+    };
+    for (const FaultRecord& record : pending_faults_) {
+      const Fault& fault = record.fault;
+      if (has_end(fault.target) && (!fault.is_link_fault() || has_end(fault.peer))) return {};
+    }
+    if (!fabric_.is_outdated) return fabric_.GetControl(wire);
+    const SharedState& state = fabric_.GetSenderState(wire);
+    const SwitchLabel neighbor = fabric_.labels.GetLabel(GetReceiver(fabric_.topology, wire));
+    std::optional<WireControl> control;
+    state.AccessPorts([&] {
+      const std::optional<PortIndex> port = state.FindPort(neighbor);
+      control = port ? std::optional(state.GetWireControl(*port)) : std::nullopt;
+    });
+    return control;
+  }
+
   void ReadWireControls(Duration now) {
     const Topology& topology = fabric_.topology;
     for (const WireIndex wire : fabric_.wires) {
-      const WireControl& control = fabric_.GetControl(wire);
+      const std::optional<WireControl> found_control = FindControl(wire);
+      if (!found_control) continue;
+      const WireControl& control = *found_control;
       const bool is_link_drained = control.is_drained.Get();
       const bool is_drained = is_link_drained || fabric_.GetSenderState(wire).is_drained().Get();
       if (DrainChange& drain = drains_[wire];
@@ -371,9 +398,12 @@ class EvidenceCollector::Implementation {
       const double loss_fraction = control.loss_fraction.Get();
       const Duration delay(control.delay_ns.Get());
       if (is_cut != link.is_cut) record(is_cut ? FaultAction::kCut : FaultAction::kHeal, 0);
-      if (rate_bps != link.rate_bps) record(FaultAction::kSetRate, rate_bps);
+      // The new topology can have another rate and delay, which are no faults.
+      const bool has_same_topology = !fabric_.is_outdated;
+      if (has_same_topology && rate_bps != link.rate_bps) record(FaultAction::kSetRate, rate_bps);
       if (loss_fraction != link.loss_fraction) record(FaultAction::kSetLoss, loss_fraction);
-      if (delay != link.delay) record(FaultAction::kSetDelay, ToSeconds(delay));
+      if (has_same_topology && delay != link.delay)
+        record(FaultAction::kSetDelay, ToSeconds(delay));
     }
   }
 

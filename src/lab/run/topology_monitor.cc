@@ -9,8 +9,10 @@
 namespace suvi {
 
 void TopologyMonitor::Poll() {
+  // In this order, `now` follows the change even if the process is stopped in between.
+  const bool is_first_change = !current_fabric_ && fabric_.IsOutdated();
   const TimePoint now = GetMonotonicTime();
-  if (!current_fabric_ && fabric_.IsOutdated()) {
+  if (is_first_change) {
     collector_.StopWatchingWires(now);
     PrintWarning(
         fmt::format("the topology changed at {:.3f} s; after that, only the hosts' packets and "

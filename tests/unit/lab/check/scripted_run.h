@@ -110,6 +110,14 @@ class ScriptedRun {
     }
   }
 
+  // The switches run for `period_count` periods, and the collector does not.
+  void SkipPolls(int period_count) {
+    for (int period = 0; period < period_count; ++period) {
+      ++period_count_;
+      ServeWires();
+    }
+  }
+
   // Switch `name` serves no wire, and so sends no probe, for the next `period_count` periods.
   void Stall(std::string_view name, int period_count) {
     resume_times_[GetId(name)] = now() + period_count * kPeriod;
@@ -132,11 +140,18 @@ class ScriptedRun {
   }
 
   void PollBeforeStart(Duration lead_time) { collector_->PollBeforeStart(kStartTime - lead_time); }
+  // Gives switch `name` the configuration that `edit` makes of its initial one.
+  void Reconfigure(std::string_view name, const std::function<void(SwitchConfig&)>& edit) {
+    SwitchConfig config = MakeSwitchConfigs(topology, {})[GetId(name)];
+    edit(config);
+    states_[GetId(name)]->Reconfigure(config);
+  }
   void StopWatchingWires() { collector_->StopWatchingWires(now()); }
   // What the driver reports in each poll after a change of the topology.
-  void RecordSwitches(Duration hold_timeout, const std::vector<std::string_view>& removed = {}) {
+  void RecordSwitches(Duration hold_timeout, const std::vector<std::string_view>& removed = {},
+                      Duration lead_time = {}) {
     const SwitchLabels labels(topology);
-    const Duration time = now() - kStartTime;
+    const Duration time = now() - kStartTime - lead_time;
     for (size_t id = 0; id < states_.size(); ++id) {
       collector_->RecordSwitch(labels.GetLabel(id), *states_[id],
                                std::ranges::count(removed, topology.switches[id].name) == 0,

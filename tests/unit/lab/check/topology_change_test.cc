@@ -69,14 +69,61 @@ TEST(TopologyChangeTest, PortsThatChangedTheirLinksAreNotRead) {
     run.Advance(30);
     // The port now has a new link, which is intact and in use.
     has_changed = true;
-    run.ApplySilently("heal", "tor-0-0:agg-0-0");
-    run.GetLinkCounters("tor-0-0", "agg-0-0").tx_probe_bytes.Set(0);
+    run.Reconfigure("tor-0-0", [](SwitchConfig& config) { config.ports[0].neighbor_label = 99; });
+    ASSERT_FALSE(run.GetControl("tor-0-0", "agg-0-0").is_outgoing_cut.Get());
+    ASSERT_EQ(run.GetLinkCounters("tor-0-0", "agg-0-0").tx_probe_bytes.Get(), 0);
     run.Advance(15, send_packet);
     const RunResult result = run.Finish();
     EXPECT_EQ(result.verdicts[Promise::kFailover].outcome,
               late_periods == 0 ? Outcome::kPass : Outcome::kFail);
     EXPECT_EQ(result.evidence.fabric.faults.size(), 1);
     EXPECT_EQ(result.evidence.fabric.totals.probe_bytes, 0);
+  }
+}
+
+// tor-0-0 has one intact uplink. The collector is stopped for `stop_periods`, in which `link` is
+// cut, tor-0-0 gives up a packet, and a new topology renumbers its ports and restores its path.
+// The first snapshot is dated `snapshot_lead` before the collector's next poll.
+RunResult RunStoppedAcrossCut(std::string_view link, int stop_periods,
+                              Duration snapshot_lead = {}) {
+  bool has_changed = false;
+  ScriptedRun run;
+  run.topology.settings.hold_timeout = 100 * kPeriod;
+  run.Start({.has_topology_changed = [&] { return has_changed; }});
+  run.Inject("cut", "tor-0-0:agg-0-1");
+  run.Advance(30);
+  run.ApplySilently("cut", link);
+  run.LosePacket(run.AddCompletedFlow(kInterPodFlow), LossReason::kHoldTimeout);
+  run.SkipPolls(stop_periods);
+  has_changed = true;
+  run.Reconfigure("tor-0-0", [](SwitchConfig& config) {
+    std::swap(config.ports[0], config.ports[1]);
+    config.ports[1].rate = Rate::FromBitsPerSecond(1e6);
+    config.ports[1].delay += kPeriod;
+  });
+  run.Advance(1);
+  for (const char* name : {"tor-0-0:agg-0-0", "tor-0-0:agg-0-1"}) run.ApplySilently("heal", name);
+  run.RecordSwitches(run.topology.settings.hold_timeout, {}, snapshot_lead);
+  run.Advance(15);
+  return run.Finish();
+}
+
+TEST(TopologyChangeTest, CutThatIsFirstReadAfterTheChangeExplainsALoss) {
+  for (const Duration snapshot_lead : {Duration(0), Duration(1000)}) {
+    const RunResult result = RunStoppedAcrossCut("tor-0-0:agg-0-0", 200, snapshot_lead);
+    EXPECT_FALSE(result.HasBrokenPromise());
+    EXPECT_THAT(result.verdicts[Promise::kAccounting], Passes());
+    ASSERT_EQ(result.evidence.fabric.faults.size(), 2);
+    EXPECT_EQ(result.evidence.fabric.faults[1].fault.action, FaultAction::kCut);
+  }
+}
+
+TEST(TopologyChangeTest, LossBesideAShortOrUnrelatedCutAcrossTheChangeFails) {
+  for (const RunResult& result :
+       {RunStoppedAcrossCut("tor-0-0:agg-0-0", 50), RunStoppedAcrossCut("tor-0-1:agg-0-0", 200)}) {
+    EXPECT_EQ(result.evidence.fabric.faults.size(), 2);
+    EXPECT_THAT(result.verdicts[Promise::kOrder], FailsWith("lost 1 packets"));
+    EXPECT_THAT(result.verdicts[Promise::kAccounting], FailsWith("no fault explains"));
   }
 }
 
