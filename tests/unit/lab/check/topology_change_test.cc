@@ -1,4 +1,6 @@
 // A change of the topology that the collector notices late, or not at all, is no violation.
+#include <gtest/gtest-spi.h>
+
 #include "lab/check/scripted_run.h"
 #include "lab/check/verdict_matchers.h"
 
@@ -125,6 +127,26 @@ TEST(TopologyChangeTest, LossBesideAShortOrUnrelatedCutAcrossTheChangeFails) {
     EXPECT_THAT(result.verdicts[Promise::kOrder], FailsWith("lost 1 packets"));
     EXPECT_THAT(result.verdicts[Promise::kAccounting], FailsWith("no fault explains"));
   }
+}
+
+TEST(KnownIssueTest, CutThatBeginsAndEndsWhileTheRunIsStoppedExplainsALoss) {
+  const auto has_broken_promise = [](bool is_healed_before_poll) {
+    ScriptedRun run;
+    run.topology.settings.hold_timeout = 100 * kPeriod;
+    run.Start();
+    run.Inject("cut", "tor-0-0:agg-0-1");
+    run.Advance(30);
+    run.ApplySilently("cut", "tor-0-0:agg-0-0");
+    run.DropDatagrams("tor-0-0", "agg-0-0", 200);
+    run.LosePacket(run.AddCompletedFlow(kInterPodFlow), LossReason::kHoldTimeout);
+    run.SkipPolls(200);
+    if (!is_healed_before_poll) run.Advance(1);
+    run.ApplySilently("heal", "tor-0-0:agg-0-0");
+    run.Advance(15);
+    return run.Finish().HasBrokenPromise();
+  };
+  EXPECT_FALSE(has_broken_promise(false));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_broken_promise(true)), "has_broken_promise");
 }
 
 // agg-0-0 forwards that copy after 50 periods. The other machine changes its topology at
