@@ -310,6 +310,29 @@ TEST(KnownIssueTest, PacketsSentAfterTheRepairOfAVeryLossyOnlyLinkArrive) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missing_count, 0), "missing_count");
 }
 
+TEST(KnownIssueTest, PacketsBehindAVeryLossyOneWayLinkAreGivenUpInTime) {
+  size_t late_count = 0;
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    TestFabric fabric(BuildPod(2, 2), {}, seed);
+    ScriptedHosts hosts(fabric);
+    fabric.Inject("cut-one-way", kUplink);
+    fabric.Inject("set-loss", kUplink, "90%");
+    fabric.RunFor(10 * kHoldTimeout);
+    fabric.Inject("cut", "agg-0-1:tor-0-1");
+    // A packet that has been transmitted would count as unconfirmed.
+    fabric.RunFor(kHoldTimeout / 2);
+    const auto& drop_count = fabric.GetCounters("tor-0-0").dropped[LossReason::kHoldTimeout];
+    for (int index = 0; index < 20; ++index) {
+      hosts.Send(0, 1, 1);
+      const auto is_given_up = [&] { return drop_count.Get() == hosts.CountMissingPackets(); };
+      if (!fabric.WaitUntil(is_given_up, 3 * kHoldTimeout / 2)) ++late_count;
+      ASSERT_TRUE(fabric.WaitUntil(is_given_up, 20 * kHoldTimeout)) << seed;
+      fabric.RunFor(kHoldTimeout / 2);
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
+}
+
 // The parameter is the seed.
 class ImpairedLinkSeedTest : public testing::TestWithParam<uint64_t> {};
 
