@@ -143,6 +143,62 @@ def test_stream_client_keeps_its_port_after_a_killed_delete_and_a_crash(fabric: 
         assert_delivery(sender, fabric.connect_host(0))
 
 
+@pytest.mark.parametrize("command", ["netns delete 0", "netns add 0"])
+def test_stream_client_keeps_its_port_after_a_killed_delete_and_a_refused_command(
+        fabric: Fabric, command: str) -> None:
+    add_namespaces(fabric, 0)
+    path = Path("/run/netns", get_namespace(fabric, 0))
+    kill_delete_before_device_deletion(fabric)
+    receiver, sender = fabric.connect_host(0), fabric.connect_host(2)
+    assert_delivery(sender, receiver)
+    assert "stream client" in fabric.run(*command.split(), expected_status=3).stderr
+    fabric.run("fault", "kill", "tor-0-0")
+    fabric.run("fault", "restart", "tor-0-0")
+    assert_delivery(sender, fabric.connect_host(0))
+    fabric.run("down")
+    assert not path.exists()
+
+
+def kill_add_before_reload(fabric: Fabric) -> None:
+    fabric.run("netns", "add", 0, expected_status=-9,
+               prefix=build_injection_prefix("connect", "error=EINTR:signal=KILL:when=1"))
+
+
+@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="the port becomes a TAP port")
+def test_stream_client_keeps_its_port_after_a_killed_add_and_a_crash(fabric: Fabric) -> None:
+    receiver, sender = fabric.connect_host(0), fabric.connect_host(2)
+    assert_delivery(sender, receiver)
+    kill_add_before_reload(fabric)
+    assert_delivery(sender, receiver)
+    fabric.run("fault", "kill", "tor-0-0")
+    fabric.run("fault", "restart", "tor-0-0")
+    assert_delivery(sender, fabric.connect_host(0))
+
+
+@REQUIRES_DROP_COUNTERS
+@pytest.mark.parametrize("earlier_count", [
+    0,
+    pytest.param(50, marks=pytest.mark.xfail(strict=True, raises=AssertionError,
+                                             reason="the account is of the earlier device"))])
+def test_frames_of_a_device_that_no_tor_has_opened_are_counted(fabric: Fabric,
+                                                               earlier_count: int) -> None:
+    _, address = add_namespaces(fabric, 0, 1)
+    with open_udp_socket(get_namespace(fabric, 0)) as sender:
+        send_numbers(sender, address, range(earlier_count))
+    fabric.run("netns", "delete", 0)
+    kill_add_before_reload(fabric)
+    fabric.run("fault", "kill", "tor-0-0")
+    fabric.run("netns", "add", 0)
+    namespace = get_namespace(fabric, 0)
+    wait_until(lambda: "state DOWN" in run_ip(namespace, "link show dev eth0"))
+    with open_udp_socket(namespace) as sender:
+        send_numbers(sender, address, range(50))
+    fabric.run("netns", "delete", 0)
+    fabric.run("fault", "restart", "tor-0-0")
+    wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"] == 50,
+               timeout_s=1 if earlier_count else 10)
+
+
 @REQUIRES_DROP_COUNTERS
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ToR has closed the device")
 def test_frames_between_a_killed_delete_and_the_next_are_counted(fabric: Fabric) -> None:

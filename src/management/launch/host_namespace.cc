@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <functional>
 #include <map>
 #include <nlohmann/json.hpp>
 
@@ -317,23 +318,30 @@ void RemoveNamespace(const Fabric& fabric, HostIndex host, const TapRecord& reco
   if (is_tor_dead) ReportRemovedDevice(fabric, location, sent_counter);
 }
 
-// After an interrupted RemoveNamespace, the host has whatever is left of its namespace again.
-void UndoInterruptedRemoval(const Fabric& fabric, HostIndex host) {
-  if (!HasHiddenTapRecord(fabric.directory(), host)) return;
-  const DirectoryLock lock = LockUnchangedFabric(fabric);
-  RestoreHiddenTapRecord(fabric.directory(), host);
+// Runs `command`. After an interrupted RemoveNamespace, the host first gets back whatever is left
+// of its namespace.
+void RunWithRestoredRecord(const Fabric& fabric, HostIndex host,
+                           const std::function<void()>& command) {
+  if (!HasHiddenTapRecord(fabric.directory(), host)) return command();
+  {
+    const DirectoryLock lock = LockUnchangedFabric(fabric);
+    RestoreHiddenTapRecord(fabric.directory(), host);
+  }
+  try {
+    command();
+  } catch (...) {
+    // With a visible record, the ToR's next process would take a stream port from its client.
+    const DirectoryLock lock(fabric.directory());
+    if (ReadTapRecord(fabric.directory(), host) &&
+        std::filesystem::exists(fabric.GetHostSocketPath(host))) {
+      HideTapRecord(fabric.directory(), host);
+    }
+    throw;
+  }
 }
 
-}  // namespace
-
-std::optional<std::string> FindHostNamespace(const Fabric& fabric, HostIndex host) {
-  const std::optional<TapRecord> record = ReadTapRecord(fabric.directory(), host);
-  if (!record || record->namespace_name.empty()) return std::nullopt;
-  return record->namespace_name;
-}
-
-void AddHostNamespace(const Fabric& fabric, HostIndex host, const NamespaceOptions& options) {
-  UndoInterruptedRemoval(fabric, host);
+void CreateOrRepairNamespace(const Fabric& fabric, HostIndex host,
+                             const NamespaceOptions& options) {
   const std::string name = options.name ? *options.name : ChooseNamespaceName(fabric, host);
   ValidateNamespaceName(name);
   const std::filesystem::path attached_file =
@@ -384,6 +392,18 @@ void AddHostNamespace(const Fabric& fabric, HostIndex host, const NamespaceOptio
   }
 }
 
+}  // namespace
+
+std::optional<std::string> FindHostNamespace(const Fabric& fabric, HostIndex host) {
+  const std::optional<TapRecord> record = ReadTapRecord(fabric.directory(), host);
+  if (!record || record->namespace_name.empty()) return std::nullopt;
+  return record->namespace_name;
+}
+
+void AddHostNamespace(const Fabric& fabric, HostIndex host, const NamespaceOptions& options) {
+  RunWithRestoredRecord(fabric, host, [&] { CreateOrRepairNamespace(fabric, host, options); });
+}
+
 void WaitForAcceptedPackets(const Fabric& fabric) {
   std::map<SwitchId, uint64_t> accepted_counts;
   for (const SwitchId id : fabric.local_switches()) {
@@ -419,10 +439,11 @@ bool ReconcileHostNamespaces(const Fabric& fabric) {
 
 void DeleteHostNamespace(const Fabric& fabric, HostIndex host) {
   const HostLocation location = GetLocalHost(fabric, host);
-  UndoInterruptedRemoval(fabric, host);
-  WaitForSentPackets(fabric, location, GetNamespaceRecord(fabric, host));
-  const DirectoryLock lock = LockUnchangedFabric(fabric);
-  RemoveNamespace(fabric, host, GetNamespaceRecord(fabric, host));
+  RunWithRestoredRecord(fabric, host, [&] {
+    WaitForSentPackets(fabric, location, GetNamespaceRecord(fabric, host));
+    const DirectoryLock lock = LockUnchangedFabric(fabric);
+    RemoveNamespace(fabric, host, GetNamespaceRecord(fabric, host));
+  });
 }
 
 void ExecuteInHostNamespace(const Fabric& fabric, HostIndex host,
