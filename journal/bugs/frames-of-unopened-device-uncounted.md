@@ -1,7 +1,7 @@
 # Frames of a device that no ToR has opened are in no counter (open)
 
-- **Found by:** a model's independent test of recent fixes.
-- **Symptom:** random kills of `netns add`, `netns delete` and the ToR left 50 to 200 frames uncounted in about half of all runs. Directed: `add` is killed before the ToR's reload, the ToR dies, and a second `add` succeeds. The host sends 50 datagrams. After `delete` and a restart, `tap_kernel_drop` is 0.
-- **Cause:** `delete` reports the device's sent-frame count, and the ToR settles it against the port's stored account. That is still the account of the previous device, so each frame that was read from that one hides one loss. If the previous device has sent nothing, all 50 are counted. The random runs may have further causes.
+- **Found by:** a model's search for the cause of [another loss](retried-add-has-no-frame-counter.md).
+- **Symptom:** `add` is killed before the ToR's reload, the ToR dies, and a second `add` succeeds. The host sends 50 datagrams. After `delete` and a restart, `tap_kernel_drop` is 0.
+- **Cause:** `delete` reports the device's sent-frame count, and the ToR settles it against the port's stored account. That is still the account of the previous device, so each frame that was read from that one hides one loss. If the previous device has sent nothing, all 50 are counted.
 - **Fix:** none, and none was tried. The report would have to name its device, which changes the format of the shared state.
 - **Test:** `test_frames_of_a_device_that_no_tor_has_opened_are_counted`, an expected failure.

@@ -200,6 +200,25 @@ def test_frames_of_a_device_that_no_tor_has_opened_are_counted(fabric: Fabric,
 
 
 @REQUIRES_DROP_COUNTERS
+@pytest.mark.parametrize("call", [
+    "connect",
+    pytest.param("bpf", marks=pytest.mark.xfail(strict=True, raises=AssertionError,
+                                                reason="the device has no frame counter"))])
+def test_frames_are_counted_after_a_killed_add_and_its_retry(fabric: Fabric, call: str) -> None:
+    fabric.run("netns", "add", 0, expected_status=-9,
+               prefix=build_injection_prefix(call, "error=EINTR:signal=KILL:when=1"))
+    _, address = add_namespaces(fabric, 0, 1)
+    namespace = get_namespace(fabric, 0)
+    with open_udp_socket(namespace) as sender:
+        kill_tor(fabric, namespace)
+        send_numbers(sender, address, range(50))
+    fabric.run("netns", "delete", 0)
+    fabric.run("fault", "restart", "tor-0-0")
+    wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"] == 50,
+               timeout_s=1 if call == "bpf" else 10)
+
+
+@REQUIRES_DROP_COUNTERS
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ToR has closed the device")
 def test_frames_between_a_killed_delete_and_the_next_are_counted(fabric: Fabric) -> None:
     _, address = add_namespaces(fabric, 0, 1)
