@@ -164,7 +164,6 @@ def kill_add_before_reload(fabric: Fabric) -> None:
                prefix=build_injection_prefix("connect", "error=EINTR:signal=KILL:when=1"))
 
 
-@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="the port becomes a TAP port")
 def test_stream_client_keeps_its_port_after_a_killed_add_and_a_crash(fabric: Fabric) -> None:
     receiver, sender = fabric.connect_host(0), fabric.connect_host(2)
     assert_delivery(sender, receiver)
@@ -173,6 +172,19 @@ def test_stream_client_keeps_its_port_after_a_killed_add_and_a_crash(fabric: Fab
     fabric.run("fault", "kill", "tor-0-0")
     fabric.run("fault", "restart", "tor-0-0")
     assert_delivery(sender, fabric.connect_host(0))
+
+
+def test_retry_of_a_killed_add_fails_until_its_tor_can_open_the_device(fabric: Fabric) -> None:
+    kill_add_before_reload(fabric)
+    fabric.run("fault", "pause", "tor-0-0")
+    assert "is paused" in fabric.run("netns", "add", 0, expected_status=3).stderr
+    fabric.run("fault", "kill", "tor-0-0")
+    fabric.run("fault", "restart", "tor-0-0")
+    _, address = add_namespaces(fabric, 0, 1)
+    with (open_udp_socket(get_namespace(fabric, 0)) as sender,
+          open_udp_socket(get_namespace(fabric, 1)) as receiver):
+        send_numbers(sender, address, range(5))
+        assert receive_numbers(receiver, 5) == list(range(5))
 
 
 @REQUIRES_DROP_COUNTERS

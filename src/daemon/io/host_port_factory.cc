@@ -65,7 +65,10 @@ std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortS
     ReleaseNamespaceName(*record);
     RemoveTapRecord(".", host);
     record.reset();
-  } else if (!record && is_start && !std::filesystem::exists(socket_name)) {
+  } else if (is_start && std::filesystem::exists(socket_name)) {
+    // As in a handover, the port stays a stream port: no `suvi netns add` has finished.
+    if (record && !record->namespace_name.empty()) record.reset();
+  } else if (!record && is_start) {
     // No switch is spawned during a removal, so a command that still runs has seen this process,
     // and will ask it for a reload before it deletes the device.
     record = ReadHiddenTapRecord(".", host);

@@ -9,9 +9,9 @@
 namespace suvi {
 
 // Opens a port of the inherited kind, or else a TAP port if the port has a TAP record, and a stream
-// port otherwise. With `is_start`, which is false for a reload, the hidden record of a device that
-// still exists counts too, unless the port has become a stream port. The working directory must be
-// the run directory.
+// port otherwise. With `is_start`, which is false for a reload, a stream port ignores the record of
+// a namespace, and any other port also uses the hidden record of a device that still exists. The
+// working directory must be the run directory.
 std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortStorage& storage,
                                          FlowFilter can_accept_flow, bool is_start,
                                          HostIoState inherited_state = {});

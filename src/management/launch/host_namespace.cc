@@ -232,12 +232,13 @@ void ConfigureDevice(const Fabric& fabric, HostIndex host, TapRecord& record) {
     ReconcileHostRoutes(topology, tor.addresses, location, record);
   }
   const SwitchState tor_state = fabric.GetProcessStatus(location.rack).state;
-  if (is_new_device ||
+  // The file exists while the port is a stream port, and tells that to the ToR's next process.
+  const std::filesystem::path socket_path = fabric.GetHostSocketPath(host);
+  if (is_new_device || (tor_state == SwitchState::kPaused && exists(socket_path)) ||
       (tor_state == SwitchState::kRunning && !UsesRecordedDevice(fabric, host, record))) {
     ReloadHostPort(fabric, location);
   } else if (tor_state == SwitchState::kDead) {
-    // The file would tell the ToR's next process that the port is a stream port.
-    std::filesystem::remove(fabric.GetHostSocketPath(host));
+    std::filesystem::remove(socket_path);
   }
 }
 
