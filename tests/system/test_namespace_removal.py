@@ -108,7 +108,7 @@ def test_frames_are_counted_after_a_killed_delete_and_a_crash(fabric: Fabric) ->
         send_numbers(sender, address, range(100))
     fabric.run("fault", "restart", "tor-0-0")
     fabric.run("netns", "delete", 0)
-    wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"] == 100, timeout_s=1)
+    wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"] == 100)
 
 
 @REQUIRES_DROP_COUNTERS

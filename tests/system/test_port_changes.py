@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import time
 
 import pytest
 
@@ -96,3 +97,22 @@ def test_namespace_stays_while_its_dead_tor_stores_its_packets(make_fabric) -> N
             fabric.run("fault", "restart", "tor-0")
             assert receive_numbers(receiver, 1000) == list(range(1000))
         assert deletion.returncode == 0
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError,
+                   reason="apply waits for an empty port")
+def test_prefix_moves_away_from_a_host_that_keeps_sending(make_fabric) -> None:
+    graph = {"switches": {"tor-0": 1, "tor-1": 1},
+             "links": [{"link": "tor-0:tor-1", "rate": "1Mbit"}],
+             "settings": {"ingress_buffer": "4"}}
+    fabric = start_graph(make_fabric(), hosts=[{"host": 0, "prefixes": ["10.9.0.0/16"]}], **graph)
+    _, address = add_namespaces(fabric, 0, 1)
+    write_graph(fabric, hosts=[{"host": 1, "prefixes": ["10.9.0.0/16"]}], **graph)
+    with open_udp_socket(get_namespace(fabric, 0)) as sender:
+        # The link carries these in 2 s, and half of what follows.
+        send_numbers(sender, address, range(170))
+        with fabric.spawn("apply", fabric.topology, "--timeout", "4s") as command:
+            while command.poll() is None:
+                send_numbers(sender, address, range(8))
+                time.sleep(0.05)
+    subprocess.CompletedProcess(command.args, command.returncode).check_returncode()
