@@ -54,6 +54,7 @@ class LinkConnection {
   size_t SendKeepalive(Duration stall, std::optional<size_t> link_count = std::nullopt);
   // Sends up to `max_count` keepalives within `budget` bytes as one batch, and returns its size.
   size_t SendKeepaliveBurst(size_t max_count, double budget);
+  [[nodiscard]] size_t GetHelloSize() const { return BuildHello({}).size(); }
   // The neighbor has reported a stall so recently that another one explains its silence.
   [[nodiscard]] bool IsNeighborStarved() const { return context_.now < neighbor_stall_end_; }
   // Enclose the calls that add records to `writer`. Only within a session.

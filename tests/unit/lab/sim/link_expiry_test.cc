@@ -187,6 +187,49 @@ TEST(LinkExpiryTest, RemovedLinkSendsKeepalivesOnlyWhileTheOtherPathsExpire) {
   EXPECT_EQ(measure_probe_bytes(), hello_bytes);
 }
 
+// Removes kUplink by `action`, and cuts the other uplink. Returns kUplink's rate of hellos in bit/s
+// before and after that cut.
+std::pair<double, double> MeasureHelloRates(TestFabric& fabric, std::string_view action) {
+  const auto measure_rate = [&] {
+    const uint64_t start_count = fabric.GetLink(kUplink).tx_probe_bytes.Get();
+    fabric.RunFor(40ms);
+    return 8 * static_cast<double>(fabric.GetLink(kUplink).tx_probe_bytes.Get() - start_count) /
+           0.04;
+  };
+  fabric.Inject(action, kUplink);
+  fabric.RunFor(2 * fabric.topology().settings.hold_timeout);
+  const double start_bps = measure_rate();
+  fabric.Inject("cut", "agg-0-1:tor-0-1");
+  fabric.RunFor(20ms);
+  return {start_bps, measure_rate()};
+}
+
+TEST(LinkExpiryTest, KeepalivesDoNotOverloadASlowRemovedLink) {
+  for (const char* action : {"cut", "cut-one-way"}) {
+    for (const double link_bps : {1e6, 2e6, 3e6, 4e6}) {
+      TestFabric fabric(BuildPod(2, 2, {}, link_bps));
+      EXPECT_LT(MeasureHelloRates(fabric, action).second, link_bps) << action;
+    }
+  }
+}
+
+TEST(LinkExpiryTest, RemovedLinkSendsKeepalivesWithAHoldTimeoutOfManyPeriods) {
+  TestFabric fabric(BuildPod(2, 2, {"hold_timeout=2100ms"}));
+  const auto [start_bps, end_bps] = MeasureHelloRates(fabric, "cut");
+  EXPECT_GT(end_bps, 3 * start_bps);
+  // agg-0-0 hears the repair first, and tor-0-1 has yet to hear it.
+  fabric.Inject("heal", kUplink);
+  fabric.Inject("cut-one-way", kUplink);
+  fabric.RunFor(5ms);
+  fabric.Inject("cut", kUplink);
+  fabric.RunFor(5ms);
+  const uint64_t start_count = fabric.GetLink(kUplink).tx_probe_bytes.Get();
+  fabric.RunFor(40ms);
+  EXPECT_GT(
+      8 * static_cast<double>(fabric.GetLink(kUplink).tx_probe_bytes.Get() - start_count) / 0.04,
+      3 * start_bps);
+}
+
 TEST(LinkExpiryTest, OnlyALinkBetweenMachinesWaitsForAnArpRetry) {
   for (const bool is_remote : {false, true}) {
     SCOPED_TRACE(is_remote);
@@ -306,6 +349,26 @@ TEST(KnownIssueTest, PacketsSentAfterTheRepairOfAVeryLossyOnlyLinkArrive) {
     fabric.Inject("set-loss", kUplink, "0");
     fabric.RunFor(2 * kHoldTimeout);
     missing_count += hosts.CountMissingPackets() - 1;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missing_count, 0), "missing_count");
+}
+
+TEST(KnownIssueTest, OneWayCutThatHealsWithLossJustBeforeTheLastPathExpiresLosesNoPacket) {
+  size_t missing_count = 0;
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    TestFabric fabric(BuildPod(2, 2), {}, seed);
+    ScriptedHosts hosts(fabric);
+    fabric.Inject("cut-one-way", kUplink);
+    fabric.RunFor(2 * kHoldTimeout);
+    fabric.Inject("set-loss", kUplink, "95%");
+    fabric.Inject("cut", "agg-0-1:tor-0-1");
+    hosts.Send(0, 1, 10);
+    fabric.RunFor(kHoldTimeout - 4ms);
+    fabric.Inject("heal", kUplink);
+    fabric.RunFor(2 * kHoldTimeout);
+    fabric.Inject("set-loss", kUplink, "0");
+    fabric.RunFor(2 * kHoldTimeout);
+    missing_count += hosts.CountMissingPackets();
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missing_count, 0), "missing_count");
 }
