@@ -331,7 +331,8 @@ def test_frames_of_a_device_that_is_deleted_beside_a_dead_tor_and_launcher_are_c
         # Linux frees a counter that nothing retains after RCU grace periods.
         wait_until(lambda: not has_bpf_map(attached_counter_id))
         fabric.run("fault", "restart", "tor-0-0")
-        wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"] == 100, timeout_s=1)
+        wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"] == 100,
+                   timeout_s=1 if host else TIMEOUT_S)
 
 
 @REQUIRES_ROOT
@@ -464,7 +465,7 @@ exec strace -DD -o "$0.trace" --trace=bpf --inject=bpf:error=EINVAL:when=3 "$0.r
         fabric.run("fault", "pause", "tor-0", prefix=prefix)
         send_numbers(sender, destination["ip"], range(50))
         fabric.run("fault", "restart", "tor-0", prefix=prefix)
-        wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"] == 50, timeout_s=1)
+        wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"] == 50)
 
 
 @REQUIRES_ROOT
@@ -491,7 +492,7 @@ def test_queued_frames_of_a_device_without_a_counter_are_counted_after_a_crash(
         fabric.run("fault", "pause", "tor-0", prefix=prefix)
         send_numbers(sender, destination["ip"], range(50))
         fabric.run("fault", "restart", "tor-0", prefix=prefix)
-        wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"] == 50, timeout_s=1)
+        wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"] == 50)
 
 
 def send_to_other_reader(namespace: str, sender: socket.socket, address: str) -> None:

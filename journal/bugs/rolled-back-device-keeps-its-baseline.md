@@ -1,0 +1,7 @@
+# A rolled-back `taps` device keeps its first baseline (open)
+
+- **Found by:** a model's independent test of host ports.
+- **Symptom:** `apply` adds a user's device to a ToR without capabilities, and rolls back. Another program reads 20 frames from the device. After the next `apply`, `tap_kernel_drop` is 20. No frame is lost.
+- **Cause:** `TapLossAccount` continues a stored account with the same device id, although the port was removed in between. Since 768ed65, it takes the root qdisc's packet count as the sent count.
+- **Fix:** none.
+- **Test:** `test_frames_of_another_reader_are_not_counted_after_a_rollback`, an expected failure.
