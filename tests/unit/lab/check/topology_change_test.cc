@@ -149,6 +149,29 @@ TEST(KnownIssueTest, CutThatBeginsAndEndsWhileTheRunIsStoppedExplainsALoss) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_broken_promise(true)), "has_broken_promise");
 }
 
+TEST(KnownIssueTest, CutAtTheEndOfAStopExplainsNoEarlierLoss) {
+  const auto has_broken_promise = [](bool is_stopped) {
+    ScriptedRun run;
+    run.topology.settings.hold_timeout = 100 * kPeriod;
+    run.Start();
+    run.Inject("cut", "tor-0-0:agg-0-1");
+    run.Advance(30);
+    run.LosePacket(run.AddCompletedFlow(kInterPodFlow), LossReason::kHoldTimeout);
+    if (is_stopped) {
+      run.SkipPolls(200);
+    } else {
+      run.Advance(200);
+    }
+    run.ApplySilently("cut", "tor-0-0:agg-0-0");
+    run.Advance(1);
+    run.ApplySilently("heal", "tor-0-0:agg-0-0");
+    run.Advance(15);
+    return run.Finish().HasBrokenPromise();
+  };
+  EXPECT_TRUE(has_broken_promise(false));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_broken_promise(true)), "has_broken_promise");
+}
+
 // agg-0-0 forwards that copy after 50 periods. The other machine changes its topology at
 // `change_time`.
 Verdict JudgeUnknownSwitch(Duration change_time, std::string_view next_hop = "spine-0-0") {
