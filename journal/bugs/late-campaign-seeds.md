@@ -14,7 +14,7 @@ The earlier request only shortens the time in which the first open row applies. 
 | Open seeds | Cause | Why it stays |
 |---|---|---|
 | `slow-checks` 10893, 2020089313, 6300000753 and 9501028815. 1200099173 had the same cause, and passes only by its timing | A packet comes just as a trusted route returns, or the ToR's own stall ends. The rack's answer takes 24 P and the packet 12, against a deadline of 30 or 35. In 9501028815, behind a switch that runs every 100 P, the answer takes 196 P of 379 | Without the answer, it could [go to a dead incarnation](packets-sent-to-dead-incarnation.md). A flap of 3 P can hide a restart too |
-| 3000512808, 4000393388 | Each of 12 links learns of a size limit by losing the packet | Only flooding the suspicion would help. Lossy links raise false ones, and each would send padded probes through the fabric. Not tried |
+| 3000512808, 4000393388; `slow-checks` 9601009915 | Each of 12 to 15 links learns of a size limit by losing the packet. The last seed passes with twice the deadline | Only flooding the suspicion would help. Lossy links raise false ones, and each would send padded probes through the fabric. Not tried |
 | 2000067025 | Three links of a switch go down together. The only other path has a link that has just drained a delay of 15 P, and keeps its grade for 3 P of probation, so acknowledgments take a cut link as the last resort | The campaign checks 6.4 P after the cut. A check at 8, 9 or 10 P passes, so the promise holds. Lowering the grade during probation would flood each run of a slow switch |
 
 - **Test:** `KnownIssueTest.ListedCampaignSeedsMeetTheirDeadlines`.

@@ -28,8 +28,8 @@ TEST(CampaignSeedTest, SlowMachinesDrainInTime) {
 
 // A small change of the core can make any one seed pass, so the issue is open until all do.
 TEST(KnownIssueTest, ListedCampaignSeedsMeetTheirDeadlines) {
-  const std::vector<uint64_t> slow_checks_seeds = {10'893, 1'200'099'173, 2'020'089'313,
-                                                   6'300'000'753, 9'501'028'815};
+  const std::vector<uint64_t> slow_checks_seeds = {10'893,        1'200'099'173, 2'020'089'313,
+                                                   6'300'000'753, 9'501'028'815, 9'601'009'915};
   const std::vector<uint64_t> default_seeds = {2'000'067'025, 3'000'512'808, 4'000'393'388};
   const bool has_violation = std::ranges::any_of(slow_checks_seeds, HasSlowChecksViolation) ||
                              std::ranges::any_of(default_seeds, HasViolation);
