@@ -3,5 +3,6 @@
 - **Found by:** a model's independent test of a stopped `run`.
 - **Symptom:** `run` was stopped, `apply` added a second uplink, and the first was cut 2.2 s later, just before `run` continued. No rack was ever cut off, yet about 150 `hold_timeout` losses passed `order` and `accounting`. A late cut of the only uplink does the same without `apply`.
 - **Cause:** a wire's controls have no time stamp, so `ReadWireControls` dates a fault from its previous reading, before the stop and in the old topology.
-- **Fix:** open; no code was tried. Dating the cut from the end of the stop would fail the losses of a real cut, as in `CutThatIsFirstReadAfterTheChangeExplainsALoss`. A time stamp in the controls changes the state format. The link's last arrival time could bound the start of a cut.
-- **Test:** `KnownIssueTest.CutAtTheEndOfAStopExplainsNoEarlierLoss`.
+- **Fix:** a cut end records no arrival, so a cut begins no earlier than the link's last arrival, less its delay and 10 periods. The cuts of one reading are sorted by that time.
+- **Limits:** `set-loss`, and a one-way cut whose receiver is on another machine, still count for the whole stop; no bound was tried for them. Of a link that is cut, healed and cut again in one stop, only the last cut counts; see [a cut that has ended](stopped-run-misses-healed-cut.md).
+- **Test:** `CutAtTheEndOfAStopExplainsNoEarlierLoss`, `OutageWithinAStopBeginsAtTheLaterCut`; `KnownIssueTest.TotalLossAtTheEndOfAStopExplainsNoEarlierLoss` for the limit.

@@ -3,5 +3,6 @@
 - **Found by:** a model's independent test of a stopped `run`.
 - **Symptom:** after a SIGSTOP of 13 s without any fault, `order` and `accounting` fail: "tor-0 gave up 293 packets for the reason hold_timeout, which no fault explains". A stop of 3 s passes. The hosts read nothing for over `hold_timeout`, so the ToR may give the packets up.
 - **Cause:** the checker has a stall of the hosts only as a bucket in a lateness histogram, without a time or a host.
-- **Fix:** open; no code was tried. The histogram cannot serve as evidence: it would excuse losses at any time of the run. The hosts must record each stall of at least `hold_timeout` as an interval, which excuses only `hold_timeout` losses of packets to those hosts.
-- **Test:** `test_stall_of_the_hosts_explains_their_losses`, an expected failure.
+- **Fix:** a thread of `run` wakes every 20 ms and records each gap of over 60 ms in its machine's `host_stalls`. A gap of at least `hold_timeout` excuses `hold_timeout` losses to that machine's hosts, within the time limits of an outage. The histogram would excuse losses at any time, and the collector's polls also wait for locks.
+- **Cost:** one thread, and one optional field in results. A stall of a single host thread excuses nothing.
+- **Test:** `test_stall_of_the_hosts_explains_their_losses`, `HostStallTest`.

@@ -3,15 +3,11 @@
 import signal
 from collections.abc import Callable
 
-import pytest
 from flow_runs import HEADER, read_summary, write_file
 from graph_fabric import start_graph
 from harness import Fabric, wait_until
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a stall of the hosts is no evidence for a loss"
-)
 def test_stall_of_the_hosts_explains_their_losses(make_fabric: Callable[[], Fabric]) -> None:
     fabric = make_fabric()
     start_graph(

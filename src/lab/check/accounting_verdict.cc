@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "lab/check/fabric_state.h"
@@ -81,6 +82,18 @@ bool HasRunEnded(const Evidence& evidence, RackId rack, Duration time) {
          (part == evidence.parts.end() || part->duration <= time + kClockSkewBound);
 }
 
+// Whether the hosts of `rack` sent data to each other.
+bool HasRackLocalTraffic(const Evidence& evidence, RackId rack) {
+  const auto sum_bytes = [](const auto& bins) {
+    return std::accumulate(bins.begin(), bins.end(), uint64_t{0});
+  };
+  uint64_t outgoing_bytes = 0;
+  for (const PairLoad& load : evidence.hosts.pair_loads) {
+    if (load.source == rack) outgoing_bytes += sum_bytes(load.offered_bytes);
+  }
+  return sum_bytes(evidence.hosts.offered_bytes[rack]) > outgoing_bytes;
+}
+
 // Whether a fault explains what `loss` gained within `count_time`. Also true if the fault can be in
 // the result of another machine.
 bool IsExplained(const Evidence& evidence, const LossRecord& loss, std::span<const RackId> peers,
@@ -95,6 +108,11 @@ bool IsExplained(const Evidence& evidence, const LossRecord& loss, std::span<con
     case LossReason::kHostDisconnected:
     case LossReason::kHoldTimeout:
       return !HasAllSurvivors(evidence) || std::ranges::any_of(peers, [&](RackId peer) {
+        if (loss.reason == LossReason::kHoldTimeout &&
+            outages.HasHostStall(loss.rack, peer, count_time) &&
+            (peer != loss.rack || HasRackLocalTraffic(evidence, peer))) {
+          return true;
+        }
         // A machine that ends its run in an outage stays without hosts after it.
         const bool has_left = loss.reason == LossReason::kHostDisconnected &&
                               HasRunEnded(evidence, peer, count_time.begin);

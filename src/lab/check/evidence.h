@@ -146,6 +146,8 @@ struct MachineEvidence {
   std::vector<UnderlayPeer> peers;
   // The sum of its worst host thread's late wake-up delays, as a share.
   double host_late_share = 0;
+  // When the process of its traffic hosts did not run.
+  std::vector<Interval> host_stalls;
 };
 
 struct DrainChange {

@@ -370,7 +370,48 @@ class EvidenceCollector::Implementation {
     return control;
   }
 
+  // Returns the earliest time at which the link of `wire` can have been cut: a cut end records no
+  // arrival. The margin of one bin leaves the time of a regular poll unchanged.
+  [[nodiscard]] Duration FindEarliestCutTime(WireIndex wire, Duration now) const {
+    std::optional<Duration> arrival_time;
+    for (const WireIndex end : {wire, WireIndex(wire ^ 1)}) {
+      const std::optional<SharedState>& state = fabric_.states[GetSender(fabric_.topology, end)];
+      if (!state) continue;
+      const SwitchLabel neighbor = fabric_.labels.GetLabel(GetReceiver(fabric_.topology, end));
+      std::optional<Duration> time;
+      state->AccessPorts([&] {
+        time.reset();
+        const std::optional<PortIndex> port = state->FindPort(neighbor);
+        if (!port || !state->GetWireControl(*port).is_incoming_cut.Get()) return;
+        // The recorded time includes the link's delay.
+        const Duration delay(state->GetWireControl(*port).delay_ns.Get());
+        time = state->GetWireCounters(*port).last_arrival_time.Get() - fabric_.start_time -
+               std::max(delay, state_.GetLink(end).delay);
+      });
+      if (time) arrival_time = std::min(*time, arrival_time.value_or(now));
+    }
+    if (!arrival_time) return control_time_;
+    return std::max(control_time_, *arrival_time - kBinPeriods * fabric_.probe_period());
+  }
+
+  // Sorts the cuts from `first_index` on by `begin`, since the last one starts an outage. The other
+  // faults keep their indexes.
+  void SortCuts(size_t first_index) {
+    auto records = std::span(evidence_.faults).subspan(first_index);
+    const auto is_cut = [](const FaultRecord& record) {
+      return record.fault.action == FaultAction::kCut;
+    };
+    std::vector<FaultRecord> cuts;
+    std::ranges::copy_if(records, std::back_inserter(cuts), is_cut);
+    std::ranges::stable_sort(cuts, {}, &FaultRecord::begin);
+    auto next_cut = cuts.begin();
+    for (FaultRecord& record : records) {
+      if (is_cut(record)) record = *next_cut++;
+    }
+  }
+
   void ReadWireControls(Duration now) {
+    const size_t fault_count = evidence_.faults.size();
     const Topology& topology = fabric_.topology;
     for (const WireIndex wire : fabric_.wires) {
       const std::optional<WireControl> found_control = FindControl(wire);
@@ -389,8 +430,9 @@ class EvidenceCollector::Implementation {
       const SwitchId receiver = GetReceiver(topology, wire);
       if (wire % 2 == 1 && fabric_.states[receiver]) continue;
       const auto record = [&](FaultAction action, double value) {
-        RecordNoticedFault({{}, action, GetSender(topology, wire), receiver, value}, control_time_,
-                           now);
+        const Duration begin =
+            action == FaultAction::kCut ? FindEarliestCutTime(wire, now) : control_time_;
+        RecordNoticedFault({{}, action, GetSender(topology, wire), receiver, value}, begin, now);
       };
       const LinkStatus& link = state_.GetLink(wire);
       const bool is_cut = control.is_outgoing_cut.Get() || control.is_incoming_cut.Get();
@@ -405,6 +447,7 @@ class EvidenceCollector::Implementation {
       if (has_same_topology && delay != link.delay)
         record(FaultAction::kSetDelay, ToSeconds(delay));
     }
+    SortCuts(fault_count);
   }
 
   void ReadRings(Duration now) {

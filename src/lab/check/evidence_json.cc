@@ -38,7 +38,7 @@ SUVI_FIELDS(ArrivalLog, times, wires, datagram_counts)
 SUVI_FIELDS(RemoteSilence, wire, begin, end, has_kept_session)
 SUVI_FIELDS(UnderlayPeer, address, round_trip, loss_fraction, silent_share)
 SUVI_FIELDS(MachineEvidence, address, mean_late_share, max_late_share, switch_lateness,
-            host_lateness, peers, host_late_share)
+            host_lateness, peers, host_late_share, host_stalls)
 SUVI_FIELDS(DrainChange, time, wire, is_drained, is_link_drained)
 SUVI_FIELDS(FailoverRecord, wire, rack, is_hop_dead, since, until, last_send, is_unplanned,
             is_behind_pause)

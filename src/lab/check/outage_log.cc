@@ -117,6 +117,27 @@ bool OutageLog::HasLongOutage(RackId source, RackId destination, Interval count_
   return IsInEffect(GetLongOutages(source)[destination], count_time, source, destination);
 }
 
+bool OutageLog::HasHostStall(RackId source, RackId destination, Interval count_time) {
+  return IsInEffect(ListHostStalls(source, destination), count_time, source, destination);
+}
+
+std::vector<Interval> OutageLog::ListHostStalls(RackId source, RackId destination) const {
+  const FabricEvidence& fabric = evidence_.fabric;
+  const auto machine = std::ranges::find(
+      fabric.machines, GetMachine(evidence_.topology, destination), &MachineEvidence::address);
+  const auto is_timeout = [&](const LossRecord& loss) {
+    return loss.rack == source && loss.reason == LossReason::kHoldTimeout;
+  };
+  if (machine == fabric.machines.end() || std::ranges::none_of(fabric.losses, is_timeout))
+    return {};
+  std::vector<Interval> stalls = machine->host_stalls;
+  std::erase_if(stalls, [&](const Interval& stall) {
+    return stall.end - stall.begin < std::min(evidence_.GetHoldTimeout(source, stall),
+                                              evidence_.GetHoldTimeout(destination, stall));
+  });
+  return stalls;
+}
+
 bool OutageLog::IsInEffect(std::span<const Interval> events, Interval count_time, RackId source,
                            RackId destination) {
   if (events.empty()) return false;
@@ -174,10 +195,12 @@ LossCauses OutageLog::FindCauses(const FlowLoss& loss) {
     return is_found;
   };
   const std::span<const Interval> crashes = crashes_[loss.source];
-  const LossCauses causes{has_cause(crashes), has_cause(state_losses_[loss.source]),
-                          IsDeadAtEnd(loss.source) && has_cause(crashes.last(1)),
-                          has_cause(ListDeathsSeenBySource(loss)),
-                          has_cause(GetLongOutages(loss.source)[loss.destination])};
+  const bool has_host_stall = has_cause(ListHostStalls(loss.source, loss.destination));
+  const LossCauses causes{
+      has_cause(crashes), has_cause(state_losses_[loss.source]),
+      IsDeadAtEnd(loss.source) && has_cause(crashes.last(1)),
+      has_cause(ListDeathsSeenBySource(loss)),
+      has_cause(GetLongOutages(loss.source)[loss.destination]) || has_host_stall};
   return is_last_covered ? causes : LossCauses();
 }
 

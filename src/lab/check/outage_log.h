@@ -19,7 +19,7 @@ struct LossCauses {
   bool ingress_state_loss = false;
   bool is_ingress_dead_at_end = false;
   bool egress_state_loss = false;
-  // The racks had no path, or a ToR did not run, for hold_timeout.
+  // The racks had no path, or a ToR or the destination's hosts did not run, for hold_timeout.
   bool long_outage = false;
 };
 
@@ -45,6 +45,8 @@ class OutageLog {
   [[nodiscard]] bool HasLostState(RackId rack, Interval count_time) const;
   bool HasPeerLostState(RackId source, RackId destination, Interval count_time);
   bool HasLongOutage(RackId source, RackId destination, Interval count_time);
+  // The same for a stall of hold_timeout of the hosts of `destination`.
+  bool HasHostStall(RackId source, RackId destination, Interval count_time);
   // An event is a cause if the packets were sent before its end, and could still be held at its
   // start. There is none unless one covers the last packet. For the destination's ToR the event is
   // its death alone, since the source must hold what its hosts send afterwards.
@@ -69,6 +71,9 @@ class OutageLog {
                   RackId destination);
   const SourceOutages& GetOutages(RackId source);
   const Outages& GetLongOutages(RackId source) { return GetOutages(source).long_outages; }
+  // Returns the stalls of the hosts of `destination` that lasted for hold_timeout. There is none
+  // unless the ToR of `source` has given up packets for that reason.
+  [[nodiscard]] std::vector<Interval> ListHostStalls(RackId source, RackId destination) const;
   // Returns the deaths of the destination's ToR, each extended by the excess delay of its news.
   [[nodiscard]] std::vector<Interval> ListDeathsSeenBySource(const FlowLoss& loss) const;
 

@@ -181,6 +181,23 @@ std::string FormatStatus(Duration elapsed, const TrafficProgress& progress,
   return status.append(activity);
 }
 
+// Returns the intervals since `start_time` in which the process did not run. The calling thread
+// must do nothing else, since a wait for a lock or for output is no stall of the hosts.
+std::vector<Interval> RecordStalls(TimePoint start_time, const std::stop_token& stop_token) {
+  constexpr Duration kWakeInterval = std::chrono::milliseconds(20);
+  std::vector<Interval> stalls;
+  TimePoint previous_time = start_time;
+  for (bool is_running = true; is_running;) {
+    is_running = SleepUntil(previous_time + kWakeInterval, stop_token);
+    const TimePoint now = GetMonotonicTime();
+    if (now - previous_time > 3 * kWakeInterval) {
+      stalls.push_back({previous_time - start_time, now - start_time});
+    }
+    previous_time = now;
+  }
+  return stalls;
+}
+
 struct Observations {
   FabricEvidence evidence;
   HostRecords records;
@@ -202,6 +219,10 @@ Observations RunTraffic(const Fabric& fabric, const FlowTable& flows, const RunO
   EvidenceCollector collector = CreateCollector(fabric, collector_options);
   ProcessMonitor process_monitor(fabric, collector, collector_options, read_time);
   TopologyMonitor topology_monitor(fabric, collector, start_time);
+  std::vector<Interval> stalls;
+  WorkerThreads stall_thread;
+  stall_thread.Start(
+      [&](const std::stop_token& stop_token) { stalls = RecordStalls(start_time, stop_token); });
   hosts.Start(start_time);
 
   WorkerThreads threads;
@@ -239,6 +260,8 @@ Observations RunTraffic(const Fabric& fabric, const FlowTable& flows, const RunO
   // Before the hosts leave, because a disconnection can make a ToR give up packets.
   const std::vector<FaultRecord> process_faults = process_monitor.ListFaults();
   FabricEvidence evidence = collector.Finish(GetMonotonicTime(), process_faults);
+  stall_thread.Stop();
+  for (MachineEvidence& machine : evidence.machines) machine.host_stalls = stalls;
   evidence.capacity_increase = topology_monitor.capacity_increase();
   HostRecords records = hosts.Stop();
   evidence.added_rack_packets = topology_monitor.CountAddedRackPackets();

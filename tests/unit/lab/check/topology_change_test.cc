@@ -95,6 +95,8 @@ RunResult RunStoppedAcrossCut(std::string_view link, int stop_periods,
   run.Inject("cut", "tor-0-0:agg-0-1");
   run.Advance(30);
   run.ApplySilently("cut", link);
+  run.DropDatagrams(link.substr(0, link.find(':')), link.substr(link.find(':') + 1),
+                    stop_periods + 2);
   run.LosePacket(run.AddCompletedFlow(kInterPodFlow), LossReason::kHoldTimeout);
   run.SkipPolls(stop_periods);
   has_changed = true;
@@ -137,7 +139,7 @@ TEST(KnownIssueTest, CutThatBeginsAndEndsWhileTheRunIsStoppedExplainsALoss) {
     run.Inject("cut", "tor-0-0:agg-0-1");
     run.Advance(30);
     run.ApplySilently("cut", "tor-0-0:agg-0-0");
-    run.DropDatagrams("tor-0-0", "agg-0-0", 200);
+    run.DropDatagrams("tor-0-0", "agg-0-0", 202);
     run.LosePacket(run.AddCompletedFlow(kInterPodFlow), LossReason::kHoldTimeout);
     run.SkipPolls(200);
     if (!is_healed_before_poll) run.Advance(1);
@@ -149,7 +151,7 @@ TEST(KnownIssueTest, CutThatBeginsAndEndsWhileTheRunIsStoppedExplainsALoss) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_broken_promise(true)), "has_broken_promise");
 }
 
-TEST(KnownIssueTest, CutAtTheEndOfAStopExplainsNoEarlierLoss) {
+TEST(TopologyChangeTest, CutAtTheEndOfAStopExplainsNoEarlierLoss) {
   const auto has_broken_promise = [](bool is_stopped) {
     ScriptedRun run;
     run.topology.settings.hold_timeout = 100 * kPeriod;
@@ -169,7 +171,73 @@ TEST(KnownIssueTest, CutAtTheEndOfAStopExplainsNoEarlierLoss) {
     return run.Finish().HasBrokenPromise();
   };
   EXPECT_TRUE(has_broken_promise(false));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_broken_promise(true)), "has_broken_promise");
+  EXPECT_TRUE(has_broken_promise(true));
+}
+
+TEST(KnownIssueTest, TotalLossAtTheEndOfAStopExplainsNoEarlierLoss) {
+  ScriptedRun run;
+  run.topology.settings.hold_timeout = 100 * kPeriod;
+  run.Start();
+  run.Inject("cut", "tor-0-0:agg-0-1");
+  run.Advance(30);
+  run.LosePacket(run.AddCompletedFlow(kInterPodFlow), LossReason::kHoldTimeout);
+  run.SkipPolls(200);
+  run.ApplySilently("set-loss", "tor-0-0:agg-0-0", "1");
+  run.Advance(1);
+  run.ApplySilently("set-loss", "tor-0-0:agg-0-0", "0");
+  run.Advance(15);
+  const bool has_broken_promise = run.Finish().HasBrokenPromise();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_broken_promise), "has_broken_promise");
+}
+
+TEST(TopologyChangeTest, OutageWithinAStopBeginsAtTheLaterCut) {
+  for (const auto& [early, late] :
+       {std::pair("agg-0-0", "agg-0-1"), std::pair("agg-0-1", "agg-0-0")}) {
+    ScriptedRun run;
+    run.topology.settings.hold_timeout = 100 * kPeriod;
+    run.Start();
+    run.Advance(30);
+    run.LosePacket(run.AddCompletedFlow(kInterPodFlow), LossReason::kHoldTimeout);
+    run.ApplySilently("cut", std::string("tor-0-0:") + early);
+    run.DropDatagrams("tor-0-0", early, 202);
+    run.SkipPolls(200);
+    run.ApplySilently("cut", std::string("tor-0-0:") + late);
+    run.Advance(1);
+    run.ApplySilently("heal", std::string("tor-0-0:") + late);
+    run.Advance(15);
+    EXPECT_THAT(run.Finish().verdicts[Promise::kAccounting], FailsWith("no fault explains"));
+  }
+}
+
+// tor-0-0 gives up a packet to tor-1-0 for `reason` after 1000 periods. tor-1-0 is on machine 2,
+// and the hosts of machine `address` do not run during `stall`.
+Verdicts JudgeHostStall(Ipv4Address address, Interval stall,
+                        LossReason reason = LossReason::kHoldTimeout) {
+  Topology topology = MakeTestTopology({{"tor-1-0"}});
+  topology.settings.hold_timeout = 100 * kPeriod;
+  auto parts = RunOnMachines(topology, [&](ScriptedRun& run) {
+    run.Advance(1000);
+    run.LosePacket(run.AddCompletedFlow(kInterPodFlow), reason);
+    run.Advance(150);
+  });
+  // The script offers the load on both machines, and the merge would add it up.
+  parts.at(1).evidence.hosts.offered_bytes[0].clear();
+  parts.at(address - 1).evidence.fabric.machines.at(0).host_stalls = {stall};
+  return MergeRunResults(std::move(parts)).verdicts;
+}
+
+TEST(HostStallTest, OnlyALongStallOfTheDestinationExplainsATimeout) {
+  const Interval stall{1000 * kPeriod, 1100 * kPeriod};
+  const Verdicts explained = JudgeHostStall(2, stall);
+  EXPECT_THAT(explained[Promise::kOrder], Passes());
+  EXPECT_THAT(explained[Promise::kAccounting], Passes());
+  for (const Verdicts& verdicts :
+       {JudgeHostStall(1, stall), JudgeHostStall(2, {stall.begin, stall.end - kPeriod}),
+        JudgeHostStall(2, {Duration::zero(), 100 * kPeriod}),
+        JudgeHostStall(2, stall, LossReason::kHostDisconnected)}) {
+    EXPECT_THAT(verdicts[Promise::kOrder], FailsWith("without a crash"));
+    EXPECT_THAT(verdicts[Promise::kAccounting], FailsWith("no fault explains"));
+  }
 }
 
 // agg-0-0 forwards that copy after 50 periods. The other machine changes its topology at
