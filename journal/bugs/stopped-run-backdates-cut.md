@@ -5,4 +5,5 @@
 - **Cause:** a wire's controls have no time stamp, so `ReadWireControls` dates a fault from its previous reading, before the stop and in the old topology.
 - **Fix:** a cut end records no arrival, so a cut begins no earlier than the link's last arrival, less its delay and 10 periods. The cuts of one reading are sorted by that time.
 - **Limits:** `set-loss`, and a one-way cut whose receiver is on another machine, still count for the whole stop; no bound was tried for them. Of a link that is cut, healed and cut again in one stop, only the last cut counts; see [a cut that has ended](stopped-run-misses-healed-cut.md).
-- **Test:** `CutAtTheEndOfAStopExplainsNoEarlierLoss`, `OutageWithinAStopBeginsAtTheLaterCut`; `KnownIssueTest.TotalLossAtTheEndOfAStopExplainsNoEarlierLoss` for the limit.
+- **Cost:** A model's independent test found a new false failure, which is open. If a link to another machine gets `set-loss 1` or an outgoing cut, and a full cut later in the same stop, its incoming direction dates the outage too late. Dating such links from the start of the stop would bring the false pass back.
+- **Test:** `CutAtTheEndOfAStopExplainsNoEarlierLoss`, `OutageWithinAStopBeginsAtTheLaterCut`; `KnownIssueTest.TotalLossAtTheEndOfAStopExplainsNoEarlierLoss` for the limit, and `OutageWithinAStopBeginsAtTheFirstFaultOfARemoteLink` for the cost.

@@ -15,7 +15,7 @@ def test_stall_of_the_hosts_explains_their_losses(make_fabric: Callable[[], Fabr
         settings={"probe_period": "30ms", "hold_timeout": "1s"},
         defaults={"link_rate": "1Mbit", "host_link_rate": "10Mbit"},
     )
-    flows = write_file(fabric, "input.csv", HEADER + "a,0,0,1,300000,,,,\n")
+    flows = write_file(fabric, "input.csv", HEADER + "a,0,0,1,700000,,,,\n")
     process = fabric.spawn("run", "--flows", flows, "--output-dir", fabric.directory)
     try:
         wait_until(lambda: fabric.get_totals()["accepted"] >= 100)

@@ -240,6 +240,34 @@ TEST(HostStallTest, OnlyALongStallOfTheDestinationExplainsATimeout) {
   }
 }
 
+TEST(KnownIssueTest, HostStallExplainsNoTimeoutLongAfterItsEnd) {
+  const Verdicts verdicts = JudgeHostStall(2, {700 * kPeriod, 800 * kPeriod});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(verdicts[Promise::kAccounting], FailsWith("no fault")),
+                          "no fault");
+}
+
+TEST(KnownIssueTest, OutageWithinAStopBeginsAtTheFirstFaultOfARemoteLink) {
+  const auto has_broken_promise = [](bool is_cut_later) {
+    Topology topology = MakeTestTopology({{"tor-0-0"}});
+    topology.settings.hold_timeout = 100 * kPeriod;
+    const auto script = [&](ScriptedRun& run) {
+      run.Inject("cut", "tor-0-0:agg-0-1");
+      run.Advance(1000);
+      run.ApplySilently("set-loss", "tor-0-0:agg-0-0", "1");
+      run.LosePacket(run.AddCompletedFlow(kInterPodFlow), LossReason::kHoldTimeout);
+      run.SkipPolls(1000);
+      if (is_cut_later) run.ApplySilently("cut", "tor-0-0:agg-0-0");
+      run.Advance(1);
+      run.ApplySilently("heal", "tor-0-0:agg-0-0");
+      run.ApplySilently("set-loss", "tor-0-0:agg-0-0", "0");
+      run.Advance(15);
+    };
+    return MergeRunResults(RunOnMachines(topology, script)).HasBrokenPromise();
+  };
+  EXPECT_FALSE(has_broken_promise(false));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_broken_promise(true)), "has_broken_promise");
+}
+
 // agg-0-0 forwards that copy after 50 periods. The other machine changes its topology at
 // `change_time`.
 Verdict JudgeUnknownSwitch(Duration change_time, std::string_view next_hop = "spine-0-0") {
