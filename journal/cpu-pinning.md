@@ -56,4 +56,4 @@ One thread for each pod instead of six gained nothing on 32 pods (22.0). A core 
 
 **That was taken back.** The full swing at 7.5 Mbit/s overloads this machine. With pinned hosts it was still running after 9 minutes, while a third of the CPU time was idle: `PathSearch::Run` led the profile,
 27% of the packets had been resent, and 134,000 were given up after `hold_timeout`. With free hosts, two runs ended 22 and 11 s after the traffic, and lost nothing. One run does not prove that pinning was the cause, and the
-[feedback under overload](overload.md#a-backlog-that-sustains-the-overload) remains. The likely cause of that loss is [fixed](bugs/long-batch-ends-sessions.md), and no later run has lost a packet; the pinned run was not repeated, so this is not proven. The price at 5 Mbit/s is about 2% of the CPU time, and 25 ms of the median round trip.
+[feedback under overload](overload.md#a-backlog-that-sustains-the-overload) remains. The likely cause of that loss is [fixed](bugs/long-batch-ends-sessions.md), and no later run has lost a packet; the pinned run was not repeated, so this is not proven. With 0.4.0, `uniform` at 80% beside 96 busy loops delivered all of its 8.2 million packets (one run). The price at 5 Mbit/s is about 2% of the CPU time, and 25 ms of the median round trip.

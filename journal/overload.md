@@ -109,3 +109,5 @@ One cause of the lasting backlog was [fixed later](bugs/stall-suspends-backpress
 | 12 on each of 2 cores | 25.1 million; 0 | 87 | 52 | 469; 10.1 | Pass |
 
 Nothing was given up, but the backlog outlasted the starvation by a minute. The remaining feedback was that [the limits counted bytes](bugs/small-packets-sustain-overload.md).
+
+With that fix too, both rows ran side by side on 8 cores each of another virtual machine, one run each. No packet of 17.6 and 15.6 million was missing, and `failover` passed. The runs took 28 and 25 s, with longest gaps of 6.0 and 4.1 s, and 4.1 and 4.0 GB in the switches.
