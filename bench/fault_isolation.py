@@ -34,7 +34,7 @@ from mesh_traffic import (BIN_S, FRAME_OVERHEAD, GroupRecord, MeshRecord, genera
 
 FAULT_TIME_S = 2.0
 # Groups of flows. Those to host N of a failed rack are in FIRST_FAILED_HOST_GROUP + N.
-BYSTANDER_GROUP, FROM_FAILED_RACK_GROUP, FIRST_FAILED_HOST_GROUP = range(3)
+UNAFFECTED_GROUP, FROM_FAILED_RACK_GROUP, FIRST_FAILED_HOST_GROUP = range(3)
 MAX_EXTRA_PERIODS = 10
 PACKETS_PER_THREAD_S = 200_000
 # Of all hosts together. More would take the cores that the switches of a large fabric need.
@@ -123,8 +123,9 @@ class ScenarioRun:
     def get_group(self, flow: FlowRow) -> int:
         if flow["src_host"] in self.failed_hosts and flow["dst_host"] not in self.failed_hosts:
             return FROM_FAILED_RACK_GROUP
-        is_bystander = flow["dst_host"] not in self.failed_hosts
-        return BYSTANDER_GROUP if is_bystander else FIRST_FAILED_HOST_GROUP + int(flow["dst_host"])
+        if flow["dst_host"] not in self.failed_hosts:
+            return UNAFFECTED_GROUP
+        return FIRST_FAILED_HOST_GROUP + int(flow["dst_host"])
 
     def apply_faults(self, start_unix_s: float) -> None:
         for fault in self.scenario.faults:
@@ -180,7 +181,7 @@ class ScenarioRun:
         return drained_count / spare_count if spare_count else math.nan
 
     def list_figures(self, baseline_delay_s: float) -> Iterator[Figure]:
-        bystanders = self.record.groups[BYSTANDER_GROUP]
+        bystanders = self.record.groups[UNAFFECTED_GROUP]
         total = sum(self.record.groups.values(), GroupRecord())
         yield Figure("misordered or damaged packets",
                      total.misordered_count + self.record.damaged_count, at_most=0)
@@ -240,7 +241,7 @@ def main() -> int:
             for seed in options.seeds:
                 run = ScenarioRun(testbed, scenario, seed)
                 table.add_figures(run.list_figures(baseline_delays_s.setdefault(
-                    (scenario.load, seed), run.record.groups[BYSTANDER_GROUP].max_delay_s)))
+                    (scenario.load, seed), run.record.groups[UNAFFECTED_GROUP].max_delay_s)))
             print(name, *table.format_lines(), sep="\n", flush=True)
             miss_count += table.count_misses()
     return int(miss_count > 0)

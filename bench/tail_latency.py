@@ -331,7 +331,7 @@ def measure_row(trial: Trial) -> list[Figure]:
     if shares:
         figures.append(Figure("bytes retransmitted without faults, worst run (%)",
                               100 * max(shares), 0.1))
-        figures.append(Figure("90%/50% violations without faults, nothing excused", sum(
+        figures.append(Figure("90%/50% violations without faults, nothing exempted", sum(
             result.summary["balance"]["violations_without_excuses"]
             for result in trial.subject_results if not result.summary["faults"]), 0))
     return figures

@@ -61,11 +61,11 @@ def check_order(traffic):
         check_foreign_packets(host, host.count_foreign_packets())
 
 
-def check_loss(flows, may_lose, is_excused=lambda flow, sequence: False):
+def check_loss(flows, may_lose, is_exempt=lambda flow, sequence: False):
     for flow in flows:
         require(flow.sent_count > 0 or flow.source.tor is None, f"progress: {flow} sent nothing")
         lost = [] if may_lose(flow) else [sequence for sequence in flow.list_missing()
-                                          if not is_excused(flow, sequence)]
+                                          if not is_exempt(flow, sequence)]
         require(not lost, f"order: {flow} lost {len(lost)} of {flow.sent_count} packets: "
                           f"sequences {lost[:5]}")
 

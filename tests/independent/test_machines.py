@@ -71,7 +71,7 @@ def test_order_fails_on_a_changed_record(records, corrupt_sequences):
         check_records(records)
 
 
-def test_restart_of_a_tor_excuses_no_accepted_packet(records):
+def test_restart_of_a_tor_exempts_no_accepted_packet(records):
     find_received_sequences(records).pop()
     for record in records:
         record["plan"]["faults"] += [{"at_s": 1, "action": action, "target": host["tor"]}

@@ -98,7 +98,7 @@ def inject_random_faults(trial, crash_tors=()):
             tor = generator.choice(crash_tors)
             fabric.inject_fault(generator.choice(("kill", "pause", "restart")), tor)
             time.sleep(generator.uniform(0, 0.4))
-            # Only the last one is wiped, so that the others have no excuse of their own.
+            # Only the last one is wiped, so that the others have no exemption of their own.
             is_wiped = tor == crash_tors[-1] and generator.random() < 0.5
             fabric.inject_fault("wipe" if is_wiped else "restart", tor)
         elif generator.random() < 0.2:

@@ -61,13 +61,13 @@ MUTANTS: dict[str, list[Edit]] = {
     "sparse_traffic_makes_up_missed_updates": [
         Edit(SHARES, "kMaxIntervalCount = 32", "kMaxIntervalCount = 1"),
     ],
-    "step_excuses_only_its_own_paths": [
+    "step_exempts_only_its_own_paths": [
         Edit(BALANCE_VERDICT, "return has_step_[wire];", "return true;"),
     ],
-    "step_excuses_no_lasting_imbalance": [
+    "step_exempts_no_lasting_imbalance": [
         Edit(BALANCE_VERDICT, "streak.window_count >= kLastingWindowCount", "false"),
     ],
-    "crash_excuses_only_its_count": [
+    "crash_exempts_only_its_count": [
         Edit("lab/check/order_verdict.cc", "counts.total += loss.packet_count;", "continue;"),
     ],
     "late_path_is_no_other_path": [

@@ -23,7 +23,7 @@ def spawn_run(fabric, fault_rows=""):
     return process
 
 
-def test_partition_after_apply_excuses_losses_by_the_new_hold_timeout(start_fabric):
+def test_partition_after_apply_exempts_losses_by_the_new_hold_timeout(start_fabric):
     fabric = start_fabric(spines_per_plane=1, settings={"hold_timeout": "60s"}, **SHAPE)
     fabric.run("fault", "cut", "agg-0-0:spine-0-0")
     process = spawn_run(fabric)

@@ -116,7 +116,7 @@ def test_ratio_of_sums_is_labeled_as_of_all_jobs(tmp_path: Path) -> None:
                             PAUSE, columns=",job"))
     time_s, bound_s = (sum(job[key] for job in run["jobs"])
                        for key in ("duration_s", "lower_bound_s"))
-    assert run["figures"].get("All jobs: time / bound") == f"{time_s / bound_s:.2f}"
+    assert run["statistics"].get("All jobs: time / bound") == f"{time_s / bound_s:.2f}"
 
 
 @pytest.mark.parametrize("column, value", [("fct_s", "0.001"), ("status", "incomplete")])

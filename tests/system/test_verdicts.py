@@ -26,7 +26,7 @@ def test_balance_does_not_pass_on_windows_that_fallback_loads(make_fabric):
     assert summary["promises"]["balance"] == "not_exercised"
 
 
-def test_heal_of_an_intact_link_excuses_no_imbalance(make_fabric):
+def test_heal_of_an_intact_link_exempts_no_imbalance(make_fabric):
     fabric = make_fabric()
     fabric.generate()
     flow_path = write_file(fabric, "input.csv", HEADER + "a,0,4,6,2100000,,,,")
@@ -34,7 +34,7 @@ def test_heal_of_an_intact_link_excuses_no_imbalance(make_fabric):
     assert summary["promises"]["balance"] == "fail"
 
 
-def test_storage_load_that_needs_no_excuse_passes_balance(make_fabric):
+def test_storage_load_that_needs_no_exemption_passes_balance(make_fabric):
     fabric = make_fabric()
     fabric.generate()
     summary = simulate(fabric, generate_flows(fabric, "storage", "--load=0.7", "--duration=4s"))

@@ -76,7 +76,7 @@ struct SwitchLimits {
   size_t transit_buffer;
   size_t ack_buffer;
   // For the records without a next hop, which all links' queues may hand over at once.
-  size_t park_buffer;
+  size_t unrouted_buffer;
   // Replies of the gateway that can wait for one host.
   static constexpr size_t kGatewayBuffer = 64;
   // Records that have reached a ToR before their ready time.

@@ -243,7 +243,7 @@ void HostPort::HandleIpPacket(Ipv4Packet packet, Bytes source_mac) {
   if (packet.ttl() < 2) return drop_packet(LossReason::kHostTtl, IcmpError::kTimeExceeded);
 
   const uint32_t flow_hash = HashFlow(GetFlowKey(packet));
-  ingress_.Accept(index_, packet, flow_hash, *destination);
+  ingress_.AcceptPacket(index_, packet, flow_hash, *destination);
 }
 
 void HostPort::SendIcmpError(IcmpError error, Ipv4Packet cause, Bytes destination_mac) {

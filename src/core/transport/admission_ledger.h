@@ -158,7 +158,7 @@ class AdmissionLedger {
   // A backlog shrinks by at least 3% of what is delivered, which a load of 95% leaves spare.
   static constexpr size_t kDecayDivisor = 32;
   static constexpr size_t kCongestedDecayDivisor = 4;
-  static constexpr Duration kBystanderTimeout = std::chrono::milliseconds(250);
+  static constexpr Duration kUnaffectedFlowTimeout = std::chrono::milliseconds(250);
 
   // Sums over the port's packets and accounts.
   struct Port {
@@ -170,7 +170,7 @@ class AdmissionLedger {
     // See SetPauseSize.
     size_t pause_size = SIZE_MAX;
     // Until then, the port counts as having traffic that is neither congested nor held.
-    TimePoint bystander_end_time = TimePoint::min();
+    TimePoint unaffected_flow_end_time = TimePoint::min();
     size_t packet_count = 0;
     Duration recovery_time{};
   };
@@ -211,10 +211,11 @@ class AdmissionLedger {
     --port.packet_count;
     AddRecoveryTime(port, -EstimateRecoveryTime(packet));
     if (account.held_size == 0) {
-      if (!account.is_congested) port.bystander_end_time = context_.now + kBystanderTimeout;
+      if (!account.is_congested)
+        port.unaffected_flow_end_time = context_.now + kUnaffectedFlowTimeout;
       return;
     }
-    const size_t divisor = account.is_congested && context_.now >= port.bystander_end_time
+    const size_t divisor = account.is_congested && context_.now >= port.unaffected_flow_end_time
                                ? kCongestedDecayDivisor
                                : kDecayDivisor;
     const size_t decay = std::min(packet.charge / divisor + 1, account.held_size);

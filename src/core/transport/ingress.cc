@@ -28,8 +28,8 @@ bool Ingress::HasCapacity(HostPortIndex source_port, HostLocation destination) {
                             : ledger_.HasCapacity(source_port, channel->accounts()[source_port]);
 }
 
-void Ingress::Accept(HostPortIndex source_port, Ipv4Packet ip_packet, uint32_t flow_hash,
-                     HostLocation destination) {
+void Ingress::AcceptPacket(HostPortIndex source_port, Ipv4Packet ip_packet, uint32_t flow_hash,
+                           HostLocation destination) {
   const size_t size = ip_packet.bytes().size();
   Packet* packet = context_.pool.AttachSlot(context_.custody->AllocatePacketSlot(size), size);
   std::memcpy(packet->ip_packet(), ip_packet.bytes().data(), size);

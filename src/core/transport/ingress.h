@@ -22,8 +22,8 @@ class Ingress {
   [[nodiscard]] TimePoint deadline() const { return deadline_; }
 
   // Copies the packet into custody, and commits. The port's buffer and the memory must have room.
-  void Accept(HostPortIndex source_port, Ipv4Packet ip_packet, uint32_t flow_hash,
-              HostLocation destination);
+  void AcceptPacket(HostPortIndex source_port, Ipv4Packet ip_packet, uint32_t flow_hash,
+                    HostLocation destination);
   void HandleAck(RackId source_rack, const Ack& ack);
   // Ends custody of the packets that HandleAck has found delivered. Poll also calls it.
   void CommitConfirmations() { ledger_.CommitConfirmations(); }

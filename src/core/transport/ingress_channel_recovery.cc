@@ -250,7 +250,7 @@ void IngressChannel::CheckDestination() {
   const State old_state = give_up_timer_.state();
   const RouteStatus route = router_.GetRouteStatus(destination_.rack);
   RecordRoute(route);
-  give_up_timer_.Check(context_.now);
+  give_up_timer_.CheckDeadlines(context_.now);
   if (is_stalled()) {
     RecordOutage(route);
   } else if (IsReportOverdue()) {

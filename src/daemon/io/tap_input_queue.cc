@@ -169,7 +169,7 @@ void TapInputQueue::JoinFlows(Flow& joined) {
     if (key == joined.key || RemovePorts(key) != joined.key) continue;
     joined.entries.splice(joined.entries.end(), flow->entries);
     joined.byte_count += std::exchange(flow->byte_count, 0);
-    UnparkIfEmpty(flow);
+    ResumeIfEmpty(flow);
   }
 }
 
@@ -181,7 +181,7 @@ void TapInputQueue::SplitJoinedFlow(FlowList::iterator joined) {
     flow.byte_count += GetCharge(entry->frame_size);
   }
   joined->byte_count = 0;
-  UnparkIfEmpty(joined);
+  ResumeIfEmpty(joined);
 }
 
 // A later fragment of an unknown datagram may belong to any flow with its addresses and protocol.
@@ -233,35 +233,35 @@ size_t TapInputQueue::Push(const VirtioHeader& header, MutableBytes buffer, Time
   return charged_size;
 }
 
-bool TapInputQueue::ParkFlow(FlowList& list) {
+bool TapInputQueue::SuspendFlow(FlowList& list) {
   Flow& flow = list.front();
   if (flow.role == Role::kRepresentative) return false;
   flow.destination = get_destination_(flow.key);
-  const auto [entry, is_first] = parked_flows_.try_emplace(flow.destination);
-  flow.role = is_first ? Role::kRepresentative : Role::kParked;
+  const auto [entry, is_first] = suspended_flows_.try_emplace(flow.destination);
+  flow.role = is_first ? Role::kRepresentative : Role::kSuspended;
   if (!is_first) entry->second.splice(entry->second.end(), list, list.begin());
   return !is_first;
 }
 
-void TapInputQueue::UnparkIfEmpty(FlowList::iterator flow) {
-  if (flow->role != Role::kParked || !flow->entries.empty()) return;
-  old_flows_.splice(old_flows_.end(), parked_flows_.at(flow->destination), flow);
+void TapInputQueue::ResumeIfEmpty(FlowList::iterator flow) {
+  if (flow->role != Role::kSuspended || !flow->entries.empty()) return;
+  old_flows_.splice(old_flows_.end(), suspended_flows_.at(flow->destination), flow);
   flow->role = Role::kOrdinary;
   flow->is_new = false;
 }
 
-void TapInputQueue::UnparkNextFlow(FlowList& list) {
+void TapInputQueue::ResumeNextFlow(FlowList& list) {
   Flow& flow = list.front();
   if (std::exchange(flow.role, Role::kOrdinary) != Role::kRepresentative) return;
-  const auto entry = parked_flows_.find(flow.destination);
-  FlowList& parked = entry->second;
-  if (parked.empty()) {
-    parked_flows_.erase(entry);
+  const auto entry = suspended_flows_.find(flow.destination);
+  FlowList& suspended = entry->second;
+  if (suspended.empty()) {
+    suspended_flows_.erase(entry);
     return;
   }
-  parked.front().role = Role::kRepresentative;
-  parked.front().is_new = flow.is_new;
-  list.splice(std::next(list.begin()), parked, parked.begin());
+  suspended.front().role = Role::kRepresentative;
+  suspended.front().is_new = flow.is_new;
+  list.splice(std::next(list.begin()), suspended, suspended.begin());
 }
 
 bool TapInputQueue::IsWeighted(const Flow& flow) const {
@@ -294,7 +294,7 @@ TapInputQueue::FlowList* TapInputQueue::SelectFlow(TimePoint now) {
       rejected_count = 0;
       continue;
     }
-    if (!is_rejected) UnparkNextFlow(list);
+    if (!is_rejected) ResumeNextFlow(list);
     if (flow.entries.empty()) {
       if (&list == &old_flows_) {
         flows_.erase(flow.key);
@@ -305,7 +305,7 @@ TapInputQueue::FlowList* TapInputQueue::SelectFlow(TimePoint now) {
       }
     } else if (is_rejected) {
       flow.was_rejected = true;
-      if (ParkFlow(list)) continue;
+      if (SuspendFlow(list)) continue;
       rejected_count += &list == &old_flows_ ? 1 : 0;
     } else if (is_waiting) {
       rejected_count += &list == &old_flows_ ? 1 : 0;
@@ -419,7 +419,7 @@ std::optional<Bytes> TapInputQueue::Pop(TimePoint now, TimePoint link_time) {
     Bytes frame = store_.GetFrame(*flow.entries.front());
     const bool is_taken = !SignalCongestion(flow, frame, now - last_push_time_, now);
     RemoveFirstEntry(flow, is_taken);
-    if (flow.role == Role::kParked) UnparkIfEmpty(flows_.at(flow.key));
+    if (flow.role == Role::kSuspended) ResumeIfEmpty(flows_.at(flow.key));
     if (!is_taken) continue;
     flow.deficit -= static_cast<ptrdiff_t>(frame.size());
     return frame;
@@ -475,7 +475,7 @@ void TapInputQueue::DropFromLargestFlows() {
   while (byte_count_ > kept_size) {
     std::ranges::pop_heap(heap, is_smaller);
     RemoveFirstEntry(*heap.back(), /*is_taken=*/false);
-    UnparkIfEmpty(heap.back());
+    ResumeIfEmpty(heap.back());
     std::ranges::push_heap(heap, is_smaller);
   }
 }
@@ -483,7 +483,7 @@ void TapInputQueue::DropFromLargestFlows() {
 void TapInputQueue::ReleaseMemory() {
   flows_.clear();
   tcp_flow_count_ = 0;
-  parked_flows_.clear();
+  suspended_flows_.clear();
   fragment_flows_.clear();
   reordered_datagrams_.clear();
   waiting_flow_count_ = waiting_byte_count_ = 0;

@@ -77,8 +77,8 @@ class TapInputQueue {
  private:
   using Entry = TapFrameStore::Slot*;
 
-  // See parked_flows_.
-  enum class Role : uint8_t { kOrdinary, kRepresentative, kParked };
+  // See suspended_flows_.
+  enum class Role : uint8_t { kOrdinary, kRepresentative, kSuspended };
 
   struct Flow {
     FlowKey key;
@@ -96,7 +96,7 @@ class TapInputQueue {
     // The FlowFilter has rejected it during that time, so the wait is not only for the link.
     bool was_rejected = false;
     Role role = Role::kOrdinary;
-    // Its key in parked_flows_, unless the role is kOrdinary.
+    // Its key in suspended_flows_, unless the role is kOrdinary.
     size_t destination = 0;
     // In a joined flow, the last queued frame that has no ports.
     Entry last_portless_entry = nullptr;
@@ -130,10 +130,10 @@ class TapInputQueue {
   Flow& ClassifyFrame(Bytes frame);
   void AppendEntry(Flow& flow, Entry entry);
   // Returns false if the rejected front of `list` must stay in the rotation.
-  bool ParkFlow(FlowList& list);
-  void UnparkIfEmpty(FlowList::iterator flow);
-  // If the front of `list` is a representative, the first parked flow takes that role behind it.
-  void UnparkNextFlow(FlowList& list);
+  bool SuspendFlow(FlowList& list);
+  void ResumeIfEmpty(FlowList::iterator flow);
+  // If the front of `list` is a representative, the first suspended flow takes that role behind it.
+  void ResumeNextFlow(FlowList& list);
   [[nodiscard]] bool IsWeighted(const Flow& flow) const;
   // How much the number of TCP flows raises a flow's quantum, and so its backlog in one round.
   [[nodiscard]] size_t GetWeightFactor(const Flow& flow) const;
@@ -170,7 +170,7 @@ class TapInputQueue {
   FlowList old_flows_;
   // Of the rejected flows of one destination, one stays in the lists above as their representative.
   // The others wait here in turn, so that their number adds no work. None of them is empty.
-  std::map<size_t, FlowList> parked_flows_;
+  std::map<size_t, FlowList> suspended_flows_;
   // Oldest first.
   std::vector<OpenDatagram> open_datagrams_;
   // The last datagrams of which a later fragment came while they were not open. Keys have no ports.

@@ -36,7 +36,7 @@ class InvariantMonitor {
   std::deque<WireCopy> recent_copies_;
   uint64_t batch_count_ = 0;
   std::vector<uint64_t> sample_cursors_;  // By SwitchId.
-  // Samples that a batch overwrote in the ring. Each excuses one unconfirmed step.
+  // Samples that a batch overwrote in the ring. Each exempts one unconfirmed step.
   std::unordered_map<SwitchLabel, uint64_t> missed_sample_counts_;
   // Hashes of each copy's identity with the switches that the wires have really taken it to.
   std::unordered_set<uint64_t> paths_;

@@ -49,15 +49,15 @@ class LossMatching {
     std::ranges::reverse(unassigned_packets_);
     if (events.empty()) return;
     for (const auto& [host, send_time] : first_send_times_) {
-      excuses_[host] = history.ListExcuses(rack, host, receipt_times[host]);
+      exemptions_[host] = history.ListExemptions(rack, host, receipt_times[host]);
     }
   }
 
   void CheckLosses() {
     for (const LossEvent& event : events_) {
-      RequireExcuse(event, std::ranges::any_of(first_send_times_, [&](const auto& entry) {
-                      return IsExcused(event, entry.first, entry.second);
-                    }));
+      RequireExemption(event, std::ranges::any_of(first_send_times_, [&](const auto& entry) {
+                         return IsExempt(event, entry.first, entry.second);
+                       }));
     }
     AssignPackets(/*is_dropped_only=*/true);
     AssignPackets(/*is_dropped_only=*/false);
@@ -68,7 +68,7 @@ class LossMatching {
                                   ToSeconds(packet.send_time - time_zero_)));
     }
     for (size_t index = 0; index < events_.size(); ++index) {
-      RequireExcuse(events_[index], !events_[index].is_dropped || IsFull(index));
+      RequireExemption(events_[index], !events_[index].is_dropped || IsFull(index));
     }
   }
 
@@ -81,8 +81,8 @@ class LossMatching {
     TimePoint next_receipt_time;
   };
 
-  void RequireExcuse(const LossEvent& event, bool is_excused) const {
-    Require(is_excused, "given up without an exception: {} counts {}", name_,
+  void RequireExemption(const LossEvent& event, bool is_exempt) const {
+    Require(is_exempt, "given up without an exception: {} counts {}", name_,
             DescribeEvent(event, time_zero_));
   }
 
@@ -90,10 +90,10 @@ class LossMatching {
     return assigned_packets_[index].size() == events_[index].packet_count;
   }
 
-  [[nodiscard]] bool IsExcused(const LossEvent& event, HostIndex destination,
-                               TimePoint send_time) const {
-    return std::ranges::any_of(excuses_.at(destination), [&](const Excuse& excuse) {
-      return excuse.CoversLoss(event.reason, send_time - time_zero_, event.time - time_zero_);
+  [[nodiscard]] bool IsExempt(const LossEvent& event, HostIndex destination,
+                              TimePoint send_time) const {
+    return std::ranges::any_of(exemptions_.at(destination), [&](const Exemption& exemption) {
+      return exemption.CoversLoss(event.reason, send_time - time_zero_, event.time - time_zero_);
     });
   }
 
@@ -115,7 +115,7 @@ class LossMatching {
       const LossEvent& event = events_[index];
       if (is_visited_[index] || (is_dropped_only && !event.is_dropped) ||
           event.time > packet.next_receipt_time ||
-          !IsExcused(event, packet.destination, packet.send_time)) {
+          !IsExempt(event, packet.destination, packet.send_time)) {
         continue;
       }
       if (!IsFull(index)) {
@@ -140,7 +140,7 @@ class LossMatching {
   const PacketLedger& ledger_;
   TimePoint time_zero_;
   // Both by destination.
-  std::map<HostIndex, std::vector<Excuse>> excuses_;
+  std::map<HostIndex, std::vector<Exemption>> exemptions_;
   std::map<HostIndex, TimePoint> first_send_times_;
   std::vector<MissingPacket> unassigned_packets_;
   // Both by index in events_.

@@ -19,7 +19,7 @@ struct LossEvent {
 };
 
 // When each ToR gave packets up. The counters do not say which, so the check searches for an
-// assignment of the missing packets to the events in which each packet has an Excuse.
+// assignment of the missing packets to the events in which each packet has an Exemption.
 class LossLog {
  public:
   explicit LossLog(size_t rack_count) : racks_(rack_count) {}
@@ -28,7 +28,7 @@ class LossLog {
   void RecordLosses(const SimulatedSwitch& process, TimePoint now);
 
   // For the drained fabric. Throws a Violation unless such an assignment covers every missing
-  // packet and every `dropped` count, and every event has an excuse for some packet.
+  // packet and every `dropped` count, and every event has an exemption for some packet.
   void CheckLosses(const Topology& topology, const OutageHistory& history,
                    const PacketLedger& ledger) const;
   // Returns a line for each event, with times from `time_zero`.

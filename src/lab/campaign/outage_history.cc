@@ -222,9 +222,9 @@ Duration OutageHistory::GetNewsTime(Duration time, const Intervals& interruption
   return news_time;
 }
 
-std::vector<Excuse> OutageHistory::ListCrashExcuses(RackId source, RackId destination,
-                                                    const Intervals& interruptions) const {
-  std::vector<Excuse> excuses;
+std::vector<Exemption> OutageHistory::ListCrashExemptions(RackId source, RackId destination,
+                                                          const Intervals& interruptions) const {
+  std::vector<Exemption> exemptions;
   for (const Fault& fault : scenario_.faults) {
     if (!IsCrash(fault) || fault.action == FaultAction::kKill) continue;
     const bool is_wipe = fault.action == FaultAction::kWipe;
@@ -235,32 +235,32 @@ std::vector<Excuse> OutageHistory::ListCrashExcuses(RackId source, RackId destin
       // A start that is killed leaves the counting to the next.
       const Duration start_time =
           *std::ranges::lower_bound(batch_times_[source], time_zero_ + fault.time) - time_zero_;
-      if (is_wipe) excuses.push_back({LossReason::kIngressCrash, fault.time, start_time});
+      if (is_wipe) exemptions.push_back({LossReason::kIngressCrash, fault.time, start_time});
       if (fault.time - get_last_time(batch_times_[source]) >= topology_.settings.hold_timeout) {
-        excuses.push_back({LossReason::kHoldTimeout, fault.time, fault.time});
+        exemptions.push_back({LossReason::kHoldTimeout, fault.time, fault.time});
       }
     }
     if (fault.target != destination || destination == source || !is_wipe) continue;
     const Duration death_time = std::max(get_last_time(batch_times_[destination]),
                                          get_last_time(killed_batch_times_[destination]));
-    excuses.push_back(
+    exemptions.push_back(
         {LossReason::kEgressRestart, fault.time, Duration::max(),
          std::min(death_time + kNewsPeriods * fabric_.probe_period() + GetExcessDelay(scenario_),
                   GetNewsTime(fault.time, interruptions))});
   }
-  return excuses;
+  return exemptions;
 }
 
-std::vector<Excuse> OutageHistory::ListTimeoutExcuses(RackId source, HostIndex destination,
-                                                      const Intervals& interruptions) const {
+std::vector<Exemption> OutageHistory::ListTimeoutExemptions(RackId source, HostIndex destination,
+                                                            const Intervals& interruptions) const {
   const Duration hold_timeout = topology_.settings.hold_timeout;
-  std::vector<Excuse> excuses;
+  std::vector<Exemption> exemptions;
   Intervals outages = ListPartitions(source, GetHostLocation(topology_, destination).rack,
                                      &OutageHistory::ListLinkOutages);
   for (const Interval& partition : outages) {
     if (partition.end - partition.begin < hold_timeout) continue;
-    excuses.push_back({LossReason::kHoldTimeout, partition.begin + hold_timeout,
-                       GetNewsTime(partition.end, interruptions)});
+    exemptions.push_back({LossReason::kHoldTimeout, partition.begin + hold_timeout,
+                          GetNewsTime(partition.end, interruptions)});
   }
   const Intervals host_outages = ListHostOutages(destination);
   // A host takes nothing during a partition either. A report of its outage can arrive at any time,
@@ -270,10 +270,10 @@ std::vector<Excuse> OutageHistory::ListTimeoutExcuses(RackId source, HostIndex d
     const Duration expiry_time = merged.begin + hold_timeout;
     for (const Interval& outage : host_outages) {
       if (outage.end < expiry_time || outage.end > merged.end) continue;
-      excuses.push_back({LossReason::kHoldTimeout, expiry_time, Duration::max(), outage.end});
+      exemptions.push_back({LossReason::kHoldTimeout, expiry_time, Duration::max(), outage.end});
     }
   }
-  return excuses;
+  return exemptions;
 }
 
 Duration OutageHistory::GetFirstWriteDelay(Interval connection,
@@ -289,11 +289,11 @@ Duration OutageHistory::GetFirstWriteDelay(Interval connection,
   return delay;
 }
 
-std::vector<Excuse> OutageHistory::ListAbsenceExcuses(HostIndex destination,
-                                                      std::span<const TimePoint> receipt_times,
-                                                      const Intervals& interruptions) const {
+std::vector<Exemption> OutageHistory::ListAbsenceExemptions(
+    HostIndex destination, std::span<const TimePoint> receipt_times,
+    const Intervals& interruptions) const {
   const Duration hold_timeout = topology_.settings.hold_timeout;
-  std::vector<Excuse> excuses;
+  std::vector<Exemption> exemptions;
   std::optional<Interval> absence;
   for (const Interval& outage : MergeIntervals(ListHostOutages(destination))) {
     const auto is_in_gap = [&](TimePoint time) {
@@ -308,14 +308,14 @@ std::vector<Excuse> OutageHistory::ListAbsenceExcuses(HostIndex destination,
     }
     absence->end = outage.end;
     if (absence->end - absence->begin < hold_timeout) continue;
-    excuses.push_back({LossReason::kHostDisconnected, absence->begin + hold_timeout,
-                       Duration::max(), absence->end - hold_timeout});
+    exemptions.push_back({LossReason::kHostDisconnected, absence->begin + hold_timeout,
+                          Duration::max(), absence->end - hold_timeout});
   }
-  return excuses;
+  return exemptions;
 }
 
-std::vector<Excuse> OutageHistory::ListExcuses(RackId source, HostIndex destination,
-                                               std::span<const TimePoint> receipt_times) const {
+std::vector<Exemption> OutageHistory::ListExemptions(
+    RackId source, HostIndex destination, std::span<const TimePoint> receipt_times) const {
   const RackId rack = GetHostLocation(topology_, destination).rack;
   const Intervals interruptions =
       rack == source ? ListSwitchOutages(rack)
@@ -325,18 +325,19 @@ std::vector<Excuse> OutageHistory::ListExcuses(RackId source, HostIndex destinat
     if (outage.host != destination || !outage.is_disconnected) continue;
     disconnections.push_back({outage.begin, GetNewsTime(outage.end, interruptions)});
   }
-  std::vector<Excuse> excuses = ListCrashExcuses(source, rack, interruptions);
-  std::ranges::copy(ListAbsenceExcuses(destination, receipt_times, interruptions),
-                    std::back_inserter(excuses));
-  for (const Excuse& excuse : ListTimeoutExcuses(source, destination, interruptions)) {
-    excuses.push_back(excuse);
-    // A disconnection alone excuses nothing. It only changes the reason of a timeout.
+  std::vector<Exemption> exemptions = ListCrashExemptions(source, rack, interruptions);
+  std::ranges::copy(ListAbsenceExemptions(destination, receipt_times, interruptions),
+                    std::back_inserter(exemptions));
+  for (const Exemption& exemption : ListTimeoutExemptions(source, destination, interruptions)) {
+    exemptions.push_back(exemption);
+    // A disconnection alone exempts nothing. It only changes the reason of a timeout.
     for (const Interval& interval : disconnections) {
-      excuses.push_back({LossReason::kHostDisconnected, std::max(excuse.begin, interval.begin),
-                         excuse.end, std::min(excuse.last_send_time, interval.end)});
+      exemptions.push_back({LossReason::kHostDisconnected,
+                            std::max(exemption.begin, interval.begin), exemption.end,
+                            std::min(exemption.last_send_time, interval.end)});
     }
   }
-  return excuses;
+  return exemptions;
 }
 
 }  // namespace suvi

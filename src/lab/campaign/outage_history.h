@@ -9,7 +9,7 @@ namespace suvi {
 
 // Allows an ingress ToR to give a packet up under `reason` from `begin` to `end`, if its host sent
 // it by `last_send_time`. Times count from the scenario's time zero.
-struct Excuse {
+struct Exemption {
   [[nodiscard]] bool CoversLoss(LossReason loss_reason, Duration send_time,
                                 Duration loss_time) const {
     return loss_reason == reason && begin <= loss_time && loss_time <= end &&
@@ -42,8 +42,8 @@ class OutageHistory {
 
   // For the packets that the ToR `source` accepts for the host `destination`, which has received
   // some of them at `receipt_times`.
-  [[nodiscard]] std::vector<Excuse> ListExcuses(RackId source, HostIndex destination,
-                                                std::span<const TimePoint> receipt_times) const;
+  [[nodiscard]] std::vector<Exemption> ListExemptions(
+      RackId source, HostIndex destination, std::span<const TimePoint> receipt_times) const;
 
  private:
   struct Interval {
@@ -82,15 +82,15 @@ class OutageHistory {
   [[nodiscard]] Intervals ListPartitions(RackId source, RackId destination,
                                          Intervals (OutageHistory::*list_intervals)(size_t)
                                              const) const;
-  [[nodiscard]] std::vector<Excuse> ListCrashExcuses(RackId source, RackId destination,
-                                                     const Intervals& interruptions) const;
+  [[nodiscard]] std::vector<Exemption> ListCrashExemptions(RackId source, RackId destination,
+                                                           const Intervals& interruptions) const;
   // All have the reason kHoldTimeout.
-  [[nodiscard]] std::vector<Excuse> ListTimeoutExcuses(RackId source, HostIndex destination,
-                                                       const Intervals& interruptions) const;
+  [[nodiscard]] std::vector<Exemption> ListTimeoutExemptions(RackId source, HostIndex destination,
+                                                             const Intervals& interruptions) const;
   // For a host that connects only briefly between disconnections, and receives nothing.
-  [[nodiscard]] std::vector<Excuse> ListAbsenceExcuses(HostIndex destination,
-                                                       std::span<const TimePoint> receipt_times,
-                                                       const Intervals& interruptions) const;
+  [[nodiscard]] std::vector<Exemption> ListAbsenceExemptions(
+      HostIndex destination, std::span<const TimePoint> receipt_times,
+      const Intervals& interruptions) const;
 
   const SimulatedFabric& fabric_;
   const Scenario& scenario_;

@@ -263,7 +263,7 @@ void AddHandovers(Choices& choices, Scenario& scenario) {
   std::ranges::stable_sort(scenario.faults, {}, &Fault::time);
 }
 
-// In most of these scenarios no ToR is wiped, so that no crash excuses a loss.
+// In most of these scenarios no ToR is wiped, so that no crash exempts a loss.
 void AddCrashes(Choices& choices, Scenario& scenario) {
   const double wipe_probability = choices.Pick({0.0, 0.0, 0.0, 0.3});
   for (Fault& fault : scenario.faults) {

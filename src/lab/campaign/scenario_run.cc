@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "lab/campaign/bystander_check.h"
 #include "lab/campaign/crash_injector.h"
 #include "lab/campaign/datagram_impairer.h"
 #include "lab/campaign/final_accounts.h"
@@ -13,6 +12,7 @@
 #include "lab/campaign/probe_fallback_check.h"
 #include "lab/campaign/test_hosts.h"
 #include "lab/campaign/topology_changes.h"
+#include "lab/campaign/unaffected_flow_check.h"
 #include "lab/campaign/violation.h"
 
 namespace suvi {
@@ -386,7 +386,7 @@ ScenarioResult RunScenario(const Scenario& scenario, bool with_details) {
   ScenarioResult result;
   try {
     run.Run();
-    CheckBystanders(scenario);
+    CheckUnaffectedFlows(scenario);
     CheckProbeFallback(scenario);
   } catch (const Violation& violation) {
     result.violation = fmt::format("{} (at {:.6f} s)", violation.what(), run.GetElapsedSeconds());

@@ -1,5 +1,5 @@
 // Looks, in each window, for a cold path that the traffic on a hot wire could have taken. Such a
-// comparison is excused by a fault on that traffic's paths, and by a step in the load that can
+// comparison is exempted by a fault on that traffic's paths, and by a step in the load that can
 // cross the hot wire or every cold path. Both must fall in the window or its settling time.
 #include <fmt/format.h>
 
@@ -18,7 +18,7 @@ namespace {
 
 // A wire with this share of hashed traffic is loaded by flows in fallback.
 constexpr double kFallbackShare = 0.5;
-// No step excuses a wire that breaks the rule in consecutive windows that span this long.
+// No step exempts a wire that breaks the rule in consecutive windows that span this long.
 constexpr int kLastingPeriods = 200;
 constexpr size_t kLastingWindowCount = (kLastingPeriods - kWindowPeriods) / kBinPeriods + 1;
 constexpr double kMinJudgedShare = 0.5;
@@ -42,8 +42,8 @@ enum class Finding : uint8_t {
   // A path that may have been cold has a wire whose load was not recorded.
   kUnobserved,
   kLoadedByFallback,
-  kExcusedByFault,
-  kExcusedByStep,
+  kExemptByFault,
+  kExemptByStep,
   kViolation,
 };
 
@@ -53,14 +53,14 @@ struct LinkWindowResult {
   double utilization = 0;
   // The traffic behind `finding`.
   SampledTraffic traffic;
-  // See BalanceFigures::undecided_count.
+  // See BalanceStatistics::undecided_count.
   bool is_undecided = false;
 };
 
 struct WindowResult {
   std::vector<std::pair<WireIndex, LinkWindowResult>> hot_wires;
   // The counts of WindowJudge::CountOtherUplinks.
-  BalanceFigures other_uplinks;
+  BalanceStatistics other_uplinks;
 };
 
 // Which wires a cold path may have.
@@ -95,7 +95,7 @@ class WindowJudge {
     for (const SampledTraffic& traffic : hot.traffic) {
       const bool is_hashed = traffic.is_hashed || hot.fallback_share >= kFallbackShare;
       Finding finding = JudgeTraffic(hot.wire, traffic, is_hashed);
-      if (finding >= Finding::kExcusedByStep && CanHaveShorterPath(hot.wire, traffic)) {
+      if (finding >= Finding::kExemptByStep && CanHaveShorterPath(hot.wire, traffic)) {
         result.is_undecided |=
             finding == Finding::kViolation && IsOnShortestPath(hot.wire, traffic);
         finding = Finding::kNotJudged;
@@ -110,7 +110,7 @@ class WindowJudge {
 
   // Counts the uplinks of `rack` that are not hot, although the rack offers enough to fill them.
   // Call it after JudgeHotWire.
-  void CountOtherUplinks(RackId rack, BalanceFigures& figures) {
+  void CountOtherUplinks(RackId rack, BalanceStatistics& statistics) {
     const Topology& topology = context_.evidence.topology;
     const double offered_bytes = context_.steps.GetOfferedBytes(rack, window_);
     const auto has_undisturbed_load = [&] {
@@ -127,14 +127,14 @@ class WindowJudge {
         wires.push_back(wire);
       }
     }
-    figures.loaded_count += wires.size();
+    statistics.loaded_count += wires.size();
     // A hot wire is among them if none of its packets was sampled.
     if (std::ranges::any_of(wires, [&](WireIndex wire) {
           return !IsObserved(wire) || GetUtilization(wire) > kHotUtilization;
         })) {
-      figures.unobserved_count += wires.size();
+      statistics.unobserved_count += wires.size();
     } else if (!wires.empty() && !has_hashed_uplink && has_undisturbed_load()) {
-      figures.judged_count +=
+      statistics.judged_count +=
           std::ranges::count_if(wires, [&](WireIndex wire) { return !HasStep(wire); });
     }
   }
@@ -151,9 +151,9 @@ class WindowJudge {
     }
     if (!HasColdPath(traffic, ColdWires::kObserved)) return Finding::kUnobserved;
     if (is_hashed) return Finding::kLoadedByFallback;
-    if (has_fault) return Finding::kExcusedByFault;
+    if (has_fault) return Finding::kExemptByFault;
     return HasStep(wire) || !HasColdPath(traffic, ColdWires::kObservedWithoutStep)
-               ? Finding::kExcusedByStep
+               ? Finding::kExemptByStep
                : Finding::kViolation;
   }
 
@@ -251,15 +251,15 @@ class WindowJudge {
 class BalanceTally {
  public:
   BalanceTally(const Evidence& evidence, size_t window_count, Verdict& verdict,
-               BalanceFigures& figures)
-      : evidence_(evidence), is_judged_(window_count), verdict_(verdict), figures_(figures) {}
+               BalanceStatistics& statistics)
+      : evidence_(evidence), is_judged_(window_count), verdict_(verdict), statistics_(statistics) {}
 
   // Windows must come in ascending order.
   void AddWindow(uint32_t window, const WindowResult& result) {
     for (const auto& [wire, link_result] : result.hot_wires) AddHotWire(wire, link_result);
-    figures_.loaded_count += result.other_uplinks.loaded_count;
-    figures_.unobserved_count += result.other_uplinks.unobserved_count;
-    figures_.judged_count += result.other_uplinks.judged_count;
+    statistics_.loaded_count += result.other_uplinks.loaded_count;
+    statistics_.unobserved_count += result.other_uplinks.unobserved_count;
+    statistics_.judged_count += result.other_uplinks.judged_count;
     if (result.other_uplinks.judged_count > 0) MarkJudged(window);
   }
 
@@ -268,39 +268,39 @@ class BalanceTally {
   struct Streak {
     uint32_t end_window = 0;
     size_t window_count = 0;
-    // Those that a step excuses so far.
-    std::vector<LinkWindowResult> excused;
+    // Those that a step exempts so far.
+    std::vector<LinkWindowResult> exempted;
   };
 
   void AddHotWire(WireIndex wire, const LinkWindowResult& result) {
-    ++figures_.loaded_count;
-    if (result.is_undecided) ++figures_.undecided_count;
-    if (result.finding < Finding::kExcusedByFault) {
-      if (result.finding == Finding::kUnobserved) ++figures_.unobserved_count;
-      if (result.finding == Finding::kLoadedByFallback) ++figures_.fallback_window_count;
+    ++statistics_.loaded_count;
+    if (result.is_undecided) ++statistics_.undecided_count;
+    if (result.finding < Finding::kExemptByFault) {
+      if (result.finding == Finding::kUnobserved) ++statistics_.unobserved_count;
+      if (result.finding == Finding::kLoadedByFallback) ++statistics_.fallback_window_count;
       if (result.finding == Finding::kBalanced) CountJudged(result.window);
       return;
     }
-    ++figures_.violation_count_without_excuses;
+    ++statistics_.violation_count_without_exemptions;
     Streak& streak = streaks_[wire];
     if (streak.end_window != result.window) streak = {};
     streak.end_window = result.window + 1;
     ++streak.window_count;
-    if (result.finding == Finding::kExcusedByStep) streak.excused.push_back(result);
+    if (result.finding == Finding::kExemptByStep) streak.exempted.push_back(result);
     if (streak.window_count >= kLastingWindowCount) {
-      for (const LinkWindowResult& excused : streak.excused) AddViolation(wire, excused);
-      streak.excused.clear();
+      for (const LinkWindowResult& exempted : streak.exempted) AddViolation(wire, exempted);
+      streak.exempted.clear();
     }
     if (result.finding == Finding::kViolation) AddViolation(wire, result);
   }
 
   void MarkJudged(uint32_t window) {
-    if (!is_judged_[window]) ++figures_.steady_window_count;
+    if (!is_judged_[window]) ++statistics_.steady_window_count;
     is_judged_[window] = true;
   }
 
   void CountJudged(uint32_t window) {
-    ++figures_.judged_count;
+    ++statistics_.judged_count;
     MarkJudged(window);
   }
 
@@ -315,7 +315,7 @@ class BalanceTally {
           ToSeconds(result.window * evidence_.bin_width()),
           topology.switches[result.traffic.source].name,
           topology.switches[result.traffic.destination].name, 100 * kColdUtilization,
-          result.finding == Finding::kExcusedByStep
+          result.finding == Finding::kExemptByStep
               ? fmt::format("; it broke the rule for {} periods in a row", kLastingPeriods)
               : "");
     });
@@ -325,11 +325,11 @@ class BalanceTally {
   std::vector<bool> is_judged_;  // Indexed by window.
   std::map<WireIndex, Streak> streaks_;
   Verdict& verdict_;
-  BalanceFigures& figures_;
+  BalanceStatistics& statistics_;
 };
 
 void JudgeWindows(const Evidence& evidence, Refutation refutation, Verdict& verdict,
-                  BalanceFigures& figures) {
+                  BalanceStatistics& statistics) {
   const size_t window_count =
       std::max<int64_t>(evidence.fabric.duration / evidence.bin_width() - kWindowBinCount + 1, 0);
   std::vector<std::vector<const HotWindow*>> hot_windows(window_count);
@@ -356,7 +356,7 @@ void JudgeWindows(const Evidence& evidence, Refutation refutation, Verdict& verd
       judge.CountOtherUplinks(rack, results[window].other_uplinks);
     }
   });
-  BalanceTally tally(evidence, window_count, verdict, figures);
+  BalanceTally tally(evidence, window_count, verdict, statistics);
   for (uint32_t window = 0; window < window_count; ++window) {
     tally.AddWindow(window, results[window]);
   }
@@ -370,14 +370,14 @@ bool DependsOnClockOffset(const Evidence& evidence) {
     return false;
   }
   Verdict verdict;
-  BalanceFigures figures;
-  JudgeWindows(evidence, Refutation::kAtAnyOffset, verdict, figures);
+  BalanceStatistics statistics;
+  JudgeWindows(evidence, Refutation::kAtAnyOffset, verdict, statistics);
   return verdict.violations.count > 0;
 }
 
 }  // namespace
 
-Verdict JudgeBalance(const Evidence& evidence, BalanceFigures& figures) {
+Verdict JudgeBalance(const Evidence& evidence, BalanceStatistics& statistics) {
   Verdict verdict;
   if (!HasAllSurvivors(evidence)) {
     verdict.detail = "only some links' loads are known";
@@ -390,29 +390,31 @@ Verdict JudgeBalance(const Evidence& evidence, BalanceFigures& figures) {
     verdict.detail = "no traffic had a choice of paths";
     return verdict;
   }
-  JudgeWindows(evidence, Refutation::kAtEveryOffset, verdict, figures);
+  JudgeWindows(evidence, Refutation::kAtEveryOffset, verdict, statistics);
   const bool is_undecided = verdict.violations.count == 0 &&
-                            (figures.undecided_count > 0 || DependsOnClockOffset(evidence));
-  // A run that needs no excuse is judged wherever it was observed.
-  const bool needs_excuse =
-      figures.violation_count_without_excuses + figures.fallback_window_count > 0;
-  verdict.Decide(!is_undecided && (needs_excuse ? figures.GetJudgedShare()
-                                                : figures.GetObservedShare()) >= kMinJudgedShare);
-  if (figures.loaded_count == 0) {
+                            (statistics.undecided_count > 0 || DependsOnClockOffset(evidence));
+  // A run that needs no exemption is judged wherever it was observed.
+  const bool needs_exemption =
+      statistics.violation_count_without_exemptions + statistics.fallback_window_count > 0;
+  verdict.Decide(!is_undecided &&
+                 (needs_exemption ? statistics.GetJudgedShare() : statistics.GetObservedShare()) >=
+                     kMinJudgedShare);
+  if (statistics.loaded_count == 0) {
     verdict.detail = fmt::format("no load could fill a link for {} periods", kWindowPeriods);
     return verdict;
   }
   verdict.detail = fmt::format(
       "{} of {} loaded link-windows judged; {} times a link was over {:.0f}% with an alternative "
-      "path under {:.0f}% ({} with no excuse applied)",
-      figures.judged_count, figures.loaded_count, verdict.violations.count, 100 * kHotUtilization,
-      100 * kColdUtilization, figures.violation_count_without_excuses);
-  if (figures.fallback_window_count > 0) {
+      "path under {:.0f}% ({} with no exemption applied)",
+      statistics.judged_count, statistics.loaded_count, verdict.violations.count,
+      100 * kHotUtilization, 100 * kColdUtilization, statistics.violation_count_without_exemptions);
+  if (statistics.fallback_window_count > 0) {
     verdict.detail +=
-        fmt::format(", and {} times through flows in fallback", figures.fallback_window_count);
+        fmt::format(", and {} times through flows in fallback", statistics.fallback_window_count);
   }
-  if (figures.unobserved_count > 0) {
-    verdict.detail += fmt::format("; {} link-windows were not observed", figures.unobserved_count);
+  if (statistics.unobserved_count > 0) {
+    verdict.detail +=
+        fmt::format("; {} link-windows were not observed", statistics.unobserved_count);
   }
   if (is_undecided) {
     verdict.detail +=

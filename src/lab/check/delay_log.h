@@ -1,4 +1,4 @@
-// What the wires' delays excuse.
+// What the wires' delays exempt.
 #pragma once
 
 #include <functional>
@@ -10,7 +10,7 @@
 
 namespace suvi {
 
-// A longer pause or silence counts as a failure in the figures, and a shorter one as a delay.
+// A longer pause or silence counts as a failure in the statistics, and a shorter one as a delay.
 inline constexpr int kFailurePeriods = 100;
 
 class DelayLog {

@@ -2,7 +2,7 @@
 // result format. None depends on the order of the rows, and none is 0.
 #pragma once
 
-#include "lab/check/flow_figures.h"
+#include "lab/check/flow_statistics.h"
 
 namespace suvi {
 

@@ -88,7 +88,7 @@ struct FaultRecord {
   bool preceded_run = false;
   // See InferMachineFaults.
   bool is_inferred = false;
-  // A restart that kept the ToR's hosts and packets, and so excuses no loss.
+  // A restart that kept the ToR's hosts and packets, and so exempts no loss.
   bool is_handover = false;
   // A start whose ToR must recover its packets. False for a wipe, and in results before 0.3.0.
   bool has_kept_state = false;
@@ -468,7 +468,7 @@ struct HostEvidence {
   // One entry for each host that carried data.
   std::vector<HostLoad> host_loads;
   // Flows that lost packets under a stated exception, and have no entry in `flow_losses`.
-  uint64_t excused_flow_count = 0;
+  uint64_t exempt_flow_count = 0;
   Duration longest_delivery_gap{};
   DurationHistogram lateness;
 

@@ -265,7 +265,7 @@ class EvidenceCollector::Implementation {
     return std::max(fabric_.start_time - last_time, Duration::zero());
   }
 
-  // Sends are judged until `read_time`. The delays and pauses that can excuse them count until
+  // Sends are judged until `read_time`. The delays and pauses that can exempt them count until
   // `now`.
   void FinishWires(Duration read_time, Duration now) {
     is_watching_wires_ = false;

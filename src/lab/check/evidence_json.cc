@@ -78,7 +78,7 @@ SUVI_FIELDS(ByteSeries, bin_width, bytes)
 SUVI_FIELDS(HostLoad, host, sent, received)
 SUVI_FIELDS(HostEvidence, flow_digest, offer_end, host_loads, packets, port_failures,
             order_violations, flow_losses, sent_packets, data_packets_to, data_packets_from,
-            flow_count, excused_flow_count, longest_delivery_gap, lateness, offered_bytes,
+            flow_count, exempt_flow_count, longest_delivery_gap, lateness, offered_bytes,
             received_bytes, pair_loads, notified_racks, presumed_dependency_count, row_digest,
             arrived_packets, foreign_packets, bucket_arrivals, bucket_wiped_flows,
             bucket_incomplete_flows)

@@ -117,7 +117,7 @@ void FailoverMonitor::CloseRacks(InvalidWire& entry, Predicate is_closed, Durati
     if (!is_closed(send.rack)) continue;
     send.until = until;
     if (send.last_send <= until) KeepLatest(records_, first, send);
-    // A late send stays, because a delay can excuse a later one and not this one.
+    // A late send stays, because a delay can exempt a later one and not this one.
     if (send.last_send - send.since > kFailoverPeriods * fabric_.probe_period()) {
       first = records_.size();
     }

@@ -1,4 +1,4 @@
-// Times each wire's last send to a failed hop, and applies the excuse of delay.
+// Times each wire's last send to a failed hop, and applies the exemption of delay.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -18,7 +18,7 @@ struct WireFailover {
   const FailoverRecord* record = nullptr;
   // Empty if no timely path existed. Otherwise it is the longest, and that of `record`.
   std::optional<Duration> time;
-  // A send was too late, unless the wires of an uncovered machine excuse it.
+  // A send was too late, unless the wires of an uncovered machine exempt it.
   bool is_undecided = false;
   // Without this, only another machine can tell whether the promise was exercised.
   bool has_observed_path = false;
@@ -102,7 +102,7 @@ bool WasRepairHeard(const Evidence& evidence, const DelayLog& delays,
 
 std::vector<WireFailover> TimeFailovers(const Evidence& evidence,
                                         std::span<const FailoverRecord> records, DelayLog& delays,
-                                        FailoverFigures& figures, bool& has_unlogged_repair) {
+                                        FailoverStatistics& statistics, bool& has_unlogged_repair) {
   const Duration limit = kFailoverPeriods * evidence.probe_period();
   const PauseLog pauses(evidence);
   std::map<std::pair<Duration, WireIndex>, WireFailover> failovers;
@@ -129,7 +129,7 @@ std::vector<WireFailover> TimeFailovers(const Evidence& evidence,
     }
     const auto path = delays.FindOtherPath(record, failure_time + std::max(time, limit));
     if (path == DelayLog::OtherPath::kNone) continue;
-    figures.longest_without_excuse = std::max(figures.longest_without_excuse, time);
+    statistics.longest_without_exemption = std::max(statistics.longest_without_exemption, time);
 
     WireFailover& failover =
         failovers.try_emplace({record.since, record.wire}, WireFailover{&record}).first->second;
@@ -166,7 +166,7 @@ bool HasHopFailed(const Evidence& evidence, const PauseLog& pauses, const Failov
 // A fault is judged if at least half of the wires that had to leave it are. `failovers` are in
 // order of `since`.
 void CountFaults(const Evidence& evidence, std::span<const WireFailover> failovers,
-                 FailoverFigures& figures) {
+                 FailoverStatistics& statistics) {
   const Duration limit = kFailoverPeriods * evidence.probe_period();
   const PauseLog pauses(evidence);
   // Judged less other wires: by the time of a logged fault, or by a silent hop and its time.
@@ -189,8 +189,8 @@ void CountFaults(const Evidence& evidence, std::span<const WireFailover> failove
     }
     margins[{hop, fault_time}] += failover.time ? 1 : -1;
   }
-  figures.fault_count = margins.size();
-  figures.judged_fault_count =
+  statistics.fault_count = margins.size();
+  statistics.judged_fault_count =
       std::ranges::count_if(margins, [](const auto& entry) { return entry.second >= 0; });
 }
 
@@ -204,24 +204,25 @@ std::string DescribeViolation(const Evidence& evidence, const FailoverRecord& re
 }
 
 std::string DescribeFailovers(const Evidence& evidence, size_t invalid_wire_count,
-                              const FailoverFigures& figures) {
+                              const FailoverStatistics& statistics) {
   if (invalid_wire_count == 0) {
     return fmt::format("no next hop in use failed for {} periods with a path left",
                        kFailoverPeriods);
   }
-  if (figures.wire_count == 0) {
+  if (statistics.wire_count == 0) {
     return fmt::format(
         "{} links to a failed or silent hop had no other path that showed round trips under {} "
         "periods",
         invalid_wire_count, kLatePeriods);
   }
-  std::string detail = fmt::format(
-      "{} links left a failed hop within {}, median {}; {} of {} faults judged", figures.wire_count,
-      FormatPeriods(evidence, figures.longest), FormatPeriods(evidence, figures.median),
-      figures.judged_fault_count, figures.fault_count);
-  if (figures.longest_without_excuse > figures.longest) {
-    detail += fmt::format("; {} without the excuse of delay",
-                          FormatPeriods(evidence, figures.longest_without_excuse));
+  std::string detail =
+      fmt::format("{} links left a failed hop within {}, median {}; {} of {} faults judged",
+                  statistics.wire_count, FormatPeriods(evidence, statistics.longest),
+                  FormatPeriods(evidence, statistics.median), statistics.judged_fault_count,
+                  statistics.fault_count);
+  if (statistics.longest_without_exemption > statistics.longest) {
+    detail += fmt::format("; {} without the exemption of delay",
+                          FormatPeriods(evidence, statistics.longest_without_exemption));
   }
   return detail + fmt::format("; longest delivery gap {:.1f} ms",
                               ToSeconds(evidence.hosts.longest_delivery_gap) * 1e3);
@@ -229,14 +230,14 @@ std::string DescribeFailovers(const Evidence& evidence, size_t invalid_wire_coun
 
 }  // namespace
 
-Verdict JudgeFailover(const Evidence& evidence, FailoverFigures& figures) {
+Verdict JudgeFailover(const Evidence& evidence, FailoverStatistics& statistics) {
   bool has_unlogged_repair = false;
   DelayLog delays(evidence);
   std::vector<FailoverRecord> records = evidence.fabric.failovers;
   std::ranges::copy(DeriveRemoteFailovers(evidence, delays), std::back_inserter(records));
   const std::vector<WireFailover> failovers =
-      TimeFailovers(evidence, records, delays, figures, has_unlogged_repair);
-  CountFaults(evidence, failovers, figures);
+      TimeFailovers(evidence, records, delays, statistics, has_unlogged_repair);
+  CountFaults(evidence, failovers, statistics);
   Verdict verdict;
   std::vector<Duration> times;
   for (const WireFailover& failover : failovers) {
@@ -247,14 +248,14 @@ Verdict JudgeFailover(const Evidence& evidence, FailoverFigures& figures) {
   }
   if (!times.empty()) {
     std::ranges::sort(times);
-    figures.wire_count = times.size();
-    figures.median = times[times.size() / 2];
-    figures.longest = times.back();
+    statistics.wire_count = times.size();
+    statistics.median = times[times.size() / 2];
+    statistics.longest = times.back();
   }
-  verdict.detail = DescribeFailovers(evidence, failovers.size(), figures);
+  verdict.detail = DescribeFailovers(evidence, failovers.size(), statistics);
   const bool has_undecided_send = std::ranges::any_of(failovers, &WireFailover::is_undecided);
   if (has_undecided_send && HasAllSurvivors(evidence)) {
-    verdict.detail += "; undecided because only a missing record could excuse a late send";
+    verdict.detail += "; undecided because only a missing record could exempt a late send";
   }
   const bool lacks_evidence =
       has_unlogged_repair || has_undecided_send ||

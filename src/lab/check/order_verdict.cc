@@ -83,7 +83,7 @@ void CheckCrashCounts(const Evidence& evidence, const OutageLog& outages,
   });
 }
 
-// Whether no fault on another machine can excuse `loss`. An outage of hold_timeout does not fit
+// Whether no fault on another machine can exempt `loss`. An outage of hold_timeout does not fit
 // into a shorter gap, and a source ToR that crashed in the gap must have reset its neighbors'
 // sessions before it delivered the next packet.
 bool IsDecidedLocally(const Evidence& evidence, const FlowLoss& loss) {
@@ -99,7 +99,7 @@ bool IsDecidedLocally(const Evidence& evidence, const FlowLoss& loss) {
 }
 
 struct LossFindings {
-  size_t excused_flow_count = 0;
+  size_t exempt_flow_count = 0;
   // Another machine has the receiver's record, the counters or the fault that decide a loss.
   bool needs_merge = false;
 };
@@ -108,7 +108,7 @@ LossFindings CheckLosses(const Evidence& evidence, Violations& violations) {
   const std::vector<bool> is_covered = ListCoveredSwitches(evidence.topology, evidence.fabric);
   OutageLog outages(evidence);
   std::vector<CrashCounts> lost(evidence.topology.addresses.rack_count());
-  std::set<std::string_view> excused_flows;
+  std::set<std::string_view> exempt_flows;
   bool has_long_outage = false;
   bool needs_merge = false;
   const bool is_partial = !HasAllSurvivors(evidence);
@@ -132,7 +132,7 @@ LossFindings CheckLosses(const Evidence& evidence, Violations& violations) {
       });
       continue;
     }
-    excused_flows.insert(loss.flow);
+    exempt_flows.insert(loss.flow);
     if (causes.long_outage) {
       has_long_outage |= is_covered[loss.source] && is_covered[loss.destination];
       continue;
@@ -147,7 +147,7 @@ LossFindings CheckLosses(const Evidence& evidence, Violations& violations) {
     if (!causes.is_ingress_dead_at_end) counts.unread += loss.packet_count;
   }
   CheckCrashCounts(evidence, outages, lost, has_long_outage || needs_merge, violations);
-  return {excused_flows.size(), needs_merge};
+  return {exempt_flows.size(), needs_merge};
 }
 
 }  // namespace
@@ -156,13 +156,13 @@ Verdict JudgeOrder(const Evidence& evidence) {
   const HostEvidence& hosts = evidence.hosts;
   Verdict verdict{.violations = hosts.order_violations};
   const LossFindings findings = CheckLosses(evidence, verdict.violations);
-  const size_t excused_count = hosts.excused_flow_count + findings.excused_flow_count;
+  const size_t exempt_count = hosts.exempt_flow_count + findings.exempt_flow_count;
   verdict.detail = fmt::format("{} packets received: {} reordered, {} duplicated, {} corrupted",
                                hosts.packets.received, hosts.packets.reordered,
                                hosts.packets.duplicated, hosts.packets.corrupted);
-  if (excused_count > 0) {
+  if (exempt_count > 0) {
     verdict.detail +=
-        fmt::format("; {} flows lost packets to a ToR crash or to hold_timeout", excused_count);
+        fmt::format("; {} flows lost packets to a ToR crash or to hold_timeout", exempt_count);
   }
   verdict.Decide(hosts.packets.received > 0, findings.needs_merge);
   return verdict;

@@ -38,7 +38,7 @@ void AddProcessFault(const Topology& topology, const FaultRecord& record,
       if (start == faults.end() || start->is_handover) return;
       next = &*start;
     }
-    // Only the log shows a wipe; a ToR that drops its state by itself has no excuse.
+    // Only the log shows a wipe; a ToR that drops its state by itself has no exemption.
     if (fault.action == FaultAction::kWipe) {
       next->fault.action = FaultAction::kWipe;
       next->has_kept_state = false;

@@ -154,7 +154,7 @@ bool AreFlowsOfRun(const RunResult& result, const std::filesystem::path& directo
                                              /*allow_exceptions=*/false);
   const nlohmann::json::json_pointer pointer("/fct_s/mean");
   if (!summary.contains(pointer) || !summary[pointer].is_number()) return true;
-  const double mean_s = result.flow_figures.completion_seconds.mean;
+  const double mean_s = result.flow_statistics.completion_seconds.mean;
   return std::abs(summary[pointer].get<double>() - mean_s) <= 1e-9 * mean_s;
 }
 

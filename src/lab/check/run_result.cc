@@ -8,7 +8,7 @@
 #include "lab/check/host_evidence.h"
 #include "lab/check/ideal_time.h"
 #include "lab/check/job_bounds.h"
-#include "lab/check/load_figures.h"
+#include "lab/check/load_statistics.h"
 #include "lab/check/machine_faults.h"
 #include "lab/check/outage_log.h"
 #include "lab/workload/parallel_tasks.h"
@@ -116,7 +116,7 @@ RunResult MergeRunResults(std::vector<RunResult> parts) {
 void RunResult::Evaluate() {
   UpdateInferredFaults(evidence);
   RunInParallel(flows.size(), {[&] { verdicts = JudgePromises(evidence); },
-                               [&] { flow_figures = ComputeFlowFigures(flows); }});
+                               [&] { flow_statistics = ComputeFlowStatistics(flows); }});
 }
 
 RunResult EvaluateRun(const Topology& topology, const FlowTable& flows, HostRecords records,

@@ -1,7 +1,7 @@
 // Turns the records of a run into verdicts and completion times.
 #pragma once
 
-#include "lab/check/flow_figures.h"
+#include "lab/check/flow_statistics.h"
 #include "lab/check/verdicts.h"
 
 namespace suvi {
@@ -23,7 +23,7 @@ struct JobResult {
 
 struct RunResult {
   [[nodiscard]] bool HasBrokenPromise() const { return verdicts.HasBrokenPromise(); }
-  // Derives `verdicts` and `flow_figures`.
+  // Derives `verdicts` and `flow_statistics`.
   void Evaluate();
 
   Evidence evidence;
@@ -32,7 +32,7 @@ struct RunResult {
   std::vector<FlowResult> flows;
   // Their ids in the same order, each ended by a null character.
   std::string flow_ids;
-  FlowFigures flow_figures;
+  FlowStatistics flow_statistics;
   std::vector<JobResult> jobs;
 };
 
@@ -44,7 +44,7 @@ RunResult EvaluateRun(const Topology& topology, const FlowTable& flows, HostReco
 // there is at least one, has no effect. Throws InputError if they belong to different runs.
 RunResult MergeRunResults(std::vector<RunResult> parts);
 
-// Returns the verdicts with their violations, and the main figures, as lines for a terminal.
+// Returns the verdicts with their violations, and the main statistics, as lines for a terminal.
 std::string FormatRunResult(const RunResult& result);
 
 }  // namespace suvi

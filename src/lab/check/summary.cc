@@ -10,8 +10,8 @@
 #include "core/config/values.h"
 #include "lab/check/fabric_state.h"
 #include "lab/check/host_evidence.h"
-#include "lab/check/load_figures.h"
-#include "lab/check/machine_figures.h"
+#include "lab/check/load_statistics.h"
+#include "lab/check/machine_statistics.h"
 #include "management/topology/fault_file.h"
 
 namespace suvi {
@@ -48,23 +48,23 @@ Json ToJson(const DurationHistogram& histogram) {
           {"max", ToSeconds(histogram.GetQuantile(1))}};
 }
 
-Json ToJson(const DistributionFigures& figures) {
-  return {{"mean", figures.mean},
-          {"p50", figures.p50},
-          {"p99", figures.p99},
-          {"p999", figures.p999},
-          {"max", figures.max}};
+Json ToJson(const DistributionStatistics& statistics) {
+  return {{"mean", statistics.mean},
+          {"p50", statistics.p50},
+          {"p99", statistics.p99},
+          {"p999", statistics.p999},
+          {"max", statistics.max}};
 }
 
 void AddFlows(const RunResult& result, Json& summary) {
-  const FlowFigures& figures = result.flow_figures;
+  const FlowStatistics& statistics = result.flow_statistics;
   summary["flows"] = {{"total", result.flows.size()},
-                      {"completed", figures.completed_count},
-                      {"peak_concurrent", figures.peak_concurrent_count},
-                      {"peak_sending", figures.peak_sending_count},
+                      {"completed", statistics.completed_count},
+                      {"peak_concurrent", statistics.peak_concurrent_count},
+                      {"peak_sending", statistics.peak_sending_count},
                       {"presumed_dependencies", result.evidence.hosts.presumed_dependency_count}};
-  summary["fct_s"] = ToJson(figures.completion_seconds);
-  summary["slowdown"] = ToJson(figures.slowdown);
+  summary["fct_s"] = ToJson(statistics.completion_seconds);
+  summary["slowdown"] = ToJson(statistics.slowdown);
   summary["jobs"] = Json::array();
   for (const JobResult& job : result.jobs) {
     summary["jobs"].push_back({{"name", job.name},
@@ -98,7 +98,7 @@ void AddPromises(const RunResult& result, Json& summary) {
                                         {"violation_count", verdict.violations.count},
                                         {"violations", std::vector(examples.begin(), listed_end)}};
   }
-  const FailoverFigures& failover = result.verdicts.failover;
+  const FailoverStatistics& failover = result.verdicts.failover;
   const double period_s = ToSeconds(evidence.probe_period());
   summary["failover"] = {
       {"links", failover.wire_count},
@@ -106,24 +106,24 @@ void AddPromises(const RunResult& result, Json& summary) {
       {"max_s", ToSeconds(failover.longest)},
       {"median_periods", ToSeconds(failover.median) / period_s},
       {"max_periods", ToSeconds(failover.longest) / period_s},
-      {"max_s_without_excuse", ToSeconds(failover.longest_without_excuse)},
-      {"max_periods_without_excuse", ToSeconds(failover.longest_without_excuse) / period_s},
+      {"max_s_without_excuse", ToSeconds(failover.longest_without_exemption)},
+      {"max_periods_without_excuse", ToSeconds(failover.longest_without_exemption) / period_s},
       {"faults", failover.fault_count},
       {"judged_faults", failover.judged_fault_count},
       {"judged_share", Divide(failover.judged_fault_count, failover.fault_count)},
       {"longest_delivery_gap_s", ToSeconds(evidence.hosts.longest_delivery_gap)}};
-  const BalanceFigures& balance = result.verdicts.balance;
+  const BalanceStatistics& balance = result.verdicts.balance;
   summary["balance"] = {{"steady_windows", balance.steady_window_count},
                         {"fallback_link_windows", balance.fallback_window_count},
                         {"loaded_link_windows", balance.loaded_count},
                         {"unobserved_link_windows", balance.unobserved_count},
                         {"judged_link_windows", balance.judged_count},
                         {"judged_share", balance.GetJudgedShare()},
-                        {"violations_without_excuses", balance.violation_count_without_excuses}};
+                        {"violations_without_excuses", balance.violation_count_without_exemptions}};
 }
 
 Json SummarizeLoad(const Evidence& evidence) {
-  const LoadFigures load = ComputeLoadFigures(evidence);
+  const LoadStatistics load = ComputeLoadStatistics(evidence);
   return {{"offered_bps", load.offered_bps},
           {"achieved_bps", load.achieved_bps},
           {"achieved_share", Divide(load.achieved_bps, load.offered_bps)},

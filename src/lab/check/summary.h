@@ -1,4 +1,4 @@
-// The figures of one run: the content of summary.json, and its text form.
+// The statistics of one run: the content of summary.json, and its text form.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>

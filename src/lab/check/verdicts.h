@@ -31,14 +31,14 @@ struct Verdict {
   Violations violations;
 };
 
-struct FailoverFigures {
+struct FailoverStatistics {
   // Wires that carried traffic when their next hop failed, and whose sender had a timely path.
   uint64_t wire_count = 0;
   // From the failure to the last data packet sent to the failed hop.
   Duration median{};
   Duration longest{};
   // Of all wires that had another path, timely or not, and with no time added for late news.
-  Duration longest_without_excuse{};
+  Duration longest_without_exemption{};
   // Faults, unplanned ones included, that some wire had to leave.
   uint64_t fault_count = 0;
   uint64_t judged_fault_count = 0;
@@ -46,7 +46,7 @@ struct FailoverFigures {
 
 // A link-window is one wire in one window. It is loaded if the wire is over 90%, or leaves a ToR
 // whose rack offers other racks that much.
-struct BalanceFigures {
+struct BalanceStatistics {
   [[nodiscard]] double GetJudgedShare() const {
     return static_cast<double>(judged_count) / static_cast<double>(std::max(loaded_count, 1UL));
   }
@@ -58,11 +58,11 @@ struct BalanceFigures {
   uint64_t loaded_count = 0;
   // Those that lack the load of a wire or a sample of their traffic.
   uint64_t unobserved_count = 0;
-  // The loaded link-windows that no excuse covers, and the windows that have one.
+  // The loaded link-windows that no exemption covers, and the windows that have one.
   uint64_t judged_count = 0;
   uint64_t steady_window_count = 0;
-  // Link-windows that break the rule, whether or not a step or a fault excuses them.
-  uint64_t violation_count_without_excuses = 0;
+  // Link-windows that break the rule, whether or not a step or a fault exempts them.
+  uint64_t violation_count_without_exemptions = 0;
   // Link-windows that break the rule through flows in fallback.
   uint64_t fallback_window_count = 0;
   // Those that break the rule unless their traffic took a shorter path than the usable ones.
@@ -77,8 +77,8 @@ struct Verdicts {
   [[nodiscard]] bool HasBrokenPromise() const;
 
   std::array<Verdict, kPromises.size()> verdicts;
-  FailoverFigures failover;
-  BalanceFigures balance;
+  FailoverStatistics failover;
+  BalanceStatistics balance;
 };
 
 // With evidence of only some machines, checks that need the others' are left out, and a verdict
@@ -88,7 +88,7 @@ Verdicts JudgePromises(const Evidence& evidence);
 // Parts of JudgePromises.
 Verdict JudgeOrder(const Evidence& evidence);
 Verdict JudgeAccounting(const Evidence& evidence);
-Verdict JudgeFailover(const Evidence& evidence, FailoverFigures& figures);
-Verdict JudgeBalance(const Evidence& evidence, BalanceFigures& figures);
+Verdict JudgeFailover(const Evidence& evidence, FailoverStatistics& statistics);
+Verdict JudgeBalance(const Evidence& evidence, BalanceStatistics& statistics);
 
 }  // namespace suvi

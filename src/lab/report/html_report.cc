@@ -8,7 +8,7 @@
 
 #include "base/text_file.h"
 #include "core/config/settings_table.h"
-#include "lab/check/load_figures.h"
+#include "lab/check/load_statistics.h"
 #include "lab/check/result_files.h"
 #include "lab/check/summary.h"
 #include "lab/report/flow_lists.h"
@@ -155,31 +155,33 @@ Json EncodeIncidents(std::span<const Incident> incidents) {
   return encoded;
 }
 
-// Returns how much of the run the verdicts covered, and what they would say with no excuse applied.
+// Returns how much of the run the verdicts covered, and what they would say with no exemption
+// applied.
 Json DescribeCoverage(const RunResult& result) {
-  const BalanceFigures& balance = result.verdicts.balance;
-  const FailoverFigures& failover = result.verdicts.failover;
+  const BalanceStatistics& balance = result.verdicts.balance;
+  const FailoverStatistics& failover = result.verdicts.failover;
   const auto format_share = [](uint64_t part, uint64_t total) {
     return fmt::format("{}% of {}", 100 * part / total, total);
   };
   Json rows = Json::object();
   if (failover.fault_count > 0) {
     rows["Faults judged"] = format_share(failover.judged_fault_count, failover.fault_count);
-    rows["Slowest failover, with no excuse"] =
-        fmt::format("{:.1f} periods", ToSeconds(failover.longest_without_excuse) /
+    rows["Slowest failover, with no exemption"] =
+        fmt::format("{:.1f} periods", ToSeconds(failover.longest_without_exemption) /
                                           ToSeconds(result.evidence.probe_period()));
   }
   if (balance.loaded_count > 0) {
     rows["Loaded link-windows judged"] = format_share(balance.judged_count, balance.loaded_count);
-    rows["Balance violations, with no excuse"] = balance.violation_count_without_excuses;
+    rows["Balance violations, with no exemption"] = balance.violation_count_without_exemptions;
   }
   return rows;
 }
 
-// Adds the verdicts, the figures and the settings.
+// Adds the verdicts, the statistics and the settings.
 void AddTables(const RunResult& result, Json summary, Json& data) {
   for (const SummaryRow& row : DescribeSetup(result)) data["setup"][row.label] = row.value;
-  for (const SummaryRow& row : FormatSummaryRows(summary)) data["figures"][row.label] = row.value;
+  for (const SummaryRow& row : FormatSummaryRows(summary))
+    data["statistics"][row.label] = row.value;
   for (const Promise promise : kPromises) {
     const Verdict& verdict = result.verdicts[promise];
     data["promises"][std::string(GetName(promise))] = {
@@ -216,7 +218,7 @@ Json BuildRunData(const LabeledRun& run) {
   data["longest_flows"] = EncodeFlows(lists.by_completion_time);
   data["most_delayed_flows"] = EncodeFlows(lists.by_slowdown);
   data["incomplete_flows"] = EncodeFlows(lists.incomplete);
-  data["incomplete_count"] = run.result.flows.size() - run.result.flow_figures.completed_count;
+  data["incomplete_count"] = run.result.flows.size() - run.result.flow_statistics.completed_count;
   data["distributions"] = BuildDistributions(run.result.flows);
 
   const Duration end = FindAxisEnd(run.result, incidents);

@@ -6,7 +6,7 @@
 
 #include "core/config/values.h"
 #include "lab/check/fabric_state.h"
-#include "lab/check/machine_figures.h"
+#include "lab/check/machine_statistics.h"
 
 namespace suvi {
 namespace {

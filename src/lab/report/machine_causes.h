@@ -1,5 +1,5 @@
 // How the machines on a flow's paths, and the network between them, can have delayed it. Their
-// figures cover the whole run, so these causes are the least certain ones.
+// statistics cover the whole run, so these causes are the least certain ones.
 #pragma once
 
 #include "lab/report/flow_scope.h"

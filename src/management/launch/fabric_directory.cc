@@ -165,7 +165,7 @@ void CreatePrivateDirectory(const fs::path& directory) {
 
 // An overlay reports the figures of its upper file system. The copy-on-write ones have no inode
 // table: Btrfs reports no inodes, and ZFS and bcachefs derive the free ones from the free space.
-bool HasCopyOnWriteFigures(const struct statfs& status) {
+bool HasCopyOnWriteStatistics(const struct statfs& status) {
   constexpr uint64_t kZfsInodeSize = 512;
   constexpr uint64_t kBcachefsInodeSize = 64;
   // A nearly full XFS can have the ratio of ZFS, but not its blocks, which are whole records.
@@ -185,7 +185,7 @@ bool IsCopyOnWrite(const char* path) {
   struct statfs status = {};
   statfs(path, &status);
   const auto type = static_cast<uint32_t>(status.f_type);
-  if (type == OVERLAYFS_SUPER_MAGIC) return HasCopyOnWriteFigures(status);
+  if (type == OVERLAYFS_SUPER_MAGIC) return HasCopyOnWriteStatistics(status);
   return type == BTRFS_SUPER_MAGIC || type == kZfsMagic || type == kBcachefsMagic;
 }
 

@@ -473,8 +473,8 @@ void EraseUnreachableSwitches(const Fabric& fabric, SwitchId id, std::vector<Swi
   });
 }
 
-void EraseDepartedRacks(const Fabric& fabric, const std::vector<SwitchId>& ids,
-                        size_t kept_host_count, std::vector<RackId>& racks) {
+void EraseRemovedRacks(const Fabric& fabric, const std::vector<SwitchId>& ids,
+                       size_t kept_host_count, std::vector<RackId>& racks) {
   const auto switches = ReadConditions(fabric);
   if (!switches) return;
   const Topology& topology = fabric.topology();

@@ -49,8 +49,8 @@ void EraseUnreachableSwitches(const Fabric& fabric, SwitchId id, std::vector<Swi
 // packets with the local switches `ids`: their machine has removed these hosts, the switches on the
 // way have removed the rack, or it has been unreachable for hold_timeout. Removes none if no local
 // switch answers.
-void EraseDepartedRacks(const Fabric& fabric, const std::vector<SwitchId>& ids,
-                        size_t kept_host_count, std::vector<RackId>& racks);
+void EraseRemovedRacks(const Fabric& fabric, const std::vector<SwitchId>& ids,
+                       size_t kept_host_count, std::vector<RackId>& racks);
 
 // Whether an injected fault lets no datagram cross the link of this end.
 bool IsLinkCut(const WireControl& control);

@@ -209,7 +209,7 @@ void ReplaceProcess(Transaction& transaction, SwitchId id) {
 // If one of the replaced switches has died, throws, and the dead ones run their previous
 // program again.
 void RestoreIfAnyDied(Transaction& transaction, const ReplacementTimes& times) try {
-  RequireSurvival(transaction, times);
+  RequireRunningProcesses(transaction, times);
 } catch (const OperationError& error) {
   transaction.BeginRollback();
   std::string message = error.what();

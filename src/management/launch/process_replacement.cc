@@ -82,7 +82,7 @@ std::set<SwitchId> ListLoggedDeaths(const Fabric& fabric, const ReplacementTimes
   return ids;
 }
 
-void RequireSurvival(Transaction& transaction, const ReplacementTimes& times) {
+void RequireRunningProcesses(Transaction& transaction, const ReplacementTimes& times) {
   const Fabric& fabric = transaction.fabric();
   for (const auto& [id, time] : times) {
     const SwitchProcess process = fabric.GetProcess(id);

@@ -76,6 +76,6 @@ using ReplacementTimes = std::map<SwitchId, TimePoint>;
 std::set<SwitchId> ListLoggedDeaths(const Fabric& fabric, const ReplacementTimes& times);
 // Throws OperationError if a replaced switch has died since, other than by `suvi fault`: a
 // faulty program can outlast the watch of its replacement.
-void RequireSurvival(Transaction& transaction, const ReplacementTimes& times);
+void RequireRunningProcesses(Transaction& transaction, const ReplacementTimes& times);
 
 }  // namespace suvi

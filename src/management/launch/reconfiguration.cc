@@ -113,7 +113,7 @@ void Reconfiguration::WaitForUnusedRemoteRacks() const {
           "answers");
     }
     std::vector<RackId> reachable_racks = racks;
-    EraseDepartedRacks(fabric_, ids, next.host_count(), reachable_racks);
+    EraseRemovedRacks(fabric_, ids, next.host_count(), reachable_racks);
     if (reachable_racks.empty()) return GetMonotonicTime() >= reachable_time + outage_duration;
     reachable_time = GetMonotonicTime();
     used_rack = reachable_racks.front();

@@ -229,7 +229,7 @@ void Rollout::Run(const ProgressHandler& on_progress) {
     on_progress(config.name, "reconfigured");
     if (undone_ == nullptr && replaced_names_.contains(config.name))
       replacement_times[config.id] = GetMonotonicTime();
-    RequireSurvival(transaction_, replacement_times);
+    RequireRunningProcesses(transaction_, replacement_times);
   }
   transaction_.ClearDrainChecks();
   if (moves_prefixes) {

@@ -29,7 +29,7 @@ function fillValues(id, getValues, isShown = () => true) {
 
 function drawComparisons() {
   document.getElementById("overview").style.setProperty("--run-count", runs.length);
-  fillValues("figures", (run) => run.figures);
+  fillValues("statistics", (run) => run.statistics);
   fillValues("summary", (run) => run.summary);
   fillValues("settings", (run) => run.settings);
   fillValues("setup", (run) => ({...run.setup, ...run.settings}), (label) =>

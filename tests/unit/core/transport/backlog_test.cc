@@ -133,7 +133,7 @@ TEST(BacklogTest, BacklogOfLargerBuffersDoesNotPauseItsPort) {
     ingress.Restore(/*is_expired=*/false);
     for (size_t index = 0; index < packet_count; ++index) {
       ASSERT_TRUE(ingress.ledger().HasCapacity(0)) << index << " of " << packet_count;
-      ingress.Accept(0, Ipv4Packet::Parse(packet).value(), /*flow_hash=*/1, {1, 0});
+      ingress.AcceptPacket(0, Ipv4Packet::Parse(packet).value(), /*flow_hash=*/1, {1, 0});
       context.now += std::chrono::microseconds(100);
       ingress.Poll();
     }

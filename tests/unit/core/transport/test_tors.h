@@ -104,8 +104,8 @@ struct IngressTor : TestContext {
     packet[8] = 64;
     StoreInteger<uint16_t>(&packet[10], ComputeChecksum(packet));
     counters->accepted.Add();
-    ingress.Accept(source_port, Ipv4Packet::Parse(packet).value(), /*flow_hash=*/1,
-                   {1, destination_port});
+    ingress.AcceptPacket(source_port, Ipv4Packet::Parse(packet).value(), /*flow_hash=*/1,
+                         {1, destination_port});
     return Poll();
   }
   Record Receive(const Record& record) {

@@ -43,15 +43,16 @@ struct RecordedRun {
     fabric.RunUntil(history.time_zero() + scenario.duration);
   }
 
-  [[nodiscard]] bool HasExcuse(RackId source, HostIndex destination) const {
-    return !history.ListExcuses(source, destination, {}).empty();
+  [[nodiscard]] bool HasExemption(RackId source, HostIndex destination) const {
+    return !history.ListExemptions(source, destination, {}).empty();
   }
 
   // For a packet from rack 0 to host 1.
-  [[nodiscard]] bool IsExcused(LossReason reason, Duration send_time, Duration loss_time) const {
-    return std::ranges::any_of(history.ListExcuses(0, 1, receipt_times), [&](const Excuse& excuse) {
-      return excuse.CoversLoss(reason, send_time, loss_time);
-    });
+  [[nodiscard]] bool IsExempt(LossReason reason, Duration send_time, Duration loss_time) const {
+    return std::ranges::any_of(history.ListExemptions(0, 1, receipt_times),
+                               [&](const Exemption& exemption) {
+                                 return exemption.CoversLoss(reason, send_time, loss_time);
+                               });
   }
 
   Scenario scenario;
@@ -60,66 +61,66 @@ struct RecordedRun {
   OutageHistory history{fabric, scenario};
 };
 
-TEST(OutageHistoryTest, ShortPausesLossAndFaultsBesideAPathExcuseNoTimeout) {
+TEST(OutageHistoryTest, ShortPausesLossAndFaultsBesideAPathExemptNoTimeout) {
   for (const char* rows :
        {"0,pause,tor-0-1,\n0.035,resume,tor-0-1,",
         "0,set-loss,tor-0-1:agg-0-0,0.5\n0,set-loss,tor-0-1:agg-0-1,0.5",
         "0,kill,agg-0-0,\n0.1,restart,agg-0-0,", "0,pause,tor-0-2,\n0.1,resume,tor-0-2,"}) {
-    EXPECT_FALSE(RecordedRun(rows).HasExcuse(0, 1)) << rows;
+    EXPECT_FALSE(RecordedRun(rows).HasExemption(0, 1)) << rows;
   }
 }
 
-TEST(OutageHistoryTest, LongPartitionExcusesOnlyPacketsSentUntilItsEndIsKnown) {
+TEST(OutageHistoryTest, LongPartitionExemptsOnlyPacketsSentUntilItsEndIsKnown) {
   const RecordedRun run(
       "0,cut,tor-0-1:agg-0-0,\n0.01,pause,agg-0-1,\n0.06,resume,agg-0-1,\n"
       "0.06,heal,tor-0-1:agg-0-0,");
-  EXPECT_TRUE(run.IsExcused(LossReason::kHoldTimeout, 61ms, 61ms));
-  EXPECT_FALSE(run.IsExcused(LossReason::kHoldTimeout, 139ms, 139ms));
-  EXPECT_FALSE(run.IsExcused(LossReason::kHoldTimeout, 20ms, 139ms));
-  EXPECT_FALSE(run.IsExcused(LossReason::kHoldTimeout, 20ms, 45ms)) << "before hold_timeout";
-  EXPECT_FALSE(run.HasExcuse(0, 2));
+  EXPECT_TRUE(run.IsExempt(LossReason::kHoldTimeout, 61ms, 61ms));
+  EXPECT_FALSE(run.IsExempt(LossReason::kHoldTimeout, 139ms, 139ms));
+  EXPECT_FALSE(run.IsExempt(LossReason::kHoldTimeout, 20ms, 139ms));
+  EXPECT_FALSE(run.IsExempt(LossReason::kHoldTimeout, 20ms, 45ms)) << "before hold_timeout";
+  EXPECT_FALSE(run.HasExemption(0, 2));
 }
 
-TEST(OutageHistoryTest, CrashThatKeepsTheStateExcusesNothing) {
+TEST(OutageHistoryTest, CrashThatKeepsTheStateExemptsNothing) {
   const RecordedRun run("0,set-loss,tor-0-2:agg-0-0,0.1\n0.01,restart,tor-0-1,");
-  EXPECT_FALSE(run.HasExcuse(0, 1));
-  EXPECT_FALSE(run.HasExcuse(1, 0));
+  EXPECT_FALSE(run.HasExemption(0, 1));
+  EXPECT_FALSE(run.HasExemption(1, 0));
 }
 
-TEST(OutageHistoryTest, WipeOfTheSourceExcusesOnlyWhatItsStartCounts) {
+TEST(OutageHistoryTest, WipeOfTheSourceExemptsOnlyWhatItsStartCounts) {
   const RecordedRun run("0.01,wipe,tor-0-0,");
-  EXPECT_TRUE(run.IsExcused(LossReason::kIngressCrash, 5ms, 10ms));
-  EXPECT_FALSE(run.IsExcused(LossReason::kIngressCrash, 5ms, 9ms));
-  EXPECT_FALSE(run.IsExcused(LossReason::kIngressCrash, 5ms, 11ms));
-  EXPECT_EQ(run.history.ListExcuses(0, 1, {}).size(), 1);
-  EXPECT_EQ(run.history.ListExcuses(1, 0, {}).size(), 1);
-  EXPECT_FALSE(run.HasExcuse(1, 2));
+  EXPECT_TRUE(run.IsExempt(LossReason::kIngressCrash, 5ms, 10ms));
+  EXPECT_FALSE(run.IsExempt(LossReason::kIngressCrash, 5ms, 9ms));
+  EXPECT_FALSE(run.IsExempt(LossReason::kIngressCrash, 5ms, 11ms));
+  EXPECT_EQ(run.history.ListExemptions(0, 1, {}).size(), 1);
+  EXPECT_EQ(run.history.ListExemptions(1, 0, {}).size(), 1);
+  EXPECT_FALSE(run.HasExemption(1, 2));
 }
 
-TEST(OutageHistoryTest, WipeOfTheDestinationExcusesOnlyPacketsSentUntilItsDeathIsKnown) {
+TEST(OutageHistoryTest, WipeOfTheDestinationExemptsOnlyPacketsSentUntilItsDeathIsKnown) {
   const RecordedRun run("0.01,kill,tor-0-1,\n0.1,wipe,tor-0-1,");
-  EXPECT_TRUE(run.IsExcused(LossReason::kEgressRestart, 12ms, 105ms));
-  EXPECT_FALSE(run.IsExcused(LossReason::kEgressRestart, 12ms, 95ms));
-  EXPECT_FALSE(run.IsExcused(LossReason::kEgressRestart, 61ms, 105ms));
-  EXPECT_FALSE(RecordedRun("0.01,wipe,tor-0-1,").IsExcused(LossReason::kEgressRestart, 50ms, 50ms));
+  EXPECT_TRUE(run.IsExempt(LossReason::kEgressRestart, 12ms, 105ms));
+  EXPECT_FALSE(run.IsExempt(LossReason::kEgressRestart, 12ms, 95ms));
+  EXPECT_FALSE(run.IsExempt(LossReason::kEgressRestart, 61ms, 105ms));
+  EXPECT_FALSE(RecordedRun("0.01,wipe,tor-0-1,").IsExempt(LossReason::kEgressRestart, 50ms, 50ms));
 }
 
-TEST(OutageHistoryTest, HostOutageExcusesNoPacketSentAfterItsEnd) {
+TEST(OutageHistoryTest, HostOutageExemptsNoPacketSentAfterItsEnd) {
   RecordedRun run("0.061,pause,tor-0-0,\n0.09,resume,tor-0-0,");
   run.scenario.outages = {{1, 10ms, 60ms, /*is_disconnected=*/true}};
-  EXPECT_TRUE(run.IsExcused(LossReason::kHostDisconnected, 59ms, 90ms));
-  EXPECT_FALSE(run.IsExcused(LossReason::kHostDisconnected, 61ms, 90ms));
-  EXPECT_FALSE(run.IsExcused(LossReason::kHostDisconnected, 5ms, 49ms));
+  EXPECT_TRUE(run.IsExempt(LossReason::kHostDisconnected, 59ms, 90ms));
+  EXPECT_FALSE(run.IsExempt(LossReason::kHostDisconnected, 61ms, 90ms));
+  EXPECT_FALSE(run.IsExempt(LossReason::kHostDisconnected, 5ms, 49ms));
 }
 
-TEST(OutageHistoryTest, ShortDisconnectionsExcuseOnlyOldPacketsOfAHostThatReceivesNone) {
+TEST(OutageHistoryTest, ShortDisconnectionsExemptOnlyOldPacketsOfAHostThatReceivesNone) {
   RecordedRun run("");
   run.scenario.outages = {{1, 0ms, 30ms, /*is_disconnected=*/true},
                           {1, 32ms, 60ms, /*is_disconnected=*/true}};
-  EXPECT_TRUE(run.IsExcused(LossReason::kHostDisconnected, 19ms, 60ms));
-  EXPECT_FALSE(run.IsExcused(LossReason::kHostDisconnected, 21ms, 70ms));
+  EXPECT_TRUE(run.IsExempt(LossReason::kHostDisconnected, 19ms, 60ms));
+  EXPECT_FALSE(run.IsExempt(LossReason::kHostDisconnected, 21ms, 70ms));
   run.receipt_times = {run.history.time_zero() + 31ms};
-  EXPECT_FALSE(run.IsExcused(LossReason::kHostDisconnected, 19ms, 60ms));
+  EXPECT_FALSE(run.IsExempt(LossReason::kHostDisconnected, 19ms, 60ms));
 }
 
 // Host 1 reads nothing from 100 ms to 150 ms, and none of the packets from host 0 arrives.
@@ -140,7 +141,7 @@ void CheckDrops(std::initializer_list<Duration> send_times,
   log.CheckLosses(run.scenario.topology, run.history, ledger);
 }
 
-TEST(LossLogTest, EachMissingPacketNeedsItsOwnCountWithinAnExcuse) {
+TEST(LossLogTest, EachMissingPacketNeedsItsOwnCountWithinAnExemption) {
   EXPECT_NO_THROW(CheckDrops({110ms, 145ms}, {142ms, 148ms}));
   EXPECT_THROW(CheckDrops({10ms}, {20ms}), Violation) << "before the outage";
   EXPECT_THROW(CheckDrops({144ms, 145ms}, {142ms, 148ms}), Violation) << "before both packets";

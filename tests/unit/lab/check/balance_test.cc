@@ -72,7 +72,7 @@ TEST_F(BalanceTest, DeadAndLossyPathsAreNoAlternative) {
   LoadPlanes(run, 300, 1, 0);
   const Verdicts verdicts = run.Finish().verdicts;
   EXPECT_THAT(verdicts[Promise::kBalance], Passes());
-  EXPECT_EQ(verdicts.balance.violation_count_without_excuses, 0);
+  EXPECT_EQ(verdicts.balance.violation_count_without_exemptions, 0);
 }
 
 TEST_F(BalanceTest, DrainedLinkIsNoAlternative) {
@@ -81,7 +81,7 @@ TEST_F(BalanceTest, DrainedLinkIsNoAlternative) {
   EXPECT_THAT(Judge(), Passes());
 }
 
-TEST_F(BalanceTest, DrainedOrLossyLinkOfAnotherRackExcusesNothing) {
+TEST_F(BalanceTest, DrainedOrLossyLinkOfAnotherRackExemptsNothing) {
   run.GetControl("agg-1-1", "tor-1-1").is_drained.Set(true);
   run.Inject("set-loss", "agg-0-1:tor-0-1", "0.3");
   LoadPlanes(run, 160, 1, 0);
@@ -107,10 +107,10 @@ TEST_F(BalanceTest, FaultOnThePathsSuspendsCheckForFiftyPeriods) {
   const Verdicts verdicts = run.Finish().verdicts;
   // Two wires, in the windows from 0, 150 and 160 periods, of 17.
   EXPECT_EQ(verdicts[Promise::kBalance].violations.count, 2 * 3);
-  EXPECT_EQ(verdicts.balance.violation_count_without_excuses, 2 * 17);
+  EXPECT_EQ(verdicts.balance.violation_count_without_exemptions, 2 * 17);
 }
 
-TEST_F(BalanceTest, FaultsOffThePathsExcuseNothing) {
+TEST_F(BalanceTest, FaultsOffThePathsExemptNothing) {
   LoadPlanes(run, 100, 1, 0);
   run.Inject("restart", "tor-1-1");
   run.Inject("cut", "tor-0-1:agg-0-0");
@@ -118,7 +118,7 @@ TEST_F(BalanceTest, FaultsOffThePathsExcuseNothing) {
   EXPECT_THAT(Judge(), FailsWith("from 0.500 s"));
 }
 
-TEST_F(BalanceTest, UnplannedPauseExcusesOnlyThePathsThroughItsSwitch) {
+TEST_F(BalanceTest, UnplannedPauseExemptsOnlyThePathsThroughItsSwitch) {
   LoadPlanes(run, 160, 1, 0);
   Evidence evidence = run.Finish().evidence;
   evidence.fabric.unplanned_pauses = {{run.GetId("tor-0-1"), 100 * kPeriod, 110 * kPeriod}};
@@ -135,8 +135,8 @@ TEST_F(BalanceTest, LoadStepSuspendsCheckForFiftyPeriods) {
       testing::AllOf(testing::SizeIs(2), testing::Each(testing::HasSubstr("from 1.600 s"))));
 }
 
-TEST_F(BalanceTest, PassWithAnExcuseNeedsHalfOfTheLoadedLinkWindowsJudged) {
-  // The start excuses the first 5 windows, and the first breaks the rule. The load outlasts the
+TEST_F(BalanceTest, PassWithAnExemptionNeedsHalfOfTheLoadedLinkWindowsJudged) {
+  // The start exempts the first 5 windows, and the first breaks the rule. The load outlasts the
   // run, so its end is no step.
   run.Advance(200, [&, period = 0]() mutable {
     run.Offer("tor-0-0", "tor-1-0", GetPeriodBytes(1.2));
@@ -152,7 +152,7 @@ TEST_F(BalanceTest, PassWithAnExcuseNeedsHalfOfTheLoadedLinkWindowsJudged) {
   EXPECT_THAT(JudgePromises(evidence)[Promise::kBalance], IsNotExercised());
 }
 
-TEST_F(BalanceTest, LoadedRunThatNeedsNoExcusePasses) {
+TEST_F(BalanceTest, LoadedRunThatNeedsNoExemptionPasses) {
   LoadPlanes(run, 140, 0.6, 0.6);
   const Verdicts verdicts = run.Finish().verdicts;
   EXPECT_EQ(verdicts.balance.judged_count, 0);
@@ -336,10 +336,10 @@ class LoadStepTest : public BalanceTest {
   }
 };
 
-TEST_F(LoadStepTest, StepOnTheAlternativeExcuses) {
+TEST_F(LoadStepTest, StepOnTheAlternativeExempts) {
   const Verdicts verdicts = RunStep(190, {"tor-1-0"}, "tor-0-1", 0.2);
   EXPECT_THAT(verdicts[Promise::kBalance], IsNotExercised());
-  EXPECT_EQ(verdicts.balance.violation_count_without_excuses, 10);
+  EXPECT_EQ(verdicts.balance.violation_count_without_exemptions, 10);
 }
 
 TEST_F(LoadStepTest, SmallChangesThatAddUpAtOneRackAreAStep) {
@@ -347,17 +347,17 @@ TEST_F(LoadStepTest, SmallChangesThatAddUpAtOneRackAreAStep) {
               IsNotExercised());
 }
 
-TEST_F(LoadStepTest, ChangeOfUnderTenPercentExcusesNothing) {
+TEST_F(LoadStepTest, ChangeOfUnderTenPercentExemptsNothing) {
   EXPECT_THAT(RunStep(190, {"tor-1-0"}, "tor-0-1", 0.09)[Promise::kBalance],
               FailsWith("from 0.500 s"));
 }
 
-TEST_F(LoadStepTest, StepInAnotherPodExcusesNothing) {
+TEST_F(LoadStepTest, StepInAnotherPodExemptsNothing) {
   EXPECT_THAT(RunStep(190, {"tor-1-0"}, "tor-1-1", 1)[Promise::kBalance],
               FailsWith("from 0.500 s"));
 }
 
-TEST_F(LoadStepTest, StepInTheOppositeDirectionExcusesNothing) {
+TEST_F(LoadStepTest, StepInTheOppositeDirectionExemptsNothing) {
   EXPECT_THAT(RunStep(190, {"tor-0-1"}, "tor-0-0", 0.5)[Promise::kBalance],
               FailsWith("from 0.500 s"));
 }
@@ -380,13 +380,13 @@ Verdict JudgeFaultOffThePaths(double link_share, std::string_view spine) {
   return run.Finish().verdicts[Promise::kBalance];
 }
 
-TEST_F(BalanceTest, FaultOffThePathsExcusesOnlyIfItMovesLoadOntoThem) {
+TEST_F(BalanceTest, FaultOffThePathsExemptsOnlyIfItMovesLoadOntoThem) {
   EXPECT_THAT(JudgeFaultOffThePaths(0.2, "spine-1-0"), IsNotExercised());
   EXPECT_THAT(JudgeFaultOffThePaths(0.09, "spine-1-0"), FailsWith("tor-0-0:agg-0-0"));
   EXPECT_THAT(JudgeFaultOffThePaths(0.2, "spine-0-0"), FailsWith("tor-0-0:agg-0-0"));
 }
 
-TEST_F(BalanceTest, FaultWithoutEffectOnThePathsExcusesNothing) {
+TEST_F(BalanceTest, FaultWithoutEffectOnThePathsExemptsNothing) {
   LoadPlanes(run, 100, 1, 0);
   run.Inject("heal", "tor-0-0:agg-0-1");
   run.Inject("set-rate", "tor-0-0:agg-0-1", "8Mbit");
@@ -394,7 +394,7 @@ TEST_F(BalanceTest, FaultWithoutEffectOnThePathsExcusesNothing) {
   EXPECT_THAT(Judge(), FailsWith("from 0.500 s"));
 }
 
-TEST_F(LoadStepTest, NoStepExcusesTwoHundredPeriodsInARow) {
+TEST_F(LoadStepTest, NoStepExemptsTwoHundredPeriodsInARow) {
   const Verdict verdict = RunStep(200, {"tor-1-0"}, "tor-0-1", 0.2)[Promise::kBalance];
   EXPECT_THAT(verdict, FailsWith("200 periods in a row"));
   EXPECT_EQ(verdict.violations.count, 11);
@@ -415,7 +415,7 @@ TEST_F(BalanceTest, LinksLoadedByFallbackAreReportedApart) {
   EXPECT_EQ(verdicts.balance.fallback_window_count, 2 * 21);
 }
 
-TEST_F(BalanceTest, FallbackOfAnotherFlowExcusesNothing) {
+TEST_F(BalanceTest, FallbackOfAnotherFlowExemptsNothing) {
   for (int bin = 0; bin < 16; ++bin) {
     run.Send({"tor-0-1"}, "agg-0-1", "tor-1-1", 100, [](HeaderSample& sample) {
       sample.flow_hash = 1;

@@ -1,4 +1,4 @@
-// A fault excuses no loss outside the interval for which there is evidence of it.
+// A fault exempts no loss outside the interval for which there is evidence of it.
 #include "lab/check/scripted_run.h"
 #include "lab/check/verdict_matchers.h"
 
@@ -6,7 +6,7 @@ namespace suvi {
 namespace {
 
 // The parameter tells whether the fault justifies the loss. hold_timeout is 500 periods.
-class ExpiredExcuseTest : public testing::TestWithParam<bool> {
+class ExpiredExemptionTest : public testing::TestWithParam<bool> {
  protected:
   void LosePacket(LossReason reason) {
     run.LosePacket(run.AddCompletedFlow(kInterPodFlow), reason);
@@ -26,7 +26,7 @@ class ExpiredExcuseTest : public testing::TestWithParam<bool> {
   std::vector<FaultRecord> process_faults;
 };
 
-TEST_P(ExpiredExcuseTest, WipeBeforeTheStart) {
+TEST_P(ExpiredExemptionTest, WipeBeforeTheStart) {
   run.Start();
   run.Advance(100);
   const Duration time = (GetParam() ? 100 : -700) * kPeriod;
@@ -38,7 +38,7 @@ TEST_P(ExpiredExcuseTest, WipeBeforeTheStart) {
   ExpectOutcome();
 }
 
-TEST_P(ExpiredExcuseTest, WipeBeforeTheStartExplainsOnlyThePortFailuresOfItsTime) {
+TEST_P(ExpiredExemptionTest, WipeBeforeTheStartExplainsOnlyThePortFailuresOfItsTime) {
   run.Start();
   ReportProcessFault(FaultAction::kWipe, -700 * kPeriod);
   run.GetCounters("tor-0-0").events.Append({run.now() - 700 * kPeriod, {}, 0, EventKind::kStarted});
@@ -48,7 +48,7 @@ TEST_P(ExpiredExcuseTest, WipeBeforeTheStartExplainsOnlyThePortFailuresOfItsTime
   EXPECT_EQ(run.Finish(process_faults).HasBrokenPromise(), !GetParam());
 }
 
-TEST(InputLossTest, WipeBeforeTheStartExcusesNoLaterInputLoss) {
+TEST(InputLossTest, WipeBeforeTheStartExemptsNoLaterInputLoss) {
   ScriptedRun run;
   run.Start();
   const Duration time = -700 * kPeriod;
@@ -62,7 +62,7 @@ TEST(InputLossTest, WipeBeforeTheStartExcusesNoLaterInputLoss) {
   EXPECT_THAT(run.Finish(faults).verdicts[Promise::kAccounting], FailsWith("input_lost"));
 }
 
-TEST_P(ExpiredExcuseTest, WipeExplainsOnlyTheCountsOfItsStart) {
+TEST_P(ExpiredExemptionTest, WipeExplainsOnlyTheCountsOfItsStart) {
   for (const bool is_input : {true, false}) {
     ScriptedRun script;
     script.Start();
@@ -85,7 +85,7 @@ TEST_P(ExpiredExcuseTest, WipeExplainsOnlyTheCountsOfItsStart) {
 }
 
 // The packets arrive, so only the counter shows that the ToR gave them up.
-TEST_P(ExpiredExcuseTest, EarlyFaultExplainsNoLateCount) {
+TEST_P(ExpiredExemptionTest, EarlyFaultExplainsNoLateCount) {
   for (const LossReason reason : {LossReason::kHoldTimeout, LossReason::kEgressRestart}) {
     ScriptedRun script;
     script.Start();
@@ -108,7 +108,7 @@ TEST_P(ExpiredExcuseTest, EarlyFaultExplainsNoLateCount) {
   }
 }
 
-TEST_P(ExpiredExcuseTest, PauseThatEndedBeforeTheStart) {
+TEST_P(ExpiredExemptionTest, PauseThatEndedBeforeTheStart) {
   run.GetService("tor-0-0").last_time.Set(run.now() - 800 * kPeriod);
   run.Stall("tor-0-0", 1);
   run.Start({.initial_faults = {{.action = FaultAction::kPause, .target = run.GetId("tor-0-0")}}});
@@ -118,7 +118,7 @@ TEST_P(ExpiredExcuseTest, PauseThatEndedBeforeTheStart) {
   ExpectOutcome();
 }
 
-TEST_P(ExpiredExcuseTest, PartitionThatEndedBeforeTheStart) {
+TEST_P(ExpiredExemptionTest, PartitionThatEndedBeforeTheStart) {
   run.Start();
   for (const char* link : {"tor-0-0:agg-0-0", "tor-0-0:agg-0-1"}) run.ApplySilently("cut", link);
   run.PollBeforeStart(800 * kPeriod);
@@ -129,7 +129,7 @@ TEST_P(ExpiredExcuseTest, PartitionThatEndedBeforeTheStart) {
   ExpectOutcome();
 }
 
-TEST_P(ExpiredExcuseTest, OnlyTorsHaveOutagesAfterATopologyChange) {
+TEST_P(ExpiredExemptionTest, OnlyTorsHaveOutagesAfterATopologyChange) {
   run.Start();
   run.StopWatchingWires();
   run.Advance(10);
@@ -140,7 +140,7 @@ TEST_P(ExpiredExcuseTest, OnlyTorsHaveOutagesAfterATopologyChange) {
   ExpectOutcome();
 }
 
-TEST_P(ExpiredExcuseTest, CrashIsBackdatedOnlyByAnObservedSleep) {
+TEST_P(ExpiredExemptionTest, CrashIsBackdatedOnlyByAnObservedSleep) {
   run.topology.settings.max_probe_period = 100 * kPeriod;
   run.Start();
   run.Advance(200);
@@ -154,7 +154,7 @@ TEST_P(ExpiredExcuseTest, CrashIsBackdatedOnlyByAnObservedSleep) {
   ExpectOutcome();
 }
 
-TEST_P(ExpiredExcuseTest, LongPartitionAfterATopologyChangeExcusesItsLosses) {
+TEST_P(ExpiredExemptionTest, LongPartitionAfterATopologyChangeExemptsItsLosses) {
   run.Start();
   run.StopWatchingWires();
   run.RecordSwitches(500 * kPeriod);
@@ -169,7 +169,7 @@ TEST_P(ExpiredExcuseTest, LongPartitionAfterATopologyChangeExcusesItsLosses) {
   ExpectOutcome();
 }
 
-TEST_P(ExpiredExcuseTest, PartitionAfterATopologyChangeCanLastUntilTheEnd) {
+TEST_P(ExpiredExemptionTest, PartitionAfterATopologyChangeCanLastUntilTheEnd) {
   run.Start();
   run.StopWatchingWires();
   run.RecordSwitches(500 * kPeriod);
@@ -181,7 +181,7 @@ TEST_P(ExpiredExcuseTest, PartitionAfterATopologyChangeCanLastUntilTheEnd) {
   ExpectOutcome();
 }
 
-TEST_P(ExpiredExcuseTest, RemovedSwitchIsAnOutageOnlyWithoutAnotherPath) {
+TEST_P(ExpiredExemptionTest, RemovedSwitchIsAnOutageOnlyWithoutAnotherPath) {
   run.Start();
   run.StopWatchingWires();
   run.GetSwitchDrain("spine-1-0").Set(GetParam());
@@ -191,7 +191,7 @@ TEST_P(ExpiredExcuseTest, RemovedSwitchIsAnOutageOnlyWithoutAnotherPath) {
   ExpectOutcome();
 }
 
-TEST_P(ExpiredExcuseTest, OutageIsJudgedByTheHoldTimeoutOfItsTime) {
+TEST_P(ExpiredExemptionTest, OutageIsJudgedByTheHoldTimeoutOfItsTime) {
   const auto lower_hold_timeout = [&] {
     run.StopWatchingWires();
     run.RecordSwitches(100 * kPeriod);
@@ -208,7 +208,7 @@ TEST_P(ExpiredExcuseTest, OutageIsJudgedByTheHoldTimeoutOfItsTime) {
   ExpectOutcome();
 }
 
-TEST_P(ExpiredExcuseTest, RaisedHoldTimeoutNeedsALongerOutage) {
+TEST_P(ExpiredExemptionTest, RaisedHoldTimeoutNeedsALongerOutage) {
   run.Start();
   run.StopWatchingWires();
   run.RecordSwitches(700 * kPeriod);
@@ -220,7 +220,7 @@ TEST_P(ExpiredExcuseTest, RaisedHoldTimeoutNeedsALongerOutage) {
   ExpectOutcome();
 }
 
-INSTANTIATE_TEST_SUITE_P(IsLossJustified, ExpiredExcuseTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(IsLossJustified, ExpiredExemptionTest, testing::Bool());
 
 }  // namespace
 }  // namespace suvi

@@ -151,7 +151,7 @@ TEST_F(FailoverTest, PausedHopMayBeUsedWhileEveryOtherIsPausedToo) {
   SendUplink(38);
   const Verdicts verdicts = run.Finish().verdicts;
   EXPECT_THAT(verdicts[Promise::kFailover], IsNotExercised());
-  EXPECT_EQ(verdicts.failover.longest_without_excuse, 38 * kPeriod);
+  EXPECT_EQ(verdicts.failover.longest_without_exemption, 38 * kPeriod);
 }
 
 TEST_F(FailoverTest, PausedHopMustBeLeftOnceAnotherHasResumed) {
@@ -162,7 +162,7 @@ TEST_F(FailoverTest, PausedHopMustBeLeftOnceAnotherHasResumed) {
   EXPECT_THAT(Judge(), FailsWith("fell silent"));
 }
 
-TEST_F(FailoverTest, OnlyRoundTripsOfFivePeriodsOnEveryOtherPathExcuse) {
+TEST_F(FailoverTest, OnlyRoundTripsOfFivePeriodsOnEveryOtherPathExempt) {
   for (const auto& [from, to, round_trip, expected] :
        {std::tuple("tor-0-0", "agg-0-1", 5 * kPeriod, Outcome::kNotExercised),
         std::tuple("tor-0-0", "agg-0-1", 49 * kPeriod / 10, Outcome::kFail),
@@ -177,7 +177,7 @@ TEST_F(FailoverTest, OnlyRoundTripsOfFivePeriodsOnEveryOtherPathExcuse) {
     EXPECT_EQ(verdicts[Promise::kFailover].outcome, expected) << from;
     EXPECT_EQ(verdicts.failover.fault_count, 1);
     EXPECT_EQ(verdicts.failover.judged_fault_count, expected == Outcome::kFail ? 1 : 0);
-    EXPECT_EQ(verdicts.failover.longest_without_excuse, 12 * kPeriod);
+    EXPECT_EQ(verdicts.failover.longest_without_exemption, 12 * kPeriod);
   }
 }
 
@@ -212,7 +212,7 @@ TEST_F(FailoverTest, RepairedLinkIsAPathFromItsFirstEcho) {
   }
 }
 
-TEST_F(FailoverTest, OnlyARestartOnEveryOtherPathExcuses) {
+TEST_F(FailoverTest, OnlyARestartOnEveryOtherPathExempts) {
   for (const std::string_view name : {"agg-0-1", "agg-1-0"}) {
     ScriptedRun attempt;
     attempt.Start();
@@ -225,7 +225,7 @@ TEST_F(FailoverTest, OnlyARestartOnEveryOtherPathExcuses) {
   }
 }
 
-TEST_F(FailoverTest, DelayExcusesNoEarlierSend) {
+TEST_F(FailoverTest, DelayExemptsNoEarlierSend) {
   run.Start();
   run.Inject("kill", "agg-0-0");
   SendUplink(40);
@@ -233,7 +233,7 @@ TEST_F(FailoverTest, DelayExcusesNoEarlierSend) {
   EXPECT_THAT(Judge(), FailsWith("29.0 periods"));
 }
 
-TEST_F(FailoverTest, OnlyADrainOfEveryOtherPathExcuses) {
+TEST_F(FailoverTest, OnlyADrainOfEveryOtherPathExempts) {
   for (const std::string_view rack : {"tor-1-0", "tor-1-1"}) {
     ScriptedRun attempt;
     attempt.GetControl(rack, "agg-1-1").is_drained.Set(true);
@@ -261,7 +261,7 @@ TEST_F(FailoverTest, NewsOfARemoteFailureGetsOnlyTheExcessDelayOfItsOwnPath) {
     attempt.Send({"tor-0-0"}, "agg-0-0", "tor-1-0");
     const Verdicts verdicts = attempt.Finish().verdicts;
     EXPECT_EQ(verdicts[Promise::kFailover].outcome, expected) << from << ' ' << period_count;
-    EXPECT_EQ(verdicts.failover.longest_without_excuse, period_count * kPeriod);
+    EXPECT_EQ(verdicts.failover.longest_without_exemption, period_count * kPeriod);
   }
 }
 

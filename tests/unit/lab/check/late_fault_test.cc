@@ -23,7 +23,7 @@ class LateFaultTest : public testing::Test {
   ScriptedRun run;
 };
 
-TEST_F(LateFaultTest, DeadSourceExcusesNoPacketThatItGaveUp) {
+TEST_F(LateFaultTest, DeadSourceExemptsNoPacketThatItGaveUp) {
   run.Inject("restart", "tor-0-0");
   run.LosePacket(0, LossReason::kIngressCrash);
   run.Inject("kill", "tor-0-0");
@@ -31,7 +31,7 @@ TEST_F(LateFaultTest, DeadSourceExcusesNoPacketThatItGaveUp) {
   ExpectOutcome(Outcome::kFail);
 }
 
-TEST_F(LateFaultTest, DeadSourceExcusesThePacketsThatItHolds) {
+TEST_F(LateFaultTest, DeadSourceExemptsThePacketsThatItHolds) {
   run.LosePacket(0, LossReason::kIngressCrash);
   run.GetCounters("tor-0-0").unconfirmed = {};
   run.Inject("kill", "tor-0-0");
@@ -60,7 +60,7 @@ TEST_F(LateFaultTest, LongPauseAtTheEndIsALongOutage) {
   ExpectOutcome(Outcome::kPass);
 }
 
-TEST_F(LateFaultTest, LongOutageExcusesNoLossThatWasKnownBefore) {
+TEST_F(LateFaultTest, LongOutageExemptsNoLossThatWasKnownBefore) {
   run.LosePacket(0, LossReason::kHoldTimeout);
   run.records.loss_notice_times[0] = 100 * kPeriod;
   run.Advance(101);
@@ -69,7 +69,7 @@ TEST_F(LateFaultTest, LongOutageExcusesNoLossThatWasKnownBefore) {
   ExpectOutcome(Outcome::kFail);
 }
 
-TEST_F(LateFaultTest, WipeExcusesNoLossThatWasKnownBefore) {
+TEST_F(LateFaultTest, WipeExemptsNoLossThatWasKnownBefore) {
   run.LosePacket(0, LossReason::kIngressCrash);
   run.records.loss_notice_times[0] = 100 * kPeriod;
   run.Advance(101);

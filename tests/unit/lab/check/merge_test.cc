@@ -89,7 +89,7 @@ TEST(MergeTest, MachineThatReturnsWasDestroyedOnlyIfItLostItsSessionsInALongSile
   }
 }
 
-TEST(MergeTest, DestroyedMachineExcusesNoLossBetweenTheSurvivors) {
+TEST(MergeTest, DestroyedMachineExemptsNoLossBetweenTheSurvivors) {
   const Verdicts verdicts = MergeRunResults(RunWithoutResultOf("tor-1-1", [](ScriptedRun& run) {
                               run.LosePacket(0, LossReason::kHoldTimeout);
                               SilenceRack(run, 1000);
@@ -163,7 +163,7 @@ TEST(MergeTest, OneMachineDoesNotPassAFailoverWhoseOtherPathItCannotSee) {
   EXPECT_THAT(MergeRunResults(parts).verdicts[Promise::kFailover], Passes());
 }
 
-TEST(MergeTest, PartitionExcusesDiscardedCopiesButNoLoss) {
+TEST(MergeTest, PartitionExemptsDiscardedCopiesButNoLoss) {
   const auto run_partition = [](bool has_loss) {
     return MergeRunResults(
                RunOnMachines(

@@ -51,7 +51,7 @@ TEST_F(DeliveryTest, OrderFailsOnCorruptedPacket) {
   EXPECT_THAT(Judge(Promise::kOrder), FailsWith("1 corrupted"));
 }
 
-TEST_F(DeliveryTest, WipeExcusesLostInputOnlyInItsRack) {
+TEST_F(DeliveryTest, WipeExemptsLostInputOnlyInItsRack) {
   run.Inject("wipe", "tor-0-0");
   run.GetCounters("tor-0-0").refused[RefusalReason::kInputLost].Add();
   run.GetCounters("tor-1-0").refused[RefusalReason::kInputLost].Add();
@@ -60,7 +60,7 @@ TEST_F(DeliveryTest, WipeExcusesLostInputOnlyInItsRack) {
   EXPECT_EQ(verdict.violations.count, 1);
 }
 
-TEST_F(DeliveryTest, SpineCrashExcusesNoLoss) {
+TEST_F(DeliveryTest, SpineCrashExemptsNoLoss) {
   run.Inject("kill", "spine-0-0");
   run.Advance(600);
   run.LosePacket(0, LossReason::kHoldTimeout);
@@ -69,7 +69,7 @@ TEST_F(DeliveryTest, SpineCrashExcusesNoLoss) {
   EXPECT_THAT(verdicts[Promise::kAccounting], FailsWith("hold_timeout"));
 }
 
-TEST_F(DeliveryTest, WipeOfOwnTorExcusesCountedLoss) {
+TEST_F(DeliveryTest, WipeOfOwnTorExemptsCountedLoss) {
   run.Inject("wipe", "tor-1-0");
   run.LosePacket(0, LossReason::kEgressRestart);
   const Verdicts verdicts = run.Finish().verdicts;
@@ -77,7 +77,7 @@ TEST_F(DeliveryTest, WipeOfOwnTorExcusesCountedLoss) {
   EXPECT_THAT(verdicts[Promise::kAccounting], Passes());
 }
 
-TEST_F(DeliveryTest, CrashOfAnotherTorExcusesNoLoss) {
+TEST_F(DeliveryTest, CrashOfAnotherTorExemptsNoLoss) {
   run.Inject("kill", "tor-1-1");
   run.LosePacket(0, LossReason::kIngressCrash);
   const Verdicts verdicts = run.Finish().verdicts;
@@ -85,7 +85,7 @@ TEST_F(DeliveryTest, CrashOfAnotherTorExcusesNoLoss) {
   EXPECT_THAT(verdicts[Promise::kAccounting], FailsWith("ingress_crash"));
 }
 
-TEST(VerdictsTest, RestartWithStateExcusesNoAcceptedPacket) {
+TEST(VerdictsTest, RestartWithStateExemptsNoAcceptedPacket) {
   for (const auto& [tor, reason] : {std::pair("tor-0-0", LossReason::kIngressCrash),
                                     std::pair("tor-1-0", LossReason::kEgressRestart)}) {
     ScriptedRun run;
@@ -100,7 +100,7 @@ TEST(VerdictsTest, RestartWithStateExcusesNoAcceptedPacket) {
   }
 }
 
-TEST_F(DeliveryTest, RestartWithStateExcusesUnreadFrames) {
+TEST_F(DeliveryTest, RestartWithStateExemptsUnreadFrames) {
   run.Inject("restart", "tor-0-0");
   run.LosePacket(0, LossReason::kIngressCrash);
   run.MarkLossUnread("tor-0-0");
@@ -109,7 +109,7 @@ TEST_F(DeliveryTest, RestartWithStateExcusesUnreadFrames) {
   EXPECT_THAT(verdicts[Promise::kAccounting], Passes());
 }
 
-TEST_F(DeliveryTest, LaterWipeExcusesNoLossOfARestartWithState) {
+TEST_F(DeliveryTest, LaterWipeExemptsNoLossOfARestartWithState) {
   run.LosePacket(0, LossReason::kIngressCrash);
   run.records.gaps.push_back({0, 5, 1, Duration::zero(), 10 * kPeriod});
   run.Inject("restart", "tor-0-0");
@@ -118,13 +118,13 @@ TEST_F(DeliveryTest, LaterWipeExcusesNoLossOfARestartWithState) {
   EXPECT_THAT(Judge(Promise::kOrder), FailsWith("only 0 are counted"));
 }
 
-TEST_F(DeliveryTest, RestartWithStateExcusesNoMiscountedDelivery) {
+TEST_F(DeliveryTest, RestartWithStateExemptsNoMiscountedDelivery) {
   run.Inject("restart", "tor-1-0");
   run.GetCounters("tor-1-0").delivered.Add();
   EXPECT_THAT(Judge(Promise::kAccounting), FailsWith("the ToRs delivered"));
 }
 
-TEST(VerdictsTest, UnannouncedRestartExcusesNoLossWhateverTheSwitchReports) {
+TEST(VerdictsTest, UnannouncedRestartExemptsNoLossWhateverTheSwitchReports) {
   for (const uint32_t subject : {0, 1, 2}) {
     ScriptedRun run;
     run.Start();
@@ -136,14 +136,14 @@ TEST(VerdictsTest, UnannouncedRestartExcusesNoLossWhateverTheSwitchReports) {
   }
 }
 
-TEST_F(DeliveryTest, CrashExcusesNoLossOfMuchLaterFlow) {
+TEST_F(DeliveryTest, CrashExemptsNoLossOfMuchLaterFlow) {
   run.Inject("wipe", "tor-1-0");
   run.Advance(200);
   run.LosePacket(run.AddCompletedFlow(kInterPodFlow), LossReason::kEgressRestart);
   EXPECT_THAT(Judge(Promise::kOrder), FailsWith("lost 1"));
 }
 
-TEST(VerdictsTest, OnlyDelayedNewsExcusesAPacketSentLongAfterItsDestinationDied) {
+TEST(VerdictsTest, OnlyDelayedNewsExemptsAPacketSentLongAfterItsDestinationDied) {
   for (const std::string_view delayed_rack : {"tor-0-0", "tor-0-1"}) {
     ScriptedRun run;
     run.Start();
@@ -158,7 +158,7 @@ TEST(VerdictsTest, OnlyDelayedNewsExcusesAPacketSentLongAfterItsDestinationDied)
   }
 }
 
-TEST(VerdictsTest, MuchLaterCrashExcusesOnlyPacketsThatWereStillHeld) {
+TEST(VerdictsTest, MuchLaterCrashExemptsOnlyPacketsThatWereStillHeld) {
   for (const auto& [reason, expected] :
        {std::pair(LossReason::kIngressCrash, Outcome::kPass),
         std::pair(LossReason::kHoldTimeout, Outcome::kFail),
@@ -192,14 +192,14 @@ TEST_F(DeliveryTest, WipeExplainsNoHoldTimeout) {
   EXPECT_THAT(verdicts[Promise::kAccounting], FailsWith("hold_timeout"));
 }
 
-TEST_F(DeliveryTest, CrashExcusesNoMorePacketsThanItsReasonCounts) {
+TEST_F(DeliveryTest, CrashExemptsNoMorePacketsThanItsReasonCounts) {
   run.Inject("wipe", "tor-1-0");
   run.LosePacket(0, LossReason::kEgressRestart);
   --run.records.receivers[0].received_packets;
   EXPECT_THAT(Judge(Promise::kOrder), FailsWith("lost 2 packets around ToR crashes, but only 1"));
 }
 
-TEST(VerdictsTest, CrashExcusesOnlyTheGapsOfALongFlowThatItOverlaps) {
+TEST(VerdictsTest, CrashExemptsOnlyTheGapsOfALongFlowThatItOverlaps) {
   // The ToR restarts at 100 periods, and is back 50 later.
   for (const auto& [previous_send, resume_time, expected] :
        {std::tuple(90, 99, Outcome::kFail), std::tuple(90, 101, Outcome::kPass),
@@ -216,14 +216,14 @@ TEST(VerdictsTest, CrashExcusesOnlyTheGapsOfALongFlowThatItOverlaps) {
   }
 }
 
-TEST_F(DeliveryTest, MuchLaterCrashExcusesNoUncountedLoss) {
+TEST_F(DeliveryTest, MuchLaterCrashExemptsNoUncountedLoss) {
   --run.records.receivers[0].received_packets;
   run.Advance(1500);
   run.Inject("wipe", "tor-0-0");
   EXPECT_THAT(Judge(Promise::kOrder), FailsWith("lost 1"));
 }
 
-TEST(VerdictsTest, TorPauseExcusesLossOnlyFromHoldTimeoutOn) {
+TEST(VerdictsTest, TorPauseExemptsLossOnlyFromHoldTimeoutOn) {
   for (const auto& [pause_periods, expected] :
        {std::pair(499, Outcome::kFail), std::pair(500, Outcome::kPass)}) {
     ScriptedRun run;
@@ -269,7 +269,7 @@ TEST_F(DeliveryTest, AccountingFailsOnMissingNextHopWithoutFault) {
   EXPECT_THAT(Judge(Promise::kAccounting), FailsWith("for lack of a next hop"));
 }
 
-TEST_F(DeliveryTest, FaultWithoutEffectAndUnsentProbesExcuseNoDiscardedCopy) {
+TEST_F(DeliveryTest, FaultWithoutEffectAndUnsentProbesExemptNoDiscardedCopy) {
   run.Inject("heal", "agg-0-0:spine-0-0");
   run.Inject("resume", "spine-0-0");
   run.SkipProbes("spine-0-0", 30);
@@ -278,7 +278,7 @@ TEST_F(DeliveryTest, FaultWithoutEffectAndUnsentProbesExcuseNoDiscardedCopy) {
   EXPECT_THAT(Judge(Promise::kAccounting), FailsWith("for lack of a next hop"));
 }
 
-TEST(VerdictsTest, OnlyAStallOfOverFivePeriodsOnTheWiresExcusesDiscardedCopies) {
+TEST(VerdictsTest, OnlyAStallOfOverFivePeriodsOnTheWiresExemptsDiscardedCopies) {
   for (const auto& [period_count, expected] :
        {std::pair(0, Outcome::kFail), std::pair(5, Outcome::kFail), std::pair(6, Outcome::kPass)}) {
     ScriptedRun run;
@@ -296,7 +296,7 @@ TEST(VerdictsTest, OnlyAStallOfOverFivePeriodsOnTheWiresExcusesDiscardedCopies) 
   }
 }
 
-TEST_F(DeliveryTest, UnplannedPauseExcusesNoLoss) {
+TEST_F(DeliveryTest, UnplannedPauseExemptsNoLoss) {
   run.Stall("tor-1-0", 600);
   run.Advance(610);
   run.LosePacket(0, LossReason::kHoldTimeout);

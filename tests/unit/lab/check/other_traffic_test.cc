@@ -100,7 +100,7 @@ TEST(OtherTrafficTest, PacketsForARunsHostLeaveOnlyAsManyDeliveriesOfItsRackUnde
   EXPECT_THAT(judge_deliveries("tor-0-0", 1), FailsWith("the ToRs delivered"));
 }
 
-TEST(OtherTrafficTest, OtherPacketsThatAWipeLostExcuseNoLossOfTheRun) {
+TEST(OtherTrafficTest, OtherPacketsThatAWipeLostExemptNoLossOfTheRun) {
   for (const bool is_counted : {false, true}) {
     const auto lose_packets = [&](ScriptedRun& run) {
       SwitchCounters& counters = AcceptOtherPackets(run);

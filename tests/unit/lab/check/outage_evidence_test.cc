@@ -1,4 +1,4 @@
-// Outages that the run's fault file does not have excuse a loss only from hold_timeout on.
+// Outages that the run's fault file does not have exempt a loss only from hold_timeout on.
 #include "lab/check/scripted_run.h"
 #include "lab/check/verdict_matchers.h"
 
@@ -220,7 +220,7 @@ Verdict JudgeAfterUnloggedRepair(std::string_view name,
   return MergeRunResults(parts).verdicts[Promise::kFailover];
 }
 
-TEST(RemoteRepairTest, UnloggedRepairExcusesOnlyTheWiresThatHearTheSwitch) {
+TEST(RemoteRepairTest, UnloggedRepairExemptsOnlyTheWiresThatHearTheSwitch) {
   const auto judge_sends = [](int silent_period_count) {
     return JudgeAfterUnloggedRepair("agg-0-1", [&](ScriptedRun& run) {
       run.DropDatagrams("tor-0-0", "agg-0-1", silent_period_count);
@@ -231,7 +231,7 @@ TEST(RemoteRepairTest, UnloggedRepairExcusesOnlyTheWiresThatHearTheSwitch) {
   EXPECT_THAT(judge_sends(100), FailsWith("tor-0-0:agg-0-1"));
 }
 
-TEST(RemoteRepairTest, UnloggedRepairExcusesNoSendBehindUnrelatedPauses) {
+TEST(RemoteRepairTest, UnloggedRepairExemptsNoSendBehindUnrelatedPauses) {
   const auto judge_sends = [](int period_count) {
     return JudgeAfterUnloggedRepair("tor-1-1", [&](ScriptedRun& run) {
       for (const char* name : {"spine-0-0", "tor-0-1"}) run.Stall(name, 100);
@@ -242,8 +242,8 @@ TEST(RemoteRepairTest, UnloggedRepairExcusesNoSendBehindUnrelatedPauses) {
   EXPECT_THAT(judge_sends(90), FailsWith("tor-0-0:agg-0-0"));
 }
 
-// Only the delays that spine-0-0 measured could excuse the sends, and its result is lost.
-TEST(DestroyedMachineTest, LateSendThatOnlyALostResultCouldExcuseDoesNotPass) {
+// Only the delays that spine-0-0 measured could exempt the sends, and its result is lost.
+TEST(DestroyedMachineTest, LateSendThatOnlyALostResultCouldExemptDoesNotPass) {
   for (const int period_count : {5, 40}) {
     auto parts =
         RunOnMachines(MakeTestTopology({{"spine-1-0"}, {"spine-0-0"}}), [&](ScriptedRun& run) {

@@ -92,7 +92,7 @@ TEST_F(BrokenFabricTest, IcmpErrorsAreNoDeliveredPackets) {
   EXPECT_THAT(result.verdicts[Promise::kAccounting], Passes());
 }
 
-TEST_F(BrokenFabricTest, EarlyRestartExcusesNoLaterLossOfALongFlow) {
+TEST_F(BrokenFabricTest, EarlyRestartExemptsNoLaterLossOfALongFlow) {
   flows = {};
   flows.AddFlow({.size_bytes = 500'000, .rate_bps = 1e6, .source = 0, .destination = 4});
   const std::string faults = "0.3,restart,tor-1-0\n1.5,pause,tor-1-0\n3,resume,tor-1-0\n";
@@ -125,7 +125,7 @@ TEST_F(BrokenFabricTest, BalanceFailsOnStaticHashing) {
   EXPECT_THAT(Run().verdicts[Promise::kBalance], FailsWith("equally short path"));
 }
 
-TEST_F(BrokenFabricTest, BurstsWithinAnotherRackDoNotExcuseStaticHashing) {
+TEST_F(BrokenFabricTest, BurstsWithinAnotherRackDoNotExemptStaticHashing) {
   flows = {};
   // The flow ends before 200 periods, so only the scope of the steps decides.
   flows.AddFlow({.size_bytes = 1'700'000, .source = 0, .destination = 2});
@@ -137,7 +137,7 @@ TEST_F(BrokenFabricTest, BurstsWithinAnotherRackDoNotExcuseStaticHashing) {
   EXPECT_THAT(Run().verdicts[Promise::kBalance], FailsWith("equally short path"));
 }
 
-TEST_F(BrokenFabricTest, UnannouncedKillIsUnplannedPauseAndExcusesNoLoss) {
+TEST_F(BrokenFabricTest, UnannouncedKillIsUnplannedPauseAndExemptsNoLoss) {
   for (const std::string_view target : {"spine-0-0", "tor-1-0"}) {
     SimulatedFabric fabric(promised, {}, 1);
     const RunResult result = SimulateRun(fabric, flows, {}, 1, [&](Duration time, size_t) {

@@ -54,7 +54,7 @@ TEST(FaultIsolationTest, FlowsThatStartWhileTheirRackIsDeadLoseNothing) {
 }
 
 // Host 0 is above its fair share of the failed host's link, so its backlog grows during the drain.
-TEST(FaultIsolationTest, BacklogDelaysNoBystanderDuringOrAfterAnOutage) {
+TEST(FaultIsolationTest, BacklogDelaysNoUnaffectedFlowDuringOrAfterAnOutage) {
   FlowTable flows;
   for (const HostIndex source : {0, 2, 6, 8}) {
     flows.AddFlow(MakeFlow(source, kFailedHost, source == 0 ? 50e6 : 10e6, 1500ms));
@@ -67,13 +67,13 @@ TEST(FaultIsolationTest, BacklogDelaysNoBystanderDuringOrAfterAnOutage) {
     const SimulationResult result = ExpectSamplesUnharmed(flows, fault_rows);
     EXPECT_TRUE(IsLossless(result));
     // The link is full from the rack's return on. Frame headers add 3%.
-    EXPECT_LT(result.run.flow_figures.completion_seconds.max, 0.5 + 1.45 * 0.8 * 1.03 + 0.02);
+    EXPECT_LT(result.run.flow_statistics.completion_seconds.max, 0.5 + 1.45 * 0.8 * 1.03 + 0.02);
   }
 }
 
 // Each host sends and receives frames at `load` of its link rate. Returns the longest time for
 // which a flow between two other racks than tor-1-0 outlasts its offer.
-Duration MeasureBystanderDelay(double load, std::string_view fault_rows) {
+Duration MeasureUnaffectedFlowDelay(double load, std::string_view fault_rows) {
   constexpr Duration kOfferTime = 300ms;
   constexpr HostIndex kHostCount = 12;
   const double payload_bps = load * kLinkBps * 1472 / 1514;
@@ -94,10 +94,10 @@ Duration MeasureBystanderDelay(double load, std::string_view fault_rows) {
   return longest;
 }
 
-TEST(KnownIssueTest, BacklogDelaysNoBystanderOnNearlyFullLinks) {
-  const double max_seconds = ToSeconds(MeasureBystanderDelay(0.95, "") + kMaxExtraDelay);
+TEST(KnownIssueTest, BacklogDelaysNoUnaffectedFlowOnNearlyFullLinks) {
+  const double max_seconds = ToSeconds(MeasureUnaffectedFlowDelay(0.95, "") + kMaxExtraDelay);
   const double delay_seconds =
-      ToSeconds(MeasureBystanderDelay(0.95, "0.02,pause,tor-1-0,\n0.1,resume,tor-1-0,"));
+      ToSeconds(MeasureUnaffectedFlowDelay(0.95, "0.02,pause,tor-1-0,\n0.1,resume,tor-1-0,"));
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(delay_seconds, max_seconds), "delay_seconds");
 }
 
@@ -107,7 +107,7 @@ TEST(FaultIsolationTest, BacklogRestartsAsFastAfterACutAsAfterAPause) {
   flows.AddFlow(MakeFlow(0, kFailedHost, 50e6, 100ms));
   const auto measure_seconds = [&](std::string_view fault_rows) {
     const SimulationResult result = TestFabric(BuildTestClos()).Simulate(flows, fault_rows);
-    return result.run.flow_figures.completion_seconds.max;
+    return result.run.flow_statistics.completion_seconds.max;
   };
   // New routes and the report of the losses take up to 10 periods.
   EXPECT_LE(
@@ -129,7 +129,7 @@ TEST(FaultIsolationTest, SmallPacketsAreHeldForAsLongAsLargeOnes) {
   }
 }
 
-TEST(FaultIsolationTest, SecondOutageDuringTheDrainOfTheFirstDelaysNoBystander) {
+TEST(FaultIsolationTest, SecondOutageDuringTheDrainOfTheFirstDelaysNoUnaffectedFlow) {
   FlowTable flows;
   for (const HostIndex destination : {4, 6}) flows.AddFlow(MakeFlow(0, destination, 42e6, 1s));
   AddSampleFlows(flows, 0, 8, 1s);

@@ -48,7 +48,8 @@ TEST_P(SlowTierTest, LonePacketsAreLateOnlyByTheGaps) {
     SCOPED_TRACE(seed);
     const SimulationResult result = Simulate(flows, seed);
     // Every path falls silent, so a request and its answer precede the packet, and the notice.
-    EXPECT_LE(result.run.flow_figures.completion_seconds.max, ToSeconds(3 * GetRoundTripBound()));
+    EXPECT_LE(result.run.flow_statistics.completion_seconds.max,
+              ToSeconds(3 * GetRoundTripBound()));
   }
 }
 

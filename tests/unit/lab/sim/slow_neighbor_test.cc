@@ -57,8 +57,8 @@ links: ["a:m", "m:x", "m:y", "x:b", "y:b"])");
 
 // Data leaves m only in the one batch that follows each run of b, and that batch takes about ten
 // packets. Each of `sender_count` hosts of a sends `packet_count` packets to its own host of b.
-void CheckParkedBacklog(HostIndex sender_count, size_t packet_count,
-                        size_t max_retransmitted_count) {
+void CheckUnroutedBacklog(HostIndex sender_count, size_t packet_count,
+                          size_t max_retransmitted_count) {
   const Topology topology = BuildGraph(fmt::format(R"(
 switches: [{{name: a, hosts: {0}}}, {{name: b, hosts: {0}}}, {{name: m}}]
 links: ["a:m", "m:b"])",
@@ -81,15 +81,15 @@ links: ["a:m", "m:b"])",
   }
 }
 
-// A request that overtook the parked copies would cause more retransmissions than m can send.
+// A request that overtook the unrouted copies would cause more retransmissions than m can send.
 TEST(SlowNeighborTest, CopiesThatWaitForASilentHopAreNotRetransmitted) {
-  CheckParkedBacklog(/*sender_count=*/3, /*packet_count=*/100, /*max_retransmitted_count=*/30);
+  CheckUnroutedBacklog(/*sender_count=*/3, /*packet_count=*/100, /*max_retransmitted_count=*/30);
 }
 
-// The overloaded m has too many parked records to retry all of them in each batch. That reorders
+// The overloaded m has too many unrouted records to retry all of them in each batch. That reorders
 // them, so a packet may be retransmitted once on average.
 TEST(SlowNeighborTest, CopiesThatWaitForASilentHopAreRetriedWhenItReturns) {
-  CheckParkedBacklog(/*sender_count=*/20, /*packet_count=*/20, /*max_retransmitted_count=*/400);
+  CheckUnroutedBacklog(/*sender_count=*/20, /*packet_count=*/20, /*max_retransmitted_count=*/400);
 }
 
 // Each restart begins a new handshake, and no answer can come before a round trip.

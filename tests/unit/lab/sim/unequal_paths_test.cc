@@ -162,7 +162,7 @@ links: ["a:b", {link: "a:c", rate: 10Mbit}, {link: "c:b", rate: 10Mbit}])"),
 }
 
 // Degrades a:b, and returns the fraction of its rate that a flow on the detour's last link keeps.
-double MeasureBystanderFraction(std::string_view delay, std::string_view loss) {
+double MeasureUnaffectedFlowFraction(std::string_view delay, std::string_view loss) {
   SteadyFabric fabric(BuildTestGraph(R"(
 switches: [{name: a, hosts: 1}, {name: b, hosts: 2}, {name: c, hosts: 1}]
 links: ["a:b", "a:c", "c:b"])"),
@@ -178,12 +178,12 @@ links: ["a:b", "a:c", "c:b"])"),
 }
 
 TEST(UnequalPathsTest, DetourAroundALinkWithLossDoesNotDisplaceAnotherFlow) {
-  EXPECT_GT(MeasureBystanderFraction("100us", "5%"), 0.9);
-  EXPECT_GT(MeasureBystanderFraction("800us", "5%"), 0.9);
+  EXPECT_GT(MeasureUnaffectedFlowFraction("100us", "5%"), 0.9);
+  EXPECT_GT(MeasureUnaffectedFlowFraction("800us", "5%"), 0.9);
 }
 
 TEST(UnequalPathsTest, DetourAroundALinkWithALongDelayDoesNotDisplaceAnotherFlow) {
-  EXPECT_GT(MeasureBystanderFraction("5ms", "0%"), 0.9);
+  EXPECT_GT(MeasureUnaffectedFlowFraction("5ms", "0%"), 0.9);
 }
 
 TEST(UnequalPathsTest, LightTrafficLeavesADegradedLinkForASlowerDetour) {

@@ -1,4 +1,4 @@
-#include "lab/check/load_figures.h"
+#include "lab/check/load_statistics.h"
 
 #include <algorithm>
 #include <numeric>
@@ -81,7 +81,7 @@ ByteSeries SumReceivedBytes(const Evidence& evidence) {
   return sum;
 }
 
-LoadFigures ComputeLoadFigures(const Evidence& evidence) {
+LoadStatistics ComputeLoadStatistics(const Evidence& evidence) {
   const Duration end = GetOfferEnd(evidence);
   if (end <= Duration::zero()) return {};
   const std::vector<uint64_t> offered = SumOfferedBytes(evidence).bytes;

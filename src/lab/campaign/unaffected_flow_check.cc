@@ -1,4 +1,4 @@
-#include "lab/campaign/bystander_check.h"
+#include "lab/campaign/unaffected_flow_check.h"
 
 #include "lab/campaign/distances.h"
 #include "lab/campaign/violation.h"
@@ -47,7 +47,7 @@ Duration GetLongestCompletionTime(const SimulationResult& result) {
   Duration longest{};
   for (const FlowResult& flow : result.run.flows) {
     if (flow.index == 0) continue;
-    Require(flow.finish != kNoTime, "bystander: a packet from host {} to host {} was lost",
+    Require(flow.finish != kNoTime, "unaffected flow: a packet from host {} to host {} was lost",
             flow.source, flow.destination);
     longest = std::max(longest, flow.GetCompletionTime());
   }
@@ -56,7 +56,7 @@ Duration GetLongestCompletionTime(const SimulationResult& result) {
 
 }  // namespace
 
-void CheckBystanders(const Scenario& scenario) {
+void CheckUnaffectedFlows(const Scenario& scenario) {
   Choices choices(MixBits(scenario.seed) + 1);
   if (!choices.DrawChance(0.1)) return;
   Topology topology = scenario.topology;
@@ -77,7 +77,7 @@ void CheckBystanders(const Scenario& scenario) {
   const auto [source, source_rack] = draw_host();
   const auto [healthy_host, healthy_rack] = draw_host();
   const auto [failed_host, failed_rack] = draw_host();
-  // Traffic that starts or ends in the failed rack, or crosses it, is no bystander.
+  // Traffic that starts or ends in the failed rack, or crosses it, is no unaffected flow.
   if (get_distance(source_rack, failed_rack) + get_distance(failed_rack, healthy_rack) ==
       get_distance(source_rack, healthy_rack)) {
     return;
@@ -100,7 +100,7 @@ void CheckBystanders(const Scenario& scenario) {
   const std::vector<Fault> faults = DrawOutages(choices, topology, failed_rack);
   const double extra_periods = measure_periods(faults) - measure_periods({});
   Require(extra_periods <= kMaxExtraPeriods,
-          "bystander: {} of {} delayed packets from host {} to host {} by {:.1f} periods",
+          "unaffected flow: {} of {} delayed packets from host {} to host {} by {:.1f} periods",
           GetName(faults[0].action), topology.switches[failed_rack].name, source, healthy_host,
           extra_periods);
 }

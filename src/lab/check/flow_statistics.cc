@@ -1,4 +1,4 @@
-#include "lab/check/flow_figures.h"
+#include "lab/check/flow_statistics.h"
 
 #include <algorithm>
 #include <cmath>
@@ -11,7 +11,7 @@ namespace {
 
 // Summarizes `get_value` of the completed flows.
 template <typename Getter>
-DistributionFigures SummarizeFlows(std::span<const FlowResult> flows, Getter get_value) {
+DistributionStatistics SummarizeFlows(std::span<const FlowResult> flows, Getter get_value) {
   std::vector<double> values;
   values.reserve(flows.size());
   for (const FlowResult& flow : flows) {
@@ -51,8 +51,8 @@ size_t CountPeakOverlap(std::span<const FlowResult> flows, Getter get_interval) 
 
 }  // namespace
 
-FlowFigures ComputeFlowFigures(std::span<const FlowResult> flows) {
-  FlowFigures figures;
+FlowStatistics ComputeFlowStatistics(std::span<const FlowResult> flows) {
+  FlowStatistics statistics;
   const auto get_lifetime = [](const FlowResult& flow) {
     return std::pair(flow.start, std::max(flow.finish, flow.last_send));
   };
@@ -65,18 +65,18 @@ FlowFigures ComputeFlowFigures(std::span<const FlowResult> flows) {
   const auto get_slowdown = [&](const FlowResult& flow) {
     return flow.ideal_time == Duration::zero() ? 0 : get_seconds(flow) / ToSeconds(flow.ideal_time);
   };
-  figures.completed_count = std::ranges::count_if(flows, &FlowResult::is_completed);
+  statistics.completed_count = std::ranges::count_if(flows, &FlowResult::is_completed);
   // Two tasks, because each of the four steps copies a column or two of `flows`.
   const auto summarize_times = [&] {
-    figures.peak_concurrent_count = CountPeakOverlap(flows, get_lifetime);
-    figures.completion_seconds = SummarizeFlows(flows, get_seconds);
+    statistics.peak_concurrent_count = CountPeakOverlap(flows, get_lifetime);
+    statistics.completion_seconds = SummarizeFlows(flows, get_seconds);
   };
   const auto summarize_slowdowns = [&] {
-    figures.peak_sending_count = CountPeakOverlap(flows, get_send_interval);
-    figures.slowdown = SummarizeFlows(flows, get_slowdown);
+    statistics.peak_sending_count = CountPeakOverlap(flows, get_send_interval);
+    statistics.slowdown = SummarizeFlows(flows, get_slowdown);
   };
   RunInParallel(flows.size(), {summarize_times, summarize_slowdowns});
-  return figures;
+  return statistics;
 }
 
 double ComputeQuantile(std::vector<double>& values, double fraction) {

@@ -1,4 +1,4 @@
-#include "lab/check/machine_figures.h"
+#include "lab/check/machine_statistics.h"
 
 namespace suvi {
 namespace {

@@ -31,7 +31,7 @@ struct FlowResult {
 };
 
 // Of the completed flows.
-struct DistributionFigures {
+struct DistributionStatistics {
   double mean = 0;
   double p50 = 0;
   double p99 = 0;
@@ -39,16 +39,16 @@ struct DistributionFigures {
   double max = 0;
 };
 
-struct FlowFigures {
+struct FlowStatistics {
   size_t completed_count = 0;
   // The most flows, at one instant, between start and finish; and between first and last send.
   size_t peak_concurrent_count = 0;
   size_t peak_sending_count = 0;
-  DistributionFigures completion_seconds;
-  DistributionFigures slowdown;
+  DistributionStatistics completion_seconds;
+  DistributionStatistics slowdown;
 };
 
-FlowFigures ComputeFlowFigures(std::span<const FlowResult> flows);
+FlowStatistics ComputeFlowStatistics(std::span<const FlowResult> flows);
 
 // Returns the quantile `fraction` by nearest rank; zero for no values. Reorders `values`.
 double ComputeQuantile(std::vector<double>& values, double fraction);

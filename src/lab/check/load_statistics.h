@@ -6,7 +6,7 @@
 namespace suvi {
 
 // In Ethernet frames, from the start of the run until the end of the last offer.
-struct LoadFigures {
+struct LoadStatistics {
   double offered_bps = 0;
   double achieved_bps = 0;
   // Over kBinPeriods, or over the whole time if that is shorter.
@@ -24,6 +24,6 @@ ByteSeries SumOfferedBytes(const Evidence& evidence);
 // Has the finest resolution that the evidence allows.
 ByteSeries SumReceivedBytes(const Evidence& evidence);
 
-LoadFigures ComputeLoadFigures(const Evidence& evidence);
+LoadStatistics ComputeLoadStatistics(const Evidence& evidence);
 
 }  // namespace suvi
