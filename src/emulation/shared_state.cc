@@ -8,7 +8,7 @@
 namespace suvi {
 namespace {
 
-constexpr uint64_t kLayoutVersion = 0x07'69'76'75'73;  // "suvi", then 7.
+constexpr uint64_t kLayoutVersion = 0x08'69'76'75'73;  // "suvi", then 8.
 constexpr const char* kLayoutError = "the switch's state file has another layout version or size";
 
 // Whether the low byte of the event's subject is a PortIndex.

@@ -64,10 +64,6 @@ void CopyText(std::string_view text, std::array<char, kSize>& destination) {
   });
 }
 
-std::string FormatWireVersion(uint8_t version) {
-  return version == 1 ? "1 (release 0.1.0)" : fmt::to_string(version);
-}
-
 }  // namespace
 
 std::vector<uint8_t> LinkTerms::BuildHello(const HelloNonces& nonces, size_t min_size,
@@ -100,8 +96,8 @@ std::optional<LinkTerms::Refusal> LinkTerms::CheckHello(const Hello& hello) {
     return refusal;
   };
   if (hello.version != kWireVersion) {
-    return create_refusal(IgnoreReason::kVersion, "wire_version", FormatWireVersion(kWireVersion),
-                          FormatWireVersion(hello.version));
+    return create_refusal(IgnoreReason::kVersion, "wire_version", fmt::to_string(kWireVersion),
+                          fmt::to_string(hello.version));
   }
   Bytes values = hello.terms;
   const auto mac = ComputeKeyedHash<kHelloMacSize>(config_.key, HashPurpose::kHelloMac,

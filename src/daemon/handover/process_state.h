@@ -9,7 +9,7 @@
 
 namespace suvi {
 
-inline constexpr int kHandoverVersion = 4;
+inline constexpr int kHandoverVersion = 5;
 
 struct ProcessState {
   Endpoint endpoint;
