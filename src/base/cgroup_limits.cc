@@ -12,6 +12,14 @@
 namespace suvi {
 namespace {
 
+constexpr const char* kCgroupMountPoint = "/sys/fs/cgroup";
+
+// Also false if the directory cannot be read.
+bool HasEntries(const std::filesystem::path& directory) {
+  std::error_code error;
+  return !std::filesystem::is_empty(directory, error) && !error;
+}
+
 // The value "max" means no limit, and fails to parse.
 std::optional<size_t> ReadSize(const std::filesystem::path& path) {
   size_t size = 0;
@@ -49,6 +57,18 @@ size_t GetUnreclaimableSize(const std::filesystem::path& cgroup) {
 }
 
 }  // namespace
+
+std::filesystem::path FindCgroupRoot() {
+  return std::string(HasEntries(kCgroupMountPoint) ? "" : "/proc/1/root") + kCgroupMountPoint;
+}
+
+bool AreCgroupsHidden() {
+  const std::filesystem::path root = FindCgroupRoot();
+  // The root cgroup, which is listed for each hierarchy, has no limits.
+  return !HasEntries(root) && std::ranges::any_of(ListCgroups(root), [&](const auto& cgroup) {
+    return cgroup != root / "" && cgroup != root / "cpu" && cgroup != root / "memory";
+  });
+}
 
 CgroupDirectories ListCgroups(const std::filesystem::path& root,
                               const std::filesystem::path& membership_file) {
@@ -97,6 +117,9 @@ MemoryStatus GetMemoryStatus(const CgroupDirectories& cgroups) {
     for (const char* name : {"memory.max", "memory.high", "memory.limit_in_bytes"}) {
       limit = std::min(limit, ReadSize(cgroup / name).value_or(limit));
     }
+    // Version 1 also gives the limits of ancestors that a container has not mounted.
+    limit = std::min(
+        limit, SumValues(cgroup / "memory.stat", {"hierarchical_memory_limit"}).value_or(limit));
     if (limit == machine_size) continue;
     status.limit = std::min(status.limit, limit);
     status.available_size =

@@ -1,3 +1,4 @@
+#include "base/cgroup_limits.h"
 #include "base/errors.h"
 #include "base/system_time.h"
 #include "cli/command.h"
@@ -37,6 +38,9 @@ class UpCommand : public Command {
       // A fabric whose supervisor has died needs neither the topology file nor the key file.
       input_error = std::current_exception();
       record.emplace();
+    }
+    if (AreCgroupsHidden()) {
+      PrintWarning("/sys/fs/cgroup is not mounted, so the switches cannot keep their memory limit");
     }
     if (skips_wait_ || is_foreground_) options_.ready_timeout.reset();
 

@@ -50,40 +50,44 @@ def other_file_system(fabric: Fabric) -> Iterator[Path]:
         yield Path(directory)
 
 
+def expect_refused_copy(fabric: Fabric, copy: Path) -> None:
+    error = fabric.run("down", "--run-dir", copy, expected_status=3).stderr
+    assert f"--run-dir {fabric.run_directory}/`" in error
+    assert fabric.get_switch("tor-0-0")["state"] == "running"
+
+
 @pytest.mark.parametrize("is_same_file_system", [True, False])
 def test_copy_of_a_moved_run_directory_names_no_fabric(fabric: Fabric, other_file_system: Path,
                                                        is_same_file_system: bool) -> None:
     moved = fabric.run_directory.rename(fabric.directory / "moved")
     copy = (fabric.directory if is_same_file_system else other_file_system) / "copy"
     shutil.copytree(moved, copy, symlinks=True)
-    assert fabric.run("down", "--run-dir", copy).stdout == "0 switches stopped\n"
+    expect_refused_copy(fabric, copy)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy could be a restored backup")
 def test_copy_names_no_fabric_after_a_move_to_another_file_system(fabric: Fabric,
                                                                   other_file_system: Path) -> None:
     moved = shutil.move(fabric.run_directory, other_file_system / "moved")
+    # It can get the inode number that the original had.
     copy = shutil.copytree(moved, fabric.directory / "copy", symlinks=True)
+    expect_refused_copy(fabric, copy)
+    expect_refused_copy(fabric, moved)
+    (copy / "fabric").unlink()
     assert fabric.run("down", "--run-dir", copy).stdout == "0 switches stopped\n"
+    assert fabric.run("down").stdout == "12 switches stopped\n"
 
 
-def test_fabric_follows_a_restored_run_directory_that_is_moved(fabric: Fabric) -> None:
+def test_restored_run_directory_names_the_fabric(fabric: Fabric) -> None:
     backup = shutil.copytree(fabric.run_directory, fabric.directory / "backup", symlinks=True)
+    assert fabric.run("down", "--run-dir", backup).stdout == "0 switches stopped\n"
+    shutil.copytree(fabric.run_directory, fabric.directory / "restored", symlinks=True)
     shutil.rmtree(fabric.run_directory)
-    moved = backup.rename(fabric.run_directory).rename(fabric.directory / "moved")
-    assert fabric.run("down", "--run-dir", moved).stdout == "12 switches stopped\n"
+    (fabric.directory / "restored").rename(fabric.run_directory)
+    assert fabric.run("down").stdout == "12 switches stopped\n"
 
 
-@pytest.mark.parametrize("keeps_inode", [True, False])
-def test_fabric_follows_a_moved_run_directory_but_no_copy(fabric: Fabric, other_file_system: Path,
-                                                          keeps_inode: bool) -> None:
-    moved = (fabric.directory if keeps_inode else other_file_system) / "moved"
-    if keeps_inode:
-        fabric.run_directory.rename(moved)
-    else:
-        shutil.copytree(fabric.run_directory, moved, symlinks=True)
-        fabric.run("status", "--run-dir", moved, expected_status=3)
-        shutil.rmtree(fabric.run_directory)
+def test_fabric_follows_a_renamed_run_directory(fabric: Fabric) -> None:
+    moved = fabric.run_directory.rename(fabric.directory / "moved")
     assert fabric.run("down", "--run-dir", moved).stdout == "12 switches stopped\n"
     assert not list(moved.iterdir())
 
@@ -262,18 +266,6 @@ def test_result_can_be_written_to_the_run_directory(run_in_container: Shell) -> 
                      "|| test $? = 1")
     names = run_in_container("ls -A /tmp/run").split()
     assert "summary.json" in names and ".suvi-lock" not in names
-
-
-def test_down_stops_a_fabric_with_the_earlier_layout_in_tmp(run_in_container: Shell) -> None:
-    parent = Path(run_in_container("suvi $UP >/dev/null; readlink /tmp/run/fabric").strip()).parent
-    run_in_container(f"mv {parent} /tmp/old; mv /tmp/old/fabric {parent}; "
-                     f"rm {parent}/fabric.owner; ln -sfn {parent} /tmp/run/fabric")
-    try:
-        assert run_in_container("suvi down; ls /tmp") == "12 switches stopped\nold\nrun\n"
-    finally:
-        # After a failure, the fixture must find the switches.
-        run_in_container(f"if test -e {parent}; then mv {parent} /tmp/old/fabric; "
-                         f"mv /tmp/old {parent}; fi")
 
 
 def test_new_mount_namespace_finds_the_fabric_of_a_deleted_parent(run_in_container: Shell) -> None:

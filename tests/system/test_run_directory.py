@@ -1,11 +1,8 @@
 """A run directory gives only its owner control over the fabric and the owner's files."""
 
-import shutil
-import subprocess
-
 import pytest
 
-from harness import Fabric, format_settings, start_two_machines
+from harness import format_settings, start_two_machines
 
 
 @pytest.mark.parametrize("mode", [0o775, 0o757, 0o1777])
@@ -48,11 +45,3 @@ def test_commands_that_changed_the_fabric_succeed_without_usable_output(fabric):
     fabric.run(*apply, "--dry-run", prefix=prefix, expected_status=3)
     for command in (apply, ("restart", "tor-0-0"), ("down",)):
         assert "standard output" in fabric.run(*command, prefix=prefix).stderr
-
-
-def test_fabric_follows_a_move_beside_a_snapshot_of_hard_links(fabric: Fabric) -> None:
-    subprocess.run(["cp", "-al", fabric.run_directory, fabric.directory / "snapshot"], check=True)
-    # As `mv` does between file systems.
-    moved = shutil.copytree(fabric.run_directory, fabric.directory / "moved", symlinks=True)
-    shutil.rmtree(fabric.run_directory)
-    assert fabric.run("down", "--run-dir", moved).stdout == "12 switches stopped\n"

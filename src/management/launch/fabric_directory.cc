@@ -5,7 +5,6 @@
 #include <fmt/core.h>
 #include <linux/magic.h>
 #include <sys/file.h>
-#include <sys/inotify.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
@@ -21,7 +20,7 @@
 #include "base/errors.h"
 #include "base/text_file.h"
 #include "daemon/daemon_interface.h"
-#include "management/launch/launcher.h"
+#include "management/launch/proc_mount.h"
 #include "management/launch/wait_until.h"
 
 namespace suvi {
@@ -37,11 +36,12 @@ constexpr const char* kOwnerFileName = "fabric.owner";
 // Most commands hold the DirectoryLock for less time.
 constexpr std::chrono::milliseconds kResumptionInterval{100};
 
-// Returns the device and the inode, or zeros if the file is missing.
+// Returns the device, the inode and the birth time, which tells a reused inode; zeros if missing.
 std::string GetFileId(const fs::path& path) {
-  struct stat status = {};
-  stat(path.c_str(), &status);
-  return fmt::format("{}:{}", status.st_dev, status.st_ino);
+  struct statx status = {};
+  statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status);
+  return fmt::format("{}:{}:{}:{}.{}", status.stx_dev_major, status.stx_dev_minor, status.stx_ino,
+                     status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
 }
 
 // Returns the root of the mount that holds `path`, or would hold it if it existed.
@@ -70,10 +70,6 @@ RunDirectoryIdentity GetIdentity(const fs::path& run_directory) {
   return {GetFileId(path), GetFileId(path.parent_path().parent_path()),
           GetFileId("/proc/self/ns/mnt") + ":" + GetFileId("/"), GetFileId(FindMountRoot(path)),
           path};
-}
-
-std::string GetDeviceId(const RunDirectoryIdentity& identity) {
-  return identity.file_id.substr(0, identity.file_id.find(':'));
 }
 
 // Returns nothing before CreateFabricLink.
@@ -114,10 +110,7 @@ fs::path GetOverflowPath(const std::string& name) {
 std::optional<fs::path> FindDirectory(const std::string& name) {
   if (fs::path path = fs::path(kTmpfsDirectory) / name; IsPrivateDirectory(path)) return path;
   fs::path path = GetOverflowPath(name);
-  if (!IsPrivateDirectory(path.parent_path())) return std::nullopt;
-  if (IsPrivateDirectory(path)) return path;
-  // Release 0.3.0 has its files in the parent, and `suvi down` must stop its switches too.
-  if (fs::exists(path.parent_path() / kManifestFileName)) return path.parent_path();
+  if (IsPrivateDirectory(path.parent_path()) && IsPrivateDirectory(path)) return path;
   return std::nullopt;
 }
 
@@ -128,21 +121,6 @@ std::optional<std::string> ReadLinkedName(const fs::path& run_directory) {
     if (name.native().starts_with(GetNamePrefix())) return name;
   }
   return std::nullopt;
-}
-
-// A copy of a run directory has the link too, but not the fabric, unless it replaced the original,
-// as in a move to another file system or a restore. A move within one file system keeps the inode.
-std::optional<fs::path> FindDirectoryByLink(const RunDirectoryIdentity& identity) {
-  const auto name = ReadLinkedName(identity.path);
-  auto directory = name ? FindDirectory(*name) : std::nullopt;
-  const auto owner = directory ? ReadOwner(*directory) : std::nullopt;
-  if (!owner) return std::nullopt;
-  if (owner->file_id == identity.file_id) return directory;
-  if (owner->view_id != identity.view_id || ReadLinkedName(owner->path) == name)
-    return std::nullopt;
-  const bool is_copy =
-      Launcher(*directory).HasOriginalLink().value_or(GetDeviceId(*owner) == GetDeviceId(identity));
-  return is_copy ? std::nullopt : directory;
 }
 
 // Finds the fabric of a run directory that was deleted, and perhaps created again.
@@ -243,10 +221,24 @@ void ResumeLockHolders(const FileDescriptor& file) {
 }  // namespace
 
 std::optional<fs::path> FindFabricDirectory(const fs::path& run_directory) {
+  RequireOwnProcMount();
   RequireOwnRunDirectory(run_directory);
   const RunDirectoryIdentity identity = GetIdentity(run_directory);
-  const auto directory = FindDirectoryByLink(identity);
-  return directory ? directory : FindDirectoryByPath(identity);
+  const auto name = ReadLinkedName(identity.path);
+  auto linked_directory = name ? FindDirectory(*name) : std::nullopt;
+  const auto owner = linked_directory ? ReadOwner(*linked_directory) : std::nullopt;
+  // A rename keeps the inode.
+  if (owner && owner->file_id == identity.file_id) return linked_directory;
+  auto directory = FindDirectoryByPath(identity);
+  if (directory || !owner || owner->view_id != identity.view_id ||
+      ReadLinkedName(owner->path) == name) {
+    return directory;
+  }
+  // A move to another file system is a copy and a deletion, so no fact tells it from a backup.
+  throw OperationError(fmt::format(
+      "{0} is a copy of the run directory {1}, whose fabric is still up; use `--run-dir {1}` for "
+      "that fabric, or delete {0}{2} to use this directory for another one",
+      identity.path.string(), owner->path.string(), kLinkName));
 }
 
 fs::path CreateFabricDirectory(const fs::path& run_directory, size_t size) {
@@ -328,35 +320,6 @@ void RefreshFileTimes(const fs::path& directory) {
     if (entry->path().extension() == GetPermitFileName("")) continue;
     utimensat(AT_FDCWD, entry->path().c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
   }
-}
-
-FabricLinkWatch::FabricLinkWatch(const fs::path& directory) {
-  const std::optional<RunDirectoryIdentity> owner = ReadOwner(directory);
-  if (!owner || GetFileId(owner->path) != owner->file_id) return;
-  inotify_ = FileDescriptor(inotify_init1(IN_CLOEXEC | IN_NONBLOCK));
-  // IN_DELETE_SELF would wait for the last hard link to the link, or descriptor of the directory.
-  if (inotify_add_watch(inotify_.get(), owner->path.c_str(), IN_DELETE) < 0) inotify_ = {};
-}
-
-bool FabricLinkWatch::HasLink() {
-  alignas(inotify_event) std::array<char, 4096> buffer;
-  for (ssize_t size = 0;
-       has_link_ && (size = read(inotify_.get(), buffer.data(), buffer.size())) > 0;) {
-    for (const char* next = buffer.data(); next < buffer.data() + size;) {
-      const auto& event = *reinterpret_cast<const inotify_event*>(next);
-      next += sizeof event + event.len;
-      if ((event.mask & IN_Q_OVERFLOW) != 0) {
-        inotify_ = {};
-      } else if (event.len == 0 || std::string_view(event.name) == kLinkName) {
-        // An event without a name ends the watch, as after an unmount.
-        has_link_ = false;
-      }
-    }
-  }
-  if (has_link_ && !inotify_.is_open()) {
-    throw OperationError("the link in the run directory is not watched");
-  }
-  return has_link_;
 }
 
 PendingRunDirectoryFile::PendingRunDirectoryFile(fs::path path, std::string_view text)

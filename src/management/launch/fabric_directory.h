@@ -20,7 +20,8 @@ namespace suvi {
 inline constexpr const char* kManifestFileName = "fabric.manifest";
 
 // Throws OperationError if `run_directory` belongs to another user, or if the fabric's directory
-// exists but is not private to this user.
+// exists but is not private to this user, or if `run_directory` is a copy that may or may not be
+// meant to name a running fabric, or if /proc does not show this process's PID namespace.
 std::optional<std::filesystem::path> FindFabricDirectory(
     const std::filesystem::path& run_directory);
 // Creates both directories if they are missing: the fabric's on tmpfs if that has `size` bytes
@@ -41,19 +42,6 @@ std::vector<FileDescriptor> ProtectFromCleaners(const std::filesystem::path& dir
 // For the cleaners of /tmp that ignore those locks: sets the access, modification and change times
 // of each file and directory of a fabric there.
 void RefreshFileTimes(const std::filesystem::path& directory);
-// Watches a fabric's run directory, wherever it moves, for the deletion of its link. Unlike a
-// descriptor, this does not keep its file system from being unmounted.
-class FabricLinkWatch {
- public:
-  explicit FabricLinkWatch(const std::filesystem::path& directory);
-
-  // Returns false once the link is deleted. Throws OperationError if it could not be watched.
-  [[nodiscard]] bool HasLink();
-
- private:
-  FileDescriptor inotify_;
-  bool has_link_ = true;
-};
 
 // Replaces the entry `path` of a run directory with a new file, and creates the directory if it was
 // deleted. It never follows a link there.

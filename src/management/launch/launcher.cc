@@ -73,7 +73,6 @@ void RunLauncher(const fs::path& directory) {
   static_cast<void>(signal(SIGCHLD, SIG_IGN));
   fs::current_path(directory);
   const std::vector<FileDescriptor> cleaner_locks = ProtectFromCleaners(directory);
-  FabricLinkWatch link_watch(directory);
   // A child shares this lock until it holds its own.
   const FileDescriptor lock = LockContextFile(directory);
   RetainedCounters counters;
@@ -86,8 +85,6 @@ void RunLauncher(const fs::path& directory) {
   const auto handle_request = [&](const nlohmann::json& request, ControlConnection& connection) {
     if (request.at("command") == "check") {
       RaiseDescriptorLimit(request.at("descriptor_count"));
-    } else if (request.at("command") == "find_original_link") {
-      return connection.Respond({{"is_found", link_watch.HasLink()}});
     } else if (request.at("command") == "find_previous_program") {
       return connection.Respond(
           {{"is_found", !previous_programs.FindPath(request.at("name")).empty()}});
@@ -172,12 +169,6 @@ void Launcher::SpawnSwitch(const std::string& name, const SpawnOptions& options,
 bool Launcher::HasPreviousProgram(const std::string& name) const {
   return SendRequest(directory_, {{"command", "find_previous_program"}, {"name", name}})
       .at("is_found");
-}
-
-std::optional<bool> Launcher::HasOriginalLink() const try {
-  return SendRequest(directory_, {{"command", "find_original_link"}}).at("is_found").get<bool>();
-} catch (const OperationError&) {
-  return std::nullopt;
 }
 
 std::string Launcher::FindNetworkNamespace() const try {

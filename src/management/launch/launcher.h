@@ -17,7 +17,7 @@ inline constexpr const char* kLauncherOption = "--launcher";
 // A switch's previous program is the one that ran before its last handover to the installed one.
 enum class SwitchProgram : uint8_t { kInstalled, kPrevious };
 
-// A handle. The caller must hold the DirectoryLock, except for the last three methods.
+// A handle. The caller must hold the DirectoryLock, except for the last two methods.
 class Launcher {
  public:
   explicit Launcher(const std::filesystem::path& directory);
@@ -41,9 +41,6 @@ class Launcher {
                    const std::filesystem::path& previous_program = {}) const;
   // Without one, the launcher spawns the installed program instead.
   [[nodiscard]] bool HasPreviousProgram(const std::string& name) const;
-  // Whether the link that `suvi up` has put in the run directory still exists, under any path.
-  // Returns nothing if the launcher does not answer, or has started after the link was moved.
-  [[nodiscard]] std::optional<bool> HasOriginalLink() const;
   // Returns the file of the fabric's network namespace; empty if the caller is in it, or may not
   // enter it.
   [[nodiscard]] std::string FindNetworkNamespace() const;

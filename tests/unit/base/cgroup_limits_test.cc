@@ -85,5 +85,14 @@ TEST_F(FakeCgroupTest, ReadsVersion1InAContainerAndInAUnit) {
   }
 }
 
+TEST_F(FakeCgroupTest, ReadsTheLimitOfAVersion1AncestorThatIsNotMounted) {
+  WriteFile("memory/memory.limit_in_bytes", "9223372036854771712");
+  WriteFile("memory/memory.usage_in_bytes", "8000");
+  WriteFile("memory/memory.stat", "hierarchical_memory_limit 9000\ntotal_inactive_file 2000");
+  const MemoryStatus status = GetMemoryStatus(ListFakeCgroups("4:memory:/pod/container"));
+  EXPECT_EQ(status.limit, 9000);
+  EXPECT_EQ(status.available_size, 3000);
+}
+
 }  // namespace
 }  // namespace suvi
