@@ -5,4 +5,4 @@
 - **Cause:** A host's replies counted as traffic, beside which its overlapping pings [pass for a held packet](run-ends-while-tors-hold-packets.md).
 - **Fix:** Replies to polls and pings do not count.
 - **Cost:** Not measured.
-- **Test:** `CustodyWatcherTest.RepliesToPollsAndPingsDoNotProlongARun`, `RepliesAndSteadyTrafficHideNoPacketThatIsHeld`.
+- **Test:** `CustodyReaderTest.RepliesToPollsAndPingsDoNotProlongARun`, `RepliesAndSteadyTrafficHideNoPacketThatIsHeld`.

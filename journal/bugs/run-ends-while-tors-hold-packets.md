@@ -12,4 +12,4 @@
   host sends only queries, pings and polls, fewer packets must now have left custody than were accepted a query interval, or two round trips, earlier.
 - **Cost:** A ToR that neither delivers nor gives up a packet delays the failing verdict by 15 minutes or more at the default settings.
 - **Test:** `LinkExpiryTest.RunWaitsUntilAStarvedTorHasGivenUpItsPackets`, `ImpairedLinkSeedTest.RunOutlastsTheGapsOfAVeryLossyOnlyPath`, `RemoteProgressTest.DependencyWaitsWhileTheTorsHoldItsPackets`,
-  `FlowEndsIncompleteIfItsTorGivesUpOrHoldsPacketsForEver`, `CustodyWatcherTest`.
+  `FlowEndsIncompleteIfItsTorGivesUpOrHoldsPacketsForEver`, `CustodyReaderTest`.

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/counter.h"
+#include "base/custody_status.h"
 #include "base/ids.h"
 #include "base/source_permits.h"
 #include "base/units.h"
@@ -320,6 +321,7 @@ struct SwitchCounters {
   std::array<HostPortCounters, kMaxHostsPerRack> host_ports;
   // `confirmed` by GetFlowBucket. A crash can leave out the packets of one commit.
   std::array<Counter, kCounterBucketCount> bucket_confirmations;
+  CustodyStatus custody_status;
   SharedRing<Event, 1024> events;
   SharedRing<LinkMismatch, kMaxLinksPerSwitch + 1> mismatches;
   HostWriteSummary last_host_write;

@@ -33,6 +33,8 @@ class AdmissionLedger {
     size_t held_size;
     // Packets before their first transmission, as the channel counts them.
     size_t queued_count;
+    // The part of `size` that was accepted since the last scan, modulo 2^32.
+    uint32_t unscanned_size;
     bool is_congested;
   };
 
@@ -87,6 +89,7 @@ class AdmissionLedger {
     if (context_.overload.is_overloaded() && port.pause_size != SIZE_MAX) {
       packet.charge = std::max<size_t>(packet.charge, context_.overload.GetMinCharge());
     }
+    packet.scan_index = scan_index_;
     port.size += packet.charge;
     port.memory_size += PacketPool::GetSlotSize(packet.slot);
     ++port.packet_count;
@@ -94,6 +97,18 @@ class AdmissionLedger {
   }
   static void ChargeAccount(Account& account, const Packet& packet) {
     account.size += packet.charge;
+    account.unscanned_size += packet.charge;
+  }
+
+  // Returns whether `account` still has a packet of the previous scan; see CustodyStatus. Call it
+  // for each account, with every packet charged, and then EndScan.
+  static bool ScanAccount(Account& account) {
+    return account.size != 0 &&
+           static_cast<uint32_t>(account.size) != std::exchange(account.unscanned_size, 0);
+  }
+  void EndScan() { ++scan_index_; }
+  [[nodiscard]] bool IsPaused(HostPortIndex index) const {
+    return !HasCapacity(index) || GetIngressSize(index) >= ports_[index].pause_size;
   }
 
   // Moves bytes to the hold buffer while it has room, until `account` has `max_held_size` there.
@@ -133,6 +148,9 @@ class AdmissionLedger {
   // Ends custody of the packet, and adds it to `outcome`.
   void Release(Account& account, Packet* packet, Counter& outcome) {
     Discharge(account, *packet);
+    context_.counters.custody_status.RecordLoss(
+        packet->source_port, context_.config.addresses.GetHostIndex(packet->destination),
+        context_.now);
     CommitLoss(*context_.custody, packet->slot, context_.counters, outcome);
     context_.pool.Release(packet);
   }
@@ -205,6 +223,7 @@ class AdmissionLedger {
   void Discharge(Account& account, const Packet& packet) {
     Port& port = ports_[packet.source_port];
     account.size -= packet.charge;
+    if (packet.scan_index == scan_index_) account.unscanned_size -= packet.charge;
     UpdateCongestion(port, account);
     port.size -= packet.charge;
     port.memory_size -= PacketPool::GetSlotSize(packet.slot);
@@ -229,6 +248,7 @@ class AdmissionLedger {
   // For each port.
   Duration reserved_recovery_time_;
   Duration recovery_time_{};
+  uint16_t scan_index_ = 0;
   MemoryMap accounts_;
   SentQueue confirmed_;
 };

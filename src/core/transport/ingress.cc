@@ -181,6 +181,7 @@ void Ingress::RunTimers() {
 void Ingress::Poll() {
   CommitConfirmations();
   EnqueueAcceptedPackets();
+  if (context_.now >= next_scan_time_) ScanCustody();
   if (context_.now >= deadline_) RunTimers();
   decltype(ready_) blocked;
   size_t overtaken_count = 0;

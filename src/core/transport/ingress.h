@@ -67,6 +67,7 @@ class Ingress {
   void UpdateDeadline(IngressChannel& channel);
   void EnqueueAcceptedPackets();
   void RunTimers();
+  void ScanCustody();
 
   SwitchContext& context_;
   RecordRouter& router_;
@@ -88,6 +89,9 @@ class Ingress {
   IntrusiveQueue<IngressChannel, &IngressChannel::next_ready> ready_;
   // No channel's deadline is earlier.
   TimePoint deadline_ = kNever;
+  // Of ScanCustody.
+  TimePoint scan_time_;
+  TimePoint next_scan_time_;
 };
 
 }  // namespace suvi

@@ -95,6 +95,9 @@ TrafficOptions HostRunner::MakeTrafficOptions(const Fabric& fabric, uint64_t run
                          .lead_batch_count = GetLeadBatchCount(topology),
                          .last_repair_time = last_repair_time,
                          .wake_host = [this](HostIndex host) { host_loops_[host]->Wake(); }};
+  options.find_custody_status = [&fabric](RackId rack) {
+    return fabric.IsLocal(rack) ? &fabric.GetSharedState(rack).counters().custody_status : nullptr;
+  };
   for (size_t rack = 0; rack < topology.addresses.rack_count(); ++rack) {
     options.rack_machines.push_back(get_machine(rack));
   }

@@ -24,9 +24,6 @@ class HostRunner {
 
   [[nodiscard]] const TrafficSession& session() const { return session_; }
   void RecordHoldTimeout(Duration hold_timeout) { session_.RecordHoldTimeout(hold_timeout); }
-  void PollCustody(TimePoint now, const TorCounterFinder& find_counters) {
-    session_.PollCustody(now, find_counters);
-  }
   // IP packets of all hosts.
   [[nodiscard]] uint64_t GetSentCount() const;
   [[nodiscard]] uint64_t GetReceivedCount() const;

@@ -241,10 +241,6 @@ Observations RunTraffic(const Fabric& fabric, const FlowTable& flows, const RunO
     process_monitor.Poll();
     topology_monitor.Poll();
     hosts.RecordHoldTimeout(topology_monitor.max_hold_timeout());
-    hosts.PollCustody(now, [&](RackId rack) {
-      const bool is_running = fabric.GetProcessStatus(rack).state == SwitchState::kRunning;
-      return is_running ? &fabric.GetSharedState(rack).counters() : nullptr;
-    });
     collector.PollBeforeStart(GetMonotonicTime());
     const bool has_pending_faults = threads.CountRunning() > 1;
     std::string_view activity;

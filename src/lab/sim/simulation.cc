@@ -93,11 +93,6 @@ SimulationResult SimulateRun(SimulatedFabric& fabric, const FlowTable& flows,
   RunClock clock(fabric, collector, faults);
   const auto advance = [&] {
     clock.Advance();
-    traffic.session().PollCustody(fabric.now(), [&](RackId rack) {
-      const SimulatedSwitch& process = fabric.switches()[rack];
-      return process.state() == ProcessState::kRunning ? &process.shared_state().counters()
-                                                       : nullptr;
-    });
     if (!report_progress) return;
     const TrafficProgress progress = traffic.session().GetProgress();
     report_progress(clock.GetElapsedTime(), progress.completed_count + progress.incomplete_count);

@@ -10,6 +10,9 @@ TrafficOptions MakeOptions(SimulatedFabric& fabric, uint64_t run_id) {
   options.start_time = fabric.now();
   options.run_id = run_id;
   options.wake_host = [&fabric](HostIndex host) { fabric.WakeHost(host); };
+  options.find_custody_status = [&fabric](RackId rack) {
+    return &fabric.switches()[rack].shared_state().counters().custody_status;
+  };
   return options;
 }
 

@@ -5,15 +5,19 @@ namespace {
 
 // Bounds the burst of notices that one poll causes.
 constexpr size_t kMaxEntriesPerPoll = 1024;
+// The ToRs are asked about this many polls to a silent machine.
+constexpr size_t kMaxRecordedPollCount = 32;
 
 }  // namespace
 
 DependencyTracker::DependencyTracker(const Topology& topology, const FlowTable& flows,
-                                     const HostPlacement& placement, Duration silence_timeout,
-                                     Duration last_repair_time, ReleaseFunction release)
+                                     const HostPlacement& placement, const CustodyReader& custody,
+                                     Duration silence_timeout, Duration last_repair_time,
+                                     ReleaseFunction release)
     : topology_(topology),
       flows_(flows),
       placement_(placement),
+      custody_(custody),
       graph_(flows),
       release_(std::move(release)),
       open_dependency_counts_(flows.has_dependencies() ? flows.size() : 0),
@@ -158,6 +162,7 @@ void DependencyTracker::HandleNotice(const Notice& notice, Duration now, NoticeQ
   const std::scoped_lock lock(mutex_);
   Peer& peer = peers_[placement_.host_machines[notice.peer]];
   peer.first_unanswered_poll.reset();
+  peer.unanswered_polls.clear();
   if (notice.kind == NoticeKind::kEvent) {
     if (notice.value >= peer.contiguous_count) peer.later_entries.insert(notice.value);
     while (peer.later_entries.erase(peer.contiguous_count) != 0) ++peer.contiguous_count;
@@ -190,16 +195,32 @@ void DependencyTracker::PollMachines(HostIndex host, uint64_t round_index, Durat
     const Duration silence =
         now - ExtendByCustody(std::max({*peer.first_unanswered_poll, peer.last_arrival_time.Get(),
                                         earliest_silence_time_}),
-                              custody_time_.Get());
+                              GetHeldTime(peer, now));
     if (silence < silence_timeout()) {
       peer.is_presumed_finished = false;
     } else if (!peer.is_presumed_finished) {
       PresumeOverdueEvents(machine, round_index, now, silence);
     }
-    if (!peer.is_presumed_finished) {
-      output.push_back({NoticeKind::kPoll, DrawHost(machine), 0, peer.contiguous_count});
-    }
+    if (!peer.is_presumed_finished) SendPoll(host, machine, output);
   }
+}
+
+void DependencyTracker::SendPoll(HostIndex host, uint32_t machine, NoticeQueue& output) {
+  Peer& peer = peers_[machine];
+  output.push_back({NoticeKind::kPoll, DrawHost(machine), 0, peer.contiguous_count});
+  auto& polls = peer.unanswered_polls;
+  if (polls.size() == kMaxRecordedPollCount) polls.erase(polls.begin() + kMaxRecordedPollCount / 2);
+  polls.emplace_back(host, output.back().peer);
+}
+
+Duration DependencyTracker::GetHeldTime(const Peer& peer, Duration now) const {
+  Duration held_time{};
+  for (const auto& [source, destination] : peer.unanswered_polls) {
+    const auto time = custody_.GetHeldTime(source, destination, now - silence_timeout());
+    if (!time) return Duration::zero();
+    held_time = std::max(held_time, *time);
+  }
+  return held_time;
 }
 
 void DependencyTracker::PresumeOverdueEvents(uint32_t machine, uint64_t round_index, Duration now,

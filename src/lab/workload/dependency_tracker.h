@@ -16,6 +16,7 @@
 #include <mutex>
 
 #include "base/random.h"
+#include "lab/workload/custody_reader.h"
 #include "lab/workload/earliest_ends.h"
 #include "lab/workload/host_frames.h"
 
@@ -38,11 +39,11 @@ class DependencyTracker {
  public:
   using ReleaseFunction = std::function<void(std::span<const FlowIndex> flows, Duration now)>;
 
-  // `topology`, `flows` and `placement` must outlive the tracker. No silence counts before
-  // `last_repair_time`.
+  // `topology`, `flows`, `placement` and `custody` must outlive the tracker. No silence counts
+  // before `last_repair_time`.
   DependencyTracker(const Topology& topology, const FlowTable& flows,
-                    const HostPlacement& placement, Duration silence_timeout,
-                    Duration last_repair_time, ReleaseFunction release);
+                    const HostPlacement& placement, const CustodyReader& custody,
+                    Duration silence_timeout, Duration last_repair_time, ReleaseFunction release);
 
   // Call once for each flow with a local source.
   void EndFlow(FlowIndex flow, Duration now, NoticeQueue& output);
@@ -57,8 +58,6 @@ class DependencyTracker {
   [[nodiscard]] Duration ExtendByCustody(Duration progress_time, Duration custody_time) const {
     return std::clamp(custody_time, progress_time, progress_time + GetCustodyTimeout());
   }
-  // For the polls of other machines; see CustodyWatcher.
-  void SetCustodyTime(Duration time) { custody_time_.Set(time); }
   // `flow` has completed after a timeout had ended it. Its end then counts as presumed.
   void RecordLateCompletion(FlowIndex flow);
   // Any packet from `source` shows that its machine is alive.
@@ -84,6 +83,8 @@ class DependencyTracker {
     absl::flat_hash_set<uint32_t> later_entries;
     absl::flat_hash_set<EventIndex> awaited_events;
     std::optional<Duration> first_unanswered_poll;
+    // The sources and destinations of the first and the latest polls since then.
+    std::vector<std::pair<HostIndex, HostIndex>> unanswered_polls;
     SharedValue<Duration> last_arrival_time;
     // Only until it is heard again.
     bool is_presumed_finished = false;
@@ -99,14 +100,17 @@ class DependencyTracker {
   void Publish(uint32_t machine, EventIndex event, NoticeQueue& output);
   void PublishFinish(NoticeQueue& output);
   HostIndex DrawHost(uint32_t machine);
+  // See CustodyReader::GetHeldTime.
+  [[nodiscard]] Duration GetHeldTime(const Peer& peer, Duration now) const;
+  void SendPoll(HostIndex host, uint32_t machine, NoticeQueue& output);
   void PresumeOverdueEvents(uint32_t machine, uint64_t round_index, Duration now, Duration silence);
 
   const Topology& topology_;
   const FlowTable& flows_;
   const HostPlacement& placement_;
+  const CustodyReader& custody_;
   const DependencyGraph graph_;
   SharedValue<Duration> silence_timeout_;
-  SharedValue<Duration> custody_time_;
   const ReleaseFunction release_;
   bool has_peers_ = false;
   std::atomic<uint64_t> open_flow_count_ = 0;

@@ -11,6 +11,7 @@ namespace {
 constexpr uint32_t kMaxQueryBackoff = 8;
 // To one destination in a query interval. Flows that wait in a backlog would otherwise multiply it.
 constexpr uint32_t kMaxQueryCount = 4;
+constexpr uint32_t kDataFramesPerRequest = 4;
 
 }  // namespace
 
@@ -70,7 +71,8 @@ size_t FlowSender::WriteFrame(Duration now, MutableBytes buffer) {
   context_.GetLoadBin(context_.codec.GetRack(host_), now).sent_bytes += frame_size;
   context_.records.host_loads[host_].sent.AddBytes(now, frame_size);
   if (record.sent_packets++ == 0) record.first_send = now;
-  record.last_send = now;
+  record.last_send = write_time_ = now;
+  data_credit_ -= std::min(data_credit_, 1U);
 
   if (uint64_t{record.sent_packets} * row.packet_bytes >= row.size_bytes) {
     awaited_outcomes_.push_back({now + context_.query_interval, flow, 0});
@@ -100,8 +102,14 @@ void FlowSender::HandleOverdueFlows(Duration now) {
   }
 }
 
+bool FlowSender::MayBeHeld(HostIndex destination, Duration send_time) const {
+  return context_.custody.MayHoldPackets(host_, destination, send_time) ||
+         context_.custody.MayHoldPackets(destination, host_, Duration::min());
+}
+
 bool FlowSender::TrySendQuery(FlowIndex flow, Duration now) {
   const HostIndex destination = context_.flows[flow].destination;
+  if (MayBeHeld(destination, GetRecord(flow).last_send)) return false;
   Liveness& liveness = destinations_[destination];
   if ((now >= liveness.next_query_time && liveness.queued_query_count == 0) ||
       now < liveness.unlimited_query_time) {
@@ -111,7 +119,7 @@ bool FlowSender::TrySendQuery(FlowIndex flow, Duration now) {
   if (liveness.query_credit == 0) return false;
   --liveness.query_credit;
   ++liveness.queued_query_count;
-  notices_.push_back({NoticeKind::kQuery, destination, flow});
+  requests_.push_back({NoticeKind::kQuery, destination, flow});
   return true;
 }
 
@@ -122,21 +130,27 @@ bool FlowSender::CheckLiveness(FlowIndex flow, Duration now) {
   const HostSharedState& destination_state = context_.shared_states[destination];
   const Duration progress_time = std::max({GetRecord(flow).last_send, liveness.last_notice_time,
                                            destination_state.last_delivery_time.Get()});
-  const Duration custody_time =
-      std::max(shared_state_.custody_time.Get(), destination_state.custody_time.Get());
-  if (now - context_.tracker.ExtendByCustody(progress_time, custody_time) >=
-      context_.tracker.silence_timeout()) {
+  const Duration silence_timeout = context_.tracker.silence_timeout();
+  const auto get_held_time = [&](HostIndex sender, HostIndex receiver) {
+    return context_.custody.GetHeldTime(sender, receiver, now - silence_timeout)
+        .value_or(Duration::zero());
+  };
+  const Duration held_time =
+      std::max(get_held_time(host_, destination), get_held_time(destination, host_));
+  // The time that the first ping waits for a port that takes other frames is no silence either.
+  const bool is_first_ping_queued =
+      liveness.has_queued_ping && liveness.first_ping_time == Duration::zero();
+  const Duration ping_time = is_first_ping_queued ? write_time_ : liveness.first_ping_time;
+  const Duration wait_end_time = std::max(held_time, ping_time - context_.query_interval);
+  if (now - context_.tracker.ExtendByCustody(progress_time, wait_end_time) >= silence_timeout) {
     return false;
   }
-  if (now - progress_time >= context_.query_interval && now >= liveness.next_ping_time &&
+  if (held_time > Duration::zero() && MayBeHeld(destination, Duration::min())) return true;
+  if (now - std::max(progress_time, liveness.last_ping_time) >= context_.query_interval &&
       !liveness.has_queued_ping) {
     liveness.has_queued_ping = true;
-    notices_.push_back({NoticeKind::kPing, destination});
-    // Further pings would only add to what the ToRs hold.
-    const bool is_held =
-        custody_time > Duration::zero() && now - custody_time < context_.query_interval;
-    liveness.next_ping_time =
-        now + (is_held ? context_.tracker.silence_timeout() / 2 : context_.query_interval);
+    liveness.last_ping_time = now;
+    requests_.push_back({NoticeKind::kPing, destination});
   }
   return true;
 }
@@ -144,6 +158,7 @@ bool FlowSender::CheckLiveness(FlowIndex flow, Duration now) {
 void FlowSender::HandleNotice(const Notice& notice, Duration now) {
   if (const auto entry = destinations_.find(notice.peer); entry != destinations_.end()) {
     entry->second.last_notice_time = now;
+    entry->second.first_ping_time = {};
   }
   const FlowIndex flow = notice.subject;
   if (notice.kind == NoticeKind::kPong || flow >= context_.flows.size() ||
@@ -164,9 +179,20 @@ void FlowSender::HandleNotice(const Notice& notice, Duration now) {
   DiscardEndedOutcomes();
 }
 
-void FlowSender::HandleSentNotice(const Notice& notice) {
-  if (notice.kind == NoticeKind::kQuery) --destinations_[notice.peer].queued_query_count;
-  if (notice.kind == NoticeKind::kPing) destinations_[notice.peer].has_queued_ping = false;
+std::optional<Notice> FlowSender::PollRequest(Duration now) {
+  if (requests_.empty() || (has_ready_flow() && data_credit_ > 0)) return std::nullopt;
+  const Notice request = requests_.front();
+  requests_.pop_front();
+  data_credit_ = kDataFramesPerRequest;
+  write_time_ = now;
+  Liveness& liveness = destinations_[request.peer];
+  if (request.kind == NoticeKind::kQuery) {
+    --liveness.queued_query_count;
+  } else {
+    liveness.has_queued_ping = false;
+    if (liveness.first_ping_time == Duration::zero()) liveness.first_ping_time = now;
+  }
+  return request;
 }
 
 void FlowSender::EndFlow(FlowIndex flow, FlowState state, Duration now) {

@@ -4,6 +4,10 @@
 // the flow's own 5-tuple: the fabric delivers it after all of the data that it delivers at all, so
 // the answer is final. A query can wait behind much data, so liveness is judged apart, by pings on
 // another 5-tuple. A flow whose destination is silent for silence_timeout is incomplete.
+//
+// Queries and pings, together *requests*, must not add to an overload: none is sent while a ToR
+// holds the packets that it would ask about, and they take a small part of a port that has data to
+// send.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -24,8 +28,10 @@ class FlowSender {
   void HandleOverdueFlows(Duration now);
   // Takes a notice of kind kCompleted, kIncomplete or kPong.
   void HandleNotice(const Notice& notice, Duration now);
-  // Takes each notice as it leaves the queue for the port.
-  void HandleSentNotice(const Notice& notice);
+
+  [[nodiscard]] bool has_request() const { return !requests_.empty(); }
+  // Returns the next request, unless a data frame goes first.
+  std::optional<Notice> PollRequest(Duration now);
 
   [[nodiscard]] bool has_ready_flow() const { return !ready_flows_.empty(); }
   // Requires has_ready_flow. Returns the frame's size.
@@ -55,15 +61,17 @@ class FlowSender {
   };
   struct Liveness {
     Duration last_notice_time{};
-    Duration next_ping_time{};
+    Duration last_ping_time{};
     // Queries that may still be sent before `next_query_time`.
     uint32_t query_credit = 0;
     Duration next_query_time{};
     // Until then, answers have shown that queries are needed, so they need no credit.
     Duration unlimited_query_time{};
-    // In the notice queue, where they would accumulate while the port is paused.
+    // In requests_, where they would accumulate while the port is paused.
     uint32_t queued_query_count = 0;
     bool has_queued_ping = false;
+    // When the first ping since `last_notice_time` left for the port; zero until one has.
+    Duration first_ping_time{};
   };
 
   void TakeReleasedFlows();
@@ -72,8 +80,10 @@ class FlowSender {
   // Returns false if the destination counts as dead. Pings it if nothing has arrived from it
   // recently.
   bool CheckLiveness(FlowIndex flow, Duration now);
-  // Returns false if the destination of `flow` has had its queries for this query interval, or
-  // earlier ones still wait for the port.
+  // CustodyReader::MayHoldPackets for both directions.
+  [[nodiscard]] bool MayBeHeld(HostIndex destination, Duration send_time) const;
+  // Returns false if a ToR may hold packets of `flow` or its notice, its destination has had its
+  // queries for this query interval, or earlier ones still wait for the port.
   bool TrySendQuery(FlowIndex flow, Duration now);
   void EndFlow(FlowIndex flow, FlowState state, Duration now);
   void DiscardEndedOutcomes();
@@ -92,6 +102,11 @@ class FlowSender {
   TimerQueue short_timers_;
   TimerQueue long_timers_;
   std::deque<FlowIndex> ready_flows_;
+  NoticeQueue requests_;
+  // Data frames that go before the next request, if any are ready.
+  uint32_t data_credit_ = 0;
+  // When the port last took a frame of this sender.
+  Duration write_time_{};
   // In order of deadline, because all use the same interval.
   std::deque<AwaitedOutcome> awaited_outcomes_;
   // Only destinations to which a flow has been overdue.

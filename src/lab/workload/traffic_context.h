@@ -24,11 +24,6 @@ struct alignas(64) HostSharedState {
   std::vector<FlowIndex> released_flows;
   std::atomic<bool> has_released_flows = false;
   SharedValue<Duration> last_delivery_time;
-  // See CustodyWatcher.
-  SharedValue<Duration> custody_time;
-  // When it last sent a packet other than a query, a ping, a poll or an answer to one of the last
-  // two, to within query_interval.
-  SharedValue<Duration> last_traffic_time;
   Counter completed_count;
   Counter incomplete_count;
 };
@@ -55,6 +50,7 @@ struct TrafficContext {
   // The greatest that the fabric has had during the run. Only the driver's main thread uses it.
   Duration max_hold_timeout;
 
+  const CustodyReader custody;
   DependencyTracker tracker;
   HostRecords records;
   // By FlowIndex.

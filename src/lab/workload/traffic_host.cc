@@ -8,8 +8,8 @@
 
 namespace suvi {
 
-// Owns the host link: ARP goes first, then notices, then data, all paced at the link's rate. Times
-// count from the start of the run.
+// Owns the host link: ARP goes first, then notices, then the sender's frames, all paced at the
+// link's rate. Times count from the start of the run.
 class TrafficHost::Implementation {
  public:
   Implementation(TrafficContext& context, HostIndex index)
@@ -99,6 +99,10 @@ class TrafficHost::Implementation {
       context_.tracker.PollMachines(index_, round_index, now, notices_);
       next_poll_time_ = (round_index + 1) * context_.query_interval;
     }
+    if (now < GetAbandonTime()) return;
+    held_time_ =
+        context_.custody.GetHeldTime(index_, std::nullopt, now - context_.tracker.silence_timeout())
+            .value_or(Duration::zero());
     if (now >= GetAbandonTime()) {
       is_port_dead_ = true;
       sender_.AbandonReadyFlows(now);
@@ -137,7 +141,8 @@ class TrafficHost::Implementation {
   }
 
   [[nodiscard]] bool HasFrame() const {
-    return must_announce_ || arp_request_ || !notices_.empty() || sender_.has_ready_flow();
+    return must_announce_ || arp_request_ || !notices_.empty() || sender_.has_ready_flow() ||
+           sender_.has_request();
   }
 
   // The ToR reads once per batch interval, so the host runs that far ahead of its link.
@@ -150,8 +155,7 @@ class TrafficHost::Implementation {
     const Duration last_progress_time =
         is_connected_ && !is_port_dead_
             ? context_.tracker.ExtendByCustody(
-                  std::max(blocked_since_, context_.last_delivery_time.Get()),
-                  context_.shared_states[index_].custody_time.Get())
+                  std::max(blocked_since_, context_.last_delivery_time.Get()), held_time_)
             : blocked_since_;
     return last_progress_time + context_.tracker.silence_timeout();
   }
@@ -161,30 +165,19 @@ class TrafficHost::Implementation {
       return context_.codec.WriteArp(index_, std::exchange(arp_request_, std::nullopt), buffer);
     }
     ++totals_.sent_packets;
-    if (now >= next_traffic_record_time_) RecordTraffic(now);
-    if (notices_.empty()) return sender_.WriteFrame(now, buffer);
+    if (notices_.empty()) {
+      const std::optional<Notice> request = sender_.PollRequest(now);
+      if (!request) return sender_.WriteFrame(now, buffer);
+      notices_.push_back(*request);
+    }
     ++totals_.sent_notices;
     if (notices_.front().kind >= NoticeKind::kEvent) {
       context_.records.notified_racks[context_.codec.GetRack(index_)].insert(
           context_.codec.GetRack(notices_.front().peer));
     }
     const size_t frame_size = context_.codec.WriteNotice(index_, notices_.front(), buffer);
-    sender_.HandleSentNotice(notices_.front());
     notices_.pop_front();
     return frame_size;
-  }
-
-  // For the packet that is about to be written; see HostSharedState::last_traffic_time.
-  void RecordTraffic(Duration now) {
-    if (!notices_.empty()) {
-      const NoticeKind kind = notices_.front().kind;
-      if (kind == NoticeKind::kQuery || kind == NoticeKind::kPing || kind == NoticeKind::kPong ||
-          kind == NoticeKind::kPoll || kind == NoticeKind::kPollReply) {
-        return;
-      }
-    }
-    context_.shared_states[index_].last_traffic_time.Set(now);
-    next_traffic_record_time_ = now + context_.query_interval;
   }
 
   // Senders and notices wait behind a backlog for any time, and only its receiver sees that it
@@ -254,7 +247,8 @@ class TrafficHost::Implementation {
   // When a late packet or a query last showed that data waits for this host.
   Duration last_delay_time_ = Duration::min();
   Duration next_report_time_{};
-  Duration next_traffic_record_time_{};
+  // CustodyReader::GetHeldTime of the port, when the abandon time last passed.
+  Duration held_time_{};
 };
 
 TrafficHost::TrafficHost(TrafficContext& context, HostIndex index)

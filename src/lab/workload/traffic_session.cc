@@ -2,7 +2,6 @@
 
 #include <malloc.h>
 
-#include "lab/workload/custody_watcher.h"
 #include "lab/workload/offered_load.h"
 #include "lab/workload/traffic_context.h"
 
@@ -67,8 +66,9 @@ TrafficContext::TrafficContext(const Topology& fabric_topology, const FlowTable&
       codec(topology.addresses, flows, options.run_id),
       query_interval(GetQueryInterval(topology.settings)),
       max_hold_timeout(topology.settings.hold_timeout),
-      tracker(topology, flows, placement, ComputeSilenceTimeout(max_hold_timeout, query_interval),
-              options.last_repair_time,
+      custody(topology, options.find_custody_status, options.start_time),
+      tracker(topology, flows, placement, custody,
+              ComputeSilenceTimeout(max_hold_timeout, query_interval), options.last_repair_time,
               [this](std::span<const FlowIndex> released_flows, Duration now) {
                 ReleaseFlows(*this, released_flows, now);
               }),
@@ -89,7 +89,6 @@ TrafficContext::TrafficContext(const Topology& fabric_topology, const FlowTable&
 TrafficSession::TrafficSession(const Topology& topology, const FlowTable& flows,
                                TrafficOptions options)
     : context_(std::make_unique<TrafficContext>(topology, flows, std::move(options))),
-      custody_watcher_(std::make_unique<CustodyWatcher>(*context_)),
       hosts_(topology.addresses.host_count()) {
   const HostPlacement& placement = context_->placement;
   for (FlowIndex flow = 0; flow < flows.size(); ++flow) {
@@ -120,10 +119,6 @@ Duration TrafficSession::GetSilenceTimeout() const { return context_->tracker.si
 Duration TrafficSession::GetDrainTimeout(bool has_running_tor_packets) const {
   return has_running_tor_packets ? context_->tracker.GetCustodyTimeout()
                                  : 2 * context_->max_hold_timeout;
-}
-
-void TrafficSession::PollCustody(TimePoint now, const TorCounterFinder& find_counters) {
-  custody_watcher_->Poll(now - context_->options.start_time, find_counters);
 }
 
 void TrafficSession::RecordHoldTimeout(Duration hold_timeout) {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "lab/workload/custody_reader.h"
 #include "lab/workload/host_records.h"
 #include "lab/workload/traffic_host.h"
 #include "management/topology/topology.h"
@@ -27,12 +28,8 @@ struct TrafficOptions {
   // Called when a dependency ends, with a host whose deadline may have moved earlier. It runs
   // inside a call to any host, on that host's thread, and must not call a host itself.
   std::function<void(HostIndex)> wake_host = [](HostIndex) {};
+  CustodyStatusFinder find_custody_status = [](RackId) { return nullptr; };
 };
-
-class CustodyWatcher;
-
-// Returns the counters of the local ToR of `rack`, or null unless it runs.
-using TorCounterFinder = std::function<const SwitchCounters*(RackId rack)>;
 
 struct TrafficProgress {
   // Flows whose source is local.
@@ -65,9 +62,6 @@ class TrafficSession {
   [[nodiscard]] Duration GetDrainTimeout(bool has_running_tor_packets) const;
   // Both timeouts follow the greatest hold_timeout of the run, which `suvi apply` can raise.
   void RecordHoldTimeout(Duration hold_timeout);
-  // Call at least once in a query interval, from one thread. No silence counts while a ToR holds
-  // the packets.
-  void PollCustody(TimePoint now, const TorCounterFinder& find_counters);
   // Thread-safe.
   [[nodiscard]] TrafficProgress GetProgress() const;
   // True once every local flow is completed or incomplete, and every other machine has reported the
@@ -79,7 +73,6 @@ class TrafficSession {
 
  private:
   std::unique_ptr<TrafficContext> context_;
-  std::unique_ptr<CustodyWatcher> custody_watcher_;
   std::vector<std::unique_ptr<TrafficHost>> hosts_;
   uint64_t local_flow_count_ = 0;
 };

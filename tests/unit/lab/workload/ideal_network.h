@@ -12,10 +12,12 @@ namespace suvi {
 class IdealNetwork {
  public:
   static constexpr Duration kDelay = std::chrono::milliseconds(1);
+  static constexpr Duration kScanInterval = std::chrono::milliseconds(500);
 
   struct Packet {
     [[nodiscard]] bool is_notice() const { return frame.size() <= kNoticeFrameBytes; }
     [[nodiscard]] uint16_t sequence() const { return frame[18] << 8 | frame[19]; }
+    [[nodiscard]] HostIndex destination() const { return 4 * frame[32] + frame[33] - 2; }
 
     HostIndex source;
     std::vector<uint8_t> frame;
@@ -29,7 +31,13 @@ class IdealNetwork {
     for (uint32_t machine = 0; machine < machine_count; ++machine) {
       sessions_.push_back(std::make_unique<TrafficSession>(
           topology_, flows_,
-          TrafficOptions{.rack_machines = rack_machines, .local_machine = machine}));
+          TrafficOptions{.rack_machines = rack_machines,
+                         .local_machine = machine,
+                         .find_custody_status = [this, machine, rack_machines](RackId rack) {
+                           return scan_custody && rack_machines[rack] == machine
+                                      ? &custody_statuses_[rack]
+                                      : nullptr;
+                         }}));
       for (const HostIndex index : sessions_.back()->GetActiveHosts()) {
         hosts_[index] = sessions_.back()->FindHost(index);
         hosts_[index]->SetConnected(now_, true);
@@ -50,7 +58,7 @@ class IdealNetwork {
       }
       if (next.time_since_epoch() > std::chrono::minutes(20)) throw OperationError("the run hangs");
       now_ = std::max(now_, next);
-      for (const auto& session : sessions_) session->PollCustody(now_, find_tor_counters);
+      ScanCustody();
       RunBatch();
     }
     HostRecords records = sessions_.front()->TakeRecords(now_);
@@ -60,13 +68,24 @@ class IdealNetwork {
 
   // May change each IP packet as it is sent.
   std::function<void(Packet&)> on_send = [](Packet&) {};
-  TorCounterFinder find_tor_counters = [](RackId) { return nullptr; };
+  // Records the held pairs of `rack` for the scan at `time`. Without it, the hosts see no ToR.
+  std::function<void(RackId rack, CustodyStatus& status, TimePoint time)> scan_custody;
   // Its port takes no frame.
   std::optional<HostIndex> blocked_host;
   // The first batch from this time on clears `blocked_host`.
   Duration unblock_time = Duration::max();
 
  private:
+  void ScanCustody() {
+    while (scan_custody && scan_time_ + kScanInterval <= now_) {
+      scan_time_ += kScanInterval;
+      for (RackId rack = 0; CustodyStatus & status : custody_statuses_) {
+        scan_custody(rack++, status, scan_time_);
+        status.EndScan(scan_time_ - kScanInterval, scan_time_);
+      }
+    }
+  }
+
   void RunBatch() {
     if (elapsed() >= unblock_time) blocked_host.reset();
     while (!in_flight_.empty() && in_flight_.begin()->first <= now_) {
@@ -92,6 +111,8 @@ class IdealNetwork {
   std::multimap<TimePoint, std::vector<uint8_t>> in_flight_;
   std::array<uint8_t, kMaxHostFrameBytes> buffer_{};
   TimePoint now_;
+  std::vector<CustodyStatus> custody_statuses_{16};
+  TimePoint scan_time_;
 };
 
 }  // namespace suvi

@@ -103,16 +103,14 @@ TEST(RemoteProgressTest, FlowThatCompletesAfterItsTimeoutCountsAsPresumed) {
   }
 }
 
-// The ToRs have one packet from each of their first ports in custody until `end`. If `has_losses`,
-// they give up a further one in each second.
+// The ToRs hold packets from their first ports for all hosts until `end`. If `has_losses`, they
+// also give some up at each scan.
 void HoldPacketsUntil(IdealNetwork& network, Duration end, bool has_losses = false) {
-  network.find_tor_counters = [&network, end, has_losses,
-                               counters = std::make_shared<SwitchCounters>()](RackId) {
-    HostPortCounters& port = counters->host_ports[0];
-    port.given_up.Set(has_losses ? network.elapsed() / seconds(1) : 0);
-    port.accepted.Set(port.given_up.Get() + 1);
-    port.confirmed.Set(network.elapsed() < end ? 0 : 1);
-    return counters.get();
+  network.scan_custody = [end, has_losses](RackId, CustodyStatus& status, TimePoint time) {
+    for (HostIndex destination = 0; destination < 64; ++destination) {
+      if (time.time_since_epoch() < end) status.RecordHeldPair(0, destination, time);
+      if (has_losses) status.RecordLoss(0, destination, time);
+    }
   };
 }
 
@@ -173,7 +171,7 @@ TEST(RemoteProgressTest, PausedPortAccumulatesNoQueriesOrPings) {
   EXPECT_EQ(records.hosts[0].sent_notices - ping_count, 100);
 }
 
-TEST(KnownIssueTest, QueriesTakeLessOfASlowPortThanData) {
+TEST(RemoteProgressTest, QueriesTakeLessOfASlowPortThanData) {
   std::string rows;
   for (int index = 0; index < 1000; ++index) {
     rows += fmt::format("{},0,0,{},1400,,,,,\n", index, 1 + index % 60);
@@ -187,8 +185,7 @@ TEST(KnownIssueTest, QueriesTakeLessOfASlowPortThanData) {
     ASSERT_GT(host.PollFrame(now, buffer), 0);
   }
   const uint64_t notice_count = host.totals().sent_notices;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(notice_count, host.totals().sent_packets - notice_count),
-                          "notice_count");
+  EXPECT_LT(notice_count, host.totals().sent_packets - notice_count);
 }
 
 TEST(RemoteProgressTest, ManyLostFlowsEndWithinThreeQueryIntervals) {

@@ -1,5 +1,5 @@
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "ideal_network.h"
 #include "lab/workload/host_frames.h"
@@ -34,22 +34,26 @@ HostRecords RunWithSilentHosts(Duration release_time, Duration& elapsed,
   const FlowTable flows = ParseRows(rows);
   const FrameCodec codec(topology.addresses, flows, TrafficOptions().run_id);
   Duration request_time{};
-  std::vector<Duration> confirmation_times;
+  struct AcceptedPacket {
+    HostIndex destination;
+    Duration accept_time;
+    Duration confirmation_time;
+  };
+  std::vector<AcceptedPacket> packets;
   network.on_send = [&](IdealNetwork::Packet& packet) {
     if (packet.source != 0) return;
     packet.delays.clear();
     Duration delay = milliseconds(300);
-    // The last two bytes of the destination address give the host index.
-    const int destination = 4 * packet.frame[32] + packet.frame[33] - 2;
+    const HostIndex destination = packet.destination();
     if (destination == 5) packet.delays = {delay};
     if (destination == 4) {
       delay = std::max(delay, release_time - network.elapsed());
       packet.delays = {delay};
     }
-    confirmation_times.push_back(network.elapsed() + delay);
+    packets.push_back({destination, network.elapsed(), network.elapsed() + delay});
   };
-  const auto counters = std::make_unique<SwitchCounters>();
-  network.find_tor_counters = [&](RackId rack) {
+  network.scan_custody = [&](RackId rack, CustodyStatus& status, TimePoint time) {
+    if (rack != 0) return;
     if (background.request_kind && network.elapsed() >= request_time &&
         request_time < seconds(60)) {
       request_time += milliseconds(500);
@@ -57,17 +61,19 @@ HostRecords RunWithSilentHosts(Duration release_time, Duration& elapsed,
       EXPECT_EQ(codec.WriteNotice(8, {*background.request_kind, 0}, frame), frame.size());
       network.GetHost(0).HandleFrame(TimePoint(network.elapsed()), frame);
     }
-    counters->host_ports[0].accepted.Set(confirmation_times.size());
-    counters->host_ports[0].confirmed.Set(std::ranges::count_if(
-        confirmation_times, [&](Duration time) { return time <= network.elapsed(); }));
-    return rack == 0 ? counters.get() : nullptr;
+    for (const auto& [destination, accept_time, confirmation_time] : packets) {
+      if (TimePoint(accept_time) <= time - IdealNetwork::kScanInterval &&
+          TimePoint(confirmation_time) > time) {
+        status.RecordHeldPair(0, destination, time);
+      }
+    }
   };
   HostRecords records = network.Run();
   elapsed = network.elapsed();
   return records;
 }
 
-TEST(CustodyWatcherTest, OverlappingPingsDoNotProlongARun) {
+TEST(CustodyReaderTest, OverlappingPingsDoNotProlongARun) {
   Duration elapsed{};
   const HostRecords records = RunWithSilentHosts(Duration::zero(), elapsed);
   EXPECT_EQ(records.senders[0].state, FlowState::kIncomplete);
@@ -75,7 +81,7 @@ TEST(CustodyWatcherTest, OverlappingPingsDoNotProlongARun) {
   EXPECT_LT(elapsed, seconds(20));
 }
 
-TEST(CustodyWatcherTest, OverlappingPingsHideNoPacketThatIsHeld) {
+TEST(CustodyReaderTest, OverlappingPingsHideNoPacketThatIsHeld) {
   Duration elapsed{};
   const HostRecords records = RunWithSilentHosts(seconds(100), elapsed);
   EXPECT_EQ(records.senders[16].state, FlowState::kCompleted);
@@ -84,7 +90,7 @@ TEST(CustodyWatcherTest, OverlappingPingsHideNoPacketThatIsHeld) {
   EXPECT_LT(elapsed, seconds(120));
 }
 
-TEST(CustodyWatcherTest, RepliesToPollsAndPingsDoNotProlongARun) {
+TEST(CustodyReaderTest, RepliesToPollsAndPingsDoNotProlongARun) {
   for (const NoticeKind kind : {NoticeKind::kPoll, NoticeKind::kPing}) {
     Duration elapsed{};
     const HostRecords records = RunWithSilentHosts(Duration::zero(), elapsed, {kind});
@@ -94,7 +100,7 @@ TEST(CustodyWatcherTest, RepliesToPollsAndPingsDoNotProlongARun) {
   }
 }
 
-TEST(CustodyWatcherTest, RepliesAndSteadyTrafficHideNoPacketThatIsHeld) {
+TEST(CustodyReaderTest, RepliesAndSteadyTrafficHideNoPacketThatIsHeld) {
   for (const Background background :
        {Background{NoticeKind::kPoll}, {NoticeKind::kPing}, {.has_steady_flow = true}}) {
     Duration elapsed{};
@@ -104,13 +110,42 @@ TEST(CustodyWatcherTest, RepliesAndSteadyTrafficHideNoPacketThatIsHeld) {
   }
 }
 
-TEST(KnownIssueTest, SteadyTrafficDoesNotProlongTheSilenceTimeoutOfAnotherFlow) {
+TEST(CustodyReaderTest, SteadyTrafficDoesNotProlongTheSilenceTimeoutOfAnotherFlow) {
   Duration elapsed{};
   const HostRecords records =
       RunWithSilentHosts(Duration::zero(), elapsed, {.has_steady_flow = true});
   EXPECT_EQ(records.senders[18].state, FlowState::kCompleted);
   // The flows to the silent hosts should end long before the steady one.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(elapsed, records.senders[18].finish + seconds(1)), "elapsed");
+  EXPECT_LT(elapsed, records.senders[18].finish + seconds(1));
+}
+
+TEST(CustodyReaderTest, HostSendsNoRequestWhileATorHoldsThePackets) {
+  for (const HostIndex held_source : {0, 4}) {
+    IdealNetwork network(ParseRows("a,0,0,4,1400,,,,,\n"));
+    network.on_send = [&](IdealNetwork::Packet& packet) {
+      if (packet.source == held_source) packet.delays = {seconds(100)};
+    };
+    network.scan_custody = [&](RackId rack, CustodyStatus& status, TimePoint time) {
+      if (rack == held_source / 4 && time <= TimePoint(seconds(100))) {
+        status.RecordHeldPair(0, 4 - held_source, time);
+      }
+    };
+    const HostRecords records = network.Run();
+    EXPECT_EQ(records.senders[0].state, FlowState::kCompleted);
+    EXPECT_EQ(records.hosts[0].sent_notices, 0);
+  }
+}
+
+TEST(CustodyReaderTest, HeldPacketDelaysNoQueryForAnotherDestination) {
+  IdealNetwork network(ParseRows("held,0,0,4,1400,,,,,\nlost,0,0,8,1400,,,,,\n"));
+  network.on_send = [&](IdealNetwork::Packet& packet) {
+    if (packet.destination() == 4) packet.delays = {seconds(100)};
+    if (packet.destination() == 8 && !packet.is_notice()) packet.delays.clear();
+  };
+  network.scan_custody = [&](RackId rack, CustodyStatus& status, TimePoint time) {
+    if (rack == 0 && time <= TimePoint(seconds(100))) status.RecordHeldPair(0, 4, time);
+  };
+  EXPECT_LT(network.Run().loss_notice_times.at(1), milliseconds(1100));
 }
 
 }  // namespace
