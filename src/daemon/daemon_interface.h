@@ -52,6 +52,7 @@
 namespace suvi {
 
 inline constexpr const char* kSwitchProgramName = "suvi-switch";
+inline constexpr const char* kHolderProcessName = "suvi-holder";
 inline constexpr const char* kCheckOption = "--check";
 inline constexpr const char* kTakeOverOption = "--take-over";
 inline constexpr const char* kCheckResponse = "can start\n";

@@ -10,6 +10,7 @@
 #include "base/system_time.h"
 #include "core/runtime/packet.h"
 #include "daemon/daemon_interface.h"
+#include "daemon/holder/holder_requests.h"
 #include "daemon/io/failed_host_port.h"
 #include "daemon/io/host_port_factory.h"
 
@@ -20,6 +21,9 @@ namespace {
 // port gets one quantum at a time.
 constexpr size_t kPortQuantum = 48 << 10;
 constexpr Duration kReloadPollInterval = std::chrono::milliseconds(1);
+
+// Off until a TAP port can go on from a recovered state.
+constexpr bool kHoldsTapDevices = false;
 
 uint64_t DrawSeed() {
   std::random_device device;
@@ -47,8 +51,9 @@ SwitchDriver::SwitchDriver(const SwitchConfig& config, SharedState state,
   }
 }
 
-PortStorage SwitchDriver::GetPortStorage(HostPortIndex port) const {
-  return {GetInputFileName(config_.name, port), state_.process_commits(), state_.counters(), port};
+PortStorage SwitchDriver::GetPortStorage(HostPortIndex port) {
+  return {GetInputFileName(config_.name, port), state_.process_commits(), state_.counters(), port,
+          &holders_};
 }
 
 std::unique_ptr<HostPortIo> SwitchDriver::OpenPort(HostPortIndex port, bool is_start,
@@ -59,31 +64,49 @@ std::unique_ptr<HostPortIo> SwitchDriver::OpenPort(HostPortIndex port, bool is_s
       is_start, std::move(inherited_state));
 }
 
+void SwitchDriver::HoldDevice(HostAttachment& host, HostPortIndex port, bool is_inherited) {
+  host.held_device = {};
+  if (kHoldsTapDevices && host.port->has_tap_device()) {
+    host.held_device = holders_.HoldPort(
+        port, is_inherited, [device = host.port.get()] { return device->ExportState(); });
+  } else if (host.port->is_tap()) {
+    holders_.VoidPort(port);
+  }
+}
+
 std::vector<SwitchDriver::HostAttachment> SwitchDriver::OpenHostPorts(
     ProcessState& inherited_state) {
   // The ports resume their input at rx_frames.
   state_.counters().RedoLastCommit();
   state_.process_commits().RedoRefusals(state_.counters());
   std::vector<HostAttachment> hosts(config_.host_ports.size());
+  if (hosts.empty()) return hosts;
+  if (inherited_state.host_ports.empty()) {
+    inherited_state.host_ports = FetchHeldPorts(".", config_.name, state_.process_commits());
+  }
   inherited_state.host_ports.resize(hosts.size());
   const std::vector<HostConnectionState>& core_ports = inherited_state.connections;
   for (size_t port = 0; port < hosts.size(); ++port) {
     hosts[port].connection_id = port < core_ports.size() && core_ports[port].is_connected ? 1 : 0;
     try {
-      if (inherited_state.host_ports[port].descriptors.empty()) {
+      HostIoState& port_state = inherited_state.host_ports[port];
+      if (port_state.descriptors.empty() || port_state.is_recovered) {
         CountFramesOfMissingDevice(config_, GetPortStorage(port));
       }
-      hosts[port].port =
-          OpenPort(port, /*is_start=*/true, std::move(inherited_state.host_ports[port]));
+      const bool is_inherited_device = port_state.is_tap;
+      hosts[port].port = OpenPort(port, /*is_start=*/true, std::move(port_state));
+      HoldDevice(hosts[port], port, is_inherited_device);
       state_.counters().is_host_port_failed[port].Set(false);
     } catch (const std::exception& error) {
       // At the first start, no host depends on the switch yet, and a command reports the error.
       if (state_.counters().start_count.Get() == 0) throw;
       PrintWarning(fmt::format("host port {} is out of service: {}", port, error.what()));
       hosts[port].port = std::make_unique<FailedHostPort>();
+      holders_.VoidPort(port);
       state_.counters().is_host_port_failed[port].Set(true);
     }
   }
+  holders_.Synchronize(GetMonotonicTime());
   return hosts;
 }
 
@@ -101,6 +124,7 @@ SwitchDriver::WakeUp SwitchDriver::WaitForBatch(TimePoint deadline) {
   poll_set_.Clear();
   links_.AddToPoll(poll_set_);
   control_.AddToPoll(poll_set_);
+  holders_.AddToPoll(poll_set_);
   for (size_t port = 0; port < hosts_.size(); ++port) {
     hosts_[port].port->AddToPoll(poll_set_, core_.CanReadFrame(port));
   }
@@ -134,6 +158,9 @@ SwitchDriver::WakeUp SwitchDriver::WaitForBatch(TimePoint deadline) {
 TimePoint SwitchDriver::RunBatch(TimePoint now) {
   for (size_t port = 0; port < hosts_.size(); ++port) {
     hosts_[port].port->BeginBatch(now);
+    if (hosts_[port].held_device.id() != 0 && !hosts_[port].port->has_tap_device()) {
+      HoldDevice(hosts_[port], port, /*is_inherited=*/false);
+    }
     ReportConnection(port, hosts_[port].port->connection_id());
     if (hosts_[port].port->PollReadProgress(now)) core_.RecordHostProgress(port);
     hosts_[port].port->PeekFrames(now, [&](Bytes frame) { core_.LearnMacAddress(port, frame); });
@@ -147,12 +174,16 @@ TimePoint SwitchDriver::RunBatch(TimePoint now) {
       [this](TimePoint time) { core_.SendKeepalivesIfDue(time); });
   core_.DeliverFrames();
   if (ReadHostPorts()) core_.scheduler().AllowNextBatch();
-  const TimePoint deadline = core_.FinishBatch();
+  TimePoint deadline = core_.FinishBatch();
 
   if (reload_count_ > 0) AdvanceReloads();
   control_.HandleRequests([this](const nlohmann::json& request, ControlConnection& connection) {
     HandleRequest(request, connection);
   });
+  if (!hosts_.empty()) {
+    holders_.Synchronize(now);
+    deadline = std::min(deadline, holders_.deadline());
+  }
   control_.WriteOutput();
   return reload_count_ > 0 ? std::min(deadline, now + kReloadPollInterval) : deadline;
 }

@@ -6,6 +6,7 @@
 
 #include "daemon/control/control_server.h"
 #include "daemon/handover/process_state.h"
+#include "daemon/holder/holder_client.h"
 #include "daemon/io/host_port_factory.h"
 #include "daemon/io/host_port_io.h"
 #include "daemon/io/link_sockets.h"
@@ -34,6 +35,8 @@ class SwitchDriver final : private SwitchOutput {
     uint64_t connection_id = 0;
     // Until it is finished. A control connection shares it.
     std::shared_ptr<PortReload> reload;
+    // While the port has a TAP device.
+    HolderClient::Handle held_device;
   };
 
   struct WakeUp {
@@ -42,9 +45,10 @@ class SwitchDriver final : private SwitchOutput {
     std::optional<Duration> delay;
   };
 
-  [[nodiscard]] PortStorage GetPortStorage(HostPortIndex port) const;
+  [[nodiscard]] PortStorage GetPortStorage(HostPortIndex port);
   std::unique_ptr<HostPortIo> OpenPort(HostPortIndex port, bool is_start,
                                        HostIoState inherited_state = {});
+  void HoldDevice(HostAttachment& host, HostPortIndex port, bool is_inherited);
   std::vector<HostAttachment> OpenHostPorts(ProcessState& inherited_state);
 
   // Returns at the start of the next batch, with the poll results for that time.
@@ -85,6 +89,7 @@ class SwitchDriver final : private SwitchOutput {
       config_, state_,
       [this](PortIndex port, const DatagramBatch& batch) { links_.SendDatagrams(port, batch); },
       HasTapRecords(config_)};
+  HolderClient holders_{".", config_.name, state_.process_commits()};
   std::vector<HostAttachment> hosts_;
   ControlServer control_;
   // Last, because its constructor increments start_count, which signals readiness.

@@ -141,7 +141,9 @@ void SwitchDriver::HandOver(ControlConnection& connection) {
     if (hosts_[port].port->IsInUse()) state.used_ports.push_back(port);
   }
   // No destructor may run after the commit, because some write to the counters.
-  if (OfferState(connection.socket(), state, GetPermitFileName(config_.name))) std::_Exit(0);
+  if (OfferState(connection.socket(), std::move(state), GetPermitFileName(config_.name))) {
+    std::_Exit(0);
+  }
   connection.Close();
 }
 
@@ -184,6 +186,7 @@ std::unique_ptr<HostPortIo> SwitchDriver::ReplaceHostPort(HostPortIndex port, Ho
   HostAttachment& host = hosts_[port];
   std::unique_ptr<HostPortIo> old_port =
       std::exchange(host.port, OpenPort(port, /*is_start=*/false, std::move(state)));
+  HoldDevice(host, port, /*is_inherited=*/false);
   state_.counters().is_host_port_failed[port].Set(false);
   ReportConnection(port, 0);
   ReportConnection(port, host.port->connection_id());

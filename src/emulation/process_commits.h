@@ -116,6 +116,8 @@ struct TapLossCommit {
 };
 
 struct PortCommits {
+  // See holder_protocol.h. Zero if the port has no descriptors.
+  Counter base_entry_id;
   DoubleBuffer<StreamInputCommit> stream;
   DoubleBuffer<TapInputCommit> tap;
   DoubleBuffer<TapLossCommit> tap_loss;
@@ -153,6 +155,8 @@ struct ProcessCommits {
   // When a process last aborted or faulted, and when the first one after such a fault started.
   SharedValue<TimePoint> fault_time;
   SharedValue<TimePoint> retry_time;
+  // See holder_protocol.h.
+  Counter last_entry_id;
 
   DoubleBuffer<OutputCommit> output;
   mmsghdr read_message{};

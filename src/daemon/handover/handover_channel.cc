@@ -1,76 +1,41 @@
 #include "daemon/handover/handover_channel.h"
 
-#include <poll.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <csignal>
-#include <cstring>
 #include <deque>
 #include <nlohmann/json.hpp>
 
 #include "base/system_time.h"
+#include "daemon/io/descriptor_passing.h"
 #include "daemon/io/socket_calls.h"
 
 namespace suvi {
 namespace {
 
-constexpr char kStateMessage = 'S';
-constexpr char kReadyMessage = 'R';
-constexpr char kDescriptorMessage = 'D';
-constexpr char kCommitMessage = 'C';
-// SCM_MAX_FD; see unix(7).
-constexpr size_t kMaxDescriptorCount = 253;
+constexpr uint8_t kStateMessage = 'S';
+constexpr uint8_t kReadyMessage = 'R';
+constexpr uint8_t kDescriptorMessage = 'D';
+constexpr uint8_t kCommitMessage = 'C';
 
-// One byte, and room for descriptors.
-struct Message {
-  Message() = default;
-  Message(const Message&) = delete;
-  Message& operator=(const Message&) = delete;
-
-  char kind = 0;
-  iovec piece{&kind, 1};
-  alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(kMaxDescriptorCount * sizeof(int))> control{};
-  msghdr header{.msg_iov = &piece,
-                .msg_iovlen = 1,
-                .msg_control = control.data(),
-                .msg_controllen = control.size()};
-};
-
-bool SendMessage(const FileDescriptor& socket, char kind, std::span<const int> descriptors = {}) {
-  Message message;
-  message.kind = kind;
-  cmsghdr* control = CMSG_FIRSTHDR(&message.header);
-  *control = {.cmsg_len = CMSG_LEN(descriptors.size_bytes()),
-              .cmsg_level = SOL_SOCKET,
-              .cmsg_type = SCM_RIGHTS};
-  std::ranges::copy(std::as_bytes(descriptors), reinterpret_cast<std::byte*>(CMSG_DATA(control)));
-  message.header.msg_controllen = descriptors.empty() ? 0 : CMSG_SPACE(descriptors.size_bytes());
-  return TEMP_FAILURE_RETRY(sendmsg(socket.get(), &message.header, MSG_NOSIGNAL)) == 1;
+bool SendMessage(const FileDescriptor& socket, uint8_t kind,
+                 std::span<const FileDescriptor> descriptors = {}) {
+  return SendWithDescriptors(socket, {&kind, 1}, descriptors);
 }
 
 // Returns the kind, or zero if there is no message, and appends its descriptors to `descriptors`.
-char ReceiveMessage(const FileDescriptor& socket, std::deque<FileDescriptor>& descriptors) {
-  Message message;
-  if (TEMP_FAILURE_RETRY(recvmsg(socket.get(), &message.header, MSG_CMSG_CLOEXEC)) != 1) return 0;
-  if (message.kind != kReadyMessage && (message.header.msg_flags & MSG_CTRUNC) != 0) {
+uint8_t ReceiveMessage(const FileDescriptor& socket, std::deque<FileDescriptor>& descriptors) {
+  uint8_t kind = 0;
+  ReceivedMessage message = ReceiveWithDescriptors(socket, {&kind, 1});
+  if (message.size != 1) return 0;
+  if (kind != kReadyMessage && message.has_lost_descriptors) {
     throw OperationError(
         "cannot receive the descriptors of the running switch: RLIMIT_NOFILE or a security module "
         "denies them");
   }
-  if (const cmsghdr* control = CMSG_FIRSTHDR(&message.header)) {
-    for (size_t offset = 0; CMSG_LEN(offset) < control->cmsg_len; offset += sizeof(int)) {
-      int descriptor = -1;
-      std::memcpy(&descriptor, CMSG_DATA(control) + offset, sizeof(int));
-      descriptors.emplace_back(descriptor);
-    }
-  }
-  return message.kind;
-}
-
-void WaitForInput(const FileDescriptor& descriptor, int timeout_ms) {
-  pollfd request{.fd = descriptor.get(), .events = POLLIN};
-  TEMP_FAILURE_RETRY(poll(&request, 1, timeout_ms));
+  std::ranges::move(message.descriptors, std::back_inserter(descriptors));
+  return kind;
 }
 
 bool WaitForReadyMessage(const FileDescriptor& socket, Duration timeout) {
@@ -104,18 +69,16 @@ bool ConsumePermit(const std::string& path) {
 
 }  // namespace
 
-bool OfferState(const FileDescriptor& socket, const ProcessState& state,
-                const std::string& permit_path) {
-  if (!SendMessage(socket, kStateMessage, std::array{WriteStateFile(state).get()})) return false;
+bool OfferState(const FileDescriptor& socket, ProcessState state, const std::string& permit_path) {
+  if (!SendMessage(socket, kStateMessage, std::array{WriteStateFile(state)})) return false;
   if (!WaitForReadyMessage(socket, kReadyTimeout)) return false;
 
-  std::vector<int> descriptors;
-  for (const HostIoState& port : state.host_ports) {
-    for (const FileDescriptor& descriptor : port.descriptors)
-      descriptors.push_back(descriptor.get());
+  std::vector<FileDescriptor> descriptors;
+  for (HostIoState& port : state.host_ports) {
+    std::ranges::move(port.descriptors, std::back_inserter(descriptors));
   }
   for (std::span rest(descriptors); !rest.empty();) {
-    const size_t count = std::min(rest.size(), kMaxDescriptorCount);
+    const size_t count = std::min(rest.size(), kMaxDescriptorsPerMessage);
     if (!SendMessage(socket, kDescriptorMessage, rest.first(count))) return false;
     rest = rest.subspan(count);
   }
@@ -136,7 +99,7 @@ std::optional<ProcessState> RequestState(
   send(socket.get(), request.data(), request.size(), MSG_NOSIGNAL);
 
   std::deque<FileDescriptor> descriptors;
-  char kind = ReceiveMessage(socket, descriptors);
+  uint8_t kind = ReceiveMessage(socket, descriptors);
   if (kind == '{') ThrowErrorResponse(socket);
   if (kind != kStateMessage || descriptors.empty()) return std::nullopt;
   ProcessState state = ReadStateFile(descriptors.front());

@@ -26,8 +26,7 @@ inline constexpr Duration kReadyTimeout = std::chrono::milliseconds(300);
 // The owner's side, on the nonblocking `socket`. Returns whether it has committed, which it does
 // only after it has deleted the file `permit_path`. That file's modification time, read as a time
 // of CLOCK_MONOTONIC, is the deadline of the commit. A Unix time is decades beyond that clock.
-bool OfferState(const FileDescriptor& socket, const ProcessState& state,
-                const std::string& permit_path);
+bool OfferState(const FileDescriptor& socket, ProcessState state, const std::string& permit_path);
 
 // The successor's side. `check_state` throws to refuse. Returns after the commit, once the owner
 // has exited, or nothing if the owner has timed out or died.

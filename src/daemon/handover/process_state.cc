@@ -13,8 +13,22 @@ void from_json(const Json& /*node*/, FileDescriptor& /*descriptor*/) {}
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostConnectionState, is_connected, first_frame, source_rack,
                                    owner, sequence, max_packet_size)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostIoState, is_tap, is_connected, descriptors, socket_path,
-                                   output_offset, unread_packet_count, device_mac)
+                                   output_offset, unread_packet_count, connection_ids, device_mac)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessState, endpoint, connections, host_ports, used_ports)
+
+std::string EncodeHostIoState(const HostIoState& state) {
+  std::string text;
+  Json::to_cbor(Json(state), text);
+  return text;
+}
+
+HostIoState DecodeHostIoState(const std::string& text) try {
+  Json node = HostIoState();
+  node.update(Json::from_cbor(text));
+  return node.get<HostIoState>();
+} catch (const Json::exception& error) {
+  throw OperationError(fmt::format("malformed state of a host port: {}", error.what()));
+}
 
 FileDescriptor WriteStateFile(const ProcessState& state) {
   Json node = state;

@@ -19,6 +19,11 @@ struct ProcessState {
   std::vector<HostPortIndex> used_ports;
 };
 
+// The description of a holder's entry. The descriptors of the result are not open, and a field that
+// `text` lacks has its default. Throws OperationError if `text` is malformed.
+std::string EncodeHostIoState(const HostIoState& state);
+HostIoState DecodeHostIoState(const std::string& text);
+
 // Returns an anonymous file.
 FileDescriptor WriteStateFile(const ProcessState& state);
 // The descriptors of the result are not open. Throws OperationError for a malformed file or another

@@ -14,6 +14,7 @@
 #include "daemon/daemon_interface.h"
 #include "daemon/handover/handover_channel.h"
 #include "daemon/io/link_sockets.h"
+#include "daemon/io/process_lock.h"
 #include "emulation/emulated_switch.h"
 
 namespace suvi {
@@ -57,8 +58,7 @@ int OpenLockFile(const std::string& switch_name) {
 
 void LockAsOwner(int lock_file) {
   SetLock(lock_file, {.l_type = F_WRLCK, .l_start = kOwnerLockOffset, .l_len = 1});
-  const pid_t pid = getpid();
-  CheckSystemCall(static_cast<int>(pwrite(lock_file, &pid, sizeof pid, 0)), "write the lock file");
+  RecordPid(lock_file);
 }
 
 void RequireAddressSpace(const SwitchConfig& config, size_t stored_packet_count) try {

@@ -9,8 +9,11 @@
 
 namespace suvi {
 
-// What a HostPortIo passes to its successor in a handover, besides its PortStorage.
+// What a HostPortIo passes to its successor besides its PortStorage: directly in a handover, and
+// through the holders after a crash.
 struct HostIoState {
+  // It comes from the holders. Fields other than the descriptors can be as old as the port.
+  bool is_recovered = false;
   bool is_tap = false;
   bool is_connected = false;
   // A stream port's listener and then its connections, oldest first; or the TAP device.
@@ -18,6 +21,8 @@ struct HostIoState {
 
   // Only for a stream port.
   std::string socket_path;
+  // Of the connections' entries in the holders.
+  std::vector<uint64_t> connection_ids;
   // Bytes of the first staged frame that the host has already taken.
   size_t output_offset = 0;
   // Of the newest connection; see UnreadPacketLog.

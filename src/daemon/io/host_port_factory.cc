@@ -55,10 +55,11 @@ std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortS
   // The file exists if the port was last opened as a stream port.
   const std::string socket_name = GetHostSocketName(host);
   std::optional<TapRecord> record = ReadTapRecord(".", host);
-  if (inherited_state.is_tap) {
+  const bool is_recovered = inherited_state.is_recovered;
+  if (!is_recovered && inherited_state.is_tap) {
     // An inherited port keeps its kind. A command that changes the record also asks for a reload.
     if (!record) record = ReadHiddenTapRecord(".", host).value_or(TapRecord());
-  } else if (!inherited_state.descriptors.empty()) {
+  } else if (!is_recovered && !inherited_state.descriptors.empty()) {
     record.reset();
   } else if (record && !record->namespace_name.empty() && !HasNamespace(*record)) {
     // The port of a deleted namespace takes stream clients again.
@@ -74,13 +75,15 @@ std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortS
     record = ReadHiddenTapRecord(".", host);
     if (record && !HasRecordedDevice(*record)) record.reset();
   }
+  // A command has changed the port's kind while the ToR was dead.
+  if (is_recovered && inherited_state.is_tap != record.has_value()) inherited_state = {};
   if (!record) {
     return std::make_unique<StreamHostPort>(
         socket_name, config.host_ports[storage.port].rate.GetBytesIn(config.batch_interval()),
         config.settings.hold_timeout, storage, std::move(inherited_state));
   }
   // Until a handover is committed, the predecessor can resume and open a stream port.
-  const bool is_handover = is_start && inherited_state.is_tap;
+  const bool is_handover = is_start && !is_recovered && inherited_state.is_tap;
   auto port = std::make_unique<TapHostPort>(*record, config, storage, std::move(can_accept_flow),
                                             std::move(inherited_state));
   if (!is_handover) unlink(socket_name.c_str());

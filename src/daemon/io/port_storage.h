@@ -8,6 +8,8 @@
 
 namespace suvi {
 
+class HolderClient;
+
 // Where a host port keeps the state that outlives the process.
 struct PortStorage {
   [[nodiscard]] PortCommits& port_commits() const { return commits.ports[port]; }
@@ -38,6 +40,8 @@ struct PortStorage {
   ProcessCommits& commits;
   SwitchCounters& counters;
   HostPortIndex port = 0;
+  // Only a stream port needs it.
+  HolderClient* holders = nullptr;
 };
 
 // The mapped file that holds what a port has read from its host and the core has yet to take.

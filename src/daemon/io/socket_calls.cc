@@ -20,11 +20,21 @@ sockaddr_un MakeUnixAddress(const std::string& path) {
   return address;
 }
 
+FileDescriptor BindUnixSocket(int type, const std::string& path) {
+  FileDescriptor result(
+      CheckSystemCall(socket(AF_UNIX, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
+  const sockaddr_un address = MakeUnixAddress(path);
+  unlink(path.c_str());
+  CheckSystemCall(bind(result.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)),
+                  ("bind " + path).c_str());
+  return result;
+}
+
 }  // namespace
 
-FileDescriptor DuplicateDescriptor(const FileDescriptor& descriptor) {
+FileDescriptor DuplicateDescriptor(int descriptor) {
   return FileDescriptor(
-      CheckSystemCall(fcntl(descriptor.get(), F_DUPFD_CLOEXEC, 0), "duplicate a descriptor"));
+      CheckSystemCall(fcntl(descriptor, F_DUPFD_CLOEXEC, 0), "duplicate a descriptor"));
 }
 
 sockaddr_in ToSocketAddress(Endpoint endpoint) {
@@ -34,15 +44,13 @@ sockaddr_in ToSocketAddress(Endpoint endpoint) {
 }
 
 FileDescriptor ListenOnUnixSocket(const std::string& path) {
-  FileDescriptor listener(
-      CheckSystemCall(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
-  const sockaddr_un address = MakeUnixAddress(path);
-  unlink(path.c_str());
-  CheckSystemCall(
-      bind(listener.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)),
-      ("bind " + path).c_str());
+  FileDescriptor listener = BindUnixSocket(SOCK_STREAM, path);
   CheckSystemCall(listen(listener.get(), SOMAXCONN), "listen");
   return listener;
+}
+
+FileDescriptor BindUnixDatagramSocket(const std::string& path) {
+  return BindUnixSocket(SOCK_DGRAM, path);
 }
 
 int ConnectUnixSocket(const FileDescriptor& socket, const std::string& path) {
@@ -50,6 +58,15 @@ int ConnectUnixSocket(const FileDescriptor& socket, const std::string& path) {
   // The length delimits an abstract name.
   return connect(socket.get(), reinterpret_cast<const sockaddr*>(&address),
                  offsetof(sockaddr_un, sun_path) + path.size());
+}
+
+int ConnectUnixSocket(const FileDescriptor& socket, const std::filesystem::path& directory,
+                      const std::string& name) {
+  const std::string path = directory / name;
+  if (path.size() < sizeof(sockaddr_un::sun_path)) return ConnectUnixSocket(socket, path);
+  const FileDescriptor file(open(directory.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  if (!file.is_open()) return -1;
+  return ConnectUnixSocket(socket, fmt::format("/proc/thread-self/fd/{}/{}", file.get(), name));
 }
 
 FileDescriptor AcceptConnection(const FileDescriptor& listener) {

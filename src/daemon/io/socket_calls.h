@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
+#include <filesystem>
 #include <span>
 #include <string>
 
@@ -17,15 +18,23 @@ void SetSocketOption(const FileDescriptor& socket, int level, int option, const 
   CheckSystemCall(setsockopt(socket.get(), level, option, &value, sizeof(value)), "setsockopt");
 }
 
-FileDescriptor DuplicateDescriptor(const FileDescriptor& descriptor);
+FileDescriptor DuplicateDescriptor(int descriptor);
+inline FileDescriptor DuplicateDescriptor(const FileDescriptor& descriptor) {
+  return DuplicateDescriptor(descriptor.get());
+}
 
 sockaddr_in ToSocketAddress(Endpoint endpoint);
 
 // Returns a nonblocking stream listener at `path`, replacing any file there.
 FileDescriptor ListenOnUnixSocket(const std::string& path);
+// Returns a nonblocking datagram socket at `path`, replacing any file there.
+FileDescriptor BindUnixDatagramSocket(const std::string& path);
 // Connects `socket` to `path`, which is an abstract name if it starts with '\0'. Returns the result
 // of connect(2).
 int ConnectUnixSocket(const FileDescriptor& socket, const std::string& path);
+// The same for the file `name` in a `directory` whose path may have any length.
+int ConnectUnixSocket(const FileDescriptor& socket, const std::filesystem::path& directory,
+                      const std::string& name);
 // Returns a nonblocking connection, which is not open if none was waiting.
 FileDescriptor AcceptConnection(const FileDescriptor& listener);
 

@@ -1,6 +1,5 @@
 #include "management/client/control_client.h"
 
-#include <fcntl.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -31,10 +30,7 @@ ControlClient::ControlClient(const std::filesystem::path& run_directory,
   for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
     SetSocketOption(socket_, SOL_SOCKET, option, timeval{limit.tv_sec, limit.tv_nsec / 1000});
   }
-  const FileDescriptor directory(CheckSystemCall(
-      open(run_directory.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC), run_directory.c_str()));
-  if (ConnectUnixSocket(socket_, fmt::format("/proc/self/fd/{}/{}", directory.get(), socket_name)) <
-      0) {
+  if (ConnectUnixSocket(socket_, run_directory, socket_name) < 0) {
     const std::string cause = std::generic_category().message(errno);
     throw ControlConnectionError(fmt::format("{} is not running: cannot connect to {}: {}",
                                              server_name_, (run_directory / socket_name).string(),

@@ -15,6 +15,7 @@
 #include "daemon/io/tap_device.h"
 #include "management/client/control_client.h"
 #include "management/launch/fabric_directory.h"
+#include "management/launch/holder_processes.h"
 #include "management/launch/machine.h"
 #include "management/launch/retained_counters.h"
 #include "management/launch/switch_program.h"
@@ -82,6 +83,7 @@ void RunLauncher(const fs::path& directory) {
   fs::rename(temporary_name, kSocketName);
 
   RetainedPrograms previous_programs;
+  HolderWatch holders(directory, {0, 1});
   const auto handle_request = [&](const nlohmann::json& request, ControlConnection& connection) {
     if (request.at("command") == "check") {
       RaiseDescriptorLimit(request.at("descriptor_count"));
@@ -111,7 +113,8 @@ void RunLauncher(const fs::path& directory) {
     }
     server.AddToPoll(poll_set);
     counters.AddToPoll(poll_set);
-    poll_set.Wait(kFileTimeInterval);
+    poll_set.Wait(std::min<Duration>(holders.AddToPoll(poll_set), kFileTimeInterval));
+    holders.RestartDeadHolders();
     counters.HandleChanges();
     server.HandleRequests(handle_request);
     server.WriteOutput();

@@ -15,6 +15,7 @@
 #include "daemon/space_reserve.h"
 #include "management/launch/cpu_assignment.h"
 #include "management/launch/fabric_directory.h"
+#include "management/launch/holder_processes.h"
 #include "management/launch/machine.h"
 #include "management/launch/readiness.h"
 #include "management/launch/supervision_record.h"
@@ -65,6 +66,7 @@ size_t RemoveFabric(const fs::path& run_directory, const fs::path& directory) {
   const NamespaceScope scope(launcher.FindNetworkNamespace());
   launcher.Stop();
   const size_t process_count = KillSwitches(directory);
+  StopHolders(directory);
   RemoveTapPorts(directory);
   RemoveFabricDirectory(run_directory, directory);
   return process_count;
@@ -167,6 +169,7 @@ Fabric StartFabric(Topology topology, const StartOptions& options) {
     std::ranges::for_each(configs, RequireFreeEndpoint);
     if (IsOverflowPath(directory)) WriteTextFile(directory / kReserveFileName, "");
     RecordInstallation(directory);
+    CreateHolders(directory);
     // Packed switches share this session, and their replacements inherit it from the launcher.
     Launcher(directory).Start(!ArePacked(switches.size(), ListAllowedCpus().size()));
     Fabric fabric = Fabric::Create(directory, topology, file, configs, cpus);
@@ -174,6 +177,7 @@ Fabric StartFabric(Topology topology, const StartOptions& options) {
       const bool is_local = fabric.IsLocal(GetHostLocation(fabric.topology(), tap.host).rack);
       if (is_local) RecordTapPort(directory, tap.host, tap.device);
     }
+    WaitForHolders(directory);
     if (options.on_created) options.on_created(directory);
     for (size_t index = 0; index < switches.size(); ++index) {
       if (options.on_progress) options.on_progress("spawning switches", index, switches.size());

@@ -12,6 +12,7 @@
 #include "core/link/size_discovery.h"
 #include "core/wire/datagram.h"
 #include "daemon/control/control_server.h"
+#include "daemon/holder/holder_protocol.h"
 #include "daemon/io/socket_calls.h"
 #include "management/topology/resolve.h"
 
@@ -81,6 +82,7 @@ size_t CountRequiredDescriptors(const Topology& topology, std::span<const Switch
   for (const SwitchId id : switches) {
     const TopologySwitch& node = topology.switches[id];
     required_count = std::max(required_count, kBaseDescriptorCount + node.links.size() +
+                                                  (node.host_ports.empty() ? 0 : kHolderCount) +
                                                   kDescriptorsPerHostPort * node.host_ports.size());
   }
   return required_count;

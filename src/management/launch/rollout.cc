@@ -7,6 +7,7 @@
 #include "core/config/values.h"
 #include "core/custody/custody_layout.h"
 #include "daemon/control/switch_config_json.h"
+#include "daemon/holder/holder_requests.h"
 #include "management/client/control_client.h"
 #include "management/launch/handover.h"
 #include "management/launch/host_namespace.h"
@@ -315,6 +316,7 @@ void Rollout::RemoveUnlistedSwitches(const ProgressHandler& on_progress) const {
     const DirectoryLock lock = transaction_.LockDirectory();
     const SwitchProcess process(directory, name);
     WaitForExit(process.SendSignal(SIGKILL));
+    ReleaseHeldPorts(directory, name);
     process.RemoveFiles();
     RemoveCustodyFile(directory, name);
     fs::remove(directory / GetConfigFileName(name));

@@ -1,17 +1,14 @@
 #include "management/launch/switch_process.h"
 
 #include <fcntl.h>
-#include <poll.h>
 #include <sched.h>
 #include <sys/file.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <csignal>
 #include <fstream>
-#include <sstream>
 
 #include "base/errors.h"
 #include "daemon/daemon_interface.h"
@@ -25,8 +22,6 @@ constexpr const char* kLogExtension = ".log";
 constexpr const char* kKeptDeadExtension = ".killed";
 constexpr const char* kMaintenanceExtension = ".maintenance";
 constexpr const char* kLastProgramExtension = ".last-program";
-// PF_EXITING in ProcessStat::flags.
-constexpr uint32_t kExitingFlag = 4;
 
 // Shared with the child, which runs in the parent's memory until exec.
 struct ChildContext {
@@ -39,32 +34,6 @@ struct ChildContext {
   const char* failed_operation;
   int error_number;
 };
-
-// Fields of proc_pid_stat(5); zero if there is no such process.
-struct ProcessStat {
-  char state = 0;
-  uint32_t flags = 0;
-  std::string name;
-};
-
-ProcessStat ReadProcessStat(pid_t pid) {
-  std::string line;
-  std::getline(std::ifstream("/proc/" + std::to_string(pid) + "/stat"), line);
-  // The state follows the command name, which is in parentheses.
-  const size_t name_end = line.rfind(") ");
-  if (name_end == std::string::npos) return {};
-  ProcessStat stat;
-  const size_t name_begin = line.find('(') + 1;
-  stat.name = line.substr(name_begin, name_end - name_begin);
-  int64_t skipped = 0;
-  std::istringstream(line.substr(name_end + 2)) >> stat.state >> skipped >> skipped >> skipped >>
-      skipped >> skipped >> stat.flags;
-  return stat;
-}
-
-FileDescriptor OpenPidfd(pid_t pid) {
-  return FileDescriptor(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
-}
 
 bool OpenAs(int descriptor, const char* path, int flags) {
   const int opened = open(path, flags, 0600);
@@ -283,32 +252,13 @@ FileDescriptor SwitchProcess::SignalSuccessor(int signal_number) const {
 }
 
 FileDescriptor SwitchProcess::SignalLockHolder(off_t offset, int signal_number) const {
-  const pid_t pid = FindLockHolder(offset);
-  if (pid == 0) return {};
-  FileDescriptor pidfd = OpenPidfd(pid);
-  if (!pidfd.is_open() && errno != ESRCH) CheckSystemCall(-1, "pidfd_open");
-  // The second query proves that the pid was not reused before pidfd_open.
-  if (!pidfd.is_open() || FindLockHolder(offset) != pid) return {};
-  if (syscall(SYS_pidfd_send_signal, pidfd.get(), signal_number, nullptr, 0) < 0 &&
-      errno != ESRCH) {
-    CheckSystemCall(-1, "pidfd_send_signal");
-  }
-  return pidfd;
+  return SignalLockOwner(GetPath(kLockExtension), offset, signal_number);
 }
 
-pid_t SwitchProcess::ReadOwnerPid() const {
-  pid_t pid = 0;
-  std::ifstream(GetPath(kLockExtension)).read(reinterpret_cast<char*>(&pid), sizeof pid);
-  return pid;
-}
+pid_t SwitchProcess::ReadOwnerPid() const { return ReadRecordedPid(GetPath(kLockExtension)); }
 
 void SwitchProcess::WaitForExitingOwner() const {
-  const pid_t pid = ReadOwnerPid();
-  // Another program that has reused the pid can be exiting for good, if only its main thread has
-  // ended. Another switch cannot.
-  const FileDescriptor pidfd = OpenPidfd(pid);
-  const ProcessStat stat = ReadProcessStat(pid);
-  if (stat.name == kSwitchProgramName && (stat.flags & kExitingFlag) != 0) WaitForExit(pidfd);
+  suvi::WaitForExitingOwner(GetPath(kLockExtension));
 }
 
 pid_t SwitchProcess::GetPid() const {
@@ -318,28 +268,11 @@ pid_t SwitchProcess::GetPid() const {
 }
 
 pid_t SwitchProcess::FindLockHolder(off_t offset, off_t size) const {
-  const auto path = GetPath(kLockExtension);
-  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file.is_open() && errno == ENOENT) return 0;
-  CheckSystemCall(file.get(), path.c_str());
-  struct flock lock = {.l_type = F_WRLCK, .l_start = offset, .l_len = size};
-  CheckSystemCall(fcntl(file.get(), F_GETLK, &lock), path.c_str());
-  if (lock.l_type == F_UNLCK) return 0;
-  if (lock.l_pid <= 0) throw OperationError(name_ + " runs in another pid namespace");
-  return lock.l_pid;
+  return FindLockOwner(GetPath(kLockExtension), offset, size);
 }
 
 std::filesystem::path SwitchProcess::GetPath(const char* extension) const {
   return directory_ / (name_ + extension);
-}
-
-void WaitForExit(const FileDescriptor& pidfd) {
-  if (!pidfd.is_open()) return;
-  pollfd request = {.fd = pidfd.get(), .events = POLLIN};
-  while (poll(&request, 1, -1) < 0 && errno == EINTR) {
-  }
-  siginfo_t information;
-  waitid(P_PIDFD, pidfd.get(), &information, WEXITED | WNOHANG);
 }
 
 }  // namespace suvi

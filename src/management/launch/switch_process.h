@@ -13,7 +13,7 @@
 #include <vector>
 
 #include "base/counter.h"
-#include "base/file_descriptor.h"
+#include "daemon/io/process_lock.h"
 
 namespace suvi {
 
@@ -91,21 +91,17 @@ class SwitchProcess {
   // A successor gets the signal too.
   FileDescriptor SendSignal(int signal_number) const;
   FileDescriptor SignalSuccessor(int signal_number) const;
+  // A dying process loses its lock before its sockets and TAP devices are released.
+  void WaitForExitingOwner() const;
 
  private:
   // Returns the pid of a process that has locked any of these bytes of the lock file, or 0.
   [[nodiscard]] pid_t FindLockHolder(off_t offset, off_t size = 1) const;
   FileDescriptor SignalLockHolder(off_t offset, int signal_number) const;
-  // A dying process loses its lock before its sockets and TAP devices are released.
-  void WaitForExitingOwner() const;
   [[nodiscard]] std::filesystem::path GetPath(const char* extension) const;
 
   std::filesystem::path directory_;
   std::string name_;
 };
-
-// Blocks until the process of `pidfd`, if it is open, has exited and so closed its sockets. Reaps
-// the process if it is a child of this one.
-void WaitForExit(const FileDescriptor& pidfd);
 
 }  // namespace suvi

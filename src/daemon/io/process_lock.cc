@@ -1,0 +1,96 @@
+#include "daemon/io/process_lock.h"
+
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "base/errors.h"
+#include "daemon/daemon_interface.h"
+#include "daemon/io/descriptor_passing.h"
+
+namespace suvi {
+namespace {
+
+// PF_EXITING in ProcessStat::flags.
+constexpr uint32_t kExitingFlag = 4;
+
+FileDescriptor OpenPidfd(pid_t pid) {
+  return FileDescriptor(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
+}
+
+}  // namespace
+
+ProcessStat ReadProcessStat(pid_t pid) {
+  std::string line;
+  std::getline(std::ifstream("/proc/" + std::to_string(pid) + "/stat"), line);
+  // The state follows the command name, which is in parentheses.
+  const size_t name_end = line.rfind(") ");
+  if (name_end == std::string::npos) return {};
+  ProcessStat stat;
+  const size_t name_begin = line.find('(') + 1;
+  stat.name = line.substr(name_begin, name_end - name_begin);
+  int64_t skipped = 0;
+  std::istringstream(line.substr(name_end + 2)) >> stat.state >> skipped >> skipped >> skipped >>
+      skipped >> skipped >> stat.flags;
+  return stat;
+}
+
+void WaitForExit(const FileDescriptor& pidfd) {
+  if (!pidfd.is_open()) return;
+  WaitForInput(pidfd, -1);
+  siginfo_t information;
+  waitid(P_PIDFD, pidfd.get(), &information, WEXITED | WNOHANG);
+}
+
+pid_t FindLockOwner(const std::filesystem::path& path, off_t offset, off_t size) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_open() && errno == ENOENT) return 0;
+  CheckSystemCall(file.get(), path.c_str());
+  struct flock lock = {.l_type = F_WRLCK, .l_start = offset, .l_len = size};
+  CheckSystemCall(fcntl(file.get(), F_GETLK, &lock), path.c_str());
+  if (lock.l_type == F_UNLCK) return 0;
+  if (lock.l_pid <= 0) {
+    throw OperationError(path.stem().string() + " runs in another pid namespace");
+  }
+  return lock.l_pid;
+}
+
+FileDescriptor SignalLockOwner(const std::filesystem::path& path, off_t offset, int signal_number) {
+  const pid_t pid = FindLockOwner(path, offset);
+  if (pid == 0) return {};
+  FileDescriptor pidfd = OpenPidfd(pid);
+  if (!pidfd.is_open() && errno != ESRCH) CheckSystemCall(-1, "pidfd_open");
+  // The second query proves that the pid was not reused before pidfd_open.
+  if (!pidfd.is_open() || FindLockOwner(path, offset) != pid) return {};
+  if (syscall(SYS_pidfd_send_signal, pidfd.get(), signal_number, nullptr, 0) < 0 &&
+      errno != ESRCH) {
+    CheckSystemCall(-1, "pidfd_send_signal");
+  }
+  return pidfd;
+}
+
+void RecordPid(int lock_file) {
+  const pid_t pid = getpid();
+  CheckSystemCall(static_cast<int>(pwrite(lock_file, &pid, sizeof pid, 0)), "write the lock file");
+}
+
+pid_t ReadRecordedPid(const std::filesystem::path& path) {
+  pid_t pid = 0;
+  std::ifstream(path).read(reinterpret_cast<char*>(&pid), sizeof pid);
+  return pid;
+}
+
+void WaitForExitingOwner(const std::filesystem::path& path) {
+  const pid_t pid = ReadRecordedPid(path);
+  // Another program that has reused the pid can be exiting for good, if only its main thread has
+  // ended. A switch or a holder cannot.
+  const FileDescriptor pidfd = OpenPidfd(pid);
+  const ProcessStat stat = ReadProcessStat(pid);
+  const bool is_fabric_process = stat.name == kSwitchProgramName || stat.name == kHolderProcessName;
+  if (is_fabric_process && (stat.flags & kExitingFlag) != 0) WaitForExit(pidfd);
+}
+
+}  // namespace suvi

@@ -1,0 +1,40 @@
+// Finds and signals a process by the POSIX lock that it has on a file. The caller must have no lock
+// on that file, because closing any descriptor of a file releases its locks.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <string>
+
+#include "base/file_descriptor.h"
+
+namespace suvi {
+
+// Fields of proc_pid_stat(5); zero if there is no such process.
+struct ProcessStat {
+  char state = 0;
+  uint32_t flags = 0;
+  std::string name;
+};
+
+ProcessStat ReadProcessStat(pid_t pid);
+
+// Blocks until the process of `pidfd`, if it is open, has exited and so closed its sockets. Reaps
+// the process if it is a child of this one.
+void WaitForExit(const FileDescriptor& pidfd);
+
+// Returns the pid of a process that has locked any of these bytes of `path`, or 0.
+pid_t FindLockOwner(const std::filesystem::path& path, off_t offset, off_t size = 1);
+// Returns a pidfd of the process that got `signal_number`, which is not open if there is none.
+FileDescriptor SignalLockOwner(const std::filesystem::path& path, off_t offset, int signal_number);
+
+// Stores the caller's pid at the start of `lock_file`, where it outlasts the lock.
+void RecordPid(int lock_file);
+// Returns 0 if no process has done that.
+pid_t ReadRecordedPid(const std::filesystem::path& path);
+// Waits for that process if it is dying, because it loses its lock before its sockets and TAP
+// devices are released.
+void WaitForExitingOwner(const std::filesystem::path& path);
+
+}  // namespace suvi
