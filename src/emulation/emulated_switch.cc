@@ -28,7 +28,9 @@ struct EmulatedSwitch::Parts {
         host_input_sizes(config.host_ports.size()),
         lookahead(config.probe_period() / kLookaheadsPerProbePeriod),
         now(start_time),
-        output_time(start_time) {}
+        output_time(start_time) {
+    wires.waits().Attach(core.waits());
+  }
 
   const SwitchConfig config;
   SharedState state;
@@ -121,8 +123,9 @@ void EmulatedSwitch::HandleFrame(HostPortIndex port, Bytes frame, TimePoint read
   parts_->core.GetHostPort(port).SetInputStale(is_stale);
   const size_t size = std::max(frame.size(), kEthernetHeaderSize);
   parts_->host_input_sizes[port] += size;
-  parts_->core.HandleFrame(port, frame,
-                           parts_->wires.timing().ScheduleHostInput(port, size, read_time));
+  const TimePoint ready_time = parts_->wires.timing().ScheduleHostInput(port, size, read_time);
+  parts_->wires.waits().RecordHostInput(port, ready_time);
+  parts_->core.HandleFrame(port, frame, ready_time);
 }
 
 void EmulatedSwitch::SendKeepalivesIfDue(TimePoint time) {
@@ -136,6 +139,9 @@ void EmulatedSwitch::SendKeepalivesIfDue(TimePoint time) {
 TimePoint EmulatedSwitch::FinishBatch() {
   Parts& parts = *parts_;
   parts.core.SetTransitDrained(parts.state.is_drained().Get(parts.now));
+  for (size_t port = 0; port < parts.config.host_ports.size(); ++port) {
+    parts.wires.waits().RecordHostState(port, !parts.core.GetHostPort(port).CanAcceptFrame());
+  }
   TimePoint deadline = parts.core.FinishBatch();
   parts.output_time = std::max(parts.output_time, parts.now);
   deadline = std::min(deadline, parts.wires.deferred_records().deadline());

@@ -13,12 +13,14 @@ EmulatedWires::EmulatedWires(const SwitchConfig& config, SharedState state, Swit
       scheduler_(scheduler),
       random_(seed),
       timing_(config, state),
-      recorder_(config, state) {}
+      recorder_(config, state),
+      waits_(config, state) {}
 
 void EmulatedWires::BeginBatch(TimePoint now, Duration elapsed, const SwitchLimits& limits) {
   now_ = now;
   is_capturing_ = output_.IsCapturing();
   recorder_.BeginBatch(now);
+  waits_.BeginBatch(now);
   timing_.BeginBatch(now, elapsed, limits);
 }
 
@@ -45,8 +47,8 @@ Duration EmulatedWires::GetBatchingWait(PortIndex port, Duration round_trip, boo
 }
 
 void EmulatedWires::ScheduleRecord(PortIndex port, Packet& packet) {
-  if (RoutedRecord(packet.output()).is_data()) CountDataRecord(port, packet);
   timing_.ScheduleRecord(port, packet);
+  if (RoutedRecord(packet.output()).is_data()) CountDataRecord(port, packet);
 }
 
 void EmulatedWires::CountDataRecord(PortIndex port, const Packet& packet) {
@@ -55,6 +57,7 @@ void EmulatedWires::CountDataRecord(PortIndex port, const Packet& packet) {
   PrefetchObject(traffic);
   observed_records_.emplace_back(&traffic, packet.output_size);
   state_.GetWireCounters(port).tx_data_packets.Add();
+  waits_.RecordSend(port, packet);
   if ((GetSamplingKey(record) & (config_.settings.wire_sample_interval - 1)) == 0) {
     SampleHeader(packet, record);
   }
@@ -108,7 +111,7 @@ void EmulatedWires::SendDatagrams(PortIndex port, const DatagramBatch& batch) {
   counters.tx_datagrams.Add(batch.GetDatagramCount());
 
   const WireControl& control = state_.GetWireControl(port);
-  if (control.is_outgoing_cut.Get()) return;
+  if (control.is_outgoing_cut.Get()) return waits_.RecordDrop(port);
   if (const double loss_fraction = control.loss_fraction.Get(); loss_fraction > 0) {
     SendWithLoss(port, batch, loss_fraction);
   } else {
@@ -118,7 +121,8 @@ void EmulatedWires::SendDatagrams(PortIndex port, const DatagramBatch& batch) {
 
 void EmulatedWires::SendWithLoss(PortIndex port, const DatagramBatch& batch, double loss_fraction) {
   ForEachDatagram(batch, [&](const DatagramBatch& datagram) {
-    if (random_.DrawFraction() >= loss_fraction) output_.SendDatagrams(port, datagram);
+    if (random_.DrawFraction() < loss_fraction) return waits_.RecordDrop(port);
+    output_.SendDatagrams(port, datagram);
   });
 }
 

@@ -5,6 +5,7 @@
 #include "core/switch/switch_output.h"
 #include "emulation/deferred_records.h"
 #include "emulation/shared_state.h"
+#include "emulation/wait_recorder.h"
 #include "emulation/wire_recorder.h"
 #include "emulation/wire_timing.h"
 #include "scheduler/switch_scheduler.h"
@@ -21,6 +22,7 @@ class EmulatedWires final : public LinkPorts, public HostLinks {
   void BeginBatch(TimePoint now, Duration elapsed, const SwitchLimits& limits);
   [[nodiscard]] WireTiming& timing() { return timing_; }
   [[nodiscard]] WireRecorder& recorder() { return recorder_; }
+  [[nodiscard]] WaitRecorder& waits() { return waits_; }
   // What DeferRecord holds.
   [[nodiscard]] DeferredRecords& deferred_records() { return deferred_records_; }
 
@@ -52,6 +54,7 @@ class EmulatedWires final : public LinkPorts, public HostLinks {
   TimePoint now_;
   WireTiming timing_;
   WireRecorder recorder_;
+  WaitRecorder waits_;
   DeferredRecords deferred_records_;
   // Sizes that SendDatagrams will add to counters which are being prefetched.
   std::vector<std::pair<RackTraffic*, size_t>> observed_records_;

@@ -9,6 +9,7 @@
 #include "base/switch_counters.h"
 #include "base/system_time.h"
 #include "core/config/switch_config.h"
+#include "core/runtime/wait_sample.h"
 #include "emulation/fault.h"
 #include "emulation/process_commits.h"
 
@@ -111,6 +112,7 @@ struct HeaderSample {
 class SharedState {
  public:
   using SampleRing = SharedRing<HeaderSample, 2048>;
+  using WaitRing = SharedRing<WaitSample, 2048>;
 
   // The port in events of a link that Reconfigure has removed.
   static constexpr PortIndex kRemovedPort = UINT8_MAX;
@@ -142,6 +144,7 @@ class SharedState {
   [[nodiscard]] SwitchCounters& counters() const { return header_->counters; }
   [[nodiscard]] ProcessCommits& process_commits() const { return header_->process_commits; }
   [[nodiscard]] SampleRing& samples() const { return header_->samples; }
+  [[nodiscard]] WaitRing& waits() const { return header_->waits; }
   [[nodiscard]] WireService& service() const { return header_->service; }
   // While set, the switch advertises no rack but its own, and forwards what still arrives.
   [[nodiscard]] Drain& is_drained() const { return header_->is_drained; }
@@ -182,6 +185,7 @@ class SharedState {
     SwitchCounters counters;
     ProcessCommits process_commits;
     SampleRing samples;
+    WaitRing waits;
   };
 
   static size_t GetSize(size_t port_count, size_t rack_count);

@@ -169,6 +169,7 @@ class LinkQueue {
 
   void Discard(Packet* packet) {
     counters_.queue_full_packets.Add();
+    context_.waits.ReportDiscard(*packet, context_.now);
     context_.Discard(packet, DiscardReason::kQueueFull);
   }
 

@@ -6,6 +6,7 @@
 #include "core/runtime/overload_control.h"
 #include "core/runtime/packet.h"
 #include "core/runtime/switch_limits.h"
+#include "core/runtime/wait_reporter.h"
 
 namespace suvi {
 
@@ -48,6 +49,7 @@ struct SwitchContext {
   PacketPool pool;
   OverloadControl overload{limits};
   const Incarnation incarnation;
+  WaitReporter waits{config.id};
   // The channel timestamp, in microseconds, at the start of this process.
   uint32_t timestamp_origin = 0;
   // Holds the decrypted payload of the datagram that a link is reading.

@@ -45,6 +45,7 @@ class SwitchCore : private LinkListener {
   }
 
   [[nodiscard]] const RouteTable& routes() const { return routes_; }
+  [[nodiscard]] WaitReporter& waits() { return context_.waits; }
   [[nodiscard]] bool IsIdle() const;
   [[nodiscard]] const SwitchLimits& limits() const { return context_.limits; }
   [[nodiscard]] SwitchView Inspect() const;

@@ -266,6 +266,8 @@ void Egress::ReleasePackets() {
     active.window.TakeReadyPackets().Drain([&](Packet* packet) {
       context_.counters.resequenced.Add();
       context_.counters.resequencing_wait.Record(context_.now - packet->queue_time);
+      context_.waits.ReportEgressWait(WaitKind::kResequencing, *packet, active.port, context_.now);
+      packet->queue_time = context_.now;
       Enqueue(active, packet);
     });
   });
@@ -317,6 +319,7 @@ void Egress::ResolveInSavedWindow(const Channel& channel, const Packet& packet) 
 }
 
 void Egress::HandleWritten(HostPortIndex port, Packet* packet) {
+  context_.waits.ReportEgressWait(WaitKind::kDestinationLink, *packet, port, context_.now);
   Channel& channel = GetChannel(packet->source_rack, port);
   if (channel.active != nullptr && packet->owner == channel.owner) {
     channel.active->window.MarkResolved(packet->sequence);

@@ -162,6 +162,10 @@ void IngressChannel::SendNewPacket() {
   Packet* packet = NeedsAnswer() ? queue_.ExtractPacketsQueuedBy(path_.answer_deadline, 1).front()
                                  : queue_.Pop();
   newest_accept_time_ = std::max(newest_accept_time_, packet->queue_time);
+  const TimePoint arrival_time = std::max(packet->queue_time, packet->ready_time);
+  context_.waits.ReportIngressWait(WaitKind::kSourceLink, *packet, packet->queue_time,
+                                   arrival_time);
+  context_.waits.ReportIngressWait(WaitKind::kIngress, *packet, arrival_time, context_.now);
   --accounts_[packet->source_port].queued_count;
   AddSentPacket(packet, identity_.next_sequence++);
   CommitSequence(*context_.custody, *packet, identity_.target,
@@ -190,6 +194,8 @@ void IngressChannel::ResendLostPackets() {
     if (packet->send_state != SendState::kLost) continue;
     if (window_.GetSendTime() > context_.now || !router_.CanSend(destination_.rack)) return;
     packet->is_retransmitted = true;
+    context_.waits.ReportIngressWait(WaitKind::kRetransmission, *packet, packet->state_time,
+                                     context_.now);
     Transmit(*packet);
   }
   has_packets_to_resend_ = false;

@@ -1,0 +1,171 @@
+#include "emulation/wait_recorder.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace suvi {
+namespace {
+
+// The threshold doubles for each kTokensPerDoubling that the bucket lacks. A full bucket and the
+// refills between two polls of the collector, 10 periods apart, fit in the ring.
+constexpr int kMaxTokenCount = 1024;
+constexpr int kTokensPerDoubling = 64;
+constexpr int kMinRefillCount = 1;
+constexpr int kMaxRefillCount = 80;
+constexpr int kPacketsPerToken = 8;
+// A sample must extend the previous one by this part of its length.
+constexpr int kCoverageDivisor = 4;
+// A link that has brought nothing for this many periods may have lost what it was given. A lost
+// copy ranks as a wait of that length, about what its retransmission takes.
+constexpr int kSilentPeriods = 3;
+
+// Every packet takes the time of its own serialization, which is no wait.
+Duration GetMinThreshold(const SwitchConfig& config) {
+  Duration transfer_time = config.host_ports.empty() ? Duration::max() : Duration::zero();
+  for (const HostPortConfig& port : config.host_ports) {
+    transfer_time = std::max(transfer_time, port.rate.GetTransferTime(config.settings.host_mtu));
+  }
+  if (!config.host_ports.empty()) return std::max(transfer_time * 3 / 2, Duration(1));
+  for (const PortConfig& port : config.ports) {
+    transfer_time = std::min(transfer_time, port.rate.GetTransferTime(config.settings.host_mtu));
+  }
+  return std::clamp(transfer_time, Duration(1), config.probe_period());
+}
+
+}  // namespace
+
+WaitRecorder::WaitRecorder(const SwitchConfig& config, SharedState state)
+    : config_(config),
+      state_(state),
+      min_threshold_(GetMinThreshold(config)),
+      tick_shift_(std::max<int>(std::bit_width<uint64_t>(config.probe_period().count()) - 5, 0)),
+      token_count_(kMaxTokenCount),
+      timings_(config.ports.size()),
+      sent_flows_(config.ports.size()),
+      hosts_(config.host_ports.size()),
+      coverages_(kCoverageCount) {
+  for (size_t port = 0; port < timings_.size(); ++port) {
+    timings_[port].transfer_time =
+        config.ports[port].rate.GetTransferTime(config.settings.host_mtu);
+    timings_[port].echo_count = state.GetWireCounters(port).echo_count.Get();
+    timings_[port].underlay_delay_ns = state.GetWireCounters(port).underlay_delay_ns.Get();
+  }
+}
+
+void WaitRecorder::Attach(WaitReporter& reporter) {
+  reporter_ = &reporter;
+  reporter.SetListener(this);
+  UpdateThreshold();
+}
+
+uint32_t WaitRecorder::GetTick(TimePoint time) const {
+  return time.time_since_epoch().count() >> tick_shift_;
+}
+
+void WaitRecorder::BeginBatch(TimePoint now) {
+  // The previous batch has read its input, so a stall of this switch is no silence of its links.
+  if (now_ >= period_end_) EndPeriod();
+  now_ = now;
+  tick_ = GetTick(now);
+}
+
+void WaitRecorder::EndPeriod() {
+  const Duration period = config_.probe_period();
+  period_end_ = now_ + period;
+  const auto earned_count = static_cast<int>(std::exchange(packet_count_, 0) / kPacketsPerToken);
+  token_count_ = std::min(token_count_ + std::min(kMinRefillCount + earned_count, kMaxRefillCount),
+                          kMaxTokenCount);
+  UpdateThreshold();
+  for (size_t port = 0; port < timings_.size(); ++port) {
+    LinkTiming& link = timings_[port];
+    const WireCounters& counters = state_.GetWireCounters(port);
+    link.added_delay =
+        Duration(state_.GetWireControl(port).delay_ns.Get()) - config_.ports[port].delay;
+    if (const uint64_t count = counters.echo_count.Get();
+        count > link.echo_count && config_.IsRemote(port)) {
+      const uint64_t sum_ns = counters.underlay_delay_ns.Get();
+      link.underlay_delay = Duration((sum_ns - std::exchange(link.underlay_delay_ns, sum_ns)) /
+                                     (count - std::exchange(link.echo_count, count)) / 2);
+    }
+    // The neighbor may have lost its queues too, which hold about a period of traffic.
+    const TimePoint arrival_time = counters.last_arrival_time.Get();
+    if (now_ - arrival_time > kSilentPeriods * period) {
+      SampleSentFlows(port, arrival_time - period);
+      link.last_send_time = TimePoint::min();
+    }
+  }
+}
+
+void WaitRecorder::UpdateThreshold() {
+  reporter_->SetThreshold(token_count_ > 0
+                              ? min_threshold_ *
+                                    (1 << (kMaxTokenCount - token_count_) / kTokensPerDoubling)
+                              : Duration::max());
+}
+
+void WaitRecorder::HandleWait(const WaitSample& sample) {
+  const bool is_loss = sample.kind == WaitKind::kLinkLoss || sample.kind == WaitKind::kQueueDiscard;
+  const Duration wait =
+      is_loss ? kSilentPeriods * config_.probe_period() : sample.end - sample.begin;
+  if (wait < reporter_->threshold() && !(is_loss && token_count_ > kMaxTokenCount / 2)) return;
+  const uint64_t key =
+      uint64_t{sample.flow_hash} << 32 | uint64_t{sample.port} << 8 | uint64_t(sample.kind);
+  Coverage& coverage = coverages_[MixBits(key) % kCoverageCount];
+  if (coverage.key == key && sample.end - coverage.end < wait / kCoverageDivisor) return;
+  coverage = {key, sample.end};
+  WaitSample stored = sample;
+  if (IsLinkWait(sample.kind)) stored.port = config_.ports[sample.port].neighbor_label;
+  state_.waits().Append(stored);
+  --token_count_;
+  UpdateThreshold();
+}
+
+void WaitRecorder::RecordSend(PortIndex port, const Packet& packet) {
+  const RoutedRecord record(packet.output());
+  const uint32_t flow_hash = record.flow_hash();
+  LinkTiming& link = timings_[port];
+  ++packet_count_;
+  link.last_send_time = now_;
+  sent_flows_[port][flow_hash % kSentFlowCount] = {flow_hash, tick_};
+  // The time of a slowed link beyond its configured rate counts as a wait for it.
+  const TimePoint end = now_ + std::max(record.wire_stamp() - link.transfer_time, Duration::zero());
+  reporter_->ReportRecordWait(WaitKind::kLinkQueue, record,
+                              std::max(packet.queue_time, packet.ready_time), end, port);
+  reporter_->ReportRecordWait(WaitKind::kLinkDelay, record, end, end + link.added_delay, port);
+  reporter_->ReportRecordWait(WaitKind::kUnderlay, record, end, end + link.underlay_delay, port);
+}
+
+void WaitRecorder::SampleSentFlows(PortIndex port, TimePoint time) {
+  if (timings_[port].last_send_time < time) return;
+  const uint32_t max_age = tick_ - GetTick(time);
+  for (SentFlow& flow : sent_flows_[port]) {
+    const uint32_t age = tick_ - flow.tick;
+    if (flow.tick == 0 || age > max_age) continue;
+    flow.tick = 0;
+    HandleWait({.begin = time,
+                .end = std::max(time, now_ - Duration(int64_t{age} << tick_shift_)),
+                .flow_hash = flow.flow_hash,
+                .kind = WaitKind::kLinkLoss,
+                .port = port});
+  }
+}
+
+// A throttled port has many short pauses, so a sample sums those of a probe period.
+void WaitRecorder::UpdatePause(HostPortIndex port, bool is_paused) {
+  HostState& host = hosts_[port];
+  WaitSample& pauses = host.pauses;
+  if (host.pause_time < now_) {
+    if (pauses.paused_time == Duration::zero()) pauses.begin = host.pause_time;
+    pauses.end = now_;
+    pauses.paused_time += now_ - host.pause_time;
+  }
+  host.pause_time = is_paused ? std::max(now_, host.input_end_time) : kNever;
+  if (pauses.paused_time > Duration::zero() && now_ - pauses.begin >= config_.probe_period()) {
+    pauses.source_rack = config_.id;
+    pauses.port = port;
+    state_.waits().Append(std::exchange(pauses, {}));
+  }
+  host.is_active = is_paused || pauses.paused_time > Duration::zero();
+}
+
+}  // namespace suvi
