@@ -108,6 +108,8 @@ void MergeFabric(FabricEvidence& fabric, FabricEvidence other) {
   std::ranges::stable_sort(fabric.drains, {}, &DrainChange::time);
   fabric.longest_silence = std::max(fabric.longest_silence, other.longest_silence);
   Append(fabric.link_delays, other.link_delays);
+  fabric.has_wait_samples &= other.has_wait_samples;
+  Append(fabric.waits, other.waits);
   fabric.sample_count += other.sample_count;
   fabric.missed_sample_count += other.missed_sample_count;
   fabric.max_hop_count = std::max(fabric.max_hop_count, other.max_hop_count);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "emulation/fault.h"
+#include "lab/check/wait_span.h"
 #include "lab/workload/host_records.h"
 #include "management/topology/topology.h"
 
@@ -380,6 +381,11 @@ struct FabricEvidence {
   LinkLoad link_load;
   // In any order.
   std::vector<HotWindow> hot_windows;
+
+  // False in results before 0.5.0.
+  bool has_wait_samples = false;
+  // The longest, in any order.
+  std::vector<WaitSpan> waits;
 
   SwitchTotals totals;
   std::vector<LossRecord> losses;

@@ -18,6 +18,7 @@
 #include "lab/check/remote_send_monitor.h"
 #include "lab/check/silence_monitor.h"
 #include "lab/check/underlay_monitor.h"
+#include "lab/check/wait_monitor.h"
 
 namespace suvi {
 namespace {
@@ -88,6 +89,7 @@ class EvidenceCollector::Implementation {
         underlay_(fabric_),
         fallback_(fabric_),
         load_(fabric_),
+        waits_(fabric_),
         loops_(fabric_, options.can_duplicate_datagrams) {
     evidence_.switches = fabric_.switches;
     for (const SwitchId id : fabric_.switches) {
@@ -118,6 +120,7 @@ class EvidenceCollector::Implementation {
       control_time_ = now;
     }
     ReadRings(now);
+    waits_.Poll();
     if (!is_watching_wires_) {
       delays_.PollGaps();
       return time + kBinPeriods * fabric_.probe_period();
@@ -237,6 +240,7 @@ class EvidenceCollector::Implementation {
     AddProcessFaults(process_faults);
     counters_.Finish(state_, evidence_);
     underlay_.Finish(evidence_);
+    waits_.Finish(evidence_);
     return std::move(evidence_);
   }
 
@@ -541,6 +545,7 @@ class EvidenceCollector::Implementation {
   UnderlayMonitor underlay_;
   FallbackMonitor fallback_;
   LoadMonitor load_;
+  WaitMonitor waits_;
   LoopMonitor loops_;
 };
 

@@ -10,6 +10,7 @@
 #include "core/config/values.h"
 #include "lab/check/fabric_state.h"
 #include "lab/check/summary.h"
+#include "lab/check/wait_monitor.h"
 #include "management/topology/config_json.h"
 
 namespace suvi {
@@ -68,7 +69,8 @@ SUVI_FIELDS(FabricEvidence, duration, active_duration, switches, faults, unplann
             machines, delivered_packets, arrival_logs, custody_racks, topology_change_time,
             input_losses, switch_snapshots, unexpected_arrivals, other_traffic,
             peak_undelivered_confirmations, remote_sends, sparse_remote_sends, bucket_confirmations,
-            initial_custody_packets, added_rack_packets, unknown_switch_time)
+            initial_custody_packets, added_rack_packets, unknown_switch_time, has_wait_samples,
+            waits)
 SUVI_FIELDS(PacketTotals, sent, received, reordered, duplicated, corrupted, foreign)
 SUVI_FIELDS(PairLoad, source, destination, first_bin, offered_bytes)
 SUVI_FIELDS(FlowLoss, flow, source, destination, packet_count, first_send, last_send, end,
@@ -128,6 +130,10 @@ class JsonWriter {
     } else if constexpr (std::is_same_v<Value, SampledTraffic>) {
       // A loaded fabric has millions of these, so they carry no field names.
       text_ += fmt::format("[{},{},{}]", value.source, value.destination, value.is_hashed);
+    } else if constexpr (std::is_same_v<Value, WaitSpan>) {
+      text_ += fmt::format(R"(["{}",{},{},{},{},{},{},{}])", GetName(value.kind), value.location,
+                           value.flow_key, value.source_rack, value.destination,
+                           value.begin.count(), value.end.count(), value.wait.count());
     } else if constexpr (std::is_enum_v<Value>) {
       WriteValue(Json(GetName(value)));
     } else if constexpr (std::ranges::range<Value>) {
@@ -172,6 +178,11 @@ void Decode(const Json& json, Value& value) {
     value.Set(json.get<uint64_t>());
   } else if constexpr (std::is_same_v<Value, SampledTraffic>) {
     value = {json.at(0), json.at(1), json.at(2)};
+  } else if constexpr (std::is_same_v<Value, WaitSpan>) {
+    size_t index = 0;
+    std::apply([&](auto&... field) { (Decode(json.at(index++), field), ...); },
+               std::tie(value.kind, value.location, value.flow_key, value.source_rack,
+                        value.destination, value.begin, value.end, value.wait));
   } else if constexpr (std::is_enum_v<Value>) {
     value = ParseEnum<Value>(json.get<std::string>(), "name");
   } else if constexpr (std::ranges::range<Value>) {
@@ -249,7 +260,7 @@ bool IsConsistent(const Evidence& evidence) {
                              }) &&
          std::ranges::all_of(evidence.hosts.host_loads, is_valid_load) &&
          std::ranges::all_of(fabric.faults, is_valid_fault) &&
-         std::ranges::all_of(fabric.hot_windows, is_valid_window);
+         std::ranges::all_of(fabric.hot_windows, is_valid_window) && AreWaitSpansValid(evidence);
 }
 
 // Evidence without `pair_loads` does not say where a rack's load went, so each other rack gets an

@@ -28,6 +28,8 @@ struct FlowResult {
   HostIndex destination = 0;
   // Only written to flows.csv, and not read from it.
   FlowState state = FlowState::kNotStarted;
+  // An index into RunResult::jobs.
+  JobIndex job = kNoJob;
 };
 
 // Of the completed flows.

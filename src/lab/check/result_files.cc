@@ -1,6 +1,7 @@
 #include "lab/check/result_files.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_map.h>
 #include <fcntl.h>
 #include <fmt/compile.h>
 #include <fmt/format.h>
@@ -105,7 +106,8 @@ bool ReadFlows(const std::filesystem::path& path, RunResult& result) {
     kFirstSend,
     kLastSend,
     kCompletionTime,
-    kStatus
+    kStatus,
+    kJob
   };
   constexpr auto kColumns = std::to_array<CsvColumn>({{"flow_id", true},
                                                       {"src_host", true},
@@ -118,8 +120,11 @@ bool ReadFlows(const std::filesystem::path& path, RunResult& result) {
                                                       {"first_send_s"},
                                                       {"last_send_s"},
                                                       {"fct_s"},
-                                                      {"status"}});
+                                                      {"status"},
+                                                      {"job"}});
   const size_t last_host = result.evidence.topology.addresses.host_count() - 1;
+  absl::flat_hash_map<std::string_view, JobIndex> jobs;
+  for (const JobResult& job : result.jobs) jobs.try_emplace(job.name, &job - result.jobs.data());
   bool is_consistent = true;
   ParseCsv(ReadTextFile(path, SIZE_MAX), path.string(), kColumns, [&](const CsvRow& row) {
     const auto get_time = [&](Column column) {
@@ -134,7 +139,8 @@ bool ReadFlows(const std::filesystem::path& path, RunResult& result) {
                             get_time(kIdeal), get_time(kFirstSend), get_time(kLastSend),
                             get_host(kSource), get_host(kDestination)});
     result.flow_ids.append(row.GetText(kId)).push_back('\0');
-    const FlowResult& flow = result.flows.back();
+    FlowResult& flow = result.flows.back();
+    if (const auto job = jobs.find(row.GetText(kJob)); job != jobs.end()) flow.job = job->second;
     is_consistent &=
         get_time(kCompletionTime) == (flow.is_completed() ? flow.GetCompletionTime() : kNoTime) &&
         (row.GetText(kStatus) == "completed") == flow.is_completed();

@@ -11,6 +11,7 @@
 #include "lab/check/load_statistics.h"
 #include "lab/check/machine_faults.h"
 #include "lab/check/outage_log.h"
+#include "lab/check/wait_monitor.h"
 #include "lab/workload/parallel_tasks.h"
 
 namespace suvi {
@@ -52,7 +53,7 @@ std::vector<FlowResult> EvaluateFlows(const Evidence& evidence, const FlowTable&
                                                                      : model.GetHostLinkTime(flow);
     results.push_back({index, sender.sent_packets, flow.size_bytes, sender.scheduled_start,
                        sender.finish, ideal_time, sender.first_send, sender.last_send, flow.source,
-                       flow.destination, sender.state});
+                       flow.destination, sender.state, flow.job});
   }
   return results;
 }
@@ -128,6 +129,7 @@ RunResult EvaluateRun(const Topology& topology, const FlowTable& flows, HostReco
   RunInParallel(flows.size(),
                 {[&] { hosts = CollectHostEvidence(topology, flows, records, evidence.fabric); },
                  [&] { result.jobs = EvaluateJobs(evidence, flows, records.senders); },
+                 [&] { IdentifyFlows(flows, evidence); },
                  [&] { offer_end = ComputeOfferEnd(topology, flows, records); },
                  [&] { evidence.info.workload_digest = ComputeWorkloadDigest(flows); },
                  [&] { evidence.info.dependency_digest = ComputeDependencyDigest(flows); }});

@@ -6,6 +6,7 @@
 
 #include "base/random.h"
 #include "core/gateway/gateway.h"
+#include "core/wire/flow_hash.h"
 
 namespace suvi {
 namespace {
@@ -107,6 +108,16 @@ FrameCodec::FrameCodec(const AddressPlan& addresses, const FlowTable& flows, uin
 uint32_t FrameCodec::GetPorts(FlowIndex flow) const {
   const uint64_t pair = (flow + port_offset_) % kPortPairCount;
   return (kFirstFlowPort + pair % kFlowPortCount) << 16 | (kFirstFlowPort + pair / kFlowPortCount);
+}
+
+uint32_t FrameCodec::GetFlowHash(FlowIndex flow) const {
+  const uint32_t ports = GetPorts(flow);
+  return HashFlow({hosts_[flows_[flow].source].address, hosts_[flows_[flow].destination].address,
+                   static_cast<uint16_t>(ports >> 16), static_cast<uint16_t>(ports), IPPROTO_UDP});
+}
+
+uint32_t FrameCodec::GetNoticeHash(Ipv4Address source, Ipv4Address destination) {
+  return HashFlow({source, destination, kNoticePort, kNoticePort, IPPROTO_UDP});
 }
 
 std::optional<FlowIndex> FrameCodec::FindFlow(uint32_t ports) const {

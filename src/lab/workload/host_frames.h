@@ -87,6 +87,10 @@ class FrameCodec {
   // Returns the flow that the bytes at the UDP ports of `frame` encode, and checks nothing else.
   [[nodiscard]] std::optional<FlowIndex> PeekFlow(Bytes frame) const;
 
+  // These two return the HashFlow of a flow's packets, and of the notices between two hosts.
+  [[nodiscard]] uint32_t GetFlowHash(FlowIndex flow) const;
+  static uint32_t GetNoticeHash(Ipv4Address source, Ipv4Address destination);
+
   [[nodiscard]] RackId GetRack(HostIndex host) const { return hosts_[host].rack; }
 
  private:
