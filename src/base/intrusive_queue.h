@@ -2,6 +2,8 @@
 
 #include <cstddef>
 
+#include "base/work_count.h"
+
 namespace suvi {
 
 // A singly linked FIFO that stores its links in the member `kNext` of its items, which it does not
@@ -38,6 +40,7 @@ class IntrusiveQueue {
   // Moves the items for which `predicate` holds, in order, to the returned queue.
   template <typename Predicate>
   IntrusiveQueue ExtractIf(Predicate predicate) {
+    thread_work_count.scanned_entries += size_;
     IntrusiveQueue extracted;
     T* previous = nullptr;
     while (T* item = GetLink(previous)) {
@@ -52,6 +55,7 @@ class IntrusiveQueue {
 
   template <typename Visitor>
   void ForEach(Visitor visit) const {
+    thread_work_count.scanned_entries += size_;
     for (T* item = front_; item != nullptr; item = item->*kNext) visit(*item);
   }
 

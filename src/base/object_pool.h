@@ -9,6 +9,7 @@
 #include "base/index_allocator.h"
 #include "base/prefetch.h"
 #include "base/slot_memory.h"
+#include "base/work_count.h"
 
 namespace suvi {
 
@@ -44,7 +45,12 @@ class ObjectPool {
   // `visit` may destroy the object that it is given.
   template <typename Visitor>
   void ForEach(Visitor visit) const {
-    indexes_.ForEachBelow(capacity_, [&](size_t index) { visit(*GetSlot(index)); });
+    size_t count = 0;
+    indexes_.ForEachBelow(capacity_, [&](size_t index) {
+      ++count;
+      visit(*GetSlot(index));
+    });
+    thread_work_count.scanned_entries += count;
   }
 
   [[nodiscard]] size_t GetIndex(const T* object) const {

@@ -10,6 +10,9 @@ namespace suvi {
 
 using Duration = std::chrono::nanoseconds;
 
+// For transfer times: at 800 Gbit/s, a whole nanosecond is 100 bytes.
+using ExactDuration = std::chrono::duration<double, std::nano>;
+
 // CLOCK_MONOTONIC in real processes, so instants of one machine are comparable. Virtual time in the
 // simulator.
 using TimePoint = std::chrono::time_point<std::chrono::steady_clock, Duration>;
@@ -38,8 +41,12 @@ class Rate {
   [[nodiscard]] constexpr double GetBytesIn(Duration duration) const {
     return bytes_per_second() * ToSeconds(duration);
   }
+  [[nodiscard]] constexpr ExactDuration GetExactTransferTime(double byte_count) const {
+    return ExactDuration(byte_count * 8e9 / bits_per_second_);
+  }
+  // Rounded down.
   [[nodiscard]] constexpr Duration GetTransferTime(double byte_count) const {
-    return Duration(static_cast<int64_t>(byte_count * 8e9 / bits_per_second_));
+    return std::chrono::duration_cast<Duration>(GetExactTransferTime(byte_count));
   }
 
   constexpr auto operator<=>(const Rate&) const = default;

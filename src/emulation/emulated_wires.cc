@@ -4,6 +4,12 @@
 #include "core/wire/probe_record.h"
 
 namespace suvi {
+namespace {
+
+// About 10 hours. It keeps a neighbor's value from overflowing a Duration.
+constexpr uint64_t kMaxEchoDelayTicks = uint64_t{1} << 40;
+
+}  // namespace
 
 EmulatedWires::EmulatedWires(const SwitchConfig& config, SharedState state, SwitchOutput& output,
                              SwitchScheduler& scheduler, uint64_t seed)
@@ -72,7 +78,7 @@ void EmulatedWires::ObserveRecord(PortIndex port, bool is_outgoing, Bytes record
     recorder_.RecordProbe(port, probe->times.timestamp);
   } else {
     recorder_.RecordEcho(port, probe->times.echo,
-                         std::chrono::microseconds(static_cast<uint32_t>(probe->times.echo_delay)));
+                         ProbeTicks(probe->times.echo_delay % kMaxEchoDelayTicks));
   }
 }
 

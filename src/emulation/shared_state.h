@@ -91,7 +91,7 @@ struct HeaderSample {
   // A copy is identified by visited[0], destination_rack, destination_port, ingress_incarnation,
   // sequence and transmit_timestamp.
   uint64_t sequence;
-  uint32_t transmit_timestamp;
+  uint64_t transmit_timestamp;
   Incarnation ingress_incarnation;
   uint32_t flow_hash;
   RackId destination_rack;

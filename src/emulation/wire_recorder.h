@@ -21,7 +21,7 @@ class WireRecorder {
     counters.rx_datagrams.Add();
     counters.last_arrival_time.Set(due_time);
   }
-  // `timestamp` is in microseconds from any origin.
+  // `timestamp` is in ProbeTicks from any origin.
   void RecordProbe(PortIndex port, uint64_t timestamp) { last_probes_[port] = {timestamp, now_}; }
   // The neighbor echoed `timestamp` `hold_time` after it had received it.
   void RecordEcho(PortIndex port, uint64_t timestamp, Duration hold_time);

@@ -92,7 +92,7 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit("core/link/probe_pacer.cc", "scale_ = max_scale_", "scale_ = 1"),
     ],
     "lag_widens_the_reorder_window": [
-        Edit("core/transport/ingress.cc", "ack.max_lag_us > 0", "false"),
+        Edit("core/transport/ingress.cc", "ack.max_lag > Duration::zero()", "false"),
     ],
     "stall_does_not_widen_the_reorder_window": [
         Edit(EGRESS, "header.has_waited_in_stall", "false"),
@@ -261,7 +261,7 @@ MUTANTS: dict[str, list[Edit]] = {
              "in_flight_ + packet_size() <= size_"),
     ],
     "grant_is_at_least_one_packet": [
-        Edit(RECOVERY, "scale, 1, kSequenceWindow)", "scale, 0, kSequenceWindow)"),
+        Edit(RECOVERY, "scale, 1, limits.sequence_window)", "scale, 0, limits.sequence_window)"),
         Edit(CHANNEL, "if (sent_.empty()) return true;", "if (sent_.empty()) return grant_ > 0;"),
     ],
     "datagram_is_accepted_once": [

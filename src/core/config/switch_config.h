@@ -99,6 +99,9 @@ struct SwitchConfig {
   // How long the underlay can prolong an outage between machines. A real driver sets it for each
   // start; the simulator has no ARP.
   Duration arp_retry_interval{};
+  // The driver's batches take no time and are never late, as in the simulator's network model. The
+  // switch then needs no margin for scheduling, and makes no trade for CPU time.
+  bool is_driver_ideal = false;
 };
 
 }  // namespace suvi

@@ -17,7 +17,7 @@
 
 namespace suvi {
 
-inline constexpr uint64_t kCustodyFormat = 0x01'63'69'76'75'73;  // "suvic", then 1.
+inline constexpr uint64_t kCustodyFormat = 0x02'63'69'76'75'73;  // "suvic", then 2.
 inline constexpr size_t kChunkSize = CustodyMemory::kChunkSize;
 
 // The memory must not be trusted. The message says why.
@@ -137,13 +137,15 @@ struct FrameEntry {
   // The channel's, before the write. Zero if the frame resolves no sequence.
   uint64_t cumulative;
   // The packet's sequence minus `cumulative`.
-  uint16_t distance;
+  uint32_t distance;
   RackId source_rack;
   // With the length prefix.
-  uint16_t size;
+  uint16_t size : 15;
   // Zero for a gateway frame.
-  uint16_t is_packet;
+  uint16_t is_packet : 1;
 };
+
+static_assert(kSlotBufferSizes.back() < 1 << 15, "FrameEntry::size must hold every frame");
 
 // The former contents of what the open transaction has changed.
 struct UndoLog {

@@ -154,7 +154,7 @@ void DeliveryLog::FinishWrite(HostPortIndex port, std::span<const FrameEntry> fr
     Resolve(port, frame);
   }
   const auto count_packets = [](std::span<const FrameEntry> entries) {
-    return std::ranges::count(entries, 1, &FrameEntry::is_packet);
+    return std::ranges::count_if(entries, [](const FrameEntry& entry) { return entry.is_packet; });
   };
   const std::span<const FrameEntry> written = frames.first(frames.size() - in_doubt_count);
   size_t written_size = 0;

@@ -22,11 +22,14 @@ struct SwitchContext {
 
   // Whole microseconds since start_time.
   [[nodiscard]] uint64_t now_us() const { return (now - start_time).count() / 1000; }
-  [[nodiscard]] uint32_t GetChannelTimestamp() const { return timestamp_origin + now_us(); }
+  [[nodiscard]] ChannelTimestamp GetChannelTimestamp() const {
+    return (now - timestamp_origin) / ChannelTicks(1) % kChannelTimestampCount;
+  }
   // The last instant that had `timestamp`.
-  [[nodiscard]] TimePoint DecodeChannelTimestamp(uint32_t timestamp) const {
-    const std::chrono::microseconds end(now_us() + 1 - (GetChannelTimestamp() - timestamp));
-    return std::min(start_time + end - Duration(1), now);
+  [[nodiscard]] TimePoint DecodeChannelTimestamp(ChannelTimestamp timestamp) const {
+    const Duration end = std::chrono::floor<ChannelTicks>(now - timestamp_origin) +
+                         ChannelTicks(1) - GetTimeBetween(timestamp, GetChannelTimestamp());
+    return std::min(timestamp_origin + end - Duration(1), now);
   }
 
   // A stall within the batch makes input_wait negative.
@@ -50,14 +53,14 @@ struct SwitchContext {
   OverloadControl overload{limits};
   const Incarnation incarnation;
   WaitReporter waits{config.id};
-  // The channel timestamp, in microseconds, at the start of this process.
-  uint32_t timestamp_origin = 0;
   // Holds the decrypted payload of the datagram that a link is reading.
   std::vector<uint8_t> plaintext_buffer;
   // Increases by one whenever the links have measured their loads.
   uint32_t load_interval_index = 0;
 
   const TimePoint start_time;
+  // When the channel timestamp was zero.
+  TimePoint timestamp_origin = start_time;
   // When the current batch began, on the driver's monotonic clock. It includes this switch's own
   // stalls; a timeout that must leave them out has a HandleStall method.
   TimePoint now = start_time;

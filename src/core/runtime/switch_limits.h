@@ -67,6 +67,8 @@ struct SwitchLimits {
 
   // Packets.
   uint32_t elephant_flowlet_packets = 1;
+  // The most that a channel's unresolved sequences span, up to kSequenceWindow.
+  uint32_t sequence_window = 4096;
   size_t egress_buffer = 0;
   // What the channels into one host port may have unresolved together.
   size_t egress_grant = 0;

@@ -49,8 +49,8 @@ void Edge::Restore(const InheritedState& state) {
   Custody& custody = *context_.custody;
   context_.pool.SetReadyTime(context_.now);
   if (custody.is_recovered()) {
-    context_.timestamp_origin =
-        (context_.now - custody.header().identity.clock_origin) / std::chrono::microseconds(1) + 1;
+    // The additional tick makes this process's timestamps later than all of its predecessor's.
+    context_.timestamp_origin = custody.header().identity.clock_origin - ChannelTicks(1);
     egress_.Restore(state.write_progress);
     const Duration downtime = context_.now - context_.counters.commits.batch_time.Get();
     ingress_.Restore(!state.connections && downtime > context_.limits.give_up_timeout);

@@ -8,7 +8,7 @@ namespace {
 // An acknowledgment goes out early once it has this many arrivals and deliveries to report.
 constexpr uint32_t kChangesPerAck = 8;
 // Timestamps wrap, so one that seems to lag by more is newer.
-constexpr uint32_t kMaxLagUs = 60'000'000;
+constexpr Duration kMaxLag = std::chrono::seconds(60);
 // With the reorder window that this gives, a loss is still repaired in about 10 periods.
 constexpr int kMaxQueueLagPeriods = 1;
 // Space in the delivery log is reserved for this many packets at a time.
@@ -66,7 +66,7 @@ bool Egress::HandleRecord(RoutedRecord record, Packet* storage) {
 
   ActiveChannel& active = Activate(record.source_rack(), header.host_port);
   if (active.arrival_count++ == 0 ||
-      static_cast<int32_t>(header.timestamp - active.newest_timestamp) > 0) {
+      GetTimeBetween(active.newest_timestamp, header.timestamp) < kChannelTimestampRange / 2) {
     active.newest_timestamp = header.timestamp;
   }
   active.queue_delay_sum += std::max(header.queue_delay, context_.overload.input_delay());
@@ -176,8 +176,8 @@ Egress::ActiveChannel& Egress::Activate(RackId source_rack, HostPortIndex port) 
 // A stalled switch or a long queue says nothing about later copies, which avoid it. Short queues
 // come and go under any load.
 void Egress::MeasureLag(ActiveChannel& active, const DataHeader& header) {
-  std::optional<uint32_t>& newest_timestamp = active.channel->newest_timestamp;
-  if (!newest_timestamp || *newest_timestamp - header.timestamp > kMaxLagUs) {
+  std::optional<ChannelTimestamp>& newest_timestamp = active.channel->newest_timestamp;
+  if (!newest_timestamp || GetTimeBetween(header.timestamp, *newest_timestamp) > kMaxLag) {
     newest_timestamp = header.timestamp;
   }
   if (newest_timestamp == header.timestamp || header.has_waited_in_stall ||
@@ -187,9 +187,9 @@ void Egress::MeasureLag(ActiveChannel& active, const DataHeader& header) {
   const SwitchLimits& limits = context_.limits;
   const Duration queue_delay = limits.queue_target * header.queue_delay / kDelayUnitsPerTarget;
   const Duration lag =
-      std::chrono::microseconds(*newest_timestamp - header.timestamp) -
+      GetTimeBetween(header.timestamp, *newest_timestamp) -
       std::max(queue_delay - kMaxQueueLagPeriods * limits.probe_period, Duration());
-  active.max_lag_us = std::max<int64_t>(active.max_lag_us, lag / std::chrono::microseconds(1));
+  active.max_lag = std::max(active.max_lag, lag);
 }
 
 size_t Egress::CountPackets() const {
@@ -375,7 +375,7 @@ void Egress::SendReport(ActiveChannel& active) {
     ack.write_count = port.write_count;
     ack.connection_count = context_.counters.host_ports[active.port].connection_count.Get();
   }
-  ack.max_lag_us = std::exchange(active.max_lag_us, 0);
+  ack.max_lag = std::chrono::floor<ChannelTicks>(std::exchange(active.max_lag, {}));
   ack.host_mtu = context_.limits.host_mtu;
   ack.grant = GetGrant(port);
   ack.arrival_count = std::exchange(active.arrival_count, 0);

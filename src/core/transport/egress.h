@@ -89,7 +89,7 @@ class Egress {
     // Packets that are released and not yet written, of this owner or earlier ones.
     uint32_t queued_count = 0;
     // Of the most recently sent record that has arrived.
-    std::optional<uint32_t> newest_timestamp;
+    std::optional<ChannelTimestamp> newest_timestamp;
   };
 
   // The state of a channel that has unresolved packets or owes an acknowledgment.
@@ -109,8 +109,8 @@ class Egress {
     uint32_t change_count = 0;
     uint32_t arrival_count = 0;
     uint32_t queue_delay_sum = 0;
-    uint32_t newest_timestamp = 0;
-    uint32_t max_lag_us = 0;
+    ChannelTimestamp newest_timestamp = 0;
+    Duration max_lag{};
     TimePoint ack_time = kNever;
     TimePoint arrival_time;
     Resequencer window;

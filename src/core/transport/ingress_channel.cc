@@ -53,7 +53,7 @@ size_t IngressChannel::GetMaxHeldSize(const Account& account) const {
   const double scale = path_.delay.GetBufferScale(limits);
   if (scale == 1) return 0;
   const size_t size = std::min(static_cast<size_t>(scale * limits.ingress_buffer_size),
-                               kSequenceWindow * limits.host_mtu);
+                               limits.sequence_window * limits.host_mtu);
   return size - std::min(size, limits.ingress_buffer_size);
 }
 
@@ -108,7 +108,7 @@ bool IngressChannel::CanSendNewPacket() const {
   // If the egress ToR has restarted, more packets for the old target would be lost too.
   const Incarnation answered = path_.answered_incarnation;
   return (answered == 0 || answered == identity_.target) && HasGrant() &&
-         identity_.next_sequence - GetBase() < kSequenceWindow;
+         identity_.next_sequence - GetBase() < context_.limits.sequence_window;
 }
 
 TimePoint IngressChannel::GetProbeTime() const {
@@ -151,7 +151,7 @@ void IngressChannel::SetTarget(Incarnation target) {
   const Incarnation old_target = std::exchange(identity_.target, target);
   if (old_target == target || old_target == 0) return;
   identity_.replaced_owner = 0;
-  grant_ = reported_grant_ = kSequenceWindow;
+  grant_ = reported_grant_ = context_.limits.sequence_window;
   egress_mtu_ = kMaxHostMtu;
   give_up_timer_.Reset(context_.now);
 }

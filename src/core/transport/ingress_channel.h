@@ -167,8 +167,8 @@ class IngressChannel {
   uint16_t egress_mtu_ = kMaxHostMtu;
   uint32_t turn_size_ = 0;
   // The limit on sent_, and the grant in the latest report, from which it is scaled.
-  uint32_t grant_ = kSequenceWindow;
-  uint32_t reported_grant_ = kSequenceWindow;
+  uint32_t grant_ = context_.limits.sequence_window;
+  uint32_t reported_grant_ = context_.limits.sequence_window;
   // The latest report does not say whether sequences from here on have arrived.
   uint64_t described_end_ = UINT64_MAX;
   // When the channel last found its rack silent.

@@ -57,7 +57,7 @@ void IngressChannel::HandleAck(const Ack& ack) {
   egress_mtu_ = ack.host_mtu;
   const SwitchLimits& limits = context_.limits;
   const double scale = std::min(path_.delay.GetBufferScale(limits), limits.max_grant_scale);
-  grant_ = static_cast<uint32_t>(std::clamp<double>(ack.grant * scale, 1, kSequenceWindow));
+  grant_ = static_cast<uint32_t>(std::clamp<double>(ack.grant * scale, 1, limits.sequence_window));
   reported_grant_ = ack.grant;
   const TimePoint echoed_send_time = ack.arrival_count > 0 ? RecordEcho(ack) : TimePoint::min();
   give_up_timer_.RecordReport(ack, echoed_send_time, context_.now);

@@ -21,7 +21,7 @@ Resequencer::Entry& Resequencer::AddEntry(uint64_t sequence) {
 
 void Resequencer::Hold(Packet* packet) {
   const uint64_t distance = packet->sequence - packet->predecessor;
-  AddEntry(packet->sequence) = {packet, static_cast<uint16_t>(distance), packet->is_fragment,
+  AddEntry(packet->sequence) = {packet, static_cast<uint32_t>(distance), packet->is_fragment,
                                 State::kHeld};
   if (held_count_++ == 0) max_held_distance_ = 0;
   const bool waits_for_all = packet->is_fragment || packet->predecessor < restored_end_;

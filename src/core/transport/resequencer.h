@@ -73,7 +73,7 @@ class Resequencer {
   // All but `state` describe a held packet, so that finding the ready ones reads no packet.
   struct Entry {
     Packet* packet;
-    uint16_t predecessor_distance;
+    uint32_t predecessor_distance;
     bool is_fragment;
     State state;
   };

@@ -29,14 +29,14 @@ size_t WriteAckRecord(RackId destination, const Ack& ack, uint8_t* record) {
   writer.WriteVarint(ack.cumulative);
   writer.WriteVarint(ack.grant);
   writer.WriteVarint(ack.host_mtu);
-  writer.WriteVarint(ack.max_lag_us);
+  writer.WriteVarint(ack.max_lag.count());
   if (!ack.is_host_ready()) writer.Write<uint32_t>(ack.progress_count);
   if (!ack.is_host_connected) writer.Write<uint32_t>(ack.write_count);
   if (ack.connection_count != 0) writer.WriteVarint(ack.connection_count);
   writer.WriteVarint(ack.arrival_count);
   if (ack.arrival_count != 0) {
     writer.Write<uint8_t>(ack.mean_queue_delay);
-    writer.Write<uint32_t>(ack.echoed_timestamp);
+    WriteChannelTimestamp(writer, ack.echoed_timestamp);
   }
   for (const AckRun& run : std::span(ack.runs).first(ack.run_count)) {
     writer.WriteVarint(run.length * 4U + static_cast<uint8_t>(run.state));
@@ -60,14 +60,14 @@ bool ParseAckRecord(RoutedRecord record, Ack& ack) {
   ack.cumulative = reader.ReadVarint();
   ack.grant = reader.ReadVarint();
   ack.host_mtu = reader.ReadVarint();
-  ack.max_lag_us = reader.ReadVarint();
+  ack.max_lag = ChannelTicks(reader.ReadVarint() % kChannelTimestampCount);
   if (!ack.is_host_ready()) ack.progress_count = reader.Read<uint32_t>();
   if (!ack.is_host_connected) ack.write_count = reader.Read<uint32_t>();
   ack.connection_count = (status & kConnectionCountFlag) != 0 ? reader.ReadVarint() : 0;
   ack.arrival_count = reader.ReadVarint();
   if (ack.arrival_count != 0) {
     ack.mean_queue_delay = reader.Read<uint8_t>();
-    ack.echoed_timestamp = reader.Read<uint32_t>();
+    ack.echoed_timestamp = ReadChannelTimestamp(reader);
   }
   for (ack.run_count = 0; !reader.rest().empty() && !reader.failed(); ++ack.run_count) {
     const uint64_t run = reader.ReadVarint();
@@ -76,7 +76,7 @@ bool ParseAckRecord(RoutedRecord record, Ack& ack) {
         state > CopyState::kResolved) {
       return false;
     }
-    ack.runs[ack.run_count] = {static_cast<uint16_t>(run / 4), state};
+    ack.runs[ack.run_count] = {static_cast<uint32_t>(run / 4), state};
   }
   return !reader.failed();
 }

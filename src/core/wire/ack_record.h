@@ -2,8 +2,8 @@
 //
 //   host_port:1 ingress_incarnation:4 egress_incarnation:4 status:1, then
 //   refusal  correct_incarnation:4
-//   report   cumulative:v grant:v host_mtu:v max_lag_us:v [progress_count:4] [write_count:4]
-//            [connection_count:v] arrival_count:v [mean_queue_delay:1 echoed_timestamp:4] run:v...
+//   report   cumulative:v grant:v host_mtu:v max_lag:v [progress_count:4] [write_count:4]
+//            [connection_count:v] arrival_count:v [mean_queue_delay:1 echoed_timestamp:5] run:v...
 //
 // progress_count is present if the host is not ready, write_count if it is not connected, and the
 // two fields after arrival_count if that is not zero. A flag in `status` marks connection_count.
@@ -13,6 +13,7 @@
 
 #include <array>
 
+#include "core/wire/channel_timestamp.h"
 #include "core/wire/record.h"
 
 namespace suvi {
@@ -26,7 +27,7 @@ enum class AckKind : uint8_t {
 enum class CopyState : uint8_t { kMissing, kReceived, kResolved };
 
 struct AckRun {
-  uint16_t length;
+  uint32_t length;
   CopyState state;
 };
 
@@ -53,7 +54,7 @@ struct Ack {
   // reported as zero for a connected host.
   uint32_t connection_count = 0;
   // Since the previous report, a record has arrived after one that was sent this much later.
-  uint32_t max_lag_us = 0;
+  ChannelTicks max_lag{};
   // The largest IP packet that the egress ToR accepts.
   uint16_t host_mtu = 0;
   // Every lower sequence is resolved.
@@ -64,14 +65,14 @@ struct Ack {
   // timestamp among them.
   uint32_t arrival_count = 0;
   uint8_t mean_queue_delay = 0;
-  uint32_t echoed_timestamp = 0;
+  ChannelTimestamp echoed_timestamp = 0;
   // Sequences after the runs are missing, unless there are kMaxRunCount runs.
   size_t run_count = 0;
   std::array<AckRun, kMaxRunCount> runs;
 };
 
 inline constexpr size_t kMaxAckSize =
-    kRoutedHeaderSize + 10 + 9 + 4 * 5 + 2 + 5 + 13 + 3 * Ack::kMaxRunCount;
+    kRoutedHeaderSize + 10 + 9 + 4 * 5 + 2 + 6 + 14 + 3 * Ack::kMaxRunCount;
 
 // Returns the record's size.
 size_t WriteAckRecord(RackId destination, const Ack& ack, uint8_t* record);

@@ -8,7 +8,7 @@ namespace {
 
 constexpr uint8_t kFragmentFlag = 0x04;
 constexpr uint8_t kTakeoverFlag = 0x08;
-constexpr size_t kFixedHeaderSize = kRoutedHeaderSize + 19;
+constexpr size_t kFixedHeaderSize = kRoutedHeaderSize + 15 + kChannelTimestampSize;
 
 size_t GetVarintSize(uint64_t value) { return (std::bit_width(value | 1) + 6) / 7; }
 
@@ -33,7 +33,7 @@ size_t PrependDataHeader(RackId destination, const DataHeader& header, uint8_t* 
   writer.Write<uint8_t>(header.host_port);
   writer.Write<uint32_t>(header.ingress_incarnation);
   writer.Write<uint32_t>(header.egress_incarnation);
-  writer.Write<uint32_t>(header.timestamp);
+  WriteChannelTimestamp(writer, header.timestamp);
   writer.WriteVarint(header.sequence);
   writer.WriteVarint(base_distance);
   writer.WriteVarint(predecessor_distance);
@@ -55,7 +55,7 @@ std::optional<DataRecord> ParseDataRecord(RoutedRecord record) {
   header.host_port = reader.Read<uint8_t>();
   header.ingress_incarnation = reader.Read<uint32_t>();
   header.egress_incarnation = reader.Read<uint32_t>();
-  header.timestamp = reader.Read<uint32_t>();
+  header.timestamp = ReadChannelTimestamp(reader);
   header.sequence = reader.ReadVarint();
   const uint64_t base_distance = reader.ReadVarint();
   const uint64_t predecessor_distance = reader.ReadVarint();

@@ -1,20 +1,22 @@
 // The body of a data record. Fields marked "v" are varints.
 //
 //   flow_hash:4 flowlet_id:1 queue_delay:1 host_port:1 ingress_incarnation:4 egress_incarnation:4
-//   timestamp:4 sequence:v sequence-base:v sequence-predecessor:v [replaced_owner:4] ip_packet...
+//   timestamp:5 sequence:v sequence-base:v sequence-predecessor:v [replaced_owner:4] ip_packet...
 //
 // A request for an acknowledgment has the same body, without an IP packet. A data record without
 // one is a placeholder: it takes the sequence of a packet that the egress ToR cannot accept.
 #pragma once
 
+#include "core/wire/channel_timestamp.h"
 #include "core/wire/record.h"
 
 namespace suvi {
 
-inline constexpr size_t kMaxDataHeaderSize = kRoutedHeaderSize + 19 + 3 * 9 + 4;
+inline constexpr size_t kMaxDataHeaderSize = kRoutedHeaderSize + 20 + 9 + 2 * 3 + 4;
 
-// A channel's unresolved sequences span at most this many values.
-inline constexpr uint64_t kSequenceWindow = 4096;
+// A channel's unresolved sequences span at most this many values, so a distance takes 3 bytes. A
+// fabric uses as much of it as its paths need; see SwitchLimits::sequence_window.
+inline constexpr uint64_t kSequenceWindow = 1 << 18;
 
 struct DataHeader {
   uint32_t flow_hash = 0;
@@ -23,8 +25,7 @@ struct DataHeader {
   HostPortIndex host_port = 0;
   Incarnation ingress_incarnation = 0;
   Incarnation egress_incarnation = 0;
-  // Microseconds on the ingress ToR's clock when it sent this copy.
-  uint32_t timestamp = 0;
+  ChannelTimestamp timestamp = 0;
   uint64_t sequence = 0;
   // The lowest sequence that the ingress ToR still holds. The first is 1.
   uint64_t base = 0;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/random.h"
+#include "core/wire/channel_timestamp.h"
 
 namespace suvi {
 namespace {
@@ -12,7 +13,7 @@ namespace {
 // A looping copy is found if it returns within this many samples of its switch.
 constexpr size_t kRememberedCopyCount = 1500;
 // Half the range of a transmit timestamp. A retransmission repeats one after the whole range.
-constexpr Duration kMaxLoopTime = std::chrono::microseconds(int64_t{1} << 31);
+constexpr Duration kMaxLoopTime = kChannelTimestampRange / 2;
 
 }  // namespace
 

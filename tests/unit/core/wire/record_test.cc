@@ -19,12 +19,13 @@ Bytes BuildDataRecord(const DataHeader& header, size_t ip_size, std::vector<uint
 TEST(DataRecordTest, RoundTripsSequencesOfEveryWidth) {
   Random random(1);
   std::vector<uint8_t> buffer;
-  for (int width = 13; width < 63; ++width) {
+  for (int width = std::bit_width(kSequenceWindow); width < 63; ++width) {
     DataHeader header{.flow_hash = 0xdeadbeef, .ingress_incarnation = 5, .egress_incarnation = 6};
     header.sequence = (uint64_t{1} << width) + random.DrawBelow(2);
     header.base = header.sequence - 1 - random.DrawBelow(kSequenceWindow - 1);
     header.predecessor = header.sequence - 1;
     header.replaced_owner = width % 2;
+    header.timestamp = random.DrawBelow(1U << 20) << 20 | width;
     const Bytes bytes = BuildDataRecord(header, 40, buffer);
 
     const RoutedRecord record = RoutedRecord::Parse(bytes).value();
@@ -34,6 +35,7 @@ TEST(DataRecordTest, RoundTripsSequencesOfEveryWidth) {
     const DataRecord parsed = ParseDataRecord(record).value();
     EXPECT_EQ(parsed.header.sequence, header.sequence);
     EXPECT_EQ(parsed.header.base, header.base);
+    EXPECT_EQ(parsed.header.timestamp, header.timestamp);
     EXPECT_EQ(parsed.header.predecessor, header.predecessor);
     EXPECT_EQ(parsed.header.replaced_owner, header.replaced_owner);
     EXPECT_EQ(parsed.ip_packet.size(), 40);
@@ -90,20 +92,21 @@ TEST(RoutedRecordTest, PlansKeepTheVisitedListAtEachLength) {
   EXPECT_FALSE(RoutedRecord::Parse(Bytes(bytes).first(size)));
 }
 
-TEST(WireStampTest, RoundsUpByAtMostAMicrosecondAndAThousandth) {
+TEST(WireStampTest, IsExactUpTo67MillisecondsAndRoundsUpBeyond) {
   std::array<uint8_t, kRoutedHeaderSize> record{};
-  for (int64_t magnitude_ns = 1; magnitude_ns < 60e9; magnitude_ns += 1 + magnitude_ns / 97) {
+  for (int64_t magnitude_ns = 1; magnitude_ns < 1e17; magnitude_ns += 1 + magnitude_ns / 97) {
     for (const Duration stamp : {Duration(magnitude_ns), Duration(-magnitude_ns)}) {
       WriteWireStamp(record, stamp);
       const Duration error = RoutedRecord(record).wire_stamp() - stamp;
       ASSERT_GE(error.count(), 0) << stamp.count();
-      ASSERT_LE(error.count(), 1000 + magnitude_ns / 1000) << stamp.count();
+      ASSERT_LE(error.count(), magnitude_ns < 67'000'000 ? 0 : magnitude_ns / 30'000'000) << stamp.count();
     }
   }
 }
 
 TEST(AckRecordTest, LargestReportFitsAndRoundTrips) {
   Ack ack{.cumulative = uint64_t{1} << 62, .grant = UINT32_MAX, .arrival_count = UINT32_MAX};
+  ack.max_lag = ChannelTicks(kChannelTimestampCount - 1);
   ack.run_count = Ack::kMaxRunCount;
   ack.runs.fill({kSequenceWindow, CopyState::kResolved});
   std::vector<uint8_t> buffer(kMaxAckSize + kMaxVisitedSize);

@@ -1,13 +1,14 @@
-// Timestamps of 32 bits in microseconds change their sign after 36 minutes and wrap after 72, and
-// sequence numbers of 16 bits wrap after 65,536 datagrams or probes.
+// Channel timestamps change their sign after 37 minutes and wrap after 73, and sequence numbers of
+// 16 bits wrap after 65,536 datagrams or probes.
 #include <fmt/format.h>
 
+#include "core/wire/channel_timestamp.h"
 #include "lab/sim/test_fabric.h"
 
 namespace suvi {
 namespace {
 
-constexpr Duration kTimestampRange = (int64_t{1} << 32) * 1us;
+constexpr Duration kTimestampRange = kChannelTimestampRange;
 constexpr Duration kLongPeriod = 100ms;
 
 // Two racks on two machines, with one switch between them.
