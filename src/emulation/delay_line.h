@@ -46,6 +46,15 @@ class DelayLine {
     }
   }
 
+  // Multiplies the time from `now` to each due time of `port` by `factor`.
+  void ScaleRemainingTime(PortIndex port, TimePoint now, double factor) {
+    for (Entry& entry : heap_) {
+      if (entry.port != port || entry.due_time <= now) continue;
+      entry.due_time = now + std::chrono::ceil<Duration>((entry.due_time - now) * factor);
+    }
+    std::make_heap(heap_.begin(), heap_.end(), IsLater());
+  }
+
  private:
   static constexpr size_t kMaxByteCount = size_t{64} << 20;
   static constexpr size_t kEntryOverhead = 64;

@@ -67,6 +67,11 @@ void EmulatedSwitch::BeginBatch(TimePoint now, std::optional<Duration> wake_dela
   parts.wires.BeginBatch(now, elapsed, limits);
   parts.core.BeginBatch(now, parts.earliest_time);
   parts.core.HandleDeferredRecords(parts.wires.deferred_records().TakeDuePackets(now));
+  parts.wires.timing().ReleaseRecords([&](Bytes record, TimePoint ready_time) {
+    if (!parts.core.RouteRecord(RoutedRecord(record), ready_time)) {
+      parts.state.counters().ignored_datagrams[IgnoreReason::kMalformed].Add();
+    }
+  });
   parts.datagrams.PopDue(now + parts.lookahead,
                          [&](PortIndex port, Bytes datagram, TimePoint due_time) {
                            parts.core.HandleDatagram(port, datagram, now - due_time);
@@ -144,7 +149,8 @@ TimePoint EmulatedSwitch::FinishBatch() {
   }
   TimePoint deadline = parts.core.FinishBatch();
   parts.output_time = std::max(parts.output_time, parts.now);
-  deadline = std::min(deadline, parts.wires.deferred_records().deadline());
+  deadline = std::min(
+      {deadline, parts.wires.deferred_records().deadline(), parts.wires.timing().GetReleaseTime()});
   if (!parts.datagrams.empty()) {
     deadline = std::min(deadline, parts.datagrams.deadline() - parts.lookahead);
   }

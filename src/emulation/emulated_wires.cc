@@ -39,6 +39,14 @@ bool EmulatedWires::DeferRecord(RoutedRecord record, TimePoint ready_time, Packe
   return true;
 }
 
+bool EmulatedWires::HoldRecord(PortIndex port, Bytes record, TimePoint ready_time) {
+  if (!timing_.MustHoldRecord(ready_time)) return false;
+  if (!timing_.HoldRecord(port, record, ready_time)) {
+    state_.counters().ignored_datagrams[IgnoreReason::kWireOverflow].Add();
+  }
+  return true;
+}
+
 PortStatus EmulatedWires::GetPortStatus(PortIndex port) const {
   const StaggeredWaits waits = scheduler_.GetStaggeredWaits(port);
   return {timing_.GetLinkRate(port), timing_.GetLinkBudget(port),

@@ -30,6 +30,7 @@ class EmulatedWires final : public LinkPorts, public HostLinks {
   [[nodiscard]] Duration GetBatchingWait(PortIndex port, Duration round_trip,
                                          bool is_probe_due) override;
   void ScheduleRecord(PortIndex port, Packet& packet) override;
+  bool HoldRecord(PortIndex port, Bytes record, TimePoint ready_time) override;
   void ObserveRecord(PortIndex port, bool is_outgoing, Bytes record) override;
   void SendDatagrams(PortIndex port, const DatagramBatch& batch) override;
 

@@ -23,8 +23,7 @@ void WireRecorder::BeginBatch(TimePoint now) {
 void WireRecorder::RecordEcho(PortIndex port, uint64_t timestamp, Duration hold_time) {
   const SentProbe& last_probe = last_probes_[port];
   if (timestamp == 0 || timestamp > last_probe.timestamp) return;
-  const TimePoint send_time =
-      last_probe.time - ProbeTicks(last_probe.timestamp - timestamp);
+  const TimePoint send_time = last_probe.time - ProbeTicks(last_probe.timestamp - timestamp);
   WireCounters& counters = state_.GetWireCounters(port);
   const TimePoint arrival_time = std::min(counters.last_arrival_time.Get(), now_);
   const Duration wire_time = arrival_time - send_time - hold_time;

@@ -4,11 +4,12 @@
 
 namespace suvi {
 
-TimePoint WireSchedule::Reserve(TimePoint ready_time, Duration duration) {
+TimePoint WireSchedule::Reserve(TimePoint ready_time, ExactDuration duration) {
   if (gaps_.size() >= kMaxGapCount) gaps_.erase(gaps_.begin(), gaps_.begin() + kMaxGapCount / 2);
-  if (ready_time >= end_time_) {
-    if (ready_time > end_time_) gaps_.push_back({end_time_, ready_time});
-    return end_time_ = ready_time + duration;
+  if (ready_time >= end_time()) {
+    if (ready_time > end_time()) gaps_.push_back({end_time(), ready_time});
+    clock_.AdvanceTo(ready_time);
+    return clock_.Append(duration);
   }
 
   auto first = gaps_.begin() + static_cast<ptrdiff_t>(std::min(search_index_, gaps_.size()));
@@ -26,17 +27,23 @@ TimePoint WireSchedule::Reserve(TimePoint ready_time, Duration duration) {
   }
   if (last == gaps_.end()) {
     gaps_.erase(first, last);
-    return end_time_ += duration;
+    return clock_.Append(duration);
   }
-  const TimePoint finish_time = last->start += duration;
+  const TimePoint finish_time = last->start += std::chrono::ceil<Duration>(duration);
   gaps_.erase(first, finish_time == last->end ? std::next(last) : last);
   return finish_time;
 }
 
+void WireSchedule::DiscardIdleTime(TimePoint time) {
+  std::erase_if(gaps_, [time](const Gap& gap) { return gap.end <= time; });
+  if (!gaps_.empty()) gaps_.front().start = std::max(gaps_.front().start, time);
+  clock_.AdvanceTo(time);
+}
+
 void WireSchedule::ScaleRemainingTime(TimePoint now, double factor) {
-  if (end_time_ <= now) return;
+  if (end_time() <= now) return;
   std::erase_if(gaps_, [now](const Gap& gap) { return gap.end > now; });
-  end_time_ = now + std::chrono::ceil<Duration>((end_time_ - now) * factor);
+  clock_ = SerializationClock(now + std::chrono::ceil<Duration>((end_time() - now) * factor));
 }
 
 }  // namespace suvi

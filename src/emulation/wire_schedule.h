@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "base/units.h"
+#include "base/serialization_clock.h"
 
 namespace suvi {
 
@@ -13,14 +13,17 @@ namespace suvi {
 // Invariant: reservations never overlap, and none starts before its ready time.
 class WireSchedule {
  public:
-  // Reserves the earliest `duration` of idle time from `ready_time` on, and returns its end.
-  TimePoint Reserve(TimePoint ready_time, Duration duration);
+  // Reserves the earliest `duration` of idle time from `ready_time` on, and returns its end,
+  // rounded up.
+  TimePoint Reserve(TimePoint ready_time, ExactDuration duration);
+  // Makes all idle time before `time` unavailable.
+  void DiscardIdleTime(TimePoint time);
 
   // For a change of rate: multiplies the time from `now` to end_time() by `factor`, and counts all
   // of it as busy.
   void ScaleRemainingTime(TimePoint now, double factor);
 
-  [[nodiscard]] TimePoint end_time() const { return end_time_; }
+  [[nodiscard]] TimePoint end_time() const { return clock_.end_time(); }
 
  private:
   // Beyond this count the older half counts as busy, which can only delay a packet.
@@ -31,12 +34,12 @@ class WireSchedule {
     TimePoint end;
   };
 
-  // The idle intervals before end_time_, in order.
+  // The idle intervals before end_time(), in order.
   std::vector<Gap> gaps_;
   // Where the previous search of gaps_ ended. The packets of one input have close ready times.
   size_t search_index_ = 0;
   // The end of the latest reservation.
-  TimePoint end_time_;
+  SerializationClock clock_;
 };
 
 }  // namespace suvi

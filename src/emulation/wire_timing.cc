@@ -3,28 +3,39 @@
 namespace suvi {
 namespace {
 
-// A record leaves at once, with its transfer time in its stamp, so a later change of the rate
-// cannot shorten that time, and its flow and the following links wait for it. On a link that can
-// carry its probes, a standard packet takes less than this.
-constexpr int kMaxTransferPeriods = 64;
+// Batches and shapers together stay below this, so only a very slow link has its records held.
+constexpr int kMaxLeadPeriods = 10;
+// Probes cannot wait for a link that they fill, so they reserve no wire time further ahead.
+constexpr int kMaxProbeBacklogPeriods = 64;
 
 }  // namespace
 
 WireTiming::WireTiming(const SwitchConfig& config, SharedState state)
     : config_(config),
       state_(state),
+      max_lead_time_(kMaxLeadPeriods * config.probe_period()),
       links_(config.ports.size()),
       hosts_(config.host_ports.size()) {}
 
 void WireTiming::BeginBatch(TimePoint now, Duration elapsed, const SwitchLimits& limits) {
   now_ = now;
+  // A paused switch has sent nothing. But a process cannot tell a pause from a long wait for a
+  // core, and if it runs only briefly, a frame that it scheduled from now on would need its next
+  // turn.
+  if (elapsed > limits.dead_interval) {
+    const TimePoint time = config_.is_driver_ideal ? now : now - limits.probe_period;
+    for (LinkOutput& link : links_) link.schedule.DiscardIdleTime(time);
+    for (HostLink& host : hosts_) host.schedule.DiscardIdleTime(time);
+  }
   for (size_t port = 0; port < links_.size(); ++port) {
     LinkOutput& link = links_[port];
     const Rate rate = GetLinkRate(port);
     link.shaper.Refill(rate, elapsed, limits, std::min(link.spacing, limits.probe_period));
     // What is left of the reservations of a slower rate must not delay the packets of this one.
     if (const Rate old_rate = std::exchange(link.rate, rate); old_rate < rate) {
-      link.schedule.ScaleRemainingTime(now, old_rate.bits_per_second() / rate.bits_per_second());
+      const double factor = old_rate.bits_per_second() / rate.bits_per_second();
+      link.schedule.ScaleRemainingTime(now, factor);
+      held_records_.ScaleRemainingTime(port, now, factor);
     }
   }
   for (size_t port = 0; port < hosts_.size(); ++port) {
@@ -36,12 +47,7 @@ void WireTiming::BeginBatch(TimePoint now, Duration elapsed, const SwitchLimits&
 
 void WireTiming::ScheduleRecord(PortIndex port, Packet& packet) {
   LinkOutput& link = links_[port];
-  // The same holds for the wait behind earlier records, of which one batch can send dozens.
-  const Duration max_duration = kMaxTransferPeriods * config_.probe_period();
-  const Duration wait = link.schedule.end_time() - std::max(packet.ready_time, now_);
-  const Duration duration =
-      std::min(GetLinkRate(port).GetTransferTime(packet.output_size),
-               std::clamp(2 * max_duration - wait, Duration::zero(), max_duration));
+  const ExactDuration duration = GetLinkRate(port).GetExactTransferTime(packet.output_size);
   const RecordType type = GetRecordType(packet.output());
   // A request for an acknowledgment must not overtake the copies that it asks about.
   const TimePoint ready_time = type == RecordType::kAckRequest
@@ -50,7 +56,7 @@ void WireTiming::ScheduleRecord(PortIndex port, Packet& packet) {
   TimePoint finish_time = link.schedule.Reserve(ready_time, duration);
   link.scheduled_size += packet.output_size;
   // Acknowledgments have priority: their reservation only delays later data.
-  if (type == RecordType::kAck) finish_time = ready_time + duration;
+  if (type == RecordType::kAck) finish_time = ready_time + std::chrono::ceil<Duration>(duration);
   if (type == RecordType::kData) link.shaper.MarkInUse();
   WriteWireStamp(packet.output(), finish_time - now_);
 }
@@ -64,10 +70,11 @@ void WireTiming::RecordLinkOutput(PortIndex port, size_t byte_count) {
   const double overhead_size = charged_size - static_cast<double>(record_size);
   if (overhead_size <= 0) return;
   // A record that follows probes which fill the link must not inherit their whole debt.
-  const Duration max_duration = now_ + kMaxTransferPeriods * config_.probe_period() -
-                                std::max(link.schedule.end_time(), now_);
+  const ExactDuration max_duration = now_ + kMaxProbeBacklogPeriods * config_.probe_period() -
+                                     std::max(link.schedule.end_time(), now_);
   if (max_duration > Duration::zero()) {
-    link.schedule.Reserve(now_, std::min(link.rate.GetTransferTime(overhead_size), max_duration));
+    link.schedule.Reserve(now_,
+                          std::min(link.rate.GetExactTransferTime(overhead_size), max_duration));
   }
 }
 
@@ -75,7 +82,7 @@ TimePoint WireTiming::ScheduleHostOutput(HostPortIndex port, size_t frame_size,
                                          TimePoint ready_time) {
   const Rate rate = config_.host_ports[port].rate;
   return hosts_[port].schedule.Reserve(ready_time,
-                                       rate.GetTransferTime(static_cast<double>(frame_size)));
+                                       rate.GetExactTransferTime(static_cast<double>(frame_size)));
 }
 
 void WireTiming::RecordHostOutput(HostPortIndex port, size_t byte_count) {
@@ -86,10 +93,10 @@ void WireTiming::RecordHostOutput(HostPortIndex port, size_t byte_count) {
 
 TimePoint WireTiming::ScheduleHostInput(HostPortIndex port, size_t frame_size,
                                         TimePoint read_time) {
-  TimePoint& end_time = hosts_[port].input_end_time;
-  end_time = std::max(end_time, read_time) +
-             config_.host_ports[port].rate.GetTransferTime(static_cast<double>(frame_size));
-  return end_time;
+  SerializationClock& clock = hosts_[port].input_clock;
+  clock.AdvanceTo(read_time);
+  return clock.Append(
+      config_.host_ports[port].rate.GetExactTransferTime(static_cast<double>(frame_size)));
 }
 
 }  // namespace suvi

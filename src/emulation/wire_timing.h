@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/runtime/packet.h"
+#include "emulation/delay_line.h"
 #include "emulation/shaper.h"
 #include "emulation/shared_state.h"
 #include "emulation/wire_schedule.h"
@@ -16,6 +17,9 @@ namespace suvi {
 // packet arrives at the later of the two totals.
 //
 // A Shaper bounds how far a link's sends may lead its schedule. The rest waits in the link's queue.
+//
+// A record can take longer on a very slow link than that link stays slow. So the receiver holds a
+// record whose ready time is far ahead, and shortens the wait if the rate rises.
 class WireTiming {
  public:
   WireTiming(const SwitchConfig& config, SharedState state);
@@ -33,6 +37,23 @@ class WireTiming {
   // `byte_count` includes the scheduled records, and the headers and probes around them.
   void RecordLinkOutput(PortIndex port, size_t byte_count);
 
+  // Whether a received record must wait in HoldRecord before the switch may route it.
+  [[nodiscard]] bool MustHoldRecord(TimePoint ready_time) const {
+    return ready_time > now_ + max_lead_time_;
+  }
+  // Returns false, and discards the record, if too many are held.
+  [[nodiscard]] bool HoldRecord(PortIndex port, Bytes record, TimePoint ready_time) {
+    return held_records_.Push(port, record, ready_time - max_lead_time_);
+  }
+  [[nodiscard]] TimePoint GetReleaseTime() const { return held_records_.deadline(); }
+  // Calls `handle(record, ready_time)` for each held record that is due.
+  template <typename Handler>
+  void ReleaseRecords(Handler handle) {
+    held_records_.PopDue(now_, [&](PortIndex /*port*/, Bytes record, TimePoint due_time) {
+      handle(record, due_time + max_lead_time_);
+    });
+  }
+
   [[nodiscard]] double GetHostBudget(HostPortIndex port) const {
     return hosts_[port].shaper.budget();
   }
@@ -43,7 +64,7 @@ class WireTiming {
   // Returns from when the switch may read the host's next frame.
   [[nodiscard]] TimePoint GetHostInputTime(HostPortIndex port) const {
     const HostLink& host = hosts_[port];
-    return host.input_end_time - (host.is_tap ? kTapInputLookahead : input_lookahead_);
+    return host.input_clock.end_time() - (host.is_tap ? kTapInputLookahead : input_lookahead_);
   }
   void SetHostTap(HostPortIndex port, bool is_tap) { hosts_[port].is_tap = is_tap; }
   // Returns when a frame that was first seen at `read_time` has crossed the host link.
@@ -67,18 +88,21 @@ class WireTiming {
   struct HostLink {
     Shaper shaper;
     WireSchedule schedule;
-    TimePoint input_end_time;
+    SerializationClock input_clock;
     bool is_tap = false;
   };
 
   const SwitchConfig& config_;
   SharedState state_;
+  // How far ahead the ready time of a record in this switch can be.
+  Duration max_lead_time_;
   TimePoint now_;
   // A socket does not tell when a frame was written, so its serialization starts when it is read.
   // To keep a host link busy until the next batch, the switch reads this far ahead.
   Duration input_lookahead_{};
   std::vector<LinkOutput> links_;
   std::vector<HostLink> hosts_;
+  DelayLine held_records_;
 };
 
 }  // namespace suvi

@@ -33,6 +33,11 @@ class LinkPorts {
   }
   // Writes the wire stamp of each routed record, before SendDatagrams carries it.
   virtual void ScheduleRecord(PortIndex /*port*/, Packet& /*packet*/) {}
+  // Returns true if a received record is still on its wire. The wire then copies it, and later
+  // passes it to SwitchCore::RouteRecord.
+  virtual bool HoldRecord(PortIndex /*port*/, Bytes /*record*/, TimePoint /*ready_time*/) {
+    return false;
+  }
   // Gets each record that the link sends or accepts, whole and unsealed.
   virtual void ObserveRecord(PortIndex /*port*/, bool /*is_outgoing*/, Bytes /*record*/) {}
   virtual void SendDatagrams(PortIndex port, const DatagramBatch& batch) = 0;

@@ -70,9 +70,12 @@ bool Edge::PrepareRecord(Packet* packet) {
 }
 
 void Edge::SendData(Packet* packet, PathTiming timing, bool is_retransmission) {
-  // The window or timer that held the packet back still did so in the previous batch.
-  packet->ready_time =
-      std::max(packet->ready_time, is_retransmission ? context_.now : context_.previous_batch_time);
+  // The wait for this batch overlaps with serialization. A wait for a window, a timer or a route
+  // may have ended only now, so it does not.
+  const bool has_waited_only_for_batch =
+      !is_retransmission && (packet->queue_time == context_.now || were_uplinks_full_);
+  packet->ready_time = std::max(
+      packet->ready_time, has_waited_only_for_batch ? context_.previous_batch_time : context_.now);
   if (PrepareRecord(packet)) forwarder_.OriginateData(packet, timing, is_retransmission);
 }
 
@@ -94,8 +97,12 @@ TimePoint Edge::Poll() {
   for (HostPort& port : host_ports_) port.RenewInputBudget();
   echo_.SendRequests();
   const uint32_t change_count = forwarder_.routes().change_count();
-  if (std::exchange(route_change_count_, change_count) != change_count) ingress_.UpdatePaths();
+  if (std::exchange(route_change_count_, change_count) != change_count) {
+    ingress_.UpdatePaths();
+    were_uplinks_full_ = false;
+  }
   ingress_.Poll();
+  were_uplinks_full_ = ingress_.ready_count() > 0;
   TimePoint deadline = DeliverFrames();
   const size_t ready_count = ingress_.ready_count();
   deadline = std::min(deadline, egress_.SendAcks());

@@ -315,7 +315,8 @@ void HostPort::Stage(Packet* packet, Bytes destination_mac, uint16_t ether_type)
     // Without a send budget, this bounds the burst that follows a pause of the switch.
     packet->ready_time = std::max(packet->ready_time, context_.now - context_.limits.probe_period);
   }
-  packet->ready_time = host_links_.ScheduleFrame(index_, frame_size, packet->ready_time);
+  packet->ready_time =
+      host_links_.ScheduleFrame(index_, frame_size, std::max(packet->ready_time, available_time_));
   staged_.PushBack(packet);
   staged_byte_count_ += frame_size;
 }
@@ -346,6 +347,9 @@ TimePoint HostPort::GetCoalescingDeadline(Rate rate) const {
 TimePoint HostPort::Transmit() {
   // The host whose address was recovered after a crash has not stayed attached.
   if (!is_connected_ && neighbor_.mac() != kBroadcastMac) ResetNeighbor();
+  // The link's idle time is lost to the packets that waited for the host.
+  if (was_host_unavailable_) available_time_ = context_.now;
+  was_host_unavailable_ = resume_time_ || !is_connected_;
   if (resume_time_) {
     if (context_.now < *resume_time_) return *resume_time_;
     resume_time_.reset();
@@ -353,6 +357,7 @@ TimePoint HostPort::Transmit() {
   }
   if (!is_connected_ || (staged_.empty() && !HasPackets())) return kNever;
   const TimePoint send_time = ResolveNeighbor();
+  was_host_unavailable_ = send_time > context_.now && HasPackets();
   const PortStatus status = host_links_.GetHostPortStatus(index_);
   // The budget is too small for frames that wait. Their ready times keep the link's rate.
   double budget = is_coalescing_ ? std::numeric_limits<double>::infinity() : status.send_budget;
@@ -386,6 +391,7 @@ TimePoint HostPort::Transmit() {
     const bool is_blocked = !staged_.empty() && HasCrossedLink(*staged_.front());
     egress_.SetHostBlocked(index_, is_blocked);
     // The driver runs a batch when the host reads again.
+    was_host_unavailable_ |= is_blocked;
     if (is_blocked) return kNever;
     if (!staged_.empty()) return staged_.front()->ready_time;
   }

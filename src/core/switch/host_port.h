@@ -109,6 +109,9 @@ class HostPort {
   double input_budget_ = std::numeric_limits<double>::infinity();
   double min_input_charge_ = 0;
   size_t max_ingress_size_ = SIZE_MAX;
+  // The host could take no frame at the last Transmit, and when it last became able to.
+  bool was_host_unavailable_ = false;
+  TimePoint available_time_;
   // Nothing is written before this time; see HandleStall.
   std::optional<TimePoint> resume_time_;
   // The host may have a part of the first staged frame, from this process or its predecessor.

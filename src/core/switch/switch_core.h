@@ -18,6 +18,8 @@ class SwitchCore : private LinkListener {
   void BeginBatch(TimePoint now, TimePoint earliest_time);
   // The wire delivered the datagram `wait` before the batch began.
   void HandleDatagram(PortIndex port, Bytes datagram, Duration wait);
+  // Takes back a record that LinkPorts::HoldRecord has held. Returns false if it is malformed.
+  bool RouteRecord(RoutedRecord record, TimePoint ready_time);
   // Takes back the records that HostLinks::DeferRecord has held until their ready_time.
   void HandleDeferredRecords(PacketQueue packets);
   // Only for a ToR. The frame has crossed its host link at `ready_time`, which may be in the

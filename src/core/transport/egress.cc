@@ -75,6 +75,7 @@ bool Egress::HandleRecord(RoutedRecord record, Packet* storage) {
   active.has_new_arrivals = true;
   RecordChange(active);
   if (header.base > active.window.cumulative()) {
+    active.release_time = context_.now;
     DiscardHeld(header.host_port, active.window.AdvanceBase(header.base));
   }
   if (header.is_ack_request) {
@@ -244,6 +245,7 @@ void Egress::HandleCopy(ActiveChannel& active, const DataRecord& data, Packet* s
 }
 
 void Egress::Enqueue(ActiveChannel& active, Packet* packet) {
+  packet->ready_time = active.release_time = std::max(packet->ready_time, active.release_time);
   // A placeholder has nothing for the host.
   if (packet->ip_size == 0) {
     log_.Resolve(active.port, DescribeFrame(active.port, *packet));

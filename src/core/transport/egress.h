@@ -113,6 +113,8 @@ class Egress {
     Duration max_lag{};
     TimePoint ack_time = kNever;
     TimePoint arrival_time;
+    // The ready_time of the latest released packet, which those after it may have waited for.
+    TimePoint release_time;
     Resequencer window;
   };
 

@@ -99,8 +99,12 @@ SimulationResult SimulateRun(SimulatedFabric& fabric, const FlowTable& flows,
   };
 
   while (!traffic.session().IsFinished()) advance();
+  // On a very lossy path, the next arrival can take as long as the flows did.
+  const Duration traffic_time = clock.GetElapsedTime();
   const auto get_drain_timeout = [&] {
-    return traffic.session().GetDrainTimeout(!fabric.IsIdle()) + 100 * fabric.probe_period();
+    const bool has_packets = !fabric.IsIdle();
+    return traffic.session().GetDrainTimeout(has_packets) + 100 * fabric.probe_period() +
+           (has_packets ? traffic_time : Duration());
   };
   Duration progress_time = clock.GetElapsedTime();
   const auto get_progress = [&] {

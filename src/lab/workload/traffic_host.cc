@@ -1,6 +1,7 @@
 #include "lab/workload/traffic_host.h"
 
 #include "base/prefetch.h"
+#include "base/serialization_clock.h"
 #include "core/wire/ipv4.h"
 #include "lab/workload/flow_receiver.h"
 #include "lab/workload/flow_sender.h"
@@ -90,7 +91,7 @@ class TrafficHost::Implementation {
     if (sender_.has_ready_flow()) {
       // An idle link earns no credit, not even since a flow was due: the ToR serializes a frame
       // from when it reads it, so the excess would stay queued there for as long as the flow lasts.
-      if (was_idle) link_free_time_ = std::max(link_free_time_, now);
+      if (was_idle) link_clock_.AdvanceTo(TimePoint(now));
       blocked_since_ = std::min(blocked_since_, now);
     }
     sender_.HandleOverdueFlows(now);
@@ -115,8 +116,9 @@ class TrafficHost::Implementation {
     is_port_dead_ = false;
     if (!HasFrame() || now < GetSendTime()) return 0;
     const size_t frame_size = WriteFrame(now, buffer);
-    link_free_time_ = std::max(link_free_time_, now - lead_time_) +
-                      link_rate_.GetTransferTime(static_cast<double>(frame_size));
+    // A frame that is written at the rounded end of the previous one follows it without a gap.
+    link_clock_.AdvanceTo(TimePoint(now - lead_time_ - Duration(1)));
+    link_clock_.Append(link_rate_.GetExactTransferTime(static_cast<double>(frame_size)));
     return frame_size;
   }
 
@@ -127,7 +129,7 @@ class TrafficHost::Implementation {
     }
     // HandleTimers has yet to note that the port is blocked.
     if (sender_.has_ready_flow() && blocked_since_ == Duration::max()) {
-      return std::min(deadline, link_free_time_ + context_.query_interval);
+      return std::min(deadline, GetLinkFreeTime() + context_.query_interval);
     }
     return deadline;
   }
@@ -145,8 +147,11 @@ class TrafficHost::Implementation {
            sender_.has_request();
   }
 
+  [[nodiscard]] Duration GetLinkFreeTime() const {
+    return link_clock_.end_time().time_since_epoch();
+  }
   // The ToR reads once per batch interval, so the host runs that far ahead of its link.
-  [[nodiscard]] Duration GetSendTime() const { return link_free_time_ - lead_time_; }
+  [[nodiscard]] Duration GetSendTime() const { return GetLinkFreeTime() - lead_time_; }
 
   // A connected port that takes nothing may be backpressure, as long as any data still arrives or
   // its ToR holds packets.
@@ -240,7 +245,7 @@ class TrafficHost::Implementation {
   bool is_port_dead_ = false;
   std::optional<ArpRequest> arp_request_;
   // When the frames written so far will have crossed the link. Hosts connect before time zero.
-  Duration link_free_time_ = Duration::min() / 2;
+  SerializationClock link_clock_{TimePoint(Duration::min() / 2)};
   // Since when a flow has been ready with no call of PollFrame.
   Duration blocked_since_ = Duration::max();
   Duration next_poll_time_ = Duration::max();

@@ -8,33 +8,74 @@
 namespace suvi {
 namespace {
 
-// A flow waits for the stamps of its records, even after the link has got its rate back.
-TEST(WireTimingTest, BurstOnAVerySlowLinkHasBoundedStamps) {
-  const SwitchConfig config = MakeTestConfig();
-  TestContext test(config);
-  const MemoryMap memory = MemoryMap::CreateAnonymous(SharedState::GetMaxSize());
-  const SharedState state = SharedState::Initialize(memory.bytes(), config);
-  state.GetWireControl(0).rate_bps.Set(1000);
-  WireTiming timing(config, state);
-  const TimePoint now(std::chrono::seconds(1));
-  timing.BeginBatch(now, config.probe_period(), test.context.limits);
-  Duration previous_stamp = 32 * config.probe_period();
-  for (int index = 0; index < 40; ++index) {
-    Packet* packet = test.context.pool.Allocate();
+class WireTimingTest : public testing::Test {
+ protected:
+  void BeginBatch(double rate_bps, Duration elapsed) {
+    state_.GetWireControl(0).rate_bps.Set(rate_bps);
+    now_ += elapsed;
+    timing_.BeginBatch(now_, elapsed, test_.context.limits);
+  }
+
+  // Returns the wire stamp of a data record of kRecordSize bytes.
+  Duration ScheduleRecord(TimePoint ready_time) {
+    Packet* packet = test_.context.pool.Allocate();
     const size_t size = PrependDataHeader(1, {.ingress_incarnation = 1, .sequence = 1, .base = 1},
                                           packet->ip_packet());
-    packet->ip_size = sizeof(SwitchLabel);
+    packet->ip_size = kRecordSize - size;
     packet->SetOutputWithHeader(size);
-    AppendVisited(packet->output().data(), size, 0);
-    packet->ready_time = now;
-    timing.ScheduleRecord(0, *packet);
+    packet->ready_time = ready_time;
+    timing_.ScheduleRecord(0, *packet);
     const Duration stamp = RoutedRecord(packet->output()).wire_stamp();
-    EXPECT_GE(stamp, previous_stamp);
-    previous_stamp = stamp;
-    // The bound is 128 periods, and a stamp is rounded up.
-    EXPECT_LE(stamp, 129 * config.probe_period());
-    test.context.pool.Release(packet);
+    test_.context.pool.Release(packet);
+    return stamp;
   }
+
+  static constexpr size_t kRecordSize = 1234;
+  const SwitchConfig config_ = MakeTestConfig();
+  const Duration period_ = config_.probe_period();
+  TestContext test_{config_};
+  const MemoryMap memory_ = MemoryMap::CreateAnonymous(SharedState::GetMaxSize());
+  const SharedState state_ = SharedState::Initialize(memory_.bytes(), config_);
+  WireTiming timing_{config_, state_};
+  TimePoint now_{std::chrono::seconds(1)};
+};
+
+TEST_F(WireTimingTest, StampsOfABurstAreExactAtAnyRate) {
+  for (const double rate_bps : {800e9, 25e9, 1e6, 1e3}) {
+    BeginBatch(rate_bps, period_);
+    for (int count = 1; count <= 1000; ++count) {
+      const double expected_ns = count * kRecordSize * 8e9 / rate_bps;
+      const auto stamp_ns = static_cast<double>(ScheduleRecord(now_).count());
+      ASSERT_GE(stamp_ns, expected_ns - 1e-6) << rate_bps << " bit/s, record " << count;
+      ASSERT_LE(stamp_ns, expected_ns * (1 + 1e-7) + 1) << rate_bps << " bit/s, record " << count;
+    }
+    now_ += std::chrono::seconds(10);
+  }
+}
+
+// A flow waits for its records, even after the link has got its rate back.
+TEST_F(WireTimingTest, HeldRecordIsReleasedSoonAfterTheRateRises) {
+  BeginBatch(1e3, period_);
+  const TimePoint ready_time = now_ + 1000 * period_;
+  ASSERT_TRUE(timing_.MustHoldRecord(ready_time));
+  ASSERT_TRUE(timing_.HoldRecord(0, std::array<uint8_t, kRecordSize>(), ready_time));
+  std::vector<TimePoint> ready_times;
+  for (const double rate_bps : {1e3, 1e9, 1e9}) {
+    EXPECT_TRUE(ready_times.empty());
+    BeginBatch(rate_bps, period_);
+    timing_.ReleaseRecords([&](Bytes /*record*/, TimePoint time) { ready_times.push_back(time); });
+  }
+  ASSERT_EQ(ready_times.size(), 1);
+  EXPECT_LE(ready_times[0], now_ + 10 * period_);
+}
+
+TEST_F(WireTimingTest, LinkMakesUpForALateBatchButOnlyForOnePeriodOfAPause) {
+  const Duration transfer_time(kRecordSize * 8);
+  BeginBatch(1e9, period_);
+  BeginBatch(1e9, 2 * period_);
+  EXPECT_EQ(ScheduleRecord(now_ - 2 * period_), transfer_time - 2 * period_);
+  BeginBatch(1e9, 20 * period_);
+  EXPECT_EQ(ScheduleRecord(now_ - 20 * period_), transfer_time - period_);
 }
 
 }  // namespace

@@ -99,7 +99,8 @@ TEST(WireStampTest, IsExactUpTo67MillisecondsAndRoundsUpBeyond) {
       WriteWireStamp(record, stamp);
       const Duration error = RoutedRecord(record).wire_stamp() - stamp;
       ASSERT_GE(error.count(), 0) << stamp.count();
-      ASSERT_LE(error.count(), magnitude_ns < 67'000'000 ? 0 : magnitude_ns / 30'000'000) << stamp.count();
+      ASSERT_LE(error.count(), magnitude_ns < 67'000'000 ? 0 : magnitude_ns / 30'000'000)
+          << stamp.count();
     }
   }
 }

@@ -413,7 +413,7 @@ TEST_P(ImpairedLinkSeedTest, RunOutlastsTheGapsOfAVeryLossyOnlyPath) {
   const RunResult run = fabric.Simulate(flows, "0,set-loss,agg-0-0:tor-0-1,98%\n").run;
   const SwitchTotals& totals = run.evidence.fabric.totals;
   EXPECT_EQ(totals.dropped.GetTotal() + totals.unconfirmed.GetTotal(), 0);
-  EXPECT_FALSE(run.HasBrokenPromise());
+  EXPECT_FALSE(run.HasBrokenPromise()) << FormatRunResult(run);
 }
 
 // The ToR's stalls do not count toward hold_timeout.
@@ -424,7 +424,7 @@ TEST(LinkExpiryTest, RunWaitsUntilAStarvedTorHasGivenUpItsPackets) {
   fabric.SetSlow("tor-0-0", 200ms, 2ms);
   const RunResult run = fabric.Simulate(flows, "0.02,kill,tor-0-1,\n").run;
   EXPECT_EQ(run.evidence.fabric.totals.final_in_custody, 0);
-  EXPECT_FALSE(run.HasBrokenPromise());
+  EXPECT_FALSE(run.HasBrokenPromise()) << FormatRunResult(run);
 }
 
 TEST(LinkExpiryTest, ResumedSwitchAttractsNoDataToALinkCutOneWay) {
@@ -442,8 +442,9 @@ TEST(LinkExpiryTest, ResumedSwitchAttractsNoDataToALinkCutOneWay) {
   EXPECT_EQ(packet_count.Get(), expected_count);
 }
 
-TEST(ImpairedLinkTest, SmallFlowKeepsUpBesideRepeatedPiecesOfJumboPackets) {
-  TestFabric fabric(BuildTestClos({"host_mtu=9000", "underlay_mtu=1500"}));
+// Returns when all 1,500 packets of a flow of 3 s have been delivered.
+Duration MeasureSmallFlowBesideJumboPackets(uint64_t seed) {
+  TestFabric fabric(BuildTestClos({"host_mtu=9000", "underlay_mtu=1500"}), {}, seed);
   fabric.Inject("cut", "tor-0-0:agg-0-1");
   fabric.Inject("set-loss", "tor-0-0:agg-0-0", "60%");
   Flow jumbo_flow = MakeFlow(0, 2, 16e6, 4s);
@@ -454,9 +455,21 @@ TEST(ImpairedLinkTest, SmallFlowKeepsUpBesideRepeatedPiecesOfJumboPackets) {
   flows.AddFlow(jumbo_flow);
   flows.AddFlow(small_flow);
   TrafficDriver hosts(fabric, flows, 1);
-  fabric.RunFor(3150ms);
-  const uint64_t delivered_count = fabric.GetCounters("tor-1-0").delivered.Get();
-  EXPECT_GE(delivered_count, 1500);
+  const TimePoint start_time = fabric.now();
+  fabric.WaitUntil([&] { return fabric.GetCounters("tor-1-0").delivered.Get() >= 1500; }, 4s);
+  return fabric.now() - start_time;
+}
+
+// The last packets' delay depends on which copies are lost, and exceeds 150 ms in a quarter of the
+// seeds.
+TEST(ImpairedLinkTest, SmallFlowKeepsUpBesideRepeatedPiecesOfJumboPackets) {
+  std::vector<double> times_s;
+  for (uint64_t seed = 1; seed <= 9; ++seed) {
+    times_s.push_back(ToSeconds(MeasureSmallFlowBesideJumboPackets(seed)));
+  }
+  std::ranges::sort(times_s);
+  EXPECT_LE(times_s[times_s.size() / 2], 3.15);
+  EXPECT_LE(times_s.back(), 3.5);
 }
 
 TEST(ImpairedLinkTest, OnlyUplinkThatItsProbesFillStillDelivers) {
@@ -470,13 +483,28 @@ TEST(ImpairedLinkTest, OnlyUplinkThatItsProbesFillStillDelivers) {
 }
 
 // The link needs 600 periods for the packet, but a wire stamp covers at most 64 of them.
-TEST(KnownIssueTest, PacketCrossesAVerySlowLinkNoSoonerThanItsRateAllows) {
+TEST(ImpairedLinkTest, PacketCrossesAVerySlowLinkNoSoonerThanItsRateAllows) {
   TestFabric fabric(BuildPod(2, 1));
   ScriptedHosts hosts(fabric);
   fabric.Inject("set-rate", kUplink, "20kbit");
   hosts.Send(0, 1, 1);
   fabric.RunFor(Rate::FromBitsPerSecond(20e3).GetTransferTime(1500));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(hosts.CountMissingPackets(), 1), "CountMissingPackets");
+  EXPECT_EQ(hosts.CountMissingPackets(), 1);
+  fabric.RunFor(3s);
+  EXPECT_EQ(hosts.CountMissingPackets(), 0);
+}
+
+// The packet needs 12 s at the first rate.
+TEST(ImpairedLinkTest, PacketOnAVerySlowLinkArrivesSoonAfterTheRateReturns) {
+  TestFabric fabric(BuildPod(2, 1));
+  ScriptedHosts hosts(fabric);
+  fabric.Inject("set-rate", kUplink, "1kbit");
+  hosts.Send(0, 1, 1);
+  fabric.RunFor(20 * kProbePeriod);
+  EXPECT_EQ(hosts.CountMissingPackets(), 1);
+  fabric.Inject("set-rate", kUplink, "100Mbit");
+  fabric.RunFor(20 * kProbePeriod);
+  EXPECT_EQ(hosts.CountMissingPackets(), 0);
 }
 
 TEST(ImpairedLinkTest, LinkThatItsProbesFilledDelaysNothingOnceItIsFast) {
