@@ -6,7 +6,7 @@
 namespace suvi {
 namespace {
 
-// About 10 hours. It keeps a neighbor's value from overflowing a Duration.
+// About 12 hours. It keeps a neighbor's value from overflowing a Duration.
 constexpr uint64_t kMaxEchoDelayTicks = uint64_t{1} << 40;
 
 }  // namespace
