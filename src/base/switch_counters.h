@@ -6,6 +6,7 @@
 #include "base/custody_status.h"
 #include "base/ids.h"
 #include "base/source_permits.h"
+#include "base/topology_revision.h"
 #include "base/units.h"
 
 namespace suvi {
@@ -170,6 +171,8 @@ struct LinkCounters {
   // Gauges that the next process continues from; see LinkExpiry.
   SharedValue<Duration> silence;
   Counter unanswered_period_count;
+  // The periods that the link has yet to be up after a drain; see RouteTable.
+  Counter drain_memory_periods;
 };
 
 // One host port of a ToR. Bytes are those of Ethernet frames.
@@ -314,6 +317,7 @@ struct SwitchCounters {
   Counter is_in_restart_fallback;  // Gauge.
   // Gauge.
   SharedValue<TopologyMismatch> topology_mismatch;
+  SharedRevision topology_revision;
 
   std::array<SharedValue<bool>, kMaxHostsPerRack> is_host_connected;    // Gauges.
   std::array<SharedValue<bool>, kMaxHostsPerRack> is_host_port_failed;  // Gauges.

@@ -1,5 +1,6 @@
 #include "cli/transaction_command.h"
 #include "management/launch/fabric_directory.h"
+#include "management/launch/generation.h"
 #include "management/launch/reconfiguration.h"
 #include "management/topology/topology_file.h"
 
@@ -15,17 +16,23 @@ class ApplyCommand : public TransactionCommand {
     AddMachineOption(app, machine_);
     AddSetOption(app, assignments_);
     app.add_flag("--dry-run", is_dry_run_, "Print the differences, and change nothing");
+    app.add_flag("--force", is_forced_,
+                 "Remove links although most racks are unreachable, which can take a last path");
   }
 
  private:
   void ReadInputs() override { file_ = LoadTopologyWithSettings(topology_path_, assignments_); }
 
   void RunTransaction(Transaction& transaction) override {
-    Reconfiguration reconfiguration(transaction, file_, machine_);
+    Reconfiguration reconfiguration(transaction, file_, machine_, is_forced_);
     const TopologyChange& change = reconfiguration.change();
     if (change.differences.empty()) fmt::print("no differences\n");
     for (const std::string& line : change.differences) fmt::print("{}\n", line);
     for (const std::string& line : change.kept_values) fmt::print("{}\n", line);
+    if (const uint32_t generation = ReadRevision(transaction.fabric()).generation;
+        generation != reconfiguration.generation()) {
+      fmt::print("generation {} -> {}\n", generation, reconfiguration.generation());
+    }
     fmt::print("{} local switches to reconfigure\n", reconfiguration.CountOutdatedSwitches());
     static_cast<void>(std::fflush(stdout));
     if (is_dry_run_) return;
@@ -55,6 +62,7 @@ class ApplyCommand : public TransactionCommand {
   std::optional<Ipv4Address> machine_;
   std::vector<std::string> assignments_;
   bool is_dry_run_ = false;
+  bool is_forced_ = false;
   Topology file_;
 };
 

@@ -5,6 +5,7 @@
 #include "base/version.h"
 #include "cli/fabric_command.h"
 #include "cli/json_table.h"
+#include "management/launch/generation.h"
 #include "management/launch/readiness.h"
 
 namespace suvi {
@@ -133,6 +134,37 @@ void AddWarnings(const Fabric& fabric, SwitchId id, OrderedJson& warnings) {
   }
 }
 
+// One switch speaks for the machine: the running one that reaches the most racks.
+void AddGenerationWarnings(const Fabric& fabric, OrderedJson& warnings) {
+  const SwitchId id = std::ranges::max(fabric.local_switches(), {}, [&](SwitchId candidate) {
+    const bool is_running = fabric.GetProcessStatus(candidate).state == SwitchState::kRunning &&
+                            !FindStall(fabric, candidate);
+    return std::pair(is_running,
+                     fabric.GetSharedState(candidate).counters().reachable_rack_count.Get());
+  });
+  const auto add_warning = [&](std::string_view cause, const OrderedJson& neighbor,
+                               const std::string& detail) {
+    warnings.push_back({{"switch", fabric.topology().switches[id].name},
+                        {"neighbor", neighbor},
+                        {"cause", cause},
+                        {"detail", detail}});
+  };
+  const TopologyRevision own = ReadRevision(fabric);
+  if (own.is_changing) {
+    add_warning("apply_unfinished", nullptr, "is on a machine whose `suvi apply` has not finished");
+  }
+  for (const auto& [other_id, other] : ListRemoteRevisions(fabric, id)) {
+    if (other.digest == own.digest) continue;
+    const TopologySwitch& node = fabric.topology().switches[other_id];
+    add_warning("generation_mismatch", node.name,
+                fmt::format("runs generation {}, but {} ({}) runs {}", own.generation, node.name,
+                            FormatEndpoint(node.endpoint),
+                            other.generation == own.generation
+                                ? "another file with that number"
+                                : fmt::format("generation {}", other.generation)));
+  }
+}
+
 OrderedJson DescribeHealth(const Fabric& fabric) {
   OrderedJson warnings = OrderedJson::array();
   OrderedJson problems = OrderedJson::array();
@@ -144,6 +176,7 @@ OrderedJson DescribeHealth(const Fabric& fabric) {
     ++version_counts[*version];
     AddWarnings(fabric, id, warnings);
   }
+  AddGenerationWarnings(fabric, warnings);
   // A stopped switch explains its neighbors' links, so it comes first.
   std::stable_partition(problems.begin(), problems.end(), [](const OrderedJson& problem) {
     return problem["cause"] == "dead" || problem["cause"] == "paused" ||
@@ -151,6 +184,7 @@ OrderedJson DescribeHealth(const Fabric& fabric) {
   });
   return {{"healthy", problems.empty()},
           {"version", FormatVersion(GetVersionNumber())},
+          {"generation", ReadRevision(fabric).generation},
           {"switch_versions", version_counts},
           {"problems", problems},
           {"warnings", warnings}};
@@ -174,6 +208,7 @@ void PrintHealth(const OrderedJson& health) {
   for (const auto& item : health["switch_versions"].items()) {
     fmt::print("{} switches run version {}\n", item.value().dump(), item.key());
   }
+  fmt::print("the topology has generation {}\n", health["generation"].dump());
 }
 
 class HealthCommand : public Command {
@@ -200,6 +235,7 @@ class HealthCommand : public Command {
           {"switch", nullptr}, {"cause", "no_fabric"}, {"detail", error.what()}};
       return {{"healthy", false},
               {"version", FormatVersion(GetVersionNumber())},
+              {"generation", nullptr},
               {"switch_versions", OrderedJson::object()},
               {"problems", OrderedJson::array({problem})},
               {"warnings", OrderedJson::array()}};

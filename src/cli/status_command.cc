@@ -2,6 +2,7 @@
 #include "cli/fabric_command.h"
 #include "cli/json_table.h"
 #include "core/link/link_terms.h"
+#include "management/launch/generation.h"
 
 namespace suvi {
 namespace {
@@ -52,6 +53,7 @@ OrderedJson DescribeFabric(const Fabric& fabric) {
   const Settings& settings = fabric.topology().settings;
   OrderedJson status = {
       {"version", FormatVersion(GetVersionNumber())},
+      {"generation", ReadRevision(fabric).generation},
       {"policy", GetName(settings.policy)},
       {"probe_period_s", ToSeconds(settings.probe_period.value())},
       {"batch_interval_s", ToSeconds(settings.batch_interval.value())},
@@ -82,9 +84,9 @@ void PrintStatus(OrderedJson status) {
              {"name", "state", "pid", "address", "links_up", "racks", "version"});
   fmt::print("\n");
   PrintTable(status["hosts"], {"index", "switch", "ip", "gateway_ip", "is_connected", "socket"});
-  fmt::print("\npolicy {}, probe_period {}, batch_interval {}\n",
+  fmt::print("\npolicy {}, probe_period {}, batch_interval {}, generation {}\n",
              status["policy"].get<std::string>(), FormatField("_s", status["probe_period_s"]),
-             FormatField("_s", status["batch_interval_s"]));
+             FormatField("_s", status["batch_interval_s"]), status["generation"].dump());
   for (const OrderedJson& row : status["switches"]) {
     for (const OrderedJson& link : row["link_problems"]) {
       fmt::print("{}: {}\n", row["name"].get<std::string>(), link["problem"].get<std::string>());

@@ -21,7 +21,8 @@ RecoveryKeepalive::RecoveryKeepalive(const SwitchConfig& config, SharedState sta
   if (has_few_packets && !has_tap_ports) return;
   for (size_t port = 0; port < config.ports.size(); ++port) {
     // Without nonces, a hello neither starts a session nor ends one.
-    hellos_.push_back(LinkTerms(config, port).BuildHello({}, 0));
+    hellos_.push_back(
+        LinkTerms(config, port, &state.counters().topology_revision).BuildHello({}, 0));
   }
   const Duration hold_timeout = config.settings.hold_timeout;
   // Otherwise the recovery must find the old time, and give the packets up.

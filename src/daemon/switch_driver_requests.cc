@@ -32,12 +32,18 @@ nlohmann::json FormatMapJson(const FabricMap& map) {
     if (!node.is_known) continue;
     nlohmann::json links = nlohmann::json::array();
     for (const FabricMap::Edge& edge : node.edges) {
+      const bool is_marked =
+          links.size() < kMaxLinksPerSwitch && node.formerly_drained_ports.contains(links.size());
       links.push_back({{"neighbor", map.nodes()[edge.node].label}, {"grade", edge.own_grade}});
+      if (is_marked) links.back()["is_formerly_drained"] = true;
     }
     switches.push_back({{"label", node.label},
                         {"is_drained", node.is_transit_drained},
                         {"rack_count", node.rack_count},
                         {"host_count", node.host_count},
+                        {"generation", node.revision.generation},
+                        {"digest", uint32_t{node.revision.digest}},
+                        {"is_changing", node.revision.is_changing != 0},
                         {"links", std::move(links)}});
   }
   return {{"switches", std::move(switches)}};
@@ -73,6 +79,12 @@ void SwitchDriver::HandleRequest(const nlohmann::json& request, ControlConnectio
     connection.Respond(ConvertToJson(core_.Inspect()));
   } else if (command == "inspect_map") {
     connection.Respond(FormatMapJson(core_.routes().map()));
+  } else if (command == "drain_by_proxy") {
+    bool has_changed = false;
+    for (const nlohmann::json& ends : request.at("links")) {
+      has_changed |= core_.DrainLinkByProxy(ends.at(0), ends.at(1));
+    }
+    connection.Respond({{"has_changed", has_changed}});
   } else if (command == "inspect_port") {
     const size_t port = GetIndexField(request, "host_port", hosts_.size());
     connection.Defer([this, port, &connection] {

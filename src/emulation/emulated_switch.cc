@@ -185,6 +185,10 @@ SwitchView EmulatedSwitch::Inspect() const { return parts_->core.Inspect(); }
 
 const RouteTable& EmulatedSwitch::routes() const { return parts_->core.routes(); }
 
+bool EmulatedSwitch::DrainLinkByProxy(SwitchLabel label, SwitchLabel neighbor) {
+  return parts_->core.DrainLinkByProxy(label, neighbor);
+}
+
 std::optional<Duration> EmulatedSwitch::ExchangeEcho(EchoTarget target, TimePoint start_time) {
   return parts_->core.echo().Exchange(target, start_time);
 }

@@ -81,6 +81,7 @@ class EmulatedSwitch {
   [[nodiscard]] bool IsIdle() const;
   [[nodiscard]] SwitchView Inspect() const;
   [[nodiscard]] const RouteTable& routes() const;
+  bool DrainLinkByProxy(SwitchLabel label, SwitchLabel neighbor);
   // `flow_hash` comes from HashFlow in core/wire/flow_hash.h. Changes no forwarding state.
   [[nodiscard]] HopExplanation ExplainHop(uint32_t flow_hash, RackId destination) const;
   // Only for a ToR; see RackEcho::Exchange.

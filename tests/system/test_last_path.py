@@ -338,8 +338,10 @@ def test_side_with_all_racks_that_stay_needs_its_own_path(make_fabric: MakeFabri
     own_links = ["tor-0:agg-2", "tor-1:agg-2"]
     apply_graph(local, **graph | {"switches": graph["switches"] | {"agg-2": 0},
                                   "links": graph["links"] + own_links})
-    apply_graph(local, **graph | {"switches": {"tor-0": 1, "tor-1": 1, "agg-2": 0},
-                                  "links": own_links})
+    own_graph = graph | {"switches": {"tor-0": 1, "tor-1": 1, "agg-2": 0}, "links": own_links}
+    assert "--force" in apply_graph(local, expected_status=3, **own_graph).stderr
+    apply_graph(local, "--force", **own_graph)
+    assert_delivery(local.connect_host(0), local.connect_host(1))
 
 
 @pytest.mark.parametrize("is_tor_dead", [False, True])
@@ -434,8 +436,6 @@ def test_link_of_a_stopped_machine_is_drained(make_fabric: MakeFabric) -> None:
     first.run("drain", "tor-0:agg-0")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a ToR that is cut off cannot flood the removal of its link")
 def test_link_that_a_separated_tor_has_removed_is_no_path(make_fabric: MakeFabric) -> None:
     first, second, graph = start_graph_on_two_machines(make_fabric, "tor-0", "agg-0", "agg-1")
     for fabric, name in ((first, "tor-0:agg-0"), (second, "tor-1:agg-0")):
@@ -457,7 +457,7 @@ def test_apply_counts_on_no_link_that_a_separated_switch_has_removed(
     assert any(result.returncode != 0 for result in results)
 
 
-def test_smaller_side_removes_racks_whose_neighbors_it_joins(make_fabric: MakeFabric) -> None:
+def test_smaller_side_removes_racks_only_by_force(make_fabric: MakeFabric) -> None:
     local, remote = make_fabric(), make_fabric()
     remote.address, remote.base_port = LOOPBACK_ADDRESSES[1], local.base_port
     graph: dict[str, Any] = {"settings": {"hold_timeout": "2s"},
@@ -471,4 +471,6 @@ def test_smaller_side_removes_racks_whose_neighbors_it_joins(make_fabric: MakeFa
     # The other side may have drained tor-1:agg-0.
     result = apply_graph(local, "--timeout=10s", links=LINKS[:-1], expected_status=3, **graph)
     assert "reaches too few" in result.stderr
-    apply_graph(local, "--timeout=10s", **graph)
+    # It may also count on the path through tor-2.
+    assert "--force" in apply_graph(local, "--timeout=10s", expected_status=3, **graph).stderr
+    apply_graph(local, "--timeout=10s", "--force", **graph)

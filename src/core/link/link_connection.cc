@@ -9,7 +9,7 @@ LinkConnection::LinkConnection(SwitchContext& context, PortIndex port, LinkPorts
       ports_(ports),
       port_(port),
       session_(context),
-      terms_(context.config, port),
+      terms_(context.config, port, &context.counters.topology_revision),
       outgoing_protector_(SelectProtection(context.config, port),
                           context.config.ports[port].neighbor_port),
       incoming_protector_(SelectProtection(context.config, port), port),

@@ -11,6 +11,7 @@ namespace suvi {
 namespace {
 
 constexpr std::string_view kNoKey = "none";
+constexpr size_t kRackListFieldSize = sizeof(uint16_t) + sizeof(uint32_t);
 
 struct Term {
   std::string_view name;
@@ -74,11 +75,15 @@ std::vector<uint8_t> LinkTerms::BuildHello(const HelloNonces& nonces, size_t min
     values.push_back(0);
   }
   for (const size_t rack_count : {config_.rack_list_hashes.size(), refused_rack_count_}) {
-    std::array<uint8_t, sizeof(uint16_t) + sizeof(uint32_t)> field;
+    std::array<uint8_t, kRackListFieldSize> field;
     ByteWriter writer(field.data());
     writer.Write<uint16_t>(rack_count);
     writer.Write<uint32_t>(GetRackListHash(config_, port_, rack_count));
     values.insert(values.end(), field.begin(), field.end());
+  }
+  if (const uint32_t generation = GetGeneration(); generation != 0) {
+    values.resize(values.size() + sizeof generation);
+    StoreInteger<uint32_t>(&values[values.size() - sizeof generation], generation);
   }
   std::vector<uint8_t> hello =
       StartHello(config_.ports[port_].neighbor_port, nonces, values, min_size, stall_periods);
@@ -109,12 +114,22 @@ std::optional<LinkTerms::Refusal> LinkTerms::CheckHello(const Hello& hello) {
                           has_key ? "a key file" : kNoKey,
                           TakeValue(values) == kNoKey ? kNoKey : other_key);
   }
-  for (const Term& term : ListTerms(config_, port_, /*is_outgoing=*/false)) {
-    if (const std::string value = TakeValue(values); value != term.value) {
-      return create_refusal(IgnoreReason::kMismatch, term.name, term.value, value);
-    }
-  }
+  const std::vector<Term> terms = ListTerms(config_, port_, /*is_outgoing=*/false);
+  std::vector<std::string> texts(terms.size());
+  for (std::string& text : texts) text = TakeValue(values);
   ByteReader reader(values);
+  ByteReader generation_reader = reader;
+  generation_reader.ReadBytes(2 * kRackListFieldSize);
+  const auto generation = generation_reader.Read<uint32_t>();
+  const auto create_mismatch = [&](std::string_view setting, std::string_view local,
+                                   std::string neighbor) {
+    if (generation != GetGeneration()) neighbor += fmt::format(" in generation {}", generation);
+    return create_refusal(IgnoreReason::kMismatch, setting, local, neighbor);
+  };
+  for (size_t index = 0; index < terms.size(); ++index) {
+    if (texts[index] == terms[index].value) continue;
+    return create_mismatch(terms[index].name, terms[index].value, texts[index]);
+  }
   for (int index = 0; index < 2; ++index) {
     const size_t rack_count = reader.Read<uint16_t>();
     const auto hash = reader.Read<uint32_t>();
@@ -122,10 +137,10 @@ std::optional<LinkTerms::Refusal> LinkTerms::CheckHello(const Hello& hello) {
     const uint32_t own_hash = GetRackListHash(config_, port_, rack_count);
     if (hash == own_hash) continue;
     refused_rack_count_ = rack_count;
-    return create_refusal(IgnoreReason::kMismatch, "switch_labels",
-                          fmt::format("the first {} racks' names and machines have hash {:08x}",
-                                      rack_count, own_hash),
-                          fmt::format("{:08x}", hash));
+    return create_mismatch("switch_labels",
+                           fmt::format("the first {} racks' names and machines have hash {:08x}",
+                                       rack_count, own_hash),
+                           fmt::format("{:08x}", hash));
   }
   return std::nullopt;
 }

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/topology_revision.h"
 #include "core/config/switch_config.h"
 #include "core/wire/datagram.h"
 
@@ -16,7 +17,8 @@ namespace suvi {
 // with the same machine for each rack.
 // Two pairs of rack_count:2 hash:4 follow the text. The first covers the sender's whole list, and
 // the end with the longer list checks it. The second covers the count that the sender last refused,
-// so that the other end can name the mismatch too.
+// so that the other end can name the mismatch too. Last is the topology's generation:4, unless it
+// is zero like the padding. It may differ, and tells which end of a mismatch has the older file.
 class LinkTerms {
  public:
   struct Refusal {
@@ -24,8 +26,9 @@ class LinkTerms {
     LinkMismatch mismatch;
   };
 
-  // `config` must outlive the object.
-  LinkTerms(const SwitchConfig& config, PortIndex port) : config_(config), port_(port) {}
+  // `config` and `revision` must outlive the object.
+  LinkTerms(const SwitchConfig& config, PortIndex port, const SharedRevision* revision = nullptr)
+      : config_(config), port_(port), revision_(revision) {}
 
   // Returns an authenticated hello of at least `min_size` bytes.
   [[nodiscard]] std::vector<uint8_t> BuildHello(const HelloNonces& nonces, size_t min_size,
@@ -34,8 +37,13 @@ class LinkTerms {
   [[nodiscard]] std::optional<Refusal> CheckHello(const Hello& hello);
 
  private:
+  [[nodiscard]] uint32_t GetGeneration() const {
+    return revision_ != nullptr ? revision_->Get().generation : 0;
+  }
+
   const SwitchConfig& config_;
   PortIndex port_;
+  const SharedRevision* revision_;
   size_t refused_rack_count_ = 0;
 };
 

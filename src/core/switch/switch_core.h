@@ -48,6 +48,9 @@ class SwitchCore : private LinkListener {
 
   [[nodiscard]] const RouteTable& routes() const { return routes_; }
   [[nodiscard]] WaitReporter& waits() { return context_.waits; }
+  bool DrainLinkByProxy(SwitchLabel label, SwitchLabel neighbor) {
+    return routes_.DrainLinkByProxy(label, neighbor);
+  }
   [[nodiscard]] bool IsIdle() const;
   [[nodiscard]] const SwitchLimits& limits() const { return context_.limits; }
   [[nodiscard]] SwitchView Inspect() const;

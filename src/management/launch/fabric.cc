@@ -16,7 +16,9 @@
 #include "management/client/control_client.h"
 #include "management/launch/cpu_assignment.h"
 #include "management/launch/fabric_directory.h"
+#include "management/launch/generation.h"
 #include "management/topology/config_json.h"
+#include "management/topology/topology_change.h"
 
 namespace suvi {
 namespace {
@@ -26,11 +28,12 @@ namespace fs = std::filesystem;
 // No switch's file has this extension.
 constexpr const char* kPreviousManifestFileName = "fabric.previous";
 
-void CreateSwitchFiles(const fs::path& directory, const SwitchConfig& config) {
+void CreateSwitchFiles(const fs::path& directory, const SwitchConfig& config,
+                       TopologyRevision revision) {
   WriteTextFile(directory / GetConfigFileName(config.name), FormatSwitchConfigJson(config));
   const auto map = MemoryMap::CreateFile(directory / GetStateFileName(config.name),
                                          SharedState::GetSize(config));
-  SharedState::Initialize(map.bytes(), config);
+  SharedState::Initialize(map.bytes(), config).counters().topology_revision.Configure(revision);
 }
 
 // The manifest appears last and whole, so Open never sees a partial fabric.
@@ -124,7 +127,8 @@ Fabric Fabric::ReadManifest(const fs::path& directory, bool skips_unknown_settin
 Fabric Fabric::Create(const fs::path& directory, const Topology& topology, const Topology& file,
                       std::span<const SwitchConfig> local_configs,
                       const std::vector<std::vector<int>>& cpus) {
-  for (const SwitchConfig& config : local_configs) CreateSwitchFiles(directory, config);
+  const TopologyRevision revision{topology.generation, ComputeTopologyDigest(topology)};
+  for (const SwitchConfig& config : local_configs) CreateSwitchFiles(directory, config, revision);
   WriteManifest(directory, topology, local_configs, cpus, file);
   return ReadManifest(directory);
 }
@@ -137,6 +141,7 @@ Fabric Fabric::StoreTopology(const Topology& topology, const Topology& file,
   // New switches are pinned only if the others are.
   auto cpus = first_cpus.size() == 1 ? AssignCpus(topology, ids, ListCpus())
                                      : std::vector(ids.size(), first_cpus);
+  const TopologyRevision revision = ReadRevision(*this);
   for (size_t index = 0; index < ids.size(); ++index) {
     const SwitchConfig& config = local_configs[index];
     const std::optional<SwitchId> id = labels_.FindSwitch(config.label);
@@ -148,7 +153,7 @@ Fabric Fabric::StoreTopology(const Topology& topology, const Topology& file,
                           SharedState(MemoryMap::OpenFile(path).bytes()).GetRequiredSize(config));
     } else {
       process.RemoveFiles();
-      CreateSwitchFiles(directory_, config);
+      CreateSwitchFiles(directory_, config, revision);
     }
   }
   if (!fs::exists(directory_ / kPreviousManifestFileName)) {

@@ -64,13 +64,17 @@ void RequireRunningEnd(const Fabric& fabric, const DrainTarget& target) {
 
 void RequireAlternatePaths(Transaction& transaction, const DrainTarget& target, bool is_permanent) {
   const Fabric& fabric = transaction.fabric();
-  Withdrawal withdrawal = {
-      .is_permanent = is_permanent, .needs_most_racks = is_permanent, .is_drain = true};
+  Withdrawal withdrawal = {.is_permanent = is_permanent, .needs_record = is_permanent};
   if (target.peer) {
     RequireRunningEnd(fabric, target);
     withdrawal.links = ListLinks(fabric.topology(), target);
     for (const LinkEnd end : ListLocalEnds(fabric, withdrawal.links)) {
       withdrawal.flooding_switches.push_back(end.id);
+    }
+    if (withdrawal.flooding_switches.empty()) {
+      throw OperationError(
+          fmt::format("refusing to drain {}: an unfinished `suvi apply` has yet to add it",
+                      FormatTarget(fabric.topology(), target)));
     }
   } else {
     withdrawal.transit_switch = target.id;

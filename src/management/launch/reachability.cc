@@ -1,12 +1,19 @@
 #include "management/launch/reachability.h"
 
+#include <numeric>
+
 namespace suvi {
 
 std::vector<bool> FindReachableSwitches(const Topology& topology, const UsableGraph& graph,
                                         SwitchId source) {
+  return FindReachableSwitches(topology, graph, std::span(&source, 1));
+}
+
+std::vector<bool> FindReachableSwitches(const Topology& topology, const UsableGraph& graph,
+                                        std::span<const SwitchId> sources) {
   std::vector<bool> is_reachable(topology.switches.size());
-  is_reachable[source] = true;
-  std::vector<SwitchId> frontier = {source};
+  for (const SwitchId source : sources) is_reachable[source] = true;
+  std::vector<SwitchId> frontier(sources.begin(), sources.end());
   while (!frontier.empty()) {
     std::vector<SwitchId> next_frontier;
     for (const SwitchId id : frontier) {
@@ -15,9 +22,8 @@ std::vector<bool> FindReachableSwitches(const Topology& topology, const UsableGr
         const SwitchId neighbor = GetNeighbor(topology, id, port);
         if (is_reachable[neighbor] || !graph.is_link_usable[links[port]]) continue;
         const auto outdated = graph.outdated_rack_counts.find(neighbor);
-        if (outdated != graph.outdated_rack_counts.end() && outdated->second <= source) continue;
-        const auto first_rack = graph.first_served_racks.find(neighbor);
-        if (first_rack != graph.first_served_racks.end() && first_rack->second > source) continue;
+        if (outdated != graph.outdated_rack_counts.end() && outdated->second <= sources.front())
+          continue;
         is_reachable[neighbor] = true;
         if (graph.can_forward[neighbor]) next_frontier.push_back(neighbor);
       }
@@ -27,19 +33,28 @@ std::vector<bool> FindReachableSwitches(const Topology& topology, const UsableGr
   return is_reachable;
 }
 
-std::optional<std::array<RackId, 2>> FindDisconnectedRacks(const Topology& topology,
-                                                           const UsableGraph& before,
-                                                           const UsableGraph& after) {
-  const auto rack_count = static_cast<RackId>(topology.addresses.rack_count());
+std::optional<std::array<SwitchId, 2>> FindDisconnectedSwitches(const Topology& topology,
+                                                                const UsableGraph& before,
+                                                                const UsableGraph& after,
+                                                                std::span<const SwitchId> ids) {
   // The later rack of a pair is the source, because a file that has it has the other too.
-  for (RackId source = 1; source < rack_count; ++source) {
+  for (size_t index = 1; index < ids.size(); ++index) {
+    const SwitchId source = ids[index];
     const std::vector<bool> was_reachable = FindReachableSwitches(topology, before, source);
     const std::vector<bool> is_reachable = FindReachableSwitches(topology, after, source);
-    for (RackId destination = 0; destination < source; ++destination) {
+    for (const SwitchId destination : ids.first(index)) {
       if (was_reachable[destination] && !is_reachable[destination]) return {{destination, source}};
     }
   }
   return std::nullopt;
+}
+
+std::optional<std::array<RackId, 2>> FindDisconnectedRacks(const Topology& topology,
+                                                           const UsableGraph& before,
+                                                           const UsableGraph& after) {
+  std::vector<RackId> racks(topology.addresses.rack_count());
+  std::iota(racks.begin(), racks.end(), 0);
+  return FindDisconnectedSwitches(topology, before, after, racks);
 }
 
 }  // namespace suvi

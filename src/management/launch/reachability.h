@@ -19,14 +19,22 @@ struct UsableGraph {
   // The switches whose topology file has only this many racks. They carry no packet from or to a
   // later rack.
   std::map<SwitchId, size_t> outdated_rack_counts;
-  // The switches that carry no packet between two racks which are both before this one.
-  std::map<SwitchId, size_t> first_served_racks;
 };
 
 // The result is indexed by SwitchId.
 std::vector<bool> FindReachableSwitches(const Topology& topology, const UsableGraph& graph,
                                         SwitchId source);
 
+// The same for a path from any of `sources`, of which the first decides on outdated switches.
+std::vector<bool> FindReachableSwitches(const Topology& topology, const UsableGraph& graph,
+                                        std::span<const SwitchId> sources);
+
+// Returns two of `ids`, which are in ascending order, that a path joins in `before` but not in
+// `after`.
+std::optional<std::array<SwitchId, 2>> FindDisconnectedSwitches(const Topology& topology,
+                                                                const UsableGraph& before,
+                                                                const UsableGraph& after,
+                                                                std::span<const SwitchId> ids);
 // Returns two racks that a path joins in `before` but not in `after`.
 std::optional<std::array<RackId, 2>> FindDisconnectedRacks(const Topology& topology,
                                                            const UsableGraph& before,

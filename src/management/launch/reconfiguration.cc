@@ -17,12 +17,12 @@
 namespace suvi {
 
 Reconfiguration::Reconfiguration(Transaction& transaction, const Topology& file,
-                                 std::optional<Ipv4Address> machine)
+                                 std::optional<Ipv4Address> machine, bool is_forced)
     : transaction_(transaction),
       fabric_(transaction.fabric()),
       change_(
           PlanTopologyChange(fabric_.topology(), fabric_.ReadAppliedFile(), file, GetCoreCount())),
-      rollout_(transaction, change_.target, file) {
+      rollout_(transaction, change_.target, file, is_forced) {
   const SwitchConfig running = ReadFirstConfig(fabric_);
   const Ipv4Address address = running.endpoint.address;
   if (machine && *machine != address) {
@@ -150,7 +150,8 @@ FileDescriptor Reconfiguration::ReserveSpace(size_t rollback_size) const {
 }
 
 void Reconfiguration::Apply(const Rollout::ProgressHandler& on_progress) {
-  Rollout rollback(transaction_, fabric_.topology(), fabric_.ReadAppliedFile(), &rollout_);
+  Rollout rollback(transaction_, fabric_.topology(), fabric_.ReadAppliedFile(), /*is_forced=*/true,
+                   &rollout_);
   FileDescriptor reserve = ReserveSpace(rollback.EstimateTemporarySize());
   std::string cause;
   try {

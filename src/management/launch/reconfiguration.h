@@ -10,9 +10,11 @@ class Reconfiguration {
  public:
   // Changes nothing. Throws OperationError, with the reason, if `file` cannot be applied now.
   Reconfiguration(Transaction& transaction, const Topology& file,
-                  std::optional<Ipv4Address> machine);
+                  std::optional<Ipv4Address> machine, bool is_forced);
 
   [[nodiscard]] const TopologyChange& change() const { return change_; }
+  // What the machine has after Apply.
+  [[nodiscard]] uint32_t generation() const { return rollout_.revision().generation; }
   // The local switches that run another configuration than the target's.
   [[nodiscard]] size_t CountOutdatedSwitches() const;
 

@@ -9,6 +9,7 @@
 #include "daemon/control/switch_config_json.h"
 #include "daemon/holder/holder_requests.h"
 #include "management/client/control_client.h"
+#include "management/launch/generation.h"
 #include "management/launch/handover.h"
 #include "management/launch/host_namespace.h"
 #include "management/launch/last_path.h"
@@ -85,11 +86,14 @@ std::vector<SwitchConfig> ListRunningConfigs(const Fabric& fabric) {
   return configs;
 }
 
-Rollout::Rollout(Transaction& transaction, Topology target, Topology file, const Rollout* undone)
+Rollout::Rollout(Transaction& transaction, Topology target, Topology file, bool is_forced,
+                 const Rollout* undone)
     : transaction_(transaction),
       target_(std::move(target)),
       file_(std::move(file)),
-      undone_(undone) {
+      is_forced_(is_forced),
+      undone_(undone),
+      revision_(undone == nullptr ? ChooseRevision(fabric(), target_) : ReadRevision(fabric())) {
   const SwitchConfig running = ReadFirstConfig(fabric());
   configs_ = MakeSwitchConfigs(target_, running.key);
   std::erase_if(configs_, [&](const SwitchConfig& config) {
@@ -116,17 +120,13 @@ void Rollout::RequireRemainingPaths(const Fabric& previous) const {
   RequirePathsWithoutLinks(previous, ListMissingLinks(previous.topology(), target_));
 }
 
-void Rollout::RequirePathsWithoutLinks(const Fabric& previous,
-                                       const std::vector<uint32_t>& links) const {
-  // The ToRs have the lowest ids. A machine on which none stays is cut off once the others have
-  // removed its links.
-  const bool has_tor =
-      previous.local_switches().front() <
-      std::min(previous.topology().addresses.rack_count(), target_.addresses.rack_count());
+void Rollout::RequirePathsWithoutLinks(const Fabric& previous, const std::vector<uint32_t>& links,
+                                       bool is_leased) const {
   const Withdrawal withdrawal = {.links = links,
                                  .kept_rack_count = target_.addresses.rack_count(),
-                                 .needs_most_racks = has_tor && undone_ == nullptr};
-  if (withdrawal.links.empty()) return;
+                                 .needs_record = !is_forced_,
+                                 .is_leased = is_leased};
+  if (links.empty() || (is_forced_ && !CanCheckPaths(previous))) return;
   if (const auto racks = FindDependentRacks(transaction_, previous, withdrawal)) {
     throw OperationError(fmt::format(
         "refusing to remove the last working path between {}; add or repair another first",
@@ -188,7 +188,7 @@ void Rollout::Run(const ProgressHandler& on_progress) {
   WaitForRemovedHosts();
   if (undone_ == nullptr) {
     DrainUnfinishedLinks();
-  } else if (CanCheckPaths(fabric())) {
+  } else {
     RequireRemainingPaths(fabric());
   }
   const std::vector<SwitchConfig> previous_configs = ListRunningConfigs(fabric());
@@ -250,12 +250,20 @@ void Rollout::Run(const ProgressHandler& on_progress) {
   if (undone_ != nullptr) WaitForRestoredLinks();
   for (const SwitchId id : fabric().local_switches())
     fabric().GetSharedState(id).ForgetRemovedLinks();
+  PublishRevision(fabric(), revision_);
   fabric().ForgetPreviousTopology();
+}
+
+void Rollout::PublishChange(const Fabric& changed) const {
+  TopologyRevision revision = ReadRevision(fabric());
+  revision.is_changing = 1;
+  PublishRevision(changed, revision);
 }
 
 void Rollout::DrainUnfinishedLinks() {
   std::optional<Fabric> found = fabric().FindPreviousFabric();
   if (!found) return;
+  PublishChange(fabric());
   const Fabric& previous = transaction_.RetainFabric(std::move(*found));
   std::vector<uint32_t> links = ListMissingLinks(previous.topology(), target_);
   // Unless the target restores an unfinished link, its other removals are checked in the stored
@@ -330,7 +338,10 @@ Duration Rollout::StoreTarget() {
   const DirectoryLock lock = transaction_.LockDirectory();
   const Duration settle_time =
       LeaseLinkDrains(transaction_, fabric(), ListMissingLinks(fabric().topology(), target_));
-  transaction_.SetFabric(fabric().StoreTopology(target_, file_, configs_));
+  const Fabric& previous = fabric();
+  transaction_.SetFabric(previous.StoreTopology(target_, file_, configs_));
+  PublishChange(previous);
+  PublishChange(fabric());
   return settle_time;
 }
 
@@ -342,13 +353,13 @@ void Rollout::WaitForRemovedLinks(const Fabric& previous, const std::vector<uint
     do {
       transaction_.SleepFor(std::min(end_time - GetMonotonicTime(),
                                      GetPathCheckInterval(previous.topology().settings)));
-      if (undone_ == nullptr) RequirePathsWithoutLinks(previous, links);
+      if (undone_ == nullptr) RequirePathsWithoutLinks(previous, links, /*is_leased=*/true);
     } while (GetMonotonicTime() < end_time);
   };
   if (links.empty()) return wait();
   transaction_.AddDrainCheck([this, &previous, links, wait] {
     wait();
-    if (undone_ != nullptr && CanCheckPaths(previous)) RequirePathsWithoutLinks(previous, links);
+    if (undone_ != nullptr) RequirePathsWithoutLinks(previous, links);
   });
   wait();
 }

@@ -18,12 +18,15 @@ class Rollout {
       std::function<void(const std::string& switch_name, std::string_view action)>;
 
   // `file` is what `target` was derived from. A rollback has the rollout that it undoes as
-  // `undone`, and is constructed before that runs. Changes nothing.
-  Rollout(Transaction& transaction, Topology target, Topology file,
+  // `undone`, and is constructed before that runs. With `is_forced`, which a rollback needs, it
+  // removes links without a record of their drain. Changes nothing.
+  Rollout(Transaction& transaction, Topology target, Topology file, bool is_forced,
           const Rollout* undone = nullptr);
 
   // Of the target's local switches.
   [[nodiscard]] const std::vector<SwitchConfig>& configs() const { return configs_; }
+  // What the machine has after Run.
+  [[nodiscard]] TopologyRevision revision() const { return revision_; }
   [[nodiscard]] bool IsTargetStored() const;
   // Whether the stored topology has the switch, and it runs another configuration than `config`.
   [[nodiscard]] bool IsOutdated(const SwitchConfig& config) const;
@@ -43,7 +46,10 @@ class Rollout {
   void Run(const ProgressHandler& on_progress);
 
  private:
-  void RequirePathsWithoutLinks(const Fabric& previous, const std::vector<uint32_t>& links) const;
+  void RequirePathsWithoutLinks(const Fabric& previous, const std::vector<uint32_t>& links,
+                                bool is_leased = false) const;
+  // Tells the other machines that the switches of `changed` may run either topology.
+  void PublishChange(const Fabric& changed) const;
   [[nodiscard]] const Fabric& fabric() const { return transaction_.fabric(); }
   // Returns null unless the target has the switch, with the same label and endpoint.
   [[nodiscard]] const SwitchConfig* FindNextConfig(const SwitchConfig& running) const;
@@ -64,7 +70,9 @@ class Rollout {
   Transaction& transaction_;
   Topology target_;
   Topology file_;
+  bool is_forced_;
   const Rollout* undone_;
+  TopologyRevision revision_;
   std::vector<SwitchConfig> configs_;
   // The switches on which this rollout has started a new process.
   std::set<std::string> replaced_names_;

@@ -10,13 +10,13 @@ namespace {
 
 constexpr size_t kTransitLabelCount = UINT16_MAX + 1 - kMaxRackCount;
 
-uint64_t HashName(std::string_view name) {
+}  // namespace
+
+uint64_t HashText(std::string_view text) {
   uint64_t hash = 1;
-  for (const unsigned char character : name) hash = MixBits(hash + character);
+  for (const unsigned char character : text) hash = MixBits(hash + character);
   return hash;
 }
-
-}  // namespace
 
 SwitchLabels::SwitchLabels(const Topology& topology) : labels_(topology.switches.size()) {
   const size_t rack_count = topology.addresses.rack_count();
@@ -28,7 +28,7 @@ SwitchLabels::SwitchLabels(const Topology& topology) : labels_(topology.switches
     });
   });
   for (const SwitchId id : ids) {
-    uint64_t hash = HashName(topology.switches[id].name);
+    uint64_t hash = HashText(topology.switches[id].name);
     do {
       labels_[id] = id < rack_count ? id : kMaxRackCount + hash++ % kTransitLabelCount;
     } while (!ids_.emplace(labels_[id], id).second);
@@ -56,7 +56,7 @@ std::vector<uint32_t> HashRackLists(const Topology& topology) {
   std::vector<uint32_t> hashes;
   uint64_t hash = 0;
   for (size_t rack = 0; rack < topology.addresses.rack_count(); ++rack) {
-    hash = MixBits(hash + HashName(topology.switches[rack].name) + first_racks[rack]);
+    hash = MixBits(hash + HashText(topology.switches[rack].name) + first_racks[rack]);
     hashes.push_back(static_cast<uint32_t>(hash));
   }
   return hashes;

@@ -7,6 +7,9 @@
 
 namespace suvi {
 
+// The result is the same on every machine and in every release.
+uint64_t HashText(std::string_view text);
+
 // The label of a switch without hosts is a hash of its name, so machines agree on it whichever
 // version of the topology file they have. Of two switches with one hash, the later one takes the
 // next free label. Switches without a link to a ToR come first, so a new pod displaces none.

@@ -45,6 +45,8 @@ struct Ipv4Network {
 };
 
 struct Topology {
+  // The file's `generation`, or zero if it has none; see launch/generation.h.
+  uint32_t generation = 0;
   // Indexed by SwitchId: the switches with host ports come first, in the file's order.
   std::vector<TopologySwitch> switches;
   std::vector<TopologyLink> links;

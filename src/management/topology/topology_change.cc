@@ -279,6 +279,17 @@ TopologyChange PlanTopologyChange(const Topology& running, const Topology& previ
   return change;
 }
 
+uint32_t ComputeTopologyDigest(const Topology& topology) {
+  uint64_t sum = MixBits(topology.generation);
+  for (const auto& [name, description] : DescribeParts(topology)) {
+    sum += HashText(name + ": " + description);
+  }
+  // The order of the racks gives the hosts their indexes and addresses.
+  sum += HashRackLists(topology).back() +
+         MixBits(uint64_t{topology.addresses.network} << 8 | topology.addresses.rack_prefix_length);
+  return MixBits(sum) % INT32_MAX + 1;
+}
+
 std::vector<uint32_t> ListMissingLinks(const Topology& topology, const Topology& other) {
   const SwitchMatches matches = MatchSwitches(topology, other);
   std::vector<uint32_t> links;

@@ -24,6 +24,10 @@ TopologyChange PlanTopologyChange(const Topology& running, const Topology& previ
                                   const Topology& file,
                                   double core_count = kAssumedCoresPerMachine);
 
+// Returns TopologyRevision::digest. It covers the file's `generation`, and the switches, endpoints,
+// links, hosts and prefixes in any order, but no setting: those may differ between machines.
+uint32_t ComputeTopologyDigest(const Topology& topology);
+
 // Returns the indexes of the links of `topology` whose ends `other` does not join.
 std::vector<uint32_t> ListMissingLinks(const Topology& topology, const Topology& other);
 

@@ -298,10 +298,12 @@ Topology ParseTopology(std::string_view text, const std::filesystem::path& path)
   }
   const YamlValue document = YamlValue::ParseDocument(text, path.native());
   CheckVersion(document);
-  const YamlMap root(document, {"version", "clos", "defaults", "switches", "links", "hosts", "taps",
-                                "network", "machines", "base_port", "key_file", "settings"});
+  const YamlMap root(
+      document, {"version", "generation", "clos", "defaults", "switches", "links", "hosts", "taps",
+                 "network", "machines", "base_port", "key_file", "settings"});
   const std::vector<YamlMap> switch_entries = ReadSwitchEntries(root);
   Topology topology = ReadGraph(root, switch_entries);
+  topology.generation = root.ParseOptional("generation", ParseInteger, 1, UINT32_MAX).value_or(0);
   ReadPlacement(topology, root, switch_entries);
   ReadHosts(topology, root);
   ReadTaps(topology, root);

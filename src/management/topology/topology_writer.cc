@@ -110,6 +110,7 @@ std::string FormatTopology(const Topology& topology) {
       fmt::format("version: {}\nnetwork: {}\nkey_file: {}\n", kTopologyFormatVersion,
                   FormatIpv4Network(network),
                   topology.key_file.empty() ? "none" : FormatScalar(topology.key_file));
+  if (topology.generation != 0) text += fmt::format("generation: {}\n", topology.generation);
   text += FormatSettingsSection(topology.settings) + FormatSwitchesSection(topology) +
           FormatLinksSections(topology) + FormatHostsSection(topology);
   if (!topology.taps.empty()) text += "taps:\n";
