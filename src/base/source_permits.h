@@ -6,9 +6,11 @@
 
 namespace suvi {
 
-// Source addresses that a ToR accepts from host ports that do not own them. While `suvi apply`
-// moves a prefix, some ToRs deliver to its old owner and some to its new one, so it leases a permit
-// to both.
+// Source addresses that a ToR accepts from host ports beyond those of its configuration.
+//
+// While `suvi apply` moves a prefix, some ToRs deliver to its old owner and some to its new one, so
+// it permits both. Once the routes have moved, the ToR notes where each port's input ends, and the
+// permit covers only the frames before that. So no command waits for a host's input.
 struct SourcePermits {
   struct Entry {
     auto operator<=>(const Entry&) const = default;
@@ -17,15 +19,26 @@ struct SourcePermits {
     uint16_t prefix_length = 0;
     uint16_t port = 0;
   };
+  struct InputEnd {
+    // The value of step_count for which `offset` holds.
+    Counter step_count;
+    Counter offset;
+  };
 
-  [[nodiscard]] bool Contains(HostPortIndex port, Ipv4Address source, TimePoint now) const {
-    return now < lease_end.Get() && HasEntry(port, source);
+  // Fills an element of `entries` that is not in use.
+  static constexpr Entry kNoEntry{0, 0, UINT16_MAX};
+
+  [[nodiscard]] bool is_moving() const { return step_count.Get() % 2 != 0; }
+  [[nodiscard]] bool HasInputEnd(HostPortIndex port) const {
+    return input_ends[port].step_count.Get() == step_count.Get();
   }
-  // For a frame of a connection that has ended. Returns false unless it may have `source`.
-  bool ConsumeStoredFramePermit(HostPortIndex port, Ipv4Address source) {
-    if (stored_frame_count.Get() == 0 || !HasEntry(port, source)) return false;
-    stored_frame_count.Set(stored_frame_count.Get() - 1);
-    return true;
+  // `offset` is HostPortCounters::GetReadSize before the frame.
+  [[nodiscard]] bool IsRevoked(HostPortIndex port, uint64_t offset) const {
+    return HasInputEnd(port) && offset >= input_ends[port].offset.Get();
+  }
+  [[nodiscard]] bool HasPort(HostPortIndex port) const {
+    return std::ranges::any_of(std::span(entries).first(entry_count.Get()),
+                               [&](const auto& entry) { return entry.Get().port == port; });
   }
   [[nodiscard]] bool HasEntry(HostPortIndex port, Ipv4Address source) const {
     return std::ranges::any_of(
@@ -36,12 +49,12 @@ struct SourcePermits {
         });
   }
 
-  SharedValue<TimePoint> lease_end;
-  // The frames that the ToR stored while it was dead and its prefixes changed, less those that it
-  // has accepted since. The entries cover that many after lease_end too.
-  Counter stored_frame_count;
+  // Tools write these three. A move increments the first when it begins, and when it ends.
+  Counter step_count;
   Counter entry_count;
   std::array<SharedValue<Entry>, 2 * kMaxHostsPerRack> entries;
+  // The switch writes these.
+  std::array<InputEnd, kMaxHostsPerRack> input_ends;
 };
 
 // Covers all addresses in one host port's ReplyPermits, which end with their process, so that the

@@ -181,6 +181,10 @@ struct HostPortCounters {
     const uint64_t released = confirmed.Get() + given_up.Get();
     return accepted.Get() - released;
   }
+  // The frames that the core has taken, each with the length prefix of a stream port.
+  [[nodiscard]] uint64_t GetReadSize() const {
+    return rx_bytes.Get() + sizeof(uint32_t) * rx_frames.Get();
+  }
 
   Counter rx_frames;  // From the host to the core, including those that the core refused.
   Counter rx_bytes;
@@ -330,8 +334,6 @@ struct SwitchCounters {
   SharedRing<LinkMismatch, kMaxLinksPerSwitch + 1> mismatches;
   HostWriteSummary last_host_write;
   std::array<ReplyRanges, kMaxHostsPerRack> reply_ranges;
-
-  // Tools write these, and the switch only reads them.
   SourcePermits source_permits;
 };
 

@@ -165,6 +165,7 @@ TimePoint SwitchDriver::RunBatch(TimePoint now) {
     if (hosts_[port].port->PollReadProgress(now)) core_.RecordHostProgress(port);
     hosts_[port].port->PeekFrames(now, [&](Bytes frame) { core_.LearnMacAddress(port, frame); });
   }
+  RecordInputEnds();
   // Datagrams come first, because their acknowledgments free ingress buffer space.
   links_.ReceiveDatagrams(
       now,

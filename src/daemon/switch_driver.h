@@ -64,6 +64,8 @@ class SwitchDriver final : private SwitchOutput {
 
   void HandleRequest(const nlohmann::json& request, ControlConnection& connection);
   nlohmann::json ExchangeEchoes(const nlohmann::json& request);
+  // Once a prefix has moved; see SourcePermits.
+  void RecordInputEnds();
   [[nodiscard]] std::string FindRemovalObstacle(size_t kept_port_count) const;
   void ReloadHostPort(HostPortIndex port, ControlConnection& connection);
   void RequireNoStreamClient(HostPortIndex port) const;
@@ -98,6 +100,8 @@ class SwitchDriver final : private SwitchOutput {
   PollSet poll_set_;
   // The hosts that have a reload.
   size_t reload_count_ = 0;
+  // The last SourcePermits::step_count for which each port has an input end.
+  uint64_t recorded_step_count_ = 0;
 };
 
 }  // namespace suvi

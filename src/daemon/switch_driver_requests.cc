@@ -49,7 +49,7 @@ nlohmann::json FormatMapJson(const FabricMap& map) {
   return {{"switches", std::move(switches)}};
 }
 
-nlohmann::json FormatPortJson(const HostPortIo& host_port, SharedState state, size_t port) {
+size_t GetMaxUnreadSize(const HostPortIo& host_port, SharedState state, size_t port) {
   ProcessCommits& commits = state.process_commits();
   size_t unread_size = 0;
   if (host_port.is_tap()) {
@@ -63,12 +63,15 @@ nlohmann::json FormatPortJson(const HostPortIo& host_port, SharedState state, si
       if (int size = 0; ioctl(socket.get(), FIONREAD, &size) == 0) unread_size += size;
     }
   }
-  const HostPortCounters& counters = state.counters().host_ports[port];
+  return unread_size;
+}
+
+nlohmann::json FormatPortJson(const HostPortIo& host_port, SharedState state, size_t port) {
   return {{"is_open", dynamic_cast<const FailedHostPort*>(&host_port) == nullptr},
           {"is_tap", host_port.is_tap()},
           {"has_tap_device", host_port.has_tap_device()},
-          {"read_size", counters.rx_bytes.Get() + kLengthPrefixSize * counters.rx_frames.Get()},
-          {"max_unread_size", unread_size}};
+          {"read_size", state.counters().host_ports[port].GetReadSize()},
+          {"max_unread_size", GetMaxUnreadSize(host_port, state, port)}};
 }
 
 }  // namespace
@@ -124,6 +127,27 @@ void SwitchDriver::HandleRequest(const nlohmann::json& request, ControlConnectio
   } else {
     throw InputError(fmt::format("unknown command \"{}\"", command));
   }
+}
+
+// A stream port is read in order. A TAP port serves its flows in turn, so it must become empty
+// once.
+void SwitchDriver::RecordInputEnds() {
+  SourcePermits& permits = state_.counters().source_permits;
+  const uint64_t step_count = permits.step_count.Get();
+  if (step_count == recorded_step_count_ || step_count % 2 != 0) return;
+  bool has_all_ends = true;
+  for (size_t port = 0; port < hosts_.size(); ++port) {
+    SourcePermits::InputEnd& end = permits.input_ends[port];
+    if (end.step_count.Get() == step_count || !permits.HasPort(port)) continue;
+    const size_t unread_size = GetMaxUnreadSize(*hosts_[port].port, state_, port);
+    if (hosts_[port].reload || (hosts_[port].port->is_tap() && unread_size > 0)) {
+      has_all_ends = false;
+      continue;
+    }
+    end.offset.Set(state_.counters().host_ports[port].GetReadSize() + unread_size);
+    end.step_count.Set(step_count);
+  }
+  if (has_all_ends) recorded_step_count_ = step_count;
 }
 
 nlohmann::json SwitchDriver::ExchangeEchoes(const nlohmann::json& request) {

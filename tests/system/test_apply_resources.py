@@ -98,7 +98,7 @@ def test_buffer_beyond_the_address_space_limit_closes_no_connection(
     assert_delivery(sender, receiver)
 
 
-def test_prefix_moves_only_after_its_frames_are_read(make_fabric: MakeFabric) -> None:
+def test_only_frames_sent_before_a_prefix_moved_are_accepted(make_fabric: MakeFabric) -> None:
     settings = {"ingress_buffer": "16", "hold_buffer": "16"}
     previous, moved = ([{"host": host, "prefixes": ["10.1.0.0/16"]}] for host in (0, 1))
     fabric = start_graph(make_fabric(), settings=settings, hosts=previous)
@@ -107,14 +107,11 @@ def test_prefix_moves_only_after_its_frames_are_read(make_fabric: MakeFabric) ->
     payloads = [b"packet %d" % index for index in range(100)]
     for payload in payloads:
         sender.send_udp(receiver_ip, payload)
-    assert "unread frames" in apply_graph(fabric, "--timeout=2s", expected_status=3,
-                                          settings=settings, hosts=moved).stderr
-    with spawn_apply(fabric, settings=settings, hosts=moved) as process:
-        wait_for_line(process, "to reconfigure")
-        receiver = fabric.connect_host(1)
-        assert [receiver.receive_udp() for _ in payloads] == payloads
-        process.communicate()
-    assert process.returncode == 0
+    apply_graph(fabric, settings=settings, hosts=moved)
+    sender.send_udp(receiver_ip, b"after the move")
+    receiver = fabric.connect_host(1)
+    assert [receiver.receive_udp() for _ in payloads] == payloads
+    wait_until(lambda: fabric.get_totals()["refused"]["invalid_source"] == 1)
 
 
 def test_apply_names_the_applied_file_if_auto_gives_another_period(make_fabric: MakeFabric) -> None:

@@ -99,8 +99,6 @@ def test_namespace_stays_while_its_dead_tor_stores_its_packets(make_fabric) -> N
         assert deletion.returncode == 0
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.CalledProcessError,
-                   reason="apply waits for an empty port")
 def test_prefix_moves_away_from_a_host_that_keeps_sending(make_fabric) -> None:
     graph = {"switches": {"tor-0": 1, "tor-1": 1},
              "links": [{"link": "tor-0:tor-1", "rate": "1Mbit"}],

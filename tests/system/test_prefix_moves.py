@@ -62,15 +62,15 @@ def test_stored_input_of_a_dead_tor_outlasts_the_move_of_its_prefix(
     sender.socket.sendall(100 * (len(frame).to_bytes(4, "big") + frame))
     wait_until(lambda: fabric.get_totals()["accepted"] > 0)
     fabric.run("fault", "kill", "tor-0")
-    assert "run `suvi restart tor-0` first" in apply_graph(
-        fabric, expected_status=3, settings=settings, hosts=MOVED_HOSTS).stderr
+    apply_graph(fabric, settings=settings, hosts=MOVED_HOSTS)
     fabric.run("restart", "tor-0")
     receiver = fabric.connect_host(1)
     assert [receiver.receive_udp() for _ in range(100)] == 100 * [b"packet"]
-    # Without stored input, a dead ToR prevents no move.
-    fabric.run("fault", "kill", "tor-0")
-    apply_graph(fabric, settings=settings, hosts=MOVED_HOSTS)
     assert count_invalid_sources(fabric) == 0
+    sender.close()
+    sender = fabric.connect_host(0)
+    sender.send_frame(frame)
+    wait_until(lambda: count_invalid_sources(fabric) == 1)
 
 
 def test_stored_input_of_a_dead_tor_outlasts_a_rollback(make_fabric: Callable[[], Fabric]) -> None:
@@ -96,3 +96,33 @@ def test_stored_input_of_a_dead_tor_outlasts_a_rollback(make_fabric: Callable[[]
     sender = fabric.connect_host(1)
     sender.send_frame(frame)
     wait_until(lambda: count_invalid_sources(fabric) == 1)
+
+
+def test_listed_source_is_permitted_wherever_it_is_routed(
+        make_fabric: Callable[[], Fabric]) -> None:
+    first, second, graph = start_graph_on_two_machines(make_fabric, "tor-0", "agg-0",
+                                                       hosts=PREVIOUS_HOSTS)
+    hosts, receiver = [first.connect_host(0), second.connect_host(1)], second.connect_host(2)
+    prefixes = ["10.1.0.0/16"]
+    for host in hosts:
+        host.ip = PREFIX_ADDRESS
+    for owner in (0, 1):
+        for machine in (second, first):
+            apply_graph(machine, **graph, hosts=[{"host": owner, "prefixes": prefixes},
+                                                 {"host": 1 - owner, "sources": prefixes}])
+            for host in hosts:
+                host.send_udp(receiver.ip, b"permitted")
+                assert receiver.receive_udp() == b"permitted"
+    assert "sources: [10.1.0.0/16]" in (first.run_directory / "applied.yaml").read_text()
+    assert "- source 10.1.0.0/16 of host 0" in apply_graph(first, hosts=MOVED_HOSTS, **graph).stdout
+    hosts[0].send_udp(receiver.ip, b"revoked")
+    wait_until(lambda: count_invalid_sources(first) == 1)
+
+
+def test_source_covers_no_address_of_a_rack(make_fabric: Callable[[], Fabric]) -> None:
+    fabric = start_graph(make_fabric(), hosts=[{"host": 0, "sources": ["0.0.0.0/0"]}])
+    sender, receiver = fabric.connect_host(0), fabric.connect_host(1)
+    for sender.ip in (receiver.ip, "127.0.0.1", "224.0.0.1", PREFIX_ADDRESS):
+        sender.send_udp(receiver.ip, sender.ip.encode())
+    assert receiver.receive_udp() == PREFIX_ADDRESS.encode()
+    assert count_invalid_sources(fabric) == 3

@@ -10,7 +10,33 @@ bool PrecedesPrefix(const HostPrefix& first, const HostPrefix& second) {
                                        : first.address < second.address;
 }
 
+// Returns the length of the shortest prefix that can hold `address`; over 32 if none can.
+int GetMinPrefixLength(const AddressPlan& plan, Ipv4Address address) {
+  if (!IsUnicast(address) || IsLoopback(address)) return 33;
+  const int fabric_length = plan.GetFabricPrefixLength();
+  return (address & GetNetmask(fabric_length)) == plan.network ? fabric_length : 0;
+}
+
 }  // namespace
+
+bool AddressPlan::AddSource(HostPrefix source) {
+  const auto own = std::ranges::equal_range(sources, source.host, {}, &HostPrefix::host);
+  const auto position = std::ranges::lower_bound(own, source, PrecedesPrefix);
+  if (position != own.end() && *position == source) return false;
+  sources.insert(position, source);
+  return true;
+}
+
+bool AddressPlan::IsSourcePermitted(HostLocation host, Ipv4Address address) const {
+  if (FindOwner(address) == host) return true;
+  if (IsInRackSubnet(address)) return false;
+  const int min_length = GetMinPrefixLength(*this, address);
+  return std::ranges::any_of(std::ranges::equal_range(sources, host, {}, &HostPrefix::host),
+                             [&](const HostPrefix& source) {
+                               return source.length >= min_length &&
+                                      (address & GetNetmask(source.length)) == source.address;
+                             });
+}
 
 bool AddressPlan::AddPrefix(HostPrefix prefix) {
   const auto position = std::lower_bound(prefixes.begin(), prefixes.end(), prefix, PrecedesPrefix);
@@ -20,9 +46,7 @@ bool AddressPlan::AddPrefix(HostPrefix prefix) {
 }
 
 std::optional<HostLocation> AddressPlan::FindPrefixOwner(Ipv4Address address) const {
-  if (!IsUnicast(address) || IsLoopback(address)) return std::nullopt;
-  const int fabric_length = GetFabricPrefixLength();
-  const int min_length = (address & GetNetmask(fabric_length)) == network ? fabric_length : 0;
+  const int min_length = GetMinPrefixLength(*this, address);
   // Two binary searches for each prefix length that is in use.
   for (auto begin = prefixes.begin(); begin != prefixes.end() && begin->length >= min_length;) {
     const HostPrefix key{address & GetNetmask(begin->length), begin->length};

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <bit>
+#include <compare>
 #include <optional>
 #include <vector>
 
@@ -18,7 +19,7 @@ constexpr Ipv4Address GetNetmask(int prefix_length) {
 }
 
 struct HostLocation {
-  bool operator==(const HostLocation&) const = default;
+  auto operator<=>(const HostLocation&) const = default;
 
   RackId rack = 0;
   HostPortIndex port = 0;
@@ -74,8 +75,12 @@ struct AddressPlan {
   // No prefix holds an address of 0.0.0.0/8, 127.0.0.0/8 or 224.0.0.0/3 (RFC 1812, section 5.3.7).
   // None that is shorter than the fabric's network holds an address of that.
   [[nodiscard]] std::optional<HostLocation> FindPrefixOwner(Ipv4Address address) const;
+  // Whether `host` may send from `address`, which it owns or has among its `sources`.
+  [[nodiscard]] bool IsSourcePermitted(HostLocation host, Ipv4Address address) const;
   // Returns false, and changes nothing, if a host has that prefix already.
   bool AddPrefix(HostPrefix prefix);
+  // The same if that host has it already.
+  bool AddSource(HostPrefix source);
 
   Ipv4Address network = 0;
   int rack_prefix_length = 24;
@@ -83,6 +88,9 @@ struct AddressPlan {
   std::vector<HostIndex> first_hosts = {0};
   // By descending length, then by address.
   std::vector<HostPrefix> prefixes;
+  // Further addresses from which hosts may send, wherever those are routed. They match as prefixes
+  // do. By host.
+  std::vector<HostPrefix> sources;
 };
 
 }  // namespace suvi

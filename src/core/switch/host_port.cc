@@ -193,12 +193,13 @@ void HostPort::HandleGatewayPacket(Ipv4Packet packet, Bytes source_mac) {
 }
 
 bool HostPort::AcceptSource(Ipv4Address source) {
-  SourcePermits& permits = context_.counters.source_permits;
-  return context_.config.addresses.FindOwner(source) == HostLocation{context_.config.id, index_} ||
-         permits.Contains(index_, source, context_.now) ||
-         (reply_permits_.ContainsAddress(source, context_.now) &&
-          !context_.config.addresses.IsInRackSubnet(source)) ||
-         (is_input_stale_ && permits.ConsumeStoredFramePermit(index_, source));
+  const AddressPlan& addresses = context_.config.addresses;
+  if (addresses.IsSourcePermitted({context_.config.id, index_}, source)) return true;
+  if (addresses.IsInRackSubnet(source)) return false;
+  const SourcePermits& permits = context_.counters.source_permits;
+  return (!permits.IsRevoked(index_, context_.counters.host_ports[index_].GetReadSize()) &&
+          permits.HasEntry(index_, source)) ||
+         reply_permits_.ContainsAddress(source, context_.now);
 }
 
 inline void HostPort::PermitReplies(const Packet& packet) {

@@ -65,7 +65,8 @@ SUVI_DEFINE_JSON_WITH_OPTIONAL(PortConfig, (send_group, neighbor_first_rack), ne
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostPortConfig, rate, is_tap)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostLocation, rack, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostPrefix, address, length, host)
-SUVI_DEFINE_JSON_WITH_OPTIONAL(AddressPlan, (prefixes), network, rack_prefix_length, first_hosts)
+SUVI_DEFINE_JSON_WITH_OPTIONAL(AddressPlan, (prefixes, sources), network, rack_prefix_length,
+                               first_hosts)
 SUVI_DEFINE_JSON_WITH_OPTIONAL(SwitchConfig,
                                (send_group_count, rack_list_hashes, machine_first_rack,
                                 rack_machine_hashes),

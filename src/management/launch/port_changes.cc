@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <map>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -42,69 +41,21 @@ nlohmann::json InspectPort(const Fabric& fabric, SwitchLabel label, size_t port)
       .SendRequest({{"command", "inspect_port"}, {"host_port", port}});
 }
 
-// A stream port is read in order, so its host may go on sending. A TAP port must become empty once,
-// unless all of its present frames are known to be gone at `expiry_time`.
-void WaitForInput(Transaction& transaction, const SwitchConfig& config, size_t port,
-                  TimePoint expiry_time = kNever) {
+// A stream port is read in order, so its host may go on sending. A TAP port must become empty once.
+void WaitForInput(Transaction& transaction, const SwitchConfig& config, size_t port) {
   std::optional<uint64_t> end_offset;
   const std::string obstacle = WaitForNoObstacle(transaction, config.name, [&]() -> std::string {
     const nlohmann::json input = InspectPort(transaction.fabric(), config.label, port);
     const uint64_t offset = input.at("read_size");
     const uint64_t unread_size = input.at("max_unread_size");
     if (!end_offset) end_offset = offset + unread_size;
-    const bool has_passed =
-        input.at("is_tap") ? GetMonotonicTime() >= expiry_time : offset >= *end_offset;
+    const bool has_passed = input.at("is_tap") == false && offset >= *end_offset;
     if (unread_size == 0 || has_passed) return "";
     return fmt::format("host port {} of {} has unread frames", port, config.name);
   });
   if (obstacle.empty()) return;
   throw OperationError(fmt::format("refusing to change a host port: after {}, {}",
                                    FormatDuration(transaction.timeout()), obstacle));
-}
-
-// Returns prefixes, each with its host in `plan`, that cover what has another owner or none in
-// `other`.
-std::vector<HostPrefix> ListLostPrefixes(const AddressPlan& plan, const AddressPlan& other) {
-  if (plan.prefixes == other.prefixes) return {};
-  std::map<std::pair<int, Ipv4Address>, HostLocation> owners;
-  for (const HostPrefix& prefix : plan.prefixes)
-    owners[{prefix.length, prefix.address}] = prefix.host;
-  auto removed_owners = owners;
-  std::vector<HostPrefix> prefixes;
-  for (const HostPrefix& prefix : other.prefixes) {
-    removed_owners.erase({prefix.length, prefix.address});
-    auto owner = owners.end();
-    for (int length = prefix.length; length >= 0 && owner == owners.end(); --length) {
-      owner = owners.find({length, prefix.address & GetNetmask(length)});
-    }
-    if (owner == owners.end() || owner->second == prefix.host) continue;
-    prefixes.push_back({prefix.address, prefix.length, owner->second});
-  }
-  for (const auto& [key, host] : removed_owners) prefixes.push_back({key.second, key.first, host});
-  return prefixes;
-}
-
-// If the prefixes of `rack` do not fit, shorter ones that cover them are written. The present
-// entries stay if `keeps_entries`.
-void WritePermits(std::vector<HostPrefix> prefixes, RackId rack, bool keeps_entries,
-                  SourcePermits& permits) {
-  for (size_t index = 0; keeps_entries && index < permits.entry_count.Get(); ++index) {
-    const auto [address, length, port] = permits.entries[index].Get();
-    prefixes.push_back({address, length, {rack, static_cast<HostPortIndex>(port)}});
-  }
-  std::set<SourcePermits::Entry> entries;
-  for (int max_length = 32; max_length == 32 || entries.size() > permits.entries.size();
-       --max_length) {
-    entries.clear();
-    for (const HostPrefix& prefix : prefixes) {
-      if (prefix.host.rack != rack) continue;
-      const auto length = static_cast<uint16_t>(std::min(prefix.length, max_length));
-      entries.insert({prefix.address & GetNetmask(length), length, prefix.host.port});
-    }
-  }
-  for (size_t index = 0; const SourcePermits::Entry& entry : entries)
-    permits.entries[index++].Set(entry);
-  permits.entry_count.Set(entries.size());
 }
 
 // Whether a process runs `config`, and has `port`.
@@ -115,17 +66,6 @@ bool HasRunningPort(const Fabric& fabric, const SwitchConfig& config, HostPortIn
 void ReloadRunningPort(const Fabric& fabric, const SwitchConfig& config, HostPortIndex port) {
   if (!HasRunningPort(fabric, config, port)) return;
   fabric.SendRequest(config.id, {{"command", "reload_tap"}, {"host_port", port}});
-}
-
-// Returns the host ports of `config` that remain in `next`, and lose a source address.
-std::set<size_t> ListPortsWithLostPrefixes(const SwitchConfig& config, const AddressPlan& next) {
-  std::set<size_t> ports;
-  for (const HostPrefix& prefix : ListLostPrefixes(config.addresses, next)) {
-    const auto [rack, port] = prefix.host;
-    if (rack == config.id && rack < next.rack_count() && port < next.GetHostCount(rack))
-      ports.insert(port);
-  }
-  return ports;
 }
 
 // Counts the unread frames of `ports` in the files of the dead switch `name`.
@@ -186,58 +126,6 @@ void WaitForUnusedPorts(Transaction& transaction, const SwitchConfig& config,
   if (obstacle.empty()) return;
   throw OperationError(fmt::format("refusing to remove hosts: after {}, {}",
                                    FormatDuration(transaction.timeout()), obstacle));
-}
-
-void WaitForPrefixInput(Transaction& transaction, const SwitchConfig& config,
-                        const AddressPlan& next) {
-  // No frame waits longer in a TAP port; see TapInputQueue::HandleStall.
-  const TimePoint expiry_time = GetMonotonicTime() + 2 * config.settings.hold_timeout;
-  for (const size_t port : ListPortsWithLostPrefixes(config, next)) {
-    WaitForInput(transaction, config, port, expiry_time);
-  }
-}
-
-uint64_t CountStoredPrefixInput(const fs::path& directory, const SwitchConfig& config,
-                                const AddressPlan& next) {
-  return CountStoredInput(directory, config.name, ListPortsWithLostPrefixes(config, next),
-                          /*includes_custody=*/false);
-}
-
-void RequireNoStoredPrefixInput(const fs::path& directory, const SwitchConfig& config,
-                                const AddressPlan& next) {
-  const uint64_t frame_count = CountStoredPrefixInput(directory, config, next);
-  if (frame_count == 0) return;
-  throw OperationError(
-      fmt::format("refusing to move a prefix: {0} is dead and stores {1} unread frames of its "
-                  "owner; run `suvi restart {0}` first",
-                  config.name, frame_count));
-}
-
-bool LeaseSourcePermits(Transaction& transaction, std::span<const SwitchConfig> configs,
-                        const AddressPlan& next) {
-  const Fabric& fabric = transaction.fabric();
-  std::vector<const AddressPlan*> plans = {&fabric.topology().addresses};
-  for (const SwitchConfig& config : configs) {
-    const auto is_same = [&](const AddressPlan* plan) {
-      return plan->prefixes == config.addresses.prefixes;
-    };
-    if (std::ranges::none_of(plans, is_same)) plans.push_back(&config.addresses);
-  }
-  std::vector<HostPrefix> prefixes;
-  for (const AddressPlan* plan : plans) {
-    std::ranges::copy(ListLostPrefixes(*plan, next), std::back_inserter(prefixes));
-    std::ranges::copy(ListLostPrefixes(next, *plan), std::back_inserter(prefixes));
-  }
-  if (prefixes.empty()) return false;
-  for (const SwitchId id : fabric.local_switches()) {
-    if (id >= fabric.topology().addresses.rack_count()) break;
-    SourcePermits& permits = fabric.GetSharedState(id).counters().source_permits;
-    const bool has_stored_frames =
-        permits.stored_frame_count.Get() > 0 && !fabric.GetProcess(id).IsAlive();
-    WritePermits(prefixes, id, /*keeps_entries=*/has_stored_frames, permits);
-    transaction.HoldLease(permits.lease_end);
-  }
-  return true;
 }
 
 void AddListedTap(const Fabric& fabric, const SwitchConfig& config, const TapPort& tap) {

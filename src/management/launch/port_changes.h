@@ -22,22 +22,6 @@ void RequireNoStoredPackets(const std::filesystem::path& directory, const std::s
 void WaitForUnusedPorts(Transaction& transaction, const SwitchConfig& config,
                         size_t kept_port_count);
 
-// Returns once the switch that runs or ran `config` has read the frames that are now waiting in
-// each port that loses a source address in `next`. Throws OperationError at the timeout.
-void WaitForPrefixInput(Transaction& transaction, const SwitchConfig& config,
-                        const AddressPlan& next);
-// Counts the frames of such ports that the dead switch which ran `config` stores.
-uint64_t CountStoredPrefixInput(const std::filesystem::path& directory, const SwitchConfig& config,
-                                const AddressPlan& next);
-// Throws OperationError unless that count is zero.
-void RequireNoStoredPrefixInput(const std::filesystem::path& directory, const SwitchConfig& config,
-                                const AddressPlan& next);
-
-// Until the transaction ends, lets both owners send from each prefix whose owner in `next` differs
-// from that in the stored topology or in one of `configs`. Returns false if there is none.
-bool LeaseSourcePermits(Transaction& transaction, std::span<const SwitchConfig> configs,
-                        const AddressPlan& next);
-
 // Gives `tap.host` its TAP device unless it has one. `config` is the present one of its ToR.
 void AddListedTap(const Fabric& fabric, const SwitchConfig& config, const TapPort& tap);
 // Undoes AddListedTap, after the port's frames have been read.

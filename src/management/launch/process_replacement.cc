@@ -125,8 +125,6 @@ void ProcessReplacement::ConfigureDeadSwitch(const SwitchConfig& config) const {
   const std::filesystem::path path = fabric_.directory() / GetConfigFileName(name_);
   const std::string previous = ReadTextFile(path);
   if (previous == FormatSwitchConfigJson(config)) return;
-  state_.counters().source_permits.stored_frame_count.Add(CountStoredPrefixInput(
-      fabric_.directory(), ParseSwitchConfigJson(previous), config.addresses));
   std::filesystem::rename(WriteNextConfig(config), path);
   state_.Reconfigure(config);
 }

@@ -15,6 +15,7 @@
 #include "management/launch/last_path.h"
 #include "management/launch/maintenance.h"
 #include "management/launch/port_changes.h"
+#include "management/launch/prefix_moves.h"
 #include "management/launch/process_replacement.h"
 #include "management/topology/config_json.h"
 #include "management/topology/resolve.h"
@@ -191,8 +192,6 @@ void Rollout::Run(const ProgressHandler& on_progress) {
   } else {
     RequireRemainingPaths(fabric());
   }
-  const std::vector<SwitchConfig> previous_configs = ListRunningConfigs(fabric());
-  const bool moves_prefixes = LeaseSourcePermits(transaction_, previous_configs, target_.addresses);
   RemoveUnlistedSwitches(on_progress);
   if (!IsTargetStored()) {
     const Fabric& previous = fabric();
@@ -221,6 +220,10 @@ void Rollout::Run(const ProgressHandler& on_progress) {
     if (!has_started) throw OperationError(name + " did not start");
     on_progress(name, "started");
   }
+  for (const SwitchConfig& config : configs_) {
+    if (config.is_tor())
+      BeginPrefixMove(fabric(), ReadConfig(fabric(), config.name), target_.addresses);
+  }
   ReplacementTimes replacement_times;
   // ToRs come last, so that a new rack is reachable when they begin to accept packets for it.
   for (size_t index = configs_.size(); index-- > 0;) {
@@ -233,12 +236,10 @@ void Rollout::Run(const ProgressHandler& on_progress) {
     RequireRunningProcesses(transaction_, replacement_times);
   }
   transaction_.ClearDrainChecks();
-  if (moves_prefixes) {
+  if (HasMovingPrefixes(fabric())) {
     transaction_.SleepFor(kReplyPeriods * configs_.front().probe_period() +
                           configs_.front().round_trip);
-    for (const SwitchConfig& config : previous_configs) {
-      WaitForPrefixInput(transaction_, config, target_.addresses);
-    }
+    EndPrefixMoves(fabric());
   }
   if (!are_namespaces_complete) {
     WaitForAcceptedPackets(fabric());
@@ -294,10 +295,6 @@ void Rollout::WaitForRemovedHosts() {
     if (kept_port_count < config.host_ports.size()) {
       WaitForUnusedPorts(transaction_, config, kept_port_count);
     }
-    WaitForPrefixInput(transaction_, config, target_.addresses);
-    // A rollback must go on, because the ToR may be unable to run with `config`.
-    if (undone_ == nullptr && !process.IsAlive())
-      RequireNoStoredPrefixInput(directory, config, target_.addresses);
   }
 }
 

@@ -46,10 +46,7 @@ Transaction::Transaction(const std::filesystem::path& run_directory, Duration ti
   }
 }
 
-Transaction::~Transaction() {
-  EndDrains();
-  for (SharedValue<TimePoint>* lease_end : held_lease_ends_) lease_end->Set({});
-}
+Transaction::~Transaction() { EndDrains(); }
 
 bool Transaction::WaitUntil(const std::function<bool()>& condition, Duration extra_time) {
   return Poll(timeout_ + extra_time, condition);
@@ -79,7 +76,6 @@ bool Transaction::Poll(Duration duration, const std::function<bool()>& condition
 void Transaction::RenewLeases() {
   const TimePoint end_time = GetMonotonicTime() + lease_duration_;
   SetLeaseEnds(end_time);
-  for (SharedValue<TimePoint>* lease_end : held_lease_ends_) lease_end->Set(end_time);
   if (leases_.empty()) return;
   // The clock is read after the stores, since a suspension can precede them.
   if (GetMonotonicTime() < std::exchange(lease_end_time_, end_time)) return;
@@ -140,11 +136,6 @@ void Transaction::EndDrains() {
   lease_end_time_ = kNever;
   has_lease_expired_ = false;
   ClearDrainChecks();
-}
-
-void Transaction::HoldLease(SharedValue<TimePoint>& lease_end) {
-  held_lease_ends_.push_back(&lease_end);
-  lease_end.Set(GetMonotonicTime() + kLeaseDuration);
 }
 
 void Transaction::SetLeaseEnds(TimePoint time) const {

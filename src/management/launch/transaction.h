@@ -55,8 +55,6 @@ class Transaction {
   // Returns the time until which the drains are certain to have been in force since the checks of
   // AddDrainCheck; kNever if there are no checks.
   [[nodiscard]] TimePoint GetDrainDeadline() const;
-  // Keeps `lease_end` in the future until the transaction ends.
-  void HoldLease(SharedValue<TimePoint>& lease_end);
 
  private:
   struct Lease {
@@ -90,7 +88,6 @@ class Transaction {
   // Since the last drain check began.
   bool has_lease_expired_ = false;
   std::vector<std::function<void()>> drain_checks_;
-  std::vector<SharedValue<TimePoint>*> held_lease_ends_;
 };
 
 }  // namespace suvi

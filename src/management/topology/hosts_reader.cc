@@ -8,6 +8,9 @@
 namespace suvi {
 namespace {
 
+// A ToR compares a packet's source with each of its host's.
+constexpr size_t kMaxSourceCount = 256;
+
 // One label of a domain name (RFC 1035, section 2.3.1), in lower case.
 std::string ParseHostName(std::string_view text) {
   constexpr size_t kMaxLabelLength = 63;
@@ -22,7 +25,7 @@ std::string ParseHostName(std::string_view text) {
   return name;
 }
 
-void AddPrefix(std::string_view text, AddressPlan& addresses, HostLocation host) {
+void AddPrefix(std::string_view text, AddressPlan& addresses, HostLocation host, bool is_routed) {
   const Ipv4Network prefix = ParseIpv4Prefix(text);
   const Ipv4Address last_address = prefix.address | ~GetNetmask(prefix.prefix_length);
   const std::string name = FormatIpv4Network(prefix);
@@ -33,7 +36,8 @@ void AddPrefix(std::string_view text, AddressPlan& addresses, HostLocation host)
       (IsLoopback(prefix.address) || !(IsUnicast(prefix.address) || IsUnicast(last_address)))) {
     throw InputError(fmt::format("{} holds no address that a router may forward", name));
   }
-  if (!addresses.AddPrefix({prefix.address, prefix.prefix_length, host})) {
+  const HostPrefix entry{prefix.address, prefix.prefix_length, host};
+  if (!(is_routed ? addresses.AddPrefix(entry) : addresses.AddSource(entry))) {
     throw InputError(fmt::format("{} is listed twice", name));
   }
 }
@@ -50,7 +54,7 @@ void ReadHosts(Topology& topology, const YamlMap& root) {
   const NameIndex names(topology);
   std::set<HostIndex> listed_hosts;
   for (const YamlValue& item : items) {
-    const YamlMap entry(item, {"host", "name", "prefixes"});
+    const YamlMap entry(item, {"host", "name", "prefixes", "sources"});
     const HostIndex host =
         entry.Get("host").Parse([&](std::string_view name) { return names.GetHost(name); });
     if (!listed_hosts.insert(host).second) item.Fail(fmt::format("host {} is listed twice", host));
@@ -63,7 +67,17 @@ void ReadHosts(Topology& topology, const YamlMap& root) {
     }
     const HostLocation location = GetHostLocation(topology, host);
     for (const YamlValue& prefix : entry.GetList("prefixes")) {
-      prefix.Parse([&](std::string_view text) { AddPrefix(text, topology.addresses, location); });
+      prefix.Parse([&](std::string_view text) {
+        AddPrefix(text, topology.addresses, location, /*is_routed=*/true);
+      });
+    }
+    if (entry.GetList("sources").size() > kMaxSourceCount) {
+      entry.Get("sources").Fail(fmt::format("a host may have at most {} sources", kMaxSourceCount));
+    }
+    for (const YamlValue& source : entry.GetList("sources")) {
+      source.Parse([&](std::string_view text) {
+        AddPrefix(text, topology.addresses, location, /*is_routed=*/false);
+      });
     }
   }
 }

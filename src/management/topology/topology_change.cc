@@ -232,6 +232,11 @@ std::vector<std::pair<std::string, std::string>> DescribeParts(const Topology& t
     parts.emplace_back("prefix " + FormatIpv4Network({prefix.address, prefix.length}),
                        fmt::format("host {}", topology.addresses.GetHostIndex(prefix.host)));
   }
+  for (const auto& [address, length, host] : topology.addresses.sources) {
+    parts.emplace_back(fmt::format("source {} of host {}", FormatIpv4Network({address, length}),
+                                   topology.addresses.GetHostIndex(host)),
+                       "permitted");
+  }
   return parts;
 }
 

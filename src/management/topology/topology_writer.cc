@@ -55,16 +55,26 @@ std::string FormatLinksSections(const Topology& topology) {
 }
 
 std::string FormatHostsSection(const Topology& topology) {
-  std::map<HostIndex, std::vector<std::string>> prefixes;
-  for (const auto& [host, name] : topology.host_names) prefixes[host];
-  for (const HostPrefix& prefix : topology.addresses.prefixes) {
-    prefixes[topology.addresses.GetHostIndex(prefix.host)].push_back(
-        FormatIpv4Network({prefix.address, prefix.length}));
+  struct Lists {
+    std::vector<std::string> prefixes;
+    std::vector<std::string> sources;
+  };
+  std::map<HostIndex, Lists> hosts;
+  for (const auto& [host, name] : topology.host_names) hosts[host];
+  const AddressPlan& addresses = topology.addresses;
+  for (const auto& [address, length, host] : addresses.prefixes) {
+    hosts[addresses.GetHostIndex(host)].prefixes.push_back(FormatIpv4Network({address, length}));
   }
-  std::string text = prefixes.empty() ? "" : "hosts:\n";
-  for (const auto& [host, list] : prefixes) {
-    text += fmt::format("  - {{host: {}, name: {}, prefixes: [{}]}}\n", host,
-                        FormatScalar(GetHostName(topology, host)), fmt::join(list, ", "));
+  for (const auto& [address, length, host] : addresses.sources) {
+    hosts[addresses.GetHostIndex(host)].sources.push_back(FormatIpv4Network({address, length}));
+  }
+  std::string text = hosts.empty() ? "" : "hosts:\n";
+  for (const auto& [host, lists] : hosts) {
+    text += fmt::format("  - {{host: {}, name: {}, prefixes: [{}]", host,
+                        FormatScalar(GetHostName(topology, host)), fmt::join(lists.prefixes, ", "));
+    if (!lists.sources.empty())
+      text += fmt::format(", sources: [{}]", fmt::join(lists.sources, ", "));
+    text += "}\n";
   }
   return text;
 }

@@ -1,0 +1,122 @@
+#include "management/launch/prefix_moves.h"
+
+#include <map>
+#include <set>
+
+namespace suvi {
+namespace {
+
+// A running ToR notes the end of a port's input in its next batch, unless a TAP port is not empty.
+constexpr Duration kInputEndTimeout = std::chrono::seconds(1);
+
+SourcePermits& GetPermits(const Fabric& fabric, SwitchId id) {
+  return fabric.GetSharedState(id).counters().source_permits;
+}
+
+// Returns prefixes, each with its host in `plan`, that cover what has another owner or none in
+// `other`.
+std::vector<HostPrefix> ListLostPrefixes(const AddressPlan& plan, const AddressPlan& other) {
+  if (plan.prefixes == other.prefixes) return {};
+  std::map<std::pair<int, Ipv4Address>, HostLocation> owners;
+  for (const HostPrefix& prefix : plan.prefixes)
+    owners[{prefix.length, prefix.address}] = prefix.host;
+  auto removed_owners = owners;
+  std::vector<HostPrefix> prefixes;
+  for (const HostPrefix& prefix : other.prefixes) {
+    removed_owners.erase({prefix.length, prefix.address});
+    auto owner = owners.end();
+    for (int length = prefix.length; length >= 0 && owner == owners.end(); --length) {
+      owner = owners.find({length, prefix.address & GetNetmask(length)});
+    }
+    if (owner == owners.end() || owner->second == prefix.host) continue;
+    prefixes.push_back({prefix.address, prefix.length, owner->second});
+  }
+  for (const auto& [key, host] : removed_owners) prefixes.push_back({key.second, key.first, host});
+  return prefixes;
+}
+
+// Returns prefixes that cover the source addresses which a host has in `plan`, but not in `other`.
+std::vector<HostPrefix> ListLostSources(const AddressPlan& plan, const AddressPlan& other) {
+  std::vector<HostPrefix> prefixes = ListLostPrefixes(plan, other);
+  for (const HostPrefix& source : plan.sources) {
+    const auto kept = std::ranges::equal_range(other.sources, source.host, {}, &HostPrefix::host);
+    if (std::ranges::count(kept, source) == 0) prefixes.push_back(source);
+  }
+  return prefixes;
+}
+
+// If `entries` do not fit, shorter prefixes that cover them are written. An entry that stays keeps
+// its index, because the switch reads them meanwhile.
+void WriteEntries(std::set<SourcePermits::Entry> entries, SourcePermits& permits) {
+  for (uint16_t max_length = 31; entries.size() > permits.entries.size(); --max_length) {
+    for (const auto& [address, length, port] : std::exchange(entries, {})) {
+      entries.insert({address & GetNetmask(max_length), std::min(length, max_length), port});
+    }
+  }
+  std::vector<size_t> free_indexes;
+  size_t count = 0;
+  for (size_t index = 0; index < permits.entries.size(); ++index) {
+    if (index < permits.entry_count.Get() && entries.erase(permits.entries[index].Get()) > 0) {
+      count = index + 1;
+    } else {
+      free_indexes.push_back(index);
+    }
+  }
+  for (const size_t index : free_indexes) {
+    if (!entries.empty()) count = std::max(count, index + 1);
+    permits.entries[index].Set(entries.empty() ? SourcePermits::kNoEntry
+                                               : entries.extract(entries.begin()).value());
+  }
+  permits.entry_count.Set(count);
+}
+
+}  // namespace
+
+void BeginPrefixMove(const Fabric& fabric, const SwitchConfig& config, const AddressPlan& next) {
+  std::set<SourcePermits::Entry> entries;
+  for (const auto& prefixes :
+       {ListLostSources(config.addresses, next), ListLostSources(next, config.addresses)}) {
+    for (const auto& [address, length, host] : prefixes) {
+      if (host.rack != config.id) continue;
+      entries.insert({address, static_cast<uint16_t>(length), host.port});
+    }
+  }
+  if (entries.empty()) return;
+  SwitchCounters& counters = fabric.GetSharedState(config.id).counters();
+  SourcePermits& permits = counters.source_permits;
+  for (size_t index = 0; index < permits.entry_count.Get(); ++index) {
+    const SourcePermits::Entry entry = permits.entries[index].Get();
+    if (entry.port < config.host_ports.size() &&
+        !permits.IsRevoked(entry.port, counters.host_ports[entry.port].GetReadSize())) {
+      entries.insert(entry);
+    }
+  }
+  WriteEntries(std::move(entries), permits);
+  if (!permits.is_moving()) permits.step_count.Add();
+}
+
+bool HasMovingPrefixes(const Fabric& fabric) {
+  return std::ranges::any_of(fabric.local_switches(),
+                             [&](SwitchId id) { return GetPermits(fabric, id).is_moving(); });
+}
+
+void EndPrefixMoves(const Fabric& fabric) {
+  std::vector<HostLocation> hosts;
+  for (const SwitchId id : fabric.local_switches()) {
+    SourcePermits& permits = GetPermits(fabric, id);
+    if (!permits.is_moving()) continue;
+    permits.step_count.Add();
+    if (fabric.GetProcessStatus(id).state != SwitchState::kRunning) continue;
+    for (size_t port = 0; port < fabric.topology().switches[id].host_ports.size(); ++port) {
+      if (permits.HasPort(port)) hosts.push_back({id, static_cast<HostPortIndex>(port)});
+    }
+  }
+  // A later end only prolongs a permit, so the timeout is no failure.
+  static_cast<void>(WaitUntil(kInputEndTimeout, [&] {
+    return std::ranges::all_of(hosts, [&](HostLocation host) {
+      return GetPermits(fabric, host.rack).HasInputEnd(host.port);
+    });
+  }));
+}
+
+}  // namespace suvi

@@ -1,0 +1,17 @@
+// The steps of a rollout that keep a host's frames valid while it gains or loses a source address;
+// see SourcePermits.
+#pragma once
+
+#include "management/launch/fabric.h"
+
+namespace suvi {
+
+// Lets each host of the local ToR that has `config` send from its addresses in both that and
+// `next`.
+void BeginPrefixMove(const Fabric& fabric, const SwitchConfig& config, const AddressPlan& next);
+// Whether a move on any local ToR has yet to end. It may be that of a killed command.
+bool HasMovingPrefixes(const Fabric& fabric);
+// Revokes those permits for the frames that hosts send from now on.
+void EndPrefixMoves(const Fabric& fabric);
+
+}  // namespace suvi
