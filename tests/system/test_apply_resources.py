@@ -10,9 +10,8 @@ from pathlib import Path
 import pytest
 
 from graph_fabric import (LINKS, SWITCHES, THREE_RACKS, apply_graph, delay_successor, read_pid,
-                          spawn_apply, start_graph, start_installed_graph, wait_for_line,
-                          write_graph)
-from harness import LOOPBACK_ADDRESSES, SUVI, Fabric, assert_delivery
+                          spawn_apply, start_graph, start_installed_graph, write_graph)
+from harness import LOOPBACK_ADDRESSES, SUVI, Fabric, assert_delivery, wait_until
 from installation import restore_switch_program
 from namespace_hosts import REQUIRES_ROOT
 from test_custody_file import create_mount_namespace, query_in_namespace
