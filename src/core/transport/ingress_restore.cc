@@ -74,9 +74,9 @@ void Ingress::RestorePacket(const PacketRecord& record, Slot slot) {
   // The last port's buffer takes the packets of a removed port.
   packet->source_port = std::min<size_t>(record.source_port, context_.config.host_ports.size() - 1);
   packet->destination = {record.destination_rack, record.destination_port};
-  if (!record.is_sent()) {
-    packet->sender = FindSender(context_.config.addresses, {packet->ip_packet(), record.ip_size});
-  }
+  // As in AcceptPacket, or the flow's later packets could pass this one in the SenderQueue.
+  packet->sender =
+      context_.config.addresses.GetHostIndex({context_.config.id, packet->source_port});
   ledger_.ChargePort(*packet);
   GetChannel(packet->destination).RestorePacket(packet, record);
 }
