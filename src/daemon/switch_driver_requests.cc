@@ -57,7 +57,7 @@ size_t GetMaxUnreadSize(const HostPortIo& host_port, SharedState state, size_t p
     // Linux does not report the length of the device's queue.
     if (host_port.HasDeviceInput()) unread_size += kTapQueueLength * kMaxFrameSize;
   } else {
-    if (host_port.HasBufferedFrame()) unread_size = commits.ports[port].stream.Get().size;
+    if (host_port.HasBufferedFrame()) unread_size = host_port.GetBufferedSize();
     // The call fails for the listener.
     for (const FileDescriptor& socket : host_port.ExportState().descriptors) {
       if (int size = 0; ioctl(socket.get(), FIONREAD, &size) == 0) unread_size += size;

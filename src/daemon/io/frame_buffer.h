@@ -33,6 +33,7 @@ class FrameBuffer {
   void FinishStream();
 
   [[nodiscard]] bool HasFrame() const { return cursor_.HasFrame(); }
+  [[nodiscard]] size_t size() const { return cursor_.rest.size(); }
   // HasFrame must be true. The core must take the frame before the next call.
   Bytes TakeFrame();
 

@@ -26,6 +26,7 @@ class StreamHostPort final : public HostPortIo {
     return is_connected_ ? accept_count_ : 0;
   }
   [[nodiscard]] bool HasBufferedFrame() const override { return input_.HasFrame(); }
+  [[nodiscard]] size_t GetBufferedSize() const override { return input_.size(); }
   std::optional<Bytes> ReadFrame() override;
   void FinishReading() override { input_.ReleaseReadBuffer(); }
   [[nodiscard]] TimePoint input_time() const override { return input_time_; }
