@@ -2,11 +2,12 @@
 
 import select
 from collections.abc import Callable
+from typing import Any
 
 import pytest
 
-from graph_fabric import (apply_graph, delay_successor, read_pid, spawn_apply, start_graph,
-                          start_graph_on_two_machines, start_installed_graph)
+from graph_fabric import (THREE_RACKS, apply_graph, delay_successor, read_pid, spawn_apply,
+                          start_graph, start_graph_on_two_machines, start_installed_graph)
 from harness import Fabric, wait_until
 
 PREFIX_ADDRESS = "10.1.0.1"
@@ -126,3 +127,24 @@ def test_source_covers_no_address_of_a_rack(make_fabric: Callable[[], Fabric]) -
         sender.send_udp(receiver.ip, sender.ip.encode())
     assert receiver.receive_udp() == PREFIX_ADDRESS.encode()
     assert count_invalid_sources(fabric) == 3
+
+
+@pytest.mark.parametrize("sender_index", [1, 2], ids=["new_owners_rack", "other_rack"])
+def test_packets_for_a_disconnected_host_follow_its_prefix(make_fabric: Callable[[], Fabric],
+                                                           sender_index: int) -> None:
+    graph: dict[str, Any] = THREE_RACKS | {"switches": THREE_RACKS["switches"] | {"tor-1": 2}}
+    fabric = start_graph(make_fabric(), hosts=PREVIOUS_HOSTS, **graph)
+    sender, new_owner = fabric.connect_host(sender_index + 1), fabric.connect_host(1)
+    former_ip = fabric.query("status")["hosts"][0]["ip"]
+    payloads = [b"packet %d" % index for index in range(200)]
+    for payload in payloads[:100]:
+        sender.send_udp(PREFIX_ADDRESS, payload)
+        sender.send_udp(former_ip, payload)
+    wait_until(lambda: fabric.get_totals()["accepted"] == 200)
+    apply_graph(fabric, hosts=MOVED_HOSTS, **graph)
+    for payload in payloads[100:]:
+        sender.send_udp(PREFIX_ADDRESS, payload)
+    assert [new_owner.receive_udp() for _ in payloads] == payloads
+    former_owner = fabric.connect_host(0)
+    assert [former_owner.receive_udp() for _ in range(100)] == payloads[:100]
+    wait_until(lambda: (totals := fabric.get_totals())["confirmed"] == totals["delivered"] == 300)

@@ -95,7 +95,8 @@ struct HostRecord {
 struct PacketRecord {
   [[nodiscard]] bool is_sent() const { return target != 0; }
 
-  // The sequence or, before the first transmission, the number of the commit that accepted it.
+  // The sequence or, before the first transmission, the number of the commit that accepted it. A
+  // recalled packet has the negated number of the commit that put it in front of the others.
   uint64_t number = 0;
   uint64_t checksum = 0;
   // The egress incarnation to which it was sent.
@@ -107,7 +108,8 @@ struct PacketRecord {
   HostPortIndex destination_port = 0;
   HostPortIndex source_port = 0;
   bool is_fragment = false;
-  uint8_t padding = 0;
+  // It keeps its destination if its prefix moves; see transport/ingress_recall.cc.
+  bool is_pinned = false;
 };
 
 // Sequences that an egress channel has resolved. The channel's one record without bits says that
@@ -120,7 +122,8 @@ struct DeliveryRecord {
   Incarnation owner = 0;
   RackId source_rack = 0;
   HostPortIndex port = 0;
-  uint8_t padding = 0;
+  // See Egress::SealChannel.
+  bool is_sealed = false;
 };
 
 // A write to a host whose result is not yet in the delivery records.

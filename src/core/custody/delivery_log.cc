@@ -57,6 +57,16 @@ void DeliveryLog::SetOwner(RackId source_rack, HostPortIndex port, Incarnation o
   EraseBlocksBelow(index, UINT64_MAX);
 }
 
+void DeliveryLog::Seal(RackId source_rack, HostPortIndex port, uint64_t cumulative) {
+  const size_t index = GetIndex(source_rack, port);
+  DeliveryRecord record = *channels_[index].record;
+  record.sequence = std::max(record.sequence, cumulative);
+  record.is_sealed = true;
+  transaction_.Write(channels_[index].record, record);
+  transaction_.Commit();
+  EraseBlocksBelow(index, record.sequence);
+}
+
 void DeliveryLog::Resolve(HostPortIndex port, const FrameEntry& frame) {
   const size_t index = GetIndex(frame.source_rack, port);
   const Channel& channel = channels_[index];

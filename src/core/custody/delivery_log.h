@@ -32,6 +32,8 @@ class DeliveryLog {
 
   // Starts the channel over, with everything below `cumulative` resolved.
   void SetOwner(RackId source_rack, HostPortIndex port, Incarnation owner, uint64_t cumulative);
+  // Resolves all sequences below `cumulative`, and marks the channel until the next SetOwner.
+  void Seal(RackId source_rack, HostPortIndex port, uint64_t cumulative);
   // Resolves the frame's sequence, and all below its `cumulative`.
   void Resolve(HostPortIndex port, const FrameEntry& frame);
 

@@ -145,6 +145,12 @@ class AdmissionLedger {
     }
   }
 
+  // For a packet that leaves the channel of `account`, and stays in custody.
+  void DetachAccount(Account& account, Packet& packet) {
+    Discharge(account, packet);
+    ChargePort(packet);
+  }
+
   // Ends custody of the packet, and adds it to `outcome`.
   void Release(Account& account, Packet* packet, Counter& outcome) {
     Discharge(account, *packet);

@@ -75,10 +75,12 @@ bool Egress::HandleRecord(RoutedRecord record, Packet* storage) {
   active.has_new_arrivals = true;
   RecordChange(active);
   if (header.base > active.window.cumulative()) {
+    if (active.channel->is_sealed) UnsealChannel(active, header.base);
     active.release_time = context_.now;
     DiscardHeld(header.host_port, active.window.AdvanceBase(header.base));
   }
   if (header.is_ack_request) {
+    if (header.is_recall) SealChannel(active, header);
     active.ack_time = context_.now;
   } else {
     HandleCopy(active, *data, storage);
@@ -112,14 +114,15 @@ bool Egress::ChangeOwner(RackId source_rack, const DataHeader& header) {
       windows.erase(saved);
     }
     if (windows.size() == kMaxSavedWindowCount) windows.erase(windows.begin());
-    windows.push_back({channel.owner, channel.GetCumulative(), {}});
+    windows.push_back({channel.owner, channel.GetWritableBegin(), {}});
     if (channel.active != nullptr) windows.back().released = channel.active->window.ListReleased();
     context_.counters.channel_takeovers.Add();
   }
   if (channel.queued_count > 0) {
-    replaced_cumulatives_[{header.host_port, channel.owner}] = channel.GetCumulative();
+    replaced_cumulatives_[{header.host_port, channel.owner}] = channel.GetWritableBegin();
   }
   channel.owner = next.owner;
+  channel.is_sealed = 0;
   channel.cumulative = std::max(next.cumulative, header.base);
   channel.newest_timestamp.reset();
   if (ActiveChannel* active = channel.active) {
@@ -214,7 +217,8 @@ void Egress::HandleCopy(ActiveChannel& active, const DataRecord& data, Packet* s
   auto& discarded = context_.counters.discarded;
   Port& port = ports_[header.host_port];
   if (active.window.IsDuplicate(header.sequence)) return discarded[DiscardReason::kDuplicate].Add();
-  if (!port.is_connected) return discarded[DiscardReason::kHostDisconnected].Add();
+  if (!port.is_connected || active.channel->is_sealed)
+    return discarded[DiscardReason::kHostDisconnected].Add();
   const bool is_ready =
       active.window.IsReady(header.sequence, header.predecessor, header.is_fragment) ||
       context_.config.settings.unsafe_disable_ordering;
@@ -292,7 +296,7 @@ uint64_t Egress::GetReplacedCumulative(HostPortIndex port, Incarnation owner) co
 bool Egress::DiscardIfAbandoned(HostPortIndex port, Packet* packet) {
   Channel& channel = GetChannel(packet->source_rack, port);
   const uint64_t cumulative = packet->owner == channel.owner
-                                  ? channel.GetCumulative()
+                                  ? channel.GetWritableBegin()
                                   : GetReplacedCumulative(port, packet->owner);
   if (packet->sequence >= cumulative) return false;
   --channel.queued_count;
@@ -370,10 +374,11 @@ void Egress::SendReport(ActiveChannel& active) {
   ack.host_port = active.port;
   ack.ingress_incarnation = active.channel->owner;
   ack.egress_incarnation = context_.incarnation;
-  ack.is_host_connected = port.is_connected;
+  ack.is_sealed = active.channel->is_sealed;
+  ack.is_host_connected = port.is_connected && !ack.is_sealed;
   ack.is_host_blocked = port.is_blocked;
   ack.progress_count = port.progress_count;
-  if (!port.is_connected) {
+  if (!ack.is_host_connected) {
     ack.write_count = port.write_count;
     ack.connection_count = context_.counters.host_ports[active.port].connection_count.Get();
   }

@@ -82,12 +82,17 @@ class Egress {
     [[nodiscard]] uint64_t GetCumulative() const {
       return active != nullptr ? active->window.cumulative() : cumulative;
     }
+    // No copy with a lower sequence may be written any more.
+    [[nodiscard]] uint64_t GetWritableBegin() const {
+      return GetCumulative() + (is_sealed ? kSequenceWindow : 0);
+    }
 
     uint64_t cumulative = 0;
     ActiveChannel* active = nullptr;
     Incarnation owner = 0;
     // Packets that are released and not yet written, of this owner or earlier ones.
-    uint32_t queued_count = 0;
+    uint32_t queued_count : 31 = 0;
+    uint32_t is_sealed : 1 = 0;
     // Of the most recently sent record that has arrived.
     std::optional<ChannelTimestamp> newest_timestamp;
   };
@@ -151,6 +156,8 @@ class Egress {
   void SendRefusal(RackId source_rack, const DataHeader& header, Incarnation owner);
   void ReportUnknownPort(RackId source_rack, const DataHeader& header);
   ActiveChannel& Activate(RackId source_rack, HostPortIndex port);
+  void SealChannel(ActiveChannel& active, const DataHeader& recall);
+  void UnsealChannel(ActiveChannel& active, uint64_t base);
   void MeasureLag(ActiveChannel& active, const DataHeader& header);
   void HandleCopy(ActiveChannel& active, const DataRecord& data, Packet* storage);
   void Enqueue(ActiveChannel& active, Packet* packet);

@@ -8,8 +8,8 @@ void Egress::Restore(const WriteProgress& write_progress) {
   log_.FinishInterruptedWrite(write_progress);
   for (const DeliveryRecord& record : log_.ListRecords()) {
     if (record.bits == 0) {
-      GetChannel(record.source_rack, record.port) = {.cumulative = record.sequence,
-                                                     .owner = record.owner};
+      GetChannel(record.source_rack, record.port) = {
+          .cumulative = record.sequence, .owner = record.owner, .is_sealed = record.is_sealed};
     }
     for (uint64_t bits = record.bits; bits != 0; bits &= bits - 1) {
       Activate(record.source_rack, record.port)
@@ -22,6 +22,28 @@ void Egress::Restore(const WriteProgress& write_progress) {
     // No earlier write_count is above it, or equal to it if a packet has been written since.
     ports_[index].write_count = context_.counters.host_ports[index].tx_frames.Get();
   }
+}
+
+// Promises, across restarts, never to write the channel's unresolved packets, so that their ingress
+// ToR can send them elsewhere. Only a successor recalls packets, and its own sequences begin a
+// whole window above theirs, so the first of those ends the seal.
+void Egress::SealChannel(ActiveChannel& active, const DataHeader& recall) {
+  if (active.channel->is_sealed || ports_[active.port].is_connected ||
+      recall.sequence < active.window.cumulative()) {
+    return;
+  }
+  // A report must name every resolved packet. The number of its runs cannot grow from here on.
+  Ack report;
+  active.window.FillReport(report);
+  if (report.run_count == Ack::kMaxRunCount) return;
+  log_.Seal(active.source_rack, active.port, active.window.cumulative());
+  active.channel->is_sealed = 1;
+}
+
+void Egress::UnsealChannel(ActiveChannel& active, uint64_t base) {
+  if (base < active.channel->GetWritableBegin()) return;
+  log_.SetOwner(active.source_rack, active.port, active.channel->owner, base);
+  active.channel->is_sealed = 0;
 }
 
 Packet* Egress::RestoreStagedPacket(HostPortIndex port, const HostConnectionState& connection,

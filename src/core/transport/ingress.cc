@@ -96,6 +96,7 @@ void Ingress::HandleAck(RackId source_rack, const Ack& ack) {
   if (ack.kind != AckKind::kReport) GetChannel({source_rack, ack.host_port});
   if (channel != nullptr) {
     channel->HandleAck(ack);
+    if (ack.is_sealed || identity.is_recalling) HandleRecallReport(*channel, ack);
     Schedule(*channel);
   }
 }
@@ -181,6 +182,7 @@ void Ingress::Poll() {
   CommitConfirmations();
   EnqueueAcceptedPackets();
   if (context_.now >= next_scan_time_) ScanCustody();
+  while (context_.now >= recall_deadline_) EndRecall(*recalling_hosts_.begin());
   if (context_.now >= deadline_) RunTimers();
   decltype(ready_) blocked;
   size_t overtaken_count = 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "core/transport/ingress_channel.h"
@@ -62,6 +63,11 @@ class Ingress {
   IngressChannel& GetChannel(HostLocation destination);
   void RequestAnswer(RackId rack);
   void RestorePacket(const PacketRecord& record, Slot slot);
+  // The host to which a recall would give the sent `packet`; its destination if there is no other.
+  [[nodiscard]] HostLocation FindRecallDestination(const Packet& packet) const;
+  void BeginRecalls(const std::set<HostLocation>& pinned_destinations);
+  void HandleRecallReport(IngressChannel& channel, const Ack& ack);
+  void EndRecall(HostLocation former_host);
   // Call after anything that changes a channel.
   void Schedule(IngressChannel& channel);
   void UpdateDeadline(IngressChannel& channel);
@@ -73,6 +79,10 @@ class Ingress {
   RecordRouter& router_;
   AdmissionLedger ledger_;
   std::vector<Destination> destinations_;
+  // The destinations with ChannelIdentity::is_recalling, and with awaits_recall.
+  std::set<HostLocation> recalling_hosts_;
+  std::set<HostLocation> waiting_hosts_;
+  TimePoint recall_deadline_ = kNever;
   // Of a channel that has not been used yet.
   uint64_t first_sequence_ = 1;
   ReorderWindow::Common common_reorder_window_;

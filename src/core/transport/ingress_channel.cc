@@ -100,6 +100,7 @@ bool IngressChannel::HasGrant() const {
 }
 
 bool IngressChannel::CanSendNewPacket() const {
+  if (identity_.awaits_recall) return false;
   if (IsRackSilent()) {
     return has_unused_answer_ && queue_.HasPacketQueuedBy(path_.answer_deadline) &&
            router_.CanSend(destination_.rack);
@@ -243,6 +244,8 @@ void IngressChannel::RequestAck() {
   Packet* request = context_.pool.Allocate(Packet::kHeadroom + kMaxVisitedSize);
   DataHeader header = MakeHeader();
   header.is_ack_request = true;
+  header.is_recall = identity_.is_recalling && !sent_.empty();
+  if (header.is_recall) header.sequence = sent_.back()->sequence;
   request->SetOutputWithHeader(PrependDataHeader(destination_.rack, header, request->ip_packet()));
   router_.SendControl(request);
 }

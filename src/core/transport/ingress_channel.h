@@ -19,6 +19,10 @@ struct ChannelIdentity {
   Incarnation advertised = 0;
   // The owner that the egress ToR named in a refusal, until it accepts this ToR.
   Incarnation replaced_owner = 0;
+  // Its requests recall its sent packets; see ingress_recall.cc.
+  bool is_recalling = false;
+  // It sends no new packet, because recalled ones may have to go first.
+  bool awaits_recall = false;
   SavedWindow window;
   // Until then, packets for the destination go to the hold buffer.
   TimePoint hold_end_time = TimePoint::min();
@@ -90,6 +94,16 @@ class IngressChannel {
 
   // Takes a charged packet of an earlier process: sent ones by sequence, then the others in order.
   void RestorePacket(Packet* packet, const PacketRecord& record);
+
+  template <typename Visitor>
+  void ForEachSentPacket(Visitor visit) const {
+    sent_.ForEach(visit);
+  }
+  // Call after HandleAck. If `ack` proves that the sent packets will never be written, it removes
+  // them, and returns them by sequence.
+  std::vector<Packet*> TakeSealedPackets(const Ack& ack);
+  // Puts such packets in front of all queued ones.
+  void PrependPackets(std::span<Packet* const> packets);
 
   // For the scheduler.
   IngressChannel* next_ready = nullptr;

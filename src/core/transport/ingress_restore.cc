@@ -31,12 +31,15 @@ void Ingress::Restore(bool is_expired) {
     packets.emplace_back(LoadRecord<PacketRecord>(custody.slots().GetRecord(slot)), slot);
   }
   std::ranges::sort(packets, {}, [](const auto& packet) {
-    return std::pair(!packet.first.is_sent(), packet.first.number);
+    return std::pair(!packet.first.is_sent(), static_cast<int64_t>(packet.first.number));
   });
   const AddressPlan& addresses = context_.config.addresses;
+  std::set<HostLocation> pinned_destinations;
   for (auto& [record, slot] : packets) {
+    if (record.is_pinned)
+      pinned_destinations.insert({record.destination_rack, record.destination_port});
     // The configuration may have given the address to another host.
-    if (!record.is_sent() && !addresses.prefixes.empty()) {
+    if (!record.is_sent() && !record.is_pinned && !addresses.prefixes.empty()) {
       const uint8_t* address = custody.slots().GetPacket(slot) + offsetof(iphdr, daddr);
       if (const auto owner = addresses.FindOwner(LoadInteger<uint32_t>(address))) {
         record.destination_rack = owner->rack;
@@ -55,6 +58,7 @@ void Ingress::Restore(bool is_expired) {
                losses[has_destination ? LossReason::kHoldTimeout : LossReason::kNoSuchHost]);
     custody.slots().Free(slot);
   }
+  BeginRecalls(pinned_destinations);
   channels_.ForEach([&](IngressChannel& channel) {
     channel.HoldPackets();
     Schedule(channel);

@@ -9,6 +9,7 @@ constexpr uint8_t kKindMask = 0x03;
 constexpr uint8_t kConnectedFlag = 0x04;
 constexpr uint8_t kBlockedFlag = 0x08;
 constexpr uint8_t kConnectionCountFlag = 0x10;
+constexpr uint8_t kSealedFlag = 0x20;
 
 }  // namespace
 
@@ -18,10 +19,10 @@ size_t WriteAckRecord(RackId destination, const Ack& ack, uint8_t* record) {
   writer.Write<uint8_t>(ack.host_port);
   writer.Write<uint32_t>(ack.ingress_incarnation);
   writer.Write<uint32_t>(ack.egress_incarnation);
-  writer.Write<uint8_t>(static_cast<uint8_t>(ack.kind) |
-                        (ack.is_host_connected ? kConnectedFlag : 0) |
-                        (ack.is_host_blocked ? kBlockedFlag : 0) |
-                        (ack.connection_count != 0 ? kConnectionCountFlag : 0));
+  writer.Write<uint8_t>(
+      static_cast<uint8_t>(ack.kind) | (ack.is_host_connected ? kConnectedFlag : 0) |
+      (ack.is_host_blocked ? kBlockedFlag : 0) | (ack.is_sealed ? kSealedFlag : 0) |
+      (ack.connection_count != 0 ? kConnectionCountFlag : 0));
   if (ack.kind != AckKind::kReport) {
     writer.Write<uint32_t>(ack.correct_incarnation);
     return writer.size();
@@ -57,6 +58,7 @@ bool ParseAckRecord(RoutedRecord record, Ack& ack) {
   }
   ack.is_host_connected = (status & kConnectedFlag) != 0;
   ack.is_host_blocked = (status & kBlockedFlag) != 0;
+  ack.is_sealed = (status & kSealedFlag) != 0;
   ack.cumulative = reader.ReadVarint();
   ack.grant = reader.ReadVarint();
   ack.host_mtu = reader.ReadVarint();

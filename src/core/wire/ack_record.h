@@ -46,6 +46,8 @@ struct Ack {
   bool is_host_connected = false;
   // Frames wait for a host that does not read.
   bool is_host_blocked = false;
+  // No sequence below `cumulative` + kSequenceWindow will be resolved that is not already.
+  bool is_sealed = false;
   // Counts the host port's connections and its written frames, of any channel. It wraps around.
   uint32_t progress_count = 0;
   // The same for written packets and reads only.

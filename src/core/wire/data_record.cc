@@ -6,6 +6,7 @@
 namespace suvi {
 namespace {
 
+// In a request, it marks a recall.
 constexpr uint8_t kFragmentFlag = 0x04;
 constexpr uint8_t kTakeoverFlag = 0x08;
 constexpr size_t kFixedHeaderSize = kRoutedHeaderSize + 15 + kChannelTimestampSize;
@@ -26,7 +27,8 @@ size_t PrependDataHeader(RackId destination, const DataHeader& header, uint8_t* 
   WriteRoutedHeader(
       writer,
       static_cast<uint8_t>(header.is_ack_request ? RecordType::kAckRequest : RecordType::kData) |
-          (header.is_fragment ? kFragmentFlag : 0) | (is_takeover ? kTakeoverFlag : 0),
+          (header.is_fragment || header.is_recall ? kFragmentFlag : 0) |
+          (is_takeover ? kTakeoverFlag : 0),
       destination);
   writer.Write<uint32_t>(header.flow_hash);
   writer.Write<uint16_t>(0);
@@ -66,7 +68,8 @@ std::optional<DataRecord> ParseDataRecord(RoutedRecord record) {
   }
   header.base = header.sequence - base_distance;
   header.predecessor = predecessor_distance == 0 ? 0 : header.sequence - predecessor_distance;
-  header.is_fragment = (record.flags() & kFragmentFlag) != 0;
+  (record.is_data() ? header.is_fragment : header.is_recall) =
+      (record.flags() & kFragmentFlag) != 0;
   header.has_waited_in_stall = (record.flags() & kStallFlag) != 0;
   header.is_ack_request = !record.is_data();
   return DataRecord{header, reader.rest()};

@@ -35,6 +35,8 @@ struct DataHeader {
   Incarnation replaced_owner = 0;
   bool is_fragment = false;
   bool is_ack_request = false;
+  // Only in a request: it recalls the packets up to `sequence`; see transport/ingress_recall.cc.
+  bool is_recall = false;
   // Set on the way, as kStallFlag.
   bool has_waited_in_stall = false;
 };
