@@ -52,10 +52,6 @@ class Scenario:
     load: float = 0.7
     exceeds_hold_timeout: bool = False
 
-    def count_tor_kills(self) -> int:
-        return sum(fault.action == "kill" and fault.target in self.failed_tors
-                   for fault in self.faults)
-
 
 def list_scenarios(testbed: Testbed) -> dict[str, Scenario]:
     def build_outage(targets: list[str], action: str, undo_action: str, duration_s: float,
@@ -198,11 +194,8 @@ class ScenarioRun:
         if self.scenario.failed_tors and not self.scenario.exceeds_hold_timeout:
             yield Figure("accepted and not received",
                          self.stats["totals"]["accepted"] - total.received_count, at_most=0)
-            # A TAP host cannot tell which frames its device dropped while the ToR was dead.
-            if not (self.testbed.options.tap_every and self.scenario.count_tor_kills()):
-                yield Figure("lost, and neither refused nor unread in a host's socket",
-                             total.lost_count - self.refused_count - self.record.unread_count,
-                             at_most=0)
+            yield Figure("lost and not refused", total.lost_count - self.refused_count, at_most=0)
+            yield Figure("closed connections", self.record.disconnect_count, at_most=0)
             yield Figure("lateness of the last repair command, ms", 1e3 * (
                 self.repair_time_s - FAULT_TIME_S - self.scenario.faults[-1].at_s))
             shares = list(map(self.compute_drain_share, self.failed_hosts))

@@ -85,8 +85,8 @@ class MeshRecord:
     damaged_count: int
     # The client's own longest stall, which is part of the delays.
     max_poll_interval_s: float
-    # The lost packets that a ToR may not have read when it died, by the sender's own socket.
-    unread_count: int = 0
+    # The stream connections that the fabric has closed.
+    disconnect_count: int = 0
 
 
 def run_mesh_client(hosts: Sequence[HostEntry], addresses: Sequence[str], flows: Sequence[FlowRow],
@@ -112,10 +112,6 @@ def run_mesh_client(hosts: Sequence[HostEntry], addresses: Sequence[str], flows:
     for worker in workers:
         for group, record in worker["groups"]:
             groups[group] += GroupRecord(**record)
-    gaps = collections.defaultdict(list)
-    for flow_index, first, end in (gap for worker in workers for gap in worker["gaps"]):
-        gaps[flow_index].append(range(first, end))
-    unread_count = sum(any(sequence in gap for gap in gaps[flow_index]) for worker in workers
-                       for flow_index, sequence in worker["possibly_unread_packets"])
     return MeshRecord(groups, sum(worker["damaged_count"] for worker in workers),
-                      max(worker["max_poll_interval_s"] for worker in workers), unread_count)
+                      max(worker["max_poll_interval_s"] for worker in workers),
+                      sum(worker["disconnect_count"] for worker in workers))

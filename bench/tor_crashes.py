@@ -3,7 +3,7 @@
 
 Each ToR is killed and restarted independently, so both ends of a flow are often down together.
 Half of the kills come within 10 ms of a start. The client is the CMake target mesh-client. The
-exit status is 1 if a packet that a ToR had read is lost, or if a counter is not exact.
+exit status is 1 if a packet is lost, a connection is closed, or a counter is not exact.
 """
 
 import json
@@ -26,6 +26,7 @@ from mesh_traffic import GroupRecord
 MAX_UPTIME_S = 1.0
 MAX_START_TIME_S = 0.01
 MAX_DOWNTIME_S = 0.03
+HOLDER_KILL_INTERVAL_S = 0.5
 
 
 class CrashRun(ScenarioRun):
@@ -51,13 +52,26 @@ class CrashRun(ScenarioRun):
             kill_count += 2
         return kill_count
 
+    def kill_holders_repeatedly(self, end_unix_s: float) -> int:
+        """Kill the holders in turn, and return the number of kills."""
+        directory = json.loads(self.run_suvi("status", "--json"))["directory"]
+        kill_count = 0
+        while self.testbed.options.kills_holders and time.time() < end_unix_s:
+            record = Path(directory, f"fabric+holder{kill_count % 2}.lock").read_bytes()
+            os.kill(int.from_bytes(record, sys.byteorder), signal.SIGKILL)
+            kill_count += 1
+            time.sleep(HOLDER_KILL_INTERVAL_S)
+        return kill_count
+
     def apply_faults(self, start_unix_s: float) -> None:
         tors = self.testbed.list_switches("tor-")
         end_unix_s = start_unix_s + self.scenario.duration_s - MAX_UPTIME_S
         time.sleep(max(start_unix_s - time.time(), 0) + MAX_UPTIME_S)
-        with ThreadPoolExecutor(len(tors)) as executor:
+        with ThreadPoolExecutor(len(tors) + 1) as executor:
+            holder_kills = executor.submit(self.kill_holders_repeatedly, end_unix_s)
             self.kill_count = sum(executor.map(self.crash_repeatedly, tors,
                                                [end_unix_s] * len(tors)))
+            self.holder_kill_count = holder_kills.result()
 
     def list_crash_figures(self) -> Iterator[Figure]:
         total = sum(self.record.groups.values(), GroupRecord())
@@ -65,9 +79,10 @@ class CrashRun(ScenarioRun):
         yield Figure("kills", self.kill_count)
         yield Figure("of these, before the process had finished starting",
                      self.kill_count - sum(row["starts"] - 1 for row in self.stats["switches"]))
+        yield Figure("kills of holders", self.holder_kill_count)
         yield Figure("received packets", total.received_count)
-        yield Figure("lost unread in a host's socket", self.record.unread_count)
-        yield Figure("read and lost", total.lost_count - self.record.unread_count, at_most=0)
+        yield Figure("lost packets", total.lost_count, at_most=0)
+        yield Figure("closed connections", self.record.disconnect_count, at_most=0)
         yield Figure("misordered, duplicated or damaged",
                      total.misordered_count + self.record.damaged_count, at_most=0)
         for name in ("accepted", "delivered", "confirmed"):
@@ -81,6 +96,8 @@ def main() -> int:
     parser = create_parser(__doc__, "small")
     parser.add_argument("--duration-s", type=float, default=80, help="default: %(default)s")
     parser.add_argument("--packet-bytes", type=int, default=1400, help="UDP payload, at least 8")
+    parser.add_argument("--kill-holders", dest="kills_holders", action="store_true",
+                        help="also kill the two holders in turn")
     parser.set_defaults(tap_every=None)
     options = parser.parse_args()
     table = FigureTable()

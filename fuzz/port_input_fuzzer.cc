@@ -33,6 +33,10 @@ class PortFixture {
     ++read_count_;
     if (!frame.empty()) pending_frames_.push_back(frame);
   }
+  // For a frame of which the port has read only a part.
+  void RecordReadIfCounted() {
+    if (storage_.rx_frames() + storage_.counters.refused.GetTotal() > read_count_) ++read_count_;
+  }
   void TakeFrame(Bytes frame) {
     const auto match = std::ranges::find(pending_frames_, AsText(frame.data(), frame.size()));
     AbortUnless(match != pending_frames_.end());
@@ -94,15 +98,16 @@ class HostStream {
     }
   }
 
+  [[nodiscard]] bool has_partial_frame() const { return !unread_.empty(); }
+
  private:
   std::string frame_;
   std::string unread_;
 };
 
 // Returns when the process is killed.
-void RunStreamProcess(ByteReader& input, PortFixture& fixture, int step_count) {
-  FrameBuffer buffer(fixture.storage(), kReadSize, /*has_stream_ended=*/true);
-  HostStream stream;
+void RunStreamProcess(ByteReader& input, PortFixture& fixture, HostStream& stream, int step_count) {
+  FrameBuffer buffer(fixture.storage(), kReadSize, /*has_stream_ended=*/false);
   for (int step = 1; step <= step_count; ++step) {
     const int kill_point = step == step_count ? input.Read<uint8_t>() % 3 : -1;
     if (input.Read<uint8_t>() % 4 == 1) {
@@ -125,12 +130,18 @@ void RunStreamProcess(ByteReader& input, PortFixture& fixture, int step_count) {
 }
 
 void FuzzStreamPort(ByteReader& input, PortFixture& fixture) {
+  HostStream stream;
   for (int count = input.Read<uint8_t>() % 8; count >= 0; --count) {
-    RunStreamProcess(input, fixture, input.Read<uint8_t>() % kMaxStepCount);
+    RunStreamProcess(input, fixture, stream, input.Read<uint8_t>() % kMaxStepCount);
     fixture.PrepareRestart();
+    if (count > 0 && input.Read<uint8_t>() % 4 != 1) continue;
+    // The holders have died too. An incomplete frame counts only if the file is lost as well.
+    const PortStorage& storage = fixture.storage();
+    FrameBuffer buffer(storage, kReadSize, /*has_stream_ended=*/true);
+    while (buffer.HasFrame()) fixture.TakeFrame(buffer.TakeFrame());
+    if (stream.has_partial_frame()) fixture.RecordReadIfCounted();
+    stream = {};
   }
-  FrameBuffer buffer(fixture.storage(), kReadSize, /*has_stream_ended=*/true);
-  while (buffer.HasFrame()) fixture.TakeFrame(buffer.TakeFrame());
 }
 
 void RunTapProcess(ByteReader& input, PortFixture& fixture, int step_count) {

@@ -13,8 +13,8 @@ namespace suvi {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GroupRecord, expected_count, received_count, misordered_count,
                                    delay_counts, bin_packet_counts, bin_max_delays_s)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerRecord, groups, damaged_count, max_poll_interval_s, gaps,
-                                   possibly_unread_packets)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerRecord, groups, damaged_count, max_poll_interval_s,
+                                   disconnect_count)
 
 namespace {
 

@@ -1,17 +1,14 @@
 #include "mesh_port.h"
 
 #include <fcntl.h>
-#include <linux/sockios.h>
 #include <netinet/ether.h>
 #include <netinet/ip.h>
 #include <netinet/udp.h>
 #include <sched.h>
-#include <sys/ioctl.h>
 #include <sys/un.h>
 
 #include <array>
 #include <cstring>
-#include <deque>
 #include <numeric>
 #include <vector>
 
@@ -66,29 +63,17 @@ class StreamPort : public MeshPort {
 
   bool Flush() override {
     if (output_.empty()) return true;
-    // An upper bound, which holds only if the connection is still open afterwards.
-    int unread_size = 0;
-    ioctl(socket_.get(), SIOCOUTQ, &unread_size);
     const ssize_t size =
         send(socket_.get(), &output_[written_size_], output_.size() - written_size_, MSG_NOSIGNAL);
-    if (size < 0) {
-      is_reset_ |= errno == ECONNRESET;
-      return false;
-    }
-    while (written_ids_.size() * frame_size_ >= unread_size + frame_size_) written_ids_.pop_front();
-    size_t offset = 0;
-    for (written_size_ += size; written_size_ >= frame_size_; written_size_ -= frame_size_) {
-      std::memcpy(&written_ids_.emplace_back(), &output_[offset + sizeof(StreamHeader)],
-                  sizeof(uint64_t));
-      offset += frame_size_;
-    }
+    if (size < 0) return false;
+    written_size_ += size;
+    const size_t offset = written_size_ - written_size_ % frame_size_;
+    written_size_ -= offset;
     output_.erase(output_.begin(), output_.begin() + offset);
     return output_.empty();
   }
 
-  [[nodiscard]] std::vector<uint64_t> ListPossiblyUnreadIds() const override {
-    return possibly_unread_ids_;
-  }
+  [[nodiscard]] uint64_t disconnect_count() const override { return disconnect_count_; }
 
   void Receive(const std::function<void(Bytes)>& on_datagram) override {
     if (!socket_.is_open() && !Connect()) return;
@@ -96,7 +81,7 @@ class StreamPort : public MeshPort {
     const size_t old_size = partial_frame_.size();
     const ssize_t size = read(socket_.get(), &buffer[old_size], buffer.size() - old_size);
     if (size < 0 && errno == EAGAIN) return;
-    if (size <= 0) return Disconnect(size < 0 && errno == ECONNRESET);
+    if (size <= 0) return Disconnect();
     std::ranges::copy(partial_frame_, buffer.begin());
     Bytes input(buffer.data(), old_size + size);
     for (StreamHeader header; input.size() >= sizeof(header);) {
@@ -122,14 +107,9 @@ class StreamPort : public MeshPort {
     return socket_.is_open();
   }
 
-  // A Unix socket reports ECONNRESET, once, only if its peer closed with unread input.
-  void Disconnect(bool is_reset) {
-    if (std::exchange(is_reset_, false) || is_reset) {
-      possibly_unread_ids_.insert(possibly_unread_ids_.end(), written_ids_.begin(),
-                                  written_ids_.end());
-    }
+  void Disconnect() {
+    ++disconnect_count_;
     socket_ = {};
-    written_ids_.clear();
     written_size_ = 0;
     partial_frame_.clear();
   }
@@ -141,10 +121,7 @@ class StreamPort : public MeshPort {
   std::vector<uint8_t> output_;
   size_t frame_size_ = 0;
   size_t written_size_ = 0;
-  bool is_reset_ = false;
-  // The written frames that the ToR may not have read yet.
-  std::deque<uint64_t> written_ids_;
-  std::vector<uint64_t> possibly_unread_ids_;
+  uint64_t disconnect_count_ = 0;
   std::vector<uint8_t> partial_frame_;
 };
 

@@ -5,7 +5,6 @@
 #include <functional>
 #include <memory>
 #include <string>
-#include <vector>
 
 #include "base/units.h"
 
@@ -21,9 +20,7 @@ class MeshPort {
   virtual void Receive(const std::function<void(Bytes payload)>& on_datagram) = 0;
   // Returns whether everything that Send took has been written.
   virtual bool Flush() { return true; }
-  // Returns the first 8 bytes of each payload that was written to a connection which then ended,
-  // unless the kernel had shown that the ToR read it.
-  [[nodiscard]] virtual std::vector<uint64_t> ListPossiblyUnreadIds() const { return {}; }
+  [[nodiscard]] virtual uint64_t disconnect_count() const { return 0; }
 };
 
 // The port connects again whenever its ToR has closed the connection, and goes on with the first

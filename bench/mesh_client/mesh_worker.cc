@@ -60,7 +60,7 @@ class MeshWorker {
       record_.max_poll_interval_s =
           std::max(record_.max_poll_interval_s, ToSeconds(GetMonotonicTime() - poll_time));
     }
-    RecordMissingPackets();
+    RecordDisconnections();
     return std::move(record_);
   }
 
@@ -107,7 +107,6 @@ class MeshWorker {
       ++group.misordered_count;
       return;
     }
-    if (id.sequence > next_sequence) record_.gaps.push_back({id.flow, next_sequence, id.sequence});
     missing_count_ -= id.sequence + 1 - next_sequence;
     next_sequence = id.sequence + 1;
     activity_time_s_ = std::max(activity_time_s_, now_s_);
@@ -120,18 +119,8 @@ class MeshWorker {
     max_delay_s = std::max(max_delay_s, delay_s);
   }
 
-  void RecordMissingPackets() {
-    for (uint32_t index = 0; index < plan_.flows.size(); ++index) {
-      const MeshFlow& flow = plan_.flows[index];
-      if (ports_.contains(flow.destination_host) && next_sequences_[index] < flow.packet_count) {
-        record_.gaps.push_back({index, next_sequences_[index], flow.packet_count});
-      }
-    }
-    for (const auto& [host, port] : ports_) {
-      for (const uint64_t id : port->ListPossiblyUnreadIds()) {
-        record_.possibly_unread_packets.push_back(std::bit_cast<std::array<uint32_t, 2>>(id));
-      }
-    }
+  void RecordDisconnections() {
+    for (const auto& [host, port] : ports_) record_.disconnect_count += port->disconnect_count();
   }
 
   const MeshPlan& plan_;

@@ -47,10 +47,7 @@ struct WorkerRecord {
   uint64_t damaged_count = 0;  // Misdelivered packets included.
   // The longest time between two polls, which is part of the measured delays.
   double max_poll_interval_s = 0;
-  // The sequences that did not arrive, as flow, first and end.
-  std::vector<std::array<uint32_t, 3>> gaps;
-  // As flow and sequence; see MeshPort::ListPossiblyUnreadIds.
-  std::vector<std::array<uint32_t, 2>> possibly_unread_packets;
+  uint64_t disconnect_count = 0;
 };
 
 using MeshPorts = std::map<uint32_t, std::unique_ptr<MeshPort>>;

@@ -44,7 +44,8 @@ SwitchDriver::SwitchDriver(const SwitchConfig& config, SharedState state,
              .write_progress = state.process_commits().GetWriteProgress(),
              .connections = inherited_state.connections.empty()
                                 ? std::nullopt
-                                : std::optional(inherited_state.connections)}) {
+                                : std::optional(inherited_state.connections),
+             .kept_connections = ListKeptConnections()}) {
   recovery_keepalive_.Stop();
   if (const std::string reason = core_.discard_reason(); !reason.empty()) {
     PrintWarning("starting without the stored state: " + reason);
@@ -96,6 +97,10 @@ std::vector<SwitchDriver::HostAttachment> SwitchDriver::OpenHostPorts(
       const bool is_inherited_device = port_state.is_tap;
       hosts[port].port = OpenPort(port, /*is_start=*/true, std::move(port_state));
       HoldDevice(hosts[port], port, is_inherited_device);
+      if (core_ports.empty() && !hosts[port].port->is_tap() &&
+          state_.process_commits().ports[port].is_connection_reported.Get()) {
+        hosts[port].connection_id = hosts[port].port->connection_id();
+      }
       state_.counters().is_host_port_failed[port].Set(false);
     } catch (const std::exception& error) {
       // At the first start, no host depends on the switch yet, and a command reports the error.
@@ -108,6 +113,12 @@ std::vector<SwitchDriver::HostAttachment> SwitchDriver::OpenHostPorts(
   }
   holders_.Synchronize(GetMonotonicTime());
   return hosts;
+}
+
+std::bitset<kMaxHostsPerRack> SwitchDriver::ListKeptConnections() const {
+  std::bitset<kMaxHostsPerRack> ports;
+  for (size_t port = 0; port < hosts_.size(); ++port) ports[port] = hosts_[port].connection_id != 0;
+  return ports;
 }
 
 void SwitchDriver::Run() {
@@ -196,6 +207,7 @@ void SwitchDriver::ReportConnection(HostPortIndex port, uint64_t connection_id) 
   if (hosts_[port].connection_id != 0) core_.SetHostConnected(port, false);
   if (connection_id != 0) core_.SetHostConnected(port, true);
   hosts_[port].connection_id = connection_id;
+  state_.process_commits().ports[port].is_connection_reported.Set(connection_id != 0);
 }
 
 bool SwitchDriver::ReadHostPorts() {

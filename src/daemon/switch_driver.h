@@ -50,6 +50,7 @@ class SwitchDriver final : private SwitchOutput {
                                        HostIoState inherited_state = {});
   void HoldDevice(HostAttachment& host, HostPortIndex port, bool is_inherited);
   std::vector<HostAttachment> OpenHostPorts(ProcessState& inherited_state);
+  [[nodiscard]] std::bitset<kMaxHostsPerRack> ListKeptConnections() const;
 
   // Returns at the start of the next batch, with the poll results for that time.
   WakeUp WaitForBatch(TimePoint deadline);

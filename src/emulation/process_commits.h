@@ -65,6 +65,17 @@ struct RefusalUpdate {
   RefusalReason reason{};
 };
 
+// Where the next byte of a stream lies among its frames.
+struct StreamPosition {
+  // Until the next length prefix.
+  uint64_t skip_size = 0;
+  // Those bytes end a frame whose length is valid.
+  bool is_in_frame = false;
+  // The bytes of that prefix that have been read.
+  uint8_t prefix_size = 0;
+  std::array<uint8_t, 3> prefix{};
+};
+
 // See FrameBuffer.
 struct StreamInputCommit {
   // The port's rx_frames before the input's first frame.
@@ -76,6 +87,8 @@ struct StreamInputCommit {
   uint64_t checksum = 0;
   uint32_t size = 0;
   uint32_t frame_count = 0;
+  // After `size` bytes, so that the stream can go on without them.
+  StreamPosition end;
   // ProcessCommits::read_message.msg_len more bytes follow.
   bool is_reading = false;
   RefusalUpdate refusals;
@@ -125,6 +138,11 @@ struct PortCommits {
   Counter removed_tap_sent_count;
   // An upper bound on the packets that the connected stream client has yet to read.
   Counter unread_packet_count;
+  // The holders' ids of the connections to which `stream` and unread_packet_count belong.
+  Counter input_entry_id;
+  Counter output_entry_id;
+  // The core knows of the newest connection, so the stored MAC address is that client's.
+  SharedValue<bool> is_connection_reported;
 };
 
 struct ProcessCommits {

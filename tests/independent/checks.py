@@ -70,23 +70,6 @@ def check_loss(flows, may_lose, is_exempt=lambda flow, sequence: False):
                           f"sequences {lost[:5]}")
 
 
-def list_unread_packets(fabric, traffic):
-    """Returns the flow and sequence of each packet that a crashed ToR may not have read.
-
-    It read a connection in order, so also everything before a packet that arrived.
-    """
-    missing_packets = {(flow, sequence) for flow in traffic.flows
-                       for sequence in flow.list_missing()}
-    unread_packets = set()
-    for host in traffic.hosts:
-        for tail in host.unread_tails if host.tor in fabric.crashed_switches else ():
-            for _, flow, sequence in reversed(tail):
-                if (flow, sequence) not in missing_packets:
-                    break
-                unread_packets.add((flow, sequence))
-    return unread_packets
-
-
 def can_have_lost(fabric, outage, flow, sequence):
     """Whether the packet was sent before the ToR was back, and can still have been held."""
     if outage.tor == flow.destination.tor != flow.source.tor and outage.reasons:
@@ -116,7 +99,7 @@ def check_accounting(switches, all_flows, crashed_switches, allowed_reasons):
         message = (f"accounting: {name} has {sent=} {received=} {accepted=} {confirmed=} "
                    f"{dropped=} {unconfirmed=}")
         require(accepted == confirmed + dropped + unconfirmed, message)
-        require(accepted <= sent if name in crashed_switches else accepted == sent, message)
+        require(accepted + switch["refused"]["input_lost"] == sent, message)
         require(confirmed - unrecorded <= received <= confirmed + unconfirmed, message)
         arrived = sum(len(flow.received_sequences) for flow in all_flows
                       if flow.destination.tor == name)
@@ -131,28 +114,27 @@ def check_accounting(switches, all_flows, crashed_switches, allowed_reasons):
                         "which no fault causes")
 
 
-def check_input_counters(fabric, traffic, switch, unread_packets):
-    """Each frame that `switch` read was accepted, or is counted after a loss of its files."""
-    name, accepted, lost = switch["name"], switch["accepted"], switch["refused"]["input_lost"]
-    sent = sum(flow.sent_count for flow in traffic.flows if flow.source.tor == name)
-    unread = sum(flow.source.tor == name for flow, _ in unread_packets)
-    require(sent - unread <= accepted + lost <= sent
-            and (lost == 0 or any(outage.tor == name for outage in fabric.lossy_outages)),
-            f"accounting: {name} has {sent=} {unread=} {accepted=} input_lost={lost}")
+def check_input_counters(fabric, switch):
+    """Only the loss of its files may cost `switch` a frame that it has not accepted."""
+    name, lost = switch["name"], switch["refused"]["input_lost"]
+    require(lost == 0 or any(outage.tor == name for outage in fabric.lossy_outages),
+            f"accounting: {name} has input_lost={lost}, although it has kept its files")
 
 
 def check_record(fabric, traffic, may_lose=lambda flow: False, allowed_reasons=()):
     """Drains the fabric, and checks order, loss and accounting."""
     drain_traffic(fabric, traffic)
     check_order(traffic)
-    unread_packets = list_unread_packets(fabric, traffic)
-    check_loss(traffic.flows, may_lose, lambda *packet: packet in unread_packets or any(
+    for host in traffic.hosts:
+        require(host.disconnect_count <= host.closed_connection_count,
+                f"order: the fabric has closed a connection of {host}")
+    check_loss(traffic.flows, may_lose, lambda *packet: any(
         can_have_lost(fabric, outage, *packet) for outage in fabric.lossy_outages))
     switches = fabric.get_stats()["switches"]
     check_accounting(switches, traffic.flows, fabric.crashed_switches,
                      set(allowed_reasons).union(*(item.reasons for item in fabric.lossy_outages)))
     for switch in switches:
-        check_input_counters(fabric, traffic, switch, unread_packets)
+        check_input_counters(fabric, switch)
 
 
 def check_host_counters(fabric, traffic):

@@ -19,7 +19,7 @@ CRASH_TORS = TORS[:2]
 
 
 def kill_tor(trial, tor):
-    """SIGKILL. Half of the time after SIGSTOP, so that the hosts know exactly what it has read."""
+    """SIGKILL. Half of the time after SIGSTOP, so that its hosts' sockets are full."""
     process_id = trial.fabric.get_switch_status(tor)["pid"]
     trial.fabric.crashed_switches.add(tor)
     if trial.generator.random() < 0.5:

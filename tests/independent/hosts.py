@@ -8,7 +8,6 @@ import threading
 import time
 
 from .packets import ETHERNET_HEADER_BYTES, IPV4_TYPE, SENT_TTL, TAG, Flow, parse_unreachable_ip
-from .socket_diagnostics import count_unread_bytes
 
 LENGTH = struct.Struct("!I")
 MAX_BURST_S = 0.05
@@ -21,16 +20,8 @@ class Connection:
         self.socket = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM)
         self.socket.setblocking(False)
         self.is_writable = self.socket.connect_ex(path) == 0
+        self.is_closed_by_host = False
         self.buffer = b""
-        self.written_bytes = 0
-        # The end offset, flow and sequence of each packet that the ToR was not seen to read.
-        self.unread_packets = collections.deque()
-
-    def update_unread_packets(self):
-        byte_count = count_unread_bytes(self.socket) if self.unread_packets else None
-        while (byte_count is not None and self.unread_packets
-               and self.unread_packets[0][0] <= self.written_bytes - byte_count):
-            self.unread_packets.popleft()
 
     def read_frames(self, read_size):
         """Returns the complete frames that have arrived, or None at the end of the stream."""
@@ -96,8 +87,8 @@ class Host:
         self.other_frames = []
         self.truncated_frame_count = 0
         self.disconnect_count = 0
-        # The `unread_packets` of each connection that has ended.
-        self.unread_tails = []
+        # Those that the host has closed or replaced itself.
+        self.closed_connection_count = 0
         # Oldest first. The host reads each to its end, and writes to the newest.
         self.connections = []
         # Pairs of a length-prefixed frame and its flow, if it has one.
@@ -136,11 +127,14 @@ class Host:
             # Unlike close(), this leaves no frame unread: reads continue to the end of the stream.
             for connection in self.connections:
                 connection.socket.shutdown(socket.SHUT_RDWR)
+                connection.is_closed_by_host = True
         elif not self.connections or self.is_takeover_requested:
             connection = Connection(self.socket_path)
             if not connection.is_writable:
                 connection.socket.close()
                 return
+            for previous in self.connections:
+                previous.is_closed_by_host = True
             self.connections.append(connection)
             self.truncated_frame_count += self.send_offset > 0
             self.send_offset = 0
@@ -169,15 +163,12 @@ class Host:
         connection = self.connections[-1]
         if self.has_device:
             return connection.write_frames(self.send_queue)
-        connection.update_unread_packets()
         if not self.send_queue or not connection.is_writable:
             return
         data = b"".join(frame for frame, _ in self.send_queue.copy())
         now = time.monotonic()
         try:
-            byte_count = connection.socket.send(data[self.send_offset:])
-            self.send_offset += byte_count
-            connection.written_bytes += byte_count
+            self.send_offset += connection.socket.send(data[self.send_offset:])
         except BlockingIOError:
             return
         except (BrokenPipeError, ConnectionResetError):
@@ -186,8 +177,6 @@ class Host:
             frame, flow = self.send_queue.popleft()
             self.send_offset -= len(frame)
             if flow:
-                connection.unread_packets.append(
-                    (connection.written_bytes - self.send_offset, flow, flow.sent_count))
                 flow.record_send(now)
 
 
@@ -236,7 +225,7 @@ class Traffic:
         read_size = host.take_read_budget()
         frames = host.connections[0].read_frames(read_size) if read_size else []
         if frames is None:
-            host.unread_tails.append(host.connections[0].unread_packets)
+            host.closed_connection_count += host.connections[0].is_closed_by_host
             host.connections.pop(0).socket.close()
             host.disconnect_count += 1
             return

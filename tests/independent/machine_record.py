@@ -8,7 +8,7 @@ import time
 from .hosts import Traffic
 from .packets import PROTOCOLS
 
-COUNTERS = ("accepted", "confirmed", "delivered", "dropped", "unconfirmed")
+COUNTERS = ("accepted", "confirmed", "delivered", "dropped", "unconfirmed", "refused")
 SAMPLE_INTERVAL_S = 0.02
 
 

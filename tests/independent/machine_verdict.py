@@ -47,7 +47,7 @@ def list_lossy_switches(fault_rows, hold_timeout_s):
 
 
 def check_packets(records, flows, hold_timeout_s):
-    """Checks order, loss and accounting. A ToR that recovers loses no packet that it accepted."""
+    """Checks order, loss and accounting. A ToR that recovers loses no packet."""
     fault_rows = records[0]["plan"]["faults"]
     crashed_switches = {row["target"] for row in fault_rows if row["action"] in CRASH_ACTIONS}
     lossy_switches = list_lossy_switches(fault_rows, hold_timeout_s)
@@ -64,7 +64,7 @@ def check_packets(records, flows, hold_timeout_s):
         require(host["unsent_count"] == 0, f"progress: not drained at the end: {host}")
     for switch in switches:
         require(switch["in_custody"] == 0, f"progress: not drained at the end: {switch}")
-    checks.check_loss(flows, lambda flow: may_lose(flow) or flow.source.tor in crashed_switches)
+    checks.check_loss(flows, may_lose)
     allowed_reasons = (*CRASH_REASONS, "hold_timeout") if any(map(may_lose, flows)) else ()
     if any(flow.destination.tor is None for flow in flows):
         # If the lost machine's ToRs start again, their ports have no clients.

@@ -146,28 +146,20 @@ def run_paused_handovers(trial):
 
 
 def run_killed_handovers(trial):
-    """Either process dies. Only a crash, which closes the connections, loses unread frames."""
+    """Either process dies, which costs no packet and no connection."""
     fabric, traffic = trial.fabric, trial.traffic
     reader, _ = start_load_with_slow_reader(trial)
     outcomes = collections.Counter()
-    missing_count = 0
     end_time = time.monotonic() + trial.duration_s
     while time.monotonic() < end_time:
-        disconnect_count = count_disconnections(trial)
         victim = trial.generator.choice(("owner", "successor"))
         interrupt_handover(trial, victim, signal.SIGKILL)
-        if fabric.get_switch_status(TORS[0])["state"] == "dead":
+        is_dead = fabric.get_switch_status(TORS[0])["state"] == "dead"
+        if is_dead:
             fabric.inject_fault("restart", TORS[0])
         reader.read_rate = None
-        checks.drain_traffic(fabric, traffic)
-        previous_count = missing_count
-        missing_count = sum(flow.count_missing() for flow in traffic.flows)
-        has_crashed = count_disconnections(trial) > disconnect_count
-        require(has_crashed or missing_count == previous_count,
-                f"order: {missing_count - previous_count} packets were lost without a crash")
-        if has_crashed:
-            fabric.crashed_switches.add(TORS[0])
-        outcomes[f"{victim}, {'crash' if has_crashed else 'no crash'}"] += 1
+        trial.check_record()
+        outcomes[f"{victim}, {'dead' if is_dead else 'running'}"] += 1
         reader.read_rate = SLOW_READ_RATE
         traffic.set_rate(trial.link_rate_bps / 2)
         fabric.sleep_periods(15)

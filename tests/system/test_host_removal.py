@@ -1,6 +1,7 @@
 """`suvi apply` deletes no packet with a host or a rack that it removes."""
 
 import os
+import select
 import signal
 from collections.abc import Callable
 
@@ -20,10 +21,10 @@ def crash_last_rack_with_packets(status: dict) -> None:
         sender.send_udp(status["hosts"][0]["ip"], payload)
     sender.send_udp(sender.ip, b"accepted")
     sender.receive_udp()
-    os.kill(next(row["pid"] for row in status["switches"] if row["name"] == "tor-2"),
-            signal.SIGKILL)
-    while sender.socket.recv(65536):
-        pass
+    pid = next(row["pid"] for row in status["switches"] if row["name"] == "tor-2")
+    with open(os.pidfd_open(pid)) as process:
+        os.kill(pid, signal.SIGKILL)
+        select.select([process], [], [])
     sender.close()
 
 
@@ -41,6 +42,17 @@ def test_dead_rack_is_removed_only_without_packets(make_fabric: MakeFabric) -> N
     wait_until(lambda: fabric.get_totals()["in_custody"] == 0)
     fabric.run("fault", "kill", "tor-2")
     assert "tor-2 stopped" in apply_graph(fabric).stdout
+
+
+def test_dead_rack_is_not_removed_with_frames_in_its_sockets(make_fabric: MakeFabric) -> None:
+    fabric = start_graph(make_fabric(), **THREE_RACKS)
+    sender = fabric.connect_host(2)
+    fabric.run("fault", "kill", "tor-2")
+    for payload in PAYLOADS:
+        sender.send_udp(fabric.query("status")["hosts"][0]["ip"], payload)
+    sender.close()
+    assert f"stores {len(PAYLOADS)} of" in apply_graph(fabric, expected_status=3).stderr
+    assert_restart_delivers_packets(fabric)
 
 
 def test_rack_that_crashes_with_packets_during_its_removal_stays(make_fabric: MakeFabric) -> None:

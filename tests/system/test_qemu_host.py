@@ -39,7 +39,9 @@ def type_command(qemu, command):
 
 
 @pytest.mark.skipif(not shutil.which("qemu-system-x86_64"), reason="needs QEMU")
-def test_guest_fetches_a_file_from_another_pod(fabric):
+@pytest.mark.parametrize("kill_count", [0, 12])
+def test_guest_fetches_a_file_from_another_pod(fabric, kill_count):
+    """Its ToR is killed in each round trip but the last."""
     guest = fabric.query("status")["hosts"][0]
     server = fabric.connect_host(7)
     with subprocess.Popen(
@@ -58,11 +60,18 @@ def test_guest_fetches_a_file_from_another_pod(fabric):
             while (request := server.receive_frame())[12:14] != b"\x08\x00":
                 pass
             assert request[42:44] == b"\x00\x01" and b"hello\0" in request
-            server.send_udp(guest["ip"], struct.pack("!HH", 3, 1) + b"from another pod",
-                            source_port=TFTP_PORT,
-                            destination_port=int.from_bytes(request[34:36], "big"))
-            while (reply := server.receive_udp()) == request[42:]:
-                pass
-            assert reply == struct.pack("!HH", 4, 1)
+            previous_reply = request[42:]
+            for block in range(1, kill_count + 2):
+                is_last = block > kill_count
+                server.send_udp(guest["ip"], struct.pack("!HH", 3, block) + bytes(512 - is_last),
+                                source_port=TFTP_PORT,
+                                destination_port=int.from_bytes(request[34:36], "big"))
+                if not is_last:
+                    fabric.run("fault", "restart", guest["switch"])
+                # The guest repeats its last packet after a timeout.
+                while (reply := server.receive_udp()) == previous_reply:
+                    pass
+                assert reply == struct.pack("!HH", 4, block)
+                previous_reply = reply
         finally:
             qemu.kill()

@@ -73,6 +73,8 @@ struct InheritedState {
   WriteProgress write_progress;
   // Only in a handover: by host port.
   std::optional<std::vector<HostConnectionState>> connections;
+  // Otherwise: the ports that still have the connection that the previous process knew of.
+  std::bitset<kMaxHostsPerRack> kept_connections;
 };
 
 }  // namespace suvi

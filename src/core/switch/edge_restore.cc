@@ -61,7 +61,9 @@ void Edge::Restore(const InheritedState& state) {
     if (state.connections && port < std::min(state.connections->size(), host_ports_.size())) {
       host_ports_[port].RestoreConnection((*state.connections)[port]);
     } else {
-      context_.counters.is_host_connected[port].Set(false);
+      const bool is_kept = port < host_ports_.size() && state.kept_connections[port];
+      if (is_kept) host_ports_[port].RestoreConnection({.is_connected = true});
+      context_.counters.is_host_connected[port].Set(is_kept);
     }
   }
   for (size_t port = host_ports_.size(); port < egress_.port_count(); ++port) {

@@ -29,15 +29,23 @@ std::optional<Bytes> FrameBuffer::FindInput(const StreamInputCommit& last) {
   return is_valid ? std::optional(input) : std::nullopt;
 }
 
+void FrameBuffer::DiscardInput() {
+  PrintWarning("discarding " + storage_.input_path.string() + ": it is not as last committed");
+  StreamPosition end = commit().Get().end;
+  end.is_in_frame = false;
+  std::copy_n(end.prefix.begin(), end.prefix_size, file_.bytes().begin());
+  storage_.DiscardStreamInput({.rx_frames = storage_.rx_frames(),
+                               .skip_size = end.skip_size,
+                               .checksum = HashStoredBytes(end.prefix.data(), end.prefix_size),
+                               .size = end.prefix_size,
+                               .end = end});
+}
+
 void FrameBuffer::Recover(bool has_stream_ended) {
   storage_.CommitStreamRead();
-  const std::optional<Bytes> input = FindInput(commit().Get());
-  if (!input) {
-    PrintWarning("discarding " + storage_.input_path.string() + ": it is not as last committed");
-    storage_.DiscardStreamInput(/*skip_size=*/SIZE_MAX);
-  }
+  if (!FindInput(commit().Get())) DiscardInput();
   StreamInputCommit next = commit().Get();
-  cursor_ = {input.value_or(Bytes()), next.skip_size};
+  cursor_ = {FindInput(next).value_or(Bytes()), next.skip_size};
   cursor_.FindFrame();
   for (auto count = next.rx_frames; count < storage_.rx_frames() && HasFrame(); ++count) {
     TakeFrame();
@@ -45,6 +53,7 @@ void FrameBuffer::Recover(bool has_stream_ended) {
   if (has_stream_ended) {
     const size_t complete_size = cursor_.ScanRest().complete_size;
     next.size -= cursor_.rest.size() - complete_size;
+    next.end = {};
     cursor_.rest = cursor_.rest.first(complete_size);
     if (!HasFrame()) return FinishStream();
   }
@@ -55,11 +64,11 @@ void FrameBuffer::Recover(bool has_stream_ended) {
 
 mmsghdr& FrameBuffer::PrepareInput() {
   ProcessCommits& commits = storage_.commits;
+  // The file keeps the start of an incomplete frame while read_buffer is overwritten.
+  ReleaseReadBuffer();
   const Bytes rest = cursor_.rest;
-  // A kill from here on ends the connection, and so loses only a frame that is not complete.
-  commit().Set({});
   const uint64_t read_number = commits.BeginRead();
-  if (!rest.empty()) std::memmove(commits.read_buffer.data(), rest.data(), rest.size());
+  std::ranges::copy(rest, commits.read_buffer.begin());
   commit().Set({.rx_frames = storage_.rx_frames(),
                 .skip_size = cursor_.skip_size,
                 .read_number = read_number,
@@ -82,10 +91,12 @@ void FrameBuffer::CommitInput() {
 
 void FrameBuffer::CommitToFile() {
   StreamInputCommit next{.rx_frames = storage_.rx_frames(), .skip_size = cursor_.skip_size};
+  const FrameCursor::Totals totals = cursor_.ScanRest();
+  next.frame_count = totals.frame_count;
+  next.end = totals.end;
   if (const Bytes rest = cursor_.rest; !rest.empty()) {
     next.checksum = HashStoredBytes(rest.data(), rest.size());
     next.size = rest.size();
-    next.frame_count = cursor_.ScanRest().frame_count;
     std::memcpy(file_.bytes().data(), rest.data(), rest.size());
     cursor_.rest = file_.bytes().first(rest.size());
   }

@@ -15,11 +15,9 @@ namespace suvi {
 class FrameBuffer {
  public:
   // Continues the stream that the previous FrameBuffer left in `storage`. If its connection has
-  // ended, only the complete frames remain.
+  // ended, only the complete frames remain. If the file is damaged or gone, its frames are counted
+  // as lost, and the stream goes on with the next one.
   FrameBuffer(const PortStorage& storage, size_t max_read_size, bool has_stream_ended);
-
-  // True if the stored input was damaged, so that the rest of its stream is skipped.
-  [[nodiscard]] bool has_lost_framing() const { return cursor_.skip_size == SIZE_MAX; }
 
   // Returns the argument of recvmmsg(2), with one piece. HasFrame must be false. Invalidates
   // earlier frames. CommitInput must follow, also if the call fails.
@@ -44,6 +42,8 @@ class FrameBuffer {
   void Recover(bool has_stream_ended);
   // Returns nothing if the input is not as `last` describes it.
   std::optional<Bytes> FindInput(const StreamInputCommit& last);
+  // Keeps only what locates the next frame.
+  void DiscardInput();
   void CommitToFile();
 
   FrameCursor cursor_;

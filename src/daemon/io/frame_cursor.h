@@ -1,6 +1,7 @@
 #pragma once
 
 #include "daemon/io/host_port_io.h"
+#include "emulation/process_commits.h"
 
 namespace suvi {
 
@@ -12,6 +13,7 @@ struct FrameCursor {
     size_t invalid_count = 0;
     // Of `rest`, up to the end of its last complete frame.
     size_t complete_size = 0;
+    StreamPosition end;
   };
 
   // Call it after a change of `rest`. Returns the number of invalid lengths that it has passed.
@@ -46,6 +48,13 @@ struct FrameCursor {
       cursor.TakeFrame();
       ++totals.frame_count;
       totals.complete_size = rest.size() - cursor.rest.size();
+    }
+    const Bytes tail = cursor.rest;
+    if (tail.size() >= kLengthPrefixSize) {
+      totals.end = {kLengthPrefixSize + LoadInteger<uint32_t>(tail.data()) - tail.size(), true};
+    } else {
+      totals.end = {cursor.skip_size, false, static_cast<uint8_t>(tail.size())};
+      std::ranges::copy(tail, totals.end.prefix.begin());
     }
     return totals;
   }

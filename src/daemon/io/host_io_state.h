@@ -21,12 +21,10 @@ struct HostIoState {
 
   // Only for a stream port.
   std::string socket_path;
+  // Of the file that the listener was bound to.
+  uint64_t socket_inode = 0;
   // Of the connections' entries in the holders.
   std::vector<uint64_t> connection_ids;
-  // Bytes of the first staged frame that the host has already taken.
-  size_t output_offset = 0;
-  // Of the newest connection; see UnreadPacketLog.
-  uint64_t unread_packet_count = 0;
 
   // Only for a TAP port: MacAddressWatch::address.
   MacAddress device_mac{};

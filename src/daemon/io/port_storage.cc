@@ -54,14 +54,17 @@ void PortStorage::CommitStreamRead() const {
   const FrameCursor::Totals totals =
       FrameCursor{Bytes(commits.read_buffer).first(next.size), next.skip_size}.ScanRest();
   next.frame_count = totals.frame_count;
+  next.end = totals.end;
   CommitRefusals(port_commits().stream, next, RefusalReason::kMalformed, totals.invalid_count);
 }
 
-void PortStorage::DiscardStreamInput(size_t skip_size) const {
+void PortStorage::DiscardStreamInput(const StreamInputCommit& next) const {
   CommitStreamRead();
   const StreamInputCommit last = port_commits().stream.Get();
-  CommitRefusals(port_commits().stream, {.skip_size = skip_size}, RefusalReason::kInputLost,
-                 std::max(last.rx_frames + last.frame_count, rx_frames()) - rx_frames());
+  const uint64_t frame_count =
+      std::max(last.rx_frames + last.frame_count, rx_frames()) - rx_frames();
+  CommitRefusals(port_commits().stream, next, RefusalReason::kInputLost,
+                 frame_count + (last.end.is_in_frame ? 1 : 0));
 }
 
 InputFile::InputFile(std::filesystem::path path, size_t max_size)

@@ -34,7 +34,7 @@ struct PortStorage {
   [[nodiscard]] TapInputCommit RecoverTapCommit() const;
   // Both count the frames that the core has not taken as input_lost.
   void DiscardTapInput() const;
-  void DiscardStreamInput(size_t skip_size = 0) const;
+  void DiscardStreamInput(const StreamInputCommit& next = {}) const;
 
   std::filesystem::path input_path;
   ProcessCommits& commits;

@@ -1,5 +1,7 @@
 #include "daemon/io/stream_host_port.h"
 
+#include <fmt/core.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -34,6 +36,37 @@ int GetBufferSize(double batch_size) {
   return static_cast<int>(std::clamp<double>(2 * batch_size, 32 << 10, kMaxBufferSize));
 }
 
+// Linux queues a write to a Unix stream socket in buffers that it allocates whole or not at all.
+// Each takes at least 32 KB, or half the send buffer less 64 bytes (unix_stream_sendmsg).
+size_t GetAtomicWriteSize(const FileDescriptor& socket, int buffer_size) {
+  SetSocketOption(socket, SOL_SOCKET, SO_SNDBUF, buffer_size);
+  socklen_t option_size = sizeof buffer_size;
+  CheckSystemCall(getsockopt(socket.get(), SOL_SOCKET, SO_SNDBUF, &buffer_size, &option_size),
+                  "getsockopt");
+  const size_t size = std::min(32 << 10, buffer_size / 2 - 64);
+  if (size < kLengthPrefixSize + kEthernetHeaderSize + kMaxHostMtu) {
+    throw OperationError(fmt::format(
+        "net.core.wmem_max is {}, but a stream port needs at least 16384", buffer_size / 2));
+  }
+  return size;
+}
+
+// Returns 0 if there is no such file.
+uint64_t ReadInode(const std::string& path) {
+  struct stat status {};
+  return stat(path.c_str(), &status) == 0 ? status.st_ino : 0;
+}
+
+FileDescriptor InheritOrListen(const std::string& path, HostIoState& state) {
+  const bool is_reachable = state.socket_path == path && state.socket_inode == ReadInode(path);
+  return is_reachable ? std::move(state.descriptors.at(0)) : ListenOnUnixSocket(path);
+}
+
+bool IsClosed(const FileDescriptor& socket) {
+  pollfd entry{.fd = socket.get()};
+  return poll(&entry, 1, 0) > 0;
+}
+
 }  // namespace
 
 StreamHostPort::StreamHostPort(const std::string& path, double batch_size, Duration hold_timeout,
@@ -43,37 +76,58 @@ StreamHostPort::StreamHostPort(const std::string& path, double batch_size, Durat
       max_read_size_(static_cast<size_t>(std::max(2 * batch_size, kMaxBufferSize))),
       progress_interval_(GetReadProgressInterval(hold_timeout)),
       path_(path),
-      listener_(inherited_state.socket_path == path ? std::move(inherited_state.descriptors.at(0))
-                                                    : ListenOnUnixSocket(path)),
-      input_(storage, kReadSize, /*has_stream_ended=*/inherited_state.descriptors.size() < 2),
-      input_time_(GetMonotonicTime()),
-      is_connected_(inherited_state.is_connected),
-      output_offset_(inherited_state.output_offset) {
-  // A connection whose input had finished reports its end again.
-  for (size_t index = 1; index < inherited_state.descriptors.size(); ++index) {
-    FileDescriptor& socket = inherited_state.descriptors[index];
-    SetSocketOption(socket, SOL_SOCKET, SO_SNDBUF, buffer_size_);
-    connections_.push_back({std::move(socket)});
+      listener_(InheritOrListen(path, inherited_state)),
+      socket_inode_(ReadInode(path)),
+      max_write_size_(GetAtomicWriteSize(listener_, buffer_size_)),
+      input_(storage, kReadSize,
+             /*has_stream_ended=*/
+             std::ranges::count(inherited_state.connection_ids,
+                                storage.port_commits().input_entry_id.Get()) == 0),
+      input_time_(GetMonotonicTime()) {
+  listener_entry_ = storage_.holders->HoldPort(storage_.port, !inherited_state.descriptors.empty(),
+                                               [this] { return ExportListener(); });
+  InheritConnections(inherited_state);
+}
+
+void StreamHostPort::InheritConnections(HostIoState& state) {
+  PortCommits& commits = storage_.port_commits();
+  for (size_t index = 0; index < state.connection_ids.size(); ++index) {
+    // A holder can have one that has been read to its end. The last such one reports its end again.
+    if (state.connection_ids[index] < commits.input_entry_id.Get()) continue;
+    if (!connections_.empty()) shutdown(connections_.back().socket.get(), SHUT_RDWR);
+    AddConnection(std::move(state.descriptors.at(index + 1)), state.connection_ids[index]);
   }
-  if (!connections_.empty()) {
-    connections_.back().unread_packets = UnreadPacketLog(inherited_state.unread_packet_count);
+  if (!connections_.empty() && connections_.back().entry.id() == commits.output_entry_id.Get()) {
+    connections_.back().unread_packets = UnreadPacketLog(commits.unread_packet_count.Get());
   } else {
-    // A client that the death of its ToR disconnects need not read the rest.
-    storage_.counters.unread.Add(storage_.port_commits().unread_packet_count.Get());
+    // That client has been replaced or disconnected, and need not read the rest.
+    storage_.counters.unread.Add(commits.unread_packet_count.Get());
     StoreUnreadCount();
   }
-  if (input_.has_lost_framing() && HasOpenInput())
-    shutdown(connections_.front().socket.get(), SHUT_RDWR);
-  if (is_connected_) is_peer_visible_ = QueryPeerUnreadSize(connections_.back().socket).has_value();
+  if (connections_.empty()) return;
+  commits.output_entry_id.Set(connections_.back().entry.id());
+  is_connected_ = !IsClosed(connections_.back().socket);
+  is_peer_visible_ = is_connected_ && QueryPeerUnreadSize(connections_.back().socket).has_value();
+}
+
+void StreamHostPort::AddConnection(FileDescriptor socket, uint64_t inherited_id) {
+  HolderClient::Handle entry =
+      storage_.holders->HoldConnection(storage_.port, socket, inherited_id);
+  SetSocketOption(socket, SOL_SOCKET, SO_SNDBUF, buffer_size_);
+  connections_.push_back({std::move(socket), std::move(entry)});
+}
+
+HostIoState StreamHostPort::ExportListener() const {
+  HostIoState state{.socket_path = path_, .socket_inode = socket_inode_};
+  state.descriptors.push_back(DuplicateDescriptor(listener_));
+  return state;
 }
 
 HostIoState StreamHostPort::ExportState() const {
-  HostIoState state{
-      .is_connected = is_connected_, .socket_path = path_, .output_offset = output_offset_};
-  state.descriptors.push_back(DuplicateDescriptor(listener_));
+  HostIoState state = ExportListener();
   for (const Connection& connection : connections_) {
     state.descriptors.push_back(DuplicateDescriptor(connection.socket));
-    state.unread_packet_count = connection.unread_packets.packet_count();
+    state.connection_ids.push_back(connection.entry.id());
   }
   return state;
 }
@@ -92,7 +146,8 @@ bool StreamHostPort::CanAcceptConnection() const {
 
 void StreamHostPort::AddToPoll(PollSet& poll_set, bool can_read) {
   listener_status_.may_have_connection = false;
-  if (CanAcceptConnection()) poll_set.AddListener(listener_, listener_status_);
+  if (CanAcceptConnection() && !storage_.holders->is_congested())
+    poll_set.AddListener(listener_, listener_status_);
   is_input_polled_ = can_read && HasOpenInput();
   for (Connection& connection : connections_) {
     const bool is_input = is_input_polled_ && &connection == &connections_.front();
@@ -120,26 +175,28 @@ void StreamHostPort::BeginBatch(TimePoint now) {
     connections_.back().unread_packets.RemoveReadWrites(connections_.back().socket);
     StoreUnreadCount();
   }
-  if (listener_status_.may_have_connection) AcceptConnections();
+  if (listener_status_.may_have_connection) AcceptConnections(now);
   CloseFinishedConnections();
 }
 
-void StreamHostPort::AcceptConnections() {
-  while (CanAcceptConnection()) {
+void StreamHostPort::AcceptConnections(TimePoint now) {
+  PortCommits& commits = storage_.port_commits();
+  while (CanAcceptConnection() && storage_.holders->CanHoldConnection(now)) {
     FileDescriptor socket = AcceptConnection(listener_);
     if (!socket.is_open()) return;
-    SetSocketOption(socket, SOL_SOCKET, SO_SNDBUF, buffer_size_);
+    commits.is_connection_reported.Set(false);
+    AddConnection(std::move(socket), /*inherited_id=*/0);
     // What the old connection has queued stays readable.
-    if (!connections_.empty()) {
-      shutdown(connections_.back().socket.get(), SHUT_RDWR);
-      FinishOutput(connections_.back());
+    if (connections_.size() > 1) {
+      Connection& previous = connections_[connections_.size() - 2];
+      shutdown(previous.socket.get(), SHUT_RDWR);
+      FinishOutput(previous);
     }
-    is_peer_visible_ = QueryPeerUnreadSize(socket).has_value();
-    connections_.push_back({std::move(socket)});
+    commits.output_entry_id.Set(connections_.back().entry.id());
+    is_peer_visible_ = QueryPeerUnreadSize(connections_.back().socket).has_value();
     ++accept_count_;
     is_connected_ = true;
     is_output_blocked_ = false;
-    output_offset_ = 0;
     remaining_read_size_ = max_read_size_;
   }
 }
@@ -180,7 +237,8 @@ std::optional<Bytes> StreamHostPort::ReadFrame() {
 
 void StreamHostPort::PeekFrames(TimePoint now, const std::function<void(Bytes)>& visit) {
   // Only a connection that no process has read is known to be at the start of a frame.
-  const bool is_unread = is_connected_ && accept_count_ > 1 && IsInputStale();
+  const bool is_unread = is_connected_ && connections_.back().entry.id() >
+                                              storage_.port_commits().input_entry_id.Get();
   if (!is_unread || (is_input_polled_ && connections_.size() == 1) || now < next_peek_time_) return;
   next_peek_time_ = now + progress_interval_;
   std::vector<uint8_t> buffer(kReadSize);
@@ -191,6 +249,7 @@ void StreamHostPort::PeekFrames(TimePoint now, const std::function<void(Bytes)>&
 }
 
 void StreamHostPort::ReadInput() {
+  storage_.port_commits().input_entry_id.Set(connections_.front().entry.id());
   mmsghdr& message = input_.PrepareInput();
   const int error =
       recvmmsg(connections_.front().socket.get(), &message, 1, 0, nullptr) < 0 ? errno : 0;
@@ -216,28 +275,20 @@ void StreamHostPort::ReadInput() {
 size_t StreamHostPort::WriteFrames(std::span<const iovec> frames) {
   StoreUnreadCount(frames.size());
   size_t frame_count = 0;
-  const size_t earlier_size = output_offset_;
-  size_t written_size = earlier_size;
-  if (output_offset_ > 0 && !frames.empty()) {
-    const iovec rest{static_cast<uint8_t*>(frames[0].iov_base) + output_offset_,
-                     frames[0].iov_len - output_offset_};
-    output_offset_ += WriteBytes({&rest, 1}, written_size);
-    if (output_offset_ == frames[0].iov_len) {
-      output_offset_ = 0;
-      frame_count = 1;
+  size_t written_size = 0;
+  while (is_connected_ && frame_count < frames.size()) {
+    size_t size = frames[frame_count].iov_len;
+    size_t end = frame_count + 1;
+    while (is_peer_visible_ && end < frames.size() &&
+           size + frames[end].iov_len <= max_write_size_) {
+      size += frames[end++].iov_len;
     }
+    if (!WriteAtomically(frames.subspan(frame_count, end - frame_count), size, written_size)) break;
+    written_size += size;
+    frame_count = end;
   }
-  for (size_t end = frame_count;
-       output_offset_ == 0 && frame_count == end && frame_count < frames.size();) {
-    end = is_peer_visible_ ? frames.size() : frame_count + 1;
-    output_offset_ = WriteBytes(frames.subspan(frame_count, end - frame_count), written_size);
-    while (frame_count < end && output_offset_ >= frames[frame_count].iov_len) {
-      output_offset_ -= frames[frame_count++].iov_len;
-    }
-  }
-  if (written_size > earlier_size) {
-    connections_.back().unread_packets.RecordWrite(frames.first(frame_count),
-                                                   written_size - earlier_size);
+  if (frame_count > 0) {
+    connections_.back().unread_packets.RecordWrite(frames.first(frame_count), written_size);
   }
   StoreUnreadCount();
   if (std::exchange(is_reset_, false)) CountUnreadPackets(connections_.back());
@@ -258,24 +309,30 @@ bool StreamHostPort::PollReadProgress(TimePoint now) {
   return unread_size && std::exchange(unread_size_, unread_size) != unread_size;
 }
 
-size_t StreamHostPort::WriteBytes(std::span<const iovec> pieces, size_t& written_size) {
-  if (!is_connected_) return 0;
-  pieces = JoinSmallPieces(pieces);
+bool StreamHostPort::WriteAtomically(std::span<const iovec> frames, size_t size,
+                                     size_t written_size) {
+  const std::span<const iovec> pieces = JoinSmallPieces(frames);
   // Frames that waited for their link have left the cache, and the kernel would fetch them one by
   // one.
-  for (const iovec& piece : pieces.first(std::min(pieces.size(), kMaxPrefetchedFrameCount))) {
+  for (const iovec& piece :
+       pieces.first(written_size > 0 ? 0 : std::min(pieces.size(), kMaxPrefetchedFrameCount))) {
     PrefetchBytes(piece.iov_base, piece.iov_len);
   }
   const msghdr header{.msg_iov = const_cast<iovec*>(pieces.data()), .msg_iovlen = pieces.size()};
   OutputCommit& commit =
       storage_.commits.output.Set({storage_.counters.commits.count.Get(), written_size, {header}});
   if (sendmmsg(connections_.back().socket.get(), &commit.message, 1, MSG_NOSIGNAL) == 1) {
-    written_size += commit.message.msg_len;
-    return commit.message.msg_len;
+    // The next start finishes the write from msg_len, and the client never gets a damaged stream.
+    if (commit.message.msg_len != size) {
+      shutdown(connections_.back().socket.get(), SHUT_RDWR);
+      throw OperationError(
+          fmt::format("the kernel has split a write of {} bytes to {}", size, path_));
+    }
+    return true;
   }
   is_reset_ = errno == ECONNRESET;
   if (errno == EPIPE || is_reset_) is_connected_ = false;
-  return 0;
+  return false;
 }
 
 }  // namespace suvi

@@ -3,6 +3,7 @@
 #include <deque>
 #include <string>
 
+#include "daemon/holder/holder_client.h"
 #include "daemon/io/frame_buffer.h"
 #include "daemon/io/host_port_io.h"
 #include "daemon/io/unread_packet_log.h"
@@ -13,6 +14,10 @@ namespace suvi {
 //
 // Output goes to the newest connection. Input comes from the oldest one until its end, so frames
 // keep their order across a reconnection. A new connection ends the input of its predecessor.
+//
+// The listener and the connections outlive the process. The holders have each connection before it
+// is read or written, every write ends at a frame's end, and all else is in the PortStorage. So a
+// handover and a start after a crash are the same here.
 class StreamHostPort final : public HostPortIo {
  public:
   // `batch_size` is the number of bytes that the host link carries in one batch interval.
@@ -44,6 +49,7 @@ class StreamHostPort final : public HostPortIo {
  private:
   struct Connection {
     FileDescriptor socket;
+    HolderClient::Handle entry;
     PollEvents events = 0;
     bool is_input_finished = false;
     UnreadPacketLog unread_packets;
@@ -51,7 +57,10 @@ class StreamHostPort final : public HostPortIo {
 
   [[nodiscard]] bool HasOpenInput() const;
   [[nodiscard]] bool CanAcceptConnection() const;
-  void AcceptConnections();
+  [[nodiscard]] HostIoState ExportListener() const;
+  void InheritConnections(HostIoState& state);
+  void AddConnection(FileDescriptor socket, uint64_t inherited_id);
+  void AcceptConnections(TimePoint now);
   void ReadInput();
   void CloseFinishedConnections();
   // For a connection that takes no more output. Only the newest can have uncounted packets.
@@ -60,8 +69,9 @@ class StreamHostPort final : public HostPortIo {
   void FinishOutput(Connection& connection);
   // For the next start after a crash. `offered_count` frames are about to be written.
   void StoreUnreadCount(size_t offered_count = 0);
-  // Returns the number of bytes written, and adds it to the `written_size` of the WriteFrames call.
-  size_t WriteBytes(std::span<const iovec> pieces, size_t& written_size);
+  // Writes all of `frames`, which have `size` bytes, or none. `written_size` bytes of the
+  // WriteFrames call precede them.
+  bool WriteAtomically(std::span<const iovec> frames, size_t size, size_t written_size);
 
   PortStorage storage_;
   int buffer_size_;
@@ -71,6 +81,9 @@ class StreamHostPort final : public HostPortIo {
   Duration progress_interval_;
   std::string path_;
   FileDescriptor listener_;
+  uint64_t socket_inode_;
+  size_t max_write_size_;
+  HolderClient::Handle listener_entry_;
   ListenerStatus listener_status_;
   std::deque<Connection> connections_;
   // The id 1 is that of an inherited connection, even of one that has ended.
@@ -92,8 +105,6 @@ class StreamHostPort final : public HostPortIo {
   bool is_reset_ = false;
   // Since the last PollReadProgress, a client has closed with nothing unread.
   bool has_read_to_end_ = false;
-  // Bytes of the next frame that the newest connection has already taken.
-  size_t output_offset_ = 0;
   // Of the latest PollReadProgress.
   TimePoint poll_time_;
   TimePoint next_progress_time_;

@@ -8,7 +8,7 @@ namespace suvi {
 
 enum class PacketState : uint8_t {
   kWritten,  // It is in the host's connection, or its ToR has read it.
-  kUnread,   // Its ToR crashed before reading it.
+  kUnread,   // Its port was removed before the ToR read it.
   kReceived,
 };
 

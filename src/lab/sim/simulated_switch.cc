@@ -58,7 +58,13 @@ void SimulatedSwitch::Start(TimePoint now) {
   // Stored state does not outlive the machine's clock.
   if (!custody_memory_) clock_offset_ = Scale(model_.max_clock_offset, random_.DrawFraction());
   state_ = ProcessState::kRunning;
-  CreateCore(now, {.write_progress = write_progress_});
+  InheritedState state{.write_progress = write_progress_};
+  for (size_t index = 0; index < host_ports_.size(); ++index) {
+    HostPort& port = host_ports_[index];
+    state.kept_connections[index] = port.output && !port.output->is_closed;
+    if (!state.kept_connections[index]) port.output = nullptr;
+  }
+  CreateCore(now, state);
 }
 
 InheritedState SimulatedSwitch::PrepareHandover(const SwitchConfig& config) {
@@ -114,13 +120,14 @@ void SimulatedSwitch::Kill() {
   const auto counters = std::make_unique<SwitchCounters>(shared_state_.counters());
   counters->RedoLastCommit();
   for (size_t index = 0; index < host_ports_.size(); ++index) {
-    const HostPort& port = host_ports_[index];
+    // The holders keep its connections open.
+    HostPort& port = host_ports_[index];
+    port.blocked_size = 0;
     if (counters->host_ports[index].rx_frames.Get() >
-        port.handled_frame_index.value_or(UINT64_MAX)) {
+        std::exchange(port.handled_frame_index, std::nullopt).value_or(UINT64_MAX)) {
       port.connections.front()->to_switch.ReadFrame();
     }
   }
-  ResetHostPorts(0);
 }
 
 void SimulatedSwitch::ResetHostPorts(size_t first_port) {
@@ -157,14 +164,15 @@ void SimulatedSwitch::Receive(DatagramTrain train) {
 }
 
 std::shared_ptr<SimulatedConnection> SimulatedSwitch::AcceptConnection(HostPortIndex port) {
-  if (state_ == ProcessState::kDead || port >= host_ports_.size()) return nullptr;
+  if (port >= host_ports_.size()) return nullptr;
   host_ports_[port].has_new_connection = true;
   return host_ports_[port].connections.emplace_back(
       std::make_shared<SimulatedConnection>(model_.stream_buffer_bytes));
 }
 
 void SimulatedSwitch::NoticeHostActivity(HostPortIndex port, TimePoint now) {
-  if (now < deadline_ && port < host_ports_.size() && IsHostPortReady(port)) deadline_ = now;
+  if (core_ && now < deadline_ && port < host_ports_.size() && IsHostPortReady(port))
+    deadline_ = now;
 }
 
 TimePoint SimulatedSwitch::GetWakeTime(TimePoint now) const {
@@ -232,20 +240,16 @@ size_t SimulatedSwitch::WriteFrames(HostPortIndex port, std::span<const iovec> f
   // Like a socket, it refuses a write before the process has noticed that the host closed it.
   if (host_port.output->is_closed) return 0;
   StreamPipe& pipe = host_port.output->to_host;
-  if (pipe.GetFreeSpace() > 0) WakeHost(port);
-  write_progress_ = {shared_state_.counters().commits.count.Get(), host_port.partial_write_size};
+  if (!frames.empty() && pipe.GetFreeSpace() >= frames[0].iov_len) WakeHost(port);
+  write_progress_ = {shared_state_.counters().commits.count.Get()};
   size_t written_count = 0;
   for (const iovec& frame : frames) {
-    size_t& offset = host_port.partial_write_size;
-    const size_t size = pipe.Write(GetBytes(frame).subspan(offset));
-    offset += size;
-    write_progress_.written_size += size;
+    if (pipe.GetFreeSpace() < frame.iov_len) break;
+    write_progress_.written_size += pipe.Write(GetBytes(frame));
     CountStep();
-    if (offset < frame.iov_len) break;
-    offset = 0;
     ++written_count;
   }
-  host_port.is_write_blocked = written_count < frames.size();
+  host_port.blocked_size = written_count < frames.size() ? frames[written_count].iov_len : 0;
   return written_count;
 }
 
@@ -262,11 +266,11 @@ void SimulatedSwitch::ReadDatagrams() {
 
 void SimulatedSwitch::UpdateOutputConnection(HostPortIndex port) {
   HostPort& host_port = host_ports_[port];
-  if (host_port.is_write_blocked && host_port.output->to_host.GetFreeSpace() > 0) {
+  if (host_port.CanResumeWrite()) {
     core_->RecordHostProgress(port);
   }
   // The core retries a blocked write in this batch, if it still has the frame.
-  host_port.is_write_blocked = false;
+  host_port.blocked_size = 0;
   std::shared_ptr<SimulatedConnection> connection = host_port.FindOpenConnection();
   const bool has_new_connection = std::exchange(host_port.has_new_connection, false);
   if (connection == host_port.output && !has_new_connection) return;
@@ -276,7 +280,6 @@ void SimulatedSwitch::UpdateOutputConnection(HostPortIndex port) {
   if (connection || has_new_connection) core_->SetHostConnected(port, true);
   if (!connection) core_->SetHostConnected(port, false);
   host_port.output = std::move(connection);
-  host_port.partial_write_size = 0;
 }
 
 void SimulatedSwitch::ReadHostPort(HostPortIndex port) {
@@ -302,7 +305,7 @@ void SimulatedSwitch::ReadHostPort(HostPortIndex port) {
 bool SimulatedSwitch::IsHostPortReady(HostPortIndex port) const {
   const HostPort& host_port = host_ports_[port];
   if (host_port.FindOpenConnection() != host_port.output) return true;
-  if (host_port.is_write_blocked && host_port.output->to_host.GetFreeSpace() > 0) return true;
+  if (host_port.CanResumeWrite()) return true;
   if (host_port.connections.empty()) return false;
   const SimulatedConnection& connection = *host_port.connections.front();
   return connection.to_switch.PeekFrame() ? core_->CanReadFrame(port) : connection.is_closed;

@@ -68,7 +68,7 @@ class SimulatedSwitch : private SwitchOutput {
 
   // Queues `train` unless the socket buffer is full.
   void Receive(DatagramTrain train);
-  // Returns null if the process is dead.
+  // Returns null if there is no such port. The listener stays open while the process is dead.
   std::shared_ptr<SimulatedConnection> AcceptConnection(HostPortIndex port);
   // Notes that a host wrote to, read from or closed its connection to `port`.
   void NoticeHostActivity(HostPortIndex port, TimePoint now);
@@ -87,11 +87,14 @@ class SimulatedSwitch : private SwitchOutput {
     bool has_new_connection = false;
     // The connection that the core knows of; null while it considers the host disconnected.
     std::shared_ptr<SimulatedConnection> output;
-    bool is_write_blocked = false;
-    size_t partial_write_size = 0;
+    // Of the frame that `output` has refused, or 0. As on a socket, no write ends within a frame.
+    size_t blocked_size = 0;
     // While the core handles the first frame of the oldest connection: rx_frames before that.
     std::optional<uint64_t> handled_frame_index;
 
+    [[nodiscard]] bool CanResumeWrite() const {
+      return blocked_size > 0 && output->to_host.GetFreeSpace() >= blocked_size;
+    }
     [[nodiscard]] std::shared_ptr<SimulatedConnection> FindOpenConnection() const {
       return connections.empty() || connections.back()->is_closed ? nullptr : connections.back();
     }

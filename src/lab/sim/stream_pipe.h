@@ -39,7 +39,7 @@ struct SimulatedConnection {
   StreamPipe to_switch;
   StreamPipe to_host;
   bool is_closed = false;
-  // Set, with is_closed, when the ToR died: it never reads the rest of to_switch.
+  // Set, with is_closed, when the port is removed: the ToR never reads the rest of to_switch.
   bool is_reset = false;
 };
 

@@ -7,7 +7,8 @@
 
 #include "base/errors.h"
 #include "core/config/values.h"
-#include "daemon/io/port_storage.h"
+#include "daemon/holder/held_input.h"
+#include "daemon/holder/holder_requests.h"
 #include "daemon/io/tap_device.h"
 #include "management/client/control_client.h"
 #include "management/launch/handover.h"
@@ -68,7 +69,7 @@ void ReloadRunningPort(const Fabric& fabric, const SwitchConfig& config, HostPor
   fabric.SendRequest(config.id, {{"command", "reload_tap"}, {"host_port", port}});
 }
 
-// Counts the unread frames of `ports` in the files of the dead switch `name`.
+// Counts the unread frames of `ports` in the files and sockets of the dead switch `name`.
 uint64_t CountStoredInput(const fs::path& directory, const std::string& name,
                           const std::set<size_t>& ports, bool includes_custody) {
   if (!fs::exists(directory / GetCustodyFileName(name))) return 0;
@@ -80,12 +81,15 @@ uint64_t CountStoredInput(const fs::path& directory, const std::string& name,
   counters.RedoLastCommit();
   commits.RedoRefusals(counters);
   counters.refused[RefusalReason::kInputLost].Set(0);
+  const std::vector<HostIoState> held_ports = FetchHeldPorts(directory, name, commits);
+  uint64_t held_count = 0;
   for (const size_t port : ports) {
     const PortStorage storage{{}, commits, counters, static_cast<HostPortIndex>(port)};
+    held_count += CountHeldFrames(held_ports[port], storage);
     storage.DiscardStreamInput();
     storage.DiscardTapInput();
   }
-  return counters.refused[RefusalReason::kInputLost].Get() +
+  return counters.refused[RefusalReason::kInputLost].Get() + held_count +
          (includes_custody ? counters.GetInCustody() : 0);
 }
 

@@ -41,16 +41,15 @@ class PortKillTest : public testing::Test {
     ASSERT_TRUE(WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL) << "the child's check failed";
   }
 
-  // Connects client_ to a new socket, and returns that as the state of a port.
+  // Connects client_ to a new port, and returns what the holders would keep of that.
   HostIoState Connect() {
-    std::array<int, 2> sockets{};
-    CheckSystemCall(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, sockets.data()),
-                    "socketpair");
-    client_ = FileDescriptor(sockets[0]);
-    HostIoState state{.is_connected = true};
-    state.descriptors.resize(2);
-    state.descriptors[1] = FileDescriptor(sockets[1]);
-    return state;
+    StreamHostPort port(socket_path_, 0, std::chrono::seconds(5), storage_);
+    client_ = ConnectClient(socket_path_);
+    PollSet poll_set;
+    port.AddToPoll(poll_set, /*can_read=*/false);
+    poll_set.Wait(Duration::zero());
+    port.BeginBatch({});
+    return port.ExportState();
   }
 
   static std::string MakeFrame(uint64_t index) {
@@ -89,21 +88,20 @@ class PortKillTest : public testing::Test {
 
   TestStorage test_storage_;
   PortStorage storage_ = test_storage_.Get();
+  std::string socket_path_ = storage_.input_path.string() + ".sock";
   Random random_{1};
   FileDescriptor client_;
 };
 
-TEST_F(PortKillTest, StreamPortReturnsEachWhollyReadFrameOnce) {
-  uint64_t read_count = 0;
+TEST_F(PortKillTest, StreamPortReturnsEachFrameOfOneConnectionOnce) {
+  HostIoState state = Connect();
+  std::string unsent;
+  uint64_t next_index = 0;
   for (int kill_index = 0; kill_index < kKillCount && !HasFailure(); ++kill_index) {
-    HostIoState state = Connect();
-    std::string unsent;
-    uint64_t next_index = read_count;
-    size_t sent_size = 0;
     RunAndKill(
         [&] {
-          RecoversFrame();
-          StreamHostPort port("", 1e6, std::chrono::seconds(5), storage_, std::move(state));
+          StreamHostPort port(socket_path_, 1e6, std::chrono::seconds(5), storage_,
+                              std::move(state));
           for (;; port.BeginBatch({})) {
             for (; const auto frame = port.ReadFrame(); test_storage_.CountFrame()) {
               if (std::string(frame->begin(), frame->end()) != MakeFrame(storage_.rx_frames()))
@@ -115,19 +113,48 @@ TEST_F(PortKillTest, StreamPortReturnsEachWhollyReadFrameOnce) {
         [&] { return storage_.rx_frames(); },
         [&] {
           while (unsent.size() < 30'000) unsent += EncodeFrame(MakeFrame(next_index++));
-          const size_t size = std::max<ssize_t>(send(client_.get(), unsent.data(), 30'000, 0), 0);
-          unsent.erase(0, size);
-          sent_size += size;
+          const size_t size = 1 + random_.DrawBelow(30'000);
+          unsent.erase(
+              0, std::max<ssize_t>(send(client_.get(), unsent.data(), size, MSG_DONTWAIT), 0));
         });
-    size_t read_size = sent_size - ReceiveWaitingText(state.descriptors[1]).size();
-    while (read_size >= EncodeFrame(MakeFrame(read_count)).size()) {
-      read_size -= EncodeFrame(MakeFrame(read_count++)).size();
-    }
   }
-  FrameBuffer buffer(storage_, 4096, /*has_stream_ended=*/true);
-  for (; buffer.HasFrame(); test_storage_.CountFrame()) buffer.TakeFrame();
-  EXPECT_EQ(storage_.rx_frames(), read_count);
+  EXPECT_GE(storage_.rx_frames(), kKillCount);
   EXPECT_EQ(storage_.counters.refused.GetTotal(), 0);
+}
+
+TEST_F(PortKillTest, StreamGoesOnAtTheNextFrameWhereverItsInputFileIsLost) {
+  const std::string stream =
+      EncodeFrame("lost") + EncodeFrame("") + EncodeFrame("split") + EncodeFrame("last");
+  const auto read_text = [](FrameBuffer& buffer, const std::string& text) {
+    mmsghdr& message = buffer.PrepareInput();
+    message.msg_len = text.copy(static_cast<char*>(message.msg_hdr.msg_iov->iov_base), text.size());
+    buffer.CommitInput();
+  };
+  for (size_t split_offset = 1; split_offset <= stream.size() - EncodeFrame("last").size();
+       ++split_offset) {
+    const TestStorage test_storage;
+    const PortStorage storage = test_storage.Get();
+    {
+      FrameBuffer buffer(storage, 4096, /*has_stream_ended=*/true);
+      read_text(buffer, stream.substr(0, split_offset));
+      buffer.ReleaseReadBuffer();
+    }
+    // The second start loses what the first has kept.
+    for (int count = 0; count < 2; ++count) {
+      std::filesystem::remove(storage.input_path);
+      EXPECT_FALSE(FrameBuffer(storage, 4096, /*has_stream_ended=*/false).HasFrame());
+    }
+    FrameBuffer buffer(storage, 4096, /*has_stream_ended=*/false);
+    read_text(buffer, stream.substr(split_offset));
+    std::string last_frame;
+    for (; buffer.HasFrame(); test_storage.CountFrame()) {
+      const Bytes frame = buffer.TakeFrame();
+      last_frame.assign(frame.begin(), frame.end());
+    }
+    EXPECT_EQ(last_frame, "last") << split_offset;
+    EXPECT_EQ(storage.counters.refused[RefusalReason::kMalformed].Get(), 1) << split_offset;
+    EXPECT_EQ(storage.rx_frames() + storage.counters.refused.GetTotal(), 4) << split_offset;
+  }
 }
 
 TEST_F(PortKillTest, WriteProgressEqualsWhatTheClientReceives) {
@@ -141,20 +168,21 @@ TEST_F(PortKillTest, WriteProgressEqualsWhatTheClientReceives) {
     size_t received_size = 0;
     std::array<char, 1 << 16> buffer{};
     const auto receive = [&] {
-      received_size += std::max<ssize_t>(recv(client_.get(), buffer.data(), buffer.size(), 0), 0);
+      received_size +=
+          std::max<ssize_t>(recv(client_.get(), buffer.data(), buffer.size(), MSG_DONTWAIT), 0);
     };
     RunAndKill(
         [&] {
-          StreamHostPort port("", 0, std::chrono::seconds(5), storage_, std::move(state));
+          StreamHostPort port(socket_path_, 0, std::chrono::seconds(5), storage_, std::move(state));
           while (true) commit_count.Add((port.WriteFrames(frames) << 32) + 1);
         },
         [&] { return received_size; }, receive);
     const WriteProgress progress = storage_.commits.GetWriteProgress();
     const size_t written_size =
         progress.commit_count == commit_count.Get() ? progress.written_size : 0;
-    // Between two calls, only whole frames are recorded.
-    EXPECT_EQ((received_size + ReceiveWaitingText(client_).size()) / frame.size(),
-              (commit_count.Get() >> 32) + written_size / frame.size());
+    EXPECT_EQ(received_size + ReceiveWaitingText(client_).size(),
+              (commit_count.Get() >> 32) * frame.size() + written_size);
+    EXPECT_EQ(written_size % frame.size(), 0);
   }
 }
 

@@ -16,7 +16,7 @@ using testing::ThrowsMessage;
 ProcessState MakeState() {
   ProcessState state{
       .connections = {{.first_frame = {1, 2}, .owner = 7, .sequence = uint64_t{1} << 40}}};
-  HostIoState& port = state.host_ports.emplace_back(HostIoState{.output_offset = 8});
+  HostIoState& port = state.host_ports.emplace_back(HostIoState{.socket_inode = 8});
   port.descriptors.resize(2);
   return state;
 }
@@ -32,7 +32,7 @@ TEST(ProcessStateTest, FileKeepsEachField) {
   EXPECT_THAT(state.connections.at(0).first_frame, ElementsAre(1, 2));
   EXPECT_EQ(state.connections[0].owner, 7);
   EXPECT_EQ(state.connections[0].sequence, uint64_t{1} << 40);
-  EXPECT_EQ(state.host_ports.at(0).output_offset, 8);
+  EXPECT_EQ(state.host_ports.at(0).socket_inode, 8);
   EXPECT_EQ(state.host_ports[0].descriptors.size(), 2);
 }
 

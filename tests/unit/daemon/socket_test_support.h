@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <string>
 
+#include "daemon/holder/holder_client.h"
 #include "daemon/io/port_storage.h"
 #include "daemon/io/socket_calls.h"
 
@@ -29,8 +30,8 @@ class SocketDirectory {
 class TestStorage {
  public:
   [[nodiscard]] PortStorage Get() const {
-    auto& state = *reinterpret_cast<State*>(memory_.bytes().data());
-    return {directory_.path() / "input", state.commits, state.counters};
+    State& state = GetState();
+    return {directory_.path() / "input", state.commits, state.counters, 0, holders_.get()};
   }
   // As the core does for each frame that it takes.
   void CountFrame() const { Get().counters.host_ports[0].rx_frames.Add(); }
@@ -41,8 +42,15 @@ class TestStorage {
     SwitchCounters counters;
   };
 
+  [[nodiscard]] State& GetState() const {
+    return *reinterpret_cast<State*>(memory_.bytes().data());
+  }
+
   SocketDirectory directory_;
   MemoryMap memory_ = MemoryMap::CreateShared(sizeof(State));
+  // No holder runs.
+  std::unique_ptr<HolderClient> holders_ =
+      std::make_unique<HolderClient>(directory_.path(), "tor", GetState().commits);
 };
 
 inline FileDescriptor ConnectClient(const std::string& path) {

@@ -2,9 +2,12 @@
 
 #include <gmock/gmock.h>
 #include <sched.h>
+#include <sys/ioctl.h>
 
+#include <numeric>
 #include <thread>
 
+#include "base/random.h"
 #include "daemon/socket_test_support.h"
 
 namespace suvi {
@@ -188,7 +191,7 @@ TEST_F(StreamHostPortTest, PausedInputCausesNoWakeUps) {
   EXPECT_THAT(ReadUntilIdle(), ElementsAre("waiting"));
 }
 
-TEST_F(StreamHostPortTest, KeepsFramingAcrossPartialWrites) {
+TEST_F(StreamHostPortTest, KeepsFramingAcrossBlockedWrites) {
   const FileDescriptor client = ConnectClient(path);
   BeginBatch(true);
   std::vector<std::string> frames = MakeEncodedFrames();
@@ -205,7 +208,7 @@ TEST_F(StreamHostPortTest, KeepsFramingAcrossPartialWrites) {
   EXPECT_TRUE(received == expected);
 }
 
-TEST_F(StreamHostPortTest, RestartsAPartlyWrittenFrameOnANewConnection) {
+TEST_F(StreamHostPortTest, WritesARefusedFrameToTheNextConnection) {
   const FileDescriptor stuck_client = ConnectClient(path);
   BeginBatch(true);
   std::vector<std::string> frames = MakeEncodedFrames();
@@ -217,15 +220,16 @@ TEST_F(StreamHostPortTest, RestartsAPartlyWrittenFrameOnANewConnection) {
   EXPECT_EQ(ReceiveWaitingText(client), frames[written_count]);
 }
 
-TEST_F(StreamHostPortTest, SuccessorContinuesPartlyReadAndPartlyWrittenFrames) {
+TEST_F(StreamHostPortTest, SuccessorContinuesAPartlyReadFrameAndABlockedWrite) {
   const FileDescriptor client = ConnectClient(path);
   const std::string input = EncodeFrame("first") + EncodeFrame("second") + EncodeFrame("third");
   SendText(client, input.substr(0, input.size() - 2));
   BeginBatch(true);
   ASSERT_TRUE(port.ReadFrame());
   storage.CountFrame();
-  std::string output = EncodeFrame(std::string(150'000, 'x') + "end");
-  ASSERT_EQ(WriteFrames({&output, 1}), 0);
+  std::vector<std::string> output = MakeEncodedFrames();
+  size_t written_count = WriteFrames(output);
+  ASSERT_LT(written_count, output.size());
 
   StreamHostPort successor(path, 0, kHoldTimeout, storage.Get(), port.ExportState());
   EXPECT_EQ(successor.connection_id(), 1);
@@ -236,11 +240,59 @@ TEST_F(StreamHostPortTest, SuccessorContinuesPartlyReadAndPartlyWrittenFrames) {
     frames.emplace_back(frame->begin(), frame->end());
   EXPECT_THAT(frames, ElementsAre("second", "third"));
   std::string received;
-  const iovec piece{output.data(), output.size()};
-  do {
-    received += ReceiveWaitingText(client);
-  } while (successor.WriteFrames({&piece, 1}) == 0);
-  EXPECT_TRUE(received + ReceiveWaitingText(client) == output);
+  for (; written_count < output.size(); received += ReceiveWaitingText(client)) {
+    const iovec piece{output[written_count].data(), output[written_count].size()};
+    written_count += successor.WriteFrames({&piece, 1});
+  }
+  EXPECT_TRUE(received == std::accumulate(output.begin(), output.end(), std::string()));
+}
+
+TEST_F(StreamHostPortTest, NoWriteEndsWithinAFrame) {
+  const FileDescriptor client = ConnectClient(path);
+  BeginBatch(true);
+  Random random(1);
+  size_t unread_size = 0;
+  for (int round = 0; round < 2000; ++round) {
+    std::vector frames(1 + random.DrawBelow(100),
+                       EncodeFrame(std::string(1 + random.DrawBelow(kMaxHostMtu), 'x')));
+    unread_size += WriteFrames(frames) * frames[0].size();
+    int queued_size = 0;
+    ASSERT_EQ(ioctl(client.get(), FIONREAD, &queued_size), 0);
+    ASSERT_EQ(queued_size, unread_size);
+    std::string buffer(1 + random.DrawBelow(100'000), '\0');
+    unread_size -=
+        std::max<ssize_t>(recv(client.get(), buffer.data(), buffer.size(), MSG_DONTWAIT), 0);
+  }
+}
+
+TEST_F(StreamHostPortTest, SuccessorSkipsAHeldConnectionThatWasReadToItsEnd) {
+  SendText(ConnectClient(path), EncodeFrame("old"));
+  const FileDescriptor client = ConnectClient(path);
+  const std::string input = EncodeFrame("new");
+  SendText(client, input.substr(0, 5));
+  BeginBatch(false);
+  HostIoState outdated_state = port.ExportState();
+  ASSERT_EQ(outdated_state.connection_ids.size(), 2);
+  BeginBatch(true);
+  for (; port.ReadFrame(); BeginBatch(true)) storage.CountFrame();
+  ReadUntilIdle();
+
+  StreamHostPort successor(path, 0, kHoldTimeout, storage.Get(), std::move(outdated_state));
+  SendText(client, input.substr(5));
+  successor.BeginBatch({});
+  const std::optional<Bytes> frame = successor.ReadFrame();
+  ASSERT_TRUE(frame);
+  EXPECT_EQ(std::string(frame->begin(), frame->end()), "new");
+  EXPECT_EQ(malformed_count.Get(), 0);
+}
+
+TEST_F(StreamHostPortTest, SuccessorListensAgainIfTheSocketFileIsGone) {
+  const FileDescriptor client = ConnectClient(path);
+  BeginBatch(true);
+  std::filesystem::remove(path);
+  const StreamHostPort successor(path, 0, kHoldTimeout, storage.Get(), port.ExportState());
+  EXPECT_TRUE(successor.is_connected());
+  EXPECT_TRUE(ConnectClient(path).is_open());
 }
 
 TEST_F(StreamHostPortTest, ReplacesAStaleSocketFile) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/errors.h"
+#include "core/gateway/neighbor.h"
 #include "lab/sim/scripted_hosts.h"
 #include "lab/sim/test_fabric.h"
 #include "lab/sim/traffic_driver.h"
@@ -170,8 +171,10 @@ TEST_F(ChangedConfigurationTest, HostPortThatReturnsStillKnowsWhatItDelivered) {
   config_.addresses.first_hosts = {0, 1};
   fabric_.Reconfigure(config_);
   fabric_.Reconfigure(first_config_);
+  fabric_.WakeHost(1);
   fabric_.Inject("restart", "tor-1-0");
-  fabric_.RunFor(100ms);
+  // The host connects to its new port, and does not answer ARP.
+  fabric_.RunFor(Neighbor::kResolutionTimeout + 100ms);
   EXPECT_EQ(counters_.delivered.Get(), fabric_.GetCounters("tor-1-0").accepted.Get());
 }
 

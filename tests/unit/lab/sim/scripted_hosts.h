@@ -30,7 +30,7 @@ class ScriptedHosts : private HostDriver {
     hosts_[host].is_reading = is_reading;
     fabric_.WakeHost(host);
   }
-  // Leaves out the frames that a ToR had not read when it died.
+  // Leaves out the frames that a ToR had not read when their port was removed.
   [[nodiscard]] size_t CountMissingPackets() const { return missing_count_; }
 
  private:

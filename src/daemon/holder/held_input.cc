@@ -1,0 +1,41 @@
+#include "daemon/holder/held_input.h"
+
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
+#include "daemon/io/descriptor_passing.h"
+#include "daemon/io/frame_cursor.h"
+
+namespace suvi {
+namespace {
+
+uint64_t CountQueuedFrames(const FileDescriptor& socket, const StreamPosition& position) {
+  int queued_size = 0;
+  if (ioctl(socket.get(), FIONREAD, &queued_size) != 0 || queued_size == 0) return 0;
+  std::vector<uint8_t> bytes(position.prefix_size + queued_size);
+  std::copy_n(position.prefix.begin(), position.prefix_size, bytes.begin());
+  // Unlike recvmmsg, recv reports ECONNRESET only after the data.
+  const ssize_t size =
+      recv(socket.get(), &bytes[position.prefix_size], queued_size, MSG_PEEK | MSG_DONTWAIT);
+  bytes.resize(position.prefix_size + std::max<ssize_t>(size, 0));
+  const FrameCursor::Totals totals = FrameCursor{bytes, position.skip_size}.ScanRest();
+  return totals.frame_count + (totals.end.is_in_frame ? 1 : 0);
+}
+
+}  // namespace
+
+uint64_t CountHeldFrames(const HostIoState& state, const PortStorage& storage) {
+  if (state.is_tap || state.descriptors.empty()) return 0;
+  storage.CommitStreamRead();
+  const StreamPosition& position = storage.port_commits().stream.Get().end;
+  uint64_t frame_count = WaitForInput(state.descriptors[0], 0) ? 1 : 0;
+  for (size_t index = 0; index < state.connection_ids.size(); ++index) {
+    const bool was_read =
+        state.connection_ids[index] == storage.port_commits().input_entry_id.Get();
+    frame_count +=
+        CountQueuedFrames(state.descriptors[index + 1], was_read ? position : StreamPosition());
+  }
+  return frame_count;
+}
+
+}  // namespace suvi
