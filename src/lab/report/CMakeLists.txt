@@ -2,7 +2,7 @@ suvi_add_module(report suvi_check)
 
 # The page's files and the system's Chart.js become one string constant.
 find_file(CHART_JS chart.min.js PATHS /usr/share/javascript/chart.js REQUIRED)
-set(scripts page/common.js page/tables.js page/charts.js page/heat_map.js page/page.js)
+set(scripts page/common.js page/causes.js page/tables.js page/charts.js page/heat_map.js page/page.js)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS
   ${CHART_JS} page/page.html page/page.css ${scripts})
 file(READ ${CHART_JS} chart_js)

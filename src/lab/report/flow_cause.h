@@ -1,37 +1,47 @@
-// Why a flow was slow or incomplete. The evidence does not hold the path of each packet, so a cause
-// is inferred from what happened, during the flow's life, on its hosts' links and on the shortest
-// paths between its racks. A cause is named only if it can explain half of the flow's delay.
-// docs/results.md lists the causes in their order.
+// Why a flow or a job was slow, or a flow incomplete, in words for the page.
 #pragma once
 
-#include "lab/check/run_result.h"
-#include "lab/report/incidents.h"
+#include "lab/report/flow_delay.h"
 
 namespace suvi {
 
-enum class CauseKind : uint8_t {
-  kSize,
-  kSourceLink,
-  kDestinationLink,
-  kFabricLink,
-  kFault,
-  kSlowMachine,
-  kUnknown,
-};
-template <>
-inline constexpr auto kEnumNames<CauseKind> =
-    std::to_array<std::string_view>({"its size", "source's link", "destination's link",
-                                     "fabric link", "fault", "slow machine", "unknown"});
-
-struct FlowCause {
-  CauseKind kind = CauseKind::kUnknown;
-  // The link, fault or figure that points to `kind`.
+struct TimePart {
+  CauseKind kind = CauseKind::kSize;
+  Duration time{};
+  // The fault, or the site with the most time among those of `kind`.
   std::string detail;
 };
 
-// Takes time in proportion to the run's flow count if `flow`, one of `result.flows`, completed.
-// `is_underlay_limited` says that the network between machines set the pace of the whole run.
-FlowCause FindLikelyCause(const RunResult& result, std::span<const Incident> incidents,
-                          bool is_underlay_limited, const FlowResult& flow);
+struct FlowCause {
+  // Those of the part that explains the delay best.
+  CauseKind kind = CauseKind::kNotRecorded;
+  std::string detail;
+  // In descending order of time. They add up to the whole time, or are empty.
+  std::vector<TimePart> parts;
+};
+
+struct IdentifiedFlow {
+  const FlowResult* result = nullptr;
+  std::string_view id;
+};
+
+class CauseFinder {
+ public:
+  // Both arguments must outlive the finder.
+  CauseFinder(const RunResult& result, std::span<const Incident> incidents);
+
+  FlowCause ExplainFlow(const IdentifiedFlow& flow);
+  // `flows` are completed ones of `job`, of which each began after another had ended.
+  FlowCause ExplainJob(const JobResult& job, std::span<const IdentifiedFlow> flows);
+
+ private:
+  // `flow` is the most delayed of those that `parts` are from.
+  [[nodiscard]] FlowCause DescribeParts(const DelayParts& parts, Duration ideal_time,
+                                        const FlowResult& flow) const;
+  [[nodiscard]] std::string DescribeSite(const WaitSite& site, const FlowResult& flow) const;
+
+  const Evidence& evidence_;
+  DelayAnalyzer analyzer_;
+};
 
 }  // namespace suvi

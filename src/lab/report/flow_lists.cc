@@ -6,14 +6,17 @@
 namespace suvi {
 namespace {
 
-// Returns the indexes of the `count` flows with the lowest keys, among those of one outcome.
-template <typename Getter>
-std::vector<size_t> SelectFlows(std::span<const FlowResult> flows, bool is_completed, size_t count,
-                                Getter get_key) {
+// Of a longer chain of flows in one job, the most delayed ones are examined.
+constexpr size_t kMaxChainLength = 64;
+
+// Returns the indexes of the `count` elements with the lowest keys. One without a key is left out.
+template <typename Element, typename Getter>
+std::vector<size_t> SelectLowest(const std::vector<Element>& elements, size_t count,
+                                 Getter find_key) {
   std::vector<std::pair<double, size_t>> entries;
-  for (size_t index = 0; index < flows.size(); ++index) {
-    if (flows[index].is_completed() == is_completed) {
-      entries.emplace_back(get_key(flows[index]), index);
+  for (size_t index = 0; index < elements.size(); ++index) {
+    if (const std::optional<double> key = find_key(elements[index])) {
+      entries.emplace_back(*key, index);
     }
   }
   std::vector<size_t> indexes(std::min(count, entries.size()));
@@ -23,8 +26,9 @@ std::vector<size_t> SelectFlows(std::span<const FlowResult> flows, bool is_compl
 }
 
 // Finds the ids in one pass over RunResult::flow_ids.
-std::map<size_t, std::string> FindIds(std::string_view flow_ids, std::span<const size_t> indexes) {
-  std::map<size_t, std::string> ids;
+std::map<size_t, std::string_view> FindIds(std::string_view flow_ids,
+                                           std::span<const size_t> indexes) {
+  std::map<size_t, std::string_view> ids;
   for (const size_t index : indexes) ids.try_emplace(index);
   size_t position = 0;
   for (auto& [index, id] : ids) {
@@ -34,19 +38,70 @@ std::map<size_t, std::string> FindIds(std::string_view flow_ids, std::span<const
   return ids;
 }
 
+// Takes the indexes of a job's flows. Keeps the one that ended last, the one that ended last before
+// its start, and so on.
+void ReduceToChain(std::span<const FlowResult> flows, std::vector<size_t>& indexes) {
+  std::ranges::stable_sort(indexes, std::greater(),
+                           [&](size_t index) { return flows[index].finish; });
+  std::vector<size_t> chain;
+  for (const size_t index : indexes) {
+    if (chain.empty() || flows[index].finish <= flows[chain.back()].start) chain.push_back(index);
+  }
+  std::ranges::stable_sort(chain, std::greater(), [&](size_t index) {
+    return flows[index].GetCompletionTime() - flows[index].ideal_time;
+  });
+  chain.resize(std::min(chain.size(), kMaxChainLength));
+  indexes = std::move(chain);
+}
+
+std::map<JobIndex, FlowCause> ExplainJobs(const RunResult& result, CauseFinder& finder) {
+  std::map<JobIndex, std::vector<size_t>> chains;
+  for (const bool is_by_ratio : {false, true}) {
+    const auto find_key = [&](const JobResult& job) -> std::optional<double> {
+      const std::optional<Duration> time = job.GetDuration();
+      if (!time || (is_by_ratio && job.lower_bound <= Duration::zero())) return std::nullopt;
+      return -ToSeconds(*time) / (is_by_ratio ? ToSeconds(job.lower_bound) : 1);
+    };
+    for (const size_t job : SelectLowest(result.jobs, FlowLists::kMaxSlowCount, find_key)) {
+      chains.try_emplace(job);
+    }
+  }
+  for (size_t index = 0; index < result.flows.size() && !chains.empty(); ++index) {
+    const auto chain = chains.find(result.flows[index].job);
+    if (chain != chains.end() && result.flows[index].is_completed()) chain->second.push_back(index);
+  }
+  std::vector<size_t> all_indexes;
+  for (auto& [job, indexes] : chains) {
+    ReduceToChain(result.flows, indexes);
+    all_indexes.insert(all_indexes.end(), indexes.begin(), indexes.end());
+  }
+  const std::map<size_t, std::string_view> ids = FindIds(result.flow_ids, all_indexes);
+  std::map<JobIndex, FlowCause> causes;
+  for (const auto& [job, indexes] : chains) {
+    std::vector<IdentifiedFlow> flows;
+    flows.reserve(indexes.size());
+    for (const size_t index : indexes) flows.push_back({&result.flows[index], ids.at(index)});
+    causes[job] = finder.ExplainJob(result.jobs[job], flows);
+  }
+  return causes;
+}
+
 }  // namespace
 
-FlowLists ListNotableFlows(const RunResult& result, std::span<const Incident> incidents,
-                           bool is_underlay_limited) {
+FlowLists ListNotableFlows(const RunResult& result, std::span<const Incident> incidents) {
+  CauseFinder finder(result, incidents);
   const auto list_flows = [&](bool is_completed, size_t count, auto get_key) {
-    const std::vector<size_t> indexes = SelectFlows(result.flows, is_completed, count, get_key);
-    const std::map<size_t, std::string> ids = FindIds(result.flow_ids, indexes);
+    const std::vector<size_t> indexes =
+        SelectLowest(result.flows, count, [&](const FlowResult& flow) {
+          return flow.is_completed() == is_completed ? std::optional(get_key(flow)) : std::nullopt;
+        });
+    const std::map<size_t, std::string_view> ids = FindIds(result.flow_ids, indexes);
     std::vector<ListedFlow> list;
     list.reserve(indexes.size());
     for (const size_t index : indexes) {
       const FlowResult& flow = result.flows[index];
-      list.push_back(
-          {ids.at(index), flow, FindLikelyCause(result, incidents, is_underlay_limited, flow)});
+      const std::string_view id = ids.at(index);
+      list.push_back({std::string(id), flow, finder.ExplainFlow({&flow, id})});
     }
     return list;
   };
@@ -57,9 +112,11 @@ FlowLists ListNotableFlows(const RunResult& result, std::span<const Incident> in
                        return -ToSeconds(flow.GetCompletionTime()) /
                               ToSeconds(std::max(flow.ideal_time, Duration(1)));
                      }),
-          list_flows(false, FlowLists::kMaxIncompleteCount, [](const FlowResult& flow) {
-            return ToSeconds(flow.start == kNoTime ? Duration::max() : flow.start);
-          })};
+          list_flows(false, FlowLists::kMaxIncompleteCount,
+                     [](const FlowResult& flow) {
+                       return ToSeconds(flow.start == kNoTime ? Duration::max() : flow.start);
+                     }),
+          ExplainJobs(result, finder)};
 }
 
 }  // namespace suvi

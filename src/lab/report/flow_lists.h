@@ -1,4 +1,4 @@
-// The flows that an operator looks at first.
+// The flows and jobs that an operator looks at first.
 #pragma once
 
 #include "lab/report/flow_cause.h"
@@ -20,9 +20,11 @@ struct FlowLists {
   std::vector<ListedFlow> by_slowdown;
   // In order of their start; those that never started come last.
   std::vector<ListedFlow> incomplete;
+  // Of the kMaxSlowCount completed jobs with the longest time, and of as many with the highest time
+  // over their bound.
+  std::map<JobIndex, FlowCause> job_causes;
 };
 
-FlowLists ListNotableFlows(const RunResult& result, std::span<const Incident> incidents,
-                           bool is_underlay_limited);
+FlowLists ListNotableFlows(const RunResult& result, std::span<const Incident> incidents);
 
 }  // namespace suvi

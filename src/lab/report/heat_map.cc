@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <numeric>
 
 #include "lab/check/fabric_state.h"
 #include "lab/workload/load_meter.h"
@@ -15,6 +16,8 @@ namespace {
 constexpr int64_t kMinColumnCount = 32;
 constexpr int64_t kMaxColumnCount = 240;
 constexpr int64_t kMaxCellCount = 1'000'000;
+constexpr size_t kNotableRowCount = 8;
+constexpr size_t kMaxNotableDownCount = kNotableRowCount / 2;
 
 // Returns each switch's level: 0 for a ToR, 1 for its neighbors, and 2 for the others.
 std::vector<int> ListLevels(const Topology& topology) {
@@ -69,12 +72,15 @@ class TierBuilder {
     const Duration period = evidence_.probe_period();
     HeatMapTier tier{wires.name, ChooseColumnWidth(load.bin_periods * period)};
     for (const WireIndex wire : wires.wires) tier.rows.push_back({FormatWire(topology_, wire)});
-    FillCells(tier, [&](const FabricState& state, size_t row, Duration begin) {
-      const WireIndex wire = wires.wires[row];
-      const uint64_t bytes = load.SumBytes(wire, begin / period, tier.column_width / period);
-      return Cell{state.IsAlive(wire), static_cast<double>(bytes),
-                  Rate::FromBitsPerSecond(state.GetLink(wire).rate_bps)};
-    });
+    FillCells(
+        tier,
+        [&](const FabricState& state, size_t row, Duration begin) {
+          const WireIndex wire = wires.wires[row];
+          const uint64_t bytes = load.SumBytes(wire, begin / period, tier.column_width / period);
+          return Cell{static_cast<double>(bytes),
+                      Rate::FromBitsPerSecond(state.GetLink(wire).rate_bps)};
+        },
+        [&](const FabricState& state, size_t row) { return state.IsAlive(wires.wires[row]); });
     return tier;
   }
 
@@ -95,18 +101,21 @@ class TierBuilder {
       tier.rows.push_back(
           {fmt::format("host {} on {}", load->host, topology_.switches[racks[load->host]].name)});
     }
-    FillCells(tier, [&](const FabricState& state, size_t row, Duration begin) {
-      const HostLoad& load = *loads[row];
-      return Cell{state.IsRunning(racks[load.host]),
-                  (load.*direction).SumBytes(begin, begin + tier.column_width),
-                  GetHostLinkRate(topology_, load.host)};
-    });
+    FillCells(
+        tier,
+        [&](const FabricState& /*state*/, size_t row, Duration begin) {
+          const HostLoad& load = *loads[row];
+          return Cell{(load.*direction).SumBytes(begin, begin + tier.column_width),
+                      GetHostLinkRate(topology_, load.host)};
+        },
+        [&](const FabricState& state, size_t row) {
+          return state.IsRunning(racks[loads[row]->host]);
+        });
     return tier;
   }
 
  private:
   struct Cell {
-    bool is_up;
     double byte_count;
     Rate rate;
   };
@@ -116,21 +125,37 @@ class TierBuilder {
   }
 
   // `measure` gets the fabric's state in the middle of the column, the row and the column's start.
-  template <typename Measure>
-  void FillCells(HeatMapTier& tier, Measure measure) const {
+  // `is_up` gets each state within the column, and the row.
+  template <typename Measure, typename Predicate>
+  void FillCells(HeatMapTier& tier, Measure measure, Predicate is_up) const {
     const std::vector<FaultRecord>& faults = evidence_.fabric.faults;
     FabricState state(topology_);
     auto record = faults.begin();
     for (Duration begin{}; begin < end_; begin += tier.column_width) {
       const Duration width = std::min(tier.column_width, evidence_.fabric.duration - begin);
-      for (; record != faults.end() && record->end <= begin + width / 2; ++record) {
-        state.Apply(record->fault);
-      }
+      std::vector<bool> was_down(tier.rows.size());
+      Duration state_time = begin;
+      const auto advance_state = [&](Duration end) {
+        while (state_time < end) {
+          for (; record != faults.end() && record->end <= state_time; ++record) {
+            state.Apply(record->fault);
+          }
+          for (size_t row = 0; row < was_down.size(); ++row) {
+            if (!is_up(state, row)) was_down[row] = true;
+          }
+          state_time = record == faults.end() ? end : std::min(record->end, end);
+        }
+      };
+      advance_state(begin + width / 2);
       for (size_t row = 0; row < tier.rows.size(); ++row) {
         const Cell cell = measure(state, row, begin);
         const double utilization = std::min(cell.byte_count / cell.rate.GetBytesIn(width), 1.0);
-        tier.rows[row].cells.push_back(cell.is_up ? std::lround(100 * utilization)
-                                                  : HeatMapRow::kDown);
+        tier.rows[row].cells.push_back(std::lround(100 * utilization));
+        tier.rows[row].mean_utilization += utilization * ToSeconds(width) / ToSeconds(end_);
+      }
+      advance_state(begin + width);
+      for (size_t row = 0; row < was_down.size(); ++row) {
+        if (was_down[row]) tier.rows[row].cells.back() = HeatMapRow::kDown;
       }
     }
   }
@@ -151,6 +176,25 @@ std::vector<HeatMapTier> BuildHeatMap(const Evidence& evidence, Duration end) {
   tiers.push_back(builder.BuildHostTier("ToR to host", &HostLoad::received));
   std::erase_if(tiers, [](const HeatMapTier& tier) { return tier.rows.empty(); });
   return tiers;
+}
+
+std::vector<size_t> SelectNotableRows(const HeatMapTier& tier) {
+  std::vector<size_t> ranked(tier.rows.size());
+  std::iota(ranked.begin(), ranked.end(), 0);
+  std::ranges::stable_sort(ranked, std::greater(),
+                           [&](size_t row) { return tier.rows[row].mean_utilization; });
+  std::vector<size_t> selected;
+  for (const size_t row : ranked) {
+    if (selected.size() < kMaxNotableDownCount &&
+        std::ranges::count(tier.rows[row].cells, HeatMapRow::kDown) > 0) {
+      selected.push_back(row);
+    }
+  }
+  for (const size_t row : ranked) {
+    if (selected.size() == kNotableRowCount) break;
+    if (std::ranges::count(selected, row) == 0) selected.push_back(row);
+  }
+  return selected;
 }
 
 }  // namespace suvi

@@ -10,12 +10,14 @@
 namespace suvi {
 
 struct HeatMapRow {
-  // The link is cut, or one of its switches is dead or paused.
+  // In some part of the column, the link is cut, or one of its switches is dead or paused.
   static constexpr uint8_t kDown = 255;
 
   std::string label;
   // For each column, the percentage of the link's rate at that time, or kDown.
   std::vector<uint8_t> cells;
+  // Over the whole run, and not rounded. It counts the time in which the link was down.
+  double mean_utilization = 0;
 };
 
 struct HeatMapTier {
@@ -27,5 +29,9 @@ struct HeatMapTier {
 
 // Covers the run up to `end`. The tiers are in the order in which a packet crosses them.
 std::vector<HeatMapTier> BuildHeatMap(const Evidence& evidence, Duration end);
+
+// Returns the indexes of the rows that a collapsed tier shows: a few that were down, and then the
+// busiest, each in descending order of load.
+std::vector<size_t> SelectNotableRows(const HeatMapTier& tier);
 
 }  // namespace suvi

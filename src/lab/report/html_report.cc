@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/text_file.h"
 #include "core/config/settings_table.h"
@@ -122,7 +123,33 @@ Json EncodeHeatMap(const std::vector<HeatMapTier>& tiers) {
     }
     encoded.push_back({{"name", tier.name},
                        {"column_s", ToSeconds(tier.column_width)},
-                       {"rows", std::move(rows)}});
+                       {"rows", std::move(rows)},
+                       {"notable_rows", SelectNotableRows(tier)}});
+  }
+  return encoded;
+}
+
+void EncodeCause(const FlowCause& cause, Json& row) {
+  row["cause"] = GetName(cause.kind);
+  row["detail"] = cause.detail;
+  row["parts"] = Json::array();
+  for (const TimePart& part : cause.parts) {
+    row["parts"].push_back(
+        {{"cause", GetName(part.kind)}, {"time_s", ToSeconds(part.time)}, {"detail", part.detail}});
+  }
+}
+
+// Has the longest jobs, and all that have a cause.
+Json EncodeJobs(const Json& summary, const std::map<JobIndex, FlowCause>& causes) {
+  std::set<std::string> names;
+  for (const Json& job : SelectLongestJobs(summary, kMaxJobCount)) names.insert(job["name"]);
+  Json encoded = Json::array();
+  for (JobIndex index = 0; index < summary["jobs"].size(); ++index) {
+    const Json& job = summary["jobs"][index];
+    const auto cause = causes.find(index);
+    if (cause == causes.end() && !names.contains(job["name"])) continue;
+    encoded.push_back(job);
+    if (cause != causes.end()) EncodeCause(cause->second, encoded.back());
   }
   return encoded;
 }
@@ -137,9 +164,8 @@ Json EncodeFlows(std::span<const ListedFlow> flows) {
          {"size_bytes", flow.size_bytes},
          {"start_s", flow.start == kNoTime ? Json() : Json(ToSeconds(flow.start))},
          {"fct_s", flow.is_completed() ? Json(ToSeconds(flow.GetCompletionTime())) : Json()},
-         {"ideal_fct_s", ToSeconds(flow.ideal_time)},
-         {"cause", GetName(cause.kind)},
-         {"detail", cause.detail}});
+         {"ideal_fct_s", ToSeconds(flow.ideal_time)}});
+    EncodeCause(cause, encoded.back());
   }
   return encoded;
 }
@@ -212,8 +238,8 @@ Json BuildRunData(const LabeledRun& run) {
   AddTables(run.result, summary, data);
 
   const std::vector<Incident> incidents = ListIncidents(evidence);
-  const FlowLists lists = ListNotableFlows(run.result, incidents, summary["underlay_limited"]);
-  data["jobs"] = SelectLongestJobs(summary, kMaxJobCount);
+  const FlowLists lists = ListNotableFlows(run.result, incidents);
+  data["jobs"] = EncodeJobs(summary, lists.job_causes);
   data["incidents"] = EncodeIncidents(incidents);
   data["longest_flows"] = EncodeFlows(lists.by_completion_time);
   data["most_delayed_flows"] = EncodeFlows(lists.by_slowdown);

@@ -4,8 +4,10 @@
 const {runs, warnings} = JSON.parse(document.getElementById("data").textContent);
 // The Okabe-Ito palette, which color-blind readers can tell apart.
 const RUN_COLORS = ["#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9", "#333333"];
-const INCIDENT_COLORS = {failure: "#d1125f", repair: "#0b8a4b", change: "#55616e",
-                         unplanned_pause: "#b06a00"};
+// The same hues for text, with a contrast of at least 4.5:1 on white.
+const RUN_TEXT_COLORS = ["#0072b2", "#b85100", "#007d5b", "#a84a7e", "#946600", "#1679b1", "#333333"];
+const INCIDENT_COLORS = {failure: "#d1125f", repair: "#0a7d44", change: "#55616e",
+                         unplanned_pause: "#9c5e00"};
 // More incidents than this would hide a chart, so they get short marks.
 const MAX_INCIDENT_LINE_COUNT = 24;
 // In pixels: the heat map's names, and so the load chart's axis, whose times line up with it.
@@ -23,8 +25,13 @@ function getRunColor(run) {
   return RUN_COLORS[runs.indexOf(run) % RUN_COLORS.length];
 }
 
+function getRunTextColor(run) {
+  return RUN_TEXT_COLORS[runs.indexOf(run) % RUN_TEXT_COLORS.length];
+}
+
 function formatTime(seconds) {
-  const [scale, unit] = seconds >= 1 || seconds === 0 ? [1, "s"] : [1e3, "ms"];
+  const [scale, unit] = seconds >= 1 || seconds === 0 ? [1, "s"] :
+                        seconds >= 1e-4 ? [1e3, "ms"] : [1e6, "\u00b5s"];
   return `${Number((seconds * scale).toPrecision(3))} ${unit}`;
 }
 
@@ -40,7 +47,7 @@ function formatCount(count) {
 // Returns a new element of the section `id` for one run, under the run's name.
 function addRunPanel(id, run) {
   const panel = addElement(document.getElementById(id), "div");
-  if (runs.length > 1) addElement(panel, "h3", run.label).style.color = getRunColor(run);
+  if (runs.length > 1) addElement(panel, "h3", run.label).style.color = getRunTextColor(run);
   return panel;
 }
 
@@ -55,13 +62,18 @@ function addExpandButton(parent, count, setExpanded) {
   };
 }
 
-// Hides the elements after the first `shownCount` behind a button in `parent`.
+// Hides the elements after the first `shownCount` behind a button in `parent`. Returns a function to
+// call after `elements` has been reordered.
 function collapseElements(parent, elements, shownCount) {
-  if (elements.length <= shownCount) return;
-  const setExpanded = (isExpanded) =>
-    elements.slice(shownCount).forEach((element) => { element.hidden = !isExpanded; });
-  setExpanded(false);
-  addExpandButton(parent, elements.length, setExpanded);
+  let isExpanded = false;
+  const update = () => elements.forEach((element, index) => {
+    element.hidden = !isExpanded && index >= shownCount;
+  });
+  update();
+  if (elements.length > shownCount) {
+    addExpandButton(parent, elements.length, (value) => { isExpanded = value; update(); });
+  }
+  return update;
 }
 
 // Shows the lines that `describe` returns for the pointer's event over `element`.

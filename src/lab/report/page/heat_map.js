@@ -6,7 +6,6 @@ const HEAT_STOPS = [[0, 247, 250, 253], [50, 116, 173, 209], [75, 254, 224, 144]
 // The value of a cell whose link is down, as in heat_map.h.
 const DOWN_CELL = 255;
 const DOWN_COLOR = [45, 50, 58];
-const COLLAPSED_ROW_COUNT = 8;
 
 function getHeatColor(percentage) {
   if (percentage === DOWN_CELL) return DOWN_COLOR;
@@ -33,14 +32,7 @@ function computeMean(cells) {
 
 function decodeRow([label, text]) {
   const cells = [...atob(text)].map((cell) => cell.charCodeAt(0));
-  return {label, cells, wasDown: cells.includes(DOWN_CELL), mean: computeMean(cells)};
-}
-
-// Returns the busiest rows, after those that were down, which take at most half of the rows.
-function selectNotableRows(rows) {
-  const sorted = [...rows].sort((left, right) => right.mean - left.mean);
-  const downRows = sorted.filter((row) => row.wasDown).slice(0, COLLAPSED_ROW_COUNT / 2);
-  return [...new Set([...downRows, ...sorted])].slice(0, COLLAPSED_ROW_COUNT);
+  return {label, cells};
 }
 
 function drawRows(block, run, tier, rows) {
@@ -76,9 +68,10 @@ function drawTier(map, run, tier) {
   };
   const heading = addElement(map, "h4", tier.name);
   const block = addElement(map, "div", "", "tier");
-  const isShort = rows.length <= 1.5 * COLLAPSED_ROW_COUNT;
+  const notableRows = tier.notable_rows.map((index) => rows[index]);
+  const isShort = rows.length <= 1.5 * notableRows.length;
   const setExpanded = (isExpanded) =>
-    drawRows(block, run, tier, [meanRow, ...(isExpanded ? rows : selectNotableRows(rows))]);
+    drawRows(block, run, tier, [meanRow, ...(isExpanded ? rows : notableRows)]);
   setExpanded(isShort);
   if (!isShort) addExpandButton(heading, rows.length, setExpanded);
 }

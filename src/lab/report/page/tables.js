@@ -6,7 +6,7 @@ function fillComparison(id, labels, fillCell) {
   if (table.rows.length === 0) {
     const header = addElement(table, "tr");
     addElement(header, "th");
-    for (const run of runs) addElement(header, "th", run.label).style.color = getRunColor(run);
+    for (const run of runs) addElement(header, "th", run.label).style.color = getRunTextColor(run);
   }
   for (const label of labels) {
     const row = addElement(table, "tr");
@@ -67,19 +67,37 @@ function drawVerdictDetails(run) {
 }
 
 // Adds a table with a row for each record. `columns` maps each heading to a function that returns
-// the cell's text for a record. Returns the rows.
-function addRecords(parent, records, columns, shownCount) {
+// the cell's text or element for a record. `sortKeys` maps some headings to a function that returns
+// a number; a button for each sorts the rows by it, highest first, as the first does at the start.
+// Returns the rows.
+function addRecords(parent, records, columns, shownCount, sortKeys = {}) {
+  const controls = Object.keys(sortKeys).length > 0 && records.length > 1 ?
+      addElement(parent, "div", "Sort by", "sort") : null;
   const table = addElement(parent, "table", "", "records");
   const header = addElement(table, "tr");
   for (const heading of Object.keys(columns)) addElement(header, "th", heading);
-  const rows = records.map((record) => {
+  const rowRecords = new Map(records.map((record) => {
     const row = addElement(table, "tr");
-    for (const [heading, getText] of Object.entries(columns)) {
-      addElement(row, "td", getText(record)).dataset.heading = heading;
+    for (const [heading, getContent] of Object.entries(columns)) {
+      const cell = addElement(row, "td");
+      cell.dataset.heading = heading;
+      cell.append(getContent(record));
     }
-    return row;
-  });
-  collapseElements(parent, rows, shownCount);
+    return [row, record];
+  }));
+  const rows = [...rowRecords.keys()];
+  const updateHidden = collapseElements(parent, rows, shownCount);
+  if (controls === null) return rows;
+  for (const [heading, getKey] of Object.entries(sortKeys)) {
+    const button = addElement(controls, "button", heading);
+    button.onclick = () => {
+      for (const other of controls.children) other.setAttribute("aria-pressed", other === button);
+      rows.sort((left, right) => getKey(rowRecords.get(right)) - getKey(rowRecords.get(left)) || 0);
+      table.append(...rows);
+      updateHidden();
+    };
+  }
+  controls.children[0].click();
   return rows;
 }
 
@@ -88,18 +106,19 @@ function drawJobs(run) {
   document.getElementById("jobs").parentElement.hidden = false;
   const panel = addRunPanel("jobs", run);
   if (run.jobs.length < run.setup.Jobs) {
-    addElement(panel, "h4", `The ${formatCount(run.jobs.length)} longest; summary.json has all`);
+    addElement(panel, "h4", `The ${formatCount(run.jobs.length)} longest or slowest; summary.json has all`);
   }
   const getTime = (job) => job.duration_s ?? Infinity;
   const getRatio = (job) => getTime(job) / job.lower_bound_s;
-  addRecords(panel, [...run.jobs].sort((left, right) => getTime(right) - getTime(left)), {
+  addRecords(panel, run.jobs, {
     "Job": (job) => job.name,
     "Start": (job) => job.start_s === null ? "never" : `${job.start_s.toFixed(3)} s`,
     "Time": (job) => job.duration_s === null ? `${job.completed} of ${job.flows} flows` :
                                                formatTime(job.duration_s),
     "Lower bound": (job) => job.lower_bound_s === null ? "-" : formatTime(job.lower_bound_s),
     "Time / bound": (job) => Number.isFinite(getRatio(job)) ? getRatio(job).toFixed(2) : "-",
-  }, 8);
+    ...(run.jobs.some((job) => job.parts?.length > 0) && CAUSE_COLUMNS),
+  }, 8, {"Time": getTime, "Time / bound": (job) => job.lower_bound_s > 0 ? getRatio(job) : 0});
 }
 
 function addFlows(panel, title, flows) {
@@ -115,8 +134,7 @@ function addFlows(panel, title, flows) {
       "Time": (flow) => formatTime(flow.fct_s),
       "Slowdown": (flow) => (flow.fct_s / flow.ideal_fct_s).toFixed(2),
     }),
-    "Likely cause": (flow) => flow.cause,
-    "Evidence": (flow) => flow.detail,
+    ...CAUSE_COLUMNS,
   }, runs.length > 1 ? 3 : 8);
 }
 
