@@ -6,18 +6,21 @@
 namespace suvi {
 namespace {
 
-// The threshold doubles for each kTokensPerDoubling that the bucket lacks. A full bucket and the
-// refills between two polls of the collector, 10 periods apart, fit in the ring.
-constexpr int kMaxTokenCount = 1024;
-constexpr int kTokensPerDoubling = 64;
-constexpr int kMinRefillCount = 1;
-constexpr int kMaxRefillCount = 80;
-constexpr int kPacketsPerToken = 8;
+// Both buckets together hold about what the ring does. A run of short flows at full load gives
+// about one sample for every 30 packets that the switch sends.
+constexpr int kMaxDoublingCount = 12;
+constexpr int kShortTokensPerDoubling = 32;
+constexpr int kLongTokensPerDoubling = 128;
+constexpr int kPacketsPerShortToken = 32;
+constexpr int kPacketsPerLongToken = 2;
+// In one probe period. The collector reads the ring at least once in 10.
+constexpr int kMaxRefillCount = 96;
+// A long wait is this multiple of a packet's serialization and of the batch interval.
+constexpr int kLongWaitFactor = 4;
 // A sample must extend the previous one by this part of its length.
 constexpr int kCoverageDivisor = 4;
-// A link that has brought nothing for this many periods may have lost what it was given. A lost
-// copy ranks as a wait of that length, about what its retransmission takes.
-constexpr int kSilentPeriods = 3;
+// A lost copy ranks as a wait of this many probe periods, about what its retransmission takes.
+constexpr int kLossPeriods = 5;
 
 // Every packet takes the time of its own serialization, which is no wait.
 Duration GetMinThreshold(const SwitchConfig& config) {
@@ -34,21 +37,44 @@ Duration GetMinThreshold(const SwitchConfig& config) {
 
 }  // namespace
 
+WaitRecorder::TokenBucket::TokenBucket(Duration min_threshold, int tokens_per_doubling,
+                                       int packets_per_token)
+    : min_threshold_(min_threshold),
+      tokens_per_doubling_(tokens_per_doubling),
+      packets_per_token_(packets_per_token) {}
+
+Duration WaitRecorder::TokenBucket::GetThreshold() const {
+  const int doubling_count = taken_count_ / tokens_per_doubling_;
+  return doubling_count < kMaxDoublingCount ? min_threshold_ * (1 << doubling_count)
+                                            : Duration::max();
+}
+
+bool WaitRecorder::TokenBucket::TryTakeToken(Duration wait) {
+  if (wait < GetThreshold()) return false;
+  ++taken_count_;
+  return true;
+}
+
+void WaitRecorder::TokenBucket::Refill(uint32_t packet_count) {
+  const auto earned_count =
+      std::min<int64_t>(1 + packet_count / packets_per_token_, kMaxRefillCount);
+  taken_count_ = std::max<int>(taken_count_ - earned_count, 0);
+}
+
 WaitRecorder::WaitRecorder(const SwitchConfig& config, SharedState state)
     : config_(config),
       state_(state),
-      min_threshold_(GetMinThreshold(config)),
+      short_waits_(GetMinThreshold(config), kShortTokensPerDoubling, kPacketsPerShortToken),
+      long_waits_(kLongWaitFactor * std::max(GetMinThreshold(config), config.batch_interval()),
+                  kLongTokensPerDoubling, kPacketsPerLongToken),
       tick_shift_(std::max<int>(std::bit_width<uint64_t>(config.probe_period().count()) - 5, 0)),
-      token_count_(kMaxTokenCount),
-      timings_(config.ports.size()),
-      sent_flows_(config.ports.size()),
+      links_(config.ports.size()),
       hosts_(config.host_ports.size()),
       coverages_(kCoverageCount) {
-  for (size_t port = 0; port < timings_.size(); ++port) {
-    timings_[port].transfer_time =
-        config.ports[port].rate.GetTransferTime(config.settings.host_mtu);
-    timings_[port].echo_count = state.GetWireCounters(port).echo_count.Get();
-    timings_[port].underlay_delay_ns = state.GetWireCounters(port).underlay_delay_ns.Get();
+  for (size_t port = 0; port < links_.size(); ++port) {
+    links_[port].transfer_time = config.ports[port].rate.GetTransferTime(config.settings.host_mtu);
+    links_[port].echo_count = state.GetWireCounters(port).echo_count.Get();
+    links_[port].underlay_delay_ns = state.GetWireCounters(port).underlay_delay_ns.Get();
   }
 }
 
@@ -72,12 +98,11 @@ void WaitRecorder::BeginBatch(TimePoint now) {
 void WaitRecorder::EndPeriod() {
   const Duration period = config_.probe_period();
   period_end_ = now_ + period;
-  const auto earned_count = static_cast<int>(std::exchange(packet_count_, 0) / kPacketsPerToken);
-  token_count_ = std::min(token_count_ + std::min(kMinRefillCount + earned_count, kMaxRefillCount),
-                          kMaxTokenCount);
+  short_waits_.Refill(packet_count_);
+  long_waits_.Refill(std::exchange(packet_count_, 0));
   UpdateThreshold();
-  for (size_t port = 0; port < timings_.size(); ++port) {
-    LinkTiming& link = timings_[port];
+  for (size_t port = 0; port < links_.size(); ++port) {
+    LinkState& link = links_[port];
     const WireCounters& counters = state_.GetWireCounters(port);
     link.added_delay =
         Duration(state_.GetWireControl(port).delay_ns.Get()) - config_.ports[port].delay;
@@ -87,9 +112,11 @@ void WaitRecorder::EndPeriod() {
       link.underlay_delay = Duration((sum_ns - std::exchange(link.underlay_delay_ns, sum_ns)) /
                                      (count - std::exchange(link.echo_count, count)) / 2);
     }
-    // The neighbor may have lost its queues too, which hold about a period of traffic.
+    link.max_delay = std::max(link.added_delay, link.underlay_delay);
+    // A link that has missed a probe may have lost what it was given, and its neighbor its queues,
+    // which hold about a period of traffic.
     const TimePoint arrival_time = counters.last_arrival_time.Get();
-    if (now_ - arrival_time > kSilentPeriods * period) {
+    if (now_ - arrival_time > period + period / 2) {
       SampleSentFlows(port, arrival_time - period);
       link.last_send_time = TimePoint::min();
     }
@@ -97,38 +124,42 @@ void WaitRecorder::EndPeriod() {
 }
 
 void WaitRecorder::UpdateThreshold() {
-  reporter_->SetThreshold(token_count_ > 0
-                              ? min_threshold_ *
-                                    (1 << (kMaxTokenCount - token_count_) / kTokensPerDoubling)
-                              : Duration::max());
+  reporter_->SetThreshold(std::min(short_waits_.GetThreshold(), long_waits_.GetThreshold()));
 }
 
 void WaitRecorder::HandleWait(const WaitSample& sample) {
   const bool is_loss = sample.kind == WaitKind::kLinkLoss || sample.kind == WaitKind::kQueueDiscard;
-  const Duration wait =
-      is_loss ? kSilentPeriods * config_.probe_period() : sample.end - sample.begin;
-  if (wait < reporter_->threshold() && !(is_loss && token_count_ > kMaxTokenCount / 2)) return;
+  const Duration wait = is_loss ? kLossPeriods * config_.probe_period() : sample.end - sample.begin;
   const uint64_t key =
       uint64_t{sample.flow_hash} << 32 | uint64_t{sample.port} << 8 | uint64_t(sample.kind);
   Coverage& coverage = coverages_[MixBits(key) % kCoverageCount];
   if (coverage.key == key && sample.end - coverage.end < wait / kCoverageDivisor) return;
+  if (!long_waits_.TryTakeToken(wait) && !short_waits_.TryTakeToken(wait)) return;
   coverage = {key, sample.end};
   WaitSample stored = sample;
   if (IsLinkWait(sample.kind)) stored.port = config_.ports[sample.port].neighbor_label;
   state_.waits().Append(stored);
-  --token_count_;
   UpdateThreshold();
 }
 
 void WaitRecorder::RecordSend(PortIndex port, const Packet& packet) {
   const RoutedRecord record(packet.output());
   const uint32_t flow_hash = record.flow_hash();
-  LinkTiming& link = timings_[port];
+  LinkState& link = links_[port];
   ++packet_count_;
   link.last_send_time = now_;
-  sent_flows_[port][flow_hash % kSentFlowCount] = {flow_hash, tick_};
+  link.sent_flows[flow_hash % kSentFlowCount] = {flow_hash, tick_};
   // The time of a slowed link beyond its configured rate counts as a wait for it.
   const TimePoint end = now_ + std::max(record.wire_stamp() - link.transfer_time, Duration::zero());
+  if (std::max(end - std::max(packet.queue_time, packet.ready_time), link.max_delay) >=
+      reporter_->threshold()) {
+    ReportLinkWaits(port, packet, end);
+  }
+}
+
+void WaitRecorder::ReportLinkWaits(PortIndex port, const Packet& packet, TimePoint end) {
+  const RoutedRecord record(packet.output());
+  const LinkState& link = links_[port];
   reporter_->ReportRecordWait(WaitKind::kLinkQueue, record,
                               std::max(packet.queue_time, packet.ready_time), end, port);
   reporter_->ReportRecordWait(WaitKind::kLinkDelay, record, end, end + link.added_delay, port);
@@ -136,9 +167,9 @@ void WaitRecorder::RecordSend(PortIndex port, const Packet& packet) {
 }
 
 void WaitRecorder::SampleSentFlows(PortIndex port, TimePoint time) {
-  if (timings_[port].last_send_time < time) return;
+  if (links_[port].last_send_time < time) return;
   const uint32_t max_age = tick_ - GetTick(time);
-  for (SentFlow& flow : sent_flows_[port]) {
+  for (SentFlow& flow : links_[port].sent_flows) {
     const uint32_t age = tick_ - flow.tick;
     if (flow.tick == 0 || age > max_age) continue;
     flow.tick = 0;

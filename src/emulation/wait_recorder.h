@@ -3,8 +3,9 @@
 //
 // Sampling favors long waits, so that a slow flow has samples even if it is a single packet. Each
 // sample takes a token from a bucket, and the emptier that is, the longer a wait must be. So the
-// rate of samples is bounded, and a rare long wait always finds tokens. A flow's wait is skipped if
-// an earlier sample of the same location covers most of it.
+// rate of samples is bounded, and a rare long wait always finds tokens. The usual short waits have
+// a small bucket, and the long ones a large one. A flow's wait is skipped if an earlier sample of
+// the same location covers most of it.
 #pragma once
 
 #include <vector>
@@ -41,21 +42,42 @@ class WaitRecorder final : public WaitListener {
   static constexpr size_t kSentFlowCount = 128;
   static constexpr size_t kCoverageCount = 256;
 
+  class TokenBucket {
+   public:
+    // The threshold starts at `min_threshold`, and doubles for each `tokens_per_doubling` taken.
+    TokenBucket(Duration min_threshold, int tokens_per_doubling, int packets_per_token);
+
+    [[nodiscard]] Duration GetThreshold() const;
+    // Returns false, and takes none, if `wait` is below the threshold.
+    bool TryTakeToken(Duration wait);
+    // For a probe period with this many packets.
+    void Refill(uint32_t packet_count);
+
+   private:
+    Duration min_threshold_;
+    int tokens_per_doubling_;
+    int packets_per_token_;
+    int taken_count_ = 0;
+  };
+
   struct SentFlow {
     uint32_t flow_hash = 0;
     // See GetTick. Zero once it has been sampled.
     uint32_t tick = 0;
   };
 
-  // As of the last probe period.
-  struct LinkTiming {
-    Duration added_delay{};
-    Duration underlay_delay{};
+  struct LinkState {
     // At the configured rate.
     Duration transfer_time{};
-    TimePoint last_send_time = TimePoint::min();
+    // As of the last probe period: two delays, the larger of them, and the counters of the second.
+    Duration added_delay{};
+    Duration underlay_delay{};
+    Duration max_delay{};
     uint64_t echo_count = 0;
     uint64_t underlay_delay_ns = 0;
+    TimePoint last_send_time = TimePoint::min();
+    // Indexed by the flow's hash.
+    std::array<SentFlow, kSentFlowCount> sent_flows{};
   };
 
   struct HostState {
@@ -77,6 +99,8 @@ class WaitRecorder final : public WaitListener {
   [[nodiscard]] uint32_t GetTick(TimePoint time) const;
   void EndPeriod();
   void UpdateThreshold();
+  // `end` is when the packet has left the link's queue.
+  [[gnu::noinline]] void ReportLinkWaits(PortIndex port, const Packet& packet, TimePoint end);
   // Samples the flows that `port` has carried since `time` as kLinkLoss.
   void SampleSentFlows(PortIndex port, TimePoint time);
   void UpdatePause(HostPortIndex port, bool is_paused);
@@ -84,17 +108,15 @@ class WaitRecorder final : public WaitListener {
   const SwitchConfig& config_;
   SharedState state_;
   WaitReporter* reporter_ = nullptr;
-  Duration min_threshold_;
+  TokenBucket short_waits_;
+  TokenBucket long_waits_;
   int tick_shift_;
   TimePoint now_;
   uint32_t tick_ = 0;
   TimePoint period_end_ = TimePoint::min();
   // In this period.
   uint32_t packet_count_ = 0;
-  int token_count_;
-  std::vector<LinkTiming> timings_;  // Indexed by PortIndex.
-  // Indexed by PortIndex, and then by the flow's hash.
-  std::vector<std::array<SentFlow, kSentFlowCount>> sent_flows_;
+  std::vector<LinkState> links_;  // Indexed by PortIndex.
   std::vector<HostState> hosts_;
   std::vector<Coverage> coverages_;
 };

@@ -73,14 +73,14 @@ def test_dead_spine_is_named_only_for_flows_that_it_slowed(tmp_path: Path) -> No
     assert unaffected and not any(list_faults(flow) for flow in unaffected)
 
 
-def test_delayed_link_is_named_only_for_flows_that_crossed_it(tmp_path: Path) -> None:
+def test_delayed_link_is_named_only_for_flows_that_it_slowed(tmp_path: Path) -> None:
     experiment = Experiment(tmp_path, ["--preset=small"], ["storage", "--load=0.7", "--duration=1s"])
     run = read_run(experiment.simulate("run", ["0,set-delay,agg-2-1:spine-1-0,20ms"]))
     control_times = read_times(experiment.simulate("control"))
     flows = [flow for flow in list_flows(run) if list_faults(flow)]
     assert flows
     for flow in flows:
-        assert flow["fct_s"] > 0.02 and flow["fct_s"] - control_times[flow["id"]] > 0.01
+        assert flow["fct_s"] - control_times[flow["id"]] > 0.005
 
 
 def test_pause_is_named_for_the_long_flows_of_its_rack(tmp_path: Path) -> None:
@@ -134,7 +134,9 @@ def test_job_shows_the_waits_of_its_chain_of_flows(tmp_path: Path) -> None:
 
 def test_real_processes_show_a_pause(fabric, tmp_path: Path) -> None:
     flows = generate_flows(fabric, "permutation", "--duration=500ms")
-    run_flows(fabric, flows, ["0.1,pause,tor-1-0,", "2.1,resume,tor-1-0,"])
+    faults = tmp_path / "faults.csv"
+    faults.write_text("at_s,action,target,value\n0.1,pause,tor-1-0,\n2.1,resume,tor-1-0,\n")
+    run_flows(fabric, flows, "--faults", faults)
     assert json.loads((fabric.directory / "evidence.json").read_text())["fabric"]["waits"]
     flow = read_run(fabric.directory, output_directory=tmp_path)["longest_flows"][0]
     assert flow["detail"].startswith("pause tor-1-0")

@@ -131,9 +131,11 @@ class JsonWriter {
       // A loaded fabric has millions of these, so they carry no field names.
       text_ += fmt::format("[{},{},{}]", value.source, value.destination, value.is_hashed);
     } else if constexpr (std::is_same_v<Value, WaitSpan>) {
-      text_ += fmt::format(R"(["{}",{},{},{},{},{},{},{}])", GetName(value.kind), value.location,
-                           value.flow_key, value.source_rack, value.destination,
-                           value.begin.count(), value.end.count(), value.wait.count());
+      text_.append("[\"").append(GetName(value.kind)).push_back('"');
+      const auto write = [&](const auto&... field) { ((text_ += ',', WriteValue(field)), ...); };
+      write(value.location, value.flow_key, value.source_rack, value.destination, value.begin,
+            value.end, value.wait);
+      text_ += ']';
     } else if constexpr (std::is_enum_v<Value>) {
       WriteValue(Json(GetName(value)));
     } else if constexpr (std::ranges::range<Value>) {

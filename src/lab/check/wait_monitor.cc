@@ -1,5 +1,6 @@
 #include "lab/check/wait_monitor.h"
 
+#include <absl/container/inlined_vector.h>
 #include <xxhash.h>
 
 #include <cmath>
@@ -131,7 +132,8 @@ uint32_t GetFlowIdKey(std::string_view flow_id) {
 void IdentifyFlows(const FlowTable& flows, Evidence& evidence) {
   std::vector<WaitSpan>& spans = evidence.fabric.waits;
   // Of the flows with a sampled hash. Among millions, two can share one.
-  absl::flat_hash_map<uint32_t, std::vector<FlowIndex>> candidates;
+  absl::flat_hash_map<uint32_t, absl::InlinedVector<FlowIndex, 2>> candidates;
+  candidates.reserve(std::min(spans.size(), flows.size()));
   for (const WaitSpan& span : spans) candidates.try_emplace(span.flow_key);
   const FrameCodec codec(evidence.topology.addresses, flows, evidence.info.run_id);
   for (FlowIndex flow = 0; flow < flows.size(); ++flow) {

@@ -123,7 +123,8 @@ std::string CauseFinder::DescribeSite(const WaitSite& site, const FlowResult& fl
   };
   const auto get_rack = [&] { return GetHostLocation(topology, site.location).rack; };
   const auto describe = [&]() -> std::string {
-    if (site.kind == CauseKind::kShortWaits) return "in waits too short or too many to be sampled";
+    if (site.kind == CauseKind::kShortWaits)
+      return "in waits too short to be sampled, such as those for batches";
     switch (site.wait_kind) {
       case WaitKind::kPortPause:
         return fmt::format("the buffer of host {} at its ToR was full", site.location);

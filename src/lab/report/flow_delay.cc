@@ -68,13 +68,25 @@ class DelayClaims {
       if (is_exhausted) locator_.DemoteLink(wait.site.location);
       if (is_exhausted && !is_limited) time = {};
     }
-    if (time > Duration::zero()) stalls_[{wait.site, wait.fault, wait.attribution}] += time;
+    const bool is_reordering =
+        IsLinkWait(wait.site.wait_kind) && wait.span != nullptr && lost_time == Duration::zero();
+    if (time > Duration::zero()) {
+      (is_reordering ? reorderings_ : stalls_)[{wait.site, wait.fault, wait.attribution}] += time;
+    }
     if (lost_time > time) queues_[{wait.site}] += lost_time - time;
   }
 
   // Stalls and faults come first, since the queues at the end of the flow can be their backlog.
   void DivideTime(Duration time, DelayParts& parts) const {
-    time -= AddParts(stalls_, time, parts);
+    // A late copy leaves a backlog only at the destination's link, when the resequencer releases
+    // it.
+    Duration backlog_time{};
+    for (const auto& [key, queue_time] : queues_) {
+      if (key.site.kind == CauseKind::kDestinationLink) backlog_time += queue_time;
+    }
+    DelayParts stalls = stalls_;
+    AddParts(reorderings_, backlog_time, stalls);
+    time -= AddParts(stalls, time, parts);
     time -= AddParts(queues_, time, parts);
     parts[{}] += time;
   }
@@ -83,27 +95,40 @@ class DelayClaims {
   WaitLocator& locator_;
   const OutageBacklog& backlog_;
   DelayParts stalls_;
+  // Losses and delays of single copies before the flow's last send.
+  DelayParts reorderings_;
   DelayParts queues_;
   // By WireIndex.
   std::map<uint32_t, Duration> link_times_;
 };
 
-// For an instant after the flow's last send. Routes return some time after an outage, and a packet
-// that the outage took from a ToR has no sample.
-Wait LocateTailWait(const WaitLocator& data, const WaitLocator& notice, Duration time,
-                    Duration earliest_outage_time) {
+// For an instant after the flow's last send.
+Wait LocateTailWait(const WaitLocator& data, const WaitLocator& notice, const FlowResult& flow,
+                    Duration time, Duration recovery_time) {
   if (const std::optional<Wait> outage = data.FindOutage(time)) return *outage;
   if (const std::optional<Wait> wait = data.FindPacketWait(time)) return *wait;
   const bool may_have_arrived = time >= data.GetLastWaitEnd();
-  std::optional<Wait> wait = may_have_arrived ? notice.FindPacketWait(time) : std::nullopt;
-  // The last frames, or the notice, can be in the socket of a paused port.
-  if (!wait && data.GetPausedShare(time) > 0) return data.ExplainPause(time);
-  if (!wait && may_have_arrived && notice.GetPausedShare(time) > 0) {
-    wait = notice.ExplainPause(time);
+  const auto mark_notice = [](Wait wait) {
+    wait.site.is_notice = true;
+    return wait;
+  };
+  if (const auto wait = may_have_arrived ? notice.FindPacketWait(time) : std::nullopt) {
+    return mark_notice(*wait);
   }
-  if (!wait) return data.FindOutage(earliest_outage_time).value_or(Wait());
-  wait->site.is_notice = true;
-  return *wait;
+  // The last frames, or the notice, can be in the socket of a paused port.
+  if (data.GetPausedShare(time) > 0) return data.ExplainPause(time);
+  if (may_have_arrived && notice.GetPausedShare(time) > 0) {
+    return mark_notice(notice.ExplainPause(time));
+  }
+  // Routes return some time after an outage, and a ToR that stops takes no sample.
+  if (const auto outage = data.FindOutage(std::max(time - recovery_time, flow.start))) {
+    return *outage;
+  }
+  // If many packets have the same wait, only some are sampled.
+  const Duration tail_time = flow.finish - flow.last_send;
+  if (const std::optional<Wait> wait = data.FindChannelWait(time, tail_time)) return *wait;
+  const auto wait = may_have_arrived ? notice.FindChannelWait(time, tail_time) : std::nullopt;
+  return wait ? mark_notice(*wait) : Wait();
 }
 
 }  // namespace
@@ -179,9 +204,8 @@ DelayParts DelayAnalyzer::DivideDelay(const FlowResult& flow, std::string_view f
   const OutageBacklog backlog(evidence_.topology, incidents_, result_.flows, flow);
   DelayClaims claims(data, backlog);
   VisitSteps({flow.last_send, flow.finish}, [&](Duration time, Duration length) {
-    const Duration earliest_time = std::max(time - recovery_time, flow.start);
-    claims.AddWait(LocateTailWait(data, notice, time, earliest_time), time, length, length, true,
-                   true);
+    claims.AddWait(LocateTailWait(data, notice, flow, time, recovery_time), time, length, length,
+                   true, true);
   });
 
   const Duration send_delay =

@@ -93,6 +93,17 @@ std::optional<Wait> WaitLocator::FindPacketWait(Duration time) const {
   return span->kind == kSourceLink ? DescribeSpan(*span, time) : FollowChannel(*span, time);
 }
 
+std::optional<Wait> WaitLocator::FindChannelWait(Duration time, Duration max_wait) const {
+  const auto channel = channel_spans_.find(destination_);
+  if (channel == channel_spans_.end()) return std::nullopt;
+  const WaitSpan* span = FindLongest(channel->second, time, [&](const WaitSpan& candidate) {
+    return candidate.wait <= max_wait && candidate.kind >= kIngress &&
+           candidate.kind != kRetransmission;
+  });
+  if (span == nullptr) return std::nullopt;
+  return IsInFabric(span->kind) ? DescribeSpan(*span, time) : FollowChannel(*span, time);
+}
+
 bool WaitLocator::IsInIngressQueue(Duration time) const {
   return FindLongest(flow_spans_, time,
                      [](const WaitSpan& span) { return span.kind == kIngress; }) != nullptr;

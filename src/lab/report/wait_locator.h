@@ -82,6 +82,9 @@ class WaitLocator {
     return FindOutage(destination_, time);
   }
   [[nodiscard]] std::optional<Wait> FindPacketWait(Duration time) const;
+  // For a flow without a sample at `time`: the wait of another flow of its channel, of up to
+  // `max_wait`.
+  [[nodiscard]] std::optional<Wait> FindChannelWait(Duration time, Duration max_wait) const;
   // Returns the share of the time around `time` in which the ToR took no frame from the source.
   [[nodiscard]] double GetPausedShare(Duration time) const;
   // Returns what the packets waited for that had filled the buffer of the source's port.
