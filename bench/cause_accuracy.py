@@ -20,6 +20,7 @@ from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -224,7 +225,7 @@ def main() -> int:
         options.output_dir = (options.output_dir or Path(temporary_directory)).resolve()
         seeds = range(options.first_seed, options.first_seed + options.seeds)
         with ProcessPoolExecutor(1 if options.real else options.jobs) as executor:
-            rows = sum(executor.map(partial(measure_seed, options), seeds), [])
+            rows = list(chain.from_iterable(executor.map(partial(measure_seed, options), seeds)))
         (options.output_dir / "rows.json").write_text(json.dumps([row._asdict() for row in rows]))
     print(f"Seeds {seeds[0]} to {seeds[-1]}, {'real processes' if options.real else 'simulated'}")
     confirmed_share = print_accuracy("Flows", [row for row in rows if not row.is_job])

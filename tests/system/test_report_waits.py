@@ -74,7 +74,8 @@ def test_dead_spine_is_named_only_for_flows_that_it_slowed(tmp_path: Path) -> No
 
 
 def test_delayed_link_is_named_only_for_flows_that_it_slowed(tmp_path: Path) -> None:
-    experiment = Experiment(tmp_path, ["--preset=small"], ["storage", "--load=0.7", "--duration=1s"])
+    experiment = Experiment(tmp_path, ["--preset=small"],
+                            ["storage", "--load=0.7", "--duration=1s"])
     run = read_run(experiment.simulate("run", ["0,set-delay,agg-2-1:spine-1-0,20ms"]))
     control_times = read_times(experiment.simulate("control"))
     flows = [flow for flow in list_flows(run) if list_faults(flow)]
@@ -84,7 +85,8 @@ def test_delayed_link_is_named_only_for_flows_that_it_slowed(tmp_path: Path) -> 
 
 
 def test_pause_is_named_for_the_long_flows_of_its_rack(tmp_path: Path) -> None:
-    experiment = Experiment(tmp_path, ["--preset=small"], ["storage", "--load=0.7", "--duration=3s"])
+    experiment = Experiment(tmp_path, ["--preset=small"],
+                            ["storage", "--load=0.7", "--duration=3s"])
     run = read_run(experiment.simulate("run", [
         "0.5,set-rate,tor-1-0:agg-1-2,10Mbit", "1.5,pause,tor-3-1,", "1.9,resume,tor-3-1,"]))
     flows = [flow for flow in run["longest_flows"][:7] if flow["source"] // 4 == 13]
@@ -124,8 +126,11 @@ def test_single_packet_has_its_wait_among_many_flows(tmp_path: Path) -> None:
 
 def test_job_shows_the_waits_of_its_chain_of_flows(tmp_path: Path) -> None:
     flows = ["first,0,0,4,100000,chain,", "second,0.05,2,6,100000,chain,first"]
-    [job] = read_run(simulate(tmp_path / "run", flows, ["0.02,pause,tor-1-0,", "0.5,resume,tor-1-0,"],
-                              columns=",job,after"))["jobs"]
+    flows += ["early,0,1,5,100000,unrelated,", "late,1,1,5,100000,unrelated,"]
+    faults = ["0.02,pause,tor-1-0,", "0.5,resume,tor-1-0,"]
+    job, unrelated_job = read_run(
+        simulate(tmp_path / "run", flows, faults, columns=",job,after"))["jobs"]
+    assert unrelated_job["cause"] == "its size"
     assert job["detail"].startswith("pause tor-1-0")
     times_s = {part["cause"]: part["time_s"] for part in job["parts"]}
     assert sum(times_s.values()) == pytest.approx(job["duration_s"], 1e-3)
@@ -214,14 +219,16 @@ def test_all_text_has_a_contrast_of_4_5(tmp_path: Path) -> None:
         const parse = (color) => color.match(/[\\d.]+/g).map(Number);
         const getLuminance = (color) => [0.2126, 0.7152, 0.0722].reduce((sum, weight, index) => {
           const value = parse(color)[index] / 255;
-          return sum + weight * (value <= 0.04045 ? value / 12.92 : ((value + 0.055) / 1.055) ** 2.4);
+          return sum +
+              weight * (value <= 0.04045 ? value / 12.92 : ((value + 0.055) / 1.055) ** 2.4);
         }, 0.05);
         const getBackground = (element) => {
           const color = getComputedStyle(element).backgroundColor;
           return parse(color)[3] === 0 ? getBackground(element.parentElement) : color;
         };
         const hasText = (element) => [...element.childNodes].some((node) => node.data?.trim());
-        return [...document.querySelectorAll("header *, main *")].filter(hasText).filter((element) => {
+        const elements = [...document.querySelectorAll("header *, main *")];
+        return elements.filter(hasText).filter((element) => {
           const ratio = getLuminance(getComputedStyle(element).color) /
               getLuminance(getBackground(element));
           return Math.max(ratio, 1 / ratio) < 4.5;

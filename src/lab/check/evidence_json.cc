@@ -86,7 +86,7 @@ SUVI_FIELDS(HostEvidence, flow_digest, offer_end, host_loads, packets, port_fail
             bucket_incomplete_flows)
 SUVI_FIELDS(RunInfo, is_simulated, run_id, workload_digest, dependency_digest)
 SUVI_FIELDS(Evidence, info, fabric, hosts)
-SUVI_FIELDS(JobResult, name, flow_count, completed_count, start, finish, lower_bound)
+SUVI_FIELDS(JobResult, name, flow_count, completed_count, start, finish, lower_bound, has_stages)
 
 template <typename Reason, typename Visitor>
 void VisitFields(ReasonCounters<Reason>& value, Visitor visit) {

@@ -29,6 +29,9 @@ std::vector<JobResult> EvaluateJobs(const Evidence& evidence, const FlowTable& f
     const SenderRecord& sender = senders[index];
     JobResult& job = jobs[flows[index].job];
     ++job.flow_count;
+    job.has_stages |= std::ranges::any_of(flows.GetDependencies(index), [&](Dependency dependency) {
+      return !dependency.is_job && flows[dependency.index].job == flows[index].job;
+    });
     job.Merge({.completed_count = sender.finish == kNoTime ? 0U : 1U,
                .start = sender.scheduled_start,
                .finish = sender.finish});

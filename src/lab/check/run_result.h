@@ -19,6 +19,8 @@ struct JobResult {
   Duration finish = kNoTime;
   // kNoTime if the faults left no capacity for it.
   Duration lower_bound{};
+  // One of its flows waits for another of them.
+  bool has_stages = false;
 };
 
 struct RunResult {

@@ -38,14 +38,16 @@ std::map<size_t, std::string_view> FindIds(std::string_view flow_ids,
   return ids;
 }
 
-// Takes the indexes of a job's flows. Keeps the one that ended last, the one that ended last before
-// its start, and so on.
-void ReduceToChain(std::span<const FlowResult> flows, std::vector<size_t>& indexes) {
+// Takes the indexes of a job's flows. Keeps the one that ended last and, if `has_stages`, the one
+// that ended last before its start, and so on.
+void ReduceToChain(std::span<const FlowResult> flows, bool has_stages,
+                   std::vector<size_t>& indexes) {
   std::ranges::stable_sort(indexes, std::greater(),
                            [&](size_t index) { return flows[index].finish; });
   std::vector<size_t> chain;
   for (const size_t index : indexes) {
-    if (chain.empty() || flows[index].finish <= flows[chain.back()].start) chain.push_back(index);
+    if (chain.empty() || (has_stages && flows[index].finish <= flows[chain.back()].start))
+      chain.push_back(index);
   }
   std::ranges::stable_sort(chain, std::greater(), [&](size_t index) {
     return flows[index].GetCompletionTime() - flows[index].ideal_time;
@@ -72,7 +74,7 @@ std::map<JobIndex, FlowCause> ExplainJobs(const RunResult& result, CauseFinder& 
   }
   std::vector<size_t> all_indexes;
   for (auto& [job, indexes] : chains) {
-    ReduceToChain(result.flows, indexes);
+    ReduceToChain(result.flows, result.jobs[job].has_stages, indexes);
     all_indexes.insert(all_indexes.end(), indexes.begin(), indexes.end());
   }
   const std::map<size_t, std::string_view> ids = FindIds(result.flow_ids, all_indexes);
