@@ -31,6 +31,8 @@ struct Findings {
 
   Violations violations;
   Violations undecided;
+  // Only a stall of the traffic hosts explains some loss.
+  bool has_stall_loss = false;
 };
 
 // Returns the totals of the run's ports. Only the counts by reason stay those of all ports.
@@ -108,11 +110,6 @@ bool IsExplained(const Evidence& evidence, const LossRecord& loss, std::span<con
     case LossReason::kHostDisconnected:
     case LossReason::kHoldTimeout:
       return !HasAllSurvivors(evidence) || std::ranges::any_of(peers, [&](RackId peer) {
-        if (loss.reason == LossReason::kHoldTimeout &&
-            outages.HasHostStall(loss.rack, peer, count_time) &&
-            (peer != loss.rack || HasRackLocalTraffic(evidence, peer))) {
-          return true;
-        }
         // A machine that ends its run in an outage stays without hosts after it.
         const bool has_left = loss.reason == LossReason::kHostDisconnected &&
                               HasRunEnded(evidence, peer, count_time.begin);
@@ -122,6 +119,14 @@ bool IsExplained(const Evidence& evidence, const LossRecord& loss, std::span<con
     default:  // Traffic hosts send only valid packets.
       return false;
   }
+}
+
+bool FollowsHostStall(const Evidence& evidence, const LossRecord& loss,
+                      std::span<const RackId> peers, Interval count_time, OutageLog& outages) {
+  return loss.reason == LossReason::kHoldTimeout && std::ranges::any_of(peers, [&](RackId peer) {
+           return outages.HasHostStall(loss.rack, peer, count_time) &&
+                  (peer != loss.rack || HasRackLocalTraffic(evidence, peer));
+         });
 }
 
 // A count without dates can have risen at any time.
@@ -149,7 +154,10 @@ void CheckLossReasons(const Evidence& evidence, OutageLog& outages, Findings& fi
     if (!is_crash && CountRunLosses(evidence, loss.rack) == 0) continue;
     const std::vector<RackId> peers = ListPeers(evidence, loss.rack);
     const auto is_explained = [&](Interval time) {
-      return IsExplained(evidence, loss, peers, time, outages);
+      if (IsExplained(evidence, loss, peers, time, outages)) return true;
+      const bool follows_stall = FollowsHostStall(evidence, loss, peers, time, outages);
+      findings.has_stall_loss |= follows_stall;
+      return follows_stall;
     };
     if (AreAllExplained(loss.count_times, is_explained)) continue;
     bool is_partly_explained = std::ranges::any_of(loss.count_times, is_explained);
@@ -389,7 +397,7 @@ Verdict JudgeAccounting(const Evidence& evidence) {
   const size_t ambiguous_count = has_all_racks ? CountAmbiguousBuckets(evidence) : 0;
   Verdict verdict{.violations = std::move(findings.violations)};
   verdict.Decide(packets.sent > 0 && ambiguous_count == 0 && findings.undecided.count == 0 &&
-                 !has_unexplained_switch &&
+                 !has_unexplained_switch && !findings.has_stall_loss &&
                  (has_all_racks || !evidence.hosts.data_packets_to.empty()));
   verdict.detail = fmt::format(
       "{} sent, {} received, {} dropped, {} unconfirmed, {} unread on failed ports; {} loops in {} "
@@ -402,6 +410,8 @@ Verdict JudgeAccounting(const Evidence& evidence) {
     verdict.detail +=
         fmt::format("; undecided because flows that a wipe hit share {} buckets", ambiguous_count);
   }
+  if (findings.has_stall_loss)
+    verdict.detail += "; undecided because packets were given up in a stall of the hosts";
   if (has_unexplained_switch) verdict.detail += "; a header listed an unknown switch";
   if (const uint64_t count = CountOtherTraffic(evidence, &OtherTraffic::given_up); count > 0) {
     verdict.detail += fmt::format("; {} of the lost packets were other programs'", count);

@@ -67,7 +67,8 @@ OtherTraffic SubtractTraffic(OtherTraffic traffic, const OtherTraffic& earlier) 
   for (const auto count :
        {&OtherTraffic::port_refused_frames, &OtherTraffic::refused, &OtherTraffic::accepted,
         &OtherTraffic::confirmed, &OtherTraffic::given_up, &OtherTraffic::delivered,
-        &OtherTraffic::tap_overflow, &OtherTraffic::tap_kernel_drop}) {
+        &OtherTraffic::tap_overflow, &OtherTraffic::tap_kernel_drop, &OtherTraffic::sent_bytes,
+        &OtherTraffic::received_bytes}) {
     traffic.*count -= earlier.*count;
   }
   traffic.initial_in_custody = earlier.accepted - earlier.confirmed - earlier.given_up;

@@ -304,6 +304,9 @@ struct OtherTraffic {
   // The ToR's refusals for the two reasons of TAP ports, which no run uses.
   uint64_t tap_overflow = 0;
   uint64_t tap_kernel_drop = 0;
+  // Of the Ethernet frames that the ports read from their hosts, and wrote to them.
+  uint64_t sent_bytes = 0;
+  uint64_t received_bytes = 0;
   // No gain, but what the ToR held from those ports at the start.
   uint64_t initial_in_custody = 0;
 };

@@ -7,6 +7,7 @@
 #include <set>
 #include <utility>
 
+#include "lab/check/control_history.h"
 #include "lab/check/counter_monitor.h"
 #include "lab/check/delay_monitor.h"
 #include "lab/check/failover_monitor.h"
@@ -56,17 +57,9 @@ bool HasUnknownSwitch(const WatchedFabric& fabric, const HeaderSample& sample) {
                              [&](SwitchLabel label) { return !fabric.labels.FindSwitch(label); });
 }
 
-std::vector<SwitchLabel> ListUsableNeighbors(const SharedState& state) {
-  std::vector<SwitchLabel> neighbors;
-  for (size_t port = 0; port < state.port_count(); ++port) {
-    const std::optional<SwitchLabel> neighbor = state.FindNeighbor(port);
-    const WireControl& control = state.GetWireControl(port);
-    if (neighbor && !control.is_outgoing_cut.Get() && !control.is_incoming_cut.Get() &&
-        control.loss_fraction.Get() < 1 && !control.is_drained.Get()) {
-      neighbors.push_back(*neighbor);
-    }
-  }
-  return neighbors;
+LinkStatus GetLinkStatus(const WireControl& control) {
+  return {control.is_outgoing_cut.Get() || control.is_incoming_cut.Get(), control.rate_bps.Get(),
+          control.loss_fraction.Get(), Duration(control.delay_ns.Get())};
 }
 
 }  // namespace
@@ -75,11 +68,11 @@ class EvidenceCollector::Implementation {
  public:
   Implementation(const Topology& topology, std::vector<std::optional<SharedState>> states,
                  const CollectorOptions& options)
-      : has_topology_changed_(options.has_topology_changed),
+      : read_changes_(options.read_changes),
         fabric_(MakeWatchedFabric(topology, std::move(states), options.start_time)),
         state_(MakeInitialState(topology, options.initial_faults)),
         cursors_(topology.switches.size()),
-        drains_(2 * topology.links.size()),
+        controls_(fabric_, evidence_),
         counters_(fabric_, state_, options.attached_hosts),
         delays_(fabric_),
         failover_(fabric_),
@@ -97,7 +90,7 @@ class EvidenceCollector::Implementation {
       cursors_[id].event = fabric_.states[id]->counters().events.count();
     }
     for (const Fault& fault : options.initial_faults) evidence_.faults.push_back({fault});
-    ReadWireControls(Duration::zero());
+    ReadInitialLinkFaults();
     for (FaultRecord& record : evidence_.faults) {
       record.preceded_run = true;
       record.prior_silence = GetPriorSilence(record.fault);
@@ -109,16 +102,8 @@ class EvidenceCollector::Implementation {
     const std::scoped_lock lock(mutex_);
     const Duration now = GetRunTime(time);
     counters_.PollLosses(now);
-    CheckTopology(now);
+    ReadChanges(now);
     checked_time_ = time;
-    if (is_watching_wires_ && pending_faults_.empty()) {
-      const size_t fault_count = evidence_.faults.size();
-      ReadWireControls(now);
-      if (evidence_.faults.size() > fault_count) {
-        UpdateFailovers(std::max(control_time_, Duration::zero()) - Duration(1), now);
-      }
-      control_time_ = now;
-    }
     ReadRings(now);
     waits_.Poll();
     if (!is_watching_wires_) {
@@ -147,24 +132,10 @@ class EvidenceCollector::Implementation {
     if (is_watching_wires_) counters_.PollConfirmations();
   }
 
-  void PollBeforeStart(TimePoint time) {
-    const std::scoped_lock lock(mutex_);
-    const Duration now = time - fabric_.start_time;
-    CheckTopology(GetRunTime(time));
-    if (now >= Duration::zero() || control_time_ > Duration::zero() || !is_watching_wires_ ||
-        !pending_faults_.empty()) {
-      return;
-    }
-    const size_t fault_count = evidence_.faults.size();
-    control_time_ = std::min(control_time_, now);
-    ReadWireControls(now);
-    control_time_ = now;
-    if (evidence_.faults.size() > fault_count) UpdateFailovers(Duration::zero(), Duration::zero());
-  }
-
   void BeginFault(const Fault& fault, TimePoint time) {
     const std::scoped_lock lock(mutex_);
     const Duration now = GetRunTime(time);
+    ReadChanges(now);
     pending_faults_.push_back({.fault = fault, .begin = now});
     if (IsStart(fault.action)) ++cursors_[fault.target].expected_start_count;
     // A repair is assumed from just before it is applied, and a failure from when it is in effect.
@@ -186,13 +157,20 @@ class EvidenceCollector::Implementation {
       record.begin = pending->begin;
       pending_faults_.erase(pending);
     }
+    ReadChanges(now);
     evidence_.faults.push_back(record);
+    ControlChange change{.action = fault.action,
+                         .target = fabric_.labels.GetLabel(fault.target),
+                         .value = fault.value};
+    if (fault.is_link_fault()) change.peer = fabric_.labels.GetLabel(fault.peer);
+    controls_.Apply(change, {record.begin, record.end});
     if (!IsRepair(fault)) ApplyFault(fault, now);
   }
 
   void RecordResume(SwitchId id, TimePoint earliest_time, TimePoint time) {
     const std::scoped_lock lock(mutex_);
     if (state_.GetStatus(id) != SwitchStatus::kPaused) return;
+    ReadChanges(GetRunTime(time));
     RecordNoticedFault({.action = FaultAction::kResume, .target = id},
                        earliest_time - fabric_.start_time, time - fabric_.start_time);
     UpdateFailovers(GetRunTime(earliest_time), GetRunTime(time));
@@ -217,19 +195,11 @@ class EvidenceCollector::Implementation {
     FinishWires(GetRunTime(time), GetRunTime(time));
   }
 
-  void RecordSnapshot(SwitchSnapshot snapshot) {
-    const auto get_key = [](const SwitchSnapshot& value) {
-      return std::tie(value.neighbors, value.is_drained, value.min_hold_timeout,
-                      value.max_hold_timeout);
-    };
+  void RecordSwitch(SwitchLabel label, const SharedState& state, bool is_running,
+                    std::pair<Duration, Duration> hold_timeouts, Interval time) {
     const std::scoped_lock lock(mutex_);
-    // Another thread can have read the controls since the caller read the clock.
-    snapshot.time.end = std::max(snapshot.time.end, control_time_);
-    std::vector<SwitchSnapshot>& snapshots = evidence_.switch_snapshots;
-    const auto [entry, is_new] = snapshot_indexes_.try_emplace(snapshot.label);
-    if (!is_new && get_key(snapshots[entry->second]) == get_key(snapshot)) return;
-    entry->second = snapshots.size();
-    snapshots.push_back(std::move(snapshot));
+    if (time.end > change_read_time_) ReadChanges(time.end);
+    controls_.RecordSwitch(label, state, is_running, hold_timeouts, time);
   }
 
   FabricEvidence Finish(TimePoint time, std::span<const FaultRecord> process_faults) {
@@ -237,6 +207,10 @@ class EvidenceCollector::Implementation {
     const std::scoped_lock lock(mutex_);
     const Duration wire_end_time = std::exchange(evidence_.duration, GetRunTime(time));
     if (wire_end_time < evidence_.duration) delays_.AddUnplannedPauses(wire_end_time, evidence_);
+    AddUnfinishedFaults();
+    std::ranges::stable_sort(evidence_.faults, {}, [](const FaultRecord& record) {
+      return record.preceded_run ? Duration::min() : record.end;
+    });
     AddProcessFaults(process_faults);
     counters_.Finish(state_, evidence_);
     underlay_.Finish(evidence_);
@@ -286,24 +260,76 @@ class EvidenceCollector::Implementation {
     loops_.Finish(evidence_);
   }
 
-  // The change can lie at any time since the last check, so no unread sample or port counter can be
-  // interpreted. A link's controls move with it, and still show the faults since the last reading.
-  void CheckTopology(Duration now) {
-    if (!is_watching_wires_ || !has_topology_changed_()) return;
-    fabric_.is_outdated = true;
+  // A new topology makes every unread sample and port counter meaningless.
+  void ReadChanges(Duration now) {
+    const std::vector<ControlChange> changes = read_changes_();
+    const bool stops_watching =
+        is_watching_wires_ &&
+        std::ranges::count(changes, ChangeKind::kTopologyStored, &ControlChange::kind) > 0;
+    if (stops_watching) fabric_.is_outdated = true;
+    for (const ControlChange& change : changes) HandleChange(change);
+    controls_.Advance(now);
+    change_read_time_ = now;
+    if (!stops_watching) return;
     evidence_.topology_change_time = bin_poll_time_;
-    now = std::max(now, control_time_);
-    ReadWireControls(now);
-    control_time_ = now;
     delays_.Poll(evidence_.faults);
-    FinishWires(bin_poll_time_, now);
+    FinishWires(bin_poll_time_, std::max(now, bin_poll_time_));
+  }
+
+  // Returns nothing unless `change` is a fault of a link that the run's topology has.
+  [[nodiscard]] std::optional<Fault> FindLinkFault(const ControlChange& change) const {
+    if (change.kind != ChangeKind::kFault || !change.peer) return std::nullopt;
+    const std::optional<SwitchId> target = fabric_.labels.FindSwitch(change.target);
+    const std::optional<SwitchId> peer = fabric_.labels.FindSwitch(*change.peer);
+    if (!target || !peer || !FindLink(fabric_.topology, *target, *peer)) return std::nullopt;
+    return Fault{change.end.value_or(change.begin) - fabric_.start_time, change.action, *target,
+                 *peer, change.value};
+  }
+
+  // As for an announced fault, a repair counts from its first entry, and a failure from its second.
+  void HandleChange(const ControlChange& change) {
+    const Interval time{change.begin - fabric_.start_time,
+                        change.end.value_or(change.begin) - fabric_.start_time};
+    if (const std::optional<Fault> fault = FindLinkFault(change)) {
+      if (change.end) {
+        unfinished_faults_.erase(time.begin);
+        evidence_.faults.push_back({*fault, time.begin, time.end});
+      } else {
+        unfinished_faults_.emplace(time.begin, *fault);
+      }
+      if (change.end || IsRepair(*fault)) {
+        delays_.HandleFault(state_, *fault, time.end);
+        state_.Apply(*fault);
+        UpdateFailovers(std::max(time.begin, Duration::zero()),
+                        std::max(time.end, Duration::zero()));
+      }
+    }
+    if (change.end) controls_.Apply(change, time);
+  }
+
+  // A command was killed or stopped between its two entries, so only the controls show whether its
+  // fault has taken effect.
+  void AddUnfinishedFaults() {
+    for (const auto& [time, fault] : unfinished_faults_) {
+      const bool is_target_end = fabric_.states[fault.target].has_value();
+      const std::optional<SharedState>& state =
+          fabric_.states[is_target_end ? fault.target : fault.peer];
+      const SwitchLabel neighbor =
+          fabric_.labels.GetLabel(is_target_end ? fault.peer : fault.target);
+      const std::optional<PortIndex> port = state ? state->FindPort(neighbor) : std::nullopt;
+      if (!port) continue;
+      WireControl control = state->GetWireControl(*port);
+      const LinkStatus status = GetLinkStatus(control);
+      ApplyLinkFault(fault, is_target_end, control);
+      if (GetLinkStatus(control) == status) evidence_.faults.push_back({fault, time, time});
+    }
   }
 
   void UpdateFailovers(Duration earliest_time, Duration now) {
-    CheckTopology(now);
-    if (!is_watching_wires_) return;
-    failover_.Update(state_, earliest_time, now);
-    pauses_.Update(state_, earliest_time, now);
+    if (!is_watching_wires_ || fabric_.is_outdated) return;
+    update_time_ = std::max(update_time_, now);
+    failover_.Update(state_, earliest_time, update_time_);
+    pauses_.Update(state_, earliest_time, update_time_);
   }
 
   void ApplyFault(const Fault& fault, Duration now) {
@@ -354,104 +380,22 @@ class EvidenceCollector::Implementation {
     }
   }
 
-  // Returns nothing if `wire` has been removed, or if a pending fault can be changing its control.
-  [[nodiscard]] std::optional<WireControl> FindControl(WireIndex wire) const {
-    const auto has_end = [&](SwitchId id) {
-      return std::ranges::count(fabric_.topology.links[wire / 2].switches, id) > 0;
-    };
-    for (const FaultRecord& record : pending_faults_) {
-      const Fault& fault = record.fault;
-      if (has_end(fault.target) && (!fault.is_link_fault() || has_end(fault.peer))) return {};
-    }
-    if (!fabric_.is_outdated) return fabric_.GetControl(wire);
-    const SharedState& state = fabric_.GetSenderState(wire);
-    const SwitchLabel neighbor = fabric_.labels.GetLabel(GetReceiver(fabric_.topology, wire));
-    std::optional<WireControl> control;
-    state.AccessPorts([&] {
-      const std::optional<PortIndex> port = state.FindPort(neighbor);
-      control = port ? std::optional(state.GetWireControl(*port)) : std::nullopt;
-    });
-    return control;
-  }
-
-  // Returns the earliest time at which the link of `wire` can have been cut: a cut end records no
-  // arrival. The margin of one bin leaves the time of a regular poll unchanged.
-  [[nodiscard]] Duration FindEarliestCutTime(WireIndex wire, Duration now) const {
-    std::optional<Duration> arrival_time;
-    for (const WireIndex end : {wire, WireIndex(wire ^ 1)}) {
-      const std::optional<SharedState>& state = fabric_.states[GetSender(fabric_.topology, end)];
-      if (!state) continue;
-      const SwitchLabel neighbor = fabric_.labels.GetLabel(GetReceiver(fabric_.topology, end));
-      std::optional<Duration> time;
-      state->AccessPorts([&] {
-        time.reset();
-        const std::optional<PortIndex> port = state->FindPort(neighbor);
-        if (!port || !state->GetWireControl(*port).is_incoming_cut.Get()) return;
-        // The recorded time includes the link's delay.
-        const Duration delay(state->GetWireControl(*port).delay_ns.Get());
-        time = state->GetWireCounters(*port).last_arrival_time.Get() - fabric_.start_time -
-               std::max(delay, state_.GetLink(end).delay);
-      });
-      if (time) arrival_time = std::min(*time, arrival_time.value_or(now));
-    }
-    if (!arrival_time) return control_time_;
-    return std::max(control_time_, *arrival_time - kBinPeriods * fabric_.probe_period());
-  }
-
-  // Sorts the cuts from `first_index` on by `begin`, since the last one starts an outage. The other
-  // faults keep their indexes.
-  void SortCuts(size_t first_index) {
-    auto records = std::span(evidence_.faults).subspan(first_index);
-    const auto is_cut = [](const FaultRecord& record) {
-      return record.fault.action == FaultAction::kCut;
-    };
-    std::vector<FaultRecord> cuts;
-    std::ranges::copy_if(records, std::back_inserter(cuts), is_cut);
-    std::ranges::stable_sort(cuts, {}, &FaultRecord::begin);
-    auto next_cut = cuts.begin();
-    for (FaultRecord& record : records) {
-      if (is_cut(record)) record = *next_cut++;
-    }
-  }
-
-  void ReadWireControls(Duration now) {
-    const size_t fault_count = evidence_.faults.size();
+  void ReadInitialLinkFaults() {
     const Topology& topology = fabric_.topology;
     for (const WireIndex wire : fabric_.wires) {
-      const std::optional<WireControl> found_control = FindControl(wire);
-      if (!found_control) continue;
-      const WireControl& control = *found_control;
-      const bool is_link_drained = control.is_drained.Get();
-      const bool is_drained = is_link_drained || fabric_.GetSenderState(wire).is_drained().Get();
-      if (DrainChange& drain = drains_[wire];
-          now >= Duration::zero() &&
-          (is_drained != drain.is_drained || is_link_drained != drain.is_link_drained)) {
-        drain = {now, wire, is_drained, is_link_drained};
-        evidence_.drains.push_back(drain);
-      }
-
       // Only one end of a link is read, since the two are not written at the same instant.
       const SwitchId receiver = GetReceiver(topology, wire);
       if (wire % 2 == 1 && fabric_.states[receiver]) continue;
       const auto record = [&](FaultAction action, double value) {
-        const Duration begin =
-            action == FaultAction::kCut ? FindEarliestCutTime(wire, now) : control_time_;
-        RecordNoticedFault({{}, action, GetSender(topology, wire), receiver, value}, begin, now);
+        RecordNoticedFault({{}, action, GetSender(topology, wire), receiver, value}, {}, {});
       };
-      const LinkStatus& link = state_.GetLink(wire);
-      const bool is_cut = control.is_outgoing_cut.Get() || control.is_incoming_cut.Get();
-      const double rate_bps = control.rate_bps.Get();
-      const double loss_fraction = control.loss_fraction.Get();
-      const Duration delay(control.delay_ns.Get());
-      if (is_cut != link.is_cut) record(is_cut ? FaultAction::kCut : FaultAction::kHeal, 0);
-      // The new topology can have another rate and delay, which are no faults.
-      const bool has_same_topology = !fabric_.is_outdated;
-      if (has_same_topology && rate_bps != link.rate_bps) record(FaultAction::kSetRate, rate_bps);
-      if (loss_fraction != link.loss_fraction) record(FaultAction::kSetLoss, loss_fraction);
-      if (has_same_topology && delay != link.delay)
-        record(FaultAction::kSetDelay, ToSeconds(delay));
+      const LinkStatus configured = state_.GetLink(wire);
+      const LinkStatus link = GetLinkStatus(fabric_.GetControl(wire));
+      if (link.is_cut) record(FaultAction::kCut, 0);
+      if (link.rate_bps != configured.rate_bps) record(FaultAction::kSetRate, link.rate_bps);
+      if (link.loss_fraction != 0) record(FaultAction::kSetLoss, link.loss_fraction);
+      if (link.delay != configured.delay) record(FaultAction::kSetDelay, ToSeconds(link.delay));
     }
-    SortCuts(fault_count);
   }
 
   void ReadRings(Duration now) {
@@ -469,7 +413,7 @@ class EvidenceCollector::Implementation {
       // The process can also have been stopped during this poll.
       if (!samples_.empty() && samples_.back().time > checked_time_) {
         checked_time_ = samples_.back().time;
-        CheckTopology(GetRunTime(checked_time_));
+        ReadChanges(GetRunTime(checked_time_));
       }
       if (!is_watching_wires_) continue;
       for (const HeaderSample& sample : samples_) HandleSample(id, sample);
@@ -485,6 +429,7 @@ class EvidenceCollector::Implementation {
       return;
     }
     const Duration time = event.time - fabric_.start_time;
+    ReadChanges(now);
     RecordNoticedFault({.action = FaultAction::kRestart, .target = id}, time, time);
     evidence_.faults.back().is_handover = StartKind(event.subject) == StartKind::kHandover;
     evidence_.faults.back().has_kept_state = true;
@@ -514,28 +459,30 @@ class EvidenceCollector::Implementation {
   }
 
   std::mutex mutex_;
-  const std::function<bool()> has_topology_changed_;
-  // Samples until then precede the last call of `has_topology_changed_`.
+  const std::function<std::vector<ControlChange>()> read_changes_;
+  // Samples until then precede the last call of `read_changes_`.
   TimePoint checked_time_;
   bool is_watching_wires_ = true;
   WatchedFabric fabric_;
   FabricState state_;
-  std::vector<Cursors> cursors_;     // Indexed by SwitchId.
-  std::vector<DrainChange> drains_;  // Indexed by WireIndex.
+  // Indexed by SwitchId.
+  std::vector<Cursors> cursors_;
   // Begun and not yet ended.
   std::vector<FaultRecord> pending_faults_;
   // The switch and the `end` of each kill or restart that the driver did not announce.
   std::set<std::pair<SwitchId, Duration>> unannounced_deaths_;
-  // Of each switch's latest entry in FabricEvidence::switch_snapshots.
-  std::map<SwitchLabel, size_t> snapshot_indexes_;
-  // When the wires' controls were last read.
-  Duration control_time_{};
+  // The logged link faults that lack their second entry, by their begin.
+  std::map<Duration, Fault> unfinished_faults_;
+  Duration change_read_time_{};
+  // Of the last UpdateFailovers.
+  Duration update_time_{};
   int64_t polled_bin_ = 0;
   // When all monitors last read the wires.
   Duration bin_poll_time_{};
   std::vector<HeaderSample> samples_;
   FabricEvidence evidence_;
 
+  ControlHistory controls_;
   CounterMonitor counters_;
   DelayMonitor delays_;
   FailoverMonitor failover_;
@@ -561,8 +508,6 @@ TimePoint EvidenceCollector::Poll(TimePoint now) {
   return implementation_->Poll(now);
 }
 
-void EvidenceCollector::PollBeforeStart(TimePoint now) { implementation_->PollBeforeStart(now); }
-
 void EvidenceCollector::BeginFault(const Fault& fault, TimePoint now) {
   implementation_->BeginFault(fault, now);
 }
@@ -584,9 +529,7 @@ void EvidenceCollector::StopWatchingWires(TimePoint now) {
 
 void EvidenceCollector::RecordSwitch(SwitchLabel label, const SharedState& state, bool is_running,
                                      std::pair<Duration, Duration> hold_timeouts, Interval time) {
-  implementation_->RecordSnapshot(
-      {time, label, is_running ? ListUsableNeighbors(state) : std::vector<SwitchLabel>(),
-       is_running && state.is_drained().Get(), hold_timeouts.first, hold_timeouts.second});
+  implementation_->RecordSwitch(label, state, is_running, hold_timeouts, time);
 }
 
 FabricEvidence EvidenceCollector::Finish(TimePoint now,

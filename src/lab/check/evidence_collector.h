@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "emulation/control_change.h"
 #include "emulation/shared_state.h"
 #include "lab/check/evidence.h"
 
@@ -21,9 +22,12 @@ struct CollectorOptions {
   bool can_duplicate_datagrams = false;
   // The hosts whose ports the run uses. Empty if no other program can use a port.
   std::optional<std::vector<HostIndex>> attached_hosts;
-  // Must return true from before any switch has another topology. The wires are then judged only
-  // until their last complete reading, since the collector's process can have been stopped.
-  std::function<bool()> has_topology_changed = [] { return false; };
+  // Returns the entries of the action log since its last call, without those of the faults that the
+  // driver announces. The first call also returns those of any lease that is in force. After a
+  // ChangeKind::kTopologyStored, the wires are judged only until their last complete reading.
+  std::function<std::vector<ControlChange>()> read_changes = [] {
+    return std::vector<ControlChange>();
+  };
 };
 
 // Watches the wires and counters of this machine's switches during a run. It does no I/O, reads no
@@ -31,7 +35,7 @@ struct CollectorOptions {
 //
 // A driver creates it at about `start_time`, before the first packet; calls Poll whenever the
 // returned time has come; brackets each fault with BeginFault and EndFault; and calls Finish once
-// the fabric has drained. Link faults, restarts and pauses that others inject are noticed too.
+// the fabric has drained. What other commands do comes from the action log.
 class EvidenceCollector {
  public:
   // `topology.settings` must have probe_period and batch_interval resolved. `states` is indexed by
@@ -55,17 +59,14 @@ class EvidenceCollector {
   // of the run does not dilute them. Without a call they are measured until Finish.
   void RecordActivity(TimePoint now);
 
-  // Dates the link faults of other processes while the run waits for its start.
-  void PollBeforeStart(TimePoint now);
-
   // The fabric has got another topology, so its ports and headers can no longer be interpreted.
   // From now on only the switches' totals, restarts and unplanned pauses are collected. Later calls
   // do nothing.
   void StopWatchingWires(TimePoint now);
-  // After StopWatchingWires, the driver reports each local switch that the fabric has or had, in
-  // every poll. `state` is read only if `is_running`. `time` spans from the previous poll, or from
-  // the switch's last batch if it has stopped. `hold_timeouts` are the least and the greatest value
-  // that the switch can have.
+  // After StopWatchingWires, the driver reports the ports and the process of each local switch that
+  // the fabric has or had, in every poll. `state` is read only if `is_running`. `time` spans from
+  // the previous poll, or from the switch's last batch if it has stopped. `hold_timeouts` are the
+  // least and the greatest value that the switch can have.
   void RecordSwitch(SwitchLabel label, const SharedState& state, bool is_running,
                     std::pair<Duration, Duration> hold_timeouts, Interval time);
 

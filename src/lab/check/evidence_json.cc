@@ -59,7 +59,8 @@ SUVI_FIELDS(CountRise, time, packet_count)
 SUVI_FIELDS(LossRecord, rack, reason, packet_count, held_count, count_times, run_rises)
 SUVI_FIELDS(InputLoss, rack, count_times)
 SUVI_FIELDS(OtherTraffic, rack, port_refused_frames, refused, accepted, confirmed, given_up,
-            delivered, tap_overflow, tap_kernel_drop, initial_in_custody)
+            delivered, tap_overflow, tap_kernel_drop, initial_in_custody, sent_bytes,
+            received_bytes)
 SUVI_FIELDS(SwitchSnapshot, time, label, neighbors, is_drained, min_hold_timeout, max_hold_timeout)
 SUVI_FIELDS(FabricEvidence, duration, active_duration, switches, faults, unplanned_pauses, drains,
             longest_silence, sample_count, missed_sample_count, max_hop_count, loops, failovers,

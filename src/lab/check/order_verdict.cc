@@ -102,6 +102,8 @@ struct LossFindings {
   size_t exempt_flow_count = 0;
   // Another machine has the receiver's record, the counters or the fault that decide a loss.
   bool needs_merge = false;
+  // Flows with a loss that needs a stall of the traffic hosts for its explanation.
+  size_t stalled_flow_count = 0;
 };
 
 LossFindings CheckLosses(const Evidence& evidence, Violations& violations) {
@@ -109,6 +111,7 @@ LossFindings CheckLosses(const Evidence& evidence, Violations& violations) {
   OutageLog outages(evidence);
   std::vector<CrashCounts> lost(evidence.topology.addresses.rack_count());
   std::set<std::string_view> exempt_flows;
+  std::set<std::string_view> stalled_flows;
   bool has_long_outage = false;
   bool needs_merge = false;
   const bool is_partial = !HasAllSurvivors(evidence);
@@ -132,8 +135,8 @@ LossFindings CheckLosses(const Evidence& evidence, Violations& violations) {
       });
       continue;
     }
-    exempt_flows.insert(loss.flow);
-    if (causes.long_outage) {
+    (causes.host_stall && !causes.long_outage ? stalled_flows : exempt_flows).insert(loss.flow);
+    if (causes.long_outage || causes.host_stall) {
       has_long_outage |= is_covered[loss.source] && is_covered[loss.destination];
       continue;
     }
@@ -147,7 +150,7 @@ LossFindings CheckLosses(const Evidence& evidence, Violations& violations) {
     if (!causes.is_ingress_dead_at_end) counts.unread += loss.packet_count;
   }
   CheckCrashCounts(evidence, outages, lost, has_long_outage || needs_merge, violations);
-  return {exempt_flows.size(), needs_merge};
+  return {exempt_flows.size(), needs_merge, stalled_flows.size()};
 }
 
 }  // namespace
@@ -164,7 +167,13 @@ Verdict JudgeOrder(const Evidence& evidence) {
     verdict.detail +=
         fmt::format("; {} flows lost packets to a ToR crash or to hold_timeout", exempt_count);
   }
-  verdict.Decide(hosts.packets.received > 0, findings.needs_merge);
+  if (findings.stalled_flow_count > 0) {
+    verdict.detail +=
+        fmt::format("; undecided because {} flows lost packets in a stall of the hosts",
+                    findings.stalled_flow_count);
+  }
+  verdict.Decide(hosts.packets.received > 0 && findings.stalled_flow_count == 0,
+                 findings.needs_merge);
   return verdict;
 }
 

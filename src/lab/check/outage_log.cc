@@ -110,15 +110,21 @@ bool OutageLog::HasFatalCrash(RackId rack, Interval time) const {
 }
 
 bool OutageLog::HasPeerLostState(RackId source, RackId destination, Interval count_time) {
-  return IsInEffect(state_losses_[destination], count_time, source, destination);
+  return IsInEffect(state_losses_[destination], count_time, source, destination,
+                    GetMaxHoldTime(source));
 }
 
 bool OutageLog::HasLongOutage(RackId source, RackId destination, Interval count_time) {
-  return IsInEffect(GetLongOutages(source)[destination], count_time, source, destination);
+  return IsInEffect(GetLongOutages(source)[destination], count_time, source, destination,
+                    GetMaxHoldTime(source));
 }
 
 bool OutageLog::HasHostStall(RackId source, RackId destination, Interval count_time) {
-  return IsInEffect(ListHostStalls(source, destination), count_time, source, destination);
+  return IsInEffect(ListHostStalls(source, destination), count_time, source, destination, {});
+}
+
+Duration OutageLog::GetMaxHoldTime(RackId source) const {
+  return evidence_.GetHoldTimeoutRange(source).second + kMaxQueueTime;
 }
 
 std::vector<Interval> OutageLog::ListHostStalls(RackId source, RackId destination) const {
@@ -139,15 +145,13 @@ std::vector<Interval> OutageLog::ListHostStalls(RackId source, RackId destinatio
 }
 
 bool OutageLog::IsInEffect(std::span<const Interval> events, Interval count_time, RackId source,
-                           RackId destination) {
+                           RackId destination, Duration delay) {
   if (events.empty()) return false;
   std::vector<Interval> interruptions = GetOutages(source).outages[destination];
   for (const RackId rack : {source, destination}) {
     std::ranges::copy(pauses_.GetPauses(rack), std::back_inserter(interruptions));
   }
-  return IsInEffect(events, count_time,
-                    evidence_.GetHoldTimeoutRange(source).second + kMaxQueueTime,
-                    std::move(interruptions));
+  return IsInEffect(events, count_time, delay, std::move(interruptions));
 }
 
 bool OutageLog::IsInEffect(std::span<const Interval> events, Interval count_time, Duration delay,
@@ -178,9 +182,8 @@ LossCauses OutageLog::FindCauses(const FlowLoss& loss) {
   // Other racks get this long to learn that a ToR has died or is back.
   const Duration recovery_time = kSettlingPeriods * evidence_.probe_period() + clock_error_;
   // A ToR holds a packet for longer only on a starved machine, and then gives up none.
-  const Duration hold_time = has_timeout_loss_[loss.source]
-                                 ? evidence_.GetHoldTimeoutRange(loss.source).second + kMaxQueueTime
-                                 : kOpenEnd;
+  const Duration hold_time =
+      has_timeout_loss_[loss.source] ? GetMaxHoldTime(loss.source) : kOpenEnd;
   const Duration held_until =
       std::min(loss.end + (loss.has_resumed ? Duration() : hold_time), loss.notice_time) +
       clock_error_;
@@ -195,12 +198,12 @@ LossCauses OutageLog::FindCauses(const FlowLoss& loss) {
     return is_found;
   };
   const std::span<const Interval> crashes = crashes_[loss.source];
-  const bool has_host_stall = has_cause(ListHostStalls(loss.source, loss.destination));
-  const LossCauses causes{
-      has_cause(crashes), has_cause(state_losses_[loss.source]),
-      IsDeadAtEnd(loss.source) && has_cause(crashes.last(1)),
-      has_cause(ListDeathsSeenBySource(loss)),
-      has_cause(GetLongOutages(loss.source)[loss.destination]) || has_host_stall};
+  const LossCauses causes{has_cause(crashes),
+                          has_cause(state_losses_[loss.source]),
+                          IsDeadAtEnd(loss.source) && has_cause(crashes.last(1)),
+                          has_cause(ListDeathsSeenBySource(loss)),
+                          has_cause(GetLongOutages(loss.source)[loss.destination]),
+                          has_cause(ListHostStalls(loss.source, loss.destination))};
   return is_last_covered ? causes : LossCauses();
 }
 

@@ -11,7 +11,9 @@ namespace suvi {
 
 // The events that can have caused a loss.
 struct LossCauses {
-  [[nodiscard]] bool empty() const { return !ingress_crash && !egress_state_loss && !long_outage; }
+  [[nodiscard]] bool empty() const {
+    return !ingress_crash && !egress_state_loss && !long_outage && !host_stall;
+  }
 
   // By itself, it loses only the frames that the ToR had not read, or holds at the end.
   bool ingress_crash = false;
@@ -19,8 +21,11 @@ struct LossCauses {
   bool ingress_state_loss = false;
   bool is_ingress_dead_at_end = false;
   bool egress_state_loss = false;
-  // The racks had no path, or a ToR or the destination's hosts did not run, for hold_timeout.
+  // The racks had no path, or a ToR did not run, for hold_timeout.
   bool long_outage = false;
+  // The destination's hosts did not run for that long. That is no fault of the fabric, and no
+  // exception: it only makes a loss undecidable.
+  bool host_stall = false;
 };
 
 class OutageLog {
@@ -45,7 +50,8 @@ class OutageLog {
   [[nodiscard]] bool HasLostState(RackId rack, Interval count_time) const;
   bool HasPeerLostState(RackId source, RackId destination, Interval count_time);
   bool HasLongOutage(RackId source, RackId destination, Interval count_time);
-  // The same for a stall of hold_timeout of the hosts of `destination`.
+  // The same for a stall of hold_timeout of the hosts of `destination`. The ToRs give nothing up
+  // once they have learned of its end.
   bool HasHostStall(RackId source, RackId destination, Interval count_time);
   // An event is a cause if the packets were sent before its end, and could still be held at its
   // start. There is none unless one covers the last packet. For the destination's ToR the event is
@@ -66,9 +72,11 @@ class OutageLog {
   // beginning. It expires `delay` after its end, not counting `interruptions`.
   [[nodiscard]] bool IsInEffect(std::span<const Interval> events, Interval count_time,
                                 Duration delay, std::vector<Interval> interruptions) const;
-  // The same for events between two racks, whose packets the source can hold for a while.
+  // The same for events between two racks, whose outages and pauses are the interruptions.
   bool IsInEffect(std::span<const Interval> events, Interval count_time, RackId source,
-                  RackId destination);
+                  RackId destination, Duration delay);
+  // How long `source` can hold a packet without an outage.
+  [[nodiscard]] Duration GetMaxHoldTime(RackId source) const;
   const SourceOutages& GetOutages(RackId source);
   const Outages& GetLongOutages(RackId source) { return GetOutages(source).long_outages; }
   // Returns the stalls of the hosts of `destination` that lasted for hold_timeout. There is none

@@ -17,6 +17,7 @@
 #include "lab/run/drain_monitor.h"
 #include "lab/run/process_monitor.h"
 #include "lab/run/topology_monitor.h"
+#include "management/launch/action_log.h"
 #include "management/topology/fault_file.h"
 
 namespace suvi {
@@ -64,6 +65,22 @@ CollectorOptions ReadCollectorOptions(const Fabric& fabric, TimePoint start_time
          .target = id});
   }
   return options;
+}
+
+// Returns CollectorOptions::read_changes. Call it before the collector reads the present controls.
+std::function<std::vector<ControlChange>()> OpenChanges(const Fabric& fabric) {
+  const auto log = std::make_shared<ActionLogReader>(fabric.directory());
+  std::vector<ControlChange> backlog = log->ReadChanges();
+  const bool is_outdated = fabric.IsOutdated();
+  std::erase_if(backlog, [&](const ControlChange& change) {
+    return change.kind != ChangeKind::kLease && change.kind != ChangeKind::kRenewal &&
+           change.kind != ChangeKind::kRelease &&
+           (change.kind != ChangeKind::kTopologyStored || !is_outdated);
+  });
+  return [log, backlog]() mutable {
+    std::ranges::move(log->ReadChanges(), std::back_inserter(backlog));
+    return std::exchange(backlog, {});
+  };
 }
 
 EvidenceCollector CreateCollector(const Fabric& fabric, const CollectorOptions& options) {
@@ -215,7 +232,7 @@ Observations RunTraffic(const Fabric& fabric, const FlowTable& flows, const RunO
   const TimePoint read_time = GetMonotonicTime();
   CollectorOptions collector_options = ReadCollectorOptions(fabric, start_time);
   collector_options.attached_hosts = hosts.session().GetActiveHosts();
-  collector_options.has_topology_changed = [&] { return fabric.IsOutdated(); };
+  collector_options.read_changes = OpenChanges(fabric);
   EvidenceCollector collector = CreateCollector(fabric, collector_options);
   ProcessMonitor process_monitor(fabric, collector, collector_options, read_time);
   TopologyMonitor topology_monitor(fabric, collector, start_time);
@@ -241,7 +258,6 @@ Observations RunTraffic(const Fabric& fabric, const FlowTable& flows, const RunO
     process_monitor.Poll();
     topology_monitor.Poll();
     hosts.RecordHoldTimeout(topology_monitor.max_hold_timeout());
-    collector.PollBeforeStart(GetMonotonicTime());
     const bool has_pending_faults = threads.CountRunning() > 1;
     std::string_view activity;
     if (hosts.session().IsFinished() && now >= earliest_end_time) {

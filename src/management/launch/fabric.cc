@@ -14,6 +14,7 @@
 #include "core/config/values.h"
 #include "daemon/control/switch_config_json.h"
 #include "management/client/control_client.h"
+#include "management/launch/action_log.h"
 #include "management/launch/cpu_assignment.h"
 #include "management/launch/fabric_directory.h"
 #include "management/launch/generation.h"
@@ -129,6 +130,7 @@ Fabric Fabric::Create(const fs::path& directory, const Topology& topology, const
                       const std::vector<std::vector<int>>& cpus) {
   const TopologyRevision revision{topology.generation, ComputeTopologyDigest(topology)};
   for (const SwitchConfig& config : local_configs) CreateSwitchFiles(directory, config, revision);
+  CreateActionLog(directory);
   WriteManifest(directory, topology, local_configs, cpus, file);
   return ReadManifest(directory);
 }
@@ -159,7 +161,9 @@ Fabric Fabric::StoreTopology(const Topology& topology, const Topology& file,
   if (!fs::exists(directory_ / kPreviousManifestFileName)) {
     fs::create_hard_link(directory_ / kManifestFileName, directory_ / kPreviousManifestFileName);
   }
-  WriteManifest(directory_, topology, local_configs, cpus, file);
+  ApplyChange(
+      {.kind = ChangeKind::kTopologyStored, .value = ToSeconds(topology.settings.hold_timeout)},
+      [&] { WriteManifest(directory_, topology, local_configs, cpus, file); });
   return ReadManifest(directory_);
 }
 
@@ -178,7 +182,10 @@ std::optional<Fabric> Fabric::FindPreviousFabric() const {
   return Fabric(directory_, topology, ids, std::vector<std::vector<int>>(ids.size()));
 }
 
-void Fabric::ForgetPreviousTopology() const { fs::remove(directory_ / kPreviousManifestFileName); }
+void Fabric::ForgetPreviousTopology() const {
+  if (const std::optional<Fabric> previous = FindPreviousFabric()) LogPorts(*previous);
+  fs::remove(directory_ / kPreviousManifestFileName);
+}
 
 Topology Fabric::ReadAppliedFile() const {
   const auto manifest = nlohmann::json::parse(ReadTextFile(directory_ / kManifestFileName));

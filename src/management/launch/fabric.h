@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/memory_map.h"
-#include "emulation/fault.h"
+#include "emulation/control_change.h"
 #include "emulation/shared_state.h"
 #include "management/launch/fabric_directory.h"
 #include "management/launch/launcher.h"
@@ -70,6 +70,7 @@ class Fabric {
   // still carry traffic. A switch whose files are gone is not local in the result.
   [[nodiscard]] std::optional<Fabric> FindPreviousFabric() const;
   [[nodiscard]] bool HasPreviousTopology() const;
+  // Call it when every local switch has the stored topology.
   void ForgetPreviousTopology() const;
   // Whether the fabric has got another topology since this handle was opened.
   [[nodiscard]] bool IsOutdated() const;
@@ -123,9 +124,15 @@ class Fabric {
   void StopSwitches(std::span<const Fault> faults,
                     const std::function<void(const Fault&)>& on_signaled) const;
 
+  // Throws if the log's file cannot take the entry, which is then in its ring; see action_log.h.
   void LogAction(const LoggedAction& action) const;
   // For a step that must go on in a full file system.
   void LogActionOrWarn(const LoggedAction& action) const;
+  // Logs `change`, calls `apply`, and logs its end. The times of `change` are
+  // ignored. If neither the log's file nor its ring takes the first entry, it throws instead.
+  void ApplyChange(ControlChange change, const std::function<void()>& apply) const;
+  // For a change that has taken effect now, and cannot be refused.
+  void LogChange(ControlChange change) const;
   // Returns what any process has logged since the fabric started, about switches that it still has.
   [[nodiscard]] std::vector<LoggedAction> ReadActionLog() const;
 
@@ -156,7 +163,13 @@ class Fabric {
   // The processors that `suvi up` was allowed to use.
   [[nodiscard]] std::vector<int> ListCpus() const;
   void ApplyLinkEndFault(const Fault& fault, bool is_target_end) const;
-  TimePoint LogFault(const Fault& fault) const;
+  void RequireLinkEnd(SwitchId id, SwitchId neighbor) const;
+  [[nodiscard]] ControlChange MakeChange(const Fault& fault) const;
+  [[nodiscard]] nlohmann::json FormatAction(const LoggedAction& action) const;
+  // As ApplyChange. The second entry is also a LoggedAction, whose time it returns.
+  TimePoint ApplyLoggedFault(const Fault& fault, const std::function<void()>& apply) const;
+  // Logs ChangeKind::kPorts for each switch that `previous` has with other links, or has alone.
+  void LogPorts(const Fabric& previous) const;
   TimePoint StopSwitch(const Fault& fault) const;
   FileDescriptor SendStopSignal(const Fault& fault) const;
   void WaitForStop(const Fault& fault, const FileDescriptor& pidfd) const;

@@ -1,15 +1,15 @@
 // The methods of Fabric that inject faults and log them.
 #include <absl/cleanup/cleanup.h>
-#include <fcntl.h>
 #include <fmt/core.h>
 
 #include <csignal>
-#include <fstream>
+#include <mutex>
 #include <nlohmann/json.hpp>
 
 #include "base/errors.h"
 #include "base/system_time.h"
 #include "daemon/daemon_interface.h"
+#include "management/launch/action_log.h"
 #include "management/launch/fabric.h"
 #include "management/launch/fabric_directory.h"
 #include "management/launch/machine.h"
@@ -19,18 +19,53 @@
 namespace suvi {
 namespace {
 
-constexpr const char* kActionLogFileName = "actions.jsonl";
 // Far above the scheduling delays of an overloaded machine.
 constexpr std::chrono::seconds kProcessTimeout{30};
+
+// Throws only if the log's ring fails too.
+void AppendEntry(const std::filesystem::path& directory, const nlohmann::json& entry) {
+  try {
+    AppendToActionFile(directory, entry);
+  } catch (const std::exception& error) {
+    AppendToActionRing(directory, entry);
+    // A command can log hundreds of entries.
+    static std::once_flag has_warned;
+    std::call_once(has_warned, [&] {
+      PrintWarning(fmt::format("only the latest actions are kept: {}", error.what()));
+    });
+  }
+}
+
+// The action has taken effect, and the exit status must say so.
+void AppendEntryOrWarn(const std::filesystem::path& directory, const nlohmann::json& entry) try {
+  AppendEntry(directory, entry);
+} catch (const std::exception& error) {
+  PrintWarning(fmt::format("cannot log the action {}: {}", entry.at("action").get<std::string>(),
+                           error.what()));
+}
+
+// Returns `change` with its times. Only its second entry remains to be logged.
+ControlChange BeginAndApply(const std::filesystem::path& directory, ControlChange change,
+                            const std::function<void()>& apply) {
+  change.begin = GetMonotonicTime();
+  change.end.reset();
+  AppendEntry(directory, FormatChange(change));
+  apply();
+  change.end = GetMonotonicTime();
+  return change;
+}
 
 }  // namespace
 
 std::optional<TimePoint> Fabric::ApplyFault(const Fault& fault) const {
   if (fault.is_link_fault()) {
     if (!IsLocal(fault.target) && !IsLocal(fault.peer)) return std::nullopt;
-    if (IsLocal(fault.target)) ApplyLinkEndFault(fault, true);
-    if (IsLocal(fault.peer)) ApplyLinkEndFault(fault, false);
-    return LogFault(fault);
+    RequireLinkEnd(fault.target, fault.peer);
+    RequireLinkEnd(fault.peer, fault.target);
+    return ApplyLoggedFault(fault, [&] {
+      if (IsLocal(fault.target)) ApplyLinkEndFault(fault, true);
+      if (IsLocal(fault.peer)) ApplyLinkEndFault(fault, false);
+    });
   }
   if (!IsLocal(fault.target)) return std::nullopt;
   switch (fault.action) {
@@ -38,8 +73,7 @@ std::optional<TimePoint> Fabric::ApplyFault(const Fault& fault) const {
     case FaultAction::kPause:
       return StopSwitch(fault);
     case FaultAction::kResume:
-      GetProcess(fault.target).SendSignal(SIGCONT);
-      return LogFault(fault);
+      return ApplyLoggedFault(fault, [&] { GetProcess(fault.target).SendSignal(SIGCONT); });
     default:
       return RestartSwitch(
           fault, SwitchProgram::kInstalled, DirectoryLock(directory_),
@@ -49,15 +83,19 @@ std::optional<TimePoint> Fabric::ApplyFault(const Fault& fault) const {
 
 void Fabric::ApplyLinkEndFault(const Fault& fault, bool is_target_end) const {
   const SwitchId id = is_target_end ? fault.target : fault.peer;
-  std::optional<PortIndex> port;
   GetSharedState(id).AccessPorts([&] {
-    port = FindPort(id, is_target_end ? fault.peer : fault.target);
+    const auto port = FindPort(id, is_target_end ? fault.peer : fault.target);
     if (port) ApplyLinkFault(fault, is_target_end, GetSharedState(id).GetWireControl(*port));
   });
-  if (!port) {
-    throw OperationError(fmt::format("{} does not have that link while `suvi apply` is unfinished",
-                                     topology_.switches[id].name));
-  }
+}
+
+void Fabric::RequireLinkEnd(SwitchId id, SwitchId neighbor) const {
+  if (!IsLocal(id)) return;
+  bool has_link = false;
+  GetSharedState(id).AccessPorts([&] { has_link = FindPort(id, neighbor).has_value(); });
+  if (has_link) return;
+  throw OperationError(fmt::format("{} does not have that link while `suvi apply` is unfinished",
+                                   topology_.switches[id].name));
 }
 
 void Fabric::StopSwitches(std::span<const Fault> faults,
@@ -65,8 +103,7 @@ void Fabric::StopSwitches(std::span<const Fault> faults,
   std::vector<std::pair<Fault, FileDescriptor>> signaled;
   for (const Fault& fault : faults) {
     if (IsLocal(fault.target)) {
-      signaled.emplace_back(fault, SendStopSignal(fault));
-      LogFault(fault);
+      ApplyLoggedFault(fault, [&] { signaled.emplace_back(fault, SendStopSignal(fault)); });
     }
     on_signaled(fault);
   }
@@ -74,8 +111,8 @@ void Fabric::StopSwitches(std::span<const Fault> faults,
 }
 
 TimePoint Fabric::StopSwitch(const Fault& fault) const {
-  const FileDescriptor pidfd = SendStopSignal(fault);
-  const TimePoint time = LogFault(fault);
+  FileDescriptor pidfd;
+  const TimePoint time = ApplyLoggedFault(fault, [&] { pidfd = SendStopSignal(fault); });
   WaitForStop(fault, pidfd);
   return time;
 }
@@ -106,8 +143,11 @@ TimePoint Fabric::RestartSwitch(const Fault& fault, SwitchProgram program,
   const TimePoint time = GetMonotonicTime();
   const LoggedAction action = {
       .time = time, .action = std::string(GetName(fault.action)), .target = id};
-  GetProcess(id).IsAlive() ? LogAction(action) : LogActionOrWarn(action);
-  WaitForExit(GetProcess(id).SendSignal(SIGKILL));
+  GetProcess(id).IsAlive() ? AppendToActionFile(directory_, FormatAction(action))
+                           : AppendEntry(directory_, FormatAction(action));
+  const FileDescriptor pidfd = GetProcess(id).SendSignal(SIGKILL);
+  LogChange(MakeChange({.action = FaultAction::kKill, .target = id}));
+  WaitForExit(pidfd);
   if (fault.action == FaultAction::kWipe) {
     RemoveCustodyFile(directory_, topology_.switches[id].name);
     GetSharedState(id).counters().ResetLinkSilences();
@@ -132,55 +172,88 @@ TimePoint Fabric::RestartSwitch(const Fault& fault, SwitchProgram program,
     return false;
   });
   if (!has_started) throw OperationError(topology_.switches[id].name + " did not start");
+  if (GetProcess(id).IsAlive()) LogChange(MakeChange(fault));
   return time;
 }
 
-TimePoint Fabric::LogFault(const Fault& fault) const {
-  const TimePoint time = GetMonotonicTime();
-  // The fault has taken effect, and the exit status must say so.
-  LogActionOrWarn({.time = time,
-                   .action = std::string(GetName(fault.action)),
-                   .target = fault.target,
-                   .peer = fault.is_link_fault() ? std::optional(fault.peer) : std::nullopt,
-                   .value = fault.value});
-  return time;
+ControlChange Fabric::MakeChange(const Fault& fault) const {
+  return {
+      .action = fault.action,
+      .target = labels_.GetLabel(fault.target),
+      .peer = fault.is_link_fault() ? std::optional(labels_.GetLabel(fault.peer)) : std::nullopt,
+      .value = fault.value};
 }
 
-void Fabric::LogAction(const LoggedAction& action) const {
+nlohmann::json Fabric::FormatAction(const LoggedAction& action) const {
   nlohmann::json entry = {{"time_ns", action.time.time_since_epoch().count()},
                           {"action", action.action},
                           {"target", topology_.switches[action.target].name},
                           {"value", action.value}};
   if (action.peer) entry["peer"] = topology_.switches[*action.peer].name;
-  const std::string line = entry.dump() + '\n';
-  const auto path = directory_ / kActionLogFileName;
-  // One write with O_APPEND, so that concurrent writers do not interleave.
-  const FileDescriptor file(CheckSystemCall(
-      open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600), path.c_str()));
-  const int written_size =
-      CheckSystemCall(static_cast<int>(write(file.get(), line.data(), line.size())), path.c_str());
-  if (written_size < std::ssize(line)) {
-    throw OperationError(
-        fmt::format("{}: only {} of {} bytes were written; is the file system full?", path.string(),
-                    written_size, line.size()));
+  return entry;
+}
+
+TimePoint Fabric::ApplyLoggedFault(const Fault& fault, const std::function<void()>& apply) const {
+  const ControlChange change = BeginAndApply(directory_, MakeChange(fault), apply);
+  nlohmann::json entry =
+      FormatAction({.target = fault.target,
+                    .peer = fault.is_link_fault() ? std::optional(fault.peer) : std::nullopt});
+  entry.update(FormatChange(change));
+  AppendEntryOrWarn(directory_, entry);
+  return change.end.value();
+}
+
+void Fabric::ApplyChange(ControlChange change, const std::function<void()>& apply) const {
+  AppendEntryOrWarn(directory_, FormatChange(BeginAndApply(directory_, std::move(change), apply)));
+}
+
+void Fabric::LogChange(ControlChange change) const {
+  change.end = change.begin = GetMonotonicTime();
+  AppendEntryOrWarn(directory_, FormatChange(change));
+}
+
+void Fabric::LogPorts(const Fabric& previous) const {
+  const auto list_neighbors = [](const Fabric& fabric, SwitchLabel label) {
+    std::vector<SwitchLabel> neighbors;
+    const std::optional<SwitchId> id = fabric.labels().FindSwitch(label);
+    for (size_t port = 0; id && port < fabric.topology().switches[*id].links.size(); ++port) {
+      neighbors.push_back(fabric.labels().GetLabel(GetNeighbor(fabric.topology(), *id, port)));
+    }
+    return neighbors;
+  };
+  for (const SwitchId id : local_switches_) {
+    const SwitchLabel label = labels_.GetLabel(id);
+    const std::vector<SwitchLabel> neighbors = list_neighbors(*this, label);
+    if (neighbors == list_neighbors(previous, label)) continue;
+    LogChange({.kind = ChangeKind::kPorts,
+               .target = label,
+               .value = GetProcessStatus(id).state == SwitchState::kRunning ? 1.0 : 0.0,
+               .neighbors = neighbors});
+  }
+  const Ipv4Address machine = topology_.switches[local_switches_.front()].endpoint.address;
+  for (const SwitchId id : SelectLocalSwitches(previous.topology(), machine)) {
+    const SwitchLabel label = previous.labels().GetLabel(id);
+    if (!labels_.FindSwitch(label)) LogChange({.kind = ChangeKind::kPorts, .target = label});
   }
 }
 
-void Fabric::LogActionOrWarn(const LoggedAction& action) const try {
-  LogAction(action);
-} catch (const std::exception& error) {
-  PrintWarning(fmt::format("cannot log the action {}: {}", action.action, error.what()));
+void Fabric::LogAction(const LoggedAction& action) const try {
+  AppendToActionFile(directory_, FormatAction(action));
+} catch (const std::exception&) {
+  AppendToActionRing(directory_, FormatAction(action));
+  throw;
+}
+
+void Fabric::LogActionOrWarn(const LoggedAction& action) const {
+  AppendEntryOrWarn(directory_, FormatAction(action));
 }
 
 std::vector<LoggedAction> Fabric::ReadActionLog() const {
   // Not labels, because a new rack takes that of a removed one.
   const NameIndex names(topology_);
   std::vector<LoggedAction> actions;
-  std::ifstream file(directory_ / kActionLogFileName);
-  // A line without its newline is still being written.
-  for (std::string line; std::getline(file, line) && !file.eof();) {
-    // Entries do not nest, so anything before the last brace is the remainder of a short write.
-    const auto entry = nlohmann::json::parse(line.substr(line.rfind('{')));
+  for (const nlohmann::json& entry : ActionLogReader(directory_).ReadEntries()) {
+    if (!entry.contains("target")) continue;
     const std::optional<SwitchId> target = names.FindSwitch(entry.at("target").get<std::string>());
     const std::optional<SwitchId> peer = entry.contains("peer")
                                              ? names.FindSwitch(entry.at("peer").get<std::string>())

@@ -111,6 +111,27 @@ void ChangeDrain(const Fabric& fabric, const DrainTarget& target,
                           .peer = target.peer});
 }
 
+// Sets the drains of the local ends of `target` that outlast the command.
+void CommitDrain(const Fabric& fabric, const DrainTarget& target, bool is_drained) {
+  const auto commit_end = [&](SwitchId id, std::optional<SwitchId> neighbor) {
+    if (!fabric.IsLocal(id)) return;
+    ControlChange change{.kind = ChangeKind::kDrain,
+                         .target = fabric.labels().GetLabel(id),
+                         .value = is_drained ? 1.0 : 0.0};
+    if (neighbor) change.peer = fabric.labels().GetLabel(*neighbor);
+    fabric.ApplyChange(change, [&] {
+      const SharedState state = fabric.GetSharedState(id);
+      if (!neighbor) return state.is_drained().Set(is_drained);
+      state.AccessPorts([&] {
+        const std::optional<PortIndex> port = fabric.FindPort(id, *neighbor);
+        if (port) state.GetWireControl(*port).is_drained.Set(is_drained);
+      });
+    });
+  };
+  commit_end(target.id, target.peer);
+  if (target.peer) commit_end(*target.peer, target.id);
+}
+
 // Waits until the target's links have carried no data for the settle time. A ToR's own hosts keep
 // using its links, so for a ToR it waits only for the settle time. Throws if the other paths fail.
 bool WaitForTrafficToLeave(Transaction& transaction, const DrainTarget& target, bool is_permanent) {
@@ -159,7 +180,7 @@ void RunDrained(Transaction& transaction, const DrainTarget& target, bool is_per
   const Fabric& fabric = transaction.fabric();
   RequireAlternatePaths(transaction, target, is_permanent);
   ChangeDrain(fabric, target, [&] {
-    if (!target.peer) return transaction.LeaseDrain(fabric.GetSharedState(target.id));
+    if (!target.peer) return transaction.LeaseDrain(fabric, target.id);
     LeaseLinkDrains(transaction, fabric, ListLinks(fabric.topology(), target));
   });
   std::exception_ptr error;
@@ -264,30 +285,19 @@ Duration LeaseLinkDrains(Transaction& transaction, const Fabric& fabric,
     const auto [first, second] = fabric.topology().links[index].switches;
     for (const auto& [id, neighbor] : {std::pair(first, second), {second, first}}) {
       if (!fabric.IsLocal(id)) continue;
-      transaction.LeaseDrain(fabric.GetSharedState(id), fabric.labels().GetLabel(neighbor));
+      transaction.LeaseDrain(fabric, id, fabric.labels().GetLabel(neighbor));
     }
   }
   return GetSettleTime(fabric, links);
 }
 
 void DrainTraffic(Transaction& transaction, const DrainTarget& target) {
-  RunDrained(transaction, target, /*is_permanent=*/true, [&] {
-    for (Drain* drain : ListDrains(transaction.fabric(), target)) drain->Set(true);
-  });
+  RunDrained(transaction, target, /*is_permanent=*/true,
+             [&] { CommitDrain(transaction.fabric(), target, true); });
 }
 
 void UndrainTraffic(const Fabric& fabric, const DrainTarget& target) {
-  ChangeDrain(fabric, target, [&] {
-    if (!target.peer) return fabric.GetSharedState(target.id).is_drained().Set(false);
-    for (const auto& end : {std::pair(target.id, *target.peer), {*target.peer, target.id}}) {
-      if (!fabric.IsLocal(end.first)) continue;
-      const SharedState state = fabric.GetSharedState(end.first);
-      state.AccessPorts([&] {
-        const std::optional<PortIndex> port = fabric.FindPort(end.first, end.second);
-        if (port) state.GetWireControl(*port).is_drained.Set(false);
-      });
-    }
-  });
+  ChangeDrain(fabric, target, [&] { CommitDrain(fabric, target, false); });
   // The routes must converge before a script's next drain.
   std::this_thread::sleep_for(GetSettleTime(fabric, ListLinks(fabric.topology(), target)));
 }

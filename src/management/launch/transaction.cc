@@ -44,6 +44,7 @@ Transaction::Transaction(const std::filesystem::path& run_directory, Duration ti
       state.GetWireControl(port).is_drained.SetLeaseEnd({});
     }
   }
+  fabric().LogChange({.kind = ChangeKind::kRelease});
 }
 
 Transaction::~Transaction() { EndDrains(); }
@@ -77,6 +78,11 @@ void Transaction::RenewLeases() {
   const TimePoint end_time = GetMonotonicTime() + lease_duration_;
   SetLeaseEnds(end_time);
   if (leases_.empty()) return;
+  // The log dates the expiry of a killed command's leases at most this much too early.
+  if (end_time - logged_lease_end_time_ > lease_duration_ / 8) {
+    fabric().LogChange({.kind = ChangeKind::kRenewal, .lease_end = end_time});
+    logged_lease_end_time_ = end_time;
+  }
   // The clock is read after the stores, since a suspension can precede them.
   if (GetMonotonicTime() < std::exchange(lease_end_time_, end_time)) return;
   has_lease_expired_ = true;
@@ -123,14 +129,20 @@ void Transaction::ThrowIfStopRequested() {
   }
 }
 
-void Transaction::LeaseDrain(SharedState state, std::optional<SwitchLabel> neighbor) {
-  leases_.push_back({state, neighbor});
-  RenewLeases();
+void Transaction::LeaseDrain(const Fabric& fabric, SwitchId id,
+                             std::optional<SwitchLabel> neighbor) {
+  fabric.ApplyChange(
+      {.kind = ChangeKind::kLease, .target = fabric.labels().GetLabel(id), .peer = neighbor}, [&] {
+        leases_.push_back({fabric.GetSharedState(id), neighbor});
+        RenewLeases();
+      });
 }
 
 void Transaction::EndDrains() {
   SetLeaseEnds({});
+  if (!leases_.empty()) fabric().LogChange({.kind = ChangeKind::kRelease});
   leases_.clear();
+  logged_lease_end_time_ = {};
   lease_duration_ = kLeaseDuration;
   expiry_count_ = 0;
   lease_end_time_ = kNever;

@@ -42,8 +42,9 @@ class Transaction {
   // From now on, waits throw only at a second stop request, or timeout() after the first.
   void BeginRollback();
 
-  // Drains a switch, or its link to `neighbor`, until EndDrains.
-  void LeaseDrain(SharedState state, std::optional<SwitchLabel> neighbor = std::nullopt);
+  // Drains switch `id` of `fabric`, or its link to `neighbor`, until EndDrains.
+  void LeaseDrain(const Fabric& fabric, SwitchId id,
+                  std::optional<SwitchLabel> neighbor = std::nullopt);
   void EndDrains();
   // Calls `check` until the leased drains have not expired during a call. They expire while the
   // command is suspended, and other machines then count on the drained parts again.
@@ -85,6 +86,8 @@ class Transaction {
   int expiry_count_ = 0;
   // Of `leases_`; kNever if there are none.
   TimePoint lease_end_time_ = kNever;
+  // The latest in the action log.
+  TimePoint logged_lease_end_time_;
   // Since the last drain check began.
   bool has_lease_expired_ = false;
   std::vector<std::function<void()>> drain_checks_;

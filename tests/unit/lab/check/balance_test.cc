@@ -76,13 +76,13 @@ TEST_F(BalanceTest, DeadAndLossyPathsAreNoAlternative) {
 }
 
 TEST_F(BalanceTest, DrainedLinkIsNoAlternative) {
-  run.GetControl("agg-1-1", "tor-1-0").is_drained.Set(true);
+  run.SetDrain(true, "agg-1-1", "tor-1-0");
   LoadPlanes(run, 300, 1, 0);
   EXPECT_THAT(Judge(), Passes());
 }
 
 TEST_F(BalanceTest, DrainedOrLossyLinkOfAnotherRackExemptsNothing) {
-  run.GetControl("agg-1-1", "tor-1-1").is_drained.Set(true);
+  run.SetDrain(true, "agg-1-1", "tor-1-1");
   run.Inject("set-loss", "agg-0-1:tor-0-1", "0.3");
   LoadPlanes(run, 160, 1, 0);
   EXPECT_THAT(Judge(), FailsWith("tor-0-0:agg-0-0 averaged 100%"));

@@ -120,10 +120,10 @@ TEST_P(ExpiredExemptionTest, PauseThatEndedBeforeTheStart) {
 
 TEST_P(ExpiredExemptionTest, PartitionThatEndedBeforeTheStart) {
   run.Start();
-  for (const char* link : {"tor-0-0:agg-0-0", "tor-0-0:agg-0-1"}) run.ApplySilently("cut", link);
-  run.PollBeforeStart(800 * kPeriod);
-  run.ApplySilently("heal", "tor-0-0:agg-0-0");
-  run.PollBeforeStart((GetParam() ? 1 : 750) * kPeriod);
+  for (const char* link : {"tor-0-0:agg-0-0", "tor-0-0:agg-0-1"}) {
+    run.InjectByCommand("cut", link, "", 800 * kPeriod);
+  }
+  run.InjectByCommand("heal", "tor-0-0:agg-0-0", "", (GetParam() ? 1 : 750) * kPeriod);
   LosePacket(LossReason::kHoldTimeout);
   run.Advance(100);
   ExpectOutcome();
@@ -163,7 +163,7 @@ TEST_P(ExpiredExemptionTest, LongPartitionAfterATopologyChangeExemptsItsLosses) 
   run.RecordSwitches(500 * kPeriod);
   LosePacket(LossReason::kHoldTimeout);
   run.Advance(GetParam() ? 520 : 480);
-  run.ApplySilently("heal", "tor-0-0:agg-0-0");
+  run.InjectByCommand("heal", "tor-0-0:agg-0-0");
   run.RecordSwitches(500 * kPeriod);
   run.Advance(100);
   ExpectOutcome();
@@ -184,7 +184,7 @@ TEST_P(ExpiredExemptionTest, PartitionAfterATopologyChangeCanLastUntilTheEnd) {
 TEST_P(ExpiredExemptionTest, RemovedSwitchIsAnOutageOnlyWithoutAnotherPath) {
   run.Start();
   run.StopWatchingWires();
-  run.GetSwitchDrain("spine-1-0").Set(GetParam());
+  run.SetDrain(GetParam(), "spine-1-0");
   run.RecordSwitches(500 * kPeriod, {"spine-0-0"});
   LosePacket(LossReason::kHoldTimeout);
   run.Advance(600);

@@ -88,7 +88,7 @@ TEST_F(FailoverTest, HealAndUnrelatedFaultsHideNoViolation) {
 }
 
 TEST_F(FailoverTest, FaultsInForceAtStartCount) {
-  run.ApplySilently("cut", "tor-0-0:agg-0-0");
+  run.InjectByCommand("cut", "tor-0-0:agg-0-0");
   run.Start();
   SendUplink(12);
   EXPECT_THAT(Judge(), FailsWith("12.0 periods"));
@@ -96,10 +96,10 @@ TEST_F(FailoverTest, FaultsInForceAtStartCount) {
 
 TEST_F(FailoverTest, FaultsOfOtherProgramsAreNoticed) {
   run.Start();
-  run.ApplySilently("cut", "tor-0-0:agg-0-0");
+  run.InjectByCommand("cut", "tor-0-0:agg-0-0");
   SendUplink(5);
   run.Advance(30);
-  run.ApplySilently("heal", "tor-0-0:agg-0-0");
+  run.InjectByCommand("heal", "tor-0-0:agg-0-0");
   SendUplink(15);
   const RunResult result = run.Finish();
   EXPECT_THAT(result.verdicts[Promise::kFailover], Passes());
@@ -236,7 +236,7 @@ TEST_F(FailoverTest, DelayExemptsNoEarlierSend) {
 TEST_F(FailoverTest, OnlyADrainOfEveryOtherPathExempts) {
   for (const std::string_view rack : {"tor-1-0", "tor-1-1"}) {
     ScriptedRun attempt;
-    attempt.GetControl(rack, "agg-1-1").is_drained.Set(true);
+    attempt.SetDrain(true, rack, "agg-1-1");
     attempt.Start();
     attempt.Inject("kill", "agg-1-0");
     attempt.Inject("kill", "agg-0-0");

@@ -214,8 +214,8 @@ void ApplyRandomEvent(ScriptedRun& run, std::mt19937& random) {
       [&] {
         run.Inject(std::array{"kill", "restart", "pause", "resume"}[random() % 4], sender);
       },
-      [&] { run.ApplySilently(random() % 2 == 0 ? "cut" : "heal", FormatWire(topology, wire)); },
-      [&] { run.GetControl(sender, receiver).is_drained.Set(random() % 2 == 0); },
+      [&] { run.InjectByCommand(random() % 2 == 0 ? "cut" : "heal", FormatWire(topology, wire)); },
+      [&] { run.SetDrain(random() % 2 == 0, sender, receiver); },
       [&] { run.Stall(sender, period_count); },
       [&] { run.DropDatagrams(sender, receiver, period_count); },
       [&] { run.LosePacket(run.AddCompletedFlow(flow), LossReason::kEgressRestart); },

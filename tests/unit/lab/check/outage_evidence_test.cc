@@ -66,21 +66,21 @@ TEST_P(OutageEvidenceTest, UnannouncedRestartExplainsOnlyPortsThatFailedInItsSil
 }
 
 TEST_P(OutageEvidenceTest, DrainedSwitchIsNoPath) {
-  run.GetSwitchDrain("agg-0-0").Set(true);
+  run.SetDrain(true, "agg-0-0");
   run.Start();
   run.Inject("kill", "agg-0-1");
   LosePacket();
   run.Advance(GetOutagePeriods());
-  run.GetSwitchDrain("agg-0-0").Set(false);
+  run.SetDrain(false, "agg-0-0");
   run.Advance(100);
   ExpectOutcome();
 }
 
 TEST_P(OutageEvidenceTest, DrainedLinkIsNoPathButADrainedTorKeepsItsOwn) {
   run.Start();
-  run.GetControl("agg-0-0", "tor-0-0").is_drained.Set(GetParam());
-  run.GetSwitchDrain("tor-0-0").Set(true);
-  run.GetSwitchDrain("tor-1-0").Set(true);
+  run.SetDrain(GetParam(), "agg-0-0", "tor-0-0");
+  run.SetDrain(true, "tor-0-0");
+  run.SetDrain(true, "tor-1-0");
   run.Inject("kill", "agg-0-1");
   LosePacket();
   run.Advance(600);

@@ -78,9 +78,6 @@ class ScriptedRun {
   [[nodiscard]] WireCounters& GetWireCounters(std::string_view from, std::string_view to) const {
     return states_[GetId(from)]->GetWireCounters(GetPort(GetId(from), GetId(to)));
   }
-  [[nodiscard]] Drain& GetSwitchDrain(std::string_view name) const {
-    return states_[GetId(name)]->is_drained();
-  }
   [[nodiscard]] WireService& GetService(std::string_view name) const {
     return states_[GetId(name)]->service();
   }
@@ -96,6 +93,14 @@ class ScriptedRun {
     }
     ServeWires();
     options.start_time = kStartTime;
+    changes_.clear();
+    options.read_changes = [this] {
+      if (has_topology_changed()) {
+        Log({.kind = ChangeKind::kTopologyStored,
+             .value = ToSeconds(topology.settings.hold_timeout)});
+      }
+      return std::exchange(changes_, {});
+    };
     collector_ = std::make_unique<EvidenceCollector>(topology, states, options);
   }
 
@@ -139,7 +144,25 @@ class ScriptedRun {
         {now() - gap, now(), GetPort(GetId(from), GetId(to)), round_trip});
   }
 
-  void PollBeforeStart(Duration lead_time) { collector_->PollBeforeStart(kStartTime - lead_time); }
+  // Appends `change` to the action log, `lead_time` before now.
+  void Log(ControlChange change, Duration lead_time = {}, bool is_finished = true) {
+    change.begin = now() - lead_time;
+    changes_.push_back(change);
+    change.end = change.begin;
+    if (is_finished) changes_.push_back(change);
+  }
+  [[nodiscard]] SwitchLabel GetLabel(std::string_view name) const {
+    return SwitchLabels(topology).GetLabel(GetId(name));
+  }
+  // Another command sets the drain of switch `name`, or of its end of the link to `neighbor`.
+  void SetDrain(bool is_drained, std::string_view name, std::string_view neighbor = "") {
+    (neighbor.empty() ? states_[GetId(name)]->is_drained() : GetControl(name, neighbor).is_drained)
+        .Set(is_drained);
+    Log({.kind = ChangeKind::kDrain,
+         .target = GetLabel(name),
+         .peer = neighbor.empty() ? std::nullopt : std::optional(GetLabel(neighbor)),
+         .value = is_drained ? 1.0 : 0.0});
+  }
   // Gives switch `name` the configuration that `edit` makes of its initial one.
   void Reconfigure(std::string_view name, const std::function<void(SwitchConfig&)>& edit) {
     SwitchConfig config = MakeSwitchConfigs(topology, {})[GetId(name)];
@@ -160,20 +183,22 @@ class ScriptedRun {
   }
   void RecordActivity() { collector_->RecordActivity(now()); }
 
-  // Changes the wires without telling the collector.
-  Fault ApplySilently(std::string_view action, std::string_view target,
-                      std::string_view value = "") {
-    const Fault fault = MakeFault(action, target, value);
-    if (fault.is_link_fault()) {
-      ApplyLinkFault(fault, true, GetControl(fault.target, fault.peer));
-      ApplyLinkFault(fault, false, GetControl(fault.peer, fault.target));
-    }
-    return fault;
+  // Another command injects a link fault, which only the action log shows.
+  void InjectByCommand(std::string_view action, std::string_view target,
+                       std::string_view value = "", Duration lead_time = {},
+                       bool is_finished = true) {
+    const Fault fault = ChangeWires(action, target, value);
+    const SwitchLabels labels(topology);
+    Log({.action = fault.action,
+         .target = labels.GetLabel(fault.target),
+         .peer = labels.GetLabel(fault.peer),
+         .value = fault.value},
+        lead_time, is_finished);
   }
 
   void Inject(std::string_view action, std::string_view target, std::string_view value = "") {
     collector_->BeginFault(MakeFault(action, target, value), now());
-    collector_->EndFault(ApplySilently(action, target, value), now());
+    collector_->EndFault(ChangeWires(action, target, value), now());
   }
 
   // Records a sampled packet on the wire from the last switch of `path` to `next_hop`. `edit` may
@@ -279,8 +304,18 @@ class ScriptedRun {
   Topology topology;
   FlowTable flows;
   HostRecords records;
+  // Called at each reading of the action log, which then has a new topology if it returns true.
+  std::function<bool()> has_topology_changed = [] { return false; };
 
  private:
+  Fault ChangeWires(std::string_view action, std::string_view target, std::string_view value) {
+    const Fault fault = MakeFault(action, target, value);
+    if (fault.is_link_fault()) {
+      ApplyLinkFault(fault, true, GetControl(fault.target, fault.peer));
+      ApplyLinkFault(fault, false, GetControl(fault.peer, fault.target));
+    }
+    return fault;
+  }
   void ServeWires() {
     for (size_t id = 0; id < states_.size(); ++id) {
       if (now() < resume_times_[id]) continue;
@@ -327,6 +362,7 @@ class ScriptedRun {
 
   std::deque<std::vector<uint8_t>> memories_;
   std::vector<std::optional<SharedState>> states_;
+  std::vector<ControlChange> changes_;
   std::unique_ptr<EvidenceCollector> collector_;
   std::map<SwitchId, TimePoint> resume_times_;
   std::map<SwitchId, TimePoint> probe_times_;

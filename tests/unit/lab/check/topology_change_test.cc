@@ -1,5 +1,5 @@
 // A change of the topology that the collector notices late, or not at all, is no violation.
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "lab/check/scripted_run.h"
 #include "lab/check/verdict_matchers.h"
@@ -17,7 +17,8 @@ TEST(TopologyChangeTest, HeadersAreJudgedOnlyUntilTheChange) {
   for (const bool is_sent_before_change : {false, true}) {
     bool has_changed = false;
     ScriptedRun run;
-    run.Start({.has_topology_changed = [&] { return has_changed; }});
+    run.has_topology_changed = [&] { return has_changed; };
+    run.Start();
     run.AddCompletedFlow(kInterPodFlow);
     if (is_sent_before_change) SendThroughUnknownSwitch(run);
     run.Advance(15);
@@ -33,14 +34,15 @@ TEST(TopologyChangeTest, HeadersAreJudgedOnlyUntilTheChange) {
 TEST(TopologyChangeTest, ChangeWithinAPollIsNoticed) {
   bool has_changed = false;
   ScriptedRun run;
-  run.Start({.has_topology_changed = [&] {
+  run.has_topology_changed = [&] {
     if (std::exchange(has_changed, true)) return true;
     run.Send({"tor-0-0"}, "agg-0-0", "tor-1-0", 100, [](HeaderSample& sample) {
       sample.time += kPeriod;
       sample.port = 2;
     });
     return false;
-  }});
+  };
+  run.Start();
   run.AddCompletedFlow(kInterPodFlow);
   run.Advance(1);
   EXPECT_THAT(run.Finish().verdicts[Promise::kAccounting], Passes());
@@ -48,7 +50,8 @@ TEST(TopologyChangeTest, ChangeWithinAPollIsNoticed) {
 
 TEST(TopologyChangeTest, LossAfterTheChangeFails) {
   ScriptedRun run;
-  run.Start({.has_topology_changed = [] { return true; }});
+  run.has_topology_changed = [] { return true; };
+  run.Start();
   run.Advance(15);
   run.LosePacket(run.AddCompletedFlow(kInterPodFlow), LossReason::kHoldTimeout);
   run.RecordSwitches(run.topology.settings.hold_timeout);
@@ -63,7 +66,8 @@ TEST(TopologyChangeTest, PortsThatChangedTheirLinksAreNotRead) {
     bool has_changed = false;
     ScriptedRun run;
     run.GetLinkCounters("tor-0-0", "agg-0-0").tx_probe_bytes.Set(1000);
-    run.Start({.has_topology_changed = [&] { return has_changed; }});
+    run.has_topology_changed = [&] { return has_changed; };
+    run.Start();
     const auto send_packet = [&] { run.Send({"tor-0-0"}, "agg-0-0", "tor-1-0"); };
     run.Advance(5, send_packet);
     run.Inject("cut", "tor-0-0:agg-0-0");
@@ -91,10 +95,11 @@ RunResult RunStoppedAcrossCut(std::string_view link, int stop_periods,
   bool has_changed = false;
   ScriptedRun run;
   run.topology.settings.hold_timeout = 100 * kPeriod;
-  run.Start({.has_topology_changed = [&] { return has_changed; }});
+  run.has_topology_changed = [&] { return has_changed; };
+  run.Start();
   run.Inject("cut", "tor-0-0:agg-0-1");
   run.Advance(30);
-  run.ApplySilently("cut", link);
+  run.InjectByCommand("cut", link);
   run.DropDatagrams(link.substr(0, link.find(':')), link.substr(link.find(':') + 1),
                     stop_periods + 2);
   run.LosePacket(run.AddCompletedFlow(kInterPodFlow), LossReason::kHoldTimeout);
@@ -106,7 +111,7 @@ RunResult RunStoppedAcrossCut(std::string_view link, int stop_periods,
     config.ports[1].delay += kPeriod;
   });
   run.Advance(1);
-  for (const char* name : {"tor-0-0:agg-0-0", "tor-0-0:agg-0-1"}) run.ApplySilently("heal", name);
+  for (const char* name : {"tor-0-0:agg-0-0", "tor-0-0:agg-0-1"}) run.InjectByCommand("heal", name);
   run.RecordSwitches(run.topology.settings.hold_timeout, {}, snapshot_lead);
   run.Advance(15);
   return run.Finish();
@@ -117,7 +122,8 @@ TEST(TopologyChangeTest, CutThatIsFirstReadAfterTheChangeExplainsALoss) {
     const RunResult result = RunStoppedAcrossCut("tor-0-0:agg-0-0", 200, snapshot_lead);
     EXPECT_FALSE(result.HasBrokenPromise());
     EXPECT_THAT(result.verdicts[Promise::kAccounting], Passes());
-    ASSERT_EQ(result.evidence.fabric.faults.size(), 2);
+    // Two cuts and their repairs.
+    ASSERT_EQ(result.evidence.fabric.faults.size(), 4);
     EXPECT_EQ(result.evidence.fabric.faults[1].fault.action, FaultAction::kCut);
   }
 }
@@ -125,30 +131,30 @@ TEST(TopologyChangeTest, CutThatIsFirstReadAfterTheChangeExplainsALoss) {
 TEST(TopologyChangeTest, LossBesideAShortOrUnrelatedCutAcrossTheChangeFails) {
   for (const RunResult& result :
        {RunStoppedAcrossCut("tor-0-0:agg-0-0", 50), RunStoppedAcrossCut("tor-0-1:agg-0-0", 200)}) {
-    EXPECT_EQ(result.evidence.fabric.faults.size(), 2);
+    EXPECT_EQ(result.evidence.fabric.faults.size(), 4);
     EXPECT_THAT(result.verdicts[Promise::kOrder], FailsWith("lost 1 packets"));
     EXPECT_THAT(result.verdicts[Promise::kAccounting], FailsWith("no fault explains"));
   }
 }
 
-TEST(KnownIssueTest, CutThatBeginsAndEndsWhileTheRunIsStoppedExplainsALoss) {
+TEST(ActionLogTest, CutThatBeginsAndEndsWhileTheRunIsStoppedExplainsALoss) {
   const auto has_broken_promise = [](bool is_healed_before_poll) {
     ScriptedRun run;
     run.topology.settings.hold_timeout = 100 * kPeriod;
     run.Start();
     run.Inject("cut", "tor-0-0:agg-0-1");
     run.Advance(30);
-    run.ApplySilently("cut", "tor-0-0:agg-0-0");
+    run.InjectByCommand("cut", "tor-0-0:agg-0-0");
     run.DropDatagrams("tor-0-0", "agg-0-0", 202);
     run.LosePacket(run.AddCompletedFlow(kInterPodFlow), LossReason::kHoldTimeout);
     run.SkipPolls(200);
     if (!is_healed_before_poll) run.Advance(1);
-    run.ApplySilently("heal", "tor-0-0:agg-0-0");
+    run.InjectByCommand("heal", "tor-0-0:agg-0-0");
     run.Advance(15);
     return run.Finish().HasBrokenPromise();
   };
   EXPECT_FALSE(has_broken_promise(false));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_broken_promise(true)), "has_broken_promise");
+  EXPECT_FALSE(has_broken_promise(true));
 }
 
 TEST(TopologyChangeTest, CutAtTheEndOfAStopExplainsNoEarlierLoss) {
@@ -164,9 +170,9 @@ TEST(TopologyChangeTest, CutAtTheEndOfAStopExplainsNoEarlierLoss) {
     } else {
       run.Advance(200);
     }
-    run.ApplySilently("cut", "tor-0-0:agg-0-0");
+    run.InjectByCommand("cut", "tor-0-0:agg-0-0");
     run.Advance(1);
-    run.ApplySilently("heal", "tor-0-0:agg-0-0");
+    run.InjectByCommand("heal", "tor-0-0:agg-0-0");
     run.Advance(15);
     return run.Finish().HasBrokenPromise();
   };
@@ -174,7 +180,7 @@ TEST(TopologyChangeTest, CutAtTheEndOfAStopExplainsNoEarlierLoss) {
   EXPECT_TRUE(has_broken_promise(true));
 }
 
-TEST(KnownIssueTest, TotalLossAtTheEndOfAStopExplainsNoEarlierLoss) {
+TEST(ActionLogTest, TotalLossAtTheEndOfAStopExplainsNoEarlierLoss) {
   ScriptedRun run;
   run.topology.settings.hold_timeout = 100 * kPeriod;
   run.Start();
@@ -182,12 +188,11 @@ TEST(KnownIssueTest, TotalLossAtTheEndOfAStopExplainsNoEarlierLoss) {
   run.Advance(30);
   run.LosePacket(run.AddCompletedFlow(kInterPodFlow), LossReason::kHoldTimeout);
   run.SkipPolls(200);
-  run.ApplySilently("set-loss", "tor-0-0:agg-0-0", "1");
+  run.InjectByCommand("set-loss", "tor-0-0:agg-0-0", "1");
   run.Advance(1);
-  run.ApplySilently("set-loss", "tor-0-0:agg-0-0", "0");
+  run.InjectByCommand("set-loss", "tor-0-0:agg-0-0", "0");
   run.Advance(15);
-  const bool has_broken_promise = run.Finish().HasBrokenPromise();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_broken_promise), "has_broken_promise");
+  EXPECT_TRUE(run.Finish().HasBrokenPromise());
 }
 
 TEST(TopologyChangeTest, OutageWithinAStopBeginsAtTheLaterCut) {
@@ -198,12 +203,12 @@ TEST(TopologyChangeTest, OutageWithinAStopBeginsAtTheLaterCut) {
     run.Start();
     run.Advance(30);
     run.LosePacket(run.AddCompletedFlow(kInterPodFlow), LossReason::kHoldTimeout);
-    run.ApplySilently("cut", std::string("tor-0-0:") + early);
+    run.InjectByCommand("cut", std::string("tor-0-0:") + early);
     run.DropDatagrams("tor-0-0", early, 202);
     run.SkipPolls(200);
-    run.ApplySilently("cut", std::string("tor-0-0:") + late);
+    run.InjectByCommand("cut", std::string("tor-0-0:") + late);
     run.Advance(1);
-    run.ApplySilently("heal", std::string("tor-0-0:") + late);
+    run.InjectByCommand("heal", std::string("tor-0-0:") + late);
     run.Advance(15);
     EXPECT_THAT(run.Finish().verdicts[Promise::kAccounting], FailsWith("no fault explains"));
   }
@@ -226,11 +231,11 @@ Verdicts JudgeHostStall(Ipv4Address address, Interval stall,
   return MergeRunResults(std::move(parts)).verdicts;
 }
 
-TEST(HostStallTest, OnlyALongStallOfTheDestinationExplainsATimeout) {
+TEST(HostStallTest, OnlyALongStallOfTheDestinationMakesATimeoutUndecided) {
   const Interval stall{1000 * kPeriod, 1100 * kPeriod};
   const Verdicts explained = JudgeHostStall(2, stall);
-  EXPECT_THAT(explained[Promise::kOrder], Passes());
-  EXPECT_THAT(explained[Promise::kAccounting], Passes());
+  EXPECT_THAT(explained[Promise::kOrder], IsNotExercised());
+  EXPECT_THAT(explained[Promise::kAccounting], IsNotExercised());
   for (const Verdicts& verdicts :
        {JudgeHostStall(1, stall), JudgeHostStall(2, {stall.begin, stall.end - kPeriod}),
         JudgeHostStall(2, {Duration::zero(), 100 * kPeriod}),
@@ -240,32 +245,31 @@ TEST(HostStallTest, OnlyALongStallOfTheDestinationExplainsATimeout) {
   }
 }
 
-TEST(KnownIssueTest, HostStallExplainsNoTimeoutLongAfterItsEnd) {
+TEST(HostStallTest, HostStallExplainsNoTimeoutLongAfterItsEnd) {
   const Verdicts verdicts = JudgeHostStall(2, {700 * kPeriod, 800 * kPeriod});
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(verdicts[Promise::kAccounting], FailsWith("no fault")),
-                          "no fault");
+  EXPECT_THAT(verdicts[Promise::kAccounting], FailsWith("no fault"));
 }
 
-TEST(KnownIssueTest, OutageWithinAStopBeginsAtTheFirstFaultOfARemoteLink) {
+TEST(ActionLogTest, OutageWithinAStopBeginsAtTheFirstFaultOfARemoteLink) {
   const auto has_broken_promise = [](bool is_cut_later) {
     Topology topology = MakeTestTopology({{"tor-0-0"}});
     topology.settings.hold_timeout = 100 * kPeriod;
     const auto script = [&](ScriptedRun& run) {
       run.Inject("cut", "tor-0-0:agg-0-1");
       run.Advance(1000);
-      run.ApplySilently("set-loss", "tor-0-0:agg-0-0", "1");
+      run.InjectByCommand("set-loss", "tor-0-0:agg-0-0", "1");
       run.LosePacket(run.AddCompletedFlow(kInterPodFlow), LossReason::kHoldTimeout);
       run.SkipPolls(1000);
-      if (is_cut_later) run.ApplySilently("cut", "tor-0-0:agg-0-0");
+      if (is_cut_later) run.InjectByCommand("cut", "tor-0-0:agg-0-0");
       run.Advance(1);
-      run.ApplySilently("heal", "tor-0-0:agg-0-0");
-      run.ApplySilently("set-loss", "tor-0-0:agg-0-0", "0");
+      run.InjectByCommand("heal", "tor-0-0:agg-0-0");
+      run.InjectByCommand("set-loss", "tor-0-0:agg-0-0", "0");
       run.Advance(15);
     };
     return MergeRunResults(RunOnMachines(topology, script)).HasBrokenPromise();
   };
   EXPECT_FALSE(has_broken_promise(false));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_broken_promise(true)), "has_broken_promise");
+  EXPECT_FALSE(has_broken_promise(true));
 }
 
 // agg-0-0 forwards that copy after 50 periods. The other machine changes its topology at
