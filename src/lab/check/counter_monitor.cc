@@ -246,7 +246,12 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
     AddBucketConfirmations(*counters, evidence.bucket_confirmations);
     const OtherTraffic other_traffic =
         SubtractTraffic(other_traffic_.ReadTotals(id, *counters), initial_other_traffic_[index]);
-    if (other_traffic != OtherTraffic{id}) evidence.other_traffic.push_back(other_traffic);
+    // ARP alone is no traffic.
+    if (other_traffic != OtherTraffic{.rack = id,
+                                      .sent_bytes = other_traffic.sent_bytes,
+                                      .received_bytes = other_traffic.received_bytes}) {
+      evidence.other_traffic.push_back(other_traffic);
+    }
     // A link that is removed takes its counters with it.
     for (const auto count : {&SwitchTotals::link_down_count, &SwitchTotals::suspicion_count,
                              &SwitchTotals::session_reset_count}) {

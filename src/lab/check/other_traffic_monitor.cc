@@ -28,6 +28,8 @@ OtherTraffic OtherTrafficMonitor::ReadTotals(RackId rack, const SwitchCounters& 
     totals.accepted += port_counters.accepted.Get();
     totals.confirmed += port_counters.confirmed.Get();
     totals.given_up += port_counters.given_up.Get();
+    totals.sent_bytes += port_counters.rx_bytes.Get() + port_counters.port_refused_bytes.Get();
+    totals.received_bytes += port_counters.tx_bytes.Get();
     totals.delivered += port_counters.delivered.Get();
   }
   return totals;

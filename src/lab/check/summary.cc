@@ -124,11 +124,17 @@ void AddPromises(const RunResult& result, Json& summary) {
 
 Json SummarizeLoad(const Evidence& evidence) {
   const LoadStatistics load = ComputeLoadStatistics(evidence);
+  const auto get_other_bps = [&](uint64_t OtherTraffic::*byte_count) {
+    return Divide(8 * static_cast<double>(CountOtherTraffic(evidence, byte_count)),
+                  ToSeconds(evidence.fabric.duration));
+  };
   return {{"offered_bps", load.offered_bps},
           {"achieved_bps", load.achieved_bps},
           {"achieved_share", Divide(load.achieved_bps, load.offered_bps)},
           {"peak_offered_bps", load.peak_offered_bps},
-          {"peak_achieved_bps", load.peak_achieved_bps}};
+          {"peak_achieved_bps", load.peak_achieved_bps},
+          {"other_sent_bps", get_other_bps(&OtherTraffic::sent_bytes)},
+          {"other_received_bps", get_other_bps(&OtherTraffic::received_bytes)}};
 }
 
 bool IsCpuLimited(const Evidence& evidence, const MachineEvidence& machine) {

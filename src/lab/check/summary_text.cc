@@ -25,6 +25,7 @@ std::string FormatShare(double share) {
 }
 
 std::string FormatBitRate(double bits_per_second) {
+  if (bits_per_second < 1e5) return fmt::format("{:.1f} kbit/s", bits_per_second / 1e3);
   return bits_per_second >= 1e9 ? fmt::format("{:.2f} Gbit/s", bits_per_second / 1e9)
                                 : fmt::format("{:.1f} Mbit/s", bits_per_second / 1e6);
 }
@@ -88,6 +89,12 @@ void AddFabricRows(const Json& summary, std::vector<SummaryRow>& rows) {
   const bool has_flowlets = !switches["whole_flowlet_byte_share"].is_null() &&
                             !switches["packets_per_hop_choice"].is_null();
   const bool has_failover = failover["links"] != 0;
+  const Json& load = summary["load"];
+  const bool has_flows = summary["flows"]["total"] != 0 || load["achieved_bps"] != 0;
+  const bool has_other_load = load["other_sent_bps"] != 0 || load["other_received_bps"] != 0;
+  const auto format_load = [&](const char* key, bool is_measured) {
+    return is_measured ? FormatBitRate(load[key]) : "-";
+  };
   rows.insert(
       rows.end(),
       {{"Packets sent", packets["sent"].dump()},
@@ -108,8 +115,10 @@ void AddFabricRows(const Json& summary, std::vector<SummaryRow>& rows) {
                      : "-"},
        {"Longest delivery gap",
         has_failover ? FormatSeconds(failover["longest_delivery_gap_s"]) : "-"},
-       {"Offered load", FormatBitRate(summary["load"]["offered_bps"])},
-       {"Achieved load", FormatBitRate(summary["load"]["achieved_bps"])},
+       {"Offered load", format_load("offered_bps", has_flows)},
+       {"Achieved load", format_load("achieved_bps", has_flows)},
+       {"Other programs sent", format_load("other_sent_bps", has_other_load)},
+       {"Other programs received", format_load("other_received_bps", has_other_load)},
        {"Switch lateness, p99",
         summary["simulated"] ? "-" : FormatSeconds(summary["lateness"]["switches_s"]["p99"])},
        {"CPU-limited", summary["cpu_limited"] ? "yes" : "no"},
@@ -254,6 +263,11 @@ std::vector<std::string> FormatSummaryNotes(const Json& summary) {
         "{} dependencies on silent machines or hosts were presumed to have ended, so flows may "
         "have started before their `after` flows ended",
         count));
+  }
+  if (summary["load"]["other_sent_bps"] != 0 || summary["load"]["other_received_bps"] != 0) {
+    notes.emplace_back(
+        "other programs used the fabric. Their load is the mean of their ports' counters over the "
+        "run; packets, flows, offered and achieved load, and `order` cover only the flow file");
   }
   if (summary["underlay_limited"]) {
     notes.push_back(fmt::format(
