@@ -174,6 +174,7 @@ void MergeHosts(HostEvidence& hosts, const HostEvidence& other) {
     Append(hosts.notified_racks[rack], other.notified_racks[rack]);
   }
   hosts.presumed_dependency_count += other.presumed_dependency_count;
+  hosts.cancelled_flow_count += other.cancelled_flow_count;
   hosts.flow_count += other.flow_count;
   hosts.offer_end = std::max(hosts.offer_end, other.offer_end);
   Append(hosts.host_loads, other.host_loads);

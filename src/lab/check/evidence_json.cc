@@ -84,7 +84,7 @@ SUVI_FIELDS(HostEvidence, flow_digest, offer_end, host_loads, packets, port_fail
             flow_count, exempt_flow_count, longest_delivery_gap, lateness, offered_bytes,
             received_bytes, pair_loads, notified_racks, presumed_dependency_count, row_digest,
             arrived_packets, foreign_packets, bucket_arrivals, bucket_wiped_flows,
-            bucket_incomplete_flows)
+            bucket_incomplete_flows, cancelled_flow_count)
 SUVI_FIELDS(RunInfo, is_simulated, run_id, workload_digest, dependency_digest)
 SUVI_FIELDS(Evidence, info, fabric, hosts)
 SUVI_FIELDS(JobResult, name, flow_count, completed_count, start, finish, lower_bound, has_stages)

@@ -178,6 +178,7 @@ HostEvidence CollectHostEvidence(const Topology& topology, const FlowTable& flow
     evidence.notified_racks.emplace_back(racks.begin(), racks.end());
   }
   evidence.presumed_dependency_count = records.presumed_dependency_count;
+  evidence.cancelled_flow_count = records.cancelled_flow_count;
   SumLoad(topology, records, evidence);
   return evidence;
 }

@@ -62,7 +62,8 @@ void AddFlows(const RunResult& result, Json& summary) {
                       {"completed", statistics.completed_count},
                       {"peak_concurrent", statistics.peak_concurrent_count},
                       {"peak_sending", statistics.peak_sending_count},
-                      {"presumed_dependencies", result.evidence.hosts.presumed_dependency_count}};
+                      {"presumed_dependencies", result.evidence.hosts.presumed_dependency_count},
+                      {"cancelled", result.evidence.hosts.cancelled_flow_count}};
   summary["fct_s"] = ToJson(statistics.completion_seconds);
   summary["slowdown"] = ToJson(statistics.slowdown);
   summary["jobs"] = Json::array();

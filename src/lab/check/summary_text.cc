@@ -264,6 +264,11 @@ std::vector<std::string> FormatSummaryNotes(const Json& summary) {
         "have started before their `after` flows ended",
         count));
   }
+  if (const uint64_t count = summary["flows"]["cancelled"]; count > 0) {
+    notes.push_back(fmt::format(
+        "{} flows did not start, because they depend on flows of a machine that stayed silent",
+        count));
+  }
   if (summary["load"]["other_sent_bps"] != 0 || summary["load"]["other_received_bps"] != 0) {
     notes.emplace_back(
         "other programs used the fabric. Their load is the mean of their ports' counters over the "

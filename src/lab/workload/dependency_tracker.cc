@@ -53,14 +53,7 @@ DependencyTracker::DependencyTracker(const Topology& topology, const FlowTable& 
       ++open_part_counts_[job];
     }
   }
-  for (const Peer& peer : peers_) {
-    for (const EventIndex event : peer.awaited_events) known_ends_[event] = kPendingEnd;
-  }
-  for (EventIndex event = 0; has_peers_ && event < graph_.event_count(); ++event) {
-    const bool is_local = event < flows.size() ? GetMachine(event) == placement.local_machine
-                                               : open_member_counts_[event - flows.size()] > 0;
-    if (is_local && !graph_.GetDependents(event).empty()) known_ends_[event] = kPendingEnd;
-  }
+  if (has_peers_) is_cancelled_.resize(graph_.event_count());
 }
 
 void DependencyTracker::AwaitRemoteEvents(FlowIndex flow) {
@@ -72,15 +65,10 @@ void DependencyTracker::AwaitRemoteEvents(FlowIndex flow) {
 }
 
 void DependencyTracker::EndFlow(FlowIndex flow, Duration now, NoticeQueue& output) {
-  const JobIndex job = flows_[flow].job;
-  const bool is_job_awaited =
-      job != kNoJob && !graph_.GetDependents(graph_.GetJobEvent(job)).empty();
-  if (is_job_awaited || !graph_.GetDependents(flow).empty()) {
+  if (IsJobAwaited(flows_[flow].job) || !graph_.GetDependents(flow).empty()) {
     const std::scoped_lock lock(mutex_);
-    EndLocalEvent(flow, now, output);
-    if (is_job_awaited && --open_member_counts_[job] == 0) {
-      EndLocalEvent(graph_.GetJobEvent(job), now, output);
-    }
+    EndFlowEvents(flow, now, output);
+    EndCancelledFlows(now, output);
   }
   if (--open_flow_count_ == 0) {
     const std::scoped_lock lock(mutex_);
@@ -88,11 +76,28 @@ void DependencyTracker::EndFlow(FlowIndex flow, Duration now, NoticeQueue& outpu
   }
 }
 
+void DependencyTracker::EndFlowEvents(FlowIndex flow, Duration now, NoticeQueue& output) {
+  EndLocalEvent(flow, now, output);
+  const JobIndex job = flows_[flow].job;
+  if (!IsJobAwaited(job)) return;
+  if (has_peers_ && is_cancelled_[flow]) is_cancelled_[graph_.GetJobEvent(job)] = true;
+  if (--open_member_counts_[job] == 0) EndLocalEvent(graph_.GetJobEvent(job), now, output);
+}
+
+void DependencyTracker::EndCancelledFlows(Duration now, NoticeQueue& output) {
+  while (!cancelled_flows_.empty()) {
+    const FlowIndex flow = cancelled_flows_.back();
+    cancelled_flows_.pop_back();
+    ++cancelled_flow_count_;
+    EndFlowEvents(flow, now, output);
+    if (--open_flow_count_ == 0) PublishFinish(output);
+  }
+}
+
 void DependencyTracker::RecordLateCompletion(FlowIndex flow) {
   const JobIndex job = flows_[flow].job;
   const std::scoped_lock lock(mutex_);
-  const bool has_ended_awaited_job = job != kNoJob && open_member_counts_[job] == 0 &&
-                                     !graph_.GetDependents(graph_.GetJobEvent(job)).empty();
+  const bool has_ended_awaited_job = IsJobAwaited(job) && open_member_counts_[job] == 0;
   if (has_ended_awaited_job || !graph_.GetDependents(flow).empty()) ++presumed_event_count_;
 }
 
@@ -101,23 +106,30 @@ void DependencyTracker::EndLocalEvent(EventIndex event, Duration now, NoticeQueu
   if (!has_peers_) return;
   for (const FlowIndex dependent : graph_.GetDependents(event)) {
     if (GetMachine(dependent) != placement_.local_machine) {
-      Publish(GetMachine(dependent), event, output);
+      Publish(GetMachine(dependent), is_cancelled_[event] ? event | kCancelledBit : event, output);
     }
   }
 }
 
 void DependencyTracker::ApplyEvent(EventIndex event, Duration now) {
-  if (event == finish_event()) return;
   if (event >= flows_.size() && --open_part_counts_[event - flows_.size()] != 0) return;
-  if (has_peers_) known_ends_[event] = now;
   std::vector<FlowIndex> released_flows;
   for (const FlowIndex dependent : graph_.GetDependents(event)) {
-    if (GetMachine(dependent) == placement_.local_machine &&
-        --open_dependency_counts_[dependent] == 0) {
-      released_flows.push_back(dependent);
-    }
+    if (GetMachine(dependent) != placement_.local_machine) continue;
+    if (has_peers_ && is_cancelled_[event]) is_cancelled_[dependent] = true;
+    if (--open_dependency_counts_[dependent] != 0) continue;
+    (has_peers_ && is_cancelled_[dependent] ? cancelled_flows_ : released_flows)
+        .push_back(dependent);
   }
   release_(released_flows, now);
+}
+
+void DependencyTracker::ApplyRemoteEvent(EventIndex event, bool is_cancelled, Duration now,
+                                         NoticeQueue& output) {
+  if (event == finish_event()) return;
+  if (is_cancelled) is_cancelled_[event] = true;
+  ApplyEvent(event, now);
+  EndCancelledFlows(now, output);
 }
 
 void DependencyTracker::Publish(uint32_t machine, EventIndex event, NoticeQueue& output) {
@@ -166,7 +178,10 @@ void DependencyTracker::HandleNotice(const Notice& notice, Duration now, NoticeQ
   if (notice.kind == NoticeKind::kEvent) {
     if (notice.value >= peer.contiguous_count) peer.later_entries.insert(notice.value);
     while (peer.later_entries.erase(peer.contiguous_count) != 0) ++peer.contiguous_count;
-    if (peer.awaited_events.erase(notice.subject) != 0) ApplyEvent(notice.subject, now);
+    const EventIndex event = notice.subject & ~kCancelledBit;
+    if (peer.awaited_events.erase(event) != 0) {
+      ApplyRemoteEvent(event, event != notice.subject, now, output);
+    }
   } else if (notice.kind == NoticeKind::kPoll) {
     const size_t end = std::min(peer.log.size(), notice.value + kMaxEntriesPerPoll);
     for (uint32_t entry = notice.value; entry < end; ++entry) {
@@ -199,7 +214,7 @@ void DependencyTracker::PollMachines(HostIndex host, uint64_t round_index, Durat
     if (silence < silence_timeout()) {
       peer.is_presumed_finished = false;
     } else if (!peer.is_presumed_finished) {
-      PresumeOverdueEvents(machine, round_index, now, silence);
+      HandleSilence(machine, now, silence, output);
     }
     if (!peer.is_presumed_finished) SendPoll(host, machine, output);
   }
@@ -223,26 +238,21 @@ Duration DependencyTracker::GetHeldTime(const Peer& peer, Duration now) const {
   return held_time;
 }
 
-void DependencyTracker::PresumeOverdueEvents(uint32_t machine, uint64_t round_index, Duration now,
-                                             Duration silence) {
-  // Each presumed end delays the next earliest end, so the timeouts would add up along a chain.
-  const bool is_long_silence = silence >= 2 * silence_timeout();
-  if (is_long_silence && !scheduled_ends_) {
-    scheduled_ends_ = ComputeEarliestEnds(topology_, flows_, graph_, placement_.host_machines, {});
+void DependencyTracker::HandleSilence(uint32_t machine, Duration now, Duration silence,
+                                      NoticeQueue& output) {
+  // A cancellation is final, and dependent flows can end much later than their earliest ends.
+  if (flows_.has_dependencies() && silence < 2 * silence_timeout()) return;
+  if (!earliest_ends_) {
+    earliest_ends_ = ComputeEarliestEnds(topology_, flows_, graph_, placement_.host_machines);
   }
-  if (!is_long_silence && std::exchange(earliest_ends_round_, round_index) != round_index) {
-    earliest_ends_ =
-        ComputeEarliestEnds(topology_, flows_, graph_, placement_.host_machines, known_ends_);
-  }
-  EarliestEnds& ends = is_long_silence ? scheduled_ends_.value() : earliest_ends_;
+  EarliestEnds& ends = *earliest_ends_;
   const auto is_overdue = [&](EventIndex event) {
     return now - ends[{machine, event}] >= silence_timeout();
   };
   Peer& peer = peers_[machine];
   absl::erase_if(peer.awaited_events, [&](EventIndex event) {
     if (event == finish_event() || !is_overdue(event)) return false;
-    ApplyEvent(event, now);
-    ++presumed_event_count_;
+    ApplyRemoteEvent(event, /*is_cancelled=*/true, now, output);
     return true;
   });
   peer.is_presumed_finished = is_overdue(finish_event());

@@ -3,8 +3,11 @@
 // On one machine that takes no packet. For each other machine the tracker keeps a log of the local
 // events that concern it: the end of a flow, of the local part of a job, and of all local flows. It
 // sends each entry once as a notice. A machine that still waits polls for the entries it lacks, so
-// a lost notice only costs time. While a machine is silent, each of its events is presumed once it
-// is overdue by the silence timeout.
+// a lost notice only costs time.
+//
+// A silent machine may be destroyed or only cut off, so its events can be neither awaited for ever
+// nor taken for granted. After two silence timeouts, each that is overdue is *cancelled*: the flows
+// that depend on it, directly or not, never start.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -74,8 +77,12 @@ class DependencyTracker {
   [[nodiscard]] bool IsFinished() const;
   // No host may be running.
   [[nodiscard]] uint64_t presumed_event_count() const { return presumed_event_count_; }
+  [[nodiscard]] uint64_t cancelled_flow_count() const { return cancelled_flow_count_; }
 
  private:
+  // Set in an entry of a log if the event is cancelled.
+  static constexpr EventIndex kCancelledBit = EventIndex{1} << 31;
+
   struct Peer {
     std::vector<EventIndex> log;
     // Of the peer's log.
@@ -95,15 +102,22 @@ class DependencyTracker {
     return placement_.host_machines[flows_[flow].source];
   }
   void AwaitRemoteEvents(FlowIndex flow);
+  [[nodiscard]] bool IsJobAwaited(JobIndex job) const {
+    return job != kNoJob && !graph_.GetDependents(graph_.GetJobEvent(job)).empty();
+  }
+  void EndFlowEvents(FlowIndex flow, Duration now, NoticeQueue& output);
   void EndLocalEvent(EventIndex event, Duration now, NoticeQueue& output);
+  // Leaves the flows that it cancels in `cancelled_flows_`.
   void ApplyEvent(EventIndex event, Duration now);
+  void ApplyRemoteEvent(EventIndex event, bool is_cancelled, Duration now, NoticeQueue& output);
+  void EndCancelledFlows(Duration now, NoticeQueue& output);
   void Publish(uint32_t machine, EventIndex event, NoticeQueue& output);
   void PublishFinish(NoticeQueue& output);
   HostIndex DrawHost(uint32_t machine);
   // See CustodyReader::GetHeldTime.
   [[nodiscard]] Duration GetHeldTime(const Peer& peer, Duration now) const;
   void SendPoll(HostIndex host, uint32_t machine, NoticeQueue& output);
-  void PresumeOverdueEvents(uint32_t machine, uint64_t round_index, Duration now, Duration silence);
+  void HandleSilence(uint32_t machine, Duration now, Duration silence, NoticeQueue& output);
 
   const Topology& topology_;
   const FlowTable& flows_;
@@ -122,13 +136,13 @@ class DependencyTracker {
   std::vector<uint32_t> open_member_counts_;
   std::vector<uint32_t> open_part_counts_;
   std::vector<Peer> peers_;
-  // When the events that are local or awaited ended, or kPendingEnd. Empty without peers.
-  absl::flat_hash_map<EventIndex, Duration> known_ends_;
-  // Computed once in a poll round.
-  EarliestEnds earliest_ends_;
-  std::optional<uint64_t> earliest_ends_round_;
-  // From the flow file alone. Computed when first needed.
-  std::optional<EarliestEnds> scheduled_ends_;
+  // By EventIndex. Empty without peers.
+  std::vector<bool> is_cancelled_;
+  // Those whose dependencies have all ended or been cancelled, and that have yet to be ended.
+  std::vector<FlowIndex> cancelled_flows_;
+  uint64_t cancelled_flow_count_ = 0;
+  // Computed when first needed.
+  std::optional<EarliestEnds> earliest_ends_;
   // Until then, a fault or a backlog can have held up every answer.
   Duration earliest_silence_time_;
   uint64_t presumed_event_count_ = 0;

@@ -16,20 +16,17 @@ Duration ComputeMinSendTime(const Topology& topology, const Flow& flow) {
 
 EarliestEnds ComputeEarliestEnds(const Topology& topology, const FlowTable& flows,
                                  const DependencyGraph& graph,
-                                 std::span<const uint32_t> host_machines,
-                                 const absl::flat_hash_map<EventIndex, Duration>& known_ends) {
+                                 std::span<const uint32_t> host_machines) {
   EarliestEnds ends;
   // By EventIndex: the end of the last prerequisite.
   std::vector<Duration> ready_times(graph.event_count());
   const auto raise_time = [](Duration& time, Duration minimum) { time = std::max(time, minimum); };
   graph.VisitInOrder([&](EventIndex event) {
     Duration end = ready_times[event];
-    const auto known = known_ends.find(event);
     if (event < flows.size()) {
       const Flow& flow = flows[event];
       const uint32_t machine = host_machines[flow.source];
-      end = std::min(end + flow.start + ComputeMinSendTime(topology, flow),
-                     known == known_ends.end() ? kPendingEnd : known->second);
+      end += flow.start + ComputeMinSendTime(topology, flow);
       raise_time(ends[{machine, graph.event_count()}], end);
       if (!graph.GetDependents(event).empty()) ends[{machine, event}] = end;
       if (flow.job != kNoJob) {
@@ -37,7 +34,6 @@ EarliestEnds ComputeEarliestEnds(const Topology& topology, const FlowTable& flow
         raise_time(ready_times[graph.GetJobEvent(flow.job)], end);
       }
     }
-    if (known != known_ends.end()) end = known->second;
     for (const FlowIndex dependent : graph.GetDependents(event))
       raise_time(ready_times[dependent], end);
   });

@@ -61,6 +61,7 @@ void HostRecords::Merge(const HostRecords& other) {
   bucket_arrivals.insert(bucket_arrivals.end(), other.bucket_arrivals.begin(),
                          other.bucket_arrivals.end());
   presumed_dependency_count += other.presumed_dependency_count;
+  cancelled_flow_count += other.cancelled_flow_count;
   loss_notice_times.insert(other.loss_notice_times.begin(), other.loss_notice_times.end());
   pair_loads.insert(pair_loads.end(), other.pair_loads.begin(), other.pair_loads.end());
   port_failures.insert(port_failures.end(), other.port_failures.begin(), other.port_failures.end());

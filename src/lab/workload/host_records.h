@@ -142,8 +142,10 @@ struct HostRecords {
   std::vector<std::set<RackId>> notified_racks;
   // The run's packets that arrived. During the run it is indexed by RackId.
   std::vector<BucketCounts> bucket_arrivals;
-  // Flows and jobs of silent machines that were taken for ended, to release their dependents.
+  // Flows that completed after their silence timeout had released their dependents.
   uint64_t presumed_dependency_count = 0;
+  // Flows that never started, because the end of a dependency on a silent machine is unknown.
+  uint64_t cancelled_flow_count = 0;
 
   Duration bin_width{};
   // Indexed by RackId, then by time / bin_width. All racks have the same number of bins.

@@ -142,6 +142,7 @@ HostRecords TrafficSession::TakeRecords(TimePoint now) {
   HostRecords records = std::move(context_->records);
   records.duration = std::max(now - context_->options.start_time, Duration::zero());
   records.presumed_dependency_count = context_->tracker.presumed_event_count();
+  records.cancelled_flow_count = context_->tracker.cancelled_flow_count();
   for (HostIndex host = 0; host < hosts_.size(); ++host) {
     if (hosts_[host]) records.hosts[host] = std::exchange(hosts_[host], nullptr)->totals();
   }

@@ -1,6 +1,6 @@
 // Hosts tell a backlog or a partition from a dead machine, and do not add to a backlog.
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "ideal_network.h"
 
@@ -63,7 +63,8 @@ TEST(RemoteProgressTest, LaterStepsWaitAgainAfterAPartition) {
   PartitionUntil(network, seconds(18));
   const HostRecords records = network.Run();
   EXPECT_GE(records.senders[4].first_send, records.senders[2].finish);
-  EXPECT_EQ(records.presumed_dependency_count, 2);
+  EXPECT_GE(records.senders[2].scheduled_start, seconds(18 + 8));
+  EXPECT_EQ(records.presumed_dependency_count + records.cancelled_flow_count, 0);
 }
 
 TEST(RemoteProgressTest, SilenceTimeoutsOfDependentStepsDoNotAddUp) {
@@ -74,12 +75,14 @@ TEST(RemoteProgressTest, SilenceTimeoutsOfDependentStepsDoNotAddUp) {
   }
   IdealNetwork network(ParseRows(rows), 2);
   PartitionUntil(network, Duration::max());
-  EXPECT_EQ(network.Run().senders.back().state, FlowState::kCompleted);
+  const HostRecords records = network.Run();
+  EXPECT_EQ(records.senders.back().state, FlowState::kNotStarted);
+  EXPECT_EQ(records.cancelled_flow_count, 2 * 199);
   EXPECT_LT(network.elapsed(), seconds(45));
 }
 
 // Nothing tells this partition from a destroyed machine.
-TEST(KnownIssueTest, DependencyOutlastsALongUnscheduledPartition) {
+TEST(RemoteProgressTest, LongUnscheduledPartitionStartsNoDependentFlow) {
   IdealNetwork network(ParseRows("a,0,0,1,1400,,,,,\nb,0,41,42,1400,,,,a,\n"), 2);
   network.on_send = [](Packet& packet) {
     if (packet.source == 0 && packet.frame.size() != kNoticeFrameBytes)
@@ -87,8 +90,26 @@ TEST(KnownIssueTest, DependencyOutlastsALongUnscheduledPartition) {
     if ((packet.source < 32) != (packet.frame[32] < 8)) packet.delays.clear();
   };
   const HostRecords records = network.Run();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(records.senders[1].first_send, records.senders[0].finish),
-                          "first_send");
+  EXPECT_EQ(records.senders[0].state, FlowState::kCompleted);
+  EXPECT_EQ(records.senders[1].state, FlowState::kNotStarted);
+  EXPECT_EQ(records.cancelled_flow_count, 1);
+}
+
+// Only the second machine finds the first one silent, which then learns of the cancellation.
+TEST(RemoteProgressTest, CancellationReachesTheDependentsOnOtherMachines) {
+  IdealNetwork network(ParseRows("a,0,0,1,1400,,,,,\nb,0,41,42,1400,,,j,a,\nc,0,2,3,1400,,,,@j,\n"
+                                 "d,0,41,42,1400,,,,c,\nfree,40,2,3,1400,,,,,\n"),
+                       2);
+  network.on_send = [&](Packet& packet) {
+    if (packet.source < 32 && packet.destination() >= 32 && network.elapsed() < seconds(35)) {
+      packet.delays.clear();
+    }
+  };
+  const HostRecords records = network.Run();
+  EXPECT_EQ(records.cancelled_flow_count, 3);
+  EXPECT_EQ(records.senders[2].state, FlowState::kNotStarted);
+  EXPECT_EQ(records.senders[4].state, FlowState::kCompleted);
+  EXPECT_LT(network.elapsed(), seconds(45));
 }
 
 TEST(RemoteProgressTest, FlowThatCompletesAfterItsTimeoutCountsAsPresumed) {

@@ -179,7 +179,7 @@ TEST(Dependencies, ASilentMachineDoesNotHangTheOthers) {
     if (packet.source < 32) packet.delays.clear();
   };
   const HostRecords records = network.Run();
-  EXPECT_EQ(records.senders[1].sent_packets, 1);
+  EXPECT_EQ(records.senders[1].state, FlowState::kNotStarted);
   EXPECT_LT(network.elapsed(), 3 * kSilenceTimeout);
 }
 
