@@ -327,7 +327,7 @@ struct SwitchCounters {
   std::array<SharedValue<bool>, kMaxHostsPerRack> is_host_port_failed;  // Gauges.
   std::array<LinkCounters, kMaxLinksPerSwitch> links;
   std::array<HostPortCounters, kMaxHostsPerRack> host_ports;
-  // `confirmed` by GetFlowBucket. A crash can leave out the packets of one commit.
+  // `confirmed` by GetFlowBucket, as sums of GetPacketWeight. A crash can leave out one commit.
   std::array<Counter, kCounterBucketCount> bucket_confirmations;
   CustodyStatus custody_status;
   SharedRing<Event, 1024> events;

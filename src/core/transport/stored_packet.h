@@ -1,6 +1,7 @@
 // The commit points of a packet at its ingress ToR. Each precedes what others can see of it.
 #pragma once
 
+#include "base/packet_digest.h"
 #include "core/custody/custody_checksum.h"
 #include "core/runtime/switch_context.h"
 #include "core/wire/ipv4.h"
@@ -82,7 +83,8 @@ inline size_t CommitConfirmations(Custody& custody, const SentQueue& packets,
   // After the commit, so that no crash makes a packet count twice.
   packet = packets.front();
   for (size_t index = 0; index < count; ++index, packet = packet->next_sent) {
-    counters.bucket_confirmations[GetFlowBucket(packet->ip_packet())].Add();
+    counters.bucket_confirmations[GetFlowBucket(packet->ip_packet())].Add(
+        GetPacketWeight(packet->ip_packet()));
   }
   return count;
 }

@@ -5,6 +5,7 @@
 #include <numeric>
 #include <utility>
 
+#include "lab/check/bucket_check.h"
 #include "lab/check/fabric_state.h"
 #include "lab/check/host_evidence.h"
 #include "lab/check/link_outages.h"
@@ -270,36 +271,17 @@ void CheckSurvivors(const Evidence& evidence, OutageLog& outages, Findings& find
           missing);
 }
 
-// In the totals, a packet that arrived unconfirmed offsets one that was confirmed and never
-// arrived.
-void CheckBuckets(const Evidence& evidence, Findings& findings) {
+// Returns BucketFindings::ambiguous_count.
+size_t CheckBuckets(const Evidence& evidence, Findings& findings) {
   const FabricEvidence& fabric = evidence.fabric;
-  if (fabric.totals.unconfirmed.GetTotal() + fabric.totals.paused_in_custody == 0) return;
-  uint64_t count = 0;
-  for (size_t bucket = 0; bucket < kCounterBucketCount; ++bucket) {
-    count += std::max<int64_t>(GetEntry(fabric.bucket_confirmations, bucket) -
-                                   GetEntry(evidence.hosts.bucket_arrivals, bucket),
-                               0);
-  }
+  const auto [count, ambiguous_count] = CompareBuckets(evidence);
   // The buckets are of all ports, and their first read can lag one commit.
   const bool has_other_traffic = std::ranges::any_of(fabric.other_traffic, [](const auto& traffic) {
     return traffic.accepted + traffic.confirmed > 0;
   });
   Require(count <= fabric.totals.initial_in_custody, findings.Select(has_other_traffic),
           "the ToRs confirmed {} packets that never arrived", count);
-}
-
-// Returns the buckets in which an unconfirmed arrival of one flow can offset a packet of another
-// that was confirmed and never arrived.
-size_t CountAmbiguousBuckets(const Evidence& evidence) {
-  size_t count = 0;
-  for (size_t bucket = 0; bucket < kCounterBucketCount; ++bucket) {
-    if (GetEntry(evidence.hosts.bucket_incomplete_flows, bucket) > 0 &&
-        GetEntry(evidence.hosts.bucket_wiped_flows, bucket) > 1) {
-      ++count;
-    }
-  }
-  return count;
+  return ambiguous_count;
 }
 
 void CheckReceived(const Evidence& evidence, Findings& findings) {
@@ -383,9 +365,10 @@ Verdict JudgeAccounting(const Evidence& evidence) {
   const bool has_all_racks = std::cmp_equal(
       std::ranges::count_if(evidence.fabric.switches, [&](SwitchId id) { return id < rack_count; }),
       rack_count);
+  size_t ambiguous_count = 0;
   if (has_all_racks) {
     CheckReceived(evidence, findings);
-    CheckBuckets(evidence, findings);
+    ambiguous_count = CheckBuckets(evidence, findings);
   } else {
     CheckSurvivors(evidence, outages, findings);
   }
@@ -394,7 +377,6 @@ Verdict JudgeAccounting(const Evidence& evidence) {
   Require(!has_unexplained_switch || !evidence.is_complete(), findings.violations,
           "a header listed an unknown switch at {:.6f} s",
           ToSeconds(evidence.fabric.unknown_switch_time));
-  const size_t ambiguous_count = has_all_racks ? CountAmbiguousBuckets(evidence) : 0;
   Verdict verdict{.violations = std::move(findings.violations)};
   verdict.Decide(packets.sent > 0 && ambiguous_count == 0 && findings.undecided.count == 0 &&
                  !has_unexplained_switch && !findings.has_stall_loss &&
@@ -407,8 +389,9 @@ Verdict JudgeAccounting(const Evidence& evidence) {
       evidence.fabric.sample_count);
   if (!has_all_racks) verdict.detail += "; judged between the surviving racks";
   if (ambiguous_count > 0) {
-    verdict.detail +=
-        fmt::format("; undecided because flows that a wipe hit share {} buckets", ambiguous_count);
+    verdict.detail += fmt::format(
+        "; undecided because unconfirmed arrivals after a wipe can hide a loss in {} buckets",
+        ambiguous_count);
   }
   if (findings.has_stall_loss)
     verdict.detail += "; undecided because packets were given up in a stall of the hosts";

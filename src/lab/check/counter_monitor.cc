@@ -7,6 +7,8 @@
 #include <numeric>
 #include <utility>
 
+#include "base/packet_digest.h"
+
 namespace suvi {
 namespace {
 
@@ -290,6 +292,7 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
   for (size_t bucket = 0; bucket < initial_bucket_confirmations_.size(); ++bucket) {
     evidence.bucket_confirmations[bucket] -= initial_bucket_confirmations_[bucket];
   }
+  evidence.bucket_digests = ExtractDigests(evidence.bucket_confirmations);
   evidence.peak_undelivered_confirmations = peak_undelivered_confirmations_;
   evidence.totals.peak_flowlet_entries = peak_flowlet_entries_;
   for (const auto& [address, switches] : machines) {

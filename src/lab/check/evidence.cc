@@ -150,6 +150,7 @@ void MergeFabric(FabricEvidence& fabric, FabricEvidence other) {
   AddSeries(fabric.accepted_packets, other.accepted_packets);
   AddSeries(fabric.initial_custody_packets, other.initial_custody_packets);
   AddSeries(fabric.bucket_confirmations, other.bucket_confirmations);
+  AddSeries(fabric.bucket_digests, other.bucket_digests);
 }
 
 void MergeHosts(HostEvidence& hosts, const HostEvidence& other) {
@@ -164,6 +165,8 @@ void MergeHosts(HostEvidence& hosts, const HostEvidence& other) {
   AddSeries(hosts.arrived_packets, other.arrived_packets);
   AddSeries(hosts.foreign_packets, other.foreign_packets);
   AddSeries(hosts.bucket_arrivals, other.bucket_arrivals);
+  AddSeries(hosts.bucket_digests, other.bucket_digests);
+  Append(hosts.interrupted_flows, other.interrupted_flows);
   AddSeries(hosts.bucket_wiped_flows, other.bucket_wiped_flows);
   AddSeries(hosts.bucket_incomplete_flows, other.bucket_incomplete_flows);
   AddSeries(hosts.sent_packets, other.sent_packets);

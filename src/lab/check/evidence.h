@@ -406,6 +406,8 @@ struct FabricEvidence {
   uint64_t added_rack_packets = 0;
   // SwitchTotals::confirmed by GetFlowBucket.
   std::vector<uint64_t> bucket_confirmations;
+  // Their digests, modulo 2^32; see base/packet_digest.h.
+  std::vector<uint64_t> bucket_digests;
   // SwitchTotals::initial_in_custody, SwitchTotals::accepted and SwitchTotals::delivered by RackId.
   std::vector<uint64_t> initial_custody_packets;
   std::vector<uint64_t> accepted_packets;
@@ -461,6 +463,10 @@ struct HostEvidence {
   std::vector<uint64_t> foreign_packets;
   // The run's packets that arrived, by GetFlowBucket.
   std::vector<uint64_t> bucket_arrivals;
+  // Their digests, modulo 2^32, and see HostRecords.
+  std::vector<uint64_t> bucket_digests;
+  uint32_t first_ports = 0;
+  std::vector<InterruptedFlow> interrupted_flows;
   // By flow index modulo kCounterBucketCount: the flows from covered hosts that can have had a
   // packet in custody when one of their ToRs lost its state, and the incomplete ones among them.
   std::vector<uint64_t> bucket_wiped_flows;

@@ -71,11 +71,12 @@ SUVI_FIELDS(FabricEvidence, duration, active_duration, switches, faults, unplann
             input_losses, switch_snapshots, unexpected_arrivals, other_traffic,
             peak_undelivered_confirmations, remote_sends, sparse_remote_sends, bucket_confirmations,
             initial_custody_packets, added_rack_packets, unknown_switch_time, has_wait_samples,
-            waits)
+            waits, bucket_digests)
 SUVI_FIELDS(PacketTotals, sent, received, reordered, duplicated, corrupted, foreign)
 SUVI_FIELDS(PairLoad, source, destination, first_bin, offered_bytes)
 SUVI_FIELDS(FlowLoss, flow, source, destination, packet_count, first_send, last_send, end,
             has_resumed, is_inner_gap, notice_time)
+SUVI_FIELDS(InterruptedFlow, index, ports, first_missing_sequence)
 SUVI_FIELDS(PortFailure, time, host)
 SUVI_FIELDS(ByteSeries, bin_width, bytes)
 SUVI_FIELDS(HostLoad, host, sent, received)
@@ -84,7 +85,8 @@ SUVI_FIELDS(HostEvidence, flow_digest, offer_end, host_loads, packets, port_fail
             flow_count, exempt_flow_count, longest_delivery_gap, lateness, offered_bytes,
             received_bytes, pair_loads, notified_racks, presumed_dependency_count, row_digest,
             arrived_packets, foreign_packets, bucket_arrivals, bucket_wiped_flows,
-            bucket_incomplete_flows, cancelled_flow_count)
+            bucket_incomplete_flows, cancelled_flow_count, bucket_digests, first_ports,
+            interrupted_flows)
 SUVI_FIELDS(RunInfo, is_simulated, run_id, workload_digest, dependency_digest)
 SUVI_FIELDS(Evidence, info, fabric, hosts)
 SUVI_FIELDS(JobResult, name, flow_count, completed_count, start, finish, lower_bound, has_stages)

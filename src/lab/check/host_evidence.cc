@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/packet_digest.h"
 #include "core/config/values.h"
 
 namespace suvi {
@@ -162,6 +163,9 @@ HostEvidence CollectHostEvidence(const Topology& topology, const FlowTable& flow
     std::ranges::transform(evidence.bucket_arrivals, counts, evidence.bucket_arrivals.begin(),
                            std::plus());
   }
+  evidence.bucket_digests = ExtractDigests(evidence.bucket_arrivals);
+  evidence.first_ports = records.first_ports;
+  evidence.interrupted_flows = records.interrupted_flows;
   for (size_t host = 0; host < records.hosts.size(); ++host) {
     const RackId rack = GetHostLocation(topology, host).rack;
     evidence.sent_packets[rack] += records.hosts[host].sent_packets;

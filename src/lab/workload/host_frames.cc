@@ -190,7 +190,8 @@ size_t FrameCodec::WriteNotice(HostIndex source, const Notice& notice, MutableBy
   Store32(payload + 8, notice.value);
   Store16(payload + 12, static_cast<uint16_t>(notice.kind));
   Store16(payload + 14, ComputeNoticeCheck(notice));
-  return WriteHeaders(source, notice.peer, kNoticePorts, 0, kNoticeBytes, buffer.data());
+  return WriteHeaders(source, notice.peer, kNoticePorts, ComputeNoticeCheck(notice), kNoticeBytes,
+                      buffer.data());
 }
 
 size_t FrameCodec::WriteArp(HostIndex source, const std::optional<ArpRequest>& request,

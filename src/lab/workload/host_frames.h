@@ -8,7 +8,7 @@
 //
 // The pattern depends on run, flow, sequence and send time. An empty payload is a query.
 //
-// Notice: both ports are kNoticePort.
+// Notice: both ports are kNoticePort, and the IP identification repeats the check.
 //
 //   | run tag (4) | subject (4) | value (4) | kind (2) | check (2) |
 #pragma once
@@ -91,6 +91,8 @@ class FrameCodec {
   [[nodiscard]] uint32_t GetFlowHash(FlowIndex flow) const;
   static uint32_t GetNoticeHash(Ipv4Address source, Ipv4Address destination);
 
+  // The source port is in the high half. It is that of flow 0 plus `flow`, modulo 1,024.
+  [[nodiscard]] uint32_t GetPorts(FlowIndex flow) const;
   [[nodiscard]] RackId GetRack(HostIndex host) const { return hosts_[host].rack; }
 
  private:
@@ -101,7 +103,6 @@ class FrameCodec {
 
   size_t WriteHeaders(HostIndex source, HostIndex destination, uint32_t ports,
                       uint16_t identification, size_t payload_size, uint8_t* frame) const;
-  [[nodiscard]] uint32_t GetPorts(FlowIndex flow) const;
   [[nodiscard]] std::optional<FlowIndex> FindFlow(uint32_t ports) const;
   [[nodiscard]] uint16_t GetSequenceMask(FlowIndex flow) const;
   [[nodiscard]] const uint8_t* GetPattern(const DataPacket& packet) const;

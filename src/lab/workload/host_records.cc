@@ -60,6 +60,8 @@ void HostRecords::Merge(const HostRecords& other) {
   }
   bucket_arrivals.insert(bucket_arrivals.end(), other.bucket_arrivals.begin(),
                          other.bucket_arrivals.end());
+  interrupted_flows.insert(interrupted_flows.end(), other.interrupted_flows.begin(),
+                           other.interrupted_flows.end());
   presumed_dependency_count += other.presumed_dependency_count;
   cancelled_flow_count += other.cancelled_flow_count;
   loss_notice_times.insert(other.loss_notice_times.begin(), other.loss_notice_times.end());

@@ -115,6 +115,14 @@ struct PacketTotals {
 };
 
 // Indexed by GetFlowBucket.
+// A flow of which some packets arrived, but not all.
+struct InterruptedFlow {
+  FlowIndex index = 0;
+  // See FrameCodec::GetPorts.
+  uint32_t ports = 0;
+  uint32_t first_missing_sequence = 0;
+};
+
 using BucketCounts = std::array<uint64_t, kCounterBucketCount>;
 
 struct HostRecords {
@@ -140,8 +148,13 @@ struct HostRecords {
   std::map<FlowIndex, Duration> loss_notice_times;
   // Indexed by RackId: the racks to which its hosts sent notices for another machine.
   std::vector<std::set<RackId>> notified_racks;
-  // The run's packets that arrived. During the run it is indexed by RackId.
+  // The sums of GetPacketWeight of the run's packets that arrived. During the run it is indexed by
+  // RackId.
   std::vector<BucketCounts> bucket_arrivals;
+  // FrameCodec::GetPorts of flow 0.
+  uint32_t first_ports = 0;
+  // At most two for each bucket and machine.
+  std::vector<InterruptedFlow> interrupted_flows;
   // Flows that completed after their silence timeout had released their dependents.
   uint64_t presumed_dependency_count = 0;
   // Flows that never started, because the end of a dependency on a silent machine is unknown.

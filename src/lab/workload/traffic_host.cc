@@ -1,5 +1,6 @@
 #include "lab/workload/traffic_host.h"
 
+#include "base/packet_digest.h"
 #include "base/prefetch.h"
 #include "base/serialization_clock.h"
 #include "core/wire/ipv4.h"
@@ -139,7 +140,8 @@ class TrafficHost::Implementation {
 
   void CountArrival(Bytes frame) {
     ++totals_.received_packets;
-    ++bucket_arrivals_[GetFlowBucket(&frame[kEthernetHeaderSize])];
+    const uint8_t* packet = &frame[kEthernetHeaderSize];
+    bucket_arrivals_[GetFlowBucket(packet)] += GetPacketWeight(packet);
   }
 
   [[nodiscard]] bool HasFrame() const {

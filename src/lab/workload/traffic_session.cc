@@ -50,6 +50,23 @@ void ReleaseFlows(TrafficContext& context, std::span<const FlowIndex> flows, Dur
   for (const HostIndex host : hosts_to_wake) context.options.wake_host(host);
 }
 
+// `records.gaps` must be sorted.
+std::vector<InterruptedFlow> ListInterruptedFlows(const TrafficContext& context,
+                                                  const HostRecords& records) {
+  std::vector<InterruptedFlow> flows;
+  std::vector<uint8_t> bucket_sizes(kCounterBucketCount);
+  for (FlowIndex flow = 0; flow < records.receivers.size(); ++flow) {
+    const uint32_t count = records.receivers[flow].received_packets;
+    uint8_t& bucket_size = bucket_sizes[flow % kCounterBucketCount];
+    if (count == 0 || count == context.flows[flow].GetPacketCount() || bucket_size == 2) continue;
+    ++bucket_size;
+    const auto gap = std::ranges::lower_bound(records.gaps, flow, {}, &SequenceGap::flow);
+    const bool has_gap = gap != records.gaps.end() && gap->flow == flow;
+    flows.push_back({flow, context.codec.GetPorts(flow), has_gap ? gap->first_sequence : count});
+  }
+  return flows;
+}
+
 // A packet and its answer can each be held for hold_timeout and still arrive.
 Duration ComputeSilenceTimeout(Duration hold_timeout, Duration query_interval) {
   return 2 * hold_timeout + 4 * query_interval;
@@ -160,6 +177,8 @@ HostRecords TrafficSession::TakeRecords(TimePoint now) {
   });
   std::ranges::sort(records.gaps, {},
                     [](const SequenceGap& gap) { return std::pair(gap.flow, gap.first_sequence); });
+  records.first_ports = context_->codec.GetPorts(0);
+  records.interrupted_flows = ListInterruptedFlows(*context_, records);
   for (std::vector<LoadBin>& bins : records.rack_load) {
     bins.resize(records.duration / records.bin_width + 1);
   }

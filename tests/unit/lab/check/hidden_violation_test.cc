@@ -214,13 +214,18 @@ TEST(HiddenViolationTest, WipeHidesNoLossOfAConfirmedPacket) {
 }
 
 // The wipe of tor-0-0 loses a packet of flow 0, `lead_periods` after flow `other_flow` has arrived
-// from another machine. The ToR confirms `excess_count` packets too many in the bucket of flow 0.
+// from another machine. The ToR confirms `excess_count` packets too many in the bucket of flow 0;
+// if that is negative, so many arrived unconfirmed.
 Verdict JudgeWipeBesideAnotherFlow(FlowIndex other_flow, int lead_periods, int excess_count = 0) {
   const auto script = [&](ScriptedRun& run) {
     while (run.flows.size() < other_flow) run.AddCompletedFlow(kInterPodFlow);
     run.AddCompletedFlow({.size_bytes = 14'000, .source = 4, .destination = 0});
     run.Advance(lead_periods);
     run.LosePacket(0, LossReason::kIngressCrash);
+    if (excess_count < 0) {
+      run.GetCounters("tor-0-0").confirmed.Add(excess_count);
+      run.GetCounters("tor-0-0").unconfirmed[LossReason::kIngressCrash].Add(-excess_count);
+    }
     run.GetCounters("tor-0-0").bucket_confirmations[0].Add(excess_count);
     run.Inject("wipe", "tor-0-0");
   };
@@ -229,15 +234,41 @@ Verdict JudgeWipeBesideAnotherFlow(FlowIndex other_flow, int lead_periods, int e
 }
 
 TEST(HiddenViolationTest, WipeOfTwoFlowsInOneBucketDoesNotPass) {
-  EXPECT_THAT(JudgeWipeBesideAnotherFlow(kCounterBucketCount, 0), IsNotExercised());
+  EXPECT_THAT(JudgeWipeBesideAnotherFlow(kCounterBucketCount, 0, -1), IsNotExercised());
+  // The digests show that exactly the confirmed packets arrived.
+  EXPECT_THAT(JudgeWipeBesideAnotherFlow(kCounterBucketCount, 0), Passes());
   EXPECT_THAT(JudgeWipeBesideAnotherFlow(kCounterBucketCount, 0, 1), FailsWith("never arrived"));
   EXPECT_THAT(JudgeWipeBesideAnotherFlow(kCounterBucketCount, 100), Passes());
   EXPECT_THAT(JudgeWipeBesideAnotherFlow(kCounterBucketCount - 1, 0), Passes());
 }
 
-TEST(KnownIssueTest, WipeHidesNoLossOfAConfirmedPacketInASharedBucket) {
-  const bool has_broken_promise = HasBrokenPromiseAfterWipe(true, kCounterBucketCount);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_broken_promise), "has_broken_promise");
+TEST(HiddenViolationTest, WipeHidesNoLossOfAConfirmedPacketInASharedBucket) {
+  EXPECT_TRUE(HasBrokenPromiseAfterWipe(true, kCounterBucketCount));
+  EXPECT_FALSE(HasBrokenPromiseAfterWipe(false, kCounterBucketCount));
+}
+
+// Packet 9 of a flow never arrives, and the `unconfirmed_count` before it arrive unconfirmed.
+Verdict JudgeWipeWithinOneFlow(bool is_lost_packet_confirmed, int unconfirmed_count) {
+  ScriptedRun run;
+  run.Start();
+  run.LosePacket(run.AddCompletedFlow(kInterPodFlow), LossReason::kIngressCrash);
+  run.records.interrupted_flows = {{.first_missing_sequence = 9}};
+  Counter& unconfirmed = run.GetCounters("tor-0-0").unconfirmed[LossReason::kIngressCrash];
+  for (int index = 0; index < unconfirmed_count; ++index) run.AddConfirmations(0, -1, 8 - index);
+  unconfirmed.Add(unconfirmed_count);
+  if (is_lost_packet_confirmed) {
+    run.AddConfirmations(0, 1, 9);
+    unconfirmed.Add(-1);
+  }
+  run.Inject("wipe", "tor-0-0");
+  return run.Finish().verdicts[Promise::kAccounting];
+}
+
+TEST(HiddenViolationTest, WipeHidesNoLossOfAConfirmedPacketWithinOneFlow) {
+  EXPECT_THAT(JudgeWipeWithinOneFlow(false, 1), Passes());
+  EXPECT_THAT(JudgeWipeWithinOneFlow(false, 3), Passes());
+  EXPECT_THAT(JudgeWipeWithinOneFlow(true, 1), FailsWith("never arrived"));
+  EXPECT_THAT(JudgeWipeWithinOneFlow(true, 3), IsNotExercised());
 }
 
 TEST(HiddenViolationTest, PacketsHeldAtTheStartHideOnlyAsManyDeliveries) {

@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 
+#include "base/packet_digest.h"
 #include "lab/check/evidence_collector.h"
 #include "lab/check/fabric_state.h"
 #include "lab/check/run_result.h"
@@ -243,19 +244,21 @@ class ScriptedRun {
     return index;
   }
 
-  // Each of these two changes the counts of a flow that have a part for its port or its bucket.
-  void AddConfirmations(FlowIndex index, int64_t count) {
+  // Each of these two changes the counts of a flow that have a part for its port or its bucket. In
+  // the digests, each packet is the one with `sequence`.
+  void AddConfirmations(FlowIndex index, int64_t count, uint16_t sequence = 0) {
     const HostIndex host = flows[index].source;
     GetTorCounters(host).confirmed.Add(count);
-    GetTorCounters(host).bucket_confirmations[index % kCounterBucketCount].Add(count);
+    GetTorCounters(host).bucket_confirmations[index % kCounterBucketCount].Add(
+        count * GetPacketWeight(index << 16, sequence));
     GetPortCounters(host).confirmed.Add(count);
   }
-  void AddDeliveries(FlowIndex index, int64_t count) {
+  void AddDeliveries(FlowIndex index, int64_t count, uint16_t sequence = 0) {
     const HostIndex host = flows[index].destination;
     GetTorCounters(host).delivered.Add(count);
     GetPortCounters(host).delivered.Add(count);
     records.bucket_arrivals[GetHostLocation(topology, host).rack][index % kCounterBucketCount] +=
-        count;
+        count * GetPacketWeight(index << 16, sequence);
   }
 
   // Turns the last packet of a completed flow into one that its ToR gave up for `reason`.

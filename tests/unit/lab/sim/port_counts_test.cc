@@ -25,6 +25,7 @@ TEST(PortCountsTest, PartsAddUpToTheTotalsAfterEachKindOfLoss) {
     TestFabric fabric(std::move(topology));
     const RunResult run = fabric.Simulate(flows, faults).run;
     EXPECT_FALSE(run.HasBrokenPromise());
+    EXPECT_EQ(run.verdicts[Promise::kAccounting].outcome, Outcome::kPass);
     for (const SimulatedSwitch& process : fabric.switches()) {
       const SwitchCounters& counters = process.shared_state().counters();
       const auto sum_ports = [&](Counter HostPortCounters::*part) {
@@ -43,6 +44,7 @@ TEST(PortCountsTest, PartsAddUpToTheTotalsAfterEachKindOfLoss) {
     EXPECT_GE(std::ranges::count_if(buckets, [](uint64_t count) { return count > 0; }), 8);
     if (*faults == 0) {
       EXPECT_EQ(buckets, run.evidence.hosts.bucket_arrivals);
+      EXPECT_EQ(run.evidence.fabric.bucket_digests, run.evidence.hosts.bucket_digests);
     }
   }
 }
