@@ -178,6 +178,7 @@ void MergeHosts(HostEvidence& hosts, const HostEvidence& other) {
   }
   hosts.presumed_dependency_count += other.presumed_dependency_count;
   hosts.cancelled_flow_count += other.cancelled_flow_count;
+  Append(hosts.min_delays, other.min_delays);
   hosts.flow_count += other.flow_count;
   hosts.offer_end = std::max(hosts.offer_end, other.offer_end);
   Append(hosts.host_loads, other.host_loads);

@@ -475,6 +475,7 @@ struct HostEvidence {
   std::vector<std::vector<RackId>> notified_racks;
   uint64_t presumed_dependency_count = 0;
   uint64_t cancelled_flow_count = 0;
+  std::vector<MinDelay> min_delays;
   // Flows whose source is covered: the rows of flows.csv. It is 0 in a file that lacks the field.
   uint64_t flow_count = 0;
   // The digests of those rows, and ComputeOfferEnd; 0 in a file that lacks the field.

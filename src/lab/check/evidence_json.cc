@@ -77,6 +77,7 @@ SUVI_FIELDS(PairLoad, source, destination, first_bin, offered_bytes)
 SUVI_FIELDS(FlowLoss, flow, source, destination, packet_count, first_send, last_send, end,
             has_resumed, is_inner_gap, notice_time)
 SUVI_FIELDS(InterruptedFlow, index, ports, first_missing_sequence)
+SUVI_FIELDS(MinDelay, source, destination, delay)
 SUVI_FIELDS(PortFailure, time, host)
 SUVI_FIELDS(ByteSeries, bin_width, bytes)
 SUVI_FIELDS(HostLoad, host, sent, received)
@@ -86,7 +87,7 @@ SUVI_FIELDS(HostEvidence, flow_digest, offer_end, host_loads, packets, port_fail
             received_bytes, pair_loads, notified_racks, presumed_dependency_count, row_digest,
             arrived_packets, foreign_packets, bucket_arrivals, bucket_wiped_flows,
             bucket_incomplete_flows, cancelled_flow_count, bucket_digests, first_ports,
-            interrupted_flows)
+            interrupted_flows, min_delays)
 SUVI_FIELDS(RunInfo, is_simulated, run_id, workload_digest, dependency_digest)
 SUVI_FIELDS(Evidence, info, fabric, hosts)
 SUVI_FIELDS(JobResult, name, flow_count, completed_count, start, finish, lower_bound, has_stages)
@@ -238,6 +239,8 @@ bool IsConsistent(const Evidence& evidence) {
          evidence.hosts.offered_bytes.size() == rack_count &&
          are_below(evidence.hosts.pair_loads, &PairLoad::source, rack_count) &&
          are_below(evidence.hosts.pair_loads, &PairLoad::destination, rack_count) &&
+         are_below(evidence.hosts.min_delays, &MinDelay::source, rack_count) &&
+         are_below(evidence.hosts.min_delays, &MinDelay::destination, rack_count) &&
          are_below(fabric.switches, std::identity(), switch_count) &&
          are_below(fabric.unplanned_pauses, &UnplannedPause::switch_id, switch_count) &&
          are_below(fabric.link_delays, &LinkDelay::wire, wire_count) &&

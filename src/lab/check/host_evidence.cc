@@ -183,6 +183,7 @@ HostEvidence CollectHostEvidence(const Topology& topology, const FlowTable& flow
   }
   evidence.presumed_dependency_count = records.presumed_dependency_count;
   evidence.cancelled_flow_count = records.cancelled_flow_count;
+  evidence.min_delays = records.min_delays;
   SumLoad(topology, records, evidence);
   return evidence;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "lab/check/clock_skew.h"
 #include "lab/check/separation.h"
 
 namespace suvi {
@@ -96,7 +97,8 @@ std::vector<FailoverRecord> DeriveRemoteFailovers(const Evidence& evidence, Dela
   std::vector<FailoverRecord> records;
   const Duration limit = kFailoverPeriods * evidence.probe_period();
   const Duration max_gap = GetMaxSendGap(evidence.probe_period());
-  VisitSendsBehindPauses(evidence, evidence.fabric.remote_sends, kClockSkewBound,
+  const Duration margin = ComputeClockSkewBound(evidence);
+  VisitSendsBehindPauses(evidence, evidence.fabric.remote_sends, margin,
                          [&](FailoverRecord record, const RemoteSends& sends) {
                            // A send lies between these two times.
                            const Duration last_time = std::min(sends.end, record.until);
@@ -105,6 +107,15 @@ std::vector<FailoverRecord> DeriveRemoteFailovers(const Evidence& evidence, Dela
                                                   : std::max(sends.begin, record.until - max_gap);
                            if (record.last_send > record.since + limit &&
                                HasOtherPathUntil(evidence, delays, record, last_time)) {
+                             records.push_back(record);
+                           }
+                         });
+  // Of short bursts, only the first and the last send have a known time.
+  VisitSendsBehindPauses(evidence, evidence.fabric.sparse_remote_sends, margin,
+                         [&](FailoverRecord record, const RemoteSends& sends) {
+                           record.last_send = sends.end <= record.until ? sends.end : sends.begin;
+                           if (record.last_send > record.since + limit &&
+                               HasOtherPathUntil(evidence, delays, record, record.last_send)) {
                              records.push_back(record);
                            }
                          });

@@ -6,7 +6,8 @@ namespace suvi {
 
 // Returns the late sends to a live hop on another machine that had lost its paths to unplanned
 // pauses, where the sender's machine recorded no failure. Each pause counts only from
-// kClockSkewBound after its beginning until that long before its end. `last_send` is a lower bound.
+// ComputeClockSkewBound after its beginning until that long before its end. `last_send` is a lower
+// bound.
 std::vector<FailoverRecord> DeriveRemoteFailovers(const Evidence& evidence, DelayLog& delays);
 
 // Returns such a send that can be late if the clocks agree. The evidence need not prove it.

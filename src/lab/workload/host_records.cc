@@ -62,6 +62,7 @@ void HostRecords::Merge(const HostRecords& other) {
                          other.bucket_arrivals.end());
   interrupted_flows.insert(interrupted_flows.end(), other.interrupted_flows.begin(),
                            other.interrupted_flows.end());
+  min_delays.insert(min_delays.end(), other.min_delays.begin(), other.min_delays.end());
   presumed_dependency_count += other.presumed_dependency_count;
   cancelled_flow_count += other.cancelled_flow_count;
   loss_notice_times.insert(other.loss_notice_times.begin(), other.loss_notice_times.end());

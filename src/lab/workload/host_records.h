@@ -115,6 +115,14 @@ struct PacketTotals {
 };
 
 // Indexed by GetFlowBucket.
+// The least arrival time minus send time of the data from one machine to another, each by its own
+// clock. A rack stands for its machine.
+struct MinDelay {
+  RackId source = 0;
+  RackId destination = 0;
+  Duration delay{};
+};
+
 // A flow of which some packets arrived, but not all.
 struct InterruptedFlow {
   FlowIndex index = 0;
@@ -155,6 +163,7 @@ struct HostRecords {
   uint32_t first_ports = 0;
   // At most two for each bucket and machine.
   std::vector<InterruptedFlow> interrupted_flows;
+  std::vector<MinDelay> min_delays;
   // Flows that completed after their silence timeout had released their dependents.
   uint64_t presumed_dependency_count = 0;
   // Flows that never started, because the end of a dependency on a silent machine is unknown.

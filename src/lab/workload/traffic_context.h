@@ -60,6 +60,8 @@ struct TrafficContext {
   std::vector<HostSharedState> shared_states;
   // When any local host last received data, to within query_interval, or a kBacklog notice.
   SharedValue<Duration> last_delivery_time;
+  // By the source's machine; see MinDelay. A race between two threads only keeps a greater value.
+  std::vector<SharedValue<Duration>> min_delays;
   std::mutex port_failure_mutex;
   // Also guards HostRecords::loss_notice_times.
   std::mutex gap_mutex;

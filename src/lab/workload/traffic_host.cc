@@ -190,10 +190,15 @@ class TrafficHost::Implementation {
   // Senders and notices wait behind a backlog for any time, and only its receiver sees that it
   // moves.
   void ReportProgress(const DataPacket& packet, Duration now) {
-    context_.tracker.RecordArrival(context_.flows[packet.flow].source, now);
+    const HostIndex source = context_.flows[packet.flow].source;
+    context_.tracker.RecordArrival(source, now);
     if (packet.send_time_us) {
       const auto delay_us =
           static_cast<int32_t>(now / std::chrono::microseconds(1) - *packet.send_time_us);
+      // Both times are rounded down.
+      const Duration delay = std::chrono::microseconds(delay_us) + std::chrono::microseconds(1);
+      auto& min_delay = context_.min_delays[context_.placement.host_machines[source]];
+      if (packet.is_intact && delay < min_delay.Get()) min_delay.Set(delay);
       if (std::chrono::microseconds(delay_us) >= context_.query_interval) last_delay_time_ = now;
     } else if (packet.sequence + 1 < context_.flows[packet.flow].GetPacketCount()) {
       last_delay_time_ = now;  // No packet of this flow is long enough to show its delay.

@@ -50,6 +50,20 @@ void ReleaseFlows(TrafficContext& context, std::span<const FlowIndex> flows, Dur
   for (const HostIndex host : hosts_to_wake) context.options.wake_host(host);
 }
 
+std::vector<MinDelay> ListMinDelays(const TrafficContext& context) {
+  const HostPlacement& placement = context.placement;
+  const auto get_rack = [&](uint32_t machine) {
+    return context.codec.GetRack(placement.active_hosts[machine].front());
+  };
+  std::vector<MinDelay> delays;
+  for (uint32_t machine = 0; machine < context.min_delays.size(); ++machine) {
+    const Duration delay = context.min_delays[machine].Get();
+    if (delay == Duration::max() || machine == placement.local_machine) continue;
+    delays.push_back({get_rack(machine), get_rack(placement.local_machine), delay});
+  }
+  return delays;
+}
+
 // `records.gaps` must be sorted.
 std::vector<InterruptedFlow> ListInterruptedFlows(const TrafficContext& context,
                                                   const HostRecords& records) {
@@ -92,6 +106,8 @@ TrafficContext::TrafficContext(const Topology& fabric_topology, const FlowTable&
       receive_states(flows.size()),
       independent_flows(topology.addresses.host_count()),
       shared_states(topology.addresses.host_count()) {
+  min_delays.resize(placement.active_hosts.size());
+  for (SharedValue<Duration>& delay : min_delays) delay.Set(Duration::max());
   records.senders.resize(flows.size());
   records.hosts.resize(topology.addresses.host_count());
   for (HostIndex host = 0; host < records.hosts.size(); ++host) {
@@ -177,6 +193,7 @@ HostRecords TrafficSession::TakeRecords(TimePoint now) {
   });
   std::ranges::sort(records.gaps, {},
                     [](const SequenceGap& gap) { return std::pair(gap.flow, gap.first_sequence); });
+  records.min_delays = ListMinDelays(*context_);
   records.first_ports = context_->codec.GetPorts(0);
   records.interrupted_flows = ListInterruptedFlows(*context_, records);
   for (std::vector<LoadBin>& bins : records.rack_load) {

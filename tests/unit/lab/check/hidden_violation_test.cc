@@ -1,5 +1,5 @@
 // One event hides no violation that it cannot have caused.
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "lab/check/scripted_run.h"
 #include "lab/check/verdict_matchers.h"
@@ -110,8 +110,9 @@ TEST(HiddenViolationTest, SendsThatMayBeLateToARemoteHopBehindPausesDoNotPass) {
   EXPECT_THAT(JudgeSendsBesideACut(0, 10), Passes());
   EXPECT_THAT(JudgeSendsBesideACut(105, 115), Passes());
   EXPECT_THAT(JudgeSendsBesideACut(0, 90), FailsWith("tor-0-0:agg-0-0"));
-  // At the beginning of the stall, in a short burst, and at its end.
-  for (const auto& [first_period, end_period] : {std::pair(0, 30), {50, 52}, {85, 115}}) {
+  EXPECT_THAT(JudgeSendsBesideACut(50, 52), FailsWith("tor-0-0:agg-0-0"));
+  // At the beginning of the stall and at its end, with no measurement of the clocks.
+  for (const auto& [first_period, end_period] : {std::pair(0, 30), {85, 115}}) {
     EXPECT_THAT(JudgeSendsBesideACut(first_period, end_period), IsNotExercised()) << first_period;
   }
 }
@@ -134,16 +135,24 @@ TEST(HiddenViolationTest, ClockOffsetMakesNoTimelySendLate) {
     pause.begin -= 20 * kPeriod;
     pause.end -= 20 * kPeriod;
   }
-  EXPECT_FALSE(MergeRunResults(std::move(parts)).HasBrokenPromise());
+  EXPECT_FALSE(MergeRunResults(parts).HasBrokenPromise());
+  // tor-0-1 is rack 1.
+  parts.front().evidence.hosts.min_delays = {{1, 0, 21 * kPeriod}};
+  parts.back().evidence.hosts.min_delays = {{0, 1, -19 * kPeriod}};
+  EXPECT_FALSE(MergeRunResults(parts).HasBrokenPromise());
 }
 
 // The sends are late by less than kClockSkewBound, and only the other machine dates the pauses.
-TEST(KnownIssueTest, BrieflyLateSendsToARemoteHopBehindPausesAreJudged) {
-  const bool has_broken_promise =
-      RunBehindSilentSwitches(MakeTestTopology({{"agg-0-0", "spine-0-0", "tor-0-1", "agg-1-0"}}),
-                              30, &ScriptedRun::Stall)
-          .HasBrokenPromise();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_broken_promise), "has_broken_promise");
+TEST(HiddenViolationTest, BrieflyLateSendsToARemoteHopBehindPausesAreJudged) {
+  RunResult result = RunBehindSilentSwitches(
+      MakeTestTopology({{"agg-0-0", "spine-0-0", "tor-0-1", "agg-1-0"}}), 30, &ScriptedRun::Stall);
+  // Data in one direction bounds the offset only on one side.
+  result.evidence.hosts.min_delays = {{0, 1, kPeriod}};
+  result.Evaluate();
+  EXPECT_THAT(result.verdicts[Promise::kFailover], IsNotExercised());
+  result.evidence.hosts.min_delays.push_back({1, 0, kPeriod});
+  result.Evaluate();
+  EXPECT_THAT(result.verdicts[Promise::kFailover], FailsWith("tor-0-0:agg-0-0"));
 }
 
 TEST(HiddenViolationTest, WipeHidesNoLossOnTheHostLinkOfAnotherRack) {

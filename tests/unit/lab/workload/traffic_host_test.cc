@@ -145,6 +145,17 @@ TEST(TrafficHost, RecordsTheLongestDeliveryGap) {
   EXPECT_NEAR(ToSeconds(network.Run().GetLongestDeliveryGap()), 0.04, 2e-6);
 }
 
+TEST(TrafficHost, RecordsTheLeastDelayFromEachOtherMachine) {
+  IdealNetwork network(ParseRows("a,0,0,40,14000,,,,,\nb,0,41,42,1400,,,,,\n"), 2);
+  network.on_send = [](Packet& packet) {
+    if (packet.source == 0) packet.delays = {milliseconds(packet.sequence() == 0 ? 5 : 7)};
+  };
+  const std::vector<MinDelay> delays = network.Run().min_delays;
+  ASSERT_EQ(delays.size(), 1);
+  EXPECT_EQ(std::pair(delays[0].source, delays[0].destination), (std::pair<RackId, RackId>(0, 10)));
+  EXPECT_NEAR(ToSeconds(delays[0].delay), 0.005, 2e-6);
+}
+
 TEST(Dependencies, ANoticeThroughTheFabricReleasesAnotherMachine) {
   const HostRecords records = IdealNetwork(ParseRows(kChain), 2).Run();
   EXPECT_EQ(records.senders[1].scheduled_start,
