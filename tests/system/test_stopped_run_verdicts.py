@@ -1,14 +1,18 @@
 """The verdicts of a `run` that is stopped for longer than hold_timeout."""
 
+import json
+import resource
 import signal
 from collections.abc import Callable
 
+import pytest
 from flow_runs import HEADER, read_summary, write_file
-from graph_fabric import start_graph
-from harness import Fabric, wait_until
+from graph_fabric import LINKS, start_graph
+from harness import TIMEOUT_S, Fabric, wait_until
 
 
-def test_stall_of_the_hosts_leaves_their_losses_undecided(make_fabric: Callable[[], Fabric]) -> None:
+def test_stall_of_the_hosts_leaves_their_losses_undecided(
+        make_fabric: Callable[[], Fabric]) -> None:
     fabric = make_fabric()
     start_graph(
         fabric,
@@ -27,3 +31,33 @@ def test_stall_of_the_hosts_leaves_their_losses_undecided(make_fabric: Callable[
         process.kill()
     promises = read_summary(fabric.directory)["promises"]
     assert (promises["order"], promises["accounting"]) == ("not_exercised", "not_exercised")
+
+
+def forbid_file_growth() -> None:
+    signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0))
+
+
+@pytest.mark.parametrize("can_log_grow", [True, False])
+def test_fault_and_drain_within_a_stop_are_in_the_result(make_fabric: Callable[[], Fabric],
+                                                         can_log_grow: bool) -> None:
+    fabric = start_graph(make_fabric())
+    flows = write_file(fabric, "input.csv", HEADER + "a,0,0,1,1000,,,,\n")
+    # Without a path, the run cannot end before the signal.
+    fabric.run("fault", "pause", "tor-1")
+    process = fabric.spawn("run", "--flows", flows, "--output-dir", fabric.directory)
+    try:
+        wait_until(lambda: fabric.get_totals()["accepted"] > 0)
+        process.send_signal(signal.SIGSTOP)
+        fabric.run("fault", "resume", "tor-1")
+        for command in (["drain", "agg-1"], ["undrain", "agg-1"],
+                        ["fault", "cut", LINKS[0]], ["fault", "heal", LINKS[0]]):
+            fabric.run(*command, preexec_fn=None if can_log_grow else forbid_file_growth)
+        process.send_signal(signal.SIGCONT)
+        assert process.wait(TIMEOUT_S) == 0
+    finally:
+        process.kill()
+    faults = read_summary(fabric.directory)["faults"]
+    assert [fault["action"] for fault in faults if fault["target"] == LINKS[0]] == ["cut", "heal"]
+    drains = json.loads((fabric.directory / "evidence.json").read_text())["fabric"]["drains"]
+    assert [drain["is_drained"] for drain in drains] == [True, True, False, False]
