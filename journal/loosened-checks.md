@@ -63,7 +63,7 @@ This is a model's review. Runs are simulated unless they say real, and the real 
 | The TAP handover test has no loss probes, and an RTO of 5 s | The check | Real: 5 of 5 pass with Linux's defaults. But a stall of the machine then resends a segment that was not lost | Kept |
 | **Other limits** | | | |
 | Overload can drop packets | The system | Two causes are fixed: [a stall's backlog](bugs/stall-suspends-backpressure.md) and [small packets](bugs/small-packets-sustain-overload.md). [Two starved runs](overload.md#a-backlog-that-sustains-the-overload) then lost nothing. The first case, pinned hosts at 7.5 Mbit/s, was not repeated | Limit removed |
-| Starved cores cause backlog and late `failover` | The system | The same two fixes, and [the last resort](bugs/last-resort-takes-cut-link.md). The most overloaded run [still broke `failover`](bugs/small-packets-sustain-overload.md), by 0.7 periods | `failover` after a probe fallback and `QueriesTakeLessOfASlowPortThanData` are known issues |
+| Starved cores cause backlog and late `failover` | The system | The same two fixes, and [the last resort](bugs/last-resort-takes-cut-link.md). The most overloaded run [still broke `failover`](bugs/small-packets-sustain-overload.md), by 0.7 periods | `failover` after a probe fallback is a known issue |
 | `balance` fails as an overload ends | The system | `BalanceHoldsInTheWindowInWhichABacklogEnds` | Known issue |
 | `balance` fails after a tenfold slowdown | The system | [The load alternates](bugs/load-alternates-between-slowed-links.md): `test_balance_holds_on_uplinks_that_are_slowed_tenfold` | Known issue |
 | `balance` fails beside delayed or lossy links | The system | [Fixed in part](bugs/slow-hops-were-not-balanced.md): `test_balance_holds_among_unequal_delays` | Known issue among [unequal delays](bugs/unequal-delays-leave-a-link-full.md) |

@@ -8,7 +8,7 @@
 - **Cost:** After a machine is destroyed, each step that depends on it takes a silence timeout. An unscheduled partition that outlasts an overdue flow
   still releases its dependents, since it cannot be told from a destroyed machine.
 - **Test:** `RemoteProgressTest`, `test_dependency_waits_for_a_scheduled_repair`.
-- **Why the rest stays:** Up to any deadline, a partition and a destroyed machine give the survivors the same input. Waiting hangs every run that loses a
+- **Why the rest stayed:** Up to any deadline, a partition and a destroyed machine give the survivors the same input. Waiting hangs every run that loses a
   machine, and not starting the dependents drops their traffic, which the docs promise. A timeout of one flow is the same choice, so a flow that completes
   after it now counts as presumed: `FlowThatCompletesAfterItsTimeoutCountsAsPresumed`.
   [Asking the ToRs](run-ends-while-tors-hold-packets.md) covers every delay in which they hold the packets. In a partition they give them up after
@@ -16,3 +16,9 @@
 - **Failed attempts:** Never presuming an event passes `DependencyOutlastsALongUnscheduledPartition`, and hangs the run in `ASilentMachineDoesNotHangTheOthers`.
   Presuming after 64 silence timeouts passes it too, but only moves the limit, and makes every run that loses a machine wait 15 minutes. That test and
   `SilenceTimeoutsOfDependentStepsDoNotAddUp` then fail.
+- **Second fix:** Waiting and starting were not the only choices. After two silence timeouts, an overdue event is *cancelled*, and the flows that depend on it stay `not_started`. The cancellation travels in the same log as an
+  end, so a third machine cannot wait for a flow that never starts. No start rests on a guess, and no run hangs. The ends that were known or presumed no longer enter the earliest ends, which removes that table.
+- **Its cost:** After a machine is destroyed, the survivors no longer run the later steps of a job that needed it, as in a real job. An unscheduled partition of over 28 s, at the default settings, ends such a job too.
+  A run with dependencies waits two timeouts for a destroyed machine instead of one.
+- **Rejected:** A revocable cancellation, which would resume the job after a longer partition. Each machine knows only its own silent peers, so two healthy ones can wait for each other's blocked flows for ever unless they publish it.
+- **Test:** `LongUnscheduledPartitionStartsNoDependentFlow`, `CancellationReachesTheDependentsOnOtherMachines`.

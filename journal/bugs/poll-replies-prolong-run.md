@@ -6,3 +6,4 @@
 - **Fix:** Replies to polls and pings do not count.
 - **Cost:** Not measured.
 - **Test:** `CustodyReaderTest.RepliesToPollsAndPingsDoNotProlongARun`, `RepliesAndSteadyTrafficHideNoPacketThatIsHeld`.
+- **Since 0.5.0:** [The ToR records what it holds](../custody-status.md), and the rules that inferred it are gone.

@@ -13,3 +13,4 @@
 - **Cost:** A ToR that neither delivers nor gives up a packet delays the failing verdict by 15 minutes or more at the default settings.
 - **Test:** `LinkExpiryTest.RunWaitsUntilAStarvedTorHasGivenUpItsPackets`, `ImpairedLinkSeedTest.RunOutlastsTheGapsOfAVeryLossyOnlyPath`, `RemoteProgressTest.DependencyWaitsWhileTheTorsHoldItsPackets`,
   `FlowEndsIncompleteIfItsTorGivesUpOrHoldsPacketsForEver`, `CustodyReaderTest`.
+- **Since 0.5.0:** [The ToR records what it holds](../custody-status.md), and the rules that inferred it are gone.

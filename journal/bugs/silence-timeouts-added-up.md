@@ -6,3 +6,4 @@
 - **Fix:** After two timeouts of silence, the earliest ends follow from the flow file alone. 20 steps take 44 s. Dropping only the timeout of each step was not enough, since each still took a poll round.
 - **Cost:** An unscheduled partition of over two timeouts releases every dependency that is overdue by the flow file. The result counts them.
 - **Test:** `RemoteProgressTest.SilenceTimeoutsOfDependentStepsDoNotAddUp`.
+- **Since 0.5.0:** Those steps [are cancelled](partition-cancels-dependencies.md), all at once.

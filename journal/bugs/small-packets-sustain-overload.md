@@ -16,6 +16,6 @@
   No packet was lost, and no ToR came near its [bound of memory](../../docs/transport.md#admission): in the last row the fullest held 18,610 packets before, and 6,302 after. There, custody fell to 0.2 million packets and stayed there; both of its runs [broke `failover`](overload-delays-failover.md), by up to 4.6 and 0.7 periods.
 - **Failed attempts:** That charge left a 10 Mbit/s port at a period of 10 ms two small packets in a batch. A model's independent test stopped its ToR for 30 ms at a time, and got 64 packets/s instead of 650. The input budget now takes at least 24, if their bytes fit, which gives 670. With 9 pods as above, on a shared machine, two pairs took 63 / 58 and 70 / 73 s without / with that minimum. Their longest gaps were 16 / 14 and 24 / 30 s, and they resent 0.04 / 0.2 and 0.3 / 0.7%. Against no charge for small packets, two more pairs took 111 / 73 and 132 / 75 s, with gaps of 74 / 32 and 114 / 30 s. Charging only the buffers, and not the budget, took 67 / 67 s with gaps of 16 / 22 s.
 - **Queries:** The hosts of `suvi run` kept querying while their ports were paused. That doubled the packets in the last row, and added about half in the one before. Now a host queues no query or ping for a destination while earlier ones wait for its port. The first ones leave as early as before, so a lost notice is found as soon. In virtual time, 100 lost flows behind a pause of 12 s take 102 notices instead of 140. The table was not measured again.
-- **Still open:** Queries go before data, so those for many destinations take most of a port that is slow but not paused. Deferring them behind data was not built: a host that is slow for other reasons would learn late of an incomplete flow, and start its dependents late. The simulator charges no CPU time for a packet, so it cannot show the loop.
+- **Queries on a slow port:** They went before data, so those for many destinations took most of a port that was slow but not paused. Now [none is sent for held packets](../custody-status.md), and they get one frame in five beside data.
 - **Cost:** A ToR that is overloaded for another reason admits fewer small packets than before: about as many as full ones, or 24 in a batch.
-- **Test:** `LateTorInputTest` and `AdmissionLedgerTest.OverloadChargesSmallPacketsByCountIfTheirHostCanBePaused`; `RemoteProgressTest.PausedPortAccumulatesNoQueriesOrPings`. `KnownIssueTest.QueriesTakeLessOfASlowPortThanData` is an expected failure.
+- **Test:** `LateTorInputTest` and `AdmissionLedgerTest.OverloadChargesSmallPacketsByCountIfTheirHostCanBePaused`; `RemoteProgressTest.PausedPortAccumulatesNoQueriesOrPings`. `RemoteProgressTest.QueriesTakeLessOfASlowPortThanData`.

@@ -10,3 +10,4 @@
 - **Cost:** The last 10 periods before an `apply` can stay unjudged, as does the time for which the run was stopped. One `stat` or more in each poll.
 - **Test:** `TopologyChangeTest`, `test_run_that_is_stopped_across_apply_reads_no_renumbered_port`,
   `test_run_that_is_stopped_across_a_cut_and_apply_logs_the_cut`.
+- **Since 0.5.0:** The change and the faults come from [the action log](../action-log.md), with their own times.

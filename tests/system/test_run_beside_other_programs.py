@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import signal
+import subprocess
 import threading
 
 from flow_runs import HEADER, read_summary, write_file
@@ -95,3 +96,19 @@ def test_run_passes_while_another_program_keeps_sending(start_fabric):
     evidence = json.loads((fabric.directory / "evidence.json").read_text())
     assert evidence["fabric"]["other_traffic"]
     assert read_summary(fabric.directory)["promises"]["accounting"] == "pass"
+
+
+def test_run_without_flows_reports_the_load_of_other_programs(start_fabric):
+    fabric = start_fabric(**SHAPE)
+    sender, receiver = fabric.connect_host(1), fabric.connect_host(4)
+    faults = write_file(fabric, "faults.csv",
+                        "at_s,action,target,value\n1,cut,tor-0-0:agg-0-0,\n")
+    process = fabric.spawn("run", "--flows", write_file(fabric, "input.csv", HEADER), "--faults",
+                           faults, "--output-dir", fabric.directory, stdout=subprocess.PIPE)
+    while process.poll() is None:
+        assert_delivery(sender, receiver)
+    output = process.communicate()[0]
+    assert process.returncode == 0
+    assert "Other programs received" in output and "Achieved load" not in output
+    load = read_summary(fabric.directory)["load"]
+    assert load["other_sent_bps"] > 0 and load["other_received_bps"] > 0

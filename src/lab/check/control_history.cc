@@ -1,5 +1,8 @@
 #include "lab/check/control_history.h"
 
+#include <tuple>
+#include <utility>
+
 namespace suvi {
 namespace {
 

@@ -300,7 +300,7 @@ class EvidenceCollector::Implementation {
       if (change.end || IsRepair(*fault)) {
         delays_.HandleFault(state_, *fault, time.end);
         state_.Apply(*fault);
-        UpdateFailovers(std::max(time.begin, Duration::zero()),
+        UpdateFailovers(std::max(time.begin, Duration::zero()) - Duration(1),
                         std::max(time.end, Duration::zero()));
       }
     }

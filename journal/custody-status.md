@@ -1,0 +1,26 @@
+# Hosts read custody from the ToR
+
+## Problem
+
+A host cannot tell a packet that waits from a lost one. It inferred that from its port's totals, with a rule for each kind of recurring notice, and [steady traffic still hid a silent destination](bugs/steady-traffic-prolongs-silence-timeout.md).
+It also queried every flow that was a second late. At three times the load that 8 cores carry, queries added 3.7 million packets to 7.65 million, and cut an otherwise stable fabric from 640 to 452 MB/s.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| No query while the port has any old packet | The prototype. One dead destination defers the queries of all flows, and their dependents |
+| A count for each port and destination | 4 MB for each ToR at 32,768 hosts, and a cache miss for each packet. A count above 0 also does not show age |
+| The age of each channel's oldest packet | It needs a scan of the queues, which grows with the backlog. `queue_time` is also overwritten in the link's queue |
+| **A periodic scan of the accounts** | Chosen. Each packet has the index of the scan after which it came, and each account the bytes that came since. A difference from its size is a packet that has outlasted a scan |
+
+Only held or lost pairs are written, into 1,024 buckets and one entry for each port: 19 KB at any size. A collision can only make a host wait longer, or forget a wait as the port's totals did. Both new fields fit in padding.
+The packet path has one store, one addition and one comparison more. The scan visits each live channel's accounts, every 500 ms by default.
+
+The times are the ToR's own, so a stopped ToR extends nothing, and the thread that asked the kernel for each ToR's state every 20 ms is gone.
+
+## Requests and data
+
+Frames that wait in the host's socket are in no ToR. A paused port therefore counts as holding every destination, and queries and pings get one frame in five while data is ready. The wait of a destination's first ping for such a port is no silence.
+
+**Cost:** If a pair always has a packet that is over a scan old, a flow that lost its last packets is reported only when that backlog ends.
