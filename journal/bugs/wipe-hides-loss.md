@@ -19,6 +19,7 @@
 - **Cost:** Of nine simulated workloads with a wiped ToR on `small`, `all-to-all` and `uniform --open-flows 20000` no longer pass. Two counters of each port are read in each poll. Each confirmation reads the packet's header and adds to one counter; 8 KB for each switch.
 - **Fifth attempt:** Each confirmation adds a 32-bit hash of the packet's ports and IP identification to the upper half of the same counter, and the hosts do likewise. Equal counts with different digests prove a confirmed loss, and equal
   digests clear a shared bucket. A wipe leaves the packets just before a flow's gap unconfirmed, so a surplus of N arrivals must have the digest of those N. Anything else is `not_exercised`.
+- **Result:** In 18 simulated wipes of nine workloads on `small`, the 14 that passed before still pass. `all-to-all` and `uniform --open-flows 20000` stay undecided, in 2 to 21 buckets instead of 10 to 73.
 - **Rejected:** An invertible Bloom table of the confirmations would decode any small difference, but takes three cache lines for each packet, and a window of unconfirmed arrivals overflows it. Reading the custody file before the wipe does
   not cover a ToR that loses its state by itself.
 - **Limit:** Notices share one bucket and have no sequence, so the checker cannot tell which of them should be unconfirmed. A confirmed and lost notice is found unless at least two others arrived unconfirmed. Such a run still keeps the stated

@@ -102,7 +102,8 @@ def test_run_without_flows_reports_the_load_of_other_programs(start_fabric):
     fabric = start_fabric(**SHAPE)
     sender, receiver = fabric.connect_host(1), fabric.connect_host(4)
     faults = write_file(fabric, "faults.csv",
-                        "at_s,action,target,value\n0,cut,tor-0-0:agg-0-0,\n3,heal,tor-0-0:agg-0-0,\n")
+                        "at_s,action,target,value\n0,cut,tor-0-0:agg-0-0,\n"
+                        "3,heal,tor-0-0:agg-0-0,\n")
     process = fabric.spawn("run", "--flows", write_file(fabric, "input.csv", HEADER), "--faults",
                            faults, "--output-dir", fabric.directory, stdout=subprocess.PIPE)
     # The run lasts until its last fault has happened and the links are idle.
