@@ -71,6 +71,7 @@ class Benchmark:
         self.pod_count: int = options.pods or min(max(3 * len(self.cores) // 2, 2), 32)
         self.line_rate: float = options.link_rate * 1e6 / 8 * self.pod_count * HOSTS_PER_POD
         self.capacity: float = options.capacity * self.line_rate
+        self.outside_capacity = self.capacity
         self.run_option = f"--run-dir={directory / 'run'}"
         self.topology = directory / "fabric.yaml"
         self.topology.write_text(self.run_suvi(
@@ -189,11 +190,11 @@ class Benchmark:
         fraction = min(goodputs[goodputs.index(best):]) / best
         print(f"{name}: {fraction:.0%} of the best beyond the peak", flush=True)
         if name == "outside":
-            self.capacity = best
+            self.outside_capacity = best
         return fraction > MIN_GOODPUT_FRACTION and all(map(Measurement.meets_targets, points))
 
     def measure_recovery(self, name: str) -> bool:
-        rate = self.capacity / 2
+        rate = self.outside_capacity / 2
         busy_end_s = BUSY_START_S + BUSY_DURATION_S
         # At half of the capacity, the backlog needs at most BUSY_DURATION_S.
         duration_s = busy_end_s + 2 * BUSY_DURATION_S + 2
@@ -213,7 +214,7 @@ class Benchmark:
                                   if delay_s > 2 * normal_delay_s), default=0)
         backlog = rate * busy_end_s - (sum(record.bin_packet_counts[:end_index])
                                        * (PAYLOAD_SIZE + FRAME_OVERHEAD))
-        needed_s = backlog / (self.capacity - rate)
+        needed_s = backlog / (self.outside_capacity - rate)
         print(f"{name}: normal after {recovery_s:.1f} s, needed {needed_s:.1f} s; delay "
               f"{normal_delay_s:.2f} to {max(delays_s):.1f} s; {measurement.description}",
               flush=True)

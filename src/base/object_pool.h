@@ -56,6 +56,8 @@ class ObjectPool {
   [[nodiscard]] size_t GetIndex(const T* object) const {
     return memory_.GetOffset(object) / sizeof(T);
   }
+  // The object must be live.
+  [[nodiscard]] T& GetObject(size_t index) const { return *GetSlot(index); }
   [[nodiscard]] size_t GetNextIndex() const { return indexes_.lowest_free_index(); }
 
   // Returns the RAM of the slots from `index` on, which must be free, to the system.

@@ -178,7 +178,8 @@ MUTANTS: dict[str, list[Edit]] = {
         Edit(EGRESS, "if (header.base > active.window.cumulative())", "if (false)"),
     ],
     "probe_timeout_asks_for_a_report": [
-        Edit(RECOVERY, "BackOffProbeTimer();\n    RequestAck();", "BackOffProbeTimer();"),
+        Edit(RECOVERY, "if (context_.now >= GetProbeTime()) RequestAckIfAllowed();",
+             "if (context_.now >= GetProbeTime()) loss_timer_.BackOffProbeTimer();"),
     ],
     "discarded_copy_is_resent": [
         Edit(RECOVERY, "  MarkDiscardedPackets(ack, echoed_send_time);", ""),

@@ -61,18 +61,41 @@ class LinkQueue {
     if (discard_time_ != kNever && data_.front()->queue_time >= previous_end_time) {
       discard_time_ += duration;
     }
-    data_.ForEach([&](Packet& packet) {
-      if (packet.queue_time >= previous_end_time) packet.queue_time += duration;
-      packet.output()[0] |= kStallFlag;
-    });
+    Packet* packet = last_stalled_ != nullptr ? last_stalled_->next : data_.front();
+    for (; packet != nullptr; packet = packet->next) {
+      if (packet->queue_time >= previous_end_time) packet->queue_time += duration;
+      packet->output()[0] |= kStallFlag;
+    }
+    last_stalled_ = data_.back();
   }
 
-  // Moves the packets for which `predicate` holds to `extracted`.
+  // The routes have changed, so ExtractIf must see each present record before it is sent.
+  void RequireCheck() {
+    acks_.unchecked_count = acks_.size();
+    data_.unchecked_count = data_.size();
+  }
+  [[nodiscard]] bool has_unchecked_records() const {
+    return acks_.unchecked_count + data_.unchecked_count > 0;
+  }
+  // Moves the unchecked packets for which `predicate` holds to `extracted`. It stops once those
+  // that it keeps fill `budget` bytes, so its work follows what is moved or sent, not the backlog.
   template <typename Predicate>
-  void ExtractIf(Predicate predicate, PacketQueue& extracted) {
-    for (PacketQueue* queue : {&acks_, &data_}) {
-      queue->ExtractIf(predicate).Drain(
-          [&](Packet* packet) { extracted.PushBack(DecrementOccupancy(packet)); });
+  void ExtractIf(double budget, Predicate predicate, PacketQueue& extracted) {
+    for (RecordQueue* queue : {&acks_, &data_}) {
+      Packet* previous = nullptr;
+      size_t kept_count = 0;
+      for (double kept_size = 0; kept_count < queue->unchecked_count &&
+                                 (kept_size < budget || kept_count < kMinCheckedCount);) {
+        Packet* packet = previous != nullptr ? previous->next : queue->front();
+        if (predicate(*packet)) {
+          extracted.PushBack(Remove(*queue, previous));
+        } else {
+          previous = packet;
+          kept_size += packet->output_size;
+          ++kept_count;
+        }
+      }
+      if (kept_count == queue->unchecked_count) queue->unchecked_count = 0;
     }
   }
 
@@ -121,6 +144,14 @@ class LinkQueue {
   }
 
  private:
+  // A short queue is checked at once, so that no record waits for a hop that it will not take.
+  static constexpr size_t kMinCheckedCount = 128;
+
+  struct RecordQueue : PacketQueue {
+    // The records at the front that precede the latest RequireCheck.
+    size_t unchecked_count = 0;
+  };
+
   static bool HasBudget(double budget, const DatagramWriter& writer) {
     return static_cast<double>(writer.byte_count()) < budget;
   }
@@ -173,20 +204,25 @@ class LinkQueue {
     context_.Discard(packet, DiscardReason::kQueueFull);
   }
 
-  Packet* DecrementOccupancy(Packet* packet) {
+  Packet* Remove(RecordQueue& queue, Packet* previous) {
+    Packet* packet = queue.RemoveAfter(previous);
+    if (packet == last_stalled_) last_stalled_ = previous;
+    if (queue.unchecked_count > 0) --queue.unchecked_count;
     byte_count_ -= packet->output_size;
     if (IsTransitData(*packet)) transit_byte_count_ -= packet->output_size;
     --GetCount(*packet);
     return packet;
   }
 
-  Packet* Pop(PacketQueue& queue) { return DecrementOccupancy(queue.PopFront()); }
+  Packet* Pop(RecordQueue& queue) { return Remove(queue, nullptr); }
 
   SwitchContext& context_;
   LinkCounters& counters_;
   bool is_tor_;
-  PacketQueue acks_;
-  PacketQueue data_;
+  RecordQueue acks_;
+  RecordQueue data_;
+  // The last record of data_ that HandleStall has seen.
+  Packet* last_stalled_ = nullptr;
   size_t byte_count_ = 0;
   size_t transit_byte_count_ = 0;
   // Data records, and acknowledgments with requests.

@@ -24,6 +24,15 @@ class OverloadControl {
         std::exchange(batch_lateness_periods_, std::max(ToPeriods(lateness), 0.0));
     mean_lateness_periods_ +=
         kGain * (std::min(sample, kMaxSamplePeriods) - mean_lateness_periods_);
+    marked_fraction_ *= 1 - kReportGain;
+    remaining_batch_count_ = is_overloaded() || marked_fraction_ > kMaxMarkedFraction
+                                 ? kHoldDownBatchCount
+                                 : std::max(remaining_batch_count_ - 1, 0);
+  }
+
+  // A report has reached this ToR, with or without kOverloadFlag.
+  void RecordReport(bool is_marked) {
+    marked_fraction_ += kReportGain * (static_cast<double>(is_marked) - marked_fraction_);
   }
 
   // The datagram that is read next arrived `wait` before the batch began.
@@ -37,6 +46,8 @@ class OverloadControl {
   void FinishDatagram() { input_delay_ = 0; }
 
   [[nodiscard]] bool is_overloaded() const { return mean_lateness_periods_ > kToleratedPeriods; }
+  // Whether this ToR, or a large part of its traffic's paths, have recently been short of CPU time.
+  [[nodiscard]] bool is_fabric_overloaded() const { return remaining_batch_count_ > 0; }
 
   // How far scheduling may shift two copies against each other: the switches on their paths are
   // probably as late as this one.
@@ -76,6 +87,11 @@ class OverloadControl {
   // Together they keep one stall, however long, within kToleratedPeriods.
   static constexpr double kGain = 1.0 / 8;
   static constexpr double kMaxSamplePeriods = 1.9;
+  // For each report, and for each batch, so that the fraction decays without reports.
+  static constexpr double kReportGain = 1.0 / 32;
+  static constexpr double kMaxMarkedFraction = 0.25;
+  // Backpressure ends the lateness, and must outlast that by a few round trips.
+  static constexpr int kHoldDownBatchCount = 32;
   static constexpr double kMinAdmittedFraction = 0.125;
   static constexpr size_t kStandardMtu = 1500;
   // A slow link's budget is one or two full packets. This many fill its smallest ingress buffer.
@@ -90,6 +106,8 @@ class OverloadControl {
 
   const SwitchLimits& limits_;
   double mean_lateness_periods_ = 0;
+  double marked_fraction_ = 0;
+  int remaining_batch_count_ = 0;
   // The current batch's own, or its oldest datagram's wait beyond the batch interval. It joins the
   // mean when the next batch begins.
   double batch_lateness_periods_ = 0;

@@ -33,7 +33,7 @@ class RackEcho {
   void SendRequests();
 
  private:
-  static constexpr uint8_t kEchoFlag = 0x80;
+  static constexpr uint8_t kEchoFlag = 0x04;
   // Keeps the links' queues free for acknowledgments.
   static constexpr int kMaxRequestsPerBatch = 32;
 

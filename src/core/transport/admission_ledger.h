@@ -17,6 +17,10 @@ namespace suvi {
 // The ports share one more limit, max_recovery_time. A quarter as much again is divided equally
 // among them, so that a port with few packets goes on when others have exhausted it.
 //
+// While the fabric is short of CPU time, a port that can be paused takes only as many packets as
+// it has recently delivered. More would be a standing queue, whose RAM and cache misses cost CPU
+// time.
+//
 // Release never adds to the ingress buffer: a backlog leaves the hold buffer by throttling its host
 // slightly, and never by pausing it. The accounts refer to no packet, and can be rebuilt by
 // charging those in custody.
@@ -52,6 +56,9 @@ class AdmissionLedger {
             ports_.size()};
   }
 
+  // What a port may have in its ingress buffer however late the fabric is.
+  [[nodiscard]] size_t min_packet_count() const { return min_packet_count_; }
+
   // The port's packets, in proportion to its bytes in the ingress buffer.
   [[nodiscard]] size_t CountIngressPackets(HostPortIndex index) const {
     const Port& port = ports_[index];
@@ -64,6 +71,7 @@ class AdmissionLedger {
 
   [[nodiscard]] bool HasCapacity(HostPortIndex index) const {
     return GetIngressSize(index) < limits_.ingress_buffer_size &&
+           !ExceedsService(ports_[index], 1) &&
            ports_[index].memory_size <
                std::max(limits_.custody_memory_size, ports_[index].inherited_memory_limit) &&
            (recovery_time_ < limits_.max_recovery_time ||
@@ -80,6 +88,16 @@ class AdmissionLedger {
 
   // The size in the ingress buffer at which the host is paused; SIZE_MAX if it cannot be.
   void SetPauseSize(HostPortIndex index, size_t size) { ports_[index].pause_size = size; }
+
+  // Call once in each batch.
+  void DecayServiceCounts() {
+    const Duration interval = context_.now - decay_time_;
+    if (interval < limits_.probe_period) return;
+    decay_time_ = context_.now;
+    const Duration horizon = kServiceRoundTrips * (limits_.round_trip + limits_.dead_interval);
+    const double factor = ToSeconds(horizon) / ToSeconds(horizon + interval);
+    for (Port& port : ports_) port.service_count *= factor;
+  }
 
   // A new packet is charged to its port at once, and to its account when it joins its channel.
   void ChargePort(Packet& packet) {
@@ -182,6 +200,12 @@ class AdmissionLedger {
   // A backlog shrinks by at least 3% of what is delivered, which a load of 95% leaves spare.
   static constexpr size_t kDecayDivisor = 32;
   static constexpr size_t kCongestedDecayDivisor = 4;
+  // In units of RackWindow's target. Packets spend one in the fabric, and the rest keeps it busy.
+  static constexpr int kServiceRoundTrips = 2;
+  // A port may have this many packets more than it has delivered, so ports converge to equal rates.
+  static constexpr size_t kExtraPacketCount = 24;
+  // Of the ingress buffer, for switches that are late whatever they are sent.
+  static constexpr size_t kMinBufferDivisor = 16;
   static constexpr Duration kUnaffectedFlowTimeout = std::chrono::milliseconds(250);
 
   // Sums over the port's packets and accounts.
@@ -197,6 +221,8 @@ class AdmissionLedger {
     TimePoint unaffected_flow_end_time = TimePoint::min();
     size_t packet_count = 0;
     Duration recovery_time{};
+    // Packets that have left custody, with an exponential decay.
+    double service_count = 0;
   };
 
   // See journal/bugs/recovery-outlasts-hold-timeout.md for the measurements.
@@ -215,14 +241,26 @@ class AdmissionLedger {
     port.held_size += held_size - std::exchange(account.held_size, held_size);
   }
 
+  // Whether the packets in the ingress buffer have reached `fraction` of their limit under
+  // overload.
+  [[nodiscard]] bool ExceedsService(const Port& port, double fraction) const {
+    if (!context_.overload.is_fabric_overloaded() || port.pause_size == SIZE_MAX) return false;
+    const double max_count =
+        std::max(port.service_count + kExtraPacketCount, static_cast<double>(min_packet_count_));
+    return static_cast<double>(port.packet_count * (port.size - port.held_size)) >
+           fraction * max_count * static_cast<double>(port.size);
+  }
+
   // Only a delivery without a backlog shows congestion. Acknowledgments come in bursts, so the
   // threshold that ends it is much lower.
-  static void UpdateCongestion(const Port& port, Account& account) {
+  void UpdateCongestion(const Port& port, Account& account) const {
     const size_t ingress_size = port.size - port.held_size;
     if (account.size == 0) {
       account.is_congested = false;
     } else if (account.held_size == 0) {
-      account.is_congested = ingress_size >= port.pause_size / 8 * (account.is_congested ? 4 : 7);
+      const size_t eighths = account.is_congested ? 4 : 7;
+      account.is_congested = ingress_size >= port.pause_size / 8 * eighths ||
+                             ExceedsService(port, static_cast<double>(eighths) / 8);
     }
   }
 
@@ -234,6 +272,7 @@ class AdmissionLedger {
     port.size -= packet.charge;
     port.memory_size -= PacketPool::GetSlotSize(packet.slot);
     --port.packet_count;
+    ++port.service_count;
     AddRecoveryTime(port, -EstimateRecoveryTime(packet));
     if (account.held_size == 0) {
       if (!account.is_congested)
@@ -255,6 +294,9 @@ class AdmissionLedger {
   Duration reserved_recovery_time_;
   Duration recovery_time_{};
   uint16_t scan_index_ = 0;
+  size_t min_packet_count_ = std::max(
+      limits_.ingress_buffer_size / limits_.host_mtu / kMinBufferDivisor, kExtraPacketCount);
+  TimePoint decay_time_ = context_.now;
   MemoryMap accounts_;
   SentQueue confirmed_;
 };

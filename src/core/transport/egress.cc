@@ -70,6 +70,7 @@ bool Egress::HandleRecord(RoutedRecord record, Packet* storage) {
     active.newest_timestamp = header.timestamp;
   }
   active.queue_delay_sum += std::max(header.queue_delay, context_.overload.input_delay());
+  active.has_overload_mark |= header.has_overload_mark || context_.overload.is_overloaded();
   MeasureLag(active, header);
   active.arrival_time = context_.now;
   active.has_new_arrivals = true;
@@ -385,6 +386,7 @@ void Egress::SendReport(ActiveChannel& active) {
   ack.max_lag = std::chrono::floor<ChannelTicks>(std::exchange(active.max_lag, {}));
   ack.host_mtu = context_.limits.host_mtu;
   ack.grant = GetGrant(port);
+  ack.has_overload_mark = std::exchange(active.has_overload_mark, false);
   ack.arrival_count = std::exchange(active.arrival_count, 0);
   if (ack.arrival_count > 0) {
     ack.mean_queue_delay =

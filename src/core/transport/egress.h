@@ -111,6 +111,7 @@ class Egress {
     HostPortIndex port;
     bool has_new_arrivals = false;
     // Since the last acknowledgment.
+    bool has_overload_mark = false;
     uint32_t change_count = 0;
     uint32_t arrival_count = 0;
     uint32_t queue_delay_sum = 0;

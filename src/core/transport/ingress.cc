@@ -18,7 +18,7 @@ Ingress::Ingress(SwitchContext& context, RecordRouter& router)
       ledger_(context),
       destinations_(context.config.addresses.host_count()),
       paths_(context.config.addresses.rack_count(),
-             RackPath(context.limits, common_reorder_window_)),
+             Rack(context.limits, common_window_, common_reorder_window_)),
       channels_(destinations_.size()) {}
 
 bool Ingress::HasCapacity(HostPortIndex source_port, HostLocation destination) {
@@ -49,13 +49,12 @@ void Ingress::AcceptPacket(HostPortIndex source_port, Ipv4Packet ip_packet, uint
 IngressChannel& Ingress::GetChannel(HostLocation destination) {
   auto& [identity, channel] = GetDestination(destination);
   if (channel == nullptr) {
-    channel = channels_.Create(
-        IngressChannel::Environment{context_, router_, ledger_, sender_pool_, drop_budget_},
-        destination, identity, paths_[destination.rack],
-        ledger_.GetAccounts(channels_.GetNextIndex()));
+    channel = channels_.Create(IngressChannel::Environment{context_, router_, ledger_, sender_pool_,
+                                                           drop_budget_, stalls_},
+                               destination, identity, paths_[destination.rack],
+                               ledger_.GetAccounts(channels_.GetNextIndex()));
     channels_.PrefetchNextSlot(kNewChannelFootprint);
     PrefetchElements(ledger_.GetAccounts(channels_.GetNextIndex()));
-    timer_deadlines_.resize(std::max(timer_deadlines_.size(), channels_.GetIndex(channel) + 1));
   }
   return *channel;
 }
@@ -79,46 +78,74 @@ void Ingress::HandleAck(RackId source_rack, const Ack& ack) {
       ack.host_port >= context_.config.addresses.GetHostCount(source_rack)) {
     return;
   }
-  RackPath& path = paths_[source_rack];
+  Rack& path = paths_[source_rack];
   const auto& [identity, channel] = GetDestination({source_rack, ack.host_port});
   if (ack.kind == AckKind::kReport) {
     // Without an echo, a report can be of any age.
     if (ack.arrival_count > 0 && ack.egress_incarnation == identity.target) {
-      path.RecordAnswer(identity.target, context_.DecodeChannelTimestamp(ack.echoed_timestamp),
-                        context_);
+      const TimePoint send_time = context_.DecodeChannelTimestamp(ack.echoed_timestamp);
+      path.RecordAnswer(identity.target, send_time, context_);
+      path.request_budget.RecordEcho(send_time);
     }
+    if (source_rack != context_.config.id) context_.overload.RecordReport(ack.has_overload_mark);
   } else if (ack.kind == AckKind::kWrongEgress &&
              ack.egress_incarnation == path.answered_incarnation) {
     path.ForgetIncarnation(context_.now);
   }
   if (ack.max_lag > Duration::zero()) path.reorder_window.RecordLag(ack.max_lag, context_.now);
   // The channel of RequestAnswer is gone by the time of its refusal.
-  if (ack.kind != AckKind::kReport) GetChannel({source_rack, ack.host_port});
+  if (ack.kind != AckKind::kReport) {
+    GetChannel({source_rack, ack.host_port});
+    // A refusal has no echo, and each channel needs its own.
+    path.request_budget.RecordEcho(context_.now);
+  }
   if (channel != nullptr) {
     channel->HandleAck(ack);
     if (ack.is_sealed || identity.is_recalling) HandleRecallReport(*channel, ack);
     Schedule(*channel);
   }
+  if (!path.deferred_ports.empty()) ResumeDeferredRequests(source_rack);
+}
+
+void Ingress::ResumeDeferredRequests(RackId rack) {
+  std::erase_if(paths_[rack].deferred_ports, [&](HostPortIndex port) {
+    IngressChannel* channel = GetDestination({rack, port}).channel;
+    if (channel == nullptr) return true;
+    if (!channel->ResumeRequest()) return false;
+    Schedule(*channel);
+    return true;
+  });
 }
 
 void Ingress::HandleRouteChange() {
-  channels_.ForEach([&](IngressChannel& channel) {
-    channel.HandleRouteChange();
-    Schedule(channel);
-  });
+  for (size_t rack = 0; rack < paths_.size(); ++rack) {
+    const Rack& path = paths_[rack];
+    if (path.is_trusted() && router_.GetRouteStatus(rack) == RouteStatus::kTrusted &&
+        router_.GetIncarnation(rack) == path.advertised_incarnation) {
+      continue;
+    }
+    ForEachChannelTo(rack, [&](IngressChannel& channel) {
+      channel.HandleRouteChange();
+      Schedule(channel);
+    });
+  }
 }
 
 void Ingress::UpdatePaths() {
   for (size_t rack = 0; rack < paths_.size(); ++rack) {
-    if (rack != context_.config.id &&
-        paths_[rack].RecordRoute(router_.GetRouteStatus(rack), router_.GetIncarnation(rack),
-                                 context_.now)) {
+    if (rack == context_.config.id) continue;
+    Rack& path = paths_[rack];
+    const bool was_trusted = path.is_trusted();
+    if (path.RecordRoute(router_.GetRouteStatus(rack), router_.GetIncarnation(rack), context_.now))
       RequestAnswer(rack);
-    }
+    const bool has_lost_trust = was_trusted && !path.is_trusted();
+    if (!std::exchange(path.has_unused_answer, false) && !has_lost_trust) continue;
+    ForEachChannelTo(rack, [&](IngressChannel& channel) {
+      if (has_lost_trust) channel.HandleUntrustedRoute();
+      path.has_unused_answer |= channel.has_unused_answer();
+      Schedule(channel);
+    });
   }
-  channels_.ForEach([&](IngressChannel& channel) {
-    if (channel.has_unused_answer()) Schedule(channel);
-  });
 }
 
 void Ingress::EndPeriod() {
@@ -144,34 +171,50 @@ void Ingress::HandleStall(Duration duration) {
       if (rack != context_.config.id) paths_[rack].RequireAnswer(context_.now);
     }
   }
-  channels_.ForEach([&](IngressChannel& channel) { channel.HandleStall(duration); });
+  // Pacing and the loss timers go on during the stall, as the fabric does.
+  stalls_.RecordStall(duration, context_.now, context_.limits);
 }
 
 void Ingress::UpdateDeadline(IngressChannel& channel) {
   const TimePoint deadline = channel.GetDeadline();
   deadline_ = std::min(deadline_, deadline);
-  timer_deadlines_[channels_.GetIndex(&channel)] = channel.IsIdle() ? context_.now : deadline;
+  timer_deadlines_.SetDeadline(channels_.GetIndex(&channel),
+                               channel.IsIdle() ? context_.now : deadline);
 }
 
 void Ingress::Schedule(IngressChannel& channel) {
   UpdateDeadline(channel);
-  if (channel.is_scheduled || !channel.IsReadyToSend()) return;
-  channel.is_scheduled = true;
-  ready_.PushBack(&channel);
+  Rack& rack = paths_[channel.destination().rack];
+  if (!channel.is_scheduled && channel.IsReadyToSend()) {
+    channel.is_scheduled = true;
+    (rack.waiting_channels.empty() ? ready_ : rack.waiting_channels).PushBack(&channel);
+  }
+  ResumeWaitingChannel(rack);
+}
+
+void Ingress::ResumeWaitingChannel(Rack& rack) {
+  if (!rack.waiting_channels.empty() && rack.HasCapacity(context_.now))
+    ready_.PushBack(rack.waiting_channels.PopFront());
+}
+
+void Ingress::FinishSend(IngressChannel* channel, Rack& rack) {
+  if (!channel->FinishTurn()) return ready_.InsertAfter(nullptr, channel);
+  if (rack.waiting_channels.empty() && rack.HasCapacity(context_.now))
+    return ready_.PushBack(channel);
+  channel->is_scheduled = channel->IsReadyToSend();
+  if (channel->is_scheduled) rack.waiting_channels.PushBack(channel);
+  Schedule(*channel);
 }
 
 void Ingress::RunTimers() {
   drop_budget_ = context_.limits.probe_period / kDropInterval;
-  deadline_ = kNever;
-  channels_.ForEach([&](IngressChannel& channel) {
-    const TimePoint deadline = timer_deadlines_[channels_.GetIndex(&channel)];
-    if (deadline > context_.now) {
-      deadline_ = std::min(deadline_, deadline);
-      return;
-    }
+  deadline_ = timer_deadlines_.HandleDueDeadlines(context_.now, [&](size_t index) {
+    IngressChannel& channel = channels_.GetObject(index);
     channel.HandleTimers();
     Schedule(channel);
-    if (!channel.IsIdle() || channel.is_scheduled) return;
+    if (!channel.IsIdle()) return;
+    timer_deadlines_.SetDeadline(index, kNever);
+    if (channel.is_scheduled) return;
     channel.SaveWindow();
     GetDestination(channel.destination()).channel = nullptr;
     channels_.Destroy(&channel);
@@ -180,20 +223,25 @@ void Ingress::RunTimers() {
 
 void Ingress::Poll() {
   CommitConfirmations();
+  ledger_.DecayServiceCounts();
   EnqueueAcceptedPackets();
   if (context_.now >= next_scan_time_) ScanCustody();
   while (context_.now >= recall_deadline_) EndRecall(*recalling_hosts_.begin());
   if (context_.now >= deadline_) RunTimers();
-  decltype(ready_) blocked;
+  ChannelQueue blocked;
   size_t overtaken_count = 0;
   while (!ready_.empty()) {
     IngressChannel* channel = ready_.PopFront();
+    Rack& rack = paths_[channel->destination().rack];
     if (!channel->IsReadyToSend()) {
       channel->is_scheduled = false;
       Schedule(*channel);
+    } else if (!rack.HasCapacity(context_.now)) {
+      UpdateDeadline(*channel);
+      rack.waiting_channels.InsertAfter(nullptr, channel);
     } else if (router_.CanSend(channel->destination().rack)) {
       channel->Send();
-      ready_.InsertAfter(channel->FinishTurn() ? ready_.back() : nullptr, channel);
+      FinishSend(channel, rack);
       if (channel->destination().rack != context_.config.id) overtaken_count = blocked.size();
     } else {
       channel->HandleBlockedSend();
@@ -204,7 +252,8 @@ void Ingress::Poll() {
   // A channel with more next hops can keep the only ones of another full for good.
   for (IngressChannel* channel = blocked.front(); overtaken_count-- > 0;
        channel = channel->next_ready) {
-    if (!channel->IsReadyToSend()) continue;
+    const Rack& rack = paths_[channel->destination().rack];
+    if (!channel->IsReadyToSend() || !rack.HasCapacity(context_.now)) continue;
     channel->Send();
     UpdateDeadline(*channel);
   }

@@ -3,6 +3,7 @@
 #include <set>
 #include <vector>
 
+#include "core/transport/deadline_table.h"
 #include "core/transport/ingress_channel.h"
 #include "core/wire/ipv4.h"
 
@@ -56,8 +57,25 @@ class Ingress {
     IngressChannel* channel = nullptr;
   };
 
+  using ChannelQueue = IntrusiveQueue<IngressChannel, &IngressChannel::next_ready>;
+
+  struct Rack : RackPath {
+    using RackPath::RackPath;
+
+    // Scheduled channels that wait for room in the rack's window.
+    ChannelQueue waiting_channels;
+  };
+
   Destination& GetDestination(HostLocation host) {
     return destinations_[context_.config.addresses.GetHostIndex(host)];
+  }
+  template <typename Visitor>
+  void ForEachChannelTo(RackId rack, Visitor visit) {
+    const size_t host_count = context_.config.addresses.GetHostCount(rack);
+    for (size_t port = 0; port < host_count; ++port) {
+      IngressChannel* channel = GetDestination({rack, static_cast<HostPortIndex>(port)}).channel;
+      if (channel != nullptr) visit(*channel);
+    }
   }
   // Creates the channel if it is idle.
   IngressChannel& GetChannel(HostLocation destination);
@@ -71,6 +89,10 @@ class Ingress {
   // Call after anything that changes a channel.
   void Schedule(IngressChannel& channel);
   void UpdateDeadline(IngressChannel& channel);
+  // Call whenever the rack's window may have room.
+  void ResumeWaitingChannel(Rack& rack);
+  void ResumeDeferredRequests(RackId rack);
+  void FinishSend(IngressChannel* channel, Rack& rack);
   void EnqueueAcceptedPackets();
   void RunTimers();
   void ScanCustody();
@@ -85,18 +107,20 @@ class Ingress {
   TimePoint recall_deadline_ = kNever;
   // Of a channel that has not been used yet.
   uint64_t first_sequence_ = 1;
+  RackWindow::Common common_window_{context_.config.host_ports.size() * ledger_.min_packet_count()};
   ReorderWindow::Common common_reorder_window_;
-  std::vector<RackPath> paths_;
+  std::vector<Rack> paths_;
   // The rack that EndPeriod has examined last.
   size_t polled_rack_ = 0;
   SenderQueue::SenderPool sender_pool_;
   size_t drop_budget_ = 0;
+  GiveUpTimer::Stalls stalls_;
   ObjectPool<IngressChannel> channels_;
   // By index in channels_: when each needs RunTimers. An idle one is destroyed by the next call.
-  std::vector<TimePoint> timer_deadlines_;
+  DeadlineTable timer_deadlines_;
   // Accepted packets that have yet to join their channels, whose state is being prefetched.
   PacketQueue accepted_;
-  IntrusiveQueue<IngressChannel, &IngressChannel::next_ready> ready_;
+  ChannelQueue ready_;
   // No channel's deadline is earlier.
   TimePoint deadline_ = kNever;
   // Of ScanCustody.

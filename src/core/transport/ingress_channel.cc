@@ -25,7 +25,7 @@ IngressChannel::IngressChannel(const Environment& environment, HostLocation dest
       destination_(destination),
       window_(context_.limits, context_.config.settings.congestion_control),
       loss_timer_(context_, path.delay, path.reorder_window),
-      give_up_timer_(context_.limits, context_.now),
+      give_up_timer_(context_.limits, environment.stalls, context_.now),
       queue_(context_.limits.host_mtu, &environment.sender_pool) {
   window_.Restore(identity.window, context_.now);
 }
@@ -49,6 +49,8 @@ void IngressChannel::Enqueue(Packet* packet) {
 // Apart from an outage, the hold buffer takes what a long path needs beyond the ingress buffer.
 size_t IngressChannel::GetMaxHeldSize(const Account& account) const {
   if (is_stalled() || (IsDraining() && !account.is_congested)) return SIZE_MAX;
+  // A few racks that are short of CPU time must not stop the traffic to the others.
+  if (path_.window.is_late() && !context_.overload.is_fabric_overloaded()) return SIZE_MAX;
   const SwitchLimits& limits = context_.limits;
   const double scale = path_.delay.GetBufferScale(limits);
   if (scale == 1) return 0;
@@ -83,8 +85,8 @@ bool IngressChannel::IsRackSilent() const {
 
 // A slow switch may have a next hop only between answers, so one packet can use an answer late.
 void IngressChannel::HandleBlockedSend() {
-  if (!path_.is_trusted && sent_.empty() && queue_.HasPacketQueuedBy(silence_time_))
-    has_unused_answer_ = true;
+  if (!path_.is_trusted() && sent_.empty() && queue_.HasPacketQueuedBy(silence_time_))
+    has_unused_answer_ = path_.has_unused_answer = true;
 }
 
 // A short flow must not wait until the egress port has served the channel's elephants, so a small
@@ -193,7 +195,10 @@ void IngressChannel::ResendLostPackets() {
   for (Packet* packet = unreceived_.front(); packet != nullptr && IsWithinGrant(*packet);
        packet = packet->next_unreceived) {
     if (packet->send_state != SendState::kLost) continue;
-    if (window_.GetSendTime() > context_.now || !router_.CanSend(destination_.rack)) return;
+    if (window_.GetSendTime() > context_.now || !path_.HasCapacity(context_.now) ||
+        !router_.CanSend(destination_.rack)) {
+      return;
+    }
     packet->is_retransmitted = true;
     context_.waits.ReportIngressWait(WaitKind::kRetransmission, *packet, packet->state_time,
                                      context_.now);
@@ -214,11 +219,13 @@ DataHeader IngressChannel::MakeHeader() const {
 
 void IngressChannel::Transmit(Packet& packet) {
   packet.send_state = SendState::kInFlight;
-  packet.state_time = context_.now;
+  packet.state_time = last_send_time_ = context_.now;
+  path_.window.RecordSent(context_.now);
   // The egress ToR has accepted no copy and never will, so a placeholder takes the sequence.
   if (packet.ip_size > egress_mtu_) CommitPlaceholder(*context_.custody, packet);
   turn_size_ += packet.ip_size;
   loss_timer_.RestartProbeTimer();
+  is_request_deferred_ = false;
   window_.RecordSent(packet.ip_size, context_.now, path_.delay.round_trip());
   // The previous copy has not left this switch yet, and stands in for a new one.
   if (packet.reference_count > 1) return;
@@ -240,6 +247,8 @@ void IngressChannel::Transmit(Packet& packet) {
 
 void IngressChannel::RequestAck() {
   if (router_.GetIncarnation(destination_.rack) == 0) return;
+  last_send_time_ = context_.now;
+  is_request_deferred_ = false;
   UpdateTarget();
   Packet* request = context_.pool.Allocate(Packet::kHeadroom + kMaxVisitedSize);
   DataHeader header = MakeHeader();

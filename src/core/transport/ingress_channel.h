@@ -44,6 +44,7 @@ class IngressChannel {
     SenderQueue::SenderPool& sender_pool;
     // How many more queued packets the channels may drop in this batch.
     size_t& drop_budget;
+    const GiveUpTimer::Stalls& stalls;
   };
 
   IngressChannel(const Environment& environment, HostLocation destination,
@@ -81,12 +82,14 @@ class IngressChannel {
     return true;
   }
   void RequestAck();
+  // For a channel in RackPath::deferred_ports, when its rack has answered. Returns false if it must
+  // stay there, and otherwise makes its request due.
+  bool ResumeRequest();
   void HandleAck(const Ack& ack);
   void HandleTimers();
   // Call when the rack may have become reachable or unreachable.
   void HandleRouteChange();
-  // Pacing and the loss timers go on during this switch's stall, as the fabric does.
-  void HandleStall(Duration duration) { give_up_timer_.HandleStall(duration, context_.now); }
+  void HandleUntrustedRoute() { give_up_timer_.AdvanceCheck(); }
   // Call before an idle channel is destroyed.
   void SaveWindow() {
     identity_.window = window_.Save(context_.now, path_.delay.mean_round_trip());
@@ -160,7 +163,8 @@ class IngressChannel {
     ledger_.Release(accounts_[packet->source_port], packet, outcome);
   }
   void RecordRoute(RouteStatus route);
-  [[nodiscard]] bool IsReportOverdue() const;
+  void RequestAckIfAllowed();
+  void HoldOverduePackets();
   void CheckDestination();
   void RecordOutage(RouteStatus route);
   void GiveUpSentPackets(LossReason reason);
@@ -178,6 +182,8 @@ class IngressChannel {
   bool has_packets_to_resend_ = false;
   // An answer ended a silence while there was no next hop, and nothing has been sent since.
   bool has_unused_answer_ = false;
+  // The channel is in RackPath::deferred_ports, and has sent nothing since.
+  bool is_request_deferred_ = false;
   uint16_t egress_mtu_ = kMaxHostMtu;
   uint32_t turn_size_ = 0;
   // The limit on sent_, and the grant in the latest report, from which it is scaled.
@@ -189,6 +195,8 @@ class IngressChannel {
   TimePoint silence_time_ = TimePoint::min();
   // No packet of sent_ was accepted later.
   TimePoint newest_accept_time_ = TimePoint::min();
+  // Of the latest copy or request.
+  TimePoint last_send_time_ = context_.now;
   CongestionWindow window_;
   LossTimer loss_timer_;
   GiveUpTimer give_up_timer_;

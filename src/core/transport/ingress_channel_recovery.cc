@@ -64,11 +64,20 @@ void IngressChannel::HandleAck(const Ack& ack) {
 
   const ReportEnds ends = GetReportEnds(ack);
   const uint64_t timed_end = std::exchange(described_end_, ends.described);
+  const uint32_t flight_count = path_.window.flight_count();
   const bool has_received = MarkReceivedPackets(ack, timed_end);
+  if (ack.arrival_count > 0) {
+    const bool is_marked =
+        is_remote() && (ack.has_overload_mark || context_.overload.is_overloaded());
+    path_.window.RecordReport(flight_count - path_.window.flight_count(), is_marked,
+                              context_.now - echoed_send_time, path_.delay.GetTargetRoundTrip(),
+                              context_.now);
+  }
   const bool has_resolved = ReleaseResolvedPackets(ack, ends.resolved);
   // News of earlier copies must not postpone the request for one that is still missing.
   if (has_received || has_resolved) {
     loss_timer_.RestartProbeTimer(unreceived_.empty() ? kNever : loss_timer_.probe_time());
+    is_request_deferred_ &= !unreceived_.empty();
   }
   MarkDiscardedPackets(ack, echoed_send_time);
   DetectLosses();
@@ -77,7 +86,7 @@ void IngressChannel::HandleAck(const Ack& ack) {
 // Takes the report's delay samples, and returns the send time that it echoes.
 TimePoint IngressChannel::RecordEcho(const Ack& ack) {
   const TimePoint send_time = context_.DecodeChannelTimestamp(ack.echoed_timestamp);
-  path_.delay.RecordEcho(send_time, context_.now, ack.mean_queue_delay);
+  path_.delay.RecordEcho(send_time, context_.now, ack.mean_queue_delay, ack.has_overload_mark);
   loss_timer_.RecordArrival(send_time);
   if (!is_remote()) return send_time;
   const Duration mean_round_trip = path_.delay.mean_round_trip();
@@ -177,7 +186,10 @@ void IngressChannel::MarkDiscardedPackets(const Ack& ack, TimePoint echoed_send_
 }
 
 void IngressChannel::SetSendState(Packet& packet, SendState state) {
-  if (packet.send_state == SendState::kInFlight) window_.RecordLeftFabric(packet.ip_size);
+  if (packet.send_state == SendState::kInFlight) {
+    window_.RecordLeftFabric(packet.ip_size);
+    path_.window.RecordLeftFabric();
+  }
   packet.send_state = state;
   if (state == SendState::kLost) has_packets_to_resend_ = true;
 }
@@ -216,10 +228,28 @@ void IngressChannel::ShrinkWindow(const Packet& lost_packet) {
 void IngressChannel::HandleTimers() {
   if (has_packets() && context_.now >= give_up_timer_.check_time()) CheckDestination();
   if (context_.now >= loss_timer_.loss_time()) DetectLosses();
-  if (context_.now >= GetProbeTime()) {
-    loss_timer_.BackOffProbeTimer();
-    RequestAck();
+  if (context_.now >= GetProbeTime()) RequestAckIfAllowed();
+}
+
+void IngressChannel::RequestAckIfAllowed() {
+  loss_timer_.BackOffProbeTimer();
+  if (router_.GetIncarnation(destination_.rack) == 0) return;
+  if (path_.request_budget.TryRequest(last_send_time_, loss_timer_.probe_time(),
+                                      context_.overload.is_fabric_overloaded(), context_.now)) {
+    return RequestAck();
   }
+  loss_timer_.DeferRequest();
+  if (std::exchange(is_request_deferred_, true)) return;
+  if (std::ranges::count(path_.deferred_ports, destination_.port) == 0)
+    path_.deferred_ports.push_back(destination_.port);
+}
+
+bool IngressChannel::ResumeRequest() {
+  if (!is_request_deferred_) return true;
+  if (!sent_.empty() && !path_.request_budget.IsOvertaken(last_send_time_)) return false;
+  is_request_deferred_ = false;
+  loss_timer_.ResumeRequest();
+  return true;
 }
 
 void IngressChannel::HandleRouteChange() {
@@ -239,11 +269,18 @@ void IngressChannel::RecordRoute(RouteStatus route) {
   give_up_timer_.RecordRoute(route, context_.now);
 }
 
-bool IngressChannel::IsReportOverdue() const {
-  const TimePoint progress_time = give_up_timer_.progress_time();
-  return sent_.empty()
-             ? IsRackSilent() && loss_timer_.IsReportOverdue(progress_time)
-             : loss_timer_.IsReportOverdue(std::max(progress_time, sent_.front()->state_time));
+// If most reports are late, there is no other traffic to protect, and a held packet only takes RAM.
+void IngressChannel::HoldOverduePackets() {
+  TimePoint wait_start = give_up_timer_.progress_time();
+  if (!sent_.empty()) wait_start = std::max(wait_start, sent_.front()->state_time);
+  const bool is_waiting = !sent_.empty() || IsRackSilent() || !path_.HasCapacity(context_.now);
+  if (!is_waiting || context_.overload.is_fabric_overloaded()) wait_start = context_.now;
+  const TimePoint overdue_time = wait_start + loss_timer_.GetReportTimeout();
+  if (context_.now >= overdue_time) {
+    HoldPackets();
+  } else if (!give_up_timer_.has_evidence()) {
+    give_up_timer_.ScheduleCheck(overdue_time);
+  }
 }
 
 void IngressChannel::CheckDestination() {
@@ -253,8 +290,8 @@ void IngressChannel::CheckDestination() {
   give_up_timer_.CheckDeadlines(context_.now);
   if (is_stalled()) {
     RecordOutage(route);
-  } else if (IsReportOverdue()) {
-    HoldPackets();
+  } else {
+    HoldOverduePackets();
   }
   if (give_up_timer_.state() != State::kExpired) return;
   const LossReason reason = give_up_timer_.GetLossReason(context_.now);

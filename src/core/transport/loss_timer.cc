@@ -36,6 +36,8 @@ void LossTimer::BeginLossDetection() {
   loss_delay_ = delay_.round_trip() + lateness +
                 std::max({GetReorderWindow(), delay_.GetSpread(), lateness,
                           context_.overload.GetExpectedLag()});
+  // Among late switches, the report of a copy that has arrived can outlast any timer.
+  min_lead_ = context_.overload.is_fabric_overloaded() ? context_.limits.dead_interval : Duration();
 }
 
 bool LossTimer::CheckLoss(TimePoint send_time) {
@@ -61,8 +63,9 @@ void LossTimer::RecordFailedRetry() {
 // long one is over.
 Duration LossTimer::GetProbeTimeout() const {
   const SwitchLimits& limits = context_.limits;
-  const Duration timeout = delay_.round_trip() + delay_.GetSpread() / 2 +
-                           (context_.overload.is_overloaded() ? limits.dead_interval : Duration());
+  const Duration timeout =
+      delay_.round_trip() + delay_.GetSpread() / 2 +
+      (context_.overload.is_fabric_overloaded() ? limits.dead_interval : Duration());
   return std::max(std::min(timeout, limits.queue_timeout), limits.probe_period);
 }
 
@@ -82,12 +85,17 @@ void LossTimer::ResetBackoff() {
 void LossTimer::BackOffProbeTimer() {
   const Duration timeout = GetProbeTimeout();
   // A request takes as much CPU time as a packet, so an overloaded switch doubles the wait.
-  const int divisor = context_.overload.is_overloaded() ? 1 : kBackoffDivisor;
+  const int divisor = context_.overload.is_fabric_overloaded() ? 1 : kBackoffDivisor;
   const Duration interval = std::clamp(
       (context_.now - wait_start_) / divisor,
       std::max(timeout / kBackoffRange, context_.limits.probe_period), kBackoffRange * timeout);
   const double jitter = context_.random.DrawFraction() / kJitterDivisor;
   probe_time_ = context_.now + std::chrono::duration_cast<Duration>(interval * (1 + jitter));
+}
+
+// The channel that asks may end without an answer, so the timer keeps its longest interval.
+void LossTimer::DeferRequest() {
+  probe_time_ = std::max(probe_time_, context_.now + kBackoffRange * GetProbeTimeout());
 }
 
 }  // namespace suvi

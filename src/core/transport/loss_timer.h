@@ -23,7 +23,7 @@ class LossTimer {
   // A report echoes a record that was sent at `send_time`.
   void RecordArrival(TimePoint send_time);
   [[nodiscard]] bool IsOvertaken(TimePoint send_time) const {
-    return send_time <= arrived_send_time_;
+    return send_time + min_lead_ <= arrived_send_time_;
   }
 
   // Clears loss_time() before a pass of CheckLoss over the overtaken copies.
@@ -45,11 +45,9 @@ class LossTimer {
     resend_time_ = TimePoint::min();
   }
 
-  // Whether neither queues nor overload explain that no report has arrived since `wait_start`.
-  [[nodiscard]] bool IsReportOverdue(TimePoint wait_start) const {
-    return context_.now - wait_start >
-               context_.limits.stall_timeout + delay_.round_trip() + delay_.GetSpread() &&
-           !context_.overload.is_overloaded();
+  // Queues do not explain a longer wait for a report.
+  [[nodiscard]] Duration GetReportTimeout() const {
+    return context_.limits.stall_timeout + delay_.round_trip() + delay_.GetSpread();
   }
 
   // Call when a copy is sent, or a report has new state.
@@ -58,6 +56,9 @@ class LossTimer {
   void ResetBackoff();
   // Call when probe_time() has passed.
   void BackOffProbeTimer();
+  // Call after BackOffProbeTimer if another channel asks instead, and when that one has an answer.
+  void DeferRequest();
+  void ResumeRequest() { probe_time_ = context_.now; }
 
  private:
   // RFC 9002, section 7.6.1.
@@ -73,6 +74,8 @@ class LossTimer {
   TimePoint arrived_send_time_ = TimePoint::min();
   Duration arrived_round_trip_{};
   Duration loss_delay_{};
+  // How much later than a copy the record that overtakes it must have been sent.
+  Duration min_lead_{};
   TimePoint loss_time_ = kNever;
   TimePoint probe_time_;
   // Of the latest RestartProbeTimer.

@@ -49,6 +49,8 @@ class PathDelay {
                ? 1
                : ToSeconds(2 * unqueued_) / ToSeconds(limits.repair_time);
   }
+  // For RackWindow. It leaves the batches of overloaded switches long enough to be efficient.
+  [[nodiscard]] Duration GetTargetRoundTrip() const { return unqueued_ + limits_->dead_interval; }
   // About round_trip() before the latest flight, which may have sat out a pause.
   [[nodiscard]] Duration GetUsualRoundTrip() const { return max_sample_ / kMaxSampleFactor; }
   // Limits `round_trip` to a few times the estimate.
@@ -56,14 +58,15 @@ class PathDelay {
     return std::min(round_trip, max_sample_);
   }
 
-  // A report's echoed timestamp samples the fastest path. `queue_delay` is as in the report.
-  void RecordEcho(TimePoint send_time, TimePoint now, uint8_t queue_delay) {
+  // A report's echoed timestamp samples the fastest path. The last two are as in the report.
+  void RecordEcho(TimePoint send_time, TimePoint now, uint8_t queue_delay,
+                  bool has_overload_mark = false) {
     if (send_time >= max_sample_time_) {
       max_sample_ = ComputeMaxSample();
       max_sample_time_ = now;
     }
     const Duration round_trip = now - send_time;
-    if (queue_delay <= kDelayUnitsPerTarget) {
+    if (queue_delay <= kDelayUnitsPerTarget && !has_overload_mark) {
       unqueued_ += (LimitSample(round_trip) - unqueued_) / kHistoryWeight;
     }
     RecordSample(round_trip);

@@ -15,19 +15,21 @@ constexpr int kRequestBackoffPeriods = 256;
 }  // namespace
 
 bool RackPath::RecordRoute(RouteStatus route, Incarnation advertised, TimePoint now) {
-  const bool was_trusted = std::exchange(is_trusted, route == RouteStatus::kTrusted);
-  if (is_trusted && !was_trusted) RequireAnswer(now);
+  if (route > std::exchange(route_status, route)) {
+    request_budget.Reset();
+    if (is_trusted()) RequireAnswer(now);
+  }
   if (advertised != 0 && advertised != advertised_incarnation) {
     advertised_incarnation = advertised;
     is_incarnation_new = true;
     if (advertised != answered_incarnation) ForgetIncarnation(now);
   }
-  return is_trusted && std::exchange(is_incarnation_new, false) && is_silent;
+  return is_trusted() && std::exchange(is_incarnation_new, false) && is_silent;
 }
 
 // A route that keeps flapping voids each answer, so the delay doubles until it outlasts the flaps.
 bool RackPath::PollRequest(TimePoint now, const SwitchLimits& limits) {
-  if (!is_silent || !is_trusted || !is_request_due) return false;
+  if (!is_silent || !is_trusted() || !is_request_due) return false;
   if (now >= request_time + kRequestBackoffPeriods * limits.probe_period) request_delay = {};
   if (now < required_echo_time + request_delay) return false;
   is_request_due = false;

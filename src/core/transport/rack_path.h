@@ -1,8 +1,12 @@
 #pragma once
 
+#include <vector>
+
 #include "core/runtime/route_status.h"
 #include "core/transport/path_delay.h"
+#include "core/transport/rack_window.h"
 #include "core/transport/reorder_window.h"
+#include "core/transport/request_budget.h"
 
 namespace suvi {
 
@@ -13,8 +17,9 @@ namespace suvi {
 // incarnation, and a healed partition floods the old one. So after anything that can hide a
 // restart, first transmissions need an answer, and go to the incarnation that sent it.
 struct RackPath {
-  RackPath(const SwitchLimits& limits, ReorderWindow::Common& common_window)
-      : delay(limits), reorder_window(limits, common_window) {}
+  RackPath(const SwitchLimits& limits, RackWindow::Common& common_window,
+           ReorderWindow::Common& common_reorder_window)
+      : delay(limits), window(common_window), reorder_window(limits, common_reorder_window) {}
 
   // Call whenever either argument may have changed; they are as RecordRouter returns them. Returns
   // true once for each new incarnation that has a trusted route and has not answered.
@@ -31,7 +36,13 @@ struct RackPath {
   // `incarnation` has answered a record that was sent at `send_time`.
   void RecordAnswer(Incarnation incarnation, TimePoint send_time, const SwitchContext& context);
 
+  [[nodiscard]] bool HasCapacity(TimePoint now) const {
+    return window.HasCapacity(now, delay.GetTargetRoundTrip());
+  }
+  [[nodiscard]] bool is_trusted() const { return route_status == RouteStatus::kTrusted; }
+
   PathDelay delay;
+  RackWindow window;
   // Until then, the latest answer allows first transmissions whatever the route and `is_silent`.
   TimePoint answer_deadline = TimePoint::min();
   // Until then, it allows those of packets that were accepted by answer_deadline. The two differ if
@@ -51,12 +62,18 @@ struct RackPath {
   // The latest from RecordRoute that was not zero.
   Incarnation advertised_incarnation = 0;
   bool is_silent = false;
-  bool is_trusted = false;
+  // The latest from RecordRoute.
+  RouteStatus route_status = RouteStatus::kNone;
+  // Some channel may have an unused answer; see IngressChannel::HandleBlockedSend.
+  bool has_unused_answer = false;
   // PollRequest has not returned true since RequireAnswer.
   bool is_request_due = false;
   // The route has not been trusted since advertised_incarnation changed.
   bool is_incarnation_new = false;
   ReorderWindow reorder_window;
+  RequestBudget request_budget;
+  // The host ports whose channels `request_budget` has refused.
+  std::vector<HostPortIndex> deferred_ports;
 };
 
 }  // namespace suvi

@@ -42,6 +42,8 @@ struct Ack {
   Incarnation egress_incarnation = 0;
   AckKind kind = AckKind::kReport;
   Incarnation correct_incarnation = 0;
+  // kOverloadFlag.
+  bool has_overload_mark = false;
 
   bool is_host_connected = false;
   // Frames wait for a host that does not read.

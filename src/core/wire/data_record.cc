@@ -71,6 +71,7 @@ std::optional<DataRecord> ParseDataRecord(RoutedRecord record) {
   (record.is_data() ? header.is_fragment : header.is_recall) =
       (record.flags() & kFragmentFlag) != 0;
   header.has_waited_in_stall = (record.flags() & kStallFlag) != 0;
+  header.has_overload_mark = (record.flags() & kOverloadFlag) != 0;
   header.is_ack_request = !record.is_data();
   return DataRecord{header, reader.rest()};
 }

@@ -37,8 +37,9 @@ struct DataHeader {
   bool is_ack_request = false;
   // Only in a request: it recalls the packets up to `sequence`; see transport/ingress_recall.cc.
   bool is_recall = false;
-  // Set on the way, as kStallFlag.
+  // Set on the way, as kStallFlag and kOverloadFlag.
   bool has_waited_in_stall = false;
+  bool has_overload_mark = false;
 };
 
 struct DataRecord {

@@ -68,10 +68,53 @@ TEST_F(LinkQueueTest, FullQueueDiscardsDataButTakesARequest) {
   Push(1, RecordType::kAckRequest);
   EXPECT_EQ(GetDiscardCount(), 1);
   PacketQueue extracted;
-  queue_.ExtractIf([](const Packet&) { return true; }, extracted);
+  queue_.RequireCheck();
+  queue_.ExtractIf(
+      0, [](const Packet&) { return true; }, extracted);
   EXPECT_EQ(extracted.size(), limits_.transit_buffer + 1);
   Push(limits_.transit_buffer);
   EXPECT_EQ(GetDiscardCount(), 1);
+}
+
+TEST_F(LinkQueueTest, RouteChangeChecksEachRecordBeforeItIsSentAndNotTheWholeBacklog) {
+  constexpr size_t kBatchSize = 200;
+  Push(10 * kBatchSize);
+  queue_.RequireCheck();
+  Push(10);
+  for (int batch = 0; batch < 11; ++batch) {
+    size_t checked_count = 0;
+    PacketQueue extracted;
+    queue_.ExtractIf(
+        kBatchSize * kRecordSize, [&](const Packet&) { return ++checked_count == 0; }, extracted);
+    EXPECT_EQ(checked_count, batch < 10 ? kBatchSize : 0);
+    Transmit(kBatchSize);
+    EXPECT_LE(sent_.size(), (batch + 1) * kBatchSize);
+  }
+}
+
+TEST_F(LinkQueueTest, StallVisitsOnlyTheRecordsSinceThePreviousOne) {
+  Push(10);
+  queue_.HandleStall(timeout_);
+  const auto take_flags = [&] {
+    size_t flagged_count = 0;
+    PacketQueue extracted;
+    queue_.RequireCheck();
+    const auto clear_flag = [&](const Packet& packet) {
+      flagged_count += (packet.output()[0] & kStallFlag) != 0 ? 1 : 0;
+      packet.output()[0] &= ~kStallFlag;
+      return false;
+    };
+    queue_.ExtractIf(0, clear_flag, extracted);
+    return flagged_count;
+  };
+  EXPECT_EQ(take_flags(), 10);
+  Push(3);
+  queue_.HandleStall(timeout_);
+  EXPECT_EQ(take_flags(), 3);
+  Transmit(13);
+  Push(2);
+  queue_.HandleStall(timeout_);
+  EXPECT_EQ(take_flags(), 2);
 }
 
 TEST_F(LinkQueueTest, RecordCarriesItsWaitOrTheLongerBacklog) {

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <functional>
 
 #include "core/transport/egress.h"
@@ -23,8 +24,12 @@ class RecordingRouter : public RecordRouter {
  public:
   explicit RecordingRouter(SwitchContext& context) : context_(context) {}
 
-  [[nodiscard]] Incarnation GetIncarnation(RackId /*rack*/) const override { return advertised; }
+  [[nodiscard]] Incarnation GetIncarnation(RackId /*rack*/) const override {
+    ++query_count;
+    return advertised;
+  }
   [[nodiscard]] RouteStatus GetRouteStatus(RackId /*rack*/) const override {
+    ++query_count;
     if (advertised == 0) return RouteStatus::kNone;
     return is_suspect ? RouteStatus::kSuspect : RouteStatus::kTrusted;
   }
@@ -36,6 +41,7 @@ class RecordingRouter : public RecordRouter {
     uint8_t* record = packet->output().data();
     last_record.assign(record,
                        record + AppendVisited(record, packet->output_size, context_.config.id));
+    if (log != nullptr) log->push_back(last_record);
     context_.pool.Release(packet);
   }
   void RecordRoundTrip(RackId /*rack*/, PortIndex /*port*/, Duration /*round_trip*/) override {
@@ -46,7 +52,11 @@ class RecordingRouter : public RecordRouter {
   bool is_suspect = false;
   bool can_send = true;
   Record last_record;
+  // Takes every record, if it is set.
+  std::deque<Record>* log = nullptr;
   size_t round_trip_count = 0;
+  // Calls of GetIncarnation and GetRouteStatus.
+  mutable size_t query_count = 0;
 
  private:
   SwitchContext& context_;
@@ -59,11 +69,11 @@ struct EgressTor : TestContext {
     egress.SetHostConnected(0, true);
   }
 
-  // Returns the acknowledgment.
-  Record Receive(const Record& record) {
+  // Writes the packets of `port` to its host, and returns the acknowledgment.
+  Record Receive(const Record& record, HostPortIndex port = 0) {
     egress.HandleRecord(ParseRecord(record));
     egress.ReleasePackets();
-    while (!is_host_blocked && WritePacket()) {
+    while (!is_host_blocked && WritePacket(port)) {
     }
     egress.SetHostBlocked(0, is_host_blocked);
     context.now += context.limits.ack_delay;
@@ -72,14 +82,14 @@ struct EgressTor : TestContext {
   }
 
   // Returns false if there is none.
-  bool WritePacket() {
-    Packet* packet = egress.PopPacket(0);
+  bool WritePacket(HostPortIndex port = 0) {
+    Packet* packet = egress.PopPacket(port);
     if (packet == nullptr) return false;
     packet->SetOutputWithHeader(kLengthPrefixSize);
-    const std::array frames = {egress.DescribeFrame(0, *packet)};
-    egress.log().BeginWrite(0, frames);
-    egress.log().FinishWrite(0, frames);
-    egress.HandleWritten(0, packet);
+    const std::array frames = {egress.DescribeFrame(port, *packet)};
+    egress.log().BeginWrite(port, frames);
+    egress.log().FinishWrite(port, frames);
+    egress.HandleWritten(port, packet);
     return true;
   }
 

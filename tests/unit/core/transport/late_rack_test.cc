@@ -1,0 +1,216 @@
+// What an ingress ToR sends, accepts and computes for a rack that is late or silent.
+#include <deque>
+
+#include "core/transport/test_tors.h"
+
+namespace suvi {
+namespace {
+
+constexpr size_t kPacketSize = 100;
+// Of the late switch, in records for each tenth of a probe period.
+constexpr size_t kServiceRate = 2;
+constexpr int kStepsPerPeriod = 10;
+
+SwitchConfig MakeWideConfig(SwitchId id, HostPortIndex channel_count) {
+  SwitchConfig config = MakeTestConfig(id);
+  config.addresses.first_hosts = {0, 2, HostIndex{2} + channel_count};
+  if (id == 1) config.host_ports.resize(channel_count, config.host_ports[0]);
+  return config;
+}
+
+// An ingress ToR with one channel to each host of the egress ToR, and a FIFO between the two.
+struct TorPair {
+  explicit TorPair(HostPortIndex count) : channel_count(count) {
+    for (HostPortIndex port = 0; port < count; ++port) egress.egress.SetHostConnected(port, true);
+    ingress.router.log = &fifo;
+  }
+
+  // Host 0 sends to the channels in turn, while its port takes packets.
+  void OfferPackets(size_t count) {
+    for (; count > 0 && ingress.ingress.ledger().HasCapacity(0); --count) {
+      ingress.SendPacket(kPacketSize, 0, ingress.counters->accepted.Get() % channel_count);
+    }
+  }
+
+  void DeliverRecord(Record record) {
+    if (is_marking) record[0] |= kOverloadFlag;
+    ingress.Receive(egress.Receive(record, PeekDataHostPort(ParseRecord(record))));
+  }
+
+  void RunPeriods(int period_count, size_t offered_rate, size_t service_rate) {
+    for (int step = 0; step < period_count * kStepsPerPeriod; ++step) {
+      ingress.context.now += ingress.limits.probe_period / kStepsPerPeriod;
+      ingress.context.overload.BeginBatch({});
+      ingress.Poll();
+      OfferPackets(offered_rate);
+      for (size_t count = 0; count < service_rate && !fifo.empty(); ++count) {
+        DeliverRecord(fifo.front());
+        fifo.pop_front();
+      }
+    }
+  }
+
+  [[nodiscard]] uint64_t GetConfirmedCount() const { return ingress.counters->confirmed.Get(); }
+  // What the late switch serves in the target round trip.
+  [[nodiscard]] double GetTargetFlight() const {
+    const SwitchLimits& limits = ingress.limits;
+    return kServiceRate * kStepsPerPeriod * ToSeconds(limits.round_trip + limits.dead_interval) /
+           ToSeconds(limits.probe_period);
+  }
+
+  HostPortIndex channel_count;
+  EgressTor egress{1, MakeWideConfig(1, channel_count)};
+  IngressTor ingress{2, egress, MakeWideConfig(0, channel_count)};
+  std::deque<Record> fifo;
+  bool is_marking = true;
+};
+
+// The host cannot be paused, so only the rack's window and request budget act.
+TEST(LateRackTest, FlightFollowsTheServiceAtFourTimesItsRate) {
+  for (const HostPortIndex channel_count : {1, 8, 200}) {
+    SCOPED_TRACE(+channel_count);
+    TorPair tors(channel_count);
+    tors.RunPeriods(100, 4 * kServiceRate, kServiceRate);
+    const uint64_t old_count = tors.GetConfirmedCount();
+    tors.RunPeriods(100, 4 * kServiceRate, kServiceRate);
+    EXPECT_NEAR(tors.fifo.size(), tors.GetTargetFlight(), tors.GetTargetFlight() / 4);
+    EXPECT_GT(tors.GetConfirmedCount() - old_count, 0.95 * 100 * kStepsPerPeriod * kServiceRate);
+    EXPECT_EQ(tors.ingress.counters->retransmitted.Get(), 0);
+  }
+}
+
+TEST(LateRackTest, ChannelsTakeEqualTurnsInTheWindow) {
+  constexpr HostPortIndex kChannelCount = 8;
+  TorPair tors(kChannelCount);
+  tors.OfferPackets(400 * kChannelCount);
+  tors.RunPeriods(400, 4 * kServiceRate, kServiceRate);
+  std::vector<size_t> queued_counts;
+  tors.ingress.ingress.ForEachChannel([&](const IngressChannel& channel) {
+    queued_counts.push_back(channel.queued_count() + channel.sent_count());
+  });
+  ASSERT_EQ(queued_counts.size(), kChannelCount);
+  const auto [fewest, most] = std::ranges::minmax(queued_counts);
+  EXPECT_LT(most, 1.1 * static_cast<double>(fewest));
+}
+
+TEST(LateRackTest, PortThatCanBePausedHoldsWhatItDeliversInTwoRoundTrips) {
+  TorPair tors(200);
+  tors.ingress.ingress.SetPauseSize(0, tors.ingress.limits.ingress_buffer_size);
+  tors.RunPeriods(200, 4 * kServiceRate, kServiceRate);
+  EXPECT_NEAR(tors.ingress.counters->GetInCustody(), 2.25 * tors.GetTargetFlight(),
+              tors.GetTargetFlight() / 2);
+  EXPECT_FALSE(tors.fifo.empty());
+}
+
+TEST(LateRackTest, LimitsEndWithTheMarks) {
+  TorPair tors(8);
+  tors.ingress.ingress.SetPauseSize(0, tors.ingress.limits.ingress_buffer_size);
+  tors.RunPeriods(100, 4 * kServiceRate, kServiceRate);
+  tors.is_marking = false;
+  tors.RunPeriods(50, 0, kServiceRate);
+  ASSERT_EQ(tors.ingress.counters->GetInCustody(), 0);
+  tors.OfferPackets(1000);
+  EXPECT_EQ(tors.fifo.size(), 1000);
+}
+
+// Without a mark, a long round trip is that of a long path.
+TEST(LateRackTest, UnmarkedReportsLimitNothing) {
+  TorPair tors(200);
+  tors.is_marking = false;
+  tors.RunPeriods(50, 4 * kServiceRate, kServiceRate);
+  EXPECT_GT(tors.fifo.size(), 10 * tors.GetTargetFlight());
+}
+
+TEST(LateRackTest, FlightStopsGrowingWithoutReports) {
+  TorPair tors(200);
+  tors.RunPeriods(50, 4 * kServiceRate, 0);
+  const auto data_count = std::ranges::count_if(
+      tors.fifo, [](const Record& record) { return ParseRecord(record).is_data(); });
+  EXPECT_NEAR(data_count, 4 * tors.GetTargetFlight(), 4 * kServiceRate);
+}
+
+size_t CountRequestsToSilentRack(HostPortIndex channel_count) {
+  TorPair tors(channel_count);
+  tors.OfferPackets(channel_count);
+  tors.fifo.clear();
+  tors.RunPeriods(200, 0, 0);
+  return tors.fifo.size();
+}
+
+TEST(LateRackTest, RequestsToASilentRackDoNotFollowTheNumberOfChannels) {
+  EXPECT_LT(CountRequestsToSilentRack(200), 2 * CountRequestsToSilentRack(1));
+}
+
+TEST(LateRackTest, OneAnswerMakesAllChannelsAskAtOnce) {
+  constexpr HostPortIndex kChannelCount = 200;
+  TorPair tors(kChannelCount);
+  tors.is_marking = false;
+  tors.OfferPackets(kChannelCount);
+  tors.RunPeriods(50, 0, 0);
+  const Record request = tors.fifo.back();
+  tors.fifo.clear();
+  tors.DeliverRecord(request);
+  EXPECT_GE(tors.fifo.size(), kChannelCount - 1);
+  tors.RunPeriods(10, 0, SIZE_MAX);
+  EXPECT_EQ(tors.GetConfirmedCount(), kChannelCount);
+}
+
+TEST(LateRackTest, UnderOverloadOnlyAMuchLaterRecordShowsALoss) {
+  TorPair tors(1);
+  tors.RunPeriods(20, kServiceRate, kServiceRate);
+  ASSERT_TRUE(tors.ingress.context.overload.is_fabric_overloaded());
+  tors.OfferPackets(2);
+  tors.DeliverRecord(tors.fifo.back());
+  tors.fifo.clear();
+  tors.ingress.RunFor(100 * tors.ingress.limits.probe_period);
+  EXPECT_EQ(tors.ingress.counters->retransmitted.Get(), 0);
+  tors.DeliverRecord(tors.fifo.back());
+  EXPECT_EQ(tors.ingress.counters->retransmitted.Get(), 1);
+}
+
+// The ToR asks its router whenever it schedules or checks a channel. Here, each of `channel_count`
+// channels has one packet that waits for the rack's window.
+size_t CountRouterQueries(HostPortIndex channel_count,
+                          const std::function<void(IngressTor&)>& action) {
+  TorPair tors(channel_count);
+  tors.ingress.ingress.UpdatePaths();
+  tors.RunPeriods(100, 4 * kServiceRate, kServiceRate);
+  const size_t old_count = tors.ingress.router.query_count;
+  action(tors.ingress);
+  return tors.ingress.router.query_count - old_count;
+}
+
+TEST(BacklogWorkTest, StallAndChangeOfOtherRoutesVisitNoChannel) {
+  const auto change_routes = [](IngressTor& tor) {
+    tor.ingress.HandleStall(tor.limits.probe_period);
+    tor.ingress.HandleRouteChange();
+    tor.ingress.UpdatePaths();
+    tor.Poll();
+  };
+  EXPECT_EQ(CountRouterQueries(200, change_routes), CountRouterQueries(1, change_routes));
+}
+
+TEST(BacklogWorkTest, WaitingChannelHasNoTimerInEachPeriod) {
+  constexpr int kPeriodCount = 200;
+  constexpr HostPortIndex kChannelCount = 200;
+  const auto wait = [&](IngressTor& tor) { tor.RunFor(kPeriodCount * tor.limits.probe_period); };
+  // A timer in each period would take at least two queries.
+  EXPECT_LT(CountRouterQueries(kChannelCount, wait), kChannelCount * kPeriodCount / 2);
+}
+
+TEST(BacklogWorkTest, DeadlineTableVisitsOnlyDueIndexes) {
+  DeadlineTable table;
+  const auto get_time = [](size_t index) { return TimePoint(Duration(index * 7 % 1000)); };
+  for (size_t index = 0; index < 1000; ++index) table.SetDeadline(index, get_time(index));
+  table.SetDeadline(0, kNever);
+  for (TimePoint now(Duration(1)); now < TimePoint(Duration(1000)); now += Duration(1)) {
+    std::vector<TimePoint> times;
+    const TimePoint next_time =
+        table.HandleDueDeadlines(now, [&](size_t index) { times.push_back(get_time(index)); });
+    ASSERT_EQ(times, std::vector{now});
+    ASSERT_EQ(next_time, now == TimePoint(Duration(999)) ? kNever : now + Duration(1));
+  }
+}
+
+}  // namespace
+}  // namespace suvi
