@@ -7,6 +7,7 @@
 #include "core/wire/byte_io.h"
 #include "daemon/io/frame_buffer.h"
 #include "daemon/io/tap_frame_store.h"
+#include "daemon/io/tap_queue_layout.h"
 #include "daemon/socket_test_support.h"
 #include "fuzz_support.h"
 
@@ -14,7 +15,7 @@ namespace suvi {
 namespace {
 
 constexpr size_t kReadSize = 8192;
-constexpr size_t kMaxTapFrameSize = 1600;
+constexpr size_t kMaxTapFrameSize = 1640;
 constexpr int kMaxStepCount = 200;
 
 // The host, the core and the file system around one port.
@@ -144,9 +145,28 @@ void FuzzStreamPort(ByteReader& input, PortFixture& fixture) {
   }
 }
 
+// Returns the frames of the previous process, with that of its interrupted read.
+std::vector<TapFrameStore::Slot*> RecoverSlots(TapFrameStore& store) {
+  std::vector<TapFrameStore::Slot*> slots = store.Recover();
+  if (const auto read = store.GetInterruptedRead()) {
+    if (auto* slot = store.Add(read->first, read->second, {}, {})) slots.push_back(slot);
+  }
+  return slots;
+}
+
+// A kill can leave only the IP header to tell the size of a read.
+std::string WrapInIpv4(const std::string& payload) {
+  std::string frame = std::string(kEthernetHeaderSize + kMinIpv4HeaderSize, '\0') + payload;
+  auto* ip_header = reinterpret_cast<uint8_t*>(&frame[kEthernetHeaderSize]);
+  StoreInteger<uint16_t>(ip_header - sizeof kIpv4EtherType, kIpv4EtherType);
+  ip_header[0] = 0x45;
+  SetIpv4Size(ip_header, frame.size() - kEthernetHeaderSize);
+  return frame;
+}
+
 void RunTapProcess(ByteReader& input, PortFixture& fixture, int step_count) {
   TapFrameStore store(fixture.storage(), kMaxTapFrameSize, /*max_frame_count=*/20);
-  std::vector<TapFrameStore::Slot*> slots = store.Recover();
+  std::vector<TapFrameStore::Slot*> slots = RecoverSlots(store);
   for (int step = 1; step <= step_count; ++step) {
     const int kill_point = step == step_count ? input.Read<uint8_t>() % 4 : -1;
     const int action = input.Read<uint8_t>() % 4;
@@ -157,17 +177,16 @@ void RunTapProcess(ByteReader& input, PortFixture& fixture, int step_count) {
       slots.erase(slots.begin());
       if (action == 0 && kill_point != 0) fixture.TakeFrame(frame);
     } else {
-      const std::string frame = fixture.MakeFrame();
-      const auto [header, buffer] = store.BeginRead();
+      const std::string frame = WrapInIpv4(fixture.MakeFrame());
+      const auto [header, buffer] = store.BeginRead(kUnpausedQueue);
       std::ranges::fill(header, 0);
       std::ranges::copy(frame, buffer.begin());
       fixture.RecordRead(frame);
-      if (kill_point != 0) store.FinishRead(1);
-      if (kill_point == 0 || kill_point == 1) {
-        fixture.may_lose_input = true;
-      } else if (auto* slot = store.Add(buffer.first(frame.size()), {})) {
-        slots.push_back(slot);
-      }
+      if (kill_point == 0) return;
+      const FrameSegmenter read({}, buffer.first(frame.size()));
+      store.FinishRead(read);
+      if (kill_point == 1) return;
+      if (auto* slot = store.Add(read, kUnpausedQueue, {}, {})) slots.push_back(slot);
     }
     if (kill_point == 2) fixture.RevertRefusals(refused);
   }
@@ -179,7 +198,8 @@ void FuzzTapPort(ByteReader& input, PortFixture& fixture) {
     fixture.PrepareRestart();
   }
   TapFrameStore store(fixture.storage(), kMaxTapFrameSize, /*max_frame_count=*/20);
-  for (const TapFrameStore::Slot* slot : store.Recover()) fixture.TakeFrame(store.GetFrame(*slot));
+  for (const TapFrameStore::Slot* slot : RecoverSlots(store))
+    fixture.TakeFrame(store.GetFrame(*slot));
 }
 
 }  // namespace

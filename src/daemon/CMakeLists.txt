@@ -1,5 +1,7 @@
 find_package(absl REQUIRED)
-suvi_add_module(daemon suvi_emulation absl::flat_hash_map nlohmann_json::nlohmann_json Threads::Threads)
+pkg_check_modules(bpf REQUIRED IMPORTED_TARGET libbpf>=1.0)
+suvi_add_module(daemon
+  suvi_emulation absl::flat_hash_map nlohmann_json::nlohmann_json PkgConfig::bpf Threads::Threads)
 
 add_library(switch_main OBJECT main.cc)
 target_link_libraries(switch_main PRIVATE suvi_daemon)
@@ -32,7 +34,7 @@ endif()
 # the system's security updates and contains no LGPL code.
 option(SUVI_STATIC_SWITCH "Link suvi-switch statically" ON)
 if(SUVI_STATIC_SWITCH)
-  pkg_check_modules(switch REQUIRED absl_flat_hash_map absl_strings libgcrypt libsodium)
+  pkg_check_modules(switch REQUIRED absl_flat_hash_map absl_strings libbpf libgcrypt libsodium)
   # The modules' targets would add their shared libraries.
   list(APPEND modules config daemon)
   list(TRANSFORM modules REPLACE ".+" "$<TARGET_FILE:suvi_\\0>" OUTPUT_VARIABLE archives)

@@ -22,9 +22,6 @@ namespace {
 constexpr size_t kPortQuantum = 48 << 10;
 constexpr Duration kReloadPollInterval = std::chrono::milliseconds(1);
 
-// Off until a TAP port can go on from a recovered state.
-constexpr bool kHoldsTapDevices = false;
-
 uint64_t DrawSeed() {
   std::random_device device;
   return std::uniform_int_distribution<uint64_t>()(device);
@@ -67,7 +64,7 @@ std::unique_ptr<HostPortIo> SwitchDriver::OpenPort(HostPortIndex port, bool is_s
 
 void SwitchDriver::HoldDevice(HostAttachment& host, HostPortIndex port, bool is_inherited) {
   host.held_device = {};
-  if (kHoldsTapDevices && host.port->has_tap_device()) {
+  if (host.port->has_tap_device()) {
     host.held_device = holders_.HoldPort(
         port, is_inherited, [device = host.port.get()] { return device->ExportState(); });
   } else if (host.port->is_tap()) {
@@ -92,7 +89,7 @@ std::vector<SwitchDriver::HostAttachment> SwitchDriver::OpenHostPorts(
     try {
       HostIoState& port_state = inherited_state.host_ports[port];
       if (port_state.descriptors.empty() || port_state.is_recovered) {
-        CountFramesOfMissingDevice(config_, GetPortStorage(port));
+        CountFramesOfMissingDevice(config_, GetPortStorage(port), port_state);
       }
       const bool is_inherited_device = port_state.is_tap;
       hosts[port].port = OpenPort(port, /*is_start=*/true, std::move(port_state));

@@ -107,24 +107,56 @@ struct TapInputCommit {
   uint64_t removed_serial = 0;
   // The queued frames, and those of the last read that have yet to be queued.
   uint32_t frame_count = 0;
+  // The latter. The read is in read_buffer while ProcessCommits::read_count is `read_number`.
+  uint32_t unqueued_count = 0;
+  uint64_t read_number = 0;
+  uint32_t read_size = 0;
+  uint8_t read_queue_index = 0;
   // The kernel stores the VirtioHeader of a read here, over a first byte of kUnreadFlags.
   std::array<uint8_t, 10> read_header{};
+  // The fields about the read's size and frames are not yet set.
   bool is_reading = false;
   RefusalUpdate refusals;
 };
 
 // See TapLossAccount.
 struct TapLossCommit {
+  // TapRecord::device_id.
   uint64_t device_id = 0;
   // The kernel's counters, as far as they have been counted.
-  uint64_t drop_total = 0;
+  uint64_t device_drop_total = 0;
+  uint64_t qdisc_drop_total = 0;
   uint64_t misaddressed_total = 0;
   // The frames that the port had read before it had this device.
   uint64_t earlier_read_count = 0;
+  // Of the frames that the host has offered and that have entered no queue: those that were lost,
+  // and those that its own filters have taken.
+  uint64_t unqueued_count = 0;
+  uint64_t diverted_count = 0;
   // This device's part of tap_kernel_drop.
   uint64_t lost_count = 0;
   // The kernel has dropped a frame, or the device has been closed.
   bool has_lost_frames = false;
+  // The device has no frame counter, and earlier_read_count is less the root qdisc's packets then.
+  bool uses_qdisc_count = false;
+  RefusalUpdate refusals;
+};
+
+// From the commands that remove a port's TAP devices; see ReportRemovedDevice.
+struct TapRemovalReport {
+  // Of the last device that was reported.
+  uint64_t last_device_id = 0;
+  // The final counts of the last one for which the port had an account.
+  uint64_t account_device_id = 0;
+  uint64_t offered_count = 0;
+  uint64_t entered_count = 0;
+  // The frames of all those that no ToR has opened.
+  uint64_t unopened_total = 0;
+};
+
+struct TapRemovalCommit {
+  // TapRemovalReport::unopened_total, as far as it has been counted.
+  uint64_t unopened_total = 0;
   RefusalUpdate refusals;
 };
 
@@ -134,8 +166,12 @@ struct PortCommits {
   DoubleBuffer<StreamInputCommit> stream;
   DoubleBuffer<TapInputCommit> tap;
   DoubleBuffer<TapLossCommit> tap_loss;
-  // From a command that has removed the TAP device of a dead ToR: the frames that were sent on it.
-  Counter removed_tap_sent_count;
+  DoubleBuffer<TapRemovalReport> tap_removal_report;
+  DoubleBuffer<TapRemovalCommit> tap_removal;
+  // The TAP device's rx_packets after the last write that is in finished_frames.
+  Counter tap_write_count;
+  // By queue of the TAP device: a lower bound on the frames that have left it.
+  std::array<Counter, 16> tap_dequeued_counts;
   // An upper bound on the packets that the connected stream client has yet to read.
   Counter unread_packet_count;
   // The holders' ids of the connections to which `stream` and unread_packet_count belong.
@@ -158,6 +194,7 @@ struct ProcessCommits {
       port.stream.Get().refusals.Apply(counters);
       port.tap.Get().refusals.Apply(counters);
       port.tap_loss.Get().refusals.Apply(counters);
+      port.tap_removal.Get().refusals.Apply(counters);
     }
   }
   // Takes read_buffer from whichever port had it, and returns the new read's number.

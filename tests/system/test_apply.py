@@ -14,6 +14,7 @@ from installation import install_switch_script, start_installed_fabric
 from namespace_hosts import (REQUIRES_ROOT, add_namespaces, create_namespace, get_namespace, ping,
                              run_ip)
 from numbered_traffic import PAYLOAD_SIZE, check_half_load
+from tap_faults import read_link_speed
 
 SHAPE = {"spines_per_plane": 1, "link_rate": "4Mbit"}
 # Hosts 0 and 1 are in the first pod, and hosts 2 and 3 in the second.
@@ -318,9 +319,7 @@ def test_namespaces_stay_and_reach_a_new_pod(start_fabric):
         assert apply_file(fabric).stderr == ""
         assert run_ip(namespace, "route", "address show eth0 scope global") == (
             configuration.replace("198.18.0.0/23", "198.18.0.0/22"))
-        assert "rate 7920Kbit" in subprocess.check_output(
-            ["tc", "-netns", namespace, "class", "show", "dev", "eth0", "classid", "1:1"],
-            text=True)
+        wait_until(lambda: read_link_speed(namespace) == 8)
         [address] = add_namespaces(fabric, 4)
         for host in (0, 2):
             ping(fabric, host, address)

@@ -44,7 +44,7 @@ def test_host_that_changes_its_mac_address_keeps_receiving(fabric: Fabric,
     with (open_udp_socket(get_namespace(fabric, 0)) as sender,
           open_udp_socket(namespace) as receiver):
         ping(fabric, 0, address)
-        # Those that wait in the shaper keep the old source address.
+        # Those that wait in the qdisc keep the old source address.
         send_numbers(receiver, sender_address, range(backlog_count))
         run_ip(namespace, "link set dev eth0 address 02:00:00:00:00:22")
         assert receive_numbers(sender, backlog_count) == list(range(backlog_count))

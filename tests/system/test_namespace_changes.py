@@ -3,9 +3,10 @@
 import subprocess
 import sys
 
-from harness import TIMEOUT_S, Fabric, assert_delivery, format_settings
+from harness import TIMEOUT_S, Fabric, assert_delivery, format_settings, wait_until
 from namespace_hosts import REQUIRES_ROOT, add_namespaces, get_namespace, run_in_host, run_ip
 from namespace_sockets import open_udp_socket, receive_numbers
+from tap_faults import read_link_speed
 
 pytestmark = REQUIRES_ROOT
 
@@ -25,11 +26,6 @@ def write_hosts(fabric: Fabric, hosts: str, **shape: object) -> None:
 
 def apply_topology(fabric: Fabric) -> None:
     fabric.run("apply", fabric.topology, *format_settings())
-
-
-def read_shaper_class(namespace: str) -> str:
-    return subprocess.check_output(
-        ["tc", "-netns", namespace, "class", "show", "dev", "eth0", "classid", "1:1"], text=True)
 
 
 def test_running_program_resolves_the_applied_names(make_fabric) -> None:
@@ -53,8 +49,7 @@ def test_higher_rate_and_route_of_a_lost_prefix_follow_the_tor(make_fabric) -> N
     namespace, old_pid = get_namespace(fabric, 0), fabric.get_switch("tor-0-0")["pid"]
 
     def list_changes() -> list[bool]:
-        return ["9900Kbit" in read_shaper_class(namespace),
-                "192.0.2.0/24" in run_ip(namespace, "route")]
+        return [read_link_speed(namespace) == 10, "192.0.2.0/24" in run_ip(namespace, "route")]
 
     write_hosts(fabric, "[{host: 7, prefixes: [192.0.2.0/24]}]", host_link_rate="10Mbit")
     with fabric.spawn("apply", fabric.topology, *format_settings()) as command:
@@ -62,7 +57,7 @@ def test_higher_rate_and_route_of_a_lost_prefix_follow_the_tor(make_fabric) -> N
             changes = list_changes()
             assert not any(changes) or fabric.get_switch("tor-0-0")["pid"] != old_pid, changes
     assert command.returncode == 0
-    assert list_changes() == [True, True]
+    wait_until(lambda: list_changes() == [True, True])
 
 
 def test_restored_device_follows_a_later_rate(fabric: Fabric) -> None:
@@ -71,9 +66,10 @@ def test_restored_device_follows_a_later_rate(fabric: Fabric) -> None:
     fabric.generate(host_link_rate="20Mbit")
     apply_topology(fabric)
     add_namespaces(fabric, 0)
+    assert read_link_speed(get_namespace(fabric, 0)) == 20
     fabric.generate()
     apply_topology(fabric)
-    assert "9900Kbit" in read_shaper_class(get_namespace(fabric, 0))
+    wait_until(lambda: read_link_speed(get_namespace(fabric, 0)) == 10)
 
 
 def test_packets_wait_for_a_device_that_was_deleted_before_a_tor_crash(start_fabric) -> None:

@@ -1,5 +1,6 @@
 """A namespace is removed despite an interrupted command or a lack of threads."""
 
+import contextlib
 import shutil
 from pathlib import Path
 
@@ -9,7 +10,7 @@ from harness import Fabric, assert_delivery, wait_until
 from namespace_hosts import (REQUIRES_DROP_COUNTERS, REQUIRES_ROOT, add_namespaces, get_namespace,
                              ping, run_ip)
 from namespace_sockets import open_udp_socket, receive_numbers, send_numbers
-from test_port_losses import assert_counted_frames
+from tap_faults import assert_counted_frames, assert_kernel_drops, kill_tor
 
 pytestmark = [REQUIRES_ROOT, pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")]
 
@@ -33,7 +34,7 @@ def test_command_after_a_killed_delete_finds_the_namespace(fabric: Fabric, call:
                                                            command: str) -> None:
     _, address = add_namespaces(fabric, 0, 1)
     path = Path("/run/netns", get_namespace(fabric, 0))
-    # The first connection precedes all changes, and the second asks the ToR to close the device.
+    # The first connection precedes all changes, and the second asks whether the ToR responds.
     action = "error=EINTR:signal=KILL:when=" + ("2" if call == "connect" else "1")
     fabric.run("netns", "delete", 0, prefix=build_injection_prefix(call, action),
                expected_status=-9)
@@ -66,16 +67,15 @@ def kill_delete_before_reload(fabric: Fabric) -> None:
                prefix=build_injection_prefix("connect", "error=EINTR:signal=KILL:when=2"))
 
 
-def kill_delete_before_device_deletion(fabric: Fabric) -> None:
-    # The command opens this file to delete the device, after a running ToR has closed it.
+def kill_delete_before_name_removal(fabric: Fabric) -> None:
+    # The device is gone by then, and a running ToR has closed it.
     fabric.run("netns", "delete", 0, expected_status=-9,
-               prefix=(*build_injection_prefix("openat", "error=EINTR:signal=KILL:when=1"),
-                       "--trace-path=/dev/net/tun"))
+               prefix=build_injection_prefix("umount2", "error=EINTR:signal=KILL:when=1"))
 
 
-def kill_tor(fabric: Fabric, namespace: str) -> None:
-    """Returns when the shaper of `namespace` keeps no frames for the ToR's next process."""
-    fabric.run("fault", "kill", "tor-0-0")
+def close_device(fabric: Fabric, namespace: str) -> None:
+    """Kills the ToR and the holders. Returns when `namespace` keeps no frames for the ToR."""
+    kill_tor(fabric, "tor-0-0", kills_holders=True)
     wait_until(lambda: "state DOWN" in run_ip(namespace, "link show dev eth0"))
 
 
@@ -104,7 +104,7 @@ def test_frames_are_counted_after_a_killed_delete_and_a_crash(fabric: Fabric) ->
     namespace = get_namespace(fabric, 0)
     with open_udp_socket(namespace) as sender:
         kill_delete_before_reload(fabric)
-        kill_tor(fabric, namespace)
+        close_device(fabric, namespace)
         send_numbers(sender, address, range(100))
     fabric.run("fault", "restart", "tor-0-0")
     fabric.run("netns", "delete", 0)
@@ -119,7 +119,7 @@ def test_host_keeps_its_port_after_a_killed_delete_and_a_crash(fabric: Fabric) -
           open_udp_socket(get_namespace(fabric, 1)) as receiver):
         kill_delete_before_reload(fabric)
         for cycle_count in (1, 2):
-            kill_tor(fabric, namespace)
+            close_device(fabric, namespace)
             send_numbers(sender, address, range(20))
             fabric.run("fault", "restart", "tor-0-0")
             send_numbers(sender, address, range(100, 110))
@@ -132,9 +132,9 @@ def test_host_keeps_its_port_after_a_killed_delete_and_a_crash(fabric: Fabric) -
 
 def test_stream_client_keeps_its_port_after_a_killed_delete_and_a_crash(fabric: Fabric) -> None:
     add_namespaces(fabric, 0)
-    namespace = get_namespace(fabric, 0)
-    kill_delete_before_device_deletion(fabric)
-    assert "eth0" in run_ip(namespace, "link show")
+    path = Path("/run/netns", get_namespace(fabric, 0))
+    kill_delete_before_name_removal(fabric)
+    assert path.exists()
     receiver, sender = fabric.connect_host(0), fabric.connect_host(2)
     assert_delivery(sender, receiver)
     for _ in range(2):
@@ -148,7 +148,7 @@ def test_stream_client_keeps_its_port_after_a_killed_delete_and_a_refused_comman
         fabric: Fabric, command: str) -> None:
     add_namespaces(fabric, 0)
     path = Path("/run/netns", get_namespace(fabric, 0))
-    kill_delete_before_device_deletion(fabric)
+    kill_delete_before_name_removal(fabric)
     receiver, sender = fabric.connect_host(0), fabric.connect_host(2)
     assert_delivery(sender, receiver)
     assert "stream client" in fabric.run(*command.split(), expected_status=3).stderr
@@ -188,10 +188,7 @@ def test_retry_of_a_killed_add_fails_until_its_tor_can_open_the_device(fabric: F
 
 
 @REQUIRES_DROP_COUNTERS
-@pytest.mark.parametrize("earlier_count", [
-    0,
-    pytest.param(50, marks=pytest.mark.xfail(strict=True, raises=AssertionError,
-                                             reason="the account is of the earlier device"))])
+@pytest.mark.parametrize("earlier_count", [0, 50])
 def test_frames_of_a_device_that_no_tor_has_opened_are_counted(fabric: Fabric,
                                                                earlier_count: int) -> None:
     _, address = add_namespaces(fabric, 0, 1)
@@ -207,51 +204,60 @@ def test_frames_of_a_device_that_no_tor_has_opened_are_counted(fabric: Fabric,
         send_numbers(sender, address, range(50))
     fabric.run("netns", "delete", 0)
     fabric.run("fault", "restart", "tor-0-0")
-    wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"] == 50,
-               timeout_s=1 if earlier_count else 10)
+    assert_kernel_drops(fabric, 50)
 
 
+# The first `sendto` configures the new device.
 @REQUIRES_DROP_COUNTERS
-@pytest.mark.parametrize("call", [
-    "connect",
-    pytest.param("bpf", marks=pytest.mark.xfail(strict=True, raises=AssertionError,
-                                                reason="the device has no frame counter"))])
+@pytest.mark.parametrize("call", ["connect", "bpf", "sendto"])
 def test_frames_are_counted_after_a_killed_add_and_its_retry(fabric: Fabric, call: str) -> None:
     fabric.run("netns", "add", 0, expected_status=-9,
                prefix=build_injection_prefix(call, "error=EINTR:signal=KILL:when=1"))
     _, address = add_namespaces(fabric, 0, 1)
     namespace = get_namespace(fabric, 0)
     with open_udp_socket(namespace) as sender:
-        kill_tor(fabric, namespace)
+        close_device(fabric, namespace)
         send_numbers(sender, address, range(50))
     fabric.run("netns", "delete", 0)
     fabric.run("fault", "restart", "tor-0-0")
-    wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"] == 50,
-               timeout_s=1 if call == "bpf" else 10)
+    assert_kernel_drops(fabric, 50)
 
 
 @REQUIRES_DROP_COUNTERS
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ToR has closed the device")
-def test_frames_between_a_killed_delete_and_the_next_are_counted(fabric: Fabric) -> None:
+@pytest.mark.parametrize("is_tor_killed", [False, True])
+@pytest.mark.parametrize("call, number", [("connect", 2), ("connect", 3), ("umount2", 1)])
+def test_frames_between_a_killed_delete_and_the_next_are_counted(
+        fabric: Fabric, call: str, number: int, is_tor_killed: bool) -> None:
     _, address = add_namespaces(fabric, 0, 1)
-    with open_udp_socket(get_namespace(fabric, 0)) as sender:
-        kill_delete_before_device_deletion(fabric)
-        send_numbers(sender, address, range(30))
-    fabric.run("netns", "delete", 0)
-    wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"] == 30, timeout_s=1)
+    sent_count = 0
+    with (open_udp_socket(get_namespace(fabric, 0)) as sender,
+          open_udp_socket(get_namespace(fabric, 1))):
+        fabric.run("netns", "delete", 0, expected_status=-9,
+                   prefix=build_injection_prefix(call, f"error=EINTR:signal=KILL:when={number}"))
+        if is_tor_killed:
+            kill_tor(fabric, "tor-0-0", kills_holders=True)
+        # Without the device, the host has no route.
+        with contextlib.suppress(OSError):
+            send_numbers(sender, address, range(30))
+            sent_count = 30
+        assert sent_count == (30 if (call, number) == ("connect", 2) else 0)
+        fabric.run("netns", "delete", 0)
+        if is_tor_killed:
+            fabric.run("fault", "restart", "tor-0-0")
+        assert_counted_frames(fabric, sent_count)
 
 
 @REQUIRES_DROP_COUNTERS
 def test_frames_are_counted_after_an_add_between_two_killed_deletes(fabric: Fabric) -> None:
     _, address = add_namespaces(fabric, 0, 1)
-    kill_delete_before_device_deletion(fabric)
-    fabric.run("fault", "kill", "tor-0-0")
+    kill_delete_before_reload(fabric)
+    kill_tor(fabric, "tor-0-0", kills_holders=True)
     fabric.run("netns", "add", 0)
     namespace = get_namespace(fabric, 0)
     wait_until(lambda: "state DOWN" in run_ip(namespace, "link show dev eth0"))
     with open_udp_socket(namespace) as sender:
         send_numbers(sender, address, range(100))
-    kill_delete_before_device_deletion(fabric)
+    kill_delete_before_name_removal(fabric)
     fabric.run("fault", "restart", "tor-0-0")
     fabric.run("netns", "delete", 0)
     assert_counted_frames(fabric, 100)
@@ -262,11 +268,9 @@ def test_frames_are_counted_once_after_a_delete_that_is_killed_beside_a_dead_tor
         fabric: Fabric) -> None:
     _, address = add_namespaces(fabric, 0, 1)
     with open_udp_socket(get_namespace(fabric, 0)) as sender:
-        fabric.run("fault", "kill", "tor-0-0")
+        close_device(fabric, get_namespace(fabric, 0))
         send_numbers(sender, address, range(100))
-    # The device is gone by then.
-    fabric.run("netns", "delete", 0, expected_status=-9,
-               prefix=build_injection_prefix("umount2", "error=EINTR:signal=KILL:when=1"))
+    kill_delete_before_name_removal(fabric)
     for command in ("fault restart tor-0-0", "fault kill tor-0-0", "netns delete 0"):
         fabric.run(*command.split())
         assert_counted_frames(fabric, 100)

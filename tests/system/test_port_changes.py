@@ -1,15 +1,13 @@
 """A TAP port loses no packet while its bridge, its namespace or its ToR changes."""
 
-import json
 import subprocess
 import time
 
 import pytest
 
 from graph_fabric import start_graph, write_graph
-from harness import TIMEOUT_S, wait_until
-from namespace_hosts import (REQUIRES_DROP_COUNTERS, REQUIRES_ROOT, add_namespaces,
-                             create_namespace, get_namespace, run_in_host, run_ip)
+from harness import wait_until
+from namespace_hosts import REQUIRES_ROOT, add_namespaces, create_namespace, get_namespace, run_ip
 from namespace_sockets import open_udp_socket, receive_numbers, send_numbers
 
 pytestmark = REQUIRES_ROOT
@@ -37,11 +35,9 @@ def test_packets_wait_while_a_bridge_does_not_forward(make_fabric) -> None:
         assert receive_numbers(receiver, 20) == list(range(20))
 
 
-@REQUIRES_DROP_COUNTERS
-@pytest.mark.parametrize("has_bridge", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a bridge discards them before the device"))])
-def test_frames_that_are_sent_to_a_dead_tor_are_counted_behind_a_bridge(make_fabric,
-                                                                        has_bridge: bool) -> None:
+@pytest.mark.parametrize("has_bridge", [False, True])
+def test_frames_that_are_sent_to_a_dead_tor_arrive_behind_a_bridge(make_fabric,
+                                                                   has_bridge: bool) -> None:
     fabric = make_fabric()
     write_graph(fabric, taps=[{"host": 0, "device": "tap0"}])
     with create_namespace() as namespace, open_udp_socket(namespace) as sender:
@@ -58,12 +54,10 @@ def test_frames_that_are_sent_to_a_dead_tor_are_counted_behind_a_bridge(make_fab
                f"route add default via {gateway}",
                f"neighbor replace {gateway} lladdr {host['gateway_mac']} dev {device}")
         fabric.run("fault", "kill", "tor-0", prefix=prefix)
-        wait_until(lambda: "state DOWN" in subprocess.check_output(
-            ["ip", "-netns", namespace, "link", "show", "tap0"], text=True))
         send_numbers(sender, destination["ip"], range(50))
         fabric.run("fault", "restart", "tor-0", prefix=prefix)
-        wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"] == 50,
-                   timeout_s=1 if has_bridge else TIMEOUT_S)
+        receiver = fabric.connect_host(1)
+        assert [int.from_bytes(receiver.receive_udp(), "big") for _ in range(50)] == list(range(50))
 
 
 def test_add_runs_again_while_a_bridge_does_not_forward(make_fabric) -> None:
@@ -75,27 +69,25 @@ def test_add_runs_again_while_a_bridge_does_not_forward(make_fabric) -> None:
     fabric.run("netns", "add", 0, expected_status=0)
 
 
-def test_namespace_stays_while_its_dead_tor_stores_its_packets(make_fabric) -> None:
+# The ring of the device's queue takes 10 datagrams, and its qdisc the rest of 1,000.
+@pytest.mark.parametrize("count, is_sent_after_kill", [(1000, False), (1000, True), (10, True)])
+def test_namespace_stays_while_its_dead_tor_has_yet_to_forward_its_packets(
+        make_fabric, count: int, is_sent_after_kill: bool) -> None:
     fabric = start_graph(make_fabric())
     _, address = add_namespaces(fabric, 0, 1)
     namespace = get_namespace(fabric, 0)
     with (open_udp_socket(namespace) as sender,
           open_udp_socket(get_namespace(fabric, 1)) as receiver):
-        # Without a shaper or an uplink, most datagrams stay in the port's queue.
-        subprocess.run(["tc", "-netns", namespace, "qdisc", "replace", "dev", "eth0", "root",
-                        "pfifo"], check=True)
         fabric.run("fault", "pause", "tor-1")
-        send_numbers(sender, address, range(1000))
-        wait_until(lambda: json.loads(run_in_host(fabric, 0, "ip", "-s", "-json", "link", "show",
-                                                  "eth0").stdout)[0]["stats64"]["tx"]["packets"]
-                   == 1000)
+        send_numbers(sender, address, range(0 if is_sent_after_kill else count))
         fabric.run("fault", "kill", "tor-0")
+        send_numbers(sender, address, range(count if is_sent_after_kill else 0))
         with fabric.spawn("netns", "delete", 0) as deletion:
             with pytest.raises(subprocess.TimeoutExpired):
                 deletion.wait(0.5)
             fabric.run("fault", "resume", "tor-1")
             fabric.run("fault", "restart", "tor-0")
-            assert receive_numbers(receiver, 1000) == list(range(1000))
+            assert receive_numbers(receiver, count) == list(range(count))
         assert deletion.returncode == 0
 
 

@@ -16,10 +16,12 @@ import pytest
 
 from graph_fabric import start_graph, write_graph
 from harness import TIMEOUT_S, Fabric, wait_until
-from installation import install_programs, install_switch_script
+from installation import install_programs, install_switch_script, restore_switch_program
 from namespace_hosts import (REQUIRES_DROP_COUNTERS, REQUIRES_ROOT, add_namespaces,
                              create_namespace, get_namespace, run_in_host, run_ip)
-from namespace_sockets import call_in_namespace, open_socket, open_udp_socket, send_numbers
+from namespace_sockets import (call_in_namespace, open_socket, open_udp_socket, receive_numbers,
+                               send_numbers)
+from tap_faults import assert_counted_frames, assert_kernel_drops, kill_tor
 from test_supervision import kill_launcher
 
 BPF_PROG_LOAD, BPF_MAP_GET_NEXT_ID, BPF_LINK_CREATE = 5, 12, 28
@@ -27,15 +29,6 @@ BPF_PROG_TYPE_SCHED_CLS = 3
 BPF_TCX_EGRESS = 47
 TUNSETIFF, IFF_TAP = 0x400454ca, 2
 UDP_SEGMENT = 103
-
-
-def assert_counted_frames(fabric: Fabric, frame_count: int) -> None:
-    def count_frames() -> int:
-        totals = fabric.get_totals()
-        return totals["accepted"] + totals["refused"]["tap_kernel_drop"]
-
-    wait_until(lambda: count_frames() >= frame_count)
-    assert count_frames() == frame_count
 
 
 def read_counter_id(fabric: Fabric, host: int = 0) -> int:
@@ -47,6 +40,12 @@ def call_bpf(command: int, request: bytes) -> tuple[int, bytes]:
     buffer = ctypes.create_string_buffer(request, len(request))
     call_number = {"x86_64": 321, "aarch64": 280}[os.uname().machine]
     return ctypes.CDLL(None).syscall(call_number, command, buffer, len(request)), buffer.raw
+
+
+def find_attach_call(trace: str) -> int:
+    """Returns the number of the first call in a trace of bpf(2) that attaches a program."""
+    calls = [line for line in trace.splitlines() if line.startswith("bpf(")]
+    return 1 + next(index for index, call in enumerate(calls) if "BPF_PROG_ATTACH" in call)
 
 
 def has_bpf_map(map_id: int) -> bool:
@@ -78,7 +77,9 @@ def redirect_with_tcx(namespace: str) -> Iterator[None]:
 
 @REQUIRES_ROOT
 @REQUIRES_DROP_COUNTERS
-def test_frames_in_the_queues_of_a_killed_tor_and_those_sent_later_are_counted(make_fabric) -> None:
+@pytest.mark.parametrize("kills_holders", [False, True])
+def test_frames_in_the_queues_of_a_killed_tor_and_those_sent_later_are_counted(
+        make_fabric, kills_holders: bool) -> None:
     fabric = start_graph(make_fabric())
     _, address = add_namespaces(fabric, 0, 1)
     # Without a socket, the destination would send ICMP errors.
@@ -86,9 +87,9 @@ def test_frames_in_the_queues_of_a_killed_tor_and_those_sent_later_are_counted(m
           open_udp_socket(get_namespace(fabric, 1))):
         for cycle_count in (1, 2):
             fabric.run("fault", "pause", "tor-0")
-            # The shaper needs 0.5 s for them, so the kill finds some there and some in the device.
+            # The kill finds some in the qdisc and some in the ring.
             send_numbers(sender, address, range(400))
-            fabric.run("fault", "kill", "tor-0")
+            kill_tor(fabric, "tor-0", kills_holders)
             send_numbers(sender, address, range(100))
             fabric.run("fault", "restart", "tor-0")
             send_numbers(sender, address, range(10))
@@ -96,18 +97,19 @@ def test_frames_in_the_queues_of_a_killed_tor_and_those_sent_later_are_counted(m
         fabric.run("restart", "tor-0")
         send_numbers(sender, address, range(10))
         assert_counted_frames(fabric, 1030)
+    assert (fabric.get_totals()["accepted"] == 1030) != kills_holders
 
 
 @REQUIRES_ROOT
 @REQUIRES_DROP_COUNTERS
 @pytest.mark.parametrize("command", ["ip link set eth0 down", "ip link delete eth0",
                                      "tc qdisc replace dev eth0 root pfifo"])
-def test_shaper_backlog_that_the_host_discards_is_counted(make_fabric, command: str) -> None:
+def test_qdisc_backlog_that_the_host_discards_is_counted(make_fabric, command: str) -> None:
     fabric = start_graph(make_fabric())
     _, address = add_namespaces(fabric, 0, 1)
     with (open_udp_socket(get_namespace(fabric, 0)) as sender,
           open_udp_socket(get_namespace(fabric, 1))):
-        # The shaper needs 1.2 s for them.
+        # The link needs 1.2 s for them.
         send_numbers(sender, address, range(1000))
         run_in_host(fabric, 0, *command.split())
         assert_counted_frames(fabric, 1000)
@@ -148,7 +150,8 @@ def test_frames_of_a_namespace_that_is_deleted_beside_a_dead_tor_are_counted(mak
           open_udp_socket(get_namespace(fabric, 1))):
         send_numbers(sender, address, range(10))
         assert_counted_frames(fabric, 10)
-        fabric.run("fault", "kill", "tor-0")
+        kill_tor(fabric, "tor-0", kills_holders=True)
+        wait_until(lambda: "state DOWN" in run_ip(get_namespace(fabric, 0), "link show dev eth0"))
         send_numbers(sender, address, range(100))
         fabric.run("netns", "delete", 0)
         for _ in range(2):
@@ -175,20 +178,19 @@ def test_frames_of_a_listed_device_during_a_crash_are_counted(
                f"route add default via {host['gateway_ip']}")
         fabric.run("fault", "pause", "tor-0", prefix=prefix)
         send_numbers(sender, destination["ip"], range(queued_count))
-        fabric.run("fault", "kill", "tor-0", prefix=prefix)
+        kill_tor(fabric, "tor-0", kills_holders=True, prefix=prefix)
         wait_until(lambda: "state DOWN" in run_ip(namespace, "link show dev tap0"))
         send_numbers(sender, destination["ip"], range(100))
         fabric.run("fault", "restart", "tor-0", prefix=prefix)
-        drop_count = wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"])
+        assert_kernel_drops(fabric, queued_count + 100)
         counter_id = read_counter_id(fabric)
         fabric.run("down", prefix=prefix)
         # It would outlast the fabric on a user's device.
         wait_until(lambda: not has_bpf_map(counter_id))
-    assert drop_count == queued_count + 100
 
 
 @REQUIRES_ROOT
-def test_frames_that_a_tap_host_discards_for_their_mac_address_are_counted(make_fabric) -> None:
+def test_tap_host_takes_frames_for_an_address_that_its_device_does_not_have(make_fabric) -> None:
     fabric = start_graph(make_fabric())
     [address] = add_namespaces(fabric, 0)
     sender = fabric.connect_host(1)
@@ -196,14 +198,14 @@ def test_frames_that_a_tap_host_discards_for_their_mac_address_are_counted(make_
     sender.mac, sender.ip, sender_ip = bytes.fromhex("020000000022"), address, sender.ip
     frame = sender.build_udp_frame(sender_ip, b"packet")
     sender.ip = sender_ip
-    with open_socket(get_namespace(fabric, 0), socket.SOCK_RAW, family=socket.AF_PACKET) as device:
+    with (open_socket(get_namespace(fabric, 0), socket.SOCK_RAW, family=socket.AF_PACKET) as device,
+          open_udp_socket(get_namespace(fabric, 0)) as receiver):
         device.sendto(bytes(6) + frame[6:], ("eth0", 0))
         assert sender.receive_udp() == b"packet"
-        for _ in range(20):
-            sender.send_udp(address, b"packet")
-        wait_until(lambda: fabric.get_totals()["delivered"] == 21)
-        run_ip(get_namespace(fabric, 0), "link set dev eth0 address 02:00:00:00:00:33")
-    wait_until(lambda: fabric.get_totals()["unread"] == 20)
+        for number in range(20):
+            sender.send_udp(address, number.to_bytes(4, "big"))
+        assert receive_numbers(receiver, 20) == list(range(20))
+    assert fabric.get_totals()["unread"] == 0
 
 
 @pytest.mark.parametrize("step", ["none", "shutdown", "restart", "crash", "replacement",
@@ -313,26 +315,27 @@ def test_frames_of_a_device_that_is_replaced_beside_a_paused_tor_are_counted_onc
 
 @REQUIRES_ROOT
 @REQUIRES_DROP_COUNTERS
-@pytest.mark.parametrize("host", [0, pytest.param(1, id="attached", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="nothing retains the counter"))])
+@pytest.mark.parametrize("kills_holders", [False, True])
+@pytest.mark.parametrize("host", [0, pytest.param(1, id="attached")])
 def test_frames_of_a_device_that_is_deleted_beside_a_dead_tor_and_launcher_are_counted(
-        fabric: Fabric, host: int) -> None:
+        fabric: Fabric, host: int, kills_holders: bool) -> None:
     with create_namespace() as attached_namespace:
         addresses = add_namespaces(fabric, 0) + add_namespaces(fabric, 1, "--attach",
                                                                attached_namespace)
         namespaces = [get_namespace(fabric, 0), attached_namespace]
         attached_counter_id = read_counter_id(fabric, 1)
-        fabric.run("fault", "kill", "tor-0-0")
+        kill_tor(fabric, "tor-0-0", kills_holders)
         kill_launcher(fabric)
         with open_udp_socket(namespaces[host]) as sender:
             send_numbers(sender, addresses[1 - host], range(100))
         for namespace in namespaces:
             run_ip(namespace, "link delete eth0")
         # Linux frees a counter that nothing retains after RCU grace periods.
-        wait_until(lambda: not has_bpf_map(attached_counter_id))
+        time.sleep(0.5)
         fabric.run("fault", "restart", "tor-0-0")
-        wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"] == 100,
-                   timeout_s=1 if host else TIMEOUT_S)
+        assert_kernel_drops(fabric, 100)
+        fabric.run("netns", "delete", 1)
+        wait_until(lambda: not has_bpf_map(attached_counter_id))
 
 
 @REQUIRES_ROOT
@@ -351,8 +354,7 @@ def test_namespace_retains_no_counter_of_a_replaced_device_or_after_its_deletion
 
 @REQUIRES_ROOT
 @REQUIRES_DROP_COUNTERS
-@pytest.mark.parametrize("is_created_by_user", [True, pytest.param(False, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the counter precedes the filter"))])
+@pytest.mark.parametrize("is_created_by_user", [True, False])
 def test_frames_that_an_egress_filter_redirects_are_not_counted_as_lost(
         make_fabric, is_created_by_user: bool) -> None:
     fabric = make_fabric()
@@ -373,7 +375,7 @@ def test_frames_that_an_egress_filter_redirects_are_not_counted_as_lost(
             "filter add dev tap0 egress prio 1 protocol ip u32 match ip dst 198.18.9.9"
             " action mirred egress redirect dev lo\n"))
         send_numbers(sender, "198.18.9.9", range(100))
-        # The root qdisc drops this one, and a ToR that starts settles its account.
+        # The root qdisc drops this one, so the ToR settles its account.
         send_numbers(sender, destination["ip"], [0])
         fabric.run("fault", "restart", "tor-0", prefix=prefix)
         drop_count = wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"])
@@ -384,7 +386,6 @@ def test_frames_that_an_egress_filter_redirects_are_not_counted_as_lost(
 @REQUIRES_ROOT
 @REQUIRES_DROP_COUNTERS
 @pytest.mark.parametrize("kind", ["tcx_program", "removed_filter"])
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ToR sees no tc filter")
 def test_frames_that_are_redirected_unnoticed_on_a_users_device_are_not_counted_as_lost(
         make_fabric, kind: str) -> None:
     fabric = make_fabric()
@@ -426,17 +427,19 @@ def test_frames_that_are_redirected_unnoticed_on_a_users_device_are_not_counted_
 @pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
 def test_frames_of_a_killed_tor_are_counted_without_the_tcx_hook(make_fabric) -> None:
     fabric = start_graph(make_fabric())
-    # The third call attaches the counter, which Linux refuses before 6.6.
-    trace = fabric.run("netns", "add", 0, prefix=(
-        "strace", "--env=ASAN_OPTIONS=detect_leaks=0", "--trace=bpf",
-        "--inject=bpf:error=EINVAL:when=3")).stderr
+    strace = ("strace", "--env=ASAN_OPTIONS=detect_leaks=0", "--trace=bpf")
+    call_number = find_attach_call(fabric.run("netns", "add", 0, prefix=strace).stderr)
+    fabric.run("netns", "delete", 0)
+    # Linux refuses that call before 6.6.
+    trace = fabric.run("netns", "add", 0,
+                       prefix=(*strace, f"--inject=bpf:error=EINVAL:when={call_number}")).stderr
     assert any("BPF_PROG_ATTACH" in line and "INJECTED" in line for line in trace.splitlines())
     [address] = add_namespaces(fabric, 1)
     with (open_udp_socket(get_namespace(fabric, 0)) as sender,
           open_udp_socket(get_namespace(fabric, 1))):
         fabric.run("fault", "pause", "tor-0")
         send_numbers(sender, address, range(400))
-        fabric.run("fault", "kill", "tor-0")
+        kill_tor(fabric, "tor-0", kills_holders=True)
         send_numbers(sender, address, range(100))
         fabric.run("fault", "restart", "tor-0")
         send_numbers(sender, address, range(10))
@@ -449,23 +452,34 @@ def test_frames_of_a_users_device_are_counted_without_the_tcx_hook(make_fabric) 
     fabric = make_fabric()
     write_graph(fabric, taps=[{"host": 0, "device": "tap0"}])
     suvi = install_programs(fabric.directory)
-    install_switch_script(suvi, """
-[ "$2 $3" = "tor-0 " ] && [ ! -e "$0.trace" ] || exec "$0.real" "$@"
-exec strace -DD -o "$0.trace" --trace=bpf --inject=bpf:error=EINVAL:when=3 "$0.real" "$@"
-""")
     with create_namespace() as namespace, open_udp_socket(namespace) as sender:
         prefix = ("nsenter", f"--net=/run/netns/{namespace}")
         run_ip(namespace, "link set dev lo up", "tuntap add tap0 mode tap",
                "link set dev tap0 addrgenmode none", "link set dev tap0 up")
-        subprocess.run([*prefix, suvi, "up", fabric.topology], check=True, env=fabric.environment,
-                       timeout=TIMEOUT_S)
+        trace_path = fabric.directory / "trace"
+
+        def start_traced_fabric(option: str) -> None:
+            trace_path.unlink(missing_ok=True)
+            install_switch_script(suvi, f"""
+[ "$2 $3" = "tor-0 " ] && [ ! -e {trace_path} ] || exec "$0.real" "$@"
+exec strace -DD -o {trace_path} --trace=bpf {option} "$0.real" "$@"
+""")
+            subprocess.run([*prefix, suvi, "up", fabric.topology], check=True,
+                           env=fabric.environment, timeout=TIMEOUT_S)
+            restore_switch_program(suvi)
+
+        start_traced_fabric("")
+        fabric.run("down", prefix=prefix)
+        call_number = find_attach_call(trace_path.read_text())
+        start_traced_fabric(f"--inject=bpf:error=EINVAL:when={call_number}")
         host, destination = fabric.query("status")["hosts"]
         run_ip(namespace, f"address add {host['ip']} peer {host['gateway_ip']} dev tap0",
                f"route add default via {host['gateway_ip']}")
         fabric.run("fault", "pause", "tor-0", prefix=prefix)
         send_numbers(sender, destination["ip"], range(50))
+        kill_tor(fabric, "tor-0", kills_holders=True, prefix=prefix)
         fabric.run("fault", "restart", "tor-0", prefix=prefix)
-        wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"] == 50)
+        assert_kernel_drops(fabric, 50)
 
 
 @REQUIRES_ROOT
@@ -491,8 +505,9 @@ def test_queued_frames_of_a_device_without_a_counter_are_counted_after_a_crash(
                f"route add default via {host['gateway_ip']}")
         fabric.run("fault", "pause", "tor-0", prefix=prefix)
         send_numbers(sender, destination["ip"], range(50))
+        kill_tor(fabric, "tor-0", kills_holders=True, prefix=prefix)
         fabric.run("fault", "restart", "tor-0", prefix=prefix)
-        wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"] == 50)
+        assert_kernel_drops(fabric, 50)
 
 
 def send_to_other_reader(namespace: str, sender: socket.socket, address: str) -> None:
@@ -533,6 +548,7 @@ def test_device_without_a_counter_counts_only_its_own_losses_and_each_once(make_
             fabric.run("restart", "tor-0", prefix=prefix)
             fabric.run("fault", "pause", "tor-0", prefix=prefix)
             sender.sendto(bytes(1000), (destination["ip"], 9))
+            kill_tor(fabric, "tor-0", kills_holders=True, prefix=prefix)
             fabric.run("fault", "restart", "tor-0", prefix=prefix)
             assert_counted_frames(fabric, 20 * cycle_count)
         assert fabric.get_totals()["refused"]["tap_kernel_drop"] == 20
@@ -540,10 +556,10 @@ def test_device_without_a_counter_counts_only_its_own_losses_and_each_once(make_
 
 @REQUIRES_ROOT
 @REQUIRES_DROP_COUNTERS
-@pytest.mark.parametrize("cause", ["later_filter", "noqueue", "sends_without_carrier"])
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the qdisc gives only a lower bound")
+@pytest.mark.parametrize("cause", ["later_filter", "noqueue", "later_sends"])
+@pytest.mark.parametrize("kills_holders", [False, True])
 def test_frames_that_the_root_qdisc_does_not_show_are_counted_after_a_crash(
-        make_fabric, cause: str) -> None:
+        make_fabric, cause: str, kills_holders: bool) -> None:
     fabric = make_fabric()
     write_graph(fabric, taps=[{"host": 0, "device": "tap0"}])
     with create_namespace() as namespace, open_udp_socket(namespace) as sender:
@@ -570,10 +586,11 @@ def test_frames_that_the_root_qdisc_does_not_show_are_counted_after_a_crash(
                f"route add default via {host['gateway_ip']}")
         fabric.run("fault", "pause", "tor-0", prefix=prefix)
         send_numbers(sender, destination["ip"], range(50))
-        fabric.run("fault", "kill", "tor-0", prefix=prefix)
-        later_count = 100 if cause == "sends_without_carrier" else 0
-        wait_until(lambda: "state DOWN" in run_ip(namespace, "link show dev tap0"))
+        kill_tor(fabric, "tor-0", kills_holders, prefix)
+        later_count = 100 if cause == "later_sends" else 0
+        if kills_holders:
+            wait_until(lambda: "state DOWN" in run_ip(namespace, "link show dev tap0"))
         send_numbers(sender, destination["ip"], range(later_count))
         fabric.run("fault", "restart", "tor-0", prefix=prefix)
-        wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"] == 50 + later_count,
-                   timeout_s=1)
+        assert_counted_frames(fabric, 50 + later_count)
+        assert_kernel_drops(fabric, 50 + later_count if kills_holders else 0)

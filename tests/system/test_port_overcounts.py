@@ -35,10 +35,7 @@ def assert_no_kernel_drops(fabric: Fabric) -> None:
         time.sleep(0.1)
 
 
-@pytest.mark.parametrize("has_failed_apply", [
-    False,
-    pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError,
-                                               reason="the account keeps its first baseline"))])
+@pytest.mark.parametrize("has_failed_apply", [False, True])
 def test_frames_of_another_reader_are_not_counted_after_a_rollback(make_fabric,
                                                                    has_failed_apply: bool) -> None:
     fabric = make_fabric()
@@ -60,10 +57,7 @@ def test_frames_of_another_reader_are_not_counted_after_a_rollback(make_fabric,
         assert_no_kernel_drops(fabric)
 
 
-@pytest.mark.parametrize("index_offset", [
-    50,
-    pytest.param(0, marks=pytest.mark.xfail(strict=True, raises=AssertionError,
-                                            reason="the ToR queries the device by its index"))])
+@pytest.mark.parametrize("index_offset", [50, 0])
 def test_frames_of_a_device_with_the_index_of_a_moved_one_are_not_counted(
         make_fabric, index_offset: int) -> None:
     fabric = make_fabric()

@@ -1,4 +1,4 @@
-"""What a TAP port does to its device: the shaper, and the offloads."""
+"""What a TAP port does to its device: its queues, its speed and its offloads."""
 
 import contextlib
 import fcntl
@@ -14,6 +14,7 @@ import pytest
 from harness import wait_until
 from namespace_hosts import (REQUIRES_ROOT, add_namespaces, create_namespace, get_namespace,
                              run_in_host, run_ip, start_python)
+from tap_faults import limit_hashed_queues, list_used_queues, read_link_speed
 
 pytestmark = REQUIRES_ROOT
 
@@ -79,16 +80,18 @@ def test_multi_queue_device_is_refused_with_that_cause(make_fabric):
 
 
 # With a TTL of 65, forwarded packets have the same TTL as those of the host's own sockets. Packets
-# with the host's own source address are shaped.
-@pytest.mark.parametrize("ttl, source, skips_shaper", [
+# with the host's own source address may be a tunnel's, and can be paused.
+@pytest.mark.parametrize("ttl, source, is_unpaused", [
     (64, "192.0.2.2", True), (65, "192.0.2.2", True), (65, "198.18.0.2", False)])
-def test_every_datagram_of_a_forwarded_flood_is_counted(make_fabric, ttl, source, skips_shaper):
+def test_every_datagram_of_a_forwarded_flood_is_counted(make_fabric, ttl, source, is_unpaused):
     fabric = make_fabric()
     fabric.generate()
     with fabric.topology.open("a") as topology:
         topology.write("hosts: [{host: 0, prefixes: [192.0.2.0/24]}]\n")
     fabric.start()
     _, address = add_namespaces(fabric, 0, 7)
+    # Short queues for UDP make the flood overflow them.
+    limit_hashed_queues(get_namespace(fabric, 0), 1000)
     with create_namespace() as outside:
         run_ip(get_namespace(fabric, 0),
                f"link add uplink up type veth peer name eth0 netns {outside}",
@@ -100,17 +103,20 @@ def test_every_datagram_of_a_forwarded_flood_is_counted(make_fabric, ttl, source
         run_ip(outside, "address add 198.18.0.2/32 dev eth0")
         run_in_host(fabric, 0, "sh", "-c", "cd /proc/sys/net/ipv4/conf && echo 1 >all/accept_local "
                     "&& echo 0 | tee all/rp_filter >uplink/rp_filter")
-        # Short queues in the classes of UDP make the flood overflow the shaper.
-        run_in_host(fabric, 0, "tc", "-batch", "-", input="".join(
-            f"qdisc replace dev eth0 parent 1:10{index:x} pfifo limit 1000\n"
-            for index in range(16)))
         with start_python(outside, FLOOD_SENDER, address, ttl, source):
-            shaper, *_ = json.loads(
-                run_in_host(fabric, 0, "tc", "-s", "-json", "qdisc", "show", "dev", "eth0").stdout)
-    assert (shaper["qlen"] + shaper["drops"] == 0) == skips_shaper
+            pass
+    # The ping has used the first queue.
+    assert (list_used_queues(get_namespace(fabric, 0)) == ["1:1"]) == is_unpaused
 
     def count_datagrams():
         tor = fabric.query("stats")["switches"][0]
         return tor["accepted"] + tor["refused"]["tap_overflow"] + tor["refused"]["tap_kernel_drop"]
 
     wait_until(lambda: count_datagrams() == 1 + FLOOD_DATAGRAM_COUNT)
+
+
+@pytest.mark.parametrize("rate, speed", [("100Kbit", 1), ("100Mbit", 100), ("400Gbit", 400_000)])
+def test_device_reports_the_rate_of_its_link(start_fabric, rate: str, speed: int) -> None:
+    fabric = start_fabric(host_link_rate=rate)
+    add_namespaces(fabric, 0)
+    assert read_link_speed(get_namespace(fabric, 0)) == speed

@@ -19,6 +19,8 @@ from harness import TIMEOUT_S, assert_delivery, wait_until
 from namespace_hosts import (DATAGRAM_COUNTER, ECHO_CLIENT, ECHO_SERVER, REQUIRES_ROOT,
                              add_namespaces, get_namespace, ping, run_in_host, run_ip,
                              start_in_host, start_python)
+from namespace_sockets import open_socket, send_numbers
+from tap_faults import kill_tor, limit_hashed_queues
 
 pytestmark = REQUIRES_ROOT
 
@@ -27,10 +29,11 @@ pytestmark = REQUIRES_ROOT
 OFFLOAD_ENABLER = """
 import fcntl, struct
 TUNSETIFF, IFF_TAP, IFF_NO_PI, IFF_VNET_HDR = 0x400454ca, 0x2, 0x1000, 0x4000
+IFF_MULTI_QUEUE = 0x100
 TUNSETOFFLOAD, TUN_F_CSUM, TUN_F_TSO4, TUN_F_TSO_ECN = 0x400454d0, 0x1, 0x2, 0x8
 TUNSETVNETHDRSZ = 0x400454d8
 with open("/dev/net/tun", "r+b", buffering=0) as device:
-    request = struct.pack("16sH22x", b"eth0", IFF_TAP | IFF_NO_PI | IFF_VNET_HDR)
+    request = struct.pack("16sH22x", b"eth0", IFF_TAP | IFF_NO_PI | IFF_VNET_HDR | IFF_MULTI_QUEUE)
     fcntl.ioctl(device, TUNSETIFF, request)
     fcntl.ioctl(device, TUNSETOFFLOAD, TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO_ECN)
     fcntl.ioctl(device, TUNSETVNETHDRSZ, struct.pack("i", 12))
@@ -154,10 +157,11 @@ def test_every_datagram_of_a_flood_is_accepted_or_counted(fabric):
     ping(fabric, 0, "198.18.0.1")
     run_in_host(fabric, 0, "ip", "neighbor", "replace", receiver.ip, "dev", "eth0", "lladdr",
                 receiver.host["gateway_mac"])
+    limit_hashed_queues(get_namespace(fabric, 0), 1000)
     fabric.run("fault", "pause", "tor-0-0")
-    run_in_host(fabric, 0, sys.executable, "-c", "import socket\n"
-                "udp = socket.socket(type=socket.SOCK_DGRAM)\n"
-                f"for _ in range(10_000): udp.sendto(b'x', ('{receiver.ip}', 7))")
+    # This socket's buffer is too large to block.
+    with open_socket(get_namespace(fabric, 0)) as sender:
+        send_numbers(sender, receiver.ip, range(10_000), size=2)
     fabric.run("fault", "resume", "tor-0-0")
 
     def count_datagrams():
@@ -197,7 +201,7 @@ def test_netns_add_works_if_the_caller_ignores_sigchld(fabric):
 
 def test_offloads_that_an_earlier_user_left_on_the_device_are_replaced(fabric):
     _, server_address = add_namespaces(fabric, 0, 7)
-    fabric.run("fault", "kill", "tor-0-0")
+    kill_tor(fabric, "tor-0-0", kills_holders=True)
     run_in_host(fabric, 0, sys.executable, "-c", OFFLOAD_ENABLER)
     fabric.run("fault", "restart", "tor-0-0")
     with start_in_host(fabric, 7, sys.executable, "-c", ECHO_SERVER) as server:

@@ -1,8 +1,6 @@
 """The capacity and the shares of the queues between a namespace's sockets and its ToR."""
 
 import contextlib
-import json
-import re
 import socket
 import struct
 
@@ -13,6 +11,7 @@ from namespace_hosts import (REQUIRES_DROP_COUNTERS, REQUIRES_ROOT, add_namespac
                              ping, run_in_host)
 from namespace_sockets import (UDP_PORT, open_socket, open_udp_socket, receive_numbers,
                                send_numbers)
+from tap_faults import assert_kernel_drops, limit_hashed_queues, list_used_queues, read_qdiscs
 
 pytestmark = REQUIRES_ROOT
 
@@ -20,11 +19,6 @@ ETH_P_IP = 0x0800
 IP_MF = 0x2000
 UDP_SEGMENT = 103
 IP_MTU_DISCOVER, IP_PMTUDISC_DONT, IP_PMTUDISC_DO = 10, 0, 2
-
-
-def read_shaper(fabric: Fabric, host: int) -> dict:
-    output = run_in_host(fabric, host, "tc", "-s", "-json", "qdisc", "show", "dev", "eth0").stdout
-    return next(qdisc for qdisc in json.loads(output) if qdisc.get("root"))
 
 
 def test_jumbo_frames_that_the_device_holds_during_a_pause_arrive(start_fabric) -> None:
@@ -35,19 +29,18 @@ def test_jumbo_frames_that_the_device_holds_during_a_pause_arrive(start_fabric) 
         ping(fabric, 0, address)
         fabric.run("fault", "pause", "tor-0-0")
         send_numbers(sender, address, range(3500), size=8900)
-        wait_until(lambda: read_shaper(fabric, 0)["qlen"] == 0)
         fabric.run("fault", "resume", "tor-0-0")
         assert receive_numbers(receiver, 3500) == list(range(3500))
 
 
-def test_shaper_holds_the_send_buffers_of_many_udp_sockets(fabric: Fabric) -> None:
+def test_qdiscs_hold_the_send_buffers_of_many_udp_sockets(fabric: Fabric) -> None:
     _, address = add_namespaces(fabric, 0, 1)
     namespace = get_namespace(fabric, 0)
     with open_udp_socket(get_namespace(fabric, 1)) as receiver:
         for first_number in range(0, 10_000, 200):
             with open_socket(namespace) as sender:
                 send_numbers(sender, address, range(first_number, first_number + 200), size=100)
-        assert read_shaper(fabric, 0)["drops"] == 0
+        assert read_qdiscs(namespace)["root"]["drops"] == 0
         assert sorted(receive_numbers(receiver, 10_000)) == list(range(10_000))
 
 
@@ -66,7 +59,6 @@ def test_fragmented_datagrams_of_many_sockets_are_reassembled(start_fabric,
         for number in range(160):
             send_numbers(senders[number % len(senders)], address, [number], size=8000)
         if is_paused:
-            wait_until(lambda: read_shaper(fabric, 0)["qlen"] == 0)
             fabric.run("fault", "resume", "tor-0-0")
         assert sorted(receive_numbers(receiver, 160)) == list(range(160))
 
@@ -79,7 +71,6 @@ def test_fragmented_datagrams_of_three_protocols_are_reassembled(start_fabric) -
             [stack.enter_context(open_socket(namespace, socket.SOCK_RAW, protocol))
              for protocol in (200, 201, 202)]
             for namespace in (get_namespace(fabric, 0), get_namespace(fabric, 1))]
-        # The ToR's queue holds all their fragments.
         for number in range(30):
             for sender in senders:
                 send_numbers(sender, address, [number], size=60_000)
@@ -88,8 +79,7 @@ def test_fragmented_datagrams_of_three_protocols_are_reassembled(start_fabric) -
 
 
 @pytest.mark.parametrize("kind", ["protocols", "addresses", "raw_tcp_ports"])
-def test_fragmented_datagrams_of_many_shaper_classes_are_reassembled(make_fabric,
-                                                                     kind: str) -> None:
+def test_fragmented_datagrams_of_many_queues_are_reassembled(make_fabric, kind: str) -> None:
     fabric = make_fabric()
     fabric.generate(link_rate="100Mbit")
     with fabric.topology.open("a") as topology:
@@ -105,7 +95,6 @@ def test_fragmented_datagrams_of_many_shaper_classes_are_reassembled(make_fabric
              for protocol in protocols]
             for namespace in (get_namespace(fabric, 0), get_namespace(fabric, 1))]
         if kind == "raw_tcp_ports":
-            # A socket whose first packet has DF is classed by ports.
             senders[0].setsockopt(socket.IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO)
             senders[0].sendto(bytes(20), (address, 0))
             receivers[0].recv(100)
@@ -121,8 +110,6 @@ def test_fragmented_datagrams_of_many_shaper_classes_are_reassembled(make_fabric
         number for flow in range(16) for number in range(flow, 48, 16)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="joined flows keep the shaper's order")
 def test_raw_tcp_datagrams_beside_fragments_without_known_ports_are_reassembled(
         start_fabric) -> None:
     fabric = start_fabric(link_rate="100Mbit", settings={"hold_timeout": "30s"})
@@ -131,12 +118,10 @@ def test_raw_tcp_datagrams_beside_fragments_without_known_ports_are_reassembled(
     with (open_socket(namespace, socket.SOCK_RAW, socket.IPPROTO_TCP) as sender,
           open_socket(namespace, socket.SOCK_RAW, socket.IPPROTO_RAW) as fragment_sender,
           open_socket(get_namespace(fabric, 1), socket.SOCK_RAW, socket.IPPROTO_TCP) as receiver):
-        # A socket whose first packet has DF is classed by ports.
         sender.setsockopt(socket.IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO)
         sender.sendto(bytes(20), (address, 0))
         receiver.recv(100)
         sender.setsockopt(socket.IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT)
-        # The port then reads all fragments at once, in the shaper's order.
         fabric.run("fault", "pause", "tor-0-0")
         fragment_sender.sendto(struct.pack("!BxxxHHBB6x4s8x", 0x45, 1, 65_000 // 8, 64,
                                            socket.IPPROTO_TCP, socket.inet_aton(address)),
@@ -144,7 +129,6 @@ def test_raw_tcp_datagrams_beside_fragments_without_known_ports_are_reassembled(
         for number in range(64):
             sender.sendto((1 + number).to_bytes(2, "big") + number.to_bytes(60_000, "big"),
                           (address, 0))
-        wait_until(lambda: read_shaper(fabric, 0)["qlen"] == 0)
         fabric.run("fault", "resume", "tor-0-0")
         wait_until(lambda: fabric.get_totals()["delivered"] >= 2 + 64 * 41)
         receiver.settimeout(1)
@@ -158,7 +142,7 @@ def test_datagram_does_not_wait_for_its_last_fragment_on_a_slow_link(start_fabri
     with (open_socket(get_namespace(fabric, 0), socket.SOCK_RAW, socket.IPPROTO_RAW) as sender,
           open_socket(get_namespace(fabric, 1), protocol=socket.htons(ETH_P_IP),
                       family=socket.AF_PACKET) as receiver):
-        # A first fragment, and a whole packet of another flow in the same class of the shaper.
+        # A first fragment, and a whole packet of another flow in the same queue.
         for port, flags in ((1, IP_MF), (2, 0)):
             sender.sendto(struct.pack("!BBHHHBBH4s4sHH4x", 0x45, 0, 0, port, flags, 64,
                                       socket.IPPROTO_UDP, 0, bytes(4), socket.inet_aton(address),
@@ -166,60 +150,45 @@ def test_datagram_does_not_wait_for_its_last_fragment_on_a_slow_link(start_fabri
         assert [struct.unpack_from("!H", receiver.recv(100), 20)[0] for _ in range(2)] == [1, 2]
 
 
-def test_shaper_guarantees_every_class_the_same_rate(fabric: Fabric) -> None:
-    add_namespaces(fabric, 0)
-    classes = run_in_host(fabric, 0, "tc", "class", "show", "dev", "eth0").stdout
-    assert len(set(re.findall(r"parent 1:1 .* rate (\w+)", classes))) == 1
-
-
 @REQUIRES_DROP_COUNTERS
 def test_each_datagram_of_a_dropped_segmented_send_is_counted(fabric: Fabric) -> None:
     _, address = add_namespaces(fabric, 0, 1)
-    run_in_host(fabric, 0, "tc", "-batch", "-", input="".join(
-        f"qdisc replace dev eth0 parent 1:10{index:x} pfifo limit 0\n" for index in range(16)))
+    limit_hashed_queues(get_namespace(fabric, 0), 0)
     with open_socket(get_namespace(fabric, 0)) as sender:
         sender.setsockopt(socket.IPPROTO_UDP, UDP_SEGMENT, 100)
         send_numbers(sender, address, [0], size=1000)
-    # The ToR reads the drop counters after any input.
-    with open_socket(get_namespace(fabric, 0), socket.SOCK_STREAM) as client:
-        client.connect_ex((address, 9))
-    wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"] >= 10)
-    assert fabric.get_totals()["refused"]["tap_kernel_drop"] == 10
+    assert_kernel_drops(fabric, 10)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="all UDP between two addresses shares one queue of the shaper")
-def test_udp_flows_with_one_destination_use_several_shaper_queues(fabric: Fabric) -> None:
+                   reason="all UDP between two addresses shares one queue of the device")
+def test_udp_flows_with_one_destination_use_several_queues(fabric: Fabric) -> None:
     _, address = add_namespaces(fabric, 0, 1)
     for _ in range(10):
         with open_socket(get_namespace(fabric, 0)) as sender:
             sender.connect((address, UDP_PORT))
             send_numbers(sender, address, [0])
-    classes = run_in_host(fabric, 0, "tc", "-s", "class", "show", "dev", "eth0").stdout
-    assert len(re.findall(r"parent 1:1 .*\n Sent [1-9]", classes)) > 1
+    assert len(list_used_queues(get_namespace(fabric, 0))) > 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="protocols other than TCP share 16 queues of the shaper")
-def test_udp_flows_with_different_destinations_use_different_shaper_queues(fabric: Fabric) -> None:
+@pytest.mark.parametrize("destination_count", [13, pytest.param(17, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="protocols other than TCP share 13 queues"))])
+def test_udp_flows_with_different_destinations_use_different_queues(
+        fabric: Fabric, destination_count: int) -> None:
     add_namespaces(fabric, 0)
     with open_socket(get_namespace(fabric, 0)) as sender:
-        for index in range(17):
-            send_numbers(sender, f"198.18.1.{2 + index}", [0])
-    classes = run_in_host(fabric, 0, "tc", "-s", "class", "show", "dev", "eth0").stdout
-    assert len(re.findall(r"parent 1:1 .*\n Sent [1-9]", classes)) == 17
+        for index in range(destination_count):
+            send_numbers(sender, f"10.7.1.{2 + index}", [0])
+    assert len(list_used_queues(get_namespace(fabric, 0))) == destination_count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="HTB charges the excess of the guaranteed rates to the root class")
-def test_shaper_has_no_debt_after_many_tcp_flows(start_fabric) -> None:
+def test_burst_of_many_tcp_flows_delays_no_later_flow_in_the_host(start_fabric) -> None:
     fabric = start_fabric(link_rate="100Kbit", settings={"probe_period": "200ms"})
     add_namespaces(fabric, 0)
-    with open_socket(get_namespace(fabric, 0), socket.SOCK_RAW, socket.IPPROTO_TCP) as sender:
-        # A socket that cannot fragment is classed by ports.
-        sender.setsockopt(socket.IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO)
-        for port in range(256):
-            sender.sendto(port.to_bytes(2, "big") + bytes(1400), ("198.18.1.2", 0))
-    root_class = run_in_host(fabric, 0, *"tc -s class show dev eth0 classid 1:1".split()).stdout
-    # One tick is 64 ns.
-    assert int(re.findall(r" tokens: (\S+)", root_class)[0]) * 64e-9 > -1
+    namespace = get_namespace(fabric, 0)
+    # The link needs 29 s for the first burst.
+    with open_socket(namespace, socket.SOCK_RAW, socket.IPPROTO_TCP) as sender:
+        for _ in range(2):
+            for port in range(256):
+                sender.sendto(port.to_bytes(2, "big") + bytes(1400), ("198.18.1.2", 0))
+            wait_until(lambda: read_qdiscs(namespace)["root"]["qlen"] == 0, timeout_s=10)

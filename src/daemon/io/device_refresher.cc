@@ -1,21 +1,109 @@
 #include "daemon/io/device_refresher.h"
 
 #include <fmt/core.h>
+#include <net/if.h>
 #include <netinet/in.h>
+#include <sys/ioctl.h>
 
 // After <netinet/in.h>, whose definitions it would otherwise repeat.
+#include <linux/ethtool.h>
 #include <linux/if_bridge.h>
+#include <linux/sockios.h>
 
+#include <cmath>
 #include <string_view>
 #include <system_error>
 
 #include "base/errors.h"
+#include "daemon/io/qdisc_drop_reader.h"
 
 namespace suvi {
+namespace {
+
+// A TCP flow keeps at least two large segments queued, so its own delay is a multiple of this. The
+// receiver acknowledges each segment, so shorter ones cost link time.
+constexpr Duration kLargeSegmentTime = std::chrono::milliseconds(2);
+
+}  // namespace
+
+DeviceRefresher::DeviceRefresher(const AddressPlan& addresses, HostLocation host,
+                                 const TapQdiscs& qdiscs, bool is_owned, size_t frame_size)
+    : neighbors_(addresses, host, qdiscs.device_index),
+      qdiscs_(qdiscs),
+      is_owned_(is_owned),
+      frame_size_(frame_size) {
+  if (is_owned && !qdiscs.has_backpressure) throttle_socket_.emplace();
+}
 
 bool DeviceRefresher::RefreshDevice() {
+  if (is_owned_) RestoreQdiscs();
+  if (!std::exchange(has_set_link_rate_, true)) SetLinkRate();
   RestoreNeighbors();
   return IsForwarding();
+}
+
+std::optional<bool> DeviceRefresher::PollRefresh(bool needs_refresh) {
+  const std::optional<bool> result = task_.Poll(needs_refresh, [this] { return RefreshDevice(); });
+  if (result) throttled_queues_.reset();
+  return result;
+}
+
+void DeviceRefresher::PollThrottles(TapQueueSet queues) {
+  if (!throttle_socket_) return;
+  const TapQueueSet changed_queues = queues ^ throttled_queues_.value_or(~queues);
+  const bool needs_run = changed_queues.any() && !throttle_task_.is_running();
+  if (needs_run) throttled_queues_ = queues;
+  throttle_task_.Poll(needs_run, [this, queues, changed_queues] {
+    try {
+      for (size_t index = 0; index < qdiscs_.queue_count; ++index) {
+        if (changed_queues[index] && qdiscs_.HasTokenBucket(index)) {
+          qdiscs_.SetThrottled(*throttle_socket_, index, queues[index]);
+        }
+      }
+    } catch (const std::system_error&) {
+      // The device is gone, or the host has given it qdiscs of its own.
+    }
+    return true;
+  });
+}
+
+// The kernel's default qdiscs have no handle, and are as short as the ring. The host's own stay.
+void DeviceRefresher::RestoreQdiscs() try {
+  const auto statistics = QueryTransmitStatistics(neighbors_.socket(), qdiscs_.device_index);
+  if (statistics && statistics->qdisc_handle == 0) qdiscs_.Install(neighbors_.socket());
+} catch (const std::system_error& error) {
+  if (error.code().value() != ENODEV)
+    PrintWarning(fmt::format("cannot restore a host's qdiscs: {}", error.what()));
+}
+
+void DeviceRefresher::SetLinkRate() try {
+  const int socket = neighbors_.socket().descriptor().get();
+  ifreq request{};
+  request.ifr_ifindex = qdiscs_.device_index;
+  CheckSystemCall(ioctl(socket, SIOCGIFNAME, &request), "SIOCGIFNAME");
+  ethtool_cmd settings{.cmd = ETHTOOL_GSET};
+  request.ifr_data = reinterpret_cast<char*>(&settings);
+  CheckSystemCall(ioctl(socket, SIOCETHTOOL, &request), "ETHTOOL_GSET");
+  settings.cmd = ETHTOOL_SSET;
+  // In whole Mbit/s, of which 0 would mean unknown.
+  ethtool_cmd_speed_set(&settings,
+                        std::max(std::lround(qdiscs_.link_rate.bits_per_second() / 1e6), 1L));
+  CheckSystemCall(ioctl(socket, SIOCETHTOOL, &request), "ETHTOOL_SSET");
+  if (!is_owned_) return;
+  struct Request {
+    ifinfomsg device;
+    rtattr count_header = {RTA_LENGTH(sizeof segment_count), IFLA_GSO_MAX_SEGS};
+    uint32_t segment_count;
+  };
+  const double segment_count = qdiscs_.link_rate.GetBytesIn(kLargeSegmentTime) / frame_size_;
+  neighbors_.socket().SendRequest(
+      RTM_SETLINK, NLM_F_ACK,
+      Request{.device = {.ifi_index = qdiscs_.device_index},
+              .segment_count = static_cast<uint32_t>(std::clamp(segment_count, 1.0, 65535.0))});
+} catch (const std::system_error& error) {
+  // The owner of a listed device may lack CAP_NET_ADMIN.
+  if (error.code().value() != ENODEV && error.code().value() != EPERM)
+    PrintWarning(fmt::format("cannot set the speed of a host's device: {}", error.what()));
 }
 
 void DeviceRefresher::RestoreNeighbors() try {
@@ -29,7 +117,7 @@ void DeviceRefresher::RestoreNeighbors() try {
 
 bool DeviceRefresher::IsForwarding() try {
   const std::vector<std::byte> response =
-      neighbors_.socket().SendRequest(RTM_GETLINK, 0, ifinfomsg{.ifi_index = device_index_});
+      neighbors_.socket().SendRequest(RTM_GETLINK, 0, ifinfomsg{.ifi_index = qdiscs_.device_index});
   const auto link = FindAttribute(std::span(response).subspan(sizeof(ifinfomsg)), IFLA_LINKINFO);
   const auto kind = FindAttribute(link, IFLA_INFO_SLAVE_KIND);
   if (kind.empty() || std::string_view(reinterpret_cast<const char*>(kind.data())) != "bridge") {

@@ -2,35 +2,49 @@
 
 #include "daemon/io/background_task.h"
 #include "daemon/io/permanent_neighbors.h"
+#include "daemon/io/tap_qdiscs.h"
 
 namespace suvi {
 
 // The rtnetlink requests that follow a change of a TAP device. They restore its PermanentNeighbors,
-// which Linux deletes when it goes down, gets another MAC address or loses its last IPv4 address.
-// They also find out whether it forwards: a bridge discards the frames of a port in another state,
-// as STP keeps it for twice the forward delay after each return of the carrier.
+// which Linux deletes when it goes down, gets another MAC address or loses its last IPv4 address,
+// and its qdiscs, which it loses in a move to another namespace. They also find out whether it
+// forwards: a bridge discards the frames of a port in another state.
 class DeviceRefresher {
  public:
   // The device is in the calling thread's network namespace. `addresses` must outlive the object.
-  DeviceRefresher(const AddressPlan& addresses, HostLocation host, int device_index)
-      : neighbors_(addresses, host, device_index), device_index_(device_index) {}
+  // Unless the device `is_owned`, only the index and the rate of `qdiscs` are used.
+  DeviceRefresher(const AddressPlan& addresses, HostLocation host, const TapQdiscs& qdiscs,
+                  bool is_owned, size_t frame_size);
 
-  // Returns whether the device forwards. Call it only before PollRefresh.
+  // Returns whether the device forwards. The first call also tells the device its link's rate. Call
+  // it only before PollRefresh.
   bool RefreshDevice();
   // As BackgroundTask::Poll, for RefreshDevice.
-  std::optional<bool> PollRefresh(bool needs_refresh) {
-    return task_.Poll(needs_refresh, [this] { return RefreshDevice(); });
-  }
+  std::optional<bool> PollRefresh(bool needs_refresh);
   [[nodiscard]] bool is_refreshing() const { return task_.is_running(); }
+
+  // Brings the device's token buckets to the state that `queues` of the device are throttled.
+  void PollThrottles(TapQueueSet queues);
 
  private:
   void RestoreNeighbors();
+  void RestoreQdiscs();
+  void SetLinkRate();
   bool IsForwarding();
 
   PermanentNeighbors neighbors_;
-  int device_index_;
+  TapQdiscs qdiscs_;
+  bool is_owned_;
+  size_t frame_size_;
   bool may_add_neighbors_ = true;
+  bool has_set_link_rate_ = false;
+  // Only for a device with token buckets.
+  std::optional<RouteSocket> throttle_socket_;
+  // As last requested; nothing if it is unknown.
+  std::optional<TapQueueSet> throttled_queues_;
   BackgroundTask<bool> task_;
+  BackgroundTask<bool> throttle_task_;
 };
 
 }  // namespace suvi

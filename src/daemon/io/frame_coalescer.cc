@@ -67,10 +67,29 @@ size_t FrameCoalescer::WriteFrames(std::span<const iovec> frames, const Writer& 
       return index;
     }
     MarkFrames(group, commits.finished_frames);
+    storage_.port_commits().tap_write_count.Add();
+    OrderStores();
     index = group.end_index();
   }
   has_join_failed_ = false;
   return frames.size();
+}
+
+bool FrameCoalescer::HasInterruptedWrite() const {
+  ProcessCommits& commits = storage_.commits;
+  return commits.output.Get().is_tap && storage_.counters.last_host_write.port == storage_.port &&
+         commits.started_frames != commits.finished_frames;
+}
+
+// The kernel counts a write within the call, and finishes the call before it acts on a signal.
+void FrameCoalescer::ResolveInterruptedWrite(uint64_t device_write_count) {
+  if (!HasInterruptedWrite()) return;
+  ProcessCommits& commits = storage_.commits;
+  const uint64_t finished_count = storage_.port_commits().tap_write_count.Get();
+  // A kill within either assignment leaves the next process the same decision.
+  if (device_write_count == finished_count) commits.started_frames = commits.finished_frames;
+  if (device_write_count == finished_count + 1) commits.finished_frames = commits.started_frames;
+  OrderStores();
 }
 
 FrameCoalescer::Group FrameCoalescer::BuildGroup(size_t first_index) const {

@@ -22,6 +22,11 @@ class FrameCoalescer {
 
   // As SwitchOutput::WriteFrames. It keeps its progress in the storage's ProcessCommits.
   size_t WriteFrames(std::span<const iovec> frames, const Writer& write);
+  // Whether the previous process was killed in a write to this port, whose frames are in doubt.
+  [[nodiscard]] bool HasInterruptedWrite() const;
+  // Decides that write by the device's rx_packets. It stays in doubt if the count fits neither
+  // case.
+  void ResolveInterruptedWrite(uint64_t device_write_count);
 
  private:
   static constexpr size_t kMaxGroupFrameCount = 128;

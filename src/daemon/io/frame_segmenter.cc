@@ -1,7 +1,6 @@
 #include "daemon/io/frame_segmenter.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace suvi {
 namespace {
@@ -32,51 +31,47 @@ void AddToField(uint8_t* field, size_t increment) {
 
 }  // namespace
 
-FrameSegmenter::FrameSegmenter(const VirtioHeader& header, MutableBytes buffer) : rest_(buffer) {
-  if (header.gso_type == VirtioHeader::kGsoTcpV4 && header.gso_size > 0) {
-    const std::optional<Ipv4Packet> packet = ParseIpv4Frame(buffer);
-    if (const std::optional<TcpLayout> layout = packet ? TcpLayout::Parse(*packet) : std::nullopt) {
-      rest_ = buffer.first(kEthernetHeaderSize + packet->bytes().size());
-      layout_ = *layout;
-      payload_size_ = header.gso_size;
-      pseudo_header_sum_ = SumPseudoHeaderWithoutLength(header, rest_, layout_);
-      last_tcp_flags_ = LoadInteger<uint16_t>(&buffer[layout_.tcp_offset + kTcpFlagsOffset]);
-      return;
-    }
-  }
-  if ((header.flags & VirtioHeader::kNeedsChecksum) != 0) CompleteChecksum(header, buffer);
+FrameSegmenter::FrameSegmenter(const VirtioHeader& header, Bytes buffer)
+    : header_(header), buffer_(buffer) {
+  if (header.gso_type != VirtioHeader::kGsoTcpV4 || header.gso_size == 0) return;
+  const std::optional<Ipv4Packet> packet = ParseIpv4Frame(buffer);
+  const std::optional<TcpLayout> layout = packet ? TcpLayout::Parse(*packet) : std::nullopt;
+  if (!layout) return;
+  buffer_ = buffer.first(kEthernetHeaderSize + packet->bytes().size());
+  layout_ = *layout;
+  payload_size_ = header.gso_size;
+  frame_count_ = std::max<size_t>(
+      (buffer_.size() - layout_.payload_offset + payload_size_ - 1) / payload_size_, 1);
+  pseudo_header_sum_ = SumPseudoHeaderWithoutLength(header, buffer_, layout_);
 }
 
-size_t FrameSegmenter::CountFrames() const {
-  if (!has_frame_ || payload_size_ == 0) return has_frame_ ? 1 : 0;
-  const size_t count = (rest_.size() - layout_.payload_offset + payload_size_ - 1) / payload_size_;
-  return is_first_ ? std::max<size_t>(count, 1) : count - 1;
+size_t FrameSegmenter::GetFrameSize(size_t index) const {
+  if (payload_size_ == 0) return buffer_.size();
+  return std::min(buffer_.size() - index * payload_size_, layout_.payload_offset + payload_size_);
 }
 
-MutableBytes FrameSegmenter::TakeFrame() {
+void FrameSegmenter::CopyFrame(size_t index, MutableBytes frame) const {
   if (payload_size_ == 0) {
-    has_frame_ = false;
-    return rest_;
+    std::ranges::copy(buffer_, frame.begin());
+    if ((header_.flags & VirtioHeader::kNeedsChecksum) != 0) CompleteChecksum(header_, frame);
+    return;
   }
-  if (!std::exchange(is_first_, false)) {
-    std::memmove(&rest_[payload_size_], rest_.data(), layout_.payload_offset);
-    rest_ = rest_.subspan(payload_size_);
-    AddToField<uint16_t>(&rest_[kEthernetHeaderSize + kIpv4IdOffset], 1);
-    AddToField<uint32_t>(&rest_[layout_.tcp_offset + kTcpSequenceOffset], payload_size_);
-  }
-  const MutableBytes frame =
-      rest_.first(std::min(rest_.size(), layout_.payload_offset + payload_size_));
-  has_frame_ = frame.size() < rest_.size();
+  const size_t header_size = layout_.payload_offset;
+  std::copy_n(buffer_.begin() + header_size + index * payload_size_, frame.size() - header_size,
+              std::copy_n(buffer_.begin(), header_size, frame.begin()));
+  AddToField<uint16_t>(&frame[kEthernetHeaderSize + kIpv4IdOffset], index);
   SetIpv4Size(&frame[kEthernetHeaderSize], frame.size() - kEthernetHeaderSize);
-  // CWR needs no rule: without TUN_F_TSO_ECN, the kernel cuts a segment that has it.
   uint8_t* tcp = &frame[layout_.tcp_offset];
-  StoreInteger<uint16_t>(tcp + kTcpFlagsOffset,
-                         has_frame_ ? last_tcp_flags_ & ~(kTcpFin | kTcpPush) : last_tcp_flags_);
+  AddToField<uint32_t>(tcp + kTcpSequenceOffset, index * payload_size_);
+  // CWR needs no rule: without TUN_F_TSO_ECN, the kernel cuts a segment that has it.
+  if (index + 1 < frame_count_) {
+    StoreInteger<uint16_t>(tcp + kTcpFlagsOffset,
+                           LoadInteger<uint16_t>(tcp + kTcpFlagsOffset) & ~(kTcpFin | kTcpPush));
+  }
   StoreInteger<uint16_t>(tcp + kTcpChecksumOffset, 0);
   const Bytes segment = frame.subspan(layout_.tcp_offset);
   StoreInteger<uint16_t>(tcp + kTcpChecksumOffset,
                          ComputeChecksum(segment, pseudo_header_sum_ + segment.size()));
-  return frame;
 }
 
 }  // namespace suvi

@@ -6,6 +6,7 @@
 #include "base/file_descriptor.h"
 #include "core/config/address_plan.h"
 #include "daemon/io/qdisc_drop_reader.h"
+#include "daemon/io/tap_device.h"
 
 namespace suvi {
 
@@ -16,7 +17,8 @@ struct HostIoState {
   bool is_recovered = false;
   bool is_tap = false;
   bool is_connected = false;
-  // A stream port's listener and then its connections, oldest first; or the TAP device.
+  // A stream port's listener and then its connections, oldest first; or the TAP device's queues and
+  // then its frame counter.
   std::vector<FileDescriptor> descriptors;
 
   // Only for a stream port.
@@ -26,10 +28,12 @@ struct HostIoState {
   // Of the connections' entries in the holders.
   std::vector<uint64_t> connection_ids;
 
-  // Only for a TAP port: MacAddressWatch::address.
+  // Only for a TAP port. The first is DeviceWatch::address.
   MacAddress device_mac{};
-  // Only from TapHostPort::OpenDevice: the device's losses that precede the port.
-  std::optional<TransmitStatistics> device_baseline;
+  TapProperties device_properties;
+  // Only from TapHostPort::OpenDevice, just after it has opened the device.
+  std::optional<TransmitStatistics> device_statistics;
+  DeviceLocation device_location;
 };
 
 }  // namespace suvi

@@ -1,9 +1,10 @@
 #include "daemon/io/host_port_factory.h"
 
-#include <net/if.h>
+#include <poll.h>
 #include <unistd.h>
 
 #include "daemon/daemon_interface.h"
+#include "daemon/holder/holder_requests.h"
 #include "daemon/io/stream_host_port.h"
 #include "daemon/io/tap_host_port.h"
 #include "daemon/io/tap_loss_account.h"
@@ -11,11 +12,9 @@
 namespace suvi {
 namespace {
 
-bool HasRecordedDevice(const TapRecord& record) {
-  if (record.namespace_name.empty()) return if_nametoindex(record.device_alias.c_str()) != 0;
-  const FileDescriptor namespace_file = OpenNamespace(record);
-  const NamespaceScope scope(namespace_file);
-  return namespace_file.is_open() && FindDeviceName(record);
+bool IsDeleted(const FileDescriptor& queue) {
+  pollfd entry{.fd = queue.get()};
+  return poll(&entry, 1, /*timeout=*/0) > 0;
 }
 
 // Includes the record that an interrupted `suvi netns delete` has left hidden.
@@ -34,29 +33,38 @@ bool HasTapRecords(const SwitchConfig& config) {
   return false;
 }
 
-void CountFramesOfMissingDevice(const SwitchConfig& config, const PortStorage& storage) {
+void CountFramesOfMissingDevice(const SwitchConfig& config, const PortStorage& storage,
+                                HostIoState& state) {
   const std::optional<TapRecord> record =
       ReadAnyTapRecord(config.addresses.GetHostIndex({config.id, storage.port}));
-  // Without an account, the record's counter id can be of another boot.
-  const bool is_missing =
-      storage.port_commits().tap_loss.Get().device_id != 0 && record && !HasRecordedDevice(*record);
-  TapLossAccount::FinishRemovedDevice(
-      storage, is_missing
-                   ? ReadSentFrameCount(OpenSentFrameCounter(record->sent_counter_id)).value_or(0)
-                   : 0);
+  std::optional<SentFrameCounts> counts;
+  if (state.is_tap && !state.descriptors.empty()) {
+    const TapProperties& properties = state.device_properties;
+    if (record && record->creation_id == properties.creation_id &&
+        !IsDeleted(state.descriptors[0])) {
+      return;
+    }
+    ReleaseHeldPort(".", config.name, storage.port);
+    if (properties.has_counter) counts = ReadFrameCounter(state.descriptors.back());
+    state = {};
+  } else if (record && TapLossAccount::HasStoredAccount(storage, record->GetDeviceId()) &&
+             FindDevice(*record).index == 0) {
+    // Without an account, the record's counter id could be of another boot.
+    counts = ReadFrameCounter(OpenFrameCounter(record->sent_counter_id));
+  }
+  TapLossAccount::FinishRemovedDevice(storage, counts);
 }
 
 std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortStorage& storage,
                                          FlowFilter can_accept_flow, bool is_start,
                                          HostIoState inherited_state) {
-  // A report that CountFramesOfMissingDevice has left is of a device whose port does the counting.
-  storage.port_commits().removed_tap_sent_count.Set(0);
+  TapLossAccount::CountUnopenedDevices(storage);
   const HostIndex host = config.addresses.GetHostIndex({config.id, storage.port});
   // The file exists if the port was last opened as a stream port.
   const std::string socket_name = GetHostSocketName(host);
   std::optional<TapRecord> record = ReadTapRecord(".", host);
   const bool is_recovered = inherited_state.is_recovered;
-  if (!is_recovered && inherited_state.is_tap) {
+  if (inherited_state.is_tap) {
     // An inherited port keeps its kind. A command that changes the record also asks for a reload.
     if (!record) record = ReadHiddenTapRecord(".", host).value_or(TapRecord());
   } else if (!is_recovered && !inherited_state.descriptors.empty()) {
@@ -71,9 +79,9 @@ std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortS
     if (record && !record->namespace_name.empty()) record.reset();
   } else if (!record && is_start) {
     // No switch is spawned during a removal, so a command that still runs has seen this process,
-    // and will ask it for a reload before it deletes the device.
+    // and will ask it for a reload.
     record = ReadHiddenTapRecord(".", host);
-    if (record && !HasRecordedDevice(*record)) record.reset();
+    if (record && FindRecordedDevice(*record).index == 0) record.reset();
   }
   // A command has changed the port's kind while the ToR was dead.
   if (is_recovered && inherited_state.is_tap != record.has_value()) inherited_state = {};

@@ -19,8 +19,10 @@ std::unique_ptr<HostPortIo> OpenHostPort(const SwitchConfig& config, const PortS
 // Whether OpenHostPort may open a TAP port for the switch.
 bool HasTapRecords(const SwitchConfig& config);
 
-// Counts the frames of a TAP device that has disappeared while no process had it open. Call it at
-// the start of a process, before OpenHostPort.
-void CountFramesOfMissingDevice(const SwitchConfig& config, const PortStorage& storage);
+// Counts the frames of a TAP device that has disappeared or been replaced while the ToR was dead,
+// and then clears a recovered `state` of it. Call it at the start of a process, before
+// OpenHostPort.
+void CountFramesOfMissingDevice(const SwitchConfig& config, const PortStorage& storage,
+                                HostIoState& state);
 
 }  // namespace suvi

@@ -115,7 +115,7 @@ uint64_t CountClosingTcpBytes(const FileDescriptor& namespace_file, int device_i
   return 0;
 }
 
-bool HasShaperBacklog(const FileDescriptor& namespace_file, int device_index) try {
+bool HasQdiscBacklog(const FileDescriptor& namespace_file, int device_index) try {
   const NamespaceScope scope(namespace_file);
   RouteSocket socket;
   const auto statistics = QueryTransmitStatistics(socket, device_index);
@@ -129,7 +129,7 @@ bool HasShaperBacklog(const FileDescriptor& namespace_file, int device_index) tr
 bool HasUnsentPackets(const TapRecord& record) {
   const FileDescriptor file = OpenNamespace(record);
   return file.is_open() && (CountClosingTcpBytes(file, record.device_index) > 0 ||
-                            HasShaperBacklog(file, record.device_index));
+                            HasQdiscBacklog(file, record.device_index));
 }
 
 NamespaceWatch::NamespaceWatch(const TapRecord& record, FileDescriptor namespace_file,
@@ -223,7 +223,7 @@ NamespaceWatch::Status NamespaceWatch::ReadStatus() {
   if (!IsAbandoned()) return {};
   return {.is_abandoned = true,
           .closing_tcp_size = CountClosingTcpBytes(namespace_file_, record_.device_index),
-          .has_shaper_backlog = HasShaperBacklog(namespace_file_, record_.device_index)};
+          .has_qdisc_backlog = HasQdiscBacklog(namespace_file_, record_.device_index)};
 }
 
 bool NamespaceWatch::ReleaseIfAbandoned(TimePoint now,
@@ -241,7 +241,7 @@ bool NamespaceWatch::ReleaseIfAbandoned(TimePoint now,
   const uint64_t previous_tcp_size = std::exchange(closing_tcp_size_, status.closing_tcp_size);
   if (closing_tcp_size_ < previous_tcp_size) remaining_drain_time_ = drain_timeout_;
   if (remaining_drain_time_ > Duration::zero() &&
-      (closing_tcp_size_ > 0 || status.has_shaper_backlog || has_port_input())) {
+      (closing_tcp_size_ > 0 || status.has_qdisc_backlog || has_port_input())) {
     if (closing_tcp_size_ >= previous_tcp_size) remaining_drain_time_ -= kCheckInterval;
     return false;
   }

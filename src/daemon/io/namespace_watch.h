@@ -5,11 +5,11 @@
 #include <future>
 
 #include "base/units.h"
-#include "daemon/io/tap_device.h"
+#include "daemon/io/network_namespace.h"
 
 namespace suvi {
 
-// Whether the shaper in the namespace of `record` holds packets, or a closed TCP socket there has
+// Whether a qdisc in the namespace of `record` holds packets, or a closed TCP socket there has
 // unacknowledged data for the fabric. False if the namespace is gone.
 bool HasUnsentPackets(const TapRecord& record);
 
@@ -27,7 +27,7 @@ class NamespaceWatch {
   // The last IsAbandoned was false only because processes exited too often during its search.
   [[nodiscard]] bool is_inconclusive() const { return is_inconclusive_; }
   // Checks at most once a second. Returns true when it has removed the fabric's name.
-  // `has_port_input` tells whether frames that have left the shaper still wait.
+  // `has_port_input` tells whether frames that have left the qdiscs still wait.
   bool ReleaseIfAbandoned(TimePoint now, const std::function<bool()>& has_port_input);
   // While it is true, the destructor blocks.
   [[nodiscard]] bool IsChecking() const {
@@ -38,7 +38,7 @@ class NamespaceWatch {
   struct Status {
     bool is_abandoned = false;
     uint64_t closing_tcp_size = 0;
-    bool has_shaper_backlog = false;
+    bool has_qdisc_backlog = false;
   };
 
   // A device and an inode.

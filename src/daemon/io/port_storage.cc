@@ -17,6 +17,7 @@ static_assert(sizeof(ProcessCommits::read_buffer) >= kLengthPrefixSize + kMaxFra
 // Holds a stream port's largest frame, or the frames of two TCP segments of a TAP port, so a port
 // works in a full file system.
 constexpr size_t kMinFileSize = 160 << 10;
+constexpr size_t kArpFrameSize = 42;
 constexpr size_t kMaxGrowthSize = 64 << 10;
 constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
 
@@ -33,11 +34,16 @@ TapInputCommit PortStorage::RecoverTapCommit() const {
   DoubleBuffer<TapInputCommit>& commit = port_commits().tap;
   if (commit.Get().rx_frames > rx_frames()) commit.Swap();
   TapInputCommit last = commit.Get();
-  if (last.is_reading && last.read_header[0] != TapInputCommit::kUnreadFlags) {
-    // The read's size is unknown, but a large segment has it in its IP header.
-    auto buffer = commits.read_buffer;
-    last.frame_count +=
-        FrameSegmenter(std::bit_cast<VirtioHeader>(last.read_header), buffer).CountFrames();
+  if (std::exchange(last.is_reading, false) &&
+      last.read_header[0] != TapInputCommit::kUnreadFlags) {
+    // The call's result has ended with the process, but a packet has its size in its IP header.
+    // Of another frame, the switch reads at most an ARP message.
+    const Bytes buffer(commits.read_buffer);
+    const std::optional<Ipv4Packet> packet = ParseIpv4Frame(buffer);
+    last.read_size = packet ? kEthernetHeaderSize + packet->bytes().size() : kArpFrameSize;
+    last.unqueued_count =
+        FrameSegmenter(std::bit_cast<VirtioHeader>(last.read_header), buffer).frame_count();
+    last.frame_count += last.unqueued_count;
   }
   return last;
 }

@@ -29,8 +29,8 @@ struct PortStorage {
   // Adds the bytes of a stream port's read, if it has one, to its commit, and counts their invalid
   // lengths.
   void CommitStreamRead() const;
-  // Returns the last valid commit of a TAP port's previous process, with the frames of a read that
-  // it had not parsed added to frame_count.
+  // Returns the last valid commit of a TAP port's previous process, completed by a read that it had
+  // not parsed.
   [[nodiscard]] TapInputCommit RecoverTapCommit() const;
   // Both count the frames that the core has not taken as input_lost.
   void DiscardTapInput() const;

@@ -4,23 +4,26 @@
 
 #include "daemon/io/background_task.h"
 #include "daemon/io/route_socket.h"
-#include "daemon/io/sent_frame_counter.h"
+#include "daemon/io/tap_programs.h"
 
 namespace suvi {
 
 // Of a device's transmit path, in packets.
 struct TransmitStatistics {
-  // By the device and by its root qdisc.
-  uint64_t drop_count = 0;
+  uint64_t device_drop_count = 0;
+  uint64_t qdisc_drop_count = 0;
   // In the root qdisc.
   uint64_t queued_count = 0;
   uint32_t qdisc_handle = 0;
   // Of the receive path: dropped because they were for another MAC address.
   uint64_t misaddressed_count = 0;
-  // Only from a QdiscDropReader: the result of ReadSentFrameCount, read before the other fields.
-  std::optional<uint64_t> sent_count;
+  // Of the receive path: the writes to the device. An XDP program can take some uncounted.
+  uint64_t write_count = 0;
+  bool has_xdp_program = false;
+  // Only from a QdiscDropReader, which reads them before the other fields.
+  std::optional<SentFrameCounts> sent_counts;
   // The segments that the root qdisc has passed to the device, modulo 2^32. A QdiscDropReader
-  // reads it before the other fields, and only if it has no `sent_count`.
+  // reads it before the other fields, and only if it has no `sent_counts`.
   std::optional<uint64_t> dequeued_count;
 };
 
@@ -31,19 +34,16 @@ std::optional<TransmitStatistics> QueryTransmitStatistics(RouteSocket& socket, i
 // kernel's RTNL lock, so those of PollStatistics run on a thread.
 class QdiscDropReader {
  public:
-  // The device is in the calling thread's network namespace. Unless it `is_owned` by the fabric,
-  // its first egress filter invalidates the counter, since a filter can divert counted frames.
-  QdiscDropReader(int device_index, uint32_t sent_counter_id, bool is_owned = true)
-      : device_index_(device_index),
-        is_owned_(is_owned),
-        sent_counter_(OpenSentFrameCounter(sent_counter_id)) {}
+  // The device is in the calling thread's network namespace. `counter` must outlive the object.
+  QdiscDropReader(int device_index, const FileDescriptor& counter)
+      : device_index_(device_index), counter_(counter) {}
 
   // Returns the result of a query that has finished since the last call. With `needs_update`, a
   // later call returns one that is no older than this call.
   std::optional<TransmitStatistics> PollStatistics(bool needs_update);
   [[nodiscard]] bool is_updating() const { return query_.is_running(); }
   // Returns the current statistics, and discards the result of a running query. Of a device that is
-  // gone, they have only `sent_count`.
+  // gone, they have only `sent_counts`.
   TransmitStatistics ReadStatistics();
 
  private:
@@ -51,8 +51,7 @@ class QdiscDropReader {
 
   RouteSocket socket_;
   int device_index_;
-  bool is_owned_;
-  FileDescriptor sent_counter_;
+  const FileDescriptor& counter_;
   BackgroundTask<std::optional<TransmitStatistics>> query_;
 };
 

@@ -19,6 +19,9 @@ class RouteSocket {
  public:
   RouteSocket();
 
+  // Like any socket, it also takes the ioctls of netdevice(7).
+  [[nodiscard]] const FileDescriptor& descriptor() const { return socket_; }
+
   // Returns the payload of the kernel's only response. Throws std::system_error if it is an error.
   template <typename Payload>
   std::vector<std::byte> SendRequest(uint16_t type, uint16_t flags, const Payload& payload) {

@@ -3,63 +3,29 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <net/if.h>
-#include <sched.h>
 #include <sys/ioctl.h>
-#include <sys/mount.h>
 #include <sys/socket.h>
-#include <sys/stat.h>
-#include <sys/vfs.h>
 
 // After <net/if.h>, whose definitions it would otherwise repeat.
 #include <linux/if_tun.h>
-#include <linux/magic.h>
 
 #include <fstream>
 #include <future>
-#include <iomanip>
-#include <random>
-#include <vector>
+#include <thread>
 
 #include "base/errors.h"
 #include "daemon/daemon_interface.h"
 #include "daemon/io/offload_headers.h"
 #include "daemon/io/permanent_neighbors.h"
 #include "daemon/io/route_socket.h"
-#include "daemon/io/sent_frame_counter.h"
+#include "daemon/io/tap_programs.h"
+#include "daemon/io/tap_qdiscs.h"
 
 namespace suvi {
 namespace {
 
-constexpr const char* kRecordExtension = ".tap";
-
-std::filesystem::path GetRecordPath(const std::filesystem::path& run_directory, HostIndex host) {
-  return run_directory / fmt::format("h{}{}", host, kRecordExtension);
-}
-
-std::filesystem::path GetHiddenRecordPath(const std::filesystem::path& run_directory,
-                                          HostIndex host) {
-  return run_directory / fmt::format("h{}.hidden{}", host, kRecordExtension);
-}
-
-FileDescriptor OpenFile(const std::filesystem::path& path, int flags) {
-  return FileDescriptor(CheckSystemCall(open(path.c_str(), flags | O_CLOEXEC), path.c_str()));
-}
-
-// A slave mount namespace, as under systemd, has a second mount of each name, which its bind mount
-// of /run/netns covers. Only the caller's own mounts prevent an unlink, which removes all others.
-// This changes the calling thread's mount namespace.
-void UnlinkInPrivateMountNamespace(const std::filesystem::path& path) {
-  const std::string operation = "remove " + path.string();
-  const FileDescriptor directory = OpenFile(path.parent_path(), O_PATH);
-  CheckSystemCall(unshare(CLONE_NEWNS), operation.c_str());
-  CheckSystemCall(mount(nullptr, "/", nullptr, MS_PRIVATE | MS_REC, nullptr), operation.c_str());
-  while (umount2(path.c_str(), MNT_DETACH) == 0 ||
-         umount2(path.parent_path().c_str(), MNT_DETACH) == 0) {
-  }
-  if (unlinkat(directory.get(), path.filename().c_str(), 0) != 0 && errno != ENOENT) {
-    CheckSystemCall(-1, operation.c_str());
-  }
-}
+// IFF_BACKPRESSURE, which Linux before 7.2 ignores.
+constexpr int kBackpressureFlag = 0x0080;
 
 ifreq MakeDeviceRequest(const std::string& device_name) {
   ifreq request{};
@@ -67,11 +33,20 @@ ifreq MakeDeviceRequest(const std::string& device_name) {
   return request;
 }
 
-FileDescriptor AttachTapDevice(const std::string& device_name) {
-  FileDescriptor device = OpenFile("/dev/net/tun", O_RDWR | O_NONBLOCK);
+int FindIndex(const std::string& name) { return static_cast<int>(if_nametoindex(name.c_str())); }
+
+std::optional<std::string> FindName(int device_index) {
+  std::array<char, IF_NAMESIZE> name{};
+  if (if_indextoname(device_index, name.data()) == nullptr) return std::nullopt;
+  return name.data();
+}
+
+FileDescriptor AttachQueue(const std::string& device_name, int flags) {
+  FileDescriptor queue(
+      CheckSystemCall(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC), "/dev/net/tun"));
   ifreq request = MakeDeviceRequest(device_name);
-  request.ifr_flags = IFF_TAP | IFF_NO_PI | IFF_VNET_HDR;
-  if (ioctl(device.get(), TUNSETIFF, &request) == 0) return device;
+  request.ifr_flags = static_cast<int16_t>(IFF_TAP | IFF_NO_PI | IFF_VNET_HDR | flags);
+  if (ioctl(queue.get(), TUNSETIFF, &request) == 0) return queue;
   const int error = errno;
   const char* cause = error == EPERM    ? ", which needs root"
                       : error == EBUSY  ? ", which another program has open"
@@ -85,8 +60,38 @@ FileDescriptor OpenControlSocket() {
   return FileDescriptor(CheckSystemCall(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
 }
 
+// `request` is TUNSETSTEERINGEBPF or TUNSETFILTEREBPF. A closed `program` removes the present one.
+void SetProgram(const FileDescriptor& queue, uint64_t request, const FileDescriptor& program) {
+  int descriptor = program.get();
+  CheckSystemCall(ioctl(queue.get(), request, &descriptor), "attach an eBPF program");
+}
+
+bool HasBackpressure(const FileDescriptor& queue) {
+  ifreq request{};
+  CheckSystemCall(ioctl(queue.get(), TUNGETIFF, &request), "TUNGETIFF");
+  return (request.ifr_flags & kBackpressureFlag) != 0;
+}
+
+// Returns the number of open queues of a multi-queue device, and nothing for another device.
+std::optional<uint32_t> CountOpenQueues(int device_index) {
+  const std::vector<std::byte> response =
+      RouteSocket().SendRequest(RTM_GETLINK, 0, ifinfomsg{.ifi_index = device_index});
+  const auto link = FindAttribute(std::span(response).subspan(sizeof(ifinfomsg)), IFLA_LINKINFO);
+  const auto count = FindAttribute(FindAttribute(link, IFLA_INFO_DATA), IFLA_TUN_NUM_QUEUES);
+  if (count.size() != sizeof(uint32_t)) return std::nullopt;
+  return *reinterpret_cast<const uint32_t*>(count.data());
+}
+
+// The holders close a device a moment after the ToR has.
+void WaitForLastClose(int device_index) {
+  constexpr int kMaxAttemptCount = 100;
+  for (int count = 0; count < kMaxAttemptCount && HasCarrier(device_index); ++count) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  }
+}
+
 // Makes a device keep the host's packets while the ToR is paused. Its owner may lack the right to.
-void ConfigureDeviceQueues(const std::string& device_name) {
+void ConfigureNeighborQueues(const std::string& device_name) {
   // While the ToR is down, an ARP request would be lost, and the host would repeat it only after 1
   // s.
   std::ofstream(fmt::format("/proc/sys/net/ipv4/conf/{}/arp_evict_nocarrier", device_name)) << 0;
@@ -97,7 +102,10 @@ void ConfigureDeviceQueues(const std::string& device_name) {
   constexpr int kFrameMemorySize = 4096;
   std::ofstream(fmt::format("/proc/sys/net/ipv4/neigh/{}/unres_qlen_bytes", device_name))
       << kTapQueueLength * kFrameMemorySize;
+}
 
+// A user's device cannot be paused, so its ring takes what the host sends while the ToR is late.
+void RaiseRingLength(const std::string& device_name) {
   const FileDescriptor control = OpenControlSocket();
   ifreq request = MakeDeviceRequest(device_name);
   CheckSystemCall(ioctl(control.get(), SIOCGIFTXQLEN, &request), "SIOCGIFTXQLEN");
@@ -107,16 +115,29 @@ void ConfigureDeviceQueues(const std::string& device_name) {
   }
 }
 
-void ConfigureNewDevice(const std::string& device_name, uint32_t mtu) {
+void ConfigureNewDevice(const std::string& device_name, uint32_t mtu, const TapQdiscs& qdiscs) {
   // The fabric carries IPv4 only, and would count the host's neighbor discovery as refused.
   std::ofstream(fmt::format("/proc/sys/net/ipv6/conf/{}/disable_ipv6", device_name)) << 1;
+  ConfigureNeighborQueues(device_name);
   const FileDescriptor control = OpenControlSocket();
   ifreq request = MakeDeviceRequest(device_name);
   request.ifr_mtu = static_cast<int>(mtu);
   CheckSystemCall(ioctl(control.get(), SIOCSIFMTU, &request), "SIOCSIFMTU");
+  request.ifr_qlen = qdiscs.GetRingLength();
+  CheckSystemCall(ioctl(control.get(), SIOCSIFTXQLEN, &request), "SIOCSIFTXQLEN");
+  RouteSocket socket;
+  qdiscs.Install(socket);
   CheckSystemCall(ioctl(control.get(), SIOCGIFFLAGS, &request), "SIOCGIFFLAGS");
   request.ifr_flags |= IFF_UP;
   CheckSystemCall(ioctl(control.get(), SIOCSIFFLAGS, &request), "SIOCSIFFLAGS");
+}
+
+// A persistent device keeps the header size and the offloads of its previous user.
+void EnableOffloads(const FileDescriptor& queue) {
+  const int header_size = sizeof(VirtioHeader);
+  CheckSystemCall(ioctl(queue.get(), TUNSETVNETHDRSZ, &header_size), "TUNSETVNETHDRSZ");
+  CheckSystemCall(ioctl(queue.get(), TUNSETOFFLOAD, uintptr_t{TUN_F_CSUM | TUN_F_TSO4}),
+                  "TUNSETOFFLOAD");
 }
 
 // `type` is RTM_NEWLINKPROP or RTM_DELLINKPROP.
@@ -132,232 +153,249 @@ void ChangeDeviceAlias(uint16_t type, int device_index, const std::string& alias
   RouteSocket().SendRequest(type, NLM_F_ACK, request);
 }
 
-void DeleteDevice(const TapRecord& record) {
-  const std::optional<std::string> name = FindDeviceName(record);
-  if (name) CheckSystemCall(ioctl(AttachTapDevice(*name).get(), TUNSETPERSIST, 0), "TUNSETPERSIST");
-}
-
-// A program that still runs in the namespace would keep it, and the device, alive.
-void DeleteNamespaceDevice(const TapRecord& record) try {
-  const NamespaceScope scope(record);
-  DeleteDevice(record);
+// Returns false after a warning if the caller may not name the device or write its record.
+bool RecordListedDevice(const std::filesystem::path& run_directory, HostIndex host,
+                        const TapRecord& record, int device_index) try {
+  ChangeDeviceAlias(RTM_NEWLINKPROP, device_index, record.device_alias);
+  WriteTapRecord(run_directory, host, record);
+  return true;
 } catch (const std::system_error& error) {
-  // The namespace was deleted, or the device is no TAP device.
-  if (error.code().value() != ENOENT && error.code().value() != EINVAL) throw;
+  PrintWarning(fmt::format("device {} must keep its name; cannot record an alias: {}",
+                           record.device_name, error.what()));
+  return false;
 }
 
-// A later user that reads frames without a VirtioHeader would get unfinished checksums.
-void DisableOffloads(const TapRecord& record) try {
-  const std::optional<std::string> name = FindDeviceName(record);
-  if (name) CheckSystemCall(ioctl(AttachTapDevice(*name).get(), TUNSETOFFLOAD, 0), "TUNSETOFFLOAD");
-} catch (const std::system_error&) {
-  // Either no switch could open the device, or another program now has it and sets its offloads.
+// For a `taps` device that the ToR opens for the first time.
+void AdoptDevice(const std::filesystem::path& run_directory, HostIndex host, TapRecord& record,
+                 TapDevice& device) {
+  const TapRecord old_record = record;
+  try {
+    device.counter = CreateFrameCounter();
+    record.sent_counter_id = GetFrameCounterId(device.counter);
+    SetProgram(device.queues[0], TUNSETFILTEREBPF, LoadCountingFilter(device.counter));
+    record.has_hook_programs =
+        AttachHookPrograms(device.location.index, device.counter, record.is_owned);
+  } catch (const std::system_error& error) {
+    PrintWarning(
+        fmt::format("tap_kernel_drop may omit frames of {}: {}", record.device_name, error.what()));
+    device.counter = {};
+    record = old_record;
+  }
+  if (RecordListedDevice(run_directory, host, record, device.location.index)) return;
+  // Without the record, they would stay on a device that outlasts the fabric.
+  DetachHookPrograms(device.location.index, record.sent_counter_id);
+  device.counter = {};
+  record = old_record;
+}
+
+// While queues are added, the kernel takes the steering program's result modulo their number, which
+// would give a flow two queues. The frames of that time are dropped, and the port counts them.
+void AttachOtherQueues(const std::string& device_name, TapDevice& device) {
+  SetProgram(device.queues[0], TUNSETFILTEREBPF, LoadDroppingFilter());
+  for (VirtioHeader header; read(device.queues[0].get(), &header, sizeof header) > 0;) {
+  }
+  while (device.queues.size() < kTapQueueCount) {
+    device.queues.push_back(AttachQueue(device_name, IFF_MULTI_QUEUE | kBackpressureFlag));
+  }
+  SetProgram(device.queues[0], TUNSETFILTEREBPF, {});
+}
+
+// A program that still runs in the namespace would keep it, the device and its counter alive.
+void DeleteNamespaceDevice(const TapRecord& record) {
+  const DeviceLocation location = FindRecordedDevice(record);
+  if (!location.namespace_file.is_open()) return;
+  const NamespaceScope scope(location.namespace_file);
+  if (location.index != 0) {
+    RouteSocket().SendRequest(RTM_DELLINK, NLM_F_ACK, ifinfomsg{.ifi_index = location.index});
+  }
+  DetachHookPrograms(kLoopbackIndex, record.sent_counter_id);
+}
+
+void RestoreUserDevice(const TapRecord& record) {
+  const DeviceLocation location = FindDevice(record);
+  const NamespaceScope scope(location.namespace_file);
+  const std::optional<std::string> name = FindName(location.index);
+  if (!name) return;
+  if (FindIndex(record.device_alias) != 0) WaitForLastClose(location.index);
+  try {
+    // A later user that reads frames without a VirtioHeader would get unfinished checksums.
+    const FileDescriptor queue = AttachQueue(*name, 0);
+    CheckSystemCall(ioctl(queue.get(), TUNSETOFFLOAD, 0), "TUNSETOFFLOAD");
+    SetProgram(queue, TUNSETFILTEREBPF, {});
+  } catch (const std::system_error&) {
+    // Either no switch could open the device, or another program now has it and sets its offloads.
+  }
+  RemovePermanentNeighbors(*name);
+  if (FindIndex(record.device_alias) == 0) return;
+  DetachHookPrograms(location.index, record.sent_counter_id);
+  ChangeDeviceAlias(RTM_DELLINKPROP, location.index, record.device_alias);
 }
 
 }  // namespace
 
-std::optional<TapRecord> ReadTapRecordFile(const std::filesystem::path& path) {
-  if (path.extension() != kRecordExtension) return std::nullopt;
-  std::ifstream file(path);
-  TapRecord record;
-  if (!std::getline(file, record.device_name)) return std::nullopt;
-  std::getline(file, record.namespace_name) >> record.is_owned >> record.attached_path >>
-      record.shaper_rate_bps >> record.device_index >> std::quoted(record.namespace_id) >>
-      std::quoted(record.device_alias) >> record.sent_counter_id;
-  return record;
+DeviceLocation FindRecordedDevice(const TapRecord& record) {
+  if (record.namespace_name.empty()) return {.index = FindIndex(record.device_alias)};
+  DeviceLocation location{.namespace_file = OpenNamespace(record)};
+  if (!location.namespace_file.is_open()) return {};
+  const NamespaceScope scope(location.namespace_file);
+  if (FindName(record.device_index)) location.index = record.device_index;
+  return location;
 }
 
-std::optional<TapRecord> ReadTapRecord(const std::filesystem::path& run_directory, HostIndex host) {
-  return ReadTapRecordFile(GetRecordPath(run_directory, host));
-}
-
-void WriteTapRecord(const std::filesystem::path& run_directory, HostIndex host,
-                    const TapRecord& record) {
-  const std::filesystem::path path = GetRecordPath(run_directory, host);
-  // A switch that starts meanwhile must not read half a record.
-  const std::filesystem::path new_path = path.string() + ".new";
-  std::ofstream file(new_path);
-  file << record.device_name << '\n'
-       << record.namespace_name << '\n'
-       << record.is_owned << '\n'
-       << record.attached_path << '\n'
-       << record.shaper_rate_bps << '\n'
-       << record.device_index << '\n'
-       << std::quoted(record.namespace_id) << '\n'
-       << std::quoted(record.device_alias) << '\n'
-       << record.sent_counter_id << std::endl;
-  CheckSystemCall(file ? 0 : -1, path.c_str());
-  std::filesystem::rename(new_path, path);
-}
-
-void RemoveTapRecord(const std::filesystem::path& run_directory, HostIndex host) {
-  std::filesystem::remove(GetRecordPath(run_directory, host));
-}
-
-void HideTapRecord(const std::filesystem::path& run_directory, HostIndex host) {
-  std::filesystem::rename(GetRecordPath(run_directory, host),
-                          GetHiddenRecordPath(run_directory, host));
-}
-
-bool HasHiddenTapRecord(const std::filesystem::path& run_directory, HostIndex host) {
-  return std::filesystem::exists(GetHiddenRecordPath(run_directory, host));
-}
-
-std::optional<TapRecord> ReadHiddenTapRecord(const std::filesystem::path& run_directory,
-                                             HostIndex host) {
-  return ReadTapRecordFile(GetHiddenRecordPath(run_directory, host));
-}
-
-void RestoreHiddenTapRecord(const std::filesystem::path& run_directory, HostIndex host) {
-  if (!HasHiddenTapRecord(run_directory, host) || ReadTapRecord(run_directory, host)) return;
-  std::filesystem::rename(GetHiddenRecordPath(run_directory, host),
-                          GetRecordPath(run_directory, host));
-}
-
-void RemoveHiddenTapRecord(const std::filesystem::path& run_directory, HostIndex host) {
-  std::filesystem::remove(GetHiddenRecordPath(run_directory, host));
-}
-
-std::filesystem::path GetNamespacePath(const std::string& namespace_name) {
-  return std::filesystem::path("/run/netns") / namespace_name;
-}
-
-bool IsNamespaceMounted(const std::string& namespace_name) {
-  struct statfs file_system = {};
-  return statfs(GetNamespacePath(namespace_name).c_str(), &file_system) == 0 &&
-         file_system.f_type == NSFS_MAGIC;
-}
-
-void RemoveNamespaceName(const std::string& namespace_name) {
-  const std::filesystem::path path = GetNamespacePath(namespace_name);
-  umount2(path.c_str(), MNT_DETACH);
-  if (unlink(path.c_str()) == 0 || errno == ENOENT) return;
-  if (errno != EBUSY) CheckSystemCall(-1, path.c_str());
-  std::async(std::launch::async, UnlinkInPrivateMountNamespace, path).get();
-}
-
-// Linux gives the inode number of a destroyed namespace to the next one, so the time is needed too.
-std::string ReadNamespaceId(const FileDescriptor& namespace_file) {
-  struct stat status = {};
-  CheckSystemCall(fstat(namespace_file.get(), &status), "fstat");
-  return fmt::format("{}-{}.{:09}", status.st_ino, status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
-}
-
-FileDescriptor OpenNamespace(const TapRecord& record) {
-  if (!IsNamespaceMounted(record.namespace_name)) return {};
-  const std::filesystem::path path = GetNamespacePath(record.namespace_name);
-  FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  // The name was unmounted meanwhile.
-  if (!file.is_open() && (errno == ENOENT || errno == EACCES)) return {};
-  CheckSystemCall(file.get(), path.c_str());
-  if (!record.namespace_id.empty() && record.namespace_id != ReadNamespaceId(file)) return {};
-  return file;
-}
-
-FileDescriptor OpenDeviceNamespace(const FileDescriptor& device) {
-  return FileDescriptor(ioctl(device.get(), TUNGETDEVNETNS));
-}
-
-void ReleaseNamespaceName(const TapRecord& record) {
-  if (HasNamespace(record) || !IsNamespaceMounted(record.namespace_name)) {
-    RemoveNamespaceName(record.namespace_name);
+DeviceLocation FindDevice(const TapRecord& record) {
+  DeviceLocation location = FindRecordedDevice(record);
+  if (location.index != 0 || !record.namespace_name.empty()) return location;
+  for (const std::filesystem::path& path : ListNamespaceFiles()) {
+    try {
+      FileDescriptor file(CheckSystemCall(open(path.c_str(), O_RDONLY | O_CLOEXEC), "open"));
+      const NamespaceScope scope(file);
+      if (const int index = FindIndex(record.device_alias)) return {std::move(file), index};
+    } catch (const std::system_error&) {
+      // Its process has ended, or the caller may not enter it.
+    }
   }
+  // The topology names the device, so the user may create it again.
+  return {.index = FindIndex(record.device_name)};
 }
 
-NamespaceScope::NamespaceScope(const std::string& namespace_name) {
-  if (namespace_name.empty()) return;
-  EnterNamespace(OpenFile(GetNamespacePath(namespace_name), O_RDONLY), namespace_name);
-}
-
-NamespaceScope::NamespaceScope(const TapRecord& record) {
-  if (record.namespace_name.empty()) return;
-  const FileDescriptor file = OpenNamespace(record);
-  if (!file.is_open()) {
-    throw std::system_error(ENOENT, std::generic_category(),
-                            "network namespace " + record.namespace_name);
+DeviceLocation LocateOpenDevice(const FileDescriptor& queue) try {
+  DeviceLocation location{.namespace_file = FileDescriptor(ioctl(queue.get(), TUNGETDEVNETNS))};
+  if (location.namespace_file.is_open() && IsOwnNamespace(location.namespace_file)) {
+    location.namespace_file = {};
   }
-  EnterNamespace(file, record.namespace_name);
+  const NamespaceScope scope(location.namespace_file);
+  ifreq own{};
+  CheckSystemCall(ioctl(queue.get(), TUNGETIFF, &own), "TUNGETIFF");
+  ifreq named = MakeDeviceRequest(own.ifr_name);
+  location.index = FindIndex(own.ifr_name);
+  // If the namespace is unknown, the name can be that of another device.
+  CheckSystemCall(ioctl(queue.get(), SIOCGIFHWADDR, &own), "SIOCGIFHWADDR");
+  CheckSystemCall(ioctl(OpenControlSocket().get(), SIOCGIFHWADDR, &named), "SIOCGIFHWADDR");
+  if (std::memcmp(own.ifr_hwaddr.sa_data, named.ifr_hwaddr.sa_data, ETH_ALEN) != 0) return {};
+  return location;
+} catch (const std::system_error&) {
+  // The device is gone, or the caller may not enter its namespace.
+  return {};
 }
 
-NamespaceScope::NamespaceScope(const FileDescriptor& namespace_file) {
-  if (namespace_file.is_open()) EnterNamespace(namespace_file, "of the host");
-}
-
-void NamespaceScope::EnterNamespace(const FileDescriptor& namespace_file,
-                                    const std::string& namespace_name) {
-  original_namespace_ = OpenFile("/proc/thread-self/ns/net", O_RDONLY);
-  const std::string operation = "enter network namespace " + namespace_name;
-  CheckSystemCall(setns(namespace_file.get(), CLONE_NEWNET), operation.c_str());
-}
-
-NamespaceScope::~NamespaceScope() {
-  if (original_namespace_.is_open()) setns(original_namespace_.get(), CLONE_NEWNET);
+bool HasCarrier(int device_index) {
+  return ReadAttribute<ifinfomsg, uint8_t>(
+             RouteSocket().SendRequest(RTM_GETLINK, 0, ifinfomsg{.ifi_index = device_index}),
+             IFLA_CARRIER) != 0;
 }
 
 std::optional<std::string> FindDeviceName(const TapRecord& record) {
-  std::array<char, IF_NAMESIZE> name{};
-  const unsigned index = record.namespace_name.empty() ? if_nametoindex(record.device_alias.c_str())
-                                                       : record.device_index;
-  if (if_indextoname(index, name.data()) != nullptr) return name.data();
-  // The topology names a device in the switch's own namespace, so the user may create it again.
-  const bool is_known_by_name = record.device_index == 0 || record.namespace_name.empty();
-  if (is_known_by_name && if_nametoindex(record.device_name.c_str()) != 0)
-    return record.device_name;
-  return std::nullopt;
+  return FindName(record.device_index);
 }
 
-std::string AddDeviceAlias(int device_index) {
-  std::string alias = fmt::format("suvi-{:08x}", std::random_device()());
-  ChangeDeviceAlias(RTM_NEWLINKPROP, device_index, alias);
-  return alias;
-}
-
-FileDescriptor OpenTapDevice(const std::string& device_name, uint32_t mtu) {
-  const bool is_new = if_nametoindex(device_name.c_str()) == 0;
-  FileDescriptor device = AttachTapDevice(device_name);
-  ConfigureDeviceQueues(device_name);
-  if (is_new) ConfigureNewDevice(device_name, mtu);
-  // A persistent device keeps the header size and the offloads of its previous user.
-  const int header_size = sizeof(VirtioHeader);
-  CheckSystemCall(ioctl(device.get(), TUNSETVNETHDRSZ, &header_size), "TUNSETVNETHDRSZ");
-  CheckSystemCall(ioctl(device.get(), TUNSETOFFLOAD, uintptr_t{TUN_F_CSUM | TUN_F_TSO4}),
-                  "TUNSETOFFLOAD");
-  CheckSystemCall(ioctl(device.get(), TUNSETPERSIST, 1), "TUNSETPERSIST");
+TapDevice CreateTapDevice(const std::filesystem::path& run_directory, HostIndex host,
+                          TapRecord& record, const TapSettings& settings) {
+  const std::string& name = record.device_name;
+  TapDevice device;
+  FileDescriptor steering_program;
+  try {
+    device.counter = CreateFrameCounter();
+    steering_program = LoadSteeringProgram(device.counter, settings.host_address);
+  } catch (const std::system_error& error) {
+    PrintWarning(fmt::format(
+        "all flows of host {} share one queue, and tap_kernel_drop may omit its frames: {}", host,
+        error.what()));
+    device.counter = {};
+  }
+  const bool is_multi_queue = steering_program.is_open();
+  const FileDescriptor& queue = device.queues.emplace_back(
+      AttachQueue(name, IFF_TUN_EXCL | kBackpressureFlag | (is_multi_queue ? IFF_MULTI_QUEUE : 0)));
+  const int index = device.location.index = FindIndex(name);
+  if (is_multi_queue) SetProgram(queue, TUNSETSTEERINGEBPF, steering_program);
+  record.is_owned = true;
+  record.sent_counter_id = GetFrameCounterId(device.counter);
+  record.has_hook_programs =
+      is_multi_queue && AttachHookPrograms(index, device.counter, /*is_owned=*/true);
+  ConfigureNewDevice(
+      name, settings.mtu,
+      {index, is_multi_queue ? kTapQueueCount : 1, HasBackpressure(queue), settings.link_rate});
+  if (record.namespace_name.empty()) {
+    RecordListedDevice(run_directory, host, record, index);
+  } else {
+    record.creation_id = DrawCreationId();
+    record.device_index = index;
+    WriteTapRecord(run_directory, host, record);
+    if (is_multi_queue) RetainCounterInNamespace(device.counter);
+  }
+  CheckSystemCall(ioctl(queue.get(), TUNSETPERSIST, 1), "TUNSETPERSIST");
   return device;
 }
 
-void RemoveTapDevice(const TapRecord& record) {
-  if (record.namespace_name.empty()) return DeleteDevice(record);
-  DeleteNamespaceDevice(record);
-  ReleaseNamespaceName(record);
+TapDevice OpenTapDevice(const std::filesystem::path& run_directory, HostIndex host,
+                        TapRecord record, const TapSettings& settings) {
+  const bool is_listed = record.namespace_name.empty();
+  TapDevice device{.location = FindDevice(record)};
+  if (device.location.index == 0 && !is_listed) return {};
+  const NamespaceScope scope(device.location.namespace_file);
+  const std::string name = FindName(device.location.index).value_or(record.device_name);
+  bool is_multi_queue = false;
+  if (device.location.index == 0) {
+    device = CreateTapDevice(run_directory, host, record, settings);
+    is_multi_queue = device.counter.is_open();
+  } else {
+    const bool is_known = !is_listed || FindIndex(record.device_alias) != 0;
+    if (is_known) WaitForLastClose(device.location.index);
+    const std::optional<uint32_t> open_count =
+        is_known && record.is_owned ? CountOpenQueues(device.location.index) : std::nullopt;
+    // Linux would add the queues behind those, which get all frames.
+    if (open_count > 0U) {
+      throw std::system_error(
+          EBUSY, std::generic_category(),
+          fmt::format("open TAP device {}, which another program has open", name));
+    }
+    is_multi_queue = open_count.has_value();
+    device.queues.push_back(AttachQueue(
+        name, (record.is_owned ? kBackpressureFlag : 0) | (is_multi_queue ? IFF_MULTI_QUEUE : 0)));
+    ConfigureNeighborQueues(name);
+    if (!record.is_owned) RaiseRingLength(name);
+    if (is_known) {
+      device.counter = OpenFrameCounter(record.sent_counter_id);
+    } else {
+      AdoptDevice(run_directory, host, record, device);
+    }
+  }
+  EnableOffloads(device.queues[0]);
+  if (is_multi_queue) AttachOtherQueues(name, device);
+  device.properties = {.creation_id = record.creation_id,
+                       .device_id = record.GetDeviceId(),
+                       .is_owned = record.is_owned,
+                       .has_backpressure = HasBackpressure(device.queues[0]),
+                       .has_hook_programs = record.has_hook_programs,
+                       .has_counter = device.counter.is_open()};
+  return device;
+}
+
+void DeleteTapDevice(const TapRecord& record) try {
+  if (!record.namespace_name.empty()) return DeleteNamespaceDevice(record);
+  const DeviceLocation location = FindDevice(record);
+  const NamespaceScope scope(location.namespace_file);
+  const std::optional<std::string> name = FindName(location.index);
+  if (!name) return;
+  if (FindIndex(record.device_alias) != 0) {
+    RouteSocket().SendRequest(RTM_DELLINK, NLM_F_ACK, ifinfomsg{.ifi_index = location.index});
+  } else {
+    // Only its name is known, and this refuses a device that is of another kind or in use.
+    CheckSystemCall(ioctl(AttachQueue(*name, 0).get(), TUNSETPERSIST, 0), "TUNSETPERSIST");
+  }
+} catch (const std::system_error& error) {
+  // Its host has deleted it meanwhile.
+  if (error.code().value() != ENODEV) throw;
 }
 
 void ReleaseTapDevice(const TapRecord& record) {
-  if (!record.namespace_name.empty()) {
-    DeleteNamespaceDevice(record);
-    try {
-      ReleaseNamespaceName(record);
-    } catch (const std::system_error& error) {
-      // A fabric that cannot be removed could not be started again either.
-      PrintWarning(fmt::format("{}; `ip netns delete` removes the name", error.what()));
-    }
-    return;
+  if (!record.is_owned) return RestoreUserDevice(record);
+  DeleteTapDevice(record);
+  try {
+    ReleaseNamespaceName(record);
+  } catch (const std::system_error& error) {
+    // A fabric that cannot be removed could not be started again either.
+    PrintWarning(fmt::format("{}; `ip netns delete` removes the name", error.what()));
   }
-  if (record.is_owned) return DeleteDevice(record);
-  DisableOffloads(record);
-  if (const std::optional<std::string> name = FindDeviceName(record))
-    RemovePermanentNeighbors(*name);
-  const auto index = static_cast<int>(if_nametoindex(record.device_alias.c_str()));
-  if (index == 0) return;
-  RemoveSentFrameCounter(index, record.sent_counter_id);
-  ChangeDeviceAlias(RTM_DELLINKPROP, index, record.device_alias);
-}
-
-void RecordTapPort(const std::filesystem::path& run_directory, HostIndex host,
-                   const std::string& device_name) {
-  WriteTapRecord(
-      run_directory, host,
-      {.device_name = device_name, .is_owned = if_nametoindex(device_name.c_str()) == 0});
 }
 
 void RemoveTapPorts(const std::filesystem::path& run_directory) {
@@ -367,13 +405,11 @@ void RemoveTapPorts(const std::filesystem::path& run_directory) {
   std::vector<std::future<void>> removals;
   std::error_code missing_directory;
   for (const auto& entry : std::filesystem::directory_iterator(run_directory, missing_directory)) {
-    if (entry.path().extension() != kRecordExtension) continue;
+    const std::optional<TapRecord> record = ReadTapRecordFile(entry.path());
+    if (!record) continue;
     if (removals.size() >= kMaxThreadCount) removals[removals.size() - kMaxThreadCount].wait();
     // If std::async cannot create a thread, it needs the function a second time, so it gets a copy.
-    const auto release_device = [path = entry.path()] {
-      const std::optional<TapRecord> record = ReadTapRecordFile(path);
-      if (record) ReleaseTapDevice(*record);
-    };
+    const auto release_device = [record] { ReleaseTapDevice(*record); };
     removals.push_back(std::async(std::launch::async | std::launch::deferred, release_device));
   }
   for (std::future<void>& removal : removals) removal.get();

@@ -1,5 +1,7 @@
 #include "daemon/io/tap_frame_store.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 
 #include "base/errors.h"
@@ -14,7 +16,13 @@ TapFrameStore::TapFrameStore(const PortStorage& storage, size_t max_frame_size,
     : storage_(storage),
       max_frame_size_(max_frame_size),
       slot_size_((sizeof(Slot) + max_frame_size + kCacheLineSize - 1) & -kCacheLineSize),
-      file_(storage.input_path, (max_frame_count + 1) * slot_size_) {}
+      file_(storage.input_path, (max_frame_count + 1) * slot_size_) {
+  // A kill ends a page fault in the middle of a read, whose frame is then incomplete.
+  const auto address = reinterpret_cast<uintptr_t>(storage.commits.read_buffer.data());
+  const size_t page_offset = address % getpagesize();
+  madvise(storage.commits.read_buffer.data() - page_offset, page_offset + kMaxFrameSize,
+          MADV_POPULATE_WRITE);
+}
 
 TapFrameStore::Slot& TapFrameStore::GetSlot(size_t index) const {
   return *reinterpret_cast<Slot*>(&file_.bytes()[index * slot_size_]);
@@ -44,49 +52,77 @@ std::vector<TapFrameStore::Slot*> TapFrameStore::Recover() {
     slots.clear();
     checksum = 0;
   }
-  storage_.CommitRefusals(commit(),
-                          {.checksum = checksum,
-                           .next_serial = last.next_serial + 1,
-                           .frame_count = static_cast<uint32_t>(slots.size())},
-                          RefusalReason::kInputLost, last.frame_count - slots.size());
+  TapInputCommit next = last;
+  next.rx_frames = next.removed_serial = 0;
+  next.checksum = checksum;
+  ++next.next_serial;
+  if (last.read_number != storage_.commits.read_count.Get()) next.unqueued_count = 0;
+  next.frame_count = slots.size() + next.unqueued_count;
+  storage_.CommitRefusals(commit(), next, RefusalReason::kInputLost,
+                          last.frame_count - next.frame_count);
   if (slots.empty()) ReleaseMemory();
   std::ranges::sort(slots, {}, &Slot::serial);
   return slots;
 }
 
-TapFrameStore::ReadBuffers TapFrameStore::BeginRead() {
-  storage_.commits.BeginRead();
+std::optional<std::pair<FrameSegmenter, size_t>> TapFrameStore::GetInterruptedRead() const {
+  const TapInputCommit& last = commit().Get();
+  if (last.unqueued_count == 0) return std::nullopt;
+  return {{FrameSegmenter(std::bit_cast<VirtioHeader>(last.read_header),
+                          Bytes(storage_.commits.read_buffer).first(last.read_size)),
+           last.read_queue_index}};
+}
+
+bool TapFrameStore::ReserveRead() {
+  // Each frame of a large segment repeats the headers, and removed_slot_ is not yet free.
+  const size_t slot_count = kMaxFrameSize / (max_frame_size_ - kMaxTcpFrameHeaderSize) + 2;
+  return file_.Reserve((commit().Get().frame_count + slot_count) * slot_size_);
+}
+
+TapFrameStore::ReadBuffers TapFrameStore::BeginRead(size_t queue_index) {
   TapInputCommit next = commit().Get();
+  next.read_number = storage_.commits.BeginRead();
+  next.read_queue_index = queue_index;
   next.read_header[0] = TapInputCommit::kUnreadFlags;
   next.is_reading = true;
   return {commit().Set(next).read_header,
           MutableBytes(storage_.commits.read_buffer).first(kMaxFrameSize)};
 }
 
-void TapFrameStore::FinishRead(size_t frame_count) {
+void TapFrameStore::FinishRead(const FrameSegmenter& read) {
   TapInputCommit next = commit().Get();
-  next.frame_count += frame_count;
+  next.unqueued_count = read.frame_count();
+  next.frame_count += next.unqueued_count;
+  next.read_size = read.buffer().size();
   next.is_reading = false;
   commit().Set(next);
 }
 
-TapFrameStore::Slot* TapFrameStore::Add(Bytes frame, TimePoint now, const FlowKey& flow) {
+TapFrameStore::Slot* TapFrameStore::Add(const FrameSegmenter& read, size_t queue_index,
+                                        TimePoint now, const FlowKey& flow) {
   if (!file_.Reserve((indexes_.lowest_free_index() + 1) * slot_size_)) {
-    Refuse(1, frame.size());
+    Refuse(read);
     return nullptr;
   }
   TapInputCommit next = commit().Get();
+  const size_t index = read.frame_count() - next.unqueued_count--;
+  const size_t size = read.GetFrameSize(index);
   Slot& slot = GetSlot(indexes_.Allocate());
   slot = {.serial = next.next_serial++,
           .push_time = now,
-          .frame_size = static_cast<uint32_t>(frame.size()),
+          .frame_size = static_cast<uint32_t>(size),
+          .queue_index = static_cast<uint32_t>(queue_index),
           .source_port = flow.source_port,
           .destination_port = flow.destination_port};
-  std::copy_n(frame.begin(), std::min(frame.size(), max_frame_size_),
-              reinterpret_cast<uint8_t*>(&slot + 1));
-  if (frame.size() > max_frame_size_) {
-    const Bytes tail = frame.subspan(max_frame_size_);
-    frame_tails_[&slot].assign(tail.begin(), tail.end());
+  auto* data = reinterpret_cast<uint8_t*>(&slot + 1);
+  if (size <= max_frame_size_) {
+    read.CopyFrame(index, {data, size});
+  } else {
+    std::vector<uint8_t>& tail = frame_tails_[&slot];
+    tail.resize(size);
+    read.CopyFrame(index, tail);
+    std::copy_n(tail.begin(), max_frame_size_, data);
+    tail.erase(tail.begin(), tail.begin() + max_frame_size_);
   }
   slot.checksum = HashSlot(slot);
   next.checksum += slot.checksum;
@@ -94,10 +130,11 @@ TapFrameStore::Slot* TapFrameStore::Add(Bytes frame, TimePoint now, const FlowKe
   return &slot;
 }
 
-void TapFrameStore::Refuse(size_t frame_count, size_t byte_count) {
+void TapFrameStore::Refuse(const FrameSegmenter& read) {
   TapInputCommit next = commit().Get();
-  next.frame_count -= frame_count;
-  storage_.CommitRefusals(commit(), next, RefusalReason::kTapOverflow, frame_count, byte_count);
+  --next.frame_count;
+  --next.unqueued_count;
+  storage_.CommitRefusals(commit(), next, RefusalReason::kTapOverflow, 1, GetNextFrameSize(read));
 }
 
 Bytes TapFrameStore::GetFrame(const Slot& slot) {

@@ -5,13 +5,15 @@
 
 #include "base/index_allocator.h"
 #include "core/wire/flow_hash.h"
+#include "daemon/io/frame_segmenter.h"
 #include "daemon/io/port_storage.h"
 
 namespace suvi {
 
 // The frames of a TapInputQueue, in equal slots of the port's input file, so that they outlive the
-// process. A TapInputCommit says which slots hold frames, and has the sum of their checksums. Each
-// frame that was read and is neither taken nor recovered is counted as refused.
+// process. A TapInputCommit says which slots hold frames, and has the sum of their checksums. A
+// read stays unchanged in the shared state until all its frames are in slots, so a kill loses none.
+// Each frame that was read and is neither taken nor recovered is counted as refused.
 class TapFrameStore {
  public:
   // The frame's bytes follow it.
@@ -21,7 +23,9 @@ class TapFrameStore {
     // Ascends in the order of reading. Zero in a free slot.
     uint64_t serial;
     TimePoint push_time;
-    uint32_t frame_size;
+    uint32_t frame_size : 24;
+    // Of the device.
+    uint32_t queue_index : 8;
     // Of the frame's flow in the queue, since a later fragment has none.
     uint16_t source_port;
     uint16_t destination_port;
@@ -40,13 +44,22 @@ class TapFrameStore {
   // Call it first. Returns the frames of the previous store, in the order of reading.
   std::vector<Slot*> Recover();
 
+  // Returns the read of the previous store whose last frames have yet to be added, and its queue.
+  [[nodiscard]] std::optional<std::pair<FrameSegmenter, size_t>> GetInterruptedRead() const;
+
+  // Whether Add has space for the frames of an ordinary read.
+  bool ReserveRead();
   // Returns where the next read from the device must go.
-  ReadBuffers BeginRead();
-  // Each of the read's frames must then be added or refused.
-  void FinishRead(size_t frame_count);
-  // Refuses the frame and returns null if there is no space.
-  Slot* Add(Bytes frame, TimePoint now, const FlowKey& flow = {});
-  void Refuse(size_t frame_count, size_t byte_count = 0);
+  ReadBuffers BeginRead(size_t queue_index);
+  // Each of the read's frames must then be added or refused, in order.
+  void FinishRead(const FrameSegmenter& read);
+  [[nodiscard]] size_t unqueued_count() const { return commit().Get().unqueued_count; }
+  [[nodiscard]] size_t GetNextFrameSize(const FrameSegmenter& read) const {
+    return read.GetFrameSize(read.frame_count() - unqueued_count());
+  }
+  // Adds the read's next frame. Refuses it and returns null if there is no space.
+  Slot* Add(const FrameSegmenter& read, size_t queue_index, TimePoint now, const FlowKey& flow);
+  void Refuse(const FrameSegmenter& read);
 
   // Valid until the next call of GetFrame or Add, also if the slot is removed.
   Bytes GetFrame(const Slot& slot);

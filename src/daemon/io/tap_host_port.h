@@ -3,24 +3,24 @@
 #include "base/switch_counters.h"
 #include "core/config/switch_config.h"
 #include "daemon/io/device_refresher.h"
+#include "daemon/io/device_watch.h"
 #include "daemon/io/frame_coalescer.h"
 #include "daemon/io/host_port_io.h"
-#include "daemon/io/mac_address_watch.h"
 #include "daemon/io/namespace_watch.h"
-#include "daemon/io/qdisc_drop_reader.h"
-#include "daemon/io/tap_input_queue.h"
 #include "daemon/io/tap_loss_account.h"
+#include "daemon/io/tap_queue_reader.h"
 
 namespace suvi {
 
 // A host port on a persistent TAP device. It is the host's NIC: it exchanges large TCP segments
 // with the kernel, and ordinary frames with the switch. It is connected until the device is
 // deleted or its container exits, except while its bridge does not forward. An interface that the
-// host sets down and up again, or gives another MAC address, is a new connection.
+// host sets down and up again, or gives another MAC address, is a new connection. The port follows
+// its device into other namespaces.
 class TapHostPort final : public HostPortIo {
  public:
   // `config` must outlive the port.
-  TapHostPort(TapRecord record, const SwitchConfig& config, const PortStorage& storage,
+  TapHostPort(const TapRecord& record, const SwitchConfig& config, const PortStorage& storage,
               FlowFilter can_accept_flow, HostIoState inherited_state = {});
   TapHostPort(const TapHostPort&) = delete;
   TapHostPort& operator=(const TapHostPort&) = delete;
@@ -28,16 +28,19 @@ class TapHostPort final : public HostPortIo {
 
   // Makes the constructor's calls that wait for the kernel's RTNL lock, on any thread. Returns the
   // constructor's `inherited_state`.
-  static HostIoState OpenDevice(TapRecord record, const SwitchConfig& config, HostPortIndex port);
+  static HostIoState OpenDevice(const TapRecord& record, const SwitchConfig& config,
+                                HostPortIndex port);
 
   void AddToPoll(PollSet& poll_set, bool can_read) override;
   void BeginBatch(TimePoint now) override;
   [[nodiscard]] bool is_tap() const override { return true; }
-  [[nodiscard]] bool has_tap_device() const override { return device_.is_open(); }
+  [[nodiscard]] bool has_tap_device() const override { return device_ != nullptr; }
   [[nodiscard]] uint64_t connection_id() const override {
-    return device_.is_open() && is_forwarding_ ? connection_id_ : 0;
+    return device_ && is_forwarding_ ? connection_id_ : 0;
   }
-  [[nodiscard]] bool HasBufferedFrame() const override { return input_->HasAcceptedFlow(); }
+  [[nodiscard]] bool HasBufferedFrame() const override {
+    return input_->HasAcceptedFlow() || (reader_ && reader_->HasReadableQueue());
+  }
   [[nodiscard]] bool HasDeviceInput() const override;
   std::optional<Bytes> ReadFrame() override;
   [[nodiscard]] TimePoint input_time() const override {
@@ -47,17 +50,29 @@ class TapHostPort final : public HostPortIo {
   size_t WriteFrames(std::span<const iovec> frames) override;
   bool PollClose() override;
   [[nodiscard]] bool IsClosing() const override { return final_counts_.valid(); }
-  [[nodiscard]] bool IsInUse() const override { return device_.is_open() || !input_->empty(); }
+  [[nodiscard]] bool IsInUse() const override { return device_ || !input_->empty(); }
   [[nodiscard]] HostIoState ExportState() const override;
 
  private:
-  // What a device and its shaper held when they were closed.
+  // All that is bound to the device's present namespace and index.
+  struct Monitor {
+    DeviceWatch watch;
+    DeviceRefresher refresher;
+    QdiscDropReader drop_reader;
+    // Only outside the record's namespace, which the monitor's sockets must not keep alive.
+    NamespaceWatch namespace_watch;
+  };
+
+  // What a device and its qdiscs held when they were closed.
   struct FinalCounts {
     TransmitStatistics statistics;
     uint64_t frame_count = 0;
   };
 
+  void CreateMonitor(DeviceLocation location);
+  void OpenAccount(HostIoState& state);
   void BeginConnection(TimePoint now);
+  void ReadDeviceChanges();
   void HandleDeviceChanges(TimePoint now);
   void ReadDevice();
   [[nodiscard]] bool HasInput() const { return HasDeviceInput() || !input_->empty(); }
@@ -67,15 +82,22 @@ class TapHostPort final : public HostPortIo {
   void FinishClose();
   void FinishCloseIfReady();
 
-  FileDescriptor device_;
+  const SwitchConfig& config_;
+  PortStorage storage_;
+  // Of the record; empty for a `taps` device.
+  std::string namespace_id_;
+  std::unique_ptr<TapDevice> device_;
   NamespaceWatch namespace_watch_;
+  // Null while the device's location is unknown.
+  std::unique_ptr<Monitor> monitor_;
+  std::future<DeviceLocation> new_location_;
+  DeviceWatch::Changes changes_;
   PollEvents events_ = 0;
   uint64_t connection_id_ = 1;
   // Frames that were read before it may have an earlier device's MAC address.
   TimePoint connection_time_;
-  std::optional<MacAddressWatch> mac_watch_;
-  std::unique_ptr<DeviceRefresher> refresher_;
-  bool needs_refresh_ = false;
+  // As of the last monitor.
+  MacAddress device_mac_{};
   bool is_forwarding_ = true;
   // Frames that were written since the device was last known to forward.
   uint64_t unverified_frame_count_ = 0;
@@ -83,27 +105,24 @@ class TapHostPort final : public HostPortIo {
 
   // Constructed last: if a reload fails, the earlier port goes on with the same storage.
   std::unique_ptr<TapInputQueue> input_;
+  std::optional<TapQueueReader> reader_;
   TimePoint batch_time_;
   // The link carries queued frames while a batch is late, but not while backpressure holds them or
   // the switch is paused: this is the previous batch's time, at most kMaxLateness or one probe
   // period ago.
   TimePoint earliest_input_time_;
-  Duration probe_period_;
   Rate rate_;
   // When the frames that ReadFrame has returned will have crossed the link.
   TimePoint link_time_;
   // kNever if input_ has released its memory since the last read.
   TimePoint memory_release_time_ = kNever;
-  bool is_input_polled_ = false;
-  bool should_read_device_ = false;
 
   FrameCoalescer output_;
-  Counter& unread_count_;
   bool is_output_blocked_ = false;
   bool is_interface_down_ = false;
 
-  std::unique_ptr<QdiscDropReader> qdisc_drops_;
   std::optional<TapLossAccount> loss_account_;
+  std::optional<SentFrameCounts> checked_counts_;
   bool needs_drop_check_ = true;
   TimePoint next_drop_check_time_;
   std::future<FinalCounts> final_counts_;

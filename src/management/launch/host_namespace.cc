@@ -15,13 +15,12 @@
 #include "core/config/values.h"
 #include "daemon/control/switch_config_json.h"
 #include "daemon/daemon_interface.h"
+#include "daemon/holder/holder_requests.h"
 #include "daemon/io/namespace_watch.h"
-#include "daemon/io/route_socket.h"
-#include "daemon/io/sent_frame_counter.h"
+#include "daemon/io/tap_loss_account.h"
 #include "management/launch/fabric_directory.h"
 #include "management/launch/host_identity.h"
 #include "management/launch/host_routes.h"
-#include "management/launch/host_shaper.h"
 #include "management/launch/iproute.h"
 #include "management/launch/port_changes.h"
 
@@ -94,20 +93,18 @@ bool HasOpenDevice(const Fabric& fabric, HostLocation location) {
   return InspectHostPort(fabric, location).at("has_tap_device");
 }
 
-// A TAP device has a carrier while a process has it open.
-bool HasCarrier(const TapRecord& record) {
-  const NamespaceScope scope(record);
-  return ReadAttribute<ifinfomsg, uint8_t>(
-             RouteSocket().SendRequest(RTM_GETLINK, 0, ifinfomsg{.ifi_index = record.device_index}),
-             IFLA_CARRIER) != 0;
+bool IsDeviceOpen(const TapRecord& record) {
+  const DeviceLocation location = FindRecordedDevice(record);
+  const NamespaceScope scope(location.namespace_file);
+  return location.index != 0 && HasCarrier(location.index);
 }
 
 // After a failed command, the running ToR can still have an earlier device that the host has moved
 // away, so only the carrier tells that it has that of `record`.
 bool UsesRecordedDevice(const Fabric& fabric, HostIndex host, const TapRecord& record) {
-  if (fabric.IsHostConnected(host) && HasCarrier(record)) return true;
+  if (fabric.IsHostConnected(host) && IsDeviceOpen(record)) return true;
   // The request waits for a ToR that is opening its ports.
-  return HasOpenDevice(fabric, GetHostLocation(fabric.topology(), host)) && HasCarrier(record);
+  return HasOpenDevice(fabric, GetHostLocation(fabric.topology(), host)) && IsDeviceOpen(record);
 }
 
 std::filesystem::path FindNamespaceFile(const std::string& reference) {
@@ -181,22 +178,6 @@ SwitchConfig ReadTorConfig(const Fabric& fabric, RackId rack) {
       ReadTextFile(fabric.directory() / GetConfigFileName(fabric.topology().switches[rack].name)));
 }
 
-// A shaper is never faster than the link, before or after the ToR takes the topology's rate.
-Rate GetShaperRate(const Topology& topology, const SwitchConfig& tor, HostLocation location) {
-  const Rate rate = topology.switches[location.rack].host_ports[location.port].rate;
-  return location.port < tor.host_ports.size() ? std::min(rate, tor.host_ports[location.port].rate)
-                                               : rate;
-}
-
-// The ToR's next start counts what the host has sent on a device that is gone, unless the process
-// that had the device open reloads the port before that.
-void ReportRemovedDevice(const Fabric& fabric, HostLocation location,
-                         const FileDescriptor& sent_counter) {
-  PortCommits& commits =
-      fabric.GetSharedState(location.rack).process_commits().ports[location.port];
-  commits.removed_tap_sent_count.Add(ReadSentFrameCount(sent_counter).value_or(0));
-}
-
 // Creates and configures whatever the namespace of `record` lacks.
 void ConfigureDevice(const Fabric& fabric, HostIndex host, TapRecord& record) {
   const Topology& topology = fabric.topology();
@@ -209,24 +190,16 @@ void ConfigureDevice(const Fabric& fabric, HostIndex host, TapRecord& record) {
     is_new_device = !device_name;
     record.device_name = device_name ? *device_name : ChooseDeviceName();
     if (is_new_device) {
-      record.device_index = 0;
-      const uint32_t old_counter_id = std::exchange(record.sent_counter_id, 0);
-      const FileDescriptor old_counter = OpenSentFrameCounter(old_counter_id);
-      WriteTapRecord(fabric.directory(), host, record);
-      ReportRemovedDevice(fabric, location, old_counter);
-      OpenTapDevice(record.device_name, topology.settings.host_mtu);
-      record.sent_counter_id = AddSentFrameCounter(record.device_name, record.is_owned);
-      if (!record.is_attached()) RetainCounterInNamespace(record.sent_counter_id, old_counter_id);
+      if (record.device_index != 0) {
+        FinishDeviceRemoval(fabric, location, record, OpenFrameCounter(record.sent_counter_id));
+        DetachHookPrograms(kLoopbackIndex, record.sent_counter_id);
+      }
+      CreateTapDevice(fabric.directory(), host, record,
+                      {topology.settings.host_mtu,
+                       topology.switches[location.rack].host_ports[location.port].rate,
+                       topology.addresses.GetHostAddress(location)});
     }
     if (!IsHostAddressActive(topology, location, record)) {
-      // A new shaper would discard the packets and the drop count of the old one.
-      if (!HasHostShaper(record.device_index)) {
-        const Rate rate = GetShaperRate(topology, tor, location);
-        AddHostShaper(topology, location, rate, record.device_name);
-        record.shaper_rate_bps = rate.bits_per_second();
-        record.device_index = static_cast<int>(if_nametoindex(record.device_name.c_str()));
-        WriteTapRecord(fabric.directory(), host, record);
-      }
       ActivateHostAddress(topology, location, record);
     }
     ReconcileHostRoutes(topology, tor.addresses, location, record);
@@ -250,22 +223,25 @@ bool ReconcileNamespace(const Fabric& fabric, HostIndex host, TapRecord record) 
   if (!device_name) return true;
   record.device_name = *device_name;
   const SwitchConfig tor = ReadTorConfig(fabric, location.rack);
-  const Rate rate = GetShaperRate(topology, tor, location);
-  const uint64_t rate_bps = rate.bits_per_second();
-  const bool has_all_routes = !IsHostAddressActive(topology, location, record) ||
-                              ReconcileHostRoutes(topology, tor.addresses, location, record);
-  if (std::exchange(record.shaper_rate_bps, rate_bps) != rate_bps) {
-    ChangeHostShaper(topology, rate, record.device_name);
-    WriteTapRecord(fabric.directory(), host, record);
-  }
-  return has_all_routes && rate == topology.switches[location.rack].host_ports[location.port].rate;
+  return !IsHostAddressActive(topology, location, record) ||
+         ReconcileHostRoutes(topology, tor.addresses, location, record);
+}
+
+// Whether the holders of a dead ToR keep the device open, and it has frames.
+bool HasHeldFrames(const Fabric& fabric, HostLocation location, const TapRecord& record) {
+  SharedState state = fabric.GetSharedState(location.rack);
+  const std::optional<SentFrameCounts> counts =
+      ReadFrameCounter(OpenFrameCounter(record.sent_counter_id));
+  return counts && IsDeviceOpen(record) &&
+         HasUnreadFrames({{}, state.process_commits(), state.counters(), location.port},
+                         record.GetDeviceId(), *counts);
 }
 
 // Whether the ToR is dead, and its next start would forward packets of the host.
 bool HasPacketsForDeadTor(const Fabric& fabric, HostLocation location, const TapRecord& record) {
   const std::string& name = fabric.topology().switches[location.rack].name;
   return fabric.GetProcessStatus(location.rack).state == SwitchState::kDead &&
-         (HasUnsentPackets(record) ||
+         (HasUnsentPackets(record) || HasHeldFrames(fabric, location, record) ||
           CountStoredFrames(fabric.directory(), name, location.port) > 0);
 }
 
@@ -280,7 +256,7 @@ void WaitForSentPackets(const Fabric& fabric, HostLocation location, const TapRe
     if (state != SwitchState::kRunning) {
       return state == SwitchState::kPaused || !HasPacketsForDeadTor(fabric, location, record);
     }
-    // The checks follow a packet's path: the shaper, and then the device and the port together.
+    // The checks follow a packet's path: the qdiscs, and then the device and the port together.
     if (HasUnsentPackets(record)) return false;
     try {
       const nlohmann::json port = InspectHostPort(fabric, location);
@@ -303,20 +279,24 @@ void RemoveNamespace(const Fabric& fabric, HostIndex host, const TapRecord& reco
         "packets; run `suvi restart {1}` first",
         host, fabric.topology().switches[location.rack].name));
   }
-  // The launcher retains the counter only while a record has it.
-  const FileDescriptor sent_counter = OpenSentFrameCounter(record.sent_counter_id);
+  const FileDescriptor counter = OpenFrameCounter(record.sent_counter_id);
   HideTapRecord(fabric.directory(), host);
-  bool is_tor_dead = false;
   try {
-    is_tor_dead = fabric.GetProcessStatus(location.rack).state == SwitchState::kDead;
-    if (!is_tor_dead) ReloadHostPort(fabric, location);
+    const bool is_tor_dead = fabric.GetProcessStatus(location.rack).state == SwitchState::kDead;
+    // Both requests fail for a paused ToR, and the second beside a stream client.
+    const bool is_open = !is_tor_dead && HasOpenDevice(fabric, location);
+    if (!is_tor_dead && !is_open) ReloadHostPort(fabric, location);
+    // The device goes first, so that the host never sends on one that no port counts.
+    DeleteTapDevice(record);
+    FinishDeviceRemoval(fabric, location, record, counter);
+    const uint64_t sent_count = ReadFrameCounter(counter).value_or(SentFrameCounts()).offered_count;
+    if (is_open || (!is_tor_dead && sent_count > 0)) ReloadHostPort(fabric, location);
   } catch (...) {
     RestoreHiddenTapRecord(fabric.directory(), host);
     throw;
   }
-  RemoveTapDevice(record);
+  ReleaseNamespaceName(record);
   RemoveHiddenTapRecord(fabric.directory(), host);
-  if (is_tor_dead) ReportRemovedDevice(fabric, location, sent_counter);
 }
 
 // Runs `command`. After an interrupted RemoveNamespace, the host first gets back whatever is left
@@ -387,7 +367,10 @@ void CreateOrRepairNamespace(const Fabric& fabric, HostIndex host,
     ConfigureDevice(fabric, host, record);
   } catch (...) {
     if (ReadTapRecord(fabric.directory(), host)) HideTapRecord(fabric.directory(), host);
-    if (!record.namespace_id.empty()) RemoveTapDevice(record);
+    if (!record.namespace_id.empty()) {
+      DeleteTapDevice(record);
+      ReleaseNamespaceName(record);
+    }
     RemoveHiddenTapRecord(fabric.directory(), host);
     throw;
   }
@@ -399,6 +382,20 @@ std::optional<std::string> FindHostNamespace(const Fabric& fabric, HostIndex hos
   const std::optional<TapRecord> record = ReadTapRecord(fabric.directory(), host);
   if (!record || record->namespace_name.empty()) return std::nullopt;
   return record->namespace_name;
+}
+
+void FinishDeviceRemoval(const Fabric& fabric, HostLocation location, const TapRecord& record,
+                         const FileDescriptor& counter) {
+  PortCommits& commits =
+      fabric.GetSharedState(location.rack).process_commits().ports[location.port];
+  if (fabric.GetProcessStatus(location.rack).state == SwitchState::kDead &&
+      !exists(fabric.GetHostSocketPath(fabric.topology().addresses.GetHostIndex(location)))) {
+    ReleaseHeldPort(fabric.directory(), fabric.topology().switches[location.rack].name,
+                    location.port);
+  }
+  if (const std::optional<SentFrameCounts> counts = ReadFrameCounter(counter)) {
+    ReportRemovedDevice(commits, record.GetDeviceId(), *counts);
+  }
 }
 
 void AddHostNamespace(const Fabric& fabric, HostIndex host, const NamespaceOptions& options) {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "daemon/io/tap_device.h"
 #include "management/launch/fabric.h"
 
 namespace suvi {
@@ -25,9 +26,14 @@ void AddHostNamespace(const Fabric& fabric, HostIndex host, const NamespaceOptio
 // loses only the device and the name that AddHostNamespace gave it.
 void DeleteHostNamespace(const Fabric& fabric, HostIndex host);
 
-// Brings the routes and shaper rates of the local hosts' namespaces to fabric.topology(). A failure
-// is only a warning, because the namespace's user may have changed its device. Returns false if a
-// higher rate, or the route for a prefix that a host loses, must wait for the ToRs. The caller then
+// For a command that has taken the device of `record` from a host port. The ToR counts the frames
+// that it has not read; `counter` is the device's, opened before. A dead ToR's holders close it.
+void FinishDeviceRemoval(const Fabric& fabric, HostLocation location, const TapRecord& record,
+                         const FileDescriptor& counter);
+
+// Brings the routes of the local hosts' namespaces to fabric.topology(). A failure
+// is only a warning, because the namespace's user may have changed its device. Returns false if the
+// route for a prefix that a host loses must wait for the ToRs. The caller then
 // reconfigures them, calls WaitForAcceptedPackets, and calls this again.
 bool ReconcileHostNamespaces(const Fabric& fabric);
 // Waits for up to hold_timeout until each local ToR has confirmed or given up as many packets as it

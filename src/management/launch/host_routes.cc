@@ -92,17 +92,22 @@ bool IsHostAddressActive(const Topology& topology, HostLocation host, const TapR
 
 void ActivateHostAddress(const Topology& topology, HostLocation host, const TapRecord& record) {
   PermanentNeighbors(topology.addresses, host, record.device_index).AddEntries();
+  const Ipv4Address address = topology.addresses.GetHostAddress(host);
+  const int prefix_length = topology.addresses.rack_prefix_length;
+  // Without ECN, only a lost packet can tell CUBIC that its packets wait in the ToR. As a feature
+  // of the port's routes, it leaves an attached namespace's other connections unchanged.
   RunIprouteCommand(
       {"ip", "-batch", "-"},
-      fmt::format("link set dev lo up\nlink set dev {0} up\naddress replace {1}/{2} dev {0}\n",
-                  record.device_name, FormatIpv4Address(topology.addresses.GetHostAddress(host)),
-                  topology.addresses.rack_prefix_length));
+      fmt::format("link set dev lo up\nlink set dev {0} up\naddress replace {1}/{2} dev {0}\n"
+                  "route replace {3} dev {0} proto kernel scope link src {1} features ecn\n",
+                  record.device_name, FormatIpv4Address(address), prefix_length,
+                  FormatIpv4Network({address & GetNetmask(prefix_length), prefix_length})));
 }
 
 bool ReconcileHostRoutes(const Topology& topology, const AddressPlan& running_addresses,
                          HostLocation host, const TapRecord& record) {
   const auto format_command = [&](std::string_view verb, const std::string& network) {
-    return fmt::format("route {} {} via {} dev {} metric {}\n", verb, network,
+    return fmt::format("route {} {} via {} dev {} metric {} features ecn\n", verb, network,
                        FormatIpv4Address(topology.addresses.GetGatewayAddress(host.rack)),
                        record.device_name, kRouteMetric);
   };

@@ -17,7 +17,6 @@
 #include "management/launch/fabric_directory.h"
 #include "management/launch/holder_processes.h"
 #include "management/launch/machine.h"
-#include "management/launch/retained_counters.h"
 #include "management/launch/switch_program.h"
 #include "management/launch/wait_until.h"
 
@@ -76,7 +75,6 @@ void RunLauncher(const fs::path& directory) {
   const std::vector<FileDescriptor> cleaner_locks = ProtectFromCleaners(directory);
   // A child shares this lock until it holds its own.
   const FileDescriptor lock = LockContextFile(directory);
-  RetainedCounters counters;
   // The socket appears under its name only when it accepts connections.
   const std::string temporary_name = std::string(kSocketName) + ".partial";
   ControlServer server(temporary_name);
@@ -112,10 +110,8 @@ void RunLauncher(const fs::path& directory) {
       refresh_time = GetMonotonicTime() + kFileTimeInterval;
     }
     server.AddToPoll(poll_set);
-    counters.AddToPoll(poll_set);
     poll_set.Wait(std::min<Duration>(holders.AddToPoll(poll_set), kFileTimeInterval));
     holders.RestartDeadHolders();
-    counters.HandleChanges();
     server.HandleRequests(handle_request);
     server.WriteOutput();
   }

@@ -9,9 +9,10 @@
 #include "core/config/values.h"
 #include "daemon/holder/held_input.h"
 #include "daemon/holder/holder_requests.h"
-#include "daemon/io/tap_device.h"
+#include "daemon/io/tap_programs.h"
 #include "management/client/control_client.h"
 #include "management/launch/handover.h"
+#include "management/launch/host_namespace.h"
 
 namespace suvi {
 namespace {
@@ -152,7 +153,11 @@ void RemoveListedTap(Transaction& transaction, const SwitchConfig& config, HostI
   if (!record) return;
   RemoveTapRecord(fabric.directory(), host);
   try {
+    const FileDescriptor counter = OpenFrameCounter(record->sent_counter_id);
     ReloadRunningPort(fabric, config, port);
+    if (!HasRunningPort(fabric, config, port) && port < config.host_ports.size()) {
+      FinishDeviceRemoval(fabric, {config.id, port}, *record, counter);
+    }
     const NamespaceScope scope(Launcher(fabric.directory()).FindNetworkNamespace());
     ReleaseTapDevice(*record);
   } catch (const std::exception&) {

@@ -11,6 +11,7 @@
 #include "base/random.h"
 #include "base/system_time.h"
 #include "daemon/io/tap_device.h"
+#include "daemon/socket_test_support.h"
 
 namespace suvi {
 namespace {
@@ -161,7 +162,10 @@ TEST(LinkSocketsTest, HoldsOneDeadIntervalOfMediumDatagrams) {
 // Port 0 leads to a live switch, and the others to addresses that do not answer ARP.
 void SendBesideUnresolvedNeighbors() {
   constexpr Ipv4Address kLocalAddress = 0x0a000001;
-  const FileDescriptor device = OpenTapDevice("underlay", 1500);
+  const SocketDirectory directory;
+  TapRecord record{.device_name = "underlay", .device_alias = "alias"};
+  const TapDevice device =
+      CreateTapDevice(directory.path(), 0, record, {1500, Rate::FromBitsPerSecond(1e9)});
   // NOLINTNEXTLINE(cert-env33-c,concurrency-mt-unsafe)
   ASSERT_EQ(std::system("ip link set lo up && ip address add 10.0.0.1/24 dev underlay"), 0);
   const auto make_config = [&](uint16_t udp_port, uint16_t neighbor_udp_port) {

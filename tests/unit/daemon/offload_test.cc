@@ -14,14 +14,13 @@
 namespace suvi {
 namespace {
 
-std::vector<Frame> CutFrames(const VirtioHeader& header, Frame buffer) {
-  std::vector<Frame> frames;
-  FrameSegmenter segmenter(header, buffer);
-  const size_t frame_count = segmenter.CountFrames();
-  while (segmenter.HasFrame()) {
-    const Bytes frame = segmenter.TakeFrame();
-    frames.emplace_back(frame.begin(), frame.end());
-    EXPECT_EQ(frames.size() + segmenter.CountFrames(), frame_count);
+std::vector<Frame> CutFrames(const VirtioHeader& header, const Frame& buffer) {
+  const FrameSegmenter segmenter(header, buffer);
+  std::vector<Frame> frames(segmenter.frame_count());
+  // A process that resumes a read begins at any frame.
+  for (size_t index = frames.size(); index-- > 0;) {
+    frames[index].resize(segmenter.GetFrameSize(index));
+    segmenter.CopyFrame(index, frames[index]);
   }
   return frames;
 }

@@ -186,7 +186,7 @@ TEST_F(PortKillTest, WriteProgressEqualsWhatTheClientReceives) {
   }
 }
 
-TEST_F(PortKillTest, TapQueueReturnsFramesInOrderOrCountsThem) {
+TEST_F(PortKillTest, TapQueueReturnsEachFrameOnceAndInOrder) {
   constexpr size_t kSegmentFrameCount = 10;
   // Counters that the queue does not use.
   Counter& segment_count = storage_.counters.flowlets;
@@ -228,7 +228,10 @@ TEST_F(PortKillTest, TapQueueReturnsFramesInOrderOrCountsThem) {
                                     count_unaccounted_frames() != earlier_count;
     EXPECT_EQ(earlier_count - count_unaccounted_frames(),
               has_uncounted_read ? kSegmentFrameCount : 0);
+    if (has_uncounted_read) segment_count.Add();
   }
+  EXPECT_EQ(storage_.rx_frames(), segment_count.Get() * kSegmentFrameCount);
+  EXPECT_EQ(storage_.counters.refused.GetTotal(), 0);
 }
 
 TEST_F(PortKillTest, OnlyTheFramesOfOneTapWriteAreInDoubt) {
@@ -275,13 +278,50 @@ TEST_F(PortKillTest, ReadWithoutAChecksumDoesNotDependOnTheFile) {
   EXPECT_TRUE(std::ranges::equal(buffer.TakeFrame(), std::string("first")));
 }
 
-TEST_F(PortKillTest, EachFrameOfAnUnparsedTapReadIsCounted) {
+TEST_F(PortKillTest, NextProcessResumesAnUnparsedTapRead) {
+  const FlowFilter accept_flow = [](const FlowKey&) { return true; };
   {
     TapInputQueue queue(kTapLimits, {}, storage_);
     ReadSegment(queue, BuildFrame({.payload_size = 3000}), MakeGsoHeader(1000));
   }
+  TapInputQueue queue(kTapLimits, accept_flow, storage_);
+  for (const uint16_t id : {0, 1, 2}) {
+    EXPECT_TRUE(
+        std::ranges::equal(queue.Pop({}).value(), BuildFrame({.sequence = 1000U * id, .id = id})));
+  }
+  EXPECT_EQ(GetLostCount(), 0);
+}
+
+TEST_F(PortKillTest, UnparsedTapReadIsCountedIfAnotherPortHasReadSince) {
+  {
+    TapInputQueue queue(kTapLimits, {}, storage_);
+    ReadSegment(queue, BuildFrame({.payload_size = 3000}), MakeGsoHeader(1000));
+  }
+  storage_.commits.BeginRead();
   EXPECT_TRUE(TapInputQueue(kTapLimits, {}, storage_).empty());
   EXPECT_EQ(GetLostCount(), 3);
+}
+
+TEST_F(PortKillTest, DevicesWriteCountDecidesAnInterruptedTapWrite) {
+  Frame frame = BuildFrame({});
+  frame.insert(frame.begin(), kLengthPrefixSize, 0);
+  const std::vector<iovec> pieces(3, {frame.data(), frame.size()});
+  // The process is killed in the second write.
+  for (const auto& [write_count, started, finished] :
+       {std::tuple(1, 0b01, 0b01), {2, 0b11, 0b11}, {3, 0b11, 0b01}}) {
+    storage_.port_commits().tap_write_count.Set(0);
+    int call_count = 0;
+    EXPECT_THROW(FrameCoalescer(storage_).WriteFrames(pieces,
+                                                      [&](std::span<const iovec> /*pieces*/) {
+                                                        if (++call_count < 2) return true;
+                                                        throw std::runtime_error("killed");
+                                                      }),
+                 std::runtime_error);
+    FrameCoalescer(storage_).ResolveInterruptedWrite(write_count);
+    const WriteProgress progress = storage_.commits.GetWriteProgress();
+    EXPECT_EQ(progress.started_frames, started);
+    EXPECT_EQ(progress.finished_frames, finished);
+  }
 }
 
 TEST_F(PortKillTest, AlteredTapInputIsDiscardedAndCounted) {

@@ -1,7 +1,7 @@
 #include "daemon/io/tap_host_port.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+#include <linux/if_packet.h>
 #include <linux/sockios.h>
 #include <net/if.h>
 #include <sched.h>
@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/system_time.h"
+#include "daemon/daemon_interface.h"
 #include "daemon/socket_test_support.h"
 #include "offload_test_support.h"
 #include "test_context.h"
@@ -18,119 +19,144 @@
 namespace suvi {
 namespace {
 
-// Returns `unread` after a write of 10 adjacent TCP segments. The thread needs a namespace of its
-// own.
-uint64_t CountUnreadSegments(bool changes_address) {
-  const SwitchConfig config = MakeTestConfig();
-  const TestStorage storage;
-  const FileDescriptor device = OpenTapDevice("tap0", config.settings.host_mtu);
-  TapRecord record;
-  record.device_name = "tap0";
-  HostIoState state{.is_tap = true, .is_connected = true};
-  state.descriptors.push_back(DuplicateDescriptor(device));
-  {
-    TapHostPort port(
-        record, config, storage.Get(), [](const FlowKey& /*flow*/) { return true; },
-        std::move(state));
-    const MacAddress old_address = port.ExportState().device_mac;
-    ifreq request{};
-    CheckSystemCall(ioctl(device.get(), SIOCGIFHWADDR, &request), "SIOCGIFHWADDR");
-    request.ifr_hwaddr.sa_data[5] ^= changes_address ? 1 : 0;
-    CheckSystemCall(ioctl(device.get(), SIOCSIFHWADDR, &request), "SIOCSIFHWADDR");
+FileDescriptor OpenSocket(int family, int protocol = 0) {
+  return FileDescriptor(
+      CheckSystemCall(socket(family, SOCK_DGRAM | SOCK_CLOEXEC, protocol), "socket"));
+}
 
+// A port on a new device tap0 of the thread's namespace.
+class TestPort {
+ public:
+  explicit TestPort(bool has_hook_programs = true) {
+    RecordTapPort(".", 0, "tap0");
+    const TapRecord record = ReadTapRecord(".", 0).value();
+    HostIoState state = TapHostPort::OpenDevice(record, config_, 0);
+    if (!has_hook_programs) {
+      DetachHookPrograms(state.device_location.index, ReadTapRecord(".", 0)->sent_counter_id);
+      state.device_properties.has_hook_programs = false;
+    }
+    port.emplace(
+        record, config_, storage_.Get(), [](const FlowKey& /*flow*/) { return true; },
+        std::move(state));
+    address_ = port->ExportState().device_mac;
+  }
+
+  // Writes 10 adjacent TCP segments to the device's first MAC address.
+  size_t WriteSegments() {
     std::vector<Frame> frames(10);
     std::vector<iovec> pieces;
     for (uint16_t index = 0; Frame & frame : frames) {
       frame = BuildFrame({.sequence = 1000U * index, .id = index});
-      std::ranges::copy(old_address, frame.begin());
+      std::ranges::copy(address_, frame.begin());
       frame.insert(frame.begin(), kLengthPrefixSize, 0);
       pieces.push_back({frame.data(), frame.size()});
       ++index;
     }
-    EXPECT_EQ(port.WriteFrames(pieces), frames.size());
+    return port->WriteFrames(pieces);
   }
-  return storage.Get().counters.unread.Get();
-}
 
-// Returns nothing if the caller may not create a TAP device.
-std::optional<uint64_t> CountInNewNamespace(const std::function<uint64_t()>& count_frames) {
-  std::optional<uint64_t> frame_count;
+  void RunBatch() {
+    PollSet poll_set;
+    port->AddToPoll(poll_set, /*can_read=*/false);
+    poll_set.Wait(Duration::zero());
+    port->BeginBatch(GetMonotonicTime());
+  }
+
+  // Closes the port.
+  uint64_t CountUnreadFrames() {
+    port.reset();
+    return storage_.Get().counters.unread.Get();
+  }
+
+ private:
+  SwitchConfig config_ = MakeTestConfig();
+  TestStorage storage_;
+  MacAddress address_{};
+
+ public:
+  std::optional<TapHostPort> port;
+};
+
+// Runs `test` with a network namespace and a working directory of its own.
+void RunInNewNamespace(const std::function<void()>& test) {
+  const SocketDirectory directory;
+  bool is_allowed = false;
   std::thread([&] {
-    if (unshare(CLONE_NEWNET) == 0 && access("/dev/net/tun", W_OK) == 0)
-      frame_count = count_frames();
+    is_allowed = unshare(CLONE_NEWNET | CLONE_FS) == 0 && access("/dev/net/tun", W_OK) == 0;
+    if (!is_allowed) return;
+    std::filesystem::current_path(directory.path());
+    test();
   }).join();
-  return frame_count;
+  if (!is_allowed) GTEST_SKIP() << "a TAP device needs CAP_SYS_ADMIN and /dev/net/tun";
 }
 
-std::optional<uint64_t> CountUnreadSegmentsInNewNamespace(bool changes_address) {
-  return CountInNewNamespace([&] { return CountUnreadSegments(changes_address); });
+void ChangeMacAddress() {
+  const FileDescriptor control = OpenSocket(AF_INET);
+  ifreq request{.ifr_ifrn = {"tap0"}};
+  CheckSystemCall(ioctl(control.get(), SIOCGIFHWADDR, &request), "SIOCGIFHWADDR");
+  request.ifr_hwaddr.sa_data[5] ^= 1;
+  CheckSystemCall(ioctl(control.get(), SIOCSIFHWADDR, &request), "SIOCSIFHWADDR");
 }
 
 // The bridge is down, so it forwards on no port.
-void AddToDisabledBridge(const char* device_name) {
-  const FileDescriptor control(
-      CheckSystemCall(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
+void AddToDisabledBridge() {
+  const FileDescriptor control = OpenSocket(AF_INET);
   ifreq request{.ifr_ifrn = {"br0"}};
   CheckSystemCall(ioctl(control.get(), SIOCBRADDBR, request.ifr_name), "SIOCBRADDBR");
-  request.ifr_ifindex = static_cast<int>(if_nametoindex(device_name));
+  request.ifr_ifindex = static_cast<int>(if_nametoindex("tap0"));
   CheckSystemCall(ioctl(control.get(), SIOCBRADDIF, &request), "SIOCBRADDIF");
 }
 
-// Returns `unread` after a write of 10 frames, just before which the device has stopped forwarding.
-// The thread needs a namespace of its own.
-uint64_t CountUnreadFramesOfDisabledBridge() {
-  const SwitchConfig config = MakeTestConfig();
-  const TestStorage storage;
-  TapRecord record;
-  record.device_name = "tap0";
-  HostIoState state{.is_tap = true, .is_connected = true};
-  state.descriptors.push_back(OpenTapDevice("tap0", config.settings.host_mtu));
-  TapHostPort port(
-      record, config, storage.Get(), [](const FlowKey& /*flow*/) { return true; },
-      std::move(state));
-  Frame frame = BuildFrame({});
-  std::ranges::copy(port.ExportState().device_mac, frame.begin());
-  frame.insert(frame.begin(), kLengthPrefixSize, 0);
-  const std::vector<iovec> pieces(10, {frame.data(), frame.size()});
-  AddToDisabledBridge("tap0");
-  EXPECT_EQ(port.WriteFrames(pieces), pieces.size());
-  for (int count = 0; count < 10'000 && port.is_connected(); ++count) {
-    PollSet poll_set;
-    port.AddToPoll(poll_set, /*can_read=*/false);
-    poll_set.Wait(std::chrono::milliseconds(1));
-    port.BeginBatch(GetMonotonicTime());
-  }
-  EXPECT_FALSE(port.is_connected());
-  return storage.Get().counters.unread.Get();
+TEST(TapHostPortTest, NoFrameIsWrittenOnceABridgeHasStoppedForwarding) {
+  RunInNewNamespace([] {
+    TestPort test_port;
+    AddToDisabledBridge();
+    EXPECT_EQ(test_port.WriteSegments(), 0);
+    EXPECT_FALSE(test_port.port->is_connected());
+    test_port.RunBatch();
+    EXPECT_EQ(test_port.CountUnreadFrames(), 0);
+  });
 }
 
-TEST(KnownIssueTest, FramesThatAreWrittenAsABridgeStopsForwardingArrive) {
-  const std::optional<uint64_t> unread_count =
-      CountInNewNamespace(CountUnreadFramesOfDisabledBridge);
-  if (!unread_count) GTEST_SKIP() << "a TAP device needs CAP_SYS_ADMIN and /dev/net/tun";
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(*unread_count, 0), "unread_count");
-}
-
+// The port cannot tell whether the change came before or after the write.
 TEST(TapHostPortTest, FramesThatAreWrittenAsABridgeStopsForwardingCountAsUnread) {
-  const std::optional<uint64_t> unread_count =
-      CountInNewNamespace(CountUnreadFramesOfDisabledBridge);
-  if (!unread_count) GTEST_SKIP() << "a TAP device needs CAP_SYS_ADMIN and /dev/net/tun";
-  EXPECT_EQ(*unread_count, 10);
+  RunInNewNamespace([] {
+    TestPort test_port;
+    EXPECT_EQ(test_port.WriteSegments(), 10);
+    AddToDisabledBridge();
+    test_port.RunBatch();
+    EXPECT_FALSE(test_port.port->is_connected());
+    EXPECT_EQ(test_port.CountUnreadFrames(), 10);
+  });
 }
 
-TEST(KnownIssueTest, FramesThatAreWrittenDuringAChangeOfTheMacAddressArrive) {
-  const std::optional<uint64_t> unread_count = CountUnreadSegmentsInNewNamespace(true);
-  if (!unread_count) GTEST_SKIP() << "a TAP device needs CAP_SYS_ADMIN and /dev/net/tun";
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(*unread_count, 0), "unread_count");
+TEST(TapHostPortTest, FramesThatAreWrittenDuringAChangeOfTheMacAddressArrive) {
+  RunInNewNamespace([] {
+    TestPort test_port;
+    const FileDescriptor receiver = OpenSocket(AF_PACKET, htons(kIpv4EtherType));
+    ChangeMacAddress();
+    EXPECT_EQ(test_port.WriteSegments(), 10);
+    sockaddr_ll source{};
+    socklen_t source_size = sizeof source;
+    EXPECT_GT(recvfrom(receiver.get(), nullptr, 0, MSG_TRUNC | MSG_DONTWAIT,
+                       reinterpret_cast<sockaddr*>(&source), &source_size),
+              10'000);
+    EXPECT_EQ(source.sll_pkttype, PACKET_HOST);
+    EXPECT_EQ(test_port.CountUnreadFrames(), 0);
+  });
 }
 
-TEST(TapHostPortTest, EachJoinedSegmentForAFormerMacAddressCountsAsUnread) {
+TEST(TapHostPortTest, WithoutEbpfEachJoinedSegmentForAFormerMacAddressCountsAsUnread) {
   for (const bool changes_address : {false, true}) {
-    const std::optional<uint64_t> unread_count = CountUnreadSegmentsInNewNamespace(changes_address);
-    if (!unread_count) GTEST_SKIP() << "a TAP device needs CAP_SYS_ADMIN and /dev/net/tun";
-    // Before Linux 5.19, the kernel does not count the write itself.
-    EXPECT_GE(*unread_count, changes_address ? 9 : 0);
-    EXPECT_LE(*unread_count, changes_address ? 10 : 0);
+    RunInNewNamespace([&] {
+      TestPort test_port(/*has_hook_programs=*/false);
+      if (changes_address) ChangeMacAddress();
+      EXPECT_EQ(test_port.WriteSegments(), 10);
+      const uint64_t unread_count = test_port.CountUnreadFrames();
+      // Before Linux 5.19, the kernel does not count the write itself.
+      EXPECT_GE(unread_count, changes_address ? 9 : 0);
+      EXPECT_LE(unread_count, changes_address ? 10 : 0);
+    });
   }
 }
 

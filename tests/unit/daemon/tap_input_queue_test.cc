@@ -1,7 +1,6 @@
 #include "daemon/io/tap_input_queue.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -217,65 +216,8 @@ TEST_F(TapInputQueueTest, DatagramsThatArriveInTurnsStayWithinTheReassemblyDista
   }
 }
 
-TEST_F(TapInputQueueTest, ShapedDatagramsLeaveWholeAfterAnyTurns) {
-  TapInputQueue::Limits limits = kLimits;
-  limits.fragment_timeout = 100ms;
-  for (const auto& [protocol_count, quantum] : {std::pair(4, 28), {16, 8}}) {
-    for (const int max_burst_size : {10, 500}) {
-      EXPECT_EQ(MeasureFragmentDistance(limits, protocol_count, quantum, max_burst_size), 1)
-          << protocol_count << " " << quantum << " " << max_burst_size;
-    }
-  }
-}
-
-TEST(KnownIssueTest, DatagramsThatDoNotWaitStayWithinTheReassemblyDistance) {
-  const int max_distance =
-      MeasureFragmentDistance({.quantum = 1066, .max_frame_size = 1514, .timeout = 1000ms},
-                              /*protocol_count=*/16, /*quantum=*/8, /*max_burst_size=*/10);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_distance, 64), "max_distance");
-}
-
-TEST(KnownIssueTest, DatagramsThatTakeHalfOfTheTimeoutStayWithinTheReassemblyDistance) {
-  TestStorage storage;
-  TapInputQueue queue(
-      {.capacity = 2'000'000,
-       .quantum = 1066,
-       .max_frame_size = 1514,
-       .timeout = 1000ms,
-       .fragment_timeout = 500ms},
-      [](const FlowKey&) { return true; }, storage.Get(),
-      [](const FlowKey& flow) -> size_t { return flow.destination; });
-  constexpr int kFragmentCount = 40;
-  constexpr int kTurnFrameCount = 8;
-  std::map<uint16_t, int> last_positions;
-  int position = 0;
-  int max_distance = 0;
-  TimePoint now;
-  // Each round has a turn of 16 flows, and takes 200 ms.
-  for (int first = 0; first < kFragmentCount; first += kTurnFrameCount, now += 200ms) {
-    for (uint16_t id = 1; id <= 16; ++id) {
-      for (int index = first; index < first + kTurnFrameCount; ++index) {
-        const int flags = index + 1 < kFragmentCount ? 0x2000 : 0;
-        Frame frame = BuildFrame({.port = id,
-                                  .id = id,
-                                  .protocol = IPPROTO_UDP,
-                                  .fragment_field = static_cast<uint16_t>(flags + index)});
-        queue.Push({}, frame, now);
-      }
-    }
-    for (std::optional<Bytes> frame; (frame = queue.Pop(now)); ++position) {
-      storage.CountFrame();
-      const auto id = LoadInteger<uint16_t>(&(*frame)[kEthernetHeaderSize + kIpv4IdOffset]);
-      int& last_position = last_positions.try_emplace(id, position).first->second;
-      max_distance = std::max(max_distance, position - std::exchange(last_position, position));
-    }
-  }
-  EXPECT_EQ(position, 16 * kFragmentCount);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_distance, 64), "max_distance");
-}
-
-// A shaped port whose link carries one frame for each that is pushed, every millisecond.
-class ShapedLink {
+// A port whose link carries one frame for each that is pushed, every millisecond.
+class BusyLink {
  public:
   void PushFragment(uint16_t port, uint16_t id, int index, int count) {
     const int flags = index + 1 < count ? 0x2000 : 0;
@@ -287,7 +229,7 @@ class ShapedLink {
 
   void PushFrame(const TestSegment& segment) {
     Frame buffer = BuildFrame(segment);
-    queue_.Push({}, buffer, now_);
+    queue_.Push({}, buffer, now_, segment.protocol == IPPROTO_TCP ? kTcpQueue : kFirstHashedQueue);
     PopFrame();
   }
 
@@ -308,18 +250,15 @@ class ShapedLink {
   TimePoint now_;
   std::vector<uint16_t> ids_;
   TestStorage storage_;
-  TapInputQueue queue_{{.capacity = 2'000'000,
-                        .quantum = 1066,
-                        .max_frame_size = 1514,
-                        .timeout = 500ms,
-                        .fragment_timeout = 200ms},
-                       [](const FlowKey&) { return true; },
-                       storage_.Get(),
-                       [](const FlowKey& flow) -> size_t { return flow.destination; }};
+  TapInputQueue queue_{
+      {.capacity = 2'000'000, .quantum = 1066, .max_frame_size = 1514, .timeout = 500ms},
+      [](const FlowKey&) { return true; },
+      storage_.Get(),
+      [](const FlowKey& flow) -> size_t { return flow.destination; }};
 };
 
-TEST(KnownIssueTest, DatagramsThatHaveWaitedOutlastTheStartOfManyTcpFlows) {
-  ShapedLink link;
+TEST(TapFragmentTest, DatagramsOutlastTheStartOfManyTcpFlows) {
+  BusyLink link;
   for (int index = 0; index < 40; ++index) {
     for (uint16_t id = 1; id <= 4; ++id) link.PushFragment(id, id, index, 40);
   }
@@ -327,11 +266,11 @@ TEST(KnownIssueTest, DatagramsThatHaveWaitedOutlastTheStartOfManyTcpFlows) {
     link.PushFrame({.port = static_cast<uint16_t>(100 + index % 100)});
   const auto fragment_count =
       std::ranges::count_if(link.DrainIds(), [](uint16_t id) { return id != 0; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fragment_count, 160), "fragment_count");
+  EXPECT_EQ(fragment_count, 160);
 }
 
-TEST(KnownIssueTest, InterleavedDatagramsOfOneFlowStayWithinTheReassemblyDistance) {
-  ShapedLink link;
+TEST(TapFragmentTest, InterleavedDatagramsOfOneFlowStayWithinTheReassemblyDistance) {
+  BusyLink link;
   for (int index = 0; index < 40; ++index) {
     for (const uint16_t id : {3, 4}) link.PushFragment(id, id, index, 40);
     for (const uint16_t id : {1, 2}) link.PushFragment(/*port=*/1, id, index, 40);
@@ -344,16 +283,16 @@ TEST(KnownIssueTest, InterleavedDatagramsOfOneFlowStayWithinTheReassemblyDistanc
     max_distance = std::max(max_distance, position - std::exchange(last_position, position));
   }
   EXPECT_EQ(position, 160);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_distance, 64), "max_distance");
+  EXPECT_LE(max_distance, 64);
 }
 
-class ShapedTapInputQueueTest : public testing::Test {
+class TapFragmentQueueTest : public testing::Test {
  protected:
   static constexpr uint16_t kFirst = 0x2000;
   static constexpr uint16_t kMiddle = 0x2000 + 130;
   static constexpr uint16_t kLast = 260;
 
-  ShapedTapInputQueueTest() { RestartQueue(); }
+  TapFragmentQueueTest() { RestartQueue(); }
 
   void RestartQueue() {
     queue_.emplace(
@@ -361,8 +300,7 @@ class ShapedTapInputQueueTest : public testing::Test {
                               .quantum = 1066,
                               .max_frame_size = 1514,
                               .target = 5ms,
-                              .timeout = 1000ms,
-                              .fragment_timeout = 100ms},
+                              .timeout = 1000ms},
         [](const FlowKey&) { return true; }, storage_.Get(),
         [](const FlowKey& flow) -> size_t { return flow.destination; });
   }
@@ -392,33 +330,14 @@ class ShapedTapInputQueueTest : public testing::Test {
   std::optional<TapInputQueue> queue_;
 };
 
-TEST_F(ShapedTapInputQueueTest, IncompleteDatagramWaitsForItsTimeoutOrItsFlowsNextPacket) {
-  PushFrames(10, {kFirst});
-  PushFrames(20, {kFirst});
-  PushFrames(30, {0});
-  EXPECT_THAT(PopIds(), ElementsAre(30));
-  PushFrames(21, {0});
-  EXPECT_THAT(PopIds(), ElementsAre(20, 21));
-  now_ += 100ms;
-  EXPECT_THAT(PopIds(), ElementsAre(10));
-}
-
-TEST_F(ShapedTapInputQueueTest, NoFlowWaitsAfterADatagramHasTakenHalfOfTheTimeout) {
-  PushFrames(10, {kFirst});
-  for (int count = 0; count < 10; ++count) {
-    EXPECT_THAT(PopIds(), testing::IsEmpty());
-    now_ += 50ms;
-    PushFrames(10, {kMiddle});
+TEST_F(TapFragmentQueueTest, IncompleteDatagramsDelayNoFrame) {
+  for (uint16_t id = 10; id <= 2000; id += 10) {
+    PushFrames(id, {kFirst, kMiddle});
+    EXPECT_THAT(PopIds(), ElementsAre(id, id));
   }
-  EXPECT_EQ(PopIds().size(), 11);
-  PushFrames(20, {kFirst});
-  EXPECT_THAT(PopIds(), ElementsAre(20));
-  now_ += 1000ms;
-  PushFrames(30, {kFirst});
-  EXPECT_THAT(PopIds(), testing::IsEmpty());
 }
 
-TEST_F(ShapedTapInputQueueTest, ReorderedDatagramDoesNotWait) {
+TEST_F(TapFragmentQueueTest, ReorderedDatagramDoesNotWait) {
   std::array fields{kLast, kFirst, kMiddle};
   uint16_t id = 0;
   do {
@@ -434,25 +353,7 @@ TEST_F(ShapedTapInputQueueTest, ReorderedDatagramDoesNotWait) {
   } while (std::ranges::next_permutation(fields).found);
 }
 
-TEST_F(ShapedTapInputQueueTest, WaitingDatagramsDisplaceNoFrame) {
-  // The first case exceeds the limit of flows, and the second that of bytes.
-  for (const auto& [flow_count, fragment_count] : {std::pair(65, 1), {20, 10}}) {
-    size_t count = 0;
-    for (int flow = 1; flow <= flow_count; ++flow) {
-      for (int index = 0; index < fragment_count; ++index)
-        PushFrames(static_cast<uint16_t>(10 * flow), {index == 0 ? kFirst : kMiddle});
-      count += PopIds().size();
-    }
-    EXPECT_EQ(count, flow_count * fragment_count);
-    now_ += 1000ms;
-    PushFrames(1000, {kFirst});
-    EXPECT_THAT(PopIds(), testing::IsEmpty());
-    PushFrames(1000, {kLast});
-    EXPECT_EQ(PopIds().size(), 2);
-  }
-}
-
-TEST_F(ShapedTapInputQueueTest, SuccessorFinishesAHalfSentDatagramFirst) {
+TEST_F(TapFragmentQueueTest, SuccessorFinishesAHalfSentDatagramFirst) {
   for (const uint16_t id : {10, 11, 12, 20, 30}) PushFrames(id, {kFirst, kMiddle, kMiddle, kLast});
   std::vector<uint16_t> ids;
   for (int count = 0; count < 20; ++count) {
@@ -464,12 +365,12 @@ TEST_F(ShapedTapInputQueueTest, SuccessorFinishesAHalfSentDatagramFirst) {
   EXPECT_TRUE(std::ranges::is_sorted(ids));
 }
 
-TEST_F(TapInputQueueTest, FlowsAreJoinedOnlyWhileAFragmentOfAnUnknownDatagramWaits) {
+TEST_F(TapInputQueueTest, FragmentOfAnUnknownDatagramOrdersFlowsOnlyWhileItWaits) {
   Push({.port = 77, .id = 1, .protocol = IPPROTO_UDP, .fragment_field = 130});
   for (uint16_t id = 2; id <= 20; ++id) Push({.id = id, .protocol = IPPROTO_UDP});
   EXPECT_THAT(PopIds(2), ElementsAre(1, 2));
   Push({.port = 2, .id = 500, .payload_size = 1, .protocol = IPPROTO_UDP});
-  EXPECT_THAT(PopIds(3), ElementsAre(3, 500, 4));
+  EXPECT_THAT(PopIds(3), ElementsAre(500, 3, 4));
 }
 
 TEST_F(TapInputQueueTest, ArpHasPriorityAmongAnyNumberOfFlows) {
@@ -491,52 +392,14 @@ TEST_F(TapInputQueueTest, ArpHasPriorityAmongAnyNumberOfFlows) {
   }
 }
 
-TEST_F(TapInputQueueTest, ShapedUdpGetsFourQuantaForEachOfTcp) {
-  TapInputQueue::Limits limits = kLimits;
-  limits.shaped_source = ParseIpv4Frame(BuildFrame({})).value().source();
-  TapInputQueue queue(
-      limits, [](const FlowKey&) { return true; }, storage_.Get());
-  for (int index = 0; index < 100; ++index) {
-    Frame frame =
-        BuildFrame({.protocol = index % 2 == 0 ? uint8_t{IPPROTO_TCP} : uint8_t{IPPROTO_UDP}});
-    queue.Push({}, frame, now_);
-  }
-  // One frame of each new flow, and then ten rounds.
-  int udp_count = 0;
-  for (int index = 0; index < 2 + 10 * 5; ++index) {
-    udp_count += ParseIpv4Frame(queue.Pop(now_).value()).value().protocol() == IPPROTO_UDP ? 1 : 0;
-  }
-  EXPECT_EQ(udp_count, 1 + 10 * 4);
-}
-
-TEST_F(TapInputQueueTest, ShapedUdpKeepsItsGuaranteedShareBesideManyTcpFlows) {
-  constexpr uint16_t kTcpFlowCount = 1000;
-  TapInputQueue::Limits limits = kLimits;
-  limits.capacity = size_t{4096} * limits.quantum;
-  limits.shaped_source = ParseIpv4Frame(BuildFrame({})).value().source();
-  TapInputQueue queue(
-      limits, [](const FlowKey&) { return true; }, storage_.Get());
-  uint16_t next_port = 0;
-  uint32_t sent_count = 0;
-  uint32_t received_count = 0;
-  const auto pop_frame = [&] {
-    const Bytes frame = queue.Pop(now_).value();
-    storage_.CountFrame();
-    received_count += ParseIpv4Frame(frame).value().protocol() == IPPROTO_UDP ? 1 : 0;
-  };
-  // UDP sends 1/64 of what the link carries, and TCP 1.25 times that link's rate.
-  for (; sent_count < 500; ++sent_count) {
-    Frame datagram = BuildFrame({.protocol = IPPROTO_UDP});
-    queue.Push({}, datagram, now_);
-    for (int index = 0; index < 80; ++index) {
-      Frame segment = BuildFrame({.port = static_cast<uint16_t>(1 + next_port++ % kTcpFlowCount)});
-      queue.Push({}, segment, now_);
-    }
-    for (int index = 0; index < 64; ++index) pop_frame();
-  }
-  while (!queue.empty()) pop_frame();
+TEST_F(TapInputQueueTest, FramesOfAPausableQueueAreDroppedNeitherForSpaceNorForTime) {
+  const Frame datagram = BuildFrame({.id = 500, .protocol = IPPROTO_UDP});
+  for (int index = 0; index < 300; ++index) queue_.Push({}, datagram, now_, kFirstHashedQueue);
+  for (uint16_t port = 2; port < 302; ++port) Push({.port = port});
   EXPECT_GT(drop_count_.Get(), 0);
-  EXPECT_EQ(received_count, sent_count);
+  now_ += 10 * kLimits.timeout;
+  EXPECT_EQ(PopIds(), std::vector<uint16_t>(300, 500));
+  EXPECT_EQ(drop_count_.Get(), 300);
 }
 
 TEST_F(TapInputQueueTest, StallOfTheSwitchDoesNotCountTowardTheTimeout) {

@@ -9,25 +9,36 @@
 
 namespace suvi {
 
-// Finds out when a device's MAC address changes, which Linux does not announce on the link.
-class MacAddressWatch {
+// Receives the kernel's notifications about a device, and follows its MAC address, whose change
+// Linux does not announce on the link. No call takes the RTNL lock.
+class DeviceWatch {
  public:
+  struct Changes {
+    // The device, its IPv4 addresses or its qdiscs may have changed.
+    bool has_changed = false;
+    // It may have been deleted, or moved to another namespace. Its index then means nothing.
+    bool has_left = false;
+    // Whether it passes received frames on, if a bridge has reported that.
+    std::optional<bool> is_forwarding;
+  };
+
   // The device is in the calling thread's network namespace. `known_address`, unless it is zero,
   // is the address() of an earlier watch.
-  MacAddressWatch(int device_index, const MacAddress& known_address);
+  DeviceWatch(int device_index, const MacAddress& known_address);
 
   // As of the last UpdateAddress.
   [[nodiscard]] const MacAddress& address() const { return address_; }
 
   void AddToPoll(PollSet& poll_set) { poll_set.Add(socket_, POLLIN, events_); }
-  // Call it after the poll. Returns true if the device or its IPv4 addresses may have changed.
-  bool PollDeviceEvent();
+  [[nodiscard]] bool has_poll_event() const { return events_ != 0; }
+  // Adds the notifications since the previous call to `changes`.
+  void ReadChanges(Changes& changes);
   // Returns true if the address has changed since the previous call.
   bool UpdateAddress();
   // Whether UpdateAddress would return true.
   [[nodiscard]] bool IsOutdated() const { return ReadAddress().value_or(address_) != address_; }
-  // Whether `frame` is IPv4 from an address that the device no longer has. ARP waits in no shaper,
-  // and so tells whether another device behind the port has taken that address.
+  // Whether `frame` is IPv4 from an address that the device no longer has. ARP is never paused, and
+  // so tells whether another device behind the port has taken that address.
   [[nodiscard]] bool HasFormerSource(Bytes frame) const;
 
  private:

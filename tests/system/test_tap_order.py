@@ -1,28 +1,21 @@
-"""The shaper of a namespace keeps each flow in order."""
+"""The queues of a namespace's device keep each flow in order."""
 
 import collections
-import re
 import socket
 import struct
-import subprocess
 
 import pytest
 
 from namespace_hosts import REQUIRES_ROOT, add_namespaces, get_namespace, ping, run_ip
 from namespace_sockets import (UDP_PORT, open_socket, open_udp_socket, receive_numbers,
                                send_numbers)
+from tap_faults import list_used_queues
 
 pytestmark = REQUIRES_ROOT
 
 SOURCE, PREFIX_SOURCE, DESTINATION = "198.18.0.2", "192.0.2.1", "198.18.3.3"
 IP_MTU_DISCOVER, IP_PMTUDISC_DO = 10, 2
 IP_DF, IP_MF = 0x4000, 0x2000
-
-
-def list_used_classes(namespace: str) -> list[str]:
-    output = subprocess.check_output(
-        ["tc", "-netns", namespace, "-s", "class", "show", "dev", "eth0"], text=True)
-    return re.findall(r"htb (\S+) parent 1:1 .*\n Sent [1-9]", output)
 
 
 @pytest.fixture
@@ -116,14 +109,12 @@ def test_fragments_of_a_raw_socket_that_began_like_the_kernels_stay_in_order(
                 if number % flow_count == port] == list(range(100))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a fragment before its first follows the socket's previous packet")
 def test_last_first_fragments_of_a_raw_socket_with_several_flows_stay_in_order(
         namespaces: tuple[str, str]) -> None:
     with (open_socket(namespaces[0], socket.SOCK_RAW, socket.IPPROTO_TCP) as sender,
           open_socket(namespaces[1], socket.SOCK_RAW, socket.IPPROTO_TCP) as receiver):
         sender.setsockopt(socket.IPPROTO_IP, socket.IP_HDRINCL, 1)
-        # The shaper needs 1.2 s for the backlog of port 0.
+        # The link needs 1.2 s for the backlog of port 0.
         for packet in (build_tcp_packets(0, 0, False) * 1000 + build_tcp_packets(1, 1, True)[::-1]
                        + build_tcp_packets(2, 1, False)):
             sender.sendto(packet, (DESTINATION, 0))
@@ -138,8 +129,8 @@ def test_reset_of_the_kernels_raw_socket_follows_its_connection(
         listener.bind(("", 7))
         listener.listen()
         client.connect((DESTINATION, 7))
-        used_classes = list_used_classes(namespaces[0])
+        used_queues = list_used_queues(namespaces[0])
         # Linux 6.1 sends its resets from such a socket.
         control.setsockopt(socket.IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO)
         control.sendto(struct.pack("!HH16x", client.getsockname()[1], 7), (DESTINATION, 0))
-        assert list_used_classes(namespaces[0]) == used_classes
+        assert list_used_queues(namespaces[0]) == used_queues

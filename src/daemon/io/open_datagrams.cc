@@ -1,0 +1,93 @@
+#include "daemon/io/open_datagrams.h"
+
+#include <netinet/ip.h>
+
+#include <algorithm>
+
+#include "daemon/io/offload_headers.h"
+
+namespace suvi {
+namespace {
+
+// With one more fragment of each queue, and as many again after a restart, that is at most 64.
+constexpr size_t kMaxOvertakingCount = 24;
+// A host produces the fragments of a datagram in one call. This covers a processor that the
+// hypervisor has taken away, and 64 frame times of a throttled queue at 2 Mbit/s.
+constexpr Duration kFragmentTimeout = std::chrono::milliseconds(500);
+constexpr size_t kMaxDatagramCount = 128;
+
+uint16_t GetDatagramId(Ipv4Packet packet) {
+  return LoadInteger<uint16_t>(&packet.bytes()[kIpv4IdOffset]);
+}
+
+bool HasMoreFragments(Ipv4Packet packet) {
+  return (LoadInteger<uint16_t>(&packet.bytes()[offsetof(iphdr, frag_off)]) & IP_MF) != 0;
+}
+
+}  // namespace
+
+std::vector<OpenDatagrams::Datagram>::iterator OpenDatagrams::FindDatagram(Ipv4Packet packet) {
+  const FlowKey key = GetFlowKey(packet);
+  return std::ranges::find_if(datagrams_, [&, id = GetDatagramId(packet)](const Datagram& other) {
+    return other.id == id && RemovePorts(other.key) == key;
+  });
+}
+
+void OpenDatagrams::AddDatagram(const Datagram& datagram) {
+  if (datagrams_.size() == kMaxDatagramCount) datagrams_.erase(datagrams_.begin());
+  datagrams_.push_back(datagram);
+}
+
+FlowKey OpenDatagrams::AddFragment(Ipv4Packet packet, size_t queue_index, size_t destination,
+                                   TimePoint now) {
+  FlowKey key = GetFlowKey(packet);
+  const auto datagram = FindDatagram(packet);
+  const bool is_known = datagram != datagrams_.end();
+  if (!packet.is_later_fragment() && HasPorts(key.protocol)) {
+    ByteReader reader(packet.payload());
+    key.source_port = reader.Read<uint16_t>();
+    key.destination_port = reader.Read<uint16_t>();
+  } else if (is_known) {
+    key = datagram->key;
+  }
+  if (is_known) datagrams_.erase(datagram);
+  for (Datagram& other : datagrams_) {
+    if (other.queue_index != queue_index && other.destination == destination) {
+      ++other.overtaking_count;
+    }
+  }
+  if (HasMoreFragments(packet)) {
+    AddDatagram({key, GetDatagramId(packet), queue_index, destination, now});
+  }
+  fragment_queues_.set(queue_index);
+  UpdateAwaitedQueues();
+  return key;
+}
+
+void OpenDatagrams::Reopen(Ipv4Packet packet, const FlowKey& key, size_t queue_index,
+                           size_t destination, TimePoint now) {
+  if (FindDatagram(packet) == datagrams_.end()) {
+    AddDatagram({key, GetDatagramId(packet), queue_index, destination, now});
+  }
+}
+
+void OpenDatagrams::Expire(size_t queue_index, TimePoint now) {
+  if (!awaited_queues_[queue_index]) return;
+  for (Datagram& datagram : datagrams_) {
+    if (datagram.queue_index == queue_index && datagram.read_time <= now - kFragmentTimeout) {
+      datagram.read_time = kNever;
+    }
+  }
+  UpdateAwaitedQueues();
+}
+
+void OpenDatagrams::UpdateAwaitedQueues() {
+  awaited_queues_.reset();
+  for (const Datagram& datagram : datagrams_) {
+    if (datagram.overtaking_count >= kMaxOvertakingCount && datagram.read_time != kNever) {
+      awaited_queues_.set(datagram.queue_index);
+    }
+  }
+}
+
+}  // namespace suvi

@@ -1,0 +1,58 @@
+// The eBPF programs of a TAP device. They last as long as the device, and share its frame counter,
+// an eBPF map. Unless noted, the functions throw std::system_error, and a device index is of the
+// calling thread's network namespace.
+#pragma once
+
+#include <array>
+#include <numeric>
+#include <optional>
+
+#include "base/file_descriptor.h"
+#include "base/ids.h"
+#include "daemon/io/tap_queue_layout.h"
+
+namespace suvi {
+
+// The value of a frame counter. Unlike the kernel's counters, it has each segment of a large
+// packet.
+struct SentFrameCounts {
+  bool operator==(const SentFrameCounts&) const = default;
+  [[nodiscard]] uint64_t GetEnteredCount() const {
+    return std::reduce(entered_counts.begin(), entered_counts.end());
+  }
+
+  // What the host has passed to the device's egress hook, where its filters can still divert it.
+  uint64_t offered_count = 0;
+  // What has entered each queue while the device was open: the qdisc of a multi-queue device, and
+  // the ring of another.
+  std::array<uint64_t, kTapQueueCount> entered_counts{};
+};
+
+FileDescriptor CreateFrameCounter();
+// Returns zero if `counter` is not open.
+uint32_t GetFrameCounterId(const FileDescriptor& counter);
+// The result is not open if no counter has `counter_id`, or the kernel refuses access.
+FileDescriptor OpenFrameCounter(uint32_t counter_id);
+// Returns nothing if `counter` is not open.
+std::optional<SentFrameCounts> ReadFrameCounter(const FileDescriptor& counter);
+
+// For TUNSETSTEERINGEBPF. It selects a queue as tap_queue_layout.h describes, and counts the frame.
+FileDescriptor LoadSteeringProgram(const FileDescriptor& counter, Ipv4Address host_address);
+// Both are for TUNSETFILTEREBPF. The first counts and passes each frame, and the second drops it.
+FileDescriptor LoadCountingFilter(const FileDescriptor& counter);
+FileDescriptor LoadDroppingFilter();
+
+// Attaches the program that keeps offered_count, and one with which the device accepts frames for
+// any MAC address, such as the one that it had until a moment ago. Before Linux 6.6 they need a
+// clsact qdisc, which only a device that `is_owned` by the fabric gets. Returns whether it has
+// attached them.
+bool AttachHookPrograms(int device_index, const FileDescriptor& counter, bool is_owned);
+// Makes the thread's namespace keep `counter` beyond the deletion of its device and the end of all
+// processes, by a program without effect on the loopback device. Does nothing before Linux 6.6.
+void RetainCounterInNamespace(const FileDescriptor& counter);
+// Undoes AttachHookPrograms, or with kLoopbackIndex RetainCounterInNamespace. Throws nothing.
+void DetachHookPrograms(int device_index, uint32_t counter_id);
+
+inline constexpr int kLoopbackIndex = 1;
+
+}  // namespace suvi

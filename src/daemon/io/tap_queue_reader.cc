@@ -1,0 +1,158 @@
+#include "daemon/io/tap_queue_reader.h"
+
+#include <sys/epoll.h>
+
+#include "base/errors.h"
+#include "base/system_time.h"
+#include "daemon/io/host_port_io.h"
+
+namespace suvi {
+namespace {
+
+// About a millisecond of reads, so that a flooding host cannot delay probes.
+constexpr size_t kMaxReadsPerBatch = 1024;
+constexpr size_t kMaxReadSizePerBatch = 2 << 20;
+
+// Returns the frame, or nothing if the ring is empty.
+std::optional<Bytes> ReadRing(const FileDescriptor& queue, MutableBytes header,
+                              MutableBytes frame) {
+  const std::array<iovec, 2> pieces{{{header.data(), header.size()}, {frame.data(), frame.size()}}};
+  const ssize_t size = readv(queue.get(), pieces.data(), pieces.size());
+  if (size < std::ssize(header)) return std::nullopt;
+  return frame.first(std::min(size - header.size(), frame.size()));
+}
+
+VirtioHeader ParseHeader(Bytes bytes) {
+  VirtioHeader header;
+  std::memcpy(&header, bytes.data(), sizeof header);
+  return header;
+}
+
+}  // namespace
+
+TapQueueReader::TapQueueReader(std::span<const FileDescriptor> queues, const Limits& limits,
+                               TapInputQueue& input, PortCommits& commits)
+    : queues_(queues),
+      limits_(limits),
+      first_layout_index_(limits.tcp_backlog && queues.size() == 1 ? kTcpQueue : 0),
+      input_(input),
+      commits_(commits),
+      epoll_(CheckSystemCall(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")) {
+  for (uint32_t index = 0; index < queues.size(); ++index) {
+    epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.u32 = index}};
+    CheckSystemCall(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, queues[index].get(), &event),
+                    "epoll_ctl");
+  }
+}
+
+void TapQueueReader::AddToPoll(PollSet& poll_set, bool can_read) {
+  events_ = 0;
+  if (can_read) {
+    poll_set.Add(epoll_, POLLIN, events_);
+  } else {
+    may_have_events_ = true;
+  }
+}
+
+void TapQueueReader::BeginBatch() {
+  may_have_events_ |= events_ != 0;
+  // Only a read shows that the wait for a fragment is in vain.
+  ready_queues_ |= input_.open_datagrams().awaited_queues() >> first_layout_index_;
+  read_count_ = read_size_ = 0;
+  is_input_file_full_ = false;
+}
+
+size_t TapQueueReader::GetBacklogLimit(size_t layout_index) const {
+  if (layout_index == kUnpausedQueue) return SIZE_MAX;
+  if (is_input_file_full_) return 0;
+  return layout_index == kTcpQueue ? limits_.tcp_backlog.value() : limits_.other_backlog;
+}
+
+TapQueueSet TapQueueReader::GetReadableQueues() const {
+  const TapQueueSet yielding_queues =
+      input_.open_datagrams().GetYieldingQueues() >> first_layout_index_;
+  TapQueueSet queues = ready_queues_ & ~yielding_queues;
+  for (uint64_t bits = queues.to_ulong(); bits != 0; bits &= bits - 1) {
+    const size_t index = std::countr_zero(bits);
+    const size_t layout_index = GetLayoutIndex(index);
+    if (input_.GetBacklog(layout_index) >= GetBacklogLimit(layout_index)) queues.reset(index);
+  }
+  return queues;
+}
+
+bool TapQueueReader::ReadReadyQueues() {
+  if (std::exchange(may_have_events_, false)) {
+    std::array<epoll_event, kTapQueueCount> events;
+    const int count = epoll_wait(epoll_.get(), events.data(), events.size(), /*timeout=*/0);
+    for (int index = 0; index < count; ++index) ready_queues_.set(events[index].data.u32);
+  }
+  const size_t earlier_read_count = read_count_;
+  while (read_count_ < kMaxReadsPerBatch && read_size_ < kMaxReadSizePerBatch) {
+    const TapQueueSet queues = GetReadableQueues();
+    if (queues.none()) break;
+    for (uint64_t bits = queues.to_ulong(); bits != 0; bits &= bits - 1) {
+      const size_t index = std::countr_zero(bits);
+      if (GetLayoutIndex(index) != kUnpausedQueue && !input_.ReserveRead()) {
+        is_input_file_full_ = true;
+      } else if (!ReadQueue(index)) {
+        ready_queues_.reset(index);
+      }
+    }
+  }
+  return read_count_ > earlier_read_count;
+}
+
+bool TapQueueReader::ReadQueue(size_t index) {
+  const size_t layout_index = GetLayoutIndex(index);
+  const auto [header, buffer] = input_.BeginRead(layout_index);
+  const std::optional<Bytes> frame = ReadRing(queues_[index], header, buffer);
+  const TimePoint now = GetMonotonicTime();
+  if (frame) {
+    const size_t frame_count = input_.Push(ParseHeader(header), *frame, now, layout_index);
+    commits_.tap_dequeued_counts[index].Add(frame_count);
+    ++read_count_;
+    // A large segment can be cut into tiny frames.
+    read_size_ += std::max(frame->size(), frame_count * kMaxTcpFrameHeaderSize);
+  }
+  input_.open_datagrams().Expire(layout_index, now);
+  return frame.has_value();
+}
+
+TapQueueSet TapQueueReader::UpdateThrottledQueues() {
+  for (size_t index = 0; index < queues_.size(); ++index) {
+    const size_t backlog = input_.GetBacklog(GetLayoutIndex(index));
+    const size_t limit = GetBacklogLimit(GetLayoutIndex(index));
+    // The other half of the backlog keeps the link busy until the senders have resumed.
+    if (backlog >= limit) {
+      throttled_queues_.set(index);
+    } else if (!ready_queues_[index] && backlog <= limit / 2) {
+      throttled_queues_.reset(index);
+    }
+  }
+  return throttled_queues_;
+}
+
+bool HasRingInput(std::span<const FileDescriptor> queues) {
+  std::vector<pollfd> entries;
+  for (const FileDescriptor& queue : queues) entries.push_back({queue.get(), POLLIN});
+  poll(entries.data(), entries.size(), /*timeout=*/0);
+  return std::ranges::any_of(entries, [](pollfd entry) { return (entry.revents & POLLIN) != 0; });
+}
+
+size_t DiscardRingInput(std::span<const FileDescriptor> queues) {
+  // Bounds the time beside a host that goes on sending.
+  constexpr size_t kMaxReadCount = 1 << 16;
+  std::array<uint8_t, sizeof(VirtioHeader)> header{};
+  std::vector<uint8_t> buffer(kMaxFrameSize);
+  size_t frame_count = 0;
+  for (const FileDescriptor& queue : queues) {
+    for (size_t count = 0; count < kMaxReadCount; ++count) {
+      const std::optional<Bytes> frame = ReadRing(queue, header, buffer);
+      if (!frame) break;
+      frame_count += FrameSegmenter(ParseHeader(header), *frame).frame_count();
+    }
+  }
+  return frame_count;
+}
+
+}  // namespace suvi

@@ -1,0 +1,70 @@
+#pragma once
+
+#include "daemon/io/poll_set.h"
+#include "daemon/io/tap_input_queue.h"
+#include "daemon/io/tap_qdiscs.h"
+
+namespace suvi {
+
+// Moves frames from the queues of a TAP device to a TapInputQueue. It takes one read from each
+// queue in turn, and leaves a queue unread while that has its limit of backlog, which pauses its
+// senders.
+class TapQueueReader {
+ public:
+  struct Limits {
+    // In bytes. Nothing if the device cannot be paused.
+    std::optional<size_t> tcp_backlog;
+    // Of each later queue.
+    size_t other_backlog = 0;
+  };
+
+  // All arguments must outlive the object.
+  TapQueueReader(std::span<const FileDescriptor> queues, const Limits& limits, TapInputQueue& input,
+                 PortCommits& commits);
+
+  void AddToPoll(PollSet& poll_set, bool can_read);
+  // Call it after the poll.
+  void BeginBatch();
+  // For input that has arrived since the poll.
+  void ExpectInput() { may_have_events_ = true; }
+  // True if ReadQueues has work that polling would not report.
+  [[nodiscard]] bool HasReadableQueue() const { return GetReadableQueues().any(); }
+  // The work in one batch is bounded. Returns true if it has read a frame.
+  bool ReadQueues() { return (may_have_events_ || ready_queues_.any()) && ReadReadyQueues(); }
+  // For a device without backpressure: the queues whose senders must slow down. Call it after
+  // ReadQueues.
+  TapQueueSet UpdateThrottledQueues();
+
+ private:
+  // The index in tap_queue_layout.h. The only queue of a pausable device is like that of TCP.
+  [[nodiscard]] size_t GetLayoutIndex(size_t index) const { return first_layout_index_ + index; }
+  [[nodiscard]] size_t GetBacklogLimit(size_t layout_index) const;
+  [[nodiscard]] TapQueueSet GetReadableQueues() const;
+  bool ReadReadyQueues();
+  // Returns false if the queue is empty.
+  bool ReadQueue(size_t index);
+
+  std::span<const FileDescriptor> queues_;
+  Limits limits_;
+  size_t first_layout_index_;
+  TapInputQueue& input_;
+  PortCommits& commits_;
+  // Edge-triggered, so that all queues cost the switch's poll as much as one descriptor.
+  FileDescriptor epoll_;
+  PollEvents events_ = 0;
+  bool may_have_events_ = true;
+  // Both are by the index in queues_. The first are not known to be empty.
+  TapQueueSet ready_queues_;
+  TapQueueSet throttled_queues_;
+  // Of this batch.
+  size_t read_count_ = 0;
+  size_t read_size_ = 0;
+  bool is_input_file_full_ = false;
+};
+
+// Whether the ring of any of `queues` has a frame.
+bool HasRingInput(std::span<const FileDescriptor> queues);
+// Empties the rings, and returns the number of frames that they held.
+size_t DiscardRingInput(std::span<const FileDescriptor> queues);
+
+}  // namespace suvi

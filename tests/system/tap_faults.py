@@ -1,0 +1,75 @@
+"""Faults and counts that the tests of TAP ports share."""
+
+import contextlib
+import json
+import os
+import select
+import signal
+import subprocess
+from collections.abc import Sequence
+from pathlib import Path
+
+from harness import Fabric, wait_until
+
+# The handles of the qdiscs for protocols other than TCP and ICMP; see tap_queue_layout.h.
+HASHED_QUEUE_PARENTS = [f"1:{index + 1:x}" for index in range(3, 16)]
+
+
+def kill_holders(fabric: Fabric) -> None:
+    """Beside a dead ToR, that closes its devices: the holders' next processes hold nothing."""
+    arguments = ["--holder", fabric.query("status")["directory"]]
+    processes = []
+    for path in Path("/proc").glob("[0-9]*/cmdline"):
+        with contextlib.suppress(OSError, UnicodeDecodeError):
+            if path.read_text().split("\0")[1:3] == arguments:
+                processes.append(os.pidfd_open(int(path.parent.name)))
+    assert len(processes) >= 2
+    for process in processes:
+        signal.pidfd_send_signal(process, signal.SIGKILL)
+    for process in processes:
+        select.select([process], [], [])
+        os.close(process)
+
+
+def kill_tor(fabric: Fabric, name: str, kills_holders: bool, prefix: Sequence[str] = ()) -> None:
+    fabric.run("fault", "kill", name, prefix=prefix)
+    if kills_holders:
+        kill_holders(fabric)
+
+
+def assert_counted_frames(fabric: Fabric, frame_count: int) -> None:
+    def count_frames() -> int:
+        totals = fabric.get_totals()
+        return totals["accepted"] + totals["refused"]["tap_kernel_drop"]
+
+    wait_until(lambda: count_frames() >= frame_count)
+    assert count_frames() == frame_count
+
+
+def assert_kernel_drops(fabric: Fabric, frame_count: int) -> None:
+    wait_until(lambda: fabric.get_totals()["refused"]["tap_kernel_drop"] >= frame_count)
+    assert fabric.get_totals()["refused"]["tap_kernel_drop"] == frame_count
+
+
+def read_qdiscs(namespace: str, device: str = "eth0") -> dict[str, dict]:
+    """Returns the statistics of the device's qdiscs by their parent, which is "root" for one."""
+    output = subprocess.check_output(
+        ["tc", "-netns", namespace, "-s", "-json", "qdisc", "show", "dev", device], text=True)
+    return {qdisc.get("parent", "root"): qdisc for qdisc in json.loads(output)}
+
+
+def list_used_queues(namespace: str) -> list[str]:
+    return [parent for parent, qdisc in read_qdiscs(namespace).items()
+            if parent != "root" and qdisc["packets"] + qdisc["qlen"] > 0]
+
+
+def limit_hashed_queues(namespace: str, packet_count: int) -> None:
+    subprocess.run(["tc", "-netns", namespace, "-batch", "-"], check=True, text=True, input="".join(
+        f"qdisc replace dev eth0 parent {parent} handle {100 + index}: pfifo limit {packet_count}\n"
+        for index, parent in enumerate(HASHED_QUEUE_PARENTS)))
+
+
+def read_link_speed(namespace: str, device: str = "eth0") -> int:
+    """Returns the device's speed in Mbit/s."""
+    return int(subprocess.check_output(
+        ["ip", "netns", "exec", namespace, "cat", f"/sys/class/net/{device}/speed"]))

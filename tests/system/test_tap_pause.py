@@ -1,0 +1,203 @@
+"""A TAP host that sends to a busy, paused or dead ToR loses nothing, wherever its device is."""
+
+import concurrent.futures
+import contextlib
+import fcntl
+import socket
+import struct
+import subprocess
+import time
+from collections.abc import Callable
+
+import pytest
+
+from graph_fabric import SWITCHES, start_graph, write_graph
+from harness import Fabric, wait_until
+from namespace_hosts import (REQUIRES_ROOT, add_namespaces, create_namespace, get_namespace, ping,
+                             run_ip)
+from namespace_sockets import (call_in_namespace, open_socket, open_udp_socket, receive_numbers,
+                               send_numbers)
+from tap_faults import kill_tor, list_used_queues, read_link_speed, read_qdiscs
+
+pytestmark = REQUIRES_ROOT
+
+TUNGETFEATURES, IFF_BACKPRESSURE = 0x800454cf, 0x80
+
+
+def has_backpressure() -> bool:
+    with contextlib.suppress(OSError), open("/dev/net/tun", "rb") as device:
+        features = fcntl.ioctl(device, TUNGETFEATURES, bytes(4))
+        return bool(struct.unpack("I", features)[0] & IFF_BACKPRESSURE)
+    return False
+
+
+REQUIRES_BACKPRESSURE = pytest.mark.skipif(not has_backpressure(), reason="needs Linux 7.2")
+
+
+def open_blocking_socket(namespace: str) -> socket.socket:
+    """Returns a UDP socket with the default send buffer."""
+    sender = call_in_namespace(namespace, lambda: socket.socket(type=socket.SOCK_DGRAM))
+    sender.settimeout(60)
+    return sender
+
+
+def assert_no_loss_is_counted(fabric: Fabric) -> None:
+    totals = fabric.get_totals()
+    assert not any((totals["refused"] | totals["dropped"]).values()) and totals["in_doubt"] == 0
+
+
+def test_incast_of_blocking_senders_loses_nothing(make_fabric) -> None:
+    # Each sender's excess is more than the 4,096 frames of a port that cannot be paused.
+    count = 7000
+    fabric = start_graph(make_fabric(), switches=SWITCHES | {"tor-0": 3},
+                         defaults={"link_rate": "100Mbit"}, settings={"ingress_buffer": "64"})
+    *_, address = add_namespaces(fabric, 0, 1, 2, 3)
+    with contextlib.ExitStack() as stack:
+        receiver = stack.enter_context(open_udp_socket(get_namespace(fabric, 3)))
+        senders = [stack.enter_context(open_blocking_socket(get_namespace(fabric, host)))
+                   for host in range(3)]
+        pool = stack.enter_context(concurrent.futures.ThreadPoolExecutor(3))
+        for index, sender in enumerate(senders):
+            pool.submit(send_numbers, sender, address, range(index, 3 * count, 3))
+        numbers = receive_numbers(receiver, 3 * count)
+    for index in range(3):
+        assert [number for number in numbers if number % 3 == index] == list(
+            range(index, 3 * count, 3))
+    assert_no_loss_is_counted(fabric)
+
+
+@REQUIRES_BACKPRESSURE
+@pytest.mark.parametrize("fault, repair", [("pause", "resume"), ("kill", "restart")])
+def test_socket_blocks_until_its_tor_returns(make_fabric, fault: str, repair: str) -> None:
+    fabric = start_graph(make_fabric())
+    _, address = add_namespaces(fabric, 0, 1)
+    with (open_blocking_socket(get_namespace(fabric, 0)) as sender,
+          open_udp_socket(get_namespace(fabric, 1)) as receiver):
+        fabric.run("fault", fault, "tor-0")
+        sender.settimeout(0.5)
+        with pytest.raises(TimeoutError):
+            for sent_count in range(4000):
+                send_numbers(sender, address, [sent_count])
+        fabric.run("fault", repair, "tor-0")
+        assert receive_numbers(receiver, sent_count) == list(range(sent_count))
+    assert_no_loss_is_counted(fabric)
+
+
+@REQUIRES_BACKPRESSURE
+def test_reads_and_writes_are_exact_across_kills_of_saturated_tors(make_fabric) -> None:
+    fabric = start_graph(make_fabric(), defaults={"link_rate": "10Gbit"})
+    _, address = add_namespaces(fabric, 0, 1)
+    with (open_socket(get_namespace(fabric, 0)) as sender,
+          open_udp_socket(get_namespace(fabric, 1)) as receiver):
+        for cycle in range(10):
+            numbers = range(20_000 * cycle, 20_000 * (cycle + 1))
+            # The backlog saturates both ToRs from the start on.
+            fabric.run("fault", "kill", "tor-0")
+            send_numbers(sender, address, numbers, size=4)
+            fabric.run("fault", "restart", "tor-0")
+            fabric.run("fault", "restart", f"tor-{cycle % 2}")
+            assert receive_numbers(receiver, len(numbers)) == list(numbers)
+    assert_no_loss_is_counted(fabric)
+
+
+@REQUIRES_BACKPRESSURE
+def test_paused_queue_delays_no_other_destination_or_protocol(make_fabric) -> None:
+    fabric = start_graph(make_fabric(), switches=SWITCHES | {"tor-0": 2},
+                         defaults={"link_rate": "1Mbit", "host_link_rate": "100Mbit"},
+                         settings={"ingress_buffer": "16"})
+    _, neighbor_address, slow_address = add_namespaces(fabric, 0, 1, 2)
+    namespace = get_namespace(fabric, 0)
+    with (open_socket(namespace) as sender, open_udp_socket(get_namespace(fabric, 2)),
+          open_udp_socket(get_namespace(fabric, 1)) as receiver):
+        # The uplinks need 2 minutes for them.
+        send_numbers(sender, slow_address, range(20_000))
+        send_numbers(sender, neighbor_address, range(1000))
+        assert receive_numbers(receiver, 1000) == list(range(1000))
+        ping(fabric, 0, slow_address)
+        assert read_qdiscs(namespace)["root"]["qlen"] > 0
+    assert_no_loss_is_counted(fabric)
+
+
+def test_hosts_of_any_network_get_different_queues(make_fabric) -> None:
+    fabric = start_graph(make_fabric(), switches=SWITCHES | {"tor-1": 4}, network="10.64.0.0/16")
+    add_namespaces(fabric, 0)
+    with open_socket(get_namespace(fabric, 0)) as sender:
+        for host in fabric.query("status")["hosts"][1:]:
+            send_numbers(sender, host["ip"], [0])
+    assert len(list_used_queues(get_namespace(fabric, 0))) == 4
+
+
+def test_qdiscs_return_after_the_host_has_deleted_them(fabric: Fabric) -> None:
+    add_namespaces(fabric, 0)
+    namespace = get_namespace(fabric, 0)
+    qdiscs = {parent: qdisc["options"] for parent, qdisc in read_qdiscs(namespace).items()}
+    subprocess.run(["tc", "-netns", namespace, "qdisc", "delete", "dev", "eth0", "root"],
+                   check=True)
+    wait_until(lambda: qdiscs == {parent: qdisc["options"]
+                                  for parent, qdisc in read_qdiscs(namespace).items()})
+
+
+def test_tcp_of_an_attached_namespace_uses_ecn(fabric: Fabric) -> None:
+    with create_namespace() as namespace:
+        fabric.run("netns", "add", 0, "--attach", namespace)
+        for host, address in zip((1, 7), add_namespaces(fabric, 1, 7)):
+            with (open_socket(get_namespace(fabric, host), socket.SOCK_STREAM) as listener,
+                  open_socket(namespace, socket.SOCK_STREAM) as client):
+                listener.bind(("", 7))
+                listener.listen()
+                client.connect((address, 7))
+                # TCPI_OPT_ECN in tcpi_options.
+                assert client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 8)[5] & 8
+
+
+@pytest.mark.parametrize("is_created_by_user", [False, True])
+@pytest.mark.parametrize("fault", ["none", "handover", "crash", "crash_with_holders"])
+def test_port_follows_a_device_that_has_moved_to_another_namespace(
+        make_fabric: Callable[[], Fabric], fault: str, is_created_by_user: bool) -> None:
+    fabric = make_fabric()
+    write_graph(fabric, taps=[{"host": 0, "device": "tap0"}])
+    with create_namespace() as namespace, create_namespace() as container:
+        prefix = ("nsenter", f"--net=/run/netns/{namespace}")
+        run_ip(namespace, "link set dev lo up",
+               *["tuntap add tap0 mode tap"] * is_created_by_user)
+        fabric.run("up", fabric.topology, prefix=prefix)
+        host, peer = fabric.query("status")["hosts"][0], fabric.connect_host(1)
+        # Another device takes the name.
+        run_ip(namespace, f"link set dev tap0 netns {container}", "tuntap add tap0 mode tap")
+        if fault == "handover":
+            fabric.run("restart", "tor-0", prefix=prefix)
+        elif fault != "none":
+            kill_tor(fabric, "tor-0", fault == "crash_with_holders", prefix)
+            fabric.run("fault", "restart", "tor-0", prefix=prefix)
+        run_ip(container, "link set dev tap0 addrgenmode none", "link set dev tap0 up",
+               f"address add {host['ip']} peer {host['gateway_ip']} dev tap0",
+               f"route add default via {host['gateway_ip']}")
+        wait_until(lambda: "PERMANENT" in run_ip(container, "neighbor"))
+        assert read_link_speed(container, "tap0") == 10
+        with open_udp_socket(container) as host_socket:
+            # That is more than the kernel's default qdisc takes.
+            send_numbers(host_socket, peer.ip, range(200))
+            assert [int.from_bytes(peer.receive_udp(), "big") for _ in range(200)] == list(
+                range(200))
+            peer.send_udp(host["ip"], b"\x05")
+            assert receive_numbers(host_socket, 1) == [5]
+        fabric.run("down", prefix=prefix)
+        assert ("tap0" in run_ip(container, "link show")) == is_created_by_user
+        assert "suvi" not in run_ip(container, "link show")
+        assert "tap0" in run_ip(namespace, "link show")
+
+
+def test_port_keeps_no_namespace_alive_to_which_its_device_has_moved(make_fabric) -> None:
+    fabric = make_fabric()
+    write_graph(fabric, taps=[{"host": 0, "device": "tap0"}])
+    with create_namespace() as namespace:
+        run_ip(namespace, "link set dev lo up")
+        fabric.run("up", fabric.topology, prefix=("nsenter", f"--net=/run/netns/{namespace}"))
+        with create_namespace() as container:
+            run_ip(namespace, f"link set dev tap0 netns {container}")
+            run_ip(container, "link set dev tap0 up")
+            wait_until(lambda: "PERMANENT" in run_ip(container, "neighbor"))
+            # The ToR checks the namespace once a second.
+            time.sleep(1.5)
+            assert fabric.query("status")["hosts"][0]["is_connected"]
+        wait_until(lambda: not fabric.query("status")["hosts"][0]["is_connected"])
