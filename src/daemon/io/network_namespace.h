@@ -17,7 +17,8 @@ void RemoveNamespaceName(const std::string& namespace_name);
 
 // Returns a value that no other namespace has, and that lasts while the file is open or mounted.
 std::string ReadNamespaceId(const FileDescriptor& namespace_file);
-// Compares two results of ReadNamespaceId for namespaces that both still exist, even without a name.
+// Compares two results of ReadNamespaceId for namespaces that both still exist, even without a
+// name.
 inline bool HasSameInode(const std::string& first_id, const std::string& second_id) {
   return first_id.substr(0, first_id.find('-')) == second_id.substr(0, second_id.find('-'));
 }
