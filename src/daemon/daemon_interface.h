@@ -17,7 +17,8 @@
 //     suffix _bps, a Duration field gains _s, and an empty optional is null.
 //   {"command": "inspect_map"}
 //     The FabricMap: {"switches": [{"label": N, "is_drained": B, "rack_count": N, "host_count": N,
-//     "generation": N, "digest": N, "is_changing": B, "links": [{"neighbor": LABEL, "grade": N},
+//     "sequence": N, "generation": N, "digest": N, "is_changing": B, "links": [{"neighbor": LABEL,
+//     "grade": N},
 //     ...]}, ...]}. A grade is the LinkGrade that this end of the link has flooded. A link can also
 //     have "is_formerly_drained": true.
 //   {"command": "drain_by_proxy", "links": [[LABEL, NEIGHBOR_LABEL], ...]}

@@ -41,6 +41,7 @@ nlohmann::json FormatMapJson(const FabricMap& map) {
                         {"is_drained", node.is_transit_drained},
                         {"rack_count", node.rack_count},
                         {"host_count", node.host_count},
+                        {"sequence", map.flooder().SumSequences(node.label)},
                         {"generation", node.revision.generation},
                         {"digest", uint32_t{node.revision.digest}},
                         {"is_changing", node.revision.is_changing != 0},

@@ -111,3 +111,16 @@ def test_link_that_a_rollback_may_remove_is_no_path(make_fabric: MakeFabric) -> 
         process.terminate()
         assert "rolling back" in process.communicate()[0]
     assert "may have removed" in first.run("drain", "tor-2:agg-0", expected_status=3).stderr
+
+
+@pytest.mark.parametrize("restarted_names", [["tor-1"], ["tor-0", "tor-1"]])
+def test_restart_in_a_partition_hides_no_drain(make_fabric: MakeFabric,
+                                               restarted_names: list[str]) -> None:
+    first, second, graph = start_graph_on_two_machines(make_fabric, "tor-0", "tor-1")
+    wait_until_healthy(first, second)
+    second.run("drain", "tor-0:agg-1")
+    cut_links(first, [link for link in graph["links"] if "tor-2" not in link])
+    for name in restarted_names:
+        first.run("fault", "restart", name)
+    assert "path" in apply_graph(first, expected_status=3,
+                                 **remove_link(graph, "tor-0:agg-0")).stderr

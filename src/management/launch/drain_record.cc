@@ -128,7 +128,8 @@ bool MayBeRemoved(const Fabric& fabric, const FabricView& view, const std::set<S
     const size_t port = link.GetPort(id);
     // The neighbor may have seen the drain, and not its end.
     if (end.is_formerly_drained[port] && !reached.contains(neighbor)) return true;
-    if (fabric.IsLocal(id) || !end.is_in_map) continue;
+    if (fabric.IsLocal(id)) continue;
+    // Also if the map lacks the switch: maps are not stored, so its drains may have been forgotten.
     if (end.flooded_grades[port] == LinkGrade::kUnlisted) return true;
     // A rollback removes the links that its `apply` has added, on either side of a partition.
     if (end.revision.is_changing && !reached.contains(id)) return true;

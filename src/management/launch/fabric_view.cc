@@ -27,6 +27,7 @@ FabricView ParseMap(const Fabric& fabric, const nlohmann::json& map) {
     const std::optional<SwitchId> id = fabric.labels().FindSwitch(entry.at("label"));
     if (!id) continue;
     view[*id].is_in_map = true;
+    view[*id].sequence = entry.at("sequence");
     view[*id].transit = entry.at("is_drained") ? Condition::kDrained : Condition::kWorking;
     view[*id].rack_count = entry.at("rack_count");
     view[*id].host_count = entry.at("host_count");
@@ -115,8 +116,8 @@ std::set<SwitchId> FindJoinedSwitches(const Topology& topology, const FabricView
 }
 
 // Returns nothing if no local switch answers. A map is stale beyond the switches that its owner
-// reaches, so each running local switch that no earlier map's owner reaches is asked too. The
-// entries that stay stale are those of the switch that reaches the most racks.
+// reaches, so each running local switch that no earlier map's owner reaches is asked too. Of an
+// entry that is stale in all maps, the latest version counts.
 std::optional<FabricView> RequestMaps(const Fabric& fabric) {
   std::set<std::pair<uint64_t, SwitchId>, std::greater<>> candidates;
   for (const SwitchId id : fabric.local_switches()) {
@@ -133,6 +134,11 @@ std::optional<FabricView> RequestMaps(const Fabric& fabric) {
     if (fabric.local_switches().size() == map->size()) break;
     for (const SwitchId other : FindJoinedSwitches(fabric.topology(), *map, CarriesMap, {id})) {
       if (current_ids.insert(other).second) (*view)[other] = (*map)[other];
+    }
+    for (size_t other = 0; other < map->size(); ++other) {
+      if (current_ids.contains(other) || (*map)[other].sequence <= (*view)[other].sequence)
+        continue;
+      (*view)[other] = (*map)[other];
     }
   }
   return view;

@@ -26,6 +26,8 @@ enum class Condition : uint8_t {
 
 struct SwitchConditions {
   bool is_in_map = false;
+  // Rises with each version of its entries.
+  uint64_t sequence = 0;
   Condition transit = Condition::kUnknown;
   // All three are indexed like TopologySwitch::links.
   std::vector<Condition> link_ends;

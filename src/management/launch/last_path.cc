@@ -115,15 +115,12 @@ std::string FindRecordObstacle(const Fabric& fabric, const Topology& topology,
     if (links.empty()) return "";
   }
   if (!HasMostRacks(fabric, reached)) return "this machine reaches too few of the racks";
-  // Maps are not stored, so the drains of such a ToR may have been forgotten.
-  for (const uint32_t index : links) {
-    for (const SwitchId id : topology.links[index].switches) {
-      if (id < topology.addresses.rack_count() && view[id].transit == Condition::kUnknown)
-        return "this machine's switches have not heard of " + topology.switches[id].name;
-    }
-  }
   if (const auto ids =
           FindSwitchesWithoutCertainPath(fabric, topology, view, reached, links, requirement)) {
+    for (const SwitchId id : *ids) {
+      if (view[id].transit != Condition::kUnknown) continue;
+      return "this machine's switches have not heard of " + topology.switches[id].name;
+    }
     return fmt::format("another machine may have removed the other paths between {} and {}",
                        topology.switches[(*ids)[0]].name, topology.switches[(*ids)[1]].name);
   }
