@@ -1,5 +1,5 @@
 // A ToR is fenced only by an entry of its own from another machine.
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "core/routing/map_network.h"
 
@@ -82,8 +82,8 @@ TEST_F(FenceTest, TorIsIsolatedOnlyWhileADuplicateKeepsRunning) {
   EXPECT_FALSE(GetTorMap().is_isolated());
 }
 
-// Entries with neighbors are outside the map's budget, and two instances never stop sending them.
-TEST(KnownIssueTest, DuplicateTorStaysWithinTheProbeBudgetOfAnotherRacksLink) {
+// Entries with neighbors are outside the map's budget.
+TEST(DuplicateSwitchTest, DuplicateTorStaysWithinTheProbeBudgetOfAnotherRacksLink) {
   constexpr uint32_t kPeriodCount = 1000;
   MapNetwork network;
   // 200 kbit/s for 20 ms.
@@ -95,8 +95,47 @@ TEST(KnownIssueTest, DuplicateTorStaysWithinTheProbeBudgetOfAnotherRacksLink) {
   RunBesideDuplicate(network, kPeriodCount, sequence);
   const MapNetwork::Switch& transit = network.switches.at(10);
   const size_t sent_size = transit.ports[transit.FindPort(1)].sent_size;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(sent_size, 0.02 * network.period_size * kPeriodCount),
-                          "sent_size");
+  EXPECT_LE(sent_size, 0.02 * network.period_size * kPeriodCount);
+}
+
+// The ToR 0 runs twice, beside the switches 10 and 11.
+class DuplicateTorTest : public testing::Test {
+ protected:
+  static constexpr SwitchLabel kSecondKey = 100;
+
+  DuplicateTorTest() {
+    network_.AddLink(0, 10);
+    network_.AddLink(0, 11);
+    network_.AddLink(10, 11);
+    network_.StartAllSwitches();
+    network_.StartDuplicate(0, kSecondKey, /*neighbor=*/11);
+  }
+
+  FabricMap& GetMap(SwitchLabel key) { return *network_.switches.at(key).map; }
+
+  MapNetwork network_;
+};
+
+TEST_F(DuplicateTorTest, SlowInstanceKeepsTheOtherFenced) {
+  network_.RunPeriods(4);
+  network_.switches.at(kSecondKey).periods_per_turn = 10;
+  for (int period = 0; period < 2000; ++period) {
+    network_.RunPeriods(1);
+    ASSERT_TRUE(GetMap(0).is_fenced() && GetMap(kSecondKey).is_fenced()) << period;
+  }
+}
+
+TEST_F(DuplicateTorTest, SurvivorReplacesBothEntries) {
+  network_.RunPeriods(200);
+  network_.SetGrade(kSecondKey, 0, LinkGrade::kRemoved);
+  network_.RunPeriods(10);
+  network_.switches.erase(kSecondKey);
+  network_.RunPeriods(FabricMap::kFencePeriods + 2);
+  EXPECT_FALSE(GetMap(0).is_fenced());
+  for (const MapEntryKind kind : {MapEntryKind::kNeighbors, MapEntryKind::kGrades}) {
+    EXPECT_TRUE(std::ranges::equal(GetMap(11).flooder().GetBody(0, kind),
+                                   GetMap(0).flooder().GetBody(0, kind)));
+  }
 }
 
 }  // namespace

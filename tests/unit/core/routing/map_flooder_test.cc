@@ -1,6 +1,6 @@
 #include "core/routing/map_flooder.h"
 
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include <set>
 
@@ -98,7 +98,7 @@ TEST_F(ExhaustedFlooderTest, EndlessUrgentChangesStarveNoOrdinaryOne) {
 }
 
 // Returns the periods after which the ToR 0 learns of an outage at the ToR 1, three links away.
-// Each of `duplicate_count` switches keeps removing and returning a link, as two instances do.
+// Each of `duplicate_count` switches runs twice, and each instance has removed the other's link.
 size_t MeasureFloodPeriods(SwitchLabel duplicate_count) {
   constexpr SwitchLabel kFirstDuplicate = 20;
   constexpr size_t kMaxPeriodCount = 5000;
@@ -109,31 +109,28 @@ size_t MeasureFloodPeriods(SwitchLabel duplicate_count) {
   network.AddLink(10, 11);
   network.AddLink(11, 1);
   for (SwitchLabel index = 0; index < duplicate_count; ++index) {
+    network.AddLink(kFirstDuplicate + index, 10);
     network.AddLink(kFirstDuplicate + index, 11);
   }
   network.StartAllSwitches();
-  const auto run_period = [&](size_t period) {
-    for (SwitchLabel index = 0; index < duplicate_count; ++index) {
-      network.SetGrade(kFirstDuplicate + index, 0,
-                       period % 2 == 0 ? LinkGrade::kRemoved : LinkGrade::kHealthy);
-    }
-    network.RunPeriods(1);
-  };
-  for (size_t period = 0; period < 1000; ++period) run_period(period);
+  for (SwitchLabel index = 0; index < duplicate_count; ++index) {
+    network.StartDuplicate(kFirstDuplicate + index, 2 * kFirstDuplicate + index, /*neighbor=*/11);
+  }
+  network.RunPeriods(1000);
   network.SetGrade(1, 0, LinkGrade::kDown);
   const FabricMap& map = *network.switches.at(0).map;
   size_t period_count = 0;
   while (period_count < kMaxPeriodCount && map.FindEdge(1, 11)->own_grade != LinkGrade::kDown) {
-    run_period(period_count++);
+    network.RunPeriods(1);
+    ++period_count;
   }
   return period_count;
 }
 
-TEST(KnownIssueTest, OutageIsFloodedInTimeBesideDuplicateSwitchesOnSlowLinks) {
+TEST(DuplicateSwitchTest, OutageIsFloodedInTimeBesideDuplicateSwitchesOnSlowLinks) {
   constexpr size_t kFailoverPeriods = 10;
   EXPECT_LE(MeasureFloodPeriods(/*duplicate_count=*/0), kFailoverPeriods);
-  const size_t period_count = MeasureFloodPeriods(/*duplicate_count=*/3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(period_count, kFailoverPeriods), "period_count");
+  EXPECT_LE(MeasureFloodPeriods(/*duplicate_count=*/3), kFailoverPeriods);
 }
 
 }  // namespace

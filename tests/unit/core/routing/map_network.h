@@ -30,6 +30,10 @@ class MapNetwork {
     std::vector<Port> ports;
     std::vector<LinkState> links;
     std::unique_ptr<FabricMap> map;
+    // The neighbors with which it has no session, and the keys of those that are duplicates.
+    std::set<SwitchLabel> refused_labels;
+    std::map<SwitchLabel, SwitchLabel> peer_keys;
+    uint64_t periods_per_turn = 1;
   };
 
   explicit MapNetwork(uint64_t seed = 1) : random(seed) {}
@@ -52,11 +56,25 @@ class MapNetwork {
     entry.links.assign(entry.ports.size(), {.grade = LinkGrade::kHealthy});
     entry.map = std::make_unique<FabricMap>(entry.config, /*incarnation=*/random());
     entry.map->OriginateGrades(entry.links, /*is_transit_drained=*/false);
-    ForEachSession(entry, [&](PortIndex port, Switch& peer, PortIndex peer_port) {
-      entry.map->flooder().ResetPeer(port, peer.config.label, peer_port);
-      peer.map->flooder().ResetPeer(peer_port, label, port);
-      peer.ports[peer_port] = {};
-    });
+    StartSessions(entry);
+  }
+
+  // Starts a second instance of `label` on another machine, as switches[key]. It takes over the
+  // link to `neighbor`, and has no other.
+  void StartDuplicate(SwitchLabel label, SwitchLabel key, SwitchLabel neighbor) {
+    Switch& first = switches.at(label);
+    Switch& second = switches[key] = {first.config, first.ports, first.links};
+    second.config.endpoint.address = 1;
+    second.map = std::make_unique<FabricMap>(second.config, /*incarnation=*/random());
+    first.refused_labels.insert(neighbor);
+    SetGrade(label, first.FindPort(neighbor), LinkGrade::kRemoved);
+    for (const SwitchLabel other : neighbors[label]) {
+      if (other == neighbor) continue;
+      second.refused_labels.insert(other);
+      SetGrade(key, second.FindPort(other), LinkGrade::kRemoved);
+    }
+    switches.at(neighbor).peer_keys[label] = key;
+    StartSessions(second);
   }
 
   void StartAllSwitches() {
@@ -72,7 +90,9 @@ class MapNetwork {
   void RunPeriods(size_t period_count, double loss_probability = 0) {
     for (size_t period = 0; period < period_count; ++period) {
       ++timestamp_;
-      for (auto& [label, entry] : switches) RunSwitch(entry, loss_probability);
+      for (auto& [label, entry] : switches) {
+        if (timestamp_ % entry.periods_per_turn == 0) RunSwitch(entry, loss_probability);
+      }
     }
   }
 
@@ -86,15 +106,25 @@ class MapNetwork {
   template <typename Visitor>
   void ForEachSession(const Switch& entry, Visitor visit) {
     for (size_t port = 0; port < entry.ports.size(); ++port) {
-      const auto peer = switches.find(entry.config.ports[port].neighbor_label);
-      if (peer == switches.end()) continue;
+      const SwitchLabel label = entry.config.ports[port].neighbor_label;
+      const auto peer =
+          switches.find(entry.peer_keys.contains(label) ? entry.peer_keys.at(label) : label);
+      if (peer == switches.end() || entry.refused_labels.contains(label)) continue;
       const PortIndex peer_port = peer->second.FindPort(entry.config.label);
       if (peer_port < peer->second.ports.size()) visit(port, peer->second, peer_port);
     }
   }
 
+  void StartSessions(Switch& entry) {
+    ForEachSession(entry, [&](PortIndex port, Switch& peer, PortIndex peer_port) {
+      entry.map->flooder().ResetPeer(port, peer.config.label, peer_port);
+      peer.map->flooder().ResetPeer(peer_port, entry.config.label, port);
+      peer.ports[peer_port] = {};
+    });
+  }
+
   void RunSwitch(Switch& entry, double loss_probability) {
-    entry.map->EndPeriod();
+    entry.map->EndPeriod(static_cast<double>(entry.periods_per_turn));
     entry.map->UpdateReferences();
     ForEachSession(entry, [&](PortIndex port, Switch& peer, PortIndex peer_port) {
       entry.map->flooder().AddBudget(port, period_size);
