@@ -6,3 +6,4 @@
 - **Fix**: it also goes on after twice `hold_timeout`, which no queued frame outlasts.
 - **Cost**: such an `apply` waits that long twice.
 - **Test**: `tests/system/test_busy_gateway.py`.
+- **Later:** the ToR [notes where each port's input ends](../prefix-moves.md), and `apply` neither waits for it nor refuses.

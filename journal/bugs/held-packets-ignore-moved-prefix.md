@@ -16,4 +16,5 @@
 | The flow has a later packet | It reaches the new owner first | A wait for the former host's rack, which lasts `hold_timeout` if that is down |
 
 - **Cost:** one lookup for each recovered packet, if the topology has prefixes.
-- **Test:** `PrefixMoveTest.PacketThatWasNeverTransmittedFollowsItsPrefix`. `PacketThatTheFormerHostHasReceivedIsNotRepeated` refuses the first attempt. `KnownIssueTest.TransmittedPacketFollowsItsPrefix` and `PacketThatADisconnectedHostHasMissedFollowsItsPrefix` show what remains, without and with answers.
+- **Test:** `PrefixMoveTest.PacketThatWasNeverTransmittedFollowsItsPrefix`. `PacketThatTheFormerHostHasReceivedIsNotRepeated` refuses the first attempt. `TransmittedPacketStaysWithoutAnAnswer` shows the limit.
+- **Later:** with an answer, a [seal](../prefix-moves.md#recalling-transmitted-packets) lets transmitted packets follow too: `PacketThatADisconnectedHostHasMissedFollowsItsPrefix`, `RecallTest`.

@@ -12,3 +12,4 @@
 - **Rejected design:** switches that use drained links as a last resort. A drain is promised to stay when the other paths fail, and the operator may be working on that link.
 - **Cost:** the smaller side cannot drain until the others return, or `apply` removes their racks. Nothing can be drained while the failure of transit machines separates two racks. A minority whose racks are joined only through the other side must add its own path before it removes the other racks. The map has one more grade, which is flooded when a drained link fails or recovers.
 - **Test:** `test_machine_that_is_cut_off_drains_nothing`, `test_smaller_side_of_a_partition_removes_no_link`, `test_drained_links_are_no_partition`, `test_machine_without_links_applies_the_file_that_removed_them`, `test_partitioned_machine_without_a_tor_keeps_the_last_path`, `test_apply_that_removes_racks_needs_the_same_majority_as_drain`, `test_drained_links_of_another_machine_are_no_partition`, `test_drained_link_that_is_cut_is_a_partition`, `test_side_with_all_racks_that_stay_needs_its_own_path`, `test_stale_entry_of_a_local_switch_hides_no_partition`.
+- **Later:** [recorded drains](../recorded-drains.md) replaced the exceptions for a minority and for machines without a ToR.

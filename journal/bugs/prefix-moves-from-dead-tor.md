@@ -6,3 +6,4 @@
 - **Fix:** `apply` refuses while a dead ToR stores frames of a port that loses an address. A [rollback](rollback-refuses-stored-frames.md) does not, because the ToR may be unable to run the file that is being undone.
 - **Cost:** Such a move needs `suvi restart` first.
 - **Test:** `test_stored_input_of_a_dead_tor_outlasts_the_move_of_its_prefix`.
+- **Later:** the ToR [notes where each port's input ends](../prefix-moves.md), and `apply` neither waits for it nor refuses.

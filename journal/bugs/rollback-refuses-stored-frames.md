@@ -6,3 +6,4 @@
 - **Fix:** A command that changes a dead ToR's configuration counts the stored frames of the ports that lose an address. The permits cover that many frames of ended connections after the lease too.
 - **Cost:** If fewer of those frames use a permit, as many later ones can, also only from a connection that has ended.
 - **Test:** `test_stored_input_of_a_dead_tor_outlasts_a_rollback`.
+- **Later:** the ToR [notes where each port's input ends](../prefix-moves.md), and `apply` neither waits for it nor refuses.

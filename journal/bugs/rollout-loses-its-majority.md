@@ -6,4 +6,5 @@
 - **Fix:** `apply` needs no majority if the remaining ends of the removed links are all reachable, and stay joined through reachable switches. Each path through a removed link then has a detour that no other side can drain.
 - **Rejected design:** counting only the racks that stay [gives both sides a majority](partitioned-machines-drain-all-paths.md).
 - **Cost:** none. A minority still refuses a file that takes a link from an unreachable switch that stays.
-- **Test:** `test_smaller_side_removes_racks_whose_neighbors_it_joins`.
+- **Test:** `test_smaller_side_removes_racks_only_by_force`.
+- **Later:** the majority can drain that detour once the partition shifts, so [`--force`](../recorded-drains.md) replaced this exception.

@@ -1,0 +1,51 @@
+# Removing only links whose drain is recorded
+
+## The problem
+
+No `drain` or `apply` may take a rack's last path, including one that is down and may be repaired. In 0.4.0 any machine could remove a link unseen, so the others guessed what an unreachable one might have removed:
+five refusals, two exceptions for a minority, and a special case for machines without a ToR. [One loss stayed open](bugs/removed-link-counts-as-path.md), and each rule against it refused a repair.
+
+## The rule
+
+A link leaves service only after its drain is in the map of the majority of the racks. Only the majority decides on a drain, so it knows all earlier ones. `apply` already drained the links that it removes; it now needs the majority for that on every machine, and checks that the maps show the drains.
+
+Three cases must work without a majority, or without the link's own switch:
+
+| Case | Options | Chosen |
+|---|---|---|
+| The other machines have removed all links of this one | Exempt machines without a ToR, as before: the majority can then count on none of them | A link that its far end has drained or lacks needs no second record. Nor do links that no path between two racks can use |
+| The local end is dead or separated | Refuse until the far end's machine has applied: removing a dead spine then fails in one order, and two machines can wait for each other. Distrust all links of a switch whose machine has a later generation: one dead ToR then blocks the drain of each neighbor | A running local switch floods the silent one's entry with the drain. The switch outbids it when it returns, like any stale entry |
+| Most racks are gone for good | Keep the exception for a minority that has its own detour. The partition can shift, and the majority then drains that detour | `--force`, without the promise |
+
+## What a record does not cover
+
+The majority still cannot count on four kinds of link. Each is a flooded fact, or the absence of one:
+
+| Link | Why |
+|---|---|
+| One end's entry lacks it | It is removed, or not yet added |
+| It has not worked since its drain ended, and its other end is unreachable | That end has seen only the drain, and may remove the link. A flag beside the grade marks this, and changes no route |
+| Its switch became unreachable during an `apply` | A rollback removes added links on either side. A rollback that needs a majority [could not finish](bugs/partitioned-machines-drain-all-paths.md) |
+| The map lacks its switch | Maps are not stored, so a restart in a partition forgets drains |
+
+Ranking such links below failed ones is not enough, because two of them would replace each other. Checking only with all and with none of them misses a drain that is fatal if exactly one exists.
+So their ends count as racks: whichever of them exist, a path consists of them and of parts between such ends, and each part must keep a certain path.
+
+## Measurements
+
+`bench/maintenance_in_partitions.py` runs random `drain`, `undrain` and `apply` commands on three network namespaces, among partitions, cuts and kills, and checks after each that the racks are joined once all is repaired. Each seed has 24 steps.
+
+RESULTS
+
+## Wrong guesses
+
+- The first version kept 0.4.0's rule for switches that the map lacks, which covered only ToRs. The random check took a last path in 1 of 120 seeds: `apply` had replaced an isolated ToR, whose new map was empty, and that map was preferred to its neighbor's.
+  Such a switch's links now replace no path, and of several stale versions of an entry the latest counts.
+- The first test for that passed without the fix, because `drain` refused for another reason.
+
+## Cost
+
+- A machine without a ToR no longer removes a working link during a partition, and a minority no longer removes racks, unless forced.
+- While a machine has never started, or has died during its `apply`, the switches next to it cannot be drained. Its removal works.
+- The check is not shorter than the one that it replaces.
+- No acknowledgment comes back from the majority. A drain is flooded as an urgent change, and the command checks that it still reaches the majority 10 probe periods later.
