@@ -5,7 +5,7 @@
 - **Cause:** The instances [outbid each other](tor-on-two-machines.md) without end. Entries with neighbors are outside the map's budget, because a switch usually sends one for each start. So probes took 85 to 90% of the detour's links, and the flow congested the rest. The detour itself was found within 4 s.
 - **A second cause:** Urgent changes may overdraw the budget by 2 KB. Ordinary ones [get credit](urgent-map-changes-starve-others.md) only from further urgent ones, so where those are rare, they wait until the overdraft is repaid. That takes 1,100 P in a model of the flooders alone.
 - **Fix:** After eight entries of its own from another machine, a switch outbids the rival's neighbors once in 16 P, and its grades only when the rival has been silent for 64 P. The 16 P are real time, not the switch's own periods, which is what the first attempt below lacked.
-  With a ToR and three transit switches on two machines, probes and the map took 70 to 71% of another rack's link of 200 kbit/s, and now take 9%; 4% without the duplicates (real processes, three samples of 4 s). In the model of the flooders, an outage took 110 P beside three duplicates, and now under 10.
+  With a ToR and three transit switches on two machines, probes and the map took 70 to 71% of another rack's link of 200 kbit/s, and now take 9%; 4% without the duplicates (real processes, three samples of 4 s). In the model of the flooders, an outage took 110 P beside three duplicates, and now takes at most 10.
 - **Rejected design:** Letting the instance with the lower generation stop. Two machines that start from files without a number both have generation 0, and an instance that stops for good cannot notice its rival's end.
 - **Failed attempts:**
 
