@@ -35,7 +35,12 @@ So their ends count as racks: whichever of them exist, a path consists of them a
 
 `bench/maintenance_in_partitions.py` runs random `drain`, `undrain` and `apply` commands on three network namespaces, among partitions, cuts and kills, and checks after each that the racks are joined once all is repaired. Each seed has 24 steps.
 
-RESULTS
+| 400 seeds, real processes | Seeds that lost a last path | `apply`: succeeded; refused | `drain`: succeeded; refused |
+|---|---|---|---|
+| 0.4.0 | 24 | 916; 1,195 | 418; 1,610 |
+| Recorded drains | 0 | 894; 1,263 | 419; 1,655 |
+
+A seed ends at its first loss. The refusals include commands for a link that the machine's file lacks, and files that are not connected.
 
 ## Wrong guesses
 
