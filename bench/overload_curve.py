@@ -44,6 +44,7 @@ PAYLOAD_SIZE = 700
 BUSY_START_S = 4
 BUSY_DURATION_S = 10
 BUSY_LOOPS_PER_CORE = 6
+RESULT_TIMEOUT_S = 30
 MIN_GOODPUT_FRACTION = 0.9
 MAX_RESENT_FRACTION = 0.01
 
@@ -54,6 +55,7 @@ class Measurement:
     resent_fraction: float
     is_complete: bool
     link_failure_count: int
+    custody_count: int
     description: str
 
     def meets_targets(self) -> bool:
@@ -107,7 +109,7 @@ class Benchmark:
         resent_fraction = totals["retransmitted"] / delivered_count
         failure_count = sum(link["down_transitions"] for link in stats["links"])
         return Measurement(
-            goodput, resent_fraction, is_complete, failure_count,
+            goodput, resent_fraction, is_complete, failure_count, totals["in_custody"],
             f"{goodput / 1e6:.0f}{'' if is_complete else '*'} MB/s, {resent_fraction:.2%} resent, "
             f"{failure_count} down, {sum(totals['discarded'].values())} discarded, "
             f"{totals['ignored_datagrams']['socket_overflow']} overflowed, "
@@ -135,8 +137,13 @@ class Benchmark:
                 try:
                     runner.wait(start_time + self.get_timeout(factor) - time.time())
                 except subprocess.TimeoutExpired:
-                    runner.kill()
-                    return self.read_counters(status, time.time() - start_time, False)
+                    measurement = self.read_counters(status, time.time() - start_time, False)
+                    # Without packets in custody, the runner may only be writing its results.
+                    with contextlib.suppress(subprocess.TimeoutExpired):
+                        runner.wait(0 if measurement.custody_count else RESULT_TIMEOUT_S)
+                    if runner.poll() is None:
+                        runner.kill()
+                        return measurement
             summary = json.loads((result / "summary.json").read_text())
             return self.read_counters(status, summary["duration_s"],
                                       summary["flows"]["completed"] == summary["flows"]["total"])

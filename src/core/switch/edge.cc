@@ -94,7 +94,6 @@ TimePoint Edge::DeliverFrames() {
 }
 
 TimePoint Edge::Poll() {
-  for (HostPort& port : host_ports_) port.RenewInputBudget();
   echo_.SendRequests();
   const uint32_t change_count = forwarder_.routes().change_count();
   if (std::exchange(route_change_count_, change_count) != change_count) {

@@ -85,17 +85,10 @@ void HostPort::RecordProgress() {
   egress_.RecordHostRead(index_);
 }
 
-void HostPort::RenewInputBudget() {
-  const OverloadControl& overload = context_.overload;
-  // A TAP host cannot be paused, so it would lose what the ToR does not take.
-  const bool is_throttled = overload.is_overloaded() && !is_coalescing_;
-  input_budget_ = is_throttled ? overload.GetInputBudget(context_.config.host_ports[index_].rate)
-                               : std::numeric_limits<double>::infinity();
-  min_input_charge_ = overload.GetMinInputCharge(input_budget_);
-  // Half of the buffer is a reserve for failures, and would only be a standing queue.
-  const double fraction = is_throttled ? overload.GetAdmittedFraction() / 2 : 1;
-  max_ingress_size_ = static_cast<size_t>(fraction * context_.limits.ingress_buffer_size);
-  ingress_.SetPauseSize(index_, is_coalescing_ ? SIZE_MAX : max_ingress_size_);
+// A TAP host cannot be paused, so it would lose what the ToR does not take.
+void HostPort::SetCoalescing(bool is_coalescing) {
+  is_coalescing_ = is_coalescing;
+  ingress_.SetPausable(index_, !is_coalescing);
 }
 
 // After a stall that long, other ToRs have probably given up what waits here, and TCP would take
@@ -122,7 +115,6 @@ void HostPort::DiscardAbandonedFrames() {
 }
 
 void HostPort::HandleFrame(Bytes frame) {
-  input_budget_ -= std::max(static_cast<double>(frame.size()), min_input_charge_);
   transaction_.Count(context_.counters.host_ports[index_].rx_frames);
   transaction_.Count(context_.counters.host_ports[index_].rx_bytes, frame.size());
   DispatchFrame(frame);

@@ -26,14 +26,11 @@ class HostPort {
   void HandleStall(Duration duration);
   void RecordProgress();
   // For a port that joins the TCP segments of one write: lets frames wait for the rest of theirs.
-  void SetCoalescing(bool is_coalescing) { is_coalescing_ = is_coalescing; }
+  void SetCoalescing(bool is_coalescing);
 
-  // Call at the end of a batch. An overloaded ToR limits what a host delivers in the next.
-  void RenewInputBudget();
   [[nodiscard]] bool CanAcceptFrame() const {
-    return input_budget_ > 0 && !MustWriteReplies() &&
-           ingress_.ledger().GetIngressSize(index_) < max_ingress_size_ &&
-           ingress_.ledger().HasCapacity(index_) && context_.custody->HasPacketSlot();
+    return !MustWriteReplies() && ingress_.ledger().HasCapacity(index_) &&
+           context_.custody->HasPacketSlot();
   }
   // For a port that can keep one destination's frames back.
   [[nodiscard]] bool CanAcceptFrameFor(Ipv4Address destination) const {
@@ -106,9 +103,6 @@ class HostPort {
   bool is_connected_ = false;
   bool is_coalescing_ = false;
   bool is_input_stale_ = false;
-  double input_budget_ = std::numeric_limits<double>::infinity();
-  double min_input_charge_ = 0;
-  size_t max_ingress_size_ = SIZE_MAX;
   // The host could take no frame at the last Transmit, and when it last became able to.
   bool was_host_unavailable_ = false;
   TimePoint available_time_;

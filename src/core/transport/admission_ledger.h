@@ -86,8 +86,10 @@ class AdmissionLedger {
                kThresholdFactor * (limits_.ingress_buffer_size - GetIngressSize(index));
   }
 
-  // The size in the ingress buffer at which the host is paused; SIZE_MAX if it cannot be.
-  void SetPauseSize(HostPortIndex index, size_t size) { ports_[index].pause_size = size; }
+  // Whether the host waits while its port has no capacity. Otherwise it loses packets.
+  void SetPausable(HostPortIndex index, bool is_pausable) {
+    ports_[index].is_pausable = is_pausable;
+  }
 
   // Call once in each batch.
   void DecayServiceCounts() {
@@ -103,10 +105,6 @@ class AdmissionLedger {
   void ChargePort(Packet& packet) {
     Port& port = ports_[packet.source_port];
     packet.charge = std::max<size_t>(packet.ip_size, limits_.min_charge);
-    // A host that cannot be paused would lose what the ToR does not take.
-    if (context_.overload.is_overloaded() && port.pause_size != SIZE_MAX) {
-      packet.charge = std::max<size_t>(packet.charge, context_.overload.GetMinCharge());
-    }
     packet.scan_index = scan_index_;
     port.size += packet.charge;
     port.memory_size += PacketPool::GetSlotSize(packet.slot);
@@ -125,19 +123,13 @@ class AdmissionLedger {
            static_cast<uint32_t>(account.size) != std::exchange(account.unscanned_size, 0);
   }
   void EndScan() { ++scan_index_; }
-  [[nodiscard]] bool IsPaused(HostPortIndex index) const {
-    return !HasCapacity(index) || GetIngressSize(index) >= ports_[index].pause_size;
-  }
 
   // Moves bytes to the hold buffer while it has room, until `account` has `max_held_size` there.
   void Hold(HostPortIndex index, Account& account, bool is_stalled = false,
             size_t max_held_size = SIZE_MAX) {
     Port& port = ports_[index];
-    const size_t buffer_size =
+    const size_t capacity =
         is_stalled ? limits_.stalled_hold_buffer_size : limits_.hold_buffer_size;
-    // An overloaded ToR admits a part of the link rate, so that part of the buffer lasts as long.
-    const auto capacity =
-        static_cast<size_t>(context_.overload.GetAdmittedFraction() * buffer_size);
     const size_t room = capacity - std::min(capacity, port.held_size);
     const size_t held_size = std::min({account.size, max_held_size, account.held_size + room});
     if (held_size > account.held_size) SetHeldSize(port, account, held_size);
@@ -215,8 +207,7 @@ class AdmissionLedger {
     size_t memory_size = 0;
     // See AllowExcessMemory.
     size_t inherited_memory_limit = 0;
-    // See SetPauseSize.
-    size_t pause_size = SIZE_MAX;
+    bool is_pausable = true;
     // Until then, the port counts as having traffic that is neither congested nor held.
     TimePoint unaffected_flow_end_time = TimePoint::min();
     size_t packet_count = 0;
@@ -244,7 +235,7 @@ class AdmissionLedger {
   // Whether the packets in the ingress buffer have reached `fraction` of their limit under
   // overload.
   [[nodiscard]] bool ExceedsService(const Port& port, double fraction) const {
-    if (!context_.overload.is_fabric_overloaded() || port.pause_size == SIZE_MAX) return false;
+    if (!context_.overload.is_fabric_overloaded() || !port.is_pausable) return false;
     const double max_count =
         std::max(port.service_count + kExtraPacketCount, static_cast<double>(min_packet_count_));
     return static_cast<double>(port.packet_count * (port.size - port.held_size)) >
@@ -259,8 +250,9 @@ class AdmissionLedger {
       account.is_congested = false;
     } else if (account.held_size == 0) {
       const size_t eighths = account.is_congested ? 4 : 7;
-      account.is_congested = ingress_size >= port.pause_size / 8 * eighths ||
-                             ExceedsService(port, static_cast<double>(eighths) / 8);
+      account.is_congested =
+          port.is_pausable && (ingress_size >= limits_.ingress_buffer_size / 8 * eighths ||
+                               ExceedsService(port, static_cast<double>(eighths) / 8));
     }
   }
 

@@ -69,7 +69,7 @@ bool Egress::HandleRecord(RoutedRecord record, Packet* storage) {
       GetTimeBetween(active.newest_timestamp, header.timestamp) < kChannelTimestampRange / 2) {
     active.newest_timestamp = header.timestamp;
   }
-  active.queue_delay_sum += std::max(header.queue_delay, context_.overload.input_delay());
+  active.queue_delay_sum += header.queue_delay;
   active.has_overload_mark |= header.has_overload_mark || context_.overload.is_overloaded();
   MeasureLag(active, header);
   active.arrival_time = context_.now;

@@ -16,7 +16,7 @@ class Ingress {
   Ingress(SwitchContext& context, RecordRouter& router);
 
   [[nodiscard]] const AdmissionLedger& ledger() const { return ledger_; }
-  void SetPauseSize(HostPortIndex port, size_t size) { ledger_.SetPauseSize(port, size); }
+  void SetPausable(HostPortIndex port, bool is_pausable) { ledger_.SetPausable(port, is_pausable); }
   // Whether the account of `source_port` for `destination` has room.
   bool HasCapacity(HostPortIndex source_port, HostLocation destination);
   // Channels that could send if their next hops had room.

@@ -33,9 +33,8 @@ void LossTimer::BeginLossDetection() {
   loss_time_ = kNever;
   // If even the record that overtook a copy was late, the paths can differ by as much again.
   const Duration lateness = std::max(arrived_round_trip_ - delay_.round_trip(), Duration());
-  loss_delay_ = delay_.round_trip() + lateness +
-                std::max({GetReorderWindow(), delay_.GetSpread(), lateness,
-                          context_.overload.GetExpectedLag()});
+  loss_delay_ =
+      delay_.round_trip() + lateness + std::max({GetReorderWindow(), delay_.GetSpread(), lateness});
   // Among late switches, the report of a copy that has arrived can outlast any timer.
   min_lead_ = context_.overload.is_fabric_overloaded() ? context_.limits.dead_interval : Duration();
 }

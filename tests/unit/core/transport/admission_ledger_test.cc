@@ -3,43 +3,37 @@
 namespace suvi {
 namespace {
 
-// Returns the bytes that a host port takes for a silent rack, at a ToR whose batches are late.
-double MeasureHeldSize(int late_period_count) {
-  constexpr size_t kPacketSize = 1400;
+// Returns the packets that a host port takes for a rack that does not answer, at a ToR whose
+// batches are late by `late_period_count`.
+size_t CountAcceptedPackets(double late_period_count, size_t packet_size, bool is_pausable) {
   const EgressTor egress(1);
   IngressTor tor(2, egress);
-  for (int batch = 0; batch < 100; ++batch) {
-    tor.context.overload.BeginBatch(late_period_count * tor.limits.probe_period);
-  }
-  tor.router.is_suspect = true;
-  tor.SendPacket(kPacketSize);
-  tor.RunFor(2 * tor.limits.stall_timeout);
-  while (tor.ingress.ledger().GetIngressSize(0) == 0) tor.SendPacket(kPacketSize);
-  return static_cast<double>(tor.counters->GetInCustody() * kPacketSize);
-}
-
-TEST(AdmissionLedgerTest, OverloadScalesTheHoldBufferLikeTheAdmittedRate) {
-  EXPECT_NEAR(MeasureHeldSize(2) / MeasureHeldSize(0), 0.125, 0.001);
-}
-
-// Returns the bytes of the ingress buffer that a packet of 60 bytes takes.
-size_t MeasureSmallPacketCharge(double late_period_count, bool can_pause_host) {
-  const EgressTor egress(1);
-  IngressTor tor(2, egress);
+  tor.ingress.SetPausable(0, is_pausable);
   for (int batch = 0; batch < 100; ++batch) {
     tor.context.overload.BeginBatch(
         std::chrono::duration_cast<Duration>(late_period_count * tor.limits.probe_period));
   }
-  tor.ingress.SetPauseSize(0, can_pause_host ? tor.limits.ingress_buffer_size : SIZE_MAX);
-  tor.SendPacket(60);
-  return tor.ingress.ledger().GetIngressSize(0);
+  while (tor.ingress.ledger().HasCapacity(0)) {
+    tor.SendPacket(packet_size);
+    if (tor.counters->accepted.Get() == 1) tor.RunFor(4 * tor.limits.stall_timeout);
+  }
+  return tor.counters->GetInCustody();
 }
 
-TEST(AdmissionLedgerTest, OverloadChargesSmallPacketsByCountIfTheirHostCanBePaused) {
-  EXPECT_EQ(MeasureSmallPacketCharge(0.2, /*can_pause_host=*/true), 60);
-  EXPECT_NEAR(MeasureSmallPacketCharge(0.5, /*can_pause_host=*/true), 0.25 * 1500, 1);
-  EXPECT_NEAR(MeasureSmallPacketCharge(2, /*can_pause_host=*/true), 0.875 * 1500, 1);
-  EXPECT_EQ(MeasureSmallPacketCharge(2, /*can_pause_host=*/false), 60);
+TEST(AdmissionLedgerTest, OverloadLeavesASixteenthOfTheIngressBufferInPacketsOfAnySize) {
+  const size_t buffer_count = SwitchLimits(MakeTestConfig()).ingress_buffer_size / 1500;
+  for (const size_t packet_size : {60, 1500}) {
+    EXPECT_NEAR(CountAcceptedPackets(0.5, packet_size, /*is_pausable=*/true), buffer_count / 16, 1);
+  }
+  EXPECT_GE(CountAcceptedPackets(0.2, 1500, /*is_pausable=*/true), buffer_count);
+}
+
+TEST(AdmissionLedgerTest, OverloadLeavesAHostThatCannotBePausedItsIngressBufferAndHoldsNothing) {
+  const size_t buffer_size = SwitchLimits(MakeTestConfig()).ingress_buffer_size;
+  for (const size_t packet_size : {60, 1500}) {
+    EXPECT_EQ(CountAcceptedPackets(2, packet_size, /*is_pausable=*/false),
+              buffer_size / packet_size);
+  }
 }
 
 }  // namespace

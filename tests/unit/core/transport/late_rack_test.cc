@@ -23,6 +23,7 @@ struct TorPair {
   explicit TorPair(HostPortIndex count) : channel_count(count) {
     for (HostPortIndex port = 0; port < count; ++port) egress.egress.SetHostConnected(port, true);
     ingress.router.log = &fifo;
+    ingress.ingress.SetPausable(0, false);
   }
 
   // Host 0 sends to the channels in turn, while its port takes packets.
@@ -95,7 +96,7 @@ TEST(LateRackTest, ChannelsTakeEqualTurnsInTheWindow) {
 
 TEST(LateRackTest, PortThatCanBePausedHoldsWhatItDeliversInTwoRoundTrips) {
   TorPair tors(200);
-  tors.ingress.ingress.SetPauseSize(0, tors.ingress.limits.ingress_buffer_size);
+  tors.ingress.ingress.SetPausable(0, true);
   tors.RunPeriods(200, 4 * kServiceRate, kServiceRate);
   EXPECT_NEAR(tors.ingress.counters->GetInCustody(), 2.25 * tors.GetTargetFlight(),
               tors.GetTargetFlight() / 2);
@@ -104,7 +105,7 @@ TEST(LateRackTest, PortThatCanBePausedHoldsWhatItDeliversInTwoRoundTrips) {
 
 TEST(LateRackTest, LimitsEndWithTheMarks) {
   TorPair tors(8);
-  tors.ingress.ingress.SetPauseSize(0, tors.ingress.limits.ingress_buffer_size);
+  tors.ingress.ingress.SetPausable(0, true);
   tors.RunPeriods(100, 4 * kServiceRate, kServiceRate);
   tors.is_marking = false;
   tors.RunPeriods(50, 0, kServiceRate);
