@@ -197,9 +197,12 @@ void CheckReasons(const Evidence& evidence, OutageLog& outages, Findings& findin
     // Faults before the start have time zero.
     const Duration time = std::max(failure.time, Duration::zero());
     const FlowLoss loss{{}, rack, rack, 0, failure.time, failure.time, time, true};
-    Require(outages.StaysStoppedFrom(rack, time) || !outages.FindCauses(loss).empty(), violations,
-            "the port of host {} failed at {:.6f} s without a fault of {}", failure.host,
-            ToSeconds(failure.time), topology.switches[rack].name);
+    const LossCauses causes = outages.FindCauses(loss);
+    const bool has_cause =
+        failure.was_held ? causes.long_outage || causes.host_stall : !causes.empty();
+    Require(outages.StaysStoppedFrom(rack, time) || has_cause, violations,
+            "the port of host {} failed at {:.6f} s without a fault of {} that explains it",
+            failure.host, ToSeconds(failure.time), topology.switches[rack].name);
   }
   for (const RackId rack : fabric.input_loss_racks) {
     const auto loss = std::ranges::find(fabric.input_losses, rack, &InputLoss::rack);
@@ -231,26 +234,20 @@ void CheckReasons(const Evidence& evidence, OutageLog& outages, Findings& findin
           tor_names);
 }
 
-// Only a crash, a failed port or a pause that outlasts the run leaves frames unread, and only those
-// of its own rack.
 void CheckAccepted(const Evidence& evidence, const OutageLog& outages, Findings& findings) {
   const Topology& topology = evidence.topology;
-  FabricState state(topology);
-  for (const FaultRecord& record : evidence.fabric.faults) state.Apply(record.fault);
-  std::vector<bool> can_leave_unread(topology.addresses.rack_count());
-  for (const PortFailure& failure : evidence.hosts.port_failures) {
-    can_leave_unread[GetHostLocation(topology, failure.host).rack] = true;
-  }
-  for (size_t rack = 0; rack < can_leave_unread.size(); ++rack) {
-    if (outages.HasCrashed(rack) || !state.IsRunning(rack)) can_leave_unread[rack] = true;
+  bool can_leave_unread = false;
+  for (size_t rack = 0; rack < topology.addresses.rack_count(); ++rack) {
+    const int64_t max_count = outages.GetMaxUnreadCount(rack);
     const int64_t count = CountUnreadPackets(evidence, rack);
-    Require(count <= 0 || can_leave_unread[rack], findings.violations,
-            "{} never accepted {} packets of its hosts", topology.switches[rack].name, count);
+    can_leave_unread |= max_count > 0;
+    Require(count <= max_count, findings.violations, "{} never accepted {} packets of its hosts",
+            topology.switches[rack].name, count);
   }
   const uint64_t accepted = GetRunTotals(evidence).accepted;
   const uint64_t sent = evidence.hosts.packets.sent;
-  Require(accepted == sent || (accepted < sent && std::ranges::count(can_leave_unread, true) > 0),
-          findings.violations, "hosts sent {} packets, but the ToRs accepted {}", sent, accepted);
+  Require(accepted == sent || (accepted < sent && can_leave_unread), findings.violations,
+          "hosts sent {} packets, but the ToRs accepted {}", sent, accepted);
 }
 
 // With a destroyed machine's ToRs, the totals include packets to and from hosts that left no

@@ -285,7 +285,8 @@ void CounterMonitor::Finish(const FabricState& state, FabricEvidence& evidence) 
     }
     if (id < count_logs_.size() && totals.refused[RefusalReason::kInputLost].Get() > 0) {
       evidence.input_loss_racks.push_back(id);
-      evidence.input_losses.push_back({id, count_logs_[id].input_losses.times});
+      evidence.input_losses.push_back({id, count_logs_[id].input_losses.times,
+                                       totals.refused[RefusalReason::kInputLost].Get()});
     }
     AddLosses(id, totals, held_count, evidence.losses);
   }

@@ -287,6 +287,7 @@ struct LossRecord {
 struct InputLoss {
   RackId rack = 0;
   std::vector<Interval> count_times;
+  uint64_t frame_count = 0;
 };
 
 // What the counters gained on those host ports of `rack` that the run does not use; see

@@ -57,7 +57,7 @@ SUVI_FIELDS(SwitchTotals, accepted, accepted_bytes, confirmed, delivered, initia
             first_hop_choices)
 SUVI_FIELDS(CountRise, time, packet_count)
 SUVI_FIELDS(LossRecord, rack, reason, packet_count, held_count, count_times, run_rises)
-SUVI_FIELDS(InputLoss, rack, count_times)
+SUVI_FIELDS(InputLoss, rack, count_times, frame_count)
 SUVI_FIELDS(OtherTraffic, rack, port_refused_frames, refused, accepted, confirmed, given_up,
             delivered, tap_overflow, tap_kernel_drop, initial_in_custody, sent_bytes,
             received_bytes)
@@ -78,7 +78,7 @@ SUVI_FIELDS(FlowLoss, flow, source, destination, packet_count, first_send, last_
             has_resumed, is_inner_gap, notice_time)
 SUVI_FIELDS(InterruptedFlow, index, ports, first_missing_sequence)
 SUVI_FIELDS(MinDelay, source, destination, delay)
-SUVI_FIELDS(PortFailure, time, host)
+SUVI_FIELDS(PortFailure, time, host, was_held)
 SUVI_FIELDS(ByteSeries, bin_width, bytes)
 SUVI_FIELDS(HostLoad, host, sent, received)
 SUVI_FIELDS(HostEvidence, flow_digest, offer_end, host_loads, packets, port_failures,

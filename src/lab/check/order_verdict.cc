@@ -26,7 +26,7 @@ struct CrashCounts {
 };
 
 // Returns, by RackId, what each ToR counted under the reasons of a crash. The frames that a crashed
-// ToR never read were on its failing links.
+// ToR never accepted count only as far as OutageLog::GetMaxUnreadCount allows.
 std::vector<CrashCounts> ListCountedLosses(const Evidence& evidence, const OutageLog& outages) {
   std::vector<CrashCounts> counts(evidence.topology.addresses.rack_count());
   for (const LossRecord& loss : evidence.fabric.losses) {
@@ -42,7 +42,8 @@ std::vector<CrashCounts> ListCountedLosses(const Evidence& evidence, const Outag
     const uint64_t max_count = CountRunLosses(evidence, rack);
     counts[rack].total = std::min(counts[rack].ingress + counts[rack].egress, max_count);
     if (outages.HasCrashed(rack)) {
-      counts[rack].unread = std::max<int64_t>(CountUnreadPackets(evidence, rack), 0);
+      counts[rack].unread = std::clamp<int64_t>(CountUnreadPackets(evidence, rack), 0,
+                                                outages.GetMaxUnreadCount(rack));
       counts[rack].held += counts[rack].unread;
       counts[rack].ingress += counts[rack].unread;
       counts[rack].total += counts[rack].unread;

@@ -98,6 +98,21 @@ void OutageLog::AddCrashes() {
   }
 }
 
+int64_t OutageLog::GetMaxUnreadCount(RackId rack) const {
+  const auto is_in_rack = [&](const PortFailure& failure) {
+    return GetHostLocation(evidence_.topology, failure.host).rack == rack;
+  };
+  if (final_stop_times_[rack] != kOpenEnd ||
+      std::ranges::any_of(evidence_.hosts.port_failures, is_in_rack)) {
+    return INT64_MAX;
+  }
+  const std::vector<InputLoss>& losses = evidence_.fabric.input_losses;
+  const auto loss = std::ranges::find(losses, rack, &InputLoss::rack);
+  return loss == losses.end()
+             ? 0
+             : static_cast<int64_t>(std::min<uint64_t>(loss->frame_count, INT64_MAX));
+}
+
 bool OutageLog::HasLostState(RackId rack, Interval count_time) const {
   const std::span<const Interval> pauses = pauses_.GetPauses(rack);
   return IsInEffect(state_losses_[rack], count_time, kMaxStartTime, {pauses.begin(), pauses.end()});

@@ -15,7 +15,7 @@ struct LossCauses {
     return !ingress_crash && !egress_state_loss && !long_outage && !host_stall;
   }
 
-  // By itself, it loses only the frames that the ToR had not read, or holds at the end.
+  // By itself, it loses only the frames of GetMaxUnreadCount, or that the ToR holds at the end.
   bool ingress_crash = false;
   // Each implies ingress_crash.
   bool ingress_state_loss = false;
@@ -41,6 +41,9 @@ class OutageLog {
   [[nodiscard]] bool StaysStoppedFrom(RackId rack, Duration time) const {
     return final_stop_times_[rack] <= time + clock_error_;
   }
+  // Returns how many packets of its hosts the ToR may have left unaccepted: any number on a failed
+  // port or if it stays stopped, and otherwise those that it counts as input_lost.
+  [[nodiscard]] int64_t GetMaxUnreadCount(RackId rack) const;
   [[nodiscard]] bool HasLostState(RackId rack) const { return !state_losses_[rack].empty(); }
   // Whether a death in which the ToR lost its state lies within `time`, or a probe period after it.
   [[nodiscard]] bool HasFatalCrash(RackId rack, Interval time) const;

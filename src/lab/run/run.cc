@@ -11,6 +11,7 @@
 #include "base/errors.h"
 #include "base/random.h"
 #include "base/system_time.h"
+#include "daemon/holder/holder_protocol.h"
 #include "lab/check/evidence_collector.h"
 #include "lab/check/fabric_state.h"
 #include "lab/check/result_files.h"
@@ -215,6 +216,22 @@ std::vector<Interval> RecordStalls(TimePoint start_time, const std::stop_token& 
   return stalls;
 }
 
+// A holder that is not running has the id 0.
+std::array<pid_t, kHolderCount> ListHolderPids(const Fabric& fabric) {
+  std::array<pid_t, kHolderCount> pids{};
+  for (size_t index = 0; index < pids.size(); ++index) {
+    pids[index] = SwitchProcess(fabric.directory(), GetHolderName(index)).GetStatus().pid;
+  }
+  return pids;
+}
+
+// See PortFailure::was_held.
+bool HasSurvivingHolder(const Fabric& fabric, const std::array<pid_t, kHolderCount>& initial_pids) {
+  return std::ranges::any_of(ListHolderPids(fabric), [&](pid_t pid) {
+    return pid != 0 && std::ranges::count(initial_pids, pid) > 0;
+  });
+}
+
 struct Observations {
   FabricEvidence evidence;
   HostRecords records;
@@ -226,6 +243,7 @@ Observations RunTraffic(const Fabric& fabric, const FlowTable& flows, const RunO
   // Keeps one short stall from deciding cpu_limited in a very short run.
   constexpr Duration kActivityMargin = std::chrono::seconds(1);
   HostRunner hosts(fabric, flows, run_id, GetLastRepairTime(options.faults));
+  const auto holder_pids = ListHolderPids(fabric);
   DrainMonitor drain_monitor(fabric, hosts);
   const TimePoint start_time = ChooseStartTime(fabric, options);
   const TimePoint earliest_end_time = start_time + GetLastStart(flows);
@@ -276,6 +294,9 @@ Observations RunTraffic(const Fabric& fabric, const FlowTable& flows, const RunO
   for (MachineEvidence& machine : evidence.machines) machine.host_stalls = stalls;
   evidence.capacity_increase = topology_monitor.capacity_increase();
   HostRecords records = hosts.Stop();
+  if (!HasSurvivingHolder(fabric, holder_pids)) {
+    for (PortFailure& failure : records.port_failures) failure.was_held = false;
+  }
   evidence.added_rack_packets = topology_monitor.CountAddedRackPackets();
   return {std::move(evidence), std::move(records)};
 }

@@ -70,6 +70,9 @@ struct HostLoad {
 struct PortFailure {
   Duration time{};
   HostIndex host = 0;
+  // The ToR had answered on the connection, and a holder ran throughout, so no crash of the ToR can
+  // have closed it. False in results before 0.5.0.
+  bool was_held = false;
 };
 
 // Consecutive packets of a flow that had not arrived when a later one did.

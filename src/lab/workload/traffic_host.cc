@@ -38,10 +38,10 @@ class TrafficHost::Implementation {
     must_announce_ = is_connected;
     if (is_connected) {
       blocked_since_ = Duration::max();
-      is_port_dead_ = false;
+      is_port_dead_ = has_received_frame_ = false;
     } else {
       const std::scoped_lock lock(context_.port_failure_mutex);
-      context_.records.port_failures.push_back({now, index_});
+      context_.records.port_failures.push_back({now, index_, has_received_frame_});
     }
   }
 
@@ -67,6 +67,7 @@ class TrafficHost::Implementation {
   }
 
   void HandleFrame(Duration now, Bytes frame) {
+    has_received_frame_ = true;
     const ReceivedFrame parsed = context_.codec.Parse(index_, frame);
     if (const auto* packet = std::get_if<DataPacket>(&parsed)) {
       CountArrival(frame);
@@ -248,6 +249,8 @@ class TrafficHost::Implementation {
 
   bool is_connected_ = false;
   bool must_announce_ = false;
+  // On the present connection.
+  bool has_received_frame_ = false;
   // Set from the time that flows are abandoned until the port takes a frame.
   bool is_port_dead_ = false;
   std::optional<ArpRequest> arp_request_;

@@ -119,6 +119,7 @@ TEST(MergeTest, ReceiverAloneDoesNotJudgeAGapThatAnUnannouncedRemoteCrashCanExpl
                      LossReason::kIngressCrash);
       run.Advance(1);
       run.MarkLossUnread("tor-1-1");
+      run.records.port_failures.push_back({kPeriod, /*host=*/6});
       run.GetCounters("tor-1-1").events.Append({run.now(), {}, 0, EventKind::kStarted});
       if (first_sequence > 0) run.GetLinkCounters("agg-1-0", "tor-1-1").session_reset_count.Add();
       run.records.gaps.push_back({0, first_sequence, 1, {}, 2 * kPeriod});

@@ -100,7 +100,23 @@ TEST(VerdictsTest, RestartWithStateExemptsNoAcceptedPacket) {
   }
 }
 
-TEST_F(DeliveryTest, RestartWithStateExemptsUnreadFrames) {
+TEST_F(DeliveryTest, RestartWithStateExemptsNoUnreadFrame) {
+  run.Inject("restart", "tor-0-0");
+  run.LosePacket(0, LossReason::kIngressCrash);
+  run.MarkLossUnread("tor-0-0");
+  const Verdicts verdicts = run.Finish().verdicts;
+  EXPECT_THAT(verdicts[Promise::kOrder], FailsWith("only 0 are counted"));
+  EXPECT_THAT(verdicts[Promise::kAccounting], FailsWith("never accepted 1 packets"));
+}
+
+TEST_F(DeliveryTest, RestartExplainsNoFailureOfAHeldPort) {
+  run.Inject("restart", "tor-0-0");
+  run.records.port_failures.push_back({.was_held = true});
+  EXPECT_THAT(run.Finish().verdicts[Promise::kAccounting], FailsWith("the port of host 0 failed"));
+}
+
+TEST_F(DeliveryTest, RestartWithoutHoldersExemptsUnreadFrames) {
+  run.records.port_failures.push_back({.was_held = false});
   run.Inject("restart", "tor-0-0");
   run.LosePacket(0, LossReason::kIngressCrash);
   run.MarkLossUnread("tor-0-0");
