@@ -34,6 +34,8 @@ SwitchDriver::SwitchDriver(const SwitchConfig& config, SharedState state,
     : config_(config),
       state_(state),
       links_(config, state.counters().ignored_datagrams),
+      heartbeat_(config, state, links_, DrawSeed(),
+                 RecoveryClock(config, state, HasTapRecords(config))),
       hosts_(OpenHostPorts(inherited_state)),
       control_(GetControlSocketName(config.label)),
       core_(config, state, *this, DrawSeed(), GetMonotonicTime(),
@@ -42,8 +44,9 @@ SwitchDriver::SwitchDriver(const SwitchConfig& config, SharedState state,
              .connections = inherited_state.connections.empty()
                                 ? std::nullopt
                                 : std::optional(inherited_state.connections),
-             .kept_connections = ListKeptConnections()}) {
-  recovery_keepalive_.Stop();
+             .kept_connections = ListKeptConnections()},
+            &heartbeat_.state()) {
+  heartbeat_.FinishStart();
   if (const std::string reason = core_.discard_reason(); !reason.empty()) {
     PrintWarning("starting without the stored state: " + reason);
   }
@@ -122,9 +125,11 @@ void SwitchDriver::Run() {
   TimePoint deadline = GetMonotonicTime();
   while (true) {
     const auto [now, wake_delay] = WaitForBatch(deadline);
+    heartbeat_.RecordProgress(now);
     core_.BeginBatch(now, wake_delay);
     deadline = RunBatch(now);
     if (HasPendingHostWork()) deadline = now;
+    heartbeat_.FinishBatch(std::max(deadline, core_.scheduler().GetEarliestTime()));
   }
 }
 
@@ -180,7 +185,7 @@ TimePoint SwitchDriver::RunBatch(TimePoint now) {
       [this](PortIndex port, Bytes datagram, TimePoint arrival_time) {
         core_.HandleDatagram(port, datagram, arrival_time);
       },
-      [this](TimePoint time) { core_.SendKeepalivesIfDue(time); });
+      [this](TimePoint time) { heartbeat_.RecordProgress(time); });
   core_.DeliverFrames();
   if (ReadHostPorts()) core_.scheduler().AllowNextBatch();
   TimePoint deadline = core_.FinishBatch();
@@ -231,7 +236,7 @@ size_t SwitchDriver::ReadFrames(HostPortIndex port) {
     footprint += GetCacheFootprint(frame->size());
   }
   host_port.FinishReading();
-  if (footprint > 0) core_.SendKeepalivesIfDue(GetMonotonicTime());
+  if (footprint > 0) heartbeat_.RecordProgress(GetMonotonicTime());
   return footprint;
 }
 
@@ -246,7 +251,7 @@ bool SwitchDriver::HasPendingHostWork() const {
 
 void SwitchDriver::SendDatagrams(PortIndex port, const DatagramBatch& batch) {
   links_.SendDatagrams(port, batch, state_.counters().links[port].is_up.Get() != 0);
-  core_.SendKeepalivesIfDue(GetMonotonicTime());
+  heartbeat_.RecordProgress(GetMonotonicTime());
 }
 
 void SwitchDriver::CaptureRecord(PortIndex port, bool is_outgoing, Bytes record) {
@@ -255,7 +260,7 @@ void SwitchDriver::CaptureRecord(PortIndex port, bool is_outgoing, Bytes record)
 
 size_t SwitchDriver::WriteFrames(HostPortIndex port, std::span<const iovec> frames) {
   const size_t frame_count = hosts_[port].port->WriteFrames(frames);
-  core_.SendKeepalivesIfDue(GetMonotonicTime());
+  heartbeat_.RecordProgress(GetMonotonicTime());
   if (!control_.is_capturing()) return frame_count;
   for (const iovec& frame : frames.first(frame_count)) {
     const Bytes bytes(static_cast<const uint8_t*>(frame.iov_base), frame.iov_len);

@@ -6,19 +6,20 @@
 
 #include "daemon/control/control_server.h"
 #include "daemon/handover/process_state.h"
+#include "daemon/heartbeat_thread.h"
 #include "daemon/holder/holder_client.h"
 #include "daemon/io/host_port_factory.h"
 #include "daemon/io/host_port_io.h"
 #include "daemon/io/link_sockets.h"
 #include "daemon/io/port_storage.h"
 #include "daemon/port_reload.h"
-#include "daemon/recovery_keepalive.h"
+#include "daemon/recovery_clock.h"
 #include "emulation/emulated_switch.h"
 
 namespace suvi {
 
-// Drives an EmulatedSwitch from sockets and the monotonic clock, in one thread. The working
-// directory must be the run directory.
+// Drives an EmulatedSwitch from sockets and the monotonic clock, in one thread beside the
+// HeartbeatThread. The working directory must be the run directory.
 class SwitchDriver final : private SwitchOutput {
  public:
   // `config` must outlive the object.
@@ -87,11 +88,8 @@ class SwitchDriver final : private SwitchOutput {
   SharedState state_;
   // The UDP endpoint is bound first: if another process has it, its Unix sockets stay intact.
   LinkSockets links_;
-  // Until the constructor stops it, only its thread uses links_.
-  RecoveryKeepalive recovery_keepalive_{
-      config_, state_,
-      [this](PortIndex port, const DatagramBatch& batch) { links_.SendDatagrams(port, batch); },
-      HasTapRecords(config_)};
+  // It runs from here on, so that a slow recovery does not make the neighbors remove the links.
+  HeartbeatThread heartbeat_;
   HolderClient holders_{".", config_.name, state_.process_commits()};
   std::vector<HostAttachment> hosts_;
   ControlServer control_;

@@ -8,6 +8,11 @@
 
 namespace suvi {
 
+// The last part of a link's delay is not waited for, which saves a wake-up and a copy at each hop.
+// Ready times still include it, so only probes and heartbeats take effect early, by at most this
+// part of a period.
+inline constexpr int kLookaheadsPerProbePeriod = 10;
+
 // Datagrams or records that have reached the process but are still on an emulated wire. They leave
 // in order of due time, and in order of entry for equal times. Buffers are reused, so it allocates
 // only while it grows.

@@ -3,32 +3,23 @@
 #include "core/switch/switch_core.h"
 #include "emulation/delay_line.h"
 #include "emulation/emulated_wires.h"
+#include "emulation/heartbeat_account.h"
 
 namespace suvi {
-namespace {
-
-// The last part of a link's delay is not waited for, which saves a wake-up and a copy at each hop.
-// Ready times still include it, so only probes take effect early, by at most this part of a period.
-constexpr int kLookaheadsPerProbePeriod = 10;
-// With the period before a batch, this is within the dead interval that a session outlasts
-// hold_timeout by. So a switch that runs once in hold_timeout keeps its sessions.
-constexpr int kKeepalivePeriods = kDeadIntervalPeriods - 2;
-
-}  // namespace
 
 struct EmulatedSwitch::Parts {
   Parts(SwitchConfig switch_config, SharedState shared_state, SwitchOutput& output, uint64_t seed,
-        TimePoint start_time, const InheritedState& inherited_state)
+        TimePoint start_time, const InheritedState& inherited_state, HeartbeatState* agent_state)
       : config(std::move(switch_config)),
         state(shared_state),
         scheduler(config),
         wires(config, state, output, scheduler, ~seed),
-        core(config, state.counters(), wires, wires, seed, start_time, inherited_state),
+        heartbeats(agent_state != nullptr ? *agent_state : unused_heartbeats.emplace(config)),
+        core(config, state.counters(), wires, wires, heartbeats, seed, start_time, inherited_state),
         last_due_times(config.ports.size()),
         host_input_sizes(config.host_ports.size()),
         lookahead(config.probe_period() / kLookaheadsPerProbePeriod),
-        now(start_time),
-        output_time(start_time) {
+        now(start_time) {
     wires.waits().Attach(core.waits());
   }
 
@@ -36,6 +27,9 @@ struct EmulatedSwitch::Parts {
   SharedState state;
   SwitchScheduler scheduler;
   EmulatedWires wires;
+  std::optional<HeartbeatState> unused_heartbeats;
+  HeartbeatState& heartbeats;
+  HeartbeatAccount heartbeat_account{heartbeats};
   SwitchCore core;
   // The incoming direction of the wires.
   DelayLine datagrams;
@@ -45,15 +39,15 @@ struct EmulatedSwitch::Parts {
   std::vector<size_t> host_input_sizes;
   Duration lookahead;
   TimePoint now;
-  // When the last finished batch began, or the last keepalives were sent if that is later.
-  TimePoint output_time;
   // Of the next batch.
   TimePoint earliest_time;
 };
 
 EmulatedSwitch::EmulatedSwitch(const SwitchConfig& config, SharedState state, SwitchOutput& output,
-                               uint64_t seed, TimePoint now, const InheritedState& inherited_state)
-    : parts_(std::make_unique<Parts>(config, state, output, seed, now, inherited_state)) {}
+                               uint64_t seed, TimePoint now, const InheritedState& inherited_state,
+                               HeartbeatState* heartbeats)
+    : parts_(
+          std::make_unique<Parts>(config, state, output, seed, now, inherited_state, heartbeats)) {}
 
 EmulatedSwitch::~EmulatedSwitch() = default;
 
@@ -65,6 +59,7 @@ void EmulatedSwitch::BeginBatch(TimePoint now, std::optional<Duration> wake_dela
   const SwitchLimits& limits = parts.core.limits();
   parts.scheduler.BeginBatch(now, limits.batch_interval, wake_delay);
   parts.wires.BeginBatch(now, elapsed, limits);
+  parts.heartbeat_account.Update(parts.state, parts.wires.timing());
   parts.core.BeginBatch(now, parts.earliest_time);
   parts.core.HandleDeferredRecords(parts.wires.deferred_records().TakeDuePackets(now));
   parts.wires.timing().ReleaseRecords([&](Bytes record, TimePoint ready_time) {
@@ -133,14 +128,6 @@ void EmulatedSwitch::HandleFrame(HostPortIndex port, Bytes frame, TimePoint read
   parts_->core.HandleFrame(port, frame, ready_time);
 }
 
-void EmulatedSwitch::SendKeepalivesIfDue(TimePoint time) {
-  Parts& parts = *parts_;
-  if (time - kKeepalivePeriods * parts.core.limits().probe_period < parts.output_time) return;
-  // The output calls this function again for each keepalive.
-  parts.core.SendKeepalives(time - std::exchange(parts.output_time, kNever));
-  parts.output_time = time;
-}
-
 TimePoint EmulatedSwitch::FinishBatch() {
   Parts& parts = *parts_;
   parts.core.SetTransitDrained(parts.state.is_drained().Get(parts.now));
@@ -148,7 +135,6 @@ TimePoint EmulatedSwitch::FinishBatch() {
     parts.wires.waits().RecordHostState(port, !parts.core.GetHostPort(port).CanAcceptFrame());
   }
   TimePoint deadline = parts.core.FinishBatch();
-  parts.output_time = std::max(parts.output_time, parts.now);
   deadline = std::min(
       {deadline, parts.wires.deferred_records().deadline(), parts.wires.timing().GetReleaseTime()});
   if (!parts.datagrams.empty()) {

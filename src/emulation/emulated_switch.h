@@ -12,6 +12,7 @@
 namespace suvi {
 
 class RouteTable;
+struct HeartbeatState;
 
 // A switch core with its emulated wires and shaped host links: what the daemon and the simulator
 // drive. It does no I/O and reads no clock.
@@ -25,8 +26,10 @@ class EmulatedSwitch {
   // `seed` must differ for each start. A ToR goes on from `inherited_state` if that is exactly
   // what the last commit in `state` describes. Otherwise it counts the packets in custody as lost
   // to a crash. Throws OperationError if its memory has no space. `output` must outlive the switch.
+  // So must `heartbeats`, which is that of the switch's EmulatedHeartbeat, if it has one.
   EmulatedSwitch(const SwitchConfig& config, SharedState state, SwitchOutput& output, uint64_t seed,
-                 TimePoint now, const InheritedState& inherited_state = {});
+                 TimePoint now, const InheritedState& inherited_state = {},
+                 HeartbeatState* heartbeats = nullptr);
   ~EmulatedSwitch();
 
   // Call before the commit of a handover. Changes nothing, and throws OperationError if
@@ -65,11 +68,6 @@ class EmulatedSwitch {
   void HandleFrame(HostPortIndex port, Bytes frame, TimePoint read_time, bool is_stale = false);
   // See HostPort::LearnMacAddress.
   void LearnMacAddress(HostPortIndex port, Bytes frame);
-
-  // Probes leave only in FinishBatch, and a starved switch can take any time to get there. So a
-  // driver whose batches take time calls this after each bounded piece of work, also from its
-  // SwitchOutput, with the current time. It keeps the neighbors from ending their sessions.
-  void SendKeepalivesIfDue(TimePoint time);
 
   // Runs timers, sends the output, and returns the next deadline.
   TimePoint FinishBatch();

@@ -47,6 +47,8 @@ struct WireCounters {
   Counter tx_data_packets;
   Counter rx_datagrams;
   SharedValue<TimePoint> last_arrival_time;
+  // Of a heartbeat in the link's session, while the batches of either end were late.
+  SharedValue<TimePoint> last_heartbeat_time;
   SharedValue<TimePoint> last_echo_time;
   // Echoes, and the sum of what their round trips took beyond the link's delay and both switches.
   Counter echo_count;
@@ -66,10 +68,16 @@ struct WireService {
   [[nodiscard]] TimePoint GetGapBegin(Duration probe_period) const {
     return std::max(last_time.Get(), due_time.Get() - probe_period);
   }
+  // A switch that sends heartbeats is late, but not paused.
+  [[nodiscard]] TimePoint GetPauseBegin(Duration probe_period) const {
+    return std::max(GetGapBegin(probe_period), heartbeat_time.Get());
+  }
 
   SharedValue<TimePoint> last_time;
   // When the next batch is due. A switch that probes less often sleeps longer, which is no stall.
   SharedValue<TimePoint> due_time;
+  // When the switch last sent heartbeats because its batches were late.
+  SharedValue<TimePoint> heartbeat_time;
   // From GetGapBegin until a batch.
   SharedRing<WireWait, 256> gaps;
   // Between two echoes. An echo with a round trip of over one period is here after any wait.

@@ -10,7 +10,14 @@
 namespace suvi {
 
 // Separates the uses of one key.
-enum class HashPurpose : uint8_t { kNonce, kHelloMac, kSessionSecret, kCipherKey };
+enum class HashPurpose : uint8_t {
+  kNonce,
+  kHelloMac,
+  kSessionSecret,
+  kCipherKey,
+  kHeartbeatKey,
+  kSessionTag,
+};
 
 // Keyed BLAKE2b (RFC 7693) of `purpose` and the concatenated `parts`.
 template <size_t kSize>

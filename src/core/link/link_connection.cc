@@ -1,7 +1,5 @@
 #include "core/link/link_connection.h"
 
-#include <limits>
-
 namespace suvi {
 
 LinkConnection::LinkConnection(SwitchContext& context, PortIndex port, LinkPorts& ports)
@@ -69,7 +67,6 @@ bool LinkConnection::HandleHello(const Hello& hello) {
     session_.HandleRefusedHello();
     return false;
   }
-  RecordNeighborStall(hello.stall_periods);
   const bool is_of_session = session_.HandleHello(hello.nonces);
   UpdateSessionState();
   return is_of_session;
@@ -150,8 +147,7 @@ void LinkConnection::ReadRecords(RecordListener& listener) {
 void LinkConnection::HandleSizeMessage(Bytes payload) {
   ByteReader reader(payload);
   const SizeMessage message{reader.Read<uint16_t>(), reader.Read<uint16_t>(),
-                            reader.Read<uint16_t>(), reader.Read<uint16_t>()};
-  RecordNeighborStall(message.stall_periods);
+                            reader.Read<uint16_t>()};
   if (message.queried_size != 0) {
     const SizeMessage reply{.echoed_size = message.queried_size,
                             .received_size = std::exchange(largest_received_size_, 0)};
@@ -162,14 +158,6 @@ void LinkConnection::HandleSizeMessage(Bytes payload) {
   size_discovery_.HandleReply(message.echoed_size, message.received_size);
   if (size_discovery_.is_blocked()) EndSession();
   ReportUnderlayMtu();
-}
-
-void LinkConnection::RecordNeighborStall(uint16_t stall_periods) {
-  // The next stall may be longer, by up to this factor.
-  constexpr int kStallFactor = 4;
-  const Duration duration = std::min(kStallFactor * stall_periods * context_.config.probe_period(),
-                                     context_.config.settings.hold_timeout);
-  neighbor_stall_end_ = std::max(neighbor_stall_end_, context_.now + duration);
 }
 
 void LinkConnection::ReportUnderlayMtu() {
@@ -196,49 +184,18 @@ size_t LinkConnection::SendControlDatagrams(bool is_period_start) {
   return byte_count;
 }
 
-size_t LinkConnection::SendKeepalive(Duration stall, std::optional<size_t> link_count) {
-  // A loss of 70% takes half of this number in a row once in 300 times, and all once in 90,000.
-  constexpr int64_t kCountPerHoldTimeout = 32;
-  const SwitchConfig& config = context_.config;
-  const Duration hold_timeout = config.settings.hold_timeout;
-  // A short run must reach all links, so it sends no more than a switch with the most links does.
-  const auto count = std::clamp<int64_t>(
-      kCountPerHoldTimeout * std::min(stall, hold_timeout) / hold_timeout, 1,
-      std::max<size_t>(kMaxLinksPerSwitch / link_count.value_or(config.ports.size()), 1));
-  return SendKeepalives(session_.IsEstablished() ? count : 1,
-                        std::numeric_limits<double>::infinity(),
-                        std::min<int64_t>(stall / config.probe_period(), UINT16_MAX),
-                        /*is_deferrable=*/true);
+size_t LinkConnection::RepeatHello(size_t count, double budget) {
+  if (session_.IsEstablished()) return 0;
+  std::vector<uint8_t> hello = BuildHello(session_.GetHelloNonces());
+  count = static_cast<size_t>(
+      std::min(static_cast<double>(count), budget / static_cast<double>(hello.size())));
+  const std::vector<iovec> pieces(count, {hello.data(), hello.size()});
+  if (count > 0) ports_.SendDatagrams(port_, {pieces, count * hello.size(), hello.size()});
+  return count * hello.size();
 }
 
-size_t LinkConnection::SendKeepaliveBurst(size_t max_count, double budget) {
-  return SendKeepalives(max_count, budget, /*stall_periods=*/0, /*is_deferrable=*/false);
-}
-
-size_t LinkConnection::SendKeepalives(size_t max_count, double budget, uint16_t stall_periods,
-                                      bool is_deferrable) {
-  std::vector<std::vector<uint8_t>> datagrams(max_count);
-  std::vector<iovec> pieces;
-  size_t size = 0;
-  for (std::vector<uint8_t>& datagram : datagrams) {
-    if (static_cast<double>(size) >= budget) break;
-    datagram = BuildKeepalive(stall_periods);
-    pieces.push_back({datagram.data(), datagram.size()});
-    size += datagram.size();
-  }
-  if (size > 0) ports_.SendDatagrams(port_, {pieces, size, pieces.front().iov_len, is_deferrable});
-  return size;
-}
-
-std::vector<uint8_t> LinkConnection::BuildKeepalive(uint16_t stall_periods) {
-  return session_.IsEstablished() ? BuildSizeMessage({.stall_periods = stall_periods}, 0)
-                                  : BuildHello(session_.GetHelloNonces(), stall_periods);
-}
-
-std::vector<uint8_t> LinkConnection::BuildHello(const HelloNonces& nonces,
-                                                uint16_t stall_periods) const {
-  const size_t min_size = size_discovery_.is_blocked() ? SizeDiscovery::kMinSize : 0;
-  return terms_.BuildHello(nonces, min_size, stall_periods);
+std::vector<uint8_t> LinkConnection::BuildHello(const HelloNonces& nonces) const {
+  return terms_.BuildHello(nonces, size_discovery_.is_blocked() ? SizeDiscovery::kMinSize : 0);
 }
 
 size_t LinkConnection::SendSizeMessages(bool may_query) {
@@ -255,23 +212,15 @@ size_t LinkConnection::SendSizeMessages(bool may_query) {
 }
 
 size_t LinkConnection::SendSizeMessage(const SizeMessage& message, size_t min_size) {
-  std::vector<uint8_t> datagram = BuildSizeMessage(message, min_size);
-  return SendDatagram(datagram);
-}
-
-std::vector<uint8_t> LinkConnection::BuildSizeMessage(const SizeMessage& message, size_t min_size) {
-  const size_t size =
-      sizeof message - (message.stall_periods == 0 ? sizeof message.stall_periods : 0);
-  std::vector<uint8_t> datagram(std::max(header_size() + size, min_size));
+  std::vector<uint8_t> datagram(std::max(header_size() + sizeof message, min_size));
   const uint64_t sequence = size_messages_.next_outgoing_sequence++;
   outgoing_protector_.WriteHeader(DatagramKind::kSizeMessage, sequence, 0, datagram.data());
   ByteWriter writer(&datagram[header_size()]);
   writer.Write<uint16_t>(message.queried_size);
   writer.Write<uint16_t>(message.echoed_size);
   writer.Write<uint16_t>(message.received_size);
-  if (message.stall_periods != 0) writer.Write<uint16_t>(message.stall_periods);
   outgoing_protector_.Protect(sequence, datagram);
-  return datagram;
+  return SendDatagram(datagram);
 }
 
 size_t LinkConnection::SendDatagram(MutableBytes datagram) {

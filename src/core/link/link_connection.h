@@ -30,6 +30,11 @@ class LinkConnection {
   // session by the next in one call.
   [[nodiscard]] uint32_t session_id() const { return session_id_; }
   void EndSession();
+  [[nodiscard]] uint32_t DeriveSessionTag() const { return session_.DeriveTag(); }
+  // The neighbor's last hello had other terms, or the path takes no datagram of the minimum size.
+  [[nodiscard]] bool IsSessionImpossible() const {
+    return is_mismatch_current_ || size_discovery_.is_blocked();
+  }
   // The bytes that each datagram adds to its records.
   [[nodiscard]] size_t header_size() const { return outgoing_protector_.header_size(); }
   [[nodiscard]] size_t max_payload_size() const { return size_discovery_.size() - header_size(); }
@@ -46,17 +51,9 @@ class LinkConnection {
   void SetDeferrable(bool is_deferrable) { is_deferrable_ = is_deferrable; }
   // Sends what the connection itself has due, and returns its size. Call it in every batch.
   size_t SendControlDatagrams(bool is_period_start);
-  // Sends a datagram that shows only that this switch runs, and returns its size: an empty size
-  // message, or a hello during the handshake. It may be called while a writer is in use.
-  // `stall` is how long this switch has been unable to send. After a long one the datagram is
-  // repeated, since it may be the only one before the neighbor's timeout. `link_count` links share
-  // one limit on the repetitions; without it, all of the switch's links do.
-  size_t SendKeepalive(Duration stall, std::optional<size_t> link_count = std::nullopt);
-  // Sends up to `max_count` keepalives within `budget` bytes as one batch, and returns its size.
-  size_t SendKeepaliveBurst(size_t max_count, double budget);
-  [[nodiscard]] size_t GetHelloSize() const { return BuildHello({}).size(); }
-  // The neighbor has reported a stall so recently that another one explains its silence.
-  [[nodiscard]] bool IsNeighborStarved() const { return context_.now < neighbor_stall_end_; }
+  // Sends `count` copies of the hello, or as many as fit `budget` bytes, unless the handshake has
+  // ended. Returns their size.
+  size_t RepeatHello(size_t count, double budget);
   // Enclose the calls that add records to `writer`. Only within a session.
   void BeginRecords(DatagramWriter& writer);
   void FinishRecords(DatagramWriter& writer);
@@ -75,8 +72,6 @@ class LinkConnection {
     // The reply to a query.
     uint16_t echoed_size = 0;
     uint16_t received_size = 0;
-    // In a keepalive. It is sent only if it is not zero.
-    uint16_t stall_periods = 0;
   };
 
   // The datagrams of one kind. Size messages have their own sequences, so that a probe which is
@@ -93,17 +88,11 @@ class LinkConnection {
   // Returns why the datagram is ignored, if it is.
   std::optional<IgnoreReason> OpenSessionDatagram(RecordsHeader header, Bytes datagram);
   void HandleSizeMessage(Bytes payload);
-  void RecordNeighborStall(uint16_t stall_periods);
   void ReportUnderlayMtu();
-  [[nodiscard]] std::vector<uint8_t> BuildHello(const HelloNonces& nonces,
-                                                uint16_t stall_periods = 0) const;
-  std::vector<uint8_t> BuildSizeMessage(const SizeMessage& message, size_t min_size);
-  std::vector<uint8_t> BuildKeepalive(uint16_t stall_periods);
+  [[nodiscard]] std::vector<uint8_t> BuildHello(const HelloNonces& nonces) const;
   // These return the number of bytes sent.
   size_t SendSizeMessages(bool may_query);
   size_t SendSizeMessage(const SizeMessage& message, size_t min_size);
-  size_t SendKeepalives(size_t max_count, double budget, uint16_t stall_periods,
-                        bool is_deferrable);
   size_t SendDatagram(MutableBytes datagram);
 
   SwitchContext& context_;
@@ -119,7 +108,6 @@ class LinkConnection {
   TimePoint next_mismatch_time_ = TimePoint::min();
   bool is_mismatch_current_ = false;
   bool is_from_compatible_neighbor_ = false;
-  TimePoint neighbor_stall_end_ = TimePoint::min();
   DatagramProtector outgoing_protector_;
   DatagramProtector incoming_protector_;
   Stream records_;

@@ -44,6 +44,13 @@ void LinkExpiry::RecordInput() {
     input_time_ = context_.now;
 }
 
+void LinkExpiry::RecordAnswer(TimePoint send_time) {
+  if (send_time <= answer_time_ || context_.now - send_time > GetTimeout()) return;
+  // Later answers must not prolong a handshake that cannot end.
+  if (send_time - std::exchange(answer_time_, send_time) > GetTimeout()) RestartHandshakeTimers();
+  input_time_ = std::max(input_time_, std::min(send_time, context_.now));
+}
+
 void LinkExpiry::RestartHandshakeTimers() {
   if (IsRemoved()) session_time_ = context_.now;
   unanswered_period_count_ = 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/link/heartbeat_state.h"
 #include "core/runtime/switch_context.h"
 
 namespace suvi {
@@ -11,7 +12,8 @@ namespace suvi {
 // neighbor has been silent for the timeout, or the handshake has taken restart_timeout.
 //
 // A slow neighbor advances the handshake whenever it runs. One that keeps sending without an answer
-// to this switch, beyond the link's last round trips, does not hear it, and counts as silent.
+// to this switch, beyond the link's last round trips, does not hear it, and counts as silent. A
+// heartbeat with an echo is an answer, with or without a session.
 //
 // This switch's own restart neither adds to a silence nor ends it. Its stall counts, since the
 // socket keeps what arrives meanwhile, unless that socket overflowed.
@@ -32,6 +34,8 @@ class LinkExpiry {
     receive_time_ = input_time_ = context_.now;
     unanswered_period_count_ = 0;
   }
+  // A heartbeat has echoed the one that this switch sent at `send_time`.
+  void RecordAnswer(TimePoint send_time);
   // A datagram started a session, or ended one, which a restart of the neighbor would not.
   void RecordSessionChange(bool has_session);
   void RecordNeighborScale(uint64_t period_scale);
@@ -63,6 +67,8 @@ class LinkExpiry {
   TimePoint input_time_;
   // Of the last RecordInput.
   TimePoint arrival_time_ = context_.now;
+  // Of the last RecordAnswer.
+  TimePoint answer_time_ = kDistantPast;
   // When the link last had a session with an echo, or returned from its removal.
   TimePoint session_time_;
   // The last two stalls, until they are discounted: the kernel reports an overflow only with the

@@ -67,8 +67,7 @@ void CopyText(std::string_view text, std::array<char, kSize>& destination) {
 
 }  // namespace
 
-std::vector<uint8_t> LinkTerms::BuildHello(const HelloNonces& nonces, size_t min_size,
-                                           uint16_t stall_periods) const {
+std::vector<uint8_t> LinkTerms::BuildHello(const HelloNonces& nonces, size_t min_size) const {
   std::vector<uint8_t> values;
   for (const Term& term : ListTerms(config_, port_, /*is_outgoing=*/true)) {
     values.insert(values.end(), term.value.begin(), term.value.end());
@@ -86,7 +85,7 @@ std::vector<uint8_t> LinkTerms::BuildHello(const HelloNonces& nonces, size_t min
     StoreInteger<uint32_t>(&values[values.size() - sizeof generation], generation);
   }
   std::vector<uint8_t> hello =
-      StartHello(config_.ports[port_].neighbor_port, nonces, values, min_size, stall_periods);
+      StartHello(config_.ports[port_].neighbor_port, nonces, values, min_size);
   FinishHello(ComputeKeyedHash<kHelloMacSize>(config_.key, HashPurpose::kHelloMac, {hello}), hello);
   return hello;
 }

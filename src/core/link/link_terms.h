@@ -31,8 +31,7 @@ class LinkTerms {
       : config_(config), port_(port), revision_(revision) {}
 
   // Returns an authenticated hello of at least `min_size` bytes.
-  [[nodiscard]] std::vector<uint8_t> BuildHello(const HelloNonces& nonces, size_t min_size,
-                                                uint16_t stall_periods = 0) const;
+  [[nodiscard]] std::vector<uint8_t> BuildHello(const HelloNonces& nonces, size_t min_size) const;
   // Returns the first disagreement, or nothing if `hello` is authentic and acceptable.
   [[nodiscard]] std::optional<Refusal> CheckHello(const Hello& hello);
 

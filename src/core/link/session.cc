@@ -13,6 +13,14 @@ SessionSecret Session::DeriveSecret(bool is_outgoing) const {
       {is_outgoing ? nonce_ : neighbor_nonce_, is_outgoing ? neighbor_nonce_ : nonce_});
 }
 
+uint32_t Session::DeriveTag() const {
+  if (id_ == 0) return 0;
+  const auto& [first, second] = std::minmax(nonce_, neighbor_nonce_);
+  const auto hash = ComputeKeyedHash<sizeof(Nonce)>(context_.config.key, HashPurpose::kSessionTag,
+                                                    {first, second});
+  return std::max<uint32_t>(LoadInteger<uint32_t>(hash.data()), 1);
+}
+
 bool Session::HandleHello(const HelloNonces& hello) {
   if (id_ != 0 && hello.sender_nonce == neighbor_nonce_ && hello.receiver_nonce == nonce_) {
     if (!hello.is_session_ended) return !std::exchange(is_confirmed_, true);

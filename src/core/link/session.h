@@ -34,6 +34,8 @@ class Session {
     return {id_ == 0, offer_, neighbor_offer_, nonce_, neighbor_nonce_};
   }
   [[nodiscard]] SessionSecret DeriveSecret(bool is_outgoing) const;
+  // Names the session in heartbeats: equal at both ends, and zero only without a session.
+  [[nodiscard]] uint32_t DeriveTag() const;
 
   // Returns true if the hello is part of the handshake of the current session.
   bool HandleHello(const HelloNonces& hello);

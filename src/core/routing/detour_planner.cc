@@ -49,11 +49,6 @@ DetourPlanner::Detour DetourPlanner::FindDetour(RackId rack) const {
   return {GetPathGrade(best.cost), best.hop_count, best.first_hops};
 }
 
-bool DetourPlanner::HasOnlySilentPaths(FabricMap::NodeIndex node) const {
-  const PathSearch::Paths& best = GetSearch(0).GetBest(node);
-  return best.hop_count != kUnreachable && GetPathGrade(best.cost) >= LinkGrade::kUncertain;
-}
-
 bool DetourPlanner::IsSourceRouteTrusted(RoutedRecord record) const {
   FabricMap::NodeIndex node = map_.own_index();
   for (size_t index = 0; index <= record.planned_count(); ++index) {

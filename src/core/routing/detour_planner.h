@@ -21,8 +21,6 @@ class DetourPlanner {
   explicit DetourPlanner(const FabricMap& map);
 
   [[nodiscard]] Detour FindDetour(RackId rack) const;
-  // Whether the topology has paths to `node`, and each has a link without a recent echo.
-  [[nodiscard]] bool HasOnlySilentPaths(FabricMap::NodeIndex node) const;
   // The best paths to all switches, among those that can forward to `rack`.
   [[nodiscard]] const PathSearch& GetSearch(RackId rack) const;
   // See PathSearch::DrawPath.

@@ -11,7 +11,7 @@ namespace suvi {
 class SwitchCore : private LinkListener {
  public:
   SwitchCore(const SwitchConfig& config, SwitchCounters& counters, LinkPorts& ports,
-             HostLinks& host_links, uint64_t seed, TimePoint now,
+             HostLinks& host_links, HeartbeatState& heartbeats, uint64_t seed, TimePoint now,
              const InheritedState& inherited_state = {});
 
   // The scheduler allowed no batch before `earliest_time`.
@@ -29,7 +29,6 @@ class SwitchCore : private LinkListener {
   void DeliverFrames() {
     if (edge_) edge_->DeliverFrames();
   }
-  void SendKeepalives(Duration stall);
   // While set, the operator wants no traffic through this switch.
   void SetTransitDrained(bool is_drained) { is_transit_drained_ = is_drained; }
   // Returns the next deadline.
@@ -66,6 +65,9 @@ class SwitchCore : private LinkListener {
   // The batch began `duration` more than a probe period after it was due.
   void HandleStall(Duration duration);
   void PrefetchBatchState();
+  void ReadHeartbeats();
+  // Tells the HeartbeatAgent when to run, unless a later period's batch comes first.
+  void ScheduleHeartbeats();
   void UpdateRoutes();
   void MeasureLoads();
   void ReleaseUnusedMemory();
@@ -79,6 +81,8 @@ class SwitchCore : private LinkListener {
   SwitchContext context_;
   LinkPorts& ports_;
   HostLinks& host_links_;
+  HeartbeatState& heartbeats_;
+  uint64_t heartbeat_update_count_ = 0;
   std::vector<Link> links_;
   ProbePacer pacer_;
   NeighborScales neighbor_scales_;

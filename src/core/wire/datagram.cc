@@ -45,7 +45,6 @@ std::variant<IgnoreReason, Hello, RecordsHeader> ParseHello(Bytes datagram) {
     std::copy_n(rest.begin(), nonce->size(), nonce->begin());
     rest = rest.subspan(nonce->size());
   }
-  hello.stall_periods = LoadInteger<uint16_t>(rest.data());
   return hello;
 }
 
@@ -56,7 +55,7 @@ uint64_t ComputeChecksum(Bytes bytes, uint64_t seed) {
 }
 
 std::vector<uint8_t> StartHello(PortIndex receiver_port, const HelloNonces& nonces, Bytes terms,
-                                size_t min_size, uint16_t stall_periods) {
+                                size_t min_size) {
   constexpr size_t kTrailerSize = kHelloMacSize + kChecksumSize;
   std::vector<uint8_t> hello(std::max(kTermsOffset + terms.size() + kTrailerSize, min_size) -
                              kTrailerSize);
@@ -67,7 +66,7 @@ std::vector<uint8_t> StartHello(PortIndex receiver_port, const HelloNonces& nonc
        {nonces.offer, nonces.echoed_offer, nonces.sender_nonce, nonces.receiver_nonce}) {
     writer.WriteBytes(nonce);
   }
-  writer.Write<uint16_t>(stall_periods);
+  writer.Write<uint16_t>(0);
   writer.WriteBytes(terms);
   return hello;
 }

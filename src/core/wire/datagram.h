@@ -1,7 +1,8 @@
 // The datagrams on a link. Integers are big-endian.
 //
 //   hello    version:1 kind=0:1 receiver_port:2 is_session_ended:1 offer:16 echoed_offer:16
-//            sender_nonce:16 receiver_nonce:16 stall_periods:2 terms... mac:16 checksum:8
+//            sender_nonce:16 receiver_nonce:16 zero:2 terms... mac:16 checksum:8
+//   heartbeat: see core/wire/heartbeat.h
 //   others   version:1 session_hint_and_kind:1 receiver_port:2 sequence:4 continuation_size:2
 //            authenticator:6|8|16 payload...
 //
@@ -53,8 +54,6 @@ struct HelloNonces {
 struct Hello {
   uint8_t version = kWireVersion;
   HelloNonces nonces;
-  // See LinkConnection::SendKeepalive.
-  uint16_t stall_periods = 0;
   Bytes terms;
   Bytes authenticated_bytes;
   Bytes mac;
@@ -105,7 +104,7 @@ void ForEachDatagram(const DatagramBatch& batch, Visitor visit) {
 
 // Returns a hello up to its MAC, padded so that the finished one has at least `min_size` bytes.
 std::vector<uint8_t> StartHello(PortIndex receiver_port, const HelloNonces& nonces, Bytes terms,
-                                size_t min_size, uint16_t stall_periods = 0);
+                                size_t min_size);
 // Appends `mac` and the checksum.
 void FinishHello(Bytes mac, std::vector<uint8_t>& hello);
 void WriteRecordsHeader(PortIndex receiver_port, const RecordsHeader& header, uint8_t* destination);

@@ -10,6 +10,7 @@
 #include <cstring>
 
 #include "core/link/size_discovery.h"
+#include "core/wire/heartbeat.h"
 #include "daemon/io/socket_calls.h"
 
 namespace suvi {
@@ -54,10 +55,14 @@ size_t GetReceiveBufferSize(const FileDescriptor& udp_socket) {
   return size;
 }
 
-// Makes the SO_REUSEPORT group of `udp_socket` select socket 0 for kDeferrableFlag, and otherwise
-// socket `1 + port index % socket_count`.
-void SteerByPortIndex(const FileDescriptor& udp_socket, uint32_t socket_count) {
+// Makes the SO_REUSEPORT group of `udp_socket` select socket `heartbeat_index` for a heartbeat,
+// socket 0 for kDeferrableFlag, and otherwise socket `1 + port index % socket_count`.
+void SteerByPortIndex(const FileDescriptor& udp_socket, uint32_t socket_count,
+                      uint32_t heartbeat_index) {
   auto instructions = std::to_array<sock_filter>({
+      BPF_STMT(BPF_LD | BPF_H | BPF_ABS, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kWireVersion << 8 | kHeartbeatKind, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, heartbeat_index),
       BPF_STMT(BPF_LD | BPF_H | BPF_ABS, kPortIndexOffset),
       BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, kDeferrableFlag << 8, 0, 1),
       BPF_STMT(BPF_RET | BPF_K, 0),
@@ -215,22 +220,26 @@ void LinkSockets::OpenSockets(int max_buffer_size) {
                                      1.0, static_cast<double>(port_count)));
   const size_t count = HasRemoteNeighbor(config_) ? port_count : receive_socket_count_;
   SetSocketOption(sockets_[0].descriptor, SOL_SOCKET, SO_REUSEPORT, 1);
-  while (sockets_.size() < 1 + count) {
-    sockets_.push_back({OpenUdpSocket(buffer_size, config_.settings.udp_offload)});
-    SetSocketOption(sockets_.back().descriptor, SOL_SOCKET, SO_REUSEPORT, 1);
-    BindUdpSocket(sockets_.back().descriptor, config_.endpoint);
-  }
-  SteerByPortIndex(sockets_[0].descriptor, receive_socket_count_);
+  const auto add_to_group = [&] {
+    FileDescriptor udp_socket = OpenUdpSocket(buffer_size, config_.settings.udp_offload);
+    SetSocketOption(udp_socket, SOL_SOCKET, SO_REUSEPORT, 1);
+    BindUdpSocket(udp_socket, config_.endpoint);
+    return udp_socket;
+  };
+  while (sockets_.size() < 1 + count) sockets_.push_back({add_to_group()});
+  // Until the last socket is bound, the kernel spreads heartbeats over the others, which only
+  // loses them. In the other order, the heartbeats' socket could take records.
+  SteerByPortIndex(sockets_[0].descriptor, receive_socket_count_, sockets_.size());
+  heartbeat_socket_ = add_to_group();
 }
 
-void LinkSockets::ResetMessage(size_t index) {
-  ReceiveSlot& slot = slots_[index];
-  messages_[index].msg_hdr = {.msg_name = &slot.source,
-                              .msg_namelen = sizeof(slot.source),
-                              .msg_iov = &slot.buffer,
-                              .msg_iovlen = 1,
-                              .msg_control = slot.control.data(),
-                              .msg_controllen = slot.control.size()};
+msghdr LinkSockets::MakeReceiveMessage(ReceiveSlot& slot) {
+  return {.msg_name = &slot.source,
+          .msg_namelen = sizeof(slot.source),
+          .msg_iov = &slot.buffer,
+          .msg_iovlen = 1,
+          .msg_control = slot.control.data(),
+          .msg_controllen = slot.control.size()};
 }
 
 void LinkSockets::AddToPoll(PollSet& poll_set) {
@@ -295,32 +304,95 @@ bool LinkSockets::ReadSocket(Socket& socket, TimePoint now, Duration unix_now,
   return age >= Duration::zero() || unix_now - age > get_unix_time_();
 }
 
-void LinkSockets::DispatchDatagram(Bytes datagram, const sockaddr_in& source,
-                                   TimePoint arrival_time, const DatagramHandler& handler) {
+std::optional<PortIndex> LinkSockets::FindPort(Bytes datagram, const sockaddr_in& source) const {
   const auto is_source = [&source](const sockaddr_in& address) {
     return address.sin_port == source.sin_port && address.sin_addr.s_addr == source.sin_addr.s_addr;
   };
   if (datagram.size() >= kPortIndexOffset + 2) {
     const size_t port = datagram[kPortIndexOffset] << 8 | datagram[kPortIndexOffset + 1];
-    if (port < neighbor_addresses_.size() && is_source(neighbor_addresses_[port])) {
-      handler(static_cast<PortIndex>(port), datagram, arrival_time);
-      return;
-    }
+    if (port < neighbor_addresses_.size() && is_source(neighbor_addresses_[port])) return port;
   }
+  // The neighbor may have another version of the topology, in which this link has another index.
   const auto neighbor = std::ranges::find_if(neighbor_addresses_, is_source);
-  if (neighbor == neighbor_addresses_.end()) {
+  if (neighbor == neighbor_addresses_.end()) return std::nullopt;
+  return neighbor - neighbor_addresses_.begin();
+}
+
+void LinkSockets::DispatchDatagram(Bytes datagram, const sockaddr_in& source,
+                                   TimePoint arrival_time, const DatagramHandler& handler) {
+  const std::optional<PortIndex> port = FindPort(datagram, source);
+  if (!port) {
     ignored_datagrams_[IgnoreReason::kSource].Add();
-  } else if (datagram.size() >= kDatagramHeaderSize) {
-    // The neighbor has another version of the topology, in which this link has another index.
-    handler(static_cast<PortIndex>(neighbor - neighbor_addresses_.begin()), datagram, arrival_time);
-  } else {
+  } else if (datagram.size() < kPortIndexOffset + 2) {
     ignored_datagrams_[IgnoreReason::kMalformed].Add();
+  } else if (!IsHeartbeat(datagram)) {
+    handler(*port, datagram, arrival_time);
   }
 }
 
+size_t LinkSockets::ReceiveHeartbeats(const DatagramHandler& handler) {
+  constexpr size_t kSlotCount = 8;
+  // Each holds the most that GRO joins.
+  std::array<std::array<uint8_t, 2 * DatagramBatch::kMaxDatagramCount * kHeartbeatSize>, kSlotCount>
+      buffers;
+  std::array<ReceiveSlot, kSlotCount> slots;
+  std::array<mmsghdr, kSlotCount> messages;
+  const TimePoint earliest_time = heartbeat_receive_time_;
+  size_t foreign_count = 0;
+  int count = kSlotCount;
+  for (size_t call = 0; call < max_receive_call_count_ && count == kSlotCount; ++call) {
+    for (size_t index = 0; index < kSlotCount; ++index) {
+      slots[index].buffer = {buffers[index].data(), buffers[index].size()};
+      messages[index].msg_hdr = MakeReceiveMessage(slots[index]);
+    }
+    count = recvmmsg(heartbeat_socket_.get(), messages.data(), kSlotCount, 0, nullptr);
+    const TimePoint now = GetMonotonicTime();
+    const Duration unix_now = get_unix_time_();
+    heartbeat_receive_time_ = now;
+    for (int index = 0; index < count; ++index) {
+      const ReceiveMetadata metadata = ParseControlMessages(messages[index].msg_hdr);
+      const TimePoint arrival_time =
+          std::clamp(now - (unix_now - metadata.unix_time), earliest_time, now);
+      // The datagrams that GRO has joined are copies, or else the last one is the newest.
+      const Bytes bytes = Bytes(buffers[index]).first(messages[index].msg_len);
+      const Bytes datagram =
+          metadata.segment_size == kHeartbeatSize ? bytes.last(kHeartbeatSize) : bytes;
+      if (const auto port = FindPort(datagram, slots[index].source)) {
+        handler(*port, datagram, arrival_time);
+      } else {
+        ++foreign_count;
+      }
+    }
+  }
+  return foreign_count;
+}
+
+void LinkSockets::SendHeartbeats(PortIndex port, Bytes datagrams) {
+  if (!HasCarrier(port, /*may_wait=*/false)) return;
+  std::array<iovec, DatagramBatch::kMaxDatagramCount> pieces;
+  const size_t count = datagrams.size() / kHeartbeatSize;
+  for (size_t index = 0; index < count; ++index) {
+    pieces.at(index) = {const_cast<uint8_t*>(&datagrams[index * kHeartbeatSize]), kHeartbeatSize};
+  }
+  const int udp_socket = sockets_[1 + port % socket_count()].descriptor.get();
+  sockaddr_in& destination = neighbor_addresses_[port];
+  const iovec whole{pieces[0].iov_base, datagrams.size()};
+  if (count == 1 || !config_.settings.udp_offload ||
+      !SendSegmented(udp_socket, destination, {{&whole, 1}, datagrams.size(), kHeartbeatSize}, 0)) {
+    SendSeparately(udp_socket, destination,
+                   {std::span(pieces).first(count), datagrams.size(), kHeartbeatSize}, 0);
+  }
+}
+
+bool LinkSockets::HasCarrier(PortIndex port, bool may_wait) {
+  if (!carrier_watch_ || !config_.IsRemote(port)) return true;
+  const auto lock = may_wait ? std::unique_lock(carrier_mutex_)
+                             : std::unique_lock(carrier_mutex_, std::try_to_lock);
+  return !lock || carrier_watch_->CanSend(port, GetMonotonicTime());
+}
+
 void LinkSockets::SendDatagrams(PortIndex port, const DatagramBatch& batch, bool is_link_up) {
-  if (carrier_watch_ && config_.IsRemote(port) &&
-      !carrier_watch_->CanSend(port, GetMonotonicTime())) {
+  if (!HasCarrier(port, /*may_wait=*/true)) {
     return ignored_datagrams_[IgnoreReason::kSendRefused].Add(batch.GetDatagramCount());
   }
   const int flags = is_link_up ? MSG_CONFIRM : 0;

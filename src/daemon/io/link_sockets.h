@@ -4,6 +4,7 @@
 
 #include <array>
 #include <functional>
+#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -28,7 +29,8 @@ namespace suvi {
 //
 // One more socket of the group receives the deferrable datagrams, so that an idle
 // switch can wait for packets without waking up for each probe. The top bit of the port index marks
-// them between the two ends' sockets.
+// them between the two ends' sockets. The last one receives the heartbeats, which so never wait
+// behind data.
 class LinkSockets {
  public:
   using DatagramHandler = std::function<void(PortIndex, Bytes, TimePoint arrival_time)>;
@@ -58,6 +60,12 @@ class LinkSockets {
   // into an outage, and its retries, one a second, then lengthen that outage.
   void SendDatagrams(PortIndex port, const DatagramBatch& batch, bool is_link_up = false);
 
+  // One other thread may use these three, and never waits for the calls above. They count nothing.
+  [[nodiscard]] const FileDescriptor& heartbeat_socket() const { return heartbeat_socket_; }
+  // Returns the number of datagrams that came from no neighbor.
+  size_t ReceiveHeartbeats(const DatagramHandler& handler);
+  void SendHeartbeats(PortIndex port, Bytes datagrams);
+
  private:
   // Few enough that the buffers stay in the cache and small in resident memory.
   static constexpr size_t kReceiveSlotCount = 2;
@@ -78,12 +86,15 @@ class LinkSockets {
   };
 
   void OpenSockets(int max_buffer_size);
-  void ResetMessage(size_t index);
+  static msghdr MakeReceiveMessage(ReceiveSlot& slot);
+  void ResetMessage(size_t index) { messages_[index].msg_hdr = MakeReceiveMessage(slots_[index]); }
   // Makes one receive call. Returns true if more datagrams from before `now` may be waiting.
   bool ReadSocket(Socket& socket, TimePoint now, Duration unix_now, const DatagramHandler& handler,
                   const ProgressHandler& on_progress);
+  [[nodiscard]] std::optional<PortIndex> FindPort(Bytes datagram, const sockaddr_in& source) const;
   void DispatchDatagram(Bytes datagram, const sockaddr_in& source, TimePoint arrival_time,
                         const DatagramHandler& handler);
+  [[nodiscard]] bool HasCarrier(PortIndex port, bool may_wait);
 
   const SwitchConfig& config_;
   ReasonCounters<IgnoreReason>& ignored_datagrams_;
@@ -91,8 +102,11 @@ class LinkSockets {
   std::vector<sockaddr_in> neighbor_addresses_;
   // Only if the underlay has ARP.
   std::optional<CarrierWatch> carrier_watch_;
+  std::mutex carrier_mutex_;
   // The first is the probe socket, and the next receive_socket_count_ also receive.
   std::vector<Socket> sockets_;
+  FileDescriptor heartbeat_socket_;
+  TimePoint heartbeat_receive_time_ = GetMonotonicTime();
   size_t receive_socket_count_ = 1;
   // Bounds the work of one batch even if the wall clock steps forward under a flood.
   size_t max_receive_call_count_ = 0;

@@ -21,7 +21,7 @@ void PauseMonitor::Poll(const FabricState& state, std::map<WireIndex, Duration> 
     changes = {std::min(changes.begin, begin), std::max(changes.end, end)};
   };
   for (const SwitchId id : fabric_.switches) {
-    const Duration begin = fabric_.states[id]->service().GetGapBegin(period) - fabric_.start_time;
+    const Duration begin = fabric_.states[id]->service().GetPauseBegin(period) - fabric_.start_time;
     if (const auto entry = pause_times_.find(id);
         entry != pause_times_.end() && entry->second != begin) {
       pause_times_.erase(entry);

@@ -90,8 +90,10 @@ void SilenceMonitor::Finish(FabricEvidence& evidence) {
 
 Duration SilenceMonitor::GetSilenceBegin(WireIndex wire) const {
   // The neighbor can have run until its next probe was due.
+  const WireCounters& counters = fabric_.GetCounters(wire);
   const TimePoint due_time =
-      fabric_.GetCounters(wire).last_arrival_time.Get() + fabric_.probe_period();
+      std::max(counters.last_arrival_time.Get(), counters.last_heartbeat_time.Get()) +
+      fabric_.probe_period();
   return std::max(due_time - fabric_.start_time, faulty_times_[wire]);
 }
 

@@ -72,6 +72,9 @@ struct MachineModel {
   Duration max_stall{};
   // By SwitchId. A switch without an entry always runs.
   std::vector<DutyCycle> duty_cycles;
+  // Stalls and duty cycles delay only the batches, as a wait for a core does. Otherwise they stop
+  // the heartbeats too, as a CPU quota or a stall of the machine does.
+  bool heartbeats_preempt = false;
 
   // Datagrams between switches of different addresses are sealed, or else carry a checksum as with
   // `key_file: none`. It cannot change after the start.

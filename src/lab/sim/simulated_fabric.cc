@@ -204,7 +204,7 @@ void SimulatedFabric::DeliverEffects(SimulatedSwitch& process) {
   effects.trains.clear();
   effects.woken_hosts.clear();
   ScheduleSwitch(process.config().id);
-  if (batch_observer_) batch_observer_(process);
+  if (batch_observer_ && effects.has_batch) batch_observer_(process);
 }
 
 void SimulatedFabric::DeliverTrain(DatagramTrain train) {

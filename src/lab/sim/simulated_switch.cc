@@ -105,9 +105,13 @@ void SimulatedSwitch::CreateCore(TimePoint now, InheritedState inherited_state) 
   if (config_.is_tor()) PrepareCustodyMemory();
   inherited_state.memory = custody_memory_.get();
   SwitchOutput& output = *this;
+  const uint64_t seed = random_();
+  heartbeat_ = std::make_unique<SimulatedHeartbeat>(config_, shared_state_, model_, MixBits(seed),
+                                                    now, clock_offset_);
   RunUntilKilled([&] {
-    core_ = std::make_unique<EmulatedSwitch>(config_, shared_state_, output, random_(),
-                                             now + clock_offset_, inherited_state);
+    core_ =
+        std::make_unique<EmulatedSwitch>(config_, shared_state_, output, seed, now + clock_offset_,
+                                         inherited_state, &heartbeat_->state());
   });
   deadline_ = earliest_batch_time_ = now;
 }
@@ -116,6 +120,7 @@ void SimulatedSwitch::Kill() {
   if (std::exchange(state_, ProcessState::kDead) == ProcessState::kDead) return;
   steps_until_kill_ = 0;
   core_.reset();
+  heartbeat_.reset();
   // The stored counters stay as the kill left them, for the next start to complete.
   const auto counters = std::make_unique<SwitchCounters>(shared_state_.counters());
   counters->RedoLastCommit();
@@ -146,6 +151,10 @@ void SimulatedSwitch::SetPaused(bool is_paused) {
 }
 
 void SimulatedSwitch::Receive(DatagramTrain train) {
+  if (IsHeartbeat(train.bytes)) {
+    if (heartbeat_) heartbeat_->Receive(std::move(train));
+    return;
+  }
   const Rate rate = config_.ports[train.port].rate;
   double capacity = model_.socket_buffer_bytes.value_or(std::max<size_t>(
       kStockSocketBufferBytes, std::lround(rate.GetBytesIn(config_.probe_period()))));
@@ -177,6 +186,19 @@ void SimulatedSwitch::NoticeHostActivity(HostPortIndex port, TimePoint now) {
 
 TimePoint SimulatedSwitch::GetWakeTime(TimePoint now) const {
   if (state_ != ProcessState::kRunning) return kNever;
+  return std::min(GetBatchTime(now), GetHeartbeatTime(now));
+}
+
+TimePoint SimulatedSwitch::GetHeartbeatTime(TimePoint now) const {
+  const TimePoint time = std::max(now, heartbeat_->GetWakeTime());
+  if (time == kNever || model_.heartbeats_preempt) return time;
+  const TimePoint run_time = std::max(time, stall_end_time_);
+  return config_.id < model_.duty_cycles.size()
+             ? model_.duty_cycles[config_.id].GetNextRunTime(run_time)
+             : run_time;
+}
+
+TimePoint SimulatedSwitch::GetBatchTime(TimePoint now) const {
   TimePoint ready_time = deadline_;
   for (const DatagramTrain& train : inbox_) {
     if (train.arrival_time >= ready_time) break;
@@ -193,6 +215,10 @@ TimePoint SimulatedSwitch::GetWakeTime(TimePoint now) const {
 }
 
 void SimulatedSwitch::RunBatch(TimePoint now) {
+  const bool is_heartbeat_due = GetHeartbeatTime(now) == now;
+  if (is_heartbeat_due) heartbeat_->Run(now, effects_);
+  effects_.has_batch = !is_heartbeat_due || GetBatchTime(now) == now;
+  if (!effects_.has_batch) return;
   RunUntilKilled([&] { RunCoreBatch(now); });
   if (state_ != ProcessState::kDead) return;
   for (size_t port = 0; port < host_ports_.size(); ++port) WakeHost(port);
@@ -220,6 +246,7 @@ void SimulatedSwitch::RunCoreBatch(TimePoint now) {
   stall_duration_ = random_.DrawFraction() < model_.stall_probability
                         ? DrawLogUniform(random_, model_.max_stall)
                         : Duration::zero();
+  stall_end_time_ = now + stall_duration_;
 }
 
 void SimulatedSwitch::SendDatagrams(PortIndex port, const DatagramBatch& batch) {

@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "core/custody/anonymous_custody_memory.h"
 #include "emulation/emulated_switch.h"
+#include "lab/sim/simulated_heartbeat.h"
 #include "lab/sim/stream_pipe.h"
 #include "lab/sim/underlay.h"
 
@@ -26,6 +27,8 @@ struct BatchEffects {
   std::vector<DatagramTrain> trains;
   // Hosts whose connection became readable or writable.
   std::vector<HostIndex> woken_hosts;
+  // False if only the heartbeat ran.
+  bool has_batch = false;
 };
 
 enum class ProcessState : uint8_t { kDead, kRunning, kPaused };
@@ -73,8 +76,10 @@ class SimulatedSwitch : private SwitchOutput {
   // Notes that a host wrote to, read from or closed its connection to `port`.
   void NoticeHostActivity(HostPortIndex port, TimePoint now);
 
-  // Returns when the next batch is due, no earlier than `now`; kNever unless the process runs.
+  // Returns when the next batch or heartbeat is due, no earlier than `now`; kNever unless the
+  // process runs.
   [[nodiscard]] TimePoint GetWakeTime(TimePoint now) const;
+  // Runs the heartbeat and the batch, as far as they are due.
   void RunBatch(TimePoint now);
   // The caller takes these after each batch.
   BatchEffects& effects() { return effects_; }
@@ -110,6 +115,8 @@ class SimulatedSwitch : private SwitchOutput {
   template <typename Work>
   void RunUntilKilled(Work work);
   void CountStep();
+  [[nodiscard]] TimePoint GetBatchTime(TimePoint now) const;
+  [[nodiscard]] TimePoint GetHeartbeatTime(TimePoint now) const;
   void RunCoreBatch(TimePoint now);
   void ResetHostPorts(size_t first_port);
   void ReadDatagrams();
@@ -127,6 +134,8 @@ class SimulatedSwitch : private SwitchOutput {
   std::unique_ptr<AnonymousCustodyMemory> custody_memory_;
   WriteProgress write_progress_;
   size_t steps_until_kill_ = 0;
+  // Both are null while the process is dead.
+  std::unique_ptr<SimulatedHeartbeat> heartbeat_;
   std::unique_ptr<EmulatedSwitch> core_;
   ProcessState state_ = ProcessState::kDead;
   Duration clock_offset_{};
@@ -140,6 +149,7 @@ class SimulatedSwitch : private SwitchOutput {
   TimePoint earliest_batch_time_;
   Duration wake_jitter_{};
   Duration stall_duration_{};
+  TimePoint stall_end_time_;
   BatchEffects effects_;
 };
 

@@ -12,7 +12,8 @@ TEST(SessionTest, LinkIsUncertainForThirtyPeriodsOfItsHandshake) {
   } listener;
   TestContext test(MakeLinkConfig(0));
   DatagramRecorder wire;
-  Link link(test.context, 0, wire, listener);
+  HeartbeatState heartbeats(test.context.config);
+  Link link(test.context, 0, wire, listener, heartbeats);
   for (const LinkGrade expected : {LinkGrade::kUncertain, LinkGrade::kMaxDown}) {
     test.context.now += 29 * test.context.limits.probe_period;
     link.CheckLiveness(/*spike_periods=*/0);

@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "core/routing/route_table.h"
+#include "core/wire/heartbeat.h"
 #include "lab/sim/scripted_hosts.h"
 #include "lab/sim/test_fabric.h"
 #include "lab/sim/traffic_driver.h"
@@ -169,27 +170,9 @@ TEST(LinkExpiryTest, RemovedLinkThatHealsWithLossIsHeardBeforeTheLastPathExpires
   }
 }
 
-TEST(LinkExpiryTest, RemovedLinkSendsKeepalivesOnlyWhileTheOtherPathsExpire) {
-  TestFabric fabric(BuildPod(2, 2));
-  const auto measure_probe_bytes = [&] {
-    const uint64_t start_count = fabric.GetLink(kUplink).tx_probe_bytes.Get();
-    fabric.RunFor(40ms);
-    return fabric.GetLink(kUplink).tx_probe_bytes.Get() - start_count;
-  };
-  fabric.Inject("cut", kUplink);
-  fabric.RunFor(2 * kHoldTimeout);
-  const uint64_t hello_bytes = measure_probe_bytes();
-  // One hello in four periods; a burst has 20 in each period.
-  EXPECT_LT(hello_bytes, 2000);
-  fabric.Inject("cut", "agg-0-1:tor-0-1");
-  EXPECT_GT(measure_probe_bytes(), 10 * hello_bytes);
-  fabric.RunFor(kHoldTimeout);
-  EXPECT_EQ(measure_probe_bytes(), hello_bytes);
-}
-
-// Removes kUplink by `action`, and cuts the other uplink. Returns kUplink's rate of hellos in bit/s
-// before and after that cut.
-std::pair<double, double> MeasureHelloRates(TestFabric& fabric, std::string_view action) {
+// Removes kUplink by `action`, and cuts the other uplink. Returns kUplink's rate of hellos and
+// heartbeats in bit/s before and after that cut.
+std::pair<double, double> MeasureRemovedLinkRates(TestFabric& fabric, std::string_view action) {
   const auto measure_rate = [&] {
     const uint64_t start_count = fabric.GetLink(kUplink).tx_probe_bytes.Get();
     fabric.RunFor(40ms);
@@ -204,30 +187,29 @@ std::pair<double, double> MeasureHelloRates(TestFabric& fabric, std::string_view
   return {start_bps, measure_rate()};
 }
 
-TEST(LinkExpiryTest, KeepalivesDoNotOverloadASlowRemovedLink) {
-  for (const char* action : {"cut", "cut-one-way"}) {
-    for (const double link_bps : {1e6, 2e6, 3e6, 4e6}) {
-      TestFabric fabric(BuildPod(2, 2, {}, link_bps));
-      EXPECT_LT(MeasureHelloRates(fabric, action).second, link_bps) << action;
+// The stream has 2,048 heartbeats in each hold_timeout, and at least one in each period.
+TEST(LinkExpiryTest, RemovedLinkSendsASteadyStream) {
+  // One hello of under 200 bytes in four periods.
+  constexpr double kMaxHelloBps = 8 * 200 / 4e-3;
+  for (const auto& [setting, copies_per_period] :
+       {std::pair("hold_timeout=100ms", 20), std::pair("hold_timeout=2100ms", 1)}) {
+    TestFabric fabric(BuildPod(2, 2, {setting}));
+    const auto [start_bps, end_bps] = MeasureRemovedLinkRates(fabric, "cut");
+    const double stream_bps = 8 * copies_per_period * kHeartbeatSize / 1e-3;
+    for (const double rate_bps : {start_bps, end_bps}) {
+      EXPECT_GT(rate_bps, stream_bps) << setting;
+      EXPECT_LT(rate_bps, stream_bps + kMaxHelloBps) << setting;
     }
   }
 }
 
-TEST(LinkExpiryTest, RemovedLinkSendsKeepalivesWithAHoldTimeoutOfManyPeriods) {
-  TestFabric fabric(BuildPod(2, 2, {"hold_timeout=2100ms"}));
-  const auto [start_bps, end_bps] = MeasureHelloRates(fabric, "cut");
-  EXPECT_GT(end_bps, 3 * start_bps);
-  // agg-0-0 hears the repair first, and tor-0-1 has yet to hear it.
-  fabric.Inject("heal", kUplink);
-  fabric.Inject("cut-one-way", kUplink);
-  fabric.RunFor(5ms);
-  fabric.Inject("cut", kUplink);
-  fabric.RunFor(5ms);
-  const uint64_t start_count = fabric.GetLink(kUplink).tx_probe_bytes.Get();
-  fabric.RunFor(40ms);
-  EXPECT_GT(
-      8 * static_cast<double>(fabric.GetLink(kUplink).tx_probe_bytes.Get() - start_count) / 0.04,
-      3 * start_bps);
+TEST(LinkExpiryTest, HeartbeatsDoNotOverloadASlowRemovedLink) {
+  for (const char* action : {"cut", "cut-one-way"}) {
+    for (const double link_bps : {1e6, 2e6, 3e6, 4e6}) {
+      TestFabric fabric(BuildPod(2, 2, {}, link_bps));
+      EXPECT_LT(MeasureRemovedLinkRates(fabric, action).second, link_bps) << action;
+    }
+  }
 }
 
 TEST(LinkExpiryTest, OnlyALinkBetweenMachinesWaitsForAnArpRetry) {
@@ -333,7 +315,7 @@ TEST(KnownIssueTest, OnlyLinkThatLosesAlmostAllDatagramsIsNotRemoved) {
                           "WaitForCutOff");
 }
 
-TEST(KnownIssueTest, PacketsSentAfterTheRepairOfAVeryLossyOnlyLinkArrive) {
+TEST(LinkExpiryTest, PacketsSentAfterTheRepairOfAVeryLossyOnlyLinkArrive) {
   size_t missing_count = 0;
   for (uint64_t seed = 1; seed <= 5; ++seed) {
     TestFabric fabric(BuildPod(2, 1), {}, seed);
@@ -350,10 +332,10 @@ TEST(KnownIssueTest, PacketsSentAfterTheRepairOfAVeryLossyOnlyLinkArrive) {
     fabric.RunFor(2 * kHoldTimeout);
     missing_count += hosts.CountMissingPackets() - 1;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missing_count, 0), "missing_count");
+  EXPECT_EQ(missing_count, 0);
 }
 
-TEST(KnownIssueTest, OneWayCutThatHealsWithLossJustBeforeTheLastPathExpiresLosesNoPacket) {
+TEST(LinkExpiryTest, OneWayCutThatHealsWithLossJustBeforeTheLastPathExpiresLosesNoPacket) {
   size_t missing_count = 0;
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     TestFabric fabric(BuildPod(2, 2), {}, seed);
@@ -370,10 +352,10 @@ TEST(KnownIssueTest, OneWayCutThatHealsWithLossJustBeforeTheLastPathExpiresLoses
     fabric.RunFor(2 * kHoldTimeout);
     missing_count += hosts.CountMissingPackets();
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missing_count, 0), "missing_count");
+  EXPECT_EQ(missing_count, 0);
 }
 
-TEST(KnownIssueTest, PacketsBehindAVeryLossyOneWayLinkAreGivenUpInTime) {
+TEST(LinkExpiryTest, PacketsBehindAVeryLossyOneWayLinkAreGivenUpInTime) {
   size_t late_count = 0;
   for (uint64_t seed = 1; seed <= 3; ++seed) {
     TestFabric fabric(BuildPod(2, 2), {}, seed);
@@ -393,7 +375,7 @@ TEST(KnownIssueTest, PacketsBehindAVeryLossyOneWayLinkAreGivenUpInTime) {
       fabric.RunFor(kHoldTimeout / 2);
     }
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
+  EXPECT_EQ(late_count, 0);
 }
 
 // The parameter is the seed.

@@ -1,6 +1,5 @@
 // A neighbor that runs rarely, or is far away, must not stop a flow or cost its packets.
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 
 #include "core/routing/route_table.h"
 #include "lab/sim/scripted_hosts.h"
@@ -127,12 +126,6 @@ bool IsStarvedTorRemoved(std::string_view loss, bool is_loss_first) {
   fabric.Inject("set-loss", "a:b", loss);
   if (is_loss_first) fabric.RunFor(100ms);
   fabric.SetSlow("b", 90ms);
-  // Only the real driver asks for keepalives.
-  fabric.SetBatchObserver([&](const SimulatedSwitch& process) {
-    if (process.config().name != "b") return;
-    const_cast<EmulatedSwitch&>(process.core())
-        .SendKeepalivesIfDue(fabric.now() + process.clock_offset() + 90ms);
-  });
   return fabric.WaitUntil(
       [&] { return fabric.GetSwitch("a").core().routes().GetStatus(1) == RouteStatus::kNone; }, 3s);
 }
@@ -141,10 +134,8 @@ TEST(SlowNeighborTest, StarvedSwitchWithManyLinksIsHeardOnItsLossyOne) {
   EXPECT_FALSE(IsStarvedTorRemoved("80%", /*is_loss_first=*/true));
 }
 
-// It has not measured the loss, so the link gets one keepalive in each run.
-TEST(KnownIssueTest, StarvedSwitchIsHeardOnALinkThatHasJustBecomeLossy) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(IsStarvedTorRemoved("90%", /*is_loss_first=*/false)),
-                          "IsStarvedTorRemoved");
+TEST(SlowNeighborTest, StarvedSwitchIsHeardOnALinkThatHasJustBecomeLossy) {
+  EXPECT_FALSE(IsStarvedTorRemoved("90%", /*is_loss_first=*/false));
 }
 
 }  // namespace

@@ -1,0 +1,199 @@
+#include "daemon/heartbeat_thread.h"
+
+#include <poll.h>
+#include <sched.h>
+#include <sys/syscall.h>
+#include <sys/timerfd.h>
+
+#include <cstring>
+
+#include "base/errors.h"
+
+namespace suvi {
+namespace {
+
+// The default of 8 MB would count against RLIMIT_AS.
+constexpr size_t kStackSize = 256 << 10;
+// Under a limit on tasks, the threads must not take those that the fabric's other processes need.
+// So a switch's first process creates its thread after this time, or with its first data.
+constexpr Duration kFirstCreationDelay = std::chrono::seconds(2);
+// With a probe period that is too short for the machine, threads that preempt would take all its
+// CPU time. So the thread may use these parts of the batches' CPU time and of the elapsed time, and
+// save up to kMaxCpuCredit. Beyond that its links go down, and the probe period falls back.
+constexpr int kBatchCpuTimeDivisor = 2;
+constexpr int kElapsedTimeDivisor = 400;
+constexpr Duration kMaxCpuCredit = std::chrono::milliseconds(10);
+// A thread without credit checks again after this time.
+constexpr Duration kCpuCreditInterval = std::chrono::milliseconds(10);
+// The CPU time without progress after which a switch hangs: this part of the probe period, and at
+// least kMinHangCpuTime.
+constexpr int kHangCpuTimeDivisor = 4;
+constexpr Duration kMinHangCpuTime = std::chrono::milliseconds(2);
+
+// The first version of the kernel's struct sched_attr, which glibc declares only since 2.41.
+struct SchedulerAttributes {
+  uint32_t size = sizeof(SchedulerAttributes);
+  uint32_t policy = SCHED_OTHER;
+  uint64_t flags = 0;
+  int32_t nice = 0;
+  uint32_t priority = 0;
+  uint64_t runtime_ns = 0;
+  uint64_t deadline_ns = 0;
+  uint64_t period_ns = 0;
+};
+
+// Takes the first of these that is permitted: the lowest real-time priority, the highest weight, or
+// the present one. With the last two, Linux 6.12 and later run a thread with a short time slice
+// first. Up to 6.5, a thread that has slept goes first anyway.
+void RaiseSchedulingPriority() {
+  constexpr uint64_t kMinSliceNs = 100'000;
+  for (const SchedulerAttributes& attributes :
+       {SchedulerAttributes{.policy = SCHED_FIFO, .priority = 1},
+        SchedulerAttributes{.nice = -20, .runtime_ns = kMinSliceNs},
+        SchedulerAttributes{.nice = nice(0), .runtime_ns = kMinSliceNs}}) {
+    if (syscall(SYS_sched_setattr, 0, &attributes, 0) == 0) return;
+  }
+}
+
+}  // namespace
+
+HeartbeatThread::HeartbeatThread(const SwitchConfig& config, SharedState state,
+                                 LinkSockets& sockets, uint64_t seed, RecoveryClock recovery_clock)
+    : shared_state_(state),
+      sockets_(sockets),
+      heartbeat_(config, state, *this, seed, GetMonotonicTime()),
+      timer_(CheckSystemCall(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC),
+                             "timerfd_create")),
+      late_time_(heartbeat_.state().late_time.Get()),
+      wake_time_(heartbeat_.GetWakeTime()),
+      recovery_clock_(recovery_clock) {
+  recovery_clock_->Advance(GetMonotonicTime());
+  hang_detector_.RecordProgress(kNever);
+  SetTimer(wake_time_);
+  if (state.counters().start_count.Get() == 0) {
+    creation_time_ = GetMonotonicTime() + kFirstCreationDelay;
+  } else {
+    StartThread();
+  }
+}
+
+HeartbeatThread::~HeartbeatThread() {
+  if (!thread_) return;
+  is_stopping_ = true;
+  SetTimer(GetMonotonicTime());
+  pthread_join(*thread_, nullptr);
+}
+
+bool HeartbeatThread::HasCarriedData() const {
+  for (size_t port = 0; port < shared_state_.port_count(); ++port) {
+    if (shared_state_.GetWireCounters(port).tx_data_packets.Get() > 0) return true;
+  }
+  return shared_state_.counters().delivered.Get() > 0;
+}
+
+void HeartbeatThread::StartThread() {
+  creation_time_ = kNever;
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, kStackSize);
+  const auto run = [](void* self) -> void* {
+    static_cast<HeartbeatThread*>(self)->Run();
+    return nullptr;
+  };
+  pthread_t thread = 0;
+  const int error = pthread_create(&thread, &attributes, run, this);
+  pthread_attr_destroy(&attributes);
+  if (error == 0) {
+    thread_ = thread;
+  } else {
+    PrintWarning(std::string("no heartbeat thread, so a wait for a core can take links down: ") +
+                 std::strerror(error));
+  }
+}
+
+void HeartbeatThread::FinishStart() {
+  const std::lock_guard lock(recovery_mutex_);
+  recovery_clock_.reset();
+}
+
+void HeartbeatThread::FinishBatch(TimePoint deadline) {
+  const TimePoint late_time = state().late_time.Get();
+  if (std::exchange(late_time_, late_time) != late_time) {
+    const TimePoint wake_time = heartbeat_.GetWakeTime();
+    if (std::exchange(wake_time_, wake_time) != wake_time) SetTimer(wake_time);
+    hang_detector_.SampleCpuTime();
+  }
+  const TimePoint now = GetMonotonicTime();
+  hang_detector_.RecordProgress(std::max(deadline, now));
+  if (creation_time_ != kNever && (now >= creation_time_ || HasCarriedData())) StartThread();
+}
+
+void HeartbeatThread::SetTimer(TimePoint time) {
+  const itimerspec setting{.it_value = ToTimespec(time.time_since_epoch())};
+  timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
+}
+
+void HeartbeatThread::Run() {
+  pthread_setname_np(pthread_self(), "heartbeat");
+  RaiseSchedulingPriority();
+  TimePoint deadline = GetMonotonicTime();
+  while (true) {
+    if (const std::lock_guard lock(recovery_mutex_); recovery_clock_) {
+      // Input must not wait for a distant deadline.
+      const TimePoint now = GetMonotonicTime();
+      deadline =
+          std::min({deadline, recovery_clock_->Advance(now), now + state().probe_period.Get()});
+    }
+    Wait(deadline);
+    if (is_stopping_) return;
+    const TimePoint now = GetMonotonicTime();
+    // A starved switch must still be heard several times before its links are removed.
+    const bool may_run = HasCpuCredit(now) || now >= run_time_ + state().GetStreamDelay();
+    deadline = may_run ? RunAgent(now) : now + kCpuCreditInterval;
+  }
+}
+
+void HeartbeatThread::Wait(TimePoint deadline) {
+  std::array<pollfd, 2> events{
+      {{timer_.get(), POLLIN}, {sockets_.heartbeat_socket().get(), POLLIN}}};
+  if (deadline == kNever) {
+    ppoll(events.data(), events.size(), nullptr, nullptr);
+  } else {
+    const timespec timeout = ToTimespec(std::max(deadline - GetMonotonicTime(), Duration::zero()));
+    ppoll(events.data(), 1, &timeout, nullptr);
+  }
+  uint64_t expiration_count = 0;
+  if (events[0].revents != 0)
+    std::ignore = read(timer_.get(), &expiration_count, sizeof(expiration_count));
+}
+
+TimePoint HeartbeatThread::RunAgent(TimePoint now) {
+  run_time_ = now;
+  heartbeat_.BeginRun(now);
+  const size_t foreign_count =
+      sockets_.ReceiveHeartbeats([this](PortIndex port, Bytes datagram, TimePoint arrival_time) {
+        heartbeat_.HandleDatagram(port, datagram, arrival_time);
+      });
+  if (foreign_count > 0) {
+    state().ignored_datagrams[IgnoreReason::kSource].Add(foreign_count);
+    state().update_count.Add();
+  }
+  const TimePoint deadline = heartbeat_.FinishRun();
+  return foreign_count > 0 ? std::min(deadline, now + state().probe_period.Get()) : deadline;
+}
+
+bool HeartbeatThread::HasCpuCredit(TimePoint now) {
+  const Duration balance = now.time_since_epoch() / kElapsedTimeDivisor +
+                           hang_detector_.GetCpuTime() / kBatchCpuTimeDivisor -
+                           ReadClock(CLOCK_THREAD_CPUTIME_ID);
+  full_balance_ = std::max(full_balance_, balance);
+  return full_balance_ - balance <= kMaxCpuCredit;
+}
+
+bool HeartbeatThread::IsSwitchHung() {
+  const Duration period = state().probe_period.Get();
+  return hang_detector_.IsHung(GetMonotonicTime(), period / 2,
+                               std::max(period / kHangCpuTimeDivisor, kMinHangCpuTime));
+}
+
+}  // namespace suvi

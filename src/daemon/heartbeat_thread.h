@@ -1,0 +1,80 @@
+#pragma once
+
+#include <pthread.h>
+
+#include <atomic>
+#include <mutex>
+
+#include "daemon/hang_detector.h"
+#include "daemon/io/link_sockets.h"
+#include "daemon/recovery_clock.h"
+#include "emulation/emulated_heartbeat.h"
+
+namespace suvi {
+
+// Drives a switch's EmulatedHeartbeat in a thread that preempts the batches, as far as the process
+// may ask for that; see journal/heartbeat.md. The thread that runs the batches constructs it, and
+// makes all calls.
+//
+// The batches postpone a timer in each probe period, so the thread of a healthy switch never wakes.
+class HeartbeatThread final : private HeartbeatOutput {
+ public:
+  // `config` and `sockets` must outlive the object. Until the thread exists, and if it cannot
+  // be created, RecordProgress does its work.
+  HeartbeatThread(const SwitchConfig& config, SharedState state, LinkSockets& sockets,
+                  uint64_t seed, RecoveryClock recovery_clock);
+  HeartbeatThread(const HeartbeatThread&) = delete;
+  HeartbeatThread& operator=(const HeartbeatThread&) = delete;
+  ~HeartbeatThread() override;
+
+  [[nodiscard]] HeartbeatState& state() { return heartbeat_.state(); }
+
+  // Stops the RecoveryClock.
+  void FinishStart();
+  // Call it after each bounded piece of work. Until the first call, the switch counts as alive.
+  void RecordProgress(TimePoint now) {
+    hang_detector_.RecordProgress(now);
+    if (!thread_ && now >= run_time_ + state().probe_period.Get()) RunAgent(now);
+  }
+  // The next batch is due at `deadline`.
+  void FinishBatch(TimePoint deadline);
+
+ private:
+  [[nodiscard]] bool HasCarriedData() const;
+  void StartThread();
+  void Run();
+  // Returns the next deadline.
+  TimePoint RunAgent(TimePoint now);
+  // Returns at `deadline` or at the timer, and without a deadline also on input.
+  void Wait(TimePoint deadline);
+  bool HasCpuCredit(TimePoint now);
+  void SetTimer(TimePoint time);
+
+  [[nodiscard]] bool IsSwitchHung() override;
+  void SendHeartbeats(PortIndex port, Bytes datagrams) override {
+    sockets_.SendHeartbeats(port, datagrams);
+  }
+
+  SharedState shared_state_;
+  LinkSockets& sockets_;
+  EmulatedHeartbeat heartbeat_;
+  HangDetector hang_detector_;
+  FileDescriptor timer_;
+  // As the batches last found them.
+  TimePoint late_time_;
+  TimePoint wake_time_;
+  // Of the last RunAgent.
+  TimePoint run_time_;
+  // The maximum so far of the CPU time that the thread has earned less what it has used.
+  Duration full_balance_ = Duration::min() / 2;
+
+  // The batches take it only in FinishStart.
+  std::mutex recovery_mutex_;
+  std::optional<RecoveryClock> recovery_clock_;
+  std::atomic<bool> is_stopping_ = false;
+  // When to create the thread at the latest; kNever after the attempt.
+  TimePoint creation_time_ = kNever;
+  std::optional<pthread_t> thread_;
+};
+
+}  // namespace suvi
