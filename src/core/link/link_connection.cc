@@ -240,13 +240,12 @@ void LinkConnection::FinishRecords(DatagramWriter& writer) {
   size_discovery_.RecordSentSize(writer.largest_datagram_size());
 }
 
-void LinkConnection::EndPeriod() {
+uint64_t LinkConnection::EndPeriod() {
   // A datagram that is missing for less than a period may only have been overtaken.
-  const auto lost_count =
-      static_cast<uint16_t>(records_.incoming_window.missing_count() + repaired_count_);
-  const bool has_decreased = static_cast<int16_t>(lost_count - suspected_lost_count_) < 0;
-  reported_lost_count_ = has_decreased ? lost_count : suspected_lost_count_;
-  suspected_lost_count_ = lost_count;
+  const uint64_t lost_count = records_.incoming_window.missing_count() + repaired_count_;
+  const uint64_t previous_count = reported_lost_count_;
+  reported_lost_count_ = std::min(lost_count, std::exchange(suspected_lost_count_, lost_count));
+  return std::max(reported_lost_count_, previous_count) - previous_count;
 }
 
 size_t LinkConnection::HandleLossReport(uint16_t lost_datagram_count) {

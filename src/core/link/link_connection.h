@@ -58,8 +58,8 @@ class LinkConnection {
   void BeginRecords(DatagramWriter& writer);
   void FinishRecords(DatagramWriter& writer);
 
-  // Call once a probe period.
-  void EndPeriod();
+  // Call once a probe period. Returns the increase of lost_datagram_count, without its modulus.
+  uint64_t EndPeriod();
   // Incoming datagrams of this session that have been missing for a whole period, modulo 2^16.
   [[nodiscard]] uint16_t lost_datagram_count() const { return reported_lost_count_; }
   // Takes the neighbor's lost_datagram_count, and returns the number of newly lost datagrams.
@@ -122,10 +122,10 @@ class LinkConnection {
   uint16_t largest_received_size_ = 0;
   SizeMessage pending_size_reply_;
   // Incoming losses that a repetition has replaced.
-  uint16_t repaired_count_ = 0;
+  uint64_t repaired_count_ = 0;
   // Incoming losses at the end of the last period, and those of them that have not arrived since.
-  uint16_t suspected_lost_count_ = 0;
-  uint16_t reported_lost_count_ = 0;
+  uint64_t suspected_lost_count_ = 0;
+  uint64_t reported_lost_count_ = 0;
   // Outgoing losses that the neighbor has reported.
   uint16_t outgoing_lost_count_ = 0;
 };

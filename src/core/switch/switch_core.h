@@ -2,6 +2,7 @@
 
 #include "core/link/neighbor_scales.h"
 #include "core/link/probe_pacer.h"
+#include "core/link/socket_overflows.h"
 #include "core/switch/edge.h"
 
 namespace suvi {
@@ -84,6 +85,8 @@ class SwitchCore : private LinkListener {
   HeartbeatState& heartbeats_;
   uint64_t heartbeat_update_count_ = 0;
   std::vector<Link> links_;
+  SocketOverflows overflows_{context_.counters.ignored_datagrams[IgnoreReason::kSocketOverflow],
+                             context_.config.settings.udp_offload};
   ProbePacer pacer_;
   NeighborScales neighbor_scales_;
   RouteTable routes_;
