@@ -99,8 +99,6 @@ def test_repeated_short_carrier_losses_end_no_session(
     assert count_resets_after_carrier_losses(make_fabric, namespace_prefixes) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="Linux sends no ARP request when the carrier returns")
 def test_carrier_losses_beside_another_sender_end_no_session(
         make_fabric: Callable[[], Fabric],
         namespace_prefixes: list[tuple[str, ...]]) -> None:  # noqa: F811

@@ -53,16 +53,34 @@ CarrierWatch::CarrierWatch(const SwitchConfig& config)
       paths_(config.ports.size()) {}
 
 // Neither call takes the RTNL lock.
-ifreq CarrierWatch::FindInterface(PortIndex port) {
+void CarrierWatch::LookUpRoute(PortIndex port) {
   const RouteRequest request(config_.endpoint, config_.ports[port].neighbor_endpoint);
-  ifreq interface {};
+  Path& path = paths_[port];
+  path.interface = {};
   try {
-    interface.ifr_ifindex =
-        ReadAttribute<rtmsg, int>(route_socket_.SendRequest(RTM_GETROUTE, 0, request), RTA_OIF);
+    const std::vector<std::byte> route = route_socket_.SendRequest(RTM_GETROUTE, 0, request);
+    path.interface_index = path.interface.ifr_ifindex = ReadAttribute<rtmsg, int>(route, RTA_OIF);
+    path.next_hop = ReadAttribute<rtmsg>(route, RTA_GATEWAY, request.destination_address.value);
   } catch (const std::system_error&) {
-    return {};
+    return;
   }
-  return ioctl(ioctl_socket_.get(), SIOCGIFNAME, &interface) == 0 ? interface : ifreq {};
+  if (ioctl(ioctl_socket_.get(), SIOCGIFNAME, &path.interface) != 0) path.interface = {};
+}
+
+void CarrierWatch::DeleteUnresolvedEntry(const Path& path) try {
+  struct Request {
+    ndmsg header;
+    Attribute<NDA_DST, uint32_t> address;
+  };
+  const Request request{{.ndm_family = AF_INET, .ndm_ifindex = path.interface_index},
+                        Attribute<NDA_DST, uint32_t>(path.next_hop)};
+  const std::vector<std::byte> response = route_socket_.SendRequest(RTM_GETNEIGH, 0, request);
+  ndmsg entry{};
+  std::memcpy(&entry, response.data(), std::min(sizeof entry, response.size()));
+  if (entry.ndm_state == NUD_INCOMPLETE)
+    route_socket_.SendRequest(RTM_DELNEIGH, NLM_F_ACK, request);
+} catch (const std::system_error&) {
+  // There is no entry, or the process lacks CAP_NET_ADMIN.
 }
 
 bool CarrierWatch::HasAnyCarrier(TimePoint now) {
@@ -82,7 +100,7 @@ bool CarrierWatch::CanSend(PortIndex port, TimePoint now) {
   Path& path = paths_[port];
   const bool was_down = path.down_time > path.running_time;
   if (now >= path.lookup_time + (was_down ? config_.probe_period() : kRouteLookupInterval)) {
-    path.interface = FindInterface(port);
+    LookUpRoute(port);
     path.lookup_time = now;
   }
   if (path.interface.ifr_name[0] == '\0') return true;
@@ -100,6 +118,11 @@ bool CarrierWatch::CanSend(PortIndex port, TimePoint now) {
   }
   if (!std::exchange(path.has_other_carrier, false) && was_down)
     path.resume_time = now + kCarrierSettleTime;
+  if (was_down) path.repair_time = now + kCarrierSettleTime;
+  if (now >= path.repair_time) {
+    path.repair_time = kNever;
+    DeleteUnresolvedEntry(path);
+  }
   path.running_time = now;
   return now >= path.resume_time;
 }

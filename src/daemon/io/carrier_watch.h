@@ -18,6 +18,8 @@ namespace suvi {
 //
 // Nothing is withheld if any interface but loopback has a carrier. A firewall mark or a multipath
 // route may lead there, which no route lookup shows, and a dormant interface may carry traffic.
+// Those datagrams, or another program's, still create the entry. So a process with CAP_NET_ADMIN
+// also deletes it when the carrier returns.
 class CarrierWatch {
  public:
   // `config` must outlive the object.
@@ -29,6 +31,9 @@ class CarrierWatch {
   struct Path {
     // Its name is empty if there is no route.
     ifreq interface {};
+    int interface_index = 0;
+    // In network byte order.
+    uint32_t next_hop = 0;
     TimePoint lookup_time = TimePoint::min();
     // When an interface of this path was last found running, and last found not running.
     TimePoint running_time = TimePoint::min();
@@ -37,9 +42,12 @@ class CarrierWatch {
     bool has_other_carrier = true;
     // No datagram is sent before this time.
     TimePoint resume_time = TimePoint::min();
+    // When to call DeleteUnresolvedEntry.
+    TimePoint repair_time = kNever;
   };
 
-  [[nodiscard]] ifreq FindInterface(PortIndex port);
+  void LookUpRoute(PortIndex port);
+  void DeleteUnresolvedEntry(const Path& path);
   [[nodiscard]] bool HasAnyCarrier(TimePoint now);
 
   const SwitchConfig& config_;
