@@ -24,8 +24,8 @@ FaultTimeline::FaultTimeline(const Topology& topology, std::span<const Incident>
     if (!is_failure && incident.kind != IncidentKind::kUnplannedPause) continue;
     incidents_[std::minmax({incident.target, incident.peer.value_or(incident.target)})].push_back(
         &incident);
-    if (!is_failure) continue;
-    if (StopsTraffic(incident)) failures_.push_back(&incident);
+    if (!is_failure || !StopsTraffic(incident)) continue;
+    failures_.push_back(&incident);
     change_times_.insert(change_times_.end(), {incident.begin, incident.end});
   }
   std::ranges::sort(change_times_);
@@ -125,68 +125,39 @@ const std::vector<std::vector<WireIndex>>& FaultTimeline::GetHops(RackPair racks
   return entry->second;
 }
 
-CapacityLoss FaultTimeline::MeasureWireLoss(WireIndex wire, Duration time) const {
-  const Incident* fault = FindLinkFailure(wire, time);
-  if (fault == nullptr) {
-    fault = FindLatest(GetTarget(wire), time, {}, [](const Incident&) { return true; });
-  }
-  if (fault == nullptr || fault->kind != IncidentKind::kFailure) return {};
-  return {fault, fault->severity};
-}
-
-std::vector<CapacityLoss> FaultTimeline::MeasureHopLosses(RackPair racks, Duration time) {
-  const std::vector<std::vector<WireIndex>>& hops = GetHops(racks);
-  std::map<WireIndex, CapacityLoss> losses;
-  std::vector<WireIndex> wires;
-  for (const std::vector<WireIndex>& hop : hops) wires.insert(wires.end(), hop.begin(), hop.end());
-  for (const WireIndex wire : wires) losses[wire] = MeasureWireLoss(wire, time);
-  // A wire is also lost to these racks if all wires before it are, or all after it. `end` is 0 for
-  // the first and 1 for the second case.
-  const auto propagate_losses = [&](WireIndex end) {
-    // By switch: the least loss among its wires of the previous hop.
-    std::map<SwitchId, CapacityLoss> least_losses;
-    for (const WireIndex wire : wires) {
-      CapacityLoss& loss = losses[wire];
-      const CapacityLoss inherited = least_losses[GetSender(topology_, wire ^ end)];
-      if (inherited.share >= 1 && loss.share < 1) loss = inherited;
-      CapacityLoss& least =
-          least_losses.try_emplace(GetReceiver(topology_, wire ^ end), loss).first->second;
-      if (loss.share < least.share) least = loss;
+CapacityLoss FaultTimeline::SumLosses(std::span<const WireIndex> wires, Duration time) const {
+  std::map<const Incident*, double> lost_bps;
+  double total_bps = 0;
+  for (const WireIndex wire : wires) {
+    const double rate_bps = topology_.links[wire / 2].rate.bits_per_second();
+    total_bps += rate_bps;
+    const Incident* fault = FindLinkFailure(wire, time);
+    if (fault == nullptr) {
+      fault = FindLatest(GetTarget(wire), time, {}, [](const Incident&) { return true; });
     }
-  };
-  propagate_losses(0);
-  std::ranges::reverse(wires);
-  propagate_losses(1);
-
-  std::vector<CapacityLoss> hop_losses;
-  for (const std::vector<WireIndex>& hop : hops) {
-    std::map<const Incident*, double> lost_bps;
-    double total_bps = 0;
-    for (const WireIndex wire : hop) {
-      const double rate_bps = topology_.links[wire / 2].rate.bits_per_second();
-      total_bps += rate_bps;
-      if (losses[wire].fault != nullptr)
-        lost_bps[losses[wire].fault] += losses[wire].share * rate_bps;
-    }
-    CapacityLoss& sum = hop_losses.emplace_back();
-    for (const auto& [fault, bps] : lost_bps) {
-      sum.share += bps / total_bps;
-      if (sum.fault == nullptr || bps >= lost_bps.at(sum.fault)) sum.fault = fault;
+    if (fault != nullptr && fault->kind == IncidentKind::kFailure) {
+      lost_bps[fault] += fault->severity * rate_bps;
     }
   }
-  return hop_losses;
+  CapacityLoss loss;
+  for (const auto& [fault, bps] : lost_bps) {
+    loss.share += bps / total_bps;
+    if (loss.fault == nullptr || bps >= lost_bps.at(loss.fault)) loss.fault = fault;
+  }
+  return loss;
 }
 
 CapacityLoss FaultTimeline::MeasureHopLoss(WireIndex wire, RackPair racks, Duration time) {
+  if (incidents_.empty()) return {};
   const std::vector<std::vector<WireIndex>>& hops = GetHops(racks);
-  if (change_times_.empty() || hops.empty()) return {};
-  std::vector<CapacityLoss>& losses = hop_losses_[{racks, GetEpoch(time)}];
-  if (losses.empty()) losses = MeasureHopLosses(racks, time);
-  for (size_t hop = 0; hop < hops.size(); ++hop) {
-    if (std::ranges::binary_search(hops[hop], wire)) return losses[hop];
+  for (const std::vector<WireIndex>& hop : hops) {
+    if (std::ranges::binary_search(hop, wire)) return SumLosses(hop, time);
   }
-  const Incident* fault = std::ranges::max(losses, {}, &CapacityLoss::share).fault;
-  return {fault, fault != nullptr ? 1.0 : 0.0};
+  CapacityLoss largest;
+  for (const std::vector<WireIndex>& hop : hops) {
+    if (const CapacityLoss loss = SumLosses(hop, time); loss.share > largest.share) largest = loss;
+  }
+  return {largest.fault, largest.fault != nullptr ? 1.0 : 0.0};
 }
 
 }  // namespace suvi

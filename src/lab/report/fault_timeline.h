@@ -44,7 +44,7 @@ class FaultTimeline {
   CapacityLoss MeasureHopLoss(WireIndex wire, RackPair racks, Duration time);
   // Returns the wires of the intact fabric's shortest paths, by the distance of their sender.
   const std::vector<std::vector<WireIndex>>& GetHops(RackPair racks);
-  [[nodiscard]] CapacityLoss MeasureWireLoss(WireIndex wire, Duration time) const;
+  [[nodiscard]] CapacityLoss SumLosses(std::span<const WireIndex> wires, Duration time) const;
 
  private:
   // The switch twice, or the link's two switches in ascending order.
@@ -57,8 +57,6 @@ class FaultTimeline {
   // Counts the instants up to `time` at which a failure began or ended.
   [[nodiscard]] size_t GetEpoch(Duration time) const;
   [[nodiscard]] const Incident* FindSeparation(RackPair racks, Duration time) const;
-  // Indexed like GetHops.
-  std::vector<CapacityLoss> MeasureHopLosses(RackPair racks, Duration time);
 
   const Topology& topology_;
   // In order of begin, as are the values of `incidents_`.
@@ -68,7 +66,6 @@ class FaultTimeline {
   // Caches.
   std::map<RackPair, std::vector<std::vector<WireIndex>>> hops_;
   std::map<std::pair<RackPair, size_t>, const Incident*> separations_;
-  std::map<std::pair<RackPair, size_t>, std::vector<CapacityLoss>> hop_losses_;
 };
 
 }  // namespace suvi

@@ -204,7 +204,7 @@ std::optional<Wait> WaitLocator::FindFullUplinks(HostIndex destination, Duration
   for (const WireIndex wire : hops.front()) {
     const uint64_t bytes = load.SumBytes(wire, first_period, load.bin_periods);
     total_bytes += static_cast<double>(bytes);
-    total_capacity += (1 - faults_.MeasureWireLoss(wire, time).share) *
+    total_capacity += (1 - faults_.SumLosses({&wire, 1}, time).share) *
                       evidence_.topology.links[wire / 2].rate.GetBytesIn(load.bin_periods * period);
     if (bytes > max_bytes) busiest_wire = wire;
     max_bytes = std::max(max_bytes, bytes);
