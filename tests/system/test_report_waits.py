@@ -3,14 +3,15 @@
 import json
 import re
 import shutil
+import time
 from base64 import b64decode
 from pathlib import Path
 from typing import Any, Sequence
 
 import pytest
 
-from flow_runs import generate_flows, read_flows, run_flows
-from harness import REPOSITORY, run_suvi
+from flow_runs import generate_flows, read_flows, run_flows, spawn_runs
+from harness import REPOSITORY, TIMEOUT_S, run_suvi, start_two_machines
 from test_report import DOWN_CELL, get_cells, read_page_data, read_run, render_page, simulate
 
 needs_chromium = pytest.mark.skipif(not shutil.which("chromium"), reason="needs chromium")
@@ -145,6 +146,22 @@ def test_real_processes_show_a_pause(fabric, tmp_path: Path) -> None:
     assert json.loads((fabric.directory / "evidence.json").read_text())["fabric"]["waits"]
     flow = read_run(fabric.directory, output_directory=tmp_path)["longest_flows"][0]
     assert flow["detail"].startswith("pause tor-1-0")
+
+
+def test_merged_run_shows_a_wait_on_another_machine(make_fabric, tmp_path: Path) -> None:
+    machines = start_two_machines(make_fabric)
+    flows, faults = tmp_path / "input.csv", tmp_path / "faults.csv"
+    # The second row is the first of its machine's flows.csv.
+    flows.write_text("flow_id,start_s,src_host,dst_host,size_bytes\n"
+                     "other,0,6,7,1000\nslow,1,0,4,1000\n")
+    faults.write_text("at_s,action,target,value\n" + "".join(
+        f"0.9,set-delay,tor-1-0:agg-1-{plane},300ms\n" for plane in (0, 1)))
+    for process in spawn_runs(machines, flows, time.time() + 3, "--faults", faults):
+        process.wait(timeout=TIMEOUT_S)
+    run = read_run(*(machine.directory for machine in machines), output_directory=tmp_path)
+    flow = run["longest_flows"][0]
+    assert flow["id"] == "slow" and flow["detail"].startswith("set-delay")
+    assert "tor-1-0" in flow["detail"]
 
 
 @pytest.mark.parametrize("directory", sorted(
