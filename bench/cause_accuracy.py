@@ -30,7 +30,7 @@ MIN_CONFIRMED_SHARE = 0.95
 MIN_SLOWED_SHARE = 0.5
 # The page attributes a time of up to this multiple of the ideal one to the flow's size.
 MAX_SLOWDOWN_OF_SIZE = 1.1
-DURATION_S = 1.0
+LINK_DELAY_MS = 0.1
 
 
 @dataclass
@@ -67,53 +67,55 @@ class Row(NamedTuple):
 
 
 def draw_episode(generator: random.Random, pod_count: int, plane_count: int,
-                 rate_mbit: int) -> list[Fault]:
+                 rates_mbit: tuple[int, int], speedup: int) -> list[Fault]:
+    """`rates_mbit` are those of a ToR's links and of a spine's."""
     pod, plane = generator.randrange(pod_count), generator.randrange(plane_count)
     tor, agg = f"tor-{pod}-{generator.randrange(2)}", f"agg-{pod}-{plane}"
     spine = f"spine-{plane}-{generator.randrange(2)}"
     link = generator.choice([f"{tor}:{agg}", f"{tor}:{agg}", f"{agg}:{spine}"])
     switch = generator.choice([tor, agg, spine])
-    begin_s = round(generator.uniform(0, 0.7) * DURATION_S, 3)
-    end_s = round(begin_s + generator.uniform(0.03, 0.6) * DURATION_S, 3)
-    slow_rate = f"{generator.choice([0.1, 0.3, 0.6]) * rate_mbit:g}Mbit"
+    begin_s = round(generator.uniform(0, 0.7), 3)
+    end_s = round(begin_s + generator.uniform(0.03, 0.6), 3) / speedup
+    begin_s /= speedup
+    slow_rate = f"{generator.choice([0.1, 0.3, 0.6]) * rates_mbit[0]:g}Mbit"
     fault, repair = generator.choice([
         (Fault(begin_s, "kill", switch), Fault(end_s, "restart", switch)),
         (Fault(begin_s, "pause", switch), Fault(end_s, "resume", switch)),
         (Fault(begin_s, "cut", link), Fault(end_s, "heal", link)),
         (Fault(begin_s, "set-rate", link, slow_rate),
-         Fault(end_s, "set-rate", link, f"{rate_mbit}Mbit")),
-        (Fault(begin_s, "set-delay", link, generator.choice(["1ms", "5ms", "20ms", "50ms"])),
-         Fault(end_s, "set-delay", link, "100us")),
+         Fault(end_s, "set-rate", link, f"{rates_mbit[spine in link]}Mbit")),
+        (Fault(begin_s, "set-delay", link, f"{generator.choice([1, 5, 20, 50]) / speedup:f}ms"),
+         Fault(end_s, "set-delay", link, f"{LINK_DELAY_MS / speedup:f}ms")),
         (Fault(begin_s, "set-loss", link, generator.choice([0.01, 0.05, 0.3])),
          Fault(end_s, "set-loss", link, 0)),
     ])
     return [fault, repair] if fault.target == tor or generator.random() < 0.5 else [fault]
 
 
-def draw_scenario(seed: int) -> Scenario:
+def draw_scenario(seed: int, speedup: int = 1) -> Scenario:
     generator = random.Random(seed)
     pod_count, plane_count = generator.choice([2, 3, 4]), generator.choice([2, 4])
-    rate_mbit = generator.choice([10, 20, 50])
+    rate_mbit = generator.choice([10, 20, 50]) * speedup
     spine_rate_mbit = rate_mbit * generator.choice([1, 1, 2, 4])
     topology_options = [
         f"--pods={pod_count}", "--tors-per-pod=2", f"--aggs-per-pod={plane_count}",
         "--spines-per-plane=2", f"--hosts-per-rack={plane_count}", f"--link-rate={rate_mbit}Mbit",
-        f"--spine-link-rate={spine_rate_mbit}Mbit",
+        f"--spine-link-rate={spine_rate_mbit}Mbit", f"--link-delay={LINK_DELAY_MS / speedup:f}ms",
         f"--set=policy={generator.choice(['suvi'] * 4 + ['ecmp', 'letflow'])}"]
     if generator.random() < 0.25:  # The long intervals of the reference fabric.
-        topology_options += ["--set=probe_period=50ms", "--set=batch_interval=25ms"]
+        topology_options += [f"--set=probe_period={50 / speedup:f}ms",
+                             f"--set=batch_interval={25 / speedup:f}ms"]
     load = f"--load={generator.choice([0.3, 0.5, 0.7, 0.85])}"
     steps = f"--steps={generator.choice([1, 2, 4])}"
     workload_options = generator.choice([
         ["storage", load], ["storage", load], ["uniform", load], ["bursts"], ["mixed"],
         ["permutation", steps], ["permutation", steps, "--inter-pod"], ["all-to-all"],
         ["incast", "--senders=3"], ["all-reduce", "--group-size=4"],
-    ]) + [f"--duration={DURATION_S}s", f"--seed={seed}"]
+    ]) + [f"--duration={1 / speedup:f}s", f"--seed={seed}"]
     episodes: dict[str, list[Fault]] = {}
     for _ in range(generator.choice([1, 2, 2, 3])):
-        episode = draw_episode(generator, pod_count, plane_count, rate_mbit)
-        if "spine" in episode[0].target and episode[-1].value == f"{rate_mbit}Mbit":
-            episode[-1] = episode[-1]._replace(value=f"{spine_rate_mbit}Mbit")
+        episode = draw_episode(generator, pod_count, plane_count, (rate_mbit, spine_rate_mbit),
+                               speedup)
         episodes.setdefault(episode[0].target, episode)
     return Scenario(topology_options, workload_options, list(episodes.values()))
 
@@ -154,7 +156,7 @@ def list_named_faults(record: dict[str, Any], faults: Sequence[str]) -> list[str
 
 
 def measure_seed(options: argparse.Namespace, seed: int) -> list[Row]:
-    scenario = draw_scenario(seed)
+    scenario = draw_scenario(seed, options.speedup)
     directory = options.output_dir / str(seed)
     directory.mkdir(parents=True, exist_ok=True)
     for name, arguments in (
@@ -216,6 +218,8 @@ def main() -> int:
     parser.add_argument("--seeds", type=int, default=200, help="the number of runs with faults")
     parser.add_argument("--jobs", type=int, help="seeds at a time (default: one for each core)")
     parser.add_argument("--real", action="store_true", help="run processes, one seed at a time")
+    parser.add_argument("--speedup", type=int, default=1,
+                        help="multiplies the rates of 10 to 50 Mbit/s, and divides all times")
     parser.add_argument("--simulate-option", action="append", default=[],
                         help="an option for `suvi simulate`; repeatable")
     parser.add_argument("--output-dir", type=Path, help="keeps the runs, and each row in rows.json")

@@ -138,6 +138,12 @@ def test_job_shows_the_waits_of_its_chain_of_flows(tmp_path: Path) -> None:
     assert times_s["between flows"] == pytest.approx(0.05)
 
 
+def test_crash_that_lost_nothing_is_not_named_for_an_incomplete_flow(tmp_path: Path) -> None:
+    faults = ["0.1,kill,tor-0-0,", "0.2,restart,tor-0-0,", "0.5,kill,tor-1-0,", "0.6,wipe,tor-1-0,"]
+    run = read_run(simulate(tmp_path / "run", ["a,0,0,4,1500000"], faults))
+    assert [flow["detail"] for flow in run["incomplete_flows"]] == ["kill tor-1-0 at 0.500 s"]
+
+
 def test_real_processes_show_a_pause(fabric, tmp_path: Path) -> None:
     flows = generate_flows(fabric, "permutation", "--duration=500ms")
     faults = tmp_path / "faults.csv"

@@ -264,11 +264,18 @@ const Incident* DelayAnalyzer::FindLossFault(const FlowResult& flow, std::string
   // Every packet of the flow needs both ToRs, and a path between them. The first loss decides.
   for (const Incident& incident : incidents_) {
     if (incident.kind != IncidentKind::kFailure || incident.end < flow.start) continue;
-    const bool is_at_source = !incident.peer && incident.target == racks.source;
-    const bool is_at_destination = !incident.peer && incident.target == racks.destination;
-    // A crash of the source's ToR closes the host's port, with the frames that it has not read.
-    if (incident.is_crash && is_at_source) return &incident;
-    if (incident.has_lost_state && is_at_destination) return &incident;
+    const bool is_at_own_tor =
+        !incident.peer && (incident.target == racks.source || incident.target == racks.destination);
+    // A port that closes takes the frames with it that were not read.
+    const auto is_own_failure = [&](const PortFailure& failure) {
+      return (failure.host == flow.source || failure.host == flow.destination) &&
+             GetHostLocation(topology, failure.host).rack == incident.target &&
+             failure.time >= incident.begin && failure.time - recovery_time <= incident.end;
+    };
+    if (is_at_own_tor && (incident.has_lost_state ||
+                          std::ranges::any_of(evidence_.hosts.port_failures, is_own_failure))) {
+      return &incident;
+    }
     const Duration begin = std::max(incident.begin, flow.start);
     const Duration expiry_time =
         std::clamp(begin + evidence_.GetHoldTimeout(racks.source, {begin, end}) - recovery_time,

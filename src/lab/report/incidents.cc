@@ -109,7 +109,6 @@ void AddFaults(const Evidence& evidence, std::vector<Incident>& incidents) {
       incident.severity = ComputeLinkSeverity(fault, configured.GetLink(wire), topology.settings);
     }
     const bool is_start = IsStart(fault.action) && !record.is_handover;
-    incident.is_crash = is_start || fault.action == FaultAction::kKill;
     incident.has_lost_state = is_start && !record.has_kept_state;
     state.Apply(fault);
     if (effect.has_changed_state) {
@@ -117,7 +116,6 @@ void AddFaults(const Evidence& evidence, std::vector<Incident>& incidents) {
       if (entry) {
         Incident& previous = incidents[entry.mapped()];
         previous.end = record.end;
-        previous.is_crash |= incident.is_crash;
         previous.has_lost_state = incident.has_lost_state;
       }
     }

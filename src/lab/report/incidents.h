@@ -27,9 +27,7 @@ struct Incident {
   Fault fault;
   // The share of its switch's or link's capacity that a failure can take away.
   double severity = 1;
-  // It ended the switch's process without a handover.
-  bool is_crash = false;
-  // The switch's next process did not recover the packets of that one.
+  // The switch's next process did not recover the packets of the stopped one.
   bool has_lost_state = false;
 };
 
