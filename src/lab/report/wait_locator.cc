@@ -18,6 +18,13 @@ bool IsActive(const WaitSpan& span, Duration time) { return span.begin <= time &
 
 bool IsInFabric(WaitKind kind) { return kind > kIngress && kind != kResequencing; }
 
+std::span<const WaitSpan* const> FindSpans(
+    const std::map<uint32_t, std::vector<const WaitSpan*>>& spans, uint32_t key) {
+  const auto entry = spans.find(key);
+  if (entry == spans.end()) return {};
+  return entry->second;
+}
+
 // Returns the span with the longest wait among those that `predicate` accepts, or null.
 template <typename Predicate>
 const WaitSpan* FindLongest(std::span<const WaitSpan* const> spans, Duration time,
@@ -57,12 +64,12 @@ WaitLocator::WaitLocator(const Evidence& evidence, FaultTimeline& faults,
       recovery_time_(kFailoverPeriods * evidence.probe_period()) {
   for (const WaitSpan* span : spans) {
     if (span->kind == kLinkLoss || span->kind == kQueueDiscard) {
-      losses_.emplace(span->flow_key, span);
+      losses_[span->flow_key].push_back(span);
     } else if (span->kind == kPortPause) {
       if (span->location == source) pauses_.push_back(span);
     } else {
       channel_spans_[span->destination].push_back(span);
-      if (span->kind == kRetransmission) retransmissions_.emplace(span->flow_key, span);
+      if (span->kind == kRetransmission) retransmissions_[span->flow_key].push_back(span);
       if (span->kind <= kRetransmission && span->location == source) port_spans_.push_back(span);
       if (span->flow_key == flow_key && span->destination == destination) {
         flow_spans_.push_back(span);
@@ -94,12 +101,11 @@ std::optional<Wait> WaitLocator::FindPacketWait(Duration time) const {
 }
 
 std::optional<Wait> WaitLocator::FindChannelWait(Duration time, Duration max_wait) const {
-  const auto channel = channel_spans_.find(destination_);
-  if (channel == channel_spans_.end()) return std::nullopt;
-  const WaitSpan* span = FindLongest(channel->second, time, [&](const WaitSpan& candidate) {
-    return candidate.wait <= max_wait && candidate.kind >= kIngress &&
-           candidate.kind != kRetransmission;
-  });
+  const WaitSpan* span =
+      FindLongest(FindSpans(channel_spans_, destination_), time, [&](const WaitSpan& candidate) {
+        return candidate.wait <= max_wait && candidate.kind >= kIngress &&
+               candidate.kind != kRetransmission;
+      });
   if (span == nullptr) return std::nullopt;
   return IsInFabric(span->kind) ? DescribeSpan(*span, time) : FollowChannel(*span, time);
 }
@@ -216,8 +222,7 @@ std::optional<Wait> WaitLocator::FindFullUplinks(HostIndex destination, Duration
 bool WaitLocator::IsSuperseded(const WaitSpan& span, Duration time) const {
   if (span.kind != kSwitch && span.kind != kNoRoute) return false;
   bool is_resent = false;
-  const auto [first, last] = retransmissions_.equal_range(span.flow_key);
-  for (const auto& [key, retransmission] : std::ranges::subrange(first, last)) {
+  for (const WaitSpan* retransmission : FindSpans(retransmissions_, span.flow_key)) {
     if (IsActive(*retransmission, time)) return false;
     is_resent |= span.begin < retransmission->end && retransmission->end <= time &&
                  retransmission->end > span.end - span.wait;
@@ -231,8 +236,7 @@ const WaitSpan* WaitLocator::FindLoss(const WaitSpan& retransmission, Duration t
     return std::pair(loss.begin > time, std::chrono::abs(loss.begin - time));
   };
   const WaitSpan* nearest = nullptr;
-  const auto [first, last] = losses_.equal_range(retransmission.flow_key);
-  for (const auto& [key, loss] : std::ranges::subrange(first, last)) {
+  for (const WaitSpan* loss : FindSpans(losses_, retransmission.flow_key)) {
     if (loss->end + evidence_.probe_period() >= retransmission.begin &&
         loss->begin <= retransmission.end &&
         (nearest == nullptr || get_rank(*loss) < get_rank(*nearest))) {

@@ -129,9 +129,9 @@ class WaitLocator {
   Spans port_spans_;
   // Of the source's rack, by destination.
   std::map<HostIndex, Spans> channel_spans_;
-  // Of kLinkLoss and kQueueDiscard, by flow_key.
-  std::multimap<uint32_t, const WaitSpan*> losses_;
-  std::multimap<uint32_t, const WaitSpan*> retransmissions_;
+  // By flow_key. The first has kLinkLoss and kQueueDiscard.
+  std::map<uint32_t, Spans> losses_;
+  std::map<uint32_t, Spans> retransmissions_;
   std::set<WireIndex> demoted_wires_;
 };
 
