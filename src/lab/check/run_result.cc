@@ -61,6 +61,25 @@ std::vector<FlowResult> EvaluateFlows(const Evidence& evidence, const FlowTable&
   return results;
 }
 
+// A ToR that was stopped at the start can have frames of earlier clients in its sockets, which no
+// counter has until it accepts them. They are packets from before the run, like those in custody. A
+// packet of the run that it accepted twice would arrive as a duplicate.
+void CountEarlierInput(Evidence& evidence) {
+  FabricEvidence& fabric = evidence.fabric;
+  for (const FaultRecord& record : fabric.faults) {
+    const SwitchId rack = record.fault.target;
+    if (!record.preceded_run || record.fault.is_link_fault() ||
+        rack >= fabric.accepted_packets.size()) {
+      continue;
+    }
+    const uint64_t count = std::max<int64_t>(-CountUnreadPackets(evidence, rack), 0);
+    fabric.accepted_packets[rack] -= count;
+    fabric.totals.accepted -= count;
+    fabric.initial_custody_packets[rack] += count;
+    fabric.totals.initial_in_custody += count;
+  }
+}
+
 // See HostEvidence::bucket_wiped_flows.
 void CountWipedFlows(std::span<const FlowResult> flows, Evidence& evidence) {
   const std::vector<RackId> racks = ListHostRacks(evidence.topology);
@@ -136,6 +155,7 @@ RunResult EvaluateRun(const Topology& topology, const FlowTable& flows, HostReco
                  [&] { offer_end = ComputeOfferEnd(topology, flows, records); },
                  [&] { evidence.info.workload_digest = ComputeWorkloadDigest(flows); },
                  [&] { evidence.info.dependency_digest = ComputeDependencyDigest(flows); }});
+  CountEarlierInput(evidence);
   hosts.offer_end = offer_end;
   hosts.pair_loads = std::move(records.pair_loads);
   hosts.host_loads = std::move(records.host_loads);

@@ -280,6 +280,22 @@ TEST(HiddenViolationTest, WipeHidesNoLossOfAConfirmedPacketWithinOneFlow) {
   EXPECT_THAT(JudgeWipeWithinOneFlow(true, 3), IsNotExercised());
 }
 
+TEST(HiddenViolationTest, OnlyATorThatWasStoppedAtTheStartCanAcceptEarlierFrames) {
+  for (const std::string_view name : {"tor-0-0", "tor-0-1"}) {
+    ScriptedRun run;
+    run.Start({.initial_faults = {{.action = FaultAction::kKill, .target = run.GetId(name)}}});
+    run.Inject("restart", name);
+    run.AddCompletedFlow(kInterPodFlow);
+    for (const auto count : {&SwitchCounters::accepted, &SwitchCounters::confirmed}) {
+      (run.GetCounters("tor-0-0").*count).Add(3);
+    }
+    run.GetCounters("tor-1-0").delivered.Add(3);
+    run.records.hosts[kInterPodFlow.destination].foreign_packets = 3;
+    EXPECT_EQ(run.Finish().verdicts[Promise::kAccounting].outcome,
+              name == "tor-0-0" ? Outcome::kPass : Outcome::kFail);
+  }
+}
+
 TEST(HiddenViolationTest, PacketsHeldAtTheStartHideOnlyAsManyDeliveries) {
   for (const int excess_count : {2, 3}) {
     ScriptedRun run;
