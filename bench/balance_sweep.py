@@ -325,6 +325,7 @@ def run_seed(options: argparse.Namespace, seed: int) -> Outcome:
     topology_path.write_text(scenario.topology)
 
     command = [str(options.suvi), "simulate", str(topology_path), *file_options, "--jobs=1",
+               "--machine-model",
                *(f"--set={setting}" for setting in options.settings)]
     verdict, problems = run_simulation(command, directory)
     if not problems:

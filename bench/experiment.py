@@ -99,7 +99,8 @@ def create_parser(description: str | None, preset: str) -> argparse.ArgumentPars
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", dest="settings")
     parser.add_argument("--seeds", type=lambda text: [int(seed) for seed in text.split(",")],
                         default=[1, 2, 3], help="such as 1,2,3")
-    parser.add_argument("--simulate", action="store_true", help="run in virtual time")
+    parser.add_argument("--simulate", nargs="?", const="machine", choices=["machine", "network"],
+                        help="run in virtual time, by default with the machine model")
     parser.add_argument("--output-dir", type=Path, help="keep every run's files here")
     parser.add_argument("--base-port", type=int, default=11000, help="first UDP port")
     parser.add_argument("--suvi", type=Path, default=DEFAULT_PROGRAM, help="the program to measure")
@@ -142,7 +143,8 @@ class Testbed:
                 .strip() + f": {len(self.switch_names)} switches, "
                 f"{self.host_rate_bps / 1e6:g} Mbit/s hosts, probe period "
                 f"{self.period_s * 1e3:g} ms, batch interval {self.batch_interval_s * 1e3:g} ms, "
-                + ("simulated" if self.options.simulate else "real processes"))
+                + (f"simulated, {self.options.simulate} model" if self.options.simulate
+                   else "real processes"))
 
     def list_switches(self, prefix: str) -> list[str]:
         return [name for name in self.switch_names if name.startswith(prefix)]
@@ -188,7 +190,8 @@ class Testbed:
                     for key, value in (self.settings | dict(settings or {})).items())]
         files = write_inputs(directory, flows, faults)
         if self.options.simulate:
-            self.run_suvi("simulate", *fabric, *files, f"--seed={seed}")
+            model = ["--machine-model"] if self.options.simulate == "machine" else []
+            self.run_suvi("simulate", *fabric, *files, *model, f"--seed={seed}")
             return Result(directory)
         run_directory = f"--run-dir={self.directory / 'run'}"
         try:

@@ -31,7 +31,7 @@ def count_instructions_per_packet(suvi: Path, directory: Path) -> float:
                  "--open-flows=10000", "--seed=1")
     subprocess.run(["valgrind", "--tool=cachegrind", "--cache-sim=no", "--log-file=valgrind.log",
                     "--cachegrind-out-file=counts", suvi, "simulate", "fabric.yaml",
-                    "--flows=flows.csv", "--jobs=1", "--output-dir=result"],
+                    "--flows=flows.csv", "--machine-model", "--jobs=1", "--output-dir=result"],
                    cwd=directory, stdout=subprocess.DEVNULL, check=True)
     summary = json.loads((directory / "result/summary.json").read_text())
     if summary["flows"]["completed"] != summary["flows"]["total"]:

@@ -29,6 +29,11 @@ void ApplySlowOption(MachineModel& model, const Topology& topology, const std::s
 class MachineOptions {
  public:
   explicit MachineOptions(CLI::App& app) {
+    app.add_flag("--machine-model", has_machine_model_,
+                 "Add the batches, socket buffers and datagram latency of processes to the "
+                 "network. Each of the following options implies it");
+    AddIntegerOption(app, "--cores", core_count_, 1, 4096,
+                     "Charge the switches' CPU time to this many cores of each machine");
     app.add_option("--slow", slow_switches_,
                    "Run the switches that match PATTERN only for RUN in every PERIOD; repeatable")
         ->type_name("PATTERN=RUN/PERIOD")
@@ -50,7 +55,12 @@ class MachineOptions {
   }
 
   [[nodiscard]] MachineModel BuildModel(const Topology& topology) const {
+    if (!has_machine_model_ && !core_count_ && slow_switches_.empty() && slow_groups_.empty() &&
+        !median_delay_ && !limits_) {
+      return MakeNetworkModel();
+    }
     MachineModel model;
+    if (core_count_) model.cpu = {.core_count = *core_count_};
     for (const std::string& text : slow_switches_) {
       ApplySlowOption(model, topology, text, SlicePhases::kUnrelated);
     }
@@ -71,6 +81,8 @@ class MachineOptions {
   }
 
  private:
+  bool has_machine_model_ = false;
+  std::optional<uint64_t> core_count_;
   std::vector<std::string> slow_switches_;
   std::vector<std::string> slow_groups_;
   std::optional<DelayQuantiles> median_delay_;
@@ -91,12 +103,17 @@ class SimulateCommand : public Command {
   }
 
   ExitStatus Run() override {
-    Topology topology =
-        ResolveSimulatedTopology(LoadTopologyWithSettings(topology_path_, assignments_));
+    Topology topology = LoadTopologyWithSettings(topology_path_, assignments_);
+    const MachineModel model = machines_.BuildModel(topology);
+    const bool ignores_batches =
+        model.is_ideal && topology.settings.batch_interval > Duration::zero();
+    topology = ResolveSimulatedTopology(std::move(topology), model);
     const FlowTable flows = inputs_.ReadFlows(topology);
     const std::vector<Fault> faults = inputs_.ReadFaults(topology);
-    const MachineModel model = machines_.BuildModel(topology);
     inputs_.PrepareOutputDirectory(output_directory_, topology_path_);
+    if (ignores_batches) {
+      fmt::print(stderr, "warning: batch_interval has no effect without --machine-model\n");
+    }
 
     const RunResult result = SimulateFlows(std::move(topology), flows, faults, model);
     const StopSignals signals;
@@ -110,7 +127,8 @@ class SimulateCommand : public Command {
                                         std::span<const Fault> faults,
                                         const MachineModel& model) const {
     ProgressReporter progress("simulating");
-    SimulatedFabric fabric(std::move(topology), MachineModel{}, seed_, job_count_);
+    SimulatedFabric fabric(std::move(topology), model.is_ideal ? model : MachineModel{}, seed_,
+                           job_count_);
     // The fabric starts on idle machines, which become slow at time zero.
     fabric.WaitUntilConverged();
     fabric.model() = model;

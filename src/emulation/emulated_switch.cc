@@ -18,7 +18,8 @@ struct EmulatedSwitch::Parts {
         core(config, state.counters(), wires, wires, heartbeats, seed, start_time, inherited_state),
         last_due_times(config.ports.size()),
         host_input_sizes(config.host_ports.size()),
-        lookahead(config.probe_period() / kLookaheadsPerProbePeriod),
+        lookahead(config.is_driver_ideal ? Duration()
+                                         : config.probe_period() / kLookaheadsPerProbePeriod),
         now(start_time) {
     wires.waits().Attach(core.waits());
   }

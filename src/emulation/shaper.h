@@ -6,6 +6,10 @@
 
 namespace suvi {
 
+// Wake-ups are rounded to whole nanoseconds, and two batches of a switch are at least one apart. So
+// even a driver that is never late must let a link run this far ahead to keep it busy.
+inline constexpr Duration kRoundingMargin{2};
+
 // A token bucket for one direction of a link that is served in batches.
 //
 // It holds two batch intervals of bytes. A link also gets back what a late batch kept it from
@@ -28,6 +32,11 @@ class Shaper {
         (can_be_late ? std::clamp(elapsed, batch_interval, longest) : batch_interval);
     budget_ = std::min(budget_ + rate.GetBytesIn(elapsed), rate.GetBytesIn(depth));
     idle_time_ = std::min(idle_time_ + elapsed, batch_interval);
+  }
+
+  // For a driver that is never late: the link sends a record when the previous one has ended.
+  void RefillExactly(Rate rate, Duration elapsed) {
+    budget_ = std::min(budget_ + rate.GetBytesIn(elapsed), 1 + rate.GetBytesIn(kRoundingMargin));
   }
 
   // Returns the bytes that were charged. Probes are sent even without budget, so the debt has a

@@ -30,7 +30,11 @@ void WireTiming::BeginBatch(TimePoint now, Duration elapsed, const SwitchLimits&
   for (size_t port = 0; port < links_.size(); ++port) {
     LinkOutput& link = links_[port];
     const Rate rate = GetLinkRate(port);
-    link.shaper.Refill(rate, elapsed, limits, std::min(link.spacing, limits.probe_period));
+    if (config_.is_driver_ideal) {
+      link.shaper.RefillExactly(rate, elapsed);
+    } else {
+      link.shaper.Refill(rate, elapsed, limits, std::min(link.spacing, limits.probe_period));
+    }
     // What is left of the reservations of a slower rate must not delay the packets of this one.
     if (const Rate old_rate = std::exchange(link.rate, rate); old_rate < rate) {
       const double factor = old_rate.bits_per_second() / rate.bits_per_second();
@@ -38,6 +42,7 @@ void WireTiming::BeginBatch(TimePoint now, Duration elapsed, const SwitchLimits&
       held_records_.ScaleRemainingTime(port, now, factor);
     }
   }
+  if (config_.is_driver_ideal) return;
   for (size_t port = 0; port < hosts_.size(); ++port) {
     hosts_[port].shaper.Refill(config_.host_ports[port].rate, elapsed, limits);
   }

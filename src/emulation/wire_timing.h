@@ -1,5 +1,7 @@
 #pragma once
 
+#include <limits>
+
 #include "core/runtime/packet.h"
 #include "emulation/delay_line.h"
 #include "emulation/shaper.h"
@@ -55,7 +57,9 @@ class WireTiming {
   }
 
   [[nodiscard]] double GetHostBudget(HostPortIndex port) const {
-    return hosts_[port].shaper.budget();
+    // Without late batches, the frames' ready times alone keep the rate.
+    return config_.is_driver_ideal ? std::numeric_limits<double>::infinity()
+                                   : hosts_[port].shaper.budget();
   }
   // Returns when a frame that is ready at `ready_time` has reached the host.
   TimePoint ScheduleHostOutput(HostPortIndex port, size_t frame_size, TimePoint ready_time);
@@ -99,7 +103,7 @@ class WireTiming {
   TimePoint now_;
   // A socket does not tell when a frame was written, so its serialization starts when it is read.
   // To keep a host link busy until the next batch, the switch reads this far ahead.
-  Duration input_lookahead_{};
+  Duration input_lookahead_ = kRoundingMargin;
   std::vector<LinkOutput> links_;
   std::vector<HostLink> hosts_;
   DelayLine held_records_;

@@ -80,7 +80,8 @@ def test_full_links_take_precedence_over_a_starved_machine(tmp_path: Path) -> No
 
 def test_slowed_link_that_is_full_in_reverse_is_named(tmp_path: Path) -> None:
     flows = simulate_workload(tmp_path, ["permutation", "--size=1MB", "--inter-pod", "--steps=2"],
-                              ["1,set-rate,tor-0-0:agg-0-0,1Mbit"], ["--set=policy=ecmp"])
+                              ["1,set-rate,tor-0-0:agg-0-0,1Mbit"],
+                              ["--set=policy=ecmp", "--machine-model"])
     assert any(flow["destination"] < 4 and fault_share > 0.5 for flow, fault_share in flows)
     for flow, fault_share in flows:
         assert flow["detail"].startswith("set-rate") == (fault_share > 0.5)
@@ -174,9 +175,10 @@ def test_pause_that_adds_little_delay_is_not_named(tmp_path: Path) -> None:
 def simulate_with_control(directory: Path, flows: Sequence[str],
                           faults: Sequence[str]) -> dict[str, tuple[dict[str, Any], float]]:
     """Returns each flow by its id, with the share of its delay that `faults` made."""
-    control_directory = simulate(directory / "control", flows)
+    control_directory = simulate(directory / "control", flows, options=["--machine-model"])
+    run = read_run(simulate(directory / "run", flows, faults, ["--machine-model"]))
     return {flow["id"]: (flow, compute_fault_share(flow, control_directory))
-            for flow in read_run(simulate(directory / "run", flows, faults))["longest_flows"]}
+            for flow in run["longest_flows"]}
 
 
 def test_fault_that_delays_a_flow_through_other_traffic_is_named(tmp_path: Path) -> None:

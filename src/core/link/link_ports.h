@@ -45,7 +45,8 @@ class LinkPorts {
 
 // Returns when a port that has `budget` left at `now` accepts more.
 inline TimePoint GetNextSendTime(TimePoint now, Rate rate, double budget) {
-  return budget > 0 ? now : now + rate.GetTransferTime(1 - budget);
+  return budget > 0 ? now
+                    : now + std::chrono::ceil<Duration>(rate.GetExactTransferTime(1 - budget));
 }
 
 }  // namespace suvi

@@ -210,6 +210,7 @@ void Ingress::RunTimers() {
   drop_budget_ = context_.limits.probe_period / kDropInterval;
   deadline_ = timer_deadlines_.HandleDueDeadlines(context_.now, [&](size_t index) {
     IngressChannel& channel = channels_.GetObject(index);
+    ++thread_work_count.timers;
     channel.HandleTimers();
     Schedule(channel);
     if (!channel.IsIdle()) return;

@@ -194,6 +194,7 @@ void IngressChannel::AddSentPacket(Packet* packet, uint64_t sequence) {
 void IngressChannel::ResendLostPackets() {
   for (Packet* packet = unreceived_.front(); packet != nullptr && IsWithinGrant(*packet);
        packet = packet->next_unreceived) {
+    ++thread_work_count.scanned_entries;
     if (packet->send_state != SendState::kLost) continue;
     if (window_.GetSendTime() > context_.now || !path_.HasCapacity(context_.now) ||
         !router_.CanSend(destination_.rack)) {

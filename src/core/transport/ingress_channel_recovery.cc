@@ -199,6 +199,7 @@ void IngressChannel::DetectLosses() {
   bool has_lost_packets = false;
   bool has_failed_retry = false;
   for (Packet* packet = unreceived_.front(); packet != nullptr; packet = packet->next_unreceived) {
+    ++thread_work_count.scanned_entries;
     const bool is_described = packet->sequence < described_end_;
     if (packet->send_state == SendState::kUndescribed && is_described) {
       packet->send_state = SendState::kLost;

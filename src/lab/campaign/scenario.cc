@@ -335,6 +335,7 @@ Scenario GenerateScenario(uint64_t seed, ScenarioVariant variant) {
   Choices choices(MixBits(~seed));
   const bool has_stale_state = variant == ScenarioVariant::kStaleState;
   if (has_stale_state) AddStaleStateFaults(choices, scenario);
+  scenario.has_overload_check = variant == ScenarioVariant::kOverload;
   if (variant == ScenarioVariant::kSlowChecks) scenario.slow_check_count = 3;
   if (has_short_hold) scenario.topology.settings.hold_timeout = kPeriod * choices.Pick({15, 40});
   if (choices.DrawChance(0.25) || has_short_hold) {

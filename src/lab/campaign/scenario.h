@@ -91,10 +91,12 @@ enum class ScenarioVariant : uint8_t {
   kCrashes,
   // Sequences of faults that leave a ToR with outdated knowledge of another; see stale_state.h.
   kStaleState,
+  // Also runs a larger fabric at three times the capacity of its cores; see overload_check.h.
+  kOverload,
 };
 template <>
 inline constexpr auto kEnumNames<ScenarioVariant> = std::to_array<std::string_view>(
-    {"default", "short-hold", "slow-checks", "apply", "crashes", "stale-state"});
+    {"default", "short-hold", "slow-checks", "apply", "crashes", "stale-state", "overload"});
 
 struct Scenario {
   uint64_t seed = 0;
@@ -118,6 +120,7 @@ struct Scenario {
   std::optional<int> slow_check_count;
   // At the end, another topology is applied and rolled back under traffic.
   bool has_topology_changes = false;
+  bool has_overload_check = false;
 };
 
 // Each kind of fault is switched on in only some scenarios, so that none masks the others.

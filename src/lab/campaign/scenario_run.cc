@@ -9,6 +9,7 @@
 #include "lab/campaign/invariant_monitor.h"
 #include "lab/campaign/lasting_faults.h"
 #include "lab/campaign/loss_log.h"
+#include "lab/campaign/overload_check.h"
 #include "lab/campaign/probe_fallback_check.h"
 #include "lab/campaign/test_hosts.h"
 #include "lab/campaign/topology_changes.h"
@@ -384,10 +385,17 @@ std::string ScenarioRun::FormatSwitches() const {
 ScenarioResult RunScenario(const Scenario& scenario, bool with_details) {
   ScenarioRun run(scenario);
   ScenarioResult result;
+  std::string overload_details;
   try {
     run.Run();
     CheckUnaffectedFlows(scenario);
     CheckProbeFallback(scenario);
+    if (scenario.has_overload_check) {
+      const OverloadResult overload = MeasureOverload(GenerateOverloadScenario(scenario.seed));
+      overload_details = fmt::format("best: {}\noverloaded: {}\n", FormatLoadResult(overload.best),
+                                     FormatLoadResult(overload.overloaded));
+      CheckOverload(overload);
+    }
   } catch (const Violation& violation) {
     result.violation = fmt::format("{} (at {:.6f} s)", violation.what(), run.GetElapsedSeconds());
   }
@@ -396,7 +404,7 @@ ScenarioResult RunScenario(const Scenario& scenario, bool with_details) {
   result.received_count = std::count_if(entries.begin(), entries.end(), [](const auto& entry) {
     return entry.state == PacketState::kReceived;
   });
-  if (with_details) result.details = run.FormatSwitches();
+  if (with_details) result.details = run.FormatSwitches() + overload_details;
   return result;
 }
 

@@ -511,6 +511,10 @@ struct RunInfo {
   }
 
   bool is_simulated = false;
+  // A simulated run that has neither used the machine model without CPU time, as all did before
+  // these fields existed.
+  bool is_network_model = false;
+  uint64_t simulated_core_count = 0;
   // Equal on all machines of one run, and different between runs.
   uint64_t run_id = 0;
   // Of the flow file; see digests.h. Each is 0 in a file that lacks the field.

@@ -266,7 +266,12 @@ Json SummarizeSwitches(const Evidence& evidence) {
 void AddRunDescription(const Evidence& evidence, Json& summary) {
   const Topology& topology = evidence.topology;
   summary["format_version"] = kResultFormatVersion;
-  summary["simulated"] = evidence.info.is_simulated;
+  const RunInfo& info = evidence.info;
+  summary["simulated"] = info.is_simulated;
+  summary["model"] =
+      info.is_simulated ? Json(info.is_network_model ? "network" : "machine") : Json();
+  summary["simulated_cores"] =
+      info.simulated_core_count > 0 ? Json(info.simulated_core_count) : Json();
   summary["policy"] = FormatPolicy(evidence);
   summary["duration_s"] = ToSeconds(evidence.fabric.duration);
   summary["probe_period_s"] = ToSeconds(evidence.probe_period());

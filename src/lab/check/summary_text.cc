@@ -82,6 +82,13 @@ void AddCompletionRows(const Json& summary, std::vector<SummaryRow>& rows) {
   }
 }
 
+std::string FormatModel(const Json& summary) {
+  if (summary["model"].is_null()) return "-";
+  const Json& core_count = summary["simulated_cores"];
+  return summary["model"].get<std::string>() +
+         (core_count.is_null() ? "" : fmt::format(", --cores {}", core_count.dump()));
+}
+
 void AddFabricRows(const Json& summary, std::vector<SummaryRow>& rows) {
   const Json& packets = summary["packets"];
   const Json& switches = summary["switches"];
@@ -122,7 +129,8 @@ void AddFabricRows(const Json& summary, std::vector<SummaryRow>& rows) {
        {"Switch lateness, p99",
         summary["simulated"] ? "-" : FormatSeconds(summary["lateness"]["switches_s"]["p99"])},
        {"CPU-limited", summary["cpu_limited"] ? "yes" : "no"},
-       {"Time base", summary["simulated"] ? "simulated" : "real"}});
+       {"Time base", summary["simulated"] ? "simulated" : "real"},
+       {"Model", FormatModel(summary)}});
 }
 
 // The notes of one kind, keyed by their severity.

@@ -234,7 +234,8 @@ Json BuildRunData(const LabeledRun& run) {
   const Json summary = BuildSummary(run.result);
   const bool is_unordered = evidence.topology.settings.unsafe_disable_ordering;
   Json data = {{"label", run.label + (is_unordered ? " (ordering off)" : "")},
-               {"simulated", evidence.info.is_simulated}};
+               {"simulated", evidence.info.is_simulated},
+               {"model", summary["model"]}};
   AddTables(run.result, summary, data);
 
   const std::vector<Incident> incidents = ListIncidents(evidence);

@@ -95,8 +95,13 @@ std::vector<std::string> ListSetupWarnings(std::span<const LabeledRun> runs) {
     if (!HaveSameWorkload(first, run.result)) differences.emplace_back("workload");
     if (!HaveSameTopology(first, run.result)) differences.emplace_back("topology");
     if (!HaveSameFaults(first, run.result)) differences.emplace_back("faults");
-    if (first.evidence.info.is_simulated != run.result.evidence.info.is_simulated) {
+    const RunInfo& first_info = first.evidence.info;
+    const RunInfo& info = run.result.evidence.info;
+    if (first_info.is_simulated != info.is_simulated) {
       differences.emplace_back("time base (simulated or real)");
+    } else if (first_info.is_network_model != info.is_network_model ||
+               first_info.simulated_core_count != info.simulated_core_count) {
+      differences.emplace_back("simulation model");
     }
     if (!differences.empty()) {
       warnings.push_back(fmt::format("{} and {} are not comparable: they differ in {}",

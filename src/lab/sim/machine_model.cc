@@ -14,6 +14,13 @@ TimePoint DutyCycle::GetNextRunTime(TimePoint time) const {
   return offset <= run_time ? time : time - offset + period;
 }
 
+MachineModel MakeNetworkModel() {
+  return {.is_ideal = true,
+          .datagram_latency = {},
+          .wake_jitter_fraction = 0,
+          .stream_buffer_bytes = SIZE_MAX};
+}
+
 Duration GetLongestLateness(const MachineModel& model) {
   Duration gap{};
   for (const DutyCycle& cycle : model.duty_cycles) gap = std::max(gap, cycle.period);

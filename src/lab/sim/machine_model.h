@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "lab/sim/cpu_model.h"
 #include "management/topology/topology.h"
 
 namespace suvi {
@@ -47,7 +48,12 @@ struct UnderlayLimits {
 // machine's loopback interface. Link rate, delay, loss and cuts are not here: the switches' own
 // emulated wires apply them.
 struct MachineModel {
-  // From a sender's batch to the receiver's socket. Must be positive.
+  // Set by MakeNetworkModel. It cannot change after the start.
+  bool is_ideal = false;
+  // Without it, batches take no time.
+  std::optional<CpuModel> cpu;
+
+  // From a sender's batch to the receiver's socket. Must be positive unless is_ideal is set.
   Duration datagram_latency = std::chrono::microseconds(10);
   // Each wake-up is late by up to this fraction of batch_interval, which prevents lockstep.
   double wake_jitter_fraction = 0.1;
@@ -83,6 +89,10 @@ struct MachineModel {
   std::optional<DelayProfile> underlay_delay;
   std::optional<UnderlayLimits> underlay_limits;
 };
+
+// Returns the model without any machine: only the topology's links take time. Every switch and host
+// reacts at the exact instant of an event, and batch_interval must be zero.
+MachineModel MakeNetworkModel();
 
 // Returns for how long a stall or a delay that began under `model` can last.
 Duration GetLongestLateness(const MachineModel& model);

@@ -40,15 +40,20 @@ SimulatedFabric::SimulatedFabric(Topology topology, MachineModel model, uint64_t
       underlay_(topology_, model_, ~seed),
       switch_queue_(topology_.switches.size()),
       host_queue_(topology_.addresses.host_count()),
+      host_wake_times_(topology_.addresses.host_count(), kNever),
       now_(kStartTime),
       thread_pool_(thread_count) {
   topology_.settings.underlay_mtu = topology_.settings.underlay_mtu.value_or(kLoopbackMtu);
+  for (const TopologyLink& link : topology_.links) {
+    min_link_delay_ = std::min(min_link_delay_, link.delay);
+  }
   Random random(seed);
   const FabricKey key{static_cast<uint8_t>(model_.has_fabric_key)};
   for (SwitchConfig& config : MakeSwitchConfigs(topology_, key)) {
     for (size_t port = 0; port < config.host_ports.size(); ++port) {
       host_locations_.push_back({config.id, static_cast<HostPortIndex>(port)});
     }
+    config.is_driver_ideal = model_.is_ideal;
     switches_.emplace_back(std::move(config), model_, random());
   }
   // Processes start over one period, so that their probe timers have different phases.
@@ -68,7 +73,11 @@ void SimulatedFabric::AttachHosts(HostDriver& hosts) {
   for (HostIndex host = 0; host < host_locations_.size(); ++host) WakeHost(host);
 }
 
-void SimulatedFabric::WakeHost(HostIndex host) { host_queue_.Schedule(host, now_); }
+void SimulatedFabric::WakeHost(HostIndex host) {
+  if (!model_.is_ideal) return host_queue_.Schedule(host, now_);
+  host_wake_times_[host] = now_;
+  switch_queue_.Schedule(host_locations_[host].rack, now_);
+}
 
 void SimulatedFabric::WakeRack(SwitchId id) {
   const SwitchConfig& config = switches_[id].config();
@@ -91,6 +100,9 @@ void SimulatedFabric::ApplyFault(const Fault& fault) {
     ApplySwitchFault(fault);
     return;
   }
+  if (fault.action == FaultAction::kSetDelay) {
+    min_link_delay_ = std::min(min_link_delay_, FromSeconds(fault.value));
+  }
   const std::vector<PortConfig>& ports = switches_[fault.target].config().ports;
   for (size_t port = 0; port < ports.size(); ++port) {
     if (ports[port].neighbor != fault.peer) continue;
@@ -102,6 +114,7 @@ void SimulatedFabric::ApplyFault(const Fault& fault) {
 
 void SimulatedFabric::ApplySwitchFault(const Fault& fault) {
   SimulatedSwitch& process = switches_[fault.target];
+  EndQueuedBatch(fault.target);
   if (fault.action == FaultAction::kPause || fault.action == FaultAction::kResume) {
     process.SetPaused(fault.action == FaultAction::kPause);
   } else {
@@ -115,12 +128,14 @@ void SimulatedFabric::ApplySwitchFault(const Fault& fault) {
 }
 
 void SimulatedFabric::Reconfigure(const SwitchConfig& config) {
+  EndQueuedBatch(config.id);
   switches_[config.id].Reconfigure(now_, config);
   WakeRack(config.id);
   ScheduleSwitch(config.id);
 }
 
 void SimulatedFabric::HandOver(SwitchId id, bool is_committed) {
+  EndQueuedBatch(id);
   switches_[id].HandOver(now_, is_committed);
   if (switches_[id].state() == ProcessState::kDead) {
     WakeRack(id);
@@ -129,12 +144,20 @@ void SimulatedFabric::HandOver(SwitchId id, bool is_committed) {
   ScheduleSwitch(id);
 }
 
+TimePoint SimulatedFabric::GetNextTime() {
+  return std::min({switch_queue_.GetNextTime(), host_queue_.GetNextTime(),
+                   cores_ ? cores_->GetNextTime() : kNever});
+}
+
 void SimulatedFabric::RunUntil(TimePoint end_time) {
-  while (true) {
-    const TimePoint time = std::min(switch_queue_.GetNextTime(), host_queue_.GetNextTime());
-    if (time >= end_time) break;
+  if (model_.cpu && !cores_) cores_.emplace(topology_, *model_.cpu);
+  for (TimePoint time = GetNextTime(); time < end_time; time = GetNextTime()) {
     now_ = time;
-    RunSwitches(std::min(time + model_.datagram_latency, end_time));
+    if (model_.is_ideal) {
+      RunIdealRound(end_time);
+      continue;
+    }
+    cores_ ? RunCores() : RunSwitches(std::min(time + model_.datagram_latency, end_time));
     RunHosts();
   }
   now_ = std::max(now_, end_time);
@@ -181,9 +204,32 @@ void SimulatedFabric::RunSwitches(TimePoint round_end) {
   for (const DueSwitch& due : due_switches_) DeliverEffects(switches_[due.id]);
 }
 
-void SimulatedFabric::DeliverEffects(SimulatedSwitch& process) {
-  BatchEffects& effects = process.effects();
-  for (DatagramTrain& train : effects.trains) {
+void SimulatedFabric::RunCores() {
+  while (switch_queue_.GetNextTime() <= now_) {
+    const SwitchId id = switch_queue_.PopActor();
+    SimulatedSwitch& process = switches_[id];
+    if (const Duration cost = process.RunHeartbeatIfDue(now_); cost > Duration::zero()) {
+      cores_->Preempt(id, now_, cost);
+    }
+    if (process.QueueBatchIfDue(now_)) cores_->AddBatch(id, now_);
+    DeliverEffects(process);
+  }
+  cores_->Advance(now_, *this);
+}
+
+void SimulatedFabric::CompleteBatch(SwitchId id) {
+  switches_[id].CompleteBatch(now_);
+  DeliverEffects(switches_[id]);
+}
+
+void SimulatedFabric::EndQueuedBatch(SwitchId id) {
+  if (!switches_[id].has_queued_batch()) return;
+  cores_->RemoveBatch(id, now_);
+  CompleteBatch(id);
+}
+
+void SimulatedFabric::CarryTrains(SimulatedSwitch& process) {
+  for (DatagramTrain& train : process.effects().trains) {
     // As with real sockets, the source selects the link if the receiver numbers its ports
     // otherwise.
     const std::vector<PortConfig>& ports = switches_[train.destination].config().ports;
@@ -194,6 +240,12 @@ void SimulatedFabric::DeliverEffects(SimulatedSwitch& process) {
     }
     underlay_.Carry(process.config().id, std::move(train), arrivals_);
   }
+  process.effects().trains.clear();
+}
+
+void SimulatedFabric::DeliverEffects(SimulatedSwitch& process) {
+  BatchEffects& effects = process.effects();
+  CarryTrains(process);
   for (DatagramTrain& train : arrivals_) DeliverTrain(std::move(train));
   for (const HostIndex host : effects.woken_hosts) WakeHost(host);
   for (const Reception& reception : effects.receptions) {
@@ -201,7 +253,6 @@ void SimulatedFabric::DeliverEffects(SimulatedSwitch& process) {
   }
   effects.receptions.clear();
   arrivals_.clear();
-  effects.trains.clear();
   effects.woken_hosts.clear();
   ScheduleSwitch(process.config().id);
   if (batch_observer_ && effects.has_batch) batch_observer_(process);
@@ -251,7 +302,8 @@ void SimulatedFabric::RunRackHosts(size_t first) {
 }
 
 void SimulatedFabric::ScheduleSwitch(SwitchId id) {
-  switch_queue_.Schedule(id, switches_[id].GetWakeTime(now_));
+  switch_queue_.Schedule(
+      id, model_.is_ideal ? GetIdealWakeTime(id, now_) : switches_[id].GetWakeTime(now_));
 }
 
 }  // namespace suvi

@@ -1,9 +1,13 @@
 // A whole fabric in virtual time. The same topology, machine model, seed and sequence of calls
 // always give the same result, on any number of threads.
 //
-// Time advances in rounds no longer than MachineModel::datagram_latency, so nothing that a switch
-// sends arrives in the same round. The switches that are due run independently; their output is
-// delivered in a fixed order; and then the hosts that are due run, at the round's last instant.
+// Time advances in rounds so short that nothing which a switch sends arrives in the same round. The
+// switches that are due run independently, and their output is delivered in a fixed order.
+//
+// With a machine, a round lasts MachineModel::datagram_latency. A switch runs at most one batch in
+// it, and the hosts that are due run at its last instant. With a CpuModel it is a single instant.
+// In the network model a round lasts the shortest link delay, and each switch and its hosts handle
+// all their events in it at the exact times.
 #pragma once
 
 #include <functional>
@@ -11,6 +15,7 @@
 #include "emulation/fault.h"
 #include "lab/sim/simulated_switch.h"
 #include "lab/sim/thread_pool.h"
+#include "lab/sim/virtual_cores.h"
 #include "lab/sim/wake_queue.h"
 #include "management/topology/topology.h"
 
@@ -29,7 +34,7 @@ class HostDriver {
   [[nodiscard]] virtual bool AreRacksIndependent() const { return false; }
 };
 
-class SimulatedFabric {
+class SimulatedFabric : private VirtualCores::Client {
  public:
   // Starts every switch. `topology` must have probe_period and batch_interval resolved.
   SimulatedFabric(Topology topology, MachineModel model, uint64_t seed, size_t thread_count = 1);
@@ -44,6 +49,8 @@ class SimulatedFabric {
   SimulatedSwitch& GetProcess(SwitchId id) { return switches_[id]; }
   // Changes take effect from each switch's next batch.
   MachineModel& model() { return model_; }
+  // Exists once time has advanced with a CpuModel, which cannot change after that.
+  [[nodiscard]] const std::optional<VirtualCores>& cores() const { return cores_; }
 
   // `hosts` must live until DetachHosts, or until the last call that advances time.
   void AttachHosts(HostDriver& hosts);
@@ -92,7 +99,22 @@ class SimulatedFabric {
     TimePoint deadline;
   };
 
+  TimePoint GetNextTime();
   void RunSwitches(TimePoint round_end);
+  // With a CpuModel.
+  void RunCores();
+  Duration StartBatch(SwitchId id) override { return switches_[id].StartBatch(now_); }
+  void CompleteBatch(SwitchId id) override;
+  // Before a fault or a handover. A batch that has started completes at once.
+  void EndQueuedBatch(SwitchId id);
+  // For the network model, in simulated_fabric_ideal.cc.
+  void RunIdealRound(TimePoint end_time);
+  void RunIdealEvents(SwitchId id, TimePoint time, TimePoint round_end);
+  [[nodiscard]] std::span<TimePoint> GetHostWakeTimes(SwitchId id);
+  [[nodiscard]] TimePoint GetIdealWakeTime(SwitchId id, TimePoint now);
+
+  // Appends to arrivals_ what becomes of the trains that `process` has sent.
+  void CarryTrains(SimulatedSwitch& process);
   void DeliverEffects(SimulatedSwitch& process);
   void RunHosts();
   // Runs the hosts of one rack, from due_hosts_[first] on.
@@ -108,6 +130,11 @@ class SimulatedFabric {
   std::vector<HostLocation> host_locations_;
   WakeQueue switch_queue_;
   WakeQueue host_queue_;
+  std::optional<VirtualCores> cores_;
+  // In the network model these replace host_queue_, and switch_queue_ includes them.
+  std::vector<TimePoint> host_wake_times_;  // By HostIndex.
+  // The shortest that any link has had.
+  Duration min_link_delay_ = Duration::max();
   TimePoint now_;
   HostDriver* hosts_ = nullptr;
   std::function<void(const SimulatedSwitch&)> batch_observer_;

@@ -39,7 +39,8 @@ void SimulatedHeartbeat::Run(TimePoint now, BatchEffects& effects) {
     effects.receptions.push_back(
         {train.port, train.arrival_time,
          !train.is_impaired && heartbeat != nullptr && heartbeat->session_tag != 0});
-    heartbeat_.HandleDatagram(train.port, datagram, train.arrival_time + clock_offset_);
+    const Duration delay = GetElapsedWireDelay(model_, shared_state_, train.port);
+    heartbeat_.HandleDatagram(train.port, datagram, train.arrival_time - delay + clock_offset_);
   }
   deadline_ = heartbeat_.FinishRun();
 }

@@ -16,6 +16,7 @@ class SimulatedHeartbeat : private HeartbeatOutput {
   SimulatedHeartbeat(const SwitchConfig& config, SharedState shared_state,
                      const MachineModel& model, uint64_t seed, TimePoint now, Duration clock_offset)
       : config_(config),
+        shared_state_(shared_state),
         model_(model),
         clock_offset_(clock_offset),
         heartbeat_(config, shared_state, *this, seed, now + clock_offset) {}
@@ -32,6 +33,7 @@ class SimulatedHeartbeat : private HeartbeatOutput {
   void SendHeartbeats(PortIndex port, Bytes datagrams) override;
 
   const SwitchConfig& config_;
+  SharedState shared_state_;
   const MachineModel& model_;
   Duration clock_offset_;
   EmulatedHeartbeat heartbeat_;

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <utility>
 
 #include "core/custody/custody_layout.h"
 #include "core/runtime/switch_limits.h"
+#include "core/wire/ipv4.h"
 
 namespace suvi {
 namespace {
@@ -36,6 +38,7 @@ SimulatedSwitch::SimulatedSwitch(SwitchConfig config, const MachineModel& model,
       memory_(MemoryMap::CreateAnonymous(SharedState::GetMaxSize())),
       shared_state_(SharedState::Initialize(memory_.bytes(), config_)),
       unread_bytes_(config_.ports.size()),
+      last_arrival_times_(config_.ports.size()),
       host_ports_(config_.host_ports.size()) {}
 
 template <typename Work>
@@ -139,6 +142,7 @@ void SimulatedSwitch::ResetHostPorts(size_t first_port) {
   for (size_t index = first_port; index < host_ports_.size(); ++index) {
     HostPort& port = host_ports_[index];
     for (const auto& connection : port.connections) {
+      connection->to_host.ShowWrites();
       connection->is_closed = connection->is_reset = true;
     }
     port = {};
@@ -151,6 +155,12 @@ void SimulatedSwitch::SetPaused(bool is_paused) {
 }
 
 void SimulatedSwitch::Receive(DatagramTrain train) {
+  if (model_.is_ideal) {
+    TimePoint& last_time = last_arrival_times_[train.port];
+    train.arrival_time +=
+        std::max(GetElapsedWireDelay(model_, shared_state_, train.port), Duration(1));
+    train.arrival_time = last_time = std::max(train.arrival_time, last_time);
+  }
   if (IsHeartbeat(train.bytes)) {
     if (heartbeat_) heartbeat_->Receive(std::move(train));
     return;
@@ -162,21 +172,34 @@ void SimulatedSwitch::Receive(DatagramTrain train) {
   if (model_.underlay_delay) {
     capacity += rate.GetBytesIn(model_.underlay_delay->worst_machine.longest);
   }
-  // Like Linux, admit whatever arrives while the buffer is not yet over its limit.
-  if (unread_bytes_[train.port] > capacity) return;
-  unread_bytes_[train.port] += train.bytes.size();
-  auto position = inbox_.end();
-  while (position != inbox_.begin() && std::prev(position)->arrival_time > train.arrival_time) {
-    --position;
+  // The network model limits only what waits for a switch that does not run.
+  if (model_.is_ideal) {
+    capacity =
+        state_ == ProcessState::kRunning
+            ? std::numeric_limits<double>::infinity()
+            : capacity + rate.GetBytesIn(GetElapsedWireDelay(model_, shared_state_, train.port));
   }
+  // Like Linux, admit whatever arrives while the buffer is not yet over its limit.
+  if (unread_bytes_[train.port] > capacity) {
+    if (state_ == ProcessState::kDead) return;
+    return shared_state_.counters().ignored_datagrams[IgnoreReason::kSocketOverflow].Add(
+        (train.bytes.size() + train.datagram_size - 1) / train.datagram_size);
+  }
+  unread_bytes_[train.port] += train.bytes.size();
+  const bool is_latest = inbox_.empty() || inbox_.back().arrival_time <= train.arrival_time;
+  const auto position = is_latest ? inbox_.end()
+                                  : std::ranges::upper_bound(inbox_, train.arrival_time, {},
+                                                             &DatagramTrain::arrival_time);
   inbox_.insert(position, std::move(train));
 }
 
 std::shared_ptr<SimulatedConnection> SimulatedSwitch::AcceptConnection(HostPortIndex port) {
   if (port >= host_ports_.size()) return nullptr;
   host_ports_[port].has_new_connection = true;
-  return host_ports_[port].connections.emplace_back(
-      std::make_shared<SimulatedConnection>(model_.stream_buffer_bytes));
+  // Without a socket buffer, a paused host holds one frame, and chooses the next when it may send.
+  const size_t frame_size = kLengthPrefixSize + kEthernetHeaderSize + config_.settings.host_mtu;
+  return host_ports_[port].connections.emplace_back(std::make_shared<SimulatedConnection>(
+      model_.is_ideal ? frame_size : model_.stream_buffer_bytes, model_.stream_buffer_bytes));
 }
 
 void SimulatedSwitch::NoticeHostActivity(HostPortIndex port, TimePoint now) {
@@ -199,6 +222,7 @@ TimePoint SimulatedSwitch::GetHeartbeatTime(TimePoint now) const {
 }
 
 TimePoint SimulatedSwitch::GetBatchTime(TimePoint now) const {
+  if (queue_time_) return kNever;
   TimePoint ready_time = deadline_;
   for (const DatagramTrain& train : inbox_) {
     if (train.arrival_time >= ready_time) break;
@@ -218,15 +242,62 @@ void SimulatedSwitch::RunBatch(TimePoint now) {
   const bool is_heartbeat_due = GetHeartbeatTime(now) == now;
   if (is_heartbeat_due) heartbeat_->Run(now, effects_);
   effects_.has_batch = !is_heartbeat_due || GetBatchTime(now) == now;
-  if (!effects_.has_batch) return;
+  if (effects_.has_batch) RunKillableBatch(now);
+}
+
+void SimulatedSwitch::RunKillableBatch(TimePoint now) {
   RunUntilKilled([&] { RunCoreBatch(now); });
   if (state_ != ProcessState::kDead) return;
   for (size_t port = 0; port < host_ports_.size(); ++port) WakeHost(port);
 }
 
+Duration SimulatedSwitch::RunHeartbeatIfDue(TimePoint now) {
+  effects_.has_batch = false;
+  if (GetHeartbeatTime(now) != now) return {};
+  heartbeat_->Run(now, effects_);
+  return CpuModel::ComputeHeartbeatCost(effects_.receptions.size() + effects_.trains.size());
+}
+
+bool SimulatedSwitch::QueueBatchIfDue(TimePoint now) {
+  if (GetBatchTime(now) != now) return false;
+  queue_time_ = now;
+  return true;
+}
+
+Duration SimulatedSwitch::StartBatch(TimePoint now) {
+  for (const HostPort& port : host_ports_) {
+    if (const auto connection = port.FindOpenConnection()) connection->to_host.HideWrites();
+  }
+  work_ = {};
+  const WorkCount before = thread_work_count;
+  effects_.has_batch = true;
+  RunKillableBatch(now);
+  work_.internal = {thread_work_count.scanned_entries - before.scanned_entries,
+                    thread_work_count.timers - before.timers,
+                    thread_work_count.route_computations - before.route_computations};
+  pending_effects_ = std::exchange(effects_, {});
+  return CpuModel::ComputeCost(work_);
+}
+
+void SimulatedSwitch::CompleteBatch(TimePoint now) {
+  queue_time_.reset();
+  effects_ = std::exchange(pending_effects_, {});
+  for (DatagramTrain& train : effects_.trains) train.arrival_time += now - now_;
+  for (const HostPort& port : host_ports_) {
+    for (const auto& connection : port.connections) connection->to_host.ShowWrites();
+  }
+}
+
+void SimulatedSwitch::CaptureRecord(PortIndex /*port*/, bool is_outgoing, Bytes record) {
+  const RecordType type = GetRecordType(record);
+  ++(type == RecordType::kData ? work_.data_records : work_.control_records);
+  if (is_outgoing && type != RecordType::kProbe) ++sent_record_count_;
+}
+
 void SimulatedSwitch::RunCoreBatch(TimePoint now) {
   now_ = now;
-  core_->BeginBatch(now + clock_offset_, wake_jitter_ + stall_duration_);
+  const Duration core_wait = now - queue_time_.value_or(now);
+  core_->BeginBatch(now + clock_offset_, wake_jitter_ + stall_duration_ + core_wait);
   // As in SwitchDriver, so that a host that connected during a stall gets the waiting packets.
   for (size_t port = 0; port < host_ports_.size(); ++port) UpdateOutputConnection(port);
   ReadDatagrams();
@@ -239,6 +310,10 @@ void SimulatedSwitch::RunCoreBatch(TimePoint now) {
                   : std::max(local_deadline, now + clock_offset_) - clock_offset_;
   for (size_t port = 0; port < host_ports_.size(); ++port) NoticeHostActivity(port, now);
   // Virtual time must advance even if batch_interval is zero.
+  if (model_.is_ideal) {
+    earliest_batch_time_ = now + Duration(1);
+    return;
+  }
   earliest_batch_time_ = std::max(core_->scheduler().GetEarliestTime() - clock_offset_,
                                   now + std::chrono::microseconds(1));
   wake_jitter_ =
@@ -260,6 +335,8 @@ void SimulatedSwitch::SendDatagrams(PortIndex port, const DatagramBatch& batch) 
     train.bytes.insert(train.bytes.end(), bytes.begin(), bytes.end());
   }
   effects_.trains.push_back(std::move(train));
+  ++work_.datagram_transfers;
+  work_.bytes += batch.size;
 }
 
 size_t SimulatedSwitch::WriteFrames(HostPortIndex port, std::span<const iovec> frames) {
@@ -273,10 +350,13 @@ size_t SimulatedSwitch::WriteFrames(HostPortIndex port, std::span<const iovec> f
   for (const iovec& frame : frames) {
     if (pipe.GetFreeSpace() < frame.iov_len) break;
     write_progress_.written_size += pipe.Write(GetBytes(frame));
+    work_.bytes += frame.iov_len;
     CountStep();
     ++written_count;
   }
   host_port.blocked_size = written_count < frames.size() ? frames[written_count].iov_len : 0;
+  ++work_.host_transfers;
+  work_.host_frames += written_count;
   return written_count;
 }
 
@@ -285,9 +365,12 @@ void SimulatedSwitch::ReadDatagrams() {
     const DatagramTrain train = PopTrain();
     effects_.receptions.push_back(
         {train.port, train.arrival_time, !train.is_impaired && !IsHello(train.bytes)});
-    train.ForEachDatagram([&](Bytes datagram) {
-      core_->HandleDatagram(train.port, datagram, train.arrival_time + clock_offset_);
-    });
+    const TimePoint time =
+        train.arrival_time - GetElapsedWireDelay(model_, shared_state_, train.port) + clock_offset_;
+    train.ForEachDatagram(
+        [&](Bytes datagram) { core_->HandleDatagram(train.port, datagram, time); });
+    ++work_.datagram_transfers;
+    work_.bytes += train.bytes.size();
   }
 }
 
@@ -322,9 +405,14 @@ void SimulatedSwitch::ReadHostPort(HostPortIndex port) {
       core_->HandleFrame(port, *frame, now_ + clock_offset_,
                          /*is_stale=*/&connection != host_ports_[port].output.get());
       frame_index.reset();
+      ++work_.host_frames;
+      work_.bytes += frame->size();
       connection.to_switch.ReadFrame();
     }
-    if (connection.to_switch.GetFreeSpace() > free_space) WakeHost(port);
+    if (connection.to_switch.GetFreeSpace() > free_space) {
+      WakeHost(port);
+      ++work_.host_transfers;
+    }
     if (!connection.is_closed || connection.to_switch.PeekFrame()) return;
   }
 }

@@ -31,6 +31,12 @@ struct BatchEffects {
   bool has_batch = false;
 };
 
+// In the network model a train waits out its link's delay before it reaches an inbox, which saves
+// the wire a wake-up and a copy. Returns that delay, and zero in other models.
+inline Duration GetElapsedWireDelay(const MachineModel& model, SharedState state, PortIndex port) {
+  return model.is_ideal ? Duration(state.GetWireControl(port).delay_ns.Get()) : Duration();
+}
+
 enum class ProcessState : uint8_t { kDead, kRunning, kPaused };
 
 // One switch process in virtual time: an EmulatedSwitch, its socket buffers and its host
@@ -84,6 +90,18 @@ class SimulatedSwitch : private SwitchOutput {
   // The caller takes these after each batch.
   BatchEffects& effects() { return effects_; }
 
+  // With a CpuModel, these replace RunBatch. The heartbeat never waits, and returns its CPU time. A
+  // batch that is due waits for a core, does all its work at its start, and has its effects when it
+  // has had the CPU time that StartBatch returned. CompleteBatch also cancels a batch that has not
+  // started.
+  Duration RunHeartbeatIfDue(TimePoint now);
+  bool QueueBatchIfDue(TimePoint now);
+  Duration StartBatch(TimePoint now);
+  void CompleteBatch(TimePoint now);
+  [[nodiscard]] bool has_queued_batch() const { return queue_time_.has_value(); }
+  // Routed records of any type that links have sent, over all starts. Counted only with a CpuModel.
+  [[nodiscard]] uint64_t sent_record_count() const { return sent_record_count_; }
+
  private:
   struct HostPort {
     // The oldest is read to its end first, while output goes to the newest.
@@ -107,6 +125,8 @@ class SimulatedSwitch : private SwitchOutput {
 
   void SendDatagrams(PortIndex port, const DatagramBatch& batch) override;
   size_t WriteFrames(HostPortIndex port, std::span<const iovec> frames) override;
+  [[nodiscard]] bool IsCapturing() const override { return model_.cpu.has_value(); }
+  void CaptureRecord(PortIndex port, bool is_outgoing, Bytes record) override;
 
   InheritedState PrepareHandover(const SwitchConfig& config);
   void PrepareCustodyMemory();
@@ -117,6 +137,7 @@ class SimulatedSwitch : private SwitchOutput {
   void CountStep();
   [[nodiscard]] TimePoint GetBatchTime(TimePoint now) const;
   [[nodiscard]] TimePoint GetHeartbeatTime(TimePoint now) const;
+  void RunKillableBatch(TimePoint now);
   void RunCoreBatch(TimePoint now);
   void ResetHostPorts(size_t first_port);
   void ReadDatagrams();
@@ -142,6 +163,8 @@ class SimulatedSwitch : private SwitchOutput {
 
   std::deque<DatagramTrain> inbox_;   // By arrival time.
   std::vector<size_t> unread_bytes_;  // By PortIndex.
+  // By PortIndex, in the network model. A wire keeps its order when its delay shrinks.
+  std::vector<TimePoint> last_arrival_times_;
   std::vector<HostPort> host_ports_;
 
   TimePoint now_;
@@ -151,6 +174,12 @@ class SimulatedSwitch : private SwitchOutput {
   Duration stall_duration_{};
   TimePoint stall_end_time_;
   BatchEffects effects_;
+
+  std::optional<TimePoint> queue_time_;
+  BatchWork work_;
+  // Of the batch that has started and is not complete.
+  BatchEffects pending_effects_;
+  uint64_t sent_record_count_ = 0;
 };
 
 }  // namespace suvi

@@ -79,7 +79,11 @@ class RunClock {
 
 }  // namespace
 
-Topology ResolveSimulatedTopology(Topology topology) {
+Topology ResolveSimulatedTopology(Topology topology, const MachineModel& model) {
+  if (model.is_ideal) topology.settings.batch_interval = Duration::zero();
+  if (model.cpu) {
+    topology.settings = ResolveIntervals(topology, static_cast<double>(model.cpu->core_count));
+  }
   topology.settings = ResolveSettings(topology, kNominalCoreCount);
   return topology;
 }
@@ -117,8 +121,12 @@ SimulationResult SimulateRun(SimulatedFabric& fabric, const FlowTable& flows,
   }
 
   HostRecords records = traffic.session().TakeRecords(fabric.now());
+  const MachineModel& model = fabric.model();
   RunResult run = EvaluateRun(fabric.topology(), flows, records, collector.Finish(fabric.now()),
-                              {.is_simulated = true, .run_id = run_id});
+                              {.is_simulated = true,
+                               .is_network_model = model.is_ideal,
+                               .simulated_core_count = model.cpu ? model.cpu->core_count : 0,
+                               .run_id = run_id});
   return {std::move(run), std::move(records)};
 }
 

@@ -8,8 +8,9 @@
 
 namespace suvi {
 
-// Returns `topology` with `auto` settings resolved as on 32 cores, whatever this machine has.
-Topology ResolveSimulatedTopology(Topology topology);
+// Returns `topology` with `auto` settings resolved for the cores of `model`, or else for 32,
+// whatever this machine has. The network model has a batch_interval of zero.
+Topology ResolveSimulatedTopology(Topology topology, const MachineModel& model = {});
 
 struct SimulationResult {
   RunResult run;

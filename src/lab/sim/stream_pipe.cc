@@ -10,7 +10,7 @@
 namespace suvi {
 
 std::optional<Bytes> StreamPipe::PeekFrame() const {
-  const Bytes contents = GetContents();
+  const Bytes contents = visible_size_ ? GetContents().first(*visible_size_) : GetContents();
   if (contents.size() < kLengthPrefixSize) return std::nullopt;
   const size_t frame_size = LoadInteger<uint32_t>(contents.data());
   if (contents.size() - kLengthPrefixSize < frame_size) return std::nullopt;
@@ -36,7 +36,9 @@ void StreamPipe::WriteFrame(Bytes frame) {
 
 std::optional<Bytes> StreamPipe::ReadFrame() {
   const std::optional<Bytes> frame = PeekFrame();
-  if (frame) read_offset_ += kLengthPrefixSize + frame->size();
+  if (!frame) return std::nullopt;
+  read_offset_ += kLengthPrefixSize + frame->size();
+  if (visible_size_) *visible_size_ -= kLengthPrefixSize + frame->size();
   return frame;
 }
 

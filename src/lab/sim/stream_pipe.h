@@ -19,6 +19,10 @@ class StreamPipe {
   // Returns the first frame, without its length, if all of it has been written.
   [[nodiscard]] std::optional<Bytes> PeekFrame() const;
 
+  // Between these two calls, the reader does not see what is written.
+  void HideWrites() { visible_size_ = GetContents().size(); }
+  void ShowWrites() { visible_size_.reset(); }
+
   // Appends as much of `data` as fits, and returns that size.
   size_t Write(Bytes data);
   // Appends `frame` behind its length. Both must fit.
@@ -30,11 +34,13 @@ class StreamPipe {
   size_t capacity_;
   std::vector<uint8_t> buffer_;
   size_t read_offset_ = 0;
+  std::optional<size_t> visible_size_;
 };
 
 // A host's connection to its ToR. Either end can still read after the other has closed it.
 struct SimulatedConnection {
-  explicit SimulatedConnection(size_t capacity) : to_switch(capacity), to_host(capacity) {}
+  SimulatedConnection(size_t to_switch_capacity, size_t to_host_capacity)
+      : to_switch(to_switch_capacity), to_host(to_host_capacity) {}
 
   StreamPipe to_switch;
   StreamPipe to_host;

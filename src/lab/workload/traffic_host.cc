@@ -18,8 +18,9 @@ class TrafficHost::Implementation {
       : context_(context),
         index_(index),
         link_rate_(GetHostLinkRate(context.topology, index)),
-        lead_time_(context.options.lead_batch_count *
-                   context.topology.settings.batch_interval.value()),
+        lead_time_(std::max(
+            context.options.lead_batch_count * context.topology.settings.batch_interval.value(),
+            kMinLeadTime)),
         bucket_arrivals_(context.records.bucket_arrivals[context.codec.GetRack(index)]),
         sender_(context, index, notices_),
         receiver_(context, index, notices_) {
@@ -118,8 +119,7 @@ class TrafficHost::Implementation {
     is_port_dead_ = false;
     if (!HasFrame() || now < GetSendTime()) return 0;
     const size_t frame_size = WriteFrame(now, buffer);
-    // A frame that is written at the rounded end of the previous one follows it without a gap.
-    link_clock_.AdvanceTo(TimePoint(now - lead_time_ - Duration(1)));
+    link_clock_.AdvanceTo(TimePoint(now - lead_time_));
     link_clock_.Append(link_rate_.GetExactTransferTime(static_cast<double>(frame_size)));
     return frame_size;
   }
@@ -138,6 +138,9 @@ class TrafficHost::Implementation {
 
  private:
   static constexpr int kReportsPerSilenceTimeout = 4;
+  // Times are rounded to whole nanoseconds, so a frame must be at the ToR this early to follow the
+  // previous one without a gap.
+  static constexpr Duration kMinLeadTime{2};
 
   void CountArrival(Bytes frame) {
     ++totals_.received_packets;

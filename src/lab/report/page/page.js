@@ -1,8 +1,8 @@
 // Draws the page.
 
-function describeRun({setup, simulated}) {
+function describeRun({setup, simulated, model}) {
   return `${setup.Switches} switches, ${setup.Hosts} hosts, ` +
-      (simulated ? "simulated" : "real processes");
+      (simulated ? `simulated, ${model} model` : "real processes");
 }
 
 Object.assign(Chart.defaults.elements.point, {radius: 0, hoverRadius: 3});

@@ -11,7 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;  // NOLINT(google-build-using-namespace)
 
-Topology DrawTopology(Choices& choices) {
+Topology DrawTopology(Choices& choices, const MachineModel& model) {
   const double rate_bps = choices.DrawChance(0.5) ? choices.DrawLogUniform(1e6, 800e9)
                                                   : choices.Pick({1e6, 100e9, 400e9, 800e9});
   const auto draw_rate = [&] {
@@ -29,7 +29,7 @@ Topology DrawTopology(Choices& choices) {
   topology.settings.host_mtu = choices.DrawChance(0.5) ? 1500 : choices.DrawBetween(576, 9216);
   topology.settings.policy = choices.Pick({PolicyKind::kSuvi, PolicyKind::kSpray});
   topology.settings.batch_interval = choices.Pick<Duration>({0us, 1us, 50us});
-  return ResolveSimulatedTopology(std::move(topology));
+  return ResolveSimulatedTopology(std::move(topology), model);
 }
 
 // One job. A lone flow and a chain of flows come closest to their bounds.
@@ -55,10 +55,11 @@ TEST(LowerBoundTest, NoFlowOrJobIsFasterThanItsBound) {
   for (uint64_t seed = 1; seed <= 300; ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     Choices choices(seed);
-    const Topology topology = DrawTopology(choices);
     // Any latency of the machine could hide an early packet.
-    const MachineModel model{
+    const MachineModel fast_machine{
         .datagram_latency = 1ns, .wake_jitter_fraction = 0, .stream_buffer_bytes = 32 << 20};
+    const MachineModel model = seed % 2 == 0 ? MakeNetworkModel() : fast_machine;
+    const Topology topology = DrawTopology(choices, model);
     SimulatedFabric fabric(topology, model, seed);
     const SimulationResult result = SimulateRun(fabric, DrawFlows(choices, topology), {}, 1);
     ASSERT_FALSE(result.run.HasBrokenPromise()) << FormatRunResult(result.run);
