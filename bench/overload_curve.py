@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures goodput beyond the CPU capacity, and the recovery after a shortage of CPU time.
 
-runner     uniform traffic of `suvi run`, with 62,500 open flows in each pod
+runner     uniform traffic of `suvi run`, in flows that are all open at once
 outside    uneven traffic of bench/mesh_client, which never backs off
 busy-one   the outside client at half of the capacity, with 10 s of busy loops on one core
 busy-all   the same, with the busy loops on every core
@@ -38,7 +38,7 @@ from experiment import DEFAULT_PROGRAM
 from mesh_traffic import BIN_S, FRAME_OVERHEAD, GroupRecord, generate_mesh_flows, run_mesh_client
 
 HOSTS_PER_POD = 128
-OPEN_FLOWS_PER_POD = 62_500
+BYTES_PER_OPEN_FLOW = 14_000
 # With fewer channels, a packet of the outside client costs half as much as one of `suvi run`.
 PAYLOAD_SIZE = 700
 BUSY_START_S = 4
@@ -124,11 +124,11 @@ class Benchmark:
 
     def measure_runner(self, factor: float) -> Measurement:
         flows, result = self.directory / "flows.csv", self.directory / f"result-{factor}"
+        load, duration_s = factor * self.options.capacity, self.get_offer_duration(factor)
         flows.write_text(self.run_suvi(
             "workload", "uniform", f"--topology={self.topology}", f"--seed={self.options.seed}",
-            f"--load={factor * self.options.capacity}",
-            f"--duration={1000 * self.get_offer_duration(factor):.0f}ms",
-            f"--open-flows={OPEN_FLOWS_PER_POD * self.pod_count * min(factor, 1):.0f}"))
+            f"--load={load}", f"--duration={1000 * duration_s:.0f}ms",
+            f"--open-flows={load * duration_s * self.line_rate / BYTES_PER_OPEN_FLOW:.0f}"))
         with self.start_fabric() as status:
             start_time = time.time() + 1.5 + self.pod_count / 10
             with subprocess.Popen([self.options.suvi, "run", f"--flows={flows}", self.run_option,
