@@ -63,6 +63,10 @@ class Measurement:
                 and self.link_failure_count == 0)
 
 
+def count_link_failures(stats: Any) -> int:
+    return sum(link["down_transitions"] for link in stats["links"])
+
+
 class Benchmark:
     """Starts a new fabric for each measurement. Rates are in bytes per second."""
 
@@ -92,12 +96,19 @@ class Benchmark:
         try:
             self.run_suvi("up", self.topology, self.run_option,
                           *(f"--set={setting}" for setting in settings))
-            yield json.loads(self.run_suvi("status", "--json", self.run_option))
+            status = json.loads(self.run_suvi("status", "--json", self.run_option))
+            # Links can go down while the processes start.
+            time.sleep(2)
+            status["link_failure_count"] = count_link_failures(self.read_stats())
+            yield status
         finally:
             self.run_suvi("down", self.run_option)
 
+    def read_stats(self) -> Any:
+        return json.loads(self.run_suvi("stats", "--json", self.run_option))
+
     def read_counters(self, status: Any, duration_s: float, is_complete: bool) -> Measurement:
-        stats = json.loads(self.run_suvi("stats", "--json", self.run_option))
+        stats = self.read_stats()
         totals = stats["totals"]
         peak_kibibytes = ticks = 0
         for switch in status["switches"]:
@@ -107,7 +118,7 @@ class Benchmark:
         delivered_count = max(totals["delivered"], 1)
         goodput = sum(host["received_bytes"] for host in stats["hosts"]) / duration_s
         resent_fraction = totals["retransmitted"] / delivered_count
-        failure_count = sum(link["down_transitions"] for link in stats["links"])
+        failure_count = count_link_failures(stats) - status["link_failure_count"]
         return Measurement(
             goodput, resent_fraction, is_complete, failure_count, totals["in_custody"],
             f"{goodput / 1e6:.0f}{'' if is_complete else '*'} MB/s, {resent_fraction:.2%} resent, "

@@ -126,7 +126,9 @@ void HostConnection::WriteFrames(TimePoint now, MutableBytes buffer) {
     unsent_frames_.assign(rest.begin(), rest.end());
   }
   // The ToR reads once per batch, so a timer costs less than a wake-up for each of its reads.
-  retry_time_ = now + batch_interval_ / 2;
+  // Paused hosts share its expiries, since each pass of their loop polls all sockets.
+  const Duration retry_interval = std::max(batch_interval_ / 2, Duration(1));
+  retry_time_ = now + retry_interval - now.time_since_epoch() % retry_interval;
 }
 
 void HostConnection::Close(TimePoint now) {

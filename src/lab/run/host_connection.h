@@ -29,6 +29,8 @@ class HostConnection {
   void Close(TimePoint now);
 
   [[nodiscard]] TimePoint GetDeadline() const;
+  // The socket has refused frames.
+  [[nodiscard]] bool is_paused() const { return !unsent_frames_.empty(); }
   [[nodiscard]] const FileDescriptor& socket() const { return socket_; }
   [[nodiscard]] const TrafficHost& host() const { return host_; }
 

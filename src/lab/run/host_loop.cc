@@ -96,6 +96,7 @@ void HostLoop::ServeConnection(size_t index, TimePoint now, BatchScheduler& sche
   if (descriptors_[index].revents != 0) connection.ReadFrames(now, buffer_);
   connection.ConnectIfDue(now);
   connection.WriteFrames(now, buffer_);
+  if (connection.is_paused()) scheduler.RecordTransfer(0);
   descriptors_[index].fd = connection.socket().get();
   deadlines_[index] = connection.GetDeadline();
   for (const auto& [counter, packet_count] :
