@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from graph_fabric import start_graph, write_graph
+from graph_fabric import apply_graph, start_graph, write_graph
 from harness import wait_until
 from namespace_hosts import REQUIRES_ROOT, add_namespaces, create_namespace, get_namespace, run_ip
 from namespace_sockets import open_udp_socket, receive_numbers, send_numbers
@@ -106,3 +106,23 @@ def test_prefix_moves_away_from_a_host_that_keeps_sending(make_fabric) -> None:
                 send_numbers(sender, address, range(8))
                 time.sleep(0.05)
     subprocess.CompletedProcess(command.args, command.returncode).check_returncode()
+
+
+def test_queued_frames_outlast_the_revocation_of_their_source(make_fabric) -> None:
+    graph = {"switches": {"tor-0": 1, "tor-1": 1}, "links": ["tor-0:tor-1"],
+             "settings": {"ingress_buffer": "4", "hold_buffer": "4"}}
+    fabric = start_graph(make_fabric(), hosts=[{"host": 0, "sources": ["10.9.0.0/16"]}], **graph)
+    add_namespaces(fabric, 0)
+    run_ip(get_namespace(fabric, 0), "address add 10.9.0.1/32 dev lo")
+    address = fabric.query("status")["hosts"][1]["ip"]
+    with open_udp_socket(get_namespace(fabric, 0), "10.9.0.1") as sender:
+        # The receiver is disconnected, so most of these stay in the sender's port.
+        send_numbers(sender, address, range(60), size=4)
+        apply_graph(fabric, **graph)
+        assert fabric.get_totals()["accepted"] < 60
+        receiver = fabric.connect_host(1)
+        assert [int.from_bytes(receiver.receive_udp(), "big") for _ in range(60)] == list(range(60))
+        assert fabric.get_totals()["refused"]["invalid_source"] == 0
+        wait_until(lambda: fabric.get_totals()["in_custody"] == 0)
+        send_numbers(sender, address, [60], size=4)
+        wait_until(lambda: fabric.get_totals()["refused"]["invalid_source"] == 1)
