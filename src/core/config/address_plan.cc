@@ -20,9 +20,11 @@ int GetMinPrefixLength(const AddressPlan& plan, Ipv4Address address) {
 }  // namespace
 
 bool AddressPlan::AddSource(HostPrefix source) {
-  const auto own = std::ranges::equal_range(sources, source.host, {}, &HostPrefix::host);
-  const auto position = std::ranges::lower_bound(own, source, PrecedesPrefix);
-  if (position != own.end() && *position == source) return false;
+  const auto position = std::ranges::lower_bound(
+      sources, source, [](const HostPrefix& first, const HostPrefix& second) {
+        return first.host != second.host ? first.host < second.host : PrecedesPrefix(first, second);
+      });
+  if (position != sources.end() && *position == source) return false;
   sources.insert(position, source);
   return true;
 }
@@ -31,11 +33,12 @@ bool AddressPlan::IsSourcePermitted(HostLocation host, Ipv4Address address) cons
   if (FindOwner(address) == host) return true;
   if (IsInRackSubnet(address)) return false;
   const int min_length = GetMinPrefixLength(*this, address);
-  return std::ranges::any_of(std::ranges::equal_range(sources, host, {}, &HostPrefix::host),
-                             [&](const HostPrefix& source) {
-                               return source.length >= min_length &&
-                                      (address & GetNetmask(source.length)) == source.address;
-                             });
+  return std::any_of(std::ranges::lower_bound(sources, host, {}, &HostPrefix::host),
+                     std::ranges::upper_bound(sources, host, {}, &HostPrefix::host),
+                     [&](const HostPrefix& source) {
+                       return source.length >= min_length &&
+                              (address & GetNetmask(source.length)) == source.address;
+                     });
 }
 
 bool AddressPlan::AddPrefix(HostPrefix prefix) {

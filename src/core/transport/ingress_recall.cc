@@ -10,7 +10,6 @@
 #include <netinet/ip.h>
 
 #include <map>
-#include <ranges>
 
 #include "core/transport/ingress.h"
 
@@ -113,8 +112,8 @@ void Ingress::HandleRecallReport(IngressChannel& channel, const Ack& ack) {
     returned_packets[packet->destination].push_back(packet);
   }
   // After a kill, the earlier packets are still sent ones, and `base` is unchanged.
-  for (const Packet* packet : packets | std::views::reverse)
-    CommitReturn(*context_.custody, *packet);
+  for (size_t index = packets.size(); index-- > 0;)
+    CommitReturn(*context_.custody, *packets[index]);
   for (const auto& [destination, first_packets] : returned_packets) {
     IngressChannel& next_channel = GetChannel(destination);
     next_channel.PrependPackets(first_packets);

@@ -39,8 +39,9 @@ std::vector<HostPrefix> ListLostPrefixes(const AddressPlan& plan, const AddressP
 std::vector<HostPrefix> ListLostSources(const AddressPlan& plan, const AddressPlan& other) {
   std::vector<HostPrefix> prefixes = ListLostPrefixes(plan, other);
   for (const HostPrefix& source : plan.sources) {
-    const auto kept = std::ranges::equal_range(other.sources, source.host, {}, &HostPrefix::host);
-    if (std::ranges::count(kept, source) == 0) prefixes.push_back(source);
+    const auto kept = std::ranges::lower_bound(other.sources, source.host, {}, &HostPrefix::host);
+    const auto end = std::ranges::upper_bound(other.sources, source.host, {}, &HostPrefix::host);
+    if (std::find(kept, end, source) == end) prefixes.push_back(source);
   }
   return prefixes;
 }

@@ -287,7 +287,7 @@ TopologyChange PlanTopologyChange(const Topology& running, const Topology& previ
 uint32_t ComputeTopologyDigest(const Topology& topology) {
   uint64_t sum = MixBits(topology.generation);
   for (const auto& [name, description] : DescribeParts(topology)) {
-    sum += HashText(name + ": " + description);
+    sum += HashText(fmt::format("{}: {}", name, description));
   }
   // The order of the racks gives the hosts their indexes and addresses.
   sum += HashRackLists(topology).back() +
