@@ -104,6 +104,56 @@ TEST(UnderlayLimitsTest, StallsDiscardNoCopyForLackOfANextHop) {
   EXPECT_EQ(result.run.evidence.fabric.totals.discarded[DiscardReason::kNoNextHop].Get(), 0);
 }
 
+// Each pod sends 120 Mbit/s to the next.
+FlowTable MakePodRing(Duration duration) {
+  FlowTable flows;
+  for (HostIndex host = 0; host < 12; ++host) {
+    flows.AddFlow(MakeFlow(host, (host + 4) % 12, 0.3 * kLinkBps, duration));
+  }
+  return flows;
+}
+
+// Returns the bit rate of the IP packets that the first pod's hosts receive during `duration`.
+double MeasurePodGoodput(TestFabric& fabric, Duration duration) {
+  const auto count_packets = [&] {
+    return fabric.GetCounters("tor-0-0").delivered.Get() +
+           fabric.GetCounters("tor-0-1").delivered.Get();
+  };
+  const uint64_t initial_count = count_packets();
+  fabric.RunFor(duration);
+  return 8.0 * 1428 * static_cast<double>(count_packets() - initial_count) / ToSeconds(duration);
+}
+
+// Headers, probes and acknowledgments take 12% of the limit.
+TEST(UnderlayLimitsTest, SaturatedUnderlayKeepsItsLinksUpAndMostlyCarriesData) {
+  TestFabric fabric(BuildDistributedClos({"underlay_mtu=1500", "max_probe_period=1ms"}));
+  const FlowTable flows = MakePodRing(3s);
+  TrafficDriver hosts(fabric, flows, 1);
+  fabric.model().underlay_limits = ParseUnderlayLimits("60Mbit,1000000,10Gbit");
+  fabric.RunFor(100ms);
+  const LinkCounters& link = fabric.GetLink("agg-0-0:spine-0-0");
+  const uint64_t initial_down_count = link.down_count.Get();
+  EXPECT_GT(MeasurePodGoodput(fabric, 500ms), 0.8 * 60e6);
+  EXPECT_EQ(link.down_count.Get(), initial_down_count);
+
+  fabric.model().underlay_limits.reset();
+  fabric.RunFor(50 * kProbePeriod);
+  EXPECT_GT(MeasurePodGoodput(fabric, 50ms), 120e6) << "the limit must end with its cause";
+}
+
+TEST(UnderlayLimitsTest, LongerPathBetweenMachinesLeavesNoLimit) {
+  TestFabric fabric(BuildDistributedClos({"underlay_mtu=1500", "max_probe_period=1ms"}));
+  const FlowTable flows = MakePodRing(1s);
+  TrafficDriver hosts(fabric, flows, 1);
+  fabric.RunFor(50ms);
+  for (const char* link :
+       {"agg-0-0:spine-0-0", "agg-0-0:spine-0-1", "agg-0-1:spine-1-0", "agg-0-1:spine-1-1"}) {
+    fabric.Inject("set-delay", link, "1.5ms");
+  }
+  EXPECT_GT(MeasurePodGoodput(fabric, 100ms), 0.95 * 120e6);
+  EXPECT_GT(MeasurePodGoodput(fabric, 100ms), 120e6);
+}
+
 // A pod's probes need 4,000 datagrams a second, and get 3,000. At half their rate, the rest would
 // carry 333 full packets, of which half are for each rack.
 TEST(KnownIssueTest, SaturatedUnderlayCarriesDataBesideTheProbes) {

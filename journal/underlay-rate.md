@@ -1,0 +1,60 @@
+# A send rate for links between machines
+
+## Problem
+
+When the network between machines carries less than the hosts offer, the excess queues there. No window sees that queue, and probes cannot
+overtake it. So it grew until healthy links went down, traffic took detours through the same bottleneck, and the links came back.
+`bench/saturated_underlay.py` limits each of three namespaces to half of the offered load: 0.4.0 had 340 link failures in 5 s, and 68% of the limit carried hosts' packets.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Add the underlay's delay to each record's queue delay, and let the windows react | Not built. Their law settles at several `queue_target`, which is several periods, and probes would wait behind that queue |
+| A rate that is a fixed function of the delay, as the channels have | Not built. With links of k times the bottleneck in all, the queue is k times the target |
+| A longer probe period | [Helps only where the probes alone fill the network](bugs/lost-datagram-size-stays-in-use.md), and delays failover |
+| **The received rate, corrected toward a target delay** | Chosen. The excess waits in the link queue, where probes go first and windows and shares see it |
+
+Each probe between machines reports the bytes that have arrived, so the received rate is a recorded fact, also when datagrams are lost. The delay is one-way: the existing
+timestamps give it up to the clocks' offset, and the round trip's excess bounds it, which also follows their drift. A round trip would throttle a direction for the other one's queue.
+
+A standing queue cannot be told from a longer path. The limit therefore drains the queue every 48 periods, and a delay that does not fall in 8 periods and two round trips becomes the new minimum.
+
+## What each part gains
+
+Simulated: three pods that each offer 122 Mbit/s, with 1 ms probes. Cells are Mbit/s delivered to a pod, and in brackets the failures of three link ends in 1 s.
+
+| A machine may send | 0.4.0 | First version | Final |
+|---|---|---|---|
+| 120 Mbit/s | 80 (72) | 106 (0) | FINAL1 |
+| 60 Mbit/s | 41 (201) | 50 (0) | FINAL2 |
+| 16 Mbit/s | 9.3 (213) | 10.7 (36) | FINAL3 |
+| 12,000 datagrams of 1,500 bytes | 62 (38) | 74 (0) | FINAL4 |
+
+Stalls of the network are no queue. The neighbor echoes only the newest probe, so a stall gives one long delay at most, and the limit needs two in a row. With stalls of 3.3, 33 and 126 ms
+(median, p99, maximum), storage traffic and a permutation on `small` gave byte-identical times with and without the limit, at two probe periods.
+
+## Wrong guesses
+
+**That bytes are the only scarce thing.** In `BatchesGrowUntilTheDatagramsFit` a machine is short of datagrams, of which probes take two thirds. Cutting bytes does not help there,
+and a mesh of 200 ms ended at 437 ms instead of 205. Ranges are over 16 seeds:
+
+| Change | Ends at, ms |
+|---|---|
+| A limited link sends only full datagrams between probes | 228 to 315 |
+| The same, but spacing partial datagrams less as the limit rises | 392 to 687 |
+| Limit only a link whose datagrams were mostly full | 222 to 286. An idle link looks like that, and was cut for the others' queue |
+| Full datagrams first; a limit only while the delay rises, falling by at most half in a step | 204 to 217 |
+| The same, by at most 30% | 204 to 214; but at a seventh of the load, three times as many link failures |
+
+The final step is 40%. Counting each link's datagrams then added nothing, and was removed.
+
+**That a longer queue keeps the network busier.** On real processes, targets of 0.125, 0.25, 0.5, 0.75 and 1.25 periods carried 83, 85, 83, 81 and 80% (two runs each, on a busy machine). A longer
+target brought link failures and needless retransmissions. Under 0.5 the probes' own queue in the test above exceeds the target.
+
+**That probes should wait whenever the link is in debt.** An idle link's limit is near its probes' rate, so it deferred them, and was taken for degraded. A floor of 1/128 of the link rate made that worse:
+54 to 122 failures in 8 s. Probes now wait only beside waiting data. Acknowledgments use up the limit but never wait for it, which took the failures from 24 to 10 and the share from 80 to 83%.
+
+## Not covered
+
+A policer that drops without delay gives no signal, and is treated as a lossy link.
