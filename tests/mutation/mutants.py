@@ -333,8 +333,9 @@ MUTANTS: dict[str, list[Edit]] = {
     "checksum_exposes_a_changed_packet": [
         Edit(CUSTODY, "record.ip_size > 0", "false"),
     ],
-    "successor_finishes_a_partly_written_frame": [
-        Edit("core/switch/edge_restore.cc", "  may_have_partial_write_ = true;\n", ""),
+    "kept_connection_keeps_its_mac_address": [
+        Edit("core/switch/edge_restore.cc",
+             "    if (is_kept) host_ports_[port].RestoreConnection();\n", ""),
     ],
     "copy_never_returns_to_a_visited_switch": [
         Edit("core/switch/forwarder.cc",

@@ -54,12 +54,6 @@ struct WriteProgress {
 // The core's part of a host connection that stays open across a handover.
 struct HostConnectionState {
   bool is_connected = false;
-  // The frame that the next WriteFrames must start with, behind its length; empty if any may.
-  std::vector<uint8_t> first_frame;
-  // Of that frame's packet. A gateway frame has no owner.
-  RackId source_rack = 0;
-  Incarnation owner = 0;
-  uint64_t sequence = 0;
   // Of the packets that wait for the host. Their ingress ToRs send them to the successor again.
   uint16_t max_packet_size = 0;
 };
@@ -73,7 +67,7 @@ struct InheritedState {
   WriteProgress write_progress;
   // Only in a handover: by host port.
   std::optional<std::vector<HostConnectionState>> connections;
-  // Otherwise: the ports that still have the connection that the previous process knew of.
+  // The ports that still have the connection that the previous process knew of.
   std::bitset<kMaxHostsPerRack> kept_connections;
 };
 

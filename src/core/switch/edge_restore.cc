@@ -1,4 +1,4 @@
-// How Edge and HostPort go on from custody memory, and from the connections of a handover.
+// How Edge and HostPort go on from custody memory, and from the connections that stay open.
 #include "core/switch/edge.h"
 
 namespace suvi {
@@ -11,32 +11,15 @@ HostConnectionState HostPort::GetConnectionState() const {
   staged_.ForEach(record_size);
   unstaged_.ForEach(record_size);
   egress_.ForEachQueuedPacket(index_, record_size);
-  if (may_have_partial_write_) {
-    const Packet& packet = *staged_.front();
-    state.first_frame.assign(packet.output().begin(), packet.output().end());
-    state.source_rack = packet.source_rack;
-    state.owner = packet.owner;
-    state.sequence = packet.sequence;
-  }
   return state;
 }
 
-void HostPort::RestoreConnection(const HostConnectionState& state) {
-  is_connected_ = state.is_connected;
-  egress_.SetHostConnected(index_, is_connected_);
-  if (neighbor_.mac() != kBroadcastMac && is_connected_) {
-    // The address may be old, or the host may have changed it during the handover.
-    neighbor_.Confirm(neighbor_.mac(), context_.now - Neighbor::kReachableTime);
-  }
-  if (state.first_frame.empty()) return;
-  const Bytes frame = Bytes(state.first_frame).subspan(kLengthPrefixSize);
-  Packet* packet = egress_.RestoreStagedPacket(index_, state, frame.subspan(kEthernetHeaderSize));
-  // Its flow hash is not stored, so it is ordered like a fragment, which nothing passes.
-  packet->is_fragment = true;
-  if (packet->owner == 0) ++staged_gateway_count_;
-  Stage(packet, frame.first(sizeof(MacAddress)),
-        LoadInteger<uint16_t>(&frame[2 * sizeof(MacAddress)]));
-  may_have_partial_write_ = true;
+void HostPort::RestoreConnection() {
+  is_connected_ = true;
+  egress_.SetHostConnected(index_, true);
+  if (neighbor_.mac() == kBroadcastMac) return;
+  // The address may be old, or the host may have changed it since the previous process.
+  neighbor_.Confirm(neighbor_.mac(), context_.now - Neighbor::kRequestInterval);
 }
 
 std::vector<HostConnectionState> Edge::ListConnections() const {
@@ -58,13 +41,9 @@ void Edge::Restore(const InheritedState& state) {
     egress_.log().FinishInterruptedWrite(state.write_progress);
   }
   for (size_t port = 0; port < kMaxHostsPerRack; ++port) {
-    if (state.connections && port < std::min(state.connections->size(), host_ports_.size())) {
-      host_ports_[port].RestoreConnection((*state.connections)[port]);
-    } else {
-      const bool is_kept = port < host_ports_.size() && state.kept_connections[port];
-      if (is_kept) host_ports_[port].RestoreConnection({.is_connected = true});
-      context_.counters.is_host_connected[port].Set(is_kept);
-    }
+    const bool is_kept = port < host_ports_.size() && state.kept_connections[port];
+    if (is_kept) host_ports_[port].RestoreConnection();
+    context_.counters.is_host_connected[port].Set(is_kept);
   }
   for (size_t port = host_ports_.size(); port < egress_.port_count(); ++port) {
     custody.CommitHost(port, {});

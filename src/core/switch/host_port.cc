@@ -68,7 +68,7 @@ void HostPort::SetConnected(bool is_connected) {
   unstaged_.Drain([&](Packet* packet) { staged_.PushBack(packet); });
   unstaged_ = std::exchange(staged_, {});
   staged_byte_count_ = staged_gateway_count_ = 0;
-  may_have_partial_write_ = false;
+  is_write_blocked_ = false;
   if (is_connected) {
     history_.RecordConnection();
     neighbor_.DivideResolutionTimeout(history_.GetResolutionDivisor());
@@ -95,9 +95,8 @@ void HostPort::SetCoalescing(bool is_coalescing) {
 // its age for the round trip. They say so once the sessions and routes are back.
 void HostPort::HandleStall(Duration duration) {
   neighbor_.HandleStall(duration);
-  // A blocked port may have written part of a frame, and must go on showing its host's progress.
-  if (duration > context_.config.settings.hold_timeout && !resume_time_ &&
-      !may_have_partial_write_) {
+  // A blocked port must go on showing its host's progress.
+  if (duration > context_.config.settings.hold_timeout && !resume_time_ && !is_write_blocked_) {
     resume_time_ = context_.now + std::max(kPeriodsToResume * context_.config.probe_period(),
                                            kRoundTripsToResume * context_.config.probe_round_trip);
   }
@@ -168,7 +167,7 @@ void HostPort::ConfirmNeighbor(Bytes mac) {
   if (address != neighbor_.mac()) {
     transaction_.Write(&context_.custody->header().hosts[index_], HostRecord{address, true});
     staged_.ForEach([&](Packet& packet) {
-      if (packet.owner == 0 || (may_have_partial_write_ && &packet == staged_.front())) return;
+      if (packet.owner == 0) return;
       std::copy(address.begin(), address.end(), &packet.output()[kLengthPrefixSize]);
     });
   }
@@ -377,7 +376,7 @@ TimePoint HostPort::Transmit() {
     }
     budget -=
         static_cast<double>(WriteStagedFrames(complete_count > 0 ? complete_count : SIZE_MAX));
-    if (complete_count > 0 && !may_have_partial_write_) {
+    if (complete_count > 0 && !is_write_blocked_) {
       egress_.SetHostBlocked(index_, false);
       continue;
     }
@@ -409,8 +408,8 @@ size_t HostPort::WriteStagedFrames(size_t max_frame_count) {
   egress_.log().BeginWrite(index_, std::span(entries).first(frame_count));
   size_t written_count = host_links_.WriteFrames(index_, std::span(frames).first(frame_count));
   egress_.log().FinishWrite(index_, std::span(entries).first(written_count));
-  may_have_partial_write_ = written_count < frame_count;
-  if (may_have_partial_write_) context_.counters.host_ports[index_].blocked_writes.Add();
+  is_write_blocked_ = written_count < frame_count;
+  if (is_write_blocked_) context_.counters.host_ports[index_].blocked_writes.Add();
   for (; written_count > 0; --written_count) {
     Packet* packet = staged_.PopFront();
     staged_byte_count_ -= packet->output_size - kLengthPrefixSize;

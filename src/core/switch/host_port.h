@@ -52,13 +52,14 @@ class HostPort {
   TimePoint Transmit();
 
   [[nodiscard]] HostConnectionState GetConnectionState() const;
-  void RestoreConnection(const HostConnectionState& state);
+  // For a host that has stayed connected since the previous process.
+  void RestoreConnection();
 
  private:
   // True while a further reply would be discarded, although the host takes what is written.
   [[nodiscard]] bool MustWriteReplies() const {
     return staged_gateway_count_ == SwitchLimits::kGatewayBuffer && is_connected_ &&
-           !may_have_partial_write_ && !resume_time_;
+           !is_write_blocked_ && !resume_time_;
   }
   void DispatchFrame(Bytes frame);
   void Refuse(RefusalReason reason) {
@@ -108,15 +109,15 @@ class HostPort {
   TimePoint available_time_;
   // Nothing is written before this time; see HandleStall.
   std::optional<TimePoint> resume_time_;
-  // The host may have a part of the first staged frame, from this process or its predecessor.
-  bool may_have_partial_write_ = false;
+  // The port has refused the first staged frame.
+  bool is_write_blocked_ = false;
   ClientHistory history_;
   Neighbor neighbor_;
   // No error of a kind is sent before its time.
   std::map<IcmpError, TimePoint> next_error_times_;
   // Packets that were staged for an earlier connection, and precede those of `egress_`.
   PacketQueue unstaged_;
-  // Frames in the order in which they are written. The first may be partly written.
+  // Frames in the order in which they are written.
   PacketQueue staged_;
   size_t staged_byte_count_ = 0;
   size_t staged_gateway_count_ = 0;

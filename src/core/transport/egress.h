@@ -66,9 +66,6 @@ class Egress {
 
   // Takes the recovered channels, before any other call.
   void Restore(const WriteProgress& write_progress);
-  // Returns the packet of the connection's first frame, as if from PopPacket.
-  Packet* RestoreStagedPacket(HostPortIndex port, const HostConnectionState& connection,
-                              Bytes ip_packet);
   template <typename Visitor>
   void ForEachQueuedPacket(HostPortIndex port, Visitor visit) const {
     ports_[port].queue.ForEach(visit);

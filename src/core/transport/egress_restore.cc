@@ -46,25 +46,4 @@ void Egress::UnsealChannel(ActiveChannel& active, uint64_t base) {
   active.channel->is_sealed = 0;
 }
 
-Packet* Egress::RestoreStagedPacket(HostPortIndex port, const HostConnectionState& connection,
-                                    Bytes ip_packet) {
-  Packet* packet = context_.pool.CopyIpPacket(ip_packet);
-  // Without the channel, it is written as a gateway frame is.
-  if (connection.owner == 0 || !context_.custody->is_recovered()) return packet;
-  packet->source_rack = connection.source_rack;
-  packet->owner = connection.owner;
-  packet->sequence = connection.sequence;
-  ActiveChannel& active = Activate(connection.source_rack, port);
-  if (packet->owner == active.channel->owner) {
-    // The log follows `base` only with a write, so it can lag by any number of sequences. The
-    // packet's own record had a `base` within a window of its sequence.
-    active.window.AdvanceBase(packet->sequence - std::min(packet->sequence, kSequenceWindow - 1));
-    active.window.RestoreReleased(packet->sequence);
-    ReserveLogSpace();
-  }
-  ++active.channel->queued_count;
-  ++ports_[port].packet_count;
-  return packet;
-}
-
 }  // namespace suvi

@@ -10,8 +10,7 @@ namespace suvi {
 void to_json(Json& node, const FileDescriptor& /*descriptor*/) { node = nullptr; }
 void from_json(const Json& /*node*/, FileDescriptor& /*descriptor*/) {}
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostConnectionState, is_connected, first_frame, source_rack,
-                                   owner, sequence, max_packet_size)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostConnectionState, is_connected, max_packet_size)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TapProperties, creation_id, device_id, is_owned,
                                    has_backpressure, has_hook_programs, has_counter)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostIoState, is_tap, is_connected, descriptors, socket_path,

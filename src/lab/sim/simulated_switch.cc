@@ -61,13 +61,10 @@ void SimulatedSwitch::Start(TimePoint now) {
   // Stored state does not outlive the machine's clock.
   if (!custody_memory_) clock_offset_ = Scale(model_.max_clock_offset, random_.DrawFraction());
   state_ = ProcessState::kRunning;
-  InheritedState state{.write_progress = write_progress_};
-  for (size_t index = 0; index < host_ports_.size(); ++index) {
-    HostPort& port = host_ports_[index];
-    state.kept_connections[index] = port.output && !port.output->is_closed;
-    if (!state.kept_connections[index]) port.output = nullptr;
+  for (HostPort& port : host_ports_) {
+    if (port.output && port.output->is_closed) port.output = nullptr;
   }
-  CreateCore(now, state);
+  CreateCore(now, {.write_progress = write_progress_});
 }
 
 InheritedState SimulatedSwitch::PrepareHandover(const SwitchConfig& config) {
@@ -107,6 +104,9 @@ void SimulatedSwitch::CreateCore(TimePoint now, InheritedState inherited_state) 
   core_.reset();
   if (config_.is_tor()) PrepareCustodyMemory();
   inherited_state.memory = custody_memory_.get();
+  for (size_t port = 0; port < host_ports_.size(); ++port) {
+    inherited_state.kept_connections[port] = host_ports_[port].output != nullptr;
+  }
   SwitchOutput& output = *this;
   const uint64_t seed = random_();
   heartbeat_ = std::make_unique<SimulatedHeartbeat>(config_, shared_state_, model_, MixBits(seed),

@@ -9,13 +9,11 @@
 namespace suvi {
 namespace {
 
-using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
 ProcessState MakeState() {
-  ProcessState state{
-      .connections = {{.first_frame = {1, 2}, .owner = 7, .sequence = uint64_t{1} << 40}}};
+  ProcessState state{.connections = {{.is_connected = true, .max_packet_size = 9000}}};
   HostIoState& port = state.host_ports.emplace_back(HostIoState{.socket_inode = 8});
   port.descriptors.resize(2);
   return state;
@@ -29,9 +27,8 @@ std::string ReadContents(const FileDescriptor& file) {
 
 TEST(ProcessStateTest, FileKeepsEachField) {
   const ProcessState state = ReadStateFile(WriteStateFile(MakeState()));
-  EXPECT_THAT(state.connections.at(0).first_frame, ElementsAre(1, 2));
-  EXPECT_EQ(state.connections[0].owner, 7);
-  EXPECT_EQ(state.connections[0].sequence, uint64_t{1} << 40);
+  EXPECT_TRUE(state.connections.at(0).is_connected);
+  EXPECT_EQ(state.connections[0].max_packet_size, 9000);
   EXPECT_EQ(state.host_ports.at(0).socket_inode, 8);
   EXPECT_EQ(state.host_ports[0].descriptors.size(), 2);
 }

@@ -51,17 +51,14 @@ class SequenceGapTest : public testing::Test {
   std::unique_ptr<Process> tor_;
 };
 
-TEST_F(SequenceGapTest, FrameThatASuccessorFinishesIsNotWrittenAgain) {
+TEST_F(SequenceGapTest, FrameThatASuccessorWritesIsNotWrittenAgain) {
   constexpr uint64_t kBase = 100'000;
   constexpr uint64_t kSequence = kBase + kSequenceWindow - 1;
   StartProcess();
   WritePacket(ReceiveCopy(1, 1));
   ASSERT_NE(ReceiveCopy(kSequence, kBase), nullptr);
   StartProcess();
-  HostConnectionState connection;
-  connection.owner = kOwner;
-  connection.sequence = kSequence;
-  WritePacket(tor_->egress.RestoreStagedPacket(0, connection, ip_packet_));
+  WritePacket(ReceiveCopy(kSequence, kBase));
   StartProcess();
   EXPECT_EQ(ReceiveCopy(kSequence, kBase), nullptr);
   EXPECT_NE(ReceiveCopy(kBase, kBase), nullptr) << "an unwritten sequence counts as resolved";

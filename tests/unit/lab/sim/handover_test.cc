@@ -190,8 +190,8 @@ TEST_F(ChangedConfigurationTest, RefusesAnotherSubnet) {
               ThrowsMessage<OperationError>(HasSubstr("subnet")));
 }
 
-// The ingress ToR gives the frame's packet up, but the host already has a part of it.
-TEST(HandoverTest, SuccessorFinishesAPartlyWrittenFrameAfterALongStall) {
+// The ingress ToR gives up the two packets that did not fit into the host's socket.
+TEST(HandoverTest, BlockedPortKeepsItsFramingAcrossAHandoverAndALongStall) {
   TestFabric fabric(BuildTestClos({"hold_timeout=50ms"}), {.stream_buffer_bytes = 2000});
   ScriptedHosts hosts(fabric);
   hosts.SetReading(1, false);
@@ -208,7 +208,7 @@ TEST(HandoverTest, SuccessorFinishesAPartlyWrittenFrameAfterALongStall) {
   fabric.RunFor(10ms);
   hosts.Send(4, 1, 3);
   fabric.RunFor(50ms);
-  EXPECT_EQ(hosts.CountMissingPackets(), 1);
+  EXPECT_EQ(hosts.CountMissingPackets(), 2);
 }
 
 }  // namespace
