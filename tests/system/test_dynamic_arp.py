@@ -1,13 +1,41 @@
 """Hosts whose MAC address, or whose gateway's, is known only through ARP."""
 
+import struct
+import time
 from collections.abc import Callable
 
 import pytest
 
 from graph_fabric import start_graph, write_graph
-from harness import Fabric
+from harness import Fabric, StreamClient, wait_until
 from namespace_hosts import REQUIRES_ROOT, create_namespace, run_ip
 from namespace_sockets import open_udp_socket, send_numbers
+
+# For local experiments, in IEEE 802.
+UNSUPPORTED_TYPE = 0x88B5
+
+
+def receive_packet_and_answer_arp(receiver: StreamClient) -> bytes:
+    while (frame := receiver.receive_frame())[12:14] == b"\x08\x06":
+        if frame[21] == 1:  # An ARP request, which gets a reply.
+            receiver.send_frame(frame[6:12] + receiver.mac + frame[12:21] + b"\x02"
+                                + receiver.mac + frame[38:42] + frame[22:32])
+    return frame
+
+
+def test_silent_change_of_a_mac_address_is_found_after_one_second(
+        make_fabric: Callable[[], Fabric]) -> None:
+    fabric = start_graph(make_fabric())
+    sender, receiver = fabric.connect_host(0), fabric.connect_host(1)
+    receiver.mac = bytes.fromhex("020000000022")
+    time.sleep(1)
+    # The ToR's request precedes this packet, and the reply precedes the refused frame.
+    sender.send_udp(receiver.ip, b"packet")
+    receive_packet_and_answer_arp(receiver)
+    receiver.send_frame(struct.pack("!6s6sH", b"\xff" * 6, receiver.mac, UNSUPPORTED_TYPE))
+    wait_until(lambda: fabric.get_totals()["refused"]["unsupported_type"])
+    sender.send_udp(receiver.ip, b"packet")
+    assert receive_packet_and_answer_arp(receiver)[:6] == receiver.mac
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
@@ -18,10 +46,7 @@ def test_stream_client_that_changes_its_mac_address_silently_keeps_receiving(
     sender, receiver = fabric.connect_host(0), fabric.connect_host(1)
     receiver.mac = bytes.fromhex("020000000022")
     sender.send_udp(receiver.ip, b"packet")
-    while (frame := receiver.receive_frame())[12:14] == b"\x08\x06":
-        if frame[21] == 1:  # An ARP request, which gets a reply.
-            receiver.send_frame(frame[6:12] + receiver.mac + frame[12:21] + b"\x02"
-                                + receiver.mac + frame[38:42] + frame[22:32])
+    frame = receive_packet_and_answer_arp(receiver)
     assert frame[:6] == receiver.mac
 
 

@@ -13,7 +13,7 @@ namespace suvi {
 //   State       Packets go to                      ARP request, while there are packets
 //   unresolved  nobody for resolution_timeout,     each kRequestInterval
 //               then `default_mac`
-//   reachable   mac()                              none, for kReachableTime after Confirm
+//   reachable   mac()                              none, for kRequestInterval after Confirm
 //   stale       mac()                              each kRequestInterval
 //
 // Requests are broadcast, so the first one finds a changed address. Unlike Linux, unanswered
@@ -21,7 +21,8 @@ namespace suvi {
 // backpressure has paused is not read.
 class Neighbor {
  public:
-  static constexpr Duration kReachableTime = std::chrono::seconds(10);
+  // It bounds the time for which packets go to an address that the host has silently left; see
+  // journal/neighbor-resolution.md.
   static constexpr Duration kRequestInterval = std::chrono::seconds(1);
   // Linux ignores TCP that is sent to the broadcast address, so packets wait for an answer first.
   static constexpr Duration kResolutionTimeout = std::chrono::milliseconds(200);
@@ -35,7 +36,7 @@ class Neighbor {
   void Confirm(const MacAddress& mac, TimePoint now) {
     mac_ = mac;
     is_resolved_ = true;
-    next_request_time_ = now + kReachableTime;
+    next_request_time_ = now + kRequestInterval;
   }
 
   void DivideResolutionTimeout(int divisor) { resolution_timeout_ /= divisor; }
