@@ -58,12 +58,13 @@ class FrameConnection:
         return frames
 
     def write_frames(self, send_queue):
-        while send_queue:
-            frame, flow = send_queue.popleft()
-            flow.record_send(time.monotonic())
-            # A device without carrier refuses the frame, which is then one that was never read.
-            with contextlib.suppress(OSError):
+        with contextlib.suppress(BlockingIOError):
+            while send_queue:
+                frame, flow = send_queue[0]
+                send_time = time.monotonic()
                 self.socket.send(frame[LENGTH.size:])
+                flow.record_send(send_time)
+                send_queue.popleft()
 
 
 class Host:

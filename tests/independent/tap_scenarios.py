@@ -150,33 +150,6 @@ def connect_packet_socket(host):
     host.connect_device(packet_socket)
 
 
-def check_tap_record(trial, kill_counts):
-    """A TAP device counts the frames that the ToR read. Each arrives, or is counted."""
-    fabric, traffic = trial.fabric, trial.traffic
-    checks.drain_traffic(fabric, traffic)
-    checks.check_order(traffic)
-    checks.check_loss(traffic.flows,
-                      lambda flow: flow.source.has_device or flow.destination.has_device)
-    stats = fabric.get_stats()
-    totals, refused = stats["totals"], stats["totals"]["refused"]
-    require("in_doubt" in totals, "accounting: `suvi stats` has no counter in_doubt")
-    read_count = sum(int(fabric.run_command_in_host(
-        host.index, "cat", "/sys/class/net/eth0/statistics/tx_packets")) if host.has_device
-        else sum(flow.sent_count for flow in host.flows) for host in traffic.hosts)
-    require(read_count - sum(refused.values()) + refused["tap_kernel_drop"] == totals["accepted"]
-            == totals["confirmed"] == totals["delivered"] + totals["in_doubt"],
-            f"accounting: the ToRs read {read_count} frames, and count {totals}")
-    for switch in stats["switches"]:
-        name, delivered, in_doubt = switch["name"], switch["delivered"], switch["in_doubt"]
-        arrived = sum(len(flow.received_sequences) for flow in traffic.flows
-                      if flow.destination.tor == name)
-        # Only TCP is coalesced, so each write has one packet.
-        max_in_doubt = kill_counts.get(name, 0) * len(trial.list_hosts(name))
-        require(delivered <= arrived <= delivered + in_doubt and in_doubt <= max_in_doubt,
-                f"accounting: {name} has {delivered=} {in_doubt=} {arrived=} {max_in_doubt=}")
-    return totals
-
-
 def run_tap_kills(trial):
     """All hosts of the ToRs that are killed have TAP ports. Then their input files are damaged."""
     traffic = trial.traffic
@@ -190,16 +163,15 @@ def run_tap_kills(trial):
         traffic.add_flow(source, destination, "udp")
     traffic.set_rate(0.7 * trial.link_rate_bps)
     kill_counts = repeat_crashes(trial, kill_and_restart)
-    refused = check_tap_record(trial, kill_counts)["refused"]
-    # A read that a kill interrupts has one frame, which was still on the failing link.
-    require(sum(refused.values()) - refused["tap_kernel_drop"] == refused["input_lost"]
-            <= sum(kill_counts.values()), f"order: {kill_counts} kills cost {refused}")
+    trial.check_record()
     damage_files(trial, ["*.input"])
-    kill_counts[CRASH_TORS[0]] += 2 * len(DAMAGES)
-    totals = check_tap_record(trial, kill_counts)
+    trial.check_record()
     trial.check_recovery()
-    return (f"{sum(kill_counts.values())} kills, in_doubt={totals['in_doubt']}, "
-            f"{sum(totals['refused'].values())} frames refused")
+    totals = trial.fabric.get_stats()["totals"]
+    require(totals["in_doubt"] == 0
+            and sum(totals["refused"].values()) == totals["refused"]["input_lost"],
+            f"accounting: the kills have cost {totals}")
+    return f"{sum(kill_counts.values()) + 2 * len(DAMAGES)} kills"
 
 
 TAP_SCENARIOS = (run_tap_tcp, run_tap_kills) if can_use_tap_ports() else ()
