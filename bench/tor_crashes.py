@@ -26,7 +26,7 @@ from mesh_traffic import GroupRecord
 MAX_UPTIME_S = 1.0
 MAX_START_TIME_S = 0.01
 MAX_DOWNTIME_S = 0.03
-HOLDER_KILL_INTERVAL_S = 0.5
+HOLDER_KILL_INTERVAL_S = 1.0
 
 
 class CrashRun(ScenarioRun):

@@ -9,7 +9,7 @@ namespace {
 
 using enum HolderMessageKind;
 
-// A holder starts again within some milliseconds. The interval doubles while attempts fail.
+// A full queue usually has space again at once. The interval doubles while attempts fail.
 constexpr Duration kMinRetryInterval = std::chrono::milliseconds(1);
 constexpr Duration kMaxRetryInterval = std::chrono::milliseconds(250);
 

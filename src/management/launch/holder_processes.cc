@@ -25,8 +25,9 @@ namespace fs = std::filesystem;
 // child keeps until it has its own lock.
 constexpr const char* kPermitFileName = "fabric.holders";
 constexpr Duration kPermitCheckInterval = std::chrono::seconds(2);
-// Bounds the cost of a holder that cannot start.
-constexpr Duration kMinStartInterval = std::chrono::milliseconds(100);
+// Whoever kills all of a fabric's processes one by one has finished by then. It also bounds the
+// cost of a holder that cannot start.
+constexpr Duration kRestartDelay = std::chrono::milliseconds(200);
 constexpr Duration kStartTimeout = std::chrono::seconds(30);
 
 SwitchProcess GetHolderProcess(const fs::path& directory, size_t holder_index) {
@@ -126,9 +127,12 @@ Duration HolderWatch::AddToPoll(PollSet& poll_set) {
 
 void HolderWatch::RestartDeadHolders() {
   for (Holder& holder : holders_) {
-    if (std::exchange(holder.events, 0) != 0) holder.pidfd = {};
+    if (std::exchange(holder.events, 0) != 0) {
+      holder.pidfd = {};
+      holder.next_start_time = GetMonotonicTime() + kRestartDelay;
+    }
     if (holder.pidfd.is_open() || GetMonotonicTime() < holder.next_start_time) continue;
-    holder.next_start_time = GetMonotonicTime() + kMinStartInterval;
+    holder.next_start_time = GetMonotonicTime() + kRestartDelay;
     try {
       StartHolder(directory_, holder.index, "/proc/self/exe");
       holder.pidfd = GetHolderProcess(directory_, holder.index).SendSignal(0);

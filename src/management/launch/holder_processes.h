@@ -22,7 +22,7 @@ void WaitForHolders(const std::filesystem::path& directory);
 // When it returns, both have exited, and none can start again.
 void StopHolders(const std::filesystem::path& directory);
 
-// Starts holders again as soon as they die. They run the caller's program.
+// Starts holders again when they die. They run the caller's program.
 class HolderWatch {
  public:
   HolderWatch(std::filesystem::path directory, const std::vector<size_t>& holder_indexes);
