@@ -12,11 +12,11 @@ the packets counted as delivered.
 | Learn only from ARP, as Linux does | Breaks stream clients that ignore ARP, which the manual allows |
 | Delete the address after three unanswered requests, as Linux does | The answer of a host under backpressure is not read, so a busy guest would get broadcasts, whose TCP Linux ignores |
 | Unicast requests first, as Linux does | They only delay finding a changed address, and a port has one host |
-| **Learn from ARP and IPv4 with the host's address; broadcast a request after 10 s of silence; keep the address** | Chosen |
+| **Learn from ARP and IPv4 with the host's address; broadcast a request after 1 s of silence; keep the address** | Chosen |
 
 A MAC address usually changes while the interface is down. A TAP port sees that as `EIO`, and treats the interface's return as a new
 connection: waiting frames get their destination only after the next answer, so none is lost. A change without that costs up to
-10 s of traffic; a shorter time would send more ARP requests to clients that only receive.
+1 s of traffic, and [no design can avoid that](bugs/stream-client-changes-mac-address.md). The time was 10 s at first, to spare clients that only receive, but one request a second is 42 bytes.
 
 ## Fragmentation
 RFC 1812 asks a router to fragment a packet without DF that exceeds the next link's MTU. All ports share `host_mtu`, so such a
