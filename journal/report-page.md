@@ -6,6 +6,8 @@ a repair. A heat-map row was the maximum of up to 96 links, so a cut link on `me
 step had no curve, and its offered load was divided by 50 ms.
 
 ## A cause for each flow
+This section and the next describe releases 0.2.0 to 0.4.0. [Wait samples](wait-samples.md) have replaced the inference.
+
 | Option | Why not, or why |
 |---|---|
 | Record each packet's waits in the switches | Exact, but it costs the packet path, and a switch's opinion of itself is no evidence |
