@@ -68,8 +68,6 @@ Three steps go beyond "the flow waited at the fault". Each starts from a sampled
 
 What is still missed is mostly indirect: a fault in another pod moves traffic onto the flow's path, or changes an `ecmp` or `letflow` collision. What is still wrong is mostly one of two faults that take the same capacity, so that removing one gains nothing.
 
-RESULTS
-
 ## The heat map and the jobs
 A cell showed the state in the middle of its column, so a shorter outage vanished; it is now down if the link was down at any time in it. Rows were ranked in the browser by a mean rounded to 1%, in which a dead link had the value 255.
 They are now ranked by the exact load, and at most four of the eight are dead ones.

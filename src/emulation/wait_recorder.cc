@@ -73,6 +73,7 @@ WaitRecorder::WaitRecorder(const SwitchConfig& config, SharedState state)
       coverages_(kCoverageCount) {
   for (size_t port = 0; port < links_.size(); ++port) {
     links_[port].transfer_time = config.ports[port].rate.GetTransferTime(config.settings.host_mtu);
+    links_[port].delay = config.ports[port].delay;
     links_[port].echo_count = state.GetWireCounters(port).echo_count.Get();
     links_[port].underlay_delay_ns = state.GetWireCounters(port).underlay_delay_ns.Get();
   }
@@ -104,15 +105,12 @@ void WaitRecorder::EndPeriod() {
   for (size_t port = 0; port < links_.size(); ++port) {
     LinkState& link = links_[port];
     const WireCounters& counters = state_.GetWireCounters(port);
-    link.added_delay =
-        Duration(state_.GetWireControl(port).delay_ns.Get()) - config_.ports[port].delay;
     if (const uint64_t count = counters.echo_count.Get();
         count > link.echo_count && config_.IsRemote(port)) {
       const uint64_t sum_ns = counters.underlay_delay_ns.Get();
       link.underlay_delay = Duration((sum_ns - std::exchange(link.underlay_delay_ns, sum_ns)) /
                                      (count - std::exchange(link.echo_count, count)) / 2);
     }
-    link.max_delay = std::max(link.added_delay, link.underlay_delay);
     // A link that has missed a probe may have lost what it was given, and its neighbor its queues,
     // which hold about a period of traffic.
     const TimePoint arrival_time = counters.last_arrival_time.Get();
@@ -151,8 +149,8 @@ void WaitRecorder::RecordSend(PortIndex port, const Packet& packet) {
   link.sent_flows[flow_hash % kSentFlowCount] = {flow_hash, tick_};
   // The time of a slowed link beyond its configured rate counts as a wait for it.
   const TimePoint end = now_ + std::max(record.wire_stamp() - link.transfer_time, Duration::zero());
-  if (std::max(end - std::max(packet.queue_time, packet.ready_time), link.max_delay) >=
-      reporter_->threshold()) {
+  if (std::max({end - std::max(packet.queue_time, packet.ready_time), GetAddedDelay(port),
+                link.underlay_delay}) >= reporter_->threshold()) {
     ReportLinkWaits(port, packet, end);
   }
 }
@@ -162,7 +160,7 @@ void WaitRecorder::ReportLinkWaits(PortIndex port, const Packet& packet, TimePoi
   const LinkState& link = links_[port];
   reporter_->ReportRecordWait(WaitKind::kLinkQueue, record,
                               std::max(packet.queue_time, packet.ready_time), end, port);
-  reporter_->ReportRecordWait(WaitKind::kLinkDelay, record, end, end + link.added_delay, port);
+  reporter_->ReportRecordWait(WaitKind::kLinkDelay, record, end, end + GetAddedDelay(port), port);
   reporter_->ReportRecordWait(WaitKind::kUnderlay, record, end, end + link.underlay_delay, port);
 }
 
@@ -173,11 +171,13 @@ void WaitRecorder::SampleSentFlows(PortIndex port, TimePoint time) {
     const uint32_t age = tick_ - flow.tick;
     if (flow.tick == 0 || age > max_age) continue;
     flow.tick = 0;
-    HandleWait({.begin = time,
-                .end = std::max(time, now_ - Duration(int64_t{age} << tick_shift_)),
-                .flow_hash = flow.flow_hash,
-                .kind = WaitKind::kLinkLoss,
-                .port = port});
+    // The end is rounded up to a tick.
+    HandleWait(
+        {.begin = time,
+         .end = std::max(time, now_ - (int64_t{age} - 1) * Duration(int64_t{1} << tick_shift_)),
+         .flow_hash = flow.flow_hash,
+         .kind = WaitKind::kLinkLoss,
+         .port = port});
   }
 }
 

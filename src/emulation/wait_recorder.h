@@ -67,12 +67,11 @@ class WaitRecorder final : public WaitListener {
   };
 
   struct LinkState {
-    // At the configured rate.
+    // As configured.
     Duration transfer_time{};
-    // As of the last probe period: two delays, the larger of them, and the counters of the second.
-    Duration added_delay{};
+    Duration delay{};
+    // As of the last probe period, with the counters that it is from.
     Duration underlay_delay{};
-    Duration max_delay{};
     uint64_t echo_count = 0;
     uint64_t underlay_delay_ns = 0;
     TimePoint last_send_time = TimePoint::min();
@@ -97,6 +96,9 @@ class WaitRecorder final : public WaitListener {
 
   // Returns `time` in units of up to a sixteenth of a probe period, modulo 2^32.
   [[nodiscard]] uint32_t GetTick(TimePoint time) const;
+  [[nodiscard]] Duration GetAddedDelay(PortIndex port) const {
+    return Duration(state_.GetWireControl(port).delay_ns.Get()) - links_[port].delay;
+  }
   void EndPeriod();
   void UpdateThreshold();
   // `end` is when the packet has left the link's queue.

@@ -116,6 +116,13 @@ def test_retransmission_names_the_link_that_took_the_copy(tmp_path: Path) -> Non
                         run["longest_flows"][0]["detail"])
 
 
+def test_run_shorter_than_a_probe_period_names_a_dead_switch(tmp_path: Path) -> None:
+    experiment = Experiment(tmp_path, ["--preset=small", "--link-rate=100Gbit", "--link-delay=1us"],
+                            ["permutation", "--inter-pod", "--size=500KB"])
+    run = read_run(experiment.simulate("run", ["0.00002,kill,spine-0-0,"]))
+    assert run["longest_flows"][0]["detail"].startswith("kill spine-0-0 at 0.000020 s")
+
+
 def test_single_packet_has_its_wait_among_many_flows(tmp_path: Path) -> None:
     flows = [f"f{index},{index / 20_000},{index % 8},{(index + 3 + index // 8 % 3) % 8},40"
              for index in range(60_000)]

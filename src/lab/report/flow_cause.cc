@@ -18,7 +18,10 @@ constexpr double kMinFaultShare = 0.35;
 constexpr const char* kNoSamplesText = "the result is from a release without wait samples";
 
 std::string DescribeFault(const Incident& fault) {
-  return fmt::format("{} at {:.3f} s", fault.action, ToSeconds(fault.begin));
+  const bool has_microseconds = fault.begin < std::chrono::milliseconds(10) &&
+                                fault.begin % std::chrono::milliseconds(1) != Duration::zero();
+  return fmt::format("{} at {:.{}f} s", fault.action, ToSeconds(fault.begin),
+                     has_microseconds ? 6 : 3);
 }
 
 // The time of one kind of site, or of one fault.

@@ -10,6 +10,8 @@ namespace suvi {
 namespace {
 
 constexpr double kNominalCoreCount = 32;
+// WaitRecorder has noticed a silent link after this many probe periods.
+constexpr int kLossSamplePeriods = 4;
 
 EvidenceCollector CreateCollector(SimulatedFabric& fabric) {
   std::vector<std::optional<SharedState>> states;
@@ -54,6 +56,11 @@ class RunClock {
   [[nodiscard]] Duration GetElapsedTime() const { return fabric_.now() - start_time_; }
   [[nodiscard]] size_t pending_fault_count() const { return faults_.size(); }
 
+  // The links of a stopped switch may not have sampled the copies that they lost yet.
+  [[nodiscard]] bool HasRecentStop() const {
+    return fabric_.now() - kLossSamplePeriods * fabric_.probe_period() < last_stop_time_;
+  }
+
   void Advance() {
     const TimePoint now = fabric_.now();
     if (now >= poll_time_) poll_time_ = collector_.Poll(now);
@@ -61,6 +68,8 @@ class RunClock {
       collector_.BeginFault(faults_.front(), now);
       fabric_.ApplyFault(faults_.front());
       collector_.EndFault(faults_.front(), now);
+      const FaultAction action = faults_.front().action;
+      if (action == FaultAction::kKill || action == FaultAction::kPause) last_stop_time_ = now;
     }
     fabric_.RunUntil(std::min({poll_time_, GetNextFaultTime(), now + fabric_.probe_period()}));
   }
@@ -75,6 +84,7 @@ class RunClock {
   std::span<const Fault> faults_;  // Not yet applied.
   TimePoint start_time_;
   TimePoint poll_time_;
+  TimePoint last_stop_time_ = TimePoint::min();
 };
 
 }  // namespace
@@ -119,6 +129,8 @@ SimulationResult SimulateRun(SimulatedFabric& fabric, const FlowTable& flows,
     advance();
     if (get_progress() != progress) progress_time = clock.GetElapsedTime();
   }
+  // In the network model, a whole run can be shorter than one probe period.
+  while (fabric.model().is_ideal && clock.HasRecentStop()) advance();
 
   HostRecords records = traffic.session().TakeRecords(fabric.now());
   const MachineModel& model = fabric.model();

@@ -35,6 +35,10 @@ function formatTime(seconds) {
   return `${Number((seconds * scale).toPrecision(3))} ${unit}`;
 }
 
+function formatInstant(seconds) {
+  return `${seconds.toFixed(longestDuration < 0.1 ? 6 : 3)} s`;
+}
+
 function formatSize(bytes) {
   const exponent = Math.min(Math.floor(Math.log10(bytes) / 3), 3);
   return `${Number((bytes / 1000 ** exponent).toPrecision(3))} ${["B", "KB", "MB", "GB"][exponent]}`;

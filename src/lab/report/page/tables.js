@@ -112,7 +112,7 @@ function drawJobs(run) {
   const getRatio = (job) => getTime(job) / job.lower_bound_s;
   addRecords(panel, run.jobs, {
     "Job": (job) => job.name,
-    "Start": (job) => job.start_s === null ? "never" : `${job.start_s.toFixed(3)} s`,
+    "Start": (job) => job.start_s === null ? "never" : formatInstant(job.start_s),
     "Time": (job) => job.duration_s === null ? `${job.completed} of ${job.flows} flows` :
                                                formatTime(job.duration_s),
     "Lower bound": (job) => job.lower_bound_s === null ? "-" : formatTime(job.lower_bound_s),
@@ -129,7 +129,7 @@ function addFlows(panel, title, flows) {
     "Flow": (flow) => flow.id,
     "Hosts": (flow) => `${flow.source} \u2192 ${flow.destination}`,
     "Size": (flow) => formatSize(flow.size_bytes),
-    "Start": (flow) => flow.start_s === null ? "never" : `${flow.start_s.toFixed(3)} s`,
+    "Start": (flow) => flow.start_s === null ? "never" : formatInstant(flow.start_s),
     ...(isCompleted && {
       "Time": (flow) => formatTime(flow.fct_s),
       "Slowdown": (flow) => (flow.fct_s / flow.ideal_fct_s).toFixed(2),
@@ -156,7 +156,7 @@ function drawIncidents(run) {
   if (run.incidents.length === 0) return;
   document.getElementById("incidents").parentElement.hidden = false;
   const rows = addRecords(addRunPanel("incidents", run), run.incidents, {
-    "Time": (incident) => `${incident.at_s.toFixed(3)} s`,
+    "Time": (incident) => formatInstant(incident.at_s),
     "Kind": (incident) => incident.kind.replace("_", " "),
     "Action": (incident) => incident.action,
     "Effect": (incident) => incident.effect,
