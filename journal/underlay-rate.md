@@ -24,12 +24,12 @@ A standing queue cannot be told from a longer path. The limit therefore drains t
 
 Simulated: three pods that each offer 122 Mbit/s, with 1 ms probes. Cells are Mbit/s delivered to a pod, and in brackets the failures of three link ends in 1 s.
 
-| A machine may send | 0.4.0 | First version | Final |
+| A machine may send | No limit | First version | Final |
 |---|---|---|---|
-| 120 Mbit/s | 80 (72) | 106 (0) | FINAL1 |
-| 60 Mbit/s | 41 (201) | 50 (0) | FINAL2 |
-| 16 Mbit/s | 9.3 (213) | 10.7 (36) | FINAL3 |
-| 12,000 datagrams of 1,500 bytes | 62 (38) | 74 (0) | FINAL4 |
+| 120 Mbit/s | 80 (72) | 106 (0) | 102 (0) |
+| 60 Mbit/s | 41 (201) | 50 (0) | 50 (0) |
+| 16 Mbit/s | 9.3 (213) | 10.7 (36) | 10.6 (31) |
+| 12,000 datagrams of 1,500 bytes | 62 (38) | 74 (0) | 74 (0) |
 
 Stalls of the network are no queue. The neighbor echoes only the newest probe, so a stall gives one long delay at most, and the limit needs two in a row. With stalls of 3.3, 33 and 126 ms
 (median, p99, maximum), storage traffic and a permutation on `small` gave byte-identical times with and without the limit, at two probe periods.
@@ -49,6 +49,9 @@ and a mesh of 200 ms ended at 437 ms instead of 205. Ranges are over 16 seeds:
 
 The final step is 40%. Counting each link's datagrams then added nothing, and was removed.
 
+**That such steps suit every link.** They were tuned on that one test. On real processes they carried 73 to 77% of the limit, with 74 to 125 link failures in 10 s, where cutting at once had
+carried 81 to 88%. A link now cuts at once down to one full datagram a period, since that saves datagrams too, and takes steps only below it.
+
 **That a longer queue keeps the network busier.** On real processes, targets of 0.125, 0.25, 0.5, 0.75 and 1.25 periods carried 83, 85, 83, 81 and 80% (two runs each, on a busy machine). A longer
 target brought link failures and needless retransmissions. Under 0.5 the probes' own queue in the test above exceeds the target.
 
@@ -57,4 +60,8 @@ target brought link failures and needless retransmissions. Under 0.5 the probes'
 
 ## Not covered
 
-A policer that drops without delay gives no signal, and is treated as a lossy link.
+A policer that drops without delay gives no signal, and is treated as a lossy link. With a queue of 5 ms, 85 to 86% of the limit carries hosts' packets, with or without the send rate, and half of them are sent twice.
+
+Probes that alone exceed the network, where `max_probe_period` permits no fallback, still stop delivery (`SaturatedUnderlayCarriesDataBesideTheProbes`). One attempt sent them every third period once the queue kept growing at the
+lowest limit. The queue then drained from 125 to 0 periods, but the limit ended, the probes returned, and the cycle repeated every 0.6 s with 10 packets a second. The probes' own rate needs a controller, which the
+fallback already is; the next attempt should let it act by default, in steps.

@@ -31,4 +31,4 @@ These are simulated packets a second from other pods to one rack, of 3,570 offer
 | No fallback | 6 | 40 | 1,100 | 2,600 |
 | With it | 420 | 430 | 530 | 830 |
 
-It helps only where the probes alone fill the underlay, and delays failover, so it is no default. A fix needs the windows to see the underlay's queue.
+It helps only where the probes alone fill the underlay, and delays failover, so it is no default. [A send rate](../underlay-rate.md) has since ended the stall wherever the probes alone fit.

@@ -104,10 +104,13 @@ bool SendRate::UpdateDrain(Duration queue_delay, Duration round_trip, TimePoint 
   } else if (!drain_) {
     if (!limit_ || queue_delay > GetTargetDelay() + period() ||
         now - empty_time_ > kDrainIntervalPeriods * period()) {
-      drain_ = {limit_.value_or(link_rate_), queue_delay, deadline};
+      drain_ = {limit_.value_or(link_rate_), queue_delay, queue_delay, deadline};
     }
   } else if (queue_delay < drain_->min_delay - period() / kEmptyDelayDivisor) {
-    drain_ = {limit_.value_or(link_rate_), queue_delay, deadline};
+    drain_ = {limit_.value_or(link_rate_), queue_delay, queue_delay, deadline};
+  } else if (queue_delay > drain_->max_delay + period()) {
+    drain_->max_delay = queue_delay;
+    drain_->deadline = deadline;
   } else if (now > drain_->deadline) {
     const Duration path_delay = std::min(drain_->min_delay, queue_delay);
     min_one_way_delay_ += path_delay;

@@ -44,7 +44,8 @@ class SendRate {
     // The limit before it began.
     Rate previous_limit;
     Duration min_delay;
-    // It has failed unless the delay falls by then.
+    Duration max_delay;
+    // The delay is that of the path if it has left that range by then in neither direction.
     TimePoint deadline;
   };
 
