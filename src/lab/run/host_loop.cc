@@ -1,5 +1,6 @@
 #include "lab/run/host_loop.h"
 
+#include <sched.h>
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
 
@@ -41,6 +42,10 @@ void HostLoop::Wake() {
 void HostLoop::Run(const std::stop_token& stop_token) {
   // The default slack of 50 us is as long as the shortest batch interval.
   prctl(PR_SET_TIMERSLACK, 1000);
+  // A wake-up then preempts no switch, which doubles the goodput of overloaded cores; see
+  // journal/custody-status.md.
+  const sched_param parameters{};
+  sched_setscheduler(0, SCHED_BATCH, &parameters);
   const std::stop_callback wake_on_stop(stop_token, [this] { Wake(); });
   BatchScheduler scheduler(batch_interval_, link_rates_, cycle_);
   TimePoint interval_end = GetMonotonicTime();
