@@ -24,3 +24,16 @@ The times are the ToR's own, so a stopped ToR extends nothing, and the thread th
 Frames that wait in the host's socket are in no ToR. A paused port therefore counts as holding every destination, and queries and pings get one frame in five while data is ready. The wait of a destination's first ping for such a port is no silence.
 
 **Cost:** If a pair always has a packet that is over a scan old, a flow that lost its last packets is reported only when that backlog ends.
+
+## The hosts' threads in `SCHED_BATCH`
+
+A thread of that class preempts no other when it wakes. Six `reference` pods at 22.5 Mbit/s on 4 cores of a busy shared machine, with heartbeats and the fact above, were offered 1,296 MB/s, at least five times what they carry. The runs alternated:
+
+| Class | Goodput, MB/s | Finished within 30 s |
+|---|---|---|
+| Default | 95, 88, 83, 81; 90, 81, 91 | 0 of 7 |
+| The whole process, by `chrt -b` | 200, 192, 177, 195 | 4 of 4 |
+| **Only the hosts' threads** | 153, 215, 254 | 2 of 3 |
+
+The threads that inject faults and poll the wires keep the default class, since their delay costs evidence. On `small` at 20 Mbit/s, an all-reduce step took 37.9 ms by default and 38.1 ms with the whole process in that class, as means of
+five alternating runs that each spread over 2 ms. A first trial without heartbeats, near the cores' capacity, showed no difference: 235 to 396 against 291 to 383 MB/s.

@@ -57,3 +57,16 @@ def test_dependency_waits_for_a_scheduled_repair(make_fabric: Callable[[], Fabri
                                    "0,kill,agg-0-0\n0,kill,agg-0-1\n6,restart,agg-0-0\n")
     assert float(read_flows(machines[1].directory)["b"]["start_s"]) >= 6
     assert read_summary(machines[0].directory.parent)["flows"]["presumed_dependencies"] == 0
+
+
+def test_flows_that_depend_on_a_silent_machine_do_not_start(
+        make_fabric: Callable[[], Fabric]) -> None:
+    machines = start_two_machines(make_fabric, SETTINGS)
+    rows = "a,0,0,1,1,,,first,\nb,0,4,5,1,,,second,@first\nc,0,4,5,1,,,,b\nfree,0,4,5,1,,,,\n"
+    flows = write_file(machines[0], "input.csv", HEADER + rows)
+    survivor = machines[1]
+    assert spawn_runs([survivor], flows, time.time() + 3)[0].wait(TIMEOUT_S) == 0
+    statuses = {name: row["status"] for name, row in read_flows(survivor.directory).items()}
+    assert statuses == {"b": "not_started", "c": "not_started", "free": "completed"}
+    assert read_summary(survivor.directory)["flows"]["cancelled"] == 2
+    assert "2 flows did not start" in run_suvi("report", survivor.directory).stdout
