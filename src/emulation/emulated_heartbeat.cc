@@ -11,7 +11,8 @@ EmulatedHeartbeat::EmulatedHeartbeat(const SwitchConfig& config, SharedState sha
       random_(seed),
       state_(config),
       agent_(config, state_, *this, random_(), now),
-      lookahead_(config.probe_period() / kLookaheadsPerProbePeriod) {}
+      lookahead_(config.probe_period() / kLookaheadsPerProbePeriod),
+      dead_interval_(kDeadIntervalPeriods * config.probe_period()) {}
 
 void EmulatedHeartbeat::BeginRun(TimePoint now) {
   now_ = now;
@@ -35,13 +36,22 @@ void EmulatedHeartbeat::HandleDatagram(PortIndex port, Bytes datagram, TimePoint
 TimePoint EmulatedHeartbeat::FinishRun() {
   const TimePoint deadline = agent_.FinishRun();
   if (state_.alive_time.Get() == now_) shared_state_.service().heartbeat_time.Set(now_);
-  for (size_t port = 0; port < state_.links.size(); ++port) {
-    SharedValue<TimePoint>& time = shared_state_.GetWireCounters(port).last_heartbeat_time;
-    time.Set(std::max(time.Get(), state_.links[port].late_arrival_time.Get()));
-  }
+  for (size_t port = 0; port < state_.links.size(); ++port) RecordArrivals(port);
   if (deadline != kNever || datagrams_.empty()) return deadline;
   // New input on other wires must not wait for a long delay.
   return std::min(datagrams_.deadline() - lookahead_, now_ + state_.probe_period.Get());
+}
+
+void EmulatedHeartbeat::RecordArrivals(PortIndex port) {
+  const LinkHeartbeatState& link = state_.links[port];
+  WireCounters& counters = shared_state_.GetWireCounters(port);
+  const TimePoint time = link.late_arrival_time.Get();
+  if (time <= counters.last_heartbeat_time.Get()) return;
+  counters.last_heartbeat_time.Set(time);
+  if (time - link.proof_time.Get() >= dead_interval_) return;
+  if (time - counters.heartbeat_echo_end.Get() >= dead_interval_)
+    counters.heartbeat_echo_begin.Set(time);
+  counters.heartbeat_echo_end.Set(time);
 }
 
 Rate EmulatedHeartbeat::GetLinkRate(PortIndex port) const {

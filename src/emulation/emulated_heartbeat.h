@@ -37,6 +37,8 @@ class EmulatedHeartbeat final : private HeartbeatPorts {
   [[nodiscard]] bool IsSwitchHung() override { return output_.IsSwitchHung(); }
   [[nodiscard]] Rate GetLinkRate(PortIndex port) const override;
   void SendHeartbeat(PortIndex port, const HeartbeatBytes& bytes, size_t copy_count) override;
+  // Writes the checker's evidence.
+  void RecordArrivals(PortIndex port);
 
   SharedState shared_state_;
   HeartbeatOutput& output_;
@@ -46,6 +48,8 @@ class EmulatedHeartbeat final : private HeartbeatPorts {
   // The incoming direction of the wires.
   DelayLine datagrams_;
   Duration lookahead_;
+  // In configured periods, which the checker uses.
+  Duration dead_interval_;
   TimePoint now_;
 };
 

@@ -49,6 +49,9 @@ struct WireCounters {
   SharedValue<TimePoint> last_arrival_time;
   // Of a heartbeat in the link's session, while the batches of either end were late.
   SharedValue<TimePoint> last_heartbeat_time;
+  // The latest time in which echoes of heartbeats kept arriving, each within the dead interval.
+  SharedValue<TimePoint> heartbeat_echo_begin;
+  SharedValue<TimePoint> heartbeat_echo_end;
   SharedValue<TimePoint> last_echo_time;
   // Echoes, and the sum of what their round trips took beyond the link's delay and both switches.
   Counter echo_count;
@@ -61,6 +64,8 @@ struct WireWait {
   // Of the echo that arrived at `end`.
   PortIndex port = 0;
   Duration round_trip{};
+  // During the gap, the switch sent heartbeats; or during the round trip, their echoes were timely.
+  bool has_heartbeats = false;
 };
 
 // When the switch served its wires. The rings hold the waits of over two probe periods.
@@ -71,6 +76,18 @@ struct WireService {
   // A switch that sends heartbeats is late, but not paused.
   [[nodiscard]] TimePoint GetPauseBegin(Duration probe_period) const {
     return std::max(GetGapBegin(probe_period), heartbeat_time.Get());
+  }
+  // Calls `visit` with the gap until `now`: with its late part and then its pause, if it has them.
+  template <typename Visitor>
+  void VisitGap(TimePoint now, Duration probe_period, Visitor visit) const {
+    const TimePoint begin = GetGapBegin(probe_period);
+    if (begin == TimePoint() || begin >= now) return;
+    TimePoint pause_begin = GetPauseBegin(probe_period);
+    if (pause_begin > begin) {
+      if (now - pause_begin < kDeadIntervalPeriods * probe_period) pause_begin = now;
+      visit(WireWait{.begin = begin, .end = pause_begin, .has_heartbeats = true});
+    }
+    if (pause_begin < now) visit(WireWait{pause_begin, now});
   }
 
   SharedValue<TimePoint> last_time;

@@ -13,9 +13,8 @@ void WireRecorder::BeginBatch(TimePoint now) {
   now_ = now;
   // The previous time can be that of an earlier process.
   WireService& service = state_.service();
-  const TimePoint previous = service.GetGapBegin(probe_period_);
-  if (previous != TimePoint() && now - previous > probe_period_ * 2) {
-    service.gaps.Append({previous, now});
+  if (now - service.GetGapBegin(probe_period_) > probe_period_ * 2) {
+    service.VisitGap(now, probe_period_, [&](const WireWait& gap) { service.gaps.Append(gap); });
   }
   service.last_time.Set(now);
 }
@@ -36,7 +35,11 @@ void WireRecorder::RecordEcho(PortIndex port, uint64_t timestamp, Duration hold_
       wire_time + (now_ - std::clamp(state_.service().due_time.Get(), arrival_time, now_));
   const TimePoint previous = counters.last_echo_time.Get();
   if (round_trip > probe_period_ || now_ - previous > probe_period_ * 2) {
-    state_.service().late_echoes.Append({previous, now_, port, round_trip});
+    const Duration dead_interval = kDeadIntervalPeriods * probe_period_;
+    const bool has_heartbeats =
+        counters.heartbeat_echo_end.Get() + dead_interval > now_ &&
+        counters.heartbeat_echo_begin.Get() < now_ - round_trip + dead_interval;
+    state_.service().late_echoes.Append({previous, now_, port, round_trip, has_heartbeats});
   }
   counters.last_echo_time.Set(now_);
 }

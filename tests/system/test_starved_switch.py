@@ -1,14 +1,16 @@
-"""A switch that runs often, but so briefly that one batch outlasts hold_timeout."""
+"""Switches whose batches are slow, wait for a core, or hang."""
 
 import ctypes
 import os
 import socket
+import subprocess
+import sys
 import time
 from collections.abc import Callable
 
 import pytest
 
-from harness import Fabric, assert_delivery
+from harness import Fabric, assert_delivery, wait_until
 
 HOLD_TIMEOUT_S = 2
 PTRACE_DETACH, PTRACE_SYSCALL, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 24, 0x4206, 0x4207
@@ -43,7 +45,52 @@ def test_sessions_outlast_a_batch_longer_than_hold_timeout(
             time.sleep(0.01)
     finally:
         call_ptrace(PTRACE_DETACH, pid)
-    # Bursts of keepalives would be over 1,500 datagrams.
+    # A stream of heartbeats would be over 1,500 datagrams.
     assert fabric.get_link("agg-0-0", "tor-0-0")["tx_datagrams"] < 750
     assert_delivery(fabric.connect_host(0), fabric.connect_host(4))
     assert sum(link["session_resets"] for link in fabric.query("stats")["links"]) == 0
+
+
+def start_with_heartbeat_thread(fabric: Fabric) -> int:
+    """Returns the pid of tor-0-0."""
+    fabric.generate()
+    fabric.start(settings={"probe_period": "100ms", "hold_timeout": f"{HOLD_TIMEOUT_S}s"})
+    pid = fabric.get_switch("tor-0-0")["pid"]
+    wait_until(lambda: len(os.listdir(f"/proc/{pid}/task")) > 1)
+    return pid
+
+
+def test_switch_that_waits_for_a_core_keeps_its_links_up(
+        make_fabric: Callable[[], Fabric]) -> None:
+    fabric = make_fabric()
+    pid = start_with_heartbeat_thread(fabric)
+    core = {max(os.sched_getaffinity(0))}
+    os.sched_setaffinity(pid, core)
+    os.sched_setscheduler(pid, os.SCHED_IDLE, os.sched_param(0))
+    loops = [subprocess.Popen([sys.executable, "-c", "while True: pass"]) for _ in range(3)]
+    try:
+        for loop in loops:
+            os.sched_setaffinity(loop.pid, core)
+        time.sleep(2.5)
+    finally:
+        for loop in loops:
+            loop.kill()
+            loop.wait()
+    assert_delivery(fabric.connect_host(0), fabric.connect_host(4))
+    assert sum(link["down_transitions"] for link in fabric.query("stats")["links"]) == 0
+
+
+def test_links_of_a_switch_whose_main_thread_hangs_are_removed(
+        make_fabric: Callable[[], Fabric]) -> None:
+    fabric = make_fabric()
+    pid = start_with_heartbeat_thread(fabric)
+    if call_ptrace(PTRACE_SEIZE, pid) != 0:
+        pytest.skip("needs permission to trace the switch")
+    # This stops only the one thread.
+    run_until_stop(PTRACE_INTERRUPT, pid)
+    try:
+        wait_until(lambda: fabric.get_link("agg-0-0", "tor-0-0")["session_resets"] > 0)
+        assert fabric.get_link("agg-0-0", "tor-0-0")["down_transitions"] == 1
+    finally:
+        call_ptrace(PTRACE_DETACH, pid)
+    assert_delivery(fabric.connect_host(0), fabric.connect_host(4))

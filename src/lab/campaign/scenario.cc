@@ -341,6 +341,8 @@ Scenario GenerateScenario(uint64_t seed, ScenarioVariant variant) {
   if (choices.DrawChance(0.25) || has_short_hold) {
     scenario.model.duty_cycles = GenerateDutyCycles(choices, scenario.topology.switches.size());
   }
+  // It takes no value from `choices`, so that each seed keeps the rest of its scenario.
+  scenario.model.heartbeats_preempt = MixBits(seed) % 2 == 0;
   if (choices.DrawChance(0.35)) AddMachines(choices, scenario);
   if (choices.DrawChance(0.25)) {
     scenario.impairments.report_loss_probability = choices.Pick({0.1, 0.5, 0.9, 1.0});
@@ -379,13 +381,14 @@ std::string FormatScenario(const Scenario& scenario) {
   std::string text = FormatTopology(scenario.topology);
   text += fmt::format(
       "underlay: loss {:.3f}, duplication {:.3f}, delay {:.3f} up to {}, socket buffer {}\n"
-      "machines: stall {:.3f} up to {}, clock offset up to {}, stream buffer {}\n"
+      "machines: stall {:.3f} up to {}, heartbeats preempt {}, clock offset up to {}, stream "
+      "buffer {}\n"
       "traffic: {} packets in {}, bursts up to {}, {} flows per host, incast {}, fragments {}, "
       "odd frames {}, read limit {}, warm-up {}\n",
       model.loss_probability, model.duplication_probability, model.delay_probability,
       FormatDuration(model.max_delay),
       model.socket_buffer_bytes ? FormatSize(*model.socket_buffer_bytes) : "auto",
-      model.stall_probability, FormatDuration(model.max_stall),
+      model.stall_probability, FormatDuration(model.max_stall), model.heartbeats_preempt,
       FormatDuration(model.max_clock_offset), FormatSize(model.stream_buffer_bytes),
       traffic.packet_count, FormatDuration(scenario.duration), traffic.max_burst_packets,
       traffic.flows_per_host, traffic.incast_fraction, traffic.fragment_fraction,

@@ -11,7 +11,13 @@ DelayLog::DelayLog(const Evidence& evidence)
       pauses_(evidence),
       delays_(evidence.fabric.link_delays),
       downtimes_(ListDrains(evidence)) {
-  for (const auto& [wire, begin, end] : ListUnplannedOutages(evidence)) {
+  for (const auto& [id, begin, end, has_heartbeats] : evidence.fabric.unplanned_pauses) {
+    if (!has_heartbeats) continue;
+    for (const uint32_t link : evidence.topology.switches[id].links) {
+      delays_.push_back({2 * link, begin, end, end - begin, has_heartbeats});
+    }
+  }
+  for (const auto& [wire, begin, end] : ListUnplannedOutages(evidence, /*includes_late=*/false)) {
     delays_.push_back({wire, begin, end, end - begin});
     if (end - begin > kFailurePeriods * evidence.probe_period()) {
       downtimes_.push_back({wire, begin, end});
@@ -62,7 +68,7 @@ FabricState DelayLog::GetFailureState(const FailoverRecord& record,
   // Such a pause is the failure, and no delay of its news.
   for (const UnplannedPause& pause : evidence_.fabric.unplanned_pauses) {
     if ((record.is_derived || GetMachine(topology, pause.switch_id) == machine) &&
-        spans_record(pause.begin, pause.end, {})) {
+        !pause.has_heartbeats && spans_record(pause.begin, pause.end, {})) {
       state.Apply({pause.begin, FaultAction::kPause, pause.switch_id});
     }
   }
@@ -161,7 +167,7 @@ DelayLog::Connectivity DelayLog::ComputeConnectivity(Interval interval) const {
   }
   Separation live_links(state);
   for (const LinkDelay& delay : delays_) {
-    if (delay.begin < interval.end && delay.end > interval.begin &&
+    if (!delay.has_heartbeats && delay.begin < interval.end && delay.end > interval.begin &&
         delay.round_trip >= kLatePeriods * evidence_.probe_period()) {
       state.CutLink(delay.wire);
     }

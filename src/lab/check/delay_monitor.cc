@@ -55,17 +55,20 @@ void DelayMonitor::PollGaps() {
     const TimePoint due_time = service.due_time.Get();
     longest_sleeps_[id] = std::max(longest_sleeps_[id], due_time - service.last_time.Get());
     uint64_t& cursor = cursors_[id].gap;
-    cursor = service.gaps.ReadFrom(cursor, [&](const WireWait& gap) {
-      gaps_[id].push_back(GetRunInterval(gap.begin, gap.end));
-    });
+    cursor = service.gaps.ReadFrom(cursor, [&](const WireWait& gap) { AddGap(id, gap); });
   }
+}
+
+void DelayMonitor::AddGap(SwitchId id, const WireWait& gap) {
+  const auto [begin, end] = GetRunInterval(gap.begin, gap.end);
+  gaps_[id].push_back({id, begin, end, gap.has_heartbeats});
 }
 
 Duration DelayMonitor::FindLastService(SwitchId id, Duration time) const {
   const Duration period = fabric_.probe_period();
   // Shorter gaps are not recorded.
   Duration begin = time - 2 * period;
-  for (const Interval& gap : gaps_[id]) {
+  for (const UnplannedPause& gap : gaps_[id]) {
     if (gap.end >= time) begin = std::min(begin, gap.begin);
   }
   // A gap leaves out the sleep of a switch that probes less often.
@@ -89,10 +92,8 @@ void DelayMonitor::Poll(std::span<const FaultRecord> faults) {
 void DelayMonitor::Finish(FabricEvidence& evidence) {
   const TimePoint now = fabric_.start_time + evidence.duration;
   for (const SwitchId id : fabric_.switches) {
-    const TimePoint gap_begin = fabric_.states[id]->service().GetGapBegin(fabric_.probe_period());
-    if (gap_begin != TimePoint() && gap_begin < now) {
-      gaps_[id].push_back(GetRunInterval(gap_begin, now));
-    }
+    fabric_.states[id]->service().VisitGap(now, fabric_.probe_period(),
+                                           [&](const WireWait& gap) { AddGap(id, gap); });
   }
   AddUnplannedPauses(Duration::zero(), evidence);
 
@@ -105,13 +106,14 @@ void DelayMonitor::Finish(FabricEvidence& evidence) {
 
 void DelayMonitor::AddUnplannedPauses(Duration start_time, FabricEvidence& evidence) const {
   for (const SwitchId id : fabric_.switches) {
-    for (Interval gap : gaps_[id]) {
+    for (UnplannedPause gap : gaps_[id]) {
       if (gap.end <= start_time) continue;
       gap.begin = std::max(gap.begin, start_time);
-      for (const auto [begin, end] : RemovePlannedOutages(gap, id, evidence.faults)) {
+      for (const auto [begin, end] :
+           RemovePlannedOutages({gap.begin, gap.end}, id, evidence.faults)) {
         evidence.longest_silence = std::max(evidence.longest_silence, end - begin);
         if (end - begin > kLatePeriods * fabric_.probe_period()) {
-          evidence.unplanned_pauses.push_back({id, begin, end});
+          evidence.unplanned_pauses.push_back({id, begin, end, gap.has_heartbeats});
         }
       }
     }
@@ -127,7 +129,9 @@ void DelayMonitor::HandleEcho(WireIndex wire, const WireWait& echo,
                               std::span<const FaultRecord> faults) {
   Interval wait = GetRunInterval(echo.begin, echo.end);
   // Only after a repair does the whole time without an echo count.
-  if (wait.begin > repair_times_[wire]) wait.begin = wait.end - echo.round_trip;
+  const bool follows_repair = wait.begin <= repair_times_[wire];
+  if (!follows_repair) wait.begin = wait.end - echo.round_trip;
+  const bool has_heartbeats = echo.has_heartbeats && !follows_repair;
   const Duration period = fabric_.probe_period();
   const Duration round_trip = wait.end - wait.begin;
   const auto is_late = [&](Duration time) { return time >= kLatePeriods * period; };
@@ -138,8 +142,9 @@ void DelayMonitor::HandleEcho(WireIndex wire, const WireWait& echo,
 
   std::vector<LinkDelay>& delays = delays_[wire];
   if (delays.empty() || delays.back().end <= wait.begin ||
+      delays.back().has_heartbeats != has_heartbeats ||
       is_late(delays.back().round_trip) != is_late(round_trip)) {
-    delays.push_back({.wire = wire, .begin = wait.begin});
+    delays.push_back({.wire = wire, .begin = wait.begin, .has_heartbeats = has_heartbeats});
   }
   delays.back().end = wait.end;
   delays.back().round_trip = std::max(delays.back().round_trip, round_trip);

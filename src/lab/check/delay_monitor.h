@@ -32,10 +32,12 @@ class DelayMonitor {
   [[nodiscard]] Interval GetRunInterval(TimePoint begin, TimePoint end) const;
   void HandleEcho(WireIndex wire, const WireWait& echo, std::span<const FaultRecord> faults);
 
+  void AddGap(SwitchId id, const WireWait& gap);
+
   const WatchedFabric& fabric_;
   std::vector<Cursors> cursors_;  // Indexed by SwitchId.
   // Indexed by SwitchId: the gaps in the service of its wires, planned ones included.
-  std::vector<std::vector<Interval>> gaps_;
+  std::vector<std::vector<UnplannedPause>> gaps_;
   std::vector<Duration> longest_sleeps_;
   std::vector<std::vector<LinkDelay>> delays_;  // Indexed by WireIndex.
   // Indexed by WireIndex: when the last logged failure of its link ended.

@@ -104,6 +104,8 @@ struct UnplannedPause {
   SwitchId switch_id = 0;
   Duration begin{};
   Duration end{};
+  // The switch kept sending heartbeats, so for `failover` it was only late.
+  bool has_heartbeats = false;
 };
 
 // From `begin` to `end`, the probes on `wire` had long round trips, or its repaired link had shown
@@ -114,6 +116,8 @@ struct LinkDelay {
   Duration end{};
   // The longest.
   Duration round_trip{};
+  // Heartbeats had round trips under kLatePeriods, so the link delays news but is still a path.
+  bool has_heartbeats = false;
 };
 
 // Nothing came back on `wire`, from a switch on another machine, for over kFailoverPeriods.

@@ -22,7 +22,7 @@ std::vector<WireInterval> ListDrains(const Evidence& evidence) {
   return drains;
 }
 
-std::vector<WireInterval> ListUnplannedOutages(const Evidence& evidence) {
+std::vector<WireInterval> ListUnplannedOutages(const Evidence& evidence, bool includes_late) {
   std::vector<WireInterval> outages;
   for (const RemoteSilence& silence : evidence.fabric.remote_silences) {
     outages.push_back(
@@ -34,7 +34,8 @@ std::vector<WireInterval> ListUnplannedOutages(const Evidence& evidence) {
   const PauseLog pauses(evidence);
   std::erase_if(outages,
                 [&](const WireInterval& silence) { return pauses.WasNeighborIdle(silence); });
-  for (const auto& [id, begin, end] : evidence.fabric.unplanned_pauses) {
+  for (const auto& [id, begin, end, has_heartbeats] : evidence.fabric.unplanned_pauses) {
+    if (has_heartbeats && !includes_late) continue;
     for (size_t port = 0; port < evidence.topology.switches[id].links.size(); ++port) {
       outages.push_back({GetWire(evidence.topology, id, port), begin, end});
     }
@@ -44,8 +45,8 @@ std::vector<WireInterval> ListUnplannedOutages(const Evidence& evidence) {
 
 PauseLog::PauseLog(const Evidence& evidence)
     : evidence_(evidence), pauses_(evidence.topology.switches.size()) {
-  for (const auto& [id, begin, end] : evidence.fabric.unplanned_pauses) {
-    pauses_[id].push_back({begin, end});
+  for (const auto& [id, begin, end, has_heartbeats] : evidence.fabric.unplanned_pauses) {
+    if (!has_heartbeats) pauses_[id].push_back({begin, end});
   }
 }
 

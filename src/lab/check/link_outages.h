@@ -9,7 +9,8 @@ namespace suvi {
 std::vector<WireInterval> ListDrains(const Evidence& evidence);
 
 // Returns the unplanned pauses of a link's switches, and its silences of over kFailoverPeriods.
-std::vector<WireInterval> ListUnplannedOutages(const Evidence& evidence);
+// Without `includes_late`, it leaves out the pauses that had heartbeats.
+std::vector<WireInterval> ListUnplannedOutages(const Evidence& evidence, bool includes_late = true);
 
 // Tells why nothing came back on a wire.
 class PauseLog {

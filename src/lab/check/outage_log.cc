@@ -31,7 +31,7 @@ Duration FindPathReturn(const Evidence& evidence, const RackPaths& paths, RackId
   for (;;) {
     std::optional<RackPaths> paused_paths;
     Duration resume_time = kOpenEnd;
-    for (const auto& [id, begin, end] : evidence.fabric.unplanned_pauses) {
+    for (const auto& [id, begin, end, has_heartbeats] : evidence.fabric.unplanned_pauses) {
       if (begin > last_begin || end <= time) continue;
       if (!paused_paths) paused_paths.emplace(paths);
       paused_paths->AddUnplannedPause(id);

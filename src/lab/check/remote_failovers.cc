@@ -12,8 +12,8 @@ namespace {
 // Returns the unplanned pauses that can contain a late send, less `margin` at each end.
 std::vector<UnplannedPause> ListLongPauses(const Evidence& evidence, Duration margin) {
   std::vector<UnplannedPause> pauses;
-  for (const auto& [id, begin, end] : evidence.fabric.unplanned_pauses) {
-    if (end - begin > 2 * margin + kFailoverPeriods * evidence.probe_period()) {
+  for (const auto& [id, begin, end, has_heartbeats] : evidence.fabric.unplanned_pauses) {
+    if (!has_heartbeats && end - begin > 2 * margin + kFailoverPeriods * evidence.probe_period()) {
       pauses.push_back({id, begin + margin, end - margin});
     }
   }
@@ -46,7 +46,7 @@ void VisitSendsBehindPauses(const Evidence& evidence, std::span<const RemoteSend
         until = std::min(until, entry.begin - margin);
       }
     }
-    for (const auto& [id, begin, end] : pauses) {
+    for (const auto& [id, begin, end, has_heartbeats] : pauses) {
       if (begin > since || end <= since + limit) continue;
       state.Apply({begin, FaultAction::kPause, id});
       until = std::min(until, end);

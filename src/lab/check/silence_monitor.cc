@@ -78,7 +78,8 @@ void SilenceMonitor::Finish(FabricEvidence& evidence) {
     auto pause =
         std::ranges::lower_bound(pauses, record.since - 2 * period, {}, &UnplannedPause::begin);
     for (; pause != pauses.end() && pause->begin < record.since; ++pause) {
-      if (pause->switch_id == GetReceiver(fabric_.topology, record.wire)) {
+      if (!pause->has_heartbeats &&
+          pause->switch_id == GetReceiver(fabric_.topology, record.wire)) {
         record.since = pause->begin;
       }
     }

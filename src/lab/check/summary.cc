@@ -146,7 +146,7 @@ bool IsCpuLimited(const Evidence& evidence, const MachineEvidence& machine) {
 Json SummarizeLateness(const Evidence& evidence, const MachineEvidence& machine) {
   size_t pause_count = 0;
   Duration longest_pause{};
-  for (const auto& [id, begin, end] : evidence.fabric.unplanned_pauses) {
+  for (const auto& [id, begin, end, has_heartbeats] : evidence.fabric.unplanned_pauses) {
     if (machine.address != 0 && machine.address != GetMachine(evidence.topology, id)) continue;
     ++pause_count;
     longest_pause = std::max(longest_pause, end - begin);

@@ -33,7 +33,8 @@ void SimulatedHeartbeat::Run(TimePoint now, BatchEffects& effects) {
   for (; !inbox_.empty() && inbox_.front().arrival_time <= now; inbox_.pop_front()) {
     const DatagramTrain& train = inbox_.front();
     // The daemon reads only the last of the copies that GRO has joined.
-    const Bytes datagram = Bytes(train.bytes).last(train.datagram_size);
+    const Bytes datagram =
+        Bytes(train.bytes).last(std::min(train.datagram_size, train.bytes.size()));
     const auto parsed = ParseHeartbeat(datagram);
     const auto* heartbeat = std::get_if<Heartbeat>(&parsed);
     effects.receptions.push_back(

@@ -10,6 +10,7 @@
 
 #include "base/random.h"
 #include "base/system_time.h"
+#include "core/wire/heartbeat.h"
 #include "daemon/io/tap_device.h"
 #include "daemon/socket_test_support.h"
 
@@ -82,6 +83,31 @@ std::string MakeDatagram(PortIndex port, size_t size, size_t number) {
   datagram[2] = 0;
   datagram[3] = static_cast<char>(port);
   return datagram;
+}
+
+TEST(LinkSocketsTest, HeartbeatsPassSocketsThatAreFull) {
+  for (const bool use_offload : {false, true}) {
+    TestSwitch sender(0, 1, use_offload);
+    TestSwitch receiver(1, 0, use_offload);
+    for (int index = 0; index < 1000; ++index) {
+      sender.Send(3, {MakeDatagram(3, 1000, 0)}, /*is_deferrable=*/index % 2 == 0);
+      sender.Send(3, {MakeDatagram(3, 8000, 0)});
+    }
+    const HeartbeatBytes heartbeat = WriteHeartbeat(3, {.timestamp = 7});
+    std::vector<uint8_t> copies(heartbeat.begin(), heartbeat.end());
+    copies.insert(copies.end(), heartbeat.begin(), heartbeat.end());
+    sender.links.SendHeartbeats(3, copies);
+    pollfd event{receiver.links.heartbeat_socket().get(), POLLIN};
+    ASSERT_EQ(poll(&event, 1, 10'000), 1);
+    size_t count = 0;
+    receiver.links.ReceiveHeartbeats([&](PortIndex port, Bytes bytes, TimePoint /*time*/) {
+      EXPECT_EQ(port, 3);
+      EXPECT_TRUE(std::ranges::equal(bytes, heartbeat));
+      ++count;
+    });
+    EXPECT_GE(count, 1);
+    EXPECT_LT(receiver.Receive()[3].size(), 2000);
+  }
 }
 
 TEST(LinkSocketsTest, KeepsOrderOfMixedSizesWithOffloadOnAndOff) {

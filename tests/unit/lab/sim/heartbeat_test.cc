@@ -102,6 +102,17 @@ TEST_P(LateBatchTest, HidesNoFailure) {
   }
 }
 
+TEST_P(LateBatchTest, LeavesFailoverToBeJudged) {
+  const SimulationResult result =
+      fabric_.Simulate(MakeRackMesh(fabric_.topology(), 2e6, 900ms),
+                       "0.2,kill,agg-0-0,\n0.4,pause,agg-1-0,\n0.6,cut-one-way,tor-2-0:agg-2-0,");
+  EXPECT_TRUE(IsLossless(result));
+  const FailoverStatistics& statistics = result.run.verdicts.failover;
+  // A wire that has been idle for 10 periods has nothing to fail over.
+  EXPECT_GE(statistics.fault_count, gap_ < 10 * kProbePeriod ? 3 : 2);
+  EXPECT_EQ(statistics.judged_fault_count, statistics.fault_count);
+}
+
 std::string FormatLateTier(const testing::TestParamInfo<LateBatchTest::ParamType>& info) {
   const std::string_view pattern = std::get<0>(info.param);
   return fmt::format("{}_{}", pattern == "*" ? "all" : pattern.substr(0, 3),
