@@ -1,4 +1,4 @@
-# Short carrier losses count as one long outage (open beside other senders)
+# Short carrier losses counted as one long outage
 
 - **Found by:** a model's independent test of recent fixes.
 - **Symptom:** A carrier was down for 3.3 s, up for 0.5 s and down for 3 s, and 2,676 packets were given up. Six losses of 0.2 s, 0.2 s apart, end every session at a `hold_timeout` of 300 ms.
@@ -10,3 +10,4 @@
 - **Cost:** One `ioctl` for each send off loopback, a route lookup for each link and second, and 5 ms after each outage.
 - **Rejected designs:** Deleting or pinning the entry, and that sysctl, need `CAP_NET_ADMIN`, which a fabric without TAP ports lacks. A longer margin before a removal is exceeded by one more loss. A netlink notification comes after the eviction, too late for a busy switch.
 - **Test:** `test_repeated_short_carrier_losses_end_no_session`. Its first version failed even with `arp_evict_nocarrier=0`: both ends of its veth pair had one index, so Linux enabled the bridge port up to 1 s late. With distinct indexes, it passes with that sysctl or the fix, and fails without both. Also `test_links_follow_their_route_off_an_interface_without_a_carrier`, and the expected failure `test_carrier_losses_beside_another_sender_end_no_session`.
+- **Final fix:** When the carrier returns, a switch with `CAP_NET_ADMIN` deletes its next hop's entry if that is unresolved, so the next datagram causes a request. The expected failure passes. [Without that capability](../heartbeat.md#limits) the remainder stays.

@@ -7,3 +7,4 @@
 - **Failed attempts:** With that minimum only on removed links, 7 of 18 runs lost packets: the end that heard the repair first ended its bursts.
 - **Cost:** Such a link, under about 350 kbit/s with P = 10 ms, sends one hello in 4 P. If it heals with heavy loss, packets are more likely to be given up first.
 - **Test:** In `LinkExpiryTest`, `KeepalivesDoNotOverloadASlowRemovedLink` and `RemovedLinkSendsKeepalivesWithAHoldTimeoutOfManyPeriods`.
+- **Since:** A stream of [heartbeats](../heartbeat.md) replaces the bursts, within a fifth of any link's rate. The tests are `HeartbeatsDoNotOverloadASlowRemovedLink` and `RemovedLinkSendsASteadyStream`.

@@ -7,3 +7,4 @@
 - **Failed attempts:** Discounting every stall let one throttled switch defer the giving up of a dead rack from 5 s to 20 s, which a model's independent test found.
 - **Cost:** A clock reading for each send, host read and host write.
 - **Test:** `tests/system/test_starved_switch.py` and the first three tests of `LinkExpiryTest`.
+- **Since:** [Heartbeats](../heartbeat.md) replace the keepalives. The same clock readings now show that the batch makes progress.

@@ -7,3 +7,4 @@
 - **Failed attempts:** Bursts to every silent neighbor left a starved one no time to forward, as a model's independent test showed. One system call for each keepalive saturated a packed machine.
 - **Cost:** About 1,500 small datagrams to each dead neighbor. No finite number tells a loss near 100% from a cut.
 - **Test:** `LinkExpiryTest.VeryLossyLinkIsNotRemoved` and `LinkExpiryTest.RestartBehindALossyLinkDoesNotRemoveIt`.
+- **Since:** A stream of [heartbeats](../heartbeat.md) at the same rate replaces the bursts.

@@ -9,3 +9,4 @@
 - **Attempts at the remainder:** Bursts on every removed link made the expected failure pass, but broke both tests that bound a removed link's traffic. Bursts only from a switch without a link that is up, added to [bursts during the handshake](late-lossy-repair-loses-packets.md), made it pass and broke no unit test. On real processes at 98% loss, 0 of 8 runs then lost packets, against 4 of 8. That change is not merged: an isolated switch sends bursts without end, and a switch that keeps another link up sends none.
 - **Cost:** One more path search for each change of the topology while a rack is cut off. A switch with a removed link searches for detours up to once a period while the map changes. That link sends up to 2,048 small datagrams in each `hold_timeout` for which its neighbor's other paths are silent. Behind a very lossy link that is cut one way, packets are [given up late](lossy-one-way-link-defers-give-up.md).
 - **Test:** In `LinkExpiryTest`, `FarEndsRemovalIsNoCutWhileTheNearEndHearsIt`, `ReturningLinkDoesNotDeferTheCutOffOfAnotherRack` and those that begin with `RemovedLink`. `PacketsSentAfterTheRepairOfAVeryLossyOnlyLinkArrive` is an expected failure. On real processes with P = 50 ms, 90% loss and a repair after 4 s, 13 of 18 runs lost packets before, and 0 of 12 after.
+- **Final fix:** Every link without an echo sends a stream of [heartbeats](../heartbeat.md), removed or not. The expected failure passes, and the search for silent paths is gone. A removed link now costs 15 kB/s by default, for as long as it is in the topology file.

@@ -6,3 +6,4 @@
 - **Fix:** with 10,000 packets or more, a thread sends a burst of hellos every two thirds of `hold_timeout` until the recovery ends. Neighbors count eight, so a recovery may take over five times `hold_timeout`.
 - **Cost:** one short-lived thread. A ToR that dies during its recovery is given up that much later.
 - **Test:** `RecoveryKeepaliveTest.NeighborGetsAcceptableHellosWhileTheMainThreadIsBusy` covers the thread. No test starves a real recovery.
+- **Since:** [Heartbeats](../heartbeat.md) replace those hellos, and cover six times `hold_timeout`. The test is `HeartbeatThreadTest.NeighborGetsAnswersWhileTheMainThreadRecovers`.

@@ -8,3 +8,4 @@
 - **Remains:** A starved switch has too few samples to notice a new loss, and 32 datagrams on every link would overload a starved machine further. The higher the loss and the more links share a limit, the likelier all repetitions on one link are lost. With one link, 70% and stalls of 3.5 s, that is once in 2,500 stalls.
 - **Cost:** Up to 32 small datagrams on each link, and 64 on a lossy one, in `hold_timeout`, only after stalls of over a sixteenth of it.
 - **Test:** `StallKeepaliveTest` and `StarvedSwitchWithManyLinksIsHeardOnItsLossyOne`. `StarvedSwitchIsHeardOnALinkThatHasJustBecomeLossy` is an expected failure. With 70% loss on real processes, 5 of 6 runs lost packets before, and 0 of 6 after.
+- **Final fix:** [Heartbeats](../heartbeat.md) replace all of this. A switch that waits for a core sends them on time. One that was stopped as a whole sends up to 128 copies of one on each link, in two system calls, and a loss of 90% takes all of them once in 700,000 stalls. Both tests of `SlowNeighborTest` pass.
