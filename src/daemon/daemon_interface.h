@@ -21,8 +21,9 @@
 //     "grade": N},
 //     ...]}, ...]}. A grade is the LinkGrade that this end of the link has flooded. A link can also
 //     have "is_formerly_drained": true.
-//   {"command": "drain_by_proxy", "links": [[LABEL, NEIGHBOR_LABEL], ...]}
-//     Calls FabricMap::DrainLinkByProxy for each, and responds {"has_changed": B}.
+//   {"command": "drain_by_proxy", "switches": [{"label": N, "is_drained": B,
+//    "links_in_service": [[NEIGHBOR_LABEL, B], ...]}, ...]}
+//     Calls FabricMap::FloodDrainsByProxy for each, and responds {"has_changed": B}.
 //   {"command": "inspect_port", "host_port": N}
 //     {"is_open": B, "is_tap": B, "has_tap_device": B, "read_size": N, "max_unread_size": N}. The
 //     sizes are of the host's frames with their length prefixes: those that the core has taken, and

@@ -85,8 +85,9 @@ void SwitchDriver::HandleRequest(const nlohmann::json& request, ControlConnectio
     connection.Respond(FormatMapJson(core_.routes().map()));
   } else if (command == "drain_by_proxy") {
     bool has_changed = false;
-    for (const nlohmann::json& ends : request.at("links")) {
-      has_changed |= core_.DrainLinkByProxy(ends.at(0), ends.at(1));
+    for (const nlohmann::json& entry : request.at("switches")) {
+      has_changed |= core_.FloodDrainsByProxy(
+          {entry.at("label"), entry.at("is_drained"), entry.at("links_in_service")});
     }
     connection.Respond({{"has_changed", has_changed}});
   } else if (command == "inspect_port") {

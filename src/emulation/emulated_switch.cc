@@ -172,8 +172,8 @@ SwitchView EmulatedSwitch::Inspect() const { return parts_->core.Inspect(); }
 
 const RouteTable& EmulatedSwitch::routes() const { return parts_->core.routes(); }
 
-bool EmulatedSwitch::DrainLinkByProxy(SwitchLabel label, SwitchLabel neighbor) {
-  return parts_->core.DrainLinkByProxy(label, neighbor);
+bool EmulatedSwitch::FloodDrainsByProxy(const ProxyDrains& drains) {
+  return parts_->core.FloodDrainsByProxy(drains);
 }
 
 std::optional<Duration> EmulatedSwitch::ExchangeEcho(EchoTarget target, TimePoint start_time) {

@@ -12,6 +12,7 @@
 namespace suvi {
 
 class RouteTable;
+struct ProxyDrains;
 struct HeartbeatState;
 
 // A switch core with its emulated wires and shaped host links: what the daemon and the simulator
@@ -79,7 +80,7 @@ class EmulatedSwitch {
   [[nodiscard]] bool IsIdle() const;
   [[nodiscard]] SwitchView Inspect() const;
   [[nodiscard]] const RouteTable& routes() const;
-  bool DrainLinkByProxy(SwitchLabel label, SwitchLabel neighbor);
+  bool FloodDrainsByProxy(const ProxyDrains& drains);
   // `flow_hash` comes from HashFlow in core/wire/flow_hash.h. Changes no forwarding state.
   [[nodiscard]] HopExplanation ExplainHop(uint32_t flow_hash, RackId destination) const;
   // Only for a ToR; see RackEcho::Exchange.

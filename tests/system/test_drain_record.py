@@ -124,3 +124,15 @@ def test_restart_in_a_partition_hides_no_drain(make_fabric: MakeFabric,
         first.run("fault", "restart", name)
     assert "path" in apply_graph(first, expected_status=3,
                                  **remove_link(graph, "tor-0:agg-0")).stderr
+
+
+def test_drain_that_only_another_local_switch_remembers_is_no_record(
+        make_fabric: MakeFabric) -> None:
+    first, second, graph = start_graph_on_two_machines(make_fabric, "agg-0", "agg-1")
+    wait_until_healthy(first, second)
+    second.run("drain", "tor-0:agg-0")
+    cut_links(first, [f"agg-1:tor-{rack}" for rack in range(3)])
+    second.run("undrain", "tor-0:agg-0")
+    first.run("fault", "kill", "agg-0")
+    assert "reaches too few" in apply_graph(first, expected_status=3,
+                                            **remove_link(graph, "tor-0:agg-0")).stderr

@@ -48,9 +48,7 @@ class SwitchCore : private LinkListener {
 
   [[nodiscard]] const RouteTable& routes() const { return routes_; }
   [[nodiscard]] WaitReporter& waits() { return context_.waits; }
-  bool DrainLinkByProxy(SwitchLabel label, SwitchLabel neighbor) {
-    return routes_.DrainLinkByProxy(label, neighbor);
-  }
+  bool FloodDrainsByProxy(const ProxyDrains& drains) { return routes_.FloodDrainsByProxy(drains); }
   [[nodiscard]] bool IsIdle() const;
   [[nodiscard]] const SwitchLimits& limits() const { return context_.limits; }
   [[nodiscard]] SwitchView Inspect() const;

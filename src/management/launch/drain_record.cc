@@ -1,5 +1,6 @@
 #include "management/launch/drain_record.h"
 
+#include <map>
 #include <nlohmann/json.hpp>
 #include <numeric>
 
@@ -15,11 +16,28 @@ bool HasRecordedDrain(const Fabric& fabric, const FabricView& view,
     const SwitchConditions& end = view[id];
     const size_t port = link.GetPort(id);
     if (fabric.IsLocal(id)) return end.link_ends[port] == Condition::kDrained;
+    // Only the link's other end is certain to have learned of the end of a drain.
+    const SwitchId other = link.switches[id == link.switches[0] ? 1 : 0];
+    if (!reached.contains(id))
+      return static_cast<bool>(view[other].has_seen_far_drain[link.GetPort(other)]);
     if (end.is_in_map && end.flooded_grades[port] == LinkGrade::kUnlisted) return true;
     // An `apply` on this side of a partition may still be waiting for the majority.
-    return end.link_ends[port] == Condition::kDrained &&
-           !(end.revision.is_changing && reached.contains(id));
+    return end.link_ends[port] == Condition::kDrained && !end.revision.is_changing;
   });
+}
+
+// Returns the ProxyDrains of the local switch `id`, including the drains that are only leased.
+nlohmann::json FormatProxyDrains(const Fabric& fabric, SwitchId id) {
+  const SharedState state = fabric.GetSharedState(id);
+  std::map<SwitchLabel, bool> links;
+  for (size_t port = 0; port < state.port_count(); ++port) {
+    const std::optional<SwitchLabel> neighbor = state.FindNeighbor(port);
+    if (!neighbor || state.GetWireControl(port).is_drained.Get()) continue;
+    links[*neighbor] = state.counters().links[port].drain_memory_periods.Get() > 0;
+  }
+  return {{"label", fabric.labels().GetLabel(id)},
+          {"is_drained", state.is_drained().Get()},
+          {"links_in_service", links}};
 }
 
 // A path through `links` enters and leaves one of their connected components at two switches, from
@@ -94,23 +112,24 @@ bool RecordLinkDrains(const Fabric& fabric, const FabricView& view,
     if (covered_ids.contains(proxy)) continue;
     const std::set<SwitchId> flooded = FindFloodedSwitches(fabric, view, {proxy});
     covered_ids.insert(flooded.begin(), flooded.end());
-    nlohmann::json silent_ends = nlohmann::json::array();
+    std::set<SwitchId> silent_ids;
     for (const uint32_t index : links) {
       const TopologyLink& link = fabric.topology().links[index];
-      const auto [first, second] = link.switches;
-      for (const auto& [id, neighbor] : {std::pair(first, second), {second, first}}) {
+      for (const SwitchId id : link.switches) {
         if (!fabric.IsLocal(id)) continue;
         if (flooded.contains(id) && fabric.GetProcessStatus(id).state == SwitchState::kRunning) {
           is_recorded &= view[id].flooded_grades[link.GetPort(id)] > LinkGrade::kRemoved;
         } else {
-          silent_ends.push_back({fabric.labels().GetLabel(id), fabric.labels().GetLabel(neighbor)});
+          silent_ids.insert(id);
         }
       }
     }
     // A switch without a link has nobody to tell.
-    if (silent_ends.empty() || flooded.size() <= 1) continue;
+    if (silent_ids.empty() || flooded.size() <= 1) continue;
+    nlohmann::json request = {{"command", "drain_by_proxy"}};
+    for (const SwitchId id : silent_ids)
+      request["switches"].push_back(FormatProxyDrains(fabric, id));
     try {
-      const nlohmann::json request = {{"command", "drain_by_proxy"}, {"links", silent_ends}};
       is_recorded &=
           fabric.SendRequest(proxy, request, kMapResponseTimeout).at("has_changed") == false;
     } catch (const OperationError&) {

@@ -22,6 +22,7 @@ FabricView ParseMap(const Fabric& fabric, const nlohmann::json& map) {
     view[id].link_ends.resize(topology.switches[id].links.size(), Condition::kFailed);
     view[id].flooded_grades.resize(topology.switches[id].links.size(), LinkGrade::kUnlisted);
     view[id].is_formerly_drained.resize(topology.switches[id].links.size());
+    view[id].has_seen_far_drain.resize(topology.switches[id].links.size());
   }
   for (const nlohmann::json& entry : map) {
     const std::optional<SwitchId> id = fabric.labels().FindSwitch(entry.at("label"));
@@ -115,6 +116,18 @@ std::set<SwitchId> FindJoinedSwitches(const Topology& topology, const FabricView
   return reached;
 }
 
+// Returns the entry of `id`, which has `map` itself, with has_seen_far_drain.
+SwitchConditions ReadFarDrains(const Topology& topology, const FabricView& map, SwitchId id) {
+  SwitchConditions conditions = map[id];
+  for (size_t port = 0; port < conditions.link_ends.size(); ++port) {
+    const SwitchId neighbor = GetNeighbor(topology, id, port);
+    const size_t far_port = topology.links[topology.switches[id].links[port]].GetPort(neighbor);
+    conditions.has_seen_far_drain[port] =
+        map[neighbor].is_in_map && map[neighbor].flooded_grades[far_port] > LinkGrade::kRemoved;
+  }
+  return conditions;
+}
+
 // Returns nothing if no local switch answers. A map is stale beyond the switches that its owner
 // reaches, so each running local switch that no earlier map's owner reaches is asked too. Of an
 // entry that is stale in all maps, the latest version counts.
@@ -133,7 +146,8 @@ std::optional<FabricView> RequestMaps(const Fabric& fabric) {
     if (!view) view = map;
     if (fabric.local_switches().size() == map->size()) break;
     for (const SwitchId other : FindJoinedSwitches(fabric.topology(), *map, CarriesMap, {id})) {
-      if (current_ids.insert(other).second) (*view)[other] = (*map)[other];
+      if (current_ids.insert(other).second)
+        (*view)[other] = ReadFarDrains(fabric.topology(), *map, other);
     }
     for (size_t other = 0; other < map->size(); ++other) {
       if (current_ids.contains(other) || (*map)[other].sequence <= (*view)[other].sequence)

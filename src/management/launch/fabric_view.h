@@ -29,11 +29,14 @@ struct SwitchConditions {
   // Rises with each version of its entries.
   uint64_t sequence = 0;
   Condition transit = Condition::kUnknown;
-  // All three are indexed like TopologySwitch::links.
+  // All four are indexed like TopologySwitch::links.
   std::vector<Condition> link_ends;
   std::vector<LinkGrade> flooded_grades;
   // The link has not worked since a drain of this end.
   std::vector<bool> is_formerly_drained;
+  // In the map that this switch has, the link's other end is drained or lacks the link. It is false
+  // if no running local switch shares that map.
+  std::vector<bool> has_seen_far_drain;
   // Of the topology file that the switch runs.
   size_t rack_count = kMaxRackCount;
   size_t host_count = SIZE_MAX;

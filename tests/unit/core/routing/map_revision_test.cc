@@ -70,16 +70,28 @@ TEST_F(MapRevisionTest, DrainByProxyLastsUntilItsSwitchReturns) {
   network_.SetGrade(0, 0, LinkGrade::kLossy);
   RunPeriods();
   network_.switches.erase(0);
-  EXPECT_TRUE(GetMap(10).DrainLinkByProxy(0, 11));
-  EXPECT_FALSE(GetMap(10).DrainLinkByProxy(0, 11));
-  EXPECT_FALSE(GetMap(10).DrainLinkByProxy(0, 1));
-  EXPECT_FALSE(GetMap(10).DrainLinkByProxy(12, 0));
+  const ProxyDrains drains{.label = 0, .links_in_service = {{10, false}}};
+  EXPECT_TRUE(GetMap(10).FloodDrainsByProxy(drains));
+  EXPECT_FALSE(GetMap(10).FloodDrainsByProxy(drains));
+  EXPECT_FALSE(GetMap(10).FloodDrainsByProxy({.label = 12}));
   RunPeriods();
   EXPECT_EQ(GetMap(11).FindEdge(0, 10)->own_grade, LinkGrade::kLossy);
   EXPECT_EQ(GetMap(11).FindEdge(0, 11)->own_grade, LinkGrade::kDrainedUnhealthy);
   network_.StartSwitch(0);
   RunPeriods();
   EXPECT_EQ(GetMap(1).FindEdge(0, 11)->own_grade, LinkGrade::kHealthy);
+}
+
+TEST_F(MapRevisionTest, ProxyRepeatsNoDrainThatHasEnded) {
+  network_.SetGrade(0, 0, LinkGrade::kDrained);
+  RunPeriods();
+  network_.switches.erase(0);
+  GetMap(10).FloodDrainsByProxy(
+      {.label = 0, .is_transit_drained = true, .links_in_service = {{10, true}}});
+  RunPeriods();
+  EXPECT_EQ(GetMap(1).FindEdge(0, 10)->own_grade, LinkGrade::kRemoved);
+  EXPECT_TRUE(GetNode(1, 0).formerly_drained_ports.contains(0));
+  EXPECT_TRUE(GetNode(1, 0).is_transit_drained);
 }
 
 TEST_F(MapRevisionTest, FormerDrainIsFloodedBesideTheGrade) {
