@@ -68,6 +68,23 @@ Three steps go beyond "the flow waited at the fault". Each starts from a sampled
 
 What is still missed is mostly indirect: a fault in another pod moves traffic onto the flow's path, or changes an `ecmp` or `letflow` collision. What is still wrong is mostly one of two faults that take the same capacity, so that removing one gains nothing.
 
+## Result
+Seeds from 10,001 on, which no rule was written on; simulated, except for the last row. A row that names two faults counts twice.
+
+| Version | Runs | Named | Confirmed | By a quarter | Found | No cause |
+|---|---|---|---|---|---|---|
+| 0.4.0, with process costs | 200 | 1,364 | 95.0% | 88.5% | 70.2% | 500 `unknown` of 4,484 |
+| Samples, with process costs | 200 | 1,572 | 97.5% | 91.4% | 77.8% | 157 `short waits` of 4,478 |
+| Samples, network model | 200 | 1,601 | 98.6% | 94.6% | 78.8% | 38 of 4,463 |
+| The same at 20 to 100 Gbit/s | 100 | 996 | 98.0% | 90.9% | 69.7% | 25 of 2,086 |
+| Real processes on 4 cores, seeds 501 to 512, before the last paragraph's changes | 12 | 77 | 98.7% | 84.4% | 56.6% | 13 of 194 |
+
+Jobs' rows were confirmed in 96.6%, 97.3% and 93.9% in the three simulated rows with samples. *Confirmed* is a weak test, which 0.4.0 just passes on these small fabrics: a random change confirms half of the wrong rows, and a fault
+there usually matters. 0.4.0's wrong answers need many paths, and `tests/system/test_report_waits.py` has those cases.
+
+At datacenter rates a whole run can be shorter than one probe period, and only 63% were found at first (seeds 1 to 60). The run ended before a dead switch's links had been silent for long enough, so the network model now runs
+for four periods after a kill or pause, which gave 75%. A lost copy's time was also rounded down to before the run, and an added delay was read once in each period. The buckets still refill only once in a period, so such a run keeps fewer samples.
+
 ## The heat map and the jobs
 A cell showed the state in the middle of its column, so a shorter outage vanished; it is now down if the link was down at any time in it. Rows were ranked in the browser by a mean rounded to 1%, in which a dead link had the value 255.
 They are now ranked by the exact load, and at most four of the eight are dead ones.

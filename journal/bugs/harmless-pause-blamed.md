@@ -6,3 +6,4 @@
 - **Fix:** It is then credited only with the source's idle time and the time after the last send. In four `storage` runs, no named fault has under 40%.
 - **Cost:** None.
 - **Test:** `test_pause_is_named_only_if_it_adds_delay`.
+- **Since:** [Wait samples](../wait-samples.md) have replaced the inference. The test stays.

@@ -6,3 +6,4 @@
 - **Fix:** The first incident that can lose packets is named.
 - **Cost:** None.
 - **Test:** `test_incomplete_flow_names_the_fault_that_lost_packets`.
+- **Since:** [Wait samples](../wait-samples.md) have replaced the inference. The test stays.

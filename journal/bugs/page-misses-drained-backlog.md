@@ -7,3 +7,4 @@
 - **Fix:** The cap includes the source's idle time until its last send.
 - **Cost:** None.
 - **Test:** `test_pause_is_named_after_its_backlog_has_drained`.
+- **Since:** [Wait samples](../wait-samples.md) have replaced the inference. The test stays.

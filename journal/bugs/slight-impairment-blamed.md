@@ -6,3 +6,4 @@
 - **Fix:** The share is scaled by the fault's severity, and only the added delay counts.
 - **Cost:** None.
 - **Test:** `test_slight_impairment_is_not_named`.
+- **Since:** [Wait samples](../wait-samples.md) have replaced the inference. The test stays.

@@ -6,3 +6,4 @@
 - **Fix:** A flow whose every path had a full link does not name the machine. The note excepts such flows.
 - **Cost:** None.
 - **Test:** `test_full_links_take_precedence_over_a_starved_machine`.
+- **Since:** [Wait samples](../wait-samples.md) have replaced the inference. The test stays.
