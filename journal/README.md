@@ -65,3 +65,15 @@ Figures here are from the code of that moment; `docs/` has the current ones. [bu
 | [handover.md](handover.md) | Restarting a ToR without its hosts noticing |
 | [custody-commits.md](custody-commits.md) | A ToR's packets and channels that survive a kill |
 | [custody-file.md](custody-file.md) | Host ports that survive a kill |
+| [formats.md](formats.md) | One layout of the wire, custody and state formats |
+| [port-holders.md](port-holders.md) | Host ports that outlive their ToR |
+| [pausable-ports.md](pausable-ports.md) | Backpressure, steering, exact I/O and loss counts on TAP ports |
+| [heartbeat.md](heartbeat.md) | Liveness that does not depend on load, and one stream in place of four kinds of keepalive |
+| [underlay-rate.md](underlay-rate.md) | A send rate for links between machines |
+| [topology-generations.md](topology-generations.md) | Numbering topology files without a controller |
+| [recorded-drains.md](recorded-drains.md) | Why no two machines take a rack's last path |
+| [prefix-moves.md](prefix-moves.md) | Source permits, and recalling packets from a disconnected host |
+| [action-log.md](action-log.md) | The action log as the source of faults, drains and topology changes |
+| [custody-status.md](custody-status.md) | Traffic hosts read custody from the ToR |
+| [simulation-models.md](simulation-models.md) | The network model and the machine model |
+| [simulated-cpu-time.md](simulated-cpu-time.md) | Virtual cores, batch costs and the overload check |
